@@ -69,7 +69,20 @@ Calling every bad last record damage would close the hole and open another: a po
 So `checkManifest` tells the two apart: a bad record is torn only if no good one follows it and part of it is missing or zero. A flip in the last record opened without complaint before,
 and is now reported; so is a flip at each other byte. The same seed then passed once, with 51 faults, though a seed does not repeat a real run exactly.
 
-**Still open:** a manifest that loses or zeroes a synced tail cannot be told from a torn one by its own bytes. That needs evidence from outside the file.
+That left a manifest that loses or zeroes a synced tail, which its own bytes cannot tell from a torn one. The options for evidence from outside the file:
+
+| | |
+|---|---|
+| Note the manifest's length in a second file. | Covers manifests only, and adds a sync whose order matters. |
+| Give the state no write-ahead log. | The state is then always a prefix, but trails by a write buffer, and the log's own database is as exposed as before. |
+| A checksum over all keys. | Known only after minutes of reading, and the node answers long before. |
+| **Chain the batches** (`store/chain.go`). | Each batch adds a key and removes its predecessor's, so any run of lost batches leaves a second key. It knows nothing of Pebble's formats, and a power loss cannot trip it. |
+
+A test that cuts and zeroes each manifest and write-ahead log at every 23rd byte then reproduced the loss: 15 of its folders opened with keys missing. **It also showed a second bug**, in 72 folders, which we had
+guessed at while writing it. A log that loses its end under a newer state gets back entries that a later ballot had replaced, in slots that the checkpoint covers, and the node would have fed those to a lagging peer as
+chosen: a fork. The state now notes how many batches the log had, and a log with fewer forgets all that the checkpoint covers. We did not call that damage, since the state is whole and worth keeping.
+
+The chain's keys made every flush of the log overlap the last, and its bytes written went from 1.97 to 2.91 times the input. With a higher threshold for compacting them it is back where it was.
 
 | | |
 |---|---|

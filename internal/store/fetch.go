@@ -148,10 +148,16 @@ func (st *Staged) add(chunk []byte) error {
 }
 
 func (st *Staged) finish() (err error) {
+	if err := st.add(firstLink()); err != nil {
+		return err
+	}
 	if st.file != nil {
 		if err := st.finishFile(); err != nil {
 			return err
 		}
+	}
+	if _, err := st.state.load(); err != nil {
+		return err
 	}
 	if st.Checkpoint, err = st.state.loadCheckpoint(); err == nil && st.Checkpoint == nil {
 		return errors.New("it has no checkpoint")

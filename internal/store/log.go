@@ -42,7 +42,7 @@ func slotIn(key []byte) (slot wire.Slot, isEntry bool) {
 // entries, one key each. It also names the generation of the state, so that
 // one atomic write can adopt a snapshot and drop the entries that it covers.
 type logDB struct {
-	db         *pebble.DB
+	chain
 	key, value []byte // save's buffers
 }
 
@@ -51,7 +51,7 @@ func (s *Store) openLog(mustExist bool) (*logDB, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &logDB{db: db}, nil
+	return &logDB{chain: chain{db: db}}, nil
 }
 
 func (l *logDB) vote() (wire.Vote, error) {
@@ -67,7 +67,7 @@ func (l *logDB) generation() (uint64, error) {
 }
 
 func (l *logDB) save(saves []*replica.Save) error {
-	return commit(l.db, pebble.Sync, func(batch *pebble.Batch) (err error) {
+	return l.commit(pebble.Sync, 0, func(batch *pebble.Batch) (err error) {
 		for _, save := range saves {
 			if save.Vote != nil {
 				err = errors.Join(err, batch.Set(voteKey, codec.AppendVote(nil, save.Vote), nil))
@@ -84,10 +84,17 @@ func (l *logDB) save(saves []*replica.Save) error {
 
 // adopt makes a staged snapshot the state.
 func (l *logDB) adopt(generation uint64, slot wire.Slot) error {
-	return commit(l.db, pebble.Sync, func(batch *pebble.Batch) error {
+	return l.commit(pebble.Sync, 0, func(batch *pebble.Batch) error {
 		return errors.Join(
 			batch.Set(generationKey, strconv.AppendUint(nil, generation, 10), nil),
 			batch.DeleteRange(entryKey(0), entryKey(slot+1), nil))
+	})
+}
+
+// forget drops the entries through a slot.
+func (l *logDB) forget(through wire.Slot) error {
+	return l.commit(pebble.Sync, 0, func(batch *pebble.Batch) error {
+		return batch.DeleteRange(entryKey(0), entryKey(through+1), nil)
 	})
 }
 

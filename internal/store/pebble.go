@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"runtime"
@@ -74,6 +75,15 @@ func (s *Store) logOptions(mustExist bool) *pebble.Options {
 	// Only what has left the write buffer can be trimmed.
 	o.MemTableSize = min(o.MemTableSize, uint64(max(s.options.LogRetention/8, 64<<10)))
 	o.Levels[0].BlockSize = 32 << 10
+	// In files of their own, entries overlap nothing. Only the small files with the vote
+	// and the chain pile up, and compacting those would drag the entries along.
+	o.L0CompactionThreshold = 256
+	o.Experimental.SpanPolicyFunc = func(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+		if bytes.Compare(start, entriesEnd) < 0 {
+			end = entriesEnd
+		}
+		return pebble.SpanPolicy{}, end, nil
+	}
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return o
 }
@@ -216,14 +226,4 @@ func readRecord[T any](r pebble.Reader, key []byte, parse func([]byte) (T, error
 		err = fmt.Errorf("%w %q: %w", errMalformed, key, err)
 	}
 	return record, errors.Join(err, closer.Close())
-}
-
-// commit writes what fill puts in a batch, atomically, if it is anything.
-func commit(db *pebble.DB, durability *pebble.WriteOptions, fill func(*pebble.Batch) error) error {
-	batch := db.NewBatch()
-	err := fill(batch)
-	if err == nil && !batch.Empty() {
-		err = batch.Commit(durability)
-	}
-	return errors.Join(err, batch.Close())
 }

@@ -59,7 +59,7 @@ func (s *Store) ServeSnapshot(ctx context.Context, conn io.ReadWriter) error {
 		if err := stream.writePosition(from); err != nil {
 			return err
 		}
-		if err := s.eachChunk(ctx, o.snapshot, from.key, nil, stream.write); err != nil {
+		if err := s.eachChunk(ctx, o.snapshot, from.key, linkPrefix, stream.write); err != nil {
 			return err
 		}
 		return stream.write(nil)

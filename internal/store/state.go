@@ -33,7 +33,8 @@ func bounds(space replica.Space, from, to []byte) (lower, upper []byte) {
 // whole database with one of the next generation, so readers hold a share of it
 // and the old one goes away behind the last of them.
 type stateDB struct {
-	db         *pebble.DB
+	chain // whose note is how many batches the log had then
+
 	generation uint64
 	folder     folder
 	garbage    garbage
@@ -49,7 +50,7 @@ func (s *Store) openState(generation uint64, mustExist bool) (*stateDB, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &stateDB{db: db, generation: generation, folder: s.folder}, nil
+	return &stateDB{chain: chain{db: db}, generation: generation, folder: s.folder}, nil
 }
 
 // loadCheckpoint is for a database that was just opened or ingested into, both
@@ -70,7 +71,7 @@ func slotOf(checkpoint *wire.Checkpoint) wire.Slot {
 
 func (d *stateDB) savedSlot() wire.Slot { return slotOf(d.saved.Load()) }
 
-func (d *stateDB) save(saves []*replica.Save) error {
+func (d *stateDB) save(saves []*replica.Save, logBatches uint64) error {
 	var checkpoint *wire.Checkpoint
 	for _, save := range saves {
 		if save.Checkpoint != nil {
@@ -81,7 +82,7 @@ func (d *stateDB) save(saves []*replica.Save) error {
 		return nil
 	}
 	// The first checkpoint founds the cluster, and no log could replay that.
-	err := commit(d.db, &pebble.WriteOptions{Sync: d.saved.Load() == nil}, func(batch *pebble.Batch) (err error) {
+	err := d.commit(&pebble.WriteOptions{Sync: d.saved.Load() == nil}, logBatches, func(batch *pebble.Batch) (err error) {
 		// Pebble finds a key's place at once if it follows the last one, as records do.
 		for _, space := range [...]replica.Space{replica.Data, replica.Records} {
 			for _, save := range saves {

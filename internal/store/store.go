@@ -175,8 +175,29 @@ func (s *Store) readBoot(state *stateDB) (err error) {
 	if s.boot.Checkpoint == nil && state.generation > 0 {
 		return errors.New("an installed snapshot has lost its checkpoint")
 	}
+	if err := s.checkChains(state); err != nil {
+		return err
+	}
 	s.boot.Entries, err = s.log.tail(state.savedSlot() + 1)
 	return err
+}
+
+// checkChains makes sure that each database is whole, and that the two agree.
+func (s *Store) checkChains(state *stateDB) error {
+	if _, err := s.log.load(); err != nil {
+		return fmt.Errorf("%s: %w", logName, err)
+	}
+	logBatches, err := state.load()
+	if err != nil {
+		return fmt.Errorf("%s: %w", stateName(state.generation), err)
+	}
+	if s.log.last.Load() >= logBatches {
+		return nil
+	}
+	// The lost end may have replaced entries of an earlier ballot. Those are back, in
+	// slots that the checkpoint covers, and would be fed to peers as the chosen ones.
+	s.options.Log.Warn("the log has lost writes that were synced: check the disk", "batches", logBatches-s.log.last.Load())
+	return s.log.forget(state.savedSlot())
 }
 
 // Boot hands over what Open found. Call it once.
@@ -199,7 +220,7 @@ func (s *Store) SaveLog(saves []*replica.Save) error {
 // on the same terms. The two may run side by side.
 func (s *Store) SaveState(saves []*replica.Save) error {
 	state := s.view.Load().state
-	if err := state.save(saves); err != nil {
+	if err := state.save(saves, s.log.last.Load()); err != nil {
 		return fmt.Errorf("save the state in %s: %w", s.folder.dir, err)
 	}
 	s.view.Load().unpinThrough(state.savedSlot())
