@@ -2,6 +2,7 @@ package kv
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/resp"
@@ -9,7 +10,7 @@ import (
 )
 
 const (
-	// keptScratch is the most that a buffer keeps between commands.
+	// keptScratch is the most that the machine's buffers keep between commands.
 	keptScratch = 64 << 10
 
 	// maxWork bounds the bytes of values that a transaction, or a command on
@@ -46,18 +47,22 @@ type call struct {
 
 	work int // see maxWork
 
+	// If room is set, a read whose values or reply would take more is given up.
+	room    int
+	cramped bool
+
 	scratch []byte
 	items   []item
 }
 
 // run appends the command's reply to dst.
 func (c *call) run(dst []byte, command *Command) []byte {
-	c.out, c.start, c.work = dst, len(dst), 0
+	c.out, c.start, c.work, c.cramped = dst, len(dst), 0, false
 	if err := command.run(c); err != nil {
 		c.fail(c.start, err)
 	}
 	dst, c.out = c.out, nil
-	if c.work > keptScratch {
+	if c.op != nil && c.work > keptScratch {
 		c.scratch, c.items = nil, nil
 	}
 	return dst
@@ -69,8 +74,9 @@ func (c *call) fail(start int, err error) { c.out = resp.AppendError(c.out[:star
 // withinLimits is for commands whose work or reply grows with their arguments.
 // They must not have changed anything yet.
 func (c *call) withinLimits() error {
+	c.cramped = c.cramped || c.room > 0 && len(c.out)-c.start > c.room
 	switch {
-	case len(c.out)-c.start > MaxReplySize:
+	case c.cramped, len(c.out)-c.start > MaxReplySize:
 		return errReplySize
 	case c.work > maxWork:
 		return errWork
@@ -95,11 +101,19 @@ func (c *call) fetch(i int) []byte {
 			return staged.record
 		}
 	}
-	record, found := c.state.Get(c.scratch[:0], c.keys[i], c.hashes[i])
+	limit := math.MaxInt
+	if c.room > 0 {
+		limit = max(c.room-c.work, 0)
+	}
+	record, found := c.state.Get(c.scratch[:0], c.keys[i], c.hashes[i], limit)
 	if !found {
 		return nil
 	}
 	c.scratch, c.work = record, c.work+len(record)
+	if len(record) == limit {
+		c.cramped = true
+		return nil
+	}
 	return record
 }
 
@@ -187,6 +201,13 @@ type Reader struct{ call call }
 func NewReader(state replica.State, clock func() wire.Time) *Reader {
 	return &Reader{call{state: state, clock: clock}}
 }
+
+// Confine bounds the bytes of values that one read may take, and so the buffers that the
+// Reader keeps. Zero is no bound.
+func (r *Reader) Confine(room int) { r.call.room = room }
+
+// Cramped reports whether the last read needed more room. Its reply then means nothing.
+func (r *Reader) Cramped() bool { return r.call.cramped }
 
 // Read appends the reply to a Read command that has passed Check. There is a
 // hash for each of its keys.

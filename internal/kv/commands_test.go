@@ -2,6 +2,7 @@ package kv
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -32,7 +33,7 @@ func (n *node) records(kind byte) (count int) {
 func TestAPlainStringCostsOneByte(t *testing.T) {
 	n := newNode(t)
 	n.script("SET a 123 EX 5 => +OK\nPERSIST a => :1")
-	if record, _ := n.state.Get(nil, []byte("a"), 0); len(record) != 4 || n.records(recordDeadline) != 0 {
+	if record, _ := n.state.Get(nil, []byte("a"), 0, math.MaxInt); len(record) != 4 || n.records(recordDeadline) != 0 {
 		t.Errorf("the record is %q, or its deadline is still in the index", record)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"runtime"
-	"runtime/metrics"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -18,9 +17,6 @@ const (
 
 	// The processors are crowded once the canary has not had one for this long.
 	crowdedAfter = 25 * time.Millisecond
-
-	// Memory is tight for this long after the heap, or the replies in it, were last over their limit.
-	tightFor = time.Second
 )
 
 // A turnstile keeps clients from starving the protocol of processors.
@@ -35,9 +31,8 @@ const (
 // order, and only a few are in the scheduler's queue at a time. Requests wait in the
 // clients' sockets, and every cycle still goes to useful work.
 type turnstile struct {
-	calmUntil  atomic.Int64 // on the monotonic clock
-	tightUntil atomic.Int64
-	turns      chan struct{}
+	calmUntil atomic.Int64 // on the monotonic clock
+	turns     chan struct{}
 
 	// Go looks at its sockets in earnest only when it has nothing to run. So while the
 	// canary holds this, no turn ends.
@@ -54,47 +49,28 @@ func (t *turnstile) watch(ctx context.Context, now func() wire.Time, goRound fun
 	for ; ctx.Err() == nil; time.Sleep(canaryInterval) {
 		t.polling.Lock()
 		goRound()
-		if heapIsOverfull() {
-			t.tighten(now())
-		}
 		t.polling.Unlock()
 		thronged := t.waiting.Load() > int64(cap(t.turns))
-		if t.thronged.Store(thronged); !thronged && !t.tight(now()) {
+		if t.thronged.Store(thronged); !thronged {
 			t.calmUntil.Store(int64(now().Mono + crowdedAfter))
 		}
 	}
 }
 
-func (t *turnstile) tighten(now wire.Time) {
-	t.tightUntil.Store(int64(now.Mono + tightFor))
-	t.calmUntil.Store(0)
-}
-
-func (t *turnstile) tight(now wire.Time) bool { return int64(now.Mono) < t.tightUntil.Load() }
-
-// pass is a server.Options.Yield. A turn usually ends as the caller's work begins, since
-// that may wait for the disk. While memory is tight it lasts through the work: a reply is
-// counted only once it is built, and hundreds could be waiting half built for the collector.
-func (t *turnstile) pass(now wire.Time) (done func()) {
+// pass is a server.Options.Yield. A turn ends as the caller's work begins, since that
+// may wait for the disk.
+func (t *turnstile) pass(now wire.Time) (waited bool) {
 	if int64(now.Mono) < t.calmUntil.Load() {
-		return nil
+		return false
 	}
 	t.waiting.Add(1)
 	t.turns <- struct{}{}
 	runtime.Gosched()
 	t.polling.RLock()
 	defer t.polling.RUnlock()
-	if t.waiting.Add(-1); t.tight(now) {
-		return func() { <-t.turns }
-	}
+	t.waiting.Add(-1)
 	<-t.turns
-	return func() {}
-}
-
-func heapIsOverfull() bool {
-	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
-	metrics.Read(samples)
-	return samples[0].Value.Uint64() > samples[1].Value.Uint64()
+	return true
 }
 
 // throughPoller returns a function that waits for a byte to itself, as for one from a socket.

@@ -18,14 +18,14 @@ func TestTurnstileHoldsClientsOnlyWhileTheCanaryIsLate(t *testing.T) {
 		go turnstile.watch(ctx, now, func() {})
 		time.Sleep(time.Second)
 		turnstile.turns <- struct{}{} // Another client has the turn.
-		if turnstile.pass(now()) != nil {
+		if turnstile.pass(now()) {
 			t.Fatal("a client waited on a calm node")
 		}
 
 		starveCanary()
 		time.Sleep(2 * crowdedAfter)
 		var passed atomic.Bool
-		go func() { passed.Store(turnstile.pass(now()) != nil) }()
+		go func() { passed.Store(turnstile.pass(now())) }()
 		if synctest.Wait(); turnstile.waiting.Load() != 1 {
 			t.Fatal("a client took no turn on a crowded node")
 		}

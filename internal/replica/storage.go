@@ -83,8 +83,8 @@ type Archive interface {
 // protocol's loop. A hash is always gate.Hash of its key. None of them returns
 // an error: a node whose disk fails must stop rather than answer.
 type State interface {
-	// Get appends the newest value put for a key in Data to dst.
-	Get(dst, key []byte, hash uint64) (value []byte, found bool)
+	// Get appends the newest value put for a key in Data to dst, or its first limit bytes.
+	Get(dst, key []byte, hash uint64, limit int) (value []byte, found bool)
 
 	// Put sets a key in Data for the write in the given slot, or deletes it if
 	// value is nil. Get must go on seeing the change, whatever is evicted, until

@@ -21,6 +21,9 @@ const (
 
 	// maxLongScans leaves the other cores to local reads.
 	maxLongScans = 2
+
+	// Each step of a SCAN may collect a megabyte before anything counts it.
+	maxScanSteps = 8
 )
 
 // passBarrier returns the barrier's reply.
@@ -107,9 +110,11 @@ func (p *pending) scanKeys() (reply []byte, failure error) {
 		return nil, failure
 	}
 	s := p.conn.server
+	turns := s.scanSteps
 	if p.scan.Unbounded() {
-		s.longScans <- struct{}{}
-		defer func() { <-s.longScans }()
+		turns = s.longScans
 	}
+	turns <- struct{}{}
+	defer func() { <-turns }()
 	return p.scan.Run(s.abandoned, s.options.State, &s.cursors), s.abandoned.Err()
 }

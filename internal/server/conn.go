@@ -6,7 +6,9 @@ import (
 	"net"
 	"sync"
 	"syscall"
+	"time"
 
+	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/resp"
 	"github.com/perchdb/perch/internal/sample"
@@ -45,7 +47,6 @@ type conn struct {
 	mu       sync.Mutex
 	roomy    sync.Cond // signalled when pending commands have gone
 	out      []byte    // replies not yet written, in order
-	large    borrower  // of out
 	written  int       // how much of out tryWrite has sent
 	tryWrite func(fd uintptr)
 	version  resp.Version
@@ -53,9 +54,9 @@ type conn struct {
 	reader   localReader
 	dice     sample.Dice
 	clock    wire.Time // zero once it may be older than a request
-	endTurn  func()    // from yield until flush
-	ending   bool      // no more commands are taken
-	dead     bool      // no more replies are sent
+	lag      lag
+	ending   bool // no more commands are taken
+	dead     bool // no more replies are sent
 	backlog
 
 	// drained ends once no more commands will come. A blocked read then gives up.
@@ -71,7 +72,7 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 	c.roomy.L = &c.mu
 	c.dice = sample.Dice(rand.Uint64())
 	c.input = input{buffer: make([]byte, inputSize), budget: s.buffered}
-	c.reader.init(&s.options)
+	c.reader.init(&s.options, ownRoom)
 	c.mail.budget = s.buffered
 	if tcp, ok := socket.(*net.TCPConn); ok {
 		c.raw, _ = tcp.SyscallConn()
@@ -125,18 +126,25 @@ func (c *conn) serve(n int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.clock = wire.Time{}
+	c.lag.received += n
+	lastRefused := c.lag.refusing && unreadBytes(c.socket) == 0
 	c.yield()
 	for more := true; more && !c.ending; {
 		more = c.batch.fill(&c.input)
 		c.batch.prefetch(c.server.prefetcher)
 		for i := 0; i < len(c.batch.requests) && !c.ending; i++ {
-			c.take(&c.batch.requests[i])
+			if c.take(&c.batch.requests[i]); c.lag.large {
+				c.watchLag(c.batch.requests[i+1:])
+			}
 		}
 	}
 	c.flush()
+	if lastRefused || c.lag.outrun > 0 && unreadBytes(c.socket) == 0 {
+		c.lag.caughtUp()
+	}
 	if c.input.tidy() {
 		c.batch, c.reader.request = batch{}, nil // they point into the old buffer
-		c.reader.init(&c.server.options)
+		c.reader.init(&c.server.options, ownRoom)
 	}
 	if c.input.grown() && c.user == nil && c.server.options.Users != nil {
 		return false // a stranger gets none of the server's memory
@@ -167,9 +175,6 @@ func (c *conn) take(r *request) {
 
 // answer replies to a request whose turn has come, if that needs no waiting.
 func (c *conn) answer(r *request) bool {
-	if c.out == nil {
-		c.out = c.large.borrow()
-	}
 	start := len(c.out)
 	c.beginReply(r)
 	switch {
@@ -179,9 +184,9 @@ func (c *conn) answer(r *request) bool {
 		c.out = append(c.out, r.status...)
 	case r.local != nil:
 		r.local.run(c, r.args)
-	case r.command.Kind != kv.Read || !c.readLocally(r):
+	case r.command.Kind != kv.Read || !c.readLocally(r, &c.reader):
 		c.out = c.out[:start]
-		return false
+		return r.command.Kind == kv.Read && r.verdict == gate.Answered && c.readLarge(r)
 	}
 	c.endReply()
 	return true
@@ -200,13 +205,10 @@ func (c *conn) endReply() {
 	}
 }
 
-// yield begins a piece of work, which the next flush ends.
+// yield comes before each bounded piece of work.
 func (c *conn) yield() {
-	if c.server.outgoing.settle() {
-		c.clock = wire.Time{}
-	}
-	if c.endTurn = c.server.options.Yield(c.now()); c.endTurn != nil {
-		c.clock = wire.Time{}
+	if c.server.options.Yield(c.now()) {
+		c.clock, c.lag.crowded = wire.Time{}, true
 	}
 }
 
@@ -222,16 +224,12 @@ func (c *conn) now() wire.Time {
 }
 
 func (c *conn) flush() {
-	if c.endTurn != nil {
-		c.endTurn()
-		c.endTurn = nil
-	}
 	c.clock = wire.Time{}
 	switch {
-	case cap(c.out) > 4*flushSize:
-		c.writeLarge()
-		c.large.giveBack(c.out)
+	case len(c.out) > 2*flushSize && !c.dead: // such as the echo of a large command
+		large := c.server.outgoing.pack(c.socket, c.out, time.Now())
 		c.out = nil
+		c.deliver(large)
 	case len(c.out) > 0:
 		c.write()
 		c.out = c.out[:0]
@@ -250,13 +248,11 @@ func (c *conn) write() {
 		}
 	}
 	if _, err := c.socket.Write(rest); err != nil {
-		c.die()
-		_ = c.socket.SetReadDeadline(past) // the receiver may be waiting for input
+		c.failWrite()
 	}
 }
 
-func (c *conn) writeLarge() {
-	c.server.buffered.add(cap(c.out))
-	c.server.outgoing.during(c.socket, cap(c.out), c.write)
-	c.server.buffered.add(-cap(c.out))
+func (c *conn) failWrite() {
+	c.die()
+	_ = c.socket.SetReadDeadline(past) // the receiver may be waiting for input
 }

@@ -3,85 +3,121 @@ package server
 import (
 	"container/list"
 	"net"
-	"runtime"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
-// outgoing bounds the large replies that are being written. Each pins its memory for as
-// long as its client likes, so when there are too many, the client that has pinned the most
-// for the longest loses its connection.
+const (
+	chunkSize = 32 << 10
+
+	// A large reply waits this long for room before another client is dropped to make it.
+	roomPatience = 250 * time.Millisecond
+)
+
+var spareChunks = sync.Pool{New: func() any { return new([chunkSize]byte) }}
+
+// outgoing holds the large replies that are being written.
 //
-// Refusing the new reply instead would let clients that never read shut out those that do.
+// A reply gets its memory only once it is counted, and is counted until that memory is
+// free again. So the limit is passed by one reply at most, whatever the clients and the
+// scheduler do. All replies are made of like chunks, and leave the collector no garbage.
+//
+// Each pins its memory for as long as its client likes, so if room does not come, the
+// client that has pinned the most for the longest loses its connection. Refusing the new
+// reply instead would let clients that never read shut out those that do.
 type outgoing struct {
-	limit      int
-	onShortage func() // may be nil
+	limit  int
+	budget *budget
 
-	// queued is the bytes of the replies that are waiting for mu. On a busy node that wait
-	// can be longer than building another takes.
-	queued atomic.Int64
+	door  sync.Mutex    // held by the one reply that is looking for room
+	freed chan struct{} // has a value if a parcel has gone since that one looked
 
-	mu     sync.Mutex
-	bytes  int       // of writes
-	writes list.List // of *largeWrite
+	mu      sync.Mutex
+	bytes   int
+	parcels list.List // of *parcel
 }
 
-type largeWrite struct {
+// A parcel is one large reply.
+type parcel struct {
 	socket net.Conn
 	since  time.Time
-	bytes  int // zero once it is no longer counted
+	bytes  int
+	place  *list.Element
+	chunks net.Buffers
 }
 
-// during counts bytes while write runs.
-func (o *outgoing) during(socket net.Conn, bytes int, write func()) {
-	o.lock(bytes)
-	for o.bytes > o.limit {
-		if o.onShortage != nil {
-			o.onShortage()
-		}
-		_ = o.remove(o.worst()).SetWriteDeadline(past) // If it is closed, so much the better.
+// pack waits for room for a reply that was asked for at the given time, and copies it.
+func (o *outgoing) pack(socket net.Conn, reply []byte, asked time.Time) *parcel {
+	count := (len(reply) + chunkSize - 1) / chunkSize
+	p := &parcel{socket: socket, bytes: count * chunkSize, chunks: make(net.Buffers, 0, count)}
+	o.enter(p, asked.Add(roomPatience))
+	for part := range slices.Chunk(reply, chunkSize) {
+		p.chunks = append(p.chunks, append(spareChunks.Get().(*[chunkSize]byte)[:0], part...))
 	}
-	o.bytes += bytes
-	element := o.writes.PushBack(&largeWrite{socket, time.Now(), bytes})
-	o.mu.Unlock()
-
-	write()
-
-	o.lock(bytes)
-	o.remove(element)
-	o.mu.Unlock()
+	return p
 }
 
-func (o *outgoing) lock(bytes int) {
-	o.queued.Add(int64(bytes))
+func (o *outgoing) enter(p *parcel, patientUntil time.Time) {
+	o.door.Lock()
+	defer o.door.Unlock()
+	for !o.tryAdd(p) {
+		select {
+		case <-o.freed:
+		case <-time.After(time.Until(patientUntil)):
+			if o.dropWorst() {
+				<-o.freed
+			}
+		}
+	}
+}
+
+func (o *outgoing) tryAdd(p *parcel) bool {
 	o.mu.Lock()
-	o.queued.Add(-int64(bytes))
-}
-
-// settle waits until more replies may be built, and reports whether it had to.
-func (o *outgoing) settle() (waited bool) {
-	for ; o.queued.Load() > int64(o.limit/2); waited = true {
-		o.mu.Lock()
-		o.mu.Unlock() //nolint:staticcheck // It only takes its place in the queue.
-		runtime.Gosched()
+	defer o.mu.Unlock()
+	if o.bytes >= o.limit {
+		return false
 	}
-	return waited
+	p.since, p.place = time.Now(), o.parcels.PushBack(p)
+	o.bytes += p.bytes
+	o.budget.add(p.bytes)
+	return true
 }
 
-func (o *outgoing) remove(element *list.Element) net.Conn {
-	w := o.writes.Remove(element).(*largeWrite)
-	o.bytes, w.bytes = o.bytes-w.bytes, 0
-	return w.socket
-}
-
-func (o *outgoing) worst() (worst *list.Element) {
+// dropWorst ends a write, unless there is room after all.
+func (o *outgoing) dropWorst() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.bytes < o.limit {
+		return false
+	}
+	var worst *parcel
 	now, most := time.Now(), -1.0
-	for e := o.writes.Front(); e != nil; e = e.Next() {
-		w := e.Value.(*largeWrite)
-		if cost := float64(w.bytes) * now.Sub(w.since).Seconds(); cost > most {
-			worst, most = e, cost
+	for e := o.parcels.Front(); e != nil; e = e.Next() {
+		p := e.Value.(*parcel)
+		if cost := float64(p.bytes) * now.Sub(p.since).Seconds(); cost > most {
+			worst, most = p, cost
 		}
 	}
-	return worst
+	_ = worst.socket.SetWriteDeadline(past) // If it is closed, so much the better.
+	return true
+}
+
+// deliver writes a parcel, and frees it.
+func (o *outgoing) deliver(p *parcel) error {
+	unsent := slices.Clone(p.chunks)
+	_, err := unsent.WriteTo(p.socket)
+	for _, chunk := range p.chunks {
+		spareChunks.Put((*[chunkSize]byte)(chunk[:chunkSize]))
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.parcels.Remove(p.place)
+	o.bytes -= p.bytes
+	o.budget.add(-p.bytes)
+	select {
+	case o.freed <- struct{}{}:
+	default:
+	}
+	return err
 }

@@ -299,9 +299,11 @@ func (c *conn) sendReply(p *pending) {
 	case p.failure != nil:
 		c.fail(fmt.Errorf("%s %w", p.failureCode(), p.failure))
 	case p.query != nil:
-		for more := true; more && !c.dead; c.endReply() {
-			c.out, more = p.query.Page(c.out, c.version, c.server.options.State)
+		for more := true; more && !c.dead; {
+			c.build(func(*builder) { c.out, more = p.query.Page(c.out, c.version, c.server.options.State) })
 		}
+	case len(p.reply) > ownRoom:
+		c.build(func(*builder) { c.out = c.version.AppendReply(c.out, p.reply) })
 	case string(p.reply) == "_\r\n" && p.command.IsTransaction():
 		c.out = c.version.AppendNullArray(c.out)
 	default:

@@ -7,13 +7,15 @@ import (
 	"github.com/perchdb/perch/internal/wire"
 )
 
-// readLocally is the read path. It appends the reply to a read that the gate
-// lets through; for any other it leaves the verdict in the request.
-func (c *conn) readLocally(r *request) bool {
-	reader := &c.reader
+// readLocally is the read path. It appends the reply to a read that the gate lets
+// through and that the reader has room for. It leaves the verdict in the request.
+func (c *conn) readLocally(r *request, reader *localReader) bool {
 	reader.request, reader.version, reader.out, reader.start = r, c.version, c.out, len(c.out)
 	r.verdict = c.server.options.Gate.Try(c.now(), r.keys, r.hashes, reader.look)
 	c.out, reader.out = reader.out, nil
+	if r.verdict == gate.Answered && reader.Cramped() {
+		return false
+	}
 	c.server.options.Reads.Note(&c.dice, r.keys, r.verdict == gate.Refused)
 	if r.verdict != gate.Answered {
 		return false
@@ -22,9 +24,30 @@ func (c *conn) readLocally(r *request) bool {
 	return true
 }
 
+// readLarge starts again with a read that the connection had no room for.
+func (c *conn) readLarge(r *request) (answered bool) {
+	if c.lag.refusing {
+		c.counters.refused.Add(uint64(len(r.keys)))
+		c.beginReply(r)
+		c.fail(errFallingBehind)
+		c.endReply()
+		return true
+	}
+	c.lag.large = true
+	c.build(func(b *builder) {
+		start := len(c.out)
+		c.beginReply(r)
+		if answered = c.readLocally(r, &b.reader); !answered {
+			c.out = c.out[:start]
+		}
+	})
+	return answered
+}
+
 // A localReader builds the reply to one read at a time, as often as the gate
 // asks it to look.
 type localReader struct {
+	*kv.Reader
 	look func() // made once, since making it allocates
 
 	request *request
@@ -35,18 +58,19 @@ type localReader struct {
 	start int
 }
 
-func (l *localReader) init(o *Options) {
-	reader := kv.NewReader(o.State, func() wire.Time { return o.date(o.Backend.Now()) })
+func (l *localReader) init(o *Options, room int) {
+	l.Reader = kv.NewReader(o.State, func() wire.Time { return o.date(o.Backend.Now()) })
+	l.Confine(room)
 	l.look = func() {
 		r := l.request
-		l.out = reader.Read(l.out[:l.start], l.version, r.command, r.args, r.hashes)
+		l.out = l.Read(l.out[:l.start], l.version, r.command, r.args, r.hashes)
 	}
 }
 
 // hold leaves a read with the gate until the write that it met is released.
 func (c *conn) hold(p *pending) {
 	reader := &localReader{request: &p.request, version: resp.V3}
-	reader.init(&c.server.options)
+	reader.init(&c.server.options, 0)
 	c.server.options.Gate.Hold(p.keys, p.hashes, reader.look, func(answered bool) {
 		if answered {
 			p.done(reader.out, nil)

@@ -54,13 +54,9 @@ type Options struct {
 	Node, Region string
 	Log          *slog.Logger
 
-	// Yield, if set, is called before each bounded piece of a connection's work, and may
-	// hold it back for the sake of other work. If it may have, it returns a function
-	// to call when that piece is done, before any wait for the client or the protocol.
-	Yield func(now wire.Time) (done func())
-
-	// OnShortage, if set, is called when a client is dropped for its reply's memory.
-	OnShortage func()
+	// Yield, if set, is called before each bounded piece of a connection's work, and
+	// reports whether it held that back for the sake of other work.
+	Yield func(now wire.Time) (waited bool)
 
 	// MaxConnections is 10,000 unless set.
 	MaxConnections int
@@ -68,6 +64,10 @@ type Options struct {
 	// MaxBuffered bounds the bytes of commands and replies that connections hold
 	// beyond a small allowance each. It is 256 MiB unless set.
 	MaxBuffered int64
+
+	// MaxBuilders is how many large replies may be in the making at once, each of up to
+	// kv.MaxReplySize. It is one unless set.
+	MaxBuilders int
 
 	// MaxTokenBytes is the memory for ONCE tokens beyond which this node takes
 	// no more of them. It is 2 GiB unless set.
@@ -97,8 +97,9 @@ type Server struct {
 
 	cursors kv.Cursors
 
-	// longScans has a value for each KEYS or DBSIZE that is reading the disk.
-	longScans chan struct{}
+	// longScans has a value for each KEYS or DBSIZE that is reading the disk, and
+	// scanSteps for each SCAN.
+	longScans, scanSteps chan struct{}
 
 	mu     sync.Mutex
 	conns  map[*conn]struct{}
@@ -109,6 +110,9 @@ type Server struct {
 	buffered *budget
 	outgoing outgoing // may take half of that
 
+	building chan struct{} // has a value for each builder in use
+	builders sync.Pool
+
 	readTimes, writeTimes histogram // of the commands that waited
 }
 
@@ -118,13 +122,14 @@ func New(o Options) *Server {
 	o.Reads = cmp.Or(o.Reads, new(sample.Reads))
 	o.MaxConnections = cmp.Or(o.MaxConnections, 10_000)
 	if o.Yield == nil {
-		o.Yield = func(wire.Time) func() { return nil }
+		o.Yield = func(wire.Time) bool { return false }
 	}
 	o.MaxTokenBytes = cmp.Or(o.MaxTokenBytes, 2<<30)
 	s := &Server{options: o, started: o.Backend.Now(), conns: map[*conn]struct{}{}, buffered: &budget{limit: cmp.Or(o.MaxBuffered, 256<<20)}}
 	s.longScans = make(chan struct{}, maxLongScans)
-	s.outgoing.onShortage = o.OnShortage
-	s.outgoing.limit = int(s.buffered.limit+1) / 2
+	s.scanSteps = make(chan struct{}, maxScanSteps)
+	s.outgoing = outgoing{limit: int(s.buffered.limit+1) / 2, budget: s.buffered, freed: make(chan struct{}, 1)}
+	s.building, s.builders.New = make(chan struct{}, max(o.MaxBuilders, 1)), s.newBuilder
 	s.prefetcher, _ = o.State.(prefetcher)
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.abandoned, s.abandon = context.WithCancel(context.Background())

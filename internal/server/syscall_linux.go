@@ -1,6 +1,8 @@
 package server
 
 import (
+	"crypto/tls"
+	"net"
 	"syscall"
 	"unsafe"
 )
@@ -17,4 +19,19 @@ func rawCall(trap, fd uintptr, b []byte) (int, error) {
 		return -1, errno
 	}
 	return int(n), nil
+}
+
+// unreadBytes returns how much input the kernel holds for a socket.
+func unreadBytes(socket net.Conn) int {
+	if secure, ok := socket.(*tls.Conn); ok {
+		socket = secure.NetConn()
+	}
+	var n int32
+	if tcp, ok := socket.(*net.TCPConn); ok {
+		raw, _ := tcp.SyscallConn() // These fail only once it is closed.
+		_ = raw.Control(func(fd uintptr) {
+			_, _, _ = syscall.RawSyscall(syscall.SYS_IOCTL, fd, syscall.TIOCINQ, uintptr(unsafe.Pointer(&n)))
+		})
+	}
+	return int(n)
 }

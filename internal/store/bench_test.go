@@ -2,6 +2,7 @@ package store
 
 import (
 	"flag"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -34,7 +35,7 @@ func benchmarkReads(b *testing.B, name string, d *driver, suffix string) {
 		buffer := make([]byte, 0, 256)
 		for b.Loop() {
 			key := []byte(keyOf(rand.IntN(*benchKeys)) + suffix)
-			d.Get(buffer, key, xxh3.Hash(key))
+			d.Get(buffer, key, xxh3.Hash(key), math.MaxInt)
 		}
 	})
 }

@@ -1,6 +1,9 @@
 package store
 
-import "bytes"
+import (
+	"bytes"
+	"math"
+)
 
 const (
 	// loaders is how many reads of the disk may be made ahead at once. A solid-state
@@ -37,7 +40,7 @@ func (s *Store) loadExpected() {
 		case <-s.ctx.Done():
 			return
 		case e := <-s.expected:
-			s.Get(nil, e.key, e.hash)
+			s.Get(nil, e.key, e.hash, math.MaxInt)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net"
 	"testing"
@@ -140,7 +141,7 @@ func (d *driver) fill(count, size int) {
 }
 
 func (s *Store) read(key string) (string, bool) {
-	value, found := s.Get(nil, []byte(key), xxh3.HashString(key))
+	value, found := s.Get(nil, []byte(key), xxh3.HashString(key), math.MaxInt)
 	return string(value), found
 }
 

@@ -130,7 +130,7 @@ func (d *stateDB) sync() (wire.Slot, error) {
 
 // get appends the saved value of a key in Data to dst. It uses an iterator
 // because Pebble's Get skips the filters of the last level, where most keys are.
-func (d *stateDB) get(dst, key []byte) (_ []byte, found bool, err error) {
+func (d *stateDB) get(dst, key []byte, limit int) (_ []byte, found bool, err error) {
 	it, err := d.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return dst, false, err
@@ -138,7 +138,7 @@ func (d *stateDB) get(dst, key []byte) (_ []byte, found bool, err error) {
 	if found = it.SeekPrefixGE(appendStateKey(make([]byte, 0, 1+len(key)), replica.Data, key)); found {
 		var value []byte
 		value, err = it.ValueAndErr()
-		dst = append(dst, value...)
+		dst = append(dst, value[:min(len(value), limit)]...)
 	}
 	return dst, found, errors.Join(err, it.Close())
 }

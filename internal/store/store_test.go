@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"strconv"
@@ -123,7 +124,7 @@ func TestAMissInAReplacedViewIsNotAnsweredFromDisk(t *testing.T) {
 	d.put("ban", []byte("new"))
 	replaced := d.view.Load()
 	d.clear()
-	if value, _, ok := d.getFromDisk(replaced, nil, []byte("ban"), xxh3.HashString("ban")); ok {
+	if value, _, ok := d.getFromDisk(replaced, nil, []byte("ban"), xxh3.HashString("ban"), math.MaxInt); ok {
 		t.Errorf("answered %q", value)
 	}
 }

@@ -63,35 +63,35 @@ func (s *Store) acquireView() *view {
 }
 
 // Get implements replica.State.
-func (s *Store) Get(dst, key []byte, hash uint64) (value []byte, found bool) {
+func (s *Store) Get(dst, key []byte, hash uint64, limit int) (value []byte, found bool) {
 	v := s.view.Load()
 	// A miss proves absence only if loading had ended before it, and nothing
 	// was evicted until after it.
 	warm := v.warm.Load()
-	value, answer := v.table.Get(dst, hash, key)
+	value, answer := v.table.GetUpTo(dst, hash, key, limit)
 	if answer != table.Unknown || warm && !v.table.Evicted() {
 		return value, answer == table.Present
 	}
-	if value, found, ok := s.getFromDisk(v, dst, key, hash); ok {
+	if value, found, ok := s.getFromDisk(v, dst, key, hash, limit); ok {
 		return value, found
 	}
-	return s.Get(dst, key, hash)
+	return s.Get(dst, key, hash, limit)
 }
 
 // getFromDisk follows a miss in v. It fails if v has been replaced: the miss may
 // then be due to the table's being closed, pinned entries and all.
-func (s *Store) getFromDisk(v *view, dst, key []byte, hash uint64) (value []byte, found, ok bool) {
+func (s *Store) getFromDisk(v *view, dst, key []byte, hash uint64, limit int) (value []byte, found, ok bool) {
 	current := s.acquireView()
 	defer current.state.release()
 	if current != v {
 		return nil, false, false
 	}
 	ticket := v.table.Ticket()
-	value, found, err := v.state.get(dst, key)
+	value, found, err := v.state.get(dst, key, limit)
 	s.must(err)
-	if found {
+	if found && len(value)-len(dst) < limit { // or it may be cut short
 		v.table.Fill(ticket, hash, key, nonNil(value[len(dst):]))
-	} else if v.table.Evicted() {
+	} else if !found && v.table.Evicted() {
 		// While the data may yet fit, absences must not crowd it out.
 		v.table.Fill(ticket, hash, key, nil)
 	}

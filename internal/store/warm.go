@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -94,7 +95,7 @@ func (v *view) loadBatch(from, to []byte) (next []byte, err error) {
 func (v *view) loadKey(key []byte) error {
 	for !v.table.Evicted() {
 		ticket := v.table.Ticket()
-		value, found, err := v.state.get([]byte{}, key)
+		value, found, err := v.state.get([]byte{}, key, math.MaxInt)
 		if err != nil || !found || v.table.Fill(ticket, xxh3.Hash(key), key, value) {
 			return err
 		}

@@ -50,7 +50,7 @@ func (s *shard) piece(p pieces, i uint32) cursor {
 	return c
 }
 
-func (s *shard) get(dst []byte, f fingerprint, key []byte) ([]byte, Answer) {
+func (s *shard) get(dst []byte, f fingerprint, key []byte, limit int) ([]byte, Answer) {
 	c, ok := s.lookup(f, key, 0)
 	if !ok {
 		return dst, Unknown
@@ -64,9 +64,13 @@ func (s *shard) get(dst []byte, f fingerprint, key []byte) ([]byte, Answer) {
 	}
 	p, rest := r.value()
 	for i := range p.count {
-		dst = append(dst, s.record(s.piece(p, i).slot().address()).body()...)
+		piece := s.record(s.piece(p, i).slot().address()).body()
+		if len(piece) >= limit {
+			return append(dst, piece[:limit]...), Present
+		}
+		dst, limit = append(dst, piece...), limit-len(piece)
 	}
-	return append(dst, rest...), Present
+	return append(dst, rest[:min(len(rest), limit)]...), Present
 }
 
 // prefetchRecord asks for the first two cache lines of the likeliest record.

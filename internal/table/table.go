@@ -5,6 +5,7 @@ package table
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/bits"
 	"math/rand/v2"
 	"sync/atomic"
@@ -122,9 +123,14 @@ const (
 // Get appends key's value, if it is Present, to dst. It allocates only if dst is
 // too short.
 func (t *Table) Get(dst []byte, hash uint64, key []byte) ([]byte, Answer) {
+	return t.GetUpTo(dst, hash, key, math.MaxInt)
+}
+
+// GetUpTo is Get for no more than the first limit bytes of the value.
+func (t *Table) GetUpTo(dst []byte, hash uint64, key []byte, limit int) ([]byte, Answer) {
 	s, f := t.locate(hash, key)
 	s.mu.RLock()
-	dst, answer := s.get(dst, f, key)
+	dst, answer := s.get(dst, f, key, limit)
 	s.mu.RUnlock()
 	return dst, answer
 }

@@ -26,11 +26,11 @@ type pair struct{ key, value []byte }
 func NewState() *State { return &State{visible: map[string][]byte{}} }
 
 // Get implements replica.State.
-func (s *State) Get(dst, key []byte, _ uint64) ([]byte, bool) {
+func (s *State) Get(dst, key []byte, _ uint64, limit int) ([]byte, bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	value, found := s.visible[string(key)]
-	return append(dst, value...), found
+	return append(dst, value[:min(len(value), limit)]...), found
 }
 
 // Put implements replica.State.

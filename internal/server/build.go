@@ -1,0 +1,66 @@
+package server
+
+import (
+	"time"
+
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// ownRoom is how many bytes of values a connection may read, or take into a reply, in
+// buffers of its own.
+const ownRoom = 16 << 10
+
+// A builder has the buffers in which one large reply at a time is made.
+//
+// A reply's size is known only once it is built, which is too late to bound it: thousands
+// of connections may each be halfway through one. So a connection builds only small replies
+// by itself, and for any other it waits for one of a few builders.
+type builder struct {
+	reader localReader
+	out    []byte
+}
+
+func (s *Server) newBuilder() any {
+	b := &builder{}
+	b.reader.init(&s.options, 0)
+	return b
+}
+
+// build lets fill append a reply of any size to c.out. fill must not wait for the client.
+func (c *conn) build(fill func(*builder)) {
+	s, own, asked := c.server, c.out, time.Now()
+	c.takeBuilderTurn()
+	b := s.builders.Get().(*builder)
+	c.out = append(b.out[:0], own...)
+	fill(b)
+	b.out, c.out = c.out, own[:0]
+
+	var large *parcel
+	if len(b.out) < flushSize {
+		c.out = append(c.out, b.out...)
+	} else if !c.dead {
+		large = s.outgoing.pack(c.socket, b.out, asked)
+	}
+	s.builders.Put(b)
+	<-s.building
+	if large != nil {
+		c.deliver(large)
+		c.yield()
+	}
+}
+
+func (c *conn) takeBuilderTurn() {
+	select {
+	case c.server.building <- struct{}{}:
+	default:
+		c.server.building <- struct{}{}
+		c.clock, c.lag.crowded = wire.Time{}, true
+	}
+}
+
+func (c *conn) deliver(p *parcel) {
+	if c.server.outgoing.deliver(p) != nil {
+		c.failWrite()
+	}
+	c.clock = wire.Time{}
+}

@@ -1,0 +1,156 @@
+package server
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/roster"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// watchedState tells a test of each large value that is taken from it.
+type watchedState struct {
+	replica.State
+	onLarge func()
+}
+
+func (s watchedState) Get(dst, key []byte, hash uint64, limit int) ([]byte, bool) {
+	value, found := s.State.Get(dst, key, hash, limit)
+	if len(value) > ownRoom {
+		s.onLarge()
+	}
+	return value, found
+}
+
+// watchLargeReads must come before the connections that it is to see.
+func (n *node) watchLargeReads(onLarge func()) {
+	n.Server.mu.Lock()
+	defer n.Server.mu.Unlock()
+	n.options.State = watchedState{n.state, onLarge}
+}
+
+func TestLargeRepliesAreBuiltAFewAtATime(t *testing.T) {
+	const builders, clients = 2, 20
+	var turns, building atomic.Int64
+	n := startNode(t, Options{MaxBuilders: builders, Yield: func(wire.Time) bool { turns.Add(1); return false }})
+	slowDisk := make(chan struct{})
+	n.watchLargeReads(func() { building.Add(1); <-slowDisk })
+	value := strings.Repeat("v", 100<<10)
+	small := n.dial()
+	small.send("SET big "+value+"; SET small 1").expect("+OK", "+OK")
+
+	before := turns.Load()
+	var readers []*client
+	for range clients {
+		readers = append(readers, n.dial().send("PING; TAGGED 7 MGET big small"))
+	}
+	n.eventually("all have asked", func() bool { return turns.Load() >= before+clients && building.Load() >= builders })
+	small.send("GET small").expect("1")
+	if got := building.Load(); got != builders {
+		t.Errorf("%d large replies are being built at once", got)
+	}
+	close(slowDisk)
+	for _, c := range readers {
+		c.expect("+PONG", "[7 ["+value+" 1]]")
+	}
+}
+
+func TestRepliesNeverPassTheirLimitByMoreThanOne(t *testing.T) {
+	const limit = 8 << 20
+	n := startNode(t, Options{MaxBuffered: limit})
+	n.watchLargeReads(func() {
+		if got := n.buffered.used.Load(); got > limit/2+2*kv.MaxValueSize+chunkSize {
+			t.Errorf("replies hold %d MiB", got>>20)
+		}
+	})
+	n.dial().send("SET big " + strings.Repeat("v", kv.MaxValueSize)).expect("+OK")
+	for range 30 {
+		n.dial().send("PING" + strings.Repeat("; MGET big big", 100))
+	}
+	n.eventually("most are dropped", func() bool {
+		stats := n.Stats()
+		return stats.ReadsLocal >= 60 && stats.Connections < 10
+	})
+}
+
+func TestReadsOfEverySizeAroundAConnectionsRoom(t *testing.T) {
+	c := startNode(t, Options{}).dial()
+	for _, near := range []int{ownRoom / 2, ownRoom, flushSize} {
+		for size := near - 20; size < near+4; size++ {
+			value := strings.Repeat("v", size)
+			c.send("SET k "+value+"; DEL h; HSET h f "+value).expect("+OK", ":...", ":1")
+			c.send("GET k; MGET k k none; HGET h f; EXISTS k h").expect(value, "["+value+" "+value+" $-1]", value, ":2")
+		}
+	}
+}
+
+func TestLargeReadsAreRefusedOnlyWhenTheirQueueKeepsGrowing(t *testing.T) {
+	const answers, each = 400, 10 * time.Millisecond
+	waver := func(answered int) int { // up by ten in a second, then down again
+		if answered%10 != 0 {
+			return 1
+		}
+		return 2 - answered/100%2*2
+	}
+	slowStart := func(answered int) int {
+		if answered%20 != 0 || answered > 100 {
+			return 0
+		}
+		return 25 << (answered / 20)
+	}
+	for _, test := range []struct {
+		name    string
+		crowded bool
+		first   int
+		more    func(answered int) int // requests that arrive during an answer
+		refused bool
+	}{
+		{"three times the load", true, 1, func(int) int { return 3 }, true},
+		{"a node with time to spare", false, 1, func(int) int { return 3 }, false},
+		{"one long pipeline", true, 1000, func(int) int { return 0 }, false},
+		{"a deep window", true, 1000, func(int) int { return 1 }, false},
+		{"a window that wavers", true, 1000, waver, false},
+		{"a pipeline from afar", true, 50, slowStart, false},
+		{"a pipeline in parts", true, 100, func(i int) int { return i % 50 / 49 * 200 }, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			n := startNode(t, Options{Yield: func(wire.Time) bool { return test.crowded }})
+			n.gate.Open(time.Hour, roster.Keys{{}})
+			var c atomic.Pointer[client]
+			var answered, sent atomic.Int64
+			ask := func(count int) {
+				sent.Add(int64(count))
+				_, _ = c.Load().Write(slices.Repeat(packet("GET big"), count))
+			}
+			n.watchLargeReads(func() {
+				n.mono.Add(int64(each))
+				if i := int(answered.Add(1)); i < answers {
+					ask(test.more(i))
+				}
+			})
+			c.Store(n.dial())
+			value := strings.Repeat("v", flushSize)
+			c.Load().send("SET big " + value).expect("+OK")
+
+			ask(test.first)
+			refusals := 0
+			for got := int64(0); got < sent.Load(); got++ {
+				if reply := c.Load().reply(); strings.HasPrefix(reply, "-TRYAGAIN") {
+					refusals++
+				} else if reply != value {
+					t.Fatalf("got %.100q", reply)
+				}
+			}
+			if (refusals > 0) != test.refused {
+				t.Errorf("%d of %d reads were refused", refusals, sent.Load())
+			}
+			answered.Store(answers)
+			c.Load().send("GET big").expect(value)
+		})
+	}
+}
