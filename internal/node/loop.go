@@ -109,19 +109,23 @@ func (l *loop) run(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var pace pacer
+	var seat seat
+	defer seat.keep(false)
 	for ctx.Err() == nil {
 		wake, err := l.round(ctx)
 		if err != nil {
 			return err
 		}
-		if wake == 0 {
+		s := l.status.Load()
+		inFlight := s.Highest - s.Released
+		if seat.keep(inFlight >= worthAThread); wake == 0 {
 			runtime.Gosched() // What this round sent has yet to be written.
 			continue
 		}
 		timer.Reset(wake)
 		select {
 		case <-l.bell:
-			if s := l.status.Load(); s.Highest-s.Released >= worthBatching {
+			if inFlight >= worthBatching {
 				time.Sleep(pace.delay(l.now().Mono))
 			}
 		case <-timer.C:
@@ -290,7 +294,24 @@ const (
 
 	// With fewer writes than this in flight there is no batch to wait for.
 	worthBatching = 4
+
+	// With this many, the loop has more to gain from its caches than a thread costs.
+	worthAThread = 64
 )
+
+// A seat keeps the loop on one thread, which the kernel keeps on one core. Otherwise
+// each round starts wherever Go wakes it, with nothing in that core's caches. Waking
+// a particular thread costs more, so an idle loop does without.
+type seat struct{ kept bool }
+
+func (s *seat) keep(keep bool) {
+	if keep && !s.kept {
+		runtime.LockOSThread()
+	} else if s.kept && !keep {
+		runtime.UnlockOSThread()
+	}
+	s.kept = keep
+}
 
 // pacer makes batches. It lets a few rounds start at once, and after that one in
 // each roundInterval, so the cost of reports and syncs does not grow with the

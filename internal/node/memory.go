@@ -10,6 +10,10 @@ import (
 // MinMemory is the least in which a node can run.
 const MinMemory = 128 << 20
 
+// hugeHeap is how much of the heap gets huge pages. A smaller heap gets none, as their
+// rounding might take it past its bound.
+const hugeHeap = 1 << 30
+
 // memory is how many bytes each part of a node may take.
 type memory struct {
 	store int64
@@ -32,6 +36,9 @@ func shareMemory(total int64) memory {
 	}
 	heap := total/10 + min(total/3, 1<<30)
 	total -= min(total/5, 256<<20) // the executable, compactions, and what allocators waste
+	if heap >= hugeHeap {
+		useHugePages(hugeHeap)
+	}
 	debug.SetMemoryLimit(heap)
 	if os.Getenv("GOGC") == "" {
 		// So small a heap would otherwise be collected many times a second.

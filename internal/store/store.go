@@ -223,7 +223,7 @@ func (s *Store) SaveState(saves []*replica.Save) error {
 	if err := state.save(saves, s.log.last.Load()); err != nil {
 		return fmt.Errorf("save the state in %s: %w", s.folder.dir, err)
 	}
-	s.view.Load().unpinThrough(state.savedSlot())
+	s.view.Load().table.Unpin(uint64(state.savedSlot()))
 	return nil
 }
 

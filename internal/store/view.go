@@ -26,8 +26,6 @@ type view struct {
 	state *stateDB
 	warm  atomic.Bool // every key on disk has been in the table
 
-	_       [64]byte // every read uses the fields above, and writes change those below
-	unsaved [unsavedShards]unsaved
 	cleared wire.Slot // of the Clear that made this view, if one did
 }
 
@@ -103,9 +101,12 @@ func (s *Store) Prefetch(keys [][]byte, hashes []uint64) { s.view.Load().table.P
 
 // Put implements replica.State.
 func (s *Store) Put(slot wire.Slot, key []byte, hash uint64, value []byte) {
-	v := s.view.Load()
-	v.unsaved[hash%unsavedShards].add(slot, key, hash)
-	s.must(v.table.Put(hash, key, value))
+	s.must(s.view.Load().table.Put(uint64(slot), hash, key, value))
+}
+
+// highestSlot is the last slot whose effect reads may have seen.
+func (v *view) highestSlot() wire.Slot {
+	return max(v.cleared, wire.Slot(v.table.Highest()), v.state.savedSlot())
 }
 
 // Clear implements replica.State.

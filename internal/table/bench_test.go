@@ -32,7 +32,7 @@ func writeAll(b *testing.B, table *Table, smallest, largest int) {
 	for i := range *benchKeys {
 		hash, key := k.set(i)
 		value := valueOf(i, smallest+rand.IntN(largest-smallest+1))
-		must(b, table.Put(hash, key, value))
+		must(b, table.Put(0, hash, key, value))
 		payload += int64(len(key) + len(value))
 		now := time.Since(start)
 		if now-last > 100*time.Microsecond {
@@ -93,7 +93,7 @@ func BenchmarkTable(b *testing.B) {
 		b.ReportAllocs()
 		for b.Loop() {
 			hash, key := k.set(rand.IntN(n))
-			must(b, table.Put(hash, key, valueOf(0, 33+rand.IntN(68))))
+			must(b, table.Put(0, hash, key, valueOf(0, 33+rand.IntN(68))))
 		}
 	})
 }

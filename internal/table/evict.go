@@ -7,7 +7,7 @@ const (
 	// table shrinks back faster than it grew without any one write paying much.
 	evictFactor = 4
 
-	// A sweep is the work done under one lock. For its first half a referenced
+	// A sweep is the work done under one lock. In up to half of its steps a referenced
 	// entry gets a second chance; after that any unpinned entry will do, or a
 	// table in which everything is being read could not keep its limit.
 	sweepSteps = 256
@@ -20,14 +20,16 @@ const (
 // A hand is the position of a shard's CLOCK among its slabs.
 type hand struct{ class, i int }
 
-// reclaim evicts, if the table is over its limit, on behalf of a write of the
-// given size. It draws shards as keys fall on them, so each keeps its share.
-func (t *Table) reclaim(written int) {
-	want := evictFactor * (written + headerSize + granule)
-	for fruitless := 0; want > 0 && fruitless < maxFruitlessSweeps && t.overLimit(); {
+// reclaim evicts on behalf of a write of the given size.
+func (t *Table) reclaim(written int) { t.evict(evictFactor * (written + headerSize + granule)) }
+
+// evict frees up to so many bytes, while the table is over its limit. It draws shards
+// as keys fall on them, so each keeps its share.
+func (t *Table) evict(want int) {
+	for fruitless := 0; want > 0 && fruitless < maxFruitlessSweeps && t.excess() > 0; {
 		s := t.shardOf(rand.Uint64())
 		s.mu.Lock()
-		freed := s.sweep(min(want, sweepBytes))
+		freed := s.sweep(min(want, sweepBytes), &t.pins)
 		if freed > 0 {
 			// Set under the lock, so a Get that misses the entry sees this.
 			t.evicted.Store(true)
@@ -40,18 +42,19 @@ func (t *Table) reclaim(written int) {
 	}
 }
 
-func (t *Table) overLimit() bool { return t.arena.used.Load()*pageSize > t.limit }
+func (t *Table) excess() int64 { return t.arena.used.Load()*pageSize - t.limit }
 
 // sweep moves the hand until it has evicted want bytes or run out of steps, and
 // returns the bytes evicted.
-func (s *shard) sweep(want int) (freed int) {
-	for step := 0; step < sweepSteps && freed < want && s.entries > 0; step++ {
+func (s *shard) sweep(want int, pins *pins) (freed int) {
+	for step, spared := 0, 0; step < sweepSteps && freed < want && s.entries > 0; step++ {
 		at := s.advance()
 		r := s.record(at)
 		switch h := r.header(); {
-		case h.has(flagPinned | flagPiece):
-		case h.has(flagReferenced) && step < sweepSteps/2:
-			r.clear(flagReferenced)
+		case h.has(flagPiece) || pins.holds(h.generation()):
+		case h.has(flagReferenced) && spared < sweepSteps/2:
+			spared++
+			r.clear(flagReferenced | generationBits)
 		default:
 			freed += s.removeEntry(s.cursorOf(at))
 		}

@@ -8,9 +8,9 @@ import (
 
 // A record is one entry as it lies in the arena:
 //
-//	+---------+--------------+-------------+-----+------+
-//	| flags:6 | body size:13 | key size:13 | key | body |
-//	+---------+--------------+-------------+-----+------+
+//	+--------------+---------+--------------+-------------+-----+------+
+//	| generation:2 | flags:4 | body size:13 | key size:13 | key | body |
+//	+--------------+---------+--------------+-------------+-----+------+
 //
 // The body is the value, if that is small. A large value is cut into pieces,
 // each a record of its own under a key made of a serial number, so that no
@@ -37,21 +37,27 @@ const (
 )
 
 const (
-	flagPinned     header = 1 << (2*sizeBits + iota) // never evicted
-	flagReferenced                                   // read since the clock's hand last passed
+	flagReferenced header = 1 << (2*sizeBits + iota) // read since the clock's hand last passed
 	flagLarge                                        // the body starts with pieces
 	flagAbsent                                       // the key is known to have no value
 	flagPiece                                        // part of another record's value
+
+	generationShift        = 2*sizeBits + 4
+	generationBits  header = (generations - 1) << generationShift
+
+	// hole is the header of a place in a slab that holds no record.
+	hole = flagPiece | flagAbsent
 )
 
 func makeHeader(flags header, keySize, bodySize int) header {
 	return flags | header(bodySize)<<sizeBits | header(keySize)
 }
 
-func (h header) has(flags header) bool { return h&flags != 0 }
-func (h header) keySize() int          { return int(h & sizeMask) }
-func (h header) bodySize() int         { return int(h >> sizeBits & sizeMask) }
-func (h header) size() int             { return headerSize + h.keySize() + h.bodySize() }
+func (h header) has(flags header) bool  { return h&flags != 0 }
+func (h header) generation() generation { return generation(h >> generationShift) }
+func (h header) keySize() int           { return int(h & sizeMask) }
+func (h header) bodySize() int          { return int(h >> sizeBits & sizeMask) }
+func (h header) size() int              { return headerSize + h.keySize() + h.bodySize() }
 
 // word is atomic because readers, who share the lock, set flagReferenced.
 func (r record) word() *atomic.Uint32 { return (*atomic.Uint32)(unsafe.Pointer(&r[0])) }
@@ -59,6 +65,8 @@ func (r record) word() *atomic.Uint32 { return (*atomic.Uint32)(unsafe.Pointer(&
 func (r record) header() header     { return header(r.word().Load()) }
 func (r record) set(flags header)   { r.word().Or(uint32(flags)) }
 func (r record) clear(flags header) { r.word().And(^uint32(flags)) }
+
+func (r record) makeHole() { binary.NativeEndian.PutUint32(r, uint32(hole)) }
 
 func (r record) key() []byte { return r[headerSize:][:r.header().keySize()] }
 

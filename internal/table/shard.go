@@ -7,7 +7,7 @@ import (
 )
 
 // A shard is an index and the records that it names, under one lock. Every
-// record in a slab has exactly one slot in the index. The methods leave locking
+// record in a slab, but for its holes, has exactly one slot in the index. The methods leave locking
 // to the caller.
 type shard struct {
 	mu sync.RWMutex
@@ -93,9 +93,6 @@ func (s *shard) put(f fingerprint, key, value []byte, flags header) error {
 	if s.slabs == nil {
 		s.slabs = newSlabs()
 	}
-	if value == nil {
-		flags |= flagAbsent
-	}
 	d := draft{flags: flags, key: key, pieces: pieces{first: s.serial}, rest: value}
 	err := s.cutPieces(&d)
 	if err == nil {
@@ -136,12 +133,12 @@ func (s *shard) slabFor(h header) *slab { return &s.slabs[classOf(h.size())] }
 
 func (s *shard) add(f fingerprint, d *draft) error {
 	slab := s.slabFor(d.header())
-	at, err := slab.push(s.arena)
+	at, err := slab.place(s.arena)
 	if err != nil {
 		return err
 	}
 	if err := s.insert(f, at); err != nil {
-		slab.pop(s.arena)
+		s.vacate(slab, at)
 		return err
 	}
 	d.writeTo(s.record(at))
@@ -153,16 +150,16 @@ func (s *shard) replace(c cursor, d *draft) error {
 	old := s.record(at)
 	oldPieces, _ := old.value()
 	d.flags |= old.header() & flagReferenced
-	if slab := s.slabFor(d.header()); slab == s.slabFor(old.header()) {
+	if slab, oldSlab := s.slabFor(d.header()), s.slabFor(old.header()); slab == oldSlab {
 		d.writeTo(old)
 	} else {
-		to, err := slab.push(s.arena)
+		to, err := slab.place(s.arena)
 		if err != nil {
 			return err
 		}
 		d.writeTo(s.record(to))
 		c.point(to)
-		s.vacate(at)
+		s.vacate(oldSlab, at)
 	}
 	s.removePieces(oldPieces)
 	return nil
@@ -191,15 +188,16 @@ func (s *shard) removePieces(p pieces) {
 func (s *shard) removeRecord(c cursor) {
 	at := c.slot().address()
 	s.remove(c)
-	s.vacate(at)
+	s.vacate(s.slabFor(s.record(at).header()), at)
 }
 
-// vacate fills the place of a record that no slot names any more.
-func (s *shard) vacate(hole address) {
-	slab := s.slabFor(s.record(hole).header())
-	if last := slab.last(); last != hole {
-		s.cursorOf(last).point(hole)
-		copy(s.record(hole), s.record(last)[:slab.size])
+// vacate gives up a place in a slab that no slot names.
+func (s *shard) vacate(slab *slab, at address) {
+	s.record(at).makeHole()
+	for slab.addHole(at); slab.hasTooManyHoles(); slab.pop(s.arena) {
+		if to, last := slab.takeHole(), slab.last; to != last {
+			s.cursorOf(last).point(to)
+			copy(s.record(to), s.record(last)[:slab.size])
+		}
 	}
-	slab.pop(s.arena)
 }

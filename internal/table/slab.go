@@ -1,6 +1,9 @@
 package table
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
 const (
 	granule   = 8 // records start at multiples of this
@@ -26,16 +29,28 @@ func makeClasses() (sizes []int, index []uint8) {
 
 func classOf(size int) int { return int(classIndex[(size+granule-1)/granule]) }
 
-// A slab is an array of the records of one class, laid over pages. It has no
-// holes: its last record moves into the place of one that is removed. So every
-// page but the last is full, at all times, and there is never garbage to collect
-// or a page that a few survivors keep from another class.
+// A slab is an array of the records of one class, laid over pages. Its last record
+// moves into the place of one that is removed. So every page but the last is full,
+// and there is never garbage to collect or a page that a few survivors keep from
+// another class.
+//
+// A move costs several cache misses, and where values change their size a place is
+// soon wanted again. So a few places are left as holes for the next records.
 type slab struct {
-	pages   []page // just enough for count records
-	count   int
-	size    int // of one record
+	count   int     // of places, holes included
+	last    address // of the last place
+	size    int     // of one record
 	perPage int
+	pages   []page // just enough for count records
+
+	holeCount int
+	holes     [maxHoles + 1]address
 }
+
+const (
+	maxHoles       = 7
+	recordsPerHole = 64 // at least, so that holes keep no page from an emptied slab
+)
 
 func newSlabs() []slab {
 	slabs := make([]slab, len(classSizes))
@@ -49,25 +64,45 @@ func (s *slab) address(i int) address {
 	return s.pages[i/s.perPage].address() + address(i%s.perPage*s.size)
 }
 
-func (s *slab) last() address { return s.address(s.count - 1) }
-
-// push makes room for one more record, at the end.
-func (s *slab) push(a *arena) (address, error) {
-	if s.count == len(s.pages)*s.perPage {
+// place makes room for one more record.
+func (s *slab) place(a *arena) (address, error) {
+	switch {
+	case s.holeCount > 0:
+		s.holeCount--
+		return s.holes[s.holeCount], nil
+	case s.count < len(s.pages)*s.perPage:
+		s.last += address(s.size)
+	default:
 		p, err := a.alloc()
 		if err != nil {
 			return 0, err
 		}
-		s.pages = append(s.pages, p)
+		s.pages, s.last = append(s.pages, p), p.address()
 	}
 	s.count++
-	return s.last(), nil
+	return s.last, nil
 }
 
-// pop forgets the last record.
+func (s *slab) addHole(at address) { s.holes[s.holeCount], s.holeCount = at, s.holeCount+1 }
+
+func (s *slab) hasTooManyHoles() bool { return s.holeCount > min(maxHoles, s.count/recordsPerHole) }
+
+// takeHole returns a hole to be filled from the last place: that place itself, if it is one.
+func (s *slab) takeHole() address {
+	i := max(slices.Index(s.holes[:s.holeCount], s.last), 0)
+	taken := s.holes[i]
+	s.holeCount--
+	s.holes[i] = s.holes[s.holeCount]
+	return taken
+}
+
+// pop forgets the last place.
 func (s *slab) pop(a *arena) {
 	s.count--
-	if s.count == (len(s.pages)-1)*s.perPage {
-		a.free(pop(&s.pages))
+	if s.last -= address(s.size); s.count > (len(s.pages)-1)*s.perPage {
+		return
+	}
+	if a.free(pop(&s.pages)); s.count > 0 {
+		s.last = s.address(s.count - 1)
 	}
 }

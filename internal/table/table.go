@@ -43,7 +43,7 @@ var (
 // and slabs, all built of equal pages from one arena. A read shares one shard's
 // lock for two cache misses, the slot and the record, and copies the value out.
 // Nothing outside the lock ever points into the arena, so a writer is free to
-// move records, and it does: each removal is filled at once (see slab) and the
+// move records, and it does: all but a few gaps are filled at once (see slab) and the
 // index grows and shrinks a page at a time (see index). There is no background
 // compaction to fall behind, and no operation whose cost grows with the table.
 //
@@ -62,8 +62,9 @@ type Table struct {
 	limit   int64
 	evicted atomic.Bool
 
-	_        [64]byte // every read uses the fields above, and writes change the one below
+	_        [64]byte // every read uses the fields above, and writes change those below
 	removals atomic.Uint64
+	pins     pins
 }
 
 // New returns an empty table that aims to stay within limit bytes. It takes
@@ -148,34 +149,20 @@ func (t *Table) Prefetch(hashes []uint64, keys [][]byte) {
 	}
 }
 
-// Put sets key's value, or records its absence if value is nil, and pins the
-// entry. If it fails, the old entry stays.
-func (t *Table) Put(hash uint64, key, value []byte) error {
+// Put sets key's value, or records its absence if value is nil. The entry is pinned
+// until Unpin reaches the write's number, which must not be below that of the key's
+// last write. If Put fails, the old entry stays.
+func (t *Table) Put(number, hash uint64, key, value []byte) error {
+	flags := header(t.pins.join(number)) << generationShift
+	if value == nil {
+		flags, value = flags|flagAbsent, t.pins.noteAbsence(number, hash, key)
+	}
 	s, f := t.locate(hash, key)
 	s.mu.Lock()
-	err := s.put(f, key, value, flagPinned)
+	err := s.put(f, key, value, flags)
 	s.mu.Unlock()
 	t.reclaim(len(key) + len(value))
 	return err
-}
-
-// Unpin lets key's entry be evicted. If the entry only records an absence, it is
-// removed at once.
-func (t *Table) Unpin(hash uint64, key []byte) {
-	s, f := t.locate(hash, key)
-	size := 0
-	s.mu.Lock()
-	if c, ok := s.lookup(f, key, 0); ok {
-		if r := s.record(c.slot().address()); r.header().has(flagAbsent) {
-			s.removeEntry(c)
-			t.voidTickets(s)
-		} else {
-			r.clear(flagPinned)
-			size = r.size()
-		}
-	}
-	s.mu.Unlock()
-	t.reclaim(size)
 }
 
 // A Ticket lets a value that was read from slower storage be cached without
@@ -192,11 +179,15 @@ func (t *Table) voidTickets(s *shard) { s.removed = Ticket(t.removals.Add(1)) }
 // nothing, if key may have had one since the ticket was taken. An entry that
 // does not fit counts as evicted.
 func (t *Table) Fill(ticket Ticket, hash uint64, key, value []byte) bool {
+	var flags header
+	if value == nil {
+		flags = flagAbsent
+	}
 	s, f := t.locate(hash, key)
 	s.mu.Lock()
 	_, held := s.lookup(f, key, 0)
 	valid := ticket >= s.removed
-	if !held && valid && s.put(f, key, value, 0) != nil {
+	if !held && valid && s.put(f, key, value, flags) != nil {
 		t.evicted.Store(true)
 	}
 	s.mu.Unlock()

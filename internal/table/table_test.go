@@ -5,7 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -51,8 +54,9 @@ func valueOf(variant, size int) []byte { return noise[variant%(1<<19):][:size] }
 
 func put(t testingT, table *Table, i int, value []byte) {
 	hash, key := keyOf(i)
-	must(t, table.Put(hash, key, value))
-	table.Unpin(hash, key)
+	number := table.pins.saved.Load() + 1
+	must(t, table.Put(number, hash, key, value))
+	table.Unpin(number)
 }
 
 func get(table *Table, i int) ([]byte, bool) {
@@ -70,10 +74,15 @@ func checkStructure(t testingT, table *Table) {
 		records, pieceRecords, piecesNamed, slots := 0, 0, 0, 0
 		for _, slab := range s.slabs {
 			pages += len(slab.pages)
-			records += slab.count
+			records += slab.count - slab.holeCount
 			for j := range slab.count {
-				s.cursorOf(slab.address(j))
 				r := s.record(slab.address(j))
+				if isHole := slices.Contains(slab.holes[:slab.holeCount], slab.address(j)); isHole != (r.header() == hole) {
+					t.Fatalf("a place with header %x is listed as a hole: %v", r.header(), isHole)
+				} else if isHole {
+					continue
+				}
+				s.cursorOf(slab.address(j))
 				p, _ := r.value()
 				piecesNamed += int(p.count)
 				if r.header().has(flagPiece) {
@@ -100,7 +109,7 @@ func checkStructure(t testingT, table *Table) {
 type model struct {
 	table  *Table
 	values map[string][]byte
-	pinned map[string]bool
+	pinned map[string]uint64 // until which number
 }
 
 func (m *model) check(t *rapid.T) {
@@ -110,7 +119,7 @@ func (m *model) check(t *rapid.T) {
 		got, answer := m.table.Get([]byte("x"), xxh3.HashString(key), []byte(key))
 		ok := answer != Unknown
 		switch {
-		case !ok && (m.pinned[key] || !m.table.Evicted()):
+		case !ok && (m.pinned[key] > 0 || !m.table.Evicted()):
 			t.Fatalf("lost %q", key)
 		case ok && ((answer == Absent) != (want == nil) || got[0] != 'x' || !bytes.Equal(got[1:], want)):
 			t.Fatalf("wrong value for %q", key)
@@ -134,12 +143,14 @@ func TestAgreesWithAMap(t *testing.T) {
 		rapid.IntRange(2*pieceSize-2, 2*pieceSize+2), rapid.IntRange(0, 1<<20+1))
 	rapid.Check(t, func(t *rapid.T) {
 		limit := rapid.SampledFrom([]int64{1, 256 << 10, 1 << 30}).Draw(t, "limit")
-		m := model{open(t, limit, rapid.IntRange(1, 3).Draw(t, "shards")), map[string][]byte{}, map[string]bool{}}
+		m := model{open(t, limit, rapid.IntRange(1, 3).Draw(t, "shards")), map[string][]byte{}, map[string]uint64{}}
+		var written, saved uint64
 		write := func(t *rapid.T, value []byte) {
 			key := keys.Draw(t, "key")
 			m.table.Prefetch([]uint64{xxh3.Hash(key)}, [][]byte{key})
-			must(t, m.table.Put(xxh3.Hash(key), key, value))
-			m.values[string(key)], m.pinned[string(key)] = value, true
+			written++
+			must(t, m.table.Put(written, xxh3.Hash(key), key, value))
+			m.values[string(key)], m.pinned[string(key)] = value, written
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"":       m.check,
@@ -148,12 +159,10 @@ func TestAgreesWithAMap(t *testing.T) {
 				write(t, valueOf(rapid.IntRange(0, 999).Draw(t, "variant"), sizes.Draw(t, "size")))
 			},
 			"unpin": func(t *rapid.T) {
-				key := keys.Draw(t, "key")
-				m.table.Unpin(xxh3.Hash(key), key)
-				delete(m.pinned, string(key))
-				if m.values[string(key)] == nil {
-					delete(m.values, string(key))
-				}
+				saved = rapid.Uint64Range(saved, written).Draw(t, "through")
+				m.table.Unpin(saved)
+				maps.DeleteFunc(m.pinned, func(_ string, number uint64) bool { return number <= saved })
+				maps.DeleteFunc(m.values, func(key string, value []byte) bool { return value == nil && m.pinned[key] == 0 })
 			},
 		})
 	})
@@ -191,7 +200,7 @@ func TestEvictionKeepsTheLimitAndSparesHotAndPinnedKeys(t *testing.T) {
 	const limit, hot = 2 << 20, 100
 	table := open(t, limit, 2)
 	hash, pinned := keyOf(-1)
-	must(t, table.Put(hash, pinned, nil))
+	must(t, table.Put(math.MaxUint64, hash, pinned, nil))
 	misses := 0
 	for i := hot; i < 150_000; i++ {
 		put(t, table, i, valueOf(i, 33+i%64))
@@ -205,6 +214,28 @@ func TestEvictionKeepsTheLimitAndSparesHotAndPinnedKeys(t *testing.T) {
 	}
 	if _, ok := get(table, -1); !ok || misses > 2*hot || !table.Evicted() || table.Len() < limit/200 {
 		t.Errorf("pinned key held: %v; %d misses of hot keys; %d entries", ok, misses, table.Len())
+	}
+	checkStructure(t, table)
+}
+
+func TestEvictionKeepsTheLimitWhileStorageIsAlwaysBehind(t *testing.T) {
+	const limit, behind = 2 << 20, 2000
+	table := open(t, limit, 2)
+	for i := 1; i < 150_000; i++ {
+		hash, key := keyOf(i)
+		must(t, table.Put(uint64(i), hash, key, valueOf(i, 33+i%64)))
+		if i <= behind {
+			continue
+		}
+		if _, ok := get(table, i-behind); !ok {
+			t.Fatalf("write %d was evicted before it was saved", i-behind)
+		}
+		if i%100 == 0 {
+			table.Unpin(uint64(i - behind))
+		}
+		if used := table.arena.used.Load() * pageSize; used > limit*5/4 {
+			t.Fatalf("%d bytes in use after %d writes", used, i)
+		}
 	}
 	checkStructure(t, table)
 }
@@ -238,10 +269,10 @@ func TestAFailedPutChangesNothing(t *testing.T) {
 	defer func() { must(t, table.Close()) }()
 	put(t, table, 0, []byte("old"))
 	hash, key := keyOf(0)
-	if err := table.Put(hash, key, make([]byte, stride)); !errors.Is(err, ErrFull) {
+	if err := table.Put(2, hash, key, make([]byte, stride)); !errors.Is(err, ErrFull) {
 		t.Errorf("a value larger than the arena: %v", err)
 	}
-	if err := table.Put(hash, make([]byte, MaxKeySize+1), nil); !errors.Is(err, ErrTooLarge) {
+	if err := table.Put(2, hash, make([]byte, MaxKeySize+1), nil); !errors.Is(err, ErrTooLarge) {
 		t.Errorf("an oversized key: %v", err)
 	}
 	if got, _ := get(table, 0); string(got) != "old" {
@@ -311,10 +342,9 @@ func TestReadersSeeWholeCurrentValuesWhileRecordsMove(t *testing.T) {
 					for n := w; n < keys*rounds; n += writers {
 						i := n % keys
 						hash, key := keyOf(i)
-						if err := table.Put(hash, key, versioned(i, written[i].Load()+1)); err != nil {
+						if err := table.Put(0, hash, key, versioned(i, written[i].Load()+1)); err != nil {
 							t.Error(err)
 						}
-						table.Unpin(hash, key)
 						written[i].Add(1)
 					}
 				})
@@ -353,7 +383,7 @@ func TestCloseIsSafeBesideReadersAndWriters(t *testing.T) {
 		}
 	})
 	running.Go(func() {
-		for hash, key := keyOf(1); !errors.Is(table.Put(hash, key, nil), ErrClosed); {
+		for hash, key := keyOf(1); !errors.Is(table.Put(2, hash, key, nil), ErrClosed); {
 		}
 	})
 	must(t, table.Close())
