@@ -112,27 +112,39 @@ func TestImportGoesOnWhereItStopped(t *testing.T) {
 	}
 }
 
-// The cluster is a queue in front of a server of a fixed rate, and then a delay.
+// The cluster is a queue in front of a server of a fixed rate, and then a delay, which
+// may change on the way as it does when the leader moves.
 func TestWindowFillsThePathWithoutALongQueue(t *testing.T) {
 	for _, path := range []struct {
-		delay     time.Duration
-		perSecond int
-	}{{time.Millisecond, 50e6}, {150 * time.Millisecond, 10e6}, {300 * time.Millisecond, 40e6}} {
+		first, delay time.Duration
+		perSecond    int
+	}{
+		{time.Millisecond, time.Millisecond, 50e6}, {150 * time.Millisecond, 150 * time.Millisecond, 10e6}, {300 * time.Millisecond, 300 * time.Millisecond, 40e6},
+		{80 * time.Millisecond, 200 * time.Millisecond, 20e6}, {200 * time.Millisecond, 80 * time.Millisecond, 20e6},
+	} {
 		type flight struct{ sent, answered time.Time }
 		var flights []flight
 		var free time.Time
 		var bytes int
 		var longest time.Duration
 		w, start := window{size: firstWindow, queue: DefaultQueue}, time.Now()
-		for now := start; now.Sub(start) < 20*time.Second; {
+		settled := 15 * time.Second
+		if path.first != path.delay {
+			settled += 20 * time.Second
+		}
+		for now := start; now.Sub(start) < settled+5*time.Second; {
 			for len(flights) > 0 && (w.full() || flights[0].answered.Before(now)) {
 				w.give(flights[0].sent, flights[0].answered, batchBytes)
 				now, flights = later(now, flights[0].answered), flights[1:]
 			}
 			now = now.Add(w.take(now, batchBytes))
 			free = later(free, now).Add(batchBytes * time.Second / time.Duration(path.perSecond))
-			flights = append(flights, flight{now, free.Add(path.delay)})
-			if now.Sub(start) > 15*time.Second {
+			delay := path.delay
+			if now.Sub(start) < 5*time.Second {
+				delay = path.first
+			}
+			flights = append(flights, flight{now, free.Add(delay)})
+			if now.Sub(start) > settled {
 				bytes, longest = bytes+batchBytes, max(longest, free.Sub(now))
 			}
 		}

@@ -117,12 +117,6 @@ func (l *Loader) send(ctx context.Context) error {
 	if b == nil {
 		return nil
 	}
-	if l.window.needsDraining(time.Now()) {
-		if err := l.collectWhile(ctx, l.busy); err != nil {
-			return err
-		}
-		l.window.drained(time.Now())
-	}
 	err := l.collectWhile(ctx, func() bool {
 		for len(b.behind) > 0 && b.behind[0].collected {
 			b.behind = b.behind[1:]

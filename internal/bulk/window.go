@@ -14,9 +14,12 @@ const (
 	// which a holder counts as late (R10), even if all of it is in front of one.
 	DefaultQueue = 30 * time.Millisecond
 
-	// drainInterval is how often the latency without a queue is measured afresh. It
+	// dipInterval is how often the latency without a queue is measured afresh. It
 	// changes with the leader's place and with who holds a lease.
-	drainInterval = 20 * time.Second
+	dipInterval = 3 * time.Second
+
+	// A dip takes one round to send, one to be answered, and one to fade from the answers.
+	dipRounds = 3
 
 	// burst is how far sending may catch up at once after a late wake-up.
 	burst = 4 * time.Millisecond
@@ -30,12 +33,17 @@ const (
 // costs the slowest node its lease. This one grows while there is no queue and
 // shrinks when there is, once a round trip. It judges by the quickest answer of
 // each round trip, which a passing hiccup does not move.
+//
+// To see the latency without a queue, it dips now and then to a little less than
+// fills the path. A full stop would cost far more, and be followed by a burst.
 type window struct {
 	size, used int
 	queue      time.Duration // the one to aim for
 
-	base       time.Duration // the least latency since the window was last drained
-	measuredAt time.Time     // when that was
+	base     time.Duration // the least latency since the last dip that has ended
+	nextBase time.Duration // since the last dip began
+	dippedAt time.Time
+	dipping  int // rounds to go
 
 	roundStart time.Time
 	least      time.Duration // in this round; zero before its first answer
@@ -43,12 +51,12 @@ type window struct {
 	nextSend time.Time
 }
 
-func (w *window) full() bool { return w.used >= w.size }
-
-func (w *window) needsDraining(now time.Time) bool { return now.Sub(w.measuredAt) >= drainInterval }
-
-// drained says that nothing is in flight.
-func (w *window) drained(now time.Time) { w.measuredAt, w.roundStart, w.least = now, time.Time{}, 0 }
+func (w *window) full() bool {
+	if w.dipping == dipRounds {
+		return float64(w.used) > 0.85*float64(w.size)*float64(w.base)/float64(w.base+w.queue)
+	}
+	return w.used >= w.size
+}
 
 // take counts bytes as in flight, and returns how long to wait before sending them.
 // Spreading a window over its round trip keeps it from arriving as one burst.
@@ -67,16 +75,29 @@ func (w *window) give(sent, answered time.Time, bytes int) {
 	w.used -= bytes
 	latency := max(answered.Sub(sent), 1)
 	if w.roundStart.IsZero() {
-		w.base, w.roundStart = math.MaxInt64, answered
+		w.base, w.nextBase, w.roundStart, w.dippedAt = latency, latency, answered, answered
 	}
-	w.base = min(w.base, latency)
+	w.base, w.nextBase = min(w.base, latency), min(w.nextBase, latency)
 	if w.least == 0 || latency < w.least {
 		w.least = latency
 	}
 	if sent.After(w.roundStart) {
-		w.resize()
-		w.roundStart, w.least = answered, 0
+		w.endRound(answered)
 	}
+}
+
+func (w *window) endRound(now time.Time) {
+	switch {
+	case w.dipping > 0:
+		if w.dipping--; w.dipping == 0 {
+			w.base = w.nextBase
+		}
+	case now.Sub(w.dippedAt) >= dipInterval:
+		w.dipping, w.dippedAt, w.nextBase = dipRounds, now, math.MaxInt64
+	default:
+		w.resize()
+	}
+	w.roundStart, w.least = now, 0
 }
 
 func (w *window) resize() {

@@ -163,7 +163,11 @@ func (r *Replica) watchLeader(elapsed time.Duration) {
 	t.slowness.Cap(slowLeaderPatiences*patience + patience/2)
 	gone := leader != r.self && (leader.Peer != r.lead.Leader || r.awake > leader.heard+beat+patience+excuse)
 	stranded := r.lead.Ballot.Quorum == wire.Joined && r.awake > t.quorumAt+beat+patience
+	suspected := t.suspects
 	t.suspects = gone || stranded || overdue > patience || t.slowness.Over(slowLeaderPatiences*patience)
+	if t.suspects && !suspected {
+		r.cfg.Log.Info("suspecting the leader", "leader", leader.Node, "unheard", r.awake-leader.heard, "stranded", stranded, "overdue", overdue, "patience", patience)
+	}
 
 	if overdue > patience/2 {
 		t.calmSince = r.awake
