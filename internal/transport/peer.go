@@ -53,7 +53,10 @@ func (t *Transport) startPeer(name wire.NodeID, address string) *peer {
 }
 
 func (p *peer) dial(ctx context.Context) (net.Conn, error) {
-	return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", p.address)
+	dialer := net.Dialer{Timeout: dialTimeout, Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) { avoidPacing(int(fd)) })
+	}}
+	return dialer.DialContext(ctx, "tcp", p.address)
 }
 
 // greet secures a dialled connection and says hello. The connection is closed
