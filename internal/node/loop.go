@@ -278,7 +278,7 @@ func (l *loop) shut() {
 
 // deliver blocks while the message's inbox is full.
 func (l *loop) deliver(m *wire.Message) {
-	l.lanes[m.Body.Lane()].Put(m, transport.Weight(m))
+	l.lanes[m.Body.Lane()].Put(m, m.Weight())
 }
 
 // leave starts the handover, and returns a channel that is closed at its end.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -24,6 +25,9 @@ const (
 	// A leader that is never overdue for long, but often a little, is suspected once
 	// that adds up to this many patiences.
 	slowLeaderPatiences = 4
+
+	// firstWindow is what TCP lets a quiet connection carry in its first round trip.
+	firstWindow = 14 << 10
 
 	// A restart by R14 first listens for this long. Each further disk makes it safer,
 	// and an old disk may not even know of all the voters.
@@ -54,6 +58,9 @@ type takeover struct {
 	slowness   health.Lateness
 	quorumAt   time.Duration // when a majority of joined voters was last heard
 	suspects   bool
+
+	slowStart      time.Duration // see allowSlowStart
+	slowStartUntil time.Duration
 
 	promises timer
 	recovery paxos.Recovery
@@ -105,8 +112,26 @@ func (r *Replica) follow(lead wire.Lead) {
 	r.lead, r.leader = lead, nil
 	t.suspects, t.slowness = false, 0
 	t.progressAt = r.awake + r.farthest() // time for phase 1
+	r.allowSlowStart()
 	r.origin.rewind(r.awake)
 	r.cfg.Log.Info("following", "leader", lead.Leader.Node, "ballot", lead.Ballot, "turn", lead.Turn)
+}
+
+// allowSlowStart gives a new leader time for its backlog. Its connections have been quiet,
+// and TCP may take a round trip for each doubling of their rate. The next leader would
+// have to start again from nothing, so under load one takeover would lead to another.
+func (r *Replica) allowSlowStart() {
+	t, backlog := &r.takeover, uint(r.pressure.received.bytes/2)
+	t.slowStart = time.Duration(bits.Len(backlog/firstWindow)) * r.farthest()
+	t.slowStartUntil = r.awake + 2*t.slowStart
+}
+
+// startExcuse returns how much lateness may be due to a slow start, now.
+func (r *Replica) startExcuse() time.Duration {
+	if r.awake < r.takeover.slowStartUntil {
+		return r.takeover.slowStart
+	}
+	return 0
 }
 
 func (r *Replica) adopt(lead wire.Lead) {
@@ -150,7 +175,7 @@ func (r *Replica) watchLeader(elapsed time.Duration) {
 	}
 	leader := r.peer(r.lead.Leader.Node)
 	roundTrip, excuse := r.roundTrip(r.self, leader), 2*r.generalDelay()
-	overdue := r.awake - t.progressAt - probeInterval - roundTrip - excuse - r.queueExcuse(leaderQueueExcuse)
+	overdue := r.awake - t.progressAt - probeInterval - roundTrip - excuse - max(r.queueExcuse(leaderQueueExcuse), r.startExcuse())
 	patience := r.patience(roundTrip)
 
 	weight := health.Punctual

@@ -201,7 +201,7 @@ func (r *Replica) watchHolders(elapsed time.Duration) {
 // only be waiting for the log. One that has gone quiet too is itself to blame.
 func (r *Replica) lateness(p *peer) health.Weight {
 	p.lag = r.timeline.Lag(r.awake, p.report.Received)
-	behind := p.cluster != r.cluster || p.lag > r.expectedLag(p)+r.queueExcuse(holderQueueExcuse)
+	behind := p.cluster != r.cluster || p.lag > r.expectedLag(p)+max(r.queueExcuse(holderQueueExcuse), r.startExcuse())
 	switch {
 	case p.silent || (behind && r.awake > p.heard+2*lateSlack):
 		return health.Frozen

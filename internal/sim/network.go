@@ -17,6 +17,7 @@ type Link struct {
 	held     []*wire.Message           // kept back by a cut that holds
 	clearAt  [wire.Lanes]time.Duration // when the lane's last ordered message arrives
 	sentAt   [wire.Lanes]time.Duration // when the lane last sent a packet
+	windows  [wire.Lanes]window
 }
 
 // Faults is what can be wrong with a link.
@@ -29,6 +30,10 @@ type Faults struct {
 	// PacketLoss is loss as it looks through TCP: the lane stops until the
 	// packet has been sent again.
 	PacketLoss float64
+
+	// FirstWindow, if set, is how many bytes a lane that has been quiet may carry
+	// in a round trip. That doubles for as long as it is used, as in TCP's slow start.
+	FirstWindow int
 
 	cut CutKind
 }
@@ -162,11 +167,32 @@ func (l *Link) send(m *wire.Message) {
 // node by then, as one passed on by a third node would.
 func (l *Link) carry(m *wire.Message, late time.Duration) {
 	w, lane := l.from.world, m.Body.Lane()
-	if l.sentAt[lane] != w.now { // Messages sent at one instant share a packet.
-		l.sentAt[lane] = w.now
-		l.clearAt[lane] = max(l.clearAt[lane], w.now+l.trip(lane))
+	leaves := w.now
+	if l.FirstWindow > 0 {
+		leaves = l.windows[lane].admit(w.now, m.Weight(), l.FirstWindow, w.RoundTrip(l.from, l.to))
+	}
+	if l.sentAt[lane] != leaves { // Messages sent at one instant share a packet.
+		l.sentAt[lane] = leaves
+		l.clearAt[lane] = max(l.clearAt[lane], leaves+l.trip(lane))
 	}
 	w.events.push(l.clearAt[lane]+late, w.newDelivery(l, m).arrive)
+}
+
+// A window is what a lane may send in the round trip that began at a time.
+type window struct {
+	began      time.Duration
+	size, used int
+}
+
+// admit returns when the last of a message's bytes may leave.
+func (c *window) admit(now time.Duration, bytes, first int, roundTrip time.Duration) time.Duration {
+	if now >= c.began+roundTrip {
+		*c = window{began: now, size: max(first, c.size/2, 2*c.used)}
+	}
+	for c.used += bytes; c.used > c.size; {
+		*c = window{began: c.began + roundTrip, size: 2 * c.size, used: c.used - c.size}
+	}
+	return max(now, c.began)
 }
 
 func (l *Link) trip(lane wire.Lane) time.Duration {

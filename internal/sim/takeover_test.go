@@ -104,3 +104,35 @@ func TestJoinsDoNotPileUp(t *testing.T) {
 		}
 	})
 }
+
+// The ways to and from a backup are quiet until it leads, and must then carry the whole
+// backlog. That it is slow at first is no reason to replace it in turn.
+func TestTakeoverUnderLoadOverQuietConnections(t *testing.T) {
+	value := strings.Repeat("v", 2<<10)
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newTrial(w, 0)
+		var heavy func() // 1 MB a second
+		heavy = func() {
+			for _, n := range c.Others(c.leader) {
+				n.send("SET", c.unique(), value)
+			}
+			if !c.load.stopped {
+				c.After(8*ms, heavy)
+			}
+		}
+		heavy()
+		for _, window := range []int{1 << 20, 14 << 10} { // the leader's connections start open
+			c.Links().Set("slow start", func(l *Link) { l.FirstWindow = window })
+			c.Run(1500 * ms)
+		}
+		c.mark()
+		c.leader.Pause()
+		c.Run(3 * time.Second)
+		f := c.finish(c.Others(c.leader))
+		if changes := c.leaderChanges(); changes > 4 {
+			c.Failf("too slow: four nodes saw %d changes of leader", changes)
+		}
+		c.atMost("write stall", f.Stall, 1600*ms)
+		c.readsStayedLocal(f)
+	})
+}

@@ -91,29 +91,3 @@ func reuse(buf []byte) []byte {
 	}
 	return buf[:0]
 }
-
-// Weight is roughly the memory that m keeps alive.
-func Weight(m *wire.Message) int {
-	weight := 256
-	var entries []wire.Entry
-	switch b := m.Body.(type) {
-	case *wire.Append:
-		entries = b.Entries
-	case *wire.Promise:
-		entries = b.Entries
-	case *wire.Submit:
-		for i := range b.Writes {
-			weight += b.Writes[i].Size()
-		}
-	case *wire.Query:
-		weight += len(b.Command)
-	case *wire.Answer:
-		weight += len(b.Reply)
-	case *wire.Traffic:
-		weight += 64 * (len(b.Local.Keys) + len(b.Forwarded.Keys) + len(b.Writes.Keys))
-	}
-	for i := range entries {
-		weight += entries[i].Size()
-	}
-	return weight
-}

@@ -54,7 +54,7 @@ func FuzzPeerInput(f *testing.F) {
 		}
 		port.opts.Deliver = func(m *wire.Message) {
 			again, err := codec.ParseMessage(codec.AppendMessage(nil, m))
-			if err != nil || !reflect.DeepEqual(m, again) || m.Body.Lane() != h.Lane || Weight(m) <= 0 {
+			if err != nil || !reflect.DeepEqual(m, again) || m.Body.Lane() != h.Lane || m.Weight() <= 0 {
 				t.Errorf("%+v on lane %d came back as %+v, %v", m, h.Lane, again, err)
 			}
 		}

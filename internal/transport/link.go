@@ -55,7 +55,7 @@ func newLink(p *peer, lane wire.Lane) *link {
 }
 
 func (l *link) send(m *wire.Message) {
-	if l.queue.Offer(m, Weight(m)) {
+	if l.queue.Offer(m, m.Weight()) {
 		l.peer.unwritten.Add(1)
 	} else {
 		l.peer.dropped.Add(1)
@@ -198,7 +198,7 @@ func (l *link) encode(buf []byte, stream *codec.Stream, batch []*wire.Message) [
 		var fits bool
 		if buf, fits = appendMessage(buf, stream, m); !fits {
 			l.peer.dropped.Add(1)
-			l.peer.log.Error("dropped a message that is too large to send", "bytes", Weight(m), "limit", maxPayload)
+			l.peer.log.Error("dropped a message that is too large to send", "bytes", m.Weight(), "limit", maxPayload)
 		}
 	}
 	return buf

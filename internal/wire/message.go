@@ -27,6 +27,32 @@ func (m *Message) Hop(self NodeID) NodeID {
 	return m.To
 }
 
+// Weight is roughly the memory that m keeps alive.
+func (m *Message) Weight() int {
+	weight := 256
+	var entries []Entry
+	switch b := m.Body.(type) {
+	case *Append:
+		entries = b.Entries
+	case *Promise:
+		entries = b.Entries
+	case *Submit:
+		for i := range b.Writes {
+			weight += b.Writes[i].Size()
+		}
+	case *Query:
+		weight += len(b.Command)
+	case *Answer:
+		weight += len(b.Reply)
+	case *Traffic:
+		weight += 64 * (len(b.Local.Keys) + len(b.Forwarded.Keys) + len(b.Writes.Keys))
+	}
+	for i := range entries {
+		weight += entries[i].Size()
+	}
+	return weight
+}
+
 // Body is one of the pointer types in this file.
 type Body interface {
 	// Lane says which connection carries the body.
@@ -227,8 +253,19 @@ func (*Grant) Lane() Lane { return ControlLane }
 // Lane implements Body.
 func (*Rewind) Lane() Lane { return ControlLane }
 
-// Lane implements Body.
-func (*Promise) Lane() Lane { return LogLane }
+// Lane implements Body. A takeover waits for promises, and most are short. On the log's
+// lane they would queue behind the writes that are sent to the new leader, on a
+// connection that has been quiet until then and is slow to start.
+func (p *Promise) Lane() Lane {
+	const short = 8 << 10
+	size := 0
+	for i := range p.Entries {
+		if size += p.Entries[i].Size(); size > short {
+			return LogLane
+		}
+	}
+	return ControlLane
+}
 
 // Lane implements Body.
 func (*Append) Lane() Lane { return LogLane }
