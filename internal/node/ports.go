@@ -33,18 +33,28 @@ func listen(self config.Node) (*ports, error) {
 			return nil, fmt.Errorf("%s cannot listen on its %s address %s: %s (%w)", self.Name, port.field, port.address, remedy(err), err)
 		}
 	}
-	limitUnsent(p.client.(*net.TCPListener))
+	limitUnsent(p.client)
+	widenReceiving(p.peer)
 	return &p, nil
 }
 
 // limitUnsent keeps the kernel from holding megabytes for each client that does not
 // read. Enough of those would use up its memory for sockets, and stall the peers' too.
-// What is on its way is not limited, so a distant client loses no speed. Connections
-// inherit this from their listener, and do without on a system that lacks it.
-func limitUnsent(l *net.TCPListener) {
-	const unsent = 256 << 10
-	if raw, err := l.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsent) })
+// What is on its way is not limited, so a distant client loses no speed.
+func limitUnsent(l net.Listener) { setOption(l, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 256<<10) }
+
+// widenReceiving lets a quiet connection take a new leader's backlog at once, where Linux
+// would start it at 64 KiB a round trip. A low-water mark grows the buffer for good.
+// SO_RCVBUF is often capped far lower, and would stop it from growing further.
+func widenReceiving(l net.Listener) {
+	setOption(l, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 4<<20)
+	setOption(l, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
+}
+
+// setOption sets what a listener's connections inherit. They do without on a system that lacks it.
+func setOption(l net.Listener, level, option, value int) {
+	if raw, err := l.(syscall.Conn).SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), level, option, value) })
 	}
 }
 
