@@ -54,6 +54,7 @@ type Options struct {
 	Memory       int64  // bounds the process; zero means most of the machine's
 	LogRetention int64  // bytes of log to keep; zero means the store's default
 	Skew         clock.Skew
+	Congestion   string // TCP's algorithm between nodes; empty means one that goes by loss
 	Log          *slog.Logger
 
 	// Fatal is called, from any goroutine, when the disk fails. It must end the
@@ -159,7 +160,7 @@ func (n *node) assemble(peerPort net.Listener) {
 		addresses[wire.NodeID(peer.Name)] = peer.Peer
 	}
 	n.peers = transport.Start(peerPort, transport.Options{
-		Cluster: opts.Cluster.Name, Self: self.Node, Addresses: addresses,
+		Cluster: opts.Cluster.Name, Self: self.Node, Addresses: addresses, CongestionControl: opts.Congestion,
 		Deliver: n.deliver, ServeSnapshot: n.snapshots.serve, Security: n.security(), Log: opts.Log,
 	})
 	n.publish()

@@ -53,10 +53,22 @@ func (t *Transport) startPeer(name wire.NodeID, address string) *peer {
 }
 
 func (p *peer) dial(ctx context.Context) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: dialTimeout, Control: func(_, _ string, raw syscall.RawConn) error {
-		return raw.Control(func(fd uintptr) { avoidPacing(int(fd)) })
-	}}
-	return dialer.DialContext(ctx, "tcp", p.address)
+	return (&net.Dialer{Timeout: dialTimeout, Control: p.t.controlCongestion}).DialContext(ctx, "tcp", p.address)
+}
+
+// controlCongestion goes by loss unless told otherwise, whatever the system's default.
+// BBR all but stops each connection for 200 ms in every ten seconds, to measure the
+// round trip, and every write waits for every connection. Any user may have Reno.
+func (t *Transport) controlCongestion(_, _ string, raw syscall.RawConn) error {
+	names := []string{"cubic", "reno"}
+	if t.opts.CongestionControl != "" {
+		names = []string{t.opts.CongestionControl}
+	}
+	return raw.Control(func(fd uintptr) {
+		if err := setCongestionControl(int(fd), names); err != nil && t.opts.CongestionControl != "" {
+			t.complain("cannot have that congestion control: see net.ipv4.tcp_allowed_congestion_control", err)
+		}
+	})
 }
 
 // greet secures a dialled connection and says hello. The connection is closed

@@ -10,5 +10,5 @@ func setAckTimeout(fd int, d time.Duration) error {
 	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(d/time.Second))
 }
 
-// avoidPacing has nothing to do: this system's congestion control goes by loss.
-func avoidPacing(int) {}
+// setCongestionControl has no choice to make on this system.
+func setCongestionControl(int, []string) error { return nil }
