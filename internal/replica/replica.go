@@ -285,6 +285,7 @@ func (r *Replica) Flush() Output {
 		r.steer()
 		r.sendWrites()
 		r.feed()
+		r.standBy()
 		r.choose()
 		// The permit must reflect all that is received before any report says so,
 		// this node's own included (R8, R15).

@@ -62,6 +62,7 @@ type takeover struct {
 	slowStart      time.Duration // see allowSlowStart
 	slowStartUntil time.Duration
 
+	nudges   timer
 	promises timer
 	recovery paxos.Recovery
 
@@ -124,6 +125,21 @@ func (r *Replica) allowSlowStart() {
 	t, backlog := &r.takeover, uint(r.pressure.received.bytes/2)
 	t.slowStart = time.Duration(bits.Len(backlog/firstWindow)) * r.farthest()
 	t.slowStartUntil = r.awake + 2*t.slowStart
+}
+
+// standBy keeps the connections to and from the first backup open. TCP counts its window
+// in packets, and lets it be twice what is used, so small ones will do.
+func (r *Replica) standBy() {
+	const packet = 1400
+	t, rate := &r.takeover, r.pressure.received.bytes
+	if rate < 4*firstWindow || len(t.backups) == 0 || !t.nudges.due(r.awake, time.Duration(packet/rate*float64(time.Second))) {
+		return
+	}
+	for _, p := range r.peers {
+		if p.Node == t.backups[0] || (r.self.Node == t.backups[0] && p.member.Voter) {
+			r.send(p, &wire.Echo{})
+		}
+	}
 }
 
 // startExcuse returns how much lateness may be due to a slow start, now.
