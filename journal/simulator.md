@@ -106,7 +106,7 @@ So the default run is shorter instead: the first 4 trials and 300 seeds (with 20
 ## What it does not model
 - Code takes no time, and a read never runs in the middle of a step of the protocol's loop. Races
   between the gate and the loop are for the gate's own tests.
-- Messages are passed by pointer: no codec, no bandwidth. Torn or flipped bytes are the store's concern.
+- Messages are passed by pointer: no codec, and no bandwidth but in one scenario. Torn or flipped bytes are the store's concern.
 - Only one disk is bad at a time, and none while a promotion or removal is in doubt.
 - No seed brings back a disk from when its node was the only voter. If that node is also cut off for
   a second, it restarts alone and the log forks, in 4 runs of 4: R14 lets a cluster of one trust itself.

@@ -27,6 +27,24 @@ Copilot's second leader would hide even that, but not here: the old leader is al
   a probe is excused twice the time by which a majority's grants are overdue. Stall fell from 1,338 to 827 ms on `kestrel`, and from 2,365 to 1,048 on `wide`.
   On `far` it is still 2.9 s, where a write then takes 1.35 s.
 
+## Narrow links
+The simulator's links had no bandwidth, and a review that gave them some found that **one burst could stop a healthy cluster for good**. Probes wait behind the burst, so the
+leader is replaced. Each ballot then sends the unchosen writes again, and each voter repeated its whole promise every round trip. Patience should have outgrown the queue, and
+did not: only ballots shorter than 2 s widened it, and it halved again while a probe was still on its way.
+
+Now a ballot counts by how long its probes came back, patience shrinks only on their evidence and may grow to 5 minutes (5 s for a leader that is silent), and repeats of a
+promise are paced by its size. Simulated, five voters 100 ms apart, one seed; time from a burst at every node until a new write succeeds:
+
+| each link | burst at each node | before | after |
+|---|---|---|---|
+| 4 Mbit/s | 2 MiB | never (15 minutes, 477 ballots) | 53 s |
+| 16 Mbit/s | 2 MiB | never | 11 s |
+| 50 Mbit/s | 2 MiB | 7 s | 2.7 s |
+| 100 Mbit/s | 15 MiB | never | 13 s |
+| 400 Mbit/s | 15 MiB | 2.8 s | 2.8 s |
+
+That is still two or three times what the links need. The cure for the rest is not to suspect a leader for the network's queue, which nodes cannot yet tell apart from its own.
+
 ## Handing over within a ballot
 A planned change (SIGTERM, `perch leader move`, a better place) could use a new ballot. On paper that costs a write up to a round trip: every node's
 *received* falls back, and the slots in flight are proposed again. Instead the leader names a successor for the slots after its last, in the

@@ -16,11 +16,18 @@ const (
 	// be little more than the network's ordinary spikes.
 	basePatience = 100 * time.Millisecond
 
-	// Patience doubles, up to a limit, for each ballot that lasts less than
+	// Patience doubles for each ballot whose probes come back for less than
 	// settledBallot, and halves again for each calmSpell in which half would have done.
-	settledBallot   = 2 * time.Second
-	calmSpell       = time.Second
-	longestPatience = 5 * time.Second
+	settledBallot = 2 * time.Second
+	calmSpell     = time.Second
+	mostHasty     = 16
+
+	// Every ballot sends the unchosen writes again. On a narrow link they queue behind
+	// the last ballot's, and patience must be able to outlast a full queue.
+	longestPatience = 5 * time.Minute
+
+	// Reports do not wait in that queue, so silence is excused for this long at most.
+	longestSilence = 5 * time.Second
 
 	// A leader that is never overdue for long, but often a little, is suspected once
 	// that adds up to this many patiences.
@@ -35,6 +42,10 @@ const (
 
 	// A promise carries about this much of the tail at a time.
 	promiseBytes = 16 << 20
+
+	// Repeats of a promise take no more than this many bytes a second. The first is
+	// more often slow than lost.
+	repeatRate = 64 << 10
 )
 
 // takeover is a voter's part in replacing the leader.
@@ -63,7 +74,8 @@ type takeover struct {
 	slowStartUntil time.Duration
 
 	nudges   timer
-	promises timer
+	repeatAt time.Duration // when this node's promise is next sent
+	nextPage wire.Slot     // where it ended, if there was more
 	recovery paxos.Recovery
 
 	// early is what was submitted to this node in the belief that it leads.
@@ -156,10 +168,10 @@ func (r *Replica) adopt(lead wire.Lead) {
 	r.timeline = health.Timeline{}
 	r.counters.Ballots++
 	// A restart takes a few ballots however patient its voters are.
-	if r.awake < t.ballotAt+settledBallot && r.lead.Ballot.Quorum == lead.Ballot.Quorum && r.lead.Leader.Node != "" {
-		t.hasty++
+	if r.isVoter() && t.progressAt < t.ballotAt+settledBallot && r.lead.Ballot.Quorum == lead.Ballot.Quorum && r.hasLeader() {
+		t.hasty = min(t.hasty+1, mostHasty)
 	}
-	t.ballotAt, t.calmSince, t.promises, t.recovery = r.awake, r.awake, timer{}, paxos.Recovery{}
+	t.ballotAt, t.calmSince, t.repeatAt, t.recovery = r.awake, r.awake, 0, paxos.Recovery{}
 	if old := r.byName[r.lead.Leader.Node]; old != nil && r.lead.Leader != lead.Leader && r.lead.Ballot.Quorum == wire.Joined {
 		old.shun(r.awake)
 	}
@@ -175,7 +187,7 @@ func (r *Replica) patience(roundTrip time.Duration) time.Duration {
 	if r.cfg.Tuning.Patience > 0 {
 		patience = r.cfg.Tuning.Patience
 	}
-	return max(patience, min(patience<<min(r.takeover.hasty, 16), longestPatience))
+	return max(patience, min(patience<<r.takeover.hasty, longestPatience))
 }
 
 // watchLeader decides whether this voter wants another leader. It goes by its own
@@ -202,17 +214,19 @@ func (r *Replica) watchLeader(elapsed time.Duration) {
 	}
 	t.slowness.Observe(elapsed, weight)
 	t.slowness.Cap(slowLeaderPatiences*patience + patience/2)
-	gone := leader != r.self && (leader.Peer != r.lead.Leader || r.awake > leader.heard+beat+patience+excuse)
-	stranded := r.lead.Ballot.Quorum == wire.Joined && r.awake > t.quorumAt+beat+patience
+	silentFor := beat + min(patience, longestSilence)
+	gone := leader != r.self && (leader.Peer != r.lead.Leader || r.awake > leader.heard+silentFor+excuse)
+	stranded := r.lead.Ballot.Quorum == wire.Joined && r.awake > t.quorumAt+silentFor
 	suspected := t.suspects
 	t.suspects = gone || stranded || overdue > patience || t.slowness.Over(slowLeaderPatiences*patience)
 	if t.suspects && !suspected {
 		r.cfg.Log.Info("suspecting the leader", "leader", leader.Node, "unheard", r.awake-leader.heard, "stranded", stranded, "overdue", overdue, "patience", patience)
 	}
 
-	if overdue > patience/2 {
+	// A leader's own probes cross no link, so it goes by how long slots wait to be chosen.
+	if overdue > patience/2 || r.timeline.Lag(r.awake, r.log.Chosen()) > calmSpell {
 		t.calmSince = r.awake
-	} else if t.hasty > 0 && r.awake > t.calmSince+calmSpell {
+	} else if t.hasty > 0 && t.progressAt > t.calmSince+calmSpell {
 		t.hasty, t.calmSince = t.hasty-1, r.awake
 	}
 }
@@ -224,7 +238,7 @@ func (r *Replica) generalDelay() time.Duration {
 		if p == r.self {
 			return 0
 		}
-		return min(max(r.now.Mono-p.answered-beat-r.roundTrip(r.self, p), 0), longestPatience)
+		return min(max(r.now.Mono-p.answered-beat-r.roundTrip(r.self, p), 0), longestSilence)
 	})
 }
 
@@ -351,16 +365,21 @@ func (r *Replica) promise() {
 	if !r.isVoter() && r.awake < r.takeover.ballotAt+2*r.farthest()+beat {
 		return
 	}
-	if !r.takeover.promises.due(r.awake, r.roundTrip(r.self, owner)+2*beat) {
+	// Slots that the owner may lack are sent along, to save it fetching them.
+	t, after := &r.takeover, max(r.log.Base(), min(r.log.Chosen(), owner.report.Chosen))
+	if r.awake < t.repeatAt && (t.nextPage == 0 || after < t.nextPage) {
 		return
 	}
-	// Slots that the owner may lack are sent along, to save it fetching them.
-	after := max(r.log.Base(), min(r.log.Chosen(), owner.report.Chosen))
-	entries := r.log.Slice(after, r.log.Highest(), promiseBytes)
-	r.send(owner, &wire.Promise{
-		Ballot: r.lead.Ballot, Flags: r.flags() & wire.WholeDisk,
-		After: after, Entries: entries, More: after+wire.Slot(len(entries)) < r.log.Highest(),
-	})
+	p := &wire.Promise{Ballot: r.lead.Ballot, Flags: r.flags() & wire.WholeDisk, After: after}
+	p.Entries = r.log.Slice(after, r.log.Highest(), promiseBytes)
+	t.repeatAt, t.nextPage = r.awake+r.roundTrip(r.self, owner)+2*beat, 0
+	for i := range p.Entries {
+		t.repeatAt += time.Duration(p.Entries[i].Size()) * time.Second / repeatRate
+	}
+	if end := after + wire.Slot(len(p.Entries)); end < r.log.Highest() {
+		p.More, t.nextPage = true, end
+	}
+	r.send(owner, p)
 }
 
 func (r *Replica) onPromise(from *peer, p *wire.Promise) {

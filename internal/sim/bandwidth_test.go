@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// narrow gives the log's lane of every link so many bytes a second. As in package
+// transport, messages queue for it in order, and are dropped once the queue is full.
+func (w *World) narrow(rate int) {
+	const queueLimit = 64 << 20
+	takes := func(bytes int) time.Duration { return time.Duration(bytes) * time.Second / time.Duration(rate) }
+	freeAt := map[*Link]time.Duration{}
+	w.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
+		if m.Body.Lane() != wire.LogLane {
+			return false, 0
+		}
+		wait := max(freeAt[from.Link(to)]-w.Now(), 0)
+		if wait >= takes(queueLimit) {
+			return true, 0
+		}
+		wait += takes(m.Weight())
+		freeAt[from.Link(to)] = w.Now() + wait
+		return false, wait
+	})
+}
+
+// A burst that a link takes seconds to carry makes the leader seem slow, and each new
+// ballot sends all of it again.
+func TestBurstOnNarrowLinksPasses(t *testing.T) {
+	const rate, burst = 512 << 10, 2 << 20
+	value := strings.Repeat("v", 64<<10)
+	for _, voters := range []int{3, 5} {
+		t.Run(fmt.Sprint(voters, " voters"), func(t *testing.T) {
+			scenario(t, Options{Voters: voters, RoundTrip: 100 * ms}, func(w *World) {
+				_, others := w.cast()
+				w.narrow(rate)
+				for _, n := range w.Nodes() {
+					for i := range burst / len(value) {
+						n.send("SET", fmt.Sprint(n, i), value)
+					}
+				}
+				w.Await("writes resume", 2*time.Minute, func() bool { return others[0].Send("SET k v").Wait().OK() })
+			})
+		})
+	}
+}
