@@ -29,6 +29,7 @@ The first 2,000 random seeds found no wrong answer and six hangs. A hostile read
 | review | An old disk from a cluster's one-voter days restarted alone at once: a **fork**. | Every restart by disks first listens for a second, which R4's wait hides. |
 | review | After `perch recover`, a returning voter went on from its own different log: a **fork**. | Forced ballots start an era. A node that had chosen past the era's start sets its data aside. |
 | second review | Two forced recoveries that did not know of each other got the same era: a **fork**. | An era names its parent and has a random tag. Siblings ignore each other. |
+| third review | Only a snapshot's source kept the log after it, for a minute, while a voter asked the leader for that log. Under a heavy load it took **snapshots for ever**. | It catches up from the source, whose offer lasts while it does. |
 
 Our wrong guess was that random faults cover membership. They seldom hit the 100 ms in which a change is in flight; they now aim at it.
 

@@ -50,6 +50,7 @@ type disk struct {
 	checkpoints timer
 
 	source wire.NodeID // of the snapshot that is needed, if any
+	sequel wire.NodeID // of the last one, until this node has caught up with it
 }
 
 type pendingSave struct {
@@ -168,7 +169,7 @@ func (r *Replica) Restore(c *wire.Checkpoint, install func() error) (bool, error
 	r.cfg.Machine.Reload()
 	r.cfg.Log.Info("installed a snapshot", "slot", c.Slot)
 	r.log.Skip(c.Slot)
-	r.disk.source = ""
+	r.disk.source, r.disk.sequel = "", r.disk.source
 
 	overtaken := r.slots
 	r.startFrom(c)

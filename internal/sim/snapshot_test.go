@@ -97,3 +97,28 @@ func TestSnapshotsDoNotCrossAForcedRecovery(t *testing.T) {
 		}
 	})
 }
+
+// Only the peer that sent a snapshot keeps the log that follows it. Under a heavy load the
+// leader has trimmed that by the time any snapshot has arrived.
+func TestVoterCatchesUpFromTheSourceOfItsSnapshot(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{KeepEntries: 8}), func(w *World) {
+		leader, _ := w.cast()
+		source := w.Node("a-2") // a reader, and so the nearest peer of its region's voter
+		behind := w.Node("a-1")
+		if leader == behind {
+			leader = w.Node("b-1")
+			behind.onLoop(fromOperator, func(p *process) { _ = p.replica.MoveLeader(leader.Name) })
+			w.awaitNewLeader(behind)
+		}
+		behind.SwapDisk(&Disk{})
+		load := w.StartLoad("k:", ms, []*Node{leader})
+		behind.Start()
+		w.Await("the voter has caught up", 5*time.Second, func() bool {
+			for _, n := range w.Others(behind, source) {
+				n.TrimLog()
+			}
+			return behind.Serving()
+		})
+		load.Stop()
+	})
+}

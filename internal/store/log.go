@@ -132,7 +132,9 @@ func (l *logDB) tail(from wire.Slot) ([]wire.Entry, error) {
 // Entries implements replica.Archive.
 func (s *Store) Entries(from wire.Slot, limit int) []wire.Entry {
 	entries, _, err := s.log.read(from, limit)
-	s.must(err)
+	if s.must(err); len(entries) > 0 {
+		s.offers.renew(from)
+	}
 	return entries
 }
 

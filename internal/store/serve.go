@@ -17,7 +17,7 @@ import (
 
 const (
 	// resumeWindow is how long both sides keep a broken transfer, and how long
-	// a receiver has to ask for the log that follows a finished one.
+	// a receiver has to ask for more of the log that follows a finished one.
 	resumeWindow = time.Minute
 	maxOffers    = 64
 )
@@ -118,6 +118,17 @@ func (all *offers) putBack(o *offer) {
 	defer all.mu.Unlock()
 	o.senders--
 	o.lastUsed = time.Now()
+}
+
+// renew keeps the offers whose receivers may be the ones reading a slot.
+func (all *offers) renew(read wire.Slot) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, o := range all.all {
+		if o.slot < read {
+			o.lastUsed = time.Now()
+		}
+	}
 }
 
 // oldest returns the lowest slot on offer.

@@ -256,6 +256,23 @@ func TestLogIsTrimmedOnlyBehindTheCheckpointAndOffers(t *testing.T) {
 	}
 }
 
+// The log that follows a large snapshot may take longer to send than an idle offer lasts.
+func TestLogIsKeptWhileAPeerCatchesUpFromASnapshot(t *testing.T) {
+	options := testOptions(vfs.NewMem())
+	options.LogRetention = 512 << 10
+	d := start(t, options)
+	d.fill(100, 1<<10)
+	_, err := start(t, testOptions(vfs.NewMem())).fetch(d.Store, &link{})
+	must(t, err)
+	d.fill(2000, 1<<10)
+	must(t, d.log.db.Flush())
+	sent := time.Now()
+	d.Entries(101, 1)
+	if must(t, d.chores(sent.Add(resumeWindow-time.Nanosecond))); len(d.Entries(102, 1)) == 0 {
+		t.Fatal("the log was trimmed just ahead of the peer")
+	}
+}
+
 func TestDamageMayBeFoundByManyAtOnce(t *testing.T) {
 	s, err := Open(t.TempDir(), Options{Cluster: "kestrel", Node: "use-1", Memory: 64 << 20})
 	must(t, err)

@@ -311,6 +311,12 @@ var table = []mutant{
 	{"mended/ballot_of_a_snapshot", "sim.TestCrashRightAfterASnapshotKeepsItsBallot", wrongAnswer, []patch{
 		{"replica.New", `c.Ballot.Compare(r.lead.Ballot) > 0`, `false`},
 	}},
+	{"mended/log_follows_its_snapshot", "sim.TestVoterCatchesUpFromTheSourceOfItsSnapshot", noProgress, []patch{
+		{"replica.Replica.sequel", `p != nil &&`, `false &&`},
+	}},
+	{"mended/patience_outlasts_a_queue", "sim.TestBurstOnNarrowLinksPasses", noProgress, []patch{
+		{"replica.Replica.adopt", `t.progressAt < t.ballotAt+settledBallot`, `r.awake < t.ballotAt+settledBallot`},
+	}},
 	{"mended/joins_pile_up", "sim.TestJoinsDoNotPileUp", unbounded, []patch{
 		{"replica.Replica.orderAll", `r.isNewJoin(w)`, `w.Join != nil`},
 	}},
