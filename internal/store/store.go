@@ -76,9 +76,10 @@ type Store struct {
 
 	condemning sync.Mutex
 
-	view    atomic.Pointer[view]
-	offers  offers
-	staging staging
+	view     atomic.Pointer[view]
+	retiring chan struct{} // has a value for each replaced table that is still open
+	offers   offers
+	staging  staging
 
 	expected chan expectedKey
 	scrubs   atomic.Uint64 // passes finished
@@ -104,6 +105,7 @@ var errClosed = errors.New("the store is closed")
 func Open(dir string, options Options) (*Store, error) {
 	options = options.withDefaults()
 	s := &Store{options: options, folder: folder{options.FS, dir}, expected: make(chan expectedKey, maxExpected)}
+	s.retiring = make(chan struct{}, maxRetiring)
 	var err error
 	if s.lock, err = s.folder.lock(); err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -286,4 +287,17 @@ func TestDamageMayBeFoundByManyAtOnce(t *testing.T) {
 	}
 	finders.Wait()
 	must(t, s.Close())
+}
+
+// Each Clear reserves address space for a whole table, and the last is freed in the
+// background.
+func TestManyClearsDoNotUseUpTheAddressSpace(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	options := testOptions(vfs.NewMem())
+	options.Memory = 512 << 30
+	options.Fatal = func(err error) { t.Fatal(err) }
+	d := start(t, options)
+	for range 2000 {
+		d.clear()
+	}
 }

@@ -29,6 +29,10 @@ type view struct {
 	cleared wire.Slot // of the Clear that made this view, if one did
 }
 
+// maxRetiring bounds the tables that are yet to be closed. Each holds address space
+// for twice the memory, and a client can ask for thousands of Clears at once.
+const maxRetiring = 8
+
 // show replaces the view. Unless the data is known to be empty, it starts to
 // load it.
 func (s *Store) show(state *stateDB, empty bool) error {
@@ -39,7 +43,11 @@ func (s *Store) show(state *stateDB, empty bool) error {
 	v := &view{table: t, state: state}
 	v.warm.Store(empty)
 	if old := s.view.Swap(v); old != nil {
-		s.background.Go(func() { s.must(old.table.Close()) })
+		s.retiring <- struct{}{}
+		s.background.Go(func() {
+			defer func() { <-s.retiring }()
+			s.must(old.table.Close())
+		})
 	}
 	if !empty {
 		s.background.Go(func() { s.warmUp(v) })
