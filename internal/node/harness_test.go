@@ -49,6 +49,7 @@ type cluster struct {
 	processes map[string]*process
 	env       []string            // more for the commands
 	flags     map[string][]string // for a node's serve, overriding the usual ones
+	prelude   string              // for a shell to run before it becomes a node
 }
 
 type process struct {
@@ -160,6 +161,9 @@ func (c *cluster) start(names ...string) {
 		c.check(err)
 		p := &process{c.command(context.Background(), c.serveArgs(name)...), make(chan struct{})}
 		p.Args, p.Stderr = append(p.Args, c.flags[name]...), log
+		if c.prelude != "" {
+			p.Path, p.Args = "/bin/sh", append([]string{"sh", "-c", c.prelude + `; exec "$@"`, "sh"}, p.Args...)
+		}
 		c.check(p.Start())
 		c.check(log.Close())
 		c.processes[name] = p

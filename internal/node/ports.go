@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"strings"
 	"syscall"
@@ -56,6 +57,16 @@ func setOption(l net.Listener, level, option, value int) {
 	if raw, err := l.(syscall.Conn).SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), level, option, value) })
 	}
+}
+
+// clientDescriptors leaves half of the process's to the disk and the peers. A file that
+// cannot be opened stops the node.
+func clientDescriptors() int {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return math.MaxInt
+	}
+	return int(limit.Cur / 2)
 }
 
 // bindAddress keeps a loopback address as it is. Any other may belong to a

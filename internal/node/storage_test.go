@@ -3,6 +3,7 @@ package node_test
 import (
 	"crypto/rand"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -113,6 +114,24 @@ func TestTornTailIsMadeGood(t *testing.T) {
 	c.holds("c", data)
 	c.kill("a")
 	c.agree("new", "b", "c")
+}
+
+func TestClientsCannotTakeTheDisksDescriptors(t *testing.T) {
+	const limit = 512
+	c := newCluster(t, "a", "b", "c")
+	c.prelude, c.flags["a"] = fmt.Sprint("ulimit -n ", limit), []string{"--log-retention", "1MiB"}
+	c.form()
+	for range 2 * limit {
+		conn, err := net.Dial("tcp", c.node("a").Client)
+		c.check(err)
+		defer func() { _ = conn.Close() }()
+	}
+	c.fill("b", 4, 8)
+	select {
+	case <-c.processes["a"].exited:
+		t.Fatal("a has stopped")
+	default:
+	}
 }
 
 // overwrite sets a key that nobody else writes, and so can repeat a write of unknown

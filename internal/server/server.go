@@ -106,6 +106,8 @@ type Server struct {
 	closed Stats // the counts of connections that have ended
 	lastID int64
 
+	turnedAway atomic.Int32 // and still open
+
 	// buffered is written only for commands that wait, and for large ones.
 	buffered *budget
 	outgoing outgoing // may take half of that
@@ -166,7 +168,7 @@ func (s *Server) admit(socket net.Conn) {
 	}
 	if len(s.conns) >= s.options.MaxConnections {
 		s.closed.Rejected++
-		s.running.Go(func() { turnAway(socket) })
+		s.turnAway(socket)
 		return
 	}
 	s.lastID++
@@ -178,10 +180,21 @@ func (s *Server) admit(socket net.Conn) {
 	})
 }
 
-func turnAway(socket net.Conn) {
-	_ = socket.SetDeadline(time.Now().Add(lingerTime))
-	_, _ = socket.Write([]byte("-ERR max number of clients reached\r\n"))
-	hangUp(socket)
+// maxTurnedAway bounds the descriptors that go to telling clients that there is no room.
+const maxTurnedAway = 64
+
+func (s *Server) turnAway(socket net.Conn) {
+	if s.turnedAway.Load() >= maxTurnedAway {
+		_ = socket.Close()
+		return
+	}
+	s.turnedAway.Add(1)
+	s.running.Go(func() {
+		defer s.turnedAway.Add(-1)
+		_ = socket.SetDeadline(time.Now().Add(lingerTime))
+		_, _ = socket.Write([]byte("-ERR max number of clients reached\r\n"))
+		hangUp(socket)
+	})
 }
 
 func (s *Server) retire(c *conn) {
