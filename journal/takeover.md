@@ -43,6 +43,8 @@ promise are paced by its size. Simulated, five voters 100 ms apart, one seed; ti
 | 100 Mbit/s | 15 MiB | never | 13 s |
 | 400 Mbit/s | 15 MiB | 2.8 s | 2.8 s |
 
+Three real processes behind proxies of 16 Mbit/s, with 4 MiB each, took no write in 100 s before, and took one after 26 s.
+
 That is still two or three times what the links need. The cure for the rest is not to suspect a leader for the network's queue, which nodes cannot yet tell apart from its own.
 
 ## Handing over within a ballot

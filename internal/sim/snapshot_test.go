@@ -110,8 +110,10 @@ func TestVoterCatchesUpFromTheSourceOfItsSnapshot(t *testing.T) {
 			behind.onLoop(fromOperator, func(p *process) { _ = p.replica.MoveLeader(leader.Name) })
 			w.awaitNewLeader(behind)
 		}
+		source.SyncTime = 100 * ms // so that its snapshots are old, however quickly they come
 		behind.SwapDisk(&Disk{})
 		load := w.StartLoad("k:", ms, []*Node{leader})
+		w.Run(500 * ms)
 		behind.Start()
 		w.Await("the voter has caught up", 5*time.Second, func() bool {
 			for _, n := range w.Others(behind, source) {
