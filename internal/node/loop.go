@@ -66,6 +66,7 @@ type loop struct {
 	requests *queue.Queue[request]
 	tasks    *queue.Queue[func()] // from operators
 
+	full    atomic.Bool // the last round left no room for a write
 	leaving atomic.Bool
 	left    chan struct{} // closed once the replica has left
 
@@ -140,6 +141,7 @@ func (l *loop) round(ctx context.Context) (wake time.Duration, err error) {
 	l.rounds.Add(1)
 	l.takeInput()
 	out := l.replica.Flush()
+	l.full.Store(l.disk.lagging() || !l.replica.Admits())
 	for _, m := range out.Messages {
 		l.peers.Send(m)
 	}
@@ -172,9 +174,9 @@ func (l *loop) takeInput() {
 	l.reportSaves()
 	// The loop may not wait for the disk, so it bounds the disk's queue by taking
 	// in nothing that would add to it.
-	diskBehind := l.disk.behind()
+	behind := l.disk.behind() || l.replica.Backlogged()
 	for lane := range wire.Lanes {
-		if lane != wire.LogLane || !diskBehind {
+		if lane != wire.LogLane || !behind {
 			l.step(lane)
 		}
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/wire"
@@ -16,6 +17,9 @@ const (
 
 	// A log that brings this many least windows a second is heavy.
 	heavyWindows = 2
+
+	// So many slots may wait for a node's processor before it slows the log down.
+	easyBacklog = 8 << 10
 
 	// The best rate of the log is forgotten over about this time.
 	bestRateMemory = 30 * time.Second
@@ -62,8 +66,12 @@ func (v volume) windows() float64 {
 // holder, would add to the work and mend nothing. The two are told apart by the rate of
 // the log, which is at its best in an overload and falls when a node is sick.
 type pressure struct {
-	released volume        // this node's own writes, over the time that one should take
-	until    time.Duration // on the awake clock
+	released volume // this node's own writes, over the time that one should take
+
+	// These are on the awake clock.
+	until           time.Duration // the window applies
+	refusingUntil   time.Duration // it has lately been full
+	overloadedUntil time.Duration
 
 	received volume  // the log, over a second
 	best     float64 // of received, in windows
@@ -83,7 +91,15 @@ func (r *Replica) weighPressure() {
 	if waiting := r.origin.waiting; len(waiting) > 0 && r.now.Mono > waiting[0].since+due {
 		p.until = r.awake + pressureMemory
 	}
+	refusing := r.awake < p.refusingUntil || slices.ContainsFunc(r.peers, saying(wire.Refusing))
+	if !r.empty() && refusing && p.received.windows() >= heavyWindows && r.countVoters(saying(wire.Strained)) >= r.chosen.view.Majority() {
+		p.overloadedUntil, p.stretch = r.awake+pressureMemory, max(p.stretch, longestStretch/2)
+	}
 }
+
+// overloaded reports whether the cluster as a whole has more writes than it can carry:
+// some are refused, the log is heavy all the same, and most voters are short of time.
+func (r *Replica) overloaded() bool { return r.awake < r.pressure.overloadedUntil }
 
 // writeTime is the longest that distance and clocks can make one of this node's
 // writes take.
@@ -95,23 +111,37 @@ func (r *Replica) writeTime() time.Duration {
 	return d
 }
 
-// admits reports whether there is room for another of the clients' commands.
-func (r *Replica) admits() bool {
+// Admits reports whether there is room for another of the clients' commands.
+func (r *Replica) Admits() bool {
 	p, o := &r.pressure, &r.origin
 	inFlight := volume{float64(o.count), float64(o.bytes)}
 	if r.awake >= p.until || inFlight.windows() < max(p.released.windows(), 1) {
 		return true
 	}
-	p.until = r.awake + pressureMemory
+	p.until, p.refusingUntil = r.awake+pressureMemory, r.awake+pressureMemory
 	return false
 }
 
+// Backlogged says that the host should hold back the log for now. Receiving a write costs
+// much less than carrying it out, so a node that took all it was sent would hide that it is
+// the slowest until its memory was full. This way the origins' windows feel it at once.
+func (r *Replica) Backlogged() bool { return r.busy && len(r.slots) > easyBacklog }
+
 // queueExcuse returns excuse while the log is heavy and near its best rate, or else zero.
 func (r *Replica) queueExcuse(excuse time.Duration) time.Duration {
-	if rate := r.pressure.received.windows(); rate < heavyWindows || rate < r.pressure.best/2 {
+	if rate := r.pressure.received.windows(); !r.overloaded() && (rate < heavyWindows || rate < r.pressure.best/2) {
 		return 0
 	}
 	return excuse
+}
+
+// freezeExcuse is how much longer than usual a healthy node may be silent. In an overload
+// any of them stops now and then, for its collector or its compactions.
+func (r *Replica) freezeExcuse() time.Duration {
+	if r.overloaded() {
+		return longestStretch
+	}
+	return 0
 }
 
 // leaseMargin grows before the lease would lapse, because reads that must go elsewhere

@@ -65,6 +65,7 @@ func (r *Replica) flags() (flags wire.Flags) {
 	set(wire.Leaving, r.life.leaving)
 	set(wire.MembersSaved, r.disk.membersSaved == r.disk.membersAt)
 	set(wire.Strained, r.life.strain.Strained() || r.disk.slowSince != 0)
+	set(wire.Refusing, r.awake < r.pressure.refusingUntil)
 	set(wire.BadClock, r.wall.bad)
 	return flags
 }

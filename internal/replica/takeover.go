@@ -202,7 +202,7 @@ func (r *Replica) watchLeader(elapsed time.Duration) {
 		return
 	}
 	leader := r.peer(r.lead.Leader.Node)
-	roundTrip, excuse := r.roundTrip(r.self, leader), 2*r.generalDelay()
+	roundTrip, excuse := r.roundTrip(r.self, leader), 2*r.generalDelay()+r.freezeExcuse()
 	overdue := r.awake - t.progressAt - probeInterval - roundTrip - excuse - max(r.queueExcuse(leaderQueueExcuse), r.startExcuse())
 	patience := r.patience(roundTrip)
 

@@ -172,7 +172,7 @@ func (r *Replica) watchHolders(elapsed time.Duration) {
 	// If most voters show the same symptom, the trouble is here or in the whole network.
 	// If the leader is slow, so is everyone's log. Barring a holder would mend neither.
 	excused := health.Punctual
-	if majority := r.chosen.view.Majority(); frozen >= majority {
+	if majority := r.chosen.view.Majority(); frozen >= majority || r.overloaded() {
 		excused = health.Frozen
 	} else if late >= majority || r.takeover.slowness.Over(2*lateSlack) {
 		excused = health.Late

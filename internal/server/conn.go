@@ -184,6 +184,9 @@ func (c *conn) answer(r *request) bool {
 		c.out = append(c.out, r.status...)
 	case r.local != nil:
 		r.local.run(c, r.args)
+	case r.command.Kind == kv.Write && c.server.options.Full():
+		c.counters.writesRefused.Add(1)
+		c.fail(errFull)
 	case r.command.Kind != kv.Read || !c.readLocally(r, &c.reader):
 		c.out = c.out[:start]
 		return r.command.Kind == kv.Read && r.verdict == gate.Answered && c.readLarge(r)

@@ -58,6 +58,10 @@ type Options struct {
 	// reports whether it held that back for the sake of other work.
 	Yield func(now wire.Time) (waited bool)
 
+	// Full, if set, says that the backend would refuse a write. Refusing it here costs a
+	// fraction of that, and in an overload most writes are refused.
+	Full func() bool
+
 	// MaxConnections is 10,000 unless set.
 	MaxConnections int
 
@@ -125,6 +129,9 @@ func New(o Options) *Server {
 	o.MaxConnections = cmp.Or(o.MaxConnections, 10_000)
 	if o.Yield == nil {
 		o.Yield = func(wire.Time) bool { return false }
+	}
+	if o.Full == nil {
+		o.Full = func() bool { return false }
 	}
 	o.MaxTokenBytes = cmp.Or(o.MaxTokenBytes, 2<<30)
 	s := &Server{options: o, started: o.Backend.Now(), conns: map[*conn]struct{}{}, buffered: &budget{limit: cmp.Or(o.MaxBuffered, 256<<20)}}

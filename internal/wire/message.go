@@ -115,6 +115,7 @@ const (
 	BadClock                       // it has evidence that its wall clock is out of bounds
 	MembersSaved                   // its disk knows of the last membership change that it has settled
 	Strained                       // it keeps waking late, or its disk is slow
+	Refusing                       // it has lately refused writes for want of room
 )
 
 // Has reports whether all of the flags in want are set.
