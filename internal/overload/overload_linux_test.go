@@ -41,6 +41,9 @@ type scenario struct {
 	connections int // to each node
 	rate        float64
 	deaf        int // further connections to each node, which ask for values and never read them
+
+	// The generator cannot serve five crowds: it would be overloaded before the nodes were.
+	oneNode bool
 }
 
 func BenchmarkOverload(b *testing.B) {
@@ -50,7 +53,7 @@ func BenchmarkOverload(b *testing.B) {
 	}
 	for _, s := range []scenario{
 		{name: "reads", command: "GET", size: 64, keys: 10_000, connections: 64, rate: 1_500_000},
-		{name: "crowd", command: "GET", size: 64, keys: 10_000, connections: 2000, rate: 400_000},
+		{name: "crowd", command: "GET", size: 64, keys: 10_000, connections: 2000, rate: 20_000, oneNode: true},
 		{name: "writes", command: "SET", size: 64, keys: 1_000_000, connections: 32, rate: 20_000},
 		{name: "large-reads", command: "GET", size: 256 << 10, keys: 100, connections: 32, rate: 2000, deaf: 500},
 		{name: "large-reads-alone", command: "GET", size: 256 << 10, keys: 100, connections: 32, rate: 2000},
@@ -65,6 +68,9 @@ func (s scenario) run(b *testing.B, c *cluster) {
 	l.setRate(s.rate)
 	time.Sleep(time.Second)
 	normal := l.sample(2 * time.Second)
+	if normal.answered < 0.85*s.rate {
+		b.Fatalf("void: of an ordinary %.0f/s, only %.0f/s were answered", s.rate, normal.answered)
+	}
 	peak := findPeak(l, s.rate)
 
 	l.setRate(3 * peak)
@@ -103,8 +109,12 @@ func (s scenario) prepare(b *testing.B, c *cluster) *load {
 			check(b, err)
 		}
 	}
+	nodes := c.Config().Nodes
+	if s.oneNode {
+		nodes = nodes[:1]
+	}
 	for range s.connections {
-		for _, n := range c.Config().Nodes {
+		for _, n := range nodes {
 			check(b, l.connect(n.Client))
 		}
 	}
