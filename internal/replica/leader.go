@@ -21,6 +21,11 @@ const (
 	// No ballot can have left a tail of this many slots, so a report of one is garbage.
 	longestTail = mostUnchosenBytes / 16
 
+	// No-ops are ordered one in each fillPace, after a burst that covers an ordinary tail.
+	// Nothing else limits them, and they are work for every node.
+	fillPace  = 20 * time.Microsecond
+	fillBurst = 8192
+
 	calendarGrace = time.Second
 
 	choreInterval = 250 * time.Millisecond
@@ -35,6 +40,8 @@ type leader struct {
 	// saves slots; the ledger decides what takes effect.
 	ordered  map[wire.Incarnation]uint64
 	unchosen int // bytes
+
+	nextFill time.Duration // when the next no-op is due, on the awake clock
 
 	placement placement
 	planning  planning
@@ -121,7 +128,10 @@ func (r *Replica) fill() {
 			highest = max(highest, p.report.Highest)
 		}
 	}
-	for n := 0; r.log.Received() < highest && n < flushWork && r.leader.unchosen < mostUnchosenBytes; n++ {
+	l := r.leader
+	l.nextFill = max(l.nextFill, r.awake-fillBurst*fillPace)
+	for n := 0; r.log.Received() < highest && n < flushWork && l.nextFill <= r.awake && l.unchosen < mostUnchosenBytes; n++ {
+		l.nextFill += fillPace
 		r.order(wire.Write{}, &slot{})
 	}
 }

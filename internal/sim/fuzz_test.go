@@ -33,6 +33,20 @@ func TestMalformedMessages(t *testing.T) {
 	})
 }
 
+func TestALongTailIsFilledAtAPace(t *testing.T) {
+	const tail = 60_000
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		leader := w.AwaitLeader()
+		alter(leader, func(r *wire.Report) { r.Highest = max(r.Highest, tail) })
+		w.Run(300 * ms)
+		if ordered := leader.Status().Highest; ordered > tail/2 {
+			w.Failf("%d no-ops were ordered in 300 ms", ordered)
+		}
+		leader.set("k", "v")
+		w.Await("the tail is filled", 2*time.Second, func() bool { return leader.Status().Highest >= tail })
+	})
+}
+
 // busy is the cluster that the fuzzer disturbs. It is the same in every run, so a message
 // recorded in one has the names, ballots and slots to be believed in the next.
 func busy(disturb func(*World)) error {
