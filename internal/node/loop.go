@@ -76,6 +76,7 @@ type loop struct {
 	// The rest belongs to the loop's goroutine.
 	beginLeaving, noteLeft func() // each acts once
 	reported               uint64 // the last save that the replica has been told is done
+	backlogged             bool
 	published              time.Duration
 	afterPublish           []func()
 	members                []wire.Member // as the transport knows them
@@ -141,7 +142,8 @@ func (l *loop) round(ctx context.Context) (wake time.Duration, err error) {
 	l.rounds.Add(1)
 	l.takeInput()
 	out := l.replica.Flush()
-	l.full.Store(l.disk.lagging() || !l.replica.Admits())
+	l.full.Store(out.Full)
+	l.backlogged = out.Backlogged
 	for _, m := range out.Messages {
 		l.peers.Send(m)
 	}
@@ -174,7 +176,7 @@ func (l *loop) takeInput() {
 	l.reportSaves()
 	// The loop may not wait for the disk, so it bounds the disk's queue by taking
 	// in nothing that would add to it.
-	behind := l.disk.behind() || l.replica.Backlogged()
+	behind := l.disk.behind() || l.backlogged
 	for lane := range wire.Lanes {
 		if lane != wire.LogLane || !behind {
 			l.step(lane)

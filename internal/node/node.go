@@ -152,6 +152,7 @@ func (n *node) assemble(peerPort net.Listener) {
 		WriteBudget: opts.Cluster.WriteBudget, Reads: reads,
 		Gate: n.gate, Machine: machine, Archive: n.store, Hints: n.store, Log: opts.Log,
 		DiskBehind: func() bool { return n.disk.behind() },
+		DiskLags:   func() bool { return n.disk.lagging() },
 		Tuning:     replica.Tuning{KeepBytes: n.memory.log, FlightBytes: n.memory.flight},
 	}, n.store.Boot()))
 

@@ -60,7 +60,7 @@ type proposal struct {
 // which they are submitted.
 func (r *Replica) Submit(command []byte, done Done) {
 	r.sampleWrite(command)
-	if !r.Admits() {
+	if !r.admits() {
 		done(nil, errOverloaded)
 		return
 	}
@@ -90,10 +90,14 @@ func (r *Replica) refusal() error {
 		return errLeaving
 	case r.life.cutOff:
 		return errCutOff
-	case r.origin.count >= mostWrites || r.origin.bytes >= r.cfg.Tuning.FlightBytes:
+	case r.atCapacity():
 		return errOverloaded
 	}
 	return nil
+}
+
+func (r *Replica) atCapacity() bool {
+	return r.origin.count >= mostWrites || r.origin.bytes >= r.cfg.Tuning.FlightBytes
 }
 
 // sendWrites sends the leader the writes that it has not had, and now and then a

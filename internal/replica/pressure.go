@@ -70,7 +70,7 @@ type pressure struct {
 
 	// These are on the awake clock.
 	until           time.Duration // the window applies
-	refusingUntil   time.Duration // it has lately been full
+	refusingUntil   time.Duration // there has lately been no room for a write
 	overloadedUntil time.Duration
 
 	received volume  // the log, over a second
@@ -111,21 +111,27 @@ func (r *Replica) writeTime() time.Duration {
 	return d
 }
 
-// Admits reports whether there is room for another of the clients' commands.
-func (r *Replica) Admits() bool {
+// admits reports whether there is room for another of the clients' commands.
+func (r *Replica) admits() bool {
 	p, o := &r.pressure, &r.origin
 	inFlight := volume{float64(o.count), float64(o.bytes)}
 	if r.awake >= p.until || inFlight.windows() < max(p.released.windows(), 1) {
 		return true
 	}
-	p.until, p.refusingUntil = r.awake+pressureMemory, r.awake+pressureMemory
+	p.until = r.awake + pressureMemory
 	return false
 }
 
-// Backlogged says that the host should hold back the log for now. Receiving a write costs
-// much less than carrying it out, so a node that took all it was sent would hide that it is
-// the slowest until its memory was full. This way the origins' windows feel it at once.
-func (r *Replica) Backlogged() bool { return r.busy && len(r.slots) > easyBacklog }
+// pushBack tells the host what not to bring for now.
+func (r *Replica) pushBack() {
+	diskLags := r.cfg.DiskLags != nil && r.cfg.DiskLags()
+	if r.out.Full = diskLags || r.atCapacity() || !r.admits(); r.out.Full {
+		r.pressure.refusingUntil = r.awake + pressureMemory
+	}
+	// Receiving a write costs much less than carrying it out. A node that took all it was
+	// sent would hide that it is the slowest until its memory was full, and then freeze.
+	r.out.Backlogged = r.busy && len(r.slots) > easyBacklog
+}
 
 // queueExcuse returns excuse while the log is heavy and near its best rate, or else zero.
 func (r *Replica) queueExcuse(excuse time.Duration) time.Duration {

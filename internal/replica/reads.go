@@ -90,7 +90,7 @@ func (r *Replica) responder(command []byte) *peer {
 // readThroughLog orders the read like a write. It takes half the origin's room at
 // most, so that reads cannot crowd writes out.
 func (r *Replica) readThroughLog(rd *read) {
-	if r.origin.count >= mostWrites/2 || !r.Admits() {
+	if r.origin.count >= mostWrites/2 || !r.admits() {
 		rd.done(nil, errTooManyReads)
 		return
 	}

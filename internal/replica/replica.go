@@ -47,8 +47,9 @@ type Config struct {
 	// Reads is where the read path leaves its samples for the planner.
 	Reads *sample.Reads
 
-	// DiskBehind, if set, says that the host has no room for more saves.
-	DiskBehind func() bool
+	// DiskBehind, if set, says that the host has no room for more saves. DiskLags
+	// says so earlier, when only clients' writes should be refused.
+	DiskBehind, DiskLags func() bool
 
 	Clock   func() wire.Time
 	CPUTime func() time.Duration // used by the process; nil counts as none
@@ -113,6 +114,10 @@ type Output struct {
 
 	// Wake is how soon Flush must be called again, even if nothing happens.
 	Wake time.Duration
+
+	// Full says that clients' writes should be refused, and Backlogged that messages on
+	// the log's lane should wait. Each holds until the next Flush.
+	Full, Backlogged bool
 
 	// Snapshot, if set, is a peer from which this node needs one. See Restore.
 	Snapshot wire.NodeID
@@ -292,6 +297,7 @@ func (r *Replica) Flush() Output {
 		r.updatePermit()
 		r.release()
 		r.save()
+		r.pushBack()
 	}
 	if r.cfg.Gate.Resume() {
 		r.wakeIn(0)
