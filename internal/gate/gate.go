@@ -50,10 +50,11 @@ type Gate struct {
 	gone  atomic.Uint64 // numbers the marks as they go
 
 	// The rest belongs to the protocol's loop.
-	buckets []bucket
-	met     []uint64
-	freed   []*hold // their waits are over, and they are yet to be resumed
-	resumed int     // since the last call of Resume
+	buckets  []bucket
+	met      []uint64
+	freed    []*hold       // their waits are over, and they are yet to be resumed
+	resumed  int           // since the last call of Resume
+	resuming time.Duration // how long those took
 }
 
 type permit struct {

@@ -16,6 +16,9 @@ const (
 	// mostResumed bounds the reads resumed in one round of the protocol's loop to a
 	// millisecond or two. After a stall, one write may free a hundred thousand.
 	mostResumed = 2048
+
+	// A read of large values takes a thousand times as long, so they are timed as well.
+	longestResume = 3 * time.Millisecond
 )
 
 // hold is a read that waits for the writes to its keys through one slot.
@@ -81,7 +84,7 @@ func (s *shard) park(hash uint64, h *hold) bool {
 // for the next round to resume.
 func (g *Gate) Resume() (more bool) {
 	g.resumeFreed()
-	g.resumed = 0
+	g.resumed, g.resuming = 0, 0
 	return len(g.freed) > 0
 }
 
@@ -89,8 +92,8 @@ func (g *Gate) Resume() (more bool) {
 // second look at the lease: every write revealed before it began is now carried
 // out.
 func (g *Gate) resumeFreed() {
-	for ; len(g.freed) > 0 && g.resumed < mostResumed; g.resumed++ {
-		h := g.freed[0]
+	for ; len(g.freed) > 0 && g.resumed < mostResumed && g.resuming < longestResume; g.resumed++ {
+		h, start := g.freed[0], g.clock().Mono
 		g.freed[0], g.freed = nil, g.freed[1:]
 		if len(h.keys) > 1 {
 			g.resumeMany(h)
@@ -98,6 +101,7 @@ func (g *Gate) resumeFreed() {
 			h.look()
 			h.done(true)
 		}
+		g.resuming += g.clock().Mono - start
 	}
 }
 

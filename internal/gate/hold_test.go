@@ -54,6 +54,21 @@ func TestLaterWritesDoNotStarveARead(t *testing.T) {
 	}
 }
 
+func TestSlowReadsAreResumedOverSeveralRounds(t *testing.T) {
+	n := newNode(1024)
+	m, answered := n.mark(1, "a"), 0
+	keys, hashes := split("a")
+	for range 5 {
+		n.Hold(keys, hashes, func() { n.now.Mono += longestResume / 2 }, func(bool) { answered++ })
+	}
+	n.Unmark(m)
+	for _, want := range []int{2, 4, 5} {
+		if more := n.Resume(); answered != want || more != (want < 5) {
+			t.Fatalf("%d reads are answered, want %d; more is %t", answered, want, more)
+		}
+	}
+}
+
 func TestOverwrittenMark(t *testing.T) { // R7
 	n := newNode(1024)
 	earlier, old := n.mark(1, "a"), n.mark(2, "a")
