@@ -154,3 +154,16 @@ func TestLargeReadsAreRefusedOnlyWhenTheirQueueKeepsGrowing(t *testing.T) {
 		})
 	}
 }
+
+func TestWritesAreRefusedAtOnceWhileTheBackendIsFull(t *testing.T) {
+	var full atomic.Bool
+	n := startNode(t, Options{Full: full.Load})
+	c := n.dial()
+	c.send("SET a 1").expect("+OK")
+	full.Store(true)
+	c.send("SET a 2; TAGGED 7 INCR a; MULTI; INCR a; EXEC; GET a")
+	c.expect("-TRYAGAIN ...", "[7 -TRYAGAIN ...", "+OK", "+QUEUED", "-TRYAGAIN ...", "1")
+	if stats := n.Stats(); stats.WritesRefused != 3 {
+		t.Errorf("%+v", stats)
+	}
+}

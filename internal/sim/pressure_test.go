@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/history"
+	"github.com/perchdb/perch/internal/replica"
 )
 
 func TestOnlyOverdueWritesCloseTheWindow(t *testing.T) {
@@ -50,4 +51,44 @@ func TestOnlyOverdueWritesCloseTheWindow(t *testing.T) {
 		w.Run(6 * time.Second)
 		expectAllDone("after the pressure had passed")
 	})
+}
+
+// flood has a node offer large writes, at several times the rate that it has room for.
+func flood(n *Node) (stop func()) {
+	value, stopped := strings.Repeat("v", 16<<10), false
+	var next func()
+	next = func() {
+		if !stopped {
+			n.send("SET", n.world.unique(), value)
+			n.world.After(ms, next)
+		}
+	}
+	next()
+	return func() { stopped = true }
+}
+
+func TestFreezesAreExcusedOnlyWhenAllAreOverloaded(t *testing.T) {
+	for name, shared := range map[string]bool{"all are short of time": true, "one is": false} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, Options{Voters: 3, RoundTrip: 40 * ms, Tuning: replica.Tuning{FlightBytes: 512 << 10}}, func(w *World) {
+				leader, others := w.cast()
+				for _, n := range w.Nodes() {
+					if shared {
+						n.Stutter(20*ms, 200*ms)
+					}
+				}
+				stop := flood(others[0])
+				w.Run(2 * time.Second)
+				before := leader.Status().Counters
+				leader.Stutter(280*ms, 700*ms)
+				w.Run(2 * time.Second)
+				after := leader.Status().Counters
+				if calm := after.Ballots == before.Ballots && after.LeaseLapses == before.LeaseLapses; calm != shared {
+					w.Failf("the counters went from %+v to %+v", before, after)
+				}
+				stop()
+				w.Heal()
+			})
+		})
+	}
 }
