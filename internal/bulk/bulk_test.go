@@ -77,6 +77,34 @@ func TestLastWriteWinsThoughAnEarlierOneIsRetried(t *testing.T) {
 	expectValue(t, c, "k", "last")
 }
 
+func TestALoadTricklesWhileADiskIsBehind(t *testing.T) {
+	node, c := connect(t)
+	node.SetHook(func(args []string, run func() string) string {
+		if args[0] == "INFO" {
+			return strings.Replace(run(), "perch_ballot:1\r\nperch_reads_local", "perch_backlogged:a\r\nperch_ignored", 1)
+		}
+		return run()
+	})
+	l, value := NewLoader(c, 0), make([]byte, batchBytes)
+	set := func(i int) {
+		if err := l.Set(t.Context(), fmt.Append(nil, i), value); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for i := 0; !l.brake.on.Load(); i++ {
+		if set(i); i > 20_000 {
+			t.Fatal("the loader takes no notice")
+		}
+	}
+	start := time.Now()
+	for i := range 4 {
+		set(-i - 1)
+	}
+	if took := time.Since(start); took < 4*brakeInterval {
+		t.Errorf("four commands took only %v", took)
+	}
+}
+
 func TestImportGoesOnWhereItStopped(t *testing.T) {
 	const count = 2000
 	value := strings.Repeat("v", 1000)

@@ -25,6 +25,7 @@ const batchBytes = 32 << 10
 type Loader struct {
 	client *client.Client
 	window window
+	brake  brake
 
 	next     *batch   // being filled
 	inFlight []*batch // oldest first; the first is unanswered
@@ -125,6 +126,10 @@ func (l *Loader) send(ctx context.Context) error {
 	})
 	if err != nil {
 		return err
+	}
+	if l.brake.holds(ctx, l.client) {
+		l.window.giveWay()
+		time.Sleep(brakeInterval)
 	}
 	time.Sleep(l.window.take(time.Now(), b.command.Size()))
 	b.sent, b.behind = time.Now(), nil

@@ -47,6 +47,7 @@ type window struct {
 
 	roundStart time.Time
 	least      time.Duration // in this round; zero before its first answer
+	heldBack   bool          // in this round
 
 	nextSend time.Time
 }
@@ -86,6 +87,10 @@ func (w *window) give(sent, answered time.Time, bytes int) {
 	}
 }
 
+// giveWay keeps the window from growing while something else holds the load back, and
+// has the load go on a little slower afterwards.
+func (w *window) giveWay() { w.heldBack = true }
+
 func (w *window) endRound(now time.Time) {
 	switch {
 	case w.dipping > 0:
@@ -94,10 +99,12 @@ func (w *window) endRound(now time.Time) {
 		}
 	case now.Sub(w.dippedAt) >= dipInterval:
 		w.dipping, w.dippedAt, w.nextBase = dipRounds, now, math.MaxInt64
+	case w.heldBack:
+		w.size = max(w.size*15/16, minWindow)
 	default:
 		w.resize()
 	}
-	w.roundStart, w.least = now, 0
+	w.roundStart, w.least, w.heldBack = now, 0, false
 }
 
 func (w *window) resize() {

@@ -89,7 +89,7 @@ func (s *stage) add(save *replica.Save, size int) {
 	s.saves.Put(save, size)
 }
 
-// enqueue, behind, lagging, drain and close are for the loop.
+// enqueue, behind, lagging, filling, drain and close are for the loop.
 
 func (d *disk) enqueue(s *replica.Save) {
 	size := weighLog(s)
@@ -104,6 +104,10 @@ func (d *disk) behind() bool { return d.backlog.Load() >= d.maxBacklog }
 // lagging says that clients' writes should be refused. All nodes save the same writes,
 // so if each refuses its own in good time, none falls behind.
 func (d *disk) lagging() bool { return d.backlog.Load() >= d.maxBacklog/2 }
+
+// filling says that bulk loads should wait, while there is still room for what they
+// have in flight.
+func (d *disk) filling() bool { return d.backlog.Load() >= d.maxBacklog/8 }
 
 func (d *disk) drain() {
 	d.log.pending.Wait()

@@ -49,6 +49,19 @@ type PeerStatus struct {
 	Report    wire.Report
 }
 
+// Backlogged lists the holders of leases whose disks are not keeping up.
+func (s *Status) Backlogged() (nodes []string) {
+	if s.Flags.Has(wire.Backlogged | wire.Leased) {
+		nodes = append(nodes, string(s.Node))
+	}
+	for _, p := range s.Peers {
+		if !p.Silent && p.Report.Flags.Has(wire.Backlogged|wire.Leased) {
+			nodes = append(nodes, string(p.Node))
+		}
+	}
+	return nodes
+}
+
 // Counters count events since the node started.
 type Counters struct {
 	Ballots     uint64 // moves to a higher ballot

@@ -25,6 +25,9 @@ const queuedMemtables = 4
 
 func (o Options) memtableSize() int64 { return min(max(o.Memory/128, 256<<10), 64<<20) }
 
+// logMemtableSize allows for trimming, as only what has left the write buffer can go.
+func (o Options) logMemtableSize() int64 { return min(o.memtableSize(), max(o.LogRetention/8, 64<<10)) }
+
 // cacheSize includes the write buffers, which Pebble charges to its cache. The
 // rest holds the filters and indexes of data several times the size of memory.
 func (o Options) cacheSize() int64 {
@@ -72,8 +75,7 @@ func maxOpenFiles() int {
 
 func (s *Store) logOptions(mustExist bool) *pebble.Options {
 	o := s.pebbleOptions(mustExist)
-	// Only what has left the write buffer can be trimmed.
-	o.MemTableSize = min(o.MemTableSize, uint64(max(s.options.LogRetention/8, 64<<10)))
+	o.MemTableSize = uint64(s.options.logMemtableSize())
 	o.Levels[0].BlockSize = 32 << 10
 	// In files of their own, entries overlap nothing. Only the small files with the vote
 	// and the chain pile up, and compacting those would drag the entries along.

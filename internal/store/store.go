@@ -83,6 +83,7 @@ type Store struct {
 
 	expected chan expectedKey
 	scrubs   atomic.Uint64 // passes finished
+	behind   atomic.Bool
 
 	// ctx ends when Close begins. Close then waits for the background
 	// goroutines, and for snapshot transfers, which hold a share of open.
@@ -121,6 +122,7 @@ func Open(dir string, options Options) (*Store, error) {
 	}
 	s.background.Go(s.runChores)
 	s.background.Go(s.reclaim)
+	s.background.Go(s.watchBuffers)
 	for range loaders {
 		s.background.Go(s.loadExpected)
 	}

@@ -116,6 +116,7 @@ const (
 	MembersSaved                   // its disk knows of the last membership change that it has settled
 	Strained                       // it keeps waking late, or its disk is slow
 	Refusing                       // it has lately refused writes for want of room
+	Backlogged                     // its disk takes less than the log brings, so bulk loads should wait
 )
 
 // Has reports whether all of the flags in want are set.
