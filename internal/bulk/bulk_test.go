@@ -129,7 +129,7 @@ func TestImportGoesOnWhereItStopped(t *testing.T) {
 		t.Fatal("it went on with another cluster")
 	}
 	loaded, skipped, err := run(c, strings.NewReader(text))
-	if err != nil || loaded+skipped != count || skipped < count/4 || skipped > count/2 {
+	if err != nil || loaded+skipped != count || skipped != int64(strings.Count(text[:len(text)/2], "\n")) {
 		t.Fatalf("loaded %d and skipped %d: %v", loaded, skipped, err)
 	}
 	for i := range count {
@@ -137,6 +137,36 @@ func TestImportGoesOnWhereItStopped(t *testing.T) {
 	}
 	if _, err := os.Stat(placeFile); !errors.Is(err, fs.ErrNotExist) {
 		t.Fatalf("the place outlives the import: %v", err)
+	}
+}
+
+func TestImportGoesOnInTheMiddleOfARun(t *testing.T) {
+	const keys, lines = 5000, 20_000
+	var text strings.Builder
+	for i := range lines {
+		fmt.Fprintf(&text, "key%d\t%040d\n", i*7919%keys, i)
+	}
+	node, c := connect(t)
+	var commands atomic.Int32
+	node.SetHook(func(args []string, run func() string) string {
+		if slices.Contains(args, "MSET") && commands.Add(1) == 11 {
+			return "-ERR broken\r\n"
+		}
+		return run()
+	})
+	placeFile := filepath.Join(t.TempDir(), "place")
+	newImport := func() *Import {
+		return &Import{Client: c, Input: strings.NewReader(text.String()), PlaceFile: placeFile, Progress: func(int64) {}}
+	}
+	first := newImport()
+	if _, _, err := first.Run(t.Context()); err == nil || first.done.Done == 0 || first.done.lines() == first.done.To.Lines {
+		t.Fatalf("it stopped at %+v: %v", first.done, err)
+	}
+	if loaded, skipped, err := newImport().Run(t.Context()); err != nil || skipped != first.done.lines() || loaded+skipped != lines {
+		t.Fatalf("loaded %d and skipped %d: %v", loaded, skipped, err)
+	}
+	for i := lines - keys; i < lines; i++ {
+		expectValue(t, c, fmt.Sprint("key", i*7919%keys), fmt.Sprintf("%040d", i))
 	}
 }
 

@@ -9,25 +9,24 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/perchdb/perch/client"
 )
 
 const (
-	// An import notes its place every so many bytes, and saves the last place that
+	// An import notes its place every so many lines, and saves the last place that
 	// is acknowledged at this interval.
-	placeSpacing = 256 << 10
+	placeSpacing = 1024
 	saveInterval = time.Second
 )
 
 // An Import loads lines of keys and values. docs/import.md has the format.
 //
-// It can be stopped at any moment and run again. It keeps a place in the input
-// before which every line is acknowledged, and goes on from there. The lines that
+// It can be stopped at any moment and run again. It keeps a place before which
+// every line is acknowledged, and goes on from there. The lines that
 // were in flight are then set twice, in their order, which ends the same.
 type Import struct {
 	Client *client.Client
@@ -41,87 +40,106 @@ type Import struct {
 	// Progress is told now and then how many bytes of the input are done.
 	Progress func(bytes int64)
 
-	lines   *bufio.Reader
-	hash    xxh3.Hasher
-	read    place   // Hash and Key are filled in only when it is noted
+	source  source
+	loader  *Loader
+	sets    int64   // given to the loader
 	noted   []place // not yet acknowledged, oldest first
 	done    place
-	skipped int64 // lines that an earlier run did
 	savedAt time.Time
 }
 
-// A place is a point between two lines.
+// A place is a point within a run, in the run's order.
 type place struct {
-	Lines, Bytes int64
-	Hash         uint64 // of those bytes, to tell another input from the same one
-	Key          []byte // of the last line, to tell another cluster from the same one
+	From, To point  // the run
+	Done     int    // of its lines
+	Hash     uint64 // of the input through the run, to tell another input from the same one
+	Key      []byte // of the last line done, to tell another cluster from the same one
+
+	sets int64 // that lead to it
+}
+
+func (p *place) lines() int64 { return p.From.Lines + int64(p.Done) }
+
+func (p *place) bytes() int64 {
+	return p.From.Bytes + (p.To.Bytes-p.From.Bytes)*int64(p.Done)/max(p.To.Lines-p.From.Lines, 1)
 }
 
 // Run returns how many lines it loaded, and how many an earlier run had.
 func (im *Import) Run(ctx context.Context) (loaded, skipped int64, err error) {
-	im.lines = bufio.NewReaderSize(im.Input, maxLine)
-	if err := im.resume(ctx); err != nil {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	im.source.lines = bufio.NewReaderSize(im.Input, maxLine)
+	first, err := im.resume(ctx)
+	if err != nil {
 		return 0, 0, err
 	}
 	// Finding out now that the place cannot be saved is better than after an hour.
 	if err := im.save(); err != nil {
 		return 0, 0, err
 	}
-	loader := NewLoader(im.Client, im.Queue)
-	if err = im.load(ctx, loader); err != nil {
-		im.advance(loader)
-		return loader.Done(), im.skipped, errors.Join(err, im.save())
-	}
-	im.Progress(im.read.Bytes)
-	if im.PlaceFile != "" {
+	im.loader, skipped = NewLoader(im.Client, im.Queue), im.done.lines()
+	err = im.load(ctx, first)
+	if im.advance(); err != nil {
+		err = errors.Join(err, im.save())
+	} else if im.PlaceFile != "" {
 		err = os.Remove(im.PlaceFile)
 	}
-	return loader.Done(), im.skipped, err
+	return im.done.lines() - skipped, skipped, err
 }
 
-func (im *Import) load(ctx context.Context, loader *Loader) error {
-	for {
-		before := im.read.Bytes
-		key, value, err := im.next()
-		if err == io.EOF {
-			return loader.Flush(ctx)
-		} else if err != nil {
-			// So all before the bad line is loaded, and nothing after it.
-			return errors.Join(fmt.Errorf("line %d: %w", im.read.Lines, err), loader.Flush(ctx))
-		}
-		if err := loader.Set(ctx, key, value); err != nil {
+// load sends the rest of a run and all that follow, each while the next is being read.
+func (im *Import) load(ctx context.Context, r *run) error {
+	next, done := make(chan *run, 1), im.done.Done
+	for size := firstRun; r.err == nil; size = min(2*size, largestRun) {
+		go func() { next <- im.source.read(size, math.MaxInt64) }()
+		if err := im.send(ctx, r, done); err != nil {
 			return err
 		}
-		if im.read.Bytes/placeSpacing == before/placeSpacing {
+		select {
+		case r = <-next:
+			done = 0
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	err := im.send(ctx, r, done)
+	if err == nil {
+		err = im.loader.Flush(ctx) // so all before a bad line is loaded, and nothing after it
+	}
+	if r.err == io.EOF {
+		return err
+	}
+	return errors.Join(r.err, err)
+}
+
+// send skips the lines that are done.
+func (im *Import) send(ctx context.Context, r *run, done int) error {
+	for i := done; i < len(r.pairs); i++ {
+		if r.overwritten(i) {
 			continue
 		}
-		im.noted = append(im.noted, place{im.read.Lines, im.read.Bytes, im.hash.Sum64(), bytes.Clone(key)})
-		if im.advance(loader); time.Since(im.savedAt) >= saveInterval {
+		key := r.key(r.pairs[i])
+		if err := im.loader.Set(ctx, key, r.value(r.pairs[i])); err != nil {
+			return err
+		}
+		if im.sets++; im.sets%placeSpacing != 0 && i < len(r.pairs)-1 {
+			continue
+		}
+		im.noted = append(im.noted, place{r.from, r.to, i + 1, r.hash, bytes.Clone(key), im.sets})
+		if im.advance(); time.Since(im.savedAt) >= saveInterval {
 			if err := im.save(); err != nil {
 				return err
 			}
 		}
 	}
+	return nil
 }
 
-func (im *Import) next() (key, value []byte, err error) {
-	line, err := im.lines.ReadSlice('\n')
-	im.read.Lines, im.read.Bytes = im.read.Lines+1, im.read.Bytes+int64(len(line))
-	switch {
-	case errors.Is(err, bufio.ErrBufferFull):
-		return nil, nil, fmt.Errorf("it is over %d bytes long", maxLine)
-	case err != nil && (err != io.EOF || len(line) == 0):
-		return nil, nil, err
-	}
-	_, _ = im.hash.Write(line) // it cannot fail
-	return parseLine(line)
-}
-
-func (im *Import) advance(loader *Loader) {
-	for len(im.noted) > 0 && im.noted[0].Lines <= im.skipped+loader.Done() {
+func (im *Import) advance() {
+	for len(im.noted) > 0 && im.noted[0].sets <= im.loader.Done() {
 		im.done, im.noted = im.noted[0], im.noted[1:]
 	}
-	im.Progress(im.done.Bytes)
+	im.Progress(im.done.bytes())
 }
 
 // save needs no sync: an older place is as right as a newer one, and a damaged one
@@ -144,35 +162,36 @@ func (im *Import) save() error {
 	return nil
 }
 
-// resume reads past what an earlier run did, if there was one.
-func (im *Import) resume(ctx context.Context) error {
+// resume reads past what an earlier import did, and returns the run in which that
+// stopped. With none, the run is empty.
+func (im *Import) resume(ctx context.Context) (r *run, err error) {
 	text, err := os.ReadFile(im.PlaceFile)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return &run{}, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
-	if err = json.Unmarshal(text, &im.done); err == nil && im.done.Lines > 0 {
-		err = im.skip(ctx)
+	if r, err = new(run), json.Unmarshal(text, &im.done); err == nil && im.done.Done > 0 {
+		r, err = im.reread(ctx)
 	}
 	if err != nil {
-		return fmt.Errorf("cannot go on from the place in %s: %w; delete that file to start from the beginning", im.PlaceFile, err)
+		return nil, fmt.Errorf("cannot go on from the place in %s: %w; delete that file to start from the beginning", im.PlaceFile, err)
 	}
-	im.read, im.skipped = im.done, im.done.Lines
-	return nil
+	return r, nil
 }
 
-func (im *Import) skip(ctx context.Context) error {
+func (im *Import) reread(ctx context.Context) (*run, error) {
 	if _, found, err := im.Client.Get(ctx, string(im.done.Key)); err != nil {
-		return err
+		return nil, err
 	} else if !found {
-		return fmt.Errorf("this cluster lacks %q, which had been loaded", im.done.Key)
+		return nil, fmt.Errorf("this cluster lacks %q, which had been loaded", im.done.Key)
 	}
-	if _, err := io.CopyN(&im.hash, im.lines, im.done.Bytes); err != nil && err != io.EOF {
-		return err
+	if err := im.source.skip(im.done.From); err != nil {
+		return nil, err
 	}
-	if im.hash.Sum64() != im.done.Hash {
-		return fmt.Errorf("the first %d lines of the input are not those that were loaded", im.done.Lines)
+	r := im.source.read(largestRun, im.done.To.Bytes)
+	if r.hash != im.done.Hash {
+		return nil, fmt.Errorf("the first %d lines of the input are not those that were loaded", im.done.To.Lines)
 	}
-	return nil
+	return r, nil
 }

@@ -93,6 +93,10 @@ func (s *Store) logOptions(mustExist bool) *pebble.Options {
 func (s *Store) stateOptions(mustExist bool) *pebble.Options {
 	o := s.pebbleOptions(mustExist)
 	o.MaxOpenFiles = maxOpenFiles()
+	o.EventListener.FlushEnd = func(pebble.FlushInfo) { s.flushed.Ring() }
+	// Each compaction out of the first level rewrites all of the next, so eight write
+	// buffers go together. (Pebble starts at half of this.)
+	o.L0CompactionThreshold = 16
 	o.LBaseMaxBytes = 8 * s.options.memtableSize()
 	o.CompactionConcurrencyRange = func() (int, int) { return 1, max(1, min(runtime.GOMAXPROCS(0)/4, 4)) }
 	o.Experimental.SpanPolicyFunc = splitSpaces

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perchdb/perch/internal/queue"
 	"github.com/perchdb/perch/internal/replica"
 )
 
@@ -84,6 +85,7 @@ type Store struct {
 	expected chan expectedKey
 	scrubs   atomic.Uint64 // passes finished
 	behind   atomic.Bool
+	flushed  queue.Bell // rung when the state has new files
 
 	// ctx ends when Close begins. Close then waits for the background
 	// goroutines, and for snapshot transfers, which hold a share of open.
@@ -106,7 +108,7 @@ var errClosed = errors.New("the store is closed")
 func Open(dir string, options Options) (*Store, error) {
 	options = options.withDefaults()
 	s := &Store{options: options, folder: folder{options.FS, dir}, expected: make(chan expectedKey, maxExpected)}
-	s.retiring = make(chan struct{}, maxRetiring)
+	s.retiring, s.flushed = make(chan struct{}, maxRetiring), queue.NewBell()
 	var err error
 	if s.lock, err = s.folder.lock(); err != nil {
 		return nil, err
@@ -122,6 +124,7 @@ func Open(dir string, options Options) (*Store, error) {
 	}
 	s.background.Go(s.runChores)
 	s.background.Go(s.reclaim)
+	s.background.Go(s.sink)
 	s.background.Go(s.watchBuffers)
 	for range loaders {
 		s.background.Go(s.loadExpected)
