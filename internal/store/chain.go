@@ -33,8 +33,9 @@ func linkKey(number uint64) []byte {
 //	batches kept   1 2 3 4 5        1 2 . . 5               . . 3 4 5
 //	keys left      anchor, link 5   anchor, links 2 and 5   link 5
 type chain struct {
-	db   *pebble.DB
-	last atomic.Uint64 // the number of the last batch, from 1
+	db      *pebble.DB
+	indexed bool          // its batches can be read while they are filled
+	last    atomic.Uint64 // the number of the last batch, from 1
 }
 
 // load checks the chain, and returns the note that its last batch left.
@@ -64,7 +65,7 @@ func (c *chain) load() (note uint64, err error) {
 // commit writes what fill puts in a batch, atomically, if it is anything. Calls
 // must not overlap.
 func (c *chain) commit(durability *pebble.WriteOptions, note uint64, fill func(*pebble.Batch) error) error {
-	batch := c.db.NewBatch()
+	batch := c.newBatch()
 	if err := fill(batch); err != nil || batch.Empty() {
 		return errors.Join(err, batch.Close())
 	}
@@ -83,6 +84,13 @@ func (c *chain) commit(durability *pebble.WriteOptions, note uint64, fill func(*
 		c.last.Add(1)
 	}
 	return errors.Join(err, batch.Close())
+}
+
+func (c *chain) newBatch() *pebble.Batch {
+	if c.indexed {
+		return c.db.NewIndexedBatch()
+	}
+	return c.db.NewBatch()
 }
 
 // firstLink is the chunk that ends a snapshot's last file, which counts as its first batch.

@@ -133,8 +133,10 @@ func apart(work func()) {
 func closedFolder(t *testing.T) (folder, map[string]string) {
 	d := start(t, testOptions(vfs.NewMem()))
 	d.fill(100, 1<<10)
-	d.queued.Entries = []wire.Entry{entryAt(101, nil), entryAt(102, nil)}
-	d.save()
+	for _, slot := range []wire.Slot{101, 102} {
+		d.queued.Entries = []wire.Entry{entryAt(slot, nil)}
+		d.save()
+	}
 	d = d.restart()
 	f := d.folder
 	d.stop()

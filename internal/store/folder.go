@@ -24,7 +24,7 @@ var ErrDamaged = errors.New("the data is damaged")
 var ErrCondemned = errors.New("the next start will set this data aside")
 
 // Format is raised whenever an older binary could misread the folder.
-const Format = 2
+const Format = 3
 
 const (
 	dataName       = "data"

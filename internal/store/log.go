@@ -17,7 +17,12 @@ import (
 	"github.com/perchdb/perch/internal/wire"
 )
 
-const entryPrefix = 'e' // then the slot, big-endian
+const (
+	entryPrefix = 'e' // then the last slot of a run, big-endian
+
+	// runBytes is about the most that a run holds, and so what reading one entry costs.
+	runBytes = 32 << 10
+)
 
 var (
 	entriesEnd    = []byte{entryPrefix + 1}
@@ -25,11 +30,9 @@ var (
 	voteKey       = []byte("vote")
 )
 
-func appendEntryKey(dst []byte, slot wire.Slot) []byte {
-	return binary.BigEndian.AppendUint64(append(dst, entryPrefix), uint64(slot))
+func entryKey(slot wire.Slot) []byte {
+	return binary.BigEndian.AppendUint64([]byte{entryPrefix}, uint64(slot))
 }
-
-func entryKey(slot wire.Slot) []byte { return appendEntryKey(nil, slot) }
 
 func slotIn(key []byte) (slot wire.Slot, isEntry bool) {
 	if len(key) != 9 || key[0] != entryPrefix {
@@ -39,11 +42,17 @@ func slotIn(key []byte) (slot wire.Slot, isEntry bool) {
 }
 
 // A logDB holds what must be synced before a vote counts: the vote and the
-// entries, one key each. It also names the generation of the state, so that
-// one atomic write can adopt a snapshot and drop the entries that it covers.
+// entries. It also names the generation of the state, so that one atomic write
+// can adopt a snapshot and drop the entries that it covers.
+//
+// A key costs Pebble more than a small write is worth, so each holds a run of
+// consecutive entries. No two runs share a slot. A run is under its last slot, so that
+// a seek finds the one with a given slot, and trimming never takes one that is needed.
 type logDB struct {
 	chain
-	key, value []byte // save's buffers
+	highest wire.Slot    // no run ends beyond this
+	run     []wire.Entry // save's buffers
+	value   []byte
 }
 
 func (s *Store) openLog(mustExist bool) (*logDB, error) {
@@ -51,7 +60,8 @@ func (s *Store) openLog(mustExist bool) (*logDB, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &logDB{chain: chain{db: db}}, nil
+	// Until a save has looked, any slot may be taken.
+	return &logDB{chain: chain{db: db, indexed: true}, highest: math.MaxUint64}, nil
 }
 
 func (l *logDB) vote() (wire.Vote, error) {
@@ -68,56 +78,126 @@ func (l *logDB) generation() (uint64, error) {
 
 func (l *logDB) save(saves []*replica.Save) error {
 	return l.commit(pebble.Sync, 0, func(batch *pebble.Batch) (err error) {
+		size := 0
 		for _, save := range saves {
 			if save.Vote != nil {
 				err = errors.Join(err, batch.Set(voteKey, codec.AppendVote(nil, save.Vote), nil))
 			}
-			for i, entry := range save.Entries {
-				l.key = appendEntryKey(l.key[:0], entry.Slot)
-				l.value = codec.AppendEntries(l.value[:0], save.Entries[i:i+1])
-				err = errors.Join(err, batch.Set(l.key, l.value, nil))
+			for i := range save.Entries {
+				e := &save.Entries[i]
+				if n := len(l.run); n > 0 && (size >= runBytes || e.Slot != l.run[n-1].Slot+1) {
+					err, size = errors.Join(err, l.endRun(batch)), 0
+				}
+				l.run, size = append(l.run, *e), size+e.Size()
 			}
 		}
-		return err
+		return errors.Join(err, l.endRun(batch))
 	})
+}
+
+// endRun writes the entries that save has gathered, in place of what their slots held.
+func (l *logDB) endRun(batch *pebble.Batch) (err error) {
+	if len(l.run) == 0 {
+		return nil
+	}
+	first, last := l.run[0].Slot, l.run[len(l.run)-1].Slot
+	if first <= l.highest {
+		var more bool
+		if more, err = l.cut(batch, first, last); !more {
+			l.highest = last
+		}
+	}
+	err = errors.Join(err, l.put(batch, l.run))
+	clear(l.run)
+	l.run, l.highest = l.run[:0], max(l.highest, last)
+	return err
+}
+
+func (l *logDB) put(batch *pebble.Batch, run []wire.Entry) error {
+	if len(run) == 0 {
+		return nil
+	}
+	l.value = codec.AppendEntries(l.value[:0], run)
+	return batch.Set(entryKey(run[len(run)-1].Slot), l.value, nil)
+}
+
+// cut removes the slots from first through last, and keeps the rest of their runs. It
+// reports whether the log goes on beyond them.
+func (l *logDB) cut(batch *pebble.Batch, first, last wire.Slot) (more bool, err error) {
+	var runs [][]wire.Entry
+	err = scanRuns(batch, first, func(run []wire.Entry) bool {
+		if run[0].Slot <= last {
+			runs = append(runs, run)
+		}
+		more = run[len(run)-1].Slot > last
+		return !more
+	})
+	for _, run := range runs {
+		from, to := run[0].Slot, run[len(run)-1].Slot
+		err = errors.Join(err, batch.Delete(entryKey(to), nil),
+			l.put(batch, run[:max(first, from)-from]), l.put(batch, run[min(last, to)+1-from:]))
+	}
+	return more, err
+}
+
+// drop removes all slots through the given one.
+func (l *logDB) drop(batch *pebble.Batch, through wire.Slot) error {
+	_, err := l.cut(batch, through, through)
+	return errors.Join(err, batch.DeleteRange(entryKey(0), entryKey(through+1), nil))
 }
 
 // adopt makes a staged snapshot the state.
 func (l *logDB) adopt(generation uint64, slot wire.Slot) error {
 	return l.commit(pebble.Sync, 0, func(batch *pebble.Batch) error {
-		return errors.Join(
-			batch.Set(generationKey, strconv.AppendUint(nil, generation, 10), nil),
-			batch.DeleteRange(entryKey(0), entryKey(slot+1), nil))
+		return errors.Join(batch.Set(generationKey, strconv.AppendUint(nil, generation, 10), nil), l.drop(batch, slot))
 	})
 }
 
 // forget drops the entries through a slot.
 func (l *logDB) forget(through wire.Slot) error {
-	return l.commit(pebble.Sync, 0, func(batch *pebble.Batch) error {
-		return batch.DeleteRange(entryKey(0), entryKey(through+1), nil)
+	return l.commit(pebble.Sync, 0, func(batch *pebble.Batch) error { return l.drop(batch, through) })
+}
+
+// scanRuns visits the runs that end at or after a slot, until visit returns false.
+func scanRuns(r pebble.Reader, from wire.Slot, visit func(run []wire.Entry) bool) error {
+	var malformed error
+	err := scan(r, entryKey(from), entriesEnd, func(key, value []byte) bool {
+		last, _ := slotIn(key)
+		run, err := codec.ParseEntries(value)
+		if err != nil || !endsAt(run, last) {
+			malformed = errors.Join(fmt.Errorf("%w before slot %d of the log", errMalformed, last+1), err)
+		}
+		return malformed == nil && visit(run)
 	})
+	return errors.Join(err, malformed)
+}
+
+func endsAt(run []wire.Entry, last wire.Slot) bool {
+	for i := range run {
+		if run[i].Slot+wire.Slot(len(run)-1-i) != last {
+			return false
+		}
+	}
+	return len(run) > 0
 }
 
 // read returns consecutive entries from a slot on, up to about limit bytes. If
 // it stopped at a missing slot with entries beyond, it says so.
 func (l *logDB) read(from wire.Slot, limit int) (entries []wire.Entry, gap bool, err error) {
-	var malformed error
-	err = scan(l.db, entryKey(from), entriesEnd, func(key, value []byte) bool {
-		slot := from + wire.Slot(len(entries))
-		if found, _ := slotIn(key); found != slot {
-			gap = true
+	err = scanRuns(l.db, from, func(run []wire.Entry) bool {
+		next := from + wire.Slot(len(entries))
+		if gap = run[0].Slot > next; gap {
 			return false
 		}
-		parsed, err := codec.ParseEntries(value)
-		if err != nil || len(parsed) != 1 || parsed[0].Slot != slot {
-			malformed = errors.Join(fmt.Errorf("%w in slot %d of the log", errMalformed, slot), err)
-			return false
+		for _, e := range run[next-run[0].Slot:] {
+			entries = append(entries, e)
+			if limit -= e.Size(); limit <= 0 {
+				return false
+			}
 		}
-		entries = append(entries, parsed[0])
-		limit -= parsed[0].Size()
-		return limit > 0
+		return true
 	})
-	return entries, gap, errors.Join(err, malformed)
+	return entries, gap, err
 }
 
 // tail returns the whole log from a slot on.
