@@ -116,3 +116,19 @@ func (f folder) copyWith(t *testing.T, path string, content []byte) vfs.FS {
 	}
 	return disk
 }
+
+// Such a node would start as an empty one, without its log, yet claim a whole disk (R14).
+func TestAStateThatLostAllItsWritesIsNotAnEmptyOne(t *testing.T) {
+	d := start(t, testOptions(vfs.NewMem()))
+	d.queued.Vote = &wire.Vote{Whole: true}
+	d.fill(200, 40)
+	f := d.folder
+	d.stop()
+	s, err := Open(testDir, testOptions(f.copyWith(t, f.files(t, stateName(0), ".log")[0], nil)))
+	if err == nil {
+		t.Errorf("it opens with checkpoint %v and vote %+v", s.boot.Checkpoint, s.boot.Vote)
+		must(t, s.Close())
+	} else if !errors.Is(err, ErrDamaged) {
+		t.Error(err)
+	}
+}

@@ -186,6 +186,10 @@ func (s *Store) readBoot(state *stateDB) (err error) {
 		return err
 	}
 	s.boot.Entries, err = s.log.tail(state.savedSlot() + 1)
+	// The first checkpoint is synced before the log's second batch is written.
+	if s.boot.Checkpoint == nil && len(s.boot.Entries) > 0 && s.log.last.Load() > 1 {
+		return errors.New("the log has entries, and the state has lost its first checkpoint")
+	}
 	return err
 }
 
