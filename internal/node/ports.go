@@ -14,6 +14,7 @@ import (
 	"github.com/perchdb/perch/internal/admin"
 	"github.com/perchdb/perch/internal/certs"
 	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/poll"
 	"github.com/perchdb/perch/internal/transport"
 )
 
@@ -36,6 +37,12 @@ func listen(self config.Node) (*ports, error) {
 	}
 	limitUnsent(p.client)
 	widenReceiving(p.peer)
+	polled, err := poll.Listen(p.client.(*net.TCPListener))
+	if err != nil {
+		p.close()
+		return nil, err
+	}
+	p.client = polled
 	return &p, nil
 }
 

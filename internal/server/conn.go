@@ -5,11 +5,11 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/poll"
 	"github.com/perchdb/perch/internal/resp"
 	"github.com/perchdb/perch/internal/sample"
 	"github.com/perchdb/perch/internal/wire"
@@ -22,7 +22,8 @@ const flushSize = 32 << 10
 //
 // Its own goroutine, the receiver, reads a packet, answers all that can be
 // answered at once, and writes those replies with one system call. A connection
-// that only makes local reads needs nothing else.
+// that only makes local reads needs nothing else. Between packets the receiver lends
+// the socket to package poll, and sleeps for as long as a guest can do its work.
 //
 // A command that has to wait is copied and becomes pending. When it is done the
 // protocol's loop drops it in the mailbox, which is all that the loop ever does
@@ -34,29 +35,28 @@ const flushSize = 32 << 10
 type conn struct {
 	server *Server
 	socket net.Conn
-	raw    syscall.RawConn // nil unless the socket is plain TCP
+	lender poll.Lender // beneath the socket; may be nil
 	id     int64
 	tie    uint64 // orders its untagged writes in the log; unique in the cluster
 
-	// These belong to the receiver.
+	// These belong to the receiver, or its guest.
 	input input
 	batch batch
 	multi multi
 	session
 
-	mu       sync.Mutex
-	roomy    sync.Cond // signalled when pending commands have gone
-	out      []byte    // replies not yet written, in order
-	written  int       // how much of out tryWrite has sent
-	tryWrite func(fd uintptr)
-	version  resp.Version
-	name     string
-	reader   localReader
-	dice     sample.Dice
-	clock    wire.Time // zero once it may be older than a request
-	lag      lag
-	ending   bool // no more commands are taken
-	dead     bool // no more replies are sent
+	mu      sync.Mutex
+	roomy   sync.Cond // signalled when pending commands have gone
+	out     []byte    // replies not yet written, in order
+	hurried bool      // a guest is at work
+	version resp.Version
+	name    string
+	reader  localReader
+	dice    sample.Dice
+	clock   wire.Time // zero once it may be older than a request
+	lag     lag
+	ending  bool // no more commands are taken
+	dead    bool // no more replies are sent
 	backlog
 
 	// drained ends once no more commands will come. A blocked read then gives up.
@@ -68,16 +68,12 @@ type conn struct {
 }
 
 func newConn(s *Server, socket net.Conn, id int64) *conn {
-	c := &conn{server: s, socket: socket, id: id, tie: rand.Uint64() | 1, version: resp.V2}
+	c := &conn{server: s, socket: socket, lender: lenderOf(socket), id: id, tie: rand.Uint64() | 1, version: resp.V2}
 	c.roomy.L = &c.mu
 	c.dice = sample.Dice(rand.Uint64())
 	c.input = input{buffer: make([]byte, inputSize), budget: s.buffered}
 	c.reader.init(&s.options, ownRoom)
 	c.mail.budget = s.buffered
-	if tcp, ok := socket.(*net.TCPConn); ok {
-		c.raw, _ = tcp.SyscallConn()
-		c.tryWrite = func(fd uintptr) { c.written, _ = writeSocket(fd, c.out) }
-	}
 	return c
 }
 
@@ -90,7 +86,7 @@ func (c *conn) run() {
 	var drain context.CancelFunc
 	c.drained, drain = context.WithCancel(c.server.abandoned)
 	if c.greet() {
-		(&receiver{conn: c}).run()
+		c.receive()
 	}
 	c.stopEviction()
 	drain()
@@ -120,40 +116,63 @@ func (c *conn) die() {
 	c.roomy.Broadcast()
 }
 
-// serve handles n bytes of new input, and reports whether to read more.
+// serve handles what input there is and n bytes more, and reports whether to read again.
 func (c *conn) serve(n int) bool {
-	c.input.end += n
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.clock = wire.Time{}
-	c.lag.received += n
-	lastRefused := c.lag.refusing && unreadBytes(c.socket) == 0
-	c.yield()
-	for more := true; more && !c.ending; {
-		more = c.batch.fill(&c.input)
-		c.batch.prefetch(c.server.prefetcher)
-		for i := 0; i < len(c.batch.requests) && !c.ending; i++ {
-			if c.take(&c.batch.requests[i]); c.lag.large {
-				c.watchLag(c.batch.requests[i+1:])
-			}
+	c.arrived(n)
+	lastRefused := c.lag.refusing && c.unreadBytes() == 0
+	c.begin()
+	c.endReply() // A guest leaves these two undone.
+	c.makeRoom()
+	for r := c.next(); r != nil; r = c.next() {
+		c.take(r)
+		if c.makeRoom(); c.lag.large {
+			c.watchLag(c.batch.requests[c.batch.taken:])
 		}
 	}
 	c.flush()
-	if lastRefused || c.lag.outrun > 0 && unreadBytes(c.socket) == 0 {
+	if lastRefused || c.lag.outrun > 0 && c.unreadBytes() == 0 {
 		c.lag.caughtUp()
 	}
 	if c.input.tidy() {
 		c.batch, c.reader.request = batch{}, nil // they point into the old buffer
 		c.reader.init(&c.server.options, ownRoom)
 	}
-	if c.input.grown() && c.user == nil && c.server.options.Users != nil {
+	if c.input.grown() && c.isStranger() {
 		return false // a stranger gets none of the server's memory
 	}
 	return !c.ending
 }
 
-// take answers a request or makes it pending.
-func (c *conn) take(r *request) {
+func (c *conn) arrived(bytes int) {
+	c.input.end += bytes
+	c.lag.received += bytes
+}
+
+func (c *conn) isStranger() bool { return c.user == nil && c.server.options.Users != nil }
+
+// begin is for whoever has just locked mu, or read the socket.
+func (c *conn) begin() {
+	c.clock = wire.Time{}
+	c.yield()
+}
+
+// next returns the first request that is yet to be taken, or nil.
+func (c *conn) next() *request {
+	b := &c.batch
+	if b.taken == len(b.requests) && !c.ending {
+		b.fill(&c.input)
+		b.prefetch(c.server.options.State)
+	}
+	if b.taken == len(b.requests) || c.ending {
+		return nil
+	}
+	return &b.requests[b.taken]
+}
+
+// take answers the next request or makes it pending. Only a guest can fail to.
+func (c *conn) take(r *request) (taken bool) {
 	c.ending = r.last
 	if c.server.options.Users != nil {
 		r.err = c.authorize(r)
@@ -161,10 +180,19 @@ func (c *conn) take(r *request) {
 	if c.multi.open || r.local != nil || r.is(kv.Watch) {
 		c.transact(r)
 	}
-	if (r.tagged || len(c.queue) == 0) && c.answer(r) {
-		return
+	switch {
+	case (r.tagged || len(c.queue) == 0) && c.answer(r):
+	case c.hurried && r.is(kv.Read) && r.verdict == gate.Answered: // its reply is large
+		return false
+	default:
+		c.postpone(r)
 	}
-	c.postpone(r)
+	c.batch.taken++
+	return true
+}
+
+// makeRoom waits until the connection may take another request.
+func (c *conn) makeRoom() {
 	for c.congested() && !c.dead {
 		c.flush()
 		if !c.dead {
@@ -189,7 +217,7 @@ func (c *conn) answer(r *request) bool {
 		c.fail(errFull)
 	case r.command.Kind != kv.Read || !c.readLocally(r, &c.reader):
 		c.out = c.out[:start]
-		return r.command.Kind == kv.Read && r.verdict == gate.Answered && c.readLarge(r)
+		return r.command.Kind == kv.Read && r.verdict == gate.Answered && !c.hurried && c.readLarge(r)
 	}
 	c.endReply()
 	return true
@@ -202,7 +230,7 @@ func (c *conn) beginReply(r *request) {
 }
 
 func (c *conn) endReply() {
-	if len(c.out) >= flushSize {
+	if len(c.out) >= flushSize && !c.hurried {
 		c.flush()
 		c.yield()
 	}
@@ -239,18 +267,11 @@ func (c *conn) flush() {
 	}
 }
 
-// write tries the cheap way first, and leaves waiting and errors to package net.
 func (c *conn) write() {
 	if c.dead {
 		return
 	}
-	rest := c.out
-	if c.raw != nil && c.raw.Control(c.tryWrite) == nil {
-		if rest = rest[max(c.written, 0):]; len(rest) == 0 {
-			return
-		}
-	}
-	if _, err := c.socket.Write(rest); err != nil {
+	if _, err := c.socket.Write(c.out); err != nil {
 		c.failWrite()
 	}
 }

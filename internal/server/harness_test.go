@@ -2,9 +2,11 @@ package server
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"io"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -17,6 +19,7 @@ import (
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/kv/kvtest"
+	"github.com/perchdb/perch/internal/poll"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/resp"
 	"github.com/perchdb/perch/internal/roster"
@@ -35,7 +38,7 @@ type node struct {
 	t       testing.TB
 	address string
 	gate    *gate.Gate
-	state   *kvtest.State
+	state   *state
 	machine *kv.Machine
 
 	mono, clockReadings atomic.Int64
@@ -48,6 +51,39 @@ type node struct {
 	slot wire.Slot
 }
 
+// In a state, the keys that begin with "cold" are on a disk, which a test may lock.
+type state struct {
+	*kvtest.State
+	disk  sync.RWMutex
+	reads atomic.Int64 // of the disk, begun
+}
+
+func isCold(key []byte) bool { return bytes.HasPrefix(key, []byte("cold")) }
+
+func (s *state) Get(dst, key []byte, hash uint64, limit int) ([]byte, bool) {
+	if isCold(key) {
+		s.reads.Add(1)
+		s.disk.RLock()
+		defer s.disk.RUnlock()
+	}
+	return s.State.Get(dst, key, hash, limit)
+}
+
+func (*state) Prefetch([][]byte, []uint64) {}
+
+func (*state) InMemory(keys [][]byte, _ []uint64) bool { return !slices.ContainsFunc(keys, isCold) }
+
+// stopDisk returns once a read that start causes is waiting for the disk.
+func (n *node) stopDisk(start func()) (resume func()) {
+	n.state.disk.Lock()
+	resume = sync.OnceFunc(n.state.disk.Unlock)
+	n.t.Cleanup(resume)
+	before := n.state.reads.Load()
+	start()
+	n.eventually("a read reached the disk", func() bool { return n.state.reads.Load() > before })
+	return resume
+}
+
 type call struct {
 	command []byte
 	done    replica.Done
@@ -55,7 +91,7 @@ type call struct {
 }
 
 func newNode(t testing.TB, o Options) *node {
-	n := &node{t: t, state: kvtest.NewState(), calls: make(chan call, 2*maxPending)}
+	n := &node{t: t, state: &state{State: kvtest.NewState()}, calls: make(chan call, 2*maxPending)}
 	n.mono.Store(1)
 	n.gate, n.machine = gate.New(n.Now, 1024), kv.NewMachine(n.state)
 	n.gate.Open(time.Second, roster.Keys{{}})
@@ -66,7 +102,9 @@ func newNode(t testing.TB, o Options) *node {
 
 func startNode(t testing.TB, o Options) *node {
 	n := newNode(t, o)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	tcp, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	listener, err := poll.Listen(tcp.(*net.TCPListener))
 	check(t, err)
 	n.address = listener.Addr().String()
 	served := make(chan error)

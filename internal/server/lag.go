@@ -67,7 +67,16 @@ func (c *conn) watchLag(rest []request) {
 	for i := range rest {
 		inHand += rest[i].wireSize()
 	}
-	c.lag.sample(now, inHand, unreadBytes(c.socket))
+	c.lag.sample(now, inHand, c.unreadBytes())
+}
+
+// unreadBytes returns how much input the kernel holds. Where that is not known, no read
+// is ever refused for lagging.
+func (c *conn) unreadBytes() int {
+	if c.lender == nil {
+		return 0
+	}
+	return c.lender.Unread()
 }
 
 // wireSize is about what the request took in the input.

@@ -8,14 +8,13 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/kv"
-	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/roster"
 	"github.com/perchdb/perch/internal/wire"
 )
 
 // watchedState tells a test of each large value that is taken from it.
 type watchedState struct {
-	replica.State
+	State
 	onLarge func()
 }
 

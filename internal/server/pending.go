@@ -11,7 +11,6 @@ import (
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/replica"
-	"github.com/perchdb/perch/internal/wire"
 )
 
 const (
@@ -263,8 +262,7 @@ func (c *conn) finish() {
 	var done []*pending
 	for range c.mail.wake {
 		c.mu.Lock()
-		c.clock = wire.Time{}
-		c.yield()
+		c.begin()
 		done = c.mail.collect(done)
 		for _, p := range done {
 			c.accept(p)

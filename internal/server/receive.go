@@ -2,18 +2,16 @@ package server
 
 import (
 	"context"
-	"errors"
+	"crypto/tls"
 	"io"
 	"net"
-	"os"
-	"syscall"
 	"time"
+
+	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/poll"
 )
 
 const (
-	// recheckTime is how soon after input a socket is read again unprompted.
-	recheckTime = 250 * time.Millisecond
-
 	// stallTime is how long a client may fall silent inside a large command.
 	stallTime = 30 * time.Second
 
@@ -23,84 +21,114 @@ const (
 
 var past = time.Unix(1, 0)
 
-// A receiver moves a connection's input from its socket.
-//
-// With one request in a packet, system calls are most of a read's cost. After
-// each reply net.Conn.Read makes one that finds nothing, before it waits. The
-// receiver saves it: a read that did not fill the buffer has emptied the socket,
-// so it waits at once. To lose no wake-up it must stay within one RawConn.Read.
-//
-// One event can still go unseen: an end of input that came with the last bytes.
-// So a while after any input the receiver starts afresh, with a read.
-type receiver struct {
-	*conn
-	recheck bool // the read deadline is for that
+// lenderOf returns nil if the socket has none.
+func lenderOf(socket net.Conn) poll.Lender {
+	if secured, ok := socket.(*tls.Conn); ok {
+		socket = secured.NetConn()
+	}
+	lender, _ := socket.(poll.Lender)
+	return lender
 }
 
-// run returns when the connection is to take no more commands.
-func (r *receiver) run() {
-	defer context.AfterFunc(r.server.stopping, func() { _ = r.socket.SetReadDeadline(past) })()
-	for errors.Is(r.read(), os.ErrDeadlineExceeded) && r.recheck {
-		var deadline time.Time
-		if r.input.grown() {
-			deadline = time.Now().Add(stallTime)
+// receive is the receiver's loop. It returns when the connection is to take no more commands.
+func (c *conn) receive() {
+	defer context.AfterFunc(c.server.stopping, func() { _ = c.socket.SetReadDeadline(past) })()
+	if c.lender != nil {
+		c.lender.HurryReads(true)
+		defer c.lender.HurryReads(false)
+	}
+	for timed := false; ; timed = c.input.grown() {
+		n, err := c.socket.Read(c.input.space())
+		if err == poll.ErrEmpty {
+			err = c.lender.Lend(guest{c})
 		}
-		if r.recheck = false; !r.setDeadline(deadline) || r.isDead() {
+		if !c.serve(n) || err != nil || c.server.stopping.Err() != nil {
+			return
+		}
+		if grown := c.input.grown(); (grown != timed || grown && n > 0) && !c.limitStall() {
 			return
 		}
 	}
 }
 
-// setDeadline reports false if it may have undone the one that Shutdown sets.
-func (r *receiver) setDeadline(deadline time.Time) bool {
-	return r.socket.SetReadDeadline(deadline) == nil && r.server.stopping.Err() == nil
-}
-
-func (r *receiver) isDead() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.dead
-}
-
-// read serves input until an error, or returns nil at its end.
-func (r *receiver) read() error {
-	if r.raw != nil {
-		return r.raw.Read(r.drain)
+// limitStall reports false if it may have undone a deadline that was to end the receiver.
+func (c *conn) limitStall() bool {
+	var deadline time.Time
+	if c.input.grown() {
+		deadline = time.Now().Add(stallTime)
 	}
-	for {
-		n, err := r.socket.Read(r.input.space())
-		if n > 0 && !r.arrived(n) || err != nil {
-			return err
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.socket.SetReadDeadline(deadline) == nil && c.server.stopping.Err() == nil && !c.dead
+}
+
+// A guest stands in for the receiver, on one of the poller's workers. It must never wait
+// for the client, the disk or the protocol. At anything that might, it stops, and the
+// receiver's next call of serve goes on from there.
+type guest struct{ *conn }
+
+// Receive keeps mu if it returns true.
+func (g guest) Receive() bool {
+	if !g.mu.TryLock() {
+		return false
+	}
+	g.hurry(true)
+	if g.isOrdinary() && g.read() && g.takeQuickly() {
+		return true
+	}
+	g.hurry(false)
+	g.mu.Unlock()
+	return false
+}
+
+func (g guest) Send() {
+	g.flush()
+	g.hurry(false)
+	g.mu.Unlock()
+}
+
+func (g guest) hurry(on bool) {
+	g.hurried = on
+	g.lender.HurryWrites(on)
+}
+
+// isOrdinary is false for a stranger, and for a client whose commands are large or who lags.
+func (g guest) isOrdinary() bool {
+	return !g.isStranger() && !g.input.grown() && g.lag.outrun == 0 && !g.lag.refusing && !g.ending
+}
+
+// read reports whether it has emptied the socket.
+func (g guest) read() bool {
+	for len(g.input.space()) > 0 {
+		n, err := g.socket.Read(g.input.space())
+		if g.arrived(n); err != nil {
+			return err == poll.ErrEmpty
 		}
 	}
+	return false
 }
 
-// drain reads until the socket is empty, and reports whether the input is over.
-func (r *receiver) drain(fd uintptr) (over bool) {
-	for {
-		space := r.input.space()
-		n, err := readSocket(fd, space)
-		switch {
-		case err == syscall.EINTR:
-		case err == syscall.EAGAIN:
-			return false
-		case n <= 0 || !r.arrived(n):
-			return true
-		case n < len(space):
+// takeQuickly reports whether it has taken all the input.
+func (g guest) takeQuickly() bool {
+	g.begin()
+	for r := g.next(); r != nil; r = g.next() {
+		if !g.isQuick(r) || !g.take(r) || g.congested() || len(g.out) >= flushSize {
 			return false
 		}
 	}
+	g.input.tidy()
+	return !g.ending
 }
 
-// arrived serves n new bytes, and reports whether to read more.
-func (r *receiver) arrived(n int) bool {
-	if !r.recheck {
-		r.recheck = true
-		if !r.setDeadline(time.Now().Add(recheckTime)) {
-			return false
-		}
+func (g guest) isQuick(r *request) bool {
+	switch {
+	case g.multi.open, !r.tagged && len(g.queue) > 0:
+		return false
+	case r.local != nil:
+		return r.local.name == "PING"
+	default:
+		return !r.is(kv.Read) || g.server.options.State.InMemory(r.keys, r.hashes)
 	}
-	return r.serve(n) && r.server.stopping.Err() == nil
 }
 
 // hangUp closes a socket. With input unread that would reset the connection, and

@@ -85,6 +85,7 @@ func (r *request) resolve() error {
 // that the memory for all their reads can be fetched together.
 type batch struct {
 	requests []request
+	taken    int // how many of them
 
 	// The requests' slices are parts of these.
 	args   [][]byte
@@ -92,23 +93,23 @@ type batch struct {
 	hashes []uint64
 }
 
-// fill replaces the batch, and reports whether the input may hold more.
-func (b *batch) fill(in *input) (more bool) {
+// fill replaces the batch.
+func (b *batch) fill(in *input) {
 	if max(cap(b.args), cap(b.keys)) > keptArgs {
 		*b = batch{}
 	}
 	b.requests, b.args, b.keys, b.hashes = b.requests[:0], b.args[:0], b.keys[:0], b.hashes[:0]
+	b.taken = 0
 	for len(b.requests) < batchSize && len(b.keys) < batchSize {
 		args, err := in.next(b.args)
 		if err == resp.ErrIncomplete {
-			return false
+			return
 		}
 		own := args[len(b.args):]
 		if b.args = args; len(own) > 0 || err != nil {
 			b.add(own, err)
 		}
 	}
-	return true
 }
 
 func (b *batch) add(args [][]byte, err error) {
@@ -133,8 +134,8 @@ func (b *batch) addKeys(r *request) {
 	r.hashes = b.hashes[len(b.hashes)-len(r.keys):]
 }
 
-func (b *batch) prefetch(p prefetcher) {
-	if n := min(len(b.keys), 2*batchSize); n > 2 && p != nil {
-		p.Prefetch(b.keys[:n], b.hashes[:n])
+func (b *batch) prefetch(s State) {
+	if n := min(len(b.keys), 2*batchSize); n > 2 {
+		s.Prefetch(b.keys[:n], b.hashes[:n])
 	}
 }

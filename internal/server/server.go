@@ -37,6 +37,17 @@ type Backend interface {
 	Status() *replica.Status
 }
 
+// State is a store.Store.
+type State interface {
+	replica.State
+
+	// Prefetch overlaps the cache misses of the reads that are about to follow.
+	Prefetch(keys [][]byte, hashes []uint64)
+
+	// InMemory guesses that reading these keys will not wait for the disk.
+	InMemory(keys [][]byte, hashes []uint64) bool
+}
+
 // Options is what a Server needs.
 type Options struct {
 	Backend Backend
@@ -44,9 +55,7 @@ type Options struct {
 	Machine *kv.Machine
 	Reads   *sample.Reads // gets a sample of the keys read
 
-	// State is asked to fetch a packet's keys ahead of their reads if it has a
-	// method Prefetch(keys [][]byte, hashes []uint64).
-	State replica.State
+	State State
 
 	// Users is nil if nobody has to log in.
 	Users *access.Users
@@ -81,15 +90,10 @@ type Options struct {
 // date returns the time as deadlines count it, which may not be this node's own.
 func (o *Options) date(now wire.Time) wire.Time { return o.Backend.Status().Calendar.Correct(now) }
 
-type prefetcher interface {
-	Prefetch(keys [][]byte, hashes []uint64)
-}
-
 // A Server serves clients' connections.
 type Server struct {
-	options    Options
-	prefetcher prefetcher // nil if the State is not one
-	started    wire.Time
+	options Options
+	started wire.Time
 
 	// stopping ends the taking of commands, and abandon the wait for their replies.
 	stopping  context.Context
@@ -139,7 +143,6 @@ func New(o Options) *Server {
 	s.scanSteps = make(chan struct{}, maxScanSteps)
 	s.outgoing = outgoing{limit: int(s.buffered.limit+1) / 2, budget: s.buffered, freed: make(chan struct{}, 1)}
 	s.building, s.builders.New = make(chan struct{}, max(o.MaxBuilders, 1)), s.newBuilder
-	s.prefetcher, _ = o.State.(prefetcher)
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.abandoned, s.abandon = context.WithCancel(context.Background())
 	return s

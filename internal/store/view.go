@@ -107,6 +107,20 @@ func (s *Store) getFromDisk(v *view, dst, key []byte, hash uint64, limit int) (v
 // Prefetch overlaps the cache misses of the Gets that are about to follow.
 func (s *Store) Prefetch(keys [][]byte, hashes []uint64) { s.view.Load().table.Prefetch(hashes, keys) }
 
+// InMemory reports whether a Get of each key would, just now, need no disk.
+func (s *Store) InMemory(keys [][]byte, hashes []uint64) bool {
+	v := s.view.Load()
+	if v.warm.Load() && !v.table.Evicted() {
+		return true
+	}
+	for i, key := range keys {
+		if !v.table.Knows(hashes[i], key) {
+			return false
+		}
+	}
+	return true
+}
+
 // Put implements replica.State.
 func (s *Store) Put(slot wire.Slot, key []byte, hash uint64, value []byte) {
 	s.must(s.view.Load().table.Put(uint64(slot), hash, key, value))

@@ -136,6 +136,15 @@ func (t *Table) GetUpTo(dst []byte, hash uint64, key []byte, limit int) ([]byte,
 	return dst, answer
 }
 
+// Knows reports whether key has an entry.
+func (t *Table) Knows(hash uint64, key []byte) bool {
+	s, f := t.locate(hash, key)
+	s.mu.RLock()
+	_, known := s.lookup(f, key, 0)
+	s.mu.RUnlock()
+	return known
+}
+
 // Prefetch overlaps the cache misses of the Gets that are about to follow. It
 // pays from a few keys to a few dozen.
 func (t *Table) Prefetch(hashes []uint64, keys [][]byte) {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/perchdb/perch/internal/codec"
+	"github.com/perchdb/perch/internal/poll"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -66,7 +67,7 @@ func (t *Transport) serve(raw net.Conn, order uint64) error {
 	ctx, hangUp := context.WithCancel(t.ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	conn, h, err := t.welcome(ctx, raw)
+	conn, h, err := t.welcome(ctx, poll.Quiet(raw))
 	if conn == nil {
 		return err
 	}

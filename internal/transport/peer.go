@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/perchdb/perch/internal/poll"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -75,12 +76,12 @@ func (t *Transport) controlCongestion(_, _ string, raw syscall.RawConn) error {
 // when ctx ends, whatever greet returns.
 func (p *peer) greet(ctx context.Context, raw net.Conn, lane wire.Lane) (net.Conn, error) {
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	conn := raw
+	conn := poll.Quiet(raw)
 	if security := p.t.opts.Security; security != nil {
 		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 		defer cancel()
 		var err error
-		if conn, err = security.Client(ctx, raw, p.name); err != nil {
+		if conn, err = security.Client(ctx, conn, p.name); err != nil {
 			return nil, err
 		}
 	}

@@ -1,0 +1,54 @@
+// Package poll makes small messages on TCP cheap.
+//
+// With one request in a packet, a read's own work is a tenth of its cost. The rest is
+// the kernel's, and Go's habits add as much again: a goroutine for each connection
+// wakes a thread for nearly every packet, and each system call wakes the scheduler's
+// monitor. So on Linux a connection that has nothing to do is lent to a few workers,
+// which serve all that are ready in rounds, and use no more threads than the load needs.
+// Elsewhere this package changes nothing.
+package poll
+
+import "net"
+
+// A Lender is a connection whose input can be left to the workers.
+type Lender interface {
+	net.Conn
+
+	// Lend lets the workers call the guest whenever there is input. It returns when
+	// the guest declines, or there is any other cause for the owner to read again.
+	// It fails as a Read would, at the deadline or on Close.
+	Lend(Guest) error
+
+	// Unread returns how many bytes of input the kernel holds.
+	Unread() int
+
+	// HurryReads says whether Read returns ErrEmpty where it would have waited.
+	HurryReads(bool)
+
+	// HurryWrites says whether Write keeps what does not fit in the socket, where it
+	// would have waited. It is for a guest: Lend sends those bytes, and returns.
+	HurryWrites(bool)
+}
+
+// A Guest does a connection's work on a worker's time. Other connections are waiting, so
+// it does only what is quick.
+//
+// A worker has all of a round's guests receive before any sends. Replies that leave
+// together wake their clients less often.
+type Guest interface {
+	// Receive returns false to leave the rest to the owner.
+	Receive() bool
+
+	// Send follows each Receive that returned true.
+	Send()
+}
+
+// ErrEmpty says that there is no input yet. It counts as temporary, so a TLS
+// connection survives it.
+var ErrEmpty net.Error = emptyError{}
+
+type emptyError struct{}
+
+func (emptyError) Error() string   { return "there is no input yet" }
+func (emptyError) Timeout() bool   { return false }
+func (emptyError) Temporary() bool { return true }
