@@ -168,7 +168,9 @@ func (c *conn) next() *request {
 	if b.taken == len(b.requests) || c.ending {
 		return nil
 	}
-	return &b.requests[b.taken]
+	r := &b.requests[b.taken]
+	r.cold = r.is(kv.Read) && !c.server.options.State.InMemory(r.keys, r.hashes)
+	return r
 }
 
 // take answers the next request or makes it pending. Only a guest can fail to.
@@ -181,6 +183,8 @@ func (c *conn) take(r *request) (taken bool) {
 		c.transact(r)
 	}
 	switch {
+	case r.tagged && r.cold && r.is(kv.Read):
+		c.postpone(r)
 	case (r.tagged || len(c.queue) == 0) && c.answer(r):
 	case c.hurried && r.is(kv.Read) && r.verdict == gate.Answered: // its reply is large
 		return false

@@ -7,7 +7,6 @@ import (
 	"net"
 	"time"
 
-	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/poll"
 )
 
@@ -127,7 +126,7 @@ func (g guest) isQuick(r *request) bool {
 	case r.local != nil:
 		return r.local.name == "PING"
 	default:
-		return !r.is(kv.Read) || g.server.options.State.InMemory(r.keys, r.hashes)
+		return r.tagged || !r.cold
 	}
 }
 

@@ -50,6 +50,7 @@ type request struct {
 	keys    [][]byte
 	hashes  []uint64
 	verdict gate.Verdict
+	cold    bool // a key is only on the disk
 }
 
 func (r *request) is(kind kv.Kind) bool {

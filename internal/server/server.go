@@ -103,7 +103,8 @@ type Server struct {
 
 	running sync.WaitGroup
 
-	cursors kv.Cursors
+	cursors  kv.Cursors
+	fetchers fetchers
 
 	// longScans has a value for each KEYS or DBSIZE that is reading the disk, and
 	// scanSteps for each SCAN.

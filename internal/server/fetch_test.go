@@ -1,0 +1,24 @@
+package server
+
+import "testing"
+
+func TestATaggedReadOfTheDiskHoldsUpNothing(t *testing.T) {
+	n := startNode(t, Options{})
+	c := n.dial()
+	c.send("SET cold 1; SET a 2").expect("+OK", "+OK")
+	resume := n.stopDisk(func() { c.send("TAGGED t MGET a cold; TAGGED u GET a; GET a") })
+	c.expect("[u 2]", "2")
+	resume()
+	c.expect("[t [2 1]]")
+}
+
+func TestAFetchedReadStillPassesTheGate(t *testing.T) {
+	n := startNode(t, Options{})
+	n.manual.Store(true)
+	c := n.dial()
+	resume := n.stopDisk(func() { c.send("TAGGED t GET cold") })
+	n.gate.Close()
+	resume()
+	n.nextCall().done([]byte("$3\r\nfar\r\n"), nil)
+	c.expect("[t far]")
+}
