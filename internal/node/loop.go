@@ -147,6 +147,9 @@ func (l *loop) round(ctx context.Context) (wake time.Duration, err error) {
 	for _, m := range out.Messages {
 		l.peers.Send(m)
 	}
+	for _, way := range out.Standby {
+		l.peers.KeepOpen(way.To, way.Rate)
+	}
 	if out.Save != nil {
 		l.disk.enqueue(out.Save)
 	}

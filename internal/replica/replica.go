@@ -13,8 +13,8 @@
 //
 // Around that, leases.go keeps the gate open for local reads, reads.go finds an
 // answer when the gate refuses, peers.go and watch.go keep track of the other
-// nodes, takeover.go replaces the leader, and planning.go fits the roster to the
-// traffic. docs/protocol.md has the rules, R1 to R15, that the comments cite.
+// nodes, takeover.go and standby.go replace the leader, and planning.go fits the
+// roster to the traffic. docs/protocol.md has the rules, R1 to R15, that the comments cite.
 package replica
 
 import (
@@ -121,6 +121,9 @@ type Output struct {
 	// Full says that clients' writes should be refused, and Backlogged that messages on
 	// the log's lane should wait. Each holds until the next Flush.
 	Full, Backlogged bool
+
+	// Standby is given once a beat.
+	Standby []Standby
 
 	// Snapshot, if set, is a peer from which this node needs one. See Restore.
 	Snapshot wire.NodeID
@@ -293,7 +296,6 @@ func (r *Replica) Flush() Output {
 		r.steer()
 		r.sendWrites()
 		r.feed()
-		r.standBy()
 		r.choose()
 		// The permit must reflect all that is received before any report says so,
 		// this node's own included (R8, R15).
@@ -334,6 +336,7 @@ func (r *Replica) onBeat() {
 		r.setCalendar()
 		r.join()
 		r.doChores()
+		r.standBy()
 		r.sendTraffic()
 		r.plan()
 		r.leave()

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -32,9 +31,6 @@ const (
 	// A leader that is never overdue for long, but often a little, is suspected once
 	// that adds up to this many patiences.
 	slowLeaderPatiences = 4
-
-	// firstWindow is what TCP lets a quiet connection carry in its first round trip.
-	firstWindow = 14 << 10
 
 	// A restart by R14 first listens for this long. Each further disk makes it safer,
 	// and an old disk may not even know of all the voters.
@@ -73,7 +69,6 @@ type takeover struct {
 	slowStart      time.Duration // see allowSlowStart
 	slowStartUntil time.Duration
 
-	nudges   timer
 	repeatAt time.Duration // when this node's promise is next sent
 	nextPage wire.Slot     // where it ended, if there was more
 	recovery paxos.Recovery
@@ -128,38 +123,6 @@ func (r *Replica) follow(lead wire.Lead) {
 	r.allowSlowStart()
 	r.origin.rewind(r.awake)
 	r.cfg.Log.Info("following", "leader", lead.Leader.Node, "ballot", lead.Ballot, "turn", lead.Turn)
-}
-
-// allowSlowStart gives a new leader time for its backlog. Its connections have been quiet,
-// and TCP may take a round trip for each doubling of their rate. The next leader would
-// have to start again from nothing, so under load one takeover would lead to another.
-func (r *Replica) allowSlowStart() {
-	t, backlog := &r.takeover, uint(r.pressure.received.bytes/2)
-	t.slowStart = time.Duration(bits.Len(backlog/firstWindow)) * r.farthest()
-	t.slowStartUntil = r.awake + 2*t.slowStart
-}
-
-// standBy keeps the connections to and from the first backup open. TCP counts its window
-// in packets, and lets it be twice what is used, so small ones will do.
-func (r *Replica) standBy() {
-	const packet = 1400
-	t, rate := &r.takeover, r.pressure.received.bytes
-	if rate < 4*firstWindow || len(t.backups) == 0 || !t.nudges.due(r.awake, time.Duration(packet/rate*float64(time.Second))) {
-		return
-	}
-	for _, p := range r.peers {
-		if p.Node == t.backups[0] || (r.self.Node == t.backups[0] && p.member.Voter) {
-			r.send(p, &wire.Echo{})
-		}
-	}
-}
-
-// startExcuse returns how much lateness may be due to a slow start, now.
-func (r *Replica) startExcuse() time.Duration {
-	if r.awake < r.takeover.slowStartUntil {
-		return r.takeover.slowStart
-	}
-	return 0
 }
 
 func (r *Replica) adopt(lead wire.Lead) {

@@ -34,6 +34,7 @@ type Faults struct {
 	// FirstWindow, if set, is how many bytes a lane that has been quiet may carry
 	// in a round trip. That doubles for as long as it is used, as in TCP's slow start.
 	FirstWindow int
+	Shrunk      bool // fillers do not keep it open, as after losses
 
 	cut CutKind
 }
@@ -176,6 +177,13 @@ func (l *Link) carry(m *wire.Message, late time.Duration) {
 		l.clearAt[lane] = max(l.clearAt[lane], leaves+l.trip(lane))
 	}
 	w.events.push(l.clearAt[lane]+late, w.newDelivery(l, m).arrive)
+}
+
+// keepOpen does what the transport's fillers do.
+func (l *Link) keepOpen(rate float64) {
+	if c := &l.windows[wire.LogLane]; !l.Shrunk {
+		c.size = max(c.size, 4*int(rate*l.from.world.RoundTrip(l.from, l.to).Seconds())) // admit halves it
+	}
 }
 
 // A window is what a lane may send in the round trip that began at a time.

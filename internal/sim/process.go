@@ -206,6 +206,9 @@ func (p *process) flush() {
 	for _, m := range out.Messages {
 		n.Link(w.Node(m.Hop(n.Name))).send(m)
 	}
+	for _, way := range out.Standby {
+		n.Link(w.Node(way.To)).keepOpen(way.Rate)
+	}
 	if out.Snapshot != "" {
 		p.store.fetchSnapshot(w.Node(out.Snapshot))
 	}

@@ -105,27 +105,50 @@ func TestJoinsDoNotPileUp(t *testing.T) {
 	})
 }
 
-// The ways to and from a backup are quiet until it leads, and must then carry the whole
-// backlog. That it is slow at first is no reason to replace it in turn.
-func TestTakeoverUnderLoadOverQuietConnections(t *testing.T) {
-	value := strings.Repeat("v", 2<<10)
+// newBusyTrial has 1 MB of writes a second, over connections that are slow to start.
+func newBusyTrial(w *World) *trial {
+	c, value := newTrial(w, 0), strings.Repeat("v", 2<<10)
+	var heavy func()
+	heavy = func() {
+		for _, n := range where(c.Voters(), func(n *Node) bool { return n != c.leader }) {
+			n.send("SET", c.unique(), value)
+		}
+		if !c.load.stopped {
+			c.After(8*ms, heavy)
+		}
+	}
+	heavy()
+	for _, window := range []int{1 << 20, 14 << 10} { // those in use start open
+		c.Links().Set("slow start", func(l *Link) { l.FirstWindow = window })
+		c.Run(1500 * ms)
+	}
+	c.mark()
+	return c
+}
+
+func TestQuietWaysAreReadyForAFailure(t *testing.T) {
+	for name, victim := range map[string]func(*trial) *Node{
+		"leader": (*trial).theLeader,
+		"voter":  func(c *trial) *Node { return c.Node("apn-1") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, Options{Geography: "kestrel", Readers: 5}, func(w *World) {
+				c := newBusyTrial(w)
+				stopped := victim(c)
+				stopped.Pause()
+				c.Run(2 * time.Second)
+				f := c.finish(c.Others(stopped))
+				c.atMost("write stall", f.Stall, 850*ms)
+				c.readsStayedLocal(f)
+			})
+		})
+	}
+}
+
+func TestASlowStartDoesNotUnseatALeader(t *testing.T) {
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
-		c := newTrial(w, 0)
-		var heavy func() // 1 MB a second
-		heavy = func() {
-			for _, n := range c.Others(c.leader) {
-				n.send("SET", c.unique(), value)
-			}
-			if !c.load.stopped {
-				c.After(8*ms, heavy)
-			}
-		}
-		heavy()
-		for _, window := range []int{1 << 20, 14 << 10} { // the leader's connections start open
-			c.Links().Set("slow start", func(l *Link) { l.FirstWindow = window })
-			c.Run(1500 * ms)
-		}
-		c.mark()
+		w.Links().Set("shrunk", func(l *Link) { l.Shrunk = true })
+		c := newBusyTrial(w)
 		c.leader.Pause()
 		c.Run(3 * time.Second)
 		f := c.finish(c.Others(c.leader))

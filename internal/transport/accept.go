@@ -159,6 +159,9 @@ func (t *Transport) receive(conn net.Conn, from wire.NodeID, lane wire.Lane) err
 		} else if err != nil {
 			return nil // the dialler reports broken connections
 		}
+		if buf = reuse(payload); string(payload) == filler {
+			continue
+		}
 		m, err := stream.Parse(payload)
 		if err != nil {
 			return err
@@ -172,7 +175,6 @@ func (t *Transport) receive(conn net.Conn, from wire.NodeID, lane wire.Lane) err
 			return fmt.Errorf("%s sent a message in the name of %q", from, m.From.Node)
 		}
 		t.opts.Deliver(m)
-		buf = reuse(payload)
 	}
 }
 

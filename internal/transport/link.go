@@ -41,6 +41,8 @@ type link struct {
 	queued queue.Bell
 	called queue.Bell // the peer has dialled us, so it is worth dialling now
 
+	standby standby
+
 	// receiver is held by the connection that is read for this lane. While Deliver
 	// blocks, its successors wait here, where they can be ended, and do not pile up.
 	receiver *semaphore.Weighted
@@ -147,14 +149,14 @@ func (l *link) attempt(ctx context.Context, results chan<- dialResult) {
 func (l *link) carry(parent context.Context, conn net.Conn) (wasUp bool, err error) {
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
-	limitAckWait(conn)
+	segment := prepareLane(conn)
 	if conn, err = l.peer.greet(ctx, conn, l.lane); err != nil {
 		return false, err
 	}
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	defer cancel()
-	writer.Go(func() { l.write(ctx, conn) })
+	writer.Go(func() { l.write(ctx, conn, segment) })
 
 	// Whatever breaks the writer also ends these reads, which know more about why.
 	if err := readVerdict(conn); err != nil {
@@ -169,15 +171,19 @@ func (l *link) carry(parent context.Context, conn net.Conn) (wasUp bool, err err
 	return true, err
 }
 
-func (l *link) write(ctx context.Context, w io.Writer) {
+func (l *link) write(ctx context.Context, w io.Writer, segment int) {
 	var batch []*wire.Message
 	var buf []byte
 	var stream codec.Stream
+	timer := time.NewTimer(0)
+	defer timer.Stop()
 	for {
 		if batch = l.queue.Take(batch[:0], writeBatch); len(batch) == 0 {
 			select {
 			case <-l.queued:
 				continue
+			case <-l.standby.due(timer, segment):
+				buf = appendFrame(buf, func(b []byte) []byte { return append(b, filler...) })
 			case <-ctx.Done():
 				return
 			}

@@ -89,12 +89,16 @@ func (p *peer) greet(ctx context.Context, raw net.Conn, lane wire.Lane) (net.Con
 	return conn, writeJSON(conn, p.t.hello(p.name, lane))
 }
 
-// limitAckWait applies ackTimeout, if the system can.
-func limitAckWait(conn net.Conn) {
+// prepareLane applies ackTimeout, and returns how many bytes a packet takes. On a system
+// that can do neither, the lane works as well, and only recovers later.
+func prepareLane(conn net.Conn) (segment int) {
 	if raw, err := conn.(syscall.Conn).SyscallConn(); err == nil {
-		// Without the option the lane works as well, and only recovers later.
-		_ = raw.Control(func(fd uintptr) { _ = setAckTimeout(int(fd), ackTimeout) })
+		_ = raw.Control(func(fd uintptr) {
+			_ = setAckTimeout(int(fd), ackTimeout)
+			segment, _ = syscall.GetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG)
+		})
 	}
+	return max(segment, usualSegment)
 }
 
 // metered counts a connection's bytes toward its peer.

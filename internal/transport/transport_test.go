@@ -266,3 +266,18 @@ func TestPeerSpeaksOnlyForItselfOrAsTheRelay(t *testing.T) {
 		}
 	}
 }
+
+func TestKeepOpenSendsFillersThatAreNotDelivered(t *testing.T) {
+	a, b := pair(t)
+	reach(t, a, b)
+	await(t, "every lane", func() bool { return a.Traffic()["b"].Connected })
+	before := b.Traffic()["a"].Received
+	await(t, "a hundred fillers", func() bool {
+		a.KeepOpen("b", 1e9)
+		return b.Traffic()["a"].Received > before+100*(headerSize+1)
+	})
+	a.Send(bulk(7, 10))
+	if got := <-b.inbox[wire.LogLane]; got.Body.(*wire.Append).Epoch != 7 {
+		t.Errorf("got %+v", got.Body)
+	}
+}

@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// firstWindow is what TCP lets a quiet connection carry in its first round trip. It
+// then takes a round trip for each doubling, and a second to reach a busy log's rate.
+const firstWindow = 14 << 10
+
+// A Standby is a way that is quiet, but would have to carry a stream of writes at once
+// if a node failed. The host should keep it ready until it is no longer named.
+type Standby struct {
+	To   wire.NodeID
+	Rate float64 // bytes a second
+}
+
+// standBy names the ways that the next failure would need: from each origin to the
+// first backup, from that to the other voters, and to the readers of a lost voter.
+func (r *Replica) standBy() {
+	leader, logRate := r.byName[r.lead.Leader.Node], r.pressure.received.bytes
+	if leader == nil || len(r.takeover.backups) == 0 || logRate < 2*firstWindow {
+		return
+	}
+	backup := r.takeover.backups[0]
+	for _, p := range r.peers {
+		var rate float64
+		switch {
+		case p.silent || p.feed.active || p == leader || r.sameRegion(p):
+		case p.Node == backup:
+			rate = float64(r.origin.bytes) / r.writeTime().Seconds()
+		case r.self.Node == backup && p.member.Voter,
+			r.self.Node == backup && p.member.Region == leader.member.Region && r.isFirstReader(p),
+			r.self == leader && r.isFirstReader(p):
+			rate = logRate
+		}
+		if rate >= 2*firstWindow {
+			r.out.Standby = append(r.out.Standby, Standby{p.Node, rate})
+		}
+	}
+}
+
+// isFirstReader reports whether p would take the log from afar for its region's readers.
+func (r *Replica) isFirstReader(p *peer) bool {
+	for _, other := range r.peers {
+		if !other.silent && !other.member.Voter && other.member.Region == p.member.Region {
+			return other == p && p.member.Node != ""
+		}
+	}
+	return false
+}
+
+// allowSlowStart gives a new leader time for its backlog, in case its ways were not
+// ready. The next would have to start from nothing too, so one takeover would lead to another.
+func (r *Replica) allowSlowStart() {
+	t, backlog := &r.takeover, uint(r.pressure.received.bytes/2)
+	t.slowStart = time.Duration(bits.Len(backlog/firstWindow)) * r.farthest()
+	t.slowStartUntil = r.awake + 2*t.slowStart
+}
+
+// startExcuse returns how much lateness may be due to a slow start, now.
+func (r *Replica) startExcuse() time.Duration {
+	if r.awake < r.takeover.slowStartUntil {
+		return r.takeover.slowStart
+	}
+	return 0
+}
