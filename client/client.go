@@ -212,10 +212,12 @@ func (c *Client) pickHealthy(mutates bool, avoid *conn) *conn {
 	return c.pickWhere(func(cn *conn) bool { return cn.healthy(mutates) && (avoid == nil || cn.addr != avoid.addr) })
 }
 
+// pickWhere takes turns among the usable nodes of this region, warm ones first, and
+// failing that takes the nearest.
 func (c *Client) pickWhere(usable func(*conn) bool) *conn {
 	r, turn := c.routes.Load(), c.turn.Load()/runLength
-	for i := range r.local {
-		if cn := r.local[(turn+uint64(i))%uint64(len(r.local))]; usable(cn) {
+	for _, warming := range [...]bool{false, true} {
+		if cn := takeTurn(r.local, turn, func(cn *conn) bool { return cn.warming.Load() == warming && usable(cn) }); cn != nil {
 			return cn
 		}
 	}
@@ -225,6 +227,24 @@ func (c *Client) pickWhere(usable func(*conn) bool) *conn {
 		}
 	}
 	return nil
+}
+
+// takeTurn shares out evenly what would have gone to those that are not usable.
+func takeTurn(conns []*conn, turn uint64, usable func(*conn) bool) *conn {
+	if len(conns) > 0 && usable(conns[turn%uint64(len(conns))]) {
+		return conns[turn%uint64(len(conns))]
+	}
+	var room [16]*conn
+	fit := room[:0]
+	for _, cn := range conns {
+		if usable(cn) {
+			fit = append(fit, cn)
+		}
+	}
+	if len(fit) == 0 {
+		return nil
+	}
+	return fit[turn/uint64(len(conns))%uint64(len(fit))]
 }
 
 // watch drives all time-outs from two tickers, so that a command needs no

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -280,4 +281,24 @@ func FuzzRepliesParseAlikeInAnyPieces(f *testing.F) {
 			t.Fatalf("whole: %v, %v; in pieces: %v, %v", whole, err1, pieces, err2)
 		}
 	})
+}
+
+func TestAWarmingNodeIsSparedWhileItsNeighboursCanShareItsLoad(t *testing.T) {
+	cluster := fakeserver.Start(t, "a", "a", "a", "b")
+	cluster.Nodes[0].Warming.Store(1)
+	c := connect(t, cluster, Options{Region: "a"})
+	shares := func() (counts [4]int) {
+		for range 6 * runLength {
+			c.turn.Add(1)
+			counts[slices.Index(c.conns, c.pick(false, nil))]++
+		}
+		return counts
+	}
+	if got := shares(); got != [4]int{0, 3 * runLength, 3 * runLength, 0} {
+		t.Errorf("the nodes got %v", got)
+	}
+	cluster.Nodes[0].Warming.Store(0)
+	for shares()[0] == 0 {
+		time.Sleep(time.Millisecond)
+	}
 }

@@ -47,7 +47,7 @@ type conn struct {
 type nodeInfo struct {
 	region    string
 	roundTrip time.Duration
-	lapsed    bool // at the handshake
+	condition condition // at the handshake
 }
 
 type attempt struct {
@@ -95,7 +95,7 @@ func (cn *conn) session(ready func()) error {
 		return err
 	}
 	cn.node.Store(node)
-	cn.noteLease(node.lapsed)
+	cn.note(node.condition)
 	cn.mu.Lock()
 	cn.socket = socket
 	cn.heard.Store(true)
@@ -145,7 +145,7 @@ func handshake(socket net.Conn, replies *replyReader, opts *Options) (*nodeInfo,
 		return nil, err
 	}
 	roundTrip, fields := time.Since(asked), parseInfo(reply.Bytes)
-	node := &nodeInfo{roundTrip: roundTrip, region: fields["perch_region"], lapsed: saysLapsed(fields)}
+	node := &nodeInfo{roundTrip: roundTrip, region: fields["perch_region"], condition: conditionIn(fields)}
 	if node.region == "" {
 		return nil, errors.New("INFO has no perch_region: is this a Perch node?")
 	}
@@ -242,7 +242,7 @@ func (cn *conn) deliver(tag uint64, reply Reply) {
 	}
 	cn.mu.Unlock()
 	if aboutLease {
-		cn.noteLease(saysLapsed(parseInfo(reply.Bytes)))
+		cn.note(conditionIn(parseInfo(reply.Bytes)))
 	}
 	if !ok {
 		return // a probe, or an attempt that has expired
@@ -290,7 +290,7 @@ func (cn *conn) expire(now time.Time) {
 	for _, k := range expired {
 		k.settle(cn, lost, Reply{}, k.ended(now))
 	}
-	if doubtful && !opts.DisableHedging {
+	if doubtful && !opts.DisableHedging || cn.warming.Load() {
 		cn.askAboutLease(now)
 	}
 }

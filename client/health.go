@@ -36,6 +36,10 @@ type health struct {
 	silent atomic.Bool
 	lapsed atomic.Bool // it last said that it holds no lease
 
+	// A node that has just started answers from its disk, which is some fifty times
+	// dearer. Its neighbours take its share until it has filled its memory.
+	warming atomic.Bool
+
 	// A node that cannot take writes just now may well answer reads, which
 	// should not cross an ocean for that.
 	refusesReads, refusesWrites atomic.Bool
@@ -88,7 +92,7 @@ func (cn *conn) probe(now time.Time) {
 	}
 }
 
-// askAboutLease has noteLease called, unless the connection breaks first.
+// askAboutLease has note called, unless the connection breaks first.
 func (cn *conn) askAboutLease(now time.Time) {
 	cn.mu.Lock()
 	if cn.up.Load() && cn.leaseTag == 0 && now.Sub(cn.askedAt) >= leaseAskInterval {
@@ -98,10 +102,16 @@ func (cn *conn) askAboutLease(now time.Time) {
 	cn.flush()
 }
 
-func saysLapsed(info map[string]string) bool { return info["perch_lease"] == "none" }
+// condition is what a node says of itself.
+type condition struct{ lapsed, warming bool }
 
-func (cn *conn) noteLease(lapsed bool) {
-	lapsed = lapsed && !cn.client.opts.DisableHedging
+func conditionIn(info map[string]string) condition {
+	return condition{lapsed: info["perch_lease"] == "none", warming: info["perch_warming"] == "1"}
+}
+
+func (cn *conn) note(c condition) {
+	cn.warming.Store(c.warming)
+	lapsed := c.lapsed && !cn.client.opts.DisableHedging
 	if cn.lapsed.Store(lapsed); lapsed && cn.up.Load() {
 		cn.hedge()
 	}

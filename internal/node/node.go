@@ -169,7 +169,7 @@ func (n *node) assemble(peerPort net.Listener) {
 
 	users := access.NewUsers(opts.Cluster.Users)
 	n.server = server.New(server.Options{
-		Backend: n, Gate: n.gate, Reads: reads, Machine: machine, State: n.store,
+		Backend: n, Gate: n.gate, Reads: reads, Machine: machine, State: n.store, Warming: n.store.Warming,
 		Users: users, Node: opts.Name, Region: n.self.Region, Log: opts.Log,
 		Yield: n.turnstile.pass, Full: n.full.Load, MaxConnections: min(n.memory.connections, clientDescriptors()), MaxBuilders: n.memory.builders,
 		MaxBuffered: n.memory.buffers, MaxTokenBytes: n.memory.tokens,

@@ -72,6 +72,10 @@ func (s *Server) perchFields(now wire.Time, stats Stats) []infoField {
 	if status.Flags.Has(wire.BadClock) {
 		clock = "bad"
 	}
+	warming := 0
+	if o.Warming != nil && o.Warming() {
+		warming = 1
+	}
 	var backup wire.NodeID
 	if len(status.Backups) > 0 {
 		backup = status.Backups[0]
@@ -85,6 +89,7 @@ func (s *Server) perchFields(now wire.Time, stats Stats) []infoField {
 		{"perch_lease", lease},
 		{"perch_lease_lapses", status.Counters.LeaseLapses},
 		{"perch_backlogged", strings.Join(status.Backlogged(), ",")},
+		{"perch_warming", warming},
 		{"perch_clock", clock},
 		{"perch_writes_stamped", status.Counters.Stamped},
 		{"perch_position", o.Machine.Position()},

@@ -57,6 +57,9 @@ type Options struct {
 
 	State State
 
+	// Warming, if set, reports whether the State is still being read into memory.
+	Warming func() bool
+
 	// Users is nil if nobody has to log in.
 	Users *access.Users
 

@@ -47,6 +47,12 @@ func (s *Store) warmUp(v *view) {
 	}
 }
 
+// Warming reports whether reads go to the disk for now, and will do so less later.
+func (s *Store) Warming() bool {
+	v := s.view.Load()
+	return !v.warm.Load() && !v.table.Evicted()
+}
+
 // loadRange reports whether it reached the end. It gives up once anything has
 // been evicted, as everything is from a view that has been replaced.
 func (s *Store) loadRange(v *view, from, to []byte) bool {
