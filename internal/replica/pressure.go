@@ -73,6 +73,8 @@ type pressure struct {
 	refusingUntil   time.Duration // there has lately been no room for a write
 	overloadedUntil time.Duration
 
+	burdened bool
+
 	received volume  // the log, over a second
 	best     float64 // of received, in windows
 	fadedAt  time.Duration
@@ -91,8 +93,9 @@ func (r *Replica) weighPressure() {
 	if waiting := r.origin.waiting; len(waiting) > 0 && r.now.Mono > waiting[0].since+due {
 		p.until = r.awake + pressureMemory
 	}
+	pressed := func(p *peer) bool { return p.is(wire.Strained) || p.is(wire.Burdened) }
 	refusing := r.awake < p.refusingUntil || slices.ContainsFunc(r.peers, saying(wire.Refusing))
-	if !r.empty() && refusing && p.received.windows() >= heavyWindows && r.countVoters(saying(wire.Strained)) >= r.chosen.view.Majority() {
+	if !r.empty() && refusing && p.received.windows() >= heavyWindows && r.countVoters(pressed) >= r.chosen.view.Majority() {
 		p.overloadedUntil, p.stretch = r.awake+pressureMemory, max(p.stretch, longestStretch/2)
 	}
 }
@@ -124,13 +127,20 @@ func (r *Replica) admits() bool {
 
 // pushBack tells the host what not to bring for now.
 func (r *Replica) pushBack() {
-	diskLags := r.cfg.DiskLags != nil && r.cfg.DiskLags()
-	if r.out.Full = diskLags || r.atCapacity() || !r.admits(); r.out.Full {
+	r.pressure.burdened = r.cfg.DiskLags != nil && r.cfg.DiskLags()
+	if r.out.Full = r.pressure.burdened || r.sparesPeer() || r.atCapacity() || !r.admits(); r.out.Full {
 		r.pressure.refusingUntil = r.awake + pressureMemory
 	}
 	// Receiving a write costs much less than carrying it out. A node that took all it was
 	// sent would hide that it is the slowest until its memory was full, and then freeze.
 	r.out.Backlogged = r.busy && len(r.slots) > easyBacklog
+}
+
+// sparesPeer reports whether writes should be refused for the sake of a holder's disk. In
+// an overload one disk is always the slowest, and if it filled up the log would stand still.
+// At other times a slow disk is its own node's trouble.
+func (r *Replica) sparesPeer() bool {
+	return r.overloaded() && slices.ContainsFunc(r.peers, func(p *peer) bool { return !p.silent && p.is(wire.Burdened|wire.Leased) })
 }
 
 // queueExcuse returns excuse while the log is heavy and near its best rate, or else zero.

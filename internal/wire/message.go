@@ -116,6 +116,7 @@ const (
 	MembersSaved                   // its disk knows of the last membership change that it has settled
 	Strained                       // it keeps waking late, or its disk is slow
 	Refusing                       // it has lately refused writes for want of room
+	Burdened                       // its disk is so far behind that it would take no more writes
 	Backlogged                     // its disk takes less than the log brings, so bulk loads should wait
 )
 
