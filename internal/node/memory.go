@@ -35,7 +35,7 @@ func shareMemory(total int64) memory {
 		total = machineMemory() / 4 * 3
 	}
 	heap := total/10 + min(total/3, 1<<30)
-	total -= min(total/5, 256<<20) // the executable, compactions, and what allocators waste
+	total -= min(total/4, 256<<20) // the executable, compactions, and what allocators waste
 	if heap >= hugeHeap {
 		useHugePages(hugeHeap)
 	}

@@ -60,7 +60,7 @@ type proposal struct {
 // which they are submitted.
 func (r *Replica) Submit(command []byte, done Done) {
 	r.sampleWrite(command)
-	if !r.admits() {
+	if r.sparesPeer() || !r.admits() {
 		done(nil, errOverloaded)
 		return
 	}

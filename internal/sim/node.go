@@ -20,6 +20,9 @@ type Node struct {
 	// SyncTime is how long the disk takes to sync.
 	SyncTime time.Duration
 
+	// DiskLags has the node believe that its disk has a long backlog.
+	DiskLags bool
+
 	world         *World
 	index, region int
 	links         []*Link // by the receiver's index

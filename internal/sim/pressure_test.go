@@ -92,3 +92,25 @@ func TestFreezesAreExcusedOnlyWhenAllAreOverloaded(t *testing.T) {
 		})
 	}
 }
+
+func TestALaggingDiskHoldsBackOthersOnlyInAnOverload(t *testing.T) {
+	scenario(t, Options{Voters: 3, RoundTrip: 40 * ms, Tuning: replica.Tuning{FlightBytes: 512 << 10}}, func(w *World) {
+		leader, others := w.cast()
+		expect := func(want history.Outcome, when string) {
+			if w.Run(time.Second); leader.Send("SET k "+w.unique()).Wait().Outcome != want {
+				w.Failf("a write was not %v %s", want, when)
+			}
+		}
+		stop := flood(others[0])
+		others[1].DiskLags = true
+		expect(history.Done, "while only one disk lagged")
+
+		others[0].DiskLags = true
+		expect(history.Refused, "while most disks lagged")
+
+		others[0].DiskLags = false
+		w.Run(2 * time.Second)
+		expect(history.Done, "after the others had caught up")
+		stop()
+	})
+}

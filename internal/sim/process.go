@@ -97,6 +97,7 @@ func newProcess(n *Node) *process {
 		Self:           wire.Peer{Node: n.Name, Incarnation: p.incarnation},
 		MaxClockOffset: w.options.MaxClockOffset,
 		Clock:          p.clock,
+		DiskLags:       func() bool { return n.DiskLags },
 		Gate:           p.gate,
 		Reads:          &p.reads,
 		Machine:        watchedMachine{p.machine, n},
