@@ -38,7 +38,7 @@ func TestLeaderNeedsAMajorityOfVoters(t *testing.T) {
 	for want, leaders := range map[string][]string{"b": {"a", "b", "b", "a"}, "": {"a", "", "b", "a"}} {
 		var nodes []NodeStatus
 		for i, m := range members {
-			nodes = append(nodes, NodeStatus{Name: m.Name, ClusterID: 1, Members: members, Leader: leaders[i]})
+			nodes = append(nodes, NodeStatus{Name: m.Name, ClusterID: 1, Members: members, Leader: leaders[i], Joined: true})
 		}
 		if got := summarize("c", nodes).Leader; got != want {
 			t.Errorf("%q gave %q, not %q", leaders, got, want)

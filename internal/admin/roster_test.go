@@ -13,7 +13,7 @@ import (
 
 func TestTheLeaderExplainsTheRoster(t *testing.T) {
 	status := replica.Status{
-		Node: "a-1", Cluster: 1, Leader: "a-1", Members: []wire.Member{{Node: "a-1", Region: "a", Voter: true}},
+		Node: "a-1", Cluster: 1, Leader: "a-1", Flags: wire.HasJoined, Members: []wire.Member{{Node: "a-1", Region: "a", Voter: true}},
 		Roster: []wire.Range{{Responders: []string{"*"}}, {Start: "m", Responders: []string{"a"}, Budget: time.Second}},
 		Accounts: []planner.Account{
 			{Span: roster.Span{End: "m"}, Traffic: []planner.Rate{{Region: "a", Reads: 1234.5, Writes: 0.25}}, Reason: "it is read", OverBudget: "b is far"},

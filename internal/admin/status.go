@@ -31,6 +31,9 @@ type NodeStatus struct {
 	Waiting  string `json:"waiting,omitempty"` // why it is not ready
 	BadClock bool   `json:"bad_clock"`
 
+	// Joined says that its start is in the log, so that its vote counts (R13).
+	Joined bool `json:"joined"`
+
 	// WholeDisk says that its disk would count in a restart (R14).
 	WholeDisk bool `json:"whole_disk"`
 
@@ -97,7 +100,7 @@ func describe(v View) NodeStatus {
 		Name: string(r.Node), Region: v.Region, Cluster: v.Cluster, ClusterID: r.Cluster, Version: Version(),
 		Leader: string(r.Leader), Ballot: r.Lead.Ballot.String(), Backups: r.Backups,
 		Lease: v.Leased, Ready: v.waiting() == "", Waiting: v.waiting(),
-		BadClock: r.Flags.Has(wire.BadClock), WholeDisk: r.Flags.Has(wire.WholeDisk),
+		BadClock: r.Flags.Has(wire.BadClock), Joined: r.Flags.Has(wire.HasJoined), WholeDisk: r.Flags.Has(wire.WholeDisk),
 		Received: r.Received, Accepted: r.Accepted, Chosen: r.Chosen, Highest: r.Highest, Released: r.Released, Saved: r.Saved,
 	}
 	for _, m := range r.Members {

@@ -14,7 +14,8 @@ type Survey struct {
 	Cluster string `json:"cluster"`
 
 	// Leader is the node that a majority of voters follow, or empty. A single
-	// node's word is not enough: one that is cut off may believe anything.
+	// node's word is not enough: one that is cut off may believe anything. Nor
+	// does a restarted voter count before it has joined, since it cannot vote.
 	Leader string `json:"leader"`
 
 	// Members come from the node that has seen the most chosen, and so does the
@@ -40,9 +41,12 @@ func summarize(cluster string, nodes []NodeStatus) *Survey {
 	s.Members, s.Roster = s.foremost.Members, s.foremost.Roster
 	voters, followers := s.voters(), map[string]int{}
 	for _, voter := range voters {
-		leader := s.node(voter).Leader
-		if followers[leader]++; followers[leader] > len(voters)/2 {
-			s.Leader = leader
+		n := s.node(voter)
+		if !n.Joined {
+			continue
+		}
+		if followers[n.Leader]++; followers[n.Leader] > len(voters)/2 {
+			s.Leader = n.Leader
 		}
 	}
 	if leader := s.node(s.Leader); leader.Roster != nil {

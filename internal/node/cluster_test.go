@@ -129,6 +129,20 @@ func TestRecoverWithABareMajority(t *testing.T) {
 	c.agree("new", "b", "c")
 }
 
+// The restarted voter follows the leader that outlived it, but cannot join, so
+// that leader orders nothing.
+func TestRecoverWhenTheLeaderSurvived(t *testing.T) {
+	c := formed(t, "a", "b", "c")
+	c.agree("kept", "a", "b", "c")
+	c.must("leader", "move", "a")
+	c.kill("b", "c")
+	c.start("b")
+	c.await(func(n admin.NodeStatus) bool { return strings.Contains(n.Waiting, "perch recover") }, "a", "b")
+	c.must("recover", "--yes")
+	c.recall("kept", "a", "b")
+	c.agree("new", "a", "b")
+}
+
 func TestLoneVoterKeepsItsDamagedData(t *testing.T) {
 	c := formed(t, "a")
 	c.agree("kept", "a")

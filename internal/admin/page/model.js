@@ -53,7 +53,7 @@ export class Model {
   // One node's word is not enough: one that is cut off may believe anything.
   findLeader() {
     const voters = (this.foremost?.members ?? []).filter((m) => m.voter).map((m) => m.name);
-    const votes = this.up.filter((n) => voters.includes(n.name)).map((n) => n.pulse.leader);
+    const votes = this.up.filter((n) => voters.includes(n.name) && n.pulse.joined).map((n) => n.pulse.leader);
     const leader = votes.find((name) => votes.filter((v) => v === name).length > voters.length / 2) ?? "";
     // Pulses are not taken at one instant, so a handover looks for a moment like no leader.
     if (leader) this.ledAt = performance.now();
