@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -24,7 +25,12 @@ func withCluster(cmd *cobra.Command, run func(cluster *config.Cluster, args []st
 
 func configFlag(cmd *cobra.Command) *string {
 	path := cmd.Flags().String("config", "", "the cluster `file`")
-	require(cmd, "config")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if *path == "" {
+			return errors.New("name the cluster file with --config; that of perch dev is perch-dev/cluster.toml")
+		}
+		return nil
+	}
 	cobra.CheckErr(cmd.MarkFlagFilename("config", "toml"))
 	return path
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"strings"
 	"sync"
 	"text/tabwriter"
@@ -114,8 +115,17 @@ Ready. Ctrl-C stops it. Watch it, and break it, at http://%s
 Or in another terminal, try:
   redis-cli -p %s SET ban:42 cheating
   redis-cli -p %s GET ban:42
-  perch status --config %s
-  perch dev pause leader --for 3s%s
+  %[4]s status --config %[5]s
+  %[4]s dev pause leader --for 3s%[6]s
 
-`, page, first, last, cluster.ConfigPath(), dirFlag)
+`, page, first, last, invocation(), cluster.ConfigPath(), dirFlag)
+}
+
+// invocation returns what the user types to run this program. Under go run, that
+// is not the binary, which lies in a temporary folder or the build cache.
+func invocation() string {
+	if strings.Contains(os.Args[0], "go-build") {
+		return "go run ./cmd/perch"
+	}
+	return os.Args[0]
 }

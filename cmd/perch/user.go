@@ -64,7 +64,7 @@ func readPassword(in io.Reader) (string, error) {
 // declareLogin adds the flags that logIn reads. A password is never an argument,
 // since anyone on the machine can see those.
 func declareLogin(root *cobra.Command) {
-	root.PersistentFlags().String("user", "", "the `name` to log in with (default: $PERCH_USER, or else default)")
+	root.PersistentFlags().String("user", "", "the `name` to log in with (default: $PERCH_USER, or else \"default\")")
 	root.PersistentFlags().String("password-file", "", "a `file` that holds the password (default: the password is $PERCH_PASSWORD)")
 }
 

@@ -46,7 +46,10 @@ func (f folder) lock() (*os.File, error) {
 	}
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		_ = file.Close()
-		return nil, fmt.Errorf("a cluster is running in %s: stop it, or choose another folder (%w)", f, err)
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, fmt.Errorf("a cluster is running in %s: stop it, or choose another folder with --dir", f)
+		}
+		return nil, fmt.Errorf("cannot lock %s: %w", f, err)
 	}
 	return file, nil
 }
