@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,7 +10,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -23,7 +24,8 @@ type node struct {
 	peer, admin   string
 	place         int // its region's index in the geography
 	voter, member bool
-	used          bool // it has been a member, so its name cannot be given to a replacement
+	used          bool          // it has been a member, so its name cannot be given to a replacement
+	jump          time.Duration // how far its wall clock is from its region's
 	process       *process
 }
 
@@ -42,28 +44,24 @@ type cluster struct {
 	network
 	geo   geography
 	nodes []*node // members, former members and spares
+	port  int     // the last that a node was given
 	rng   *rand.Rand
 	fault Fault // the one in progress
 }
 
 func newCluster(geo geography, rec *recorder) (*cluster, error) {
-	c := &cluster{recorder: rec, geo: geo, rng: rand.New(rand.NewPCG(*seed, 1<<32))}
+	c := &cluster{recorder: rec, geo: geo, port: *firstPort, rng: rand.New(rand.NewPCG(*seed, 1<<32))}
 	c.cut, c.sockets = map[[2]*node]bool{}, map[net.Conn]bool{}
-	port := 10_000 + rand.IntN(6_000) // below the ports that any usual system gives to outgoing connections
-	add := func(place int, voter, member bool) {
-		region := geo.regions[place]
-		c.nodes = append(c.nodes, &node{
-			target: target{Name: fmt.Sprint(region, "-", len(c.nodes)), Region: region, Client: freeAddress(&port)},
-			peer:   freeAddress(&port), admin: freeAddress(&port), place: place, voter: voter, member: member, used: member})
+	add := func(n *node, voter, member bool) {
+		n.voter, n.member, n.used = voter, member, member
+		c.nodes = append(c.nodes, n)
 	}
-	for place := range geo.regions {
-		add(place, true, true)
+	for i, place := range slices.Concat(geo.voters, geo.readers) {
+		add(c.newNode(geo.regions[place], place), i < len(geo.voters), true)
 	}
-	for _, place := range geo.readers {
-		add(place, false, true)
-	}
-	for range *rounds {
-		add(c.rng.IntN(len(geo.regions)), true, false)
+	// Spares have regions of their own, so that no change of members leaves a region that the cluster cannot lose.
+	for i := range 2 * *rounds {
+		add(c.newNode(fmt.Sprint("new", i), c.rng.IntN(len(geo.regions))), i%2 == 0, false)
 	}
 	for _, n := range c.nodes {
 		if err := c.writeFile(n.path(".toml"), c.nodes, n); err != nil {
@@ -71,6 +69,12 @@ func newCluster(geo geography, rec *recorder) (*cluster, error) {
 		}
 	}
 	return c, nil
+}
+
+func (c *cluster) newNode(region string, place int) *node {
+	return &node{
+		target: target{Name: fmt.Sprint(region, "-", len(c.nodes)), Region: region, Client: freeAddress(&c.port)},
+		peer:   freeAddress(&c.port), admin: freeAddress(&c.port), place: place}
 }
 
 func freeAddress(port *int) string {
@@ -121,6 +125,13 @@ func targetsOf(nodes []*node) (targets []target) {
 	return targets
 }
 
+func namesOf(nodes []*node) (names []string) {
+	for _, n := range nodes {
+		names = append(names, n.Name)
+	}
+	return names
+}
+
 func (c *cluster) form() error {
 	c.start(c.members()...)
 	if err := c.await("/healthz", c.members()...); err != nil {
@@ -137,19 +148,11 @@ func (c *cluster) operate(args ...string) error {
 	if err := c.writeFile(operatorsFile(), c.members(), nil); err != nil {
 		return err
 	}
-	return c.command(*patience, args...)
+	_, err := perch(*patience, operatorsFile(), args...)
+	return err
 }
 
 func operatorsFile() string { return filepath.Join(*dir, "cluster.toml") }
-
-func (c *cluster) command(limit time.Duration, args ...string) error {
-	ctx, cancel := context.WithTimeout(context.Background(), limit)
-	defer cancel()
-	if out, err := exec.CommandContext(ctx, *binary, append(args, "--config", operatorsFile())...).CombinedOutput(); err != nil {
-		return fmt.Errorf("perch %s: %w: %s", strings.Join(args, " "), err, out)
-	}
-	return nil
-}
 
 // must notes a failure and lets the run go on.
 func (c *cluster) must(err error) {
@@ -170,17 +173,18 @@ func (c *cluster) serve(n *node) error {
 	if err != nil {
 		return err
 	}
-	defer out.Close()
 	p := &process{done: make(chan struct{}), Cmd: exec.Command(*binary, "serve", "--config", n.path(".toml"),
-		"--node", n.Name, "--data", n.path(""), "--memory", "1GiB",
-		fmt.Sprintf("--clock-offset=%dms", c.geo.offsets[n.place]), fmt.Sprint("--clock-drift-ppm=", *drift*(n.place%2*2-1)))}
-	p.Stdout, p.Stderr, p.Env = out, out, append(os.Environ(), "GOMAXPROCS=2")
+		"--node", n.Name, "--data", n.path(""), "--memory", "1GiB", "--log-retention", "2MiB",
+		fmt.Sprint("--clock-offset=", time.Duration(c.geo.offsets[n.place])*time.Millisecond+n.jump), fmt.Sprint("--clock-drift-ppm=", *drift*(n.place%2*2-1)))}
+	// The node gets a pipe, not the file, so that it can still say why when its disk fails.
+	p.Stderr, p.Env = io.MultiWriter(out), append(os.Environ(), "GOMAXPROCS=2")
 	if err := p.Start(); err != nil {
-		return err
+		return errors.Join(err, out.Close())
 	}
 	n.process = p
 	go func() {
 		defer close(p.done)
+		defer out.Close()
 		if err := p.Wait(); !p.doomed.Load() {
 			c.upset("%s ended by itself (%v): see %s", n.Name, err, n.path(".log"))
 		}
@@ -209,11 +213,11 @@ func (c *cluster) kill(nodes ...*node) {
 	}
 }
 
-// awaitExit returns an error unless the node ends with status 0.
-func (c *cluster) awaitExit(n *node) error {
+// awaitExit returns an error unless the node ends with that status.
+func (c *cluster) awaitExit(n *node, status int) error {
 	select {
 	case <-n.process.done:
-		if !n.process.ProcessState.Success() {
+		if n.process.ProcessState.ExitCode() != status {
 			return fmt.Errorf("%s ended with %v", n.Name, n.process.ProcessState)
 		}
 		return nil
@@ -227,22 +231,52 @@ func (c *cluster) awaitExit(n *node) error {
 func (c *cluster) await(page string, nodes ...*node) error {
 	return persist(func() (err error) {
 		for _, n := range nodes {
-			err = errors.Join(err, n.get(page))
+			_, failed := n.get(page)
+			err = errors.Join(err, failed)
 		}
 		return err
 	})
 }
 
-func (n *node) get(page string) error {
+// get returns a page, with an error too unless its status is 200.
+func (n *node) get(page string) (string, error) {
 	response, err := (&http.Client{Timeout: 2 * time.Second}).Get("http://" + n.admin + page)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer response.Body.Close()
-	if why, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s of %s: %s", page, n.Name, why)
+	text, err := io.ReadAll(response.Body)
+	if response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s of %s: %s", page, n.Name, text)
 	}
-	return nil
+	return string(text), err
+}
+
+// expectWaiting demands that nodes without a majority are not ready, and say why.
+func (c *cluster) expectWaiting(nodes ...*node) {
+	for _, n := range nodes {
+		c.must(persist(func() error {
+			why, err := n.get("/readyz")
+			if err == nil {
+				c.upset("in %s: %s is ready without a majority", c.fault.Name, n.Name)
+			} else if strings.TrimSpace(why) == "" {
+				return fmt.Errorf("%s does not say why it waits: %w", n.Name, err)
+			}
+			return nil
+		}))
+	}
+}
+
+var peakMemory = regexp.MustCompile(`VmHWM:\s*(\d+) kB`)
+
+// checkMemory holds a process to its --memory, where the system tells its peak.
+func (c *cluster) checkMemory(n *node) {
+	status, _ := os.ReadFile(fmt.Sprint("/proc/", n.process.Process.Pid, "/status"))
+	if peak := peakMemory.FindSubmatch(status); peak != nil {
+		if kB, _ := strconv.Atoi(string(peak[1])); kB > 1<<20 {
+			c.upset("in %s: %s has used %d MiB, with --memory 1GiB", c.fault.Name, n.Name, kB>>10)
+		}
+	}
 }
 
 // leader returns a voter that says that it leads.

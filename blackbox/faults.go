@@ -30,8 +30,22 @@ var faults = map[string]func(*cluster){
 	"wake-cut-off":    (*cluster).wakeCutOff,
 	"links":           (*cluster).breakLinks,
 	"empty-disks":     (*cluster).emptyDisks,
-	"old-disk":        func(c *cluster) { c.rollBack(false) },
-	"old-disk-all":    func(c *cluster) { c.rollBack(true) },
+	"old-disk":        func(c *cluster) { c.forget(oldDisk, false) },
+	"old-disk-all":    func(c *cluster) { c.forget(oldDisk, true) },
+	"empty-disk":      func(c *cluster) { c.forget(emptyDisk, false) },
+	"spoil-disk":      func(c *cluster) { c.forget(anyHarm, false); c.awaitScrub(c.members()...) },
+	"spoil-disk-all":  (*cluster).spoilOneOfAll,
+	"spoil-disks":     (*cluster).spoilDisks,
+	"rot":             (*cluster).rot,
+	"fail-disks":      func(c *cluster) { c.failDisks(c.minority()...) },
+	"break-snapshot":  (*cluster).interruptCatchUp,
+	"pause-region":    func(c *cluster) { c.pause(3*time.Second, c.region()...) },
+	"kill-region":     func(c *cluster) { c.crash(c.region()...) },
+	"jump-clock":      (*cluster).jumpClock,
+	"grow":            (*cluster).grow,
+	"backup":          (*cluster).backUp,
+	"import":          (*cluster).importThroughTakeover,
+	"overload":        (*cluster).overload,
 	"recover":         (*cluster).recoverBare,
 	"replace":         (*cluster).replace,
 	"move-leader":     (*cluster).moveLeader,
@@ -67,10 +81,13 @@ func (c *cluster) inject(name string) error {
 	mended := c.now()
 	err := c.await("/readyz", c.members()...)
 	c.fault.End = c.now()
+	for _, n := range c.members() {
+		c.checkMemory(n)
+	}
 	c.fault.Stopped = slices.Compact(slices.Sorted(slices.Values(c.fault.Stopped)))
 	c.Faults = append(c.Faults, c.fault)
 	log.Printf("%6.1fs %-14s %v: all ready %.1f s after it was mended",
-		c.fault.Start.Seconds(), name, slices.Concat(c.fault.Stopped, c.fault.Isolated), (c.fault.End - mended).Seconds())
+		c.fault.Start.Seconds(), name, c.fault.Stopped, (c.fault.End - mended).Seconds())
 	if err != nil {
 		return fmt.Errorf("the cluster did not recover from %s: %w", name, err)
 	}
@@ -80,7 +97,14 @@ func (c *cluster) inject(name string) error {
 // spare is how many voters the cluster can do without.
 func (c *cluster) spare() int { return (len(c.voters()) - 1) / 2 }
 
-func (c *cluster) readers() []*node { return c.where(func(n *node) bool { return !n.voter }) }
+func (c *cluster) readers() []*node {
+	return c.where(func(n *node) bool { return n.member && !n.voter })
+}
+
+func (c *cluster) region() []*node {
+	region := pick(c.rng, c.voters()).Region
+	return c.where(func(n *node) bool { return n.member && n.Region == region })
+}
 
 func (c *cluster) shuffled() []*node {
 	voters := c.voters()
@@ -130,7 +154,7 @@ func (c *cluster) killSlowClock() {
 func (c *cluster) terminate() {
 	n := c.leader()
 	c.signal(syscall.SIGTERM, n)
-	c.must(c.awaitExit(n))
+	c.must(c.awaitExit(n, 0))
 	c.start(n)
 }
 
@@ -141,9 +165,7 @@ func (c *cluster) cutOff(in, out bool, nodes ...*node) {
 	if out {
 		c.setCut(nodes, c.besides(nodes...))
 	}
-	for _, n := range nodes {
-		c.fault.Isolated = append(c.fault.Isolated, n.Name)
-	}
+	c.fault.Cut, c.fault.Isolated = c.now(), namesOf(nodes)
 }
 
 func (c *cluster) mend() {
@@ -156,13 +178,8 @@ func (c *cluster) mend() {
 
 func (c *cluster) isolate(in, out bool, nodes ...*node) {
 	c.cutOff(in, out, nodes...)
-	c.fault.Start = c.now()
 	time.Sleep(5 * time.Second)
-	for _, n := range nodes {
-		if n.get("/readyz") == nil {
-			c.upset("in %s: %s is ready after 5 s without a majority", c.fault.Name, n.Name)
-		}
-	}
+	c.expectWaiting(nodes...)
 	c.mend()
 }
 
@@ -200,35 +217,6 @@ func (c *cluster) emptyDisks() {
 	c.start(nodes...)
 }
 
-// rollBack gives a voter an old copy of its disk. A minority is cut off beforehand, so that the latest writes are on a bare
-// majority, of which this voter then forgets them.
-func (c *cluster) rollBack(killAll bool) {
-	voters := c.shuffled()
-	n, behind := voters[0], voters[1:1+c.spare()]
-	c.kill(n)
-	c.must(os.CopyFS(n.path(".old"), os.DirFS(n.path(""))))
-	c.start(n)
-	c.must(c.await("/readyz", c.members()...))
-	c.setCut(behind, c.besides(behind...))
-	c.setCut(c.besides(behind...), behind)
-	time.Sleep(4 * time.Second)
-	victims, witnesses := []*node{n}, voters[1+c.spare():]
-	if killAll {
-		victims = c.members()
-	}
-	c.kill(victims...)
-	c.must(os.RemoveAll(n.path("")))
-	c.must(os.Rename(n.path(".old"), n.path("")))
-	// The forgetful voter and those behind now make a majority, and get time to misuse it.
-	c.reset()
-	c.heal()
-	c.setCut(witnesses, c.besides(witnesses...))
-	c.setCut(c.besides(witnesses...), witnesses)
-	c.start(victims...)
-	time.Sleep(5 * time.Second)
-	c.mend()
-}
-
 // recoverBare goes on from a bare majority whose disks are as the nodes left them, which must lose nothing.
 func (c *cluster) recoverBare() {
 	c.kill(c.members()...)
@@ -236,11 +224,7 @@ func (c *cluster) recoverBare() {
 	c.start(bare...)
 	c.must(c.await("/healthz", bare...))
 	time.Sleep(4 * time.Second)
-	for _, n := range bare {
-		if n.get("/readyz") == nil {
-			c.upset("%s is ready with a bare majority of restarted voters", n.Name)
-		}
-	}
+	c.expectWaiting(bare...)
 	c.must(c.operate("recover", "--yes"))
 	c.must(c.await("/readyz", bare...))
 	time.Sleep(2 * time.Second)
@@ -249,18 +233,16 @@ func (c *cluster) recoverBare() {
 
 // replace follows the operator's guide, for a voter that is still running and may lead.
 func (c *cluster) replace() {
-	spares := c.where(func(n *node) bool { return !n.used })
+	spares := c.where(func(n *node) bool { return !n.used && n.voter })
 	if len(spares) == 0 {
 		return
 	}
 	old, fresh := pick(c.rng, []*node{c.leader(), c.shuffled()[0]}), spares[0]
-	old.process.doomed.Store(true)
-	c.fault.Stopped = append(c.fault.Stopped, old.Name)
-	c.must(c.operate("member", "remove", old.Name))
-	old.member, fresh.member, fresh.used = false, true, true
+	c.remove(old)
+	fresh.member, fresh.used = true, true
 	c.start(fresh)
 	c.must(c.operate("member", "add", fresh.Name))
-	c.must(c.awaitExit(old))
+	c.must(c.awaitExit(old, 0))
 }
 
 func (c *cluster) moveLeader() {
@@ -278,5 +260,7 @@ func (c *cluster) pins() {
 		time.Sleep(c.upTo(700))
 		c.freeze(c.upTo(700), n)
 	}
+	c.must(c.operate("roster", "strict", c.Prefix+"h", "100ms"))
+	time.Sleep(2 * time.Second)
 	c.must(c.operate("roster", "unpin", c.Prefix+"h"))
 }

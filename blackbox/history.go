@@ -2,7 +2,9 @@ package main
 
 import (
 	"bufio"
+	"compress/gzip"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -18,6 +20,8 @@ import (
 type History struct {
 	Prefix string        // of every key of this run; entries of the log without it are someone else's
 	Skew   time.Duration // how early a key may expire
+	Began  time.Time     // by the wall clock, for faults that someone else timed
+	Blind  bool          // there were faults that Faults does not list
 	Ops    []*Op
 	Faults []Fault
 	Logs   map[string][]Entry // each node's stream, from the run's first entry to its last, read after the run
@@ -30,7 +34,9 @@ const (
 	write  kind = "write"  // Args are as the log should show them
 	read   kind = "read"   // Keys had Values, at one instant
 	scan   kind = "scan"   // Keys are all that begin with Args[1]
-	follow kind = "follow" // Entries are up to batchSize that come after position From
+	follow kind = "follow" // Entries are up to Count that come after position From
+	backup kind = "backup" // it was taken at position From, whose hash is Reply; once restored, Keys had Values
+	bulk   kind = "import" // it set Keys to Values
 )
 
 // An Op is one attempt at a command or a transaction. No two writes have equal Args, unless they have tokens.
@@ -45,7 +51,9 @@ type Op struct {
 	Err          string        `json:",omitempty"`
 	Keys, Values []string      `json:",omitempty"` // for a write: what it watched, and read after that
 	Pipeline     int64         `json:",omitempty"` // ops that share one were sent untagged, in the order of History.Ops
-	From         int           `json:",omitempty"`
+	From, Count  int           `json:",omitempty"`
+	Since        time.Duration `json:",omitempty"` // when its token was first sent, or its watch began
+	Due          string        `json:",omitempty"` // the reply that it must get, for 2 minutes after Since
 	Entries      []Entry       `json:",omitempty"`
 }
 
@@ -94,34 +102,54 @@ func parseEntries(r reply) (entries []Entry) {
 
 // A Fault lasts from its injection until every member is ready again.
 type Fault struct {
-	Name       string
-	Start, End time.Duration
-	Stopped    []string      `json:",omitempty"` // nodes that were paused, killed or started
-	Isolated   []string      `json:",omitempty"` // nodes that reached no majority, from Start until Healed
-	Healed     time.Duration `json:",omitempty"`
+	Name        string
+	Start, End  time.Duration
+	Stopped     []string      `json:",omitempty"` // nodes that were paused, killed or started
+	Isolated    []string      `json:",omitempty"` // nodes that reached no majority that may vote, from Cut until Healed
+	Cut, Healed time.Duration `json:",omitempty"`
 }
 
 type recorder struct {
-	mu    sync.Mutex // guards Ops and Upsets
-	start time.Time
+	mu sync.Mutex // guards Ops and Upsets
 	History
 }
 
 func newRecorder(skew time.Duration) *recorder {
 	prefix := fmt.Sprintf("bb%06x:", rand.IntN(1<<24))
-	return &recorder{start: time.Now(), History: History{Prefix: prefix, Skew: skew, Logs: map[string][]Entry{}}}
+	return &recorder{History: History{Began: time.Now(), Prefix: prefix, Skew: skew, Logs: map[string][]Entry{}}}
 }
 
-func (r *recorder) now() time.Duration { return time.Since(r.start) }
+func (r *recorder) now() time.Duration { return time.Since(r.Began) }
 
 // begin must come before the ops are sent.
 func (r *recorder) begin(node string, ops ...*Op) {
 	for _, op := range ops {
 		op.Node, op.Call = node, r.now()
 	}
+	r.add(ops...)
+}
+
+func (r *recorder) add(ops ...*Op) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.Ops = append(r.Ops, ops...)
+}
+
+// keysWritten returns every key that a write has tried to change, whatever became of it.
+func (r *recorder) keysWritten() (keys []string) {
+	r.mu.Lock()
+	ops := r.Ops
+	r.mu.Unlock()
+	for _, op := range ops {
+		switch op.Kind {
+		case write:
+			keys = append(keys, keysOf(op.Args)...)
+		case bulk:
+			keys = append(keys, op.Keys...)
+		}
+	}
+	slices.Sort(keys)
+	return slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return r.family(key) == "never" })
 }
 
 func (r *recorder) end(op *Op, got reply) {
@@ -130,8 +158,11 @@ func (r *recorder) end(op *Op, got reply) {
 	case got.failed:
 		op.Err = got.text
 	case op.Kind == follow:
-		if len(got.items) == 1 && len(got.items[0].items) == 2 {
-			op.Entries = parseEntries(got.items[0].items[1])
+		if len(got.items) == 1 {
+			got = got.items[0] // RESP2 has a list of pairs where RESP3 has a map
+		}
+		if len(got.items) == 2 {
+			op.Entries = parseEntries(got.items[1])
 		}
 	case op.Args[0] == "MGET" || op.Kind == read && op.Args[0] == "EXEC":
 		op.Reply, op.Values = got.String(), got.strings()
@@ -148,19 +179,26 @@ func (r *recorder) upset(format string, args ...any) {
 	r.Upsets = append(r.Upsets, fmt.Sprintf("at %v: ", r.now())+fmt.Sprintf(format, args...))
 }
 
+// save writes compressed JSON.
 func (h *History) save(path string) error {
-	text, err := json.Marshal(h)
+	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, text, 0o644)
+	out, _ := gzip.NewWriterLevel(file, gzip.BestSpeed)
+	return errors.Join(json.NewEncoder(out).Encode(h), out.Close(), file.Close())
 }
 
 func loadHistory(path string) (*History, error) {
-	text, err := os.ReadFile(path)
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	in, err := gzip.NewReader(file)
 	if err != nil {
 		return nil, err
 	}
 	h := new(History)
-	return h, json.Unmarshal(text, h)
+	return h, json.NewDecoder(in).Decode(h)
 }

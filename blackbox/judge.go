@@ -23,6 +23,7 @@ type trial struct {
 	versions   map[string][]version // by key, in the log's order; the first is the key's absence
 	sortedKeys []string             // of versions, once needed
 	events     []*event
+	entries    []*logged // the run's own, in the log's order
 	acked      []*logged // by the time of their first acknowledgement
 }
 
@@ -45,13 +46,21 @@ func judge(h *History) *verdict {
 	t.checkFates()
 	for _, op := range h.Ops {
 		t.checkError(op)
-		if op.answered() && op.Kind == scan {
+		switch {
+		case !op.answered():
+		case op.Kind == scan:
 			t.checkScan(op)
-		}
-		if op.answered() && op.Kind == follow {
+		case op.Kind == follow:
 			t.checkFollow(op)
+		case op.Kind == backup:
+			t.checkBackup(op)
+		case op.Kind == bulk:
+			t.checkImport(op)
+		case op.Due != "" && op.Return-op.Since < 2*time.Minute:
+			t.expect(remembered, op.Reply == op.Due, "%v, not %s as since %v", op, op.Due, op.Since)
 		}
 	}
+	t.boundByStream()
 	t.checkOrder()
 	t.checkIsolation()
 	t.checkExpiry()
@@ -95,7 +104,10 @@ func (t *trial) gatherWrites() {
 		if !op.void() {
 			w.earliest = min(w.earliest, op.Call)
 		}
-		if !op.void() && op.answered() && op.Return < w.latest {
+		lateRepeat := op.Token != "" && op.Due != "" && op.Reply == op.Due // it got another write's reply
+		if lateRepeat {
+			w.earliest = never
+		} else if !op.void() && op.answered() && op.Return < w.latest {
 			w.op, w.latest = op, op.Return
 		}
 	}
@@ -108,7 +120,8 @@ func (t *trial) replay() {
 			continue
 		}
 		w := t.writes[identity(e.Token, e.Args)]
-		if t.expect(noPhantom, w != nil || e.Args[0] == "EXPIRED", "nobody sent %v", e); w == nil {
+		unsent := e.Args[0] == "EXPIRED" || e.Args[0] == "MSET" && t.family(e.Args[1]) == "import"
+		if t.expect(noPhantom, w != nil || unsent, "nobody sent %v", e); w == nil {
 			w = &logged{event: event{op: &Op{Node: "the log", Args: e.Args}, latest: never}}
 		}
 		t.expect(atMostOnce, w.position == 0, "%v is at both %d and %d", w.op, w.position, e.Position)
@@ -120,14 +133,18 @@ func (t *trial) replay() {
 			now := state.at(key).String()
 			t.expect(watched, now == w.op.Values[i], "%v ran although %s had gone from %s to %s", w.op, key, w.op.Values[i], now)
 		}
+		keys := keysOf(e.Args)
+		if e.Args[0] == "FLUSHALL" {
+			keys = slices.Collect(maps.Keys(state))
+		}
 		due := state.apply(e.Args, e.Position)
 		for _, op := range w.attempts {
 			if op.answered() && !op.void() {
 				t.expect(rightReply, op.Reply == due, "%v, but at %d the reply is %s", op, e.Position, due)
 			}
 		}
-		t.events = append(t.events, &w.event)
-		for _, key := range keysOf(e.Args) {
+		t.events, t.entries = append(t.events, &w.event), append(t.entries, w)
+		for _, key := range keys {
 			t.addVersion(key, state[key], w)
 		}
 	}
@@ -211,7 +228,45 @@ func (t *trial) checkFollow(op *Op) {
 		t.expect(steadyStream, e.Position == op.From+1+i, "%v skips or repeats at %d", op, e.Position)
 		t.expect(steadyStream, kept, "%v showed %v, which the log does not have", op, e)
 	}
-	if reached, due := op.From+len(op.Entries), t.ackedBefore(op.Call); len(op.Entries) < batchSize {
+	if reached, due := op.From+len(op.Entries), t.ackedBefore(op.Call); len(op.Entries) < op.Count {
 		t.expect(freshStream, reached >= due, "%v ends at %d, but began after %d was acknowledged", op, reached, due)
+	}
+}
+
+// boundByStream makes each write take effect before any consumer was shown its entry or a later one, acknowledged or not.
+func (t *trial) boundByStream() {
+	shown := slices.Repeat([]time.Duration{never}, len(t.entries)+1) // by how many entries it reached
+	for _, op := range t.Ops {
+		if op.Kind == follow && len(op.Entries) > 0 {
+			last := op.Entries[len(op.Entries)-1].Position
+			n := sort.Search(len(t.entries), func(i int) bool { return t.entries[i].position > last })
+			shown[n] = min(shown[n], op.Return)
+		}
+	}
+	by := never
+	for i, w := range slices.Backward(t.entries) {
+		by = min(by, shown[i+1])
+		w.latest = min(w.latest, by)
+	}
+}
+
+func (t *trial) checkBackup(op *Op) {
+	at := slices.IndexFunc(t.log, func(e Entry) bool { return e.Position == op.From })
+	t.expect(backedUp, at >= 0 && t.log[at].Hash == op.Reply, "%v is not the log's hash at %d", op, op.From)
+	t.expect(backedUp, op.From >= t.ackedBefore(op.Call), "%v is at %d, but began after %d was acknowledged", op, op.From, t.ackedBefore(op.Call))
+	for i, key := range op.Keys {
+		versions := t.versionsOf(key)
+		due := versions[sort.Search(len(versions)-1, func(i int) bool { return versions[i+1].by.position > op.From })].value
+		t.expect(backedUp, absent(op.Values[i]) == due, "%v has %s for %s, not %s", op, op.Values[i], key, due)
+	}
+}
+
+// checkImport also makes the import's end the acknowledgement of its keys.
+func (t *trial) checkImport(op *Op) {
+	for i, key := range op.Keys {
+		versions := t.versionsOf(key)
+		if t.expect(imported, len(versions) > 1 && versions[1].value == op.Values[i], "%v did not set %s", op, key) {
+			versions[1].by.latest = min(versions[1].by.latest, op.Return)
+		}
 	}
 }

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -44,7 +47,8 @@ func (s *sample) setLog(commands ...string) {
 }
 
 var sampleLog = []string{"SET p:x 1", "SET p:x 2", "SET p:y 3", "INCRBY p:n 1", "SET p:u 4", "SET p:v 5", "EXEC 3 SET p:x 6",
-	"SET p:roll:1 here", "SET p:ttl:1 alive PX 1000", "EXPIRED p:ttl:1", "SET p:z 8"}
+	"SET p:roll:1 here", "SET p:ttl:1 alive PX 1000", "EXPIRED p:ttl:1", "SET p:z 8",
+	"SET p:w 9", "MSET p:import:1 i"}
 
 func (s *sample) swap(i, j int) {
 	log := slices.Clone(sampleLog)
@@ -74,15 +78,30 @@ func newSample() *sample {
 	exec.Keys, exec.Values = []string{"p:x"}, []string{"2"}
 	s.add("roll", write, 210, 220, "SET p:roll:1 here", "OK")
 	s.add("scan", scan, 230, 240, "SCAN p:roll:", "").Keys = []string{"p:roll:1"}
-	s.add("follow", follow, 230, 240, "XREAD", "").Entries = slices.Clone(s.Logs["a"][:8])
+	first := s.add("follow", follow, 230, 240, "XREAD", "")
+	first.Count, first.Entries = batchSize, slices.Clone(s.Logs["a"][:8])
+	copied := s.add("backup", backup, 230, 240, "backup", "")
+	copied.From, copied.Keys, copied.Values = 8, []string{"p:x", "p:z"}, []string{"6", null}
 	s.add("lifetime", write, 250, 260, "SET p:ttl:1 alive PX 1000", "OK")
 	s.add("alive", read, 300, 310, "GET p:ttl:1", "alive")
 	s.add("gone", read, 3000, 3010, "GET p:ttl:1", "nil")
 	s.Faults = []Fault{
 		{Name: "pause-leader", Start: 5000 * ms, End: 8000 * ms, Stopped: []string{"b"}},
-		{Name: "cut", Start: 10000 * ms, Healed: 15000 * ms, End: 16000 * ms, Isolated: []string{"a"}}}
+		{Name: "pause-member", Start: 5000 * ms, End: 8000 * ms, Stopped: []string{"b"}},
+		{Name: "move-leader", Start: 5000 * ms, End: 8000 * ms},
+		{Name: "cut", Start: 10000 * ms, Cut: 10000 * ms, Healed: 15000 * ms, End: 16000 * ms, Isolated: []string{"a"}}}
 	s.add("resumed", write, 5100, 5900, "SET p:z 8", "OK")
 	s.fail("cut off", read, 13000, 13010, "GET p:z", "NOLEASE")
+	s.fail("stranded", write, 10100, 13100, "SET p:w 9", "UNKNOWN")
+	second := s.add("shown", follow, 17000, 17010, "XREAD", "")
+	second.From, second.Count, second.Entries = 11, 1, slices.Clone(s.Logs["a"][11:12])
+	s.add("after shown", read, 17020, 17030, "GET p:w", "9")
+	loaded := s.add("import", bulk, 18000, 19000, "import", "")
+	loaded.Keys, loaded.Values = []string{"p:import:1"}, []string{"i"}
+	s.add("after import", read, 19010, 19020, "GET p:import:1", "i")
+	s.add("local", read, 19010, 19011, "GET p:cold:1", null)
+	late := s.add("late repeat", write, 110_000, 110_010, "SET p:late:1 1", "1")
+	late.Token, late.Since, late.Due = "t", 130*ms, "1"
 	return s
 }
 
@@ -100,6 +119,18 @@ var doctorings = []struct {
 	doctor func(*sample)
 }{
 	{"a lost write", durable, func(s *sample) { s.setLog(sampleLog[:10]...) }},
+	{"an acknowledgement without a majority", waits, func(s *sample) { s.answer("stranded", "OK") }},
+	{"a read behind the stream", fresh, func(s *sample) { s.answer("after shown", null) }},
+	{"a read behind an import", fresh, func(s *sample) { s.answer("after import", null) }},
+	{"a short import", imported, func(s *sample) { s.setLog(sampleLog[:12]...) }},
+	{"a forgotten token", remembered, func(s *sample) { s.answer("late repeat", "OK") }},
+	{"a forgotten watch", remembered, func(s *sample) { s.ops["exec"].Due = null }},
+	{"a stale backup", backedUp, func(s *sample) { s.ops["backup"].From = 7 }},
+	{"a backup of another log", backedUp, func(s *sample) { s.ops["backup"].Reply = "other" }},
+	{"a backup beyond its position", backedUp, func(s *sample) { s.ops["backup"].Values[1] = "8" }},
+	{"a slow wait for a member", outlivesAny, func(s *sample) { s.move("resumed", 5100, 6001) }},
+	{"a rough handover", smoothMove, func(s *sample) { s.ops["resumed"].Err = "UNKNOWN" }},
+	{"a far read", readsLocally, func(s *sample) { s.move("local", 19010, 19060) }},
 	{"a fork", oneLog, func(s *sample) { s.Logs["b"][3].Hash = "other" }},
 	{"a short log", oneLog, func(s *sample) { s.Logs["b"] = s.Logs["b"][:5] }},
 	{"a gap", oneLog, func(s *sample) { s.Logs["a"][10].Position++; s.Logs["b"][10].Position++ }},
@@ -154,5 +185,38 @@ func TestEveryCheckCanFail(t *testing.T) {
 	}
 	for c := range untried {
 		t.Errorf("nothing breaks %q", c)
+	}
+}
+
+func TestOneChangedByteShowsInALargeValue(t *testing.T) {
+	text := inflate("7~5000")
+	if len(text) != 5000 || deflate(text) != "7~5000" {
+		t.Fatalf("%d bytes deflate to %.40q", len(text), deflate(text))
+	}
+	for _, wrong := range []string{text[:4999] + "!", text[:4999]} {
+		if deflate(wrong) != wrong {
+			t.Errorf("a changed value passes for %q", deflate(wrong))
+		}
+	}
+}
+
+func TestASavedRecordIsJudgedBySomeoneElsesTimeline(t *testing.T) {
+	s, folder := newSample(), t.TempDir()
+	s.Began, s.Blind, s.Faults = time.Unix(1000, 0), true, nil
+	s.answer("cut off", "8")
+	record, faults := filepath.Join(folder, "record"), filepath.Join(folder, "faults")
+	if err := errors.Join(s.save(record), os.WriteFile(faults, []byte("pause-leader 1005 1008 b\ncut 1010.0 1015.0 a\n"), 0o644)); err != nil {
+		t.Fatal(err)
+	}
+	h, err := loadHistory(record)
+	if err == nil {
+		err = h.learnFaults(faults)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	tallies := judge(h).tallies
+	if tallies[refuses].failures != 1 || !slices.Equal(tallies[resumesSoon].times, []time.Duration{900 * ms}) {
+		t.Errorf("refusals %+v, resumes %+v", tallies[refuses], tallies[resumesSoon])
 	}
 }

@@ -5,45 +5,54 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// batchSize is the COUNT of every read of the log.
+// batchSize is the COUNT of a long read of the log.
 const batchSize = 2000
 
 // A load is all the clients of a run. An XADD before them and one after mark the run's part of the log.
 type load struct {
 	*recorder
-	targets []target
-	first   int
-	serial  atomic.Int64
-	stop    context.CancelFunc
-	clients sync.WaitGroup
+	targets          []target
+	mix              mix
+	first            int
+	serial, deposits atomic.Int64
+	consumed         atomic.Int64 // a position that a consumer has reached lately
+	stop             context.CancelFunc
+	clients          sync.WaitGroup
 }
 
 func startLoad(rec *recorder, targets []target) (*load, error) {
-	ctx, stop := context.WithCancel(context.Background())
-	l := &load{recorder: rec, targets: targets, stop: stop}
-	var err error
-	if l.first, err = l.mark(); err != nil {
+	mix, ok := mixes[*mixName]
+	if !ok {
+		return nil, fmt.Errorf("no mix is called %q", *mixName)
+	}
+	first, err := mark(targets...)
+	if err != nil {
 		return nil, err
 	}
+	ctx, stop := context.WithCancel(context.Background())
+	l := &load{recorder: rec, targets: targets, mix: mix, first: first, stop: stop}
+	l.consumed.Store(int64(first))
 	for i, home := range targets {
-		for j, role := range roles {
+		for j, role := range mix.roles {
 			c := &client{load: l, ctx: ctx, home: home, conns: map[string]*conn{}, position: l.first,
-				rng: rand.New(rand.NewPCG(*seed, uint64(i*len(roles)+j)))}
+				resp3: mix.varied && (i+j)%2 == 0, rng: rand.New(rand.NewPCG(*seed, uint64(i*len(mix.roles)+j)))}
 			l.clients.Go(func() { c.run(role) })
 		}
 	}
 	return l, nil
 }
 
-func (l *load) mark() (at int, err error) {
+// mark adds an entry to the log at any of the nodes, and returns its position.
+func mark(targets ...target) (at int, err error) {
 	err = persist(func() (err error) {
-		for _, t := range l.targets {
+		for _, t := range targets {
 			var id reply
 			if id, err = t.ask("XADD", "perch:log", "*", "blackbox", "mark"); err == nil {
 				at = position(id.text)
@@ -55,28 +64,54 @@ func (l *load) mark() (at int, err error) {
 	return at, err
 }
 
-// finish stops the clients, and asks each member for its log and for every key that was written.
+// finish stops the clients, and asks each member for every key that was written and then for its log. The log comes
+// last, so that it has whatever those reads saw.
 func (l *load) finish(members []target) error {
 	l.stop()
 	l.clients.Wait()
-	last, err := l.mark()
+	end, err := mark(members...)
 	if err != nil {
 		return fmt.Errorf("the cluster takes no writes after the run: %w", err)
 	}
-	logs, errs := make([][]Entry, len(members)), make([]error, len(members))
-	for i, t := range members {
-		l.clients.Go(func() {
-			if logs[i], errs[i] = l.readLog(t, last); errs[i] == nil {
-				errs[i] = l.readAllKeys(t, logs[i])
+	keys := l.keysWritten()
+	err = l.atEach(members, func(t target) error {
+		c := l.helper()
+		defer c.hangUp()
+		// Once a node has shown that entry, its reads must reflect all before it, acknowledged or not.
+		if err := persist(func() error {
+			if !c.do(t, xread(end-1, 1)) {
+				return fmt.Errorf("%s does not serve after the run", t.Name)
 			}
-		})
+			return nil
+		}); err != nil {
+			return err
+		}
+		return c.readAll(t, keys)
+	})
+	last, markErr := mark(members...)
+	if markErr != nil {
+		return errors.Join(err, markErr)
+	}
+	return errors.Join(err, l.atEach(members, func(t target) error {
+		entries, err := l.readLog(t, last)
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.Logs[t.Name] = entries
+		return err
+	}))
+}
+
+func (l *load) atEach(members []target, do func(target) error) error {
+	errs := make([]error, len(members))
+	for i, t := range members {
+		l.clients.Go(func() { errs[i] = do(t) })
 	}
 	l.clients.Wait()
-	for i, t := range members {
-		l.Logs[t.Name] = logs[i]
-	}
 	return errors.Join(errs...)
 }
+
+// helper returns a client with connections of its own, and no role.
+func (l *load) helper() *client { return &client{load: l, conns: map[string]*conn{}} }
 
 func (l *load) readLog(t target, last int) (entries []Entry, err error) {
 	for next := l.first; next <= last && err == nil; {
@@ -98,33 +133,23 @@ func (l *load) readLog(t target, last int) (entries []Entry, err error) {
 	return entries, err
 }
 
-// readAllKeys records a last read of each key, which shows a replica whose state has strayed from its log. Keys with
-// lifetimes are left out, since they go on ending after the last mark.
-func (l *load) readAllKeys(t target, entries []Entry) error {
-	c := &client{load: l, conns: map[string]*conn{}}
-	defer c.hangUp()
-	state := model{}
-	for _, e := range entries {
-		if l.owns(e) {
-			state.apply(e.Args, e.Position)
-		}
-	}
-	return persist(func() error {
-		var ops []*Op
-		for key := range state {
-			if c.family(key) != "ttl" {
+// readAll records a read of each key, which shows a replica whose state has strayed from its log.
+func (c *client) readAll(t target, keys []string) error {
+	for some := range slices.Chunk(keys, 500) {
+		if err := persist(func() error {
+			var ops []*Op
+			for _, key := range some {
 				ops = append(ops, c.readOf(key))
 			}
-		}
-		for len(ops) > 0 {
-			n := min(len(ops), 500)
-			if !c.do(t, ops[:n]...) {
+			if !c.do(t, ops...) {
 				return fmt.Errorf("%s refuses reads after the run", t.Name)
 			}
-			ops = ops[n:]
+			return nil
+		}); err != nil {
+			return err
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
 // A client plays one role, mostly at its home node.
@@ -135,6 +160,8 @@ type client struct {
 	rng      *rand.Rand
 	conns    map[string]*conn
 	position int // of the last entry that it has consumed
+	resp3    bool
+	tokens   []*Op // acknowledged writes that it will repeat
 }
 
 func (c *client) run(r role) {
@@ -157,6 +184,10 @@ func (c *client) connect(t target) *conn {
 		conn, err := t.dial()
 		if err != nil {
 			time.Sleep(20 * time.Millisecond)
+			return nil
+		}
+		if c.resp3 && conn.ask("HELLO", "3").failed {
+			conn.Close()
 			return nil
 		}
 		c.conns[t.Name] = conn

@@ -3,7 +3,7 @@
 //
 //	go run . -perch ../perch -geography seven     start a cluster, break it under load, judge the record
 //	go run . -cluster cluster.toml -duration 5m   the same clients and judge, while someone else does the breaking
-//	go run . -history DIR/history.json            judge a saved record again
+//	go run . -history DIR/history.gz              judge a saved record again
 package main
 
 import (
@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -24,17 +25,20 @@ var (
 	binary      = flag.String("perch", "", "the binary to start a cluster of")
 	clusterFile = flag.String("cluster", "", "the file of a running cluster; log in with $PERCH_USER and $PERCH_PASSWORD")
 	historyFile = flag.String("history", "", "a saved record to judge again")
-	geoName     = flag.String("geography", "three", "with -perch: three, five or seven")
+	geoName     = flag.String("geography", "three", "with -perch: three, five, seven, pairs or thin")
+	mixName     = flag.String("mix", "reads", "the traffic: reads, bulky, or flushes, which deletes every key of the cluster")
+	timeline    = flag.String("timeline", "", "with -history: a file of the faults that someone else injected; see attach.go")
 	faultList   = flag.String("faults", "", "with -perch: the faults to inject, in order, with commas (default: all, shuffled)")
 	rounds      = flag.Int("rounds", 1, "with -perch: how many times to go through the faults")
 	drift       = flag.Int("drift-ppm", 10000, "with -perch: how fast or slow clocks run; the promises allow 12500")
+	firstPort   = flag.Int("port", 10_000+rand.IntN(6_000), "with -perch: the nodes listen on free ports above this one")
 	duration    = flag.Duration("duration", time.Minute, "with -cluster: how long the clients run")
 	skew        = flag.Duration("skew", 500*time.Millisecond, "how early a key may expire, given the nodes' wall clocks")
 	patience    = flag.Duration("patience", 90*time.Second, "how long a mended cluster may take to serve again")
 	rate        = flag.Int("rate", 400, "commands a second on each node's open-loop connection")
 	seed        = flag.Uint64("seed", rand.Uint64N(1e9), "decides the faults and the clients' choices")
 	realTime    = flag.Bool("real-time", false, "fail on the limits of 1 s and 4 s too; needs a machine with cores to spare")
-	dir         = flag.String("dir", "", "where the nodes' data, their logs and a failed run's record go (default: a new folder)")
+	dir         = flag.String("dir", "", "where the nodes' data, their logs and the record go (default: a new folder)")
 )
 
 func main() {
@@ -53,10 +57,13 @@ func main() {
 func run(ctx context.Context) (err error) {
 	if *historyFile != "" {
 		h, err := loadHistory(*historyFile)
+		if err == nil && *timeline != "" {
+			err = h.learnFaults(*timeline)
+		}
 		if err != nil {
 			return err
 		}
-		return judge(h).print(*realTime)
+		return report(h)
 	}
 	if *binary == "" && *clusterFile == "" {
 		return errors.New("give -perch, -cluster or -history; see -help")
@@ -76,24 +83,17 @@ func run(ctx context.Context) (err error) {
 	} else {
 		err = startAndBreak(ctx, rec)
 	}
-	if err = errors.Join(err, judge(&rec.History).print(*realTime)); err != nil {
-		return errors.Join(err, rec.save(filepath.Join(*dir, "history.json")))
-	}
-	return nil
+	return errors.Join(err, rec.save(filepath.Join(*dir, "history.gz")), report(&rec.History))
 }
 
-// attach loads a cluster that someone else runs. Ctrl-C ends the load early, and the record is still judged.
-func attach(ctx context.Context, rec *recorder) error {
-	targets, err := readTargets(*clusterFile)
-	if err != nil {
-		return err
+func report(h *History) error {
+	if h.Blind {
+		h.printSilences()
 	}
-	load, err := startLoad(rec, targets)
-	if err != nil {
-		return err
+	if len(h.Logs) == 0 {
+		return fmt.Errorf("no log was read, so nothing can be judged: %s", strings.Join(h.Upsets, "; "))
 	}
-	sleep(ctx, *duration)
-	return load.finish(targets)
+	return judge(h).print(*realTime)
 }
 
 func startAndBreak(ctx context.Context, rec *recorder) error {

@@ -8,8 +8,8 @@ import (
 	"strconv"
 )
 
-// A model is the store as Redis's documents describe it, for the commands that the clients send. It keeps every
-// key that a command has named, absent or not.
+// A model is the store as Redis's documents describe it, for the commands that the clients send. An absent
+// key may have an empty value.
 type model map[string]*value
 
 type value struct {
@@ -52,6 +52,12 @@ func count(one bool) string {
 	return "0"
 }
 
+func sum(a, b string) string {
+	x, _ := strconv.Atoi(a)
+	y, _ := strconv.Atoi(b)
+	return strconv.Itoa(x + y)
+}
+
 func (m model) at(key string) *value {
 	if m[key] == nil {
 		m[key] = &value{members: map[string]string{}}
@@ -75,15 +81,15 @@ func keysOf(args []string) (keys []string) {
 		for _, step := range steps(args) {
 			keys = append(keys, keysOf(step)...)
 		}
-	case "MSET":
+	case "MSET", "MSETNX":
 		for pair := range slices.Chunk(args[1:], 2) {
 			keys = append(keys, pair[0])
 		}
-	case "DEL", "EXPIRED":
+	case "DEL", "UNLINK", "EXPIRED", "RENAME":
 		keys = slices.Clone(args[1:])
 	case "SMOVE":
 		keys = slices.Clone(args[1:3])
-	case "XADD":
+	case "XADD", "FLUSHALL":
 	default:
 		keys = []string{args[1]}
 	}
@@ -107,7 +113,21 @@ func (m model) apply(args []string, position int) string {
 			m.at(pair[0]).text = pair[1]
 		}
 		return "OK"
-	case "DEL", "EXPIRED":
+	case "MSETNX":
+		if slices.ContainsFunc(keysOf(args), func(key string) bool { return m.at(key).text != "" }) {
+			return "0"
+		}
+		m.apply(append([]string{"MSET"}, args[1:]...), position)
+		return "1"
+	case "RENAME":
+		moved := m.at(args[1])
+		delete(m, args[1])
+		m[args[2]] = moved
+		return "OK"
+	case "FLUSHALL":
+		clear(m)
+		return "OK"
+	case "DEL", "UNLINK", "EXPIRED":
 		deleted := 0
 		for _, key := range args[1:] {
 			if v := m[key]; v != nil && v.text != "" {
@@ -132,6 +152,15 @@ func (v *value) apply(command string, args []string) string {
 		return v.String()
 	case "SET":
 		return v.set(args[0], args[1:])
+	case "GETSET":
+		return v.set(args[0], []string{"GET"})
+	case "GETDEL":
+		return v.set("", []string{"GET"})
+	case "SETNX":
+		return count(v.set(args[0], []string{"NX"}) != null)
+	case "APPEND":
+		v.text += args[0]
+		return strconv.Itoa(len(v.text))
 	case "DELIFEQ":
 		equal := v.text == args[0]
 		if equal {
@@ -139,10 +168,13 @@ func (v *value) apply(command string, args []string) string {
 		}
 		return count(equal)
 	case "INCRBY":
-		n, _ := strconv.Atoi(v.text)
-		by, _ := strconv.Atoi(args[0])
-		v.text = strconv.Itoa(n + by)
+		v.text = sum(v.text, args[0])
 		return v.text
+	case "DECRBY":
+		return v.apply("INCRBY", []string{"-" + args[0]})
+	case "HINCRBY":
+		v.members[args[0]] = sum(v.members[args[0]], args[1])
+		return v.members[args[0]]
 	case "HSET":
 		return v.put(args[0], args[1])
 	case "SADD":

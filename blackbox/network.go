@@ -7,13 +7,15 @@ import (
 	"time"
 )
 
-// A geography has one voter in each region. Distances differ by direction and break the triangle inequality.
+// A geography places voters and readers in regions. Distances differ by direction and break the triangle inequality.
 type geography struct {
-	regions []string
-	oneWay  [][]int // ms, from the row's region to the column's
-	readers []int   // the regions that have a reader too
-	offsets []int   // ms, of each region's wall clock
-	promise string  // max_clock_offset, if any
+	regions         []string
+	oneWay          [][]int // ms, from the row's region to the column's
+	voters, readers []int   // their regions
+	offsets         []int   // ms, of each region's wall clock
+	promise         string  // max_clock_offset, if any
+	jitter          int     // ms, at most, each way; 2 if not set
+	mbit            int     // what one connection carries in a second, if that is limited
 }
 
 var geographies = map[string]geography{
@@ -21,6 +23,7 @@ var geographies = map[string]geography{
 	"three": {
 		regions: []string{"fra", "ams", "akl"},
 		oneWay:  [][]int{{0, 3, 150}, {4, 0, 70}, {110, 85, 0}},
+		voters:  []int{0, 1, 2},
 		readers: []int{0, 2},
 		offsets: []int{24, -24, 0},
 		promise: "50ms",
@@ -29,6 +32,7 @@ var geographies = map[string]geography{
 	"five": {
 		regions: []string{"ord", "yul", "dub", "lis", "gig"},
 		oneWay:  [][]int{{0, 10, 90, 100, 30}, {14, 0, 35, 80, 110}, {70, 30, 0, 12, 120}, {95, 90, 16, 0, 45}, {40, 100, 105, 50, 0}},
+		voters:  []int{0, 1, 2, 3, 4},
 		readers: []int{4},
 		offsets: []int{-25, 25, -25, 25, 0},
 		promise: "50ms",
@@ -39,8 +43,28 @@ var geographies = map[string]geography{
 		oneWay: [][]int{
 			{0, 1, 1, 2, 120, 95, 60}, {1, 0, 1, 25, 115, 100, 65}, {1, 2, 0, 2, 140, 90, 70}, {3, 30, 2, 0, 60, 105, 55},
 			{100, 125, 130, 70, 0, 40, 150}, {110, 90, 95, 100, 55, 0, 145}, {75, 60, 65, 50, 140, 150, 0}},
+		voters:  []int{0, 1, 2, 3, 4, 5, 6},
 		readers: []int{5},
 		offsets: []int{60, -3000, 0, -60, 3000, 30, -30},
+	},
+	// Two regions have two voters each, so that losing one is losing two. A fourth region has readers and no voter.
+	"pairs": {
+		regions: []string{"sea", "hel", "per", "nbo"},
+		oneWay:  [][]int{{0, 85, 95, 130}, {70, 0, 135, 50}, {115, 120, 0, 65}, {120, 75, 60, 0}},
+		voters:  []int{0, 0, 1, 1, 2},
+		readers: []int{3, 3},
+		offsets: []int{-20, 20, 0, 25},
+		promise: "50ms",
+	},
+	// Narrow, unsteady links, over which a snapshot takes seconds and competes with the log.
+	"thin": {
+		regions: []string{"nuu", "lyr", "ush"},
+		oneWay:  [][]int{{0, 25, 110}, {45, 0, 90}, {80, 115, 0}},
+		voters:  []int{0, 1, 2},
+		readers: []int{1},
+		offsets: []int{0, 100, -100},
+		jitter:  20,
+		mbit:    50,
 	},
 }
 
@@ -58,6 +82,18 @@ func (n *network) setCut(from, to []*node) {
 	for _, a := range from {
 		for _, b := range to {
 			n.cut[[2]*node{a, b}] = true
+		}
+	}
+}
+
+// split replaces all cuts, in one step, with one that parts a side from the other nodes.
+func (c *cluster) split(side []*node) {
+	c.network.mu.Lock()
+	defer c.network.mu.Unlock()
+	clear(c.cut)
+	for _, a := range side {
+		for _, b := range c.besides(side...) {
+			c.cut[[2]*node{a, b}], c.cut[[2]*node{b, a}] = true, true
 		}
 	}
 }
@@ -100,8 +136,8 @@ func (n *network) proxy(geo geography, from, to *node) (string, error) {
 				near.Close()
 				continue
 			}
-			go n.carry(near, far, from, to, geo.oneWay[from.place][to.place])
-			go n.carry(far, near, to, from, geo.oneWay[to.place][from.place])
+			go n.carry(near, far, from, to, geo)
+			go n.carry(far, near, to, from, geo)
 		}
 	}()
 	return listener.Addr().String(), nil
@@ -112,7 +148,7 @@ type parcel struct {
 	due   time.Time
 }
 
-func (n *network) carry(in, out net.Conn, from, to *node, ms int) {
+func (n *network) carry(in, out net.Conn, from, to *node, geo geography) {
 	n.mu.Lock()
 	n.sockets[in] = true
 	n.mu.Unlock()
@@ -124,7 +160,10 @@ func (n *network) carry(in, out net.Conn, from, to *node, ms int) {
 			if err != nil {
 				return
 			}
-			delay := time.Duration(ms)*time.Millisecond + rand.N(2*time.Millisecond)
+			if geo.mbit > 0 {
+				time.Sleep(time.Duration(size*8/geo.mbit) * time.Microsecond)
+			}
+			delay := time.Duration(geo.oneWay[from.place][to.place])*time.Millisecond + rand.N(time.Duration(max(geo.jitter, 2))*time.Millisecond)
 			parcels <- parcel{append([]byte(nil), buffer[:size]...), time.Now().Add(delay)}
 		}
 	}()

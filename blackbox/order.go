@@ -86,11 +86,14 @@ func (t *trial) placeRead(op *Op) *event {
 	t.events = append(t.events, e)
 	if t.expect(fresh, len(op.Values) == len(op.Keys), "%v has the wrong number of values", op) {
 		for i, key := range op.Keys {
-			t.placeAmong(e, t.versionsOf(key), strings.Replace(op.Values[i], "[]", null, 1))
+			t.placeAmong(e, t.versionsOf(key), absent(op.Values[i]))
 		}
 	}
 	return e
 }
+
+// absent writes an empty hash or set as the model does.
+func absent(seen string) string { return strings.Replace(seen, "[]", null, 1) }
 
 // placeAmong puts a read after the write that it saw and before the next. Where a value repeats, as absence does, it
 // takes the widest span that the read can have seen.

@@ -55,7 +55,7 @@ func readTargets(path string) ([]target, error) {
 	return file.Node, err
 }
 
-// A reply is a RESP2 value.
+// A reply is a RESP2 or RESP3 value. A map is the list of its keys and values.
 type reply struct {
 	text   string
 	failed bool
@@ -87,7 +87,10 @@ func readReply(in *bufio.Reader) (reply, error) {
 		return reply{}, err
 	}
 	kind, text := line[0], strings.TrimSuffix(line[1:], "\r\n")
-	if kind != '$' && kind != '*' {
+	if kind == '_' {
+		return reply{text: null}, nil
+	}
+	if !strings.ContainsRune("$*~%", rune(kind)) {
 		return reply{text: text, failed: kind == '-'}, nil
 	}
 	n, err := strconv.Atoi(text)
@@ -97,7 +100,10 @@ func readReply(in *bufio.Reader) (reply, error) {
 	if kind == '$' {
 		body := make([]byte, n+2)
 		_, err := io.ReadFull(in, body)
-		return reply{text: string(body[:n])}, err
+		return reply{text: deflate(string(body[:n]))}, err
+	}
+	if kind == '%' {
+		n *= 2
 	}
 	items := make([]reply, n)
 	for i := 0; i < n && err == nil; i++ {
@@ -159,6 +165,7 @@ func (c *conn) send(commands ...[]string) {
 	for _, words := range commands {
 		out = fmt.Appendf(out, "*%d\r\n", len(words))
 		for _, word := range words {
+			word = inflate(word)
 			out = fmt.Appendf(out, "$%d\r\n%s\r\n", len(word), word)
 		}
 	}

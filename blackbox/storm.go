@@ -1,7 +1,6 @@
 package main
 
 import (
-	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -12,11 +11,11 @@ import (
 func (c *cluster) storm() {
 	forgetful := c.shuffled()[0]
 	c.kill(forgetful)
-	c.must(os.CopyFS(forgetful.path(".old"), os.DirFS(forgetful.path(""))))
+	c.must(copyFolder(forgetful.path(".old"), forgetful.path("")))
 	c.start(forgetful)
 	var orders sync.WaitGroup
 	// An operator's order may fail in a storm, so only its effects are judged.
-	order := func(args ...string) { orders.Go(func() { _ = c.command(5*time.Second, args...) }) }
+	order := func(args ...string) { orders.Go(func() { _, _ = perch(5*time.Second, operatorsFile(), args...) }) }
 	for end := c.now() + 20*time.Second; c.now() < end; time.Sleep(c.upTo(1000)) {
 		n := pick(c.rng, c.members())
 		switch c.rng.IntN(12) {
@@ -25,8 +24,7 @@ func (c *cluster) storm() {
 			c.start(n)
 		case 1:
 			c.kill(forgetful)
-			c.must(os.RemoveAll(forgetful.path("")))
-			c.must(os.CopyFS(forgetful.path(""), os.DirFS(forgetful.path(".old"))))
+			c.must(copyFolder(forgetful.path(""), forgetful.path(".old")))
 			c.start(forgetful)
 		case 2:
 			c.signal(syscall.SIGSTOP, n)
@@ -46,7 +44,6 @@ func (c *cluster) storm() {
 	c.signal(syscall.SIGCONT, c.members()...)
 	c.mend()
 	orders.Wait()
-	c.must(os.RemoveAll(forgetful.path(".old")))
 	c.must(c.await("/readyz", c.members()...))
 	c.must(c.operate("roster", "unpin", c.Prefix))
 }

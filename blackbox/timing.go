@@ -9,12 +9,19 @@ import (
 // longestLease is the protocol's 2 s, on a slow clock.
 const longestLease = 2100 * time.Millisecond
 
-// checkIsolation is no matter of speed: however starved a node is, it must not answer without a lease.
+// checkIsolation is no matter of speed: however starved a node is, it must not answer without a lease, or acknowledge
+// without a majority. A repeat under ONCE needs none.
 func (t *trial) checkIsolation() {
 	for _, f := range t.Faults {
 		for _, op := range t.Ops {
-			if op.Kind != write && slices.Contains(f.Isolated, op.Node) && op.Call > f.Start+longestLease && op.Call < f.Healed {
-				t.expect(refuses, !op.answered() || op.Return > f.Healed, "%v, though cut off since %v", op, f.Start)
+			if op.Call < f.Cut || op.Call > f.Healed || !slices.Contains(f.Isolated, op.Node) {
+				continue
+			}
+			quiet := !op.answered() || op.Return > f.Healed
+			if op.Kind == write {
+				t.expect(waits, quiet || op.void() || op.Token != "", "%v, though cut off since %v", op, f.Cut)
+			} else if op.Call > f.Cut+longestLease {
+				t.expect(refuses, quiet, "%v, though cut off since %v", op, f.Cut)
 			}
 		}
 	}
@@ -30,20 +37,28 @@ func deadline(set *Op) time.Duration {
 func (t *trial) checkEnds() {
 	for _, key := range t.keysWith(t.Prefix + "ttl:") {
 		versions := t.versions[key]
-		if set := versions[1].by.op; set.Args[0] == "SET" && len(versions) > 2 {
+		if set := versions[1].by.op; set.Args[0] == "SET" && len(versions) > 2 && !flushed(versions) {
 			end := versions[2].by.position
 			t.expect(notEarly, t.ackedBefore(deadline(set)-t.Skew) < end, "%v ended at %d, over %v early", set, end, t.Skew)
 		}
 	}
 }
 
+func flushed(versions []version) bool {
+	return len(versions) > 2 && versions[2].by.op.Args[0] == "FLUSHALL"
+}
+
 func (t *trial) checkExpiry() {
 	lateness := map[string]time.Duration{}
 	for _, op := range t.Ops {
-		if op.Kind != read || !op.answered() || t.family(op.Keys[0]) != "ttl" || len(t.versions[op.Keys[0]]) < 2 {
+		if op.Kind != read || !op.answered() || t.family(op.Keys[0]) != "ttl" {
 			continue
 		}
-		set := t.versions[op.Keys[0]][1].by.op
+		versions := t.versions[op.Keys[0]]
+		if len(versions) < 2 || flushed(versions) || versions[1].by.op.Args[0] != "SET" {
+			continue
+		}
+		set := versions[1].by.op
 		due := deadline(set)
 		if op.Reply == null && op.Call > set.Return && set.answered() {
 			t.expect(notEarly, op.Return > due-t.Skew, "%v, %v before the end of %v", op, due-op.Return, set)
@@ -58,7 +73,7 @@ func (t *trial) checkExpiry() {
 
 // disturbed reports whether a fault overlapped a span, and stopped the node if one is named.
 func (t *trial) disturbed(from, to time.Duration, node string) bool {
-	return slices.ContainsFunc(t.Faults, func(f Fault) bool {
+	return t.Blind || slices.ContainsFunc(t.Faults, func(f Fault) bool {
 		return f.Start <= to && from <= f.End && (node == "" || slices.Contains(f.Stopped, node))
 	})
 }
@@ -74,14 +89,39 @@ func (t *trial) measure() {
 		t.time(answersSoon, op.Return-op.Call, 4*time.Second, op)
 	}
 	for _, f := range t.Faults {
-		if f.Name == "pause-leader" {
-			t.measureResume(f)
+		switch f.Name {
+		case "pause-leader":
+			t.measureResume(resumesSoon, f)
+		case "pause-member", "pause-region":
+			t.measureResume(outlivesAny, f)
+		case "move-leader":
+			for _, op := range t.Ops {
+				if op.Kind == write && op.Call > f.Start && op.Call < f.End && !t.disturbed(op.Call-op.Idle, op.Return, op.Node) {
+					t.expect(smoothMove, op.answered(), "%v", op)
+				}
+			}
 		}
+	}
+	t.measureLocality()
+}
+
+// measureLocality takes each node's median for tagged reads of keys that are seldom in flight. In every geography, some
+// node is over 50 ms from any other region.
+func (t *trial) measureLocality() {
+	times := map[string][]time.Duration{}
+	for _, op := range t.Ops {
+		if op.Args[0] == "GET" && op.Pipeline == 0 && t.family(op.Keys[0]) == "cold" && !t.disturbed(op.Call, op.Return, "") {
+			times[op.Node] = append(times[op.Node], op.Return-op.Call)
+		}
+	}
+	for node, took := range times {
+		slices.Sort(took)
+		t.time(readsLocally, took[len(took)/2], 20*time.Millisecond, node)
 	}
 }
 
 // measureResume takes, for each other node that was serving, the time until it acknowledged a write begun after the pause.
-func (t *trial) measureResume(f Fault) {
+func (t *trial) measureResume(c check, f Fault) {
 	resumed := map[string]time.Duration{}
 	for _, op := range t.Ops {
 		if op.Kind != write || op.Call < f.Start || op.Call > f.End || slices.Contains(f.Stopped, op.Node) {
@@ -96,6 +136,6 @@ func (t *trial) measureResume(f Fault) {
 		}
 	}
 	for node, at := range resumed {
-		t.time(resumesSoon, at-f.Start, time.Second, node+" after the pause at "+f.Start.String())
+		t.time(c, at-f.Start, time.Second, node+" after the pause at "+f.Start.String())
 	}
 }

@@ -20,6 +20,10 @@ const (
 	fresh        check = "3 a read reflects every acknowledged write"
 	linearizable check = "3 reads, writes and pipelines fit one order across all keys"
 	refuses      check = "4 a cut-off node refuses reads"
+	waits        check = "1 nothing is acknowledged by a minority and a forgetful voter"
+	remembered   check = "tokens and watches last 2 minutes"
+	backedUp     check = "a restored backup is the state at a current position"
+	imported     check = "an import that ended has set every key"
 	atMostOnce   check = "a write, or a ONCE token, takes effect at most once"
 	noEffect     check = "TRYAGAIN, LOADING and a null EXEC had no effect"
 	inOrder      check = "a pipeline's writes are logged in the order sent"
@@ -31,16 +35,19 @@ const (
 	knownError   check = "every error is a documented one"
 	operable     check = "processes, tags and operators' commands behave as documented"
 
-	resumesSoon check = "5 writes resume within 1 s of the leader pausing"
-	answersSoon check = "a running node answers a write within 4 s"
-	staysOpen   check = "a running node keeps the connection, and answers"
-	expiresSoon check = "without faults, a key ends within 1 s of its time"
+	resumesSoon  check = "5 writes resume within 1 s of the leader pausing"
+	outlivesAny  check = "the same, of any node or region pausing"
+	smoothMove   check = "moving the leader fails no write"
+	readsLocally check = "without faults, a node's median read takes under 20 ms"
+	answersSoon  check = "a running node answers a write within 4 s"
+	staysOpen    check = "a running node keeps the connection, and answers"
+	expiresSoon  check = "without faults, a key ends within 1 s of its time"
 )
 
 var (
-	safetyChecks = []check{durable, oneLog, logInTime, noPhantom, rightReply, fresh, linearizable, refuses, atMostOnce,
-		noEffect, inOrder, watched, notEarly, fullScan, steadyStream, freshStream, knownError, operable}
-	realTimeChecks = []check{resumesSoon, answersSoon, staysOpen, expiresSoon}
+	safetyChecks = []check{durable, waits, oneLog, logInTime, noPhantom, rightReply, fresh, linearizable, refuses, atMostOnce,
+		noEffect, inOrder, watched, remembered, notEarly, fullScan, steadyStream, freshStream, backedUp, imported, knownError, operable}
+	realTimeChecks = []check{resumesSoon, outlivesAny, smoothMove, readsLocally, answersSoon, staysOpen, expiresSoon}
 )
 
 type verdict struct {

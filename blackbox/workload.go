@@ -14,6 +14,7 @@ import (
 //	cold  300 strings, seldom in flight                 n           4 counters
 //	REGION  20 strings that hardly another region reads, so that the planner drops responders
 //	acct  6 accounts      ttl  written once, with a lifetime      roll  written once, and scanned
+//	text  4 strings that grow      vault, import  written once, and read much later      late, watch  one use each
 func (c *client) key(family string, of int) string {
 	return fmt.Sprint(c.Prefix, family, ":", c.rng.IntN(of))
 }
@@ -24,7 +25,7 @@ func (h *History) family(key string) string {
 }
 
 func (h *History) owns(e Entry) bool {
-	return slices.ContainsFunc(e.Args, func(word string) bool { return strings.HasPrefix(word, h.Prefix) })
+	return strings.HasPrefix(e.Token, h.Prefix) || slices.ContainsFunc(e.Args, func(word string) bool { return strings.HasPrefix(word, h.Prefix) })
 }
 
 func (c *client) unique() string { return strconv.FormatInt(c.serial.Add(1), 10) }
@@ -81,16 +82,19 @@ func (c *client) anyRead() *Op {
 	case 2:
 		return c.readOf(c.key(pick(c.rng, []string{"hash", "set", "n"}), 4))
 	case 3:
-		return mget(c.key("acct", 6), c.key("acct", 6), c.key("n", 4))
+		return mget(c.key("acct", 6), c.key("acct", 6), c.key("n", 4), c.key("text", 4))
 	}
 	return c.readOf(c.stringKey())
 }
 
 func (c *client) anyWrite() *Op {
+	if c.mix.varied && c.rng.IntN(3) == 0 {
+		return c.variedWrite()
+	}
 	u, small := c.unique(), strconv.Itoa(c.rng.IntN(5))
 	switch c.rng.IntN(16) {
 	case 0, 1:
-		return writeOf("MSET", c.stringKey(), u+"a", c.stringKey(), u+"b")
+		return writeOf("MSET", c.stringKey(), c.value(), c.stringKey(), c.value())
 	case 2:
 		return writeOf("INCRBY", c.key("n", 4), u)
 	case 3:
@@ -112,10 +116,13 @@ func (c *client) anyWrite() *Op {
 	case 11:
 		return writeOf("SET", c.Prefix+"ttl:"+u, "alive", "PX", "2000")
 	}
-	return writeOf("SET", c.stringKey(), u)
+	return writeOf("SET", c.stringKey(), c.value())
 }
 
 func (c *client) anyTransaction() *Op {
+	if c.mix.varied && c.rng.IntN(3) == 0 {
+		return c.rename()
+	}
 	if c.rng.IntN(2) == 0 {
 		return transaction(read, c.readOf(c.key("hash", 4)), c.readOf(c.key("set", 4)), c.readOf(c.stringKey()))
 	}
@@ -128,16 +135,25 @@ type role struct {
 	rest time.Duration // the mean between plays
 }
 
-var roles = []role{
+var commonRoles = []role{
 	{(*client).flood, 20 * time.Millisecond},
 	{func(c *client) { c.do(c.home, c.anyRead()) }, 3 * time.Millisecond},
 	{(*client).readBack, 20 * time.Millisecond},
 	{(*client).pipeline, 100 * time.Millisecond},
 	{(*client).retry, 100 * time.Millisecond},
 	{(*client).transfer, 300 * time.Millisecond},
+	{(*client).consume, 300 * time.Millisecond},
+	{(*client).deposit, 100 * time.Millisecond},
+	{(*client).audit, 100 * time.Millisecond},
+	{(*client).reread, 300 * time.Millisecond},
+}
+
+// These expect their keys to last.
+var lastingRoles = []role{
 	{(*client).expire, 100 * time.Millisecond},
 	{(*client).scan, time.Second},
-	{(*client).consume, 300 * time.Millisecond},
+	{(*client).repeatLate, time.Second},
+	{(*client).watchLong, 100 * time.Millisecond},
 }
 
 // flood sends tagged commands without waiting for replies, so they queue up at a paused node.
@@ -161,7 +177,7 @@ func (c *client) flood() {
 			open = false
 		case <-tick.C:
 			op := c.anyRead()
-			if c.rng.IntN(12) == 0 {
+			if c.rng.IntN(c.mix.writeEvery) == 0 {
 				op = c.anyWrite()
 			}
 			op.Err = broken // until it is answered
@@ -252,7 +268,7 @@ func (c *client) retry() {
 	}
 	c.once(op)
 	attempt := func() *Op { return &Op{Kind: write, Args: op.Args, Token: op.Token} }
-	rival, at := &client{load: c.load, conns: map[string]*conn{}}, c.anyNode()
+	rival, at := c.helper(), c.anyNode()
 	c.clients.Go(func() {
 		defer rival.hangUp()
 		rival.do(at, attempt())
@@ -326,11 +342,15 @@ func (c *client) scan() {
 	}
 }
 
+func xread(from, count int) *Op {
+	return &Op{Kind: follow, From: from, Count: count, Args: []string{
+		"XREAD", "COUNT", strconv.Itoa(count), "BLOCK", "500", "STREAMS", "perch:log", fmt.Sprint(from, "-0")}}
+}
+
 // consume follows the log, at another node each time.
 func (c *client) consume() {
-	op := &Op{Kind: follow, From: c.position, Args: []string{
-		"XREAD", "COUNT", strconv.Itoa(batchSize), "BLOCK", "500", "STREAMS", "perch:log", fmt.Sprint(c.position, "-0")}}
-	if c.do(c.anyNode(), op) && len(op.Entries) > 0 {
+	if op := xread(c.position, batchSize); c.do(c.anyNode(), op) && len(op.Entries) > 0 {
 		c.position = op.Entries[len(op.Entries)-1].Position
+		c.consumed.Store(int64(c.position))
 	}
 }

@@ -1,0 +1,178 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// grow adds a voter by way of a reader, has the leader freeze while the voters are even in number, and removes another.
+func (c *cluster) grow() {
+	spares := c.where(func(n *node) bool { return !n.used && !n.voter })
+	if len(spares) == 0 {
+		return
+	}
+	old, fresh := pick(c.rng, []*node{c.leader(), c.shuffled()[0]}), spares[0]
+	fresh.member, fresh.used = true, true
+	c.start(fresh)
+	c.must(c.operate("member", "add", fresh.Name))
+	c.must(c.operate("member", "promote", fresh.Name))
+	fresh.voter = true
+	c.freeze(time.Second, c.leader())
+	c.must(c.await("/readyz", c.members()...))
+	c.remove(old)
+	c.must(c.awaitExit(old, 0))
+}
+
+func (c *cluster) remove(n *node) {
+	n.process.doomed.Store(true)
+	c.fault.Stopped = append(c.fault.Stopped, n.Name)
+	c.must(c.operate("member", "remove", n.Name))
+	n.member = false
+}
+
+var backupMark = regexp.MustCompile(`position +(\d+)\s+log hash +(\w+)`)
+
+// backUp copies a node that has just woken up behind the others, restores the copy as a cluster of one, and records what that holds.
+func (c *cluster) backUp() {
+	n, file := pick(c.rng, c.members()), filepath.Join(*dir, "backup.perch")
+	defer os.Remove(file)
+	c.freeze(time.Second, n)
+	op := &Op{Kind: backup, Args: []string{"backup"}}
+	var mark []string
+	err := persist(func() error {
+		op.Call = c.now()
+		out, err := perch(*patience, operatorsFile(), "backup", file, "--node", n.Name)
+		if mark = backupMark.FindStringSubmatch(out); err == nil && mark == nil {
+			err = fmt.Errorf("perch backup gave no position and hash: %s", out)
+		}
+		return err
+	})
+	if err == nil {
+		op.Node, op.Return, op.From, op.Reply = n.Name, c.now(), position(mark[1]), mark[2]
+		err = c.restore(file, op)
+	}
+	if c.must(err); err == nil {
+		c.add(op)
+	}
+}
+
+func (c *cluster) restore(file string, op *Op) error {
+	n := c.newNode("restored", 0)
+	n.voter = true
+	if err := errors.Join(c.writeFile(n.path(".toml"), []*node{n}, n), c.serve(n)); err != nil {
+		return err
+	}
+	defer os.RemoveAll(n.path(""))
+	defer c.kill(n)
+	c.must(c.await("/healthz", n))
+	if _, err := perch(*patience, n.path(".toml"), "restore", file); err != nil {
+		return err
+	}
+	// The copy gets a recorder of its own, since its answers are not the cluster's.
+	reader := (&load{recorder: &recorder{History: History{Prefix: c.Prefix}}}).helper()
+	defer reader.hangUp()
+	if err := reader.readAll(n.target, c.keysWritten()); err != nil {
+		return err
+	}
+	for _, read := range reader.Ops {
+		if read.answered() && c.family(read.Keys[0]) != "ttl" { // those go on ending in the copy
+			op.Keys, op.Values = append(op.Keys, read.Keys...), append(op.Values, read.Values...)
+		}
+	}
+	return nil
+}
+
+// importThroughTakeover stops an import early, and has it go on while the leader is killed.
+func (c *cluster) importThroughTakeover() {
+	op, file := &Op{Kind: bulk, Args: []string{"import"}}, filepath.Join(*dir, "import.tsv")
+	var text strings.Builder
+	for i := range 4000 {
+		key, value := fmt.Sprint(c.Prefix, "import:", len(c.Faults), ":", i), fmt.Sprint(i, "~400")
+		op.Keys, op.Values = append(op.Keys, key), append(op.Values, value)
+		fmt.Fprintf(&text, "%s\t%s\n", key, inflate(value))
+	}
+	c.must(os.WriteFile(file, []byte(text.String()), 0o644))
+	op.Call = c.now()
+	_, _ = perch(200*time.Millisecond+c.upTo(1000), operatorsFile(), "import", file)
+	done := make(chan error)
+	go func() {
+		_, err := perch(*patience, operatorsFile(), "import", file)
+		if op.Return = c.now(); err != nil {
+			op.Err = "UNKNOWN"
+		}
+		done <- err
+	}()
+	time.Sleep(c.upTo(500))
+	c.crash(c.leader())
+	c.must(<-done)
+	c.add(op)
+}
+
+// jumpClock restarts a voter with its wall clock an hour out, and makes it lead. It must go by the voters' median.
+func (c *cluster) jumpClock() {
+	n := c.shuffled()[0]
+	n.jump = pick(c.rng, []time.Duration{time.Hour, -time.Hour})
+	c.crash(n)
+	c.must(c.await("/readyz", n))
+	c.must(c.operate("leader", "move", n.Name))
+	time.Sleep(4 * time.Second)
+	if info, _ := n.ask("INFO"); c.geo.promise != "" && !strings.Contains(info.text, "perch_clock:bad") {
+		c.upset("%s does not say that its clock is %v out", n.Name, n.jump)
+	}
+	n.jump = 0
+	c.crash(n)
+}
+
+// overload has clients ask every node for gigabytes that they never read, and send it writes as fast as it takes them.
+// The writes are too many to record, so they are all repeats of one, on a key that is not the run's.
+func (c *cluster) overload() {
+	key := "ballast:" + c.Prefix
+	c.must(persist(func() error { _, err := c.leader().ask("SET", key, "1~500000"); return err }))
+	ctx, cancel := context.WithTimeout(context.Background(), 4*time.Second)
+	defer cancel()
+	for _, n := range c.members() {
+		for range 40 {
+			go n.pester(ctx, false, "GET", key)
+		}
+		go n.pester(ctx, true, "TAGGED", "0", "ONCE", key, "SET", key+"2", "1")
+	}
+	<-ctx.Done()
+	c.freeze(time.Second, c.leader())
+}
+
+func (t target) pester(ctx context.Context, listen bool, words ...string) {
+	conn, err := t.dial()
+	if err != nil {
+		return
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	if listen {
+		go func() { _, _ = io.Copy(io.Discard, conn) }()
+	}
+	for batch := slices.Repeat([][]string{words}, 1000); sleep(ctx, 20*time.Millisecond); {
+		conn.send(batch...)
+	}
+}
+
+// perch runs one of the operator's commands, and interrupts it at the limit.
+func perch(limit time.Duration, config string, args ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	command := exec.CommandContext(ctx, *binary, append(args, "--config", config)...)
+	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGINT) }, time.Second
+	out, err := command.CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("perch %s: %w: %s", strings.Join(args, " "), err, out)
+	}
+	return string(out), err
+}
