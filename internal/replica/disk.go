@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/paxos"
@@ -15,6 +16,9 @@ const (
 	// checkpointInterval batches settled changes. They are in the log already, so
 	// only the stream's readers wait for it.
 	checkpointInterval = 20 * time.Millisecond
+
+	// A receipt waits this long at most for its save, if the last took no longer.
+	quickSave = time.Millisecond
 
 	// A disk is sick once its saves have taken slowSave, and none much less, for sickDisk.
 	slowSave = 300 * time.Millisecond
@@ -37,6 +41,7 @@ type disk struct {
 	membersAt, membersSaved wire.Slot
 
 	doneAt    time.Duration // of the last save
+	quick     bool          // the last save of entries was
 	slowSince time.Duration // when a save was first slow, if none has been quick since
 
 	lastID  uint64
@@ -91,6 +96,7 @@ func (r *Replica) save() {
 
 // Saved tells the replica that a save, and all before it, are done.
 func (r *Replica) Saved(id uint64) {
+	r.readClock()
 	d := &r.disk
 	for len(d.pending) > 0 && d.pending[0].id <= id {
 		done := d.pending[0]
@@ -98,10 +104,21 @@ func (r *Replica) Saved(id uint64) {
 		if d.doneAt = r.awake; r.awake < done.issuedAt+slowSave/2 {
 			d.slowSince = 0
 		}
+		if done.bytes > 0 {
+			d.quick = r.awake <= done.issuedAt+quickSave
+		}
 		d.saved, d.membersSaved = max(d.saved, done.checkpoint), done.membersAt
 		d.pending, d.bytes = d.pending[1:], d.bytes-done.bytes
 	}
 	r.log.Forget(d.saved, r.cfg.Tuning.KeepEntries, r.cfg.Tuning.KeepBytes)
+}
+
+// expected returns when the oldest entries being saved should be on disk, if that is soon.
+func (d *disk) expected() time.Duration {
+	if i := slices.IndexFunc(d.pending, func(s pendingSave) bool { return s.bytes > 0 }); d.quick && i >= 0 {
+		return d.pending[i].issuedAt + quickSave
+	}
+	return 0
 }
 
 // sick reports whether the disk has been slow for too long to be merely busy.

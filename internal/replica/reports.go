@@ -96,6 +96,9 @@ func (r *Replica) sendReports() {
 		due = s.lastAt + r.reportGap()/eventHaste
 	case hasProgress(&report, &s.last):
 		due = s.lastAt + r.reportGap()
+		if report.Accepted == s.last.Accepted {
+			due = max(due, r.disk.expected()) // one report can then tell of receipt and vote
+		}
 	}
 	if r.awake < due {
 		r.wakeIn(due - r.awake)
@@ -121,11 +124,10 @@ func (r *Replica) reportGap() time.Duration {
 	return min(reportSpacing*time.Duration(len(r.peers)), beat)
 }
 
-// hasProgress leaves out Released, which peers can work out for themselves and need
-// to hear only when they have missed something.
+// hasProgress leaves out Chosen and Released, which peers can work out for themselves
+// and need to hear only when they have missed something.
 func hasProgress(a, b *wire.Report) bool {
-	return a.Received != b.Received || a.Accepted != b.Accepted || a.Chosen != b.Chosen || a.Highest != b.Highest ||
-		!slices.Equal(a.Silent, b.Silent)
+	return a.Received != b.Received || a.Accepted != b.Accepted || a.Highest != b.Highest || !slices.Equal(a.Silent, b.Silent)
 }
 
 func hasEvent(a, b *wire.Report) bool {
