@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/perchdb/perch/internal/clock"
 	"github.com/perchdb/perch/internal/devcluster"
 )
 
@@ -120,7 +121,7 @@ func (s *faultShow) run(ctx context.Context) error {
 	defer stop()
 	wg.Go(func() { s.cluster.Watch(watching, func(e devcluster.Event) { s.print(e.Node, e.What) }) })
 	if s.length > 0 {
-		s.wait(ctx, s.length) // Ctrl-C undoes the fault early, but still undoes it
+		clock.Sleep(ctx, s.length) // Ctrl-C undoes the fault early, but still undoes it
 		undo := devcluster.Fault{Kind: s.undo, Target: s.fault.Target}
 		if len(nodes) == 1 {
 			undo.Target = nodes[0] // which may no longer be the leader
@@ -129,7 +130,7 @@ func (s *faultShow) run(ctx context.Context) error {
 			return err
 		}
 	}
-	s.wait(ctx, s.linger)
+	clock.Sleep(ctx, s.linger)
 	return nil
 }
 
@@ -139,12 +140,6 @@ func (s *faultShow) apply(f devcluster.Fault) ([]string, error) {
 		s.print(">", string(f.Kind), strings.Join(nodes, ", "), f.To)
 	}
 	return nodes, err
-}
-
-func (s *faultShow) wait(ctx context.Context, d time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, d)
-	defer cancel()
-	<-ctx.Done()
 }
 
 func (s *faultShow) print(words ...string) {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/access"
+	"github.com/perchdb/perch/internal/clock"
 	"github.com/perchdb/perch/internal/config"
 )
 
@@ -174,9 +175,7 @@ func (c *Client) pursue(ctx context.Context, patience time.Duration, step func(*
 			c.note("Waiting: %v", err)
 			noted = time.Now()
 		}
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, pollInterval) {
 			return errors.New("interrupted; see how things stand with perch status, or run the command again")
 		}
 	}

@@ -112,9 +112,6 @@ func (c *Cluster) ConfigPath() string { return c.dir.config() }
 // DataDir returns a node's data folder.
 func (c *Cluster) DataDir(node string) string { return c.dir.data(node) }
 
-// LogPath returns the file that a node's output is appended to.
-func (c *Cluster) LogPath(node string) string { return c.dir.log(node) }
-
 // Stop stops the nodes, and reports any that crashed or did not stop cleanly.
 // On an attached Cluster it only detaches.
 func (c *Cluster) Stop() error { return c.driver.stop() }

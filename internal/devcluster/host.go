@@ -145,13 +145,3 @@ func each[T any](items []T, f func(T) error) error {
 	wg.Wait()
 	return errors.Join(errs...)
 }
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/clock"
 	"github.com/perchdb/perch/internal/config"
 	"github.com/perchdb/perch/internal/geo"
 )
@@ -160,7 +161,7 @@ func (l *link) awaitOpen(ctx context.Context) bool {
 		case <-ctx.Done():
 			return false
 		}
-		if !sleep(ctx, l.Load().oneWay()) {
+		if !clock.Sleep(ctx, l.Load().oneWay()) {
 			return false
 		}
 	}

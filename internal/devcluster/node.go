@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/perchdb/perch/internal/clock"
 	"github.com/perchdb/perch/internal/config"
 )
 
@@ -146,7 +147,7 @@ func (n *node) shutDown() error {
 	}
 	p.signal(syscall.SIGTERM)
 	p.setFrozen(Pause, false)
-	if sleep(p.life, stopTimeout) {
+	if clock.Sleep(p.life, stopTimeout) {
 		p.kill()
 		return fmt.Errorf("%s was killed, %v after SIGTERM; see %s", n.Name, stopTimeout, n.logPath)
 	}
@@ -205,7 +206,7 @@ func (n *node) failSync() error {
 		return err
 	}
 	defer n.syncDelay.Store(0)
-	if sleep(p.life, stopTimeout) {
+	if clock.Sleep(p.life, stopTimeout) {
 		return fmt.Errorf("%s still runs, %v after its fsyncs began to fail; it makes none unless there are writes", n.Name, stopTimeout)
 	}
 	if p.cmd.ProcessState.ExitCode() != 1 { // a panic gives 2

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/perchdb/perch/internal/clock"
 	"github.com/perchdb/perch/internal/config"
 )
 
@@ -37,7 +38,7 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 func (c *Cluster) WaitSound(ctx context.Context) error {
 	for _, n := range c.config.Nodes {
 		for !scrubbed.Match(fetch(ctx, "http://"+n.Admin+"/metrics")) {
-			if !sleep(ctx, pollInterval) {
+			if !clock.Sleep(ctx, pollInterval) {
 				return fmt.Errorf("waiting for %s to check its disk: %w", n.Name, ctx.Err())
 			}
 		}
@@ -55,7 +56,7 @@ func awaitOK(ctx context.Context, nodes []config.Node, path string, hopeless fun
 			if err := hopeless(); err != nil {
 				return err
 			}
-			if !sleep(ctx, pollInterval) {
+			if !clock.Sleep(ctx, pollInterval) {
 				return fmt.Errorf("waiting for %s of %s: %w", path, n.Name, ctx.Err())
 			}
 		}
@@ -188,7 +189,7 @@ func watch(ctx context.Context, nodes []config.Node) <-chan sighting {
 				case sightings <- sighting{n.Name, s}:
 				case <-ctx.Done():
 				}
-				sleep(ctx, pollInterval)
+				clock.Sleep(ctx, pollInterval)
 			}
 		})
 	}()

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/perchdb/perch/internal/clock"
 )
 
 var errNeedsLinux = errors.New("this fault needs Linux")
@@ -40,7 +42,7 @@ type alarm struct{ ctx context.Context }
 
 func newAlarm(ctx context.Context) (*alarm, error) { return &alarm{ctx}, nil }
 
-func (a *alarm) sleepUntil(t time.Time) bool { return sleep(a.ctx, time.Until(t)) }
+func (a *alarm) sleepUntil(t time.Time) bool { return clock.Sleep(a.ctx, time.Until(t)) }
 
 func trapSyncs(context.Context, *atomic.Int64) error { return errNeedsLinux }
 

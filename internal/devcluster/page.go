@@ -13,6 +13,7 @@ import (
 
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/admin"
+	"github.com/perchdb/perch/internal/clock"
 	"github.com/perchdb/perch/internal/config"
 )
 
@@ -69,10 +70,7 @@ func (p *playground) harm(f Fault, undo Kind) error {
 	if err := p.cluster.do(f); err != nil {
 		return err
 	}
-	select {
-	case <-time.After(buttonFault):
-	case <-p.ctx.Done():
-	}
+	clock.Sleep(p.ctx, buttonFault)
 	return p.cluster.do(Fault{Kind: undo, Target: f.Target})
 }
 

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/perchdb/perch/internal/clock"
 )
 
 // A process is a child that cannot outlive us.
@@ -80,8 +82,8 @@ func (p *process) isFrozen(reason Kind) bool {
 func (p *process) stutter(ctx context.Context, frozen, period time.Duration) {
 	for ctx.Err() == nil {
 		p.setFrozen(Stutter, true)
-		sleep(ctx, frozen)
+		clock.Sleep(ctx, frozen)
 		p.setFrozen(Stutter, false)
-		sleep(ctx, period-frozen)
+		clock.Sleep(ctx, period-frozen)
 	}
 }

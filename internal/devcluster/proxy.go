@@ -7,6 +7,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/perchdb/perch/internal/clock"
 )
 
 const (
@@ -43,7 +45,7 @@ func (p proxy) serve(ctx context.Context, l net.Listener) {
 	for {
 		if caller, err := l.Accept(); err == nil {
 			wg.Go(func() { p.carry(ctx, caller.(*net.TCPConn)) })
-		} else if !sleep(ctx, 10*time.Millisecond) { // out of descriptors, perhaps
+		} else if !clock.Sleep(ctx, 10*time.Millisecond) { // out of descriptors, perhaps
 			return
 		}
 	}
@@ -78,7 +80,7 @@ func (p proxy) carry(ctx context.Context, caller *net.TCPConn) {
 func (p proxy) connect(ctx context.Context) *net.TCPConn {
 	ctx, cancel := context.WithTimeout(ctx, abandonAfter)
 	defer cancel()
-	if !sleep(ctx, p.out.Load().oneWay()+p.back.Load().oneWay()) || !p.out.awaitOpen(ctx) {
+	if !clock.Sleep(ctx, p.out.Load().oneWay()+p.back.Load().oneWay()) || !p.out.awaitOpen(ctx) {
 		return nil
 	}
 	callee, err := new(net.Dialer).DialContext(ctx, "tcp", p.target)

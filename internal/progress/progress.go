@@ -8,6 +8,8 @@ import (
 
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
+
+	"github.com/perchdb/perch/internal/clock"
 )
 
 // A Bar shows progress on a terminal, and nothing elsewhere.
@@ -61,10 +63,8 @@ func Sleep(ctx context.Context, out io.Writer, title string, d time.Duration) er
 	b := New(out, title, int64(d))
 	defer b.Finish()
 	for end := time.Now().Add(d); time.Until(end) > 0; b.Set(int64(d - time.Until(end))) {
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, min(time.Until(end), 250*time.Millisecond)) {
 			return ctx.Err()
-		case <-time.After(min(time.Until(end), 250*time.Millisecond)):
 		}
 	}
 	return nil

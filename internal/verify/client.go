@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/perchdb/perch/internal/access"
+	"github.com/perchdb/perch/internal/clock"
 	"github.com/perchdb/perch/internal/config"
 )
 
@@ -73,7 +74,7 @@ func (c *client) run(ctx context.Context) {
 		if conn, err := dial(ctx, c.node.Client, c.login); err == nil {
 			c.serve(conn)
 		}
-		if !sleep(ctx, retryPause) {
+		if !clock.Sleep(ctx, retryPause) {
 			return
 		}
 		for range len(c.queue) {

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/perchdb/perch/internal/access"
+	"github.com/perchdb/perch/internal/clock"
 	"github.com/perchdb/perch/internal/config"
 	"github.com/perchdb/perch/internal/history"
 )
@@ -101,7 +102,7 @@ func (l *ledger) tail(ctx context.Context, voter *config.Node, last <-chan struc
 				return nil
 			}
 		}
-		if !sleep(ctx, retryPause) {
+		if !clock.Sleep(ctx, retryPause) {
 			return fmt.Errorf("could not read the log of %s to its end: %w", voter.Name, errors.Join(err, ctx.Err()))
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/perchdb/perch/internal/clock"
 	"github.com/perchdb/perch/internal/config"
 )
 
@@ -46,7 +47,7 @@ type nemesis struct {
 func (n *nemesis) run(ctx, patient context.Context) error {
 	// Dealing from a shuffled deck gets through every kind even in a short run.
 	var deck []int
-	for sleep(ctx, n.seconds(1, 2)) {
+	for clock.Sleep(ctx, n.seconds(1, 2)) {
 		if len(deck) == 0 {
 			deck = n.random.Perm(len(n.kinds))
 		}
@@ -107,7 +108,7 @@ func (n *nemesis) episode(ctx context.Context, blows []*blow) error {
 		begun, n.events = append(begun, b), append(n.events, event)
 		_, _ = fmt.Fprintf(n.progress, "%7.1fs  %v\n", event.Start.Seconds(), event)
 	}
-	sleep(ctx, length)
+	clock.Sleep(ctx, length)
 	for i := range begun {
 		n.events[first+i].End = n.now()
 	}

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/perchdb/perch/internal/access"
+	"github.com/perchdb/perch/internal/clock"
 	"github.com/perchdb/perch/internal/config"
 	"github.com/perchdb/perch/internal/history"
 )
@@ -174,7 +175,7 @@ func (r *run) exercise(ctx context.Context) (windows int, events []Event) {
 
 	busy := func(c *client) bool { return !c.idle() }
 	for deadline := time.Now().Add(replyTimeout); slices.ContainsFunc(recorded, busy) && time.Now().Before(deadline); {
-		if !sleep(ctx, retryPause) {
+		if !clock.Sleep(ctx, retryPause) {
 			break
 		}
 	}
@@ -238,7 +239,7 @@ func (r *run) readWindow(ctx context.Context, c *caller, node string, window int
 		r.recorder.finish(window, l, got.raw)
 		if l.Op.Outcome == history.Done {
 			prefix++
-		} else if !sleep(ctx, retryPause) {
+		} else if !clock.Sleep(ctx, retryPause) {
 			return fmt.Errorf("could not read the data back at %s: %w", node, cmp.Or(err, errors.New(got.text)))
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/clock"
 	"github.com/perchdb/perch/internal/history"
 )
 
@@ -68,7 +69,7 @@ type workload struct {
 // rate requests a second, whatever becomes of them.
 func pace(ctx context.Context, rate int, send func() int) {
 	start := time.Now()
-	for sent := 0; sleep(ctx, time.Millisecond); {
+	for sent := 0; clock.Sleep(ctx, time.Millisecond); {
 		for sent < int(time.Since(start).Seconds()*float64(rate)) {
 			sent += send()
 		}
