@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -64,21 +65,7 @@ func Parse(text []byte) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{Name: f.Cluster, Certs: f.Certs, Users: f.Users}
-	if f.MaxClockOffset != "" {
-		d, err := time.ParseDuration(f.MaxClockOffset)
-		if err != nil || d <= 0 {
-			return nil, fmt.Errorf(`max_clock_offset is %q: give a positive duration such as "50ms", or leave it out to make no promise about clocks`, f.MaxClockOffset)
-		}
-		c.MaxClockOffset = d
-	}
-	if f.WriteBudget != "" {
-		d, err := time.ParseDuration(f.WriteBudget)
-		if err != nil || d <= 0 {
-			return nil, fmt.Errorf(`write_budget is %q: give a positive duration such as "300ms"`, f.WriteBudget)
-		}
-		c.WriteBudget = d
-	}
-	if err := f.parseRetention(c); err != nil {
+	if err := f.parseSettings(c); err != nil {
 		return nil, err
 	}
 	for _, n := range f.Nodes {
@@ -94,16 +81,26 @@ func Parse(text []byte) (*Cluster, error) {
 	return c, nil
 }
 
-func (f *clusterFile) parseRetention(c *Cluster) (err error) {
+func (f *clusterFile) parseSettings(c *Cluster) (err error) {
 	if f.LogMaxSize != "" {
 		if c.LogMaxSize, err = humanize.ParseBytes(f.LogMaxSize); err != nil || c.LogMaxSize == 0 {
 			return fmt.Errorf(`log_max_size is %q: give a size such as "10GiB"`, f.LogMaxSize)
 		}
 	}
-	if f.LogMaxAge != "" {
-		if c.LogMaxAge, err = time.ParseDuration(f.LogMaxAge); err != nil || c.LogMaxAge <= 0 {
-			return fmt.Errorf(`log_max_age is %q: give a positive duration such as "72h", or leave it out to trim by size alone`, f.LogMaxAge)
-		}
+	return cmp.Or(
+		parseDuration(&c.MaxClockOffset, "max_clock_offset", f.MaxClockOffset, `"50ms", or leave it out to make no promise about clocks`),
+		parseDuration(&c.WriteBudget, "write_budget", f.WriteBudget, `"300ms"`),
+		parseDuration(&c.LogMaxAge, "log_max_age", f.LogMaxAge, `"72h", or leave it out to trim by size alone`),
+	)
+}
+
+// parseDuration leaves d zero if the setting is absent.
+func parseDuration(d *time.Duration, name, text, example string) (err error) {
+	if text == "" {
+		return nil
+	}
+	if *d, err = time.ParseDuration(text); err != nil || *d <= 0 {
+		return fmt.Errorf("%s is %q: give a positive duration such as %s", name, text, example)
 	}
 	return nil
 }

@@ -10,10 +10,13 @@ const DefaultBudget = 300_000
 
 // Options adjusts [Check]. The zero value checks the replies alone.
 type Options struct {
-	// Log, unless nil, is the cluster's log as [CheckLog] takes it. Check then
-	// runs CheckLog too, learns what became of Unknown writes, and holds the
-	// writes to each key to the log's order. That is stricter, and leaves next
-	// to nothing to search.
+	// Log, unless nil, is the cluster's log in order of position, read after the
+	// last operation ended. It holds every entry for the operations' keys; others
+	// are ignored or may be left out.
+	//
+	// Check then demands that the log agrees with the replies, learns what became
+	// of Unknown writes, and holds the writes to each key to the log's order. That
+	// is stricter, and leaves next to nothing to search.
 	Log []Entry
 
 	// Budget bounds the states tried for one group of keys, beyond one for each

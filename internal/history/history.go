@@ -1,8 +1,8 @@
 // Package history judges a record of what clients sent and what they got back.
 //
 // [Check] asks whether one copy of the data, changing at single instants, could
-// have given the replies. [MergeLogs] and [CheckLog] ask whether the replicas
-// keep one log, and whether it tells the same story as the clients.
+// have given the replies, and whether the log tells the same story as the
+// clients. [MergeLogs] asks whether the replicas keep one log.
 //
 // The package has its own model of the commands and shares no code with the
 // server, so that one mistake cannot hide on both sides. It reads no clock and

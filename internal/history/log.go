@@ -60,27 +60,6 @@ func MergeLogs(logs map[string][]Entry) ([]Entry, Result) {
 	return merged, Result{}
 }
 
-// CheckLog checks the writes against the log: each acknowledged write is in it
-// once, no refused write is, its order respects real time and pipelines, and
-// replaying it gives the acknowledged replies.
-//
-// The log is in order of position and was read after the last operation ended.
-// It holds every entry for the operations' keys; others are ignored or may be
-// left out. Writes are matched to entries by token or else by their arguments.
-// Of several identical writes without tokens, only the number and the replies can
-// be checked.
-func CheckLog(ops []Op, log []Entry) Result {
-	ops, log, result := complete(ops, log)
-	if !result.OK() {
-		return result
-	}
-	actions, result := actionsOf(ops)
-	if result.OK() {
-		_, result = resolve(ops, actions, log)
-	}
-	return result
-}
-
 // twins is a set of writes that the log cannot tell apart, with their entries.
 // Most sets hold one write.
 type twins struct {
@@ -102,8 +81,13 @@ func identity(token string, args []string) string {
 	return strings.ToUpper(args[0]) + "\x00" + strings.Join(args[1:], "\x00")
 }
 
-// resolve does CheckLog's work. It gives writes their positions where it can,
-// and returns the actions without those that never happened.
+// resolve checks the writes against the log: each acknowledged write is in it
+// once, no refused write is, its order respects real time and pipelines, and
+// replaying it gives the acknowledged replies. It gives writes their positions
+// where it can, and returns the actions without those that never happened.
+//
+// Writes are matched to entries by token or else by their arguments. Of several
+// identical writes without tokens, only the number and the replies can be checked.
 func resolve(ops []Op, actions []*action, log []Entry) ([]*action, Result) {
 	sets := gatherTwins(ops, actions, log)
 	// A lost write also spoils the replay of later ones, so look for it first.
