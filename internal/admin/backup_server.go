@@ -3,23 +3,15 @@ package admin
 import (
 	"context"
 	"encoding/json"
-	"io"
-	"net"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/perchdb/perch/internal/roster"
 	"github.com/perchdb/perch/internal/wire"
 )
 
-const (
-	// stallTimeout ends a transfer that makes no progress.
-	stallTimeout = time.Minute
-
-	// foundingHeader carries the order that a restored cluster is founded on.
-	foundingHeader = "Perch-Founding"
-)
+// foundingHeader carries the order that a restored cluster is founded on.
+const foundingHeader = "Perch-Founding"
 
 func (h handlers) backup(w http.ResponseWriter, r *http.Request) {
 	if !r.URL.Query().Has("salvage") {
@@ -58,50 +50,4 @@ func (h handlers) stage(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	answer(w, http.StatusOK, "staged")
-}
-
-// A transfer is a request's body and its response as a connection, which fails
-// when it stalls or is closed.
-type transfer struct {
-	in      io.Reader
-	out     io.Writer
-	control *http.ResponseController
-
-	mu     sync.Mutex
-	closed bool
-}
-
-func newTransfer(w http.ResponseWriter, r *http.Request) *transfer {
-	return &transfer{in: r.Body, out: w, control: http.NewResponseController(w)}
-}
-
-func (t *transfer) Read(b []byte) (int, error) {
-	if err := t.extend(t.control.SetReadDeadline); err != nil {
-		return 0, err
-	}
-	return t.in.Read(b)
-}
-
-func (t *transfer) Write(b []byte) (int, error) {
-	if err := t.extend(t.control.SetWriteDeadline); err != nil {
-		return 0, err
-	}
-	return t.out.Write(b)
-}
-
-func (t *transfer) extend(setDeadline func(time.Time) error) error {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.closed {
-		return net.ErrClosed
-	}
-	return setDeadline(time.Now().Add(stallTimeout))
-}
-
-func (t *transfer) Close() error {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.closed = true
-	_ = t.control.SetReadDeadline(time.Now()) // it fails only where the next does
-	return t.control.SetWriteDeadline(time.Now())
 }

@@ -1,5 +1,10 @@
 // Package gate is the local read path: it decides whether this node may answer
 // a read from its own memory, now or after a wait.
+//
+//	gate.go   the permit, and the verdict on a read
+//	marks.go  which keys have a write in flight (R7, R9)
+//	hold.go   reads that wait for such a write
+//	many.go   why a read of several keys is right after its wait
 package gate
 
 import (
@@ -50,8 +55,8 @@ type Gate struct {
 	gone  atomic.Uint64 // numbers the marks as they go
 
 	// The rest belongs to the protocol's loop.
-	buckets  []bucket
-	met      []uint64
+	buckets  []bucket      // one for each word
+	met      []uint64      // see Met
 	freed    []*hold       // their waits are over, and they are yet to be resumed
 	resumed  int           // since the last call of Resume
 	resuming time.Duration // how long those took

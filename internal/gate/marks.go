@@ -147,6 +147,8 @@ func (g *Gate) Unmark(m *Mark) {
 	g.resumeFreed()
 }
 
+// remove takes a mark off one key, and appends the reads that this frees. met says
+// whether any read has come by the key since its last mark went.
 func (s *shard) remove(hash uint64, m *Mark, freed []*hold) (_ []*hold, met bool) {
 	s.Lock()
 	defer s.Unlock()
@@ -170,6 +172,8 @@ func (s *shard) remove(hash uint64, m *Mark, freed []*hold) (_ []*hold, met bool
 	return freed, met
 }
 
+// touch takes a bucket's word to a higher value, whose low bit says whether the
+// bucket still has marks.
 func (g *Gate) touch(hash uint64) {
 	b := g.bucket(hash)
 	g.words[b].Store((g.words[b].Load() | 1) + 1 + min(g.buckets[b].marks, 1))

@@ -155,7 +155,7 @@ func (pl *plan) fewer(k *keyRange, unread set) set {
 	var optional set
 	for r := range (k.responders & unread).all {
 		region, share := pl.regions[r], pl.share(r, k.reads[r])
-		if (share == 0 || region.forwarded+share <= pl.policy.Trivial) && !pl.holds.has(pl.now, k.Span, region.name) {
+		if (share == 0 || region.forwarded+share <= pl.policy.Trivial) && !pl.tenures.has(pl.now, k.Span, region.name) {
 			optional = optional.with(r)
 		}
 	}

@@ -6,7 +6,7 @@
 //	cost.go     what a set of responders costs
 //	widen.go    adds responders, on little evidence
 //	narrow.go   finds prefixes and drops responders, on much evidence
-//	holds.go    makes a responder that keeps coming back harder to drop
+//	tenure.go   makes a responder that keeps coming back harder to drop
 //	leader.go   rates the voters as leaders
 //	explain.go  says why each range is as it is
 package planner
@@ -66,10 +66,10 @@ var Careful = Policy{Window: 30 * time.Second, Shortest: 5 * time.Second, ReadWe
 // added on a few reads, and dropped only when many samples have shown none; and
 // between the two tests lies a factor of two in which nothing changes.
 type Planner struct {
-	policy Policy
-	budget time.Duration
-	window window
-	holds  holds
+	policy  Policy
+	budget  time.Duration
+	window  window
+	tenures tenures
 }
 
 // New returns a planner that has seen nothing yet.
@@ -103,7 +103,7 @@ func (p *Planner) Plan(now time.Duration, c Cluster) Advice {
 	if len(names) > mostRegions {
 		return Advice{}
 	}
-	p.holds.forget(now)
+	p.tenures.forget(now)
 	pl := &plan{Planner: p, now: now, view: c.View, model: newModel(c, names, p.budget)}
 	pl.regions, pl.all = p.window.survey(now, p.policy, c, names)
 	pl.readRoster()
@@ -185,7 +185,7 @@ func (pl *plan) change(k *keyRange, responders set) {
 		return
 	}
 	for added := range (responders &^ k.responders).all {
-		pl.holds.add(pl.now, k.Span, pl.regions[added].name, pl.policy.Window/2)
+		pl.tenures.add(pl.now, k.Span, pl.regions[added].name, pl.policy.Window/2)
 	}
 	names := []string{wire.Everyone}
 	if responders != pl.everyone() {

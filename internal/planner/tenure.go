@@ -8,44 +8,44 @@ import (
 )
 
 const (
-	longestHold = time.Hour
+	longestTenure = time.Hour
 
-	// A hold is remembered for this long after its end.
-	holdMemory = 10 * time.Minute
+	// A tenure is remembered for this long after its end.
+	tenureMemory = 10 * time.Minute
 
-	mostHolds = 1024
+	mostTenures = 1024
 )
 
-// holds keep a region that was added to some keys from being dropped for a while,
+// tenures keep a region that was added to some keys from being dropped for a while,
 // which doubles each time that it has to be added again. So reads that come in
 // bursts, or hover at a threshold, change the roster ever more seldom.
 // They are oldest first.
-type holds []hold
+type tenures []tenure
 
-type hold struct {
+type tenure struct {
 	roster.Span
 	region        string
 	until, length time.Duration
 }
 
-func (h hold) concerns(span roster.Span, region string) bool {
-	return h.region == region && h.Overlaps(span)
+func (t tenure) concerns(span roster.Span, region string) bool {
+	return t.region == region && t.Overlaps(span)
 }
 
-func (hs *holds) add(now time.Duration, span roster.Span, region string, length time.Duration) {
-	for _, h := range *hs {
-		if h.concerns(span, region) {
-			length = max(length, min(2*h.length, longestHold))
+func (ts *tenures) add(now time.Duration, span roster.Span, region string, length time.Duration) {
+	for _, t := range *ts {
+		if t.concerns(span, region) {
+			length = max(length, min(2*t.length, longestTenure))
 		}
 	}
-	*hs = slices.DeleteFunc(*hs, func(h hold) bool { return h.region == region && h.Span == span })
-	*hs = append((*hs)[max(len(*hs)+1-mostHolds, 0):], hold{span, region, now + length, length})
+	*ts = slices.DeleteFunc(*ts, func(t tenure) bool { return t.region == region && t.Span == span })
+	*ts = append((*ts)[max(len(*ts)+1-mostTenures, 0):], tenure{span, region, now + length, length})
 }
 
-func (hs *holds) has(now time.Duration, span roster.Span, region string) bool {
-	return slices.ContainsFunc(*hs, func(h hold) bool { return now < h.until && h.concerns(span, region) })
+func (ts *tenures) has(now time.Duration, span roster.Span, region string) bool {
+	return slices.ContainsFunc(*ts, func(t tenure) bool { return now < t.until && t.concerns(span, region) })
 }
 
-func (hs *holds) forget(now time.Duration) {
-	*hs = slices.DeleteFunc(*hs, func(h hold) bool { return now > h.until+holdMemory })
+func (ts *tenures) forget(now time.Duration) {
+	*ts = slices.DeleteFunc(*ts, func(t tenure) bool { return now > t.until+tenureMemory })
 }

@@ -105,8 +105,8 @@ type Flags uint16
 // What a node may say of itself.
 const (
 	HasJoined    Flags = 1 << iota // its incarnation is in the log, and its disk has caught up past it
-	WholeDisk                      // see Vote.Whole
-	Witness                        // it can name all its debts
+	WholeDisk                      // its disk counts in a restart: see Vote.Whole
+	Witness                        // it can name all its debts, so its reports count toward a release (R4)
 	Leading                        // it is Lead's leader and is ordering writes
 	Suspects                       // it wants another leader than Lead's
 	Current                        // the log is reaching it promptly
@@ -127,7 +127,7 @@ func (f Flags) Has(want Flags) bool { return f&want == want }
 type Survey struct {
 	Links   []Link
 	Backups []NodeID // from the leader: who should follow it, best first
-	Hot     []uint64 // the hash of a key for each write that met a read here, or for some
+	Hot     []uint64 // hashes of keys that were read here while a write to them was in flight; a sample if many
 }
 
 // Link is what a node has measured of its way to a voter.

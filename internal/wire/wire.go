@@ -67,7 +67,10 @@ func (b Ballot) String() string {
 // recoveries that did not know of each other have the same count, and must not mix.
 type Era uint64
 
-const tagBits, tagMask = 24, 1<<24 - 1
+const (
+	tagBits = 24
+	tagMask = 1<<tagBits - 1
+)
 
 // Child returns the era that a forced recovery starts from e.
 func (e Era) Child(random uint64) Era {

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+)
+
+// routes lists the connections whose node has said where it is. It is
+// immutable.
+type routes struct {
+	local  []*conn
+	remote []*conn // nearest first; empty under DisableFallback
+}
+
+func (c *Client) adoptNearestRegion() {
+	c.mu.Lock()
+	if known := c.nearestFirst(); c.region == "" && len(known) > 0 {
+		c.region = known[0].node.Load().region
+	}
+	c.mu.Unlock()
+	c.reroute()
+}
+
+// reroute sorts the connections into local and remote ones.
+func (c *Client) reroute() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var r routes
+	for _, cn := range c.nearestFirst() {
+		if c.region != "" && cn.node.Load().region == c.region {
+			r.local = append(r.local, cn)
+		} else if !c.opts.DisableFallback {
+			r.remote = append(r.remote, cn)
+		}
+	}
+	c.routes.Store(&r)
+}
+
+func (c *Client) nearestFirst() []*conn {
+	known := slices.DeleteFunc(slices.Clone(c.conns), func(cn *conn) bool { return cn.node.Load() == nil })
+	slices.SortFunc(known, func(a, b *conn) int {
+		return cmp.Compare(a.node.Load().roundTrip, b.node.Load().roundTrip)
+	})
+	return known
+}
+
+// pick returns the connection for the next attempt, or nil if none is up. It
+// prefers one that is healthy, and leads to another node than avoid, which may
+// be nil.
+func (c *Client) pick(mutates bool, avoid *conn) *conn {
+	if cn := c.pickHealthy(mutates, avoid); cn != nil {
+		return cn
+	}
+	if cn := c.pickWhere(func(cn *conn) bool { return cn.up.Load() && !cn.silent.Load() }); cn != nil {
+		return cn
+	}
+	return c.pickWhere(func(cn *conn) bool { return cn.up.Load() })
+}
+
+func (c *Client) pickHealthy(mutates bool, avoid *conn) *conn {
+	return c.pickWhere(func(cn *conn) bool { return cn.healthy(mutates) && (avoid == nil || cn.addr != avoid.addr) })
+}
+
+// pickWhere takes turns among the usable nodes of this region, warm ones first, and
+// failing that takes the nearest.
+func (c *Client) pickWhere(usable func(*conn) bool) *conn {
+	r, turn := c.routes.Load(), c.turn.Load()/runLength
+	for _, warming := range [...]bool{false, true} {
+		if cn := takeTurn(r.local, turn, func(cn *conn) bool { return cn.warming.Load() == warming && usable(cn) }); cn != nil {
+			return cn
+		}
+	}
+	for _, cn := range r.remote {
+		if usable(cn) {
+			return cn
+		}
+	}
+	return nil
+}
+
+// takeTurn shares out evenly what would have gone to those that are not usable.
+func takeTurn(conns []*conn, turn uint64, usable func(*conn) bool) *conn {
+	if len(conns) > 0 && usable(conns[turn%uint64(len(conns))]) {
+		return conns[turn%uint64(len(conns))]
+	}
+	var room [16]*conn
+	fit := room[:0]
+	for _, cn := range conns {
+		if usable(cn) {
+			fit = append(fit, cn)
+		}
+	}
+	if len(fit) == 0 {
+		return nil
+	}
+	return fit[turn/uint64(len(conns))%uint64(len(fit))]
+}

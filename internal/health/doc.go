@@ -1,0 +1,12 @@
+// Package health measures and judges peers: how far they are, whether they keep
+// up, and where the leader should be. Nothing here bears on safety. A wrong
+// judgement costs time, never a right answer.
+//
+//	link.go       a peer's round trip, and how far its clock is off
+//	timeline.go   how far behind in the log a peer is, in time
+//	lateness.go   tells a lasting slowness from a spike
+//	standing.go   whether a holder may go on having leases (R10)
+//	strain.go     whether this node itself is starved of its processor
+//	placement.go  what a leader's place costs the writes
+//	calendar.go   the time of day as most voters have it
+package health
