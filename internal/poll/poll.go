@@ -43,8 +43,8 @@ type Guest interface {
 	Send()
 }
 
-// ErrEmpty says that there is no input yet. It counts as temporary, so a TLS
-// connection survives it.
+// ErrEmpty says that there is no input yet, where a Read would have waited.
+// It counts as temporary, so a TLS connection survives it.
 var ErrEmpty net.Error = emptyError{}
 
 type emptyError struct{}

@@ -19,8 +19,8 @@ const (
 	mostInRounds = 256
 	leastRound   = 32
 
-	// A round has this long for each of its places, to receive. The sockets that it has not
-	// got to by then go to their owners, whom the scheduler spreads over all cores.
+	// A round may spend this long receiving, for each socket that it has room for. The sockets
+	// that it has not got to by then go to their owners, whom the scheduler spreads over all cores.
 	placeTime = 16 * time.Microsecond
 
 	// Go has no priorities, and looks at other sockets only when it has nothing to run.
@@ -41,7 +41,7 @@ type poller struct {
 	sockets map[int32]*socket
 	users   int // the listener and the sockets; without any, the last worker leaves too
 	workers int
-	waiting bool // one of the workers is
+	waiting bool // one of the workers is waiting for events
 }
 
 // Listen returns a listener whose connections are Lenders. It owns l unless it fails.

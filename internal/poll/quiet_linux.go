@@ -11,7 +11,7 @@ import (
 )
 
 // These system calls never block, so the scheduler need not hear of them. Telling it
-// would wake its monitor thread, for a millisecond of naps, whenever the node was idle.
+// would wake its monitor thread, which then polls for a millisecond, whenever the node was idle.
 
 func receive(fd uintptr, b []byte) (int, error) { return transfer(unix.SYS_RECVFROM, fd, b, 0) }
 func send(fd uintptr, b []byte) (int, error) {

@@ -32,7 +32,7 @@ type socket struct {
 
 	writing sync.Mutex
 	unsent  []byte      // left by a hurried Write
-	behind  atomic.Bool // there is some
+	behind  atomic.Bool // unsent is not empty
 
 	turn  sync.Mutex // held by the worker that has the socket in its round
 	guest Guest      // nil unless it is lent

@@ -1,0 +1,50 @@
+# First use
+
+We followed the README and the operator's guide as a newcomer would: a fresh clone, empty build and module caches, and each command
+as written. The machine was shared and busy (nine cores of 32, at a load of 35 to 50), so the times are on the slow side.
+
+## What went wrong
+
+| what a newcomer met | what we did |
+|---|---|
+| **`perch recover` refused to recover.** Of three voters, two were killed and one of those started again, and the survivor was the leader. `perch status` said "see `perch recover`", and that said "there is nothing to recover". | The restarted voter follows the old leader but cannot join, and was counted toward a majority all the same. Now only joined voters count. The one test had killed all three. `TestRecoverWhenTheLeaderSurvived` fails without the change. |
+| `go test ./...` failed in `TestTheLogAgreesWithAMap`. | Two changes had crossed: a store now refuses a log without a first checkpoint, and that test saved none. |
+| `go run ./cmd/perch dev` suggested `perch status`, which is "command not found". The README also went over to `perch` without a word. | The hints now begin as the command did, and the README says how to install it. |
+| `perch status` said only `required flag(s) "config" not set`. | It names the file that `perch dev` writes. |
+| The operator's guide built `./perch` and then ran `perch`. It did not say which files go to which machine, what to run without systemd, or what a voter is. | It does now. |
+| A second `perch dev` ended its advice with "resource temporarily unavailable". `perch verify` left a folder that git did not ignore. | Mended. |
+
+## The commands
+
+| command | outcome |
+|---|---|
+| `go run ./cmd/perch dev` | Ready after 56 s, with 48 modules to fetch. Ctrl-C stops it cleanly, and the next start has the data. |
+| `go test ./...` | 169 s. |
+| `redis-cli … SET`, then `GET` in Asia | 181 ms, and the right value. |
+| `dev pause leader --for 3s`, `dev cut apn`, `dev heal` | A new leader after 440 ms; `NOLEASE` with its reason; a lease again after 594 ms. |
+| 11 other faults of `perch dev`, each with `--for 1s` | Each is applied and undone. A wrong target gets the list of right ones. |
+| the two examples; `TAGGED`, `ONCE`, `XLEN`, `XRANGE`, `XADD` | As described. |
+| `perch bench`, with `--workload hot --config`, and with `--fault pause:leader:5s` | No wrong answer, and a worst stall of 692 ms. All three were `VOID`, rightly, on so busy a machine. The guide now says what to do about that. |
+| `perch verify`, and with `--config` | Both pass: 192 s and 34 faults; 10 s and none. |
+| `perch user`, `perch certs`, `useradd`, `install` | As written. A node runs as the user `perch` from the installed files. |
+| `perch init`, `perch status`, `perch completion bash` | 2 s to form three voters, with TLS and host names. With a node missing, `init` names it and gives up after 10 s. |
+| `redis-cli --tls`, `/readyz`, `/metrics` | A write outside the user's rights gets `NOPERM`. `promtool` accepts the metrics, the guide's configuration and the 17 alerts. |
+| `perch import`, from a file and a pipe | 200,000 keys in about a second. |
+| `perch roster pin`, `strict`, `unpin`, `show`; `perch leader move` | As described. |
+| replacing a node with an empty folder, and under a new name | Ready within 6 s; `member add` returns after 2 s. |
+| `perch certs --renew`; replacing the authority in three rounds | All three nodes are ready after each of the nine restarts. |
+| `perch backup`, `backup check`, `backup --salvage`, `perch restore` | The new cluster has the data, at the same position and hash. |
+| the four fuzzers, for 3 s each; `TestSeeds` with 50 seeds | They pass. |
+
+## Not tried
+
+- **The unit has never run under systemd**, which this machine does not boot with. `systemd-analyze verify` finds nothing wrong and
+  `systemctl enable` makes its link. We ran its command line by hand, so its sandbox settings are untested.
+- All nodes were on one machine. No Prometheus server scraped them.
+- The `sysctl` line of the import guide, which would have changed a shared machine.
+- The long runs: `perch verify --duration 1h`, 100,000 seeds, the comparison with etcd and Redis, and `.ci/run`.
+
+## Left as it is
+
+In the state of the first row, the stranded leader still calls itself the leader in `INFO` and in `perch_is_leader`, so `PerchNoLeader`
+does not fire. `PerchNoVoterToSpare` does, since no voter is ready.
