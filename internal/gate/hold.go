@@ -2,6 +2,7 @@ package gate
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -76,7 +77,7 @@ func (s *shard) park(hash uint64, h *hold) bool {
 		i--
 	}
 	k.holds = slices.Insert(k.holds, i, h)
-	s.holds++
+	s.holds, s.oldest = s.holds+1, min(s.oldest, h.since)
 	return true
 }
 
@@ -122,12 +123,14 @@ func (g *Gate) Expire(since time.Duration) {
 func (s *shard) expire(since time.Duration, expired []*hold) []*hold {
 	s.Lock()
 	defer s.Unlock()
-	if s.holds == 0 {
+	if s.holds == 0 || s.oldest > since {
 		return expired
 	}
+	s.oldest = math.MaxInt64
 	for k := range s.keys.Values() {
 		k.holds = slices.DeleteFunc(k.holds, func(h *hold) bool {
 			if h.since > since {
+				s.oldest = min(s.oldest, h.since)
 				return false
 			}
 			expired = append(expired, h)

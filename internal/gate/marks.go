@@ -17,9 +17,10 @@ const shardCount = 64
 // decide.
 type shard struct {
 	sync.Mutex
-	keys  flat.Map[*key] // only those with marks
-	holds int
-	_     [16]byte // a cache line each
+	keys   flat.Map[*key] // only those with marks
+	holds  int
+	oldest time.Duration // no hold began earlier; this spares Expire a look at every key
+	_      [8]byte       // a cache line each
 }
 
 func (g *Gate) shard(hash uint64) *shard { return &g.shards[(hash>>32)%shardCount] }

@@ -151,10 +151,10 @@ func (n *node) assemble(peerPort net.Listener) {
 		Self: self, MaxClockOffset: opts.Cluster.MaxClockOffset, Clock: now, CPUTime: cpuTime,
 		WriteBudget: opts.Cluster.WriteBudget, Reads: reads,
 		Gate: n.gate, Machine: machine, Archive: n.store, Hints: n.store, Log: opts.Log,
-		Backlogged: func() bool { return n.store.Behind() || n.loop != nil && n.disk.filling() },
-		DiskBehind: func() bool { return n.disk.behind() },
-		DiskLags:   func() bool { return n.disk.lagging() },
-		Tuning:     replica.Tuning{KeepBytes: n.memory.log, FlightBytes: n.memory.flight},
+		DiskFilling: func() bool { return n.store.Behind() || n.loop != nil && n.disk.filling() },
+		DiskBehind:  func() bool { return n.disk.behind() },
+		DiskLags:    func() bool { return n.disk.lagging() },
+		Tuning:      replica.Tuning{KeepBytes: n.memory.log, FlightBytes: n.memory.flight},
 	}, n.store.Boot()))
 
 	addresses := map[wire.NodeID]string{}

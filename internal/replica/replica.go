@@ -51,8 +51,8 @@ type Config struct {
 	// says so earlier, when only clients' writes should be refused.
 	DiskBehind, DiskLags func() bool
 
-	// Backlogged, if set, says that it is heading that way. Peers are only told.
-	Backlogged func() bool
+	// DiskFilling, if set, says that it is heading that way. Peers are only told.
+	DiskFilling func() bool
 
 	Clock   func() wire.Time
 	CPUTime func() time.Duration // used by the process; nil counts as none

@@ -66,7 +66,7 @@ func (r *Replica) flags() (flags wire.Flags) {
 	set(wire.MembersSaved, r.disk.membersSaved == r.disk.membersAt)
 	set(wire.Strained, r.life.strain.Strained() || r.disk.slowSince != 0)
 	set(wire.Refusing, r.awake < r.pressure.refusingUntil)
-	set(wire.Backlogged, r.cfg.Backlogged != nil && r.cfg.Backlogged())
+	set(wire.DiskFilling, r.cfg.DiskFilling != nil && r.cfg.DiskFilling())
 	set(wire.Burdened, r.pressure.burdened)
 	set(wire.BadClock, r.wall.bad)
 	return flags

@@ -49,13 +49,13 @@ type PeerStatus struct {
 	Report    wire.Report
 }
 
-// Backlogged lists the holders of leases whose disks are not keeping up.
-func (s *Status) Backlogged() (nodes []string) {
-	if s.Flags.Has(wire.Backlogged | wire.Leased) {
+// SlowDisks lists the holders of leases whose disks are not keeping up.
+func (s *Status) SlowDisks() (nodes []string) {
+	if s.Flags.Has(wire.DiskFilling | wire.Leased) {
 		nodes = append(nodes, string(s.Node))
 	}
 	for _, p := range s.Peers {
-		if !p.Silent && p.Report.Flags.Has(wire.Backlogged|wire.Leased) {
+		if !p.Silent && p.Report.Flags.Has(wire.DiskFilling|wire.Leased) {
 			nodes = append(nodes, string(p.Node))
 		}
 	}

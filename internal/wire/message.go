@@ -117,7 +117,7 @@ const (
 	Strained                       // it keeps waking late, or its disk is slow
 	Refusing                       // it has lately refused writes for want of room
 	Burdened                       // its disk is so far behind that it would take no more writes
-	Backlogged                     // its disk takes less than the log brings, so bulk loads should wait
+	DiskFilling                    // its disk takes less than the log brings, so bulk loads should wait
 )
 
 // Has reports whether all of the flags in want are set.
