@@ -43,7 +43,8 @@ type Op interface {
 	Work() int
 
 	// Settle is called in log order, once every slot through this one has run.
-	// It appends the command's changes for the disk.
+	// It appends the command's changes for the disk. After it, neither the Op nor its
+	// Footprint may be used.
 	Settle(changes []Mutation) []Mutation
 }
 

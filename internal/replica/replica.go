@@ -29,6 +29,7 @@ import (
 	"github.com/perchdb/perch/internal/paxos"
 	"github.com/perchdb/perch/internal/planner"
 	"github.com/perchdb/perch/internal/release"
+	"github.com/perchdb/perch/internal/reuse"
 	"github.com/perchdb/perch/internal/sample"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -165,6 +166,8 @@ type Replica struct {
 	tracker *release.Tracker[*slot]
 	warmth  warmth
 	busy    bool // released slots are waiting to be carried out
+
+	spareSlots reuse.List[slot]
 
 	holder  *lease.Holder
 	grantor *lease.Grantor
