@@ -13,7 +13,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/perchdb/perch/internal/reuse"
 	"github.com/perchdb/perch/internal/roster"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -56,9 +55,8 @@ type Gate struct {
 	gone  atomic.Uint64 // numbers the marks as they go
 
 	// The rest belongs to the protocol's loop.
-	buckets  []bucket // one for each word
-	met      []uint64 // see Met
-	keys     reuse.List[key]
+	buckets  []bucket      // one for each word
+	met      []uint64      // see Met
 	freed    []*hold       // their waits are over, and they are yet to be resumed
 	resumed  int           // since the last call of Resume
 	resuming time.Duration // how long those took

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/flat"
-	"github.com/perchdb/perch/internal/reuse"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -89,19 +88,19 @@ func (k *key) newest(now wire.Time) wire.Slot {
 func (g *Gate) Mark(slot wire.Slot, hashes []uint64, stamp Stamp) *Mark {
 	m := &Mark{Stamp: stamp, slot: slot, hashes: hashes}
 	for _, hash := range hashes {
-		g.shard(hash).add(hash, m, &g.keys)
+		g.shard(hash).add(hash, m)
 		g.buckets[g.bucket(hash)].marks++
 		g.touch(hash)
 	}
 	return m
 }
 
-func (s *shard) add(hash uint64, m *Mark, keys *reuse.List[key]) {
+func (s *shard) add(hash uint64, m *Mark) {
 	s.Lock()
 	defer s.Unlock()
 	k := s.keys.Get(hash)
 	if k == nil {
-		k = keys.New()
+		k = &key{}
 		k.marks = k.room[:0]
 		s.keys.Put(hash, k)
 	}
@@ -140,7 +139,7 @@ func (g *Gate) Unmark(m *Mark) {
 	number := g.gone.Add(1)
 	for _, hash := range m.hashes {
 		var met bool
-		if g.freed, met = g.shard(hash).remove(hash, m, g.freed, &g.keys); met {
+		if g.freed, met = g.shard(hash).remove(hash, m, g.freed); met {
 			g.met = append(g.met, hash)
 		}
 		g.buckets[g.bucket(hash)].remove(m, number)
@@ -151,7 +150,7 @@ func (g *Gate) Unmark(m *Mark) {
 
 // remove takes a mark off one key, and appends the reads that this frees. met says
 // whether any read has come by the key since its last mark went.
-func (s *shard) remove(hash uint64, m *Mark, freed []*hold, keys *reuse.List[key]) (_ []*hold, met bool) {
+func (s *shard) remove(hash uint64, m *Mark, freed []*hold) (_ []*hold, met bool) {
 	s.Lock()
 	defer s.Unlock()
 	k := s.keys.Get(hash)
@@ -167,11 +166,10 @@ func (s *shard) remove(hash uint64, m *Mark, freed []*hold, keys *reuse.List[key
 		k.holds[0], k.holds = nil, k.holds[1:]
 		s.holds--
 	}
-	met, k.met, k.staleAt = k.met, false, wire.Time{}
 	if len(k.marks) == 0 {
 		s.keys.Remove(hash, k)
-		keys.Free(k)
 	}
+	met, k.met, k.staleAt = k.met, false, wire.Time{}
 	return freed, met
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/resp"
-	"github.com/perchdb/perch/internal/reuse"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -62,7 +61,6 @@ type Machine struct {
 	call  call
 	reply []byte // scratch
 	spare spare
-	ops   reuse.List[op]
 
 	// Copies for other goroutines.
 	tip        tip

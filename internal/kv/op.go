@@ -56,8 +56,7 @@ type change struct {
 
 // parseOp reads a command of a form that has a body.
 func (m *Machine) parseOp(encoded []byte) (o *op, err error) {
-	o = m.ops.New()
-	o.machine = m
+	o = &op{machine: m}
 	o.args, o.hashes, o.ties, o.changes = o.room.args[:0], o.room.hashes[:0], o.room.ties[:0], o.room.changes[:0]
 	if encoded[0] == formWatching {
 		if o.watched, encoded, _ = cutField(encoded[1:]); len(encoded) == 0 || len(o.watched)%watchedSize != 0 {
@@ -167,7 +166,6 @@ func (o *op) change(ch change) {
 
 func (o *op) Settle(changes []replica.Mutation) []replica.Mutation {
 	m := o.machine
-	defer m.ops.Free(o)
 	for _, ch := range o.changes {
 		changes = m.deadlines.settle(append(changes, replica.Mutation{Space: replica.Data, Key: ch.key, Value: ch.record}), ch)
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/flat"
-	"github.com/perchdb/perch/internal/reuse"
 	"github.com/perchdb/perch/internal/roster"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -58,8 +57,6 @@ type Tracker[T any] struct {
 	stopped []*waiter[T]         // cleared, and waiting for a stop time
 	fences  []*waiter[T]         // unreleased
 	last    flat.Map[*waiter[T]] // the newest unreleased slot with each hash or tie
-
-	waiters reuse.List[waiter[T]]
 }
 
 type waiter[T any] struct {
@@ -86,8 +83,7 @@ func NewTracker[T any]() *Tracker[T] {
 
 // Add takes the next chosen slot.
 func (t *Tracker[T]) Add(slot wire.Slot, needs Needs, value T) {
-	w := t.waiters.New()
-	w.Needs, w.slot, w.value, w.waits, w.uncleared = needs, slot, value, 1, len(needs.Audiences)
+	w := &waiter[T]{Needs: needs, slot: slot, value: value, waits: 1, uncleared: len(needs.Audiences)}
 	for _, audience := range w.Audiences {
 		q := t.queue(audience)
 		q.waiters = append(q.waiters, w)
@@ -225,9 +221,7 @@ func (t *Tracker[T]) NextSettled() (value T, ok bool) {
 	if len(t.unsettled) > 0 && t.unsettled[0].AfterAll {
 		t.satisfy(t.unsettled[0])
 	}
-	value = w.value
-	t.waiters.Free(w)
-	return value, true
+	return w.value, true
 }
 
 func pop[T any](s *[]*T) *T {

@@ -43,8 +43,7 @@ type Op interface {
 	Work() int
 
 	// Settle is called in log order, once every slot through this one has run.
-	// It appends the command's changes for the disk. After it, neither the Op nor its
-	// Footprint may be used.
+	// It appends the command's changes for the disk.
 	Settle(changes []Mutation) []Mutation
 }
 

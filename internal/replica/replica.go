@@ -29,7 +29,6 @@ import (
 	"github.com/perchdb/perch/internal/paxos"
 	"github.com/perchdb/perch/internal/planner"
 	"github.com/perchdb/perch/internal/release"
-	"github.com/perchdb/perch/internal/reuse"
 	"github.com/perchdb/perch/internal/sample"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -166,8 +165,6 @@ type Replica struct {
 	tracker *release.Tracker[*slot]
 	warmth  warmth
 	busy    bool // released slots are waiting to be carried out
-
-	spareSlots reuse.List[slot]
 
 	holder  *lease.Holder
 	grantor *lease.Grantor

@@ -37,7 +37,7 @@ func (r *Replica) slot(number wire.Slot) *slot { return r.slots[number-r.settled
 
 // parse returns a slot that has no number yet.
 func (r *Replica) parse(command []byte) *slot {
-	s := r.spareSlots.New()
+	s := &slot{}
 	if command != nil {
 		s.op = r.cfg.Machine.Parse(command)
 		s.footprint = s.op.Footprint()
@@ -235,5 +235,4 @@ func (r *Replica) settle(s *slot) {
 		r.disk.membersAt = max(r.disk.membersAt, s.number)
 	}
 	r.slots[0], r.slots = nil, r.slots[1:]
-	r.spareSlots.Free(s)
 }
