@@ -153,6 +153,19 @@ func TestExpireRefusesOldReadsInOrder(t *testing.T) {
 	}
 }
 
+func TestAReadThatExpireSparedExpiresLater(t *testing.T) {
+	n := newNode(1024)
+	n.mark(1, "a")
+	old := n.hold("a")
+	n.now.Mono++
+	young := n.hold("a")
+	n.Expire(n.now.Mono - 1)
+	old.want(t, Refused)
+	young.want(t, Held)
+	n.Expire(n.now.Mono)
+	young.want(t, Refused)
+}
+
 // In whatever order marks come and go, a read of one key waits while a mark is left
 // at or before the newest that it met. It waits for nothing else.
 func TestHeldReadsMatchANaiveGate(t *testing.T) {
