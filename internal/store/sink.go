@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -20,29 +21,44 @@ func (s *Store) sink() {
 			return
 		case <-s.flushed:
 		}
-		if err := s.sinkOnce(); s.ctx.Err() == nil {
+		looked, err := s.sinkOnce()
+		if s.ctx.Err() == nil {
 			s.must(err)
 		}
+		// Small write buffers make many flushes, and many files to look through after each.
+		const restFactor = 20
+		sleep(s.ctx, restFactor*looked)
 	}
 }
 
-func (s *Store) sinkOnce() error {
+// sinkOnce returns how long it took to find the files.
+func (s *Store) sinkOnce() (looked time.Duration, err error) {
 	state := s.acquireView().state
 	defer state.release()
+	start := time.Now()
 	levels, err := state.db.SSTables()
 	if err != nil {
-		return err
+		return 0, err
 	}
-	all := slices.Concat(levels...)
-	for _, file := range levels[0] {
+	ranges := loneRanges(levels[0], slices.Concat(levels...))
+	looked = time.Since(start)
+	for _, r := range ranges {
+		err = errors.Join(err, state.db.Compact(s.ctx, r.Start, r.End, false))
+	}
+	return looked, err
+}
+
+// loneRanges returns the first and last keys of those files that overlap no other.
+func loneRanges(files, all []pebble.SSTableInfo) (ranges []pebble.KeyRange) {
+	for _, file := range files {
 		first, last := file.Smallest.UserKey, file.Largest.UserKey
 		overlaps := func(other pebble.SSTableInfo) bool {
 			return other.FileNum != file.FileNum && bytes.Compare(other.Smallest.UserKey, last) <= 0 && bytes.Compare(first, other.Largest.UserKey) <= 0
 		}
 		// The checkpoint's files overlap the write buffer, which would be flushed for them.
 		if bytes.Compare(first, last) < 0 && bytes.Compare(last, checkpointKey) < 0 && !slices.ContainsFunc(all, overlaps) {
-			err = errors.Join(err, state.db.Compact(s.ctx, first, last, false))
+			ranges = append(ranges, pebble.KeyRange{Start: first, End: last})
 		}
 	}
-	return err
+	return ranges
 }
