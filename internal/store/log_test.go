@@ -18,6 +18,7 @@ func TestTheLogAgreesWithAMap(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		d := start(t, testOptions(vfs.NewMem()))
 		defer func() { d.stop() }()
+		must(t, d.Save([]*replica.Save{{Checkpoint: &wire.Checkpoint{Cluster: 1}}})) // as founding does
 		want := map[wire.Slot]wire.Entry{}
 		var forgotten, highest, serial int
 		draw := func(r *rapid.T) (save *replica.Save) {
