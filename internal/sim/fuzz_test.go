@@ -84,6 +84,11 @@ func FuzzPeerMessage(f *testing.F) {
 			if seen[kind]++; seen[kind] <= 3 {
 				f.Add(uint8((w.Now()-start)/moment), codec.AppendMessage(nil, m), []byte{})
 			}
+			if r, isReport := m.Body.(*wire.Report); isReport && seen[kind] == 1 {
+				longTail, report := *m, *r
+				longTail.Body, report.Seq, report.Highest = &report, math.MaxInt64, 800_000
+				f.Add(uint8(0), codec.AppendMessage(nil, &longTail), []byte{})
+			}
 			return false, 0
 		})
 	})
