@@ -15,6 +15,10 @@ const (
 	// Pressure lasts this long after it last refused a write.
 	pressureMemory = 2 * time.Second
 
+	// A leader that pauses under a heavy load brings the signs of an overload too. It
+	// must have been replaced before they can excuse it.
+	overloadAfter = time.Second
+
 	// A log that brings this many least windows a second is heavy.
 	heavyWindows = 2
 
@@ -64,16 +68,17 @@ func (v volume) windows() float64 {
 //
 // The queues that remain must not be taken for sickness: a new leader, or a barred
 // holder, would add to the work and mend nothing. The two are told apart by the rate of
-// the log, which is at its best in an overload and falls when a node is sick.
+// the log, which is at its best in an overload and falls when a node is sick. More
+// is excused once most voters are visibly short of time: see overloaded.
 type pressure struct {
 	released volume // this node's own writes, over the time that one should take
 
 	// These are on the awake clock.
-	until           time.Duration // the window applies
-	refusingUntil   time.Duration // there has lately been no room for a write
-	overloadedUntil time.Duration
+	until                  time.Duration // the window applies
+	refusingUntil          time.Duration // there has lately been no room for a write
+	seemingSince, seemedAt time.Duration // the first and last signs of the latest overload
 
-	burdened bool
+	burdened bool // see wire.Burdened
 
 	received volume  // the log, over a second
 	best     float64 // of received, in windows
@@ -93,16 +98,30 @@ func (r *Replica) weighPressure() {
 	if waiting := r.origin.waiting; len(waiting) > 0 && r.now.Mono > waiting[0].since+due {
 		p.until = r.awake + pressureMemory
 	}
-	pressed := func(p *peer) bool { return p.is(wire.Strained) || p.is(wire.Burdened) }
-	refusing := r.awake < p.refusingUntil || slices.ContainsFunc(r.peers, saying(wire.Refusing))
-	if !r.empty() && refusing && p.received.windows() >= heavyWindows && r.countVoters(pressed) >= r.chosen.view.Majority() {
-		p.overloadedUntil, p.stretch = r.awake+pressureMemory, max(p.stretch, longestStretch/2)
+	if !r.empty() && r.seemsOverloaded() {
+		if r.awake > p.seemedAt+pressureMemory {
+			p.seemingSince = r.awake
+		}
+		p.seemedAt = r.awake
+	}
+	if r.overloaded() {
+		p.stretch = max(p.stretch, longestStretch/2)
 	}
 }
 
-// overloaded reports whether the cluster as a whole has more writes than it can carry:
-// some are refused, the log is heavy all the same, and most voters are short of time.
-func (r *Replica) overloaded() bool { return r.awake < r.pressure.overloadedUntil }
+// seemsOverloaded reports whether writes are being refused, the log is heavy all the same,
+// and most voters are short of processor or disk.
+func (r *Replica) seemsOverloaded() bool {
+	refusing := r.awake < r.pressure.refusingUntil || slices.ContainsFunc(r.peers, saying(wire.Refusing))
+	pressed := r.countVoters(func(p *peer) bool { return p.is(wire.Strained) || p.is(wire.Burdened) })
+	return refusing && r.pressure.received.windows() >= heavyWindows && pressed >= r.chosen.view.Majority()
+}
+
+// overloaded reports whether the cluster as a whole has more writes than it can carry.
+func (r *Replica) overloaded() bool {
+	p := &r.pressure
+	return p.seemedAt >= p.seemingSince+overloadAfter && r.awake < p.seemedAt+pressureMemory
+}
 
 // writeTime is the longest that distance and clocks can make one of this node's
 // writes take.
