@@ -153,6 +153,9 @@ func (g *Gate) tryMany(keys [][]byte, hashes []uint64, look func()) Verdict {
 	return Refused
 }
 
+// Prefetch overlaps the cache misses of the reads that are about to follow.
+func (g *Gate) Prefetch(hashes []uint64) { g.sum(hashes) }
+
 // sum changes whenever one of the words does, because they only grow.
 func (g *Gate) sum(hashes []uint64) (sum uint32) {
 	for _, hash := range hashes {

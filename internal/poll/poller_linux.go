@@ -21,7 +21,7 @@ const (
 
 	// A round may spend this long receiving, for each socket that it has room for. The sockets
 	// that it has not got to by then go to their owners, whom the scheduler spreads over all cores.
-	placeTime = 16 * time.Microsecond
+	placeTime = 32 * time.Microsecond
 
 	// Go has no priorities, and looks at other sockets only when it has nothing to run.
 	// So after a shift a worker lets everyone else go first.

@@ -163,7 +163,7 @@ func (c *conn) next() *request {
 	b := &c.batch
 	if b.taken == len(b.requests) && !c.ending {
 		b.fill(&c.input)
-		b.prefetch(c.server.options.State)
+		b.prefetch(&c.server.options)
 	}
 	if b.taken == len(b.requests) || c.ending {
 		return nil

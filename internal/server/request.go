@@ -135,8 +135,9 @@ func (b *batch) addKeys(r *request) {
 	r.hashes = b.hashes[len(b.hashes)-len(r.keys):]
 }
 
-func (b *batch) prefetch(s State) {
+func (b *batch) prefetch(o *Options) {
 	if n := min(len(b.keys), 2*batchSize); n > 2 {
-		s.Prefetch(b.keys[:n], b.hashes[:n])
+		o.Gate.Prefetch(b.hashes[:n])
+		o.State.Prefetch(b.keys[:n], b.hashes[:n])
 	}
 }

@@ -14,9 +14,8 @@ const (
 	// maxArena is all that an index slot can address.
 	maxArena = granule << addressBits
 
-	// Below smallArena, memory is faulted in by use and in small pages, so that
-	// a table with few keys costs little. Above it, memory is faulted in ahead
-	// of use, a stride at a time.
+	// Below smallArena, memory is faulted in by use, so that a table with few keys
+	// costs little. Above it, memory is faulted in ahead of use, a stride at a time.
 	smallArena = 64 << 20
 	stride     = 8 << 20
 

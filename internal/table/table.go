@@ -26,6 +26,9 @@ const (
 	// headroom is the address space reserved beyond twice the limit, for
 	// entries that are pinned and cannot be evicted.
 	headroom = 4 << 30
+	// With ampleMemory even the start of the arena can afford huge pages. Prefetching
+	// gains little while each key also misses the processor's table of pages.
+	ampleMemory = 1 << 30
 )
 
 var (
@@ -77,6 +80,9 @@ func New(limit int64) (*Table, error) {
 	a, err := newArena(2*limit + headroom)
 	if err != nil {
 		return nil, err
+	}
+	if limit >= ampleMemory {
+		useHugePages(a.mem[:smallArena], true)
 	}
 	return newTable(a, limit, int(max(1, min(limit/bytesPerShard, maxShards)))), nil
 }
