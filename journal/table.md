@@ -10,7 +10,7 @@ machine that was busy with other work. The benchmark writes every key three time
 to 40, then 33 to 100 again.
 
 ## What was chosen
-- **Slabs without holes.** The last record of a size class moves into the place of one that is removed. So there is no
+- **Slabs without holes**, but for seven each ([write-path.md](write-path.md)). The last record of a size class moves into the place of one that is removed. So there is no
   garbage and no compactor, and a removal costs one more index look-up. Log-structured segments were not built: on
   paper, keeping garbage under a tenth means moving up to ten records for each one written.
 - **One page size**, 16 KiB, for slabs and index alike. Values over 2 KiB are cut into pieces to keep it so.

@@ -59,3 +59,56 @@ At 100,000 writes a second, `GOGC=2000` cut collections from about 14 in a run t
 6.2 / 7.6 / 18.2 (the first with folders in memory, the second on disk). In every run `PING` was as slow, and the generator itself was
 over 3 ms late: five nodes at 3.5 cores each, the proxies and the generator fill the machine. So the setting stayed at 400, and
 the target of 2 ms has to be judged on separate machines.
+
+## The second round
+After the run on 15 machines ([full-load.md](full-load.md)). "Busy" figures are from one node on six cores of a machine with a load average of 15 to 40,
+one run each, so they show direction only. The others are from five nodes with the `kestrel` delays on a quiet 32-core machine, three runs in turn.
+
+### The loop's misses were mostly the page tables'
+Even small structures that every write uses missed the cache. Two guesses paid. Go's heap had no huge pages, and on a virtual machine each
+look-up of a page walks two sets of tables. And the loop woke on a different core after each sleep.
+
+| busy, 100,000 writes a second, all taken by this node | the loop, µs a write |
+|---|---|
+| before | 8.3 |
+| huge pages under the heap (`node/hugepages_linux.go`) | 6.4 |
+| and the loop kept on one thread while 64 writes are in flight | 5.0 |
+| and the two changes to the table below | 4.5; 5.4 without the thread |
+
+- **Pins cost as much as writes.** Each key was listed, indexed and looked up again to unpin it. Entries are now unpinned a generation at a time,
+  which touches none (`table/pins.go`). A filter of slots by hash was rejected on paper: under a lasting backlog it would pin everything.
+  At first the eviction test failed: hot keys lost their second chance because the sweep counted pinned entries against it.
+- **A value that changed size moved another record**, at three misses. A slab now keeps up to seven holes.
+- **Reusing each write's objects** (commit e20f6b8, removed again) cut the garbage by a third and gained nothing: on quiet runs the leader's loop took 3.59 s in 8
+  against 3.58. We think that fresh objects lie in the order in which they are next visited, which is worth as much as their being warm.
+- **Sorting each batch of mutations** took 0.4 s in 8 from Pebble's skip list, and cost 0.3. It was not kept.
+
+### Less work for Pebble
+- **The log has one key for a run of entries**, up to 32 KiB. A new ballot that overwrites part of a run splits it. Saving the log went from 1.0 to 0.4 µs a write.
+- **Eight write buffers gather before a compaction**, not two, and files are written 256 KiB at a time, not 4. On 5 million keys, compactions
+  went from 8 to 2 µs a write (busy). With 200 million there are two more levels, and this was not measured.
+- **One stream record for many positions** was not built. Records arrive in order, and we estimate them at under 1 µs of the 17 that a write now costs a node.
+
+### Why loading changed the leader
+The first guess was the loader's full stop every 20 s, as the ballots came about that often. It now dips instead, but five nodes on one machine
+showed no ballot with the stop either. What did show one was **the disk**. Once the loop was faster, Pebble's write buffers filled, saves waited for
+seconds, and the node stopped taking the log: a holder was barred, and a leader replaced. The loader saw none of it coming, because a write is
+acknowledged before its state is saved, and only the origin's own disk could refuse one.
+
+A node now says in its reports that its disk is filling, while it has a write buffer to spare, and a loader trickles until none does (`bulk/brake.go`).
+Having origins refuse writes instead would let one slow disk delay every client. Whether the 60 ballots had this cause is not known: BBR
+([tcp.md](tcp.md)) is another suspect. A voter now logs why it suspects a leader.
+
+### Why disks filled
+We had blamed the trimmed stream. A log of compactions showed something else as well. Sorted files overlap nothing, so Pebble sees no need to move them
+from the first level until 500 have gathered, which is 8 GB, or something beside them goes. It then *copies* them all in one compaction: 786 MB at once within
+25 million keys. Each is now moved down alone as soon as it is flushed (`store/sink.go`). The state's size then rises smoothly, where it had swung by 1.2 GB
+within 45 million keys, and the disk is written 554 bytes a key, not 655.
+
+The rest is six copies: the log, the stream and the data, each in a write-ahead log and in a file. Dropping the state's write-ahead log would save two of them, and
+lengthen every restart ([store.md](store.md)).
+
+### Random order
+The importer sorts 256 MiB at a time, once, so that no node has to. For 15 million keys in random order on one node (busy), that and the above took the import from
+290,000 to 584,000 keys a second, the node's CPU from 216 to 75 s, and its writes from 15.0 to 8.7 GB. Sorting all of the input first would spare the later compactions
+too, but needs the input's size again in temporary files and minutes before the first key. `sort` can do that.
