@@ -95,8 +95,10 @@ showed no ballot with the stop either. What did show one was **the disk**. Once 
 seconds, and the node stopped taking the log: a holder was barred, and a leader replaced. The loader saw none of it coming, because a write is
 acknowledged before its state is saved, and only the origin's own disk could refuse one.
 
+With 200 ms added to the leader's syncs, an import had it replaced in three runs of three.
+
 A node now says in its reports that its disk is filling, while it has a write buffer to spare, and a loader trickles until none does (`bulk/brake.go`).
-Having origins refuse writes instead would let one slow disk delay every client. Whether the 60 ballots had this cause is not known: BBR
+That left the leader and every lease alone in all three, at half the speed, which is that disk's. Having origins refuse writes instead would let one slow disk delay every client. Whether the 60 ballots had this cause is not known: BBR
 ([tcp.md](tcp.md)) is another suspect. A voter now logs why it suspects a leader.
 
 ### Why disks filled
