@@ -22,6 +22,10 @@ type Lender interface {
 	// Unread returns how many bytes of input the kernel holds.
 	Unread() int
 
+	// WriteParts is like a Write of each part, in fewer system calls. It is not for a
+	// guest, and it changes the slice.
+	WriteParts(parts [][]byte) error
+
 	// HurryReads says whether Read returns ErrEmpty where it would have waited.
 	HurryReads(bool)
 

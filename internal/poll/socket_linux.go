@@ -95,6 +95,35 @@ func (s *socket) write(b []byte) (sent int, err error) {
 	return sent, err
 }
 
+func (s *socket) WriteParts(parts [][]byte) error {
+	_, err := s.Write(nil) // what a guest has left comes first
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	sendParts := func(fd uintptr, _ []byte) (int, error) {
+		return unix.SendmsgBuffers(int(fd), parts[:min(len(parts), mostParts)], nil, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+	}
+	for n := 0; len(parts) > 0 && err == nil; parts = skip(parts, n) {
+		if n, err = s.call(sendParts, nil); err == unix.EAGAIN {
+			s.out.wait()
+			err = s.out.check()
+		}
+	}
+	return err
+}
+
+// mostParts is well within what the kernel takes in one call.
+const mostParts = 64
+
+func skip(parts [][]byte, bytes int) [][]byte {
+	for ; len(parts) > 0 && bytes >= len(parts[0]); parts = parts[1:] {
+		bytes -= len(parts[0])
+	}
+	if len(parts) > 0 && bytes > 0 {
+		parts[0] = parts[0][bytes:]
+	}
+	return parts
+}
+
 func (s *socket) call(f func(uintptr, []byte) (int, error), b []byte) (int, error) {
 	s.open.RLock()
 	defer s.open.RUnlock()

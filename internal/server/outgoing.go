@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/perchdb/perch/internal/poll"
 )
 
 const (
@@ -105,8 +107,7 @@ func (o *outgoing) dropWorst() bool {
 
 // deliver writes a parcel, and frees it.
 func (o *outgoing) deliver(p *parcel) error {
-	unsent := slices.Clone(p.chunks)
-	_, err := unsent.WriteTo(p.socket)
+	err := writeParts(p.socket, slices.Clone(p.chunks))
 	for _, chunk := range p.chunks {
 		spareChunks.Put((*[chunkSize]byte)(chunk[:chunkSize]))
 	}
@@ -119,5 +120,13 @@ func (o *outgoing) deliver(p *parcel) error {
 	case o.freed <- struct{}{}:
 	default:
 	}
+	return err
+}
+
+func writeParts(socket net.Conn, parts net.Buffers) error {
+	if lender, ok := socket.(poll.Lender); ok {
+		return lender.WriteParts(parts)
+	}
+	_, err := parts.WriteTo(socket)
 	return err
 }

@@ -166,3 +166,12 @@ func TestWritesAreRefusedAtOnceWhileTheBackendIsFull(t *testing.T) {
 		t.Errorf("%+v", stats)
 	}
 }
+
+func TestAReplyLargerThanTheSocketsBuffersArrivesWhole(t *testing.T) {
+	c, value := startNode(t, Options{}).dial(), make([]byte, kv.MaxValueSize)
+	for i := range value {
+		value[i] = 'a' + byte(i%23)
+	}
+	c.send("SET k " + string(value)).expect("+OK")
+	c.send("PING; MGET"+strings.Repeat(" k", 15)+"; PING").expect("+PONG", "["+strings.Repeat(string(value)+" ", 14)+string(value)+"]", "+PONG")
+}
