@@ -60,8 +60,8 @@ func newCluster(geo geography, rec *recorder) (*cluster, error) {
 		add(c.newNode(geo.regions[place], place), i < len(geo.voters), true)
 	}
 	// Spares have regions of their own, so that no change of members leaves a region that the cluster cannot lose.
-	for i := range 2 * *rounds {
-		add(c.newNode(fmt.Sprint("new", i), c.rng.IntN(len(geo.regions))), i%2 == 0, false)
+	for i := range 3 * *rounds {
+		add(c.newNode(fmt.Sprint("new", i), c.rng.IntN(len(geo.regions))), i%3 > 0, false)
 	}
 	for _, n := range c.nodes {
 		if err := c.writeFile(n.path(".toml"), c.nodes, n); err != nil {

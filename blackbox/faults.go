@@ -42,6 +42,7 @@ var faults = map[string]func(*cluster){
 	"pause-region":    func(c *cluster) { c.pause(3*time.Second, c.region()...) },
 	"kill-region":     func(c *cluster) { c.crash(c.region()...) },
 	"jump-clock":      (*cluster).jumpClock,
+	"ghost":           (*cluster).ghost,
 	"grow":            (*cluster).grow,
 	"backup":          (*cluster).backUp,
 	"import":          (*cluster).importThroughTakeover,

@@ -43,7 +43,10 @@ func (c *client) value() string {
 // inflate turns "7~500" into the 500 bytes that it stands for, and leaves other words alone. So the record stays small,
 // and every byte is still compared.
 func inflate(word string) string {
-	name, length, _ := strings.Cut(word, "~")
+	name, length, ok := strings.Cut(word, "~")
+	if !ok {
+		return word
+	}
 	id, notID := strconv.ParseUint(name, 10, 64)
 	size, notSize := strconv.Atoi(length)
 	if notID != nil || notSize != nil {

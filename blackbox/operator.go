@@ -33,6 +33,34 @@ func (c *cluster) grow() {
 	c.must(c.awaitExit(old, 0))
 }
 
+// ghost replaces a voter that is cut off and runs on. Another voter then joins it, with a disk from before the change:
+// the two still believe in the old members, and of three would be their majority.
+func (c *cluster) ghost() {
+	spares := c.where(func(n *node) bool { return !n.used && n.voter })
+	if len(spares) == 0 {
+		return
+	}
+	voters := c.shuffled()
+	old, forgetful, fresh := voters[0], voters[1], spares[0]
+	c.remember(forgetful)
+	c.split([]*node{old})
+	old.member = false // so that the operator does not ask it
+	c.remove(old)
+	fresh.member, fresh.used = true, true
+	c.start(fresh)
+	c.must(c.operate("member", "add", fresh.Name))
+	c.kill(forgetful)
+	c.harm(forgetful, oldDisk)
+	side := []*node{old, forgetful}
+	c.split(side)
+	c.fault.Cut, c.fault.Isolated = c.now(), namesOf(side)
+	c.start(forgetful)
+	time.Sleep(5 * time.Second)
+	c.mend()
+	time.Sleep(3 * time.Second)
+	c.kill(old) // unless it has heard of its removal
+}
+
 func (c *cluster) remove(n *node) {
 	n.process.doomed.Store(true)
 	c.fault.Stopped = append(c.fault.Stopped, n.Name)
