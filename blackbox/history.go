@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -176,7 +177,9 @@ func (r *recorder) end(op *Op, got reply) {
 func (r *recorder) upset(format string, args ...any) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.Upsets = append(r.Upsets, fmt.Sprintf("at %v: ", r.now())+fmt.Sprintf(format, args...))
+	text := fmt.Sprintf("at %v: ", r.now()) + fmt.Sprintf(format, args...)
+	log.Print(text)
+	r.Upsets = append(r.Upsets, text)
 }
 
 // save writes compressed JSON.

@@ -45,6 +45,7 @@ func (c *cluster) ghost() {
 	c.remember(forgetful)
 	c.split([]*node{old})
 	old.member = false // so that the operator does not ask it
+	c.leader()         // wait for the takeover, if it led
 	c.remove(old)
 	fresh.member, fresh.used = true, true
 	c.start(fresh)
