@@ -45,8 +45,10 @@ func (c *cluster) ghost() {
 	c.remember(forgetful)
 	c.split([]*node{old})
 	old.member = false // so that the operator does not ask it
-	c.leader()         // wait for the takeover, if it led
-	c.remove(old)
+	old.process.doomed.Store(true)
+	c.fault.Stopped = append(c.fault.Stopped, old.Name)
+	// The order is refused until the others have a leader, and hear each other.
+	c.must(persist(func() error { return c.operate("member", "remove", old.Name) }))
 	fresh.member, fresh.used = true, true
 	c.start(fresh)
 	c.must(c.operate("member", "add", fresh.Name))
