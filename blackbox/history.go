@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"compress/gzip"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,6 +27,7 @@ type History struct {
 	Ops    []*Op
 	Faults []Fault
 	Logs   map[string][]Entry // each node's stream, from the run's first entry to its last, read after the run
+	Stalls []string           // of the harness itself, which excuse nothing but may explain a late reply
 	Upsets []string           // what went wrong with processes and operators' commands
 }
 
@@ -171,6 +173,14 @@ func (r *recorder) end(op *Op, got reply) {
 		op.Reply, op.Values = got.String(), []string{got.String()}
 	default:
 		op.Reply = got.String()
+	}
+}
+
+func (r *recorder) watchStalls(ctx context.Context) {
+	for last := r.now(); sleep(ctx, 10*time.Millisecond); last = r.now() {
+		if took := r.now() - last; took > 200*time.Millisecond {
+			r.Stalls = append(r.Stalls, fmt.Sprintf("%.1f s at %.1f", took.Seconds(), last.Seconds()))
+		}
 	}
 }
 

@@ -39,6 +39,7 @@ func startLoad(rec *recorder, targets []target) (*load, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	l := &load{recorder: rec, targets: targets, mix: mix, first: first, stop: stop}
 	l.consumed.Store(int64(first))
+	l.clients.Go(func() { l.watchStalls(ctx) })
 	for i, home := range targets {
 		for j, role := range mix.roles {
 			c := &client{load: l, ctx: ctx, home: home, conns: map[string]*conn{}, position: l.first,

@@ -90,6 +90,9 @@ func report(h *History) error {
 	if h.Blind {
 		h.printSilences()
 	}
+	if len(h.Stalls) > 0 {
+		fmt.Println("The harness itself stood still for", strings.Join(h.Stalls, ", "))
+	}
 	if len(h.Logs) == 0 {
 		return fmt.Errorf("no log was read, so nothing can be judged: %s", strings.Join(h.Upsets, "; "))
 	}

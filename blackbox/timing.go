@@ -95,14 +95,20 @@ func (t *trial) measure() {
 		case "pause-member", "pause-region":
 			t.measureResume(outlivesAny, f)
 		case "move-leader":
-			for _, op := range t.Ops {
-				if op.Kind == write && op.Call > f.Start && op.Call < f.End && !t.disturbed(op.Call-op.Idle, op.Return, op.Node) {
-					t.expect(smoothMove, op.answered(), "%v", op)
-				}
-			}
+			t.checkMove(f)
 		}
 	}
 	t.measureLocality()
+}
+
+// checkMove allows only the refusal that docs/commands.md gives a write that has waited 2.8 s behind slow reads.
+func (t *trial) checkMove(f Fault) {
+	for _, op := range t.Ops {
+		if op.Kind == write && op.Call > f.Start && op.Call < f.End && !t.disturbed(op.Call-op.Idle, op.Return, op.Node) {
+			queued := op.Pipeline != 0 && op.failedWith("TRYAGAIN") && op.Return-op.Call > 2800*time.Millisecond
+			t.expect(smoothMove, op.answered() || queued, "%v", op)
+		}
+	}
 }
 
 // measureLocality takes each node's median for tagged reads of keys that are seldom in flight. In every geography, some
