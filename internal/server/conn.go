@@ -170,6 +170,7 @@ func (c *conn) next() *request {
 	}
 	r := &b.requests[b.taken]
 	r.cold = r.is(kv.Read) && !c.server.options.State.InMemory(r.keys, r.hashes)
+	r.fetch = r.cold && r.tagged && c.server.fetchers.diskIsSlow()
 	return r
 }
 
@@ -183,7 +184,7 @@ func (c *conn) take(r *request) (taken bool) {
 		c.transact(r)
 	}
 	switch {
-	case r.tagged && r.cold && r.is(kv.Read):
+	case r.fetch && r.is(kv.Read):
 		c.postpone(r)
 	case (r.tagged || len(c.queue) == 0) && c.answer(r):
 	case c.hurried && r.is(kv.Read) && r.verdict == gate.Answered: // its reply is large

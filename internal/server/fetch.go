@@ -3,10 +3,20 @@ package server
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/perchdb/perch/internal/wire"
 )
 
-// fetchersPerCore keep a disk busy, without crowding the scheduler when its files are cached.
-const fetchersPerCore = 4
+const (
+	// fetchersPerCore keep a disk busy, without crowding the scheduler.
+	fetchersPerCore = 4
+
+	// A read of files that are cached takes a third of slowRead. To hand it over would
+	// cost more than it does, so its connection waits for it.
+	slowRead = 150 * time.Microsecond
+)
 
 // fetchers bring in the keys of tagged reads that memory lacks, so that the other
 // commands on their connections need not wait for the disk.
@@ -14,9 +24,22 @@ const fetchersPerCore = 4
 // A fetcher answers nothing. It reads the keys, which leaves them in memory, and gives
 // the command back to its connection, where it starts again like any other read.
 type fetchers struct {
+	// margin is by how much reads of the disk have lately been quicker than slowRead.
+	margin atomic.Int64
+
 	mu      sync.Mutex
 	queue   []*pending // bounded as all pending commands are
 	running int
+}
+
+func (f *fetchers) diskIsSlow() bool { return f.margin.Load() <= 0 }
+
+// noteDiskRead may lose a sample to another's. One very long read may be only a busy
+// processor, and counts for little.
+func (s *Server) noteDiskRead(start wire.Time, keys [][]byte) {
+	took := (s.options.Backend.Now().Mono - start.Mono) / time.Duration(len(keys))
+	margin := s.fetchers.margin.Load()
+	s.fetchers.margin.Store(margin + (int64(slowRead-min(took, 8*slowRead))-margin)/32)
 }
 
 func (s *Server) fetch(p *pending) {
@@ -35,9 +58,11 @@ func (s *Server) runFetcher() {
 	var value []byte
 	for p := s.fetchers.next(); p != nil; p = s.fetchers.next() {
 		o.Yield(o.Backend.Now())
+		start := o.Backend.Now()
 		for i := 0; i < len(p.keys) && s.abandoned.Err() == nil; i++ {
 			value, _ = o.State.Get(value[:0], p.keys[i], p.hashes[i], ownRoom)
 		}
+		s.noteDiskRead(start, p.keys)
 		p.done(nil, nil)
 	}
 }
@@ -56,7 +81,7 @@ func (f *fetchers) next() (p *pending) {
 
 // resume is for the finisher, when a read's keys have been fetched.
 func (c *conn) resume(p *pending) {
-	if p.cold = false; c.answer(&p.request) {
+	if p.fetch = false; c.answer(&p.request) {
 		c.discard(p)
 	} else {
 		c.launch(p)

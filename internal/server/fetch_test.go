@@ -1,6 +1,9 @@
 package server
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestATaggedReadOfTheDiskHoldsUpNothing(t *testing.T) {
 	n := startNode(t, Options{})
@@ -10,6 +13,22 @@ func TestATaggedReadOfTheDiskHoldsUpNothing(t *testing.T) {
 	c.expect("[u 2]", "2")
 	resume()
 	c.expect("[t [2 1]]")
+}
+
+func TestReadsAreFetchedOnlyWhileTheDiskIsSlow(t *testing.T) {
+	n := startNode(t, Options{})
+	c := n.dial()
+	c.send("TAGGED t GET cold").expect("[t $-1]") // in no time
+	c.send("TAGGED t GET cold; TAGGED u GET a").expect("[t $-1]", "[u $-1]")
+
+	resume := n.stopDisk(func() { c.send("TAGGED t GET cold") })
+	n.mono.Add(int64(10 * time.Millisecond))
+	resume()
+	c.expect("[t $-1]")
+	resume = n.stopDisk(func() { c.send("TAGGED t GET cold; TAGGED u GET a") })
+	c.expect("[u $-1]")
+	resume()
+	c.expect("[t $-1]")
 }
 
 func TestAFetchedReadStillPassesTheGate(t *testing.T) {

@@ -109,7 +109,7 @@ func (c *conn) postpone(r *request) {
 func (c *conn) keep(r *request) *pending {
 	p := &pending{conn: c, request: request{
 		tagged: r.tagged, tag: bytes.Clone(r.tag), once: r.once, err: r.err, local: r.local, command: r.command, verdict: r.verdict,
-		status: r.status, watches: r.watches, cold: r.cold && r.tagged && r.is(kv.Read),
+		status: r.status, watches: r.watches, fetch: r.fetch && r.is(kv.Read),
 	}}
 	p.size, p.arrived = pendingOverhead+len(p.tag), c.now().Mono
 	if p.err == nil && p.command != nil {
@@ -211,7 +211,7 @@ func (c *conn) launch(p *pending) {
 	switch {
 	case p.err != nil:
 		p.done(nil, nil)
-	case p.cold:
+	case p.fetch:
 		c.server.fetch(p)
 	case p.refusal != nil:
 		p.done(nil, p.refusal)
@@ -277,7 +277,7 @@ func (c *conn) finish() {
 }
 
 func (c *conn) accept(p *pending) {
-	if p.cold {
+	if p.fetch {
 		c.resume(p)
 		return
 	}

@@ -126,7 +126,7 @@ func (g guest) isQuick(r *request) bool {
 	case r.local != nil:
 		return r.local.name == "PING"
 	default:
-		return r.tagged || !r.cold
+		return r.fetch || !r.cold
 	}
 }
 

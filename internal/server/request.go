@@ -51,6 +51,7 @@ type request struct {
 	hashes  []uint64
 	verdict gate.Verdict
 	cold    bool // a key is only on the disk
+	fetch   bool // and a fetcher is to bring it in
 }
 
 func (r *request) is(kind kv.Kind) bool {
