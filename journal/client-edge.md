@@ -3,7 +3,7 @@
 The aim is more linearizable reads per CPU-second than Redis's plain `GET` at 16 requests a packet, and at least 0.8 times
 as many at one a packet.
 
-All figures are from one 32-core virtual machine that was busy with other work (load average 27 to 40), so compare within a
+Until [Rounds](#rounds-on-few-threads), all figures are from one 32-core virtual machine that was busy with other work (load average 27 to 40), so compare within a
 row group only. The server ran over the real gate and store, with an open gate and no writes: these measure the edge, not a
 cluster. Two million keys of 16 bytes with values of 64, uniform `GET`s by `redis-benchmark` over loopback, servers
 taking turns, three runs each. The measure is the server's CPU time per request, in µs.
@@ -31,6 +31,8 @@ safe takes a pass that checks every length first, which is a parser.
 
 ## One a packet: system calls
 
+This is the first design, with a goroutine for each connection. Rounds have replaced it.
+
 `net.Conn` costs two things that Redis does not pay. After each reply it makes a read that finds nothing, and it tells the
 scheduler of every call. The receiver avoids the first by waiting at once after a short read, and on Linux the second by raw calls.
 
@@ -54,8 +56,73 @@ gained 0.4 to 0.7 µs in an earlier one. The price is that an end of input can g
 So at 16 a packet the edge does about 1.65 times Redis's reads per CPU-second. At one a packet it does 0.83 to 0.86 times
 on one busy core, and 0.73 to 0.93 on four. There a profile of the one core has 74% in `write`, 9% in `read` and 7% in answering.
 
-**Open:** four cores that are mostly idle take twice Redis's CPU per request. We suspect the waking and parking of Go's
-threads, and have not profiled it. An event loop per core was not tried.
+## Rounds on few threads
+
+In a cluster, with 125 writes a second and all of the node's CPU counted, that design did only 0.52 to 0.75 times Redis's reads
+at one a packet, and 0.78 to 0.98 at 16. `perf` showed why, and little of it was the read path.
+
+- **Waking the client** took 23% of one core, against Redis's 13%. Redis reads all its sockets and then writes all its replies,
+  so a client's thread is often still awake for the next.
+- **Waking our own threads.** Go starts an idle thread for each goroutine that its poller readies.
+- **With no reads at all**, the leader switched threads 7,000 to 10,000 times a second. A quarter of its CPU was the scheduler's monitor, which
+  every ordinary system call wakes. It sent about three reports to each peer for each write.
+- **At 16 a packet**, 19% was waiting for memory: the table's prefetches, and the gate's word for each key.
+
+The next figures are from a busy machine, where one server's rate swung by 40% from run to run. So a generator took turns between Perch and Redis
+every 200 ms, and each figure is the median of 8 or 12 ratios, with quartiles often 0.15 to either side. Compare within a group.
+[docs/performance.md](../docs/performance.md) has the outcome on a quiet machine.
+
+| one core, 200 connections, times Redis's reads per CPU-second | one a packet | 16 a packet |
+|---|---|---|
+| a goroutine for each connection | 0.91 | 1.15 |
+| a worker, which writes each reply at once | 0.92 | 1.06 |
+| a worker, which reads 32 sockets and then writes them | 0.96 | 1.38 |
+| 128 | 1.07 | 1.27 |
+| **256** | 1.18 | 1.23 |
+| *later, with Redis on a core of its own* | 0.92, 0.70 | 1.06, 1.16 |
+| **and huge pages from the table's start, and the gate's words prefetched** | 0.97, 0.90 | 1.55, 1.43 |
+
+So on one core an event loop gains nothing in itself, which we had not expected. The gain is in writing the replies together. Having
+each goroutine yield before its write might have done the same, but its two runs were lost in the noise, and it would not have helped idle cores.
+
+There is no loop for each core either, since each would sleep and wake for its own few packets. All workers share one set of sockets, and another
+is hired only when one finds a full round (`internal/poll`). A worker does only what cannot wait for anything. All else goes back to the connection's
+goroutine, which keeps its plain, blocking code, and is all that other systems than Linux have. A list of what is quick is safer than a
+list of what blocks: to forget something then costs a wake-up, and not a stall of every connection.
+
+| one node, thousand keys read per CPU-second, three runs | before | after |
+|---|---|---|
+| the Go client on `steady` (`TAGGED`, `MGET`): 300,000 a second, four connections, four cores | 299, 292, 296 | 451, 444, 436 |
+| TLS, one a packet, three cores, no writes, before the last row above (Redis: 58, 58, 63) | 48, 56, 50 | 69, 57, 51 |
+| TLS, 16 a packet (Redis: 331, 335, 469) | 609, 673, 450 | 714, 632, 495 |
+
+One core with 2,000 connections reading as fast as they could, or 500 at 200 a packet, lost no lease in 17 s.
+
+Two mistakes were caught by tests. Switching an inner epoll set off and on loses the wake-up if it was ready already, so it is a one-shot
+member. And a read that is cut short by our own limit has not emptied the socket.
+
+## The rest of the node
+
+Peers' sockets now make raw calls too. `Chosen` alone causes no report, since each peer works it out from the same votes. And while the disk takes
+under 1 ms, a receipt waits for its vote, so that one report tells of both. That can cost a write 1 ms, and saves it from
+waiting out the gap after a needless report. With no reads, these took a leader on one core from 0.27–0.32 of it to 0.22, and from 7,500 switches a second to 4,900.
+
+**Open:** that is still much, and more on several cores (0.35 to 0.41), where every message wakes a second thread on its way to the loop. It grows with the
+writes. Running the loop's round on the goroutine that read the message would avoid the handovers, and was not tried.
+
+## Reads of the disk
+
+A connection used to wait for the disk one read at a time, with its other `TAGGED` commands behind. Now fetchers read the keys into memory, and the command
+starts again. One node with `--memory 256MiB` and 2.5 million keys, its files in the page cache, served 60,000 reads a second of `steady`:
+
+| | thousand keys per CPU-second |
+|---|---|
+| before rounds | 69, 63, 61; later 72, 62, 59 |
+| always by fetchers (bb9465c) | 33, 32, 34 |
+| **by fetchers while the disk's reads average over 150 µs** | 56, 49, 53 |
+
+A cached file is quicker than the handover. What is still lost is probably the way from a worker to the connection's goroutine, which most of these packets take.
+Latencies were lost in the machine's noise, and no slow disk was measured: only tests show that a stopped one holds nothing else up.
 
 ## ONCE tokens
 
