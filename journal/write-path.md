@@ -114,3 +114,8 @@ lengthen every restart ([store.md](store.md)).
 The importer sorts 256 MiB at a time, once, so that no node has to. For 15 million keys in random order on one node (busy), that and the above took the import from
 290,000 to 584,000 keys a second, the node's CPU from 216 to 75 s, and its writes from 15.0 to 8.7 GB. Sorting all of the input first would spare the later compactions
 too, but needs the input's size again in temporary files and minutes before the first key. `sort` can do that.
+
+### Open
+- **`ONCE` at 100,000 writes a second.** The tokens' index is a Go map whose misses are not overlapped: 0.8 µs a write on the loop. Each token is also a record of its own in Pebble.
+  Two runs of three refused writes, up to their end; we did not find what began that.
+- **`PING` p99 is 4 ms** under that load, with the collector running about 2% of the time and most cores idle. We suspect the kernel's placing of woken threads, and have not tested it.
