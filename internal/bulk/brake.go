@@ -9,15 +9,16 @@ import (
 )
 
 // brakeInterval is how often the cluster is asked, and how far apart commands are
-// while it says that a disk is behind.
+// while it says that a node is behind.
 const brakeInterval = 50 * time.Millisecond
 
-// A brake slows a load to a trickle while any node's disk is behind.
+// A brake slows a load to a trickle while any node's disk or link is behind.
 //
 // Latency cannot show that. Writes are acknowledged before the state is saved, so a
 // slow disk delays nothing until its node's buffers are full, and then the node stops
-// for so long that it loses its lease or the lead. A trickle rather than a halt lets
-// that happen to a disk that has hung, so the load goes on without it.
+// for so long that it loses its lease or the lead. Once it has no lease, no write waits
+// for it, and the load would run away from it. A trickle rather than a halt lets a disk
+// that has hung cost its node the lease.
 type brake struct {
 	askedAt time.Time
 	asking  atomic.Bool

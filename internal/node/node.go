@@ -54,7 +54,6 @@ type Options struct {
 	Memory       int64  // bounds the process; zero means most of the machine's
 	LogRetention int64  // bytes of log to keep; zero means the store's default
 	Skew         clock.Skew
-	Congestion   string // TCP's algorithm between nodes; empty means one that goes by loss
 	Log          *slog.Logger
 
 	// Fatal is called, from any goroutine, when the disk fails. It must end the
@@ -162,7 +161,7 @@ func (n *node) assemble(peerPort net.Listener) {
 		addresses[wire.NodeID(peer.Name)] = peer.Peer
 	}
 	n.peers = transport.Start(peerPort, transport.Options{
-		Cluster: opts.Cluster.Name, Self: self.Node, Addresses: addresses, CongestionControl: opts.Congestion,
+		Cluster: opts.Cluster.Name, Self: self.Node, Addresses: addresses,
 		Deliver: n.deliver, ServeSnapshot: n.snapshots.serve, Security: n.security(), Log: opts.Log,
 	})
 	n.publish()

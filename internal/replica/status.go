@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/health"
@@ -49,13 +50,17 @@ type PeerStatus struct {
 	Report    wire.Report
 }
 
-// SlowDisks lists the holders of leases whose disks are not keeping up.
-func (s *Status) SlowDisks() (nodes []string) {
+// Backlogged lists the nodes that more load would leave behind: the holders of leases whose
+// disks are not keeping up, and any that are running but far behind in the log. Writes do
+// not wait for those, so their latency does not show it.
+func (s *Status) Backlogged() (nodes []string) {
+	const farBehind = 400 * time.Millisecond
 	if s.Flags.Has(wire.DiskFilling | wire.Leased) {
 		nodes = append(nodes, string(s.Node))
 	}
 	for _, p := range s.Peers {
-		if !p.Silent && p.Report.Flags.Has(wire.DiskFilling|wire.Leased) {
+		isMember := slices.ContainsFunc(s.Members, func(m wire.Member) bool { return m.Node == p.Node })
+		if isMember && !p.Silent && (p.Report.Flags.Has(wire.DiskFilling|wire.Leased) || p.Lag > p.RoundTrip+farBehind) {
 			nodes = append(nodes, string(p.Node))
 		}
 	}

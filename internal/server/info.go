@@ -88,7 +88,7 @@ func (s *Server) perchFields(now wire.Time, stats Stats) []infoField {
 		{"perch_ballot", status.Lead.Ballot.Round},
 		{"perch_lease", lease},
 		{"perch_lease_lapses", status.Counters.LeaseLapses},
-		{"perch_backlogged", strings.Join(status.SlowDisks(), ",")},
+		{"perch_backlogged", strings.Join(status.Backlogged(), ",")},
 		{"perch_warming", warming},
 		{"perch_clock", clock},
 		{"perch_writes_stamped", status.Counters.Stamped},

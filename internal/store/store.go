@@ -262,8 +262,11 @@ func (s *Store) chores(now time.Time) error {
 		return err
 	}
 	// A peer that is taking a snapshot will need the log from there on, but one
-	// that never finishes must not fill the disk.
-	const snapshotGrace = 16
+	// that never finishes must not fill the disk, and so take this node out as well.
+	const snapshotGrace, reserve = 16, 3
+	if usage, err := s.folder.fs.GetDiskUsage(s.folder.dir); err == nil && usage.AvailBytes < uint64(reserve*s.options.LogRetention) {
+		return s.log.trim(durable, s.options.LogRetention)
+	}
 	if err := s.log.trim(min(durable, s.offers.oldest()), s.options.LogRetention); err != nil {
 		return err
 	}

@@ -301,3 +301,23 @@ func TestManyClearsDoNotUseUpTheAddressSpace(t *testing.T) {
 		d.clear()
 	}
 }
+
+type nearlyFull struct{ vfs.FS }
+
+func (nearlyFull) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 1 << 20}, nil
+}
+
+func TestANearlyFullDiskKeepsNoLogForASnapshot(t *testing.T) {
+	options := testOptions(nearlyFull{vfs.NewMem()})
+	options.LogRetention = 512 << 10
+	d := start(t, options)
+	d.fill(100, 1<<10)
+	_, err := start(t, testOptions(vfs.NewMem())).fetch(d.Store, &link{})
+	must(t, err)
+	d.fill(2000, 1<<10)
+	must(t, d.log.db.Flush())
+	if must(t, d.chores(time.Now())); len(d.Entries(101, 1)) != 0 {
+		t.Fatal("the log is kept for the peer")
+	}
+}

@@ -79,6 +79,7 @@ func (t *Transport) serve(raw net.Conn, order uint64) error {
 	}
 	conn = metered{conn, p}
 	if h.Lane == snapshotLane {
+		pace(raw)
 		t.opts.ServeSnapshot(ctx, h.From, stallGuard{conn})
 		return nil
 	}

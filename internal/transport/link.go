@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -149,14 +150,18 @@ func (l *link) attempt(ctx context.Context, results chan<- dialResult) {
 func (l *link) carry(parent context.Context, conn net.Conn) (wasUp bool, err error) {
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
-	segment := prepareLane(conn)
+	raw, err := conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return false, errors.Join(err, conn.Close())
+	}
+	segment := prepareLane(raw)
 	if conn, err = l.peer.greet(ctx, conn, l.lane); err != nil {
 		return false, err
 	}
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	defer cancel()
-	writer.Go(func() { l.write(ctx, conn, segment) })
+	writer.Go(func() { l.write(ctx, conn, segment, newCongestion(raw)) })
 
 	// Whatever breaks the writer also ends these reads, which know more about why.
 	if err := readVerdict(conn); err != nil {
@@ -171,7 +176,7 @@ func (l *link) carry(parent context.Context, conn net.Conn) (wasUp bool, err err
 	return true, err
 }
 
-func (l *link) write(ctx context.Context, w io.Writer, segment int) {
+func (l *link) write(ctx context.Context, w io.Writer, segment int, congestion *congestion) {
 	var batch []*wire.Message
 	var buf []byte
 	var stream codec.Stream
@@ -189,6 +194,7 @@ func (l *link) write(ctx context.Context, w io.Writer, segment int) {
 			}
 		}
 		buf = l.encode(buf, &stream, batch)
+		congestion.review(time.Now())
 		_, err := w.Write(buf)
 		l.peer.unwritten.Add(-int64(len(batch)))
 		if err != nil {

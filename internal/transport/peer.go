@@ -54,22 +54,10 @@ func (t *Transport) startPeer(name wire.NodeID, address string) *peer {
 }
 
 func (p *peer) dial(ctx context.Context) (net.Conn, error) {
-	return (&net.Dialer{Timeout: dialTimeout, Control: p.t.controlCongestion}).DialContext(ctx, "tcp", p.address)
-}
-
-// controlCongestion goes by loss unless told otherwise, whatever the system's default.
-// BBR all but stops each connection for 200 ms in every ten seconds, to measure the
-// round trip, and every write waits for every connection. Any user may have Reno.
-func (t *Transport) controlCongestion(_, _ string, raw syscall.RawConn) error {
-	names := []string{"cubic", "reno"}
-	if t.opts.CongestionControl != "" {
-		names = []string{t.opts.CongestionControl}
-	}
-	return raw.Control(func(fd uintptr) {
-		if err := setCongestionControl(int(fd), names); err != nil && t.opts.CongestionControl != "" {
-			t.complain("cannot have that congestion control: see net.ipv4.tcp_allowed_congestion_control", err)
-		}
-	})
+	return (&net.Dialer{Timeout: dialTimeout, Control: func(_, _ string, raw syscall.RawConn) error {
+		newCongestion(raw).use(byLoss)
+		return nil
+	}}).DialContext(ctx, "tcp", p.address)
 }
 
 // greet secures a dialled connection and says hello. The connection is closed
@@ -91,13 +79,11 @@ func (p *peer) greet(ctx context.Context, raw net.Conn, lane wire.Lane) (net.Con
 
 // prepareLane applies ackTimeout, and returns how many bytes a packet takes. On a system
 // that can do neither, the lane works as well, and only recovers later.
-func prepareLane(conn net.Conn) (segment int) {
-	if raw, err := conn.(syscall.Conn).SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			_ = setAckTimeout(int(fd), ackTimeout)
-			segment, _ = syscall.GetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG)
-		})
-	}
+func prepareLane(raw syscall.RawConn) (segment int) {
+	_ = raw.Control(func(fd uintptr) {
+		_ = setAckTimeout(int(fd), ackTimeout)
+		segment, _ = syscall.GetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG)
+	})
 	return max(segment, usualSegment)
 }
 

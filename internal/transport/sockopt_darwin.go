@@ -10,5 +10,7 @@ func setAckTimeout(fd int, d time.Duration) error {
 	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(d/time.Second))
 }
 
-// setCongestionControl has no choice to make on this system.
-func setCongestionControl(int, []string) error { return nil }
+// This system has one congestion control, which goes by loss.
+
+func setCongestionControl(int, []string)    {}
+func sendState(int) (unsent, resent uint32) { return 0, 0 }

@@ -35,9 +35,6 @@ type Options struct {
 	// Security is nil for plain TCP.
 	Security Security
 
-	// CongestionControl, if set, names the system's algorithm for the lanes.
-	CongestionControl string
-
 	Log *slog.Logger
 }
 
