@@ -18,7 +18,10 @@ trip. A write waits for several connections, so some percent of writes met one o
 | packets of 1,500 bytes, and one in 10,000 of the leader's lost | **602, 602, 581** | 722, 814, 657, with a median of 424 in one run |
 
 So lanes ask for CUBIC, or for Reno where that is not allowed. On a link that loses packets neither comes near the floor, since each loss holds up every write for a round trip, and CUBIC's window
-may not carry the log at all. `--congestion-control bbr` is for such links. A second copy of the log by another way would hide a loss, for twice the bytes; it was not built.
+may not carry the log at all. A second copy of the log by another way would hide a loss, for twice the bytes; it was not built.
+
+We first left the choice to a flag (b0cb035). Then an import on 15 machines made losses of its own, 0.3% of packets, and CUBIC held the farthest link to 15 MB a second. No one setting suits both, so a lane
+now turns to BBR for 30 s whenever losses keep bytes waiting for its window (`transport/congestion.go`), and snapshots always ask for it.
 
 ## The stall was slow start
 The connections to and from a backup are quiet until it leads, and must then carry 3 MB a second and a backlog. With CUBIC, which unlike BBR forgets the window of a quiet connection, it got worse.

@@ -2,12 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/perchdb/perch/internal/history"
 	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/wire"
 )
 
 func TestOnlyOverdueWritesCloseTheWindow(t *testing.T) {
@@ -112,5 +114,25 @@ func TestALaggingDiskHoldsBackOthersOnlyInAnOverload(t *testing.T) {
 		w.Run(2 * time.Second)
 		expect(history.Done, "after the others had caught up")
 		stop()
+	})
+}
+
+// No write waits for a node that has lost its lease, so a load must be told of it.
+func TestANodeThatRunsFarBehindIsBacklogged(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newTrial(w, 0)
+		far := c.Node("apn-1")
+		expect := func(when string, want ...string) {
+			c.Run(3 * time.Second)
+			if status := c.leader.Status(); !slices.Equal(status.Backlogged(), want) {
+				w.Failf("%s, the backlogged are %v", when, status.Backlogged())
+			}
+		}
+		expect("at first")
+		far.Inbound().Slow(time.Second, wire.LogLane)
+		expect("with a slow link", "apn-1")
+		far.Crash()
+		expect("once it has stopped")
+		c.load.Stop()
 	})
 }
