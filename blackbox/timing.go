@@ -133,6 +133,9 @@ func (t *trial) measureResume(c check, f Fault) {
 		if op.Kind != write || op.Call < f.Start || op.Call > f.End || slices.Contains(f.Stopped, op.Node) {
 			continue
 		}
+		if op.failedWith(broken) && t.disturbed(op.Call-op.Idle, op.Return, op.Node) {
+			continue // its connection ended with an earlier process, perhaps that of a removed node
+		}
 		if resumed[op.Node] == 0 {
 			resumed[op.Node] = f.End
 		}
