@@ -89,4 +89,4 @@ The chain's keys made every flush of the log overlap the last, and its bytes wri
 | the simulator, seeds 1 to 100,000 | All pass at 5d68594, 6c413c7 and f215256. At 2d58ac0 one check did not finish; the history was linearizable, and the checker was improved. |
 | the [check from outside](outside-check.md), with `-real-time`, on 3, 5 and 7 voters | All pass at 2d58ac0, 6c413c7, f215256 and 963f657; the worst resume took 836 ms. At 5d68594 no answer was wrong, but two runs saw `UNKNOWN` only after 4.3 and 4.5 s, which was then fixed. |
 | six fuzzers of parsers, ports and the cluster file, ten minutes each | No crash. |
-| the fuzzer that hands messages to a running replica | Two of three runs were ended by the fuzzer's watchdog, neither by a panic. A report of an absurd highest slot made the leader order no-ops for ever, and is now ignored. A report of 800,000, which is possible, takes the simulator 6 s to fill. |
+| the fuzzer that hands messages to a running replica | At first two of three runs were ended by the fuzzer's watchdog, neither by a panic. A report of an absurd highest slot made the leader order no-ops for ever, and is now ignored. A report of 800,000, which is possible, took the simulator 6.5 s to fill. No-ops are now ordered at a pace, and that input, which the fuzzer now starts from, takes 0.35 s. One run of ten minutes then passed, with 5 million inputs. |

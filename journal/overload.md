@@ -1,12 +1,27 @@
 # Overload
 
 The aim, at three times the load that a cluster can carry: 80% of its peak rate of answers, no more than `--memory`, no
-lapsed lease, and normal latency within 5 s of the load falling. **It is met only in part.**
+lapsed lease, and normal latency within 5 s of the load falling. It is now met for memory, for recovery except with
+thousands of connections of small reads, and for leases in all runs but one. **The rate is kept in most runs, but not in all.**
 
 `go test ./internal/overload -run '^$' -bench . -benchtime 1x` runs five voters on `kestrel`, each with one core and 512 MiB.
 The peak is the best two seconds of a rising load. Ballots are summed over the five nodes, so one takeover counts five or more.
 
-All figures are from a 32-core machine that was busy with other work, at load averages of 20 to 190, on the nodes' own
+## Where it stands
+Commit 23a1d84 and two shortly before it, on eight cores of a virtual machine whose other cores were busy. Its speed drifts by
+a fifth within a run, and the first column drifts with it. Every run is shown, but for one of large writes that gave no figures.
+
+| | of the peak | lapses | ballots | MiB of 512 | normal after |
+|---|---|---|---|---|---|
+| reads, 64 connections | 91, 92% | 0 | 0 | 118, 126 | 3.25, 3.75 s |
+| reads, 2,000 connections to one node | **70**, 104% | 0 | 0 | 246 | **over 20 s** |
+| writes | **74**, 81, 84, 92% | 0 | 0 | 318 to 328 | 0.5 to 1 s |
+| writes of 256 KiB | **66, 71**, 83, 89, 95, 100% | **1 in one run** | **5 in that run** | 445 to 463 | 0.25 to 0.75 s, and 4 s in that run |
+| reads of 256 KiB | **79**, 85, 87, 102%; with one system call a reply, 88, 93, 108, 109% | 0 | 0 | 256 to 263 | 0.5 to 1.25 s |
+| the same, with 500 clients a node that never read | 95, 97, 99, 108% | 0 | 0 | 260 to 264 | 0.5 to 1 s |
+
+## The first attempts
+These figures are from a 32-core machine that was busy with other work, at load averages of 20 to 190, on the nodes' own
 cores too. Rates swing threefold between runs, and some lapses are that noise.
 
 | | of the peak | lapses | ballots | MiB | normal after |
@@ -26,7 +41,7 @@ cores too. Rates swing threefold between runs, and some lapses are that noise.
 
 The last row has no rate: its peak and its normal latency are taken while those clients are still being dropped.
 
-## On quiet machines
+### On quiet machines
 Commit 8ce8165, on five virtual machines of 8 cores, one run on each. The peaks of reads are limited by the generator's three cores too.
 
 | | of the peak | lapses | ballots | MiB of 512 | normal after |
@@ -38,7 +53,7 @@ Commit 8ce8165, on five virtual machines of 8 cores, one run on each. The peaks 
 | reads of 256 KiB | 86 to 106% | 0 | 0 | 264 to 270 | **20 s or more** |
 | the same, with 500 clients that never read (four runs) | 89 to 105% | **0 to 7** | 0 | 289 to 309, and once **851** | **20 s or more** |
 
-So only plain reads meet every aim.
+So only plain reads met every aim.
 
 ## What collapsed, and why
 
@@ -55,7 +70,7 @@ the dear way through another node. Connections now take turns when a canary goro
 that only yielded left 446 lapses with 2,000 connections: a busy scheduler polls 128 sockets in 10 ms, and a peer's waits
 behind the clients'. The canary now goes through the poller, and holds clients back until it is through.
 
-**Clients that never read.** Each step was measured, and only the last kept the node within its memory.
+**Clients that never read.** Each step was measured. The last seemed to keep the node within its memory, but only by luck.
 
 | | MiB |
 |---|---|
@@ -72,10 +87,52 @@ We guessed that idle connections kept large scratch buffers. They did not.
 A flaw of the benchmark itself: at first the emulated network ran in the generator's process, behind its goroutines. The
 first four rows above, the writes at 96%, and the figures under Writes and Compactions were measured so.
 
+## Memory by construction
+All those steps counted a reply after it was built, and any number could be half built: later runs reached 851 and 674 MiB.
+Now a connection reads at most 16 KiB of values by itself, and the store copies no more than it is asked for. Any larger read
+starts again at one of a few builders (`server/build.go`). Its reply waits for room, and only then is copied into pooled
+chunks, which stay counted until they are free (`server/outgoing.go`). The turns held while memory was tight are gone.
+
+The extra copy costs less than the garbage did: the peak went from 18,800 reads a second to 30,000, in one run each.
+Writing the chunks one by one sustained 22,700, 24,500 and 24,700 a second, and with one system call 31,100, 26,900 and 28,000.
+
+Writes of 256 KiB once reached 514 MiB. Go's heap was within its limit when we looked, but `malloc` held 70 MiB in ten arenas for
+Pebble's 41. A small node now sets aside a quarter of its memory for such waste, and not a fifth.
+
+## Shedding large reads
+Queueing delay alone, as in CoDel, cannot be the sign: a pipeline has a long queue on purpose. Growth can (`server/lag.go`). Our first rule,
+three rises in a row, failed its own test, since the filling of a deep window and two wavers made three. So arrivals must
+exceed answers by a quarter, at a steady pace, for three intervals of 200 ms, while the connection has had to wait for others.
+Recovery went from over 20 s to 1 s.
+
+## Writes: the slowest node
+Receiving a write is cheap and carrying it out is not, and a release waits only for receipts. So the cluster ran faster than its slowest
+node, which gathered 72,000 slots and 135 MiB, froze in its collector, and lost its lead or its lease. With large writes the same
+happened at the slowest disk. Each row adds to those above it.
+
+| | of the peak | runs with a lapse or a ballot |
+|---|---|---|
+| **small writes**, before | 82, 86, 90% | 2 of 3 |
+| refuse at the edge; excuse lateness while most voters are strained | 72, 72, 90% | 2 of 3 |
+| take no log while released slots wait; longer leases and patience in an overload | 81, 84, 85, 97, 109% | 0 of 5 |
+| **large writes**, with all that | 72, 74, 78, 112% | 3 of 4 |
+| all refuse while a holder's disk is behind | 70, 96, 99, 102, 103% | 0 of 5 |
+
+The price is that an overloaded cluster goes at its slowest responder's pace, and notices a failure up to 300 ms later. So an overload
+is believed only when most voters are short of time, and only after a second.
+
+## The crowd's benchmark was wrong
+With 2,000 connections to each of five nodes, the generator's three cores were overloaded before any node was. At the *ordinary* load it got 300,000 of
+400,000 answers, after 450 ms, so it reported 191 and 218% of the peak, and once a recovery in 1.25 s. The crowd now goes to one node, from an
+ordinary load that is answered within a few milliseconds, and a run whose ordinary load is not carried is void.
+
 ## Open
 
-- **Reads recover slowly.** A refusal costs about as much as a read, so none is refused, and a generator that ignores its
-  replies parks many seconds of requests in the sockets' buffers. A client that bounds what it has in flight would not. A
-  smaller receive buffer was not tried, because it would slow an import from afar.
-- **Large writes keep under 80%.** We suspect that the peak is a burst that compactions have not yet been paid for.
-- Leases still lapse now and then, most of all while hundreds of clients are being dropped.
+- **A crowd of small reads recovers slowly.** The generator parks some 4 GB of requests in its own sockets' buffers. By a profile, a refusal would
+  save under half of a read's cost, so shedding would lose answers and still take 15 s. We guessed that an ordinary network's smaller packets would keep those buffers
+  small; with segments of 1,460 bytes it took over 20 s too. A client that bounds what it has in flight, or hangs up when it times out, parks nothing.
+- **Some runs keep under 80%.** The peak is the best two seconds, and includes the filling of the disk's backlog, which is a fifth of the rate of large writes.
+  That and the machine's drift would explain it, but we have not shown so on a quiet machine.
+- One run of large writes had a lapse and a takeover. We did not have its log.
+- Large reads are not shed if the socket's buffer fills within the 600 ms, or if the network is the bottleneck and not the node. Both look like a long pipeline.
+- Each share of the heap is bounded, but the shares add up to more than the heap. No run fills them all at once.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math"
 	"net"
 	"os"
 	"os/exec"
@@ -68,7 +69,7 @@ func (s scenario) run(b *testing.B, c *cluster) {
 	l.setRate(s.rate)
 	time.Sleep(time.Second)
 	normal := l.sample(2 * time.Second)
-	if normal.answered < 0.85*s.rate {
+	if normal.answered < 0.85*s.rate-2*math.Sqrt(s.rate) { // a low rate is uneven by chance
 		b.Fatalf("void: of an ordinary %.0f/s, only %.0f/s were answered", s.rate, normal.answered)
 	}
 	peak := findPeak(l, s.rate)
