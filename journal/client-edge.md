@@ -101,6 +101,10 @@ One core with 2,000 connections reading as fast as they could, or 500 at 200 a p
 Two mistakes were caught by tests. Switching an inner epoll set off and on loses the wake-up if it was ready already, so it is a one-shot
 member. And a read that is cut short by our own limit has not emptied the socket.
 
+On a quiet machine, rounds and all that follows gave 1.2 to 1.7 times the reads per CPU-second on one core, but only 1.0 to 1.2 on four, within the noise.
+With 400,000 reads and 5,000 writes a second over five nodes, read p99 was 3.9, 2.9 and 3.9 ms against 3.5, 4.3 and 3.3 before, and write p99 278 to 280 ms in both.
+The generator was over 1 ms late in all six runs.
+
 ## The rest of the node
 
 Peers' sockets now make raw calls too. `Chosen` alone causes no report, since each peer works it out from the same votes. And while the disk takes
