@@ -134,5 +134,5 @@ ordinary load that is answered within a few milliseconds, and a run whose ordina
 - **Some runs keep under 80%.** The peak is the best two seconds, and includes the filling of the disk's backlog, which is a fifth of the rate of large writes.
   That and the machine's drift would explain it, but we have not shown so on a quiet machine.
 - One run of large writes had a lapse and a takeover. We did not have its log.
-- Large reads are not shed if the socket's buffer fills within the 600 ms, or if the network is the bottleneck and not the node. Both look like a long pipeline.
+- Large reads are not shed if they arrive in bursts with gaps of 200 ms, if the socket's buffer fills within the 600 ms, or if the network is the bottleneck and not the node. Both look like a long pipeline.
 - Each share of the heap is bounded, but the shares add up to more than the heap. No run fills them all at once.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/poll"
 	"github.com/perchdb/perch/internal/roster"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -120,38 +122,56 @@ func TestLargeReadsAreRefusedOnlyWhenTheirQueueKeepsGrowing(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			n := startNode(t, Options{Yield: func(wire.Time) bool { return test.crowded }})
 			n.gate.Open(time.Hour, roster.Keys{{}})
-			var c atomic.Pointer[client]
-			var answered, sent atomic.Int64
+			n.dial().send("SET big " + strings.Repeat("v", flushSize)).expect("+OK")
+			socket, answered, sent := &instantSocket{}, 0, 0
 			ask := func(count int) {
-				sent.Add(int64(count))
-				_, _ = c.Load().Write(slices.Repeat(packet("GET big"), count))
+				sent += count
+				socket.in.Write(slices.Repeat(packet("GET big"), count))
 			}
 			n.watchLargeReads(func() {
 				n.mono.Add(int64(each))
-				if i := int(answered.Add(1)); i < answers {
-					ask(test.more(i))
+				if answered++; answered < answers {
+					ask(test.more(answered))
 				}
 			})
-			c.Store(n.dial())
-			value := strings.Repeat("v", flushSize)
-			c.Load().send("SET big " + value).expect("+OK")
-
-			ask(test.first)
-			refusals := 0
-			for got := int64(0); got < sent.Load(); got++ {
-				if reply := c.Load().reply(); strings.HasPrefix(reply, "-TRYAGAIN") {
-					refusals++
-				} else if reply != value {
-					t.Fatalf("got %.100q", reply)
+			c := newConn(n.Server, socket, 0)
+			serve := func(count int) {
+				for ask(count); socket.in.Len() > 0; {
+					c.serve(copy(c.input.space(), socket.in.Next(len(c.input.space()))))
 				}
 			}
-			if (refusals > 0) != test.refused {
-				t.Errorf("%d of %d reads were refused", refusals, sent.Load())
+
+			serve(test.first)
+			refusals := socket.refusals
+			if (refusals > 0) != test.refused || answered+refusals != sent {
+				t.Errorf("of %d reads, %d were answered and %d refused", sent, answered, refusals)
 			}
-			answered.Store(answers)
-			c.Load().send("GET big").expect(value)
+			answered = answers
+			if serve(1); socket.refusals != refusals {
+				t.Error("a read was refused after the queue had gone")
+			}
 		})
 	}
+}
+
+// An instantSocket has its input as soon as it is sent. TCP may take a millisecond, which
+// is a long gap on a test's clock.
+type instantSocket struct {
+	poll.Lender
+	in       bytes.Buffer
+	refusals int
+}
+
+func (s *instantSocket) Unread() int { return s.in.Len() }
+
+func (s *instantSocket) WriteParts(parts [][]byte) error {
+	_, err := s.Write(parts[0])
+	return err
+}
+
+func (s *instantSocket) Write(b []byte) (int, error) {
+	s.refusals += bytes.Count(b, []byte("-TRYAGAIN"))
+	return len(b), nil
 }
 
 func TestWritesAreRefusedAtOnceWhileTheBackendIsFull(t *testing.T) {
