@@ -5,100 +5,141 @@
 its own, with its own Redis client, proxies, model of the commands and judge.
 
 ```sh
-go build ./cmd/perch && cd blackbox && go test .        # each check fails on a doctored history
-go run . -perch ../perch -geography three -seed 31 -rate 3000     # about 4.5 minutes each
-go run . -perch ../perch -geography five  -seed 32
-go run . -perch ../perch -geography seven -seed 33
-go run . -cluster /path/cluster.toml -duration 5m       # a running cluster, which someone else breaks
+go build ./cmd/perch && cd blackbox && go test .                    # each check fails on a doctored history
+go run . -perch ../perch -geography pairs -mix reads -seed 54       # every fault once: about 8 minutes
+go run . -perch ../perch -geography thin -mix bulky -rate 150 -seed 55
+go run . -perch ../perch -geography seven -mix flushes -rate 150 -seed 57
+go run . -cluster /path/cluster.toml -duration 4m                   # a running cluster, which someone else breaks
 ```
 
-Safety always decides the exit status. The limits of 1 s and 4 s are always printed, and decide it only with `-real-time`.
-A failed run leaves its record in `history.json`, which `-history` judges again.
+Safety always decides the exit status. The real-time limits are always printed, and decide it only with `-real-time`. A run leaves its
+record in `history.gz`, which `-history` judges again, and a copy of each harmed disk. Allow 500 MB of memory for each minute.
 
-With `-cluster`, run it on a machine that stays up, and bring every node of the file back before the end. The user (`PERCH_USER`,
-`PERCH_PASSWORD`) must write `""`. It does not know when the faults are, so it cannot judge the refusal of promise 4 or any real-time limit:
-leave `-real-time` off. Stale reads are still caught. A clock that is stepped past `max_clock_offset` may give stale reads of hot keys, as
-documented, so step clocks on a cluster without that setting. Stepping most of them needs a `-skew` of the step's size.
+**On separate machines**, run `-cluster` from one that stays up. It uses only the client addresses and its own monotonic clock, and prints when each node was silent.
+Bring every node of the file back before the end, and let the stream keep the whole run. The user (`PERCH_USER`, `PERCH_PASSWORD`) must write `""`.
+It does not know when the faults were, so promise 4's refusal and the real-time limits wait for `-history FILE -timeline FAULTS` (the format is in `attach.go`). Stale reads are caught either way.
+Step clocks only on a cluster without `max_clock_offset`, and give a `-skew` of the step's size if most of them step.
 
 ## What it does
 
 | geography | voters, readers | distances | wall clocks |
 |---|---|---|---|
 | `three` | 3, 2 | 7 to 260 ms; one region is nearer by way of another | ±24 ms, under a bound of 50 ms |
+| `thin` | 3, 1 | 70 to 205 ms, 20 ms of jitter, 50 Mbit/s a connection | no bound; ±100 ms |
 | `five` | 5, 1 | a ring with short sides and long chords, 24 to 225 ms | ±25 ms, under a bound of 50 ms |
+| `pairs` | 5, 2 | 125 to 255 ms; two regions have two voters each, and one has only readers | ±25 ms, under a bound of 50 ms |
 | `seven` | 7, 1 | a majority in one metropolis, and three outposts | no bound; two are 3 s out |
 
-The two directions of a link differ, and clocks run 1% fast or slow. Each node has nine clients: tagged commands in an open loop,
-which queue up during a pause; plain reads; compare-and-set, read back elsewhere; untagged pipelines with transactions; `ONCE` raced at two nodes
-and retried at others; `WATCH` transfers; keys with lifetimes; `SCAN`; and a consumer of the log that changes node at every call. Keys are hot, cold or read
-in one region. On `five` the planner was seen to give regional prefixes to their own regions.
+The two directions of a link differ, and clocks run 1% fast or slow. Each node has up to 14 clients: tagged commands in an open loop,
+which queue up during a pause; plain reads; compare-and-set, read back elsewhere; untagged pipelines with transactions; `ONCE` raced at two nodes,
+retried at others and repeated after 110 s; short and long `WATCH`es; keys with lifetimes; `SCAN`; and a consumer of the log that changes node at every call.
+Keys that are written all the time would hide a hole in a disk, so clients also keep rereading keys that were written once, and old parts of the log.
 
-The faults: pauses of the leader, a member or a majority; stutter; SIGKILL of a minority, of all, and of the slowest clock; SIGTERM; cuts both ways and
-each way; waking up cut off; random one-way links; empty disks; an old disk beside a minority that is behind, also with all nodes killed; `recover`; replacing a
-voter; leader moves; pins; and a storm of many at once.
+| mix | |
+|---|---|
+| `reads` | One command in 12 of the open loop writes. Keys are hot, cold or read in one region. |
+| `bulky` | One in 4, with values of up to 1 MB whose every byte is compared. Wide `MSET`s, `RENAME` across ranges, eight more commands, and RESP3. |
+| `flushes` | One in 3, with those commands, and a `FLUSHALL` every few seconds. |
+
+| faults | |
+|---|---|
+| processes | Pauses of the leader, a member, a region or a majority; stutter; SIGKILL of a minority, a region or all; SIGTERM; a restart with the clock an hour out; overload. |
+| network | Cuts both ways and each way; waking up cut off; random one-way links. |
+| a stopped node's disk | Empty or old; any file cut, zeroed to its end, flipped, lost or old; old files laid over new; a subfolder lost or old. The old copy may hold entries that were never chosen. These hit a minority with its readers; or one voter of the bare majority that has the latest writes, while the others are cut off, also in a restart of all. |
+| a running node's disk | Flipped bits, while others need snapshots; failing writes; kills and broken connections during a snapshot. |
+| the operator | `recover`; replacing a voter, also one that is cut off and then joined by an old disk; `promote`; leader moves; pins and budgets; backups; imports. |
+| a storm | Many at once. |
 
 **The judge does not search.** It replays `perch:log` on a model, which gives each write its due reply and each key its versions. Each read then lies between
 the write that it saw and the next, and each pipeline adds its order. The history is linearizable if all of that can be laid out within the calls' real times.
 That takes linear time and covers all keys together, which a search key by key does not. Where a value repeats, the read gets the benefit of the doubt.
 
-**It can fail.** `go test` doctors a right history in 33 ways, at least one for each of the 22 checks. On real processes, with the assumption about clocks
-broken (`-drift-ppm 600000 -seed 3 -faults cut-member,cut-minority,wake-cut-off,mute,deafen`), it found 114 stale values.
+**It can fail.** `go test` doctors a right history in 45 ways, at least one for each of the 29 checks. It also failed on real processes whenever an assumption was broken:
+
+| | found |
+|---|---|
+| Clocks 60% off (`-drift-ppm 600000 -seed 3 -faults cut-member,cut-minority,wake-cut-off,mute,deafen`) | 114 stale values |
+| `perch recover` with an old disk, so that it votes without catching up | 592 lost writes, 352 acknowledgements and 2,298 reads that should have waited |
+| Under `-cluster`, all disks put back 5 s in a crash of all, as if `fsync` did nothing | 3,599 lost writes |
 
 ## The promises
 
-"Record" means judged in every run. "By hand" means tried once, mostly without load.
+"Record" means judged in every run. "By hand" means tried once, mostly without load. All held, but see "What it found".
 
-| promise | where | how | result |
-|---|---|---|---|
-| 1. An acknowledged write survives a minority's crash, empty disks, one old disk, and a crash of all | README, guarantees | Record: it is in the log, and at the end each node is asked for each key without a lifetime | held |
-| 2. One order, with consecutive positions and equal hashes, at voters and readers | README, commands | Record: all logs and all that consumers saw are equal, hold only what was sent, and respect real time | held |
-| 3. Reads are linearizable: local, held, forwarded, of several keys, or in `MULTI` | README, commands | Record | held |
-| 4. A cut-off node refuses; a woken one is not stale, even for queued requests | README, guarantees | Record: no read is answered from 2.1 s into a cut; and 3 | held |
-| 5. Writes resume within 1 s of the leader pausing | README | Record, at each other node | held: 748 ms at worst |
-| Replies are Redis's; `MSET`, `SMOVE`, `IFEQ` and transactions are atomic | commands | Record: each reply equals the model's | held |
-| `ONCE` acts once at any nodes, repeats the first reply, and makes one entry | commands | Record; by hand, after a snapshot and a restore | held |
-| `TRYAGAIN`, `LOADING` and a null `EXEC` have no effect; no other errors occur | commands | Record | held |
-| `UNKNOWN` comes within 4 s, and the connection stays open | commands.md | Record | held, once B was mended |
-| Untagged commands take effect in order; each tag is answered once | commands | Record | held |
-| `WATCH` notices every change | commands | Record; by hand, a key made and deleted | held |
-| A key ends everywhere at once, within 1 s when healthy | commands | Record | held: 403 ms at worst |
-| A node whose clock is far out goes by the voters' median | commands, operations | Record: no key ends 500 ms early | **broken (A)** |
-| `SCAN` has every acknowledged key | commands | Record | held |
-| A consumer never skips, repeats or rewinds; `XREAD` is current; `XADD` gives its id | commands | Record | held |
-| A trimmed position is an error; a blocked read without a majority ends with `NOLEASE` | commands | By hand, with `log_max_age` | held, but see C |
-| Planning, pins, leader moves and changes of members alter no answer | roster, `--help` | Record | held |
-| `/readyz` fails without a lease; a mended cluster comes back by itself | operations | Record | held |
-| SIGTERM exits 0; a removed node stops; no node ends by itself | operations | Record | held |
-| A restarted bare majority waits; `recover` loses nothing from sound disks, and asks first | operations | Record; the question by hand | held |
-| `init` refuses a cluster that exists; open addresses need TLS or `--insecure` | `--help` | By hand | held |
-| A backup has what was acknowledged; a damaged one is refused; a restored log goes on from it; `--salvage` | operations | By hand, under load | held |
-| Only TLS; `NOAUTH`; `NOPERM` also under `TAGGED`, `ONCE` and `MULTI`; tokens per user; the admin port's rights; no password in logs | security | By hand | held |
-| The limits on keys, values and tokens; import's format; the metrics that the guides and alerts name | commands, import, operations | By hand | held |
+| promise | where | how |
+|---|---|---|
+| 1. An acknowledged write survives a minority's crash, a region's, a minority's bad disks, and a crash of all | README, guarantees | Record: it is in the log, and each node is asked for old keys throughout and for every key at the end |
+| 2. One order, with consecutive positions and equal hashes, at voters and readers | README, commands | Record: all logs and all that consumers saw are equal, hold only what was sent, and respect real time |
+| 3. Reads are linearizable: local, held, forwarded, of several keys, or in `MULTI` | README, commands | Record; they also reflect whatever the stream has shown, acknowledged or not |
+| 4. A cut-off node refuses; a woken one is not stale, even for queued requests | README, guarantees | Record: no read is answered from 2.1 s into a cut; and 3 |
+| 5. Writes resume within 1 s of the leader pausing, or any node or region | README, operations | Record, at each other node |
+| A node with an empty, old or damaged disk catches up before it votes or answers; the cluster waits and says why | guarantees | Record: with those who missed the writes it would be a majority, and nothing is acknowledged or read; `/readyz` gives a reason |
+| Damage is repaired under the same `serve` line, and does not spread; a scrub follows each start; a snapshot survives breaks and crashes | guarantees | Record: 1 to 3, and every node is ready again |
+| A node whose writes fail exits with status 1, and loses nothing | guarantees | Record, with a limit on file size |
+| Reads are answered in the client's region | README | Record: each node's median, without faults |
+| Replies are Redis's, in RESP2 and RESP3; `MSET`, `SMOVE`, `RENAME`, `IFEQ`, `FLUSHALL` and transactions are atomic | commands | Record: each reply equals the model's |
+| `ONCE` acts once at any nodes, repeats the first reply whatever follows, makes one entry, and lasts 2 minutes | commands | Record, up to 110 s; by hand, after a restore |
+| `TRYAGAIN`, `LOADING` and a null `EXEC` have no effect; no other errors occur | commands | Record |
+| `UNKNOWN` comes within 4 s, and the connection stays open | commands | Record |
+| Untagged commands take effect in order; each tag is answered once | commands | Record |
+| `WATCH` notices every change, also a key made and deleted, and lasts 2 minutes | commands | Record, up to 110 s |
+| A key ends everywhere at once, within 1 s when healthy | commands | Record |
+| A node whose clock is far out goes by the voters' median, and says so | commands, hot keys | Record: no key ends 500 ms early; `perch_clock:bad` |
+| `SCAN` has every acknowledged key | commands | Record |
+| A consumer never skips, repeats or rewinds; `XREAD` is current; `XADD` gives its id | commands | Record |
+| Planning, pins, budgets and changes of members alter no answer; a leader move fails no write | roster, `--help` | Record |
+| Overload changes no answer; clients that do not read stay within `--memory` | guarantees | Record, and each process's peak memory |
+| `/readyz` fails without a lease; a mended cluster comes back by itself | operations | Record |
+| SIGTERM exits 0; a removed node stops; no node ends by itself | operations | Record |
+| A restarted bare majority waits; `recover` loses nothing from sound disks, and asks first | operations | Record; the question by hand |
+| A backup has every acknowledged write, and is the state at its position and hash | operations | Record: it is restored, and each key read |
+| An import is as safe as any write, and survives an interruption and a takeover | import | Record |
+| A damaged backup is refused; a restored log goes on from it; `--salvage` | operations | By hand, under load |
+| A trimmed position is an error; a blocked read without a majority ends with `NOLEASE` | commands | By hand, since the judge needs the whole log |
+| `init` refuses a cluster that exists; open addresses need TLS or `--insecure` | `--help` | By hand |
+| Only TLS; `NOAUTH`; `NOPERM` also under `TAGGED`, `ONCE` and `MULTI`; tokens per user; the admin port's rights; no password in logs | security | By hand |
+| The limits on keys, values and tokens; import's format; the metrics that the guides and alerts name | commands, import, operations | By hand |
 
-**Not checked here:** power loss, stepped clocks and separate machines (`-cluster` is for those); damaged, full or failing disks; overload, `--memory` and the other limits;
-that tokens and watches last a full 2 minutes; that reads are local, and all latencies but those above; the planner's times and thresholds; resuming an import or a snapshot; refusing
-newer formats; replacing the authority; the commands that the clients do not send, and RESP3 under load; `useradd`, systemd, Prometheus and `perch bench`.
+| not checked by this harness | why |
+|---|---|
+| Power loss; a clock that steps under a running node | They need separate machines, and `-cluster` is for those. |
+| A failed `fsync`, as opposed to a failed write | It needs a hook in the binary or a faulty device. |
+| That a snapshot or an import resumes rather than starts anew; that the log stays bounded | A client sees the same answers either way. |
+| Two processes under one name; two old disks in one restart; clocks beyond their bounds | Nothing is promised. |
+| Throughput, tail latencies, hot keys' waits, the planner's thresholds, overload's 80% | They are measurements, which a busy machine and user-space proxies would spoil. |
+| Refusing newer formats; replacing the authority; the other limits and commands; `useradd`, systemd, Prometheus | No fault bears on them. Not tried. |
 
 ## Runs
 
-One machine of 32 cores, at a load average of 45 to 95. Every run is listed, but for the one with broken clocks above and a 15 s trial of `-cluster` over TLS, which passed.
-The list of faults grew after the runs on 7091115, so seed 11 now gives another order.
+Six shared cores of a 32-core machine at a load average of 15 to 115, mostly two clusters at a time. **No run gave a wrong answer or lost a write**, and each of over 250 harms to a disk
+was repaired under the same `serve` line. Every run that finished is listed. Faults were added along the way, so the earlier seeds now give another order.
 
-| commit | run | reads, writes answered | safety | worst resume | slowest write reply |
+| commit | geography, mix, seed | faults | reads, writes answered | worst resume | slowest write reply |
 |---|---|---|---|---|---|
-| 7091115 | `three`, seed 1, four faults | 54,207; 5,773 | held | 741 ms | 3.5 s |
-| 7091115 | `three`, seed 11 | 364,534; 42,588 | held | 733 ms | 3.5 s |
-| 7091115 | `five`, seed 11 | 429,667; 47,383 | held | 607 ms | 3.5 s |
-| 7091115 | `seven`, seed 11 | 499,629; 57,565 | **A** | 577 ms | 3.9 s |
-| cb88bd6 | `three`, seed 21, six storms | 296,333; 35,475 | held | | |
-| cb88bd6 | `five`, seed 22, six storms | 352,932; 40,958 | held | | |
-| e38a730 | `seven`, seed 1, `kill-slow-clock` three times | 65,457; 7,276 | **A** | | |
-| e38a730 | `three`, seed 31, rate 3000 | 2,513,256; 242,072 | held | 748 ms | 3.6 s |
-| e38a730 | `five`, seed 32 | 505,668; 56,624 | held | 614 ms | 3.6 s |
-| e38a730 | `seven`, seed 33 | 593,656; 68,134 | **A** | 560 ms | **4.6 s (B)** |
+| bb9465c | `three`, seed 41 | the first harness's | 410,970; 43,665 | 736 ms | 3.5 s |
+| fc5eeb6 | `three`, `bulky`, 51 | disks, backup, import | 203,913; 45,063 | | 3.5 s |
+| fc5eeb6 | `pairs`, `flushes`, 52 | nine, with overload | 190,869; 65,020 | 754 ms | **4.7 s (D)** |
+| fc5eeb6 | `five`, `reads`, 53 | disks | 434,132; 47,319 | | under 4 s |
+| 5c6e7da | `pairs`, `reads`, 54 | all | 1,243,690; 125,288 | 722 ms | 3.9 s |
+| 5c6e7da | `thin`, `bulky`, 55 | all | 396,994; 90,329 | 700 ms | 3.8 s |
+| fb098d6 | `seven`, `flushes`, 57 | all | 737,383; 189,370 | under 1 s | **4.9 s (D)**, and E |
+| 7fd0e81 | `three`, `bulky`, 56 | disks, replacements | 336,963; 72,419 | | under 4 s |
+| 23a1d84 | `thin`, `reads`, 58 | four overloads | 59,669; 6,082 | | 1.7 s |
+| 23a1d84 | `five`, `bulky`, 59 | all | 586,904; 109,779 | 615 ms | 3.8 s |
+| 9a1e8d4 | `pairs`, `bulky`, 60 | disks | 423,427; 63,785 | | under 4 s |
+| 0edd5c3 | `three`, `reads`, 61 | all | 1,042,269; 129,647 | 477 ms | 3.6 s |
+| 0edd5c3 | `seven`, `reads`, 62 | 18, half of them disks | 507,651; 52,331 | 610 ms | 3.6 s |
+| fc5eeb6, 374e3e1 | `-cluster`, five voters on one machine, 45 s each | a script's pause, kills and wrong clocks | | 311 ms in the second | |
 
-The harness was wrong twice, both times in "a running node keeps the connection". It blamed a node for a connection that dated from before the node
-was stopped, and it gave a tagged command that a SIGKILL had stranded the end time of its own start. Both were mended, and no limit changed.
+The first harness, which had no harmed files, had ten runs on 7091115 to e38a730. They found A and B.
+
+**The harness has been wrong too.** No limit changed for any of these.
+
+- It blamed a node for a connection that dated from before the node was stopped, and timed a stranded tagged command wrongly.
+- It took any unanswered `ONCE` for a late repeat, which failed seeds 51 and 52 until their records were judged again.
+- It waited for a removed node to resume writes, since clients still held dead connections to it: seeds 59 and 61, also judged again.
+- It gave up when `perch member remove` was refused just after a cut or a reset of all connections. Three runs of seed 56 were stopped to mend that.
+- It counted E against the leader's move.
 
 ## What it found
 
@@ -112,11 +153,15 @@ the key is gone, 6 times of 6. In the runs, it hit writes taken within about hal
 **C. A refused read may speak of a write.** `XREAD BLOCK 0` on a node that loses its majority, and a `GET` between pipelined writes, get
 `NOLEASE the write may or may not take effect: it was not released in time`.
 
-**All three are mended**, A and B in two steps each. A node now takes no write until it has compared its clock with a majority's; the first fix still fell back
+**These three are mended**, A and B in two steps each. A node now takes no write until it has compared its clock with a majority's; the first fix still fell back
 on its own clock after a second. A write's time now counts from its arrival; the first fix missed reads that go through the log between writes, and at 5d68594 two of three runs still had
 `UNKNOWN`s at 4.3 and 4.5 s. The later runs are in [fault-runs.md](fault-runs.md).
 
-A later look at the harness found that its first mended check had become too loose: one pause excused a connection for the rest of its life. It now counts from the last reply.
+**D. Ten writes were answered after 4.0 to 4.9 s, while seven or eight nodes were flooded on six shared cores.** This is not settled. In the second run the harness itself sent almost nothing for 2 s, and it
+carries the nodes' links too, so it now prints its own stalls. With four nodes, or on a quieter machine, the same fault stayed within the limit.
+
+**E. Untagged reads at the head of a pipeline wait one after another.** Just after the leader moved to an outpost of `seven`, which has no clock bound, three reads of busy keys took a second each.
+The writes behind them got `TRYAGAIN`, in a healthy cluster. commands.md allows that.
 
 ## As a new user
 
