@@ -100,12 +100,22 @@ func newNode(t testing.TB, o Options) *node {
 	return n
 }
 
-func startNode(t testing.TB, o Options) *node {
+func listen(t testing.TB) *net.TCPListener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	return listener.(*net.TCPListener)
+}
+
+func listenPolled(t testing.TB) net.Listener {
+	listener, err := poll.Listen(listen(t))
+	check(t, err)
+	return listener
+}
+
+func startNode(t testing.TB, o Options) *node { return startNodeOn(t, o, listenPolled(t)) }
+
+func startNodeOn(t testing.TB, o Options, listener net.Listener) *node {
 	n := newNode(t, o)
-	tcp, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	listener, err := poll.Listen(tcp.(*net.TCPListener))
-	check(t, err)
 	n.address = listener.Addr().String()
 	served := make(chan error)
 	go func() { served <- n.Serve(listener) }()

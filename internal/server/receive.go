@@ -38,7 +38,11 @@ func (c *conn) receive() {
 	}
 	for timed := false; ; timed = c.input.grown() {
 		n, err := c.socket.Read(c.input.space())
-		if err == poll.ErrEmpty {
+		switch {
+		case err != poll.ErrEmpty:
+		case n > 0: // TLS may give both, and a guest would read over these bytes
+			err = nil
+		default:
 			err = c.lender.Lend(guest{c})
 		}
 		if !c.serve(n) || err != nil || c.server.stopping.Err() != nil {
