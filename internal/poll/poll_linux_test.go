@@ -232,3 +232,16 @@ func TestQuietCarriesMoreThanASocketHolds(t *testing.T) {
 		t.Errorf("got %d bytes of %d: %v", len(got), len(sent), err)
 	}
 }
+
+func TestUnreadCountsWhatTheKernelHolds(t *testing.T) {
+	client, server := connect(t, listen(t))
+	_, err := client.Write(noise(1000))
+	check(t, err)
+	_, err = io.ReadFull(server, make([]byte, 300))
+	check(t, err)
+	for start := time.Now(); server.Unread() != 700; time.Sleep(time.Millisecond) {
+		if time.Since(start) > patience {
+			t.Fatalf("%d bytes are unread", server.Unread())
+		}
+	}
+}

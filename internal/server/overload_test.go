@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/poll"
+	"github.com/perchdb/perch/internal/resp"
 	"github.com/perchdb/perch/internal/roster"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -122,8 +124,8 @@ func TestLargeReadsAreRefusedOnlyWhenTheirQueueKeepsGrowing(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			n := startNode(t, Options{Yield: func(wire.Time) bool { return test.crowded }})
 			n.gate.Open(time.Hour, roster.Keys{{}})
-			n.dial().send("SET big " + strings.Repeat("v", flushSize)).expect("+OK")
-			socket, answered, sent := &instantSocket{}, 0, 0
+			value := strings.Repeat("v", flushSize)
+			socket, answered, sent := &instantSocket{answer: resp.AppendBulk(nil, []byte(value))}, 0, 0
 			ask := func(count int) {
 				sent += count
 				socket.in.Write(slices.Repeat(packet("GET big"), count))
@@ -134,6 +136,7 @@ func TestLargeReadsAreRefusedOnlyWhenTheirQueueKeepsGrowing(t *testing.T) {
 					ask(test.more(answered))
 				}
 			})
+			n.dial().send("SET big " + value).expect("+OK")
 			c := newConn(n.Server, socket, 0)
 			serve := func(count int) {
 				for ask(count); socket.in.Len() > 0; {
@@ -143,12 +146,12 @@ func TestLargeReadsAreRefusedOnlyWhenTheirQueueKeepsGrowing(t *testing.T) {
 
 			serve(test.first)
 			refusals := socket.refusals
-			if (refusals > 0) != test.refused || answered+refusals != sent {
-				t.Errorf("of %d reads, %d were answered and %d refused", sent, answered, refusals)
+			if (refusals > 0) != test.refused || socket.answers+refusals != sent {
+				t.Errorf("of %d reads, %d were answered and %d refused", sent, socket.answers, refusals)
 			}
 			answered = answers
-			if serve(1); socket.refusals != refusals {
-				t.Error("a read was refused after the queue had gone")
+			if serve(1); socket.answers+refusals != sent {
+				t.Error("a read was not answered after the queue had gone")
 			}
 		})
 	}
@@ -158,20 +161,32 @@ func TestLargeReadsAreRefusedOnlyWhenTheirQueueKeepsGrowing(t *testing.T) {
 // is a long gap on a test's clock.
 type instantSocket struct {
 	poll.Lender
-	in       bytes.Buffer
-	refusals int
+	in                bytes.Buffer
+	answer            []byte
+	answers, refusals int
 }
 
 func (s *instantSocket) Unread() int { return s.in.Len() }
 
 func (s *instantSocket) WriteParts(parts [][]byte) error {
-	_, err := s.Write(parts[0])
+	_, err := s.Write(slices.Concat(parts...))
 	return err
 }
 
-func (s *instantSocket) Write(b []byte) (int, error) {
-	s.refusals += bytes.Count(b, []byte("-TRYAGAIN"))
-	return len(b), nil
+// Write fails on anything but whole answers and refusals.
+func (s *instantSocket) Write(b []byte) (n int, err error) {
+	refusal := resp.AppendError(nil, errFallingBehind.Error())
+	for n < len(b) {
+		switch {
+		case bytes.HasPrefix(b[n:], s.answer):
+			n, s.answers = n+len(s.answer), s.answers+1
+		case bytes.HasPrefix(b[n:], refusal):
+			n, s.refusals = n+len(refusal), s.refusals+1
+		default:
+			return n, errors.New("a wrong reply")
+		}
+	}
+	return n, nil
 }
 
 func TestWritesAreRefusedAtOnceWhileTheBackendIsFull(t *testing.T) {

@@ -327,6 +327,7 @@ func TestReadersSeeWholeCurrentValuesWhileRecordsMove(t *testing.T) {
 		t.Run(fmt.Sprint("limit ", limit), func(t *testing.T) {
 			table := open(t, limit, 2)
 			var written [keys]atomic.Uint64
+			var numbers atomic.Uint64
 			var done atomic.Bool
 			var reading, writing sync.WaitGroup
 			for range 3 {
@@ -342,10 +343,14 @@ func TestReadersSeeWholeCurrentValuesWhileRecordsMove(t *testing.T) {
 					for n := w; n < keys*rounds; n += writers {
 						i := n % keys
 						hash, key := keyOf(i)
-						if err := table.Put(0, hash, key, versioned(i, written[i].Load()+1)); err != nil {
+						number := numbers.Add(1)
+						if err := table.Put(number, hash, key, versioned(i, written[i].Load()+1)); err != nil {
 							t.Error(err)
 						}
 						written[i].Add(1)
+						if w == 0 { // calls must not overlap
+							table.Unpin(number)
+						}
 					}
 				})
 			}
