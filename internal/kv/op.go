@@ -109,7 +109,15 @@ func (o *op) blind() bool {
 	return o.command.Name == "MSET" || o.command.Name == "SET" && len(o.args) == 3
 }
 
-func (o *op) Order(slot wire.Slot) { o.slot, o.horizon = slot, o.machine.tokens.ordered }
+func (o *op) once() bool { return o.command.Kind == Write && len(o.token) > 0 }
+
+func (o *op) Order(slot wire.Slot) {
+	tokens := &o.machine.tokens
+	o.slot, o.horizon = slot, tokens.ordered
+	if o.once() {
+		tokens.coming = append(tokens.coming, o.ties[0])
+	}
+}
 
 func (o *op) Run(wantReply bool) []byte {
 	if o.command.Kind != Write {
@@ -117,7 +125,7 @@ func (o *op) Run(wantReply bool) []byte {
 	}
 	var reply []byte
 	switch {
-	case o.command.Kind == Write && len(o.token) > 0:
+	case o.once():
 		reply = o.callOnce()
 	case o.command.Kind != Read || wantReply:
 		reply = o.call()
@@ -132,6 +140,7 @@ func (o *op) Work() int { return o.work }
 
 func (o *op) callOnce() []byte {
 	tokens := &o.machine.tokens
+	tokens.warmNext()
 	if reply, found := tokens.find(o.token, o.ties[0], o.horizon); found {
 		o.entry = nil
 		return reply

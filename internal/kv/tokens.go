@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/perchdb/perch/internal/flat"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -21,6 +22,11 @@ const (
 	sweptPerChores = 8192
 
 	sightingsPerLifetime = 30
+
+	indexShards = 256
+
+	// warmTokens is how many tokens have their place in the index fetched together.
+	warmTokens = 48
 )
 
 // tokens remembers each ONCE token's first reply.
@@ -38,8 +44,8 @@ const (
 // log moves. When its memory is reclaimed is each node's own affair.
 type tokens struct {
 	// index gives the last token added with each hash. Those before it are
-	// chained by their field previous.
-	index map[uint64]address
+	// chained by their field previous. A shard grows in one pause, so there are many.
+	index [indexShards]flat.Map[address]
 
 	// chunks[0] holds head, the oldest token not swept. Their bytes never change.
 	chunks [][]byte
@@ -54,6 +60,11 @@ type tokens struct {
 	// what it was at some earlier times, oldest first.
 	newest    wire.Slot
 	sightings []sighting
+
+	// coming has the hashes of the tokens that are ordered and have yet to run, but for
+	// the first few, which are warm. Nothing but speed depends on these.
+	coming []uint64
+	warm   int
 }
 
 // An address is a chunk's serial number and an offset in it. Zero is below all.
@@ -74,7 +85,7 @@ type keptToken struct {
 }
 
 func loadTokens(state replica.State) tokens {
-	t := tokens{index: map[uint64]address{}, head: chunkStep}
+	t := tokens{head: chunkStep}
 	scanRecords(state, recordHorizon, 0, func(_ uint64, value []byte) bool {
 		t.settled = wire.Slot(binary.BigEndian.Uint64(value))
 		return false
@@ -89,6 +100,14 @@ func loadTokens(state replica.State) tokens {
 	return t
 }
 
+// shard returns the part of the index for a hash. Equal shards would all double in the
+// same second. These get shares that range over a factor of two, and so take turns.
+func (t *tokens) shard(hash uint64) *flat.Map[address] {
+	const one = 1 << 16
+	x := hash % one
+	return &t.index[x*(x+2*one)/(3*one*one/indexShards)]
+}
+
 func (t *tokens) at(a address) keptToken {
 	b := t.chunks[a/chunkStep-t.head/chunkStep][a%chunkStep:]
 	size := tokenHeaderSize + int(binary.LittleEndian.Uint32(b[16:]))
@@ -96,9 +115,22 @@ func (t *tokens) at(a address) keptToken {
 	return keptToken{wire.Slot(binary.LittleEndian.Uint64(b)), address(binary.LittleEndian.Uint64(b[8:])), token, reply, size}
 }
 
+// warmNext comes before each token runs. They do so in about log order, and each misses
+// the processor's cache in the index. Taken for many at once, those misses overlap.
+func (t *tokens) warmNext() {
+	if t.warm--; t.warm > 0 {
+		return
+	}
+	t.warm = min(len(t.coming), warmTokens)
+	for _, hash := range t.coming[:t.warm] {
+		t.shard(hash).Warm(hash)
+	}
+	t.coming = t.coming[t.warm:]
+}
+
 // find returns the reply for a token that was used after the horizon.
 func (t *tokens) find(token []byte, hash uint64, horizon wire.Slot) (reply []byte, found bool) {
-	for a := t.index[hash]; a >= t.head; {
+	for a := t.shard(hash).Get(hash); a >= t.head; {
 		kept := t.at(a)
 		if bytes.Equal(kept.token, token) {
 			return kept.reply, kept.slot > horizon
@@ -116,10 +148,10 @@ func (t *tokens) add(slot wire.Slot, token []byte, hash uint64, reply []byte) []
 	chunk := t.chunks[last]
 	a := (t.head/chunkStep+address(last))*chunkStep + address(len(chunk))
 	chunk = binary.LittleEndian.AppendUint64(chunk, uint64(slot))
-	chunk = binary.LittleEndian.AppendUint64(chunk, uint64(t.index[hash]))
+	chunk = binary.LittleEndian.AppendUint64(chunk, uint64(t.shard(hash).Put(hash, a)))
 	chunk = binary.LittleEndian.AppendUint32(chunk, uint32(size))
 	chunk = append(appendField(chunk, token), reply...)
-	t.chunks[last], t.index[hash] = chunk, a
+	t.chunks[last] = chunk
 	return chunk[len(chunk)-size : len(chunk) : len(chunk)]
 }
 
@@ -142,9 +174,8 @@ func (t *tokens) sweep(limit int) {
 		if kept.slot > t.settled {
 			return
 		}
-		if hash := xxh3.Hash(kept.token); t.index[hash] == t.head {
-			delete(t.index, hash)
-		}
+		hash := xxh3.Hash(kept.token)
+		t.shard(hash).Remove(hash, t.head)
 		t.head += address(kept.size)
 		if chunk := t.chunks[0]; int(t.head%chunkStep) == len(chunk) {
 			t.bytes -= int64(cap(chunk))
@@ -155,8 +186,12 @@ func (t *tokens) sweep(limit int) {
 }
 
 func (t *tokens) memory() int64 {
-	const perIndexEntry = 32
-	return t.bytes + perIndexEntry*int64(len(t.index))
+	const perIndexEntry = 48 // 16 bytes a cell, of which a third are in use on average
+	total := t.bytes
+	for i := range t.index {
+		total += perIndexEntry * int64(t.index[i].Len())
+	}
+	return total
 }
 
 // expired returns a slot through which all tokens have had their lifetime, if

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -43,6 +44,7 @@ type stateDB struct {
 	saved  atomic.Pointer[wire.Checkpoint] // nil while empty
 	synced atomic.Pointer[wire.Checkpoint] // at or before saved
 	key    []byte                          // save's buffer
+	piles  [1 + 256][]*replica.Mutation    // likewise: Data, and then each kind of record
 }
 
 func (s *Store) openState(generation uint64, mustExist bool) (*stateDB, error) {
@@ -82,22 +84,42 @@ func (d *stateDB) save(saves []*replica.Save, logBatches uint64) error {
 		return nil
 	}
 	// The first checkpoint founds the cluster, and no log could replay that.
-	err := d.commit(&pebble.WriteOptions{Sync: d.saved.Load() == nil}, logBatches, func(batch *pebble.Batch) (err error) {
-		// Pebble finds a key's place at once if it follows the last one, as records do.
-		for _, space := range [...]replica.Space{replica.Data, replica.Records} {
-			for _, save := range saves {
-				for i := range save.Mutations {
-					if m := &save.Mutations[i]; m.Space == space && err == nil {
-						err = d.mutate(batch, m)
-					}
-				}
-			}
-		}
-		return errors.Join(err, batch.Set(checkpointKey, codec.AppendCheckpoint(nil, checkpoint), nil))
+	err := d.commit(&pebble.WriteOptions{Sync: d.saved.Load() == nil}, logBatches, func(batch *pebble.Batch) error {
+		return errors.Join(d.mutateAll(batch, saves), batch.Set(checkpointKey, codec.AppendCheckpoint(nil, checkpoint), nil))
 	})
 	if err == nil {
 		d.saved.Store(checkpoint)
 		d.garbage.note(saves)
+	}
+	return err
+}
+
+// mutateAll writes one kind of record at a time. Each kind comes in key order, and Pebble
+// finds a key's place at once if it follows the last one. Nothing passes a ranged deletion.
+func (d *stateDB) mutateAll(batch *pebble.Batch, saves []*replica.Save) (err error) {
+	for _, save := range saves {
+		for i := range save.Mutations {
+			m, pile := &save.Mutations[i], 0
+			if m.Ranged {
+				err = errors.Join(err, d.mutatePiles(batch), d.mutate(batch, m))
+				continue
+			}
+			if m.Space == replica.Records && len(m.Key) > 0 {
+				pile = 1 + int(m.Key[0])
+			}
+			d.piles[pile] = append(d.piles[pile], m)
+		}
+	}
+	return errors.Join(err, d.mutatePiles(batch))
+}
+
+func (d *stateDB) mutatePiles(batch *pebble.Batch) (err error) {
+	for i, pile := range &d.piles {
+		for _, m := range pile {
+			err = cmp.Or(err, d.mutate(batch, m))
+		}
+		clear(pile)
+		d.piles[i] = pile[:0]
 	}
 	return err
 }
