@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"runtime"
@@ -190,6 +191,15 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 }
 
 func (l pebbleLogger) Fatalf(format string, args ...any) { l.store.must(fmt.Errorf(format, args...)) }
+
+// compact starts nothing once the store is closing, but sees out what it has started.
+// Pebble 2.1.7 panics if a compaction is cancelled between being picked and being run.
+func (s *Store) compact(db *pebble.DB, lower, upper []byte) error {
+	if err := s.ctx.Err(); err != nil {
+		return err
+	}
+	return db.Compact(context.WithoutCancel(s.ctx), lower, upper, false)
+}
 
 // scan visits the keys in [from, to) until visit returns false.
 func scan(r pebble.Reader, from, to []byte, visit func(key, value []byte) bool) error {

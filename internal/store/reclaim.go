@@ -61,7 +61,7 @@ func (s *Store) reclaimOnce() (err error) {
 	defer state.release()
 	for kind, end := range state.garbage.take(s.options.LogRetention / 4) {
 		if lower, upper := bounds(replica.Records, []byte{kind}, end); len(upper) > len(lower) {
-			err = errors.Join(err, state.db.Compact(s.ctx, lower, upper, false))
+			err = errors.Join(err, s.compact(state.db, lower, upper))
 		}
 	}
 	return err

@@ -43,7 +43,7 @@ func (s *Store) sinkOnce() (looked time.Duration, err error) {
 	ranges := loneRanges(levels[0], slices.Concat(levels...))
 	looked = time.Since(start)
 	for _, r := range ranges {
-		err = errors.Join(err, state.db.Compact(s.ctx, r.Start, r.End, false))
+		err = errors.Join(err, s.compact(state.db, r.Start, r.End))
 	}
 	return looked, err
 }
