@@ -11,10 +11,19 @@
 //	slots.go    it is chosen, then released and carried out, then settled
 //	disk.go     it is saved
 //
-// Around that, leases.go keeps the gate open for local reads, reads.go finds an
-// answer when the gate refuses, peers.go and watch.go keep track of the other
-// nodes, takeover.go and standby.go replace the leader, and planning.go fits the
-// roster to the traffic. docs/protocol.md has the rules, R1 to R15, that the comments cite.
+// The other files serve that path:
+//
+//	leases.go, reads.go         keep the gate open for local reads, and answer those it refuses
+//	reports.go, peers.go        what this node tells the others, and what it knows of them
+//	watch.go, relay.go          judge slow peers (R10), and go round dead links (R11)
+//	suspicion.go, takeover.go   notice a failed leader, and replace it
+//	placement.go, standby.go    choose the next leader, and keep the ways to it ready
+//	life.go, restart.go         joining and leaving (R13), and going on from disks (R14)
+//	snapshot.go, orders.go      founding and catching up; changes of members and roster
+//	hot.go, stamp.go, wall.go   stop times for hot keys (R9)
+//	planning.go, pressure.go    fit the roster to the traffic, and the writes to an overload
+//
+// docs/protocol.md has the rules, R1 to R15, that the comments cite.
 package replica
 
 import (
@@ -23,7 +32,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/health"
 	"github.com/perchdb/perch/internal/lease"
 	"github.com/perchdb/perch/internal/paxos"
@@ -32,60 +40,6 @@ import (
 	"github.com/perchdb/perch/internal/sample"
 	"github.com/perchdb/perch/internal/wire"
 )
-
-// Config is what a replica is made of.
-type Config struct {
-	Self wire.Peer
-
-	// MaxClockOffset is the operator's promise about any two wall clocks. With
-	// zero, no write is stamped and no wall clock is trusted (R9).
-	MaxClockOffset time.Duration
-
-	// WriteBudget is the write latency beyond which the planner tries harder.
-	WriteBudget time.Duration
-
-	// Reads is where the read path leaves its samples for the planner.
-	Reads *sample.Reads
-
-	// DiskBehind, if set, says that the host has no room for more saves. DiskLags
-	// says so earlier, when only clients' writes should be refused.
-	DiskBehind, DiskLags func() bool
-
-	// DiskFilling, if set, says that it is heading that way. Peers are only told.
-	DiskFilling func() bool
-
-	Clock   func() wire.Time
-	CPUTime func() time.Duration // used by the process; nil counts as none
-	Gate    *gate.Gate
-	Machine Machine
-	Archive Archive
-	Hints   Hints // may be nil
-	Log     *slog.Logger
-	Tuning  Tuning
-}
-
-// Tuning lets tests and experiments set what a node otherwise works out for
-// itself. No value here can make an answer wrong.
-type Tuning struct {
-	// Patience is how overdue the leader may be before it is suspected.
-	Patience time.Duration
-
-	// LeaseMargin is how much longer than its round trip a grant lasts.
-	LeaseMargin time.Duration
-
-	// Lenient turns R10 off: voters grant to any member that asks.
-	Lenient bool
-
-	// KeepEntries and KeepBytes bound the saved entries that stay in memory for peers
-	// that lag.
-	KeepEntries, KeepBytes int
-
-	// FlightBytes bounds this node's own unreleased writes.
-	FlightBytes int
-
-	// Planner is how readily the roster is changed.
-	Planner planner.Policy
-}
 
 // Done receives the outcome of a command, exactly once, on the protocol's loop.
 type Done func(reply []byte, err error)

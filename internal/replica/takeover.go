@@ -10,31 +10,6 @@ import (
 )
 
 const (
-	// basePatience is how overdue a probe may be before the leader is suspected, on
-	// top of a share of its round trip. A wrong suspicion ends no lease, so this can
-	// be little more than the network's ordinary spikes.
-	basePatience = 100 * time.Millisecond
-
-	// Patience doubles for each ballot whose probes come back for less than
-	// settledBallot, and halves again for each calmSpell in which half would have done.
-	settledBallot = 2 * time.Second
-	calmSpell     = time.Second
-	mostHasty     = 16
-
-	// Every ballot sends the unchosen writes again. On a narrow link they queue behind
-	// the last ballot's, and patience must be able to outlast a full queue.
-	longestPatience = 5 * time.Minute
-
-	// Reports do not wait in that queue, so silence is excused for this long at most.
-	longestSilence = 5 * time.Second
-
-	// A leader that is never overdue for long, but often a little, is suspected once
-	// that adds up to this many patiences.
-	slowLeaderPatiences = 4
-
-	// A restart by R14 first listens for this long. Each further disk makes it safer,
-	// and an old disk may not even know of all the voters.
-	restartGrace = time.Second
 
 	// A promise carries about this much of the tail at a time.
 	promiseBytes = 16 << 20
@@ -143,68 +118,6 @@ func (r *Replica) adopt(lead wire.Lead) {
 	}
 }
 
-// patience returns how overdue the leader may be. If it is too short, ballots
-// follow one another until it has grown, which costs work but not progress.
-func (r *Replica) patience(roundTrip time.Duration) time.Duration {
-	patience := basePatience + roundTrip/20
-	if r.cfg.Tuning.Patience > 0 {
-		patience = r.cfg.Tuning.Patience
-	}
-	return max(patience, min(patience<<r.takeover.hasty, longestPatience))
-}
-
-// watchLeader decides whether this voter wants another leader. It goes by its own
-// probes alone, which no responder can delay, so it never blames the leader for one.
-func (r *Replica) watchLeader(elapsed time.Duration) {
-	t := &r.takeover
-	if r.countVoters(saying(wire.HasJoined)) >= r.chosen.view.Majority() {
-		t.quorumAt = r.awake
-	}
-	if !r.isVoter() || !r.hasLeader() {
-		t.suspects = r.isVoter()
-		return
-	}
-	leader := r.peer(r.lead.Leader.Node)
-	roundTrip, excuse := r.roundTrip(r.self, leader), 2*r.generalDelay()+r.freezeExcuse()
-	overdue := r.awake - t.progressAt - probeInterval - roundTrip - excuse - max(r.queueExcuse(leaderQueueExcuse), r.startExcuse())
-	patience := r.patience(roundTrip)
-
-	weight := health.Punctual
-	if overdue > 2*lateSlack {
-		weight = health.Frozen
-	} else if overdue > lateSlack {
-		weight = health.Late
-	}
-	t.slowness.Observe(elapsed, weight)
-	t.slowness.Cap(slowLeaderPatiences*patience + patience/2)
-	silentFor := beat + min(patience, longestSilence)
-	gone := leader != r.self && (leader.Peer != r.lead.Leader || r.awake > leader.heard+silentFor+excuse)
-	stranded := r.lead.Ballot.Quorum == wire.Joined && r.awake > t.quorumAt+silentFor
-	suspected := t.suspects
-	t.suspects = gone || stranded || overdue > patience || t.slowness.Over(slowLeaderPatiences*patience)
-	if t.suspects && !suspected {
-		r.cfg.Log.Info("suspecting the leader", "leader", leader.Node, "unheard", r.awake-leader.heard, "stranded", stranded, "overdue", overdue, "patience", patience)
-	}
-
-	// A leader's own probes cross no link, so it goes by how long slots wait to be chosen.
-	if overdue > patience/2 || r.timeline.Lag(r.awake, r.log.Chosen()) > calmSpell {
-		t.calmSince = r.awake
-	} else if t.hasty > 0 && t.progressAt > t.calmSince+calmSpell {
-		t.hasty, t.calmSince = t.hasty-1, r.awake
-	}
-}
-
-// generalDelay returns how overdue the answers of a majority of voters are. That much
-// is the fault of this node or of the whole network, and no other leader would mend it.
-func (r *Replica) generalDelay() time.Duration {
-	return r.nearestMajority(func(p *peer) time.Duration {
-		if p == r.self {
-			return 0
-		}
-		return min(max(r.now.Mono-p.answered-beat-r.roundTrip(r.self, p), 0), longestSilence)
-	})
-}
-
 // steer takes the next step toward having a leader, if one is due.
 func (r *Replica) steer() {
 	r.self.report.Flags, r.self.report.Lead = r.flags(), r.lead
@@ -221,18 +134,6 @@ func (r *Replica) steer() {
 	r.fill()
 	if r.lead.Ballot.Quorum != wire.Joined {
 		r.endRestart()
-	}
-}
-
-// endRestart returns to the usual quorum, so that disks stop counting, once a majority
-// has joined. It gives the rest a moment, as one of them may be the best leader.
-func (r *Replica) endRestart() {
-	joined := r.countVoters(saying(wire.HasJoined))
-	if joined < r.chosen.view.Majority() || (joined < r.countVoters(saying(0)) && r.awake < r.leader.since+restartGrace) {
-		return
-	}
-	if best := r.successor(""); best != nil {
-		r.nominate(best, 1, wire.Joined)
 	}
 }
 
@@ -270,21 +171,6 @@ func (r *Replica) wantedLeader(fit wire.Flags) (_ *peer, rounds uint64) {
 		}
 	}
 	return nil, 0
-}
-
-// restartQuorum returns the quorum with which the voters that are heard can go on
-// although no majority of them has joined, or Joined if they cannot (R14).
-func (r *Replica) restartQuorum() wire.Quorum {
-	view, disks := r.chosen.view, r.countVoters(saying(wire.WholeDisk))
-	switch {
-	case r.awake < max(r.takeover.quorumAt, r.life.started)+restartGrace:
-	case r.isBehind(): // the voters may have changed
-	case disks >= paxos.DisksNeeded(view, wire.Disks):
-		return wire.Disks
-	case r.lead.Ballot.Quorum == wire.Forced && disks >= view.Majority():
-		return wire.Forced
-	}
-	return wire.Joined
 }
 
 // candidates lists the other voters in the order in which they should lead next.

@@ -21,9 +21,6 @@ const (
 	// A peer that is finding a way round a dead link is allowed this much more.
 	detourSlack = 300 * time.Millisecond
 
-	// When a region is lost, each of its nodes is looked for through this many peers.
-	mostRelays = 12
-
 	sharedStrainMemory = 5 * time.Second
 
 	// A peer this far behind is late even if everyone else is too.
@@ -56,55 +53,6 @@ func (r *Replica) watch() {
 		r.watchStrain()
 		r.watchHolders(elapsed)
 		r.watchLeader(elapsed)
-	}
-}
-
-// relays lists the peers that may be asked to pass messages on, voters first.
-func (r *Replica) relays(relays []*peer) []*peer {
-	for _, voters := range [...]bool{true, false} {
-		for _, p := range r.peers {
-			if len(relays) == mostRelays {
-				return relays
-			}
-			if p.member.Voter == voters && !p.silent && p.report.Hears(r.self.Node) {
-				relays = append(relays, p)
-			}
-		}
-	}
-	return relays
-}
-
-// route finds a peer to pass messages on to p, if the direct way is dead or may
-// be (R11). Each side learns from the other's reports whether it is heard.
-func (r *Replica) route(p *peer, relays []*peer) {
-	hears := func(a, b *peer) bool { return a.report.Hears(b.Node) }
-	usable := func(via *peer) bool {
-		return via != nil && via != p && !via.silent && hears(via, r.self) &&
-			(p.silent && hears(via, p) || !p.silent && hears(p, via))
-	}
-	var best *peer
-	if p.silent || !hears(p, r.self) {
-		if usable(r.byName[p.via]) {
-			return
-		}
-		length := func(via *peer) time.Duration { return r.roundTrip(r.self, via) + r.roundTrip(via, p) }
-		for _, via := range relays {
-			if usable(via) && (best == nil || length(via) < length(best)) {
-				best = via
-			}
-		}
-	}
-	var via wire.NodeID
-	if best != nil {
-		via = best.Node
-	}
-	if via == p.via {
-		return
-	}
-	// What was on the old way may be lost, or be overtaken.
-	p.via, p.feed.active = via, false
-	if p.Node == r.lead.Leader.Node {
-		r.origin.rewind(r.awake)
 	}
 }
 

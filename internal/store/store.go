@@ -43,9 +43,6 @@ type Options struct {
 
 const (
 	minMemory = 16 << 20
-
-	// choreInterval is how far the state on disk may trail after a power loss.
-	choreInterval = 500 * time.Millisecond
 )
 
 func (o Options) withDefaults() Options {
@@ -238,41 +235,6 @@ func (s *Store) SaveState(saves []*replica.Save) error {
 	return nil
 }
 
-func (s *Store) runChores() {
-	ticker := time.NewTicker(choreInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case now := <-ticker.C:
-			s.must(s.chores(now))
-		}
-	}
-}
-
-func (s *Store) chores(now time.Time) error {
-	if err := errors.Join(s.offers.expire(now), s.staging.expire(now)); err != nil {
-		return err
-	}
-	state := s.acquireView().state
-	defer state.release()
-	durable, err := state.sync()
-	if err != nil {
-		return err
-	}
-	// A peer that is taking a snapshot will need the log from there on, but one
-	// that never finishes must not fill the disk, and so take this node out as well.
-	const snapshotGrace, reserve = 16, 3
-	if usage, err := s.folder.fs.GetDiskUsage(s.folder.dir); err == nil && usage.AvailBytes < uint64(reserve*s.options.LogRetention) {
-		return s.log.trim(durable, s.options.LogRetention)
-	}
-	if err := s.log.trim(min(durable, s.offers.oldest()), s.options.LogRetention); err != nil {
-		return err
-	}
-	return s.log.trim(durable, snapshotGrace*s.options.LogRetention)
-}
-
 // Stats describes a store at one moment.
 type Stats struct {
 	Entries    int   // in memory
@@ -319,33 +281,4 @@ func (s *Store) release(state *stateDB) error {
 	}
 	s.cache.Unref()
 	return errors.Join(append(errs, s.lock.Close())...)
-}
-
-// Condemn has the next Open treat the data as damaged. It returns the reason, joined
-// with ErrCondemned or with why that could not be noted.
-func (s *Store) Condemn(reason error) error {
-	s.condemning.Lock() // several goroutines may meet the same bad block
-	defer s.condemning.Unlock()
-	return errors.Join(reason, cmp.Or(s.folder.noteDamage(reason), ErrCondemned))
-}
-
-// must stops the node if err is not nil. Damage is noted on the disk first, so
-// that the next start repairs the node instead of meeting it again.
-func (s *Store) must(err error) {
-	if err == nil {
-		return
-	}
-	if pebble.IsCorruptionError(err) || errors.Is(err, errMalformed) {
-		err = s.Condemn(s.folder.damaged(err))
-	} else {
-		err = s.failure(err)
-	}
-	if s.options.Fatal != nil {
-		s.options.Fatal(err)
-	}
-	panic(err)
-}
-
-func (s *Store) failure(err error) error {
-	return fmt.Errorf("storage in %s failed (check the disk and its free space, then start the node again): %w", s.folder.dir, err)
 }

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// Each of the two databases may be flushing and compacting at once.
+	spareThreads = 4
+
+	// They do much of that once this many bytes are saved in a widenInterval.
+	busyDisk      = 256 << 10
+	widenInterval = 250 * time.Millisecond
+	widenFor      = 10 * time.Second
+)
+
+// widen keeps the store from starving the protocol on a small machine.
+//
+// Go cannot preempt the assembly in which a compaction spends most of its time, so a
+// few of them can keep every thread for a second. The kernel can, so while there is much
+// to save Go gets more threads than there are cores. At other times those would only
+// make reads dearer.
+func widen(ctx context.Context, saved *atomic.Int64) {
+	cores := runtime.GOMAXPROCS(0)
+	if cores > 2*spareThreads {
+		return
+	}
+	var until time.Time
+	for last := saved.Load(); ctx.Err() == nil; time.Sleep(widenInterval) {
+		now, threads := saved.Load(), cores
+		if now-last > busyDisk {
+			until = time.Now().Add(widenFor)
+		}
+		if last = now; time.Now().Before(until) {
+			threads += spareThreads
+		}
+		runtime.GOMAXPROCS(threads)
+	}
+}

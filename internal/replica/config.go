@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/perchdb/perch/internal/gate"
+	"github.com/perchdb/perch/internal/planner"
+	"github.com/perchdb/perch/internal/sample"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// Config is what a replica is made of.
+type Config struct {
+	Self wire.Peer
+
+	// MaxClockOffset is the operator's promise about any two wall clocks. With
+	// zero, no write is stamped and no wall clock is trusted (R9).
+	MaxClockOffset time.Duration
+
+	// WriteBudget is the write latency beyond which the planner tries harder.
+	WriteBudget time.Duration
+
+	// Reads is where the read path leaves its samples for the planner.
+	Reads *sample.Reads
+
+	// DiskBehind, if set, says that the host has no room for more saves. DiskLags
+	// says so earlier, when only clients' writes should be refused.
+	DiskBehind, DiskLags func() bool
+
+	// DiskFilling, if set, says that it is heading that way. Peers are only told.
+	DiskFilling func() bool
+
+	Clock   func() wire.Time
+	CPUTime func() time.Duration // used by the process; nil counts as none
+	Gate    *gate.Gate
+	Machine Machine
+	Archive Archive
+	Hints   Hints // may be nil
+	Log     *slog.Logger
+	Tuning  Tuning
+}
+
+// Tuning lets tests and experiments set what a node otherwise works out for
+// itself. No value here can make an answer wrong.
+type Tuning struct {
+	// Patience is how overdue the leader may be before it is suspected.
+	Patience time.Duration
+
+	// LeaseMargin is how much longer than its round trip a grant lasts.
+	LeaseMargin time.Duration
+
+	// Lenient turns R10 off: voters grant to any member that asks.
+	Lenient bool
+
+	// KeepEntries and KeepBytes bound the saved entries that stay in memory for peers
+	// that lag.
+	KeepEntries, KeepBytes int
+
+	// FlightBytes bounds this node's own unreleased writes.
+	FlightBytes int
+
+	// Planner is how readily the roster is changed.
+	Planner planner.Policy
+}

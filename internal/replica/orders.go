@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/perchdb/perch/internal/roster"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// ChangeRoster puts a roster change through the log.
+func (r *Replica) ChangeRoster(c wire.RosterChange, done Done) {
+	for _, name := range c.Responders {
+		if !r.empty() && !slices.ContainsFunc(r.chosen.view.Members, func(m wire.Member) bool { return roster.Names([]string{name}, m) }) {
+			done(nil, fmt.Errorf("%q is neither a node nor a region of this cluster", name))
+			return
+		}
+	}
+	r.propose(wire.Write{Roster: &c}, writeTimeout, done)
+}
+
+// AddMember adds a node as a reader. It can be promoted once it has caught up.
+func (r *Replica) AddMember(m wire.Member, done Done) {
+	m.Voter, m.Incarnation = false, 0
+	r.changeMembers(done, func(members []wire.Member) ([]wire.Member, error) {
+		if _, exists := r.chosen.view.Member(m.Node); exists {
+			return nil, fmt.Errorf("%s is already a member", m.Node)
+		}
+		return append(members, m), nil
+	})
+}
+
+// Promote makes a reader a voter.
+func (r *Replica) Promote(node wire.NodeID, done Done) {
+	r.changeMember(node, done, func(members []wire.Member, i int) ([]wire.Member, error) {
+		switch p := r.byName[node]; {
+		case members[i].Voter:
+			return nil, fmt.Errorf("%s is already a voter", node)
+		case p.silent || !p.is(wire.Witness|wire.Leased):
+			return nil, fmt.Errorf("%w: %s has not caught up yet", ErrTryAgain, node)
+		}
+		members[i].Voter = true
+		return members, nil
+	})
+}
+
+// RemoveMember removes a node, unless the voters left could not go on.
+func (r *Replica) RemoveMember(node wire.NodeID, done Done) {
+	r.changeMember(node, done, func(members []wire.Member, i int) ([]wire.Member, error) {
+		members = slices.Delete(members, i, i+1)
+		running := r.countVoters(func(p *peer) bool { return p.Node != node && p.is(wire.HasJoined) })
+		if voters := len(roster.VotersOf(members)); running <= voters/2 {
+			return nil, fmt.Errorf("without %s, only %d of %d voters would be running", node, running, voters)
+		}
+		return members, nil
+	})
+}
+
+func (r *Replica) changeMember(node wire.NodeID, done Done, change func([]wire.Member, int) ([]wire.Member, error)) {
+	r.changeMembers(done, func(members []wire.Member) ([]wire.Member, error) {
+		i := slices.IndexFunc(members, func(m wire.Member) bool { return m.Node == node })
+		if i < 0 {
+			return nil, fmt.Errorf("%s is not a member", node)
+		}
+		return change(members, i)
+	})
+}
+
+// changeMembers proposes a membership that differs by one node. It names the
+// version that it was made from, so two changes at once cannot both apply (R15).
+func (r *Replica) changeMembers(done Done, change func([]wire.Member) ([]wire.Member, error)) {
+	if err := r.refusal(); err != nil {
+		done(nil, err)
+		return
+	}
+	if r.chosen.view.Version != r.settled.view.Version {
+		done(nil, fmt.Errorf("%w: the last membership change is not released yet", ErrTryAgain))
+		return
+	}
+	members, err := change(slices.Clone(r.chosen.view.Members))
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	r.propose(wire.Write{Members: &wire.MemberChange{Base: r.chosen.view.Version, Members: members}}, writeTimeout, done)
+}

@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/perchdb/perch/internal/release"
+	"github.com/perchdb/perch/internal/roster"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// Found makes an empty node one of the founders of a new cluster. Every founder
+// must get the same arguments.
+func (r *Replica) Found(cluster uint64, members []wire.Member) error {
+	switch {
+	case cluster == 0 || len(roster.VotersOf(members)) == 0:
+		return errors.New("a cluster needs an id and a voter")
+	case cluster == r.cluster:
+		return nil
+	case !r.empty():
+		return errors.New("this node already belongs to a cluster")
+	}
+	r.startFrom(&wire.Checkpoint{Cluster: cluster, Members: members, Roster: roster.Default()})
+	r.disk.whole, r.disk.founded = true, true
+	return nil
+}
+
+// FoundFrom is Found for a cluster that starts with the data of a backup. Every
+// founder must get the same checkpoint, of a cluster that has never existed. It
+// calls install as Restore does.
+func (r *Replica) FoundFrom(c *wire.Checkpoint, install func() error) error {
+	if !r.empty() {
+		return errors.New("this node already belongs to a cluster")
+	}
+	if installed, err := r.Restore(c, install); !installed {
+		return cmp.Or(err, errors.New("this node has been in touch with another cluster"))
+	}
+	r.disk.whole = true
+	return nil
+}
+
+// Restore moves the replica on to a peer's snapshot, unless it has got that far
+// by itself. It calls install to replace the data and the saved checkpoint. No
+// save may be outstanding.
+func (r *Replica) Restore(c *wire.Checkpoint, install func() error) (bool, error) {
+	if !r.empty() && c.Cluster != r.cluster {
+		return false, errors.New("the snapshot is of another cluster")
+	}
+	if c.Slot <= r.log.Chosen() {
+		return false, nil
+	}
+	if c.Ballot.Era < r.lead.Ballot.Era {
+		return false, nil // it may hold what a forced recovery went on without
+	}
+	r.readClock()
+	if r.follow(wire.Lead{Ballot: c.Ballot}); r.lead.Ballot.Era != c.Ballot.Era {
+		return false, nil
+	}
+	r.cfg.Gate.Close()
+	if err := install(); err != nil {
+		return false, err
+	}
+	r.cfg.Machine.Reload()
+	r.cfg.Log.Info("installed a snapshot", "slot", c.Slot)
+	r.log.Skip(c.Slot)
+	r.disk.source, r.disk.sequel = "", r.disk.source
+
+	overtaken := r.slots
+	r.startFrom(c)
+	for _, s := range overtaken {
+		r.unmark(s) // only now that the data, or a new mark, stands in for it
+		if s.own != nil {
+			r.origin.finish(s.own, nil, errOvertaken)
+		}
+	}
+	r.origin.skipThrough(r.chosen.sessions[r.self.Incarnation])
+	if r.leader != nil {
+		r.startLeading() // its accounts were of the old log
+	}
+	return true, nil
+}
+
+// startFrom sets up everything that follows from a checkpoint and the log beyond
+// it. All through a checkpoint is released, so the data needs no marks; the rest
+// of the log gets them again.
+func (r *Replica) startFrom(c *wire.Checkpoint) {
+	r.cluster = c.Cluster
+	for _, p := range r.peers {
+		if p.cluster != c.Cluster || p.report.Lead.Ballot.Era != r.lead.Ballot.Era { // an empty node listens to anyone
+			p.report = wire.Report{}
+		}
+	}
+	r.chosen, r.settled = newLedger(c), newLedger(c)
+	r.tracker, r.slots = release.NewTracker[*slot](), nil
+	r.disk.mutations, r.disk.issued, r.disk.saved = nil, c.Slot, c.Slot
+	for number := c.Slot + 1; number <= r.log.Highest(); number++ {
+		e := r.log.At(number)
+		s := r.parse(e.Command)
+		s.number = number
+		r.mark(e, s, false)
+		r.slots = append(r.slots, s)
+	}
+	r.viewChanged()
+}
+
+// findSnapshot names the nearest peer that has what this node lacks, if the log
+// cannot supply it.
+func (r *Replica) findSnapshot() {
+	if !r.empty() && r.life.needsSnapshot <= r.log.Received() {
+		return
+	}
+	offers := func(p *peer) bool { return p.via == "" && p.report.Released > r.log.Received() }
+	// A broken transfer can go on only from the same peer, even if another now seems nearer.
+	source := r.byName[r.disk.source]
+	if source == nil || source.silent || !offers(source) {
+		source = r.nearest(offers)
+	}
+	if source != nil {
+		r.disk.source, r.out.Snapshot = source.Node, source.Node
+	}
+}

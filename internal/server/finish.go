@@ -1,0 +1,111 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/perchdb/perch/internal/gate"
+	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/replica"
+)
+
+// done is a replica.Done.
+func (p *pending) done(reply []byte, err error) {
+	p.reply, p.failure = reply, err
+	p.conn.mail.post(p)
+}
+
+// finish is the finisher's goroutine.
+func (c *conn) finish() {
+	var done []*pending
+	for range c.mail.wake {
+		c.mu.Lock()
+		c.begin()
+		done = c.mail.collect(done)
+		for _, p := range done {
+			c.accept(p)
+		}
+		c.advance()
+		c.flush()
+		c.roomy.Signal()
+		c.mu.Unlock()
+	}
+}
+
+func (c *conn) accept(p *pending) {
+	if p.fetch {
+		c.resume(p)
+		return
+	}
+	if p.finished = true; p.is(kv.Watch) {
+		p.noteWatched()
+	}
+	if p.tagged {
+		c.sendReply(p)
+		c.discard(p)
+	} else if p.failure != nil && !errors.Is(p.failure, errBehindFailure) && (!p.is(kv.Write) || errors.Is(p.failure, replica.ErrUnknown)) {
+		c.doomed = len(c.queue) - c.started
+	}
+}
+
+func (c *conn) sendReply(p *pending) {
+	c.count(p)
+	c.beginReply(&p.request)
+	switch {
+	case p.err != nil:
+		c.fail(p.err)
+	case !p.is(kv.Write) && errors.Is(p.failure, replica.ErrUnknown):
+		c.fail(errReadTimedOut)
+	case p.failure != nil:
+		c.fail(fmt.Errorf("%s %w", p.failureCode(), p.failure))
+	case p.query != nil:
+		for more := true; more && !c.dead; {
+			c.build(func(*builder) { c.out, more = p.query.Page(c.out, c.version, c.server.options.State) })
+		}
+	case len(p.reply) > ownRoom:
+		c.build(func(*builder) { c.out = c.version.AppendReply(c.out, p.reply) })
+	case string(p.reply) == "_\r\n" && p.command.IsTransaction():
+		c.out = c.version.AppendNullArray(c.out)
+	default:
+		c.out = c.version.AppendReply(c.out, p.reply)
+	}
+	c.endReply()
+}
+
+// failureCode says UNKNOWN of any write that is not known to have had no effect.
+func (p *pending) failureCode() string {
+	switch {
+	case !p.is(kv.Write):
+		return "NOLEASE"
+	case errors.Is(p.failure, replica.ErrTryAgain):
+		return "TRYAGAIN"
+	case errors.Is(p.failure, replica.ErrLoading):
+		return "LOADING"
+	default:
+		return "UNKNOWN"
+	}
+}
+
+func (c *conn) count(p *pending) {
+	switch took := c.now().Mono - p.arrived; {
+	case p.failure != nil: // a quick refusal is not a quick answer
+	case p.is(kv.Write):
+		c.server.writeTimes.add(took, 1)
+	default:
+		c.server.readTimes.add(took, len(p.keys))
+	}
+	switch keys := uint64(len(p.keys)); {
+	case p.is(kv.Write) && p.failure == nil:
+		c.counters.writes.Add(1)
+	case p.is(kv.Write) && p.failureCode() == "UNKNOWN":
+		c.counters.writesUnknown.Add(1)
+	case p.is(kv.Write):
+		c.counters.writesRefused.Add(1)
+	case p.failure != nil:
+		c.counters.refused.Add(keys)
+	case p.verdict == gate.Held:
+		c.counters.held.Add(keys)
+	default:
+		c.counters.forwarded.Add(keys)
+	}
+}

@@ -1,0 +1,46 @@
+package store
+
+import (
+	"errors"
+	"time"
+)
+
+const (
+	// choreInterval is how far the state on disk may trail after a power loss.
+	choreInterval = 500 * time.Millisecond
+)
+
+func (s *Store) runChores() {
+	ticker := time.NewTicker(choreInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case now := <-ticker.C:
+			s.must(s.chores(now))
+		}
+	}
+}
+
+func (s *Store) chores(now time.Time) error {
+	if err := errors.Join(s.offers.expire(now), s.staging.expire(now)); err != nil {
+		return err
+	}
+	state := s.acquireView().state
+	defer state.release()
+	durable, err := state.sync()
+	if err != nil {
+		return err
+	}
+	// A peer that is taking a snapshot will need the log from there on, but one
+	// that never finishes must not fill the disk, and so take this node out as well.
+	const snapshotGrace, reserve = 16, 3
+	if usage, err := s.folder.fs.GetDiskUsage(s.folder.dir); err == nil && usage.AvailBytes < uint64(reserve*s.options.LogRetention) {
+		return s.log.trim(durable, s.options.LogRetention)
+	}
+	if err := s.log.trim(min(durable, s.offers.oldest()), s.options.LogRetention); err != nil {
+		return err
+	}
+	return s.log.trim(durable, snapshotGrace*s.options.LogRetention)
+}
