@@ -8,7 +8,7 @@ as written. The machine was shared and busy (nine cores of 32, at a load of 35 t
 | what a newcomer met | what we did |
 |---|---|
 | **`perch recover` refused to recover.** Of three voters, two were killed and one of those started again, and the survivor was the leader. `perch status` said "see `perch recover`", and that said "there is nothing to recover". | The restarted voter follows the old leader but cannot join, and was counted toward a majority all the same. Now only joined voters count. The one test had killed all three. `TestRecoverWhenTheLeaderSurvived` fails without the change. |
-| `go test ./...` failed in `TestTheLogAgreesWithAMap`. | Two changes had crossed: a store now refuses a log without a first checkpoint, and that test saved none. |
+| `go test ./...` failed in `TestTheLogAgreesWithAMap`. | Two changes had crossed: a store now refuses a log without a first checkpoint, and that test saved none. It does now. |
 | `go run ./cmd/perch dev` suggested `perch status`, which is "command not found". The README also went over to `perch` without a word. | The hints now begin as the command did, and the README says how to install it. |
 | `perch status` said only `required flag(s) "config" not set`. | It names the file that `perch dev` writes. |
 | The operator's guide built `./perch` and then ran `perch`. It did not say which files go to which machine, what to run without systemd, or what a voter is. | It does now. |
@@ -34,6 +34,8 @@ as written. The machine was shared and busy (nine cores of 32, at a load of 35 t
 | replacing a node with an empty folder, and under a new name | Ready within 6 s; `member add` returns after 2 s. |
 | `perch certs --renew`; replacing the authority in three rounds | All three nodes are ready after each of the nine restarts. |
 | `perch backup`, `backup check`, `backup --salvage`, `perch restore` | The new cluster has the data, at the same position and hash. |
+| `.ci/run`, less the one failing test above | It passes, in 15 minutes. |
+| the model's command in `spec/README.md` | It shows the flaw's trail. Git now ignores the files that it leaves. |
 | the four fuzzers, for 3 s each; `TestSeeds` with 50 seeds | They pass. |
 
 ## Not tried
@@ -42,7 +44,7 @@ as written. The machine was shared and busy (nine cores of 32, at a load of 35 t
   `systemctl enable` makes its link. We ran its command line by hand, so its sandbox settings are untested.
 - All nodes were on one machine. No Prometheus server scraped them.
 - The `sysctl` line of the import guide, which would have changed a shared machine.
-- The long runs: `perch verify --duration 1h`, 100,000 seeds, the comparison with etcd and Redis, and `.ci/run`.
+- The long runs: `perch verify --duration 1h`, 100,000 seeds, and those of [performance.md](../docs/performance.md).
 
 ## Left as it is
 

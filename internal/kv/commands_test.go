@@ -16,7 +16,7 @@ import (
 // see: time, restarts and limits.
 
 func (n *node) choresAt(wall time.Duration) [][]byte {
-	return n.Chores(wire.Time{Mono: 1, Wall: wall}, n.slot)
+	return n.Chores(wire.Time{Mono: 1, Wall: wall})
 }
 
 func (n *node) applyAll(commands [][]byte) {

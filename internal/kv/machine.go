@@ -122,9 +122,8 @@ func (m *Machine) Parse(command []byte) replica.Op {
 	return unreadable{err: errUnreadable}
 }
 
-// Chores implements replica.Machine. It needs no word of what is settled, having
-// seen Settle.
-func (m *Machine) Chores(now wire.Time, _ wire.Slot) (chores [][]byte) {
+// Chores implements replica.Machine.
+func (m *Machine) Chores(now wire.Time) (chores [][]byte) {
 	m.tokens.sweep(sweptPerChores)
 	m.watches.sweep(m.tokens.settled, sweptPerChores)
 	m.tokenBytes.Store(m.tokens.memory() + m.watches.memory())

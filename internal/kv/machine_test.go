@@ -58,7 +58,7 @@ func (n *node) apply(command []byte) []byte {
 }
 
 func (n *node) chores(now time.Duration) int {
-	chores := n.Chores(wire.Time{Mono: now}, n.slot)
+	chores := n.Chores(wire.Time{Mono: now})
 	for _, chore := range chores {
 		n.apply(chore)
 	}

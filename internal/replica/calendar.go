@@ -8,6 +8,7 @@ import (
 )
 
 const (
+	// calendarGrace is how long the voters' clocks get to agree: see setCalendar.
 	calendarGrace = time.Second
 
 	choreInterval = 250 * time.Millisecond
@@ -43,14 +44,12 @@ func (r *Replica) setCalendar() {
 // Calendar is what commands should take their time from.
 func (r *Replica) Calendar() health.Calendar { return r.calendar }
 
+// doChores has the leader order what the passing of time calls for, such as expiry.
 func (r *Replica) doChores() {
-	if !r.life.chores.due(r.awake, choreInterval) {
+	if !r.life.chores.due(r.awake, choreInterval) || r.calendar == 0 {
 		return
 	}
-	if r.calendar == 0 {
-		return
-	}
-	for _, command := range r.cfg.Machine.Chores(r.calendar.Correct(r.now), r.settled.slot) {
+	for _, command := range r.cfg.Machine.Chores(r.calendar.Correct(r.now)) {
 		if r.leader != nil {
 			r.propose(wire.Write{Command: command}, writeTimeout, func([]byte, error) {})
 		}

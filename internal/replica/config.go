@@ -24,12 +24,10 @@ type Config struct {
 	// Reads is where the read path leaves its samples for the planner.
 	Reads *sample.Reads
 
-	// DiskBehind, if set, says that the host has no room for more saves. DiskLags
-	// says so earlier, when only clients' writes should be refused.
-	DiskBehind, DiskLags func() bool
-
-	// DiskFilling, if set, says that it is heading that way. Peers are only told.
-	DiskFilling func() bool
+	// The host's disk may fall behind by three degrees. Each function may be nil.
+	DiskFilling func() bool // bulk loads should wait; peers are only told
+	DiskLags    func() bool // clients' writes should be refused
+	DiskBehind  func() bool // there is no room for more saves
 
 	Clock   func() wire.Time
 	CPUTime func() time.Duration // used by the process; nil counts as none

@@ -9,10 +9,10 @@ type Machine interface {
 	// error. The Op may keep the bytes.
 	Parse(command []byte) Op
 
-	// Chores is called a few times a second on every node, with the slot through
-	// which everything is settled. The leader orders the commands that it
-	// returns; they may be lost or repeated. The wall time is that of most voters.
-	Chores(now wire.Time, settled wire.Slot) [][]byte
+	// Chores is called a few times a second on every node. The leader orders the
+	// commands that it returns; they may be lost or repeated. The wall time is that
+	// of most voters.
+	Chores(now wire.Time) [][]byte
 
 	// Reload discards everything, Ops in progress included, and reads the State
 	// again, which a snapshot has just replaced.

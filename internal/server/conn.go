@@ -23,7 +23,8 @@ const flushSize = 32 << 10
 // Its own goroutine, the receiver, reads a packet, answers all that can be
 // answered at once, and writes those replies with one system call. A connection
 // that only makes local reads needs nothing else. Between packets the receiver lends
-// the socket to package poll, and sleeps for as long as a guest can do its work.
+// the socket to package poll, and sleeps for as long as one of that package's workers,
+// a guest, can do its work.
 //
 // A command that has to wait is copied and becomes pending. When it is done the
 // protocol's loop drops it in the mailbox, which is all that the loop ever does
@@ -48,7 +49,7 @@ type conn struct {
 	mu      sync.Mutex
 	roomy   sync.Cond // signalled when pending commands have gone
 	out     []byte    // replies not yet written, in order
-	hurried bool      // a guest is at work
+	hurried bool      // a guest is at work, so nothing may wait
 	version resp.Version
 	name    string
 	reader  localReader
@@ -123,7 +124,7 @@ func (c *conn) serve(n int) bool {
 	c.arrived(n)
 	lastRefused := c.lag.refusing && c.unreadBytes() == 0
 	c.begin()
-	c.endReply() // A guest leaves these two undone.
+	c.endReply() // A guest may not wait, so it may have left this and makeRoom undone.
 	c.makeRoom()
 	for r := c.next(); r != nil; r = c.next() {
 		c.take(r)
@@ -150,9 +151,11 @@ func (c *conn) arrived(bytes int) {
 	c.lag.received += bytes
 }
 
+// isStranger reports whether the client has yet to log in.
 func (c *conn) isStranger() bool { return c.user == nil && c.server.options.Users != nil }
 
-// begin is for whoever has just locked mu, or read the socket.
+// begin forgets the time, which may be older than a new request. It is for whoever has
+// just locked mu, or read the socket.
 func (c *conn) begin() {
 	c.clock = wire.Time{}
 	c.yield()

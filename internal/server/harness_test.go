@@ -168,7 +168,7 @@ func (n *node) carryOut(c call) {
 	op.Order(n.slot)
 	reply := op.Run(true)
 	n.state.Apply(op.Settle(nil))
-	n.machine.Chores(wire.Time{Mono: 1}, n.slot)
+	n.machine.Chores(wire.Time{Mono: 1})
 	c.done(reply, nil)
 }
 

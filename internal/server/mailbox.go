@@ -3,6 +3,8 @@ package server
 import (
 	"errors"
 	"sync"
+
+	"github.com/perchdb/perch/internal/queue"
 )
 
 const (
@@ -21,8 +23,8 @@ var errReplyDropped = errors.New("there is no memory to keep the reply: read rep
 type mailbox struct {
 	budget *budget
 
-	// wake has a value whenever done has any. The receiver makes and closes it.
-	wake chan struct{}
+	// wake is rung whenever done grows. The receiver makes and closes it.
+	wake queue.Bell
 
 	mu         sync.Mutex
 	done       []*pending
@@ -35,7 +37,7 @@ func (m *mailbox) open() bool {
 	if m.wake != nil {
 		return false
 	}
-	m.wake = make(chan struct{}, 1)
+	m.wake = queue.NewBell()
 	return true
 }
 
@@ -55,10 +57,7 @@ func (m *mailbox) post(p *pending) {
 		}
 	}
 	m.done = append(m.done, p)
-	select {
-	case m.wake <- struct{}{}:
-	default:
-	}
+	m.wake.Ring()
 }
 
 // collect returns the finished commands, in exchange for its last result.

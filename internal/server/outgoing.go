@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/poll"
+	"github.com/perchdb/perch/internal/queue"
 )
 
 const (
@@ -32,8 +33,8 @@ type outgoing struct {
 	limit  int
 	budget *budget
 
-	door  sync.Mutex    // held by the one reply that is looking for room
-	freed chan struct{} // has a value if a parcel has gone since that one looked
+	door  sync.Mutex // held by the one reply that is looking for room
+	freed queue.Bell // rung when a parcel has gone
 
 	mu      sync.Mutex
 	bytes   int
@@ -116,10 +117,7 @@ func (o *outgoing) deliver(p *parcel) error {
 	o.parcels.Remove(p.place)
 	o.bytes -= p.bytes
 	o.budget.add(-p.bytes)
-	select {
-	case o.freed <- struct{}{}:
-	default:
-	}
+	o.freed.Ring()
 	return err
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/perchdb/perch/internal/access"
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/queue"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/sample"
 	"github.com/perchdb/perch/internal/wire"
@@ -145,7 +146,7 @@ func New(o Options) *Server {
 	s := &Server{options: o, started: o.Backend.Now(), conns: map[*conn]struct{}{}, buffered: &budget{limit: cmp.Or(o.MaxBuffered, 256<<20)}}
 	s.longScans = make(chan struct{}, maxLongScans)
 	s.scanSteps = make(chan struct{}, maxScanSteps)
-	s.outgoing = outgoing{limit: int(s.buffered.limit+1) / 2, budget: s.buffered, freed: make(chan struct{}, 1)}
+	s.outgoing = outgoing{limit: int(s.buffered.limit+1) / 2, budget: s.buffered, freed: queue.NewBell()}
 	s.building, s.builders.New = make(chan struct{}, max(o.MaxBuilders, 1)), s.newBuilder
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.abandoned, s.abandon = context.WithCancel(context.Background())

@@ -1,6 +1,10 @@
 package store
 
-import "time"
+import (
+	"time"
+
+	"github.com/perchdb/perch/internal/clock"
+)
 
 // Behind says that the disk is not keeping up with the write buffers. Saves do not wait
 // yet, but soon will at this rate, and then for seconds at a time.
@@ -8,7 +12,7 @@ func (s *Store) Behind() bool { return s.behind.Load() }
 
 func (s *Store) watchBuffers() {
 	const interval = 100 * time.Millisecond
-	for batches := uint64(0); sleep(s.ctx, interval); {
+	for batches := uint64(0); clock.Sleep(s.ctx, interval); {
 		if last := s.log.last.Load(); last != batches || s.behind.Load() {
 			batches = last
 			s.behind.Store(s.buffersAreFilling())

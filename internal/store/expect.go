@@ -22,7 +22,7 @@ type expectedKey struct {
 // Expect implements replica.Hints. It never waits: a key that is not loaded in time is
 // read by whoever needs it.
 func (s *Store) Expect(keys [][]byte, hashes []uint64) {
-	if v := s.view.Load(); v.warm.Load() && !v.table.Evicted() {
+	if v := s.view.Load(); v.complete() {
 		return
 	}
 	for i, key := range keys {

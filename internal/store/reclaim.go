@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/perchdb/perch/internal/clock"
 	"github.com/perchdb/perch/internal/replica"
 )
 
@@ -49,7 +50,7 @@ func (g *garbage) take(bytes int64) (before map[byte][]byte) {
 
 // reclaim has a goroutine of its own, as it may wait behind other compactions.
 func (s *Store) reclaim() {
-	for sleep(s.ctx, choreInterval) {
+	for clock.Sleep(s.ctx, choreInterval) {
 		if err := s.reclaimOnce(); s.ctx.Err() == nil {
 			s.must(err)
 		}

@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perchdb/perch/internal/clock"
 )
 
 const (
@@ -39,7 +41,7 @@ func (s *Store) scrub() {
 			}
 		}
 		s.scrubs.Add(1)
-		if !sleep(s.ctx, scrubRest) {
+		if !clock.Sleep(s.ctx, scrubRest) {
 			return
 		}
 	}
@@ -92,7 +94,7 @@ type pacedFile struct {
 func (f *pacedFile) ReadAt(p []byte, offset int64) (int, error) {
 	const worthSleeping = 10 * time.Millisecond
 	if f.owed += time.Duration(len(p)) * time.Second / scrubRate; f.owed >= worthSleeping {
-		if !sleep(f.ctx, f.owed) {
+		if !clock.Sleep(f.ctx, f.owed) {
 			return 0, f.ctx.Err()
 		}
 		f.owed = 0
@@ -101,11 +103,3 @@ func (f *pacedFile) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 // sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

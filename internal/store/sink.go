@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/perchdb/perch/internal/clock"
 )
 
 // sink moves each newly flushed file that overlaps no other out of the first level.
@@ -27,7 +29,7 @@ func (s *Store) sink() {
 		}
 		// Small write buffers make many flushes, and many files to look through after each.
 		const restFactor = 20
-		sleep(s.ctx, restFactor*looked)
+		clock.Sleep(s.ctx, restFactor*looked)
 	}
 }
 

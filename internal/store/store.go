@@ -252,7 +252,7 @@ func (s *Store) Stats() Stats {
 		Entries:    v.table.Len(),
 		TableBytes: v.table.Bytes(),
 		DiskBytes:  int64(s.log.db.Metrics().DiskSpaceUsage() + v.state.db.Metrics().DiskSpaceUsage()),
-		Complete:   v.warm.Load() && !v.table.Evicted(),
+		Complete:   v.complete(),
 		Scrubs:     s.scrubs.Load(),
 	}
 }

@@ -29,6 +29,9 @@ type view struct {
 	cleared wire.Slot // of the Clear that made this view, if one did
 }
 
+// complete reports whether all data is in the table, so that no read needs the disk.
+func (v *view) complete() bool { return v.warm.Load() && !v.table.Evicted() }
+
 // maxRetiring bounds the tables that are yet to be closed. Each holds address space
 // for twice the memory, and a client can ask for thousands of Clears at once.
 const maxRetiring = 8
@@ -110,7 +113,7 @@ func (s *Store) Prefetch(keys [][]byte, hashes []uint64) { s.view.Load().table.P
 // InMemory reports whether a Get of each key would, just now, need no disk.
 func (s *Store) InMemory(keys [][]byte, hashes []uint64) bool {
 	v := s.view.Load()
-	if v.warm.Load() && !v.table.Evicted() {
+	if v.complete() {
 		return true
 	}
 	for i, key := range keys {

@@ -9,8 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
+	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/replica"
 )
 
@@ -87,7 +86,7 @@ func (v *view) loadBatch(from, to []byte) (next []byte, err error) {
 			next = bytes.Clone(stateKey)
 			return false
 		}
-		if key := stateKey[1:]; !v.table.Fill(ticket, xxh3.Hash(key), key, value) {
+		if key := stateKey[1:]; !v.table.Fill(ticket, gate.Hash(key), key, value) {
 			refused = append(refused, bytes.Clone(key))
 		}
 		return true
@@ -102,7 +101,7 @@ func (v *view) loadKey(key []byte) error {
 	for !v.table.Evicted() {
 		ticket := v.table.Ticket()
 		value, found, err := v.state.get([]byte{}, key, math.MaxInt)
-		if err != nil || !found || v.table.Fill(ticket, xxh3.Hash(key), key, value) {
+		if err != nil || !found || v.table.Fill(ticket, gate.Hash(key), key, value) {
 			return err
 		}
 	}
