@@ -43,7 +43,7 @@ as written. The machine was shared and busy (nine cores of 32, at a load of 35 t
 - **The unit has never run under systemd**, which this machine does not boot with. `systemd-analyze verify` finds nothing wrong and
   `systemctl enable` makes its link. We ran its command line by hand, so its sandbox settings are untested.
 - All nodes were on one machine. No Prometheus server scraped them.
-- The `sysctl` line of the import guide, which would have changed a shared machine.
+- The `sysctl` lines of the guides, which would have changed a shared machine.
 - The long runs: `perch verify --duration 1h`, 100,000 seeds, and those of [performance.md](../docs/performance.md).
 
 ## Left as it is
