@@ -47,6 +47,9 @@ Three real processes behind proxies of 16 Mbit/s, with 4 MiB each, took no write
 
 That is still two or three times what the links need. The cure for the rest is not to suspect a leader for the network's queue, which nodes cannot yet tell apart from its own.
 
+The pacing had a fault of its own. If the log's lane lost everything for a minute while each voter held 2 MiB unchosen, writes resumed 30 s after it was mended:
+patience had grown, and the lost promise was not due again. Now the ballot's owner returns a probe that arrives with no promise ahead of it, and the promise is repeated at once.
+
 ## Handing over within a ballot
 A planned change (SIGTERM, `perch leader move`, a better place) could use a new ballot. On paper that costs a write up to a round trip: every node's
 *received* falls back, and the slots in flight are proposed again. Instead the leader names a successor for the slots after its last, in the

@@ -206,13 +206,13 @@ func unpackProbe(p *pb.Probe) wire.Probe {
 }
 
 func packEcho(e *wire.Echo) *pb.Echo {
-	return &pb.Echo{Lead: packLead(e.Lead), Origin: uint64(e.Origin), Probe: packProbe(e.Probe), Ordered: e.Ordered}
+	return &pb.Echo{Lead: packLead(e.Lead), Origin: uint64(e.Origin), Probe: packProbe(e.Probe), Ordered: e.Ordered, Unpromised: e.Unpromised}
 }
 
 func unpackEcho(p *pb.Echo) *wire.Echo {
 	return &wire.Echo{
 		Lead: unpackLead(p.Lead), Origin: wire.Incarnation(p.Origin),
-		Probe: unpackProbe(p.Probe), Ordered: p.Ordered,
+		Probe: unpackProbe(p.Probe), Ordered: p.Ordered, Unpromised: p.Unpromised,
 	}
 }
 

@@ -30,6 +30,11 @@ func (r *Recovery) Add(from wire.Peer, p *wire.Promise) {
 	r.promises = append(r.promises, promise{from, p})
 }
 
+// Has reports whether a node's promise tells of the slots after chosen.
+func (r *Recovery) Has(from wire.Peer, chosen wire.Slot) bool {
+	return slices.ContainsFunc(r.promises, func(p promise) bool { return p.from == from && p.speaksThrough() > chosen })
+}
+
 // Tail returns what the owner must propose after chosen, the last slot that it
 // knows to be chosen, given the view as of that slot. If the tail is complete,
 // the slots after it are free. If not, the promises go no further yet: the owner

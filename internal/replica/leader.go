@@ -81,6 +81,7 @@ func (r *Replica) onSubmit(from *peer, s *wire.Submit) {
 	default:
 		// The origin may have heard of this node's turn before this node has.
 		r.takeover.keepEarly(from, s)
+		r.missPromise(from, s.Probe)
 	}
 }
 

@@ -145,6 +145,10 @@ func (r *Replica) onEcho(e *wire.Echo) {
 	if e.Origin != r.self.Incarnation || e.Lead.Compare(r.lead) != 0 {
 		return
 	}
+	if e.Unpromised {
+		r.takeover.unpromised(e.Probe.At)
+		return
+	}
 	r.takeover.progress(e.Probe.At)
 	if o := &r.origin; e.Ordered < e.Probe.Sent && e.Probe.At > o.rewoundAt {
 		o.rewind(r.awake)

@@ -14,8 +14,8 @@ const (
 	// A promise carries about this much of the tail at a time.
 	promiseBytes = 16 << 20
 
-	// Repeats of a promise take no more than this many bytes a second. The first is
-	// more often slow than lost.
+	// Repeats of a promise take no more than this many bytes a second, unless it is
+	// known to be lost. The first is more often slow.
 	repeatRate = 64 << 10
 )
 
@@ -44,9 +44,10 @@ type takeover struct {
 	slowStart      time.Duration // see allowSlowStart
 	slowStartUntil time.Duration
 
-	repeatAt time.Duration // when this node's promise is next sent
-	nextPage wire.Slot     // where it ended, if there was more
-	recovery paxos.Recovery
+	promisedAt time.Duration // when this node's promise was last sent
+	repeatAt   time.Duration // when it is next
+	nextPage   wire.Slot     // where it ended, if there was more
+	recovery   paxos.Recovery
 
 	// early is what was submitted to this node in the belief that it leads.
 	early      []earlySubmit
@@ -221,7 +222,7 @@ func (r *Replica) promise() {
 	}
 	p := &wire.Promise{Ballot: r.lead.Ballot, Flags: r.flags() & wire.WholeDisk, After: after}
 	p.Entries = r.log.Slice(after, r.log.Highest(), promiseBytes)
-	t.repeatAt, t.nextPage = r.awake+r.roundTrip(r.self, owner)+2*beat, 0
+	t.promisedAt, t.repeatAt, t.nextPage = r.awake, r.awake+r.roundTrip(r.self, owner)+2*beat, 0
 	for i := range p.Entries {
 		t.repeatAt += time.Duration(p.Entries[i].Size()) * time.Second / repeatRate
 	}
@@ -229,6 +230,26 @@ func (r *Replica) promise() {
 		p.More, t.nextPage = true, end
 	}
 	r.send(owner, p)
+}
+
+// missPromise returns a probe that has reached a ballot's owner without a promise. A long
+// one shares the probe's lane, so this tells one that is lost from one that is slow.
+func (r *Replica) missPromise(from *peer, probe *wire.Probe) {
+	t := &r.takeover
+	if probe == nil || r.lead.Leader != r.self.Peer || r.lead.Turn > 0 {
+		return
+	}
+	// An ordinary takeover is over by then, and its first probes are ahead of the promises.
+	if r.awake > t.ballotAt+2*r.farthest()+beat && !t.recovery.Has(from.Peer, r.log.Chosen()) {
+		r.send(from, &wire.Echo{Lead: r.lead, Origin: from.Incarnation, Probe: *probe, Unpromised: true})
+	}
+}
+
+// unpromised has the promise repeated at once, if the probe was sent behind it.
+func (t *takeover) unpromised(probeAt time.Duration) {
+	if probeAt > t.promisedAt {
+		t.repeatAt = 0
+	}
 }
 
 func (r *Replica) onPromise(from *peer, p *wire.Promise) {

@@ -49,3 +49,33 @@ func TestBurstOnNarrowLinksPasses(t *testing.T) {
 		})
 	}
 }
+
+// While the log's lane carries nothing, ballots fail and patience grows. A promise that
+// is lost meanwhile may be long, and so not due to be repeated for long either.
+func TestWritesResumeSoonAfterALongPromiseWasLost(t *testing.T) {
+	value := strings.Repeat("v", 64<<10)
+	for _, outage := range []time.Duration{time.Minute, 2 * time.Minute} {
+		t.Run(outage.String(), func(t *testing.T) {
+			scenario(t, Options{Voters: 3, RoundTrip: 100 * ms}, func(w *World) {
+				leader, others := w.cast()
+				setSyncTime := func(d time.Duration) {
+					for _, n := range w.Nodes() {
+						n.SyncTime = d
+					}
+				}
+				setSyncTime(time.Second) // so the burst reaches all, and is not chosen in this ballot
+				for i := range 32 {
+					leader.send("SET", fmt.Sprint(i), value)
+				}
+				w.Run(100 * ms)
+				setSyncTime(ms)
+				mend := w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) { return m.Body.Lane() == wire.LogLane, 0 })
+				w.Run(outage)
+				mend()
+				mended := w.Now()
+				others[0].set("k", "v")
+				w.atMost("the wait for a write", w.Now()-mended, time.Second)
+			})
+		})
+	}
+}

@@ -208,6 +208,10 @@ type Echo struct {
 	Origin  Incarnation
 	Probe   Probe
 	Ordered uint64 // the origin's last Seq in the leader's log
+
+	// Unpromised says instead that the sender does not lead yet, and that the probe
+	// has reached it with no promise of the origin's ahead of it.
+	Unpromised bool
 }
 
 // Query forwards a read to a responder.

@@ -1974,6 +1974,7 @@ type Echo struct {
 	Origin        uint64                 `protobuf:"fixed64,2,opt,name=origin,proto3" json:"origin,omitempty"`
 	Probe         *Probe                 `protobuf:"bytes,3,opt,name=probe,proto3" json:"probe,omitempty"`
 	Ordered       uint64                 `protobuf:"varint,4,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	Unpromised    bool                   `protobuf:"varint,5,opt,name=unpromised,proto3" json:"unpromised,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2034,6 +2035,13 @@ func (x *Echo) GetOrdered() uint64 {
 		return x.Ordered
 	}
 	return 0
+}
+
+func (x *Echo) GetUnpromised() bool {
+	if x != nil {
+		return x.Unpromised
+	}
+	return false
 }
 
 type Query struct {
@@ -2429,12 +2437,15 @@ const file_perch_proto_rawDesc = "" +
 	"\x06passed\x18\x03 \x01(\bR\x06passed\"+\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
-	"\x04sent\x18\x02 \x01(\x04R\x04sent\"}\n" +
+	"\x04sent\x18\x02 \x01(\x04R\x04sent\"\x9d\x01\n" +
 	"\x04Echo\x12\x1f\n" +
 	"\x04lead\x18\x01 \x01(\v2\v.perch.LeadR\x04lead\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\x06R\x06origin\x12\"\n" +
 	"\x05probe\x18\x03 \x01(\v2\f.perch.ProbeR\x05probe\x12\x18\n" +
-	"\aordered\x18\x04 \x01(\x04R\aordered\"1\n" +
+	"\aordered\x18\x04 \x01(\x04R\aordered\x12\x1e\n" +
+	"\n" +
+	"unpromised\x18\x05 \x01(\bR\n" +
+	"unpromised\"1\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\"^\n" +

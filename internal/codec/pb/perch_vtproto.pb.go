@@ -1888,6 +1888,16 @@ func (m *Echo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unpromised {
+		i--
+		if m.Unpromised {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Ordered != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ordered))
 		i--
@@ -2947,6 +2957,9 @@ func (m *Echo) SizeVT() (n int) {
 	}
 	if m.Ordered != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ordered))
+	}
+	if m.Unpromised {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7505,6 +7518,26 @@ func (m *Echo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unpromised", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unpromised = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

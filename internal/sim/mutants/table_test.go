@@ -317,6 +317,9 @@ var table = []mutant{
 	{"mended/patience_outlasts_a_queue", "sim.TestBurstOnNarrowLinksPasses", noProgress, []patch{
 		{"replica.Replica.adopt", `t.progressAt < t.ballotAt+settledBallot`, `r.awake < t.ballotAt+settledBallot`},
 	}},
+	{"mended/lost_promise", "sim.TestWritesResumeSoonAfterALongPromiseWasLost", noProgress, []patch{
+		{"replica.takeover.unpromised", `probeAt > t.promisedAt`, `false`},
+	}},
 	{"mended/joins_pile_up", "sim.TestJoinsDoNotPileUp", unbounded, []patch{
 		{"replica.Replica.orderAll", `r.isNewJoin(w)`, `w.Join != nil`},
 	}},
