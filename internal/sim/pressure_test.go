@@ -111,7 +111,7 @@ func TestALaggingDiskHoldsBackOthersOnlyInAnOverload(t *testing.T) {
 		expect(history.Refused, "while most disks lagged")
 
 		others[0].DiskLags = false
-		w.Run(2 * time.Second)
+		w.Run(1500 * ms)
 		expect(history.Done, "after the others had caught up")
 		stop()
 	})
