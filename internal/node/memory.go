@@ -1,8 +1,11 @@
 package node
 
 import (
+	"context"
 	"os"
 	"runtime/debug"
+	"runtime/metrics"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -13,6 +16,10 @@ const MinMemory = 128 << 20
 // hugeHeap is how much of the heap gets huge pages. A smaller heap gets none, as their
 // rounding might take it past its bound.
 const hugeHeap = 1 << 30
+
+// The heap grows by this many percent between collections. So small a heap would
+// otherwise be collected many times a second. For the least, see discountTokens.
+const usualGrowth, leastGrowth = 400, 50
 
 // memory is how many bytes each part of a node may take.
 type memory struct {
@@ -41,8 +48,7 @@ func shareMemory(total int64) memory {
 	}
 	debug.SetMemoryLimit(heap)
 	if os.Getenv("GOGC") == "" {
-		// So small a heap would otherwise be collected many times a second.
-		debug.SetGCPercent(400)
+		debug.SetGCPercent(usualGrowth)
 	}
 	const perConnection = 96 << 10 // its buffers and stacks, when it is busy
 	const perBuilder = 128 << 20   // several times the largest reply
@@ -51,6 +57,34 @@ func shareMemory(total int64) memory {
 		backlog: min(heap/4, 128<<20), log: int(min(heap/16, 64<<20)), flight: int(min(heap/64, 16<<20)),
 		connections: int(min(heap/perConnection, 10_000)), builders: int(max(heap/perBuilder, 1)),
 	}
+}
+
+// discountTokens keeps the heap from growing by five bytes for each byte of ONCE tokens,
+// which cost the collector nothing. Memory that a virtual machine has never used can be
+// so slow to come that the loop falls behind.
+func discountTokens(ctx context.Context, tokenBytes func() int64) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	live, growth := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, usualGrowth
+	for ticks := time.Tick(time.Second); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		metrics.Read(live)
+		if next := heapGrowth(int64(live[0].Value.Uint64()), tokenBytes()); next != growth {
+			growth = next
+			debug.SetGCPercent(growth)
+		}
+	}
+}
+
+// heapGrowth goes in steps, as each change stops the world for a moment.
+func heapGrowth(live, tokens int64) int {
+	steps := int(usualGrowth / leastGrowth * tokens / max(live, 1))
+	return max(usualGrowth-steps*leastGrowth, leastGrowth)
 }
 
 // machineMemory is the size of the machine, or of the container if that is less.

@@ -74,6 +74,8 @@ type node struct {
 	store     *store.Store
 	server    *server.Server
 	admin     *http.Server
+
+	tokenBytes func() int64
 }
 
 // Run runs a node until ctx ends. It then hands over the node's lease and
@@ -145,6 +147,7 @@ func (n *node) assemble(peerPort net.Listener) {
 	machine := kv.NewMachine(n.store)
 	machine.Retention.StreamBytes = cmp.Or(opts.Cluster.LogMaxSize, machine.Retention.StreamBytes)
 	machine.Retention.StreamAge = opts.Cluster.LogMaxAge
+	n.tokenBytes = machine.TokenBytes
 	reads := new(sample.Reads)
 	n.loop = newLoop(n.store, now, opts, n.memory.backlog, replica.New(replica.Config{
 		Self: self, MaxClockOffset: opts.Cluster.MaxClockOffset, Clock: now, CPUTime: cpuTime,
@@ -190,6 +193,7 @@ func (n *node) serve(ctx context.Context, ports *ports) error {
 		return err
 	}
 	go n.turnstile.watch(loopCtx, n.now, goRound)
+	go discountTokens(loopCtx, n.tokenBytes)
 	go widen(loopCtx, &n.disk.volume)
 	go func() { watch("client", n.server.Serve(ports.client)) }()
 	go func() { watch("admin", n.admin.Serve(ports.admin)) }()
