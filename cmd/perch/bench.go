@@ -15,7 +15,6 @@ import (
 
 	"github.com/perchdb/perch/internal/bench"
 	"github.com/perchdb/perch/internal/bulk"
-	"github.com/perchdb/perch/internal/config"
 	"github.com/perchdb/perch/internal/devcluster"
 	"github.com/perchdb/perch/internal/geo"
 )
@@ -175,7 +174,7 @@ func (b *benchFlags) measure(ctx context.Context) (benchReport, error) {
 func (b *benchFlags) withCluster(cmd *cobra.Command, use func() error) (err error) {
 	ctx := cmd.Context()
 	if b.config != "" {
-		if b.load.Cluster, err = config.Load(b.config); err != nil {
+		if b.load.Cluster, err = loadCluster(cmd, b.config); err != nil {
 			return err
 		}
 		login, err := logIn(cmd, b.load.Cluster)

@@ -109,7 +109,11 @@ func (r *Replica) findSnapshot() {
 	if !r.empty() && r.life.needsSnapshot <= r.log.Received() {
 		return
 	}
-	offers := func(p *peer) bool { return p.via == "" && p.report.Released > r.log.Received() }
+	offers := func(p *peer) bool {
+		// An empty node knows no regions. The first peer that it hears may be the farthest.
+		_, _, measured := p.link.Best()
+		return p.via == "" && p.report.Released > r.log.Received() && (measured || !r.empty())
+	}
 	// A broken transfer can go on only from the same peer, even if another now seems nearer.
 	source := r.byName[r.disk.source]
 	if source == nil || source.silent || !offers(source) {

@@ -107,6 +107,7 @@ type store struct {
 	syncing bool
 
 	fetching bool
+	source   *Node // of the last snapshot
 	staged   *Disk // a snapshot that has arrived
 }
 
@@ -204,7 +205,7 @@ func (s *store) fetchSnapshot(from *Node) {
 	if s.fetching || !reachable() || from.disk.checkpoint() == nil {
 		return
 	}
-	s.fetching = true
+	s.fetching, s.source = true, from
 	snapshot := from.disk.clone()
 	p.node.logf("fetching snapshot %d from %s", snapshot.checkpointSlot(), from)
 	p.after(w.RoundTrip(p.node, from)+w.scale(time.Millisecond, 500*time.Millisecond), func() {

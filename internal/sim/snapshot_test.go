@@ -124,3 +124,19 @@ func TestVoterCatchesUpFromTheSourceOfItsSnapshot(t *testing.T) {
 		load.Stop()
 	})
 }
+
+func TestAnEmptyNodeTakesItsSnapshotFromNearby(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel", Readers: 5}, func(w *World) {
+		empty, far := w.Node("euw-1"), w.Node("apn-1")
+		empty.Crash()
+		empty.SwapDisk(&Disk{})
+		From(w.Others(far), []*Node{empty}).Cut(Drop) // so that the farthest is heard first
+		w.Run(time.Second)
+		empty.Start()
+		w.After(110*ms, empty.Inbound().Mend)
+		w.Await("a snapshot is installed", 5*time.Second, func() bool { return w.probes["snapshot installed"] > 0 })
+		if source := empty.process.store.source; source.region != empty.region {
+			w.Failf("the snapshot came from %s", source)
+		}
+	})
+}
