@@ -49,3 +49,7 @@ It fails if either database's sync is removed.
 ## What cannot be seen from here
 Damage to the very end of a write-ahead log looks like a torn write, and an old copy of the folder passes every
 checksum. R13 covers both. Damage in a file is found when it is next read, compacted or scrubbed ([guarantees.md](../docs/guarantees.md#disks)).
+
+## A cancelled compaction can panic
+A test crashed once inside Pebble 2.1.7 as a store closed. Cancelling a manual compaction takes it off Pebble's queue but not out of its cache of the next one to run, and an
+assertion then fails. Closing now waits for the one that it has asked for (`Store.compact`). No test forces the race.

@@ -115,7 +115,29 @@ The importer sorts 256 MiB at a time, once, so that no node has to. For 15 milli
 290,000 to 584,000 keys a second, the node's CPU from 216 to 75 s, and its writes from 15.0 to 8.7 GB. Sorting all of the input first would spare the later compactions
 too, but needs the input's size again in temporary files and minutes before the first key. `sort` can do that.
 
+### Why `ONCE` writes were refused
+At 100,000 a second, runs with tokens refused up to 17% of writes, as too many were in flight. We suspected the tokens' memory bound, their index and their records. But the
+bound was far off, no disk had a backlog, and in the worst runs the loops were only 50 to 60% busy. The runs are in [performance.md](../docs/performance.md#writes).
+
+**Refusals went with new memory.** The worst run of each sitting was the first on its machine, whichever version it ran, and clearing memory took twice as long there.
+In a run of 170 s, refusals began when the nodes outgrew the earlier runs, and ended for good when they reached the heap's limit, at 3.6 GB each. Expiry, from 150 s on, brought none.
+We infer that the host is slow to supply pages that its guest has never touched. We could not watch the host.
+
+Tokens made that five times worse than it had to be, as the heap may grow by 400% of what is live. They hold no pointers and cost the collector nothing, so they are now left out of
+that sum, down to a growth of 50% (`node/memory.go`). After 80 s a node has 1.8 GB, not 3.4. The price is about one collection a second, where they had grown rarer as tokens gathered.
+
+Two changes came first, and made a token cheaper without ending the refusals. In 8 s on each of five nodes, in the runs that kept up:
+
+| | before (f739993) | after (65f9090) |
+|---|---|---|
+| looking up and adding tokens: the index is `flat.Map`s, fetched 48 tokens at a time | 0.5 to 0.8 s | 0.3 to 0.4 s |
+| saving the state: one kind of record at a time, as tokens had alternated with stream entries | 3.4 to 4.0 s | 2.6 to 3.3 s |
+
+The index takes about 48 bytes a token, where Go's map was reckoned at 32.
+
+At 25,000 a second for 400 s on one node, both of those versions levelled off at 2.5 GB and refused nothing after the warm-up. In the second, write p99 over 50 s was at most 23 ms, both before
+tokens began to expire and after.
+
 ### Open
-- **`ONCE` at 100,000 writes a second.** The tokens' index is a Go map whose misses are not overlapped: 0.8 µs a write on the loop. Each token is also a record of its own in Pebble.
-  Two runs of three refused writes, up to their end; we did not find what began that.
+- **`ONCE` at 100,000 writes a second** still had 1% refused in 80 s, most of it within 20 s while memory grew. Touching the tokens' memory ahead of need, away from the loop, is the next thing to try.
 - **`PING` p99 is 4 ms** under that load, with the collector running about 2% of the time and most cores idle. We suspect the kernel's placing of woken threads, and have not tested it.
