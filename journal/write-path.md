@@ -136,7 +136,7 @@ Two changes came first, and made a token cheaper without ending the refusals. In
 The index takes about 48 bytes a token, where Go's map was reckoned at 32.
 
 At 25,000 a second for 400 s on one node, both of those versions levelled off at 2.5 GB and refused nothing after the warm-up. In the second, write p99 over 50 s was at most 23 ms, both before
-tokens began to expire and after.
+tokens began to expire and after. With tokens left out of the heap's growth, a run of 310 s levelled off at 1.1 GB.
 
 ### Open
 - **`ONCE` at 100,000 writes a second** still had 1% refused in 80 s, most of it within 20 s while memory grew. Touching the tokens' memory ahead of need, away from the loop, is the next thing to try.
