@@ -10,7 +10,10 @@ import (
 	"time"
 )
 
-const never = time.Duration(math.MaxInt64)
+const (
+	never  = time.Duration(math.MaxInt64)
+	memory = 2 * time.Minute // how long tokens and watches last
+)
 
 // A trial judges a history. Perch publishes its order of writes, so nothing has to be searched for: the trial
 // replays the log on a model, which gives every write its due reply and every key its list of versions, and then asks
@@ -56,7 +59,7 @@ func judge(h *History) *verdict {
 			t.checkBackup(op)
 		case op.Kind == bulk:
 			t.checkImport(op)
-		case op.Due != "" && op.Return-op.Since < 2*time.Minute:
+		case op.Due != "" && op.Return-op.Since < memory:
 			t.expect(remembered, op.Reply == op.Due, "%v, not %s as since %v", op, op.Due, op.Since)
 		}
 	}
@@ -170,6 +173,10 @@ func (t *trial) checkFates() {
 	for _, w := range t.writes {
 		if before := t.ackedBefore(w.earliest); w.position != 0 {
 			t.expect(logInTime, w.position > before, "%v is at %d, but began after %d was acknowledged", w.op, w.position, before)
+		}
+		// A late repeat whose reply was lost may run only once its token has had its time.
+		if w.op.Token != "" && w.op.Due != "" && w.position != 0 {
+			t.expect(remembered, w.position > t.ackedBefore(w.op.Since+memory), "%v ran again, at %d", w.op, w.position)
 		}
 	}
 }

@@ -86,11 +86,16 @@ func newSample() *sample {
 	s.add("alive", read, 300, 310, "GET p:ttl:1", "alive")
 	s.add("gone", read, 3000, 3010, "GET p:ttl:1", "nil")
 	s.Faults = []Fault{
+		{Name: "grow", Start: 4000 * ms, End: 4500 * ms, Stopped: []string{"gone"}},
 		{Name: "pause-leader", Start: 5000 * ms, End: 8000 * ms, Stopped: []string{"b"}},
 		{Name: "pause-member", Start: 5000 * ms, End: 8000 * ms, Stopped: []string{"b"}},
 		{Name: "move-leader", Start: 5000 * ms, End: 8000 * ms},
 		{Name: "cut", Start: 10000 * ms, Cut: 10000 * ms, Healed: 15000 * ms, End: 16000 * ms, Isolated: []string{"a"}}}
 	s.add("resumed", write, 5100, 5900, "SET p:z 8", "OK")
+	s.add("ahead", read, 5100, 7950, "GET p:x", "6").Pipeline = 2
+	s.fail("behind", write, 5100, 7950, "SET p:x 11", "TRYAGAIN").Pipeline = 2
+	dead := s.fail("dead connection", write, 5100, 5101, "SET p:x 12", broken)
+	dead.Node, dead.Idle = "gone", 2000*ms
 	s.fail("cut off", read, 13000, 13010, "GET p:z", "NOLEASE")
 	s.fail("stranded", write, 10100, 13100, "SET p:w 9", "UNKNOWN")
 	second := s.add("shown", follow, 17000, 17010, "XREAD", "")
@@ -130,6 +135,22 @@ var doctorings = []struct {
 	{"a backup beyond its position", backedUp, func(s *sample) { s.ops["backup"].Values[1] = "8" }},
 	{"a slow wait for a member", outlivesAny, func(s *sample) { s.move("resumed", 5100, 6001) }},
 	{"a rough handover", smoothMove, func(s *sample) { s.ops["resumed"].Err = "UNKNOWN" }},
+	{"a slow refusal with nothing ahead of it", smoothMove, func(s *sample) {
+		s.fail("alone", write, 5100, 8000, "SET p:x 10", "TRYAGAIN").Pipeline = 3
+	}},
+	{"a slow refusal behind a quick read", smoothMove, func(s *sample) { s.move("ahead", 5100, 5200) }},
+	{"a node that only drops writes", resumesSoon, func(s *sample) {
+		s.fail("dropped", write, 5100, 5110, "SET p:x 10", broken).Node = "c"
+	}},
+	{"a restarted node that does not resume", resumesSoon, func(s *sample) {
+		s.fail("new connection", write, 5100, 5110, "SET p:x 10", "TRYAGAIN").Node = "gone"
+	}},
+	{"a forgotten token, and a lost reply", remembered, func(s *sample) {
+		s.ops["late repeat"].Err, s.ops["late repeat"].Reply = "UNKNOWN", ""
+		s.add("next", write, 111_000, 111_010, "SET p:x 10", "OK")
+		s.setLog(append(slices.Clone(sampleLog), "SET p:late:1 1", "SET p:x 10")...)
+		s.Logs["a"][13].Token, s.Logs["b"][13].Token = "t", "t"
+	}},
 	{"a far read", readsLocally, func(s *sample) { s.move("local", 19010, 19060) }},
 	{"a fork", oneLog, func(s *sample) { s.Logs["b"][3].Hash = "other" }},
 	{"a short log", oneLog, func(s *sample) { s.Logs["b"] = s.Logs["b"][:5] }},
@@ -204,6 +225,7 @@ func TestASavedRecordIsJudgedBySomeoneElsesTimeline(t *testing.T) {
 	s, folder := newSample(), t.TempDir()
 	s.Began, s.Blind, s.Faults = time.Unix(1000, 0), true, nil
 	s.answer("cut off", "8")
+	s.ops["dead connection"].Node = "b"
 	record, faults := filepath.Join(folder, "record"), filepath.Join(folder, "faults")
 	if err := errors.Join(s.save(record), os.WriteFile(faults, []byte("pause-leader 1005 1008 b\ncut 1010.0 1015.0 a\n"), 0o644)); err != nil {
 		t.Fatal(err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -47,8 +48,15 @@ func (c *cluster) ghost() {
 	old.member = false // so that the operator does not ask it
 	old.process.doomed.Store(true)
 	c.fault.Stopped = append(c.fault.Stopped, old.Name)
-	// The order is refused until the others have a leader, and hear each other.
-	c.must(persist(func() error { return c.operate("member", "remove", old.Name) }))
+	// The order is refused until the others have a leader and hear each other, which takes no more than a lease or two.
+	settled := c.now() + 2*longestLease
+	err := c.operate("member", "remove", old.Name)
+	for err != nil && c.now() < settled {
+		log.Print(err)
+		time.Sleep(100 * time.Millisecond)
+		err = c.operate("member", "remove", old.Name)
+	}
+	c.must(err)
 	fresh.member, fresh.used = true, true
 	c.start(fresh)
 	c.must(c.operate("member", "add", fresh.Name))

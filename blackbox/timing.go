@@ -101,13 +101,18 @@ func (t *trial) measure() {
 	t.measureLocality()
 }
 
-// checkMove allows only the refusal that docs/commands.md gives a write that has waited 2.8 s behind slow reads.
+// checkMove allows only the refusal that docs/commands.md gives a write that has waited 2.8 s for its turn.
 func (t *trial) checkMove(f Fault) {
+	turns := map[int64]time.Duration{} // by pipeline: when its last command so far was answered
 	for _, op := range t.Ops {
-		if op.Kind == write && op.Call > f.Start && op.Call < f.End && !t.disturbed(op.Call-op.Idle, op.Return, op.Node) {
-			queued := op.Pipeline != 0 && op.failedWith("TRYAGAIN") && op.Return-op.Call > 2800*time.Millisecond
-			t.expect(smoothMove, op.answered() || queued, "%v", op)
+		if op.Call <= f.Start || op.Call >= f.End {
+			continue
 		}
+		if op.Kind == write && !t.disturbed(op.Call-op.Idle, op.Return, op.Node) {
+			queued := op.Pipeline != 0 && turns[op.Pipeline]-op.Call > 2800*time.Millisecond
+			t.expect(smoothMove, op.answered() || queued && op.failedWith("TRYAGAIN"), "%v", op)
+		}
+		turns[op.Pipeline] = op.Return
 	}
 }
 
