@@ -126,6 +126,9 @@ With 2,000 connections to each of five nodes, the generator's three cores were o
 400,000 answers, after 450 ms, so it reported 191 and 218% of the peak, and once a recovery in 1.25 s. The crowd now goes to one node, from an
 ordinary load that is answered within a few milliseconds, and a run whose ordinary load is not carried is void.
 
+One crowded node cannot show what five do to each other's leases, so `crowds` keeps that case, for a machine with cores to spare. In one run, with 13 cores for the generator,
+it kept 96% of its peak in 245 MiB, with no lapse or ballot, and was normal after **12.75 s**.
+
 ## Open
 
 - **A crowd of small reads recovers slowly.** The generator parks some 4 GB of requests in its own sockets' buffers. By a profile, a refusal would

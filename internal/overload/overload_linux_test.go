@@ -43,7 +43,7 @@ type scenario struct {
 	rate        float64
 	deaf        int // further connections to each node, which ask for values and never read them
 
-	// The generator cannot serve five crowds: it would be overloaded before the nodes were.
+	// A generator with a few cores cannot serve five crowds: it would be overloaded before the nodes were.
 	oneNode bool
 }
 
@@ -55,6 +55,7 @@ func BenchmarkOverload(b *testing.B) {
 	for _, s := range []scenario{
 		{name: "reads", command: "GET", size: 64, keys: 10_000, connections: 64, rate: 1_500_000},
 		{name: "crowd", command: "GET", size: 64, keys: 10_000, connections: 2000, rate: 20_000, oneNode: true},
+		{name: "crowds", command: "GET", size: 64, keys: 10_000, connections: 2000, rate: 100_000},
 		{name: "writes", command: "SET", size: 64, keys: 1_000_000, connections: 32, rate: 20_000},
 		{name: "large-reads", command: "GET", size: 256 << 10, keys: 100, connections: 32, rate: 2000, deaf: 500},
 		{name: "large-reads-alone", command: "GET", size: 256 << 10, keys: 100, connections: 32, rate: 2000},
