@@ -1,7 +1,7 @@
 # Many nodes
 
 Readers are meant to add read capacity and cost nothing else. Every node reports to every other, though, so something must give.
-All figures are from the simulator: five voters on `kestrel`, readers spread evenly, every node a responder for every key, 2,000
+Until the last section, all figures are from the simulator: five voters on `kestrel`, readers spread evenly, every node a responder for every key, 2,000
 writes a second in all, one seed.
 
     go test ./internal/sim -run ExperimentScale -experiments -v
@@ -69,3 +69,17 @@ Worst of 20 trials, at any node that was not stopped; every read stayed local:
 | another region | 715 | 873 | 835 |
 
 While one reader joined, one was removed and one was restarted, the slowest write took 285 ms.
+
+## On 30 virtual machines
+Commit d5f76b6, on machines of 4 cores in five sites with the `kestrel` delays: six clusters of 5 nodes at once, then two of 15, then one of 30, so each size had the same machines. Two rounds.
+First `perch bench --reads 20000 --writes 2000` ran for 20 s. Then it ran again while each node was pinned to one core and read flat out by `redis-benchmark -c 20 -P 64` on its own machine.
+
+| nodes | million reads a second | of linear | write p99 of each cluster, ms | from the leader to far voters, MB/s | all between regions, MB/s |
+|---|---|---|---|---|---|
+| 5 | 1.68 / 1.80 | | 274 to 298, and **332** / 274 to 288, and **441** | 1.55 | 2.7 / 2.8 |
+| 15 | 4.62 / 4.69 | 0.92 / 0.87 | **307, 350** / 295, **323** | 1.39 | 5.1 / 5.2 |
+| 30 | 8.87 / 8.83 | 0.88 / 0.82 | **331 / 329** | 1.32 | 9.0 / 9.0 |
+
+Reads grow as they should, and the log's bytes do not grow. **Write p99 grew by 18% over the typical cluster of five, where the aim is 10.** A write waits for the slowest responder, and the one cluster
+of five that drew a slow machine was as bad, so we cannot say how much of that is the number of nodes. With every core saturated, over 1% of writes failed in the clusters of 15 and 30.
+An earlier try with the nodes pinned throughout was spoilt by the reading tool, which exits at its first refusal.
