@@ -1,14 +1,58 @@
-# The first run at full load
+# Full load
 
-200 million keys, 2 million reads and 25,000 writes a second, on 15 virtual machines of 8 cores and 32 GiB: a voter and two readers in each
-of five sites, with the `kestrel` delays. A further machine in each site ran the generator. The machines' speeds differ by up to two to one, their
-traffic goes through tunnels that take two thirds of a core, and two of one site are 1 to 4 ms apart. Commit 1f93716 loaded the keys; 7091115 ran the rest.
-Each figure is from **one run**, none longer than three minutes. This is a first look, and not the 15-minute test.
+200 million keys, 2 million reads and 25,000 writes a second, on 15 virtual machines of 8 cores and 32 GiB: a voter and two readers in each of five sites, with the `kestrel` delays.
+A further machine in each site ran the generator. The machines' speeds differ by up to two to one, and their traffic goes through tunnels that take two thirds of a core.
 
     perch bench --config F --keys 200000000 --load-only
-    perch bench --config F --keys 200000000 --skip-load --reads 2000000 --writes 25000 --seed N --regions R --connections 2
+    perch bench --config F --keys 200000000 --skip-load --reads 2000000 --writes 25000 --regions R --connections 2
 
-## Results
+## The second sitting
+Commit a888bf0; the keys were loaded by a2b9414 less a few commits. Nodes had `--memory 29GiB`, and the `tcp_wmem` of [import.md](../docs/import.md) from a minute into the loading. Each figure is from one run.
+**The hosts were busy**: over the long run the servers lost up to 19% of their time to them, and at moments 44%. Every run below is void in some region for a late generator, which in `use` was at times over a second late.
+No answer was wrong in any run. p99 in ms, as `use` / `usw` / `euw` / `sae` / `apn`:
+
+| | reads | `PING` | writes |
+|---|---|---|---|
+| `steady`, 15 minutes: 1.17 billion read requests, none failed | 1,100 / 28.2 / 9.2 / 13.6 / 12.6 | 1,096 / 28.0 / 9.3 / 13.6 / 12.5 | 1,263 / **475 / 414 / 528 / 555** |
+| 40 s without `euw-1`, whose host was worst | 1,191 / 36.7 / 13.3 / 8.8 / 7.8 | 1,191 / 36.0 / 13.3 / 8.7 / 7.9 | 1,353 / 266 / 271 / **306 / 307** |
+| 280 s, while three empty nodes rebuilt | 78 / 37 / 9.1 / 15.1 / 29.5 | 77 / 38 / 9.2 / 15.1 / 29.5 | 252 / 276 / 274 / **319 / 324** |
+| the first 60 s after loading, amid compactions; 0.26% of reads in `euw` refused | 12 / 11 / **193** / 25 / 38 | 12 / 11 / 32 / 25 / 38 | **625 / 672 / 619 / 692 / 578** |
+| `hot`, 25 s | 5,116 / 83 / 55 / 57 / 58 | 5,100 / 49 / 8.2 / 9.6 / 12.7 | 5,304 / 313 / 273 / 296 / 310 |
+| 60% of the reads in `euw`, 25 s | 21 / 36 / 1,154 / 7.0 / 7.2 | 21 / 35 / 1,158 / 7.0 / 7.4 | 186 / 250 / 1,392 / 291 / 291 |
+
+So the load is carried, and in the long run reads cost what a `PING` does. **Write p99 misses its 300 ms.** In the long run `euw-1` lost its lease ten times, and writes waited for it before each; the run without it suggests that this
+was most of the miss. A responder that is late only now and then is readmitted too soon. In the last row one generator could not send 1.2 million reads a second, so **that case is not shown**.
+
+A node took 1.3 to 2.3 cores and 23.1 to 23.9 GiB. The leader sent the other regions 14.5 MB a second in all, and each other node 0.25 to 0.5. There was no ballot.
+
+| a fault at full load, with `--resilient`; worst region | write stall, ms | failed requests | read p99 over `PING`'s |
+|---|---|---|---|
+| the leader paused for 5 s | 777 | none | at most 1.9 ms |
+| a responder paused for 5 s | 713 | none | 0.2 |
+| a reader killed | 700 | none | 0.3 |
+| a region killed | 722 | none | 0.6 |
+
+| | |
+|---|---|
+| loading | 14 min 8 s, with three ballots and up to 20 lapses at a node |
+| a restart of twelve nodes after `kill -9`, until ready | 3.1 to 3.4 s; all data was in memory after 151 to 197 s |
+| an empty reader, until it held a lease | 4 min 32 s and 6 min, under two fifths of the load and then all of it |
+| an empty voter | 12 min 49 s, on the worst host and from the farthest node |
+
+### What it found
+- **The tail and the long stall of the first sitting were TCP's**: see [tcp.md](tcp.md).
+- **The first try at loading took the cluster down.** The links to `apn` and `sae` could not keep up, so those nodes were barred. No write then waited for them, and the loader, which goes by latency, sped up and left
+  them behind for good. They asked for snapshots, whose sources kept the log meanwhile, until one source's disk was full. With the six laggards stopped by us, that was the majority. A loader now waits for any running node that is far behind,
+  and a source keeps no extra log on a nearly full disk.
+- **The empty voter fetched from the farthest node**, which was the first that it heard, with two readers beside it. It now measures first (d1f006d; tested in the simulator only).
+
+### Open
+1. A responder that is often a little late sets the tail of every write. Its probation should grow faster.
+2. When a voter falls behind its link, its readers take the log from the leader too, which triples that link's load.
+3. The minute after an import is bad, as compactions catch up.
+
+## The first sitting
+Commit 1f93716 loaded the keys and 7091115 ran the rest, with BBR between the nodes. No run was longer than three minutes. The hosts were quieter.
 Worst region, in ms.
 
 | | read p99 | `PING` p99 | write p99 | wrong answers |
@@ -28,7 +72,7 @@ minutes of mixed load, and readers sent next to nothing between regions.
 | a restart of all nodes, until ready | 3.2 to 3.9 s; all data was in memory after 122 to 139 s |
 | an empty node, until it held a lease | 104 s and 140 s, without load; a third had to wait for its peer to finish with another |
 
-## What went wrong
+### What went wrong
 **Stale reads under `hot`, because our promise about clocks was false.** We had set `max_clock_offset = "50ms"` without looking. Afterwards we measured
 `apn-3` 68 ms ahead of `apn-1`. R9 permits wrong answers then, but no node had complained, although those two are 1 ms apart and could prove it: a node trusted its
 clock unless a *majority* of voters could prove it wrong, and across an ocean 18 ms cannot be proved. Distrust costs only speed, so it needs no proof. A node now goes by its
@@ -36,11 +80,3 @@ estimate of each voter's clock (`strayFrom`). That is tested in the simulator; t
 
 **Three disks filled up during the loading.** Their state had 23 GB where the others had 17. They stopped cleanly and were rebuilt. The likely cause is trimmed stream records
 waiting for compaction, which are now reclaimed sooner; that too has not been run at this size.
-
-## Open, in the order we would take them
-1. **Write p99 is a round trip over the floor.** We suspect lost packets: the leader made 790 fast retransmissions, and a loss on the way to any one responder holds up every
-   write for a round trip. A second copy of the log by another path would hide that. We have not shown that this is the cause.
-2. **The stall at a takeover is twice that at light load.** We suspect cold TCP windows at the new leader, with a backlog of megabytes, and the leases that stretch under a heavy log.
-3. **A node takes its lease before its table is warm**, and 130,000 reads a second then queue for its disk. With a warm neighbour, it should wait.
-4. **A barred node can stay barred.** In an earlier run `euw` forwarded 38% of its reads, and forwarding seems to be enough work to keep a node late.
-5. Loading changes the leader every 20 s or so.
