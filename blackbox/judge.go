@@ -34,8 +34,9 @@ type trial struct {
 type logged struct {
 	event
 	attempts []*Op
-	position int // 0 if it is not in the log
-	highest  int // the highest position acknowledged no later than this write
+	position int           // 0 if it is not in the log
+	highest  int           // the highest position acknowledged no later than this write
+	ackedAt  time.Duration // unlike latest, which the stream may bring forward
 }
 
 func identity(token string, args []string) string { return token + " " + strings.Join(args, " ") }
@@ -168,7 +169,7 @@ func (t *trial) checkFates() {
 	highest := 0
 	for _, w := range t.acked {
 		highest = max(highest, w.position)
-		w.highest = highest
+		w.highest, w.ackedAt = highest, w.latest
 	}
 	for _, w := range t.writes {
 		if before := t.ackedBefore(w.earliest); w.position != 0 {
@@ -183,7 +184,7 @@ func (t *trial) checkFates() {
 
 // ackedBefore returns the highest position of a write that was acknowledged before a time.
 func (t *trial) ackedBefore(when time.Duration) int {
-	if n := sort.Search(len(t.acked), func(i int) bool { return t.acked[i].latest >= when }); n > 0 {
+	if n := sort.Search(len(t.acked), func(i int) bool { return t.acked[i].ackedAt >= when }); n > 0 {
 		return t.acked[n-1].highest
 	}
 	return 0

@@ -209,6 +209,18 @@ func TestEveryCheckCanFail(t *testing.T) {
 	}
 }
 
+func TestALateAcknowledgementOfAShownWriteMakesNoEndEarly(t *testing.T) {
+	s := newSample()
+	for _, name := range []string{"piped 1", "piped 2", "exec", "roll", "lifetime"} {
+		s.ops[name].Return = 9000 * ms
+	}
+	s.ops["follow"].Entries = s.Logs["a"][:9]
+	s.move("follow", 270, 280)
+	if got := judge(&s.History).tallies[notEarly]; got.failures > 0 {
+		t.Error(got.examples)
+	}
+}
+
 func TestOneChangedByteShowsInALargeValue(t *testing.T) {
 	text := inflate("7~5000")
 	if len(text) != 5000 || deflate(text) != "7~5000" {
