@@ -152,7 +152,11 @@ func (r *Replica) renewFrom(voter *peer, usual time.Duration) {
 	var length time.Duration
 	if r.permit.wanting {
 		measured, _ := r.measured(r.self, voter)
-		length = max(usual, max(measured, r.roundTrip(r.self, voter))+r.leaseMargin()-r.reserveCut())
+		roundTrip, cut := max(measured, r.roundTrip(r.self, voter)), r.reserveCut()
+		if roundTrip > usual-r.leaseMargin()+reserveCut { // clearly beyond the nearest majority
+			usual = 0
+		}
+		length = max(usual, roundTrip+r.leaseMargin()-cut)
 	}
 	r.send(voter, r.holder.Request(r.now.Mono, length))
 }

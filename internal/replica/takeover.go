@@ -109,6 +109,8 @@ func (r *Replica) adopt(lead wire.Lead) {
 	// A restart takes a few ballots however patient its voters are.
 	if r.isVoter() && t.progressAt < t.ballotAt+settledBallot && r.lead.Ballot.Quorum == lead.Ballot.Quorum && r.hasLeader() {
 		t.hasty = min(t.hasty+1, mostHasty)
+	} else if r.lead.Ballot.Quorum != wire.Joined && lead.Ballot.Quorum == wire.Joined {
+		t.hasty = 0
 	}
 	t.ballotAt, t.calmSince, t.repeatAt, t.recovery = r.awake, r.awake, 0, paxos.Recovery{}
 	if old := r.byName[r.lead.Leader.Node]; old != nil && r.lead.Leader != lead.Leader && r.lead.Ballot.Quorum == wire.Joined {
