@@ -53,8 +53,8 @@ backup that the voters are about to choose, without moving any ballot, and picks
 alone left 1,042 ms in 10 trials of 12; both give 906. Letting readers move the ballot was not tried: each would be one more node that can disagree.
 
 **The voter in `apn` stops, on `kestrel`: its readers stalled 750 ms, and 768 in one trial of 20.** Their writes wait for `euw`'s debt to end and for the word to come
-back. Reporting events four times sooner than progress was not enough. A voter with a leased reader beside it now keeps a thinner reserve, which takes off 30 ms. By arithmetic
-the worst phase is still about 755 ms. The price is a likelier lapse at that voter while a near voter is down, and its reads then go next door.
+back. Reporting events four times sooner than progress was not enough. A voter with a leased reader beside it now keeps a thinner reserve, which takes off 30 ms. The worst
+phase still came to just over 750 ms, as the grant of the nearest majority was a floor for all. Without that floor it is 739. The price is a likelier lapse at that voter while a near voter is down, and its reads then go next door.
 
 Worst of 20 trials, at any node that was not stopped; every read stayed local:
 

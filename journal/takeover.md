@@ -58,3 +58,7 @@ same ballot. Each slot still has one proposer. In a rolling restart the slowest 
 What remains is the way from the old leader to the new, during which nobody orders. On `wide` that showed as a 532 ms write 3.6 s after a paused leader woke, when
 the lead moved back to it. Sending writes to both leaders beforehand would not help, for the same reason. So a voter that has been barred must now be well for
 10 s before it is handed a turn.
+
+## Patience left over from a restart
+Once patience was made to outlast a narrow link's queue, it also took longer to fall, and the rival ballots of a cluster's first seconds could leave it doubled. A leader that paused just then
+was replaced 115 ms late: resume 1,014 ms on `far`, in one trial of 20. The end of a restart now resets it.
