@@ -54,7 +54,7 @@ Keys that are written all the time would hide a hole in a disk, so clients also 
 the write that it saw and the next, and each pipeline adds its order. The history is linearizable if all of that can be laid out within the calls' real times.
 That takes linear time and covers all keys together, which a search key by key does not. Where a value repeats, the read gets the benefit of the doubt.
 
-**It can fail.** `go test` doctors a right history in 45 ways, at least one for each of the 29 checks. It also failed on real processes whenever an assumption was broken:
+**It can fail.** `go test` doctors a right history in 50 ways, at least one for each of the 29 checks. It also failed on real processes whenever an assumption was broken:
 
 | | found |
 |---|---|
@@ -141,6 +141,50 @@ The first harness, which had no harmed files, had ten runs on 7091115 to e38a730
 - It gave up when `perch member remove` was refused just after a cut or a reset of all connections. Three runs of seed 56 were stopped to mend that.
 - It counted E against the leader's move.
 
+## The repeat after the last fixes
+
+Commit 20cfda5, by someone who wrote neither the server nor the harness. **No run gave a wrong answer or lost a write. Three missed a real-time limit**, by up to 100 ms.
+
+**On one machine**, five runs side by side on 4 to 6 cores each: `-geography G -mix M -rate R -seed S -real-time`, with all 40 faults.
+
+| geography, mix, rate, seed | reads, writes answered | worst resume | slowest write reply | verdict |
+|---|---|---|---|---|
+| `three`, `reads`, 400, 71 | 1,037,093; 123,210 | 698 ms | 3.52 s | pass |
+| `thin`, `bulky`, 150, 72 | 450,414; 94,339 | **1.10 s** | 3.81 s | **late (F)** |
+| `five`, `bulky`, 100, 73 | 833,857; 163,302 | 525 ms | **4.04 s** | **late (D)**, and a node ended by SIGHUP |
+| `pairs`, `reads`, 400, 74 | 1,401,605; 142,488 | 708 ms | **4.01 s** | **late (D)** |
+| `seven`, `flushes`, 150, 75 | 754,543; 191,582 | 712 ms | 3.96 s | failed by the judge's mistake; the same record now passes |
+| `five`, 73 again, alone on 12 cores | 641,774; 123,378 | 520 ms | 3.56 s | pass, which does not cancel the late replies above |
+
+- D came again: 14 replies were late. The 8 that were printed are `UNKNOWN`s under `overload`, while the harness had stalls of 0.2 to 0.3 s. It is still not settled whose delay that is.
+- The SIGHUP came when the shell that launched the run ended while that node was frozen. A frozen `sleep` ends the same way. The seed was run again for that reason alone.
+- The judge said that 8 keys ended early. The log shows them ending on time. It searched the acknowledgements by times that the stream had since moved, so they were out of order.
+
+**On six machines** with `kestrel`'s delays: five voters and a client, which ran two harnesses at once, `-cluster FILE -duration 300s` with `-mix reads` and with `-mix bulky -rate 100`.
+Both passed, with 902,606 reads and 153,299 writes answered, and were then judged with `-timeline FAULTS -real-time`.
+
+| fault | what shows |
+|---|---|
+| Power loss of each region in turn, which drops what was not synced | That node alone acknowledges nothing for 5 to 6 s. |
+| Of two, one the leader; then of all five. They were first frozen within 0.2 s of each other. | 9 to 11 s at those two; 15 to 17 s at all. No write was lost. |
+| Two clocks stepped an hour in opposite ways for 14 s, twice. The leader's went forward once and back once. | No gap of 1 s in writes, and no key ended early. The step shows in the nodes' own times. |
+| The leader cut off for 9 s, then another voter | All 9,228 reads from 2.1 s into a cut went unanswered or were refused. |
+| Two leaders paused for 5 s | Writes resumed within 624 ms. |
+
+No write's reply took over 3.57 s. One limit fails there and means nothing: from one client machine, the median read at four nodes is the round trip to them, not under 20 ms.
+Nodes logged no snapshot, so a power loss during one was not tried. Reading the log from the farthest node took nearly 3 minutes.
+
+**The earlier corrections were checked**, and three were too loose. The first two changes below came with doctored histories that the old judge passed.
+
+| correction | finding |
+|---|---|
+| `TRYAGAIN` after 2.8 s during a leader's move | It excused any slow refusal. Now the command ahead in the pipeline must have taken that long. |
+| Late repeats under `ONCE` | Right, but a repeat that ran again was missed if its reply was lost. Now the log is asked. |
+| Repeating `member remove` | It took any failure for 90 s. Now it has two leases, and prints each refusal. |
+| Ignoring dead connections to a removed node | As strict: a node with any other write is still timed, and no time can get shorter. |
+| The benchmark's `crowd` at one node | The same limits, but no longer a crowd at every node. That case is back as `crowds`, and [misses its recovery time](overload.md). |
+| The test of shedding, without TCP | 374e3e1 had stopped comparing replies, which fef5d67 restored. It now fails on each of 7 changes to `lag.go`. |
+
 ## What it found
 
 **A. A node that has just started gives lifetimes by its own clock, however wrong.** The write is acknowledged and the key ends at once. With three nodes, one
@@ -162,6 +206,9 @@ carries the nodes' links too, so it now prints its own stalls. With four nodes, 
 
 **E. Untagged reads at the head of a pipeline wait one after another.** Just after the leader moved to an outpost of `seven`, which has no clock bound, three reads of busy keys took a second each.
 The writes behind them got `TRYAGAIN`, in a healthy cluster. commands.md allows that.
+
+**F. A reader resumed writes 1.10 s after the leader's region paused.** The voters took 0.57 s. A client had sent that reader a value of 941 kB during the takeover, and its small writes were
+answered in the same instant as that one. They probably travelled behind it, over `thin`'s links of 50 Mbit/s. Promise 5 makes no exception for that, and this is not mended.
 
 ## As a new user
 
