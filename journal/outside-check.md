@@ -174,6 +174,9 @@ Both passed, with 902,606 reads and 153,299 writes answered, and were then judge
 No write's reply took over 3.57 s. One limit fails there and means nothing: from one client machine, the median read at four nodes is the round trip to them, not under 20 ms.
 Nodes logged no snapshot, so a power loss during one was not tried. Reading the log from the farthest node took nearly 3 minutes.
 
+**322e1f1 then changed leases and takeovers.** With it, the same five geographies and mixes (seeds 81 to 85) had 16 faults each: pauses, cuts, kills, a leader's move and an old disk.
+All passed with `-real-time`: 777 ms to resume and 3.79 s to reply, at worst. The whole list of faults and the separate machines were not repeated.
+
 **The earlier corrections were checked**, and three were too loose. The first two changes below came with doctored histories that the old judge passed.
 
 | correction | finding |
