@@ -90,3 +90,12 @@ The chain's keys made every flush of the log overlap the last, and its bytes wri
 | the [check from outside](outside-check.md), with `-real-time`, on 3, 5 and 7 voters | All pass at 2d58ac0, 6c413c7, f215256 and 963f657; the worst resume took 836 ms. At 5d68594 no answer was wrong, but two runs saw `UNKNOWN` only after 4.3 and 4.5 s, which was then fixed. |
 | six fuzzers of parsers, ports and the cluster file, ten minutes each | No crash. |
 | the fuzzer that hands messages to a running replica | At first two of three runs were ended by the fuzzer's watchdog, neither by a panic. A report of an absurd highest slot made the leader order no-ops for ever, and is now ignored. A report of 800,000, which is possible, took the simulator 6.5 s to fill. No-ops are now ordered at a pace, and that input, which the fuzzer now starts from, takes 0.35 s. One run of ten minutes then passed, with 5 million inputs. |
+
+## After the chain, the log in runs, and the work on TCP and overload
+| | commit | result |
+|---|---|---|
+| the simulator, seeds 1 to 100,000 | 39e7d73 and 322e1f1 | All pass. |
+| `perch verify --duration 1h`, seed 476836246 | a888bf0 | All five promises held through 466 faults; the slowest resume took 819 ms. |
+| `perch verify --duration 10m`, twice | 39e7d73 | They held through 112 and 107 faults. |
+| seven fuzzers, ten minutes each, the replica's among them | 39e7d73 | No crash. That of the client port ended in "context deadline exceeded" as its time ran out, with no failing input; ten more minutes passed. |
+| the [check from outside](outside-check.md), every fault, five geographies, seeds 94 to 99, with `-real-time` | 322e1f1 | No wrong answer. On `seven`, 5 of 170,557 writes were answered after up to **4.18 s**, against 4, in an overload during which the harness itself stood still for up to 0.7 s. |
