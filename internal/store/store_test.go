@@ -228,18 +228,25 @@ func TestReadsOnlyMoveForward(t *testing.T) {
 	}
 }
 
-func TestLogIsTrimmedOnlyBehindTheCheckpointAndOffers(t *testing.T) {
-	options := testOptions(vfs.NewMem())
+// pastAnOffer has sent a snapshot as of slot 100, and since saved four times its log's retention.
+func pastAnOffer(t *testing.T, disk vfs.FS) *driver {
+	options := testOptions(disk)
 	options.LogRetention = 512 << 10
 	d := start(t, options)
-	trim := func(now time.Time) {
-		must(t, d.log.db.Flush())
-		must(t, d.chores(now))
-	}
 	d.fill(100, 1<<10)
 	_, err := start(t, testOptions(vfs.NewMem())).fetch(d.Store, &link{})
 	must(t, err)
 	d.fill(2000, 1<<10)
+	must(t, d.log.db.Flush())
+	return d
+}
+
+func TestLogIsTrimmedOnlyBehindTheCheckpointAndOffers(t *testing.T) {
+	d := pastAnOffer(t, vfs.NewMem())
+	trim := func(now time.Time) {
+		must(t, d.log.db.Flush())
+		must(t, d.chores(now))
+	}
 	if trim(time.Now()); len(d.Entries(101, 1)) == 0 {
 		t.Fatal("the entry after an offered snapshot was trimmed")
 	}
@@ -259,14 +266,7 @@ func TestLogIsTrimmedOnlyBehindTheCheckpointAndOffers(t *testing.T) {
 
 // The log that follows a large snapshot may take longer to send than an idle offer lasts.
 func TestLogIsKeptWhileAPeerCatchesUpFromASnapshot(t *testing.T) {
-	options := testOptions(vfs.NewMem())
-	options.LogRetention = 512 << 10
-	d := start(t, options)
-	d.fill(100, 1<<10)
-	_, err := start(t, testOptions(vfs.NewMem())).fetch(d.Store, &link{})
-	must(t, err)
-	d.fill(2000, 1<<10)
-	must(t, d.log.db.Flush())
+	d := pastAnOffer(t, vfs.NewMem())
 	sent := time.Now()
 	d.Entries(101, 1)
 	if must(t, d.chores(sent.Add(resumeWindow-time.Nanosecond))); len(d.Entries(102, 1)) == 0 {
@@ -309,14 +309,7 @@ func (nearlyFull) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestANearlyFullDiskKeepsNoLogForASnapshot(t *testing.T) {
-	options := testOptions(nearlyFull{vfs.NewMem()})
-	options.LogRetention = 512 << 10
-	d := start(t, options)
-	d.fill(100, 1<<10)
-	_, err := start(t, testOptions(vfs.NewMem())).fetch(d.Store, &link{})
-	must(t, err)
-	d.fill(2000, 1<<10)
-	must(t, d.log.db.Flush())
+	d := pastAnOffer(t, nearlyFull{vfs.NewMem()})
 	if must(t, d.chores(time.Now())); len(d.Entries(101, 1)) != 0 {
 		t.Fatal("the log is kept for the peer")
 	}
