@@ -34,3 +34,6 @@ A release needs only a majority of debts to end, and a lease only a majority of 
 
 The first was our guess, and missed by a millisecond. The voters that a stall waits for are the holder's *far* ones, which it
 relies on only when a near one is down. The second gives those less and the near ones more, so it is better on both counts until a near voter fails.
+
+## A wrong guess about the last millisecond
+One simulated trial in 20 had a voter's readers stall for just over their 750 ms. Cutting its reserve by 90 ms instead of 80 changed nothing: the nearest majority's length was a floor for every grant. Dropping that floor for far voters gave 739.
