@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"maps"
 	"net"
 	"strconv"
 	"sync"
@@ -35,18 +34,12 @@ type conn struct {
 	mu        sync.Mutex
 	socket    net.Conn
 	unwritten []byte
-	lastTag   uint64             // never reused, so a late reply matches nothing
-	pending   map[uint64]attempt // by tag; empty unless up
-	leaseTag  uint64             // of an unanswered question about the lease, or zero
-}
-
-type attempt struct {
-	call   *call
-	hedged bool // a twin has been sent elsewhere
+	pending   pending // empty unless up
+	leaseTag  uint64  // of an unanswered question about the lease, or zero
 }
 
 func newConn(c *Client, addr string) *conn {
-	return &conn{client: c, addr: addr, wake: make(chan struct{}, 1), pending: map[uint64]attempt{}}
+	return &conn{client: c, addr: addr, wake: make(chan struct{}, 1)}
 }
 
 // run keeps the connection up until the client closes. It sends the outcome of
@@ -108,19 +101,20 @@ func (cn *conn) enqueue(k *call) error {
 	if !cn.up.Load() {
 		return ErrUnavailable
 	}
-	if len(cn.pending) >= maxInFlight || len(cn.unwritten) >= maxUnwritten {
+	if cn.pending.count >= maxInFlight || len(cn.unwritten) >= maxUnwritten {
 		return ErrOverloaded
 	}
-	cn.pending[cn.queue(&k.cmd)] = attempt{call: k}
+	cn.queue(&k.cmd, k)
 	return nil
 }
 
-// queue adds cmd to the next packet and returns its tag. The caller holds cn.mu.
-func (cn *conn) queue(cmd *Command) uint64 {
+// queue adds cmd to the next packet and returns its tag. Its reply is for k, which
+// may be nil. The caller holds cn.mu.
+func (cn *conn) queue(cmd *Command, k *call) uint64 {
 	cn.unflushed.Store(true)
-	cn.lastTag++
-	cn.unwritten = cmd.appendTagged(cn.unwritten, cn.lastTag)
-	return cn.lastTag
+	tag := cn.pending.add(k)
+	cn.unwritten = cmd.appendTagged(cn.unwritten, tag)
+	return tag
 }
 
 // flush wakes the writer if anything has been queued. cn may be nil.
@@ -173,8 +167,7 @@ func (cn *conn) read(replies *replyReader) error {
 
 func (cn *conn) deliver(tag uint64, reply Reply) {
 	cn.mu.Lock()
-	a, ok := cn.pending[tag]
-	delete(cn.pending, tag)
+	k := cn.pending.take(tag)
 	aboutLease := tag == cn.leaseTag
 	if aboutLease {
 		cn.leaseTag = 0
@@ -183,18 +176,18 @@ func (cn *conn) deliver(tag uint64, reply Reply) {
 	if aboutLease {
 		cn.note(conditionIn(parseInfo(reply.Bytes)))
 	}
-	if !ok {
+	if k == nil {
 		return // a probe, or an attempt that has expired
 	}
 	if reply.Kind != Error {
-		a.call.settle(cn, answered, reply, nil)
+		k.settle(cn, answered, reply, nil)
 		return
 	}
 	err := ServerError(reply.Bytes)
 	if err.verdict() != answered {
-		cn.shun(a.call.mutates)
+		cn.shun(k.mutates)
 	}
-	a.call.settle(cn, err.verdict(), Reply{}, err)
+	k.settle(cn, err.verdict(), Reply{}, err)
 }
 
 // drop marks the connection down and gives up its attempts as lost.
@@ -202,11 +195,13 @@ func (cn *conn) drop(cause error) {
 	cn.mu.Lock()
 	cn.up.Store(false)
 	cn.unwritten, cn.leaseTag = nil, 0
-	orphans := cn.pending
-	cn.pending = map[uint64]attempt{}
+	orphans := cn.pending.cells
+	cn.pending = pending{lastTag: cn.pending.lastTag}
 	cn.mu.Unlock()
 	for _, a := range orphans {
-		a.call.settle(cn, lost, Reply{}, cause)
+		if a.call != nil {
+			a.call.settle(cn, lost, Reply{}, cause)
+		}
 	}
 }
 
@@ -216,16 +211,13 @@ func (cn *conn) expire(now time.Time) {
 	var expired []*call
 	opts, doubtful := &cn.client.opts, cn.lapsed.Load()
 	overdue := now.Add(opts.Timeout - overdueAfter) // as a deadline
-	cn.mu.Lock()
-	maps.DeleteFunc(cn.pending, func(_ uint64, a attempt) bool {
+	cn.visitPending(func(a *attempt) {
 		if a.call.ended(now) == nil {
 			doubtful = doubtful || a.call.deadline.Before(overdue)
-			return false
+		} else {
+			expired = append(expired, cn.pending.take(a.tag))
 		}
-		expired = append(expired, a.call)
-		return true
 	})
-	cn.mu.Unlock()
 	for _, k := range expired {
 		k.settle(cn, lost, Reply{}, k.ended(now))
 	}

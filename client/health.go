@@ -76,8 +76,8 @@ func (cn *conn) probe(now time.Time) {
 		cn.silent.Store(false)
 	case cn.pingedAt.IsZero():
 		cn.mu.Lock()
-		if len(cn.pending) > 0 {
-			cn.queue(ping)
+		if cn.pending.count > 0 {
+			cn.queue(ping, nil)
 			cn.pingedAt = now
 		}
 		cn.mu.Unlock()
@@ -96,7 +96,7 @@ func (cn *conn) probe(now time.Time) {
 func (cn *conn) askAboutLease(now time.Time) {
 	cn.mu.Lock()
 	if cn.up.Load() && cn.leaseTag == 0 && now.Sub(cn.askedAt) >= leaseAskInterval {
-		cn.leaseTag, cn.askedAt = cn.queue(info), now
+		cn.leaseTag, cn.askedAt = cn.queue(info, nil), now
 	}
 	cn.mu.Unlock()
 	cn.flush()
@@ -125,14 +125,12 @@ func (cn *conn) hedge() {
 		return
 	}
 	var twins []*call
-	cn.mu.Lock()
-	for tag, a := range cn.pending {
+	cn.visitPending(func(a *attempt) {
 		if !a.hedged && a.call.addHedge() {
-			cn.pending[tag] = attempt{call: a.call, hedged: true}
+			a.hedged = true
 			twins = append(twins, a.call)
 		}
-	}
-	cn.mu.Unlock()
+	})
 	for _, k := range twins {
 		k.dispatch(other)
 	}

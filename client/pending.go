@@ -1,0 +1,75 @@
+package client
+
+type attempt struct {
+	call   *call // nil if the attempt is absent
+	tag    uint64
+	hedged bool // a twin has been sent elsewhere
+}
+
+// pending holds the attempts that wait for one connection's replies.
+//
+// Each is in the cell that its tag's last bits name, and a tag whose cell is taken is
+// passed over. So the commands of a packet lie side by side, where a map would send a
+// cache line from the sender's core to the reader's for each. And the cells can be
+// visited a few at a time, as an attempt only ever moves to a later one.
+type pending struct {
+	cells   []attempt // a power of two of them, at most half in use
+	count   int
+	lastTag uint64 // never reused, so a late reply matches nothing
+}
+
+func (p *pending) cell(tag uint64) *attempt { return &p.cells[tag&uint64(len(p.cells)-1)] }
+
+// add returns a new tag. k is nil if nobody waits for its reply.
+func (p *pending) add(k *call) (tag uint64) {
+	if p.lastTag++; k == nil {
+		return p.lastTag
+	}
+	if 2*p.count >= len(p.cells) {
+		p.grow()
+	}
+	for p.cell(p.lastTag).call != nil {
+		p.lastTag++
+	}
+	*p.cell(p.lastTag) = attempt{call: k, tag: p.lastTag}
+	p.count++
+	return p.lastTag
+}
+
+func (p *pending) grow() {
+	old := p.cells
+	p.cells = make([]attempt, max(2*len(old), 16))
+	for _, a := range old {
+		if a.call != nil {
+			*p.cell(a.tag) = a
+		}
+	}
+}
+
+// take removes an attempt and returns its call, or nil if there is none.
+func (p *pending) take(tag uint64) *call {
+	if p.count == 0 || p.cell(tag).call == nil || p.cell(tag).tag != tag {
+		return nil
+	}
+	k := p.cell(tag).call
+	*p.cell(tag) = attempt{}
+	p.count--
+	return k
+}
+
+// visitPending calls visit under cn.mu for each attempt that waits throughout, at least
+// once. It often lets go of the lock, or thousands of writes in flight would hold up reads.
+func (cn *conn) visitPending(visit func(*attempt)) {
+	const stride = 128
+	for from, more := 0, true; more; from += stride {
+		cn.mu.Lock()
+		cells := cn.pending.cells
+		for i := from; i < min(from+stride, len(cells)); i++ {
+			if cells[i].call != nil {
+				visit(&cells[i])
+			}
+		}
+		more = from+stride < len(cells) && cn.pending.count > 0
+		cn.mu.Unlock()
+	}
+}
