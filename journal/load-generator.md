@@ -38,6 +38,28 @@ At first every command woke its connection's writer, and every pacer served ever
 a retry's closure capturing an error variable on every path. With those fixed, with `Queue` and `Flush`, and with a pacer for each region at high
 rates, two alternated pairs of runs took 18.8 and 20.5 CPU-seconds against 26.6 and 27.9.
 
+## A million reads a second
+Every run at full load was void, and one generator could not send the 1.2 million keys a second of a region that brings 60%. We suspected the checker's
+growth, Zipf's law and the collector. Zipf took 1.4% of the profile, and there was no collection. The time went to **cache lines passing between cores**: ten pacers and six readers
+shared the checker's locks, one client's connections and one tally.
+
+- A filter of the keys that the checker has any record of lets all other reads be judged without a lock. The verdicts are the same.
+- Each pacer has a client and a tally of its own.
+- The client keeps waiting calls in an array by tag, not in a map, and no longer holds a connection's lock while it looks through them all for time-outs.
+- A pacer takes 200,000 requests a second, not 80,000. With 300,000 the generator was cheaper still (1.8 cores against 2.4 with 150,000 and 3.1 with 80,000, at 400,000 keys), but a request
+  costs its pacer 1.9 µs, so a machine half as fast would fall behind.
+
+One region of `steady` with 200 million keys and 5,000 writes a second, against a fake server that computes its values. Three runs of 4 s in turn, on a busy machine:
+
+| | before (fc03199) | after |
+|---|---|---|
+| 1.2 million keys a second on six cores: lateness p99, ms | 111 / 649 / 486 | 0.47 / 0.45 / 0.94 |
+| cores used | 5.4 / all / all | 4.4 / 4.6 / 4.5 |
+| 400,000 on **two** cores: lateness p99, ms | 4.0 / 5.5 / 6.0 | 3.7 / 6.1 / 4.6 |
+| cores used | 1.4 / 1.8 / 1.6 | 1.4 / 1.4 / 1.4 |
+
+So it is punctual only with cores to spare. On six, at 400,000, the old one was punctual too (0.31 ms), so its second of lateness in one region at full load was not reproduced.
+
 ## Checking every answer
 The obvious check, "a read must return a version at least as new as the last acknowledged", needs an order among a key's writes. Allowing one write
 in flight for each key would give one, but would also remove what `hot` is meant to measure. Recording the history for a full search does not

@@ -55,6 +55,18 @@ func TestWorkloadsPassOnAnHonestCluster(t *testing.T) {
 	}
 }
 
+func TestARegionsPacersAreCountedTogether(t *testing.T) {
+	defer func(usual float64) { pacerCapacity = usual }(pacerCapacity)
+	pacerCapacity = 600 // which makes four in each region
+	_, opts := startFake(t)
+	r := run(t, opts)
+	for _, region := range r.Regions {
+		if r.Err() != nil || region.ReadsPerSecond < opts.Reads/3/2 || region.WritesPerSecond < opts.Writes/3/2 {
+			t.Fatal(r.Tables())
+		}
+	}
+}
+
 func TestGeneratorsShareACluster(t *testing.T) {
 	_, opts := startFake(t)
 	opts.SkipLoad = true
@@ -66,9 +78,9 @@ func TestGeneratorsShareACluster(t *testing.T) {
 		t.Fatal(err)
 	}
 	var generators sync.WaitGroup
-	for _, region := range []string{"a", "b", "c"} {
+	for i, region := range []string{"a", "b", "c", "c"} {
 		opts := *opts
-		opts.Regions, opts.SkipLoad = []string{region}, true
+		opts.Regions, opts.SkipLoad, opts.Seed = []string{region}, true, uint64(i)
 		generators.Go(func() {
 			if r, err := Run(t.Context(), &opts); err != nil || r.Err() != nil || len(r.Regions) != 1 {
 				t.Errorf("got %+v, %v", r, err)

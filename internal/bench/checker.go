@@ -51,9 +51,33 @@ const (
 // never invent one.
 type checker struct {
 	provenance provenance
-	writer     version // the upper half of this generator's versions; not zero
+	writer     version   // the upper half of this generator's versions; not zero
+	tracked    keyFilter // has every key that a shard has
 	writes     atomic.Uint32
 	shards     [1024]shard
+}
+
+// A keyFilter is a set of keys that may claim to have others too. Most reads are of keys
+// that the run never writes. With it they take no lock, and so change no memory that
+// other cores use, which cost more than all the rest of a request.
+type keyFilter []atomic.Uint32
+
+const filterWords = 1 << 21 // 64 million bits
+
+func (f keyFilter) place(k key) (word *atomic.Uint32, bit uint32) {
+	h := mix(uint64(k))
+	return &f[h%filterWords], 1 << (h >> 59)
+}
+
+func (f keyFilter) mayHave(k key) bool {
+	word, bit := f.place(k)
+	return k.writable() && word.Load()&bit != 0
+}
+
+func (f keyFilter) add(k key) {
+	if word, bit := f.place(k); word.Load()&bit == 0 {
+		word.Or(bit)
+	}
 }
 
 // A shard's maps hold no pointers, so the garbage collector does not scan them.
@@ -141,7 +165,7 @@ const (
 
 func newChecker(p provenance) *checker {
 	// The writer does not come from the seed, which a later run may use again.
-	c := &checker{provenance: p, writer: version(rand.Uint32()|1) << 32}
+	c := &checker{provenance: p, writer: version(rand.Uint32()|1) << 32, tracked: make(keyFilter, filterWords)}
 	for i := range c.shards {
 		c.shards[i].keys = map[key]keyState{}
 		c.shards[i].versions = map[keyVersion]versionState{}
@@ -160,6 +184,9 @@ func (ks *keyState) ticket(k key, now instant) ticket {
 }
 
 func (c *checker) beginRead(k key, now instant) ticket {
+	if !c.tracked.mayHave(k) {
+		return ticket{key: k, began: now}
+	}
 	s := c.lock(k)
 	defer s.mu.Unlock()
 	ks := s.keys[k]
@@ -168,13 +195,21 @@ func (c *checker) beginRead(k key, now instant) ticket {
 
 // contended reports whether a write to the key has been in flight since t was issued.
 func (c *checker) contended(t *ticket) bool {
+	if t.contended || !c.tracked.mayHave(t.key) {
+		return t.contended
+	}
 	s := c.lock(t.key)
 	defer s.mu.Unlock()
-	return t.contended || s.keys[t.key].begun != t.begun
+	return s.keys[t.key].begun != t.begun
 }
 
 // endRead judges a read that returned v.
 func (c *checker) endRead(t *ticket, v version, now instant) error {
+	if v > loaded {
+		c.tracked.add(t.key)
+	} else if v == t.key.first() && !c.tracked.mayHave(t.key) {
+		return nil
+	}
 	s := c.lock(t.key)
 	defer s.mu.Unlock()
 	ks, tracked := s.keys[t.key]
@@ -246,6 +281,7 @@ func (c *checker) see(s *shard, ks *keyState, kv keyVersion, now instant) (insta
 // beginWrite starts a DEL if remove is set, and otherwise a write of a new
 // version: a compare-and-set on the newest known one, if the key is a match.
 func (c *checker) beginWrite(k key, remove bool, now instant) change {
+	c.tracked.add(k)
 	s := c.lock(k)
 	defer s.mu.Unlock()
 	ks := s.keys[k]

@@ -36,6 +36,14 @@ func (k key) preloaded() bool {
 	return k.family() != bans || k.number()%(2*banStride) == banStride-1
 }
 
+// first returns the version that the loading leaves.
+func (k key) first() version {
+	if k.preloaded() {
+		return loaded
+	}
+	return absent
+}
+
 // A keyspace names the keys of a run. They depend on the number of keys and not
 // on the seed, so that one loading serves many runs.
 type keyspace []keyFamily // by family

@@ -20,8 +20,8 @@ const maxWrongExamples = 10
 type load struct {
 	opts     *Options
 	regions  []string
-	driven   []int            // indexes regions
-	clients  []*client.Client // by region; those not driven serve read-backs
+	driven   []int   // indexes regions
+	lanes    []*lane // the first are one for each region, and also serve read-backs
 	workload *workload
 	checker  *checker
 	monitor  *monitor
@@ -34,6 +34,14 @@ type load struct {
 
 	mu    sync.Mutex
 	wrong Wrong
+}
+
+// A lane is a client of one region. No two pacers share one, nor its tally: at a million
+// requests a second, they would spend their time taking its locks from each other.
+type lane struct {
+	index  int // in load.lanes
+	region int
+	client *client.Client
 }
 
 // startLoad loads the keys, starts the requests and returns after the warm-up.
@@ -65,8 +73,10 @@ func (l *load) start() (err error) {
 	if l.monitor, err = startMonitor(l.ctx, l.opts, &l.tasks); err != nil {
 		return err
 	}
+	if l.pacers, err = newPacers(l, l.streams()); err != nil {
+		return err
+	}
 	runtime.GC() // so that the garbage of loading is not collected while timing
-	l.pacers = newPacers(l, l.streams(), l.opts.Seed)
 	for _, p := range l.pacers {
 		l.tasks.Go(func() { l.cancel(p.run(l.ctx)) })
 	}
@@ -75,16 +85,9 @@ func (l *load) start() (err error) {
 
 func (l *load) connect() error {
 	for i, region := range l.regions {
-		opts := l.opts.Client
-		opts.Region, opts.Addrs = region, l.opts.addrs("")
-		if opts.DisableFallback {
-			opts.Addrs = l.opts.addrs(region)
-		}
-		c, err := client.New(l.ctx, opts)
-		if err != nil {
+		if _, err := l.addLane(i); err != nil {
 			return err
 		}
-		l.clients = append(l.clients, c)
 		if l.opts.drives(region) {
 			l.driven = append(l.driven, i)
 		}
@@ -92,13 +95,28 @@ func (l *load) connect() error {
 	return nil
 }
 
+func (l *load) addLane(region int) (*lane, error) {
+	opts := l.opts.Client
+	opts.Region, opts.Addrs = l.regions[region], l.opts.addrs("")
+	if opts.DisableFallback {
+		opts.Addrs = l.opts.addrs(opts.Region)
+	}
+	c, err := client.New(l.ctx, opts)
+	if err != nil {
+		return nil, err
+	}
+	ln := &lane{index: len(l.lanes), region: region, client: c}
+	l.lanes = append(l.lanes, ln)
+	return ln, nil
+}
+
 func (l *load) streams() (byRegion [][]stream) {
 	for _, i := range l.driven {
 		keysRead := l.opts.Reads * l.opts.readShare(l.regions[i], len(l.regions))
 		byRegion = append(byRegion, []stream{
-			{i, keysRead * l.workload.requestsPerKey(), (*pacer).read},
-			{i, l.opts.Writes / float64(len(l.regions)), (*pacer).write},
-			{i, pingsPerSecond, (*pacer).ping},
+			{l.lanes[i], keysRead * l.workload.requestsPerKey(), (*pacer).read},
+			{l.lanes[i], l.opts.Writes / float64(len(l.regions)), (*pacer).write},
+			{l.lanes[i], pingsPerSecond, (*pacer).ping},
 		})
 	}
 	return byRegion
@@ -108,8 +126,8 @@ func (l *load) streams() (byRegion [][]stream) {
 func (l *load) stop() Wrong {
 	l.cancel(nil)
 	l.tasks.Wait()
-	for _, c := range l.clients {
-		c.Close()
+	for _, ln := range l.lanes {
+		ln.client.Close()
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -128,7 +146,7 @@ func (l *load) noteWrong(region int, k key, err error) {
 
 // timed returns the timings of all requests that fall due while during runs.
 func (l *load) timed(during func() error) (*window, error) {
-	w := newWindow(len(l.regions))
+	w := newWindow(len(l.lanes))
 	w.from = now()
 	l.window.Store(w)
 	if err := during(); err != nil {
@@ -146,10 +164,14 @@ func (l *load) timed(during func() error) (*window, error) {
 	}
 	// An acknowledged write starts a read-back in another region, possibly
 	// one already found idle. That starts nothing, so two rounds are enough.
-	for _, t := range slices.Concat(w.regions, w.regions) {
+	for _, t := range slices.Concat(w.lanes, w.lanes) {
 		if err := await(l.ctx, func() bool { return t.unanswered.Load() == 0 }); err != nil {
 			return nil, err
 		}
+	}
+	w.regions = w.lanes[:len(l.regions)]
+	for _, ln := range l.lanes[len(l.regions):] {
+		w.regions[ln.region].merge(w.lanes[ln.index])
 	}
 	return w, nil
 }

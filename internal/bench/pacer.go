@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/perchdb/perch/client"
 )
 
@@ -16,20 +18,21 @@ const (
 	// tick is how often requests that have fallen due are sent. Their wait for
 	// it counts in their latency, and so in that of PING.
 	tick = 250 * time.Microsecond
-	// pacerCapacity is the requests a second given to one pacer. It leaves the
-	// pacer idle for most of each tick.
-	pacerCapacity = 80_000
 	// maxBurst is how many overdue requests are sent before others may run.
 	maxBurst = 256
 
 	pingsPerSecond = 500 // in each region
 )
 
+// pacerCapacity is the requests a second given to one pacer. It leaves the
+// pacer idle for most of each tick. A test lowers it.
+var pacerCapacity = 200_000.0
+
 // A stream is one kind of request from one region, at a steady rate.
 type stream struct {
-	region int
-	rate   float64 // requests a second
-	send   func(p *pacer, r *request)
+	lane *lane
+	rate float64 // requests a second
+	send func(p *pacer, r *request)
 }
 
 // A pacer sends requests when they are due, whatever has become of earlier ones.
@@ -39,26 +42,32 @@ type stream struct {
 type pacer struct {
 	load    *load
 	streams []stream
-	total   float64 // of the streams' rates
-	meanGap float64 // between this pacer's requests, in nanoseconds
+	total   float64  // of the streams' rates
+	meanGap float64  // between this pacer's requests, in nanoseconds
+	source  rand.PCG // by itself it would share a cache line with other pacers'
 	rng     *rand.Rand
 	next    atomic.Int64 // the instant before which all that was due has been sent
 
 	cmd  client.Command
-	keys []key
+	keys [mgetKeys]key
+	_    cpu.CacheLinePad
 }
 
 // newPacers uses as few pacers as will do, since waking one costs more than
 // many requests. If one is not enough, each region gets its own, so that a tick
 // still makes one packet for a connection.
-func newPacers(l *load, byRegion [][]stream, seed uint64) (pacers []*pacer) {
+func newPacers(l *load, byRegion [][]stream) (pacers []*pacer, _ error) {
 	if all := slices.Concat(byRegion...); totalRate(all) <= pacerCapacity {
 		byRegion = [][]stream{all}
 	}
 	for _, streams := range byRegion {
-		pacers = append(pacers, shareOut(l, streams, seed)...)
+		more, err := shareOut(l, streams)
+		if err != nil {
+			return nil, err
+		}
+		pacers = append(pacers, more...)
 	}
-	return pacers
+	return pacers, nil
 }
 
 func totalRate(streams []stream) (total float64) {
@@ -68,18 +77,29 @@ func totalRate(streams []stream) (total float64) {
 	return total
 }
 
-func shareOut(l *load, streams []stream, seed uint64) []*pacer {
-	total := totalRate(streams)
+// shareOut gives each pacer after the first a new lane. If there are several, the
+// streams are all of one region.
+func shareOut(l *load, streams []stream) ([]*pacer, error) {
+	total, region := totalRate(streams), streams[0].lane.region
 	pacers := make([]*pacer, int(math.Ceil(total/pacerCapacity)))
 	for i := range pacers {
-		pacers[i] = &pacer{
-			load: l, streams: streams, total: total,
-			meanGap: float64(len(pacers)) * float64(time.Second) / total,
-			// Pacers must not move in step, even in generators that share a seed.
-			rng: rand.New(rand.NewPCG(seed, uint64(streams[0].region)<<32|uint64(i))),
+		if i > 0 {
+			ln, err := l.addLane(region)
+			if err != nil {
+				return nil, err
+			}
+			streams = slices.Clone(streams)
+			for j := range streams {
+				streams[j].lane = ln
+			}
 		}
+		p := &pacer{load: l, streams: streams, total: total, meanGap: float64(len(pacers)) * float64(time.Second) / total}
+		// Pacers must not move in step, even in generators that share a seed.
+		p.source.Seed(l.opts.Seed, uint64(region)<<32|uint64(i))
+		p.rng = rand.New(&p.source)
+		pacers[i] = p
 	}
-	return pacers
+	return pacers, nil
 }
 
 func (p *pacer) run(ctx context.Context) error {
@@ -92,12 +112,12 @@ func (p *pacer) run(ctx context.Context) error {
 		sent := 0
 		for at := now(); due <= at && sent < maxBurst; at = now() {
 			s := p.chooseStream()
-			s.send(p, p.load.newRequest(s.region, p.load.window.Load(), due, at))
+			s.send(p, p.load.newRequest(s.lane, p.load.window.Load(), due, at))
 			due += instant(p.rng.ExpFloat64() * p.meanGap)
 			sent++
 		}
 		for _, s := range p.streams {
-			p.load.clients[s.region].Flush()
+			s.lane.client.Flush()
 		}
 		p.next.Store(int64(due))
 		if sent == maxBurst {
@@ -122,15 +142,14 @@ func (p *pacer) chooseStream() *stream {
 func (p *pacer) ping(r *request) { r.sendPing(&p.cmd) }
 
 func (p *pacer) read(r *request) {
-	p.keys = p.load.workload.nextRead(p.keys[:0], r.region, p.rng)
-	r.sendRead(&p.cmd, uncontendedReads, p.keys...)
+	r.sendRead(&p.cmd, uncontendedReads, p.load.workload.nextRead(p.keys[:0], r.lane.region, p.rng)...)
 }
 
 func (p *pacer) write(r *request) {
-	k, c := p.load.workload.nextWrite(r.region, p.rng)
+	k, c := p.load.workload.nextWrite(r.lane.region, p.rng)
 	// A read-back would make a regional prefix one that other regions read.
-	if others := len(p.load.clients) - 1; c == globalWrites && others > 0 && p.rng.Float64() < readBackShare {
-		r.readBackIn = (r.region + 1 + p.rng.IntN(others)) % (others + 1)
+	if others := len(p.load.regions) - 1; c == globalWrites && others > 0 && p.rng.Float64() < readBackShare {
+		r.readBackIn = (r.lane.region + 1 + p.rng.IntN(others)) % (others + 1)
 	}
 	r.sendWrite(&p.cmd, c, k, k.family() == bans && p.rng.IntN(2) == 0)
 }

@@ -14,7 +14,7 @@ const noRegion = -1
 type request struct {
 	load      *load
 	window    *window // nil if the request is checked but not timed
-	region    int
+	lane      *lane
 	class     class
 	due, sent instant
 
@@ -28,18 +28,18 @@ var (
 	commands = sync.Pool{New: func() any { return new(client.Command) }}
 )
 
-func (l *load) newRequest(region int, w *window, due, sent instant) *request {
+func (l *load) newRequest(ln *lane, w *window, due, sent instant) *request {
 	r := requests.Get().(*request)
-	*r = request{load: l, window: w, region: region, due: due, sent: sent, tickets: r.tickets[:0], readBackIn: noRegion}
+	*r = request{load: l, window: w, lane: ln, due: due, sent: sent, tickets: r.tickets[:0], readBackIn: noRegion}
 	if w != nil {
-		w.regions[region].unanswered.Add(1)
+		w.lanes[ln.index].unanswered.Add(1)
 	}
 	return r
 }
 
 // send queues the command, for the caller to flush.
 func (r *request) send(cmd *client.Command) {
-	r.load.clients[r.region].Queue(r.load.ctx, cmd, r)
+	r.lane.client.Queue(r.load.ctx, cmd, r)
 }
 
 func (r *request) sendPing(cmd *client.Command) {
@@ -99,7 +99,7 @@ func (r *request) Handle(reply client.Reply, err error) {
 		}
 	}
 	if r.window != nil {
-		r.window.regions[r.region].record(r, err, at)
+		r.window.lanes[r.lane.index].record(r, err, at)
 	}
 	requests.Put(r)
 }
@@ -155,16 +155,16 @@ func (r *request) judgeWrite(reply client.Reply, err error, at instant) {
 	}
 	r.blame(ch.key, r.load.checker.endWrite(ch, e, at))
 	if e == applied && r.readBackIn != noRegion {
-		cmd := commands.Get().(*client.Command)
-		r.load.newRequest(r.readBackIn, r.window, at, now()).sendRead(cmd, readBacks, ch.key)
+		ln, cmd := r.load.lanes[r.readBackIn], commands.Get().(*client.Command)
+		r.load.newRequest(ln, r.window, at, now()).sendRead(cmd, readBacks, ch.key)
 		commands.Put(cmd)
-		r.load.clients[r.readBackIn].Flush()
+		ln.client.Flush()
 	}
 }
 
 // blame counts a wrong answer, unless err is nil.
 func (r *request) blame(k key, err error) {
 	if err != nil {
-		r.load.noteWrong(r.region, k, err)
+		r.load.noteWrong(r.lane.region, k, err)
 	}
 }

@@ -33,10 +33,11 @@ func (c class) isWrite() bool { return c >= globalWrites }
 // A window is a stretch of the load whose requests are timed.
 type window struct {
 	from, to instant
-	regions  []*tally
+	lanes    []*tally
+	regions  []*tally // their sums, once all is answered
 }
 
-// A tally holds one region's timings in one window.
+// A tally holds one lane's or region's timings in one window.
 type tally struct {
 	unanswered atomic.Int64
 
@@ -44,7 +45,7 @@ type tally struct {
 	classes  [classes]histogram
 	lateness histogram
 	keysRead int64
-	errors   map[string]int64 // by cause; holds at most maxCauses
+	errors   map[string]int64 // by cause; a lane has at most maxCauses
 	// writes is in pieces, since copying one long slice to grow it would
 	// hold up every answer.
 	writes [][]timedWrite
@@ -55,14 +56,14 @@ const (
 	writesPiece = 1 << 14
 )
 
-func newWindow(regions int) *window {
+func newWindow(lanes int) *window {
 	w := new(window)
-	for range regions {
+	for range lanes {
 		t := &tally{lateness: newHistogram(), errors: map[string]int64{}}
 		for c := range t.classes {
 			t.classes[c] = newHistogram()
 		}
-		w.regions = append(w.regions, t)
+		w.lanes = append(w.lanes, t)
 	}
 	return w
 }
@@ -90,6 +91,18 @@ func (t *tally) record(r *request, err error, at instant) {
 	}
 }
 
+func (t *tally) merge(other *tally) {
+	for c := range t.classes {
+		t.classes[c].merge(other.classes[c])
+	}
+	t.lateness.merge(other.lateness)
+	t.keysRead += other.keysRead
+	for cause, n := range other.errors {
+		t.errors[cause] += n
+	}
+	t.writes = append(t.writes, other.writes...)
+}
+
 func causeOf(err error) string {
 	if reply, ok := errors.AsType[client.ServerError](err); ok {
 		return string(reply)
@@ -101,8 +114,7 @@ func causeOf(err error) string {
 func (t *tally) latency(of ...class) Latency {
 	sum := newHistogram()
 	for _, c := range of {
-		sum.answered.Merge(t.classes[c].answered)
-		sum.failed += t.classes[c].failed
+		sum.merge(t.classes[c])
 	}
 	return sum.latency()
 }
@@ -121,6 +133,11 @@ func (h *histogram) add(due, answered instant) {
 	if answered == never || h.answered.RecordValue(time.Duration(answered-due).Microseconds()) != nil {
 		h.failed++
 	}
+}
+
+func (h *histogram) merge(other histogram) {
+	h.answered.Merge(other.answered)
+	h.failed += other.failed
 }
 
 func (h *histogram) latency() Latency {
