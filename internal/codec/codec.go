@@ -25,9 +25,10 @@ func AppendMessage(dst []byte, m *wire.Message) []byte { return new(Stream).Appe
 //
 // Most of a voter's report is whom it owes, which grows with the cluster and seldom
 // changes. A stream spells that out only when it differs from the last time, and the
-// other end puts it back, so a replica always gets the whole report (R5).
+// other end puts it back, so a replica always gets the whole report (R5). So too with
+// the readers that a node speaks for.
 type Stream struct {
-	owes []wire.Peer // the last list that was spelt out and not empty
+	owes, gathered []wire.Peer // the last lists that were spelt out and not empty
 }
 
 // Append is AppendMessage for the next message of a stream.

@@ -179,3 +179,22 @@ func TestAStreamRepeatsNoDebts(t *testing.T) {
 		}
 	}
 }
+
+func TestAStreamRepeatsNoGatheredReaders(t *testing.T) {
+	a, a2 := wire.Peer{Node: "a", Incarnation: 1}, wire.Peer{Node: "a", Incarnation: 2}
+	var out, in Stream
+	for i, step := range []struct {
+		gathered []wire.Peer
+		spelt    bool
+	}{{[]wire.Peer{a}, true}, {[]wire.Peer{a}, false}, {nil, false}, {[]wire.Peer{a2}, true}, {[]wire.Peer{a2}, false}, {[]wire.Peer{a}, true}} {
+		m := &wire.Message{Body: &wire.Report{Owes: []wire.Peer{a}, Gathered: step.gathered, GatheredThrough: wire.Slot(i)}}
+		data := out.Append(nil, m)
+		if got, err := in.Parse(data); err != nil || !reflect.DeepEqual(got, m) {
+			t.Fatalf("report %d came back as %+v, %v", i, got, err)
+		}
+		forgetful := Stream{owes: []wire.Peer{a}}
+		if got, err := forgetful.Parse(data); err != nil || (got.Body.(*wire.Report).Gathered != nil) != step.spelt {
+			t.Errorf("report %d by itself came back as %+v, %v", i, got, err)
+		}
+	}
+}

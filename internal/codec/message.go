@@ -13,11 +13,12 @@ func (s *Stream) packMessage(m *wire.Message, room *entryRoom) *pb.Message {
 	p := &pb.Message{Cluster: m.Cluster, From: packPeer(m.From), To: string(m.To), Via: string(m.Via)}
 	switch b := m.Body.(type) {
 	case *wire.Report:
-		if len(b.Owes) > 0 && slices.Equal(b.Owes, s.owes) {
-			p.Body = &pb.Message_BriefReport{BriefReport: packReport(b, nil)}
+		if repeats(b.Owes, s.owes) {
+			p.Body = &pb.Message_BriefReport{BriefReport: s.packReport(b, nil)}
 		} else {
-			p.Body = &pb.Message_Report{Report: packReport(s.remember(b), b.Owes)}
+			p.Body = &pb.Message_Report{Report: s.packReport(b, b.Owes)}
 		}
+		s.remember(b)
 	case *wire.Survey:
 		p.Body = &pb.Message_Survey{Survey: packSurvey(b)}
 	case *wire.Renew:
@@ -50,11 +51,11 @@ func (s *Stream) packMessage(m *wire.Message, room *entryRoom) *pb.Message {
 func (s *Stream) unpackBody(p *pb.Message) wire.Body {
 	switch b := p.Body.(type) {
 	case *pb.Message_Report:
-		return s.remember(unpackReport(b.Report))
+		return s.remember(s.unpackReport(b.Report))
 	case *pb.Message_BriefReport:
-		if r := unpackReport(b.BriefReport); s.owes != nil {
+		if r := s.unpackReport(b.BriefReport); s.owes != nil {
 			r.Owes = s.owes
-			return r
+			return s.remember(r)
 		}
 	case *pb.Message_Survey:
 		return unpackSurvey(b.Survey)
@@ -86,27 +87,42 @@ func (s *Stream) remember(r *wire.Report) *wire.Report {
 	if len(r.Owes) > 0 {
 		s.owes = r.Owes
 	}
+	if len(r.Gathered) > 0 {
+		s.gathered = r.Gathered
+	}
 	return r
 }
 
-func packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
-	return &pb.Report{
+func repeats(list, last []wire.Peer) bool { return len(list) > 0 && slices.Equal(list, last) }
+
+func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
+	p := &pb.Report{
 		Seq: r.Seq, Lead: packLead(r.Lead),
 		Received: uint64(r.Received), Accepted: uint64(r.Accepted), Chosen: uint64(r.Chosen),
 		Highest: uint64(r.Highest), Released: uint64(r.Released),
 		Owes: each(owes, packPeer), Flags: uint32(r.Flags),
 		Feed: string(r.Feed), Silent: names[string](r.Silent),
+		GatheredThrough: uint64(r.GatheredThrough), GatheredAsBefore: repeats(r.Gathered, s.gathered),
 	}
+	if !p.GatheredAsBefore {
+		p.Gathered = each(r.Gathered, packPeer)
+	}
+	return p
 }
 
-func unpackReport(p *pb.Report) *wire.Report {
-	return &wire.Report{
+func (s *Stream) unpackReport(p *pb.Report) *wire.Report {
+	r := &wire.Report{
 		Seq: p.Seq, Lead: unpackLead(p.Lead),
 		Received: wire.Slot(p.Received), Accepted: wire.Slot(p.Accepted), Chosen: wire.Slot(p.Chosen),
 		Highest: wire.Slot(p.Highest), Released: wire.Slot(p.Released),
 		Owes: each(p.Owes, unpackPeer), Flags: wire.Flags(p.Flags),
 		Feed: wire.NodeID(p.Feed), Silent: names[wire.NodeID](p.Silent),
+		Gathered: each(p.Gathered, unpackPeer), GatheredThrough: wire.Slot(p.GatheredThrough),
 	}
+	if p.GatheredAsBefore {
+		r.Gathered = s.gathered
+	}
+	return r
 }
 
 func packSurvey(s *wire.Survey) *pb.Survey {

@@ -58,6 +58,9 @@ type Tuning struct {
 	// FlightBytes bounds this node's own unreleased writes.
 	FlightBytes int
 
+	// LargeCluster is the number of members from which reports are gathered by region.
+	LargeCluster int
+
 	// Planner is how readily the roster is changed.
 	Planner planner.Policy
 }

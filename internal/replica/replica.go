@@ -15,6 +15,7 @@
 //
 //	leases.go, reads.go         keep the gate open for local reads, and answer those it refuses
 //	reports.go, peers.go        what this node tells the others, and what it knows of them
+//	gather.go                   in a large cluster, one node reports for each region
 //	watch.go, relay.go          judge slow peers (R10), and go round dead links (R11)
 //	suspicion.go, takeover.go   notice a failed leader, and replace it
 //	placement.go, standby.go    choose the next leader, and keep the ways to it ready
@@ -131,17 +132,18 @@ type Replica struct {
 	calendar health.Calendar
 	lastFed  []wire.Entry // in this flush; most peers need the same
 
-	leader   *leader // nil unless this node is ordering writes
-	takeover takeover
-	origin   origin
-	pressure pressure
-	reads    reads
-	disk     disk
-	reports  reports
-	hot      hotKeys
-	wall     wallClock
-	sampling sampling
-	life     life
+	leader    *leader // nil unless this node is ordering writes
+	takeover  takeover
+	origin    origin
+	pressure  pressure
+	reads     reads
+	disk      disk
+	reports   reports
+	gathering gathering
+	hot       hotKeys
+	wall      wallClock
+	sampling  sampling
+	life      life
 
 	counters Counters
 	out      Output

@@ -21,8 +21,8 @@ const (
 
 // reports is what a replica has told its peers.
 type reports struct {
-	last    wire.Report
-	lastAt  time.Duration
+	toAll   told
+	toInner told  // never older than toAll
 	direct  timer // for copies that test a silent link
 	surveys timer
 
@@ -30,11 +30,16 @@ type reports struct {
 	feed   wire.NodeID
 }
 
+type told struct {
+	report wire.Report
+	at     time.Duration
+}
+
 // report returns this node's account of itself, at one instant: no grant can come
 // between its Highest and its Owes (R5).
 func (r *Replica) report() wire.Report {
 	return wire.Report{
-		Seq:      r.reports.last.Seq,
+		Seq:      r.reports.toInner.report.Seq,
 		Lead:     r.lead,
 		Received: r.log.Received(),
 		Accepted: r.log.Accepted(),
@@ -45,6 +50,9 @@ func (r *Replica) report() wire.Report {
 		Flags:    r.flags(),
 		Feed:     r.reports.feed,
 		Silent:   r.reports.silent,
+
+		Gathered:        r.gathering.readers,
+		GatheredThrough: r.gatheredThrough(),
 	}
 }
 
@@ -90,31 +98,63 @@ func (r *Replica) sendReports() {
 	report := r.report()
 	r.self.report = report
 
-	due := s.lastAt + beat
+	progress := hasProgress(&report, &s.toAll.report)
+	if r.gathering.spokenFor {
+		progress = !slices.Equal(report.Silent, s.toAll.report.Silent) // its speaker passes on the rest
+	}
+	if r.isDue(&report, &s.toAll, r.reportGap(), progress) {
+		r.reportToAll(report, progress || hasEvent(&report, &s.toAll.report))
+	} else if r.large() && r.isDue(&report, &s.toInner, r.innerGap(), hasInnerProgress(&report, &s.toInner.report)) {
+		sent := r.number(report)
+		for _, p := range r.peers {
+			if p.circle == inner {
+				r.send(p, sent)
+			}
+		}
+	}
+}
+
+// isDue reports whether it is time to follow one report with another. If not, it asks
+// to be woken then.
+func (r *Replica) isDue(report *wire.Report, last *told, gap time.Duration, progress bool) bool {
+	due := last.at + beat
 	switch {
-	case hasEvent(&report, &s.last):
-		due = s.lastAt + r.reportGap()/eventHaste
-	case hasProgress(&report, &s.last):
-		due = s.lastAt + r.reportGap()
-		if report.Accepted == s.last.Accepted {
+	case hasEvent(report, &last.report):
+		due = last.at + gap/eventHaste
+	case progress:
+		due = last.at + gap
+		if report.Accepted == last.report.Accepted && report.GatheredThrough == last.report.GatheredThrough {
 			due = max(due, r.disk.expected()) // one report can then tell of receipt and vote
 		}
 	}
 	if r.awake < due {
 		r.wakeIn(due - r.awake)
-		return
 	}
-	sent := report
-	sent.Seq++
-	s.last, s.lastAt = sent, r.awake
+	return r.awake >= due
+}
+
+// number makes a report ready to be sent, to the inner circle at least.
+func (r *Replica) number(report wire.Report) *wire.Report {
+	report.Seq++
+	r.reports.toInner = told{report, r.awake}
+	return &report
+}
+
+func (r *Replica) reportToAll(report wire.Report, news bool) {
+	s := &r.reports
+	sent := r.number(report)
+	s.toAll = s.toInner
 	testDirect := s.direct.due(r.awake, beat)
 	for _, p := range r.peers {
-		if p.silent && !testDirect {
-			continue // progress can wait a beat for a node that is not there
-		}
-		r.send(p, &sent)
-		if p.via != "" && testDirect {
-			r.sendVia(p, "", &sent)
+		switch {
+		case p.silent && !testDirect: // progress can wait a beat for a node that is not there
+		case p.circle == remote && !news && r.awake < p.reportedTo+r.remoteGap():
+		default:
+			p.reportedTo = r.awake
+			r.send(p, sent)
+			if p.via != "" && testDirect {
+				r.sendVia(p, "", sent)
+			}
 		}
 	}
 }
@@ -127,11 +167,17 @@ func (r *Replica) reportGap() time.Duration {
 // hasProgress leaves out Chosen and Released, which peers can work out for themselves
 // and need to hear only when they have missed something.
 func hasProgress(a, b *wire.Report) bool {
-	return a.Received != b.Received || a.Accepted != b.Accepted || a.Highest != b.Highest || !slices.Equal(a.Silent, b.Silent)
+	return a.Received != b.Received || a.Accepted != b.Accepted || a.Highest != b.Highest ||
+		a.GatheredThrough != b.GatheredThrough || !slices.Equal(a.Silent, b.Silent)
+}
+
+// hasInnerProgress adds what a speaker's readers would otherwise learn late.
+func hasInnerProgress(a, b *wire.Report) bool {
+	return hasProgress(a, b) || (len(a.Gathered) > 0 && a.Released != b.Released)
 }
 
 func hasEvent(a, b *wire.Report) bool {
-	return a.Lead != b.Lead || a.Flags != b.Flags || a.Feed != b.Feed || !slices.Equal(a.Owes, b.Owes)
+	return a.Lead != b.Lead || a.Flags != b.Flags || a.Feed != b.Feed || !slices.Equal(a.Owes, b.Owes) || !slices.Equal(a.Gathered, b.Gathered)
 }
 
 func (r *Replica) onReport(from *peer, report *wire.Report) {
@@ -145,6 +191,7 @@ func (r *Replica) onReport(from *peer, report *wire.Report) {
 			return
 		}
 		r.takeover.knownChosen = max(r.takeover.knownChosen, report.Chosen)
+		r.creditGathered(report)
 	}
 	from.report = *report
 }
@@ -175,7 +222,9 @@ func (r *Replica) survey() {
 	}
 	r.send(r.self, s)
 	for _, p := range r.peers {
-		r.send(p, s)
+		if p.circle != remote {
+			r.send(p, s)
+		}
 	}
 }
 

@@ -38,12 +38,17 @@ func (r *Replica) watch() {
 
 	var silent []wire.NodeID
 	for _, p := range r.peers {
-		p.silent = r.awake > p.heard+silence
-		if r.awake > p.heardDirect+silence {
+		patience := silence
+		if r.isRemote(p) {
+			patience += 2 * r.remoteGap()
+		}
+		p.silent = r.awake > p.heard+patience
+		if r.awake > p.heardDirect+patience {
 			silent = append(silent, p.Node)
 		}
 	}
 	r.reports.silent = silent
+	r.drawCircles()
 	relays := r.relays(make([]*peer, 0, mostRelays))
 	for _, p := range r.peers {
 		r.route(p, relays)
@@ -169,6 +174,9 @@ func (r *Replica) expectedLag(p *peer) time.Duration {
 	lag := max(0, r.feedDelay(leader, p)+r.roundTrip(p, r.self)/2-r.feedDelay(leader, r.self))
 	if p.via != "" || !p.report.Hears(leader.Node) {
 		lag += detourSlack
+	}
+	if r.large() && !p.member.Voter && !r.sameRegion(p) {
+		return lag + lateSlack + beat // a slow neighbour may hold back its gathered receipt
 	}
 	return lag + lateSlack + r.reportGap()
 }

@@ -13,11 +13,14 @@ import (
 // Chaos plays the run that a seed stands for: a cluster, its traffic and its
 // faults are all drawn from it. The trace may be nil.
 func Chaos(seed uint64, trace io.Writer, messages bool) Result {
-	options := drawOptions(seed)
+	return chaos(drawOptions(seed), trace, messages)
+}
+
+func chaos(options Options, trace io.Writer, messages bool) Result {
 	options.Trace, options.Messages = trace, messages
 	return Play(options, func(w *World) {
 		n := &nemesis{World: w, traffic: w.startTraffic()}
-		if seed%2 == 0 {
+		if options.Seed%2 == 0 {
 			n.traffic.addCommands()
 		}
 		n.start()

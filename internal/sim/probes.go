@@ -43,6 +43,8 @@ func (w *World) probeMessage(m *wire.Message) {
 		w.probePromise(b, w.Node(m.From.Node))
 	case *wire.Submit:
 		w.probeIf(b.Passed, "writes passed on after a handover")
+	case *wire.Report:
+		w.probeIf(b.GatheredThrough > 0 && len(b.Gathered) > 1, "receipts gathered")
 	case *wire.Rewind:
 		w.probes["feed rewound"]++
 	case *wire.Answer:

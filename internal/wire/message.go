@@ -87,6 +87,11 @@ type Report struct {
 	// It is complete only if Witness is set (R4).
 	Owes []Peer
 
+	// In a large cluster, a node speaks for the readers that it feeds. Each of Gathered has
+	// reported receiving through GatheredThrough, at Lead's ballot.
+	Gathered        []Peer
+	GatheredThrough Slot
+
 	Flags Flags
 
 	Feed   NodeID   // the node it wants the log from

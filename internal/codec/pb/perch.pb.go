@@ -1257,20 +1257,23 @@ func (*Message_Traffic) isMessage_Body() {}
 func (*Message_BriefReport) isMessage_Body() {}
 
 type Report struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	Lead          *Lead                  `protobuf:"bytes,2,opt,name=lead,proto3" json:"lead,omitempty"`
-	Received      uint64                 `protobuf:"varint,3,opt,name=received,proto3" json:"received,omitempty"`
-	Accepted      uint64                 `protobuf:"varint,4,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	Chosen        uint64                 `protobuf:"varint,5,opt,name=chosen,proto3" json:"chosen,omitempty"`
-	Highest       uint64                 `protobuf:"varint,6,opt,name=highest,proto3" json:"highest,omitempty"`
-	Released      uint64                 `protobuf:"varint,7,opt,name=released,proto3" json:"released,omitempty"`
-	Owes          []*Peer                `protobuf:"bytes,8,rep,name=owes,proto3" json:"owes,omitempty"`
-	Flags         uint32                 `protobuf:"varint,9,opt,name=flags,proto3" json:"flags,omitempty"`
-	Feed          string                 `protobuf:"bytes,10,opt,name=feed,proto3" json:"feed,omitempty"`
-	Silent        []string               `protobuf:"bytes,11,rep,name=silent,proto3" json:"silent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Seq              uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Lead             *Lead                  `protobuf:"bytes,2,opt,name=lead,proto3" json:"lead,omitempty"`
+	Received         uint64                 `protobuf:"varint,3,opt,name=received,proto3" json:"received,omitempty"`
+	Accepted         uint64                 `protobuf:"varint,4,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Chosen           uint64                 `protobuf:"varint,5,opt,name=chosen,proto3" json:"chosen,omitempty"`
+	Highest          uint64                 `protobuf:"varint,6,opt,name=highest,proto3" json:"highest,omitempty"`
+	Released         uint64                 `protobuf:"varint,7,opt,name=released,proto3" json:"released,omitempty"`
+	Owes             []*Peer                `protobuf:"bytes,8,rep,name=owes,proto3" json:"owes,omitempty"`
+	Flags            uint32                 `protobuf:"varint,9,opt,name=flags,proto3" json:"flags,omitempty"`
+	Feed             string                 `protobuf:"bytes,10,opt,name=feed,proto3" json:"feed,omitempty"`
+	Silent           []string               `protobuf:"bytes,11,rep,name=silent,proto3" json:"silent,omitempty"`
+	Gathered         []*Peer                `protobuf:"bytes,12,rep,name=gathered,proto3" json:"gathered,omitempty"`
+	GatheredThrough  uint64                 `protobuf:"varint,13,opt,name=gathered_through,json=gatheredThrough,proto3" json:"gathered_through,omitempty"`
+	GatheredAsBefore bool                   `protobuf:"varint,14,opt,name=gathered_as_before,json=gatheredAsBefore,proto3" json:"gathered_as_before,omitempty"` // on this connection
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1378,6 +1381,27 @@ func (x *Report) GetSilent() []string {
 		return x.Silent
 	}
 	return nil
+}
+
+func (x *Report) GetGathered() []*Peer {
+	if x != nil {
+		return x.Gathered
+	}
+	return nil
+}
+
+func (x *Report) GetGatheredThrough() uint64 {
+	if x != nil {
+		return x.GatheredThrough
+	}
+	return 0
+}
+
+func (x *Report) GetGatheredAsBefore() bool {
+	if x != nil {
+		return x.GatheredAsBefore
+	}
+	return false
 }
 
 type Survey struct {
@@ -2381,7 +2405,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06answer\x18\x0f \x01(\v2\r.perch.AnswerH\x00R\x06answer\x12*\n" +
 	"\atraffic\x18\x14 \x01(\v2\x0e.perch.TrafficH\x00R\atraffic\x122\n" +
 	"\fbrief_report\x18\x15 \x01(\v2\r.perch.ReportH\x00R\vbriefReportB\x06\n" +
-	"\x04body\"\xa4\x02\n" +
+	"\x04body\"\xa6\x03\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1f\n" +
 	"\x04lead\x18\x02 \x01(\v2\v.perch.LeadR\x04lead\x12\x1a\n" +
@@ -2394,7 +2418,10 @@ const file_perch_proto_rawDesc = "" +
 	"\x05flags\x18\t \x01(\rR\x05flags\x12\x12\n" +
 	"\x04feed\x18\n" +
 	" \x01(\tR\x04feed\x12\x16\n" +
-	"\x06silent\x18\v \x03(\tR\x06silent\"W\n" +
+	"\x06silent\x18\v \x03(\tR\x06silent\x12'\n" +
+	"\bgathered\x18\f \x03(\v2\v.perch.PeerR\bgathered\x12)\n" +
+	"\x10gathered_through\x18\r \x01(\x04R\x0fgatheredThrough\x12,\n" +
+	"\x12gathered_as_before\x18\x0e \x01(\bR\x10gatheredAsBefore\"W\n" +
 	"\x06Survey\x12!\n" +
 	"\x05links\x18\x01 \x03(\v2\v.perch.LinkR\x05links\x12\x18\n" +
 	"\abackups\x18\x02 \x03(\tR\abackups\x12\x10\n" +
@@ -2540,24 +2567,25 @@ var file_perch_proto_depIdxs = []int32{
 	15, // 28: perch.Message.brief_report:type_name -> perch.Report
 	2,  // 29: perch.Report.lead:type_name -> perch.Lead
 	0,  // 30: perch.Report.owes:type_name -> perch.Peer
-	17, // 31: perch.Survey.links:type_name -> perch.Link
-	1,  // 32: perch.Promise.ballot:type_name -> perch.Ballot
-	4,  // 33: perch.Promise.entries:type_name -> perch.Entry
-	2,  // 34: perch.Append.lead:type_name -> perch.Lead
-	4,  // 35: perch.Append.entries:type_name -> perch.Entry
-	1,  // 36: perch.Rewind.ballot:type_name -> perch.Ballot
-	5,  // 37: perch.Submit.writes:type_name -> perch.Write
-	24, // 38: perch.Submit.probe:type_name -> perch.Probe
-	2,  // 39: perch.Echo.lead:type_name -> perch.Lead
-	24, // 40: perch.Echo.probe:type_name -> perch.Probe
-	29, // 41: perch.Traffic.local:type_name -> perch.Sample
-	29, // 42: perch.Traffic.forwarded:type_name -> perch.Sample
-	29, // 43: perch.Traffic.writes:type_name -> perch.Sample
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	0,  // 31: perch.Report.gathered:type_name -> perch.Peer
+	17, // 32: perch.Survey.links:type_name -> perch.Link
+	1,  // 33: perch.Promise.ballot:type_name -> perch.Ballot
+	4,  // 34: perch.Promise.entries:type_name -> perch.Entry
+	2,  // 35: perch.Append.lead:type_name -> perch.Lead
+	4,  // 36: perch.Append.entries:type_name -> perch.Entry
+	1,  // 37: perch.Rewind.ballot:type_name -> perch.Ballot
+	5,  // 38: perch.Submit.writes:type_name -> perch.Write
+	24, // 39: perch.Submit.probe:type_name -> perch.Probe
+	2,  // 40: perch.Echo.lead:type_name -> perch.Lead
+	24, // 41: perch.Echo.probe:type_name -> perch.Probe
+	29, // 42: perch.Traffic.local:type_name -> perch.Sample
+	29, // 43: perch.Traffic.forwarded:type_name -> perch.Sample
+	29, // 44: perch.Traffic.writes:type_name -> perch.Sample
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_perch_proto_init() }

@@ -39,6 +39,9 @@ var table = []mutant{
 	{"R3/receipts", "sim.TestR3ReceiptsAreFromOneIncarnation", wrongAnswer, []patch{
 		{"release.Evidence.receipt", `incarnation != holder.Incarnation`, `incarnation == 0`},
 	}},
+	{"R3/gathered_receipts", "sim.TestGatheredReceiptsAreFromOneIncarnation", wrongAnswer, []patch{
+		{"replica.Replica.reporting", ` && p.Incarnation == who.Incarnation`, ``},
+	}},
 	{"R4/owes_everyone", "sim.TestR4RestartedVotersHonourOldGrants", wrongAnswer, []patch{
 		{"replica.Replica.flags", ` && r.grantor.Sure(r.now.Mono)`, ``},
 	}},
@@ -51,6 +54,9 @@ var table = []mutant{
 	{"R5/responders", "sim.TestR5WriteWaitsForEveryResponder", wrongAnswer, []patch{
 		{"release.Evidence.vouched", `a.Includes(holder.Node)`, `false`},
 	}},
+	{"R5/slowest_of_the_gathered", "sim.TestGatheredReceiptIsTheSlowestReaders", wrongAnswer, []patch{
+		{"replica.Replica.gatheredThrough", `< through`, `> through`},
+	}},
 	{"R5/majority_of_reports", "sim.TestR5OneVoterDoesNotSpeakForTheRest", wrongAnswer, []patch{
 		{"release.Evidence.Cleared", `len(a.Voters)/2+1`, `1`},
 	}},
@@ -62,6 +68,9 @@ var table = []mutant{
 	}},
 	{"R6/ballot_of_a_receipt", "sim.TestR6ReceiptsAtAnOldBallotDoNotCount", wrongAnswer, []patch{
 		{"release.Evidence.receipt", `report.Lead.Ballot.Compare(e.Ballot) < 0`, `false`},
+	}},
+	{"R6/ballot_of_a_gathered_receipt", "sim.TestGatheredReceiptsAtAnOldBallotDoNotCount", wrongAnswer, []patch{
+		{"replica.Replica.reporting", ` && p.report.Lead.Ballot == ballot`, ``},
 	}},
 	{"R6/received_falls_back", "sim.TestR6LeftoversAreNotReceived", fork, []patch{
 		{"paxos.Log.Adopt", `l.received = l.chosen`, ``},
