@@ -175,7 +175,8 @@ func (c *cluster) remember(nodes ...*node) {
 	for _, n := range nodes {
 		c.must(copyFolder(n.path(".old"), n.path("")))
 	}
-	if c.signal(syscall.SIGCONT, nodes...); c.rng.IntN(2) == 0 {
+	c.signal(syscall.SIGCONT, nodes...)
+	if c.rng.IntN(2) == 0 {
 		c.kill(nodes...)
 		c.start(nodes...)
 	}

@@ -125,7 +125,8 @@ func (t *trial) replay() {
 		}
 		w := t.writes[identity(e.Token, e.Args)]
 		unsent := e.Args[0] == "EXPIRED" || e.Args[0] == "MSET" && t.family(e.Args[1]) == "import"
-		if t.expect(noPhantom, w != nil || unsent, "nobody sent %v", e); w == nil {
+		t.expect(noPhantom, w != nil || unsent, "nobody sent %v", e)
+		if w == nil {
 			w = &logged{event: event{op: &Op{Node: "the log", Args: e.Args}, latest: never}}
 		}
 		t.expect(atMostOnce, w.position == 0, "%v is at both %d and %d", w.op, w.position, e.Position)

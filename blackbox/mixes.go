@@ -148,7 +148,8 @@ func (c *client) watchLong() {
 	if c.rng.IntN(2) == 0 {
 		other := c.helper()
 		defer other.hangUp()
-		if op.Due = null; !other.do(c.anyNode(), writeOf("SET", key, "2"), writeOf("DEL", key)) {
+		op.Due = null
+		if !other.do(c.anyNode(), writeOf("SET", key, "2"), writeOf("DEL", key)) {
 			return
 		}
 	}

@@ -24,7 +24,8 @@ func (v *value) String() string {
 	}
 	var words []string
 	for _, name := range slices.Sorted(maps.Keys(v.members)) {
-		if words = append(words, name); v.members[name] != "" {
+		words = append(words, name)
+		if v.members[name] != "" {
 			words = append(words, v.members[name])
 		}
 	}

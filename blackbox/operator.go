@@ -100,7 +100,8 @@ func (c *cluster) backUp() {
 		op.Node, op.Return, op.From, op.Reply = n.Name, c.now(), position(mark[1]), mark[2]
 		err = c.restore(file, op)
 	}
-	if c.must(err); err == nil {
+	c.must(err)
+	if err == nil {
 		c.add(op)
 	}
 }
@@ -146,7 +147,8 @@ func (c *cluster) importThroughTakeover() {
 	done := make(chan error)
 	go func() {
 		_, err := perch(*patience, operatorsFile(), "import", file)
-		if op.Return = c.now(); err != nil {
+		op.Return = c.now()
+		if err != nil {
 			op.Err = "UNKNOWN"
 		}
 		done <- err

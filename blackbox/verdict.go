@@ -73,7 +73,8 @@ func (v *verdict) expect(c check, ok bool, format string, args ...any) bool {
 	t := v.tallies[c]
 	t.cases++
 	if !ok {
-		if t.failures++; len(t.examples) < 4 {
+		t.failures++
+		if len(t.examples) < 4 {
 			t.examples = append(t.examples, fmt.Sprintf(format, args...))
 		}
 	}
@@ -114,7 +115,8 @@ func (v *verdict) printAll(checks []check, failed string) bool {
 			word = "-"
 		}
 		fmt.Printf("  %-4s %-64s %d of %d", word, c, t.cases-t.failures, t.cases)
-		if slices.Sort(t.times); len(t.times) > 0 {
+		slices.Sort(t.times)
+		if len(t.times) > 0 {
 			fmt.Printf(", median %v, worst %v", t.times[len(t.times)/2], t.times[len(t.times)-1])
 		}
 		fmt.Println()

@@ -73,7 +73,8 @@ func (g gateway) serve(ctx context.Context, conn net.Conn) {
 			}
 			input = input[used:]
 		}
-		if have = copy(buffer, input); err != resp.ErrIncomplete {
+		have = copy(buffer, input)
+		if err != resp.ErrIncomplete {
 			return
 		}
 	}

@@ -62,7 +62,8 @@ func (s *setting) measure(ctx context.Context, k kind) (r result, err error) {
 		err = s.drive(ctx, sys, &r)
 	}
 	stop()
-	if h.running.Wait(); err != nil {
+	h.running.Wait()
+	if err != nil {
 		return r, fmt.Errorf("%w (its logs are in %s)", err, h.dir)
 	}
 	return r, os.RemoveAll(h.dir)

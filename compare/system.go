@@ -78,7 +78,8 @@ func await(ctx context.Context, try func(context.Context) error) error {
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
 		attempt, cancel := context.WithTimeout(ctx, 5*time.Second)
 		err := try(attempt)
-		if cancel(); err == nil || ctx.Err() != nil || time.Now().After(deadline) {
+		cancel()
+		if err == nil || ctx.Err() != nil || time.Now().After(deadline) {
 			return err
 		}
 	}

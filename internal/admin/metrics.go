@@ -121,7 +121,8 @@ func (s scrape) histogram(name, help string, l server.Latencies) {
 	var count uint64
 	buckets := map[float64]uint64{}
 	for i, n := range l.Counts {
-		if count += n; i%(server.BucketsPerDoubling/2) == 0 && i < len(server.LatencyBounds) {
+		count += n
+		if i%(server.BucketsPerDoubling/2) == 0 && i < len(server.LatencyBounds) {
 			buckets[server.LatencyBounds[i].Seconds()] = count
 		}
 	}

@@ -92,7 +92,8 @@ func TestALoadTricklesWhileADiskIsBehind(t *testing.T) {
 		}
 	}
 	for i := 0; !l.brake.on.Load(); i++ {
-		if set(i); i > 20_000 {
+		set(i)
+		if i > 20_000 {
 			t.Fatal("the loader takes no notice")
 		}
 	}

@@ -79,7 +79,8 @@ func (im *Import) Run(ctx context.Context) (loaded, skipped int64, err error) {
 	}
 	im.loader, skipped = NewLoader(im.Client, im.Queue), im.done.lines()
 	err = im.load(ctx, first)
-	if im.advance(); err != nil {
+	im.advance()
+	if err != nil {
 		err = errors.Join(err, im.save())
 	} else if im.PlaceFile != "" {
 		err = os.Remove(im.PlaceFile)
@@ -126,7 +127,8 @@ func (im *Import) send(ctx context.Context, r *run, done int) error {
 			continue
 		}
 		im.noted = append(im.noted, place{r.from, r.to, i + 1, r.hash, bytes.Clone(key), im.sets})
-		if im.advance(); time.Since(im.savedAt) >= saveInterval {
+		im.advance()
+		if time.Since(im.savedAt) >= saveInterval {
 			if err := im.save(); err != nil {
 				return err
 			}

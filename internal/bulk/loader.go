@@ -100,8 +100,10 @@ func (l *Loader) add(ctx context.Context, deletes bool, key []byte) error {
 	}
 	if l.next == nil {
 		l.next = &batch{deletes: deletes, answers: l.answers}
-		if l.next.command.Reset("MSET"); deletes {
+		if deletes {
 			l.next.command.Reset("DEL")
+		} else {
+			l.next.command.Reset("MSET")
 		}
 	}
 	b, hash := l.next, maphash.Bytes(l.seed, key)

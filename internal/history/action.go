@@ -150,7 +150,8 @@ func (a *action) deduce() {
 	case a.verb == verbGet:
 		a.saw[0] = a.reply
 	case a.returnsOld:
-		if a.saw[0] = a.reply; !a.accepts(a.reply) {
+		a.saw[0] = a.reply
+		if !a.accepts(a.reply) {
 			a.left = nil
 		}
 	case a.reply == absent || a.reply == integer(0):

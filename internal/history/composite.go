@@ -26,7 +26,8 @@ func (c *command) applyComposite(old []string) (reply string, updated []string) 
 	for i, key := range c.keys {
 		s[key] = old[i]
 	}
-	if reply = c.evaluate(s); c.writes() {
+	reply = c.evaluate(s)
+	if c.writes() {
 		updated = s.values(c.keys)
 	}
 	return reply, updated
@@ -100,7 +101,8 @@ func parseTransaction(operands []string) *command {
 		if err != nil {
 			return nil
 		}
-		if steps, keys = append(steps, step), append(keys, step.keys...); step.writes() {
+		steps, keys = append(steps, step), append(keys, step.keys...)
+		if step.writes() {
 			verb = verbChange
 		}
 	}
@@ -151,7 +153,8 @@ func (s Store) edit(key string, run func(fields) string) string {
 		f[unbulk(name)], rest, _ = cutBulk(rest)
 	}
 	reply := run(f)
-	if s[key] = f.list(2); len(f) == 0 {
+	s[key] = f.list(2)
+	if len(f) == 0 {
 		s[key] = absent
 	}
 	return reply

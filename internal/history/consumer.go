@@ -21,7 +21,8 @@ func (c *Consumer) Apply(e Entry) error {
 	if e.Position != c.Position+1 || len(e.Args) == 0 {
 		return fmt.Errorf("after position %d comes %v", c.Position, e)
 	}
-	if c.Position++; c.Store == nil || e.Args[0] == "FLUSHALL" {
+	c.Position++
+	if c.Store == nil || e.Args[0] == "FLUSHALL" {
 		c.Store, c.Deadlines = Store{}, map[string]int64{}
 	}
 	steps := [][]string{e.Args}
@@ -67,7 +68,8 @@ func (c *Consumer) step(args []string, now int64) error {
 		delete(c.Deadlines, key)
 	case args[0] == "RENAME" && reply == replyOK:
 		deadline, ok := c.Deadlines[key]
-		if delete(c.Deadlines, args[2]); ok {
+		delete(c.Deadlines, args[2])
+		if ok {
 			c.Deadlines[args[2]] = deadline
 		}
 	}

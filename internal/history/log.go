@@ -126,7 +126,8 @@ func gatherTwins(ops []Op, actions []*action, log []Entry) []*twins {
 		}
 	}
 	for _, a := range actions {
-		if claim(a.command); !a.writes() {
+		claim(a.command)
+		if !a.writes() {
 			continue
 		}
 		if set := setOf(a.token, a.args); a.optional() {
@@ -158,7 +159,8 @@ func gatherTwins(ops []Op, actions []*action, log []Entry) []*twins {
 
 func replay(entry Entry, c *command, store Store, writes map[string]int32) replayed {
 	a := action{command: c, reply: store.run(c)}
-	if a.deduce(); c.verb == verbChange {
+	a.deduce()
+	if c.verb == verbChange {
 		a.left = store.values(c.keys)
 	}
 	r := replayed{entry, turn{left: a.left}, a.reply}
@@ -202,7 +204,8 @@ func (t *twins) place(ops []Op) Result {
 	}
 	used := map[string]int{}
 	assign := func(a *action) {
-		if a.turns = turns[a.reply]; len(positions[a.reply]) == 1 {
+		a.turns = turns[a.reply]
+		if len(positions[a.reply]) == 1 {
 			a.position = positions[a.reply][0]
 		}
 	}

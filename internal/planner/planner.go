@@ -107,7 +107,8 @@ func (p *Planner) Plan(now time.Duration, c Cluster) Advice {
 	pl := &plan{Planner: p, now: now, view: c.View, model: newModel(c, names, p.budget)}
 	pl.regions, pl.all = p.window.survey(now, p.policy, c, names)
 	pl.readRoster()
-	if pl.widen(); len(pl.changes) == 0 {
+	pl.widen()
+	if len(pl.changes) == 0 {
 		pl.narrow()
 	}
 	return Advice{pl.changes, pl.explain(), pl.rateLeaders(c, names)}

@@ -106,7 +106,8 @@ func (w *World) audit() {
 	}
 	ops := make([]history.Op, len(w.requests))
 	for i, r := range w.requests {
-		if ops[i] = r.Op; r.OK() {
+		ops[i] = r.Op
+		if r.OK() {
 			w.probes[r.Path.String()+" answered"]++
 		}
 	}

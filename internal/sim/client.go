@@ -42,7 +42,8 @@ func (r *Request) OK() bool { return r.Outcome == history.Done }
 // Then has do called once the request is answered. It is called an instant
 // later, so that the requests it makes begin strictly after this one ended.
 func (r *Request) Then(do func(*Request)) *Request {
-	if r.then = do; r.Answered {
+	r.then = do
+	if r.Answered {
 		r.callBack()
 	}
 	return r
@@ -77,7 +78,8 @@ func (n *Node) Pipeline(commands ...string) []*Request {
 	var requests []*Request
 	for i, command := range commands {
 		r := n.newRequest(strings.Fields(command))
-		if r.Client = connection; i > 0 {
+		r.Client = connection
+		if i > 0 {
 			r.After = connection + i - 1
 		}
 		n.onLoop(fromWrites, func(p *process) { p.write(r, uint64(connection)) })
@@ -185,7 +187,8 @@ func (p *process) read(r *Request, command *kv.Command) {
 	case gate.Held:
 		answered := p.expect(r)
 		p.gate.Hold(keys, hashes, look, func(ok bool) {
-			if answered(); ok {
+			answered()
+			if ok {
 				r.Path = Held
 				r.answer(reply, nil)
 			} else {

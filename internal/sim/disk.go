@@ -174,7 +174,8 @@ func (s *store) write(save *replica.Save) {
 			w.Failf("%s saved checkpoint %d after checkpoint %d, with a log through %d", n, c.Slot, d.checkpointSlot(), d.last())
 		}
 		for _, e := range d.entries[d.checkpointSlot()-d.trimmed : c.Slot-d.trimmed] {
-			if w.checkChosen(n, e); c.Ballot.Compare(e.Ballot) < 0 {
+			w.checkChosen(n, e)
+			if c.Ballot.Compare(e.Ballot) < 0 {
 				w.Failf("%s saved checkpoint %d with ballot %v, below that of %s", n, c.Slot, c.Ballot, describeEntry(e))
 			}
 		}

@@ -101,7 +101,8 @@ func (n *nemesis) damage(node *Node, disk *Disk) {
 	if n.hasDamage() || n.changing() || len(n.Voters()) < 3 && slices.Contains(n.Voters(), node) || disk.wasAlone(node) {
 		return
 	}
-	if n.damaged = node; n.ledger.newest.Version > 0 {
+	n.damaged = node
+	if n.ledger.newest.Version > 0 {
 		n.probes["disk damaged after a membership change"]++
 	}
 	n.probes["disk damaged"]++

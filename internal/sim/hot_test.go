@@ -303,7 +303,8 @@ func TestReadingBackAWriteDoesNotMakeItsKeyHot(t *testing.T) {
 			}
 		})
 		w.Run(2 * time.Second)
-		if w.AwaitLeader().Send("SET k 2").Wait(); w.Counters().Stamped > 0 {
+		w.AwaitLeader().Send("SET k 2").Wait()
+		if w.Counters().Stamped > 0 {
 			w.Failf("the key's next write was stamped")
 		}
 	})

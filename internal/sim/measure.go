@@ -115,7 +115,8 @@ func measure(requests []*Request, from, to time.Duration) (f Figures) {
 		if due >= to {
 			continue
 		}
-		if f.count(r); r.Path == Write {
+		f.count(r)
+		if r.Path == Write {
 			writes, f.Stall = append(writes, since(due, answered)), max(f.Stall, since(due, firstAnswer))
 		} else {
 			reads = append(reads, since(due, answered))

@@ -169,7 +169,8 @@ func (n *Node) SetWallError(ahead time.Duration) {
 func (n *Node) SetDrift(drift float64) {
 	n.logf("clock runs %v too fast", drift)
 	before := n.elapsed()
-	if n.drift = drift; n.Up() {
+	n.drift = drift
+	if n.Up() {
 		n.process.origin += before - n.elapsed()
 	}
 }

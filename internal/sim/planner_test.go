@@ -165,7 +165,8 @@ func TestTheLeaderMovesToALoneWriter(t *testing.T) {
 				handovers := l.Counters().Handovers
 				f := l.watch(40 * time.Second)(writes)
 				l.Logf("under its own lead: %v", f)
-				if l.nearFloor(writer, f); l.Counters().Handovers != handovers {
+				l.nearFloor(writer, f)
+				if l.Counters().Handovers != handovers {
 					l.Failf("the leader moved on, to %s", l.Leader())
 				}
 			})

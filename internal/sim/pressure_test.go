@@ -99,7 +99,8 @@ func TestALaggingDiskHoldsBackOthersOnlyInAnOverload(t *testing.T) {
 	scenario(t, Options{Voters: 3, RoundTrip: 40 * ms, Tuning: replica.Tuning{FlightBytes: 512 << 10}}, func(w *World) {
 		leader, others := w.cast()
 		expect := func(want history.Outcome, when string) {
-			if w.Run(1500 * ms); leader.Send("SET k "+w.unique()).Wait().Outcome != want {
+			w.Run(1500 * ms)
+			if leader.Send("SET k "+w.unique()).Wait().Outcome != want {
 				w.Failf("a write was not %v %s", want, when)
 			}
 		}

@@ -116,7 +116,8 @@ func TestR14ForgetfulVotersCannotUndoAWrite(t *testing.T) {
 				links.Mend()
 				w.Run(5 * time.Second)
 				for _, n := range w.Others(paused...) {
-					if n.mustRefuse("k"); n.Status().Waiting == "" {
+					n.mustRefuse("k")
+					if n.Status().Waiting == "" {
 						w.Failf("%s does not say why it waits", n)
 					}
 				}

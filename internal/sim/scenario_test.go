@@ -69,7 +69,8 @@ func TestNodeOfAnotherClusterIsIgnored(t *testing.T) {
 			Cluster: clusterID + 1, From: wire.Peer{Node: stranger.Name, Incarnation: 1}, To: victim.Name,
 			Body: &wire.Append{Lead: lead},
 		})
-		if leader.set("k", "v"); victim.Status().Lead.Ballot != ballot {
+		leader.set("k", "v")
+		if victim.Status().Lead.Ballot != ballot {
 			w.Failf("wrong answer: %s followed a ballot of another cluster", victim)
 		}
 	})

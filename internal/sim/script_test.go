@@ -170,7 +170,8 @@ func (w *World) record(matches match) (replay func()) {
 		return false, 0
 	})
 	return func() {
-		if stop(); len(copies) == 0 {
+		stop()
+		if len(copies) == 0 {
 			w.Failf("the script recorded no message")
 		}
 		for _, deliver := range copies {

@@ -20,7 +20,8 @@ func stampAnHourAhead(leader *Node) {
 		leader.process.flush()
 	}
 	w.After(2*flushGap, func() {
-		if leader.SetWallError(0); w.Counters().Stamped == stamped {
+		leader.SetWallError(0)
+		if w.Counters().Stamped == stamped {
 			w.Failf("the script's write was not stamped")
 		}
 	})
@@ -117,7 +118,8 @@ func TestR9WritesOnAChainKeepTheirOrder(t *testing.T) {
 		feed := starve(others[len(others)-1])
 		earlier := leader.Pipeline("SET wide v", "SET k1 v")[1] // It waits for the reader, by its connection.
 		later := leader.Send("SET k2 v")
-		if w.Run(time.Second); later.Answered && !earlier.Answered {
+		w.Run(time.Second)
+		if later.Answered && !earlier.Answered {
 			w.Failf("wrong answer: %v overtook %v on their chain", later, earlier)
 		}
 		feed()

@@ -95,7 +95,8 @@ func (l *ledger) tail(ctx context.Context, voter *config.Node, last <-chan struc
 			if err := l.compare(voter, from, entries); err != nil {
 				return err
 			}
-			if from = max(from, end-1); len(entries) == entriesPerRead {
+			from = max(from, end-1)
+			if len(entries) == entriesPerRead {
 				continue
 			}
 			if final {

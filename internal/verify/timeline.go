@@ -129,7 +129,8 @@ func (t *timeline) drawFaults(out []byte) []byte {
 		x := plotLeft + t.step(e.Start)
 		out = fmt.Appendf(out, `<rect x="%d" y="%d" width="%d" height="%d" opacity="0.12"><title>%.1fs: %s</title></rect>`+"\n",
 			x, plotTop, max(1, t.step(e.End)-t.step(e.Start)), plotHeight, e.Start.Seconds(), html.EscapeString(e.String()))
-		if x = max(x, free); len(t.events) <= mostLabels {
+		x = max(x, free)
+		if len(t.events) <= mostLabels {
 			out = fmt.Appendf(out, `<text transform="translate(%d %d) rotate(90)">%s</text>`+"\n", x, plotBottom+22, html.EscapeString(e.Fault+" "+e.Target))
 			free = x + labelWidth
 		}
