@@ -141,7 +141,7 @@ func TestImportGoesOnWhereItStopped(t *testing.T) {
 	}
 }
 
-func TestImportGoesOnInTheMiddleOfARun(t *testing.T) {
+func TestImportGoesOnInTheMiddleOfAStretch(t *testing.T) {
 	const keys, lines = 5000, 20_000
 	var text strings.Builder
 	for i := range lines {

@@ -25,9 +25,9 @@ const (
 
 // An Import loads lines of keys and values. docs/import.md has the format.
 //
-// It can be stopped at any moment and run again. It keeps a place before which
-// every line is acknowledged, and goes on from there. The lines that
-// were in flight are then set twice, in their order, which ends the same.
+// It can be stopped at any moment and run again. It keeps a place before which every
+// line is acknowledged, and goes on from there. The lines that were in flight are
+// then set twice, in their order, which ends the same.
 type Import struct {
 	Client *client.Client
 	Input  io.Reader
@@ -48,11 +48,11 @@ type Import struct {
 	savedAt time.Time
 }
 
-// A place is a point within a run, in the run's order.
+// A place is a point within a stretch, in the stretch's order.
 type place struct {
-	From, To point  // the run
+	From, To point  // the stretch
 	Done     int    // of its lines
-	Hash     uint64 // of the input through the run, to tell another input from the same one
+	Hash     uint64 // of the input through the stretch, to tell another input from the same one
 	Key      []byte // of the last line done, to tell another cluster from the same one
 
 	sets int64 // that lead to it
@@ -88,45 +88,46 @@ func (im *Import) Run(ctx context.Context) (loaded, skipped int64, err error) {
 	return im.done.lines() - skipped, skipped, err
 }
 
-// load sends the rest of a run and all that follow, each while the next is being read.
-func (im *Import) load(ctx context.Context, r *run) error {
-	next, done := make(chan *run, 1), im.done.Done
-	for size := firstRun; r.err == nil; size = min(2*size, largestRun) {
+// load sends the rest of a stretch and all that follow, each while the next is being read.
+func (im *Import) load(ctx context.Context, st *stretch) error {
+	next, done := make(chan *stretch, 1), im.done.Done
+	for size := firstStretch; st.err == nil; size = min(2*size, largestStretch) {
 		go func() { next <- im.source.read(size, math.MaxInt64) }()
-		if err := im.send(ctx, r, done); err != nil {
+		if err := im.send(ctx, st, done); err != nil {
 			return err
 		}
 		select {
-		case r = <-next:
+		case st = <-next:
 			done = 0
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	err := im.send(ctx, r, done)
+	err := im.send(ctx, st, done)
 	if err == nil {
 		err = im.loader.Flush(ctx) // so all before a bad line is loaded, and nothing after it
 	}
-	if r.err == io.EOF {
+	if st.err == io.EOF {
 		return err
 	}
-	return errors.Join(r.err, err)
+	return errors.Join(st.err, err)
 }
 
 // send skips the lines that are done.
-func (im *Import) send(ctx context.Context, r *run, done int) error {
-	for i := done; i < len(r.pairs); i++ {
-		if r.overwritten(i) {
+func (im *Import) send(ctx context.Context, st *stretch, done int) error {
+	for i := done; i < len(st.pairs); i++ {
+		if st.overwritten(i) {
 			continue
 		}
-		key := r.key(r.pairs[i])
-		if err := im.loader.Set(ctx, key, r.value(r.pairs[i])); err != nil {
+		key := st.key(st.pairs[i])
+		if err := im.loader.Set(ctx, key, st.value(st.pairs[i])); err != nil {
 			return err
 		}
-		if im.sets++; im.sets%placeSpacing != 0 && i < len(r.pairs)-1 {
+		im.sets++
+		if im.sets%placeSpacing != 0 && i < len(st.pairs)-1 {
 			continue
 		}
-		im.noted = append(im.noted, place{r.from, r.to, i + 1, r.hash, bytes.Clone(key), im.sets})
+		im.noted = append(im.noted, place{From: st.from, To: st.to, Done: i + 1, Hash: st.hash, Key: bytes.Clone(key), sets: im.sets})
 		im.advance()
 		if time.Since(im.savedAt) >= saveInterval {
 			if err := im.save(); err != nil {
@@ -137,6 +138,7 @@ func (im *Import) send(ctx context.Context, r *run, done int) error {
 	return nil
 }
 
+// advance moves done to the last noted place that has been acknowledged.
 func (im *Import) advance() {
 	for len(im.noted) > 0 && im.noted[0].sets <= im.loader.Done() {
 		im.done, im.noted = im.noted[0], im.noted[1:]
@@ -164,25 +166,27 @@ func (im *Import) save() error {
 	return nil
 }
 
-// resume reads past what an earlier import did, and returns the run in which that
-// stopped. With none, the run is empty.
-func (im *Import) resume(ctx context.Context) (r *run, err error) {
+// resume reads past what an earlier import did, and returns the stretch in which that
+// stopped. With none, the stretch is empty.
+func (im *Import) resume(ctx context.Context) (st *stretch, err error) {
 	text, err := os.ReadFile(im.PlaceFile)
 	if errors.Is(err, fs.ErrNotExist) {
-		return &run{}, nil
+		return &stretch{}, nil
 	} else if err != nil {
 		return nil, err
 	}
-	if r, err = new(run), json.Unmarshal(text, &im.done); err == nil && im.done.Done > 0 {
-		r, err = im.reread(ctx)
+	st = &stretch{}
+	if err = json.Unmarshal(text, &im.done); err == nil && im.done.Done > 0 {
+		st, err = im.reread(ctx)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("cannot go on from the place in %s: %w; delete that file to start from the beginning", im.PlaceFile, err)
 	}
-	return r, nil
+	return st, nil
 }
 
-func (im *Import) reread(ctx context.Context) (*run, error) {
+// reread checks that the cluster and the input are those of the saved place.
+func (im *Import) reread(ctx context.Context) (*stretch, error) {
 	if _, found, err := im.Client.Get(ctx, string(im.done.Key)); err != nil {
 		return nil, err
 	} else if !found {
@@ -191,9 +195,9 @@ func (im *Import) reread(ctx context.Context) (*run, error) {
 	if err := im.source.skip(im.done.From); err != nil {
 		return nil, err
 	}
-	r := im.source.read(largestRun, im.done.To.Bytes)
-	if r.hash != im.done.Hash {
+	st := im.source.read(largestStretch, im.done.To.Bytes)
+	if st.hash != im.done.Hash {
 		return nil, fmt.Errorf("the first %d lines of the input are not those that were loaded", im.done.To.Lines)
 	}
-	return r, nil
+	return st, nil
 }

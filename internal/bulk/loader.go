@@ -130,7 +130,7 @@ func (l *Loader) send(ctx context.Context) error {
 		return err
 	}
 	if l.brake.holds(ctx, l.client) {
-		l.window.giveWay()
+		l.window.holdBack()
 		time.Sleep(brakeInterval)
 	}
 	time.Sleep(l.window.take(time.Now(), b.command.Size()))

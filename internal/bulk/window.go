@@ -52,6 +52,7 @@ type window struct {
 	nextSend time.Time
 }
 
+// full reports whether the next command must wait. The first round of a dip allows less.
 func (w *window) full() bool {
 	if w.dipping == dipRounds {
 		return float64(w.used) > 0.85*float64(w.size)*float64(w.base)/float64(w.base+w.queue)
@@ -87,9 +88,9 @@ func (w *window) give(sent, answered time.Time, bytes int) {
 	}
 }
 
-// giveWay keeps the window from growing while something else holds the load back, and
+// holdBack keeps the window from growing while something else holds the load back, and
 // has the load go on a little slower afterwards.
-func (w *window) giveWay() { w.heldBack = true }
+func (w *window) holdBack() { w.heldBack = true }
 
 func (w *window) endRound(now time.Time) {
 	switch {
