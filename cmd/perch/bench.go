@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -145,12 +144,12 @@ func (b *benchFlags) run(cmd *cobra.Command) error {
 		b.load.Workload, b.load.Keys, b.load.Reads, b.load.Writes, b.load.Seed)
 
 	var report benchReport
-	err := b.withCluster(cmd, func() (err error) {
-		report, err = b.measure(cmd.Context())
-		if err != nil || report == nil {
-			report = nil
+	err := b.onCluster(cmd, func() error {
+		measured, err := b.measure(cmd.Context())
+		if err != nil || measured == nil {
 			return err
 		}
+		report = measured
 		return report.Err()
 	})
 	if report == nil {
@@ -159,6 +158,7 @@ func (b *benchFlags) run(cmd *cobra.Command) error {
 	return errors.Join(err, b.print(cmd, report))
 }
 
+// measure returns no report under --load-only.
 func (b *benchFlags) measure(ctx context.Context) (benchReport, error) {
 	switch {
 	case b.loadOnly:
@@ -169,9 +169,9 @@ func (b *benchFlags) measure(ctx context.Context) (benchReport, error) {
 	return bench.Run(ctx, &b.load)
 }
 
-// withCluster calls use with the running cluster, or with one started for it.
+// onCluster calls use with the running cluster, or with one started for it.
 // A temporary folder is kept if anything goes wrong, for the sake of its logs.
-func (b *benchFlags) withCluster(cmd *cobra.Command, use func() error) (err error) {
+func (b *benchFlags) onCluster(cmd *cobra.Command, use func() error) (err error) {
 	ctx := cmd.Context()
 	if b.config != "" {
 		if b.load.Cluster, err = loadCluster(cmd, b.config); err != nil {
@@ -211,7 +211,5 @@ func (b *benchFlags) print(cmd *cobra.Command, report benchReport) error {
 		return err
 	}
 	defer cmd.PrintErrln(report.Headline())
-	encoder := json.NewEncoder(cmd.OutOrStdout())
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(report)
+	return printJSON(cmd, report)
 }

@@ -1,12 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/perchdb/perch/internal/access"
 	"github.com/perchdb/perch/internal/admin"
+	"github.com/perchdb/perch/internal/certs"
 	"github.com/perchdb/perch/internal/config"
 )
 
@@ -58,24 +63,40 @@ func loadCluster(cmd *cobra.Command, path string) (*config.Cluster, error) {
 	return cluster, nil
 }
 
-func require(cmd *cobra.Command, flags ...string) {
-	for _, flag := range flags {
-		cobra.CheckErr(cmd.MarkFlagRequired(flag))
-	}
+// declareLogin adds the flags that logIn reads. A password is never an argument,
+// since anyone on the machine can see those.
+func declareLogin(root *cobra.Command) {
+	root.PersistentFlags().String("user", "", "the `name` to log in with (default: $PERCH_USER, or else \"default\")")
+	root.PersistentFlags().String("password-file", "", "a `file` that holds the password (default: the password is $PERCH_PASSWORD)")
 }
 
-// group returns a command that only holds others.
-func group(use, short string, commands ...*cobra.Command) *cobra.Command {
-	// Without RunE, a misspelt subcommand would print the help and exit 0.
-	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
-	cmd.AddCommand(commands...)
-	return cmd
+// logIn returns what the command needs to reach a cluster.
+func logIn(cmd *cobra.Command, cluster *config.Cluster) (login access.Login, err error) {
+	if login.TLS, err = certs.ForClient(cluster); err != nil || len(cluster.Users) == 0 {
+		return login, err
+	}
+	name, _ := cmd.Flags().GetString("user")
+	login.User, login.Password = cmp.Or(name, os.Getenv("PERCH_USER"), access.DefaultUser), os.Getenv("PERCH_PASSWORD")
+	if path, _ := cmd.Flags().GetString("password-file"); path != "" {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return login, err
+		}
+		login.Password = strings.TrimRight(string(text), "\r\n")
+	}
+	if login.Password == "" {
+		return login, fmt.Errorf("cluster %s needs a password: give --user, and set PERCH_PASSWORD or give --password-file", cluster.Name)
+	}
+	return login, nil
 }
 
-// announce prints a line if err is nil, and otherwise returns err.
-func announce(cmd *cobra.Command, err error, format string, args ...any) error {
-	if err == nil {
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...)
+// completeNode has the shell offer the nodes of the cluster file, once that is given.
+func completeNode(cmd *cobra.Command, _ []string, _ string) (names []cobra.Completion, _ cobra.ShellCompDirective) {
+	path, _ := cmd.Flags().GetString("config")
+	if cluster, err := config.Load(path); err == nil {
+		for _, n := range cluster.Nodes {
+			names = append(names, cobra.CompletionWithDesc(n.Name, "in "+n.Region))
+		}
 	}
-	return err
+	return names, cobra.ShellCompDirectiveNoFileComp
 }

@@ -1,10 +1,11 @@
 // Perch is a geo-replicated log and key-value store that answers linearizable
-// reads in the client's own region. This package holds only flags and wiring,
-// one file for each command.
+// reads in the client's own region. This package holds only flags and wiring:
+// one file for each command, and in cluster.go the flags by which they reach a cluster.
 package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/signal"
@@ -55,4 +56,32 @@ func newRootCommand() *cobra.Command {
 		newVerifyCommand(),
 	)
 	return root
+}
+
+func require(cmd *cobra.Command, flags ...string) {
+	for _, flag := range flags {
+		cobra.CheckErr(cmd.MarkFlagRequired(flag))
+	}
+}
+
+// group returns a command that only holds others.
+func group(use, short string, commands ...*cobra.Command) *cobra.Command {
+	// Without RunE, a misspelt subcommand would print the help and exit 0.
+	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
+	cmd.AddCommand(commands...)
+	return cmd
+}
+
+// announce prints a line if err is nil, and otherwise returns err.
+func announce(cmd *cobra.Command, err error, format string, args ...any) error {
+	if err == nil {
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...)
+	}
+	return err
+}
+
+func printJSON(cmd *cobra.Command, value any) error {
+	encoder := json.NewEncoder(cmd.OutOrStdout())
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 
 	"github.com/spf13/cobra"
@@ -23,8 +22,6 @@ command fails only if no node answers.`,
 		if !*asJSON {
 			return errors.Join(survey.Print(cmd.OutOrStdout()), survey.Unreachable())
 		}
-		encoder := json.NewEncoder(cmd.OutOrStdout())
-		encoder.SetIndent("", "  ")
-		return errors.Join(encoder.Encode(survey), survey.Unreachable())
+		return errors.Join(printJSON(cmd, survey), survey.Unreachable())
 	})
 }

@@ -3,16 +3,13 @@ package main
 import (
 	"cmp"
 	"crypto/rand"
-	"fmt"
 	"io"
-	"os"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/perchdb/perch/internal/access"
-	"github.com/perchdb/perch/internal/certs"
 	"github.com/perchdb/perch/internal/config"
 )
 
@@ -59,31 +56,4 @@ the lesser ones, and the empty prefix stands for all keys.`,
 func readPassword(in io.Reader) (string, error) {
 	text, err := io.ReadAll(io.LimitReader(in, 4<<10))
 	return strings.TrimRight(string(text), "\r\n"), err
-}
-
-// declareLogin adds the flags that logIn reads. A password is never an argument,
-// since anyone on the machine can see those.
-func declareLogin(root *cobra.Command) {
-	root.PersistentFlags().String("user", "", "the `name` to log in with (default: $PERCH_USER, or else \"default\")")
-	root.PersistentFlags().String("password-file", "", "a `file` that holds the password (default: the password is $PERCH_PASSWORD)")
-}
-
-// logIn returns what the command needs to reach a cluster.
-func logIn(cmd *cobra.Command, cluster *config.Cluster) (login access.Login, err error) {
-	if login.TLS, err = certs.ForClient(cluster); err != nil || len(cluster.Users) == 0 {
-		return login, err
-	}
-	name, _ := cmd.Flags().GetString("user")
-	login.User, login.Password = cmp.Or(name, os.Getenv("PERCH_USER"), access.DefaultUser), os.Getenv("PERCH_PASSWORD")
-	if path, _ := cmd.Flags().GetString("password-file"); path != "" {
-		text, err := os.ReadFile(path)
-		if err != nil {
-			return login, err
-		}
-		login.Password = strings.TrimRight(string(text), "\r\n")
-	}
-	if login.Password == "" {
-		return login, fmt.Errorf("cluster %s needs a password: give --user, and set PERCH_PASSWORD or give --password-file", cluster.Name)
-	}
-	return login, nil
 }
