@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/perchdb/perch/internal/history"
@@ -80,12 +79,6 @@ func (w *World) tryEveryMember() error {
 	return nil
 }
 
-// unique returns a word that it has never returned before.
-func (w *World) unique() string {
-	w.words++
-	return "v" + strconv.Itoa(w.words)
-}
-
 // audit checks the members' disks against each other, and the clients' record
 // against them.
 func (w *World) audit() {
@@ -141,4 +134,25 @@ func (n *Node) contents() (pairs []string) {
 		})
 	}
 	return pairs
+}
+
+// checkConsumer fails unless the log alone gives exactly what a node has.
+func (w *World) checkConsumer(n *Node, log []history.Entry) {
+	var consumer history.Consumer
+	for _, e := range log {
+		if err := consumer.Apply(e); err != nil {
+			w.Failf("a consumer cannot follow the log: %v", err)
+		}
+		if slices.Contains([]string{"EXPIRED", "FLUSHALL"}, e.Args[0]) {
+			w.probes[e.Args[0]+" in the log"]++
+		}
+	}
+	var keys []string
+	n.process.store.Scan(replica.Data, nil, nil, func(key, _ []byte) bool {
+		keys = append(keys, string(key))
+		return true
+	})
+	if err := consumer.Compare(keys, n.process.peek); err != nil {
+		w.Failf("a consumer and %s differ: %v", n, err)
+	}
 }

@@ -2,14 +2,11 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/perchdb/perch/internal/history"
 	"github.com/perchdb/perch/internal/kv"
-	"github.com/perchdb/perch/internal/replica"
 )
 
 // Each of these is in a range of its own. The accounts start absent, so their total is zero.
@@ -140,57 +137,5 @@ func (t *traffic) checkTotal(r *Request) {
 	}
 	if b := balances(r.Reply); b[0]+b[1]+b[2] != 0 {
 		t.Failf("transfers have not kept their total: %v", r)
-	}
-}
-
-// Watch orders a WATCH, and calls then an instant after it has succeeded. It stays out
-// of the record, having no effect on the data.
-func (n *Node) Watch(keys []string, then func([]kv.Watched)) {
-	args := append([]string{"WATCH"}, keys...)
-	n.onLoop(fromWrites, func(p *process) {
-		p.replica.Submit(p.encode(args, 0), p.once(args, func(reply []byte, err error) {
-			if err == nil {
-				n.world.After(time.Nanosecond, func() { then(kv.AppendWatched(nil, toBytes(keys), reply)) })
-			}
-		}))
-	})
-}
-
-// SendIfUnchanged sends a transaction that depends on watched keys. If one has changed,
-// the request counts as refused.
-func (n *Node) SendIfUnchanged(watched []kv.Watched, args []string) *Request {
-	r := n.newRequest(args)
-	n.onLoop(fromWrites, func(p *process) {
-		p.replica.Submit(kv.IfUnchanged(p.encode(args, 0), watched), p.once(r, func(reply []byte, err error) {
-			if string(reply) == "_\r\n" {
-				reply, err = nil, replica.ErrTryAgain
-				n.world.probes["a watched key had changed"]++
-			} else if err == nil {
-				n.world.probes["no watched key had changed"]++
-			}
-			r.answer(reply, err)
-		}))
-	})
-	return r
-}
-
-// checkConsumer fails unless the log alone gives exactly what a node has.
-func (w *World) checkConsumer(n *Node, log []history.Entry) {
-	var consumer history.Consumer
-	for _, e := range log {
-		if err := consumer.Apply(e); err != nil {
-			w.Failf("a consumer cannot follow the log: %v", err)
-		}
-		if slices.Contains([]string{"EXPIRED", "FLUSHALL"}, e.Args[0]) {
-			w.probes[e.Args[0]+" in the log"]++
-		}
-	}
-	var keys []string
-	n.process.store.Scan(replica.Data, nil, nil, func(key, _ []byte) bool {
-		keys = append(keys, string(key))
-		return true
-	})
-	if err := consumer.Compare(keys, n.process.peek); err != nil {
-		w.Failf("a consumer and %s differ: %v", n, err)
 	}
 }

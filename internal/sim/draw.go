@@ -3,6 +3,7 @@ package sim
 import (
 	"math"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -35,4 +36,10 @@ func where[T any](from []T, keep func(T) bool) []T {
 
 func all[T any](of []T, holds func(T) bool) bool {
 	return !slices.ContainsFunc(of, func(x T) bool { return !holds(x) })
+}
+
+// unique returns a word that it has never returned before.
+func (w *World) unique() string {
+	w.words++
+	return "v" + strconv.Itoa(w.words)
 }

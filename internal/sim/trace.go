@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -96,11 +97,18 @@ func describeLead(l wire.Lead) string {
 	return fmt.Sprintf("%v/q%d/t%d/%s", l.Ballot, l.Ballot.Quorum, l.Turn, l.Leader.Node)
 }
 
+var flagNames = map[wire.Flags]string{
+	wire.HasJoined: "joined", wire.WholeDisk: "whole", wire.Witness: "witness", wire.Leading: "leading", wire.Suspects: "suspects",
+	wire.Current: "current", wire.Leased: "leased", wire.Leaving: "leaving", wire.BadClock: "badclock", wire.MembersSaved: "memberssaved",
+	wire.Strained: "strained", wire.Refusing: "refusing", wire.Burdened: "burdened", wire.DiskFilling: "diskfilling",
+}
+
+// describeFlags shows a flag that has no name here as a number, so that a trace hides none.
 func describeFlags(flags wire.Flags) string {
 	var set []string
-	for i, name := range strings.Fields("joined whole witness leading suspects current leased leaving badclock memberssaved strained") {
-		if flags.Has(1 << i) {
-			set = append(set, name)
+	for flag := wire.Flags(1); flag != 0; flag <<= 1 {
+		if flags.Has(flag) {
+			set = append(set, cmp.Or(flagNames[flag], fmt.Sprintf("%#x", flag)))
 		}
 	}
 	return "<" + strings.Join(set, ",") + ">"
