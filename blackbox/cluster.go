@@ -118,6 +118,32 @@ func (c *cluster) besides(some ...*node) []*node {
 	return c.where(func(n *node) bool { return !slices.Contains(some, n) })
 }
 
+// tolerated is how many voters the cluster can do without.
+func (c *cluster) tolerated() int { return (len(c.voters()) - 1) / 2 }
+
+func (c *cluster) readers() []*node {
+	return c.where(func(n *node) bool { return n.member && !n.voter })
+}
+
+// region returns the members of some voter's region.
+func (c *cluster) region() []*node {
+	region := pick(c.rng, c.voters()).Region
+	return c.where(func(n *node) bool { return n.member && n.Region == region })
+}
+
+func (c *cluster) shuffledVoters() []*node {
+	voters := c.voters()
+	c.rng.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+	return voters
+}
+
+// minority returns the leader, and as many other voters as can be spared.
+func (c *cluster) minority() []*node {
+	leader := c.leader()
+	others := slices.DeleteFunc(c.shuffledVoters(), func(n *node) bool { return n == leader })
+	return append([]*node{leader}, others[:c.tolerated()-1]...)
+}
+
 func targetsOf(nodes []*node) (targets []target) {
 	for _, n := range nodes {
 		targets = append(targets, n.target)

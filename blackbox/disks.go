@@ -226,8 +226,8 @@ func (c *cluster) spoilDisks() {
 // forget harms one voter's disk. A minority is cut off beforehand, so that the latest writes are on a bare majority, of
 // which this voter then forgets them. It and those behind make a majority, and get time to misuse that.
 func (c *cluster) forget(h harm, killAll bool) {
-	voters := c.shuffled()
-	n, behind, witnesses := voters[0], voters[1:1+c.spare()], voters[1+c.spare():]
+	voters := c.shuffledVoters()
+	n, behind, witnesses := voters[0], voters[1:1+c.tolerated()], voters[1+c.tolerated():]
 	c.remember(n)
 	c.split(behind)
 	time.Sleep(4 * time.Second)
@@ -259,7 +259,7 @@ func (c *cluster) spoilOneOfAll() {
 
 // interruptCatchUp empties a voter, and then breaks its connections and kills it while it fetches a snapshot.
 func (c *cluster) interruptCatchUp() {
-	n := c.shuffled()[0]
+	n := c.shuffledVoters()[0]
 	c.kill(n)
 	c.harm(n, emptyDisk)
 	for range 5 {

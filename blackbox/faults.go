@@ -17,16 +17,16 @@ var faults = map[string]func(*cluster){
 	"calm":            func(*cluster) {},
 	"pause-leader":    func(c *cluster) { c.pause(3*time.Second, c.leader()) },
 	"pause-member":    func(c *cluster) { c.pause(3*time.Second, pick(c.rng, c.members())) },
-	"pause-majority":  func(c *cluster) { c.pause(5*time.Second, c.shuffled()[:c.spare()+1]...) },
+	"pause-majority":  func(c *cluster) { c.pause(5*time.Second, c.shuffledVoters()[:c.tolerated()+1]...) },
 	"stutter":         (*cluster).stutter,
 	"kill-minority":   func(c *cluster) { c.crash(c.minority()...) },
 	"kill-all":        func(c *cluster) { c.crash(c.members()...) },
 	"kill-slow-clock": (*cluster).killSlowClock,
 	"terminate":       (*cluster).terminate,
-	"cut-member":      func(c *cluster) { c.isolate(true, true, pick(c.rng, c.members())) },
-	"cut-minority":    func(c *cluster) { c.isolate(true, true, append(c.minority(), c.readers()[0])...) },
-	"deafen":          func(c *cluster) { c.isolate(true, false, c.minority()...) },
-	"mute":            func(c *cluster) { c.isolate(false, true, c.minority()...) },
+	"cut-member":      func(c *cluster) { c.isolate(inward|outward, pick(c.rng, c.members())) },
+	"cut-minority":    func(c *cluster) { c.isolate(inward|outward, append(c.minority(), c.readers()[0])...) },
+	"deafen":          func(c *cluster) { c.isolate(inward, c.minority()...) },
+	"mute":            func(c *cluster) { c.isolate(outward, c.minority()...) },
 	"wake-cut-off":    (*cluster).wakeCutOff,
 	"links":           (*cluster).breakLinks,
 	"empty-disks":     (*cluster).emptyDisks,
@@ -95,31 +95,7 @@ func (c *cluster) inject(name string) error {
 	return nil
 }
 
-// spare is how many voters the cluster can do without.
-func (c *cluster) spare() int { return (len(c.voters()) - 1) / 2 }
-
-func (c *cluster) readers() []*node {
-	return c.where(func(n *node) bool { return n.member && !n.voter })
-}
-
-func (c *cluster) region() []*node {
-	region := pick(c.rng, c.voters()).Region
-	return c.where(func(n *node) bool { return n.member && n.Region == region })
-}
-
-func (c *cluster) shuffled() []*node {
-	voters := c.voters()
-	c.rng.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
-	return voters
-}
-
-// minority returns the leader, and as many other voters as can be spared.
-func (c *cluster) minority() []*node {
-	leader := c.leader()
-	others := slices.DeleteFunc(c.shuffled(), func(n *node) bool { return n == leader })
-	return append([]*node{leader}, others[:c.spare()-1]...)
-}
-
+// pause is a freeze from whose start the fault is timed.
 func (c *cluster) pause(d time.Duration, nodes ...*node) {
 	c.fault.Start = c.now()
 	c.freeze(d, nodes...)
@@ -159,11 +135,19 @@ func (c *cluster) terminate() {
 	c.start(n)
 }
 
-func (c *cluster) cutOff(in, out bool, nodes ...*node) {
-	if in {
+// ways says which of some nodes' links are cut.
+type ways int
+
+const (
+	inward ways = 1 << iota
+	outward
+)
+
+func (c *cluster) cutOff(cut ways, nodes ...*node) {
+	if cut&inward != 0 {
 		c.setCut(c.besides(nodes...), nodes)
 	}
-	if out {
+	if cut&outward != 0 {
 		c.setCut(nodes, c.besides(nodes...))
 	}
 	c.fault.Cut, c.fault.Isolated = c.now(), namesOf(nodes)
@@ -177,8 +161,8 @@ func (c *cluster) mend() {
 	c.heal()
 }
 
-func (c *cluster) isolate(in, out bool, nodes ...*node) {
-	c.cutOff(in, out, nodes...)
+func (c *cluster) isolate(cut ways, nodes ...*node) {
+	c.cutOff(cut, nodes...)
 	time.Sleep(5 * time.Second)
 	c.expectWaiting(nodes...)
 	c.mend()
@@ -188,7 +172,7 @@ func (c *cluster) isolate(in, out bool, nodes ...*node) {
 func (c *cluster) wakeCutOff() {
 	n := pick(c.rng, append(c.members(), c.leader()))
 	c.signal(syscall.SIGSTOP, n)
-	c.cutOff(true, true, n)
+	c.cutOff(inward|outward, n)
 	c.pause(3*time.Second, n)
 	time.Sleep(2 * time.Second)
 	c.mend()
@@ -216,52 +200,4 @@ func (c *cluster) emptyDisks() {
 		c.must(os.RemoveAll(n.path("")))
 	}
 	c.start(nodes...)
-}
-
-// recoverBare goes on from a bare majority whose disks are as the nodes left them, which must lose nothing.
-func (c *cluster) recoverBare() {
-	c.kill(c.members()...)
-	bare := c.shuffled()[c.spare():]
-	c.start(bare...)
-	c.must(c.await("/healthz", bare...))
-	time.Sleep(4 * time.Second)
-	c.expectWaiting(bare...)
-	c.must(c.operate("recover", "--yes"))
-	c.must(c.await("/readyz", bare...))
-	time.Sleep(2 * time.Second)
-	c.start(c.where(func(n *node) bool { return n.member && !slices.Contains(bare, n) })...)
-}
-
-// replace follows the operator's guide, for a voter that is still running and may lead.
-func (c *cluster) replace() {
-	spares := c.where(func(n *node) bool { return !n.used && n.voter })
-	if len(spares) == 0 {
-		return
-	}
-	old, fresh := pick(c.rng, []*node{c.leader(), c.shuffled()[0]}), spares[0]
-	c.remove(old)
-	fresh.member, fresh.used = true, true
-	c.start(fresh)
-	c.must(c.operate("member", "add", fresh.Name))
-	c.must(c.awaitExit(old, 0))
-}
-
-func (c *cluster) moveLeader() {
-	for _, n := range c.shuffled()[:3] {
-		c.must(c.operate("leader", "move", n.Name))
-		time.Sleep(c.upTo(1000))
-	}
-}
-
-// pins moves the responders of the busiest keys about, and freezes the one that has just been given them.
-func (c *cluster) pins() {
-	for range 4 {
-		n := pick(c.rng, c.members())
-		c.must(c.operate("roster", "pin", c.Prefix+"h", n.Name, c.readers()[0].Region))
-		time.Sleep(c.upTo(700))
-		c.freeze(c.upTo(700), n)
-	}
-	c.must(c.operate("roster", "strict", c.Prefix+"h", "100ms"))
-	time.Sleep(2 * time.Second)
-	c.must(c.operate("roster", "unpin", c.Prefix+"h"))
 }

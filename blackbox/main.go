@@ -27,7 +27,7 @@ var (
 	historyFile = flag.String("history", "", "a saved record to judge again")
 	geoName     = flag.String("geography", "three", "with -perch: three, five, seven, pairs or thin")
 	mixName     = flag.String("mix", "reads", "the traffic: reads, bulky, or flushes, which deletes every key of the cluster")
-	timeline    = flag.String("timeline", "", "with -history: a file of the faults that someone else injected; see attach.go")
+	timeline    = flag.String("timeline", "", "with -history: a file of the faults that someone else injected; see learnFaults in attach.go")
 	faultList   = flag.String("faults", "", "with -perch: the faults to inject, in order, with commas (default: all, shuffled)")
 	rounds      = flag.Int("rounds", 1, "with -perch: how many times to go through the faults")
 	drift       = flag.Int("drift-ppm", 10000, "with -perch: how fast or slow clocks run; the promises allow 12500")

@@ -16,16 +16,26 @@ import (
 	"time"
 )
 
+// replace follows the operator's guide, for a voter that is still running and may lead.
+func (c *cluster) replace() {
+	spares := c.where(func(n *node) bool { return !n.used && n.voter })
+	if len(spares) == 0 {
+		return
+	}
+	old, fresh := pick(c.rng, []*node{c.leader(), c.shuffledVoters()[0]}), spares[0]
+	c.remove(old)
+	c.enlist(fresh)
+	c.must(c.awaitExit(old, 0))
+}
+
 // grow adds a voter by way of a reader, has the leader freeze while the voters are even in number, and removes another.
 func (c *cluster) grow() {
 	spares := c.where(func(n *node) bool { return !n.used && !n.voter })
 	if len(spares) == 0 {
 		return
 	}
-	old, fresh := pick(c.rng, []*node{c.leader(), c.shuffled()[0]}), spares[0]
-	fresh.member, fresh.used = true, true
-	c.start(fresh)
-	c.must(c.operate("member", "add", fresh.Name))
+	old, fresh := pick(c.rng, []*node{c.leader(), c.shuffledVoters()[0]}), spares[0]
+	c.enlist(fresh)
 	c.must(c.operate("member", "promote", fresh.Name))
 	fresh.voter = true
 	c.freeze(time.Second, c.leader())
@@ -41,7 +51,7 @@ func (c *cluster) ghost() {
 	if len(spares) == 0 {
 		return
 	}
-	voters := c.shuffled()
+	voters := c.shuffledVoters()
 	old, forgetful, fresh := voters[0], voters[1], spares[0]
 	c.remember(forgetful)
 	c.split([]*node{old})
@@ -57,9 +67,7 @@ func (c *cluster) ghost() {
 		err = c.operate("member", "remove", old.Name)
 	}
 	c.must(err)
-	fresh.member, fresh.used = true, true
-	c.start(fresh)
-	c.must(c.operate("member", "add", fresh.Name))
+	c.enlist(fresh)
 	c.kill(forgetful)
 	c.harm(forgetful, oldDisk)
 	side := []*node{old, forgetful}
@@ -70,6 +78,13 @@ func (c *cluster) ghost() {
 	c.mend()
 	time.Sleep(3 * time.Second)
 	c.kill(old) // unless it has heard of its removal
+}
+
+// enlist starts a spare node, and makes it a member.
+func (c *cluster) enlist(n *node) {
+	n.member, n.used = true, true
+	c.start(n)
+	c.must(c.operate("member", "add", n.Name))
 }
 
 func (c *cluster) remove(n *node) {
@@ -161,7 +176,7 @@ func (c *cluster) importThroughTakeover() {
 
 // jumpClock restarts a voter with its wall clock an hour out, and makes it lead. It must go by the voters' median.
 func (c *cluster) jumpClock() {
-	n := c.shuffled()[0]
+	n := c.shuffledVoters()[0]
 	n.jump = pick(c.rng, []time.Duration{time.Hour, -time.Hour})
 	c.crash(n)
 	c.must(c.await("/readyz", n))
@@ -216,4 +231,38 @@ func perch(limit time.Duration, config string, args ...string) (string, error) {
 		err = fmt.Errorf("perch %s: %w: %s", strings.Join(args, " "), err, out)
 	}
 	return string(out), err
+}
+
+// recoverBare goes on from a bare majority whose disks are as the nodes left them, which must lose nothing.
+func (c *cluster) recoverBare() {
+	c.kill(c.members()...)
+	bare := c.shuffledVoters()[c.tolerated():]
+	c.start(bare...)
+	c.must(c.await("/healthz", bare...))
+	time.Sleep(4 * time.Second)
+	c.expectWaiting(bare...)
+	c.must(c.operate("recover", "--yes"))
+	c.must(c.await("/readyz", bare...))
+	time.Sleep(2 * time.Second)
+	c.start(c.where(func(n *node) bool { return n.member && !slices.Contains(bare, n) })...)
+}
+
+func (c *cluster) moveLeader() {
+	for _, n := range c.shuffledVoters()[:3] {
+		c.must(c.operate("leader", "move", n.Name))
+		time.Sleep(c.upTo(1000))
+	}
+}
+
+// pins moves the responders of the busiest keys about, and freezes the one that has just been given them.
+func (c *cluster) pins() {
+	for range 4 {
+		n := pick(c.rng, c.members())
+		c.must(c.operate("roster", "pin", c.Prefix+"h", n.Name, c.readers()[0].Region))
+		time.Sleep(c.upTo(700))
+		c.freeze(c.upTo(700), n)
+	}
+	c.must(c.operate("roster", "strict", c.Prefix+"h", "100ms"))
+	time.Sleep(2 * time.Second)
+	c.must(c.operate("roster", "unpin", c.Prefix+"h"))
 }

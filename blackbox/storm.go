@@ -9,7 +9,7 @@ import (
 // storm overlaps faults for 20 s, giving the cluster no time to recover from one before the next. Any number of nodes
 // may be down at once, but only one voter ever gets an old disk.
 func (c *cluster) storm() {
-	forgetful := c.shuffled()[0]
+	forgetful := c.shuffledVoters()[0]
 	c.kill(forgetful)
 	c.must(copyFolder(forgetful.path(".old"), forgetful.path("")))
 	c.start(forgetful)
@@ -29,11 +29,11 @@ func (c *cluster) storm() {
 		case 2:
 			c.signal(syscall.SIGSTOP, n)
 		case 3:
-			c.setCut([]*node{n}, c.shuffled()[c.spare():])
+			c.setCut([]*node{n}, c.shuffledVoters()[c.tolerated():])
 		case 4:
-			c.setCut(c.shuffled()[c.spare():], []*node{n})
+			c.setCut(c.shuffledVoters()[c.tolerated():], []*node{n})
 		case 5, 6:
-			order("leader", "move", c.shuffled()[0].Name)
+			order("leader", "move", c.shuffledVoters()[0].Name)
 		case 7, 8:
 			order("roster", "pin", c.Prefix+pick(c.rng, []string{"h", "hot:", "hot:3", "cold:1", ""}), n.Name)
 		default:
