@@ -49,6 +49,12 @@ func (g gateway) serve(ctx context.Context, conn net.Conn) {
 	defer func() { _ = conn.Close() }()
 	var parser resp.Parser
 	var writing sync.Mutex
+	answer := func(words []string) {
+		reply := g.answer(ctx, words)
+		writing.Lock()
+		defer writing.Unlock()
+		_, _ = conn.Write(reply) // the reading side sees a failure too
+	}
 	buffer, have := make([]byte, 1<<20), 0
 	for {
 		n, err := conn.Read(buffer[have:])
@@ -60,16 +66,7 @@ func (g gateway) serve(ctx context.Context, conn net.Conn) {
 			var args [][]byte
 			var used int
 			if args, used, err = parser.Parse(input, nil, len(buffer)); len(args) > 0 {
-				words := make([]string, len(args))
-				for i, arg := range args {
-					words[i] = string(arg)
-				}
-				go func() {
-					reply := g.answer(ctx, words)
-					writing.Lock()
-					defer writing.Unlock()
-					_, _ = conn.Write(reply) // the reading side sees a failure too
-				}()
+				go answer(toStrings(args))
 			}
 			input = input[used:]
 		}
@@ -78,6 +75,14 @@ func (g gateway) serve(ctx context.Context, conn net.Conn) {
 			return
 		}
 	}
+}
+
+func toStrings(args [][]byte) []string {
+	words := make([]string, len(args))
+	for i, arg := range args {
+		words[i] = string(arg)
+	}
+	return words
 }
 
 func (g gateway) answer(ctx context.Context, words []string) (out []byte) {

@@ -16,8 +16,9 @@ import (
 	"github.com/perchdb/perch/internal/bench"
 )
 
-// The keys read at peak are this and twelve digits: the workload's entitlements, which
-// are this many in a hundred of its keys.
+// The peak reads the workload's entitlements, which are peakPercent of its keys. Each is
+// spelt as peakPrefix and the twelve digits that redis-benchmark puts for __rand_int__.
+// Both must agree with internal/bench/keys.go, or absent keys would be read.
 const (
 	peakPrefix  = "ent:0000"
 	peakPercent = 89

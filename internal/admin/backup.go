@@ -79,7 +79,8 @@ func (c *Client) download(ctx context.Context, file io.Writer, opts BackupOption
 	return r, nil
 }
 
-// checkShowing keeps its bar from filling early, as the total is only an estimate.
+// checkShowing reads all of a backup behind a progress bar. It keeps the bar from
+// filling early, as the total is only an estimate.
 func (c *Client) checkShowing(r *backup.Reader) error {
 	done, total := int64(0), r.Header.Estimate+1
 	bar := progress.New(c.notes, "backing up", total)
@@ -103,8 +104,12 @@ func (c *Client) backupSource(s *Survey, opts BackupOptions) (config.Node, error
 	}
 	var best NodeStatus
 	for _, voter := range s.voters() {
-		switch n := s.node(voter); {
-		case opts.Salvage && n.Saved > best.Saved, !opts.Salvage && n.Ready && (best.Name == "" || best.Name == s.Leader):
+		n := s.node(voter)
+		better := n.Ready && (best.Name == "" || best.Name == s.Leader)
+		if opts.Salvage {
+			better = n.Saved > best.Saved
+		}
+		if better {
 			best = n
 		}
 	}

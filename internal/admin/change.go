@@ -112,9 +112,10 @@ func (c *Client) Promote(ctx context.Context, name string) error {
 func (c *Client) Remove(ctx context.Context, name string) error {
 	asked := false
 	return c.change(ctx, patience, func(s *Survey) error {
-		if _, isMember := s.member(name); !isMember && asked {
-			return nil
-		} else if !isMember {
+		if _, isMember := s.member(name); !isMember {
+			if asked {
+				return nil
+			}
 			return fmt.Errorf("%s is not a member: see perch status", name)
 		}
 		asked = true
@@ -122,16 +123,20 @@ func (c *Client) Remove(ctx context.Context, name string) error {
 			return c.send(ctx, s.Leader, verbRemove, order{Member: Member{Name: name}})
 		}
 		// A leader that removed itself would leave the others to notice that it had gone.
-		backups := s.node(name).Backups
-		if len(backups) == 0 {
-			return fmt.Errorf("%s leads and no voter can take its place: add or start one first", name)
-		}
-		var err error
-		for _, backup := range backups { // they are ranked by distance, and some may be down
-			if err = c.send(ctx, name, verbLead, order{Member: Member{Name: string(backup)}}); err == nil {
-				return pending("%s has only just handed over", name)
-			}
-		}
-		return notYet{err}
+		return c.handOver(ctx, s.node(name))
 	})
+}
+
+// handOver asks a leader to give way to any of its backups. If one takes over, the
+// answer is still a notYet, since the caller must go on from a new survey.
+func (c *Client) handOver(ctx context.Context, leader NodeStatus) (err error) {
+	if len(leader.Backups) == 0 {
+		return fmt.Errorf("%s leads and no voter can take its place: add or start one first", leader.Name)
+	}
+	for _, backup := range leader.Backups { // they are ranked by distance, and some may be down
+		if err = c.send(ctx, leader.Name, verbLead, order{Member: Member{Name: string(backup)}}); err == nil {
+			return pending("%s has only just handed over", leader.Name)
+		}
+	}
+	return notYet{err}
 }

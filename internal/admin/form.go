@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// listenPatience is how long Init waits for nodes that were just started.
+	// listenPatience is how long a command waits for nodes that were just started.
 	listenPatience = 10 * time.Second
 
 	// patience is how long any other step may take, unless it moves data.

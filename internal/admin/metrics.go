@@ -117,6 +117,7 @@ func (s scrape) counter(name, help string, value uint64, label ...string) {
 	s.add(prometheus.CounterValue, name, help, float64(value), label...)
 }
 
+// histogram keeps two of the server's buckets in each doubling.
 func (s scrape) histogram(name, help string, l server.Latencies) {
 	var count uint64
 	buckets := map[float64]uint64{}

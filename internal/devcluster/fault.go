@@ -13,7 +13,7 @@ import (
 // method of the same name.
 type Kind string
 
-// The kinds, spelt as the commands of `perch dev`.
+// The kinds, spelt as the commands of `perch dev`. Only FailSync is not one.
 const (
 	Pause       Kind = "pause"
 	Resume      Kind = "resume"

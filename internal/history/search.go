@@ -126,8 +126,8 @@ func newSearch(actions []*action, whole bool) *search {
 			}
 			m.slots[k] = slots[key]
 		}
-		file(s.seers, m, a.saw)
-		file(s.writers, m, a.left)
+		fileUnder(s.seers, m, a.saw)
+		fileUnder(s.writers, m, a.left)
 	}
 	for _, seers := range s.seers {
 		slices.SortStableFunc(seers, func(a, b *move) int { return cmp.Compare(a.ret, b.ret) })
@@ -137,7 +137,8 @@ func newSearch(actions []*action, whole bool) *search {
 	return s
 }
 
-func file(index map[cell][]*move, m *move, values []string) {
+// fileUnder lists m under each of its keys' values.
+func fileUnder(index map[cell][]*move, m *move, values []string) {
 	for k, value := range values {
 		c := cell{m.slots[k], value}
 		index[c] = append(index[c], m)

@@ -88,7 +88,7 @@ func (pl *plan) reason(k *keyRange) string {
 	}
 	excluded := pl.everyone() &^ k.responders
 	if k.strict != 0 {
-		tooFar := excluded &^ pl.model.fitting(k.load.writers(rareWriter/4), k.strict-strictMargin)
+		tooFar := excluded &^ pl.admissible(k)
 		add(tooFar, "the strict budget rules out %s")
 		excluded &^= tooFar
 	}

@@ -6,8 +6,8 @@ const (
 	// lately is the period in which new readers are looked for.
 	lately = 2 * time.Second
 
-	// fewReads is how many forwarded reads make a pattern.
-	fewReads = 4
+	// fewestSamples is how many forwarded reads, or writes, make a pattern.
+	fewestSamples = 4
 
 	// strictMargin is the room that a new responder must leave in a strict budget,
 	// so that jitter does not drop it again.
@@ -23,7 +23,7 @@ func (pl *plan) widen() {
 		case k.responders == 0: // its regions have left the cluster
 			pl.change(k, pl.everyone())
 		case k.strict != 0:
-			added := pl.newReaders(k) & pl.model.fitting(k.load.writers(rareWriter/4), k.strict-strictMargin)
+			added := pl.newReaders(k) & pl.admissible(k)
 			pl.change(k, pl.withinBudget(k, k.responders|added))
 		case pl.unwritten(k):
 			pl.change(k, pl.everyone())
@@ -35,15 +35,17 @@ func (pl *plan) widen() {
 
 // newReaders returns the regions that should respond for a range and do not.
 func (pl *plan) newReaders(k *keyRange) set {
+	// A needy region forwards too many of its reads, and is added whatever that costs.
+	// A hopeful one is added only if the cost model says that it pays.
 	var needy, hopeful set
 	for r := range (pl.everyone() &^ k.responders).all {
 		region, reads := &pl.regions[r], k.reads[r]
 		count, recent := reads.since(pl.now - lately)
 		share, limit := pl.share(r, reads), 2*pl.policy.Trivial
 		switch {
-		case count >= fewReads && recent > 2*limit*region.recent:
+		case count >= fewestSamples && recent > 2*limit*region.recent:
 			needy = needy.with(r)
-		case len(reads) < fewReads:
+		case len(reads) < fewestSamples:
 		case share > limit || region.forwarded > limit && share*float64(len(pl.ranges)) >= region.forwarded:
 			needy = needy.with(r) // alone too much, or one of the larger parts of too much
 		default:
@@ -53,9 +55,15 @@ func (pl *plan) newReaders(k *keyRange) set {
 	return pl.model.cheapest(k.load, k.responders|needy, hopeful, pl.policy.ReadWeight) &^ k.responders
 }
 
+// admissible returns the regions that may be added under a range's strict budget. It
+// asks more than withinBudget does of those that respond already, so that none flaps.
+func (pl *plan) admissible(k *keyRange) set {
+	return pl.model.fitting(k.load.writers(rareWriter/4), k.strict-strictMargin)
+}
+
 // withinBudget takes out the responders that break a range's strict budget.
 func (pl *plan) withinBudget(k *keyRange, responders set) set {
-	if k.strict == 0 || len(k.writes) < fewReads {
+	if k.strict == 0 || len(k.writes) < fewestSamples {
 		return responders
 	}
 	fit := pl.model.fitting(k.load.writers(rareWriter), k.strict)

@@ -10,7 +10,8 @@ import (
 	"slices"
 )
 
-// These know nothing of the data folder's format, as a failing disk would not.
+// The faults here harm a disk. They know nothing of the data folder's format, as a failing
+// disk would not.
 
 func emptyDisk(dir string, _ *rand.Rand) (string, error) {
 	return "", errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700))
@@ -61,4 +62,32 @@ func filesIn(dir string) (files []file, err error) {
 		err = fmt.Errorf("%s holds nothing to damage", dir)
 	}
 	return files, err
+}
+
+// onDisk returns a begin that kills the node and then damages its data folder.
+func onDisk(damage func(dir string, random *rand.Rand) (detail string, err error)) func(*blow) error {
+	return func(b *blow) (err error) {
+		if err = b.kill(); err == nil {
+			b.detail, err = damage(b.cluster.DataDir(b.target), b.random)
+		}
+		return err
+	}
+}
+
+func (b *blow) oldDisk() string { return b.cluster.DataDir(b.target) + ".old" }
+
+// copyDisk sets a copy of the data folder aside and lets the node go on.
+func (b *blow) copyDisk() error {
+	if err := b.kill(); err != nil {
+		return err
+	}
+	return errors.Join(os.CopyFS(b.oldDisk(), os.DirFS(b.cluster.DataDir(b.target))), b.restart())
+}
+
+func (b *blow) rollBackDisk() error {
+	if err := b.kill(); err != nil {
+		return err
+	}
+	dir := b.cluster.DataDir(b.target)
+	return errors.Join(os.RemoveAll(dir), os.Rename(b.oldDisk(), dir), b.restart())
 }

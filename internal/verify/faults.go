@@ -2,16 +2,12 @@ package verify
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"runtime"
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/perchdb/perch/internal/config"
 )
 
 // Cluster is a cluster that a run may harm. A target is a node, a region or "all".
@@ -138,85 +134,4 @@ func (b *blow) cutLink() error {
 	peer := b.nodeOutside(b.random, b.region).Name
 	b.detail = "to " + peer
 	return b.cluster.CutLink(b.target, peer)
-}
-
-// onDisk returns a begin that kills the node and then damages its data folder.
-func onDisk(damage func(dir string, random *rand.Rand) (detail string, err error)) func(*blow) error {
-	return func(b *blow) (err error) {
-		if err = b.kill(); err == nil {
-			b.detail, err = damage(b.cluster.DataDir(b.target), b.random)
-		}
-		return err
-	}
-}
-
-func (b *blow) oldDisk() string { return b.cluster.DataDir(b.target) + ".old" }
-
-// copyDisk sets a copy of the data folder aside and lets the node go on.
-func (b *blow) copyDisk() error {
-	if err := b.kill(); err != nil {
-		return err
-	}
-	return errors.Join(os.CopyFS(b.oldDisk(), os.DirFS(b.cluster.DataDir(b.target))), b.restart())
-}
-
-func (b *blow) rollBackDisk() error {
-	if err := b.kill(); err != nil {
-		return err
-	}
-	dir := b.cluster.DataDir(b.target)
-	return errors.Join(os.RemoveAll(dir), os.Rename(b.oldDisk(), dir), b.restart())
-}
-
-// moveLeader aims at the voter of the target's region, since a reader cannot lead.
-func (b *blow) moveLeader() error {
-	if i := slices.IndexFunc(b.nodes, func(n config.Node) bool { return n.Region == b.region && n.Voter }); i >= 0 {
-		b.target = b.nodes[i].Name
-	}
-	return b.operate("leader", "move", b.target)
-}
-
-func (b *blow) pin() error {
-	prefix := pick(b.random, prefixes)
-	responders := []string{b.target}
-	for _, node := range b.nodes {
-		if b.random.IntN(3) == 0 && node.Name != b.target {
-			responders = append(responders, node.Name)
-		}
-	}
-	b.detail = fmt.Sprint(prefix, " at ", responders)
-	return b.operate(append([]string{"roster", "pin", prefix}, responders...)...)
-}
-
-func (b *blow) unpin() error {
-	b.detail = pick(b.random, prefixes)
-	// Pinning first means that there is always something to undo.
-	return b.operateInTurn([]string{"roster", "pin", b.detail, b.target}, []string{"roster", "unpin", b.detail})
-}
-
-func (b *blow) operate(args ...string) error { return b.operateInTurn(args) }
-
-func (b *blow) operateInTurn(commands ...[]string) error {
-	return b.inBackground(func() (err error) {
-		for i := 0; i < len(commands) && err == nil; i++ {
-			err = b.perch(commands[i]...)
-		}
-		return err
-	})
-}
-
-// inBackground lets the other blow of the episode land in the middle of an
-// operator's work.
-func (b *blow) inBackground(work func() error) error {
-	b.outcome = make(chan error, 1)
-	go func() { b.outcome <- work() }()
-	return nil
-}
-
-// awaitCommand excuses a failure only if another fault may have caused it.
-func (b *blow) awaitCommand() error {
-	if err := b.awaitOutcome(); !b.shared {
-		return err
-	}
-	return nil
 }

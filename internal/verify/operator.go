@@ -2,12 +2,41 @@ package verify
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/perchdb/perch/internal/config"
 )
+
+// The faults here are an operator's commands.
+
+// moveLeader aims at the voter of the target's region, since a reader cannot lead.
+func (b *blow) moveLeader() error {
+	if i := slices.IndexFunc(b.nodes, func(n config.Node) bool { return n.Region == b.region && n.Voter }); i >= 0 {
+		b.target = b.nodes[i].Name
+	}
+	return b.operate("leader", "move", b.target)
+}
+
+func (b *blow) pin() error {
+	prefix := pick(b.random, prefixes)
+	responders := []string{b.target}
+	for _, node := range b.nodes {
+		if b.random.IntN(3) == 0 && node.Name != b.target {
+			responders = append(responders, node.Name)
+		}
+	}
+	b.detail = fmt.Sprint(prefix, " at ", responders)
+	return b.operate(append([]string{"roster", "pin", prefix}, responders...)...)
+}
+
+func (b *blow) unpin() error {
+	b.detail = pick(b.random, prefixes)
+	// Pinning first means that there is always something to undo.
+	return b.operateInTurn([]string{"roster", "pin", b.detail, b.target}, []string{"roster", "unpin", b.detail})
+}
 
 // replaceMember takes the target out of the cluster, and adds it again with an
 // empty disk. The cluster file says whether it is then promoted.
@@ -63,3 +92,30 @@ func (b *blow) insist(args ...string) error {
 }
 
 func (b *blow) awaitOutcome() error { return <-b.outcome }
+
+func (b *blow) operate(args ...string) error { return b.operateInTurn(args) }
+
+func (b *blow) operateInTurn(commands ...[]string) error {
+	return b.inBackground(func() (err error) {
+		for i := 0; i < len(commands) && err == nil; i++ {
+			err = b.perch(commands[i]...)
+		}
+		return err
+	})
+}
+
+// inBackground lets the other blow of the episode land in the middle of an
+// operator's work.
+func (b *blow) inBackground(work func() error) error {
+	b.outcome = make(chan error, 1)
+	go func() { b.outcome <- work() }()
+	return nil
+}
+
+// awaitCommand excuses a failure only if another fault may have caused it.
+func (b *blow) awaitCommand() error {
+	if err := b.awaitOutcome(); !b.shared {
+		return err
+	}
+	return nil
+}
