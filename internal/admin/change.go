@@ -130,6 +130,9 @@ func (c *Client) Remove(ctx context.Context, name string) error {
 // handOver asks a leader to give way to any of its backups. If one takes over, the
 // answer is still a notYet, since the caller must go on from a new survey.
 func (c *Client) handOver(ctx context.Context, leader NodeStatus) (err error) {
+	if leader.Error != "" { // if it has gone, the others are about to replace it
+		return pending("%s leads, and is %s", leader.Name, leader.trouble())
+	}
 	if len(leader.Backups) == 0 {
 		return fmt.Errorf("%s leads and no voter can take its place: add or start one first", leader.Name)
 	}
