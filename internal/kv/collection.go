@@ -38,7 +38,8 @@ func (c *call) collection(i int, kind byte) (collection, error) {
 }
 
 func cutItem(payload []byte, kind byte) (name, value, rest []byte) {
-	if name, rest, _ = cutField(payload); kind == typeHash {
+	name, rest, _ = cutField(payload)
+	if kind == typeHash {
 		value, rest, _ = cutField(rest)
 	}
 	return name, value, rest
@@ -73,7 +74,8 @@ func (c *call) save(s collection) error {
 	}
 	payload := make([]byte, 0, len(s.old.payload))
 	for _, it := range s.items {
-		if payload = appendField(payload, it.name); s.kind == typeHash {
+		payload = appendField(payload, it.name)
+		if s.kind == typeHash {
 			payload = appendField(payload, it.value)
 		}
 	}
@@ -168,7 +170,8 @@ func (c *call) saveCounted(s collection, changed int) error {
 func (c *call) replyItems(header []byte, s collection) error {
 	c.out = header
 	for _, it := range s.items {
-		if c.out = resp.AppendBulk(c.out, it.name); s.kind == typeHash {
+		c.out = resp.AppendBulk(c.out, it.name)
+		if s.kind == typeHash {
 			c.out = resp.AppendBulk(c.out, it.value)
 		}
 	}

@@ -91,7 +91,8 @@ func (d *deadlines) due(state replica.State, now int64, position uint64) (chores
 		return false
 	})
 	from, to := d.resume, appendNumber(nil, recordDeadline, uint64(now)+1)
-	if d.resume = nil; from == nil {
+	d.resume = nil
+	if from == nil {
 		from = appendNumber(nil, recordDeadline, uint64(d.from))
 		d.from = min(now+1, d.older, d.newer)
 	}
@@ -130,7 +131,8 @@ func reap(c *call) error {
 			c.op.others = append(c.op.others, deadlineEntry(deadline, key, nil))
 		}
 	}
-	if c.op.entry = nil; len(ended) > 0 {
+	c.op.entry = nil
+	if len(ended) > 0 {
 		c.op.entry = appendBody(nil, nil, c.now(), string(c.args[0]), ended)
 	}
 	return c.replyOK()

@@ -43,7 +43,8 @@ func (w *entryWriter) append(dst []byte, position uint64, entry []byte) []byte {
 // findOwnFields lists an XADD's fields and values, but for those that would pass for the
 // stream's.
 func (w *entryWriter) findOwnFields() {
-	if w.own = w.own[:0]; string(w.args[0]) != "XADD" {
+	w.own = w.own[:0]
+	if string(w.args[0]) != "XADD" {
 		return
 	}
 	for pair := range slices.Chunk(w.args[3:], 2) {

@@ -83,7 +83,8 @@ func (o expiryOption) deadline(c *call) (int64, error) {
 // storeUntil stores the first key's value with a deadline. One that had passed by the
 // command's own time deletes the key.
 func (c *call) storeUntil(old, v value, deadline int64) {
-	if v.deadline = deadline; deadline <= c.now() {
+	v.deadline = deadline
+	if deadline <= c.now() {
 		v = value{}
 	}
 	c.store(0, old, v)

@@ -65,7 +65,8 @@ func (m *Machine) parseOp(encoded []byte) (o *op, err error) {
 	}
 	owner, encoded := cutOwner(encoded)
 	form, conn := encoded[0], uint64(0)
-	if o.entry = encoded[1:]; form == formTied && len(encoded) >= numberSize {
+	o.entry = encoded[1:]
+	if form == formTied && len(encoded) >= numberSize {
 		conn, o.entry = numberOf(encoded), encoded[numberSize:]
 	}
 	if !o.parse(o.entry) {

@@ -111,7 +111,8 @@ func resolveTransaction(args [][]byte) (*Command, error) {
 		if err := command.Check(step); err != nil {
 			return nil, err
 		}
-		if rest = after; command.Kind == Write {
+		rest = after
+		if command.Kind == Write {
 			transaction = &writeTransaction
 		}
 	}

@@ -36,7 +36,8 @@ func (s *Store) WriteBackup(ctx context.Context, conn io.ReadWriter, head func(r
 		snapshot := state.db.NewSnapshot()
 		defer func() { s.must(snapshot.Close()) }()
 		checkpoint, err := readRecord(snapshot, checkpointKey, codec.ParseCheckpoint)
-		if s.must(err); checkpoint == nil {
+		s.must(err)
+		if checkpoint == nil {
 			return errors.New("this node is empty: ask another")
 		}
 		h := backup.Header{

@@ -212,7 +212,8 @@ func (l *logDB) tail(from wire.Slot) ([]wire.Entry, error) {
 // Entries implements replica.Archive.
 func (s *Store) Entries(from wire.Slot, limit int) []wire.Entry {
 	entries, _, err := s.log.read(from, limit)
-	if s.must(err); len(entries) > 0 {
+	s.must(err)
+	if len(entries) > 0 {
 		s.offers.renew(from)
 	}
 	return entries

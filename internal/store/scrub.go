@@ -101,5 +101,3 @@ func (f *pacedFile) ReadAt(p []byte, offset int64) (int, error) {
 	}
 	return f.File.ReadAt(p, offset)
 }
-
-// sleep reports whether d passed before ctx ended.

@@ -99,10 +99,12 @@ func (s *slab) takeHole() address {
 // pop forgets the last place.
 func (s *slab) pop(a *arena) {
 	s.count--
-	if s.last -= address(s.size); s.count > (len(s.pages)-1)*s.perPage {
+	s.last -= address(s.size)
+	if s.count > (len(s.pages)-1)*s.perPage {
 		return
 	}
-	if a.free(pop(&s.pages)); s.count > 0 {
+	a.free(pop(&s.pages))
+	if s.count > 0 {
 		s.last = s.address(s.count - 1)
 	}
 }
