@@ -221,6 +221,6 @@ From a fresh clone of 7091115 with empty caches, `go run ./cmd/perch dev` was re
 So did those of operations.md, security.md, import.md and roster.md, on three nodes with TLS and users, except:
 
 - **`go test ./...` fails**, in `internal/sim/mutants`, also on b561372. On 7091115 three patches no longer matched the code, and six scenarios passed without their guards.
-- The README's "Measured" is the word `FIGURES`.
+- The README's "Measured" section is still a placeholder.
 - `perch certs --renew` needs `--config`, and `perch backup --salvage` needs a file and `--config`. The guides give both without.
 - Deploy runs `install perch …`, but no page says how to build it.
