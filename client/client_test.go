@@ -302,3 +302,27 @@ func TestAWarmingNodeIsSparedWhileItsNeighboursCanShareItsLoad(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 }
+
+// Such a node answers promptly, by forwarding, so nothing but asking it can tell.
+func TestReadsLeaveANodeWithoutALeaseAndComeBack(t *testing.T) {
+	for _, opts := range []Options{{Region: "a"}, {Region: "a", DisableHedging: true}} {
+		cluster := fakeserver.Start(t, "a", "a", "a")
+		c := connect(t, cluster, opts)
+		for _, unleased := range []bool{false, true, false} {
+			cluster.Nodes[0].Unleased.Store(unleased)
+			for deadline := time.Now().Add(time.Minute); ; {
+				before := cluster.Nodes[0].Commands.Load()
+				for range 3 * runLength {
+					if _, _, err := c.Get(t.Context(), "k"); err != nil {
+						t.Fatal(err)
+					}
+				}
+				if used := cluster.Nodes[0].Commands.Load()-before >= runLength; used != unleased {
+					break
+				} else if time.Now().After(deadline) {
+					t.Fatalf("with %+v: the node is unleased (%v), and in use (%v)", opts, unleased, used)
+				}
+			}
+		}
+	}
+}

@@ -221,7 +221,7 @@ func (cn *conn) expire(now time.Time) {
 	for _, k := range expired {
 		k.settle(cn, lost, Reply{}, k.ended(now))
 	}
-	if doubtful && !opts.DisableHedging || cn.warming.Load() {
+	if doubtful && !opts.DisableHedging || cn.spared.Load() || cn.checkIsDue(now) {
 		cn.askAboutLease(now)
 	}
 }

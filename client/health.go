@@ -16,6 +16,12 @@ const (
 	// whether it holds a lease.
 	overdueAfter     = 400 * time.Millisecond
 	leaseAskInterval = 100 * time.Millisecond
+
+	// A node without a lease answers all the same, through a neighbour, at several times
+	// the cost to both. So one that has neighbours is also asked while it is in use: after
+	// this many commands, or this long.
+	askAfterCommands = 1024
+	askAfter         = time.Second
 )
 
 var ping, info = newCommand("PING"), newCommand("INFO")
@@ -37,8 +43,9 @@ type health struct {
 	lapsed atomic.Bool // it last said that it holds no lease
 
 	// A node that has just started answers from its disk, which is some fifty times
-	// dearer. Its neighbours take its share until it has filled its memory.
-	warming atomic.Bool
+	// dearer. Its neighbours take its share until it has filled its memory, as they do
+	// while it has no lease.
+	spared atomic.Bool
 
 	// A node that cannot take writes just now may well answer reads, which
 	// should not cross an ocean for that.
@@ -46,6 +53,7 @@ type health struct {
 
 	pingedAt time.Time // zero unless a PING is out; belongs to Client.watch
 	askedAt  time.Time // when it was last asked about its lease; belongs to Client.watch
+	askedTag uint64    // of that question
 }
 
 func (cn *conn) healthy(mutates bool) bool {
@@ -97,9 +105,19 @@ func (cn *conn) askAboutLease(now time.Time) {
 	cn.mu.Lock()
 	if cn.up.Load() && cn.leaseTag == 0 && now.Sub(cn.askedAt) >= leaseAskInterval {
 		cn.leaseTag, cn.askedAt = cn.queue(info, nil), now
+		cn.askedTag = cn.leaseTag
 	}
 	cn.mu.Unlock()
 	cn.flush()
+}
+
+// checkIsDue reports whether it is time for a routine question.
+func (cn *conn) checkIsDue(now time.Time) bool {
+	cn.mu.Lock()
+	sent := cn.pending.lastTag - cn.askedTag
+	cn.mu.Unlock()
+	hasNeighbours := len(cn.client.routes.Load().local) > cn.client.opts.ConnsPerNode
+	return hasNeighbours && (sent >= askAfterCommands || sent > 0 && now.Sub(cn.askedAt) >= askAfter)
 }
 
 // condition is what a node says of itself.
@@ -110,7 +128,7 @@ func conditionIn(info map[string]string) condition {
 }
 
 func (cn *conn) note(c condition) {
-	cn.warming.Store(c.warming)
+	cn.spared.Store(c.warming || c.lapsed)
 	lapsed := c.lapsed && !cn.client.opts.DisableHedging
 	if cn.lapsed.Store(lapsed); lapsed && cn.up.Load() {
 		cn.hedge()

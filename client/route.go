@@ -61,12 +61,12 @@ func (c *Client) pickHealthy(mutates bool, avoid *conn) *conn {
 	return c.pickWhere(func(cn *conn) bool { return cn.healthy(mutates) && (avoid == nil || cn.addr != avoid.addr) })
 }
 
-// pickWhere takes turns among the usable nodes of this region, warm ones first, and
+// pickWhere takes turns among the usable nodes of this region, the spared ones last, and
 // failing that takes the nearest.
 func (c *Client) pickWhere(usable func(*conn) bool) *conn {
 	r, turn := c.routes.Load(), c.turn.Load()/runLength
-	for _, warming := range [...]bool{false, true} {
-		if cn := takeTurn(r.local, turn, func(cn *conn) bool { return cn.warming.Load() == warming && usable(cn) }); cn != nil {
+	for _, spared := range [...]bool{false, true} {
+		if cn := takeTurn(r.local, turn, func(cn *conn) bool { return cn.spared.Load() == spared && usable(cn) }); cn != nil {
 			return cn
 		}
 	}

@@ -46,6 +46,7 @@ type Node struct {
 	config.Node
 	Commands atomic.Int64 // counts tagged commands
 	Warming  atomic.Int64 // what INFO says of that
+	Unleased atomic.Bool  // and of this
 
 	cluster *Cluster
 	hook    atomic.Pointer[Hook]
@@ -227,10 +228,13 @@ func (n *Node) get(key string) string {
 }
 
 func (n *Node) info() string {
-	nodes := n.cluster.Nodes
+	nodes, lease := n.cluster.Nodes, "held"
+	if n.Unleased.Load() {
+		lease = "none"
+	}
 	return fmt.Sprintf("# Perch\r\nperch_node:%s\r\nperch_region:%s\r\nperch_leader:%s\r\nperch_backup:%s\r\n"+
-		"perch_lease:held\r\nperch_ballot:1\r\nperch_reads_local:%d\r\nperch_warming:%d\r\n",
-		n.Name, n.Region, nodes[0].Name, nodes[1%len(nodes)].Name, n.reads.Load(), n.Warming.Load())
+		"perch_lease:%s\r\nperch_ballot:1\r\nperch_reads_local:%d\r\nperch_warming:%d\r\n",
+		n.Name, n.Region, nodes[0].Name, nodes[1%len(nodes)].Name, lease, n.reads.Load(), n.Warming.Load())
 }
 
 func bulk(s string) string { return "$" + strconv.Itoa(len(s)) + "\r\n" + s + "\r\n" }
