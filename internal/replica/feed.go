@@ -167,9 +167,9 @@ func (r *Replica) pickFeed() wire.NodeID {
 		// With nobody ordering writes, a voter may still have some to catch up on.
 		best = r.nearest(r.isAhead)
 	} else {
-		source := r.addressee()
+		source, mayLookAfar := r.addressee(), !r.regionFetchesTwice()
 		for _, p := range r.peers {
-			if r.mayFeedReader(p) && (best == nil || r.compareFeeds(source, p, best) < 0) {
+			if r.mayFeedReader(p) && (mayLookAfar || r.sameRegion(p)) && (best == nil || r.compareFeeds(source, p, best) < 0) {
 				best = p
 			}
 		}
@@ -208,12 +208,31 @@ func (r *Replica) mayFeedReader(p *peer) bool {
 	return p.member.Voter || p.is(wire.Leading) || (r.sameRegion(p) && p.Node < r.self.Node)
 }
 
-// compareFeeds prefers a peer that the log is reaching (R12), then one of this
-// region, then a voter, then the quickest way from the leader.
+// regionFetchesTwice reports whether this reader could have the log from a voter of its
+// region, and from a reader that passes that voter by. If the log is late at both, the way
+// to the region is full, and a third copy would only add to that.
+func (r *Replica) regionFetchesTwice() bool {
+	var voter, reader bool
+	for _, p := range r.peers {
+		if !r.sameRegion(p) || !r.mayFeedReader(p) {
+			continue
+		}
+		if p.member.Voter {
+			voter = true
+		} else if feed := r.byName[p.report.Feed]; feed != nil && !r.sameRegion(feed) {
+			reader = reader || (p.is(wire.HasJoined) && !p.survey.SittingOut) // or it is late by its own fault
+		}
+	}
+	return voter && reader
+}
+
+// compareFeeds prefers a peer that the log is reaching (R12), then one that does not
+// keep freezing, then one of this region, then a voter, then the quickest way from the leader.
 func (r *Replica) compareFeeds(leader, a, b *peer) int {
 	const coarse = 10 * time.Millisecond // so that jitter does not switch feeds
 	if order := cmp.Or(
 		prefer(a.is(wire.Current), b.is(wire.Current)),
+		prefer(!a.survey.SittingOut, !b.survey.SittingOut),
 		prefer(r.sameRegion(a), r.sameRegion(b)),
 		prefer(a.member.Voter, b.member.Voter),
 	); order != 0 || !a.member.Voter {

@@ -45,6 +45,10 @@ type life struct {
 	sharedAt time.Duration // when the other voters last seemed strained too
 	trouble  string        // if set, why it has handed back its lease and its turn
 
+	heardAt    time.Duration // when the last message came, on the monotonic clock
+	record     health.Record
+	sittingOut bool
+
 	stopAt    time.Duration // when it was told to stop
 	leaving   bool
 	leftAt    time.Duration // when nothing will depend on it any more

@@ -96,6 +96,7 @@ func (r *Replica) hear(m *wire.Message) *peer {
 	}
 	p.cluster = cmp.Or(m.Cluster, p.cluster)
 	p.heard, p.silent = r.awake, false
+	r.noteHearing()
 	if m.Via == "" {
 		p.heardDirect = r.awake
 	}

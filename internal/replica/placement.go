@@ -44,7 +44,7 @@ func (p *peer) shun(now time.Duration) {
 
 // fitToLead reports whether a voter is healthy enough to be offered a turn.
 func (r *Replica) fitToLead(p *peer) bool {
-	return p.member.Voter && !p.silent && p.is(wire.HasJoined) && !p.is(wire.Leaving) &&
+	return p.member.Voter && !p.silent && p.is(wire.HasJoined) && !p.is(wire.Leaving) && !p.survey.SittingOut &&
 		(p == r.self || p.standing.Admitted()) && (p.is(wire.Leased) || !p.is(wire.Strained))
 }
 
@@ -94,7 +94,8 @@ func (r *Replica) place() {
 }
 
 func (r *Replica) betterLeader() (best *peer) {
-	present := r.voters(r.fitToLead)
+	// A voter that sits out still stands for its region, whose readers take writes.
+	present := r.voters(func(p *peer) bool { return r.fitToLead(p) || (p.survey.SittingOut && !p.silent) })
 	cost := r.leaderCosts(present)
 	toBeat := cost(r.self.Node)
 	toBeat -= toBeat/50 + worthwhileGain

@@ -17,6 +17,7 @@
 //	reports.go, peers.go        what this node tells the others, and what it knows of them
 //	gather.go                   in a large cluster, one node reports for each region
 //	watch.go, relay.go          judge slow peers (R10), and go round dead links (R11)
+//	noise.go                    sit out, if this node keeps freezing and its neighbours do not
 //	suspicion.go, takeover.go   notice a failed leader, and replace it
 //	placement.go, standby.go    choose the next leader, and keep the ways to it ready
 //	life.go, restart.go         joining and leaving (R13), and going on from disks (R14)

@@ -85,8 +85,11 @@ func (r *Replica) watchStrain() {
 	if 2*r.countVoters(func(p *peer) bool { return p != r.self && p.is(wire.Strained) }) >= others {
 		l.sharedAt = r.awake
 	}
+	l.sittingOut = r.shouldSitOut()
 	var trouble string
 	switch sick := r.disk.sick(r.awake); {
+	case l.sittingOut:
+		trouble = "it has been freezing far more often than its neighbours"
 	case r.awake < l.sharedAt+sharedStrainMemory:
 	case l.strain.Starved():
 		trouble = "it is starved of processor time"

@@ -133,6 +133,9 @@ type Survey struct {
 	Links   []Link
 	Backups []NodeID // from the leader: who should follow it, best first
 	Hot     []uint64 // hashes of keys that were read here while a write to them was in flight; a sample if many
+
+	Lost       time.Duration // to its own freezes, in the last few minutes
+	SittingOut bool          // for that reason it should neither respond, lead nor feed
 }
 
 // Link is what a node has measured of its way to a voter.

@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/roster"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+const (
+	// A freeze this short leaves writes within their target.
+	harmlessFreeze = 20 * time.Millisecond
+
+	// A node stands out once it has lost this many times what most nodes have, and for as
+	// long as it has lost half as many times.
+	outlierFactor = 4
+)
+
+// noteHearing keeps this node's record. It goes by the gaps in which no message at all
+// came, since a host can stop a node's network as well as its processor. Each voter speaks
+// at least once a beat.
+func (r *Replica) noteHearing() {
+	l := &r.life
+	gap := r.now.Mono - l.heardAt
+	l.heardAt = r.now.Mono
+	if gap <= harmlessFreeze || !l.joined || r.overloaded() {
+		return
+	}
+	if lost := gap - harmlessFreeze - beat/time.Duration(len(r.chosen.view.Voters)); lost > 0 {
+		l.record.Froze(r.now.Mono, lost)
+	}
+}
+
+// shouldSitOut reports whether this node keeps freezing, and its region would do better
+// without it. That costs no local reads, so it takes far less than barring does (R10).
+func (r *Replica) shouldSitOut() bool {
+	if !r.life.record.Unsteady(r.now.Mono) {
+		return false
+	}
+	own := r.life.record.Lost(r.now.Mono)
+	usual := own / outlierFactor
+	if r.life.sittingOut {
+		usual *= 2
+	}
+	var heard, steadier, neighbours, standIns int
+	for _, p := range r.peers {
+		if r.sameRegion(p) {
+			if neighbours++; p.survey.Lost < own/2 && r.canStandIn(p) {
+				standIns++
+			}
+		}
+		if !p.silent {
+			if heard++; p.survey.Lost < usual {
+				steadier++
+			}
+		}
+	}
+	// If most nodes are as bad, there is no better one to wait for. And most of a region,
+	// this node counted, must not be out at once.
+	return 2*steadier > heard && 2*standIns > neighbours
+}
+
+// canStandIn reports whether a neighbour answers all the reads that this node would.
+func (r *Replica) canStandIn(p *peer) bool {
+	lacks := func(keys wire.Range) bool {
+		return roster.Names(keys.Responders, r.self.member) && !roster.Names(keys.Responders, p.member)
+	}
+	return !p.silent && p.is(wire.Leased) && !slices.ContainsFunc(r.chosen.view.Ranges, lacks)
+}

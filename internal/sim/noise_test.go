@@ -1,0 +1,211 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// These tests give each region two readers besides its voter, and put some of the nodes on
+// hosts that take their time away now and then.
+
+// noise says how a host does that.
+type noise struct {
+	name              string
+	shortest, longest time.Duration // of a freeze
+	share             float64       // of the time, during a burst
+	burst, calm       time.Duration // on average; with no calm the burst never ends
+}
+
+var (
+	rareLongFreezes = noise{name: "long", shortest: 200 * ms, longest: 600 * ms, share: 0.03}
+	shortFreezes    = noise{name: "short", shortest: 20 * ms, longest: 100 * ms, share: 0.05}
+	mixedFreezes    = noise{name: "mixed", shortest: 20 * ms, longest: 600 * ms, share: 0.04}
+	bursts          = noise{name: "bursts", shortest: 20 * ms, longest: 600 * ms, share: 0.3, burst: 3 * time.Second, calm: 20 * time.Second}
+	rareBursts      = noise{name: "rare_bursts", shortest: 20 * ms, longest: 300 * ms, share: 0.4, burst: 8 * time.Second, calm: 80 * time.Second}
+)
+
+// disturb freezes the nodes, all at the same moments, until the first is made Steady.
+func (w *World) disturb(how noise, nodes ...*Node) {
+	rhythm, burstEnd := nodes[0].stutters, w.Now()+how.burst
+	var freeze func()
+	freeze = func() {
+		if nodes[0].stutters != rhythm {
+			return
+		}
+		length := w.scale(how.shortest, how.longest)
+		for _, n := range nodes {
+			n.Pause()
+			w.After(length, n.Wake)
+		}
+		next := length + w.between(0, time.Duration(2*float64(length)*(1/how.share-1)))
+		if how.calm > 0 && w.Now()+next > burstEnd {
+			next += w.between(how.calm/2, how.calm*3/2)
+			burstEnd = w.Now() + next + w.between(how.burst/2, how.burst*3/2)
+		}
+		w.After(next, freeze)
+	}
+	w.After(w.between(0, time.Second), freeze)
+}
+
+// longTrial has a lighter load, as it lasts for minutes.
+func longTrial(w *World) *trial {
+	c := newTrial(w, int(w.options.Seed))
+	c.load.Stop()
+	c.load = w.StartLoad("k:", 250*ms, w.Nodes())
+	c.mark()
+	return c
+}
+
+func playLong(t *testing.T, trials int, script func(*trial)) {
+	t.Helper()
+	t.Parallel()
+	playAll(t, 1, trials, func(seed uint64, trace io.Writer) Result {
+		return Play(Options{Seed: seed, Geography: "kestrel", Readers: 10, Trace: trace}, func(w *World) { script(longTrial(w)) })
+	})
+}
+
+// watchLeases lets time pass, and returns for how long each node had no lease.
+func (c *trial) watchLeases(d time.Duration) map[*Node]time.Duration {
+	const step = 100 * ms
+	without := map[*Node]time.Duration{}
+	for end := c.Now() + d; c.Now() < end; c.Run(step) {
+		for _, n := range c.nodes {
+			if !n.Leased() {
+				without[n] += step
+			}
+		}
+	}
+	return without
+}
+
+// The ways to choose noisy nodes. No two of them share a region.
+var victims = map[string]func(*trial) []*Node{
+	"reader": func(c *trial) []*Node { return []*Node{c.aReader()} },
+	"voter":  func(c *trial) []*Node { return []*Node{c.anotherVoter()} },
+	"leader": func(c *trial) []*Node { return []*Node{c.leader} },
+	"three":  func(c *trial) []*Node { return []*Node{c.Node("euw-1"), c.Node("sae-2"), c.Node("usw-3")} },
+}
+
+// TestExperimentNoise makes the table in journal/judging-peers.md.
+func TestExperimentNoise(t *testing.T) {
+	if !*experimentsFlag {
+		t.Skip("needs -experiments")
+	}
+	const length = 5 * time.Minute
+	for _, how := range []noise{rareLongFreezes, shortFreezes, mixedFreezes, bursts, rareBursts} {
+		for role, choose := range victims {
+			t.Run(how.name+"/"+role, func(t *testing.T) {
+				playLong(t, max(*trialsFlag, 1), func(c *trial) {
+					noisy := choose(c)
+					for _, n := range noisy {
+						c.disturb(how, n)
+					}
+					without := c.watchLeases(length)
+					f := c.finish(c.Others(noisy...))
+					t.Logf("%s/%s: write p99 %s; %d reads not local; %d changes of leader; without a lease: %v",
+						how.name, role, millis(f.WriteP99), f.NotLocal(), c.leaderChanges()/uint64(len(c.nodes)), without)
+					c.replace(noisy...)
+				})
+			})
+		}
+	}
+}
+
+func TestNoisyNodeSitsOut(t *testing.T) {
+	for role, how := range map[string]noise{"reader": mixedFreezes, "voter": bursts, "leader": shortFreezes, "three": rareLongFreezes} {
+		t.Run(role, func(t *testing.T) {
+			playLong(t, effort(1, 1, 4), func(c *trial) {
+				noisy := victims[role](c)
+				for _, n := range noisy {
+					c.disturb(how, n)
+				}
+				c.Await("the noisy nodes sit out", 90*time.Second, func() bool { return all(noisy, (*Node).sitsOut) })
+				c.Run(40 * time.Second) // The first rests are short.
+				c.mark()
+				c.Run(30 * time.Second)
+				f := c.finish(c.Others(noisy...))
+				c.atMost(fmt.Sprintf("with %s noisy, write p99", noisy), f.WriteP99, c.Floor(c.Nodes())+35*ms)
+				c.readsStayedLocal(f)
+				c.replace(noisy...)
+			})
+		})
+	}
+}
+
+func (n *Node) sitsOut() bool { return strings.Contains(n.Status().Waiting, "freezing") }
+
+// replace moves nodes to quiet hosts, so that the audit need not wait for their rests to end.
+func (c *trial) replace(nodes ...*Node) {
+	for _, n := range nodes {
+		n.Steady()
+		n.Crash()
+	}
+}
+
+// neverSitOut lets time pass.
+func (c *trial) neverSitOut(d time.Duration, nodes ...*Node) {
+	if c.Until(d, func() bool { return slices.ContainsFunc(nodes, (*Node).sitsOut) }) {
+		c.Failf("%s sat out", where(nodes, (*Node).sitsOut))
+	}
+}
+
+func TestNobodySitsOutInVain(t *testing.T) {
+	heavy := noise{shortest: 20 * ms, longest: 120 * ms, share: 0.15}
+	for name, begin := range map[string]func(*trial){
+		"one host for all": func(c *trial) { c.disturb(heavy, c.nodes...) },
+		"all hosts alike": func(c *trial) {
+			for _, n := range c.nodes {
+				c.disturb(heavy, n)
+			}
+		},
+		"most of a region": func(c *trial) {
+			c.disturb(heavy, c.Node("sae-2"))
+			c.disturb(heavy, c.Node("sae-3"))
+		},
+		"its neighbour is down": func(c *trial) {
+			c.Node("sae-2").Crash()
+			c.disturb(heavy, c.Node("sae-3"))
+		},
+		"a range is its alone": func(c *trial) {
+			c.leader.Pin("own:", "sae-3").Must()
+			c.disturb(heavy, c.Node("sae-3"))
+		},
+		"a drill of long pauses": func(c *trial) { c.aReader().Stutter(2*time.Second, 3*time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playLong(t, effort(1, 1, 4), func(c *trial) {
+				begin(c)
+				c.neverSitOut(20*time.Second, c.nodes...)
+				c.load.Stop()
+			})
+		})
+	}
+}
+
+func TestNodeThatSitsOutComesBack(t *testing.T) {
+	playLong(t, effort(1, 1, 4), func(c *trial) {
+		noisy := c.anotherVoter()
+		spell := func() {
+			noisy.Stutter(120*ms, 500*ms)
+			c.Run(6 * time.Second)
+			if noisy.Steady(); !noisy.sitsOut() {
+				c.Failf("%s does not sit out", noisy)
+			}
+		}
+		spell()
+		c.Await("one bad spell is over", 20*time.Second, noisy.Serving)
+		c.Run(15 * time.Second)
+		spell()
+		if c.Until(20*time.Second, noisy.Serving) {
+			c.Failf("%s is back as soon after a second spell", noisy)
+		}
+		neighbour := c.regionOf(noisy)[1]
+		neighbour.Crash()
+		c.Await("it stands in for "+neighbour.String(), time.Second, noisy.Serving)
+		c.load.Stop()
+	})
+}
