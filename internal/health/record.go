@@ -19,6 +19,10 @@ const (
 	// time if they go on. A p99 allows 1% to all nodes together.
 	badRecord = 700 * time.Millisecond
 
+	// A node that has been mended is back after this long. One that has not shows it by
+	// its next freeze, as its record is still bad.
+	longestUnsteady = 75 * time.Second
+
 	// Every machine has a hiccup now and then. It is no relapse unless it is this long,
 	// with any others of the last few seconds.
 	leastRelapse  = 30 * time.Millisecond
@@ -49,7 +53,7 @@ func (r *Record) Froze(now, length time.Duration) {
 	r.at, r.lost, r.lately = now, before+length, fade(r.lately, elapsed, relapseMemory)+length
 	r.age = time.Duration(float64(r.age+elapsed) * float64(before) / float64(r.lost))
 	if r.lost > badRecord && r.lately > leastRelapse {
-		r.steadyAt = max(r.steadyAt, now+2*min(r.age, recordMemory))
+		r.steadyAt = max(r.steadyAt, now+min(2*r.age, longestUnsteady))
 	}
 }
 

@@ -32,7 +32,7 @@ func TestHowLongANodeIsUnsteady(t *testing.T) {
 		{"hiccups", 10 * ms, 5 * second, time.Hour, 0, 0},
 		{"a bad spell", 100 * ms, 300 * ms, 5 * second, 4 * second, 6 * second},
 		{"a bad minute", 30 * ms, second, minute, 45 * second, minute},
-		{"a bad day", 300 * ms, 20 * second, 24 * time.Hour, 5 * minute, 6 * minute},
+		{"a bad day", 300 * ms, 20 * second, 24 * time.Hour, longestUnsteady, longestUnsteady},
 	} {
 		if got := freeze(new(Record), c.length, c.period, time.Hour, time.Hour+c.lasts); got < c.least || got > c.most {
 			t.Errorf("%s: unsteady for %v, want %v to %v", c.name, got, c.least, c.most)
@@ -47,7 +47,7 @@ func TestASecondSpellCostsMoreAndAHiccupNothing(t *testing.T) {
 	if got := freeze(&r, 20*ms, time.Hour, time.Minute, time.Hour); got != 0 {
 		t.Errorf("after a hiccup, unsteady for %v", got)
 	}
-	if got := spell(2 * time.Minute); got < 2*time.Minute {
+	if got := spell(2 * time.Minute); got < time.Minute {
 		t.Errorf("after a second spell, unsteady for only %v", got)
 	}
 	if got := spell(time.Hour); got > 10*time.Second {
