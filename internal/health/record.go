@@ -15,9 +15,9 @@ const (
 	// A longer one is an outage, or an operator's drill, and says little about the next minutes.
 	longestFreeze = 1500 * time.Millisecond
 
-	// A record is bad from here on. That takes four freezes or more, and is 0.4% of the
+	// BadRecord is where a record becomes bad. That takes four freezes or more, and is 0.4% of the
 	// time if they go on. A p99 allows 1% to all nodes together.
-	badRecord = 700 * time.Millisecond
+	BadRecord = 700 * time.Millisecond
 
 	// A node that has been mended is back after this long. One that has not shows it by
 	// its next freeze, as its record is still bad.
@@ -52,7 +52,7 @@ func (r *Record) Froze(now, length time.Duration) {
 	elapsed, before := now-r.at, r.Lost(now)
 	r.at, r.lost, r.lately = now, before+length, fade(r.lately, elapsed, relapseMemory)+length
 	r.age = time.Duration(float64(r.age+elapsed) * float64(before) / float64(r.lost))
-	if r.lost > badRecord && r.lately > leastRelapse {
+	if r.lost > BadRecord && r.lately > leastRelapse {
 		r.steadyAt = max(r.steadyAt, now+min(2*r.age, longestUnsteady))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/health"
 	"github.com/perchdb/perch/internal/roster"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -12,8 +13,9 @@ const (
 	// A freeze this short leaves writes within their target.
 	harmlessFreeze = 20 * time.Millisecond
 
-	// A node stands out once it has lost this many times what most nodes have, and for as
-	// long as it has lost half as many times.
+	// A node stands out once it has lost this many times what most nodes have, and a bad
+	// record besides: freezes are few and uneven, so among equals one is always unlucky. It
+	// goes on doing so while it has lost twice what most have.
 	outlierFactor = 4
 )
 
@@ -39,9 +41,9 @@ func (r *Replica) shouldSitOut() bool {
 		return false
 	}
 	own := r.life.record.Lost(r.now.Mono)
-	usual := own / outlierFactor
+	usual := (own - health.BadRecord) / outlierFactor
 	if r.life.sittingOut {
-		usual *= 2
+		usual = own / 2
 	}
 	var heard, steadier, neighbours, standIns int
 	for _, p := range r.peers {

@@ -162,6 +162,11 @@ func TestNobodySitsOutInVain(t *testing.T) {
 				c.disturb(heavy, n)
 			}
 		},
+		"all hosts alike, with rare long freezes": func(c *trial) {
+			for _, n := range c.nodes {
+				c.disturb(mixedFreezes, n)
+			}
+		},
 		"most of a region": func(c *trial) {
 			c.disturb(heavy, c.Node("sae-2"))
 			c.disturb(heavy, c.Node("sae-3"))
