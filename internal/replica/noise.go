@@ -52,7 +52,7 @@ func (r *Replica) shouldSitOut() bool {
 				standIns++
 			}
 		}
-		if !p.silent {
+		if !p.silent && p.circle != remote { // those send no surveys
 			if heard++; p.survey.Lost < usual {
 				steadier++
 			}
