@@ -118,6 +118,9 @@ func TestExperimentNoise(t *testing.T) {
 func TestNoisyNodeSitsOut(t *testing.T) {
 	for role, how := range map[string]noise{"reader": mixedFreezes, "voter": bursts, "leader": shortFreezes, "three": rareLongFreezes} {
 		t.Run(role, func(t *testing.T) {
+			if testing.Short() && role != "voter" {
+				t.Skip("takes minutes of simulated time")
+			}
 			playLong(t, effort(1, 1, 4), func(c *trial) {
 				noisy := victims[role](c)
 				for _, n := range noisy {
