@@ -57,6 +57,26 @@ func TestOneWrongClockMovesNoBan(t *testing.T) {
 	}
 }
 
+// banLasts sets a ban of 30 s at a node, and fails if it has ended 2 s later.
+func banLasts(slow *Node) {
+	w := slow.world
+	for !slow.Send("SET ban cheating PX 30000").Wait().OK() {
+		w.Run(ms)
+	}
+	w.Run(2 * time.Second)
+	if r := w.Leader().Send("EXISTS ban").Wait(); r.Reply != ":1\r\n" {
+		w.Failf("wrong answer: the ban has ended already: %v", r)
+	}
+}
+
+// restartSlow restarts a node that does not lead, with its clock a minute behind.
+func restartSlow(w *World) *Node {
+	slow := w.Others(w.Leader())[0]
+	slow.SetWallError(-time.Minute)
+	slow.restart()
+	return slow
+}
+
 func TestARestartedNodeDatesNoBanByItsOwnClock(t *testing.T) {
 	t.Run("measures first", func(t *testing.T) { banAfterRestart(t, 0) })
 	t.Run("joins first", func(t *testing.T) { banAfterRestart(t, 700*ms) })
@@ -65,40 +85,16 @@ func TestARestartedNodeDatesNoBanByItsOwnClock(t *testing.T) {
 // Grants carry the voters' clocks, so a node that gets none cannot measure them.
 func banAfterRestart(t *testing.T, withoutGrants time.Duration) {
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
-		slow := w.Others(w.Leader())[0]
-		slow.SetWallError(-time.Minute)
-		slow.restart()
+		slow := restartSlow(w)
 		w.After(withoutGrants, w.Intercept(func(from, to *Node, message *wire.Message) (bool, time.Duration) {
 			_, isGrant := message.Body.(*wire.Grant)
 			return isGrant && to == slow && from != slow, 0
 		}))
-		for !slow.Send("SET ban cheating PX 30000").Wait().OK() {
-			w.Run(ms)
-		}
-		w.Run(2 * time.Second)
-		if r := w.Leader().Send("EXISTS ban").Wait(); r.Reply != ":1\r\n" {
-			w.Failf("wrong answer: the ban has ended already: %v", r)
-		}
+		banLasts(slow)
 	})
 }
 
 func TestASlowClockDatesNoBanWhileItIsUncompared(t *testing.T) {
-	banLasts := func(slow *Node) {
-		w := slow.world
-		for !slow.Send("SET ban cheating PX 30000").Wait().OK() {
-			w.Run(ms)
-		}
-		w.Run(2 * time.Second)
-		if r := w.Leader().Send("EXISTS ban").Wait(); r.Reply != ":1\r\n" {
-			w.Failf("wrong answer: the ban has ended already: %v", r)
-		}
-	}
-	restartSlow := func(w *World) *Node {
-		slow := w.Others(w.Leader())[0]
-		slow.SetWallError(-time.Minute)
-		slow.restart()
-		return slow
-	}
 	t.Run("late_grants", func(t *testing.T) {
 		scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 			slow := restartSlow(w)

@@ -20,17 +20,6 @@ func (w *World) regionOf(n *Node) []*Node {
 	return where(w.nodes, func(other *Node) bool { return other.Region == n.Region })
 }
 
-// anotherVoter and aReader go round such nodes, from trial to trial.
-func (c *trial) anotherVoter() *Node {
-	voters := where(c.Voters(), func(n *Node) bool { return n != c.leader })
-	return voters[c.number%len(voters)]
-}
-
-func (c *trial) aReader() *Node {
-	readers := c.Others(c.Voters()...)
-	return readers[c.number%len(readers)]
-}
-
 // The limits apply to every other node, so also to the readers that it fed (R12).
 func TestOneNodeOfARegionStops(t *testing.T) {
 	roles := map[string]func(*trial) *Node{"leader": (*trial).theLeader, "voter": (*trial).anotherVoter, "reader": (*trial).aReader}

@@ -108,7 +108,7 @@ func TestSeeds(t *testing.T) {
 	}
 	for _, name := range rareSituations {
 		if len(results) >= usual && probes[name] == 0 {
-			t.Errorf("no seed reached %q: teach the faults to", name)
+			t.Errorf("no seed reached %q: teach the faults to reach it", name)
 		}
 	}
 }
