@@ -293,3 +293,30 @@ func TestAFailedSyncIsFatalButNotDamage(t *testing.T) {
 		t.Error("Close hid the failure")
 	}
 }
+
+// The log is synced before the first checkpoint, so a crash can come between the two any
+// number of times. The node is then still empty, and may next found another cluster.
+func TestCrashesWhileFoundingLeaveANodeThatStarts(t *testing.T) {
+	found := func(disk *vfs.MemFS, seed uint64) []crash {
+		c := &crasher{MemFS: disk, random: rand.New(rand.NewPCG(seed, 2))}
+		d := start(t, testOptions(errorfs.Wrap(c, errorfs.InjectorFunc(c.record))))
+		if d.boot.Checkpoint == nil {
+			if len(d.boot.Entries) > 0 || len(d.Entries(1, 1)) > 0 {
+				t.Error("an empty node has the log of a cluster that it never founded")
+			}
+			d.queued = replica.Save{Vote: &wire.Vote{Whole: true}, Entries: []wire.Entry{entryAt(1, nil)}, Checkpoint: &wire.Checkpoint{Cluster: seed}}
+			d.save()
+		}
+		d.stop()
+		return c.crashes
+	}
+	first := found(vfs.NewCrashableMem(), 1)
+	for i, once := range first {
+		if i%8 != 0 && i < len(first)-16 { // The first are all in opening Pebble.
+			continue
+		}
+		for _, twice := range found(once.disk, uint64(i)+2) {
+			start(t, testOptions(twice.disk)).stop()
+		}
+	}
+}

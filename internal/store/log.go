@@ -22,6 +22,9 @@ const (
 
 	// runBytes is about the most that a run holds, and so what reading one entry costs.
 	runBytes = 32 << 10
+
+	// founded notes that the state's first checkpoint was synced before a save.
+	founded = 1
 )
 
 var (
@@ -49,7 +52,8 @@ func slotIn(key []byte) (slot wire.Slot, isEntry bool) {
 // consecutive entries. No two runs share a slot. A run is under its last slot, so that
 // a seek finds the one with a given slot, and trimming never takes one that is needed.
 type logDB struct {
-	chain
+	chain // whose note is founded, or else zero
+
 	highest wire.Slot    // no run ends beyond this
 	run     []wire.Entry // save's buffers
 	value   []byte
@@ -76,8 +80,8 @@ func (l *logDB) generation() (uint64, error) {
 	return readRecord(l.db, generationKey, func(b []byte) (uint64, error) { return strconv.ParseUint(string(b), 10, 64) })
 }
 
-func (l *logDB) save(saves []*replica.Save) error {
-	return l.commit(pebble.Sync, 0, func(batch *pebble.Batch) (err error) {
+func (l *logDB) save(saves []*replica.Save, note uint64) error {
+	return l.commit(pebble.Sync, note, func(batch *pebble.Batch) (err error) {
 		size := 0
 		for _, save := range saves {
 			if save.Vote != nil {

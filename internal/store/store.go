@@ -154,8 +154,22 @@ func (s *Store) load() (*stateDB, error) {
 			return state, err
 		}
 	}
+	if err := s.dropUnfounded(); err != nil {
+		return state, s.folder.diagnose(err)
+	}
 	s.staging.generation = state.generation
 	return state, s.folder.removeStatesBut(state.generation)
+}
+
+// dropUnfounded undoes a founding that crashed before its checkpoint. No peer has heard
+// that these entries were saved, and the node may next belong to another cluster.
+func (s *Store) dropUnfounded() error {
+	entries := s.boot.Entries
+	if s.boot.Checkpoint != nil || len(entries) == 0 {
+		return nil
+	}
+	s.boot.Entries = nil
+	return s.log.forget(entries[len(entries)-1].Slot)
 }
 
 func (s *Store) openDatabases(mustExist bool) (_ *stateDB, err error) {
@@ -183,17 +197,17 @@ func (s *Store) readBoot(state *stateDB) (err error) {
 		return err
 	}
 	s.boot.Entries, err = s.log.tail(state.savedSlot() + 1)
-	// The first checkpoint is synced before the log's second batch is written.
-	if s.boot.Checkpoint == nil && len(s.boot.Entries) > 0 && s.log.last.Load() > 1 {
-		return errors.New("the log has entries, and the state has lost its first checkpoint")
-	}
 	return err
 }
 
 // checkChains makes sure that each database is whole, and that the two agree.
 func (s *Store) checkChains(state *stateDB) error {
-	if _, err := s.log.load(); err != nil {
+	note, err := s.log.load()
+	if err != nil {
 		return fmt.Errorf("%s: %w", logName, err)
+	}
+	if note == founded && s.boot.Checkpoint == nil {
+		return errors.New("the state has lost its first checkpoint")
 	}
 	logBatches, err := state.load()
 	if err != nil {
@@ -218,7 +232,11 @@ func (s *Store) Boot() replica.Boot {
 // SaveLog saves the votes and entries of saves, in order and with one sync for all.
 // Only one goroutine may call it. After an error the node must stop.
 func (s *Store) SaveLog(saves []*replica.Save) error {
-	if err := s.log.save(saves); err != nil {
+	var note uint64
+	if s.view.Load().state.saved.Load() != nil {
+		note = founded
+	}
+	if err := s.log.save(saves, note); err != nil {
 		return fmt.Errorf("save the log in %s: %w", s.folder.dir, err)
 	}
 	return nil
