@@ -111,8 +111,16 @@ func (r *Replica) Status() Status {
 }
 
 func (r *Replica) leaderIsOrdering() bool {
+	if r.life.cutOff || r.lacksVoters() {
+		return false // nothing that it orders can be chosen, and the others may have moved on
+	}
 	p := r.byName[r.lead.Leader.Node]
 	return p != nil && !p.silent && p.Peer == r.lead.Leader && (p.is(wire.Leading) || r.lead.Turn > 0)
+}
+
+// lacksVoters reports whether too few voters have joined, and no restart is under way.
+func (r *Replica) lacksVoters() bool {
+	return r.awake > r.takeover.quorumAt+isolation && r.lead.Ballot.Quorum == wire.Joined
 }
 
 // waitingFor says why a request could not be served.
@@ -138,7 +146,7 @@ func (r *Replica) unready() string {
 		return "it is not a member: run `perch member add`"
 	case r.life.cutOff:
 		return fmt.Sprintf("it hears only %d of %d voters", r.countVoters(saying(0)), len(view.Voters))
-	case r.awake > r.takeover.quorumAt+isolation && r.lead.Ballot.Quorum == wire.Joined:
+	case r.lacksVoters():
 		return fmt.Sprintf("only %d of %d voters are running and caught up, and a restart needs %d with their data, of which %d are up: start the others, or see `perch recover`",
 			r.countVoters(saying(wire.HasJoined)), len(view.Voters), paxos.DisksNeeded(view, wire.Disks), r.countVoters(saying(wire.WholeDisk)))
 	case r.life.needsSnapshot > r.log.Received():

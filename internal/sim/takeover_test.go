@@ -159,3 +159,31 @@ func TestASlowStartDoesNotUnseatALeader(t *testing.T) {
 		c.readsStayedLocal(f)
 	})
 }
+
+func TestAStrandedLeaderDoesNotCallItselfOne(t *testing.T) {
+	for name, strand := range map[string]func(leader *Node, others []*Node){
+		"cut_off": func(leader *Node, _ []*Node) { leader.Links().Cut(Drop) },
+		"among_empty_voters": func(_ *Node, others []*Node) {
+			for _, n := range others {
+				n.restartOn(&Disk{})
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+				leader, others := w.cast()
+				disks := []*Disk{others[0].CopyDisk(), others[1].CopyDisk()}
+				strand(leader, others)
+				w.Run(time.Second)
+				for _, n := range w.Nodes() {
+					if n.Status().Leader == leader.Name {
+						w.Failf("wrong answer: %s says that %s leads", n, leader)
+					}
+				}
+				for i, n := range others {
+					n.restartOn(disks[i])
+				}
+			})
+		})
+	}
+}
