@@ -50,7 +50,7 @@ func (r *Replica) RemoveMember(node wire.NodeID, done Done) {
 		members = slices.Delete(members, i, i+1)
 		running := r.countVoters(func(p *peer) bool { return p.Node != node && p.is(wire.HasJoined) })
 		if voters := len(roster.VotersOf(members)); running <= voters/2 {
-			return nil, fmt.Errorf("without %s, only %d of %d voters would be running", node, running, voters)
+			return nil, fmt.Errorf("%w: without %s, only %d of %d voters would be running", ErrTryAgain, node, running, voters)
 		}
 		return members, nil
 	})

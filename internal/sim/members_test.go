@@ -32,6 +32,21 @@ func TestR15NextChangeWaitsForTheRelease(t *testing.T) {
 	})
 }
 
+// An operator's command repeats an order only if it is told to try again.
+func TestARemovalThatLacksVotersMayBeTriedAgain(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, others := w.cast()
+		others[0].Pause()
+		w.Run(300 * ms)
+		if err := leader.RemoveMember(others[1]).Wait(); !errors.Is(err, replica.ErrTryAgain) {
+			w.Failf("no progress: the removal ended with %v", err)
+		}
+		others[0].Wake()
+		w.Run(100 * ms)
+		leader.RemoveMember(others[1]).Must()
+	})
+}
+
 func TestR15RemovalWaitsForTheNodeRemoved(t *testing.T) {
 	scenario(t, even(3, 1, longLeases), func(w *World) {
 		leader, others := w.cast()
