@@ -273,12 +273,17 @@ func TestHotKeysOutliveTheirLeader(t *testing.T) {
 		c.Run(2 * time.Second)
 		c.mark()
 		c.leader.Pause()
+		others := c.Others(c.leader)
+		for _, n := range others { // The load's next write may be most of a second away.
+			load.requests[n] = append(load.requests[n], n.send("SET", fewHotKeys.key(c.World), c.unique()))
+		}
 		c.Run(4 * time.Second)
-		end, others := c.Now(), c.Others(c.leader)
+		end := c.Now()
 		c.load.stopped = true
 		load.Stop()
 		f := load.Measure(c.start, end, others...)
 		c.atMost("resume", f.Resume, time.Second)
+		c.atMost("write stall", f.Stall, 750*ms)
 		c.atMost("read p99 under the next leader", load.Measure(c.start+2*time.Second, end, others...).ReadP99, 55*ms)
 		return f
 	})
