@@ -19,7 +19,7 @@ const stagedPatience = 2 * time.Minute
 
 // AwaitAcknowledged implements admin.Node.
 func (n *node) AwaitAcknowledged(ctx context.Context) error {
-	err := n.Operate(ctx, func(r *replica.Replica, done replica.Done) { r.Submit(kv.Barrier(), done) })
+	err := n.Operate(ctx, func(r *replica.Replica, done replica.Done) { r.Submit(kv.Barrier(), 0, done) })
 	if err != nil {
 		return err
 	}

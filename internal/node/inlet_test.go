@@ -9,6 +9,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/perchdb/perch/internal/clock"
 )
 
 // An inlet stands before a node's peer port, and so carries all that the node is told,
@@ -19,6 +22,7 @@ type inlet struct {
 
 	allowance atomic.Int64 // a connection breaks once the node has sent this much on it
 	breaks    atomic.Int64
+	trickles  atomic.Bool // it then goes on instead, at ten bytes a second
 
 	mu   sync.Mutex
 	open context.Context // ends when the inlet is shut
@@ -78,5 +82,8 @@ func (in *inlet) carry(open context.Context, caller net.Conn) {
 	}()
 	if _, err := io.CopyN(caller, node, in.allowance.Load()); err == nil {
 		in.breaks.Add(1)
+	}
+	for in.trickles.Load() && clock.Sleep(ctx, 100*time.Millisecond) {
+		_, _ = io.CopyN(caller, node, 1) // The other direction notices a break.
 	}
 }

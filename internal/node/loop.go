@@ -34,8 +34,7 @@ var (
 const (
 	maxTasks = 1024
 
-	// maxWait is how long a command may wait for the loop. With the replica's own
-	// limit, that gives a client its answer within 4 s.
+	// maxWait is how long a command may wait for the loop.
 	maxWait = 400 * time.Millisecond
 
 	// statusInterval is how often the replica's status is copied out.
@@ -159,6 +158,9 @@ func (l *loop) round(ctx context.Context) (wake time.Duration, err error) {
 	if staged := l.snapshots.take(); staged != nil {
 		return 0, l.restore(staged)
 	}
+	if out.HangUp {
+		l.snapshots.hangUp()
+	}
 	if out.Snapshot != "" {
 		l.snapshots.fetch(ctx, l.peers, out.Snapshot)
 	}
@@ -237,7 +239,7 @@ func (l *loop) takeRequests() {
 		case diskLags:
 			r.done(nil, errSlowDisk)
 		default:
-			l.replica.Submit(r.command, r.done)
+			l.replica.Submit(r.command, now-r.arrived, r.done)
 		}
 	}
 	clear(l.batch)

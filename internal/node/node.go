@@ -156,6 +156,7 @@ func (n *node) assemble(peerPort net.Listener) {
 		DiskFilling: func() bool { return n.store.Behind() || n.loop != nil && n.disk.filling() },
 		DiskBehind:  func() bool { return n.disk.behind() },
 		DiskLags:    func() bool { return n.disk.lagging() },
+		Fetched:     func() (wire.NodeID, int64) { return n.snapshots.progress() },
 		Tuning:      replica.Tuning{KeepBytes: n.memory.log, FlightBytes: n.memory.flight},
 	}, n.store.Boot()))
 

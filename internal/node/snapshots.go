@@ -33,12 +33,18 @@ type snapshots struct {
 	fetching atomic.Bool
 	staged   atomic.Pointer[store.Staged]
 
+	// These belong to the loop, and are of the latest fetch.
+	source wire.NodeID
+	hangUp context.CancelFunc
+
+	fetched atomic.Int64 // bytes, of all fetches
+
 	// backup is staged in place of a snapshot, and keeps fetching set.
 	backup atomic.Pointer[store.Staged]
 }
 
 func newSnapshots(s *store.Store, notify queue.Bell, log *slog.Logger) *snapshots {
-	return &snapshots{store: s, notify: notify, log: log, sending: make(chan struct{}, 1)}
+	return &snapshots{store: s, notify: notify, log: log, sending: make(chan struct{}, 1), hangUp: func() {}}
 }
 
 func (s *snapshots) serve(ctx context.Context, to wire.NodeID, conn net.Conn) {
@@ -62,7 +68,10 @@ func (s *snapshots) fetch(ctx context.Context, peers *transport.Transport, from 
 		return
 	}
 	s.log.Info("fetching a snapshot", "peer", from)
+	ctx, hangUp := context.WithCancel(ctx)
+	s.source, s.hangUp = from, hangUp
 	go func() {
+		defer hangUp()
 		staged, err := s.download(ctx, peers, from)
 		if err != nil {
 			s.log.Warn("could not fetch a snapshot", "peer", from, "error", err)
@@ -75,13 +84,25 @@ func (s *snapshots) fetch(ctx context.Context, peers *transport.Transport, from 
 }
 
 func (s *snapshots) download(ctx context.Context, peers *transport.Transport, from wire.NodeID) (*store.Staged, error) {
-	ctx, hangUp := context.WithCancel(ctx)
-	defer hangUp()
 	conn, err := peers.DialSnapshot(ctx, from)
 	if err != nil {
 		return nil, err
 	}
-	return s.store.FetchSnapshot(ctx, conn)
+	return s.store.FetchSnapshot(ctx, counted{conn, &s.fetched})
+}
+
+// progress is a replica.Config's Fetched.
+func (s *snapshots) progress() (wire.NodeID, int64) { return s.source, s.fetched.Load() }
+
+type counted struct {
+	net.Conn
+	bytes *atomic.Int64
+}
+
+func (c counted) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	c.bytes.Add(int64(n))
+	return n, err
 }
 
 // take returns a snapshot that has arrived, if any. The loop must install or

@@ -3,6 +3,7 @@ package node_test
 import (
 	"crypto/rand"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -81,6 +82,30 @@ func TestBrokenSnapshotResumes(t *testing.T) {
 	if a, b := inlets["a"].breaks.Load(), inlets["b"].breaks.Load(); a+b < 8 {
 		t.Fatalf("the snapshot broke only %d and %d times", a, b)
 	}
+}
+
+func TestSnapshotThatTricklesIsTakenFromAnotherPeer(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the node waits for half a minute")
+	}
+	c := newCluster(t, "a", "b", "c")
+	inlets := c.addInlets()
+	c.form()
+	data := c.fill("a", 2, 16)
+	c.kill("c")
+	c.check(os.RemoveAll(c.path("c")))
+	for _, in := range inlets {
+		in.trickles.Store(true)
+		in.allowance.Store(1 << 20)
+	}
+	c.start("c")
+	c.eventually("a snapshot trickles", func() bool { return inlets["a"].breaks.Load()+inlets["b"].breaks.Load() > 0 })
+	for _, in := range inlets {
+		if in.breaks.Load() == 0 {
+			in.allowance.Store(math.MaxInt64)
+		}
+	}
+	c.holds("c", data)
 }
 
 // Nothing but the scrub reads an old part of the log.

@@ -29,6 +29,10 @@ type Config struct {
 	DiskLags    func() bool // clients' writes should be refused
 	DiskBehind  func() bool // there is no room for more saves
 
+	// Fetched names the source of the host's latest transfer of a snapshot, if any, and
+	// counts the bytes that all of them have brought.
+	Fetched func() (source wire.NodeID, bytes int64)
+
 	Clock   func() wire.Time
 	CPUTime func() time.Duration // used by the process; nil counts as none
 	Gate    *gate.Gate

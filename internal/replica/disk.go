@@ -49,9 +49,6 @@ type disk struct {
 	saved       wire.Slot  // of the last one done
 	founded     bool       // the first checkpoint is yet to be issued
 	checkpoints timer
-
-	source wire.NodeID // of the snapshot that is needed, if any
-	sequel wire.NodeID // of the last one, until this node has caught up with it
 }
 
 type pendingSave struct {

@@ -17,10 +17,6 @@ const (
 
 	// A node stops receiving while this many slots wait only for its processor.
 	mostBacklog = 128 << 10
-
-	// The source of a snapshot may be silent for this long, since to give it up may cost
-	// another snapshot.
-	sequelPatience = 2 * time.Second
 )
 
 // subscription is the log on its way to one peer. The leader feeds every voter,
@@ -128,9 +124,7 @@ func (r *Replica) onAppend(from *peer, a *wire.Append) {
 			r.send(from, &wire.Rewind{Ballot: r.lead.Ballot, Epoch: a.Epoch, Received: received})
 		}
 	case a.Trimmed:
-		if sequel := r.sequel(); sequel == nil || sequel == from {
-			r.life.needsSnapshot, r.disk.sequel = a.After+1, ""
-		}
+		r.onTrimmed(from, a.After+1)
 	case r.disk.bytes > mostUnsavedBytes || (r.busy && len(r.slots) > mostBacklog):
 		// Dropped: the next one will show the gap.
 	default:
@@ -158,7 +152,7 @@ func (r *Replica) pickFeed() wire.NodeID {
 	if p := r.sequel(); p != nil {
 		return p.Node
 	}
-	r.disk.sequel = ""
+	r.catchUp.sequel = ""
 	var best *peer
 	if r.isVoter() {
 		if p := r.byName[r.lead.Leader.Node]; p != nil && p != r.self && !p.silent && p.is(wire.Leading) {
@@ -178,15 +172,6 @@ func (r *Replica) pickFeed() wire.NodeID {
 		return ""
 	}
 	return best.Node
-}
-
-// sequel returns the source of this node's snapshot, for as long as the log must come from
-// there. No other peer was told to keep it, and under load none may have.
-func (r *Replica) sequel() *peer {
-	if p := r.byName[r.disk.sequel]; p != nil && r.awake < p.heard+sequelPatience && p.report.Chosen > r.log.Received() {
-		return p
-	}
-	return nil
 }
 
 // isBehind reports whether a peer that is heard has seen more chosen.

@@ -8,13 +8,18 @@ import (
 )
 
 const (
-	// writeTimeout is when a client is told that its write's fate is unknown.
-	writeTimeout = 3400 * time.Millisecond
+	// writeTimeout is when a client is told that its write's fate is unknown. The promise
+	// is 4 s. The rest is for the ways in and out, which are slow in an overload.
+	writeTimeout = 3 * time.Second
 
 	// An origin refuses writes while it has this many unreleased. That bounds the
-	// slots and marks of every node too, however long a release is held up.
+	// marks of every node too, however long a release is held up.
 	mostWrites         = 32 << 10
 	defaultFlightBytes = 16 << 20
+
+	// Writes that are released past such a slot stay in memory until it is. Every node has
+	// them all, and refuses its own once they weigh this many times its FlightBytes.
+	mostPassedFlights = 4
 
 	// batchBytes is about the most that one message carries.
 	batchBytes = 256 << 10
@@ -57,14 +62,14 @@ type proposal struct {
 }
 
 // Submit puts a command through the log. Commands take effect in the order in
-// which they are submitted.
-func (r *Replica) Submit(command []byte, done Done) {
+// which they are submitted. The time that one has already waited counts against it.
+func (r *Replica) Submit(command []byte, waited time.Duration, done Done) {
 	r.sampleWrite(command)
 	if r.sparesPeer() || !r.admits() {
 		done(nil, errOverloaded)
 		return
 	}
-	r.propose(wire.Write{Command: command}, writeTimeout, done)
+	r.propose(wire.Write{Command: command}, writeTimeout-waited, done)
 }
 
 func (r *Replica) propose(w wire.Write, timeout time.Duration, done Done) *proposal {
@@ -97,7 +102,8 @@ func (r *Replica) refusal() error {
 }
 
 func (r *Replica) atCapacity() bool {
-	return r.origin.count >= mostWrites || r.origin.bytes >= r.cfg.Tuning.FlightBytes
+	flight := r.cfg.Tuning.FlightBytes
+	return r.origin.count >= mostWrites || r.origin.bytes >= flight || r.passed >= mostPassedFlights*flight
 }
 
 // sendWrites sends the leader the writes that it has not had, and now and then a

@@ -21,7 +21,8 @@
 //	suspicion.go, takeover.go   notice a failed leader, and replace it
 //	placement.go, standby.go    choose the next leader, and keep the ways to it ready
 //	life.go, restart.go         joining and leaving (R13), and going on from disks (R14)
-//	snapshot.go, orders.go      founding and catching up; changes of members and roster
+//	snapshot.go, catchup.go     start from a checkpoint, and find a peer that will send one
+//	orders.go                   changes of members and roster
 //	hot.go, stamp.go, wall.go   stop times for hot keys (R9)
 //	planning.go, pressure.go    fit the roster to the traffic, and the writes to an overload
 //
@@ -81,8 +82,10 @@ type Output struct {
 	// Standby is given once a beat.
 	Standby []Standby
 
-	// Snapshot, if set, is a peer from which this node needs one. See Restore.
+	// Snapshot, if set, is a peer from which this node needs one. See Restore. A transfer
+	// that is under way goes on, unless HangUp is set.
 	Snapshot wire.NodeID
+	HangUp   bool
 
 	// Halt, if set, says why this node must stop for good.
 	Halt error
@@ -121,6 +124,7 @@ type Replica struct {
 	tracker *release.Tracker[*slot]
 	warmth  warmth
 	busy    bool // released slots are waiting to be carried out
+	passed  int  // the weight of those that are carried out and not settled
 
 	holder  *lease.Holder
 	grantor *lease.Grantor
@@ -139,6 +143,7 @@ type Replica struct {
 	pressure  pressure
 	reads     reads
 	disk      disk
+	catchUp   catchUp
 	reports   reports
 	gathering gathering
 	hot       hotKeys

@@ -18,6 +18,9 @@ const flushWork = 2048
 // Values and replies are as much work as a key for each so many bytes.
 const bytesPerKey = 512
 
+// slotOverhead is about what a slot takes in memory besides its command and values.
+const slotOverhead = 512
+
 // slot is a slot of the log from when it is received until it is settled.
 type slot struct {
 	number wire.Slot
@@ -28,6 +31,8 @@ type slot struct {
 
 	own *proposal // set, once chosen, if this node is its origin
 	err error     // for own, if it is a change that was refused
+
+	weight int // once carried out: about the memory that it keeps until it is settled
 }
 
 // total reports whether the slot may write every key.
@@ -216,6 +221,8 @@ func (r *Replica) run(s *slot) (bytes int) {
 		r.cfg.Gate.Expose(s.mark)
 		reply = s.op.Run(s.own != nil && s.own.done != nil)
 		bytes = max(s.op.Work(), len(reply))
+		s.weight = slotOverhead + max(s.op.Work(), len(r.log.At(s.number).Command))
+		r.passed += s.weight
 		r.unmark(s)
 	}
 	if s.own != nil {
@@ -228,6 +235,7 @@ func (r *Replica) run(s *slot) (bytes int) {
 func (r *Replica) settle(s *slot) {
 	if s.op != nil {
 		r.disk.mutations = s.op.Settle(r.disk.mutations)
+		r.passed -= s.weight
 	}
 	version := r.settled.view.Version
 	r.settled.apply(&r.log.At(s.number).Write)

@@ -63,7 +63,7 @@ func (r *Replica) Restore(c *wire.Checkpoint, install func() error) (bool, error
 	r.cfg.Machine.Reload()
 	r.cfg.Log.Info("installed a snapshot", "slot", c.Slot)
 	r.log.Skip(c.Slot)
-	r.disk.source, r.disk.sequel = "", r.disk.source
+	r.catchUp.sequel, _ = r.cfg.Fetched()
 
 	overtaken := r.slots
 	r.startFrom(c)
@@ -91,7 +91,7 @@ func (r *Replica) startFrom(c *wire.Checkpoint) {
 		}
 	}
 	r.chosen, r.settled = newLedger(c), newLedger(c)
-	r.tracker, r.slots = release.NewTracker[*slot](), nil
+	r.tracker, r.slots, r.passed = release.NewTracker[*slot](), nil, 0
 	r.disk.mutations, r.disk.issued, r.disk.saved = nil, c.Slot, c.Slot
 	for number := c.Slot + 1; number <= r.log.Highest(); number++ {
 		e := r.log.At(number)
@@ -101,25 +101,4 @@ func (r *Replica) startFrom(c *wire.Checkpoint) {
 		r.slots = append(r.slots, s)
 	}
 	r.viewChanged()
-}
-
-// findSnapshot names the nearest peer that has what this node lacks, if the log
-// cannot supply it.
-func (r *Replica) findSnapshot() {
-	if !r.empty() && r.life.needsSnapshot <= r.log.Received() {
-		return
-	}
-	offers := func(p *peer) bool {
-		// An empty node knows no regions. The first peer that it hears may be the farthest.
-		_, _, measured := p.link.Best()
-		return p.via == "" && p.report.Released > r.log.Received() && (measured || !r.empty())
-	}
-	// A broken transfer can go on only from the same peer, even if another now seems nearer.
-	source := r.byName[r.disk.source]
-	if source == nil || source.silent || !offers(source) {
-		source = r.nearest(offers)
-	}
-	if source != nil {
-		r.disk.source, r.out.Snapshot = source.Node, source.Node
-	}
 }

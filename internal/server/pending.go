@@ -23,10 +23,12 @@ const (
 	// spent, so that none can starve another.
 	allowance = 16 << 10
 
-	// Clients are promised an answer to a write within 4 s. The backend's own limit leaves
-	// room for a brief wait.
-	answerWithin = 3800 * time.Millisecond
+	// Clients are promised an answer to a write within 4 s, some of which an overload can
+	// take in the sockets. The backend's own limit leaves room for a brief wait. After the
+	// longest, a write still has time to cross the world.
+	answerWithin = 3200 * time.Millisecond
 	briefWait    = 100 * time.Millisecond
+	longestWait  = 2800 * time.Millisecond
 
 	// About what a pending command and each of its arguments take beyond their bytes.
 	pendingOverhead = 512
@@ -241,7 +243,7 @@ func (c *conn) submit(p *pending, command []byte) {
 	switch waited := c.now().Mono - p.arrived; {
 	case waited < briefWait:
 		backend.Submit(command, p.done)
-	case waited > answerWithin-time.Second:
+	case waited > longestWait:
 		p.done(nil, errWaitedTooLong)
 	default:
 		var once sync.Once

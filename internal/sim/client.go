@@ -120,7 +120,7 @@ func (n *Node) Watch(keys []string, then func([]kv.Watched)) {
 func (n *Node) SendIfUnchanged(watched []kv.Watched, args []string) *Request {
 	r := n.newRequest(args)
 	n.onLoop(fromWrites, func(p *process) {
-		p.replica.Submit(kv.IfUnchanged(p.encode(args, 0), watched), p.once(r, func(reply []byte, err error) {
+		p.replica.Submit(kv.IfUnchanged(p.encode(args, 0), watched), 0, p.once(r, func(reply []byte, err error) {
 			if string(reply) == "_\r\n" {
 				reply, err = nil, replica.ErrTryAgain
 				n.world.probes["a watched key had changed"]++
@@ -135,7 +135,7 @@ func (n *Node) SendIfUnchanged(watched []kv.Watched, args []string) *Request {
 
 // submit puts a command through the log and off the record.
 func (n *Node) submit(args []string, done replica.Done) {
-	n.onLoop(fromWrites, func(p *process) { p.replica.Submit(p.encode(args, 0), p.once(args, done)) })
+	n.onLoop(fromWrites, func(p *process) { p.replica.Submit(p.encode(args, 0), 0, p.once(args, done)) })
 }
 
 func (n *Node) newRequest(args []string) *Request {
@@ -190,7 +190,7 @@ func toBytes(words []string) [][]byte {
 }
 
 func (p *process) write(r *Request, connection uint64) {
-	p.replica.Submit(p.encode(r.Args, connection), p.once(r, r.answer))
+	p.replica.Submit(p.encode(r.Args, connection), 0, p.once(r, r.answer))
 }
 
 // read does what the server does: it tries the gate, waits there if it is held,

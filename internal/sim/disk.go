@@ -106,10 +106,13 @@ type store struct {
 	queue   []*replica.Save // not yet synced
 	syncing bool
 
-	fetching bool
-	source   *Node // of the last snapshot
-	staged   *Disk // a snapshot that has arrived
+	fetching *Disk // a snapshot on its way, or staged
+	staged   *Disk // one that has arrived
+	source   *Node // of the last one
+	fetched  int64 // bytes of all slow ones
 }
+
+const slowSnapshot = 64 << 20
 
 func newStore(p *process) *store {
 	return &store{State: p.node.disk.state(), process: p, disk: p.node.disk}
@@ -203,17 +206,34 @@ func (s *store) fetchSnapshot(from *Node) {
 	reachable := func() bool {
 		return from.Up() && from.process.state != paused && from.Link(p.node).cut == 0 && p.node.Link(from).cut == 0
 	}
-	if s.fetching || !reachable() || from.disk.checkpoint() == nil {
+	if s.fetching != nil || !reachable() || from.disk.checkpoint() == nil {
 		return
 	}
-	s.fetching, s.source = true, from
-	snapshot := from.disk.clone()
+	snapshot, end := from.disk.clone(), s.fetched+slowSnapshot
+	s.fetching, s.source = snapshot, from
 	p.node.logf("fetching snapshot %d from %s", snapshot.checkpointSlot(), from)
-	p.after(w.RoundTrip(p.node, from)+w.scale(time.Millisecond, 500*time.Millisecond), func() {
-		if s.fetching = reachable(); s.fetching {
+	var proceed func()
+	proceed = func() {
+		switch {
+		case s.fetching != snapshot:
+		case !reachable():
+			s.fetching = nil
+		case from.SnapshotRate > 0 && s.fetched < end:
+			s.fetched += int64(from.SnapshotRate)
+			p.after(time.Second, proceed)
+		default:
 			p.run(task{fromOperator, func(*process) { s.staged = snapshot }})
 		}
-	})
+	}
+	p.after(w.RoundTrip(p.node, from)+w.scale(time.Millisecond, 500*time.Millisecond), proceed)
+}
+
+// progress is a replica.Config's Fetched.
+func (s *store) progress() (wire.NodeID, int64) {
+	if s.source == nil {
+		return "", 0
+	}
+	return s.source.Name, s.fetched
 }
 
 // restoreIfStaged runs right after a flush. It drains the disk's queue first, as
@@ -223,7 +243,7 @@ func (s *store) restoreIfStaged() {
 	if snapshot == nil {
 		return
 	}
-	s.staged, s.fetching = nil, false
+	s.staged, s.fetching = nil, nil
 	if len(s.queue) > 0 {
 		s.finish(s.queue[len(s.queue)-1].ID)
 	}

@@ -23,6 +23,10 @@ type Node struct {
 	// DiskLags has the node believe that its disk has a long backlog.
 	DiskLags bool
 
+	// SnapshotRate, unless zero, is how many bytes a second it sends of a snapshot, which
+	// is then taken to have slowSnapshot bytes.
+	SnapshotRate int
+
 	world         *World
 	index, region int
 	links         []*Link // by the receiver's index
@@ -191,7 +195,7 @@ func (w *World) Heal() {
 	w.filters = nil
 	Links(where(w.Links(), func(l *Link) bool { return l.Faults != Faults{} })).Mend()
 	for _, n := range w.nodes {
-		n.SyncTime = healthySync
+		n.SyncTime, n.SnapshotRate = healthySync, 0
 		n.Steady()
 		if !n.halted {
 			n.Start()

@@ -137,3 +137,40 @@ func TestANodeThatRunsFarBehindIsBacklogged(t *testing.T) {
 		c.load.Stop()
 	})
 }
+
+// Writes to other ranges are released past a slot that is held up, but stay in memory.
+func TestWritesDoNotPileUpBehindASlotThatIsHeldUp(t *testing.T) {
+	const flight, size = 256 << 10, 16 << 10
+	value := strings.Repeat("v", size)
+	scenario(t, even(3, 0, replica.Tuning{Lenient: true, FlightBytes: flight}), func(w *World) {
+		leader, others := w.cast()
+		leader.Pin("", wire.Everyone).Must()
+		leader.Pin("narrow:", leader.String()).Must()
+		starve(others[0])
+		leader.Send("SET wide 1")
+		passed := 0
+		for leader.send("SET", "narrow:k", value).Wait().OK() {
+			if passed++; passed*size > 8*flight {
+				w.Failf("unbounded: %d writes are in memory behind one", passed)
+			}
+		}
+		if passed*size < 3*flight {
+			w.Failf("no progress: only %d writes passed one that is held up", passed)
+		}
+		w.Heal()
+		w.Run(500 * ms)
+		leader.set("narrow:k", value)
+	})
+}
+
+func TestAWriteIsGivenUpWellWithinFourSeconds(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		leader, others := w.cast()
+		starve(others[0])
+		start := w.Now()
+		if r := leader.Send("SET k v").Wait(); r.Outcome != history.Unknown {
+			w.Failf("the script did not hold up %v", r)
+		}
+		w.atMost("the time until UNKNOWN", w.Now()-start, 3100*ms)
+	})
+}

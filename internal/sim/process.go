@@ -98,6 +98,7 @@ func newProcess(n *Node) *process {
 		MaxClockOffset: w.options.MaxClockOffset,
 		Clock:          p.clock,
 		DiskLags:       func() bool { return n.DiskLags },
+		Fetched:        p.store.progress,
 		Gate:           p.gate,
 		Reads:          &p.reads,
 		Machine:        watchedMachine{p.machine, n},
@@ -209,6 +210,9 @@ func (p *process) flush() {
 	}
 	for _, way := range out.Standby {
 		n.Link(w.Node(way.To)).keepOpen(way.Rate)
+	}
+	if out.HangUp && p.store.staged == nil {
+		p.store.fetching = nil
 	}
 	if out.Snapshot != "" {
 		p.store.fetchSnapshot(w.Node(out.Snapshot))

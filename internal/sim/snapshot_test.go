@@ -140,3 +140,66 @@ func TestAnEmptyNodeTakesItsSnapshotFromNearby(t *testing.T) {
 		}
 	})
 }
+
+// emptyAVoter restarts a voter without its data. The nearest peer is its region's reader.
+func emptyAVoter(w *World) (empty, nearest *Node) {
+	leader, _ := w.cast()
+	empty, nearest = w.Node("a-1"), w.Node("a-2")
+	if leader == empty {
+		leader.MoveLeader(w.Node("b-1"))
+		leader = w.awaitNewLeader(empty)
+	}
+	leader.set("k", "v")
+	empty.restartOn(&Disk{})
+	return empty, nearest
+}
+
+func TestASourceThatTricklesIsPassedOver(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		empty, nearest := emptyAVoter(w)
+		nearest.SnapshotRate = 1
+		w.Await("it asks the nearest", time.Second, func() bool { return empty.process.store.source == nearest })
+		w.Await("the voter has caught up", 35*time.Second, empty.Serving)
+	})
+}
+
+// The narrow link may be the node's own, and each change of source starts anew.
+func TestASnapshotEndsThoughEverySourceIsSlow(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		empty, _ := emptyAVoter(w)
+		for _, n := range w.Nodes() {
+			n.SnapshotRate = 768 << 10
+		}
+		w.Await("the voter has caught up", 2*time.Minute, empty.Serving)
+	})
+}
+
+func TestASourceThatDoesNotSendTheLogIsPassedOver(t *testing.T) {
+	for name, fail := range map[string]func(empty, source *Node){
+		"withheld": func(empty, source *Node) { withhold(empty, sentBy(is[*wire.Append], source)) },
+		"trimmed": func(empty, source *Node) {
+			withhold(empty, func(m *wire.Message) bool {
+				if a, ok := m.Body.(*wire.Append); ok && m.From.Node == source.Name {
+					m.Body = &wire.Append{Lead: a.Lead, Epoch: a.Epoch, After: a.After, Chosen: a.Chosen, Trimmed: true}
+				}
+				return false
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, even(3, 1, replica.Tuning{KeepEntries: 1}), func(w *World) {
+				empty, nearest := emptyAVoter(w)
+				fail(empty, nearest)
+				nearest.SnapshotRate = slowSnapshot // so that the others have trimmed their logs by its end
+				load := w.StartLoad("k:", 50*ms, []*Node{w.AwaitLeader()})
+				w.Await("the voter has caught up", 35*time.Second, func() bool {
+					for _, n := range w.Others(empty, empty.process.store.source) {
+						n.TrimLog()
+					}
+					return empty.Serving()
+				})
+				load.Stop()
+			})
+		})
+	}
+}

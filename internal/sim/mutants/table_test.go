@@ -323,6 +323,18 @@ var table = []mutant{
 	{"mended/log_follows_its_snapshot", "sim.TestVoterCatchesUpFromTheSourceOfItsSnapshot", noProgress, []patch{
 		{"replica.Replica.sequel", `p != nil &&`, `false &&`},
 	}},
+	{"mended/source_that_trickles", "sim.TestASourceThatTricklesIsPassedOver", noProgress, []patch{
+		{"replica.Replica.watchSource", `fetched >= c.fetched+leastFetched`, `fetched > c.fetched`},
+	}},
+	{"mended/every_source_is_slow", "sim.TestASnapshotEndsThoughEverySourceIsSlow", noProgress, []patch{
+		{"replica.Replica.watchSource", `len(c.passedOver)`, `0`},
+	}},
+	{"mended/source_that_trims", "sim.TestASourceThatDoesNotSendTheLogIsPassedOver", noProgress, []patch{
+		{"replica.Replica.onTrimmed", `append(c.passedOver, from.Node)`, `nil`},
+	}},
+	{"mended/writes_pile_up", "sim.TestWritesDoNotPileUpBehindASlotThatIsHeldUp", unbounded, []patch{
+		{"replica.Replica.run", `r.passed += s.weight`, `s.weight = 0`},
+	}},
 	{"mended/patience_outlasts_a_queue", "sim.TestBurstOnNarrowLinksPasses", noProgress, []patch{
 		{"replica.Replica.adopt", `t.progressAt < t.ballotAt+settledBallot`, `r.awake < t.ballotAt+settledBallot`},
 	}},

@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/wire"
+)
+
+const (
+	// A source must send this much of its snapshot, or any of the log that follows it, within
+	// each sourcePatience. That doubles whenever one is passed over: the narrow link may be
+	// this node's own, and each new source starts from the beginning.
+	leastFetched   = 32 << 20
+	sourcePatience = 30 * time.Second
+	mostDoublings  = 16
+
+	// The source of a snapshot may be silent for this long, since to give it up may cost
+	// another snapshot.
+	sequelPatience = 2 * time.Second
+)
+
+// catchUp is a node's way back when the leader has trimmed the log that it lacks: a
+// snapshot from some source, and then the log that the same peer has kept for it.
+type catchUp struct {
+	source wire.NodeID // of the host's latest transfer
+	sequel wire.NodeID // of the snapshot installed, until this node has caught up with it
+
+	// What had come when the source last made progress.
+	fetched    int64
+	received   wire.Slot
+	progressAt time.Duration
+
+	passedOver []wire.NodeID // once for each time, until this node has caught up
+}
+
+func (c *catchUp) failures(p *peer) (n int) {
+	for _, node := range c.passedOver {
+		if node == p.Node {
+			n++
+		}
+	}
+	return n
+}
+
+func (r *Replica) lacksSnapshot() bool {
+	return r.empty() || r.life.needsSnapshot > r.log.Received()
+}
+
+// watchSource gives up on a source that is heard, but sends next to nothing.
+func (r *Replica) watchSource() {
+	c := &r.catchUp
+	source, fetched := r.cfg.Fetched()
+	p, needed := r.byName[source], r.lacksSnapshot() || c.sequel != ""
+	waiting := needed && p != nil && r.awake < p.heard+sequelPatience
+	if !waiting || source != c.source || fetched >= c.fetched+leastFetched || r.log.Received() != c.received {
+		c.source, c.fetched, c.received, c.progressAt = source, fetched, r.log.Received(), r.awake
+	}
+	if !needed && !r.isBehind() {
+		c.passedOver = nil
+	}
+	if r.awake > c.progressAt+sourcePatience<<min(len(c.passedOver), mostDoublings) {
+		r.cfg.Log.Warn("giving up on the source of a snapshot, which sends too little", "peer", source)
+		c.passedOver, c.sequel, c.progressAt = append(c.passedOver, source), "", r.awake
+		r.out.HangUp = true
+	}
+}
+
+// findSnapshot names a peer that has what this node lacks, if the log cannot supply it:
+// the nearest of those that have failed it least.
+func (r *Replica) findSnapshot() {
+	if r.watchSource(); !r.lacksSnapshot() {
+		return
+	}
+	offers := func(p *peer) bool {
+		// An empty node knows no regions. The first peer that it hears may be the farthest.
+		_, _, measured := p.link.Best()
+		return !p.silent && p.via == "" && p.report.Released > r.log.Received() && (measured || !r.empty())
+	}
+	c := &r.catchUp
+	fit := func(p *peer) bool {
+		return offers(p) && !slices.ContainsFunc(r.peers, func(q *peer) bool { return offers(q) && c.failures(q) < c.failures(p) })
+	}
+	// A broken transfer can go on only from the same peer, even if another now seems nearer.
+	source := r.byName[c.source]
+	if source == nil || !fit(source) {
+		source = r.nearest(fit)
+	}
+	if source != nil {
+		r.out.Snapshot = source.Node
+	}
+}
+
+// onTrimmed learns that a peer no longer has the slot that this node needs next.
+func (r *Replica) onTrimmed(from *peer, slot wire.Slot) {
+	c, sequel := &r.catchUp, r.sequel()
+	if sequel == from { // it sent the log more slowly than that grew
+		c.passedOver = append(c.passedOver, from.Node)
+	}
+	if sequel == nil || sequel == from {
+		r.life.needsSnapshot, c.sequel = slot, ""
+	}
+}
+
+// sequel returns the source of this node's snapshot, for as long as the log must come from
+// there. No other peer was told to keep it, and under load none may have.
+func (r *Replica) sequel() *peer {
+	if p := r.byName[r.catchUp.sequel]; p != nil && r.awake < p.heard+sequelPatience && p.report.Chosen > r.log.Received() {
+		return p
+	}
+	return nil
+}
