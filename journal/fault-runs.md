@@ -101,7 +101,7 @@ The chain's keys made every flush of the log overlap the last, and its bytes wri
 | the [check from outside](outside-check.md), every fault, five geographies, seeds 94 to 99, with `-real-time` | 322e1f1 | No wrong answer. On `seven`, 5 of 170,557 writes were answered after up to **4.18 s**, against 4, in an overload during which the harness itself stood still for up to 0.7 s. |
 
 ### Tests that changed or wavered meanwhile
-- `TestHotKeysOutliveTheirLeader` failed once on a version that never landed (seed 4: resume 1,058 ms, stall 317). One region seems to have sent no write for 740 ms. It is unchanged and passes, but nothing was fixed: it should send a write at the fault.
+- `TestHotKeysOutliveTheirLeader` failed once on a version that never landed (seed 4: resume 1,058 ms, stall 317). One region seems to have sent no write for 740 ms. The test was wrong, and has been [replaced](loose-ends.md#a-test-that-timed-its-own-load).
 - The overload benchmark's `crowd` was made lighter, as it overloaded its generator. The old case is back as `crowds`. Its new rule for void runs was eased for low rates, after one run of large writes gave no figures.
 - Four tests had lost strictness in passing, and a review restored it (fef5d67, db1ace3).
 - `TestASlowStartDoesNotUnseatALeader` was drafted at 4 MB a second, which took 23 s to simulate, and landed at 1 MB. It fails without its guard.

@@ -38,10 +38,19 @@ as written. The machine was shared and busy (nine cores of 32, at a load of 35 t
 | the model's command in `spec/README.md` | It shows the flaw's trail. Git now ignores the files that it leaves. |
 | the four fuzzers, for 3 s each; `TestSeeds` with 50 seeds | They pass. |
 
+## The systemd unit
+
+**It has never run under systemd**, which this machine does not boot with. `systemd-analyze verify` of systemd 252 finds nothing wrong, and `systemctl enable` makes its link.
+
+We followed the guide's `useradd` and `install` lines, and ran the unit's `ExecStart` for three nodes with TLS and users, in an imitation of its sandbox made with `unshare` and `setpriv`:
+as `perch`, with no capabilities, no new privileges and an empty environment; `/`, `/etc`, `/var/lib`, `/proc/sys` and `/sys` read-only but for the node's own folder; no homes, and a private `/tmp`.
+They formed a cluster, and served a write, reads and a backup. A node with damaged data set it aside and was repaired. SIGTERM and removal each ended a node with status 0, so
+`Restart=on-failure` should leave it stopped. In a separate start, `strace` saw only `AF_INET` and `AF_INET6` sockets, and no call that `RestrictNamespaces` or `LockPersonality` forbids.
+
+Not tested: systemd's own filters of system calls, `PrivateDevices`, `ProtectKernelModules`, `MemorySwapMax`, its restarts, the order at boot, and `LimitNOFILE=65536`, as the machine allows only 20,000.
+
 ## Not tried
 
-- **The unit has never run under systemd**, which this machine does not boot with. `systemd-analyze verify` finds nothing wrong and
-  `systemctl enable` makes its link. We ran its command line by hand, so its sandbox settings are untested.
 - All nodes were on one machine. No Prometheus server scraped them.
 - The `sysctl` lines of the guides, which would have changed a shared machine.
 - The long runs: `perch verify --duration 1h`, 100,000 seeds, and those of [performance.md](../docs/performance.md).

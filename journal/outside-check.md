@@ -205,7 +205,7 @@ on its own clock after a second. A write's time now counts from its arrival; the
 `UNKNOWN`s at 4.3 and 4.5 s. The later runs are in [fault-runs.md](fault-runs.md).
 
 **D. Ten writes were answered after 4.0 to 4.9 s, while seven or eight nodes were flooded on six shared cores.** This is not settled. In the second run the harness itself sent almost nothing for 2 s, and it
-carries the nodes' links too, so it now prints its own stalls. With four nodes, or on a quieter machine, the same fault stayed within the limit.
+carries the nodes' links too, so it now prints its own stalls. With four nodes, or on a quieter machine, the same fault stayed within the limit. The node's own limits have since been [shortened](loose-ends.md).
 
 **E. Untagged reads at the head of a pipeline wait one after another.** Just after the leader moved to an outpost of `seven`, which has no clock bound, three reads of busy keys took a second each.
 The writes behind them got `TRYAGAIN`, in a healthy cluster. commands.md allows that.
