@@ -54,7 +54,22 @@ At this load, the one clear gain in latency is the planner's: 83 ms off writes t
 generators included, the machine spent 1,746 to 1,843 CPU-seconds against the baseline's 1,953 to 1,970.
 
 Three figures are worse. Readers that move wait a second for the planner to add their region, where the baseline had every region respond for everything. A paused responder stalls
-writes 10 to 20 ms longer. And one `hot` run had uncontended reads at 3.70 ms, well above its `PING`. We have not looked for the cause of the last two.
+writes 10 to 20 ms longer. And one `hot` run had uncontended reads at 3.70 ms, well above its `PING`. We have not looked for the cause of the last.
+
+### The paused responder is no slower
+A stall is shorter by however long before the pause the last renewal was sent, which is anything up to 50 ms. The worst of four trials rests on two of them, `sae` and `apn`. So the baseline's
+706, 705 and 704 are too alike to be fair draws. Trials begin at fixed times after the cluster's start, and probably meet each commit's renewals at much the same point in every run.
+
+We gave both generators a random wait of up to 455 ms, the period of the renewals' pattern, before each fault. That change was not kept. Stall with `sae` or `apn` paused, in ms: the mean of each of three runs.
+
+| 2,000 reads and 1,000 writes a second, on two cores of a busy machine | such trials | baseline | 39e7d73 |
+|---|---|---|---|
+| as above, without the wait | 6 | 716 / 690 / 702 | **734 / 716 / 720** |
+| with the wait | 18 | 694 / 708 / 712 | 707 / 707 / 715 |
+| with the wait, 10,000 keys and pauses of 1 s | 24 | 722 / 707 / 701 | 711 / 708 / 708 |
+
+With the wait, single trials take 678 to 738 ms, and the means over all of them are 708 and 709, each good to about 2.5 ms. Nine of the 18 runs were void for the generator's lateness: three of the baseline's and six of the other's.
+The simulator, which draws the moment at random, gives 710 ms for the baseline and 711 for fc03199 as the worst of 40 trials. To compare stalls this closely takes dozens of trials.
 
 ## Earlier: 8ce8165 beside the baseline
 All on `perch dev` with `kestrel`, a million keys and 50,000 reads a second, on virtual machines of 8 cores. Each row had one machine, on which the two commits ran alternately,

@@ -10,7 +10,7 @@ trickled, or failed every transfer, kept it waiting for ever. So did one that se
 |---|---|
 | Change the source after any failure. | Loses hours of a large transfer to one broken connection, and a trickle never fails. |
 | Demand a fixed rate. | If the narrow link is the node's own, no transfer ever ends. It is a mutant now. |
-| **Demand 32 MiB in 30 s, and double the time at each change** (`replica/catchup.go`). | A slow link wastes up to about twice the patience that it needs. A source just above 1 MiB a second is kept, though another might be quicker. |
+| **Demand 32 MiB in 30 s, and double the time at each change** (`replica/catchup.go`). | A slow link wastes less than the patience that it ends with. A source just above 1 MiB a second is kept, though another might be quicker. |
 
 The replica judges and the host only counts bytes, so the simulator covers it. The host also says whose snapshot arrived. Before, the replica assumed that it was the peer that it had
 last named, which a moment's silence during the transfer could change.
