@@ -71,7 +71,7 @@ look-up of a page walks two sets of tables. And the loop woke on a different cor
 | busy, 100,000 writes a second, all taken by this node | the loop, µs a write |
 |---|---|
 | before | 8.3 |
-| huge pages under the heap (`node/hugepages_linux.go`) | 6.4 |
+| huge pages under the heap (`node/heap_linux.go`) | 6.4 |
 | and the loop kept on one thread while 64 writes are in flight | 5.0 |
 | and the two changes to the table below | 4.5; 5.4 without the thread |
 

@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/perchdb/perch/internal/clock"
 )
 
 // MinMemory is the least in which a node can run.
 const MinMemory = 128 << 20
 
-// hugeHeap is how much of the heap gets huge pages. A smaller heap gets none, as their
+// hugeHeap is the least heap that gets huge pages. A smaller one gets none, as their
 // rounding might take it past its bound.
 const hugeHeap = 1 << 30
 
@@ -24,6 +26,7 @@ const usualGrowth, leastGrowth = 400, 50
 // memory is how many bytes each part of a node may take.
 type memory struct {
 	store int64
+	heap  heapBlock // empty if the heap is small
 
 	// The rest are parts of the heap.
 	buffers, tokens int64
@@ -43,8 +46,9 @@ func shareMemory(total int64) memory {
 	}
 	heap := total/10 + min(total/3, 1<<30)
 	total -= min(total/4, 256<<20) // the executable, compactions, and what allocators waste
+	var block heapBlock
 	if heap >= hugeHeap {
-		useHugePages(hugeHeap)
+		block = reserveHeap(min(heap-heap/8, machineMemory()/4)) // the runtime has other needs too
 	}
 	debug.SetMemoryLimit(heap)
 	if os.Getenv("GOGC") == "" {
@@ -53,10 +57,43 @@ func shareMemory(total int64) memory {
 	const perConnection = 96 << 10 // its buffers and stacks, when it is busy
 	const perBuilder = 128 << 20   // several times the largest reply
 	return memory{
-		store: total - heap, buffers: min(heap/4, 256<<20), tokens: heap / 2,
+		store: total - heap, heap: block, buffers: min(heap/4, 256<<20), tokens: heap / 2,
 		backlog: min(heap/4, 128<<20), log: int(min(heap/16, 64<<20)), flight: int(min(heap/64, 16<<20)),
 		connections: int(min(heap/perConnection, 10_000)), builders: int(max(heap/perBuilder, 1)),
 	}
+}
+
+// A heapBlock is the addresses that Go's heap grows into, lowest first.
+type heapBlock struct {
+	start uintptr
+	size  int64
+}
+
+// faultAhead keeps memory under the heap a little beyond what is in use.
+//
+// The loop allocates most, so it would otherwise be the one to wait for each new page. A
+// page can take long: the kernel may have to free it first, and the host of a virtual machine
+// to supply it. Each pass starts from the beginning, for what Go has given back meanwhile.
+// Go gives back only what it has used, so the lead is small, and a quiet node takes none.
+func (b heapBlock) faultAhead(ctx context.Context) {
+	const interval, busy, lead = 100 * time.Millisecond, 2 << 20, 96 << 20
+	for last := int64(0); b.size > 0 && clock.Sleep(ctx, interval); {
+		allocated := sumMetrics("/gc/heap/allocs:bytes")
+		if allocated-last >= busy {
+			used := sumMetrics("/memory/classes/heap/objects:bytes", "/memory/classes/heap/unused:bytes", "/memory/classes/heap/stacks:bytes")
+			b.populate(min(used+lead, sumMetrics("/gc/heap/goal:bytes")/4*5))
+		}
+		last = allocated
+	}
+}
+
+func sumMetrics(names ...string) (sum int64) {
+	for _, name := range names {
+		sample := []metrics.Sample{{Name: name}}
+		metrics.Read(sample)
+		sum += int64(sample[0].Value.Uint64())
+	}
+	return sum
 }
 
 // discountTokens keeps the heap from growing by five bytes for each byte of ONCE tokens,
@@ -66,15 +103,14 @@ func discountTokens(ctx context.Context, tokenBytes func() int64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	live, growth := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, usualGrowth
+	growth := usualGrowth
 	for ticks := time.Tick(time.Second); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
-		metrics.Read(live)
-		if next := heapGrowth(int64(live[0].Value.Uint64()), tokenBytes()); next != growth {
+		if next := heapGrowth(sumMetrics("/gc/heap/live:bytes"), tokenBytes()); next != growth {
 			growth = next
 			debug.SetGCPercent(growth)
 		}

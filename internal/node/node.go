@@ -194,6 +194,7 @@ func (n *node) serve(ctx context.Context, ports *ports) error {
 		return err
 	}
 	go n.turnstile.watch(loopCtx, n.now, goRound)
+	go n.memory.heap.faultAhead(loopCtx)
 	go discountTokens(loopCtx, n.tokenBytes)
 	go widen(loopCtx, &n.disk.volume)
 	go func() { watch("client", n.server.Serve(ports.client)) }()
