@@ -94,6 +94,8 @@ func (s *Store) logOptions(mustExist bool) *pebble.Options {
 func (s *Store) stateOptions(mustExist bool) *pebble.Options {
 	o := s.pebbleOptions(mustExist)
 	o.MaxOpenFiles = maxOpenFiles()
+	// Otherwise each of its rare syncs has megabytes to write, and the log's wait behind it.
+	o.WALBytesPerSync = 512 << 10
 	o.EventListener.FlushEnd = func(pebble.FlushInfo) { s.flushed.Ring() }
 	// Each compaction out of the first level rewrites all of the next, so eight write
 	// buffers go together. (Pebble starts at half of this.)
