@@ -1,6 +1,7 @@
 package node
 
 import (
+	"runtime"
 	"runtime/debug"
 	"unsafe"
 
@@ -15,9 +16,17 @@ import (
 // enough to take a block, advise the kernel, and give the block back untouched.
 func reserveHeap(size int64) heapBlock {
 	defer debug.FreeOSMemory()
-	block := make([]byte, size)
-	_ = unix.Madvise(block, unix.MADV_HUGEPAGE) // a refusal costs only speed
-	return heapBlock{start: uintptr(unsafe.Pointer(&block[0])), size: size}
+	// In pieces, as Go clears the whole of one if it has used any of it before.
+	const pieceSize = 32 << 20
+	pieces := make([][]byte, size/pieceSize)
+	block := heapBlock{start: ^uintptr(0), size: int64(len(pieces)) * pieceSize}
+	for i := range pieces {
+		pieces[i] = make([]byte, pieceSize)
+		_ = unix.Madvise(pieces[i], unix.MADV_HUGEPAGE) // a refusal costs only speed
+		block.start = min(block.start, uintptr(unsafe.Pointer(&pieces[i][0])))
+	}
+	runtime.KeepAlive(pieces)
+	return block
 }
 
 // populate faults in the start of the block. It changes no content, so it may run beside
