@@ -28,6 +28,7 @@ second, larger bound, on what has passed: four times what a node may have in fli
 ## `UNKNOWN` after 4.18 s
 A write could wait 0.1 s for its turn, 0.4 s for the loop, 3.4 s in the replica and a beat to be noticed: 3.95 s, before any time in a socket. The wait for the loop now counts, and the limits are
 3 s and, behind a pipeline, 3.2 s. The price is that a write which would have been answered in the next 0.4 to 0.6 s gets `UNKNOWN`. No limit in the node can cover a machine that stands still for longer than the rest.
+In one run from outside since, of three overloads of `seven` on four cores (`-mix flushes -rate 150 -seed 97`), the slowest of 9,877 writes was answered in 3.22 s.
 
 ## For operators
 - A leader that was cut off, or left among empty voters, still named itself in `INFO` and `perch_is_leader`. That kept the alert for a missing leader quiet.
