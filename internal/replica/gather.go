@@ -82,14 +82,28 @@ func (r *Replica) drawCircles() {
 	r.gathering = g
 }
 
-// mayGather leaves out a reader that would only hold back the receipts of the others.
+// mayGather leaves out a reader that would only hold back the receipts of the others. One
+// that stays late then reports for itself, and the other voters can judge it closely (R10).
 func (r *Replica) mayGather(p *peer) bool {
-	return !p.member.Voter && !p.silent && p.is(wire.Leased) && p.report.Feed == r.self.Node && p.report.Lead.Ballot == r.lead.Ballot
+	fed := !p.member.Voter && p.report.Feed == r.self.Node && p.report.Lead.Ballot == r.lead.Ballot
+	return fed && !p.silent && p.is(wire.Leased) && p.standing.Admitted() && r.roundTrip(r.self, p) < lateSlack
+}
+
+// isSecondHand reports whether another node brings p's receipts.
+func (r *Replica) isSecondHand(p *peer) bool {
+	feed := r.byName[p.report.Feed]
+	return feed != nil && feed != r.self && slices.Contains(feed.report.Gathered, p.Peer)
 }
 
 // isRemote leaves out a peer that is still empty, as it cannot know that the cluster is large.
 func (r *Replica) isRemote(p *peer) bool {
 	return r.large() && !r.isVoter() && p.cluster == r.cluster && p.member.Node != "" && !p.member.Voter && !r.sameRegion(p)
+}
+
+// missedByVoters reports whether a majority of voters, who hear every reader on each beat,
+// call p silent.
+func (r *Replica) missedByVoters(p *peer) bool {
+	return r.countVoters(func(voter *peer) bool { return !voter.report.Hears(p.Node) }) >= r.chosen.view.Majority()
 }
 
 func (r *Replica) innerGap() time.Duration {

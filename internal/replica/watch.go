@@ -39,10 +39,10 @@ func (r *Replica) watch() {
 	var silent []wire.NodeID
 	for _, p := range r.peers {
 		patience := silence
-		if r.isRemote(p) {
+		if p.silent = r.awake > p.heard+silence; r.isRemote(p) {
 			patience += 2 * r.remoteGap()
+			p.silent = p.silent && (r.awake > p.heard+patience || r.missedByVoters(p))
 		}
-		p.silent = r.awake > p.heard+patience
 		if r.awake > p.heardDirect+patience {
 			silent = append(silent, p.Node)
 		}
@@ -178,7 +178,7 @@ func (r *Replica) expectedLag(p *peer) time.Duration {
 	if p.via != "" || !p.report.Hears(leader.Node) {
 		lag += detourSlack
 	}
-	if r.large() && !p.member.Voter && !r.sameRegion(p) {
+	if r.isSecondHand(p) {
 		return lag + lateSlack + beat // a slow neighbour may hold back its gathered receipt
 	}
 	return lag + lateSlack + r.reportGap()

@@ -129,3 +129,44 @@ func TestGatheringKeepsALargeClusterQuick(t *testing.T) {
 		})
 	})
 }
+
+// Voters allow for a slow neighbour in a gathered receipt. That must not shelter the slow one,
+// nor let one slow link hold back every write.
+func TestASlowReaderIsNotGathered(t *testing.T) {
+	for name, slow := range map[string]func(reader, speaker *Node){
+		"log":     func(reader, speaker *Node) { Links{speaker.Link(reader)}.Slow(70*ms, wire.LogLane) },
+		"reports": func(reader, speaker *Node) { Links{reader.Link(speaker)}.Slow(100 * ms) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runTrials(t, Options{Geography: "kestrel", Readers: 10, Tuning: replica.Tuning{LargeCluster: 1}}, func(c *trial) Figures {
+				ill := c.Node("apn-2")
+				slow(ill, c.Node("apn-1"))
+				c.Run(3500 * ms)
+				c.mark()
+				c.Run(time.Second)
+				f := c.finish(c.Others(ill))
+				c.atMost("write p99", f.WriteP99, c.Floor(c.Nodes())+20*ms)
+				c.readsStayedLocal(f)
+				return f
+			})
+		})
+	}
+}
+
+// Readers of different regions hear each other too rarely to notice it by themselves.
+func TestReadsSoonGoRoundAFrozenRemoteReader(t *testing.T) {
+	t.Parallel()
+	playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
+		return Play(Options{Seed: seed, Geography: "kestrel", Voters: 3, Readers: 47, Trace: trace}, func(w *World) {
+			w.AwaitLeader().Pin("k", "usw-2", "usw-3").Must()
+			w.Run(time.Second)
+			asker := w.Node("use-2")
+			w.Node("usw-2").Pause()
+			start := w.Now()
+			if r := asker.get("k"); !r.OK() {
+				w.Failf("no progress: %v", r)
+			}
+			w.atMost("a forwarded read", w.Now()-start, 400*ms)
+		})
+	})
+}
