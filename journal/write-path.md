@@ -138,6 +138,36 @@ The index takes about 48 bytes a token, where Go's map was reckoned at 32.
 At 25,000 a second for 400 s on one node, both of those versions levelled off at 2.5 GB and refused nothing after the warm-up. In the second, write p99 over 50 s was at most 23 ms, both before
 tokens began to expire and after. With tokens left out of the heap's growth, a run of 310 s levelled off at 1.1 GB.
 
+## The third round: the tail at 100,000 writes a second
+Five machines had a write p99 of 307 to 335 ms against a floor of 265, where one machine had 285. To have real TCP on one quiet machine, each node got a network namespace and six cores, shared with its
+region's generator, and a program between TUN devices delayed packets of up to 60,000 bytes by the `kestrel` distances. Nodes logged each round and each sync of over 8 ms, with the thread's page faults.
+Runs are of 15 s, with a million keys.
+
+- **It was not TCP**, our first guess. No lane had bytes waiting for its window in any of 67 samples, and p99 was 284 or 285 ms with either size of `tcp_wmem`. Smaller packets and losses were not tried.
+- **It was not the collector or the loop's usual work.** On memory that the machine had used before, a node had at most 7 long rounds in a run, or 14 with `ONCE`. The median is 274 ms: the rest above the
+  floor is batching at three nodes, and up to a millisecond a hop in the emulation.
+- **It was new pages.** In the first run on a machine, a node's long rounds took 1.3 to 2.5 s in 30, half of that in the kernel, with 23,000 to 35,000 faults. Every write waits for all five nodes, so
+  their pauses add up. The tokens themselves took under a tenth of the loop's faults; the rest were ordinary garbage, as the heap grew and Go gave pages back. So touching the tokens' memory would not have helped.
+
+A goroutine now faults in the heap itself, 96 MiB ahead of use (`node/memory.go`), which took the loop's faults in 12 s from about 20,000 to between 23 and 204. For the runs below, what each had used was kept occupied, so that
+the next met new memory too. They ran in turn.
+
+| with `ONCE`, worst region | before (8a33ce5) | after (0369dc1) |
+|---|---|---|
+| write p99, ms | over 1% refused / 373 / 368 | **302** / 294 / 292 |
+| refused | 1.0% / none / none | none |
+| a node's long rounds, ms in all | 470 to 1,280 | 55 to 395 |
+| its long syncs, ms in all | 670 to 830 | 80 to 260 |
+
+The syncs gained from a second change. Twice a second the state's write-ahead log was synced with megabytes unwritten, and the log's sync waited behind it. It is now written out as it grows.
+
+The price is memory: about 100 MB a node in these runs, and 20 MB on an idle one for Go's records of the reserved addresses. Moving the tokens out of the heap was rejected on paper, as saves in flight point into them.
+
+### The tail of `PING`
+With a generator on the node's cores, `PING` p99 was 5 to 7 ms, and the generator alone was 3 to 4 ms late. A trace of the kernel's scheduler showed woken threads waiting up to 5 ms behind another while other
+cores were idle: that kernel packs threads onto few virtual processors. Asking it for short time slices took off about a millisecond at best, in one run, and was not kept.
+
 ### Open
-- **`ONCE` at 100,000 writes a second** still had 1% refused in 80 s, most of it within 20 s while memory grew. Touching the tokens' memory ahead of need, away from the loop, is the next thing to try.
-- **`PING` p99 is 4 ms** under that load, with the collector running about 2% of the time and most cores idle. We suspect the kernel's placing of woken threads, and have not tested it.
+- **The minute after an import** was not bad on one node with 40 million keys: write p99 over the next 90 s was 4.6 ms, and the compactions left over took about 10 s. So at 200 million the cause may be
+  another, such as new pages on a machine whose memory the page cache has filled. That has not been run again.
+- A sorted load's data was still rewritten once in that run, a few files at a time.
