@@ -25,8 +25,7 @@ Up to 125 nodes, a node sends about 2,500 reports a second however many peers it
 grows with the square: 206 MB/s between regions at 300 nodes, 300 times the log at this load. **So reports from everyone to everyone are the limit,
 from about 70 nodes.** The next is a voter that feeds all of its region's readers itself: a message to each at every flush, which is most of its 81,000 at 300.
 
-Gathering reports by region is not built. Thirty nodes, twice what the full load needs, do well without it, and it would put a second party between a
-holder and its receipt (R3, R6) and a second silence into every stall (R11).
+That is why reports are now [gathered by region](gathering.md) from 20 nodes on. The table above is from before.
 
 The leader also goes on addressing the log to a voter that has stopped, up to 16 MiB, while that region's readers fetch a copy of their own. The meter leaves out
 what is addressed to a crashed node, since there is no connection to carry it. To a paused one, the log crosses twice for a while.
@@ -71,8 +70,25 @@ Worst of 20 trials, at any node that was not stopped; every read stayed local:
 While one reader joined, one was removed and one was restarted, the slowest write took 285 ms.
 
 ## On 30 virtual machines
-Commit d5f76b6, on machines of 4 cores in five sites with the `kestrel` delays: six clusters of 5 nodes at once, then two of 15, then one of 30, so each size had the same machines. Two rounds.
-First `perch bench --reads 20000 --writes 2000` ran for 20 s. Then it ran again while each node was pinned to one core and read flat out by `redis-benchmark -c 20 -P 64` on its own machine.
+Machines of 4 cores in five sites with the `kestrel` delays: six clusters of 5 nodes at once, or two of 15, or one of 30, so each size had the same machines.
+First `perch bench --reads 20000 --writes 2000` ran for 20 s, from the voters' machines. Then it ran again while each node was pinned to one core and read flat out by `redis-benchmark -c 20 -P 64` on its own machine.
+
+Commit 4ba4afd and the baseline, in turn, on quiet hosts. No request failed, and no answer was wrong.
+
+| nodes | million reads a second | of linear | write p99 of each cluster, ms | the same, read flat out | from the leader to far voters, MB/s | all between regions, MB/s |
+|---|---|---|---|---|---|---|
+| 5 | 2.64 | | 274 to 276, and **488** | 275 to 279 | 1.57 | 2.8 |
+| 15 | 7.46 | 0.94 | 281, 281 | 283, 292 | 1.43 | 5.3 |
+| 30 | 14.70 | 0.93 | **320** / 286 / 287 in three runs | 293 | 1.55 | 4.9 |
+| baseline, 5 | 2.44 | | 386 to 517 | 415 to 591 | 1.70 | 3.6 |
+| baseline, 15 | 6.69 | 0.91 | 384, 460 | 425, 448 | 1.56 | 7.8 |
+| baseline, 30 | 12.65 | 0.86 | 387 | 440 | 1.53 | 14.4 |
+
+From 5 to 30 nodes, write p99 grew by 4 to 5% in three runs of four and by 16% in one; the aim is 10. We did not keep the logs of the two bad runs. The regions' figures in the cluster of five fit a leader in `euw` that handed back to `use` during the run. The baseline's tail is probably
+that of [BBR](tcp.md).
+
+### An earlier sitting
+Commit d5f76b6, on busier hosts, in two rounds.
 
 | nodes | million reads a second | of linear | write p99 of each cluster, ms | from the leader to far voters, MB/s | all between regions, MB/s |
 |---|---|---|---|---|---|
@@ -80,6 +96,5 @@ First `perch bench --reads 20000 --writes 2000` ran for 20 s. Then it ran again 
 | 15 | 4.62 / 4.69 | 0.92 / 0.87 | **307, 350** / 295, **323** | 1.39 | 5.1 / 5.2 |
 | 30 | 8.87 / 8.83 | 0.88 / 0.82 | **331 / 329** | 1.32 | 9.0 / 9.0 |
 
-Reads grow as they should, and the log's bytes do not grow. **Write p99 grew by 18% over the typical cluster of five, where the aim is 10.** A write waits for the slowest responder, and the one cluster
-of five that drew a slow machine was as bad, so we cannot say how much of that is the number of nodes. With every core saturated, over 1% of writes failed in the clusters of 15 and 30.
-An earlier try with the nodes pinned throughout was spoilt by the reading tool, which exits at its first refusal.
+Write p99 grew by 18% over the typical cluster of five. The one cluster of five that drew a slow machine was as bad, and on quiet hosts a version without gathering had 289 to 298 at 30 nodes, so that was mostly the machines.
+We also reported that over 1% of writes failed with every core saturated. That was very likely our script, which killed the readers a moment before the load ended: it did so again in the later sitting, until we mended it.
