@@ -112,6 +112,20 @@ func TestExperimentNoise(t *testing.T) {
 				})
 			})
 		}
+		t.Run(how.name+"/all", func(t *testing.T) {
+			playLong(t, max(*trialsFlag, 1), func(c *trial) {
+				c.load.Stop()
+				for _, n := range c.nodes {
+					c.disturb(how, n)
+				}
+				var out time.Duration
+				for ; c.Now() < c.start+length; c.Run(time.Second) {
+					out += time.Duration(len(where(c.nodes, (*Node).sitsOut))) * time.Second
+				}
+				t.Logf("%s/all: the nodes sat out for %v in all", how.name, out)
+				c.replace(where(c.nodes, (*Node).sitsOut)...)
+			})
+		})
 	}
 }
 
@@ -168,6 +182,11 @@ func TestNobodySitsOutInVain(t *testing.T) {
 		"all hosts alike, with rare long freezes": func(c *trial) {
 			for _, n := range c.nodes {
 				c.disturb(mixedFreezes, n)
+			}
+		},
+		"all hosts but its neighbours": func(c *trial) {
+			for _, n := range c.Others(c.Node("sae-1"), c.Node("sae-2")) {
+				c.disturb(heavy, n)
 			}
 		},
 		"most of a region": func(c *trial) {
