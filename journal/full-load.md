@@ -47,8 +47,8 @@ A node took 1.3 to 2.3 cores and 23.1 to 23.9 GiB. The leader sent the other reg
 - **The empty voter fetched from the farthest node**, which was the first that it heard, with two readers beside it. It now measures first (d1f006d; tested in the simulator only).
 
 ### Open
-1. A responder that is often a little late sets the tail of every write. Its probation should grow faster.
-2. When a voter falls behind its link, its readers take the log from the leader too, which triples that link's load.
+1. A responder that is often a little late sets the tail of every write. It now [sits out](judging-peers.md#a-noisy-host), which has not been run at this size.
+2. When a voter falls behind its link, its readers take the log from the leader too, which triples that link's load. Now only one does, which still doubles it.
 3. The minute after an import is bad, as compactions catch up.
 
 ## The first sitting

@@ -49,3 +49,44 @@ busy machine that all nodes share (their reports say so).
 Receipt needs no fsync (R6), so a responder whose fsync takes 500 ms delays nobody: write p99 stays at 273 ms. We first left it alone for that reason. But the target is
 the floor of the *other* nodes, 192 ms without `apn`. Now a voter whose disk has been slow for 1.5 s rests if, and only if, it is what
 writes wait for. That is a real price, its region's local reads, and we would revisit it if such disks turn out to be common.
+
+## A noisy host
+At [full load](full-load.md) one machine of fifteen lost 20 to 40% of its time in bursts, and write p99 was 555 ms against 307 without it. Nothing above catches such a node.
+Its peers forget lateness at a tenth, excuse 300 ms of it while the log is heavy, and readmit it within 16 s. Its own watch excuses a process that is using a third of a core. And a p99 allows 1% to *all* nodes together.
+
+Being stricter with everyone would cost regions their local reads. But a node with leased neighbours is cheap to do without. So a node keeps a record of its own freezes over
+minutes (`health.Record`), and **sits out** if that is bad, far worse than most nodes', and twice that of enough neighbours to be most of the region (`replica/noise.go`).
+
+- **The node judges itself.** A long memory in each grantor was rejected on paper. They see a reader only to within a beat, blame it for its feed, never see the leader behind, and would
+  have to agree on which node of a region goes. The node knows to the millisecond, and can hand its lease back at once. It counts the gaps in which it heard nobody, so a frozen network counts too.
+- **It must stop feeding as well.** With its readers still behind it, a voter that sat out left p99 at 372 ms. One reader now takes the log from afar, so that region gets it twice meanwhile.
+- **It stays out for as long as the trouble had lasted**, so one bad spell of 5 s costs 5 s. Pauses of over 1.5 s do not count, or a drill would set it off.
+- **At most 75 s.** With six minutes (177ca0f) the table differs in one cell, 278 for 283: the record is still bad on its return, so the next freeze sends it out again. A mended node should not stay unready that long.
+- **The Go client did not notice.** It asked about a lease only when a command was overdue, and a forwarded read is prompt. It now asks now and then, if the node has neighbours.
+
+`TestExperimentNoise`: 15 nodes on `kestrel`, five minutes from the first freeze, one run each. Write p99 in ms at the worst of the other nodes, before → after.
+
+| freezes | a reader | a voter | the leader | three nodes, in three regions |
+|---|---|---|---|---|
+| 200 to 600 ms, 3% of the time | 393 → 278 | 425 → 278 | 425 → 279 | 533 → **313** |
+| 20 to 100 ms, 5% | 277 → 278 | 289 → 278 | 329 → 279 | 323 → 277 |
+| 20 to 600 ms, 4% | 383 → 278 | 459 → 278 | 409 → 279 | 521 → 278 |
+| 30% for 3 s in every 23 | 323 → 277 | 416 → 278 | 379 → 279 | 495 → 295 |
+| 40% for 8 s in every 88 | 278 → 278 | 297 → 278 | 279 → 279 | 377 → 283 |
+
+It takes four freezes of each node to learn, which is what five minutes cannot hide in the 313. Some nodes sit out that were not yet setting the p99. With all fifteen noisy, from the same moment on, none sat out under any of the five.
+
+Real processes, one run each of two minutes: nine nodes in `use`, `usw` and `euw` on five busy cores, with `euw-1` stopped for 20 to 600 ms, 30% of the time for 3 s in every 13.
+
+| | write p99, `use` / `usw` / `euw` | read p99 in `euw` (`PING`'s elsewhere: 6 to 8) | its reads forwarded | its lapsed leases |
+|---|---|---|---|---|
+| before | 320 / 376 / 486 | 257 | 17.7% | 25 |
+| after | 140 / 216 / 199 | 13 | 0.35% | 1 |
+
+Fifteen nodes on those five cores were all late, unevenly, and one sat out for 56 s by bad luck. The rule was then four times what most nodes had lost; it now asks for a bad record on top of that.
+
+Not mended: two noisy nodes in a region of three, a noisy node that is alone in its region, and one that falls behind without ever going deaf for 30 ms. It has not been run at full load.
+
+## A voter behind a full link
+Its readers saw that it was late, and each took the log from the leader: five copies, with four readers, on a way that could not carry one. Now a reader does not look beyond its region once the voter and
+an earlier reader both do, which makes two. That holds even if that reader is behind it, since streams on one full link overtake each other.
