@@ -10,6 +10,21 @@ package poll
 
 import "net"
 
+// A Listener's connections are Lenders, on Linux.
+//
+// A goroutine that wakes often anyway can do the workers' job, and then no packet wakes
+// anything. These methods are for one such goroutine, while the listener is open.
+type Listener interface {
+	net.Listener
+
+	// Relieve says whether the caller takes the workers' place. While it does, reads
+	// and writes that are waiting go on only when it calls Sweep.
+	Relieve(bool)
+
+	// Sweep serves the sockets that are ready, for about a millisecond at most. It never waits.
+	Sweep()
+}
+
 // A Lender is a connection whose input can be left to the workers.
 type Lender interface {
 	net.Conn
@@ -21,6 +36,9 @@ type Lender interface {
 
 	// Unread returns how many bytes of input the kernel holds.
 	Unread() int
+
+	// Control calls f with the socket's descriptor, unless it is closed.
+	Control(f func(fd uintptr)) error
 
 	// WriteParts is like a Write of each part, in fewer system calls. It is not for a
 	// guest, and it changes the slice.

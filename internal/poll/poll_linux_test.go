@@ -28,7 +28,7 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func listen(t *testing.T) net.Listener {
+func listen(t *testing.T) Listener {
 	tcp, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	check(t, err)
 	l, err := Listen(tcp)
@@ -184,6 +184,82 @@ func TestAGuestDoesNotWaitForItsClient(t *testing.T) {
 	if _, err := io.ReadFull(client, got); err != nil || !bytes.Equal(got, f.bytes) {
 		t.Errorf("other bytes arrived: %v", err)
 	}
+}
+
+// A laggard is an echo that gets stuck as a guest.
+type laggard struct {
+	*echo
+	stuck, resume chan struct{}
+}
+
+func (l laggard) Receive() bool {
+	close(l.stuck)
+	<-l.resume
+	return l.echo.Receive()
+}
+
+// lend lends a socket that has no owner.
+func lend(server Lender, guest Guest) {
+	s := server.(*socket)
+	s.HurryReads(true)
+	s.setGuest(guest)
+}
+
+// relieve returns once the listener's workers have left.
+func relieve(t *testing.T, l Listener) {
+	client, _ := startEcho(t, l)
+	l.Relieve(true)
+	for p, workers := l.(*listener).poller, 2; workers > 1; time.Sleep(time.Millisecond) {
+		_, err := client.Write([]byte{0})
+		check(t, err)
+		p.mu.Lock()
+		workers = p.workers
+		p.mu.Unlock()
+	}
+}
+
+func TestAStuckGuestHoldsUpNeitherItsRoundNorLaterOnes(t *testing.T) {
+	l := listen(t)
+	relieve(t, l) // so that all three are in one round
+	before, _ := startEcho(t, l)
+	client, server := connect(t, l)
+	after, _ := startEcho(t, l)
+	stuck := laggard{&echo{Lender: server}, make(chan struct{}), make(chan struct{})}
+	lend(server, stuck)
+	l.Sweep()
+	time.Sleep(10 * time.Millisecond) // for the echoes to lend their sockets
+	expect := func(c net.Conn) { _, err := c.Read(make([]byte, 1)); check(t, err) }
+	for _, c := range []net.Conn{before, client, after} {
+		_, err := c.Write([]byte{0})
+		check(t, err)
+	}
+	l.Relieve(false)
+	<-stuck.stuck
+	expect(before)
+	expect(after)
+	check(t, exchange(before, 10))
+	close(stuck.resume)
+	expect(client)
+}
+
+func TestOnlySweepsServeWhileTheWorkersAreRelieved(t *testing.T) {
+	l := listen(t)
+	client, server := connect(t, l)
+	e := &echo{Lender: server}
+	lend(server, e)
+	relieve(t, l)
+	_, err := client.Write([]byte{0})
+	check(t, err)
+	if time.Sleep(10 * time.Millisecond); e.asGuest.Load() > 0 {
+		t.Error("a worker is left")
+	}
+	for start := time.Now(); e.asGuest.Load() == 0 && time.Since(start) < patience; {
+		l.Sweep()
+	}
+	_, err = client.Read(make([]byte, 1))
+	check(t, err)
+	l.Relieve(false)
+	check(t, exchange(client, 10))
 }
 
 func TestWaitsEnd(t *testing.T) {

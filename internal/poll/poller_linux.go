@@ -2,9 +2,11 @@ package poll
 
 import (
 	"errors"
+	"maps"
 	"net"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,6 +28,10 @@ const (
 	// Go has no priorities, and looks at other sockets only when it has nothing to run.
 	// So after a shift a worker lets everyone else go first.
 	shift = time.Millisecond
+
+	// A guest cannot always know what will be quick: a key may leave memory just as it is
+	// read, and the disk may hang. It then holds up the others for twice this long at most.
+	stuckAfter = 20 * time.Millisecond
 )
 
 // A poller has the sockets of one listener, and their workers.
@@ -42,24 +48,45 @@ type poller struct {
 	users   int // the listener and the sockets; without any, the last worker leaves too
 	workers int
 	waiting bool // one of the workers is waiting for events
+
+	rounds  map[*round]struct{} // of the workers that are in a shift
+	watched bool                // a call of watch is due
 }
 
 // Listen returns a listener whose connections are Lenders. It owns l unless it fails.
-func Listen(l *net.TCPListener) (net.Listener, error) {
+func Listen(l *net.TCPListener) (Listener, error) {
 	events, err := newEpoll()
 	if err != nil {
 		return nil, os.NewSyscallError("epoll", err)
 	}
-	p := &poller{events: events, sockets: map[int32]*socket{}, users: 1, workers: 1}
+	p := &poller{events: events, sockets: map[int32]*socket{}, rounds: map[*round]struct{}{}, users: 1, workers: 1}
 	go p.work()
-	return &listener{l, p, sync.OnceFunc(p.release)}, nil
+	return &listener{TCPListener: l, poller: p, release: sync.OnceFunc(p.release)}, nil
 }
 
 type listener struct {
 	*net.TCPListener
 	poller  *poller
 	release func()
+
+	relieved bool
+	sweeping round
 }
+
+// Relieve counts its caller as a worker, so that the others leave when they next find no work.
+func (l *listener) Relieve(on bool) {
+	switch p := l.poller; {
+	case on && !l.relieved:
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.workers++
+	case !on && l.relieved:
+		go p.work()
+	}
+	l.relieved = on
+}
+
+func (l *listener) Sweep() { l.poller.workShift(&l.sweeping) }
 
 func (l *listener) Close() error {
 	defer l.release()
@@ -120,15 +147,18 @@ func (p *poller) release() {
 
 // work is a worker's goroutine.
 func (p *poller) work() {
+	r := new(round)
 	for more := true; more; {
-		more = p.rest(p.workShift())
+		p.clockIn(r)
+		idle := p.workShift(r)
+		p.clockOut(r)
+		more = !r.rescued && p.rest(idle)
 	}
 }
 
 // workShift reports whether it ran out of work.
-func (p *poller) workShift() (idle bool) {
+func (p *poller) workShift(r *round) (idle bool) {
 	var room [mostInRounds]unix.EpollEvent
-	var round [mostInRounds]*socket
 	cores := runtime.GOMAXPROCS(0)
 	places := max(mostInRounds/cores, leastRound)
 	for start := time.Now(); time.Since(start) < shift; {
@@ -139,9 +169,43 @@ func (p *poller) workShift() (idle bool) {
 		if len(events) == places {
 			p.hire(cores)
 		}
-		serve(p.claim(round[:0], events), time.Duration(places)*placeTime)
+		if !r.serve(p.claim(r.room[:0], events), time.Duration(places)*placeTime) {
+			break
+		}
 	}
 	return false
+}
+
+func (p *poller) clockIn(r *round) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.rounds[r] = struct{}{}
+	if !p.watched {
+		p.watched = true
+		time.AfterFunc(stuckAfter, p.watch)
+	}
+}
+
+func (p *poller) clockOut(r *round) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.rounds, r)
+}
+
+// watch replaces the workers that are stuck. A timer for each round would wake a thread
+// for each.
+func (p *poller) watch() {
+	p.mu.Lock()
+	rounds := slices.Collect(maps.Keys(p.rounds))
+	if p.watched = len(rounds) > 0; p.watched {
+		time.AfterFunc(stuckAfter, p.watch)
+	}
+	p.mu.Unlock()
+	for _, r := range rounds {
+		if r.rescue() {
+			go p.work()
+		}
+	}
 }
 
 func (p *poller) hire(most int) {
@@ -173,28 +237,13 @@ func (p *poller) rest(idle bool) (more bool) {
 }
 
 // claim appends the sockets whose turn the caller has taken.
-func (p *poller) claim(round []*socket, events []unix.EpollEvent) []*socket {
+func (p *poller) claim(claimed []*socket, events []unix.EpollEvent) []*socket {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, event := range events {
 		if s := p.sockets[event.Fd]; s != nil && s.notice(event.Events) {
-			round = append(round, s)
+			claimed = append(claimed, s)
 		}
 	}
-	return round
-}
-
-func serve(round []*socket, limit time.Duration) {
-	start, received := time.Now(), round[:0]
-	for _, s := range round {
-		if time.Since(start) < limit && s.guest.Receive() {
-			received = append(received, s)
-		} else {
-			s.endTurn(false)
-		}
-	}
-	for _, s := range received {
-		s.guest.Send()
-		s.endTurn(true)
-	}
+	return claimed
 }

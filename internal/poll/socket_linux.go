@@ -187,6 +187,11 @@ func (s *socket) Unread() int {
 	return n
 }
 
+func (s *socket) Control(f func(fd uintptr)) error {
+	_, err := s.call(func(fd uintptr, _ []byte) (int, error) { f(fd); return 0, nil }, nil)
+	return err
+}
+
 func (s *socket) CloseWrite() error {
 	_, err := s.call(func(fd uintptr, _ []byte) (int, error) { return 0, unix.Shutdown(int(fd), unix.SHUT_WR) }, nil)
 	return err

@@ -15,6 +15,20 @@ func TestATaggedReadOfTheDiskHoldsUpNothing(t *testing.T) {
 	c.expect("[t [2 1]]")
 }
 
+func TestAKeyEvictedUnderAWorkerHoldsUpNoOtherConnection(t *testing.T) {
+	n := startNode(t, Options{})
+	c, other := n.dial(), n.dial()
+	for range 3 {
+		c.sync()
+		other.sync()
+		time.Sleep(10 * time.Millisecond) // for the receivers to lend their sockets
+		resume := n.stopDisk(func() { c.send("GET evicted; PING") })
+		other.send("GET a").expect("$-1")
+		resume()
+		c.expect("$-1", "+PONG")
+	}
+}
+
 func TestReadsAreFetchedOnlyWhileTheDiskIsSlow(t *testing.T) {
 	n := startNode(t, Options{})
 	c := n.dial()

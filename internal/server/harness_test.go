@@ -52,6 +52,7 @@ type node struct {
 }
 
 // In a state, the keys that begin with "cold" are on a disk, which a test may lock.
+// So is "evicted", which leaves memory just after InMemory has found it there.
 type state struct {
 	*kvtest.State
 	disk  sync.RWMutex
@@ -61,7 +62,7 @@ type state struct {
 func isCold(key []byte) bool { return bytes.HasPrefix(key, []byte("cold")) }
 
 func (s *state) Get(dst, key []byte, hash uint64, limit int) ([]byte, bool) {
-	if isCold(key) {
+	if isCold(key) || string(key) == "evicted" {
 		s.reads.Add(1)
 		s.disk.RLock()
 		defer s.disk.RUnlock()

@@ -67,7 +67,8 @@ func (c *conn) limitStall() bool {
 
 // A guest stands in for the receiver, on one of the poller's workers. It must never wait
 // for the client, the disk or the protocol. At anything that might, it stops, and the
-// receiver's next call of serve goes on from there.
+// receiver's next call of serve goes on from there. (If a key is evicted as it is being
+// read, the guest does wait for the disk, and the poller goes on without that worker.)
 type guest struct{ *conn }
 
 // Receive keeps mu if it returns true.
