@@ -43,6 +43,7 @@ type disk struct {
 	maxBacklog int64
 	backlog    atomic.Int64  // the bytes in both
 	done       atomic.Uint64 // the ID of the last save whose log is synced
+	spacing    atomic.Int64  // the least time from one sync to the next
 	hasState   bool          // a checkpoint has been saved; belongs to the first stage
 
 	batches, busy atomic.Int64 // how many syncs, and the nanoseconds that they took
@@ -140,6 +141,7 @@ func (d *disk) saveLog(batch []*replica.Save) error {
 	}
 	d.done.Store(batch[len(batch)-1].ID)
 	d.notify.Ring()
+	time.Sleep(time.Duration(d.spacing.Load()) - time.Since(start))
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/poll"
 	"github.com/perchdb/perch/internal/queue"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/store"
@@ -57,6 +58,7 @@ type loop struct {
 	now       func() wire.Time
 	log       *slog.Logger
 	peers     *transport.Transport
+	peerPort  poll.Listener
 	disk      *disk
 	snapshots *snapshots
 
@@ -76,6 +78,7 @@ type loop struct {
 	beginLeaving, noteLeft func() // each acts once
 	reported               uint64 // the last save that the replica has been told is done
 	backlogged             bool
+	pace                   pacer
 	published              time.Duration
 	afterPublish           []func()
 	members                []wire.Member // as the transport knows them
@@ -109,31 +112,50 @@ func (l *loop) run(ctx context.Context) error {
 	defer l.shut()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	var pace pacer
 	var seat seat
 	defer seat.keep(false)
+	defer l.peerPort.Relieve(false)
 	for ctx.Err() == nil {
 		wake, err := l.round(ctx)
 		if err != nil {
 			return err
 		}
 		s := l.status.Load()
-		inFlight := s.Highest - s.Released
-		if seat.keep(inFlight >= worthAThread); wake == 0 {
+		inFlight, busy := s.Highest-s.Released, l.pace.isBusy(l.now().Mono)
+		seat.keep(busy && inFlight >= worthAThread)
+		l.disk.spacing.Store(int64(l.pace.syncSpacing()))
+		if wake > 0 && inFlight >= worthBatching {
+			if wake -= l.nap(wake, busy); wake <= 0 || len(l.bell) > 0 {
+				continue
+			}
+		}
+		if l.peerPort.Relieve(false); wake == 0 {
 			runtime.Gosched() // What this round sent has yet to be written.
 			continue
 		}
 		timer.Reset(wake)
 		select {
 		case <-l.bell:
-			if inFlight >= worthBatching {
-				time.Sleep(pace.delay(l.now().Mono))
-			}
 		case <-timer.C:
 		case <-ctx.Done():
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// nap lets a batch gather, and returns for how long. Unless the loop is busy, peers'
+// messages stay in their sockets meanwhile, and it reads them itself. To wake a thread
+// for each would cost more than all else that the node does.
+func (l *loop) nap(longest time.Duration, busy bool) time.Duration {
+	delay := min(l.pace.delay(l.now().Mono), longest)
+	if delay > 0 {
+		l.peerPort.Relieve(!busy)
+		time.Sleep(delay)
+	}
+	if !busy {
+		l.peerPort.Sweep()
+	}
+	return delay
 }
 
 // round returns how long the loop may sleep if nothing arrives.
@@ -221,6 +243,9 @@ func (l *loop) step(lane wire.Lane) {
 func (l *loop) stepSome(lane wire.Lane, bytes int) (count int) {
 	l.messages = l.lanes[lane].Take(l.messages[:0], bytes)
 	for _, m := range l.messages {
+		if lane != wire.ControlLane {
+			l.pace.count(m.Weight())
+		}
 		l.replica.Step(m)
 	}
 	clear(l.messages)
@@ -231,6 +256,7 @@ func (l *loop) takeRequests() {
 	l.batch = l.requests.Take(l.batch[:0], clientShare.perRound)
 	now, diskLags := l.now().Mono, l.disk.lagging()
 	for _, r := range l.batch {
+		l.pace.count((&wire.Write{Command: r.command}).Size())
 		switch {
 		case now-r.arrived > maxWait:
 			r.done(nil, errOverloaded)
@@ -265,7 +291,7 @@ func (l *loop) restore(staged *store.Staged) error {
 func (l *loop) publish() {
 	status := l.replica.Status()
 	l.status.Store(&status)
-	l.published = l.now().Mono
+	l.published, l.pace.distance = l.now().Mono, toMajority(&status)
 	if !slices.Equal(status.Members, l.members) {
 		l.members = slices.Clone(status.Members)
 		l.peers.SetMembers(l.members)
@@ -288,6 +314,10 @@ func (l *loop) shut() {
 // deliver blocks while the message's inbox is full.
 func (l *loop) deliver(m *wire.Message) {
 	l.lanes[m.Body.Lane()].Put(m, m.Weight())
+}
+
+func (l *loop) tryDeliver(m *wire.Message) bool {
+	return l.lanes[m.Body.Lane()].Offer(m, m.Weight())
 }
 
 // leave starts the handover, and returns a channel that is closed at its end.

@@ -17,7 +17,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"time"
 
@@ -28,6 +27,7 @@ import (
 	"github.com/perchdb/perch/internal/config"
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/poll"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/sample"
 	"github.com/perchdb/perch/internal/server"
@@ -99,7 +99,7 @@ func Run(ctx context.Context, opts Options) error {
 	if n.store, err = n.openStore(); err != nil {
 		return err
 	}
-	n.assemble(ports.peer)
+	n.assemble(ports.peer.(poll.Listener))
 	if err := n.serve(ctx, ports); err != nil {
 		n.peers.Close() // the last messages may be what others are waiting for
 		if errors.Is(err, replica.ErrDiverged) {
@@ -140,7 +140,7 @@ func hasOtherVoter(c *config.Cluster, self string) bool {
 	return false
 }
 
-func (n *node) assemble(peerPort net.Listener) {
+func (n *node) assemble(peerPort poll.Listener) {
 	opts, now := n.opts, clock.New(n.opts.Skew).Now
 	self := wire.Peer{Node: wire.NodeID(opts.Name), Incarnation: wire.Incarnation(rand.Uint64() | 1)}
 	n.gate = gate.New(now, gateBuckets)
@@ -164,9 +164,10 @@ func (n *node) assemble(peerPort net.Listener) {
 	for _, peer := range opts.Cluster.Nodes {
 		addresses[wire.NodeID(peer.Name)] = peer.Peer
 	}
+	n.peerPort = peerPort
 	n.peers = transport.Start(peerPort, transport.Options{
 		Cluster: opts.Cluster.Name, Self: self.Node, Addresses: addresses,
-		Deliver: n.deliver, ServeSnapshot: n.snapshots.serve, Security: n.security(), Log: opts.Log,
+		Deliver: n.deliver, Offer: n.tryDeliver, ServeSnapshot: n.snapshots.serve, Security: n.security(), Log: opts.Log,
 	})
 	n.publish()
 

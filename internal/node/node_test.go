@@ -14,22 +14,62 @@ import (
 )
 
 func TestPacer(t *testing.T) {
-	var p pacer
-	now := time.Hour
-	for range 2 {
-		for i := range roundBurst {
-			if delay := p.delay(now); delay != 0 {
-				t.Fatalf("round %d after a quiet spell waits %v", i, delay)
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		distance        time.Duration
+		bytesPerRound   int
+		interval, syncs time.Duration
+	}{
+		{0, 0, ms, 0},
+		{10 * ms, 0, ms, 0},
+		{64 * ms, busyRate / 1000, 2 * ms, 4 * ms},
+		{300 * ms, 0, 3 * ms, 6 * ms},
+		{300 * ms, busyRate / 200, ms, 0},
+	} {
+		p, now := pacer{distance: c.distance}, time.Hour
+		run := func() (took time.Duration) {
+			for range 1000 {
+				p.count(c.bytesPerRound)
+				p.isBusy(now + took)
+				took += p.delay(now + took)
 			}
+			now += took
+			return took
 		}
-		start := now
-		for range 1000 {
-			now += p.delay(now)
+		for range 2 {
+			for i := range roundBurst {
+				if delay := p.delay(now); delay != 0 {
+					t.Fatalf("%+v: round %d after a quiet spell waits %v", c, i, delay)
+				}
+			}
+			if run(); run() != 1000*c.interval || p.syncSpacing() != c.syncs {
+				t.Fatalf("%+v: 1000 rounds took %v, with syncs %v apart", c, run(), p.syncSpacing())
+			}
+			now += roundBurst * c.interval
 		}
-		if now-start != 1000*roundInterval {
-			t.Fatalf("1000 rounds under load took %v", now-start)
+		if p.isBusy(now + 200*ms) {
+			t.Errorf("%+v: still busy after a rest", c)
 		}
-		now += roundBurst * roundInterval
+	}
+}
+
+func TestRoundsThatDidNotWaitLeaveNoDebt(t *testing.T) {
+	var p pacer
+	for range 100 {
+		if delay := p.delay(time.Hour); delay > shortestInterval {
+			t.Fatalf("a round waits %v", delay)
+		}
+	}
+}
+
+func TestOnlyVotersCountTowardTheDistance(t *testing.T) {
+	s := replica.Status{
+		Node:    "a",
+		Members: []wire.Member{{Node: "a", Voter: true}, {Node: "b", Voter: true}, {Node: "c", Voter: true}, {Node: "d"}, {Node: "e"}},
+		Peers:   []replica.PeerStatus{{Node: "b", RoundTrip: 200}, {Node: "c", RoundTrip: 80}, {Node: "d", RoundTrip: 1}, {Node: "e", RoundTrip: 1}},
+	}
+	if got := toMajority(&s); got != 80 {
+		t.Errorf("got %d", got)
 	}
 }
 
@@ -75,6 +115,23 @@ func TestSavesShareASyncAndWaitOnlyForTheFirstCheckpoint(t *testing.T) {
 		}
 		if !slices.Equal(slow.syncs, []int{1, 2}) || d.backlog.Load() != 0 || <-seen != nil {
 			t.Fatalf("batches %v; backlog %d", slow.syncs, d.backlog.Load())
+		}
+	})
+}
+
+func TestSpacedSyncsDelayOnlyTheSavesThatFollow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := newSlowDisk()
+		close(slow.log)
+		d := startDisk(slow, 0, 1<<20, queue.NewBell(), func(err error) { t.Error(err) })
+		defer d.close()
+		d.spacing.Store(int64(5 * time.Millisecond))
+		for id, done := range []uint64{1, 1, 1, 3} {
+			d.enqueue(&replica.Save{ID: uint64(id + 1)})
+			if synctest.Wait(); d.done.Load() != done {
+				t.Errorf("after %d ms, save %d is done, not %d", 2*id, d.done.Load(), done)
+			}
+			time.Sleep(2 * time.Millisecond)
 		}
 	})
 }

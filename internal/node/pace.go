@@ -2,32 +2,99 @@ package node
 
 import (
 	"runtime"
+	"slices"
 	"time"
+
+	"github.com/perchdb/perch/internal/replica"
 )
 
 const (
-	roundInterval = time.Millisecond
-	roundBurst    = 8
+	// Rounds are this share of the round trip to a majority apart, within these bounds.
+	roundsPerTrip                     = 32
+	shortestInterval, longestInterval = time.Millisecond, 3 * time.Millisecond
+
+	roundBurst = 8
 
 	// With fewer writes than this in flight there is no batch to wait for.
 	worthBatching = 4
 
-	// With this many, the loop has more to gain from its caches than a thread costs.
+	// With this many, a busy loop has more to gain from its caches than a thread costs.
 	worthAThread = 64
+
+	// A loop is busy once it has taken in busyMargin more than busyRate allows: about
+	// 16,000 small writes a second.
+	busyRate   = 3 << 20 // bytes a second
+	busyMargin = busyRate / 10
 )
 
 // pacer makes batches. It lets a few rounds start at once, and after that one in
-// each roundInterval, so the cost of reports and syncs does not grow with the
+// each interval, so the cost of reports and syncs does not grow with the
 // rate of writes.
+//
+// A round costs as much as dozens of writes, most of it in system calls and in waking
+// threads. So where every write waits for distant peers anyway, rounds are fewer. That is
+// not so for a busy loop, whose rounds are worth their cost, and whose writes have no
+// time to spare.
 type pacer struct {
-	next time.Duration // the earliest start of the next round
+	next     time.Duration // the earliest start of the next round
+	distance time.Duration // the round trip to a majority of voters
+
+	excess   float64 // bytes taken in beyond busyRate
+	excessAt time.Duration
 }
 
 // delay counts a round, and returns how long it must wait.
 func (p *pacer) delay(now time.Duration) time.Duration {
-	start := max(p.next, now-(roundBurst-1)*roundInterval)
-	p.next = start + roundInterval
+	interval := max(p.slack(), shortestInterval)
+	// A round that was due sooner has not waited, and leaves no debt.
+	start := min(max(p.next, now-(roundBurst-1)*interval), now+interval)
+	p.next = start + interval
 	return max(start-now, 0)
+}
+
+// slack is a wait that is small beside a write's own time.
+func (p *pacer) slack() time.Duration {
+	if p.excess > busyMargin {
+		return 0
+	}
+	return min(p.distance/roundsPerTrip, longestInterval)
+}
+
+// syncSpacing lets two rounds share a sync. Receipts do not wait for one, and a write
+// needs only the quicker votes.
+func (p *pacer) syncSpacing() time.Duration {
+	if slack := p.slack(); slack >= shortestInterval {
+		return 2 * slack
+	}
+	return 0
+}
+
+// count is told the size of each command, and of each message that carries any.
+func (p *pacer) count(bytes int) { p.excess += float64(bytes) }
+
+func (p *pacer) isBusy(now time.Duration) bool {
+	p.excess = min(max(p.excess-busyRate*(now-p.excessAt).Seconds(), 0), 2*busyMargin)
+	p.excessAt = now
+	return p.excess > busyMargin
+}
+
+// toMajority returns the round trip within which a majority of voters are.
+func toMajority(s *replica.Status) time.Duration {
+	trips := make([]time.Duration, 0, 8)
+	for _, m := range s.Members {
+		if !m.Voter {
+			continue
+		}
+		var trip time.Duration // to this node itself
+		if i := slices.IndexFunc(s.Peers, func(p replica.PeerStatus) bool { return p.Node == m.Node }); i >= 0 {
+			trip = s.Peers[i].RoundTrip
+		}
+		trips = append(trips, trip)
+	}
+	if slices.Sort(trips); len(trips) == 0 {
+		return 0
+	}
+	return trips[len(trips)/2]
 }
 
 // A seat keeps the loop on one thread, which the kernel keeps on one core. Otherwise

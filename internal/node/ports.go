@@ -37,12 +37,14 @@ func listen(self config.Node) (*ports, error) {
 	}
 	limitUnsent(p.client)
 	widenReceiving(p.peer)
-	polled, err := poll.Listen(p.client.(*net.TCPListener))
-	if err != nil {
-		p.close()
-		return nil, err
+	for _, port := range []*net.Listener{&p.client, &p.peer} {
+		polled, err := poll.Listen((*port).(*net.TCPListener))
+		if err != nil {
+			p.close()
+			return nil, err
+		}
+		*port = polled
 	}
-	p.client = polled
 	return &p, nil
 }
 

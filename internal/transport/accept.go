@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/perchdb/perch/internal/codec"
 	"github.com/perchdb/perch/internal/poll"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -19,8 +17,6 @@ import (
 const (
 	// maxAccepted bounds the connections from peers, and from strangers.
 	maxAccepted = 4096
-
-	readBuffer = 64 << 10
 
 	complaintInterval = 10 * time.Second
 )
@@ -67,7 +63,7 @@ func (t *Transport) serve(raw net.Conn, order uint64) error {
 	ctx, hangUp := context.WithCancel(t.ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	conn, h, err := t.welcome(ctx, poll.Quiet(raw))
+	conn, h, err := t.welcome(ctx, raw)
 	if conn == nil {
 		return err
 	}
@@ -89,7 +85,8 @@ func (t *Transport) serve(raw net.Conn, order uint64) error {
 		return nil
 	}
 	defer l.receiver.Release(1)
-	return t.receive(conn, h.From, h.Lane)
+	lender, _ := raw.(poll.Lender)
+	return t.receive(conn, lender, key)
 }
 
 // welcome does the acceptor's half of the handshake. It returns no connection
@@ -146,36 +143,6 @@ func (t *Transport) unregister(key laneKey, c *caller) {
 	if t.callers[key] == c {
 		delete(t.callers, key)
 		t.reconcile()
-	}
-}
-
-func (t *Transport) receive(conn net.Conn, from wire.NodeID, lane wire.Lane) error {
-	r := bufio.NewReaderSize(conn, readBuffer)
-	var buf []byte
-	var stream codec.Stream
-	for {
-		payload, err := readFrame(r, buf, maxPayload)
-		if errors.Is(err, errGarbled) {
-			return err
-		} else if err != nil {
-			return nil // the dialler reports broken connections
-		}
-		if buf = reuse(payload); string(payload) == filler {
-			continue
-		}
-		m, err := stream.Parse(payload)
-		if err != nil {
-			return err
-		}
-		if m.Body.Lane() != lane {
-			return fmt.Errorf("a %T does not belong on lane %d", m.Body, lane)
-		}
-		// A node speaks for itself, or vouches for a message that it passes on,
-		// having made this same check (R11).
-		if t.opts.Security != nil && m.From.Node != from && (m.Via != from || m.To != t.opts.Self) {
-			return fmt.Errorf("%s sent a message in the name of %q", from, m.From.Node)
-		}
-		t.opts.Deliver(m)
 	}
 }
 

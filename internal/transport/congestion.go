@@ -2,7 +2,6 @@ package transport
 
 import (
 	"net"
-	"syscall"
 	"time"
 )
 
@@ -38,8 +37,11 @@ type congestion struct {
 	throttled         int
 }
 
+// A controller is a syscall.RawConn or a poll.Lender.
+type controller interface{ Control(func(fd uintptr)) error }
+
 // newCongestion ignores failures: the connection then keeps what it has.
-func newCongestion(raw syscall.RawConn) *congestion {
+func newCongestion(raw controller) *congestion {
 	return &congestion{
 		read: func() (unsent, resent uint32) {
 			_ = raw.Control(func(fd uintptr) { unsent, resent = sendState(int(fd)) })
@@ -76,9 +78,7 @@ func (c *congestion) review(now time.Time) {
 
 // pace is for a snapshot, which wants only speed, and should not flood the lanes' way.
 func pace(conn net.Conn) {
-	if socket, ok := conn.(syscall.Conn); ok {
-		if raw, err := socket.SyscallConn(); err == nil {
-			newCongestion(raw).use(paced)
-		}
+	if socket, ok := conn.(controller); ok { // only Linux has a choice
+		newCongestion(socket).use(paced)
 	}
 }

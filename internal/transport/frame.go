@@ -36,6 +36,8 @@ var (
 
 	// errGarbled tells bad bytes from a connection that merely ended.
 	errGarbled = errors.New("garbled frame")
+
+	errLarge = errors.New("the next frame is large")
 )
 
 // appendFrame appends a frame whose payload is what fill appends.
@@ -48,29 +50,85 @@ func appendFrame(dst []byte, fill func([]byte) []byte) []byte {
 	return dst
 }
 
-// readFrame returns the next payload, in buf's memory if it fits. The buffer
-// grows only as bytes arrive, so a false length costs nothing.
-func readFrame(r io.Reader, buf []byte, limit uint32) ([]byte, error) {
-	buf = slices.Grow(buf[:0], headerSize)[:headerSize]
-	if _, err := io.ReadFull(r, buf); err != nil {
+// frameSize returns the size of the frame that b begins, as far as b tells.
+func frameSize(b []byte, limit uint32) (int, error) {
+	if len(b) < headerSize {
+		return headerSize, nil
+	}
+	length := binary.BigEndian.Uint32(b)
+	if length == 0 || length > limit {
+		return 0, fmt.Errorf("%w: its length is %d", errGarbled, length)
+	}
+	return headerSize + int(length), nil
+}
+
+// payloadOf checks a whole frame.
+func payloadOf(frame []byte) ([]byte, error) {
+	if crc32.Checksum(frame[headerSize:], castagnoli) != binary.BigEndian.Uint32(frame[4:]) {
+		return nil, fmt.Errorf("%w: its checksum is wrong", errGarbled)
+	}
+	return frame[headerSize:], nil
+}
+
+// readFrame returns a small frame's payload, and reads nothing beyond it.
+func readFrame(r io.Reader, limit uint32) ([]byte, error) {
+	frame := make([]byte, headerSize+limit)
+	if _, err := io.ReadFull(r, frame[:headerSize]); err != nil {
 		return nil, err
 	}
-	length, sum := binary.BigEndian.Uint32(buf), binary.BigEndian.Uint32(buf[4:])
-	if length == 0 || length > limit {
-		return nil, fmt.Errorf("%w: its length is %d", errGarbled, length)
+	size, err := frameSize(frame, limit)
+	if err != nil {
+		return nil, err
 	}
-	for buf = buf[:0]; len(buf) < int(length); {
-		have := len(buf)
-		more := min(int(length)-have, max(have, readStep))
-		buf = slices.Grow(buf, more)[:have+more]
-		if _, err := io.ReadFull(r, buf[have:]); err != nil {
+	if _, err := io.ReadFull(r, frame[headerSize:size]); err != nil {
+		return nil, err
+	}
+	return payloadOf(frame[:size])
+}
+
+// frames cuts a stream into frames. Its buffer grows only as bytes arrive, so a false
+// length costs nothing.
+type frames struct {
+	r     io.Reader
+	buf   []byte // what has been read
+	start int    // of the next frame in buf
+}
+
+// next returns a payload that is valid until the next call. After poll.ErrEmpty, or
+// errLarge for a frame of more than most bytes, another call goes on from there.
+func (f *frames) next(most int) ([]byte, error) {
+	for {
+		unread := f.buf[f.start:]
+		size, err := frameSize(unread, maxPayload)
+		switch {
+		case err != nil:
+			return nil, err
+		case size > most:
+			return nil, errLarge
+		case size <= len(unread):
+			f.start += size
+			return payloadOf(unread[:size])
+		}
+		if err := f.fill(size - len(unread)); err != nil {
 			return nil, err
 		}
 	}
-	if crc32.Checksum(buf, castagnoli) != sum {
-		return nil, fmt.Errorf("%w: its checksum is wrong", errGarbled)
+}
+
+// fill reads once. An error that comes with bytes will come again without.
+func (f *frames) fill(lacking int) error {
+	if f.start > 0 {
+		f.buf, f.start = append(reuse(f.buf), f.buf[f.start:]...), 0
 	}
-	return buf, nil
+	have := len(f.buf)
+	if have == cap(f.buf) {
+		f.buf = slices.Grow(f.buf, max(min(lacking, have), readStep))
+	}
+	n, err := f.r.Read(f.buf[have:cap(f.buf)])
+	if f.buf = f.buf[:have+n]; n > 0 {
+		return nil
+	}
+	return err
 }
 
 // appendMessage appends m's frame, unless it would be too large.

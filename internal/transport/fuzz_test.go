@@ -58,6 +58,6 @@ func FuzzPeerInput(f *testing.F) {
 				t.Errorf("%+v on lane %d came back as %+v, %v", m, h.Lane, again, err)
 			}
 		}
-		_ = port.receive(conn, h.From, h.Lane)
+		_ = port.receive(conn, nil, laneKey{h.From, h.Lane})
 	})
 }

@@ -71,7 +71,7 @@ func writeJSON[T hello | verdict](w io.Writer, v T) error {
 
 // readJSON reads not a byte beyond its frame.
 func readJSON[T hello | verdict](r io.Reader) (v T, err error) {
-	text, err := readFrame(r, nil, maxHandshake)
+	text, err := readFrame(r, maxHandshake)
 	if err == nil {
 		err = json.Unmarshal(text, &v)
 	}

@@ -33,9 +33,12 @@ func (l *deafListener) Accept() (net.Conn, error) {
 
 // filter makes a socket keep that many bytes of each packet.
 func filter(t *testing.T, socket any, keep uint32) {
-	raw, err := socket.(syscall.Conn).SyscallConn()
-	if err != nil {
-		t.Fatal(err)
+	raw, polled := socket.(controller)
+	var err error
+	if !polled {
+		if raw, err = socket.(syscall.Conn).SyscallConn(); err != nil {
+			t.Fatal(err)
+		}
 	}
 	program := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: keep}}
 	_ = raw.Control(func(fd uintptr) { // a socket that is closed needs no filter

@@ -28,6 +28,10 @@ type Options struct {
 	// it blocks, that lane of that peer is held back and no other.
 	Deliver func(*wire.Message)
 
+	// Offer takes Deliver's place on the workers of a poll.Listener, so it must not
+	// block. A message that it declines goes to Deliver.
+	Offer func(*wire.Message) bool
+
 	// ServeSnapshot is called with each connection that DialSnapshot opens. The
 	// connection is closed when it returns, or when ctx ends.
 	ServeSnapshot func(ctx context.Context, from wire.NodeID, conn net.Conn)

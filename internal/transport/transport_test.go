@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math"
+	"math/rand/v2"
 	"net"
 	"strings"
 	"sync"
@@ -15,6 +17,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/perchdb/perch/internal/codec"
+	"github.com/perchdb/perch/internal/poll"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -36,7 +39,11 @@ func listen(t *testing.T, address string) net.Listener {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return l
+	polled, err := poll.Listen(l.(*net.TCPListener))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return polled
 }
 
 func start(t *testing.T, name wire.NodeID, addresses book, security Security) *testNode {
@@ -59,6 +66,14 @@ func startOn(t *testing.T, l net.Listener, name wire.NodeID, addresses book, sec
 			select {
 			case n.inbox[m.Body.Lane()] <- m:
 			case <-stopped:
+			}
+		},
+		Offer: func(m *wire.Message) bool {
+			select {
+			case n.inbox[m.Body.Lane()] <- m:
+				return true
+			default:
+				return false
 			}
 		},
 		ServeSnapshot: func(_ context.Context, from wire.NodeID, conn net.Conn) {
@@ -212,12 +227,46 @@ func TestRefusals(t *testing.T) {
 	}
 }
 
+// Guests and the lane's goroutine take turns, at any point in a frame.
+func TestMessagesKeepTheirOrderHoweverTheyAreCut(t *testing.T) {
+	const count = 300
+	b := start(t, "b", book{}, nil)
+	conn, err := net.Dial("tcp", b.address())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	size := func(i uint64) int { return []int{1, 100, 1, guestBytes / 2, 1, 2 * guestBytes, 1}[i%7] }
+	var stream codec.Stream
+	var all []byte
+	for i := range uint64(count) {
+		all, _ = appendMessage(all, &stream, bulk(i, size(i)))
+	}
+	go func() {
+		err := writeJSON(conn, hello{Version, "test", "a", "b", wire.LogLane, ""})
+		for n := 0; len(all) > 0 && err == nil; all = all[n:] {
+			n, err = conn.Write(all[:min(len(all), 1+rand.N(1<<rand.N(19)))])
+			time.Sleep(50 * time.Microsecond)
+		}
+	}()
+	for i := range uint64(count) {
+		select {
+		case m := <-b.inbox[wire.LogLane]:
+			if got := m.Body.(*wire.Append); got.Epoch != i || len(got.Entries[0].Command) != size(i) {
+				t.Fatalf("message %d came in place of %d", got.Epoch, i)
+			}
+		case <-time.After(patience):
+			t.Fatalf("message %d never came", i)
+		}
+	}
+}
+
 func TestEveryFlippedBitIsCaught(t *testing.T) {
 	frame, _ := appendMessage(nil, new(codec.Stream), bulk(1, 20))
 	for bit := range 8 * len(frame) {
 		bad := bytes.Clone(frame)
 		bad[bit/8] ^= 1 << (bit % 8)
-		if _, err := readFrame(bytes.NewReader(bad), nil, maxPayload); err == nil {
+		if _, err := (&frames{r: bytes.NewReader(bad)}).next(math.MaxInt); err == nil {
 			t.Fatalf("bit %d went unnoticed", bit)
 		}
 	}
@@ -236,7 +285,7 @@ func (w *widest) Read(b []byte) (int, error) {
 
 func TestFalseLengthCostsLittle(t *testing.T) {
 	r := &widest{Reader: strings.NewReader("\x07\xff\xff\xffcrc!some bytes")}
-	if _, err := readFrame(r, nil, maxPayload); err == nil || r.size > 2*readStep {
+	if _, err := (&frames{r: r}).next(math.MaxInt); err == nil || r.size > 2*readStep {
 		t.Fatalf("allocated %d bytes; error: %v", r.size, err)
 	}
 }
