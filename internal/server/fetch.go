@@ -27,8 +27,6 @@ type fetchers struct {
 	// margin is by how much reads of the disk have lately been quicker than slowRead.
 	margin atomic.Int64
 
-	guestReading sync.Mutex // held by the guest that is reading the disk itself
-
 	mu      sync.Mutex
 	queue   []*pending // bounded as all pending commands are
 	running int

@@ -16,9 +16,6 @@ const (
 
 	// lingerTime is how long a closing connection's input is discarded.
 	lingerTime = 100 * time.Millisecond
-
-	// guestDiskReads is how many keys a guest may read from the disk in one turn.
-	guestDiskReads = 32
 )
 
 var past = time.Unix(1, 0)
@@ -118,9 +115,8 @@ func (g guest) read() bool {
 // takeQuickly reports whether it has taken all the input.
 func (g guest) takeQuickly() bool {
 	g.begin()
-	diskReads := guestDiskReads
 	for r := g.next(); r != nil; r = g.next() {
-		if !g.isQuick(r) || !g.takeWithin(r, &diskReads) || g.congested() || len(g.out) >= flushSize {
+		if !g.isQuick(r) || !g.take(r) || g.congested() || len(g.out) >= flushSize {
 			return false
 		}
 	}
@@ -135,22 +131,8 @@ func (g guest) isQuick(r *request) bool {
 	case r.local != nil:
 		return r.local.name == "PING"
 	default:
-		return true
+		return r.fetch || !r.cold
 	}
-}
-
-// takeWithin reads a few keys from a quick disk, which costs less than to wake the receiver
-// for them. Only one guest at a time does, so a disk that hangs gets no second worker.
-func (g guest) takeWithin(r *request, diskReads *int) bool {
-	if !r.cold || r.fetch {
-		return g.take(r)
-	}
-	f := &g.server.fetchers
-	if *diskReads -= len(r.keys); *diskReads < 0 || f.diskIsSlow() || !f.guestReading.TryLock() {
-		return false
-	}
-	defer f.guestReading.Unlock()
-	return g.take(r)
 }
 
 // hangUp closes a socket. With input unread that would reset the connection, and
