@@ -111,8 +111,44 @@ Peers' sockets now make raw calls too. `Chosen` alone causes no report, since ea
 under 1 ms, a receipt waits for its vote, so that one report tells of both. That can cost a write 1 ms, and saves it from
 waiting out the gap after a needless report. With no reads, these took a leader on one core from 0.27–0.32 of it to 0.22, and from 7,500 switches a second to 4,900.
 
-**Open:** that is still much, and more on several cores (0.35 to 0.41), where every message wakes a second thread on its way to the loop. It grows with the
-writes. Running the loop's round on the goroutine that read the message would avoid the handovers, and was not tried.
+That was still much, and it grew with the writes. With 1,000 a second, no reads and four cores, the leader slept 14,000 times a second, and
+43% of its CPU was Go's scheduler. The protocol itself was 5%. Each row below adds to the last, and is one sample on a busy machine:
+
+| | rounds a second | syncs | thread switches | cores |
+|---|---|---|---|---|
+| before | 1,040 | 630 | 13,800 | 0.69 |
+| the loop keeps its thread only when it is busy | 1,050 | 610 | 10,400 | 0.57 |
+| rounds 3 ms apart | 340 | 310 | 6,800 | 0.38 |
+| and 8 ms between syncs | 340 | 110 | 5,900 | 0.31 |
+| **chosen: 2.5 and 5 ms here, and the loop reads the peers' sockets** | 400 | 180 | 4,300 | 0.32 |
+
+- **Tying the loop to a thread** began at 64 writes in flight, which over these distances is only 300 a second. It cost three switches a round.
+- **Rounds are 1/32 of the round trip to a majority apart**, from 1 to 3 ms, and two share a sync (`node/pace.go`). A cluster without distance is paced as before. So is
+  one that takes in over 3 MiB a second, where a round is worth its cost and write p99 has nothing to spare.
+- **While the loop naps, no peer's packet wakes anything.** The peer port has `poll`'s sockets too, and the loop takes the worker's place. It only offers
+  messages to its inboxes, and leaves bulk and any wait to the lane's goroutine. This saved switches, but one sample cannot show what CPU it saved.
+
+To run the round on the goroutine that read the message was not tried: with rounds paced, that goroutine would mostly have to wait. Nor was writing to peers from the loop,
+which we put at 0.02 of a core, and which would lengthen the rounds that limit writes.
+
+With 125 writes a second, old and new side by side, the leader went from 0.27 of three or four cores to 0.19, and on one core only from 0.21 to 0.19. What is left is spread thinly: a quarter
+is the scheduler, a quarter sockets, and a tenth syncs. [docs/performance.md](../docs/performance.md) has the outcome: a tenth more reads per CPU-second with 1,000 writes a second, and none with 125.
+
+**It costs a write 1 to 6 ms at the median.** Three runs each, in turn, with 1,000 writes a second on a busy machine. In those with a star the generator was late.
+
+| write p99 in the worst region, ms | before | after |
+|---|---|---|
+| `steady` on `kestrel` | 275, 276, 278 | 281, 282, 293* |
+| `steady` on `far` | 463, 462, 473* | 471, 470, 486* |
+| `hot` on `kestrel` | 307, 307, 313* | 310, 311, 316* |
+
+A held read waits longer by as much. Read p99 on `hot` stayed at 50 to 52 ms.
+
+## A worker that gets stuck
+
+A guest asks whether its keys are in memory, and then reads them. If one was evicted in between, the worker went to the disk, and a disk that hung then stopped
+every connection. `TestAKeyEvictedUnderAWorkerHoldsUpNoOtherConnection` showed it. Now a timer ends a round that a guest has held for 20 ms, and starts
+another worker (`poll/round_linux.go`), so the others wait 40 ms at most. A read that refuses to leave memory would spare them even that, but would cover only this one cause.
 
 ## Reads of the disk
 
@@ -125,8 +161,17 @@ starts again. One node with `--memory 256MiB` and 2.5 million keys, its files in
 | always by fetchers (bb9465c) | 33, 32, 34 |
 | **by fetchers while the disk's reads average over 150 µs** | 56, 49, 53 |
 
-A cached file is quicker than the handover. What is still lost is probably the way from a worker to the connection's goroutine, which most of these packets take.
+A cached file is quicker than the handover. What is still lost is the way from a worker to the connection's goroutine, which most of these packets take.
 Latencies were lost in the machine's noise, and no slow disk was measured: only tests show that a stopped one holds nothing else up.
+
+Letting one worker at a time read a quick disk itself wins that back (e8177b3, removed again). But the other connections then wait behind it while cores are idle, and
+read p99 matters more. The same load, four runs each, in turn, on a busy machine:
+
+| | thousand keys per CPU-second, one connection | eight connections | read p99 with eight, ms |
+|---|---|---|---|
+| before rounds | 55, 58, 58, 54 | 40, 38, 36, 39 | 1.9, 2.2, 3.1, 1.9 |
+| **on the connection's goroutine** | 47, 50, 51, 48 | 36, 36, 37, 36 | 2.4, 2.7, 2.6, 2.0 |
+| on the worker | 62, 53, 53, 48 | 47, 42, 44, 41 | 3.1, 6.1, 3.9, 5.0 |
 
 ## ONCE tokens
 

@@ -56,6 +56,8 @@ Pacing cuts rounds to about a third, but on this busy machine its effect on CPU 
 without distance it costs closed-loop clients throughput. It stays because every node reports to every other, so unpaced
 traffic should grow with the square of the cluster's size. That is reasoned, not measured: try it with 15 nodes.
 
+Over long distances rounds are now up to 3 ms apart: see [the client edge](client-edge.md#the-rest-of-the-node).
+
 ## Encoding entries
 The protocol keeps its own plain structs, and `internal/codec` converts them to generated ones. An entry leaves out the
 slot and ballot that follow from the one before. For 100 entries with commands of 120 bytes, three runs: 21 bytes of

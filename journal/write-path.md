@@ -72,7 +72,7 @@ look-up of a page walks two sets of tables. And the loop woke on a different cor
 |---|---|
 | before | 8.3 |
 | huge pages under the heap (`node/heap_linux.go`) | 6.4 |
-| and the loop kept on one thread while 64 writes are in flight | 5.0 |
+| and the loop kept on one thread while 64 writes are in flight (now only if it is busy too) | 5.0 |
 | and the two changes to the table below | 4.5; 5.4 without the thread |
 
 - **Pins cost as much as writes.** Each key was listed, indexed and looked up again to unpin it. Entries are now unpinned a generation at a time,
