@@ -58,6 +58,8 @@ One region of `steady` with 200 million keys and 5,000 writes a second, against 
 | 400,000 on **two** cores: lateness p99, ms | 4.0 / 5.5 / 6.0 | 3.7 / 6.1 / 4.6 |
 | cores used | 1.4 / 1.8 / 1.6 | 1.4 / 1.4 / 1.4 |
 
+With as many writes in 80 s as a run of 15 minutes has, lateness p99 was 0.31 ms (one run, six cores, 400,000 keys a second).
+
 So it is punctual only with cores to spare. On six, at 400,000, the old one was punctual too (0.31 ms), so its second of lateness in one region at full load was not reproduced.
 
 ## Checking every answer
