@@ -142,7 +142,8 @@ is the scheduler, a quarter sockets, and a tenth syncs. [docs/performance.md](..
 | `steady` on `far` | 463, 462, 473* | 471, 470, 486* |
 | `hot` on `kestrel` | 307, 307, 313* | 310, 311, 316* |
 
-A held read waits longer by as much. Read p99 on `hot` stayed at 50 to 52 ms.
+A held read waits longer by as much. Read p99 on `hot` stayed at 50 to 52 ms. After the leader paused on `far`, writes resumed within 908 and 905 ms, against
+899 and 902 (the worst of three trials each). At 25,000 writes a second, in void runs on nine cores, write p99 was 295 and 292 ms against 291 and 299. 100,000 was not measured again.
 
 ## A worker that gets stuck
 
