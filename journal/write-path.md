@@ -163,7 +163,7 @@ The syncs gained from a second change. Twice a second the state's write-ahead lo
 
 The price is memory: about 100 MB a node in these runs, and 20 MB on an idle one for Go's records of the reserved addresses. Moving the tokens out of the heap was rejected on paper, as saves in flight point into them.
 
-A second sitting, without `ONCE`, gave 309 ms before and 292 after in its first pair of runs. Then the host grew busy, and the machine waited for it for 40 to 55% of the time that it wanted to run.
+A second sitting, without `ONCE`, gave 309 ms before and 292 after in its first pair of runs. Then the host grew busy, and the machine waited for it for 27 to 56% of the time that it wanted to run.
 The next two pairs had 23 and 4%, then 36 and 39% of writes refused. So did a run of 170 s with `ONCE` (33%), and one with the generators on cores of their own (23%). Each answer was right and no lease lapsed,
 but **a node that gets half of its processor cannot carry this rate**: the loop needs half a core of these.
 
