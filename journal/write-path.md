@@ -167,6 +167,9 @@ A second sitting, without `ONCE`, gave 309 ms before and 292 after in its first 
 The next two pairs had 23 and 4%, then 36 and 39% of writes refused. So did a run of 170 s with `ONCE` (33%), and one with the generators on cores of their own (23%). Each answer was right and no lease lapsed,
 but **a node that gets half of its processor cannot carry this rate**: the loop needs half a core of these.
 
+Those last two were run once more on a quieter host. **With `ONCE` for 165 s, none was refused and p99 was 310 ms**, at 2.7 GiB a node. Syncs took up to 144 ms there, with five nodes on one disk; we did not find which
+part of the run made the tail. With 4 million keys, no `ONCE`, four cores for each node and two for its generator, a run of 12 s was not void: write p99 was 291 ms, and uncontended reads were at most 0.6 ms over `PING`'s 3.8 to 4.4.
+
 ### The tail of `PING`
 With a generator on the node's cores, `PING` p99 was 5 to 7 ms, and the generator alone was 3 to 4 ms late. A trace of the kernel's scheduler showed woken threads waiting up to 5 ms behind another while other
 cores were idle: that kernel packs threads onto few virtual processors. Asking it for short time slices took off about a millisecond at best, in one run, and was not kept.
