@@ -148,11 +148,12 @@ func (l *loop) run(ctx context.Context) error {
 // for each would cost more than all else that the node does.
 func (l *loop) nap(longest time.Duration, busy bool) time.Duration {
 	delay := min(l.pace.delay(l.now().Mono), longest)
-	if delay > 0 {
-		l.peerPort.Relieve(!busy)
-		time.Sleep(delay)
+	if busy { // even with no delay: its rounds may be too long ever to have one
+		l.peerPort.Relieve(false)
+	} else if delay > 0 {
+		l.peerPort.Relieve(true)
 	}
-	if !busy {
+	if time.Sleep(delay); !busy {
 		l.peerPort.Sweep()
 	}
 	return delay

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/perchdb/perch/internal/poll"
 	"github.com/perchdb/perch/internal/queue"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
@@ -60,6 +61,39 @@ func TestRoundsThatDidNotWaitLeaveNoDebt(t *testing.T) {
 			t.Fatalf("a round waits %v", delay)
 		}
 	}
+}
+
+// peerPort counts how a loop treats it.
+type peerPort struct {
+	poll.Listener
+	relieved bool
+	sweeps   int
+}
+
+func (p *peerPort) Relieve(on bool) { p.relieved = on }
+func (p *peerPort) Sweep()          { p.sweeps++ }
+
+// While clients keep its bell ringing, a loop does nothing between rounds but nap.
+func TestSomeoneReadsThePeersSocketsAfterEveryNap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start, port := time.Now(), new(peerPort)
+		l := &loop{peerPort: port, now: func() wire.Time { return wire.Time{Mono: time.Since(start)} }}
+		for _, busy := range []bool{false, true} {
+			for _, round := range []time.Duration{0, 5 * shortestInterval} {
+				for range 2 * roundBurst {
+					l.nap(time.Second, false)
+				}
+				if !port.relieved {
+					t.Fatal("a loop with little to do has left the sockets to the workers")
+				}
+				time.Sleep(round)
+				port.sweeps = 0
+				if l.nap(time.Second, busy); port.relieved && port.sweeps == 0 {
+					t.Errorf("nobody reads them after a round of %v (busy: %v)", round, busy)
+				}
+			}
+		}
+	})
 }
 
 func TestOnlyVotersCountTowardTheDistance(t *testing.T) {
