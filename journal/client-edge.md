@@ -127,6 +127,7 @@ That was still much, and it grew with the writes. With 1,000 a second, no reads 
   one that takes in over 3 MiB a second, where a round is worth its cost and write p99 has nothing to spare.
 - **While the loop naps, no peer's packet wakes anything.** The peer port has `poll`'s sockets too, and the loop takes the worker's place. It only offers
   messages to its inboxes, and leaves bulk and any wait to the lane's goroutine. This saved switches, but one sample cannot show what CPU it saved.
+  At first it gave the place back only when it slept. A loop that turned busy, with rounds too long to wait for and clients always ringing, then heard no peer.
 
 To run the round on the goroutine that read the message was not tried: with rounds paced, that goroutine would mostly have to wait. Nor was writing to peers from the loop,
 which we put at 0.02 of a core, and which would lengthen the rounds that limit writes.
@@ -149,7 +150,8 @@ A held read waits longer by as much. Read p99 on `hot` stayed at 50 to 52 ms. Af
 
 A guest asks whether its keys are in memory, and then reads them. If one was evicted in between, the worker went to the disk, and a disk that hung then stopped
 every connection. `TestAKeyEvictedUnderAWorkerHoldsUpNoOtherConnection` showed it. Now a timer ends a round that a guest has held for 20 ms, and starts
-another worker (`poll/round_linux.go`), so the others wait 40 ms at most. A read that refuses to leave memory would spare them even that, but would cover only this one cause.
+another worker (`poll/round_linux.go`), so the others wait 40 ms at most. A guest's own reads now keep to memory as well (`GetFromMemory`), which spares them even that.
+The timer stays for other causes, such as a held read that is let go at once, which has a reader of its own.
 
 ## Reads of the disk
 

@@ -47,8 +47,10 @@ type call struct {
 
 	work int // see maxWork
 
-	// If room is set, a read whose values or reply would take more is given up.
+	// If room is set, a read whose values or reply would take more is given up. If memory
+	// is, so is one that needs the disk.
 	room    int
+	memory  Memory
 	cramped bool
 
 	scratch []byte
@@ -105,8 +107,14 @@ func (c *call) fetch(i int) []byte {
 	if c.room > 0 {
 		limit = max(c.room-c.work, 0)
 	}
-	record, found := c.state.Get(c.scratch[:0], c.keys[i], c.hashes[i], limit)
-	if !found {
+	var record []byte
+	found, known := false, true
+	if c.memory != nil {
+		record, found, known = c.memory.GetFromMemory(c.scratch[:0], c.keys[i], c.hashes[i], limit)
+	} else {
+		record, found = c.state.Get(c.scratch[:0], c.keys[i], c.hashes[i], limit)
+	}
+	if c.cramped = c.cramped || !known; !found {
 		return nil
 	}
 	c.scratch, c.work = record, c.work+len(record)
@@ -206,7 +214,16 @@ func NewReader(state replica.State, clock func() wire.Time) *Reader {
 // Reader keeps. Zero is no bound.
 func (r *Reader) Confine(room int) { r.call.room = room }
 
-// Cramped reports whether the last read needed more room. Its reply then means nothing.
+// A Memory is the part of a state that can be read without waiting.
+type Memory interface {
+	// GetFromMemory is like Get, unless only the disk knows.
+	GetFromMemory(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool)
+}
+
+// KeepTo confines reads to the state's memory. Nil lets them use the disk again.
+func (r *Reader) KeepTo(memory Memory) { r.call.memory = memory }
+
+// Cramped reports whether the last read needed more than it was confined to. Its reply then means nothing.
 func (r *Reader) Cramped() bool { return r.call.cramped }
 
 // Read appends the reply to a Read command that has passed Check. There is a

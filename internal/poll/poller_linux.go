@@ -29,8 +29,8 @@ const (
 	// So after a shift a worker lets everyone else go first.
 	shift = time.Millisecond
 
-	// A guest cannot always know what will be quick: a key may leave memory just as it is
-	// read, and the disk may hang. It then holds up the others for twice this long at most.
+	// A guest cannot always know what will be quick. If it is wrong, it holds up the others
+	// for twice this long at most.
 	stuckAfter = 20 * time.Millisecond
 )
 

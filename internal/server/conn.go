@@ -190,7 +190,7 @@ func (c *conn) take(r *request) (taken bool) {
 	case r.fetch && r.is(kv.Read):
 		c.postpone(r)
 	case (r.tagged || len(c.queue) == 0) && c.answer(r):
-	case c.hurried && r.is(kv.Read) && r.verdict == gate.Answered: // its reply is large
+	case c.hurried && r.is(kv.Read) && r.verdict == gate.Answered: // its reply is large, or on disk after all
 		return false
 	default:
 		c.postpone(r)

@@ -3,6 +3,8 @@ package server
 import (
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/poll"
 )
 
 func TestATaggedReadOfTheDiskHoldsUpNothing(t *testing.T) {
@@ -26,6 +28,33 @@ func TestAKeyEvictedUnderAWorkerHoldsUpNoOtherConnection(t *testing.T) {
 		other.send("GET a").expect("$-1")
 		resume()
 		c.expect("$-1", "+PONG")
+	}
+}
+
+// lent is a socket that keeps what is written to it.
+type lent struct {
+	poll.Lender
+	out []byte
+}
+
+func (*lent) HurryWrites(bool) {}
+
+func (l *lent) Write(b []byte) (int, error) {
+	l.out = append(l.out, b...)
+	return len(b), nil
+}
+
+func TestAGuestLeavesAnEvictedKeyToTheReceiver(t *testing.T) {
+	n, socket := startNode(t, Options{}), new(lent)
+	n.dial().send("SET a 1; SET evicted 2").expect("+OK", "+OK")
+	g, before := guest{newConn(n.Server, socket, 0)}, n.state.reads.Load()
+	g.arrived(copy(g.input.space(), packet("GET a; MGET evicted a")))
+	if g.hurry(true); g.takeQuickly() || n.state.reads.Load() != before {
+		t.Error("the guest answered, or went to the disk")
+	}
+	g.hurry(false)
+	if g.serve(0); string(socket.out) != "$1\r\n1\r\n*2\r\n$1\r\n2\r\n$1\r\n1\r\n" {
+		t.Errorf("the replies are %q", socket.out)
 	}
 }
 

@@ -59,15 +59,24 @@ type state struct {
 	reads atomic.Int64 // of the disk, begun
 }
 
-func isCold(key []byte) bool { return bytes.HasPrefix(key, []byte("cold")) }
+func isCold(key []byte) bool   { return bytes.HasPrefix(key, []byte("cold")) }
+func isOnDisk(key []byte) bool { return isCold(key) || string(key) == "evicted" }
 
 func (s *state) Get(dst, key []byte, hash uint64, limit int) ([]byte, bool) {
-	if isCold(key) || string(key) == "evicted" {
+	if isOnDisk(key) {
 		s.reads.Add(1)
 		s.disk.RLock()
 		defer s.disk.RUnlock()
 	}
 	return s.State.Get(dst, key, hash, limit)
+}
+
+func (s *state) GetFromMemory(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
+	if isOnDisk(key) {
+		return dst, false, false
+	}
+	value, found = s.State.Get(dst, key, hash, limit)
+	return value, found, true
 }
 
 func (*state) Prefetch([][]byte, []uint64) {}

@@ -67,8 +67,7 @@ func (c *conn) limitStall() bool {
 
 // A guest stands in for the receiver, on one of the poller's workers. It must never wait
 // for the client, the disk or the protocol. At anything that might, it stops, and the
-// receiver's next call of serve goes on from there. (If a key is evicted as it is being
-// read, the guest does wait for the disk, and the poller goes on without that worker.)
+// receiver's next call of serve goes on from there.
 type guest struct{ *conn }
 
 // Receive keeps mu if it returns true.
@@ -94,6 +93,9 @@ func (g guest) Send() {
 func (g guest) hurry(on bool) {
 	g.hurried = on
 	g.lender.HurryWrites(on)
+	if g.reader.KeepTo(nil); on { // a key may be evicted after InMemory has found it
+		g.reader.KeepTo(g.server.options.State)
+	}
 }
 
 // isOrdinary is false for a stranger, and for a client whose commands are large or who lags.

@@ -41,6 +41,7 @@ type Backend interface {
 // State is a store.Store.
 type State interface {
 	replica.State
+	kv.Memory
 
 	// Prefetch overlaps the cache misses of the reads that are about to follow.
 	Prefetch(keys [][]byte, hashes []uint64)

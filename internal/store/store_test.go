@@ -108,6 +108,31 @@ func TestUnsavedChangesOutliveEviction(t *testing.T) {
 	d.expectSaved(d.data)
 }
 
+func TestMemoryDoesNotTakeAnEvictedKeyForAbsent(t *testing.T) {
+	const keys = 3000
+	d := start(t, testOptions(vfs.NewMem()))
+	get := func(key string) (found, known bool) {
+		_, found, known = d.GetFromMemory(nil, []byte(key), xxh3.HashString(key), math.MaxInt)
+		return found, known
+	}
+	d.clear() // which needs no loading
+	if found, known := get(keyOf(0)); found || !known {
+		t.Errorf("in an empty store: found: %v, known: %v", found, known)
+	}
+	d.fill(keys, 8<<10)
+	inMemory := 0
+	for i := range keys {
+		if found, known := get(keyOf(i)); found != known {
+			t.Fatalf("key %d: found: %v, known: %v", i, found, known)
+		} else if found {
+			inMemory++
+		}
+	}
+	if inMemory == 0 || inMemory == keys {
+		t.Errorf("%d of %d keys are in memory", inMemory, keys)
+	}
+}
+
 func TestAWriteReleasedEarlyStaysPinnedUntilItsOwnSlot(t *testing.T) {
 	d := start(t, testOptions(vfs.NewMem()))
 	d.put("ban", []byte("old"))

@@ -74,17 +74,26 @@ func (s *Store) acquireView() *view {
 // Get implements replica.State.
 func (s *Store) Get(dst, key []byte, hash uint64, limit int) (value []byte, found bool) {
 	v := s.view.Load()
-	// A miss proves absence only if loading had ended before it, and nothing
-	// was evicted until after it.
-	warm := v.warm.Load()
-	value, answer := v.table.GetUpTo(dst, hash, key, limit)
-	if answer != table.Unknown || warm && !v.table.Evicted() {
-		return value, answer == table.Present
+	if value, found, known := v.get(dst, key, hash, limit); known {
+		return value, found
 	}
 	if value, found, ok := s.getFromDisk(v, dst, key, hash, limit); ok {
 		return value, found
 	}
 	return s.Get(dst, key, hash, limit)
+}
+
+// GetFromMemory implements kv.Memory.
+func (s *Store) GetFromMemory(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
+	return s.view.Load().get(dst, key, hash, limit)
+}
+
+func (v *view) get(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
+	// A miss proves absence only if loading had ended before it, and nothing
+	// was evicted until after it.
+	warm := v.warm.Load()
+	value, answer := v.table.GetUpTo(dst, hash, key, limit)
+	return value, answer == table.Present, answer != table.Unknown || warm && !v.table.Evicted()
 }
 
 // getFromDisk follows a miss in v. It fails if v has been replaced: the miss may
