@@ -264,6 +264,14 @@ func (c *cluster) await(page string, nodes ...*node) error {
 	})
 }
 
+// clock records how long after an instant a node came to be in some state, or that it had not by the limit.
+func (c *cluster) clock(promise check, n *node, since, limit time.Duration, reached func() bool) {
+	for !reached() && c.now()-since < limit {
+		time.Sleep(20 * time.Millisecond)
+	}
+	c.fault.Waits = append(c.fault.Waits, Wait{promise, n.Name, c.now() - since})
+}
+
 // get returns a page, with an error too unless its status is 200.
 func (n *node) get(page string) (string, error) {
 	response, err := (&http.Client{Timeout: 2 * time.Second}).Get("http://" + n.admin + page)
@@ -303,6 +311,11 @@ func (c *cluster) checkMemory(n *node) {
 			c.upset("in %s: %s has used %d MiB, with --memory 1GiB", c.fault.Name, n.Name, kB>>10)
 		}
 	}
+}
+
+func (n *node) namesNoLeader() bool {
+	info, _ := n.ask("INFO")
+	return strings.Contains(info.text, "perch_leader:\r")
 }
 
 // leader returns a voter that says that it leads.

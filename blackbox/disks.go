@@ -272,6 +272,17 @@ func (c *cluster) interruptCatchUp() {
 	c.start(n)
 }
 
+// dripSnapshot empties a node. The first peer to send it much then only trickles, until the node is ready.
+func (c *cluster) dripSnapshot() {
+	n := pick(c.rng, c.members())
+	c.kill(n)
+	c.harm(n, emptyDisk)
+	c.setDrip(n)
+	c.start(n)
+	c.must(c.await("/readyz", n))
+	c.setDrip(nil)
+}
+
 // rot flips bits under a running voter, while the readers, with empty disks, need a snapshot from someone.
 func (c *cluster) rot() {
 	n := pick(c.rng, []*node{c.leader(), c.voters()[0]})

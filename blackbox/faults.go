@@ -51,6 +51,10 @@ var faults = map[string]func(*cluster){
 	"replace":         (*cluster).replace,
 	"move-leader":     (*cluster).moveLeader,
 	"storm":           (*cluster).storm,
+	"noise":           (*cluster).noise,
+	"desert":          (*cluster).desert,
+	"part-region":     (*cluster).partRegion,
+	"drip-snapshot":   (*cluster).dripSnapshot,
 	"pins":            (*cluster).pins,
 }
 
@@ -163,7 +167,12 @@ func (c *cluster) mend() {
 
 func (c *cluster) isolate(cut ways, nodes ...*node) {
 	c.cutOff(cut, nodes...)
-	time.Sleep(5 * time.Second)
+	if cut&inward != 0 {
+		for _, n := range nodes {
+			c.clock(leaderless, n, c.fault.Cut, 5*time.Second, n.namesNoLeader)
+		}
+	}
+	time.Sleep(c.fault.Cut + 5*time.Second - c.now())
 	c.expectWaiting(nodes...)
 	c.mend()
 }

@@ -105,11 +105,21 @@ func parseEntries(r reply) (entries []Entry) {
 
 // A Fault lasts from its injection until every member is ready again.
 type Fault struct {
-	Name        string
-	Start, End  time.Duration
-	Stopped     []string      `json:",omitempty"` // nodes that were paused, killed or started
-	Isolated    []string      `json:",omitempty"` // nodes that reached no majority that may vote, from Cut until Healed
-	Cut, Healed time.Duration `json:",omitempty"`
+	Name          string
+	Start, End    time.Duration
+	Stopped       []string      `json:",omitempty"` // nodes that were paused, killed or started
+	Isolated      []string      `json:",omitempty"` // nodes that reached no majority that may vote, from Cut until Healed
+	Cut, Healed   time.Duration `json:",omitempty"`
+	Noisy         string        `json:",omitempty"` // a node that should sit out
+	Out, OutUntil time.Duration `json:",omitempty"` // a span in which it did, and nothing else was wrong
+	Waits         []Wait        `json:",omitempty"`
+}
+
+// A Wait is how long a node's admin port or INFO took to show what was promised.
+type Wait struct {
+	Promise check
+	Node    string
+	Took    time.Duration
 }
 
 type recorder struct {

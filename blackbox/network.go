@@ -66,6 +66,16 @@ var geographies = map[string]geography{
 		jitter:  20,
 		mbit:    50,
 	},
+	// Just enough nodes that reports are gathered by region, so that each replacement of a voter crosses that line twice.
+	// One region has two voters, and one has none.
+	"twenty": {
+		regions: []string{"mad", "yyz", "icn", "dxb", "cpt"},
+		oneWay:  [][]int{{0, 45, 115, 55, 75}, {55, 0, 80, 105, 120}, {125, 90, 0, 60, 140}, {40, 95, 75, 0, 50}, {85, 110, 130, 65, 0}},
+		voters:  []int{0, 0, 1, 2, 3},
+		readers: []int{0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3, 4, 4, 4, 4},
+		offsets: []int{15, -25, 25, 0, -10},
+		promise: "50ms",
+	},
 }
 
 // A network carries the nodes' connections to each other. A cut holds bytes back, as TCP does, so that they arrive
@@ -74,6 +84,22 @@ type network struct {
 	mu      sync.Mutex
 	cut     map[[2]*node]bool // from, to
 	sockets map[net.Conn]bool
+	drip    [2]*node // a link that carries only 10 kB a second of large parcels; the first of those decides its start
+}
+
+func (n *network) setDrip(to *node) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.drip = [2]*node{nil, to}
+}
+
+func (n *network) drips(from, to *node) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.drip == [2]*node{nil, to} {
+		n.drip[0] = from
+	}
+	return n.drip == [2]*node{from, to}
 }
 
 func (n *network) setCut(from, to []*node) {
@@ -171,6 +197,10 @@ func (n *network) carry(in, out net.Conn, from, to *node, geo geography) {
 		time.Sleep(time.Until(p.due))
 		for n.isCut(from, to) {
 			time.Sleep(5 * time.Millisecond)
+		}
+		for large := len(p.bytes) > 16<<10; large && len(p.bytes) > 1000 && n.drips(from, to); p.bytes = p.bytes[1000:] {
+			_, _ = out.Write(p.bytes[:1000]) // the write below fails too
+			time.Sleep(100 * time.Millisecond)
 		}
 		if _, err := out.Write(p.bytes); err != nil {
 			in.Close()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -58,15 +57,12 @@ func (c *cluster) ghost() {
 	old.member = false // so that the operator does not ask it
 	old.process.doomed.Store(true)
 	c.fault.Stopped = append(c.fault.Stopped, old.Name)
-	// The order is refused until the others have a leader and hear each other, which takes no more than a lease or two.
-	settled := c.now() + 2*longestLease
-	err := c.operate("member", "remove", old.Name)
-	for err != nil && c.now() < settled {
-		log.Print(err)
-		time.Sleep(100 * time.Millisecond)
-		err = c.operate("member", "remove", old.Name)
+	if c.rng.IntN(2) == 0 { // the order must outlast some seconds without any leader
+		c.setCut(voters, voters)
+		time.Sleep(time.Second)
+		time.AfterFunc(3*time.Second, func() { c.split([]*node{old}) })
 	}
-	c.must(err)
+	c.must(c.operate("member", "remove", old.Name))
 	c.enlist(fresh)
 	c.kill(forgetful)
 	c.harm(forgetful, oldDisk)

@@ -129,6 +129,29 @@ func (c *client) readBack() {
 	}
 }
 
+// chase reads a key at one node after another while a write to it is in flight, and then at every node. A node whose
+// receipt was wrongly vouched for still has the old value when another has shown the new.
+func (c *client) chase() {
+	key, writer, done := c.key("cold", 300), c.helper(), make(chan struct{})
+	op := writeOf("SET", key, c.unique())
+	go func() {
+		defer close(done)
+		defer writer.hangUp()
+		writer.do(c.home, op)
+	}()
+	for inFlight := true; inFlight; {
+		select {
+		case <-done:
+			inFlight = false
+		case <-time.After(10 * time.Millisecond):
+			c.do(c.anyNode(), c.readOf(key))
+		}
+	}
+	for _, i := range c.rng.Perm(len(c.targets)) {
+		c.do(c.targets[i], c.readOf(key))
+	}
+}
+
 func (c *client) pipeline() {
 	key := c.stringKey()
 	ops := []*Op{c.readOf(key), writeOf("SET", key, c.unique()), c.readOf(key), writeOf("SET", key, c.unique(), "GET")}

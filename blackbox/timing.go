@@ -9,6 +9,9 @@ import (
 // longestLease is the protocol's 2 s, on a slow clock.
 const longestLease = 2100 * time.Millisecond
 
+// "At once" is taken as a lease, and a node gets as long again as its half second to show that it has no leader.
+var waitLimits = map[check]time.Duration{comesBack: 75 * time.Second, stepsIn: longestLease, leaderless: time.Second}
+
 // checkIsolation is no matter of speed: however starved a node is, it must not answer without a lease, or acknowledge
 // without a majority. A repeat under ONCE needs none.
 func (t *trial) checkIsolation() {
@@ -89,6 +92,12 @@ func (t *trial) measure() {
 		t.time(answersSoon, op.Return-op.Call, 4*time.Second, op)
 	}
 	for _, f := range t.Faults {
+		for _, w := range f.Waits {
+			t.time(w.Promise, w.Took, waitLimits[w.Promise], w.Node+" in the "+f.Name+" at "+f.Start.String())
+		}
+		if f.Noisy != "" {
+			t.checkSittingOut(f)
+		}
 		switch f.Name {
 		case "pause-leader":
 			t.measureResume(resumesSoon, f)
@@ -99,6 +108,17 @@ func (t *trial) measure() {
 		}
 	}
 	t.measureLocality()
+}
+
+// checkSittingOut demands that a noisy node sat out, and went on serving.
+func (t *trial) checkSittingOut(f Fault) {
+	t.expect(sitsOut, f.Out > 0, "%s, in the %s at %v", f.Noisy, f.Name, f.Start)
+	for _, op := range t.Ops {
+		oldConnection := op.failedWith(broken) && op.Call-op.Idle < f.Start
+		if op.Node == f.Noisy && op.Call > f.Out && op.Return < f.OutUntil && !oldConnection {
+			t.expect(servesOut, op.answered(), "%v", op)
+		}
+	}
 }
 
 // checkMove allows only the refusal that docs/commands.md gives a write that has waited 2.8 s for its turn.

@@ -42,12 +42,18 @@ const (
 	answersSoon  check = "a running node answers a write within 4 s"
 	staysOpen    check = "a running node keeps the connection, and answers"
 	expiresSoon  check = "without faults, a key ends within 1 s of its time"
+	sitsOut      check = "a node that keeps freezing sits out, if it has two neighbours"
+	servesOut    check = "it still answers reads and writes"
+	comesBack    check = "it is back within 75 s of its last freeze"
+	stepsIn      check = "it is back within a lease if its neighbours fail"
+	leaderless   check = "a node that hears no majority names no leader within 1 s"
 )
 
 var (
 	safetyChecks = []check{durable, waits, oneLog, logInTime, noPhantom, rightReply, fresh, linearizable, refuses, atMostOnce,
 		noEffect, inOrder, watched, remembered, notEarly, fullScan, steadyStream, freshStream, backedUp, imported, knownError, operable}
-	realTimeChecks = []check{resumesSoon, outlivesAny, smoothMove, readsLocally, answersSoon, staysOpen, expiresSoon}
+	realTimeChecks = []check{resumesSoon, outlivesAny, smoothMove, readsLocally, answersSoon, staysOpen, expiresSoon,
+		sitsOut, servesOut, comesBack, stepsIn, leaderless}
 )
 
 type verdict struct {
