@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -57,12 +58,17 @@ func (c *cluster) ghost() {
 	old.member = false // so that the operator does not ask it
 	old.process.doomed.Store(true)
 	c.fault.Stopped = append(c.fault.Stopped, old.Name)
+	var outage sync.WaitGroup
 	if c.rng.IntN(2) == 0 { // the order must outlast some seconds without any leader
-		c.setCut(voters, voters)
+		c.setCut(c.nodes, voters)
 		time.Sleep(time.Second)
-		time.AfterFunc(3*time.Second, func() { c.split([]*node{old}) })
+		outage.Go(func() {
+			time.Sleep(3 * time.Second)
+			c.split([]*node{old})
+		})
 	}
 	c.must(c.operate("member", "remove", old.Name))
+	outage.Wait()
 	c.enlist(fresh)
 	c.kill(forgetful)
 	c.harm(forgetful, oldDisk)
