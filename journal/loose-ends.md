@@ -12,6 +12,9 @@ trickled, or failed every transfer, kept it waiting for ever. So did one that se
 | Demand a fixed rate. | If the narrow link is the node's own, no transfer ever ends. It is a mutant now. |
 | **Demand 32 MiB in 30 s, and double the time at each change** (`replica/catchup.go`). | A slow link wastes less than the patience that it ends with. A source just above 1 MiB a second is kept, though another might be quicker. |
 
+A review found that this threw away any length of transfer for one lull of 30 s. A source now also earns a quarter of the time for which it has kept up.
+It also found that a node went back to its last source for its next snapshot, however far away.
+
 The replica judges and the host only counts bytes, so the simulator covers it. The host also says whose snapshot arrived. Before, the replica assumed that it was the peer that it had
 last named, which a moment's silence during the transfer could change.
 

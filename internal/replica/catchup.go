@@ -15,6 +15,10 @@ const (
 	sourcePatience = 30 * time.Second
 	mostDoublings  = 16
 
+	// A source also earns a second of patience for each so many in which it has kept up,
+	// so that a lull does not cost hours of a transfer.
+	patienceEarnedIn = 4
+
 	// The source of a snapshot may be silent for this long, since to give it up may cost
 	// another snapshot.
 	sequelPatience = 2 * time.Second
@@ -23,8 +27,10 @@ const (
 // catchUp is a node's way back when the leader has trimmed the log that it lacks: a
 // snapshot from some source, and then the log that the same peer has kept for it.
 type catchUp struct {
-	source wire.NodeID // of the host's latest transfer
-	sequel wire.NodeID // of the snapshot installed, until this node has caught up with it
+	source    wire.NodeID   // of the host's latest transfer
+	since     time.Duration // when this node turned to it
+	resumable bool          // that transfer may be unfinished
+	sequel    wire.NodeID   // of the snapshot installed, until this node has caught up with it
 
 	// What had come when the source last made progress.
 	fetched    int64
@@ -43,6 +49,10 @@ func (c *catchUp) failures(p *peer) (n int) {
 	return n
 }
 
+func (c *catchUp) patience() time.Duration {
+	return sourcePatience<<min(len(c.passedOver), mostDoublings) + (c.progressAt-c.since)/patienceEarnedIn
+}
+
 func (r *Replica) lacksSnapshot() bool {
 	return r.empty() || r.life.needsSnapshot > r.log.Received()
 }
@@ -53,15 +63,18 @@ func (r *Replica) watchSource() {
 	source, fetched := r.cfg.Fetched()
 	p, needed := r.byName[source], r.lacksSnapshot() || c.sequel != ""
 	waiting := needed && p != nil && r.awake < p.heard+sequelPatience
+	if !needed || source != c.source {
+		c.since = r.awake
+	}
 	if !waiting || source != c.source || fetched >= c.fetched+leastFetched || r.log.Received() != c.received {
 		c.source, c.fetched, c.received, c.progressAt = source, fetched, r.log.Received(), r.awake
 	}
 	if !needed && !r.isBehind() {
 		c.passedOver = nil
 	}
-	if r.awake > c.progressAt+sourcePatience<<min(len(c.passedOver), mostDoublings) {
+	if r.awake > c.progressAt+c.patience() {
 		r.cfg.Log.Warn("giving up on the source of a snapshot, which sends too little", "peer", source)
-		c.passedOver, c.sequel, c.progressAt = append(c.passedOver, source), "", r.awake
+		c.passedOver, c.sequel, c.since, c.progressAt = append(c.passedOver, source), "", r.awake, r.awake
 		r.out.HangUp = true
 	}
 }
@@ -83,11 +96,11 @@ func (r *Replica) findSnapshot() {
 	}
 	// A broken transfer can go on only from the same peer, even if another now seems nearer.
 	source := r.byName[c.source]
-	if source == nil || !fit(source) {
+	if !c.resumable || source == nil || !fit(source) {
 		source = r.nearest(fit)
 	}
 	if source != nil {
-		r.out.Snapshot = source.Node
+		r.out.Snapshot, c.resumable = source.Node, true
 	}
 }
 

@@ -64,6 +64,7 @@ func (r *Replica) Restore(c *wire.Checkpoint, install func() error) (bool, error
 	r.cfg.Log.Info("installed a snapshot", "slot", c.Slot)
 	r.log.Skip(c.Slot)
 	r.catchUp.sequel, _ = r.cfg.Fetched()
+	r.catchUp.resumable = false
 
 	overtaken := r.slots
 	r.startFrom(c)

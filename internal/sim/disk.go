@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -209,7 +210,7 @@ func (s *store) fetchSnapshot(from *Node) {
 	if s.fetching != nil || !reachable() || from.disk.checkpoint() == nil {
 		return
 	}
-	snapshot, end := from.disk.clone(), s.fetched+slowSnapshot
+	snapshot, end := from.disk.clone(), s.fetched+cmp.Or(from.SnapshotSize, slowSnapshot)
 	s.fetching, s.source = snapshot, from
 	p.node.logf("fetching snapshot %d from %s", snapshot.checkpointSlot(), from)
 	var proceed func()

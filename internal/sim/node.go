@@ -24,8 +24,9 @@ type Node struct {
 	DiskLags bool
 
 	// SnapshotRate, unless zero, is how many bytes a second it sends of a snapshot, which
-	// is then taken to have slowSnapshot bytes.
+	// is then taken to have SnapshotSize bytes, or else slowSnapshot.
 	SnapshotRate int
+	SnapshotSize int64
 
 	world         *World
 	index, region int

@@ -174,6 +174,45 @@ func TestASnapshotEndsThoughEverySourceIsSlow(t *testing.T) {
 	})
 }
 
+func TestALongTransferOutlastsALull(t *testing.T) {
+	const rate = 2 << 20
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		empty, nearest := emptyAVoter(w)
+		nearest.SnapshotRate, nearest.SnapshotSize = rate, 300*rate
+		w.Run(280 * time.Second)
+		nearest.SnapshotRate = 1
+		w.Run(time.Minute)
+		nearest.SnapshotRate = rate
+		w.Await("the voter has caught up", 30*time.Second, empty.Serving)
+		if source := empty.process.store.source; source != nearest {
+			w.Failf("no progress: %s began again with %s", empty, source)
+		}
+	})
+}
+
+func TestASecondSnapshotComesFromNearby(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{KeepEntries: 1}), func(w *World) {
+		empty, nearest := emptyAVoter(w)
+		nearest.Crash()
+		w.Await("the voter has caught up", 5*time.Second, empty.Serving)
+		nearest.Start()
+		w.Await("the reader is back", 5*time.Second, nearest.Serving)
+		feed := starve(empty)
+		load := w.StartLoad("k:", loadGap, []*Node{nearest})
+		w.Run(3 * time.Second)
+		load.Stop()
+		for _, n := range w.Others(empty) {
+			n.TrimLog()
+		}
+		feed()
+		before := w.probes["snapshot installed"]
+		w.Await("it installs another snapshot", 5*time.Second, func() bool { return w.probes["snapshot installed"] > before })
+		if source := empty.process.store.source; source != nearest {
+			w.Failf("the snapshot came from %s", source)
+		}
+	})
+}
+
 func TestASourceThatDoesNotSendTheLogIsPassedOver(t *testing.T) {
 	for name, fail := range map[string]func(empty, source *Node){
 		"withheld": func(empty, source *Node) { withhold(empty, sentBy(is[*wire.Append], source)) },

@@ -327,7 +327,7 @@ var table = []mutant{
 		{"replica.Replica.watchSource", `fetched >= c.fetched+leastFetched`, `fetched > c.fetched`},
 	}},
 	{"mended/every_source_is_slow", "sim.TestASnapshotEndsThoughEverySourceIsSlow", noProgress, []patch{
-		{"replica.Replica.watchSource", `len(c.passedOver)`, `0`},
+		{"replica.catchUp.patience", `len(c.passedOver)`, `0`},
 	}},
 	{"mended/source_that_trims", "sim.TestASourceThatDoesNotSendTheLogIsPassedOver", noProgress, []patch{
 		{"replica.Replica.onTrimmed", `append(c.passedOver, from.Node)`, `nil`},
