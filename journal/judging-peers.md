@@ -84,6 +84,10 @@ Real processes, one run each of two minutes: nine nodes in `use`, `usw` and `euw
 | after | 140 / 216 / 199 | 13 | 0.35% | 1 |
 
 Fifteen nodes on those five cores were all late, unevenly, and one sat out for 56 s by bad luck. The rule was then four times what most nodes had lost; it now asks for a bad record on top of that.
+Run again since, overloaded for four minutes (`PING` p99 105 ms), none sat out.
+
+The rule first assumed that the voters' beats come evenly spread. In an idle cluster with two of five voters down, the rest fell into step and a healthy reader sat out, in 9 of 16 runs of two minutes.
+The lull that is excused now grows as fewer peers are heard.
 
 Not mended: two noisy nodes in a region of three, a noisy node that is alone in its region, and one that falls behind without ever going deaf for 30 ms. It has not been run at full load.
 

@@ -20,8 +20,7 @@ const (
 )
 
 // noteHearing keeps this node's record. It goes by the gaps in which no message at all
-// came, since a host can stop a node's network as well as its processor. Each voter speaks
-// at least once a beat.
+// came, since a host can stop a node's network as well as its processor.
 func (r *Replica) noteHearing() {
 	l := &r.life
 	gap := r.now.Mono - l.heardAt
@@ -29,9 +28,21 @@ func (r *Replica) noteHearing() {
 	if gap <= harmlessFreeze || !l.joined || r.overloaded() {
 		return
 	}
-	if lost := gap - harmlessFreeze - beat/time.Duration(len(r.chosen.view.Voters)); lost > 0 {
+	if lost := gap - harmlessFreeze - r.usualLull(); lost > 0 {
 		l.record.Froze(r.now.Mono, lost)
 	}
+}
+
+// usualLull is how long a quiet cluster may say nothing to this node. Each peer speaks once a
+// beat, but not in turns: a few of them can stay in step for minutes.
+func (r *Replica) usualLull() time.Duration {
+	speakers := 0
+	for _, p := range r.peers {
+		if !p.silent && p.circle != remote {
+			speakers++
+		}
+	}
+	return max(2*beat/time.Duration(max(speakers, 2)), tick)
 }
 
 // shouldSitOut reports whether this node keeps freezing, and its region would do better

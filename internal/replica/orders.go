@@ -37,7 +37,7 @@ func (r *Replica) Promote(node wire.NodeID, done Done) {
 		case members[i].Voter:
 			return nil, fmt.Errorf("%s is already a voter", node)
 		case p.silent || !p.is(wire.Witness|wire.Leased):
-			return nil, fmt.Errorf("%w: %s has not caught up yet", ErrTryAgain, node)
+			return nil, fmt.Errorf("%w: %s has not caught up yet, or holds no lease", ErrTryAgain, node)
 		}
 		members[i].Voter = true
 		return members, nil

@@ -165,7 +165,7 @@ func (r *Replica) MoveLeader(to wire.NodeID) error {
 	case p == nil || !p.member.Voter:
 		return fmt.Errorf("%s is not a voter", to)
 	case !r.fitToLead(p):
-		return fmt.Errorf("%w: %s is silent, behind or restarting", ErrTryAgain, to)
+		return fmt.Errorf("%w: %s is silent, behind, restarting or sitting out", ErrTryAgain, to)
 	default:
 		r.handOver(p)
 	}

@@ -213,6 +213,40 @@ func TestNobodySitsOutInVain(t *testing.T) {
 	}
 }
 
+// With no writes, a reader hears each peer about once a beat, and the few that are left may speak together.
+func TestAQuietClusterIsNotTakenForAFreeze(t *testing.T) {
+	t.Parallel()
+	playAll(t, 1, 4, func(seed uint64, trace io.Writer) Result {
+		return Play(Options{Seed: seed, Voters: 5, Readers: 1, RoundTrip: 45 * ms, Trace: trace}, func(w *World) {
+			w.AwaitLeader()
+			w.Node("c-1").Crash()
+			w.Node("d-1").Crash()
+			if reader := w.Node("a-2"); w.Until(2*time.Minute, reader.sitsOut) {
+				w.Failf("%s sat out", reader)
+			}
+		})
+	})
+}
+
+// A second failure must not cost more than a first, even if the backup is the one that sits out.
+func TestLeaderPausesWhileItsBackupSitsOut(t *testing.T) {
+	playLong(t, effort(1, 1, 4), func(c *trial) {
+		backup := c.Node(c.leader.Status().Backups[0])
+		backup.Stutter(220*ms, 2500*ms)
+		c.Run(13 * time.Second)
+		backup.Steady()
+		c.Run(3 * time.Second)
+		c.mark()
+		if !backup.sitsOut() {
+			c.Failf("%s does not sit out", backup)
+		}
+		c.leader.Pause()
+		c.Run(2 * time.Second)
+		c.atMost("write stall", c.finish(c.Others(c.leader)).Stall, 750*ms)
+		c.replace(backup)
+	})
+}
+
 func TestNodeThatSitsOutComesBack(t *testing.T) {
 	playLong(t, effort(1, 1, 4), func(c *trial) {
 		noisy := c.anotherVoter()
