@@ -27,6 +27,9 @@ const (
 	// with any others of the last few seconds.
 	leastRelapse  = 30 * time.Millisecond
 	relapseMemory = 5 * time.Second
+
+	// And a slight relapse earns only a short rest: this many times its length.
+	restFactor = longestUnsteady / heaviestFreeze
 )
 
 // Record is a node's long memory of the time that it has lost to freezes.
@@ -53,7 +56,7 @@ func (r *Record) Froze(now, length time.Duration) {
 	r.at, r.lost, r.lately = now, before+length, fade(r.lately, elapsed, relapseMemory)+length
 	r.age = time.Duration(float64(r.age+elapsed) * float64(before) / float64(r.lost))
 	if r.lost > BadRecord && r.lately > leastRelapse {
-		r.steadyAt = max(r.steadyAt, now+min(2*r.age, longestUnsteady))
+		r.steadyAt = max(r.steadyAt, now+min(2*r.age, restFactor*r.lately, longestUnsteady))
 	}
 }
 

@@ -40,6 +40,17 @@ func TestHowLongANodeIsUnsteady(t *testing.T) {
 	}
 }
 
+// On a busy machine, they would keep a node out for minutes after a drill.
+func TestHiccupsDoNotProlongARest(t *testing.T) {
+	var r Record
+	for _, drill := range []time.Duration{0, 30 * time.Second} {
+		freeze(&r, 300*ms, time.Second, drill, drill+5*time.Second)
+	}
+	if got := freeze(&r, 40*ms, 20*time.Second, 40*time.Second, 101*time.Second); got > 16*time.Second {
+		t.Errorf("unsteady for %v after the last hiccup", got)
+	}
+}
+
 func TestASecondSpellCostsMoreAndAHiccupNothing(t *testing.T) {
 	var r Record
 	spell := func(at time.Duration) time.Duration { return freeze(&r, 100*ms, 300*ms, at, at+5*time.Second) }
