@@ -43,7 +43,11 @@ func TestPacer(t *testing.T) {
 					t.Fatalf("%+v: round %d after a quiet spell waits %v", c, i, delay)
 				}
 			}
-			if run(); run() != 1000*c.interval || p.syncSpacing() != c.syncs {
+			// A loop that turns busy begins at the longer interval.
+			if took := run(); took < 1000*c.interval || took > 1000*c.interval && !p.isBusy(now) {
+				t.Fatalf("%+v: the first 1000 rounds after those took %v", c, took)
+			}
+			if run() != 1000*c.interval || p.syncSpacing() != c.syncs {
 				t.Fatalf("%+v: 1000 rounds took %v, with syncs %v apart", c, run(), p.syncSpacing())
 			}
 			now += roundBurst * c.interval

@@ -229,8 +229,18 @@ func TestRefusals(t *testing.T) {
 
 // Guests and the lane's goroutine take turns, at any point in a frame.
 func TestMessagesKeepTheirOrderHoweverTheyAreCut(t *testing.T) {
+	t.Run("polled", func(t *testing.T) { sendInPieces(t, start(t, "b", book{}, nil)) })
+	t.Run("plain, as on other systems", func(t *testing.T) {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		sendInPieces(t, startOn(t, l, "b", book{}, nil))
+	})
+}
+
+func sendInPieces(t *testing.T, b *testNode) {
 	const count = 300
-	b := start(t, "b", book{}, nil)
 	conn, err := net.Dial("tcp", b.address())
 	if err != nil {
 		t.Fatal(err)
@@ -269,6 +279,9 @@ func TestEveryFlippedBitIsCaught(t *testing.T) {
 		if _, err := (&frames{r: bytes.NewReader(bad)}).next(math.MaxInt); err == nil {
 			t.Fatalf("bit %d went unnoticed", bit)
 		}
+		if _, err := readFrame(bytes.NewReader(bad), maxHandshake); err == nil {
+			t.Fatalf("bit %d went unnoticed in a handshake", bit)
+		}
 	}
 }
 
@@ -284,9 +297,11 @@ func (w *widest) Read(b []byte) (int, error) {
 }
 
 func TestFalseLengthCostsLittle(t *testing.T) {
-	r := &widest{Reader: strings.NewReader("\x07\xff\xff\xffcrc!some bytes")}
-	if _, err := (&frames{r: r}).next(math.MaxInt); err == nil || r.size > 2*readStep {
-		t.Fatalf("allocated %d bytes; error: %v", r.size, err)
+	for _, sent := range []int{10, 2 * readStep} { // the second makes the buffer grow
+		r := &widest{Reader: strings.NewReader("\x07\xff\xff\xffcrc!" + strings.Repeat("x", sent))}
+		if _, err := (&frames{r: r}).next(math.MaxInt); err == nil || r.size > 2*max(sent, readStep) {
+			t.Fatalf("allocated %d bytes for %d; error: %v", r.size, sent, err)
+		}
 	}
 }
 
