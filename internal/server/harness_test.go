@@ -156,7 +156,12 @@ func (n *node) Now() wire.Time {
 func (n *node) Submit(command []byte, done replica.Done) { n.receive(call{command, done, false}) }
 func (n *node) Read(command []byte, done replica.Done)   { n.receive(call{command, done, true}) }
 
-func (n *node) WaitSaved(context.Context, wire.Slot) error { return nil }
+// WaitSaved waits for carryOut, which tells of an entry before it has saved it.
+func (n *node) WaitSaved(context.Context, wire.Slot) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return nil
+}
 
 func (n *node) Status() *replica.Status {
 	return &replica.Status{Leader: "euw-1", Backups: []wire.NodeID{"usw-1", "sae-1"}, Undated: n.undated.Load()}
