@@ -63,6 +63,7 @@ minutes (`health.Record`), and **sits out** if that is bad, far worse than most 
 - **It stays out for as long as the trouble had lasted**, so one bad spell of 5 s costs 5 s. Pauses of over 1.5 s do not count, or a drill would set it off.
 - **At most 75 s.** With six minutes (177ca0f) the table differs in one cell, 278 for 283: the record is still bad on its return, so the next freeze sends it out again. A mended node should not stay unready that long.
 - **A slight relapse earns a short rest**, 375 times its length. Before, any hiccup of a busy machine began the 75 s anew: after two drills of `--fault stutter` a node was out for 97 s, and `perch bench` and `perch verify` wait two minutes.
+  Even so, a node that was back went out again for one hiccup of 63 ms, in a trial of another node. A relapse now takes 100 ms, not 30. The table below moved by 1 ms at most where it was run again (a voter, and three nodes); short freezes that take under about 2% of the time now go unmended.
 - **The Go client did not notice.** It asked about a lease only when a command was overdue, and a forwarded read is prompt. It now asks now and then, if the node has neighbours.
 
 `TestExperimentNoise`: 15 nodes on `kestrel`, five minutes from the first freeze, one run each. Write p99 in ms at the worst of the other nodes, before → after.

@@ -25,7 +25,7 @@ const (
 
 	// Every machine has a hiccup now and then. It is no relapse unless it is this long,
 	// with any others of the last few seconds.
-	leastRelapse  = 30 * time.Millisecond
+	leastRelapse  = 100 * time.Millisecond
 	relapseMemory = 5 * time.Second
 
 	// And a slight relapse earns only a short rest: this many times its length.

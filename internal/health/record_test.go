@@ -49,6 +49,9 @@ func TestHiccupsDoNotProlongARest(t *testing.T) {
 	if got := freeze(&r, 40*ms, 20*time.Second, 40*time.Second, 101*time.Second); got > 16*time.Second {
 		t.Errorf("unsteady for %v after the last hiccup", got)
 	}
+	if got := freeze(&r, 70*ms, time.Hour, 2*time.Minute, time.Hour); got != 0 {
+		t.Errorf("once it is back, a hiccup makes it unsteady for %v", got)
+	}
 }
 
 func TestASecondSpellCostsMoreAndAHiccupNothing(t *testing.T) {
