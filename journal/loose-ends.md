@@ -22,6 +22,7 @@ last named, which a moment's silence during the transfer could change.
 The log is synced before the first checkpoint. The store took a second batch of log without a checkpoint for damage, and two crashes between the two syncs leave just that.
 One crash also left entries in the log of an empty node, which might next found another cluster. Now each batch notes whether the checkpoint was there, and an empty node drops its entries.
 Syncing the checkpoint first would leave a founder whose disk does not count (R14), and a cluster of one could then never start.
+At first only saves left the note, so a batch that dropped entries cleared it until the next save. It now belongs to the log, and every batch leaves it.
 
 ## Writes behind a slot that is held up
 An origin counted its writes until they were released, but they stay in memory until they are settled. R10 ends such a wait in a second or two, so we could show growth without

@@ -107,7 +107,7 @@ func (p past) checkEachCut(t *testing.T, f folder, path string) {
 }
 
 // copyWith copies the folder to a new disk, with other content in one file if it is named.
-func (f folder) copyWith(t *testing.T, path string, content []byte) vfs.FS {
+func (f folder) copyWith(t testing.TB, path string, content []byte) vfs.FS {
 	disk := vfs.NewMem()
 	_, err := vfs.Clone(f.fs, disk, testDir, testDir)
 	must(t, err)
@@ -122,7 +122,20 @@ func TestAStateThatLostAllItsWritesIsNotAnEmptyOne(t *testing.T) {
 	d := start(t, testOptions(vfs.NewMem()))
 	d.queued.Vote = &wire.Vote{Whole: true}
 	d.fill(200, 40)
-	f := d.folder
+	d.expectLossOfStateToShow()
+}
+
+// A start forgets the entries up to the checkpoint if the log has lost its end.
+func TestALogThatForgetsEntriesRemembersTheFounding(t *testing.T) {
+	d := start(t, testOptions(vfs.NewMem()))
+	d.queued.Vote = &wire.Vote{Whole: true}
+	d.fill(200, 40)
+	must(t, d.log.forget(d.slot))
+	d.expectLossOfStateToShow()
+}
+
+func (d *driver) expectLossOfStateToShow() {
+	t, f := d.t, d.folder
 	d.stop()
 	s, err := Open(testDir, testOptions(f.copyWith(t, f.files(t, stateName(0), ".log")[0], nil)))
 	if err == nil {

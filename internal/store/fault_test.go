@@ -144,7 +144,7 @@ func closedFolder(t *testing.T) (folder, map[string]string) {
 }
 
 // files returns the paths of a database's files with a given part in their name.
-func (f folder) files(t *testing.T, database, part string) (paths []string) {
+func (f folder) files(t testing.TB, database, part string) (paths []string) {
 	names, err := f.fs.List(f.path(database))
 	must(t, err)
 	for _, name := range names {

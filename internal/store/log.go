@@ -23,7 +23,7 @@ const (
 	// runBytes is about the most that a run holds, and so what reading one entry costs.
 	runBytes = 32 << 10
 
-	// founded notes that the state's first checkpoint was synced before a save.
+	// founded notes that the state's first checkpoint was synced before a batch.
 	founded = 1
 )
 
@@ -52,7 +52,8 @@ func slotIn(key []byte) (slot wire.Slot, isEntry bool) {
 // consecutive entries. No two runs share a slot. A run is under its last slot, so that
 // a seek finds the one with a given slot, and trimming never takes one that is needed.
 type logDB struct {
-	chain // whose note is founded, or else zero
+	chain
+	note uint64 // that every batch leaves: zero, and then founded for good
 
 	highest wire.Slot    // no run ends beyond this
 	run     []wire.Entry // save's buffers
@@ -80,8 +81,12 @@ func (l *logDB) generation() (uint64, error) {
 	return readRecord(l.db, generationKey, func(b []byte) (uint64, error) { return strconv.ParseUint(string(b), 10, 64) })
 }
 
-func (l *logDB) save(saves []*replica.Save, note uint64) error {
-	return l.commit(pebble.Sync, note, func(batch *pebble.Batch) (err error) {
+func (l *logDB) write(fill func(*pebble.Batch) error) error {
+	return l.commit(pebble.Sync, l.note, fill)
+}
+
+func (l *logDB) save(saves []*replica.Save) error {
+	return l.write(func(batch *pebble.Batch) (err error) {
 		size := 0
 		for _, save := range saves {
 			if save.Vote != nil {
@@ -152,14 +157,14 @@ func (l *logDB) drop(batch *pebble.Batch, through wire.Slot) error {
 
 // adopt makes a staged snapshot the state.
 func (l *logDB) adopt(generation uint64, slot wire.Slot) error {
-	return l.commit(pebble.Sync, 0, func(batch *pebble.Batch) error {
+	return l.write(func(batch *pebble.Batch) error {
 		return errors.Join(batch.Set(generationKey, strconv.AppendUint(nil, generation, 10), nil), l.drop(batch, slot))
 	})
 }
 
 // forget drops the entries through a slot.
 func (l *logDB) forget(through wire.Slot) error {
-	return l.commit(pebble.Sync, 0, func(batch *pebble.Batch) error { return l.drop(batch, through) })
+	return l.write(func(batch *pebble.Batch) error { return l.drop(batch, through) })
 }
 
 // scanRuns visits the runs that end at or after a slot, until visit returns false.

@@ -206,7 +206,9 @@ func (s *Store) checkChains(state *stateDB) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", logName, err)
 	}
-	if note == founded && s.boot.Checkpoint == nil {
+	if s.boot.Checkpoint != nil {
+		s.log.note = founded
+	} else if note == founded {
 		return errors.New("the state has lost its first checkpoint")
 	}
 	logBatches, err := state.load()
@@ -232,11 +234,10 @@ func (s *Store) Boot() replica.Boot {
 // SaveLog saves the votes and entries of saves, in order and with one sync for all.
 // Only one goroutine may call it. After an error the node must stop.
 func (s *Store) SaveLog(saves []*replica.Save) error {
-	var note uint64
 	if s.view.Load().state.saved.Load() != nil {
-		note = founded
+		s.log.note = founded
 	}
-	if err := s.log.save(saves, note); err != nil {
+	if err := s.log.save(saves); err != nil {
 		return fmt.Errorf("save the log in %s: %w", s.folder.dir, err)
 	}
 	return nil
