@@ -83,7 +83,8 @@ func (s *Survey) Unreachable() error {
 	if slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return n.Error == "" }) {
 		return nil
 	}
-	return fmt.Errorf("no node of %s answers (%s: %s): start them with perch serve, or check the cluster file", s.Cluster, s.Nodes[0].Name, s.Nodes[0].Error)
+	// The nodes may be running and well: a wrong password or certificate ends up here too.
+	return fmt.Errorf("no node of %s gave its status; %s: %s", s.Cluster, s.Nodes[0].Name, s.Nodes[0].Error)
 }
 
 // Formed returns an error unless some node could describe the cluster.
@@ -105,9 +106,12 @@ func (n NodeStatus) trouble() string {
 // Print writes the survey for a person.
 func (s *Survey) Print(w io.Writer) error {
 	headline := "leader " + s.Leader
-	if s.foremost == nil {
+	switch {
+	case s.Unreachable() != nil:
+		headline = "no node gave its status"
+	case s.foremost == nil:
 		headline = "no node that answers has data"
-	} else if s.Leader == "" {
+	case s.Leader == "":
 		headline = "no leader that a majority follows"
 	}
 	rows := [][]string{{"Cluster " + s.Cluster + ": " + headline}, nil, {"NODE", "REGION", "ROLE", "LEASE", "RELEASED", "LAG", "TO LEADER", "STATE"}}
@@ -139,12 +143,11 @@ func (s *Survey) row(n NodeStatus) []string {
 		notes = append(notes, "its clock is outside max_clock_offset")
 	}
 	for _, p := range s.node(s.Leader).Peers {
-		if p.Name != n.Name {
+		// A node that the leader does not hear is on probation too, but is not slow.
+		if p.Name != n.Name || (p.Silent && p.Via == "") {
 			continue
 		}
-		if !p.Silent || p.Via != "" {
-			lag, roundTrip = fmt.Sprintf("%.0f ms", p.LagMS), fmt.Sprintf("%.0f ms", p.RoundTripMS)
-		}
+		lag, roundTrip = fmt.Sprintf("%.0f ms", p.LagMS), fmt.Sprintf("%.0f ms", p.RoundTripMS)
 		if p.Via != "" {
 			notes = append(notes, "the leader reaches it through "+p.Via)
 		}
