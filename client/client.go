@@ -150,7 +150,11 @@ func (c *Client) connect(ctx context.Context) error {
 	}
 	c.adoptNearestRegion()
 	if c.pick(false, nil) == nil {
-		return errors.Join(append([]error{fmt.Errorf("%w in region %q", ErrUnavailable, c.region)}, failures...)...)
+		unavailable := ErrUnavailable
+		if c.region != "" {
+			unavailable = fmt.Errorf("%w in region %q", ErrUnavailable, c.region)
+		}
+		return errors.Join(append([]error{unavailable}, failures...)...)
 	}
 	return nil
 }

@@ -72,7 +72,7 @@ func runImport(cmd *cobra.Command, input *os.File, im *bulk.Import) error {
 	loaded, skipped, err := im.Run(cmd.Context())
 	bar.Finish()
 	if err != nil && loaded+skipped > 0 {
-		return fmt.Errorf("the import stopped after %d lines, and can be run again: %w", loaded+skipped, err)
+		return fmt.Errorf("the import stopped after line %d, and can be run again: %w", loaded+skipped, err)
 	}
 	if skipped > 0 {
 		cmd.PrintErrf("an earlier run had imported the first %d lines\n", skipped)

@@ -7,6 +7,8 @@ import (
 )
 
 func newLeaderCommand() *cobra.Command {
-	return group("leader", "Choose the node that orders writes",
-		nodeCommand("move", "Hand the leadership to a voter, without disturbing writes", (*admin.Client).MoveLeader, "%s is the leader."))
+	move := nodeCommand("move", "Hand the leadership to a voter, without disturbing writes", (*admin.Client).MoveLeader, "%s is the leader.")
+	move.Long = `Hand the leadership to a voter, without disturbing writes. This does not pin it
+there: if writes would be clearly quicker under another voter, it soon moves on.`
+	return group("leader", "Choose the node that orders writes", move)
 }

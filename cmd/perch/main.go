@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -19,7 +20,7 @@ func main() {
 	// The first signal asks for an orderly stop; a second one ends the process.
 	context.AfterFunc(ctx, stop)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "perch:", err)
+		fmt.Fprintln(os.Stderr, "perch:", strings.TrimPrefix(err.Error(), "perch: ")) // The client's errors begin so too.
 		os.Exit(1)
 	}
 }
