@@ -38,6 +38,22 @@ as written. The machine was shared and busy (nine cores of 32, at a load of 35 t
 | the model's command in `spec/README.md` | It shows the flaw's trail. Git now ignores the files that it leaves. |
 | the four fuzzers, for 3 s each; `TestSeeds` with 50 seeds | They pass. |
 
+## A second time, before the release
+
+The same again at 194cfde, on four cores: the README, and the guides to operations, security, import, the roster and hot keys. `perch dev` was ready after 51 s.
+No answer was wrong, and every procedure worked as written, except as below. The `useradd` and `install` lines, `promtool` and `.ci/run` were not repeated.
+
+| what a newcomer met | what we did |
+|---|---|
+| **`go test ./...` passed, but took 510 s**, from empty caches and beside the commands above. `internal/sim` took 369 s of the 600 that Go allows a package, and 390 s with two cores to itself. | The README gives the time, and what to add on two cores, where `-short` takes 359 s with the libraries built. We cut no trials. A profile shows the time spread over many tests and functions. |
+| With a wrong password or `ca.crt`, `perch status` said "no node that answers has data" of a healthy cluster, and advised starting its nodes. | It says "no node gave its status", and why. |
+| After the three steps that replace the authority, `perch certs` failed: "private key does not match public key". | The guide had left the old `ca.key` in place. It has a last step now. |
+| `perch status` showed a removed, stopped node as "on probation for being slow". | It says that only of a node that the leader hears. |
+| Ten seconds after `perch leader move euw-1`, the leader was back in `use`. | That is the placement at work. The command's help and the roster's guide say so. |
+| With no cluster running, `perch bench --config` said `perch: perch: no node can be reached in region ""`. | Mended. |
+
+While the tests had the same four cores, two imports of 100,000 keys made the nodes of `perch dev` lose and regain their leases again and again. On idle cores one cost no lease.
+
 ## The systemd unit
 
 **It has never run under systemd**, which this machine does not boot with. `systemd-analyze verify` of systemd 252 finds nothing wrong, and `systemctl enable` makes its link.
