@@ -99,6 +99,25 @@ Writing the chunks one by one sustained 22,700, 24,500 and 24,700 a second, and 
 Writes of 256 KiB once reached 514 MiB. Go's heap was within its limit when we looked, but `malloc` held 70 MiB in ten arenas for
 Pebble's 41. A small node now sets aside a quarter of its memory for such waste, and not a fifth.
 
+## What malloc kept
+With a full table and values of up to 1 MB, a node exceeded `--memory 2400MiB`, by 274 MiB when starved of CPU. Writes alone did not reproduce it: it takes reads that miss the table.
+Go and the table were within their shares, but `malloc` held 593 MiB for a cache of 231. glibc raises the size from which it maps a block by itself, and then
+keeps freed blocks in each thread's arena. A node now fixes that size at 128 KiB (`node/malloc_cgo.go`), and a heap of 1 GiB or more has its limit 128 MiB below its share.
+The store's share is unchanged, and so is the sizing rule.
+
+One node on a busy machine, overloaded with writes of random sizes and read meanwhile, for 30 to 90 s. Peak MiB:
+
+| `--memory` | values up to | before | one arena | the fixed size | and the lower limit |
+|---|---|---|---|---|---|
+| 2400MiB | 1 MB | 2,328, 2,387, **2,436, 2,505** | 2,266 | 2,213 | 2,066 to 2,100 in five runs; starved, 2,095 |
+| 2400MiB | 2 KB | 2,224 | | | 1,925 |
+| 512MiB | 1 MB | 476 | | 437; starved, **503** | |
+| 512MiB | 2 KB | | | 390 | |
+
+One arena would also put every read of the disk behind one lock. The price is a fresh mapping for each large block. Side by side with the old code, small writes ran at 98, 101 and 106%.
+Large writes ran at 87, 89 and 104%, and large reads at 74, 80 and 106%. Starved at 512MiB, Go took 275 MiB with a limit of 222, so little slack is left there.
+No test guards this, as it takes gigabytes and most of a minute to show.
+
 ## Shedding large reads
 Queueing delay alone, as in CoDel, cannot be the sign: a pipeline has a long queue on purpose. Growth can (`server/lag.go`). Our first rule,
 three rises in a row, failed its own test, since the filling of a deep window and two wavers made three. So arrivals must

@@ -19,6 +19,10 @@ const MinMemory = 128 << 20
 // rounding might take it past its bound.
 const hugeHeap = 1 << 30
 
+// hugeSlack is left between such a heap's limit and its share. Go counts neither that
+// rounding nor what is faulted ahead, and goes past the limit when it is short of CPU.
+const hugeSlack = 128 << 20
+
 // The heap grows by this many percent between collections. So small a heap would
 // otherwise be collected many times a second. For the least, see discountTokens.
 const usualGrowth, leastGrowth = 400, 50
@@ -46,11 +50,14 @@ func shareMemory(total int64) memory {
 	}
 	heap := total/10 + min(total/3, 1<<30)
 	total -= min(total/4, 256<<20) // the executable, compactions, and what allocators waste
+	returnLargeBlocks()
+	limit := heap
 	var block heapBlock
 	if heap >= hugeHeap {
 		block = reserveHeap(min(heap-heap/8, machineMemory()/4)) // the runtime has other needs too
+		limit -= hugeSlack
 	}
-	debug.SetMemoryLimit(heap)
+	debug.SetMemoryLimit(limit)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(usualGrowth)
 	}

@@ -1,0 +1,19 @@
+//go:build linux && cgo
+
+package node
+
+// #include <malloc.h>
+//
+// static void map_from(int size) {
+// #ifdef __GLIBC__
+// 	mallopt(M_MMAP_THRESHOLD, size);
+// #endif
+// }
+import "C"
+
+// returnLargeBlocks has malloc give large blocks back to the system when they are freed.
+//
+// Pebble's cache and write buffers come from malloc. glibc starts with this same threshold,
+// but unless it is set, raises it to the largest block freed so far. Large values then stay
+// behind in the arena of every thread that has read some, and the cache takes twice its size or more.
+func returnLargeBlocks() { C.map_from(128 << 10) }
