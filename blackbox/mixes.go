@@ -22,7 +22,8 @@ var mixes = map[string]mix{
 	// Enough is written that logs are trimmed and files compacted, and laggards need snapshots.
 	"bulky": {roles: slices.Concat(commonRoles, lastingRoles), writeEvery: 4, large: true, varied: true},
 	// Most reads follow a write from node to node. The other roles are rarer, so that a large cluster fits one machine.
-	"chases": {roles: append(slowed(8, slices.Concat(commonRoles, lastingRoles)), role{(*client).chase, 200 * time.Millisecond}), writeEvery: 20, varied: true},
+	// The open loop must still write many times a second, or the time to resume would be the wait for its next write.
+	"chases": {roles: append(slowed(8, slices.Concat(commonRoles, lastingRoles)), role{(*client).chase, 200 * time.Millisecond}), writeEvery: 2, varied: true},
 	// FLUSHALL deletes everyone's keys, so this needs a cluster of its own.
 	"flushes": {roles: append(slices.Clone(commonRoles), role{(*client).flush, 20 * time.Second}), writeEvery: 3, varied: true},
 }
