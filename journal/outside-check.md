@@ -9,6 +9,7 @@ go build ./cmd/perch && cd blackbox && go test .                    # each check
 go run . -perch ../perch -geography pairs -mix reads -seed 54       # every fault once: about 8 minutes
 go run . -perch ../perch -geography thin -mix bulky -rate 150 -seed 55
 go run . -perch ../perch -geography seven -mix flushes -rate 150 -seed 57
+go run . -perch ../perch -geography twenty -mix chases -rate 25     # 12 minutes, on 9 cores
 go run . -cluster /path/cluster.toml -duration 4m                   # a running cluster, which someone else breaks
 ```
 
@@ -29,6 +30,7 @@ Step clocks only on a cluster without `max_clock_offset`, and give a `-skew` of 
 | `five` | 5, 1 | a ring with short sides and long chords, 24 to 225 ms | ±25 ms, under a bound of 50 ms |
 | `pairs` | 5, 2 | 125 to 255 ms; two regions have two voters each, and one has only readers | ±25 ms, under a bound of 50 ms |
 | `seven` | 7, 1 | a majority in one metropolis, and three outposts | no bound; two are 3 s out |
+| `twenty` | 5, 15 | 95 to 270 ms; five regions of four nodes, one with two voters and one with none. Each replacement crosses the line at which reports are gathered. | ±25 ms, under a bound of 50 ms |
 
 The two directions of a link differ, and clocks run 1% fast or slow. Each node has up to 14 clients: tagged commands in an open loop,
 which queue up during a pause; plain reads; compare-and-set, read back elsewhere; untagged pipelines with transactions; `ONCE` raced at two nodes,
@@ -40,13 +42,15 @@ Keys that are written all the time would hide a hole in a disk, so clients also 
 | `reads` | One command in 12 of the open loop writes. Keys are hot, cold or read in one region. |
 | `bulky` | One in 4, with values of up to 1 MB whose every byte is compared. Wide `MSET`s, `RENAME` across ranges, eight more commands, and RESP3. |
 | `flushes` | One in 3, with those commands, and a `FLUSHALL` every few seconds. |
+| `chases` | One in 2. Most reads follow a write from node to node while it is in flight, and then ask every node. The other clients are eight times rarer. |
 
 | faults | |
 |---|---|
 | processes | Pauses of the leader, a member, a region or a majority; stutter; SIGKILL of a minority, a region or all; SIGTERM; a restart with the clock an hour out; overload. |
 | network | Cuts both ways and each way; waking up cut off; random one-way links. |
+| a region | 20 s of short freezes of one node; the same, and then its neighbours are killed, frozen or cut off; changing one-way cuts in and around a region, with restarts. |
 | a stopped node's disk | Empty or old; any file cut, zeroed to its end, flipped, lost or old; old files laid over new; a subfolder lost or old. The old copy may hold entries that were never chosen. These hit a minority with its readers; or one voter of the bare majority that has the latest writes, while the others are cut off, also in a restart of all. |
-| a running node's disk | Flipped bits, while others need snapshots; failing writes; kills and broken connections during a snapshot. |
+| a running node's disk | Flipped bits, while others need snapshots; failing writes; kills and broken connections during a snapshot; a source that only trickles. |
 | the operator | `recover`; replacing a voter, also one that is cut off and then joined by an old disk; `promote`; leader moves; pins and budgets; backups; imports. |
 | a storm | Many at once. |
 
@@ -54,7 +58,7 @@ Keys that are written all the time would hide a hole in a disk, so clients also 
 the write that it saw and the next, and each pipeline adds its order. The history is linearizable if all of that can be laid out within the calls' real times.
 That takes linear time and covers all keys together, which a search key by key does not. Where a value repeats, the read gets the benefit of the doubt.
 
-**It can fail.** `go test` doctors a right history in 50 ways, at least one for each of the 29 checks. It also failed on real processes whenever an assumption was broken:
+**It can fail.** `go test` doctors a right history in 55 ways, at least one for each of the 34 checks. It also failed on real processes whenever an assumption was broken:
 
 | | found |
 |---|---|
@@ -76,11 +80,16 @@ That takes linear time and covers all keys together, which a search key by key d
 | A node with an empty, old or damaged disk catches up before it votes or answers; the cluster waits and says why | guarantees | Record: with those who missed the writes it would be a majority, and nothing is acknowledged or read; `/readyz` gives a reason |
 | Damage is repaired under the same `serve` line, and does not spread; a scrub follows each start; a snapshot survives breaks and crashes | guarantees | Record: 1 to 3, and every node is ready again |
 | A node whose writes fail exits with status 1, and loses nothing | guarantees | Record, with a limit on file size |
+| All of this from 20 nodes on, where a speaker passes on its readers' receipts | protocol | Record, in `twenty` |
+| A node that keeps freezing sits out and says so, still serves, and is back within 75 s, or at once if a neighbour fails; one that is alone never does | operations | Record, with `/readyz`. "At once" is taken as 2.1 s. |
+| A node that hears no majority for half a second names no leader | commands | Record, with `INFO`, within 1 s |
+| A snapshot's source that sends too little is given up | guarantees | Record: the node gets ready while that link still trickles |
+| `member remove` keeps trying while there is no leader | operations | Record: one order must outlast 3 s without any |
 | Reads are answered in the client's region | README | Record: each node's median, without faults |
 | Replies are Redis's, in RESP2 and RESP3; `MSET`, `SMOVE`, `RENAME`, `IFEQ`, `FLUSHALL` and transactions are atomic | commands | Record: each reply equals the model's |
 | `ONCE` acts once at any nodes, repeats the first reply whatever follows, makes one entry, and lasts 2 minutes | commands | Record, up to 110 s; by hand, after a restore |
 | `TRYAGAIN`, `LOADING` and a null `EXEC` have no effect; no other errors occur | commands | Record |
-| `UNKNOWN` comes within 4 s, and the connection stays open | commands | Record |
+| `UNKNOWN` comes within 4 s, of which the node takes 3.2, and the connection stays open | commands | Record |
 | Untagged commands take effect in order; each tag is answered once | commands | Record |
 | `WATCH` notices every change, also a key made and deleted, and lasts 2 minutes | commands | Record, up to 110 s |
 | A key ends everywhere at once, within 1 s when healthy | commands | Record |
@@ -105,6 +114,7 @@ That takes linear time and covers all keys together, which a search key by key d
 | Power loss; a clock that steps under a running node | They need separate machines, and `-cluster` is for those. |
 | A failed `fsync`, as opposed to a failed write | It needs a hook in the binary or a faulty device. |
 | That a snapshot or an import resumes rather than starts anew; that the log stays bounded | A client sees the same answers either way. |
+| Crashes during `perch init`; the 64 MiB of writes that pass a held one; that most of a region never sits out; the Go client leaving such a node; a source that sends none of the log | No fault aims at them yet. |
 | Two processes under one name; two old disks in one restart; clocks beyond their bounds | Nothing is promised. |
 | Throughput, tail latencies, hot keys' waits, the planner's thresholds, overload's 80% | They are measurements, which a busy machine and user-space proxies would spoil. |
 | Refusing newer formats; replacing the authority; the other limits and commands; `useradd`, systemd, Prometheus | No fault bears on them. Not tried. |
@@ -188,6 +198,31 @@ All passed with `-real-time`: 777 ms to resume and 3.79 s to reply, at worst. Th
 | The benchmark's `crowd` at one node | The same limits, but no longer a crowd at every node. That case is back as `crowds`, and [misses its recovery time](overload.md). |
 | The test of shedding, without TCP | 374e3e1 had stopped comparing replies, which fef5d67 restored. It now fails on each of 7 changes to `lag.go`. |
 
+## The repeat with twenty nodes
+
+Again from the documents, by someone who wrote none of the server, on a machine at a load average of about 50. **No run gave a wrong answer or lost a write.** Bold marks a missed real-time limit.
+
+| commit | geography, mix, rate, seed | cores | faults | reads, writes answered | worst resume | slowest write reply |
+|---|---|---|---|---|---|---|
+| 118d811 | `three`, `reads`, 400, 101 | 3 | the earlier 40 | 1,177,492; 139,745 | 677 ms | 3.53 s |
+| 118d811 | `thin`, `bulky`, 150, 102 | 3 | the earlier 40 | 557,238; 123,031 | 407 ms | 3.17 s |
+| 118d811 | `pairs`, `reads`, 300, 104 | 3 | the earlier 40 | 1,178,801; 118,018 | 744 ms | **4.23 s (D)** |
+| 85de924 | `five`, `chases`, 200, 103 | 2 | all 44 | 784,927; 63,305 | 568 ms | **4.14 s (D)** |
+| 85de924 | `seven`, `flushes`, 150, 105 | 4 | all 44 | 987,371; 260,357 | 708 ms | **4.23 s (D)** |
+| 85de924 | `twenty`, `chases`, 40, 106 | 9 | all 44 | 2,596,649; 163,022 | **1.04 s**, see below | **5.80 s (D)**, and **G** |
+| 85de924 | `pairs`, `chases`, 100, 107 | 2 | 8, with the new ones | 263,263; 23,431 | 623 ms | 3.08 s |
+| 9c372d8 | `twenty`, `chases`, 25, 108 | 7 | 9: noise, pauses, a replacement | 894,173; 110,119 | 860 ms | 2.75 s, and **H** |
+| 9c372d8, printing its records of freezes | `twenty`, `chases`, 25, 109 | 7 | 9: noise after overload and disks | 739,962; 88,781 | | **5.79 s (D)**, and **H** |
+| 9c372d8 | `pairs`, `reads`, 300, 110 | 5, and 6 for the harness | five overloads | 136,265; 11,389 | | 1.76 s |
+| 9c372d8 | `twenty`, `chases`, 25, 111 | 7, and 4 for the harness | three overloads | 114,229; 11,032 | | **5.41 s (D)** |
+
+A noisy node with two neighbours or more sat out 7 times of 8, and none that was alone did. It was back within 37 s, or within 414 ms of its neighbours failing. A stranded node named no leader within 675 ms.
+A trickling source was given up after 30 s. **D** came only in runs whose harness stood still at about that time, for 1 s or more: under `overload`, and once
+in another fault of seed 106. The harness carries the links too. In seed 110 it never stalled, and the limit held easily. So the 4 s is not shown for twenty flooded nodes.
+
+**The harness was wrong twice.** A timer of the new outage in `ghost` undid the next cut, so that a connected node seemed to answer while cut off; a print of its time showed that.
+And `chases` first wrote one command in 20, until seed 107. The node that "resumed" after 1.04 s was sent its first write at 689 ms, and answered in 351. The limit is unchanged.
+
 ## What it found
 
 **A. A node that has just started gives lifetimes by its own clock, however wrong.** The write is acknowledged and the key ends at once. With three nodes, one
@@ -212,6 +247,12 @@ The writes behind them got `TRYAGAIN`, in a healthy cluster. commands.md allows 
 
 **F. A reader resumed writes 1.10 s after the leader's region paused.** The voters took 0.57 s. A client had sent that reader a value of 941 kB during the takeover, and its small writes were
 answered in the same instant as that one. They probably travelled behind it, over `thin`'s links of 50 Mbit/s. Promise 5 makes no exception for that, and this is not mended.
+
+**G. One noisy node did not sit out.** Its grantors had barred it at its first freeze, and kept it so for the whole 20 s, so writes did not wait for its later freezes. Why is not settled. It compares itself with other nodes,
+whose records the proxies' stalls also fill: in seed 109 every node's passed 1.6 s. Nothing shows those records from outside.
+
+**H. A node that sits out refuses a few reads when it is short of a processor**: 4 of 2,200 commands, on cores that were 80% busy, with `NOLEASE … too much work waiting`. A crowded node without a lease
+forwards nothing, so that it can get its lease back, and that also hits one that gave it up. This is not mended.
 
 ## As a new user
 
