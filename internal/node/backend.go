@@ -21,7 +21,8 @@ func (l *loop) Submit(command []byte, done replica.Done) {
 func (n *node) Read(command []byte, done replica.Done) {
 	// A read costs many times more by way of another node. To send that way all that an
 	// overloaded node has would keep it from getting its lease back, and take theirs too.
-	if n.turnstile.thronged.Load() && !n.gate.Leased(n.now()) {
+	// One that sits out wants no lease, and is back at once if a neighbour loses its own.
+	if n.turnstile.thronged.Load() && !n.gate.Leased(n.now()) && !n.Status().SittingOut {
 		done(nil, errOverloaded)
 		return
 	}

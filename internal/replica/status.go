@@ -24,6 +24,8 @@ type Status struct {
 	Ready   bool   // it has caught up, plays its full part and holds a lease
 	Waiting string // why it is not ready
 
+	SittingOut bool // it has given up its lease by choice, and its neighbours stand in
+
 	Received, Accepted, Chosen, Highest, Released wire.Slot
 
 	Saved wire.Slot // the checkpoint that State.Scan sees
@@ -91,7 +93,7 @@ func (r *Replica) Status() Status {
 	if r.leader != nil {
 		s.Accounts = r.leader.planning.advice.Accounts
 	}
-	s.Waiting = r.unready()
+	s.Waiting, s.SittingOut = r.unready(), r.life.sittingOut
 	s.Ready = s.Waiting == ""
 	if !r.empty() {
 		s.Members, s.Roster = r.chosen.view.Members, r.chosen.view.Ranges

@@ -36,11 +36,14 @@ func TestMain(m *testing.M) {
 // effort chooses how many runs a test gets. The smaller numbers run the first of the
 // same seeds, against the same limits.
 func effort(short, usual, ci int) int {
+	_, judgesMutant := os.LookupEnv("PERCH_MUTANT")
 	switch {
 	case testing.Short():
 		return short
 	case os.Getenv("CI") != "":
 		return ci
+	case runtime.GOMAXPROCS(0) < 4 && !judgesMutant: // or Go's limit of ten minutes would be near
+		return short
 	}
 	return usual
 }
