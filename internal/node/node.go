@@ -154,6 +154,7 @@ func (n *node) assemble(peerPort poll.Listener) {
 		WriteBudget: opts.Cluster.WriteBudget, Reads: reads,
 		Gate: n.gate, Machine: machine, Archive: n.store, Hints: n.store, Log: opts.Log,
 		DiskFilling: func() bool { return n.store.Behind() || n.loop != nil && n.disk.filling() },
+		Warming:     n.store.Warming,
 		DiskBehind:  func() bool { return n.disk.behind() },
 		DiskLags:    func() bool { return n.disk.lagging() },
 		Fetched:     func() (wire.NodeID, int64) { return n.snapshots.progress() },

@@ -33,6 +33,9 @@ type Config struct {
 	// counts the bytes that all of them have brought.
 	Fetched func() (source wire.NodeID, bytes int64)
 
+	// Warming, if set, reports whether the data is still being read into memory.
+	Warming func() bool
+
 	Clock   func() wire.Time
 	CPUTime func() time.Duration // used by the process; nil counts as none
 	Gate    *gate.Gate

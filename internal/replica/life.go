@@ -47,6 +47,7 @@ type life struct {
 
 	heardAt    time.Duration // when the last message came, on the monotonic clock
 	record     health.Record
+	rebuilt    bool // from a snapshot, and it has not held a lease since
 	sittingOut bool
 
 	stopAt    time.Duration // when it was told to stop

@@ -74,6 +74,23 @@ func (r *Replica) shouldSitOut() bool {
 	return 2*steadier > heard && 2*standIns > neighbours
 }
 
+// shouldWarmUpFirst reports whether this node should sit out until its snapshot is in memory.
+// Until then it is short of disk and processor, and as a holder it would make every write wait.
+func (r *Replica) shouldWarmUpFirst() bool {
+	if !r.life.rebuilt || r.cfg.Warming == nil || !r.cfg.Warming() {
+		return false
+	}
+	var neighbours, standIns int
+	for _, p := range r.peers {
+		if r.sameRegion(p) {
+			if neighbours++; r.canStandIn(p) {
+				standIns++
+			}
+		}
+	}
+	return 2*standIns > neighbours
+}
+
 // canStandIn reports whether a neighbour answers all the reads that this node would.
 func (r *Replica) canStandIn(p *peer) bool {
 	lacks := func(keys wire.Range) bool {

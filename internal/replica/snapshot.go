@@ -63,6 +63,7 @@ func (r *Replica) Restore(c *wire.Checkpoint, install func() error) (bool, error
 	r.cfg.Machine.Reload()
 	r.cfg.Log.Info("installed a snapshot", "slot", c.Slot)
 	r.log.Skip(c.Slot)
+	r.life.rebuilt = true
 	r.catchUp.sequel, _ = r.cfg.Fetched()
 	r.catchUp.resumable = false
 

@@ -85,9 +85,13 @@ func (r *Replica) watchStrain() {
 	if 2*r.countVoters(func(p *peer) bool { return p != r.self && p.is(wire.Strained) }) >= others {
 		l.sharedAt = r.awake
 	}
-	l.sittingOut = r.shouldSitOut()
+	l.rebuilt = l.rebuilt && !r.permit.held
+	warming := r.shouldWarmUpFirst()
+	l.sittingOut = warming || r.shouldSitOut()
 	var trouble string
 	switch sick := r.disk.sick(r.awake); {
+	case warming:
+		trouble = "it is reading its snapshot into memory, while its neighbours stand in"
 	case l.sittingOut:
 		trouble = "it has been freezing far more often than its neighbours"
 	case r.awake < l.sharedAt+sharedStrainMemory:

@@ -23,6 +23,9 @@ type Node struct {
 	// DiskLags has the node believe that its disk has a long backlog.
 	DiskLags bool
 
+	// Warming has the node believe that its data is not yet in memory.
+	Warming bool
+
 	// SnapshotRate, unless zero, is how many bytes a second it sends of a snapshot, which
 	// is then taken to have SnapshotSize bytes, or else slowSnapshot.
 	SnapshotRate int

@@ -98,6 +98,7 @@ func newProcess(n *Node) *process {
 		MaxClockOffset: w.options.MaxClockOffset,
 		Clock:          p.clock,
 		DiskLags:       func() bool { return n.DiskLags },
+		Warming:        func() bool { return n.Warming },
 		Fetched:        p.store.progress,
 		Gate:           p.gate,
 		Reads:          &p.reads,

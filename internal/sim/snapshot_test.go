@@ -242,3 +242,35 @@ func TestASourceThatDoesNotSendTheLogIsPassedOver(t *testing.T) {
 		})
 	}
 }
+
+func TestARebuiltNodeWarmsUpBeforeWritesWaitForIt(t *testing.T) {
+	for _, end := range []string{"warm", "needed"} {
+		t.Run(end, func(t *testing.T) {
+			scenario(t, even(3, 6, replica.Tuning{}), func(w *World) {
+				leader, others := w.cast()
+				rebuilt, neighbour := others[0], w.readersBeside(others[0])[0]
+				rebuilt.Warming = true
+				rebuilt.restartOn(&Disk{})
+				w.Await("it has joined", 5*time.Second, func() bool { return rebuilt.Status().Flags.Has(wire.HasJoined) })
+				w.Run(2 * time.Second)
+				if leader.set("k", "v"); rebuilt.Leased() || !rebuilt.get("k").OK() {
+					w.Failf("%s should pass its reads next door", rebuilt)
+				}
+				if end == "warm" {
+					rebuilt.Warming = false
+				} else {
+					neighbour.Crash()
+				}
+				w.Await("it serves", time.Second, rebuilt.Serving)
+
+				// Or two that were rebuilt together would take turns for ever.
+				neighbour.Start()
+				rebuilt.Warming = true
+				w.Await("its neighbour serves", 5*time.Second, neighbour.Serving)
+				if w.Run(time.Second); !rebuilt.Serving() {
+					w.Failf("%s sat out again", rebuilt)
+				}
+			})
+		})
+	}
+}
