@@ -13,6 +13,9 @@ const (
 	// A freeze this short leaves writes within their target.
 	harmlessFreeze = 20 * time.Millisecond
 
+	// With fewer writes a second, a healthy cluster may be silent for a whole beat.
+	fewWrites = 300
+
 	// A node stands out once it has lost this many times what most nodes have, and a bad
 	// record besides: freezes are few and uneven, so among equals one is always unlucky. It
 	// goes on doing so while it has lost twice what most have.
@@ -27,6 +30,9 @@ func (r *Replica) noteHearing() {
 	l.heardAt = r.now.Mono
 	if gap <= harmlessFreeze || !l.joined || r.overloaded() {
 		return
+	}
+	if gap <= beat && r.pressure.received.writes < fewWrites {
+		return // a write sets all peers' beats in step, and only more writes fill the gaps
 	}
 	if lost := gap - harmlessFreeze - r.usualLull(); lost > 0 {
 		l.record.Froze(r.now.Mono, lost)

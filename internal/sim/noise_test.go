@@ -228,6 +228,12 @@ func TestAQuietClusterIsNotTakenForAFreeze(t *testing.T) {
 	})
 }
 
+// In this seed, peers that spoke in step between sparse writes kept a mended node out for good.
+func TestSparseWritesDoNotKeepANodeOut(t *testing.T) {
+	t.Parallel()
+	playAll(t, 93330, 1, func(seed uint64, trace io.Writer) Result { return Chaos(seed, trace, *messagesFlag) })
+}
+
 // A second failure must not cost more than a first, even if the backup is the one that sits out.
 func TestLeaderPausesWhileItsBackupSitsOut(t *testing.T) {
 	playLong(t, effort(1, 1, 4), func(c *trial) {
