@@ -20,7 +20,7 @@ import (
 
 var (
 	seedFlag     = flag.Uint64("seed", 0, "run only this seed or trial, and print its faults, logs and final status")
-	seedsFlag    = flag.Int("seeds", 0, "how many seeds to run (default 300; 1000 if CI is set; 40 with -short)")
+	seedsFlag    = flag.Int("seeds", 0, "how many seeds to run (default 300; 1000 if CI is set; 40 with -short, or on under four cores without -timeout)")
 	firstFlag    = flag.Uint64("first", 1, "the first seed")
 	messagesFlag = flag.Bool("messages", false, "with -seed, also print every message and client request")
 )
@@ -36,16 +36,21 @@ func TestMain(m *testing.M) {
 // effort chooses how many runs a test gets. The smaller numbers run the first of the
 // same seeds, against the same limits.
 func effort(short, usual, ci int) int {
-	_, judgesMutant := os.LookupEnv("PERCH_MUTANT")
 	switch {
 	case testing.Short():
 		return short
 	case os.Getenv("CI") != "":
 		return ci
-	case runtime.GOMAXPROCS(0) < 4 && !judgesMutant: // or Go's limit of ten minutes would be near
+	case hurried():
 		return short
 	}
 	return usual
+}
+
+// hurried reports whether a small machine has only Go's default limit, which the usual runs would come near.
+// With any other -timeout, such as that of .ci/run or of the mutants, it plays them all.
+func hurried() bool {
+	return runtime.GOMAXPROCS(0) < 4 && flag.Lookup("test.timeout").Value.String() == "10m0s"
 }
 
 func traceWriter(t *testing.T) io.Writer {
