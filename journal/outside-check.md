@@ -223,6 +223,35 @@ in another fault of seed 106. The harness carries the links too. In seed 110 it 
 **The harness was wrong twice.** A timer of the new outage in `ghost` undid the next cut, so that a connected node seemed to answer while cut off; a print of its time showed that.
 And `chases` first wrote one command in 20, until seed 107. The node that "resumed" after 1.04 s was sent its first write at 689 ms, and answered in 351. The limit is unchanged.
 
+## The last repeat
+
+Commit 731e354, by someone who wrote none of it: all 44 faults, once on each geography, with `-real-time`. Each harness had cores of its own.
+**No run gave a wrong answer or lost a write. Three of the six failed**, on what is in bold.
+
+| geography, mix, rate, seed | cores of nodes, harness | reads, writes answered | worst resume | slowest write reply |
+|---|---|---|---|---|
+| `twenty`, `chases`, 25, 121 | 12, 6 | 2,323,346; 262,285 | 794 ms | **4.58 s (D)** |
+| `three`, `reads`, 400, 122 | 4, 3 | 1,359,393; 154,675 | 802 ms | 3.23 s |
+| `thin`, `bulky`, 150, 123 | 4, 3 | 643,061; 131,865 | 735 ms | **4.23 s (E)**, and **I** |
+| `pairs`, `reads`, 300, 124 | 4, 3 | 1,576,887; 166,669 | 664 ms | 3.75 s |
+| `five`, `bulky`, 100, 125 | 4, 3 | 858,852; 169,907 | 537 ms | 3.82 s |
+| `seven`, `flushes`, 150, 126 | 5, 4 | 961,412; 252,511 | 578 ms | **4.89 s (D)** |
+
+- **D** hit 156 and 10 writes, all sent in the first 2.3 s of `overload`. Each waited through stalls of the harness, which came to 2.6 and 1.4 s. So the 4 s is still not shown for eight or twenty flooded nodes.
+- **E** is the server's own: three writes, with no stall of the harness.
+- `thin` also missed the median of local reads, at 70 ms. That is the judge's mistake: the node had joined in the last fault, and its median was of one read.
+
+`perch verify --duration 10m`, seed 2090499606, held all five promises through 116 faults; the slowest resume took 738 ms.
+
+**The changes to tests since 48a904b were checked.** Those not listed only add cases or follow a renaming.
+
+| change | finding |
+|---|---|
+| The outage in `ghost` | Right, and stricter: the readers' links to the voters are cut too, and one `member remove` must now succeed. |
+| More writes in `chases` | Right: at two writes a second, the wait for the next one counted as time to resume. The limit and the judge are the same. It does not show that seed 106 would have passed. |
+| The server's test backend waits in `WaitSaved` | Right. With 20 ms between telling of an entry and saving it, the old one fails 3 times of 3 and the new one passes. No expectation changed. |
+| Fewer seeds on under four cores | Too loose: `.ci/run` there also played 40 seeds for 300, and so skipped the check of rare situations. Now only a run under Go's default time limit does. |
+
 ## What it found
 
 **A. A node that has just started gives lifetimes by its own clock, however wrong.** The write is acknowledged and the key ends at once. With three nodes, one
@@ -243,7 +272,8 @@ on its own clock after a second. A write's time now counts from its arrival; the
 carries the nodes' links too, so it now prints its own stalls. With four nodes, or on a quieter machine, the same fault stayed within the limit. The node's own limits have since been [shortened](loose-ends.md).
 
 **E. Untagged reads at the head of a pipeline wait one after another.** Just after the leader moved to an outpost of `seven`, which has no clock bound, three reads of busy keys took a second each.
-The writes behind them got `TRYAGAIN`, in a healthy cluster. commands.md allows that.
+The writes behind them got `TRYAGAIN`, in a healthy cluster. commands.md allows that. While there is no leader, such reads also hold back the refusal:
+in seed 123 they took 1.1, 0.6 and 2.5 s, and the writes got `TRYAGAIN` after 4.23 s. This is not mended.
 
 **F. A reader resumed writes 1.10 s after the leader's region paused.** The voters took 0.57 s. A client had sent that reader a value of 941 kB during the takeover, and its small writes were
 answered in the same instant as that one. They probably travelled behind it, over `thin`'s links of 50 Mbit/s. Promise 5 makes no exception for that, and this is not mended.
@@ -252,7 +282,11 @@ answered in the same instant as that one. They probably travelled behind it, ove
 whose records the proxies' stalls also fill: in seed 109 every node's passed 1.6 s. Nothing shows those records from outside.
 
 **H. A node that sits out refuses a few reads when it is short of a processor**: 4 of 2,200 commands, on cores that were 80% busy, with `NOLEASE … too much work waiting`. A crowded node without a lease
-forwards nothing, so that it can get its lease back, and that also hits one that gave it up. This is not mended.
+forwards nothing, so that it can get its lease back, and that also hit one that gave it up. 731e354 mended that; in seed 121 such nodes answered 744 commands of 744.
+
+**I. A voter whose link from the leader trickles is of little use until that link mends.** `drip-snapshot` slows the first link that brings a large parcel. In seed 123 the snapshot came in 7.5 s, so it had
+missed its aim, and by the logs hit the leader's link. For 90 s the voter held no lease, refused a third of its reads and acknowledged almost no write; it was ready 0.9 s after the mending. The others went on.
+The harness asks more here than was promised, but the limit is real: a voter does not take the log elsewhere while the leader's still trickles in. Neither is changed.
 
 ## As a new user
 
