@@ -6,6 +6,53 @@ A further machine in each site ran the generator. The machines' speeds differ by
     perch bench --config F --keys 200000000 --load-only
     perch bench --config F --keys 200000000 --skip-load --reads 2000000 --writes 25000 --regions R --connections 2
 
+## The third sitting
+Commit 194cfde; the keys were loaded by d30d62a. Nodes had `--memory 29GiB` and the `tcp_wmem` of [import.md](../docs/import.md). **The hosts were quiet**: over the long run no server lost more than 2% of its time.
+That, and not only our changes, is why this sitting is so much better than the second. No request failed and no answer was wrong in any run. p99 in ms, as `use` / `usw` / `euw` / `sae` / `apn`:
+
+| | reads | `PING` | writes |
+|---|---|---|---|
+| `steady`, 15 minutes | 6.59 / 6.47 / 5.24 / 4.96 / 6.62 | 6.61 / 6.41 / 5.22 / 4.97 / 6.63 | 178 / 208 / 254 / 291 / 291 |
+| the first 40 s after loading (d30d62a) | 4.6 / 5.7 / 7.4 / 10.5 / 4.8 | 4.5 / 5.8 / 8.4 / 8.5 / 4.7 | 168 / 201 / 249 / **379** / 285 |
+| 60% of the reads in `euw`, from two generators; three runs of 55 s | 4.9 / 5.7 / 6.4 / 3.6 / 3.8 | 5.1 / 5.9 / 6.3 / 3.7 / 3.9 | 172 / 202 / 251 / 286 / 287 |
+| | 4.8 / 6.3 / 6.8 / 3.9 / 5.0 | 4.7 / 6.2 / 6.9 / 3.8 / 5.0 | 292 / **302 / 460 / 409 / 526** |
+| | 5.3 / 5.4 / 7.1 / 3.6 / 4.5 | 5.2 / 5.4 / 7.1 / 3.6 / 4.5 | **332 / 345 / 409 / 461 / 356** |
+| `hot`, three runs of 25 s (aims: 55 and 320) | 54.0 / **56.2** / 53.4 / 53.9 / 53.1 | 6.8 / 11.2 / 8.2 / 5.9 / 5.5 | 229 / 276 / 285 / 299 / 308 |
+| | 54.3 / 53.6 / 51.8 / 53.5 / 52.8 | 7.4 / 7.3 / 4.8 / 5.5 / 4.8 | 230 / 264 / 268 / 296 / 307 |
+| | **55.04** / 54.7 / 54.4 / **55.3** / 53.1 | 8.9 / 7.9 / 9.1 / 5.4 / 6.6 | 239 / 275 / 291 / 314 / 317 |
+
+The long run is void in `apn`, whose generator was 1.19 ms late where 1 is allowed. Its p99.9 was at most 38 ms for reads, 36 for `PING` and 329 for writes. Each `hot` run is void in one or two regions, at up to 1.8 ms.
+
+Two of the skewed runs each had a stall of 0.8 s, which is over 1% of so short a run. In both, `PING`s within `apn` took half a second or more, no lease lapsed, and the voters of `use` and `apn` found *each other* a second behind. So we suspect
+the network in `apn`, but did not prove it. Such a stall would have fitted within the long run's 1%.
+
+A node took 1.2 to 2.1 cores and 23.5 to 23.7 GiB; those in `euw` took 1.5 to 1.9 cores with 60% of the reads. The leader sent the other regions 13.1 MB a second in all, and each other node 0.25 to 0.52. In the long run there was no ballot and no lapse.
+
+| a fault at full load, with `--resilient`; worst region | write stall, ms | read p99 over `PING`'s, at most |
+|---|---|---|
+| the leader paused for 5 s, three times | 760 / 747 / 737 | 0.4 ms |
+| a responder paused for 5 s: two voters and a reader | 738 / 744 / 589 | 0.6 |
+| a reader killed | 747 | 0.2 |
+| a region killed | 727 | 0.5 |
+
+| | |
+|---|---|
+| loading | 9 min 34 s; three nodes lost their leases 2, 3 and 9 times |
+| a restart of all fifteen after `kill -9`, until ready | 3.8 to 7.5 s; all data was in memory after 90 to 162 s |
+
+### A rebuild still costs writes their target
+A voter and a reader were stopped and emptied together, early in a run of seven minutes at full load. Reads stayed at `PING`'s latency.
+
+| | ready after | all in memory after | write p99 | worst stall |
+|---|---|---|---|---|
+| 194cfde | 166 and 163 s | 292 and 296 s | **343** | **1,069** |
+| 915733b on those two: a rebuilt node sits out until its snapshot is in memory | 313 and 300 s | the same | **360** | 746 |
+
+In the first run the voter took its lease as soon as it had caught up, while it was still filling its table. It then fell most of a second behind, and every write waited. A node with neighbours to stand in now waits until it is warm. That ended
+the stall but **did not bring the p99 down**. In the second run the source of one snapshot lost its lease twice and later sat out for its freezes, and the generator in its site was 3.6 ms late, so a busy host may share the blame. The next thing to try is to have the source sit out too.
+
+A node that has only restarted takes its lease at once, as it must answer within 10 s.
+
 ## The second sitting
 Commit a888bf0; the keys were loaded by a2b9414 less a few commits. Nodes had `--memory 29GiB`, and the `tcp_wmem` of [import.md](../docs/import.md) from a minute into the loading. Each figure is from one run.
 **The hosts were busy**: over the long run the servers lost up to 19% of their time to them, and at moments 44%. Every run below is void in some region for a late generator, which in `use` was at times over a second late.
@@ -46,10 +93,7 @@ A node took 1.3 to 2.3 cores and 23.1 to 23.9 GiB. The leader sent the other reg
   and a source keeps no extra log on a nearly full disk.
 - **The empty voter fetched from the farthest node**, which was the first that it heard, with two readers beside it. It now measures first (d1f006d; tested in the simulator only).
 
-### Open
-1. A responder that is often a little late sets the tail of every write. It now [sits out](judging-peers.md#a-noisy-host), which has not been run at this size.
-2. When a voter falls behind its link, its readers take the log from the leader too, which triples that link's load. Now only one does, which still doubles it.
-3. The minute after an import is bad, as compactions catch up.
+- **A responder that was often a little late set the tail of every write**, and readers that passed by a late voter tripled the load on its link. See [judging-peers.md](judging-peers.md#a-noisy-host) for both.
 
 ## The first sitting
 Commit 1f93716 loaded the keys and 7091115 ran the rest, with BBR between the nodes. No run was longer than three minutes. The hosts were quieter.

@@ -89,9 +89,10 @@ Fifteen nodes on those five cores were all late, unevenly, and one sat out for 5
 Run again since, overloaded for four minutes (`PING` p99 105 ms), none sat out.
 
 The rule first assumed that the voters' beats come evenly spread. In an idle cluster with two of five voters down, the rest fell into step and a healthy reader sat out, in 9 of 16 runs of two minutes.
-The lull that is excused now grows as fewer peers are heard.
+The lull that is excused now grows as fewer peers are heard. That was not enough: in one seed of 100,000, sparse writes set seven near peers in step, and lulls of 36 ms kept a mended node out for good.
+Allowing every gap a whole beat hid real noise from two tests. Below 300 writes a second, a gap of under a beat now counts for nothing.
 
-Not mended: two noisy nodes in a region of three, a noisy node that is alone in its region, and one that falls behind without ever going deaf for 30 ms. It has not been run at full load.
+Not mended: two noisy nodes in a region of three, a noisy node that is alone in its region, and one that falls behind without ever going deaf for 30 ms. At full load the hosts were then quiet, so the rule is not shown there; it acted once, for 21 s.
 
 ## A voter behind a full link
 Its readers saw that it was late, and each took the log from the leader: five copies, with four readers, on a way that could not carry one. Now a reader does not look beyond its region once the voter and
