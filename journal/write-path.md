@@ -117,7 +117,7 @@ too, but needs the input's size again in temporary files and minutes before the 
 
 ### Why `ONCE` writes were refused
 At 100,000 a second, runs with tokens refused up to 17% of writes, as too many were in flight. We suspected the tokens' memory bound, their index and their records. But the
-bound was far off, no disk had a backlog, and in the worst runs the loops were only 50 to 60% busy. The runs are in [performance.md](../docs/performance.md#writes).
+bound was far off, no disk had a backlog, and in the worst runs the loops were only 50 to 60% busy. The runs are [below](#runs-on-the-way).
 
 **Refusals went with new memory.** The worst run of each sitting was the first on its machine, whichever version it ran, and clearing memory took twice as long there.
 In a run of 170 s, refusals began when the nodes outgrew the earlier runs, and ended for good when they reached the heap's limit, at 3.6 GB each. Expiry, from 150 s on, brought none.
@@ -178,3 +178,43 @@ cores were idle: that kernel packs threads onto few virtual processors. Asking i
 - **The minute after an import** was not bad on one node with 40 million keys: write p99 over the next 90 s was 4.6 ms, and the compactions left over took about 10 s. So at 200 million the cause may be
   another, such as new pages on a machine whose memory the page cache has filled. That has not been run again.
 - A sorted load's data was still rewritten once in that run, a few files at a time.
+
+## Runs on the way
+The latest are in [performance.md](../docs/performance.md#writes).
+```sh
+GOMAXPROCS=8 perch bench --keys 14000000 --reads 50000 --writes 100000 --duration 15s --warm-up 4s --serve-arg=--memory=20GiB
+```
+| three runs each, in turn, on a quiet machine | before (05e99a2) | after (d86c858) |
+|---|---|---|
+| loading, thousand keys a second | 331 / 312 / 245 | 486 / 446 / 404 |
+| of 100,000 writes a second, the share refused | 3.5 / 6.1 / 1.8% | 0.1 / 0 / 0% |
+| write p99 in the worst region, in ms (target: 300) | over 1% refused | **370** / 285 / 285 |
+| uncontended read p99, in ms (target: 2) | 10.9 / 7.7 / 9.5 | **4.2 / 3.9 / 4.2** |
+| `PING` p99, in ms | 11.3 / 8.1 / 10.0 | 4.2 / 3.9 / 4.2 |
+
+A node now takes 1.7 to 2.0 cores at that rate, where it took about 3.5. Write p99 meets its target in two runs of three. In the other, the leader fell a third of a second
+behind as the load began, and we do not know why. **Reads miss their target here**, by exactly what a `PING` on the same connections takes, and all these runs
+are void, as the generator was 1.3 ms late. With far more keys, compactions will cost more than here.
+
+There is little slack. In a later sitting, with 4 million keys, five cores for each node, and a machine that waited 32 to 175 CPU-seconds a run for its host, write p99 was
+**365 / 297 / 304 ms** and the leader took 2.1 to 2.3 cores.
+
+**With `--once`, as the Go client sends writes**, tokens are kept for 150 s, so a node's memory grows for that long. The loop used to wait for each page that its virtual machine had
+never used; those are now faulted in ahead of it. Five nodes with six cores each and real TCP between them, a million keys, runs of 15 s in turn, each on unused memory:
+
+| 100,000 writes a second under `ONCE` | before (8a33ce5) | after (0369dc1) |
+|---|---|---|
+| write p99 in the worst region, in ms (target: 300) | over 1% refused / 373 / 368 | **302** / 294 / 292 |
+
+These runs are void, as each region's generator shared its node's cores and was 4 to 5 ms late. That lateness is in the figures. Without `ONCE`, one pair
+of runs gave 309 ms before and 292 now. In six more runs the host withheld a quarter to a half of the machine's time, and either version refused 4 to 39% of the writes.
+
+On a quieter host, one run of 165 s under `ONCE`, which includes the expiry of tokens, refused none and had a p99 of **310 ms**. One run of 12 s without `ONCE`, with the generators on cores of their own, was not void:
+write p99 was 291 ms, and uncontended read p99 was **4.7 ms** where `PING`'s was 4.4.
+
+At Kestrel's 25,000 a second with `--once`, one node with `--memory 29GiB`, a million keys and no distance ran for 310 s on four cores of a busy machine (000df2d). None of
+7.8 million writes failed, though the node refused 143 commands during the loading and warm-up. Its memory was level at 1.1 GB from 180 s on. Write p99 was 11 ms. The slowest write took 73 ms, in the 50 s
+in which tokens began to expire, against 45 to 64 in the 50 s before and at most 32 later. The run is void, as the generator was 1.6 ms late.
+
+On five virtual machines of 8 cores with a generator on each (39e7d73, 2 million keys, three runs of 30 s), none of 100,000 writes a second was refused. Write p99 was **329 / 307 / 335 ms**, and
+uncontended read p99 **6.8 / 6.7 / 8.7 ms**, about 1 ms over `PING`'s. That was before the change above, and those reads include some that met another generator's write.
