@@ -243,6 +243,9 @@ Commit 731e354, by someone who wrote none of it: all 44 faults, once on each geo
 
 `perch verify --duration 10m`, seed 2090499606, held all five promises through 116 faults; the slowest resume took 738 ms.
 
+**915733b and a8d5386 then changed when a node sits out.** With them, `twenty`, `pairs` and `five` (seeds 131 to 133) had 15 faults each: noise, disks, pauses, cuts and a storm, but no overload.
+All passed with `-real-time`: 836 ms to resume and 3.38 s to reply, at worst. In `twenty`, one node was ready only 76 s after a `stutter`, where no limit is judged, and a round of `spoil-disks` took about 80 s to mend. Neither was looked into.
+
 **The changes to tests since 48a904b were checked.** Those not listed only add cases or follow a renaming.
 
 | change | finding |
