@@ -255,6 +255,11 @@ All passed with `-real-time`: 836 ms to resume and 3.38 s to reply, at worst. In
 | The server's test backend waits in `WaitSaved` | Right. With 20 ms between telling of an entry and saving it, the old one fails 3 times of 3 and the new one passes. No expectation changed. |
 | Fewer seeds on under four cores | Too loose: `.ci/run` there also played 40 seeds for 300, and so skipped the check of rare situations. Now only a run under Go's default time limit does. |
 
+## On separate machines, at the last commit
+a8d5386 on five virtual machines with the `kestrel` delays, and the harness on a sixth: `blackbox -cluster F -duration 230s -mix reads`. The power was cut at one node, at two, and twice at all five. One clock was stepped an hour
+forward and one an hour back, each for a minute. `use-1` was paused, and two nodes were cut off. Each outage shows in the record. All 57,876 acknowledged writes were in the log, and all 1,501,682 checks of reads held.
+The time limits were not judged in this run.
+
 ## What it found
 
 **A. A node that has just started gives lifetimes by its own clock, however wrong.** The write is acknowledged and the key ends at once. With three nodes, one
