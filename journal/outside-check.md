@@ -255,6 +255,14 @@ All passed with `-real-time`: 836 ms to resume and 3.38 s to reply, at worst. In
 | The server's test backend waits in `WaitSaved` | Right. With 20 ms between telling of an entry and saving it, the old one fails 3 times of 3 and the new one passes. No expectation changed. |
 | Fewer seeds on under four cores | Too loose: `.ci/run` there also played 40 seeds for 300, and so skipped the check of rare situations. Now only a run under Go's default time limit does. |
 
+## The whole check at a8d5386
+The same seeds and faults, all six at once, so that each harness shared its nodes' cores. No write was lost, and the five promises held in all. **`seven` failed a check of safety: see J.**
+
+| | `twenty` | `three` | `thin` | `pairs` | `five` | `seven` |
+|---|---|---|---|---|---|---|
+| worst resume, ms | 937 | 771 | 714 | 767 | 517 | 636 |
+| slowest write reply, s | **5.02 (D)** | 3.49 | 3.41 | 3.19 | 3.20 | 3.97 |
+
 ## On separate machines, at the last commit
 a8d5386 on five virtual machines with the `kestrel` delays, and the harness on a sixth: `blackbox -cluster F -duration 230s -mix reads`. The power was cut at one node, at two, and twice at all five. One clock was stepped an hour
 forward and one an hour back, each for a minute. `use-1` was paused, and two nodes were cut off. Each outage shows in the record. All 57,876 acknowledged writes were in the log, and all 1,501,682 checks of reads held.
@@ -295,6 +303,10 @@ forwards nothing, so that it can get its lease back, and that also hit one that 
 **I. A voter whose link from the leader trickles is of little use until that link mends.** `drip-snapshot` slows the first link that brings a large parcel. In seed 123 the snapshot came in 7.5 s, so it had
 missed its aim, and by the logs hit the leader's link. For 90 s the voter held no lease, refused a third of its reads and acknowledged almost no write; it was ready 0.9 s after the mending. The others went on.
 The harness asks more here than was promised, but the limit is real: a voter does not take the log elsewhere while the leader's still trickles in. Neither is changed.
+
+**J. Eleven keys of 36,275 ended over 500 ms early. This is not mended.** In `seven` (`-mix flushes -rate 150 -seed 126`), whose clocks are up to 3 s out, those that we looked at were set with `PX 2000` a second after `perch recover` on a bare majority.
+By reading, the cause is the last resort in `setCalendar`: when no majority of clocks agrees for a second, it takes the median of the voters that are heard, and among four that can be a wrong one. It has not been reproduced.
+Refusing only the writes that set a lifetime, and ending no key, until a majority agrees would close it.
 
 ## As a new user
 
