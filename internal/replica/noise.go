@@ -62,34 +62,31 @@ func (r *Replica) shouldSitOut() bool {
 	if r.life.sittingOut {
 		usual = own / 2
 	}
-	var heard, steadier, neighbours, standIns int
+	var heard, steadier int
 	for _, p := range r.peers {
-		if r.sameRegion(p) {
-			if neighbours++; p.survey.Lost < own/2 && r.canStandIn(p) {
-				standIns++
-			}
-		}
 		if !p.silent && p.circle != remote { // those send no surveys
 			if heard++; p.survey.Lost < usual {
 				steadier++
 			}
 		}
 	}
-	// If most nodes are as bad, there is no better one to wait for. And most of a region,
-	// this node counted, must not be out at once.
-	return 2*steadier > heard && 2*standIns > neighbours
+	// If most nodes are as bad, there is no better one to wait for.
+	return 2*steadier > heard && r.hasStandIns(func(p *peer) bool { return p.survey.Lost < own/2 })
 }
 
 // shouldWarmUpFirst reports whether this node should sit out until its snapshot is in memory.
 // Until then it is short of disk and processor, and as a holder it would make every write wait.
 func (r *Replica) shouldWarmUpFirst() bool {
-	if !r.life.rebuilt || r.cfg.Warming == nil || !r.cfg.Warming() {
-		return false
-	}
+	return r.life.rebuilt && r.cfg.Warming != nil && r.cfg.Warming() && r.hasStandIns(func(*peer) bool { return true })
+}
+
+// hasStandIns reports whether most neighbours are fit and can stand in, so that most of
+// a region, this node counted, is never out at once.
+func (r *Replica) hasStandIns(fit func(*peer) bool) bool {
 	var neighbours, standIns int
 	for _, p := range r.peers {
 		if r.sameRegion(p) {
-			if neighbours++; r.canStandIn(p) {
+			if neighbours++; fit(p) && r.canStandIn(p) {
 				standIns++
 			}
 		}
