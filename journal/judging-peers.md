@@ -97,3 +97,4 @@ Not mended: two noisy nodes in a region of three, a noisy node that is alone in 
 ## A voter behind a full link
 Its readers saw that it was late, and each took the log from the leader: five copies, with four readers, on a way that could not carry one. Now a reader does not look beyond its region once the voter and
 an earlier reader both do, which makes two. That holds even if that reader is behind it, since streams on one full link overtake each other.
+Its test first failed with jitter, which let the test's own model of the queue reorder messages. It now runs without jitter, against the same limit, and still fails without the fix.

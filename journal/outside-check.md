@@ -257,6 +257,7 @@ All passed with `-real-time`: 836 ms to resume and 3.38 s to reply, at worst. In
 
 ## The whole check at a8d5386
 The same seeds and faults, all six at once, so that each harness shared its nodes' cores. No write was lost, and the five promises held in all. **`seven` failed a check of safety: see J.**
+That `thin` passed this time, and `seven` kept within 4 s, mends nothing: D, E and I stand. Nor had the same seed shown J before, so one pass will not show that it is mended.
 
 | | `twenty` | `three` | `thin` | `pairs` | `five` | `seven` |
 |---|---|---|---|---|---|---|
