@@ -45,6 +45,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The clock of {{ $labels.instance }} is outside max_clock_offset."}
 
+      - alert: PerchTimeInDoubt
+        expr: perch_time_in_doubt == 1 and perch_has_leader == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The voters' clocks that {{ $labels.instance }} hears disagree, so it gives no key a lifetime."}
+
       - alert: PerchNodeDown
         expr: up{job=~"perch.*"} == 0
         for: 2m

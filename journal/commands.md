@@ -23,7 +23,22 @@ The chore names a key and its deadline, not a version: a key that has that deadl
 disk, since a heap of every deadline would not fit the memory budget.
 
 At first the leader's own clock said what was due, so a leader an hour fast would have ended every short ban. Renewals already
-measure the voters' clocks, and deadlines now go by their median. A node that has only just started has no measurements yet, and refuses writes meanwhile.
+measure the voters' clocks, and deadlines now go by their median. A node that had only just started had no measurements yet, and refused all writes meanwhile.
+
+That was not enough. The [check from outside](outside-check.md) (J) saw keys end 3 s early while only four voters of seven ran: two of the four had slow clocks, and
+when no majority agreed within a second, a node took the median of those that it heard. The options:
+
+| | |
+|---|---|
+| Wait for a majority of all voters to agree | A cluster without NTP, whose clocks all differ, could never set a lifetime. |
+| Date by the latest time that may be right, and end keys by the earliest | Nothing is refused, but one clock an hour fast makes a ban an hour longer, and `EXPIREAT` still ends a key early. |
+| Keep the last agreed time | A node that has just started has none, which is the case that failed. And it drifts. |
+| **Refuse deadlines, and end no key, while the time is in doubt** | Chosen. With *f* voters in a minority, the true time lies between the (*f*+1)-th earliest and (*f*+1)-th latest clocks heard. With all voters heard that is the median. The time is in doubt if either is over 250 ms from it. |
+
+Writing the test found three more ways to a wrong deadline, each now a test that failed before. Readings from before a long cut had drifted with the node's monotonic clock (1 s after 100 s at 1%), so they
+now count for 10 s. The same went for a node that woke from a pause. And a queue on a node's way in made every other clock seem behind by half the wait, so a difference within the round trip now counts as none.
+Our first margin, half a round trip, left no room for clocks that really differ by 50 ms. And that rule brought a fault of its own: a node that woke
+from 10 s took the answers that had waited for it as proof that its slow clock was right. So an exchange of over 1 s no longer counts. Below that, a wrong clock can still be out by up to a round trip.
 
 How long after its time a ban was still seen, in the simulator, worst of 20 trials (`go test ./internal/sim -run Ban -v`):
 

@@ -283,14 +283,14 @@ the key is gone, 6 times of 6. In the runs, it hit writes taken within about hal
 
 **These three are mended**, A and B in two steps each. A node now takes no write until it has compared its clock with a majority's; the first fix still fell back
 on its own clock after a second. A write's time now counts from its arrival; the first fix missed reads that go through the log between writes, and at 5d68594 two of three runs still had
-`UNKNOWN`s at 4.3 and 4.5 s. The later runs are in [fault-runs.md](fault-runs.md).
+`UNKNOWN`s at 4.3 and 4.5 s. The later runs are in [fault-runs.md](fault-runs.md). Since J, only writes that set a deadline wait for that comparison.
 
 **D. Ten writes were answered after 4.0 to 4.9 s, while seven or eight nodes were flooded on six shared cores.** This is not settled. In the second run the harness itself sent almost nothing for 2 s, and it
 carries the nodes' links too, so it now prints its own stalls. With four nodes, or on a quieter machine, the same fault stayed within the limit. The node's own limits have since been [shortened](loose-ends.md).
 
 **E. Untagged reads at the head of a pipeline wait one after another.** Just after the leader moved to an outpost of `seven`, which has no clock bound, three reads of busy keys took a second each.
 The writes behind them got `TRYAGAIN`, in a healthy cluster. commands.md allows that. While there is no leader, such reads also hold back the refusal:
-in seed 123 they took 1.1, 0.6 and 2.5 s, and the writes got `TRYAGAIN` after 4.23 s. This is not mended.
+in seed 123 they took 1.1, 0.6 and 2.5 s, and the writes got `TRYAGAIN` after 4.23 s. **That is mended**: a read now gives up when the first write behind it is 3.2 s old (`TestSlowReadsGiveWayToTheWriteBehindThem`).
 
 **F. A reader resumed writes 1.10 s after the leader's region paused.** The voters took 0.57 s. A client had sent that reader a value of 941 kB during the takeover, and its small writes were
 answered in the same instant as that one. They probably travelled behind it, over `thin`'s links of 50 Mbit/s. Promise 5 makes no exception for that, and this is not mended.
@@ -305,9 +305,8 @@ forwards nothing, so that it can get its lease back, and that also hit one that 
 missed its aim, and by the logs hit the leader's link. For 90 s the voter held no lease, refused a third of its reads and acknowledged almost no write; it was ready 0.9 s after the mending. The others went on.
 The harness asks more here than was promised, but the limit is real: a voter does not take the log elsewhere while the leader's still trickles in. Neither is changed.
 
-**J. Eleven keys of 36,275 ended over 500 ms early. This is not mended.** In `seven` (`-mix flushes -rate 150 -seed 126`), whose clocks are up to 3 s out, those that we looked at were set with `PX 2000` a second after `perch recover` on a bare majority.
-By reading, the cause is the last resort in `setCalendar`: when no majority of clocks agrees for a second, it takes the median of the voters that are heard, and among four that can be a wrong one. It has not been reproduced.
-Refusing only the writes that set a lifetime, and ending no key, until a majority agrees would close it.
+**J. Eleven keys of 36,275 ended over 500 ms early.** In `seven` (`-mix flushes -rate 150 -seed 126`) they were set just after `perch recover` on a bare majority, two of whose four clocks were 3 s slow.
+Those two went by the median of the four, which was their own. **Mended**: such a node now [refuses deadlines](commands.md#expiry). `TestNoBanEndsEarlyWhileTheClocksCannotBeSettled` failed in all four of its cases before.
 
 ## As a new user
 

@@ -17,6 +17,7 @@ type Link struct {
 }
 
 type sample struct {
+	at        time.Duration // on the monotonic clock
 	roundTrip time.Duration
 	offset    time.Duration
 	calendar  Calendar // the peer's
@@ -25,7 +26,7 @@ type sample struct {
 // Observe records an exchange that ended now, during which the peer's wall clock
 // read wall.
 func (l *Link) Observe(now wire.Time, roundTrip, wall time.Duration) {
-	l.samples[l.count%len(l.samples)] = sample{roundTrip, wall - (now.Wall - roundTrip/2), Calendar(wall - (now.Mono - roundTrip/2))}
+	l.samples[l.count%len(l.samples)] = sample{now.Mono, roundTrip, wall - (now.Wall - roundTrip/2), Calendar(wall - (now.Mono - roundTrip/2))}
 	l.count++
 }
 

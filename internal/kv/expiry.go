@@ -80,6 +80,27 @@ func (o expiryOption) deadline(c *call) (int64, error) {
 	return o.form.deadline(c, o.amount, 1)
 }
 
+// SetsDeadline reports whether a command that has passed Check may give a key a deadline,
+// and so depends on the time at which it was taken.
+func (c *Command) SetsDeadline(args [][]byte) bool {
+	switch c.Name {
+	case "SETEX", "PSETEX", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT":
+		return true
+	case "SET":
+		options, _ := parseSetOptions(args[3:])
+		return options.expiry.form != nil
+	case "GETEX":
+		return len(args) > 2 && !resp.Is(args[2], "PERSIST")
+	case writeTransaction.Name:
+		for command, step := range steps(args) {
+			if command.SetsDeadline(step) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // storeUntil stores the first key's value with a deadline. One that had passed by the
 // command's own time deletes the key.
 func (c *call) storeUntil(old, v value, deadline int64) {

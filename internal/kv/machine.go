@@ -127,12 +127,16 @@ func (m *Machine) Chores(now wire.Time) (chores [][]byte) {
 	m.tokens.sweep(sweptPerChores)
 	m.watches.sweep(m.tokens.settled, sweptPerChores)
 	m.tokenBytes.Store(m.tokens.memory() + m.watches.memory())
-	chores = m.deadlines.due(m.state, now.Wall.Milliseconds(), m.stream.last)
+	trimTo := m.stream.excess(m.Retention.StreamBytes)
+	if now.Wall != 0 {
+		chores = m.deadlines.due(m.state, now.Wall.Milliseconds(), m.stream.last)
+		trimTo = max(trimTo, m.stream.aged(now.Wall, m.Retention.StreamAge))
+	}
 	if slot, ok := m.tokens.expired(now.Mono, m.Retention.Tokens); ok {
 		chores = append(chores, appendNumber(nil, formForget, uint64(slot)))
 	}
-	if position := max(m.stream.excess(m.Retention.StreamBytes), m.stream.aged(now.Wall, m.Retention.StreamAge)); position > m.stream.first {
-		chores = append(chores, appendNumber(nil, formTrim, position))
+	if trimTo > m.stream.first {
+		chores = append(chores, appendNumber(nil, formTrim, trimTo))
 	}
 	return chores
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/perchdb/perch/internal/health"
@@ -8,48 +10,52 @@ import (
 )
 
 const (
-	// calendarGrace is how long the voters' clocks get to agree: see setCalendar.
-	calendarGrace = time.Second
-
 	choreInterval = 250 * time.Millisecond
+
+	// sureFor keeps a node that wakes from a long pause from going by what it knew before.
+	sureFor = 2 * time.Second
 )
 
-// setCalendar takes the time of day from the voters once a majority agrees on it. Until
-// then this node takes no write: by its own clock, it might give a key a deadline that
-// has passed. If a majority has been measured for a while and cannot agree, the median has to do.
+// ErrClocksInDoubt is for a write that would give a key a deadline: see Dating.
+var ErrClocksInDoubt = fmt.Errorf("%w: too few of the voters' clocks are seen to agree to give a key a lifetime", ErrTryAgain)
+
+// Dating is what a node knows of the time of day.
+type Dating struct {
+	Calendar  health.Calendar // what commands take their time from
+	SureUntil time.Duration   // on the monotonic clock; zero if it was in doubt when set
+}
+
+// InDoubt reports whether the calendar is only a guess. No key is then given a deadline, or ended.
+func (d Dating) InDoubt(now wire.Time) bool { return now.Mono >= d.SureUntil }
+
+// Dating returns the part of the status that each command needs.
+func (r *Replica) Dating() Dating { return r.dating }
+
+// setCalendar takes the time of day from the voters' clocks.
 func (r *Replica) setCalendar() {
 	var links []*health.Link
 	for _, p := range r.peers {
-		if _, _, measured := p.link.Best(); measured && p.member.Voter && !p.silent {
+		if p.member.Voter {
 			links = append(links, &p.link)
 		}
 	}
-	measured, majority := len(links), r.chosen.view.Majority()
-	if r.isVoter() {
-		measured++
-	}
-	if measured < majority {
-		r.life.datedAt = r.awake
-		return
-	}
-	calendar := health.NewCalendar(r.now, links, r.isVoter())
-	agreed := r.countVoters(func(p *peer) bool {
-		return calendar.Shares(&p.link) || (p == r.self && calendar.Correct(r.now) == r.now)
-	})
-	if agreed >= majority || r.awake > r.life.datedAt+calendarGrace {
-		r.calendar, r.life.datedAt = calendar, r.awake
+	calendar, sure := health.NewCalendar(r.now, links, r.isVoter())
+	r.dating = Dating{Calendar: cmp.Or(calendar, r.dating.Calendar)}
+	if sure {
+		r.dating.SureUntil = r.now.Mono + sureFor
 	}
 }
 
-// Calendar is what commands should take their time from.
-func (r *Replica) Calendar() health.Calendar { return r.calendar }
-
 // doChores has the leader order what the passing of time calls for, such as expiry.
 func (r *Replica) doChores() {
-	if !r.life.chores.due(r.awake, choreInterval) || r.calendar == 0 {
+	if !r.life.chores.due(r.awake, choreInterval) {
 		return
 	}
-	for _, command := range r.cfg.Machine.Chores(r.calendar.Correct(r.now)) {
+	now := r.dating.Calendar.Correct(r.now)
+	if r.dating.InDoubt(now) {
+		now.Wall = 0
+	}
+	for _, command := range r.cfg.Machine.Chores(now) {
 		if r.leader != nil {
 			r.propose(wire.Write{Command: command}, writeTimeout, func([]byte, error) {})
 		}

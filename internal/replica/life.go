@@ -35,7 +35,6 @@ type life struct {
 	joinLead wire.Lead
 	joins    timer
 
-	datedAt    time.Duration // when the calendar was last set, or could not have been
 	watchedAt  time.Duration
 	caughtUpAt time.Duration // when it last had all that anyone had seen chosen
 	majorityAt time.Duration // when it last heard a majority of voters

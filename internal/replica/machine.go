@@ -11,7 +11,7 @@ type Machine interface {
 
 	// Chores is called a few times a second on every node. The leader orders the
 	// commands that it returns; they may be lost or repeated. The wall time is that
-	// of most voters.
+	// of most voters, or zero while that is in doubt.
 	Chores(now wire.Time) [][]byte
 
 	// Reload discards everything, Ops in progress included, and reads the State

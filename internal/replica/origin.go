@@ -89,7 +89,7 @@ func (r *Replica) propose(w wire.Write, timeout time.Duration, done Done) *propo
 // refusal says why this node takes no write now, or is nil.
 func (r *Replica) refusal() error {
 	switch {
-	case r.life.joinedAt == 0 || r.calendar == 0:
+	case r.life.joinedAt == 0:
 		return fmt.Errorf("%w: %s", ErrLoading, r.waitingFor())
 	case r.life.leaving || r.life.removedAt != 0:
 		return errLeaving

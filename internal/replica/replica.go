@@ -134,7 +134,7 @@ type Replica struct {
 	peers    []*peer // sorted by name; all but self
 	byName   map[wire.NodeID]*peer
 	timeline health.Timeline
-	calendar health.Calendar
+	dating   Dating
 	lastFed  []wire.Entry // in this flush; most peers need the same
 
 	leader    *leader // nil unless this node is ordering writes

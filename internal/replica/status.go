@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/perchdb/perch/internal/health"
 	"github.com/perchdb/perch/internal/paxos"
 	"github.com/perchdb/perch/internal/planner"
 	"github.com/perchdb/perch/internal/wire"
@@ -30,8 +29,7 @@ type Status struct {
 
 	Saved wire.Slot // the checkpoint that State.Scan sees
 
-	Calendar health.Calendar
-	Undated  bool // it does not know the time of day yet, so no command may be dated by it
+	Dating
 
 	Members  []wire.Member
 	Roster   []wire.Range
@@ -85,7 +83,7 @@ func (r *Replica) Status() Status {
 	s := Status{
 		Node: r.self.Node, Cluster: r.cluster, Lead: r.lead, Backups: r.takeover.backups, Flags: r.flags(),
 		Received: r.log.Received(), Accepted: r.log.Accepted(), Chosen: r.log.Chosen(), Highest: r.log.Highest(),
-		Released: r.settled.slot, Saved: r.disk.saved, Counters: r.counters, Calendar: r.calendar, Undated: r.calendar == 0,
+		Released: r.settled.slot, Saved: r.disk.saved, Counters: r.counters, Dating: r.dating,
 	}
 	if r.leaderIsOrdering() {
 		s.Leader = r.lead.Leader.Node
@@ -155,8 +153,6 @@ func (r *Replica) unready() string {
 		return "it is catching up by a snapshot"
 	case !r.life.joined:
 		return "it is catching up, and waits for the others to record its start"
-	case r.calendar == 0:
-		return "it is comparing its clock with the voters'"
 	case r.isVoter() && !r.grantor.Sure(r.now.Mono):
 		return "it waits for any leases that it granted before its start to run out"
 	case r.life.trouble != "":

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"math"
 	"net"
 	"slices"
 	"strconv"
@@ -44,7 +45,7 @@ type node struct {
 	mono, clockReadings atomic.Int64
 
 	manual  atomic.Bool
-	undated atomic.Bool
+	inDoubt atomic.Bool
 	calls   chan call
 
 	mu   sync.Mutex
@@ -164,7 +165,11 @@ func (n *node) WaitSaved(context.Context, wire.Slot) error {
 }
 
 func (n *node) Status() *replica.Status {
-	return &replica.Status{Leader: "euw-1", Backups: []wire.NodeID{"usw-1", "sae-1"}, Undated: n.undated.Load()}
+	status := &replica.Status{Leader: "euw-1", Backups: []wire.NodeID{"usw-1", "sae-1"}}
+	if !n.inDoubt.Load() {
+		status.SureUntil = math.MaxInt64
+	}
+	return status
 }
 
 func (n *node) receive(c call) {

@@ -39,7 +39,7 @@ var (
 	errBehindFailure = fmt.Errorf("not started, because a command before it on this connection failed: %w", replica.ErrTryAgain)
 	errWaitedTooLong = fmt.Errorf("not started, because the commands before it on this connection took too long: %w", replica.ErrTryAgain)
 	errTimeIsUp      = fmt.Errorf("%w: it was not released in time", replica.ErrUnknown)
-	errReadTimedOut  = errors.New("NOLEASE the read had to go through the log, which did not answer in time")
+	errReadTimedOut  = errors.New("NOLEASE the read needed other nodes, which did not answer in time")
 	errTokensFull    = fmt.Errorf("the memory for ONCE tokens and watches is full until older ones expire: %w", replica.ErrTryAgain)
 )
 
@@ -121,8 +121,8 @@ func (c *conn) keep(r *request) *pending {
 		}
 		status := c.server.options.Backend.Status()
 		p.encoded, p.err = kv.Encode(r.all, tie, status.Calendar.Correct(c.now()))
-		if status.Undated && p.is(kv.Write) {
-			p.refusal = fmt.Errorf("%w: %s", replica.ErrLoading, status.Waiting)
+		if status.InDoubt(c.now()) && p.command.SetsDeadline(r.args) {
+			p.refusal = replica.ErrClocksInDoubt
 		}
 		if p.once && p.is(kv.Write) {
 			p.encoded = c.owner.Claim(p.encoded)
@@ -224,9 +224,9 @@ func (c *conn) launch(p *pending) {
 	case p.between:
 		c.submit(p, p.encoded)
 	case p.is(kv.Read) && p.verdict == gate.Held:
-		c.hold(p)
+		c.hold(p, c.beforeNextWrite(p))
 	case p.is(kv.Read):
-		o.Backend.Read(p.encoded, p.done)
+		o.Backend.Read(p.encoded, c.beforeNextWrite(p))
 	case (p.once || p.is(kv.Watch)) && o.Machine.TokenBytes() > o.MaxTokenBytes:
 		p.done(nil, errTokensFull)
 	case p.watches != nil && p.is(kv.Write):
@@ -246,11 +246,26 @@ func (c *conn) submit(p *pending, command []byte) {
 	case waited > longestWait:
 		p.done(nil, errWaitedTooLong)
 	default:
-		var once sync.Once
-		timer := time.AfterFunc(answerWithin-waited, func() { once.Do(func() { p.done(nil, errTimeIsUp) }) })
-		backend.Submit(command, func(reply []byte, err error) {
-			timer.Stop()
-			once.Do(func() { p.done(reply, err) })
-		})
+		backend.Submit(command, p.doneWithin(answerWithin-waited))
+	}
+}
+
+// beforeNextWrite returns a read's done. Replies keep their order, so an untagged read
+// has only as long as the first write behind it.
+func (c *conn) beforeNextWrite(p *pending) replica.Done {
+	if p.tagged || c.writes == 0 {
+		return p.done
+	}
+	write := c.queue[slices.IndexFunc(c.queue, func(q *pending) bool { return q.is(kv.Write) })]
+	return p.doneWithin(write.arrived + answerWithin - c.now().Mono)
+}
+
+// doneWithin returns a done that calls itself with errTimeIsUp, unless it is called in time.
+func (p *pending) doneWithin(limit time.Duration) replica.Done {
+	var once sync.Once
+	timer := time.AfterFunc(limit, func() { once.Do(func() { p.done(nil, errTimeIsUp) }) })
+	return func(reply []byte, err error) {
+		timer.Stop()
+		once.Do(func() { p.done(reply, err) })
 	}
 }

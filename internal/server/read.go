@@ -3,6 +3,7 @@ package server
 import (
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/resp"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -71,15 +72,15 @@ func (l *localReader) init(o *Options, room int) {
 }
 
 // hold leaves a read with the gate until the write that it met is released.
-func (c *conn) hold(p *pending) {
+func (c *conn) hold(p *pending, done replica.Done) {
 	reader := &localReader{request: &p.request, version: resp.V3}
 	reader.init(&c.server.options, 0)
 	c.server.options.Gate.Hold(p.keys, p.hashes, reader.look, func(answered bool) {
 		if answered {
-			p.done(reader.out, nil)
+			done(reader.out, nil)
 			return
 		}
 		p.verdict = gate.Refused
-		c.server.options.Backend.Read(p.encoded, p.done)
+		c.server.options.Backend.Read(p.encoded, done)
 	})
 }

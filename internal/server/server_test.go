@@ -19,6 +19,7 @@ import (
 	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/resp"
+	"github.com/perchdb/perch/internal/roster"
 )
 
 func TestConnectionCommands(t *testing.T) {
@@ -386,9 +387,31 @@ func TestAWriteThatWaitedItsTurnIsStillAnsweredInTime(t *testing.T) {
 	}
 }
 
-func TestNoWriteIsDatedBeforeTheTimeOfDayIsKnown(t *testing.T) {
+func TestSlowReadsGiveWayToTheWriteBehindThem(t *testing.T) {
+	for _, held := range []bool{true, false} {
+		n := startNode(t, Options{})
+		n.manual.Store(true) // so nothing answers the second read
+		n.gate.Open(time.Minute, roster.Keys{{}})
+		mark := n.mark("a")
+		n.mark("b")
+		c := n.dial().send("GET a; GET b; SET c 1")
+		c.sync()
+		n.mono.Add(int64(3100 * time.Millisecond))
+		if !held {
+			n.gate.Open(time.Minute, roster.Keys{{End: "b"}})
+		}
+		n.gate.Unmark(mark)
+		c.expect("$-1", "-NOLEASE ...", "-TRYAGAIN ...")
+	}
+}
+
+func TestOnlyDeadlinesAreRefusedWhileTheTimeIsInDoubt(t *testing.T) {
 	n := startNode(t, Options{})
-	n.undated.Store(true)
-	c := n.dial().send("SET a 1 EX 30; GET a")
-	c.expect("-LOADING ...", "$-1")
+	n.inDoubt.Store(true)
+	c := n.dial()
+	for _, command := range []string{"SET a 1 NX PX 5", "ONCE t SETEX a 5 1", "GETEX a EXAT 5", "PEXPIREAT a 5"} {
+		c.send(command).expect("-TRYAGAIN ...")
+	}
+	c.send("MULTI; SET a 1; EXPIRE a 5; EXEC; GET a").expect("+OK", "+QUEUED", "+QUEUED", "-TRYAGAIN ...", "$-1")
+	c.send("SET a EX; SET a 2 IFEQ EX KEEPTTL; GETEX a PERSIST; TTL a").expect("+OK", "+OK", "2", ":-1")
 }

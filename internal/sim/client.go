@@ -174,7 +174,7 @@ func (r *Request) answer(reply []byte, err error) {
 }
 
 func (p *process) encode(args []string, connection uint64) []byte {
-	command, err := kv.Encode(toBytes(args), connection, p.replica.Calendar().Correct(p.clock()))
+	command, err := kv.Encode(toBytes(args), connection, p.replica.Dating().Calendar.Correct(p.clock()))
 	if err != nil {
 		p.world.Failf("the script sent %q: %v", args, err)
 	}
@@ -190,7 +190,20 @@ func toBytes(words []string) [][]byte {
 }
 
 func (p *process) write(r *Request, connection uint64) {
+	if p.refusesDeadline(r.Args) {
+		r.answer(nil, replica.ErrClocksInDoubt)
+		return
+	}
 	p.replica.Submit(p.encode(r.Args, connection), 0, p.once(r, r.answer))
+}
+
+func (p *process) refusesDeadline(words []string) bool {
+	if !p.replica.Dating().InDoubt(p.clock()) {
+		return false
+	}
+	_, args, _ := kv.CutOnce(toBytes(words))
+	command, err := kv.Resolve(args)
+	return err == nil && command.SetsDeadline(args)
 }
 
 // read does what the server does: it tries the gate, waits there if it is held,

@@ -344,6 +344,12 @@ var table = []mutant{
 	{"mended/joins_pile_up", "sim.TestJoinsDoNotPileUp", unbounded, []patch{
 		{"replica.Replica.orderAll", `r.isNewJoin(w)`, `w.Join != nil`},
 	}},
+	{"mended/time_in_doubt", "sim.TestNoBanEndsEarlyWhileTheClocksCannotBeSettled/after_recovery", wrongAnswer, []patch{
+		{"health.NewCalendar", `c.near(read[minority]) && c.near(read[n-1-minority])`, `minority >= 0`},
+	}},
+	{"mended/leader_in_doubt", "sim.TestNoBanEndsEarlyWhileTheClocksCannotBeSettled/fast_leader", wrongAnswer, []patch{
+		{"replica.Replica.doChores", `r.dating.InDoubt(now)`, `false`},
+	}},
 	{"mended/malformed_echo", "sim.TestMalformedMessages/echo", crash, []patch{
 		{"replica.Replica.onEcho", `min(e.Ordered, o.lastSeq)`, `e.Ordered`},
 	}},
