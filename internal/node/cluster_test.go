@@ -38,6 +38,7 @@ func TestFormAndOperate(t *testing.T) {
 		t.Fatalf("an empty node's /readyz: %d %s", code, why)
 	}
 	c.contains(c.must("status"), "unreachable")
+	c.eventually("an empty node's log says what it waits for", func() bool { return strings.Contains(c.log("a"), "perch init") })
 	c.start("c")
 	c.must("init")
 	c.refuses("already", "init")

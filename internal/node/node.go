@@ -207,6 +207,9 @@ func (n *node) serve(ctx context.Context, ports *ports) error {
 	})()
 
 	n.log.Info("started", "cluster", n.opts.Cluster.Name, "client", n.self.Client, "peer", n.self.Peer, "admin", n.self.Admin)
+	if s := n.Status(); s.Cluster == 0 {
+		n.log.Info("waiting", "reason", s.Waiting)
+	}
 	if err := n.run(loopCtx); !errors.Is(err, context.Canceled) {
 		return err
 	}
