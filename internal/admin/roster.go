@@ -27,18 +27,22 @@ type Rate struct {
 }
 
 func describeRoster(r *replica.Status) (ranges []Range) {
-	plans := map[roster.Span]*Plan{}
+	accounts := map[roster.Span]planner.Account{}
 	for _, a := range r.Accounts {
-		plans[a.Span] = describePlan(a)
+		accounts[a.Span] = a
 	}
 	for i, keys := range r.Roster {
 		span := roster.Span{Start: keys.Start}
 		if i+1 < len(r.Roster) {
 			span.End = r.Roster[i+1].Start
 		}
+		var plan *Plan
+		if a, ok := accounts[span]; ok && a.Of.SameSetting(keys) { // one that has just changed has none yet
+			plan = describePlan(a)
+		}
 		ranges = append(ranges, Range{
 			Start: printable(span.Start), End: printable(span.End), Responders: keys.Responders,
-			Pinned: keys.Pinned, StrictBudgetMS: milliseconds(keys.Budget), Plan: plans[span],
+			Pinned: keys.Pinned, StrictBudgetMS: milliseconds(keys.Budget), Plan: plan,
 		})
 	}
 	return ranges

@@ -12,12 +12,14 @@ import (
 )
 
 func TestTheLeaderExplainsTheRoster(t *testing.T) {
+	ranges := []wire.Range{{Responders: []string{"*"}}, {Start: "m", Responders: []string{"a"}, Budget: time.Second}, {Start: "p", Responders: []string{"*"}}}
 	status := replica.Status{
 		Node: "a-1", Cluster: 1, Leader: "a-1", Flags: wire.HasJoined, Members: []wire.Member{{Node: "a-1", Region: "a", Voter: true}},
-		Roster: []wire.Range{{Responders: []string{"*"}}, {Start: "m", Responders: []string{"a"}, Budget: time.Second}},
+		Roster: ranges,
 		Accounts: []planner.Account{
-			{Span: roster.Span{End: "m"}, Traffic: []planner.Rate{{Region: "a", Reads: 1234.5, Writes: 0.25}}, Reason: "it is read", OverBudget: "b is far"},
-			{Span: roster.Span{Start: "m", End: "n"}, Reason: "out of date"},
+			{Span: roster.Span{End: "m"}, Of: ranges[0], Traffic: []planner.Rate{{Region: "a", Reads: 1234.5, Writes: 0.25}}, Reason: "it is read", OverBudget: "b is far"},
+			{Span: roster.Span{Start: "m", End: "n"}, Of: ranges[1], Reason: "out of date"},
+			{Span: roster.Span{Start: "p"}, Of: wire.Range{Start: "p", Responders: []string{"*"}, Pinned: true}, Reason: "out of date"},
 		},
 	}
 	leader := describe(View{Replica: &status})

@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/roster"
+	"github.com/perchdb/perch/internal/wire"
 )
 
 // Account explains one range to an operator.
 type Account struct {
 	roster.Span
-	Traffic []Rate // of the regions that have any
+	Of      wire.Range // as it was then
+	Traffic []Rate     // of the regions that have any
 
 	// Latency is predicted for the worst placed region that writes the range or, if
 	// none does, of all.
@@ -32,7 +34,7 @@ func (pl *plan) explain() []Account {
 	accounts := make([]Account, len(pl.ranges))
 	for i := range pl.ranges {
 		k, a := &pl.ranges[i], &accounts[i]
-		*a = Account{Span: k.Span, Budget: pl.budget, Reason: pl.reason(k)}
+		*a = Account{Span: k.Span, Of: pl.view.Ranges[i], Budget: pl.budget, Reason: pl.reason(k)}
 		if k.strict != 0 {
 			a.Budget = k.strict
 		}

@@ -90,8 +90,7 @@ func (v *View) overrules(c *wire.RosterChange) bool {
 
 // appendRange adds r, unless the last range can simply go on.
 func appendRange(ranges []wire.Range, r wire.Range) []wire.Range {
-	if n := len(ranges); n > 0 && ranges[n-1].Pinned == r.Pinned && ranges[n-1].Budget == r.Budget &&
-		slices.Equal(ranges[n-1].Responders, r.Responders) {
+	if n := len(ranges); n > 0 && ranges[n-1].SameSetting(r) {
 		return ranges
 	}
 	return append(ranges, r)

@@ -9,6 +9,7 @@ package wire
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -195,6 +196,11 @@ type Range struct {
 	// Budget, if set, is a strict one: the planner keeps the range's writes within
 	// it, whatever that costs its reads.
 	Budget time.Duration
+}
+
+// SameSetting reports whether two ranges differ in nothing but their keys.
+func (r Range) SameSetting(other Range) bool {
+	return r.Pinned == other.Pinned && r.Budget == other.Budget && slices.Equal(r.Responders, other.Responders)
 }
 
 // RosterChange states the whole new set of responders for the keys in
