@@ -18,10 +18,12 @@ type Listener interface {
 	net.Listener
 
 	// Relieve says whether the caller takes the workers' place. While it does, reads
-	// and writes that are waiting go on only when it calls Sweep.
+	// and writes that are waiting may not go on until it calls Sweep.
 	Relieve(bool)
 
-	// Sweep serves the sockets that are ready, for about a millisecond at most. It never waits.
+	// Sweep serves the sockets that are ready, and waits for no more. It starts no round
+	// after a millisecond, but on few cores a round may take several. Unlike a worker, its
+	// caller is not replaced if a guest is stuck.
 	Sweep()
 }
 
