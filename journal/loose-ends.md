@@ -34,9 +34,25 @@ A write could wait 0.1 s for its turn, 0.4 s for the loop, 3.4 s in the replica 
 3 s and, behind a pipeline, 3.2 s. The price is that a write which would have been answered in the next 0.4 to 0.6 s gets `UNKNOWN`. No limit in the node can cover a machine that stands still for longer than the rest.
 In one run from outside since, of three overloads of `seven` on four cores (`-mix flushes -rate 150 -seed 97`), the slowest of 9,877 writes was answered in 3.22 s.
 
+## Reads that miss the table
+[performance.md](../docs/performance.md#data-beyond-memory) had them at 86 to 108 µs of CPU on 32 cores, against 41 µs for 1cba982 in another sitting. It was not the setting of `malloc` in 69c5cb4: the commit before it was no quicker.
+We ran that page's test on 1a57629 and 1cba982 in turn. Each loaded its own data, and was restarted for each run. The node had two cores of a busy machine, and `redis-benchmark` a third.
+
+| four runs of 300,000 reads | 1a57629 | 1cba982 |
+|---|---|---|
+| µs of CPU a read | 51, 46, 49, 46 | 36, 47, 44, 44 |
+| thousands of reads a second | 27, 28, 28, 30 | 39, 31, 33, 34 |
+| bytes taken from files, for each | 3,900 | 3,800 |
+| share of the profile in Pebble's look-up, and in sending the reply | 49%, 32% | 51%, 31% |
+| in `poll`'s workers | 11% | it has none |
+
+We had suspected the later settings of compaction, but the store's share is the same. What is new is a hand-over: a worker reads the request, finds that it needs the disk, and wakes the connection's goroutine.
+That is the price of workers that never wait, so we left it. With idle cores such a wake-up is likely to be a thread's, which may be why a read costs more on 32 cores than on four. That is a guess: we did not profile it there.
+
 ## For operators
 - A leader that was cut off, or left among empty voters, still named itself in `INFO` and `perch_is_leader`. That kept the alert for a missing leader quiet.
 - `perch member remove` did repeat an order that had no effect. But "too few voters would be running" was a final refusal, although a moment's silence causes it.
+- For up to half a second after `perch roster unpin`, `show` still gave the pin as the reason. A reason is now shown only for the setting that it was made for.
 
 ## A test that timed its own load
 `TestHotKeysOutliveTheirLeader` timed the resumption by each region's next write, of ten a second at random. A gap of 740 ms in one of its 32 regions and trials fails it, which about one version in 50 will draw.
