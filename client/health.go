@@ -130,7 +130,8 @@ func conditionIn(info map[string]string) condition {
 func (cn *conn) note(c condition) {
 	cn.spared.Store(c.warming || c.lapsed)
 	lapsed := c.lapsed && !cn.client.opts.DisableHedging
-	if cn.lapsed.Store(lapsed); lapsed && cn.up.Load() {
+	cn.lapsed.Store(lapsed)
+	if lapsed && cn.up.Load() {
 		cn.hedge()
 	}
 }

@@ -129,7 +129,8 @@ func (l *loop) run(ctx context.Context) error {
 				continue
 			}
 		}
-		if l.peerPort.Relieve(false); wake == 0 {
+		l.peerPort.Relieve(false)
+		if wake == 0 {
 			runtime.Gosched() // What this round sent has yet to be written.
 			continue
 		}
@@ -153,7 +154,8 @@ func (l *loop) nap(longest time.Duration, busy bool) time.Duration {
 	} else if delay > 0 {
 		l.peerPort.Relieve(true)
 	}
-	if time.Sleep(delay); !busy {
+	time.Sleep(delay)
+	if !busy {
 		l.peerPort.Sweep()
 	}
 	return delay

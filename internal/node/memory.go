@@ -110,13 +110,7 @@ func discountTokens(ctx context.Context, tokenBytes func() int64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	growth := usualGrowth
-	for ticks := time.Tick(time.Second); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
+	for growth := usualGrowth; clock.Sleep(ctx, time.Second); {
 		if next := heapGrowth(sumMetrics("/gc/heap/live:bytes"), tokenBytes()); next != growth {
 			growth = next
 			debug.SetGCPercent(growth)

@@ -91,7 +91,8 @@ func toMajority(s *replica.Status) time.Duration {
 		}
 		trips = append(trips, trip)
 	}
-	if slices.Sort(trips); len(trips) == 0 {
+	slices.Sort(trips)
+	if len(trips) == 0 {
 		return 0
 	}
 	return trips[len(trips)/2]

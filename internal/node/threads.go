@@ -34,7 +34,8 @@ func widen(ctx context.Context, saved *atomic.Int64) {
 		if now-last > busyDisk {
 			until = time.Now().Add(widenFor)
 		}
-		if last = now; time.Now().Before(until) {
+		last = now
+		if time.Now().Before(until) {
 			threads += spareThreads
 		}
 		runtime.GOMAXPROCS(threads)

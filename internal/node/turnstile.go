@@ -51,7 +51,8 @@ func (t *turnstile) watch(ctx context.Context, now func() wire.Time, goRound fun
 		goRound()
 		t.polling.Unlock()
 		thronged := t.waiting.Load() > int64(cap(t.turns))
-		if t.thronged.Store(thronged); !thronged {
+		t.thronged.Store(thronged)
+		if !thronged {
 			t.calmUntil.Store(int64(now().Mono + crowdedAfter))
 		}
 	}

@@ -82,7 +82,8 @@ func (r *Replica) watchSource() {
 // findSnapshot names a peer that has what this node lacks, if the log cannot supply it:
 // the nearest of those that have failed it least.
 func (r *Replica) findSnapshot() {
-	if r.watchSource(); !r.lacksSnapshot() {
+	r.watchSource()
+	if !r.lacksSnapshot() {
 		return
 	}
 	offers := func(p *peer) bool {

@@ -187,7 +187,8 @@ func (r *Replica) onReport(from *peer, report *wire.Report) {
 	if !r.empty() && from.cluster == r.cluster {
 		// The ballot first: only a log at that ballot or a later one of the same era may
 		// take the peer's word for what is chosen.
-		if r.follow(report.Lead); report.Lead.Ballot.Era != r.lead.Ballot.Era {
+		r.follow(report.Lead)
+		if report.Lead.Ballot.Era != r.lead.Ballot.Era {
 			return
 		}
 		r.takeover.knownChosen = max(r.takeover.knownChosen, report.Chosen)

@@ -9,11 +9,9 @@ import (
 	"github.com/perchdb/perch/internal/wire"
 )
 
-const (
-	// A restart by R14 first listens for this long. Each further disk makes it safer,
-	// and an old disk may not even know of all the voters.
-	restartGrace = time.Second
-)
+// A restart by R14 first listens for this long. Each further disk makes it safer,
+// and an old disk may not even know of all the voters.
+const restartGrace = time.Second
 
 // restartQuorum returns the quorum with which the voters that are heard can go on
 // although no majority of them has joined, or Joined if they cannot (R14).

@@ -53,7 +53,8 @@ func (r *Replica) Restore(c *wire.Checkpoint, install func() error) (bool, error
 		return false, nil // it may hold what a forced recovery went on without
 	}
 	r.readClock()
-	if r.follow(wire.Lead{Ballot: c.Ballot}); r.lead.Ballot.Era != c.Ballot.Era {
+	r.follow(wire.Lead{Ballot: c.Ballot})
+	if r.lead.Ballot.Era != c.Ballot.Era {
 		return false, nil
 	}
 	r.cfg.Gate.Close()

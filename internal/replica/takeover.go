@@ -10,7 +10,6 @@ import (
 )
 
 const (
-
 	// A promise carries about this much of the tail at a time.
 	promiseBytes = 16 << 20
 

@@ -72,7 +72,8 @@ func (r *Replica) warmToRun(number wire.Slot) {
 	if w := &r.warmth; number > w.released {
 		w.released = w.gather(r.slots[number-r.settled.slot-1:])
 		r.tracker.Warm(w.hashes)
-		if r.cfg.Gate.Warm(w.hashes); r.cfg.Hints != nil {
+		r.cfg.Gate.Warm(w.hashes)
+		if r.cfg.Hints != nil {
 			r.cfg.Hints.Prefetch(w.keys, w.hashes)
 		}
 	}

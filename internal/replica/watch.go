@@ -145,7 +145,8 @@ func (r *Replica) watchHolders(elapsed time.Duration) {
 		if p.is(wire.Leased) && !p.silent {
 			p.standing.Outvoted()
 		}
-		if p.standing.Observe(elapsed, p.lateness); was == p.standing.Admitted() {
+		p.standing.Observe(elapsed, p.lateness)
+		if was == p.standing.Admitted() {
 			continue
 		}
 		if was {

@@ -1,8 +1,6 @@
 package server
 
-import (
-	"sync/atomic"
-)
+import "sync/atomic"
 
 // A budget counts bytes of memory against a limit.
 type budget struct {

@@ -128,7 +128,8 @@ func (c *conn) serve(n int) bool {
 	c.makeRoom()
 	for r := c.next(); r != nil; r = c.next() {
 		c.take(r)
-		if c.makeRoom(); c.lag.large {
+		c.makeRoom()
+		if c.lag.large {
 			c.watchLag(c.batch.requests[c.batch.taken:])
 		}
 	}

@@ -153,7 +153,8 @@ func (c *conn) exec(r *request) error {
 	r.command, r.args = m.steps.Command(m.watches != nil)
 	r.all, r.watches = slices.Concat(once, r.args), m.watches
 	if r.is(kv.Read) {
-		if c.batch.addKeys(r); len(r.keys) == 0 {
+		c.batch.addKeys(r)
+		if len(r.keys) == 0 {
 			r.command, r.status = nil, noReplies
 		}
 	}

@@ -93,7 +93,8 @@ func (g guest) Send() {
 func (g guest) hurry(on bool) {
 	g.hurried = on
 	g.lender.HurryWrites(on)
-	if g.reader.KeepTo(nil); on { // a key may be evicted after InMemory has found it
+	g.reader.KeepTo(nil)
+	if on { // a key may be evicted after InMemory has found it
 		g.reader.KeepTo(g.server.options.State)
 	}
 }
@@ -107,7 +108,8 @@ func (g guest) isOrdinary() bool {
 func (g guest) read() bool {
 	for len(g.input.space()) > 0 {
 		n, err := g.socket.Read(g.input.space())
-		if g.arrived(n); err != nil {
+		g.arrived(n)
+		if err != nil {
 			return err == poll.ErrEmpty
 		}
 	}

@@ -1,8 +1,6 @@
 package server
 
-import (
-	"sync/atomic"
-)
+import "sync/atomic"
 
 // Stats counts what a server has done since it started.
 type Stats struct {

@@ -5,10 +5,8 @@ import (
 	"time"
 )
 
-const (
-	// choreInterval is how far the state on disk may trail after a power loss.
-	choreInterval = 500 * time.Millisecond
-)
+// choreInterval is how far the state on disk may trail after a power loss.
+const choreInterval = 500 * time.Millisecond
 
 func (s *Store) runChores() {
 	ticker := time.NewTicker(choreInterval)

@@ -41,9 +41,7 @@ type Options struct {
 	Log *slog.Logger
 }
 
-const (
-	minMemory = 16 << 20
-)
+const minMemory = 16 << 20
 
 func (o Options) withDefaults() Options {
 	o.Memory = max(cmp.Or(o.Memory, 4<<30), minMemory)
