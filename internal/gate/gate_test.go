@@ -1,7 +1,9 @@
 package gate
 
 import (
+	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -319,5 +321,52 @@ func BenchmarkMarkAndUnmark(b *testing.B) {
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i = (i + 1) % len(hashes) {
 		n.Unmark(n.Mark(1, hashes[i:i+1], Stamp{}))
+	}
+}
+
+// A flood on one key once left a tail whose overwriting stopped the protocol's loop for minutes.
+func TestOverwritingALongTailTakesLinearTime(t *testing.T) {
+	const tail = 500_000
+	const patience = 30 * time.Second // a hundred times what it takes, and a fraction of what it took
+	for _, over := range []string{"a", "b"} {
+		n, marks, start := newNode(1024), make([]*Mark, tail), time.Now()
+		for i := range marks {
+			marks[i] = n.mark(wire.Slot(i+1), "a")
+		}
+		for i, old := range marks {
+			// Every other write is the same as before.
+			marks[i] = n.mark(wire.Slot(i+1), []string{"a", over}[i%2])
+			if n.Unmark(old); time.Since(start) > patience {
+				t.Fatalf("only %d slots of %d were overwritten in %v", i, tail, patience)
+			}
+		}
+		for _, m := range marks {
+			n.want(t, Held, over)
+			n.Unmark(m)
+		}
+		n.want(t, Answered, "a", "b")
+	}
+}
+
+func TestMarksKeepTheirOrderHoweverTheyComeAndGo(t *testing.T) {
+	n, dice, hash := newNode(1), rand.New(rand.NewPCG(1, 2)), Hash([]byte("a"))
+	var marks []*Mark
+	for range 20_000 {
+		if i := dice.IntN(12); i < len(marks) {
+			n.Unmark(marks[i])
+			marks = slices.Delete(marks, i, i+1)
+		} else {
+			marks = append(marks, n.stamp(wire.Slot(1+dice.IntN(10)), "a", []wire.Time{{}, n.later()}[dice.IntN(2)]))
+		}
+		var oldest, newest wire.Slot
+		for _, m := range marks {
+			if oldest = min(cmp.Or(oldest, m.slot), m.slot); m.From.Mono == 0 {
+				newest = max(newest, m.slot)
+			}
+		}
+		k := n.shard(hash).keys.Get(hash)
+		if (k == nil) != (len(marks) == 0) || k != nil && k.marks[0].slot != oldest || k.newest(n.now) != newest {
+			t.Fatalf("the key is %+v, want %d marks from slot %d, and %d the newest in effect", k, len(marks), oldest, newest)
+		}
 	}
 }

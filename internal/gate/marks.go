@@ -29,7 +29,11 @@ func (g *Gate) shard(hash uint64) *shard { return &g.shards[(hash>>32)%shardCoun
 type key struct {
 	room [1]*Mark // most keys have one mark, which then needs no allocation
 
-	marks []*Mark // by slot
+	// The marks are in two parts, which meet where one last came or went. A new ballot works
+	// its way through a tail that may have a hundred thousand, and must not shift them each time.
+	marks []*Mark // by slot; never empty
+	later []*Mark // the rest, newest first
+
 	holds []*hold // by slot
 	met   bool    // a read came by since the last mark went
 
@@ -74,7 +78,8 @@ func (k *key) newest(now wire.Time) wire.Slot {
 		return k.effective
 	}
 	k.effective, k.staleAt = 0, wire.Time{Mono: math.MaxInt64, Wall: math.MaxInt64}
-	for _, m := range slices.Backward(k.marks) {
+	for i := range len(k.later) + len(k.marks) {
+		m := k.fromNewest(i)
 		if reached(now, m.From) || m.exposed.Load() {
 			k.effective = m.slot
 			break
@@ -82,6 +87,45 @@ func (k *key) newest(now wire.Time) wire.Slot {
 		k.staleAt = wire.Time{Mono: min(k.staleAt.Mono, m.From.Mono), Wall: min(k.staleAt.Wall, m.From.Wall)}
 	}
 	return k.effective
+}
+
+func (k *key) fromNewest(i int) *Mark {
+	if i < len(k.later) {
+		return k.later[i]
+	}
+	return k.marks[len(k.marks)+len(k.later)-1-i]
+}
+
+// seek leaves in k.marks just those through a slot.
+func (k *key) seek(slot wire.Slot) {
+	for len(k.marks) > 0 && k.marks[len(k.marks)-1].slot > slot {
+		moveLast(&k.marks, &k.later)
+	}
+	for len(k.later) > 0 && k.later[len(k.later)-1].slot <= slot {
+		moveLast(&k.later, &k.marks)
+	}
+}
+
+func moveLast(from, to *[]*Mark) {
+	last := len(*from) - 1
+	*to = append(*to, (*from)[last])
+	*from = slices.Delete(*from, last, last+1)
+}
+
+func (k *key) drop(m *Mark) {
+	if k.marks[0] == m { // the usual case
+		k.marks[0], k.marks = nil, k.marks[1:]
+	} else {
+		k.seek(m.slot)
+		i := len(k.marks) - 1
+		for k.marks[i] != m {
+			i--
+		}
+		k.marks = slices.Delete(k.marks, i, i+1)
+	}
+	if len(k.marks) == 0 && len(k.later) > 0 {
+		moveLast(&k.later, &k.marks)
+	}
 }
 
 // Mark marks keys for the write in a slot.
@@ -104,15 +148,12 @@ func (s *shard) add(hash uint64, m *Mark) {
 		k.marks = k.room[:0]
 		s.keys.Put(hash, k)
 	}
-	i := len(k.marks)
-	if m.Chain != k.chain && i > 0 {
-		k.offChain = max(k.offChain, k.marks[i-1].slot)
+	if m.Chain != k.chain && len(k.marks) > 0 {
+		k.offChain = max(k.offChain, k.fromNewest(0).slot)
 	}
 	k.chain, k.staleAt = m.Chain, wire.Time{}
-	for i > 0 && k.marks[i-1].slot > m.slot {
-		i--
-	}
-	k.marks = slices.Insert(k.marks, i, m)
+	k.seek(m.slot)
+	k.marks = append(k.marks, m)
 }
 
 // Expose puts a mark into effect whatever the clocks say. It comes before the
@@ -154,11 +195,7 @@ func (s *shard) remove(hash uint64, m *Mark, freed []*hold) (_ []*hold, met bool
 	s.Lock()
 	defer s.Unlock()
 	k := s.keys.Get(hash)
-	if i := slices.Index(k.marks, m); i == 0 { // the usual case, and no copying
-		k.marks[0], k.marks = nil, k.marks[1:]
-	} else {
-		k.marks = slices.Delete(k.marks, i, i+1)
-	}
+	k.drop(m)
 	// A read waits for its own write and, should that be overwritten, for those
 	// before it. Later writes cannot starve it.
 	for len(k.holds) > 0 && (len(k.marks) == 0 || k.holds[0].slot < k.marks[0].slot) {
