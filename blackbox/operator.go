@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -217,8 +218,9 @@ func (t target) pester(ctx context.Context, listen bool, words ...string) {
 	if listen {
 		go func() { _, _ = io.Copy(io.Discard, conn) }()
 	}
-	for batch := slices.Repeat([][]string{words}, 1000); sleep(ctx, 20*time.Millisecond); {
-		conn.send(batch...)
+	// To encode each batch anew would take all of the harness's processors, and hold up its clients and links.
+	for batch := bytes.Repeat(encode(words), 1000); sleep(ctx, 20*time.Millisecond); {
+		conn.write(batch)
 	}
 }
 

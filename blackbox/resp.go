@@ -159,9 +159,9 @@ func (c *conn) ask(words ...string) reply {
 	return c.receive()
 }
 
-// send closes the connection if it fails, so that receive says so.
-func (c *conn) send(commands ...[]string) {
-	var out []byte
+func (c *conn) send(commands ...[]string) { c.write(encode(commands...)) }
+
+func encode(commands ...[]string) (out []byte) {
 	for _, words := range commands {
 		out = fmt.Appendf(out, "*%d\r\n", len(words))
 		for _, word := range words {
@@ -169,6 +169,11 @@ func (c *conn) send(commands ...[]string) {
 			out = fmt.Appendf(out, "$%d\r\n%s\r\n", len(word), word)
 		}
 	}
+	return out
+}
+
+// write closes the connection if it fails, so that receive says so.
+func (c *conn) write(out []byte) {
 	_ = c.SetWriteDeadline(time.Now().Add(replyTimeout))
 	if _, err := c.Write(out); err != nil {
 		c.Close()
