@@ -14,8 +14,10 @@ const (
 	// that a promise must carry.
 	mostUnchosenBytes = 48 << 20
 
-	// A node that is about to lead keeps this much of the writes sent to it.
-	mostEarlyBytes = 32 << 20
+	// A node that is about to lead keeps this much of the writes sent to it, and then orders
+	// about so much in each flush. All at once would silence it for a second or two.
+	mostEarlyBytes     = 32 << 20
+	earlyBytesPerFlush = 1 << 20
 
 	// No ballot can have left a tail of this many slots, so a report of one is garbage.
 	longestTail = mostUnchosenBytes / 16
@@ -50,11 +52,17 @@ func (r *Replica) startLeading() {
 		r.leader.note(&r.log.At(number).Write)
 	}
 	r.cfg.Log.Info("leading", "ballot", r.lead.Ballot, "turn", r.lead.Turn, "after", r.log.Received())
+}
 
-	early := r.takeover.early
-	r.takeover.early, r.takeover.earlyBytes = nil, 0
-	for _, s := range early {
-		r.onSubmit(s.from, s.Submit)
+// orderEarly goes on with the writes that came before this node led.
+func (r *Replica) orderEarly() {
+	t := &r.takeover
+	for left := t.earlyBytes - earlyBytesPerFlush; len(t.early) > 0 && t.earlyBytes > left; {
+		s := t.takeEarly()
+		r.orderAll(s.from, s.Submit)
+	}
+	if len(t.early) > 0 {
+		r.wakeIn(0)
 	}
 }
 
@@ -70,6 +78,8 @@ func (l *leader) isNext(w *wire.Write) bool { return w.Seq == l.ordered[w.Origin
 func (r *Replica) onSubmit(from *peer, s *wire.Submit) {
 	switch {
 	case r.empty():
+	case r.leader != nil && len(r.takeover.early) > 0: // an origin's writes must keep their order
+		r.takeover.keepEarly(from, s)
 	case r.leader != nil:
 		r.orderAll(from, s)
 	case r.hasLeader() && r.lead.Leader != r.self.Peer && r.lead.Turn > 0 && !s.Passed:

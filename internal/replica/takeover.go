@@ -48,7 +48,7 @@ type takeover struct {
 	nextPage   wire.Slot     // where it ended, if there was more
 	recovery   paxos.Recovery
 
-	// early is what was submitted to this node in the belief that it leads.
+	// early is what was submitted to this node in the belief that it leads, and is not yet ordered.
 	early      []earlySubmit
 	earlyBytes int
 }
@@ -56,6 +56,7 @@ type takeover struct {
 type earlySubmit struct {
 	from *peer
 	*wire.Submit
+	size int
 }
 
 func (t *takeover) progress(probeAt time.Duration) { t.progressAt = max(t.progressAt, probeAt) }
@@ -66,8 +67,14 @@ func (t *takeover) keepEarly(from *peer, s *wire.Submit) {
 		size += s.Writes[i].Size()
 	}
 	if t.earlyBytes+size <= mostEarlyBytes {
-		t.early, t.earlyBytes = append(t.early, earlySubmit{from, s}), t.earlyBytes+size
+		t.early, t.earlyBytes = append(t.early, earlySubmit{from, s, size}), t.earlyBytes+size
 	}
+}
+
+func (t *takeover) takeEarly() (s earlySubmit) {
+	s, t.early[0] = t.early[0], earlySubmit{}
+	t.early, t.earlyBytes = t.early[1:], t.earlyBytes-s.size
+	return s
 }
 
 // hasLeader reports whether this node knows whose turn it is to order writes.
@@ -133,6 +140,7 @@ func (r *Replica) steer() {
 	if r.leader == nil {
 		return
 	}
+	r.orderEarly()
 	r.fill()
 	if r.lead.Ballot.Quorum != wire.Joined {
 		r.endRestart()

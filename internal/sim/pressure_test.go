@@ -174,3 +174,29 @@ func TestAWriteIsGivenUpWellWithinFourSeconds(t *testing.T) {
 		w.atMost("the time until UNKNOWN", w.Now()-start, 3100*ms)
 	})
 }
+
+// While a round lasts, no write is answered or timed out, and the others hear nothing.
+func TestANewLeaderOrdersWhatWaitedForItInShortRounds(t *testing.T) {
+	const writes, size, mostAtOnce = 256, 32 << 10, 2 << 20
+	value := strings.Repeat("v", size)
+	scenario(t, Options{Voters: 3, RoundTrip: 40 * ms}, func(w *World) {
+		leader, others := w.cast()
+		var requests []*Request
+		for i := range writes {
+			requests = append(requests, others[i%2].send("SET", fmt.Sprint("k", i), value))
+		}
+		leader.Crash()
+		highest := func() wire.Slot { return max(others[0].Status().Highest, others[1].Status().Highest) }
+		for end := w.Now() + 2*time.Second; w.Now() < end; {
+			before := highest()
+			if w.Run(flushGap / 2); (highest()-before)*size > mostAtOnce {
+				w.Failf("%d writes were ordered in one round", highest()-before)
+			}
+		}
+		for _, r := range requests {
+			if !r.Wait().OK() {
+				w.Failf("no progress: %v", r)
+			}
+		}
+	})
+}
