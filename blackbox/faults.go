@@ -74,7 +74,9 @@ func (c *cluster) injectFaults(ctx context.Context) error {
 			}
 		}
 	}
-	return nil
+	// A node that joined in the last fault must also have enough reads without one for a median.
+	sleep(ctx, 10*time.Second)
+	return ctx.Err()
 }
 
 func (c *cluster) inject(name string) error {
