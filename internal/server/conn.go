@@ -189,20 +189,42 @@ func (c *conn) take(r *request) (taken bool) {
 	}
 	switch {
 	case r.fetch && r.is(kv.Read):
-		c.postpone(r)
+		c.postponeOrRefuse(r)
 	case (r.tagged || len(c.queue) == 0) && c.answer(r):
 	case c.hurried && r.is(kv.Read) && r.verdict == gate.Answered: // its reply is large, or on disk after all
 		return false
 	default:
-		c.postpone(r)
+		c.postponeOrRefuse(r)
 	}
 	c.batch.taken++
 	return true
 }
 
+func (c *conn) postponeOrRefuse(r *request) {
+	if !r.tagged || !c.congested() {
+		c.postpone(r)
+		return
+	}
+	if c.beginReply(r); r.is(kv.Write) {
+		c.counters.writesRefused.Add(1)
+		c.fail(errNoRoomToWrite)
+	} else {
+		c.counters.refused.Add(uint64(len(r.keys)))
+		c.fail(errNoRoomToRead)
+	}
+	c.endReply()
+}
+
+// mustWait is false if only the server's memory is short, and all that is pending is tagged.
+// The shortage may be others' doing, and a write left in the socket would be answered late. An
+// untagged command cannot be refused instead, as its reply would have to wait too.
+func (c *conn) mustWait() bool {
+	return c.congested() && (len(c.queue) > 0 || c.pending >= maxPending || c.pendingBytes >= maxPendingBytes)
+}
+
 // makeRoom waits until the connection may take another request.
 func (c *conn) makeRoom() {
-	for c.congested() && !c.dead {
+	for c.mustWait() && !c.dead {
 		c.flush()
 		if !c.dead {
 			c.roomy.Wait()

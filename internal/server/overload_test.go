@@ -210,3 +210,23 @@ func TestAReplyLargerThanTheSocketsBuffersArrivesWhole(t *testing.T) {
 	c.send("SET k " + string(value)).expect("+OK")
 	c.send("PING; MGET"+strings.Repeat(" k", 15)+"; PING").expect("+PONG", "["+strings.Repeat(string(value)+" ", 14)+string(value)+"]", "+PONG")
 }
+
+// Left in the socket, a write would wait for the answers before it, and only then start its own 3 s.
+func TestTaggedCommandsAreRefusedNotLeftUnreadWhenMemoryIsSpent(t *testing.T) {
+	n := startNode(t, Options{MaxBuffered: 1})
+	n.manual.Store(true)
+	n.mark("held")
+	c := n.dial()
+	c.send("TAGGED 1 SET k " + strings.Repeat("v", allowance-pendingOverhead))
+	first := n.nextCall()
+	c.send("TAGGED 2 INCR n; TAGGED 3 GET held; TAGGED 4 GET n; PING")
+	c.expect("[2 -TRYAGAIN ...", "[3 -NOLEASE ...", "[4 $-1]", "+PONG")
+	if stats := n.Stats(); stats.WritesRefused != 1 || stats.ReadsRefused != 1 || len(n.calls) > 0 {
+		t.Errorf("%d more commands reached the backend, and %+v", len(n.calls), stats)
+	}
+	n.carryOut(first)
+	c.expect("[1 +OK]")
+	c.send("TAGGED 5 INCR n")
+	n.carryOut(n.nextCall())
+	c.expect("[5 :1]")
+}

@@ -23,6 +23,9 @@ var (
 		kv.MaxCommandSize, kv.MaxKeySize, kv.MaxValueSize)
 	errFull   = errors.New("TRYAGAIN the command had no effect: this node has too many writes waiting")
 	errNoRoom = errors.New("TRYAGAIN this node has no memory to spare for a large command")
+
+	errNoRoomToWrite = errors.New("TRYAGAIN the command had no effect: this node has no memory for more that wait")
+	errNoRoomToRead  = errors.New("NOLEASE the read would have to wait, and this node has no memory for more that do")
 )
 
 // A request is a command with its prefixes taken off. It points into the input,
