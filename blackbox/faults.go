@@ -56,6 +56,7 @@ var faults = map[string]func(*cluster){
 	"part-region":     (*cluster).partRegion,
 	"drip-snapshot":   (*cluster).dripSnapshot,
 	"pins":            (*cluster).pins,
+	"outvote-clocks":  (*cluster).outvoteClocks,
 }
 
 func (c *cluster) injectFaults(ctx context.Context) error {

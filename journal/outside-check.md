@@ -46,7 +46,7 @@ Keys that are written all the time would hide a hole in a disk, so clients also 
 
 | faults | |
 |---|---|
-| processes | Pauses of the leader, a member, a region or a majority; stutter; SIGKILL of a minority, a region or all; SIGTERM; a restart with the clock an hour out; overload. |
+| processes | Pauses of the leader, a member, a region or a majority; stutter; SIGKILL of a minority, a region or all; SIGTERM; a restart with the clock an hour out, also of a minority while as many others are down; overload. |
 | network | Cuts both ways and each way; waking up cut off; random one-way links. |
 | a region | 20 s of short freezes of one node; the same, and then its neighbours are killed, frozen or cut off; changing one-way cuts in and around a region, with restarts. |
 | a stopped node's disk | Empty or old; any file cut, zeroed to its end, flipped, lost or old; old files laid over new; a subfolder lost or old. The old copy may hold entries that were never chosen. These hit a minority with its readers; or one voter of the bare majority that has the latest writes, while the others are cut off, also in a restart of all. |
@@ -94,6 +94,7 @@ That takes linear time and covers all keys together, which a search key by key d
 | `WATCH` notices every change, also a key made and deleted, and lasts 2 minutes | commands | Record, up to 110 s |
 | A key ends everywhere at once, within 1 s when healthy | commands | Record |
 | A node whose clock is far out goes by the voters' median, and says so | commands, hot keys | Record: no key ends 500 ms early; `perch_clock:bad` |
+| A minority of wrong clocks neither ends a key nor keeps it, even with only a bare majority running; plain writes go on | commands, guarantees | Record: those clocks are an hour slow, then an hour fast and leading, for 14 s each. No key ends 500 ms early, and one that a wrong node took does end. |
 | `SCAN` has every acknowledged key | commands | Record |
 | A consumer never skips, repeats or rewinds; `XREAD` is current; `XADD` gives its id | commands | Record |
 | Planning, pins, budgets and changes of members alter no answer; a leader move fails no write | roster, `--help` | Record |
