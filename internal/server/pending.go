@@ -26,6 +26,7 @@ const (
 	// Clients are promised an answer to a write within 4 s, some of which an overload can
 	// take in the sockets. The backend's own limit leaves room for a brief wait. After the
 	// longest, a write still has time to cross the world.
+	promised     = 4 * time.Second
 	answerWithin = 3200 * time.Millisecond
 	briefWait    = 100 * time.Millisecond
 	longestWait  = 2800 * time.Millisecond
@@ -251,13 +252,18 @@ func (c *conn) submit(p *pending, command []byte) {
 }
 
 // beforeNextWrite returns a read's done. Replies keep their order, so an untagged read
-// has only as long as the first write behind it.
+// has only as long as the first write behind it that can still be answered as promised.
 func (c *conn) beforeNextWrite(p *pending) replica.Done {
 	if p.tagged || c.writes == 0 {
 		return p.done
 	}
-	write := c.queue[slices.IndexFunc(c.queue, func(q *pending) bool { return q.is(kv.Write) })]
-	return p.doneWithin(write.arrived + answerWithin - c.now().Mono)
+	now := c.now().Mono
+	for _, q := range c.queue {
+		if q.is(kv.Write) && now-q.arrived < promised {
+			return p.doneWithin(q.arrived + answerWithin - now)
+		}
+	}
+	return p.done
 }
 
 // doneWithin returns a done that calls itself with errTimeIsUp, unless it is called in time.

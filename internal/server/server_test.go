@@ -405,13 +405,32 @@ func TestSlowReadsGiveWayToTheWriteBehindThem(t *testing.T) {
 	}
 }
 
+// As behind a blocked XREAD: to refuse the read would not bring the write's reply in time.
+func TestAReadDoesNotGiveWayToAWriteThatIsLateAlready(t *testing.T) {
+	n := startNode(t, Options{})
+	n.gate.Open(time.Minute, roster.Keys{{}})
+	first, second := n.mark("a"), n.mark("b")
+	c := n.dial().send("GET a; GET b; SET c 1")
+	c.sync()
+	n.mono.Add(int64(5 * time.Second))
+	n.gate.Unmark(first)
+	c.expect("$-1")
+	c.sync()
+	n.gate.Unmark(second)
+	c.expect("$-1", "-TRYAGAIN ...")
+}
+
 func TestOnlyDeadlinesAreRefusedWhileTheTimeIsInDoubt(t *testing.T) {
 	n := startNode(t, Options{})
 	n.inDoubt.Store(true)
 	c := n.dial()
-	for _, command := range []string{"SET a 1 NX PX 5", "ONCE t SETEX a 5 1", "GETEX a EXAT 5", "PEXPIREAT a 5"} {
+	for _, command := range []string{
+		"SET a 1 EX 30", "SET a 1 NX PX 5", "ONCE t SETEX a 5 1", "PSETEX a 5 1", "GETEX a EXAT 5",
+		"PEXPIRE a 5", "EXPIREAT a 5", "PEXPIREAT a 5",
+	} {
 		c.send(command).expect("-TRYAGAIN ...")
 	}
+	c.send("WATCH a; MULTI; SETEX a 5 1; ONCE u EXEC").expect("+OK", "+OK", "+QUEUED", "-TRYAGAIN ...")
 	c.send("MULTI; SET a 1; EXPIRE a 5; EXEC; GET a").expect("+OK", "+QUEUED", "+QUEUED", "-TRYAGAIN ...", "$-1")
 	c.send("SET a EX; SET a 2 IFEQ EX KEEPTTL; GETEX a PERSIST; TTL a").expect("+OK", "+OK", "2", ":-1")
 }
