@@ -57,15 +57,15 @@ func TestOneWrongClockMovesNoBan(t *testing.T) {
 	}
 }
 
-// banLasts sets a ban of 30 s at a node, and fails if it has ended 2 s later, or lasts over 31.
+// banLasts sets a ban of 30 s at a node, and fails if it has ended 28 s later, or lasts over 31.
 func banLasts(slow *Node) {
 	w := slow.world
 	for !slow.Send("SET ban cheating PX 30000").Wait().OK() {
 		w.Run(ms)
 	}
-	w.Run(2 * time.Second)
+	w.Run(28 * time.Second)
 	w.Leader().mustSeeBan(true)
-	w.Run(29 * time.Second)
+	w.Run(3 * time.Second)
 	w.Leader().mustSeeBan(false)
 }
 
