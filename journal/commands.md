@@ -40,14 +40,14 @@ now count for 10 s. The same went for a node that woke from a pause. And a queue
 Our first margin, half a round trip, left no room for clocks that really differ by 50 ms. And that rule brought a fault of its own: a node that woke
 from 10 s took the answers that had waited for it as proof that its slow clock was right. So an exchange of over 1 s no longer counts. Below that, a wrong clock can still be out by one and a half round trips.
 
-A review then found four ways past the rule. Each was shown in a test, and is documented rather than mended:
+A review then found four ways past the rule. One is mended: plain writes in doubt carried a guess as their time, and after a restart `log_max_age` went by it and trimmed
+196 of 200 entries that were a second old. They now carry none. The other three are bounds on the assumption, which the documents state:
 
 | | why it stays |
 |---|---|
 | A clock 1.3 s slow, behind a queue of 0.9 s, is taken as right. | No reading through that queue is better than 0.9 s. |
 | One voter of three is an hour fast and stops, and 5 s later the leader steps to the same time. It counts the old reading, and ends every key. | Readings must outlast a restart, and no node can know that a silent peer was mended. |
 | A reader lacks the log in which one voter became three, and that one is now slow. It dates keys by that voter alone. | To refuse lifetimes at any node that lags would refuse them under every heavy load. |
-| Plain writes in doubt carry a guess as their time. After a restart `log_max_age` goes by it, and trimmed 196 of 200 entries that were a second old. | Entries would need a mark for a guess, which changes their format. |
 
 How long after its time a ban was still seen, in the simulator, worst of 20 trials (`go test ./internal/sim -run Ban -v`):
 

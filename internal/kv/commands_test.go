@@ -170,6 +170,24 @@ func TestTrimByAge(t *testing.T) {
 	n.script("XREAD STREAMS perch:log 5 => -ERR position 6 has been trimmed...")
 }
 
+func TestEntriesWithoutATimeAreNotTrimmedEarly(t *testing.T) {
+	n := newNode(t)
+	n.Retention.StreamAge = time.Hour
+	for range 200 {
+		command, _ := Encode(words("INCR n"), 0, wire.Time{})
+		n.apply(command)
+	}
+	n.restart()
+	n.applyAll(n.choresAt(100 * time.Hour))
+	if kept := len(Entries(n.state)); kept != 200 {
+		t.Errorf("%d entries are kept at first", kept)
+	}
+	n.applyAll(n.choresAt(101 * time.Hour))
+	if kept := len(Entries(n.state)); kept != 1 {
+		t.Errorf("%d entries are kept after an hour", kept)
+	}
+}
+
 func BenchmarkSet(b *testing.B) {
 	for _, size := range []int{10, 100, 1000, 10_000} {
 		n := newNode(b)

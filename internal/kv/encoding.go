@@ -101,7 +101,7 @@ func cutField(b []byte) (field, rest []byte, ok bool) {
 
 // A body is a command as a client gave it. It points into its encoding.
 type body struct {
-	time  int64  // in milliseconds since the Unix epoch, by its origin's clock
+	time  int64  // in milliseconds since the Unix epoch, by its origin's clock; zero if that was in doubt
 	token []byte // empty without ONCE
 	args  [][]byte
 }

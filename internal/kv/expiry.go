@@ -80,11 +80,10 @@ func (o expiryOption) deadline(c *call) (int64, error) {
 	return o.form.deadline(c, o.amount, 1)
 }
 
-// SetsDeadline reports whether a command that has passed Check may give a key a deadline,
-// and so depends on the time at which it was taken.
-func (c *Command) SetsDeadline(args [][]byte) bool {
+// NeedsTime reports whether a command that has passed Check depends on the time at which it was taken.
+func (c *Command) NeedsTime(args [][]byte) bool {
 	switch c.Name {
-	case "SETEX", "PSETEX", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT":
+	case "SETEX", "PSETEX", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "TTL", "PTTL":
 		return true
 	case "SET":
 		options, _ := parseSetOptions(args[3:])
@@ -93,7 +92,7 @@ func (c *Command) SetsDeadline(args [][]byte) bool {
 		return len(args) > 2 && !resp.Is(args[2], "PERSIST")
 	case writeTransaction.Name:
 		for command, step := range steps(args) {
-			if command.SetsDeadline(step) {
+			if command.NeedsTime(step) {
 				return true
 			}
 		}

@@ -85,7 +85,10 @@ func loadStream(state replica.Scanner) stream {
 		found, entry := seek(position)
 		var b body
 		b.parse(entry[entryHeaderSize:])
-		s.marks, s.ages = append(s.marks, found), append(s.ages, age{position, time.Duration(b.time) * time.Millisecond})
+		s.marks = append(s.marks, found)
+		if b.time != 0 {
+			s.ages = append(s.ages, age{position, time.Duration(b.time) * time.Millisecond})
+		}
 	}
 	return s
 }

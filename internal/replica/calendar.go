@@ -28,6 +28,14 @@ type Dating struct {
 // InDoubt reports whether the calendar is only a guess. No key is then given a deadline, or ended.
 func (d Dating) InDoubt(now wire.Time) bool { return now.Mono >= d.SureUntil }
 
+// Date returns the time as the log takes it. The wall time is zero while it is in doubt.
+func (d Dating) Date(now wire.Time) wire.Time {
+	if d.InDoubt(now) {
+		return wire.Time{Mono: now.Mono}
+	}
+	return d.Calendar.Correct(now)
+}
+
 // Dating returns the part of the status that each command needs.
 func (r *Replica) Dating() Dating { return r.dating }
 
@@ -51,11 +59,7 @@ func (r *Replica) doChores() {
 	if !r.life.chores.due(r.awake, choreInterval) {
 		return
 	}
-	now := r.dating.Calendar.Correct(r.now)
-	if r.dating.InDoubt(now) {
-		now.Wall = 0
-	}
-	for _, command := range r.cfg.Machine.Chores(now) {
+	for _, command := range r.cfg.Machine.Chores(r.dating.Date(r.now)) {
 		if r.leader != nil {
 			r.propose(wire.Write{Command: command}, writeTimeout, func([]byte, error) {})
 		}

@@ -42,7 +42,7 @@ type node struct {
 	state   *state
 	machine *kv.Machine
 
-	mono, clockReadings atomic.Int64
+	mono, wall, clockReadings atomic.Int64
 
 	manual  atomic.Bool
 	inDoubt atomic.Bool
@@ -151,7 +151,7 @@ func check(t testing.TB, err error) {
 
 func (n *node) Now() wire.Time {
 	n.clockReadings.Add(1)
-	return wire.Time{Mono: time.Duration(n.mono.Load())}
+	return wire.Time{Mono: time.Duration(n.mono.Load()), Wall: time.Duration(n.wall.Load())}
 }
 
 func (n *node) Submit(command []byte, done replica.Done) { n.receive(call{command, done, false}) }

@@ -116,19 +116,7 @@ func (c *conn) keep(r *request) *pending {
 	}}
 	p.size, p.arrived = pendingOverhead+len(p.tag), c.now().Mono
 	if p.err == nil && p.command != nil {
-		tie := c.tie
-		if p.tagged {
-			tie = 0
-		}
-		status := c.server.options.Backend.Status()
-		p.encoded, p.err = kv.Encode(r.all, tie, status.Calendar.Correct(c.now()))
-		if status.InDoubt(c.now()) && p.command.SetsDeadline(r.args) {
-			p.refusal = replica.ErrClocksInDoubt
-		}
-		if p.once && p.is(kv.Write) {
-			p.encoded = c.owner.Claim(p.encoded)
-		}
-		p.size += len(p.encoded)
+		c.encode(p, r)
 	}
 	switch {
 	case p.is(kv.StreamRead):
@@ -142,6 +130,26 @@ func (c *conn) keep(r *request) *pending {
 		p.copyArgs(r.args)
 	}
 	return p
+}
+
+// encode dates a command, and puts it in the backend's form.
+func (c *conn) encode(p *pending, r *request) {
+	tie, dating, now := c.tie, c.server.options.Backend.Status().Dating, c.now()
+	if p.tagged {
+		tie = 0
+	}
+	date := dating.Calendar.Correct(now) // a read makes do with a guess
+	if p.is(kv.Write) {
+		date = dating.Date(now)
+		if dating.InDoubt(now) && p.command.NeedsTime(r.args) {
+			p.refusal = replica.ErrClocksInDoubt
+		}
+	}
+	p.encoded, p.err = kv.Encode(r.all, tie, date)
+	if p.once && p.is(kv.Write) {
+		p.encoded = c.owner.Claim(p.encoded)
+	}
+	p.size += len(p.encoded)
 }
 
 func (p *pending) copyArgs(args [][]byte) {

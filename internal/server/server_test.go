@@ -420,6 +420,21 @@ func TestAReadDoesNotGiveWayToAWriteThatIsLateAlready(t *testing.T) {
 	c.expect("$-1", "-TRYAGAIN ...")
 }
 
+func TestAWriteHasNoTimeWhileThatIsInDoubt(t *testing.T) {
+	n := startNode(t, Options{})
+	n.wall.Store(int64(time.Hour))
+	c := n.dial()
+	c.send("SET a 1").expect("+OK")
+	n.inDoubt.Store(true)
+	c.send("SET a 2").expect("+OK")
+	c.send("MULTI; SET a 3; TTL a; EXEC").expect("+OK", "+QUEUED", "+QUEUED", "-TRYAGAIN ...")
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if e := kv.Entries(n.state); len(e) != 2 || e[0].Time != time.Hour.Milliseconds() || e[1].Time != 0 {
+		t.Errorf("the log has %v", e)
+	}
+}
+
 func TestOnlyDeadlinesAreRefusedWhileTheTimeIsInDoubt(t *testing.T) {
 	n := startNode(t, Options{})
 	n.inDoubt.Store(true)

@@ -120,6 +120,9 @@ func (n *Node) Watch(keys []string, then func([]kv.Watched)) {
 func (n *Node) SendIfUnchanged(watched []kv.Watched, args []string) *Request {
 	r := n.newRequest(args)
 	n.onLoop(fromWrites, func(p *process) {
+		if p.refusesDeadline(r) {
+			return
+		}
 		p.replica.Submit(kv.IfUnchanged(p.encode(args, 0), watched), 0, p.once(r, func(reply []byte, err error) {
 			if string(reply) == "_\r\n" {
 				reply, err = nil, replica.ErrTryAgain
@@ -174,7 +177,7 @@ func (r *Request) answer(reply []byte, err error) {
 }
 
 func (p *process) encode(args []string, connection uint64) []byte {
-	command, err := kv.Encode(toBytes(args), connection, p.replica.Dating().Calendar.Correct(p.clock()))
+	command, err := kv.Encode(toBytes(args), connection, p.replica.Dating().Date(p.clock()))
 	if err != nil {
 		p.world.Failf("the script sent %q: %v", args, err)
 	}
@@ -190,20 +193,22 @@ func toBytes(words []string) [][]byte {
 }
 
 func (p *process) write(r *Request, connection uint64) {
-	if p.refusesDeadline(r.Args) {
-		r.answer(nil, replica.ErrClocksInDoubt)
-		return
+	if !p.refusesDeadline(r) {
+		p.replica.Submit(p.encode(r.Args, connection), 0, p.once(r, r.answer))
 	}
-	p.replica.Submit(p.encode(r.Args, connection), 0, p.once(r, r.answer))
 }
 
-func (p *process) refusesDeadline(words []string) bool {
+// refusesDeadline answers a write as the server does, if it needs a time that is in doubt.
+func (p *process) refusesDeadline(r *Request) bool {
 	if !p.replica.Dating().InDoubt(p.clock()) {
 		return false
 	}
-	_, args, _ := kv.CutOnce(toBytes(words))
-	command, err := kv.Resolve(args)
-	return err == nil && command.SetsDeadline(args)
+	_, args, _ := kv.CutOnce(toBytes(r.Args))
+	if command, err := kv.Resolve(args); err != nil || !command.NeedsTime(args) {
+		return false
+	}
+	r.answer(nil, replica.ErrClocksInDoubt)
+	return true
 }
 
 // read does what the server does: it tries the gate, waits there if it is held,

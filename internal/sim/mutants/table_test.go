@@ -348,7 +348,7 @@ var table = []mutant{
 		{"health.NewCalendar", `c.near(read[minority]) && c.near(read[n-1-minority])`, `minority >= 0`},
 	}},
 	{"mended/leader_in_doubt", "sim.TestNoBanEndsEarlyWhileTheClocksCannotBeSettled/fast_leader", wrongAnswer, []patch{
-		{"replica.Replica.doChores", `r.dating.InDoubt(now)`, `false`},
+		{"replica.Dating.Date", `d.InDoubt(now)`, `false`},
 	}},
 	{"mended/malformed_echo", "sim.TestMalformedMessages/echo", crash, []patch{
 		{"replica.Replica.onEcho", `min(e.Ordered, o.lastSeq)`, `e.Ordered`},
