@@ -286,8 +286,19 @@ the key is gone, 6 times of 6. In the runs, it hit writes taken within about hal
 on its own clock after a second. A write's time now counts from its arrival; the first fix missed reads that go through the log between writes, and at 5d68594 two of three runs still had
 `UNKNOWN`s at 4.3 and 4.5 s. The later runs are in [fault-runs.md](fault-runs.md). Since J, only writes that set a deadline wait for that comparison.
 
-**D. Ten writes were answered after 4.0 to 4.9 s, while seven or eight nodes were flooded on six shared cores.** This is not settled. In the second run the harness itself sent almost nothing for 2 s, and it
-carries the nodes' links too, so it now prints its own stalls. With four nodes, or on a quieter machine, the same fault stayed within the limit. The node's own limits have since been [shortened](loose-ends.md).
+**D. Under `overload`, writes were answered after up to 5.8 s. This is mended.** The harness always stood still at those times, so we suspected it alone, wrongly. We then timed each write at both ends.
+Of 29 late ones in `twenty`, 20 had waited about a second in the harness, and 9 had spent 4.3 to 5.3 s inside a node.
+
+| cause | seen | now |
+|---|---|---|
+| The harness encoded each batch of its flood anew. | 73% of its processor time | It does so once. That makes the flood heavier: 23 million reads a second for 10, and 0.9 million writes for 0.2. |
+| A new ballot walked all of a key's marks for each slot that it overwrote. | Under that flood one loop stopped for 31 s, and two never came back. A second run's stacks showed where. | Linear time (`gate/marks.go`) |
+| A new leader ordered all that had waited for it in one round. | Rounds of 0.8 to 1.8 s, in which no write timed out | 1 MiB a round (`replica/leader.go`) |
+| Once others had spent the memory for clients, a connection with 16 KiB waiting was not read. | 1.6 s in the socket, put down to this by its pattern | Tagged commands are refused (`server/conn.go`). Untagged ones still wait. |
+
+On the way, one write was late by **E**, at 4.15 s. With all of these mended, twelve runs of three floods each, on `twenty` and `seven`, passed with `-real-time`. The slowest reply took 3.38 s, or 3.52 s where the harness shared nine cores
+with twenty nodes. Local reads cost the same, within the noise: a packet of 16 took 1.8 to 3.7 µs against 1.9 to 3.0, in six turns each. Writes still time out on the loop, so a round of a second would still make them late.
+A run now also ends with 10 s without faults, so that a node that joined in the last one has enough reads for a median.
 
 **E. Untagged reads at the head of a pipeline wait one after another.** Just after the leader moved to an outpost of `seven`, which has no clock bound, three reads of busy keys took a second each.
 The writes behind them got `TRYAGAIN`, in a healthy cluster. commands.md allows that. While there is no leader, such reads also hold back the refusal:
