@@ -35,6 +35,8 @@ func (s *Stream) packMessage(m *wire.Message, room *entryRoom) *pb.Message {
 		p.Body = &pb.Message_Submit{Submit: packSubmit(b)}
 	case *wire.Echo:
 		p.Body = &pb.Message_Echo{Echo: packEcho(b)}
+	case *wire.Sounding:
+		p.Body = &pb.Message_Sounding{Sounding: &pb.Sounding{Sent: int64(b.Sent), Ballast: b.Ballast, Returned: b.Returned}}
 	case *wire.Query:
 		p.Body = &pb.Message_Query{Query: &pb.Query{Id: b.ID, Command: b.Command}}
 	case *wire.Answer:
@@ -73,6 +75,8 @@ func (s *Stream) unpackBody(p *pb.Message) wire.Body {
 		return unpackSubmit(b.Submit)
 	case *pb.Message_Echo:
 		return unpackEcho(b.Echo)
+	case *pb.Message_Sounding:
+		return &wire.Sounding{Sent: time.Duration(b.Sounding.Sent), Ballast: orNil(b.Sounding.Ballast), Returned: b.Sounding.Returned}
 	case *pb.Message_Query:
 		return &wire.Query{ID: b.Query.Id, Command: orNil(b.Query.Command)}
 	case *pb.Message_Answer:

@@ -35,6 +35,8 @@ type peer struct {
 	heardDirect time.Duration
 	silent      bool        // not heard of late, by any way
 	via         wire.NodeID // who passes messages on to it, if anyone (R11)
+	trickles    bool        // the direct way is heard, but carries too little
+	sounding    sounding
 	circle      circle
 	reportedTo  time.Duration
 

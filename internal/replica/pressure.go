@@ -152,8 +152,10 @@ func (r *Replica) pushBack() {
 	}
 	// Receiving a write costs much less than carrying it out. A node that took all it was
 	// sent would hide that it is the slowest until its memory was full, and then freeze.
-	r.out.Backlogged = r.busy && len(r.slots) > easyBacklog
+	r.out.Backlogged = r.isBacklogged()
 }
+
+func (r *Replica) isBacklogged() bool { return r.busy && len(r.slots) > easyBacklog }
 
 // sparesPeer reports whether writes should be refused for the sake of a holder's disk. In
 // an overload one disk is always the slowest, and if it filled up the log would stand still.

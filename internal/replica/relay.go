@@ -35,13 +35,12 @@ func (r *Replica) route(p *peer, relays []*peer) {
 			(p.silent && hears(via, p) || !p.silent && hears(p, via))
 	}
 	var best *peer
-	if p.silent || !hears(p, r.self) {
+	if p.silent || p.trickles || !hears(p, r.self) {
 		if usable(r.byName[p.via]) {
 			return
 		}
-		length := func(via *peer) time.Duration { return r.roundTrip(r.self, via) + r.roundTrip(via, p) }
 		for _, via := range relays {
-			if usable(via) && (best == nil || length(via) < length(best)) {
+			if usable(via) && (best == nil || r.detourLength(p, via) < r.detourLength(p, best)) {
 				best = via
 			}
 		}
@@ -58,4 +57,14 @@ func (r *Replica) route(p *peer, relays []*peer) {
 	if p.Node == r.lead.Leader.Node {
 		r.origin.rewind(r.awake)
 	}
+}
+
+// detourLength ranks the ways to p. If the link between two regions trickles, a neighbour
+// of either end is a last resort: its own link may well be as bad, and nothing would show it.
+func (r *Replica) detourLength(p, via *peer) time.Duration {
+	length := r.roundTrip(r.self, via) + r.roundTrip(via, p)
+	if (p.trickles || p.is(wire.GoingRound)) && r.sharesWay(p, via) {
+		length += time.Minute
+	}
+	return length
 }

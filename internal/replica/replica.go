@@ -17,6 +17,7 @@
 //	reports.go, peers.go        what this node tells the others, and what it knows of them
 //	gather.go                   in a large cluster, one node reports for each region
 //	watch.go, relay.go          judge slow peers (R10), and go round dead links (R11)
+//	trickle.go                  find links that are not dead, but no better
 //	noise.go                    sit out, if this node keeps freezing and its neighbours do not
 //	suspicion.go, takeover.go   notice a failed leader, and replace it
 //	placement.go, standby.go    choose the next leader, and keep the ways to it ready
@@ -137,6 +138,8 @@ type Replica struct {
 	dating   Dating
 	lastFed  []wire.Entry // in this flush; most peers need the same
 
+	inflow, outflow flow // the log, and this node's writes
+
 	leader    *leader // nil unless this node is ordering writes
 	takeover  takeover
 	origin    origin
@@ -235,6 +238,8 @@ func (r *Replica) dispatch(from *peer, body wire.Body) {
 		r.onSubmit(from, b)
 	case *wire.Echo:
 		r.onEcho(b)
+	case *wire.Sounding:
+		r.onSounding(from, b)
 	case *wire.Query:
 		r.onQuery(from, b)
 	case *wire.Answer:
@@ -299,6 +304,7 @@ func (r *Replica) onBeat() {
 		r.join()
 		r.doChores()
 		r.standBy()
+		r.soundLinks()
 		r.sendTraffic()
 		r.plan()
 		r.leave()

@@ -77,6 +77,7 @@ func (r *Replica) flags() (flags wire.Flags) {
 	set(wire.DiskFilling, r.cfg.DiskFilling != nil && r.cfg.DiskFilling())
 	set(wire.Burdened, r.pressure.burdened)
 	set(wire.BadClock, r.wall.bad)
+	set(wire.GoingRound, slices.ContainsFunc(r.peers, func(p *peer) bool { return p.trickles }))
 	return flags
 }
 

@@ -56,6 +56,7 @@ func (r *Replica) receive(e *wire.Entry, s *slot) {
 	s.number = e.Slot
 	r.log.Receive(*e)
 	r.pressure.received.add(&e.Write)
+	r.inflow.carried += e.Size()
 	r.mark(e, s, !overwrites && e.Slot > r.permit.floor)
 	if !overwrites {
 		r.slots = append(r.slots, s)
@@ -129,6 +130,7 @@ func (r *Replica) apply(e *wire.Entry) {
 	s, before := r.slot(e.Slot), r.chosen.view
 	inSequence := r.chosen.apply(&e.Write)
 	if inSequence && e.Origin == r.self.Incarnation {
+		r.outflow.carried += e.Size()
 		if s.own = r.origin.chosen(e.Seq); s.own == nil {
 			r.out.Halt = fmt.Errorf("slot %d holds a write in this node's name that it never made: a peer is faulty", e.Slot)
 		}

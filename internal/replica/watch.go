@@ -43,7 +43,7 @@ func (r *Replica) watch() {
 			patience += 2 * r.remoteGap()
 			p.silent = p.silent && (r.awake > p.heard+patience || r.missedByVoters(p))
 		}
-		if r.awake > p.heardDirect+patience {
+		if r.awake > p.heardDirect+patience || p.trickles {
 			silent = append(silent, p.Node)
 		}
 	}
@@ -56,6 +56,7 @@ func (r *Replica) watch() {
 	if !r.empty() {
 		r.watchSelf()
 		r.watchStrain()
+		r.watchFlows()
 		r.watchHolders(elapsed)
 		r.watchLeader(elapsed)
 	}

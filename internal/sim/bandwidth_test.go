@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,14 +10,16 @@ import (
 	"github.com/perchdb/perch/internal/wire"
 )
 
-// narrow gives the log's lane of every link so many bytes a second. As in package
+func (w *World) narrow(rate int) { w.narrowLinks(w.Links(), rate) }
+
+// narrowLinks gives the log's lane of each link so many bytes a second. As in package
 // transport, messages queue for it in order, and are dropped once the queue is full.
-func (w *World) narrow(rate int) {
+func (w *World) narrowLinks(links Links, rate int) (mend func()) {
 	const queueLimit = 64 << 20
 	takes := func(bytes int) time.Duration { return time.Duration(bytes) * time.Second / time.Duration(rate) }
 	freeAt := map[*Link]time.Duration{}
-	w.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
-		if m.Body.Lane() != wire.LogLane {
+	return w.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
+		if m.Body.Lane() != wire.LogLane || !slices.Contains(links, from.Link(to)) {
 			return false, 0
 		}
 		wait := max(freeAt[from.Link(to)]-w.Now(), 0)

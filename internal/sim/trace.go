@@ -78,6 +78,8 @@ func describe(body wire.Body) string {
 			describeFlags(b.Flags), describeAll(b.Owes, describePeer), b.Feed, b.Silent, describeAll(b.Gathered, describePeer), b.GatheredThrough)
 	case *wire.Submit:
 		return fmt.Sprintf("Submit %s probe=%v passed=%t", describeAll(b.Writes, describeWrite), b.Probe, b.Passed)
+	case *wire.Sounding:
+		return fmt.Sprintf("Sounding sent=%v returned=%t", b.Sent, b.Returned)
 	}
 	name := strings.TrimPrefix(fmt.Sprintf("%T", body), "*wire.")
 	return name + " " + strings.TrimPrefix(fmt.Sprintf("%+v", body), "&")
@@ -101,6 +103,7 @@ var flagNames = map[wire.Flags]string{
 	wire.HasJoined: "joined", wire.WholeDisk: "whole", wire.Witness: "witness", wire.Leading: "leading", wire.Suspects: "suspects",
 	wire.Current: "current", wire.Leased: "leased", wire.Leaving: "leaving", wire.BadClock: "badclock", wire.MembersSaved: "memberssaved",
 	wire.Strained: "strained", wire.Refusing: "refusing", wire.Burdened: "burdened", wire.DiskFilling: "diskfilling",
+	wire.GoingRound: "goinground",
 }
 
 // describeFlags shows a flag that has no name here as a number, so that a trace hides none.

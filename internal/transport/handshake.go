@@ -9,7 +9,7 @@ import (
 )
 
 // Version numbers the format of everything that follows the handshake.
-const Version = 3
+const Version = 4
 
 // snapshotLane marks a connection that carries one snapshot and no messages.
 const snapshotLane wire.Lane = 255

@@ -40,6 +40,8 @@ func (m *Message) Weight() int {
 		for i := range b.Writes {
 			weight += b.Writes[i].Size()
 		}
+	case *Sounding:
+		weight += len(b.Ballast)
 	case *Query:
 		weight += len(b.Command)
 	case *Answer:
@@ -123,6 +125,7 @@ const (
 	Refusing                       // it has lately refused writes for want of room
 	Burdened                       // its disk is so far behind that it would take no more writes
 	DiskFilling                    // its disk takes less than the log brings, so bulk loads should wait
+	GoingRound                     // some peer is in Silent because the link with it only trickles
 )
 
 // Has reports whether all of the flags in want are set.
@@ -222,6 +225,14 @@ type Echo struct {
 	Unpromised bool
 }
 
+// Sounding tests whether a link that trickled can carry the log again. Its receiver sends
+// it straight back.
+type Sounding struct {
+	Sent     time.Duration // on the clock of the node that first sent it
+	Ballast  []byte
+	Returned bool
+}
+
 // Query forwards a read to a responder.
 type Query struct {
 	ID      uint64
@@ -290,6 +301,9 @@ func (*Submit) Lane() Lane { return LogLane }
 
 // Lane implements Body.
 func (*Echo) Lane() Lane { return LogLane }
+
+// Lane implements Body.
+func (*Sounding) Lane() Lane { return LogLane }
 
 // Lane implements Body.
 func (*Query) Lane() Lane { return ReadLane }

@@ -987,6 +987,7 @@ type Message struct {
 	//	*Message_Answer
 	//	*Message_Traffic
 	//	*Message_BriefReport
+	//	*Message_Sounding
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1174,6 +1175,15 @@ func (x *Message) GetBriefReport() *Report {
 	return nil
 }
 
+func (x *Message) GetSounding() *Sounding {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Sounding); ok {
+			return x.Sounding
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -1230,6 +1240,10 @@ type Message_BriefReport struct {
 	BriefReport *Report `protobuf:"bytes,21,opt,name=brief_report,json=briefReport,proto3,oneof"` // owes whom the last one of its stream that owed anyone did
 }
 
+type Message_Sounding struct {
+	Sounding *Sounding `protobuf:"bytes,22,opt,name=sounding,proto3,oneof"`
+}
+
 func (*Message_Report) isMessage_Body() {}
 
 func (*Message_Survey) isMessage_Body() {}
@@ -1255,6 +1269,8 @@ func (*Message_Answer) isMessage_Body() {}
 func (*Message_Traffic) isMessage_Body() {}
 
 func (*Message_BriefReport) isMessage_Body() {}
+
+func (*Message_Sounding) isMessage_Body() {}
 
 type Report struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -2084,6 +2100,66 @@ func (x *Echo) GetUnpromised() bool {
 	return false
 }
 
+type Sounding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sent          int64                  `protobuf:"varint,1,opt,name=sent,proto3" json:"sent,omitempty"`
+	Ballast       []byte                 `protobuf:"bytes,2,opt,name=ballast,proto3" json:"ballast,omitempty"`
+	Returned      bool                   `protobuf:"varint,3,opt,name=returned,proto3" json:"returned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sounding) Reset() {
+	*x = Sounding{}
+	mi := &file_perch_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sounding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sounding) ProtoMessage() {}
+
+func (x *Sounding) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sounding.ProtoReflect.Descriptor instead.
+func (*Sounding) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Sounding) GetSent() int64 {
+	if x != nil {
+		return x.Sent
+	}
+	return 0
+}
+
+func (x *Sounding) GetBallast() []byte {
+	if x != nil {
+		return x.Ballast
+	}
+	return nil
+}
+
+func (x *Sounding) GetReturned() bool {
+	if x != nil {
+		return x.Returned
+	}
+	return false
+}
+
 type Query struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2094,7 +2170,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2182,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2195,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{26}
+	return file_perch_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Query) GetId() uint64 {
@@ -2148,7 +2224,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2236,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2249,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{27}
+	return file_perch_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Answer) GetAsker() uint64 {
@@ -2216,7 +2292,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_perch_proto_msgTypes[28]
+	mi := &file_perch_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2304,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[28]
+	mi := &file_perch_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2317,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{28}
+	return file_perch_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Traffic) GetPeriod() int64 {
@@ -2282,7 +2358,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2370,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2383,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{29}
+	return file_perch_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Sample) GetKeys() [][]byte {
@@ -2401,7 +2477,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06budget\x18\x04 \x01(\x03R\x06budget\"3\n" +
 	"\aSession\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\x85\x05\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xb4\x05\n" +
 	"\aMessage\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1f\n" +
 	"\x04from\x18\x02 \x01(\v2\v.perch.PeerR\x04from\x12\x0e\n" +
@@ -2420,7 +2496,8 @@ const file_perch_proto_rawDesc = "" +
 	"\x05query\x18\x0e \x01(\v2\f.perch.QueryH\x00R\x05query\x12'\n" +
 	"\x06answer\x18\x0f \x01(\v2\r.perch.AnswerH\x00R\x06answer\x12*\n" +
 	"\atraffic\x18\x14 \x01(\v2\x0e.perch.TrafficH\x00R\atraffic\x122\n" +
-	"\fbrief_report\x18\x15 \x01(\v2\r.perch.ReportH\x00R\vbriefReportB\x06\n" +
+	"\fbrief_report\x18\x15 \x01(\v2\r.perch.ReportH\x00R\vbriefReport\x12-\n" +
+	"\bsounding\x18\x16 \x01(\v2\x0f.perch.SoundingH\x00R\bsoundingB\x06\n" +
 	"\x04body\"\xa6\x03\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1f\n" +
@@ -2491,7 +2568,11 @@ const file_perch_proto_rawDesc = "" +
 	"\aordered\x18\x04 \x01(\x04R\aordered\x12\x1e\n" +
 	"\n" +
 	"unpromised\x18\x05 \x01(\bR\n" +
-	"unpromised\"1\n" +
+	"unpromised\"T\n" +
+	"\bSounding\x12\x12\n" +
+	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
+	"\aballast\x18\x02 \x01(\fR\aballast\x12\x1a\n" +
+	"\breturned\x18\x03 \x01(\bR\breturned\"1\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\"^\n" +
@@ -2521,7 +2602,7 @@ func file_perch_proto_rawDescGZIP() []byte {
 	return file_perch_proto_rawDescData
 }
 
-var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_perch_proto_goTypes = []any{
 	(*Peer)(nil),         // 0: perch.Peer
 	(*Ballot)(nil),       // 1: perch.Ballot
@@ -2549,10 +2630,11 @@ var file_perch_proto_goTypes = []any{
 	(*Submit)(nil),       // 23: perch.Submit
 	(*Probe)(nil),        // 24: perch.Probe
 	(*Echo)(nil),         // 25: perch.Echo
-	(*Query)(nil),        // 26: perch.Query
-	(*Answer)(nil),       // 27: perch.Answer
-	(*Traffic)(nil),      // 28: perch.Traffic
-	(*Sample)(nil),       // 29: perch.Sample
+	(*Sounding)(nil),     // 26: perch.Sounding
+	(*Query)(nil),        // 27: perch.Query
+	(*Answer)(nil),       // 28: perch.Answer
+	(*Traffic)(nil),      // 29: perch.Traffic
+	(*Sample)(nil),       // 30: perch.Sample
 }
 var file_perch_proto_depIdxs = []int32{
 	1,  // 0: perch.Lead.ballot:type_name -> perch.Ballot
@@ -2580,31 +2662,32 @@ var file_perch_proto_depIdxs = []int32{
 	22, // 22: perch.Message.rewind:type_name -> perch.Rewind
 	23, // 23: perch.Message.submit:type_name -> perch.Submit
 	25, // 24: perch.Message.echo:type_name -> perch.Echo
-	26, // 25: perch.Message.query:type_name -> perch.Query
-	27, // 26: perch.Message.answer:type_name -> perch.Answer
-	28, // 27: perch.Message.traffic:type_name -> perch.Traffic
+	27, // 25: perch.Message.query:type_name -> perch.Query
+	28, // 26: perch.Message.answer:type_name -> perch.Answer
+	29, // 27: perch.Message.traffic:type_name -> perch.Traffic
 	15, // 28: perch.Message.brief_report:type_name -> perch.Report
-	2,  // 29: perch.Report.lead:type_name -> perch.Lead
-	0,  // 30: perch.Report.owes:type_name -> perch.Peer
-	0,  // 31: perch.Report.gathered:type_name -> perch.Peer
-	17, // 32: perch.Survey.links:type_name -> perch.Link
-	1,  // 33: perch.Promise.ballot:type_name -> perch.Ballot
-	4,  // 34: perch.Promise.entries:type_name -> perch.Entry
-	2,  // 35: perch.Append.lead:type_name -> perch.Lead
-	4,  // 36: perch.Append.entries:type_name -> perch.Entry
-	1,  // 37: perch.Rewind.ballot:type_name -> perch.Ballot
-	5,  // 38: perch.Submit.writes:type_name -> perch.Write
-	24, // 39: perch.Submit.probe:type_name -> perch.Probe
-	2,  // 40: perch.Echo.lead:type_name -> perch.Lead
-	24, // 41: perch.Echo.probe:type_name -> perch.Probe
-	29, // 42: perch.Traffic.local:type_name -> perch.Sample
-	29, // 43: perch.Traffic.forwarded:type_name -> perch.Sample
-	29, // 44: perch.Traffic.writes:type_name -> perch.Sample
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	26, // 29: perch.Message.sounding:type_name -> perch.Sounding
+	2,  // 30: perch.Report.lead:type_name -> perch.Lead
+	0,  // 31: perch.Report.owes:type_name -> perch.Peer
+	0,  // 32: perch.Report.gathered:type_name -> perch.Peer
+	17, // 33: perch.Survey.links:type_name -> perch.Link
+	1,  // 34: perch.Promise.ballot:type_name -> perch.Ballot
+	4,  // 35: perch.Promise.entries:type_name -> perch.Entry
+	2,  // 36: perch.Append.lead:type_name -> perch.Lead
+	4,  // 37: perch.Append.entries:type_name -> perch.Entry
+	1,  // 38: perch.Rewind.ballot:type_name -> perch.Ballot
+	5,  // 39: perch.Submit.writes:type_name -> perch.Write
+	24, // 40: perch.Submit.probe:type_name -> perch.Probe
+	2,  // 41: perch.Echo.lead:type_name -> perch.Lead
+	24, // 42: perch.Echo.probe:type_name -> perch.Probe
+	30, // 43: perch.Traffic.local:type_name -> perch.Sample
+	30, // 44: perch.Traffic.forwarded:type_name -> perch.Sample
+	30, // 45: perch.Traffic.writes:type_name -> perch.Sample
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_perch_proto_init() }
@@ -2626,6 +2709,7 @@ func file_perch_proto_init() {
 		(*Message_Answer)(nil),
 		(*Message_Traffic)(nil),
 		(*Message_BriefReport)(nil),
+		(*Message_Sounding)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2633,7 +2717,7 @@ func file_perch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_proto_rawDesc), len(file_perch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -169,6 +169,12 @@ var table = []mutant{
 		{"replica.Replica.sendVia", `m := `, `if _, ok := body.(*wire.Report); ok { via = "" }; m := `},
 		{"replica.Replica.release", `p.report.Released`, `0*p.report.Released`},
 	}},
+	{"R11/trickle", "sim.TestOneLinkTricklesAfterAnother", noProgress, []patch{
+		{"replica.Replica.goRound", `q == nil ||`, `true ||`},
+	}},
+	{"R11/another_link_is_better", "sim.TestNoDetourWhereItWouldNotHelp", timing, []patch{
+		{"replica.Replica.goRound", `r.awake > q.sounding.passedAt+soundingInterval`, `false`},
+	}},
 	{"R12/another_feed", "sim.TestR12ReadersOfAPausedLeaderFindAnotherFeed", timing, []patch{
 		{"replica.Replica.mayFeedReader", `p.silent || `, ``},
 	}},
