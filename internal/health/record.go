@@ -19,9 +19,9 @@ const (
 	// time if they go on. A p99 allows 1% to all nodes together.
 	BadRecord = 700 * time.Millisecond
 
-	// A node that has been mended is back after this long. One that has not shows it by
-	// its next freeze, as its record is still bad.
-	longestUnsteady = 75 * time.Second
+	// A node that has been mended asks for a lease after this long, and so has one within the
+	// 75 s that are promised. One that has not shows it by its next freeze, as its record is still bad.
+	longestUnsteady = 70 * time.Second
 
 	// Every machine has a hiccup now and then. It is no relapse unless it is this long,
 	// with any others of the last few seconds.

@@ -51,6 +51,11 @@ func (r *Replica) usualLull() time.Duration {
 	return max(2*beat/time.Duration(max(speakers, 2)), tick)
 }
 
+// compareRecords notes a peer's new freezes, which excuse this node's earlier ones but no later.
+func (r *Replica) compareRecords(p *peer, lost time.Duration) {
+	p.excuses = min(p.excuses+outlierFactor*max(lost-p.survey.Lost, 0), r.life.record.Lost(r.now.Mono))
+}
+
 // shouldSitOut reports whether this node keeps freezing, and its region would do better
 // without it. That costs no local reads, so it takes far less than barring does (R10).
 func (r *Replica) shouldSitOut() bool {
@@ -65,7 +70,9 @@ func (r *Replica) shouldSitOut() bool {
 	var heard, steadier int
 	for _, p := range r.peers {
 		if !p.silent && p.circle != remote { // those send no surveys
-			if heard++; p.survey.Lost < usual {
+			// An outage that all have shared would otherwise excuse four times its length, for minutes.
+			ofLate := own > p.excuses+2*health.BadRecord && p.survey.Lost < own/2
+			if heard++; p.survey.Lost < usual || ofLate {
 				steadier++
 			}
 		}

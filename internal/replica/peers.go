@@ -48,6 +48,7 @@ type peer struct {
 	barredAt   time.Duration
 	lag        time.Duration // how far it is behind this node
 	lateness   health.Weight // as last judged
+	excuses    time.Duration // how much of this node's record of freezes its own explain
 
 	// A leader that was replaced is not asked to lead again for a while.
 	shunnedUntil time.Duration

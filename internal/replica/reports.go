@@ -232,6 +232,7 @@ func (r *Replica) survey() {
 }
 
 func (r *Replica) onSurvey(from *peer, s *wire.Survey) {
+	r.compareRecords(from, s.Lost)
 	from.survey = *s
 	if from.Peer == r.lead.Leader && len(s.Backups) > 0 {
 		r.takeover.backups = s.Backups

@@ -276,3 +276,38 @@ func TestNodeThatSitsOutComesBack(t *testing.T) {
 		c.load.Stop()
 	})
 }
+
+// The longest rest must leave time to get a lease again.
+func TestNodeIsBackWithin75SecondsOfItsLastFreeze(t *testing.T) {
+	lightTrial(t, Options{Voters: 3, Readers: 3}, func(c *trial) {
+		noisy := c.aReader()
+		for range 30 {
+			c.Run(3 * time.Second)
+			noisy.Pause()
+			c.Run(300 * ms)
+			noisy.Wake()
+		}
+		if c.Run(time.Minute); !noisy.sitsOut() {
+			c.Failf("%s does not take the longest rest", noisy)
+		}
+		c.Await("it is back", 15*time.Second, noisy.Serving)
+		c.load.Stop()
+	})
+}
+
+// Every node takes an outage of the network for a freeze of its own.
+func TestOutagesThatAllSharedExcuseNoNode(t *testing.T) {
+	lightTrial(t, Options{Voters: 3, Readers: 6}, func(c *trial) {
+		for range 5 {
+			c.Links().Cut(Drop)
+			c.Run(250 * ms)
+			c.Links().Mend()
+			c.Run(2 * time.Second)
+		}
+		noisy := c.aReader()
+		noisy.Stutter(300*ms, 1800*ms)
+		c.Await(noisy.String()+" sits out", 20*time.Second, noisy.sitsOut)
+		c.replace(noisy)
+		c.load.Stop()
+	})
+}
