@@ -55,6 +55,7 @@ var faults = map[string]func(*cluster){
 	"desert":          (*cluster).desert,
 	"part-region":     (*cluster).partRegion,
 	"drip-snapshot":   (*cluster).dripSnapshot,
+	"drip-leader":     (*cluster).dripLeader,
 	"pins":            (*cluster).pins,
 	"outvote-clocks":  (*cluster).outvoteClocks,
 }
@@ -64,7 +65,10 @@ func (c *cluster) injectFaults(ctx context.Context) error {
 		names := strings.Split(*faultList, ",")
 		if *faultList == "" {
 			names = append(slices.Sorted(maps.Keys(faults)), "pause-leader", "pause-leader")
+			// The newest comes last, so that the seeds in the journal keep their order.
+			names = slices.DeleteFunc(names, func(name string) bool { return name == "drip-leader" })
 			c.rng.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+			names = append(names, "drip-leader")
 		}
 		for _, name := range names {
 			if !sleep(ctx, 3*time.Second) {
@@ -212,4 +216,20 @@ func (c *cluster) emptyDisks() {
 		c.must(os.RemoveAll(n.path("")))
 	}
 	c.start(nodes...)
+}
+
+// dripLeader has the link from the leader to another voter trickle, with a minute's worth waiting on it. That voter
+// has other links, so it must take writes and be ready again while this one is still bad.
+func (c *cluster) dripLeader() {
+	leader, key := c.leader(), "ballast:"+c.Prefix
+	n := pick(c.rng, c.where(func(n *node) bool { return n.member && n.voter && n != leader }))
+	log.Printf("%6.1fs   from %s to %s", c.now().Seconds(), leader.Name, n.Name)
+	c.setDripFrom(leader, n)
+	c.must(persist(func() error { _, err := leader.ask("SET", key, "1~600000"); return err }))
+	c.clock(goesRound, n, c.fault.Start, 40*time.Second, func() bool {
+		_, err := n.ask("SET", key, "1")
+		return err == nil && n.ready()
+	})
+	time.Sleep(5 * time.Second)
+	c.setDrip(nil)
 }

@@ -92,7 +92,7 @@ func newSample() *sample {
 		{Name: "move-leader", Start: 5000 * ms, End: 8000 * ms},
 		{Name: "cut", Start: 10000 * ms, Cut: 10000 * ms, Healed: 15000 * ms, End: 16000 * ms, Isolated: []string{"a"}},
 		{Name: "noise", Start: 18500 * ms, End: 19005 * ms, Noisy: "b", Out: 18600 * ms, OutUntil: 18900 * ms,
-			Waits: []Wait{{comesBack, "b", 75_000 * ms}, {stepsIn, "b", 2100 * ms}, {leaderless, "b", 1000 * ms}}}}
+			Waits: []Wait{{comesBack, "b", 75_000 * ms}, {stepsIn, "b", 2100 * ms}, {leaderless, "b", 1000 * ms}, {goesRound, "b", 20_000 * ms}}}}
 	s.add("next door", read, 18700, 18710, "GET p:w", "9").Node = "b"
 	s.add("resumed", write, 5100, 5900, "SET p:z 8", "OK")
 	s.add("ahead", read, 5100, 7950, "GET p:x", "6").Pipeline = 2
@@ -191,6 +191,7 @@ var doctorings = []struct {
 	{"a long time out", comesBack, func(s *sample) { s.Faults[5].Waits[0].Took += ms }},
 	{"a region left without a lease", stepsIn, func(s *sample) { s.Faults[5].Waits[1].Took += ms }},
 	{"a stranded node that names a leader", leaderless, func(s *sample) { s.Faults[5].Waits[2].Took += ms }},
+	{"a voter that stays behind a link that trickles", goesRound, func(s *sample) { s.Faults[5].Waits[3].Took += ms }},
 	{"a late end", expiresSoon, func(s *sample) { s.move("alive", 2300, 2310) }},
 }
 

@@ -87,10 +87,12 @@ type network struct {
 	drip    [2]*node // a link that carries only 10 kB a second of large parcels; the first of those decides its start
 }
 
-func (n *network) setDrip(to *node) {
+func (n *network) setDrip(to *node) { n.setDripFrom(nil, to) }
+
+func (n *network) setDripFrom(from, to *node) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.drip = [2]*node{nil, to}
+	n.drip = [2]*node{from, to}
 }
 
 func (n *network) drips(from, to *node) bool {

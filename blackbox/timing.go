@@ -10,7 +10,7 @@ import (
 const longestLease = 2100 * time.Millisecond
 
 // "At once" is taken as a lease, and a node gets as long again as its half second to show that it has no leader.
-var waitLimits = map[check]time.Duration{comesBack: 75 * time.Second, stepsIn: longestLease, leaderless: time.Second}
+var waitLimits = map[check]time.Duration{comesBack: 75 * time.Second, stepsIn: longestLease, leaderless: time.Second, goesRound: 20 * time.Second}
 
 // checkIsolation is no matter of speed: however starved a node is, it must not answer without a lease, or acknowledge
 // without a majority. A repeat under ONCE needs none.

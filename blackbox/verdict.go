@@ -47,13 +47,14 @@ const (
 	comesBack    check = "it is back within 75 s of its last freeze"
 	stepsIn      check = "it is back within a lease if its neighbours fail"
 	leaderless   check = "a node that hears no majority names no leader within 1 s"
+	goesRound    check = "a voter goes round a link that trickles within 20 s"
 )
 
 var (
 	safetyChecks = []check{durable, waits, oneLog, logInTime, noPhantom, rightReply, fresh, linearizable, refuses, atMostOnce,
 		noEffect, inOrder, watched, remembered, notEarly, fullScan, steadyStream, freshStream, backedUp, imported, knownError, operable}
 	realTimeChecks = []check{resumesSoon, outlivesAny, smoothMove, readsLocally, answersSoon, staysOpen, expiresSoon,
-		sitsOut, servesOut, comesBack, stepsIn, leaderless}
+		sitsOut, servesOut, comesBack, stepsIn, leaderless, goesRound}
 )
 
 type verdict struct {
