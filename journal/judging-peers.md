@@ -62,7 +62,8 @@ minutes (`health.Record`), and **sits out** if that is bad, far worse than most 
 - **It must stop feeding as well.** With its readers still behind it, a voter that sat out left p99 at 372 ms. One reader now takes the log from afar, so that region gets it twice meanwhile.
 - **It stays out for as long as the trouble had lasted**, so one bad spell of 5 s costs 5 s. Pauses of over 1.5 s do not count, or a drill would set it off.
 - **At most 75 s.** With six minutes (177ca0f) the table differs in one cell, 278 for 283: the record is still bad on its return, so the next freeze sends it out again. A mended node should not stay unready that long.
-- **A slight relapse earns a short rest**, 375 times its length. Before, any hiccup of a busy machine began the 75 s anew: after two drills of `--fault stutter` a node was out for 97 s, and `perch bench` and `perch verify` wait two minutes.
+  The rest itself is now 70 s: with 75, the wait for a lease came on top, and the promise was missed by up to a second.
+- **A slight relapse earns a short rest**, 350 times its length. Before, any hiccup of a busy machine began the 75 s anew: after two drills of `--fault stutter` a node was out for 97 s, and `perch bench` and `perch verify` wait two minutes.
   Even so, a node that was back went out again for one hiccup of 63 ms, in a trial of another node. A relapse now takes 100 ms, not 30. The table below moved by 1 ms at most where it was run again (a voter, and three nodes); short freezes that take under about 2% of the time now go unmended.
 - **The Go client did not notice.** It asked about a lease only when a command was overdue, and a forwarded read is prompt. It now asks now and then, if the node has neighbours.
 
@@ -92,9 +93,35 @@ The rule first assumed that the voters' beats come evenly spread. In an idle clu
 The lull that is excused now grows as fewer peers are heard. That was not enough: in one seed of 100,000, sparse writes set seven near peers in step, and lulls of 36 ms kept a mended node out for good.
 Allowing every gap a whole beat hid real noise from two tests. Below 300 writes a second, a gap of under a beat now counts for nothing.
 
+An outage of the network goes on every node's record, and then excused four times its length for minutes ([finding G](outside-check.md)). So a peer now also counts as steadier if this node has lost twice
+as much, and 1.4 s of it since the peer's last freezes. With all fifteen noisy, four runs of each kind, only the rare bursts then sent any out: for 0 to 54 s in all, of 75 minutes.
+
 Not mended: two noisy nodes in a region of three, a noisy node that is alone in its region, and one that falls behind without ever going deaf for 30 ms. At full load the hosts were then quiet, so the rule is not shown there; it acted once, for 21 s.
 
 ## A voter behind a full link
 Its readers saw that it was late, and each took the log from the leader: five copies, with four readers, on a way that could not carry one. Now a reader does not look beyond its region once the voter and
 an earlier reader both do, which makes two. That holds even if that reader is behind it, since streams on one full link overtake each other.
 Its test first failed with jitter, which let the test's own model of the queue reorder messages. It now runs without jitter, against the same limit, and still fails without the fix.
+
+## A link that trickles
+Reports are small, and have their own connection. So a link could pass them, and never count as dead, while the log or a node's writes hardly moved on it
+([finding I](outside-check.md)). The node that suffers now calls that peer silent, and R11 does the rest, both ways (`replica/trickle.go`).
+
+| choice | why |
+|---|---|
+| The way round a dead link, not a second feed | A feed would mend one direction only, and grantors already allow for a detour. |
+| A floor of 512 KiB in 2 s, not a comparison with the log's rate | An overloaded link, or one on which a node catches up, carries far more, and is left alone. So is one that is merely too narrow for a heavy log: that is the price. |
+| Another voter must first return 512 KiB in 2 s | We first went by the other voters keeping up. With every link at 64 KiB/s, the node that had sent a burst then blamed its own. |
+| Nothing is blamed for 10 s after a new ballot | Each ballot sends a burst again, and the old copies fill a link while bringing nothing. Without this, 8 MiB on links of 2 MiB/s caused a detour. |
+| Ballast tests the link, every 10 to 40 s | Rejected on paper: going back after a growing delay needs no new message, but each failed try would stall every write for a second. |
+| The detour prefers a third region | If all links between two regions trickle, a neighbour's is no better. |
+
+Simulated with 3 and 5 voters 100 ms apart, and 1 KiB/s on the log's lane; one seed each. Before, that voter's writes failed for as long as the link was bad.
+
+| trickles | its own writes stall | the others' | write p99 afterwards | a dead link, for comparison |
+|---|---|---|---|---|
+| from the leader, or both ways | 2.7 s | 1.1 s | 199 to 207 ms | 0.36 s at most |
+| to the leader | 3.7 to 4.0 s | 0.2 s | the same | 0.42 s |
+
+The detour puts the log on one of the leader's other links twice, and the backlog that it begins with can set off a takeover. A link slower than 13 kB/s slowly queues
+ballast, up to the lane's 64 MiB. Not mended: a detour that trickles too, and a node whose own disk or processor is in trouble at the same time.

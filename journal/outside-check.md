@@ -307,15 +307,19 @@ in seed 123 they took 1.1, 0.6 and 2.5 s, and the writes got `TRYAGAIN` after 4.
 **F. A reader resumed writes 1.10 s after the leader's region paused.** The voters took 0.57 s. A client had sent that reader a value of 941 kB during the takeover, and its small writes were
 answered in the same instant as that one. They probably travelled behind it, over `thin`'s links of 50 Mbit/s. Promise 5 makes no exception for that, and this is not mended.
 
-**G. One noisy node did not sit out.** Its grantors had barred it at its first freeze, and kept it so for the whole 20 s, so writes did not wait for its later freezes. Why is not settled. It compares itself with other nodes,
-whose records the proxies' stalls also fill: in seed 109 every node's passed 1.6 s. Nothing shows those records from outside.
+**G. One noisy node did not sit out.** That its grantors had barred it was incidental. Just before, `break-snapshot` had reset all connections five times, and every node took that for freezes of its own.
+With `-geography twenty -mix chases -rate 25 -seed 106 -faults calm,break-snapshot,move-leader,noise` it happened again: the others' records were about 0.9 s, so the noisy node needed 4.3 s, and had 2.8.
+**[Mended](judging-peers.md#a-noisy-host)**: it now sits out there after 13 s. The node that was ready 76 s after a `stutter` fits the longest rest, 75 s, and then the wait for a lease. The simulator missed the promise in the same way, and the rest is now 70 s.
+By their times, the 80 s of `spoil-disks` were such a rest too, begun by stalls of the harness at a node that had been noisy a minute before. That run's logs are gone.
 
 **H. A node that sits out refuses a few reads when it is short of a processor**: 4 of 2,200 commands, on cores that were 80% busy, with `NOLEASE … too much work waiting`. A crowded node without a lease
 forwards nothing, so that it can get its lease back, and that also hit one that gave it up. 731e354 mended that; in seed 121 such nodes answered 744 commands of 744.
 
-**I. A voter whose link from the leader trickles is of little use until that link mends.** `drip-snapshot` slows the first link that brings a large parcel. In seed 123 the snapshot came in 7.5 s, so it had
+**I. A voter whose link from the leader trickled was of little use until that link mended.** `drip-snapshot` slows the first link that brings a large parcel. In seed 123 the snapshot came in 7.5 s, so it had
 missed its aim, and by the logs hit the leader's link. For 90 s the voter held no lease, refused a third of its reads and acknowledged almost no write; it was ready 0.9 s after the mending. The others went on.
-The harness asks more here than was promised, but the limit is real: a voter does not take the log elsewhere while the leader's still trickles in. Neither is changed.
+**[Mended](judging-peers.md#a-link-that-trickles)**: a node now goes round such a link. The new fault `drip-leader` aims at it, and comes after all others so that seeds keep their order.
+With `-geography thin -mix bulky -rate 150 -seed 123 -faults calm,calm,calm,drip-leader,drip-leader,drip-snapshot,drip-leader` the voter was still out after 40 s in two of three; in the third a takeover saved it.
+A first fix took 23.6 s once, as it was slow to trust an earlier link again. Now it serves after 3.9, 4.9 and 9.8 s, the last just after its own start. Seed 123 with all 45 faults passed, and made no other detour.
 
 **J. Eleven keys of 36,275 ended over 500 ms early.** In `seven` (`-mix flushes -rate 150 -seed 126`) they were set just after `perch recover` on a bare majority, two of whose four clocks were 3 s slow.
 Those two went by the median of the four, which was their own. **Mended**: such a node now [refuses deadlines](commands.md#expiry). `TestNoBanEndsEarlyWhileTheClocksCannotBeSettled` failed in all four of its cases before.
