@@ -37,6 +37,13 @@ Trials back to back showed three grudges, each from judging others while ill or 
 - Two voters could keep a recovered node barred after the other two had readmitted it. It then had a lease with no reserve, and was passed over as backup. A probation
   that the others do not share now ends after 2 s.
 
+## Links that are slower one way
+On the `thin` geography of the check from outside, one voter barred a healthy new node for good, so `member add` hung (`-seed 123 -faults pause-member,replace`, five times of five).
+The log's way from the leader to that node and its receipt's way on were 37 ms longer than their half round trips, and the slack is 35. Until then the other voters' grants had hidden it.
+
+More slack would only move the line, and excuse slow holders everywhere. A single link's two ways cannot be told from the offset of its clocks, but round a circle the clocks cancel, and the surveys
+carry those offsets already. So the expected lag now adds their sum, up to 200 ms. The same run passed three times of three, and `TestNobodyIsBarredForLopsidedLinks` failed in every seed before.
+
 ## What only the node itself can see
 With all of that, a starved process still set write p99 up to 357 ms over the floor, in most of 20 trials. We had pictured starvation as long freezes, so
 we logged the gaps in its loop: about 25 a second, nearly all of 15 to 50 ms. From outside that is jitter. From inside it is plain, for a healthy node had no gap over 15 ms at all.

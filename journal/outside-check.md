@@ -324,6 +324,8 @@ A first fix took 23.6 s once, as it was slow to trust an earlier link again. Now
 **J. Eleven keys of 36,275 ended over 500 ms early.** In `seven` (`-mix flushes -rate 150 -seed 126`) they were set just after `perch recover` on a bare majority, two of whose four clocks were 3 s slow.
 Those two went by the median of the four, which was their own. **Mended**: such a node now [refuses deadlines](commands.md#expiry). `TestNoBanEndsEarlyWhileTheClocksCannotBeSettled` failed in all four of its cases before.
 
+**K. A healthy new node never got a lease**, since uneven links made it seem late to one of the two voters. [Mended](judging-peers.md#links-that-are-slower-one-way).
+
 ## As a new user
 
 What follows has since been mended too.

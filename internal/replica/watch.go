@@ -21,6 +21,9 @@ const (
 	// A peer that is finding a way round a dead link is allowed this much more.
 	detourSlack = 300 * time.Millisecond
 
+	// Uneven links excuse this much at most, since a clock that has just stepped looks like them.
+	mostLopsided = 200 * time.Millisecond
+
 	sharedStrainMemory = 5 * time.Second
 
 	// A peer this far behind is late even if everyone else is too.
@@ -180,7 +183,7 @@ func (r *Replica) expectedLag(p *peer) time.Duration {
 	if leader == nil {
 		return detourSlack
 	}
-	lag := max(0, r.feedDelay(leader, p)+r.roundTrip(p, r.self)/2-r.feedDelay(leader, r.self))
+	lag := max(0, r.feedDelay(leader, p)+r.roundTrip(p, r.self)/2-r.feedDelay(leader, r.self)+r.lopsidedness(leader, p))
 	if p.via != "" || !p.report.Hears(leader.Node) {
 		lag += detourSlack
 	}
@@ -188,6 +191,28 @@ func (r *Replica) expectedLag(p *peer) time.Duration {
 		return lag + lateSlack + beat // a slow neighbour may hold back its gathered receipt
 	}
 	return lag + lateSlack + r.reportGap()
+}
+
+// lopsidedness returns how much longer the way from the leader through p and this node, and
+// back, takes than its half round trips. Each link's offset is the difference of two clocks
+// plus half the difference of its two ways, and round a circle the clocks cancel out.
+func (r *Replica) lopsidedness(leader, p *peer) (extra time.Duration) {
+	feed := r.byName[p.report.Feed]
+	if feed == nil || p.member.Voter || !feed.member.Voter {
+		feed = leader
+	}
+	from := leader
+	for _, to := range [...]*peer{feed, p, r.self, leader} {
+		if link, ok := from.linkTo(to.Node); ok {
+			extra += link.Offset
+		} else if link, ok := to.linkTo(from.Node); ok {
+			extra -= link.Offset
+		} else if from != to {
+			return 0
+		}
+		from = to
+	}
+	return min(max(extra, 0), mostLopsided)
 }
 
 // feedDelay returns how long the log takes from the leader to p. A reader may have it

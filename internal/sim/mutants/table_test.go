@@ -356,6 +356,9 @@ var table = []mutant{
 	{"mended/leader_in_doubt", "sim.TestNoBanEndsEarlyWhileTheClocksCannotBeSettled/fast_leader", wrongAnswer, []patch{
 		{"replica.Dating.Date", `d.InDoubt(now)`, `false`},
 	}},
+	{"mended/lopsided_links", "sim.TestNobodyIsBarredForLopsidedLinks", noProgress, []patch{
+		{"replica.Replica.lopsidedness", `max(extra, 0)`, `0`},
+	}},
 	{"mended/malformed_echo", "sim.TestMalformedMessages/echo", crash, []patch{
 		{"replica.Replica.onEcho", `min(e.Ordered, o.lastSeq)`, `e.Ordered`},
 	}},
