@@ -64,10 +64,10 @@ groups:
         annotations: {summary: "{{ $labels.instance }} runs, but holds no lease or has not caught up."}
 
       - alert: PerchLinkDown
-        expr: perch_peer_silent == 1
+        expr: perch_peer_silent == 1 or perch_peer_detoured == 1
         for: 10m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.instance }} does not hear {{ $labels.peer }} directly."}
+        annotations: {summary: "{{ $labels.instance }} does not reach {{ $labels.peer }} directly."}
 
       - alert: PerchLeaderFlapping
         expr: max by (job) (increase(perch_ballots_total[15m])) > 10

@@ -71,7 +71,8 @@ func (s scrape) protocol(v View) {
 func (s scrape) peers(v View) {
 	for _, p := range v.Replica.Peers {
 		peer := []string{"peer", string(p.Node)}
-		s.gauge("peer_silent", "Whether the peer has not been heard directly of late.", bit(p.Silent), peer...)
+		s.gauge("peer_silent", "Whether the peer has not been heard of late, by any way.", bit(p.Silent), peer...)
+		s.gauge("peer_detoured", "Whether messages to the peer go through another node.", bit(p.Via != ""), peer...)
 		s.gauge("peer_round_trip_seconds", "The round trip to the peer.", p.RoundTrip.Seconds(), peer...)
 		s.gauge("peer_lag_seconds", "How far the peer is behind in the log.", p.Lag.Seconds(), peer...)
 		s.gauge("peer_probation", "Whether the peer is refused grants for being slow.", bit(p.Probation), peer...)
