@@ -155,6 +155,12 @@ var doctorings = []struct {
 		s.Logs["a"][13].Token, s.Logs["b"][13].Token = "t", "t"
 	}},
 	{"a far read", readsLocally, func(s *sample) { s.move("local", 19010, 19060) }},
+	{"far reads until the faults are over", readsLocally, func(s *sample) {
+		for range 10 {
+			s.add("far", read, 17000, 17050, "GET p:cold:1", null)
+			s.add("near", read, 25000, 25001, "GET p:cold:1", null)
+		}
+	}},
 	{"a fork", oneLog, func(s *sample) { s.Logs["b"][3].Hash = "other" }},
 	{"a short log", oneLog, func(s *sample) { s.Logs["b"] = s.Logs["b"][:5] }},
 	{"a gap", oneLog, func(s *sample) { s.Logs["a"][10].Position++; s.Logs["b"][10].Position++ }},

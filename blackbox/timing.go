@@ -1,6 +1,7 @@
 package main
 
 import (
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -137,18 +138,31 @@ func (t *trial) checkMove(f Fault) {
 }
 
 // measureLocality takes each node's median for tagged reads of keys that are seldom in flight. In every geography, some
-// node is over 50 ms from any other region.
+// node is over 50 ms from any other region. The calm at the end could outweigh the short ones between faults, so those
+// must pass by themselves too.
 func (t *trial) measureLocality() {
-	times := map[string][]time.Duration{}
+	const enough = 5
+	all, between := map[string][]time.Duration{}, map[string][]time.Duration{}
 	for _, op := range t.Ops {
 		if op.Args[0] == "GET" && op.Pipeline == 0 && t.family(op.Keys[0]) == "cold" && !t.disturbed(op.Call, op.Return, "") {
-			times[op.Node] = append(times[op.Node], op.Return-op.Call)
+			all[op.Node] = append(all[op.Node], op.Return-op.Call)
+			if t.disturbed(op.Return, math.MaxInt64, "") {
+				between[op.Node] = append(between[op.Node], op.Return-op.Call)
+			}
 		}
 	}
-	for node, took := range times {
-		slices.Sort(took)
-		t.time(readsLocally, took[len(took)/2], 20*time.Millisecond, node)
+	for node, took := range all {
+		worst := median(took)
+		if len(between[node]) >= enough {
+			worst = max(worst, median(between[node]))
+		}
+		t.time(readsLocally, worst, 20*time.Millisecond, node)
 	}
+}
+
+func median(times []time.Duration) time.Duration {
+	slices.Sort(times)
+	return times[len(times)/2]
 }
 
 // measureResume takes, for each other node that was serving, the time until it acknowledged a write begun after the pause.
