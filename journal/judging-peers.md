@@ -108,7 +108,8 @@ Not mended: two noisy nodes in a region of three, a noisy node that is alone in 
 ## A voter behind a full link
 Its readers saw that it was late, and each took the log from the leader: five copies, with four readers, on a way that could not carry one. Now a reader does not look beyond its region once the voter and
 an earlier reader both do, which makes two. That holds even if that reader is behind it, since streams on one full link overtake each other.
-Its test first failed with jitter, which let the test's own model of the queue reorder messages. It now runs without jitter, against the same limit, and still fails without the fix.
+Its test first failed with jitter, which let the test's own model of the queue reorder messages. Taking the jitter away hid that; it is back, and the queue now comes before the link.
+The fault was the test's: in the failures that we read (11 trials of 60 failed), one reader still passed by, and was sent the queue again after a gap that TCP would not have made. Against the same limit, 100 trials pass, and 20 of 20 fail without the fix.
 
 ## A link that trickles
 Reports are small, and have their own connection. So a link could pass them, and never count as dead, while the log or a node's writes hardly moved on it

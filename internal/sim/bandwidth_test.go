@@ -88,21 +88,24 @@ func TestWritesResumeSoonAfterALongPromiseWasLost(t *testing.T) {
 func TestOnlyOneReaderPassesByAVoterOnANarrowWay(t *testing.T) {
 	runTrials(t, Options{Geography: "kestrel", Readers: 20}, func(c *trial) Figures {
 		voter := c.anotherVoter()
-		c.jitter = 0 // On top of the queue it would reorder messages, which TCP does not.
 		var freeAt time.Duration
+		var sent int
 		mend := c.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
 			a, isLog := m.Body.(*wire.Append)
 			if !isLog || to.Region != voter.Region || from.Region == voter.Region {
 				return false, 0
 			}
 			freeAt = max(freeAt, c.Now()) + time.Duration(len(a.Entries))*loadGap/time.Duration(len(c.nodes))*5/4
-			return false, freeAt - c.Now()
+			sent += len(a.Entries)
+			// The queue comes before the link. A filter's delay comes after its jitter, and would reorder messages.
+			c.After(freeAt-c.Now(), func() { from.Link(to).carry(m, 0) })
+			return true, 0
 		})
 		c.Run(2 * time.Second)
-		first := c.leader.Status().Received
-		m := c.meter(time.Second)
+		first, before := c.leader.Status().Received, sent
+		c.Run(time.Second)
 		ordered := int(c.leader.Status().Received - first)
-		if got := m.entriesInto[voter.Region]; got > 2*ordered*11/10 {
+		if got := sent - before; got > 2*ordered*11/10 {
 			c.Failf("%d entries were sent into %s while %d were ordered", got, voter.Region, ordered)
 		}
 		mend()
