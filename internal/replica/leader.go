@@ -58,8 +58,10 @@ func (r *Replica) startLeading() {
 func (r *Replica) orderEarly() {
 	t := &r.takeover
 	for left := t.earlyBytes - earlyBytesPerFlush; len(t.early) > 0 && t.earlyBytes > left; {
-		s := t.takeEarly()
-		r.orderAll(s.from, s.Submit)
+		// A probe's time means nothing to its sender's next incarnation, which would take the echo for its own (R3).
+		if s := t.takeEarly(); s.sender == s.from.Incarnation {
+			r.orderAll(s.from, s.Submit)
+		}
 	}
 	if len(t.early) > 0 {
 		r.wakeIn(0)

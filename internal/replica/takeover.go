@@ -54,7 +54,8 @@ type takeover struct {
 }
 
 type earlySubmit struct {
-	from *peer
+	from   *peer
+	sender wire.Incarnation
 	*wire.Submit
 	size int
 }
@@ -67,7 +68,7 @@ func (t *takeover) keepEarly(from *peer, s *wire.Submit) {
 		size += s.Writes[i].Size()
 	}
 	if t.earlyBytes+size <= mostEarlyBytes {
-		t.early, t.earlyBytes = append(t.early, earlySubmit{from, s, size}), t.earlyBytes+size
+		t.early, t.earlyBytes = append(t.early, earlySubmit{from, from.Incarnation, s, size}), t.earlyBytes+size
 	}
 }
 

@@ -200,3 +200,30 @@ func TestANewLeaderOrdersWhatWaitedForItInShortRounds(t *testing.T) {
 		}
 	})
 }
+
+// A probe's time is by the clock of the process that sent it. One from before a restart
+// would tell the next process of progress far in the future.
+func TestAProbeThatWaitedIsNotEchoedToTheNextIncarnation(t *testing.T) {
+	scenario(t, Options{Voters: 3, RoundTrip: 40 * ms}, func(w *World) {
+		leader, _ := w.cast()
+		w.Run(20 * time.Second)
+		leader.Pause()
+		w.Run(2 * time.Second)
+		leader.Wake() // to probes, which it keeps in case its turn has come
+		w.Run(time.Second)
+		second := w.AwaitLeader()
+		restarted := w.Others(leader, second)[0]
+		restarted.Crash()
+		restarted.Start()
+		w.Await("it serves again", 5*time.Second, restarted.Serving)
+		second.MoveLeader(leader).Must()
+		w.Run(time.Second)
+
+		w.Intercept(func(from, _ *Node, m *wire.Message) (bool, time.Duration) {
+			return from == leader && m.Body.Lane() == wire.LogLane, 0
+		})
+		stuck := w.Now()
+		restarted.set("k", "v")
+		w.atMost("the wait for a write", w.Now()-stuck, time.Second)
+	})
+}

@@ -359,6 +359,9 @@ var table = []mutant{
 	{"mended/lopsided_links", "sim.TestNobodyIsBarredForLopsidedLinks", noProgress, []patch{
 		{"replica.Replica.lopsidedness", `max(extra, 0)`, `0`},
 	}},
+	{"mended/probe_outlives_its_sender", "sim.TestAProbeThatWaitedIsNotEchoedToTheNextIncarnation", noProgress, []patch{
+		{"replica.Replica.orderEarly", `s.sender == s.from.Incarnation`, `true`},
+	}},
 	{"mended/malformed_echo", "sim.TestMalformedMessages/echo", crash, []patch{
 		{"replica.Replica.onEcho", `min(e.Ordered, o.lastSeq)`, `e.Ordered`},
 	}},
