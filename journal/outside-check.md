@@ -270,6 +270,20 @@ a8d5386 on five virtual machines with the `kestrel` delays, and the harness on a
 forward and one an hour back, each for a minute. `use-1` was paused, and two nodes were cut off. Each outage shows in the record. All 57,876 acknowledged writes were in the log, and all 1,501,682 checks of reads held.
 The time limits were not judged in this run.
 
+## The changes to tests since 1a57629 were checked
+Through 5715c62, by someone who wrote none of them. Those not listed only add cases or follow a renaming.
+
+| change | finding |
+|---|---|
+| The flood's batch is encoded once | The same bytes at the same pace, so the flood can only be heavier. |
+| Ten seconds without faults at the end | Too loose: in a short run they outweighed the 3 s between faults, and far reads there passed. Those now need a median of their own, at any node with five reads. |
+| `banLasts` | Stricter: a ban must last 28 s, not 2, and be gone at 31. |
+| A write before the time is known | It follows J's fix: `TRYAGAIN` for `LOADING`, and ten forms of deadline for one. |
+| The narrow way without jitter, which is older | The failure was [the test's](judging-peers.md#a-voter-behind-a-full-link). The jitter is back. |
+
+The fixes for D were read too. Handing over or leaving with 10 to 30 MB still waiting to be ordered lost no write, in the simulator. **One older fault turned up, and is mended.** A deposed leader keeps the probes that reach it late, and echoed them
+at its next turn, even if their sender had restarted. That voter then saw progress as far ahead as its last process had lived, and never suspected a leader that still sent reports. With three voters, writes could stall for that long.
+
 ## What it found
 
 **A. A node that has just started gives lifetimes by its own clock, however wrong.** The write is acknowledged and the key ends at once. With three nodes, one
