@@ -123,6 +123,7 @@ Reports are small, and have their own connection. So a link could pass them, and
 | Nothing is blamed for 10 s after a new ballot | Each ballot sends a burst again, and the old copies fill a link while bringing nothing. Without this, 8 MiB on links of 2 MiB/s caused a detour. |
 | Ballast tests the link, every 10 to 40 s | Rejected on paper: going back after a growing delay needs no new message, but each failed try would stall every write for a second. |
 | The detour prefers a third region | If all links between two regions trickle, a neighbour's is no better. |
+| And it leaves a peer that goes round the same node | At first it did not. Two voters whose links to the leader trickled chose each other, and the writes of both failed for as long as that lasted. |
 
 Simulated with 3 and 5 voters 100 ms apart, and 1 KiB/s on the log's lane; one seed each. Before, that voter's writes failed for as long as the link was bad.
 
@@ -132,4 +133,8 @@ Simulated with 3 and 5 voters 100 ms apart, and 1 KiB/s on the log's lane; one s
 | to the leader | 3.7 to 4.0 s | 0.2 s | the same | 0.42 s |
 
 The detour puts the log on one of the leader's other links twice, and the backlog that it begins with can set off a takeover. A link slower than 13 kB/s slowly queues
-ballast, up to the lane's 64 MiB. Not mended: a detour that trickles too, and a node whose own disk or processor is in trouble at the same time.
+ballast, up to the lane's 64 MiB. Not mended: a detour that trickles too, unless one of its ends has found that out, and a node whose own disk or processor is in trouble at the same time.
+A single write that takes over 2 s to arrive looks like a trickle to its receiver: 3 MiB on a link of 1 MiB/s sent that voter round.
+Leases take the detour too, so with three voters a pause of the one in between costs the node that goes round its local reads for a moment.
+
+`TestSeeds` ends before any link can be blamed. `TestSeedsWhileLinksTrickle` brings the same faults on longer runs, most of which go round a link.

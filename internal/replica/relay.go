@@ -36,13 +36,17 @@ func (r *Replica) route(p *peer, relays []*peer) {
 	}
 	var best *peer
 	if p.silent || p.trickles || !hears(p, r.self) {
-		if usable(r.byName[p.via]) {
+		old := r.byName[p.via]
+		if usable(old) && !old.tricklesTo(p) {
 			return
 		}
 		for _, via := range relays {
 			if usable(via) && (best == nil || r.detourLength(p, via) < r.detourLength(p, best)) {
 				best = via
 			}
+		}
+		if usable(old) && (best == nil || best.tricklesTo(p)) {
+			return
 		}
 	}
 	var via wire.NodeID
@@ -66,5 +70,14 @@ func (r *Replica) detourLength(p, via *peer) time.Duration {
 	if (p.trickles || p.is(wire.GoingRound)) && r.sharesWay(p, via) {
 		length += time.Minute
 	}
+	if via.tricklesTo(p) {
+		length += time.Hour
+	}
 	return length
+}
+
+// tricklesTo reports whether a detour through p would use a link that was found to trickle.
+// Only the end that suffers says so, and it is still heard at the other.
+func (p *peer) tricklesTo(to *peer) bool {
+	return p.trickles || (p.is(wire.GoingRound) && !p.report.Hears(to.Node))
 }

@@ -12,13 +12,17 @@ import (
 
 func (w *World) narrow(rate int) { w.narrowLinks(w.Links(), rate) }
 
-// narrowLinks gives the log's lane of each link so many bytes a second. As in package
-// transport, messages queue for it in order, and are dropped once the queue is full.
 func (w *World) narrowLinks(links Links, rate int) (mend func()) {
+	return w.Intercept(w.narrowing(links, rate))
+}
+
+// narrowing gives the log's lane of each link so many bytes a second. As in package
+// transport, messages queue for it in order, and are dropped once the queue is full.
+func (w *World) narrowing(links Links, rate int) Filter {
 	const queueLimit = 64 << 20
 	takes := func(bytes int) time.Duration { return time.Duration(bytes) * time.Second / time.Duration(rate) }
 	freeAt := map[*Link]time.Duration{}
-	return w.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
+	return func(from, to *Node, m *wire.Message) (bool, time.Duration) {
 		if m.Body.Lane() != wire.LogLane || !slices.Contains(links, from.Link(to)) {
 			return false, 0
 		}
@@ -29,7 +33,7 @@ func (w *World) narrowLinks(links Links, rate int) (mend func()) {
 		wait += takes(m.Weight())
 		freeAt[from.Link(to)] = w.Now() + wait
 		return false, wait
-	})
+	}
 }
 
 // A burst that a link takes seconds to carry makes the leader seem slow, and each new

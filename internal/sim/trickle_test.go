@@ -111,6 +111,72 @@ func TestOneLinkTricklesAfterAnother(t *testing.T) {
 	})
 }
 
+// Neighbours often share a cable to the leader, and each is the other's shortest detour.
+func TestTwoVotersGoRoundWithoutEachOther(t *testing.T) {
+	runTrials(t, Options{Geography: "kestrel"}, func(c *trial) Figures {
+		c.Run(10 * time.Second)
+		c.mark()
+		voter := c.anotherVoter()
+		detour := func(via *Node) time.Duration { return c.RoundTrip(voter, via) + c.RoundTrip(via, c.leader) }
+		neighbour := slices.MinFunc(c.Others(voter, c.leader), func(a, b *Node) int { return cmp.Compare(detour(a), detour(b)) })
+		c.narrowLinks(From([]*Node{voter, neighbour}, []*Node{c.leader}), trickle)
+		c.Run(15 * time.Second)
+		c.mark()
+		c.Run(3 * time.Second)
+		f := c.finish(c.Nodes())
+		c.atMost("the slowest write", f.WriteMax, 600*ms)
+		return f
+	})
+}
+
+// TestSeeds ends each run before a link could be blamed. Here the same faults strike while
+// nodes go round links and come back to them, and what the old way held still arrives.
+func TestSeedsWhileLinksTrickle(t *testing.T) {
+	results := playAll(t, *firstFlag, cmp.Or(*seedsFlag, effort(10, 40, 200)), func(seed uint64, trace io.Writer) Result {
+		options := drawOptions(seed)
+		options.Voters, options.Trace, options.Messages = max(options.Voters, 3), trace, *messagesFlag
+		return Play(options, trickleAmidFaults)
+	})
+	wentRound := where(results, func(r Result) bool { return r.Probes["went round a trickle"] > 0 })
+	t.Logf("%d of %d seeds went round a link", len(wentRound), len(results))
+	if len(results) >= 10 && len(wentRound) < len(results)/4 {
+		t.Error("too few did: teach the faults to reach it")
+	}
+}
+
+func trickleAmidFaults(w *World) {
+	w.Run(10 * time.Second)
+	n := &nemesis{World: w, traffic: w.startTraffic()}
+	leader := w.AwaitLeader()
+	drained := w.Now() + 20*time.Second // Until its queue is empty, a link is not well again.
+	for range pick(w, 1, 1, 2) {
+		both := Between(leader, pick(w, w.Others(leader)...))
+		links, mend := pick(w, both, both[:1], both[1:]), both.Mend
+		if w.chance(0.5) {
+			queue := w.narrowing(links, pick(w, trickle, 2*trickle, 4*trickle))
+			mend = w.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
+				drop, delay := queue(from, to, m)
+				return drop, min(delay, drained-w.Now())
+			})
+		} else {
+			links.Slow(w.between(2500*ms, 8*time.Second), wire.LogLane)
+		}
+		w.After(w.between(3*time.Second, 12*time.Second), mend)
+	}
+	w.After(w.between(2*time.Second, 12*time.Second), n.start)
+	w.Run(w.between(14*time.Second, 18*time.Second))
+	n.stopped, n.traffic.stopped = true, true
+	w.Heal()
+	w.Await("no link is taken for one that trickles", time.Minute, func() bool {
+		for _, member := range w.Members() {
+			member.Start() // One that was leaving may have left only now.
+		}
+		return w.Now() > drained && !slices.ContainsFunc(w.Members(), goesRound)
+	})
+}
+
+func goesRound(n *Node) bool { return n.Status().Flags.Has(wire.GoingRound) }
+
 func TestReaderGoesRoundALinkThatTrickles(t *testing.T) {
 	farReader := func(c *trial) *Node { return c.regionOf(c.anotherVoter())[1] }
 	for name, pick := range map[string]func(*trial) Links{
@@ -156,7 +222,6 @@ func TestNoDetourWhereItWouldNotHelp(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			lightTrial(t, Options{Voters: 3, Readers: 1}, func(c *trial) {
 				begin(c)
-				goesRound := func(n *Node) bool { return n.Status().Flags.Has(wire.GoingRound) }
 				if c.Until(20*time.Second, func() bool { return slices.ContainsFunc(c.nodes, goesRound) }) {
 					c.Failf("too slow: %s took a link for one that trickles", where(c.nodes, goesRound))
 				}

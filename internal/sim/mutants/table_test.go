@@ -175,6 +175,9 @@ var table = []mutant{
 	{"R11/another_link_is_better", "sim.TestNoDetourWhereItWouldNotHelp", timing, []patch{
 		{"replica.Replica.goRound", `r.awake > q.sounding.passedAt+soundingInterval`, `false`},
 	}},
+	{"R11/detour_that_trickles", "sim.TestTwoVotersGoRoundWithoutEachOther", timing, []patch{
+		{"replica.peer.tricklesTo", `p.is(wire.GoingRound)`, `false`},
+	}},
 	{"R12/another_feed", "sim.TestR12ReadersOfAPausedLeaderFindAnotherFeed", timing, []patch{
 		{"replica.Replica.mayFeedReader", `p.silent || `, ``},
 	}},
