@@ -4,12 +4,15 @@
 [`blackbox/`](../blackbox) was written from the README, `docs/` and `--help` alone, without reading the source. It is a Go module of
 its own, with its own Redis client, proxies, model of the commands and judge.
 
+**Where it stands.** [The release check](#the-release-check), at 9b878b3, passed on all six geographies with every fault and every real-time limit, and on separate machines with power loss and stepped clocks.
+Of the [eleven findings](#what-it-found), all are mended but F, which is now a documented exception to promise 5. The sections from "Runs" on are in order of time, and each says what stood at its own commit.
+
 ```sh
 go build ./cmd/perch && cd blackbox && go test .                    # each check fails on a doctored history
-go run . -perch ../perch -geography pairs -mix reads -seed 54       # every fault once: about 8 minutes
+go run . -perch ../perch -geography pairs -mix reads -seed 54       # every fault once: about 10 minutes
 go run . -perch ../perch -geography thin -mix bulky -rate 150 -seed 55
 go run . -perch ../perch -geography seven -mix flushes -rate 150 -seed 57
-go run . -perch ../perch -geography twenty -mix chases -rate 25     # 12 minutes, on 9 cores
+go run . -perch ../perch -geography twenty -mix chases -rate 25     # 12 minutes, on 12 cores
 go run . -cluster /path/cluster.toml -duration 4m                   # a running cluster, which someone else breaks
 ```
 
@@ -47,7 +50,7 @@ Keys that are written all the time would hide a hole in a disk, so clients also 
 | faults | |
 |---|---|
 | processes | Pauses of the leader, a member, a region or a majority; stutter; SIGKILL of a minority, a region or all; SIGTERM; a restart with the clock an hour out, also of a minority while as many others are down; overload. |
-| network | Cuts both ways and each way; waking up cut off; random one-way links. |
+| network | Cuts both ways and each way; waking up cut off; random one-way links; a link from the leader that only trickles (`drip-leader`). |
 | a region | 20 s of short freezes of one node; the same, and then its neighbours are killed, frozen or cut off; changing one-way cuts in and around a region, with restarts. |
 | a stopped node's disk | Empty or old; any file cut, zeroed to its end, flipped, lost or old; old files laid over new; a subfolder lost or old. The old copy may hold entries that were never chosen. These hit a minority with its readers; or one voter of the bare majority that has the latest writes, while the others are cut off, also in a restart of all. |
 | a running node's disk | Flipped bits, while others need snapshots; failing writes; kills and broken connections during a snapshot; a source that only trickles. |
@@ -58,7 +61,7 @@ Keys that are written all the time would hide a hole in a disk, so clients also 
 the write that it saw and the next, and each pipeline adds its order. The history is linearizable if all of that can be laid out within the calls' real times.
 That takes linear time and covers all keys together, which a search key by key does not. Where a value repeats, the read gets the benefit of the doubt.
 
-**It can fail.** `go test` doctors a right history in 55 ways, at least one for each of the 34 checks. It also failed on real processes whenever an assumption was broken:
+**It can fail.** `go test` doctors a right history in 57 ways, at least one for each of the 35 checks. It also failed on real processes whenever an assumption was broken:
 
 | | found |
 |---|---|
@@ -68,7 +71,7 @@ That takes linear time and covers all keys together, which a search key by key d
 
 ## The promises
 
-"Record" means judged in every run. "By hand" means tried once, mostly without load. All held, but see "What it found".
+"Record" means judged in every run. "By hand" means tried once, mostly without load. All held in the release check, or when they were tried by hand.
 
 | promise | where | how |
 |---|---|---|
@@ -84,6 +87,7 @@ That takes linear time and covers all keys together, which a search key by key d
 | A node that keeps freezing sits out and says so, still serves, and is back within 75 s, or at once if a neighbour fails; one that is alone never does | operations | Record, with `/readyz`. "At once" is taken as 2.1 s. |
 | A node that hears no majority for half a second names no leader | commands | Record, with `INFO`, within 1 s |
 | A snapshot's source that sends too little is given up | guarantees | Record: the node gets ready while that link still trickles |
+| A voter goes round a link from the leader that trickles, in about 4 s or up to 14 | guarantees | Record: it takes a write and is ready within 20 s, while that link is still bad |
 | `member remove` keeps trying while there is no leader | operations | Record: one order must outlast 3 s without any |
 | Reads are answered in the client's region | README | Record: each node's median, without faults |
 | Replies are Redis's, in RESP2 and RESP3; `MSET`, `SMOVE`, `RENAME`, `IFEQ`, `FLUSHALL` and transactions are atomic | commands | Record: each reply equals the model's |
@@ -224,7 +228,7 @@ in another fault of seed 106. The harness carries the links too. In seed 110 it 
 **The harness was wrong twice.** A timer of the new outage in `ghost` undid the next cut, so that a connected node seemed to answer while cut off; a print of its time showed that.
 And `chases` first wrote one command in 20, until seed 107. The node that "resumed" after 1.04 s was sent its first write at 689 ms, and answered in 351. The limit is unchanged.
 
-## The last repeat
+## The repeat at 731e354
 
 Commit 731e354, by someone who wrote none of it: all 44 faults, once on each geography, with `-real-time`. Each harness had cores of its own.
 **No run gave a wrong answer or lost a write. Three of the six failed**, on what is in bold.
@@ -258,14 +262,14 @@ All passed with `-real-time`: 836 ms to resume and 3.38 s to reply, at worst. In
 
 ## The whole check at a8d5386
 The same seeds and faults, all six at once, so that each harness shared its nodes' cores. No write was lost, and the five promises held in all. **`seven` failed a check of safety: see J.**
-That `thin` passed this time, and `seven` kept within 4 s, mends nothing: D, E and I stand. Nor had the same seed shown J before, so one pass will not show that it is mended.
+That `thin` passed this time, and `seven` kept within 4 s, mends nothing: D, E and I still stood. Nor had the same seed shown J before, so one pass will not show that it is mended.
 
 | | `twenty` | `three` | `thin` | `pairs` | `five` | `seven` |
 |---|---|---|---|---|---|---|
 | worst resume, ms | 937 | 771 | 714 | 767 | 517 | 636 |
 | slowest write reply, s | **5.02 (D)** | 3.49 | 3.41 | 3.19 | 3.20 | 3.97 |
 
-## On separate machines, at the last commit
+## On separate machines, at a8d5386
 a8d5386 on five virtual machines with the `kestrel` delays, and the harness on a sixth: `blackbox -cluster F -duration 230s -mix reads`. The power was cut at one node, at two, and twice at all five. One clock was stepped an hour
 forward and one an hour back, each for a minute. `use-1` was paused, and two nodes were cut off. Each outage shows in the record. All 57,876 acknowledged writes were in the log, and all 1,501,682 checks of reads held.
 The time limits were not judged in this run.
@@ -283,6 +287,60 @@ Through 5715c62, by someone who wrote none of them. Those not listed only add ca
 
 The fixes for D were read too. Handing over or leaving with 10 to 30 MB still waiting to be ordered lost no write, in the simulator. **One older fault turned up, and is mended.** A deposed leader keeps the probes that reach it late, and echoed them
 at its next turn, even if their sender had restarted. That voter then saw progress as far ahead as its last process had lived, and never suspected a leader that still sent reports. With three voters, writes could stall for that long.
+
+## The release check
+
+Commit 9b878b3, by someone who wrote none of it: all 46 faults, once on each geography, with `-real-time`. The six ran at once, and the harnesses had cores apart from the nodes:
+four for `twenty`'s, and seven for the other five together. **All six passed at the first try.** Only `twenty`'s harness stood still, twice, for 0.3 s at most.
+
+| geography, mix, rate, seed | cores of nodes | reads, writes answered | worst resume | slowest write reply | round a trickle |
+|---|---|---|---|---|---|
+| `twenty`, `chases`, 25, 121 | 8 | 2,534,916; 284,200 | 824 ms | 3.49 s | 5.5 s |
+| `three`, `reads`, 400, 122 | 2 | 1,557,539; 180,914 | 745 ms | 3.51 s | 2.6 s |
+| `thin`, `bulky`, 150, 123 | 2 | 682,214; 151,994 | 606 ms | 3.21 s | 7.9 s |
+| `pairs`, `reads`, 300, 124 | 3 | 1,833,378; 192,005 | 741 ms | 3.41 s | 3.0 s |
+| `five`, `bulky`, 100, 125 | 3 | 992,724; 195,530 | 532 ms | 3.20 s | 6.4 s |
+| `seven`, `flushes`, 150, 126 | 3 | 1,134,437; 291,658 | 575 ms | 3.22 s | 3.3 s |
+
+The seeds are the earlier ones, but a fault has been added to the shuffle since, so these are not replays of the runs that found D, E, I and J.
+
+**On separate machines**: five voters of two cores with `kestrel`'s delays, and `blackbox -cluster F -duration 310s -mix reads` on a sixth. It passed, with 653,251 reads and 82,826 writes answered.
+
+| fault | what shows |
+|---|---|
+| Power loss of one node; of two, one the leader; of all five | No write acknowledged for 8 s at that one, 11 s at those two, and 10 s at all. None was lost. |
+| The leader's clock an hour forward and another an hour back, for 22 s | The steps show in the nodes' own times. Writes, lifetimes and ends went on as before, and nobody was in doubt. |
+| Two voters off for 29 s, and the clocks of the leader and another an hour forward; then the same, an hour back | For about 10 s the three still gave lifetimes and ended keys. Then, until the two were back, every lifetime got `TRYAGAIN`, no key ended, and `perch_time_in_doubt` was 1 at all three. No plain write failed in that time. No key ended early. |
+| The leader paused for 5 s | Writes resumed within 624 ms. |
+| Two voters cut off for 12 s | All 10,177 reads from 2.1 s into the cut went unanswered or were refused. |
+
+Judged again with `-timeline FAULTS -real-time`, the slowest write reply took 3.20 s. That verdict is a failure, on the limit that one client machine cannot meet: the median read at four nodes is the round trip to them.
+
+**What is newly promised since 1a57629.** `--help` is unchanged. The tests named here passed at this commit.
+
+| promise | checked by |
+|---|---|
+| While the time is in doubt, deadlines get `TRYAGAIN`, no key ends, other commands go on, and the metric is 1 | The separate machines; `outvote-clocks`; `TestNoBanEndsEarlyWhileTheClocksCannotBeSettled`, `TestOnlyDeadlinesAreRefusedWhileTheTimeIsInDoubt` |
+| The same just after a start or a pause; such an entry's `time` is 0 | `TestAWokenNodeDoesNotTrustItsSlowClock`, `TestAWokenNodeDatesNoBanByWhatItKnewBefore`; `TestAWriteHasNoTimeWhileThatIsInDoubt` |
+| A minority of wrong clocks moves a key's end only by the margins | Every record, against 500 ms; `TestAQueueMovesNoBan` |
+| A reply within 4 s, also in a flood and behind slow untagged reads | Every record; `TestSlowReadsGiveWayToTheWriteBehindThem` |
+| Tagged commands are refused when the memory for connections is spent | `TestTaggedCommandsAreRefusedNotLeftUnreadWhenMemoryIsSpent` |
+| A node goes round a link that trickles, and comes back to it | `drip-leader`; `internal/sim/trickle_test.go` |
+| A rest lasts 70 s at most, so that the node is back in 75 | `TestNodeIsBackWithin75SecondsOfItsLastFreeze`. The records' longest was 21 s. |
+| The alert `PerchTimeInDoubt`; `PerchLinkDown` for a trickle | Not checked here, but for the first one's metric |
+| The 1.5 s behind a slow link; the 256 KiB a second; others' writes stalling once, for about 1 s; the cost of reads that miss the table | Not checked here. They are bounds from the design, or measurements. |
+
+**Three changes to tests were checked.**
+
+| change | finding |
+|---|---|
+| dd608f5, the narrow way | As strict: the same entries are counted against the same limit, now with jitter. 40 trials pass; without the fix, 4 of 4 fail with five copies. |
+| 945b00c, the median of local reads | Stricter: it only adds a second median. The old judge passes the new doctored history. |
+| `TestSeedsWhileLinksTrickle`, corrected before it landed | The four failures were the test's. Each came back when its correction was undone. 1,560 further seeds pass, and 15 of 40 fail if a link is never trusted again. |
+
+In seed 729 the far end of the link left just after the heal, and nobody started it, so the link could not be tested. In the other three, the test's queue went on delivering a dead process's messages for 1 to 2.6 minutes
+after the heal. In 71 and 172 that kept a removed node from being forgotten. In 2500 each such message wiped out the report of the process that had replaced it, so `recover` counted one disk too few. All three pass with those
+queues if they are left to empty. A real link that is mended empties at once, and a new process's connection ends the old one's.
 
 ## What it found
 
