@@ -3,9 +3,41 @@
 **Commit 9b52fbe** is the first whole version: five regions, local reads, takeover, restarts, and a first form of stop times. It has no planner, and only the
 string commands. Later versions are measured against it. Its data folders cannot be read by later commits.
 
+## The release beside the baseline
+Commit 9b878b3, on one 32-core AMD EPYC virtual machine that ran nothing else, with `kestrel`. The two commits ran alternately, three times each, and each used its own generator.
+These are all the runs. No answer was wrong, and no request of a workload failed. Two of the baseline's, in brackets, are void for the generator's lateness: in that round the machine waited
+258 CPU-seconds for its host. It waited 151 in the release's third round, and under 30 in the others. The commands are in the next section. Worst region, in ms.
+
+| | p99, or worst of four trials | baseline | 9b878b3 |
+|---|---|---|---|
+| `steady` | reads | (4.25) / 1.42 / 1.35 | 1.17 / 1.39 / 1.32 |
+| | `PING` | (4.09) / 1.38 / 1.33 | 1.14 / 1.37 / 1.28 |
+| | writes | (286) / 277 / 277 | **281 / 282 / 282** |
+| `hot` | reads | (50.2) / 49.4 / 49.4 | 49.3 / 49.4 / 49.3 |
+| | uncontended reads | (5.42) / 1.93 / 1.84 | 2.90 / 1.48 / 1.62 |
+| | `PING` | (4.61) / 1.58 / 1.54 | 2.23 / 1.29 / 1.41 |
+| | writes | (313) / 310 / 310 | **315 / 314 / 314** |
+| `hot`, clocks within 1 ms | reads | 2.43 / 1.65 / 1.70 | 1.69 / 1.47 / 2.54 |
+| | `PING` | 2.21 / 1.48 / 1.52 | 1.56 / 1.32 / 2.37 |
+| | writes | 296 / 295 / 296 | **300 / 299 / 301** |
+| `regional` | reads | 1.46 / 1.42 / 1.49 | 1.54 / 1.28 / **2.75** |
+| | `PING` | 1.44 / 1.41 / 1.48 | 1.45 / 1.25 / 2.28 |
+| | all writes | 277 / 278 / 277 | **281 / 281 / 282** |
+| | writes to a region's own prefix | 277 / 278 / 277 | 204 / 204 / 205 |
+| | readers that moved are local after | 78 / 83 / 86 | **893 / 987 / 1,302** |
+| `pause:leader:5s` | write stall | 655 / 650 / 656 | 657 / 662 / 653 |
+| | resume | 588 / 579 / 582 | 582 / 586 / 579 |
+| | uncontended read p99 | 1.87 / 1.69 / 2.75 | 1.42 / 2.31 / **3.98** |
+| `pause:responder:3s` | write stall | 718 / 720 / 711 | 725 / 715 / 716 |
+| | resume | 581 / 601 / 573 | 599 / 596 / 593 |
+| | uncontended read p99 | 1.85 / 1.82 / 2.62 | 1.49 / 2.37 / **4.17** |
+| | CPU-seconds for a round | 2,088 / 2,155 / 2,118 | 1,436 / 1,460 / 1,497 |
+
+Reads follow `PING`, and in the pauses they follow the generator's own lateness, which was 2.0 and 2.2 ms in the two worst. No trial had a second stall, a failed request or a forwarded read in the other regions.
+The picture is that of 69c5cb4 below: the last fixes cost nothing that these runs can show.
+
 ## 69c5cb4 beside the baseline
-One 32-core AMD EPYC virtual machine that ran nothing else, with `kestrel`. The two commits ran alternately, three times each, and each used its own generator.
-These are all the runs. None was void, no answer was wrong, and no request of a workload failed.
+The same kind of machine, and the same method. These are all the runs. None was void, no answer was wrong, and no request of a workload failed.
 
 ### Workloads
 A new cluster for each run, with a million keys, 50,000 reads and 625 writes a second. Worst region, p99 in ms.

@@ -44,6 +44,9 @@ The log's way from the leader to that node and its receipt's way on were 37 ms l
 More slack would only move the line, and excuse slow holders everywhere. A single link's two ways cannot be told from the offset of its clocks, but round a circle the clocks cancel, and the surveys
 carry those offsets already. So the expected lag now adds their sum, up to 200 ms. The same run passed three times of three, and `TestNobodyIsBarredForLopsidedLinks` failed in every seed before.
 
+It has a price. A link that turns slow in one direction now counts as distance, as one that is slow both ways always did. At 100 ms more, the holder keeps its lease and its local reads, and the simulator's write p99
+rose from 273 to as much as 332 ms. At 300 ms more, writes are slow for about 3.3 s, where it was mostly 1.2. A holder whose log is really late is barred as quickly as before.
+
 ## What only the node itself can see
 With all of that, a starved process still set write p99 up to 357 ms over the floor, in most of 20 trials. We had pictured starvation as long freezes, so
 we logged the gaps in its loop: about 25 a second, nearly all of 15 to 50 ms. From outside that is jitter. From inside it is plain, for a healthy node had no gap over 15 ms at all.
