@@ -61,14 +61,14 @@ The `useradd`, `install`, `systemctl` and `sysctl` lines and `.ci/run` were not 
 
 | what we tried | outcome |
 |---|---|
-| `go test ./...` | **One test failed**, `TestRepliesAreRedis`: another local cluster had taken its port. `devcluster` sees that random ports are free and only later binds them, so two that start together can collide. The package passed when run again. Not mended. |
+| `go test ./...` | **One test failed**, `TestRepliesAreRedis`: another local cluster had taken its port. `devcluster` sees that random ports are free and only later binds them, so two that start together can collide. The package passed when run again. Since then a cluster holds the UDP ports of the same numbers for as long as it runs, which keeps others off them. |
 | two rolling restarts of three voters, with TLS, under `INCR`s | Each node was ready 2.2 to 2.4 s after its start. The count equals the 369 acknowledged, and the slowest took 161 ms. |
 | one node of 1a57629 (peer format 3) among new ones, and the reverse | It is refused, and the logs say which to upgrade. It answers `NOLEASE`, and the others go on. `perch status` says only that it hears too few voters, which the guide now tells. |
 | the whole cluster stopped, and upgraded on its old folders | Ready after 2.2 s, with its keys, a lifetime and a `ONCE` token. The guide gave no steps, and does now. |
 | `PerchTimeInDoubt`, in a running Prometheus: of three voters, one an hour ahead and another stopped | It fires at both that are left. The metric rose 6 to 14 s after the stop, and fell when the voter was back. |
 | `PerchLinkDown`, after `perch dev cut-link euw apn` | It fires after its ten minutes, at `euw-1` alone. The metric is also 1 for a peer that is merely down, which the guide now says. |
 | `perch verify --duration 3m` | It passes, with 37 faults. Writes resumed within 751 ms. |
-| the README's benchmarks, once each | No wrong answer, and stalls of 653 and 715 ms. `steady` and etcd's run were void. Peak reads were 1.2 million a second, under the README's range from idle machines. The comparison leaves `compare/charts`, which git does not ignore. |
+| the README's benchmarks, once each | No wrong answer, and stalls of 653 and 715 ms. `steady` and etcd's run were void. Peak reads were 1.2 million a second, under the README's range from idle machines. The comparison leaves `compare/charts`, which git now ignores. |
 
 ## The systemd unit
 

@@ -250,6 +250,19 @@ func TestEveryGeographyGetsASoundPlacement(t *testing.T) {
 	}
 }
 
+func TestClustersThatStartTogetherShareNoPort(t *testing.T) {
+	var first, second reservation
+	defer first.release()
+	defer second.release()
+	nodes := nameNodes([]string{"a", "b", "c"}, 0)
+	if err := first.takeFree(nodes); err != nil {
+		t.Fatal(err)
+	}
+	if second.take(nodes[2:]) == nil {
+		t.Error("a second cluster got the ports of one that has yet to bind them")
+	}
+}
+
 func TestClocksStayWithinTheBound(t *testing.T) {
 	for _, bound := range []time.Duration{time.Millisecond, 49 * time.Millisecond, maxSkew, time.Second} {
 		var offsets []time.Duration

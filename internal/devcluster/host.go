@@ -25,6 +25,7 @@ type host struct {
 
 	// Set by start, in this order, and constant afterwards.
 	lock    *os.File
+	ports   reservation
 	config  *config.Cluster
 	network *network
 	nodes   []*node // in the order of config.Nodes
@@ -40,7 +41,7 @@ func (h *host) start(ctx context.Context) (err error) {
 	if h.lock, err = h.dir.lock(); err != nil {
 		return err
 	}
-	if h.config, err = layOut(h.dir, h.opts); err != nil {
+	if h.config, err = layOut(h.dir, h.opts, &h.ports); err != nil {
 		return err
 	}
 	if h.network, err = newNetwork(h.config.Nodes, h.opts.Geography); err != nil {
@@ -130,6 +131,7 @@ func (h *host) release() {
 	if h.network != nil {
 		h.network.close()
 	}
+	h.ports.release()
 	if h.lock != nil {
 		_ = h.lock.Close()
 	}

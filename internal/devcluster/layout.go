@@ -55,7 +55,7 @@ func (f folder) lock() (*os.File, error) {
 }
 
 // layOut decides the cluster file, keeping to the one already in the folder.
-func layOut(dir folder, opts Options) (*config.Cluster, error) {
+func layOut(dir folder, opts Options, ports *reservation) (*config.Cluster, error) {
 	c := &config.Cluster{
 		// The name is unique, so that clusters that share a machine can never
 		// take each other's nodes for their own.
@@ -76,11 +76,11 @@ func layOut(dir folder, opts Options) (*config.Cluster, error) {
 	switch {
 	case opts.BasePort != 0:
 		assignPorts(c.Nodes, opts.BasePort, 1000)
-		err = checkPorts(c.Nodes)
+		err = ports.take(c.Nodes)
 	case old != nil:
-		err = checkPorts(c.Nodes)
+		err = ports.take(c.Nodes)
 	default:
-		err = assignFreePorts(c.Nodes)
+		err = ports.takeFree(c.Nodes)
 	}
 	return c, cmp.Or(c.Validate(), err)
 }
@@ -107,13 +107,38 @@ func assignPorts(nodes []config.Node, base, stride int) {
 	}
 }
 
-// assignFreePorts looks below the range from which the system hands out ports.
+// A reservation keeps other clusters off the nodes' ports before those are bound, and
+// while a node is down. It holds the UDP ports of the same numbers.
+type reservation []net.PacketConn
+
+func (r *reservation) take(nodes []config.Node) error {
+	for _, n := range nodes {
+		for _, address := range []string{n.Client, n.Peer, n.Admin} {
+			socket, err := net.ListenPacket("udp", address)
+			if err != nil {
+				return errPortTaken(n, err)
+			}
+			*r = append(*r, socket)
+		}
+	}
+	return checkPorts(nodes)
+}
+
+func (r *reservation) release() {
+	for _, socket := range *r {
+		_ = socket.Close()
+	}
+	*r = nil
+}
+
+// takeFree looks below the range from which the system hands out ports.
 // A port from that range could go to any outgoing connection while its node is
 // down, and the node could then not restart. Some systems start it at 16384.
-func assignFreePorts(nodes []config.Node) (err error) {
+func (r *reservation) takeFree(nodes []config.Node) (err error) {
 	for range 100 {
+		r.release()
 		assignPorts(nodes, 10_000+rand.N(6_000), len(nodes))
-		if err = checkPorts(nodes); err == nil {
+		if err = r.take(nodes); err == nil {
 			break
 		}
 	}
@@ -128,11 +153,15 @@ func checkPorts(nodes []config.Node) error {
 				err = l.Close()
 			}
 			if err != nil {
-				return fmt.Errorf("%s cannot have its port: stop what is using it, or choose other ports (%w)", n.Name, err)
+				return errPortTaken(n, err)
 			}
 		}
 	}
 	return nil
+}
+
+func errPortTaken(n config.Node, cause error) error {
+	return fmt.Errorf("%s cannot have its port: stop what is using it, or choose other ports (%w)", n.Name, cause)
 }
 
 // maxSkew is how far apart any two emulated wall clocks may be. A node lets

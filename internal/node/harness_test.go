@@ -96,9 +96,10 @@ func (c *cluster) form() {
 var lastPort atomic.Int32
 
 // freeAddress stays below the ports that the system gives to outgoing
-// connections, one of which could otherwise take a stopped node's.
+// connections, one of which could otherwise take a stopped node's. It also stays
+// clear of those that devcluster gives to other packages' tests.
 func freeAddress() string {
-	lastPort.CompareAndSwap(0, 10_000+rand.Int32N(20_000))
+	lastPort.CompareAndSwap(0, 16_500+rand.Int32N(13_500))
 	for {
 		address := fmt.Sprint("127.0.0.1:", lastPort.Add(1))
 		if l, err := net.Listen("tcp", address); err == nil && l.Close() == nil {
