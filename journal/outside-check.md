@@ -303,6 +303,7 @@ four for `twenty`'s, and seven for the other five together. **All six passed at 
 | `seven`, `flushes`, 150, 126 | 3 | 1,134,437; 291,658 | 575 ms | 3.22 s | 3.3 s |
 
 The seeds are the earlier ones, but a fault has been added to the shuffle since, so these are not replays of the runs that found D, E, I and J.
+The simulator passed 100,000 seeds of `TestSeeds` on the same code. The only later change to code is how `perch dev` and the tests choose their ports.
 
 **On separate machines**: five voters of two cores with `kestrel`'s delays, and `blackbox -cluster F -duration 310s -mix reads` on a sixth. It passed, with 653,251 reads and 82,826 writes answered.
 
@@ -341,6 +342,8 @@ Judged again with `-timeline FAULTS -real-time`, the slowest write reply took 3.
 In seed 729 the far end of the link left just after the heal, and nobody started it, so the link could not be tested. In the other three, the test's queue went on delivering a dead process's messages for 1 to 2.6 minutes
 after the heal. In 71 and 172 that kept a removed node from being forgotten. In 2500 each such message wiped out the report of the process that had replaced it, so `recover` counted one disk too few. All three pass with those
 queues if they are left to empty. A real link that is mended empties at once, and a new process's connection ends the old one's.
+
+That a dead process's late message wipes its successor's report is left as it is. It costs time and no answer, but a relay with a long queue could still bring one.
 
 ## What it found
 
