@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/history"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -160,16 +161,24 @@ func TestNoBanEndsEarlyWhileTheClocksCannotBeSettled(t *testing.T) {
 	})
 }
 
-// A queue on the way in makes every other clock seem behind, by half of the wait.
+// A queue on the way in makes every other clock seem behind, by half of the wait. Behind
+// one of over a second the node cannot tell the time, and must refuse the ban.
 func TestAQueueMovesNoBan(t *testing.T) {
-	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
-		_, others := w.cast()
-		others[2].Inbound().Slow(900 * ms)
-		w.Run(5 * time.Second)
-		others[2].Send("SET ban cheating PX 6000")
-		w.Run(5850 * ms)
-		others[0].mustSeeBan(true)
-	})
+	for queue, taken := range map[time.Duration]bool{900 * ms: true, 1100 * ms: false, 2 * time.Second: false} {
+		t.Run(queue.String(), func(t *testing.T) {
+			scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+				_, others := w.cast()
+				others[2].Inbound().Slow(queue)
+				w.Run(5 * time.Second)
+				ban := others[2].Send("SET ban cheating PX 6000")
+				w.Run(5850 * ms)
+				if refused := ban.Outcome == history.Refused; refused == taken {
+					w.Failf("wrong answer: behind a queue of %v: %v", queue, ban)
+				}
+				others[0].mustSeeBan(taken)
+			})
+		})
+	}
 }
 
 // What a node measured before a long cut has since drifted with its own monotonic clock.
