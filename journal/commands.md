@@ -39,6 +39,7 @@ Writing the test found three more ways to a wrong deadline, each now a test that
 now count for 10 s. The same went for a node that woke from a pause. And a queue on a node's way in made every other clock seem behind by half the wait, so a difference within the round trip now counts as none.
 Our first margin, half a round trip, left no room for clocks that really differ by 50 ms. And that rule brought a fault of its own: a node that woke
 from 10 s took the answers that had waited for it as proof that its slow clock was right. So an exchange of over 1 s no longer counts. Below that, a wrong clock can still be out by one and a half round trips.
+`TestAQueueMovesNoBan` began with a queue of 2 s, and was shortened to 0.9 s when that limit came in. It now has both, and one of 1.1 s: those over a second must be refused. Someone else checked that change.
 
 A review then found four ways past the rule. One is mended: plain writes in doubt carried a guess as their time, and after a restart `log_max_age` went by it and trimmed
 196 of 200 entries that were a second old. They now carry none. The other three are bounds on the assumption, which the documents state:

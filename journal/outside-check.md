@@ -290,6 +290,8 @@ at its next turn, even if their sender had restarted. That voter then saw progre
 
 ## The release check
 
+Before it, at aceba84, three new pairings passed with every fault and `-real-time`: `thin` with `chases` (seed 201), `three` with `bulky` (202) and `seven` with `reads` (203). The worst resume took 738 ms, and the slowest write reply 3.49 s.
+
 Commit 9b878b3, by someone who wrote none of it: all 46 faults, once on each geography, with `-real-time`. The six ran at once, and the harnesses had cores apart from the nodes:
 four for `twenty`'s, and seven for the other five together. **All six passed at the first try.** Only `twenty`'s harness stood still, twice, for 0.3 s at most.
 
@@ -371,7 +373,8 @@ Of 29 late ones in `twenty`, 20 had waited about a second in the harness, and 9 
 | A new leader ordered all that had waited for it in one round. | Rounds of 0.8 to 1.8 s, in which no write timed out | 1 MiB a round (`replica/leader.go`) |
 | Once others had spent the memory for clients, a connection with 16 KiB waiting was not read. | 1.6 s in the socket, put down to this by its pattern | Tagged commands are refused (`server/conn.go`). Untagged ones still wait. |
 
-On the way, one write was late by **E**, at 4.15 s. With all of these mended, twelve runs of three floods each, on `twenty` and `seven`, passed with `-real-time`. The slowest reply took 3.38 s, or 3.52 s where the harness shared nine cores
+The heavier flood failed twice on the old server, with one reply after 33.8 s. On the way, one write was late by **E**, at 4.15 s. One run failed because a node still sat out when its
+shortened `-patience 30s` ended; a rest may last 70 s, and the default is 90. A run of `twenty` on eight shared cores, made while these fixes were landing, had 89 late writes, up to 4.9 s. Its commit was not recorded. With all of these mended, twelve runs of three floods each, on `twenty` and `seven`, passed with `-real-time`. The slowest reply took 3.38 s, or 3.52 s where the harness shared nine cores
 with twenty nodes. Local reads cost the same, within the noise: a packet of 16 took 1.8 to 3.7 µs against 1.9 to 3.0, in six turns each. Writes still time out on the loop, so a round of a second would still make them late.
 A run now also ends with 10 s without faults, so that a node that joined in the last one has enough reads for a median.
 
