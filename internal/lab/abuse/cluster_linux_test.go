@@ -1,0 +1,323 @@
+package abuse
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/perchdb/perch/internal/access"
+	"github.com/perchdb/perch/internal/certs"
+	"github.com/perchdb/perch/internal/config"
+)
+
+const (
+	password = "the same for every user"
+
+	// maxFiles is each node's limit on open files. It is low, so that one process can
+	// hold more connections than the nodes can.
+	maxFiles = 4096
+
+	clientPort = 16401
+	peerPort   = 17401
+	adminPort  = 18401
+)
+
+// A cluster is three `perch serve` processes. Each has a loopback address of its own,
+// drawn at random, so several runs can share a machine.
+type cluster struct {
+	t      *testing.T
+	binary string
+	dir    string
+	tls    *tls.Config
+	nodes  []*node
+}
+
+type node struct {
+	name, host string
+	process    *os.Process
+	exited     chan struct{}
+
+	// excused is set while an offence restarts the node. The victim leaves it alone.
+	excused atomic.Bool
+
+	baseline usage
+}
+
+// usage is what a node holds, and how often it has lost its lease.
+type usage struct {
+	files, goroutines, buffered, lapses int
+}
+
+func (n *node) address(port int) string { return fmt.Sprint(n.host, ":", port) }
+
+func startCluster(t *testing.T, binary string, offenderWritesAll bool) *cluster {
+	c := &cluster{t: t, binary: binary, dir: t.TempDir()}
+	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250))
+	for i := range 3 {
+		c.nodes = append(c.nodes, &node{name: fmt.Sprint("n", i), host: fmt.Sprint(subnet, i+1)})
+	}
+	c.writeFiles(offenderWritesAll)
+	t.Cleanup(c.stop)
+	for _, n := range c.nodes {
+		check(t, c.start(n))
+	}
+	form := exec.Command(binary, "init", "--config", c.configPath())
+	form.Env = append(os.Environ(), "PERCH_USER=root", "PERCH_PASSWORD="+password)
+	if out, err := form.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	for _, n := range c.nodes {
+		check(t, c.awaitReady(n, 30*time.Second))
+	}
+	time.Sleep(time.Second) // for the first roster to settle
+	return c
+}
+
+func (c *cluster) configPath() string { return filepath.Join(c.dir, "cluster.toml") }
+
+func (c *cluster) logPath(n *node) string { return filepath.Join(c.dir, n.name+".log") }
+
+func (c *cluster) writeFiles(offenderWritesAll bool) {
+	hash, err := access.HashPassword(password)
+	check(c.t, err)
+	offenderPrefix := "offender:"
+	if offenderWritesAll {
+		offenderPrefix = ""
+	}
+	file := &config.Cluster{Name: "abuse", Certs: filepath.Join(c.dir, "certs"), Users: []access.User{
+		{Name: "root", PasswordHash: hash, Admin: []string{""}},
+		{Name: "victim", PasswordHash: hash, Read: []string{""}, Write: []string{"victim:"}},
+		{Name: "offender", PasswordHash: hash, Read: []string{""}, Write: []string{offenderPrefix}},
+	}}
+	for _, n := range c.nodes {
+		file.Nodes = append(file.Nodes, config.Node{
+			Name: n.name, Region: "r-" + n.name, Voter: true,
+			Client: n.address(clientPort), Peer: n.address(peerPort), Admin: n.address(adminPort),
+		})
+	}
+	check(c.t, os.WriteFile(c.configPath(), file.Marshal(), 0o600))
+	_, err = certs.Make(file, false)
+	check(c.t, err)
+	c.tls, err = certs.ForClient(file)
+	check(c.t, err)
+}
+
+func (c *cluster) start(n *node) error {
+	log, err := os.OpenFile(c.logPath(n), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command("sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, maxFiles), "sh", c.binary, "serve",
+		"--config", c.configPath(), "--node", n.name, "--data", filepath.Join(c.dir, n.name), "--memory", fmt.Sprint(*memoryMiB, "MiB"))
+	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", *nodeCores))
+	cmd.Stderr = log
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	exited := make(chan struct{})
+	n.process = cmd.Process
+	n.exited = exited
+	go func() {
+		_ = cmd.Wait()
+		close(exited)
+	}()
+	go c.killIfFarTooLarge(cmd.Process, exited)
+	return nil
+}
+
+// killIfFarTooLarge keeps a node that fails the test from taking the machine with it.
+func (c *cluster) killIfFarTooLarge(p *os.Process, exited <-chan struct{}) {
+	for ticks := time.Tick(50 * time.Millisecond); ; {
+		select {
+		case <-exited:
+			return
+		case <-ticks:
+		}
+		if peak := peakMiB(p); peak > 4**memoryMiB {
+			c.t.Errorf("a node was killed at %d MiB", peak)
+			_ = p.Kill()
+			return
+		}
+	}
+}
+
+func (n *node) kill() {
+	if n.process != nil {
+		_ = n.process.Kill() // it may have exited
+		<-n.exited
+	}
+}
+
+func (c *cluster) stop() {
+	for _, n := range c.nodes {
+		n.kill()
+		if *showLogs {
+			log, _ := os.ReadFile(c.logPath(n))
+			c.t.Logf("%s:\n%s", n.name, log)
+		}
+	}
+}
+
+// restart kills a node and starts it again. It fails the test unless the node is soon ready.
+func (c *cluster) restart(n *node) {
+	const patience = 5 * time.Second
+	n.excused.Store(true)
+	defer n.excused.Store(false)
+	time.Sleep(requestTimeout) // for the victim's requests to end
+	n.kill()
+	start := time.Now()
+	err := c.start(n)
+	if err == nil {
+		err = c.awaitReady(n, patience)
+	}
+	if err != nil {
+		c.t.Error(err)
+		return
+	}
+	c.t.Logf("%s was ready %v after a restart", n.name, time.Since(start).Round(10*time.Millisecond))
+	n.baseline.lapses = 0
+}
+
+func (c *cluster) awaitReady(n *node, patience time.Duration) error {
+	for start := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+		_, err := c.get(n, "/readyz")
+		if err == nil {
+			return nil
+		}
+		if time.Since(start) > patience {
+			return fmt.Errorf("%s is not ready after %v: %w", n.name, patience, err)
+		}
+	}
+}
+
+// get asks the admin port as an operator's command would, on a new connection.
+func (c *cluster) get(n *node, path string) (string, error) {
+	request, err := http.NewRequest(http.MethodGet, "https://"+n.address(adminPort)+path, nil)
+	if err != nil {
+		return "", err
+	}
+	if path != "/readyz" {
+		request.SetBasicAuth("root", password)
+	}
+	client := http.Client{Timeout: requestTimeout, Transport: &http.Transport{TLSClientConfig: c.tls, DisableKeepAlives: true}}
+	response, err := client.Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if response.StatusCode != http.StatusOK {
+		return "", fmt.Errorf("%s: %s", response.Status, body)
+	}
+	return string(body), err
+}
+
+// client returns one that never retries, so that every failure is seen.
+func (c *cluster) client(n *node, user string) *redis.Client {
+	return redis.NewClient(&redis.Options{
+		Addr: n.address(clientPort), TLSConfig: c.tls, Username: user, Password: password,
+		Protocol: 2, DisableIdentity: true, MaxRetries: -1, DialerRetries: 1, PoolSize: 32, ContextTimeoutEnabled: true,
+	})
+}
+
+func (c *cluster) usage(n *node) (usage, error) {
+	metrics, err := c.get(n, "/metrics")
+	if err != nil {
+		return usage{}, err
+	}
+	client := c.client(n, "root")
+	defer client.Close()
+	info, err := client.Info(context.Background()).Result()
+	if err != nil {
+		return usage{}, err
+	}
+	u := usage{
+		files:      number(metrics, "process_open_fds"),
+		goroutines: number(metrics, "go_goroutines"),
+		buffered:   number(metrics, "perch_client_buffer_bytes"),
+		lapses:     number(info, "perch_lease_lapses"),
+	}
+	if min(u.files, u.goroutines, u.buffered, u.lapses) < 0 {
+		return u, fmt.Errorf("a figure is missing: %+v", u)
+	}
+	return u, nil
+}
+
+func (c *cluster) markBaseline() {
+	for _, n := range c.nodes {
+		var err error
+		n.baseline, err = c.usage(n)
+		check(c.t, err)
+	}
+}
+
+// checkFreed is for when all clients have gone.
+func (c *cluster) checkFreed() {
+	const slack = 100 // for the store's files and goroutines
+	deadline := time.Now().Add(releaseTime)
+	for _, n := range c.nodes {
+		for ; ; time.Sleep(200 * time.Millisecond) {
+			u, err := c.usage(n)
+			growth := max(u.files-n.baseline.files, u.goroutines-n.baseline.goroutines)
+			if err == nil && u.buffered == 0 && growth < slack {
+				break
+			}
+			if time.Now().After(deadline) {
+				c.t.Errorf("%s had %+v, and still has %+v (%v)", n.name, n.baseline, u, err)
+				break
+			}
+		}
+	}
+}
+
+func (c *cluster) checkNodes() {
+	var peaks, lapses []int
+	for _, n := range c.nodes {
+		u, err := c.usage(n)
+		if err != nil {
+			c.t.Errorf("%s does not answer: %v", n.name, err)
+			continue
+		}
+		peaks = append(peaks, peakMiB(n.process))
+		lapses = append(lapses, u.lapses-n.baseline.lapses)
+		if peakMiB(n.process) > *memoryMiB {
+			c.t.Errorf("%s passed its --memory", n.name)
+		}
+		if u.lapses > n.baseline.lapses {
+			c.t.Errorf("%s lost its lease", n.name)
+		}
+	}
+	c.t.Logf("nodes: peak MiB %v of %d, lease lapses %v", peaks, *memoryMiB, lapses)
+}
+
+// peakMiB returns the most that a process has had resident.
+func peakMiB(p *os.Process) int {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.Pid)) // it may have exited
+	return number(string(status), "VmHWM") >> 10
+}
+
+// number returns the figure on the line that starts with name, or -1.
+func number(text, name string) int {
+	match := regexp.MustCompile(`(?m)^` + name + `[:\s]+([\d.e+]+)`).FindStringSubmatch(text)
+	if match == nil {
+		return -1
+	}
+	n, _ := strconv.ParseFloat(match[1], 64)
+	return int(n)
+}

@@ -1,0 +1,101 @@
+package abuse
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"time"
+)
+
+// This file has the offences of a user against the connections, the memory and the
+// processors of the node that it calls.
+
+var blockedRead = []string{"XREAD", "BLOCK", "0", "STREAMS", "perch:log", "999999999-0"}
+
+func hangUpBehindBlockedReads(o *offender) {
+	for _, pings := range []int{60, 17_000, 500_000} {
+		commands := append(command(blockedRead...), strings.Repeat("PING\r\n", pings)...)
+		o.usersAtEveryNode(5, func(s *session) {
+			_ = s.SetDeadline(time.Now().Add(50 * time.Millisecond))
+			s.send(commands)
+		})
+	}
+}
+
+func openEveryConnection(o *offender) {
+	o.crowd(manyConnections/2, func() { o.asUser(o.cluster.nodes[0], (*session).drain) })
+}
+
+func leaveRepliesUnread(o *offender) {
+	commands := bytes.Repeat(command("MGET", "offender:blob", "offender:blob", "offender:blob"), 100)
+	o.usersAtEveryNode(200, func(s *session) {
+		for s.send(commands) {
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+// sendHalfOfLargeCommands has several sizes, so as to leave no gap in the node's memory.
+func sendHalfOfLargeCommands(o *offender) {
+	value := noise(1 << 20)
+	whole := command("MSET", "offender:a", value, "offender:b", value, "offender:c", value)
+	for _, size := range []int{3 << 20, 300 << 10, 20 << 10} {
+		o.usersAtEveryNode(60, func(s *session) {
+			s.send(whole[:size])
+			s.receive() // a refusal, after which it starts again
+		})
+	}
+}
+
+// queueWithoutExec stops each transaction at its first refusal, and keeps it open.
+func queueWithoutExec(o *offender) {
+	value := noise(10_000)
+	o.usersAtEveryNode(100, func(s *session) {
+		reply := s.call("MULTI")
+		for i := 0; i < 300 && reply == success; i++ {
+			reply = s.call("SET", "offender:x", value)
+		}
+		s.drain()
+	})
+}
+
+func blockManyReads(o *offender) {
+	const count = 16_000
+	commands := bytes.Repeat(command(append([]string{"TAGGED", "t"}, blockedRead...)...), count)
+	o.usersAtEveryNode(20, func(s *session) { s.pipeline(commands, count) })
+}
+
+func repeatCostlyReads(o *offender) { o.flood(50, 10, costlyUnion) }
+
+func storeLongMembers(o *offender) {
+	o.store(100, func(i int) []string {
+		return []string{"SADD", "offender:set", fmt.Sprint(strings.Repeat("a", 10_000), i)}
+	})
+}
+
+func repeatCostlyPatterns(o *offender) {
+	scan := command("SSCAN", "offender:set", "0", "MATCH", "*"+strings.Repeat("[ab]", 60)+"c")
+	o.flood(50, 10, func() []byte { return scan })
+}
+
+func storeManyKeys(o *offender) {
+	const each = 1000
+	o.store(200, func(part int) []string {
+		args := []string{"MSET"}
+		for i := range each {
+			args = append(args, fmt.Sprint("offender:", strings.Repeat("a", 100), part*each+i), "1")
+		}
+		return args
+	})
+}
+
+func repeatScans(o *offender) {
+	pattern := "*" + strings.Repeat("[ab]", 60) + "c"
+	for _, scan := range [][]byte{
+		command("TAGGED", "t", "DBSIZE"),
+		command("TAGGED", "t", "KEYS", pattern),
+		command("TAGGED", "t", "SCAN", "0", "COUNT", "1000000", "MATCH", pattern),
+	} {
+		o.flood(5, 200, func() []byte { return scan })
+	}
+}

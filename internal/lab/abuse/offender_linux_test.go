@@ -1,0 +1,165 @@
+package abuse
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/perchdb/perch/internal/clock"
+	"github.com/perchdb/perch/internal/resp"
+)
+
+// An offender has the tools that offences are written with. When its context ends, all
+// its connections are closed. It calls from the same address as the victim, as it would
+// from behind a load balancer.
+type offender struct {
+	ctx     context.Context
+	cluster *cluster
+	replies *tally
+	running sync.WaitGroup
+}
+
+func newOffender(ctx context.Context, c *cluster) *offender {
+	return &offender{ctx: ctx, cluster: c, replies: &tally{}}
+}
+
+// act returns once the deed and all that it started have ended.
+func (o *offender) act(deed func(*offender)) {
+	deed(o)
+	o.running.Wait()
+}
+
+// crowd runs count copies of a deed. Each starts again whenever it returns, until the end.
+func (o *offender) crowd(count int, deed func()) {
+	const pause = 100 * time.Millisecond
+	for range count {
+		o.running.Go(func() {
+			deed()
+			for clock.Sleep(o.ctx, pause) {
+				deed()
+			}
+		})
+	}
+}
+
+// asStranger runs a deed on a bare TCP connection, and then closes that.
+func (o *offender) asStranger(n *node, port int, deed func(net.Conn)) {
+	socket, err := new(net.Dialer).DialContext(o.ctx, "tcp", n.address(port))
+	if err != nil {
+		return
+	}
+	defer socket.Close()
+	defer context.AfterFunc(o.ctx, func() { _ = socket.Close() })()
+	deed(socket)
+}
+
+// overTLS is like asStranger, after a handshake.
+func (o *offender) overTLS(n *node, port int, deed func(*session)) {
+	o.asStranger(n, port, func(socket net.Conn) {
+		config := o.cluster.tls.Clone()
+		config.ServerName = n.host
+		secured := tls.Client(socket, config)
+		if secured.Handshake() == nil {
+			deed(&session{Conn: secured, in: bufio.NewReader(secured), replies: o.replies})
+		}
+	})
+}
+
+// asUser is like overTLS, at the client port and after a login.
+func (o *offender) asUser(n *node, deed func(*session)) {
+	o.overTLS(n, clientPort, func(s *session) {
+		if s.call("AUTH", "offender", password) == success {
+			deed(s)
+		}
+	})
+}
+
+// usersAtEveryNode is a crowd of count connections to each node.
+func (o *offender) usersAtEveryNode(count int, deed func(*session)) {
+	for _, n := range o.cluster.nodes {
+		o.crowd(count, func() { o.asUser(n, deed) })
+	}
+}
+
+// A session is one of the offender's connections. It counts the replies that it reads.
+type session struct {
+	net.Conn
+	in      *bufio.Reader
+	replies *tally
+}
+
+func command(args ...string) []byte { return resp.AppendCommand(nil, args...) }
+
+// send reports whether the connection still works.
+func (s *session) send(bytes []byte) bool {
+	_, err := s.Write(bytes)
+	return err == nil
+}
+
+// call returns success, an error reply, or "" if the connection has failed.
+func (s *session) call(args ...string) string {
+	s.send(command(args...))
+	return s.receive()
+}
+
+// pipeline sends count commands while it reads their replies. It reports whether all came.
+func (s *session) pipeline(commands []byte, count int) bool {
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	sender.Go(func() { s.send(commands) })
+	for range count {
+		if s.receive() == "" {
+			return false
+		}
+	}
+	return true
+}
+
+// drain reads replies until the connection ends.
+func (s *session) drain() {
+	for s.receive() != "" {
+	}
+}
+
+func (s *session) receive() string {
+	outcome := s.skipReply()
+	if outcome != "" {
+		s.replies.add(outcome)
+	}
+	return outcome
+}
+
+// skipReply returns the last error within a reply, if it has any.
+func (s *session) skipReply() string {
+	line, err := s.in.ReadString('\n')
+	if err != nil {
+		return ""
+	}
+	text := strings.TrimSpace(line[1:])
+	size, _ := strconv.Atoi(text)
+	outcome := success
+	switch line[0] {
+	case '-':
+		return text
+	case '$':
+		if size >= 0 {
+			_, _ = s.in.Discard(size + 2) // the next read fails too
+		}
+	case '*':
+		for range size {
+			if element := s.skipReply(); element != success {
+				outcome = element
+			}
+		}
+	}
+	return outcome
+}
+
+// awaitEnd returns when the node hangs up, or the offence is over.
+func awaitEnd(socket net.Conn) { _, _ = io.Copy(io.Discard, socket) }
