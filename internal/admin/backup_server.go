@@ -2,12 +2,8 @@ package admin
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
 	"time"
-
-	"github.com/perchdb/perch/internal/roster"
-	"github.com/perchdb/perch/internal/wire"
 )
 
 // foundingHeader carries the order that a restored cluster is founded on.
@@ -31,18 +27,9 @@ func (h handlers) backup(w http.ResponseWriter, r *http.Request) {
 }
 
 func (h handlers) stage(w http.ResponseWriter, r *http.Request) {
-	var o order
-	var members []wire.Member
-	err := json.Unmarshal([]byte(r.Header.Get(foundingHeader)), &o)
+	first, err := ParseStaging(h.node, []byte(r.Header.Get(foundingHeader)))
 	if err == nil {
-		err = h.checkCluster(o)
-	}
-	if err == nil {
-		members, err = o.founders()
-	}
-	if err == nil {
-		view := roster.New(0, members, roster.Default())
-		err = h.node.StageBackup(r.Context(), newTransfer(w, r), wire.Checkpoint{Cluster: o.ID, Members: view.Members, Roster: view.Ranges})
+		err = h.node.StageBackup(r.Context(), newTransfer(w, r), first)
 	}
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(stallTimeout)) // if it is closed, nobody waits for the answer
 	if err != nil {

@@ -10,12 +10,10 @@ import (
 	"maps"
 	"net/http"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
 	"github.com/perchdb/perch/internal/access"
-	"github.com/perchdb/perch/internal/clock"
 	"github.com/perchdb/perch/internal/config"
 )
 
@@ -33,13 +31,16 @@ type Client struct {
 	login   access.Login
 	http    *http.Client
 	notes   io.Writer
+	link    Link
 }
 
 // NewClient returns a client that writes its progress and warnings to notes.
 func NewClient(cluster *config.Cluster, login access.Login, notes io.Writer) *Client {
 	// Unlike the default transport, this one takes no proxy from the environment.
 	transport := &http.Transport{IdleConnTimeout: time.Second, TLSClientConfig: login.TLS}
-	return &Client{cluster, login, &http.Client{Transport: transport}, notes}
+	c := &Client{cluster: cluster, login: login, http: &http.Client{Transport: transport}, notes: notes}
+	c.link = httpLink{c}
+	return c
 }
 
 // Cluster returns the cluster file.
@@ -52,11 +53,7 @@ func (c *Client) note(format string, args ...any) {
 // Survey asks every node in the file for its status, all at once.
 func (c *Client) Survey(ctx context.Context) *Survey {
 	nodes := make([]NodeStatus, len(c.cluster.Nodes))
-	var wg sync.WaitGroup
-	for i, n := range c.cluster.Nodes {
-		wg.Go(func() { c.ask(ctx, n, "/status", &nodes[i], &nodes[i]) })
-	}
-	wg.Wait()
+	c.link.Together(len(nodes), func(i int) { nodes[i] = c.link.Status(ctx, c.cluster.Nodes[i]) })
 	return summarize(c.cluster.Name, nodes)
 }
 
@@ -92,9 +89,7 @@ func (c *Client) send(ctx context.Context, to string, v verb, o order) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout+surveyTimeout)
-	defer cancel()
-	if _, err := c.call(ctx, http.MethodPost, n, "/do/"+string(v), body); err != nil {
+	if err := c.link.Send(ctx, n, string(v), body); err != nil {
 		return fmt.Errorf("%s: %w", to, err)
 	}
 	return nil
@@ -127,7 +122,7 @@ func (c *Client) open(ctx context.Context, method string, n config.Node, path st
 	case errors.Is(err, syscall.ECONNREFUSED):
 		return nil, pending("nothing listens on %s", n.Admin)
 	case errors.Is(err, context.DeadlineExceeded):
-		return nil, pending("no answer from %s", n.Admin)
+		return nil, NoAnswer(n)
 	case err != nil:
 		return nil, pending("%v", errors.Unwrap(err))
 	case response.StatusCode == http.StatusOK:
@@ -136,10 +131,8 @@ func (c *Client) open(ctx context.Context, method string, n config.Node, path st
 	answer, err := readAnswer(response.Body)
 	if err != nil {
 		return nil, err
-	} else if code := response.StatusCode; code == statusNoEffect || code == statusUnknown {
-		return nil, pending("%s", bytes.TrimSpace(answer))
 	}
-	return nil, errors.New(strings.TrimSpace(string(answer)))
+	return nil, failureOf(response.StatusCode, strings.TrimSpace(string(answer)))
 }
 
 func readAnswer(body io.ReadCloser) ([]byte, error) {
@@ -162,20 +155,20 @@ func pending(format string, args ...any) error { return notYet{fmt.Errorf(format
 // order whose fate is unknown, or a command that is run again, does no harm.
 func (c *Client) pursue(ctx context.Context, patience time.Duration, step func(*Survey) error) error {
 	const noteInterval = 3 * time.Second
-	start := time.Now()
+	start := c.link.Now()
 	for noted := start; ; {
 		err := step(c.Survey(ctx))
 		if _, again := errors.AsType[notYet](err); !again {
 			return err
 		}
-		if time.Since(start) >= patience {
+		if c.link.Now().Sub(start) >= patience {
 			return fmt.Errorf("gave up after %v: %w", patience, err)
 		}
-		if time.Since(noted) >= noteInterval {
+		if c.link.Now().Sub(noted) >= noteInterval {
 			c.note("Waiting: %v", err)
-			noted = time.Now()
+			noted = c.link.Now()
 		}
-		if !clock.Sleep(ctx, pollInterval) {
+		if !c.link.Sleep(ctx, pollInterval) {
 			return errors.New("interrupted; see how things stand with perch status, or run the command again")
 		}
 	}

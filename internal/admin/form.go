@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/perchdb/perch/internal/config"
@@ -45,6 +43,9 @@ func (c *Client) founding(ctx context.Context, taken func(NodeStatus) bool) (fou
 	if err != nil {
 		return found, err
 	}
+	if found.ID == 0 {
+		found.ID = c.link.Random() | 1
+	}
 	warning, err := c.cluster.CheckPlacement()
 	if warning != "" {
 		c.note("Warning: %s.", warning)
@@ -75,11 +76,7 @@ func (c *Client) awaitVoters(ctx context.Context, patience time.Duration) error 
 func (c *Client) foundAll(ctx context.Context, found order) error {
 	errs := make([]error, len(found.Members))
 	if errs[0] = c.send(ctx, found.Members[0].Name, verbFound, found); errs[0] == nil {
-		var wg sync.WaitGroup
-		for i := 1; i < len(errs); i++ {
-			wg.Go(func() { errs[i] = c.send(ctx, found.Members[i].Name, verbFound, found) })
-		}
-		wg.Wait()
+		c.link.Together(len(errs)-1, func(i int) { errs[i+1] = c.send(ctx, found.Members[i+1].Name, verbFound, found) })
 	}
 	if err := errors.Join(errs...); err != nil {
 		return fmt.Errorf("%w\nrun perch init again to finish", err)
@@ -107,9 +104,6 @@ func (s *Survey) foundingID(taken func(NodeStatus) bool) (uint64, error) {
 	}
 	if len(missing) > 0 {
 		return 0, pending("every node must be running (perch serve), and these are not: %s", strings.Join(missing, ", "))
-	}
-	if id == 0 {
-		id = rand.Uint64() | 1
 	}
 	return id, nil
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/perchdb/perch/internal/backup"
+	"github.com/perchdb/perch/internal/config"
 )
 
 // Restore forms a new cluster out of all the nodes in the file, as Init does, but
@@ -19,12 +20,16 @@ func (c *Client) Restore(ctx context.Context, path string) (*backup.Reader, erro
 	if err != nil {
 		return nil, err
 	}
-	r, err := CheckBackup(ctx, path, c.notes)
+	r, err := c.link.CheckBackup(ctx, path)
 	if err != nil {
 		return nil, err
 	}
-	err = readShowing(ctx, path, c.notes, "restoring", func(file io.Reader) error { return c.stageAll(ctx, file, found) })
+	found.Cluster = c.cluster.Name
+	founding, err := json.Marshal(found)
 	if err != nil {
+		return nil, err
+	}
+	if err := c.link.Stage(ctx, path, c.voters(), founding); err != nil {
 		return nil, fmt.Errorf("%w\nnothing was restored", err)
 	}
 	for _, n := range c.voters() {
@@ -37,18 +42,13 @@ func (c *Client) Restore(ctx context.Context, path string) (*backup.Reader, erro
 }
 
 // stageAll sends one stream to all voters, so that they finish together.
-func (c *Client) stageAll(ctx context.Context, file io.Reader, found order) error {
-	found.Cluster = c.cluster.Name
-	founding, err := json.Marshal(found)
-	if err != nil {
-		return err
-	}
+func (c *Client) stageAll(ctx context.Context, file io.Reader, nodes []config.Node, founding []byte) error {
 	ctx, watchdog := watchStalls(ctx)
 	defer watchdog.stop()
 	group, ctx := errgroup.WithContext(ctx)
 	var pipes []*io.PipeWriter
 	all := []io.Writer{watchdog}
-	for _, n := range c.voters() {
+	for _, n := range nodes {
 		body, pipe := io.Pipe()
 		pipes, all = append(pipes, pipe), append(all, pipe)
 		context.AfterFunc(ctx, func() { _ = body.Close() })
@@ -60,7 +60,7 @@ func (c *Client) stageAll(ctx context.Context, file io.Reader, found order) erro
 			return answer.Close()
 		})
 	}
-	_, err = io.Copy(io.MultiWriter(all...), file)
+	_, err := io.Copy(io.MultiWriter(all...), file)
 	for _, pipe := range pipes {
 		_ = pipe.CloseWithError(err) // it never fails
 	}

@@ -17,7 +17,6 @@ package admin
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -149,12 +148,8 @@ func (h handlers) obey(w http.ResponseWriter, r *http.Request) {
 	case err == nil:
 		h.log.Info("carried out an operator's order", "order", v, "user", h.userOf(r), "from", r.RemoteAddr)
 		answer(w, http.StatusOK, "done")
-	case errors.Is(err, replica.ErrTryAgain), errors.Is(err, replica.ErrLoading):
-		answer(w, statusNoEffect, err.Error())
-	case errors.Is(err, replica.ErrUnknown):
-		answer(w, statusUnknown, err.Error())
 	default:
-		answer(w, http.StatusConflict, err.Error())
+		answer(w, statusCodeOf(err), err.Error())
 	}
 }
 

@@ -109,6 +109,7 @@ type store struct {
 
 	fetching *Disk // a snapshot on its way, or staged
 	staged   *Disk // one that has arrived
+	backup   *Disk // staged by perch restore
 	source   *Node // of the last one
 	fetched  int64 // bytes of all slow ones
 }

@@ -85,6 +85,8 @@ type World struct {
 	probes       map[string]int   // how often the run has reached each rare situation
 	era          wire.Era         // the latest that an operator has begun by a forced recovery
 	retired      replica.Counters // the sum over processes that have ended
+
+	operators operators
 }
 
 const (

@@ -1,0 +1,66 @@
+package admin
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/roster"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// This file is the node's end of a [Link], without the HTTP.
+
+// Describe returns a node's answer to a request for its status.
+func Describe(v View) NodeStatus { return describe(v) }
+
+// ParseOrder returns what a node must do on its loop to carry out an order.
+func ParseOrder(n Node, v string, body []byte) (Operation, error) {
+	o, err := decodeOrder(n, body)
+	if err != nil {
+		return nil, err
+	}
+	return o.operation(verb(v), n)
+}
+
+// ParseStaging returns the checkpoint under which a node must stage a backup.
+func ParseStaging(n Node, body []byte) (wire.Checkpoint, error) {
+	o, err := decodeOrder(n, body)
+	if err != nil {
+		return wire.Checkpoint{}, err
+	}
+	members, err := o.founders()
+	if err != nil {
+		return wire.Checkpoint{}, err
+	}
+	view := roster.New(0, members, roster.Default())
+	return wire.Checkpoint{Cluster: o.ID, Members: view.Members, Roster: view.Ranges}, nil
+}
+
+func decodeOrder(n Node, body []byte) (o order, err error) {
+	if err := json.Unmarshal(body, &o); err != nil {
+		return o, fmt.Errorf("malformed order: %w", err)
+	}
+	return o, handlers{node: n}.checkCluster(o)
+}
+
+// statusCodeOf says whether an order that failed is worth repeating.
+func statusCodeOf(err error) int {
+	switch {
+	case errors.Is(err, replica.ErrTryAgain), errors.Is(err, replica.ErrLoading):
+		return statusNoEffect
+	case errors.Is(err, replica.ErrUnknown):
+		return statusUnknown
+	}
+	return http.StatusConflict
+}
+
+// failureOf is the inverse of statusCodeOf, for the command.
+func failureOf(code int, text string) error {
+	if code == statusNoEffect || code == statusUnknown {
+		return pending("%s", text)
+	}
+	return errors.New(text)
+}
