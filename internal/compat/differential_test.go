@@ -136,7 +136,11 @@ func (g *generator) burst() (commands [][]string) {
 			if g.IntN(20) == 0 {
 				commands = append(commands, g.expand(g.pick([]string{"MULTI", "WATCH key"})))
 			}
-			commands = append(commands, []string{g.pick([]string{"EXEC", "EXEC", "EXEC", "EXEC", "DISCARD"})})
+			end := g.pick([]string{"EXEC", "EXEC", "EXEC", "EXEC", "DISCARD"})
+			if last := commands[len(commands)-1]; len(last) > 0 && last[0] == "WATCH" {
+				end = "DISCARD" // listed: in Perch, a WATCH that is refused stops its transaction
+			}
+			commands = append(commands, []string{end})
 		default:
 			commands = append(commands, g.command(false))
 		}

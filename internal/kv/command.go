@@ -41,7 +41,7 @@ const (
 	// KeyspaceRead commands list or count all keys: see Scan.
 	KeyspaceRead
 
-	// Watch commands go through the log, but change no key: see watches.
+	// Watch commands go through the log, but change no key: see watchTable.
 	Watch
 )
 

@@ -94,14 +94,15 @@ func TestManyKeysExpireInBoundedSteps(t *testing.T) {
 	}
 }
 
-func TestWatch(t *testing.T) {
+func TestWatchesOfTheFirstReleaseReplay(t *testing.T) {
 	for between, want := range map[string]bool{
 		"SET other 1": true, "GET k; WATCH k; DEL k; SET k 1 XX": true, "restart": true,
 		"SET k 1; DEL k": false, "SET k 1; DEL k; WATCH k": false, "SET k 1; restart": false, "SET k 1; WATCH k; restart": false,
 		"FLUSHALL": false, "FLUSHALL; restart": false, "forget": false, "forget; restart; WATCH k": false,
 	} {
 		n := newNode(t)
-		watched := AppendWatched(nil, words("j k"), n.apply(encode(t, "WATCH j k")))
+		n.apply(encode(t, "WATCH j k"))
+		watched := n.slot
 		for step := range strings.SplitSeq(between, "; ") {
 			switch step {
 			case "restart":
@@ -117,7 +118,7 @@ func TestWatch(t *testing.T) {
 			}
 		}
 		before := n.Position()
-		reply := n.apply(IfUnchanged(encode(t, "EXEC 2 INCR n"), watched))
+		reply := n.apply(ifUnchangedV1(encode(t, "EXEC 2 INCR n"), "j k", watched))
 		if ran := string(reply) == "*1\r\n:1\r\n"; ran != want || ran != (n.Position() > before) {
 			t.Errorf("after %s: %q, and the position went from %d to %d", between, reply, before, n.Position())
 		}

@@ -34,6 +34,13 @@ const (
 	formOwned
 )
 
+// These forms are for watches, and are described at WatchList.
+const (
+	formWatch byte = iota + 0x30
+	formGuarded
+	formUnwatch
+)
+
 var errUnreadable = errors.New("ERR unreadable command")
 
 // Encode checks a client's command, which may start with "ONCE token", and

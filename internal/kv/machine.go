@@ -18,6 +18,10 @@ const (
 	recordEntry    byte = 's' // by position: see stream
 	recordToken    byte = 't' // by slot: see tokens
 	recordWatch    byte = 'w' // by slot: see watches
+
+	recordWatchList byte = 'l' // by slot: see watchTable, also for the next two
+	recordChanged   byte = 'c' // by key
+	recordFlushed   byte = 'f'
 )
 
 // Retention says how much of the past to keep. Only the leader's counts, since
@@ -58,6 +62,8 @@ type Machine struct {
 	deadlines deadlines
 	stream    stream
 
+	watchTable *watchTable
+
 	call  call
 	reply []byte // scratch
 	spare spare
@@ -83,7 +89,7 @@ func NewMachine(state replica.State) *Machine {
 // Position returns the stream's last position. Any goroutine may call it.
 func (m *Machine) Position() uint64 { return m.tip.position.Load() }
 
-// TokenBytes returns about how much memory ONCE tokens, their replies and watches take.
+// TokenBytes returns about how much memory ONCE tokens and their replies take.
 // The machine cannot refuse a token, so whoever submits them must watch this.
 // Any goroutine may call it.
 func (m *Machine) TokenBytes() int64 { return m.tokenBytes.Load() }
@@ -94,6 +100,8 @@ func (m *Machine) Reload() {
 	var lastWatch wire.Slot
 	m.watches, lastWatch = loadWatches(m.state, m.tokens.settled)
 	m.tokens.newest = max(m.tokens.newest, lastWatch)
+	m.watchTable = loadWatchTable(m.state)
+	m.tokens.newest = max(m.tokens.newest, m.watchTable.newest())
 	m.deadlines = loadDeadlines(m.state)
 	m.stream = loadStream(m.state)
 	m.tip.publish(&m.stream)
@@ -112,6 +120,8 @@ func (m *Machine) Parse(command []byte) replica.Op {
 			return unreadable{err: err}
 		}
 		return o
+	case form == formWatch, form == formGuarded, form == formUnwatch:
+		return m.parseWatchOp(command)
 	case form == formBarrier && size == 1:
 		return barrier{stream: &m.stream}
 	case form == formForget && size == numberSize:
@@ -134,6 +144,9 @@ func (m *Machine) Chores(now wire.Time) (chores [][]byte) {
 	}
 	if slot, ok := m.tokens.expired(now.Mono, m.Retention.Tokens); ok {
 		chores = append(chores, appendNumber(nil, formForget, uint64(slot)))
+	}
+	if m.watchTable.hasExpired(m.tokens.settled) {
+		chores = append(chores, appendNumber(nil, formUnwatch, 0))
 	}
 	if trimTo > m.stream.first {
 		chores = append(chores, appendNumber(nil, formTrim, trimTo))

@@ -281,8 +281,8 @@ func randomCommand(t *testing.T, random *rand.Rand, n *node) []byte {
 	case 4, 5:
 		return encode(t, fmt.Sprintf("WATCH %d %d", a, b))
 	case 6, 7:
-		watched := AppendWatched(nil, words(fmt.Sprint(a)), resp.AppendInt(nil, int64(n.slot)-random.Int64N(8)))
-		return IfUnchanged(encode(t, fmt.Sprintf("EXEC 2 INCR %d 2 PERSIST %[1]d", b)), watched)
+		watched := wire.Slot(max(int64(n.slot)-random.Int64N(8), 0))
+		return ifUnchangedV1(encode(t, fmt.Sprintf("EXEC 2 INCR %d 2 PERSIST %[1]d", b)), fmt.Sprint(a), watched)
 	case 8:
 		return encode(t, fmt.Sprintf("PEXPIRE %d %d", a, b))
 	case 9:
@@ -327,7 +327,10 @@ func FuzzParse(f *testing.F) {
 	}
 	f.Add(appendNumber(nil, formForget, 1<<64-1))
 	f.Add(appendNumber(nil, formTrim, 1<<64-1))
-	f.Add(IfUnchanged(encode(f, "EXEC 2 GET a"), []Watched{{1, 1}}))
+	f.Add(ifUnchangedV1(encode(f, "EXEC 2 GET a"), "a", 1))
+	f.Add(NewWatchList(1).Watch(0, encode(f, "WATCH a")))
+	f.Add(NewWatchList(1).Guard(encode(f, "EXEC 2 GET a")))
+	f.Add(NewWatchList(1).Unwatch())
 	f.Add(appendBody([]byte{formReap}, nil, 9, reapCommand.Name, words("a d12345678")))
 	f.Fuzz(func(t *testing.T, command []byte) {
 		n := newNode(t)

@@ -19,7 +19,8 @@ type op struct {
 	command *Command
 
 	body
-	watched []byte // the keys that must be unchanged, as IfUnchanged lists them
+	watched []byte // the list of a command of formWatching
+	stopped bool   // by a watch: see guardedOp
 
 	keys   [][]byte
 	hashes []uint64
@@ -96,7 +97,7 @@ func (o *op) findFootprint(conn uint64) {
 	if conn != 0 {
 		o.ties = append(o.ties, conn)
 	}
-	eachWatched(o.watched, func(w Watched) { o.ties = append(o.ties, w.hash) })
+	eachWatched(o.watched, func(w hashWatch) { o.ties = append(o.ties, w.hash) })
 }
 
 func (o *op) Footprint() replica.Footprint {
@@ -153,7 +154,7 @@ func (o *op) callOnce() []byte {
 
 // call returns the command's reply, which is valid until the next op runs.
 func (o *op) call() []byte {
-	if len(o.watched) > 0 && !o.unchanged() {
+	if o.stopped || len(o.watched) > 0 && !o.unchanged() {
 		o.entry = nil
 		return resp.V3.AppendNull(nil)
 	}
@@ -171,6 +172,7 @@ func (o *op) call() []byte {
 func (o *op) change(ch change) {
 	o.machine.state.Put(o.slot, ch.key, ch.hash, ch.record)
 	o.breakWatch(ch.hash)
+	o.machine.watchTable.noteChange(ch.key, o.slot)
 	o.changes = append(o.changes, ch)
 }
 
@@ -178,6 +180,7 @@ func (o *op) Settle(changes []replica.Mutation) []replica.Mutation {
 	m := o.machine
 	for _, ch := range o.changes {
 		changes = m.deadlines.settle(append(changes, replica.Mutation{Space: replica.Data, Key: ch.key, Value: ch.record}), ch)
+		changes = m.watchTable.saveChange(changes, ch.key, o.slot)
 	}
 	changes = append(changes, o.others...)
 	if o.tokenRecord != nil {

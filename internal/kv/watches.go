@@ -1,155 +1,261 @@
 package kv
 
 import (
+	"container/list"
 	"encoding/binary"
-	"slices"
 
-	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/replica"
-	"github.com/perchdb/perch/internal/resp"
 	"github.com/perchdb/perch/internal/wire"
 )
 
-// watches knows, for each key that somebody watches, since when it has not changed.
+const (
+	// MaxWatchBytes is the size of each user's account for watches, over the whole cluster.
+	MaxWatchBytes = 8 << 20
+
+	// A WATCH is charged the bytes of its keys, and these for the structures that hold them.
+	// They decide results, so new values need a new form of command.
+	watchCost      = 256
+	watchedKeyCost = 128
+)
+
+// A watchTable holds the keys that connections watch, and knows when each last changed.
 //
-// WATCH is a command in the log, and replies with its slot. The transaction that
-// follows carries that slot, and goes ahead only if the key has been watched without a
-// break from then on. Any change breaks the watch, so a key that is created and deleted
-// again is noticed, although neither it nor any other key has a version.
+// Keys have no versions. Instead WATCH is a command in the log, and from its slot on, every
+// write to one of its keys leaves its own slot here. EXEC goes ahead if none of those is later
+// than the WATCH. So a key that is created and deleted again is noticed. Keys are kept whole,
+// and not by a hash, because a client can make two keys with the same hash.
 //
-// A key's watch is part of that key's state: only commands that name its hash touch it.
-// It is forgotten with the tokens, once the horizon passes its last WATCH. On disk,
-// each slot that set or broke any has a record that lists
+// The WATCHes that lead up to one EXEC form a list. The list is released by that EXEC, by an
+// UNWATCH, or, if its node has died, when the horizon of the tokens passes its first WATCH.
+// Until then it is charged to its user's account. A WATCH that would overdraw the account fails.
 //
-//	+---------+----------+
-//	| hash:64 | since:64 |   where since is zero for a break
-//	+---------+----------+
-type watches struct {
-	byHash map[uint64]keyWatch
+// Every node must agree on that, although commands on different keys run in different orders:
+//
+//   - Order takes and releases lists, and keeps the accounts.
+//   - Run only notes that a key has changed, or looks whether it has. An EXEC is tied to
+//     the keys of its list, so it runs in log order with the writes to them.
+//   - Settle saves all this, and frees a released list, which no command can need by then.
+//
+// The records on disk are
+//
+//	recordWatchList | slot:64  ->  list:64 | owner:64 | (size | key)…   for each WATCH held
+//	recordChanged   | key      ->  slot:64                              for each such key that has changed
+//	recordFlushed   | 0:64     ->  slot:64                              for the last FLUSHALL
+type watchTable struct {
+	lists    map[uint64]*heldList
+	byAge    list.List // of *heldList, oldest first
+	accounts map[Owner]int
 
-	// queue has every WATCH of a key that is not swept yet, in the order in which they ran.
-	queue []Watched
+	keys    map[string]*watchedKey
+	flushed wire.Slot
 }
 
-type keyWatch struct{ since, last wire.Slot }
-
-// Watched is a key that a client watches, and the slot of its WATCH.
-type Watched struct {
-	hash uint64
-	slot wire.Slot
+type heldList struct {
+	id      uint64
+	watches []*heldWatch // in log order, and never empty
+	place   *list.Element
 }
 
-const watchedSize = 8 + 8
-
-func (w Watched) appendTo(dst []byte) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, w.hash), uint64(w.slot))
+// A heldWatch is one WATCH command.
+type heldWatch struct {
+	slot  wire.Slot
+	owner Owner
+	cost  int
+	keys  []*watchedKey
 }
 
-func eachWatched(list []byte, visit func(Watched)) {
-	for b := range slices.Chunk(list, watchedSize) {
-		visit(Watched{binary.BigEndian.Uint64(b), wire.Slot(binary.BigEndian.Uint64(b[8:]))})
-	}
+type watchedKey struct {
+	key     string
+	changed wire.Slot // of the last write that has run
+
+	// holders counts the WATCHes that are ordered and not yet freed, and savedHolders those of
+	// them that are settled. Only the second is the same on every node, so it decides what is saved.
+	holders      int
+	savedHolders int
+	changeSaved  bool
 }
 
-// AppendWatched notes the keys of a WATCH, given the machine's reply to it. With any
-// other reply, such as none, they count as changed.
-func AppendWatched(dst []Watched, keys [][]byte, reply []byte) []Watched {
-	var slot int64
-	if len(reply) > len(":\r\n") && reply[0] == ':' {
-		slot, _ = resp.ParseInt(reply[1 : len(reply)-2])
-	}
-	for _, key := range keys {
-		dst = append(dst, Watched{gate.Hash(key), wire.Slot(slot)})
-	}
-	return dst
-}
-
-// IfUnchanged makes an encoded write depend on watched keys. If one has changed, the
-// write replies null and has no entry in the stream.
-func IfUnchanged(command []byte, watched []Watched) []byte {
-	var list []byte
-	for _, w := range watched {
-		list = w.appendTo(list)
-	}
-	return append(appendField([]byte{formWatching}, list), command...)
-}
-
-// loadWatches also returns the last slot that has a record.
-func loadWatches(state replica.State, horizon wire.Slot) (w watches, newest wire.Slot) {
-	w.byHash = map[uint64]keyWatch{}
-	scanRecords(state, recordWatch, uint64(horizon)+1, func(slot uint64, list []byte) bool {
-		newest = wire.Slot(slot)
-		eachWatched(list, func(event Watched) { w.apply(newest, event) })
+func loadWatchTable(state replica.Scanner) *watchTable {
+	t := &watchTable{lists: map[uint64]*heldList{}, accounts: map[Owner]int{}, keys: map[string]*watchedKey{}}
+	scanRecords(state, recordWatchList, 0, func(slot uint64, value []byte) bool {
+		id := binary.BigEndian.Uint64(value)
+		owner := Owner(binary.BigEndian.Uint64(value[8:]))
+		var keys [][]byte
+		for rest := value[16:]; len(rest) > 0; {
+			var key []byte
+			key, rest, _ = cutField(rest)
+			keys = append(keys, key)
+		}
+		for _, k := range t.hold(id, owner, wire.Slot(slot), keys).keys {
+			k.savedHolders++
+		}
 		return true
 	})
-	return w, newest
-}
-
-// apply carries out one element of a slot's record.
-func (w *watches) apply(slot wire.Slot, event Watched) {
-	if event.slot == 0 {
-		delete(w.byHash, event.hash)
-		return
-	}
-	w.byHash[event.hash] = keyWatch{since: event.slot, last: slot}
-	w.queue = append(w.queue, Watched{event.hash, slot})
-}
-
-// since returns the first slot of a key's unbroken watch, or zero if it has none.
-func (w *watches) since(hash uint64, horizon wire.Slot) wire.Slot {
-	if watch := w.byHash[hash]; watch.last > horizon {
-		return watch.since
-	}
-	return 0
-}
-
-func (w *watches) clear() { w.byHash, w.queue = map[uint64]keyWatch{}, nil }
-
-// sweep reclaims up to limit forgotten watches.
-func (w *watches) sweep(horizon wire.Slot, limit int) {
-	for ; limit > 0 && len(w.queue) > 0 && w.queue[0].slot <= horizon; limit-- {
-		if oldest := w.queue[0]; w.byHash[oldest.hash].last == oldest.slot {
-			delete(w.byHash, oldest.hash)
-		}
-		w.queue = w.queue[1:]
-	}
-}
-
-func (w *watches) memory() int64 {
-	const perEntry = 48
-	return int64(perEntry*len(w.byHash) + watchedSize*len(w.queue))
-}
-
-func watch(c *call) error {
-	o, w := c.op, &c.op.machine.watches
-	w.sweep(o.machine.tokens.settled, sweptPerAdd*len(c.hashes))
-	for _, hash := range c.hashes {
-		since := w.since(hash, o.horizon)
-		if since == 0 {
-			since = o.slot
-		}
-		o.noteWatch(Watched{hash, since})
-	}
-	return c.replyInt(int64(o.slot))
-}
-
-func (o *op) noteWatch(event Watched) {
-	o.machine.watches.apply(o.slot, event)
-	o.watchRecord = event.appendTo(o.watchRecord)
-}
-
-func (o *op) breakWatch(hash uint64) {
-	if o.machine.watches.since(hash, o.horizon) != 0 {
-		o.noteWatch(Watched{hash: hash})
-	}
-}
-
-// unchanged reports whether all the keys that the op depends on are as they were.
-func (o *op) unchanged() bool {
-	unchanged := true
-	eachWatched(o.watched, func(w Watched) {
-		since := o.machine.watches.since(w.hash, o.horizon)
-		unchanged = unchanged && since != 0 && since <= w.slot
+	state.Scan(replica.Records, []byte{recordChanged}, []byte{recordChanged + 1}, func(key, value []byte) bool {
+		k := t.keys[string(key[1:])]
+		k.changed = wire.Slot(binary.BigEndian.Uint64(value))
+		k.changeSaved = true
+		return true
 	})
-	return unchanged
+	scanRecords(state, recordFlushed, 0, func(_ uint64, value []byte) bool {
+		t.flushed = wire.Slot(binary.BigEndian.Uint64(value))
+		return false
+	})
+	return t
+}
+
+func costOfWatch(keys [][]byte) int {
+	cost := watchCost
+	for _, key := range keys {
+		cost += watchedKeyCost + len(key)
+	}
+	return cost
+}
+
+// hasRoom reports whether the owner's account can pay for a WATCH of the keys.
+func (t *watchTable) hasRoom(owner Owner, keys [][]byte) bool {
+	return t.accounts[owner]+costOfWatch(keys) <= MaxWatchBytes
+}
+
+// hold adds a WATCH to a list. It is for Order.
+func (t *watchTable) hold(id uint64, owner Owner, slot wire.Slot, keys [][]byte) *heldWatch {
+	w := &heldWatch{slot: slot, owner: owner, cost: costOfWatch(keys), keys: make([]*watchedKey, len(keys))}
+	t.accounts[owner] += w.cost
+	for i, key := range keys {
+		k := t.keys[string(key)]
+		if k == nil {
+			k = &watchedKey{key: string(key)}
+			t.keys[k.key] = k
+		}
+		k.holders++
+		w.keys[i] = k
+	}
+	l := t.lists[id]
+	if l == nil {
+		l = &heldList{id: id}
+		l.place = t.byAge.PushBack(l)
+		t.lists[id] = l
+	}
+	l.watches = append(l.watches, w)
+	return w
+}
+
+// release ends a list, and returns its WATCHes, if it is held. It is for Order, and the
+// caller must pass them to free when it settles.
+func (t *watchTable) release(id uint64) []*heldWatch {
+	l := t.lists[id]
+	if l == nil {
+		return nil
+	}
+	delete(t.lists, id)
+	t.byAge.Remove(l.place)
+	for _, w := range l.watches {
+		t.accounts[w.owner] -= w.cost
+	}
+	return l.watches
+}
+
+// expire releases the lists that began at or before the horizon.
+func (t *watchTable) expire(horizon wire.Slot) (released []*heldWatch) {
+	for t.hasExpired(horizon) {
+		released = append(released, t.release(t.oldest().id)...)
+	}
+	return released
+}
+
+func (t *watchTable) hasExpired(horizon wire.Slot) bool {
+	return t.byAge.Len() > 0 && t.oldest().watches[0].slot <= horizon
+}
+
+func (t *watchTable) oldest() *heldList { return t.byAge.Front().Value.(*heldList) }
+
+// newest returns the slot at which the youngest list began, or zero.
+func (t *watchTable) newest() wire.Slot {
+	if t.byAge.Len() == 0 {
+		return 0
+	}
+	return t.byAge.Back().Value.(*heldList).watches[0].slot
+}
+
+// noteChange is for the Run of every write.
+func (t *watchTable) noteChange(key []byte, slot wire.Slot) {
+	if k := t.keys[string(key)]; k != nil {
+		k.changed = slot
+	}
+}
+
+// noteFlush is for the Run of a FLUSHALL, and appends what that must save.
+func (t *watchTable) noteFlush(changes []replica.Mutation, slot wire.Slot) []replica.Mutation {
+	t.flushed = slot
+	return append(changes, slotRecord(appendNumber(nil, recordFlushed, 0), slot))
+}
+
+// unchanged reports whether the WATCHes name so many keys, and none has changed since.
+// A list that expired and was begun again has too few.
+func (t *watchTable) unchanged(watches []*heldWatch, keys int) bool {
+	if len(watches) == 0 || t.flushed > watches[0].slot {
+		return false
+	}
+	held := 0
+	for _, w := range watches {
+		held += len(w.keys)
+	}
+	if held != keys {
+		return false
+	}
+	for _, w := range watches {
+		for _, k := range w.keys {
+			if k.changed > w.slot {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// save is for the Settle of a WATCH.
+func (w *heldWatch) save(changes []replica.Mutation, id uint64) []replica.Mutation {
+	value := binary.BigEndian.AppendUint64(nil, id)
+	value = binary.BigEndian.AppendUint64(value, uint64(w.owner))
+	for _, k := range w.keys {
+		k.savedHolders++
+		value = appendField(value, k.key)
+	}
+	return append(changes, replica.Mutation{Space: replica.Records, Key: w.recordKey(), Value: value})
+}
+
+// saveChange is for the Settle of every write.
+func (t *watchTable) saveChange(changes []replica.Mutation, key []byte, slot wire.Slot) []replica.Mutation {
+	k := t.keys[string(key)]
+	if k == nil || k.savedHolders == 0 {
+		return changes
+	}
+	k.changeSaved = true
+	return append(changes, slotRecord(k.recordKey(), slot))
+}
+
+// free is for the Settle of the command that released the WATCHes.
+func (t *watchTable) free(changes []replica.Mutation, watches []*heldWatch) []replica.Mutation {
+	for _, w := range watches {
+		changes = append(changes, replica.Mutation{Space: replica.Records, Key: w.recordKey()})
+		for _, k := range w.keys {
+			k.savedHolders--
+			if k.savedHolders == 0 && k.changeSaved {
+				k.changeSaved = false
+				changes = append(changes, replica.Mutation{Space: replica.Records, Key: k.recordKey()})
+			}
+			k.holders--
+			if k.holders == 0 {
+				delete(t.keys, k.key)
+			}
+		}
+	}
+	return changes
+}
+
+func (w *heldWatch) recordKey() []byte  { return appendNumber(nil, recordWatchList, uint64(w.slot)) }
+func (k *watchedKey) recordKey() []byte { return append([]byte{recordChanged}, k.key...) }
+
+func slotRecord(key []byte, slot wire.Slot) replica.Mutation {
+	return replica.Mutation{Space: replica.Records, Key: key, Value: binary.BigEndian.AppendUint64(nil, uint64(slot))}
 }

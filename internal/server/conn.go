@@ -59,6 +59,7 @@ type conn struct {
 	ending  bool // no more commands are taken
 	dead    bool // no more replies are sent
 	backlog
+	watcher watcher
 
 	// drained ends once no more commands will come. A blocked read then gives up.
 	drained context.Context
@@ -91,9 +92,9 @@ func (c *conn) run() {
 	}
 	c.stopEviction()
 	drain()
-	c.endTransaction()
 
 	c.mu.Lock()
+	c.endTransaction()
 	for c.pending > 0 && !c.dead {
 		c.roomy.Wait()
 	}
@@ -101,6 +102,7 @@ func (c *conn) run() {
 
 	c.mail.close()
 	c.finisher.Wait()
+	c.releaseAllWatches()
 	c.server.buffered.add(-c.pendingBytes)
 	c.input.release()
 	hangUp(c.socket)
@@ -184,7 +186,7 @@ func (c *conn) take(r *request) (taken bool) {
 	if c.server.options.Users != nil {
 		r.err = c.authorize(r)
 	}
-	if c.multi.open || r.local != nil || r.is(kv.Watch) {
+	if c.multi.open || r.local != nil || r.err != nil || r.is(kv.Watch) {
 		c.transact(r)
 	}
 	switch {
@@ -243,7 +245,7 @@ func (c *conn) answer(r *request) bool {
 		c.out = append(c.out, r.status...)
 	case r.local != nil:
 		r.local.run(c, r.args)
-	case r.command.Kind == kv.Write && c.server.options.Full():
+	case r.command.Kind == kv.Write && r.watches == nil && c.server.options.Full():
 		c.counters.writesRefused.Add(1)
 		c.fail(errFull)
 	case r.command.Kind != kv.Read || !c.readLocally(r, &c.reader):

@@ -37,8 +37,8 @@ func (c *conn) accept(p *pending) {
 		c.resume(p)
 		return
 	}
-	if p.finished = true; p.is(kv.Watch) {
-		p.noteWatched()
+	if p.finished = true; p.watches != nil {
+		c.noteWatchOutcome(p)
 	}
 	if p.tagged {
 		c.sendReply(p)
@@ -56,6 +56,8 @@ func (c *conn) sendReply(p *pending) {
 		c.fail(p.err)
 	case !p.is(kv.Write) && errors.Is(p.failure, replica.ErrUnknown):
 		c.fail(errReadTimedOut)
+	case p.isRefusedWatchedExec():
+		c.out = c.version.AppendNullArray(c.out)
 	case p.failure != nil:
 		c.fail(fmt.Errorf("%s %w", p.failureCode(), p.failure))
 	case p.query != nil:

@@ -1,22 +1,20 @@
 package server
 
 import (
+	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/perchdb/perch/internal/kv"
 )
 
 const (
-	maxWatched = 4096
-
 	statusOK     = "+OK\r\n"
 	statusQueued = "+QUEUED\r\n"
 	noReplies    = "*0\r\n"
 )
 
-// Redis's own texts, but for the last three.
+// Redis's own texts, but for the last two.
 var (
 	errNestedMulti  = errors.New("ERR MULTI calls can not be nested")
 	errLoneExec     = errors.New("ERR EXEC without MULTI")
@@ -24,9 +22,8 @@ var (
 	errWatchInMulti = errors.New("ERR WATCH inside MULTI is not allowed")
 	errExecAbort    = errors.New("EXECABORT Transaction discarded because of previous errors.") //nolint:staticcheck
 
-	errTaggedMulti    = errors.New("ERR a transaction needs its commands in order: send them without TAGGED")
-	errOnceInMulti    = errors.New("ERR a transaction has one token: put ONCE before its EXEC")
-	errTooManyWatched = fmt.Errorf("ERR a transaction can watch at most %d keys", maxWatched)
+	errTaggedMulti = errors.New("ERR a transaction needs its commands in order: send them without TAGGED")
+	errOnceInMulti = errors.New("ERR a transaction has one token: put ONCE before its EXEC")
 )
 
 // multi is a connection's transaction while it is being spelled out.
@@ -41,27 +38,23 @@ type multi struct {
 	steps   kv.Transaction
 	charged int // to the server's budget
 
-	watches *watchList // nil if no key is watched
-}
-
-// A watchList is filled in as its WATCH commands finish. They join no run of writes,
-// so that is before their EXEC starts.
-type watchList struct {
-	keys     []kv.Watched
-	expected int
+	once    [][]byte   // the prefix of "ONCE token MULTI", which is kept for the EXEC
+	watches *watchList // nil if no WATCH has come
 }
 
 // transact turns a request into what it means at this point of a transaction.
 func (c *conn) transact(r *request) {
 	m := &c.multi
+	if r.err != nil && m.open && !r.tagged {
+		m.spoiled = true
+	}
 	switch {
+	case r.spellsWatch():
+		r.err = c.watch(r)
 	case r.err != nil:
-		m.spoiled = m.spoiled || m.open && !r.tagged
-	case r.tagged && (r.is(kv.Watch) || r.local != nil && (r.local.run == nil || r.local.name == "RESET")):
+	case r.tagged && r.local != nil && (r.local.run == nil || r.local.name == "RESET"):
 		r.err = errTaggedMulti
 	case r.tagged || r.last:
-	case r.is(kv.Watch):
-		r.err = m.watch(r)
 	case r.local != nil && r.local.name == "RESET":
 		c.endTransaction()
 	case r.local != nil && r.local.run == nil:
@@ -83,11 +76,14 @@ func (c *conn) control(r *request, name string) error {
 		return errNestedMulti
 	case name == "MULTI":
 		m.open = true
+		for _, word := range r.oncePrefix() {
+			m.once = append(m.once, bytes.Clone(word))
+		}
 	case name == "UNWATCH" && m.open:
 		m.spoiled = true
 		return kv.ErrNotQueueable
 	case name == "UNWATCH":
-		m.watches = nil
+		c.unwatch()
 	case name == "EXEC" && !m.open:
 		return errLoneExec
 	case name == "EXEC":
@@ -99,30 +95,6 @@ func (c *conn) control(r *request, name string) error {
 	}
 	r.status = statusOK
 	return nil
-}
-
-func (m *multi) watch(r *request) error {
-	if m.open {
-		return errWatchInMulti
-	}
-	if m.watches == nil {
-		m.watches = &watchList{}
-	}
-	keys := len(r.command.Keys.Of(r.args))
-	if m.watches.expected+keys > maxWatched {
-		return errTooManyWatched
-	}
-	m.watches.expected += keys
-	r.watches = m.watches
-	return nil
-}
-
-// noteWatched takes the outcome of a WATCH. If that failed, so will its EXEC.
-func (p *pending) noteWatched() {
-	p.watches.keys = kv.AppendWatched(p.watches.keys, p.keys, p.reply)
-	if p.failure == nil && p.reply[0] == ':' {
-		p.reply = []byte(statusOK)
-	}
 }
 
 func (c *conn) enqueue(r *request) error {
@@ -149,9 +121,22 @@ func (c *conn) exec(r *request) error {
 	if m.spoiled {
 		return errExecAbort
 	}
-	once := r.all[:len(r.all)-len(r.args)]
+	once := r.oncePrefix()
+	if m.once != nil {
+		if r.once && !slices.EqualFunc(once[1:], m.once[1:], bytes.Equal) {
+			return errOnceInMulti
+		}
+		once = m.once
+		r.once = true
+	}
+	if r.once {
+		c.guardRepeat(once[1])
+	}
 	r.command, r.args = m.steps.Command(m.watches != nil)
-	r.all, r.watches = slices.Concat(once, r.args), m.watches
+	r.all = slices.Concat(once, r.args)
+	if m.watches != nil {
+		m.watches.attach(r)
+	}
 	if r.is(kv.Read) {
 		c.batch.addKeys(r)
 		if len(r.keys) == 0 {
@@ -161,7 +146,11 @@ func (c *conn) exec(r *request) error {
 	return nil
 }
 
+// oncePrefix returns the words from ONCE up to the command's name, if there are any.
+func (r *request) oncePrefix() [][]byte { return r.all[:len(r.all)-len(r.args)] }
+
 func (c *conn) endTransaction() {
+	c.unwatch()
 	c.server.buffered.add(-c.multi.charged)
 	c.multi = multi{}
 }

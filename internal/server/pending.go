@@ -41,7 +41,7 @@ var (
 	errWaitedTooLong = fmt.Errorf("not started, because the commands before it on this connection took too long: %w", replica.ErrTryAgain)
 	errTimeIsUp      = fmt.Errorf("%w: it was not released in time", replica.ErrUnknown)
 	errReadTimedOut  = errors.New("NOLEASE the read needed other nodes, which did not answer in time")
-	errTokensFull    = fmt.Errorf("the memory for ONCE tokens and watches is full until older ones expire: %w", replica.ErrTryAgain)
+	errTokensFull    = fmt.Errorf("the memory for ONCE tokens is full until older ones expire: %w", replica.ErrTryAgain)
 )
 
 // A backlog is a connection's pending commands.
@@ -149,6 +149,9 @@ func (c *conn) encode(p *pending, r *request) {
 	if p.once && p.is(kv.Write) {
 		p.encoded = c.owner.Claim(p.encoded)
 	}
+	if p.is(kv.Watch) {
+		p.encoded = p.watches.Watch(c.owner, p.encoded)
+	}
 	p.size += len(p.encoded)
 }
 
@@ -236,10 +239,10 @@ func (c *conn) launch(p *pending) {
 		c.hold(p, c.beforeNextWrite(p))
 	case p.is(kv.Read):
 		o.Backend.Read(p.encoded, c.beforeNextWrite(p))
-	case (p.once || p.is(kv.Watch)) && o.Machine.TokenBytes() > o.MaxTokenBytes:
+	case p.once && o.Machine.TokenBytes() > o.MaxTokenBytes:
 		p.done(nil, errTokensFull)
 	case p.watches != nil && p.is(kv.Write):
-		c.submit(p, kv.IfUnchanged(p.encoded, p.watches.keys))
+		c.submit(p, p.watches.Guard(p.encoded))
 	default:
 		c.submit(p, p.encoded)
 	}

@@ -105,37 +105,6 @@ func (n *Node) ReadStream() {
 	})
 }
 
-// Watch orders a WATCH, and calls then an instant after it has succeeded. It stays out
-// of the record, having no effect on the data.
-func (n *Node) Watch(keys []string, then func([]kv.Watched)) {
-	n.submit(append([]string{"WATCH"}, keys...), func(reply []byte, err error) {
-		if err == nil {
-			n.world.After(time.Nanosecond, func() { then(kv.AppendWatched(nil, toBytes(keys), reply)) })
-		}
-	})
-}
-
-// SendIfUnchanged sends a transaction that depends on watched keys. If one has changed,
-// the request counts as refused.
-func (n *Node) SendIfUnchanged(watched []kv.Watched, args []string) *Request {
-	r := n.newRequest(args)
-	n.onLoop(fromWrites, func(p *process) {
-		if p.refusesDeadline(r) {
-			return
-		}
-		p.replica.Submit(kv.IfUnchanged(p.encode(args, 0), watched), 0, p.once(r, func(reply []byte, err error) {
-			if string(reply) == "_\r\n" {
-				reply, err = nil, replica.ErrTryAgain
-				n.world.probes["a watched key had changed"]++
-			} else if err == nil {
-				n.world.probes["no watched key had changed"]++
-			}
-			r.answer(reply, err)
-		}))
-	})
-	return r
-}
-
 // submit puts a command through the log and off the record.
 func (n *Node) submit(args []string, done replica.Done) {
 	n.onLoop(fromWrites, func(p *process) { p.replica.Submit(p.encode(args, 0), 0, p.once(args, done)) })

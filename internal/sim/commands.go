@@ -94,9 +94,10 @@ func (t *traffic) purchase() []string {
 // from losing another transfer. It may watch a third, which it does not touch.
 func (t *traffic) watchedTransfer(n *Node) {
 	keys := shuffled(t.World, accounts)
-	n.Watch(keys[:2+t.rand.IntN(2)], func(watched []kv.Watched) {
+	n.Watch(keys[:2+t.rand.IntN(2)], func(watched *kv.WatchList) {
 		n.send("MGET", keys[0], keys[1]).Then(func(r *Request) {
 			if !r.OK() || t.stopped {
+				n.Unwatch(watched)
 				return
 			}
 			old := balances(r.Reply)
