@@ -28,13 +28,13 @@ func TestLogIn(t *testing.T) {
 		var guesses sync.WaitGroup
 		for _, guess := range [][2]string{{"game", ""}, {"game", hash}, {"game", password + "\x00"}, {"other", password}} {
 			guesses.Go(func() {
-				if users.LogIn(guess[0], guess[1]) != nil {
+				if users.LogIn(t.Context(), "", guess[0], guess[1]) != nil {
 					t.Errorf("let in %q", guess)
 				}
 			})
 		}
 		guesses.Wait()
-		if users.LogIn("game", password) == nil {
+		if users.LogIn(t.Context(), "", "game", password) == nil {
 			t.Fatal("refused the right password")
 		}
 	}

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"context"
 	"crypto/pbkdf2"
 	"crypto/rand"
 	"crypto/sha256"
@@ -9,9 +10,12 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/perchdb/perch/internal/clock"
+	"github.com/perchdb/perch/internal/sys/fair"
+	"github.com/perchdb/perch/internal/sys/lobby"
 )
 
 const (
@@ -65,16 +69,16 @@ func (h passwordHash) derive(password string) ([]byte, error) {
 // The hash in the file is slow on purpose, and a node has leases to keep and reads
 // to answer. So it derives a user's key only until the right password has been
 // seen once, and from then on compares a fast digest. It derives one key at a
-// time, and users take turns, so guesses cost one core at most and delay only the
-// first login of the user that they are aimed at.
+// time, and takes turns among pairs of user and calling address. So guesses cost one
+// core at most, and delay only the first login of the user that they are aimed at, and
+// only from the address that they come from.
 type Users struct {
 	byName   map[string]*account
-	deriving sync.Mutex
+	deriving *fair.Turns
 }
 
 type account struct {
 	User
-	turn   sync.Mutex
 	digest atomic.Pointer[[sha256.Size]byte] // of the right password, once seen
 }
 
@@ -84,45 +88,49 @@ func NewUsers(users []User) *Users {
 	if len(users) == 0 {
 		return nil
 	}
-	all := &Users{byName: map[string]*account{}}
+	all := &Users{byName: map[string]*account{}, deriving: fair.NewTurns(1)}
 	for _, u := range users {
 		all.byName[u.Name] = &account{User: u}
 	}
 	return all
 }
 
-// LogIn returns the user, or after a delay nil.
-func (all *Users) LogIn(name, password string) *User {
+// Count returns how many users there are.
+func (all *Users) Count() int { return len(all.byName) }
+
+// LogIn returns the user, or after a delay nil. It gives up when ctx ends.
+func (all *Users) LogIn(ctx context.Context, remoteAddress, name, password string) *User {
 	start := time.Now()
-	if a := all.byName[name]; a != nil && all.accepts(a, password) {
+	if a := all.byName[name]; a != nil && all.accepts(ctx, remoteAddress, a, password) {
 		return &a.User
 	}
-	time.Sleep(refusalTime - time.Since(start))
+	clock.Sleep(ctx, refusalTime-time.Since(start))
 	return nil
 }
 
-func (all *Users) accepts(a *account, password string) bool {
+func (all *Users) accepts(ctx context.Context, remoteAddress string, a *account, password string) bool {
 	digest := sha256.Sum256([]byte(a.PasswordHash + password))
 	if a.digest.Load() == nil {
-		a.turn.Lock()
-		if a.digest.Load() == nil && all.matches(a.PasswordHash, password) {
+		turn, err := all.deriving.Take(ctx, lobby.Source(remoteAddress)+" "+a.Name)
+		if err != nil {
+			return false
+		}
+		if a.digest.Load() == nil && matches(a.PasswordHash, password) {
 			a.digest.Store(&digest)
 		}
-		a.turn.Unlock()
+		turn.End()
 	}
 	right := a.digest.Load()
 	return right != nil && subtle.ConstantTimeCompare(right[:], digest[:]) == 1
 }
 
-func (all *Users) matches(hash, password string) bool {
+func matches(hash, password string) bool {
 	// HMAC pads its key with zeros. A padded password would match, and its digest
 	// would then shut out the real one.
 	h, ok := parseHash(hash)
 	if !ok || strings.HasSuffix(password, "\x00") {
 		return false
 	}
-	all.deriving.Lock()
-	defer all.deriving.Unlock()
 	key, err := h.derive(password)
 	return err == nil && subtle.ConstantTimeCompare(key, h.key) == 1
 }

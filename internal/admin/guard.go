@@ -48,11 +48,12 @@ func (h handlers) guard(n need, next http.HandlerFunc) http.HandlerFunc {
 // allow answers the request itself if it reports false.
 func (h handlers) allow(w http.ResponseWriter, r *http.Request, n need) bool {
 	if h.users == nil {
+		welcome(w, r, "")
 		return true
 	}
 	var user *access.User
 	if name, password, given := r.BasicAuth(); given {
-		user = h.users.LogIn(name, password)
+		user = h.users.LogIn(r.Context(), r.RemoteAddr, name, password)
 	}
 	switch {
 	case user == nil:
@@ -61,6 +62,7 @@ func (h handlers) allow(w http.ResponseWriter, r *http.Request, n need) bool {
 	case !n.met(user):
 		answer(w, http.StatusForbidden, fmt.Sprintf("user %s may not %s", user.Name, n.what))
 	default:
+		welcome(w, r, user.Name)
 		return true
 	}
 	return false

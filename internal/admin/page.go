@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/perchdb/perch/internal/access"
 	"github.com/perchdb/perch/internal/config"
 	"github.com/perchdb/perch/internal/server"
@@ -19,7 +21,12 @@ import (
 //go:embed page
 var pageFiles embed.FS
 
-const pulseInterval = 200 * time.Millisecond
+const (
+	pulseInterval = 200 * time.Millisecond
+
+	// maxViewers bounds the pages that are open at one node. Each has a connection to every node.
+	maxViewers = 16
+)
 
 // A Page is the status page. Its server asks each node for its pulse a few times a
 // second, with the viewer's own password, and passes the answers on as they come.
@@ -53,7 +60,15 @@ func (p Page) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, pageFiles, "page/index.html") })
 	mux.Handle("GET /page/", http.FileServerFS(pageFiles))
-	mux.HandleFunc("GET /page/events", p.events)
+	viewers := semaphore.NewWeighted(maxViewers)
+	mux.HandleFunc("GET /page/events", func(w http.ResponseWriter, r *http.Request) {
+		if !viewers.TryAcquire(1) {
+			answer(w, http.StatusServiceUnavailable, "too many status pages are open at this node")
+			return
+		}
+		defer viewers.Release(1)
+		p.events(w, r)
+	})
 	if p.Act != nil {
 		mux.HandleFunc("POST /page/act/{action}/{node}", func(w http.ResponseWriter, r *http.Request) {
 			if err := p.Act(r.PathValue("action"), r.PathValue("node")); err != nil {
@@ -72,6 +87,7 @@ func (p Page) events(w http.ResponseWriter, r *http.Request) {
 	login := access.Login{TLS: p.TLS}
 	login.User, login.Password, _ = r.BasicAuth()
 	client := NewClient(p.Cluster, login, io.Discard)
+	defer client.http.CloseIdleConnections()
 	ctx, stop := context.WithCancel(r.Context())
 	pulses := make(chan pulse)
 	var askers sync.WaitGroup

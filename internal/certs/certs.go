@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/sys/lobby"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -107,7 +108,13 @@ func (n *Node) AsClient() *tls.Config { return trusting(n.roots) }
 
 // Secure puts TLS on the client or the admin port.
 func (n *Node) Secure(l net.Listener) net.Listener {
-	return tls.NewListener(l, &tls.Config{Certificates: []tls.Certificate{n.own}, MinVersion: tls.VersionTLS12})
+	return tls.NewListener(l, &tls.Config{Certificates: []tls.Certificate{n.own}, MinVersion: tls.VersionTLS12, GetConfigForClient: noteHello})
+}
+
+// noteHello tells a port's lobby that a caller has got this far. It keeps the configuration.
+func noteHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	lobby.Greeted(hello.Context())
+	return nil, nil
 }
 
 // Client secures a connection that must lead to the given node.
@@ -133,7 +140,7 @@ func (n *Node) peerConfig(verify func(tls.ConnectionState) error) *tls.Config {
 		Certificates: []tls.Certificate{n.own}, MinVersion: tls.VersionTLS13,
 		// The usual check is of a host name. This one takes its place at both ends.
 		InsecureSkipVerify: true, ClientAuth: tls.RequireAnyClientCert, VerifyConnection: verify,
-		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true, GetConfigForClient: noteHello,
 	}
 }
 

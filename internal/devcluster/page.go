@@ -21,6 +21,8 @@ const (
 	// A fault that a button starts ends by itself after this long.
 	buttonFault = 5 * time.Second
 
+	maxPageConnections = 128
+
 	// The traffic that a button starts, at each node.
 	demoKeys       = 10_000
 	demoInterval   = 5 * time.Millisecond
@@ -32,13 +34,14 @@ const (
 func (c *Cluster) ServePage(ctx context.Context, l net.Listener) {
 	p := &playground{cluster: c, ctx: ctx}
 	server := &http.Server{Handler: admin.Page{Cluster: c.config, Act: p.act}.Handler(), ReadHeaderTimeout: answerTimeout}
+	port := admin.Port{Cluster: c.config, MaxStrangers: maxPageConnections}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	for _, n := range c.config.Nodes {
 		senders.Go(func() { p.send(n) })
 	}
-	_ = server.Serve(l) // the cluster is as good without its page
+	_ = port.Serve(server, l) // the cluster is as good without its page
 }
 
 type playground struct {

@@ -37,8 +37,8 @@ type memory struct {
 	backlog         int64 // waiting for the disk
 	log             int   // saved entries, kept for peers
 	flight          int   // this node's writes; every other node's are here too
-	connections     int   // their number
-	builders        int   // of large replies, likewise
+	heapSize        int64 // which bounds the connections too: see places
+	builders        int   // how many, for large replies
 }
 
 // shareMemory divides a bound on the process between the store and Go's heap, on
@@ -61,12 +61,11 @@ func shareMemory(total int64) memory {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(usualGrowth)
 	}
-	const perConnection = 96 << 10 // its buffers and stacks, when it is busy
-	const perBuilder = 128 << 20   // several times the largest reply
+	const perBuilder = 128 << 20 // several times the largest reply
 	return memory{
 		store: total - heap, heap: block, buffers: min(heap/4, 256<<20), tokens: heap / 2,
 		backlog: min(heap/4, 128<<20), log: int(min(heap/16, 64<<20)), flight: int(min(heap/64, 16<<20)),
-		connections: int(min(heap/perConnection, 10_000)), builders: int(max(heap/perBuilder, 1)),
+		heapSize: heap, builders: int(max(heap/perBuilder, 1)),
 	}
 }
 

@@ -69,6 +69,7 @@ type node struct {
 	self      config.Node
 	certs     *certs.Node // nil without TLS
 	memory    memory
+	places    places
 	gate      *gate.Gate
 	turnstile *turnstile
 	store     *store.Store
@@ -93,6 +94,7 @@ func Run(ctx context.Context, opts Options) error {
 	}
 	defer ports.close()
 	n := &node{opts: opts, self: self, memory: shareMemory(opts.Memory), turnstile: newTurnstile()}
+	n.places = sharePlaces(n.memory.heapSize, maxFiles(), len(opts.Cluster.Users) > 0)
 	if err := n.secure(ports); err != nil {
 		return err
 	}
@@ -169,6 +171,7 @@ func (n *node) assemble(peerPort poll.Listener) {
 	n.peers = transport.Start(peerPort, transport.Options{
 		Cluster: opts.Cluster.Name, Self: self.Node, Addresses: addresses,
 		Deliver: n.deliver, Offer: n.tryDeliver, ServeSnapshot: n.snapshots.serve, Security: n.security(), Log: opts.Log,
+		MaxStrangers: n.places.peerStrangers,
 	})
 	n.publish()
 
@@ -176,7 +179,7 @@ func (n *node) assemble(peerPort poll.Listener) {
 	n.server = server.New(server.Options{
 		Backend: n, Gate: n.gate, Reads: reads, Machine: machine, State: n.store, Warming: n.store.Warming,
 		Users: users, Node: opts.Name, Region: n.self.Region, Log: opts.Log,
-		Yield: n.turnstile.pass, Full: n.full.Load, MaxConnections: min(n.memory.connections, clientDescriptors()), MaxBuilders: n.memory.builders,
+		Yield: n.turnstile.pass, Full: n.full.Load, MaxConnections: n.places.clients, MaxStrangers: n.places.clientStrangers, MaxBuilders: n.memory.builders,
 		MaxBuffered: n.memory.buffers, MaxTokenBytes: n.memory.tokens,
 	})
 	n.admin = admin.NewServer(n, users, n.page(), opts.Log)
@@ -200,7 +203,7 @@ func (n *node) serve(ctx context.Context, ports *ports) error {
 	go discountTokens(loopCtx, n.tokenBytes)
 	go widen(loopCtx, &n.disk.volume)
 	go func() { watch("client", n.server.Serve(ports.client)) }()
-	go func() { watch("admin", n.admin.Serve(ports.admin)) }()
+	go func() { watch("admin", n.adminPort().Serve(n.admin, ports.admin)) }()
 	defer context.AfterFunc(ctx, func() {
 		n.retire()
 		stopLoop(nil)

@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"strings"
 	"syscall"
@@ -68,16 +67,6 @@ func setOption(l net.Listener, level, option, value int) {
 	}
 }
 
-// clientDescriptors leaves half of the process's to the disk and the peers. A file that
-// cannot be opened stops the node.
-func clientDescriptors() int {
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		return math.MaxInt
-	}
-	return int(limit.Cur / 2)
-}
-
 // bindAddress keeps a loopback address as it is. Any other may belong to a
 // translator or balancer in front of this machine, so only its port counts.
 func bindAddress(address string) string {
@@ -120,6 +109,10 @@ func (n *node) security() transport.Security {
 		return nil
 	}
 	return n.certs
+}
+
+func (n *node) adminPort() admin.Port {
+	return admin.Port{Cluster: n.opts.Cluster, MaxStrangers: n.places.adminStrangers, MaxOperators: n.places.operators}
 }
 
 func (n *node) page() admin.Page {

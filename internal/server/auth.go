@@ -52,14 +52,23 @@ func (c *conn) greet() bool {
 	if !ok {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(c.server.stopping, loginTime)
+	ctx, cancel := context.WithTimeout(c.loginContext(), loginTime)
 	defer cancel()
+	defer context.AfterFunc(c.server.stopping, cancel)()
 	err := secured.HandshakeContext(ctx)
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 		_, _ = plain.Conn.Write([]byte("-ERR this port takes only TLS\r\n"))
 		hangUp(plain.Conn)
 	}
 	return err == nil
+}
+
+// loginContext ends if the connection is evicted from the lobby.
+func (c *conn) loginContext() context.Context {
+	if c.stay == nil {
+		return c.alive
+	}
+	return c.stay.Context()
 }
 
 func (c *conn) awaitLogin() {
@@ -151,11 +160,15 @@ func credentials(r *request) (name, password string, given bool) {
 
 // logIn leaves the session as it was if it fails, as Redis does.
 func (c *conn) logIn(name, password string) error {
-	user := c.server.options.Users.LogIn(name, password)
+	user := c.server.options.Users.LogIn(c.loginContext(), c.socket.RemoteAddr().String(), name, password)
 	c.clock.Mono = 0 // that may have taken a while
 	if user == nil {
-		c.ending = c.counters.failedLogins.Add(1) >= maxGuesses
+		c.ending = c.counters.failedLogins.Add(1) >= maxGuesses || c.loginContext().Err() != nil
 		return errWrongPass
+	}
+	if err := c.takePlace(user.Name); err != nil {
+		c.ending = true
+		return err
 	}
 	c.stopEviction()
 	c.user, c.owner = user, kv.OwnerNamed(user.Name)

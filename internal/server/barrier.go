@@ -24,6 +24,9 @@ const (
 
 	// Each step of a SCAN may collect a megabyte before anything counts it.
 	maxScanSteps = 8
+
+	// goroutineSize is charged for each of these reads, for its stack and its timers.
+	goroutineSize = 8 << 10
 )
 
 // passBarrier returns the barrier's reply.
@@ -37,13 +40,13 @@ func (p *pending) passBarrier() ([]byte, error) {
 	select {
 	case o := <-passed:
 		return o.reply, o.err
-	case <-s.abandoned.Done():
-		return nil, s.abandoned.Err()
+	case <-p.conn.alive.Done():
+		return nil, p.conn.alive.Err()
 	}
 }
 
 func (p *pending) awaitSaved(slot wire.Slot) error {
-	ctx, cancel := context.WithTimeout(p.conn.server.abandoned, saveTimeout)
+	ctx, cancel := context.WithTimeout(p.conn.alive, saveTimeout)
 	defer cancel()
 	return p.conn.server.options.Backend.WaitSaved(ctx, slot)
 }
@@ -75,18 +78,32 @@ func (p *pending) follow(timeout time.Duration) (wire.Slot, error) {
 	if timeout > 0 {
 		expired = time.After(timeout)
 	}
+	var rest time.Duration
 	for checks := time.Tick(leaseCheck); ; {
 		slot, grown := p.query.Follow(o.Machine)
 		if _, blocks := p.query.Blocks(); !blocks {
 			return slot, nil
 		}
+		// A read that is still blocked after the stream grew waits for a later position. If every
+		// write woke thousands of those, they would take all processors. So they back off.
+		var rested <-chan time.Time
+		if rest > time.Millisecond {
+			grown = nil
+			rested = time.After(rest)
+		}
 		select {
 		case <-grown:
+			rest += time.Millisecond
+		case <-rested:
+			rest = min(2*rest, leaseCheck)
 		case <-expired:
 			return 0, nil
 		case <-p.conn.drained.Done():
 			return 0, nil
 		case <-checks:
+			if p.conn.isStalled() {
+				return 0, nil
+			}
 			if o.Gate.Leased(o.Backend.Now()) {
 				continue
 			}
@@ -114,7 +131,11 @@ func (p *pending) scanKeys() (reply []byte, failure error) {
 	if p.scan.Unbounded() {
 		turns = s.longScans
 	}
-	turns <- struct{}{}
-	defer func() { <-turns }()
-	return p.scan.Run(s.abandoned, s.options.State, &s.cursors), s.abandoned.Err()
+	alive := p.conn.alive
+	turn, err := turns.Take(alive, p.conn.share.name)
+	if err != nil {
+		return nil, err
+	}
+	defer turn.End()
+	return p.scan.Run(alive, s.options.State, &p.conn.share.cursors), alive.Err()
 }

@@ -1,8 +1,10 @@
 package server
 
 import (
+	"context"
 	"time"
 
+	"github.com/perchdb/perch/internal/sys/fair"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -29,7 +31,7 @@ func (s *Server) newBuilder() any {
 // build lets fill append a reply of any size to c.out. fill must not wait for the client.
 func (c *conn) build(fill func(*builder)) {
 	s, own, asked := c.server, c.out, time.Now()
-	c.takeBuilderTurn()
+	turn := c.takeTurn(s.building)
 	b := s.builders.Get().(*builder)
 	c.out = append(b.out[:0], own...)
 	fill(b)
@@ -39,23 +41,22 @@ func (c *conn) build(fill func(*builder)) {
 	if len(b.out) < flushSize {
 		c.out = append(c.out, b.out...)
 	} else if !c.dead {
-		large = s.outgoing.pack(c.socket, b.out, asked)
+		large = s.outgoing.pack(c, b.out, asked)
 	}
 	s.builders.Put(b)
-	<-s.building
+	turn.End()
 	if large != nil {
 		c.deliver(large)
 		c.yield()
 	}
 }
 
-func (c *conn) takeBuilderTurn() {
-	select {
-	case c.server.building <- struct{}{}:
-	default:
-		c.server.building <- struct{}{}
+func (c *conn) takeTurn(turns *fair.Turns) fair.Turn {
+	turn, _ := turns.Take(context.Background(), c.share.name) // only its context could fail it
+	if turn.Waited {
 		c.clock, c.lag.crowded = wire.Time{}, true
 	}
+	return turn
 }
 
 func (c *conn) deliver(p *parcel) {

@@ -12,6 +12,7 @@ import (
 	"github.com/perchdb/perch/internal/poll"
 	"github.com/perchdb/perch/internal/resp"
 	"github.com/perchdb/perch/internal/sample"
+	"github.com/perchdb/perch/internal/sys/lobby"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -37,6 +38,7 @@ type conn struct {
 	server *Server
 	socket net.Conn
 	lender poll.Lender // beneath the socket; may be nil
+	share  *share
 	id     int64
 	tie    uint64 // orders its untagged writes in the log; unique in the cluster
 
@@ -45,6 +47,7 @@ type conn struct {
 	batch batch
 	multi multi
 	session
+	stay *lobby.Guest // nil if nobody has to log in
 
 	mu      sync.Mutex
 	roomy   sync.Cond // signalled when pending commands have gone
@@ -64,6 +67,8 @@ type conn struct {
 	// drained ends once no more commands will come. A blocked read then gives up.
 	drained context.Context
 
+	presence
+
 	mail     mailbox
 	finisher sync.WaitGroup
 	counters counters
@@ -73,9 +78,10 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 	c := &conn{server: s, socket: socket, lender: lenderOf(socket), id: id, tie: rand.Uint64() | 1, version: resp.V2}
 	c.roomy.L = &c.mu
 	c.dice = sample.Dice(rand.Uint64())
-	c.input = input{buffer: make([]byte, inputSize), budget: s.buffered}
+	c.input = input{buffer: make([]byte, inputSize)}
 	c.reader.init(&s.options, ownRoom)
-	c.mail.budget = s.buffered
+	c.charge(s.anonymous)
+	c.alive, c.kill = context.WithCancel(s.abandoned)
 	return c
 }
 
@@ -85,6 +91,7 @@ func (c *conn) run() {
 	// the socket from closing. So neither can come after the other.
 	defer context.AfterFunc(c.server.abandoned, func() { _ = c.socket.Close() })()
 	defer context.AfterFunc(c.server.abandoned, c.abandon)()
+	defer c.kill()
 	var drain context.CancelFunc
 	c.drained, drain = context.WithCancel(c.server.abandoned)
 	if c.greet() {
@@ -103,7 +110,7 @@ func (c *conn) run() {
 	c.mail.close()
 	c.finisher.Wait()
 	c.releaseAllWatches()
-	c.server.buffered.add(-c.pendingBytes)
+	c.share.buffered.add(-c.pendingBytes)
 	c.input.release()
 	hangUp(c.socket)
 }
@@ -116,6 +123,7 @@ func (c *conn) abandon() {
 
 func (c *conn) die() {
 	c.dead, c.ending = true, true
+	c.kill()
 	c.roomy.Broadcast()
 }
 
@@ -229,7 +237,7 @@ func (c *conn) makeRoom() {
 	for c.mustWait() && !c.dead {
 		c.flush()
 		if !c.dead {
-			c.roomy.Wait()
+			c.awaitRoom()
 		}
 	}
 }
@@ -291,7 +299,7 @@ func (c *conn) flush() {
 	c.clock = wire.Time{}
 	switch {
 	case len(c.out) > 2*flushSize && !c.dead: // such as the echo of a large command
-		large := c.server.outgoing.pack(c.socket, c.out, time.Now())
+		large := c.server.outgoing.pack(c, c.out, time.Now())
 		c.out = nil
 		c.deliver(large)
 	case len(c.out) > 0:

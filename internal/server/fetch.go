@@ -26,7 +26,11 @@ const (
 type fetchers struct {
 	// margin is by how much reads of the disk have lately been quicker than slowRead.
 	margin atomic.Int64
+}
 
+// A fetchQueue has one user's reads, and counts their fetchers. So no read waits behind
+// another user's.
+type fetchQueue struct {
 	mu      sync.Mutex
 	queue   []*pending // bounded as all pending commands are
 	running int
@@ -43,23 +47,26 @@ func (s *Server) noteDiskRead(start wire.Time, keys [][]byte) {
 }
 
 func (s *Server) fetch(p *pending) {
-	f := &s.fetchers
+	f := &p.conn.share.fetches
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.queue = append(f.queue, p)
 	if f.running < fetchersPerCore*runtime.GOMAXPROCS(0) {
 		f.running++
-		s.running.Go(s.runFetcher)
+		s.running.Go(func() { s.runFetcher(f) })
 	}
 }
 
-func (s *Server) runFetcher() {
+func (s *Server) runFetcher(f *fetchQueue) {
 	o := &s.options
 	var value []byte
-	for p := s.fetchers.next(); p != nil; p = s.fetchers.next() {
+	for p := f.next(); p != nil; p = f.next() {
+		if p.conn.alive.Err() != nil {
+			continue
+		}
 		o.Yield(o.Backend.Now())
 		start := o.Backend.Now()
-		for i := 0; i < len(p.keys) && s.abandoned.Err() == nil; i++ {
+		for i := 0; i < len(p.keys) && p.conn.alive.Err() == nil; i++ {
 			value, _ = o.State.Get(value[:0], p.keys[i], p.hashes[i], ownRoom)
 		}
 		s.noteDiskRead(start, p.keys)
@@ -68,7 +75,7 @@ func (s *Server) runFetcher() {
 }
 
 // next returns nil to a fetcher that is to end.
-func (f *fetchers) next() (p *pending) {
+func (f *fetchQueue) next() (p *pending) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if len(f.queue) == 0 {

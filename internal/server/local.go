@@ -50,10 +50,10 @@ func init() {
 			{"SETINFO", 4, replyOK},
 		})},
 		{"CONFIG", -2, subcommands([]localCommand{
-			{"GET", -3, configGet},
+			{"GET", -3, inTurn(configGet)},
 		})},
 		{"COMMAND", -1, subcommands([]localCommand{
-			{"INFO", -2, commandInfo},
+			{"INFO", -2, inTurn(commandInfo)},
 			{"COUNT", 2, func(c *conn, _ [][]byte) { c.out = resp.AppendInt(c.out, int64(len(allCommands()))) }},
 			{"DOCS", -2, func(c *conn, _ [][]byte) { c.out = c.version.AppendMap(c.out, 0) }},
 		})},

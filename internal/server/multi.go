@@ -108,8 +108,8 @@ func (c *conn) enqueue(r *request) error {
 		return nil
 	}
 	err := m.steps.Add(r.command, r.args)
-	c.server.buffered.add(m.steps.Memory() - m.charged)
-	if m.charged = m.steps.Memory(); m.charged > allowance && c.server.buffered.spent() {
+	c.share.buffered.add(m.steps.Memory() - m.charged)
+	if m.charged = m.steps.Memory(); m.charged > allowance && c.share.buffered.spent() {
 		return errNoRoom
 	}
 	return err
@@ -151,6 +151,6 @@ func (r *request) oncePrefix() [][]byte { return r.all[:len(r.all)-len(r.args)] 
 
 func (c *conn) endTransaction() {
 	c.unwatch()
-	c.server.buffered.add(-c.multi.charged)
+	c.share.buffered.add(-c.multi.charged)
 	c.multi = multi{}
 }

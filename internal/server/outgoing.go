@@ -28,10 +28,10 @@ var spareChunks = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 //
 // Each pins its memory for as long as its client likes, so if room does not come, the
 // client that has pinned the most for the longest loses its connection. Refusing the new
-// reply instead would let clients that never read shut out those that do.
+// reply instead would let clients that never read shut out those that do. It is always a
+// client of the user who holds the most.
 type outgoing struct {
-	limit  int
-	budget *budget
+	limit int
 
 	door  sync.Mutex // held by the one reply that is looking for room
 	freed queue.Bell // rung when a parcel has gone
@@ -44,6 +44,7 @@ type outgoing struct {
 // A parcel is one large reply.
 type parcel struct {
 	socket net.Conn
+	share  *share
 	since  time.Time
 	bytes  int
 	place  *list.Element
@@ -51,9 +52,9 @@ type parcel struct {
 }
 
 // pack waits for room for a reply that was asked for at the given time, and copies it.
-func (o *outgoing) pack(socket net.Conn, reply []byte, asked time.Time) *parcel {
+func (o *outgoing) pack(c *conn, reply []byte, asked time.Time) *parcel {
 	count := (len(reply) + chunkSize - 1) / chunkSize
-	p := &parcel{socket: socket, bytes: count * chunkSize, chunks: make(net.Buffers, 0, count)}
+	p := &parcel{socket: c.socket, share: c.share, bytes: count * chunkSize, chunks: make(net.Buffers, 0, count)}
 	o.enter(p, asked.Add(roomPatience))
 	for part := range slices.Chunk(reply, chunkSize) {
 		p.chunks = append(p.chunks, append(spareChunks.Get().(*[chunkSize]byte)[:0], part...))
@@ -83,7 +84,7 @@ func (o *outgoing) tryAdd(p *parcel) bool {
 	}
 	p.since, p.place = time.Now(), o.parcels.PushBack(p)
 	o.bytes += p.bytes
-	o.budget.add(p.bytes)
+	p.share.buffered.add(p.bytes)
 	return true
 }
 
@@ -95,15 +96,29 @@ func (o *outgoing) dropWorst() bool {
 		return false
 	}
 	var worst *parcel
+	greediest := o.greediest()
 	now, most := time.Now(), -1.0
 	for e := o.parcels.Front(); e != nil; e = e.Next() {
 		p := e.Value.(*parcel)
-		if cost := float64(p.bytes) * now.Sub(p.since).Seconds(); cost > most {
+		if cost := float64(p.bytes) * now.Sub(p.since).Seconds(); p.share == greediest && cost > most {
 			worst, most = p, cost
 		}
 	}
 	_ = worst.socket.SetWriteDeadline(past) // If it is closed, so much the better.
 	return true
+}
+
+// greediest returns the share with the most bytes in parcels.
+func (o *outgoing) greediest() (most *share) {
+	bytes := map[*share]int{}
+	for e := o.parcels.Front(); e != nil; e = e.Next() {
+		p := e.Value.(*parcel)
+		bytes[p.share] += p.bytes
+		if bytes[p.share] > bytes[most] {
+			most = p.share
+		}
+	}
+	return most
 }
 
 // deliver writes a parcel, and frees it.
@@ -116,7 +131,7 @@ func (o *outgoing) deliver(p *parcel) error {
 	defer o.mu.Unlock()
 	o.parcels.Remove(p.place)
 	o.bytes -= p.bytes
-	o.budget.add(-p.bytes)
+	p.share.buffered.add(-p.bytes)
 	o.freed.Ring()
 	return err
 }

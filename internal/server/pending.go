@@ -83,14 +83,14 @@ type pending struct {
 }
 
 func (c *conn) congested() bool {
-	return c.pending >= maxPending || c.pendingBytes >= maxPendingBytes || c.pendingBytes >= allowance && c.server.buffered.spent()
+	return c.pending >= maxPending || c.pendingBytes >= maxPendingBytes || c.pendingBytes >= allowance && c.share.buffered.spent()
 }
 
 // postpone copies a request, and starts it or puts it in the queue.
 func (c *conn) postpone(r *request) {
 	p := c.keep(r)
 	c.pending, c.pendingBytes = c.pending+1, c.pendingBytes+p.size
-	c.server.buffered.add(p.size)
+	c.share.buffered.add(p.size)
 	if c.mail.open() {
 		c.finisher.Go(c.finish)
 	}
@@ -121,8 +121,10 @@ func (c *conn) keep(r *request) *pending {
 	switch {
 	case p.is(kv.StreamRead):
 		p.query, p.err = kv.ParseQuery(r.args)
+		p.size += goroutineSize
 	case p.is(kv.KeyspaceRead):
 		p.scan, p.err = kv.ParseScan(r.args)
+		p.size += goroutineSize
 	case p.is(kv.Read), p.is(kv.Watch):
 		p.copyArgs(r.args)
 		p.keys, p.hashes = p.command.Keys.Of(p.args), slices.Clone(r.hashes)
@@ -215,7 +217,7 @@ func (c *conn) dequeue() {
 
 func (c *conn) discard(p *pending) {
 	c.pending, c.pendingBytes = c.pending-1, c.pendingBytes-p.size
-	c.server.buffered.add(-p.size)
+	c.share.buffered.add(-p.size)
 	c.mail.sent(p.reply)
 }
 

@@ -17,7 +17,10 @@ import (
 	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/queue"
 	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/resp"
 	"github.com/perchdb/perch/internal/sample"
+	"github.com/perchdb/perch/internal/sys/fair"
+	"github.com/perchdb/perch/internal/sys/lobby"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -76,8 +79,9 @@ type Options struct {
 	// fraction of that, and in an overload most writes are refused.
 	Full func() bool
 
-	// MaxConnections is 10,000 unless set.
-	MaxConnections int
+	// MaxConnections is 10,000 unless set. With Users, it counts only those that have
+	// logged in, and there may be MaxStrangers more. That is a quarter as many unless set.
+	MaxConnections, MaxStrangers int
 
 	// MaxBuffered bounds the bytes of commands and replies that connections hold
 	// beyond a small allowance each. It is 256 MiB unless set.
@@ -108,17 +112,21 @@ type Server struct {
 
 	running sync.WaitGroup
 
-	cursors  kv.Cursors
 	fetchers fetchers
 
-	// longScans has a value for each KEYS or DBSIZE that is reading the disk, and
-	// scanSteps for each SCAN.
-	longScans, scanSteps chan struct{}
+	// KEYS and DBSIZE take turns at longScans, SCAN at scanSteps, and INFO at inquiries.
+	longScans, scanSteps, inquiries *fair.Turns
+
+	strangers *lobby.Lobby
+	anonymous *share
 
 	mu     sync.Mutex
 	conns  map[*conn]struct{}
 	closed Stats // the counts of connections that have ended
 	lastID int64
+
+	shares   map[string]*share // of the users who have logged in
+	loggedIn int               // connections
 
 	turnedAway atomic.Int32 // and still open
 
@@ -126,7 +134,7 @@ type Server struct {
 	buffered *budget
 	outgoing outgoing // may take half of that
 
-	building chan struct{} // has a value for each builder in use
+	building *fair.Turns // one for each builder
 	builders sync.Pool
 
 	readTimes, writeTimes histogram // of the commands that waited
@@ -145,10 +153,15 @@ func New(o Options) *Server {
 	}
 	o.MaxTokenBytes = cmp.Or(o.MaxTokenBytes, 2<<30)
 	s := &Server{options: o, started: o.Backend.Now(), conns: map[*conn]struct{}{}, buffered: &budget{limit: cmp.Or(o.MaxBuffered, 256<<20)}}
-	s.longScans = make(chan struct{}, maxLongScans)
-	s.scanSteps = make(chan struct{}, maxScanSteps)
-	s.outgoing = outgoing{limit: int(s.buffered.limit+1) / 2, budget: s.buffered, freed: queue.NewBell()}
-	s.building, s.builders.New = make(chan struct{}, max(o.MaxBuilders, 1)), s.newBuilder
+	s.longScans = fair.NewTurns(maxLongScans)
+	s.scanSteps = fair.NewTurns(maxScanSteps)
+	s.inquiries = fair.NewTurns(1)
+	s.strangers = lobby.New(cmp.Or(o.MaxStrangers, o.MaxConnections/4))
+	s.anonymous = &share{buffered: &budget{limit: s.buffered.limit, parent: s.buffered}}
+	s.shares = map[string]*share{}
+	s.outgoing = outgoing{limit: int(s.buffered.limit+1) / 2, freed: queue.NewBell()}
+	s.building = fair.NewTurns(max(o.MaxBuilders, 1))
+	s.builders.New = s.newBuilder
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.abandoned, s.abandon = context.WithCancel(context.Background())
 	return s
@@ -176,19 +189,27 @@ func (s *Server) Serve(listener net.Listener) error {
 }
 
 func (s *Server) admit(socket net.Conn) {
+	var stay *lobby.Guest
+	if s.options.Users != nil {
+		stay = s.strangers.Enter(s.abandoned, socket)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.stopping.Err() != nil {
 		_ = socket.Close()
+		if stay != nil {
+			stay.Close()
+		}
 		return
 	}
-	if len(s.conns) >= s.options.MaxConnections {
+	if stay == nil && len(s.conns) >= s.options.MaxConnections {
 		s.closed.Rejected++
 		s.turnAway(socket)
 		return
 	}
 	s.lastID++
 	c := newConn(s, socket, s.lastID)
+	c.stay = stay
 	s.conns[c] = struct{}{}
 	s.running.Go(func() {
 		c.run()
@@ -208,7 +229,7 @@ func (s *Server) turnAway(socket net.Conn) {
 	s.running.Go(func() {
 		defer s.turnedAway.Add(-1)
 		_ = socket.SetDeadline(time.Now().Add(lingerTime))
-		_, _ = socket.Write([]byte("-ERR max number of clients reached\r\n"))
+		_, _ = socket.Write(resp.AppendError(nil, errTooManyClients.Error()))
 		hangUp(socket)
 	})
 }
@@ -217,6 +238,7 @@ func (s *Server) retire(c *conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.conns, c)
+	c.leavePlace()
 	c.counters.addTo(&s.closed)
 }
 

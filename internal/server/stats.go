@@ -30,7 +30,7 @@ func (s *Server) Stats() Stats {
 	for c := range s.conns {
 		c.counters.addTo(&stats)
 	}
-	stats.Connections, stats.Buffered = len(s.conns), s.buffered.used.Load()
+	stats.Connections, stats.Buffered = len(s.conns), s.bufferedBytes()
 	stats.ReadTimes, stats.WriteTimes = s.readTimes.read(), s.writeTimes.read()
 	stats.ReadTimes.Counts[0] += stats.ReadsLocal
 	return stats

@@ -76,6 +76,7 @@ func maxOpenFiles() int {
 
 func (s *Store) logOptions(mustExist bool) *pebble.Options {
 	o := s.pebbleOptions(mustExist)
+	o.MaxOpenFiles = maxOpenFiles() / 4 // few of the log's files are ever read
 	o.MemTableSize = uint64(s.options.logMemtableSize())
 	o.Levels[0].BlockSize = 32 << 10
 	// In files of their own, entries overlap nothing. Only the small files with the vote

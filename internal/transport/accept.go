@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,12 +12,16 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/perchdb/perch/internal/poll"
+	"github.com/perchdb/perch/internal/sys/lobby"
 	"github.com/perchdb/perch/internal/wire"
 )
 
 const (
 	// maxAccepted bounds the connections from peers, and from strangers.
-	maxAccepted = 4096
+	maxAccepted = 8192
+
+	// maxStrangerBytes is ample for a handshake. TLS alone would buffer four times as much.
+	maxStrangerBytes = 64 << 10
 
 	complaintInterval = 10 * time.Second
 )
@@ -39,6 +44,7 @@ func (t *Transport) accept(l net.Listener) {
 		_ = l.Close()
 	})
 	room := semaphore.NewWeighted(maxAccepted)
+	strangers := lobby.New(cmp.Or(t.opts.MaxStrangers, 1024))
 	for order := uint64(0); room.Acquire(t.ctx, 1) == nil; order++ {
 		conn, err := l.Accept()
 		if err != nil {
@@ -49,9 +55,11 @@ func (t *Transport) accept(l net.Listener) {
 			}
 			continue
 		}
+		stay := strangers.Enter(t.ctx, conn)
 		t.running.Go(func() {
 			defer room.Release(1)
-			if err := t.serve(conn, order); err != nil {
+			defer stay.Close()
+			if err := t.serve(conn, stay, order); err != nil {
 				t.complain("ended a connection to the peer port", fmt.Errorf("from %s: %w", conn.RemoteAddr(), err))
 			}
 		})
@@ -59,14 +67,15 @@ func (t *Transport) accept(l net.Listener) {
 }
 
 // serve returns an error only if an operator should hear of it.
-func (t *Transport) serve(raw net.Conn, order uint64) error {
-	ctx, hangUp := context.WithCancel(t.ctx)
+func (t *Transport) serve(raw net.Conn, stay *lobby.Guest, order uint64) error {
+	ctx, hangUp := context.WithCancel(stay.Context())
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	conn, h, err := t.welcome(ctx, raw)
 	if conn == nil {
 		return err
 	}
+	stay.Leave()
 	key, c := laneKey{h.From, h.Lane}, &caller{order, h.Address, hangUp}
 	p := t.register(key, c)
 	defer t.unregister(key, c)
@@ -95,9 +104,11 @@ func (t *Transport) welcome(ctx context.Context, conn net.Conn) (_ net.Conn, h h
 	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout)) // if it is closed, reading says so
 	var proven wire.NodeID
 	if t.opts.Security != nil {
-		if conn, proven, err = t.opts.Security.Server(ctx, conn); err != nil {
+		limited := &rationed{Conn: conn, left: maxStrangerBytes}
+		if conn, proven, err = t.opts.Security.Server(ctx, limited); err != nil {
 			return nil, h, err
 		}
+		limited.lifted = true
 	}
 	if h, err = readJSON[hello](conn); errors.Is(err, errGarbled) {
 		return nil, h, errors.New("that is not a Perch node: point clients at the client address, and browsers at the admin address")
@@ -118,6 +129,25 @@ func (t *Transport) welcome(ctx context.Context, conn net.Conn) (_ net.Conn, h h
 	}
 	_ = conn.SetDeadline(time.Time{})
 	return conn, h, nil
+}
+
+// A rationed connection fails once too much has been read from it, until the limit is lifted.
+type rationed struct {
+	net.Conn
+	left   int
+	lifted bool
+}
+
+func (r *rationed) Read(b []byte) (int, error) {
+	if r.lifted {
+		return r.Conn.Read(b)
+	}
+	if r.left == 0 {
+		return 0, errors.New("its handshake is too long")
+	}
+	n, err := r.Conn.Read(b[:min(len(b), r.left)])
+	r.left -= n
+	return n, err
 }
 
 // register makes c the connection of its lane, and returns its peer. A peer

@@ -39,6 +39,10 @@ type Options struct {
 	// Security is nil for plain TCP.
 	Security Security
 
+	// MaxStrangers bounds the accepted connections that have not finished the handshake.
+	// It is 1,024 unless set.
+	MaxStrangers int
+
 	Log *slog.Logger
 }
 

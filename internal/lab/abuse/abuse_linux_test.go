@@ -72,7 +72,9 @@ var offences = []offence{
 	{name: "peer-handshakes", commit: stallHandshakesAt(peerPort)},
 	{name: "client-idle", commit: idleAt(clientPort)},
 	{name: "client-handshakes", commit: stallHandshakesAt(clientPort)},
-	{name: "password-guesses", commit: guessPasswords, told: "WRONGPASS"},
+	{name: "handshake-flood", commit: repeatHandshakes},
+	{name: "password-guesses", prepare: logInOnce, commit: guessPasswords},
+	{name: "guesses-at-first-login", commit: guessPasswordsWhileANodeRestarts},
 
 	{name: "hang-up-behind-xread", commit: hangUpBehindBlockedReads},
 	{name: "every-connection", commit: openEveryConnection, told: "max number of clients"},
@@ -82,6 +84,12 @@ var offences = []offence{
 	{name: "blocked-reads", commit: blockManyReads, told: "NOLEASE"},
 	{name: "costly-reads", prepare: storeLargeSet, commit: repeatCostlyReads},
 	{name: "costly-patterns", prepare: storeLongMembers, commit: repeatCostlyPatterns},
+	{name: "small-costly-reads", prepare: storeSmallSets, commit: repeatSmallCostlyReads},
+	{name: "held-costly-reads", prepare: storeLargeSet, commit: holdCostlyReads},
+	{name: "read-flood", commit: floodWithReads},
+	{name: "node-commands", commit: repeatNodeCommands},
+	{name: "idle-watches", commit: watchAndWait},
+	{name: "metrics-flood", commit: floodWithScrapes},
 	{name: "keyspace-scans", prepare: storeManyKeys, commit: repeatScans},
 }
 

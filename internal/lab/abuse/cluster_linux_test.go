@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -59,7 +60,7 @@ type node struct {
 
 // usage is what a node holds, and how often it has lost its lease.
 type usage struct {
-	files, goroutines, buffered, lapses int
+	sockets, goroutines, buffered, lapses int
 }
 
 func (n *node) address(port int) string { return fmt.Sprint(n.host, ":", port) }
@@ -101,7 +102,7 @@ func (c *cluster) writeFiles(offenderWritesAll bool) {
 	file := &config.Cluster{Name: "abuse", Certs: filepath.Join(c.dir, "certs"), Users: []access.User{
 		{Name: "root", PasswordHash: hash, Admin: []string{""}},
 		{Name: "victim", PasswordHash: hash, Read: []string{""}, Write: []string{"victim:"}},
-		{Name: "offender", PasswordHash: hash, Read: []string{""}, Write: []string{offenderPrefix}},
+		{Name: "offender", PasswordHash: hash, Read: []string{""}, Write: []string{offenderPrefix}, Monitor: true},
 	}}
 	for _, n := range c.nodes {
 		file.Nodes = append(file.Nodes, config.Node{
@@ -248,12 +249,12 @@ func (c *cluster) usage(n *node) (usage, error) {
 		return usage{}, err
 	}
 	u := usage{
-		files:      number(metrics, "process_open_fds"),
+		sockets:    countSockets(n.process),
 		goroutines: number(metrics, "go_goroutines"),
 		buffered:   number(metrics, "perch_client_buffer_bytes"),
 		lapses:     number(info, "perch_lease_lapses"),
 	}
-	if min(u.files, u.goroutines, u.buffered, u.lapses) < 0 {
+	if min(u.sockets, u.goroutines, u.buffered, u.lapses) < 0 {
 		return u, fmt.Errorf("a figure is missing: %+v", u)
 	}
 	return u, nil
@@ -269,12 +270,12 @@ func (c *cluster) markBaseline() {
 
 // checkFreed is for when all clients have gone.
 func (c *cluster) checkFreed() {
-	const slack = 100 // for the store's files and goroutines
+	const slack = 30 // the store's goroutines come and go
 	deadline := time.Now().Add(releaseTime)
 	for _, n := range c.nodes {
 		for ; ; time.Sleep(200 * time.Millisecond) {
 			u, err := c.usage(n)
-			growth := max(u.files-n.baseline.files, u.goroutines-n.baseline.goroutines)
+			growth := max(u.sockets-n.baseline.sockets, u.goroutines-n.baseline.goroutines)
 			if err == nil && u.buffered == 0 && growth < slack {
 				break
 			}
@@ -310,6 +311,16 @@ func (c *cluster) checkNodes() {
 func peakMiB(p *os.Process) int {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.Pid)) // it may have exited
 	return number(string(status), "VmHWM") >> 10
+}
+
+func countSockets(p *os.Process) (count int) {
+	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", p.Pid))
+	for _, descriptor := range descriptors {
+		if target, _ := os.Readlink(descriptor); strings.HasPrefix(target, "socket:") {
+			count++
+		}
+	}
+	return count
 }
 
 // number returns the figure on the line that starts with name, or -1.

@@ -2,7 +2,9 @@ package abuse
 
 import (
 	"bytes"
+	"encoding/base64"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -76,6 +78,79 @@ func storeLongMembers(o *offender) {
 func repeatCostlyPatterns(o *offender) {
 	scan := command("SSCAN", "offender:set", "0", "MATCH", "*"+strings.Repeat("[ab]", 60)+"c")
 	o.flood(50, 10, func() []byte { return scan })
+}
+
+// storeSmallSets makes sets that a connection reads by itself, without waiting for a turn.
+func storeSmallSets(o *offender) {
+	many := []string{"SADD", "offender:many"}
+	for i := range 4000 {
+		many = append(many, string([]byte{byte(i >> 8), byte(i)}))
+	}
+	writes := [][]string{many, {"SADD", "offender:long", strings.Repeat("a", 15_000)}}
+	o.store(len(writes), func(i int) []string { return writes[i] })
+}
+
+func repeatSmallCostlyReads(o *offender) {
+	scan := command("SSCAN", "offender:long", "0", "MATCH", "*"+strings.Repeat("[ab]", 60)+"c")
+	fold := command(append([]string{"SUNION", "offender:many"}, slices.Repeat([]string{"e"}, 2000)...)...)
+	o.flood(50, 100, func() []byte { return scan })
+	o.flood(50, 1, func() []byte { return fold })
+}
+
+// holdCostlyReads keeps a write in flight, so that its reads are resumed by the protocol's loop.
+func holdCostlyReads(o *offender) {
+	o.flood(2, 1, func() []byte { return command("DEL", "offender:none") })
+	o.flood(10, 10, costlyUnion)
+}
+
+func floodWithReads(o *offender) {
+	reads := bytes.Repeat(command("GET", "offender:none"), 2000)
+	o.crowd(1000, func() {
+		o.asUser(o.cluster.nodes[0], func(s *session) {
+			o.running.Go(func() { awaitEnd(s) })
+			for s.send(reads) {
+			}
+		})
+	})
+}
+
+// repeatNodeCommands uses the commands that read no key, and never reads the large replies.
+func repeatNodeCommands(o *offender) {
+	describe := command(append([]string{"COMMAND", "INFO"}, slices.Repeat([]string{"GET"}, 100_000)...)...)
+	o.usersAtEveryNode(50, func(s *session) {
+		for s.send(describe) {
+		}
+	})
+	o.flood(300, 100, func() []byte { return command("INFO") })
+}
+
+// watchAndWait watches as many long keys as one connection may.
+func watchAndWait(o *offender) {
+	o.usersAtEveryNode(100, func(s *session) {
+		for range 64 {
+			args := []string{"WATCH"}
+			for range 64 {
+				args = append(args, noise(4000))
+			}
+			s.call(args...)
+		}
+		s.drain()
+	})
+}
+
+// floodWithScrapes is for a user who may only monitor.
+func floodWithScrapes(o *offender) {
+	login := base64.StdEncoding.EncodeToString([]byte("offender:" + password))
+	for _, path := range []string{"/metrics", "/page/events"} {
+		request := fmt.Appendf(nil, "GET %s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Basic %s\r\n\r\n", path, login)
+		o.crowd(500, func() {
+			o.overTLS(o.cluster.nodes[0], adminPort, func(s *session) {
+				o.running.Go(func() { awaitEnd(s) })
+				for s.send(request) {
+				}
+			})
+		})
+	}
 }
 
 func storeManyKeys(o *offender) {

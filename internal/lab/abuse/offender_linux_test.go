@@ -16,11 +16,12 @@ import (
 )
 
 // An offender has the tools that offences are written with. When its context ends, all
-// its connections are closed. It calls from the same address as the victim, as it would
-// from behind a load balancer.
+// its connections are closed. Unless an offence says otherwise, it calls from the same
+// address as the victim, as it would from behind a load balancer.
 type offender struct {
 	ctx     context.Context
 	cluster *cluster
+	dialer  net.Dialer
 	replies *tally
 	running sync.WaitGroup
 }
@@ -50,7 +51,7 @@ func (o *offender) crowd(count int, deed func()) {
 
 // asStranger runs a deed on a bare TCP connection, and then closes that.
 func (o *offender) asStranger(n *node, port int, deed func(net.Conn)) {
-	socket, err := new(net.Dialer).DialContext(o.ctx, "tcp", n.address(port))
+	socket, err := o.dialer.DialContext(o.ctx, "tcp", n.address(port))
 	if err != nil {
 		return
 	}

@@ -68,14 +68,35 @@ func keepAliveAfterHealthCheck(o *offender) {
 	o.sendToAdmin(manyConnections, []byte("GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n"))
 }
 
-// guessPasswords aims at the victim, and at a user who has yet to log in.
+// logInOnce spares the nodes from deriving the victim's and the operator's keys later.
+func logInOnce(o *offender) {
+	for _, n := range o.cluster.nodes {
+		o.overTLS(n, clientPort, func(s *session) { s.call("AUTH", "victim", password) })
+	}
+}
+
 func guessPasswords(o *offender) {
-	for _, user := range []string{"victim", "offender"} {
-		o.crowd(1000, func() {
+	for _, user := range []string{"victim", "root", "offender"} {
+		o.crowd(700, func() {
 			o.overTLS(o.cluster.nodes[0], clientPort, func(s *session) {
 				for s.call("AUTH", user, noise(16)) != "" {
 				}
 			})
 		})
+	}
+}
+
+// guessPasswordsWhileANodeRestarts competes with each user's first login, which is slow.
+// Only its address tells it from the user.
+func guessPasswordsWhileANodeRestarts(o *offender) {
+	o.dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}
+	guessPasswords(o)
+	o.cluster.restart(o.cluster.nodes[0])
+}
+
+// repeatHandshakes makes a node sign as fast as it can.
+func repeatHandshakes(o *offender) {
+	for _, port := range []int{clientPort, peerPort, adminPort} {
+		o.crowd(500, func() { o.overTLS(o.cluster.nodes[0], port, func(*session) {}) })
 	}
 }

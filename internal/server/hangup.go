@@ -1,0 +1,39 @@
+package server
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// presence is what a connection's waiting commands know of its client.
+//
+// The receiver learns that a client has gone by reading the end of its stream. But it does
+// not read while the connection has too much pending, and the end may be stuck behind data
+// that the client could not send. So no command may wait without limit while the receiver
+// is stalled. Only a blocked XREAD could, and it gives up instead, as if it had timed out.
+// Its reply then draws a reset from a client that has gone, and the next write fails.
+type presence struct {
+	// alive ends once no more replies can be sent. Work for the connection then stops,
+	// since its memory is no longer counted.
+	alive context.Context
+	kill  context.CancelFunc
+
+	stalledSince atomic.Pointer[time.Time] // nil unless the receiver waits for room
+}
+
+// awaitRoom is one wait of the receiver, which holds mu.
+func (c *conn) awaitRoom() {
+	now := time.Now()
+	c.stalledSince.CompareAndSwap(nil, &now)
+	c.roomy.Wait()
+	if !c.mustWait() {
+		c.stalledSince.Store(nil)
+	}
+}
+
+// isStalled ignores the brief waits of a connection that is merely busy.
+func (p *presence) isStalled() bool {
+	since := p.stalledSince.Load()
+	return since != nil && time.Since(*since) >= leaseCheck
+}

@@ -1,0 +1,98 @@
+package server
+
+import (
+	"errors"
+
+	"github.com/perchdb/perch/internal/kv"
+)
+
+var errTooManyClients = errors.New("ERR max number of clients reached")
+
+// A share is what one user holds of a node's client port.
+//
+// Whatever connections compete for is divided by user, since a user can open as many
+// connections as it likes. Places and memory are held for as long as the client pleases,
+// so part of each is kept from any one user. Turns at costly work end by themselves, so one
+// user may have them all, and they go to the user who has had the least: see package fair.
+//
+// A connection is charged to the first user who logs in on it. Until then, and in a cluster
+// without users, it has the anonymous share.
+type share struct {
+	name     string
+	buffered *budget
+
+	connections    int // under the server's mutex
+	maxConnections int
+
+	cursors kv.Cursors // so that nobody can push out another's
+	fetches fetchQueue
+}
+
+// shareOf needs the server's mutex.
+func (s *Server) shareOf(user string) *share {
+	if known := s.shares[user]; known != nil {
+		return known
+	}
+	sh := &share{name: user, buffered: &budget{limit: s.buffered.limit, parent: s.buffered}, maxConnections: s.options.MaxConnections}
+	if s.options.Users.Count() > 1 {
+		sh.buffered.limit -= sh.buffered.limit / 4 // even on the smallest node, that leaves room for the largest value
+		sh.maxConnections -= sh.maxConnections / 8
+	}
+	s.shares[user] = sh
+	return sh
+}
+
+// charge makes a connection use a share's memory. It must hold none yet.
+func (c *conn) charge(sh *share) {
+	c.share = sh
+	c.input.budget = sh.buffered
+	c.mail.budget = sh.buffered
+}
+
+// takePlace moves a connection from the lobby to one of a user's places. A stranger has
+// no pending command and no large one, so no memory has to move with it.
+func (c *conn) takePlace(user string) error {
+	s := c.server
+	if c.share != s.anonymous {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	sh := s.shareOf(user)
+	if s.loggedIn >= s.options.MaxConnections || sh.connections >= sh.maxConnections {
+		s.closed.Rejected++
+		return errTooManyClients
+	}
+	s.loggedIn++
+	sh.connections++
+	c.charge(sh)
+	if c.stay != nil {
+		c.stay.Leave()
+	}
+	return nil
+}
+
+// leavePlace needs the server's mutex.
+func (c *conn) leavePlace() {
+	if c.share != c.server.anonymous {
+		c.server.loggedIn--
+		c.share.connections--
+	}
+	if c.stay != nil {
+		c.stay.Close()
+	}
+}
+
+// bufferedBytes needs the server's mutex.
+func (s *Server) bufferedBytes() int64 {
+	bytes := s.anonymous.buffered.used.Load()
+	for _, sh := range s.shares {
+		bytes += sh.buffered.used.Load()
+	}
+	return bytes
+}
+
+// inTurn is for a local command whose work or reply can be large.
+func inTurn(run func(*conn, [][]byte)) func(*conn, [][]byte) {
+	return func(c *conn, args [][]byte) { c.build(func(*builder) { run(c, args) }) }
+}
