@@ -83,8 +83,11 @@ func newClock(skew Skew, s source) *Clock {
 func (c *Clock) Now() wire.Time {
 	awake, wall := c.source.now()
 	a := c.anchor.Load()
-	if (wall - awake - a.lead).Abs() > tolerance {
+	for (wall - awake - a.lead).Abs() > tolerance {
+		// The thread may only have been preempted between the two clocks. That must not
+		// look like a step (R9), so read them again.
 		a = c.reanchor()
+		awake, wall = c.source.now()
 	}
 	elapsed := awake + a.suspended
 	drift := time.Duration(float64(elapsed) * c.skew.DriftPPM * 1e-6)

@@ -154,14 +154,14 @@ func unpackRenew(p *pb.Renew) *wire.Renew {
 func packGrant(g *wire.Grant) *pb.Grant {
 	return &pb.Grant{
 		Holder: uint64(g.Holder), Sent: int64(g.Sent), Length: int64(g.Length),
-		Floor: uint64(g.Floor), Wall: int64(g.Wall),
+		Floor: uint64(g.Floor), Wall: int64(g.Wall), ClockBound: int64(g.ClockBound),
 	}
 }
 
 func unpackGrant(p *pb.Grant) *wire.Grant {
 	return &wire.Grant{
 		Holder: wire.Incarnation(p.Holder), Sent: time.Duration(p.Sent), Length: time.Duration(p.Length),
-		Floor: wire.Slot(p.Floor), Wall: time.Duration(p.Wall),
+		Floor: wire.Slot(p.Floor), Wall: time.Duration(p.Wall), ClockBound: time.Duration(p.ClockBound),
 	}
 }
 

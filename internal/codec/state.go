@@ -77,6 +77,7 @@ func (r *entryRoom) packEntries(entries []wire.Entry) []*pb.Entry {
 			p.Ballot = packBallot(e.Ballot)
 		}
 		p.StopTime, p.Chain = int64(e.StopTime), e.Chain
+		p.ClockBound = int64(e.ClockBound)
 		p.Write = packWrite(&room[i].write, &e.Write)
 		list[i], previous = p, e
 	}
@@ -91,7 +92,10 @@ func unpackEntries(list []*pb.Entry) []wire.Entry {
 		if p.Ballot != nil {
 			ballot = unpackBallot(p.Ballot)
 		}
-		return wire.Entry{Slot: slot, Ballot: ballot, StopTime: time.Duration(p.StopTime), Chain: p.Chain, Write: unpackWrite(p.Write)}
+		return wire.Entry{
+			Slot: slot, Ballot: ballot, Write: unpackWrite(p.Write),
+			StopTime: time.Duration(p.StopTime), ClockBound: time.Duration(p.ClockBound), Chain: p.Chain,
+		}
 	})
 }
 

@@ -134,6 +134,14 @@ func TestStampTakesEffectByEitherClockOrWhenExposed(t *testing.T) { // R9
 	}
 }
 
+// If the wall clock is set back, a monotonic clock that runs slow must still be in time.
+func TestFromAllowsForDrift(t *testing.T) {
+	now := wire.Time{Mono: time.Hour, Wall: time.Hour}
+	if wait := From(now, now.Wall+400*ms, 500*ms).Mono - now.Mono; wait != 400*ms-200*time.Microsecond {
+		t.Errorf("a stop time in 400ms takes effect in %v on the monotonic clock", wait)
+	}
+}
+
 func TestFrom(t *testing.T) {
 	now := wire.Time{Mono: 10, Wall: 1000}
 	for stopTime, want := range map[time.Duration]wire.Time{

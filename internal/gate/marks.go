@@ -226,10 +226,12 @@ func (g *Gate) Met() []uint64 {
 }
 
 // From returns when a mark for a write with the given stop time takes effect, for
-// a write received now. It is at most limit from now.
+// a write received now. It is at most limit from now. The monotonic half stands in for a
+// wall clock that is set back meanwhile, so it allows for drift between the two.
 func From(now wire.Time, stopTime, limit time.Duration) wire.Time {
 	if stopTime <= now.Wall {
 		return wire.Time{}
 	}
-	return wire.Time{Mono: now.Mono + min(stopTime-now.Wall, limit), Wall: stopTime}
+	wait := min(stopTime-now.Wall, limit)
+	return wire.Time{Mono: now.Mono + wait - wire.Drift(wait), Wall: stopTime}
 }

@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"pgregory.net/rapid"
-
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -133,7 +131,7 @@ func TestAnOutvotedGrantorGivesWay(t *testing.T) {
 
 func TestLinkGoesByTheQuickestRecentExchange(t *testing.T) {
 	var l Link
-	if _, _, ok := l.Best(); ok || l.Apart(0) {
+	if _, _, ok := l.Best(); ok {
 		t.Error("an unmeasured link has an opinion")
 	}
 	now := wire.Time{Wall: time.Hour}
@@ -148,20 +146,6 @@ func TestLinkGoesByTheQuickestRecentExchange(t *testing.T) {
 	if roundTrip, _, _ := l.Best(); roundTrip != 200*ms {
 		t.Errorf("after a lasting change the round trip is %v, want 200ms", roundTrip)
 	}
-}
-
-func TestApartNeverBlamesAGoodClockAndFindsABadOne(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		draw := func(name string, low, high int) time.Duration {
-			return time.Duration(rapid.IntRange(low, high).Draw(t, name)) * ms
-		}
-		out, back, ahead, bound := draw("out", 0, 200), draw("back", 0, 200), draw("ahead", -600, 600), draw("bound", 0, 100)
-		var l Link
-		l.Observe(wire.Time{Wall: time.Hour + out + back}, out+back, time.Hour+out+ahead)
-		if apart := l.Apart(bound); (apart && ahead.Abs() <= bound) || (!apart && ahead.Abs() > bound+out+back) {
-			t.Fatalf("Apart = %v", apart)
-		}
-	})
 }
 
 func TestTimelineLag(t *testing.T) {

@@ -46,28 +46,3 @@ func (l *Link) best() sample {
 	}
 	return best
 }
-
-// Steady reports whether most of the last exchanges were about as quick as the best. If
-// not, one way may have been held up in all of them, and the offset is off by half of that.
-func (l *Link) Steady() bool {
-	const jitter = 5 * time.Millisecond
-	samples, best, quick := l.samples[:min(l.count, len(l.samples))], l.best(), 0
-	for _, s := range samples {
-		if s.roundTrip <= best.roundTrip+jitter {
-			quick++
-		}
-	}
-	return 2*quick > len(samples)
-}
-
-// Apart reports whether the last exchange proves that the two wall clocks differ
-// by more than bound, however the round trip was split between the two ways.
-func (l *Link) Apart(bound time.Duration) bool {
-	s := l.last()
-	return s.offset.Abs()-s.roundTrip/2 > bound
-}
-
-// LastOffset returns how far the peer's wall clock seemed ahead in that exchange.
-func (l *Link) LastOffset() time.Duration { return l.last().offset }
-
-func (l *Link) last() sample { return l.samples[max(l.count-1, 0)%len(l.samples)] }

@@ -26,8 +26,9 @@ type Needs struct {
 	// Audiences must each be cleared (R5).
 	Audiences []*roster.Audience
 
-	// StopTime, if set, must then have passed on every clock (R9).
-	StopTime time.Duration
+	// StopTime, if set, must then have passed on every clock that is within ClockBound (R9).
+	StopTime   time.Duration
+	ClockBound time.Duration
 
 	// Earlier slots with one of these hashes or ties must be released first, and
 	// so must earlier fences round one of these keys.
@@ -142,8 +143,8 @@ func (t *Tracker[T]) satisfy(w *waiter[T]) {
 }
 
 // Advance applies the latest evidence. Some peer has found everything through
-// known to be released. bound is the cluster's max_clock_offset, or zero if this
-// node does not trust its wall clock.
+// known to be released. bound is this node's max_clock_offset, or zero if it
+// does not trust its wall clock.
 //
 // It returns how soon a stop time's wait ends, or zero if none is waiting.
 func (t *Tracker[T]) Advance(evidence *Evidence, known wire.Slot, now wire.Time, bound time.Duration) time.Duration {
@@ -184,7 +185,7 @@ func (t *Tracker[T]) clear(w *waiter[T], now wire.Time) {
 func (w *waiter[T]) stopWait(now wire.Time, bound time.Duration) time.Duration {
 	left := w.clearedAt + longestWait - now.Mono
 	if bound > 0 {
-		left = min(left, w.StopTime+bound-now.Wall)
+		left = min(left, w.StopTime+max(w.ClockBound, bound)-now.Wall)
 	}
 	return left
 }

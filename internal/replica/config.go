@@ -14,8 +14,8 @@ import (
 type Config struct {
 	Self wire.Peer
 
-	// MaxClockOffset is the operator's promise about any two wall clocks. With
-	// zero, no write is stamped and no wall clock is trusted (R9).
+	// MaxClockOffset is the operator's promise about wall clocks, as this node's file has it.
+	// With zero, this node stamps no write and does not trust its wall clock (R9).
 	MaxClockOffset time.Duration
 
 	// WriteBudget is the write latency beyond which the planner tries harder.

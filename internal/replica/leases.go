@@ -171,7 +171,7 @@ func (r *Replica) reserveCut() time.Duration {
 
 func (r *Replica) onRenew(from *peer, req *wire.Renew) {
 	r.grantor.Forgive(from.Peer, req.Disowned)
-	grant := &wire.Grant{Holder: from.Incarnation, Sent: req.Sent, Wall: r.now.Wall}
+	grant := &wire.Grant{Holder: from.Incarnation, Sent: req.Sent, Wall: r.now.Wall, ClockBound: r.wall.Bound()}
 	if r.mayGrant(from) {
 		grant.Length, grant.Floor = r.grantor.Grant(r.now.Mono, from.Peer, req, r.log.Highest())
 	}
@@ -204,5 +204,5 @@ func (r *Replica) onGrant(from *peer, g *wire.Grant) {
 		from.link.Observe(r.now, r.now.Mono-g.Sent, g.Wall)
 		from.answered = max(from.answered, g.Sent)
 	}
-	r.compareClocks(from)
+	r.compareClocks(from, g)
 }

@@ -40,15 +40,13 @@ type peer struct {
 	circle      circle
 	reportedTo  time.Duration
 
-	link       health.Link
-	clock      comparison
-	seemsApart bool          // its clock, as estimated when the link was last steady
-	answered   time.Duration // when the last renewal that it answered was sent, on the monotonic clock
-	standing   health.Standing
-	barredAt   time.Duration
-	lag        time.Duration // how far it is behind this node
-	lateness   health.Weight // as last judged
-	excuses    time.Duration // how much of this node's record of freezes its own explain
+	link     health.Link
+	answered time.Duration // when the last renewal that it answered was sent, on the monotonic clock
+	standing health.Standing
+	barredAt time.Duration
+	lag      time.Duration // how far it is behind this node
+	lateness health.Weight // as last judged
+	excuses  time.Duration // how much of this node's record of freezes its own explain
 
 	// A leader that was replaced is not asked to lead again for a while.
 	shunnedUntil time.Duration

@@ -70,6 +70,21 @@ func (r *Replica) rank(leader wire.NodeID) []wire.NodeID {
 	return voters
 }
 
+// rankBackups lists the voters that should replace this leader if it fails. Those without a
+// lease come last: they are behind, unwell or on probation. That goes by their own last
+// reports, so a leader that has gone deaf keeps its ranking.
+func (r *Replica) rankBackups() []wire.NodeID {
+	var leased, others []wire.NodeID
+	for _, node := range r.rank(r.self.Node) {
+		if r.byName[node].is(wire.Leased) {
+			leased = append(leased, node)
+		} else {
+			others = append(others, node)
+		}
+	}
+	return append(leased, others...)
+}
+
 // successor returns the best voter that is fit to follow the given leader, or nil.
 func (r *Replica) successor(leader wire.NodeID) *peer {
 	for _, node := range r.rank(leader) {

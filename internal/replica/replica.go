@@ -40,6 +40,7 @@ import (
 	"github.com/perchdb/perch/internal/lease"
 	"github.com/perchdb/perch/internal/paxos"
 	"github.com/perchdb/perch/internal/planner"
+	"github.com/perchdb/perch/internal/protocol/clocktrust"
 	"github.com/perchdb/perch/internal/release"
 	"github.com/perchdb/perch/internal/sample"
 	"github.com/perchdb/perch/internal/wire"
@@ -150,7 +151,7 @@ type Replica struct {
 	reports   reports
 	gathering gathering
 	hot       hotKeys
-	wall      wallClock
+	wall      *clocktrust.Judge
 	sampling  sampling
 	life      life
 
@@ -183,6 +184,7 @@ func New(cfg Config, boot Boot) *Replica {
 		grantor: lease.NewGrantor(now.Mono),
 		self:    &peer{Peer: cfg.Self},
 		hot:     newHotKeys(),
+		wall:    clocktrust.New(cfg.MaxClockOffset, now),
 	}
 	r.byName = map[wire.NodeID]*peer{cfg.Self.Node: r.self}
 	r.disk.whole, r.disk.membersAt = boot.Vote.Whole, boot.Vote.Released

@@ -76,7 +76,7 @@ func (r *Replica) flags() (flags wire.Flags) {
 	set(wire.Refusing, r.awake < r.pressure.refusingUntil)
 	set(wire.DiskFilling, r.cfg.DiskFilling != nil && r.cfg.DiskFilling())
 	set(wire.Burdened, r.pressure.burdened)
-	set(wire.BadClock, r.wall.bad)
+	set(wire.BadClock, r.badClock())
 	set(wire.GoingRound, slices.ContainsFunc(r.peers, func(p *peer) bool { return p.trickles }))
 	return flags
 }
@@ -220,7 +220,7 @@ func (r *Replica) survey() {
 		}
 	}
 	if r.leader != nil {
-		s.Backups = r.rank(r.self.Node)
+		s.Backups = r.rankBackups()
 		r.place()
 	}
 	r.send(r.self, s)

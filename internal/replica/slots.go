@@ -78,7 +78,7 @@ func (r *Replica) mark(e *wire.Entry, s *slot, fresh bool) {
 	}
 	if s.footprint.Writes && len(s.footprint.Hashes) > 0 {
 		stamp := gate.Stamp{Chain: e.Chain}
-		if fresh && r.clockBound() > 0 {
+		if fresh && r.wall.Heeds(e.ClockBound) {
 			stamp.From = gate.From(r.now, e.StopTime, release.LongestStop)
 		}
 		s.mark = r.cfg.Gate.Mark(e.Slot, s.footprint.Hashes, stamp)
@@ -167,6 +167,7 @@ func (r *Replica) apply(e *wire.Entry) {
 // commandNeeds says what a command waits for, in the view as of its slot (R5).
 func commandNeeds(view *roster.View, f *Footprint, e *wire.Entry) release.Needs {
 	needs := release.Needs{Keys: f.Keys, Hashes: f.Hashes, Ties: f.Ties, StopTime: e.StopTime, AfterAll: f.Scope != Keyed}
+	needs.ClockBound = e.ClockBound
 	if e.Chain != 0 {
 		needs.Ties = append(slices.Clip(f.Ties), uint64(e.Chain))
 	}
@@ -197,7 +198,7 @@ func (r *Replica) release() {
 		known = max(known, p.report.Released)
 	}
 	evidence := release.Evidence{Ballot: r.lead.Ballot, Report: r.reportOf}
-	if wait := r.tracker.Advance(&evidence, known, r.now, r.clockBound()); wait > 0 {
+	if wait := r.tracker.Advance(&evidence, known, r.now, r.wall.Bound()); wait > 0 {
 		r.wakeIn(wait)
 	}
 	// What a write makes stays in memory until it is saved, and may be far larger than

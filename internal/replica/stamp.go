@@ -36,7 +36,7 @@ type schedule struct {
 
 // stamp gives a stop time to an entry that is being ordered, if it writes a hot key.
 func (r *Replica) stamp(e *wire.Entry, f *Footprint) {
-	if r.clockBound() == 0 || !f.Writes || !slices.ContainsFunc(f.Hashes, r.hot.has) {
+	if r.wall.Bound() == 0 || !f.Writes || !slices.ContainsFunc(f.Hashes, r.hot.has) {
 		return
 	}
 	var slowest *schedule
@@ -48,6 +48,7 @@ func (r *Replica) stamp(e *wire.Entry, f *Footprint) {
 	if slowest.delay > 0 {
 		slowest.last = min(max(slowest.last, r.now.Wall+slowest.delay), r.now.Wall+release.LongestStop)
 		e.StopTime, e.Chain = slowest.last, slowest.chain
+		e.ClockBound = r.wall.Bound()
 		r.counters.Stamped++
 		r.hot.stampedAt = r.awake
 	}
@@ -64,8 +65,8 @@ func (r *Replica) schedule(a *roster.Audience) *schedule {
 			return r.byName[n].silent || !r.byName[n].is(wire.Leased)
 		}))
 		slack := min(max(stampBudget-t.cost, leastSlack), mostSlack) + r.reportGap()/2
-		s.madeAt, s.delay = r.awake, t.spread+slack-r.clockBound()
-		if t.hold <= r.clockBound() {
+		s.madeAt, s.delay = r.awake, t.spread+slack-r.wall.Bound()
+		if t.hold <= r.wall.Bound() {
 			s.delay = 0
 		}
 	}

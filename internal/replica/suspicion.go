@@ -23,7 +23,8 @@ const (
 	// the last ballot's, and patience must be able to outlast a full queue.
 	longestPatience = 5 * time.Minute
 
-	// Reports do not wait in that queue, so silence is excused for this long at most.
+	// Reports do not wait in that queue, but the work of taking over can silence a new
+	// leader. That is excused for this long at most.
 	longestSilence = 5 * time.Second
 
 	// A leader that is never overdue for long, but often a little, is suspected once
@@ -34,11 +35,52 @@ const (
 // patience returns how overdue the leader may be. If it is too short, ballots
 // follow one another until it has grown, which costs work but not progress.
 func (r *Replica) patience(roundTrip time.Duration) time.Duration {
-	patience := basePatience + roundTrip/20
-	if r.cfg.Tuning.Patience > 0 {
-		patience = r.cfg.Tuning.Patience
-	}
+	patience := r.firstPatience(roundTrip)
 	return max(patience, min(patience<<r.takeover.hasty, longestPatience))
+}
+
+// firstPatience is the patience before any doubling.
+func (r *Replica) firstPatience(roundTrip time.Duration) time.Duration {
+	if r.cfg.Tuning.Patience > 0 {
+		return r.cfg.Tuning.Patience
+	}
+	return basePatience + roundTrip/20
+}
+
+// leaderHasWorked reports whether the present leader has returned a probe, or a slot has been
+// chosen since it was named. A run of such leaders makes progress, however soon each is replaced.
+func (r *Replica) leaderHasWorked() bool {
+	t := &r.takeover
+	return t.echoed || r.chosenAnywhere() > t.chosenBefore
+}
+
+func (r *Replica) chosenAnywhere() wire.Slot { return max(r.takeover.knownChosen, r.log.Chosen()) }
+
+// silentFor returns how long the leader may go unheard. Once it has worked it is done with
+// taking over, and what became of earlier ballots does not excuse its silence.
+func (r *Replica) silentFor(roundTrip time.Duration) time.Duration {
+	if r.leaderHasWorked() {
+		return max(beat+r.firstPatience(roundTrip), silence)
+	}
+	return beat + min(r.patience(roundTrip), longestSilence)
+}
+
+// wasHasty reports whether more patience might have saved the ballot that is ending.
+//
+// It would not have saved a leader that was ordering writes and then fell silent: reports wait
+// in no queue, so that leader has stopped. A leader cannot hear its own silence, and leaves the
+// question to the other voters, without whom nobody is replaced.
+func (r *Replica) wasHasty() bool {
+	t := &r.takeover
+	if !r.isVoter() || !r.hasLeader() {
+		return false
+	}
+	leader := r.peer(r.lead.Leader.Node)
+	stopped := leader.silent || leader == r.self
+	if stopped && r.leaderHasWorked() {
+		return false
+	}
+	return t.progressAt < t.ballotAt+settledBallot
 }
 
 // watchLeader decides whether this voter wants another leader. It goes by its own
@@ -65,7 +107,7 @@ func (r *Replica) watchLeader(elapsed time.Duration) {
 	}
 	t.slowness.Observe(elapsed, weight)
 	t.slowness.Cap(slowLeaderPatiences*patience + patience/2)
-	silentFor := beat + min(patience, longestSilence)
+	silentFor := r.silentFor(roundTrip)
 	gone := leader != r.self && (leader.Peer != r.lead.Leader || r.awake > leader.heard+silentFor+excuse)
 	stranded := r.lead.Ballot.Quorum == wire.Joined && r.awake > t.quorumAt+silentFor
 	suspected := t.suspects

@@ -40,6 +40,10 @@ type takeover struct {
 	quorumAt   time.Duration // when a majority of joined voters was last heard
 	suspects   bool
 
+	// See leaderHasWorked. Both start afresh with each lead.
+	echoed       bool
+	chosenBefore wire.Slot
+
 	slowStart      time.Duration // see allowSlowStart
 	slowStartUntil time.Duration
 
@@ -60,7 +64,10 @@ type earlySubmit struct {
 	size int
 }
 
-func (t *takeover) progress(probeAt time.Duration) { t.progressAt = max(t.progressAt, probeAt) }
+func (t *takeover) progress(probeAt time.Duration) {
+	t.progressAt = max(t.progressAt, probeAt)
+	t.echoed = true
+}
 
 func (t *takeover) keepEarly(from *peer, s *wire.Submit) {
 	size := batchBytes >> 8 // so that probes count too
@@ -102,6 +109,8 @@ func (r *Replica) follow(lead wire.Lead) {
 	}
 	r.lead, r.leader = lead, nil
 	t.suspects, t.slowness = false, 0
+	t.echoed = false
+	t.chosenBefore = r.chosenAnywhere()
 	t.progressAt = r.awake + r.farthest() // time for phase 1
 	r.allowSlowStart()
 	r.origin.rewind(r.awake)
@@ -114,7 +123,7 @@ func (r *Replica) adopt(lead wire.Lead) {
 	r.timeline = health.Timeline{}
 	r.counters.Ballots++
 	// A restart takes a few ballots however patient its voters are.
-	if r.isVoter() && t.progressAt < t.ballotAt+settledBallot && r.lead.Ballot.Quorum == lead.Ballot.Quorum && r.hasLeader() {
+	if r.lead.Ballot.Quorum == lead.Ballot.Quorum && r.wasHasty() {
 		t.hasty = min(t.hasty+1, mostHasty)
 	} else if r.lead.Ballot.Quorum != wire.Joined && lead.Ballot.Quorum == wire.Joined {
 		t.hasty = 0
@@ -169,13 +178,13 @@ func (r *Replica) wantedLeader(fit wire.Flags) (_ *peer, rounds uint64) {
 	if wanting < r.chosen.view.Majority() {
 		return nil, 0
 	}
-	// Voters that disagree on who is fit to lead agree on the ranking, and the one that
-	// has passed over more backups has the higher ballot.
-	candidates := r.candidates()
-	for i, node := range slices.Concat(candidates, candidates, []wire.NodeID{r.lead.Leader.Node}) {
+	// Voters that name different backups cost the takeover another trip, so each follows the
+	// leader's ranking, and passes over only a backup that cannot lead at all. If they still
+	// differ, the one that has passed over more has the higher ballot.
+	for i, node := range append(r.candidates(), r.lead.Leader.Node) {
 		p := r.byName[node]
-		if p == nil || (i < len(candidates) && !r.fitToLead(p)) {
-			continue // the second time round, any that can vote will do
+		if p == nil {
+			continue
 		}
 		if p.member.Voter && !p.silent && p.is(fit) && !p.is(wire.Leaving) && r.hearsMajority(p) {
 			return p, uint64(i) + 1

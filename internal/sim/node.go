@@ -17,6 +17,9 @@ type Node struct {
 	Name   wire.NodeID
 	Region string
 
+	// MaxClockOffset is what the node's own cluster file says. Each start reads it anew.
+	MaxClockOffset time.Duration
+
 	// SyncTime is how long the disk takes to sync.
 	SyncTime time.Duration
 
@@ -59,6 +62,7 @@ func (w *World) NewNode(region string) *Node {
 		world: w, index: len(w.nodes), region: slices.Index(w.regions, region),
 		drift: maxDrift * pick(w, -1, 1, 2*w.rand.Float64()-1), wallError: w.drawWallError(), disk: &Disk{},
 	}
+	n.MaxClockOffset = w.options.MaxClockOffset
 	w.nodes, w.byName[n.Name] = append(w.nodes, n), n
 	for _, other := range w.nodes {
 		n.links = append(n.links, &Link{from: n, to: other})

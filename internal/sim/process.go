@@ -95,7 +95,7 @@ func newProcess(n *Node) *process {
 	p.dice = sample.Dice(^p.incarnation)
 	p.replica = replica.New(replica.Config{
 		Self:           wire.Peer{Node: n.Name, Incarnation: p.incarnation},
-		MaxClockOffset: w.options.MaxClockOffset,
+		MaxClockOffset: n.MaxClockOffset,
 		Clock:          p.clock,
 		DiskLags:       func() bool { return n.DiskLags },
 		Warming:        func() bool { return n.Warming },

@@ -45,6 +45,7 @@ func TestR9ReleaseWaitsForTheSlowestClock(t *testing.T) {
 		for _, n := range others {
 			n.SetWallError(-25 * ms)
 		}
+		w.Run(2 * time.Second) // until the clocks are trusted again
 		writeAndWatch(leader, "k")
 	})
 }
@@ -105,15 +106,29 @@ func TestR9ClockThatDriftsOutIsNoticed(t *testing.T) {
 // Most of the scenarios below have a stamp from a clock that is far off and does not know.
 // Its write is released by the monotonic clock, while its stop time is yet to come.
 
-// stampAnHourAhead has the leader's clock gain an hour, in steps too small to notice
-// and before any peer can tell it. It is right again once the next write is stamped.
+// misleadClock puts the leader's clock an hour ahead, and hides that in every exchange that
+// would show it. The clock is right again once stampAnHourAhead has had a write stamped.
+func misleadClock(leader *Node) {
+	w := leader.world
+	leader.SetWallError(time.Hour)
+	for _, n := range w.Others(leader) {
+		withhold(n, func(m *wire.Message) bool {
+			if g, ok := m.Body.(*wire.Grant); ok && g.Wall > epoch+time.Hour {
+				hidden := *g
+				hidden.Wall -= time.Hour
+				m.Body = &hidden
+			}
+			return false
+		})
+	}
+	alter(leader, func(g *wire.Grant) { g.Wall += leader.wallError })
+	w.Run(2 * time.Second)
+}
+
+// stampAnHourAhead sets a misled clock right once the next write is stamped.
 func stampAnHourAhead(leader *Node) {
 	w := leader.world
 	stamped := w.Counters().Stamped
-	for leader.wallError < time.Hour {
-		leader.wallError += w.options.MaxClockOffset
-		leader.process.flush()
-	}
 	w.After(2*flushGap, func() {
 		leader.SetWallError(0)
 		if w.Counters().Stamped == stamped {
@@ -125,9 +140,12 @@ func stampAnHourAhead(leader *Node) {
 func TestR9UnnoticedClockErrorBlocksNothing(t *testing.T) {
 	scenario(t, stamping, func(w *World) {
 		leader, others := heat(w, "k")
+		misleadClock(leader)
 		hideReceipts(others[0], others[1]) // So only its mark can keep it from the old value.
+		alter(others[2], func(r *wire.Report) { r.Released = 0 })
 		stampAnHourAhead(leader)
 		writeAndWatch(leader, "k")
+		others[2].set("k", "next") // It trusts its clock, and no peer tells it what is released.
 	})
 }
 
@@ -160,6 +178,7 @@ func TestR9StampsBelowTheFloorAreSpent(t *testing.T) {
 		t.Run(first+"_first", func(t *testing.T) {
 			scenario(t, withReader, func(w *World) {
 				leader, others := heat(w, "k")
+				misleadClock(leader)
 				reader := others[len(others)-1]
 				renew := w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
 					return sentBy(is[*wire.Renew], reader)(m), 0
@@ -194,6 +213,7 @@ func TestR9StampIsSpentForANewResponder(t *testing.T) {
 	scenario(t, withReader, func(w *World) {
 		pinToVoters(w, "k")
 		leader, others := heat(w, "k")
+		misleadClock(leader)
 		reader := others[len(others)-1]
 		withhold(reader, is[*wire.Grant]) // It goes on with a lease from before the write.
 		feed := releaseWithout(reader, leader)

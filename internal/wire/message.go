@@ -166,6 +166,10 @@ type Grant struct {
 	Length time.Duration
 	Floor  Slot          // R2
 	Wall   time.Duration // the grantor's wall clock
+
+	// ClockBound is the max_clock_offset on which the grantor relies, or zero while it does
+	// not trust its wall clock (R9).
+	ClockBound time.Duration
 }
 
 // Promise is a voter's half of phase 1, sent unasked to the ballot's owner.

@@ -40,6 +40,10 @@ type Time struct {
 	Wall time.Duration
 }
 
+// Drift returns how far one node's two clocks may move apart in the given time, if neither is
+// set. That is 500 ppm, the most by which a kernel corrects the rate of its wall clock.
+func Drift(elapsed time.Duration) time.Duration { return elapsed / 2000 }
+
 // Ballot is a Paxos ballot. It names its owner's incarnation, so a node that
 // restarts with an old disk cannot use one of its ballots twice (R13).
 type Ballot struct {
@@ -127,6 +131,11 @@ type Entry struct {
 	// StopTime, if not zero, is the wall time until which reads ignore the
 	// write (R9).
 	StopTime time.Duration
+
+	// ClockBound comes with StopTime. Every node waits at least this long past the stop time
+	// before it releases the write, whatever its own file says. If it is zero, as in logs
+	// from before it existed, no read ignores the write.
+	ClockBound time.Duration
 
 	// Chain, if not zero, has the write released after earlier ones on the same
 	// chain. It lets a read of several hot keys be answered locally.

@@ -277,6 +277,7 @@ type Entry struct {
 	StopTime      int64                  `protobuf:"varint,3,opt,name=stop_time,json=stopTime,proto3" json:"stop_time,omitempty"`
 	Write         *Write                 `protobuf:"bytes,4,opt,name=write,proto3" json:"write,omitempty"`
 	Chain         uint32                 `protobuf:"fixed32,5,opt,name=chain,proto3" json:"chain,omitempty"`
+	ClockBound    int64                  `protobuf:"varint,6,opt,name=clock_bound,json=clockBound,proto3" json:"clock_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +343,13 @@ func (x *Entry) GetWrite() *Write {
 func (x *Entry) GetChain() uint32 {
 	if x != nil {
 		return x.Chain
+	}
+	return 0
+}
+
+func (x *Entry) GetClockBound() int64 {
+	if x != nil {
+		return x.ClockBound
 	}
 	return 0
 }
@@ -1623,6 +1631,7 @@ type Grant struct {
 	Length        int64                  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
 	Floor         uint64                 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
 	Wall          int64                  `protobuf:"varint,5,opt,name=wall,proto3" json:"wall,omitempty"`
+	ClockBound    int64                  `protobuf:"varint,6,opt,name=clock_bound,json=clockBound,proto3" json:"clock_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1688,6 +1697,13 @@ func (x *Grant) GetFloor() uint64 {
 func (x *Grant) GetWall() int64 {
 	if x != nil {
 		return x.Wall
+	}
+	return 0
+}
+
+func (x *Grant) GetClockBound() int64 {
+	if x != nil {
+		return x.ClockBound
 	}
 	return 0
 }
@@ -2420,13 +2436,15 @@ const file_perch_proto_rawDesc = "" +
 	"\x06leader\x18\x03 \x01(\v2\v.perch.PeerR\x06leader\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\"1\n" +
 	"\aEntries\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.perch.EntryR\aentries\"\x97\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\f.perch.EntryR\aentries\"\xb8\x01\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03gap\x18\x01 \x01(\x12R\x03gap\x12%\n" +
 	"\x06ballot\x18\x02 \x01(\v2\r.perch.BallotR\x06ballot\x12\x1b\n" +
 	"\tstop_time\x18\x03 \x01(\x03R\bstopTime\x12\"\n" +
 	"\x05write\x18\x04 \x01(\v2\f.perch.WriteR\x05write\x12\x14\n" +
-	"\x05chain\x18\x05 \x01(\aR\x05chain\"\xc8\x01\n" +
+	"\x05chain\x18\x05 \x01(\aR\x05chain\x12\x1f\n" +
+	"\vclock_bound\x18\x06 \x01(\x03R\n" +
+	"clockBound\"\xc8\x01\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -2530,13 +2548,15 @@ const file_perch_proto_rawDesc = "" +
 	"\x05Renew\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x1a\n" +
-	"\bdisowned\x18\x03 \x01(\x03R\bdisowned\"u\n" +
+	"\bdisowned\x18\x03 \x01(\x03R\bdisowned\"\x96\x01\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x14\n" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x12\x12\n" +
-	"\x04wall\x18\x05 \x01(\x03R\x04wall\"\x98\x01\n" +
+	"\x04wall\x18\x05 \x01(\x03R\x04wall\x12\x1f\n" +
+	"\vclock_bound\x18\x06 \x01(\x03R\n" +
+	"clockBound\"\x98\x01\n" +
 	"\aPromise\x12%\n" +
 	"\x06ballot\x18\x01 \x01(\v2\r.perch.BallotR\x06ballot\x12\x14\n" +
 	"\x05flags\x18\x02 \x01(\rR\x05flags\x12\x14\n" +

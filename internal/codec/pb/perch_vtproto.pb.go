@@ -262,6 +262,11 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockBound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockBound))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Chain != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Chain))
@@ -1576,6 +1581,11 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockBound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockBound))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Wall != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Wall))
 		i--
@@ -2376,6 +2386,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.Chain != 0 {
 		n += 5
 	}
+	if m.ClockBound != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockBound))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2961,6 +2974,9 @@ func (m *Grant) SizeVT() (n int) {
 	}
 	if m.Wall != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Wall))
+	}
+	if m.ClockBound != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockBound))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3844,6 +3860,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Chain = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockBound", wireType)
+			}
+			m.ClockBound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockBound |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6951,6 +6986,25 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Wall |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockBound", wireType)
+			}
+			m.ClockBound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockBound |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

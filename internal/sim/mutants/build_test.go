@@ -61,7 +61,9 @@ func load(t *testing.T) *tree {
 	must(t, err)
 	paths, err := filepath.Glob(filepath.Join(root, "*", "*.go"))
 	must(t, err)
-	for _, path := range paths {
+	nested, err := filepath.Glob(filepath.Join(root, "protocol", "*", "*.go"))
+	must(t, err)
+	for _, path := range append(paths, nested...) {
 		text, err := os.ReadFile(path)
 		must(t, err)
 		syntax, err := parser.ParseFile(token.NewFileSet(), path, text, parser.SkipObjectResolution)

@@ -120,7 +120,7 @@ var table = []mutant{
 		{"replica.Replica.scopePermit", `!roster.Names(e.Roster.Responders, self)`, `true`},
 	}},
 	{"R9/wait_for_the_bound", "sim.TestR9ReleaseWaitsForTheSlowestClock", wrongAnswer, []patch{
-		{"release.waiter.stopWait", `w.StopTime+bound`, `w.StopTime`},
+		{"release.waiter.stopWait", `w.StopTime+max(w.ClockBound, bound)`, `w.StopTime`},
 	}},
 	{"R9/stamp_takes_effect_in_time", "sim.TestR9UnnoticedClockErrorBlocksNothing", wrongAnswer, []patch{
 		{"gate.From", `min(stopTime-now.Wall, limit)`, `stopTime - now.Wall`},
@@ -129,14 +129,35 @@ var table = []mutant{
 		{"release.waiter.stopWait", `min(left, `, `(`},
 	}},
 	{"R9/bad_clock", "sim.TestR9NodeWithABadClockStopsRelyingOnIt", wrongAnswer, []patch{
-		{"replica.Replica.clockBound", `!r.wall.trusted`, `false`},
+		{"clocktrust.Judge.Bound", `!j.trusted`, `false`},
 	}},
 	{"R9/off_by_default", "sim.TestR9IsOffWithoutABound", wrongAnswer, []patch{
-		{"replica.Replica.clockBound", `return 0`, `return 50 * time.Millisecond`},
+		{"clocktrust.Judge.Bound", `return 0`, `return 50 * time.Millisecond`},
 		{"replica.Replica.survey", `r.cfg.MaxClockOffset > 0`, `true`},
 	}},
 	{"R9/clock_step", "sim.TestR9ClockThatStepsIsNotReliedOn", wrongAnswer, []patch{
-		{"replica.Replica.readClock", `r.noticeStep(now)`, ``},
+		{"clocktrust.Judge.Read", `step != 0`, `false`},
+	}},
+	{"R9/responder_has_a_wider_bound", "sim.TestR9FilesThatDiffer/wider_at_a_slow_responder", wrongAnswer, []patch{
+		{"clocktrust.Judge.Heeds", ` && own <= stamped`, ``},
+	}},
+	{"R9/releaser_has_a_wider_bound", "sim.TestR9FilesThatDiffer/wider_at_a_fast_releaser", wrongAnswer, []patch{
+		{"release.waiter.stopWait", `max(w.ClockBound, bound)`, `w.ClockBound`},
+	}},
+	{"R9/releaser_has_a_narrower_bound", "sim.TestR9FilesThatDiffer/narrower_at_a_fast_releaser", wrongAnswer, []patch{
+		{"release.waiter.stopWait", `max(w.ClockBound, bound)`, `bound`},
+	}},
+	{"R9/small_steps_add_up", "sim.TestR9ClockThatSteppedIsNotTrustedAgain/creeping_forward", wrongAnswer, []patch{
+		{"clocktrust.stepDetector.read", `d.moved + `, ``},
+	}},
+	{"R9/newcomer_gives_way", "sim.TestR9StepAwayFromOneClock", wrongAnswer, []patch{
+		{"clocktrust.Judge.rival", `c.relies && !incumbent`, `false && incumbent`},
+	}},
+	{"R9/quarantine", "sim.TestR9SoleVoterSteps", wrongAnswer, []patch{
+		{"clocktrust.Judge.Review", `+quarantine`, ``},
+	}},
+	{"R9/drift_after_a_step_back", "gate.TestFromAllowsForDrift", unitTest, []patch{
+		{"gate.From", ` - wire.Drift(wait)`, ``},
 	}},
 	{"R9/write_below_the_floor", "sim.TestR9StampsBelowTheFloorAreSpent/floor_first", wrongAnswer, []patch{
 		{"replica.Replica.receive", ` && e.Slot > r.permit.floor`, ``},
@@ -345,7 +366,19 @@ var table = []mutant{
 		{"replica.Replica.run", `r.passed += s.weight`, `s.weight = 0`},
 	}},
 	{"mended/patience_outlasts_a_queue", "sim.TestBurstOnNarrowLinksPasses", noProgress, []patch{
-		{"replica.Replica.adopt", `t.progressAt < t.ballotAt+settledBallot`, `r.awake < t.ballotAt+settledBallot`},
+		{"replica.Replica.wasHasty", `t.progressAt < t.ballotAt+settledBallot`, `r.awake < t.ballotAt+settledBallot`},
+	}},
+	{"mended/pauses_are_not_haste", "sim.TestPausesLeaveNoPatienceForADeafLeader", timing, []patch{
+		{"replica.Replica.wasHasty", `stopped &&`, `false && stopped &&`},
+	}},
+	{"mended/silence_is_no_queue", "sim.TestLeaderPausesAfterPatienceHasGrown", timing, []patch{
+		{"replica.Replica.silentFor", `r.leaderHasWorked()`, `false`},
+	}},
+	{"mended/patience_outlasts_a_takeover", "sim.TestLeadersThatFreezeAsTheyTakeOver", noProgress, []patch{
+		{"replica.Replica.silentFor", `r.leaderHasWorked()`, `true`},
+	}},
+	{"mended/voters_name_one_backup", "sim.TestLeadersPauseInTurn/far/3", timing, []patch{
+		{"replica.Replica.wantedLeader", `p == nil`, `p == nil || i == 0 && !r.fitToLead(p)`},
 	}},
 	{"mended/lost_promise", "sim.TestWritesResumeSoonAfterALongPromiseWasLost", noProgress, []patch{
 		{"replica.takeover.unpromised", `probeAt > t.promisedAt`, `false`},

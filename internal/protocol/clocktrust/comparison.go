@@ -1,0 +1,96 @@
+package clocktrust
+
+import (
+	"time"
+
+	"github.com/perchdb/perch/internal/wire"
+)
+
+const (
+	// window is how many exchanges a comparison remembers: half a second of renewals.
+	window = 10
+
+	// An exchange is quick if it took at most this much longer than the quickest.
+	quickWithin = 5 * time.Millisecond
+
+	// measurementNoise covers ordinary jitter in measuring a peer's clock.
+	measurementNoise = 2 * time.Millisecond
+)
+
+// comparison measures one voter's wall clock against this node's, as NTP would.
+//
+// An exchange proves the offset only to within half its round trip, and across an ocean that
+// proves little. So the comparison takes the quickest recent exchange, and assumes that its two
+// ways were about equally long. It is wrong by half their difference.
+type comparison struct {
+	samples [window]sample
+	count   int
+
+	// The clocks are close if they seem so now. They are apart once that has been proved, or
+	// seen on a steady link, and until they are close again. They may be neither.
+	close bool
+	apart bool
+
+	relies bool // the voter trusted its own clock when it last answered
+}
+
+type sample struct {
+	roundTrip time.Duration
+	offset    time.Duration // how far the voter's clock seemed ahead
+}
+
+// observe takes an answer that arrived now.
+func (c *comparison) observe(now wire.Time, answer *wire.Grant, promised time.Duration) {
+	roundTrip := now.Mono - answer.Sent
+	latest := sample{roundTrip: roundTrip, offset: answer.Wall - (now.Wall - roundTrip/2)}
+	bound := max(promised, answer.ClockBound)
+	c.relies = answer.ClockBound > 0
+
+	proved := latest.offset.Abs()-roundTrip/2 > bound
+	if proved && !c.apart {
+		c.count = 0 // The voter's clock has stepped, so the earlier samples mislead.
+	}
+	c.samples[c.count%window] = latest
+	c.count++
+
+	best := c.best()
+	within := best.offset.Abs() <= bound+measurementNoise+best.roundTrip/20
+	steady := c.steady()
+	c.close = false
+	switch {
+	case proved:
+		c.apart = true
+	case steady:
+		c.close = within
+		c.apart = !within
+	case within && c.count >= window:
+		c.close = true
+		c.apart = false
+	}
+}
+
+func (c *comparison) recent() []sample { return c.samples[:min(c.count, window)] }
+
+// best returns the quickest recent exchange. Queues only ever add to a round trip.
+func (c *comparison) best() sample {
+	best := c.samples[0]
+	for _, s := range c.recent() {
+		if s.roundTrip < best.roundTrip {
+			best = s
+		}
+	}
+	return best
+}
+
+// steady reports whether most of a window of exchanges were quick. If not, one way may have
+// been held up in all of them.
+func (c *comparison) steady() bool {
+	limit := c.best().roundTrip + quickWithin
+	quick := 0
+	for _, s := range c.recent() {
+		if s.roundTrip <= limit {
+			quick++
+		}
+	}
+	return quick > window/2
+}

@@ -1,0 +1,226 @@
+// Package clocktrust decides whether a node may rely on its wall clock (R9).
+//
+// The leader stamps a write to a hot key with a stop time. A responder goes on serving the
+// old value until its clock reaches that time, and a releaser reveals the new value once its
+// own clock is a bound past it. So a read is stale if the releaser's clock is ahead of the
+// responder's by more than the bound that the releaser waited for.
+//
+// The operator promises that two nodes' clocks differ by no more than the larger of the
+// max_clock_offset settings in their two files. A node without the setting promises nothing.
+// Files differ during every rolling change, so no node assumes that another has its bound:
+//
+//   - A stamp carries the leader's bound.
+//   - A responder heeds a stamp only if the stamp's bound is at least its own.
+//   - A releaser waits for the stamp's bound or its own, whichever is larger.
+//
+// The releaser has then waited for the larger of its own bound and the responder's, which
+// is what was promised. Neither the leader's file nor the leader's clock matters.
+//
+// The rest of the package is a defence against a promise that is broken. Distrust costs only
+// speed: the node stamps nothing, holds reads from receipt, and releases a stamped write when
+// a peer has, or by the monotonic clock.
+//
+//	judge.go       the verdict
+//	step.go        notices that this node's own clock has been set
+//	comparison.go  measures one voter's clock
+package clocktrust
+
+import (
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// quarantine is how long a clock goes untrusted after a start or a step, whatever the
+// measurements say. Voters do not measure readers, so a reader that the step has left too far
+// from this node must find that out by itself. It needs a round trip and ten renewals.
+const quarantine = time.Second
+
+// A Judge holds one node's opinion of its own wall clock. It is not safe for concurrent use.
+//
+// A clock starts untrusted, and becomes so again at every step, however small the bound or
+// large the step. All measurements are then forgotten, since they were of another clock.
+//
+// It is harder to gain trust than to keep it. To gain it, the clock must seem close to a
+// majority of voters, and to every other voter that is heard and relies on its clock. It then
+// keeps that trust until there is good evidence against it. Queues spoil measurements, and a
+// busy cluster should not stop stamping.
+type Judge struct {
+	promised time.Duration // this node's max_clock_offset, or zero
+
+	steps       stepDetector
+	steppedAt   time.Duration // or started, on the monotonic clock
+	comparisons map[wire.NodeID]*comparison
+
+	trusted bool
+	bad     bool          // implies !trusted
+	ahead   time.Duration // of a voter that it is too far from, while bad
+}
+
+// New returns the judge for a node whose file promises the given bound. With zero it never
+// trusts the clock.
+func New(promised time.Duration, now wire.Time) *Judge {
+	return &Judge{
+		promised:    promised,
+		steps:       stepDetector{last: now},
+		steppedAt:   now.Mono,
+		comparisons: map[wire.NodeID]*comparison{},
+	}
+}
+
+// Bound returns the bound on which this node relies, or zero if it does not trust its clock.
+// It holds for the reading that was last given to Read, and for no later one.
+func (j *Judge) Bound() time.Duration {
+	if !j.trusted {
+		return 0
+	}
+	return j.promised
+}
+
+// Heeds reports whether reads here may ignore a write until the stop time of a stamp that
+// carries the given bound.
+func (j *Judge) Heeds(stamped time.Duration) bool {
+	own := j.Bound()
+	return own > 0 && own <= stamped
+}
+
+// Bad reports whether there is evidence against the clock, and how far ahead it seems.
+// A clock that is merely unmeasured is untrusted, but not bad.
+func (j *Judge) Bad() (bad bool, ahead time.Duration) { return j.bad, j.ahead }
+
+// Read takes every reading of the clocks that the protocol acts on, before it does so. It
+// returns how far the wall clock has stepped, or zero.
+func (j *Judge) Read(now wire.Time) (step time.Duration) {
+	if j.promised == 0 {
+		return 0
+	}
+	step = j.steps.read(now)
+	if step != 0 {
+		j.trusted = false
+		j.steppedAt = now.Mono
+		clear(j.comparisons)
+	}
+	return step
+}
+
+// Compare takes another voter's answer to a renewal, which has just arrived.
+func (j *Judge) Compare(voter wire.NodeID, answer *wire.Grant) {
+	if j.promised == 0 {
+		return
+	}
+	c := j.comparisons[voter]
+	if c == nil {
+		c = &comparison{}
+		j.comparisons[voter] = c
+	}
+	c.observe(j.steps.last, answer, j.promised)
+}
+
+// Voter is a voter of the current membership.
+type Voter struct {
+	Node   wire.NodeID
+	Self   bool // it is this node
+	Silent bool // it has not been heard of late
+}
+
+// Review brings the verdict up to date with the comparisons.
+func (j *Judge) Review(voters []Voter) {
+	if j.promised == 0 {
+		return
+	}
+	p := j.poll(voters)
+	majority := len(voters)/2 + 1
+	rival := j.rival(&p)
+	switch {
+	case rival != nil:
+		j.trusted = false
+	case j.trusted:
+		j.trusted = p.notApart >= majority
+	case j.steps.last.Mono >= j.steppedAt+quarantine:
+		j.trusted = p.close >= majority && p.undecided == 0
+	}
+
+	if rival == nil && p.notApart < majority && len(p.apart) > 0 {
+		rival = p.apart[0]
+	}
+	if j.trusted {
+		j.bad = false
+	} else if rival != nil && p.unmeasured == 0 {
+		j.bad = true
+		j.ahead = -rival.best().offset
+	}
+}
+
+// poll sums up the comparisons with one membership's voters. This node, if it is one of them,
+// counts as close.
+type poll struct {
+	voting   bool // this node is a voter
+	notApart int  // measured and not found apart, whether still heard or not
+
+	// The rest covers only the voters that are heard.
+	close      int
+	undecided  int // neither close nor apart
+	unmeasured int // those of the undecided that have not answered at all
+	apart      []*comparison
+	offsets    []time.Duration
+}
+
+func (j *Judge) poll(voters []Voter) (p poll) {
+	for _, v := range voters {
+		c := j.comparisons[v.Node]
+		switch {
+		case v.Self:
+			p.voting = true
+			p.notApart++
+			p.close++
+			p.offsets = append(p.offsets, 0)
+		case c != nil:
+			p.add(c, v.Silent)
+		case !v.Silent:
+			p.undecided++
+			p.unmeasured++
+		}
+	}
+	return p
+}
+
+func (p *poll) add(c *comparison, silent bool) {
+	if !c.apart {
+		p.notApart++
+	}
+	if silent {
+		return
+	}
+	p.offsets = append(p.offsets, c.best().offset)
+	switch {
+	case c.apart:
+		p.apart = append(p.apart, c)
+	case c.close:
+		p.close++
+	default:
+		p.undecided++
+	}
+}
+
+// rival returns a voter whose clock is too far from this node's, if this node is the one
+// that must give way.
+//
+// Of two clocks, the one further from the voters' median gives way, and both do if that is
+// not clear. But only a voter that is trusted already may count on the other to do so. A
+// newcomer would open a gap until the other noticed, and nobody measures a reader.
+func (j *Judge) rival(p *poll) *comparison {
+	slices.Sort(p.offsets)
+	incumbent := j.trusted && p.voting
+	for _, c := range p.apart {
+		median := p.offsets[len(p.offsets)/2]
+		theirs := (c.best().offset - median).Abs()
+		if median.Abs()+2*measurementNoise >= theirs {
+			return c
+		}
+		if c.relies && !incumbent {
+			return c
+		}
+	}
+	return nil
+}

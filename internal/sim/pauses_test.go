@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// Promise 5 holds for the twentieth leader as it does for the first. One node is frozen at a
+// time. The trials differ in the gap between pauses, and in whether the last leader has its
+// lease back by the next.
+func TestLeadersPauseInTurn(t *testing.T) {
+	for _, geography := range []string{"local", "kestrel", "wide", "far"} {
+		for _, voters := range []int{3, 5} {
+			t.Run(fmt.Sprint(geography, "/", voters), func(t *testing.T) {
+				runTrials(t, Options{Geography: geography, Voters: voters}, func(c *trial) (worst Figures) {
+					c.load.Stop()
+					gaps := []time.Duration{700 * ms, 700 * ms, 0, 300 * ms, 1500 * ms}
+					gap := gaps[(c.number-1)%len(gaps)]
+					if voters == 3 {
+						// The last leader is part of the healthy majority, and must have heard from the others.
+						gap = max(gap, c.RoundTrip(c.nodes[1], c.nodes[2]))
+					}
+					for turn := range 20 {
+						resume := c.pauseLeader()
+						c.atMost(fmt.Sprintf("resume after pause %d", turn+1), resume, time.Second)
+						worst.Resume = max(worst.Resume, resume)
+						c.Run(gap)
+						if c.number%2 == 1 {
+							c.Await("all nodes serve", recoverWithin, func() bool { return all(c.nodes, (*Node).Serving) })
+						}
+					}
+					return worst
+				})
+			})
+		}
+	}
+}
+
+// pauseLeader freezes the leader until every other node has had a write acknowledged, and
+// returns how long the slowest took.
+func (w *World) pauseLeader() (resume time.Duration) {
+	leader := w.AwaitLeader()
+	leader.Pause()
+	var writes []*Request
+	for _, n := range w.Others(leader) {
+		writes = append(writes, n.send("SET", "k:"+n.String(), w.unique()))
+	}
+	for _, r := range writes {
+		if !r.Wait().OK() {
+			w.Failf("too slow: with %s paused, %v", leader, r)
+		}
+		resume = max(resume, time.Duration(r.Return-r.Call))
+	}
+	leader.Wake()
+	return resume
+}
+
+// Only probes show that a leader is deaf, and their patience must not have grown meanwhile.
+func TestPausesLeaveNoPatienceForADeafLeader(t *testing.T) {
+	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
+		w.cast()
+		for range 10 {
+			w.pauseLeader()
+			w.Run(500 * ms)
+		}
+		leader, start := w.AwaitLeader(), w.Now()
+		leader.Inbound().Cut(Drop)
+		w.Until(5*time.Second, func() bool { return w.Leader() != leader })
+		w.atMost("replacing a deaf leader", w.Now()-start, 500*ms)
+	})
+}
+
+// Ballots fail while the log's lane carries nothing, and patience grows to many seconds.
+func TestLeaderPausesAfterPatienceHasGrown(t *testing.T) {
+	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
+		_, others := w.cast()
+		mend := w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) { return m.Body.Lane() == wire.LogLane, 0 })
+		w.Run(20 * time.Second)
+		mend()
+		others[0].set("k", "v")
+		w.Run(500 * ms)
+		w.atMost("resume", w.pauseLeader(), time.Second)
+	})
+}
+
+// A long tail can keep each new leader too busy to speak. Patience must outgrow that.
+func TestLeadersThatFreezeAsTheyTakeOver(t *testing.T) {
+	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
+		leader, others := w.cast()
+		frozenAt := map[wire.Ballot]bool{}
+		w.Intercept(func(_, to *Node, m *wire.Message) (bool, time.Duration) {
+			if p, ok := m.Body.(*wire.Promise); ok && !frozenAt[p.Ballot] {
+				frozenAt[p.Ballot] = true
+				to.Stall()
+				w.After(600*ms, to.Wake)
+			}
+			return false, 0
+		})
+		leader.Crash()
+		w.Await("writes resume", 10*time.Second, func() bool { return others[0].Send("SET k v").Wait().OK() })
+	})
+}
