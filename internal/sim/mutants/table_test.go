@@ -379,6 +379,10 @@ var table = []mutant{
 	}},
 	{"mended/voters_name_one_backup", "sim.TestLeadersPauseInTurn/far/3", timing, []patch{
 		{"replica.Replica.wantedLeader", `p == nil`, `p == nil || i == 0 && !r.fitToLead(p)`},
+		{"replica.Replica.rankBackups", `r.byName[node].is(wire.Leased)`, `true`},
+	}},
+	{"mended/backup_without_a_lease", "sim.TestBackupWithoutALeaseIsPassedOver", timing, []patch{
+		{"replica.Replica.rankBackups", `r.byName[node].is(wire.Leased)`, `true`},
 	}},
 	{"mended/lost_promise", "sim.TestWritesResumeSoonAfterALongPromiseWasLost", noProgress, []patch{
 		{"replica.takeover.unpromised", `probeAt > t.promisedAt`, `false`},
