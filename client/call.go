@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"strconv"
 	"sync"
 	"time"
 )
@@ -51,13 +50,7 @@ func (c *Client) start(ctx context.Context, cmd *Command, h Handler) *conn {
 		mutates:    cmd.effect != reads,
 		repeatable: cmd.effect == reads,
 	}
-	if cmd.effect == writes && !c.opts.DisableOnce {
-		var token [32]byte
-		k.cmd.AddString("ONCE").Add(strconv.AppendUint(append(token[:0], c.tokenPrefix...), c.tokens.Add(1), 36))
-		k.repeatable = true
-	}
-	k.cmd.argc += cmd.argc
-	k.cmd.body = append(k.cmd.body, cmd.body...)
+	k.spell(cmd)
 	c.turn.Add(1)
 	cn := c.pick(k.mutates, nil)
 	k.dispatch(cn)
@@ -81,10 +74,13 @@ type call struct {
 	client     *Client
 	ctx        context.Context
 	handler    Handler
-	cmd        Command // with its ONCE prefix
 	deadline   time.Time
 	mutates    bool
 	repeatable bool // running it twice is the same as running it once
+
+	// These change only in startOver, for the holder of the only attempt.
+	cmd                    Command // with its ONCE prefix
+	prefixArgs, prefixSize int     // of that prefix, if the client made it
 
 	mu       sync.Mutex
 	attempts int
@@ -108,7 +104,7 @@ func (k *call) dispatch(cn *conn) {
 // settle ends an attempt that was made at cn, or turns it into a retry.
 func (k *call) settle(cn *conn, v verdict, reply Reply, err error) {
 	k.mu.Lock()
-	k.inDoubt = k.inDoubt || v == lost
+	k.inDoubt = k.inDoubt || v == lost || v == unknowable
 	if !k.finished && k.mayRetry(v) {
 		k.retries++
 		delay, cause := backoff(k.retries), err // capturing err would allocate on every path

@@ -40,8 +40,8 @@ type Options struct {
 	// One carries a few hundred thousand commands a second.
 	ConnsPerNode int
 	// Timeout bounds a command with all its retries, unless its context ends
-	// sooner. It is 10 s by default and at most a minute, so that no retry can
-	// outlive the cluster's memory of its ONCE token.
+	// sooner. It is 10 s by default and at most a minute, so that no retry is
+	// refused for the age of its Tick.
 	Timeout time.Duration
 	// HedgeAfter is how long a node may ignore a PING, beyond its usual round
 	// trip, before its commands are also sent to another; 20 ms by default.
@@ -80,7 +80,8 @@ const (
 // Commands go to the nodes of the client's own region in turn. Any node gives
 // linearizable answers, so going elsewhere costs only time, and the client does
 // so when a node refuses, disconnects, falls silent or loses its lease. A write
-// keeps one ONCE token through all of this, and so takes effect at most once.
+// keeps one ONCE token and one [Tick] through all of this, and so takes effect at
+// most once, however long any of its copies is delayed.
 type Client struct {
 	opts  Options
 	conns []*conn
@@ -90,13 +91,14 @@ type Client struct {
 
 	tokenPrefix string        // random, so that no other client shares it
 	tokens      atomic.Uint64 // counts the tokens made
+	tick        atomic.Uint64 // one more than knownTick
 
 	calls sync.Pool
 	life  context.Context // ends at Close
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 
-	mu     sync.Mutex // serializes the rebuilding of routes
+	mu     sync.Mutex // serializes the rebuilding of routes, and noteTick
 	region string     // fixed once New returns
 }
 
@@ -176,6 +178,7 @@ func (c *Client) watch() {
 		case now := <-expiry.C:
 			for _, cn := range c.conns {
 				cn.expire(now)
+				cn.askForTick(now)
 			}
 		case now := <-probes.C:
 			for _, cn := range c.conns {

@@ -11,6 +11,9 @@ type Command struct {
 	effect effect
 	argc   int    // counts the name too
 	body   []byte // argc bulk strings
+
+	token string // see Once
+	tick  Tick
 }
 
 // An effect says when a command may be sent again.
@@ -27,7 +30,7 @@ func effectOf(name string) effect {
 	case "GET", "MGET", "EXISTS", "STRLEN", "GETRANGE", "TYPE", "TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME",
 		"HGET", "HMGET", "HGETALL", "HEXISTS", "HLEN", "HSTRLEN", "HKEYS", "HVALS", "HSCAN",
 		"SISMEMBER", "SMISMEMBER", "SMEMBERS", "SCARD", "SSCAN", "SINTER", "SUNION", "SDIFF",
-		"SCAN", "KEYS", "DBSIZE", "XRANGE", "XREAD", "XLEN", "PING", "INFO":
+		"SCAN", "KEYS", "DBSIZE", "XRANGE", "XREAD", "XLEN", "PING", "INFO", "LASTTICK":
 		return reads
 	case "SET", "SETNX", "SETEX", "PSETEX", "GETSET", "GETDEL", "GETEX", "MSET", "MSETNX", "APPEND", "SETRANGE",
 		"INCR", "INCRBY", "DECR", "DECRBY", "INCRBYFLOAT", "DEL", "DELIFEQ", "UNLINK", "RENAME", "RENAMENX",

@@ -28,6 +28,9 @@ type conn struct {
 	up     atomic.Bool              // changes only under mu
 	health
 
+	tick        uint64    // one more than the node last gave; under Client.mu
+	tickAskedAt time.Time // belongs to Client.watch
+
 	unflushed atomic.Bool   // something was queued since the writer was last woken
 	wake      chan struct{} // holds at most one signal for the writer
 
@@ -36,10 +39,11 @@ type conn struct {
 	unwritten []byte
 	pending   pending // empty unless up
 	leaseTag  uint64  // of an unanswered question about the lease, or zero
+	tickTag   uint64  // of the latest question about the tick
 }
 
 func newConn(c *Client, addr string) *conn {
-	return &conn{client: c, addr: addr, wake: make(chan struct{}, 1)}
+	return &conn{client: c, addr: addr, wake: make(chan struct{}, 1), tickAskedAt: time.Now()}
 }
 
 // run keeps the connection up until the client closes. It sends the outcome of
@@ -79,6 +83,7 @@ func (cn *conn) session(ready func()) error {
 	}
 	cn.node.Store(node)
 	cn.note(node.condition)
+	cn.noteTick(node.tick)
 	cn.mu.Lock()
 	cn.socket = socket
 	cn.heard.Store(true)
@@ -168,6 +173,7 @@ func (cn *conn) read(replies *replyReader) error {
 func (cn *conn) deliver(tag uint64, reply Reply) {
 	cn.mu.Lock()
 	k := cn.pending.take(tag)
+	aboutTick := tag == cn.tickTag
 	aboutLease := tag == cn.leaseTag
 	if aboutLease {
 		cn.leaseTag = 0
@@ -175,6 +181,9 @@ func (cn *conn) deliver(tag uint64, reply Reply) {
 	cn.mu.Unlock()
 	if aboutLease {
 		cn.note(conditionIn(parseInfo(reply.Bytes)))
+	}
+	if aboutTick && reply.Kind == Integer {
+		cn.noteTick(strconv.FormatInt(reply.Int, 10))
 	}
 	if k == nil {
 		return // a probe, or an attempt that has expired
@@ -184,6 +193,11 @@ func (cn *conn) deliver(tag uint64, reply Reply) {
 		return
 	}
 	err := ServerError(reply.Bytes)
+	if tick, ok := err.tooOld(); ok {
+		cn.noteTick(tick)
+		k.settle(cn, k.startOver(), Reply{}, err)
+		return
+	}
 	if err.verdict() != answered {
 		cn.shun(k.mutates)
 	}

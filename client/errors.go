@@ -33,17 +33,20 @@ func (e ServerError) Code() string {
 type verdict uint8
 
 const (
-	answered verdict = iota // the command ran, or was rejected for good
-	refused                 // the attempt had no effect, and another may succeed
-	lost                    // the attempt may have an effect
+	answered   verdict = iota // the command ran, or was rejected for good
+	refused                   // the attempt had no effect, and another may succeed
+	lost                      // the attempt may have an effect
+	unknowable                // the command may have run, and no other attempt would tell more
 )
 
 func (e ServerError) verdict() verdict {
 	switch e.Code() {
-	case "NOLEASE", "TRYAGAIN", "LOADING":
+	case "NOLEASE", "TRYAGAIN", "LOADING", "OOM":
 		return refused
 	case "UNKNOWN":
 		return lost
+	case "REPLYLOST":
+		return unknowable
 	}
 	return answered
 }

@@ -14,6 +14,7 @@ type nodeInfo struct {
 	region    string
 	roundTrip time.Duration
 	condition condition // at the handshake
+	tick      string    // likewise
 }
 
 func (cn *conn) dial(ctx context.Context) (net.Conn, error) {
@@ -50,7 +51,7 @@ func handshake(socket net.Conn, replies *replyReader, opts *Options) (*nodeInfo,
 		return nil, err
 	}
 	roundTrip, fields := time.Since(asked), parseInfo(reply.Bytes)
-	node := &nodeInfo{roundTrip: roundTrip, region: fields["perch_region"], condition: conditionIn(fields)}
+	node := &nodeInfo{roundTrip: roundTrip, region: fields["perch_region"], condition: conditionIn(fields), tick: fields["perch_tick"]}
 	if node.region == "" {
 		return nil, errors.New("INFO has no perch_region: is this a Perch node?")
 	}

@@ -52,9 +52,9 @@ const (
 func OutcomeOf(reply string) Outcome {
 	has := func(prefix string) bool { return strings.HasPrefix(reply, prefix) }
 	switch {
-	case reply == "" || has("-UNKNOWN"):
+	case reply == "" || has("-UNKNOWN") || has("-REPLYLOST"):
 		return Unknown
-	case has("-NOLEASE") || has("-TRYAGAIN") || has("-LOADING"):
+	case has("-NOLEASE") || has("-TRYAGAIN") || has("-LOADING") || has("-OOM"):
 		return Refused
 	}
 	return Done

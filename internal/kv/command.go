@@ -215,22 +215,6 @@ func (k KeySpec) several(args [][]byte) [][]byte {
 	return keys
 }
 
-// CutOnce takes a leading "ONCE token" off a command. The token is nil if there
-// is none.
-func CutOnce(args [][]byte) (token []byte, rest [][]byte, err error) {
-	switch {
-	case len(args) == 0:
-		return nil, nil, errUnreadable
-	case !resp.Is(args[0], "ONCE"):
-		return nil, args, nil
-	case len(args) < 3:
-		return nil, nil, WrongArity("ONCE")
-	case len(args[1]) == 0 || len(args[1]) > MaxTokenSize:
-		return nil, nil, fmt.Errorf("ERR ONCE token of %d bytes: use a token of 1 to %d bytes", len(args[1]), MaxTokenSize)
-	}
-	return args[1], args[2:], nil
-}
-
 // Resolve finds and checks the command that args, which are not empty, spell. It may
 // be a whole transaction.
 func Resolve(args [][]byte) (*Command, error) {

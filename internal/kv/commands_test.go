@@ -16,7 +16,7 @@ import (
 // see: time, restarts and limits.
 
 func (n *node) choresAt(wall time.Duration) [][]byte {
-	return n.Chores(wire.Time{Mono: 1, Wall: wall})
+	return withoutTicks(n.Chores(wire.Time{Mono: 1, Wall: wall}))
 }
 
 func (n *node) applyAll(commands [][]byte) {
@@ -108,8 +108,7 @@ func TestWatchesOfTheFirstReleaseReplay(t *testing.T) {
 			case "restart":
 				n.restart()
 			case "forget":
-				n.chores(time.Second)
-				n.chores(time.Hour)
+				n.tick(int(n.Once.Lifetime))
 				if n.chores(2 * time.Hour); n.TokenBytes() != 0 || n.records(recordWatch) != 0 {
 					t.Errorf("%d bytes of forgotten watches are left, or a record", n.TokenBytes())
 				}

@@ -20,6 +20,15 @@ import (
 //	formWatching | size | (hash:64 | slot:64)… | a command of the first two forms, or the next
 //	formOwned    | owner:64 | a command of the first two forms
 //
+// A ONCE write has its tick (R16) just before a command of the first two forms:
+//
+//	formOnceStated  | the tick that its client stated:64
+//	formOnceAssumed | the tick that its origin knew before it arrived:64
+//
+// and the ticks themselves are
+//
+//	formTick | number:64 | memory for tokens:64
+//
 // The body, which the stream keeps as it is, holds the time in milliseconds as a
 // varint, and then the ONCE token (empty if there is none), the name in upper case
 // and the arguments, each after its length as a varint.
@@ -41,6 +50,13 @@ const (
 	formUnwatch
 )
 
+// These forms are for R16.
+const (
+	formOnceStated byte = iota + 16
+	formOnceAssumed
+	formTick
+)
+
 var errUnreadable = errors.New("ERR unreadable command")
 
 // Encode checks a client's command, which may start with "ONCE token", and
@@ -48,7 +64,8 @@ var errUnreadable = errors.New("ERR unreadable command")
 // effect in their order. The time of its arrival is written in, so that all nodes
 // work out the same deadlines from it. An error's text is the reply for the client.
 func Encode(args [][]byte, conn uint64, now wire.Time) ([]byte, error) {
-	token, args, err := CutOnce(args)
+	all := args
+	token, args, err := CutOnce(all)
 	if err != nil {
 		return nil, err
 	}
@@ -61,13 +78,18 @@ func Encode(args [][]byte, conn uint64, now wire.Time) ([]byte, error) {
 	case command.Kind != Write:
 		token = nil
 	}
-	size := numberSize + binary.MaxVarintLen64 + 1 + len(token)
+	size := 2*numberSize + binary.MaxVarintLen64 + 1 + len(token)
 	for _, arg := range args {
 		size += 3 + len(arg)
 	}
-	dst := append(make([]byte, 0, size), formClient)
+	dst := make([]byte, 0, size)
+	if token != nil {
+		dst = appendTick(dst, all[:len(all)-len(args)])
+	}
 	if conn != 0 {
-		dst = appendNumber(dst[:0], formTied, conn)
+		dst = appendNumber(dst, formTied, conn)
+	} else {
+		dst = append(dst, formClient)
 	}
 	return appendBody(dst, token, now.Wall.Milliseconds(), command.Name, args[1:]), nil
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/resp"
 	"github.com/perchdb/perch/internal/wire"
@@ -15,8 +16,10 @@ import (
 const (
 	recordDeadline byte = 'd' // by time: see deadlines
 	recordHorizon  byte = 'h' // the slot through which tokens and watches are forgotten
+	recordTick     byte = 'k' // by number: see ticks
+	recordRetry    byte = 'o' // by slot: see retry
 	recordEntry    byte = 's' // by position: see stream
-	recordToken    byte = 't' // by slot: see tokens
+	recordToken    byte = 't' // by slot, from before ticks: see loadUnticked
 	recordWatch    byte = 'w' // by slot: see watches
 
 	recordWatchList byte = 'l' // by slot: see watchTable, also for the next two
@@ -27,8 +30,8 @@ const (
 // Retention says how much of the past to keep. Only the leader's counts, since
 // it takes effect through the log.
 type Retention struct {
-	// Tokens is the least time for which a ONCE token or a WATCH is known.
-	Tokens time.Duration
+	// TokenMemory returns the bytes that ONCE tokens and their replies may take on each node.
+	TokenMemory func() int64
 
 	// StreamBytes is the size down to which the stream is trimmed.
 	StreamBytes uint64
@@ -45,7 +48,7 @@ type Retention struct {
 //
 //   - Keys, their watches, and tokens are read and changed in Run. The footprint
 //     names them, so the commands on any one of them run in log order.
-//   - What all commands depend on, the horizon of the tokens, changes in Order,
+//   - What all commands depend on, the tick, the horizon and the quota of tokens, changes in Order,
 //     and each command takes its copy there.
 //   - What all commands contribute to, the stream and the index of deadlines,
 //     changes in Settle.
@@ -53,16 +56,21 @@ type Retention struct {
 // Clocks and Retention only decide which chores to propose. The only time that a
 // result depends on is the one written into its command.
 type Machine struct {
-	// Retention may be changed before the machine is first used.
+	// Retention and Once may be changed before the machine is first used.
 	Retention Retention
+	Once      once.Rule
 
 	state     replica.State
+	ticks     ticks
 	tokens    tokens
 	watches   watches
 	deadlines deadlines
 	stream    stream
 
 	watchTable *watchTable
+
+	// The first changes in Order and the second in Settle: see retry.
+	tokenQuota, replyQuota quota
 
 	call  call
 	reply []byte // scratch
@@ -71,14 +79,14 @@ type Machine struct {
 	// Copies for other goroutines.
 	tip        tip
 	tokenBytes atomic.Int64
+	knownTick  atomic.Uint64
 }
 
 // NewMachine returns a machine that goes on from what state has saved.
 func NewMachine(state replica.State) *Machine {
 	m := &Machine{
-		// Clients are promised two minutes. The rest covers the way of a repeat
-		// to the log, and clocks that drift.
-		Retention: Retention{Tokens: 150 * time.Second, StreamBytes: 1 << 30},
+		Retention: Retention{TokenMemory: func() int64 { return 2 << 30 }, StreamBytes: 1 << 30},
+		Once:      once.Standard,
 		state:     state,
 		call:      call{state: state, version: resp.V3},
 	}
@@ -90,18 +98,15 @@ func NewMachine(state replica.State) *Machine {
 func (m *Machine) Position() uint64 { return m.tip.position.Load() }
 
 // TokenBytes returns about how much memory ONCE tokens and their replies take.
-// The machine cannot refuse a token, so whoever submits them must watch this.
 // Any goroutine may call it.
 func (m *Machine) TokenBytes() int64 { return m.tokenBytes.Load() }
 
 // Reload implements replica.Machine.
 func (m *Machine) Reload() {
-	m.tokens = loadTokens(m.state)
-	var lastWatch wire.Slot
-	m.watches, lastWatch = loadWatches(m.state, m.tokens.settled)
-	m.tokens.newest = max(m.tokens.newest, lastWatch)
+	m.loadTicks()
+	m.loadRetries()
+	m.watches = loadWatches(m.state, m.tokens.settled)
 	m.watchTable = loadWatchTable(m.state)
-	m.tokens.newest = max(m.tokens.newest, m.watchTable.newest())
 	m.deadlines = loadDeadlines(m.state)
 	m.stream = loadStream(m.state)
 	m.tip.publish(&m.stream)
@@ -114,7 +119,8 @@ func (m *Machine) Parse(command []byte) replica.Op {
 		return unreadable{err: errUnreadable}
 	}
 	switch form, size := command[0], len(command); {
-	case form == formClient, form == formTied, form == formWatching, form == formOwned, form == formReap:
+	case form == formClient, form == formTied, form == formWatching, form == formOwned, form == formReap,
+		form == formOnceStated, form == formOnceAssumed:
 		o, err := m.parseOp(command)
 		if err != nil {
 			return unreadable{err: err}
@@ -124,6 +130,8 @@ func (m *Machine) Parse(command []byte) replica.Op {
 		return m.parseWatchOp(command)
 	case form == formBarrier && size == 1:
 		return barrier{stream: &m.stream}
+	case form == formTick && size == tickSize:
+		return m.parseTick(command)
 	case form == formForget && size == numberSize:
 		return &forget{tokens: &m.tokens, through: wire.Slot(numberOf(command))}
 	case form == formTrim && size == numberSize:
@@ -142,8 +150,8 @@ func (m *Machine) Chores(now wire.Time) (chores [][]byte) {
 		chores = m.deadlines.due(m.state, now.Wall.Milliseconds(), m.stream.last)
 		trimTo = max(trimTo, m.stream.aged(now.Wall, m.Retention.StreamAge))
 	}
-	if slot, ok := m.tokens.expired(now.Mono, m.Retention.Tokens); ok {
-		chores = append(chores, appendNumber(nil, formForget, uint64(slot)))
+	if m.ticks.nextIsDue(now.Mono, m.Once.Interval) {
+		chores = append(chores, m.nextTick())
 	}
 	if m.watchTable.hasExpired(m.tokens.settled) {
 		chores = append(chores, appendNumber(nil, formUnwatch, 0))

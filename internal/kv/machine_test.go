@@ -57,12 +57,23 @@ func (n *node) apply(command []byte) []byte {
 	return reply
 }
 
+// chores carries out what is due, and counts all of it but ticks.
 func (n *node) chores(now time.Duration) int {
 	chores := n.Chores(wire.Time{Mono: now})
 	for _, chore := range chores {
 		n.apply(chore)
 	}
-	return len(chores)
+	return len(withoutTicks(chores))
+}
+
+func withoutTicks(chores [][]byte) [][]byte {
+	return slices.DeleteFunc(chores, func(chore []byte) bool { return chore[0] == formTick })
+}
+
+func (n *node) tick(count int) {
+	for range count {
+		n.apply(n.nextTick())
+	}
 }
 
 func (n *node) restart() {
@@ -158,42 +169,6 @@ func TestLimits(t *testing.T) {
 		DEL` + strings.Repeat(" k", MaxArgs) + ` => -ERR command of 131073 arguments is too large...
 		ONCE ` + key[:64] + ` INCR n => :1
 		ONCE ` + key[:65] + ` INCR n => -ERR ONCE token of 65 bytes...`)
-}
-
-func TestOnce(t *testing.T) {
-	n := newNode(t)
-	n.script("ONCE t INCR n => :1\nONCE t SET n 9 => :1\nONCE r GET n => $1 1\nONCE r INCR n => :2")
-	n.chores(time.Second)
-	n.restart()
-	n.chores(100 * time.Second) // the restart has lost the first sighting
-	n.script("ONCE u INCR n => :3")
-	if n.chores(249*time.Second) != 0 {
-		t.Error("a chore before any token was old enough")
-	}
-	n.script("ONCE t INCR n => :1\nXLEN perch:log => :3")
-	n.chores(250 * time.Second)
-	n.restart()
-	n.script("ONCE t INCR n => :4\nONCE u INCR n => :3")
-	n.chores(300 * time.Second)
-	n.chores(450 * time.Second)
-	if n.chores(1000*time.Second) != 0 || n.TokenBytes() != 0 {
-		t.Errorf("%d bytes of tokens are left, or a chore", n.TokenBytes())
-	}
-	scanRecords(n.state, recordToken, 0, func(slot uint64, _ []byte) bool {
-		t.Errorf("the token of slot %d is still saved", slot)
-		return true
-	})
-}
-
-func TestTokensWithOneHash(t *testing.T) {
-	tokens := loadTokens(kvtest.NewState())
-	tokens.add(1, []byte("a"), 7, []byte("first"))
-	tokens.add(2, []byte("b"), 7, []byte("second"))
-	for token, want := range map[string]string{"a": "first", "b": "second", "c": ""} {
-		if reply, _ := tokens.find([]byte(token), 7, 0); string(reply) != want {
-			t.Errorf("%s: got %q, want %q", token, reply, want)
-		}
-	}
 }
 
 func TestStream(t *testing.T) {
@@ -351,13 +326,14 @@ func (blackHole) Put(wire.Slot, []byte, uint64, []byte) {}
 func BenchmarkWrite(b *testing.B) {
 	for name, prefix := range map[string]string{"plain": "", "once": "ONCE 0123456789abcdef "} {
 		b.Run(name, func(b *testing.B) {
-			n := &node{Machine: NewMachine(blackHole{kvtest.NewState()})}
+			n := &node{Machine: NewMachine(blackHole{kvtest.NewState()}), state: kvtest.NewState()}
 			command := encode(b, prefix+"SET entitlement:12345678 "+strings.Repeat("v", 64))
+			n.tick(1)
 			var changes []replica.Mutation
 			b.ReportAllocs()
 			for b.Loop() {
 				if prefix != "" {
-					appendNumber(command[:3], 0, uint64(n.slot)) // a new token
+					appendNumber(command[:numberSize+3], 0, uint64(n.slot)) // a new token
 				}
 				op := n.order(command)
 				op.Run(false)

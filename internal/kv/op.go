@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"cmp"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/resp"
@@ -21,10 +19,11 @@ type op struct {
 	body
 	watched []byte // the list of a command of formWatching
 	stopped bool   // by a watch: see guardedOp
+	retry   retry  // if it is a ONCE write
 
 	keys   [][]byte
 	hashes []uint64
-	ties   []uint64 // the token's hash first, if there is a token
+	ties   []uint64 // the token's first, if there is a token
 
 	// Set by Order.
 	slot    wire.Slot
@@ -36,7 +35,6 @@ type op struct {
 	// Set by Run.
 	changes     []change
 	others      []replica.Mutation
-	tokenRecord []byte
 	watchRecord []byte
 	work        int
 
@@ -65,6 +63,8 @@ func (m *Machine) parseOp(encoded []byte) (o *op, err error) {
 		}
 	}
 	owner, encoded := cutOwner(encoded)
+	o.retry.owner = owner
+	encoded = o.retry.cutTick(encoded)
 	form, conn := encoded[0], uint64(0)
 	o.entry = encoded[1:]
 	if form == formTied && len(encoded) >= numberSize {
@@ -92,7 +92,7 @@ func (o *op) findFootprint(conn uint64) {
 		o.hashes = append(o.hashes, gate.Hash(key))
 	}
 	if len(o.token) > 0 {
-		o.ties = append(o.ties, xxh3.Hash(o.token))
+		o.ties = append(o.ties, tokenTie(o.token))
 	}
 	if conn != 0 {
 		o.ties = append(o.ties, conn)
@@ -117,7 +117,7 @@ func (o *op) Order(slot wire.Slot) {
 	tokens := &o.machine.tokens
 	o.slot, o.horizon = slot, tokens.ordered
 	if o.once() {
-		tokens.coming = append(tokens.coming, o.ties[0])
+		o.orderOnce()
 	}
 }
 
@@ -139,18 +139,6 @@ func (o *op) Run(wantReply bool) []byte {
 }
 
 func (o *op) Work() int { return o.work }
-
-func (o *op) callOnce() []byte {
-	tokens := &o.machine.tokens
-	tokens.warmNext()
-	if reply, found := tokens.find(o.token, o.ties[0], o.horizon); found {
-		o.entry = nil
-		return reply
-	}
-	reply := o.call()
-	o.tokenRecord = tokens.add(o.slot, o.token, o.ties[0], reply)
-	return reply
-}
 
 // call returns the command's reply, which is valid until the next op runs.
 func (o *op) call() []byte {
@@ -183,12 +171,8 @@ func (o *op) Settle(changes []replica.Mutation) []replica.Mutation {
 		changes = m.watchTable.saveChange(changes, ch.key, o.slot)
 	}
 	changes = append(changes, o.others...)
-	if o.tokenRecord != nil {
-		m.tokens.newest = o.slot
-		changes = append(changes, m.record(recordToken, uint64(o.slot), o.tokenRecord))
-	}
+	changes = o.settleOnce(changes)
 	if o.watchRecord != nil {
-		m.tokens.newest = o.slot
 		changes = append(changes, m.record(recordWatch, uint64(o.slot), o.watchRecord))
 	}
 	if o.entry == nil {

@@ -169,14 +169,6 @@ func (t *watchTable) hasExpired(horizon wire.Slot) bool {
 
 func (t *watchTable) oldest() *heldList { return t.byAge.Front().Value.(*heldList) }
 
-// newest returns the slot at which the youngest list began, or zero.
-func (t *watchTable) newest() wire.Slot {
-	if t.byAge.Len() == 0 {
-		return 0
-	}
-	return t.byAge.Back().Value.(*heldList).watches[0].slot
-}
-
 // noteChange is for the Run of every write.
 func (t *watchTable) noteChange(key []byte, slot wire.Slot) {
 	if k := t.keys[string(key)]; k != nil {

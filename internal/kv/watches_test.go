@@ -42,9 +42,8 @@ func (n *node) commits(list *WatchList) bool {
 }
 
 func (n *node) outliveWatches() {
-	for i := range 40 {
-		n.chores(time.Duration(n.slot)*time.Hour + time.Duration(i)*time.Minute)
-	}
+	n.tick(int(n.Once.Lifetime))
+	n.chores(time.Hour)
 }
 
 func (n *node) checkNoWatchIsLeft() {

@@ -53,15 +53,13 @@ func eachWatched(list []byte, visit func(hashWatch)) {
 	}
 }
 
-// loadWatches also returns the last slot that has a record.
-func loadWatches(state replica.State, horizon wire.Slot) (w watches, newest wire.Slot) {
+func loadWatches(state replica.State, horizon wire.Slot) (w watches) {
 	w.byHash = map[uint64]keyWatch{}
 	scanRecords(state, recordWatch, uint64(horizon)+1, func(slot uint64, list []byte) bool {
-		newest = wire.Slot(slot)
-		eachWatched(list, func(event hashWatch) { w.apply(newest, event) })
+		eachWatched(list, func(event hashWatch) { w.apply(wire.Slot(slot), event) })
 		return true
 	})
-	return w, newest
+	return w
 }
 
 // apply carries out one element of a slot's record.

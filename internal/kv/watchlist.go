@@ -139,7 +139,6 @@ func (o *watchOp) Settle(changes []replica.Mutation) []replica.Mutation {
 	if o.held == nil {
 		return changes
 	}
-	o.machine.tokens.newest = o.slot
 	return o.held.save(changes, o.id)
 }
 

@@ -28,6 +28,7 @@ import (
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/poll"
+	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/sample"
 	"github.com/perchdb/perch/internal/server"
@@ -77,6 +78,7 @@ type node struct {
 	admin     *http.Server
 
 	tokenBytes func() int64
+	knownTick  func() once.Tick
 }
 
 // Run runs a node until ctx ends. It then hands over the node's lease and
@@ -95,6 +97,7 @@ func Run(ctx context.Context, opts Options) error {
 	defer ports.close()
 	n := &node{opts: opts, self: self, memory: shareMemory(opts.Memory), turnstile: newTurnstile()}
 	n.places = sharePlaces(n.memory.heapSize, maxFiles(), len(opts.Cluster.Users) > 0)
+	n.dateInput(ports)
 	if err := n.secure(ports); err != nil {
 		return err
 	}
@@ -153,7 +156,7 @@ func (n *node) assemble(peerPort poll.Listener) {
 	reads := new(sample.Reads)
 	n.loop = newLoop(n.store, now, opts, n.memory.backlog, replica.New(replica.Config{
 		Self: self, MaxClockOffset: opts.Cluster.MaxClockOffset, Clock: now, CPUTime: cpuTime,
-		WriteBudget: opts.Cluster.WriteBudget, Reads: reads,
+		WriteBudget: opts.Cluster.WriteBudget, Reads: reads, TokenMemory: n.memory.tokens,
 		Gate: n.gate, Machine: machine, Archive: n.store, Hints: n.store, Log: opts.Log,
 		DiskFilling: func() bool { return n.store.Behind() || n.loop != nil && n.disk.filling() },
 		Warming:     n.store.Warming,
@@ -162,6 +165,8 @@ func (n *node) assemble(peerPort poll.Listener) {
 		Fetched:     func() (wire.NodeID, int64) { return n.snapshots.progress() },
 		Tuning:      replica.Tuning{KeepBytes: n.memory.log, FlightBytes: n.memory.flight},
 	}, n.store.Boot()))
+	machine.Retention.TokenMemory = n.replica.LeastTokenMemory
+	n.knownTick = machine.Tick
 
 	addresses := map[wire.NodeID]string{}
 	for _, peer := range opts.Cluster.Nodes {
@@ -180,7 +185,7 @@ func (n *node) assemble(peerPort poll.Listener) {
 		Backend: n, Gate: n.gate, Reads: reads, Machine: machine, State: n.store, Warming: n.store.Warming,
 		Users: users, Node: opts.Name, Region: n.self.Region, Log: opts.Log,
 		Yield: n.turnstile.pass, Full: n.full.Load, MaxConnections: n.places.clients, MaxStrangers: n.places.clientStrangers, MaxBuilders: n.memory.builders,
-		MaxBuffered: n.memory.buffers, MaxTokenBytes: n.memory.tokens,
+		MaxBuffered: n.memory.buffers,
 	})
 	n.admin = admin.NewServer(n, users, n.page(), opts.Log)
 }

@@ -12,8 +12,10 @@ import (
 
 	"github.com/perchdb/perch/internal/admin"
 	"github.com/perchdb/perch/internal/certs"
+	"github.com/perchdb/perch/internal/clock"
 	"github.com/perchdb/perch/internal/config"
 	"github.com/perchdb/perch/internal/poll"
+	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/transport"
 )
 
@@ -93,6 +95,15 @@ func (p *ports) close() {
 			_ = l.Close() // its server may have closed it
 		}
 	}
+}
+
+// dateInput lets the server tell which tick was known before a client's command arrived (R16).
+func (n *node) dateInput(p *ports) {
+	now := clock.New(clock.Skew{}).Now
+	p.client = poll.Date(p.client.(poll.Listener), poll.Clocks{
+		Tick: func() once.Tick { return n.knownTick() }, // which is set before the first Accept
+		Mono: func() time.Duration { return now().Mono },
+	})
 }
 
 // secure puts TLS on the client and admin ports, if the cluster has certificates.

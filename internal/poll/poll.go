@@ -5,7 +5,9 @@
 // wakes a thread for nearly every packet, and each system call wakes the scheduler's
 // monitor. So on Linux a connection that has nothing to do is lent to a few workers,
 // which serve all that are ready in rounds, and use no more threads than the load needs.
-// Elsewhere this package changes nothing.
+// Elsewhere that changes nothing.
+//
+// The package also knows how much input each connection has read, and so can date it: see [Date].
 package poll
 
 import "net"

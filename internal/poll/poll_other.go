@@ -2,15 +2,101 @@
 
 package poll
 
-import "net"
+import (
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"syscall"
 
-// Listen returns l: only Linux has Lenders.
-func Listen(l *net.TCPListener) (Listener, error) { return listener{l}, nil }
+	"golang.org/x/sys/unix"
+)
 
-type listener struct{ *net.TCPListener }
+// fionread asks how many bytes a socket holds, on macOS and the BSDs.
+const fionread = 0x4004667f
 
-func (listener) Relieve(bool) {}
-func (listener) Sweep()       {}
+// Listen returns a listener whose connections only count their input: only Linux has Lenders.
+func Listen(l *net.TCPListener) (Listener, error) { return &listener{TCPListener: l}, nil }
+
+type listener struct {
+	*net.TCPListener
+	sockets sync.Map // a set of *socket
+}
+
+func (*listener) Relieve(bool) {}
+func (*listener) Sweep()       {}
+
+func (l *listener) Accept() (net.Conn, error) {
+	conn, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	s := &socket{TCPConn: conn, raw: raw, listener: l}
+	l.sockets.Store(s, nil)
+	return s, nil
+}
+
+func (l *listener) connections() (all []metered) {
+	for s := range l.sockets.Range {
+		all = append(all, s.(*socket))
+	}
+	return all
+}
+
+type socket struct {
+	*net.TCPConn
+	raw      syscall.RawConn
+	listener *listener
+
+	reading sync.Mutex // held from a read until it is counted
+	meter   meter
+}
+
+func (s *socket) Read(b []byte) (n int, err error) {
+	failure := s.raw.Read(func(fd uintptr) bool {
+		s.reading.Lock()
+		defer s.reading.Unlock()
+		for n, err = unix.Read(int(fd), b); err == unix.EINTR; {
+			n, err = unix.Read(int(fd), b)
+		}
+		s.meter.count(n)
+		return err != unix.EAGAIN
+	})
+	switch {
+	case failure != nil:
+		return 0, failure
+	case err != nil:
+		return 0, err
+	case n == 0 && len(b) > 0:
+		return 0, io.EOF
+	}
+	return n, nil
+}
+
+func (s *socket) Close() error {
+	s.listener.sockets.Delete(s)
+	return s.TCPConn.Close()
+}
+
+func (s *socket) input() *meter { return &s.meter }
+
+func (s *socket) arrived() (uint64, error) {
+	s.reading.Lock()
+	defer s.reading.Unlock()
+	var unread int
+	var err error
+	failure := s.raw.Control(func(fd uintptr) { unread, err = unix.IoctlGetInt(int(fd), fionread) })
+	return s.meter.taken + uint64(unread), errors.Join(failure, err)
+}
+
+func (s *socket) shutDown() {
+	_ = s.CloseRead()
+	_ = s.CloseWrite()
+}
 
 // Quiet returns conn.
 func Quiet(conn net.Conn) net.Conn { return conn }

@@ -38,7 +38,9 @@ func (r *round) serve(sockets []*socket, limit time.Duration) bool {
 func (r *round) receive(s *socket) bool {
 	r.receiving = true
 	r.mu.Unlock()
+	s.meter.setTurn(true)
 	quick := s.guest.Receive()
+	s.meter.setTurn(false)
 	r.mu.Lock()
 	r.receiving = false
 	return quick

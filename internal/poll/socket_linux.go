@@ -24,6 +24,7 @@ type socket struct {
 	fd   int // negative once closed
 
 	in, out waiter
+	meter   meter
 
 	// A read that does not fill its buffer has emptied the socket, so the next is not
 	// made until an event sets readable. That does not hold once the socket is ending:
@@ -49,7 +50,7 @@ func (s *socket) Read(b []byte) (int, error) {
 			return 0, err
 		}
 		if s.readable.Swap(false) {
-			n, err := s.call(receive, b)
+			n, err := s.call(s.receive, b)
 			if err != ErrEmpty {
 				if n == min(len(b), mostAtOnce) || err != nil || s.ending.Load() {
 					s.readable.Store(true)

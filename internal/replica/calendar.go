@@ -56,12 +56,32 @@ func (r *Replica) setCalendar() {
 
 // doChores has the leader order what the passing of time calls for, such as expiry.
 func (r *Replica) doChores() {
-	if !r.life.chores.due(r.awake, choreInterval) {
+	if !r.life.chores.due(r.awake, cmp.Or(r.cfg.Tuning.ChoreInterval, choreInterval)) {
 		return
 	}
 	for _, command := range r.cfg.Machine.Chores(r.dating.Date(r.now)) {
 		if r.leader != nil {
-			r.propose(wire.Write{Command: command}, writeTimeout, func([]byte, error) {})
+			r.proposeChore(command)
 		}
 	}
+}
+
+// proposeChore awaits no answer. Otherwise a tick that met a takeover would count as an
+// overdue write, and an idle node would refuse the next burst from its clients.
+func (r *Replica) proposeChore(command []byte) {
+	if p := r.propose(wire.Write{Command: command}, writeTimeout, func([]byte, error) {}); p != nil {
+		p.done = nil
+	}
+}
+
+// LeastTokenMemory returns the smallest Config.TokenMemory among the members that this node
+// has heard from. Every node keeps every token, so the leader's ticks state that as the limit.
+func (r *Replica) LeastTokenMemory() int64 {
+	least := r.cfg.TokenMemory
+	for _, p := range r.peers {
+		if p.member.Node != "" && p.survey.TokenMemory > 0 {
+			least = min(least, p.survey.TokenMemory)
+		}
+	}
+	return least
 }

@@ -21,6 +21,9 @@ type Config struct {
 	// WriteBudget is the write latency beyond which the planner tries harder.
 	WriteBudget time.Duration
 
+	// TokenMemory is the bytes that this node has for ONCE tokens. See LeastTokenMemory.
+	TokenMemory int64
+
 	// Reads is where the read path leaves its samples for the planner.
 	Reads *sample.Reads
 
@@ -67,6 +70,9 @@ type Tuning struct {
 
 	// LargeCluster is the number of members from which reports are gathered by region.
 	LargeCluster int
+
+	// ChoreInterval is how often the machine is asked for chores.
+	ChoreInterval time.Duration
 
 	// Planner is how readily the roster is changed.
 	Planner planner.Policy

@@ -214,6 +214,7 @@ func (r *Replica) survey() {
 	r.forgetStrangers()
 	s := &wire.Survey{Hot: r.hot.survey(r.cfg.Gate.Met(), r.awake, r.cfg.MaxClockOffset > 0)}
 	s.Lost, s.SittingOut = r.life.record.Lost(r.now.Mono), r.life.sittingOut
+	s.TokenMemory = r.cfg.TokenMemory
 	for _, p := range r.peers {
 		if roundTrip, offset, ok := p.link.Best(); ok && p.member.Voter {
 			s.Links = append(s.Links, wire.Link{To: p.Node, RoundTrip: roundTrip, Offset: offset})

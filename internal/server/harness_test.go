@@ -126,7 +126,11 @@ func listenPolled(t testing.TB) net.Listener {
 func startNode(t testing.TB, o Options) *node { return startNodeOn(t, o, listenPolled(t)) }
 
 func startNodeOn(t testing.TB, o Options, listener net.Listener) *node {
-	n := newNode(t, o)
+	return newNode(t, o).serveOn(listener)
+}
+
+func (n *node) serveOn(listener net.Listener) *node {
+	t := n.t
 	n.address = listener.Addr().String()
 	served := make(chan error)
 	go func() { served <- n.Serve(listener) }()

@@ -94,6 +94,7 @@ func (s *Server) perchFields(now wire.Time, stats Stats) []infoField {
 		{"perch_clock", clock},
 		{"perch_writes_stamped", status.Counters.Stamped},
 		{"perch_position", o.Machine.Position()},
+		{"perch_tick", o.Machine.Tick()},
 		{"perch_reads_local", stats.ReadsLocal},
 		{"perch_reads_held", stats.ReadsHeld},
 		{"perch_reads_forwarded", stats.ReadsForwarded},

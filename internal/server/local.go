@@ -41,6 +41,7 @@ func init() {
 		{"DISCARD", 1, nil},
 		{"UNWATCH", 1, nil},
 		{"TIME", 1, tellTime},
+		{"LASTTICK", 1, lastTick},
 		{"SELECT", 2, selectDB},
 		{"INFO", -1, info},
 		{"CLIENT", -2, subcommands([]localCommand{

@@ -41,7 +41,6 @@ var (
 	errWaitedTooLong = fmt.Errorf("not started, because the commands before it on this connection took too long: %w", replica.ErrTryAgain)
 	errTimeIsUp      = fmt.Errorf("%w: it was not released in time", replica.ErrUnknown)
 	errReadTimedOut  = errors.New("NOLEASE the read needed other nodes, which did not answer in time")
-	errTokensFull    = fmt.Errorf("the memory for ONCE tokens is full until older ones expire: %w", replica.ErrTryAgain)
 )
 
 // A backlog is a connection's pending commands.
@@ -149,7 +148,7 @@ func (c *conn) encode(p *pending, r *request) {
 	}
 	p.encoded, p.err = kv.Encode(r.all, tie, date)
 	if p.once && p.is(kv.Write) {
-		p.encoded = c.owner.Claim(p.encoded)
+		p.encoded = c.claimOnce(p.encoded)
 	}
 	if p.is(kv.Watch) {
 		p.encoded = p.watches.Watch(c.owner, p.encoded)
@@ -241,8 +240,6 @@ func (c *conn) launch(p *pending) {
 		c.hold(p, c.beforeNextWrite(p))
 	case p.is(kv.Read):
 		o.Backend.Read(p.encoded, c.beforeNextWrite(p))
-	case p.once && o.Machine.TokenBytes() > o.MaxTokenBytes:
-		p.done(nil, errTokensFull)
 	case p.watches != nil && p.is(kv.Write):
 		c.submit(p, p.watches.Guard(p.encoded))
 	default:

@@ -90,10 +90,6 @@ type Options struct {
 	// MaxBuilders is how many large replies may be in the making at once, each of up to
 	// kv.MaxReplySize. It is one unless set.
 	MaxBuilders int
-
-	// MaxTokenBytes is the memory for ONCE tokens beyond which this node takes
-	// no more of them. It is 2 GiB unless set.
-	MaxTokenBytes int64
 }
 
 // date returns the time as deadlines count it, which may not be this node's own.
@@ -151,7 +147,6 @@ func New(o Options) *Server {
 	if o.Full == nil {
 		o.Full = func() bool { return false }
 	}
-	o.MaxTokenBytes = cmp.Or(o.MaxTokenBytes, 2<<30)
 	s := &Server{options: o, started: o.Backend.Now(), conns: map[*conn]struct{}{}, buffered: &budget{limit: cmp.Or(o.MaxBuffered, 256<<20)}}
 	s.longScans = fair.NewTurns(maxLongScans)
 	s.scanSteps = fair.NewTurns(maxScanSteps)

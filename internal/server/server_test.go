@@ -154,12 +154,13 @@ func TestOversizedAndMalformedCommands(t *testing.T) {
 }
 
 func TestServerWideLimits(t *testing.T) {
-	n := startNode(t, Options{MaxConnections: 1, MaxBuffered: 100 << 10, MaxTokenBytes: 1})
+	n := startNode(t, Options{MaxConnections: 1, MaxBuffered: 100 << 10})
 	c := n.dial()
 	c.send("SET k "+strings.Repeat("v", 200<<10)+"; PING").expect("-TRYAGAIN ...", "+PONG")
 	n.dial().expect("-ERR max number of clients reached", "EOF")
+	n.tick(1, 150) // room for one token
 	c.send("ONCE a INCR n").expect(":1")
-	c.send("ONCE b INCR n; INCR n").expect("-TRYAGAIN ...", ":2")
+	c.send("ONCE b INCR n; INCR n").expect("-OOM ...", ":2")
 
 	n.manual.Store(true)
 	c.send("SET k v GET")

@@ -106,7 +106,8 @@ func TestWatchesAreReleased(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := startNode(t, Options{MaxTokenBytes: 1 << 10})
+			n := startNode(t, Options{})
+			n.tick(1, 1<<10)
 			for range 5 {
 				c := n.dial()
 				c.send(watch).expect("+OK")

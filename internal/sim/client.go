@@ -150,6 +150,7 @@ func (p *process) encode(args []string, connection uint64) []byte {
 	if err != nil {
 		p.world.Failf("the script sent %q: %v", args, err)
 	}
+	kv.SetKnownTick(command, p.knownBeforeRead())
 	return command
 }
 

@@ -32,6 +32,7 @@ type process struct {
 	reader      *kv.Reader
 	reads       sample.Reads
 	dice        sample.Dice
+	socket      socket
 
 	state     runState
 	frozenAt  time.Duration
@@ -92,6 +93,7 @@ func newProcess(n *Node) *process {
 		uint16(p.incarnation), n.disk.checkpointSlot(), n.disk.last(), boot.Vote)
 	p.gate, p.store = gate.New(p.clock, w.options.Buckets), newStore(p)
 	p.machine, p.reader, p.onTimer = kv.NewMachine(p.store), kv.NewReader(p.store, p.clock), p.flushIfDue
+	p.machine.Once = w.options.Once
 	p.dice = sample.Dice(^p.incarnation)
 	p.replica = replica.New(replica.Config{
 		Self:           wire.Peer{Node: n.Name, Incarnation: p.incarnation},
@@ -131,7 +133,7 @@ func (p *process) after(d time.Duration, do func()) {
 // onLoop gives work to the node's process, if it has one.
 func (n *Node) onLoop(from source, do func(*process)) {
 	if n.Up() {
-		n.process.run(task{from, do})
+		n.process.run(task{from, n.process.arrive(from, do)})
 	}
 }
 
@@ -203,6 +205,7 @@ func (p *process) flush() {
 	w, n := p.world, p.node
 	p.flushedAt, p.flushAt = w.now, never
 	out := p.replica.Flush()
+	p.noteTick()
 	if out.Save != nil {
 		p.store.save(out.Save)
 	}

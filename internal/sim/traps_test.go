@@ -82,14 +82,13 @@ func TestTokenExpiresByTheLogAlone(t *testing.T) {
 	scenario(t, even(3, 0, lenient), func(w *World) {
 		leader, others := w.cast()
 		hasty := others[0]
-		hasty.process.machine.Retention.Tokens = time.Second // as if its clock raced
+		hasty.process.machine.Once.Interval = 0 // as if its clock raced
 		hasty.Send("ONCE token INCR n").Wait()
 		w.Run(3 * time.Second)
 		hasty.Send("ONCE token INCR n").Wait()
 
-		chosen := leader.Status().Chosen
-		leader.process.machine.Retention.Tokens = time.Second
-		w.Await("the leader orders its expiry", 3*time.Second, func() bool { return leader.Status().Chosen > chosen })
+		leader.process.machine.Once.Interval = 0
+		w.Await("the leader orders its expiry", 20*time.Second, func() bool { return hasty.process.machine.TokenBytes() == 0 })
 	})
 }
 

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/geo"
+	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -46,6 +47,7 @@ type Options struct {
 	// one they start within 50 ms of each other.
 	MaxClockOffset time.Duration
 
+	Once    once.Rule // once.Standard unless given
 	Tuning  replica.Tuning
 	Buckets int // of each gate; 1024 unless given
 
@@ -98,6 +100,7 @@ const (
 
 func newWorld(options Options) *World {
 	options.Voters = cmp.Or(options.Voters, 5)
+	options.Once = cmp.Or(options.Once, once.Standard)
 	options.Buckets = cmp.Or(options.Buckets, 1024)
 	return &World{
 		options: options,

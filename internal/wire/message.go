@@ -139,6 +139,8 @@ type Survey struct {
 
 	Lost       time.Duration // to its own freezes, in the last few minutes
 	SittingOut bool          // for that reason it should neither respond, lead nor feed
+
+	TokenMemory int64 // the bytes that it has for ONCE tokens; zero if it sets no limit
 }
 
 // Link is what a node has measured of its way to a voter.

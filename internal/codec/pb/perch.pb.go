@@ -1435,6 +1435,7 @@ type Survey struct {
 	Hot           []uint64               `protobuf:"fixed64,3,rep,packed,name=hot,proto3" json:"hot,omitempty"`
 	Lost          int64                  `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
 	SittingOut    bool                   `protobuf:"varint,5,opt,name=sitting_out,json=sittingOut,proto3" json:"sitting_out,omitempty"`
+	TokenMemory   int64                  `protobuf:"varint,12,opt,name=token_memory,json=tokenMemory,proto3" json:"token_memory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1502,6 +1503,13 @@ func (x *Survey) GetSittingOut() bool {
 		return x.SittingOut
 	}
 	return false
+}
+
+func (x *Survey) GetTokenMemory() int64 {
+	if x != nil {
+		return x.TokenMemory
+	}
+	return 0
 }
 
 type Link struct {
@@ -2532,14 +2540,15 @@ const file_perch_proto_rawDesc = "" +
 	"\x06silent\x18\v \x03(\tR\x06silent\x12'\n" +
 	"\bgathered\x18\f \x03(\v2\v.perch.PeerR\bgathered\x12)\n" +
 	"\x10gathered_through\x18\r \x01(\x04R\x0fgatheredThrough\x12,\n" +
-	"\x12gathered_as_before\x18\x0e \x01(\bR\x10gatheredAsBefore\"\x8c\x01\n" +
+	"\x12gathered_as_before\x18\x0e \x01(\bR\x10gatheredAsBefore\"\xaf\x01\n" +
 	"\x06Survey\x12!\n" +
 	"\x05links\x18\x01 \x03(\v2\v.perch.LinkR\x05links\x12\x18\n" +
 	"\abackups\x18\x02 \x03(\tR\abackups\x12\x10\n" +
 	"\x03hot\x18\x03 \x03(\x06R\x03hot\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\x03R\x04lost\x12\x1f\n" +
 	"\vsitting_out\x18\x05 \x01(\bR\n" +
-	"sittingOut\"M\n" +
+	"sittingOut\x12!\n" +
+	"\ftoken_memory\x18\f \x01(\x03R\vtokenMemory\"M\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1d\n" +
 	"\n" +

@@ -1405,6 +1405,11 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TokenMemory != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenMemory))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.SittingOut {
 		i--
 		if m.SittingOut {
@@ -2910,6 +2915,9 @@ func (m *Survey) SizeVT() (n int) {
 	}
 	if m.SittingOut {
 		n += 2
+	}
+	if m.TokenMemory != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TokenMemory))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6622,6 +6630,25 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SittingOut = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenMemory", wireType)
+			}
+			m.TokenMemory = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenMemory |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

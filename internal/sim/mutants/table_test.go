@@ -310,7 +310,7 @@ var table = []mutant{
 		{"kv.op.Footprint", `o.ties`, `o.ties[min(len(o.token), 1):]`},
 	}},
 	{"trap/expiry_is_logged", "sim.TestTokenExpiresByTheLogAlone", wrongAnswer, []patch{
-		{"kv.Machine.Chores", `chores = append(chores, appendNumber(nil, formForget,`, `m.tokens.ordered = slot; chores = append(chores, appendNumber(nil, formForget,`},
+		{"kv.Machine.Chores", `chores = append(chores, m.nextTick())`, `if m.Once.Interval == 0 { m.tokens.ordered = 1 << 60 }; chores = append(chores, m.nextTick())`},
 	}},
 	{"trap/pipeline_order", "sim.TestPipelinedWritesBecomeVisibleInOrder", wrongAnswer, []patch{
 		{"kv.op.findFootprint", `conn != 0`, `false`},

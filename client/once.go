@@ -1,0 +1,139 @@
+package client
+
+import (
+	"context"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// tickInterval is how often each node is asked for its tick. A write has some 145 s from
+// the tick that it states, so this leaves plenty for the longest Timeout.
+const tickInterval = 10 * time.Second
+
+var lastTick = newCommand("LASTTICK")
+
+// A Tick is the log's own time, which advances about every 5 s.
+//
+// Every write states the latest tick that the client had seen when it began, on every one
+// of its copies. The cluster forgets a write's token [TickLifetime] ticks after it ran, and
+// refuses a write whose tick is that old. So no copy can run a second time, however late it comes.
+type Tick uint64
+
+// TickLifetime is the age at which a write is refused. A write that states tick n
+// can no longer take effect once any node has given n + TickLifetime.
+const TickLifetime Tick = 30
+
+// Tick asks a node for the latest tick that it knows.
+func (c *Client) Tick(ctx context.Context) (Tick, error) {
+	reply, err := c.Do(ctx, "LASTTICK")
+	return Tick(reply.Int), err
+}
+
+// Once gives a write the caller's own token and tick, in place of the client's. A caller
+// that keeps both can repeat the write at any later time, even from another process.
+// The tick must be from before the first copy was sent.
+func (c *Command) Once(token string, tick Tick) *Command {
+	c.token = token
+	c.tick = tick
+	return c
+}
+
+// knownTick returns the highest of the nodes' latest answers. Some may be cut off, and
+// behind. It is false if no node has given one.
+func (c *Client) knownTick() (tick Tick, ok bool) {
+	known := c.tick.Load()
+	return Tick(known - 1), known > 0
+}
+
+// noteTick replaces what this node said before, even by less: a cluster that is restored
+// from a backup goes back in time.
+func (cn *conn) noteTick(text string) {
+	tick, err := strconv.ParseUint(text, 10, 63)
+	if err != nil {
+		return
+	}
+	c := cn.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	cn.tick = tick + 1
+	highest := cn.tick
+	for _, other := range c.conns {
+		if other.up.Load() {
+			highest = max(highest, other.tick)
+		}
+	}
+	c.tick.Store(highest)
+}
+
+// askForTick has noteTick called, unless the connection breaks first.
+func (cn *conn) askForTick(now time.Time) {
+	if _, ok := cn.client.knownTick(); !ok || now.Sub(cn.tickAskedAt) < tickInterval {
+		return
+	}
+	cn.tickAskedAt = now
+	cn.mu.Lock()
+	if cn.up.Load() {
+		cn.tickTag = cn.queue(lastTick, nil)
+	}
+	cn.mu.Unlock()
+	cn.flush()
+}
+
+// spell makes the call's command, with its ONCE prefix if it is to have one.
+func (k *call) spell(cmd *Command) {
+	c := k.client
+	switch {
+	case cmd.token != "":
+		k.cmd.AddString("ONCE").AddString(cmd.token).addTick(cmd.tick)
+		k.repeatable = true
+	case cmd.effect == writes && !c.opts.DisableOnce:
+		k.addOwnOnce()
+		k.repeatable = true
+	}
+	k.cmd.argc += cmd.argc
+	k.cmd.body = append(k.cmd.body, cmd.body...)
+}
+
+func (k *call) addOwnOnce() {
+	c := k.client
+	var token [32]byte
+	k.cmd.AddString("ONCE").Add(strconv.AppendUint(append(token[:0], c.tokenPrefix...), c.tokens.Add(1), 36))
+	if tick, ok := c.knownTick(); ok {
+		k.cmd.addTick(tick)
+	}
+	k.prefixArgs = k.cmd.argc
+	k.prefixSize = len(k.cmd.body)
+}
+
+func (c *Command) addTick(tick Tick) {
+	var digits [20]byte
+	c.AddString("TICK").Add(strconv.AppendUint(digits[:0], uint64(tick), 10))
+}
+
+// tooOld recognises the refusal of a write for its tick, and returns the log's.
+func (e ServerError) tooOld() (tick string, ok bool) {
+	text := string(e)
+	return text[strings.LastIndexByte(text, ' ')+1:], strings.HasPrefix(text, "UNKNOWN too old:")
+}
+
+// startOver handles a copy that was refused for its tick. That happens to a new write if
+// the client was itself paused or cut off, and so knew only an old tick.
+//
+// If no other copy has had an effect or ever can, the write starts over with a new token and
+// tick. Otherwise its fate is unknown, and sending it again would not change that.
+func (k *call) startOver() verdict {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.inDoubt || k.attempts > 1 || k.prefixSize == 0 {
+		return unknowable
+	}
+	old := k.cmd
+	argc := old.argc - k.prefixArgs
+	rest := old.body[k.prefixSize:]
+	k.cmd = Command{}
+	k.addOwnOnce()
+	k.cmd.argc += argc
+	k.cmd.body = append(k.cmd.body, rest...)
+	return refused
+}

@@ -1,0 +1,73 @@
+// Package once is rule R16: a retry must not outlive its token.
+//
+// A ONCE token cannot be remembered for ever, but a copy of its write can be delayed
+// for ever: an origin resends until the write is chosen, and a paused node reads its
+// sockets when it wakes. So the log keeps its own time, in numbered ticks, and every
+// ONCE write carries one. A token is forgotten a fixed number of ticks after it ran,
+// and a write whose tick is that old has no effect.
+//
+// A second copy can therefore take effect only if its tick is later than the tick at
+// which the first copy ran. There are two ways to rule that out:
+//
+//   - The client states a tick that it saw before it sent the first copy, and puts the
+//     same tick on every copy. That needs no clock and has no time limit.
+//   - The client states nothing. The origin then takes the tick that it knew before the
+//     copy reached its machine (see [Arrivals]), less [Rule.Backdate]. Ticks are at least
+//     [Rule.Interval] apart, so that is enough if the copy arrived within [Rule.Window]
+//     of the first being sent.
+package once
+
+import "time"
+
+// A Tick counts the log's own time. It is zero until the first is logged.
+type Tick uint64
+
+// A Rule holds the numbers of R16. Results depend on Lifetime and Backdate, so they are
+// part of the log's format. Only the simulator uses any rule but [Standard].
+type Rule struct {
+	// Interval is how long the leader waits after it sees one tick chosen, before it
+	// proposes the next.
+	Interval time.Duration
+
+	// Lifetime is how many ticks after it ran a token is forgotten.
+	Lifetime Tick
+
+	// Backdate is how many ticks earlier than its arrival a write counts as having been
+	// first sent, if its client does not say. The rest of Lifetime is its time to reach the log.
+	Backdate Tick
+}
+
+// Standard keeps a token for at least 145 s, and gives stock clients a window of just
+// over 2 minutes.
+var Standard = Rule{Interval: 5 * time.Second, Lifetime: 30, Backdate: 25}
+
+// Window is the time after the first copy is sent, within which every copy that states
+// no tick must reach a node's machine.
+//
+// One tick may be chosen just after the first copy is sent, so it takes Backdate
+// intervals for more than Backdate ticks to pass. The leader's clock may run 2.5% fast.
+func (r Rule) Window() time.Duration {
+	return r.Interval * time.Duration(r.Backdate) * 1000 / 1025
+}
+
+// Assume returns the tick of a write whose client states none, given the tick that its
+// origin knew before the write arrived.
+func (r Rule) Assume(known Tick) Tick {
+	return known - min(known, r.Backdate)
+}
+
+// Admits reports whether a write whose token is unknown may take effect at tick now.
+//
+// A tick from the future is refused because the token would be forgotten while the
+// write was still young.
+func (r Rule) Admits(write, now Tick) bool {
+	if write > now {
+		return false
+	}
+	return now-write < r.Lifetime
+}
+
+// Oldest returns the earliest tick whose tokens are still remembered at tick now.
+func (r Rule) Oldest(now Tick) Tick {
+	return now - min(now, r.Lifetime-1)
+}
