@@ -109,11 +109,12 @@ func TestBackupWithoutALeaseIsPassedOver(t *testing.T) {
 	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
 		leader, _ := w.cast()
 		ill := w.Node(leader.Status().Backups[0])
-		ill.Stutter(95*ms, 100*ms)
-		w.Run(3 * time.Second)
+		starve(ill)
+		leader.set("k", "v")
+		w.Run(time.Second)
 		leader.Pause()
 		if w.awaitNewLeader(leader) == ill {
-			w.Failf("too slow: %s is starved and holds no lease, and was made the leader", ill)
+			w.Failf("too slow: %s is behind and holds no lease, and was made the leader", ill)
 		}
 	})
 }
