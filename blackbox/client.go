@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -61,8 +62,12 @@ func (c *client) do(t target, ops ...*Op) bool {
 		commands = append(commands, op.commands()...)
 		op.Pipeline, op.Idle = pipeline, time.Since(conn.heard)
 	}
+	packet := encode(commands...)
+	for _, op := range ops {
+		op.Together = len(packet) <= onePacket
+	}
 	c.begin(t.Name, ops...)
-	conn.send(commands...)
+	conn.write(packet)
 	all := true
 	for _, op := range ops {
 		var last reply
@@ -87,5 +92,5 @@ func (o *Op) commands() (commands [][]string) {
 	if o.Token != "" {
 		last = append([]string{"ONCE", o.Token}, last...)
 	}
-	return append(commands, last)
+	return append(slices.Concat(o.padding, commands), last)
 }

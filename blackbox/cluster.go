@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -42,11 +43,14 @@ func (n *node) path(suffix string) string { return filepath.Join(*dir, n.Name+su
 type cluster struct {
 	*recorder
 	network
-	geo   geography
-	nodes []*node // members, former members and spares
-	port  int     // the last that a node was given
-	rng   *rand.Rand
-	fault Fault // the one in progress
+	geo     geography
+	nodes   []*node // members, former members and spares
+	port    int     // the last that a node was given
+	rng     *rand.Rand
+	fault   Fault // the one in progress
+	laggard *node // if set, the clocks within 20 ms of it are 40 ms behind the rest
+	load    *load
+	ctx     context.Context // ends a long fault early
 }
 
 func newCluster(geo geography, rec *recorder) (*cluster, error) {
@@ -199,9 +203,18 @@ func (c *cluster) serve(n *node) error {
 	if err != nil {
 		return err
 	}
+	offset := c.offset(n) + n.jump
+	ppm := *drift * (n.place%2*2 - 1)
+	if c.laggard != nil {
+		offset = 20 * time.Millisecond
+		ppm = 0
+	}
+	if c.laggard != nil && c.geo.oneWay[n.place][c.laggard.place] < 20 {
+		offset = -offset
+	}
 	p := &process{done: make(chan struct{}), Cmd: exec.Command(*binary, "serve", "--config", n.path(".toml"),
 		"--node", n.Name, "--data", n.path(""), "--memory", "1GiB", "--log-retention", "2MiB",
-		fmt.Sprint("--clock-offset=", time.Duration(c.geo.offsets[n.place])*time.Millisecond+n.jump), fmt.Sprint("--clock-drift-ppm=", *drift*(n.place%2*2-1)))}
+		fmt.Sprint("--clock-offset=", offset), fmt.Sprint("--clock-drift-ppm=", ppm))}
 	// The node gets a pipe, not the file, so that it can still say why when its disk fails.
 	p.Stderr, p.Env = io.MultiWriter(out), append(os.Environ(), "GOMAXPROCS=2")
 	if err := p.Start(); err != nil {

@@ -58,19 +58,39 @@ var faults = map[string]func(*cluster){
 	"drip-leader":     (*cluster).dripLeader,
 	"pins":            (*cluster).pins,
 	"outvote-clocks":  (*cluster).outvoteClocks,
+	"leaders-in-turn": (*cluster).pauseLeadersInTurn,
+	"flap":            (*cluster).flap,
+	"crash-loop":      (*cluster).crashLoop,
+	"roll-bound":      (*cluster).rollClockBound,
+	"long-pipelines":  (*cluster).longPipelines,
+	"long-pause":      (*cluster).longPause,
+	"long-cut":        (*cluster).longCut,
+	"long-outage":     (*cluster).longOutage,
+}
+
+// newestFaults come after the shuffled ones, so that the seeds in the journal keep their order.
+var newestFaults = []string{"drip-leader", "leaders-in-turn", "flap", "crash-loop", "roll-bound", "long-pipelines"}
+
+// round returns the names of one round's faults.
+func (c *cluster) round(last bool) []string {
+	names := strings.Split(*faultList, ",")
+	if *faultList == "" {
+		names = append(slices.Sorted(maps.Keys(faults)), "pause-leader", "pause-leader")
+		unshuffled := slices.Concat(newestFaults, longFaults)
+		names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(unshuffled, name) })
+		c.rng.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+		names = append(names, newestFaults...)
+	}
+	wantsLong := *long > 0 || *rounds > 1
+	if last && wantsLong && *faultList == "" {
+		names = append(names, longFaults...)
+	}
+	return names
 }
 
 func (c *cluster) injectFaults(ctx context.Context) error {
-	for range *rounds {
-		names := strings.Split(*faultList, ",")
-		if *faultList == "" {
-			names = append(slices.Sorted(maps.Keys(faults)), "pause-leader", "pause-leader")
-			// The newest comes last, so that the seeds in the journal keep their order.
-			names = slices.DeleteFunc(names, func(name string) bool { return name == "drip-leader" })
-			c.rng.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-			names = append(names, "drip-leader")
-		}
-		for _, name := range names {
+	for i := range *rounds {
+		for _, name := range c.round(i == *rounds-1) {
 			if !sleep(ctx, 3*time.Second) {
 				return ctx.Err()
 			}

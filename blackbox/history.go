@@ -53,11 +53,14 @@ type Op struct {
 	Reply        string        `json:",omitempty"`
 	Err          string        `json:",omitempty"`
 	Keys, Values []string      `json:",omitempty"` // for a write: what it watched, and read after that
+	Unwatched    bool          `json:",omitempty"` // the WATCH before it was refused
 	Pipeline     int64         `json:",omitempty"` // ops that share one were sent untagged, in the order of History.Ops
+	Together     bool          `json:",omitempty"` // its whole pipeline went in one small write
 	From, Count  int           `json:",omitempty"`
 	Since        time.Duration `json:",omitempty"` // when its token was first sent, or its watch began
 	Due          string        `json:",omitempty"` // the reply that it must get, for 2 minutes after Since
 	Entries      []Entry       `json:",omitempty"`
+	padding      [][]string    // reads that are sent ahead of it only to take time, and are not recorded
 }
 
 func (o *Op) String() string {
@@ -71,9 +74,11 @@ func (o *Op) failedWith(codes ...string) bool {
 
 func (o *Op) answered() bool { return o.Err == "" }
 
+func (o *Op) refused() bool { return o.failedWith("TRYAGAIN", "LOADING") }
+
 // void reports whether the reply promised that this attempt had no effect.
 func (o *Op) void() bool {
-	return o.failedWith("TRYAGAIN", "LOADING") || o.Args[0] == "EXEC" && o.Reply == null
+	return o.refused() || o.Args[0] == "EXEC" && o.Reply == null
 }
 
 // An Entry is one of perch:log.

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	never  = time.Duration(math.MaxInt64)
-	memory = 2 * time.Minute // how long tokens and watches last
+	never   = time.Duration(math.MaxInt64)
+	memory  = 2 * time.Minute // how long tokens and watches last
+	transit = 5 * time.Second // how long a command may take to reach a node's machine
 )
 
 // A trial judges a history. Perch publishes its order of writes, so nothing has to be searched for: the trial
@@ -28,6 +29,7 @@ type trial struct {
 	events     []*event
 	entries    []*logged // the run's own, in the log's order
 	acked      []*logged // by the time of their first acknowledgement
+	sightings  []sighting
 }
 
 // A logged is a write with all its attempts.
@@ -66,6 +68,7 @@ func judge(h *History) *verdict {
 	}
 	t.boundByStream()
 	t.checkOrder()
+	t.checkRefusals()
 	t.checkIsolation()
 	t.checkExpiry()
 	t.checkEnds()
@@ -161,6 +164,9 @@ func (t *trial) checkFates() {
 			t.expect(noEffect, w.position == 0, "%v is at %d", w.op, w.position)
 			w.earliest = 0
 		}
+		if w.op.Unwatched {
+			t.expect(watched, w.position == 0, "%v ran although its WATCH had been refused", w.op)
+		}
 		if w.latest != never {
 			t.expect(durable, w.position != 0, "%v is not in the log", w.op)
 			t.acked = append(t.acked, w)
@@ -176,7 +182,10 @@ func (t *trial) checkFates() {
 		if before := t.ackedBefore(w.earliest); w.position != 0 {
 			t.expect(logInTime, w.position > before, "%v is at %d, but began after %d was acknowledged", w.op, w.position, before)
 		}
-		// A late repeat whose reply was lost may run only once its token has had its time.
+		if w.op.Token != "" && w.op.Due != "" && w.op.Call+transit < w.op.Since+memory {
+			t.expect(neverLate, w.position == 0, "%v ran at %d, though its token was first sent at %v", w.op, w.position, w.op.Since)
+		}
+		// Any other late repeat whose reply was lost may run only once its token has had its time.
 		if w.op.Token != "" && w.op.Due != "" && w.position != 0 {
 			t.expect(remembered, w.position > t.ackedBefore(w.op.Since+memory), "%v ran again, at %d", w.op, w.position)
 		}

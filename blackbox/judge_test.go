@@ -110,7 +110,29 @@ func newSample() *sample {
 	s.add("local", read, 19010, 19011, "GET p:cold:1", null)
 	late := s.add("late repeat", write, 110_000, 110_010, "SET p:late:1 1", "1")
 	late.Token, late.Since, late.Due = "t", 130*ms, "1"
+	s.Faults = append(s.Faults, Fault{Name: turnFault, Start: 5000 * ms, End: 6100 * ms, Stopped: []string{"b"}})
+	s.together(4,
+		s.fail("refused first", write, 20_000, 20_010, "SET p:x 13", "TRYAGAIN"),
+		s.fail("refused too", write, 20_000, 20_010, "SET p:x 14", "TRYAGAIN"))
 	return s
+}
+
+// together makes ops a pipeline that was sent in one write.
+func (s *sample) together(pipeline int64, ops ...*Op) {
+	for _, op := range ops {
+		op.Pipeline = pipeline
+		op.Together = true
+	}
+}
+
+// race adds two writes, the second sent after the first was acknowledged, and a pipeline that reads them backwards.
+func (s *sample) race(second, first string) {
+	s.add("set first", write, 30_000, 30_010, "SET p:first 1", "OK")
+	s.add("set second", write, 30_020, 30_030, "SET p:second 1", "OK")
+	s.setLog(append(slices.Clone(sampleLog), "SET p:first 1", "SET p:second 1")...)
+	s.together(5,
+		s.add("get second", read, 30_000, 30_040, "GET p:second", second),
+		s.add("get first", read, 30_000, 30_040, "GET p:first", first))
 }
 
 func (s *sample) answer(name string, values ...string) {
@@ -198,6 +220,37 @@ var doctorings = []struct {
 	{"a region left without a lease", stepsIn, func(s *sample) { s.Faults[5].Waits[1].Took += ms }},
 	{"a stranded node that names a leader", leaderless, func(s *sample) { s.Faults[5].Waits[2].Took += ms }},
 	{"a voter that stays behind a link that trickles", goesRound, func(s *sample) { s.Faults[5].Waits[3].Took += ms }},
+	{"the new second and then the old first", linearizable, func(s *sample) { s.race("1", null) }},
+	{"an acknowledgement behind a refusal", behindRefusal, func(s *sample) { s.answer("refused too", "OK") }},
+	{"an UNKNOWN that runs behind a refusal", behindRefusal, func(s *sample) {
+		s.ops["refused too"].Err = "UNKNOWN"
+		s.append("SET p:x 14")
+	}},
+	{"a write behind a refused first read", behindRefusal, func(s *sample) {
+		s.together(5,
+			s.fail("loading", read, 21_000, 21_010, "GET p:x", "LOADING"),
+			s.add("taken", write, 21_000, 21_010, "SET p:x 15", "OK"))
+		s.append("SET p:x 15")
+	}},
+	{"an UNKNOWN that lands behind the next write of its pipeline", inOrder, func(s *sample) {
+		s.ops["piped 1"].Err = "UNKNOWN"
+		s.swap(4, 5)
+	}},
+	{"a repeat that runs after a long pause", neverLate, func(s *sample) {
+		s.ops["late repeat"].Err = broken
+		s.ops["late repeat"].Reply = ""
+		s.append("SET p:late:1 1")
+		s.Logs["a"][13].Token = "t"
+		s.Logs["b"][13].Token = "t"
+	}},
+	{"a write logged before one that had been read", logAfterRead, func(s *sample) {
+		s.add("slow", write, 30_000, 30_100, "SET p:first 1", "OK")
+		s.add("sight", read, 30_010, 30_020, "GET p:first", "1")
+		s.add("later", write, 30_030, 30_100, "SET p:second 1", "OK")
+		s.setLog(append(slices.Clone(sampleLog), "SET p:second 1", "SET p:first 1")...)
+	}},
+	{"a slow takeover from a later leader", resumesAgain, func(s *sample) { s.move("resumed", 5100, 6001) }},
+	{"a transaction after a refused WATCH", watched, func(s *sample) { s.ops["exec"].Unwatched = true }},
 	{"a late end", expiresSoon, func(s *sample) { s.move("alive", 2300, 2310) }},
 }
 
@@ -233,6 +286,40 @@ func TestALateAcknowledgementOfAShownWriteMakesNoEndEarly(t *testing.T) {
 	s.move("follow", 270, 280)
 	if got := judge(&s.History).tallies[notEarly]; got.failures > 0 {
 		t.Error(got.examples)
+	}
+}
+
+func TestWhatThePromisesAllowPasses(t *testing.T) {
+	for name, change := range map[string]func(*sample){
+		"the old second and then the new first": func(s *sample) { s.race(null, "1") },
+		"a write behind a refused read that is not first": func(s *sample) {
+			s.together(5,
+				s.add("head", read, 21_000, 21_010, "GET p:x", "6"),
+				s.fail("shed", read, 21_000, 21_010, "GET p:x", "TRYAGAIN"),
+				s.add("taken", write, 21_000, 21_010, "SET p:x 15", "OK"))
+			s.append("SET p:x 15")
+		},
+		"a write that is visible before an overlapping one ahead of it in the log": func(s *sample) {
+			s.add("wide", write, 30_000, 30_100, "SET p:first 1", "OK")
+			s.add("near", write, 30_010, 30_020, "SET p:second 1", "OK")
+			s.add("new near", read, 30_030, 30_040, "GET p:second", "1")
+			s.add("old wide", read, 30_050, 30_060, "GET p:first", null)
+			s.setLog(append(slices.Clone(sampleLog), "SET p:first 1", "SET p:second 1")...)
+		},
+		"a resend that runs": func(s *sample) {
+			s.together(5,
+				s.add("again 1", write, 21_000, 21_010, "SET p:x 13", "OK"),
+				s.add("again 2", write, 21_000, 21_010, "SET p:x 14", "OK"))
+			s.setLog(append(slices.Clone(sampleLog), "SET p:x 13", "SET p:x 14")...)
+		},
+	} {
+		s := newSample()
+		change(s)
+		for c, tally := range judge(&s.History).tallies {
+			if tally.failures > 0 {
+				t.Errorf("%s fails %q: %v", name, c, tally.examples)
+			}
+		}
 	}
 }
 

@@ -30,6 +30,7 @@ var (
 	timeline    = flag.String("timeline", "", "with -history: a file of the faults that someone else injected; see learnFaults in attach.go")
 	faultList   = flag.String("faults", "", "with -perch: the faults to inject, in order, with commas (default: all, shuffled)")
 	rounds      = flag.Int("rounds", 1, "with -perch: how many times to go through the faults")
+	long        = flag.Duration("long", 0, "with -perch: the length of long-pause, long-cut and long-outage (default: 3m to 10m); without -faults, they run only if this is set or -rounds is over 1")
 	drift       = flag.Int("drift-ppm", 10000, "with -perch: how fast or slow clocks run; the promises allow 12500")
 	firstPort   = flag.Int("port", 10_000+rand.IntN(6_000), "with -perch: the nodes listen on free ports above this one")
 	duration    = flag.Duration("duration", time.Minute, "with -cluster: how long the clients run")
@@ -116,6 +117,8 @@ func startAndBreak(ctx context.Context, rec *recorder) error {
 	if err != nil {
 		return err
 	}
+	c.load = load
+	c.ctx = ctx
 	err = c.injectFaults(ctx)
 	return errors.Join(err, load.finish(targetsOf(c.members())))
 }

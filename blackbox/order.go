@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"sort"
 	"strings"
 	"time"
@@ -59,12 +61,12 @@ func (t *trial) checkOrder() {
 	for _, op := range t.Ops {
 		var e *event
 		switch {
-		case !op.answered() || op.void():
-		case op.Kind == read:
+		case op.void():
+		case op.Kind == read && op.answered():
 			e = t.placeRead(op)
 		case op.Kind == write:
 			// A repeat under ONCE may have taken effect long before its own place in a pipeline.
-			if w := t.writes[identity(op.Token, op.Args)]; w.position != 0 && len(w.attempts) == 1 {
+			if w := t.writes[identity(op.Token, op.Args)]; w.position != 0 && w.chances() == 1 {
 				if e = &w.event; op.Pipeline != 0 {
 					t.expect(inOrder, w.position > lastPosition[op.Pipeline], "%v overtook a write sent before it", op)
 					lastPosition[op.Pipeline] = w.position
@@ -75,10 +77,51 @@ func (t *trial) checkOrder() {
 			if before := lastOf[op.Pipeline]; before != nil {
 				before.precedes(e)
 			}
-			lastOf[op.Pipeline] = e
+			// A read may pass a write that the node has given up waiting for.
+			if op.answered() {
+				lastOf[op.Pipeline] = e
+			}
 		}
 	}
+	t.checkLogAfterReads() // before schedule moves the events' earliest times
 	t.schedule()
+}
+
+// chances counts the attempts through which a write may have taken effect.
+func (w *logged) chances() (n int) {
+	for _, op := range w.attempts {
+		if !op.void() {
+			n++
+		}
+	}
+	return n
+}
+
+// A sighting is a read that showed the write at a position of the log, or a later one.
+type sighting struct {
+	read     *Op
+	position int
+}
+
+// checkLogAfterReads completes promise 2. Writes that overlap may become visible in another order than the log's. But
+// once any client has seen a write, acknowledged or not, a write that is sent later does not overlap it.
+func (t *trial) checkLogAfterReads() {
+	slices.SortFunc(t.sightings, func(a, b sighting) int { return cmp.Compare(a.read.Return, b.read.Return) })
+	var rising []sighting // those that showed more of the log than any before
+	highest := 0
+	for _, s := range t.sightings {
+		if s.position > highest {
+			highest = s.position
+			rising = append(rising, s)
+		}
+	}
+	for _, w := range t.entries {
+		n := sort.Search(len(rising), func(i int) bool { return rising[i].read.Return >= w.earliest })
+		if n > 0 {
+			s := rising[n-1]
+			t.expect(logAfterRead, w.position > s.position, "%v is at %d, but began after %v showed %d", w.op, w.position, s.read, s.position)
+		}
+	}
 }
 
 func (t *trial) placeRead(op *Op) *event {
@@ -119,6 +162,7 @@ func (t *trial) placeAmong(e *event, versions []version, seen string) {
 	t.expect(fresh, true, "")
 	if oldest > 0 {
 		versions[oldest].by.precedes(e)
+		t.sightings = append(t.sightings, sighting{e.op, versions[oldest].by.position})
 	}
 	if newest+1 < len(versions) {
 		e.precedes(&versions[newest+1].by.event)

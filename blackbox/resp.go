@@ -21,7 +21,7 @@ const (
 	null = "nil" // how a null reply, and so an absent key, is written down
 	// broken stands in for the reply that a failed connection never gave.
 	broken = "BROKEN"
-	// replyTimeout outlasts every pause, so that what a woken node answers is recorded.
+	// replyTimeout outlasts every pause but the long ones, so that what a woken node answers is recorded.
 	replyTimeout = 15 * time.Second
 )
 
@@ -118,6 +118,8 @@ type conn struct {
 	in    *bufio.Reader
 	node  string
 	heard time.Time // its opening, or its last reply
+	// patient makes it wait for a reply through the longest fault.
+	patient bool
 }
 
 func (t target) dial() (*conn, error) {
@@ -131,7 +133,7 @@ func (t target) dial() (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{socket, bufio.NewReader(socket), t.Name, time.Now()}
+	c := &conn{Conn: socket, in: bufio.NewReader(socket), node: t.Name, heard: time.Now()}
 	if user := os.Getenv("PERCH_USER"); user != "" {
 		if r := c.ask("AUTH", user, os.Getenv("PERCH_PASSWORD")); r.failed {
 			return nil, errors.Join(errors.New(r.text), c.Close())
@@ -181,7 +183,11 @@ func (c *conn) write(out []byte) {
 }
 
 func (c *conn) receive() reply {
-	_ = c.SetReadDeadline(time.Now().Add(replyTimeout))
+	deadline := time.Now().Add(replyTimeout)
+	if c.patient {
+		deadline = deadline.Add(max(*long, maxLong))
+	}
+	_ = c.SetReadDeadline(deadline)
 	r, err := readReply(c.in)
 	if err != nil {
 		c.Close()

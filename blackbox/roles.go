@@ -25,6 +25,10 @@ var commonRoles = []role{
 	{(*client).deposit, 100 * time.Millisecond},
 	{(*client).audit, 100 * time.Millisecond},
 	{(*client).reread, 300 * time.Millisecond},
+	{(*client).resendPipeline, 300 * time.Millisecond},
+	{(*client).readPipeline, 200 * time.Millisecond},
+	{(*client).failOver, 300 * time.Millisecond},
+	{(*client).resendWatched, 300 * time.Millisecond},
 }
 
 // These expect their keys to last.

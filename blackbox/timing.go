@@ -102,6 +102,8 @@ func (t *trial) measure() {
 		switch f.Name {
 		case "pause-leader":
 			t.measureResume(resumesSoon, f)
+		case turnFault:
+			t.measureResume(resumesAgain, f)
 		case "pause-member", "pause-region":
 			t.measureResume(outlivesAny, f)
 		case "move-leader":

@@ -12,30 +12,34 @@ import (
 type check string
 
 const (
-	durable      check = "1 an acknowledged write is in the log"
-	oneLog       check = "2 every node has the same log, without gaps"
-	logInTime    check = "2 the log's order respects real time"
-	noPhantom    check = "2 the log holds only what was sent"
-	rightReply   check = "2 each reply, and each repeat's, is what the log's order gives"
-	fresh        check = "3 a read reflects every acknowledged write"
-	linearizable check = "3 reads, writes and pipelines fit one order across all keys"
-	refuses      check = "4 a cut-off node refuses reads"
-	waits        check = "1 nothing is acknowledged by a minority and a forgetful voter"
-	remembered   check = "tokens and watches last 2 minutes"
-	backedUp     check = "a restored backup is the state at a current position"
-	imported     check = "an import that ended has set every key"
-	atMostOnce   check = "a write, or a ONCE token, takes effect at most once"
-	noEffect     check = "TRYAGAIN, LOADING and a null EXEC had no effect"
-	inOrder      check = "a pipeline's writes are logged in the order sent"
-	watched      check = "EXEC runs only if its watched keys are unchanged"
-	notEarly     check = "no key expires early"
-	fullScan     check = "SCAN lists every acknowledged key, and no other"
-	steadyStream check = "a consumer that changes node never skips, repeats or forks"
-	freshStream  check = "XREAD includes every acknowledged write"
-	knownError   check = "every error is a documented one"
-	operable     check = "processes, tags and operators' commands behave as documented"
+	durable       check = "1 an acknowledged write is in the log"
+	oneLog        check = "2 every node has the same log, without gaps"
+	logInTime     check = "2 the log's order respects real time"
+	noPhantom     check = "2 the log holds only what was sent"
+	rightReply    check = "2 each reply, and each repeat's, is what the log's order gives"
+	fresh         check = "3 a read reflects every acknowledged write"
+	linearizable  check = "3 reads, writes and pipelines fit one order across all keys"
+	refuses       check = "4 a cut-off node refuses reads"
+	waits         check = "1 nothing is acknowledged by a minority and a forgetful voter"
+	remembered    check = "tokens and watches last 2 minutes"
+	backedUp      check = "a restored backup is the state at a current position"
+	imported      check = "an import that ended has set every key"
+	atMostOnce    check = "a write, or a ONCE token, takes effect at most once"
+	noEffect      check = "TRYAGAIN, LOADING and a null EXEC had no effect"
+	inOrder       check = "a pipeline's writes are logged in the order sent"
+	behindRefusal check = "no write takes effect behind a refusal in its pipeline"
+	neverLate     check = "a repeat sent within 2 minutes never runs, however long it waits"
+	logAfterRead  check = "2 a write that a read has shown is logged before any sent later"
+	watched       check = "EXEC runs only if its watched keys are unchanged"
+	notEarly      check = "no key expires early"
+	fullScan      check = "SCAN lists every acknowledged key, and no other"
+	steadyStream  check = "a consumer that changes node never skips, repeats or forks"
+	freshStream   check = "XREAD includes every acknowledged write"
+	knownError    check = "every error is a documented one"
+	operable      check = "processes, tags and operators' commands behave as documented"
 
 	resumesSoon  check = "5 writes resume within 1 s of the leader pausing"
+	resumesAgain check = "the same, of each of eight leaders that pause in turn"
 	outlivesAny  check = "the same, of any node or region pausing"
 	smoothMove   check = "moving the leader fails no write"
 	readsLocally check = "without faults, a node's median read takes under 20 ms"
@@ -52,8 +56,9 @@ const (
 
 var (
 	safetyChecks = []check{durable, waits, oneLog, logInTime, noPhantom, rightReply, fresh, linearizable, refuses, atMostOnce,
-		noEffect, inOrder, watched, remembered, notEarly, fullScan, steadyStream, freshStream, backedUp, imported, knownError, operable}
-	realTimeChecks = []check{resumesSoon, outlivesAny, smoothMove, readsLocally, answersSoon, staysOpen, expiresSoon,
+		logAfterRead, neverLate, noEffect, inOrder, behindRefusal, watched,
+		remembered, notEarly, fullScan, steadyStream, freshStream, backedUp, imported, knownError, operable}
+	realTimeChecks = []check{resumesSoon, resumesAgain, outlivesAny, smoothMove, readsLocally, answersSoon, staysOpen, expiresSoon,
 		sitsOut, servesOut, comesBack, stepsIn, leaderless, goesRound}
 )
 

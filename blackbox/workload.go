@@ -14,6 +14,7 @@ import (
 //	REGION  20 strings that hardly another region reads, so that the planner drops responders
 //	acct  6 accounts      ttl  written once, with a lifetime      roll  written once, and scanned
 //	text  4 strings that grow      vault, import  written once, and read much later      late, watch  one use each
+//	cas   2 strings, written under WATCH      first, second  1 each, written in that order
 func (c *client) key(family string, of int) string {
 	return fmt.Sprint(c.Prefix, family, ":", c.rng.IntN(of))
 }

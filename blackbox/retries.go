@@ -1,0 +1,91 @@
+package main
+
+import (
+	"context"
+	"time"
+)
+
+// failOver sends a write under ONCE to its home node. If that is not acknowledged within a second, it repeats the write
+// at other nodes. The first copy then lies in a socket of a frozen node, or in the queue of one that is cut off, for as
+// long as the fault lasts.
+//
+// The first copy to meet a fault travels on an old connection, and later ones on connections that a frozen node has yet
+// to accept. Half of those are closed after the usual 15 s. The others wait for their answer, however long it takes.
+func (c *client) failOver() {
+	op := writeOf("INCRBY", c.key("n", 4), "1")
+	switch c.rng.IntN(3) {
+	case 0:
+		op = writeOf("SET", c.stringKey(), c.unique())
+	case 1:
+		op = transaction(write, op, writeOf("SET", c.stringKey(), c.unique(), "GET"))
+	}
+	c.once(op)
+	first := c.helper()
+	first.conns = c.conns
+	conn := first.connect(c.home)
+	if conn == nil {
+		return
+	}
+	conn.patient = c.rng.IntN(2) == 0
+	done, ended := c.waitBriefly(func() {
+		defer context.AfterFunc(c.ctx, conn.closeSoon)()
+		first.do(c.home, op)
+	})
+	if !ended {
+		c.conns = c.helper().conns
+		c.clients.Go(func() {
+			<-done
+			first.hangUp()
+		})
+	} else if op.answered() {
+		return
+	}
+	// Three attempts begin within a few seconds, far inside the 2 minutes that ONCE allows.
+	for range 3 {
+		other := c.helper()
+		at := c.anyNode()
+		attempt := copyOf(op)
+		_, ended := c.waitBriefly(func() {
+			defer other.hangUp()
+			other.do(at, attempt)
+		})
+		if ended && attempt.answered() {
+			return
+		}
+	}
+}
+
+func (c *conn) closeSoon() { time.AfterFunc(replyTimeout, func() { c.Close() }) }
+
+// resendWatched thinks for a while between WATCH and EXEC, so that faults come in between. It is careless in two ways
+// that must do no harm: it goes on after a refused WATCH, and it sends a refused transaction again without a new WATCH.
+func (c *client) resendWatched() {
+	defer c.hangUp()
+	conn := c.connect(c.home)
+	if conn == nil {
+		return
+	}
+	key := c.key("cas", 2)
+	watch := conn.ask("WATCH", key)
+	op := transaction(write, writeOf("SET", key, c.unique()))
+	op.Unwatched = watch.failed
+	if !watch.failed {
+		old := mget(key)
+		if !c.do(c.home, old) {
+			return
+		}
+		op.Keys = old.Keys
+		op.Values = old.Values
+	}
+	// A new connection would have no watch, so this ends as soon as the old one breaks.
+	for range 10 {
+		if !sleep(c.ctx, time.Duration(c.rng.IntN(2000))*time.Millisecond) {
+			return
+		}
+		attempt := copyOf(op)
+		c.do(c.home, attempt)
+		if !attempt.refused() {
+			return
+		}
+	}
+}
