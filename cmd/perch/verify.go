@@ -32,6 +32,10 @@ func newVerifyCommand() *cobra.Command {
 every voter, reads everything back, and gives a verdict on each promise. It
 exits 0 only if every check finished and found nothing.
 
+Clients send tagged commands, untagged pipelines of reads and writes, and ONCE
+writes that they repeat at other nodes. A pipeline must take effect in the order
+sent, and none of its writes behind one that was refused.
+
 By default it starts a cluster on this machine and injects faults. With --config
 it injects none, and leaves keys that begin with "verify:" in that cluster.
 
@@ -43,6 +47,9 @@ Faults: ` + strings.Join(verify.FaultNames(), ", ") + ".",
 			}
 			if !cmd.Flags().Changed("seed") {
 				opts.Seed = uint64(rand.Uint32())
+			}
+			if !cmd.Flags().Changed("long-faults") && slices.Equal(opts.Faults, []string{"all"}) && configPath == "" {
+				opts.LongFaults = verify.DefaultLongFaults(opts.Duration, opts.Seed)
 			}
 			opts.Progress = cmd.ErrOrStderr()
 			if configPath != "" {
@@ -59,10 +66,12 @@ Faults: ` + strings.Join(verify.FaultNames(), ", ") + ".",
 	flags.IntVar(&opts.Load, "load", 5000, "further requests a second, not recorded")
 	flags.StringVar(&opts.Dir, "out", "perch-verify", "`folder` for the timeline and, after a failure, the history and the nodes' logs and data")
 	flags.StringSliceVar(&opts.Faults, "faults", []string{"all"}, "`kinds` of fault, or all, or none")
+	flags.DurationVar(&opts.LongFaults, "long-faults", 0,
+		"after --duration, pause a node for this long and then cut one off for as long; 3m outlasts every ONCE token (default: 3m to 10m in a run of 30m or more with all faults)")
 	flags.StringVar(&geography, "geography", "kestrel", "a geography's name or `file`, as for perch dev")
 	flags.IntVar(&dev.ReadersPerRegion, "readers", 1, "readers in each region")
 	flags.DurationVar(&dev.MaxClockOffset, "max-clock-offset", 50*time.Millisecond, "as for perch dev")
-	for _, name := range []string{"faults", "geography", "readers", "max-clock-offset"} {
+	for _, name := range []string{"faults", "long-faults", "geography", "readers", "max-clock-offset"} {
 		cmd.MarkFlagsMutuallyExclusive("config", name)
 	}
 	return cmd
@@ -93,7 +102,8 @@ func verifyOwn(cmd *cobra.Command, opts verify.Options, dev devcluster.Options, 
 	if dev.Geography, err = geo.Load(geography); err != nil {
 		return err
 	}
-	if len(opts.Faults) > 0 && len(dev.Geography.Regions) < 3 {
+	harms := len(opts.Faults) > 0 || opts.LongFaults > 0
+	if harms && len(dev.Geography.Regions) < 3 {
 		return errors.New("the promises cover faults only with three regions or more; use another geography, or --faults none")
 	}
 	if err := os.MkdirAll(opts.Dir, 0o755); err != nil {

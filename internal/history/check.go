@@ -32,6 +32,9 @@ func Check(ops []Op, options Options) Result {
 	if !result.OK() {
 		return result
 	}
+	if result = applyRefusals(ops); !result.OK() {
+		return result
+	}
 	actions, result := actionsOf(ops)
 	if result.OK() && log != nil {
 		actions, result = resolve(ops, actions, log)

@@ -37,6 +37,10 @@ type Op struct {
 	// behind an Unknown write, which may go ahead once the server has given up
 	// waiting for the write.
 	After int
+
+	// Together says that it went in one small write with the operation that After
+	// names. A write then has no effect if one ahead of it was refused.
+	Together bool `json:",omitempty"`
 }
 
 // Outcome is what a client knows about an operation's effect.
@@ -90,9 +94,10 @@ func (v Verdict) String() string {
 type Kind uint8
 
 const (
-	WrongAnswer Kind = iota + 1 // no order of the operations gives their replies
-	LostWrite                   // an acknowledged write is not in the log
-	BrokenLog                   // the log has a gap, a fork, a stray entry or a wrong order
+	WrongAnswer    Kind = iota + 1 // no order of the operations gives their replies
+	LostWrite                      // an acknowledged write is not in the log
+	BrokenLog                      // the log has a gap, a fork, a stray entry or a wrong order
+	BrokenPipeline                 // a write was acknowledged behind a refusal in its pipeline
 )
 
 // Result is a verdict and, unless it is a pass, the reason.

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// replyTimeout outlasts the longest pause that a run injects, so that requests
-	// queued at a paused node get their answers recorded.
+	// replyTimeout outlasts every pause but a long one, so that requests queued at a
+	// paused node get their answers recorded.
 	replyTimeout = 10 * time.Second
 	retryPause   = 100 * time.Millisecond
 	maxReplySize = 512 << 20
@@ -71,11 +71,17 @@ func (c *conn) close() {
 	_ = c.Close() // Whatever was in flight is already counted as unknown.
 }
 
-func (c *conn) send(args []string) error {
-	out := fmt.Appendf(nil, "*%d\r\n", len(args))
+func (c *conn) send(args []string) error { return c.write(appendCommand(nil, args)) }
+
+func appendCommand(out []byte, args []string) []byte {
+	out = fmt.Appendf(out, "*%d\r\n", len(args))
 	for _, arg := range args {
 		out = fmt.Appendf(out, "$%d\r\n%s\r\n", len(arg), arg)
 	}
+	return out
+}
+
+func (c *conn) write(out []byte) error {
 	if err := c.SetWriteDeadline(time.Now().Add(replyTimeout)); err != nil {
 		return err
 	}
@@ -83,8 +89,10 @@ func (c *conn) send(args []string) error {
 	return err
 }
 
-func (c *conn) receive() (reply, error) {
-	if err := c.SetReadDeadline(time.Now().Add(replyTimeout)); err != nil {
+func (c *conn) receive() (reply, error) { return c.receiveWithin(replyTimeout) }
+
+func (c *conn) receiveWithin(limit time.Duration) (reply, error) {
+	if err := c.SetReadDeadline(time.Now().Add(limit)); err != nil {
 		return reply{}, err
 	}
 	return readReply(c.in)

@@ -28,6 +28,8 @@ const (
 	shortLog      bug = "one node's log ends early"
 	neverReady    bug = "the cluster does not recover"
 	noTags        bug = "replies carry no tag"
+	passedRefusal bug = "a write goes ahead behind a refused one"
+	lateCopies    bug = "a node that wakes runs the ONCE writes that it was sent, though they have run"
 )
 
 // fake is three nodes in front of one store. A node that is down, or cut off,
@@ -42,6 +44,7 @@ type fake struct {
 	log     []history.Entry
 	replies map[string]string // by token, and by key for staleReads
 	writes  int
+	kept    [][]string // for lateCopies
 	down    map[string]bool
 	cut     map[string]bool
 }
@@ -85,13 +88,19 @@ func bulks(texts ...string) string {
 func (f *fake) serve(node string, c net.Conn) {
 	defer func() { _ = c.Close() }()
 	in := bufio.NewReader(c)
+	refusing := false // the rest of a packet
 	for {
+		refusing = refusing && in.Buffered() > 0 && f.bug != passedRefusal
 		request, err := readReply(in)
 		if err != nil {
 			return
 		}
+		args := request.texts()
+		refusing = refusing || doubtsTime(args)
 		var answer string
-		if args := request.texts(); args[0] != "TAGGED" {
+		if refusing {
+			answer = "-TRYAGAIN\r\n"
+		} else if args[0] != "TAGGED" {
 			answer = f.do(node, args)
 		} else if answer = f.do(node, args[2:]); f.bug != noTags {
 			answer = array(bulk(args[1]), answer)
@@ -102,6 +111,11 @@ func (f *fake) serve(node string, c net.Conn) {
 	}
 }
 
+// doubtsTime picks a tenth of the writes that set a lifetime.
+func doubtsTime(args []string) bool {
+	return args[len(args)-1] == farLifetime && strings.HasSuffix(args[2], "7")
+}
+
 func (f *fake) do(node string, args []string) string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -109,6 +123,8 @@ func (f *fake) do(node string, args []string) string {
 	switch {
 	case args[0] == "INFO":
 		return bulk(fmt.Sprintf("perch_position:%d\r\n", len(f.log)))
+	case args[1] == ballast:
+		return ":1\r\n"
 	case !healthy && (read || args[0] == "XRANGE"):
 		return "-NOLEASE\r\n"
 	case args[0] == "XRANGE":
@@ -129,6 +145,8 @@ func (f *fake) do(node string, args []string) string {
 		return "+OK\r\n"
 	case healthy:
 		return f.write(args)
+	case f.bug == lateCopies && args[0] == "ONCE":
+		f.kept = append(f.kept, args)
 	case f.writes%2 == 0:
 		f.write(args)
 	}
@@ -208,6 +226,11 @@ func (f *fake) Heal() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	clear(f.cut)
+	for _, args := range f.kept {
+		delete(f.replies, args[1])
+		f.write(args)
+	}
+	f.kept = nil
 	return nil
 }
 

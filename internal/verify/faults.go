@@ -40,6 +40,10 @@ type Cluster interface {
 type fault struct {
 	name       string
 	begin, end func(*blow) error
+	// series, in their place, runs the whole of a fault that keeps its own time.
+	series func(*blow, context.Context) error
+	// roams marks a series that chooses its own targets.
+	roams bool
 	// alone keeps other faults out of its episode.
 	alone bool
 	// damages marks harm to a disk. The promises allow one such disk at a time.
@@ -80,6 +84,10 @@ var faults = []fault{
 	{name: "move-leader", begin: (*blow).moveLeader, end: (*blow).awaitCommand},
 	{name: "replace-member", begin: (*blow).replaceMember, end: (*blow).awaitOutcome, damages: true},
 	{name: "promote-reader", begin: (*blow).promoteReader, end: (*blow).awaitOutcome, damages: true},
+	{name: "leaders-in-turn", series: (*blow).pauseLeadersInTurn, alone: true, roams: true},
+	{name: "flap", series: (*blow).flap, alone: true},
+	{name: "crash-loop", series: (*blow).crashLoop, alone: true},
+	{name: "long-pipelines", series: (*blow).longPipelines, alone: true, roams: true},
 }
 
 // FaultNames lists the kinds of fault that this system can inject.

@@ -36,6 +36,8 @@ type judge struct {
 	isolations    map[string][]Event // by node: its cuts and pauses, in order
 	isolatedReads int                // reads sent to a node during one of them
 	leaderPauses  []leaderPause      // in order
+
+	pipelined int // commands sent behind another on an untagged connection
 }
 
 type leaderPause struct {
@@ -104,6 +106,16 @@ func (j *judge) window(path string, ops []history.Op, log []history.Entry) {
 		budget = quickBudget
 	}
 	result := history.Check(ops, history.Options{Log: log, Budget: budget})
+	if result.Verdict == history.Violation {
+		// If the window is better off without its pipelines, they are to blame.
+		apart := withoutPipelines(ops)
+		rest := history.Check(apart, history.Options{Log: log, Budget: budget})
+		if rest.OK() || result.Kind == history.BrokenPipeline {
+			j.find(pipelines, Violated, path+": "+result.Explanation)
+			ops = apart
+			result = rest
+		}
+	}
 	if p, ok := map[history.Kind]promise{history.LostWrite: durable, history.BrokenLog: oneOrder}[result.Kind]; ok {
 		j.find(p, Violated, path+": "+result.Explanation)
 		unfinished("the check of the log stopped at the first violation", durable, oneOrder)
@@ -112,16 +124,25 @@ func (j *judge) window(path string, ops []history.Op, log []history.Entry) {
 	evidence := path + ": " + result.Explanation
 	switch result.Verdict {
 	case history.Unfinished:
-		unfinished(evidence, durable, freshReads, refusesWhenCutOff)
+		unfinished(evidence, durable, freshReads, refusesWhenCutOff, pipelines)
 	case history.Violation:
 		j.find(freshReads, Violated, evidence)
-		unfinished("the check of the replies stopped at the first violation", durable, refusesWhenCutOff)
+		unfinished("the check of the replies stopped at the first violation", durable, refusesWhenCutOff, pipelines)
 		for _, i := range result.Ops {
 			if e, ok := j.isolationOf(ops[i]); ok && isRead(ops[i]) {
 				j.find(refusesWhenCutOff, Violated, fmt.Sprintf("during %v: %s", e, evidence))
 			}
 		}
 	}
+}
+
+// withoutPipelines returns the history as if each command had had a connection of its own.
+func withoutPipelines(ops []history.Op) []history.Op {
+	ops = slices.Clone(ops)
+	for i := range ops {
+		ops[i].After = 0
+	}
+	return ops
 }
 
 // isolationOf returns the cut or pause of its node that op overlapped, if any.
@@ -137,6 +158,9 @@ func (j *judge) isolationOf(op history.Op) (Event, bool) {
 func (j *judge) tally(op history.Op) {
 	call, ret := time.Duration(op.Call), time.Duration(op.Return)
 	j.report.timeline.add(op)
+	if op.After > 0 {
+		j.pipelined++
+	}
 	if e, ok := j.isolationOf(op); ok && isRead(op) {
 		j.isolatedReads++
 		if e.Fault == faultCut && op.Outcome == history.Done && call > e.Start+leaseLimit && ret < e.End {
@@ -173,6 +197,9 @@ func (j *judge) finish(entries, compared int) *Report {
 	j.find(freshReads, Held, fmt.Sprintf("%d reads are linearizable", r.Reads))
 	if j.isolatedReads > 0 {
 		j.find(refusesWhenCutOff, Held, fmt.Sprintf("%d reads at cut-off or paused nodes", j.isolatedReads))
+	}
+	if j.pipelined > 0 {
+		j.find(pipelines, Held, fmt.Sprintf("%d commands kept their order, and no write passed a refusal", j.pipelined))
 	}
 	j.judgeResumes()
 	return r

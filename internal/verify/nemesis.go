@@ -31,15 +31,16 @@ func (e Event) String() string { return strings.TrimSpace(e.Fault + " " + e.Targ
 // The seed fixes the faults, their order and their lengths. Timing, and so who
 // leads, belongs to the real processes.
 type nemesis struct {
-	cluster  Cluster
-	nodes    []config.Node
-	perch    func(args ...string) error
-	kinds    []fault
-	random   *rand.Rand
-	now      func() time.Duration
-	second   time.Duration // the unit of an episode's length
-	progress io.Writer
-	events   []Event // in order of Start
+	cluster   Cluster
+	nodes     []config.Node
+	perch     func(args ...string) error
+	raceReads func(ctx context.Context, random *rand.Rand, at config.Node, length time.Duration)
+	kinds     []fault
+	random    *rand.Rand
+	now       func() time.Duration
+	second    time.Duration // the unit of an episode's length
+	progress  io.Writer
+	events    []Event // in order of Start
 }
 
 // run returns when ctx ends or something fails, with no fault left in force.
@@ -56,7 +57,12 @@ func (n *nemesis) run(ctx, patient context.Context) error {
 			return err
 		}
 		deck = deck[1:]
-		if err := n.episode(patient, blows); err != nil {
+		if b := blows[0]; b.series != nil {
+			err = n.runSeries(patient, b)
+		} else {
+			err = n.episode(patient, blows, n.seconds(2, 5))
+		}
+		if err != nil {
 			return err
 		}
 		if err := n.awaitReady(patient); err != nil {
@@ -82,8 +88,11 @@ func (n *nemesis) draw(first fault) ([]*blow, error) {
 		node = n.nodes[i]
 	}
 	blows := []*blow{{nemesis: n, fault: first, random: random, target: node.Name, region: node.Region}}
+	if first.alone {
+		return blows, nil
+	}
 	second := pick(random, n.kinds)
-	if random.IntN(2) == 0 && !first.alone && !second.alone && (!first.damages || !second.damages) {
+	if random.IntN(2) == 0 && !second.alone && (!first.damages || !second.damages) {
 		other := n.nodeOutside(random, node.Region)
 		blows[0].shared = true
 		blows = append(blows, &blow{nemesis: n, fault: second, random: random, target: other.Name, region: other.Region, shared: true})
@@ -95,8 +104,25 @@ func (n *nemesis) nodeOutside(random *rand.Rand, region string) config.Node {
 	return pick(random, slices.DeleteFunc(slices.Clone(n.nodes), func(node config.Node) bool { return node.Region == region }))
 }
 
-func (n *nemesis) episode(ctx context.Context, blows []*blow) error {
-	first, length := len(n.events), n.seconds(2, 5)
+// runSeries runs a fault that keeps its own time.
+func (n *nemesis) runSeries(ctx context.Context, b *blow) error {
+	at := len(n.events)
+	event := Event{Fault: b.name, Target: b.target, Start: n.now()}
+	if b.roams {
+		event.Target = ""
+	}
+	n.events = append(n.events, event)
+	_, _ = fmt.Fprintf(n.progress, "%7.1fs  %v\n", event.Start.Seconds(), event)
+	err := b.series(b, ctx)
+	n.events[at].End = n.now()
+	if err != nil {
+		return fmt.Errorf("%v: %w", event, err)
+	}
+	return nil
+}
+
+func (n *nemesis) episode(ctx context.Context, blows []*blow, length time.Duration) error {
+	first := len(n.events)
 	var errs []error
 	var begun []*blow
 	for _, b := range blows {

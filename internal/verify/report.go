@@ -14,6 +14,8 @@ const (
 	freshReads
 	refusesWhenCutOff
 	resumes
+	// pipelines is no promise of the five, but has a verdict of its own.
+	pipelines
 )
 
 var promiseTitles = [...]string{
@@ -22,6 +24,7 @@ var promiseTitles = [...]string{
 	freshReads:        "reads see all earlier writes",
 	refusesWhenCutOff: "cut off or paused: never stale",
 	resumes:           "writes resume within 1 s",
+	pipelines:         "pipelines run as they were sent",
 }
 
 // Status is the verdict on one promise. A later one overrides an earlier.
@@ -73,7 +76,11 @@ func (r *Report) Passed() bool {
 func (r *Report) String() string {
 	text := r.timeline.sparklines() + "\n"
 	for p, f := range r.Promises {
-		text += fmt.Sprintf("%d. %-31s %-11v %s\n", p+1, promiseTitles[p], f.Status, strings.ReplaceAll(f.Evidence, "\n", "\n   "))
+		number := fmt.Sprint(p+1, ".")
+		if promise(p) == pipelines {
+			number = "+ "
+		}
+		text += fmt.Sprintf("%s %-31s %-11v %s\n", number, promiseTitles[p], f.Status, strings.ReplaceAll(f.Evidence, "\n", "\n   "))
 	}
 	for _, trouble := range r.Troubles {
 		text += "trouble: " + trouble + "\n"

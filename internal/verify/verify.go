@@ -42,6 +42,8 @@ type Options struct {
 	Faults  []string
 	Cluster Cluster
 	Perch   func(args ...string) error
+	// LongFaults, unless it is 0, adds a pause and a cut of that length after Duration.
+	LongFaults time.Duration
 
 	// Dir gets timeline.svg and, unless the run passes, a folder with its history.
 	Dir      string
@@ -56,6 +58,7 @@ type run struct {
 	recorder *recorder
 	ledger   *ledger
 	judge    *judge
+	workload *workload
 }
 
 // Run returns an error only if it could not begin or could not keep its record.
@@ -167,7 +170,13 @@ func (r *run) exercise(ctx context.Context) (windows int, events []Event) {
 
 	sending, stop := context.WithCancel(ctx)
 	w := &workload{keys: r.keys, random: r.random(1), clients: recorded, open: map[int]*window{}}
+	r.workload = w
 	senders.Go(func() { pace(sending, r.Rate, w.burst) })
+	for _, node := range r.Nodes {
+		a := &application{run: r, home: node, sending: sending, connected: connected, waiting: &connections}
+		senders.Go(func() { a.play(w.pipeline) })
+		senders.Go(func() { a.play(w.onceWrite) })
+	}
 	senders.Go(func() { pace(sending, r.Load, backgroundLoad(r.random(2), background)) })
 	events = r.harm(ctx)
 	stop()
@@ -185,15 +194,22 @@ func (r *run) exercise(ctx context.Context) (windows int, events []Event) {
 // harm lets the run's time pass, with faults if any were asked for.
 func (r *run) harm(ctx context.Context) []Event {
 	n := &nemesis{
-		cluster: r.Cluster, nodes: r.Nodes, perch: r.Perch, random: r.random(3),
+		cluster: r.Cluster, nodes: r.Nodes, perch: r.Perch, random: r.random(3), raceReads: r.raceReads,
 		now: r.recorder.now, second: cmp.Or(r.second, time.Second), progress: r.Progress,
 		kinds: slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return !slices.Contains(r.Faults, f.name) }),
 	}
 	timed, cancel := context.WithTimeout(ctx, r.Duration)
 	defer cancel()
+	var err error
 	if len(n.kinds) == 0 {
 		<-timed.Done()
-	} else if err := n.run(timed, ctx); err != nil {
+	} else {
+		err = n.run(timed, ctx)
+	}
+	if err == nil && r.LongFaults > 0 && ctx.Err() == nil {
+		err = n.longFaults(ctx, r.LongFaults)
+	}
+	if err != nil {
 		r.judge.trouble(err)
 	}
 	if ctx.Err() != nil {

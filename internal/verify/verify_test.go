@@ -50,7 +50,7 @@ func TestEachBugBreaksItsPromise(t *testing.T) {
 	t.Parallel()
 	for bug, p := range map[bug]promise{
 		staleReads: freshReads, lostWrites: durable, ignoredTokens: oneOrder,
-		forkedLog: oneOrder, gappedLog: oneOrder, shortLog: oneOrder,
+		forkedLog: oneOrder, gappedLog: oneOrder, shortLog: oneOrder, passedRefusal: pipelines,
 	} {
 		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,9 +55,9 @@ type window struct {
 	seen []atomic.Pointer[string]
 }
 
-// A workload draws the recorded traffic. Only run's goroutine uses its fields;
-// what happens upon a reply is drawn beforehand.
+// A workload draws the recorded traffic. What happens upon a reply is drawn beforehand.
 type workload struct {
+	mu      sync.Mutex
 	keys    keyspace
 	random  *rand.Rand
 	clients []*client
@@ -78,6 +79,8 @@ func pace(ctx context.Context, rate int, send func() int) {
 
 // burst sends a few requests about one window down one connection.
 func (w *workload) burst() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	c, size := pick(w.random, w.clients), 1+w.random.IntN(3)
 	if w.windows > 0 && w.random.IntN(10) == 0 {
 		// Old keys are where a node that came back with a bad disk would show it.
@@ -136,7 +139,7 @@ func (w *workload) write(c *client, win *window) {
 		}
 	}
 	if w.random.IntN(3) == 0 {
-		r.args = append([]string{"ONCE", fmt.Sprintf("%s-%d", w.keys, w.serial)}, r.args...)
+		r.args = w.underOnce(r.args)
 		if w.random.IntN(5) == 0 {
 			pick(w.random, w.clients).submit(r) // an impatient client's second copy
 		}
@@ -145,6 +148,16 @@ func (w *workload) write(c *client, win *window) {
 		}
 	}
 	c.submit(r)
+}
+
+// underOnce gives the write that was last drawn a token.
+func (w *workload) underOnce(args []string) []string {
+	return append([]string{"ONCE", fmt.Sprintf("%s-%d", w.keys, w.serial)}, args...)
+}
+
+func (w *workload) newValue() string {
+	w.serial++
+	return fmt.Sprint("v", w.serial)
 }
 
 // retried returns a request like r, but that sends r through another client if
@@ -162,12 +175,12 @@ func retried(r request, through *client, loseAnswer bool) request {
 }
 
 func (w *workload) writeCommand(win *window) []string {
-	w.serial++
+	value := w.newValue()
 	register := func() int { return w.random.IntN(len(prefixes))*keysPerPrefix + w.random.IntN(keysPerPrefix-1) }
 	index := register()
 	key, other := w.keys.key(win.number, index), w.keys.key(win.number, register())
 	counter := w.keys.key(win.number, w.random.IntN(len(prefixes))*keysPerPrefix+keysPerPrefix-1)
-	value, seen := fmt.Sprint("v", w.serial), "none"
+	seen := "none"
 	if s := win.seen[index].Load(); s != nil {
 		seen = *s
 	}
