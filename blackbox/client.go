@@ -17,6 +17,7 @@ type client struct {
 	position int // of the last entry that it has consumed
 	resp3    bool
 	tokens   []*Op // acknowledged writes that it will repeat
+	ticked   []*Op // the same, with stated ticks
 }
 
 func (c *client) run(r role) {
@@ -88,6 +89,9 @@ func (o *Op) commands() (commands [][]string) {
 	last := o.Args
 	if o.Args[0] == "EXEC" {
 		commands, last = append([][]string{{"MULTI"}}, steps(o.Args)...), o.Args[:1]
+	}
+	if o.Tick != "" {
+		last = append([]string{"TICK", o.Tick}, last...)
 	}
 	if o.Token != "" {
 		last = append([]string{"ONCE", o.Token}, last...)

@@ -53,6 +53,7 @@ type Op struct {
 	Reply        string        `json:",omitempty"`
 	Err          string        `json:",omitempty"`
 	Keys, Values []string      `json:",omitempty"` // for a write: what it watched, and read after that
+	Tick         string        `json:",omitempty"` // the tick that it stated with its token, if any
 	Unwatched    bool          `json:",omitempty"` // the WATCH before it was refused
 	Pipeline     int64         `json:",omitempty"` // ops that share one were sent untagged, in the order of History.Ops
 	Together     bool          `json:",omitempty"` // its whole pipeline went in one small write

@@ -12,7 +12,7 @@ const onePacket = 16 << 10
 
 // copyOf returns a new attempt at an op.
 func copyOf(op *Op) *Op {
-	return &Op{Kind: op.Kind, Args: op.Args, Token: op.Token, Keys: op.Keys, Values: op.Values, Unwatched: op.Unwatched}
+	return &Op{Kind: op.Kind, Args: op.Args, Token: op.Token, Tick: op.Tick, Keys: op.Keys, Values: op.Values, Unwatched: op.Unwatched}
 }
 
 // waitBriefly runs work in the background, and reports whether it ended within a second. A role that then goes on

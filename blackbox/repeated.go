@@ -13,16 +13,23 @@ import (
 // turnFault names one pause of pauseLeadersInTurn in the record.
 const turnFault = "leader-in-turn"
 
-// pauseLeadersInTurn freezes each new leader as soon as all voters are ready. Every pause lasts just over the second
-// in which writes must resume, and is timed by itself.
+// pauseLeadersInTurn freezes the leader until a write succeeds elsewhere, and the next leader about 0.7 s later, once
+// all voters are ready again. Each pause is timed by itself.
 func (c *cluster) pauseLeadersInTurn() {
 	for range 8 {
 		leader := c.leader()
 		turn := Fault{Name: turnFault, Start: c.now(), Stopped: []string{leader.Name}}
-		c.freeze(1100*time.Millisecond, leader)
+		witness := pick(c.rng, c.where(func(n *node) bool { return n.member && n != leader }))
+		c.signal(syscall.SIGSTOP, leader)
+		c.must(persist(func() error {
+			_, err := witness.ask("SET", "probe:"+c.Prefix, "1")
+			return err
+		}))
+		c.signal(syscall.SIGCONT, leader)
+		// A node that takes no write at all is timed until the turn's end, so that must be over the limit.
+		time.Sleep(max(700*time.Millisecond, turn.Start+1100*time.Millisecond-c.now()))
 		turn.End = c.now()
 		c.Faults = append(c.Faults, turn)
-		time.Sleep(100 * time.Millisecond) // or the woken node would still say that it leads
 		c.must(c.await("/readyz", c.voters()...))
 	}
 }

@@ -55,6 +55,20 @@ func (c *client) failOver() {
 	}
 }
 
+// repeatWithTick states a tick with its token, and so may repeat the write at any time. It repeats one of its writes
+// after each new one, so their ages range from seconds to the whole run.
+func (c *client) repeatWithTick() {
+	tick, err := c.home.ask("LASTTICK")
+	if err != nil {
+		return
+	}
+	op := c.once(writeOf("INCRBY", c.key("n", 4), "1"))
+	op.Tick = tick.text
+	c.do(c.home, op)
+	c.ticked = append(c.ticked, op)
+	c.do(c.anyNode(), copyOf(pick(c.rng, c.ticked)))
+}
+
 func (c *conn) closeSoon() { time.AfterFunc(replyTimeout, func() { c.Close() }) }
 
 // resendWatched thinks for a while between WATCH and EXEC, so that faults come in between. It is careless in two ways

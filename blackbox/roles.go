@@ -36,6 +36,7 @@ var lastingRoles = []role{
 	{(*client).expire, 100 * time.Millisecond},
 	{(*client).scan, time.Second},
 	{(*client).repeatLate, time.Second},
+	{(*client).repeatWithTick, time.Second},
 	{(*client).watchLong, 100 * time.Millisecond},
 }
 

@@ -77,7 +77,8 @@ func (j *judge) begin(events []Event, length time.Duration) {
 		if e.Fault == faultCut || e.Fault == faultPause || e.Fault == faultPauseLeader {
 			j.isolations[e.Target] = append(j.isolations[e.Target], e)
 		}
-		if e.Fault == faultPauseLeader && e.End-e.Start > resumeLimit {
+		timed := e.End-e.Start > resumeLimit || e.Detail == untilResumed
+		if e.Fault == faultPauseLeader && timed {
 			j.leaderPauses = append(j.leaderPauses, leaderPause{e, map[string]time.Duration{}})
 		}
 	}

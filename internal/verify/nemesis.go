@@ -60,7 +60,8 @@ func (n *nemesis) run(ctx, patient context.Context) error {
 		if b := blows[0]; b.series != nil {
 			err = n.runSeries(patient, b)
 		} else {
-			err = n.episode(patient, blows, n.seconds(2, 5))
+			length := n.seconds(2, 5)
+			err = n.episode(blows, func() { clock.Sleep(patient, length) })
 		}
 		if err != nil {
 			return err
@@ -121,7 +122,8 @@ func (n *nemesis) runSeries(ctx context.Context, b *blow) error {
 	return nil
 }
 
-func (n *nemesis) episode(ctx context.Context, blows []*blow, length time.Duration) error {
+// episode keeps the blows in force until wait returns.
+func (n *nemesis) episode(blows []*blow, wait func()) error {
 	first := len(n.events)
 	var errs []error
 	var begun []*blow
@@ -134,7 +136,7 @@ func (n *nemesis) episode(ctx context.Context, blows []*blow, length time.Durati
 		begun, n.events = append(begun, b), append(n.events, event)
 		_, _ = fmt.Fprintf(n.progress, "%7.1fs  %v\n", event.Start.Seconds(), event)
 	}
-	clock.Sleep(ctx, length)
+	wait()
 	for i := range begun {
 		n.events[first+i].End = n.now()
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/clock"
+	"github.com/perchdb/perch/internal/config"
 )
 
 // The faults here do not fit in one episode of a few seconds. They either strike again
@@ -40,7 +41,7 @@ func (n *nemesis) longFaults(ctx context.Context, length time.Duration) error {
 			return err
 		}
 		blows[0].detail = "for " + length.String()
-		if err := n.episode(ctx, blows, length); err != nil {
+		if err := n.episode(blows, func() { clock.Sleep(ctx, length) }); err != nil {
 			return err
 		}
 		if err := n.awaitReady(ctx); err != nil {
@@ -52,8 +53,11 @@ func (n *nemesis) longFaults(ctx context.Context, length time.Duration) error {
 	return nil
 }
 
-// pauseLeadersInTurn pauses each new leader as soon as every node is ready, for just
-// over the second in which writes must resume.
+// untilResumed is the detail of a leader's pause that ends as soon as a write succeeds.
+const untilResumed = "until writes resume"
+
+// pauseLeadersInTurn gives each new leader about 0.7 s before it pauses that one too.
+// Every node is ready before each pause, so promise 5 holds for all of them.
 func (b *blow) pauseLeadersInTurn(ctx context.Context) error {
 	kind := fault{name: faultPauseLeader, begin: (*blow).pause, end: (*blow).resume, alone: true}
 	for range 8 {
@@ -61,16 +65,34 @@ func (b *blow) pauseLeadersInTurn(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := b.episode(ctx, blows, b.second*11/10); err != nil {
+		blows[0].detail = untilResumed
+		witness := b.nodeOutside(b.random, blows[0].region)
+		if err := b.episode(blows, func() { awaitWrite(ctx, witness) }); err != nil {
 			return err
 		}
-		clock.Sleep(ctx, b.second/10) // or the woken node would still say that it leads
+		clock.Sleep(ctx, b.second*7/10)
 		if err := b.awaitReady(ctx); err != nil {
 			return err
 		}
 	}
 	return nil
 }
+
+// awaitWrite returns once a node has acknowledged a write, or after replyTimeout.
+func awaitWrite(ctx context.Context, node config.Node) {
+	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
+	defer cancel()
+	c := caller{address: node.Client}
+	defer c.close()
+	for {
+		got, _ := c.call(ctx, "SET", probeKey, "1")
+		if got.text == "OK" || !clock.Sleep(ctx, retryPause) {
+			return
+		}
+	}
+}
+
+const probeKey = "verify:probe"
 
 // flap cuts the target off and mends that, about twice a second.
 func (b *blow) flap(ctx context.Context) error {
