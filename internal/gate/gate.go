@@ -5,6 +5,7 @@
 //	marks.go  which keys have a write in flight (R7, R9)
 //	hold.go   reads that wait for such a write
 //	many.go   why a read of several keys is right after its wait
+//	turn.go   reads that must take effect in the order sent (R20)
 package gate
 
 import (
@@ -20,6 +21,8 @@ import (
 // Hash is the one hash of a key that marks, release order and the table share.
 // Two keys with the same hash merely wait for each other.
 func Hash(key []byte) uint64 { return xxh3.Hash(key) }
+
+const cacheLine = 64
 
 // Verdict is the gate's answer to a read.
 type Verdict uint8
@@ -51,11 +54,14 @@ type Gate struct {
 	words  []atomic.Uint32
 	shards [shardCount]shard
 
-	holds atomic.Uint64 // numbers the held reads
-	gone  atomic.Uint64 // numbers the marks as they go
+	buckets []bucket // one for each word
+
+	holds    atomic.Uint64 // numbers the held reads
+	_        [cacheLine]byte
+	revealed atomic.Uint64 // see Revealed; every untagged read loads it
+	_        [cacheLine]byte
 
 	// The rest belongs to the protocol's loop.
-	buckets  []bucket      // one for each word
 	met      []uint64      // see Met
 	freed    []*hold       // their waits are over, and they are yet to be resumed
 	resumed  int           // since the last call of Resume
@@ -78,6 +84,7 @@ func New(clock func() wire.Time, buckets int) *Gate {
 
 // Open lets the given keys be read until the given time on the monotonic clock.
 func (g *Gate) Open(until time.Duration, keys roster.Keys) {
+	g.revealed.Add(1) // the data may have changed while the gate was closed
 	g.permit.Store(&permit{until: until, keys: keys, epoch: g.permit.Load().epoch})
 }
 
@@ -87,6 +94,10 @@ func (g *Gate) Close() {
 	g.permit.Store(&permit{epoch: g.permit.Load().epoch + 1})
 }
 
+// Revealed returns a number that grows just before any write becomes visible at this
+// node. While it stands still, no read can show anything that an earlier one could not.
+func (g *Gate) Revealed() uint64 { return g.revealed.Load() }
+
 // Leased reports whether the node holds a lease.
 func (g *Gate) Leased(now wire.Time) bool { return now.Mono < g.permit.Load().until }
 
@@ -94,6 +105,15 @@ func (g *Gate) Leased(now wire.Time) bool { return now.Mono < g.permit.Load().un
 // would still be set when a paused node woke.
 func (p *permit) allows(now wire.Time, key []byte) bool {
 	return now.Mono < p.until && p.keys.Contains(key)
+}
+
+func (p *permit) allowsAll(now wire.Time, keys [][]byte) bool {
+	for _, key := range keys {
+		if !p.allows(now, key) {
+			return false
+		}
+	}
+	return true
 }
 
 // Admit decides a read of one key. If the verdict is Answered, the caller reads
@@ -135,10 +155,8 @@ func (g *Gate) tryMany(keys [][]byte, hashes []uint64, look func()) Verdict {
 	for range tries {
 		before := g.sum(hashes)
 		p, now := g.permit.Load(), g.clock()
-		for _, key := range keys {
-			if !p.allows(now, key) {
-				return Refused
-			}
+		if !p.allowsAll(now, keys) {
+			return Refused
 		}
 		for _, hash := range hashes {
 			if g.blocked(now, hash) {
@@ -146,11 +164,17 @@ func (g *Gate) tryMany(keys [][]byte, hashes []uint64, look func()) Verdict {
 			}
 		}
 		look()
-		if g.sum(hashes) == before && g.permit.Load().epoch == p.epoch {
+		if g.stoodStill(hashes, before, p) {
 			return Answered
 		}
 	}
 	return Refused
+}
+
+// stoodStill reports whether no write has touched some keys since their sum was taken and
+// the permit was loaded.
+func (g *Gate) stoodStill(hashes []uint64, before uint32, p *permit) bool {
+	return g.sum(hashes) == before && g.permit.Load().epoch == p.epoch
 }
 
 // Prefetch overlaps the cache misses of the reads that are about to follow.

@@ -49,6 +49,11 @@ func (n *node) stamp(slot wire.Slot, letters string, from wire.Time) *Mark {
 
 func (n *node) mark(slot wire.Slot, letters string) *Mark { return n.stamp(slot, letters, wire.Time{}) }
 
+func (n *node) carryOut(m *Mark) {
+	n.Reveal(m)
+	n.Unmark(m)
+}
+
 // later returns a time for a stamp that is yet to take effect.
 func (n *node) later() wire.Time { return From(n.now, n.now.Wall+100*ms, 500*ms) }
 
@@ -229,7 +234,7 @@ func (d *twins) write(slot uint64) {
 		d.revealed.Store(slot)
 	}
 	runtime.Gosched()
-	d.Expose(m)
+	d.Reveal(m)
 	set()
 	d.Unmark(m)
 }

@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"github.com/perchdb/perch/internal/wire"
 )
 
 const (
@@ -22,46 +20,58 @@ const (
 	longestResume = 3 * time.Millisecond
 )
 
-// hold is a read that waits for the writes to its keys through one slot.
+// hold is a read that waits for the marks that its ticket names.
 type hold struct {
-	keys   [][]byte
-	hashes []uint64
-	look   func()
-	done   func(answered bool)
+	*Read
+	done func(answered bool)
 
 	number uint64
 	since  time.Duration
-	waits  int
-	slot   wire.Slot
-
-	// The gate's count of marks gone, and its epoch, from before the wait.
-	gone, epoch uint64
+	waits  int // how many tickets it has had
 }
 
 // Hold is Try for a read that may wait. It keeps its arguments, and calls look
 // and then done either at once or from the protocol's loop, so they must not
 // block. A read that is not answered must go elsewhere.
 func (g *Gate) Hold(keys [][]byte, hashes []uint64, look func(), done func(answered bool)) {
-	g.decide(&hold{keys: keys, hashes: hashes, look: look, done: done, number: g.holds.Add(1)})
+	g.HoldInTurn(&Read{Keys: keys, Hashes: hashes, Look: look}, done)
+}
+
+// HoldInTurn is Hold for a read that may have a ticket and a cursor. The caller must
+// leave the read alone until done is called.
+func (g *Gate) HoldInTurn(r *Read, done func(answered bool)) {
+	h := &hold{Read: r, done: done, number: g.holds.Add(1), since: g.clock().Mono}
+	if r.Ticket.Valid() {
+		h.waits = 1
+	}
+	g.decide(h)
 }
 
 func (g *Gate) decide(h *hold) {
 	for {
-		h.gone, h.epoch = g.gone.Load(), g.permit.Load().epoch
-		now := g.clock()
-		verdict := g.Try(now, h.keys, h.hashes, h.look)
-		if verdict != Held || h.waits == mostWaits {
+		if verdict := g.TryInTurn(h.Read); verdict != Held {
 			h.done(verdict == Answered)
 			return
 		}
-		if h.waits++; h.waits == 1 {
-			h.since = now.Mono
+		if !h.Ticket.Valid() {
+			if h.waits == mostWaits {
+				h.done(false)
+				return
+			}
+			h.waits++
+			h.Ticket = g.Ticket(h.Keys, h.Hashes)
 		}
-		var hash uint64
-		if h.slot, hash = g.newest(now, h.hashes); g.shard(hash).park(hash, h) {
+		if g.park(h) {
 			return
 		}
 	}
+}
+
+// park leaves h with one of its keys, unless it has nothing to wait for. The key with
+// the newest mark comes first, since that one usually goes last.
+func (g *Gate) park(h *hold) bool {
+	parksAt := func(hash uint64) bool { return g.shard(hash).park(hash, h) }
+	return parksAt(h.Ticket.key) || slices.ContainsFunc(h.Hashes, parksAt)
 }
 
 // park leaves h with a key, if that has a mark which h must wait for.
@@ -69,11 +79,11 @@ func (s *shard) park(hash uint64, h *hold) bool {
 	s.Lock()
 	defer s.Unlock()
 	k := s.keys.Get(hash)
-	if k == nil || k.marks[0].slot > h.slot {
+	if k == nil || k.marks[0].slot > h.Ticket.slot {
 		return false
 	}
 	i := len(k.holds)
-	for i > 0 && k.holds[i-1].slot > h.slot {
+	for i > 0 && k.holds[i-1].Ticket.slot > h.Ticket.slot {
 		i--
 	}
 	k.holds = slices.Insert(k.holds, i, h)
@@ -90,16 +100,17 @@ func (g *Gate) Resume() (more bool) {
 }
 
 // resumeFreed goes on with reads whose wait is over. One of a single key needs no
-// second look at the lease: every write revealed before it began is now carried
-// out.
+// second look at the lease: every write revealed before it took its ticket is now
+// carried out. That is enough, unless its connection has shown a write since then.
 func (g *Gate) resumeFreed() {
 	for ; len(g.freed) > 0 && g.resumed < mostResumed && g.resuming < longestResume; g.resumed++ {
 		h, start := g.freed[0], g.clock().Mono
 		g.freed[0], g.freed = nil, g.freed[1:]
-		if len(h.keys) > 1 {
-			g.resumeMany(h)
+		if len(h.Keys) > 1 || h.Cursor.shownSince(h.Ticket) {
+			g.decide(h)
 		} else {
-			h.look()
+			h.Look()
+			g.noteShown(h.Read)
 			h.done(true)
 		}
 		g.resuming += g.clock().Mono - start

@@ -110,9 +110,9 @@ func TestMultiKeyReadWaitsForEachKey(t *testing.T) {
 	first := n.mark(1, "a")
 	r := n.hold("ab")
 	second := n.mark(2, "b")
-	n.Unmark(first)
+	n.carryOut(first)
 	r.want(t, Held)
-	n.Unmark(second)
+	n.carryOut(second)
 	r.want(t, Answered)
 }
 
@@ -123,7 +123,7 @@ func TestMultiKeyReadGoesElsewhereRatherThanStarve(t *testing.T) {
 	for i := range wire.Slot(mostWaits) {
 		r.want(t, Held)
 		next := n.mark(2+i, "ab")
-		n.Unmark(m)
+		n.carryOut(m)
 		m = next
 	}
 	r.want(t, Refused)

@@ -1,7 +1,7 @@
 package gate
 
 import (
-	"slices"
+	"sync/atomic"
 
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -29,68 +29,78 @@ import (
 //
 // In any other case the read starts afresh. It needs no lease in between.
 
-// bucket is what the protocol's loop knows of the keys that share a word. To take
-// them for one key can only make a read start afresh.
+// A streak sums up some writes that this node has carried out, by the numbers that
+// Reveal gave them. All that came after broken share one tie: a chain, or a key.
+type streak struct {
+	tie          uint64 // zero ties nothing
+	last, broken uint64
+}
+
+// precedes reports whether all of the writes after since come before any write with
+// the given tie that is still in flight.
+func (s streak) precedes(tie, since uint64) bool {
+	if s.last <= since {
+		return true
+	}
+	return tie != 0 && s.tie == tie && s.broken <= since
+}
+
+// join returns the streak of both sets of writes together.
+func (s streak) join(other streak) streak {
+	if s.last < other.last {
+		return other.join(s)
+	}
+	if s.tie == other.tie {
+		s.broken = max(s.broken, other.broken)
+	} else {
+		s.broken = max(s.broken, other.last)
+	}
+	return s
+}
+
+// bucket is what the gate knows of the keys that share a word. To take them for one key
+// can only make a read start afresh.
 type bucket struct {
-	marks uint32
+	marks uint32 // belongs to the protocol's loop
 
-	// Marks are numbered as they go. gone is this bucket's last, chain that one's
-	// chain, and offChain the last before it that had another.
-	chain          uint32
-	gone, offChain uint64
+	// The streak of the bucket's writes, by chain. streak loads these in the opposite
+	// order to that in which note stores them, so a race can only make it seem shorter.
+	chain        atomic.Uint32
+	last, broken atomic.Uint64
 }
 
-func (b *bucket) remove(m *Mark, number uint64) {
-	if m.Chain != b.chain {
-		b.chain, b.offChain = m.Chain, b.gone
+func (b *bucket) note(chain uint32, number uint64) {
+	if chain != b.chain.Load() {
+		b.broken.Store(b.last.Load())
+		b.chain.Store(chain)
 	}
-	b.marks, b.gone = b.marks-1, number
+	b.last.Store(number)
 }
 
-// precedes reports whether all marks that went after since belong to writes that
-// come before those left on a chain.
-func (b *bucket) precedes(chain uint32, since uint64) bool {
-	return b.gone <= since || chain != 0 && b.chain == chain && b.offChain <= since
+func (b *bucket) streak() (s streak) {
+	s.last = b.last.Load()
+	s.tie = uint64(b.chain.Load())
+	s.broken = b.broken.Load()
+	return s
 }
 
-// resumeMany goes on with a multi-key read. It runs on the protocol's loop, so the
-// data stands still.
-func (g *Gate) resumeMany(h *hold) {
-	switch verdict := g.tryMany(h.keys, h.hashes, h.look); {
-	case verdict != Held:
-		h.done(verdict == Answered)
-	case slices.ContainsFunc(h.hashes, func(hash uint64) bool { return g.shard(hash).park(hash, h) }):
-	case g.wereRightTogether(h):
-		h.look()
-		h.done(true)
-	default:
-		g.decide(h)
-	}
-}
-
-// wereRightTogether reports whether the argument above holds for a read that has
-// waited, and that the permit still allows.
-func (g *Gate) wereRightTogether(h *hold) bool {
-	now := g.clock()
-	for _, busy := range h.hashes {
-		if !g.blocked(now, busy) {
-			continue
-		}
-		chain := g.shard(busy).chain(busy)
-		for _, other := range h.hashes {
-			if other != busy && !g.buckets[g.bucket(other)].precedes(chain, h.gone) {
-				return false
-			}
+// mayPass reports whether a read may ignore the marks that took effect on one of its
+// keys after its ticket, by the argument above and that in turn.go.
+func (g *Gate) mayPass(r *Read, busy uint64) bool {
+	chain := uint64(g.shard(busy).chain(busy))
+	for _, other := range r.Hashes {
+		if other != busy && !g.buckets[g.bucket(other)].streak().precedes(chain, r.Ticket.since) {
+			return false
 		}
 	}
-	return g.permit.Load().epoch == h.epoch
+	return r.Cursor.precedes(busy, chain, r.Ticket)
 }
 
-// chain returns the chain that all of a marked key's marks are on, or zero.
+// chain returns the chain that all of a key's marks are on, or zero.
 func (s *shard) chain(hash uint64) uint32 {
 	s.Lock()
 	defer s.Unlock()
-	if k := s.keys.Get(hash); k.marks[0].slot > k.offChain {
+	if k := s.keys.Get(hash); k != nil && k.marks[0].slot > k.offChain {
 		return k.chain
 	}
 	return 0

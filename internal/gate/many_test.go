@@ -22,13 +22,13 @@ func TestMultiKeyReadOfBusyKeys(t *testing.T) {
 	}{
 		{"the others are quiet", func(*node) {}, Answered},
 		{"the lease lapses and returns", func(n *node) { n.Open(0, nil); n.Open(leaseEnd, allKeys) }, Answered},
-		{"an earlier write on the chain is carried out", func(n *node) { n.Unmark(n.chained(1, "b", 1, now)) }, Answered},
+		{"an earlier write on the chain is carried out", func(n *node) { n.carryOut(n.chained(1, "b", 1, now)) }, Answered},
 		{"a later write on the chain takes effect", func(n *node) { n.chained(4, "b", 1, now) }, Answered},
 		{"a write off the chain is yet to take effect", func(n *node) { n.chained(4, "b", 2, n.later()) }, Answered},
 		{"an earlier write is not carried out", func(n *node) { n.chained(1, "b", 1, now) }, Held},
-		{"a write on no chain is carried out", func(n *node) { n.Unmark(n.mark(4, "b")) }, Held},
-		{"a write on another chain is carried out", func(n *node) { n.Unmark(n.chained(4, "b", 2, now)) }, Held},
-		{"one on no chain, then one on the chain", func(n *node) { n.Unmark(n.mark(1, "b")); n.Unmark(n.chained(1, "b", 1, now)) }, Held},
+		{"a write on no chain is carried out", func(n *node) { n.carryOut(n.mark(4, "b")) }, Held},
+		{"a write on another chain is carried out", func(n *node) { n.carryOut(n.chained(4, "b", 2, now)) }, Held},
+		{"one on no chain, then one on the chain", func(n *node) { n.carryOut(n.mark(1, "b")); n.carryOut(n.chained(1, "b", 1, now)) }, Held},
 		{"a write on no chain takes effect", func(n *node) { n.mark(4, "b") }, Held},
 		{"one on no chain takes effect before one on the chain", func(n *node) { n.mark(4, "b"); n.chained(5, "b", 1, now) }, Held},
 		{"a snapshot is installed", func(n *node) { n.Close(); n.Open(leaseEnd, allKeys) }, Held},
@@ -40,7 +40,7 @@ func TestMultiKeyReadOfBusyKeys(t *testing.T) {
 			r := n.hold("abc")
 			n.chained(3, "a", 1, now)
 			c.meanwhile(n)
-			n.Unmark(awaited)
+			n.carryOut(awaited)
 			r.want(t, c.want)
 		})
 	}
@@ -51,7 +51,7 @@ func TestOneBusyKeyNeedsNoChain(t *testing.T) {
 	m := n.mark(1, "a")
 	r := n.hold("aba")
 	n.mark(2, "a")
-	n.Unmark(m)
+	n.carryOut(m)
 	r.want(t, Answered)
 }
 
@@ -62,7 +62,7 @@ func TestACrowdOfReadsIsResumedOverSeveralRounds(t *testing.T) {
 	for range mostResumed + 1 {
 		last = n.hold("a")
 	}
-	n.Unmark(m)
+	n.carryOut(m)
 	more := n.Resume()
 	last.want(t, Held)
 	if !more || n.Resume() {
@@ -82,7 +82,7 @@ func BenchmarkHotKey(b *testing.B) {
 			n.now.Mono, n.now.Wall = n.now.Mono+ms, n.now.Wall+ms
 			n.Open(n.now.Mono+leaseEnd, allKeys)
 			if marks = append(marks, n.stamp(wire.Slot(i+1), "a", From(n.now, n.now.Wall+190*ms, 500*ms))); len(marks) > 250 {
-				n.Unmark(marks[0])
+				n.carryOut(marks[0])
 				marks = marks[1:]
 			}
 			n.Resume()

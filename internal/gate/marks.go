@@ -64,6 +64,7 @@ type Mark struct {
 	slot    wire.Slot
 	hashes  []uint64
 	exposed atomic.Bool
+	running atomic.Bool // see Reveal
 }
 
 func reached(now, t wire.Time) bool { return now.Mono >= t.Mono || now.Wall >= t.Wall }
@@ -156,8 +157,22 @@ func (s *shard) add(hash uint64, m *Mark) {
 	k.marks = append(k.marks, m)
 }
 
-// Expose puts a mark into effect whatever the clocks say. It comes before the
-// write is carried out, so that no multi-key read sees half of it.
+// Reveal must come just before a mark's write is carried out. It numbers the write,
+// and keeps reads of several keys from seeing half of it.
+func (g *Gate) Reveal(m *Mark) {
+	if m == nil {
+		return
+	}
+	m.running.Store(true)
+	g.Expose(m)
+	number := g.revealed.Add(1)
+	for _, hash := range m.hashes {
+		g.buckets[g.bucket(hash)].note(m.Chain, number)
+		g.touch(hash)
+	}
+}
+
+// Expose puts a mark into effect whatever the clocks say.
 func (g *Gate) Expose(m *Mark) {
 	if m == nil || m.From.Mono == 0 || m.exposed.Swap(true) {
 		return
@@ -177,13 +192,12 @@ func (g *Gate) Unmark(m *Mark) {
 	if m == nil {
 		return
 	}
-	number := g.gone.Add(1)
 	for _, hash := range m.hashes {
 		var met bool
 		if g.freed, met = g.shard(hash).remove(hash, m, g.freed); met {
 			g.met = append(g.met, hash)
 		}
-		g.buckets[g.bucket(hash)].remove(m, number)
+		g.buckets[g.bucket(hash)].marks--
 		g.touch(hash)
 	}
 	g.resumeFreed()
@@ -198,7 +212,7 @@ func (s *shard) remove(hash uint64, m *Mark, freed []*hold) (_ []*hold, met bool
 	k.drop(m)
 	// A read waits for its own write and, should that be overwritten, for those
 	// before it. Later writes cannot starve it.
-	for len(k.holds) > 0 && (len(k.marks) == 0 || k.holds[0].slot < k.marks[0].slot) {
+	for len(k.holds) > 0 && (len(k.marks) == 0 || k.holds[0].Ticket.slot < k.marks[0].slot) {
 		freed = append(freed, k.holds[0])
 		k.holds[0], k.holds = nil, k.holds[1:]
 		s.holds--

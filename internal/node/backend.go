@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/admin"
+	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -13,8 +14,8 @@ import (
 func (l *loop) Now() wire.Time { return l.now() }
 
 // Submit implements server.Backend.
-func (l *loop) Submit(command []byte, done replica.Done) {
-	l.offer(request{command: command, done: done})
+func (l *loop) Submit(command []byte, place *sequence.Place, done replica.Done) {
+	l.offer(request{command: command, place: place, done: done})
 }
 
 // Read implements server.Backend.

@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/poll"
+	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/queue"
 	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/server"
 	"github.com/perchdb/perch/internal/store"
 	"github.com/perchdb/perch/internal/transport"
 	"github.com/perchdb/perch/internal/wire"
@@ -89,6 +91,7 @@ type loop struct {
 // request is a client's command on its way to the loop.
 type request struct {
 	command []byte
+	place   *sequence.Place // on its connection; may be nil
 	done    replica.Done
 	read    bool
 	arrived time.Duration
@@ -261,6 +264,8 @@ func (l *loop) takeRequests() {
 	for _, r := range l.batch {
 		l.pace.count((&wire.Write{Command: r.command}).Size())
 		switch {
+		case r.place.Vetoed():
+			r.done(nil, server.ErrBehindRefusal)
 		case now-r.arrived > maxWait:
 			r.done(nil, errOverloaded)
 		case r.read:

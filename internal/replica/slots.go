@@ -221,7 +221,7 @@ func (r *Replica) release() {
 func (r *Replica) run(s *slot) (bytes int) {
 	var reply []byte
 	if s.op != nil {
-		r.cfg.Gate.Expose(s.mark)
+		r.cfg.Gate.Reveal(s.mark)
 		reply = s.op.Run(s.own != nil && s.own.done != nil)
 		bytes = max(s.op.Work(), len(reply))
 		s.weight = slotOverhead + max(s.op.Work(), len(r.log.At(s.number).Command))

@@ -46,6 +46,9 @@ type Parser struct {
 	skipBytes, skipArgs int
 }
 
+// Skipping reports whether the rest of an oversized command is yet to come.
+func (p *Parser) Skipping() bool { return p.skipArgs > 0 || p.skipBytes > 0 }
+
 // Parse appends the arguments of the first command in input to args, and says how
 // many bytes it has used, whatever the error. The next call's input must start
 // with the rest. An empty command uses bytes and appends nothing.
@@ -56,7 +59,7 @@ func (p *Parser) Parse(input []byte, args [][]byte, limit int) (_ [][]byte, used
 	switch {
 	case len(input) == 0:
 		return args, 0, ErrIncomplete
-	case p.skipArgs > 0 || p.skipBytes > 0:
+	case p.Skipping():
 		used, err = p.skip(input)
 		return args, used, err
 	case input[0] != '*':

@@ -161,7 +161,7 @@ func credentials(r *request) (name, password string, given bool) {
 // logIn leaves the session as it was if it fails, as Redis does.
 func (c *conn) logIn(name, password string) error {
 	user := c.server.options.Users.LogIn(c.loginContext(), c.socket.RemoteAddr().String(), name, password)
-	c.clock.Mono = 0 // that may have taken a while
+	c.order.ForgetTime() // that may have taken a while
 	if user == nil {
 		c.ending = c.counters.failedLogins.Add(1) >= maxGuesses || c.loginContext().Err() != nil
 		return errWrongPass

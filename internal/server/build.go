@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/sys/fair"
-	"github.com/perchdb/perch/internal/wire"
 )
 
 // ownRoom is how many bytes of values a connection may read, or take into a reply, in
@@ -54,7 +53,7 @@ func (c *conn) build(fill func(*builder)) {
 func (c *conn) takeTurn(turns *fair.Turns) fair.Turn {
 	turn, _ := turns.Take(context.Background(), c.share.name) // only its context could fail it
 	if turn.Waited {
-		c.clock, c.lag.crowded = wire.Time{}, true
+		c.waitedForOthers()
 	}
 	return turn
 }
@@ -63,5 +62,5 @@ func (c *conn) deliver(p *parcel) {
 	if c.server.outgoing.deliver(p) != nil {
 		c.failWrite()
 	}
-	c.clock = wire.Time{}
+	c.order.ForgetTime()
 }

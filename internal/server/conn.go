@@ -10,6 +10,7 @@ import (
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/poll"
+	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/resp"
 	"github.com/perchdb/perch/internal/sample"
 	"github.com/perchdb/perch/internal/sys/lobby"
@@ -57,12 +58,14 @@ type conn struct {
 	name    string
 	reader  localReader
 	dice    sample.Dice
-	clock   wire.Time // zero once it may be older than a request
 	lag     lag
 	ending  bool // no more commands are taken
 	dead    bool // no more replies are sent
 	backlog
 	watcher watcher
+
+	// order has the untagged commands that wait, and the time that reads go by.
+	order *sequence.Queue[*pending]
 
 	// drained ends once no more commands will come. A blocked read then gives up.
 	drained context.Context
@@ -77,6 +80,7 @@ type conn struct {
 func newConn(s *Server, socket net.Conn, id int64) *conn {
 	c := &conn{server: s, socket: socket, lender: lenderOf(socket), id: id, tie: rand.Uint64() | 1, version: resp.V2}
 	c.roomy.L = &c.mu
+	c.order = sequence.New[*pending](c, s.options.Gate, s.options.Backend.Now)
 	c.dice = sample.Dice(rand.Uint64())
 	c.input = input{buffer: make([]byte, inputSize)}
 	c.reader.init(&s.options, ownRoom)
@@ -159,6 +163,7 @@ func (c *conn) serve(n int) bool {
 
 func (c *conn) arrived(bytes int) {
 	c.input.end += bytes
+	c.input.received += bytes
 	c.lag.received += bytes
 }
 
@@ -168,7 +173,7 @@ func (c *conn) isStranger() bool { return c.user == nil && c.server.options.User
 // begin forgets the time, which may be older than a new request. It is for whoever has
 // just locked mu, or read the socket.
 func (c *conn) begin() {
-	c.clock = wire.Time{}
+	c.order.ForgetTime()
 	c.yield()
 }
 
@@ -200,7 +205,7 @@ func (c *conn) take(r *request) (taken bool) {
 	switch {
 	case r.fetch && r.is(kv.Read):
 		c.postponeOrRefuse(r)
-	case (r.tagged || len(c.queue) == 0) && c.answer(r):
+	case (r.tagged || c.order.Idle()) && c.answer(r):
 	case c.hurried && r.is(kv.Read) && r.verdict == gate.Answered: // its reply is large, or on disk after all
 		return false
 	default:
@@ -229,7 +234,7 @@ func (c *conn) postponeOrRefuse(r *request) {
 // The shortage may be others' doing, and a write left in the socket would be answered late. An
 // untagged command cannot be refused instead, as its reply would have to wait too.
 func (c *conn) mustWait() bool {
-	return c.congested() && (len(c.queue) > 0 || c.pending >= maxPending || c.pendingBytes >= maxPendingBytes)
+	return c.congested() && (!c.order.Idle() || c.pending >= maxPending || c.pendingBytes >= maxPendingBytes)
 }
 
 // makeRoom waits until the connection may take another request.
@@ -244,6 +249,9 @@ func (c *conn) makeRoom() {
 
 // answer replies to a request whose turn has come, if that needs no waiting.
 func (c *conn) answer(r *request) bool {
+	if !r.tagged && (r.is(kv.Write) || invitesResend(r.err)) {
+		return false // A refusal must go through the queue, which refuses the writes behind it.
+	}
 	start := len(c.out)
 	c.beginReply(r)
 	switch {
@@ -253,7 +261,7 @@ func (c *conn) answer(r *request) bool {
 		c.out = append(c.out, r.status...)
 	case r.local != nil:
 		r.local.run(c, r.args)
-	case r.command.Kind == kv.Write && r.watches == nil && c.server.options.Full():
+	case r.command.Kind == kv.Write && c.server.options.Full():
 		c.counters.writesRefused.Add(1)
 		c.fail(errFull)
 	case r.command.Kind != kv.Read || !c.readLocally(r, &c.reader):
@@ -280,23 +288,23 @@ func (c *conn) endReply() {
 // yield comes before each bounded piece of work.
 func (c *conn) yield() {
 	if c.server.options.Yield(c.now()) {
-		c.clock, c.lag.crowded = wire.Time{}, true
+		c.waitedForOthers()
 	}
+}
+
+func (c *conn) waitedForOthers() {
+	c.order.ForgetTime()
+	c.lag.crowded = true
 }
 
 func (c *conn) fail(err error) { c.out = resp.AppendError(c.out, err.Error()) }
 
 // now returns a time after the arrival of every request in hand. It reads the
 // clock once for a packet, and again after anything that may have blocked.
-func (c *conn) now() wire.Time {
-	if c.clock.Mono == 0 {
-		c.clock = c.server.options.Backend.Now()
-	}
-	return c.clock
-}
+func (c *conn) now() wire.Time { return c.order.Now() }
 
 func (c *conn) flush() {
-	c.clock = wire.Time{}
+	c.order.ForgetTime()
 	switch {
 	case len(c.out) > 2*flushSize && !c.dead: // such as the echo of a large command
 		large := c.server.outgoing.pack(c, c.out, time.Now())

@@ -12,6 +12,7 @@ import (
 // done is a replica.Done.
 func (p *pending) done(reply []byte, err error) {
 	p.reply, p.failure = reply, err
+	p.End(p.outcome())
 	p.conn.mail.post(p)
 }
 
@@ -25,7 +26,7 @@ func (c *conn) finish() {
 		for _, p := range done {
 			c.accept(p)
 		}
-		c.advance()
+		c.order.Advance()
 		c.flush()
 		c.roomy.Signal()
 		c.mu.Unlock()
@@ -37,14 +38,14 @@ func (c *conn) accept(p *pending) {
 		c.resume(p)
 		return
 	}
-	if p.finished = true; p.watches != nil {
+	if p.watches != nil {
 		c.noteWatchOutcome(p)
 	}
 	if p.tagged {
 		c.sendReply(p)
 		c.discard(p)
-	} else if p.failure != nil && !errors.Is(p.failure, errBehindFailure) && (!p.is(kv.Write) || errors.Is(p.failure, replica.ErrUnknown)) {
-		c.doomed = len(c.queue) - c.started
+	} else {
+		c.order.Finish(p)
 	}
 }
 

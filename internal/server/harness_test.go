@@ -21,6 +21,7 @@ import (
 	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/kv/kvtest"
 	"github.com/perchdb/perch/internal/poll"
+	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/resp"
 	"github.com/perchdb/perch/internal/roster"
@@ -99,6 +100,7 @@ type call struct {
 	command []byte
 	done    replica.Done
 	read    bool
+	place   *sequence.Place
 }
 
 func newNode(t testing.TB, o Options) *node {
@@ -158,8 +160,13 @@ func (n *node) Now() wire.Time {
 	return wire.Time{Mono: time.Duration(n.mono.Load()), Wall: time.Duration(n.wall.Load())}
 }
 
-func (n *node) Submit(command []byte, done replica.Done) { n.receive(call{command, done, false}) }
-func (n *node) Read(command []byte, done replica.Done)   { n.receive(call{command, done, true}) }
+func (n *node) Submit(command []byte, place *sequence.Place, done replica.Done) {
+	n.receive(call{command: command, place: place, done: done})
+}
+
+func (n *node) Read(command []byte, done replica.Done) {
+	n.receive(call{command: command, done: done, read: true})
+}
 
 // WaitSaved waits for carryOut, which tells of an entry before it has saved it.
 func (n *node) WaitSaved(context.Context, wire.Slot) error {
@@ -185,6 +192,10 @@ func (n *node) receive(c call) {
 }
 
 func (n *node) carryOut(c call) {
+	if c.place.Vetoed() {
+		c.done(nil, ErrBehindRefusal)
+		return
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	op := n.machine.Parse(c.command)

@@ -18,6 +18,7 @@ type input struct {
 	buffer     []byte
 	start, end int
 	parser     resp.Parser
+	received   int // bytes, ever
 
 	budget *budget // pays for the buffer beyond inputSize
 }

@@ -195,8 +195,8 @@ func TestWritesAreRefusedAtOnceWhileTheBackendIsFull(t *testing.T) {
 	c := n.dial()
 	c.send("SET a 1").expect("+OK")
 	full.Store(true)
-	c.send("SET a 2; TAGGED 7 INCR a; MULTI; INCR a; EXEC; GET a")
-	c.expect("-TRYAGAIN ...", "[7 -TRYAGAIN ...", "+OK", "+QUEUED", "-TRYAGAIN ...", "1")
+	c.send("TAGGED 7 INCR a; SET a 2; MULTI; INCR a; EXEC; GET a")
+	c.expect("[7 -TRYAGAIN ...", "-TRYAGAIN ...", "+OK", "+QUEUED", "-TRYAGAIN ...", "1")
 	if stats := n.Stats(); stats.WritesRefused != 3 {
 		t.Errorf("%+v", stats)
 	}

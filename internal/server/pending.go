@@ -10,6 +10,7 @@ import (
 
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/replica"
 )
 
@@ -38,34 +39,24 @@ const (
 
 var (
 	errBehindFailure = fmt.Errorf("not started, because a command before it on this connection failed: %w", replica.ErrTryAgain)
+	errTooManyWrites = fmt.Errorf("%w: this node has too many writes waiting", replica.ErrTryAgain)
 	errWaitedTooLong = fmt.Errorf("not started, because the commands before it on this connection took too long: %w", replica.ErrTryAgain)
 	errTimeIsUp      = fmt.Errorf("%w: it was not released in time", replica.ErrUnknown)
 	errReadTimedOut  = errors.New("NOLEASE the read needed other nodes, which did not answer in time")
 )
 
-// A backlog is a connection's pending commands.
-//
-// Tagged ones start at once and are only counted. Untagged ones form a queue and
-// leave it in order. What has started is always its front, and is either a run
-// of commands that the log keeps in order, or one command of any other kind. The
-// run is of writes, and of the reads between them: were those to wait for their
-// turn here, each would cost the writes behind it a round trip.
+// A backlog counts a connection's pending commands. Tagged ones start at once, and
+// untagged ones when package sequence says so.
 type backlog struct {
 	pending      int
 	pendingBytes int
-
-	queue   []*pending
-	started int
-	writes  int // in the queue and not started
-
-	// doomed is how many of the next commands to start were waiting behind one
-	// that timed out. They fail rather than each wait as long again.
-	doomed int
 }
 
 // A pending is a request that could not be answered at once. It owns its bytes.
 type pending struct {
 	request
+	sequence.Place // unless it is tagged
+
 	conn    *conn
 	size    int
 	arrived time.Duration
@@ -73,12 +64,10 @@ type pending struct {
 	query   *kv.Query // for a StreamRead
 	scan    *kv.Scan  // for a KeyspaceRead
 	refusal error     // why it must not be started, if known on arrival
-	between bool      // a Read that goes through the log, between two writes
 
-	// The outcome is set by whoever has the command, and read after finished.
-	reply    []byte // in RESP3
-	failure  error  // from the backend
-	finished bool
+	// The outcome is set by whoever has the command, and read once it is back.
+	reply   []byte // in RESP3
+	failure error  // from the backend
 }
 
 func (c *conn) congested() bool {
@@ -93,19 +82,14 @@ func (c *conn) postpone(r *request) {
 	if c.mail.open() {
 		c.finisher.Go(c.finish)
 	}
-	switch {
-	case p.tagged:
+	if p.tagged {
 		c.launch(p)
-	case len(c.queue) == 0: // it has had its try already
-		c.queue, c.started = append(c.queue, p), 1
-		c.launch(p)
-	default:
-		c.queue = append(c.queue, p)
-		if p.is(kv.Write) {
-			c.writes++
-		}
-		c.advance()
+		return
 	}
+	p.Kind = p.kind()
+	p.Keys = p.keys
+	p.Hashes = p.hashes
+	c.order.Add(p)
 }
 
 func (c *conn) keep(r *request) *pending {
@@ -165,55 +149,6 @@ func (p *pending) copyArgs(args [][]byte) {
 	}
 }
 
-// advance replies to the finished commands at the front of the queue, and starts
-// those whose turn has come.
-func (c *conn) advance() {
-	for len(c.queue) > 0 && !c.dead {
-		switch {
-		case c.queue[0].finished:
-			c.sendReply(c.queue[0])
-			c.started--
-			c.dequeue()
-		case c.started == len(c.queue), c.started > 0 && !c.joinsRun(c.queue[c.started]):
-			return
-		default:
-			c.startNext()
-		}
-	}
-}
-
-// joinsRun reports whether the next command may start before those that have are done.
-func (c *conn) joinsRun(next *pending) bool {
-	front := c.queue[0]
-	return (front.is(kv.Write) || front.between) && (next.is(kv.Write) || next.status != "" || next.is(kv.Read) && c.writes > 0)
-}
-
-func (c *conn) startNext() {
-	p, doomed := c.queue[c.started], c.doomed > 0
-	c.doomed = max(c.doomed-1, 0)
-	if p.between = p.is(kv.Read) && c.started > 0; p.is(kv.Write) {
-		c.writes--
-	}
-	switch {
-	case c.started == 0 && c.answer(&p.request):
-		c.dequeue()
-	case p.status != "":
-		c.started++
-		p.reply, p.finished = []byte(p.status), true
-	case doomed:
-		c.started++
-		p.done(nil, errBehindFailure)
-	default:
-		c.started++
-		c.launch(p)
-	}
-}
-
-func (c *conn) dequeue() {
-	c.discard(c.queue[0])
-	c.queue[0], c.queue = nil, c.queue[1:]
-}
-
 func (c *conn) discard(p *pending) {
 	c.pending, c.pendingBytes = c.pending-1, c.pendingBytes-p.size
 	c.share.buffered.add(-p.size)
@@ -230,11 +165,13 @@ func (c *conn) launch(p *pending) {
 		c.server.fetch(p)
 	case p.refusal != nil:
 		p.done(nil, p.refusal)
+	case p.is(kv.Write) && o.Full():
+		p.done(nil, errTooManyWrites)
 	case p.query != nil:
 		c.server.running.Go(func() { p.done(p.awaitStream()) })
 	case p.scan != nil:
 		c.server.running.Go(func() { p.done(p.scanKeys()) })
-	case p.between:
+	case p.Between():
 		c.submit(p, p.encoded)
 	case p.is(kv.Read) && p.verdict == gate.Held:
 		c.hold(p, c.beforeNextWrite(p))
@@ -253,23 +190,23 @@ func (c *conn) submit(p *pending, command []byte) {
 	backend := c.server.options.Backend
 	switch waited := c.now().Mono - p.arrived; {
 	case waited < briefWait:
-		backend.Submit(command, p.done)
+		backend.Submit(command, &p.Place, p.done)
 	case waited > longestWait:
 		p.done(nil, errWaitedTooLong)
 	default:
-		backend.Submit(command, p.doneWithin(answerWithin-waited))
+		backend.Submit(command, &p.Place, p.doneWithin(answerWithin-waited))
 	}
 }
 
 // beforeNextWrite returns a read's done. Replies keep their order, so an untagged read
 // has only as long as the first write behind it that can still be answered as promised.
 func (c *conn) beforeNextWrite(p *pending) replica.Done {
-	if p.tagged || c.writes == 0 {
+	if p.tagged {
 		return p.done
 	}
 	now := c.now().Mono
-	for _, q := range c.queue {
-		if q.is(kv.Write) && now-q.arrived < promised {
+	for q := range c.order.WaitingWrites() {
+		if now-q.arrived < promised {
 			return p.doneWithin(q.arrived + answerWithin - now)
 		}
 	}

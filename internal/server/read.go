@@ -15,7 +15,11 @@ func (c *conn) readLocally(r *request, reader *localReader) bool {
 		defer c.server.noteDiskRead(c.server.options.Backend.Now(), r.keys)
 	}
 	reader.request, reader.version, reader.out, reader.start = r, c.version, c.out, len(c.out)
-	r.verdict = c.server.options.Gate.Try(c.now(), r.keys, r.hashes, reader.look)
+	if r.tagged {
+		r.verdict = c.server.options.Gate.Try(c.now(), r.keys, r.hashes, reader.look)
+	} else {
+		r.verdict = c.order.Try(r.keys, r.hashes, reader.look)
+	}
 	c.out, reader.out = reader.out, nil
 	if r.verdict == gate.Answered && reader.Cramped() {
 		return false
@@ -34,6 +38,9 @@ func (c *conn) readLarge(r *request) (answered bool) {
 		c.counters.refused.Add(uint64(len(r.keys)))
 		c.beginReply(r)
 		c.fail(errFallingBehind)
+		if !r.tagged {
+			c.order.Refuse()
+		}
 		c.endReply()
 		return true
 	}
@@ -75,12 +82,17 @@ func (l *localReader) init(o *Options, room int) {
 func (c *conn) hold(p *pending, done replica.Done) {
 	reader := &localReader{request: &p.request, version: resp.V3}
 	reader.init(&c.server.options, 0)
-	c.server.options.Gate.Hold(p.keys, p.hashes, reader.look, func(answered bool) {
+	resumed := func(answered bool) {
 		if answered {
 			done(reader.out, nil)
 			return
 		}
 		p.verdict = gate.Refused
 		c.server.options.Backend.Read(p.encoded, done)
-	})
+	}
+	if p.tagged {
+		c.server.options.Gate.Hold(p.keys, p.hashes, reader.look, resumed)
+	} else {
+		c.order.Hold(reader.look, resumed)
+	}
 }

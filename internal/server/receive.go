@@ -130,7 +130,7 @@ func (g guest) takeQuickly() bool {
 
 func (g guest) isQuick(r *request) bool {
 	switch {
-	case g.multi.open, !r.tagged && len(g.queue) > 0:
+	case g.multi.open, !r.tagged && !g.order.Idle():
 		return false
 	case r.local != nil:
 		return r.local.name == "PING"

@@ -15,6 +15,7 @@ import (
 	"github.com/perchdb/perch/internal/access"
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/queue"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/resp"
@@ -30,8 +31,9 @@ type Backend interface {
 
 	// Submit orders a command through the log, keeping the order of its calls.
 	// Read serves a read that the gate has refused. Neither blocks, and each
-	// calls done exactly once.
-	Submit(command []byte, done replica.Done)
+	// calls done exactly once. When its turn comes, a command whose place is Vetoed
+	// fails with ErrBehindRefusal. The place may be nil.
+	Submit(command []byte, place *sequence.Place, done replica.Done)
 	Read(command []byte, done replica.Done)
 
 	// WaitSaved returns once State.Scan sees the slot.

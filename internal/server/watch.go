@@ -177,7 +177,7 @@ func (c *conn) releaseAllWatches() {
 
 // submitUnwatch tries until the backend takes the command. If the node stops first, the list expires.
 func (s *Server) submitUnwatch(command []byte) {
-	s.options.Backend.Submit(command, func(_ []byte, err error) {
+	s.options.Backend.Submit(command, nil, func(_ []byte, err error) {
 		if hadNoEffect(err) && s.stopping.Err() == nil {
 			time.AfterFunc(unwatchInterval, func() { s.submitUnwatch(command) })
 		}

@@ -23,6 +23,12 @@ func chaos(options Options, trace io.Writer, messages bool) Result {
 		if options.Seed%2 == 0 {
 			n.traffic.addCommands()
 		}
+		if w.chance(0.5) {
+			n.traffic.addPipelines()
+		}
+		if w.chance(0.3) {
+			n.traffic.addRelays()
+		}
 		n.start()
 		w.Run(w.between(4*time.Second, 12*time.Second))
 		n.stopped = true
@@ -53,6 +59,7 @@ func drawOptions(seed uint64) Options {
 			KeepEntries: pick(w, 0, 1, 4, 32),
 			Planner:     pick(w, planner.Careful, planner.Careful, rashPlanner),
 		},
+		Uneven: w.chance(0.5),
 	}
 }
 

@@ -20,8 +20,9 @@ type Request struct {
 	Path     Path
 	Answered bool // false for ever if the process ends first
 
-	node *Node
-	then func(*Request)
+	node  *Node
+	then  func(*Request)
+	ahead *Request // the one before it in its pipeline
 }
 
 // Path is the way that a request took.
@@ -67,25 +68,9 @@ func (n *Node) send(args ...string) *Request {
 		r.Path = Forwarded
 		n.onLoop(fromReads, func(p *process) { p.read(r, command) })
 	} else {
-		n.onLoop(fromWrites, func(p *process) { p.write(r, 0) })
+		n.onLoop(fromWrites, func(p *process) { p.write(r) })
 	}
 	return r
-}
-
-// Pipeline sends writes together on one untagged connection.
-func (n *Node) Pipeline(commands ...string) []*Request {
-	connection := len(n.world.requests) + 1
-	var requests []*Request
-	for i, command := range commands {
-		r := n.newRequest(strings.Fields(command))
-		r.Client = connection
-		if i > 0 {
-			r.After = connection + i - 1
-		}
-		n.onLoop(fromWrites, func(p *process) { p.write(r, uint64(connection)) })
-		requests = append(requests, r)
-	}
-	return requests
 }
 
 // ReadStream asks where the log stream ends, and fails the run if that leaves out a
@@ -128,7 +113,7 @@ func (r *Request) answer(reply []byte, err error) {
 		r.Reply = string(kv.RESP2(reply))
 		r.Outcome = history.OutcomeOf(r.Reply)
 	case errors.Is(err, replica.ErrUnknown):
-	case errors.Is(err, replica.ErrNoLease), errors.Is(err, replica.ErrTryAgain), errors.Is(err, replica.ErrLoading):
+	case errors.Is(err, replica.ErrNoLease), hadNoEffect(err):
 		r.Outcome = history.Refused
 	default:
 		w.Failf("%v got an error that no client could act on: %v", r, err)
@@ -162,23 +147,32 @@ func toBytes(words []string) [][]byte {
 	return converted
 }
 
-func (p *process) write(r *Request, connection uint64) {
+func (p *process) write(r *Request) {
 	if !p.refusesDeadline(r) {
-		p.replica.Submit(p.encode(r.Args, connection), 0, p.once(r, r.answer))
+		p.replica.Submit(p.encode(r.Args, 0), 0, p.once(r, r.answer))
 	}
 }
 
 // refusesDeadline answers a write as the server does, if it needs a time that is in doubt.
 func (p *process) refusesDeadline(r *Request) bool {
-	if !p.replica.Dating().InDoubt(p.clock()) {
-		return false
-	}
-	_, args, _ := kv.CutOnce(toBytes(r.Args))
-	if command, err := kv.Resolve(args); err != nil || !command.NeedsTime(args) {
+	if !p.timeIsInDoubtFor(r) {
 		return false
 	}
 	r.answer(nil, replica.ErrClocksInDoubt)
 	return true
+}
+
+func (p *process) timeIsInDoubtFor(r *Request) bool {
+	if !p.replica.Dating().InDoubt(p.clock()) {
+		return false
+	}
+	_, args, _ := kv.CutOnce(toBytes(r.Args))
+	command, err := kv.Resolve(args)
+	return err == nil && command.NeedsTime(args)
+}
+
+func hadNoEffect(err error) bool {
+	return errors.Is(err, replica.ErrTryAgain) || errors.Is(err, replica.ErrLoading)
 }
 
 // read does what the server does: it tries the gate, waits there if it is held,

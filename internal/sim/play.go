@@ -34,6 +34,7 @@ func Play(options Options, script func(*World)) (result Result) {
 		result.Digest, result.Elapsed, result.Probes = w.digest, w.now, w.probes
 		w.traceEnd(result.Err)
 		w.interruptCommands()
+		w.hangUp()
 	}()
 	w.Logf("seed %d: %d voters, %d readers, max clock offset %v, tuning %+v",
 		options.Seed, w.options.Voters, options.Readers, options.MaxClockOffset, options.Tuning)

@@ -43,6 +43,7 @@ type process struct {
 	flushAt   time.Duration // of the one timer that counts, or never
 	onTimer   func()        // flushIfDue, bound once
 	leaving   bool
+	queued    int     // requests that its connections have yet to answer
 	calls     []*call // the unanswered ones, and some answered ones behind them
 }
 
@@ -296,5 +297,5 @@ func (p *process) once(what any, done replica.Done) replica.Done {
 
 // idle reports whether the node owes no answer.
 func (n *Node) idle() bool {
-	return !n.Up() || all(n.process.calls, func(c *call) bool { return c.answered })
+	return !n.Up() || n.process.queued == 0 && all(n.process.calls, func(c *call) bool { return c.answered })
 }

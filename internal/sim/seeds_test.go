@@ -128,6 +128,7 @@ var rareSituations = []string{
 	"no-op chosen", "stamped write chosen", "roster change chosen", "member change chosen", "rejoin chosen",
 	"roster change in a promised tail", "member change in a promised tail",
 	"voters went from 3 to 2", "voters went from 2 to 1", "voters went from 1 to 2", "voters went from 2 to 3",
+	"write refused behind another",
 	"feed rewound", "log sent through a peer", "log trimmed under a peer", "snapshot installed",
 	"writes passed on after a handover", "left gracefully", "halted on removal",
 	"disk damaged", "disk damaged after a membership change", "restart from disks", "recovered by the operator",

@@ -43,6 +43,9 @@ type Options struct {
 	// better than another, so the leader stays where it is.
 	RoundTrip time.Duration
 
+	// Uneven draws round trips from all orders of magnitude, so that some regions are close together.
+	Uneven bool
+
 	// MaxClockOffset is the operator's promise, which wall clocks keep. Without
 	// one they start within 50 ms of each other.
 	MaxClockOffset time.Duration
@@ -80,6 +83,7 @@ type World struct {
 	filters []*Filter
 	spare   []*delivery // for use again
 
+	connections  []*Connection
 	requests     []*Request
 	acknowledged int // writes, other than those that may be repeats
 	words        int // counts calls of unique
@@ -154,6 +158,9 @@ func (w *World) drawGeography() {
 	longest := pick(w, 5*time.Millisecond, 50*time.Millisecond, 300*time.Millisecond, 300*time.Millisecond)
 	w.jitter = w.between(0, 2*time.Millisecond)
 	w.setRoundTrips(func(_, _ int) time.Duration {
+		if w.options.Uneven {
+			return pick(w, w.scale(time.Millisecond, longest), longest)
+		}
 		return cmp.Or(w.options.RoundTrip, w.between(time.Millisecond, longest))
 	})
 }

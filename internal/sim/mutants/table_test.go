@@ -268,40 +268,40 @@ var table = []mutant{
 		{"replica.Replica.release", `known := r.disk.membersAt`, `known := max(r.disk.membersAt, r.life.joinedAt)`},
 	}},
 	{"trap/read_waits_for_one_write", "sim.TestHeldReadIsNotStarved", timing, []patch{
-		{"gate.shard.remove", ` || k.holds[0].slot < k.marks[0].slot`, ``},
+		{"gate.shard.remove", ` || k.holds[0].Ticket.slot < k.marks[0].slot`, ``},
 	}},
 	{"trap/overwritten_write_leaves_the_one_before", "gate.TestOverwrittenMark", unitTest, []patch{
-		{"gate.shard.remove", `k.holds[0].slot < k.marks[0].slot`, `k.holds[0].slot <= m.slot`},
+		{"gate.shard.remove", `k.holds[0].Ticket.slot < k.marks[0].slot`, `k.holds[0].Ticket.slot <= m.slot`},
 	}},
 	{"trap/many_keys_at_one_instant", "gate.TestMultiKeyReadIsValidatedAfterItsLook", unitTest, []patch{
-		{"gate.Gate.tryMany", `g.sum(hashes) == before`, `before == before`},
+		{"gate.Gate.stoodStill", `g.sum(hashes) == before`, `true`},
 	}},
 	{"trap/many_keys_on_one_responder", "sim.TestMultiKeyReadNeedsAResponderForAllKeys", wrongAnswer, []patch{
-		{"gate.Gate.tryMany", `range keys`, `range keys[:1]`},
+		{"gate.permit.allowsAll", `range keys`, `range keys[:1]`},
 	}},
 	{"trap/many_keys_again_after_a_wait", "sim.TestMultiKeyReadIsValidatedAgainAfterItsWait", wrongAnswer, []patch{
-		{"gate.Gate.resumeFreed", `len(h.keys) > 1`, `false`},
+		{"gate.Gate.resumeFreed", `len(h.Keys) > 1`, `false`},
 	}},
 	{"trap/many_keys_right_together", "sim.TestReadsOfSeveralKeysAcrossChains", wrongAnswer, []patch{
-		{"gate.Gate.resumeMany", `g.wereRightTogether(h)`, `true`},
+		{"gate.Gate.mayPass", `other != busy`, `false`},
 	}},
 	{"trap/many_keys_wait_for_each", "gate.TestMultiKeyReadOfBusyKeys", unitTest, []patch{
-		{"gate.Gate.resumeMany", `g.shard(hash).park(hash, h)`, `false`},
+		{"gate.Gate.mustWait", `m.slot <= r.Ticket.slot`, `m.slot == r.Ticket.slot`},
 	}},
 	{"trap/many_keys_on_one_chain", "gate.TestMultiKeyReadOfBusyKeys", unitTest, []patch{
-		{"gate.bucket.precedes", ` && b.chain == chain`, ``},
+		{"gate.streak.precedes", ` && s.tie == tie`, ``},
 	}},
 	{"trap/many_keys_on_no_chain", "gate.TestMultiKeyReadGoesElsewhereRatherThanStarve", unitTest, []patch{
-		{"gate.bucket.precedes", `chain != 0 && `, ``},
+		{"gate.streak.precedes", `tie != 0 && `, ``},
 	}},
 	{"trap/many_keys_gone_off_the_chain", "gate.TestMultiKeyReadOfBusyKeys", unitTest, []patch{
-		{"gate.bucket.precedes", ` && b.offChain <= since`, ``},
+		{"gate.streak.precedes", ` && s.broken <= since`, ``},
 	}},
 	{"trap/many_keys_left_off_the_chain", "gate.TestMultiKeyReadOfBusyKeys", unitTest, []patch{
 		{"gate.shard.chain", `k.marks[0].slot > k.offChain`, `true`},
 	}},
 	{"trap/many_keys_across_a_snapshot", "gate.TestMultiKeyReadOfBusyKeys", unitTest, []patch{
-		{"gate.Gate.wereRightTogether", `g.permit.Load().epoch == h.epoch`, `true`},
+		{"gate.Gate.tryWithTicket", `p.epoch != r.Ticket.epoch`, `false`},
 	}},
 	{"trap/logged_read_shares_its_keys", "sim.TestReadThroughTheLogWaitsForItsKeys", wrongAnswer, []patch{
 		{"replica.commandNeeds", `return needs`, `if !f.Writes { needs.Hashes = nil }; return needs`},

@@ -1,0 +1,110 @@
+package sequence
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Some clients send a whole pipeline again when its first reply is TRYAGAIN or LOADING. If
+// a later write of that pipeline had taken effect, it would then do so twice. So once a
+// command is refused, every write behind it in its pipeline is refused too.
+//
+// The Redis protocol does not say where a pipeline ends, and a long one arrives in many
+// packets. So the refusal stands until the client pauses between two commands. The last
+// reply is withheld until then. A client that waits for all its replies therefore always
+// does pause, and what it sends next is never taken for a part of the old pipeline.
+const (
+	// A pause is an interval of this length in which nothing arrives.
+	pauseInterval = 10 * time.Millisecond
+
+	// A connection that many callers share may never pause. After busyIntervals it is
+	// enough that all its input has been taken, and after maxIntervals not even that.
+	busyIntervals = 10
+	maxIntervals  = 100
+)
+
+// A pipeline is the commands that arrive from the end of one refusal to the end of the next.
+type pipeline struct {
+	refused atomic.Uint64 // the lowest number of a command that was refused, or zero
+}
+
+func (p *pipeline) refuseFrom(number uint64) {
+	for {
+		old := p.refused.Load()
+		if old != 0 && old <= number {
+			return
+		}
+		if p.refused.CompareAndSwap(old, number) {
+			return
+		}
+	}
+}
+
+// Vetoed reports whether a write must be refused, because a command before it was. The
+// writes of a run start before the fate of the earlier ones is known. So whoever accepts
+// writes for the log must ask this of each, in order, and from any goroutine.
+func (p *Place) Vetoed() bool {
+	if p == nil || p.pipeline == nil || p.Kind != Write {
+		return false
+	}
+	refused := p.pipeline.refused.Load()
+	return refused != 0 && refused < p.number
+}
+
+// refusal waits for the end of a pipeline in which a command was refused.
+type refusal struct {
+	pipeline *pipeline // the one that commands join; nil until one has
+
+	standing  bool
+	intervals int // for which it has stood
+	received  int // the connection's count at the start of the last
+}
+
+func (r *refusal) current() *pipeline {
+	if r.pipeline == nil {
+		r.pipeline = &pipeline{}
+	}
+	return r.pipeline
+}
+
+// Refuse is for a host that sheds load, and so answers a read with a refusal at once. That
+// reply is not withheld.
+func (q *Queue[C]) Refuse() {
+	p := &Place{}
+	if q.Idle() {
+		q.added++
+		p.number = q.added
+		p.pipeline = q.refusal.current()
+	} else {
+		p = q.commands[0].place()
+	}
+	p.End(Refused)
+	q.beginRefusing(p.pipeline)
+}
+
+func (q *Queue[C]) beginRefusing(refused *pipeline) {
+	r := &q.refusal
+	if r.standing || refused != r.pipeline {
+		return
+	}
+	r.standing = true
+	r.received, _ = q.connection.Input()
+	q.connection.After(pauseInterval, q.lookForPause)
+}
+
+func (q *Queue[C]) lookForPause() {
+	r := &q.refusal
+	received, more := q.connection.Input()
+	paused := received == r.received
+	r.received = received
+	r.intervals++
+	ended := !more && (paused || r.intervals >= busyIntervals)
+	if !ended && r.intervals < maxIntervals {
+		q.connection.After(pauseInterval, q.lookForPause)
+		return
+	}
+	*r = refusal{}
+	q.Advance()
+}
+
+func (q *Queue[C]) withholdsReply() bool { return q.refusal.standing && len(q.commands) == 1 }

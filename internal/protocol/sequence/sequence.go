@@ -1,0 +1,288 @@
+// Package sequence makes the untagged commands of one connection take effect, and be
+// answered, in the order sent.
+//
+//	sequence.go  when each command may start
+//	reads.go     the time that a read goes by, and reads that wait together (R20)
+//	refusal.go   why a refused write takes the rest of its pipeline with it
+//
+// It has no goroutines, sockets or parser. The server runs it on real connections, and
+// the simulator runs the same code on simulated ones.
+package sequence
+
+import (
+	"iter"
+	"time"
+
+	"github.com/perchdb/perch/internal/gate"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// Kind is what a Queue needs to know of a command.
+type Kind uint8
+
+const (
+	// Local commands, such as PING, touch no data. Their replies are made in turn.
+	Local Kind = iota
+
+	// Known commands, such as a step of MULTI, have their reply on arrival.
+	Known
+
+	// Read commands go to the gate, and elsewhere if it refuses them.
+	Read
+
+	// Write commands go through the log.
+	Write
+
+	// Barrier commands, such as WATCH and SCAN, read by way of the log, and run alone.
+	Barrier
+)
+
+// Outcome is how a command that was started has ended.
+type Outcome uint8
+
+const (
+	// Answered commands have their reply, even if that is an error.
+	Answered Outcome = iota
+
+	// Refused commands had no effect, and their reply invites the client to send them again.
+	Refused
+
+	// Failed commands got no answer in time, or none that can be passed on.
+	Failed
+)
+
+// Cause says why a command is given up before it has started.
+type Cause uint8
+
+// The causes.
+const (
+	BehindRefusal Cause = iota // a command before it in its pipeline was refused
+	BehindFailure              // it was waiting behind one that failed, and would wait as long again
+)
+
+// A Command is the host's own type, which embeds a Place.
+type Command interface {
+	place() *Place
+
+	// Answer sends the reply if that needs no waiting, and reports whether it did. Every
+	// command before it has been answered. A read must ask Queue.Try.
+	Answer() bool
+
+	// Start hands the command over, and returns at once. When the command ends, the host
+	// calls End, and later Queue.Finish. A read that Try held must go to Queue.Hold. If
+	// Between is true, it must go through the log instead.
+	Start()
+
+	// Abort takes the place of Start, and makes the reply an error.
+	Abort(Cause)
+
+	// Reply sends the reply of a command that has finished, and has come to the front.
+	Reply()
+}
+
+// A Connection is what a Queue needs of its host.
+type Connection interface {
+	// Alive is false once no more replies can be sent.
+	Alive() bool
+
+	// Input returns a count that changes whenever bytes arrive, and whether any are yet to
+	// become a command.
+	Input() (received int, more bool)
+
+	// After calls do later, one at a time with all other calls of the Queue.
+	After(d time.Duration, do func())
+}
+
+// A Place is a command's place in a Queue. The host sets the exported fields before Add.
+type Place struct {
+	Kind Kind
+
+	// For a Read.
+	Keys   [][]byte
+	Hashes []uint64
+
+	number   uint64 // in the order of arrival
+	pipeline *pipeline
+	ticket   gate.Ticket
+	held     *gate.Read // set once the gate has answered the read after a wait
+	between  bool
+	outcome  Outcome
+	finished bool
+}
+
+func (p *Place) place() *Place { return p }
+
+// Between reports whether a read has been started between two writes. The log then keeps
+// it in order with them, by the tie that all three carry (R5).
+func (p *Place) Between() bool { return p.between }
+
+// End records how a command has ended. Any goroutine may call it. For a refusal it must
+// be called before the next write of the connection is checked with Vetoed.
+func (p *Place) End(outcome Outcome) {
+	p.outcome = outcome
+	if outcome == Refused && p.pipeline != nil {
+		p.pipeline.refuseFrom(p.number)
+	}
+}
+
+// A Queue holds the untagged commands of one connection that could not be answered on
+// arrival. They leave it in order.
+//
+// What has started is always the front of the queue. It is either one command, or a run
+// of commands that the log keeps in order. A run has writes, and the reads between them:
+// if those waited for their turn here, each would cost the writes behind it a round trip.
+// Any other command starts only when all before it have been answered.
+//
+// A connection that only makes local reads never adds to its queue. It asks Idle and Try.
+//
+// The host makes one call at a time, but for those of Place that say otherwise.
+type Queue[C Command] struct {
+	connection Connection
+	gate       *gate.Gate
+	clock      func() wire.Time
+
+	commands []C
+	added    uint64
+	started  int // how many of commands
+	writes   int // in commands, and not started
+	doomed   int // how many of the next to start were waiting behind one that failed
+
+	reads   reads
+	refusal refusal
+}
+
+// New returns an empty queue. The clock must be the gate's.
+func New[C Command](connection Connection, g *gate.Gate, clock func() wire.Time) *Queue[C] {
+	return &Queue[C]{connection: connection, gate: g, clock: clock}
+}
+
+// Idle reports whether a command that arrives now has its turn at once. The host then
+// tries to answer it, and adds it only if that fails.
+func (q *Queue[C]) Idle() bool { return len(q.commands) == 0 }
+
+// Add takes the next command of the connection.
+func (q *Queue[C]) Add(c C) {
+	tried := q.Idle()
+	p := c.place()
+	q.added++
+	p.number = q.added
+	p.pipeline = q.refusal.current()
+	q.commands = append(q.commands, c)
+	if p.Kind == Write {
+		q.writes++
+	}
+	if tried {
+		q.start(c, false)
+	}
+	q.Advance()
+}
+
+// Finish takes back a command for which End has been called. Advance must follow.
+func (q *Queue[C]) Finish(c C) {
+	p := c.place()
+	p.finished = true
+	q.noteFinished(p)
+	switch p.outcome {
+	case Refused:
+		q.beginRefusing(p.pipeline)
+	case Failed:
+		q.doomed = len(q.commands) - q.started
+	}
+}
+
+// Advance replies to the finished commands at the front, and starts those whose turn has come.
+func (q *Queue[C]) Advance() {
+	for len(q.commands) > 0 && q.connection.Alive() && !q.withholdsReply() {
+		if front := q.commands[0]; front.place().finished {
+			front.Reply()
+			q.started--
+			q.dequeue()
+		} else if !q.startNext() {
+			break
+		}
+	}
+	q.issueTickets()
+}
+
+// startNext reports whether there was a command that could start.
+func (q *Queue[C]) startNext() bool {
+	if q.started == len(q.commands) {
+		return false
+	}
+	c := q.commands[q.started]
+	if q.started > 0 && !q.joinsRun(c.place()) {
+		return false
+	}
+	doomed := q.doomed > 0
+	q.doomed = max(q.doomed-1, 0)
+	if q.started == 0 && c.place().Kind != Write && c.Answer() {
+		q.dequeue()
+	} else {
+		q.start(c, doomed)
+	}
+	return true
+}
+
+// joinsRun reports whether the next command may start before those that have are done.
+func (q *Queue[C]) joinsRun(next *Place) bool {
+	if front := q.commands[0].place(); front.Kind != Write && !front.between {
+		return false
+	}
+	switch next.Kind {
+	case Write, Known:
+		return true
+	case Read:
+		return q.writes > 0
+	}
+	return false
+}
+
+func (q *Queue[C]) start(c C, doomed bool) {
+	p := c.place()
+	p.between = p.Kind == Read && q.started > 0
+	q.started++
+	if p.Kind == Write {
+		q.writes--
+	}
+	switch {
+	case p.Kind == Known:
+		p.finished = true
+	case p.Vetoed():
+		q.abort(c, BehindRefusal)
+	case doomed:
+		q.abort(c, BehindFailure)
+	default:
+		c.Start()
+	}
+}
+
+func (q *Queue[C]) abort(c C, cause Cause) {
+	c.Abort(cause)
+	p := c.place()
+	p.finished = true
+	if p.Kind == Write {
+		p.End(Refused)
+		q.beginRefusing(p.pipeline)
+	}
+}
+
+func (q *Queue[C]) dequeue() {
+	var none C
+	q.commands[0] = none
+	q.commands = q.commands[1:]
+	q.reads.ticketed = max(q.reads.ticketed-1, 0)
+}
+
+// WaitingWrites visits the writes that have not started, in order.
+func (q *Queue[C]) WaitingWrites() iter.Seq[C] {
+	return func(yield func(C) bool) {
+		if q.writes == 0 {
+			return
+		}
+		for _, c := range q.commands[q.started:] {
+			if c.place().Kind == Write && !yield(c) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/history"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// The first read waits so long that another node answers it. That shows a write which came after
+// one to "hot", and the reader has carried out neither.
+func TestR20ReadFollowsAForwardedRead(t *testing.T) {
+	scenario(t, withReader, func(w *World) {
+		leader, others := heat(w, "hot")
+		reader := others[len(others)-1]
+		hideReceipts(reader, w.Node("apn-1"))
+		leader.set("busy", "first")
+		withhold(reader, is[*wire.Grant]) // A new lease would make it read the clock again.
+		w.Run(10 * ms)
+		reads := reader.Pipeline("GET busy", "GET hot")
+		leader.set("hot", "new")
+		leader.set("busy", "second")
+		reads[1].Wait()
+	})
+}
+
+// One connection for each node carries all its reads of the hot workload.
+func TestR20WaitsOfOneConnectionOverlap(t *testing.T) {
+	const bound = 50 * ms
+	scenario(t, Options{Geography: "kestrel", MaxClockOffset: bound, Buckets: 1 << 16}, func(w *World) {
+		keys := []string{"hot:1", "hot:2", "hot:3"}
+		load := &traffic{World: w}
+		var reads []*Request
+		for _, n := range w.Nodes() {
+			connection := n.Connect()
+			load.every(25*ms, func() { n.send("SET", pick(w, keys...), w.unique()) })
+			load.every(10*ms, func() {
+				if key := pick(w, keys...); w.Now() < 6*time.Second {
+					n.send("GET", key) // until the keys are known to be hot
+				} else {
+					reads = append(reads, connection.Send("GET "+key)...)
+				}
+			})
+		}
+		w.Run(9*time.Second - w.Now())
+		load.stopped = true
+		w.Run(time.Second)
+		var waits []time.Duration
+		for _, r := range reads {
+			if waits = append(waits, time.Duration(r.Return-r.Call)); !r.OK() {
+				w.Failf("too slow: %v", r)
+			}
+		}
+		slices.Sort(waits)
+		median, p99 := waits[len(waits)/2], waits[len(waits)*99/100]
+		if t.Logf("median %v, p99 %v", median, p99); p99 > bound+10*ms {
+			w.Failf("too slow: reads in order have a median of %v and a p99 of %v", median, p99)
+		}
+	})
+}
+
+// refuseNextWrite has the loop refuse the writes that are sent in this instant.
+func (c *Connection) refuseNextWrite() {
+	c.Overload = 1
+	c.world.After(time.Nanosecond, func() { c.Overload = 0 })
+}
+
+func TestARefusalCoversItsPipeline(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		c := w.AwaitLeader().Connect()
+		pipeline := func() []string { return []string{"SET a " + w.unique(), "GET a", "SET b " + w.unique()} }
+		inPackets := func() (requests []*Request) {
+			requests = c.newRequests(slices.Concat(pipeline(), pipeline(), pipeline()))
+			for i := range requests {
+				w.After(time.Duration(i)*4*ms, func() { c.deliver(requests[i:i+1], false) })
+			}
+			return requests
+		}
+		for _, send := range []func() []*Request{
+			func() []*Request { return c.SendInTwo(pipeline(), 1, false, 5*ms) },
+			func() []*Request { return c.SendInTwo(pipeline(), 1, true, 300*ms) },
+			inPackets,
+		} {
+			c.refuseNextWrite()
+			refused := send()
+			var again []*Request
+			refused[len(refused)-1].Then(func(*Request) { again = c.Send(pipeline()...) })
+			w.Run(time.Second)
+			if refused[0].Outcome != history.Refused || len(again) == 0 || !all(again, (*Request).OK) {
+				w.Failf("no progress: after %v, the pipeline was sent again: %v", refused, again)
+			}
+		}
+	})
+}
+
+func TestARefusalEndsOnABusyConnection(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		c := w.AwaitLeader().Connect()
+		c.refuseNextWrite()
+		var last *Request
+		for range 40 {
+			last = c.Send("SET a " + w.unique())[0]
+			w.Run(3 * ms)
+		}
+		if !last.Wait().OK() {
+			w.Failf("too slow: 120 ms after one refusal, %v", last)
+		}
+	})
+}
