@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 // Recover lets a bare majority of voters go on from their disks (R14). It first
 // calls confirm with the voters that will take part, and those that will not.
+// It is safe to interrupt, to repeat, and to run twice at once.
 func (c *Client) Recover(ctx context.Context, confirm func(present, absent []string) error) error {
 	s := c.Survey(ctx)
 	if err := s.Formed(); err != nil {
@@ -23,19 +25,36 @@ func (c *Client) Recover(ctx context.Context, confirm func(present, absent []str
 	if err := confirm(present, absent); err != nil {
 		return err
 	}
-	asked := false
 	return c.pursue(ctx, patience, func(s *Survey) error {
-		if !asked && s.Leader == "" {
-			if err := c.send(ctx, present[0], verbRecover, order{}); err != nil {
-				return notYet{err} // it may not have heard from the others yet
-			}
-			asked = true
+		if s.Leader == "" {
+			return c.consent(ctx, s, present)
 		}
-		if n := s.node(present[0]); s.Leader == "" || !n.Ready {
+		if n := s.node(s.Leader); !n.Ready {
 			return pending("%s is not ready: %s", n.Name, n.trouble())
 		}
 		return nil
 	})
+}
+
+// consent tells each of the named voters that its disk may count, and says what the
+// recovery still waits for. The order lapses within seconds and changes nothing by
+// itself, so it is sent again with each survey.
+func (c *Client) consent(ctx context.Context, s *Survey, voters []string) error {
+	refusals := make([]error, len(voters))
+	c.link.Together(len(voters), func(i int) {
+		if n := s.node(voters[i]); n.Error == "" {
+			refusals[i] = c.send(ctx, n.Name, verbRecover, order{})
+		}
+	})
+	var reasons []string
+	for i, voter := range voters {
+		if refusals[i] != nil {
+			reasons = append(reasons, refusals[i].Error())
+		} else {
+			reasons = append(reasons, voter+": "+cmp.Or(s.node(voter).trouble(), "ready"))
+		}
+	}
+	return pending("the voters have not recovered yet; it is safe to run the command again\n  %s", strings.Join(reasons, "\n  "))
 }
 
 // disks divides the voters into those that run with a whole disk and the rest.

@@ -89,6 +89,9 @@ func (r *Replica) findSnapshot() {
 	offers := func(p *peer) bool {
 		// An empty node knows no regions. The first peer that it hears may be the farthest.
 		_, _, measured := p.link.Best()
+		if r.empty() && r.leftBehind(p) {
+			return false
+		}
 		return !p.silent && p.via == "" && p.report.Released > r.log.Received() && (measured || !r.empty())
 	}
 	c := &r.catchUp

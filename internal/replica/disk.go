@@ -47,7 +47,7 @@ type disk struct {
 	mutations   []Mutation // settled since the last checkpoint issued
 	issued      wire.Slot  // of that checkpoint
 	saved       wire.Slot  // of the last one done
-	founded     bool       // the first checkpoint is yet to be issued
+	founded     bool       // the first checkpoint of a cluster, or of an era, is yet to be issued
 	checkpoints timer
 }
 

@@ -51,7 +51,7 @@ func (s *subscription) acknowledge(received wire.Slot) {
 func (r *Replica) feed() {
 	r.lastFed = nil
 	for _, p := range r.peers {
-		if p.cluster == r.cluster && (p.report.Feed == r.self.Node || (r.leader != nil && p.member.Voter)) {
+		if p.cluster == r.cluster && p.apart == nil && (p.report.Feed == r.self.Node || (r.leader != nil && p.member.Voter)) {
 			r.feedPeer(p)
 		} else {
 			p.feed.active = false

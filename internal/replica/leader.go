@@ -32,6 +32,7 @@ const (
 // say in what is chosen or released: it only hands out slots.
 type leader struct {
 	since time.Duration
+	after wire.Slot // the last slot that it took over
 
 	// ordered is the last Seq of each origin in the log, chosen or not. It only
 	// saves slots; the ledger decides what takes effect.
@@ -46,7 +47,7 @@ type leader struct {
 
 // startLeading begins to order writes after what has been received.
 func (r *Replica) startLeading() {
-	r.leader = &leader{since: r.awake, ordered: maps.Clone(r.chosen.sessions)}
+	r.leader = &leader{since: r.awake, after: r.log.Received(), ordered: maps.Clone(r.chosen.sessions)}
 	r.leader.planning.planner = planner.New(r.cfg.Tuning.Planner, r.cfg.WriteBudget)
 	for number := r.log.Chosen() + 1; number <= r.log.Received(); number++ {
 		r.leader.note(&r.log.At(number).Write)

@@ -182,6 +182,9 @@ func (r *Replica) mayGrant(holder *peer) bool {
 	if !r.life.joined || holder.member.Node == "" { // R13
 		return false
 	}
+	if holder != r.self && !r.inEraOf(holder.latest().Lead.Ballot) { // R14: a floor means nothing in another log
+		return false
+	}
 	return holder == r.self || holder.standing.Admitted() || r.cfg.Tuning.Lenient // R10
 }
 

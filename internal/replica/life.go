@@ -35,6 +35,8 @@ type life struct {
 	joinLead wire.Lead
 	joins    timer
 
+	consentUntil time.Duration // on the monotonic clock: see Recover
+
 	watchedAt  time.Duration
 	caughtUpAt time.Duration // when it last had all that anyone had seen chosen
 	majorityAt time.Duration // when it last heard a majority of voters

@@ -29,6 +29,7 @@ type peer struct {
 	cluster   uint64      // as it last said
 	report    wire.Report
 	survey    wire.Survey
+	apart     *apart // set while it is in another era; report is then blank
 
 	// Times are on the awake clock.
 	heard       time.Duration
@@ -58,6 +59,14 @@ type peer struct {
 }
 
 func (p *peer) is(flags wire.Flags) bool { return p.report.Flags.Has(flags) }
+
+// latest returns the peer's last report, whichever era it is from.
+func (p *peer) latest() *wire.Report {
+	if p.apart != nil {
+		return &p.apart.report
+	}
+	return &p.report
+}
 
 // peer returns the entry for a node, and makes one if need be.
 func (r *Replica) peer(node wire.NodeID) *peer {
@@ -92,6 +101,7 @@ func (r *Replica) hear(m *wire.Message) *peer {
 	if p.Incarnation != m.From.Incarnation {
 		// Nothing that one incarnation said holds for another (R3).
 		p.Incarnation, p.report, p.cluster = m.From.Incarnation, wire.Report{}, 0
+		p.apart = nil
 		p.feed.active = false
 		p.standing.Bar()
 	}

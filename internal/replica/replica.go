@@ -22,6 +22,7 @@
 //	suspicion.go, takeover.go   notice a failed leader, and replace it
 //	placement.go, standby.go    choose the next leader, and keep the ways to it ready
 //	life.go, restart.go         joining and leaving (R13), and going on from disks (R14)
+//	era.go                      keep apart the logs that a forced recovery may have forked (R14)
 //	snapshot.go, catchup.go     start from a checkpoint, and find a peer that will send one
 //	orders.go                   changes of members and roster
 //	hot.go, stamp.go, wall.go   stop times for hot keys (R9)
@@ -58,7 +59,7 @@ var (
 )
 
 // ErrDiverged halts a node whose data may hold writes that a forced recovery went on
-// without. It must set that data aside and start empty.
+// without, once a running majority has replaced that data. It must set it aside and start empty.
 var ErrDiverged = errors.New("the cluster was recovered by force without this node, and may not have its last writes")
 
 // ErrRemoved halts a node that is no longer a member, once nobody needs it.
@@ -304,6 +305,10 @@ func (r *Replica) onBeat() {
 	if !r.empty() {
 		r.setCalendar()
 		r.join()
+		if r.isVoter() {
+			r.force()
+			r.overtake()
+		}
 		r.doChores()
 		r.standBy()
 		r.soundLinks()

@@ -63,7 +63,7 @@ func (r *Replica) flags() (flags wire.Flags) {
 		}
 	}
 	set(wire.HasJoined, r.life.joined)
-	set(wire.WholeDisk, r.disk.whole)
+	flags |= r.diskFlags() | r.eraFlags()
 	// A voter that was removed cannot join again, yet its removal may need its word.
 	set(wire.Witness, (r.life.joined || (!r.empty() && r.self.member.Node == "")) && r.grantor.Sure(r.now.Mono))
 	set(wire.Leading, r.leader != nil)
@@ -188,10 +188,11 @@ func (r *Replica) onReport(from *peer, report *wire.Report) {
 	if !r.empty() && from.cluster == r.cluster {
 		// The ballot first: only a log at that ballot or a later one of the same era may
 		// take the peer's word for what is chosen.
-		r.follow(report.Lead)
-		if report.Lead.Ballot.Era != r.lead.Ballot.Era {
+		if !r.inEraOf(report.Lead.Ballot) && !r.meet(from, report) {
 			return
 		}
+		from.apart = nil
+		r.follow(report.Lead)
 		r.takeover.knownChosen = max(r.takeover.knownChosen, report.Chosen)
 		r.creditGathered(report)
 	}

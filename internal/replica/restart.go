@@ -13,19 +13,23 @@ import (
 // and an old disk may not even know of all the voters.
 const restartGrace = time.Second
 
+// An order to recover holds for this long. The command repeats it while it runs, so one
+// that was interrupted, or gave up, cannot start a recovery much later.
+const consentSpan = 10 * time.Second
+
 // restartQuorum returns the quorum with which the voters that are heard can go on
 // although no majority of them has joined, or Joined if they cannot (R14).
 func (r *Replica) restartQuorum() wire.Quorum {
-	view, disks := r.chosen.view, r.countVoters(saying(wire.WholeDisk))
-	switch {
-	case r.awake < max(r.takeover.quorumAt, r.life.started)+restartGrace:
-	case r.isBehind(): // the voters may have changed
-	case disks >= paxos.DisksNeeded(view, wire.Disks):
+	if r.mayRestart() && r.countVoters(saying(wire.WholeDisk)) >= paxos.DisksNeeded(r.chosen.view, wire.Disks) {
 		return wire.Disks
-	case r.lead.Ballot.Quorum == wire.Forced && disks >= view.Majority():
-		return wire.Forced
 	}
 	return wire.Joined
+}
+
+// mayRestart reports whether no joined majority has been heard for a while, and this node
+// has all that its peers have seen chosen. Until then the voters may have changed.
+func (r *Replica) mayRestart() bool {
+	return r.awake >= max(r.takeover.quorumAt, r.life.started)+restartGrace && !r.isBehind()
 }
 
 // endRestart returns to the usual quorum, so that disks stop counting, once a majority
@@ -40,8 +44,11 @@ func (r *Replica) endRestart() {
 	}
 }
 
-// Recover lets a bare majority of voters go on from their disks. If one of those
-// disks is an old copy, acknowledged writes may be lost (R14).
+// Recover gives the operator's consent that this incarnation's disk may count in a bare
+// majority. If one of those disks is an old copy, acknowledged writes may be lost (R14).
+//
+// The order itself changes nothing and saves nothing, so it may be repeated, lost or late.
+// A recovery starts once a majority consents at the same time: see force.
 func (r *Replica) Recover() error {
 	if r.empty() || !r.isVoter() || !r.disk.whole {
 		return errors.New("this node is not a voter with data")
@@ -50,40 +57,95 @@ func (r *Replica) Recover() error {
 	if r.countVoters(saying(wire.HasJoined)) >= view.Majority() {
 		return errors.New("a majority of voters is running; there is nothing to recover")
 	}
-	if disks := r.countVoters(saying(wire.WholeDisk)); disks < paxos.DisksNeeded(view, wire.Forced) {
+	whole := func(p *peer) bool { return p.latest().Flags.Has(wire.WholeDisk) }
+	if disks := r.countVoters(whole); disks < paxos.DisksNeeded(view, wire.Forced) {
 		return fmt.Errorf("only %d of %d voters are up with their data; start a majority, or restore a backup", disks, len(view.Voters))
 	}
-	if r.isBehind() {
-		return fmt.Errorf("%w: this node is still catching up with the others", ErrTryAgain)
+	r.readClock()
+	if !r.consents() {
+		r.cfg.Log.Warn("an operator lets this disk count in a forced recovery")
 	}
-	r.cfg.Log.Warn("recovering from a bare majority of disks, on an operator's command")
-	last := r.lead.Ballot
-	ballot := wire.Ballot{Era: last.Era.Child(uint64(r.self.Incarnation)), Kept: r.log.Chosen(), Round: last.Round + 1, Owner: r.self.Incarnation, Quorum: wire.Forced}
-	r.follow(wire.Lead{Ballot: ballot, Leader: r.self.Peer})
+	r.life.consentUntil = r.now.Mono + consentSpan
 	return nil
 }
 
-// enterEra prepares for a ballot that follows a forced recovery, or halts this node
-// if its log may have gone another way.
-func (r *Replica) enterEra(ballot wire.Ballot) bool {
-	own, chosen := r.lead.Ballot, r.log.Chosen()
-	agrees := chosen == 0 || ballot.Era.IsChildOf(own.Era) || (ballot.Era.IsSiblingOf(own.Era) && chosen <= own.Kept)
-	switch {
-	case ballot.Era.Count() == own.Era.Count() && (!agrees || chosen > ballot.Kept):
-		// Neither is the later one, so only the operator can say which to keep.
-		if r.life.warnings.due(r.awake, 10*time.Second) {
-			r.cfg.Log.Warn("ignoring a peer that was recovered by force apart from this node; give the side that is not wanted empty data folders")
+func (r *Replica) consents() bool { return r.now.Mono < r.life.consentUntil }
+
+// diskFlags say whether this node's disk may count in a restart.
+func (r *Replica) diskFlags() (flags wire.Flags) {
+	if r.disk.whole {
+		flags |= wire.WholeDisk
+	}
+	if r.consents() {
+		flags |= wire.Consents
+	}
+	return flags
+}
+
+// diskCounts reports whether a node with these flags counts as a disk under the present ballot.
+func (r *Replica) diskCounts(flags wire.Flags) bool {
+	if r.lead.Ballot.Quorum == wire.Forced {
+		return flags.Has(wire.WholeDisk | wire.Consents)
+	}
+	return flags.Has(wire.WholeDisk)
+}
+
+// force starts a forced ballot, and with it an era, if a majority of voters consents and
+// can follow at once. Of those in one era, the first by name does it.
+func (r *Replica) force() {
+	if !r.consents() || !r.mayRestart() || r.restartQuorum() != wire.Joined {
+		return
+	}
+	ballot, ok := r.forcedBallot()
+	if !ok {
+		return
+	}
+	ready := func(p *peer) bool {
+		switch {
+		case !p.latest().Flags.Has(wire.WholeDisk | wire.Consents):
+			return false
+		case p.apart != nil:
+			return r.stalled(p.apart) && mayFollow(&p.apart.report, ballot)
 		}
-		return false
-	case chosen > ballot.Kept || !agrees:
-		r.out.Halt = ErrDiverged
+		// A laggard catches up first, which may take a snapshot and hours.
+		return p == r.self || p.report.Chosen == r.log.Chosen()
+	}
+	precedes := func(p *peer) bool { return p.Node < r.self.Node && p.apart == nil && ready(p) && r.hearsMajority(p) }
+	if r.countVoters(ready) < r.chosen.view.Majority() || r.countVoters(precedes) > 0 {
+		return
+	}
+	r.cfg.Log.Warn("recovering from a bare majority of disks, on an operator's command", "kept", ballot.Kept)
+	r.enterEra(wire.Lead{Ballot: ballot, Leader: r.self.Peer})
+}
+
+// forcedBallot returns a ballot above all that are heard, for an era that keeps this node's
+// chosen slots. It returns false if another recovery should be left alone.
+func (r *Replica) forcedBallot() (_ wire.Ballot, ok bool) {
+	own := r.lead.Ballot
+	highest := own
+	if p := r.highestApart(anyApart); p != nil && p.apart.ballot().Compare(own) > 0 {
+		highest = p.apart.ballot()
+		if exists(highest, p.apart.report.Chosen) {
+			return wire.Ballot{}, false // that peer's log is the later one
+		}
+	}
+	if highest == own && own.Quorum == wire.Forced && !r.forcedBallotFailed() {
+		return wire.Ballot{}, false
+	}
+	tag := uint64(r.self.Incarnation) + 2*uint64(highest.Era.Count())
+	era := own.Era.Child(tag)
+	if !exists(own, r.log.Chosen()) {
+		era = own.Era.Sibling(tag)
+	}
+	return wire.Ballot{Era: era.Above(highest.Era), Kept: r.log.Chosen(), Round: own.Round + 1, Owner: r.self.Incarnation, Quorum: wire.Forced}, true
+}
+
+// forcedBallotFailed reports whether the present ballot has had its time, and has lost its
+// leader or lacks a consenting voter that cannot follow it.
+func (r *Replica) forcedBallotFailed() bool {
+	if r.awake < r.takeover.ballotAt+r.recoveryTime() {
 		return false
 	}
-	r.takeover.knownChosen = 0
-	for _, p := range r.peers {
-		if p.report.Lead.Ballot.Era != ballot.Era {
-			p.report = wire.Report{}
-		}
-	}
-	return true
+	inEra := r.countVoters(saying(wire.WholeDisk | wire.Consents))
+	return r.takeover.suspects || inEra < r.chosen.view.Majority()
 }

@@ -49,14 +49,14 @@ func (r *Replica) Restore(c *wire.Checkpoint, install func() error) (bool, error
 	if c.Slot <= r.log.Chosen() {
 		return false, nil
 	}
-	if c.Ballot.Era < r.lead.Ballot.Era {
-		return false, nil // it may hold what a forced recovery went on without
-	}
 	r.readClock()
-	r.follow(wire.Lead{Ballot: c.Ballot})
-	if r.lead.Ballot.Era != c.Ballot.Era {
+	if r.empty() && c.Ballot.Compare(r.lead.Ballot) > 0 {
+		r.moveTo(wire.Lead{Ballot: c.Ballot}) // of any era
+	}
+	if !r.mayInstall(c) {
 		return false, nil
 	}
+	r.follow(wire.Lead{Ballot: c.Ballot})
 	r.cfg.Gate.Close()
 	if err := install(); err != nil {
 		return false, err
@@ -89,7 +89,7 @@ func (r *Replica) Restore(c *wire.Checkpoint, install func() error) (bool, error
 func (r *Replica) startFrom(c *wire.Checkpoint) {
 	r.cluster = c.Cluster
 	for _, p := range r.peers {
-		if p.cluster != c.Cluster || p.report.Lead.Ballot.Era != r.lead.Ballot.Era { // an empty node listens to anyone
+		if p.cluster != c.Cluster || !r.inEraOf(p.report.Lead.Ballot) { // an empty node listens to anyone
 			p.report = wire.Report{}
 		}
 	}

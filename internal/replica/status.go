@@ -120,7 +120,8 @@ func (r *Replica) leaderIsOrdering() bool {
 
 // lacksVoters reports whether too few voters have joined, and no restart is under way.
 func (r *Replica) lacksVoters() bool {
-	return r.awake > r.takeover.quorumAt+isolation && r.lead.Ballot.Quorum == wire.Joined
+	restarting := r.lead.Ballot.Quorum == wire.Disks || (r.lead.Ballot.Quorum == wire.Forced && r.consents())
+	return r.awake > r.takeover.quorumAt+isolation && !restarting
 }
 
 // waitingFor says why a request could not be served.
@@ -146,6 +147,11 @@ func (r *Replica) unready() string {
 		return "it is not a member: run `perch member add`"
 	case r.life.cutOff:
 		return fmt.Sprintf("it hears only %d of %d voters", r.countVoters(saying(0)), len(view.Voters))
+	case r.lacksVoters() && r.highestApart(anyApart) != nil:
+		return fmt.Sprintf("a forced recovery has separated it from %s, and it hears no majority on either side; it keeps its data: start the other voters, or run `perch recover` again",
+			r.highestApart(anyApart).Node)
+	case r.consents() && r.life.needsSnapshot > r.log.Received():
+		return "it is catching up by a snapshot, which a recovery must wait for"
 	case r.lacksVoters():
 		return fmt.Sprintf("only %d of %d voters are running and caught up, and a restart needs %d with their data, of which %d are up: start the others, or see `perch recover`",
 			r.countVoters(saying(wire.HasJoined)), len(view.Voters), paxos.DisksNeeded(view, wire.Disks), r.countVoters(saying(wire.WholeDisk)))

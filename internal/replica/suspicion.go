@@ -110,6 +110,9 @@ func (r *Replica) watchLeader(elapsed time.Duration) {
 	silentFor := r.silentFor(roundTrip)
 	gone := leader != r.self && (leader.Peer != r.lead.Leader || r.awake > leader.heard+silentFor+excuse)
 	stranded := r.lead.Ballot.Quorum == wire.Joined && r.awake > t.quorumAt+silentFor
+	if r.lead.Ballot.Quorum == wire.Forced {
+		stranded = !r.consents()
+	}
 	suspected := t.suspects
 	t.suspects = gone || stranded || overdue > patience || t.slowness.Over(slowLeaderPatiences*patience)
 	if t.suspects && !suspected {

@@ -95,13 +95,16 @@ func (r *Replica) follow(lead wire.Lead) {
 	if order < 0 || (order == 0 && (r.hasLeader() || lead.Leader.Node == "")) {
 		return
 	}
-	if lead.Ballot.Era != r.lead.Ballot.Era && !r.enterEra(lead.Ballot) {
-		return
+	if r.inEraOf(lead.Ballot) { // see meet for the others
+		r.moveTo(lead)
 	}
+}
+
+func (r *Replica) moveTo(lead wire.Lead) {
 	t := &r.takeover
 	if lead.Ballot != r.lead.Ballot {
 		r.adopt(lead)
-	} else if order > 0 {
+	} else if lead.Turn > r.lead.Turn {
 		r.counters.Handovers++
 	}
 	if lead.Leader != r.self.Peer {
@@ -239,7 +242,10 @@ func (r *Replica) promise() {
 	if r.awake < t.repeatAt && (t.nextPage == 0 || after < t.nextPage) {
 		return
 	}
-	p := &wire.Promise{Ballot: r.lead.Ballot, Flags: r.flags() & wire.WholeDisk, After: after}
+	p := &wire.Promise{Ballot: r.lead.Ballot, After: after}
+	if r.diskCounts(r.diskFlags()) {
+		p.Flags = wire.WholeDisk
+	}
 	p.Entries = r.log.Slice(after, r.log.Highest(), promiseBytes)
 	t.promisedAt, t.repeatAt, t.nextPage = r.awake, r.awake+r.roundTrip(r.self, owner)+2*beat, 0
 	for i := range p.Entries {

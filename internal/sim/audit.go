@@ -97,6 +97,10 @@ func (w *World) audit() {
 			w.Failf("the saved states of %s and %s differ:\n%q\n%q", members[0], n, a, b)
 		}
 	}
+	if w.acceptsLosses() {
+		w.checkConsumer(members[0], log)
+		return
+	}
 	ops := make([]history.Op, len(w.requests))
 	for i, r := range w.requests {
 		ops[i] = r.Op

@@ -33,6 +33,9 @@ func newLedger() ledger {
 
 // firstSeen returns what was first seen at a slot, which may be this value.
 func firstSeen[T any](seen map[wire.Slot]sighting[T], slot wire.Slot, value T, by *Node) (first sighting[T], isNew bool) {
+	if seen == nil { // see acceptLosses
+		return sighting[T]{value, by}, false
+	}
 	first, known := seen[slot]
 	if !known {
 		first = sighting[T]{value, by}

@@ -69,15 +69,13 @@ func (n *Node) MoveLeader(to *Node) *Order {
 	return n.order("move leader to "+to.String(), func(r *replica.Replica, done replica.Done) { done(nil, r.MoveLeader(to.Name)) })
 }
 
-// Recover tells n to go on with a bare majority of disks.
+// Recover tells every node to go on with a bare majority of disks, and returns n's order.
 func (n *Node) Recover() *Order {
-	return n.order("recover", func(r *replica.Replica, done replica.Done) {
-		err := r.Recover()
-		if err == nil {
-			n.world.era = max(n.world.era, r.Status().Lead.Ballot.Era)
-		}
-		done(nil, err)
-	})
+	give := func(r *replica.Replica, done replica.Done) { done(nil, r.Recover()) }
+	for _, other := range n.world.Others(n) {
+		other.order("recover", give)
+	}
+	return n.order("recover", give)
 }
 
 // AddMember asks n to add a node as a reader.

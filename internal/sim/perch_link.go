@@ -72,7 +72,6 @@ func (l operatorLink) Send(_ context.Context, n config.Node, verb string, order 
 			p.node.logf("order %s: error %v", verb, err)
 			answer(err)
 		}))
-		l.world.era = max(l.world.era, p.replica.Status().Lead.Ballot.Era)
 	})
 }
 

@@ -238,11 +238,8 @@ func (p *process) flush() {
 }
 
 func (p *process) halt(reason error) {
-	// Only a node that has missed a forced recovery may throw its data away.
-	if errors.Is(reason, replica.ErrDiverged) && p.replica.Status().Lead.Ballot.Era < p.world.era {
-		p.world.probes["set its data aside after a forced recovery"]++
-		p.node.SwapDisk(&Disk{})
-		p.node.Start()
+	if errors.Is(reason, replica.ErrDiverged) {
+		p.node.setAside()
 		return
 	}
 	if !p.node.dismissed {

@@ -229,10 +229,9 @@ func TestR14TwoForcedRecoveriesDoNotMix(t *testing.T) {
 		recoverWith(a)
 		a.set("k", "new")
 		c.Start()
-		w.Run(5 * time.Second)
-		if c.Serving() || !a.Serving() || !b.Serving() {
-			w.Failf("wrong answer: %s was not kept apart", c)
+		c.poll("k", 5*time.Second)
+		if w.probes["set its data aside after a forced recovery"] != 1 || !a.Serving() || !b.Serving() {
+			w.Failf("wrong answer: %s was not kept apart until it had set its data aside", c)
 		}
-		c.restartOn(&Disk{})
 	})
 }

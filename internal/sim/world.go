@@ -89,7 +89,6 @@ type World struct {
 	words        int // counts calls of unique
 	ledger       ledger
 	probes       map[string]int   // how often the run has reached each rare situation
-	era          wire.Era         // the latest that an operator has begun by a forced recovery
 	retired      replica.Counters // the sum over processes that have ended
 
 	operators operators

@@ -107,7 +107,7 @@ func (r *Report) Hears(node NodeID) bool {
 }
 
 // Flags are the yes-or-no parts of a report.
-type Flags uint16
+type Flags uint32
 
 // What a node may say of itself.
 const (
@@ -126,6 +126,9 @@ const (
 	Burdened                       // its disk is so far behind that it would take no more writes
 	DiskFilling                    // its disk takes less than the log brings, so bulk loads should wait
 	GoingRound                     // some peer is in Silent because the link with it only trickles
+	Consents                       // an operator lets its disk count in a forced recovery (R14)
+	Unbound                        // it has promised to a forced recovery, but accepted nothing from it
+	Prevails                       // it leads, and a joined majority has on disk all that lower ballots chose
 )
 
 // Has reports whether all of the flags in want are set.

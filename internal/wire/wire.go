@@ -67,29 +67,42 @@ func (b Ballot) String() string {
 	return fmt.Sprintf("%d.%04x", b.Round, uint16(b.Owner))
 }
 
-// Era names a lineage of the log. A cluster starts in era zero. From the high bits down
-// it holds a count of forced recoveries, the parent's tag and its own random tag: two
-// recoveries that did not know of each other have the same count, and must not mix.
+// Era names a lineage of the log, and ranks its ballots against those of other lineages.
+// A cluster starts in era zero.
+//
+//	|  count: 16 bits  |  parent's tag: 24 bits  |  own random tag: 24 bits  |
+//
+// The tags say which log it is. The count only orders ballots, and an era may raise it.
 type Era uint64
 
 const (
 	tagBits = 24
 	tagMask = 1<<tagBits - 1
+	logMask = 1<<(2*tagBits) - 1
 )
 
-// Child returns the era that a forced recovery starts from e.
+// Child returns the era that a forced recovery starts from e. Its tag is never era zero's.
 func (e Era) Child(random uint64) Era {
-	return (e.Count()+1)<<(2*tagBits) | e&tagMask<<tagBits | Era(random)&tagMask
+	return (e&tagMask<<tagBits | Era(random|1)&tagMask).Above(e)
 }
 
-// Count returns how many forced recoveries led to e.
+// Sibling returns another era with the same parent as e.
+func (e Era) Sibling(random uint64) Era { return (e >> tagBits).Child(random).Above(e) }
+
+// Above returns e with a count that ranks it above o.
+func (e Era) Above(o Era) Era { return (o.Count()+1)<<(2*tagBits) | e&logMask }
+
+// Count returns the era's rank.
 func (e Era) Count() Era { return e >> (2 * tagBits) }
 
+// SameLog reports whether two eras differ at most in their counts.
+func (e Era) SameLog(o Era) bool { return e&logMask == o&logMask }
+
 // IsChildOf reports whether e follows directly from parent.
-func (e Era) IsChildOf(parent Era) bool { return e == parent.Child(uint64(e)) }
+func (e Era) IsChildOf(parent Era) bool { return e.SameLog(parent.Child(uint64(e))) }
 
 // IsSiblingOf reports whether two eras have the same parent.
-func (e Era) IsSiblingOf(o Era) bool { return e>>tagBits == o>>tagBits }
+func (e Era) IsSiblingOf(o Era) bool { return e.IsChildOf(o >> tagBits) }
 
 // Quorum says whose votes decide under a ballot.
 type Quorum uint8
@@ -103,7 +116,8 @@ const (
 	// in any incarnation. It restarts a cluster that has lost its majority (R14).
 	Disks
 
-	// Forced also accepts a bare majority of disks, on an operator's command.
+	// Forced also accepts a bare majority of disks, in incarnations that an operator has
+	// named. Each such ballot is the first of an era.
 	Forced
 )
 

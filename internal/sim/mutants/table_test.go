@@ -229,16 +229,16 @@ var table = []mutant{
 		{"replica.New", `boot.Vote.Whole`, `true`},
 	}},
 	{"R14/fewer_takes_an_operator", "sim.TestR14ForgetfulVotersCannotUndoAWrite/old", fork, []patch{
-		{"replica.Replica.restartQuorum", `r.lead.Ballot.Quorum == wire.Forced && `, ``},
+		{"replica.Replica.consents", `r.now.Mono < r.life.consentUntil`, `true`},
 	}},
 	{"R14/cluster_of_one", "sim.TestR14ClusterOfOneRestartsByItself", noProgress, []patch{
 		{"paxos.DisksNeeded", `min(view.Majority()+1, len(view.Voters))`, `view.Majority() + 1`},
 	}},
 	{"R14/listen_first", "sim.TestR14OldDiskOfAClusterOfOneListensFirst", fork, []patch{
-		{"replica.Replica.restartQuorum", `+restartGrace`, ``},
+		{"replica.Replica.mayRestart", `+restartGrace`, ``},
 	}},
 	{"R14/return_after_force", "sim.TestR14VoterReturnsAfterAForcedRecovery", fork, []patch{
-		{"replica.Replica.enterEra", `chosen > ballot.Kept || `, ``},
+		{"replica.mayFollow", `return node.Chosen <= to.Kept`, `return true`},
 	}},
 	{"R15/one_at_a_time", "sim.TestR15OfTwoChangesAtOnceOneFails", wrongAnswer, []patch{
 		{"roster.View.WithMembership", ` && w.Members.Base == v.Version`, ``},
@@ -342,10 +342,8 @@ var table = []mutant{
 	{"mended/removal_is_remembered", "sim.TestRestartFromBeforeARemovalDoesNotWaitForTheRemoved", noProgress, []patch{
 		{"replica.Replica.save", `, Released: d.membersAt`, ``},
 	}},
-	// The era is checked before and after the snapshot's ballot is followed, so both must go.
 	{"mended/snapshot_of_an_old_era", "sim.TestSnapshotsDoNotCrossAForcedRecovery", noProgress, []patch{
-		{"replica.Replica.Restore", `c.Ballot.Era < r.lead.Ballot.Era`, `false`},
-		{"replica.Replica.Restore", `r.lead.Ballot.Era != c.Ballot.Era`, `r.out.Halt != nil`},
+		{"replica.Replica.Restore", `!r.mayInstall(c)`, `false`},
 	}},
 	{"mended/ballot_of_a_snapshot", "sim.TestCrashRightAfterASnapshotKeepsItsBallot", wrongAnswer, []patch{
 		{"replica.New", `c.Ballot.Compare(r.lead.Ballot) > 0`, `false`},

@@ -1,0 +1,222 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// Eras keep apart the logs that a forced recovery may have forked (R14).
+//
+// With good disks a forced recovery is plain Paxos: a majority promises, and the new
+// leader finds every chosen write. With an old disk it may choose other values for
+// slots that an absent node has already applied. No node can tell which case it is in.
+// So every forced ballot starts an era, which is known to share its parent's log only
+// through the slot Kept:
+//
+//	parent  ----------------+--------   nodes here may hold what the era lacks
+//	                   Kept  \
+//	era                       +-------
+//
+// Nodes in different eras are "apart". They exchange reports, but no votes, grants or
+// log. They come together again in one of three ways:
+//
+//   - A node whose chosen slots are all in the other era's log follows it: see mayFollow.
+//   - A recovery that proposed nothing is undone. The old era raises its ballot above the
+//     attempt's, and the nodes of the attempt follow it back: see overtake.
+//   - A node that can do neither keeps its data and waits. It sets the data aside only
+//     when a running majority has replaced it under a higher ballot: see prevails.
+//
+// A node only ever moves to a higher ballot, so with good disks all of this is as safe
+// as Paxos, however many recoveries start, fail or overlap.
+
+// apart is what a node knows of a peer in another era.
+type apart struct {
+	report wire.Report
+	since  time.Duration // when the peer was first heard at its present ballot, on the awake clock
+}
+
+func (a *apart) ballot() wire.Ballot { return a.report.Lead.Ballot }
+
+func (r *Replica) inEraOf(b wire.Ballot) bool { return r.lead.Ballot.Era.SameLog(b.Era) }
+
+// exists reports whether a ballot's era is more than an attempt, going by a node that
+// has seen the given slot chosen under it.
+func exists(b wire.Ballot, chosen wire.Slot) bool {
+	return b.Quorum != wire.Forced || chosen > b.Kept
+}
+
+// mayFollow reports whether a node can move to a ballot of another era and keep its data.
+func mayFollow(node *wire.Report, to wire.Ballot) bool {
+	own := node.Lead.Ballot
+	switch {
+	case node.Chosen == 0:
+		return true
+	case to.Era.IsChildOf(own.Era):
+		return node.Chosen <= to.Kept
+	case exists(own, node.Chosen):
+		return false
+	case own.Era.IsChildOf(to.Era):
+		return node.Flags.Has(wire.Unbound)
+	case own.Era.IsSiblingOf(to.Era):
+		// A forced ballot is the first of its era, so nothing there is chosen yet
+		// for this node's entries to overrule.
+		harmless := node.Flags.Has(wire.Unbound) || to.Quorum == wire.Forced
+		return harmless && node.Chosen <= to.Kept
+	}
+	return false
+}
+
+// unbound reports whether this node has promised to a recovery and accepted nothing from
+// it. An entry that it accepted would outrank, in a later phase 1 of the old era, a chosen
+// write that the recovery did not know of.
+func (r *Replica) unbound() bool {
+	if exists(r.lead.Ballot, r.log.Chosen()) {
+		return false
+	}
+	for slot := r.log.Chosen() + 1; slot <= r.log.Highest(); slot++ {
+		if b := r.log.At(slot).Ballot; b.Quorum == wire.Forced && slot > b.Kept {
+			return false
+		}
+	}
+	return true
+}
+
+// prevails reports whether this leader can vouch that its ballot has replaced all lower
+// ones: a majority of joined voters has on disk, at this ballot, all that phase 1 found.
+func (r *Replica) prevails() bool {
+	if r.leader == nil || r.lead.Ballot.Quorum != wire.Joined || r.log.Chosen() < r.leader.after {
+		return false
+	}
+	holds := func(p *peer) bool {
+		return p.is(wire.HasJoined) && p.report.Lead.Ballot == r.lead.Ballot && p.report.Accepted >= r.leader.after
+	}
+	return r.countVoters(holds) >= r.chosen.view.Majority()
+}
+
+// eraFlags are worked out only while a peer of another era is there to read them.
+func (r *Replica) eraFlags() (flags wire.Flags) {
+	if r.highestApart(anyApart) == nil {
+		return 0
+	}
+	if r.unbound() {
+		flags |= wire.Unbound
+	}
+	if r.prevails() {
+		flags |= wire.Prevails
+	}
+	return flags
+}
+
+// meet takes a report from another era, and reports whether this node has moved there.
+func (r *Replica) meet(from *peer, report *wire.Report) bool {
+	ballot := report.Lead.Ballot
+	if from.apart == nil || from.apart.ballot() != ballot {
+		from.apart = &apart{since: r.awake}
+	}
+	from.apart.report = *report
+	from.report = wire.Report{Seq: report.Seq}
+
+	if ballot.Compare(r.lead.Ballot) < 0 {
+		return false
+	}
+	// An attempt concerns only the nodes that the operator named, so that one which
+	// fails cannot draw a voter away from a healthy majority.
+	invited := r.consents() || exists(ballot, report.Chosen)
+	own := r.report()
+	if invited && mayFollow(&own, ballot) {
+		r.enterEra(report.Lead)
+		return true
+	}
+	if report.Flags.Has(wire.Prevails) {
+		r.out.Halt = ErrDiverged
+	}
+	return false
+}
+
+// enterEra moves to a higher ballot of another era.
+func (r *Replica) enterEra(lead wire.Lead) {
+	r.takeover.knownChosen = 0
+	for _, p := range r.peers {
+		p.report = wire.Report{}
+		p.apart = nil
+	}
+	// A snapshot is of the checkpoint's era, and the next slot may not be chosen until
+	// a peer has had one.
+	r.disk.founded = true
+	r.moveTo(lead)
+}
+
+// overtake raises this era's ballot above that of a peer in another, if this era has the
+// voters to go on. The peer then follows it, or learns that it has been replaced. The new
+// ballot has no owner, so the voters go on to nominate one.
+func (r *Replica) overtake() {
+	own := r.lead.Ballot
+	if !exists(own, r.log.Chosen()) || r.isBehind() {
+		return
+	}
+	raised := wire.Ballot{Era: own.Era, Kept: own.Kept, Round: own.Round + 1}
+	willReturn := func(a *apart) bool { return r.stalled(a) && mayFollow(&a.report, raised) }
+	available := func(p *peer) bool {
+		if p.apart == nil {
+			return p.is(wire.WholeDisk)
+		}
+		return p.apart.report.Flags.Has(wire.WholeDisk) && willReturn(p.apart)
+	}
+	var rival *peer
+	if majority := r.chosen.view.Majority(); r.countVoters(saying(wire.HasJoined)) >= majority {
+		rival = r.highestApart(r.stalled)
+	} else if r.countVoters(available) >= majority {
+		rival = r.highestApart(willReturn)
+	}
+	if rival == nil || rival.apart.ballot().Compare(own) < 0 {
+		return
+	}
+	r.cfg.Log.Warn("overruling a forced recovery that no majority follows", "peer", rival.Node)
+	raised.Era = own.Era.Above(rival.apart.ballot().Era)
+	r.follow(wire.Lead{Ballot: raised})
+}
+
+// stalled reports whether a peer has been at its ballot for longer than a recovery takes.
+// To interfere sooner could split the voters of one that is about to succeed.
+func (r *Replica) stalled(a *apart) bool { return r.awake > a.since+r.recoveryTime() }
+
+func (r *Replica) recoveryTime() time.Duration { return restartGrace + 2*r.farthest() }
+
+func anyApart(*apart) bool { return true }
+
+// highestApart returns the peer with the highest ballot among those of other eras that
+// are heard and meet a condition, or nil.
+func (r *Replica) highestApart(meets func(*apart) bool) (highest *peer) {
+	for _, p := range r.peers {
+		if p.apart == nil || p.silent || !meets(p.apart) {
+			continue
+		}
+		if highest == nil || p.apart.ballot().Compare(highest.apart.ballot()) > 0 {
+			highest = p
+		}
+	}
+	return highest
+}
+
+// mayInstall reports whether a snapshot is a prefix of this era's log, and so holds
+// nothing that a forced recovery went on without.
+func (r *Replica) mayInstall(c *wire.Checkpoint) bool {
+	own := r.lead.Ballot
+	if r.inEraOf(c.Ballot) {
+		return true
+	}
+	if c.Ballot.Compare(own) > 0 {
+		return false
+	}
+	return own.Era.IsChildOf(c.Ballot.Era) && c.Slot <= own.Kept
+}
+
+// leftBehind reports whether another era serves without a peer. Only an empty node, which
+// listens to all eras, can see that. It must not start from such a peer's snapshot.
+func (r *Replica) leftBehind(p *peer) bool {
+	serves := func(q *peer) bool {
+		return q.cluster == p.cluster && q.is(wire.Leased) && !q.report.Lead.Ballot.Era.SameLog(p.report.Lead.Ballot.Era)
+	}
+	return !p.is(wire.Leased) && r.nearest(serves) != nil
+}

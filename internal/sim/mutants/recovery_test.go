@@ -1,0 +1,32 @@
+package mutants
+
+func init() { table = append(table, recoveryMutants...) }
+
+// withoutProof sets data aside on hearing of any era that may lack it, as the first release did.
+var withoutProof = patch{"replica.Replica.meet", `report.Flags.Has(wire.Prevails)`, `!mayFollow(&own, ballot)`}
+
+var recoveryMutants = []mutant{
+	{"R14/failed_recovery_by_seeds", "sim.TestRecoverySeeds", wrongAnswer, []patch{withoutProof}},
+	{"R14/set_aside_takes_proof", "sim.TestR14ForcedBallotThatNobodyHeardIsUndone", wrongAnswer, []patch{withoutProof}},
+	{"R14/failed_recovery_is_undone", "sim.TestR14ForcedBallotThatNobodyHeardIsUndone", noProgress, []patch{
+		{"replica.Replica.onBeat", `r.overtake()`, ``},
+	}},
+	{"R14/proposal_binds", "sim.TestR14ProposalOfAFailedRecoveryStaysInItsEra", failure{"fork", `s: (violation|the saved states of)`}, []patch{
+		{"replica.Replica.unbound", `b.Quorum == wire.Forced && slot > b.Kept`, `b.Kept > slot && false`},
+	}},
+	{"R14/named_incarnations", "sim.TestR14OnlyTheNamedIncarnationsCount", wrongAnswer, []patch{
+		{"replica.Replica.diskCounts", ` | wire.Consents`, ``},
+	}},
+	{"R14/consent_lapses", "sim.TestR14ConsentLapses", wrongAnswer, []patch{
+		{"replica.Replica.Recover", `+ consentSpan`, `+ time.Hour`},
+	}},
+	{"R14/no_grant_across_eras", "sim.TestR14NodeOfAnotherEraGetsNoLease", wrongAnswer, []patch{
+		{"replica.Replica.mayGrant", `!r.inEraOf(holder.latest().Lead.Ballot)`, `false`},
+	}},
+	// Any one of these three guards is enough.
+	{"R14/recover_during_a_snapshot", "sim.TestR14RecoverWaitsForASnapshot", noProgress, []patch{
+		{"replica.Replica.force", `p.report.Chosen == r.log.Chosen()`, `true`},
+		{"replica.Replica.enterEra", `r.disk.founded = true`, ``},
+		{"replica.Replica.mayInstall", `own.Era.IsChildOf(c.Ballot.Era) && c.Slot <= own.Kept`, `false`},
+	}},
+}

@@ -1,0 +1,259 @@
+package sim
+
+import (
+	"cmp"
+	"io"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+const setAsideProbe = "set its data aside after a forced recovery"
+
+func TestRecoverySeeds(t *testing.T) {
+	playRecoverySeeds(t, RecoveryChaos, "forced ballot", "two recoveries at once", "perch recover succeeded", "snapshot installed", setAsideProbe)
+}
+
+func TestLossyRecoverySeeds(t *testing.T) {
+	playRecoverySeeds(t, LossyRecoveryChaos, "forced ballot", "disk damaged", setAsideProbe)
+}
+
+func playRecoverySeeds(t *testing.T, play func(uint64, io.Writer, bool) Result, mustReach ...string) {
+	t.Parallel()
+	const usual = 60
+	count := cmp.Or(*seedsFlag, effort(12, usual, 300))
+	results := playAll(t, *firstFlag, count, func(seed uint64, trace io.Writer) Result { return play(seed, trace, *messagesFlag) })
+	probes := map[string]int{}
+	for _, result := range results {
+		for name, hits := range result.Probes {
+			probes[name] += hits
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(probes)) {
+		t.Logf("%9d %s", probes[name], name)
+	}
+	for _, name := range mustReach {
+		if len(results) >= usual && probes[name] == 0 {
+			t.Errorf("no seed reached %q: teach the faults to reach it", name)
+		}
+	}
+}
+
+func (w *World) awaitServing(nodes ...*Node) {
+	w.Await("they serve", 20*time.Second, func() bool { return all(nodes, (*Node).Serving) })
+}
+
+func (w *World) nothingWasSetAside() {
+	if w.probes[setAsideProbe] > 0 {
+		w.Failf("wrong answer: good data was set aside")
+	}
+}
+
+// onForcedBallot calls do once, as the first message of a forced ballot leaves, and drops that message.
+func (w *World) onForcedBallot(do func(starter *Node)) {
+	done := false
+	w.Intercept(func(from, _ *Node, _ *wire.Message) (bool, time.Duration) {
+		if done || from.Status().Lead.Ballot.Quorum != wire.Forced {
+			return false, 0
+		}
+		done = true
+		do(from)
+		return true, 0
+	})
+}
+
+// One voter is frozen, and another restarts and cannot send. The third and the first go on.
+func TestR14RecoverThatFailedLeavesNothingBehind(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		w.cast()
+		mute, survivor, frozen := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
+		frozen.Pause()
+		From([]*Node{mute}, w.Nodes()).Cut(Drop)
+		mute.restart()
+		w.Run(2 * time.Second)
+		if w.PerchRecover().Wait(5*time.Second) == nil {
+			w.Failf("wrong answer: a recovery succeeded though one of its two voters cannot send")
+		}
+		frozen.Wake()
+		w.awaitServing(survivor, frozen)
+		survivor.set("k", "v")
+		w.Heal()
+		w.awaitServing(w.Nodes()...)
+		w.nothingWasSetAside()
+	})
+}
+
+// A majority consents, and one of it saves a forced ballot and is cut off. The others go on in the old era.
+func TestR14ForcedBallotThatNobodyHeardIsUndone(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		w.cast()
+		starter, survivor, frozen := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
+		frozen.Pause()
+		starter.restart()
+		w.Run(2 * time.Second)
+		command := w.PerchRecover()
+		w.onForcedBallot(func(n *Node) {
+			n.Links().Cut(Drop)
+			command.Interrupt()
+		})
+		_ = command.Wait(5 * time.Second)
+		frozen.Wake()
+		w.awaitServing(survivor, frozen)
+		survivor.set("k", "v")
+		w.Heal()
+		w.awaitServing(w.Nodes()...)
+		w.nothingWasSetAside()
+	})
+}
+
+func TestR14TwoRecoversAtOnce(t *testing.T) {
+	for _, gap := range []time.Duration{0, 150 * ms, 300 * ms} {
+		t.Run(gap.String(), func(t *testing.T) {
+			scenario(t, Options{Voters: 3, RoundTrip: 150 * ms}, func(w *World) {
+				leader, survivors := w.cast()
+				leader.set("k", "v")
+				leader.Crash()
+				for _, n := range survivors {
+					n.restart()
+				}
+				w.Run(3 * time.Second)
+				first := w.PerchRecover()
+				w.Run(gap)
+				w.PerchRecover().Must()
+				first.Must()
+				w.awaitServing(survivors...)
+				w.nothingWasSetAside()
+			})
+		})
+	}
+}
+
+func TestR14RecoverWhoseAnswersAreLost(t *testing.T) {
+	scenario(t, Options{Voters: 3, RoundTrip: 150 * ms}, func(w *World) {
+		leader, survivors := w.cast()
+		leader.Crash()
+		survivors[0].restart()
+		w.Run(3 * time.Second)
+		command := w.PerchRecover()
+		command.Filter = func(_ *Node, verb string, isAnswer bool) (bool, time.Duration) {
+			return isAnswer && verb == "recover", 0
+		}
+		command.Must()
+		if era := survivors[0].Status().Lead.Ballot.Era; era.Count() != 1 {
+			w.Failf("wrong answer: one command started %d eras", era.Count())
+		}
+	})
+}
+
+func TestR14RecoverWaitsForASnapshot(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{KeepEntries: 1}), func(w *World) {
+		w.cast()
+		source, laggard, lost := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
+		laggard.Crash()
+		w.awaitServing(source, lost)
+		for range 10 {
+			source.set("k", w.unique())
+		}
+		w.Run(100 * ms)
+		source.TrimLog()
+		lost.Crash()
+		source.SnapshotRate = slowSnapshot / 8
+		laggard.Start()
+		w.Run(2 * time.Second)
+		w.PerchRecover().Must()
+		w.awaitServing(source, laggard)
+	})
+}
+
+// One of the two voters that the operator named restarts, perhaps on an old disk.
+func TestR14OnlyTheNamedIncarnationsCount(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		w.cast()
+		starter, other := w.Nodes()[0], w.Nodes()[1]
+		w.Nodes()[2].Crash()
+		other.restart()
+		w.Run(2 * time.Second)
+		stop := withhold(starter, is[*wire.Promise])
+		starter.Recover().Must()
+		w.Await("both have promised", time.Second, func() bool { return other.disk.vote.Promised.Quorum == wire.Forced })
+		other.restart()
+		w.Run(100 * ms)
+		stop()
+		w.Run(5 * time.Second)
+		starter.mustRefuse("k")
+		w.PerchRecover().Must()
+	})
+}
+
+// A recovery on an old disk proposes a slot that was chosen already, and gets no further. If
+// the old era took that proposal for its own, it would fork from the reader unnoticed.
+func TestR14ProposalOfAFailedRecoveryStaysInItsEra(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		w.cast()
+		w.acceptLosses()
+		starter, forgetful, holder, reader := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2], w.Nodes()[3]
+		starter.Crash()
+		w.awaitServing(forgetful, holder)
+		w.Run(time.Second)
+		old, steps := forgetful.CopyDisk(), len(holder.disk.steps)
+		holder.set("k", "v")
+		w.Run(100 * ms)
+		reader.Pause()
+		holder.Crash()
+		holder.disk.steps, holder.disk.firm = holder.disk.steps[:steps], 0 // It holds the write, but not as chosen.
+		forgetful.restartOn(old)
+		starter.Start()
+		w.Run(2 * time.Second)
+
+		feed := starve(forgetful)
+		starter.Recover().Must()
+		w.Run(11 * time.Second)
+		holder.Start()
+		w.Run(2 * time.Second)
+		feed()
+		w.finishRecovery()
+		w.awaitServing(starter, forgetful)
+	})
+}
+
+// An order that was given long ago must not start a recovery when a second disk turns up.
+func TestR14ConsentLapses(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, survivors := w.cast()
+		leader.Crash()
+		survivors[0].restart()
+		w.Run(500 * ms)
+		order := survivors[0].Recover()
+		links := split(survivors[:1], survivors[1:])
+		order.Must()
+		w.Run(11 * time.Second)
+		links.Mend()
+		w.Run(5 * time.Second)
+		survivors[0].mustRefuse("k")
+	})
+}
+
+// The voter that has the lost write comes back, and hears only a part of the new majority.
+func TestR14NodeOfAnotherEraGetsNoLease(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		absent, survivors := loseAWrite(w)
+		alter(absent, func(r *wire.Report) { r.Flags &^= wire.Prevails })
+		withhold(absent, func(m *wire.Message) bool {
+			if g, ok := m.Body.(*wire.Grant); ok && g.Length > 0 {
+				w.probes["granted"]++
+			}
+			return false
+		})
+		absent.Start()
+		w.Run(time.Second)
+		before := w.probes["granted"]
+		absent.poll("k", 3*time.Second)
+		if w.probes["granted"] > before || w.probes[setAsideProbe] > 0 {
+			w.Failf("wrong answer: %s should wait, with its data and no grants from %v", absent, survivors)
+		}
+	})
+}
