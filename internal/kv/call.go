@@ -3,25 +3,19 @@ package kv
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/resp"
 	"github.com/perchdb/perch/internal/wire"
 )
 
-const (
-	// keptScratch is the most that the machine's buffers keep between commands.
-	keptScratch = 64 << 10
-
-	// maxWork bounds the bytes of values that a transaction, or a command on
-	// several sets, may read and write. It keeps the protocol's loop prompt.
-	maxWork = 32 << 20
-)
+// keptScratch is the most that the machine's buffers keep between commands.
+const keptScratch = 64 << 10
 
 var (
 	errReplySize = fmt.Errorf("ERR reply is over %d bytes: ask for fewer keys at a time", MaxReplySize)
 	errValueSize = fmt.Errorf("ERR the value would be over %d bytes: spread it over several keys", MaxValueSize)
-	errWork      = fmt.Errorf("ERR the command handles over %d bytes of values, and had no effect: split it", maxWork)
 )
 
 // A call is one run of a command's function. It reaches keys only by their
@@ -38,14 +32,14 @@ type call struct {
 	op    *op
 	clock func() wire.Time
 
-	// staged holds a transaction's changes until its end. It is nil outside one.
+	// staged lets a command see its own changes: see stage. It is usually nil.
 	staged map[string]change
 
 	// The reply is out[start:].
 	out   []byte
 	start int
 
-	work int // see maxWork
+	account
 
 	// If room is set, a read whose values or reply would take more is given up. If memory
 	// is, so is one that needs the disk.
@@ -54,36 +48,35 @@ type call struct {
 	cramped bool
 
 	scratch []byte
-	items   []item
+	starts  []uint32 // for an index of a collection
 }
 
-// run appends the command's reply to dst.
+// run appends the command's reply to dst. The account must be open. If it ends overdrawn,
+// the reply is an error, and the caller must drop the command's changes.
 func (c *call) run(dst []byte, command *Command) []byte {
-	c.out, c.start, c.work, c.cramped = dst, len(dst), 0, false
+	c.out = dst
+	c.start = len(dst)
+	c.cramped = false
 	if err := command.run(c); err != nil {
 		c.fail(c.start, err)
 	}
-	dst, c.out = c.out, nil
-	if c.op != nil && c.work > keptScratch {
-		c.scratch, c.items = nil, nil
+	if c.work = c.spent(); c.work > c.allowance {
+		c.cramped = c.cramped || c.room > 0
+		c.out = resp.AppendError(c.out[:c.start], c.overdraft().Error())
+	}
+	dst = c.out
+	c.out = nil
+	if c.op != nil && c.handled > keptScratch {
+		c.scratch = nil
+		c.starts = nil
 	}
 	return dst
 }
 
-// fail replaces whatever has been replied from start on.
-func (c *call) fail(start int, err error) { c.out = resp.AppendError(c.out[:start], err.Error()) }
-
-// withinLimits is for commands whose work or reply grows with their arguments.
-// They must not have changed anything yet.
-func (c *call) withinLimits() error {
-	c.cramped = c.cramped || c.room > 0 && len(c.out)-c.start > c.room
-	switch {
-	case c.cramped, len(c.out)-c.start > MaxReplySize:
-		return errReplySize
-	case c.work > maxWork:
-		return errWork
-	}
-	return nil
+// fail replaces whatever has been replied from start on, which is still paid for.
+func (c *call) fail(start int, err error) {
+	c.work += workPerReplyByte * (len(c.out) - start)
+	c.out = resp.AppendError(c.out[:start], err.Error())
 }
 
 // now is the command's time in milliseconds. In the log, that is the time at which
@@ -97,32 +90,73 @@ func (c *call) now() int64 {
 
 // fetch returns the record of the i-th key, or nil. It is valid until the next fetch.
 func (c *call) fetch(i int) []byte {
-	if c.staged != nil {
-		if staged, ok := c.staged[string(c.keys[i])]; ok {
-			c.work += len(staged.record)
-			return staged.record
-		}
-	}
 	limit := math.MaxInt
 	if c.room > 0 {
-		limit = max(c.room-c.work, 0)
+		limit = max(c.room-c.handled, 1)
 	}
-	var record []byte
-	found, known := false, true
-	if c.memory != nil {
-		record, found, known = c.memory.GetFromMemory(c.scratch[:0], c.keys[i], c.hashes[i], limit)
-	} else {
-		record, found = c.state.Get(c.scratch[:0], c.keys[i], c.hashes[i], limit)
-	}
-	if c.cramped = c.cramped || !known; !found {
-		return nil
-	}
-	c.scratch, c.work = record, c.work+len(record)
+	record := c.lookUp(i, limit)
+	c.handled += len(record)
 	if len(record) == limit {
 		c.cramped = true
 		return nil
 	}
 	return record
+}
+
+// lookUp returns up to limit bytes of the i-th key's record, and charges for them.
+func (c *call) lookUp(i, limit int) []byte {
+	if !c.afford(workPerLookup) {
+		return nil
+	}
+	record := c.read(i, limit)
+	c.work += len(record)
+	return record
+}
+
+// read is the one place where a command reads the state.
+func (c *call) read(i, limit int) []byte {
+	key := c.keys[i]
+	if c.staged != nil {
+		if staged, ok := c.staged[string(key)]; ok {
+			return staged.record[:min(len(staged.record), limit)]
+		}
+	}
+	if limit == maxRecordHeader && c.op != nil {
+		if header, ok := c.op.headers[string(key)]; ok {
+			return header
+		}
+	}
+	var record []byte
+	found, known := false, true
+	if c.memory != nil {
+		record, found, known = c.memory.GetFromMemory(c.scratch[:0], key, c.hashes[i], limit)
+	} else {
+		record, found = c.state.Get(c.scratch[:0], key, c.hashes[i], limit)
+	}
+	if !known {
+		c.cramped = true
+	}
+	if !found {
+		return nil
+	}
+	c.scratch = record
+	return record
+}
+
+// head returns the type and the deadline of the i-th key, without its payload.
+func (c *call) head(i int) value {
+	if c.inLegacyTransaction() {
+		return c.load(i)
+	}
+	v := parseRecord(c.lookUp(i, maxRecordHeader))
+	v.payload = nil
+	return v
+}
+
+// inLegacyTransaction reports whether whole values must be read, so that they count
+// toward legacyLimit as they did when the entry was written.
+func (c *call) inLegacyTransaction() bool {
+	return c.allowance == unmetered && c.op.command.IsTransaction()
 }
 
 // load returns the value of the i-th key. It is valid until the next load.
@@ -137,19 +171,54 @@ func (c *call) loadAs(i int, kind byte) (value, error) {
 	return v, nil
 }
 
-// store gives the i-th key a new value in place of the old. A write that has not
-// looked at the old one passes the zero value.
+// store gives the i-th key a new value in place of the old. The change is only noted
+// here, and the command does not see it unless it has called stage.
 func (c *call) store(i int, old, v value) {
+	if !c.afford(storeWork(c.keys[i], maxRecordHeader+len(v.payload), old.deadline, v.deadline)) {
+		return
+	}
 	ch := change{key: c.keys[i], hash: c.hashes[i], record: v.record(&c.op.machine.spare), oldDeadline: old.deadline}
-	c.work += len(ch.record)
+	c.handled += len(ch.record)
 	if c.staged == nil {
-		c.op.change(ch)
+		c.op.changes = append(c.op.changes, ch)
 		return
 	}
 	if first, ok := c.staged[string(ch.key)]; ok {
 		ch.oldDeadline = first.oldDeadline
 	}
 	c.staged[string(ch.key)] = ch
+}
+
+// overwrite is store for a command that has no use for the old value. The old deadline
+// must still leave the index, so it is read, but only if the key may have one. Nodes differ
+// in that guess, so the read has no charge of its own.
+func (c *call) overwrite(i int, v value) {
+	var old value
+	if c.op.machine.deadlines.keys.mayHave(c.hashes[i]) && !c.overdrawn() {
+		old = parseRecord(c.read(i, maxRecordHeader))
+	}
+	c.store(i, old, v)
+}
+
+// stage runs a command that must see its own changes, because it may meet a key twice.
+// Each key then changes once, to its last value. If the command fails, none does.
+func (c *call) stage(run func(*call) error) error {
+	if c.op == nil || c.staged != nil {
+		return run(c)
+	}
+	keys := c.keys
+	c.staged = map[string]change{}
+	defer func() { c.staged = nil }()
+	if err := run(c); err != nil {
+		return err
+	}
+	for _, key := range keys {
+		if ch, ok := c.staged[string(key)]; ok {
+			c.op.changes = append(c.op.changes, ch)
+			delete(c.staged, string(key))
+		}
+	}
+	return nil
 }
 
 // update changes a key's content and keeps its deadline.
@@ -186,10 +255,20 @@ func (c *call) replyIf(text []byte, found bool) error {
 	return c.replyBulk(text)
 }
 
+// beginElement comes before each element of an array. A long reply doubles its buffer,
+// where append would add a quarter, and so copy it five times over.
+func (c *call) beginElement() {
+	c.work += workPerElement
+	if size := len(c.out); size > keptScratch && cap(c.out)-size < size/8 {
+		c.out = slices.Grow(c.out, size)
+	}
+}
+
 // replyEach replies with an array of n elements, within the limit on replies.
 func (c *call) replyEach(n int, element func(i int) error) error {
 	c.out = resp.AppendArray(c.out, n)
 	for i := range n {
+		c.beginElement()
 		if err := element(i); err != nil {
 			return err
 		}
@@ -202,17 +281,26 @@ func (c *call) replyEach(n int, element func(i int) error) error {
 
 // A Reader runs Read commands beside the machine, on the caller's goroutine and
 // without allocating. Whether the answer may be given is for the gate to say.
-type Reader struct{ call call }
+type Reader struct {
+	call      call
+	allowance int
+}
 
 // NewReader returns a Reader for one goroutine at a time. The clock serves only to
 // say how long a key has left, never whether it exists.
 func NewReader(state replica.State, clock func() wire.Time) *Reader {
-	return &Reader{call{state: state, clock: clock}}
+	return &Reader{call{state: state, clock: clock}, maxWork}
 }
 
 // Confine bounds the bytes of values that one read may take, and so the buffers that the
-// Reader keeps. Zero is no bound.
-func (r *Reader) Confine(room int) { r.call.room = room }
+// Reader keeps. It bounds the read's work in proportion. Zero is no bound.
+func (r *Reader) Confine(room int) {
+	r.call.room = room
+	r.allowance = maxWork
+	if room > 0 {
+		r.allowance = min(workPerCollectionByte*room, maxWork)
+	}
+}
 
 // A Memory is the part of a state that can be read without waiting.
 type Memory interface {
@@ -231,5 +319,6 @@ func (r *Reader) Cramped() bool { return r.call.cramped }
 func (r *Reader) Read(dst []byte, version resp.Version, command *Command, args [][]byte, hashes []uint64) []byte {
 	c := &r.call
 	c.version, c.args, c.keys, c.hashes = version, args, command.Keys.Of(args), hashes
+	c.account = account{allowance: r.allowance}
 	return c.run(dst, command)
 }

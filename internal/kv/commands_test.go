@@ -214,10 +214,14 @@ func TestNoStepOfATransactionEscapesTheLimitOnWork(t *testing.T) {
 		SADD s ` + strings.Repeat("a", MaxValueSize-8) + ` => :1
 		SSCAN s 0 MATCH *` + strings.Repeat("a", 254) + `b => -ERR the command handles over...
 		SSCAN s 0 MATCH *[` + strings.Repeat("b", 250) + `] => -ERR the command handles over...
-		SSCAN s 0 MATCH *b => *2 $1 0 *0
-		EXEC 2 INCR n 100002 EXISTS absent` + strings.Repeat(" big", 100_000) + ` => *2 :1 :100000`)
-	if n.call.work > 2*MaxValueSize {
-		t.Errorf("EXISTS handled %d bytes", n.call.work)
+		SSCAN s 0 MATCH *b => *2 $1 0 *0`)
+	// Only the first release would have logged so many keys.
+	entry := appendBody([]byte{formClient}, nil, 0, "EXEC", words("2 INCR n 100002 EXISTS absent"+strings.Repeat(" big", 100_000)))
+	if reply := string(n.apply(entry)); reply != "*2\r\n:1\r\n:100000\r\n" {
+		t.Errorf("got %q", reply)
+	}
+	if n.call.handled > 2*MaxValueSize {
+		t.Errorf("EXISTS handled %d bytes", n.call.handled)
 	}
 }
 

@@ -59,8 +59,8 @@ func (c *call) add(step int64) error {
 func overflows(n, step int64) bool { return (n+step < n) != (step < 0) }
 
 func incrByFloat(c *call, old value) error {
-	n, ok1 := parseFloat(old.payload)
-	step, ok2 := parseFloat(c.args[2])
+	n, ok1 := c.parseFloat(old.payload)
+	step, ok2 := c.parseFloat(c.args[2])
 	if old.exists() && !ok1 || !ok2 {
 		return errNotFloat
 	}
@@ -78,16 +78,19 @@ const (
 	floatPrecision = 64
 	floatDecimals  = 17
 	maxFloatSize   = 5 << 10
+	maxExponent    = 1074 // binary, in either direction
 )
 
 // parseFloat returns zero for text that is not a number. It takes only the range of
 // a float64, because a huge exponent would cost a huge number of digits.
-func parseFloat(text []byte) (_ *big.Float, ok bool) {
+func (c *call) parseFloat(text []byte) (_ *big.Float, ok bool) {
 	zero := new(big.Float).SetPrec(floatPrecision)
 	if len(text) > maxFloatSize {
 		return zero, false
 	}
 	rough, err := strconv.ParseFloat(string(text), 64)
+	_, exponent := math.Frexp(rough) // printing the sum takes a digit for each
+	c.work += workPerFloat + workPerFloatDigit*(len(text)+max(exponent, -exponent))
 	switch {
 	case err != nil || math.IsNaN(rough):
 		return zero, false

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 
+	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/replica"
 )
 
@@ -30,12 +31,14 @@ const (
 //	| recordDeadline | deadline:64 | key |
 //	+----------------+-------------+-----+
 //
-// It has every key's deadline, and also those that a plain SET overwrote without
-// looking. The chore clears these away when they fall due.
+// It has every key's deadline, and no other. The first release also left those that a
+// plain SET overwrote. The chore clears these away when they fall due.
 //
 // What is in memory differs between nodes. It only keeps a search from wading through
-// the tombstones of all the entries before it.
+// the tombstones of all the entries before it, and a plain SET from reading the disk.
 type deadlines struct {
+	keys keyFilter
+
 	// from is at or before every entry.
 	from int64
 
@@ -50,11 +53,44 @@ type deadlines struct {
 	resume []byte
 }
 
+// A keyFilter is a Bloom filter of the keys that have had a deadline since the node started.
+// A key that is not in it has none, so overwriting it needs no look at the old value. The
+// filter fills up over some millions of keys, and then most overwrites do look.
+type keyFilter struct {
+	bits *[filterBits / 64]uint64 // nil while it is empty
+	full bool
+}
+
+const (
+	filterBits = 8 << 20
+
+	// maxFilterLoad bounds the time that a start spends on reading the index.
+	maxFilterLoad = 1 << 20
+)
+
+func (f *keyFilter) add(hash uint64) {
+	if f.bits == nil {
+		f.bits = new([filterBits / 64]uint64)
+	}
+	f.bits[hash%filterBits/64] |= 1 << (hash % 64)
+}
+
+func (f *keyFilter) mayHave(hash uint64) bool {
+	if f.bits == nil {
+		return false
+	}
+	return f.full || f.bits[hash%filterBits/64]&(1<<(hash%64)) != 0
+}
+
 func loadDeadlines(state replica.State) deadlines {
 	d := deadlines{from: noDeadline, older: noDeadline, newer: noDeadline}
-	scanRecords(state, recordDeadline, 0, func(deadline uint64, _ []byte) bool {
-		d.from = int64(deadline)
-		return false
+	count := 0
+	state.Scan(replica.Records, []byte{recordDeadline}, []byte{recordDeadline + 1}, func(entry, _ []byte) bool {
+		d.from = min(d.from, int64(numberOf(entry)))
+		d.keys.add(gate.Hash(entry[numberSize:]))
+		count++
+		d.keys.full = count > maxFilterLoad
+		return !d.keys.full
 	})
 	return d
 }
@@ -124,7 +160,7 @@ func reap(c *call) error {
 		if len(entry) != numberSize {
 			continue
 		}
-		if deadline, old := int64(numberOf(entry)), c.load(i); old.deadline == deadline && deadline != 0 {
+		if deadline, old := int64(numberOf(entry)), c.head(i); old.deadline == deadline && deadline != 0 {
 			c.remove(i, old)
 			ended = append(ended, key)
 		} else {

@@ -77,6 +77,8 @@ func Encode(args [][]byte, conn uint64, now wire.Time) ([]byte, error) {
 		return []byte{formBarrier}, nil
 	case command.Kind != Write:
 		token = nil
+	case len(args) > MaxWrittenKeys && len(command.Keys.Of(args)) > MaxWrittenKeys:
+		return nil, errTooManyKeys
 	}
 	size := 2*numberSize + binary.MaxVarintLen64 + 1 + len(token)
 	for _, arg := range args {

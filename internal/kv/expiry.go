@@ -112,7 +112,7 @@ func (c *call) storeUntil(old, v value, deadline int64) {
 
 func ttl(form *timeForm) func(*call) error {
 	return func(c *call) error {
-		switch v := c.load(0); {
+		switch v := c.head(0); {
 		case !v.exists():
 			return c.replyInt(-2)
 		case v.deadline == 0:

@@ -30,17 +30,17 @@ func (g glob) prefix() []byte {
 }
 
 // matches goes back only to the last star, which can absorb whatever an earlier one could.
-// It adds the bytes of pattern that it reads to work, and gives up once that is over maxWork.
-func (g glob) matches(name []byte, work *int) bool {
+// It takes the bytes of pattern that it reads from budget, and gives up once that is negative.
+func (g glob) matches(name []byte, budget *int) bool {
 	var afterStar glob
 	var resume []byte
 	starred := false
 	for len(name) > 0 {
-		if *work > maxWork {
+		if *budget < 0 {
 			return false
 		}
 		rest, ok := g.cut(name[0])
-		*work += max(len(g)-len(rest), 1)
+		*budget -= max(len(g)-len(rest), 1)
 		switch {
 		case len(g) > 0 && g[0] == '*':
 			g = rest
@@ -54,7 +54,7 @@ func (g glob) matches(name []byte, work *int) bool {
 			return false
 		}
 	}
-	*work += len(g)
+	*budget -= len(g)
 	return len(bytes.TrimLeft(g, "*")) == 0
 }
 

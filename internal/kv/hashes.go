@@ -2,7 +2,6 @@ package kv
 
 import (
 	"errors"
-	"slices"
 	"strconv"
 
 	"github.com/perchdb/perch/internal/resp"
@@ -18,19 +17,30 @@ func hget(c *call, value []byte, found bool) error { return c.replyIf(value, fou
 func hstrlen(c *call, value []byte, _ bool) error  { return c.replyCount(len(value)) }
 
 func hmget(c *call, h collection) error {
-	return c.replyEach(len(c.args)-2, func(i int) error { return c.replyIf(h.find(c.args[2+i])) })
+	return c.replyFound(h, c.replyIf)
 }
 
 func hgetAll(c *call, h collection) error {
-	return c.replyItems(c.version.AppendMap(c.out, len(h.items)), h)
+	c.out = c.version.AppendMap(c.out, c.count(h))
+	return c.replyItems(h)
 }
 
 func hkeys(c *call, h collection) error {
-	return c.replyEach(len(h.items), func(i int) error { return c.replyBulk(h.items[i].name) })
+	return c.replyParts(h, func(it item) []byte { return it.name })
 }
 
 func hvals(c *call, h collection) error {
-	return c.replyEach(len(h.items), func(i int) error { return c.replyBulk(h.items[i].value) })
+	return c.replyParts(h, func(it item) []byte { return it.value })
+}
+
+// replyParts replies with one part of each item.
+func (c *call) replyParts(h collection, part func(item) []byte) error {
+	rest := h.payload
+	return c.replyEach(c.count(h), func(int) error {
+		var it item
+		it, rest = cutItem(rest, h.kind)
+		return c.replyBulk(part(it))
+	})
 }
 
 func hset(c *call) error {
@@ -56,19 +66,15 @@ func (c *call) setFields() (added int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	items := make([]item, 0, len(c.args)/2)
-	for pair := range slices.Chunk(c.args[2:], 2) {
-		items = append(items, item{pair[0], pair[1]})
-	}
-	added = h.put(items...)
+	added = c.put(&h, c.collect(typeHash, c.args[2:]))
 	return added, c.save(h)
 }
 
 func hsetNX(c *call, h collection) error {
-	if h.has(c.args[2]) {
+	if _, found := c.find(h, c.args[2]); found {
 		return c.replyCount(0)
 	}
-	added := h.put(item{c.args[2], c.args[3]})
+	added := c.put(&h, c.collect(typeHash, c.args[2:]))
 	return c.saveCounted(h, added)
 }
 
@@ -90,7 +96,7 @@ func hincrBy(c *call) error {
 }
 
 func hincrByFloat(c *call) error {
-	step, ok := parseFloat(c.args[3])
+	step, ok := c.parseFloat(c.args[3])
 	if !ok {
 		return errNotFloat
 	}
@@ -98,7 +104,7 @@ func hincrByFloat(c *call) error {
 		return errInfiniteStep
 	}
 	return c.changeField(func(old []byte, found bool) ([]byte, error) {
-		n, ok := parseFloat(old)
+		n, ok := c.parseFloat(old)
 		if found && !ok {
 			return nil, errFieldNotFloat
 		}
@@ -116,10 +122,10 @@ func (c *call) changeField(change func(old []byte, found bool) ([]byte, error)) 
 	if err != nil {
 		return err
 	}
-	value, err := change(h.find(c.args[2]))
+	value, err := change(c.find(h, c.args[2]))
 	if err != nil {
 		return err
 	}
-	h.put(item{c.args[2], value})
+	c.put(&h, c.collect(typeHash, [][]byte{c.args[2], value}))
 	return c.save(h)
 }

@@ -10,8 +10,22 @@ import (
 
 var errNoSuchKey = errors.New("ERR no such key")
 
-// exists fetches a large value once, or naming it over and over would cost gigabytes.
 func exists(c *call) error {
+	if c.inLegacyTransaction() {
+		return legacyExists(c)
+	}
+	n := 0
+	for i := range c.keys {
+		if c.head(i).exists() {
+			n++
+		}
+	}
+	return c.replyCount(n)
+}
+
+// legacyExists handles just the bytes that the first release did, which fetched a large
+// value only once however often it was named.
+func legacyExists(c *call) error {
 	const largeSize = 1 << 10
 	var large map[string]bool
 	n := 0
@@ -24,7 +38,7 @@ func exists(c *call) error {
 		if record != nil {
 			n++
 		}
-		if len(record) > largeSize && c.work > keptScratch {
+		if len(record) > largeSize && c.handled > keptScratch {
 			if large == nil {
 				large = map[string]bool{}
 			}
@@ -34,12 +48,19 @@ func exists(c *call) error {
 	return c.replyCount(n)
 }
 
-func typeOf(c *call) error { return c.reply(resp.AppendStatus(c.out, c.load(0).typeName())) }
+func typeOf(c *call) error { return c.reply(resp.AppendStatus(c.out, c.head(0).typeName())) }
 
 func del(c *call) error {
+	if len(c.keys) > 1 {
+		return c.stage(deleteKeys)
+	}
+	return deleteKeys(c)
+}
+
+func deleteKeys(c *call) error {
 	n := 0
 	for i := range c.keys {
-		if old := c.load(i); old.exists() {
+		if old := c.head(i); old.exists() {
 			c.remove(i, old)
 			n++
 		}
@@ -64,7 +85,7 @@ func renameNX(c *call) error {
 
 // move gives the first key's value and deadline to the second.
 func (c *call) move(overwrite bool) (moved bool, err error) {
-	target := c.load(1) // only its type and deadline outlive the next load
+	target := c.head(1)
 	source := c.load(0)
 	if !source.exists() {
 		return false, errNoSuchKey
@@ -82,8 +103,12 @@ func flushAll(c *call) error {
 	if args := c.args[1:]; len(args) > 1 || len(args) == 1 && !resp.Is(args[0], "SYNC") && !resp.Is(args[0], "ASYNC") {
 		return ErrSyntax
 	}
+	if !c.afford(workPerFlush) {
+		return nil
+	}
 	o := c.op
 	c.state.Clear(o.slot)
+	o.machine.deadlines.keys = keyFilter{}
 	o.machine.watches.clear()
 	o.others = o.machine.watchTable.noteFlush(o.others, o.slot)
 	o.others = append(o.others, replica.Mutation{Space: replica.Data, Ranged: true}, dropAllRecords(recordDeadline), dropAllRecords(recordWatch))

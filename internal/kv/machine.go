@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/flat"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/resp"
@@ -76,6 +77,11 @@ type Machine struct {
 	reply []byte // scratch
 	spare spare
 
+	// These serve quotes and loads, and no result depends on them.
+	cache  cache         // the state, unless it has every key in memory
+	growth flat.Map[int] // what this node's writes in flight may add to each key
+	peeked []byte        // scratch
+
 	// Copies for other goroutines.
 	tip        tip
 	tokenBytes atomic.Int64
@@ -90,6 +96,7 @@ func NewMachine(state replica.State) *Machine {
 		state:     state,
 		call:      call{state: state, version: resp.V3},
 	}
+	m.cache, _ = state.(cache)
 	m.Reload()
 	return m
 }
@@ -128,6 +135,8 @@ func (m *Machine) Parse(command []byte) replica.Op {
 		return o
 	case form == formWatch, form == formGuarded, form == formUnwatch:
 		return m.parseWatchOp(command)
+	case isMetered(command):
+		return m.parseMetered(command)
 	case form == formBarrier && size == 1:
 		return barrier{stream: &m.stream}
 	case form == formTick && size == tickSize:

@@ -173,13 +173,15 @@ func (o *op) callOnce() []byte {
 		return r.refusal
 	}
 	reply := o.call()
+	if o.overdrawn {
+		return reply // the token stays unused, so that the write can be sent again
+	}
 	r.ran = true
 	if len(reply) <= o.replyRoom() {
 		r.reply = tokens.known.add(o.slot, o.token, r.hash, reply, tokens.settled)
 		return reply
 	}
 	r.reply = bytes.Clone(reply)
-	o.work = max(o.work, len(reply)) // it stays in memory until the op is settled
 	tokens.known.add(o.slot, o.token, r.hash, nil, tokens.settled)
 	tokens.unsettled[o.slot] = r.reply
 	return reply

@@ -5,6 +5,7 @@ import (
 	"cmp"
 
 	"github.com/perchdb/perch/internal/gate"
+	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/resp"
 	"github.com/perchdb/perch/internal/wire"
@@ -25,6 +26,17 @@ type op struct {
 	hashes []uint64
 	ties   []uint64 // the token's first, if there is a token
 
+	size       int // of its encoding
+	connection uint64
+
+	// From formMetered.
+	user      admission.User
+	allowance int
+
+	// Set by Load, if some key was not in memory.
+	headers             map[string][]byte // nil for an absent key
+	loaded, loadedBytes int
+
 	// Set by Order.
 	slot    wire.Slot
 	horizon wire.Slot // tokens and watches through this slot are forgotten, as of ours
@@ -37,6 +49,7 @@ type op struct {
 	others      []replica.Mutation
 	watchRecord []byte
 	work        int
+	overdrawn   bool // it ran out of allowance, and had no effect
 
 	room struct {
 		args    [3][]byte
@@ -55,7 +68,7 @@ type change struct {
 
 // parseOp reads a command of a form that has a body.
 func (m *Machine) parseOp(encoded []byte) (o *op, err error) {
-	o = &op{machine: m}
+	o = &op{machine: m, size: len(encoded), user: replica.Unmetered, allowance: unmetered}
 	o.args, o.hashes, o.ties, o.changes = o.room.args[:0], o.room.hashes[:0], o.room.ties[:0], o.room.changes[:0]
 	if encoded[0] == formWatching {
 		if o.watched, encoded, _ = cutField(encoded[1:]); len(encoded) == 0 || len(o.watched)%watchedSize != 0 {
@@ -87,6 +100,7 @@ func (m *Machine) parseOp(encoded []byte) (o *op, err error) {
 }
 
 func (o *op) findFootprint(conn uint64) {
+	o.connection = conn
 	o.keys = o.command.Keys.Of(o.args)
 	for _, key := range o.keys {
 		o.hashes = append(o.hashes, gate.Hash(key))
@@ -103,7 +117,7 @@ func (o *op) findFootprint(conn uint64) {
 func (o *op) Footprint() replica.Footprint {
 	return replica.Footprint{
 		Keys: o.keys, Hashes: o.hashes, Ties: o.ties,
-		Writes: o.command.Kind == Write, Blind: o.blind(), Scope: o.command.scope(o.keys),
+		Writes: o.command.Kind == Write, Blind: o.needsNoRead(), Scope: o.command.scope(o.keys), User: o.user,
 	}
 }
 
@@ -132,13 +146,23 @@ func (o *op) Run(wantReply bool) []byte {
 	case o.command.Kind != Read || wantReply:
 		reply = o.call()
 	}
+	o.headers = nil
 	if !wantReply {
 		return nil
 	}
 	return bytes.Clone(reply)
 }
 
-func (o *op) Work() int { return o.work }
+// Work is never less than the op's entry costs, even if its command did not run.
+func (o *op) Work() int { return max(o.work, o.entryWork()) }
+
+func (o *op) Memory() int {
+	memory := len(o.retry.reply)
+	for _, ch := range o.changes {
+		memory += len(ch.record)
+	}
+	return max(memory, o.size)
+}
 
 // call returns the command's reply, which is valid until the next op runs.
 func (o *op) call() []byte {
@@ -148,20 +172,30 @@ func (o *op) call() []byte {
 	}
 	m, c := o.machine, &o.machine.call
 	c.op, c.args, c.keys, c.hashes = o, o.args, o.keys, o.hashes
+	c.account = account{work: o.entryWork(), allowance: o.allowance}
 	reply := c.run(m.reply[:0], o.command)
 	o.work = c.work
+	if o.overdrawn = c.work > o.allowance; o.overdrawn {
+		o.entry = nil
+		o.changes = nil
+	}
+	for _, ch := range o.changes {
+		o.change(ch)
+	}
 	if cap(reply) <= keptScratch {
 		m.reply = reply
 	}
 	return reply
 }
 
-// change makes a record visible now, and notes it for Settle.
+// change makes a record visible.
 func (o *op) change(ch change) {
 	o.machine.state.Put(o.slot, ch.key, ch.hash, ch.record)
 	o.breakWatch(ch.hash)
 	o.machine.watchTable.noteChange(ch.key, o.slot)
-	o.changes = append(o.changes, ch)
+	if parseRecord(ch.record).deadline != 0 {
+		o.machine.deadlines.keys.add(ch.hash)
+	}
 }
 
 func (o *op) Settle(changes []replica.Mutation) []replica.Mutation {
@@ -193,6 +227,8 @@ type inert struct{}
 func (inert) Footprint() replica.Footprint                         { return replica.Footprint{} }
 func (inert) Order(wire.Slot)                                      {}
 func (inert) Run(bool) []byte                                      { return resp.AppendStatus(nil, "OK") }
+func (inert) Load(bool) bool                                       { return true }
+func (inert) Memory() int                                          { return 0 }
 func (inert) Work() int                                            { return 0 }
 func (inert) Settle(changes []replica.Mutation) []replica.Mutation { return changes }
 

@@ -141,7 +141,8 @@ func (s *Scan) collect(ctx context.Context, state replica.State, from []byte) (k
 			next = bytes.Clone(key)
 			return false
 		}
-		if s.pattern.matches(key, new(int)) && (s.typeName == nil || bytes.EqualFold(s.typeName, []byte(parseRecord(record).typeName()))) {
+		budget := legacyLimit // more than any key needs
+		if s.pattern.matches(key, &budget) && (s.typeName == nil || bytes.EqualFold(s.typeName, []byte(parseRecord(record).typeName()))) {
 			keys, count = resp.AppendBulk(keys, key), count+1
 		}
 		return true

@@ -3,22 +3,23 @@ package kv
 import "bytes"
 
 func smisMember(c *call, s collection) error {
-	return c.replyEach(len(c.args)-2, func(i int) error { return c.replyBool(s.has(c.args[2+i])) })
+	return c.replyFound(s, func(_ []byte, found bool) error { return c.replyBool(found) })
 }
 
 func smembers(c *call, s collection) error {
-	return c.replyItems(c.version.AppendSet(c.out, len(s.items)), s)
+	c.out = c.version.AppendSet(c.out, c.count(s))
+	return c.replyItems(s)
 }
 
 func sadd(c *call, s collection) error {
-	added := s.put(setOf(c.args[2:]...).items...)
+	added := c.put(&s, c.collect(typeSet, c.args[2:]))
 	return c.saveCounted(s, added)
 }
 
 // keptSet loads a set that outlives later loads.
 func (c *call) keptSet(i int) (collection, error) {
 	s, err := c.collection(i, typeSet)
-	c.scratch, c.items = nil, nil
+	c.scratch = nil
 	return s, err
 }
 
@@ -31,27 +32,24 @@ func smove(c *call) error {
 	if err != nil && source.old.exists() {
 		return err
 	}
-	member := c.args[3]
-	if found := source.has(member); !found || bytes.Equal(c.keys[0], c.keys[1]) {
+	if _, found := c.find(source, c.args[3]); !found || bytes.Equal(c.keys[0], c.keys[1]) {
 		return c.replyBool(found)
 	}
-	if target.put(item{name: member}) > 0 {
+	member := c.collect(typeSet, c.args[3:])
+	if c.put(&target, member) > 0 {
 		if err := c.save(target); err != nil { // first, since only it can fail
 			return err
 		}
 	}
-	removed := source.filter(setOf(member), false)
+	removed := c.merge(&source, member, difference)
 	return c.saveCounted(source, removed)
 }
 
-func intersect(s *collection, other collection) { s.filter(other, true) }
-func subtract(s *collection, other collection)  { s.filter(other, false) }
-func unite(s *collection, other collection)     { s.put(other.items...) }
-
-// combine makes a command that folds its keys' sets into the first.
-func combine(fold func(*collection, collection)) func(*call) error {
+// combine makes a command that merges its keys' sets into the first.
+func combine(rule mergeRule) func(*call) error {
 	return func(c *call) error {
 		var result collection
+		members := 0
 		for i := range c.keys {
 			s, err := c.keptSet(i)
 			if err != nil {
@@ -59,10 +57,12 @@ func combine(fold func(*collection, collection)) func(*call) error {
 			}
 			if i == 0 {
 				result = s
+				members = c.count(s)
 			} else {
-				fold(&result, s)
+				shared := c.merge(&result, s, rule)
+				members = rule.size(members, c.count(s), shared)
 			}
-			c.work += len(result.items)
+			c.handled += members
 			if err := c.withinLimits(); err != nil {
 				return err
 			}
@@ -72,4 +72,18 @@ func combine(fold func(*collection, collection)) func(*call) error {
 		}
 		return c.withinLimits()
 	}
+}
+
+// size returns how many items a merge leaves.
+func (rule mergeRule) size(first, second, shared int) (n int) {
+	if rule.onlyFirst {
+		n += first - shared
+	}
+	if rule.shared {
+		n += shared
+	}
+	if rule.onlySecond {
+		n += second - shared
+	}
+	return n
 }

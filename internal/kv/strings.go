@@ -101,6 +101,8 @@ func parseSetOptions(args [][]byte) (o setOptions, err error) {
 	return o, err
 }
 
+func (o setOptions) needPayload() bool { return o.get || o.condition == ifEqual }
+
 func (o setOptions) allow(old value) bool {
 	switch o.condition {
 	case ifAbsent:
@@ -115,8 +117,8 @@ func (o setOptions) allow(old value) bool {
 }
 
 func set(c *call) error {
-	if len(c.args) == 3 { // a plain SET must not cost a read from disk
-		c.store(0, value{}, text(c.args[2]))
+	if len(c.args) == 3 {
+		c.overwrite(0, text(c.args[2]))
 		return c.replyOK()
 	}
 	options, err := parseSetOptions(c.args[3:])
@@ -131,8 +133,13 @@ func (c *call) set(payload []byte, options setOptions) error {
 	if err != nil {
 		return err
 	}
-	old := c.load(0)
-	if old.exists() && old.kind != typeString && (options.get || options.condition == ifEqual) {
+	var old value
+	if options.needPayload() {
+		old = c.load(0)
+	} else {
+		old = c.head(0)
+	}
+	if old.exists() && old.kind != typeString && options.needPayload() {
 		return errWrongType
 	}
 	allowed := options.allow(old)
@@ -160,7 +167,7 @@ func setExpiring(form *timeForm) func(*call) error {
 }
 
 func setNX(c *call) error {
-	absent := !c.load(0).exists()
+	absent := !c.head(0).exists()
 	if absent {
 		c.store(0, value{}, text(c.args[2]))
 	}
@@ -211,7 +218,7 @@ func mset(c *call) error {
 
 func msetNX(c *call) error {
 	for i := range c.keys {
-		if c.load(i).exists() {
+		if c.head(i).exists() {
 			return c.replyBool(false)
 		}
 	}
@@ -228,7 +235,7 @@ func (c *call) setPairs() {
 	}
 	for i, key := range c.keys {
 		if j := last.Get(c.hashes[i]) - 1; j == i || !bytes.Equal(c.keys[j], key) {
-			c.store(i, value{}, text(c.args[2+2*i]))
+			c.overwrite(i, text(c.args[2+2*i]))
 		}
 	}
 }
@@ -242,6 +249,7 @@ func delIfEq(c *call, old value) error {
 }
 
 func appendText(c *call, old value) error {
+	c.work += len(old.payload) + len(c.args[2])
 	return c.rewrite(old, slices.Concat(old.payload, c.args[2]))
 }
 
@@ -263,6 +271,7 @@ func setRange(c *call) error {
 		return errValueSize
 	default:
 		payload := make([]byte, max(len(old.payload), int(offset)+len(patch)))
+		c.work += len(payload)
 		copy(payload, old.payload)
 		copy(payload[offset:], patch)
 		return c.rewrite(old, payload)

@@ -126,38 +126,35 @@ func keysOfSteps(args [][]byte) (keys [][]byte) {
 	return keys
 }
 
-// exec runs the steps. As in Redis, one that fails does not stop the others. Their
-// changes are staged, so that a transaction that runs into a limit has no effect at all.
+// exec runs the steps. As in Redis, one that fails does not stop the others. But a
+// transaction that runs into a limit has no effect at all.
 func exec(c *call) error {
-	args, keys, hashes := c.args, c.keys, c.hashes
-	if c.op != nil {
-		c.staged = map[string]change{}
-		defer func() { c.staged = nil }()
+	err := c.stage(runSteps)
+	if err != nil && c.op != nil {
+		c.op.entry = nil // a consumer would replay it
 	}
+	return err
+}
+
+func runSteps(c *call) error {
+	args, hashes := c.args, c.hashes
 	count := 0
 	for range steps(args) {
 		count++
 	}
+	c.work += workPerStep * count
 	c.out = resp.AppendArray(c.out, count)
-	rest := hashes
 	for command, step := range steps(args) {
-		c.args, c.keys = step, command.Keys.Of(step)
-		c.hashes, rest = rest[:len(c.keys)], rest[len(c.keys):]
+		c.args = step
+		c.keys = command.Keys.Of(step)
+		c.hashes = hashes[:len(c.keys)]
+		hashes = hashes[len(c.keys):]
 		start := len(c.out)
 		if err := command.run(c); err != nil {
 			c.fail(start, err)
 		}
 		if err := c.withinLimits(); err != nil {
-			if c.op != nil {
-				c.op.entry = nil // a consumer would replay it
-			}
 			return err
-		}
-	}
-	for _, key := range keys {
-		if ch, ok := c.staged[string(key)]; ok {
-			c.op.change(ch)
-			delete(c.staged, string(key))
 		}
 	}
 	return nil

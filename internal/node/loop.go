@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/poll"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/queue"
@@ -29,7 +30,7 @@ var (
 	laneShares = [wire.Lanes]share{
 		wire.ControlLane: {4 << 20, math.MaxInt},
 		wire.LogLane:     {16 << 20, 256 << 10},
-		wire.ReadLane:    {4 << 20, 256 << 10},
+		wire.ReadLane:    {limit: 4 << 20}, // see step
 	}
 	clientShare = share{64 << 20, 2 << 20}
 )
@@ -69,7 +70,7 @@ type loop struct {
 	requests *queue.Queue[request]
 	tasks    *queue.Queue[func()] // from operators
 
-	full    atomic.Bool // the last round left no room for a write
+	full    atomic.Pointer[admission.Heavy] // set if the last round left no room for their writes
 	leaving atomic.Bool
 	left    chan struct{} // closed once the replica has left
 
@@ -169,7 +170,7 @@ func (l *loop) round(ctx context.Context) (wake time.Duration, err error) {
 	l.rounds.Add(1)
 	l.takeInput()
 	out := l.replica.Flush()
-	l.full.Store(out.Full)
+	l.noteFull(out.Full, out.Heavy)
 	l.backlogged = out.Backlogged
 	for _, m := range out.Messages {
 		l.peers.Send(m)
@@ -199,6 +200,20 @@ func (l *loop) round(ctx context.Context) (wake time.Duration, err error) {
 		l.publish()
 	}
 	return out.Wake, nil
+}
+
+func (l *loop) noteFull(full bool, heavy admission.Heavy) {
+	if full {
+		l.full.Store(new(heavy))
+	} else {
+		l.full.Store(nil)
+	}
+}
+
+// isFull reports whether a user's write would be refused. Any goroutine may call it.
+func (l *loop) isFull(user admission.User) bool {
+	heavy := l.full.Load()
+	return heavy != nil && !heavy.Spares(user)
 }
 
 func (l *loop) takeInput() {
@@ -237,10 +252,10 @@ func (l *loop) step(lane wire.Lane) {
 		return
 	}
 	// The size of a query says nothing of its answer's, so these are timed as well.
-	const parts, longest = 64, 3 * time.Millisecond
+	const longest = 3 * time.Millisecond
 	end := l.now().Mono + longest
-	for range parts {
-		if l.stepSome(lane, laneShares[lane].perRound/parts) == 0 || l.now().Mono > end {
+	for l.stepSome(lane, 1) > 0 {
+		if l.now().Mono > end {
 			return
 		}
 	}
@@ -270,7 +285,7 @@ func (l *loop) takeRequests() {
 			r.done(nil, errOverloaded)
 		case r.read:
 			l.replica.Read(r.command, r.done)
-		case diskLags:
+		case diskLags && !l.replica.IsLight(r.command):
 			r.done(nil, errSlowDisk)
 		default:
 			l.replica.Submit(r.command, now-r.arrived, r.done)

@@ -42,6 +42,9 @@ type Needs struct {
 	// Fence makes later slots that touch its keys wait for this one (R8). If it
 	// spans all keys, every later slot with an audience waits (R15).
 	Fence *roster.Span
+
+	// User says whose turn the slot takes, once it waits for nothing else.
+	User uint32
 }
 
 // Tracker takes slots in log order as they are chosen, and gives each back
@@ -51,12 +54,13 @@ type Needs struct {
 // Each slot counts the things that it waits for. Each audience has its own
 // queue, so a write to a narrow range never queues behind one to a wide range.
 type Tracker[T any] struct {
-	unsettled []*waiter[T] // in log order
-	ready     []*waiter[T] // waiting for nothing, but not yet handed out
+	unsettled []*waiter[T]      // in log order
+	ready     turns[*waiter[T]] // waiting for nothing, but not yet handed out
 
 	queues  []*queue[T]          // for R5; none is empty
 	stopped []*waiter[T]         // cleared, and waiting for a stop time
-	fences  []*waiter[T]         // unreleased
+	fences  []*waiter[T]         // unreleased, and round some keys only
+	wall    *waiter[T]           // the newest fence round all keys, until it is released
 	last    flat.Map[*waiter[T]] // the newest unreleased slot with each hash or tie
 }
 
@@ -95,11 +99,18 @@ func (t *Tracker[T]) Add(slot wire.Slot, needs Needs, value T) {
 		}
 	}
 	for _, f := range t.fences {
-		if w.uncleared > 0 && (*f.Fence == roster.Span{} || slices.ContainsFunc(w.Keys, f.Fence.Contains)) {
+		if w.uncleared > 0 && slices.ContainsFunc(w.Keys, f.Fence.Contains) {
 			w.follow(f)
 		}
 	}
-	if w.Fence != nil {
+	// Each wall waits for the one before it, so to follow the newest is to follow them all.
+	isWall := w.Fence != nil && *w.Fence == roster.Span{}
+	if w.uncleared > 0 || isWall {
+		w.follow(t.wall)
+	}
+	if isWall {
+		t.wall = w
+	} else if w.Fence != nil {
 		t.fences = append(t.fences, w)
 	}
 	if w.AfterAll && len(t.unsettled) > 0 {
@@ -138,7 +149,7 @@ func (w *waiter[T]) follow(earlier *waiter[T]) {
 // satisfy strikes off one of the things that w waits for.
 func (t *Tracker[T]) satisfy(w *waiter[T]) {
 	if w.waits--; w.waits == 0 {
-		t.ready = append(t.ready, w)
+		t.ready.push(w.User, w)
 	}
 }
 
@@ -190,20 +201,34 @@ func (w *waiter[T]) stopWait(now wire.Time, bound time.Duration) time.Duration {
 	return left
 }
 
+// PeekReleased returns the slot that NextReleased would, and leaves it there.
+func (t *Tracker[T]) PeekReleased() (value T, ok bool) {
+	if w, ok := t.ready.peek(); ok {
+		return w.value, true
+	}
+	return value, false
+}
+
+// Charge counts work against the user of the slot last returned. Of the slots that are
+// released, those of the user who has been charged least come first.
+func (t *Tracker[T]) Charge(work int) { t.ready.charge(work) }
+
 // NextReleased returns a slot that is released and has not been returned yet.
 // The caller must carry it out before it calls the tracker again.
 func (t *Tracker[T]) NextReleased() (value T, ok bool) {
-	if len(t.ready) == 0 {
+	w, ok := t.ready.pop()
+	if !ok {
 		return value, false
 	}
-	w := pop(&t.ready)
 	w.released = true
 	for _, hashes := range [...][]uint64{w.Hashes, w.Ties} {
 		for _, hash := range hashes {
 			t.last.Remove(hash, w)
 		}
 	}
-	if w.Fence != nil {
+	if t.wall == w {
+		t.wall = nil
+	} else if w.Fence != nil {
 		t.fences = slices.DeleteFunc(t.fences, func(f *waiter[T]) bool { return f == w })
 	}
 	for _, follower := range w.followers {

@@ -59,7 +59,11 @@ func (r *Replica) doChores() {
 	if !r.life.chores.due(r.awake, cmp.Or(r.cfg.Tuning.ChoreInterval, choreInterval)) {
 		return
 	}
-	for _, command := range r.cfg.Machine.Chores(r.dating.Date(r.now)) {
+	date := r.dating.Date(r.now)
+	if r.origin.choreBytes > maxChoreBytes {
+		date.Wall = 0 // so no more keys fall due until these have expired
+	}
+	for _, command := range r.cfg.Machine.Chores(date) {
 		if r.leader != nil {
 			r.proposeChore(command)
 		}
@@ -71,6 +75,8 @@ func (r *Replica) doChores() {
 func (r *Replica) proposeChore(command []byte) {
 	if p := r.propose(wire.Write{Command: command}, writeTimeout, func([]byte, error) {}); p != nil {
 		p.done = nil
+		p.chore = true
+		r.origin.choreBytes += p.write.Size()
 	}
 }
 

@@ -24,8 +24,9 @@ const (
 
 	// No-ops are ordered one in each fillPace, after a burst that covers an ordinary tail.
 	// Nothing else limits them, and they are work for every node.
-	fillPace  = 20 * time.Microsecond
-	fillBurst = 8192
+	fillPace      = 20 * time.Microsecond
+	fillBurst     = 8192
+	fillsPerFlush = 2048
 )
 
 // leader is the state of a node while it orders writes. It has no lease and no
@@ -139,7 +140,7 @@ func (r *Replica) fill() {
 	}
 	l := r.leader
 	l.nextFill = max(l.nextFill, r.awake-fillBurst*fillPace)
-	for n := 0; r.log.Received() < highest && n < flushWork && l.nextFill <= r.awake && l.unchosen < mostUnchosenBytes; n++ {
+	for n := 0; r.log.Received() < highest && n < fillsPerFlush && l.nextFill <= r.awake && l.unchosen < mostUnchosenBytes; n++ {
 		l.nextFill += fillPace
 		r.order(wire.Write{}, &slot{})
 	}

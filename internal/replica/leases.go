@@ -31,9 +31,10 @@ const (
 // permit works out what the gate may let through.
 type permit struct {
 	// changes are the slots that restrict reads without marking keys: joins and
-	// changes of roster or membership until they are applied, and writes to all keys
-	// until they are carried out.
+	// changes of roster or membership until they are applied. flushes counts the writes to
+	// all keys, which do so until they are carried out. Clients can send any number of those.
 	changes []*slot
+	flushes int
 
 	// These follow from the applied view and the changes, unless stale.
 	stale  bool
@@ -48,12 +49,25 @@ type permit struct {
 }
 
 func (p *permit) restrict(s *slot) {
-	p.changes, p.stale = append(p.changes, s), true
+	s.restricts = true
+	p.stale = true
+	if s.total() {
+		p.flushes++
+	} else {
+		p.changes = append(p.changes, s)
+	}
 }
 
 func (p *permit) lift(s *slot) {
-	if i := slices.Index(p.changes, s); i >= 0 {
-		p.changes, p.stale = slices.Delete(p.changes, i, i+1), true
+	if !s.restricts {
+		return
+	}
+	s.restricts = false
+	p.stale = true
+	if s.total() {
+		p.flushes--
+	} else {
+		p.changes = slices.DeleteFunc(p.changes, func(other *slot) bool { return other == s })
 	}
 }
 
@@ -108,10 +122,11 @@ func (r *Replica) scopePermit() {
 			if !slices.ContainsFunc(e.Members.Members, func(m wire.Member) bool { return m.Node == self.Node }) {
 				p.keys = nil
 			}
-		default:
-			p.keys = nil
-			r.cfg.Gate.Close()
 		}
+	}
+	if p.flushes > 0 {
+		p.keys = nil
+		r.cfg.Gate.Close()
 	}
 }
 

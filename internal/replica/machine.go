@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/perchdb/perch/internal/wire"
+import (
+	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/wire"
+)
 
 // Machine is the replicated state machine. The replica calls it from its loop.
 type Machine interface {
@@ -8,6 +11,9 @@ type Machine interface {
 	// bytes: nonsense becomes an Op that changes nothing and replies with an
 	// error. The Op may keep the bytes.
 	Parse(command []byte) Op
+
+	// Quote prepares a client's command for the log, at its origin.
+	Quote(command []byte) Quote
 
 	// Chores is called a few times a second on every node. The leader orders the
 	// commands that it returns; they may be lost or repeated. The wall time is that
@@ -34,13 +40,18 @@ type Op interface {
 	// Order is called in log order, once the slot is chosen.
 	Order(slot wire.Slot)
 
+	// Load is called once the command is released, and again until it returns true. Each
+	// call that returns false has read one key from the disk, so that Run need not.
+	Load(wantReply bool) (ready bool)
+
 	// Run carries the command out. It may skip building the reply if that is
 	// not wanted. A forwarded read is Run by itself, perhaps several times.
 	Run(wantReply bool) (reply []byte)
 
-	// Work returns about how many bytes Run read and wrote. A few bytes of command
-	// can rewrite a large value.
+	// Work returns what Run cost, in units of about half a nanosecond. Memory returns the
+	// bytes that it keeps until Settle. A few bytes of command can rewrite a large value.
 	Work() int
+	Memory() int
 
 	// Settle is called in log order, once every slot through this one has run.
 	// It appends the command's changes for the disk.
@@ -65,6 +76,51 @@ type Footprint struct {
 	Blind bool
 
 	Scope Scope
+
+	// User says whose turn on the loop the command takes, and who is charged for it.
+	User admission.User
+}
+
+// Unmetered is the User of chores, and of entries that the first release wrote.
+const Unmetered = ^admission.User(0)
+
+// A Quote is a client's command before it is in the log: see intake.
+type Quote interface {
+	User() admission.User
+
+	// Estimate bounds the work of the command by the present state. It may be repeated.
+	Estimate(Depth) Estimate
+
+	// Footprint may be called between Estimate and Commit.
+	Footprint() Footprint
+
+	// Commit returns the command with an allowance for its last estimate. inFlight counts
+	// the user's commands from this node, this one included. Later estimates allow for what
+	// the command may add to its keys, until Close.
+	Commit(inFlight int) []byte
+	Close()
+}
+
+// Depth says how hard an estimate tries.
+type Depth uint8
+
+const (
+	// A Glance looks only at a few small values in memory, and otherwise gives up.
+	Glance Depth = iota
+
+	// A Thorough estimate always has an answer.
+	Thorough
+)
+
+// An Estimate is the most that a command should cost.
+type Estimate struct {
+	Work   int
+	Known  bool // false if a Glance gave up
+	OnDisk bool // it did so because a key was not in memory
+	Effort int  // the work of making the estimate
+
+	// Connection, unless zero, is shared by commands that must keep their order.
+	Connection uint64
 }
 
 // Scope says what a command waits for besides its keys.

@@ -21,6 +21,13 @@ const (
 	// them all, and refuses its own once they weigh this many times its FlightBytes.
 	mostPassedFlights = 4
 
+	// Those bounds are for heavy users. Light users, chores and operators may go this many
+	// times as far, so that no one user can shut them out.
+	lightReserve = 2
+
+	// maxChoreBytes is about 50,000 keys that are on their way to expire.
+	maxChoreBytes = 2 << 20
+
 	// batchBytes is about the most that one message carries.
 	batchBytes = 256 << 10
 
@@ -49,6 +56,7 @@ type origin struct {
 	waiting []*proposal // includes all whose done is set
 
 	count, bytes int // of the writes not yet released
+	choreBytes   int // of the chores among them
 
 	probes    timer
 	rewoundAt time.Duration
@@ -59,18 +67,29 @@ type proposal struct {
 	done            Done // nil once called
 	since, deadline time.Duration
 	finished        bool
+	chore           bool
+	ticket          *ticket // if it is a client's write
 }
 
-// Submit puts a command through the log. Commands take effect in the order in
-// which they are submitted. The time that one has already waited counts against it.
+// Submit puts a command through the log. A connection's commands take effect in the order
+// in which they are submitted. The time that one has already waited counts against it.
 func (r *Replica) Submit(command []byte, waited time.Duration, done Done) {
 	r.sampleWrite(command)
-	if r.sparesPeer() || !r.admits() {
+	quote := r.cfg.Machine.Quote(command)
+	if err := r.refusal(); err != nil {
+		done(nil, err)
+		return
+	}
+	if r.isFull() && !r.intake.accounts.IsLight(quote.User()) {
 		done(nil, errOverloaded)
 		return
 	}
-	r.propose(wire.Write{Command: command}, writeTimeout-waited, done)
+	size := (&wire.Write{Command: command}).Size()
+	r.take(&ticket{quote: quote, size: size, done: done, deadline: r.now.Mono + writeTimeout - waited})
 }
+
+// isFull reports whether heavy users' writes are refused.
+func (r *Replica) isFull() bool { return r.sparesPeer() || !r.admits() || r.atCapacity(1) }
 
 func (r *Replica) propose(w wire.Write, timeout time.Duration, done Done) *proposal {
 	o := &r.origin
@@ -95,15 +114,18 @@ func (r *Replica) refusal() error {
 		return errLeaving
 	case r.life.cutOff:
 		return errCutOff
-	case r.atCapacity():
+	case r.atCapacity(lightReserve):
 		return errOverloaded
 	}
 	return nil
 }
 
-func (r *Replica) atCapacity() bool {
-	flight := r.cfg.Tuning.FlightBytes
-	return r.origin.count >= mostWrites || r.origin.bytes >= flight || r.passed >= mostPassedFlights*flight
+// atCapacity reports whether this node holds so many times its bound on unfinished writes.
+func (r *Replica) atCapacity(times int) bool {
+	flight := times * r.cfg.Tuning.FlightBytes
+	return r.origin.count+r.intake.count >= times*mostWrites ||
+		r.origin.bytes+r.intake.bytes >= flight ||
+		r.passed >= mostPassedFlights*flight
 }
 
 // sendWrites sends the leader the writes that it has not had, and now and then a
@@ -195,6 +217,12 @@ func (o *origin) finish(p *proposal, reply []byte, err error) {
 	if !p.finished {
 		p.finished = true
 		o.count, o.bytes = o.count-1, o.bytes-p.write.Size()
+		if p.chore {
+			o.choreBytes -= p.write.Size()
+		}
+		if p.ticket != nil {
+			p.ticket.close()
+		}
 		p.answer(reply, err)
 	}
 }

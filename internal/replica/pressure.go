@@ -147,7 +147,8 @@ func (r *Replica) admits() bool {
 // pushBack tells the host what not to bring for now.
 func (r *Replica) pushBack() {
 	r.pressure.burdened = r.cfg.DiskLags != nil && r.cfg.DiskLags()
-	if r.out.Full = r.pressure.burdened || r.sparesPeer() || r.atCapacity() || !r.admits(); r.out.Full {
+	if r.out.Full = r.pressure.burdened || r.isFull(); r.out.Full {
+		r.out.Heavy = r.intake.accounts.Heavy()
 		r.pressure.refusingUntil = r.awake + pressureMemory
 	}
 	// Receiving a write costs much less than carrying it out. A node that took all it was

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -16,6 +17,9 @@ const (
 	forwardTimeout = 1200 * time.Millisecond
 
 	mostForwarded = 16 << 10
+
+	// A responder answers on its loop, so it reads only so many keys from its disk for a query.
+	maxQueryDiskReads = 16
 )
 
 var errTooManyReads = fmt.Errorf("%w: too many reads are waiting for other nodes", ErrNoLease)
@@ -47,18 +51,35 @@ func (r *Replica) Read(command []byte, done Done) {
 		done(nil, fmt.Errorf("%w: it is shutting down", ErrNoLease))
 		return
 	}
-	s := &r.reads
-	if waiting := len(s.open) + len(s.logged); waiting*s.replySize > 2*r.cfg.Tuning.FlightBytes {
+	quote := r.cfg.Machine.Quote(command)
+	if r.readsAreFull(r.reserveFor(quote.User())) {
 		done(nil, errTooManyReads)
 		return
 	}
-	rd := &read{command: command, done: done, since: r.now.Mono}
+	r.take(&ticket{quote: quote, size: (&wire.Write{Command: command}).Size(), read: true, done: done})
+}
+
+// reserveFor returns how many times the usual bounds apply to a user.
+func (r *Replica) reserveFor(user admission.User) int {
+	if r.intake.accounts.IsLight(user) {
+		return lightReserve
+	}
+	return 1
+}
+
+func (r *Replica) readsAreFull(times int) bool {
+	s, flight := &r.reads, times*r.cfg.Tuning.FlightBytes
+	return (len(s.open)+len(s.logged))*s.replySize > 2*flight ||
+		len(s.open)+r.intake.count >= times*mostForwarded ||
+		r.intake.bytes >= flight
+}
+
+// forward sends a read that has been admitted to a responder, or through the log.
+func (r *Replica) forward(command []byte, since time.Duration, done Done) {
+	s := &r.reads
+	rd := &read{command: command, done: done, since: since}
 	if rd.to = r.responder(command); rd.to == nil {
 		r.readThroughLog(rd)
-		return
-	}
-	if len(s.open) >= mostForwarded {
-		done(nil, errTooManyReads)
 		return
 	}
 	if s.open == nil {
@@ -90,7 +111,8 @@ func (r *Replica) responder(command []byte) *peer {
 // readThroughLog orders the read like a write. It takes half the origin's room at
 // most, so that reads cannot crowd writes out.
 func (r *Replica) readThroughLog(rd *read) {
-	if r.origin.count >= mostWrites/2 || !r.admits() {
+	crowded := r.origin.count >= mostWrites/2 || !r.admits() || r.atCapacity(1)
+	if crowded && !r.IsLight(rd.command) {
 		rd.done(nil, errTooManyReads)
 		return
 	}
@@ -114,6 +136,10 @@ func (r *Replica) onQuery(from *peer, q *wire.Query) {
 	f := op.Footprint()
 	if f.Writes || f.Scope != Keyed || len(f.Keys) == 0 || from.cluster != r.cluster {
 		r.send(from, answer)
+		return
+	}
+	if len(f.Keys) > maxQueryDiskReads && r.cfg.Hints != nil && !r.cfg.Hints.InMemory(f.Keys, f.Hashes) {
+		r.send(from, answer) // through the log, its keys are loaded a few at a time
 		return
 	}
 	var reply []byte

@@ -5,7 +5,8 @@
 //
 // A write passes through the files in this order:
 //
-//	origin.go   the node that took it numbers it and sends it to the leader
+//	admit.go    the node that took it estimates its cost, and waits for room
+//	origin.go   that node numbers it and sends it to the leader
 //	leader.go   the leader gives it a slot
 //	feed.go     every node receives it, and marks its keys
 //	slots.go    it is chosen, then released and carried out, then settled
@@ -41,6 +42,7 @@ import (
 	"github.com/perchdb/perch/internal/lease"
 	"github.com/perchdb/perch/internal/paxos"
 	"github.com/perchdb/perch/internal/planner"
+	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/protocol/clocktrust"
 	"github.com/perchdb/perch/internal/release"
 	"github.com/perchdb/perch/internal/sample"
@@ -81,6 +83,9 @@ type Output struct {
 	// Full says that clients' writes should be refused, and Backlogged that messages on
 	// the log's lane should wait. Each holds until the next Flush.
 	Full, Backlogged bool
+
+	// Heavy says whose writes Full is about.
+	Heavy admission.Heavy
 
 	// Standby is given once a beat.
 	Standby []Standby
@@ -144,6 +149,7 @@ type Replica struct {
 
 	leader    *leader // nil unless this node is ordering writes
 	takeover  takeover
+	intake    intake
 	origin    origin
 	pressure  pressure
 	reads     reads
@@ -190,6 +196,7 @@ func New(cfg Config, boot Boot) *Replica {
 	r.byName = map[wire.NodeID]*peer{cfg.Self.Node: r.self}
 	r.disk.whole, r.disk.membersAt = boot.Vote.Whole, boot.Vote.Released
 	r.life.started = r.awake
+	r.intake.accounts = admission.NewAccounts(cfg.Tuning.FlightBytes)
 	r.sampling.dice = sample.Dice(cfg.Self.Incarnation)
 	if c := boot.Checkpoint; c != nil {
 		if c.Ballot.Compare(r.lead.Ballot) > 0 {
@@ -261,6 +268,7 @@ func (r *Replica) Flush() Output {
 	if r.beats.due(r.awake, r.nextBeat()) {
 		r.onBeat()
 	}
+	r.advanceLines()
 	if !r.empty() {
 		r.choose()
 		r.steer()
@@ -271,6 +279,7 @@ func (r *Replica) Flush() Output {
 		// this node's own included (R8, R15).
 		r.updatePermit()
 		r.release()
+		r.advanceLines()
 		r.save()
 		r.pushBack()
 	}

@@ -11,12 +11,17 @@ import (
 	"github.com/perchdb/perch/internal/wire"
 )
 
-// flushWork bounds the keys carried out in one flush, so that a backlog delays
-// leases and reports by a few milliseconds at a time.
-const flushWork = 2048
+const (
+	// A flush stops running commands once they have cost flushWork, so that a backlog delays
+	// leases and reports by a few milliseconds at a time. That is about 2,000 small writes.
+	flushWork = 5 << 20
 
-// Values and replies are as much work as a key for each so many bytes.
-const bytesPerKey = 512
+	// Any slot counts as at least minSlotWork, and a read of the disk as minLoadWork.
+	minSlotWork = flushWork / 2048
+	minLoadWork = flushWork / 128
+
+	workPerNanosecond = 2
+)
 
 // slotOverhead is about what a slot takes in memory besides its command and values.
 const slotOverhead = 512
@@ -28,6 +33,7 @@ type slot struct {
 	op        Op // nil unless it holds a command that may yet take effect
 	footprint Footprint
 	mark      *gate.Mark
+	restricts bool // the permit
 
 	own *proposal // set, once chosen, if this node is its origin
 	err error     // for own, if it is a change that was refused
@@ -168,6 +174,7 @@ func (r *Replica) apply(e *wire.Entry) {
 func commandNeeds(view *roster.View, f *Footprint, e *wire.Entry) release.Needs {
 	needs := release.Needs{Keys: f.Keys, Hashes: f.Hashes, Ties: f.Ties, StopTime: e.StopTime, AfterAll: f.Scope != Keyed}
 	needs.ClockBound = e.ClockBound
+	needs.User = uint32(f.User)
 	if e.Chain != 0 {
 		needs.Ties = append(slices.Clip(f.Ties), uint64(e.Chain))
 	}
@@ -207,24 +214,52 @@ func (r *Replica) release() {
 	for work := 0; r.busy && work < flushWork; {
 		if s, ok := r.tracker.NextSettled(); ok {
 			r.settle(s)
-		} else if s, ok := r.tracker.NextReleased(); ok {
-			r.warmToRun(s.number)
-			work += max(len(s.footprint.Keys), 1) + r.run(s)/bytesPerKey
+		} else if s, ok := r.tracker.PeekReleased(); ok {
+			work += r.takeTurn(s)
 		} else {
 			r.busy = false
 		}
 	}
 }
 
+// takeTurn runs the slot whose turn it is, or else reads one of its keys from the disk. It
+// returns the work done, which the slot's user is charged for.
+func (r *Replica) takeTurn(s *slot) (work int) {
+	r.warmToRun(s.number)
+	size := r.log.At(s.number).Size()
+	if s.op == nil || s.op.Load(s.wantsReply()) {
+		r.tracker.NextReleased()
+		work = max(r.run(s), minSlotWork)
+	} else {
+		work = r.loadWork()
+		size = 0
+	}
+	r.tracker.Charge(work)
+	if s.op != nil && s.footprint.User != Unmetered {
+		r.intake.accounts.Charge(s.footprint.User, work, size)
+	}
+	return work
+}
+
+// loadWork prices a read of the disk by the time since the clock was last read. That
+// includes the commands that ran meanwhile, if any, so it errs toward a shorter flush.
+func (r *Replica) loadWork() int {
+	before := r.now.Mono
+	r.readClock()
+	return max(workPerNanosecond*int(r.now.Mono-before), minLoadWork)
+}
+
+func (s *slot) wantsReply() bool { return s.own != nil && s.own.done != nil }
+
 // run carries out a released slot. This is the only place where a write is
 // revealed: in the data, to the reads held for it, and to its client.
-func (r *Replica) run(s *slot) (bytes int) {
+func (r *Replica) run(s *slot) (work int) {
 	var reply []byte
 	if s.op != nil {
 		r.cfg.Gate.Reveal(s.mark)
-		reply = s.op.Run(s.own != nil && s.own.done != nil)
-		bytes = max(s.op.Work(), len(reply))
-		s.weight = slotOverhead + max(s.op.Work(), len(r.log.At(s.number).Command))
+		reply = s.op.Run(s.wantsReply())
+		work = max(s.op.Work(), len(reply))
+		s.weight = slotOverhead + s.op.Memory()
 		r.passed += s.weight
 		r.unmark(s)
 	}
@@ -232,7 +267,7 @@ func (r *Replica) run(s *slot) (bytes int) {
 		r.pressure.released.add(&s.own.write)
 		r.origin.finish(s.own, reply, s.err)
 	}
-	return bytes
+	return work
 }
 
 func (r *Replica) settle(s *slot) {

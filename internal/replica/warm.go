@@ -12,6 +12,9 @@ type Hints interface {
 	// If they are only on disk, that is time enough to load them away from the loop.
 	Expect(keys [][]byte, hashes []uint64)
 
+	// InMemory guesses that reading the keys will not wait for the disk.
+	InMemory(keys [][]byte, hashes []uint64) bool
+
 	// Prefetch says that the keys are about to be used.
 	Prefetch(keys [][]byte, hashes []uint64)
 }

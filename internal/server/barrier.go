@@ -36,7 +36,7 @@ func (p *pending) passBarrier() ([]byte, error) {
 		err   error
 	}
 	s, passed := p.conn.server, make(chan outcome, 1)
-	s.options.Backend.Submit(p.encoded, nil, func(reply []byte, err error) { passed <- outcome{reply, err} })
+	s.options.Backend.Submit(p.owner.Meter(p.encoded), nil, func(reply []byte, err error) { passed <- outcome{reply, err} })
 	select {
 	case o := <-passed:
 		return o.reply, o.err

@@ -261,7 +261,7 @@ func (c *conn) answer(r *request) bool {
 		c.out = append(c.out, r.status...)
 	case r.local != nil:
 		r.local.run(c, r.args)
-	case r.command.Kind == kv.Write && c.server.options.Full():
+	case r.command.Kind == kv.Write && c.server.options.Full(c.owner.User()):
 		c.counters.writesRefused.Add(1)
 		c.fail(errFull)
 	case r.command.Kind != kv.Read || !c.readLocally(r, &c.reader):

@@ -10,6 +10,7 @@ import (
 
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -128,7 +129,7 @@ func TestARefusedWriteTakesItsPipelineWithIt(t *testing.T) {
 func TestGoRedisAppliesNoPipelinedWriteTwice(t *testing.T) {
 	for _, length := range []int64{2, 5000} {
 		var refusals atomic.Int32
-		n := startNode(t, Options{Full: func() bool { return refusals.Add(-1) == 0 }})
+		n := startNode(t, Options{Full: func(admission.User) bool { return refusals.Add(-1) == 0 }})
 		c := redis.NewClient(&redis.Options{Addr: n.address, ReadTimeout: patience})
 		refusals.Store(1)
 		pipeline := c.Pipeline()

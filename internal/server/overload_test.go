@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/poll"
 	"github.com/perchdb/perch/internal/resp"
 	"github.com/perchdb/perch/internal/roster"
@@ -191,7 +192,7 @@ func (s *instantSocket) Write(b []byte) (n int, err error) {
 
 func TestWritesAreRefusedAtOnceWhileTheBackendIsFull(t *testing.T) {
 	var full atomic.Bool
-	n := startNode(t, Options{Full: full.Load})
+	n := startNode(t, Options{Full: func(admission.User) bool { return full.Load() }})
 	c := n.dial()
 	c.send("SET a 1").expect("+OK")
 	full.Store(true)

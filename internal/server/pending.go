@@ -58,6 +58,7 @@ type pending struct {
 	sequence.Place // unless it is tagged
 
 	conn    *conn
+	owner   kv.Owner // as of its arrival
 	size    int
 	arrived time.Duration
 	encoded []byte    // for the backend
@@ -93,7 +94,7 @@ func (c *conn) postpone(r *request) {
 }
 
 func (c *conn) keep(r *request) *pending {
-	p := &pending{conn: c, request: request{
+	p := &pending{conn: c, owner: c.owner, request: request{
 		tagged: r.tagged, tag: bytes.Clone(r.tag), once: r.once, err: r.err, local: r.local, command: r.command, verdict: r.verdict,
 		status: r.status, watches: r.watches, fetch: r.fetch && r.is(kv.Read),
 	}}
@@ -165,7 +166,7 @@ func (c *conn) launch(p *pending) {
 		c.server.fetch(p)
 	case p.refusal != nil:
 		p.done(nil, p.refusal)
-	case p.is(kv.Write) && o.Full():
+	case p.is(kv.Write) && o.Full(p.owner.User()):
 		p.done(nil, errTooManyWrites)
 	case p.query != nil:
 		c.server.running.Go(func() { p.done(p.awaitStream()) })
@@ -176,7 +177,7 @@ func (c *conn) launch(p *pending) {
 	case p.is(kv.Read) && p.verdict == gate.Held:
 		c.hold(p, c.beforeNextWrite(p))
 	case p.is(kv.Read):
-		o.Backend.Read(p.encoded, c.beforeNextWrite(p))
+		o.Backend.Read(p.owner.Meter(p.encoded), c.beforeNextWrite(p))
 	case p.watches != nil && p.is(kv.Write):
 		c.submit(p, p.watches.Guard(p.encoded))
 	default:
@@ -188,6 +189,7 @@ func (c *conn) launch(p *pending) {
 // backend counts from now and the write may have waited long for its turn.
 func (c *conn) submit(p *pending, command []byte) {
 	backend := c.server.options.Backend
+	command = p.owner.Meter(command)
 	switch waited := c.now().Mono - p.arrived; {
 	case waited < briefWait:
 		backend.Submit(command, &p.Place, p.done)

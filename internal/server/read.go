@@ -88,7 +88,7 @@ func (c *conn) hold(p *pending, done replica.Done) {
 			return
 		}
 		p.verdict = gate.Refused
-		c.server.options.Backend.Read(p.encoded, done)
+		c.server.options.Backend.Read(p.owner.Meter(p.encoded), done)
 	}
 	if p.tagged {
 		c.server.options.Gate.Hold(p.keys, p.hashes, reader.look, resumed)

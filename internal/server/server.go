@@ -15,6 +15,7 @@ import (
 	"github.com/perchdb/perch/internal/access"
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/queue"
 	"github.com/perchdb/perch/internal/replica"
@@ -77,9 +78,9 @@ type Options struct {
 	// reports whether it held that back for the sake of other work.
 	Yield func(now wire.Time) (waited bool)
 
-	// Full, if set, says that the backend would refuse a write. Refusing it here costs a
+	// Full, if set, says that the backend would refuse a user's write. Refusing it here costs a
 	// fraction of that, and in an overload most writes are refused.
-	Full func() bool
+	Full func(admission.User) bool
 
 	// MaxConnections is 10,000 unless set. With Users, it counts only those that have
 	// logged in, and there may be MaxStrangers more. That is a quarter as many unless set.
@@ -147,7 +148,7 @@ func New(o Options) *Server {
 		o.Yield = func(wire.Time) bool { return false }
 	}
 	if o.Full == nil {
-		o.Full = func() bool { return false }
+		o.Full = func(admission.User) bool { return false }
 	}
 	s := &Server{options: o, started: o.Backend.Now(), conns: map[*conn]struct{}{}, buffered: &budget{limit: cmp.Or(o.MaxBuffered, 256<<20)}}
 	s.longScans = fair.NewTurns(maxLongScans)

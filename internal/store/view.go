@@ -105,15 +105,19 @@ func (s *Store) getFromDisk(v *view, dst, key []byte, hash uint64, limit int) (v
 		return nil, false, false
 	}
 	ticket := v.table.Ticket()
-	value, found, err := v.state.get(dst, key, limit)
+	// A small value is worth caching even if only its header is wanted.
+	const worthCaching = 16 << 10
+	read := max(limit, worthCaching)
+	value, found, err := v.state.get(dst, key, read)
 	s.must(err)
-	if found && len(value)-len(dst) < limit { // or it may be cut short
+	size := len(value) - len(dst)
+	if found && size < read { // or it may be cut short
 		v.table.Fill(ticket, hash, key, nonNil(value[len(dst):]))
 	} else if !found && v.table.Evicted() {
 		// While the data may yet fit, absences must not crowd it out.
 		v.table.Fill(ticket, hash, key, nil)
 	}
-	return value, found, true
+	return value[:len(dst)+min(size, limit)], found, true
 }
 
 // Prefetch overlaps the cache misses of the Gets that are about to follow.

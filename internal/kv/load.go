@@ -1,0 +1,77 @@
+package kv
+
+import (
+	"bytes"
+	"math"
+)
+
+// A cache is a state that keeps only some of its keys in memory.
+type cache interface {
+	// InMemory guesses that reading these keys will not wait for the disk.
+	InMemory(keys [][]byte, hashes []uint64) bool
+}
+
+func (m *Machine) inMemory(keys [][]byte, hashes []uint64) bool {
+	return m.cache == nil || m.cache.InMemory(keys, hashes)
+}
+
+// Load implements replica.Op.
+//
+// The account cannot bound the time spent on the disk, because nodes differ in what they have
+// cached. A DEL of 2,000 keys that hold 1 MiB each is little work, but may read 2 GiB. So the
+// reads come first, one to a call, and the loop does other things in between. The op is released
+// by then, so nothing else can change its keys. It keeps their headers, which is all that DEL
+// needs. Values that the command may read stay in the state's cache, up to the most that it could.
+func (o *op) Load(wantReply bool) (ready bool) {
+	m := o.machine
+	if o.headers == nil {
+		if m.inMemory(o.keys, o.hashes) || !o.readsKeys(wantReply) {
+			return true
+		}
+		o.headers = map[string][]byte{}
+	}
+	blind, whole := o.blind(), o.command.IsTransaction() || tariffOf(o.command, o.args).perByte > 0
+	for o.loaded < len(o.keys) {
+		i := o.loaded
+		o.loaded++
+		if blind && !m.deadlines.keys.mayHave(o.hashes[i]) {
+			continue
+		}
+		limit := maxRecordHeader
+		onDisk := !m.inMemory(o.keys[i:i+1], o.hashes[i:i+1])
+		if onDisk && whole && o.loadedBytes < min(o.allowance, maxWork) {
+			limit = math.MaxInt
+		}
+		record, found := m.state.Get(m.peeked[:0], o.keys[i], o.hashes[i], limit)
+		m.peeked = record
+		o.loadedBytes += len(record)
+		o.headers[string(o.keys[i])] = nil
+		if found {
+			o.headers[string(o.keys[i])] = bytes.Clone(record[:min(len(record), maxRecordHeader)])
+		}
+		if onDisk {
+			return false
+		}
+	}
+	return true
+}
+
+func (o *op) readsKeys(wantReply bool) bool {
+	if o.command.Kind == Write {
+		return !o.needsNoRead()
+	}
+	return o.command.Kind == Read && wantReply
+}
+
+// needsNoRead reports whether the op only overwrites keys that have no deadline.
+func (o *op) needsNoRead() bool {
+	if !o.blind() {
+		return false
+	}
+	for _, hash := range o.hashes {
+		if o.machine.deadlines.keys.mayHave(hash) {
+			return false
+		}
+	}
+	return true
+}

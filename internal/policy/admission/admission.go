@@ -1,0 +1,174 @@
+// Package admission decides whose commands a node takes when it cannot take them all.
+// It is policy: a mistake here costs time or fairness, never a right answer.
+package admission
+
+import (
+	"slices"
+	"time"
+)
+
+// A User is whoever sent a command. Without authentication, every client is user zero.
+type User uint32
+
+const (
+	// WorkPerByte is the work that one byte of a command explains. A plain write costs no
+	// more than that, so the limit on bytes in flight bounds it already.
+	WorkPerByte = 16
+
+	// freeWork is what any command may cost besides. It covers the likes of INCR.
+	freeWork = 4 << 10
+
+	// repayRate is how much excess work a user may cause in a second, in the whole cluster.
+	// That is about half of each node's loop.
+	repayRate = 1 << 30
+
+	// A user is light if another has had lightFactor times its load, over about loadMemory.
+	lightFactor = 4
+	loadMemory  = 5 * time.Second
+)
+
+// Excess returns the part of a command's work that its size does not explain. A command
+// with any is called costly. An APPEND of one byte to a value of 1 MiB is an example.
+func Excess(work, size int) int { return max(work-WorkPerByte*size-freeWork, 0) }
+
+// Accounts has an account for each user who has been active lately. It answers two questions.
+//
+// May a user start another costly command? Each user has a window of excess work. A command
+// takes up its estimate while it is in flight from this node. When it runs, its real cost
+// becomes a debt, which is repaid at a fixed rate and takes up the window too. Every node
+// runs every write, so the debt includes what the user sends through other nodes.
+//
+// Who should be refused when the node or its disk is full? Everyone but the light users. If
+// all users have about the same load, or there is only one, nobody is light.
+type Accounts struct {
+	window   int
+	accounts []*Account // in order of first use
+	byUser   map[User]*Account
+	agedAt   time.Duration
+}
+
+// An Account is one user's. Keep it only while it has a command open.
+type Account struct {
+	user User
+
+	open, bytes int // the commands that this node has taken and not finished
+	inFlight    int // those of them that it has sent on
+	reserved    int // their estimated excess
+
+	debt   int
+	recent float64 // all work, fading over loadMemory
+}
+
+// NewAccounts returns accounts for a node that allows so many bytes of writes in flight.
+func NewAccounts(flightBytes int) *Accounts {
+	return &Accounts{window: WorkPerByte * flightBytes, byUser: map[User]*Account{}}
+}
+
+func (s *Accounts) of(user User) *Account {
+	a := s.byUser[user]
+	if a == nil {
+		a = &Account{user: user}
+		s.byUser[user] = a
+		s.accounts = append(s.accounts, a)
+	}
+	return a
+}
+
+// Open notes a command that this node has taken. Close must follow.
+func (s *Accounts) Open(user User, size int) *Account {
+	a := s.of(user)
+	a.open++
+	a.bytes += size
+	return a
+}
+
+// Fits reports whether the user's window has room for so much excess. A command that is
+// larger than the whole window goes alone.
+func (s *Accounts) Fits(a *Account, excess int) bool {
+	if a.reserved == 0 {
+		return a.debt <= s.window
+	}
+	return a.reserved+a.debt+excess <= s.window
+}
+
+// Reserve notes that an open command is now in flight, and returns how many of the user's are.
+func (a *Account) Reserve(excess int) (inFlight int) {
+	a.reserved += excess
+	a.inFlight++
+	return a.inFlight
+}
+
+// Release undoes Reserve.
+func (a *Account) Release(excess int) {
+	a.reserved -= excess
+	a.inFlight--
+}
+
+// Close undoes Open.
+func (a *Account) Close(size int) {
+	a.open--
+	a.bytes -= size
+}
+
+// Charge notes what a command from any node turned out to cost.
+func (s *Accounts) Charge(user User, work, size int) {
+	a := s.of(user)
+	a.debt += Excess(work, size)
+	a.recent += float64(work)
+}
+
+// Age repays debts, and forgets idle users.
+func (s *Accounts) Age(now time.Duration) {
+	elapsed := now - s.agedAt
+	s.agedAt = now
+	s.accounts = slices.DeleteFunc(s.accounts, func(a *Account) bool {
+		a.debt = max(a.debt-int(repayRate*elapsed.Seconds()), 0)
+		a.recent *= float64(loadMemory) / float64(loadMemory+elapsed)
+		idle := a.open == 0 && a.debt == 0 && a.recent < freeWork
+		if idle {
+			delete(s.byUser, a.user)
+		}
+		return idle
+	})
+}
+
+func (a *Account) load() float64 { return a.recent + float64(WorkPerByte*a.bytes+a.reserved) }
+
+// Heavy lists the users who are not light. It is empty if nobody has load enough to be the
+// cause of a shortage, and then nobody is light either.
+type Heavy []User
+
+// Spares reports whether the user is light.
+func (h Heavy) Spares(user User) bool { return len(h) > 0 && !slices.Contains(h, user) }
+
+// Heavy returns a new list, which any goroutine may read.
+func (s *Accounts) Heavy() (heavy Heavy) {
+	limit := s.lightLoad()
+	for _, a := range s.accounts {
+		if limit > 0 && a.load() >= limit {
+			heavy = append(heavy, a.user)
+		}
+	}
+	return heavy
+}
+
+// IsLight is Heavy().Spares(user), without the list.
+func (s *Accounts) IsLight(user User) bool {
+	limit := s.lightLoad()
+	if a := s.byUser[user]; a != nil {
+		return a.load() < limit
+	}
+	return limit > 0
+}
+
+// lightLoad returns the load below which a user is light, or zero if nobody is.
+func (s *Accounts) lightLoad() float64 {
+	var heaviest float64
+	for _, a := range s.accounts {
+		heaviest = max(heaviest, a.load())
+	}
+	if heaviest < float64(s.window)/lightFactor {
+		return 0
+	}
+	return heaviest / lightFactor
+}

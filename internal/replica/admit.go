@@ -1,0 +1,216 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+const (
+	// A costly command waits this long at most for room in its user's window.
+	lineTimeout = time.Second
+
+	// A command whose keys are only on disk waits this long for them to be loaded, so that
+	// the loop need not read them to estimate it.
+	loadTime = 2 * time.Millisecond
+)
+
+var errCostly = fmt.Errorf("%w: this user has too much work in flight, on large values or many keys", ErrTryAgain)
+
+// intake stands between clients' commands and the rest of the cluster.
+//
+// A write cannot be taken back once it is in the log: every node must run it, and runs it
+// again after a restart. So its cost has to be bounded before then. The origin estimates it
+// from the sizes that its keys have now, and lets each user have only a window of estimated
+// work in flight. The estimate may be wrong, as another node may be enlarging those keys. So
+// it goes into the log entry, with something to spare, as the command's allowance. A command
+// that would pass its allowance has no effect, on every node alike.
+//
+// A costly command that does not fit in the window waits in its user's line. So does any
+// later command of the same connection, to keep their order. Everything else goes straight on.
+type intake struct {
+	accounts *admission.Accounts
+	lines    []*line // none is empty
+
+	count, bytes int // of the commands in all lines
+}
+
+// A line is one user's waiting commands, oldest first.
+type line struct {
+	user        admission.User
+	tickets     []*ticket
+	connections map[uint64]int // how many tickets each has
+}
+
+// A ticket follows a client's command from its arrival until it has run.
+type ticket struct {
+	quote      Quote
+	account    *admission.Account
+	connection uint64
+	size       int
+
+	read     bool // the gate refused it; otherwise it goes through the log
+	done     Done
+	arrived  time.Duration
+	deadline time.Duration // of a write
+
+	loadedAt time.Duration // when to estimate it at the earliest
+	excess   int           // as last estimated
+	reserved int
+}
+
+// take starts a command at once, or puts it in its user's line.
+func (r *Replica) take(t *ticket) {
+	in, user := &r.intake, t.quote.User()
+	estimate := t.quote.Estimate(Glance)
+	t.connection = estimate.Connection
+	t.arrived = r.now.Mono
+	t.account = in.accounts.Open(user, t.size)
+
+	l := in.lineOf(user)
+	if estimate.Known && r.mayPass(t, l, admission.Excess(estimate.Work, t.size)) {
+		r.start(t, estimate)
+		return
+	}
+	if estimate.OnDisk && r.cfg.Hints != nil {
+		f := t.quote.Footprint()
+		r.cfg.Hints.Expect(f.Keys, f.Hashes)
+		t.loadedAt = r.now.Mono + loadTime
+	}
+	if l == nil {
+		l = &line{user: user, connections: map[uint64]int{}}
+		in.lines = append(in.lines, l)
+	}
+	in.push(l, t)
+}
+
+// mayPass reports whether a command may start ahead of its user's line, which may be nil.
+func (r *Replica) mayPass(t *ticket, l *line, excess int) bool {
+	if l == nil {
+		return excess == 0 || r.intake.accounts.Fits(t.account, excess)
+	}
+	if t.connection != 0 && l.connections[t.connection] > 0 {
+		return false
+	}
+	return excess == 0
+}
+
+// start sends a command on its way, with an allowance.
+func (r *Replica) start(t *ticket, estimate Estimate) {
+	t.reserved = admission.Excess(estimate.Work, t.size)
+	command := t.quote.Commit(t.account.Reserve(t.reserved))
+	if t.read {
+		r.forward(command, t.arrived, func(reply []byte, err error) {
+			r.intake.accounts.Charge(t.quote.User(), estimate.Work, t.size) // it ran elsewhere
+			t.close()
+			t.done(reply, err)
+		})
+	} else if p := r.propose(wire.Write{Command: command}, t.deadline-r.now.Mono, t.done); p != nil {
+		p.ticket = t
+	} else {
+		t.close()
+	}
+}
+
+func (t *ticket) close() {
+	t.quote.Close()
+	t.account.Release(t.reserved)
+	t.account.Close(t.size)
+}
+
+// advanceLines starts the waiting commands that now fit, and refuses those that are overdue.
+func (r *Replica) advanceLines() {
+	in := &r.intake
+	in.accounts.Age(r.awake)
+	for _, l := range in.lines {
+		r.expireLine(l)
+		r.advanceLine(l)
+	}
+	in.lines = slices.DeleteFunc(in.lines, func(l *line) bool { return len(l.tickets) == 0 })
+}
+
+func (r *Replica) advanceLine(l *line) {
+	in := &r.intake
+	fits := func(t *ticket) bool { return t.excess == 0 || in.accounts.Fits(t.account, t.excess) }
+	for effort := 0; len(l.tickets) > 0; {
+		t := l.tickets[0]
+		switch {
+		case r.now.Mono < t.loadedAt:
+			r.wakeIn(t.loadedAt - r.now.Mono)
+			return
+		case effort > flushWork:
+			r.wakeIn(0)
+			return
+		case !t.read && r.refusal() != nil: // to refuse it alone would let later ones pass it
+			return
+		case !fits(t): // by its last estimate, which is not worth repeating yet
+			return
+		}
+		estimate := t.quote.Estimate(Thorough)
+		effort += estimate.Effort
+		if t.excess = admission.Excess(estimate.Work, t.size); !fits(t) {
+			return
+		}
+		l.tickets[0] = nil
+		l.tickets = l.tickets[1:]
+		in.leave(l, t)
+		r.start(t, estimate)
+	}
+}
+
+// expireLine refuses the commands that have waited too long. With each go all that wait
+// behind it on its connection, since a client may send its whole pipeline again.
+func (r *Replica) expireLine(l *line) {
+	if len(l.tickets) == 0 || r.now.Mono < l.tickets[0].arrived+lineTimeout {
+		return
+	}
+	var refused []*ticket
+	broken := map[uint64]bool{}
+	l.tickets = slices.DeleteFunc(l.tickets, func(t *ticket) bool {
+		// Going a beat early saves a walk along the line in every flush.
+		if r.now.Mono+beat < t.arrived+lineTimeout && !broken[t.connection] {
+			return false
+		}
+		broken[t.connection] = t.connection != 0
+		refused = append(refused, t)
+		return true
+	})
+	for _, t := range refused {
+		r.intake.leave(l, t)
+		t.account.Close(t.size)
+		t.done(nil, cmp.Or(r.refusal(), errCostly))
+	}
+}
+
+func (in *intake) lineOf(user admission.User) *line {
+	for _, l := range in.lines {
+		if l.user == user {
+			return l
+		}
+	}
+	return nil
+}
+
+func (in *intake) push(l *line, t *ticket) {
+	l.tickets = append(l.tickets, t)
+	l.connections[t.connection]++
+	in.count++
+	in.bytes += t.size
+}
+
+func (in *intake) leave(l *line, t *ticket) {
+	if l.connections[t.connection]--; l.connections[t.connection] == 0 {
+		delete(l.connections, t.connection)
+	}
+	in.count--
+	in.bytes -= t.size
+}
+
+// IsLight reports whether the user of a command is spared when others are refused.
+func (r *Replica) IsLight(command []byte) bool {
+	return r.intake.accounts.IsLight(r.cfg.Machine.Quote(command).User())
+}
