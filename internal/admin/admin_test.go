@@ -18,15 +18,18 @@ import (
 // The commands themselves are tested on real clusters, in package node.
 
 func TestFoundingID(t *testing.T) {
+	ours := charter{Members: []Member{{Name: "a", Voter: true}}}
+	id := ours.id(0)
 	empty, down := NodeStatus{}, NodeStatus{Error: "down"}
-	begun, used := NodeStatus{ClusterID: 7}, NodeStatus{ClusterID: 7, Highest: 1}
+	begun, used := NodeStatus{ClusterID: id}, NodeStatus{ClusterID: id, Started: true}
 	for want, nodes := range map[string][]NodeStatus{
-		"7 <nil>":         {empty, begun, begun},
-		"already exists":  {down, empty, used},
-		"must be running": {empty, empty, down},
-		"divided":         {begun, {ClusterID: 8}, empty},
+		fmt.Sprint(id, " <nil>"): {empty, begun, begun},
+		"already exists":         {down, empty, used},
+		"must be running":        {empty, empty, down},
+		"divided":                {begun, {ClusterID: ours.id(2 << 32)}, empty},
+		"another cluster file":   {empty, {ClusterID: charter{}.id(0)}},
 	} {
-		id, err := summarize("c", nodes).foundingID(NodeStatus.hasLog)
+		id, err := summarize("c", nodes).foundingID(ours)
 		if got := fmt.Sprint(id, " ", err); !strings.Contains(got, want) {
 			t.Errorf("got %q, want %q", got, want)
 		}

@@ -1,9 +1,13 @@
 package admin
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net/http"
 	"time"
+
+	"github.com/perchdb/perch/internal/backup"
 )
 
 // foundingHeader carries the order that a restored cluster is founded on.
@@ -27,14 +31,25 @@ func (h handlers) backup(w http.ResponseWriter, r *http.Request) {
 }
 
 func (h handlers) stage(w http.ResponseWriter, r *http.Request) {
-	first, err := ParseStaging(h.node, []byte(r.Header.Get(foundingHeader)))
-	if err == nil {
-		err = h.node.StageBackup(r.Context(), newTransfer(w, r), first)
-	}
+	err := h.stageFrom(r, newTransfer(w, r))
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(stallTimeout)) // if it is closed, nobody waits for the answer
 	if err != nil {
 		answer(w, http.StatusConflict, err.Error())
 		return
 	}
 	answer(w, http.StatusOK, "staged")
+}
+
+func (h handlers) stageFrom(r *http.Request, conn *transfer) error {
+	var start bytes.Buffer
+	file, err := backup.NewReader(io.TeeReader(conn, &start))
+	if err != nil {
+		return err
+	}
+	first, err := ParseStaging(h.node, []byte(r.Header.Get(foundingHeader)), file.Header)
+	if err != nil {
+		return err
+	}
+	conn.in = io.MultiReader(&start, conn.in) // The store reads the header again.
+	return h.node.StageBackup(r.Context(), conn, first)
 }

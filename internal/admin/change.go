@@ -78,6 +78,11 @@ func (c *Client) Unpin(ctx context.Context, prefix string) error {
 	})
 }
 
+// orderAbout returns an order that holds only for the membership that was surveyed.
+func (s *Survey) orderAbout(m Member) order {
+	return order{ID: s.foremost.ClusterID, Base: s.foremost.MembersVersion, Member: m}
+}
+
 // Add makes a node of the file a reader and, if the file calls it a voter,
 // promotes it once it has caught up.
 func (c *Client) Add(ctx context.Context, name string) error {
@@ -86,10 +91,14 @@ func (c *Client) Add(ctx context.Context, name string) error {
 		return fmt.Errorf("%w; give it a [[node]] table in the cluster file first", err)
 	}
 	err = c.change(ctx, patience, func(s *Survey) error {
-		if _, isMember := s.member(name); isMember {
-			return nil
+		m, isMember := s.member(name)
+		if !isMember {
+			return c.send(ctx, s.Leader, verbAdd, s.orderAbout(memberOf(n)))
 		}
-		return c.send(ctx, s.Leader, verbAdd, order{Member: memberOf(n)})
+		if m.Region != n.Region {
+			return fmt.Errorf("%s is already a member, in region %s and not %s: correct the cluster file, or remove the node first", name, m.Region, n.Region)
+		}
+		return nil
 	})
 	if err != nil || !n.Voter {
 		return err
@@ -104,7 +113,7 @@ func (c *Client) Promote(ctx context.Context, name string) error {
 		if m, _ := s.member(name); m.Voter {
 			return nil
 		}
-		return c.send(ctx, s.Leader, verbPromote, order{Member: Member{Name: name}})
+		return c.send(ctx, s.Leader, verbPromote, s.orderAbout(Member{Name: name}))
 	})
 }
 
@@ -120,7 +129,7 @@ func (c *Client) Remove(ctx context.Context, name string) error {
 		}
 		asked = true
 		if s.Leader != name {
-			return c.send(ctx, s.Leader, verbRemove, order{Member: Member{Name: name}})
+			return c.send(ctx, s.Leader, verbRemove, s.orderAbout(Member{Name: name}))
 		}
 		// A leader that removed itself would leave the others to notice that it had gone.
 		return c.handOver(ctx, s.node(name))

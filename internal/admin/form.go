@@ -20,48 +20,112 @@ const (
 )
 
 // Init forms a new cluster out of all the nodes in the file, and returns when it
-// takes writes. It finishes an earlier Init that was interrupted.
+// takes writes. It finishes an earlier Init with the same nodes that was interrupted.
 func (c *Client) Init(ctx context.Context) error {
-	found, err := c.founding(ctx, NodeStatus.hasLog)
+	found, _, err := c.founding(ctx, "")
 	if err != nil {
 		return err
 	}
-	if err := c.foundAll(ctx, found); err != nil {
-		return err
-	}
-	return c.awaitVoters(ctx, patience)
+	return c.form(ctx, found)
 }
 
-func (n NodeStatus) hasLog() bool { return n.Highest > 0 || n.Released > 0 }
-
-// founding returns the order that forms the cluster, unless some node is taken.
-func (c *Client) founding(ctx context.Context, taken func(NodeStatus) bool) (found order, err error) {
+// founding returns the order that forms the cluster, and the survey that allowed it.
+func (c *Client) founding(ctx context.Context, backup string) (found order, survey *Survey, err error) {
+	found.Backup = backup
+	for _, n := range c.cluster.Nodes {
+		found.Members = append(found.Members, memberOf(n))
+	}
 	err = c.pursue(ctx, listenPatience, func(s *Survey) (err error) {
-		found.ID, err = s.foundingID(taken)
+		survey = s
+		found.ID, err = s.foundingID(found.charter)
 		return err
 	})
 	if err != nil {
-		return found, err
+		return found, nil, err
 	}
 	if found.ID == 0 {
-		found.ID = c.link.Random() | 1
+		found.ID = found.id(c.link.Random())
 	}
 	warning, err := c.cluster.CheckPlacement()
 	if warning != "" {
 		c.note("Warning: %s.", warning)
 	}
-	for _, n := range c.cluster.Nodes {
-		found.Members = append(found.Members, memberOf(n))
+	return found, survey, err
+}
+
+// foundingID returns the id of an unfinished attempt with the same charter, or zero if
+// all nodes are empty. It needs to hear from every node: one that is silent may hold
+// the only copy of an earlier cluster's writes.
+func (s *Survey) foundingID(want charter) (uint64, error) {
+	for _, n := range s.Nodes {
+		if n.Started {
+			return 0, fmt.Errorf("cluster %s already exists: %s has its log. An empty node rejoins by itself, and a new one needs perch member add", s.Cluster, n.Name)
+		}
 	}
-	return found, err
+	if err := s.allAnswered(); err != nil {
+		return 0, err
+	}
+	var id uint64
+	for _, n := range s.Nodes {
+		if n.ClusterID == 0 {
+			continue
+		}
+		if !want.isNamedBy(n.ClusterID) {
+			return 0, fmt.Errorf("an unfinished perch init or restore, with another cluster file or backup, has taken %s for a cluster of %s. "+
+				"Run that command again as it was. If that cluster is not wanted, stop its nodes, empty their data folders and start again", n.Name, describeMembers(n.Members))
+		}
+		if id != 0 && n.ClusterID != id {
+			return 0, errors.New("two attempts to form the cluster have divided its nodes: stop them all, empty their data folders and start again")
+		}
+		id = n.ClusterID
+	}
+	return id, nil
 }
 
-func (c *Client) voters() []config.Node {
-	return slices.DeleteFunc(slices.Clone(c.cluster.Nodes), func(n config.Node) bool { return !n.Voter })
+func (s *Survey) allAnswered() error {
+	var missing []string
+	for _, n := range s.Nodes {
+		if n.Error != "" {
+			missing = append(missing, fmt.Sprintf("%s (%s)", n.Name, n.Error))
+		}
+	}
+	if len(missing) > 0 {
+		return pending("every node must be running (perch serve), and these are not: %s", strings.Join(missing, ", "))
+	}
+	return nil
 }
 
-func (c *Client) awaitVoters(ctx context.Context, patience time.Duration) error {
-	return c.pursue(ctx, patience, func(s *Survey) error {
+func describeMembers(members []Member) string {
+	var descriptions []string
+	for _, m := range members {
+		role := "reader"
+		if m.Voter {
+			role = "voter"
+		}
+		descriptions = append(descriptions, fmt.Sprintf("%s (%s in %s at %s)", m.Name, role, m.Region, m.Address))
+	}
+	return strings.Join(descriptions, ", ")
+}
+
+// form founds the nodes that are still empty, and waits until the voters are ready.
+//
+// It can stop anywhere. The nodes do not start a cluster until all its founders have its
+// id on their disks, so one that is half formed has taken no write.
+func (c *Client) form(ctx context.Context, found order) error {
+	err := c.pursue(ctx, patience, func(s *Survey) error {
+		started := false
+		for _, n := range s.Nodes {
+			if n.ClusterID != 0 && n.ClusterID != found.ID {
+				return fmt.Errorf("another perch init or restore has just taken %s", n.Name)
+			}
+			started = started || n.Started
+		}
+		// Once the cluster has started, an empty node may have voted and lost its disk.
+		if !started {
+			if err := c.foundEmpty(ctx, s, found); err != nil {
+				return err
+			}
+		}
 		for _, n := range c.voters() {
 			if status := s.node(n.Name); !status.Ready {
 				return pending("%s is not ready: %s", n.Name, status.trouble())
@@ -69,41 +133,44 @@ func (c *Client) awaitVoters(ctx context.Context, patience time.Duration) error 
 		}
 		return nil
 	})
-}
-
-// foundAll founds one node before the others. Of two Inits that race, only one
-// gets past that node, so they cannot divide the rest between them.
-func (c *Client) foundAll(ctx context.Context, found order) error {
-	errs := make([]error, len(found.Members))
-	if errs[0] = c.send(ctx, found.Members[0].Name, verbFound, found); errs[0] == nil {
-		c.link.Together(len(errs)-1, func(i int) { errs[i+1] = c.send(ctx, found.Members[i+1].Name, verbFound, found) })
-	}
-	if err := errors.Join(errs...); err != nil {
-		return fmt.Errorf("%w\nrun perch init again to finish", err)
+	if err != nil {
+		return fmt.Errorf("%w\nsee perch status, and run the same command again to finish", err)
 	}
 	return nil
 }
 
-// foundingID returns the id to form the cluster with. It needs to hear from
-// every node: one that is silent may hold the only copy of an earlier cluster's
-// writes.
-func (s *Survey) foundingID(taken func(NodeStatus) bool) (uint64, error) {
-	var id uint64
-	var missing []string
+// foundEmpty founds the first empty node by name before the others. Of two commands that
+// race for the same nodes, only one gets past it, so they do not divide the rest.
+func (c *Client) foundEmpty(ctx context.Context, s *Survey, found order) error {
+	if err := s.allAnswered(); err != nil {
+		return err
+	}
+	var empty []string
 	for _, n := range s.Nodes {
-		switch {
-		case n.Error != "":
-			missing = append(missing, fmt.Sprintf("%s (%s)", n.Name, n.Error))
-		case taken(n):
-			return 0, fmt.Errorf("cluster %s already exists: %s has its log. An empty node rejoins by itself, and a new one needs perch member add", s.Cluster, n.Name)
-		case n.ClusterID != 0 && id != 0 && n.ClusterID != id:
-			return 0, errors.New("two attempts to form the cluster have divided its nodes: stop them all, empty their data folders and start again")
-		case n.ClusterID != 0:
-			id = n.ClusterID
+		if n.ClusterID == 0 {
+			empty = append(empty, n.Name)
 		}
 	}
-	if len(missing) > 0 {
-		return 0, pending("every node must be running (perch serve), and these are not: %s", strings.Join(missing, ", "))
+	if len(empty) == 0 {
+		return nil
 	}
-	return id, nil
+	slices.Sort(empty)
+	if err := c.found(ctx, empty[0], found); err != nil {
+		return err
+	}
+	rest := empty[1:]
+	errs := make([]error, len(rest))
+	c.link.Together(len(rest), func(i int) { errs[i] = c.found(ctx, rest[i], found) })
+	return errors.Join(errs...)
+}
+
+func (c *Client) found(ctx context.Context, name string, found order) error {
+	if found.needsBackup(name) {
+		return c.send(ctx, name, verbRestore, order{ID: found.ID})
+	}
+	return c.send(ctx, name, verbFound, found)
+}
+
+func (c *Client) voters() []config.Node {
+	return slices.DeleteFunc(slices.Clone(c.cluster.Nodes), func(n config.Node) bool { return !n.Voter })
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/perchdb/perch/internal/backup"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/roster"
 	"github.com/perchdb/perch/internal/wire"
@@ -26,7 +27,7 @@ func ParseOrder(n Node, v string, body []byte) (Operation, error) {
 }
 
 // ParseStaging returns the checkpoint under which a node must stage a backup.
-func ParseStaging(n Node, body []byte) (wire.Checkpoint, error) {
+func ParseStaging(n Node, body []byte, h backup.Header) (wire.Checkpoint, error) {
 	o, err := decodeOrder(n, body)
 	if err != nil {
 		return wire.Checkpoint{}, err
@@ -34,6 +35,9 @@ func ParseStaging(n Node, body []byte) (wire.Checkpoint, error) {
 	members, err := o.founders()
 	if err != nil {
 		return wire.Checkpoint{}, err
+	}
+	if o.Backup != backupName(h) {
+		return wire.Checkpoint{}, errors.New("that is not the backup that the order names: has the file been replaced?")
 	}
 	view := roster.New(0, members, roster.Default())
 	return wire.Checkpoint{Cluster: o.ID, Members: view.Members, Roster: view.Ranges}, nil

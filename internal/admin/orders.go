@@ -36,9 +36,13 @@ const (
 
 // order is the body of a POST. Each verb uses Cluster and some of the rest.
 type order struct {
+	charter
+
+	// Base, with ID, is the version of the membership that a change of it was meant for.
+	Base uint64 `json:"base,omitempty"`
+
 	Cluster    string        `json:"cluster"`
 	ID         uint64        `json:"id,omitempty,string"`
-	Members    []Member      `json:"members,omitempty"`
 	Member     Member        `json:"member,omitzero"`
 	Prefix     []byte        `json:"prefix,omitempty"`
 	Responders []string      `json:"responders,omitempty"`
@@ -50,6 +54,9 @@ func (o order) operation(v verb, n Node) (Operation, error) {
 	switch v {
 	case verbFound:
 		members, err := o.founders()
+		if err == nil && o.needsBackup(string(n.View().Replica.Node)) {
+			err = errors.New("a voter of a restored cluster must start from the backup")
+		}
 		return func(r *replica.Replica, done replica.Done) { done(nil, r.Found(o.ID, members)) }, err
 	case verbRestore:
 		return func(r *replica.Replica, done replica.Done) { done(nil, n.StartFromBackup(r, o.ID)) }, nil
@@ -62,18 +69,36 @@ func (o order) operation(v verb, n Node) (Operation, error) {
 	case verbUnpin, verbStrict:
 		return o.changeRoster([]string{wire.Everyone}, false)
 	case verbAdd:
-		return func(r *replica.Replica, done replica.Done) { r.AddMember(o.Member.wire(), done) }, o.Member.check()
+		return o.ifCurrent(func(r *replica.Replica, done replica.Done) { r.AddMember(o.Member.wire(), done) }), o.Member.check()
 	case verbPromote:
-		return func(r *replica.Replica, done replica.Done) { r.Promote(node, done) }, nil
+		return o.ifCurrent(func(r *replica.Replica, done replica.Done) { r.Promote(node, done) }), nil
 	case verbRemove:
-		return func(r *replica.Replica, done replica.Done) { r.RemoveMember(node, done) }, nil
+		return o.ifCurrent(func(r *replica.Replica, done replica.Done) { r.RemoveMember(node, done) }), nil
 	}
 	return nil, fmt.Errorf("this node knows no order %q: upgrade it", v)
+}
+
+// ifCurrent voids a change of members that was meant for an earlier membership. An order
+// can wait in a paused node's socket long after its command has ended, and must not
+// then remove a node that has since been added again.
+func (o order) ifCurrent(change Operation) Operation {
+	return func(r *replica.Replica, done replica.Done) {
+		s := r.Status()
+		current := s.Cluster == o.ID && s.MembersVersion == o.Base
+		if o.ID != 0 && !current {
+			done(nil, fmt.Errorf("%w: the membership has changed since the order was given", replica.ErrTryAgain))
+			return
+		}
+		change(r, done)
+	}
 }
 
 func (o order) founders() ([]wire.Member, error) {
 	if o.ID == 0 || len(o.Members) == 0 {
 		return nil, errors.New("a new cluster needs an id and members")
+	}
+	if !o.isNamedBy(o.ID) {
+		return nil, errors.New("that id belongs to a cluster with other members or another backup")
 	}
 	var members []wire.Member
 	for _, m := range o.Members {

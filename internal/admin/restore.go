@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,12 +16,13 @@ import (
 
 // Restore forms a new cluster out of all the nodes in the file, as Init does, but
 // with the data of a backup. Every voter has all of it on disk before any starts.
+// It finishes an earlier Restore with the same nodes and backup that was interrupted.
 func (c *Client) Restore(ctx context.Context, path string) (*backup.Reader, error) {
-	found, err := c.founding(ctx, func(n NodeStatus) bool { return n.ClusterID != 0 })
+	r, err := c.link.CheckBackup(ctx, path)
 	if err != nil {
 		return nil, err
 	}
-	r, err := c.link.CheckBackup(ctx, path)
+	found, survey, err := c.founding(ctx, backupName(r.Header))
 	if err != nil {
 		return nil, err
 	}
@@ -29,16 +31,11 @@ func (c *Client) Restore(ctx context.Context, path string) (*backup.Reader, erro
 	if err != nil {
 		return nil, err
 	}
-	if err := c.link.Stage(ctx, path, c.voters(), founding); err != nil {
-		return nil, fmt.Errorf("%w\nnothing was restored", err)
+	empty := slices.DeleteFunc(c.voters(), func(n config.Node) bool { return survey.node(n.Name).ClusterID != 0 })
+	if err := c.link.Stage(ctx, path, empty, founding); err != nil {
+		return nil, fmt.Errorf("%w\nthis run restored nothing", err)
 	}
-	for _, n := range c.voters() {
-		err := c.pursue(ctx, patience, func(*Survey) error { return c.send(ctx, n.Name, verbRestore, order{ID: found.ID}) })
-		if err != nil {
-			return nil, fmt.Errorf("%w\nstop the nodes, empty their data folders, and restore again", err)
-		}
-	}
-	return r, c.awaitVoters(ctx, patience)
+	return r, c.form(ctx, found)
 }
 
 // stageAll sends one stream to all voters, so that they finish together.

@@ -22,6 +22,12 @@ type NodeStatus struct {
 	ClusterID uint64 `json:"cluster_id,string"` // zero while the node is empty
 	Version   string `json:"version"`
 
+	// Started says that its cluster has had a ballot. Until then it is only half formed.
+	Started bool `json:"started"`
+
+	// MembersVersion counts the changes that led to Members.
+	MembersVersion uint64 `json:"members_version"`
+
 	Leader  string        `json:"leader"` // empty if none is ordering writes
 	Ballot  string        `json:"ballot"`
 	Backups []wire.NodeID `json:"backups"`
@@ -103,6 +109,8 @@ func describe(v View) NodeStatus {
 		BadClock: r.Flags.Has(wire.BadClock), Joined: r.Flags.Has(wire.HasJoined), WholeDisk: r.Flags.Has(wire.WholeDisk),
 		Received: r.Received, Accepted: r.Accepted, Chosen: r.Chosen, Highest: r.Highest, Released: r.Released, Saved: r.Saved,
 	}
+	s.Started = r.Started
+	s.MembersVersion = r.MembersVersion
 	for _, m := range r.Members {
 		s.Members = append(s.Members, Member{string(m.Node), m.Region, m.Address, m.Voter})
 	}

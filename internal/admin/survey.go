@@ -26,12 +26,21 @@ type Survey struct {
 	Nodes []NodeStatus `json:"nodes"` // in the order of the cluster file
 
 	foremost *NodeStatus // that node; nil if every node is empty or unreachable
+
+	// id is the cluster id that most nodes have. The others are left over from another
+	// cluster of the same name, and count as unreachable.
+	id   uint64
+	tied bool // another id has as many
 }
 
 func summarize(cluster string, nodes []NodeStatus) *Survey {
 	s := &Survey{Cluster: cluster, Nodes: nodes}
+	s.id, s.tied = commonestID(nodes)
 	for i, n := range nodes {
-		if n.ClusterID != 0 && (s.foremost == nil || n.Chosen > s.foremost.Chosen) {
+		if n.ClusterID == 0 || s.isForeign(n) {
+			continue
+		}
+		if s.foremost == nil || n.Chosen > s.foremost.Chosen {
 			s.foremost = &nodes[i]
 		}
 	}
@@ -55,11 +64,37 @@ func summarize(cluster string, nodes []NodeStatus) *Survey {
 	return s
 }
 
-func (s *Survey) node(name string) NodeStatus {
-	if i := slices.IndexFunc(s.Nodes, func(n NodeStatus) bool { return n.Name == name }); i >= 0 {
-		return s.Nodes[i]
+func commonestID(nodes []NodeStatus) (id uint64, tied bool) {
+	counts := map[uint64]int{}
+	for _, n := range nodes {
+		if n.ClusterID == 0 {
+			continue
+		}
+		most := counts[id]
+		counts[n.ClusterID]++
+		if counts[n.ClusterID] > most {
+			id = n.ClusterID
+			tied = false
+		} else if counts[n.ClusterID] == most {
+			tied = true
+		}
 	}
-	return NodeStatus{Name: name, Error: "it is not in the cluster file"}
+	return id, tied
+}
+
+const foreignData = "its data is of another cluster with the same name"
+
+func (s *Survey) isForeign(n NodeStatus) bool { return n.ClusterID != 0 && n.ClusterID != s.id }
+
+func (s *Survey) node(name string) NodeStatus {
+	i := slices.IndexFunc(s.Nodes, func(n NodeStatus) bool { return n.Name == name })
+	if i < 0 {
+		return NodeStatus{Name: name, Error: "it is not in the cluster file"}
+	}
+	if s.isForeign(s.Nodes[i]) {
+		return NodeStatus{Name: name, Region: s.Nodes[i].Region, Error: foreignData}
+	}
+	return s.Nodes[i]
 }
 
 func (s *Survey) member(name string) (Member, bool) {
@@ -89,6 +124,9 @@ func (s *Survey) Unreachable() error {
 
 // Formed returns an error unless some node could describe the cluster.
 func (s *Survey) Formed() error {
+	if s.tied {
+		return fmt.Errorf("the nodes that answer belong to different clusters named %s, in equal numbers: see perch status, and take those that are not wanted out of the cluster file", s.Cluster)
+	}
 	if s.foremost != nil {
 		return nil
 	}
@@ -138,6 +176,11 @@ func (s *Survey) row(n NodeStatus) []string {
 	}
 	if n.Lease {
 		lease = "held"
+	}
+	if s.isForeign(n) {
+		notes = []string{foreignData}
+	} else if m, isMember := s.member(n.Name); isMember && m.Region != n.Region {
+		notes = append(notes, "the cluster has it in region "+m.Region+", whatever its file says")
 	}
 	if n.BadClock {
 		notes = append(notes, "its clock is outside max_clock_offset")

@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/access"
@@ -145,6 +146,10 @@ func hasOtherVoter(c *config.Cluster, self string) bool {
 	return false
 }
 
+func (n *node) inFile(name wire.NodeID) bool {
+	return slices.ContainsFunc(n.opts.Cluster.Nodes, func(other config.Node) bool { return other.Name == string(name) })
+}
+
 func (n *node) assemble(peerPort poll.Listener) {
 	opts, now := n.opts, clock.New(n.opts.Skew).Now
 	self := wire.Peer{Node: wire.NodeID(opts.Name), Incarnation: wire.Incarnation(rand.Uint64() | 1)}
@@ -157,7 +162,8 @@ func (n *node) assemble(peerPort poll.Listener) {
 	n.loop = newLoop(n.store, now, opts, n.memory.backlog, replica.New(replica.Config{
 		Self: self, MaxClockOffset: opts.Cluster.MaxClockOffset, Clock: now, CPUTime: cpuTime,
 		WriteBudget: opts.Cluster.WriteBudget, Reads: reads, TokenMemory: n.memory.tokens,
-		Gate: n.gate, Machine: machine, Archive: n.store, Hints: n.store, Log: opts.Log,
+		InFile: n.inFile,
+		Gate:   n.gate, Machine: machine, Archive: n.store, Hints: n.store, Log: opts.Log,
 		DiskFilling: func() bool { return n.store.Behind() || n.loop != nil && n.disk.filling() },
 		Warming:     n.store.Warming,
 		DiskBehind:  func() bool { return n.disk.behind() },

@@ -27,6 +27,7 @@ const (
 // catchUp is a node's way back when the leader has trimmed the log that it lacks: a
 // snapshot from some source, and then the log that the same peer has kept for it.
 type catchUp struct {
+	cluster   uint64        // that an empty node last chose to join
 	source    wire.NodeID   // of the host's latest transfer
 	since     time.Duration // when this node turned to it
 	resumable bool          // that transfer may be unfinished
@@ -86,7 +87,17 @@ func (r *Replica) findSnapshot() {
 	if !r.lacksSnapshot() {
 		return
 	}
+	if r.empty() {
+		cluster := r.clusterToJoin()
+		if cluster == 0 {
+			return
+		}
+		r.catchUp.cluster = cluster
+	}
 	offers := func(p *peer) bool {
+		if !r.mayCopy(p) {
+			return false
+		}
 		// An empty node knows no regions. The first peer that it hears may be the farthest.
 		_, _, measured := p.link.Best()
 		if r.empty() && r.leftBehind(p) {

@@ -14,6 +14,10 @@ import (
 type Config struct {
 	Self wire.Peer
 
+	// InFile reports whether the node's cluster file names another. Only an empty node,
+	// which has nothing else to go by, asks. Nil stands for a file that names all.
+	InFile func(wire.NodeID) bool
+
 	// MaxClockOffset is the operator's promise about wall clocks, as this node's file has it.
 	// With zero, this node stamps no write and does not trust its wall clock (R9).
 	MaxClockOffset time.Duration

@@ -48,6 +48,7 @@ type disk struct {
 	issued      wire.Slot  // of that checkpoint
 	saved       wire.Slot  // of the last one done
 	founded     bool       // the first checkpoint of a cluster, or of an era, is yet to be issued
+	founding    bool       // that of a cluster is not yet on disk
 	checkpoints timer
 }
 
@@ -94,6 +95,7 @@ func (r *Replica) Saved(id uint64) {
 	for len(d.pending) > 0 && d.pending[0].id <= id {
 		done := d.pending[0]
 		r.log.Saved(done.progress)
+		d.founding = false
 		if d.doneAt = r.awake; r.awake < done.issuedAt+slowSave/2 {
 			d.slowSince = 0
 		}

@@ -24,6 +24,7 @@
 //	placement.go, standby.go    choose the next leader, and keep the ways to it ready
 //	life.go, restart.go         joining and leaving (R13), and going on from disks (R14)
 //	era.go                      keep apart the logs that a forced recovery may have forked (R14)
+//	founding.go                 when a new cluster may start, and which one an empty node joins
 //	snapshot.go, catchup.go     start from a checkpoint, and find a peer that will send one
 //	orders.go                   changes of members and roster
 //	hot.go, stamp.go, wall.go   stop times for hot keys (R9)
@@ -201,6 +202,9 @@ func New(cfg Config, boot Boot) *Replica {
 	if c := boot.Checkpoint; c != nil {
 		if c.Ballot.Compare(r.lead.Ballot) > 0 {
 			r.lead.Ballot = c.Ballot
+		}
+		if !r.started() {
+			r.disk.whole = true // It is a founder, and may have crashed before it could save that.
 		}
 		r.log = paxos.NewLog(r.lead.Ballot, c.Slot, boot.Vote.Released, boot.Entries)
 		r.startFrom(c)

@@ -29,6 +29,9 @@ func (r *Replica) restartQuorum() wire.Quorum {
 // mayRestart reports whether no joined majority has been heard for a while, and this node
 // has all that its peers have seen chosen. Until then the voters may have changed.
 func (r *Replica) mayRestart() bool {
+	if r.missingFounder() != "" {
+		return false
+	}
 	return r.awake >= max(r.takeover.quorumAt, r.life.started)+restartGrace && !r.isBehind()
 }
 
@@ -53,6 +56,9 @@ func (r *Replica) Recover() error {
 	if r.empty() || !r.isVoter() || !r.disk.whole {
 		return errors.New("this node is not a voter with data")
 	}
+	if !r.started() {
+		return errors.New("the cluster has never started, so there is nothing to recover: repeat perch init or perch restore")
+	}
 	view := r.chosen.view
 	if r.countVoters(saying(wire.HasJoined)) >= view.Majority() {
 		return errors.New("a majority of voters is running; there is nothing to recover")
@@ -73,7 +79,7 @@ func (r *Replica) consents() bool { return r.now.Mono < r.life.consentUntil }
 
 // diskFlags say whether this node's disk may count in a restart.
 func (r *Replica) diskFlags() (flags wire.Flags) {
-	if r.disk.whole {
+	if r.disk.whole && !r.disk.founding {
 		flags |= wire.WholeDisk
 	}
 	if r.consents() {

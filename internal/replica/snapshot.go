@@ -22,6 +22,7 @@ func (r *Replica) Found(cluster uint64, members []wire.Member) error {
 	}
 	r.startFrom(&wire.Checkpoint{Cluster: cluster, Members: members, Roster: roster.Default()})
 	r.disk.whole, r.disk.founded = true, true
+	r.disk.founding = true
 	return nil
 }
 
@@ -32,7 +33,7 @@ func (r *Replica) FoundFrom(c *wire.Checkpoint, install func() error) error {
 	if !r.empty() {
 		return errors.New("this node already belongs to a cluster")
 	}
-	if installed, err := r.Restore(c, install); !installed {
+	if installed, err := r.restore(c, install); !installed {
 		return cmp.Or(err, errors.New("this node has been in touch with another cluster"))
 	}
 	r.disk.whole = true
@@ -43,9 +44,13 @@ func (r *Replica) FoundFrom(c *wire.Checkpoint, install func() error) error {
 // by itself. It calls install to replace the data and the saved checkpoint. No
 // save may be outstanding.
 func (r *Replica) Restore(c *wire.Checkpoint, install func() error) (bool, error) {
-	if !r.empty() && c.Cluster != r.cluster {
-		return false, errors.New("the snapshot is of another cluster")
+	if !r.expects(c) {
+		return false, nil
 	}
+	return r.restore(c, install)
+}
+
+func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error) {
 	if c.Slot <= r.log.Chosen() {
 		return false, nil
 	}

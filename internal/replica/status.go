@@ -14,6 +14,9 @@ import (
 type Status struct {
 	Node    wire.NodeID
 	Cluster uint64 // zero while the node is empty
+	Started bool   // the cluster has had a ballot
+
+	MembersVersion uint64
 
 	Lead    wire.Lead
 	Leader  wire.NodeID // empty if nobody is known to be ordering writes
@@ -95,6 +98,8 @@ func (r *Replica) Status() Status {
 	s.Ready = s.Waiting == ""
 	if !r.empty() {
 		s.Members, s.Roster = r.chosen.view.Members, r.chosen.view.Ranges
+		s.MembersVersion = r.chosen.view.Version
+		s.Started = r.started()
 	}
 	owed := make(map[wire.Peer]bool, len(r.self.report.Owes))
 	for _, holder := range r.self.report.Owes {
@@ -134,10 +139,8 @@ func (r *Replica) waitingFor() string {
 
 // unready says what keeps this node from playing its full part, if anything.
 func (r *Replica) unready() string {
-	if r.empty() && r.nearest(r.isAhead) != nil {
-		return "it has no data yet, and is fetching a snapshot"
-	} else if r.empty() {
-		return "it has no data: it waits for a peer that has or, in a new cluster, for `perch init`"
+	if r.empty() {
+		return r.whyEmpty()
 	}
 	view := r.chosen.view
 	switch {
@@ -145,6 +148,8 @@ func (r *Replica) unready() string {
 		return "it is shutting down"
 	case r.self.member.Node == "":
 		return "it is not a member: run `perch member add`"
+	case r.missingFounder() != "":
+		return fmt.Sprintf("the cluster is half formed, and waits for %s: see that it runs and can be reached, and repeat `perch init` or `perch restore`", r.missingFounder())
 	case r.life.cutOff:
 		return fmt.Sprintf("it hears only %d of %d voters", r.countVoters(saying(0)), len(view.Voters))
 	case r.lacksVoters() && r.highestApart(anyApart) != nil:

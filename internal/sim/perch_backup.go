@@ -51,7 +51,7 @@ func (l operatorLink) Stage(_ context.Context, path string, nodes []config.Node,
 // stageBackup stands in for the node's StageBackup.
 func (s *store) stageBackup(file *backupFile, order []byte) error {
 	p := s.process
-	first, err := admin.ParseStaging(adminNode{process: p}, order)
+	first, err := admin.ParseStaging(adminNode{process: p}, order, file.header)
 	if err != nil {
 		return err
 	}

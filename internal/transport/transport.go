@@ -21,7 +21,8 @@ type Options struct {
 
 	// Addresses are the peer addresses in this node's cluster file, its own
 	// among them. They overrule all others: this node's way to a peer may lead
-	// through a proxy that no other node knows of.
+	// through a proxy that no other node knows of. But one is dropped when the
+	// log gives its name a new address, since the name is then another machine's.
 	Addresses map[wire.NodeID]string
 
 	// Deliver is called with each message, on its connection's goroutine. While
@@ -75,6 +76,8 @@ type Transport struct {
 
 	mu      sync.RWMutex
 	members map[wire.NodeID]string // addresses in the log
+	logged  map[wire.NodeID]string // the last that the log gave to each name in file
+	file    map[wire.NodeID]string // what is left of Addresses
 	callers map[laneKey]*caller    // the newest accepted connection of each lane
 
 	// peers has each other node that Addresses, members or callers names.
@@ -92,6 +95,8 @@ type Traffic struct {
 func Start(l net.Listener, opts Options) *Transport {
 	t := &Transport{opts: opts, callers: map[laneKey]*caller{}, peers: map[wire.NodeID]*peer{}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.file = maps.Clone(opts.Addresses)
+	t.logged = map[wire.NodeID]string{}
 	t.SetMembers(nil)
 	t.running.Go(func() { t.accept(l) })
 	return t
@@ -112,9 +117,21 @@ func (t *Transport) SetMembers(members []wire.Member) {
 	for _, m := range members {
 		if m.Address != "" {
 			t.members[m.Node] = m.Address
+			t.noteAddress(m)
 		}
 	}
 	t.reconcile()
+}
+
+// noteAddress drops the file's address for a name that was removed and added again elsewhere.
+func (t *Transport) noteAddress(m wire.Member) {
+	if _, inFile := t.file[m.Node]; !inFile {
+		return
+	}
+	if last, known := t.logged[m.Node]; known && last != m.Address {
+		delete(t.file, m.Node)
+	}
+	t.logged[m.Node] = m.Address
 }
 
 // DialSnapshot opens a connection to the given node's Options.ServeSnapshot.
@@ -186,7 +203,7 @@ func (t *Transport) reconcile() {
 		addresses[key.node] = c.address
 	}
 	maps.Copy(addresses, t.members)
-	maps.Copy(addresses, t.opts.Addresses)
+	maps.Copy(addresses, t.file)
 	delete(addresses, t.opts.Self)
 	for name, p := range t.peers {
 		if address, wanted := addresses[name]; !wanted || address != p.address {

@@ -343,7 +343,7 @@ var table = []mutant{
 		{"replica.Replica.save", `, Released: d.membersAt`, ``},
 	}},
 	{"mended/snapshot_of_an_old_era", "sim.TestSnapshotsDoNotCrossAForcedRecovery", noProgress, []patch{
-		{"replica.Replica.Restore", `!r.mayInstall(c)`, `false`},
+		{"replica.Replica.restore", `!r.mayInstall(c)`, `false`},
 	}},
 	{"mended/ballot_of_a_snapshot", "sim.TestCrashRightAfterASnapshotKeepsItsBallot", wrongAnswer, []patch{
 		{"replica.New", `c.Ballot.Compare(r.lead.Ballot) > 0`, `false`},

@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// A node enters a cluster in one of two ways, and stays in it until its disk is emptied.
+//
+// An operator may make it a founder (see Found). The operator's command can stop halfway,
+// and another can run at the same time with a file that has some of the same nodes. So a
+// cluster takes its first ballot only when every founder, readers too, has said that it
+// has the cluster's id on disk. Of two clusters that share a founder, at most one starts.
+//
+// Or it is empty, and takes a snapshot from a peer. Any node that knows its address may
+// call it, such as one left over from the cluster that a restore replaced. So it copies
+// only from a node in its cluster file, and only a cluster that is running.
+
+// started reports whether the cluster has had a ballot, as far as this node knows.
+func (r *Replica) started() bool { return r.lead.Ballot.Round > 0 }
+
+// missingFounder returns a founder without which the cluster may not start, if any.
+func (r *Replica) missingFounder() wire.NodeID {
+	if r.started() {
+		return ""
+	}
+	for _, m := range r.chosen.view.Members {
+		if !r.isFounded(r.byName[m.Node]) {
+			return m.Node
+		}
+	}
+	return ""
+}
+
+func (r *Replica) isFounded(p *peer) bool {
+	if p.silent || !p.is(wire.WholeDisk) {
+		return false
+	}
+	return p == r.self || p.cluster == r.cluster
+}
+
+// inFile reports whether this node's cluster file names a peer.
+func (r *Replica) inFile(p *peer) bool { return r.cfg.InFile == nil || r.cfg.InFile(p.Node) }
+
+// isRunning reports whether some node of a cluster holds a lease, which takes a majority
+// of its voters. An empty node loses nothing by waiting for that: it cannot help to make one.
+func (r *Replica) isRunning(cluster uint64) bool {
+	return slices.ContainsFunc(r.peers, func(p *peer) bool { return p.cluster == cluster && !p.silent && p.is(wire.Leased) })
+}
+
+// clusterToJoin returns the running cluster that the nodes in this empty node's file belong
+// to. It is zero if there is none, or more than one.
+func (r *Replica) clusterToJoin() (cluster uint64) {
+	for _, p := range r.peers {
+		if p.silent || p.cluster == cluster || !r.inFile(p) {
+			continue
+		}
+		if !r.isRunning(p.cluster) {
+			continue
+		}
+		if cluster != 0 {
+			return 0
+		}
+		cluster = p.cluster
+	}
+	return cluster
+}
+
+// mayCopy reports whether this node may fetch a snapshot from a peer.
+func (r *Replica) mayCopy(p *peer) bool {
+	if !r.empty() {
+		return p.cluster == r.cluster
+	}
+	return p.cluster == r.catchUp.cluster && r.inFile(p)
+}
+
+// expects reports whether a snapshot that has arrived is of the right cluster.
+func (r *Replica) expects(c *wire.Checkpoint) bool {
+	if !r.empty() {
+		return c.Cluster == r.cluster
+	}
+	// A checkpoint from before the first ballot would make it pass for a founder.
+	return c.Cluster == r.catchUp.cluster && c.Ballot.Round > 0
+}
+
+// whyEmpty says what an empty node is waiting for.
+func (r *Replica) whyEmpty() string {
+	switch {
+	case r.clusterToJoin() != 0:
+		return "it has no data yet, and is fetching a snapshot"
+	case r.nearest(r.isAhead) != nil:
+		return "it has no data, and waits until the nodes in its cluster file show it one cluster that takes writes"
+	}
+	return "it has no data: it waits for a peer that has or, in a new cluster, for `perch init`"
+}
