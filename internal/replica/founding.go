@@ -90,7 +90,7 @@ func (r *Replica) whyEmpty() string {
 	case r.clusterToJoin() != 0:
 		return "it has no data yet, and is fetching a snapshot"
 	case r.nearest(r.isAhead) != nil:
-		return "it has no data, and waits until the nodes in its cluster file show it one cluster that takes writes"
+		return "it has no data, and waits until the nodes in its cluster file belong to one cluster with a majority of its voters running"
 	}
 	return "it has no data: it waits for a peer that has or, in a new cluster, for `perch init`"
 }

@@ -59,6 +59,9 @@ func sameValue(a, b *wire.Entry) bool {
 }
 
 func (w *World) checkCheckpoint(n *Node, c *wire.Checkpoint) {
+	if c.Ballot.Round == 0 {
+		return // Of the clusters that are half formed, only one will start.
+	}
 	shared := *c
 	shared.Ballot = wire.Ballot{} // That is the saver's own, and checked against its log.
 	c = &shared

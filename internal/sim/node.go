@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/config"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -19,6 +20,10 @@ type Node struct {
 
 	// MaxClockOffset is what the node's own cluster file says. Each start reads it anew.
 	MaxClockOffset time.Duration
+
+	// File is the cluster file, from which an empty node learns whom it may copy. Nil
+	// stands for one that names every node.
+	File *config.Cluster
 
 	// SyncTime is how long the disk takes to sync.
 	SyncTime time.Duration

@@ -8,6 +8,7 @@ import (
 
 	"github.com/perchdb/perch/internal/admin"
 	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/wire"
 )
 
 const clusterName = "sim"
@@ -47,6 +48,7 @@ type Command struct {
 type operators struct {
 	commands []*Command
 	backups  map[string]*backupFile // by path
+	quietAt  time.Duration          // when the last request so far arrives
 }
 
 // Perch starts a command with a cluster file, such as:
@@ -153,6 +155,13 @@ func (w *World) interruptCommands() {
 	}
 }
 
+// awaitQuietOperators interrupts all commands, and lets their last requests arrive and end.
+func (w *World) awaitQuietOperators() {
+	w.interruptCommands()
+	w.Run(max(w.operators.quietAt-w.now, 0))
+	w.Await("every order is answered", recoverWithin, func() bool { return all(w.nodes, (*Node).idle) })
+}
+
 // commandNotes puts what a command tells its operator into the trace.
 type commandNotes struct{ command *Command }
 
@@ -178,11 +187,49 @@ func FileOf(voters, readers []*Node) *config.Cluster {
 	return file
 }
 
+// inFile is a replica.Config's InFile. A process keeps the file that it started with.
+func inFile(file *config.Cluster) func(wire.NodeID) bool {
+	if file == nil {
+		return nil
+	}
+	return func(name wire.NodeID) bool {
+		return slices.ContainsFunc(file.Nodes, func(n config.Node) bool { return n.Name == string(name) })
+	}
+}
+
 func describeFile(file *config.Cluster) string {
 	return describeAll(file.Nodes, func(n config.Node) string {
 		if n.Voter {
 			return n.Name + "@" + n.Region
 		}
 		return n.Name + "@" + n.Region + "(reader)"
+	})
+}
+
+// Init starts perch init.
+func (w *World) Init(file *config.Cluster) *Command {
+	return w.Perch(file, "init", func(ctx context.Context, c *admin.Client) error { return c.Init(ctx) })
+}
+
+// Restore starts perch restore, with a file that [Node.Backup] made.
+func (w *World) Restore(file *config.Cluster, path string) *Command {
+	return w.Perch(file, "restore "+path, func(ctx context.Context, c *admin.Client) error {
+		_, err := c.Restore(ctx, path)
+		return err
+	})
+}
+
+// Member starts perch member add, promote or remove.
+func (w *World) Member(file *config.Cluster, verb string, subject *Node) *Command {
+	run := (*admin.Client).Add
+	switch verb {
+	case "promote":
+		run = (*admin.Client).Promote
+	case "remove":
+		run = (*admin.Client).Remove
+		subject.dismissed = true
+	}
+	return w.Perch(file, "member "+verb+" "+subject.String(), func(ctx context.Context, c *admin.Client) error {
+		return run(c, ctx, subject.String())
 	})
 }

@@ -118,6 +118,9 @@ func (l operatorLink) carry(n *Node, verb string, isAnswer bool, arrive func()) 
 	if w.chance(l.Lateness) {
 		trip += w.scale(10*time.Millisecond, 2*orderTimeout)
 	}
+	if !isAnswer && verb != verbStatus {
+		w.operators.quietAt = max(w.operators.quietAt, w.now+trip)
+	}
 	if !w.chance(l.Loss) {
 		w.After(trip, arrive)
 	}

@@ -99,6 +99,7 @@ func newProcess(n *Node) *process {
 	p.replica = replica.New(replica.Config{
 		Self:           wire.Peer{Node: n.Name, Incarnation: p.incarnation},
 		MaxClockOffset: n.MaxClockOffset,
+		InFile:         inFile(n.File),
 		Clock:          p.clock,
 		DiskLags:       func() bool { return n.DiskLags },
 		Warming:        func() bool { return n.Warming },

@@ -50,7 +50,11 @@ type Options struct {
 	// one they start within 50 ms of each other.
 	MaxClockOffset time.Duration
 
-	Once    once.Rule // once.Standard unless given
+	Once once.Rule // once.Standard unless given
+
+	// Unformed leaves the nodes empty, for the script to form a cluster of.
+	Unformed bool
+
 	Tuning  replica.Tuning
 	Buckets int // of each gate; 1024 unless given
 
@@ -126,6 +130,9 @@ func (w *World) form() {
 		member := w.NewNode(w.regions[i%len(w.regions)]).member()
 		member.Voter = i < w.options.Voters
 		members = append(members, member)
+	}
+	if w.options.Unformed {
+		return
 	}
 	slices.SortFunc(members, func(a, b wire.Member) int { return cmp.Compare(a.Node, b.Node) })
 	for _, n := range w.nodes {
