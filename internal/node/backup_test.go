@@ -3,7 +3,9 @@ package node_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"regexp"
@@ -17,6 +19,8 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/perchdb/perch/internal/admin"
+	"github.com/perchdb/perch/internal/backup"
+	"github.com/perchdb/perch/internal/config"
 )
 
 func (c *cluster) redis(name string) *redis.Client {
@@ -121,14 +125,45 @@ func (c *cluster) refuseDamaged(file string) {
 
 	request, err := http.NewRequest(http.MethodPut, "http://"+c.file.Nodes[0].Admin+"/restore", bytes.NewReader(content))
 	c.check(err)
-	request.Header.Set("Perch-Founding", fmt.Sprintf(`{"cluster": %q, "id": "9", "members": [{"name": "v", "region": "r", "voter": true}]}`, c.file.Name))
+	request.Header.Set("Perch-Founding", c.stagingOrder(file))
 	response, err := http.DefaultClient.Do(request)
 	c.check(err)
-	c.check(response.Body.Close())
+	why, err := io.ReadAll(response.Body)
+	c.check(errors.Join(err, response.Body.Close()))
 	if response.StatusCode != http.StatusConflict {
 		c.Fatal("a node's answer to a damaged backup is", response.Status)
 	}
+	c.contains(string(why), "damaged")
 	c.await(func(n admin.NodeStatus) bool { return n.ClusterID == 0 }, c.names()...)
+}
+
+// stagingOrder returns the order that perch restore would send with a backup.
+func (c *cluster) stagingOrder(file string) string {
+	link := &orderCatcher{}
+	_, err := admin.NewLinkedClient(&c.file, link, io.Discard).Restore(c.Context(), file)
+	if link.order == nil {
+		c.Fatal(err)
+	}
+	return string(link.order)
+}
+
+// orderCatcher is a link to empty nodes, which ends a restore when it comes to staging.
+type orderCatcher struct {
+	admin.Link
+	order []byte
+}
+
+func (*orderCatcher) Now() time.Time          { return time.Time{} }
+func (*orderCatcher) Random() uint64          { return 0 }
+func (*orderCatcher) Together(int, func(int)) {}
+
+func (*orderCatcher) CheckBackup(ctx context.Context, path string) (*backup.Reader, error) {
+	return admin.CheckBackup(ctx, path, io.Discard)
+}
+
+func (l *orderCatcher) Stage(_ context.Context, _ string, _ []config.Node, order []byte) error {
+	l.order = order
+	return errors.New("caught")
 }
 
 func TestSalvageFromAMinority(t *testing.T) {

@@ -117,17 +117,22 @@ func (o *operations) formCluster() {
 	faults := o.startFaults(&traffic{World: w, stopped: true}, harmless...)
 	file := o.drawFile()
 	backup := o.drawBackup()
-	for range 1 + w.rand.IntN(5) {
+	// As with faults, each run gets its own habits: a race hides among interruptions.
+	races := pick(w, 0, 0.3, 1)
+	edits := pick(w, 0, 0.6, 1)
+	swaps := pick(w, 0, 0.3, 1)
+	for range 2 + w.rand.IntN(4) {
 		a := o.attempt(file, backup)
-		a.Unsteady()
-		if w.chance(0.7) { // Otherwise the next one races it.
-			_ = a.Wait(w.scale(20*time.Millisecond, 5*time.Second)) // It may fail in any way.
+		if !w.chance(races) {
+			o.runUnsteadily(a)
+		} else if w.chance(0.5) {
+			a.Unsteady()
 		}
-		if w.chance(0.6) {
+		if w.chance(edits) {
 			file = o.editFile(file)
 			o.handOut(file)
 		}
-		if w.chance(0.3) {
+		if w.chance(swaps) {
 			backup = o.drawBackup()
 		}
 	}
@@ -137,6 +142,26 @@ func (o *operations) formCluster() {
 	w.awaitQuietOperators()
 	o.finishForming(file, backup)
 	o.checkAttempts()
+}
+
+// runUnsteadily waits for an attempt, which it often interrupts between two orders.
+func (o *operations) runUnsteadily(a *attempt) {
+	w := o.World
+	a.Unsteady()
+	if w.chance(0.5) {
+		orders := 1 + w.rand.IntN(len(a.file.Nodes))
+		a.Filter = func(_ *Node, verb string, isAnswer bool) (drop bool, delay time.Duration) {
+			if isAnswer || verb == verbStatus || verb == verbStage {
+				return false, 0
+			}
+			orders--
+			if orders == 0 {
+				a.Interrupt()
+			}
+			return false, 0
+		}
+	}
+	_ = a.Wait(w.between(0, 4*time.Second)) // It may fail in any way.
 }
 
 // finishForming follows the commands' advice, which must lead to a cluster.
@@ -260,12 +285,14 @@ func (o *operations) editFile(file *config.Cluster) *config.Cluster {
 	edited := &config.Cluster{Name: file.Name, Nodes: shuffled(w, file.Nodes)}
 	first := &edited.Nodes[0]
 	last := &edited.Nodes[len(edited.Nodes)-1]
-	switch w.rand.IntN(5) {
+	switch w.rand.IntN(6) {
 	case 0:
 		first.Region = pick(w, w.regions...)
 	case 1:
 		first.Voter, last.Voter = last.Voter, first.Voter
 	case 2: // The order alone changes nothing.
+	case 3:
+		edited = o.otherHalf(file)
 	default:
 		return o.drawFile()
 	}
@@ -273,6 +300,14 @@ func (o *operations) editFile(file *config.Cluster) *config.Cluster {
 		return file
 	}
 	return edited
+}
+
+// otherHalf returns a file that shares only the anchor with the given one.
+func (o *operations) otherHalf(file *config.Cluster) *config.Cluster {
+	isFree := func(n *Node) bool { return !inFile(file)(n.Name) }
+	nodes := shuffled(o.World, append(where(o.machines, isFree), o.anchor))
+	voters := min(pick(o.World, 1, 3), len(nodes))
+	return FileOf(nodes[:voters], nodes[voters:])
 }
 
 // handOut gives a file to some of its nodes, and restarts them.

@@ -186,6 +186,19 @@ func TestFileOverrulesMembers(t *testing.T) {
 	reach(t, a, c)
 }
 
+func TestANameThatIsAddedAgainIsReachedAtItsNewAddress(t *testing.T) {
+	a, old := pair(t)
+	a.SetMembers([]wire.Member{{Node: "b", Address: old.address()}})
+	a.SetMembers(nil)
+	old.stop()
+	b := start(t, "b", book{}, nil)
+	a.SetMembers([]wire.Member{{Node: "b", Address: b.address()}})
+	if got := a.peer("b").address; got != b.address() {
+		t.Fatalf("b is dialled at %s, and listens at %s", got, b.address())
+	}
+	reach(t, a, b)
+}
+
 func TestSnapshotConnection(t *testing.T) {
 	a, _ := pair(t)
 	conn, err := a.DialSnapshot(t.Context(), "b")

@@ -1,0 +1,216 @@
+package sim
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// unformed describes so many empty nodes, each in a region of its own.
+func unformed(nodes int) Options {
+	options := even(nodes, 0, replica.Tuning{})
+	options.Unformed = true
+	return options
+}
+
+func chosenNodes(nodes []*Node, indexes ...int) (voters []*Node) {
+	for _, i := range indexes {
+		voters = append(voters, nodes[i])
+	}
+	return voters
+}
+
+func (c *Command) mustFail(why string) {
+	if err := c.Wait(recoverWithin); err == nil || !strings.Contains(err.Error(), why) {
+		c.world.Failf("wrong answer: perch %s ended with %v, and not with %q", c.what, err, why)
+	}
+}
+
+func (n *Node) mustStayEmpty(d time.Duration) {
+	if n.world.Until(d, func() bool { return n.Status().Cluster != 0 }) {
+		n.world.Failf("wrong answer: %s has joined a cluster", n)
+	}
+}
+
+func TestInitWithAnEditedFileDoesNotFinishAnother(t *testing.T) {
+	scenario(t, unformed(6), func(w *World) {
+		nodes := w.Nodes()
+		nodes[2].Links().Cut(Drop)
+		_ = w.Init(FileOf(nodes[:3], nil)).Wait(3 * time.Second) // It cannot finish.
+		w.Init(FileOf(chosenNodes(nodes, 0, 1, 3, 4, 5), nil)).mustFail("another cluster file")
+		w.Init(FileOf(nodes[:1], nodes[1:3])).mustFail("another cluster file")
+		moved := FileOf(nodes[:3], nil)
+		moved.Nodes[0].Region = "elsewhere"
+		w.Init(moved).mustFail("another cluster file")
+
+		finish := w.Init(FileOf(chosenNodes(nodes, 2, 0, 1), nil))
+		w.After(time.Second, nodes[2].Links().Mend)
+		finish.Must()
+	})
+}
+
+// Four voters of five would be enough for a restart from disks.
+func TestOfTwoInitsThatShareANodeOneFormsACluster(t *testing.T) {
+	scenario(t, unformed(9), func(w *World) {
+		nodes := w.Nodes()
+		w.Init(FileOf(chosenNodes(nodes, 0, 1, 2, 3, 8), nil))
+		w.Init(FileOf(nodes[4:], nil))
+		w.Run(5 * time.Second)
+	})
+}
+
+func TestAClusterWaitsUntilItsFoundersHaveSavedIt(t *testing.T) {
+	scenario(t, unformed(4), func(w *World) {
+		nodes := w.Nodes()
+		reader := nodes[3]
+		reader.SyncTime = 3 * time.Second
+		init := w.Init(FileOf(nodes[:3], nodes[3:]))
+		w.Await("the cluster starts", recoverWithin, func() bool { return nodes[0].Status().Started })
+		if reader.disk.checkpoint() == nil {
+			w.Failf("too soon: the cluster has started, and a crash would let %s found another", reader)
+		}
+		init.Must()
+	})
+}
+
+func TestAnInterruptedRestoreIsFinishedOnlyByItself(t *testing.T) {
+	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
+		w.AwaitLeader().set("k", "v")
+		o := &operations{World: w}
+		o.loseCluster()
+		file := FileOf(o.machines[:3], o.machines[3:])
+		first := w.Restore(file, "monday")
+		first.Filter = func(to *Node, verb string, isAnswer bool) (bool, time.Duration) {
+			if verb == "restore" && isAnswer { // The data is installed, and nothing else is saved.
+				first.Interrupt()
+				to.restart()
+			}
+			return false, 0
+		}
+		first.mustFail("interrupted")
+		w.Run(2 * time.Second)
+		w.Restore(file, "tuesday").mustFail("another cluster file or backup")
+		w.Init(file).mustFail("another cluster file or backup")
+		w.Restore(file, "monday").Must()
+		w.Restore(file, "monday").mustFail("already exists")
+		o.machines[3].get("k")
+	})
+}
+
+func TestAnEmptyNodeJoinsNoClusterThatHasStopped(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		nodes := w.Nodes()
+		nodes[0].Pause()
+		nodes[1].Pause()
+		w.Run(3 * time.Second)
+		nodes[3].Empty()
+		nodes[3].mustStayEmpty(3 * time.Second)
+	})
+}
+
+func TestAnEmptyNodeCopiesOnlyNodesInItsFile(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		nodes := w.Nodes()
+		emptied := nodes[3]
+		emptied.File = FileOf([]*Node{emptied}, nil)
+		emptied.Empty()
+		emptied.mustStayEmpty(3 * time.Second)
+
+		named := nodes[1] // The first is nearer.
+		emptied.File = FileOf([]*Node{emptied, named}, nil)
+		emptied.restart()
+		w.Await("it has joined", recoverWithin, emptied.Serving)
+		if source := emptied.process.store.source; source != named {
+			w.Failf("wrong answer: %s copied %s, which its file does not name", emptied, source)
+		}
+	})
+}
+
+func TestAnEmptyNodeWaitsIfItsFileNamesTwoRunningClusters(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		stranger, emptied := w.Nodes()[0], w.Nodes()[2]
+		stop := w.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
+			if to == emptied && m.From.Node == stranger.Name {
+				m.Cluster = clusterID + 1
+			}
+			return false, 0
+		})
+		emptied.Empty()
+		emptied.mustStayEmpty(2 * time.Second)
+		stop()
+	})
+}
+
+// The node at the source's address may have changed since it was chosen.
+func TestASnapshotOfAnUnexpectedClusterIsDiscarded(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, others := w.cast()
+		emptied := others[0]
+		emptied.Empty()
+		w.Await("it fetches", time.Second, func() bool { return emptied.process.store.source != nil })
+		ofAnother := *leader.disk.checkpoint()
+		ofAnother.Cluster++
+		ofAnother.Slot += 1000
+		unstarted := *leader.disk.checkpoint()
+		unstarted.Ballot = wire.Ballot{}
+		install := func() error { return errors.New("it was installed") }
+		for _, n := range []*Node{emptied, others[1]} {
+			for _, c := range []*wire.Checkpoint{&ofAnother, &unstarted} {
+				if _, err := n.process.replica.Restore(c, install); err != nil {
+					w.Failf("wrong answer: %s was given %+v, and %v", n, c, err)
+				}
+			}
+		}
+	})
+}
+
+func TestANameThatIsAddedAgainIsNotPromotedForItsLastProcess(t *testing.T) {
+	scenario(t, even(3, 1, longLeases), func(w *World) {
+		leader, others := w.cast()
+		reader := others[2]
+		// Its last report from before the removal says this, and is believed until it falls silent.
+		w.Intercept(func(from, _ *Node, m *wire.Message) (bool, time.Duration) {
+			if report, ok := m.Body.(*wire.Report); ok && m.From.Node == reader.Name {
+				fit := *report
+				fit.Flags |= wire.Witness | wire.Leased
+				m.Body = &fit
+			}
+			return false, 0
+		})
+		leader.RemoveMember(reader).Must()
+		leader.AddMember(reader).Must()
+		if err := leader.Promote(reader).Wait(); !errors.Is(err, replica.ErrTryAgain) {
+			w.Failf("wrong answer: the promotion of a member that has never joined ended with %v", err)
+		}
+		w.Heal()
+		reader.Empty()
+	})
+}
+
+func TestALateRemovalSparesANodeThatWasAddedAgain(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		_, others := w.cast()
+		reader, file := others[2], w.File()
+		late := w.Member(file, "remove", reader)
+		late.Filter = func(_ *Node, verb string, _ bool) (bool, time.Duration) {
+			if verb == verbStatus {
+				return false, 0
+			}
+			late.Interrupt()
+			return false, 10 * time.Second
+		}
+		late.mustFail("interrupted")
+		w.Member(file, "remove", reader).Must()
+		reader.Empty()
+		w.Member(file, "add", reader).Must()
+		w.awaitQuietOperators()
+		w.Run(time.Second)
+		if len(w.Members()) != 4 {
+			w.Failf("wrong answer: %s was removed by an order from before it was added", reader)
+		}
+	})
+}

@@ -1,0 +1,60 @@
+package mutants
+
+func init() { table = append(table, founding...) }
+
+// founding has the guards of init, restore and member. The first three must fall to random
+// seeds alone.
+var founding = []mutant{
+	{"founding/seeds/id_names_the_members", "sim.TestOperatorSeeds", fork, []patch{
+		{"admin.charter.id", `slices.Values(c.Members)`, `slices.Values(c.Members[:0])`},
+	}},
+	{"founding/seeds/id_names_the_backup", "sim.TestOperatorSeeds", wrongAnswer, []patch{
+		{"admin.charter.id", `random, c.Backup)`, `random, "")`},
+	}},
+	{"founding/seeds/empty_node_is_choosy", "sim.TestOperatorSeeds", noProgress, []patch{
+		{"replica.Replica.isRunning", ` && p.is(wire.Leased)`, ` && p.report.Released > 0`},
+	}},
+
+	{"founding/all_founders", "sim.TestOfTwoInitsThatShareANodeOneFormsACluster", fork, []patch{
+		{"replica.Replica.missingFounder", `if r.started() {`, `if r.cluster != 0 {`},
+	}},
+	{"founding/edited_file", "sim.TestInitWithAnEditedFileDoesNotFinishAnother", fork, []patch{
+		{"admin.charter.isNamedBy", `c.id(id) == id`, `true`},
+	}},
+	{"founding/on_disk", "sim.TestAClusterWaitsUntilItsFoundersHaveSavedIt", timing, []patch{
+		{"replica.Replica.diskFlags", ` && !r.disk.founding`, ``},
+	}},
+	{"founding/founder_is_whole_after_a_crash", "sim.TestAnInterruptedRestoreIsFinishedOnlyByItself", noProgress, []patch{
+		{"replica.New", `if !r.started() {`, `if false {`},
+	}},
+	{"founding/joins_only_a_running_cluster", "sim.TestAnEmptyNodeJoinsNoClusterThatHasStopped", wrongAnswer, []patch{
+		{"replica.Replica.isRunning", ` && p.is(wire.Leased)`, ``},
+	}},
+	{"founding/copies_only_from_its_file", "sim.TestAnEmptyNodeCopiesOnlyNodesInItsFile", wrongAnswer, []patch{
+		{"replica.Replica.mayCopy", ` && r.inFile(p)`, ``},
+	}},
+	{"founding/two_running_clusters", "sim.TestAnEmptyNodeWaitsIfItsFileNamesTwoRunningClusters", wrongAnswer, []patch{
+		{"replica.Replica.clusterToJoin", `if cluster != 0 {`, `if false {`},
+	}},
+	{"founding/snapshot_of_the_chosen_cluster", "sim.TestASnapshotOfAnUnexpectedClusterIsDiscarded", wrongAnswer, []patch{
+		{"replica.Replica.expects", `c.Cluster == r.catchUp.cluster && `, ``},
+	}},
+	{"founding/snapshot_of_a_started_cluster", "sim.TestASnapshotOfAnUnexpectedClusterIsDiscarded", wrongAnswer, []patch{
+		{"replica.Replica.expects", ` && c.Ballot.Round > 0`, ``},
+	}},
+	{"founding/promotion_names_the_incarnation", "sim.TestANameThatIsAddedAgainIsNotPromotedForItsLastProcess", wrongAnswer, []patch{
+		{"replica.Replica.Promote", `p.Incarnation != members[i].Incarnation`, `false`},
+	}},
+	{"founding/late_order", "sim.TestALateRemovalSparesANodeThatWasAddedAgain", wrongAnswer, []patch{
+		{"admin.order.ifCurrent", ` && s.MembersVersion == o.Base`, ``},
+	}},
+	{"founding/node_checks_the_charter", "admin.TestANodeIsFoundedOnlyOnTheCharterThatItsIDNames", unitTest, []patch{
+		{"admin.order.founders", `!o.isNamedBy(o.ID)`, `false`},
+	}},
+	{"founding/survey_keeps_to_one_cluster", "admin.TestASurveyKeepsToOneCluster", unitTest, []patch{
+		{"admin.Survey.isForeign", `n.ClusterID != s.id`, `false`},
+	}},
+	{"founding/readded_name", "transport.TestANameThatIsAddedAgainIsReachedAtItsNewAddress", unitTest, []patch{
+		{"transport.Transport.noteAddress", `delete(t.file, m.Node)`, ``},
+	}},
+}
