@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/planner"
+	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -13,7 +14,11 @@ import (
 // Chaos plays the run that a seed stands for: a cluster, its traffic and its
 // faults are all drawn from it. The trace may be nil.
 func Chaos(seed uint64, trace io.Writer, messages bool) Result {
-	return chaos(drawOptions(seed), trace, messages)
+	options := drawOptions(seed)
+	if shortTicks(seed) {
+		options = shortenTicks(options)
+	}
+	return chaos(options, trace, messages)
 }
 
 func chaos(options Options, trace io.Writer, messages bool) Result {
@@ -79,6 +84,8 @@ type nemesis struct {
 	aimed   float64       // the chance that a fault waits for a moment
 	ambush  *ambush       // nil if no fault is waiting
 
+	fixedSpan time.Duration // if set, how long each fault lasts
+
 	copies   map[*Node]*Disk // old ones
 	damaged  *Node           // has a bad disk, and has not yet rejoined
 	changes  []*Order        // promotions and removals
@@ -118,6 +125,9 @@ func carries(wanted func(wire.Entry) bool) moment {
 func (n *nemesis) start() {
 	w := n.World
 	n.faults = shuffled(w, faults)[:pick(w, 1, 2, 3, 4, 6, 9, len(faults))]
+	if w.options.Once != once.Standard {
+		n.faults = append(n.faults, fault{"outlast the tokens", (*nemesis).outlastTokens})
+	}
 	n.moments, n.aimed = some(w, moments), pick(w, 0, 0.5, 0.9)
 	n.gap, n.copies = w.scale(100*time.Millisecond, 1500*time.Millisecond), map[*Node]*Disk{}
 	w.Logf("faults: %s, one every %v", describeAll(n.faults, func(f fault) string { return f.name }), n.gap)
@@ -172,6 +182,9 @@ func (n *nemesis) watch(from, to *Node, m *wire.Message) (drop bool, delay time.
 // span draws how long a fault lasts: mostly about as long as a lease or a
 // takeover, which is when their races happen.
 func (n *nemesis) span() time.Duration {
+	if n.fixedSpan > 0 {
+		return n.fixedSpan
+	}
 	if n.chance(0.5) {
 		return n.between(200*time.Millisecond, 1200*time.Millisecond)
 	}

@@ -43,6 +43,7 @@ func Play(options Options, script func(*World)) (result Result) {
 	script(w)
 	w.Heal()
 	w.demandProgress()
+	w.slowTicks()
 	w.audit()
 	return Result{Counters: w.Counters()}
 }

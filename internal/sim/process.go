@@ -100,6 +100,7 @@ func newProcess(n *Node) *process {
 		Self:           wire.Peer{Node: n.Name, Incarnation: p.incarnation},
 		MaxClockOffset: n.MaxClockOffset,
 		InFile:         inFile(n.File),
+		TokenMemory:    n.tokenMemory(),
 		Clock:          p.clock,
 		DiskLags:       func() bool { return n.DiskLags },
 		Warming:        func() bool { return n.Warming },
@@ -111,6 +112,7 @@ func newProcess(n *Node) *process {
 		Log:            n.logger(),
 		Tuning:         w.options.Tuning,
 	}, boot)
+	p.machine.Retention.TokenMemory = p.replica.LeastTokenMemory
 	return p
 }
 

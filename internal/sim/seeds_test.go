@@ -130,6 +130,7 @@ var rareSituations = []string{
 	"voters went from 3 to 2", "voters went from 2 to 1", "voters went from 1 to 2", "voters went from 2 to 3",
 	"write refused behind another",
 	"feed rewound", "log sent through a peer", "log trimmed under a peer", "snapshot installed",
+	"ONCE write too old", "no memory for a token", "long reply not kept",
 	"writes passed on after a handover", "left gracefully", "halted on removal",
 	"disk damaged", "disk damaged after a membership change", "restart from disks", "recovered by the operator",
 }

@@ -16,6 +16,7 @@ import (
 type traffic struct {
 	*World
 	stopped bool
+	silence float64 // the chance that a client skips its turn
 
 	keys     []string          // hold unique words
 	counters []string          // hold numbers
@@ -55,7 +56,9 @@ func (w *World) startTraffic() *traffic {
 func (t *traffic) every(gap time.Duration, do func()) {
 	t.After(time.Duration(t.rand.ExpFloat64()*float64(gap)), func() {
 		if !t.stopped {
-			do()
+			if !t.chance(t.silence) {
+				do()
+			}
 			t.every(gap, do)
 		}
 	})
@@ -117,17 +120,6 @@ func (t *traffic) write() {
 	default:
 		n.send(draw()...).Then(t.readBack)
 	}
-}
-
-// sendOnce repeats a write at other nodes, sometimes though it has succeeded or
-// is still in flight.
-func (t *traffic) sendOnce(n *Node, args []string, repeats int) {
-	r := n.send(args...).Then(t.readBack)
-	t.After(t.scale(time.Millisecond, 2*time.Second), func() {
-		if repeats > 0 && !t.stopped && (!r.OK() || t.chance(0.2)) {
-			t.sendOnce(pick(t.World, t.nodes...), args, repeats-1)
-		}
-	})
 }
 
 func (t *traffic) read(n *Node) {

@@ -58,6 +58,8 @@ type Options struct {
 	Tuning  replica.Tuning
 	Buckets int // of each gate; 1024 unless given
 
+	TokenMemory int64 // about what each node has for tokens; plenty unless given
+
 	// Trace, if set, gets faults and the replicas' logs. It does not change the run.
 	Trace    io.Writer
 	Messages bool // trace messages and client requests too

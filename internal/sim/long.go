@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"io"
+	"time"
+)
+
+// longestTimer is the longest of the protocol's timers but one: the planner's longest
+// tenure is an hour. journal/simulator.md lists them all.
+const longestTimer = 10 * time.Minute
+
+// LongChaos plays a run in which a few faults last for up to the given time, with every
+// timer and horizon at its real length. Ordinary chaos comes before and after.
+//
+// Clients are busy when the faults begin and when they end. In between they are nearly
+// silent, or the run would take as long as the faults.
+func LongChaos(seed uint64, longest time.Duration, trace io.Writer, messages bool) Result {
+	options := drawOptions(seed)
+	options.Trace, options.Messages = trace, messages
+	return Play(options, func(w *World) {
+		n := &nemesis{World: w, traffic: w.startTraffic()}
+		if seed%2 == 0 {
+			n.traffic.addCommands()
+		}
+		n.start()
+		w.Run(w.between(time.Second, 3*time.Second))
+		n.stopped = true
+		if w.chance(0.5) {
+			w.Heal()
+			w.Run(3 * time.Second)
+		}
+		n.strikeForLong(pick(w, longest, w.scale(10*time.Second, longest), w.scale(10*time.Second, longest)))
+		w.Heal()
+		after := &nemesis{World: w, traffic: n.traffic, damaged: n.damaged, changes: n.changes}
+		w.Run(w.between(0, 3*time.Second))
+		after.start()
+		w.Run(w.between(time.Second, 3*time.Second))
+		after.stopped = true
+		w.Heal()
+		n.traffic.stopped = true
+		w.outwaitSittingOut()
+	})
+}
+
+// strikeForLong returns after the given time. What has not ended by then is left to Heal.
+func (n *nemesis) strikeForLong(length time.Duration) {
+	w := n.World
+	long := &nemesis{World: w, traffic: n.traffic, copies: n.copies, damaged: n.damaged, changes: n.changes, fixedSpan: length}
+	for range pick(w, 1, 1, 2, 3) {
+		f := pick(w, longFaults...)
+		w.Logf("for %v: %s", length, f.name)
+		w.probes["long "+f.name]++
+		f.strike(long, long.victim())
+	}
+	w.Run(2 * time.Second)
+	n.traffic.silence = 0.997
+	w.Run(length - 3*time.Second)
+	n.traffic.silence = 0
+	w.Run(time.Second + w.between(0, time.Second))
+	long.stopped = true
+	n.damaged = long.damaged
+}
+
+// longFaults are the faults that have a length.
+var longFaults = []fault{
+	{"pause", (*nemesis).pause},
+	{"stall", (*nemesis).stall},
+	{"stutter", (*nemesis).stutter},
+	{"crash", (*nemesis).crash},
+	{"crash of many", (*nemesis).crashMany},
+	{"leave", (*nemesis).leave},
+	{"old disk", (*nemesis).oldDisk},
+	{"slow disk", (*nemesis).slowDisk},
+	{"trim", (*nemesis).trim},
+	{"slow snapshot", (*nemesis).slowSnapshot},
+	{"cut", (*nemesis).cut},
+	{"partition", (*nemesis).partition},
+	{"delay", (*nemesis).delay},
+	{"late lane", (*nemesis).lateLane},
+	{"bad link", (*nemesis).badLink},
+	{"clock", (*nemesis).stepClock},
+}
+
+// slowSnapshot has a node need a snapshot that no peer sends at a useful rate.
+func (n *nemesis) slowSnapshot(behind *Node) {
+	links := behind.Inbound()
+	links.Cut(Drop)
+	n.later(2*time.Second, func() {
+		for _, node := range n.nodes {
+			node.SnapshotRate = pick(n.World, 1, 100<<10)
+			node.TrimLog()
+		}
+		links.Mend()
+	})
+}
+
+// outwaitSittingOut allows for R10: a node that was ill for long sits out for up to 70 s more.
+func (w *World) outwaitSittingOut() {
+	const longestSitOut = 70 * time.Second
+	w.Run(time.Second)
+	w.Until(longestSitOut, func() bool { return all(w.nodes, func(n *Node) bool { return !n.Status().SittingOut }) })
+}
