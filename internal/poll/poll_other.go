@@ -20,7 +20,7 @@ func Listen(l *net.TCPListener) (Listener, error) { return &listener{TCPListener
 
 type listener struct {
 	*net.TCPListener
-	sockets sync.Map // a set of *socket
+	sockets sync.Map // a set of *countingConn
 }
 
 func (*listener) Relieve(bool) {}
@@ -35,19 +35,19 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	s := &socket{TCPConn: conn, raw: raw, listener: l}
+	s := &countingConn{TCPConn: conn, raw: raw, listener: l}
 	l.sockets.Store(s, nil)
 	return s, nil
 }
 
 func (l *listener) connections() (all []metered) {
 	for s := range l.sockets.Range {
-		all = append(all, s.(*socket))
+		all = append(all, s.(*countingConn))
 	}
 	return all
 }
 
-type socket struct {
+type countingConn struct {
 	*net.TCPConn
 	raw      syscall.RawConn
 	listener *listener
@@ -56,7 +56,7 @@ type socket struct {
 	meter   meter
 }
 
-func (s *socket) Read(b []byte) (n int, err error) {
+func (s *countingConn) Read(b []byte) (n int, err error) {
 	failure := s.raw.Read(func(fd uintptr) bool {
 		s.reading.Lock()
 		defer s.reading.Unlock()
@@ -77,14 +77,14 @@ func (s *socket) Read(b []byte) (n int, err error) {
 	return n, nil
 }
 
-func (s *socket) Close() error {
+func (s *countingConn) Close() error {
 	s.listener.sockets.Delete(s)
 	return s.TCPConn.Close()
 }
 
-func (s *socket) input() *meter { return &s.meter }
+func (s *countingConn) input() *meter { return &s.meter }
 
-func (s *socket) arrived() (uint64, error) {
+func (s *countingConn) arrived() (uint64, error) {
 	s.reading.Lock()
 	defer s.reading.Unlock()
 	var unread int
@@ -93,7 +93,7 @@ func (s *socket) arrived() (uint64, error) {
 	return s.meter.taken + uint64(unread), errors.Join(failure, err)
 }
 
-func (s *socket) shutDown() {
+func (s *countingConn) shutDown() {
 	_ = s.CloseRead()
 	_ = s.CloseWrite()
 }

@@ -3,6 +3,8 @@ package sim
 import (
 	"io"
 	"time"
+
+	"github.com/perchdb/perch/internal/replica"
 )
 
 // longestTimer is the longest of the protocol's timers but one: the planner's longest
@@ -17,6 +19,10 @@ const longestTimer = 10 * time.Minute
 func LongChaos(seed uint64, longest time.Duration, trace io.Writer, messages bool) Result {
 	options := drawOptions(seed)
 	options.Trace, options.Messages = trace, messages
+	if seed%3 == 0 { // as a real cluster is set up
+		options.Geography = "kestrel"
+		options.Tuning = replica.Tuning{}
+	}
 	return Play(options, func(w *World) {
 		n := &nemesis{World: w, traffic: w.startTraffic()}
 		if seed%2 == 0 {
@@ -39,6 +45,9 @@ func LongChaos(seed uint64, longest time.Duration, trace io.Writer, messages boo
 		w.Heal()
 		n.traffic.stopped = true
 		w.outwaitSittingOut()
+		w.demandProgress()
+		w.demandOnceWrites()
+		w.demandQuickTakeover()
 	})
 }
 
@@ -99,4 +108,30 @@ func (w *World) outwaitSittingOut() {
 	const longestSitOut = 70 * time.Second
 	w.Run(time.Second)
 	w.Until(longestSitOut, func() bool { return all(w.nodes, func(n *Node) bool { return !n.Status().SittingOut }) })
+}
+
+// demandOnceWrites fails if a member that is well again still states an old tick.
+func (w *World) demandOnceWrites() {
+	for _, n := range w.Members() {
+		if r := n.send("ONCE", w.unique(), "SET", "well:"+n.String(), w.unique()).Wait(); r.Reply != "" && !r.OK() {
+			w.Failf("no progress: %v, with the reply %q", r, r.Reply)
+		}
+	}
+}
+
+// demandQuickTakeover fails if long faults have left the voters too patient for promise 5.
+// It is only for the clusters that the promise covers.
+func (w *World) demandQuickTakeover() {
+	tuning := w.options.Tuning
+	if len(w.Voters()) < 3 || w.options.Geography != "kestrel" || tuning.Patience != 0 || tuning.LeaseMargin != 0 {
+		return
+	}
+	w.Run(15 * time.Second)
+	leader := w.AwaitLeader()
+	origin := pick(w, where(w.Voters(), func(n *Node) bool { return n != leader })...)
+	leader.Pause()
+	r := origin.send("SET", "well:takeover", w.unique()).Wait()
+	if took := time.Duration(r.Return - r.Call); !r.OK() || took > time.Second {
+		w.Failf("too slow: after %s paused: %v", leader, r)
+	}
 }

@@ -70,18 +70,21 @@ func TestOnceWriteSitsInASocket(t *testing.T) {
 	})
 }
 
-// One of the copies is read at each tick of the token's life, and after it.
+// The last copy arrives at the end of the window, and reaches the log just after the token has gone.
 func TestStockRepeatsAtTheEndOfTheirWindow(t *testing.T) {
 	scenario(t, quickTicks(), func(w *World) {
 		leader, others := w.cast()
-		leader.awaitTick(40)
+		leader.awaitTick(20)
 		write, sent := stockWrite("ONCE token INCR n"), w.Now()
 		leader.mustApply(write)
+		ran := leader.Tick()
 		w.Run(sent + w.options.Once.Window() - w.Now())
-		for unreadFor := time.Duration(0); unreadFor < 2*w.tokenLife(); unreadFor += 100 * ms {
-			others[0].sendCopy(write, unreadFor)
-		}
-		w.Run(2 * w.tokenLife())
+		links := From(others[:1], w.Nodes())
+		links.Cut(Drop)
+		others[0].sendCopy(write, 0)
+		leader.awaitTick(ran + w.options.Once.Lifetime)
+		links.Mend()
+		w.Run(time.Second)
 	})
 }
 
@@ -123,7 +126,7 @@ func TestRestartedNodeForgetsTokensWithTheOthers(t *testing.T) {
 	scenario(t, options, func(w *World) {
 		leader, others := w.cast()
 		for i := range 150 {
-			if i == 60 {
+			if i%30 == 29 {
 				others[0].restart()
 			}
 			leader.sendCopy(stockWrite("ONCE "+w.unique()+" INCR n"), 0)
