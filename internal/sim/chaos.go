@@ -31,7 +31,7 @@ func chaos(options Options, trace io.Writer, messages bool) Result {
 		if w.chance(0.5) {
 			n.traffic.addPipelines()
 		}
-		if w.chance(0.3) {
+		if options.Clustered {
 			n.traffic.addRelays()
 		}
 		n.start()
@@ -64,7 +64,7 @@ func drawOptions(seed uint64) Options {
 			KeepEntries: pick(w, 0, 1, 4, 32),
 			Planner:     pick(w, planner.Careful, planner.Careful, rashPlanner),
 		},
-		Uneven: w.chance(0.5),
+		Clustered: w.chance(0.3),
 	}
 }
 

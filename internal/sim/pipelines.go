@@ -105,7 +105,7 @@ func (p *pipeliner) follow(r *Request) {
 // may overtake the first at those.
 func (t *traffic) addRelays() {
 	w := t.World
-	near := shuffled(w, w.nodes)[:min(1+w.rand.IntN(2), len(w.nodes))]
+	near := w.closestPair()
 	var responders []string
 	for _, n := range near {
 		responders = append(responders, n.String())
@@ -126,4 +126,17 @@ func (t *traffic) addRelays() {
 			}
 		})
 	})
+}
+
+// closestPair returns the two nodes with the shortest round trip, or the only node.
+func (w *World) closestPair() []*Node {
+	pair := w.nodes[:min(2, len(w.nodes))]
+	for i, a := range w.nodes {
+		for _, b := range w.nodes[:i] {
+			if w.RoundTrip(a, b) < w.RoundTrip(pair[0], pair[1]) {
+				pair = []*Node{a, b}
+			}
+		}
+	}
+	return pair
 }

@@ -43,8 +43,9 @@ type Options struct {
 	// better than another, so the leader stays where it is.
 	RoundTrip time.Duration
 
-	// Uneven draws round trips from all orders of magnitude, so that some regions are close together.
-	Uneven bool
+	// Clustered puts a majority of the drawn regions within a few milliseconds of each other, and
+	// the rest far away. Writes that the far ones need not see can then overtake those that they must.
+	Clustered bool
 
 	// MaxClockOffset is the operator's promise, which wall clocks keep. Without
 	// one they start within 50 ms of each other.
@@ -165,11 +166,14 @@ func (w *World) drawGeography() {
 	}
 	longest := pick(w, 5*time.Millisecond, 50*time.Millisecond, 300*time.Millisecond, 300*time.Millisecond)
 	w.jitter = w.between(0, 2*time.Millisecond)
-	w.setRoundTrips(func(_, _ int) time.Duration {
-		if w.options.Uneven {
-			return pick(w, w.scale(time.Millisecond, longest), longest)
+	w.setRoundTrips(func(a, b int) time.Duration {
+		switch {
+		case !w.options.Clustered:
+			return cmp.Or(w.options.RoundTrip, w.between(time.Millisecond, longest))
+		case max(a, b) <= w.options.Voters/2:
+			return w.between(time.Millisecond, 5*time.Millisecond)
 		}
-		return cmp.Or(w.options.RoundTrip, w.between(time.Millisecond, longest))
+		return w.between(100*time.Millisecond, 300*time.Millisecond)
 	})
 }
 
