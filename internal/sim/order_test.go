@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +10,20 @@ import (
 	"github.com/perchdb/perch/internal/history"
 	"github.com/perchdb/perch/internal/wire"
 )
+
+// These are the seeds of TestSeeds in which pipelined reads are most at risk: they have a near
+// majority, and clocks that may be far enough apart for one write to overtake another.
+func TestSeedsThatOvertake(t *testing.T) {
+	t.Parallel()
+	var seeds []uint64
+	for seed := uint64(1); len(seeds) < cmp.Or(*seedsFlag, effort(5, 100, 100)); seed++ {
+		o := drawOptions(seed)
+		if o.Clustered && o.Geography == "" && o.Voters > 1 && o.MaxClockOffset >= 50*ms {
+			seeds = append(seeds, seed)
+		}
+	}
+	playAll(t, 1, len(seeds), func(i uint64, trace io.Writer) Result { return Chaos(seeds[i-1], trace, *messagesFlag) })
+}
 
 // The first read waits so long that another node answers it. That shows a write which came after
 // one to "hot", and the reader has carried out neither.

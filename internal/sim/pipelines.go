@@ -110,16 +110,16 @@ func (t *traffic) addRelays() {
 	for _, n := range near {
 		responders = append(responders, n.String())
 	}
-	keys := t.twoKeys()
-	first, second := keys[0], keys[1]
-	w.Logf("relays from %s to %s, which %v read", first, second, near)
+	const first, second = "relay:first", "relay:second"
+	w.Logf("relays, whose second key %v read", near)
 	near[0].Pin(second, responders...)
 	t.every(w.scale(50*time.Millisecond, 300*time.Millisecond), func() {
 		c := pick(w, near...).Connect()
 		c.Lurks = true
-		c.Dawdle = 0.7
+		c.Dawdle = 0.9
 		c.LongestDawdle = 500 * time.Millisecond
 		c.Send("GET "+second, "GET "+first)
+		t.get(pick(w, w.nodes...), first) // so that the key is found to be hot
 		pick(w, w.nodes...).send("SET", first, t.unique()).Then(func(r *Request) {
 			if r.OK() && !t.stopped {
 				pick(w, near...).send("SET", second, t.unique())
