@@ -33,6 +33,7 @@ func chaos(options Options, trace io.Writer, messages bool) Result {
 		}
 		if options.Clustered {
 			n.traffic.addRelays()
+			w.Run(w.between(0, 6*time.Second)) // They need no fault, and most faults spoil them.
 		}
 		n.start()
 		w.Run(w.between(4*time.Second, 12*time.Second))

@@ -16,7 +16,7 @@ import (
 func TestSeedsThatOvertake(t *testing.T) {
 	t.Parallel()
 	var seeds []uint64
-	for seed := uint64(1); len(seeds) < cmp.Or(*seedsFlag, effort(5, 100, 100)); seed++ {
+	for seed := uint64(1); len(seeds) < cmp.Or(*seedsFlag, effort(5, 150, 150)); seed++ {
 		o := drawOptions(seed)
 		if o.Clustered && o.Geography == "" && o.Voters > 1 && o.MaxClockOffset >= 50*ms {
 			seeds = append(seeds, seed)

@@ -113,16 +113,22 @@ func (t *traffic) addRelays() {
 	const first, second = "relay:first", "relay:second"
 	w.Logf("relays, whose second key %v read", near)
 	near[0].Pin(second, responders...)
-	t.every(w.scale(50*time.Millisecond, 300*time.Millisecond), func() {
-		c := pick(w, near...).Connect()
-		c.Lurks = true
-		c.Dawdle = 0.9
-		c.LongestDawdle = 500 * time.Millisecond
-		c.Send("GET "+second, "GET "+first)
-		t.get(pick(w, w.nodes...), first) // so that the key is found to be hot
-		pick(w, w.nodes...).send("SET", first, t.unique()).Then(func(r *Request) {
+	var write *Request
+	t.every(20*time.Millisecond, func() {
+		if write != nil && !write.Answered && write.node.Up() {
+			return
+		}
+		for _, n := range near {
+			c := n.Connect()
+			c.Lurks = true
+			c.Dawdle = 0.9
+			c.LongestDawdle = 500 * time.Millisecond
+			c.Send("GET "+second, "GET "+first)
+		}
+		w.After(w.between(0, 200*time.Millisecond), func() { t.get(pick(w, w.nodes...), first) }) // so that it is found hot
+		write = pick(w, w.nodes...).send("SET", first, t.unique()).Then(func(r *Request) {
 			if r.OK() && !t.stopped {
-				pick(w, near...).send("SET", second, t.unique())
+				write = pick(w, near...).send("SET", second, t.unique())
 			}
 		})
 	})
