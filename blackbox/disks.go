@@ -134,7 +134,7 @@ func list(folder string) (files, subfolders []string) {
 	_ = fs.WalkDir(os.DirFS(folder), ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil || name == ".":
-		case name == "damaged":
+		case strings.HasPrefix(name, "damaged"):
 			return fs.SkipDir
 		case entry.IsDir():
 			subfolders = append(subfolders, name)

@@ -91,6 +91,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A sync at {{ $labels.instance }} takes over 50 ms on average."}
 
+      - alert: PerchDataSetAside
+        expr: perch_set_aside_folders > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has set data aside, and keeps it until you remove it."}
+
       - alert: PerchDataOutgrewMemory
         expr: perch_table_complete == 0
         for: 1h

@@ -20,9 +20,9 @@ is as of one released position, and has every write acknowledged before it began
 		Args:    cobra.ExactArgs(1),
 	}
 	cmd.Flags().StringVar(&opts.Node, "node", "", "the `name` of the node to copy (default: a voter that does not lead)")
-	cmd.Flags().BoolVar(&opts.Salvage, "salvage", false, "copy a node although it reaches no majority; the latest writes may be missing")
+	cmd.Flags().BoolVar(&opts.Salvage, "salvage", false, "copy the voter or reader that has the most, although it reaches no majority; the latest writes may be missing")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("node", completeNode))
-	cmd.AddCommand(&cobra.Command{
+	cmd.AddCommand(newBackupFolderCommand(), &cobra.Command{
 		Use:   "check FILE",
 		Short: "Read all of a backup, and say whether it is whole",
 		Args:  cobra.ExactArgs(1),

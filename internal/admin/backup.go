@@ -24,29 +24,36 @@ type BackupOptions struct {
 	Salvage bool
 }
 
-// Backup writes a backup to a new file. The file appears only when it is whole
-// and on disk.
-func (c *Client) Backup(ctx context.Context, path string, opts BackupOptions) (*backup.Reader, error) {
+// Backup writes a backup to a new file.
+func (c *Client) Backup(ctx context.Context, path string, opts BackupOptions) (r *backup.Reader, err error) {
+	err = CreateBackup(path, func(file *os.File) error {
+		r, err = c.download(ctx, file, opts)
+		return err
+	})
+	return r, err
+}
+
+// CreateBackup lets fill write a new file, which appears only when it is whole and on disk.
+func CreateBackup(path string, fill func(*os.File) error) error {
 	if _, err := os.Lstat(path); err == nil {
-		return nil, fmt.Errorf("%s exists: choose another name, or remove it first", path)
+		return fmt.Errorf("%s exists: choose another name, or remove it first", path)
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer func() { _ = os.Remove(file.Name()) }() // unless it has been renamed
-	r, err := c.download(ctx, file, opts)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return nil, err
+	if err := errors.Join(fill(file), file.Sync(), file.Close()); err != nil {
+		return err
 	}
 	if err := os.Rename(file.Name(), path); err != nil {
-		return nil, err
+		return err
 	}
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return r, errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func (c *Client) download(ctx context.Context, file io.Writer, opts BackupOptions) (*backup.Reader, error) {
@@ -102,19 +109,40 @@ func (c *Client) backupSource(s *Survey, opts BackupOptions) (config.Node, error
 	if opts.Node != "" {
 		return c.cluster.Node(opts.Node)
 	}
+	if opts.Salvage {
+		return c.salvageSource(s)
+	}
 	var best NodeStatus
 	for _, voter := range s.voters() {
-		n := s.node(voter)
-		better := n.Ready && (best.Name == "" || best.Name == s.Leader)
-		if opts.Salvage {
-			better = n.Saved > best.Saved
-		}
-		if better {
+		if n := s.node(voter); n.Ready && (best.Name == "" || best.Name == s.Leader) {
 			best = n
 		}
 	}
 	if best.Name == "" {
 		return config.Node{}, pending("no voter is ready; if the majority is lost for good, --salvage takes what is left")
+	}
+	return c.cluster.Node(best.Name)
+}
+
+// salvageSource returns the node of the cluster that has saved the most, voter or not, and
+// tells the operator where more might be found.
+func (c *Client) salvageSource(s *Survey) (config.Node, error) {
+	best := *s.foremost
+	for _, n := range s.Nodes {
+		if n.ClusterID == best.ClusterID && n.Saved > best.Saved {
+			best = n
+		}
+	}
+	for _, n := range s.Nodes {
+		switch {
+		case n.Error != "":
+			c.note("%s does not answer, and may have more: if its disk is left, see perch backup folder.", n.Name)
+		case n.ClusterID == best.ClusterID && n.Highest > best.Saved:
+			c.note("The log of %s goes on for %d slots beyond this backup: to get them, stop it and run perch backup folder.", n.Name, n.Highest-best.Saved)
+		}
+		for _, aside := range n.SetAside {
+			c.note("%s has set aside %s, which may have more: see perch backup folder.", n.Name, aside.Path)
+		}
 	}
 	return c.cluster.Node(best.Name)
 }

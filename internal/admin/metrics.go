@@ -34,6 +34,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	view, s := c.node.View(), scrape(out)
 	s.protocol(view)
 	s.peers(view)
+	s.setAside(view)
 	s.usage(c.node.Usage())
 }
 

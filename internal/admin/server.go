@@ -69,6 +69,7 @@ type View struct {
 	Leased          bool      // by the clock, just now
 	Expires         time.Time // its certificate, if it has one
 	Traffic         map[wire.NodeID]transport.Traffic
+	SetAside        []store.SetAside
 }
 
 // Usage is the work that a node has done, and the room that it takes.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/store"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -42,6 +43,9 @@ type NodeStatus struct {
 
 	// WholeDisk says that its disk would count in a restart (R14).
 	WholeDisk bool `json:"whole_disk"`
+
+	// SetAside is the data that it no longer uses, and keeps for an operator.
+	SetAside []store.SetAside `json:"set_aside,omitempty"`
 
 	Received wire.Slot `json:"received"`
 	Accepted wire.Slot `json:"accepted"`
@@ -115,6 +119,7 @@ func describe(v View) NodeStatus {
 		s.Members = append(s.Members, Member{string(m.Node), m.Region, m.Address, m.Voter})
 	}
 	s.Roster = describeRoster(r)
+	s.SetAside = v.SetAside
 	for _, p := range r.Peers {
 		s.Peers = append(s.Peers, Peer{
 			Name: string(p.Node), Connected: v.Traffic[p.Node].Connected, Silent: p.Silent, Via: string(p.Via),

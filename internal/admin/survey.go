@@ -165,7 +165,7 @@ func (s *Survey) Print(w io.Writer) error {
 	if s.foremost != nil {
 		rows = append(append(rows, nil), s.rosterRows()...)
 	}
-	return printTable(w, rows)
+	return printTable(w, append(rows, s.setAsideRows()...))
 }
 
 func (s *Survey) row(n NodeStatus) []string {

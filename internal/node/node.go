@@ -105,6 +105,7 @@ func Run(ctx context.Context, opts Options) error {
 	if n.store, err = n.openStore(); err != nil {
 		return err
 	}
+	n.logSetAside()
 	n.assemble(ports.peer.(poll.Listener))
 	if err := n.serve(ctx, ports); err != nil {
 		n.peers.Close() // the last messages may be what others are waiting for
@@ -127,23 +128,14 @@ func (n *node) openStore() (*store.Store, error) {
 	if !errors.Is(err, store.ErrDamaged) {
 		return s, err
 	}
-	if !hasOtherVoter(opts.Cluster, opts.Name) {
-		return nil, fmt.Errorf("%w; %s is the only voter, so no peer can repair it: restore the folder from a backup", err, opts.Name)
+	if !hasOtherVoter(opts.Dir, opts.Cluster, opts.Name) {
+		return nil, fmt.Errorf("%w; %s is the only voter, so no peer can repair it: restore a backup, or try `perch backup folder` on what is left", err, opts.Name)
 	}
 	opts.Log.Error("the data is damaged: setting it aside, to start empty and be repaired from peers", "error", err)
-	if err := store.Quarantine(opts.Dir); err != nil {
+	if err := store.Quarantine(opts.Dir, err); err != nil {
 		return nil, err
 	}
 	return store.Open(opts.Dir, options)
-}
-
-func hasOtherVoter(c *config.Cluster, self string) bool {
-	for _, n := range c.Nodes {
-		if n.Voter && n.Name != self {
-			return true
-		}
-	}
-	return false
 }
 
 func (n *node) inFile(name wire.NodeID) bool {

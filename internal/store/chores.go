@@ -17,6 +17,8 @@ func (s *Store) runChores() {
 			return
 		case now := <-ticker.C:
 			s.must(s.chores(now))
+			s.must(s.noteVoters(s.view.Load().state.saved.Load()))
+			s.lookForAside(s.SetAside())
 		}
 	}
 }

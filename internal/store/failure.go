@@ -34,5 +34,5 @@ func (s *Store) must(err error) {
 }
 
 func (s *Store) failure(err error) error {
-	return fmt.Errorf("storage in %s failed (check the disk and its free space, then start the node again): %w", s.folder.dir, err)
+	return s.folder.withAsideHint(fmt.Errorf("storage in %s failed (check the disk and its free space, then start the node again): %w", s.folder.dir, err))
 }

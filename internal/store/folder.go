@@ -31,6 +31,7 @@ const (
 	quarantineName = "damaged"
 	identityName   = "IDENTITY"
 	damageName     = "DAMAGED"
+	votersName     = "VOTERS"
 	logName        = "log"
 	openingSuffix  = ".opening"
 	statePrefix    = "state-"
@@ -41,10 +42,11 @@ const (
 //	LOCK
 //	data/IDENTITY   format, cluster and node, then a line with their checksum
 //	data/DAMAGED    if damage was found while running: what it was
+//	data/VOTERS     their names, then a line with their checksum
 //	data/log/       the vote, the entries, and which N is the state
 //	data/state-N/   the state; any other N is a snapshot being staged, or litter
 //	data/*.opening  while that database is being opened
-//	damaged/        the last data/ that was quarantined
+//	damaged/        a data/ that was set aside; later ones are damaged.2/ and so on
 type folder struct {
 	fs  vfs.FS
 	dir string
@@ -119,7 +121,7 @@ func (f folder) claim(owner identity) error {
 		err = f.write(identityName, withChecksum(line))
 	}
 	if err != nil {
-		return fmt.Errorf("start the data folder %s: %w", f.dir, err)
+		return f.withAsideHint(fmt.Errorf("start the data folder %s: %w", f.dir, err))
 	}
 	return nil
 }
@@ -135,7 +137,7 @@ func (f folder) damaged(cause error) error {
 // missing permission is no reason to give up the data.
 func (f folder) diagnose(err error) error {
 	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT {
-		return fmt.Errorf("open the data folder %s (check the disk, its free space and its permissions): %w", f.dir, err)
+		return f.withAsideHint(fmt.Errorf("open the data folder %s (check the disk, its free space and its permissions): %w", f.dir, err))
 	}
 	return f.damaged(err)
 }
@@ -159,7 +161,11 @@ func (f folder) removeStatesBut(generation uint64) error {
 }
 
 func (f folder) read(name string) ([]byte, error) {
-	file, err := f.fs.Open(f.path(name))
+	return readFile(f.fs, f.path(name))
+}
+
+func readFile(disk vfs.FS, path string) ([]byte, error) {
+	file, err := disk.Open(path)
 	if err != nil {
 		return nil, err
 	}
@@ -204,27 +210,4 @@ func syncDir(disk vfs.FS, path string) error {
 		return err
 	}
 	return errors.Join(dir.Sync(), dir.Close())
-}
-
-// Quarantine moves the data in dir aside, to dir/damaged, so that the next Open
-// starts empty. It deletes what an earlier quarantine left there.
-func Quarantine(dir string) error { return folder{vfs.Default, dir}.quarantine() }
-
-func (f folder) quarantine() (err error) {
-	lock, err := f.lock()
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, lock.Close()) }()
-	if _, err := f.fs.Stat(f.path()); err != nil {
-		return fmt.Errorf("find the data to quarantine: %w", err)
-	}
-	aside := f.fs.PathJoin(f.dir, quarantineName)
-	if err := f.fs.RemoveAll(aside); err != nil {
-		return fmt.Errorf("remove the last quarantine: %w", err)
-	}
-	if err := f.fs.Rename(f.path(), aside); err != nil {
-		return fmt.Errorf("move the damaged data aside: %w", err)
-	}
-	return syncDir(f.fs, f.dir)
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/perchdb/perch/internal/queue"
 	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/wire"
 )
 
 // Options configure a Store. Only Cluster and Node are required.
@@ -72,6 +73,10 @@ type Store struct {
 
 	condemning sync.Mutex
 
+	aside        atomic.Pointer[[]SetAside]
+	notedVoters  []wire.NodeID // belongs to runChores
+	unlockSource func() error  // set by OpenCopy
+
 	view     atomic.Pointer[view]
 	retiring chan struct{} // has a value for each replaced table that is still open
 	offers   offers
@@ -101,6 +106,23 @@ var errClosed = errors.New("the store is closed")
 // is in memory; until then reads go to the disk. If the error is ErrDamaged, see
 // Quarantine.
 func Open(dir string, options Options) (*Store, error) {
+	s, err := openIdle(dir, options)
+	if err != nil {
+		return nil, err
+	}
+	s.background.Go(s.runChores)
+	s.background.Go(s.reclaim)
+	s.background.Go(s.sink)
+	s.background.Go(s.watchBuffers)
+	for range loaders {
+		s.background.Go(s.loadExpected)
+	}
+	s.background.Go(s.scrub)
+	return s, nil
+}
+
+// openIdle is Open without the background work, which reads more than a caller may need.
+func openIdle(dir string, options Options) (*Store, error) {
 	options = options.withDefaults()
 	s := &Store{options: options, folder: folder{options.FS, dir}, expected: make(chan expectedKey, maxExpected)}
 	s.retiring, s.flushed = make(chan struct{}, maxRetiring), queue.NewBell()
@@ -117,14 +139,7 @@ func Open(dir string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.release(state))
 	}
-	s.background.Go(s.runChores)
-	s.background.Go(s.reclaim)
-	s.background.Go(s.sink)
-	s.background.Go(s.watchBuffers)
-	for range loaders {
-		s.background.Go(s.loadExpected)
-	}
-	s.background.Go(s.scrub)
+	s.lookForAside(nil)
 	return s, nil
 }
 
@@ -295,6 +310,9 @@ func (s *Store) release(state *stateDB) error {
 	}
 	if s.log != nil {
 		errs = append(errs, s.log.db.Close())
+	}
+	if s.unlockSource != nil {
+		errs = append(errs, s.unlockSource())
 	}
 	s.cache.Unref()
 	return errors.Join(append(errs, s.lock.Close())...)
