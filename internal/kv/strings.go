@@ -233,11 +233,27 @@ func (c *call) setPairs() {
 	for i, hash := range c.hashes {
 		last.Put(hash, i+1)
 	}
+	var byKey map[string]int
 	for i, key := range c.keys {
-		if j := last.Get(c.hashes[i]) - 1; j == i || !bytes.Equal(c.keys[j], key) {
+		j := last.Get(c.hashes[i]) - 1
+		if j != i && !bytes.Equal(c.keys[j], key) { // two keys have one hash
+			if byKey == nil {
+				byKey = lastPlaces(c.keys)
+			}
+			j = byKey[string(key)]
+		}
+		if j == i {
 			c.overwrite(i, text(c.args[2+2*i]))
 		}
 	}
+}
+
+func lastPlaces(keys [][]byte) map[string]int {
+	last := make(map[string]int, len(keys))
+	for i, key := range keys {
+		last[string(key)] = i
+	}
+	return last
 }
 
 func delIfEq(c *call, old value) error {

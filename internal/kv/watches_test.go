@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/gate"
+	"github.com/perchdb/perch/internal/kv/kvtest"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -99,15 +100,30 @@ func TestWatch(t *testing.T) {
 	}
 }
 
-func TestAWatchIgnoresAKeyWithTheSameHash(t *testing.T) {
+// twinOfBan42 returns a key that was made to have the hash of "ban:42".
+func twinOfBan42(t *testing.T) string {
 	twin, _ := hex.DecodeString("67616d653a5f5f5f5f5f5f5f5f5f5f5fdfd46de9839097dbc14310faa8ebed80")
 	if gate.Hash(twin) != gate.Hash([]byte("ban:42")) {
 		t.Fatal("the keys no longer collide: make a new pair")
 	}
+	return string(twin)
+}
+
+func TestAKeyNamedTwiceBeforeItsTwinShowsOnlyItsLastValue(t *testing.T) {
+	twin := twinOfBan42(t)
+	spy := &putSpy{State: kvtest.NewState()}
+	n := &node{Machine: NewMachine(spy), t: t}
+	n.order(encode(t, "MSET ban:42 a ban:42 b "+twin+" c")).Run(false)
+	if want := []string{"ban:42b", twin + "c"}; !slices.Equal(spy.puts, want) {
+		t.Errorf("readers could see %q, want %q", spy.puts, want)
+	}
+}
+
+func TestAWatchIgnoresAKeyWithTheSameHash(t *testing.T) {
 	n := newNode(t)
 	list := NewWatchList(1)
 	n.watch(list, 0, "ban:42")
-	n.do("SET " + string(twin) + " 1")
+	n.do("SET " + twinOfBan42(t) + " 1")
 	if !n.commits(list) {
 		t.Error("a write to another key broke the watch")
 	}

@@ -5,9 +5,8 @@ package table
 import (
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"math"
-	"math/bits"
-	"math/rand/v2"
 	"sync/atomic"
 )
 
@@ -58,7 +57,7 @@ var (
 // read lately first. The limit is soft: pinned entries may exceed it.
 //
 // Every method that takes a key also takes its hash, by any one good
-// function, which chooses the shard. All methods are safe for concurrent use.
+// function, which helps to choose the shard. All methods are safe for concurrent use.
 type Table struct {
 	shards  []shard
 	arena   *arena
@@ -95,14 +94,6 @@ func newTable(a *arena, limit int64, shards int) *Table {
 	return t
 }
 
-// seed keeps the shards apart from other uses of the callers' hash.
-var seed = rand.Uint64()
-
-func remix(hash uint64) uint64 {
-	high, low := bits.Mul64(hash^seed, 0x9e3779b97f4a7c15)
-	return high ^ low
-}
-
 // shardOf spreads keys unevenly on purpose. Equal shards would all split their
 // leaves at the same time, and the index would swing between 9 and 18 bytes a
 // key. The slope of (2x+x²)/3 doubles from one end to the other, so at any size
@@ -113,8 +104,11 @@ func (t *Table) shardOf(mixed uint64) *shard {
 	return &t.shards[y*uint64(len(t.shards))>>32]
 }
 
+// locate does not leave the shard to the caller's hash alone. Keys made to share that would
+// all fall on one shard, from which eviction takes no more than from the others.
 func (t *Table) locate(hash uint64, key []byte) (*shard, fingerprint) {
-	return t.shardOf(remix(hash)), fingerprintOf(key)
+	seeded := maphash.Bytes(fingerprintSeed, key)
+	return t.shardOf(seeded ^ hash), truncate(seeded)
 }
 
 // An Answer is what a table knows of a key.
