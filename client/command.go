@@ -35,7 +35,7 @@ func effectOf(name string) effect {
 	case "SET", "SETNX", "SETEX", "PSETEX", "GETSET", "GETDEL", "GETEX", "MSET", "MSETNX", "APPEND", "SETRANGE",
 		"INCR", "INCRBY", "DECR", "DECRBY", "INCRBYFLOAT", "DEL", "DELIFEQ", "UNLINK", "RENAME", "RENAMENX",
 		"EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "PERSIST", "FLUSHALL", "FLUSHDB", "XADD",
-		"HSET", "HMSET", "HSETNX", "HDEL", "HINCRBY", "HINCRBYFLOAT", "SADD", "SREM", "SMOVE":
+		"HSET", "HMSET", "HSETNX", "HDEL", "HINCRBY", "HINCRBYFLOAT", "SADD", "SREM", "SMOVE", "FENCE", "MSETFENCED":
 		return writes
 	}
 	return unlisted
@@ -59,6 +59,11 @@ func (c *Command) AddString(arg string) *Command { return c.Add([]byte(arg)) }
 
 // Size returns the bytes that the name and arguments take on the wire.
 func (c *Command) Size() int { return len(c.body) }
+
+// AppendTo appends the command to dst as it is spelled in the Redis protocol, without prefixes.
+func (c *Command) AppendTo(dst []byte) []byte {
+	return append(appendHeader(dst, '*', c.argc), c.body...)
+}
 
 func newCommand(name string, args ...string) *Command {
 	c := new(Command).Reset(name)

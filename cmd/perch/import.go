@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -21,7 +22,8 @@ func newImportCommand() *cobra.Command {
 		Long: `Load keys and values into a running cluster, from FILE or standard input. Each
 line is a key, a tab and a value, in which \t, \n, \r, \\ and \xHH stand for any
 other bytes. If it is interrupted, run it again and it goes on where it stopped.
-See docs/import.md.`,
+A run stops all writes of earlier runs, so imports that are meant to run side by
+side each need a --lane of their own. See docs/import.md.`,
 		Example: `  perch import --config cluster.toml bans.tsv
   zcat bans.tsv.gz | perch import --config cluster.toml --place bans.place`,
 		Args: cobra.MaximumNArgs(1),
@@ -29,6 +31,7 @@ See docs/import.md.`,
 	place := cmd.Flags().String("place", "", "the `file` that keeps how far the import has got (default: FILE.place; none for standard input)")
 	region := cmd.Flags().String("region", "", "the `region` whose nodes to write to (default: the nearest)")
 	queue := cmd.Flags().Duration("queue", bulk.DefaultQueue, "how long the import may make writes wait; more is faster, and may cost a node its lease")
+	lane := cmd.Flags().Uint8("lane", 0, "a `number` up to 255; an import stops any earlier one of the same user in the same lane")
 	return withCluster(cmd, func(cluster *config.Cluster, args []string) error {
 		input := os.Stdin
 		if len(args) == 1 && args[0] != "-" {
@@ -44,7 +47,7 @@ See docs/import.md.`,
 			return err
 		}
 		defer c.Close()
-		return runImport(cmd, input, &bulk.Import{Client: c, PlaceFile: *place, Queue: *queue})
+		return runImport(cmd, input, &bulk.Import{Link: bulk.Over(c), Lane: int(*lane), PlaceFile: *place, Queue: *queue})
 	})
 }
 
@@ -71,7 +74,10 @@ func runImport(cmd *cobra.Command, input *os.File, im *bulk.Import) error {
 	im.Input, im.Progress = input, bar.Set
 	loaded, skipped, err := im.Run(cmd.Context())
 	bar.Finish()
-	if err != nil && loaded+skipped > 0 {
+	if im.Restarted {
+		cmd.PrintErrln("another import had run since the saved place, so this one started from the beginning")
+	}
+	if err != nil && loaded+skipped > 0 && !errors.Is(err, bulk.ErrSuperseded) {
 		return fmt.Errorf("the import stopped after line %d, and can be run again: %w", loaded+skipped, err)
 	}
 	if skipped > 0 {

@@ -51,6 +51,9 @@ func covers(prefixes []string, key []byte) bool {
 	return false
 }
 
+// MayWriteSome reports whether there is any key that the user may write.
+func (u *User) MayWriteSome() bool { return len(u.Write) > 0 || len(u.Admin) > 0 }
+
 // MayMonitor reports whether the user may see the status and the metrics.
 func (u *User) MayMonitor() bool { return u.Monitor || len(u.Admin) > 0 }
 

@@ -4,8 +4,6 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
-
-	"github.com/perchdb/perch/client"
 )
 
 // brakeInterval is how often the cluster is asked, and how far apart commands are
@@ -26,14 +24,13 @@ type brake struct {
 }
 
 // holds gives the cluster's last answer, and asks again in the background if that is due.
-func (b *brake) holds(ctx context.Context, c *client.Client) bool {
-	if time.Since(b.askedAt) >= brakeInterval && !b.asking.Swap(true) {
-		b.askedAt = time.Now()
-		go func() {
-			defer b.asking.Store(false)
-			info, _ := c.Info(ctx) // a cluster that cannot answer takes no writes either
-			b.on.Store(info["perch_backlogged"] != "")
-		}()
+func (b *brake) holds(ctx context.Context, link Link) bool {
+	if now := link.Now(); now.Sub(b.askedAt) >= brakeInterval && !b.asking.Swap(true) {
+		b.askedAt = now
+		link.Backlogged(ctx, func(behind bool) {
+			b.on.Store(behind)
+			b.asking.Store(false)
+		})
 	}
 	return b.on.Load()
 }

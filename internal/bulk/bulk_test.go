@@ -115,7 +115,7 @@ func TestImportGoesOnWhereItStopped(t *testing.T) {
 	}
 	text, placeFile := lines.String(), filepath.Join(t.TempDir(), "place")
 	run := func(c *client.Client, input io.Reader) (loaded, skipped int64, err error) {
-		return (&Import{Client: c, Input: input, PlaceFile: placeFile, Progress: func(int64) {}}).Run(t.Context())
+		return (&Import{Link: Over(c), Input: input, PlaceFile: placeFile, Progress: func(int64) {}}).Run(t.Context())
 	}
 	_, c := connect(t)
 	_, other := connect(t)
@@ -150,14 +150,14 @@ func TestImportGoesOnInTheMiddleOfAStretch(t *testing.T) {
 	node, c := connect(t)
 	var commands atomic.Int32
 	node.SetHook(func(args []string, run func() string) string {
-		if slices.Contains(args, "MSET") && commands.Add(1) == 11 {
+		if slices.Contains(args, "MSETFENCED") && commands.Add(1) == 11 {
 			return "-ERR broken\r\n"
 		}
 		return run()
 	})
 	placeFile := filepath.Join(t.TempDir(), "place")
 	newImport := func() *Import {
-		return &Import{Client: c, Input: strings.NewReader(text.String()), PlaceFile: placeFile, Progress: func(int64) {}}
+		return &Import{Link: Over(c), Input: strings.NewReader(text.String()), PlaceFile: placeFile, Progress: func(int64) {}}
 	}
 	first := newImport()
 	if _, _, err := first.Run(t.Context()); err == nil || first.done.Done == 0 || first.done.lines() == first.done.To.Lines {

@@ -3,6 +3,7 @@ package bulk
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,28 +11,49 @@ import (
 	"io"
 	"io/fs"
 	"math"
-	"os"
 	"time"
 
 	"github.com/perchdb/perch/client"
 )
 
-const (
+// Sizes say how an import cuts its input. The simulator makes them tiny.
+type Sizes struct {
+	Batch                        int // bytes
+	FirstStretch, LargestStretch int // bytes
+
 	// An import notes its place every so many lines, and saves the last place that
 	// is acknowledged at this interval.
-	placeSpacing = 1024
-	saveInterval = time.Second
-)
+	PlaceSpacing int64
+	SaveInterval time.Duration
+}
+
+var usualSizes = Sizes{
+	Batch: batchBytes, FirstStretch: firstStretch, LargestStretch: largestStretch,
+	PlaceSpacing: 1024, SaveInterval: time.Second,
+}
 
 // An Import loads lines of keys and values. docs/import.md has the format.
 //
 // It can be stopped at any moment and run again. It keeps a place before which every
 // line is acknowledged, and goes on from there. The lines that were in flight are
 // then set twice, in their order, which ends the same.
+//
+// The first copies of those lines may still be waiting at a paused node, and the run that sent
+// them may even be alive. So a run writes under a fence, which it advances twice:
+//
+//   - before its first write, so that no write of an earlier run comes after any of its own;
+//   - after its last, which proves that no other run has begun meanwhile, and stops one
+//     that has read the fence and is about to.
+//
+// A place holds only while the fence is where its run left it. Any other run may have set
+// a key back to an early line, and been stopped before it came to the last.
 type Import struct {
-	Client *client.Client
-	Input  io.Reader
-	Queue  time.Duration // see NewLoader
+	Link  Link
+	Input io.Reader
+	Queue time.Duration // see NewLoader
+
+	// Lane chooses the fence. Imports in different lanes do not stop each other.
+	Lane int
 
 	// PlaceFile keeps the place until the import is complete. With none, a second
 	// run starts from the beginning.
@@ -40,7 +62,15 @@ type Import struct {
 	// Progress is told now and then how many bytes of the input are done.
 	Progress func(bytes int64)
 
+	// These are for the simulator, and otherwise left unset.
+	Sizes Sizes
+	Files Files
+
+	// Restarted is set by Run if it found a place that no longer holds.
+	Restarted bool
+
 	source  source
+	fence   fence
 	loader  *Loader
 	sets    int64   // given to the loader
 	noted   []place // not yet acknowledged, oldest first
@@ -58,6 +88,13 @@ type place struct {
 	sets int64 // that lead to it
 }
 
+// A savedPlace is the content of the place file.
+type savedPlace struct {
+	place
+	Lane  int
+	Fence int64 // the number under which its run wrote
+}
+
 func (p *place) lines() int64 { return p.From.Lines + int64(p.Done) }
 
 func (p *place) bytes() int64 {
@@ -68,40 +105,74 @@ func (p *place) bytes() int64 {
 func (im *Import) Run(ctx context.Context) (loaded, skipped int64, err error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	im.source.lines = bufio.NewReaderSize(im.Input, maxLine)
-	first, err := im.resume(ctx)
+	im.Sizes = cmp.Or(im.Sizes, usualSizes)
+	im.Files = cmp.Or[Files](im.Files, osFiles{})
+	first, err := im.begin(ctx)
 	if err != nil {
 		return 0, 0, err
 	}
-	// Finding out now that the place cannot be saved is better than after an hour.
-	if err := im.save(); err != nil {
-		return 0, 0, err
-	}
-	im.loader, skipped = NewLoader(im.Client, im.Queue), im.done.lines()
+	skipped = im.done.lines()
 	err = im.load(ctx, first)
 	im.advance()
-	if err != nil {
+	if err == nil {
+		err = im.finish(ctx)
+	} else if !errors.Is(err, ErrSuperseded) { // the place file is the other run's by now
 		err = errors.Join(err, im.save())
-	} else if im.PlaceFile != "" {
-		err = os.Remove(im.PlaceFile)
 	}
 	return im.done.lines() - skipped, skipped, err
 }
 
+// begin returns the stretch to start in. It advances the fence last, so that a run that
+// is refused for its input leaves the place good.
+func (im *Import) begin(ctx context.Context) (*stretch, error) {
+	im.source.lines = bufio.NewReaderSize(im.Input, maxLine)
+	im.fence = fence{link: im.Link, lane: im.Lane}
+	if err := im.fence.read(ctx); err != nil {
+		return nil, err
+	}
+	first, err := im.resume(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := im.fence.advance(ctx); err != nil {
+		return nil, err
+	}
+	im.loader = newLoader(im.Link, im.Queue, im.Sizes.Batch)
+	im.loader.fence = &im.fence
+	return first, im.save()
+}
+
+func (im *Import) finish(ctx context.Context) error {
+	if err := im.fence.advance(ctx); err != nil {
+		return err
+	}
+	if im.PlaceFile == "" {
+		return nil
+	}
+	if err := im.Files.Remove(im.PlaceFile); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 // load sends the rest of a stretch and all that follow, each while the next is being read.
 func (im *Import) load(ctx context.Context, st *stretch) error {
-	next, done := make(chan *stretch, 1), im.done.Done
-	for size := firstStretch; st.err == nil; size = min(2*size, largestStretch) {
-		go func() { next <- im.source.read(size, math.MaxInt64) }()
+	var next *stretch
+	isRead := make(chan struct{}, 1)
+	done := im.done.Done
+	for size := im.Sizes.FirstStretch; st.err == nil; size = min(2*size, im.Sizes.LargestStretch) {
+		im.Link.Go(func() {
+			next = im.source.read(size, math.MaxInt64)
+			isRead <- struct{}{}
+		})
 		if err := im.send(ctx, st, done); err != nil {
 			return err
 		}
-		select {
-		case st = <-next:
-			done = 0
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := im.Link.Wait(ctx, isRead); err != nil {
+			return err
 		}
+		st = next
+		done = 0
 	}
 	err := im.send(ctx, st, done)
 	if err == nil {
@@ -124,12 +195,12 @@ func (im *Import) send(ctx context.Context, st *stretch, done int) error {
 			return err
 		}
 		im.sets++
-		if im.sets%placeSpacing != 0 && i < len(st.pairs)-1 {
+		if im.sets%im.Sizes.PlaceSpacing != 0 && i < len(st.pairs)-1 {
 			continue
 		}
 		im.noted = append(im.noted, place{From: st.from, To: st.to, Done: i + 1, Hash: st.hash, Key: bytes.Clone(key), sets: im.sets})
 		im.advance()
-		if time.Since(im.savedAt) >= saveInterval {
+		if im.Link.Now().Sub(im.savedAt) >= im.Sizes.SaveInterval {
 			if err := im.save(); err != nil {
 				return err
 			}
@@ -149,16 +220,17 @@ func (im *Import) advance() {
 // save needs no sync: an older place is as right as a newer one, and a damaged one
 // is refused.
 func (im *Import) save() error {
-	im.savedAt = time.Now()
+	im.savedAt = im.Link.Now()
 	if im.PlaceFile == "" {
 		return nil
 	}
-	text, err := json.Marshal(im.done)
+	draft := fmt.Sprint(im.PlaceFile, ".new", im.fence.number) // two runs may be saving at once
+	text, err := json.Marshal(savedPlace{im.done, im.Lane, im.fence.number})
 	if err == nil {
-		err = os.WriteFile(im.PlaceFile+".new", text, 0o600)
+		err = im.Files.WriteFile(draft, text)
 	}
 	if err == nil {
-		err = os.Rename(im.PlaceFile+".new", im.PlaceFile)
+		err = im.Files.Rename(draft, im.PlaceFile)
 	}
 	if err != nil {
 		return fmt.Errorf("cannot keep the import's place (choose another file with --place): %w", err)
@@ -168,36 +240,45 @@ func (im *Import) save() error {
 
 // resume reads past what an earlier import did, and returns the stretch in which that
 // stopped. With none, the stretch is empty.
-func (im *Import) resume(ctx context.Context) (st *stretch, err error) {
-	text, err := os.ReadFile(im.PlaceFile)
+func (im *Import) resume(ctx context.Context) (*stretch, error) {
+	text, err := im.Files.ReadFile(im.PlaceFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return &stretch{}, nil
 	} else if err != nil {
 		return nil, err
 	}
-	st = &stretch{}
-	if err = json.Unmarshal(text, &im.done); err == nil && im.done.Done > 0 {
-		st, err = im.reread(ctx)
-	}
+	st, err := im.reread(ctx, text)
 	if err != nil {
 		return nil, fmt.Errorf("cannot go on from the place in %s: %w; delete that file to start from the beginning", im.PlaceFile, err)
 	}
 	return st, nil
 }
 
-// reread checks that the cluster and the input are those of the saved place.
-func (im *Import) reread(ctx context.Context) (*stretch, error) {
-	if _, found, err := im.Client.Get(ctx, string(im.done.Key)); err != nil {
+// reread checks that the cluster, the fence and the input are those of the saved place.
+func (im *Import) reread(ctx context.Context, text []byte) (*stretch, error) {
+	var saved savedPlace
+	if err := json.Unmarshal(text, &saved); err != nil || saved.Done == 0 {
+		return &stretch{}, err
+	}
+	if reply, err := do(ctx, im.Link, "GET", string(saved.Key)); err != nil {
 		return nil, err
-	} else if !found {
-		return nil, fmt.Errorf("this cluster lacks %q, which had been loaded", im.done.Key)
+	} else if reply.Kind == client.Null {
+		return nil, fmt.Errorf("this cluster lacks %q, which had been loaded", saved.Key)
 	}
-	if err := im.source.skip(im.done.From); err != nil {
+	if saved.Lane != im.Lane {
+		return nil, fmt.Errorf("that import ran with --lane %d", saved.Lane)
+	}
+	if saved.Fence != im.fence.number {
+		im.Restarted = true
+		return &stretch{}, nil
+	}
+	if err := im.source.skip(saved.From); err != nil {
 		return nil, err
 	}
-	st := im.source.read(largestStretch, im.done.To.Bytes)
-	if st.hash != im.done.Hash {
-		return nil, fmt.Errorf("the first %d lines of the input are not those that were loaded", im.done.To.Lines)
+	st := im.source.read(im.Sizes.LargestStretch, saved.To.Bytes)
+	if st.hash != saved.Hash {
+		return nil, fmt.Errorf("the first %d lines of the input are not those that were loaded", saved.To.Lines)
 	}
+	im.done = saved.place
 	return st, nil
 }

@@ -23,13 +23,18 @@ const batchBytes = 32 << 10
 //
 // After an error a Loader is of no more use. It is not safe for concurrent use.
 type Loader struct {
-	client *client.Client
+	link   Link
+	fence  *fence // for every Set; may be nil
+	size   int    // of a command
 	window window
 	brake  brake
 
 	next     *batch   // being filled
 	inFlight []*batch // oldest first; the first is unanswered
+
+	// Each value in arrivals stands for one in answers.
 	answers  chan *batch
+	arrivals chan struct{}
 
 	seed   maphash.Seed
 	newest map[uint64]*batch // for each key in next or inFlight, by hash
@@ -43,7 +48,7 @@ type batch struct {
 	hashes  []uint64
 	behind  []*batch // earlier ones with which it shares a key
 
-	answers        chan<- *batch
+	loader         *Loader
 	sent, answered time.Time
 	err            error
 	collected      bool // the Loader has seen its answer
@@ -51,8 +56,10 @@ type batch struct {
 
 // Handle implements client.Handler.
 func (b *batch) Handle(_ client.Reply, err error) {
-	b.answered, b.err = time.Now(), err
-	b.answers <- b
+	b.answered = b.loader.link.Now()
+	b.err = explainFenced(err)
+	b.loader.answers <- b
+	b.loader.arrivals <- struct{}{}
 }
 
 // maxInFlight bounds the commands, as maxWindow does their bytes.
@@ -61,8 +68,13 @@ const maxInFlight = 1024
 // NewLoader returns a Loader that writes through c, and keeps writes from queueing for
 // longer than queue. Zero means DefaultQueue.
 func NewLoader(c *client.Client, queue time.Duration) *Loader {
+	return newLoader(Over(c), queue, batchBytes)
+}
+
+func newLoader(link Link, queue time.Duration, size int) *Loader {
 	return &Loader{
-		client: c, window: window{size: firstWindow, queue: cmp.Or(queue, DefaultQueue)}, answers: make(chan *batch, maxInFlight),
+		link: link, size: size, window: window{size: firstWindow, queue: cmp.Or(queue, DefaultQueue)},
+		answers: make(chan *batch, maxInFlight), arrivals: make(chan struct{}, maxInFlight),
 		seed: maphash.MakeSeed(), newest: map[uint64]*batch{},
 	}
 }
@@ -93,16 +105,19 @@ func (l *Loader) Flush(ctx context.Context) error {
 func (l *Loader) busy() bool { return len(l.inFlight) > 0 }
 
 func (l *Loader) add(ctx context.Context, deletes bool, key []byte) error {
-	if b := l.next; b != nil && (b.deletes != deletes || b.command.Size() >= batchBytes) {
+	if b := l.next; b != nil && (b.deletes != deletes || b.command.Size() >= l.size) {
 		if err := l.send(ctx); err != nil {
 			return err
 		}
 	}
 	if l.next == nil {
-		l.next = &batch{deletes: deletes, answers: l.answers}
-		if deletes {
+		l.next = &batch{deletes: deletes, loader: l}
+		switch {
+		case deletes:
 			l.next.command.Reset("DEL")
-		} else {
+		case l.fence != nil:
+			l.fence.begin(&l.next.command)
+		default:
 			l.next.command.Reset("MSET")
 		}
 	}
@@ -124,33 +139,32 @@ func (l *Loader) send(ctx context.Context) error {
 		for len(b.behind) > 0 && b.behind[0].collected {
 			b.behind = b.behind[1:]
 		}
-		return len(b.behind) > 0 || len(l.answers) > 0 || len(l.inFlight) == maxInFlight || l.window.full()
+		return len(b.behind) > 0 || len(l.arrivals) > 0 || len(l.inFlight) == maxInFlight || l.window.full()
 	})
 	if err != nil {
 		return err
 	}
-	if l.brake.holds(ctx, l.client) {
+	if l.brake.holds(ctx, l.link) {
 		l.window.holdBack()
-		time.Sleep(brakeInterval)
+		l.link.Sleep(brakeInterval)
 	}
-	time.Sleep(l.window.take(time.Now(), b.command.Size()))
-	b.sent, b.behind = time.Now(), nil
+	l.link.Sleep(l.window.take(l.link.Now(), b.command.Size()))
+	b.sent, b.behind = l.link.Now(), nil
 	l.next, l.inFlight = nil, append(l.inFlight, b)
-	l.client.Send(ctx, &b.command, b)
+	l.link.Send(ctx, &b.command, b)
 	return nil
 }
 
 func (l *Loader) collectWhile(ctx context.Context, wait func() bool) error {
 	for wait() {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case b := <-l.answers:
-			if b.err != nil {
-				return b.err
-			}
-			l.collect(b)
+		if err := l.link.Wait(ctx, l.arrivals); err != nil {
+			return err
 		}
+		b := <-l.answers
+		if b.err != nil {
+			return b.err
+		}
+		l.collect(b)
 	}
 	return nil
 }

@@ -38,6 +38,7 @@ type Cluster struct {
 	mu      sync.Mutex
 	data    map[string]string
 	replies map[string]string // by ONCE token
+	fence   int
 }
 
 // A Node is one listener of a Cluster. The first is always the leader, and the
@@ -204,6 +205,8 @@ func (n *Node) execute(name string, args []string) string {
 			data[args[i]] = args[i+1]
 		}
 		return "+OK\r\n"
+	case "FENCE", "MSETFENCED":
+		return n.passFence(name, args)
 	case "DEL":
 		before := len(data)
 		for _, key := range args {
@@ -217,6 +220,21 @@ func (n *Node) execute(name string, args []string) string {
 		return ":" + data[args[0]] + "\r\n"
 	}
 	return "-ERR unknown command\r\n"
+}
+
+// passFence knows one lane.
+func (n *Node) passFence(name string, args []string) string {
+	c := n.cluster
+	switch {
+	case len(args) == 1:
+	case args[1] != strconv.Itoa(c.fence):
+		return "-FENCED the fence has been advanced\r\n"
+	case name == "MSETFENCED":
+		return n.execute("MSET", args[2:])
+	default:
+		c.fence++
+	}
+	return fmt.Sprintf(":%d\r\n", c.fence)
 }
 
 func (n *Node) get(key string) string {

@@ -86,10 +86,12 @@ var (
 	twoKeys       = KeySpec{1, 2, 1}
 	allKeys       = KeySpec{1, -1, 1}
 	keyPairs      = KeySpec{1, -1, 2}
+	fencedPairs   = KeySpec{3, -1, 2}
 	keyBeforeLast = KeySpec{-2, -2, 1}
 
-	everything = KeySpec{}         // it names no key, and concerns all
-	stepKeys   = KeySpec{1, -1, 0} // those of a transaction's steps
+	everything = KeySpec{}          // it names no key, and concerns all
+	noKeys     = KeySpec{-1, -1, 0} // it names no key, and concerns none
+	stepKeys   = KeySpec{1, -1, 0}  // those of a transaction's steps
 )
 
 // Redis's own error texts, which clients match on.
@@ -143,7 +145,7 @@ func (c *Command) Check(args [][]byte) error {
 	if err := CheckArity(c.Name, c.Arity, len(args)); err != nil {
 		return err
 	}
-	if c.Keys == keyPairs && len(args)%2 == 0 {
+	if c.Keys.Step == 2 && len(args)%2 == 0 {
 		return WrongArity(c.Name)
 	}
 	if c.Name == "XADD" {

@@ -26,6 +26,8 @@ const (
 	recordWatchList byte = 'l' // by slot: see watchTable, also for the next two
 	recordChanged   byte = 'c' // by key
 	recordFlushed   byte = 'f'
+
+	recordFence byte = 'i' // by owner and lane: see fences
 )
 
 // Retention says how much of the past to keep. Only the leader's counts, since
@@ -69,6 +71,7 @@ type Machine struct {
 	stream    stream
 
 	watchTable *watchTable
+	fences     fences
 
 	// The first changes in Order and the second in Settle: see retry.
 	tokenQuota, replyQuota quota
@@ -114,6 +117,7 @@ func (m *Machine) Reload() {
 	m.loadRetries()
 	m.watches = loadWatches(m.state, m.tokens.settled)
 	m.watchTable = loadWatchTable(m.state)
+	m.fences = loadFences(m.state)
 	m.deadlines = loadDeadlines(m.state)
 	m.stream = loadStream(m.state)
 	m.tip.publish(&m.stream)

@@ -16,6 +16,7 @@ import (
 type op struct {
 	machine *Machine
 	command *Command
+	passage passage // set by Order, if the command uses a fence
 
 	body
 	watched []byte // the list of a command of formWatching
@@ -117,17 +118,20 @@ func (o *op) findFootprint(conn uint64) {
 func (o *op) Footprint() replica.Footprint {
 	return replica.Footprint{
 		Keys: o.keys, Hashes: o.hashes, Ties: o.ties,
-		Writes: o.command.Kind == Write, Blind: o.needsNoRead(), Scope: o.command.scope(o.keys), User: o.user,
+		Writes: o.command.Kind == Write && o.command.Keys != noKeys, Blind: o.needsNoRead(), Scope: o.command.scope(o.keys), User: o.user,
 	}
 }
 
 func (o *op) blind() bool {
-	return o.command.Name == "MSET" || o.command.Name == "SET" && len(o.args) == 3
+	return o.command.Name == "MSET" || o.command.Keys == fencedPairs || o.command.Name == "SET" && len(o.args) == 3
 }
 
 func (o *op) once() bool { return o.command.Kind == Write && len(o.token) > 0 }
 
 func (o *op) Order(slot wire.Slot) {
+	if o.command.UsesFence() {
+		o.passage.number, o.passage.err = o.orderAtFence()
+	}
 	tokens := &o.machine.tokens
 	o.slot, o.horizon = slot, tokens.ordered
 	if o.once() {

@@ -337,9 +337,11 @@ func tariffOf(command *Command, args [][]byte) tariff {
 		t.grows = byValue
 	case "MSET", "MSETNX", "SETNX":
 		t = tariff{perArgByte: workPerStoredByte, grows: byValue, value: 2}
+	case "MSETFENCED":
+		t = tariff{perArgByte: workPerStoredByte, grows: byValue, value: 4}
 	case "SETEX", "PSETEX":
 		t = tariff{perArgByte: workPerStoredByte, grows: byValue, value: 3}
-	case "DEL", "UNLINK", "EXISTS", "TYPE", "TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME", "WATCH", "XADD":
+	case "DEL", "UNLINK", "EXISTS", "TYPE", "TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME", "WATCH", "XADD", "FENCE":
 		t = tariff{grows: byNothing}
 	case "FLUSHALL", "FLUSHDB":
 		t = tariff{fixed: workPerFlush, grows: byNothing}

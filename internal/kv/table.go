@@ -84,6 +84,10 @@ var Commands = []Command{
 	{"FLUSHALL", Write, -1, everything, flushAll},
 	{"FLUSHDB", Write, -1, everything, flushAll},
 
+	// Imports.
+	{"FENCE", Write, -2, noKeys, fence},
+	{"MSETFENCED", Write, -5, fencedPairs, msetFenced},
+
 	// The log.
 	{"XRANGE", StreamRead, -4, oneKey, nil},
 	{"XREAD", StreamRead, -4, keyBeforeLast, nil},

@@ -123,6 +123,9 @@ func (c *conn) permit(command *kv.Command, args [][]byte) error {
 		}
 	}
 	keys := command.Keys.Of(args)
+	if command.UsesFence() && len(keys) == 0 && c.user.MayWriteSome() {
+		return nil // a user's fences concern only its own writes
+	}
 	if command.TouchesEverything() || len(keys) == 0 {
 		return c.permitEverywhere(right, command.Name)
 	}

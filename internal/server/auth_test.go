@@ -78,6 +78,10 @@ func TestEveryCommandKeepsToThePrefixes(t *testing.T) {
 		if command.Name == "KEYS" {
 			args[1] = "en*"
 		}
+		if command.Name == "FENCE" { // it touches no key: see TestEachUserHasItsOwnFences
+			refuse(auditor, args)
+			continue
+		}
 		refuse(game, args)
 		game.send("MULTI; SET ent:1 x; "+strings.Join(args, " ")+"; EXEC").expect("+OK", "+QUEUED", "-NOPERM ...", "-EXECABORT ...")
 		if command.Kind == kv.Write {

@@ -135,6 +135,9 @@ func (c *conn) encode(p *pending, r *request) {
 	if p.once && p.is(kv.Write) {
 		p.encoded = c.claimOnce(p.encoded)
 	}
+	if !p.once && p.is(kv.Write) && p.command.UsesFence() {
+		p.encoded = c.owner.Claim(p.encoded)
+	}
 	if p.is(kv.Watch) {
 		p.encoded = p.watches.Watch(c.owner, p.encoded)
 	}

@@ -59,6 +59,9 @@ func (r *request) spellsWatch() bool {
 	words := r.all
 	if len(words) > 2 && resp.Is(words[0], "ONCE") {
 		words = words[2:]
+		if len(words) > 2 && resp.Is(words[0], "TICK") {
+			words = words[2:]
+		}
 	}
 	return len(words) > 0 && resp.Is(words[0], "WATCH")
 }
@@ -168,10 +171,16 @@ func (c *conn) releaseIfIdle(list *watchList) {
 	}
 }
 
-// releaseAllWatches is for a connection that has ended, perhaps with commands unanswered.
+// releaseAllWatches is for a connection that has ended, perhaps with commands unanswered. A WATCH that is
+// still waiting for admission may enter the log behind the UNWATCH, so that is sent again once the wait must be over.
 func (c *conn) releaseAllWatches() {
+	server := c.server
 	for _, list := range c.watcher.unreleased {
-		c.server.submitUnwatch(list.Unwatch())
+		command := list.Unwatch()
+		server.submitUnwatch(command)
+		if list.unanswered > 0 {
+			time.AfterFunc(promised, func() { server.submitUnwatch(command) })
+		}
 	}
 }
 

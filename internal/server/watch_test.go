@@ -20,6 +20,7 @@ func TestAWatchRefusedOnArrivalStopsItsTransaction(t *testing.T) {
 		"too large to see": "WATCH" + strings.Repeat(largeKey, 1100),
 		"tagged":           "TAGGED t WATCH a",
 		"with a token":     "ONCE t WATCH a",
+		"with a bad tick":  "ONCE t TICK x WATCH a",
 		"with a bad token": "ONCE" + largeKey + " WATCH a",
 	} {
 		if reply := c.send(watch).reply(); !strings.Contains(reply, "-ERR") {

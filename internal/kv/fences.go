@@ -1,0 +1,121 @@
+package kv
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/resp"
+)
+
+// Lanes is how many fences each user has.
+const Lanes = 256
+
+var (
+	errFenced = errors.New("FENCED the command had no effect: the fence has been advanced")
+	errLane   = fmt.Errorf("ERR a lane is a number from 0 to %d", Lanes-1)
+)
+
+// fences are counters that keep the late writes of one process from undoing those of
+// its successor. They are the fencing tokens of perch import:
+//
+//	FENCE lane                             replies with the lane's number, at first 0
+//	FENCE lane number                      advances the number by one, and replies with the new one
+//	MSETFENCED lane number key value…      is an MSET
+//
+// The last two fail with FENCED unless the lane has that number. So a process that has advanced a
+// fence knows that no write made under an earlier number will ever take effect, however long a
+// paused node has kept it. Nor can a late FENCE stop that process, since it names the old number.
+//
+// Each user has its own lanes, so none can stop another's import. The numbers change in Order, where
+// each command also learns whether it passes. They are never reset, not even by FLUSHALL. On disk:
+//
+//	recordFence | owner:64 | lane:8  ->  number:64
+type fences map[lane]int64
+
+type lane struct {
+	owner Owner
+	index uint8
+}
+
+// A passage is what a command found at its fence.
+type passage struct {
+	number int64 // after the command
+	err    error
+}
+
+// UsesFence reports whether the command must be claimed by its user even without a token.
+func (c *Command) UsesFence() bool { return c.Keys == noKeys || c.Keys == fencedPairs }
+
+func loadFences(state replica.Scanner) fences {
+	f := fences{}
+	state.Scan(replica.Records, []byte{recordFence}, []byte{recordFence + 1}, func(key, value []byte) bool {
+		f[lane{Owner(numberOf(key)), key[numberSize]}] = int64(binary.BigEndian.Uint64(value))
+		return true
+	})
+	return f
+}
+
+// orderAtFence is part of Order. Only FENCE has no keys.
+func (o *op) orderAtFence() (number int64, err error) {
+	isFence := len(o.keys) == 0
+	if isFence {
+		o.entry = nil
+	}
+	index, ok := resp.ParseInt(o.args[1])
+	if !ok || index < 0 || index >= Lanes {
+		return 0, errLane
+	}
+	l := lane{o.retry.owner, uint8(index)}
+	number = o.machine.fences[l]
+	if len(o.args) == 2 {
+		return number, nil
+	}
+	stated, ok := resp.ParseInt(o.args[2])
+	switch {
+	case isFence && len(o.args) > 3:
+		return 0, ErrSyntax
+	case !ok:
+		return 0, errNotInteger
+	case stated != number:
+		return 0, errFenced
+	case isFence:
+		number++
+		o.machine.fences[l] = number
+		key := append(appendNumber(nil, recordFence, uint64(l.owner)), l.index)
+		o.others = append(o.others, replica.Mutation{Space: replica.Records, Key: key, Value: binary.BigEndian.AppendUint64(nil, uint64(number))})
+	}
+	return number, nil
+}
+
+func fence(c *call) error {
+	if err := c.op.passage.err; err != nil {
+		return err
+	}
+	return c.replyInt(c.op.passage.number)
+}
+
+// msetFenced appears in the stream as an MSET, so that consumers need know nothing of fences.
+func msetFenced(c *call) error {
+	o := c.op
+	if o.passage.err != nil {
+		o.entry = nil
+		return o.passage.err
+	}
+	o.entry = renameEntry(o.entry, 3, "MSET")
+	c.args = c.args[2:] // mset takes the first for its name
+	return mset(c)
+}
+
+// renameEntry returns a copy of an encoded body with a name in place of its first few arguments.
+func renameEntry(entry []byte, arguments int, name string) []byte {
+	_, timeSize := binary.Uvarint(entry)
+	_, rest, _ := cutField(entry[timeSize:])
+	timeAndToken := entry[:len(entry)-len(rest)]
+	for range arguments {
+		_, rest, _ = cutField(rest)
+	}
+	renamed := append(make([]byte, 0, len(entry)), timeAndToken...)
+	return append(appendField(renamed, name), rest...)
+}

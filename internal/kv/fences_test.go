@@ -1,0 +1,35 @@
+package kv
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestFences(t *testing.T) {
+	n := newNode(t)
+	n.script(`
+		FENCE 7 => :0
+		ONCE t FENCE 7 0 => :1
+		ONCE t FENCE 7 0 => :1
+		FENCE 7 0 => -FENCED...
+		ONCE u MSETFENCED 7 1 a 1 b 2 => +OK
+		FENCE 7 1 => :2
+		ONCE u MSETFENCED 7 1 a 1 b 2 => +OK
+		FLUSHALL => +OK`)
+	n.restart()
+	n.script(`
+		MSETFENCED 7 1 a late => -FENCED...
+		MSETFENCED 7 3 a early => -FENCED...
+		MSETFENCED 8 2 a elsewhere => -FENCED...
+		MSETFENCED 7 2 a 1 b => -ERR wrong number...
+		MSETFENCED 7 2 perch:log 1 => -WRONGTYPE...
+		FENCE 256 => -ERR a lane is...
+		FENCE 7 2 2 => -ERR syntax error
+		EXEC 3 FENCE 7 2 => -ERR Command not allowed...
+		GET a => _
+		FENCE 7 => :2
+		XLEN perch:log => :2`)
+	if entry := Entries(n.state)[0]; entry.Token != "u" || !slices.Equal(entry.Args, []string{"MSET", "a", "1", "b", "2"}) {
+		t.Errorf("the stream has %+v", entry)
+	}
+}

@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"cmp"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/bulk"
+)
+
+func TestImportSeeds(t *testing.T) {
+	const usual = 200
+	count := cmp.Or(*seedsFlag, effort(15, usual, 600))
+	results := playAll(t, *firstFlag, count, func(seed uint64, trace io.Writer) Result { return ImportChaos(seed, trace, *messagesFlag) })
+	for _, name := range []string{
+		"an import's write was fenced", "an import was superseded", "an import gave up",
+		"an import went on from its place", "an import found its place out of date",
+	} {
+		hits := 0
+		for _, result := range results {
+			hits += result.Probes[name]
+		}
+		t.Logf("%9d %s", hits, name)
+		if len(results) >= usual && hits == 0 {
+			t.Errorf("no seed reached %q", name)
+		}
+	}
+}
+
+func TestAnImportSeedReplaysExactly(t *testing.T) {
+	playAll(t, 1, 4, func(seed uint64, _ io.Writer) Result {
+		if first, again := ImportChaos(seed, nil, false), ImportChaos(seed, nil, false); first.Digest != again.Digest {
+			t.Errorf("seed %d ran in two different ways", seed)
+		}
+		return Result{}
+	})
+}
+
+// The second run reads the fence while the first is loading, and advances it only after that has
+// reported success. It is killed as soon as it has set the key back.
+func TestAnImportThatDozedThroughAnotherWritesNothing(t *testing.T) {
+	result := Play(Options{Seed: 1, Voters: 3, RoundTrip: 20 * time.Millisecond}, func(w *World) {
+		im := &importer{
+			nemesis: &nemesis{World: w, stopped: true}, files: memoryFiles{},
+			input: "k\tfirst\nk\tsecond\nk\tlast\n", keys: []string{"k"}, last: map[string]string{"k": "last"},
+			sizes: bulk.Sizes{Batch: 1, FirstStretch: 1, LargestStretch: 1, PlaceSpacing: 1},
+		}
+		im.start()
+		w.Await("the first run writes", time.Second, func() bool { return len(w.requests) > 0 })
+		im.start()
+		second := im.runs[1]
+		second.Filter = func(_ *Node, verb string, isAnswer bool) (drop bool, delay time.Duration) {
+			if verb == "MSETFENCED" && isAnswer {
+				second.Interrupt()
+			}
+			if verb == "FENCE" && second.heardAt > 0 && !isAnswer {
+				delay = 900 * time.Millisecond
+			}
+			return false, delay
+		}
+		w.Run(5 * time.Second)
+		if im.runs[0].Err != nil || !second.Ended {
+			w.Failf("the first run ended with %v, and the second has ended: %v", im.runs[0].Err, second.Ended)
+		}
+		im.audit()
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+}

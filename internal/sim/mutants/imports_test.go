@@ -1,0 +1,47 @@
+package mutants
+
+// The guards of watches and imports.
+func init() {
+	table = append(table, []mutant{
+		{"import/writes_are_fenced", "sim.TestImportSeeds", wrongAnswer, []patch{
+			{"bulk.Import.begin", `im.loader.fence = &im.fence`, ``},
+		}},
+		{"import/fence_is_advanced_first", "sim.TestImportSeeds", wrongAnswer, []patch{
+			{"bulk.Import.begin", `im.fence.advance(ctx)`, `ctx.Err()`},
+		}},
+		{"import/fence_is_advanced_last", "sim.TestAnImportThatDozedThroughAnotherWritesNothing", wrongAnswer, []patch{
+			{"bulk.Import.finish", `im.fence.advance(ctx)`, `ctx.Err()`},
+		}},
+		{"import/place_holds_only_under_its_fence", "sim.TestImportSeeds", wrongAnswer, []patch{
+			{"bulk.Import.reread", `saved.Fence != im.fence.number`, `false`},
+		}},
+		{"import/one_key_at_a_time", "sim.TestImportSeeds", wrongAnswer, []patch{
+			{"bulk.Loader.add", `b.behind = append(b.behind, earlier)`, ``},
+		}},
+		{"import/place_is_acknowledged", "sim.TestImportSeeds", wrongAnswer, []patch{
+			{"bulk.Import.advance", ` && im.noted[0].sets <= im.loader.Done()`, ``},
+		}},
+		{"import/fence_is_saved", "kv.TestFences", unitTest, []patch{
+			{"kv.Machine.Reload", `loadFences(m.state)`, `fences{}`},
+		}},
+
+		{"watch/changes_are_noticed", "kv.TestWatch", unitTest, []patch{
+			{"kv.watchTable.noteChange", `k.changed = slot`, ``},
+		}},
+		{"watch/exec_is_tied_to_its_keys", "kv.TestWatchesGiveOneResultInAnyAllowedOrder", unitTest, []patch{
+			{"kv.Machine.parseWatchOp", `append(o.ties, binary.BigEndian.Uint64(hash))`, `append(o.ties, uint64(len(hash)))`},
+		}},
+		{"watch/only_settled_watches_save_a_change", "kv.TestWatchesGiveOneResultInAnyAllowedOrder", unitTest, []patch{
+			{"kv.watchTable.saveChange", ` || k.savedHolders == 0`, ``},
+		}},
+		{"watch/expired_list_is_not_begun_again", "kv.TestWatch", unitTest, []patch{
+			{"kv.watchTable.unchanged", `held != keys`, `held < 0`},
+		}},
+		{"watch/refused_watch_stops_exec", "server.TestAWatchRefusedOnArrivalStopsItsTransaction", unitTest, []patch{
+			{"kv.WatchList.Guard", `l.unconfirmed > 0`, `false`},
+		}},
+		{"watch/repeat_is_never_unwatched", "server.TestAWatchedExecThatIsSentAgainNeverRunsUnwatched", unitTest, []patch{
+			{"server.conn.guardRepeat", `c.watchList().repeat = true`, ``},
+		}},
+	}...)
+}
