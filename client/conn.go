@@ -28,18 +28,18 @@ type conn struct {
 	up     atomic.Bool              // changes only under mu
 	health
 
-	tick        uint64    // one more than the node last gave; under Client.mu
-	tickAskedAt time.Time // belongs to Client.watch
+	tick uint64 // one more than the node last gave; under Client.mu
 
 	unflushed atomic.Bool   // something was queued since the writer was last woken
 	wake      chan struct{} // holds at most one signal for the writer
 
-	mu        sync.Mutex
-	socket    net.Conn
-	unwritten []byte
-	pending   pending // empty unless up
-	leaseTag  uint64  // of an unanswered question about the lease, or zero
-	tickTag   uint64  // of the latest question about the tick
+	mu          sync.Mutex
+	socket      net.Conn
+	unwritten   []byte
+	pending     pending // empty unless up
+	leaseTag    uint64  // of an unanswered question about the lease, or zero
+	tickTag     uint64  // of the latest question about the tick
+	tickAskedAt time.Time
 }
 
 func newConn(c *Client, addr string) *conn {

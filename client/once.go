@@ -66,18 +66,18 @@ func (cn *conn) noteTick(text string) {
 	c.tick.Store(highest)
 }
 
-// askForTick has noteTick called, unless the connection breaks first.
+// askForTick has noteTick called if that is due, unless the connection breaks first.
 func (cn *conn) askForTick(now time.Time) {
-	if _, ok := cn.client.knownTick(); !ok || now.Sub(cn.tickAskedAt) < tickInterval {
-		return
-	}
-	cn.tickAskedAt = now
 	cn.mu.Lock()
-	if cn.up.Load() {
+	due := cn.up.Load() && now.Sub(cn.tickAskedAt) >= tickInterval
+	if due {
+		cn.tickAskedAt = now
 		cn.tickTag = cn.queue(lastTick, nil)
 	}
 	cn.mu.Unlock()
-	cn.flush()
+	if due {
+		cn.flush()
+	}
 }
 
 // spell makes the call's command, with its ONCE prefix if it is to have one.

@@ -35,6 +35,9 @@ type Cluster struct {
 	Config config.Cluster
 	Nodes  []*Node
 
+	// Tick is the log's. A write that states any other is refused as too old.
+	Tick atomic.Int64
+
 	mu      sync.Mutex
 	data    map[string]string
 	replies map[string]string // by ONCE token
@@ -153,16 +156,29 @@ func (n *Node) answer(args []string) string {
 	if args[0] == "ONCE" {
 		token, args = args[1], args[2:]
 	}
+	run := func() string { return n.once(token, args) }
+	if args[0] == "TICK" {
+		tick := args[1]
+		args = args[2:]
+		run = func() string { return n.onceAt(token, tick, args) }
+	}
 	var reply string
 	if hook := n.hook.Load(); hook != nil {
-		reply = (*hook)(args, func() string { return n.once(token, args) })
+		reply = (*hook)(args, run)
 	} else {
-		reply = n.once(token, args)
+		reply = run()
 	}
 	if reply == HangUp || reply == Withhold {
 		return reply
 	}
 	return "*2\r\n" + bulk(tag) + reply
+}
+
+func (n *Node) onceAt(token, tick string, args []string) string {
+	if now := strconv.FormatInt(n.cluster.Tick.Load(), 10); tick != now {
+		return "-UNKNOWN too old: the log's tick is " + now + "\r\n"
+	}
+	return n.once(token, args)
 }
 
 func (n *Node) once(token string, args []string) string {
@@ -183,6 +199,8 @@ func (n *Node) execute(name string, args []string) string {
 	switch name {
 	case "PING":
 		return "+PONG\r\n"
+	case "LASTTICK":
+		return fmt.Sprintf(":%d\r\n", n.cluster.Tick.Load())
 	case "INFO":
 		return bulk(n.info())
 	case "GET":
@@ -251,8 +269,8 @@ func (n *Node) info() string {
 		lease = "none"
 	}
 	return fmt.Sprintf("# Perch\r\nperch_node:%s\r\nperch_region:%s\r\nperch_leader:%s\r\nperch_backup:%s\r\n"+
-		"perch_lease:%s\r\nperch_ballot:1\r\nperch_reads_local:%d\r\nperch_warming:%d\r\n",
-		n.Name, n.Region, nodes[0].Name, nodes[1%len(nodes)].Name, lease, n.reads.Load(), n.Warming.Load())
+		"perch_lease:%s\r\nperch_ballot:1\r\nperch_reads_local:%d\r\nperch_warming:%d\r\nperch_tick:%d\r\n",
+		n.Name, n.Region, nodes[0].Name, nodes[1%len(nodes)].Name, lease, n.reads.Load(), n.Warming.Load(), n.cluster.Tick.Load())
 }
 
 func bulk(s string) string { return "$" + strconv.Itoa(len(s)) + "\r\n" + s + "\r\n" }

@@ -61,6 +61,7 @@ var offences = []offence{
 	{name: "mass-delete", prepare: storeLargeValues, commit: deleteLargeValues},
 	{name: "token-bomb", prepare: storeBlob, commit: keepLargeRepliesUnderTokens},
 	{name: "watch-bomb", commit: watchWithoutEnd},
+	{name: "token-flood", commit: fillMemoryWithTokens, told: "OOM"},
 	{name: "colliding-tokens", commit: sendCollidingTokens},
 	{name: "write-flood", commit: floodWithWrites},
 

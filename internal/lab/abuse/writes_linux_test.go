@@ -109,6 +109,10 @@ func (o *offender) flood(connections, depth int, next func() []byte) {
 	})
 }
 
+func fillMemoryWithTokens(o *offender) {
+	o.flood(1, 4000, func() []byte { return command("ONCE", noise(64), "SET", "offender:x", "1") })
+}
+
 func keepLargeRepliesUnderTokens(o *offender) {
 	o.flood(1, 4000, func() []byte { return command("ONCE", rand.Text(), "GETEX", "offender:blob") })
 }
