@@ -103,7 +103,7 @@ func (w *World) audit() {
 	}
 	ops := make([]history.Op, len(w.requests))
 	for i, r := range w.requests {
-		ops[i] = r.Op
+		ops[i] = w.clockRecord.excuse(r)
 		if r.OK() {
 			w.probes[r.Path.String()+" answered"]++
 		}

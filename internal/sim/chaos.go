@@ -35,6 +35,7 @@ func chaos(options Options, trace io.Writer, messages bool) Result {
 			n.traffic.addRelays()
 			w.Run(w.between(0, 6*time.Second)) // They need no fault, and most faults spoil them.
 		}
+		n.attackClocks()
 		n.start()
 		w.Run(w.between(4*time.Second, 12*time.Second))
 		n.stopped = true
@@ -57,6 +58,7 @@ func drawOptions(seed uint64) Options {
 		Readers:        pick(w, 0, 0, 1, 1, 2),
 		Geography:      pick(w, "", "", "", "kestrel", "wide", "far"),
 		MaxClockOffset: pick(w, 0, 0, ms, 50*ms),
+		BoundsDiffer:   seed%3 == 0,
 		Buckets:        pick(w, 1, 4, 64),
 		Tuning: replica.Tuning{
 			Patience:    pick(w, 0, 0, 0, w.scale(10*ms, 500*ms)),
@@ -83,6 +85,7 @@ type nemesis struct {
 	moments []moment
 	gap     time.Duration // between faults, on average
 	aimed   float64       // the chance that a fault waits for a moment
+	repeats float64       // the chance that it is repeated at once
 	ambush  *ambush       // nil if no fault is waiting
 
 	fixedSpan time.Duration // if set, how long each fault lasts
@@ -131,6 +134,7 @@ func (n *nemesis) start() {
 	}
 	n.moments, n.aimed = some(w, moments), pick(w, 0, 0.5, 0.9)
 	n.gap, n.copies = w.scale(100*time.Millisecond, 1500*time.Millisecond), map[*Node]*Disk{}
+	n.repeats = pick(w, 0, 0, 0.5, 0.8)
 	w.Logf("faults: %s, one every %v", describeAll(n.faults, func(f fault) string { return f.name }), n.gap)
 	w.Intercept(n.watch)
 	n.later(w.between(0, n.gap), n.next)
@@ -157,7 +161,7 @@ func (n *nemesis) next() {
 			}
 		})
 	} else {
-		f.strike(n, n.victim())
+		n.strike(f, n.victim())
 	}
 	n.later(time.Duration(w.rand.ExpFloat64()*float64(n.gap)), n.next)
 }
@@ -175,7 +179,7 @@ func (n *nemesis) watch(from, to *Node, m *wire.Message) (drop bool, delay time.
 	if a, w := n.ambush, n.World; a != nil && a.moment(m.Body) {
 		n.ambush = nil
 		target, trip := pick(w, from, to), w.RoundTrip(from, to)/2
-		n.later(pick(w, 0, trip+w.between(0, 4*time.Millisecond), w.between(0, 3*trip)), func() { a.fault.strike(n, target) })
+		n.later(pick(w, 0, trip+w.between(0, 4*time.Millisecond), w.between(0, 3*trip)), func() { n.strike(a.fault, target) })
 	}
 	return false, 0
 }

@@ -27,6 +27,8 @@ var faults = []fault{
 	{"late lane", (*nemesis).lateLane},
 	{"bad link", (*nemesis).badLink},
 	{"clock", (*nemesis).stepClock},
+	{"stray clock", (*nemesis).strayClock},
+	{"clock bound", (*nemesis).rollBound},
 	{"roster", (*nemesis).changeRoster},
 	{"leader move", (*nemesis).moveLeader},
 	{"membership", (*nemesis).changeMembers},
@@ -170,14 +172,6 @@ func (n *nemesis) badLink(node *Node) {
 	loss, duplication, reordering := rate(), rate(), rate()
 	what := fmt.Sprintf("loss %v, duplication %v, reordering %v", loss, duplication, reordering)
 	n.linksOf(node).Set(what, func(l *Link) { l.Loss, l.Duplication, l.Reordering = loss, duplication, reordering })
-}
-
-func (n *nemesis) stepClock(node *Node) {
-	if n.options.MaxClockOffset > 0 {
-		node.SetWallError(n.drawWallError())
-	} else {
-		node.SetWallError(pick[time.Duration](n.World, -1, 0, 1) * pick(n.World, time.Hour, n.scale(time.Millisecond, time.Hour)))
-	}
 }
 
 func (n *nemesis) changeRoster(node *Node) {

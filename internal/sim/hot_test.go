@@ -255,7 +255,7 @@ func TestReadsOfSeveralKeysAcrossChains(t *testing.T) {
 			}
 			for range 5 {
 				c.Run(c.between(0, 2*time.Second))
-				disturb := pick(c.World, (*Node).Pause, (*Node).Stall, func(n *Node) { n.Inbound().Slow(30 * ms) }, func(n *Node) { n.SetWallError(c.drawWallError()) })
+				disturb := pick(c.World, (*Node).Pause, (*Node).Stall, func(n *Node) { n.Inbound().Slow(30 * ms) }, func(n *Node) { n.SetWallError(c.drawWallErrorWithin(bound)) })
 				disturb(pick(c.World, c.leader, pick(c.World, c.nodes...)))
 				c.Run(c.between(0, 700*ms))
 				c.Heal()

@@ -248,5 +248,6 @@ func (p *process) receive(from *Node, m *wire.Message) {
 		passed := *m // It may arrive twice, and a filter may change it on its next hop.
 		m = &passed
 	}
+	p.world.clockRecord.hear(p, m)
 	p.replica.Step(m)
 }

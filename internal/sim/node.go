@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -65,9 +64,10 @@ func (w *World) NewNode(region string) *Node {
 	n := &Node{
 		Name: wire.NodeID(fmt.Sprintf("%s-%d", region, len(neighbours)+1)), Region: region, SyncTime: healthySync,
 		world: w, index: len(w.nodes), region: slices.Index(w.regions, region),
-		drift: maxDrift * pick(w, -1, 1, 2*w.rand.Float64()-1), wallError: w.drawWallError(), disk: &Disk{},
+		drift: maxDrift * pick(w, -1, 1, 2*w.rand.Float64()-1), disk: &Disk{},
 	}
-	n.MaxClockOffset = w.options.MaxClockOffset
+	n.MaxClockOffset = w.drawBound()
+	n.wallError = w.drawWallErrorWithin(n.MaxClockOffset)
 	w.nodes, w.byName[n.Name] = append(w.nodes, n), n
 	for _, other := range w.nodes {
 		n.links = append(n.links, &Link{from: n, to: other})
@@ -77,12 +77,6 @@ func (w *World) NewNode(region string) *Node {
 	}
 	n.Start()
 	return n
-}
-
-// drawWallError keeps the operator's promise, often only just.
-func (w *World) drawWallError() time.Duration {
-	most := cmp.Or(w.options.MaxClockOffset, defaultOffset) / 2
-	return pick(w, -most, most, w.between(-most, most))
 }
 
 func (n *Node) String() string { return string(n.Name) }
@@ -179,7 +173,12 @@ func (n *Node) Steady() {
 // SetWallError steps the wall clock to so much ahead of true time.
 func (n *Node) SetWallError(ahead time.Duration) {
 	n.logf("wall clock is %v ahead", ahead)
+	n.setWallError(ahead)
+}
+
+func (n *Node) setWallError(ahead time.Duration) {
 	n.wallError = ahead
+	n.world.clockRecord.stepped(n)
 }
 
 // SetDrift makes the monotonic clock run so much too fast from now on.

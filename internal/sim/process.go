@@ -186,6 +186,7 @@ func (p *process) runTime() time.Duration {
 func (p *process) end() {
 	addCounters(&p.world.retired, p.replica.Status().Counters)
 	p.state, p.node.process = ended, nil
+	p.world.clockRecord.forget(p.node)
 	p.store.losePower()
 }
 

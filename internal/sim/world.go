@@ -56,6 +56,9 @@ type Options struct {
 	// Unformed leaves the nodes empty, for the script to form a cluster of.
 	Unformed bool
 
+	// BoundsDiffer gives many nodes' files another promise than that, or none.
+	BoundsDiffer bool
+
 	Tuning  replica.Tuning
 	Buckets int // of each gate; 1024 unless given
 
@@ -95,6 +98,7 @@ type World struct {
 	acknowledged int // writes, other than those that may be repeats
 	words        int // counts calls of unique
 	ledger       ledger
+	clockRecord  *clockRecord     // nil unless the run may break the promise about clocks unnoticed
 	probes       map[string]int   // how often the run has reached each rare situation
 	retired      replica.Counters // the sum over processes that have ended
 

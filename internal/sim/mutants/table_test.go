@@ -159,6 +159,15 @@ var table = []mutant{
 	{"R9/drift_after_a_step_back", "gate.TestFromAllowsForDrift", unitTest, []patch{
 		{"gate.From", ` - wire.Drift(wait)`, ``},
 	}},
+	// Random seeds alone must find the two ways in which the first release trusted clocks.
+	{"R9/seeds/each_file_its_own_bound", "sim.TestSeeds", wrongAnswer, []patch{
+		{"clocktrust.Judge.Heeds", ` && own <= stamped`, ``},
+		{"release.waiter.stopWait", `max(w.ClockBound, bound)`, `bound`},
+	}},
+	{"R9/seeds/step_forgets_nothing", "sim.TestSeeds", wrongAnswer, []patch{
+		{"clocktrust.Judge.Read", `j.steppedAt = now.Mono`, ``},
+		{"clocktrust.Judge.Read", `clear(j.comparisons)`, ``},
+	}},
 	{"R9/write_below_the_floor", "sim.TestR9StampsBelowTheFloorAreSpent/floor_first", wrongAnswer, []patch{
 		{"replica.Replica.receive", ` && e.Slot > r.permit.floor`, ``},
 	}},
