@@ -111,6 +111,7 @@ func (w *World) audit() {
 	if result := history.Check(ops, history.Options{Log: log}); !result.OK() {
 		w.Failf("%v", result)
 	}
+	w.checkSeenBeforeSent(log)
 	w.checkConsumer(members[0], log)
 }
 

@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -75,11 +76,16 @@ func playAll(t *testing.T, first uint64, count int, play func(seed uint64, trace
 	}
 	results := make([]Result, count)
 	var group errgroup.Group
+	var failing atomic.Bool
 	for i := range results {
+		if failing.Load() && flag.Lookup("test.failfast").Value.String() == "true" {
+			break
+		}
 		cores <- struct{}{}
 		group.Go(func() error {
 			defer func() { <-cores }()
 			results[i] = play(first+uint64(i), nil)
+			failing.CompareAndSwap(false, results[i].Err != nil)
 			return results[i].Err
 		})
 	}
