@@ -90,7 +90,6 @@ func (t *traffic) addHotKey() {
 // attackClocks gives half of the runs that have a clock bound a hot key, and a steady supply
 // of clock faults beside their others. Only stamped writes can show such a fault.
 func (n *nemesis) attackClocks() {
-	n.clockRecord = newClockRecord(n.World)
 	if n.options.MaxClockOffset == 0 || n.chance(0.5) {
 		return
 	}
