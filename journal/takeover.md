@@ -62,3 +62,35 @@ the lead moved back to it. Sending writes to both leaders beforehand would not h
 ## Patience left over from a restart
 Once patience was made to outlast a narrow link's queue, it also took longer to fall, and the rival ballots of a cluster's first seconds could leave it doubled. A leader that paused just then
 was replaced 115 ms late: resume 1,014 ms on `far`, in one trial of 20. The end of a restart now resets it.
+
+## Leaders that pause in turn
+A review froze each new leader 0.7 s after the last one woke, and promise 5 failed at the fifth. Patience doubled for every ballot under 2 s, whatever had ended it,
+and the doubled patience also applied to a leader that was wholly silent. Real processes, five voters, ms until a write succeeded:
+
+| | before | after, twenty pauses |
+|---|---|---|
+| loopback | 330, 336, 349, 435, 818, 3,223, 5,055, 5,044… | 307 to 355 (three voters: 309 to 349) |
+| `kestrel` | 524, 504, 634, 820, 1,259, 2,100 | 499 to 580 |
+
+Doubling exists so that ballots cannot fail for ever. A ballot that *made progress* and ended with its leader silent is no such failure. So it doubles nothing, and a leader that has made progress gets
+only the first patience for its silence. Each half has a test that fails without it: the first keeps ten pauses from leaving a deaf leader in place for over 5 s, and the second keeps a past outage from excusing a pause.
+
+What we tried on the way:
+- **Never doubling the patience for silence** would delete a constant. But taking over a long tail can silence each new leader in turn. With every new leader frozen for 600 ms,
+  writes did not resume within 10 s in one seed of four (`TestLeadersThatFreezeAsTheyTakeOver`).
+- **Counting only a returned probe as progress.** A voter that has just woken may never get one from a leader that pauses at once: 2,341 ms on loopback, with three voters. A chosen slot now counts too.
+- **Voters that judged the backups for themselves.** With patience mended, `far` still took 1,040 to 1,083 ms in 12 trials of 80. The first backup was a former leader at the end of its probation, so some voters passed over it and others
+  did not, and the second ballot cost one more trip. That judgement is deleted. The leader ranks the backups without a lease last, and every voter follows its list. A lease is the majority's opinion, and a deaf leader keeps
+  the last that it heard, so the fault under "Asking the patient" does not return.
+
+Simulated, the worst of 40 trials of twenty pauses each, with gaps of up to 1.5 s (`go test ./internal/sim -run PauseInTurn -trials 40 -v`):
+
+| voters | `local` | `kestrel` | `wide` | `far` |
+|---|---|---|---|---|
+| 3 | 360 | 490 | 608 | 932 |
+| 5 | 358 | 688 | 799 | 907 |
+
+**One pattern still misses.** With three voters on `far`, pause each leader in the very instant that the last one wakes: the fourth pause takes about 1,420 ms. Two of the voters are then never awake together. It appears that each takes its own pause for
+the length of its link to the other, and asks for grants to match. There is no healthy majority at the moment of the pause, so the test leaves three voters one round trip between pauses, and the guarantees say so.
+
+Random seeds now also repeat a fault on whichever node leads, within a second, with a chance of 0.5 or 0.8 in half of the runs.
