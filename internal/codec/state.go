@@ -120,7 +120,7 @@ func packWrite(p *pb.Write, w *wire.Write) *pb.Write {
 		p.Members = &pb.MemberChange{Base: c.Base, Members: each(c.Members, packMember)}
 	}
 	if j := w.Join; j != nil {
-		p.Join = &pb.Join{Peer: packPeer(j.Peer), Replaces: uint64(j.Replaces)}
+		p.Join = &pb.Join{Peer: packPeer(j.Peer), Replaces: uint64(j.Replaces), Before: j.Before}
 	}
 	return p
 }
@@ -137,7 +137,7 @@ func unpackWrite(p *pb.Write) wire.Write {
 		w.Members = &wire.MemberChange{Base: c.Base, Members: each(c.Members, unpackMember)}
 	}
 	if j := p.GetJoin(); j != nil {
-		w.Join = &wire.Join{Peer: unpackPeer(j.Peer), Replaces: wire.Incarnation(j.Replaces)}
+		w.Join = &wire.Join{Peer: unpackPeer(j.Peer), Replaces: wire.Incarnation(j.Replaces), Before: j.Before}
 	}
 	return w
 }

@@ -92,6 +92,9 @@ func (r *Replica) join() {
 		return
 	}
 	join := wire.Join{Peer: r.self.Peer, Replaces: r.self.member.Incarnation}
+	if join.Replaces == 0 {
+		join.Before = r.chosen.view.Version + 1
+	}
 	if join != l.join || r.lead != l.joinLead {
 		l.join, l.joinLead, l.joins = join, r.lead, timer{}
 	}

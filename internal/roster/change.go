@@ -27,6 +27,9 @@ func (v *View) withJoin(j *wire.Join) *View {
 	if !found || v.Members[i].Incarnation != j.Replaces {
 		return v
 	}
+	if j.Before != 0 && v.Version >= j.Before {
+		return v
+	}
 	members := slices.Clone(v.Members)
 	members[i].Incarnation = j.Peer.Incarnation
 	return New(v.Version, members, v.Ranges)

@@ -180,6 +180,8 @@ func (s *store) write(save *replica.Save) {
 		}
 		for _, e := range d.entries[d.checkpointSlot()-d.trimmed : c.Slot-d.trimmed] {
 			w.checkChosen(n, e)
+			w.checkFate(n, e.Slot, n.ordered[e.Slot])
+			delete(n.ordered, e.Slot)
 			if c.Ballot.Compare(e.Ballot) < 0 {
 				w.Failf("%s saved checkpoint %d with ballot %v, below that of %s", n, c.Slot, c.Ballot, describeEntry(e))
 			}

@@ -214,3 +214,89 @@ func TestALateRemovalSparesANodeThatWasAddedAgain(t *testing.T) {
 		}
 	})
 }
+
+// Copies of a process's join and of its first write may be held up anywhere.
+func TestALateJoinDoesNotReviveARemovedProcess(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, _ := w.cast()
+		reader := w.NewNode(leader.Region)
+		var copies []*wire.Message
+		stop := w.Intercept(func(from, _ *Node, m *wire.Message) (bool, time.Duration) {
+			if submit, ok := m.Body.(*wire.Submit); ok && from == reader && len(submit.Writes) > 0 {
+				copies = append(copies, m)
+			}
+			return false, 0
+		})
+		leader.AddMember(reader).Must()
+		w.Await("the reader serves", recoverWithin, reader.Serving)
+		reader.Send("INCR k").Wait()
+		stop()
+		leader.RemoveMember(reader).Must()
+		reader.Crash()
+		leader.MoveLeader(w.Others(leader, reader)[0]).Must() // A new leader has forgotten the process.
+		w.Run(time.Second)
+		leader = w.AwaitLeader()
+		leader.AddMember(reader).Must()
+		for _, m := range copies {
+			late := *m
+			late.To = leader.Name
+			reader.Link(leader).send(&late)
+			w.Run(100 * ms)
+		}
+		if r := leader.get("k"); r.Reply != "$1\r\n1\r\n" {
+			w.Failf("wrong answer: after one INCR, %v", r)
+		}
+		reader.Empty()
+	})
+}
+
+// An empty node may copy a stale peer in the last moments of a lease. Its disk must still not
+// count in a restart, since it has forgotten what it accepted.
+func TestR14EmptiedVotersThatCopyAStalePeerDoNotCount(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		three, two := w.Nodes()[:3], w.Nodes()[3:]
+		three[0].set("k", "old")
+		links := split(three, two)
+		three[0].set("k", "new")
+		three[0].Pause()
+		w.Intercept(func(_, to *Node, m *wire.Message) (bool, time.Duration) {
+			if report, ok := m.Body.(*wire.Report); ok && m.Cluster != 0 && to.Status().Cluster == 0 {
+				leased := *report
+				leased.Flags |= wire.Leased
+				m.Body = &leased
+			}
+			return false, 0
+		})
+		three[1].Empty()
+		three[2].Empty()
+		links.Mend()
+		w.Await("both have copied", 5*time.Second, func() bool { return three[1].Status().Started && three[2].Status().Started })
+		w.Run(5 * time.Second)
+		for _, n := range w.Others(three[0]) {
+			n.mustRefuse("k")
+		}
+	})
+}
+
+// This is the fork that equal ids rule out. The simulator must see it as it happens.
+func TestTheSimulatorNoticesASkippedWrite(t *testing.T) {
+	err := Play(unformed(4), func(w *World) {
+		nodes := w.Nodes()
+		all := membersOf(FileOf(nodes[:3], nodes[3:]))
+		for i, n := range nodes {
+			members := all
+			if i == 0 {
+				members = all[:3]
+			}
+			if err := n.process.replica.Found(clusterID, members); err != nil {
+				t.Fatal(err)
+			}
+		}
+		w.ledger.checkpoints = nil // They would give it away sooner.
+		w.Run(5 * time.Second)
+		nodes[3].Send("SET k v").Wait()
+	}).Err
+	if err == nil || !strings.Contains(err.Error(), "only one of") {
+		t.Errorf("the run ended with %v", err)
+	}
+}

@@ -16,6 +16,8 @@ type ledger struct {
 	entries     map[wire.Slot]sighting[wire.Entry] // behind a checkpoint on a disk
 	checkpoints map[wire.Slot]sighting[*wire.Checkpoint]
 	newest      *wire.Checkpoint
+
+	fates map[wire.Slot]sighting[bool] // whether a command was in its origin's sequence
 }
 
 type sighting[T any] struct {
@@ -28,6 +30,7 @@ func newLedger() ledger {
 		commands:    map[wire.Slot]sighting[[]byte]{},
 		entries:     map[wire.Slot]sighting[wire.Entry]{},
 		checkpoints: map[wire.Slot]sighting[*wire.Checkpoint]{},
+		fates:       map[wire.Slot]sighting[bool]{},
 	}
 }
 
@@ -50,6 +53,14 @@ func (w *World) checkChosen(n *Node, e wire.Entry) {
 		w.probeEntry(e)
 	} else if !sameValue(&first.value, &e) {
 		w.Failf("the log forks: %s chose %s, but %s chose %s", first.by, describeEntry(first.value), n, describeEntry(e))
+	}
+}
+
+// checkFate fails if one node skips a chosen command that another carries out, and so may
+// acknowledge.
+func (w *World) checkFate(n *Node, slot wire.Slot, carriedOut bool) {
+	if first, _ := firstSeen(w.ledger.fates, slot, carriedOut, n); first.value != carriedOut {
+		w.Failf("the log forks at slot %d: only one of %s and %s carries out its command", slot, first.by, n)
 	}
 }
 
@@ -97,5 +108,7 @@ func (o *watchedOp) Order(slot wire.Slot) {
 		w.Failf("the log forks at slot %d: %s ordered %s, but %s ordered %s",
 			slot, first.by, describeCommand(first.value), o.node, describeCommand(o.command))
 	}
+	w.checkFate(o.node, slot, true)
+	o.node.ordered[slot] = true
 	o.Op.Order(slot)
 }

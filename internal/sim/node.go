@@ -47,6 +47,8 @@ type Node struct {
 	process       *process // nil while the node is down
 	stutters      int      // counts changes of stuttering, to end the old rhythm
 
+	ordered map[wire.Slot]bool // the slots whose commands this process carries out, until they are saved
+
 	dismissed bool // somebody has asked for its removal
 	halted    bool // it has learned of its removal
 }
@@ -105,6 +107,7 @@ func (n *Node) Serving() bool { return n.Leased() && n.Status().Ready }
 // Start starts a new incarnation on what the disk holds.
 func (n *Node) Start() {
 	if !n.Up() {
+		n.ordered = map[wire.Slot]bool{}
 		n.process = newProcess(n)
 		n.process.flushSoon()
 	}

@@ -183,6 +183,11 @@ func (w *Write) Size() int {
 type Join struct {
 	Peer     Peer
 	Replaces Incarnation
+
+	// Before, unless zero, voids the join once the membership has reached that version.
+	// A name's first join needs it: if the name is removed and added again, it once more
+	// replaces nothing, and a late copy would let the old process's writes apply again.
+	Before uint64
 }
 
 // Member is a node of the cluster.

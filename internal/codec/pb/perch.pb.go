@@ -654,6 +654,7 @@ type Join struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Peer          *Peer                  `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
 	Replaces      uint64                 `protobuf:"fixed64,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Before        uint64                 `protobuf:"varint,3,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,6 +699,13 @@ func (x *Join) GetPeer() *Peer {
 func (x *Join) GetReplaces() uint64 {
 	if x != nil {
 		return x.Replaces
+	}
+	return 0
+}
+
+func (x *Join) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
 	}
 	return 0
 }
@@ -2477,10 +2485,11 @@ const file_perch_proto_rawDesc = "" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05voter\x18\x04 \x01(\bR\x05voter\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\"C\n" +
+	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\"[\n" +
 	"\x04Join\x12\x1f\n" +
 	"\x04peer\x18\x01 \x01(\v2\v.perch.PeerR\x04peer\x12\x1a\n" +
-	"\breplaces\x18\x02 \x01(\x06R\breplaces\"c\n" +
+	"\breplaces\x18\x02 \x01(\x06R\breplaces\x12\x16\n" +
+	"\x06before\x18\x03 \x01(\x04R\x06before\"c\n" +
 	"\x04Vote\x12)\n" +
 	"\bpromised\x18\x01 \x01(\v2\r.perch.BallotR\bpromised\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x1a\n" +

@@ -45,6 +45,9 @@ var founding = []mutant{
 	{"founding/promotion_names_the_incarnation", "sim.TestANameThatIsAddedAgainIsNotPromotedForItsLastProcess", wrongAnswer, []patch{
 		{"replica.Replica.Promote", `p.Incarnation != members[i].Incarnation`, `false`},
 	}},
+	{"founding/late_join", "sim.TestALateJoinDoesNotReviveARemovedProcess", wrongAnswer, []patch{
+		{"roster.View.withJoin", `v.Version >= j.Before`, `false`},
+	}},
 	{"founding/late_order", "sim.TestALateRemovalSparesANodeThatWasAddedAgain", wrongAnswer, []patch{
 		{"admin.order.ifCurrent", ` && s.MembersVersion == o.Base`, ``},
 	}},

@@ -234,7 +234,7 @@ var table = []mutant{
 	{"R14/one_more_than_a_majority", "sim.TestR14ForgetfulVotersCannotUndoAWrite/old", fork, []patch{
 		{"paxos.DisksNeeded", `view.Majority()+1`, `view.Majority()`},
 	}},
-	{"R14/empty_disk", "sim.TestR14ForgetfulVotersCannotUndoAWrite/two_empty", fork, []patch{
+	{"R14/empty_disk", "sim.TestR14EmptiedVotersThatCopyAStalePeerDoNotCount", fork, []patch{
 		{"replica.New", `boot.Vote.Whole`, `true`},
 	}},
 	{"R14/fewer_takes_an_operator", "sim.TestR14ForgetfulVotersCannotUndoAWrite/old", fork, []patch{

@@ -1,0 +1,64 @@
+package node_test
+
+import (
+	"bytes"
+	"net/http"
+	"os"
+	"testing"
+
+	"github.com/perchdb/perch/internal/admin"
+)
+
+// request does one step of an operator's command at one node.
+func (c *cluster) request(method, name, path, founding string, body []byte) {
+	request, err := http.NewRequest(method, "http://"+c.node(name).Admin+path, bytes.NewReader(body))
+	c.check(err)
+	request.Header.Set("Perch-Founding", founding)
+	response, err := http.DefaultClient.Do(request)
+	c.check(err)
+	c.check(response.Body.Close())
+	if response.StatusCode != http.StatusOK {
+		c.Fatalf("%s %s at %s: %s", method, path, name, response.Status)
+	}
+}
+
+func TestARestoreOntoOneNodeIsFinishedOnlyByTheSameRestore(t *testing.T) {
+	old := formed(t, "solo")
+	old.agree("first", "solo")
+	old.must("backup", old.path("monday"))
+	old.must("backup", old.path("tuesday"))
+
+	c := emptyCluster(t, "a", "b", "c")
+	c.start(c.names()...)
+	c.await(running, c.names()...)
+	founding := c.stagingOrder(old.path("monday"))
+	content, err := os.ReadFile(old.path("monday"))
+	c.check(err)
+	c.request(http.MethodPut, "a", "/restore", founding, content)
+	c.request(http.MethodPut, "b", "/restore", founding, content)
+	c.request(http.MethodPost, "a", "/do/restore", "", []byte(founding))
+	c.kill("a")
+	c.start("a")
+	c.await(func(n admin.NodeStatus) bool { return n.ClusterID != 0 }, "a")
+
+	c.refuses("another cluster file or backup", "init")
+	c.refuses("another cluster file or backup", "restore", old.path("tuesday"))
+	c.must("restore", old.path("monday"))
+	c.recall("first", c.names()...)
+	c.refuses("already exists", "restore", old.path("monday"))
+}
+
+func TestARemovedNameIsAddedAgainAtAnotherAddress(t *testing.T) {
+	c := formed(t, "a", "b", "c")
+	c.agree("kept", c.names()...)
+	c.must("member", "remove", "c")
+	c.kill("c")
+	c.check(os.RemoveAll(c.path("c")))
+	c.file.Nodes = c.file.Nodes[:2]
+	c.describe("c")
+	c.start("c")
+	c.must("member", "add", "c")
+	c.kill("a")
+	c.recall("kept", "c")
+	c.agree("new", "b", "c")
+}
