@@ -9,7 +9,7 @@ import (
 )
 
 // Version numbers the format of everything that follows the handshake.
-const Version = 4
+const Version = 5
 
 // snapshotLane marks a connection that carries one snapshot and no messages.
 const snapshotLane wire.Lane = 255
