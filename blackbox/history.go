@@ -54,6 +54,7 @@ type Op struct {
 	Err          string        `json:",omitempty"`
 	Keys, Values []string      `json:",omitempty"` // for a write: what it watched, and read after that
 	Tick         string        `json:",omitempty"` // the tick that it stated with its token, if any
+	Settles      []string      `json:",omitempty"` // the transaction whose token it uses, to learn what became of that
 	Unwatched    bool          `json:",omitempty"` // the WATCH before it was refused
 	Pipeline     int64         `json:",omitempty"` // ops that share one were sent untagged, in the order of History.Ops
 	Together     bool          `json:",omitempty"` // its whole pipeline went in one small write
@@ -79,7 +80,11 @@ func (o *Op) refused() bool { return o.failedWith("TRYAGAIN", "LOADING") }
 
 // void reports whether the reply promised that this attempt had no effect.
 func (o *Op) void() bool {
-	return o.refused() || o.Args[0] == "EXEC" && o.Reply == null
+	if o.Args[0] != "EXEC" {
+		return o.refused()
+	}
+	overtaken := o.Token != "" && o.Reply == "0" // by the probe that settles it, whose reply this is
+	return o.refused() || o.Reply == null || overtaken
 }
 
 // An Entry is one of perch:log.

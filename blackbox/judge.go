@@ -54,6 +54,8 @@ func judge(h *History) *verdict {
 		t.checkError(op)
 		switch {
 		case !op.answered():
+		case op.Settles != nil:
+			t.checkSettled(op)
 		case op.Kind == scan:
 			t.checkScan(op)
 		case op.Kind == follow:
@@ -99,7 +101,7 @@ func (t *trial) compareLogs() {
 // after its first acknowledgement.
 func (t *trial) gatherWrites() {
 	for _, op := range t.Ops {
-		if op.Kind != write {
+		if op.Kind != write || op.gotAnothersReply() {
 			continue
 		}
 		id := identity(op.Token, op.Args)

@@ -111,6 +111,10 @@ func newSample() *sample {
 	late := s.add("late repeat", write, 110_000, 110_010, "SET p:late:1 1", "1")
 	late.Token, late.Since, late.Due = "t", 130*ms, "1"
 	s.Faults = append(s.Faults, Fault{Name: turnFault, Start: 5000 * ms, End: 6100 * ms, Stopped: []string{"b"}})
+	s.fail("given up", write, 22_000, 22_010, "EXEC 3 SET p:x 16", "UNKNOWN").Token = "u"
+	probe := s.add("probe", write, 22_020, 22_030, "DEL p:never:1", null)
+	probe.Token = "u"
+	probe.Settles = s.ops["given up"].Args
 	s.together(4,
 		s.fail("refused first", write, 20_000, 20_010, "SET p:x 13", "TRYAGAIN"),
 		s.fail("refused too", write, 20_000, 20_010, "SET p:x 14", "TRYAGAIN"))
@@ -226,7 +230,7 @@ var doctorings = []struct {
 		s.ops["refused too"].Err = "UNKNOWN"
 		s.append("SET p:x 14")
 	}},
-	{"a write behind a refused first read", behindRefusal, func(s *sample) {
+	{"a write behind a refused read", behindRefusal, func(s *sample) {
 		s.together(5,
 			s.fail("loading", read, 21_000, 21_010, "GET p:x", "LOADING"),
 			s.add("taken", write, 21_000, 21_010, "SET p:x 15", "OK"))
@@ -251,6 +255,12 @@ var doctorings = []struct {
 	}},
 	{"a slow takeover from a later leader", resumesAgain, func(s *sample) { s.move("resumed", 5100, 6001) }},
 	{"a transaction after a refused WATCH", watched, func(s *sample) { s.ops["exec"].Unwatched = true }},
+	{"a probe that invents a commit", settled, func(s *sample) { s.answer("probe", "[OK]") }},
+	{"a commit after its probe", settled, func(s *sample) {
+		s.append("EXEC 3 SET p:x 16")
+		s.Logs["a"][13].Token = "u"
+		s.Logs["b"][13].Token = "u"
+	}},
 	{"a late end", expiresSoon, func(s *sample) { s.move("alive", 2300, 2310) }},
 }
 
@@ -292,10 +302,10 @@ func TestALateAcknowledgementOfAShownWriteMakesNoEndEarly(t *testing.T) {
 func TestWhatThePromisesAllowPasses(t *testing.T) {
 	for name, change := range map[string]func(*sample){
 		"the old second and then the new first": func(s *sample) { s.race(null, "1") },
-		"a write behind a refused read that is not first": func(s *sample) {
+		"a write behind NOLEASE": func(s *sample) {
 			s.together(5,
 				s.add("head", read, 21_000, 21_010, "GET p:x", "6"),
-				s.fail("shed", read, 21_000, 21_010, "GET p:x", "TRYAGAIN"),
+				s.fail("shed", read, 21_000, 21_010, "GET p:x", "NOLEASE"),
 				s.add("taken", write, 21_000, 21_010, "SET p:x 15", "OK"))
 			s.append("SET p:x 15")
 		},

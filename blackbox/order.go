@@ -61,7 +61,7 @@ func (t *trial) checkOrder() {
 	for _, op := range t.Ops {
 		var e *event
 		switch {
-		case op.void():
+		case op.void(), op.gotAnothersReply():
 		case op.Kind == read && op.answered():
 			e = t.placeRead(op)
 		case op.Kind == write:

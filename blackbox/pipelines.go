@@ -51,17 +51,14 @@ func (c *client) resendPipeline() {
 				attempt = append(attempt, copyOf(op))
 			}
 			sender.do(c.home, attempt...)
-			if !attempt[0].firstReplyRefuses() {
+			// The first reply to a transaction is the OK of its MULTI.
+			if !attempt[0].refused() || attempt[0].Args[0] == "EXEC" {
 				return
 			}
 			time.Sleep(20 * time.Millisecond)
 		}
 	})
 }
-
-// firstReplyRefuses reports whether a stock client would resend a pipeline that began with this op. The first reply to
-// a transaction is that to its MULTI.
-func (o *Op) firstReplyRefuses() bool { return o.refused() && o.Args[0] != "EXEC" }
 
 // readPipeline sends nothing but reads, so that all of them are local. Hot keys alternate with those of one region.
 func (c *client) readPipeline() {
@@ -150,24 +147,21 @@ func (c *cluster) raceReads(at *node, slowRead []string) {
 	}
 }
 
-// checkRefusals demands that no write takes effect behind a refused write of its pipeline, nor behind a refused first
-// command of any kind. Otherwise a client that sends the pipeline again would apply that write twice.
+// checkRefusals demands that no write takes effect behind a command of its pipeline that got TRYAGAIN or LOADING.
+// Otherwise a client that sends the pipeline again would apply that write twice.
 func (t *trial) checkRefusals() {
-	begun := map[int64]bool{}
 	refusals := map[int64]*Op{} // by pipeline: the first
 	behind := map[*Op]*Op{}     // by write: the refusal ahead of it
 	for _, op := range t.Ops {
 		if !op.Together {
 			continue
 		}
-		first := !begun[op.Pipeline]
-		begun[op.Pipeline] = true
 		switch refusal := refusals[op.Pipeline]; {
 		case refusal != nil:
 			if op.Kind == write {
 				behind[op] = refusal
 			}
-		case op.Kind == write && op.refused(), first && op.firstReplyRefuses():
+		case op.refused():
 			refusals[op.Pipeline] = op
 		}
 	}

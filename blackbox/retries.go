@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"strings"
 	"time"
 )
 
@@ -102,4 +103,43 @@ func (c *client) resendWatched() {
 			return
 		}
 	}
+}
+
+// settle gives up on a watched transaction, sometimes at once, and learns its fate as docs/commands.md says: with a
+// write that changes nothing, under the same token, at any node.
+func (c *client) settle() {
+	sender := c.helper()
+	conn := sender.connect(c.home)
+	old := mget(c.key("cas", 2))
+	if conn == nil || conn.ask("WATCH", old.Keys[0]).failed || !sender.do(c.home, old) {
+		sender.hangUp()
+		return
+	}
+	op := c.once(transaction(write, writeOf("SET", old.Keys[0], c.unique())))
+	op.Keys = old.Keys
+	op.Values = old.Values
+	c.clients.Go(func() {
+		defer sender.hangUp()
+		sender.do(c.home, op)
+	})
+	time.Sleep(time.Duration(c.rng.IntN(100)) * time.Millisecond)
+	absentKey := c.Prefix + "never:" + c.unique()
+	for start := time.Now(); time.Since(start) < time.Minute; {
+		probe := writeOf("DEL", absentKey)
+		probe.Token = op.Token
+		probe.Settles = op.Args
+		if c.do(c.anyNode(), probe) || !sleep(c.ctx, 200*time.Millisecond) {
+			return
+		}
+	}
+}
+
+// gotAnothersReply reports whether a probe was answered for the transaction that it settles, and so did not run itself.
+func (o *Op) gotAnothersReply() bool { return o.Settles != nil && o.answered() && o.Reply != "0" }
+
+// checkSettled demands that a probe gets an array exactly if its transaction is in the log.
+func (t *trial) checkSettled(probe *Op) {
+	w := t.writes[identity(probe.Token, probe.Settles)]
+	ran := w != nil && w.position != 0
+	t.expect(settled, ran == strings.HasPrefix(probe.Reply, "["), "%v, and its transaction ran: %t", probe, ran)
 }

@@ -28,6 +28,7 @@ var commonRoles = []role{
 	{(*client).resendPipeline, 300 * time.Millisecond},
 	{(*client).readPipeline, 200 * time.Millisecond},
 	{(*client).failOver, 300 * time.Millisecond},
+	{(*client).settle, 500 * time.Millisecond},
 	{(*client).resendWatched, 300 * time.Millisecond},
 }
 

@@ -28,6 +28,7 @@ const (
 	noEffect      check = "TRYAGAIN, LOADING and a null EXEC had no effect"
 	inOrder       check = "a pipeline's writes are logged in the order sent"
 	behindRefusal check = "no write takes effect behind a refusal in its pipeline"
+	settled       check = "a probe under its token tells whether a transaction ran"
 	neverLate     check = "a repeat sent within 2 minutes never runs, however long it waits"
 	logAfterRead  check = "2 a write that a read has shown is logged before any sent later"
 	watched       check = "EXEC runs only if its watched keys are unchanged"
@@ -56,7 +57,7 @@ const (
 
 var (
 	safetyChecks = []check{durable, waits, oneLog, logInTime, noPhantom, rightReply, fresh, linearizable, refuses, atMostOnce,
-		logAfterRead, neverLate, noEffect, inOrder, behindRefusal, watched,
+		logAfterRead, neverLate, noEffect, inOrder, behindRefusal, watched, settled,
 		remembered, notEarly, fullScan, steadyStream, freshStream, backedUp, imported, knownError, operable}
 	realTimeChecks = []check{resumesSoon, resumesAgain, outlivesAny, smoothMove, readsLocally, answersSoon, staysOpen, expiresSoon,
 		sitsOut, servesOut, comesBack, stepsIn, leaderless, goesRound}

@@ -39,7 +39,7 @@ type Op struct {
 	After int
 
 	// Together says that it went in one small write with the operation that After
-	// names. A write then has no effect if one ahead of it was refused.
+	// names. A write then has no effect if a command ahead of it got TRYAGAIN or LOADING.
 	Together bool `json:",omitempty"`
 }
 

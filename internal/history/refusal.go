@@ -3,8 +3,8 @@ package history
 import "strings"
 
 // applyRefusals holds pipelines to the rule that lets a client send one again: no write
-// takes effect behind a refused write that was sent together with it, nor behind a first
-// command that got TRYAGAIN or LOADING. Stock clients resend on those.
+// takes effect behind a command that was sent together with it and got TRYAGAIN or
+// LOADING. Stock clients resend on those.
 //
 // An acknowledged write there is a violation. One of unknown outcome becomes Refused, so
 // that it is a violation if the log or a read shows it.
@@ -18,18 +18,15 @@ func applyRefusals(ops []Op) Result {
 	for i := range ops {
 		op := &ops[i]
 		token, args := splitOnce(op.Args)
-		c, err := parse(args)
-		writes := err == nil && c.writes()
-		follows := op.Together && op.After > 0 && op.After <= i
-		if follows {
+		if op.Together && op.After > 0 && op.After <= i {
 			refusals[i] = refusals[op.After-1]
 		}
 		switch {
 		case refusals[i] == 0:
-			if invitesResend(op.Reply) && (writes || !follows) {
+			if invitesResend(op.Reply) {
 				refusals[i] = i + 1
 			}
-		case !writes:
+		case !isWrite(args):
 		case op.Outcome == Unknown:
 			op.Outcome = Refused
 		case op.Outcome != Done:
@@ -38,6 +35,11 @@ func applyRefusals(ops []Op) Result {
 		}
 	}
 	return Result{}
+}
+
+func isWrite(args []string) bool {
+	c, err := parse(args)
+	return err == nil && c.writes()
 }
 
 func invitesResend(reply string) bool {

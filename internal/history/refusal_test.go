@@ -26,7 +26,7 @@ func TestNoWriteTakesEffectBehindARefusal(t *testing.T) {
 		"unknown, and lost":      {ops: []Op{refusedSet, together(0, unknown(0, "SET y a"))}, log: logOf()},
 		"sent later":             {ops: []Op{refusedSet, behind(0, set)}},
 		"ahead of the refusal":   {ops: []Op{set, together(0, refusedSet)}},
-		"behind a later read":    {ops: []Op{get, together(0, refused(0, "GET x")), together(1, set)}},
+		"behind a later read":    {ops: []Op{get, together(0, refused(0, "GET x")), together(1, set)}, want: BrokenPipeline},
 		"behind NOLEASE":         {ops: []Op{done(0, 1, "GET x", "-NOLEASE\r\n"), together(0, set)}},
 		"another attempt's luck": {ops: []Op{repeat, refusedSet, together(1, repeat)}},
 	} {
