@@ -30,7 +30,7 @@
 //	hot.go, stamp.go, wall.go   stop times for hot keys (R9)
 //	planning.go, pressure.go    fit the roster to the traffic, and the writes to an overload
 //
-// docs/protocol.md has the rules, R1 to R15, that the comments cite.
+// docs/protocol.md has the rules, such as R5, that the comments cite.
 package replica
 
 import (
