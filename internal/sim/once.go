@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/perchdb/perch/internal/history"
@@ -108,6 +109,11 @@ func (t *traffic) sendOnce(n *Node, args []string, repeats int) {
 		write.tick += once.Tick(t.rand.IntN(int(t.options.Once.Lifetime)))
 	}
 	t.repeatOnce(n, write, repeats)
+}
+
+// swapLongValue has a reply that is too long for its token's own charge.
+func (t *traffic) swapLongValue() {
+	t.sendWithToken("SET", "a:long", t.unique()+strings.Repeat(".", 100), "GET")
 }
 
 func (t *traffic) repeatOnce(n *Node, write *onceWrite, repeats int) {

@@ -50,6 +50,9 @@ func (w *World) startTraffic() *traffic {
 	if w.chance(0.3) {
 		t.every(4*writeGap, func() { pick(w, w.nodes...).ReadStream() })
 	}
+	if w.options.TokenMemory > 0 {
+		t.every(2*writeGap, t.swapLongValue)
+	}
 	return t
 }
 
