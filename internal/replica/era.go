@@ -46,36 +46,69 @@ func exists(b wire.Ballot, chosen wire.Slot) bool {
 	return b.Quorum != wire.Forced || chosen > b.Kept
 }
 
-// mayFollow reports whether a node can move to a ballot of another era and keep its data.
-func mayFollow(node *wire.Report, to wire.Ballot) bool {
-	own := node.Lead.Ballot
-	switch {
-	case node.Chosen == 0:
-		return true
-	case to.Era.IsChildOf(own.Era):
-		return node.Chosen <= to.Kept
-	case exists(own, node.Chosen):
-		return false
-	case own.Era.IsChildOf(to.Era):
-		return node.Flags.Has(wire.Unbound)
-	case own.Era.IsSiblingOf(to.Era):
-		// A forced ballot is the first of its era, so nothing there is chosen yet
-		// for this node's entries to overrule.
-		harmless := node.Flags.Has(wire.Unbound) || to.Quorum == wire.Forced
-		return harmless && node.Chosen <= to.Kept
+// ancestry has one ballot of each era that a node has heard of, by the era's tag. An era
+// that is missing only makes two logs seem further apart than they are.
+type ancestry map[wire.Tag]wire.Ballot
+
+func (a ancestry) note(b wire.Ballot) {
+	if b.Era.Tag() != 0 {
+		a[b.Era.Tag()] = b
 	}
-	return false
+}
+
+// recall returns the ancestry that a disk shows.
+func recall(boot Boot) ancestry {
+	a := ancestry{}
+	a.note(boot.Vote.Promised)
+	if boot.Checkpoint != nil {
+		a.note(boot.Checkpoint.Ballot)
+	}
+	for i := range boot.Entries {
+		a.note(boot.Entries[i].Ballot)
+	}
+	return a
+}
+
+// source returns the oldest era known to have the same log as b's through a slot. Two logs
+// with the same source are equal that far.
+func (a ancestry) source(b wire.Ballot, through wire.Slot) wire.Tag {
+	for range len(a) + 1 { // Tags are random, and could form a cycle.
+		if through > b.Kept {
+			break
+		}
+		parent, known := a[b.Era.Parent()]
+		if !known {
+			return b.Era.Parent()
+		}
+		b = parent
+	}
+	return b.Era.Tag()
+}
+
+// mayFollow reports whether a node can move to a higher ballot of another era and keep its data.
+func (r *Replica) mayFollow(node *wire.Report, to wire.Ballot) bool {
+	own := node.Lead.Ballot
+	if node.Chosen == 0 {
+		return true
+	}
+	if r.ancestry.source(own, node.Chosen) != r.ancestry.source(to, node.Chosen) {
+		return false
+	}
+	// Its unchosen entries must not outrank what that era has chosen. They cannot if the
+	// era begins with this ballot, or went on from theirs.
+	return to.Quorum == wire.Forced || to.Era.Parent() == own.Era.Tag() || node.Flags.Has(wire.Unbound)
 }
 
 // unbound reports whether this node has promised to a recovery and accepted nothing from
 // it. An entry that it accepted would outrank, in a later phase 1 of the old era, a chosen
 // write that the recovery did not know of.
 func (r *Replica) unbound() bool {
-	if exists(r.lead.Ballot, r.log.Chosen()) {
+	if r.log.Chosen() > r.lead.Ballot.Kept {
 		return false
 	}
+	old := r.ancestry.source(r.lead.Ballot, r.log.Chosen())
 	for slot := r.log.Chosen() + 1; slot <= r.log.Highest(); slot++ {
-		if b := r.log.At(slot).Ballot; b.Quorum == wire.Forced && slot > b.Kept {
+		if b := r.log.At(slot).Ballot; b.Era.Tag() != old && slot > b.Kept {
 			return false
 		}
 	}
@@ -111,20 +144,21 @@ func (r *Replica) eraFlags() (flags wire.Flags) {
 // meet takes a report from another era, and reports whether this node has moved there.
 func (r *Replica) meet(from *peer, report *wire.Report) bool {
 	ballot := report.Lead.Ballot
+	r.ancestry.note(ballot)
 	if from.apart == nil || from.apart.ballot() != ballot {
 		from.apart = &apart{since: r.awake}
 	}
 	from.apart.report = *report
 	from.report = wire.Report{Seq: report.Seq}
 
-	if ballot.Compare(r.lead.Ballot) < 0 {
+	if ballot.Compare(r.lead.Ballot) < 0 || r.out.Halt != nil {
 		return false
 	}
 	// An attempt concerns only the nodes that the operator named, so that one which
 	// fails cannot draw a voter away from a healthy majority.
 	invited := r.consents() || exists(ballot, report.Chosen)
 	own := r.report()
-	if invited && mayFollow(&own, ballot) {
+	if invited && r.mayFollow(&own, ballot) {
 		r.enterEra(report.Lead)
 		return true
 	}
@@ -136,6 +170,8 @@ func (r *Replica) meet(from *peer, report *wire.Report) bool {
 
 // enterEra moves to a higher ballot of another era.
 func (r *Replica) enterEra(lead wire.Lead) {
+	r.ancestry.note(r.lead.Ballot)
+	r.ancestry.note(lead.Ballot)
 	r.takeover.knownChosen = 0
 	for _, p := range r.peers {
 		p.report = wire.Report{}
@@ -156,7 +192,7 @@ func (r *Replica) overtake() {
 		return
 	}
 	raised := wire.Ballot{Era: own.Era, Kept: own.Kept, Round: own.Round + 1}
-	willReturn := func(a *apart) bool { return r.stalled(a) && mayFollow(&a.report, raised) }
+	willReturn := func(a *apart) bool { return r.stalled(a) && r.mayFollow(&a.report, raised) }
 	available := func(p *peer) bool {
 		if p.apart == nil {
 			return p.is(wire.WholeDisk)
@@ -209,7 +245,7 @@ func (r *Replica) mayInstall(c *wire.Checkpoint) bool {
 	if c.Ballot.Compare(own) > 0 {
 		return false
 	}
-	return own.Era.IsChildOf(c.Ballot.Era) && c.Slot <= own.Kept
+	return r.ancestry.source(c.Ballot, c.Slot) == r.ancestry.source(own, c.Slot)
 }
 
 // leftBehind reports whether another era serves without a peer. Only an empty node, which

@@ -122,9 +122,10 @@ type Replica struct {
 	beats     timer
 	beatCount uint
 
-	cluster uint64 // zero while this node is empty
-	lead    wire.Lead
-	log     *paxos.Log
+	cluster  uint64 // zero while this node is empty
+	lead     wire.Lead
+	ancestry ancestry
+	log      *paxos.Log
 
 	// slots has one element for each slot in (settled.slot, log.Highest()].
 	slots   []*slot
@@ -197,6 +198,7 @@ func New(cfg Config, boot Boot) *Replica {
 	r.byName = map[wire.NodeID]*peer{cfg.Self.Node: r.self}
 	r.disk.whole, r.disk.membersAt = boot.Vote.Whole, boot.Vote.Released
 	r.life.started = r.awake
+	r.ancestry = recall(boot)
 	r.intake.accounts = admission.NewAccounts(cfg.Tuning.FlightBytes)
 	r.sampling.dice = sample.Dice(cfg.Self.Incarnation)
 	if c := boot.Checkpoint; c != nil {

@@ -111,7 +111,7 @@ func (r *Replica) force() {
 		case !p.latest().Flags.Has(wire.WholeDisk | wire.Consents):
 			return false
 		case p.apart != nil:
-			return r.stalled(p.apart) && mayFollow(&p.apart.report, ballot)
+			return r.stalled(p.apart) && r.mayFollow(&p.apart.report, ballot)
 		}
 		// A laggard catches up first, which may take a snapshot and hours.
 		return p == r.self || p.report.Chosen == r.log.Chosen()
@@ -129,21 +129,23 @@ func (r *Replica) force() {
 func (r *Replica) forcedBallot() (_ wire.Ballot, ok bool) {
 	own := r.lead.Ballot
 	highest := own
-	if p := r.highestApart(anyApart); p != nil && p.apart.ballot().Compare(own) > 0 {
-		highest = p.apart.ballot()
-		if exists(highest, p.apart.report.Chosen) {
-			return wire.Ballot{}, false // that peer's log is the later one
-		}
-	}
-	if highest == own && own.Quorum == wire.Forced && !r.forcedBallotFailed() {
+	rival := r.highestApart(func(a *apart) bool { return a.ballot().Compare(own) > 0 })
+	if rival != nil {
+		highest = rival.apart.ballot()
+	} else if own.Quorum == wire.Forced && !r.forcedBallotFailed() {
 		return wire.Ballot{}, false
 	}
+	// An attempt that chose nothing is passed over, so that failures add no generations.
+	parent := r.ancestry.source(own, r.log.Chosen())
 	tag := uint64(r.self.Incarnation) + 2*uint64(highest.Era.Count())
-	era := own.Era.Child(tag)
-	if !exists(own, r.log.Chosen()) {
-		era = own.Era.Sibling(tag)
+	ballot := wire.Ballot{
+		Era: wire.NewEra(parent, tag).Above(highest.Era), Kept: r.log.Chosen(),
+		Round: own.Round + 1, Owner: r.self.Incarnation, Quorum: wire.Forced,
 	}
-	return wire.Ballot{Era: era.Above(highest.Era), Kept: r.log.Chosen(), Round: own.Round + 1, Owner: r.self.Incarnation, Quorum: wire.Forced}, true
+	if rival != nil && rival.apart.report.Chosen > highest.Kept {
+		return ballot, r.mayFollow(&rival.apart.report, ballot) // or that peer's log is the later one
+	}
+	return ballot, true
 }
 
 // forcedBallotFailed reports whether the present ballot has had its time, and has lost its

@@ -57,6 +57,7 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 	r.readClock()
 	if r.empty() && c.Ballot.Compare(r.lead.Ballot) > 0 {
 		r.moveTo(wire.Lead{Ballot: c.Ballot}) // of any era
+		r.ancestry.note(c.Ballot)
 	}
 	if !r.mayInstall(c) {
 		return false, nil

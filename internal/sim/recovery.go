@@ -79,6 +79,7 @@ func recoveryFaults(w *World) []fault {
 
 func (w *World) playRecoveries(faults []fault, outages ...func(*nemesis)) {
 	n := &nemesis{World: w, traffic: w.startTraffic(), faults: faults, copies: map[*Node]*Disk{}}
+	n.traffic.silence = 0.8 // The runs are long, and many of their writes end in doubt.
 	n.gap = w.scale(time.Second, 8*time.Second)
 	w.Logf("faults: %s, one every %v", describeAll(faults, func(f fault) string { return f.name }), n.gap)
 	n.later(w.between(0, time.Second), n.next)

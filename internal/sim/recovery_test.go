@@ -257,3 +257,21 @@ func TestR14NodeOfAnotherEraGetsNoLease(t *testing.T) {
 		}
 	})
 }
+
+// With three voters a restart needs every disk, so one good disk that has the write is enough.
+func TestR14MajorityRolledBackBesideAGoodDisk(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, others := w.cast()
+		first, second := others[0].CopyDisk(), others[1].CopyDisk()
+		leader.set("k", "new")
+		w.Run(100 * ms)
+		leader.Crash()
+		others[0].restartOn(first)
+		others[1].restartOn(second)
+		w.Run(3 * time.Second)
+		others[0].mustRefuse("k")
+		leader.Start()
+		w.awaitServing(w.Nodes()...)
+		others[0].get("k")
+	})
+}

@@ -64,7 +64,11 @@ func (b Ballot) Compare(o Ballot) int {
 }
 
 func (b Ballot) String() string {
-	return fmt.Sprintf("%d.%04x", b.Round, uint16(b.Owner))
+	text := fmt.Sprintf("%d.%04x", b.Round, uint16(b.Owner))
+	if b.Era != 0 {
+		text += fmt.Sprintf("/era%d:%06x-%06x@%d", b.Era.Count(), b.Era.Parent(), b.Era.Tag(), b.Kept)
+	}
+	return text
 }
 
 // Era names a lineage of the log, and ranks its ballots against those of other lineages.
@@ -81,13 +85,17 @@ const (
 	logMask = 1<<(2*tagBits) - 1
 )
 
-// Child returns the era that a forced recovery starts from e. Its tag is never era zero's.
-func (e Era) Child(random uint64) Era {
-	return (e&tagMask<<tagBits | Era(random|1)&tagMask).Above(e)
-}
+// Tag names an era's log. Only era zero's is zero.
+type Tag uint32
 
-// Sibling returns another era with the same parent as e.
-func (e Era) Sibling(random uint64) Era { return (e >> tagBits).Child(random).Above(e) }
+// NewEra returns the era that a forced recovery starts from parent. It has no count yet.
+func NewEra(parent Tag, random uint64) Era { return Era(parent)<<tagBits | Era(random|1)&tagMask }
+
+// Tag returns the era's own tag.
+func (e Era) Tag() Tag { return Tag(e & tagMask) }
+
+// Parent returns the tag of the era that e went on from.
+func (e Era) Parent() Tag { return (e >> tagBits).Tag() }
 
 // Above returns e with a count that ranks it above o.
 func (e Era) Above(o Era) Era { return (o.Count()+1)<<(2*tagBits) | e&logMask }
@@ -97,12 +105,6 @@ func (e Era) Count() Era { return e >> (2 * tagBits) }
 
 // SameLog reports whether two eras differ at most in their counts.
 func (e Era) SameLog(o Era) bool { return e&logMask == o&logMask }
-
-// IsChildOf reports whether e follows directly from parent.
-func (e Era) IsChildOf(parent Era) bool { return e.SameLog(parent.Child(uint64(e))) }
-
-// IsSiblingOf reports whether two eras have the same parent.
-func (e Era) IsSiblingOf(o Era) bool { return e.IsChildOf(o >> tagBits) }
 
 // Quorum says whose votes decide under a ballot.
 type Quorum uint8

@@ -3,7 +3,7 @@ package mutants
 func init() { table = append(table, recoveryMutants...) }
 
 // withoutProof sets data aside on hearing of any era that may lack it, as the first release did.
-var withoutProof = patch{"replica.Replica.meet", `report.Flags.Has(wire.Prevails)`, `!mayFollow(&own, ballot)`}
+var withoutProof = patch{"replica.Replica.meet", `report.Flags.Has(wire.Prevails)`, `!r.mayFollow(&own, ballot)`}
 
 var recoveryMutants = []mutant{
 	{"R14/failed_recovery_by_seeds", "sim.TestRecoverySeeds", wrongAnswer, []patch{withoutProof}},
@@ -12,7 +12,7 @@ var recoveryMutants = []mutant{
 		{"replica.Replica.onBeat", `r.overtake()`, ``},
 	}},
 	{"R14/proposal_binds", "sim.TestR14ProposalOfAFailedRecoveryStaysInItsEra", failure{"fork", `s: (violation|the saved states of)`}, []patch{
-		{"replica.Replica.unbound", `b.Quorum == wire.Forced && slot > b.Kept`, `b.Kept > slot && false`},
+		{"replica.Replica.unbound", `slot > b.Kept`, `false`},
 	}},
 	{"R14/named_incarnations", "sim.TestR14OnlyTheNamedIncarnationsCount", wrongAnswer, []patch{
 		{"replica.Replica.diskCounts", ` | wire.Consents`, ``},
@@ -27,6 +27,6 @@ var recoveryMutants = []mutant{
 	{"R14/recover_during_a_snapshot", "sim.TestR14RecoverWaitsForASnapshot", noProgress, []patch{
 		{"replica.Replica.force", `p.report.Chosen == r.log.Chosen()`, `true`},
 		{"replica.Replica.enterEra", `r.disk.founded = true`, ``},
-		{"replica.Replica.mayInstall", `own.Era.IsChildOf(c.Ballot.Era) && c.Slot <= own.Kept`, `false`},
+		{"replica.Replica.mayInstall", `r.ancestry.source(c.Ballot, c.Slot) == r.ancestry.source(own, c.Slot)`, `false`},
 	}},
 }
