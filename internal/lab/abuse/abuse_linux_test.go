@@ -1,7 +1,6 @@
 package abuse
 
 import (
-	"context"
 	"flag"
 	"os/exec"
 	"path/filepath"
@@ -48,12 +47,16 @@ type offence struct {
 	// empty for an offender who may be merely slowed, or hung up on.
 	told string
 
+	// restarts, if set, names a node that is killed and started again during the offence.
+	restarts string
+
 	// writesAll lets the offender write every key. It can always read every key.
 	writesAll bool
 }
 
 var offences = []offence{
 	{name: "control", commit: func(*offender) {}},
+	{name: "control-restart", commit: func(*offender) {}, restarts: "n2"},
 
 	{name: "poison-transactions", prepare: storeLargeSet, commit: poisonTransactions},
 	{name: "flushall-pipeline", commit: pipelineFlushes, writesAll: true},
@@ -69,13 +72,13 @@ var offences = []offence{
 	{name: "admin-headers", commit: sendEndlessHeaders},
 	{name: "admin-bodies", commit: withholdBodies},
 	{name: "admin-keep-alive", commit: keepAliveAfterHealthCheck},
-	{name: "peer-idle", commit: idleAtPeerPortsWhileANodeRestarts},
+	{name: "peer-idle", commit: idleAtPeerPorts, restarts: "n2"},
 	{name: "peer-handshakes", commit: stallHandshakesAt(peerPort)},
 	{name: "client-idle", commit: idleAt(clientPort)},
 	{name: "client-handshakes", commit: stallHandshakesAt(clientPort)},
 	{name: "handshake-flood", commit: repeatHandshakes},
 	{name: "password-guesses", prepare: logInOnce, commit: guessPasswords},
-	{name: "guesses-at-first-login", commit: guessPasswordsWhileANodeRestarts},
+	{name: "guesses-at-first-login", commit: guessPasswordsFromElsewhere, restarts: "n0"},
 
 	{name: "hang-up-behind-xread", commit: hangUpBehindBlockedReads},
 	{name: "every-connection", commit: openEveryConnection, told: "max number of clients"},
@@ -123,18 +126,20 @@ func (row offence) run(t *testing.T, c *cluster) {
 	c.markBaseline()
 	v := startVictim(c)
 
-	ctx, cancel := context.WithTimeout(t.Context(), *duration)
-	defer cancel()
-	o := newOffender(ctx, c)
-	o.act(row.commit)
-	<-ctx.Done()
+	awaitOffender := row.start(c)
+	for _, n := range c.nodes {
+		if n.name == row.restarts {
+			c.restart(n)
+		}
+	}
+	replies := awaitOffender()
 	time.Sleep(aftermath)
 	v.stop()
 
 	t.Logf("victim: %s", v.summary())
-	t.Logf("offender: %s", o.replies)
+	t.Logf("offender: %s", replies)
 	v.check(t)
-	if row.told != "" && !o.replies.has(row.told) {
+	if row.told != "" && !replies.has(row.told) {
 		t.Errorf("the offender was never told %q", row.told)
 	}
 	c.checkFreed()

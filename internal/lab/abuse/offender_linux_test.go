@@ -2,16 +2,28 @@ package abuse
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/json"
+	"flag"
+	"fmt"
 	"io"
+	"log"
 	"net"
+	"os"
+	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
+	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/certs"
 	"github.com/perchdb/perch/internal/clock"
+	"github.com/perchdb/perch/internal/config"
 	"github.com/perchdb/perch/internal/resp"
 )
 
@@ -28,6 +40,58 @@ type offender struct {
 
 func newOffender(ctx context.Context, c *cluster) *offender {
 	return &offender{ctx: ctx, cluster: c, replies: &tally{}}
+}
+
+// start commits the offence in a process of its own. Its thousands of goroutines would
+// otherwise hold up the victim's, which would look like the nodes' fault.
+func (row offence) start(c *cluster) (await func() *tally) {
+	cmd := exec.Command(os.Args[0], "-abuse", duration.String(), "-commit", row.name, c.configPath())
+	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", *nodeCores))
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	var out bytes.Buffer
+	cmd.Stdout = &out
+	cmd.Stderr = os.Stderr
+	check(c.t, cmd.Start())
+	return func() *tally {
+		replies := &tally{}
+		check(c.t, cmd.Wait())
+		check(c.t, json.Unmarshal(out.Bytes(), &replies.counts))
+		return replies
+	}
+}
+
+var toCommit = flag.String("commit", "", "internal: be the offender of this row")
+
+func TestMain(m *testing.M) {
+	flag.Parse()
+	if *toCommit == "" {
+		m.Run()
+	} else if err := commit(*toCommit, flag.Arg(0)); err != nil {
+		log.Fatal(err)
+	}
+}
+
+// commit is the offender's process. It prints the replies that it got.
+func commit(name, configPath string) error {
+	file, err := config.Load(configPath)
+	if err != nil {
+		return err
+	}
+	c := &cluster{}
+	if c.tls, err = certs.ForClient(file); err != nil {
+		return err
+	}
+	for _, n := range file.Nodes {
+		host, _, _ := net.SplitHostPort(n.Client)
+		c.nodes = append(c.nodes, &node{name: n.Name, host: host})
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), *duration)
+	defer cancel()
+	o := newOffender(ctx, c)
+	row := slices.IndexFunc(offences, func(row offence) bool { return row.name == name })
+	o.act(offences[row].commit)
+	<-ctx.Done()
+	return json.NewEncoder(os.Stdout).Encode(o.replies.counts)
 }
 
 // act returns once the deed and all that it started have ended.
@@ -63,9 +127,9 @@ func (o *offender) asStranger(n *node, port int, deed func(net.Conn)) {
 // overTLS is like asStranger, after a handshake.
 func (o *offender) overTLS(n *node, port int, deed func(*session)) {
 	o.asStranger(n, port, func(socket net.Conn) {
-		config := o.cluster.tls.Clone()
-		config.ServerName = n.host
-		secured := tls.Client(socket, config)
+		trust := o.cluster.tls.Clone()
+		trust.ServerName = n.host
+		secured := tls.Client(socket, trust)
 		if secured.Handshake() == nil {
 			deed(&session{Conn: secured, in: bufio.NewReader(secured), replies: o.replies})
 		}

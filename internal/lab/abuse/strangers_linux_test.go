@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"net"
-	"time"
 )
 
 // This file has the offences of someone with no password and no certificate.
@@ -18,13 +17,11 @@ func idleAt(port int) func(*offender) {
 	}
 }
 
-// idleAtPeerPortsWhileANodeRestarts stands between the third node and both its peers.
-func idleAtPeerPortsWhileANodeRestarts(o *offender) {
+// idleAtPeerPorts stands between the third node and both its peers.
+func idleAtPeerPorts(o *offender) {
 	for _, n := range o.cluster.nodes[:2] {
 		o.crowd(manyConnections, func() { o.asStranger(n, peerPort, awaitEnd) })
 	}
-	time.Sleep(time.Second)
-	o.cluster.restart(o.cluster.nodes[2])
 }
 
 // stallHandshakesAt sends most of the largest ClientHello that TLS takes.
@@ -86,12 +83,11 @@ func guessPasswords(o *offender) {
 	}
 }
 
-// guessPasswordsWhileANodeRestarts competes with each user's first login, which is slow.
+// guessPasswordsFromElsewhere competes with each user's first login, which is slow.
 // Only its address tells it from the user.
-func guessPasswordsWhileANodeRestarts(o *offender) {
+func guessPasswordsFromElsewhere(o *offender) {
 	o.dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}
 	guessPasswords(o)
-	o.cluster.restart(o.cluster.nodes[0])
 }
 
 // repeatHandshakes makes a node sign as fast as it can.

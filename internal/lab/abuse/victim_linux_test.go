@@ -15,6 +15,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/go-redis/v9/logging"
+
+	"github.com/perchdb/perch/internal/clock"
 )
 
 // A request that takes longer than requestTimeout has failed.
@@ -96,20 +98,23 @@ func startVictim(c *cluster) *victim {
 		outcomes := &tally{}
 		v.outcomes[h.name] = outcomes
 		for _, n := range c.nodes {
-			v.running.Go(func() { h.keep(ctx, visit{c, n, c.client(n, "victim")}, outcomes) })
+			v.running.Go(func() {
+				for clock.Sleep(ctx, h.interval) {
+					h.keep(ctx, visit{c, n, c.client(n, "victim")}, outcomes)
+				}
+			})
 		}
 	}
 	return v
 }
 
+// keep returns when the node is excused, since its connections will be lost.
 func (h habit) keep(ctx context.Context, v visit, outcomes *tally) {
 	var requests sync.WaitGroup
 	defer v.client.Close()
 	defer requests.Wait()
-	for ticks := time.Tick(h.interval); ctx.Err() == nil; <-ticks {
-		if !v.node.excused.Load() {
-			requests.Go(func() { outcomes.add(h.try(v)) })
-		}
+	for ticks := time.Tick(h.interval); ctx.Err() == nil && !v.node.excused.Load(); <-ticks {
+		requests.Go(func() { outcomes.add(h.try(v)) })
 	}
 }
 
