@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 
@@ -44,6 +45,31 @@ func (h handlers) guard(n need, next http.HandlerFunc) http.HandlerFunc {
 		}
 	}
 }
+
+// inTurn makes one report at a time, so that monitoring can take only one processor. The
+// answer is sent after the turn, which a caller that does not read would otherwise keep.
+func (h handlers) inTurn(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		held := &heldAnswer{ResponseWriter: w}
+		turn, err := h.reporting.Take(r.Context(), h.userOf(r))
+		if err != nil {
+			answer(w, http.StatusServiceUnavailable, err.Error())
+			return
+		}
+		func() {
+			defer turn.End()
+			next(held, r)
+		}()
+		_, _ = held.body.WriteTo(w) // it fails only if the caller has gone
+	}
+}
+
+type heldAnswer struct {
+	http.ResponseWriter
+	body bytes.Buffer
+}
+
+func (a *heldAnswer) Write(b []byte) (int, error) { return a.body.Write(b) }
 
 // allow answers the request itself if it reports false.
 func (h handlers) allow(w http.ResponseWriter, r *http.Request, n need) bool {

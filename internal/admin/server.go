@@ -28,6 +28,7 @@ import (
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/server"
 	"github.com/perchdb/perch/internal/store"
+	"github.com/perchdb/perch/internal/sys/fair"
 	"github.com/perchdb/perch/internal/transport"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -84,15 +85,17 @@ type Usage struct {
 
 // NewServer returns a node's admin server, ready for a listener.
 func NewServer(n Node, users *access.Users, page Page, log *slog.Logger) *http.Server {
-	h := handlers{n, users, log}
+	h := handlers{n, users, log, fair.NewTurns(1)}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { answer(w, http.StatusOK, "ok") })
 	mux.HandleFunc("GET /readyz", h.ready)
-	mux.Handle("GET /{$}", h.guard(toMonitor, page.Handler().ServeHTTP))
-	mux.Handle("GET /page/", h.guard(toMonitor, page.Handler().ServeHTTP))
-	mux.Handle("GET /pulse", h.guard(toMonitor, h.pulse))
-	mux.Handle("GET /status", h.guard(toMonitor, h.status))
-	mux.Handle("GET /metrics", h.guard(toMonitor, metricsHandler(n).ServeHTTP))
+	pages := page.Handler().ServeHTTP
+	mux.Handle("GET /{$}", h.guard(toMonitor, h.inTurn(pages)))
+	mux.Handle("GET /page/", h.guard(toMonitor, h.inTurn(pages)))
+	mux.Handle("GET /page/events", h.guard(toMonitor, pages))
+	mux.Handle("GET /pulse", h.guard(toMonitor, h.inTurn(h.pulse)))
+	mux.Handle("GET /status", h.guard(toMonitor, h.inTurn(h.status)))
+	mux.Handle("GET /metrics", h.guard(toMonitor, h.inTurn(metricsHandler(n).ServeHTTP)))
 	mux.Handle("GET /debug/pprof/", h.guard(toAdminister, pprof.Index))
 	mux.Handle("GET /debug/pprof/profile", h.guard(toAdminister, pprof.Profile))
 	mux.Handle("GET /debug/pprof/trace", h.guard(toAdminister, pprof.Trace))
@@ -112,6 +115,8 @@ type handlers struct {
 	node  Node
 	users *access.Users // nil if nobody has to log in
 	log   *slog.Logger
+
+	reporting *fair.Turns // see inTurn
 }
 
 func (h handlers) ready(w http.ResponseWriter, _ *http.Request) {

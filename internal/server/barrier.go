@@ -19,12 +19,6 @@ const (
 	// A blocked read looks this often at whether its node is still current.
 	leaseCheck = 500 * time.Millisecond
 
-	// maxLongScans leaves the other cores to local reads.
-	maxLongScans = 2
-
-	// Each step of a SCAN may collect a megabyte before anything counts it.
-	maxScanSteps = 8
-
 	// goroutineSize is charged for each of these reads, for its stack and its timers.
 	goroutineSize = 8 << 10
 )
@@ -126,16 +120,5 @@ func (p *pending) scanKeys() (reply []byte, failure error) {
 	if failure := p.awaitSaved(bounds.Slot); failure != nil {
 		return nil, failure
 	}
-	s := p.conn.server
-	turns := s.scanSteps
-	if p.scan.Unbounded() {
-		turns = s.longScans
-	}
-	alive := p.conn.alive
-	turn, err := turns.Take(alive, p.conn.share.name)
-	if err != nil {
-		return nil, err
-	}
-	defer turn.End()
-	return p.scan.Run(alive, s.options.State, &p.conn.share.cursors), alive.Err()
+	return p.runScan()
 }

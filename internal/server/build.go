@@ -11,6 +11,9 @@ import (
 // buffers of its own.
 const ownRoom = 16 << 10
 
+// A reply that took slowBuild to make does not wait for the replies behind it.
+const slowBuild = 10 * time.Millisecond
+
 // A builder has the buffers in which one large reply at a time is made.
 //
 // A reply's size is known only once it is built, which is too late to bound it: thousands
@@ -31,6 +34,11 @@ func (s *Server) newBuilder() any {
 func (c *conn) build(fill func(*builder)) {
 	s, own, asked := c.server, c.out, time.Now()
 	turn := c.takeTurn(s.building)
+	if turn.Waited && c.isReset() {
+		turn.End()
+		c.failWrite()
+		return
+	}
 	b := s.builders.Get().(*builder)
 	c.out = append(b.out[:0], own...)
 	fill(b)
@@ -47,6 +55,8 @@ func (c *conn) build(fill func(*builder)) {
 	if large != nil {
 		c.deliver(large)
 		c.yield()
+	} else if time.Since(asked) >= slowBuild {
+		c.flush() // so that a client that has gone is noticed before the rest of its pipeline
 	}
 }
 

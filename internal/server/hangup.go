@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // presence is what a connection's waiting commands know of its client.
@@ -30,6 +32,18 @@ func (c *conn) awaitRoom() {
 	if !c.mustWait() {
 		c.stalledSince.Store(nil)
 	}
+}
+
+// isReset reports whether the kernel knows that no reply can reach the client.
+func (c *conn) isReset() bool {
+	if c.lender == nil {
+		return false
+	}
+	pendingError := 0
+	closed := c.lender.Control(func(fd uintptr) {
+		pendingError, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_ERROR)
+	})
+	return closed != nil || pendingError != 0
 }
 
 // isStalled ignores the brief waits of a connection that is merely busy.

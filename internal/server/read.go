@@ -52,7 +52,7 @@ func (c *conn) readLarge(r *request) (answered bool) {
 			c.out = c.out[:start]
 		}
 	})
-	return answered
+	return answered || c.dead // or the protocol's loop would do the work, for nobody
 }
 
 // A localReader builds the reply to one read at a time, as often as the gate

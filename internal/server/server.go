@@ -113,8 +113,9 @@ type Server struct {
 
 	fetchers fetchers
 
-	// KEYS and DBSIZE take turns at longScans, SCAN at scanSteps, and INFO at inquiries.
-	longScans, scanSteps, inquiries *fair.Turns
+	scans      scanTurns
+	scanSlices *fair.Turns
+	inquiries  *fair.Turns // for INFO
 
 	strangers *lobby.Lobby
 	anonymous *share
@@ -151,11 +152,11 @@ func New(o Options) *Server {
 		o.Full = func(admission.User) bool { return false }
 	}
 	s := &Server{options: o, started: o.Backend.Now(), conns: map[*conn]struct{}{}, buffered: &budget{limit: cmp.Or(o.MaxBuffered, 256<<20)}}
-	s.longScans = fair.NewTurns(maxLongScans)
-	s.scanSteps = fair.NewTurns(maxScanSteps)
+	s.scans = newScanTurns(1)
+	s.scanSlices = newScanSlices()
 	s.inquiries = fair.NewTurns(1)
 	s.strangers = lobby.New(cmp.Or(o.MaxStrangers, o.MaxConnections/4))
-	s.anonymous = &share{buffered: &budget{limit: s.buffered.limit, parent: s.buffered}}
+	s.anonymous = s.newShare("")
 	s.shares = map[string]*share{}
 	s.outgoing = outgoing{limit: int(s.buffered.limit+1) / 2, freed: queue.NewBell()}
 	s.building = fair.NewTurns(max(o.MaxBuilders, 1))

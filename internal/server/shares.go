@@ -11,9 +11,9 @@ var errTooManyClients = errors.New("ERR max number of clients reached")
 // A share is what one user holds of a node's client port.
 //
 // Whatever connections compete for is divided by user, since a user can open as many
-// connections as it likes. Places and memory are held for as long as the client pleases,
-// so part of each is kept from any one user. Turns at costly work end by themselves, so one
-// user may have them all, and they go to the user who has had the least: see package fair.
+// connections as it likes. Places, memory and running scans can be held for long, so
+// part of each is kept from any one user. Turns on a processor end soon, so one user may have
+// them all, and they go to the user who has had the least: see package fair.
 //
 // A connection is charged to the first user who logs in on it. Until then, and in a cluster
 // without users, it has the anonymous share.
@@ -24,8 +24,19 @@ type share struct {
 	connections    int // under the server's mutex
 	maxConnections int
 
+	scans   scanTurns
 	cursors kv.Cursors // so that nobody can push out another's
 	fetches fetchQueue
+}
+
+// newShare returns one that may take all that the server has.
+func (s *Server) newShare(name string) *share {
+	return &share{
+		name:           name,
+		buffered:       &budget{limit: s.buffered.limit, parent: s.buffered},
+		maxConnections: s.options.MaxConnections,
+		scans:          newScanTurns(1),
+	}
 }
 
 // shareOf needs the server's mutex.
@@ -33,10 +44,11 @@ func (s *Server) shareOf(user string) *share {
 	if known := s.shares[user]; known != nil {
 		return known
 	}
-	sh := &share{name: user, buffered: &budget{limit: s.buffered.limit, parent: s.buffered}, maxConnections: s.options.MaxConnections}
+	sh := s.newShare(user)
 	if s.options.Users.Count() > 1 {
 		sh.buffered.limit -= sh.buffered.limit / 4 // even on the smallest node, that leaves room for the largest value
 		sh.maxConnections -= sh.maxConnections / 8
+		sh.scans = newScanTurns(2)
 	}
 	s.shares[user] = sh
 	return sh

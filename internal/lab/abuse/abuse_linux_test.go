@@ -77,7 +77,7 @@ var offences = []offence{
 	{name: "client-idle", commit: idleAt(clientPort)},
 	{name: "client-handshakes", commit: stallHandshakesAt(clientPort)},
 	{name: "handshake-flood", commit: repeatHandshakes},
-	{name: "password-guesses", prepare: logInOnce, commit: guessPasswords},
+	{name: "password-guesses", prepare: logInOnce, commit: guessPasswords, told: "WRONGPASS"},
 	{name: "guesses-at-first-login", commit: guessPasswordsFromElsewhere, restarts: "n0"},
 
 	{name: "hang-up-behind-xread", commit: hangUpBehindBlockedReads},

@@ -22,8 +22,6 @@ const maxAccounts = 1024
 //
 // A turn is never taken away. So a modest caller waits for at most one turn to end.
 type Turns struct {
-	now func() time.Time
-
 	mu       sync.Mutex
 	free     int           // zero while anyone waits
 	level    time.Duration // the use of the account that was served last
@@ -48,7 +46,7 @@ type Turn struct {
 
 // NewTurns returns a semaphore that count callers may hold at once.
 func NewTurns(count int) *Turns {
-	return &Turns{now: time.Now, free: count, accounts: map[string]*account{}}
+	return &Turns{free: count, accounts: map[string]*account{}}
 }
 
 // Take waits for a turn. It fails only if ctx ends while it waits.
@@ -59,7 +57,7 @@ func (t *Turns) Take(ctx context.Context, name string) (Turn, error) {
 		t.free--
 		t.serve(a)
 		t.mu.Unlock()
-		return Turn{turns: t, account: a, began: t.now()}, nil
+		return Turn{turns: t, account: a, began: time.Now()}, nil
 	}
 	served := make(chan struct{})
 	place := a.waiting.PushBack(served)
@@ -72,7 +70,7 @@ func (t *Turns) Take(ctx context.Context, name string) (Turn, error) {
 			return Turn{}, ctx.Err()
 		}
 	}
-	return Turn{Waited: true, turns: t, account: a, began: t.now()}, nil
+	return Turn{Waited: true, turns: t, account: a, began: time.Now()}, nil
 }
 
 func (t *Turns) account(name string) *account {
@@ -109,7 +107,7 @@ func (t *Turns) withdraw(a *account, place *list.Element) bool {
 // End charges the turn's time to its name, and passes the turn on.
 func (turn Turn) End() {
 	t := turn.turns
-	took := t.now().Sub(turn.began)
+	took := time.Since(turn.began)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	turn.account.used += max(took, 1)
