@@ -183,6 +183,9 @@ func TestOneUsersScansDoNotHoldUpAnothers(t *testing.T) {
 }
 
 func TestOneUserCannotPushOutAnothersCursor(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes thousands of scans")
+	}
 	n := startShared(t, Options{})
 	modest, greedy := n.as("modest"), n.as("greedy")
 	write := "MSET"
