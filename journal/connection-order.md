@@ -60,3 +60,6 @@ wide one at one node, which takes a majority within a few milliseconds of each o
 | a calm start before the faults; both near nodes read | 4 of 100 with faults |
 
 `TestSeedsThatOvertake` plays just those seeds of `TestSeeds`, and a mutant holds it to finding the fault. The finer clauses of R20 are too rare for seeds, and have scenarios and unit tests.
+
+One seed then showed two pipelined writes in the wrong order in the log. The fault was in the simulator's stand-in for the loop's inbox: a process that woke from a stall
+could run a connection, whose new write then passed an older one that was still waiting. The real inbox is one queue, and now so is that one.
