@@ -11,7 +11,8 @@ func newInitCommand() *cobra.Command {
 		Use:   "init",
 		Short: "Form a new cluster out of running, empty nodes",
 		Long: `Form a new cluster out of all the nodes in the cluster file, which must be running
-and empty. It returns when the cluster takes writes, and refuses one that exists.`,
+and empty. It returns when the cluster takes writes, and refuses one that exists.
+If it is interrupted, run it again with the same nodes in the file.`,
 		Args: cobra.NoArgs,
 	}
 	return withAdmin(cmd, func(c *admin.Client, _ []string) error {

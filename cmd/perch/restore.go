@@ -12,7 +12,8 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Form a new cluster from a backup",
 		Long: `Form a new cluster out of all the nodes in the cluster file, which must be running
 and empty, with the data of a backup. Run it in place of perch init. The cluster
-may have any name, size and regions, and its log goes on from the backup's position.`,
+may have any name, size and regions, and its log goes on from the backup's position.
+If it is interrupted, run it again with the same nodes and the same backup.`,
 		Example: "  perch restore --config new-cluster.toml monday.perch",
 		Args:    cobra.ExactArgs(1),
 	}

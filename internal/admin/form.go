@@ -133,10 +133,10 @@ func (c *Client) form(ctx context.Context, found order) error {
 		}
 		return nil
 	})
-	if err != nil {
+	if err != nil && ctx.Err() == nil {
 		return fmt.Errorf("%w\nsee perch status, and run the same command again to finish", err)
 	}
-	return nil
+	return err
 }
 
 // foundEmpty founds the first empty node by name before the others. Of two commands that

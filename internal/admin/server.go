@@ -150,8 +150,8 @@ func (h handlers) obey(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), orderTimeout)
 	defer cancel()
-	switch err := h.node.Operate(ctx, operation); {
-	case err == nil:
+	switch err := h.node.Operate(ctx, operation); err {
+	case nil:
 		h.log.Info("carried out an operator's order", "order", v, "user", h.userOf(r), "from", r.RemoteAddr)
 		answer(w, http.StatusOK, "done")
 	default:

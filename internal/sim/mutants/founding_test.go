@@ -2,14 +2,11 @@ package mutants
 
 func init() { table = append(table, founding...) }
 
-// founding has the guards of init, restore and member. The first three must fall to random
+// founding has the guards of init, restore and member. The first two must fall to random
 // seeds alone.
 var founding = []mutant{
 	{"founding/seeds/id_names_the_members", "sim.TestOperatorSeeds", fork, []patch{
 		{"admin.charter.id", `slices.Values(c.Members)`, `slices.Values(c.Members[:0])`},
-	}},
-	{"founding/seeds/id_names_the_backup", "sim.TestOperatorSeeds", wrongAnswer, []patch{
-		{"admin.charter.id", `random, c.Backup)`, `random, "")`},
 	}},
 	{"founding/seeds/empty_node_is_choosy", "sim.TestOperatorSeeds", noProgress, []patch{
 		{"replica.Replica.isRunning", ` && p.is(wire.Leased)`, ` && p.report.Released > 0`},
@@ -20,6 +17,9 @@ var founding = []mutant{
 	}},
 	{"founding/edited_file", "sim.TestInitWithAnEditedFileDoesNotFinishAnother", fork, []patch{
 		{"admin.charter.isNamedBy", `c.id(id) == id`, `true`},
+	}},
+	{"founding/id_names_the_backup", "sim.TestAnInterruptedRestoreIsFinishedOnlyByItself", wrongAnswer, []patch{
+		{"admin.charter.id", `random, c.Backup)`, `random, "")`},
 	}},
 	{"founding/on_disk", "sim.TestAClusterWaitsUntilItsFoundersHaveSavedIt", timing, []patch{
 		{"replica.Replica.diskFlags", ` && !r.disk.founding`, ``},
