@@ -38,6 +38,7 @@ type process struct {
 	frozenAt  time.Duration
 	frozenFor time.Duration // in all freezes that have ended
 	backlog   []task
+	unwoken   []task // during wake, the rest of the backlog
 
 	flushedAt time.Duration
 	flushAt   time.Duration // of the one timer that counts, or never
@@ -141,7 +142,16 @@ func (n *Node) onLoop(from source, do func(*process)) {
 	}
 }
 
+// run keeps a task behind those of its source that a waking process has yet to reach.
 func (p *process) run(t task) {
+	if slices.ContainsFunc(p.unwoken, func(other task) bool { return other.source == t.source }) {
+		p.unwoken = append(p.unwoken, t)
+		return
+	}
+	p.dispatch(t)
+}
+
+func (p *process) dispatch(t task) {
 	switch {
 	case p.state == ended:
 	case p.state == paused || p.state == stalled && t.source != fromReads:
@@ -170,8 +180,11 @@ func (p *process) wake() {
 		rank[fromReads] = -1 // before the process can learn how long it slept
 	}
 	slices.SortStableFunc(backlog, func(a, b task) int { return cmp.Compare(rank[a.source], rank[b.source]) })
-	for _, t := range backlog {
-		p.run(t)
+	for len(backlog) > 0 {
+		t := backlog[0]
+		p.unwoken = backlog[1:]
+		p.dispatch(t)
+		backlog = p.unwoken
 	}
 }
 
