@@ -101,7 +101,7 @@ func TestLeadersThatFreezeAsTheyTakeOver(t *testing.T) {
 			return false, 0
 		})
 		leader.Crash()
-		w.Await("writes resume", 10*time.Second, func() bool { return others[0].Send("SET k v").Wait().OK() })
+		w.Await("writes resume", 2*time.Second, func() bool { return others[0].Send("SET k v").Wait().OK() })
 	})
 }
 
