@@ -83,6 +83,10 @@ func (g *Gate) TryInTurn(r *Read) Verdict {
 	return verdict
 }
 
+// maxCompared bounds the work of a read of many busy keys, each of which is compared with all
+// the others. Beyond it the read starts afresh, and in the end goes through the log.
+const maxCompared = 1 << 20
+
 // tryWithTicket answers a read although some of its keys have marks in effect.
 func (g *Gate) tryWithTicket(r *Read) Verdict {
 	before := g.sum(r.Hashes)
@@ -96,8 +100,12 @@ func (g *Gate) tryWithTicket(r *Read) Verdict {
 	case g.mustWait(r):
 		return Held
 	}
+	compared := 0
 	for _, hash := range r.Hashes {
-		if g.blocked(now, hash) && !g.mayPass(r, hash) {
+		if !g.blocked(now, hash) {
+			continue
+		}
+		if compared += len(r.Hashes); compared > maxCompared || !g.mayPass(r, hash) {
 			return r.startAfresh()
 		}
 	}

@@ -154,7 +154,10 @@ func audit(state *tally, args [][]byte, inFlight int) (b bill, legal bool) {
 	b = bill{args: args, size: len(encoded), estimate: quote.Estimate(replica.Thorough).Work}
 	encoded = quote.Commit(inFlight)
 	quote.Close()
+	return b.run(m, state, encoded), true
+}
 
+func (b bill) run(m *Machine, state *tally, encoded []byte) bill {
 	*state = tally{records: state.records, filter: state.filter}
 	before, start := allocated(), time.Now()
 	parsed := m.Parse(encoded)
@@ -169,7 +172,7 @@ func audit(state *tally, args [][]byte, inFlight int) (b bill, legal bool) {
 	b.changes = state.changes
 	b.mutations = len(mutations)
 	b.overdrawn = opOf(parsed).overdrawn
-	return b, true
+	return b
 }
 
 // check fails the test if the command cost more than it was charged, or was charged more
@@ -241,5 +244,22 @@ func TestNoCommandEscapesTheAccount(t *testing.T) {
 	t.Logf("%d commands", len(bills))
 	for _, b := range bills[:10] {
 		t.Logf("%v for %d of work: %v", b.took, b.charged, b)
+	}
+}
+
+// A chore has no allowance, so its size must bound it.
+func TestTheLargestChoreIsLittleWork(t *testing.T) {
+	state := &tally{records: map[string][]byte{}}
+	large := hostileRecords()["text"]
+	args := words(reapCommand.Name)
+	for i := range keysPerReap {
+		key := fmt.Appendf(nil, "%0*d", MaxKeySize, i)
+		state.records[string(key)] = large
+		args = append(args, key, appendNumber(nil, recordDeadline, uint64(parseRecord(large).deadline)))
+	}
+	chore := appendBody([]byte{formReap}, nil, 1<<51, reapCommand.Name, args[1:])
+	b := bill{args: args, estimate: maxWork / 3}.run(NewMachine(state), state, chore)
+	if b.check(t); b.changes != keysPerReap {
+		t.Errorf("it removed %d keys", b.changes)
 	}
 }

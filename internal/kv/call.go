@@ -314,6 +314,9 @@ func (r *Reader) KeepTo(memory Memory) { r.call.memory = memory }
 // Cramped reports whether the last read needed more than it was confined to. Its reply then means nothing.
 func (r *Reader) Cramped() bool { return r.call.cramped }
 
+// Work returns what the last read cost.
+func (r *Reader) Work() int { return r.call.work }
+
 // Read appends the reply to a Read command that has passed Check. There is a
 // hash for each of its keys.
 func (r *Reader) Read(dst []byte, version resp.Version, command *Command, args [][]byte, hashes []uint64) []byte {

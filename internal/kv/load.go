@@ -1,9 +1,6 @@
 package kv
 
-import (
-	"bytes"
-	"math"
-)
+import "math"
 
 // A cache is a state that keeps only some of its keys in memory.
 type cache interface {
@@ -15,45 +12,42 @@ func (m *Machine) inMemory(keys [][]byte, hashes []uint64) bool {
 	return m.cache == nil || m.cache.InMemory(keys, hashes)
 }
 
-// Load implements replica.Op.
+// NeedsDisk implements replica.Op.
 //
 // The account cannot bound the time spent on the disk, because nodes differ in what they have
 // cached. A DEL of 2,000 keys that hold 1 MiB each is little work, but may read 2 GiB. So the
 // reads come first, one to a call, and the loop does other things in between. The op is released
 // by then, so nothing else can change its keys. It keeps their headers, which is all that DEL
 // needs. Values that the command may read stay in the state's cache, up to the most that it could.
-func (o *op) Load(wantReply bool) (ready bool) {
+func (o *op) NeedsDisk(wantReply bool) bool {
+	if o.headers != nil {
+		return o.loaded < len(o.keys)
+	}
+	return !o.machine.inMemory(o.keys, o.hashes) && o.readsKeys(wantReply)
+}
+
+// Load goes on through the keys, as far as the first that is on disk.
+func (o *op) Load() {
 	m := o.machine
 	if o.headers == nil {
-		if m.inMemory(o.keys, o.hashes) || !o.readsKeys(wantReply) {
-			return true
-		}
 		o.headers = map[string][]byte{}
+		o.loadsValues = o.command.IsTransaction() || tariffOf(o.command, o.args).perByte > 0
 	}
-	blind, whole := o.blind(), o.command.IsTransaction() || tariffOf(o.command, o.args).perByte > 0
-	for o.loaded < len(o.keys) {
+	for onDisk := false; !onDisk && o.loaded < len(o.keys); o.loaded++ {
 		i := o.loaded
-		o.loaded++
-		if blind && !m.deadlines.keys.mayHave(o.hashes[i]) {
+		if o.blind() && !m.deadlines.keys.mayHave(o.hashes[i]) {
 			continue
 		}
 		limit := maxRecordHeader
-		onDisk := !m.inMemory(o.keys[i:i+1], o.hashes[i:i+1])
-		if onDisk && whole && o.loadedBytes < min(o.allowance, maxWork) {
+		onDisk = !m.inMemory(o.keys[i:i+1], o.hashes[i:i+1])
+		if onDisk && o.loadsValues && o.loadedBytes < min(o.allowance, maxWork) {
 			limit = math.MaxInt
 		}
-		record, found := m.state.Get(m.peeked[:0], o.keys[i], o.hashes[i], limit)
+		record, _ := m.state.Get(m.peeked[:0], o.keys[i], o.hashes[i], limit)
 		m.peeked = record
 		o.loadedBytes += len(record)
-		o.headers[string(o.keys[i])] = nil
-		if found {
-			o.headers[string(o.keys[i])] = bytes.Clone(record[:min(len(record), maxRecordHeader)])
-		}
-		if onDisk {
-			return false
-		}
+		o.headers[string(o.keys[i])] = append([]byte(nil), record[:min(len(record), maxRecordHeader)]...)
 	}
-	return true
 }
 
 func (o *op) readsKeys(wantReply bool) bool {

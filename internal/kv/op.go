@@ -37,6 +37,7 @@ type op struct {
 	// Set by Load, if some key was not in memory.
 	headers             map[string][]byte // nil for an absent key
 	loaded, loadedBytes int
+	loadsValues         bool
 
 	// Set by Order.
 	slot    wire.Slot
@@ -231,7 +232,8 @@ type inert struct{}
 func (inert) Footprint() replica.Footprint                         { return replica.Footprint{} }
 func (inert) Order(wire.Slot)                                      {}
 func (inert) Run(bool) []byte                                      { return resp.AppendStatus(nil, "OK") }
-func (inert) Load(bool) bool                                       { return true }
+func (inert) Load()                                                {}
+func (inert) NeedsDisk(bool) bool                                  { return false }
 func (inert) Memory() int                                          { return 0 }
 func (inert) Work() int                                            { return 0 }
 func (inert) Settle(changes []replica.Mutation) []replica.Mutation { return changes }

@@ -285,7 +285,7 @@ func (l *loop) takeRequests() {
 			r.done(nil, errOverloaded)
 		case r.read:
 			l.replica.Read(r.command, r.done)
-		case diskLags && !l.replica.IsLight(r.command):
+		case diskLags && !l.replica.Spares(r.command):
 			r.done(nil, errSlowDisk)
 		default:
 			l.replica.Submit(r.command, now-r.arrived, r.done)

@@ -209,8 +209,3 @@ func (in *intake) leave(l *line, t *ticket) {
 	in.count--
 	in.bytes -= t.size
 }
-
-// IsLight reports whether the user of a command is spared when others are refused.
-func (r *Replica) IsLight(command []byte) bool {
-	return r.intake.accounts.IsLight(r.cfg.Machine.Quote(command).User())
-}

@@ -40,9 +40,10 @@ type Op interface {
 	// Order is called in log order, once the slot is chosen.
 	Order(slot wire.Slot)
 
-	// Load is called once the command is released, and again until it returns true. Each
-	// call that returns false has read one key from the disk, so that Run need not.
-	Load(wantReply bool) (ready bool)
+	// NeedsDisk is asked once the command is released. For as long as it says yes, Load is
+	// called to read one key from the disk, so that Run need not.
+	NeedsDisk(wantReply bool) bool
+	Load()
 
 	// Run carries the command out. It may skip building the reply if that is
 	// not wanted. A forwarded read is Run by itself, perhaps several times.

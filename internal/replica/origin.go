@@ -88,8 +88,13 @@ func (r *Replica) Submit(command []byte, waited time.Duration, done Done) {
 	r.take(&ticket{quote: quote, size: size, done: done, deadline: r.now.Mono + writeTimeout - waited})
 }
 
-// isFull reports whether heavy users' writes are refused.
+// isFull reports whether this node takes writes from light users only.
 func (r *Replica) isFull() bool { return r.sparesPeer() || !r.admits() || r.atCapacity(1) }
+
+// Spares reports whether a command's user is light, and so is served when others are refused.
+func (r *Replica) Spares(command []byte) bool {
+	return r.intake.accounts.IsLight(r.cfg.Machine.Quote(command).User())
+}
 
 func (r *Replica) propose(w wire.Write, timeout time.Duration, done Done) *proposal {
 	o := &r.origin

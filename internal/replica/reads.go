@@ -112,7 +112,7 @@ func (r *Replica) responder(command []byte) *peer {
 // most, so that reads cannot crowd writes out.
 func (r *Replica) readThroughLog(rd *read) {
 	crowded := r.origin.count >= mostWrites/2 || !r.admits() || r.atCapacity(1)
-	if crowded && !r.IsLight(rd.command) {
+	if crowded && !r.Spares(rd.command) {
 		rd.done(nil, errTooManyReads)
 		return
 	}

@@ -178,6 +178,9 @@ func New(cfg Config, boot Boot) *Replica {
 	cfg.Reads = cmp.Or(cfg.Reads, new(sample.Reads))
 	cfg.Tuning.KeepBytes = cmp.Or(cfg.Tuning.KeepBytes, defaultKeepBytes)
 	cfg.Tuning.FlightBytes = cmp.Or(cfg.Tuning.FlightBytes, defaultFlightBytes)
+	if cfg.Stopwatch == nil {
+		cfg.Stopwatch = func() time.Duration { return cfg.Clock().Mono }
+	}
 	if cfg.CPUTime == nil {
 		cfg.CPUTime = func() time.Duration { return 0 }
 	}

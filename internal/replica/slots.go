@@ -16,10 +16,10 @@ const (
 	// leases and reports by a few milliseconds at a time. That is about 2,000 small writes.
 	flushWork = 5 << 20
 
-	// Any slot counts as at least minSlotWork, and a read of the disk as minLoadWork.
+	// Any slot counts as at least minSlotWork.
 	minSlotWork = flushWork / 2048
-	minLoadWork = flushWork / 128
 
+	// A read of the disk is charged by the time that it took.
 	workPerNanosecond = 2
 )
 
@@ -227,26 +227,20 @@ func (r *Replica) release() {
 func (r *Replica) takeTurn(s *slot) (work int) {
 	r.warmToRun(s.number)
 	size := r.log.At(s.number).Size()
-	if s.op == nil || s.op.Load(s.wantsReply()) {
+	if s.op != nil && s.op.NeedsDisk(s.wantsReply()) {
+		start := r.cfg.Stopwatch()
+		s.op.Load()
+		work = max(workPerNanosecond*int(r.cfg.Stopwatch()-start), minSlotWork)
+		size = 0
+	} else {
 		r.tracker.NextReleased()
 		work = max(r.run(s), minSlotWork)
-	} else {
-		work = r.loadWork()
-		size = 0
 	}
 	r.tracker.Charge(work)
-	if s.op != nil && s.footprint.User != Unmetered {
+	if s.op != nil {
 		r.intake.accounts.Charge(s.footprint.User, work, size)
 	}
 	return work
-}
-
-// loadWork prices a read of the disk by the time since the clock was last read. That
-// includes the commands that ran meanwhile, if any, so it errs toward a shorter flush.
-func (r *Replica) loadWork() int {
-	before := r.now.Mono
-	r.readClock()
-	return max(workPerNanosecond*int(r.now.Mono-before), minLoadWork)
 }
 
 func (s *slot) wantsReply() bool { return s.own != nil && s.own.done != nil }

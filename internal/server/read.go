@@ -80,19 +80,37 @@ func (l *localReader) init(o *Options, room int) {
 
 // hold leaves a read with the gate until the write that it met is released.
 func (c *conn) hold(p *pending, done replica.Done) {
+	o, rate, now := &c.server.options, &c.share.held, c.now().Mono
+	if len(p.keys) > cheapHeldKeys && rate.exceeded(now) {
+		p.verdict = gate.Refused
+		o.Backend.Read(p.owner.Meter(p.encoded), done)
+		return
+	}
+	rate.charge(now, workPerHeldKey*len(p.keys))
 	reader := &localReader{request: &p.request, version: resp.V3}
-	reader.init(&c.server.options, 0)
+	reader.init(o, 0)
+	if len(p.keys) > cheapHeldKeys {
+		reader.KeepTo(o.State) // the loop must not wait for the disk so many times
+	}
+	look := func() {
+		now := o.Backend.Now().Mono
+		if rate.exceeded(now) {
+			reader.Confine(cheapHeldRoom)
+		}
+		reader.look()
+		rate.charge(now, reader.Work())
+	}
 	resumed := func(answered bool) {
-		if answered {
+		if answered && !reader.Cramped() {
 			done(reader.out, nil)
 			return
 		}
 		p.verdict = gate.Refused
-		c.server.options.Backend.Read(p.owner.Meter(p.encoded), done)
+		o.Backend.Read(p.owner.Meter(p.encoded), done)
 	}
 	if p.tagged {
-		c.server.options.Gate.Hold(p.keys, p.hashes, reader.look, resumed)
+		o.Gate.Hold(p.keys, p.hashes, look, resumed)
 	} else {
-		c.order.Hold(reader.look, resumed)
+		c.order.Hold(look, resumed)
 	}
 }

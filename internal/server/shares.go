@@ -27,6 +27,7 @@ type share struct {
 	scans   scanTurns
 	cursors kv.Cursors // so that nobody can push out another's
 	fetches fetchQueue
+	held    heldRate
 }
 
 // newShare returns one that may take all that the server has.

@@ -101,6 +101,9 @@ func (w *World) audit() {
 		w.checkConsumer(members[0], log)
 		return
 	}
+	if w.unrecorded {
+		return
+	}
 	ops := make([]history.Op, len(w.requests))
 	for i, r := range w.requests {
 		ops[i] = w.clockRecord.excuse(r)

@@ -37,6 +37,9 @@ func chaos(options Options, trace io.Writer, messages bool) Result {
 		}
 		n.attackClocks()
 		n.start()
+		if options.Seed%3 == 0 {
+			n.strain()
+		}
 		w.Run(w.between(4*time.Second, 12*time.Second))
 		n.stopped = true
 		w.Heal()

@@ -92,7 +92,7 @@ func (n *Node) ReadStream() {
 
 // submit puts a command through the log and off the record.
 func (n *Node) submit(args []string, done replica.Done) {
-	n.onLoop(fromWrites, func(p *process) { p.replica.Submit(p.encode(args, 0), 0, p.once(args, done)) })
+	n.onLoop(fromWrites, func(p *process) { p.offer(p.encode(args, 0), 0, p.once(args, done)) })
 }
 
 func (n *Node) newRequest(args []string) *Request {
@@ -149,7 +149,7 @@ func toBytes(words []string) [][]byte {
 
 func (p *process) write(r *Request) {
 	if !p.refusesDeadline(r) {
-		p.replica.Submit(p.encode(r.Args, 0), 0, p.once(r, r.answer))
+		p.offer(p.encode(r.Args, 0), 0, p.once(r, r.answer))
 	}
 }
 

@@ -274,7 +274,7 @@ func (q *queued) submit() {
 		case p.timeIsInDoubtFor(r):
 			q.done(nil, replica.ErrClocksInDoubt)
 		default:
-			p.replica.Submit(p.encode(r.Args, uint64(c.id)), 0, p.once(r, q.done))
+			p.offer(p.encode(r.Args, uint64(c.id)), 0, p.once(r, q.done))
 		}
 	})
 }

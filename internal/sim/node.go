@@ -27,6 +27,8 @@ type Node struct {
 	// SyncTime is how long the disk takes to sync.
 	SyncTime time.Duration
 
+	Hardware
+
 	// DiskLags has the node believe that its disk has a long backlog.
 	DiskLags bool
 
@@ -64,7 +66,7 @@ const (
 func (w *World) NewNode(region string) *Node {
 	neighbours := where(w.nodes, func(n *Node) bool { return n.Region == region })
 	n := &Node{
-		Name: wire.NodeID(fmt.Sprintf("%s-%d", region, len(neighbours)+1)), Region: region, SyncTime: healthySync,
+		Name: wire.NodeID(fmt.Sprintf("%s-%d", region, len(neighbours)+1)), Region: region, SyncTime: healthySync, Hardware: usualHardware,
 		world: w, index: len(w.nodes), region: slices.Index(w.regions, region),
 		drift: maxDrift * pick(w, -1, 1, 2*w.rand.Float64()-1), disk: &Disk{},
 	}
@@ -211,6 +213,7 @@ func (w *World) Heal() {
 	Links(where(w.Links(), func(l *Link) bool { return l.Faults != Faults{} })).Mend()
 	for _, n := range w.nodes {
 		n.SyncTime, n.SnapshotRate = healthySync, 0
+		n.Hardware = usualHardware
 		n.Steady()
 		if !n.halted {
 			n.Start()

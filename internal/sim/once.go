@@ -74,7 +74,7 @@ func (n *Node) sendCopy(write *onceWrite, unreadFor time.Duration) *Request {
 	p := n.process
 	read := task{fromWrites, p.arrive(fromWrites, func(p *process) {
 		if !p.refusesDeadline(r) {
-			p.replica.Submit(p.encode(words, 0), 0, p.once(r, answer))
+			p.offer(p.encode(words, 0), 0, p.once(r, answer))
 		}
 	})}
 	if unreadFor == 0 {

@@ -16,7 +16,7 @@ import (
 // process is one incarnation of a node. It stands in for package node: it feeds
 // the replica's loop, and carries out what each Flush asks for.
 //
-// Code takes no simulated time. Slowness is a freeze, during which work waits in
+// Only commands take simulated time: see Hardware. Other slowness is a freeze, during which work waits in
 // a backlog. A real process that wakes finds many goroutines runnable at once,
 // so the backlog keeps the order within each source of work and no other.
 type process struct {
@@ -33,6 +33,8 @@ type process struct {
 	reads       sample.Reads
 	dice        sample.Dice
 	socket      socket
+
+	loopTime
 
 	state     runState
 	frozenAt  time.Duration
@@ -103,7 +105,10 @@ func newProcess(n *Node) *process {
 		InFile:         inFile(n.File),
 		TokenMemory:    n.tokenMemory(),
 		Clock:          p.clock,
-		DiskLags:       func() bool { return n.DiskLags },
+		Stopwatch:      func() time.Duration { return p.owed },
+		DiskLags:       func() bool { return n.DiskLags || p.store.backlogReaches(2) },
+		DiskFilling:    func() bool { return p.store.backlogReaches(8) },
+		DiskBehind:     func() bool { return p.store.backlogReaches(1) },
 		Warming:        func() bool { return n.Warming },
 		Fetched:        p.store.progress,
 		Gate:           p.gate,
@@ -156,6 +161,7 @@ func (p *process) dispatch(t task) {
 	case p.state == ended:
 	case p.state == paused || p.state == stalled && t.source != fromReads:
 		p.backlog = append(p.backlog, t)
+	case p.holdsBack(t):
 	default:
 		t.do(p)
 		if t.source != fromReads && t.source != fromTimer {
@@ -222,14 +228,13 @@ func (p *process) flushIfDue() {
 func (p *process) flush() {
 	w, n := p.world, p.node
 	p.flushedAt, p.flushAt = w.now, never
+	p.resumeLog()
 	out := p.replica.Flush()
 	p.noteTick()
 	if out.Save != nil {
 		p.store.save(out.Save)
 	}
-	for _, m := range out.Messages {
-		n.Link(w.Node(m.Hop(n.Name))).send(m)
-	}
+	p.sendAfterWork(&out)
 	for _, way := range out.Standby {
 		n.Link(w.Node(way.To)).keepOpen(way.Rate)
 	}

@@ -14,7 +14,7 @@ func (n *Node) Watch(keys []string, then func(*kv.WatchList)) {
 	list.Expect()
 	args := append([]string{"WATCH"}, keys...)
 	n.onLoop(fromWrites, func(p *process) {
-		p.replica.Submit(list.Watch(0, p.encode(args, 0)), 0, p.once(args, func(reply []byte, _ error) {
+		p.offer(list.Watch(0, p.encode(args, 0)), 0, p.once(args, func(reply []byte, _ error) {
 			if list.Confirm(toBytes(keys), reply) {
 				n.world.After(time.Nanosecond, func() { then(list) })
 			}
@@ -25,7 +25,7 @@ func (n *Node) Watch(keys []string, then func(*kv.WatchList)) {
 // Unwatch releases a list.
 func (n *Node) Unwatch(list *kv.WatchList) {
 	n.onLoop(fromWrites, func(p *process) {
-		p.replica.Submit(list.Unwatch(), 0, p.once("UNWATCH", func([]byte, error) {}))
+		p.offer(list.Unwatch(), 0, p.once("UNWATCH", func([]byte, error) {}))
 	})
 }
 
@@ -37,7 +37,7 @@ func (n *Node) SendIfUnchanged(list *kv.WatchList, args []string) *Request {
 		if p.refusesDeadline(r) {
 			return
 		}
-		p.replica.Submit(list.Guard(p.encode(args, 0)), 0, p.once(r, func(reply []byte, err error) {
+		p.offer(list.Guard(p.encode(args, 0)), 0, p.once(r, func(reply []byte, err error) {
 			if string(reply) == "_\r\n" {
 				reply, err = nil, replica.ErrTryAgain
 				n.world.probes["a watched key had changed"]++

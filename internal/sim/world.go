@@ -103,6 +103,9 @@ type World struct {
 	retired      replica.Counters // the sum over processes that have ended
 
 	operators operators
+
+	longestWork time.Duration // that any loop has spent on commands in one flush
+	unrecorded  bool          // some writes are not among the requests
 }
 
 const (

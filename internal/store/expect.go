@@ -3,6 +3,9 @@ package store
 import (
 	"bytes"
 	"math"
+	"time"
+
+	"github.com/perchdb/perch/internal/clock"
 )
 
 const (
@@ -12,6 +15,11 @@ const (
 
 	// maxExpected bounds the keys that wait for them.
 	maxExpected = 4096
+
+	// A large value takes the processor more than the disk. A loader rests after one, or
+	// together they would crowd out the loop that they are meant to spare.
+	largeValue  = 64 << 10
+	restPerByte = 128 * time.Nanosecond
 )
 
 type expectedKey struct {
@@ -40,7 +48,10 @@ func (s *Store) loadExpected() {
 		case <-s.ctx.Done():
 			return
 		case e := <-s.expected:
-			s.Get(nil, e.key, e.hash, math.MaxInt)
+			value, _ := s.Get(nil, e.key, e.hash, math.MaxInt)
+			if len(value) > largeValue {
+				clock.Sleep(s.ctx, restPerByte*time.Duration(len(value)))
+			}
 		}
 	}
 }

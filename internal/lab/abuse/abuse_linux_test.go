@@ -58,15 +58,15 @@ var offences = []offence{
 	{name: "control", commit: func(*offender) {}},
 	{name: "control-restart", commit: func(*offender) {}, restarts: "n2"},
 
-	{name: "poison-transactions", prepare: storeLargeSet, commit: poisonTransactions},
-	{name: "flushall-pipeline", commit: pipelineFlushes, writesAll: true},
+	{name: "poison-transactions", prepare: storeLargeSet, commit: poisonTransactions, told: tooMuchInFlight},
+	{name: "flushall-pipeline", commit: pipelineFlushes, writesAll: true, told: tooMuchInFlight},
 	{name: "mass-expiry", prepare: storeLargeValuesThatExpireTogether, commit: func(*offender) {}},
 	{name: "mass-delete", prepare: storeLargeValues, commit: deleteLargeValues},
 	{name: "token-bomb", prepare: storeBlob, commit: keepLargeRepliesUnderTokens},
 	{name: "watch-bomb", commit: watchWithoutEnd},
 	{name: "token-flood", commit: fillMemoryWithTokens, told: "OOM"},
 	{name: "colliding-tokens", commit: sendCollidingTokens},
-	{name: "write-flood", commit: floodWithWrites},
+	{name: "write-flood", commit: floodWithWrites, told: "TRYAGAIN"},
 
 	{name: "admin-idle", commit: idleAt(adminPort)},
 	{name: "admin-headers", commit: sendEndlessHeaders},

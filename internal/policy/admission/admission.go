@@ -25,6 +25,9 @@ const (
 	// A user is light if another has had lightFactor times its load, over about loadMemory.
 	lightFactor = 4
 	loadMemory  = 5 * time.Second
+
+	// minHeavyLoad is a few hundred small writes.
+	minHeavyLoad = 1 << 20
 )
 
 // Excess returns the part of a command's work that its size does not explain. A command
@@ -167,7 +170,7 @@ func (s *Accounts) lightLoad() float64 {
 	for _, a := range s.accounts {
 		heaviest = max(heaviest, a.load())
 	}
-	if heaviest < float64(s.window)/lightFactor {
+	if heaviest < minHeavyLoad {
 		return 0
 	}
 	return heaviest / lightFactor

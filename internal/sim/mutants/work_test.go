@@ -1,0 +1,50 @@
+package mutants
+
+// These are the guards that bound the work of commands.
+func init() {
+	table = append(table, []mutant{
+		{"work/window", "sim.TestCostlyTransactionsTakeNoLease", noProgress, []patch{
+			{"replica.Replica.start", `admission.Excess(estimate.Work, t.size)`, `admission.Excess(0, t.size)`},
+		}},
+		{"work/allowance", "sim.TestCommandsThatTurnOutCostlyAreStopped", noProgress, []patch{
+			{"kv.quote.Commit", `q.variable`, `false`},
+		}},
+		{"work/pause_between_commands", "sim.TestCostlyTransactionsTakeNoLease", timing, []patch{
+			{"replica.Replica.run", `s.op.Work()`, `0`},
+		}},
+		{"work/flush_is_costly", "sim.TestPipelinedFlushesTakeNoLease", noProgress, []patch{
+			{"kv.tariffOf", `fixed: workPerFlush`, `fixed: 0`},
+		}},
+		{"work/disk_is_read_a_key_at_a_time", "sim.TestDeletingManyKeysOnDiskTakesNoLease", timing, []patch{
+			{"replica.Replica.takeTurn", `s.op.NeedsDisk(s.wantsReply())`, `false`},
+		}},
+		{"work/users_take_turns", "sim.TestTheExpiryOfManyKeysOnDiskTakesNoLease", timing, []patch{
+			{"replica.commandNeeds", `uint32(f.User)`, `0`},
+		}},
+		{"work/light_users_are_spared", "sim.TestAFullDiskRefusesOnlyTheUserWhoFillsIt", noProgress, []patch{
+			{"replica.Replica.Spares", `return `, `return false && `},
+		}},
+		{"work/line_keeps_a_connections_order", "sim.TestACostlyCommandKeepsItsPlaceInItsPipeline", wrongAnswer, []patch{
+			{"replica.Replica.mayPass", `l.connections[t.connection] > 0`, `false`},
+		}},
+		{"work/line_refuses_the_rest_of_a_pipeline", "sim.TestACommandThatWaitsTooLongTakesItsPipelineWithIt", wrongAnswer, []patch{
+			{"replica.Replica.expireLine", `t.connection != 0`, `false`},
+		}},
+		{"work/overdrawn_has_no_effect", "kv.TestTheLimitsOnWork", unitTest, []patch{
+			{"kv.call.withinLimits", `c.overdrawn()`, `false`},
+			{"kv.op.call", `o.changes = nil`, ``},
+		}},
+		{"work/overdrawn_keeps_its_token", "kv.TestACommandThatOutgrowsItsAllowanceHasNoEffect", unitTest, []patch{
+			{"kv.op.callOnce", `o.overdrawn`, `false`},
+		}},
+		{"work/old_entries_keep_old_limits", "kv.TestEntriesOfTheFirstReleaseKeepTheirResults", unitTest, []patch{
+			{"kv.call.head", `c.inLegacyTransaction()`, `false`},
+		}},
+		{"work/overwrite_drops_the_deadline", "kv.TestAPlainSetLeavesNoDeadlineInTheIndex", unitTest, []patch{
+			{"kv.keyFilter.mayHave", `f.bits == nil`, `true`},
+		}},
+		{"work/held_reads", "server.TestCostlyHeldReadsLeaveTheLoopOnceTheirUserIsOverItsRate", unitTest, []patch{
+			{"server.heldRate.charge", `work <= cheapHeldWork`, `true`},
+		}},
+	}...)
+}

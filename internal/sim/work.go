@@ -1,0 +1,209 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// Hardware says how fast a node's processor and disk are.
+//
+// Commands take time on the loop, by the work that the state machine charges for them. A flush
+// is carried out at once, but its messages leave only when that time has passed, and until then
+// the loop takes no input. Less than flushGap costs nothing, as the loop would have been idle.
+type Hardware struct {
+	// WorkTime is how long a million units of work take.
+	WorkTime time.Duration
+
+	// ReadTime is how long it takes to read a key that Evict has left on disk.
+	ReadTime time.Duration
+
+	// DiskRate, unless zero, is how many bytes the disk saves in a second. MaxBacklog is how
+	// many may wait for it, as in package node.
+	DiskRate   int
+	MaxBacklog int
+}
+
+var usualHardware = Hardware{WorkTime: 500 * time.Microsecond, ReadTime: time.Millisecond, MaxBacklog: 128 << 20}
+
+// loopTime is a process's account of the time that its loop spends.
+type loopTime struct {
+	owed    time.Duration // for work that is done
+	working bool          // that time is passing
+	waiting []task        // meanwhile
+
+	backlogged bool   // the replica wants no more of the log
+	heldBack   []task // on the log's lane
+
+	evicted map[string]bool
+}
+
+func (o *watchedOp) Run(wantReply bool) []byte {
+	reply := o.Op.Run(wantReply)
+	if p := o.node.process; p != nil {
+		p.owed += time.Duration(o.Work()) * o.node.WorkTime / 1e6
+	}
+	return reply
+}
+
+// holdsBack keeps a task for later, if the loop cannot take it now.
+func (p *process) holdsBack(t task) bool {
+	switch {
+	case t.source == fromReads:
+		return false
+	case p.working:
+		p.waiting = append(p.waiting, t)
+	case t.source.isLogLane() && (len(p.heldBack) > 0 || p.refusesLog()):
+		p.heldBack = append(p.heldBack, t)
+	default:
+		return false
+	}
+	return true
+}
+
+func (s source) isLogLane() bool {
+	return s >= fromPeers && wire.Lane(int(s-fromPeers)%int(wire.Lanes)) == wire.LogLane
+}
+
+func (p *process) refusesLog() bool { return p.backlogged || p.store.backlogReaches(1) }
+
+// resumeLog comes before a flush.
+func (p *process) resumeLog() {
+	for len(p.heldBack) > 0 && !p.refusesLog() {
+		t := p.heldBack[0]
+		p.heldBack = p.heldBack[1:]
+		t.do(p)
+	}
+}
+
+// sendAfterWork sends a flush's messages once the time that it owes has passed.
+func (p *process) sendAfterWork(out *replica.Output) {
+	w, n, owed := p.world, p.node, p.owed
+	p.owed = 0
+	p.backlogged = out.Backlogged
+	messages := out.Messages
+	send := func() {
+		for _, m := range messages {
+			n.Link(w.Node(m.Hop(n.Name))).send(m)
+		}
+	}
+	if owed <= flushGap || out.Halt != nil || p.leaving {
+		send()
+		return
+	}
+	w.probes["the loop was busy with commands"]++
+	w.longestWork = max(w.longestWork, owed)
+	messages = slices.Clone(messages)
+	p.working = true
+	p.after(owed, func() {
+		send()
+		p.working = false
+		waiting := p.waiting
+		p.waiting = nil
+		for _, t := range waiting {
+			p.run(t)
+		}
+	})
+}
+
+// Evict leaves all of the node's saved keys on disk only, each until it is next read.
+func (n *Node) Evict() {
+	if !n.Up() {
+		return
+	}
+	p := n.process
+	p.evicted = map[string]bool{}
+	p.store.Scan(replica.Data, nil, nil, func(key, _ []byte) bool {
+		p.evicted[string(key)] = true
+		return true
+	})
+}
+
+// Get charges the loop for a key that is on disk, even if a client's goroutine reads it.
+func (s *store) Get(dst, key []byte, hash uint64, limit int) ([]byte, bool) {
+	if p := s.process; p.evicted[string(key)] {
+		delete(p.evicted, string(key))
+		p.owed += p.node.ReadTime
+		p.world.probes["a key was read from disk"]++
+	}
+	return s.State.Get(dst, key, hash, limit)
+}
+
+// InMemory is what kv asks before it reads keys on the loop.
+func (s *store) InMemory(keys [][]byte, _ []uint64) bool {
+	return !slices.ContainsFunc(keys, func(key []byte) bool { return s.process.evicted[string(key)] })
+}
+
+// backlog returns the bytes that wait for the disk.
+func (s *store) backlog() (bytes int) {
+	for _, save := range s.queue {
+		for i := range save.Entries {
+			bytes += save.Entries[i].Size()
+		}
+		for _, m := range save.Mutations {
+			bytes += len(m.Key) + len(m.Value)
+		}
+	}
+	return bytes
+}
+
+// backlogReaches reports whether the backlog is at least one part in so many of its limit.
+func (s *store) backlogReaches(parts int) bool {
+	n := s.process.node
+	reached := n.DiskRate > 0 && s.backlog()*parts >= n.MaxBacklog
+	s.process.world.probeIf(reached && parts == 1, "a disk was backlogged")
+	return reached
+}
+
+// writeTime is how long the disk takes for what is queued, besides the sync.
+func (s *store) writeTime() time.Duration {
+	if rate := s.process.node.DiskRate; rate > 0 {
+		return time.Duration(s.backlog()) * time.Second / time.Duration(rate)
+	}
+	return 0
+}
+
+// offer gives the replica a write, unless the disk lags, as package node does.
+func (p *process) offer(command []byte, waited time.Duration, done replica.Done) {
+	if p.store.backlogReaches(2) && !p.replica.Spares(command) {
+		done(nil, replica.ErrTryAgain)
+		return
+	}
+	p.replica.Submit(command, waited, done)
+}
+
+// SendAs sends a user's command through the log, and off the record: the checker has no model
+// of the limits on work. The run still fails if nodes differ in their logs or their states.
+func (n *Node) SendAs(user kv.Owner, connection uint64, args []string, done replica.Done) {
+	n.world.unrecorded = true
+	n.onLoop(fromWrites, func(p *process) {
+		p.offer(user.Meter(p.encode(args, connection)), 0, p.once(args[0], done))
+	})
+}
+
+// strain gives some nodes poor hardware now and then, until the faults stop. It has a generator
+// of its own, so that the faults of a seed do not depend on it.
+func (n *nemesis) strain() {
+	random := rand.New(rand.NewPCG(n.options.Seed, 1))
+	var change func()
+	change = func() {
+		node := n.nodes[random.IntN(len(n.nodes))]
+		switch random.IntN(5) {
+		case 0:
+			node.Hardware = usualHardware
+		case 1:
+			node.WorkTime = usualHardware.WorkTime << random.IntN(9)
+		case 2:
+			node.DiskRate = 4 << 10 << random.IntN(5)
+			node.MaxBacklog = 1 << 10 << random.IntN(4)
+		default:
+			node.Evict()
+		}
+		n.later(time.Duration(random.Int64N(int64(500*time.Millisecond))), change)
+	}
+	change()
+}

@@ -1,0 +1,216 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/replica"
+)
+
+const offender kv.Owner = 7
+
+// An attack is one user doing its worst, while another reads and writes at every node.
+type attack struct {
+	*World
+	answers map[string]int // the offender's, by their first words
+	open    int
+}
+
+// underAttack fails unless every node keeps its lease and the other user is served. The
+// commands really run, so one seed is all that there is time for.
+func underAttack(t *testing.T, prepare, commit func(*attack)) {
+	t.Helper()
+	t.Parallel()
+	playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
+		return Play(Options{Seed: seed, Voters: 3, Geography: "kestrel", Trace: trace}, func(w *World) {
+			a := &attack{World: w, answers: map[string]int{}}
+			w.cast()
+			prepare(a)
+			a.await()
+			load := w.StartLoad("victim:", loadGap, w.Nodes())
+			w.Run(warmUp)
+			start, before := w.Now(), w.Counters()
+			clear(a.answers)
+			commit(a)
+			a.await()
+			w.Run(time.Second)
+			end := w.Now()
+			load.Stop()
+
+			figures := load.Measure(start, end, w.Nodes()...)
+			t.Logf("longest turn of a loop: %v; victim: %v; offender: %v", w.longestWork, figures, a.answers)
+			w.atMost("the longest turn of a loop", w.longestWork, 50*ms)
+			if lapses := w.Counters().LeaseLapses - before.LeaseLapses; lapses > 0 {
+				w.Failf("too slow: %d leases lapsed", lapses)
+			}
+			if figures.FailedWrites+figures.Refused > 0 {
+				w.Failf("no progress: the other user had %v", figures)
+			}
+			w.atMost("the other user's slowest write", figures.WriteMax, 1500*ms)
+		})
+	})
+}
+
+func (a *attack) send(n *Node, connection uint64, args ...string) {
+	a.open++
+	n.SendAs(offender, connection, args, func(reply []byte, err error) {
+		a.open--
+		switch {
+		case errors.Is(err, replica.ErrTryAgain):
+			a.answers["TRYAGAIN"]++
+		case err != nil:
+			a.Failf("no progress: %s was logged, and not run in time: %v", args[0], err)
+		case reply[0] == '-':
+			a.answers[strings.SplitN(string(reply[1:]), ",", 2)[0]]++
+		default:
+			a.answers["ok"]++
+		}
+	})
+}
+
+func (a *attack) await() {
+	a.Await("the offender is answered", answerWithin, func() bool { return a.open == 0 })
+}
+
+func (a *attack) expect(answer string) {
+	if a.await(); a.answers[answer] == 0 {
+		a.Failf("unbounded: the offender never got %q, but %v", answer, a.answers)
+	}
+}
+
+// pipeline sends a command many times at every node.
+func (a *attack) pipeline(count int, args ...string) {
+	for i, n := range a.Nodes() {
+		for range count {
+			a.send(n, uint64(i+1), args...)
+		}
+	}
+}
+
+func storeLargeString(a *attack) {
+	a.send(a.Nodes()[0], 1, "SET", "big", strings.Repeat("v", kv.MaxValueSize-10_000))
+}
+
+func TestCostlyTransactionsTakeNoLease(t *testing.T) {
+	underAttack(t, storeLargeString, func(a *attack) {
+		a.pipeline(400, transaction(append(slices.Repeat([]string{"STRLEN big"}, 60), "SET x 1")...)...)
+		a.expect("ok")
+		a.expect("TRYAGAIN")
+	})
+}
+
+func TestPipelinedFlushesTakeNoLease(t *testing.T) {
+	underAttack(t, func(*attack) {}, func(a *attack) {
+		a.pipeline(16_000, "FLUSHALL")
+		a.expect("ok")
+		a.expect("TRYAGAIN")
+	})
+}
+
+// The origin finds the key empty. By the time that its commands run, another node has made it large.
+func TestCommandsThatTurnOutCostlyAreStopped(t *testing.T) {
+	underAttack(t, storeLargeString, func(a *attack) {
+		leader := a.AwaitLeader()
+		a.send(leader, 1, "RENAME", "big", "bait")
+		for range 300 {
+			a.send(a.Others(leader)[0], 2, transaction(append(slices.Repeat([]string{"STRLEN bait"}, 60), "SET x 1")...)...)
+		}
+		a.expect("ERR the command's values grew while it was on its way")
+	})
+}
+
+// Each of these keys takes as long to read as a value of 1 MiB would.
+func storeKeysOnDisk(a *attack, options ...string) (keys []string) {
+	for i := range 2000 {
+		keys = append(keys, fmt.Sprint("large:", i))
+		a.send(a.Nodes()[0], 1, append([]string{"SET", keys[i], "v"}, options...)...)
+	}
+	a.await()
+	a.Run(500 * ms)
+	for _, n := range a.Nodes() {
+		n.Evict()
+	}
+	return keys
+}
+
+func TestDeletingManyKeysOnDiskTakesNoLease(t *testing.T) {
+	var keys []string
+	underAttack(t, func(a *attack) { keys = storeKeysOnDisk(a) }, func(a *attack) {
+		a.send(a.Nodes()[0], 1, append([]string{"DEL"}, keys...)...)
+		a.expect("ok")
+	})
+}
+
+func TestTheExpiryOfManyKeysOnDiskTakesNoLease(t *testing.T) {
+	underAttack(t, func(a *attack) { storeKeysOnDisk(a, "PX", "3000") }, func(a *attack) {
+		a.Await("the last key expires", 5*time.Second, func() bool { return a.Nodes()[0].process.peek("EXISTS", "large:999") == ":0\r\n" })
+	})
+}
+
+func TestAFullDiskRefusesOnlyTheUserWhoFillsIt(t *testing.T) {
+	slowDisks := func(a *attack) {
+		for _, n := range a.Nodes() {
+			n.DiskRate = 40 << 20
+			n.MaxBacklog = 8 << 20
+		}
+	}
+	underAttack(t, slowDisks, func(a *attack) {
+		value := strings.Repeat("v", 100_000)
+		for range 200 {
+			a.pipeline(1, "SET", "k", value)
+			a.Run(8 * ms)
+		}
+		a.expect("TRYAGAIN")
+		if a.probes["a disk was backlogged"] == 0 {
+			a.Failf("the script filled no disk")
+		}
+	})
+}
+
+// A command that waits for room must not be passed by a cheap one behind it.
+func TestACostlyCommandKeepsItsPlaceInItsPipeline(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{FlightBytes: 256 << 10}), func(w *World) {
+		leader, others := w.cast()
+		leader.set("big", strings.Repeat("v", 200_000))
+		w.Run(100 * ms)
+		requests := others[0].Pipeline(append(slices.Repeat([]string{"APPEND big a"}, 8), "SET big small", "SET other 1")...)
+		for _, r := range requests {
+			if !r.Wait().OK() {
+				w.Failf("no progress: %v", r)
+			}
+		}
+		if got := leader.get("big").Reply; got != "$5\r\nsmall\r\n" {
+			w.Failf("wrong answer: the pipeline left %.20q", got)
+		}
+	})
+}
+
+// A client sends its whole pipeline again if the first command is refused, however much later
+// the rest of it came.
+func TestACommandThatWaitsTooLongTakesItsPipelineWithIt(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{Lenient: true, FlightBytes: 1 << 20}), func(w *World) {
+		leader, others := w.cast()
+		feed := starve(others[0])
+		var outcomes []error
+		note := func(_ []byte, err error) { outcomes = append(outcomes, err) }
+		leader.SendAs(offender, 1, []string{"FLUSHALL"}, func([]byte, error) {}) // fills the window
+		leader.SendAs(offender, 2, []string{"FLUSHALL"}, note)
+		w.Run(500 * ms)
+		leader.SendAs(offender, 2, []string{"INCR", "n"}, note)
+		w.Run(600 * ms)
+		feed()
+		w.Await("both are answered", answerWithin, func() bool { return len(outcomes) == 2 })
+		if !errors.Is(outcomes[0], replica.ErrTryAgain) {
+			w.Failf("the script did not hold up the first command: %v", outcomes[0])
+		}
+		if !errors.Is(outcomes[1], replica.ErrTryAgain) {
+			w.Failf("wrong answer: a write took effect behind one that was refused")
+		}
+	})
+}
