@@ -242,7 +242,17 @@ func TestNoCommandEscapesTheAccount(t *testing.T) {
 	}
 	slices.SortFunc(bills, func(a, b bill) int { return int(b.took - a.took) })
 	t.Logf("%d commands", len(bills))
-	for _, b := range bills[:10] {
+	if !testing.Verbose() {
+		return
+	}
+	bills = bills[:60]
+	for i := range bills { // the best of a few, on a machine that may be busy
+		for range 4 {
+			bills[i].took = min(bills[i].took, try(bills[i].args).took)
+		}
+	}
+	slices.SortFunc(bills[:60], func(a, b bill) int { return int(b.took - a.took) })
+	for _, b := range bills[:20] {
 		t.Logf("%v for %d of work: %v", b.took, b.charged, b)
 	}
 }

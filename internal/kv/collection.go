@@ -36,11 +36,37 @@ func (c *call) collection(i int, kind byte) (collection, error) {
 }
 
 func cutItem(payload []byte, kind byte) (it item, rest []byte) {
-	it.name, rest, _ = cutField(payload)
+	it.name, rest = cutPart(payload)
 	if kind == typeHash {
-		it.value, rest, _ = cutField(rest)
+		it.value, rest = cutPart(rest)
 	}
 	return it, rest
+}
+
+// cutPart is cutField, and quicker for a short part.
+func cutPart(b []byte) (part, rest []byte) {
+	if len(b) > 0 && b[0] < 0x80 && int(b[0]) < len(b) {
+		end := 1 + int(b[0])
+		return b[1:end:end], b[end:]
+	}
+	part, rest, _ = cutField(b)
+	return part, rest
+}
+
+// skipBefore returns the items from the first whose name is not below the given one.
+func (c *call) skipBefore(payload []byte, kind byte, name []byte) []byte {
+	for len(payload) > 0 {
+		c.work += workPerComparison
+		first, rest := cutPart(payload)
+		if bytes.Compare(first, name) >= 0 {
+			break
+		}
+		if kind == typeHash {
+			_, rest = cutPart(rest)
+		}
+		payload = rest
+	}
+	return payload
 }
 
 // count returns the number of items.
@@ -54,17 +80,11 @@ func (c *call) count(s collection) (n int) {
 
 // find looks for one item.
 func (c *call) find(s collection, name []byte) (value []byte, found bool) {
-	var it item
-	order, compared := -1, 0
-	for rest := s.payload; len(rest) > 0 && order < 0; compared++ {
-		it, rest = cutItem(rest, s.kind)
-		order = bytes.Compare(it.name, name)
+	rest := c.skipBefore(s.payload, s.kind, name)
+	if it, _ := cutItem(rest, s.kind); len(rest) > 0 && bytes.Equal(it.name, name) {
+		return it.value, true
 	}
-	c.work += workPerComparison * compared
-	if order != 0 {
-		return nil, false
-	}
-	return it.value, true
+	return nil, false
 }
 
 // replyFound looks for each of the items that the command names, and replies with an array.
@@ -151,26 +171,25 @@ func (c *call) merge(s *collection, other collection, rule mergeRule) (shared in
 	if !c.afford(len(first) + len(second)) {
 		return 0
 	}
-	merged, compared := make([]byte, 0, len(first)+len(second)), 0
-	for ; len(first) > 0 && len(second) > 0; compared++ {
-		a, afterA := cutItem(first, s.kind)
+	merged := make([]byte, 0, len(first)+len(second))
+	for len(first) > 0 && len(second) > 0 {
+		c.work += workPerComparison
 		b, afterB := cutItem(second, other.kind)
-		order := bytes.Compare(a.name, b.name)
-		switch {
-		case order < 0 && rule.onlyFirst:
-			merged = append(merged, first[:len(first)-len(afterA)]...)
-		case order == 0 && rule.shared, order > 0 && rule.onlySecond:
-			merged = append(merged, second[:len(second)-len(afterB)]...)
+		rest := c.skipBefore(first, s.kind, b.name)
+		if rule.onlyFirst {
+			merged = append(merged, first[:len(first)-len(rest)]...)
 		}
-		if order <= 0 {
+		first = rest
+		keep := rule.onlySecond
+		if a, afterA := cutItem(first, s.kind); len(first) > 0 && bytes.Equal(a.name, b.name) {
 			first = afterA
-		}
-		if order >= 0 {
-			second = afterB
-		}
-		if order == 0 {
+			keep = rule.shared
 			shared++
 		}
+		if keep {
+			merged = append(merged, second[:len(second)-len(afterB)]...)
+		}
+		second = afterB
 	}
 	if rule.onlyFirst {
 		merged = append(merged, first...)
@@ -178,7 +197,6 @@ func (c *call) merge(s *collection, other collection, rule mergeRule) (shared in
 	if rule.onlySecond {
 		merged = append(merged, second...)
 	}
-	c.work += workPerComparison * compared
 	s.payload = merged
 	return shared
 }
