@@ -12,6 +12,36 @@ func (m *Machine) inMemory(keys [][]byte, hashes []uint64) bool {
 	return m.cache == nil || m.cache.InMemory(keys, hashes)
 }
 
+// largeHeaders has the headers of large values that were written since the node started, as far
+// as there is room. The disk cannot give a header without reading the whole value. Commands go
+// on meanwhile, but a SCAN or a read of the log waits for all that came before it.
+type largeHeaders struct {
+	byKey map[string][maxRecordHeader]byte
+	bytes int
+}
+
+const (
+	largeRecord         = 64 << 10
+	maxLargeHeaderBytes = 4 << 20
+	largeHeaderOverhead = 64
+)
+
+// note must see every change.
+func (h *largeHeaders) note(ch change) {
+	if _, known := h.byKey[string(ch.key)]; known {
+		delete(h.byKey, string(ch.key))
+		h.bytes -= largeHeaderOverhead + len(ch.key)
+	}
+	if len(ch.record) < largeRecord || h.bytes >= maxLargeHeaderBytes {
+		return
+	}
+	if h.byKey == nil {
+		h.byKey = map[string][maxRecordHeader]byte{}
+	}
+	h.byKey[string(ch.key)] = [maxRecordHeader]byte(ch.record)
+	h.bytes += largeHeaderOverhead + len(ch.key)
+}
+
 // NeedsDisk implements replica.Op.
 //
 // The account cannot bound the time spent on the disk, because nodes differ in what they have
@@ -36,6 +66,10 @@ func (o *op) Load() {
 	for onDisk := false; !onDisk && o.loaded < len(o.keys); o.loaded++ {
 		i := o.loaded
 		if o.blind() && !m.deadlines.keys.mayHave(o.hashes[i]) {
+			continue
+		}
+		if header, known := m.largeHeaders.byKey[string(o.keys[i])]; known && !o.loadsValues {
+			o.headers[string(o.keys[i])] = header[:]
 			continue
 		}
 		limit := maxRecordHeader

@@ -80,10 +80,11 @@ type Machine struct {
 	reply []byte // scratch
 	spare spare
 
-	// These serve quotes and loads, and no result depends on them.
-	cache  cache         // the state, unless it has every key in memory
-	growth flat.Map[int] // what this node's writes in flight may add to each key
-	peeked []byte        // scratch
+	// These serve quotes and loads.
+	largeHeaders largeHeaders
+	cache        cache         // the state, unless it has every key in memory
+	growth       flat.Map[int] // what this node's writes in flight may add to each key
+	peeked       []byte        // scratch
 
 	// Copies for other goroutines.
 	tip        tip
@@ -119,6 +120,7 @@ func (m *Machine) Reload() {
 	m.watchTable = loadWatchTable(m.state)
 	m.fences = loadFences(m.state)
 	m.deadlines = loadDeadlines(m.state)
+	m.largeHeaders = largeHeaders{}
 	m.stream = loadStream(m.state)
 	m.tip.publish(&m.stream)
 	m.tokenBytes.Store(m.tokens.memory() + m.watches.memory())

@@ -198,6 +198,7 @@ func (o *op) change(ch change) {
 	o.machine.state.Put(o.slot, ch.key, ch.hash, ch.record)
 	o.breakWatch(ch.hash)
 	o.machine.watchTable.noteChange(ch.key, o.slot)
+	o.machine.largeHeaders.note(ch)
 	if parseRecord(ch.record).deadline != 0 {
 		o.machine.deadlines.keys.add(ch.hash)
 	}

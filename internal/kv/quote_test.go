@@ -115,6 +115,7 @@ func TestKeysAreRemovedWithoutReadingTheirValues(t *testing.T) {
 			n.do(fmt.Sprintf("SET %d %s PX 1", i, strings.Repeat("v", 100_000)))
 			line += fmt.Sprint(" ", i)
 		}
+		n.restart() // or it would remember their headers
 		command := n.admit(line, 1)
 		if expire {
 			command = n.Chores(wire.Time{Mono: 1, Wall: 1 << 40})[0]
@@ -132,5 +133,24 @@ func TestKeysAreRemovedWithoutReadingTheirValues(t *testing.T) {
 			t.Error("deadlines are left")
 		}
 		n.script("EXISTS 0 19 => :0")
+	}
+}
+
+func TestTheHeadersOfLargeValuesAreRememberedUntilTheyChange(t *testing.T) {
+	for between, want := range map[string]string{"GET k": ":1\r\n", "DEL k": ":0\r\n", "RENAME k j": ":0\r\n", "FLUSHALL": ":0\r\n", "snapshot": ":0\r\n"} {
+		n, disk := newNodeOnDisk(t)
+		n.do("SET k " + strings.Repeat("v", largeRecord))
+		if n.do(between); between == "snapshot" {
+			n.state.Install(kvtest.NewState())
+			n.Reload()
+		}
+		disk.reads = 0
+		op := n.order(n.admit("DEL k", 1))
+		for op.NeedsDisk(true) {
+			op.Load()
+		}
+		if reply := string(op.Run(true)); reply != want || reply == ":1\r\n" && disk.reads > 0 {
+			t.Errorf("after %s: got %q, with %d reads", between, reply, disk.reads)
+		}
 	}
 }

@@ -213,6 +213,12 @@ func (t *Tracker[T]) PeekReleased() (value T, ok bool) {
 // released, those of the user who has been charged least come first.
 func (t *Tracker[T]) Charge(work int) { t.ready.charge(work) }
 
+// Rest withholds the slots of the user whose slot was last returned, until EndRest.
+func (t *Tracker[T]) Rest() { t.ready.rest() }
+
+// EndRest lets every user take turns again.
+func (t *Tracker[T]) EndRest() { t.ready.endRest() }
+
 // NextReleased returns a slot that is released and has not been returned yet.
 // The caller must carry it out before it calls the tracker again.
 func (t *Tracker[T]) NextReleased() (value T, ok bool) {

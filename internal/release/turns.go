@@ -18,6 +18,8 @@ type userQueue[T any] struct {
 	user  uint32
 	items []T
 	total int
+
+	resting bool
 }
 
 func (t *turns[T]) push(user uint32, item T) {
@@ -35,12 +37,15 @@ func (t *turns[T]) push(user uint32, item T) {
 func (t *turns[T]) peek() (item T, ok bool) {
 	var next *userQueue[T]
 	for _, q := range t.users {
-		if len(q.items) > 0 && (next == nil || q.total < next.total) {
+		if len(q.items) == 0 || q.resting {
+			continue
+		}
+		if next == nil || q.total < next.total {
 			next = q
 		}
 	}
 	if next == nil {
-		t.users = t.users[:0]
+		t.users = slices.DeleteFunc(t.users, func(q *userQueue[T]) bool { return !q.resting })
 		return item, false
 	}
 	t.current = next
@@ -57,3 +62,11 @@ func (t *turns[T]) pop() (item T, ok bool) {
 }
 
 func (t *turns[T]) charge(work int) { t.current.total += work }
+
+func (t *turns[T]) rest() { t.current.resting = true }
+
+func (t *turns[T]) endRest() {
+	for _, q := range t.users {
+		q.resting = false
+	}
+}

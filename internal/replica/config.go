@@ -43,7 +43,7 @@ type Config struct {
 	// Warming, if set, reports whether the data is still being read into memory.
 	Warming func() bool
 
-	// Stopwatch times reads of the disk within one flush. If nil, Clock does.
+	// Stopwatch times work within one flush. If nil, Clock does.
 	Stopwatch func() time.Duration
 
 	Clock   func() wire.Time

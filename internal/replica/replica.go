@@ -136,6 +136,9 @@ type Replica struct {
 	busy    bool // released slots are waiting to be carried out
 	passed  int  // the weight of those that are carried out and not settled
 
+	restUntil  time.Duration // see longWork
+	flushBegan time.Duration // on the stopwatch
+
 	holder  *lease.Holder
 	grantor *lease.Grantor
 	permit  permit
@@ -272,6 +275,7 @@ func (r *Replica) dispatch(from *peer, body wire.Body) {
 // Whatever arrived since the last call is batched together.
 func (r *Replica) Flush() Output {
 	r.readClock()
+	r.flushBegan = r.cfg.Stopwatch()
 	r.out.Wake = tick
 	r.watch()
 	if r.beats.due(r.awake, r.nextBeat()) {

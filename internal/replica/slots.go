@@ -16,6 +16,11 @@ const (
 	// leases and reports by a few milliseconds at a time. That is about 2,000 small writes.
 	flushWork = 5 << 20
 
+	// After a command of more than longWork, its user's others wait for as long as it took. A
+	// renewal is held up by one such command at the holder, at the grantor and at the holder
+	// again, which on a slow machine is too close to a lease. The gaps let most pass at once.
+	longWork = 3 * flushWork
+
 	// Any slot counts as at least minSlotWork.
 	minSlotWork = flushWork / 2048
 
@@ -211,6 +216,11 @@ func (r *Replica) release() {
 	// What a write makes stays in memory until it is saved, and may be far larger than
 	// the write. So it is not enough for the host to stop taking the log.
 	r.busy = r.cfg.DiskBehind == nil || !r.cfg.DiskBehind()
+	if left := r.restUntil - r.now.Mono; left > 0 {
+		r.wakeIn(left)
+	} else {
+		r.tracker.EndRest()
+	}
 	for work := 0; r.busy && work < flushWork; {
 		if s, ok := r.tracker.NextSettled(); ok {
 			r.settle(s)
@@ -237,6 +247,10 @@ func (r *Replica) takeTurn(s *slot) (work int) {
 		work = max(r.run(s), minSlotWork)
 	}
 	r.tracker.Charge(work)
+	if work > longWork {
+		r.tracker.Rest()
+		r.restUntil = r.now.Mono + 2*(r.cfg.Stopwatch()-r.flushBegan)
+	}
 	if s.op != nil {
 		r.intake.accounts.Charge(s.footprint.User, work, size)
 	}

@@ -27,6 +27,10 @@ func (t *Table) reclaim(written int) { t.evict(evictFactor * (written + headerSi
 // as keys fall on them, so each keeps its share.
 func (t *Table) evict(want int) {
 	for fruitless := 0; want > 0 && fruitless < maxFruitlessSweeps && t.excess() > 0; {
+		if freed := t.orphans.free(1); freed > 0 {
+			want -= freed
+			continue
+		}
 		s := t.shardOf(rand.Uint64())
 		s.mu.Lock()
 		freed := s.sweep(min(want, sweepBytes), &t.pins)

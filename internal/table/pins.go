@@ -85,6 +85,7 @@ func (t *Table) Unpin(through uint64) {
 	for _, a := range t.pins.takeAbsences(through) {
 		t.removeAbsence(a)
 	}
+	t.orphans.free(orphanBytesPerUnpin)
 	t.evict(int(t.excess()))
 }
 

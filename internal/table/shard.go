@@ -18,6 +18,7 @@ type shard struct {
 	removed Ticket // fills with an earlier ticket are refused
 	hand    hand
 	closed  bool
+	orphans *orphans // the table's
 
 	_ [64]byte // keeps the next shard's lock off this one's cache lines
 }
@@ -161,7 +162,11 @@ func (s *shard) replace(c cursor, d *draft) error {
 		c.point(to)
 		s.vacate(oldSlab, at)
 	}
-	s.removePieces(oldPieces)
+	if oldPieces.count > 2*d.pieces.count { // more work than the write itself
+		s.orphans.add(s, oldPieces)
+	} else {
+		s.removePieces(oldPieces)
+	}
 	return nil
 }
 

@@ -67,6 +67,7 @@ type Table struct {
 	_        [64]byte // every read uses the fields above, and writes change those below
 	removals atomic.Uint64
 	pins     pins
+	orphans  orphans
 }
 
 // New returns an empty table that aims to stay within limit bytes. It takes
@@ -90,6 +91,7 @@ func newTable(a *arena, limit int64, shards int) *Table {
 	t := &Table{shards: make([]shard, shards), arena: a, limit: limit}
 	for i := range t.shards {
 		t.shards[i].arena = a
+		t.shards[i].orphans = &t.orphans
 	}
 	return t
 }

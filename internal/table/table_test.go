@@ -90,6 +90,11 @@ func checkStructure(t testingT, table *Table) {
 				}
 			}
 		}
+		for _, o := range table.orphans.values {
+			if o.shard == s {
+				piecesNamed += int(o.pieces.count)
+			}
+		}
 		for j, b := range s.directory {
 			if j == 0 || b != s.directory[j-1] {
 				pages++
