@@ -28,7 +28,7 @@ func TestSeedsThatOvertake(t *testing.T) {
 // The first read waits so long that another node answers it. That shows a write which came after
 // one to "hot", and the reader has carried out neither.
 func TestR20ReadFollowsAForwardedRead(t *testing.T) {
-	scenario(t, withReader, func(w *World) {
+	raceScenario(t, withReader, func(w *World) {
 		leader, others := heat(w, "hot")
 		reader := others[len(others)-1]
 		hideReceipts(reader, w.Node("apn-1"))

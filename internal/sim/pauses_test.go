@@ -89,7 +89,7 @@ func TestLeaderPausesAfterPatienceHasGrown(t *testing.T) {
 
 // A long tail can keep each new leader too busy to speak. Patience must outgrow that.
 func TestLeadersThatFreezeAsTheyTakeOver(t *testing.T) {
-	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
+	raceScenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
 		leader, others := w.cast()
 		frozenAt := map[wire.Ballot]bool{}
 		w.Intercept(func(_, to *Node, m *wire.Message) (bool, time.Duration) {

@@ -19,8 +19,19 @@ import (
 // answers: every run's record is checked at its end.
 func scenario(t *testing.T, options Options, script func(*World)) {
 	t.Helper()
+	playSeeds(t, 4, options, script)
+}
+
+// raceScenario is for a script that reaches its race in only about one seed of four.
+func raceScenario(t *testing.T, options Options, script func(*World)) {
+	t.Helper()
+	playSeeds(t, 32, options, script)
+}
+
+func playSeeds(t *testing.T, seeds int, options Options, script func(*World)) {
+	t.Helper()
 	t.Parallel()
-	playAll(t, 1, effort(1, 4, 4), func(seed uint64, trace io.Writer) Result {
+	playAll(t, 1, effort(1, seeds, seeds), func(seed uint64, trace io.Writer) Result {
 		options := options
 		options.Seed, options.Trace, options.Messages = seed, trace, *messagesFlag
 		return Play(options, script)
