@@ -76,8 +76,8 @@ Doubling exists so that ballots cannot fail for ever. A ballot that *made progre
 only the first patience for its silence. Each half has a test that fails without it: the first keeps ten pauses from leaving a deaf leader in place for over 5 s, and the second keeps a past outage from excusing a pause.
 
 What we tried on the way:
-- **Never doubling the patience for silence** would delete a constant. But taking over a long tail can silence each new leader in turn. With every new leader frozen for 600 ms,
-  writes did not resume within 10 s in one seed of four (`TestLeadersThatFreezeAsTheyTakeOver`).
+- **Never doubling the patience for silence** would delete a constant. But taking over a long tail can silence each new leader in turn. With every new leader frozen for half a second,
+  writes resumed only by luck, after 8 to 42 ballots and up to 10 s, against 2 to 4 ballots and 1 s (`TestLeadersThatFreezeAsTheyTakeOver`).
 - **Counting only a returned probe as progress.** A voter that has just woken may never get one from a leader that pauses at once: 2,341 ms on loopback, with three voters. A chosen slot now counts too.
 - **Voters that judged the backups for themselves.** With patience mended, `far` still took 1,040 to 1,083 ms in 12 trials of 80. The first backup was a former leader at the end of its probation, so some voters passed over it and others
   did not, and the second ballot cost one more trip. That judgement is deleted. The leader ranks the backups without a lease last, and every voter follows its list. A lease is the majority's opinion, and a deaf leader keeps
