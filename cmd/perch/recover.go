@@ -22,7 +22,7 @@ func newRecoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "recover",
 		Short: "Let a bare majority go on from its disks after a wider failure",
-		Long:  recoveryRisk,
+		Long:  recoveryRisk + "\n\nThe command is safe to interrupt, to repeat, and to run twice at once.",
 		Args:  cobra.NoArgs,
 	}
 	yes := cmd.Flags().Bool("yes", false, "accept the risk without being asked")

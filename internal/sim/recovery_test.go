@@ -24,7 +24,7 @@ func TestLossyRecoverySeeds(t *testing.T) {
 
 func playRecoverySeeds(t *testing.T, play func(uint64, io.Writer, bool) Result, mustReach ...string) {
 	t.Parallel()
-	const usual = 60
+	const usual = 100
 	count := cmp.Or(*seedsFlag, effort(12, usual, 300))
 	results := playAll(t, *firstFlag, count, func(seed uint64, trace io.Writer) Result { return play(seed, trace, *messagesFlag) })
 	probes := map[string]int{}
@@ -273,5 +273,24 @@ func TestR14MajorityRolledBackBesideAGoodDisk(t *testing.T) {
 		leader.Start()
 		w.awaitServing(w.Nodes()...)
 		others[0].get("k")
+	})
+}
+
+// The starter of a forced ballot is heard again only after the other voter's consent has lapsed.
+func TestR14FailedRecoveryDrawsNoVoterAway(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		w.cast()
+		starter, survivor := w.Nodes()[0], w.Nodes()[1]
+		w.Nodes()[2].Pause()
+		starter.restart()
+		w.Run(2 * time.Second)
+		w.onForcedBallot(func(n *Node) { n.Links().Cut(Drop) })
+		starter.Recover().Must()
+		w.Run(11 * time.Second)
+		starter.Links().Mend()
+		w.Run(3 * time.Second)
+		if ballot := survivor.Status().Lead.Ballot; ballot.Era.Tag() != 0 {
+			w.Failf("wrong answer: %s followed %v, which had been given up", survivor, ballot)
+		}
 	})
 }

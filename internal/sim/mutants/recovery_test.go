@@ -17,6 +17,12 @@ var recoveryMutants = []mutant{
 	{"R14/named_incarnations", "sim.TestR14OnlyTheNamedIncarnationsCount", wrongAnswer, []patch{
 		{"replica.Replica.diskCounts", ` | wire.Consents`, ``},
 	}},
+	{"R14/attempt_takes_consent", "sim.TestR14FailedRecoveryDrawsNoVoterAway", wrongAnswer, []patch{
+		{"replica.Replica.meet", `r.consents() || exists(ballot, report.Chosen)`, `true`},
+	}},
+	{"R14/ancestry", "replica.TestLogsAgreeAsFarAsTheirErasKeptThem", unitTest, []patch{
+		{"replica.ancestry.source", `if !known`, `if !known || true`},
+	}},
 	{"R14/consent_lapses", "sim.TestR14ConsentLapses", wrongAnswer, []patch{
 		{"replica.Replica.Recover", `+ consentSpan`, `+ time.Hour`},
 	}},
