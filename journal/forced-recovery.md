@@ -31,7 +31,7 @@ be safe and able to go on when the alarm is false.
 4. A node that can follow nobody waits. It sets its data aside only when a leader says that a joined majority has on disk, under a
    higher ballot, everything that phase 1 found.
 
-Every move is to a higher ballot, so with good disks safety is Paxos's own. The cost is a file of 280 lines, three flags in reports
+Every move is to a higher ballot, so with good disks safety is Paxos's own. The cost is a file of 260 lines, three flags in reports
 and one constant. No format changed.
 
 ## Numbers
