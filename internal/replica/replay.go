@@ -13,24 +13,27 @@ const replayBytes = 4 << 20
 func Replay(boot Boot, machine Machine, save func(*Save) error) error {
 	state := newLedger(boot.Checkpoint)
 	var mutations []Mutation
-	work := 0
+	unsaved := 0
 	for i := range boot.Entries {
 		e := &boot.Entries[i]
 		if state.apply(&e.Write) && e.Command != nil {
 			op := machine.Parse(e.Command)
 			op.Order(e.Slot)
+			for op.NeedsDisk(false) {
+				op.Load()
+			}
 			op.Run(false)
 			mutations = op.Settle(mutations)
-			work += op.Work() + e.Size()
+			unsaved += op.Memory() + e.Size()
 		}
-		if work < replayBytes && i < len(boot.Entries)-1 {
+		if unsaved < replayBytes && i < len(boot.Entries)-1 {
 			continue
 		}
 		if err := save(&Save{Checkpoint: state.checkpoint(boot.Checkpoint.Cluster, wire.Ballot{}), Mutations: mutations}); err != nil {
 			return err
 		}
 		mutations = nil
-		work = 0
+		unsaved = 0
 	}
 	return nil
 }
