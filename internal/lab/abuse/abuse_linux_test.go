@@ -77,6 +77,10 @@ var offences = []offence{
 	{name: "client-idle", commit: idleAt(clientPort)},
 	{name: "client-handshakes", commit: stallHandshakesAt(clientPort)},
 	{name: "handshake-flood", commit: repeatHandshakes},
+	{name: "client-hellos", commit: replayHellosAt(clientPort)},
+	{name: "admin-hellos", commit: replayHellosAt(adminPort)},
+	{name: "peer-hellos", commit: replayHellosAt(peerPort)},
+	{name: "commands-without-login", commit: floodWithoutLogin},
 	{name: "password-guesses", prepare: logInOnce, commit: guessPasswords, told: "WRONGPASS"},
 	{name: "guesses-at-first-login", commit: guessPasswordsFromElsewhere, restarts: "n0"},
 
@@ -92,7 +96,9 @@ var offences = []offence{
 	{name: "held-costly-reads", prepare: storeLargeSet, commit: holdCostlyReads},
 	{name: "read-flood", commit: floodWithReads},
 	{name: "node-commands", commit: repeatNodeCommands},
-	{name: "idle-watches", commit: watchAndWait},
+	{name: "many-arguments", commit: sendManyArguments(100, longestRead)},
+	{name: "many-inline-arguments", commit: sendManyArguments(1400, crowdedInput)},
+	{name: "idle-watches", commit: watchAndWait, told: "watches take over"},
 	{name: "metrics-flood", commit: floodWithScrapes},
 	{name: "keyspace-scans", prepare: storeManyKeys, commit: repeatScans},
 }

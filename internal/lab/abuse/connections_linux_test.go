@@ -124,6 +124,23 @@ func repeatNodeCommands(o *offender) {
 	o.flood(300, 100, func() []byte { return command("INFO") })
 }
 
+// sendManyArguments sends commands whose parsed form is many times their size, and never reads.
+func sendManyArguments(connections int, read []byte) func(*offender) {
+	return func(o *offender) {
+		o.crowd(connections, func() {
+			o.asUser(o.cluster.nodes[0], func(s *session) {
+				for s.send(read) {
+				}
+			})
+		})
+	}
+}
+
+var (
+	longestRead  = command(append([]string{"MGET"}, make([]string, 131_000)...)...)
+	crowdedInput = []byte("MGET" + strings.Repeat(" a", 8000) + "\r\n")
+)
+
 // watchAndWait watches as many long keys as one connection may.
 func watchAndWait(o *offender) {
 	o.usersAtEveryNode(100, func(s *session) {

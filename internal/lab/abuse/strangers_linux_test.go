@@ -2,6 +2,7 @@ package abuse
 
 import (
 	"bytes"
+	"crypto/tls"
 	"fmt"
 	"net"
 )
@@ -88,6 +89,36 @@ func guessPasswords(o *offender) {
 func guessPasswordsFromElsewhere(o *offender) {
 	o.dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}
 	guessPasswords(o)
+}
+
+// replayHellosAt sends a recorded TLS hello, which costs the node a key exchange and a
+// signature and the offender nothing.
+func replayHellosAt(port int) func(*offender) {
+	return func(o *offender) {
+		near, far := net.Pipe()
+		go func() { _ = tls.Client(near, &tls.Config{ServerName: "localhost"}).Handshake() }()
+		hello := make([]byte, 16<<10)
+		size, _ := far.Read(hello)
+		_ = far.Close()
+		o.crowd(manyConnections, func() {
+			o.asStranger(o.cluster.nodes[0], port, func(socket net.Conn) {
+				_, _ = socket.Write(hello[:size])
+				awaitEnd(socket)
+			})
+		})
+	}
+}
+
+// floodWithoutLogin sends commands that are all refused.
+func floodWithoutLogin(o *offender) {
+	commands := bytes.Repeat([]byte("x\r\n"), 5000)
+	o.crowd(300, func() {
+		o.overTLS(o.cluster.nodes[0], clientPort, func(s *session) {
+			o.running.Go(func() { awaitEnd(s) })
+			for s.send(commands) {
+			}
+		})
+	})
 }
 
 // repeatHandshakes makes a node sign as fast as it can.
