@@ -13,6 +13,10 @@ var (
 	// ErrTooLarge means that a command is over the limit. The parser skips the
 	// rest of it, so the connection can go on.
 	ErrTooLarge = errors.New("command too large")
+
+	// ErrWide means that the next command has more arguments than Parser.MaxArgs. No
+	// input has been used, so the caller can make room and parse it again.
+	ErrWide = errors.New("command has many arguments")
 )
 
 // A ProtocolError means that the input is not commands, and that there is no
@@ -38,6 +42,10 @@ const maxDigits = 12
 // far it has checked, so a slow sender costs no more than a quick one. No length
 // that a client claims is ever allocated. The zero value is ready for use.
 type Parser struct {
+	// MaxArgs, if set, is how many arguments a command may have without ErrWide. After
+	// that error, Width is at least how many the command has.
+	MaxArgs, Width int
+
 	// A command that has arrived in part is sound up to the offset checked, where
 	// missing arguments are still to come.
 	checked, missing int
@@ -63,7 +71,7 @@ func (p *Parser) Parse(input []byte, args [][]byte, limit int) (_ [][]byte, used
 		used, err = p.skip(input)
 		return args, used, err
 	case input[0] != '*':
-		return parseInline(input, args, min(limit, maxInline))
+		return p.inline(input, args, min(limit, maxInline))
 	case p.missing > 0:
 		if p.checked, p.missing, err = bulks(input, p.checked, p.missing, limit, nil); err == ErrIncomplete {
 			return args, 0, err
@@ -81,6 +89,9 @@ func (p *Parser) array(input []byte, args [][]byte, limit int) ([][]byte, int, e
 	if count > math.MaxInt32 {
 		return args, 0, errArrayLength
 	}
+	if p.MaxArgs > 0 && count > p.MaxArgs {
+		return args, 0, p.checkWide(input, at, count, limit)
+	}
 	all := args
 	at, missing, err := bulks(input, at, count, limit, &all)
 	switch err {
@@ -93,6 +104,20 @@ func (p *Parser) array(input []byte, args [][]byte, limit int) ([][]byte, int, e
 		p.checked, p.missing = at, missing
 	}
 	return args, 0, err
+}
+
+// checkWide returns ErrWide once no more of a command is to be waited for.
+func (p *Parser) checkWide(input []byte, at, count, limit int) error {
+	at, missing, err := bulks(input, at, count, limit, nil)
+	switch err {
+	case nil, ErrTooLarge:
+		p.Width = count - missing
+		return ErrWide
+	case ErrIncomplete:
+		p.checked = at
+		p.missing = missing
+	}
+	return err
 }
 
 // bulks passes over count arguments from an offset, collecting them unless args
@@ -171,13 +196,18 @@ const (
 	errHTTP       ProtocolError = "this port speaks the Redis protocol, not HTTP"
 )
 
-func parseInline(input []byte, args [][]byte, limit int) ([][]byte, int, error) {
+func (p *Parser) inline(input []byte, args [][]byte, limit int) ([][]byte, int, error) {
 	end := bytes.IndexByte(input[:min(len(input), limit)], '\n')
 	switch {
 	case end < 0 && len(input) >= limit:
 		return args, 0, errInlineSize
 	case end < 0:
 		return args, 0, ErrIncomplete
+	}
+	if p.MaxArgs > 0 && end > 2*p.MaxArgs {
+		if p.Width = 1 + countBlanks(input[:end]); p.Width > p.MaxArgs {
+			return args, 0, ErrWide
+		}
 	}
 	all, ok := splitWords(input[:end], args)
 	if !ok {
@@ -188,4 +218,13 @@ func parseInline(input []byte, args [][]byte, limit int) ([][]byte, int, error) 
 		return args, 0, errHTTP
 	}
 	return all, end + 1, nil
+}
+
+func countBlanks(line []byte) (count int) {
+	for _, b := range line {
+		if b <= ' ' {
+			count++
+		}
+	}
+	return count
 }

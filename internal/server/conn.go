@@ -82,7 +82,7 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 	c.roomy.L = &c.mu
 	c.order = sequence.New[*pending](c, s.options.Gate, s.options.Backend.Now)
 	c.dice = sample.Dice(rand.Uint64())
-	c.input = input{buffer: make([]byte, inputSize)}
+	c.input = input{buffer: make([]byte, inputSize), parser: resp.Parser{MaxArgs: keptArgs}}
 	c.reader.init(&s.options, ownRoom)
 	c.charge(s.anonymous)
 	c.alive, c.kill = context.WithCancel(s.abandoned)
@@ -116,6 +116,7 @@ func (c *conn) run() {
 	c.releaseAllWatches()
 	c.share.buffered.add(-c.pendingBytes)
 	c.input.release()
+	c.input.releaseWide()
 	hangUp(c.socket)
 }
 
@@ -152,8 +153,7 @@ func (c *conn) serve(n int) bool {
 		c.lag.caughtUp()
 	}
 	if c.input.tidy() {
-		c.batch, c.reader.request = batch{}, nil // they point into the old buffer
-		c.reader.init(&c.server.options, ownRoom)
+		c.forgetBatch()
 	}
 	if c.input.grown() && c.isStranger() {
 		return false // a stranger gets none of the server's memory
@@ -181,7 +181,7 @@ func (c *conn) begin() {
 func (c *conn) next() *request {
 	b := &c.batch
 	if b.taken == len(b.requests) && !c.ending {
-		b.fill(&c.input)
+		c.refill()
 		b.prefetch(&c.server.options)
 	}
 	if b.taken == len(b.requests) || c.ending {

@@ -10,6 +10,10 @@ const (
 
 	// maxInput leaves room for a command's prefixes and framing.
 	maxInput = kv.MaxCommandSize + 64<<10
+
+	// An argument of one byte takes perArg in a batch. So a command with more than keptArgs
+	// is wide: it must find room in the budget before it is parsed.
+	perArg = 72
 )
 
 // input is what has been read from a connection and not yet parsed. Its buffer
@@ -21,6 +25,7 @@ type input struct {
 	received   int // bytes, ever
 
 	budget *budget // pays for the buffer beyond inputSize
+	wide   int     // what it has paid for the batch's wide command
 }
 
 // space is where the next read goes. It is never empty after tidy.
@@ -36,6 +41,26 @@ func (in *input) next(args [][]byte) ([][]byte, error) {
 		return in.parse(args, len(in.buffer), errNoRoom)
 	}
 	return all, err
+}
+
+// nextWide is like next, after resp.ErrWide. The command is paid for until releaseWide.
+func (in *input) nextWide(args [][]byte, mayPay bool) ([][]byte, error) {
+	in.parser.MaxArgs = 0
+	defer func() { in.parser.MaxArgs = keptArgs }()
+	if in.parser.Width <= keptArgs { // it is too large, and only its start is parsed
+		return in.next(args)
+	}
+	cost := min(in.parser.Width*perArg, int(in.budget.limit/2)) // so that the smallest node can take any
+	if !mayPay || !in.budget.take(cost) {
+		return in.parse(args, 2*keptArgs, errNoRoom) // less than any wide command takes
+	}
+	in.wide = cost
+	return in.next(args)
+}
+
+func (in *input) releaseWide() {
+	in.budget.add(-in.wide)
+	in.wide = 0
 }
 
 func (in *input) parse(args [][]byte, limit int, tooLarge error) ([][]byte, error) {

@@ -98,8 +98,8 @@ type batch struct {
 	hashes []uint64
 }
 
-// fill replaces the batch.
-func (b *batch) fill(in *input) {
+// fill replaces the batch. It reports whether it stopped before a wide command.
+func (b *batch) fill(in *input) (wide bool) {
 	if max(cap(b.args), cap(b.keys)) > keptArgs {
 		*b = batch{}
 	}
@@ -108,12 +108,47 @@ func (b *batch) fill(in *input) {
 	for len(b.requests) < batchSize && len(b.keys) < batchSize {
 		args, err := in.next(b.args)
 		if err == resp.ErrIncomplete {
-			return
+			return false
+		}
+		if err == resp.ErrWide {
+			return true
 		}
 		own := args[len(b.args):]
 		if b.args = args; len(own) > 0 || err != nil {
 			b.add(own, err)
 		}
+	}
+	return false
+}
+
+// refill replaces a connection's batch. A wide command gets one to itself.
+func (c *conn) refill() {
+	b := &c.batch
+	if c.input.wide > 0 {
+		c.input.releaseWide()
+		c.forgetBatch()
+	}
+	if !b.fill(&c.input) || len(b.requests) > 0 {
+		return
+	}
+	args, err := c.input.nextWide(nil, !c.isStranger())
+	switch {
+	case err == resp.ErrIncomplete: // the input could not grow a moment ago, and now it has
+		c.input.releaseWide()
+	case err == nil && len(args) == 0: // a line of blanks
+		c.refill()
+	default:
+		b.add(args, err)
+	}
+}
+
+// forgetBatch drops all that points to a batch or its input.
+func (c *conn) forgetBatch() {
+	c.batch = batch{}
+	c.reader.request = nil
+	c.reader.init(&c.server.options, ownRoom)
+	if c.hurried {
+		c.reader.KeepTo(c.server.options.State)
 	}
 }
 

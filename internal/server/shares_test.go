@@ -1,6 +1,8 @@
 package server
 
 import (
+	"bufio"
+	"crypto/tls"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,19 +12,24 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/access"
+	"github.com/perchdb/perch/internal/certs"
+	"github.com/perchdb/perch/internal/config"
 	"github.com/perchdb/perch/internal/replica"
 )
 
 const distantRead = "XREAD BLOCK 0 STREAMS perch:log 999999999-0"
 
-// startShared starts a node with the users greedy and modest.
-func startShared(t *testing.T, o Options) *node {
+func sharingUsers(t *testing.T) *access.Users {
 	hash, err := access.HashPassword(password)
 	check(t, err)
-	o.Users = access.NewUsers([]access.User{
+	return access.NewUsers([]access.User{
 		{Name: "greedy", PasswordHash: hash, Write: []string{""}},
 		{Name: "modest", PasswordHash: hash, Write: []string{""}},
 	})
+}
+
+func startShared(t *testing.T, o Options) *node {
+	o.Users = sharingUsers(t)
 	return startNode(t, o)
 }
 
@@ -73,6 +80,59 @@ func TestOneUserCannotTakeAllMemory(t *testing.T) {
 			large := strings.Repeat("v", 100<<10)
 			n.as("modest").send("SET k "+large+"; GET k").expect("+OK", large)
 		})
+	}
+}
+
+func TestACommandWithManyArgumentsIsCountedWhileItWaits(t *testing.T) {
+	const limit, keys = 1 << 20, 2000
+	for name, read := range map[string][]byte{
+		"array":  packet("TAGGED t MGET big" + strings.Repeat(" a", keys)),
+		"inline": []byte("TAGGED t MGET big" + strings.Repeat(" a", keys) + "\r\n"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startShared(t, Options{MaxBuffered: limit})
+			proceed := make(chan struct{})
+			finish := sync.OnceFunc(func() { close(proceed) })
+			defer finish()
+			n.watchLargeReads(func() { <-proceed })
+			value := strings.Repeat("v", 20<<10)
+			n.as("modest").send("SET big " + value).expect("+OK")
+			ask := func(user string) *client {
+				c := n.as(user)
+				_, err := c.Write(slices.Concat(read, packet("PING")))
+				check(t, err)
+				return c
+			}
+			var waiting []*client
+			for i := range 5 {
+				waiting = append(waiting, ask("greedy"))
+				n.eventually("it is counted", func() bool { return n.Stats().Buffered >= int64(i+1)*keys*perArg })
+			}
+			if name == "array" {
+				ask("greedy").expect("[t -TRYAGAIN ...", "+PONG")
+			} else {
+				ask("greedy").expect("-ERR Protocol error: too big inline request", "EOF")
+			}
+			waiting = append(waiting, ask("modest"))
+			finish()
+			for _, c := range waiting {
+				c.expect("[t ["+value+strings.Repeat(" $-1", keys)+"]]", "+PONG")
+			}
+			n.eventually("it is freed", func() bool { return n.Stats().Buffered == 0 })
+		})
+	}
+}
+
+func TestAConnectionGoesOnAfterAnyCommandWithManyArguments(t *testing.T) {
+	for _, limit := range []int64{1, 40 << 10, 200 << 10, 64 << 20} {
+		c := startNode(t, Options{MaxBuffered: limit}).dial()
+		for _, args := range []int{keptArgs - 3, keptArgs - 2, 3000, 20_000, 700_000} {
+			c.send("PING; TAGGED t EXISTS" + strings.Repeat(" a", args) + "; ECHO after")
+			c.expect("+PONG", "[t ...", "after")
+		}
+		_, err := c.Write([]byte(strings.Repeat(" ", 3*keptArgs) + "\r\nPING\r\n"))
+		check(t, err)
+		c.expect("+PONG")
 	}
 }
 
@@ -251,4 +311,30 @@ func TestCostlyReadsEndWhenTheirClientHasGone(t *testing.T) {
 	if got := built.Load(); got > reads/2 {
 		t.Errorf("%d reads were carried out", got)
 	}
+}
+
+func TestASilentFloodDoesNotEvictAClientThatHasBegunItsHandshake(t *testing.T) {
+	cluster := &config.Cluster{Name: "test", Certs: t.TempDir(), Nodes: []config.Node{{Name: "a", Client: "127.0.0.1:1", Admin: "127.0.0.1:2"}}}
+	_, err := certs.Make(cluster, false)
+	check(t, err)
+	own, err := certs.Load(cluster, "a")
+	check(t, err)
+	n := startNodeOn(t, Options{Users: sharingUsers(t), MaxStrangers: 16}, own.Secure(listenPolled(t)))
+
+	trust := own.AsClient()
+	trust.ServerName = "127.0.0.1"
+	trust.VerifyConnection = func(tls.ConnectionState) error {
+		first := n.dial()
+		for range 50 {
+			n.dial()
+		}
+		first.expect("EOF")
+		return nil
+	}
+	c := n.dial()
+	secured := tls.Client(c.TCPConn, trust)
+	_, err = secured.Write(packet("AUTH modest " + password))
+	check(t, err)
+	c.in = bufio.NewReader(secured)
+	c.expect("+OK")
 }
