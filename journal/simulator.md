@@ -104,7 +104,7 @@ So the default run is shorter instead: the first 4 trials and 300 seeds (with 20
 `CI` set it is 20 trials and 1,000 seeds, in 8.5.
 
 ## What it does not model
-- Code takes no time, and a read never runs in the middle of a step of the protocol's loop. Races
+- Only commands take time, by the work that they are charged: see [the account of work](work-account.md). A read never runs in the middle of a step of the protocol's loop. Races
   between the gate and the loop are for the gate's own tests.
 - Messages are passed by pointer: no codec, and no bandwidth but in one scenario. Torn or flipped bytes are the store's concern.
 - Only one disk is bad at a time, and none while a promotion or removal is in doubt.

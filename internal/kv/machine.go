@@ -84,6 +84,7 @@ type Machine struct {
 	largeHeaders largeHeaders
 	cache        cache         // the state, unless it has every key in memory
 	growth       flat.Map[int] // what this node's writes in flight may add to each key
+	spareOp      *op           // one that a quote has finished with
 	peeked       []byte        // scratch
 
 	// Copies for other goroutines.

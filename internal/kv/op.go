@@ -70,7 +70,12 @@ type change struct {
 
 // parseOp reads a command of a form that has a body.
 func (m *Machine) parseOp(encoded []byte) (o *op, err error) {
-	o = &op{machine: m, size: len(encoded), user: replica.Unmetered, allowance: unmetered}
+	o = m.spareOp
+	m.spareOp = nil
+	if o == nil {
+		o = new(op)
+	}
+	*o = op{machine: m, size: len(encoded), user: replica.Unmetered, allowance: unmetered}
 	o.args, o.hashes, o.ties, o.changes = o.room.args[:0], o.room.hashes[:0], o.room.ties[:0], o.room.changes[:0]
 	if encoded[0] == formWatching {
 		if o.watched, encoded, _ = cutField(encoded[1:]); len(encoded) == 0 || len(o.watched)%watchedSize != 0 {

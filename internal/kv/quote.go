@@ -154,7 +154,8 @@ func (q *quote) Commit(inFlight int) []byte {
 	for _, g := range q.growth {
 		addGrowth(&q.machine.growth, g.hash, g.bytes)
 	}
-	q.Op = nil // it is parsed again when it comes back in the log
+	q.machine.spareOp = q.op // the command is parsed again when it comes back in the log
+	q.Op = nil
 	q.op = nil
 	return q.command
 }

@@ -136,7 +136,7 @@ type Replica struct {
 	busy    bool // released slots are waiting to be carried out
 	passed  int  // the weight of those that are carried out and not settled
 
-	restUntil  time.Duration // see longWork
+	restUntil  time.Duration // see takeTurn
 	flushBegan time.Duration // on the stopwatch
 
 	holder  *lease.Holder

@@ -6,6 +6,7 @@ import (
 
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/paxos"
+	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/release"
 	"github.com/perchdb/perch/internal/roster"
 	"github.com/perchdb/perch/internal/wire"
@@ -15,11 +16,6 @@ const (
 	// A flush stops running commands once they have cost flushWork, so that a backlog delays
 	// leases and reports by a few milliseconds at a time. That is about 2,000 small writes.
 	flushWork = 5 << 20
-
-	// After a command of more than longWork, its user's others wait for as long as it took. A
-	// renewal is held up by one such command at the holder, at the grantor and at the holder
-	// again, which on a slow machine is too close to a lease. The gaps let most pass at once.
-	longWork = 3 * flushWork
 
 	// Any slot counts as at least minSlotWork.
 	minSlotWork = flushWork / 2048
@@ -247,7 +243,10 @@ func (r *Replica) takeTurn(s *slot) (work int) {
 		work = max(r.run(s), minSlotWork)
 	}
 	r.tracker.Charge(work)
-	if work > longWork {
+	// After a long command, its user's others wait for as long as it took. A renewal can be held
+	// up by one at the holder, one at the grantor and one at the holder again, which on a slow
+	// machine is too close to a lease. The gaps let most renewals pass at once.
+	if work > admission.LongWork {
 		r.tracker.Rest()
 		r.restUntil = r.now.Mono + 2*(r.cfg.Stopwatch()-r.flushBegan)
 	}

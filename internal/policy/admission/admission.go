@@ -22,6 +22,10 @@ const (
 	// That is about half of each node's loop.
 	repayRate = 1 << 30
 
+	// LongWork is a command of several milliseconds. Nothing else runs meanwhile, so its debt
+	// counts double. That halves the share of the loop, and leaves bulk loads their speed.
+	LongWork = 16 << 20
+
 	// A user is light if another has had lightFactor times its load, over about loadMemory.
 	lightFactor = 4
 	loadMemory  = 5 * time.Second
@@ -117,6 +121,9 @@ func (a *Account) Close(size int) {
 func (s *Accounts) Charge(user User, work, size int) {
 	a := s.of(user)
 	a.debt += Excess(work, size)
+	if work > LongWork {
+		a.debt += Excess(work, size)
+	}
 	a.recent += float64(work)
 }
 

@@ -16,7 +16,7 @@ func TestOrdinaryWritesHaveNoExcess(t *testing.T) {
 func TestWorkDoneElsewhereFillsTheWindowUntilItIsRepaid(t *testing.T) {
 	s := NewAccounts(flight)
 	a, other := s.Open(1, 100), s.Open(2, 100)
-	s.Charge(1, repayRate, 100)
+	s.Charge(1, repayRate/2, 100)
 	if s.Fits(a, 1) || !s.Fits(other, 1) {
 		t.Error("the debt holds up the wrong user")
 	}
