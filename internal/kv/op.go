@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/policy/admission"
@@ -109,6 +110,7 @@ func (m *Machine) parseOp(encoded []byte) (o *op, err error) {
 func (o *op) findFootprint(conn uint64) {
 	o.connection = conn
 	o.keys = o.command.Keys.Of(o.args)
+	o.hashes = slices.Grow(o.hashes, len(o.keys))
 	for _, key := range o.keys {
 		o.hashes = append(o.hashes, gate.Hash(key))
 	}

@@ -154,10 +154,14 @@ func (q *quote) Commit(inFlight int) []byte {
 	for _, g := range q.growth {
 		addGrowth(&q.machine.growth, g.hash, g.bytes)
 	}
-	q.machine.spareOp = q.op // the command is parsed again when it comes back in the log
+	q.Shelve() // the command is parsed again when it comes back in the log
+	return q.command
+}
+
+func (q *quote) Shelve() {
+	q.machine.spareOp = q.op
 	q.Op = nil
 	q.op = nil
-	return q.command
 }
 
 func (q *quote) Close() {

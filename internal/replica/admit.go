@@ -17,6 +17,9 @@ const (
 	// A command whose keys are only on disk waits this long for them to be loaded, so that
 	// the loop need not read them to estimate it.
 	loadTime = 2 * time.Millisecond
+
+	// bulkyExcess is about the estimate for a change to a string of 500 kB.
+	bulkyExcess = 4 << 20
 )
 
 var errCostly = fmt.Errorf("%w: this user has too much work in flight, on large values or many keys", ErrTryAgain)
@@ -85,18 +88,34 @@ func (r *Replica) take(t *ticket) {
 		l = &line{user: user, connections: map[uint64]int{}}
 		in.lines = append(in.lines, l)
 	}
+	t.quote.Shelve()
 	in.push(l, t)
 }
 
 // mayPass reports whether a command may start ahead of its user's line, which may be nil.
 func (r *Replica) mayPass(t *ticket, l *line, excess int) bool {
 	if l == nil {
-		return excess == 0 || r.intake.accounts.Fits(t.account, excess)
+		return r.hasRoom(t, excess)
 	}
 	if t.connection != 0 && l.connections[t.connection] > 0 {
 		return false
 	}
 	return excess == 0
+}
+
+// hasRoom reports whether a command with so much excess work may start. Like a bulk load, a heavy
+// user's rewrites of large values stop at the first sign that the disk is not keeping up.
+func (r *Replica) hasRoom(t *ticket, excess int) bool {
+	accounts := r.intake.accounts
+	switch {
+	case excess == 0:
+		return true
+	case !accounts.Fits(t.account, excess):
+		return false
+	case t.read || excess < bulkyExcess || accounts.IsLight(t.quote.User()):
+		return true
+	}
+	return r.cfg.DiskFilling == nil || !r.cfg.DiskFilling()
 }
 
 // start sends a command on its way, with an allowance.
@@ -135,7 +154,7 @@ func (r *Replica) advanceLines() {
 
 func (r *Replica) advanceLine(l *line) {
 	in := &r.intake
-	fits := func(t *ticket) bool { return t.excess == 0 || in.accounts.Fits(t.account, t.excess) }
+	fits := func(t *ticket) bool { return r.hasRoom(t, t.excess) }
 	for effort := 0; len(l.tickets) > 0; {
 		t := l.tickets[0]
 		switch {
@@ -153,6 +172,7 @@ func (r *Replica) advanceLine(l *line) {
 		estimate := t.quote.Estimate(Thorough)
 		effort += estimate.Effort
 		if t.excess = admission.Excess(estimate.Work, t.size); !fits(t) {
+			t.quote.Shelve()
 			return
 		}
 		l.tickets[0] = nil

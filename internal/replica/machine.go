@@ -92,8 +92,12 @@ type Quote interface {
 	// Estimate bounds the work of the command by the present state. It may be repeated.
 	Estimate(Depth) Estimate
 
-	// Footprint may be called between Estimate and Commit.
+	// Footprint may be called right after Estimate.
 	Footprint() Footprint
+
+	// Shelve frees the parsed command, which may be ten times the size of its bytes, until
+	// the next Estimate.
+	Shelve()
 
 	// Commit returns the command with an allowance for its last estimate. inFlight counts
 	// the user's commands from this node, this one included. Later estimates allow for what

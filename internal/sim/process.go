@@ -186,6 +186,11 @@ func (p *process) wake() {
 		rank[fromReads] = -1 // before the process can learn how long it slept
 	}
 	slices.SortStableFunc(backlog, func(a, b task) int { return cmp.Compare(rank[a.source], rank[b.source]) })
+	p.catchUp(backlog)
+}
+
+// catchUp runs tasks that have waited, ahead of any new ones from the same sources.
+func (p *process) catchUp(backlog []task) {
 	for len(backlog) > 0 {
 		t := backlog[0]
 		p.unwoken = backlog[1:]
@@ -194,12 +199,12 @@ func (p *process) wake() {
 	}
 }
 
-// runTime is a clock that stands still while the process is frozen.
+// runTime is a clock that stands still while the process is frozen, or busy with commands.
 func (p *process) runTime() time.Duration {
 	if p.state != running {
-		return p.frozenAt - p.frozenFor
+		return p.frozenAt - p.frozenFor - p.workTime()
 	}
-	return p.world.now - p.frozenFor
+	return p.world.now - p.frozenFor - p.workTime()
 }
 
 func (p *process) end() {

@@ -36,6 +36,8 @@ type loopTime struct {
 	working bool          // that time is passing
 	waiting []task        // meanwhile
 
+	workBegan, worked time.Duration
+
 	backlogged bool   // the replica wants no more of the log
 	heldBack   []task // on the log's lane
 
@@ -99,15 +101,28 @@ func (p *process) sendAfterWork(out *replica.Output) {
 	w.longestWork = max(w.longestWork, owed)
 	messages = slices.Clone(messages)
 	p.working = true
+	p.workBegan = w.now
 	p.after(owed, func() {
 		send()
 		p.working = false
+		p.worked += owed
 		waiting := p.waiting
 		p.waiting = nil
-		for _, t := range waiting {
-			p.run(t)
+		if p.state == running {
+			p.catchUp(waiting)
+		} else { // it froze meanwhile, and these came first
+			p.backlog = append(waiting, p.backlog...)
 		}
 	})
+}
+
+// workTime is how long the loop has spent on commands. On the slowest hardware one command takes
+// seconds, which no promise of an answer in time can cover, any more than it covers a pause.
+func (p *process) workTime() time.Duration {
+	if p.working {
+		return p.worked + p.world.now - p.workBegan
+	}
+	return p.worked
 }
 
 // Evict leaves all of the node's saved keys on disk only, each until it is next read.
