@@ -53,7 +53,7 @@ type importer struct {
 	placed, killed, frozen, joined, lateness float64
 
 	runs          []*importRun
-	winner        *importRun    // the last to have reported success
+	winner        *importRun    // of those that reported success, the last to begin its last command
 	lastStraggler time.Duration // by when every message has arrived
 }
 
@@ -131,7 +131,7 @@ func (im *importer) start() {
 		w.probeIf(run.Restarted, "an import found its place out of date")
 		w.probeIf(errors.Is(err, bulk.ErrSuperseded), "an import was superseded")
 		w.probeIf(errors.Is(err, errImportTimedOut), "an import gave up")
-		if err == nil {
+		if err == nil && (im.winner == nil || r.sentAt > im.winner.sentAt) {
 			im.winner = r
 		}
 		r.end(err)

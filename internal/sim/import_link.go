@@ -153,7 +153,7 @@ func (r *importRun) serve(n *Node, call *importCall, done replica.Done) {
 
 // answer passes on as much of a reply as an import looks at.
 func (r *importRun) answer(call *importCall, reply string) {
-	if r.heardAt == 0 {
+	if r.heardAt == 0 && !r.Ended {
 		r.heardAt = r.world.now
 	}
 	line, _, _ := strings.Cut(reply, "\r\n")
