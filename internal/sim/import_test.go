@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,6 +64,41 @@ func TestAnImportThatDozedThroughAnotherWritesNothing(t *testing.T) {
 		if im.runs[0].Err != nil || !second.Ended {
 			w.Failf("the first run ended with %v, and the second has ended: %v", im.runs[0].Err, second.Ended)
 		}
+		im.audit()
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+}
+
+// The first run saves a place beyond a key's last line. The second has no place file, sets the
+// key back, and is killed. The third must not trust the place.
+func TestAnImportDistrustsAPlaceThatAnotherRunHasPassed(t *testing.T) {
+	result := Play(Options{Seed: 1, Voters: 3, RoundTrip: 20 * time.Millisecond}, func(w *World) {
+		im := &importer{
+			nemesis: &nemesis{World: w, stopped: true}, files: memoryFiles{},
+			input: "k\tfirst\nk\tlast\n" + strings.Repeat("j\tv\n", 9), keys: []string{"k"}, last: map[string]string{"k": "last"},
+			sizes: bulk.Sizes{Batch: 1, FirstStretch: 1, LargestStretch: 1, PlaceSpacing: 1},
+		}
+		run := func(placed float64, writes int) error {
+			im.placed = placed
+			im.start()
+			r := im.runs[len(im.runs)-1]
+			r.Filter = func(_ *Node, verb string, isAnswer bool) (drop bool, delay time.Duration) {
+				if verb == "MSETFENCED" && isAnswer {
+					writes--
+				}
+				if writes == 0 {
+					r.Interrupt()
+				}
+				return false, 0
+			}
+			return r.Command.Wait(recoverWithin)
+		}
+		if first, second, third := run(1, 7), run(0, 1), run(1, 100); first == nil || second == nil || third != nil {
+			w.Failf("the runs ended with %v, %v and %v", first, second, third)
+		}
+		w.Run(time.Second)
 		im.audit()
 	})
 	if result.Err != nil {

@@ -12,7 +12,7 @@ func init() {
 		{"import/fence_is_advanced_last", "sim.TestAnImportThatDozedThroughAnotherWritesNothing", wrongAnswer, []patch{
 			{"bulk.Import.finish", `im.fence.advance(ctx)`, `ctx.Err()`},
 		}},
-		{"import/place_holds_only_under_its_fence", "sim.TestImportSeeds", wrongAnswer, []patch{
+		{"import/place_holds_only_under_its_fence", "sim.TestAnImportDistrustsAPlaceThatAnotherRunHasPassed", wrongAnswer, []patch{
 			{"bulk.Import.reread", `saved.Fence != im.fence.number`, `false`},
 		}},
 		{"import/one_key_at_a_time", "sim.TestImportSeeds", wrongAnswer, []patch{
