@@ -30,12 +30,12 @@ The repeating of one command at another node is in the Go client, whose goroutin
 
 | removed | seeds of 200 that end with a wrong key |
 |---|---|
-| the fence on writes | 11 |
+| the fence on writes | 10 |
 | advancing it first | 24 |
 | advancing it last | 2 |
 | the check of the place's number | 2 |
 | waiting for an earlier command with the same key | 14 |
-| waiting for acknowledgements before saving a place | 10 |
+| waiting for acknowledgements before saving a place | 11 |
 
 The two rare ones have scenarios too, which their mutants use. With everything in, 6,000 seeds pass. The first long run failed 9 of 4,000, and the script was at fault: a run that had ended still
 counted as hearing a late answer, so the operator began another run during the audit, or waited for one that it never began. With only that mended, the same nine pass.
@@ -47,4 +47,11 @@ counted as hearing a late answer, so the operator began another run during the a
 | the node freezes; the first run gives up after a minute | 269 of 20,000 | 0 |
 | one run, whose region is cut off for 185 s (mended by R16) | 3,471 of 50,000 | 0 |
 
-SPEED
+Speed, for 3 million keys into three nodes on loopback; medians of ten alternating runs each, on 32 cores with a load of 40 to 90 from other work:
+
+| | time | range | the nodes' CPU | the import's CPU |
+|---|---|---|---|---|
+| the first release | 10.5 s | 7.7 to 14.2 s | 50.6 s | 6.5 s |
+| with the fence | 10.9 s | 8.8 to 14.5 s | 48.5 s | 6.4 s |
+
+The difference is well within the noise, but a loss of a few percent could hide there. Between regions, the three extra writes should add about a second to a run.
