@@ -50,6 +50,12 @@ func judge(h *History) *verdict {
 	t.gatherWrites()
 	t.replay()
 	t.checkFates()
+	refused := map[int64]bool{} // by pipeline
+	for _, op := range h.Ops {
+		if op.Together && op.refused() {
+			refused[op.Pipeline] = true
+		}
+	}
 	for _, op := range h.Ops {
 		t.checkError(op)
 		switch {
@@ -64,6 +70,7 @@ func judge(h *History) *verdict {
 			t.checkBackup(op)
 		case op.Kind == bulk:
 			t.checkImport(op)
+		case op.Args[0] == "EXEC" && op.Reply == null && refused[op.Pipeline]: // in place of TRYAGAIN
 		case op.Due != "" && op.Return-op.Since < memory:
 			t.expect(remembered, op.Reply == op.Due, "%v, not %s as since %v", op, op.Due, op.Since)
 		}

@@ -129,6 +129,16 @@ func (s *sample) together(pipeline int64, ops ...*Op) {
 	}
 }
 
+// nullWatch adds a watched transaction that got null although its key had not changed, and returns the write behind it.
+func (s *sample) nullWatch() *Op {
+	exec := s.add("null", write, 23_000, 23_010, "EXEC 3 SET p:watch:1 1", null)
+	exec.Since = 22_000 * ms
+	exec.Due = "[OK]"
+	witness := s.fail("witness", write, 23_000, 23_010, "SET p:x 17", "TRYAGAIN")
+	s.together(6, exec, witness)
+	return witness
+}
+
 // race adds two writes, the second sent after the first was acknowledged, and a pipeline that reads them backwards.
 func (s *sample) race(second, first string) {
 	s.add("set first", write, 30_000, 30_010, "SET p:first 1", "OK")
@@ -261,6 +271,10 @@ var doctorings = []struct {
 		s.Logs["a"][13].Token = "u"
 		s.Logs["b"][13].Token = "u"
 	}},
+	{"a watch that is lost though nothing was refused", remembered, func(s *sample) { s.nullWatch().Err = "UNKNOWN" }},
+	{"a first copy that is called too old", smoothMove, func(s *sample) {
+		s.fail("young", write, 5100, 5200, "SET p:x 10", "UNKNOWN too old").Tick = "1"
+	}},
 	{"a late end", expiresSoon, func(s *sample) { s.move("alive", 2300, 2310) }},
 }
 
@@ -316,6 +330,7 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.add("old wide", read, 30_050, 30_060, "GET p:first", null)
 			s.setLog(append(slices.Clone(sampleLog), "SET p:first 1", "SET p:second 1")...)
 		},
+		"null in place of TRYAGAIN": func(s *sample) { s.nullWatch() },
 		"a resend that runs": func(s *sample) {
 			s.together(5,
 				s.add("again 1", write, 21_000, 21_010, "SET p:x 13", "OK"),

@@ -67,7 +67,16 @@ func (c *client) repeatWithTick() {
 	op.Tick = tick.text
 	c.do(c.home, op)
 	c.ticked = append(c.ticked, op)
-	c.do(c.anyNode(), copyOf(pick(c.rng, c.ticked)))
+	first := pick(c.rng, c.ticked)
+	repeat := copyOf(first)
+	repeat.Since = first.Call
+	c.do(c.anyNode(), repeat)
+}
+
+// outlivedItsTick reports whether a repeat was turned down for its age, as it may be in a healthy cluster.
+func (o *Op) outlivedItsTick() bool {
+	repeat := o.Tick != "" && o.Since > 0
+	return repeat && strings.HasPrefix(o.Err, "UNKNOWN too old")
 }
 
 func (c *conn) closeSoon() { time.AfterFunc(replyTimeout, func() { c.Close() }) }

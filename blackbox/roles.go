@@ -318,6 +318,7 @@ func (c *client) watchLong() {
 		}
 	}
 	if sleep(c.ctx, time.Duration(c.rng.Float64()*c.rng.Float64()*c.rng.Float64()*110)*time.Second) {
-		c.do(c.home, op)
+		// A watched EXEC that is refused replies null too. The write behind it tells the two apart: it shares a refusal.
+		c.do(c.home, op, writeOf("INCRBY", c.key("n", 4), c.unique()))
 	}
 }

@@ -119,7 +119,7 @@ func (t *trial) checkSittingOut(f Fault) {
 	for _, op := range t.Ops {
 		oldConnection := op.failedWith(broken) && op.Call-op.Idle < f.Start
 		if op.Node == f.Noisy && op.Call > f.Out && op.Return < f.OutUntil && !oldConnection {
-			t.expect(servesOut, op.answered(), "%v", op)
+			t.expect(servesOut, op.answered() || op.outlivedItsTick(), "%v", op)
 		}
 	}
 }
@@ -133,7 +133,8 @@ func (t *trial) checkMove(f Fault) {
 		}
 		if op.Kind == write && !t.disturbed(op.Call-op.Idle, op.Return, op.Node) {
 			queued := op.Pipeline != 0 && turns[op.Pipeline]-op.Call > 2800*time.Millisecond
-			t.expect(smoothMove, op.answered() || queued && op.failedWith("TRYAGAIN"), "%v", op)
+			excused := op.outlivedItsTick() || queued && op.failedWith("TRYAGAIN")
+			t.expect(smoothMove, op.answered() || excused, "%v", op)
 		}
 		turns[op.Pipeline] = op.Return
 	}
