@@ -92,6 +92,7 @@ type nemesis struct {
 	ambush  *ambush       // nil if no fault is waiting
 
 	fixedSpan time.Duration // if set, how long each fault lasts
+	resting   bool          // no new fault strikes
 
 	copies   map[*Node]*Disk // old ones
 	damaged  *Node           // has a bad disk, and has not yet rejoined
@@ -156,7 +157,9 @@ func (n *nemesis) later(d time.Duration, do func()) {
 func (n *nemesis) next() {
 	w := n.World
 	f := pick(w, n.faults...)
-	if n.ambush == nil && w.chance(n.aimed) {
+	if n.resting {
+		n.ambush = nil
+	} else if n.ambush == nil && w.chance(n.aimed) {
 		waiting := &ambush{pick(w, n.moments...), f}
 		n.ambush = waiting
 		n.later(2*time.Second, func() {

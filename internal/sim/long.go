@@ -28,20 +28,17 @@ func LongChaos(seed uint64, longest time.Duration, trace io.Writer, messages boo
 		if seed%2 == 0 {
 			n.traffic.addCommands()
 		}
+		if w.chance(0.5) {
+			n.traffic.addPipelines()
+		}
 		n.start()
 		w.Run(w.between(time.Second, 3*time.Second))
-		n.stopped = true
-		if w.chance(0.5) {
-			w.Heal()
-			w.Run(3 * time.Second)
-		}
+		n.resting = true
+		w.Run(pick(w, 0, 5*time.Second)) // Faults that have yet to end may cut a long one short.
 		n.strikeForLong(pick(w, longest, w.scale(10*time.Second, longest), w.scale(10*time.Second, longest)))
-		w.Heal()
-		after := &nemesis{World: w, traffic: n.traffic, damaged: n.damaged, changes: n.changes}
-		w.Run(w.between(0, 3*time.Second))
-		after.start()
-		w.Run(w.between(time.Second, 3*time.Second))
-		after.stopped = true
+		n.resting = false
+		w.Run(w.between(time.Second, 4*time.Second))
+		n.stopped = true
 		w.Heal()
 		n.traffic.stopped = true
 		w.outwaitSittingOut()
@@ -51,23 +48,24 @@ func LongChaos(seed uint64, longest time.Duration, trace io.Writer, messages boo
 	})
 }
 
-// strikeForLong returns after the given time. What has not ended by then is left to Heal.
+// strikeForLong returns about when its faults end. Some take longer, and are left to Heal.
 func (n *nemesis) strikeForLong(length time.Duration) {
 	w := n.World
-	long := &nemesis{World: w, traffic: n.traffic, copies: n.copies, damaged: n.damaged, changes: n.changes, fixedSpan: length}
+	n.fixedSpan = length
 	for range pick(w, 1, 1, 2, 3) {
 		f := pick(w, longFaults...)
 		w.Logf("for %v: %s", length, f.name)
-		w.probes["long "+f.name]++
-		f.strike(long, long.victim())
+		f.strike(n, n.victim())
 	}
+	n.fixedSpan = 0
+	// Meanwhile the rest of the cluster may change its leader, roster or members.
+	n.resting = w.chance(0.5)
 	w.Run(2 * time.Second)
+	n.resting = true
 	n.traffic.silence = 0.997
 	w.Run(length - 3*time.Second)
 	n.traffic.silence = 0
-	w.Run(time.Second + w.between(0, time.Second))
-	long.stopped = true
-	n.damaged = long.damaged
+	w.Run(w.between(0, 2*time.Second))
 }
 
 // longFaults are the faults that have a length.
@@ -106,8 +104,12 @@ func (n *nemesis) slowSnapshot(behind *Node) {
 // outwaitSittingOut allows for R10: a node that was ill for long sits out for up to 70 s more.
 func (w *World) outwaitSittingOut() {
 	const longestSitOut = 70 * time.Second
-	w.Run(time.Second)
-	w.Until(longestSitOut, func() bool { return all(w.nodes, func(n *Node) bool { return !n.Status().SittingOut }) })
+	// It takes a lease while no neighbour can stand in, and may hand it back when one can.
+	nobody := func() bool { return all(w.nodes, func(n *Node) bool { return !n.Status().SittingOut }) }
+	somebody := func() bool { return !nobody() }
+	for end := w.now + longestSitOut; w.now < end && w.Until(operatorWaits, somebody); {
+		w.Until(end-w.now, nobody)
+	}
 }
 
 // demandOnceWrites fails if a member that is well again still states an old tick.
