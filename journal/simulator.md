@@ -68,6 +68,46 @@ Crashes at a random time within two round trips of the change found the partial 
 seeds. The fault now crashes the leader as the change leaves it, and the bug is still rare. With
 nothing undone, 10,000 seeds pass.
 
+## Faults that outlast the timers
+A seed's longest fault was 10 s, so [a write applied twice](once.md) after 150 s went unseen. There are now two ways round that.
+
+- **Short ticks.** A quarter of the seeds shrink R16 until a token lives for about a second, and add a fault that outlasts it. Two in five of those also have
+  only a few kilobytes for tokens, in amounts that differ among nodes. Half of the clients state a tick and repeat at any later time. The others repeat within their window, often
+  at its very end. A tenth of all copies lie unread in a socket for a while.
+- **Long faults.** `TestLongFaults` keeps every timer at its real length, and holds up to three of 16 kinds of fault for 10 s to 11 minutes, or to `-longest`. Ordinary
+  faults come before and after. Clients are nearly silent in between, so a seed takes about 2 s. At the end every member must take a `ONCE` write, and on `kestrel` a leader
+  that is paused must be replaced within 1 s. Shrinking each timer instead would have meant some 30 more settings.
+
+| horizon or timer | length | outlasted by |
+|---|---|---|
+| `ONCE` tokens, their quotas and a stock client's window; watches | 30 ticks | short ticks, and long faults |
+| The log kept in memory, and on disk, for a peer that lags | a size | `KeepEntries` of 1 to 32; the fault "trim" |
+| A lease, its stretch, and the wait after a start (R1, R4) | 2 s | ordinary faults |
+| The time for a write, a read, or a turn in a user's line | 1 to 3 s | ordinary faults |
+| A stamp; distrust of a clock that stepped (R9) | 0.55 s; 1 s | ordinary faults |
+| The calendar: being sure, and a voter's reading | 2 s; 10 s | long faults |
+| A hot key | 15 s | long faults, by the clients' silence |
+| Patience with a leader: silent, or just slow | 5 s; up to 5 min | long pauses, cuts, delays and slow disks |
+| A leader's shortest turn; shunning one that was replaced | 10 s; up to 5 min | long faults |
+| Probation (R10) | up to 16 s | a long stutter or slow disk |
+| Sitting out, and the record of freezes (R10) | 70 s; 3 min | a long stutter |
+| A link that trickles: patience, retest, sounding (R11) | 2, 10 and 40 s | a long late lane; links of a limited rate only in scenarios |
+| Patience with a snapshot's source | 30 s, doubling | the long fault "slow snapshot", for four doublings, or seven at 70 min |
+| Memory of an overload, and of the log's best rate | 2, 5 and 30 s | long faults |
+| Memory of a node that is no member | 10 s | long faults, when members change meanwhile |
+| The planner's window; its memory of a tenure; the longest tenure | 30 s; 10 min; 1 h | `rashPlanner`; long faults; `-longest 70m` |
+| An origin's session, and its resending | none: they last as long as its incarnation | long cuts and pauses |
+
+These are **not** outlasted here, since the code is outside the simulator or the audit needs the whole stream: the stream's own trimming by size and age, the transport's
+timeouts (1 to 30 s), resuming a snapshot (1 min), a staged backup (2 min), the scrub (1 h), the server's limits on logins and stalls (30 s), and closing
+connections after a freeze (30 s). Nor do the long faults overlap an operator's `init`, `recover` or `import`, so they do not outlast an order to recover (10 s).
+
+What they found: with R16 in place, no wrong answer and no stall, in 300 seeds with faults of up to 11 minutes, 48 of up to 70, and 2,000 with short ticks. Without its test of a write's age,
+10 of 40 long seeds apply a write twice. The failures on the way were the simulator's own:
+- Ticks that came faster than a round trip never let the log rest for the audit. They now slow down first.
+- One seed took a node that was sitting out, as R10 allows for 70 s, for a stall. It had held a lease for a moment, while no neighbour could stand in.
+- A process that woke let a connection's new write pass that connection's earlier ones in the loop's backlog, which a real queue cannot.
+
 ## What is reached
 600 seeds reach 96.9% of the statements of the protocol's packages. Coverage showed that none read the
 stream or made a planned roster change, so now they do. Scenarios reach a snapshot that overtakes the
