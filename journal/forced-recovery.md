@@ -31,7 +31,7 @@ be safe and able to go on when the alarm is false.
 4. A node that can follow nobody waits. It sets its data aside only when a leader says that a joined majority has on disk, under a
    higher ballot, everything that phase 1 found.
 
-Every move is to a higher ballot, so with good disks safety is Paxos's own. The cost is a file of 260 lines, three flags in reports
+Every move is to a higher ballot, so with good disks safety is Paxos's own. The cost is a file of 270 lines, three flags in reports
 and one constant. No format changed.
 
 ## Numbers
@@ -44,7 +44,7 @@ and one constant. No format changed.
 | the first draft of this design | 7 of 1,500, and 3 of 1,500 with old disks |
 | this design | 0 of 2,000, and 0 of 2,000 with old disks |
 
-The 2,000 seeds with good disks had 4,052 forced ballots. In 16 the healed cluster needed the command once more.
+The 2,000 seeds with good disks had 4,033 forced ballots. In 23 the healed cluster needed the command once more.
 
 ## What we got wrong
 - **We compared an era only with its parent and its siblings.** Recoveries that failed in a row left cousins, and three good disks that
@@ -52,6 +52,9 @@ The 2,000 seeds with good disks had 4,052 forced ballots. In 16 the healed clust
   common era. An attempt that chose nothing is never a parent.
 - **We meant to let every node of a failed recovery go back.** One that has accepted a proposal must not: after a recovery on an old
   disk, that entry would outrank a chosen write, and the fork would have no era to show it. `R14/proposal_binds` holds this.
+- **We took an era's claim about its parent for granted.** The second draft passed 3,200 seeds with old disks, and then one **forked**. The node
+  that began an era restarted, and forgot that its last slot was chosen. Phase 1 put a failed recovery's proposal there, and a node that had
+  applied the slot followed. Now no node leads before it has seen those slots chosen. If none has, it takes another recovery.
 - **A node that waits is still running.** It used to halt at once, so nothing kept grants from crossing eras. Now that is checked.
 
 ## Data that is set aside
@@ -65,7 +68,7 @@ Whether a damaged node is the only voter used to come from the cluster file. The
 so the voters' names are now kept in a small file too.
 
 ## What remains
-- A node with a good disk that had seen more chosen than a recovery kept still sets its data aside (356 times in the 2,000 seeds).
+- A node with a good disk that had seen more chosen than a recovery kept still sets its data aside (330 times in the 2,000 seeds).
   That costs a snapshot, and disk space until an operator acts.
 - If a recovery succeeds and one of its voters is then lost for good, such a node cannot take its place. The way on is a backup.
 - Nodes remember ancestry only as far as their disks and their peers show it. A gap makes them keep apart, which is safe.

@@ -115,6 +115,15 @@ func (r *Replica) unbound() bool {
 	return true
 }
 
+// hasKept reports whether this node has seen chosen all that its era claims to share with the
+// parent. Only then may it lead. After an old disk, a phase 1 might find other values for
+// those slots, and nodes that have applied them would follow without noticing.
+func (r *Replica) hasKept() bool { return r.log.Chosen() >= r.lead.Ballot.Kept }
+
+// eraIsStuck reports whether no node that is heard could lead this era, because those that
+// could have restarted. It then takes another recovery, which keeps less.
+func (r *Replica) eraIsStuck() bool { return !r.hasKept() && !r.isBehind() }
+
 // prevails reports whether this leader can vouch that its ballot has replaced all lower
 // ones: a majority of joined voters has on disk, at this ballot, all that phase 1 found.
 func (r *Replica) prevails() bool {

@@ -60,7 +60,7 @@ func (r *Replica) Recover() error {
 		return errors.New("the cluster has never started, so there is nothing to recover: repeat perch init or perch restore")
 	}
 	view := r.chosen.view
-	if r.countVoters(saying(wire.HasJoined)) >= view.Majority() {
+	if r.countVoters(saying(wire.HasJoined)) >= view.Majority() && !r.eraIsStuck() {
 		return errors.New("a majority of voters is running; there is nothing to recover")
 	}
 	whole := func(p *peer) bool { return p.latest().Flags.Has(wire.WholeDisk) }
@@ -99,8 +99,11 @@ func (r *Replica) diskCounts(flags wire.Flags) bool {
 // force starts a forced ballot, and with it an era, if a majority of voters consents and
 // can follow at once. Of those in one era, the first by name does it.
 func (r *Replica) force() {
-	if !r.consents() || !r.mayRestart() || r.restartQuorum() != wire.Joined {
+	if !r.consents() || !r.mayRestart() {
 		return
+	}
+	if r.restartQuorum() == wire.Disks && !r.eraIsStuck() {
+		return // That needs no era.
 	}
 	ballot, ok := r.forcedBallot()
 	if !ok {

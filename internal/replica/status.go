@@ -126,7 +126,7 @@ func (r *Replica) leaderIsOrdering() bool {
 // lacksVoters reports whether too few voters have joined, and no restart is under way.
 func (r *Replica) lacksVoters() bool {
 	restarting := r.lead.Ballot.Quorum == wire.Disks || (r.lead.Ballot.Quorum == wire.Forced && r.consents())
-	return r.awake > r.takeover.quorumAt+isolation && !restarting
+	return r.awake > r.takeover.quorumAt+isolation && (!restarting || r.eraIsStuck())
 }
 
 // waitingFor says why a request could not be served.
@@ -155,6 +155,8 @@ func (r *Replica) unready() string {
 	case r.lacksVoters() && r.highestApart(anyApart) != nil:
 		return fmt.Sprintf("a forced recovery has separated it from %s, and it hears no majority on either side; it keeps its data: start the other voters, or run `perch recover` again",
 			r.highestApart(anyApart).Node)
+	case r.lacksVoters() && r.eraIsStuck():
+		return "a forced recovery stopped halfway: start the other voters, or run `perch recover` again"
 	case r.consents() && r.life.needsSnapshot > r.log.Received():
 		return "it is catching up by a snapshot, which a recovery must wait for"
 	case r.lacksVoters():

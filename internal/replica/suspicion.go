@@ -87,7 +87,7 @@ func (r *Replica) wasHasty() bool {
 // probes alone, which no responder can delay, so it never blames the leader for one.
 func (r *Replica) watchLeader(elapsed time.Duration) {
 	t := &r.takeover
-	if r.countVoters(saying(wire.HasJoined)) >= r.chosen.view.Majority() {
+	if r.countVoters(saying(wire.HasJoined)) >= r.chosen.view.Majority() && !r.eraIsStuck() {
 		t.quorumAt = r.awake
 	}
 	if !r.isVoter() || !r.hasLeader() {

@@ -143,7 +143,7 @@ func (r *Replica) adopt(lead wire.Lead) {
 // steer takes the next step toward having a leader, if one is due.
 func (r *Replica) steer() {
 	r.self.report.Flags, r.self.report.Lead = r.flags(), r.lead
-	if r.isVoter() {
+	if r.isVoter() && !r.eraIsStuck() {
 		r.replaceLeader()
 	}
 	r.promise()
@@ -293,6 +293,9 @@ func (r *Replica) takeOver() {
 		if r.log.Received() == r.lead.After {
 			r.startLeading()
 		}
+		return
+	}
+	if !r.hasKept() {
 		return
 	}
 	if r.log.Received() != r.log.Chosen() {

@@ -294,3 +294,40 @@ func TestR14FailedRecoveryDrawsNoVoterAway(t *testing.T) {
 		}
 	})
 }
+
+// An era keeps a write that only its starter knows to be chosen, and the starter restarts. A phase 1
+// would now prefer the proposal of an earlier, failed recovery, while the reader trusts the era to have the write.
+func TestR14EraHasWhatItKept(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		w.cast()
+		w.acceptLosses()
+		first, forgetful, holder, reader := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2], w.Nodes()[3]
+		first.Crash()
+		w.awaitServing(forgetful, holder)
+		w.Run(time.Second)
+		old, steps := forgetful.CopyDisk(), len(holder.disk.steps)
+		holder.set("k", "v")
+		w.Run(100 * ms)
+		reader.Pause()
+		holder.Pause()
+		forgetful.restartOn(old)
+		first.Start()
+		feedFirst, feedForgetful := starve(first), starve(forgetful)
+		w.Run(2 * time.Second)
+		first.Recover().Must()
+		w.Run(time.Second)
+
+		holder.Wake()
+		w.Run(500 * ms)
+		holder.Recover().Must()
+		w.Await("the holder's era is heard", 5*time.Second, func() bool { return first.disk.vote.Promised.Owner == holder.process.incarnation })
+		holder.Crash()
+		holder.disk.steps, holder.disk.firm = holder.disk.steps[:steps], 0
+		holder.Start()
+		w.Run(11 * time.Second)
+		feedFirst()
+		feedForgetful()
+		w.finishRecovery()
+		w.awaitServing(first, forgetful)
+	})
+}

@@ -14,6 +14,9 @@ var recoveryMutants = []mutant{
 	{"R14/proposal_binds", "sim.TestR14ProposalOfAFailedRecoveryStaysInItsEra", failure{"fork", `s: (violation|the saved states of)`}, []patch{
 		{"replica.Replica.unbound", `slot > b.Kept`, `false`},
 	}},
+	{"R14/era_has_what_it_kept", "sim.TestR14EraHasWhatItKept", failure{"fork", `s: (violation|the saved states of)`}, []patch{
+		{"replica.Replica.hasKept", `r.log.Chosen() >= r.lead.Ballot.Kept`, `true`},
+	}},
 	{"R14/named_incarnations", "sim.TestR14OnlyTheNamedIncarnationsCount", wrongAnswer, []patch{
 		{"replica.Replica.diskCounts", ` | wire.Consents`, ``},
 	}},
