@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/perchdb/perch/internal/resp"
 	"github.com/perchdb/perch/internal/wire"
@@ -148,6 +149,9 @@ func (b *body) parse(encoded []byte) (ok bool) {
 	for ok && len(encoded) > 0 {
 		var arg []byte
 		arg, encoded, ok = cutField(encoded)
+		if len(b.args) == cap(b.args) { // append would grow a long list by a quarter at a time
+			b.args = slices.Grow(b.args, len(b.args))
+		}
 		b.args = append(b.args, arg)
 	}
 	return ok && len(b.args) > 0 && len(b.token) <= MaxTokenSize

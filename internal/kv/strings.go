@@ -233,6 +233,7 @@ func (c *call) setPairs() {
 	for i, hash := range c.hashes {
 		last.Put(hash, i+1)
 	}
+	c.op.changes = slices.Grow(c.op.changes, len(c.keys))
 	var byKey map[string]int
 	for i, key := range c.keys {
 		j := last.Get(c.hashes[i]) - 1
