@@ -127,7 +127,7 @@ func appendValue(dst []byte, k key, v version) []byte {
 	end := len(dst) + minValue + int(mix(^state)%(maxValue-minValue+1))
 	for len(dst) < end {
 		dst = binary.LittleEndian.AppendUint64(dst, state)
-		state = mix(state)
+		state = mix(state + uint64(k)) // without k, one key's value would be some version of every other key
 	}
 	return dst[:end]
 }
