@@ -158,3 +158,16 @@ func (r *replyReader) parseArray(into *Reply, n, depth int) error {
 func malformed(line []byte) error {
 	return fmt.Errorf("malformed reply %.40q: is this a node's client address?", line)
 }
+
+// A ReplyReader parses replies for a program that has a connection of its own, and
+// sends commands on it with [Command.AppendTo]. A Client needs none.
+type ReplyReader struct{ replies replyReader }
+
+// NewReplyReader returns a reader of RESP2 replies. It does its own buffering.
+func NewReplyReader(src io.Reader) *ReplyReader {
+	return &ReplyReader{replyReader{src: src}}
+}
+
+// Next returns the next reply, which is valid until the following call. An error
+// reply has the kind Error. After an error the connection is of no more use.
+func (r *ReplyReader) Next() (Reply, error) { return r.replies.next() }

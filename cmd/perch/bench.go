@@ -40,7 +40,7 @@ it, it overwrites keys that begin with ent:, ban: and match:.
 
 The last line has the worst region's figures. See docs/benchmarking.md.`,
 		Example: `  perch bench
-  perch bench --workload hot --config perch-dev/cluster.toml
+  perch bench --workload hot --client in-order --config perch-dev/cluster.toml
   perch bench --fault pause:leader:5s --trials 20 --reads 8000 --writes 1000`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -64,6 +64,7 @@ func (b *benchFlags) declare(cmd *cobra.Command) {
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.StringVar(&b.load.Workload, "workload", bench.Steady, "steady, hot or regional")
+	f.StringVar(&b.load.Kind, "client", bench.Tagged, "the `kind` of client: tagged, in-order, pool or shared")
 	f.Uint64Var(&b.load.Keys, "keys", 1_000_000, "keys to load")
 	f.Float64Var(&b.load.Reads, "reads", 50_000, "keys read a second, in all regions together")
 	f.Float64Var(&b.load.Writes, "writes", 0, "writes a second, in all regions together (default: one to 80 reads)")
@@ -91,7 +92,7 @@ func (b *benchFlags) declare(cmd *cobra.Command) {
 	f.IntVar(&b.trials.Count, "trials", 5, "how often to inject the fault")
 	f.DurationVar(&b.trials.Calm, "calm", 3*time.Second, "how long the cluster must be undisturbed between trials")
 
-	f.IntVar(&b.load.Client.ConnsPerNode, "connections", 1, "connections to each node")
+	f.IntVar(&b.load.Client.ConnsPerNode, "connections", 0, "connections to each node for reads (default: 1 if tagged, 4 if in-order or shared; a pool has 80 for 20,000 reads a second)")
 	f.DurationVar(&b.load.Client.Timeout, "timeout", 5*time.Second, "when a request counts as failed")
 	f.BoolVar(&b.once, "once", false, "send writes under ONCE")
 	f.BoolVar(&b.resilient, "resilient", false, "retry, hedge and use other regions, as the Go client does by default")
@@ -122,6 +123,9 @@ func (b *benchFlags) complete(cmd *cobra.Command) (err error) {
 			return err
 		}
 	}
+	if b.load.Kind != bench.Tagged && (b.once || b.resilient) {
+		return errors.New("--once and --resilient need --client tagged")
+	}
 	c := &b.load.Client
 	c.DisableRetries, c.DisableHedging, c.DisableFallback = !b.resilient, !b.resilient, !b.resilient
 	c.DisableOnce = !b.resilient && !b.once
@@ -140,8 +144,8 @@ func (b *benchFlags) run(cmd *cobra.Command) error {
 	// The generator's heap is small and nearly still. Collecting it less often
 	// keeps the collector out of the latencies.
 	debug.SetGCPercent(400)
-	cmd.PrintErrf("%s: %d keys, %.0f reads and %.0f writes a second, --seed %d\n",
-		b.load.Workload, b.load.Keys, b.load.Reads, b.load.Writes, b.load.Seed)
+	cmd.PrintErrf("%s, %s client: %d keys, %.0f reads and %.0f writes a second, --seed %d\n",
+		b.load.Workload, b.load.Kind, b.load.Keys, b.load.Reads, b.load.Writes, b.load.Seed)
 
 	var report benchReport
 	err := b.onCluster(cmd, func() error {

@@ -68,6 +68,7 @@ type Wrong struct {
 // A Verdict says what was run, and whether its figures may be believed.
 type Verdict struct {
 	Workload string `json:"workload"`
+	Client   string `json:"client"`
 	Seed     uint64 `json:"seed"`
 	Wrong    Wrong  `json:"wrong_answers"`
 	// Lateness is the p99 of the generator's delay in sending requests, in the
@@ -79,7 +80,7 @@ type Verdict struct {
 // finish stops the load and judges the run.
 func (l *load) finish(lateness Millis) Verdict {
 	return Verdict{
-		Workload: l.opts.Workload, Seed: l.opts.Seed, Wrong: l.stop(),
+		Workload: l.opts.Workload, Client: l.opts.kind(), Seed: l.opts.Seed, Wrong: l.stop(),
 		Lateness: lateness, Void: lateness > millis(l.opts.MaxLateness),
 	}
 }
@@ -105,9 +106,9 @@ func (v *Verdict) Err() error {
 func (v *Verdict) headline(figures string) string {
 	switch {
 	case v.Wrong.Count > 0:
-		return fmt.Sprintf("WRONG %s wrong=%d seed=%d", v.Workload, v.Wrong.Count, v.Seed)
+		return fmt.Sprintf("WRONG %s client=%s wrong=%d seed=%d", v.Workload, v.Client, v.Wrong.Count, v.Seed)
 	case v.Void:
 		figures = "VOID " + figures
 	}
-	return fmt.Sprintf("%s late_p99_ms=%v wrong=0 seed=%d", figures, v.Lateness, v.Seed)
+	return fmt.Sprintf("%s client=%s late_p99_ms=%v wrong=0 seed=%d", figures, v.Client, v.Lateness, v.Seed)
 }

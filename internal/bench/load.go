@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/progress"
 )
 
@@ -41,7 +40,14 @@ type load struct {
 type lane struct {
 	index  int // in load.lanes
 	region int
-	client *client.Client
+	client sender
+	// It is number nth, from zero, of its region's lanes.
+	nth, siblings int
+}
+
+// part returns the lane's share of its region's connections, which is at least one.
+func (ln *lane) part(conns int) int {
+	return max((conns+ln.siblings-1-ln.nth)/ln.siblings, 1)
 }
 
 // startLoad loads the keys, starts the requests and returns after the warm-up.
@@ -67,13 +73,17 @@ func startLoad(ctx context.Context, opts *Options) (*load, error) {
 }
 
 func (l *load) start() (err error) {
+	for i, region := range l.regions {
+		l.addLane(i)
+		if l.opts.drives(region) {
+			l.driven = append(l.driven, i)
+		}
+	}
+	l.pacers = newPacers(l, l.streams())
 	if err := l.connect(); err != nil {
 		return err
 	}
 	if l.monitor, err = startMonitor(l.ctx, l.opts, &l.tasks); err != nil {
-		return err
-	}
-	if l.pacers, err = newPacers(l, l.streams()); err != nil {
 		return err
 	}
 	runtime.GC() // so that the garbage of loading is not collected while timing
@@ -84,50 +94,48 @@ func (l *load) start() (err error) {
 }
 
 func (l *load) connect() error {
-	for i, region := range l.regions {
-		if _, err := l.addLane(i); err != nil {
+	for _, ln := range l.lanes {
+		c, err := l.newSender(ln)
+		if err != nil {
 			return err
 		}
-		if l.opts.drives(region) {
-			l.driven = append(l.driven, i)
-		}
+		ln.client = c
 	}
 	return nil
 }
 
-func (l *load) addLane(region int) (*lane, error) {
-	opts := l.opts.Client
-	opts.Region, opts.Addrs = l.regions[region], l.opts.addrs("")
-	if opts.DisableFallback {
-		opts.Addrs = l.opts.addrs(opts.Region)
-	}
-	c, err := client.New(l.ctx, opts)
-	if err != nil {
-		return nil, err
-	}
-	ln := &lane{index: len(l.lanes), region: region, client: c}
+func (l *load) addLane(region int) *lane {
+	ln := &lane{index: len(l.lanes), region: region, siblings: 1}
 	l.lanes = append(l.lanes, ln)
-	return ln, nil
+	return ln
 }
 
 func (l *load) streams() (byRegion [][]stream) {
 	for _, i := range l.driven {
-		keysRead := l.opts.Reads * l.opts.readShare(l.regions[i], len(l.regions))
 		byRegion = append(byRegion, []stream{
-			{l.lanes[i], keysRead * l.workload.requestsPerKey(), (*pacer).read},
-			{l.lanes[i], l.opts.Writes / float64(len(l.regions)), (*pacer).write},
+			{l.lanes[i], l.keysRead(i) * l.workload.requestsPerKey(), (*pacer).read},
+			{l.lanes[i], l.writesPerRegion(), (*pacer).write},
 			{l.lanes[i], pingsPerSecond, (*pacer).ping},
 		})
 	}
 	return byRegion
 }
 
+// keysRead returns how many keys a region reads in a second.
+func (l *load) keysRead(region int) float64 {
+	return l.opts.Reads * l.opts.readShare(l.regions[region], len(l.regions))
+}
+
+func (l *load) writesPerRegion() float64 { return l.opts.Writes / float64(len(l.regions)) }
+
 // stop ends the load and returns the wrong answers of its whole life.
 func (l *load) stop() Wrong {
 	l.cancel(nil)
 	l.tasks.Wait()
 	for _, ln := range l.lanes {
-		ln.client.Close()
+		if ln.client != nil {
+			ln.client.close()
+		}
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()

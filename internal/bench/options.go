@@ -4,6 +4,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -21,7 +22,10 @@ type Options struct {
 	Cluster *config.Cluster
 	// Geography gives the floors of write latency. It may be nil.
 	Geography *geo.Geography
+	// Kind is the kind of client; Tagged by default.
+	Kind string
 	// Client is the pattern for each region's client. Its Addrs and Region are ignored.
+	// The stock kinds use only its login, TLS, Timeout and ConnsPerNode.
 	Client client.Options
 
 	Workload string
@@ -63,6 +67,10 @@ func (o *Options) Check() error {
 		return fmt.Errorf("no workload is called %q: choose %s, %s or %s", o.Workload, Steady, Hot, Regional)
 	case o.Workload == Regional && (!strings.Contains(o.RegionalPrefix, regionMark) || o.RegionalReads < 0 || o.RegionalReads > 1):
 		return fmt.Errorf("--regional-prefix must contain %s, and --regional-reads be between 0 and 1", regionMark)
+	case !slices.Contains([]string{Tagged, InOrder, Pool, Shared}, o.kind()):
+		return fmt.Errorf("no client is called %q: choose %s, %s, %s or %s", o.Kind, Tagged, InOrder, Pool, Shared)
+	case o.Client.ConnsPerNode < 0:
+		return errors.New("--connections must not be negative")
 	case o.Keys < minKeys || o.Keys > maxKeys:
 		return fmt.Errorf("--keys must be between %d and %d", minKeys, maxKeys)
 	case o.Reads < 0 || o.Writes < 0 || o.WarmUp < 0 || o.Duration < 0:
@@ -72,6 +80,8 @@ func (o *Options) Check() error {
 	}
 	return nil
 }
+
+func (o *Options) kind() string { return cmp.Or(o.Kind, Tagged) }
 
 // regions returns the cluster's regions in the order of its file.
 func (o *Options) regions() ([]string, error) {

@@ -56,18 +56,22 @@ type pacer struct {
 // newPacers uses as few pacers as will do, since waking one costs more than
 // many requests. If one is not enough, each region gets its own, so that a tick
 // still makes one packet for a connection.
-func newPacers(l *load, byRegion [][]stream) (pacers []*pacer, _ error) {
-	if all := slices.Concat(byRegion...); totalRate(all) <= pacerCapacity {
+func newPacers(l *load, byRegion [][]stream) (pacers []*pacer) {
+	if all := slices.Concat(byRegion...); totalRate(all) <= l.capacity() {
 		byRegion = [][]stream{all}
 	}
 	for _, streams := range byRegion {
-		more, err := shareOut(l, streams)
-		if err != nil {
-			return nil, err
-		}
-		pacers = append(pacers, more...)
+		pacers = append(pacers, shareOut(l, streams)...)
 	}
-	return pacers, nil
+	return pacers
+}
+
+// capacity returns the requests a second to give one pacer.
+func (l *load) capacity() float64 {
+	if l.opts.kind() == Pool {
+		return pacerCapacity / 8 // each request is a system call
+	}
+	return pacerCapacity
 }
 
 func totalRate(streams []stream) (total float64) {
@@ -79,27 +83,26 @@ func totalRate(streams []stream) (total float64) {
 
 // shareOut gives each pacer after the first a new lane. If there are several, the
 // streams are all of one region.
-func shareOut(l *load, streams []stream) ([]*pacer, error) {
+func shareOut(l *load, streams []stream) []*pacer {
 	total, region := totalRate(streams), streams[0].lane.region
-	pacers := make([]*pacer, int(math.Ceil(total/pacerCapacity)))
+	pacers := make([]*pacer, int(math.Ceil(total/l.capacity())))
 	for i := range pacers {
 		if i > 0 {
-			ln, err := l.addLane(region)
-			if err != nil {
-				return nil, err
-			}
+			ln := l.addLane(region)
+			ln.nth = i
 			streams = slices.Clone(streams)
 			for j := range streams {
 				streams[j].lane = ln
 			}
 		}
+		streams[0].lane.siblings = len(pacers)
 		p := &pacer{load: l, streams: streams, total: total, meanGap: float64(len(pacers)) * float64(time.Second) / total}
 		// Pacers must not move in step, even in generators that share a seed.
 		p.source.Seed(l.opts.Seed, uint64(region)<<32|uint64(i))
 		p.rng = rand.New(&p.source)
 		pacers[i] = p
 	}
-	return pacers, nil
+	return pacers
 }
 
 func (p *pacer) run(ctx context.Context) error {
@@ -117,7 +120,7 @@ func (p *pacer) run(ctx context.Context) error {
 			sent++
 		}
 		for _, s := range p.streams {
-			s.lane.client.Flush()
+			s.lane.client.flush()
 		}
 		p.next.Store(int64(due))
 		if sent == maxBurst {

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 
 	"github.com/perchdb/perch/client"
@@ -18,6 +19,7 @@ type request struct {
 	class     class
 	due, sent instant
 
+	encoded    []byte   // the command, if a stock client sends it
 	tickets    []ticket // of a read
 	change     change   // of a write
 	readBackIn int      // the region to read a write back in, or noRegion
@@ -30,7 +32,7 @@ var (
 
 func (l *load) newRequest(ln *lane, w *window, due, sent instant) *request {
 	r := requests.Get().(*request)
-	*r = request{load: l, window: w, lane: ln, due: due, sent: sent, tickets: r.tickets[:0], readBackIn: noRegion}
+	*r = request{load: l, window: w, lane: ln, due: due, sent: sent, encoded: r.encoded, tickets: r.tickets[:0], readBackIn: noRegion}
 	if w != nil {
 		w.lanes[ln.index].unanswered.Add(1)
 	}
@@ -39,7 +41,7 @@ func (l *load) newRequest(ln *lane, w *window, due, sent instant) *request {
 
 // send queues the command, for the caller to flush.
 func (r *request) send(cmd *client.Command) {
-	r.lane.client.Queue(r.load.ctx, cmd, r)
+	r.lane.client.queue(cmd, r)
 }
 
 func (r *request) sendPing(cmd *client.Command) {
@@ -104,6 +106,14 @@ func (r *request) Handle(reply client.Reply, err error) {
 	requests.Put(r)
 }
 
+// lose fails a request that may have reached a node, and so may yet take effect.
+func (r *request) lose(cause error) {
+	if r.class.isWrite() {
+		cause = fmt.Errorf("%w: %w", client.ErrUnknown, cause)
+	}
+	r.Handle(client.Reply{}, cause)
+}
+
 func (r *request) classifyRead() {
 	for i := 0; i < len(r.tickets) && r.class == uncontendedReads; i++ {
 		if r.load.checker.contended(&r.tickets[i]) {
@@ -158,7 +168,7 @@ func (r *request) judgeWrite(reply client.Reply, err error, at instant) {
 		ln, cmd := r.load.lanes[r.readBackIn], commands.Get().(*client.Command)
 		r.load.newRequest(ln, r.window, at, now()).sendRead(cmd, readBacks, ch.key)
 		commands.Put(cmd)
-		ln.client.Flush()
+		ln.client.flush()
 	}
 }
 

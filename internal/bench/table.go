@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -88,14 +89,20 @@ func (r *Report) Headline() string {
 		line += fmt.Sprintf(" %s_ms=%v", name, m)
 	}
 	worst("read_p99", func(r *RegionReport) Millis { return r.Reads.P99 })
+	worst("read_p50", func(r *RegionReport) Millis { return r.Reads.P50 })
+	worst("read_p999", func(r *RegionReport) Millis { return r.Reads.P999 })
 	worst("uncontended_p99", func(r *RegionReport) Millis { return r.Uncontended.P99 })
+	worst("contended_p99", func(r *RegionReport) Millis { return r.Contended.P99 })
+	worst("read_back_p99", func(r *RegionReport) Millis { return r.ReadBacks.P99 })
 	worst("ping_p99", func(r *RegionReport) Millis { return r.Ping.P99 })
+	worst("over_ping", func(r *RegionReport) Millis { return r.Reads.P99 - r.Ping.P99 })
 	worst("write_p99", func(r *RegionReport) Millis { return r.Writes.P99 })
 	worst("stall", func(r *RegionReport) Millis { return r.WriteStall })
 	if r.Move != nil {
 		worst("regional_p99", func(r *RegionReport) Millis { return r.RegionalWrites.P99 })
 		line += fmt.Sprintf(" moved_local_ms=%v", r.Move.LocalAfter)
 	}
+	line += fmt.Sprintf(" leader=%s leader_changes=%d", cmp.Or(r.Leader, "-"), r.LeaderChanges)
 	var reads, writes float64
 	var failed int64
 	for _, region := range r.Regions {

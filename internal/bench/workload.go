@@ -100,6 +100,14 @@ func (w *workload) prefixReadIn(region int, rng *rand.Rand) (family, bool) {
 	return firstRegional + family(region), true
 }
 
+// writeClasses returns the classes that nextWrite may return.
+func (w *workload) writeClasses() []class {
+	if w.name == Regional {
+		return []class{globalWrites, regionalWrites, movedWrites}
+	}
+	return []class{globalWrites}
+}
+
 // nextWrite returns the key of a region's next write, and the class to time it in.
 func (w *workload) nextWrite(region int, rng *rand.Rand) (key, class) {
 	if w.name == Hot {

@@ -26,8 +26,8 @@ const (
 // Null is the reply for an absent key or a failed condition.
 const Null = "$-1\r\n"
 
-// A Hook stands between a node and each tagged command, given without its
-// prefixes. It returns the encoded reply, and may call run to get the right one.
+// A Hook stands between a node and each command but an untagged INFO or HELLO, given
+// without its prefixes. It returns the encoded reply, and may call run to get the right one.
 type Hook func(args []string, run func() string) string
 
 // A Cluster is a set of fake nodes.
@@ -148,8 +148,11 @@ func readLength(in *bufio.Reader) (int, error) {
 }
 
 func (n *Node) answer(args []string) string {
-	if args[0] != "TAGGED" {
+	if args[0] == "INFO" || args[0] == "HELLO" {
 		return n.once("", args)
+	}
+	if args[0] != "TAGGED" {
+		return n.throughHook(args, func() string { return n.once("", args) })
 	}
 	n.Commands.Add(1)
 	tag, token, args := args[1], "", args[2:]
@@ -162,16 +165,18 @@ func (n *Node) answer(args []string) string {
 		args = args[2:]
 		run = func() string { return n.onceAt(token, tick, args) }
 	}
-	var reply string
-	if hook := n.hook.Load(); hook != nil {
-		reply = (*hook)(args, run)
-	} else {
-		reply = run()
-	}
+	reply := n.throughHook(args, run)
 	if reply == HangUp || reply == Withhold {
 		return reply
 	}
 	return "*2\r\n" + bulk(tag) + reply
+}
+
+func (n *Node) throughHook(args []string, run func() string) string {
+	if hook := n.hook.Load(); hook != nil {
+		return (*hook)(args, run)
+	}
+	return run()
 }
 
 func (n *Node) onceAt(token, tick string, args []string) string {
