@@ -1,6 +1,8 @@
 package server
 
 import (
+	"slices"
+
 	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/resp"
 )
@@ -55,7 +57,7 @@ func (in *input) nextWide(args [][]byte, mayPay bool) ([][]byte, error) {
 		return in.parse(args, 2*keptArgs, errNoRoom) // less than any wide command takes
 	}
 	in.wide = cost
-	return in.next(args)
+	return in.next(slices.Grow(args, in.parser.Width))
 }
 
 func (in *input) releaseWide() {

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/kv"
@@ -138,6 +139,10 @@ func (c *conn) refill() {
 	case err == nil && len(args) == 0: // a line of blanks
 		c.refill()
 	default:
+		if c.input.wide > 0 { // growing by appends would leave four times as much garbage
+			b.keys = slices.Grow(b.keys, len(args))
+			b.hashes = slices.Grow(b.hashes, len(args))
+		}
 		b.add(args, err)
 	}
 }

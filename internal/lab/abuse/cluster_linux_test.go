@@ -305,6 +305,23 @@ func (c *cluster) checkNodes() {
 		}
 	}
 	c.t.Logf("nodes: peak MiB %v of %d, lease lapses %v", peaks, *memoryMiB, lapses)
+	c.t.Logf("machine: for each second on a processor, the nodes waited %.1f s for one", c.processorWait())
+}
+
+// processorWait tells whether other programs starved the nodes. It is near zero on an idle machine.
+func (c *cluster) processorWait() float64 {
+	var ran, waited float64
+	for _, n := range c.nodes {
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", n.process.Pid))
+		for _, thread := range threads {
+			text, _ := os.ReadFile(thread) // it may have ended
+			var running, waiting float64
+			_, _ = fmt.Sscan(string(text), &running, &waiting)
+			ran += running
+			waited += waiting
+		}
+	}
+	return waited / max(ran, 1)
 }
 
 // peakMiB returns the most that a process has had resident.
