@@ -39,7 +39,7 @@ const (
 
 // MaxWrittenKeys bounds the keys that a write may name. Every node marks and tracks them
 // when it receives the write, before any limit on work can apply.
-const MaxWrittenKeys = 16 << 10
+const MaxWrittenKeys = 10_000
 
 // legacyLimit was the only limit in the first release. It counted the bytes of values
 // handled, and only transactions and a few other commands looked at it.

@@ -129,7 +129,7 @@ func (q *quote) Estimate(depth replica.Depth) replica.Estimate {
 	o := q.op
 	e := estimator{quote: q, depth: depth, Estimate: replica.Estimate{Known: true, Connection: o.connection}}
 	e.Work = o.entryWork()
-	e.Effort = workPerCommandByte*len(o.args) + workPerLookup
+	e.Effort = workPerArgument*len(o.args) + workPerLookup*len(o.keys) // to parse it
 	q.variable = false
 	q.growth = q.growth[:0]
 	if o.command.IsTransaction() {

@@ -273,8 +273,19 @@ func (l *loop) stepSome(lane wire.Lane, bytes int) (count int) {
 	return len(l.messages)
 }
 
+// takeRequests is timed, since a command of many keys takes milliseconds to parse and estimate.
 func (l *loop) takeRequests() {
-	l.batch = l.requests.Take(l.batch[:0], clientShare.perRound)
+	const parts, longest = 16, 5 * time.Millisecond
+	end := l.now().Mono + longest
+	for range parts {
+		if l.takeSomeRequests(clientShare.perRound/parts) == 0 || l.now().Mono > end {
+			return
+		}
+	}
+}
+
+func (l *loop) takeSomeRequests(bytes int) (count int) {
+	l.batch = l.requests.Take(l.batch[:0], bytes)
 	now, diskLags := l.now().Mono, l.disk.lagging()
 	for _, r := range l.batch {
 		l.pace.count((&wire.Write{Command: r.command}).Size())
@@ -292,6 +303,7 @@ func (l *loop) takeRequests() {
 		}
 	}
 	clear(l.batch)
+	return len(l.batch)
 }
 
 // restore is the one place where the loop waits for the disk. A node that needs

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/perchdb/perch/internal/kv"
 )
 
 // These offences send small commands that are much work.
@@ -16,7 +18,8 @@ func init() {
 		offence{name: "costly-writes", prepare: storeBlob, commit: rewriteBlob, told: tooMuchInFlight},
 		offence{name: "costly-transactions", prepare: storeLargeSet, commit: repeatLargestTransactions, told: "is too much work"},
 		offence{name: "costly-surprises", commit: growKeysUnderCheapWrites, told: "values grew"},
-		offence{name: "many-keys", commit: nameManyKeys, told: "TRYAGAIN"},
+		offence{name: "many-keys", commit: nameKeys(kv.MaxWrittenKeys), told: "TRYAGAIN"},
+		offence{name: "too-many-keys", commit: nameKeys(16 << 10), told: "may name at most"},
 	)
 }
 
@@ -51,11 +54,13 @@ func growKeysUnderCheapWrites(o *offender) {
 	})
 }
 
-func nameManyKeys(o *offender) {
-	args := []string{"MSET"}
-	for i := range 16 << 10 {
-		args = append(args, fmt.Sprint("offender:", i), "")
+func nameKeys(count int) func(*offender) {
+	return func(o *offender) {
+		args := []string{"MSET"}
+		for i := range count {
+			args = append(args, fmt.Sprint("offender:", i), "")
+		}
+		write := command(args...)
+		o.flood(4, 16, func() []byte { return write })
 	}
-	write := command(args...)
-	o.flood(4, 16, func() []byte { return write })
 }

@@ -24,7 +24,7 @@ const (
 
 	// LongWork is a command of several milliseconds. Nothing else runs meanwhile, so its debt
 	// counts double. That halves the share of the loop, and leaves bulk loads their speed.
-	LongWork = 16 << 20
+	LongWork = 8 << 20
 
 	// A user is light if another has had lightFactor times its load, over about loadMemory.
 	lightFactor = 4
