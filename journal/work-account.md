@@ -11,14 +11,14 @@ bytes of values in a transaction, and admitted writes by their own size. Reviewe
 | 2,000 values of 1 MB expire together | A chore read 256 whole values at once. | every lease lapsed, 19 probes refused | no lapse, none refused |
 | a plain `SET` over a deadline, 50,000 times | The old entry stayed in the index. | 11.8 MB of state | 1.1 MB |
 
-All numbers here are from one machine with a load average of 45 to 80 on 32 cores.
+All numbers here are from one machine with a load average of 45 to 80 on 32 cores, unless they say otherwise.
 
 ## One account
 Charges are made in `call`, where a command reads or stores, and the reply is charged by its length. Past its allowance a command finds no keys, and its changes
 are dropped. So a new command is bounded without knowing it. `TestNoCommandEscapesTheAccount` runs each row of the table on hostile values, 13,000 commands
 in all. It demands that allocation is within three times the charge, that the bytes touched are within it, and that the charge is within the estimate.
 
-The slowest command within the limit takes 47 ms (`SINTER` of a set of 262,000 members with itself). An `MSET` of 16,384 keys takes 18 ms over all its stages.
+The slowest command within the limit takes 47 ms (`SINTER` of a set of 262,000 members with itself). An `MSET` takes 1.1 µs a key over all its stages.
 To get there, hashes and sets are merged as they lie in their records, with no slice of items.
 
 Entries without an allowance keep the first release's count of bytes. A test pins a digest of 3,000 replies and counts, taken on that release. Clusters poisoned
@@ -59,8 +59,12 @@ Reading only a record's header was not enough, as the finding had warned. The fi
   now remembers the headers of large values, in 4 MiB. After a restart it has none, and `SCAN` can be that late again.
 
 With commands at the limit back to back, a node on the busy machine lost its lease once in a 10 s run. Now a user rests after a long command for as long as it took, and such commands count
-double toward its rate. Writes of 16,384 keys lost leases in three runs, before waiting commands gave up their parsed form, which is ten times their size. They remain the
-attack with the least slack: one later run had a change of leader.
+double toward its rate.
+
+**Writes of many keys are not settled.** With 16,384 keys each, from 12 connections to nodes of two cores and 512 MiB, leases lapsed in five of six runs. Timing each stage showed rounds of 60 to
+240 ms, in taking new commands and in running one. So a waiting command gives up its parsed form, a round spends 5 ms on new commands, and a write may name 10,000 keys. The row `many-keys` of the abuse test
+then passed 4 of 9 runs, at load averages of 86 to 135. In the others a lease lapsed once or twice or the other user's `SCAN`s were late, and its `SET`s fell to 97.6% at worst. At 135, `costly-surprises` also lost a lease, and so did
+`too-many-keys`, which puts nothing in the log. So the machine may be to blame, or the parsing of refused commands. These rows have yet to be run on a quiet one.
 
 ## The index of deadlines
 A plain `SET` must drop the old deadline's entry, and should not read the disk. Looking only at memory would leave different indexes on different nodes, and only

@@ -131,6 +131,13 @@ func cutField(b []byte) (field, rest []byte, ok bool) {
 	return b[n:end:end], b[end:], true
 }
 
+func countFields(b []byte) (n int) {
+	for ; len(b) > 0; n++ {
+		_, b = cutPart(b)
+	}
+	return n
+}
+
 // A body is a command as a client gave it. It points into its encoding.
 type body struct {
 	time  int64  // in milliseconds since the Unix epoch, by its origin's clock; zero if that was in doubt
@@ -149,8 +156,8 @@ func (b *body) parse(encoded []byte) (ok bool) {
 	for ok && len(encoded) > 0 {
 		var arg []byte
 		arg, encoded, ok = cutField(encoded)
-		if len(b.args) == cap(b.args) { // append would grow a long list by a quarter at a time
-			b.args = slices.Grow(b.args, len(b.args))
+		if len(b.args) == cap(b.args) {
+			b.args = slices.Grow(b.args, 1+countFields(encoded))
 		}
 		b.args = append(b.args, arg)
 	}
