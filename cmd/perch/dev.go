@@ -41,7 +41,7 @@ TARGET is a node (use-1), a region (use), "leader" or "all".`,
 	flags := cmd.Flags()
 	flags.StringVar(&geography, "geography", "kestrel", "kestrel, wide, far, local (no distance) or a TOML `file`")
 	flags.IntVar(&opts.ReadersPerRegion, "readers", 0, "readers in each region, besides its voter")
-	flags.IntVar(&opts.BasePort, "port", 6401, "the first client port; peer ports are 1000 higher and admin ports 2000 (0: free ports)")
+	flags.IntVar(&opts.BasePort, "port", 6401, "the first client port; replica ports are 100 higher, sentinel ports 200, peer ports 1000 and admin ports 2000 (0: free ports)")
 	flags.DurationVar(&opts.MaxClockOffset, "max-clock-offset", 50*time.Millisecond, "the cluster file's promise about clocks (0: none)")
 	for _, fault := range devFaults {
 		cmd.AddCommand(fault.command(&opts.Dir))
@@ -87,13 +87,13 @@ func listenForPage(basePort int) (net.Listener, error) {
 
 func printDevCluster(out io.Writer, cluster *devcluster.Cluster, g *geo.Geography) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	_, _ = fmt.Fprintf(table, "\nREGION\tNODE\tROLE\tREDIS\tSTATUS\tms to\t%s\n", strings.Join(g.Regions, "\t"))
+	_, _ = fmt.Fprintf(table, "\nREGION\tNODE\tROLE\tREDIS\tSENTINEL\tSTATUS\tms to\t%s\n", strings.Join(g.Regions, "\t"))
 	for _, n := range cluster.Config().Nodes {
 		role := "reader"
 		if n.Voter {
 			role = "voter"
 		}
-		row := []string{n.Region, n.Name, role, n.Client, "http://" + n.Admin, ""}
+		row := []string{n.Region, n.Name, role, n.Client, n.Sentinel, "http://" + n.Admin, ""}
 		for _, r := range g.Regions {
 			row = append(row, fmt.Sprint(g.RoundTrip(n.Region, r).Milliseconds()))
 		}

@@ -27,7 +27,7 @@ func newServeCommand() *cobra.Command {
 		Short: "Run one node",
 		Long: `Run one node in the foreground. An empty node waits for perch init, or rejoins
 the cluster if there is one. SIGTERM hands over its lease and leadership, and
-then it exits.`,
+then it exits. If clients use Sentinel, it first gives them 6.5 s to move.`,
 		Example: "  perch serve --config cluster.toml --node use-1 --data /var/lib/perch",
 		Args:    cobra.NoArgs,
 	}

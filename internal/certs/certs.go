@@ -2,7 +2,7 @@
 //
 //	ca.crt          the cluster's authority, which every node and client needs
 //	ca.key          its key, which only `perch certs` needs
-//	node-NAME.crt   a node's certificate, for all three of its ports
+//	node-NAME.crt   a node's certificate, for all of its ports
 //	node-NAME.key   its key
 //
 // Clients know a node by the host that they dialled, as usual. Peers know it by
@@ -106,7 +106,7 @@ func (n *Node) Expires() time.Time { return n.own.Leaf.NotAfter }
 // AsClient is ForClient for the node itself.
 func (n *Node) AsClient() *tls.Config { return trusting(n.roots) }
 
-// Secure puts TLS on the client or the admin port.
+// Secure puts TLS on any port but the peers'.
 func (n *Node) Secure(l net.Listener) net.Listener {
 	return tls.NewListener(l, &tls.Config{Certificates: []tls.Certificate{n.own}, MinVersion: tls.VersionTLS12, GetConfigForClient: noteHello})
 }

@@ -78,7 +78,10 @@ func nodeTemplate(c *config.Cluster, n config.Node) *x509.Certificate {
 	}
 	t.URIs = append(t.URIs, identity(c.Name, n.Name))
 	hosts := []string{"localhost", "127.0.0.1"} // for an operator on the machine, or at the end of a tunnel
-	for _, address := range []string{n.Client, n.Admin} {
+	for _, address := range []string{n.Client, n.Admin, n.Replica, n.Sentinel} {
+		if address == "" {
+			continue
+		}
 		if host, _, _ := net.SplitHostPort(address); !slices.Contains(hosts, host) { // package config has checked it
 			hosts = append(hosts, host)
 		}

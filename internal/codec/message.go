@@ -37,6 +37,8 @@ func (s *Stream) packMessage(m *wire.Message, room *entryRoom) *pb.Message {
 		p.Body = &pb.Message_Echo{Echo: packEcho(b)}
 	case *wire.Sounding:
 		p.Body = &pb.Message_Sounding{Sounding: &pb.Sounding{Sent: int64(b.Sent), Ballast: b.Ballast, Returned: b.Returned}}
+	case *wire.Listing:
+		p.Body = &pb.Message_Listing{Listing: packListing(b)}
 	case *wire.Query:
 		p.Body = &pb.Message_Query{Query: &pb.Query{Id: b.ID, Command: b.Command}}
 	case *wire.Answer:
@@ -77,6 +79,8 @@ func (s *Stream) unpackBody(p *pb.Message) wire.Body {
 		return unpackEcho(b.Echo)
 	case *pb.Message_Sounding:
 		return &wire.Sounding{Sent: time.Duration(b.Sounding.Sent), Ballast: orNil(b.Sounding.Ballast), Returned: b.Sounding.Returned}
+	case *pb.Message_Listing:
+		return unpackListing(b.Listing)
 	case *pb.Message_Query:
 		return &wire.Query{ID: b.Query.Id, Command: orNil(b.Query.Command)}
 	case *pb.Message_Answer:

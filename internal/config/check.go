@@ -156,7 +156,21 @@ func (c *Cluster) AllLoopback() bool {
 type address struct{ field, value string }
 
 func (n Node) addresses() []address {
-	return []address{{"client", n.Client}, {"peer", n.Peer}, {"admin", n.Admin}}
+	all := []address{{"client", n.Client}, {"peer", n.Peer}, {"admin", n.Admin}}
+	for _, optional := range []address{{"replica", n.Replica}, {"sentinel", n.Sentinel}} {
+		if optional.value != "" {
+			all = append(all, optional)
+		}
+	}
+	return all
+}
+
+// Addresses lists all that the node listens on.
+func (n Node) Addresses() (values []string) {
+	for _, a := range n.addresses() {
+		values = append(values, a.value)
+	}
+	return values
 }
 
 func (a address) check() error {

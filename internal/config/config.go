@@ -47,4 +47,8 @@ type Node struct {
 	Peer   string // address for other nodes
 	Admin  string // address for HTTP
 	Voter  bool
+
+	// These two may be empty.
+	Replica  string // address for the Redis protocol, for reads only
+	Sentinel string // address for Redis Sentinel's protocol
 }

@@ -36,6 +36,9 @@ type nodeFile struct {
 	Peer   string `toml:"peer"`
 	Admin  string `toml:"admin"`
 	Voter  *bool  `toml:"voter"` // nil means true
+
+	Replica  string `toml:"replica,omitempty"`
+	Sentinel string `toml:"sentinel,omitempty"`
 }
 
 // Load reads and validates the cluster file at path.
@@ -59,7 +62,7 @@ func Load(path string) (*Cluster, error) {
 func Parse(text []byte) (*Cluster, error) {
 	var f clusterFile
 	const fields = "the file takes cluster, max_clock_offset, write_budget, log_max_size, log_max_age and certs; " +
-		"each [[node]] takes name, region, client, peer, admin and voter; " +
+		"each [[node]] takes name, region, client, peer, admin, voter, replica and sentinel; " +
 		"each [[user]] takes name, password_hash, read, write, admin and monitor"
 	if err := DecodeStrict(text, &f, fields); err != nil {
 		return nil, err
@@ -72,7 +75,8 @@ func Parse(text []byte) (*Cluster, error) {
 		c.Nodes = append(c.Nodes, Node{
 			Name: n.Name, Region: n.Region,
 			Client: n.Client, Peer: n.Peer, Admin: n.Admin,
-			Voter: n.Voter == nil || *n.Voter,
+			Voter:   n.Voter == nil || *n.Voter,
+			Replica: n.Replica, Sentinel: n.Sentinel,
 		})
 	}
 	if err := c.Validate(); err != nil {
@@ -144,7 +148,7 @@ func (c *Cluster) Marshal() []byte {
 		f.LogMaxAge = c.LogMaxAge.String()
 	}
 	for _, n := range c.Nodes {
-		f.Nodes = append(f.Nodes, nodeFile{n.Name, n.Region, n.Client, n.Peer, n.Admin, &n.Voter})
+		f.Nodes = append(f.Nodes, nodeFile{n.Name, n.Region, n.Client, n.Peer, n.Admin, &n.Voter, n.Replica, n.Sentinel})
 	}
 	text, err := toml.Marshal(f)
 	if err != nil {

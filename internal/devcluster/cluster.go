@@ -38,7 +38,7 @@ type Options struct {
 	MaxClockOffset time.Duration
 
 	// BasePort is the first node's client port. Peer ports start 1000 higher,
-	// and admin ports 2000. Zero picks free ports, or keeps those of a used Dir.
+	// admin ports 2000, replica ports 100 and sentinel ports 200. Zero picks free ports, or keeps those of a used Dir.
 	BasePort int
 
 	// NoSlowSync gives up SlowSync. Being ready for it adds a few thread wake-ups

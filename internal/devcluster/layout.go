@@ -101,9 +101,17 @@ func nameNodes(regions []string, readers int) []config.Node {
 
 func assignPorts(nodes []config.Node, base, stride int) {
 	address := func(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+	near := 100 // as in 6401, 6501 and 6601
+	replicas, sentinels := near, 2*near
+	if len(nodes) > near || stride < 3*near {
+		replicas = 3 * stride
+		sentinels = 4 * stride
+	}
 	for i := range nodes {
 		n, port := &nodes[i], base+i
 		n.Client, n.Peer, n.Admin = address(port), address(port+stride), address(port+2*stride)
+		n.Replica = address(port + replicas)
+		n.Sentinel = address(port + sentinels)
 	}
 }
 
@@ -113,7 +121,7 @@ type reservation []net.PacketConn
 
 func (r *reservation) take(nodes []config.Node) error {
 	for _, n := range nodes {
-		for _, address := range []string{n.Client, n.Peer, n.Admin} {
+		for _, address := range n.Addresses() {
 			socket, err := net.ListenPacket("udp", address)
 			if err != nil {
 				return errPortTaken(n, err)
@@ -147,7 +155,7 @@ func (r *reservation) takeFree(nodes []config.Node) (err error) {
 
 func checkPorts(nodes []config.Node) error {
 	for _, n := range nodes {
-		for _, address := range []string{n.Client, n.Peer, n.Admin} {
+		for _, address := range n.Addresses() {
 			l, err := net.Listen("tcp", address)
 			if err == nil {
 				err = l.Close()

@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"fmt"
+	"math"
 )
 
 // maxPatternSize bounds a match, whose work is the product of the two lengths. That keeps
@@ -84,4 +85,10 @@ func (g glob) cutClass(b byte) (rest glob, ok bool) {
 		}
 	}
 	return g[min(len(g), 1):], ok != negated
+}
+
+// Matches reports whether a name matches a pattern. The caller must keep both short.
+func Matches(pattern, name []byte) bool {
+	budget := math.MaxInt
+	return glob(pattern).matches(name, &budget)
 }

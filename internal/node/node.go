@@ -23,6 +23,7 @@ import (
 
 	"github.com/perchdb/perch/internal/access"
 	"github.com/perchdb/perch/internal/admin"
+	"github.com/perchdb/perch/internal/api/sentinel"
 	"github.com/perchdb/perch/internal/certs"
 	"github.com/perchdb/perch/internal/clock"
 	"github.com/perchdb/perch/internal/config"
@@ -76,6 +77,7 @@ type node struct {
 	turnstile *turnstile
 	store     *store.Store
 	server    *server.Server
+	sentinel  *sentinel.Sentinel
 	admin     *http.Server
 
 	tokenBytes func() int64
@@ -151,11 +153,12 @@ func (n *node) assemble(peerPort poll.Listener) {
 	machine.Retention.StreamAge = opts.Cluster.LogMaxAge
 	n.tokenBytes = machine.TokenBytes
 	reads := new(sample.Reads)
+	n.sentinel = sentinel.New(n.self, opts.Log)
 	n.loop = newLoop(n.store, now, opts, n.memory.backlog, replica.New(replica.Config{
 		Self: self, MaxClockOffset: opts.Cluster.MaxClockOffset, Clock: now, CPUTime: cpuTime,
 		WriteBudget: opts.Cluster.WriteBudget, Reads: reads, TokenMemory: n.memory.tokens,
-		InFile: n.inFile,
-		Gate:   n.gate, Machine: machine, Archive: n.store, Hints: n.store, Log: opts.Log,
+		InFile: n.inFile, Listing: n.sentinel.Listing,
+		Gate: n.gate, Machine: machine, Archive: n.store, Hints: n.store, Log: opts.Log,
 		DiskFilling: func() bool { return n.store.Behind() || n.loop != nil && n.disk.filling() },
 		Warming:     n.store.Warming,
 		DiskBehind:  func() bool { return n.disk.behind() },
@@ -183,7 +186,7 @@ func (n *node) assemble(peerPort poll.Listener) {
 		Backend: n, Gate: n.gate, Reads: reads, Machine: machine, State: n.store, Warming: n.store.Warming,
 		Users: users, Node: opts.Name, Region: n.self.Region, Log: opts.Log,
 		Yield: n.turnstile.pass, Full: n.isFull, MaxConnections: n.places.clients, MaxStrangers: n.places.clientStrangers, MaxBuilders: n.memory.builders,
-		MaxBuffered: n.memory.buffers,
+		MaxBuffered: n.memory.buffers, Sentinel: n.sentinel,
 	})
 	n.admin = admin.NewServer(n, users, n.page(), opts.Log)
 }
@@ -206,6 +209,13 @@ func (n *node) serve(ctx context.Context, ports *ports) error {
 	go discountTokens(loopCtx, n.tokenBytes)
 	go widen(loopCtx, &n.disk.volume)
 	go func() { watch("client", n.server.Serve(ports.client)) }()
+	if ports.replica != nil {
+		go func() { watch("replica", n.server.ServePort(ports.replica, server.ReplicaPort)) }()
+	}
+	if ports.sentinel != nil {
+		go func() { watch("sentinel", n.server.ServePort(ports.sentinel, server.SentinelPort)) }()
+	}
+	n.sentinel.Start(loopCtx, n.server, n.Status)
 	go func() { watch("admin", n.adminPort().Serve(n.admin, ports.admin)) }()
 	defer context.AfterFunc(ctx, func() {
 		n.retire()
@@ -224,12 +234,20 @@ func (n *node) serve(ctx context.Context, ports *ports) error {
 
 // retire takes the node out of service while its loop still runs.
 func (n *node) retire() {
+	if n.sentinel.Withdraw() {
+		// Stock clients retry a closed connection elsewhere, but not the errors of a node that is leaving.
+		n.closeClients()
+	}
 	n.log.Info("stopping: handing over the lease and the leadership")
 	select {
 	case <-n.leave():
 	case <-time.After(leaveTimeout):
 		n.log.Warn("stopping without a full handover: too few peers answered")
 	}
+	n.closeClients()
+}
+
+func (n *node) closeClients() {
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
 	if err := n.server.Shutdown(ctx); err != nil {

@@ -21,7 +21,7 @@ const (
 // A file that the store cannot open stops the node, so every port has a fixed part of the
 // limit on open files, and together they leave the store its own:
 //
-//	client port                    1/2, of which a fifth is for strangers if there are users
+//	client, replica and sentinel   1/2, of which a fifth is for strangers if there are users
 //	admin port                     1/16 for strangers, and 1/64 for operators
 //	peer port                      1/32 for strangers
 //	the store                      1/4 for the state, and 1/16 for the log

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -21,6 +22,7 @@ import (
 
 type ports struct {
 	client, peer, admin net.Listener
+	replica, sentinel   net.Listener // nil unless the cluster file has them
 }
 
 // listen binds all of a node's ports, or none.
@@ -29,16 +31,24 @@ func listen(self config.Node) (*ports, error) {
 	for _, port := range []struct {
 		field, address string
 		listener       *net.Listener
-	}{{"client", self.Client, &p.client}, {"peer", self.Peer, &p.peer}, {"admin", self.Admin, &p.admin}} {
+	}{
+		{"client", self.Client, &p.client}, {"peer", self.Peer, &p.peer}, {"admin", self.Admin, &p.admin},
+		{"replica", self.Replica, &p.replica}, {"sentinel", self.Sentinel, &p.sentinel},
+	} {
+		if port.address == "" {
+			continue
+		}
 		var err error
 		if *port.listener, err = net.Listen("tcp", bindAddress(port.address)); err != nil {
 			p.close()
 			return nil, fmt.Errorf("%s cannot listen on its %s address %s: %s (%w)", self.Name, port.field, port.address, remedy(err), err)
 		}
 	}
-	limitUnsent(p.client)
+	for _, port := range p.redis() {
+		limitUnsent(*port)
+	}
 	widenReceiving(p.peer)
-	for _, port := range []*net.Listener{&p.client, &p.peer} {
+	for _, port := range append(p.redis(), &p.peer) {
 		polled, err := poll.Listen((*port).(*net.TCPListener))
 		if err != nil {
 			p.close()
@@ -47,6 +57,11 @@ func listen(self config.Node) (*ports, error) {
 		*port = polled
 	}
 	return &p, nil
+}
+
+// redis returns the ports that speak the Redis protocol.
+func (p *ports) redis() []*net.Listener {
+	return slices.DeleteFunc([]*net.Listener{&p.client, &p.replica, &p.sentinel}, func(l *net.Listener) bool { return *l == nil })
 }
 
 // limitUnsent keeps the kernel from holding megabytes for each client that does not
@@ -90,7 +105,7 @@ func remedy(err error) string {
 }
 
 func (p *ports) close() {
-	for _, l := range []net.Listener{p.client, p.peer, p.admin} {
+	for _, l := range []net.Listener{p.client, p.peer, p.admin, p.replica, p.sentinel} {
 		if l != nil {
 			_ = l.Close() // its server may have closed it
 		}
@@ -106,10 +121,12 @@ func (n *node) dateInput(p *ports) {
 	})
 }
 
-// secure puts TLS on the client and admin ports, if the cluster has certificates.
+// secure puts TLS on the clients' ports and the admin port, if the cluster has certificates.
 func (n *node) secure(p *ports) (err error) {
 	if n.certs, err = certs.Load(n.opts.Cluster, n.opts.Name); n.certs != nil {
-		p.client, p.admin = n.certs.Secure(p.client), n.certs.Secure(p.admin)
+		for _, port := range append(p.redis(), &p.admin) {
+			*port = n.certs.Secure(*port)
+		}
 	}
 	return err
 }

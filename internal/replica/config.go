@@ -43,6 +43,9 @@ type Config struct {
 	// Warming, if set, reports whether the data is still being read into memory.
 	Warming func() bool
 
+	// Listing, if set, returns what peers should know in order to send clients here.
+	Listing func() *wire.Listing
+
 	// Stopwatch times work within one flush. If nil, Clock does.
 	Stopwatch func() time.Duration
 

@@ -29,6 +29,7 @@ type peer struct {
 	cluster   uint64      // as it last said
 	report    wire.Report
 	survey    wire.Survey
+	listing   *wire.Listing
 	apart     *apart // set while it is in another era; report is then blank
 
 	// Times are on the awake clock.
@@ -102,6 +103,7 @@ func (r *Replica) hear(m *wire.Message) *peer {
 		// Nothing that one incarnation said holds for another (R3).
 		p.Incarnation, p.report, p.cluster = m.From.Incarnation, wire.Report{}, 0
 		p.apart = nil
+		p.listing = nil
 		p.feed.active = false
 		p.standing.Bar()
 	}

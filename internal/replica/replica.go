@@ -266,6 +266,8 @@ func (r *Replica) dispatch(from *peer, body wire.Body) {
 		r.onQuery(from, b)
 	case *wire.Answer:
 		r.onAnswer(b)
+	case *wire.Listing:
+		from.onListing(b)
 	case *wire.Traffic:
 		r.onTraffic(from, b)
 	}
@@ -300,6 +302,7 @@ func (r *Replica) Flush() Output {
 		r.wakeIn(0)
 	}
 	r.sendReports()
+	r.advertise()
 	r.wakeIn(r.beats.next - r.awake)
 
 	out := r.out

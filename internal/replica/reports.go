@@ -25,6 +25,7 @@ type reports struct {
 	toInner told  // never older than toAll
 	direct  timer // for copies that test a silent link
 	surveys timer
+	listing advertiser
 
 	silent []wire.NodeID // replaced, never changed, as reports share it
 	feed   wire.NodeID

@@ -51,6 +51,7 @@ type PeerStatus struct {
 	Owed      bool          // it may have a live grant from this node
 	Probation bool          // it is refused grants until it keeps up
 	Report    wire.Report
+	Listing   *wire.Listing // nil unless its present incarnation has sent one
 }
 
 // Backlogged lists the nodes that more load would leave behind: the holders of leases whose
@@ -109,7 +110,7 @@ func (r *Replica) Status() Status {
 	for _, p := range r.peers {
 		s.Peers = append(s.Peers, PeerStatus{
 			Node: p.Node, Silent: p.silent, Via: p.via, RoundTrip: r.roundTrip(r.self, p), Lag: p.lag,
-			Owed: owed[p.Peer], Probation: !p.standing.Admitted(), Report: p.report,
+			Owed: owed[p.Peer], Probation: !p.standing.Admitted(), Report: p.report, Listing: p.listing,
 		})
 	}
 	return s

@@ -49,6 +49,14 @@ func (v Version) AppendMap(dst []byte, pairs int) []byte {
 	return appendHeader(dst, '%', int64(pairs))
 }
 
+// AppendPush starts a message for a subscriber. Its elements follow.
+func (v Version) AppendPush(dst []byte, elements int) []byte {
+	if v == V2 {
+		return AppendArray(dst, elements)
+	}
+	return appendHeader(dst, '>', int64(elements))
+}
+
 // AppendText appends text that is meant to be shown as it is.
 func (v Version) AppendText(dst, text []byte) []byte {
 	if v == V2 {

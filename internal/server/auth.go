@@ -33,7 +33,7 @@ var (
 // show nor change a key. One that is not listed needs the right to do anything.
 var keyless = []string{
 	"PING", "ECHO", "HELLO", "AUTH", "RESET", "TIME", "LASTTICK", "SELECT", "INFO", "CLIENT", "CONFIG", "COMMAND",
-	"MULTI", "EXEC", "DISCARD", "UNWATCH",
+	"MULTI", "EXEC", "DISCARD", "UNWATCH", "ROLE", "READONLY", "READWRITE", "SENTINEL",
 }
 
 // A session is who is at the other end of a connection. It belongs to the receiver.

@@ -43,6 +43,10 @@ type conn struct {
 	id     int64
 	tie    uint64 // orders its untagged writes in the log; unique in the cluster
 
+	port     Port
+	screened bool            // its user or its port may forbid a command
+	sentinel SentinelSession // on that port only
+
 	// These belong to the receiver, or its guest.
 	input input
 	batch batch
@@ -71,6 +75,7 @@ type conn struct {
 	drained context.Context
 
 	presence
+	mobility
 
 	mail     mailbox
 	finisher sync.WaitGroup
@@ -86,6 +91,8 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 	c.reader.init(&s.options, ownRoom)
 	c.charge(s.anonymous)
 	c.alive, c.kill = context.WithCancel(s.abandoned)
+	c.taking, c.dismiss = context.WithCancel(s.stopping)
+	c.opened = time.Now()
 	return c
 }
 
@@ -96,8 +103,12 @@ func (c *conn) run() {
 	defer context.AfterFunc(c.server.abandoned, func() { _ = c.socket.Close() })()
 	defer context.AfterFunc(c.server.abandoned, c.abandon)()
 	defer c.kill()
+	defer c.dismiss()
 	var drain context.CancelFunc
 	c.drained, drain = context.WithCancel(c.server.abandoned)
+	if c.port == SentinelPort {
+		defer c.openSentinel()()
+	}
 	if c.greet() {
 		c.receive()
 	}
@@ -196,8 +207,8 @@ func (c *conn) next() *request {
 // take answers the next request or makes it pending. Only a guest can fail to.
 func (c *conn) take(r *request) (taken bool) {
 	c.ending = r.last
-	if c.server.options.Users != nil {
-		r.err = c.authorize(r)
+	if c.screened {
+		c.screen(r)
 	}
 	if c.multi.open || r.local != nil || r.err != nil || r.is(kv.Watch) {
 		c.transact(r)

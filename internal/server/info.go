@@ -24,7 +24,7 @@ type infoField struct {
 func info(c *conn, args [][]byte) {
 	defer c.takeTurn(c.server.inquiries).End() // it visits every connection, and delays new ones meanwhile
 	var text []byte
-	for _, section := range c.server.infoSections() {
+	for _, section := range c.server.infoSections(c.port) {
 		wanted := func(arg []byte) bool {
 			return resp.Is(arg, strings.ToUpper(section.name)) || resp.Is(arg, "ALL") || resp.Is(arg, "DEFAULT") || resp.Is(arg, "EVERYTHING")
 		}
@@ -42,12 +42,12 @@ func info(c *conn, args [][]byte) {
 	c.out = c.version.AppendText(c.out, text)
 }
 
-func (s *Server) infoSections() []infoSection {
+func (s *Server) infoSections(port Port) []infoSection {
 	now, stats := s.options.Backend.Now(), s.Stats()
 	return []infoSection{
 		{"Server", []infoField{
 			{"redis_version", redisVersion},
-			{"redis_mode", "standalone"},
+			{"redis_mode", port.mode()},
 			{"process_id", os.Getpid()},
 			{"uptime_in_seconds", int64((now.Mono - s.started.Mono) / time.Second)},
 		}},
@@ -57,7 +57,7 @@ func (s *Server) infoSections() []infoSection {
 			{"rejected_connections", stats.Rejected},
 		}},
 		{"Persistence", []infoField{{"loading", 0}}},
-		{"Replication", []infoField{{"role", "master"}}}, // any node takes writes
+		{"Replication", s.replicationFields(port)},
 		{"Perch", s.perchFields(now, stats)},
 	}
 }
@@ -95,6 +95,7 @@ func (s *Server) perchFields(now wire.Time, stats Stats) []infoField {
 		{"perch_writes_stamped", status.Counters.Stamped},
 		{"perch_position", o.Machine.Position()},
 		{"perch_tick", o.Machine.Tick()},
+		{"perch_writes", stats.Writes},
 		{"perch_reads_local", stats.ReadsLocal},
 		{"perch_reads_held", stats.ReadsHeld},
 		{"perch_reads_forwarded", stats.ReadsForwarded},

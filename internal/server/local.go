@@ -44,6 +44,9 @@ func init() {
 		{"LASTTICK", 1, lastTick},
 		{"SELECT", 2, selectDB},
 		{"INFO", -1, info},
+		{"ROLE", 1, tellRole},
+		{"READONLY", 1, replyOK}, // some clients say these two to any replica
+		{"READWRITE", 1, replyOK},
 		{"CLIENT", -2, subcommands([]localCommand{
 			{"ID", 2, func(c *conn, _ [][]byte) { c.out = resp.AppendInt(c.out, c.id) }},
 			{"GETNAME", 2, clientGetName},
@@ -104,7 +107,8 @@ func ping(c *conn, args [][]byte) {
 }
 
 func reset(c *conn, _ [][]byte) {
-	c.version, c.name = resp.V2, ""
+	c.version = resp.V2
+	c.setName("")
 	c.out = resp.AppendStatus(c.out, "RESET")
 }
 
@@ -127,7 +131,7 @@ func hello(c *conn, args [][]byte) {
 		return
 	}
 	out := c.version.AppendMap(c.out, 7)
-	for _, text := range []string{"server", "perch", "version", redisVersion, "mode", "standalone", "role", "master"} {
+	for _, text := range []string{"server", "perch", "version", redisVersion, "mode", c.port.mode(), "role", c.port.role()} {
 		out = resp.AppendBulk(out, text)
 	}
 	out = resp.AppendInt(resp.AppendBulk(out, "proto"), int64(c.version))
@@ -162,7 +166,8 @@ func (c *conn) negotiate(args [][]byte) error {
 		}
 		name = string(options[1])
 	}
-	c.version, c.name = resp.Version(version), name
+	c.version = resp.Version(version)
+	c.setName(name)
 	return nil
 }
 
@@ -175,7 +180,7 @@ func clientSetName(c *conn, args [][]byte) {
 		c.fail(errBadName)
 		return
 	}
-	c.name = string(args[2])
+	c.setName(string(args[2]))
 	replyOK(c, args)
 }
 

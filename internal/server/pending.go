@@ -65,6 +65,7 @@ type pending struct {
 	query   *kv.Query // for a StreamRead
 	scan    *kv.Scan  // for a KeyspaceRead
 	refusal error     // why it must not be started, if known on arrival
+	counted bool      // in its connection's unanswered
 
 	// The outcome is set by whoever has the command, and read once it is back.
 	reply   []byte // in RESP3
@@ -154,6 +155,9 @@ func (p *pending) copyArgs(args [][]byte) {
 }
 
 func (c *conn) discard(p *pending) {
+	if p.counted {
+		c.unanswered--
+	}
 	c.pending, c.pendingBytes = c.pending-1, c.pendingBytes-p.size
 	c.share.buffered.add(-p.size)
 	c.mail.sent(p.reply)
@@ -191,6 +195,9 @@ func (c *conn) launch(p *pending) {
 // submit sees that a write is answered within answerWithin of its arrival, although the
 // backend counts from now and the write may have waited long for its turn.
 func (c *conn) submit(p *pending, command []byte) {
+	if c.park(p, command) {
+		return
+	}
 	backend := c.server.options.Backend
 	command = p.owner.Meter(command)
 	switch waited := c.now().Mono - p.arrived; {

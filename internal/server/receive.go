@@ -3,8 +3,10 @@ package server
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
+	"os"
 	"time"
 
 	"github.com/perchdb/perch/internal/poll"
@@ -31,7 +33,7 @@ func lenderOf(socket net.Conn) poll.Lender {
 
 // receive is the receiver's loop. It returns when the connection is to take no more commands.
 func (c *conn) receive() {
-	defer context.AfterFunc(c.server.stopping, func() { _ = c.socket.SetReadDeadline(past) })()
+	defer context.AfterFunc(c.taking, func() { _ = c.socket.SetReadDeadline(past) })()
 	if c.lender != nil {
 		c.lender.HurryReads(true)
 		defer c.lender.HurryReads(false)
@@ -45,7 +47,10 @@ func (c *conn) receive() {
 		default:
 			err = c.lender.Lend(guest{c})
 		}
-		if !c.serve(n) || err != nil || c.server.stopping.Err() != nil {
+		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			c.hungUp.Store(true)
+		}
+		if !c.serve(n) || err != nil || c.taking.Err() != nil {
 			return
 		}
 		if grown := c.input.grown(); (grown != timed || grown && n > 0) && !c.limitStall() {
@@ -62,7 +67,7 @@ func (c *conn) limitStall() bool {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.socket.SetReadDeadline(deadline) == nil && c.server.stopping.Err() == nil && !c.dead
+	return c.socket.SetReadDeadline(deadline) == nil && c.taking.Err() == nil && !c.dead
 }
 
 // A guest stands in for the receiver, on one of the poller's workers. It must never wait

@@ -71,6 +71,9 @@ type Options struct {
 	// Users is nil if nobody has to log in.
 	Users *access.Users
 
+	// Sentinel is needed for any port but the client port.
+	Sentinel Sentinel
+
 	Node, Region string
 	Log          *slog.Logger
 
@@ -128,6 +131,8 @@ type Server struct {
 	shares   map[string]*share // of the users who have logged in
 	loggedIn int               // connections
 
+	holds atomic.Pointer[[]*Hold] // replaced under mu, and never changed
+
 	turnedAway atomic.Int32 // and still open
 
 	// buffered is written only for commands that wait, and for large ones.
@@ -152,6 +157,7 @@ func New(o Options) *Server {
 		o.Full = func(admission.User) bool { return false }
 	}
 	s := &Server{options: o, started: o.Backend.Now(), conns: map[*conn]struct{}{}, buffered: &budget{limit: cmp.Or(o.MaxBuffered, 256<<20)}}
+	s.holds.Store(new([]*Hold))
 	s.scans = newScanTurns(1)
 	s.scanSlices = newScanSlices()
 	s.inquiries = fair.NewTurns(1)
@@ -168,14 +174,17 @@ func New(o Options) *Server {
 
 // Serve accepts connections until Shutdown, when it returns nil. It closes the
 // listener.
-func (s *Server) Serve(listener net.Listener) error {
+func (s *Server) Serve(listener net.Listener) error { return s.ServePort(listener, ClientPort) }
+
+// ServePort is Serve for any kind of port.
+func (s *Server) ServePort(listener net.Listener, port Port) error {
 	defer context.AfterFunc(s.stopping, func() { _ = listener.Close() })()
 	defer func() { _ = listener.Close() }()
 	for {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
-			s.admit(socket)
+			s.admit(socket, port)
 		case s.stopping.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -187,7 +196,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 }
 
-func (s *Server) admit(socket net.Conn) {
+func (s *Server) admit(socket net.Conn, port Port) {
 	var stay *lobby.Guest
 	if s.options.Users != nil {
 		stay = s.strangers.Enter(s.abandoned, socket)
@@ -209,6 +218,8 @@ func (s *Server) admit(socket net.Conn) {
 	s.lastID++
 	c := newConn(s, socket, s.lastID)
 	c.stay = stay
+	c.port = port
+	c.screened = s.options.Users != nil || port != ClientPort
 	s.conns[c] = struct{}{}
 	s.running.Go(func() {
 		c.run()

@@ -1004,6 +1004,7 @@ type Message struct {
 	//	*Message_Traffic
 	//	*Message_BriefReport
 	//	*Message_Sounding
+	//	*Message_Listing
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1200,6 +1201,15 @@ func (x *Message) GetSounding() *Sounding {
 	return nil
 }
 
+func (x *Message) GetListing() *Listing {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Listing); ok {
+			return x.Listing
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -1260,6 +1270,10 @@ type Message_Sounding struct {
 	Sounding *Sounding `protobuf:"bytes,22,opt,name=sounding,proto3,oneof"`
 }
 
+type Message_Listing struct {
+	Listing *Listing `protobuf:"bytes,26,opt,name=listing,proto3,oneof"`
+}
+
 func (*Message_Report) isMessage_Body() {}
 
 func (*Message_Survey) isMessage_Body() {}
@@ -1287,6 +1301,8 @@ func (*Message_Traffic) isMessage_Body() {}
 func (*Message_BriefReport) isMessage_Body() {}
 
 func (*Message_Sounding) isMessage_Body() {}
+
+func (*Message_Listing) isMessage_Body() {}
 
 type Report struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -2132,6 +2148,174 @@ func (x *Echo) GetUnpromised() bool {
 	return false
 }
 
+type Listing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Region        string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	Client        string                 `protobuf:"bytes,3,opt,name=client,proto3" json:"client,omitempty"`
+	Replica       string                 `protobuf:"bytes,4,opt,name=replica,proto3" json:"replica,omitempty"`
+	Sentinel      string                 `protobuf:"bytes,5,opt,name=sentinel,proto3" json:"sentinel,omitempty"`
+	Serving       bool                   `protobuf:"varint,6,opt,name=serving,proto3" json:"serving,omitempty"`
+	Stopping      bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	InUse         bool                   `protobuf:"varint,8,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
+	Masters       []string               `protobuf:"bytes,9,rep,name=masters,proto3" json:"masters,omitempty"`
+	Distances     []*Distance            `protobuf:"bytes,10,rep,name=distances,proto3" json:"distances,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Listing) Reset() {
+	*x = Listing{}
+	mi := &file_perch_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Listing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Listing) ProtoMessage() {}
+
+func (x *Listing) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Listing.ProtoReflect.Descriptor instead.
+func (*Listing) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Listing) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Listing) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *Listing) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
+}
+
+func (x *Listing) GetReplica() string {
+	if x != nil {
+		return x.Replica
+	}
+	return ""
+}
+
+func (x *Listing) GetSentinel() string {
+	if x != nil {
+		return x.Sentinel
+	}
+	return ""
+}
+
+func (x *Listing) GetServing() bool {
+	if x != nil {
+		return x.Serving
+	}
+	return false
+}
+
+func (x *Listing) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
+}
+
+func (x *Listing) GetInUse() bool {
+	if x != nil {
+		return x.InUse
+	}
+	return false
+}
+
+func (x *Listing) GetMasters() []string {
+	if x != nil {
+		return x.Masters
+	}
+	return nil
+}
+
+func (x *Listing) GetDistances() []*Distance {
+	if x != nil {
+		return x.Distances
+	}
+	return nil
+}
+
+type Distance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	RoundTrip     int64                  `protobuf:"varint,2,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Distance) Reset() {
+	*x = Distance{}
+	mi := &file_perch_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Distance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Distance) ProtoMessage() {}
+
+func (x *Distance) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Distance.ProtoReflect.Descriptor instead.
+func (*Distance) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Distance) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *Distance) GetRoundTrip() int64 {
+	if x != nil {
+		return x.RoundTrip
+	}
+	return 0
+}
+
 type Sounding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sent          int64                  `protobuf:"varint,1,opt,name=sent,proto3" json:"sent,omitempty"`
@@ -2143,7 +2327,7 @@ type Sounding struct {
 
 func (x *Sounding) Reset() {
 	*x = Sounding{}
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2339,7 @@ func (x *Sounding) String() string {
 func (*Sounding) ProtoMessage() {}
 
 func (x *Sounding) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2352,7 @@ func (x *Sounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sounding.ProtoReflect.Descriptor instead.
 func (*Sounding) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{26}
+	return file_perch_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Sounding) GetSent() int64 {
@@ -2202,7 +2386,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2398,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2411,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{27}
+	return file_perch_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Query) GetId() uint64 {
@@ -2256,7 +2440,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_perch_proto_msgTypes[28]
+	mi := &file_perch_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2452,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[28]
+	mi := &file_perch_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2465,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{28}
+	return file_perch_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Answer) GetAsker() uint64 {
@@ -2324,7 +2508,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2520,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2533,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{29}
+	return file_perch_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Traffic) GetPeriod() int64 {
@@ -2390,7 +2574,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_perch_proto_msgTypes[30]
+	mi := &file_perch_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2586,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[30]
+	mi := &file_perch_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2599,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{30}
+	return file_perch_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Sample) GetKeys() [][]byte {
@@ -2512,7 +2696,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06budget\x18\x04 \x01(\x03R\x06budget\"3\n" +
 	"\aSession\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xb4\x05\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xe0\x05\n" +
 	"\aMessage\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1f\n" +
 	"\x04from\x18\x02 \x01(\v2\v.perch.PeerR\x04from\x12\x0e\n" +
@@ -2532,7 +2716,8 @@ const file_perch_proto_rawDesc = "" +
 	"\x06answer\x18\x0f \x01(\v2\r.perch.AnswerH\x00R\x06answer\x12*\n" +
 	"\atraffic\x18\x14 \x01(\v2\x0e.perch.TrafficH\x00R\atraffic\x122\n" +
 	"\fbrief_report\x18\x15 \x01(\v2\r.perch.ReportH\x00R\vbriefReport\x12-\n" +
-	"\bsounding\x18\x16 \x01(\v2\x0f.perch.SoundingH\x00R\bsoundingB\x06\n" +
+	"\bsounding\x18\x16 \x01(\v2\x0f.perch.SoundingH\x00R\bsounding\x12*\n" +
+	"\alisting\x18\x1a \x01(\v2\x0e.perch.ListingH\x00R\alistingB\x06\n" +
 	"\x04body\"\xa6\x03\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1f\n" +
@@ -2606,7 +2791,23 @@ const file_perch_proto_rawDesc = "" +
 	"\aordered\x18\x04 \x01(\x04R\aordered\x12\x1e\n" +
 	"\n" +
 	"unpromised\x18\x05 \x01(\bR\n" +
-	"unpromised\"T\n" +
+	"unpromised\"\x9f\x02\n" +
+	"\aListing\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
+	"\x06client\x18\x03 \x01(\tR\x06client\x12\x18\n" +
+	"\areplica\x18\x04 \x01(\tR\areplica\x12\x1a\n" +
+	"\bsentinel\x18\x05 \x01(\tR\bsentinel\x12\x18\n" +
+	"\aserving\x18\x06 \x01(\bR\aserving\x12\x1a\n" +
+	"\bstopping\x18\a \x01(\bR\bstopping\x12\x15\n" +
+	"\x06in_use\x18\b \x01(\bR\x05inUse\x12\x18\n" +
+	"\amasters\x18\t \x03(\tR\amasters\x12-\n" +
+	"\tdistances\x18\n" +
+	" \x03(\v2\x0f.perch.DistanceR\tdistances\"A\n" +
+	"\bDistance\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1d\n" +
+	"\n" +
+	"round_trip\x18\x02 \x01(\x03R\troundTrip\"T\n" +
 	"\bSounding\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
 	"\aballast\x18\x02 \x01(\fR\aballast\x12\x1a\n" +
@@ -2640,7 +2841,7 @@ func file_perch_proto_rawDescGZIP() []byte {
 	return file_perch_proto_rawDescData
 }
 
-var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_perch_proto_goTypes = []any{
 	(*Peer)(nil),         // 0: perch.Peer
 	(*Ballot)(nil),       // 1: perch.Ballot
@@ -2668,11 +2869,13 @@ var file_perch_proto_goTypes = []any{
 	(*Submit)(nil),       // 23: perch.Submit
 	(*Probe)(nil),        // 24: perch.Probe
 	(*Echo)(nil),         // 25: perch.Echo
-	(*Sounding)(nil),     // 26: perch.Sounding
-	(*Query)(nil),        // 27: perch.Query
-	(*Answer)(nil),       // 28: perch.Answer
-	(*Traffic)(nil),      // 29: perch.Traffic
-	(*Sample)(nil),       // 30: perch.Sample
+	(*Listing)(nil),      // 26: perch.Listing
+	(*Distance)(nil),     // 27: perch.Distance
+	(*Sounding)(nil),     // 28: perch.Sounding
+	(*Query)(nil),        // 29: perch.Query
+	(*Answer)(nil),       // 30: perch.Answer
+	(*Traffic)(nil),      // 31: perch.Traffic
+	(*Sample)(nil),       // 32: perch.Sample
 }
 var file_perch_proto_depIdxs = []int32{
 	1,  // 0: perch.Lead.ballot:type_name -> perch.Ballot
@@ -2700,32 +2903,34 @@ var file_perch_proto_depIdxs = []int32{
 	22, // 22: perch.Message.rewind:type_name -> perch.Rewind
 	23, // 23: perch.Message.submit:type_name -> perch.Submit
 	25, // 24: perch.Message.echo:type_name -> perch.Echo
-	27, // 25: perch.Message.query:type_name -> perch.Query
-	28, // 26: perch.Message.answer:type_name -> perch.Answer
-	29, // 27: perch.Message.traffic:type_name -> perch.Traffic
+	29, // 25: perch.Message.query:type_name -> perch.Query
+	30, // 26: perch.Message.answer:type_name -> perch.Answer
+	31, // 27: perch.Message.traffic:type_name -> perch.Traffic
 	15, // 28: perch.Message.brief_report:type_name -> perch.Report
-	26, // 29: perch.Message.sounding:type_name -> perch.Sounding
-	2,  // 30: perch.Report.lead:type_name -> perch.Lead
-	0,  // 31: perch.Report.owes:type_name -> perch.Peer
-	0,  // 32: perch.Report.gathered:type_name -> perch.Peer
-	17, // 33: perch.Survey.links:type_name -> perch.Link
-	1,  // 34: perch.Promise.ballot:type_name -> perch.Ballot
-	4,  // 35: perch.Promise.entries:type_name -> perch.Entry
-	2,  // 36: perch.Append.lead:type_name -> perch.Lead
-	4,  // 37: perch.Append.entries:type_name -> perch.Entry
-	1,  // 38: perch.Rewind.ballot:type_name -> perch.Ballot
-	5,  // 39: perch.Submit.writes:type_name -> perch.Write
-	24, // 40: perch.Submit.probe:type_name -> perch.Probe
-	2,  // 41: perch.Echo.lead:type_name -> perch.Lead
-	24, // 42: perch.Echo.probe:type_name -> perch.Probe
-	30, // 43: perch.Traffic.local:type_name -> perch.Sample
-	30, // 44: perch.Traffic.forwarded:type_name -> perch.Sample
-	30, // 45: perch.Traffic.writes:type_name -> perch.Sample
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	28, // 29: perch.Message.sounding:type_name -> perch.Sounding
+	26, // 30: perch.Message.listing:type_name -> perch.Listing
+	2,  // 31: perch.Report.lead:type_name -> perch.Lead
+	0,  // 32: perch.Report.owes:type_name -> perch.Peer
+	0,  // 33: perch.Report.gathered:type_name -> perch.Peer
+	17, // 34: perch.Survey.links:type_name -> perch.Link
+	1,  // 35: perch.Promise.ballot:type_name -> perch.Ballot
+	4,  // 36: perch.Promise.entries:type_name -> perch.Entry
+	2,  // 37: perch.Append.lead:type_name -> perch.Lead
+	4,  // 38: perch.Append.entries:type_name -> perch.Entry
+	1,  // 39: perch.Rewind.ballot:type_name -> perch.Ballot
+	5,  // 40: perch.Submit.writes:type_name -> perch.Write
+	24, // 41: perch.Submit.probe:type_name -> perch.Probe
+	2,  // 42: perch.Echo.lead:type_name -> perch.Lead
+	24, // 43: perch.Echo.probe:type_name -> perch.Probe
+	27, // 44: perch.Listing.distances:type_name -> perch.Distance
+	32, // 45: perch.Traffic.local:type_name -> perch.Sample
+	32, // 46: perch.Traffic.forwarded:type_name -> perch.Sample
+	32, // 47: perch.Traffic.writes:type_name -> perch.Sample
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_perch_proto_init() }
@@ -2748,6 +2953,7 @@ func file_perch_proto_init() {
 		(*Message_Traffic)(nil),
 		(*Message_BriefReport)(nil),
 		(*Message_Sounding)(nil),
+		(*Message_Listing)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2755,7 +2961,7 @@ func file_perch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_proto_rawDesc), len(file_perch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,142 @@
+package sentinel
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// maxSentinels bounds how many others a client is told of. Some connect to them all.
+const maxSentinels = 8
+
+// A directory is all that this node tells clients at one moment. It is never changed.
+type directory struct {
+	self     *candidate
+	services []*service // sorted by name
+
+	alternative bool // some other node can take clients
+}
+
+// A service is where one region's clients go.
+type service struct {
+	name      string
+	master    instance
+	replicas  []instance
+	sentinels []instance // besides this node, nearest to the region first
+
+	lostReplica time.Time // when one was last taken off the list
+}
+
+// An instance is one port of one node.
+type instance struct {
+	address
+	node wire.NodeID
+}
+
+type address struct {
+	host string
+	port int
+}
+
+func parseAddress(text string) address {
+	host, port, _ := net.SplitHostPort(text) // its node has checked it
+	number, _ := strconv.Atoi(port)
+	return address{host, number}
+}
+
+func (a address) String() string { return net.JoinHostPort(a.host, strconv.Itoa(a.port)) }
+
+// newDirectory follows on from the last one, which may be nil.
+func newDirectory(v *view, self *candidate, regions []string, last *directory, now time.Time) *directory {
+	d := &directory{self: self}
+	d.alternative = slices.ContainsFunc(v.pool, func(c *candidate) bool { return c != self && c.Serving })
+	sentinels := filter(v.pool, func(c *candidate) bool { return c != self && c.Sentinel != "" })
+	for _, region := range regions {
+		old := last.service(region)
+		if old == nil {
+			old = &service{}
+		}
+		master := v.master(region, old.master.node)
+		next := &service{name: region, master: instance{parseAddress(master.Client), master.node}, lostReplica: old.lostReplica}
+		for _, c := range v.replicas(region) {
+			next.replicas = append(next.replicas, instance{parseAddress(c.Replica), c.node})
+		}
+		if len(missing(old.replicas, next.replicas)) > 0 {
+			next.lostReplica = now
+		}
+		slices.SortFunc(sentinels, rank(region))
+		for _, c := range sentinels[:min(len(sentinels), maxSentinels)] {
+			next.sentinels = append(next.sentinels, instance{parseAddress(c.Sentinel), c.node})
+		}
+		d.services = append(d.services, next)
+	}
+	return d
+}
+
+// service returns nil if there is none of that name, or no directory.
+func (d *directory) service(name string) *service {
+	if d == nil {
+		return nil
+	}
+	for _, s := range d.services {
+		if s.name == name {
+			return s
+		}
+	}
+	return nil
+}
+
+func (s *service) hasReplica(node wire.NodeID) bool {
+	return slices.ContainsFunc(s.replicas, func(r instance) bool { return r.node == node })
+}
+
+func (d *directory) hasGuestReaders() bool {
+	return slices.ContainsFunc(d.services, func(s *service) bool {
+		return s.name != d.self.Region && s.hasReplica(d.self.node)
+	})
+}
+
+// missing returns those of some that others lacks.
+func missing(some, others []instance) []instance {
+	return slices.DeleteFunc(slices.Clone(some), func(i instance) bool { return slices.Contains(others, i) })
+}
+
+// changesTo returns the events that tell subscribers of a new directory, in Sentinel's words.
+func (d *directory) changesTo(next *directory) (changes []event) {
+	for _, s := range next.services {
+		if old := d.service(s.name); old != nil {
+			changes = append(changes, old.changesTo(s)...)
+		}
+	}
+	return changes
+}
+
+func (s *service) changesTo(next *service) (changes []event) {
+	master := next.master
+	tell := func(c channel, replica instance) {
+		text := fmt.Sprintf("slave %v %s %d @ %s %s %d", replica.address, replica.host, replica.port, s.name, master.host, master.port)
+		changes = append(changes, event{c, text})
+	}
+	added := missing(next.replicas, s.replicas)
+	announced := added
+	if s.master.address != master.address {
+		text := fmt.Sprintf("%s %s %d %s %d", s.name, s.master.host, s.master.port, master.host, master.port)
+		changes = append(changes, event{switchMaster, text})
+		// As in Redis, the new master's replicas are announced. node-redis hears only that.
+		announced = next.replicas
+	}
+	for _, replica := range missing(s.replicas, next.replicas) {
+		tell(wentDown, replica)
+	}
+	for _, replica := range added {
+		tell(cameUp, replica)
+	}
+	for _, replica := range announced {
+		tell(newReplica, replica)
+	}
+	return changes
+}

@@ -1,0 +1,168 @@
+package sentinel
+
+import (
+	"context"
+	"time"
+
+	"github.com/perchdb/perch/internal/clock"
+	"github.com/perchdb/perch/internal/server"
+)
+
+const (
+	// drainTime is longer than any write waits for its answer.
+	drainTime = 4 * time.Second
+
+	// Clients get minNotice to act on an announcement, besides two round trips: one for the
+	// news to reach them by way of any sentinel, and one for their questions and their goodbye.
+	minNotice = 250 * time.Millisecond
+
+	// A connection that names its region is known to be a Sentinel client's. It is held until
+	// this long after the hold began, which leaves a write time to run within its promised 4 s.
+	maxNotice = 2 * time.Second
+
+	// lingerTime outlasts the 5 s by which Lettuce delays its reaction to an event.
+	lingerTime = 6500 * time.Millisecond
+
+	// A connection is closed once it has been in the wrong place for so many sweeps. A client
+	// that follows events has left by then.
+	sweepInterval = 500 * time.Millisecond
+	straySweeps   = 4
+)
+
+// handOver lets writers go so that none of their writes applies twice:
+//
+//  1. Hold their new writes, and answer those in flight.
+//  2. Announce the change. Clients that follow events now hang up.
+//  3. Hold on until they have had time to.
+//  4. Drop the held writes of those that have hung up, and run the rest.
+func (s *Sentinel) handOver(affected func(server.Client) bool, announce func()) {
+	began := time.Now()
+	all := s.server.HoldWrites(affected)
+	named := s.server.HoldWrites(func(c server.Client) bool { return c.Region != "" && affected(c) })
+	defer named.Release()
+	ctx, cancel := context.WithTimeout(s.life, drainTime)
+	defer cancel()
+	all.Drain(ctx)
+
+	s.change(announce)
+	s.waitForClients(min(minNotice+2*s.farthest(), maxNotice), affected)
+	all.Release()
+	s.waitForClients(maxNotice-time.Since(began), func(c server.Client) bool { return c.Region != "" && affected(c) })
+}
+
+// change publishes the result of an edit at once.
+func (s *Sentinel) change(edit func()) {
+	s.mu.Lock()
+	edit()
+	s.mu.Unlock()
+	s.look(time.Now())
+}
+
+// waitForClients waits, unless clients have nowhere else to go. It ends early once those
+// selected have gone, but leaves time for any that were just told to come here.
+func (s *Sentinel) waitForClients(limit time.Duration, selected func(server.Client) bool) {
+	for began := time.Now(); time.Since(began) < limit && s.hasAlternative(); {
+		if time.Since(began) >= minNotice && s.server.CountClients(selected) == 0 {
+			return
+		}
+		if !clock.Sleep(s.life, lookInterval) {
+			return
+		}
+	}
+}
+
+func (s *Sentinel) hasAlternative() bool {
+	d := s.directory.Load()
+	return d != nil && d.alternative
+}
+
+func (s *Sentinel) farthest() (longest time.Duration) {
+	for _, p := range s.status().Peers {
+		if !p.Silent {
+			longest = max(longest, p.RoundTrip)
+		}
+	}
+	return longest
+}
+
+// yield drops the claim to a region. It spares the connections that cannot be that region's:
+// those that name another, and those from before any sentinel can have named this node.
+func (s *Sentinel) yield(region string, claimed time.Time) {
+	drop := func() { delete(s.claims, region) }
+	if !s.inUse.Load() {
+		s.change(drop)
+		return
+	}
+	s.handOver(func(c server.Client) bool {
+		if c.Port != server.ClientPort {
+			return false
+		}
+		if c.Region != "" && s.directory.Load().service(c.Region) != nil {
+			return c.Region == region
+		}
+		return c.Opened.After(claimed.Add(-masterPatience))
+	}, drop)
+}
+
+// Withdraw sends all clients elsewhere before the node stops, and serves those that are slow
+// to go. If there are no Sentinel clients, it returns false at once.
+func (s *Sentinel) Withdraw() bool {
+	if s.listing.Load() == nil {
+		return false
+	}
+	stop := func() {
+		s.stopping = true
+		clear(s.claims)
+	}
+	if !s.inUse.Load() {
+		s.change(stop)
+		return false
+	}
+	s.log.Info("stopping: sending Sentinel's clients to other nodes")
+	var announced time.Time
+	s.handOver(func(c server.Client) bool { return c.Port == server.ClientPort }, func() {
+		stop()
+		announced = time.Now()
+	})
+	s.waitForClients(lingerTime-time.Since(announced), func(c server.Client) bool { return c.Port != server.SentinelPort })
+	return true
+}
+
+// A period is an interval of time. The zero one contains nothing.
+type period struct{ from, to time.Time }
+
+func (p period) contains(t time.Time) bool { return t.After(p.from) && !t.After(p.to) }
+
+// dismissStrays closes the connections that belong at another node. Some clients ask a
+// sentinel only when they connect, and would otherwise never come home.
+func (s *Sentinel) dismissStrays(now time.Time) {
+	d := s.directory.Load()
+	hosting := d.hasGuestReaders()
+	if hosting {
+		if now.Sub(s.guests.to) > straySweeps*sweepInterval+time.Second { // the last guests have been dealt with
+			s.guests.from = now.Add(-replicaPatience)
+		}
+		s.guests.to = now
+	}
+	if !s.inUse.Load() || now.Sub(s.sweptAt) < sweepInterval {
+		return
+	}
+	s.sweptAt = now
+	s.server.DismissStrays(func(c server.Client) bool { return d.isStray(c, !hosting && s.guests.contains(c.Opened)) }, straySweeps)
+}
+
+// isStray never holds for an unnamed connection to the client port, which may be a plain
+// client's. One to the replica port is judged by whether it came with guests that should now be gone.
+func (d *directory) isStray(c server.Client, cameWithGuests bool) bool {
+	named := d.service(c.Region)
+	switch {
+	case c.Port == server.ClientPort && named != nil:
+		return named.master.node != d.self.node
+	case c.Port != server.ReplicaPort:
+		return false
+	case named != nil:
+		return !named.hasReplica(d.self.node)
+	}
+	own := d.service(d.self.Region)
+	return cameWithGuests || own != nil && !own.hasReplica(d.self.node)
+}

@@ -1,0 +1,112 @@
+package sentinel
+
+import (
+	"errors"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+const (
+	// An absent peer counts as back after this long. One that has woken from a freeze
+	// has by then said whether it still holds a lease.
+	returnTime = 300 * time.Millisecond
+
+	probeTimeout = time.Second
+
+	// A master's port is probed this often while it is silent, and otherwise only until that has worked once.
+	silentProbeInterval = 100 * time.Millisecond
+	firstProbeInterval  = 5 * time.Second
+)
+
+// A peer is what this node remembers of another between two looks at the status.
+type peer struct {
+	silentFor, heardFor time.Duration
+	absent              bool
+	probe               probe
+}
+
+// observe takes the peer's state over the time that has passed.
+func (p *peer) observe(status *replica.PeerStatus, elapsed time.Duration) *candidate {
+	if status.Silent {
+		p.silentFor += elapsed
+		p.heardFor = 0
+	} else {
+		p.heardFor += elapsed
+		p.silentFor = 0
+		p.probe.refused.Store(false)
+	}
+	if p.silentFor >= replicaPatience {
+		p.absent = true
+	}
+	if p.heardFor >= returnTime {
+		p.absent = false
+	}
+	if len(status.Listing.Masters) > 0 {
+		p.probe.tend(status.Listing.Client, status.Silent)
+	}
+	return &candidate{
+		Listing: status.Listing, node: status.Node,
+		silentFor: p.silentFor, absent: p.absent, gone: p.probe.refused.Load(),
+	}
+}
+
+// A probe tells a dead process from a frozen one, whose kernel still accepts connections.
+// A firewall may refuse them too, so a refusal counts only at a port that has accepted one.
+type probe struct {
+	last time.Time
+
+	running, reached, refused atomic.Bool
+}
+
+func (p *probe) tend(address string, silent bool) {
+	due := time.Since(p.last) >= firstProbeInterval
+	if p.reached.Load() {
+		due = silent && !p.refused.Load() && time.Since(p.last) >= silentProbeInterval
+	}
+	if !due || !p.running.CompareAndSwap(false, true) {
+		return
+	}
+	p.last = time.Now()
+	go func() {
+		defer p.running.Store(false)
+		socket, err := net.DialTimeout("tcp", address, probeTimeout)
+		if err == nil {
+			p.reached.Store(true)
+			_ = socket.Close()
+		}
+		p.refused.Store(p.reached.Load() && errors.Is(err, syscall.ECONNREFUSED))
+	}()
+}
+
+// measureDistances returns this node's round trips to the regions. It keeps a known one
+// while the region is silent, and until it is clearly wrong: each change may move clients.
+func measureDistances(status *replica.Status, regions []string, known []wire.Distance) (distances []wire.Distance) {
+	regionOf := map[wire.NodeID]string{}
+	for _, m := range status.Members {
+		regionOf[m.Node] = m.Region
+	}
+	measured := map[string]time.Duration{}
+	for _, p := range status.Peers {
+		region := regionOf[p.Node]
+		if best, ok := measured[region]; !p.Silent && (!ok || p.RoundTrip < best) {
+			measured[region] = p.RoundTrip
+		}
+	}
+	for _, d := range known {
+		slack := d.RoundTrip/8 + 2*time.Millisecond
+		if now, ok := measured[d.Region]; !ok || (now-d.RoundTrip).Abs() <= slack {
+			measured[d.Region] = d.RoundTrip
+		}
+	}
+	for _, region := range regions {
+		if roundTrip, ok := measured[region]; ok {
+			distances = append(distances, wire.Distance{Region: region, RoundTrip: roundTrip})
+		}
+	}
+	return distances
+}

@@ -1,0 +1,287 @@
+package compat
+
+import (
+	"bufio"
+	"crypto/tls"
+	"flag"
+	"fmt"
+	"maps"
+	"net"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/certs"
+	"github.com/perchdb/perch/internal/config"
+)
+
+var hardFaults = flag.Bool("hard-faults", false, "also run the stock clients through a crash and a freeze that does not end")
+
+// faults is what both kinds of cluster can suffer.
+type faults interface {
+	Terminate(node string) error
+	Restart(node string) error
+	Pause(node string) error
+	Resume(node string) error
+}
+
+// A stage is a cluster with stock clients at work in one region.
+type stage struct {
+	*testing.T
+	faults  faults
+	file    *config.Cluster
+	job     job
+	drivers []*driver
+	down    string // a node that cannot be asked anything
+}
+
+// newStage gives the clients their own region's sentinels first, as the page says.
+func newStage(t *testing.T, f faults, file *config.Cluster, j job) *stage {
+	var far []string
+	for _, n := range file.Nodes {
+		if n.Region == j.Region {
+			j.Sentinels = append(j.Sentinels, n.Sentinel)
+			j.Ping = n.Client
+		} else {
+			far = append(far, n.Sentinel)
+		}
+	}
+	j.Sentinels = append(j.Sentinels, far[:2]...)
+	s := &stage{T: t, faults: f, file: file, job: j}
+	for _, n := range file.Nodes {
+		await(t, n.Name+" sends the region's clients home", func() bool {
+			master := s.ask(n.Sentinel, "SENTINEL", "GET-MASTER-ADDR-BY-NAME", j.Region)
+			return slices.Contains(s.home(), s.nodeAt(strings.Join(master.texts(), ":")))
+		})
+	}
+	return s
+}
+
+func (s *stage) home() (nodes []string) {
+	for _, n := range s.file.Nodes {
+		if n.Region == s.job.Region {
+			nodes = append(nodes, n.Name)
+		}
+	}
+	return nodes
+}
+
+func (s *stage) nodeAt(address string) string {
+	for _, n := range s.file.Nodes {
+		if n.Client == address {
+			return n.Name
+		}
+	}
+	return ""
+}
+
+// ask sends one command on a connection of its own.
+func (s *stage) ask(address string, args ...string) reply {
+	s.Helper()
+	trust, err := certs.ForClient(s.file)
+	check(s, err)
+	var socket net.Conn
+	if trust == nil {
+		socket, err = net.Dial("tcp", address)
+	} else {
+		socket, err = tls.Dial("tcp", address, trust)
+	}
+	check(s, err)
+	defer func() { _ = socket.Close() }()
+	c := session{&conn{socket, bufio.NewReader(socket)}, s.T}
+	if s.job.User != "" {
+		c.do("AUTH", s.job.User, s.job.Password)
+	}
+	return c.do(args...)
+}
+
+func (s *stage) master() string {
+	last := s.file.Nodes[len(s.file.Nodes)-1]
+	return s.nodeAt(strings.Join(s.ask(last.Sentinel, "SENTINEL", "GET-MASTER-ADDR-BY-NAME", s.job.Region).texts(), ":"))
+}
+
+var counters = regexp.MustCompile(`perch_(writes|reads_\w+):\d+`)
+
+// workElsewhere returns the counters of clients' reads and writes at all nodes but some.
+func (s *stage) workElsewhere(nodes []string) map[string]string {
+	work := map[string]string{}
+	for _, n := range s.file.Nodes {
+		if !slices.Contains(nodes, n.Name) && n.Name != s.down {
+			work[n.Name] = fmt.Sprint(counters.FindAllString(s.ask(n.Client, "INFO").text, -1))
+		}
+	}
+	return work
+}
+
+// awaitClientsAt waits for a stretch in which every client's requests all succeed, and no other
+// node does any of them. The stretch is long enough for a pool to use all of its connections.
+func (s *stage) awaitClientsAt(nodes ...string) {
+	s.Helper()
+	began := time.Now()
+	var obstacle string
+	defer func() {
+		s.Logf("clients at %v after %v; last waited for: %s", nodes, time.Since(began).Round(time.Second), obstacle)
+	}()
+	await(s.T, fmt.Sprint("the clients are all at ", nodes), func() bool {
+		before := s.workElsewhere(nodes)
+		from := time.Now()
+		time.Sleep(2 * time.Second)
+		for _, d := range s.drivers {
+			d.mustRun()
+			for _, kind := range []string{"read", "write"} {
+				if succeeded, failed := d.since(from, kind); len(succeeded) < 10 || len(failed) > 0 {
+					obstacle = fmt.Sprintf("%s, with %d good %ss and %s", d.Client, len(succeeded), kind, describe(failed))
+					return false
+				}
+			}
+		}
+		after := s.workElsewhere(nodes)
+		if !maps.Equal(before, after) {
+			obstacle = fmt.Sprint("work elsewhere: ", before, after)
+		}
+		return maps.Equal(before, after)
+	})
+}
+
+func describe(failed []request) string {
+	counts := map[string]int{}
+	for _, r := range failed {
+		counts[r.failure]++
+	}
+	return fmt.Sprint(len(failed), " failed ", counts)
+}
+
+// audit reads back a driver's writes. It returns how many applied twice, and fails the test
+// if an acknowledged one is missing or a read was stale.
+func (s *stage) audit(d *driver, from time.Time) (twice int) {
+	succeeded, failed := d.since(from, "write")
+	for writes := range slices.Chunk(slices.Concat(succeeded, failed), 500) {
+		command := []string{"MGET"}
+		for _, w := range writes {
+			command = append(command, d.Prefix+strconv.Itoa(w.key))
+		}
+		var values reply
+		await(s.T, "the writes can be read back", func() bool {
+			values = s.ask(s.file.Nodes[len(s.file.Nodes)-1].Client, command...)
+			return !values.failed()
+		})
+		for i, value := range values.texts() {
+			if value == "" && writes[i].failure == "" {
+				s.Errorf("%s: write %d was acknowledged, and is missing", d.Client, writes[i].key)
+			}
+			if value != "" && value != "1" {
+				twice++
+			}
+		}
+	}
+	_, failedReads := d.since(from, "read")
+	if text := describe(failedReads); strings.Contains(text, "stale") {
+		s.Errorf("%s: reads: %s", d.Client, text)
+	}
+	return twice
+}
+
+// stopAndReturn takes the master away with SIGTERM, and brings it back. No read may fail.
+func (s *stage) stopAndReturn(standIns ...string) {
+	from := time.Now()
+	s.down = s.master()
+	stopped := s.down
+	check(s, s.faults.Terminate(stopped))
+	s.awaitClientsAt(standIns...)
+	check(s, s.faults.Restart(stopped))
+	s.down = ""
+	s.awaitClientsAt(s.home()...)
+	for _, d := range s.drivers {
+		if _, failed := d.since(from, "read"); len(failed) > 0 {
+			s.Errorf("%s: at SIGTERM, reads: %s", d.Client, describe(failed))
+		}
+	}
+}
+
+// freeze stops the master for 3 s.
+func (s *stage) freeze() {
+	master := s.master()
+	check(s, s.faults.Pause(master))
+	time.Sleep(3 * time.Second)
+	check(s, s.faults.Resume(master))
+	s.awaitClientsAt(s.home()...)
+}
+
+// finish stops the clients. Those that are named may have had writes applied twice.
+func (s *stage) finish(resenders ...string) {
+	for _, d := range s.drivers {
+		d.stop()
+	}
+	for _, d := range s.drivers {
+		twice := s.audit(d, time.Time{})
+		reads, failedReads := d.since(time.Time{}, "read")
+		writes, failedWrites := d.since(time.Time{}, "write")
+		s.Logf("%s: %d reads, %s; %d writes, %d twice, %s", d.Client, len(reads), describe(failedReads), len(writes), twice, describe(failedWrites))
+		if twice > 0 && !slices.Contains(resenders, d.Client) {
+			s.Errorf("%s: %d writes applied twice", d.Client, twice)
+		}
+	}
+}
+
+func lightJob() job { return job{Region: "use", Rate: 220, Recent: 200} }
+
+func (s *stage) startClients() {
+	s.drivers = startDrivers(s.T, s.job, stockClients...)
+	s.awaitClientsAt(s.home()...)
+}
+
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("five clients run for half a minute")
+	}
+	t.Parallel()
+}
+
+func TestStockClientsWithOneNodeInTheirRegion(t *testing.T) {
+	skipIfShort(t)
+	cluster, _ := startCluster(t, 80, "use", "usw", "euw")
+	s := newStage(t, cluster, cluster.Config(), lightJob())
+	s.startClients()
+	s.stopAndReturn("usw-1", "euw-1")
+	s.freeze()
+	s.finish()
+}
+
+func TestStockClientsWithThreeNodesTLSAndPasswords(t *testing.T) {
+	skipIfShort(t)
+	cluster := startSecureCluster(t)
+	j := lightJob()
+	j.User = secureUser
+	j.Password = securePassword
+	j.CA = cluster.authority()
+	s := newStage(t, cluster, cluster.file, j)
+	s.startClients()
+	s.stopAndReturn(s.home()...)
+	s.freeze()
+	s.finish()
+}
+
+// These faults give a node no chance to answer its writes in flight, so node-redis may resend some.
+func TestStockClientsLeaveANodeThatCannotServe(t *testing.T) {
+	skipIfShort(t)
+	cluster, _ := startCluster(t, 80, "use", "usw", "euw")
+	s := newStage(t, cluster, cluster.Config(), lightJob())
+	s.startClients()
+	suffer := func(begin func(string) error, end func(string) error) {
+		check(t, begin("use-1"))
+		s.down = "use-1"
+		s.awaitClientsAt("usw-1", "euw-1")
+		check(t, end("use-1"))
+		s.down = ""
+		s.awaitClientsAt("use-1")
+	}
+	suffer(cluster.Cut, func(string) error { return cluster.Heal() })
+	if *hardFaults {
+		suffer(cluster.Kill, cluster.Restart)
+		suffer(cluster.Pause, cluster.Resume)
+	}
+	s.finish("node-redis")
+}

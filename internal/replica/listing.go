@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// listingSpacing, times the number of peers, is how often an unchanged listing is repeated.
+const listingSpacing = 10 * time.Millisecond
+
+// advertiser carries the host's listing to every peer. The replica does not look inside.
+type advertiser struct {
+	sent    *wire.Listing
+	repeats timer
+}
+
+func (r *Replica) advertise() {
+	if r.cfg.Listing == nil {
+		return
+	}
+	a := &r.reports.listing
+	listing := r.cfg.Listing()
+	repeat := a.repeats.due(r.awake, max(surveyInterval, listingSpacing*time.Duration(len(r.peers))))
+	if listing == nil || listing == a.sent && !repeat {
+		return
+	}
+	a.sent = listing
+	for _, p := range r.peers {
+		r.send(p, listing)
+	}
+}
+
+func (p *peer) onListing(listing *wire.Listing) {
+	if p.listing == nil || listing.Version > p.listing.Version {
+		p.listing = listing
+	}
+}

@@ -1,0 +1,212 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/perchdb/perch/internal/clock"
+	"github.com/perchdb/perch/internal/kv"
+)
+
+// This file lets package sentinel move clients to another node without losing a reply.
+
+const (
+	drainPoll = 5 * time.Millisecond
+
+	// A connection whose lock is not free once in this time has a client that does not read.
+	drainPatience = 500 * time.Millisecond
+)
+
+// A Client is what is known of the other end of a connection.
+type Client struct {
+	Port   Port
+	Opened time.Time
+
+	// Region is set if the connection's name has a part such as "region=use", between commas.
+	Region string
+}
+
+// mobility is the part of a connection that handovers use.
+type mobility struct {
+	opened time.Time
+	region atomic.Pointer[string]
+
+	// taking ends when no more input is to be read. What has been read is still answered.
+	taking  context.Context
+	dismiss context.CancelFunc
+
+	hungUp  atomic.Bool // the receiver has read the end of the stream
+	strikes int         // under the server's mutex: see DismissStrays
+
+	// These are under the connection's mutex.
+	parked     []parkedCommand
+	unanswered int // writes that a hold would have stopped, submitted and not yet replied to
+}
+
+type parkedCommand struct {
+	*pending
+	command []byte
+}
+
+func (c *conn) setName(name string) {
+	c.name = name
+	c.region.Store(nil)
+	for part := range strings.SplitSeq(name, ",") {
+		if region, ok := strings.CutPrefix(part, "region="); ok {
+			c.region.Store(&region)
+		}
+	}
+}
+
+func (c *conn) client() Client {
+	client := Client{Port: c.port, Opened: c.opened}
+	if region := c.region.Load(); region != nil {
+		client.Region = *region
+	}
+	return client
+}
+
+// A Hold keeps the writes of some connections from starting.
+//
+// A stock client that hears of a new master closes its connection at once, and sends the
+// writes that had no reply to the new one. If they had started here too, they would apply
+// twice. So a node holds new writes and drains the others before it lets the news out. When
+// the hold ends, the writes of clients that have hung up are dropped, and the rest run.
+//
+// Stock clients send neither TAGGED nor ONCE, so such writes are never held. Nor is a read,
+// unless it is behind a held write on its connection.
+type Hold struct {
+	server *Server
+	covers func(Client) bool
+}
+
+// HoldWrites starts a hold on the connections, present and future, that covers selects.
+func (s *Server) HoldWrites(covers func(Client) bool) *Hold {
+	h := &Hold{server: s, covers: covers}
+	s.changeHolds(func(holds []*Hold) []*Hold { return append(holds, h) })
+	return h
+}
+
+func (s *Server) changeHolds(change func([]*Hold) []*Hold) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.holds.Store(new(change(slices.Clone(*s.holds.Load()))))
+}
+
+// Drain returns once the writes that started before the hold have been answered.
+func (h *Hold) Drain(ctx context.Context) {
+	lastSeen := map[*conn]time.Time{}
+	for _, c := range h.server.connections(h.covers) {
+		lastSeen[c] = time.Now()
+	}
+	for {
+		for c, seen := range lastSeen {
+			drained, known := c.isDrained()
+			switch {
+			case drained, !known && time.Since(seen) > drainPatience:
+				delete(lastSeen, c)
+			case known:
+				lastSeen[c] = time.Now()
+			}
+		}
+		if len(lastSeen) == 0 || !clock.Sleep(ctx, drainPoll) {
+			return
+		}
+	}
+}
+
+// isDrained does not wait for the lock. Replies are written out before that is released.
+func (c *conn) isDrained() (drained, known bool) {
+	if !c.mu.TryLock() {
+		return false, false
+	}
+	defer c.mu.Unlock()
+	return c.unanswered == 0 || c.dead, true
+}
+
+// Release ends the hold.
+func (h *Hold) Release() {
+	s := h.server
+	s.changeHolds(func(holds []*Hold) []*Hold {
+		return slices.DeleteFunc(holds, func(other *Hold) bool { return other == h })
+	})
+	for _, c := range s.connections(func(client Client) bool { return client.Port == ClientPort }) {
+		go c.unpark() // A client that does not read must not delay the others.
+	}
+}
+
+func (s *Server) connections(selected func(Client) bool) (conns []*conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for c := range s.conns {
+		if selected(c.client()) {
+			conns = append(conns, c)
+		}
+	}
+	return conns
+}
+
+// CountClients returns how many connections are selected.
+func (s *Server) CountClients(selected func(Client) bool) int { return len(s.connections(selected)) }
+
+func (c *conn) isHeld() bool {
+	return slices.ContainsFunc(*c.server.holds.Load(), func(h *Hold) bool { return h.covers(c.client()) })
+}
+
+// park reports whether a command that is about to be submitted has to wait for a hold.
+func (c *conn) park(p *pending, command []byte) bool {
+	if p.tagged {
+		return false
+	}
+	resendable := p.is(kv.Write) && !p.once
+	if len(c.parked) > 0 || resendable && c.isHeld() {
+		c.parked = append(c.parked, parkedCommand{p, command})
+		return true
+	}
+	if resendable {
+		p.counted = true
+		c.unanswered++
+	}
+	return false
+}
+
+func (c *conn) unpark() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.parked) == 0 || c.isHeld() {
+		return
+	}
+	parked := c.parked
+	c.parked = nil
+	if c.dead || c.hungUp.Load() || c.isReset() {
+		// No error is sent: a client that has only half closed would pass it to its caller.
+		c.die()
+		c.dismiss()
+		return
+	}
+	c.order.ForgetTime()
+	for _, p := range parked {
+		c.submit(p.pending, p.command)
+	}
+}
+
+// DismissStrays closes each connection that has been a stray in so many calls in a row. It first
+// answers every command that it has read, so a command with no reply has had no effect.
+func (s *Server) DismissStrays(isStray func(Client) bool, calls int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for c := range s.conns {
+		// A held connection must be read on, or nobody would see its client hang up.
+		if !isStray(c.client()) || c.isHeld() {
+			c.strikes = 0
+			continue
+		}
+		c.strikes++
+		if c.strikes >= calls {
+			c.dismiss()
+		}
+	}
+}
