@@ -51,7 +51,7 @@ The last line has the worst region's figures. See docs/benchmarking.md.`,
 		},
 	}
 	b.declare(cmd)
-	for _, ownClusterOnly := range []string{"fault", "readers", "max-clock-offset", "dir", "serve-arg"} {
+	for _, ownClusterOnly := range []string{"fault", "readers", "max-clock-offset", "clocks", "dir", "serve-arg"} {
 		cmd.MarkFlagsMutuallyExclusive("config", ownClusterOnly)
 	}
 	cmd.MarkFlagsMutuallyExclusive("load-only", "skip-load")
@@ -70,6 +70,8 @@ func (b *benchFlags) declare(cmd *cobra.Command) {
 	f.Float64Var(&b.load.Writes, "writes", 0, "writes a second, in all regions together (default: one to 80 reads)")
 	f.StringVar(&b.load.RegionalPrefix, "regional-prefix", "match:REGION:", "in regional, the `pattern` of each region's own prefix")
 	f.Float64Var(&b.load.RegionalReads, "regional-reads", 0.1, "in regional, the `share` of a region's reads that go to that prefix")
+	f.Float64Var(&b.load.MixedPipelines, "mixed-pipelines", 0, "in regional, how often in a second another client in each region pipelines a write to a global key and one to a regional key")
+	f.StringSliceVar(&b.load.HotRegions, "hot-regions", nil, "in hot, add a second range of hot keys, ent:near:, which only these `regions` read")
 	f.StringVar(&b.load.Skew, "skew", "", "the `region` that brings 60% of the reads")
 	f.DurationVar(&b.load.Duration, "duration", 30*time.Second, "how long to measure")
 	f.DurationVar(&b.load.WarmUp, "warm-up", 5*time.Second, "how long the load runs before that")
@@ -85,6 +87,7 @@ func (b *benchFlags) declare(cmd *cobra.Command) {
 	f.StringVar(&b.geography, "geography", "kestrel", "kestrel, wide, far, local or a TOML `file`; with --config, it only gives the floors")
 	f.IntVar(&b.dev.ReadersPerRegion, "readers", 0, "readers in each region, besides its voter")
 	f.DurationVar(&b.dev.MaxClockOffset, "max-clock-offset", 50*time.Millisecond, "the cluster file's promise about clocks (0: none)")
+	f.StringSliceVar(&b.dev.Clocks, "clocks", nil, clocksUsage)
 	f.StringVar(&b.dev.Dir, "dir", "", "keep the cluster's data and logs in this `folder` (default: a temporary one)")
 	f.StringArrayVar(&b.dev.ServeArgs, "serve-arg", nil, "an `argument` for each node's perch serve; may be repeated")
 

@@ -17,6 +17,9 @@ import (
 	"github.com/perchdb/perch/internal/geo"
 )
 
+const clocksUsage = "set the wall clocks by `TARGET=OFFSET`, as in all=behind,use=ahead,apn=-10ms; " +
+	"ahead and behind are half the bound (default: spread over 80% of it)"
+
 func newDevCommand() *cobra.Command {
 	var opts devcluster.Options
 	var geography string
@@ -43,6 +46,8 @@ TARGET is a node (use-1), a region (use), "leader" or "all".`,
 	flags.IntVar(&opts.ReadersPerRegion, "readers", 0, "readers in each region, besides its voter")
 	flags.IntVar(&opts.BasePort, "port", 6401, "the first client port; replica ports are 100 higher, sentinel ports 200, peer ports 1000 and admin ports 2000 (0: free ports)")
 	flags.DurationVar(&opts.MaxClockOffset, "max-clock-offset", 50*time.Millisecond, "the cluster file's promise about clocks (0: none)")
+	flags.StringSliceVar(&opts.Clocks, "clocks", nil, clocksUsage)
+	flags.StringVar(&opts.Binary, "binary", "", "the perch `executable` that runs the nodes (default: this one)")
 	for _, fault := range devFaults {
 		cmd.AddCommand(fault.command(&opts.Dir))
 	}

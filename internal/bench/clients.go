@@ -62,6 +62,22 @@ func (l *load) newSender(ln *lane) (sender, error) {
 	return taggedClient{c}, err
 }
 
+// newMixer connects the client that sends mixed pipelines, if the lane has one. Whatever the
+// kind of the others, it is a stock client with one connection.
+func (l *load) newMixer(ln *lane) (sender, error) {
+	region := l.regions[ln.region]
+	if l.opts.MixedPipelines == 0 || !l.opts.drives(region) {
+		return nil, nil
+	}
+	s := &stockClient{opts: l.opts.Client}
+	s.opts.Addrs = l.opts.addrs(region)[:1]
+	s.assign(s.addPipelines(1), mixedWrites)
+	if err := s.connect(l.ctx); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
 // layOut decides which connections carry each class of request. This is all that
 // the stock kinds differ in.
 func (l *load) layOut(s *stockClient, ln *lane) {

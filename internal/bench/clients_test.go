@@ -241,3 +241,42 @@ func TestSpoolNeverWaitsAndKeepsOrder(t *testing.T) {
 		t.Fatal("the bytes arrived out of order")
 	}
 }
+
+func TestOnlyTheHotRegionsReadTheSecondRange(t *testing.T) {
+	cluster, opts := startFake(t)
+	opts.Kind = InOrder
+	opts.Workload = Hot
+	opts.HotRegions = []string{"a", "c"}
+	var nearbyReads [3]atomic.Int64
+	for i, node := range cluster.Nodes {
+		node.SetHook(func(args []string, run func() string) string {
+			if args[0] == "GET" && strings.HasPrefix(args[1], "ent:near:") {
+				nearbyReads[i].Add(1)
+			}
+			return run()
+		})
+	}
+	r := run(t, opts)
+	for i, region := range r.Regions {
+		reads := nearbyReads[i].Load()
+		if r.Err() != nil || region.RegionalWrites.Count == 0 || (reads == 0) != (region.Region == "b") {
+			t.Fatal(region.Region, reads, r.Tables())
+		}
+	}
+}
+
+func TestMixedPipelinesAreTimedApart(t *testing.T) {
+	_, opts := startFake(t)
+	opts.Workload = Regional
+	opts.Writes = 0
+	opts.MixedPipelines = 200
+	r := run(t, opts)
+	for _, region := range r.Regions {
+		if mixed := region.MixedWrites; mixed.Count == 0 || mixed.Count%2 != 0 || mixed.Failed+region.Writes.Count > 0 {
+			t.Fatal(r.Tables())
+		}
+	}
+	if r.Err() != nil {
+		t.Fatal(r.Err())
+	}
+}

@@ -11,6 +11,7 @@ type family uint8
 
 const (
 	entitlements  family = iota // overwritten by SET
+	nearby                      // like entitlements, but read only in some regions; often empty
 	bans                        // most never exist; the others come and go
 	matches                     // changed only by compare-and-set
 	firstRegional               // like matches, one family for each region
@@ -61,11 +62,16 @@ const (
 )
 
 // newKeyspace divides n stored keys among the families. The regional
-// prefixes add a twentieth to that.
-func newKeyspace(n uint64, regional []string) keyspace {
+// prefixes add a twentieth to that, and the nearby keys a tenth.
+func newKeyspace(n uint64, regional []string, withNearby bool) keyspace {
 	var ks keyspace
 	add := func(prefix string, size uint64) { ks = append(ks, keyFamily{prefix, size, newZipf(size)}) }
 	add("ent:", n*89/100)
+	if withNearby {
+		add("ent:near:", n/10)
+	} else {
+		ks = append(ks, keyFamily{})
+	}
 	add("ban:", n-n%(2*banStride))
 	add("match:", n/10)
 	for _, prefix := range regional {

@@ -41,6 +41,7 @@ type lane struct {
 	index  int // in load.lanes
 	region int
 	client sender
+	mixer  sender // for mixed pipelines; may be nil
 	// It is number nth, from zero, of its region's lanes.
 	nth, siblings int
 }
@@ -100,6 +101,9 @@ func (l *load) connect() error {
 			return err
 		}
 		ln.client = c
+		if ln.mixer, err = l.newMixer(ln); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -112,11 +116,15 @@ func (l *load) addLane(region int) *lane {
 
 func (l *load) streams() (byRegion [][]stream) {
 	for _, i := range l.driven {
-		byRegion = append(byRegion, []stream{
+		streams := []stream{
 			{l.lanes[i], l.keysRead(i) * l.workload.requestsPerKey(), (*pacer).read},
 			{l.lanes[i], l.writesPerRegion(), (*pacer).write},
 			{l.lanes[i], pingsPerSecond, (*pacer).ping},
-		})
+		}
+		if l.opts.MixedPipelines > 0 {
+			streams = append(streams, stream{l.lanes[i], l.opts.MixedPipelines, (*pacer).mixedPipeline})
+		}
+		byRegion = append(byRegion, streams)
 	}
 	return byRegion
 }
@@ -135,6 +143,9 @@ func (l *load) stop() Wrong {
 	for _, ln := range l.lanes {
 		if ln.client != nil {
 			ln.client.close()
+		}
+		if ln.mixer != nil {
+			ln.mixer.close()
 		}
 	}
 	l.mu.Lock()

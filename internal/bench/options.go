@@ -35,6 +35,11 @@ type Options struct {
 	// REGION for its name. RegionalReads is the share of its reads that go there.
 	RegionalPrefix string
 	RegionalReads  float64
+	// MixedPipelines adds a client to each region in the regional workload. So many times a second
+	// it pipelines a write to a key that all regions read, and then one to its region's prefix.
+	MixedPipelines float64
+	// HotRegions gives the hot workload a second ranking, under a prefix that only these regions read.
+	HotRegions []string
 	// SkipLoad uses the keys that an earlier run loaded.
 	SkipLoad bool
 	// LoadQueue is how long loading may make writes wait: see bulk.NewLoader.
@@ -69,11 +74,15 @@ func (o *Options) Check() error {
 		return fmt.Errorf("--regional-prefix must contain %s, and --regional-reads be between 0 and 1", regionMark)
 	case !slices.Contains([]string{Tagged, InOrder, Pool, Shared}, o.kind()):
 		return fmt.Errorf("no client is called %q: choose %s, %s, %s or %s", o.Kind, Tagged, InOrder, Pool, Shared)
+	case o.MixedPipelines != 0 && o.Workload != Regional:
+		return errors.New("--mixed-pipelines needs --workload regional")
+	case len(o.HotRegions) > 0 && o.Workload != Hot:
+		return errors.New("--hot-regions needs --workload hot")
 	case o.Client.ConnsPerNode < 0:
 		return errors.New("--connections must not be negative")
 	case o.Keys < minKeys || o.Keys > maxKeys:
 		return fmt.Errorf("--keys must be between %d and %d", minKeys, maxKeys)
-	case o.Reads < 0 || o.Writes < 0 || o.WarmUp < 0 || o.Duration < 0:
+	case min(o.Reads, o.Writes, o.MixedPipelines) < 0 || min(o.WarmUp, o.Duration) < 0:
 		return errors.New("rates and durations must not be negative")
 	case len(o.Regions) > 0 && !o.SkipLoad:
 		return errors.New("--regions needs --skip-load, or one generator's loading would undo another's writes: run once with --load-only first")
@@ -91,7 +100,7 @@ func (o *Options) regions() ([]string, error) {
 			regions = append(regions, n.Region)
 		}
 	}
-	for _, name := range append([]string{o.Skew}, o.Regions...) {
+	for _, name := range slices.Concat([]string{o.Skew}, o.Regions, o.HotRegions) {
 		if name != "" && !slices.Contains(regions, name) {
 			return nil, fmt.Errorf("the cluster has no region %q: choose among %v", name, regions)
 		}

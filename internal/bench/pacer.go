@@ -156,3 +156,13 @@ func (p *pacer) write(r *request) {
 	}
 	r.sendWrite(&p.cmd, c, k, k.family() == bans && p.rng.IntN(2) == 0)
 }
+
+// mixedPipeline sends a write that waits for all regions, and behind it one that by itself would not.
+func (p *pacer) mixedPipeline(global *request) {
+	ln := global.lane
+	keys := p.load.workload.keys
+	regional := p.load.newRequest(ln, global.window, global.due, global.sent)
+	global.sendWrite(&p.cmd, mixedWrites, keys.anyWritable(entitlements, p.rng), false)
+	regional.sendWrite(&p.cmd, mixedWrites, keys.anyWritable(firstRegional+family(ln.region), p.rng), false)
+	ln.mixer.flush()
+}

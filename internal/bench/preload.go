@@ -88,7 +88,7 @@ func (ks keyspace) loadRange(ctx context.Context, loader *bulk.Loader, first, en
 // that a mistake in the flags is not reported as lost data.
 func (ks keyspace) checkLoaded(ctx context.Context, c *client.Client) error {
 	for i, f := range ks {
-		if family(i) == bans {
+		if family(i) == bans || f.size == 0 {
 			continue
 		}
 		name := string(ks.appendName(nil, family(i).key(f.size-1)))

@@ -41,6 +41,10 @@ func (l *load) newRequest(ln *lane, w *window, due, sent instant) *request {
 
 // send queues the command, for the caller to flush.
 func (r *request) send(cmd *client.Command) {
+	if r.class == mixedWrites {
+		r.lane.mixer.queue(cmd, r)
+		return
+	}
 	r.lane.client.queue(cmd, r)
 }
 

@@ -39,6 +39,7 @@ type RegionReport struct {
 	GlobalWrites   Latency `json:"global_writes"`
 	RegionalWrites Latency `json:"regional_writes"`
 	MovedWrites    Latency `json:"moved_writes"`
+	MixedWrites    Latency `json:"mixed_pipeline_writes"` // another client's, and not among Writes
 	WriteStall     Millis  `json:"write_stall_ms"`
 	// The floors are for the leader at the end.
 	WriteFloor    Millis `json:"write_floor_ms"`
@@ -120,6 +121,7 @@ func (l *load) regionReport(run *Report, w *window, i int) RegionReport {
 		GlobalWrites:   t.latency(globalWrites),
 		RegionalWrites: t.latency(regionalWrites),
 		MovedWrites:    t.latency(movedWrites),
+		MixedWrites:    t.latency(mixedWrites),
 		WriteStall:     t.timeline().stall(0, never),
 		WriteFloor:     unmeasured,
 		RegionalFloor:  unmeasured,
@@ -134,6 +136,9 @@ func (l *load) regionReport(run *Report, w *window, i int) RegionReport {
 	if leader, err := l.opts.Cluster.Node(run.Leader); err == nil {
 		layout := newLayout(l.opts, nil)
 		r.WriteFloor, r.RegionalFloor = layout.floor(region, leader.Region, true), layout.floor(region, leader.Region, false)
+	}
+	if l.workload.hasNearby() {
+		r.RegionalFloor = unmeasured // these writes wait for several regions
 	}
 	return r
 }

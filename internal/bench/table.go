@@ -69,6 +69,7 @@ func (r *RegionReport) print(p *page) {
 		row("moved writes", r.MovedWrites, unmeasured)
 	}
 	row("all writes", r.Writes, r.WriteFloor)
+	row("mixed pipelines", r.MixedWrites, unmeasured)
 	share := func(n int64) float64 { return 100 * float64(n) / float64(max(r.Local+r.Held+r.Forwarded+r.Refused, 1)) }
 	p.line("  reads %.2f%% local, %.2f%% held, %.2f%% forwarded, %.2f%% refused; %d lapsed leases; write stall %v ms",
 		share(r.Local), share(r.Held), share(r.Forwarded), share(r.Refused), r.LeaseLapses, r.WriteStall)
@@ -108,7 +109,7 @@ func (r *Report) Headline() string {
 	for _, region := range r.Regions {
 		reads += region.ReadsPerSecond
 		writes += region.WritesPerSecond
-		failed += region.Reads.Failed + region.Writes.Failed
+		failed += region.Reads.Failed + region.Writes.Failed + region.MixedWrites.Failed
 	}
 	return r.headline(fmt.Sprintf("%s reads_per_s=%.0f writes_per_s=%.0f failed=%d", line, reads, writes, failed))
 }

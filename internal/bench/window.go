@@ -23,8 +23,9 @@ const (
 	contendedReads // a write to one of the keys was in flight
 	readBacks
 	globalWrites   // to keys that every region reads
-	regionalWrites // to keys that only the writer's region reads
+	regionalWrites // to keys that only the writer's region reads, or only the hot regions
 	movedWrites    // to the regional prefix whose readers have left
+	mixedWrites    // from the client that pipelines a global write and a regional one
 	classes
 )
 
@@ -82,7 +83,7 @@ func (t *tally) record(r *request, err error, at instant) {
 	}
 	t.classes[r.class].add(r.due, at)
 	t.lateness.add(r.due, r.sent)
-	if r.class.isWrite() {
+	if r.class.isWrite() && r.class != mixedWrites {
 		if n := len(t.writes); n == 0 || len(t.writes[n-1]) == writesPiece {
 			t.writes = append(t.writes, make([]timedWrite, 0, writesPiece))
 		}

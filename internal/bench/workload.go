@@ -2,6 +2,7 @@ package bench
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 )
@@ -26,6 +27,7 @@ const (
 
 	regionMark         = "REGION" // in a pattern for prefixes
 	regionalWriteShare = 0.5
+	nearbyShare        = 0.5 // of every region's writes, and of the reads of those that read the nearby keys
 	readBackShare      = 0.1 // of the writes
 )
 
@@ -36,6 +38,7 @@ type workload struct {
 	keys keyspace
 
 	regionalReads float64 // a share of the keys read
+	readsNearby   []bool  // by region; nil unless the hot workload has two rankings
 
 	// In the regional workload, the readers of the last region's prefix move
 	// to the first region. Its writers stay.
@@ -50,7 +53,27 @@ func newWorkload(o *Options, regions []string) *workload {
 			prefixes = append(prefixes, strings.ReplaceAll(o.RegionalPrefix, regionMark, region))
 		}
 	}
-	return &workload{name: o.Workload, keys: newKeyspace(o.Keys, prefixes), regionalReads: o.RegionalReads, movesFrom: len(regions) - 1}
+	w := &workload{name: o.Workload, regionalReads: o.RegionalReads, movesFrom: len(regions) - 1}
+	if len(o.HotRegions) > 0 {
+		for _, region := range regions {
+			w.readsNearby = append(w.readsNearby, slices.Contains(o.HotRegions, region))
+		}
+	}
+	w.keys = newKeyspace(o.Keys, prefixes, w.hasNearby())
+	return w
+}
+
+func (w *workload) hasNearby() bool { return w.readsNearby != nil }
+
+// hotFamilyRead chooses the ranking of a region's next read in the hot workload.
+func (w *workload) hotFamilyRead(region int, rng *rand.Rand) family {
+	if !w.hasNearby() || !w.readsNearby[region] {
+		return entitlements
+	}
+	if rng.Float64() < nearbyShare {
+		return nearby
+	}
+	return entitlements
 }
 
 // requestsPerKey is the number of read requests for each key read.
@@ -67,7 +90,7 @@ func (w *workload) requestsPerKey() float64 {
 // nextRead appends the keys of a region's next read to dst.
 func (w *workload) nextRead(dst []key, region int, rng *rand.Rand) []key {
 	if w.name == Hot {
-		return append(dst, w.keys.popular(entitlements, rng))
+		return append(dst, w.keys.popular(w.hotFamilyRead(region, rng), rng))
 	}
 	if w.name == Regional && rng.Float64()*w.requestsPerKey() < w.regionalReads {
 		if f, ok := w.prefixReadIn(region, rng); ok {
@@ -105,11 +128,17 @@ func (w *workload) writeClasses() []class {
 	if w.name == Regional {
 		return []class{globalWrites, regionalWrites, movedWrites}
 	}
+	if w.hasNearby() {
+		return []class{globalWrites, regionalWrites}
+	}
 	return []class{globalWrites}
 }
 
 // nextWrite returns the key of a region's next write, and the class to time it in.
 func (w *workload) nextWrite(region int, rng *rand.Rand) (key, class) {
+	if w.hasNearby() && rng.Float64() < nearbyShare {
+		return w.keys.popular(nearby, rng), regionalWrites
+	}
 	if w.name == Hot {
 		return w.keys.popular(entitlements, rng), globalWrites
 	}

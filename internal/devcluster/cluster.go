@@ -37,6 +37,11 @@ type Options struct {
 	// clocks are skewed either way, but never by more than this.
 	MaxClockOffset time.Duration
 
+	// Clocks, if set, places the wall clocks by settings of the form TARGET=OFFSET, of which a
+	// later one overrides an earlier. TARGET is a node, a region or "all". OFFSET is a duration,
+	// or "ahead" or "behind" for half the bound. Other clocks are true, and none drifts.
+	Clocks []string
+
 	// BasePort is the first node's client port. Peer ports start 1000 higher,
 	// admin ports 2000, replica ports 100 and sentinel ports 200. Zero picks free ports, or keeps those of a used Dir.
 	BasePort int

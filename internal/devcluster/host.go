@@ -67,6 +67,10 @@ func (h *host) start(ctx context.Context) (err error) {
 
 // prepareNodes writes the cluster file, and each node's own copy of it.
 func (h *host) prepareNodes() error {
+	clocks, err := assignClocks(h.opts.Clocks, h.config)
+	if err != nil {
+		return err
+	}
 	log := &sharedLog{w: h.opts.Log}
 	for i, n := range h.config.Nodes {
 		view := *h.config
@@ -78,7 +82,7 @@ func (h *host) prepareNodes() error {
 		serve := []string{h.opts.Binary, "serve", "--config", path, "--node", n.Name, "--data", h.dir.data(n.Name)}
 		h.nodes = append(h.nodes, &node{
 			Node:       n,
-			command:    slices.Concat(serve, clockArgs(i, h.config.MaxClockOffset), h.opts.ServeArgs),
+			command:    slices.Concat(serve, clocks[i], h.opts.ServeArgs),
 			logPath:    h.dir.log(n.Name),
 			log:        log,
 			noSlowSync: h.opts.NoSlowSync,
