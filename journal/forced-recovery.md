@@ -44,7 +44,7 @@ and one constant. No format changed.
 | the first draft of this design | 7 of 1,500, and 3 of 1,500 with old disks |
 | this design | 0 of 2,000, and 0 of 2,000 with old disks |
 
-The 2,000 seeds with good disks had 4,033 forced ballots. In 23 the healed cluster needed the command once more.
+The 2,000 seeds with good disks had 4,006 forced ballots. In 25 the healed cluster needed the command once more.
 
 ## What we got wrong
 - **We compared an era only with its parent and its siblings.** Recoveries that failed in a row left cousins, and three good disks that
@@ -55,6 +55,8 @@ The 2,000 seeds with good disks had 4,033 forced ballots. In 23 the healed clust
 - **We took an era's claim about its parent for granted.** The second draft passed 3,200 seeds with old disks, and then one **forked**. The node
   that began an era restarted, and forgot that its last slot was chosen. Phase 1 put a failed recovery's proposal there, and a node that had
   applied the slot followed. Now no node leads before it has seen those slots chosen. If none has, it takes another recovery.
+- **We let any era start the next.** Of 7,000 further seeds with old disks, one retried for ever from the side that had less. A node now leaves
+  the start to one that has seen more chosen. One other seed failed because the simulated operator took a last lease for health, and went home.
 - **A node that waits is still running.** It used to halt at once, so nothing kept grants from crossing eras. Now that is checked.
 
 ## Data that is set aside
@@ -68,7 +70,7 @@ Whether a damaged node is the only voter used to come from the cluster file. The
 so the voters' names are now kept in a small file too.
 
 ## What remains
-- A node with a good disk that had seen more chosen than a recovery kept still sets its data aside (330 times in the 2,000 seeds).
+- A node with a good disk that had seen more chosen than a recovery kept still sets its data aside (327 times in the 2,000 seeds).
   That costs a snapshot, and disk space until an operator acts.
 - If a recovery succeeds and one of its voters is then lost for good, such a node cannot take its place. The way on is a backup.
 - Nodes remember ancestry only as far as their disks and their peers show it. A gap makes them keep apart, which is safe.

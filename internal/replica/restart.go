@@ -119,12 +119,27 @@ func (r *Replica) force() {
 		// A laggard catches up first, which may take a snapshot and hours.
 		return p == r.self || p.report.Chosen == r.log.Chosen()
 	}
-	precedes := func(p *peer) bool { return p.Node < r.self.Node && p.apart == nil && ready(p) && r.hearsMajority(p) }
+	precedes := func(p *peer) bool {
+		if p.apart != nil {
+			return r.keepsMore(&p.apart.report)
+		}
+		return p.Node < r.self.Node && ready(p) && r.hearsMajority(p)
+	}
 	if r.countVoters(ready) < r.chosen.view.Majority() || r.countVoters(precedes) > 0 {
 		return
 	}
 	r.cfg.Log.Warn("recovering from a bare majority of disks, on an operator's command", "kept", ballot.Kept)
 	r.enterEra(wire.Lead{Ballot: ballot, Leader: r.self.Peer})
+}
+
+// keepsMore reports whether a node of another era consents too, and has all that this node has
+// seen chosen and more. It should start the recovery, since both can follow it.
+func (r *Replica) keepsMore(other *wire.Report) bool {
+	chosen := r.log.Chosen()
+	if !other.Flags.Has(wire.WholeDisk|wire.Consents) || other.Chosen <= chosen {
+		return false
+	}
+	return r.ancestry.source(other.Lead.Ballot, chosen) == r.ancestry.source(r.lead.Ballot, chosen)
 }
 
 // forcedBallot returns a ballot above all that are heard, for an era that keeps this node's

@@ -208,7 +208,7 @@ func (w *World) PerchRecover() *Command {
 // finishRecovery runs the command once more if the healed cluster still asks for it. That
 // is the way forward from a recovery that stopped halfway.
 func (w *World) finishRecovery() {
-	serving := func() bool { return slices.ContainsFunc(w.Voters(), (*Node).Serving) }
+	serving := func() bool { return all(w.Voters(), (*Node).Serving) }
 	if !w.Until(recoverWithin/2, serving) {
 		w.probes["a failed recovery was finished by another"]++
 		_ = w.PerchRecover().Wait(recoverWithin) // demandProgress judges the outcome
