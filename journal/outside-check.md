@@ -4,7 +4,9 @@
 [`blackbox/`](../blackbox) was written from the README, `docs/` and `--help` alone, without reading the source. It is a Go module of
 its own, with its own Redis client, proxies, model of the commands and judge.
 
-**Where it stands.** [The release check](#the-release-check), at 9b878b3, passed on all six geographies with every fault and every real-time limit, and on separate machines with power loss and stepped clocks.
+The release passed this check and still gave wrong answers. [The second check](outside-check-2.md) says why, and what was added.
+
+**Where it stood at the release.** [The release check](#the-release-check), at 9b878b3, passed on all six geographies with every fault and every real-time limit, and on separate machines with power loss and stepped clocks.
 Of the [eleven findings](#what-it-found), all are mended but F, which is now a documented exception to promise 5. The sections from "Runs" on are in order of time, and each says what stood at its own commit.
 
 ```sh
