@@ -1,8 +1,11 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/perchdb/perch/internal/planner"
@@ -15,6 +18,8 @@ type Plan struct {
 	Traffic        []Rate  `json:"traffic"`
 	WriteLatencyMS float64 `json:"write_latency_ms"` // predicted, for the worst placed writer
 	BudgetMS       float64 `json:"budget_ms"`
+	ReadWaitMS     float64 `json:"read_wait_ms"` // predicted, for a read that meets a write
+	StopTimes      string  `json:"stop_times"`
 	Reason         string  `json:"reason"`
 	OverBudget     string  `json:"over_budget,omitempty"` // why, if it is
 }
@@ -50,6 +55,8 @@ func describeRoster(r *replica.Status) (ranges []Range) {
 
 func describePlan(a planner.Account) *Plan {
 	p := &Plan{WriteLatencyMS: milliseconds(a.Latency), BudgetMS: milliseconds(a.Budget), Reason: a.Reason, OverBudget: a.OverBudget}
+	p.ReadWaitMS = milliseconds(a.Wait)
+	p.StopTimes = a.StopTimes
 	for _, rate := range a.Traffic {
 		p.Traffic = append(p.Traffic, Rate(rate))
 	}
@@ -101,7 +108,49 @@ func (s *Survey) PrintRoster(w io.Writer) error {
 			rows = append(rows, r.Plan.rows()...)
 		}
 	}
+	if s.Placement != nil {
+		rows = append(rows, s.Placement.rows(s.Leader)...)
+	}
 	return printTable(w, rows[1:])
+}
+
+// Placement is the leader's account of why it leads.
+type Placement struct {
+	CostsMS   map[string]float64 `json:"costs_ms"` // of each voter that could lead
+	MarginMS  float64            `json:"margin_ms"`
+	ByTraffic bool               `json:"by_traffic"`
+}
+
+func describePlacement(p replica.Placement) *Placement {
+	if len(p.Costs) == 0 {
+		return nil
+	}
+	described := &Placement{CostsMS: map[string]float64{}, MarginMS: milliseconds(p.Margin), ByTraffic: p.ByTraffic}
+	for node, cost := range p.Costs {
+		described.CostsMS[string(node)] = milliseconds(cost)
+	}
+	return described
+}
+
+func (p *Placement) rows(leader string) [][]string {
+	nodes := slices.Sorted(maps.Keys(p.CostsMS))
+	slices.SortStableFunc(nodes, func(a, b string) int { return cmp.Compare(p.CostsMS[a], p.CostsMS[b]) })
+	var costs []string
+	for _, node := range nodes {
+		costs = append(costs, fmt.Sprintf("%s %.0f", node, p.CostsMS[node]))
+	}
+	basis := "writes from all voters alike, as too few writes have been seen or a voter is missing"
+	if p.ByTraffic {
+		basis = "the writes of the last 30 s"
+	}
+	return [][]string{
+		nil,
+		{"Leader: " + leader},
+		{"  rule", fmt.Sprintf("it hands over to a healthy voter whose cost is lower by %.0f ms", p.MarginMS)},
+		{"  cost", "the latency of the slowest 5% of writes, plus half the mean of all, with their stop times"},
+		{"  for", basis},
+		{"  in ms", strings.Join(costs, ", ")},
+	}
 }
 
 func (p *Plan) rows() [][]string {
@@ -118,7 +167,12 @@ func (p *Plan) rows() [][]string {
 	if p.OverBudget != "" {
 		latency = p.OverBudget
 	}
-	return append(rows, []string{"  reads/s", strings.Join(reads, ", ")}, []string{"  writes/s", strings.Join(writes, ", ")}, []string{"  a write", latency})
+	return append(rows,
+		[]string{"  reads/s", strings.Join(reads, ", ")},
+		[]string{"  writes/s", strings.Join(writes, ", ")},
+		[]string{"  a write", latency},
+		[]string{"  a read", fmt.Sprintf("waits for %.0f ms at most, if it meets a write", p.ReadWaitMS)},
+		[]string{"  stop times", p.StopTimes})
 }
 
 // roughly keeps a small rate from looking like none.

@@ -15,7 +15,8 @@ func TestTheLeaderExplainsTheRoster(t *testing.T) {
 	ranges := []wire.Range{{Responders: []string{"*"}}, {Start: "m", Responders: []string{"a"}, Budget: time.Second}, {Start: "p", Responders: []string{"*"}}}
 	status := replica.Status{
 		Node: "a-1", Cluster: 1, Leader: "a-1", Flags: wire.HasJoined, Members: []wire.Member{{Node: "a-1", Region: "a", Voter: true}},
-		Roster: ranges,
+		Roster:    ranges,
+		Placement: replica.Placement{Costs: map[wire.NodeID]time.Duration{"a-1": 400 * time.Millisecond, "b-1": 390 * time.Millisecond}, Margin: 20 * time.Millisecond},
 		Accounts: []planner.Account{
 			{Span: roster.Span{End: "m"}, Of: ranges[0], Traffic: []planner.Rate{{Region: "a", Reads: 1234.5, Writes: 0.25}}, Reason: "it is read", OverBudget: "b is far"},
 			{Span: roster.Span{Start: "m", End: "n"}, Of: ranges[1], Reason: "out of date"},
@@ -30,7 +31,7 @@ func TestTheLeaderExplainsTheRoster(t *testing.T) {
 	if survey.PrintRoster(&shown) != nil || survey.Print(&listed) != nil {
 		t.Fatal("cannot print")
 	}
-	for _, want := range []string{"it is read", "a 1234", "a 0.25", "b is far", "strict budget of 1000 ms"} {
+	for _, want := range []string{"it is read", "a 1234", "a 0.25", "b is far", "strict budget of 1000 ms", "b-1 390, a-1 400", "lower by 20 ms"} {
 		if !strings.Contains(shown.String(), want) || strings.Contains(shown.String(), "out of date") {
 			t.Errorf("looking for %q in:\n%s", want, &shown)
 		}

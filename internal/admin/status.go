@@ -57,6 +57,8 @@ type NodeStatus struct {
 	Members []Member `json:"members"`
 	Roster  []Range  `json:"roster"`
 	Peers   []Peer   `json:"peers"`
+
+	Placement *Placement `json:"placement,omitempty"` // only at the leader
 }
 
 // Member is a node as the log knows it.
@@ -119,6 +121,7 @@ func describe(v View) NodeStatus {
 		s.Members = append(s.Members, Member{string(m.Node), m.Region, m.Address, m.Voter})
 	}
 	s.Roster = describeRoster(r)
+	s.Placement = describePlacement(r.Placement)
 	s.SetAside = v.SetAside
 	for _, p := range r.Peers {
 		s.Peers = append(s.Peers, Peer{

@@ -23,6 +23,8 @@ type Survey struct {
 	Members []Member `json:"members"`
 	Roster  []Range  `json:"roster"`
 
+	Placement *Placement `json:"placement,omitempty"` // the leader's
+
 	Nodes []NodeStatus `json:"nodes"` // in the order of the cluster file
 
 	foremost *NodeStatus // that node; nil if every node is empty or unreachable
@@ -60,6 +62,7 @@ func summarize(cluster string, nodes []NodeStatus) *Survey {
 	}
 	if leader := s.node(s.Leader); leader.Roster != nil {
 		s.Roster = leader.Roster
+		s.Placement = leader.Placement
 	}
 	return s
 }

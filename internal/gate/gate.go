@@ -62,7 +62,6 @@ type Gate struct {
 	_        [cacheLine]byte
 
 	// The rest belongs to the protocol's loop.
-	met      []uint64      // see Met
 	freed    []*hold       // their waits are over, and they are yet to be resumed
 	resumed  int           // since the last call of Resume
 	resuming time.Duration // how long those took

@@ -161,17 +161,15 @@ func TestFrom(t *testing.T) {
 	}
 }
 
-func TestMetNamesWritesThatAReadCameBy(t *testing.T) {
-	n := newNode(1024)
-	m := n.stamp(1, "ab", n.later())
-	n.want(t, Answered, "a") // not held, thanks to the stamp, but still hot
-	n.Unmark(m)
-	if _, want := split("a"); !slices.Equal(n.Met(), want) || len(n.Met()) != 0 {
-		t.Error("want a to be met, once")
+func TestUnmarkTellsWhetherAReadCameBy(t *testing.T) {
+	n := newNode(1)
+	read, unread := n.stamp(1, "ab", n.later()), n.mark(2, "c")
+	n.want(t, Answered, "a")
+	if !n.Unmark(read) || n.Unmark(unread) {
+		t.Error("want only the first write to have met a read")
 	}
 }
 
-// Each case changes the data in the middle of a read's first look.
 func TestMultiKeyReadIsValidatedAfterItsLook(t *testing.T) {
 	for _, c := range []struct {
 		name   string

@@ -187,20 +187,21 @@ func (g *Gate) Expose(m *Mark) {
 }
 
 // Unmark removes a mark, if there is one, and resumes the reads that waited for
-// nothing else, or leaves them to Resume.
-func (g *Gate) Unmark(m *Mark) {
+// nothing else, or leaves them to Resume. It reports whether a read came by one of its keys
+// meanwhile, whether or not it had to wait.
+func (g *Gate) Unmark(m *Mark) (met bool) {
 	if m == nil {
-		return
+		return false
 	}
 	for _, hash := range m.hashes {
-		var met bool
-		if g.freed, met = g.shard(hash).remove(hash, m, g.freed); met {
-			g.met = append(g.met, hash)
-		}
+		var read bool
+		g.freed, read = g.shard(hash).remove(hash, m, g.freed)
+		met = met || read
 		g.buckets[g.bucket(hash)].marks--
 		g.touch(hash)
 	}
 	g.resumeFreed()
+	return met
 }
 
 // remove takes a mark off one key, and appends the reads that this frees. met says
@@ -229,14 +230,6 @@ func (s *shard) remove(hash uint64, m *Mark, freed []*hold) (_ []*hold, met bool
 func (g *Gate) touch(hash uint64) {
 	b := g.bucket(hash)
 	g.words[b].Store((g.words[b].Load() | 1) + 1 + min(g.buckets[b].marks, 1))
-}
-
-// Met returns the hash of a key for each write that has met a read since the
-// last call. The result is valid until the next Unmark.
-func (g *Gate) Met() []uint64 {
-	met := g.met
-	g.met = g.met[:0]
-	return met
 }
 
 // From returns when a mark for a write with the given stop time takes effect, for

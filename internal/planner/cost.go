@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/policy/schedule"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -20,6 +21,9 @@ const (
 	// A region whose writes to a range are fewer than this share does not show in
 	// the range's p99.
 	rareWriter = 0.01
+
+	// A region's reads are taken to share this many connections, on which replies come in order.
+	sharedConnections = 4
 )
 
 // A set is some regions, as one bit each.
@@ -28,6 +32,8 @@ type set uint64
 const mostRegions = 63
 
 func (s set) with(region int) set { return s | 1<<region }
+
+func (s set) has(region int) bool { return s&(1<<region) != 0 }
 
 func (s set) all(yield func(region int) bool) {
 	for s != 0 && yield(bits.TrailingZeros64(uint64(s))) {
@@ -39,6 +45,7 @@ func (s set) all(yield func(region int) bool) {
 type load struct {
 	reads, writes []float64
 	written       float64 // by all regions
+	met           bool    // its reads meet its writes, so that stop times can gain something
 }
 
 func (pl *plan) loadOf(t traffic) load {
@@ -72,14 +79,21 @@ func (l load) writers(share float64) (s set) {
 //
 //	  Σ writes × (latency + 3 × its excess over the budget + 1 ms a responding region)
 //	+ Σ forwarded reads × round trip × the weight of a read
+//
+// A write's latency includes what a stop time adds, if the range is read enough to get them: see stampsPay.
 type model struct {
 	budget    time.Duration
 	chosen    []time.Duration   // by writer: when it has heard from a majority
 	heard     [][]time.Duration // by writer and responder: when it has that receipt
 	roundTrip [][]time.Duration
+
+	conditions schedule.Conditions
+	toLeader   []time.Duration
+	ahead      []time.Duration // of the leader's clock
+	readRate   []float64       // of one connection, a second
 }
 
-func newModel(c Cluster, regions []string, budget time.Duration) *model {
+func (pl *plan) newModel(c Cluster, regions []string) *model {
 	// A voter stands for its region if there is one, as distances to voters are measured.
 	nodes := make([]wire.NodeID, len(regions))
 	for _, m := range c.View.Members {
@@ -87,8 +101,13 @@ func newModel(c Cluster, regions []string, budget time.Duration) *model {
 			nodes[i] = m.Node
 		}
 	}
-	m := &model{budget: budget}
-	for _, writer := range nodes {
+	m := &model{budget: pl.budget, conditions: c.Stamps, ahead: make([]time.Duration, len(nodes))}
+	for i, writer := range nodes {
+		m.toLeader = append(m.toLeader, c.Distance(writer, c.Leader))
+		m.readRate = append(m.readRate, pl.all.reads[i].weight()/pl.seconds()/sharedConnections)
+		if c.Ahead != nil {
+			m.ahead[i] = c.Ahead(writer) - c.Ahead(c.Leader)
+		}
 		through := func(node wire.NodeID) time.Duration {
 			return c.Distance(writer, c.Leader) + c.Distance(c.Leader, node) + c.Distance(node, writer)
 		}
@@ -114,6 +133,11 @@ func (m *model) latency(writer int, responders set) time.Duration {
 	return latency
 }
 
+// queued returns how many more reads wait as long, on average, when one of a region's does.
+func (m *model) queued(region int, wait time.Duration) float64 {
+	return m.readRate[region] * wait.Seconds() / 2
+}
+
 // meanLatency is that of all of a load's writes.
 func (m *model) meanLatency(l load, responders set) (mean time.Duration) {
 	for w := range l.writers(0).all {
@@ -127,8 +151,14 @@ func (m *model) cost(l load, responders set, readWeight float64) (cost float64) 
 		return math.Inf(1)
 	}
 	price := responderPrice * time.Duration(bits.OnesCount64(uint64(responders)))
+	var stamps schedule.Plan
+	if l.met {
+		if p := m.schedule(l, responders, false); m.stampsPay(l, responders, p, readWeight) >= 1 {
+			stamps = p
+		}
+	}
 	for i := range l.writes {
-		latency := m.latency(i, responders)
+		latency := stamps.Latency(m.site(i, responders))
 		cost += l.writes[i] * float64(latency+overBudgetWeight*max(latency-m.budget, 0)+price)
 		nearest := time.Duration(math.MaxInt64)
 		for r := range responders.all {

@@ -19,6 +19,10 @@ type Account struct {
 	// none does, of all.
 	Latency, Budget time.Duration
 
+	// Wait is the longest that a read is predicted to wait for a write.
+	Wait time.Duration
+
+	StopTimes  string // whether its writes have them, and why
 	Reason     string // why it has these responders
 	OverBudget string // why its writes take longer than the budget, if they do
 }
@@ -30,7 +34,7 @@ type Rate struct {
 }
 
 func (pl *plan) explain() []Account {
-	seconds := min(max(pl.now-pl.window.first, Interval), pl.policy.Window).Seconds()
+	seconds := pl.seconds()
 	accounts := make([]Account, len(pl.ranges))
 	for i := range pl.ranges {
 		k, a := &pl.ranges[i], &accounts[i]
@@ -47,8 +51,33 @@ func (pl *plan) explain() []Account {
 		if a.Latency = pl.model.latency(writer, k.responders); a.Latency > a.Budget && len(k.writes) > 0 {
 			a.OverBudget = pl.excuse(k, writer, a.Budget, seconds)
 		}
+		pl.explainStamps(k, a)
 	}
 	return accounts
+}
+
+func (pl *plan) explainStamps(k *keyRange, a *Account) {
+	a.Wait = k.schedule.Hold
+	switch {
+	case !pl.bounded:
+		a.StopTimes = "none, as the leader has no bound on its clock"
+	case !k.load.met:
+		a.StopTimes = "none, as no read has met a write of late"
+	case k.stamping.Unread:
+		a.StopTimes = "none, as it is read too little to pay for them"
+	case k.schedule.Delay == 0:
+		a.StopTimes = "none, as reads would wait no less with these clocks"
+	case k.stamping.Merged:
+		wide := pl.model.schedule(k.load, pl.everyone(), true)
+		a.Latency = wide.Write
+		a.Wait = wide.Wait
+		a.StopTimes = "those of a range that every node reads, as it is busy and read together with another that is"
+	default:
+		a.Latency = k.schedule.Write
+		a.Wait = k.schedule.Wait
+		a.StopTimes = fmt.Sprintf("yes; they add %d ms to the slowest write, and without them a read would wait for up to %d ms",
+			(k.schedule.Write - k.schedule.Floor).Milliseconds(), k.schedule.Hold.Milliseconds())
+	}
 }
 
 func (pl *plan) slowestWriter(k *keyRange) int {

@@ -7,6 +7,7 @@
 //	widen.go    adds responders, on little evidence
 //	narrow.go   finds prefixes and drops responders, on much evidence
 //	tenure.go   makes a responder that keeps coming back harder to drop
+//	stamps.go   says which ranges get stop times
 //	leader.go   rates the voters as leaders
 //	explain.go  says why each range is as it is
 package planner
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/health"
+	"github.com/perchdb/perch/internal/policy/schedule"
 	"github.com/perchdb/perch/internal/roster"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -70,6 +72,7 @@ type Planner struct {
 	budget  time.Duration
 	window  window
 	tenures tenures
+	stamps  stamps
 }
 
 // New returns a planner that has seen nothing yet.
@@ -83,12 +86,22 @@ type Cluster struct {
 	Leader   wire.NodeID
 	Distance health.Distances
 	Silent   func(wire.NodeID) bool
+
+	// Ahead is how far a node's wall clock is ahead of some one node's. It may be nil.
+	Ahead  func(wire.NodeID) time.Duration
+	Stamps schedule.Conditions
+
+	// Met reports whether reads meet the writes of the view's i-th range. It is needed only with a clock bound.
+	Met func(i int) bool
 }
 
 // Observe takes a member's samples.
 func (p *Planner) Observe(now time.Duration, from wire.Member, t *wire.Traffic) {
 	p.window.observe(now, from, t)
 }
+
+// Stamping returns the last plan's advice for a range, or the default if it did not know that range.
+func (p *Planner) Stamping(span roster.Span) Stamping { return p.stamps[span] }
 
 // Advice is the outcome of a plan.
 type Advice struct {
@@ -104,9 +117,11 @@ func (p *Planner) Plan(now time.Duration, c Cluster) Advice {
 		return Advice{}
 	}
 	p.tenures.forget(now)
-	pl := &plan{Planner: p, now: now, view: c.View, model: newModel(c, names, p.budget)}
+	pl := &plan{Planner: p, now: now, view: c.View, met: c.Met, bounded: c.Stamps.Bound > 0}
 	pl.regions, pl.all = p.window.survey(now, p.policy, c, names)
+	pl.model = pl.newModel(c, names)
 	pl.readRoster()
+	pl.adviseStamps()
 	pl.widen()
 	if len(pl.changes) == 0 {
 		pl.narrow()
@@ -117,9 +132,11 @@ func (p *Planner) Plan(now time.Duration, c Cluster) Advice {
 // plan is the state of one call of Plan. It knows regions by their index in regions.
 type plan struct {
 	*Planner
-	now   time.Duration
-	view  *roster.View
-	model *model
+	now     time.Duration
+	view    *roster.View
+	met     func(i int) bool
+	bounded bool // the clocks
+	model   *model
 
 	regions []region
 	all     traffic
@@ -136,11 +153,18 @@ type keyRange struct {
 	responders set
 	pinned     bool
 	strict     time.Duration // its budget, if that is strict
+
+	// These are set only for the view's own ranges: see adviseStamps.
+	stamping Stamping
+	schedule schedule.Plan
+	waiting  []float64
 }
 
 func (pl *plan) newRange(span roster.Span, r wire.Range) keyRange {
 	t := pl.all.within(span)
-	return keyRange{Span: span, traffic: t, load: pl.loadOf(t), responders: pl.responding(r), pinned: r.Pinned, strict: r.Budget}
+	l := pl.loadOf(t)
+	l.met = pl.bounded && pl.met(pl.view.RangeOf([]byte(span.Start)))
+	return keyRange{Span: span, traffic: t, load: l, responders: pl.responding(r), pinned: r.Pinned, strict: r.Budget}
 }
 
 func (pl *plan) readRoster() {

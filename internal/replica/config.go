@@ -22,7 +22,8 @@ type Config struct {
 	// With zero, this node stamps no write and does not trust its wall clock (R9).
 	MaxClockOffset time.Duration
 
-	// WriteBudget is the write latency beyond which the planner tries harder.
+	// WriteBudget is the write latency that the operator asks for, or zero. The planner tries
+	// harder beyond it, and stop times keep within it.
 	WriteBudget time.Duration
 
 	// TokenMemory is the bytes that this node has for ONCE tokens. See LeastTokenMemory.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -44,12 +45,13 @@ type leader struct {
 
 	placement placement
 	planning  planning
+	stamping  stamping
 }
 
 // startLeading begins to order writes after what has been received.
 func (r *Replica) startLeading() {
 	r.leader = &leader{since: r.awake, after: r.log.Received(), ordered: maps.Clone(r.chosen.sessions)}
-	r.leader.planning.planner = planner.New(r.cfg.Tuning.Planner, r.cfg.WriteBudget)
+	r.leader.planning.planner = planner.New(r.cfg.Tuning.Planner, cmp.Or(r.cfg.WriteBudget, planner.DefaultBudget))
 	for number := r.log.Chosen() + 1; number <= r.log.Received(); number++ {
 		r.leader.note(&r.log.At(number).Write)
 	}
@@ -124,7 +126,8 @@ func (r *Replica) isNewJoin(w *wire.Write) bool {
 // order gives a write the next slot.
 func (r *Replica) order(w wire.Write, s *slot) {
 	e := wire.Entry{Slot: r.log.Received() + 1, Write: w}
-	r.stamp(&e, &s.footprint)
+	s.orderedAt = r.now.Mono
+	r.stamp(&e, s)
 	r.leader.note(&w)
 	r.receive(&e, s)
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/health"
+	"github.com/perchdb/perch/internal/planner"
+	"github.com/perchdb/perch/internal/policy/schedule"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -32,6 +34,14 @@ const (
 // placement is the leader's watch for a better place to lead from.
 type placement struct {
 	since time.Duration // from when there has been one, or zero
+	last  Placement
+}
+
+// Placement says why the leader is where it is.
+type Placement struct {
+	Costs     map[wire.NodeID]time.Duration // planner.LeaderCost, for each voter that could lead
+	Margin    time.Duration                 // by how much another must be better
+	ByTraffic bool                          // the costs are of the writes that were seen, and not of writes from all voters alike
 }
 
 func (p *peer) shun(now time.Duration) {
@@ -100,7 +110,7 @@ func (r *Replica) place() {
 	better, watch := r.betterLeader(), &r.leader.placement
 	switch {
 	case better == nil:
-		*watch = placement{}
+		watch.since = 0
 	case watch.since == 0:
 		watch.since = r.awake
 	case r.awake > watch.since+steadyGain && (r.lead.Turn == 0 || r.awake > r.leader.since+shortestTurn):
@@ -111,21 +121,16 @@ func (r *Replica) place() {
 func (r *Replica) betterLeader() (best *peer) {
 	// A voter that sits out still stands for its region, whose readers take writes.
 	present := r.voters(func(p *peer) bool { return r.fitToLead(p) || (p.survey.SittingOut && !p.silent) })
-	cost := r.leaderCosts(present)
-	toBeat := cost(r.self.Node)
-	toBeat -= toBeat/50 + worthwhileGain
-	if slices.ContainsFunc(r.peers, func(p *peer) bool { return p.member.Voter && r.awake < p.barredAt+unsettled }) {
-		toBeat -= 2 * worthwhileGain
-	}
-	var calm []*peer
+	rating := r.rateLeaders(present)
+	r.leader.placement.last = rating
+	toBeat := rating.Costs[r.self.Node] - rating.Margin
 	for _, node := range present {
-		if p := r.byName[node]; r.hasProvedItself(p) {
-			if calm = append(calm, p); cost(node) < toBeat {
-				best, toBeat = p, cost(node)
-			}
+		if p := r.byName[node]; r.hasProvedItself(p) && rating.Costs[node] < toBeat {
+			best = p
+			toBeat = rating.Costs[node]
 		}
 	}
-	return cmp.Or(best, r.leaderForStamps(calm, present))
+	return best
 }
 
 // hasProvedItself reports whether a voter has been well for long enough to be handed a
@@ -138,21 +143,43 @@ func (r *Replica) hasProvedItself(p *peer) bool {
 	return r.awake > p.shunnedUntil && p.is(wire.Leased) && p.standing.AdmittedFor() > well
 }
 
-// leaderCosts rates leaders by the traffic if enough of it has been seen, and otherwise as
-// if all the voters present wrote alike. The planner counts on every voter, so it has no
-// say while one is missing.
-func (r *Replica) leaderCosts(present []wire.NodeID) func(wire.NodeID) time.Duration {
+// rateLeaders goes by the traffic if enough of it has been seen, and otherwise as if all the
+// voters present wrote alike. The planner counts on every voter, so it has no say while one is missing.
+func (r *Replica) rateLeaders(present []wire.NodeID) Placement {
 	traffic := r.leader.planning.advice.Leaders
 	known := len(present) == len(r.chosen.view.Voters) && len(traffic.Costs) == len(present)
-	return func(node wire.NodeID) time.Duration {
-		switch {
-		case known && traffic.Sure:
-			return traffic.Costs[node]
-		case known && traffic.Costs[node] > traffic.Costs[r.self.Node]:
-			node = r.self.Node // no better than the leader, whatever the distances say
+	rating := Placement{Costs: traffic.Costs, ByTraffic: known && traffic.Sure}
+	if !rating.ByTraffic {
+		here := r.evenCost(r.self, present)
+		rating.Costs = map[wire.NodeID]time.Duration{r.self.Node: here}
+		for _, node := range present {
+			cost := r.evenCost(r.byName[node], present)
+			if known && traffic.Costs[node] > traffic.Costs[r.self.Node] {
+				cost = max(cost, here) // no better than the leader, whatever the distances say
+			}
+			rating.Costs[node] = cost
 		}
-		return health.Distances(r.distance).LeaderCost(node, present)
 	}
+	rating.Margin = rating.Costs[r.self.Node]/50 + worthwhileGain
+	if slices.ContainsFunc(r.peers, func(p *peer) bool { return p.member.Voter && r.awake < p.barredAt+unsettled }) {
+		rating.Margin += 2 * worthwhileGain
+	}
+	return rating
+}
+
+// evenCost is the planner's cost of a leader, if some voters all write and read alike.
+func (r *Replica) evenCost(leader *peer, voters []wire.NodeID) time.Duration {
+	sites := r.sites(leader, voters, voters)
+	conditions := r.stampConditions()
+	if !r.anyMet() {
+		conditions.Bound = 0
+	}
+	plan := schedule.Make(sites, conditions)
+	var writes []planner.Writes
+	for _, site := range sites {
+		writes = append(writes, planner.Writes{Latency: plan.Latency(site) + plan.Excess(), Share: 1 / float64(len(sites))})
+	}
+	return planner.LeaderCost(writes)
 }
 
 // handOver passes the rest of the log to a successor, within the ballot.

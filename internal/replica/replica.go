@@ -27,7 +27,7 @@
 //	founding.go                 when a new cluster may start, and which one an empty node joins
 //	snapshot.go, catchup.go     start from a checkpoint, and find a peer that will send one
 //	orders.go                   changes of members and roster
-//	hot.go, stamp.go, wall.go   stop times for hot keys (R9)
+//	stamp.go, wall.go           stop times (R9)
 //	planning.go, pressure.go    fit the roster to the traffic, and the writes to an overload
 //
 // docs/protocol.md has the rules, such as R5, that the comments cite.
@@ -44,6 +44,7 @@ import (
 	"github.com/perchdb/perch/internal/paxos"
 	"github.com/perchdb/perch/internal/planner"
 	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/policy/schedule"
 	"github.com/perchdb/perch/internal/protocol/clocktrust"
 	"github.com/perchdb/perch/internal/release"
 	"github.com/perchdb/perch/internal/sample"
@@ -162,8 +163,8 @@ type Replica struct {
 	catchUp   catchUp
 	reports   reports
 	gathering gathering
-	hot       hotKeys
 	wall      *clocktrust.Judge
+	meetings  schedule.Meetings
 	sampling  sampling
 	life      life
 
@@ -177,7 +178,6 @@ func New(cfg Config, boot Boot) *Replica {
 	cfg.Tuning.LeaseMargin = cmp.Or(cfg.Tuning.LeaseMargin, defaultLeaseMargin)
 	cfg.Tuning.KeepEntries = cmp.Or(cfg.Tuning.KeepEntries, defaultKeepEntries)
 	cfg.Tuning.Planner = cmp.Or(cfg.Tuning.Planner, planner.Careful)
-	cfg.WriteBudget = cmp.Or(cfg.WriteBudget, planner.DefaultBudget)
 	cfg.Reads = cmp.Or(cfg.Reads, new(sample.Reads))
 	cfg.Tuning.KeepBytes = cmp.Or(cfg.Tuning.KeepBytes, defaultKeepBytes)
 	cfg.Tuning.FlightBytes = cmp.Or(cfg.Tuning.FlightBytes, defaultFlightBytes)
@@ -198,7 +198,6 @@ func New(cfg Config, boot Boot) *Replica {
 		holder:  lease.NewHolder(cfg.Self.Incarnation),
 		grantor: lease.NewGrantor(now.Mono),
 		self:    &peer{Peer: cfg.Self},
-		hot:     newHotKeys(),
 		wall:    clocktrust.New(cfg.MaxClockOffset, now),
 	}
 	r.byName = map[wire.NodeID]*peer{cfg.Self.Node: r.self}

@@ -196,6 +196,7 @@ func (r *Replica) onReport(from *peer, report *wire.Report) {
 		r.follow(report.Lead)
 		r.takeover.knownChosen = max(r.takeover.knownChosen, report.Chosen)
 		r.creditGathered(report)
+		r.timeReceipt(from, report)
 	}
 	from.report = *report
 }
@@ -214,7 +215,7 @@ func (r *Replica) survey() {
 		return
 	}
 	r.forgetStrangers()
-	s := &wire.Survey{Hot: r.hot.survey(r.cfg.Gate.Met(), r.awake, r.cfg.MaxClockOffset > 0)}
+	s := &wire.Survey{Met: r.meetings.Tell()}
 	s.Lost, s.SittingOut = r.life.record.Lost(r.now.Mono), r.life.sittingOut
 	s.TokenMemory = r.cfg.TokenMemory
 	for _, p := range r.peers {
@@ -241,6 +242,6 @@ func (r *Replica) onSurvey(from *peer, s *wire.Survey) {
 		r.takeover.backups = s.Backups
 	}
 	if r.isVoter() {
-		r.hot.hear(from.Incarnation, s.Hot, r.awake)
+		r.meetings.Hear(r.awake, r.chosen.view, s.Met)
 	}
 }

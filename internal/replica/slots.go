@@ -3,10 +3,12 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/paxos"
 	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/policy/schedule"
 	"github.com/perchdb/perch/internal/release"
 	"github.com/perchdb/perch/internal/roster"
 	"github.com/perchdb/perch/internal/wire"
@@ -35,6 +37,10 @@ type slot struct {
 	footprint Footprint
 	mark      *gate.Mark
 	restricts bool // the permit
+
+	// These are set only at the leader that ordered it.
+	orderedAt time.Duration
+	scheduled *schedule.Write
 
 	own *proposal // set, once chosen, if this node is its origin
 	err error     // for own, if it is a change that was refused
@@ -93,8 +99,11 @@ func (r *Replica) mark(e *wire.Entry, s *slot, fresh bool) {
 }
 
 func (r *Replica) unmark(s *slot) {
+	s.scheduled.Release()
 	r.permit.lift(s)
-	r.cfg.Gate.Unmark(s.mark)
+	if r.cfg.Gate.Unmark(s.mark) {
+		r.meetings.Note(r.chosen.view, s.footprint.Keys)
+	}
 	s.mark = nil
 }
 

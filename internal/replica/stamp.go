@@ -1,109 +1,199 @@
 package replica
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
-	"github.com/perchdb/perch/internal/gate"
+	"github.com/perchdb/perch/internal/planner"
+	"github.com/perchdb/perch/internal/policy/schedule"
 	"github.com/perchdb/perch/internal/release"
 	"github.com/perchdb/perch/internal/roster"
 	"github.com/perchdb/perch/internal/wire"
 )
 
-const (
-	// A stamp allows for reports that come later than distance explains. Each
-	// millisecond of that slack is one of write latency, so it shrinks when the
-	// clocks have used up stampBudget, the most that a stamp should add to the
-	// slowest write.
-	mostSlack   = 6 * time.Millisecond
-	leastSlack  = 2 * time.Millisecond
-	stampBudget = 45 * time.Millisecond
-)
+// takeoverSpell is how long a leader that took over sets no stop times. The writes that it orders
+// first have waited long already, and promise 5 leaves them no time to spare.
+const takeoverSpell = 500 * time.Millisecond
 
-// schedule is how the leader stamps the writes to one audience's hot keys (R9).
-//
-// Reads wait from the stop time until the write is released, which is at least the
-// clock bound later. So the stamp is set for that wait to end just as the last
-// responder would have had its reports anyway. An earlier one would hold reads for
-// longer, and a later one writes. It rests on estimates, which matter only for speed.
-type schedule struct {
+// stamping is the leader's part in R9. It gives package schedule the distances that the nodes
+// have measured and the planner's advice, and puts the stop times that come of it in the log.
+type stamping struct {
+	lateness schedule.Lateness
+	stamper  schedule.Stamper
+
+	// These are made for one view, and again whenever the surveys may have changed.
+	view   *roster.View
 	madeAt time.Duration
-	delay  time.Duration // from now to the stop time; not positive if stamps gain nothing
-	chain  uint32
-	last   time.Duration // a stop time before this would only wait for the chain
+	advice []planner.Stamping // for each range
+	chains map[*roster.Audience]*chain
 }
 
-// stamp gives a stop time to an entry that is being ordered, if it writes a hot key.
-func (r *Replica) stamp(e *wire.Entry, f *Footprint) {
-	if r.wall.Bound() == 0 || !f.Writes || !slices.ContainsFunc(f.Hashes, r.hot.has) {
+type chain struct {
+	*schedule.Chain
+	madeAt time.Duration
+}
+
+// stamp gives a stop time to an entry that is being ordered, unless its keys are hardly read.
+func (r *Replica) stamp(e *wire.Entry, s *slot) {
+	st, f := &r.leader.stamping, &s.footprint
+	if r.wall.Bound() == 0 || len(f.Keys) == 0 {
 		return
 	}
-	var slowest *schedule
-	for _, key := range f.Keys {
-		if s := r.schedule(r.chosen.view.Audience(key)); slowest == nil || s.delay > slowest.delay {
-			slowest = s
-		}
+	r.refreshAdvice()
+	c, read := r.chainOf(f.Keys)
+	stamped := f.Writes && read && c.Plan.Delay > 0 && !r.justTookOver()
+	if len(st.view.Ranges) > 1 {
+		s.scheduled = st.stamper.Add(r.now.Wall, c, stamped, f.Hashes, f.Ties)
+		e.StopTime = s.scheduled.Stop
+		e.Chain = s.scheduled.Chain
+	} else if stamped {
+		e.StopTime, e.Chain = c.Next(r.now.Wall)
 	}
-	if slowest.delay > 0 {
-		slowest.last = min(max(slowest.last, r.now.Wall+slowest.delay), r.now.Wall+release.LongestStop)
-		e.StopTime, e.Chain = slowest.last, slowest.chain
+	if stamped {
+		e.StopTime = min(e.StopTime, r.now.Wall+release.LongestStop)
 		e.ClockBound = r.wall.Bound()
 		r.counters.Stamped++
-		r.hot.stampedAt = r.awake
 	}
 }
 
-func (r *Replica) schedule(a *roster.Audience) *schedule {
-	s := r.hot.schedules[a]
-	if s == nil {
-		s = &schedule{chain: uint32(gate.Hash(fmt.Append(nil, a.Responders))) | 1}
-		r.hot.schedules[a] = s
+func (r *Replica) justTookOver() bool {
+	return r.lead.Turn == 0 && r.awake < r.leader.since+takeoverSpell
+}
+
+func (r *Replica) refreshAdvice() {
+	st, view := &r.leader.stamping, r.chosen.view
+	if st.view == view && r.awake < st.madeAt+surveyInterval {
+		return
 	}
-	if r.awake > s.madeAt+surveyInterval {
-		t := r.stampTiming(r.self, slices.DeleteFunc(slices.Clone(a.Responders), func(n wire.NodeID) bool {
-			return r.byName[n].silent || !r.byName[n].is(wire.Leased)
-		}))
-		slack := min(max(stampBudget-t.cost, leastSlack), mostSlack) + r.reportGap()/2
-		s.madeAt, s.delay = r.awake, t.spread+slack-r.wall.Bound()
-		if t.hold <= r.wall.Bound() {
-			s.delay = 0
+	if st.view != view {
+		st.view = view
+		st.chains = map[*roster.Audience]*chain{}
+	}
+	st.madeAt = r.awake
+	st.advice = st.advice[:0]
+	for i := range view.Ranges {
+		advice := r.leader.planning.planner.Stamping(view.Span(i))
+		advice.Unread = advice.Unread || !r.met(i)
+		st.advice = append(st.advice, advice)
+	}
+}
+
+// met reports whether a read has lately come by a write to the i-th range.
+func (r *Replica) met(i int) bool { return r.meetings.Recent(r.awake, r.chosen.view, i) }
+
+func (r *Replica) anyMet() bool {
+	for i := range r.chosen.view.Ranges {
+		if r.met(i) {
+			return true
 		}
 	}
-	return s
+	return false
 }
 
-// stampTiming is what to expect of stamped writes under some leader.
-type stampTiming struct {
-	// spread is how long after a write is ordered R5 holds at every responder, by
-	// the clocks of those who wait for it.
-	spread time.Duration
-
-	// hold is the longest that a read would wait for a write without a stamp.
-	hold time.Duration
-
-	// floor is the latency of the slowest write from a responder, and cost what a
-	// stamp without slack adds to it.
-	floor, cost time.Duration
+// chainOf returns the chain that waits for every responder of some keys, and whether any of
+// them is read enough to gain by a stop time.
+func (r *Replica) chainOf(keys [][]byte) (_ *schedule.Chain, read bool) {
+	st := &r.leader.stamping
+	var widest *roster.Audience
+	for _, key := range keys {
+		i := st.view.RangeOf(key)
+		read = read || !st.advice[i].Unread
+		switch a := st.audience(i); {
+		case widest == nil || a.Covers(widest):
+			widest = a
+		case !widest.Covers(a):
+			widest = st.view.Everyone()
+		}
+	}
+	c := st.chains[widest]
+	if c == nil {
+		c = &chain{Chain: schedule.NewChain(widest), madeAt: -1}
+		st.chains[widest] = c
+	}
+	if c.madeAt != st.madeAt {
+		c.madeAt = st.madeAt
+		c.Plan = r.planChain(widest)
+	}
+	return c.Chain, read
 }
 
-func (r *Replica) stampTiming(leader *peer, responders []wire.NodeID) (t stampTiming) {
-	var reach time.Duration // the most that an origin's distance and slow clock add
-	for _, node := range responders {
+// audience returns whose chain the writes to the i-th range go on.
+func (st *stamping) audience(i int) *roster.Audience {
+	if st.advice[i].Merged {
+		return st.view.Everyone()
+	}
+	return st.view.AudienceOf(i)
+}
+
+// planChain plans for the writers of all the ranges that share a chain.
+func (r *Replica) planChain(a *roster.Audience) schedule.Plan {
+	st := &r.leader.stamping
+	conditions := r.stampConditions()
+	conditions.Handicap = r.leader.planning.advice.Leaders.Handicap
+	var writers []string
+	for i, advice := range st.advice {
+		if st.audience(i) != a || advice.Unread {
+			continue
+		}
+		writers = append(writers, advice.Writers...)
+		conditions.Contended = conditions.Contended || advice.Contended
+		if strict := st.view.Ranges[i].Budget; strict != 0 && (conditions.Budget == 0 || strict < conditions.Budget) {
+			conditions.Budget = strict
+		}
+	}
+	if conditions.Contended && r.countVoters(saying(0)) < len(st.view.Voters) {
+		conditions.Budget = schedule.NoLimit // No leader may be left that can keep both reads and writes quick.
+	}
+	var nodes []wire.NodeID
+	for _, m := range st.view.Members {
+		if p := r.byName[m.Node]; !p.silent {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	responders := slices.DeleteFunc(slices.Clone(a.Responders), func(n wire.NodeID) bool {
+		return r.byName[n].silent || !r.byName[n].is(wire.Leased)
+	})
+	sites := r.sites(r.self, nodes, responders)
+	for i, node := range nodes {
+		if len(writers) > 0 && !slices.Contains(writers, r.byName[node].member.Region) {
+			sites[i].Writes = false
+		}
+	}
+	return schedule.Make(sites, conditions)
+}
+
+func (r *Replica) stampConditions() schedule.Conditions {
+	return schedule.Conditions{
+		Bound:    r.cfg.MaxClockOffset,
+		Lateness: r.leader.stamping.lateness.Estimate() + r.reportGap()/2,
+		Budget:   r.cfg.WriteBudget,
+	}
+}
+
+// sites describes some nodes as they would be under a leader, if all of them wrote.
+func (r *Replica) sites(leader *peer, nodes, responders []wire.NodeID) []schedule.Site {
+	received := make([]time.Duration, len(responders))
+	for i, node := range responders {
+		received[i] = r.feedDelay(leader, r.byName[node])
+	}
+	sites := make([]schedule.Site, len(nodes))
+	for i, node := range nodes {
 		p := r.byName[node]
-		way := r.roundTrip(p, leader) / 2
 		heard := r.majorityHeard(leader, p)
-		for _, other := range responders {
-			heard = max(heard, r.feedDelay(leader, r.byName[other])+r.distance(other, node))
+		for j, responder := range responders {
+			heard = max(heard, received[j]+r.distance(responder, node))
 		}
-		t.floor, t.hold = max(t.floor, way+heard), max(t.hold, heard-r.feedDelay(leader, p))
-		if !p.is(wire.BadClock) { // such a node pays stamps no heed
-			ahead := r.ahead(p) - r.ahead(leader)
-			t.spread, reach = max(t.spread, heard+ahead), max(reach, way-ahead)
+		heeds := !p.is(wire.BadClock)
+		sites[i] = schedule.Site{
+			ToLeader: r.roundTrip(p, leader) / 2,
+			Received: r.feedDelay(leader, p),
+			Heard:    heard,
+			Ahead:    r.ahead(node) - r.ahead(leader.Node),
+			Writes:   heeds,
+			Reads:    heeds && slices.Contains(responders, node),
 		}
 	}
-	t.cost = max(reach+t.spread-t.floor, 0)
-	return t
+	return sites
 }
 
 // majorityHeard returns how long after a leader orders a write p sees it chosen.
@@ -113,28 +203,21 @@ func (r *Replica) majorityHeard(leader, p *peer) time.Duration {
 	})
 }
 
-// ahead returns how far p's wall clock seems to be ahead of this voter's.
-func (r *Replica) ahead(p *peer) time.Duration {
-	link, _ := p.linkTo(r.self.Node)
+// ahead returns how far a node's wall clock seems to be ahead of this voter's.
+func (r *Replica) ahead(node wire.NodeID) time.Duration {
+	link, _ := r.byName[node].linkTo(r.self.Node)
 	return min(max(-link.Offset, -r.cfg.MaxClockOffset), r.cfg.MaxClockOffset)
 }
 
-// leaderForStamps returns a voter from which stamped writes would be clearly quicker,
-// and others about as quick, if stamps are over budget here. That happens when the
-// responder that hears last has a fast clock, and the farthest origin a slow one.
-func (r *Replica) leaderForStamps(candidates []*peer, voters []wire.NodeID) (best *peer) {
-	if r.awake > r.hot.stampedAt+time.Second {
-		return nil
+// timeReceipt measures how late a voter's report is that tells this leader of more slots received.
+func (r *Replica) timeReceipt(from *peer, report *wire.Report) {
+	oldest := from.report.Received + 1
+	if r.leader == nil || !from.member.Voter || !from.is(wire.Leased) {
+		return
 	}
-	here := r.stampTiming(r.self, voters)
-	if here.cost <= stampBudget {
-		return nil
+	if oldest > min(report.Received, r.log.Received()) || oldest <= max(r.settled.slot, r.leader.after) {
+		return
 	}
-	toBeat := here.floor + here.cost - worthwhileGain
-	for _, p := range candidates {
-		if t := r.stampTiming(p, voters); t.floor+t.cost < toBeat && t.floor < here.floor+worthwhileGain/2 && !p.is(wire.BadClock) {
-			best, toBeat = p, t.floor+t.cost
-		}
-	}
-	return best
+	took := r.now.Mono - r.slot(oldest).orderedAt
+	r.leader.stamping.lateness.Observe(took - r.roundTrip(r.self, from))
 }

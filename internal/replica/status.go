@@ -34,11 +34,12 @@ type Status struct {
 
 	Dating
 
-	Members  []wire.Member
-	Roster   []wire.Range
-	Accounts []planner.Account // at the leader: of the roster as it was a moment ago
-	Peers    []PeerStatus
-	Counters Counters
+	Members   []wire.Member
+	Roster    []wire.Range
+	Accounts  []planner.Account // at the leader: of the roster as it was a moment ago
+	Placement Placement         // at the leader
+	Peers     []PeerStatus
+	Counters  Counters
 }
 
 // PeerStatus is what a replica knows of another node.
@@ -94,6 +95,7 @@ func (r *Replica) Status() Status {
 	}
 	if r.leader != nil {
 		s.Accounts = r.leader.planning.advice.Accounts
+		s.Placement = r.leader.placement.last
 	}
 	s.Waiting, s.SittingOut = r.unready(), r.life.sittingOut
 	s.Ready = s.Waiting == ""

@@ -38,6 +38,11 @@ func (a *Audience) Includes(node wire.NodeID) bool {
 	return found
 }
 
+// Covers reports whether every responder of another audience is one of this one's.
+func (a *Audience) Covers(other *Audience) bool {
+	return a == other || !slices.ContainsFunc(other.Responders, func(n wire.NodeID) bool { return !a.Includes(n) })
+}
+
 // Default returns the roster of a new cluster: everyone responds for everything.
 func Default() []wire.Range {
 	return []wire.Range{{Responders: []string{wire.Everyone}}}
@@ -101,9 +106,14 @@ func (v *View) index(node wire.NodeID) (int, bool) {
 func (v *View) Majority() int { return len(v.Voters)/2 + 1 }
 
 // Audience returns the audience of a write to key.
-func (v *View) Audience(key []byte) *Audience {
-	after := sort.Search(len(v.Ranges), func(i int) bool { return v.Ranges[i].Start > string(key) })
-	return v.audiences[after-1]
+func (v *View) Audience(key []byte) *Audience { return v.audiences[v.RangeOf(key)] }
+
+// AudienceOf returns the audience of the i-th range.
+func (v *View) AudienceOf(i int) *Audience { return v.audiences[i] }
+
+// RangeOf returns the index of the range that has a key.
+func (v *View) RangeOf(key []byte) int {
+	return sort.Search(len(v.Ranges), func(i int) bool { return v.Ranges[i].Start > string(key) }) - 1
 }
 
 // Everyone returns the audience in which all members respond.

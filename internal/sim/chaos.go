@@ -55,7 +55,7 @@ var rashPlanner = planner.Policy{Window: time.Second, ReadWeight: 0.01, Trivial:
 func drawOptions(seed uint64) Options {
 	w := newWorld(Options{Seed: ^seed}) // only for its generator
 	const ms = time.Millisecond
-	return Options{
+	options := Options{
 		Seed:           seed,
 		Voters:         pick(w, 1, 3, 3, 3, 3, 3, 5, 5, 5, 7),
 		Readers:        pick(w, 0, 0, 1, 1, 2),
@@ -72,6 +72,8 @@ func drawOptions(seed uint64) Options {
 		},
 		Clustered: w.chance(0.3),
 	}
+	options.NoClockBound = options.MaxClockOffset == 0
+	return options
 }
 
 // nemesis brings faults on a chaotic run.

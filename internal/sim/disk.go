@@ -131,7 +131,7 @@ func (s *store) startSync() {
 	}
 	p, through := s.process, s.queue[len(s.queue)-1].ID
 	s.syncing = true
-	p.after(p.node.SyncTime+s.writeTime(), func() {
+	s.afterWriting(p.node.SyncTime, s.backlog(), func() {
 		p.run(task{fromDisk, func(*process) {
 			s.syncing = false
 			s.finish(through)

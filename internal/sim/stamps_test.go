@@ -201,13 +201,14 @@ func TestR9StampsBelowTheFloorAreSpent(t *testing.T) {
 	}
 }
 
-func pinToVoters(w *World, prefix string) {
-	var voters []string
+func voterNames(w *World) (names []string) {
 	for _, n := range w.Voters() {
-		voters = append(voters, n.String())
+		names = append(names, n.String())
 	}
-	w.AwaitLeader().Pin(prefix, voters...).Must()
+	return names
 }
+
+func pinToVoters(w *World, prefix string) { w.AwaitLeader().Pin(prefix, voterNames(w)...).Must() }
 
 func TestR9StampIsSpentForANewResponder(t *testing.T) {
 	scenario(t, withReader, func(w *World) {
@@ -231,7 +232,10 @@ func TestR9WritesOnAChainKeepTheirOrder(t *testing.T) {
 		heat(w, "k1")
 		leader, others := heat(w, "k2")
 		feed := starve(others[len(others)-1])
-		earlier := leader.Pipeline("SET wide v", "SET k1 v")[1] // It waits for the reader, by its connection.
+		leader.Pin("k1", wire.Everyone)
+		leader.Pin("k1", voterNames(w)...)
+		w.Run(300 * ms)
+		earlier := leader.Send("SET k1 v") // It waits for the reader, by those changes of the roster.
 		later := leader.Send("SET k2 v")
 		w.Run(time.Second)
 		if later.Answered && !earlier.Answered {

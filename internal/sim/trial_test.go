@@ -18,6 +18,8 @@ import (
 
 var trialsFlag = flag.Int("trials", 0, "trials of each timing test (default 4; 20 if CI is set; 2 with -short)")
 
+var stampedFlag = flag.Bool("stamped", false, "have reads meet writes in every timing test, so that all their writes get stop times")
+
 const (
 	ms = time.Millisecond
 
@@ -61,6 +63,9 @@ func runTrials(t *testing.T, options Options, script func(*trial) Figures) {
 func newTrial(w *World, number int) *trial {
 	w.Voters()[0].Pin("", wire.Everyone).Must()
 	c := &trial{World: w, number: number, load: w.StartLoad("k:", loadGap, w.Nodes())}
+	if *stampedFlag {
+		c.keepStamping()
+	}
 	// The limits are stated for a leader in its best place.
 	best := w.BestLeader(w.Voters())
 	w.Await("the leader is "+best.String(), 30*time.Second, func() bool {
@@ -73,6 +78,19 @@ func newTrial(w *World, number int) *trial {
 	w.Run(warmUp + w.between(0, 200*ms))
 	c.mark()
 	return c
+}
+
+// keepStamping has a read meet a write now and then, so that the load's writes get stop times.
+func (c *trial) keepStamping() {
+	if c.load.stopped {
+		return
+	}
+	n := pick(c.World, c.nodes...)
+	n.send("SET", "met", c.unique())
+	for i := range 5 {
+		c.After(time.Duration(i)*80*ms, func() { n.send("GET", "met") })
+	}
+	c.After(time.Second, c.keepStamping)
 }
 
 // mark starts the period that is measured.

@@ -175,11 +175,18 @@ func (s *store) backlogReaches(parts int) bool {
 }
 
 // writeTime is how long the disk takes for what is queued, besides the sync.
-func (s *store) writeTime() time.Duration {
-	if rate := s.process.node.DiskRate; rate > 0 {
-		return time.Duration(s.backlog()) * time.Second / time.Duration(rate)
+// afterWriting calls then once a time has passed and the disk has taken some bytes. It goes by the
+// disk's rate from second to second, so that a long write ends soon after the disk is healed.
+func (s *store) afterWriting(first time.Duration, bytes int, then func()) {
+	p, rate := s.process, s.process.node.DiskRate
+	switch {
+	case rate == 0:
+		p.after(first, then)
+	case bytes <= rate:
+		p.after(first+time.Duration(bytes)*time.Second/time.Duration(rate), then)
+	default:
+		p.after(first+time.Second, func() { s.afterWriting(0, bytes-rate, then) })
 	}
-	return 0
 }
 
 // offer gives the replica a write, unless the disk lags, as package node does.

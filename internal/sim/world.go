@@ -47,8 +47,9 @@ type Options struct {
 	// the rest far away. Writes that the far ones need not see can then overtake those that they must.
 	Clustered bool
 
-	// MaxClockOffset is the operator's promise, which wall clocks keep. Without
-	// one they start within 50 ms of each other.
+	// MaxClockOffset is the operator's promise, which wall clocks keep. It is 50 ms unless given,
+	// as in perch dev. With NoClockBound there is no promise, and clocks start within 50 ms.
+	NoClockBound   bool
 	MaxClockOffset time.Duration
 
 	Once once.Rule // once.Standard unless given
@@ -118,6 +119,9 @@ const (
 func newWorld(options Options) *World {
 	options.Voters = cmp.Or(options.Voters, 5)
 	options.Once = cmp.Or(options.Once, once.Standard)
+	if !options.NoClockBound {
+		options.MaxClockOffset = cmp.Or(options.MaxClockOffset, defaultOffset)
+	}
 	options.Buckets = cmp.Or(options.Buckets, 1024)
 	return &World{
 		options: options,

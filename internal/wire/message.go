@@ -138,7 +138,7 @@ func (f Flags) Has(want Flags) bool { return f&want == want }
 type Survey struct {
 	Links   []Link
 	Backups []NodeID // from the leader: who should follow it, best first
-	Hot     []uint64 // hashes of keys that were read here while a write to them was in flight; a sample if many
+	Met     []string // the starts of the ranges in which a read here has come by a write in flight
 
 	Lost       time.Duration // to its own freezes, in the last few minutes
 	SittingOut bool          // for that reason it should neither respond, lead nor feed

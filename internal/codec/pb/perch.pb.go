@@ -1456,10 +1456,10 @@ type Survey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Links         []*Link                `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
 	Backups       []string               `protobuf:"bytes,2,rep,name=backups,proto3" json:"backups,omitempty"`
-	Hot           []uint64               `protobuf:"fixed64,3,rep,packed,name=hot,proto3" json:"hot,omitempty"`
 	Lost          int64                  `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
 	SittingOut    bool                   `protobuf:"varint,5,opt,name=sitting_out,json=sittingOut,proto3" json:"sitting_out,omitempty"`
 	TokenMemory   int64                  `protobuf:"varint,12,opt,name=token_memory,json=tokenMemory,proto3" json:"token_memory,omitempty"`
+	Met           [][]byte               `protobuf:"bytes,13,rep,name=met,proto3" json:"met,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1508,13 +1508,6 @@ func (x *Survey) GetBackups() []string {
 	return nil
 }
 
-func (x *Survey) GetHot() []uint64 {
-	if x != nil {
-		return x.Hot
-	}
-	return nil
-}
-
 func (x *Survey) GetLost() int64 {
 	if x != nil {
 		return x.Lost
@@ -1534,6 +1527,13 @@ func (x *Survey) GetTokenMemory() int64 {
 		return x.TokenMemory
 	}
 	return 0
+}
+
+func (x *Survey) GetMet() [][]byte {
+	if x != nil {
+		return x.Met
+	}
+	return nil
 }
 
 type Link struct {
@@ -2734,15 +2734,15 @@ const file_perch_proto_rawDesc = "" +
 	"\x06silent\x18\v \x03(\tR\x06silent\x12'\n" +
 	"\bgathered\x18\f \x03(\v2\v.perch.PeerR\bgathered\x12)\n" +
 	"\x10gathered_through\x18\r \x01(\x04R\x0fgatheredThrough\x12,\n" +
-	"\x12gathered_as_before\x18\x0e \x01(\bR\x10gatheredAsBefore\"\xaf\x01\n" +
+	"\x12gathered_as_before\x18\x0e \x01(\bR\x10gatheredAsBefore\"\xb5\x01\n" +
 	"\x06Survey\x12!\n" +
 	"\x05links\x18\x01 \x03(\v2\v.perch.LinkR\x05links\x12\x18\n" +
-	"\abackups\x18\x02 \x03(\tR\abackups\x12\x10\n" +
-	"\x03hot\x18\x03 \x03(\x06R\x03hot\x12\x12\n" +
+	"\abackups\x18\x02 \x03(\tR\abackups\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\x03R\x04lost\x12\x1f\n" +
 	"\vsitting_out\x18\x05 \x01(\bR\n" +
 	"sittingOut\x12!\n" +
-	"\ftoken_memory\x18\f \x01(\x03R\vtokenMemory\"M\n" +
+	"\ftoken_memory\x18\f \x01(\x03R\vtokenMemory\x12\x10\n" +
+	"\x03met\x18\r \x03(\fR\x03metJ\x04\b\x03\x10\x04\"M\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1d\n" +
 	"\n" +

@@ -1431,6 +1431,15 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Met) > 0 {
+		for iNdEx := len(m.Met) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Met[iNdEx])
+			copy(dAtA[i:], m.Met[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Met[iNdEx])))
+			i--
+			dAtA[i] = 0x6a
+		}
+	}
 	if m.TokenMemory != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenMemory))
 		i--
@@ -1450,15 +1459,6 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lost))
 		i--
 		dAtA[i] = 0x20
-	}
-	if len(m.Hot) > 0 {
-		for iNdEx := len(m.Hot) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Hot[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Hot)*8))
-		i--
-		dAtA[i] = 0x1a
 	}
 	if len(m.Backups) > 0 {
 		for iNdEx := len(m.Backups) - 1; iNdEx >= 0; iNdEx-- {
@@ -3110,9 +3110,6 @@ func (m *Survey) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Hot) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Hot)*8)) + len(m.Hot)*8
-	}
 	if m.Lost != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lost))
 	}
@@ -3121,6 +3118,12 @@ func (m *Survey) SizeVT() (n int) {
 	}
 	if m.TokenMemory != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TokenMemory))
+	}
+	if len(m.Met) > 0 {
+		for _, b := range m.Met {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6869,58 +6872,6 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Backups = append(m.Backups, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 3:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.Hot = append(m.Hot, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.Hot) == 0 {
-					m.Hot = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.Hot = append(m.Hot, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hot", wireType)
-			}
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)
@@ -6979,6 +6930,38 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Met", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Met = append(m.Met, make([]byte, postIndex-iNdEx))
+			copy(m.Met[len(m.Met)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
