@@ -64,13 +64,14 @@ the disk, and pipelines of costly reads all went on after their client had left,
 
 ## Where the test stands
 
-The whole table ran twice, for 8 s a row, on a shared machine of 32 cores with a load of 60 to 135. In the second run the nodes waited 1.2 to 5.7 s for a processor for each second
-that they had one, which the test now prints. No node exited or passed its `--memory` (412 MiB of 512 at most), and all that an offender held was freed.
+The whole table ran three times, for 8 s a row, on a shared machine of 32 cores with a load of 40 to 135. In the second run the nodes waited 1.2 to 5.7 s for a processor for each second
+that they had one, which the test now prints. No node exited or passed its `--memory` (419 MiB of 512 at most), and all that an offender held was freed.
 
 | run | rows that passed | rows that failed |
 |---|---|---|
 | first | 39 of 47 | Leases lapsed in `poison-transactions`, `flushall-pipeline`, `costly-writes`, `costly-surprises`, `many-keys`, `admin-headers`, `metrics-flood` and `many-inline-arguments`. |
 | second, with handshakes at the turnstile | 42 of 47 | Leases lapsed in `many-keys` and in `control-restart`, which has no offender. `client-hellos` and `admin-hellos` failed as above. `token-flood` was too slow to fill its share. |
+| third, without that, at a129623 | 47 of 48 | One node lost its lease for 2.6 s in `idle-watches`, while the machine was fairly quiet. The victim's commands all succeeded. |
 
-So such a machine takes leases by itself, and these runs neither show nor rule out that those offences do. `many-keys` failed in three runs of four, and is the likeliest to be real.
+So such a machine takes leases by itself, and these runs neither show nor rule out that those offences do. `many-keys` failed in three runs of five, and the lapse in `idle-watches` is unexplained. Those two are the likeliest to be real.
 The table has yet to run on idle cores.
