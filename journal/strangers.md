@@ -71,7 +71,7 @@ that they had one, which the test now prints. No node exited or passed its `--me
 |---|---|---|
 | first | 39 of 47 | Leases lapsed in `poison-transactions`, `flushall-pipeline`, `costly-writes`, `costly-surprises`, `many-keys`, `admin-headers`, `metrics-flood` and `many-inline-arguments`. |
 | second, with handshakes at the turnstile | 42 of 47 | Leases lapsed in `many-keys` and in `control-restart`, which has no offender. `client-hellos` and `admin-hellos` failed as above. `token-flood` was too slow to fill its share. |
-| third, without that, at a129623 | 47 of 48 | One node lost its lease for 2.6 s in `idle-watches`, while the machine was fairly quiet. The victim's commands all succeeded. |
+| third, without that, at a129623 | 47 of 48 | One node lost its lease for about 4 s in `idle-watches`, while the machine was fairly quiet. The victim's commands all succeeded. |
 
 So such a machine takes leases by itself, and these runs neither show nor rule out that those offences do. `many-keys` failed in three runs of five, and the lapse in `idle-watches` is unexplained. Those two are the likeliest to be real.
 The table has yet to run on idle cores.
