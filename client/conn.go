@@ -198,10 +198,11 @@ func (cn *conn) deliver(tag uint64, reply Reply) {
 		k.settle(cn, k.startOver(), Reply{}, err)
 		return
 	}
-	if err.verdict() != answered {
+	v := err.verdict()
+	if v != answered && v != rejected {
 		cn.shun(k.mutates)
 	}
-	k.settle(cn, err.verdict(), Reply{}, err)
+	k.settle(cn, v, Reply{}, err)
 }
 
 // drop marks the connection down and gives up its attempts as lost.

@@ -35,14 +35,25 @@ type verdict uint8
 const (
 	answered   verdict = iota // the command ran, or was rejected for good
 	refused                   // the attempt had no effect, and another may succeed
+	rejected                  // the attempt had no effect and is not repeated, but another may have one
 	lost                      // the attempt may have an effect
 	unknowable                // the command may have run, and no other attempt would tell more
 )
 
+// outgrown begins the error of a command that was admitted for less work than it turned out
+// to be. It leaves the token unused.
+const outgrown = "ERR the command's values grew"
+
+// verdict is answered only if every copy of a write would get this reply.
 func (e ServerError) verdict() verdict {
+	if strings.HasPrefix(string(e), outgrown) {
+		return refused
+	}
 	switch e.Code() {
 	case "NOLEASE", "TRYAGAIN", "LOADING", "OOM":
 		return refused
+	case "NOPERM": // each node has its own file of users
+		return rejected
 	case "UNKNOWN":
 		return lost
 	case "REPLYLOST":

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -73,5 +74,29 @@ func TestLostReplyIsNotTakenForNoEffect(t *testing.T) {
 	cluster.Nodes[0].SetHook(func([]string, func() string) string { return "-REPLYLOST no room\r\n" })
 	if _, err := c.IncrBy(t.Context(), "n", 1); !errors.Is(err, ErrUnknown) {
 		t.Errorf("got %v, want ErrUnknown", err)
+	}
+}
+
+// These errors speak only of the copy that got them, and leave the token unused.
+func TestErrorOfOneCopyIsNotTakenForNoEffect(t *testing.T) {
+	for _, refusal := range []string{
+		"-ERR the command's values grew while it was on its way, and it had no effect: send it again\r\n",
+		"-NOPERM User game has no permissions to write the 'n' key\r\n",
+	} {
+		cluster := fakeserver.Start(t, "a")
+		c := connect(t, cluster, Options{})
+		var copies atomic.Int32
+		cluster.Nodes[0].SetHook(func(_ []string, run func() string) string {
+			switch copies.Add(1) {
+			case 1:
+				return "-UNKNOWN slow\r\n" // and so it may run at any later time
+			case 2:
+				return refusal
+			}
+			return run()
+		})
+		if _, err := c.IncrBy(t.Context(), "n", 1); err != nil && !errors.Is(err, ErrUnknown) {
+			t.Errorf("the first copy may yet run, but the client says: %v", err)
+		}
 	}
 }

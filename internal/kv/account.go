@@ -99,6 +99,9 @@ func (c *call) overdraft() error {
 	return errTooMuchWork
 }
 
+// outgrown reports whether the op got errOutgrown, and so may succeed if it is sent again.
+func (o *op) outgrown() bool { return o.overdrawn && o.allowance < maxWork }
+
 // withinLimits lets a command whose work or reply grows with its arguments stop early.
 func (c *call) withinLimits() error {
 	replySize := len(c.out) - c.start

@@ -33,3 +33,11 @@ func TestFences(t *testing.T) {
 		t.Errorf("the stream has %+v", entry)
 	}
 }
+
+func TestARefusedCopyAdvancesNoFence(t *testing.T) {
+	n := newNode(t)
+	n.tick(31)
+	n.script("ONCE t TICK 0 FENCE 7 0 => -UNKNOWN too old...\nFENCE 7 => :0")
+	n.limitTokens(0)
+	n.script("ONCE u TICK 31 FENCE 7 0 => -OOM...\nFENCE 7 => :0")
+}

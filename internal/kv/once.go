@@ -173,7 +173,7 @@ func (o *op) callOnce() []byte {
 		return r.refusal
 	}
 	reply := o.call()
-	if o.overdrawn {
+	if o.outgrown() {
 		return reply // the token stays unused, so that the write can be sent again
 	}
 	r.ran = true

@@ -137,13 +137,13 @@ func (o *op) blind() bool {
 func (o *op) once() bool { return o.command.Kind == Write && len(o.token) > 0 }
 
 func (o *op) Order(slot wire.Slot) {
-	if o.command.UsesFence() {
-		o.passage.number, o.passage.err = o.orderAtFence()
-	}
 	tokens := &o.machine.tokens
 	o.slot, o.horizon = slot, tokens.ordered
 	if o.once() {
 		o.orderOnce()
+	}
+	if o.command.UsesFence() && o.retry.refusal == nil { // a refused copy must not advance it
+		o.passage.number, o.passage.err = o.orderAtFence()
 	}
 }
 

@@ -30,6 +30,33 @@ func TestACommandThatOutgrowsItsAllowanceHasNoEffect(t *testing.T) {
 	}
 }
 
+// Its client is told that it had no effect, and not to send it again. So no late copy may run.
+func TestACommandThatIsTooMuchWorkUsesItsToken(t *testing.T) {
+	n := newNode(t)
+	n.script("SET big " + strings.Repeat("v", MaxValueSize) + " => +OK")
+	line := "ONCE t EXEC 2 INCR n" + strings.Repeat(" 2 STRLEN big", 70)
+	for _, command := range [][]byte{n.admit(line, 1), n.admit(line, 1)} {
+		if reply := string(n.apply(command)); reply != "-"+errTooMuchWork.Error()+"\r\n" {
+			t.Errorf("got %.40q", reply)
+		}
+		n.script("SET big small => +OK")
+	}
+}
+
+// The error would say to send it again, but its watch has ended.
+func TestAWatchedExecThatOutgrowsItsAllowanceRepliesNull(t *testing.T) {
+	n, list := newNode(t), NewWatchList(1)
+	list.Expect()
+	list.Confirm([][]byte{[]byte("a")}, n.apply(list.Watch(0, encode(t, "WATCH a"))))
+	quote := n.Quote(list.Guard(encode(t, "EXEC 2 INCR a 3 APPEND k x")))
+	quote.Estimate(replica.Thorough)
+	exec := quote.Commit(10_000)
+	n.script("SET k " + strings.Repeat("v", 100_000) + " => +OK") // from another node
+	if reply := string(n.apply(exec)); reply != "_\r\n" {
+		t.Errorf("got %q", reply)
+	}
+}
+
 func TestAnEstimateAllowsForTheOriginsOwnWrites(t *testing.T) {
 	n, large := newNode(t), strings.Repeat("v", 50_000)
 	var pipeline [][]byte

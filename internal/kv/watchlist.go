@@ -161,7 +161,11 @@ func (o *guardedOp) Order(slot wire.Slot) {
 
 func (o *guardedOp) Run(wantReply bool) []byte {
 	o.stopped = !o.machine.watchTable.unchanged(o.released, o.watchedKeys)
-	return o.op.Run(wantReply)
+	reply := o.op.Run(wantReply)
+	if o.outgrown() { // That error says to send it again, but the watch has ended.
+		return resp.V3.AppendNull(nil)
+	}
+	return reply
 }
 
 func (o *guardedOp) Settle(changes []replica.Mutation) []replica.Mutation {

@@ -245,7 +245,11 @@ func (c *conn) postponeOrRefuse(r *request) {
 // The shortage may be others' doing, and a write left in the socket would be answered late. An
 // untagged command cannot be refused instead, as its reply would have to wait too.
 func (c *conn) mustWait() bool {
-	return c.congested() && (!c.order.Idle() || c.pending >= maxPending || c.pendingBytes >= maxPendingBytes)
+	if !c.congested() {
+		return false
+	}
+	queued := !c.order.Idle() && !c.order.WithholdsReply()
+	return queued || c.pending >= maxPending || c.pendingBytes >= maxPendingBytes
 }
 
 // makeRoom waits until the connection may take another request.

@@ -52,6 +52,9 @@ func (p *pending) Answer() bool {
 	if !p.conn.answer(&p.request) {
 		return false
 	}
+	if p.watches != nil { // an EXEC that could not be encoded
+		p.conn.noteWatchOutcome(p)
+	}
 	p.conn.discard(p)
 	return true
 }

@@ -111,6 +111,9 @@ func (c *conn) hold(p *pending, done replica.Done) {
 	if p.tagged {
 		o.Gate.Hold(p.keys, p.hashes, look, resumed)
 	} else {
-		c.order.Hold(look, resumed)
+		c.order.Hold(func() bool {
+			look()
+			return !reader.Cramped()
+		}, resumed)
 	}
 }

@@ -297,7 +297,11 @@ func (q *queued) hold() {
 	}
 	var reply []byte
 	resumed := p.expect(q.request)
-	c.queue.Hold(func() { reply = q.look() }, func(answered bool) {
+	look := func() bool {
+		reply = q.look()
+		return true
+	}
+	c.queue.Hold(look, func(answered bool) {
 		resumed()
 		if !answered {
 			p.after(0, q.forward) // The loop cannot be entered from within.

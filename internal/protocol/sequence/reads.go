@@ -68,15 +68,20 @@ func (q *Queue[C]) readOf(p *Place, look func()) gate.Read {
 //
 // The gate gets a copy of the cursor, because the host may give up on the read before the
 // gate does. The copy is taken back only if the read ends as Answered.
-func (q *Queue[C]) Hold(look func(), done func(answered bool)) {
+//
+// look reports whether it made the reply. If not, the read counts as one that the gate
+// refused: it will be answered elsewhere, and may show more than the cursor has seen.
+func (q *Queue[C]) Hold(look func() bool, done func(answered bool)) {
 	front := q.commands[0].place()
 	if q.reads.ticketed == 0 {
 		front.ticket = gate.Ticket{}
 	}
 	q.reads.holding = front
 	q.issueTickets()
-	read := q.readOf(front, look)
+	replied := false
+	read := q.readOf(front, func() { replied = look() })
 	q.gate.HoldInTurn(&read, func(answered bool) {
+		answered = answered && replied
 		if answered {
 			front.held = &read
 		}

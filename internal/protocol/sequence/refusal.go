@@ -19,6 +19,8 @@ const (
 
 	// A connection that many callers share may never pause. After busyIntervals it is
 	// enough that all its input has been taken, and after maxIntervals not even that.
+	// An interval does not count if nothing was read while commands were waiting: the
+	// host may have had no room for the rest of the pipeline.
 	busyIntervals = 10
 	maxIntervals  = 100
 )
@@ -97,7 +99,9 @@ func (q *Queue[C]) lookForPause() {
 	received, more := q.connection.Input()
 	paused := received == r.received
 	r.received = received
-	r.intervals++
+	if !paused || len(q.commands) <= 1 {
+		r.intervals++
+	}
 	ended := !more && (paused || r.intervals >= busyIntervals)
 	if !ended && r.intervals < maxIntervals {
 		q.connection.After(pauseInterval, q.lookForPause)
@@ -107,4 +111,6 @@ func (q *Queue[C]) lookForPause() {
 	q.Advance()
 }
 
-func (q *Queue[C]) withholdsReply() bool { return q.refusal.standing && len(q.commands) == 1 }
+// WithholdsReply reports whether the queue's only command is waiting for the next, or for a
+// pause. The host must then take another, however short of memory it is.
+func (q *Queue[C]) WithholdsReply() bool { return q.refusal.standing && len(q.commands) == 1 }

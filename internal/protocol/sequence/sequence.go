@@ -192,7 +192,7 @@ func (q *Queue[C]) Finish(c C) {
 
 // Advance replies to the finished commands at the front, and starts those whose turn has come.
 func (q *Queue[C]) Advance() {
-	for len(q.commands) > 0 && q.connection.Alive() && !q.withholdsReply() {
+	for len(q.commands) > 0 && q.connection.Alive() && !q.WithholdsReply() {
 		if front := q.commands[0]; front.place().finished {
 			front.Reply()
 			q.started--
@@ -249,7 +249,7 @@ func (q *Queue[C]) start(c C, doomed bool) {
 		p.finished = true
 	case p.Vetoed():
 		q.abort(c, BehindRefusal)
-	case doomed:
+	case doomed && p.Kind != Local: // one that Answer left is a refusal, and must end as one
 		q.abort(c, BehindFailure)
 	default:
 		c.Start()

@@ -41,6 +41,9 @@ var onceMutants = []mutant{
 	{"R16/wait_begins_anew_after_a_start", "kv.TestTicksAreAnIntervalApart", unitTest, []patch{
 		{"kv.Machine.loadTicks", `m.ticks.settled = m.ticks.ordered`, `m.ticks.settled = m.ticks.ordered; m.ticks.seen = m.ticks.ordered`},
 	}},
+	{"R16/refused_copy_advances_no_fence", "kv.TestARefusedCopyAdvancesNoFence", unitTest, []patch{
+		{"kv.op.Order", ` && o.retry.refusal == nil`, ``},
+	}},
 	{"R16/ticks_apply_in_sequence", "sim.TestResentTicksCountOnce", wrongAnswer, []patch{
 		{"kv.tick.Order", `t.number != m.ticks.ordered+1`, `false`},
 	}},

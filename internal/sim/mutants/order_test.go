@@ -15,6 +15,9 @@ func init() {
 		{"R20/new_tickets_after_a_forwarded_read", "sim.TestR20ReadFollowsAForwardedRead", wrongAnswer, []patch{
 			{"sequence.Queue.noteFinished", `q.reads.ticketed = 0`, ``},
 		}},
+		{"R20/new_tickets_after_a_costly_held_read", "server.TestAHeldReadThatIsSentElsewhereVoidsTheTicketsBehindIt", unitTest, []patch{
+			{"sequence.Queue.Hold", `answered && replied`, `answered && (replied || true)`},
+		}},
 		{"R20/no_ticket_behind_a_write", "server.TestQueuedReadsTakeEffectInOrder", unitTest, []patch{
 			{"sequence.Queue.issueTickets", `case Write, Barrier:`, `case Barrier:`},
 			{"sequence.Queue.noteFinished", `p.outcome == Answered && p.held != nil {`, `p.Kind == Write {} else if p.outcome == Answered && p.held != nil {`},
@@ -57,7 +60,16 @@ func init() {
 			{"sequence.Queue.lookForPause", `!more &&`, `(more || true) &&`},
 		}},
 		{"pipeline/next_one_is_taken", "sim.TestARefusalCoversItsPipeline", noProgress, []patch{
-			{"sequence.Queue.withholdsReply", `q.refusal.standing`, `false`},
+			{"sequence.Queue.WithholdsReply", `q.refusal.standing`, `false`},
+		}},
+		{"pipeline/while_it_is_not_read", "server.TestARefusalStandsWhileItsConnectionIsNotRead", unitTest, []patch{
+			{"sequence.Queue.lookForPause", `len(q.commands) <= 1`, `true`},
+		}},
+		{"pipeline/withheld_reply_makes_way", "server.TestAWithheldReplyDoesNotHoldUpTheRestOfItsPipeline", unitTest, []patch{
+			{"server.conn.mustWait", `c.order.WithholdsReply()`, `false`},
+		}},
+		{"pipeline/refusal_behind_a_failure", "server.TestACommandRefusedOnArrivalTakesItsPipelineEvenBehindAFailure", unitTest, []patch{
+			{"sequence.Queue.start", ` && p.Kind != Local`, ``},
 		}},
 		{"pipeline/shared_connection_recovers", "sim.TestARefusalEndsOnABusyConnection", timing, []patch{
 			{"sequence.Queue.lookForPause", `r.intervals >= busyIntervals`, `false`},

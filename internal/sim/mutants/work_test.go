@@ -34,8 +34,14 @@ func init() {
 			{"kv.call.withinLimits", `c.overdrawn()`, `false`},
 			{"kv.op.call", `o.changes = nil`, ``},
 		}},
+		{"work/too_much_work_uses_its_token", "kv.TestACommandThatIsTooMuchWorkUsesItsToken", unitTest, []patch{
+			{"kv.op.outgrown", ` && o.allowance < maxWork`, ``},
+		}},
 		{"work/overdrawn_keeps_its_token", "kv.TestACommandThatOutgrowsItsAllowanceHasNoEffect", unitTest, []patch{
-			{"kv.op.callOnce", `o.overdrawn`, `false`},
+			{"kv.op.callOnce", `o.outgrown()`, `false`},
+		}},
+		{"work/outgrown_exec_replies_null", "kv.TestAWatchedExecThatOutgrowsItsAllowanceRepliesNull", unitTest, []patch{
+			{"kv.guardedOp.Run", `o.outgrown()`, `false`},
 		}},
 		{"work/old_entries_keep_old_limits", "kv.TestEntriesOfTheFirstReleaseKeepTheirResults", unitTest, []patch{
 			{"kv.call.head", `c.inLegacyTransaction()`, `false`},
