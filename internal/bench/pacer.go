@@ -69,7 +69,7 @@ func newPacers(l *load, byRegion [][]stream) (pacers []*pacer) {
 // capacity returns the requests a second to give one pacer.
 func (l *load) capacity() float64 {
 	if l.opts.kind() == Pool {
-		return pacerCapacity / 8 // each request is a system call
+		return pacerCapacity / 20 // each request is a system call
 	}
 	return pacerCapacity
 }
