@@ -48,6 +48,7 @@ TARGET is a node (use-1), a region (use), "leader" or "all".`,
 	flags.DurationVar(&opts.MaxClockOffset, "max-clock-offset", 50*time.Millisecond, "the cluster file's promise about clocks (0: none)")
 	flags.StringSliceVar(&opts.Clocks, "clocks", nil, clocksUsage)
 	flags.StringVar(&opts.Binary, "binary", "", "the perch `executable` that runs the nodes (default: this one)")
+	flags.BoolVar(&opts.NoSentinel, "no-sentinel", false, "give the nodes no replica or sentinel ports, as an older --binary needs")
 	for _, fault := range devFaults {
 		cmd.AddCommand(fault.command(&opts.Dir))
 	}

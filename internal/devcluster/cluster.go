@@ -46,6 +46,9 @@ type Options struct {
 	// admin ports 2000, replica ports 100 and sentinel ports 200. Zero picks free ports, or keeps those of a used Dir.
 	BasePort int
 
+	// NoSentinel leaves out the replica and sentinel ports, which an older Binary does not know.
+	NoSentinel bool
+
 	// NoSlowSync gives up SlowSync. Being ready for it adds a few thread wake-ups
 	// to every fsync, which a benchmark without distance may notice.
 	NoSlowSync bool

@@ -82,6 +82,12 @@ func layOut(dir folder, opts Options, ports *reservation) (*config.Cluster, erro
 	default:
 		err = ports.takeFree(c.Nodes)
 	}
+	if opts.NoSentinel {
+		for i := range c.Nodes {
+			c.Nodes[i].Replica = ""
+			c.Nodes[i].Sentinel = ""
+		}
+	}
 	return c, cmp.Or(c.Validate(), err)
 }
 

@@ -45,7 +45,7 @@ func (s *session) measure(ctx context.Context, c benchCase, binary string, cores
 		return "", err
 	}
 	cluster := filepath.Join(dir, "cluster")
-	dev := slices.Concat([]string{"dev", "--dir", cluster, "--port", "0", "--binary", binary}, c.dev)
+	dev := slices.Concat([]string{"dev", "--dir", cluster, "--port", "0", "--no-sentinel", "--binary", binary}, c.dev)
 	stop, err := s.startCluster(ctx, cores.cluster, filepath.Join(dir, "dev.txt"), dev)
 	if err != nil {
 		return "", err
