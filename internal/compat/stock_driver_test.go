@@ -167,7 +167,7 @@ func startDriver(t *testing.T, j job, command []string) *driver {
 	t.Cleanup(func() {
 		<-d.exited
 		if text := complaints.String(); t.Failed() && text != "" {
-			t.Logf("%s said:\n%s", j.Client, text[max(len(text)-2000, 0):])
+			t.Logf("%s said:\n%s", j.Client, text[max(len(text)-1000, 0):])
 		}
 	})
 	return d

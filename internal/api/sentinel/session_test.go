@@ -1,0 +1,104 @@
+package sentinel
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/resp"
+	"github.com/perchdb/perch/internal/server"
+)
+
+func newSentinel() *Sentinel { return New(config.Node{}, slog.New(slog.DiscardHandler)) }
+
+// brief shows a reply on one line, without the lengths of its strings.
+func brief(reply []byte) string {
+	var parts []string
+	for part := range strings.SplitSeq(strings.TrimSuffix(string(reply), "\r\n"), "\r\n") {
+		if !strings.HasPrefix(part, "$") || part == "$-1" {
+			parts = append(parts, part)
+		}
+	}
+	return strings.Join(parts, " ")
+}
+
+func expect(t *testing.T, s server.SentinelSession, version resp.Version, command, want string) {
+	t.Helper()
+	got := brief(s.Answer(nil, version, bytes.Fields([]byte(command))))
+	if prefix, open := strings.CutSuffix(want, "..."); got != want && (!open || !strings.HasPrefix(got, prefix)) {
+		t.Errorf("%s: got %q, want %q", command, got, want)
+	}
+}
+
+func TestQuestions(t *testing.T) {
+	sentinel := newSentinel()
+	s := sentinel.Open()
+	expect(t, s, resp.V2, "SENTINEL masters", "-LOADING...")
+	sentinel.setDirectory(directoryOf(t, "use-1 use, usw-1 usw", nil))
+	for command, want := range map[string]string{
+		"SENTINEL get-master-addr-by-name euw":  "*2 use-1 6401",
+		"SENTINEL get-master-addr-by-name mars": "*-1",
+		"SENTINEL MASTER usw":                   "*22 name usw ip usw-1 port 6401...",
+		"SENTINEL MASTER mars":                  "-ERR No such master...",
+		"SENTINEL MASTERS":                      "*3 *22 name euw...",
+		"SENTINEL SLAVES use":                   "*1 *22 name use-1:6501 ip use-1 port 6501...",
+		"SENTINEL SENTINELS use":                "*1 *14 name...",
+		"SENTINEL REPLICAS":                     "-ERR wrong number...",
+		"SENTINEL":                              "-ERR wrong number...",
+		"SENTINEL FAILOVER use":                 "-ERR unknown subcommand...",
+		"ROLE":                                  "*2 sentinel *3 euw use usw",
+		"PING":                                  "+PONG",
+		"GET a":                                 "-ERR unknown command...",
+	} {
+		expect(t, s, resp.V2, command, want)
+	}
+	expect(t, s, resp.V3, "SENTINEL MASTER usw", "%11 name usw...")
+}
+
+// received takes messages for as long as the session's bell rings.
+func received(s server.SentinelSession, version resp.Version) (text string, complete bool) {
+	var out []byte
+	for complete = true; complete && len(s.Published()) > 0; {
+		<-s.Published()
+		out, complete = s.AppendMessages(out, version)
+	}
+	return brief(out), complete
+}
+
+func TestSubscriptions(t *testing.T) {
+	sentinel := newSentinel()
+	sentinel.events.publish([]event{{wentDown, "old"}})
+	s := sentinel.Open()
+	defer s.Close()
+	expect(t, s, resp.V2, "UNSUBSCRIBE", "*3 unsubscribe $-1 :0")
+	expect(t, s, resp.V2, "SUBSCRIBE +switch-master other other", "*3 subscribe +switch-master :1 *3 subscribe other :2 *3 subscribe other :2")
+	expect(t, s, resp.V3, "PSUBSCRIBE [-+]sdown", ">3 psubscribe [-+]sdown :3")
+	expect(t, s, resp.V2, "PING", "*2 pong ")
+	sentinel.events.publish([]event{{switchMaster, "a"}, {newReplica, "b"}, {cameUp, "c"}})
+	if got, _ := received(s, resp.V3); got != ">3 message +switch-master a >4 pmessage [-+]sdown -sdown c" {
+		t.Error(got)
+	}
+	expect(t, s, resp.V2, "UNSUBSCRIBE", "*3 unsubscribe +switch-master :2 *3 unsubscribe other :1")
+}
+
+func TestASubscriberCostsLittle(t *testing.T) {
+	sentinel := newSentinel()
+	s := sentinel.Open()
+	expect(t, s, resp.V2, "SUBSCRIBE "+strings.Repeat("x", maxChannelSize+1), "-ERR...")
+	for i := range maxSubscriptions {
+		expect(t, s, resp.V2, fmt.Sprint("SUBSCRIBE ", i), "*3 subscribe...")
+	}
+	expect(t, s, resp.V2, "PSUBSCRIBE *", "-ERR...")
+	for range 2 * keptEvents {
+		sentinel.events.publish([]event{{wentDown, "a"}})
+	}
+	if _, complete := received(s, resp.V2); complete || len(sentinel.events.recent) > keptEvents {
+		t.Errorf("%d events are kept, and a subscriber that missed some is told that it did not: %v", len(sentinel.events.recent), complete)
+	}
+	if s.Close(); len(sentinel.events.listeners) > 0 {
+		t.Error("a closed session still listens")
+	}
+}
