@@ -46,6 +46,7 @@ func TestMeasureStockClients(t *testing.T) {
 	stopped := time.Now()
 	s.stopAndReturn(others...)
 	frozen := time.Now()
+	time.Sleep(time.Second) // so that the requests in flight at the freeze count for it
 	s.freeze()
 	s.finish()
 

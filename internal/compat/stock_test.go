@@ -123,7 +123,7 @@ func (s *stage) awaitClientsAt(nodes ...string) {
 	began := time.Now()
 	var obstacle string
 	defer func() {
-		s.Logf("clients at %v after %v; last waited for: %s", nodes, time.Since(began).Round(time.Second), obstacle)
+		s.Logf("waited %v for clients at %v, in the end for: %.300s", time.Since(began).Round(time.Second), nodes, obstacle)
 	}()
 	await(s.T, fmt.Sprint("the clients are all at ", nodes), func() bool {
 		before := s.workElsewhere(nodes)
@@ -146,10 +146,12 @@ func (s *stage) awaitClientsAt(nodes ...string) {
 	})
 }
 
+var ports = regexp.MustCompile(`:\d+`)
+
 func describe(failed []request) string {
 	counts := map[string]int{}
 	for _, r := range failed {
-		counts[r.failure]++
+		counts[ports.ReplaceAllString(r.failure, "")]++
 	}
 	return fmt.Sprint(len(failed), " failed ", counts)
 }

@@ -10,8 +10,15 @@ import (
 	"github.com/perchdb/perch/internal/wire"
 )
 
-// maxSentinels bounds how many others a client is told of. Some connect to them all.
-const maxSentinels = 8
+const (
+	// maxSentinels bounds how many others a client is told of. Some connect to them all.
+	maxSentinels = 8
+
+	// A read may wait for a write, which takes about as long as the cluster's longest round trip.
+	// Reads get that and settleSlack to finish, but never so long that a question times out.
+	settleSlack = 200 * time.Millisecond
+	maxSettle   = 700 * time.Millisecond
+)
 
 // A directory is all that this node tells clients at one moment. It is never changed.
 type directory struct {
@@ -19,6 +26,8 @@ type directory struct {
 	services []*service // sorted by name
 
 	alternative bool // some other node can take clients
+
+	diameter time.Duration // the longest round trip between nodes
 }
 
 // A service is where one region's clients go.
@@ -28,7 +37,8 @@ type service struct {
 	replicas  []instance
 	sentinels []instance // besides this node, nearest to the region first
 
-	lostReplica time.Time // when one was last taken off the list
+	// settles is when the replicas that were taken off the list will have answered their reads.
+	settles time.Time
 }
 
 // An instance is one port of one node.
@@ -52,7 +62,7 @@ func (a address) String() string { return net.JoinHostPort(a.host, strconv.Itoa(
 
 // newDirectory follows on from the last one, which may be nil.
 func newDirectory(v *view, self *candidate, regions []string, last *directory, now time.Time) *directory {
-	d := &directory{self: self}
+	d := &directory{self: self, diameter: v.diameter()}
 	d.alternative = slices.ContainsFunc(v.pool, func(c *candidate) bool { return c != self && c.Serving })
 	sentinels := filter(v.pool, func(c *candidate) bool { return c != self && c.Sentinel != "" })
 	for _, region := range regions {
@@ -61,12 +71,12 @@ func newDirectory(v *view, self *candidate, regions []string, last *directory, n
 			old = &service{}
 		}
 		master := v.master(region, old.master.node)
-		next := &service{name: region, master: instance{parseAddress(master.Client), master.node}, lostReplica: old.lostReplica}
+		next := &service{name: region, master: instance{parseAddress(master.Client), master.node}, settles: old.settles}
 		for _, c := range v.replicas(region) {
 			next.replicas = append(next.replicas, instance{parseAddress(c.Replica), c.node})
 		}
-		if len(missing(old.replicas, next.replicas)) > 0 {
-			next.lostReplica = now
+		if slices.ContainsFunc(missing(old.replicas, next.replicas), func(lost instance) bool { return v.hears(lost.node) }) {
+			next.settles = now.Add(min(d.diameter+settleSlack, maxSettle))
 		}
 		slices.SortFunc(sentinels, rank(region))
 		for _, c := range sentinels[:min(len(sentinels), maxSentinels)] {

@@ -14,7 +14,7 @@ const (
 
 	// Clients get minNotice to act on an announcement, besides two round trips: one for the
 	// news to reach them by way of any sentinel, and one for their questions and their goodbye.
-	minNotice = 250 * time.Millisecond
+	minNotice = settleSlack + 200*time.Millisecond
 
 	// A connection that names its region is known to be a Sentinel client's. It is held until
 	// this long after the hold began, which leaves a write time to run within its promised 4 s.
@@ -38,16 +38,17 @@ const (
 func (s *Sentinel) handOver(affected func(server.Client) bool, announce func()) {
 	began := time.Now()
 	all := s.server.HoldWrites(affected)
-	named := s.server.HoldWrites(func(c server.Client) bool { return c.Region != "" && affected(c) })
+	isNamed := func(c server.Client) bool { return c.Region != "" && affected(c) }
+	named := s.server.HoldWrites(isNamed)
 	defer named.Release()
 	ctx, cancel := context.WithTimeout(s.life, drainTime)
 	defer cancel()
 	all.Drain(ctx)
 
 	s.change(announce)
-	s.waitForClients(min(minNotice+2*s.farthest(), maxNotice), affected)
+	s.waitForClients(s.notice(), affected)
 	all.Release()
-	s.waitForClients(maxNotice-time.Since(began), func(c server.Client) bool { return c.Region != "" && affected(c) })
+	s.waitForClients(maxNotice-time.Since(began), isNamed)
 }
 
 // change publishes the result of an edit at once.
@@ -76,13 +77,12 @@ func (s *Sentinel) hasAlternative() bool {
 	return d != nil && d.alternative
 }
 
-func (s *Sentinel) farthest() (longest time.Duration) {
-	for _, p := range s.status().Peers {
-		if !p.Silent {
-			longest = max(longest, p.RoundTrip)
-		}
+func (s *Sentinel) notice() time.Duration {
+	d := s.directory.Load()
+	if d == nil {
+		return 0
 	}
-	return longest
+	return min(minNotice+2*d.diameter, maxNotice)
 }
 
 // yield drops the claim to a region. It spares the connections that cannot be that region's:

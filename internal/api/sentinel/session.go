@@ -14,11 +14,6 @@ import (
 	"github.com/perchdb/perch/internal/server"
 )
 
-// When node-redis hears an event, it stops sending and asks for the replicas. It then destroys
-// its connections to those that are no longer listed, and fails their reads in flight. So
-// that answer waits until settleTime after the event, which lets such reads finish.
-const settleTime = 100 * time.Millisecond
-
 var (
 	errNoSuchMaster = errors.New("ERR No such master with that name: use the name of a region")
 	errNotInformed  = errors.New("LOADING this node does not know the cluster yet: ask another")
@@ -26,7 +21,8 @@ var (
 
 // A session is one connection to the sentinel port.
 type session struct {
-	sentinel *Sentinel
+	sentinel     *Sentinel
+	lastQuestion string
 
 	subscriptions []subscription
 	listening     bool
@@ -119,7 +115,20 @@ func (s *session) inquire(r *reply, question string, args [][]byte) {
 		}
 		return
 	}
-	r.describe(question, d.service(string(args[0])))
+	name := string(args[0])
+	s.awaitSettled(question, d.service(name))
+	r.describe(question, s.sentinel.directory.Load().service(name))
+}
+
+// awaitSettled is for node-redis. When it hears an event, it stops sending, and asks for the
+// master and then the replicas. It destroys its connections to those that are no longer listed,
+// and fails their reads in flight. So that answer waits until such reads have finished. The other
+// clients send a lost read again, and do not ask in this way.
+func (s *session) awaitSettled(question string, about *service) {
+	if about != nil && question == "replicas" && s.lastQuestion == "master" {
+		time.Sleep(time.Until(about.settles))
+	}
+	s.lastQuestion = question
 }
 
 func (r *reply) describe(question string, s *service) {
@@ -138,7 +147,6 @@ func (r *reply) describe(question string, s *service) {
 			r.instance(other, other.runID(), "sentinel")
 		}
 	default:
-		time.Sleep(settleTime - min(time.Since(s.lostReplica), settleTime))
 		r.out = resp.AppendArray(r.out, len(s.replicas))
 		for _, replica := range s.replicas {
 			r.instance(replica, replica.String(), "slave",

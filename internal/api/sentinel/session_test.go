@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/perchdb/perch/internal/config"
 	"github.com/perchdb/perch/internal/resp"
@@ -100,5 +102,26 @@ func TestASubscriberCostsLittle(t *testing.T) {
 	}
 	if s.Close(); len(sentinel.events.listeners) > 0 {
 		t.Error("a closed session still listens")
+	}
+}
+
+func TestNodeRedisLearnsOfALostReplicaOnceItsReadsHaveFinished(t *testing.T) {
+	for fault, want := range map[string]time.Duration{"stopping": 140*time.Millisecond + settleSlack, "silent=1s": 0} {
+		synctest.Test(t, func(t *testing.T) {
+			sentinel := newSentinel()
+			before := directoryOf(t, "usw-1 usw, euw-1 euw, use-1 use", nil)
+			sentinel.setDirectory(directoryOf(t, "usw-1 usw, euw-1 euw, use-1 "+fault, before))
+			began := time.Now()
+			expect(t, sentinel.Open(), resp.V2, "SENTINEL REPLICAS use", "*1 *22 name usw-1:6501...")
+			if waited := time.Since(began); waited > 0 {
+				t.Errorf("%s: another client waited %v", fault, waited)
+			}
+			s := sentinel.Open()
+			expect(t, s, resp.V2, "SENTINEL MASTER use", "*22 name use ip usw-1...")
+			expect(t, s, resp.V2, "SENTINEL REPLICAS use", "*1 *22 name usw-1:6501...")
+			if waited := time.Since(began); waited != want {
+				t.Errorf("%s: it waited %v, want %v", fault, waited, want)
+			}
+		})
 	}
 }

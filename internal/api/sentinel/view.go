@@ -98,6 +98,19 @@ func lastHeard(silent []*candidate) []*candidate {
 
 func (v *view) inPool(c *candidate) bool { return slices.Contains(v.pool, c) }
 
+func (v *view) hears(node wire.NodeID) bool {
+	return slices.ContainsFunc(v.all, func(c *candidate) bool { return c.node == node && !c.absent && !c.gone })
+}
+
+func (v *view) diameter() (longest time.Duration) {
+	for _, c := range v.all {
+		for _, d := range c.Distances {
+			longest = max(longest, d.RoundTrip)
+		}
+	}
+	return longest
+}
+
 func (v *view) claimants(region string) []*candidate {
 	return filter(v.all, func(c *candidate) bool {
 		return c.claims(region) && !c.gone && (c.silentFor < masterPatience || v.blind && v.inPool(c))

@@ -101,7 +101,7 @@ func TestWhereARegionsClientsGo(t *testing.T) {
 
 func directoryOf(t *testing.T, cluster string, last *directory) *directory {
 	all := parseCluster(t, cluster)
-	return newDirectory(newView(all), all[0], regions, last, time.Time{})
+	return newDirectory(newView(all), all[0], regions, last, time.Now())
 }
 
 func TestEventsOfAStop(t *testing.T) {

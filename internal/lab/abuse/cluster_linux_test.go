@@ -35,6 +35,9 @@ const (
 	clientPort = 16401
 	peerPort   = 17401
 	adminPort  = 18401
+
+	replicaPort  = 16501
+	sentinelPort = 16601
 )
 
 // A cluster is three `perch serve` processes. Each has a loopback address of its own,
@@ -108,6 +111,7 @@ func (c *cluster) writeFiles(offenderWritesAll bool) {
 		file.Nodes = append(file.Nodes, config.Node{
 			Name: n.name, Region: "r-" + n.name, Voter: true,
 			Client: n.address(clientPort), Peer: n.address(peerPort), Admin: n.address(adminPort),
+			Replica: n.address(replicaPort), Sentinel: n.address(sentinelPort),
 		})
 	}
 	check(c.t, os.WriteFile(c.configPath(), file.Marshal(), 0o600))
