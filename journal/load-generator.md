@@ -73,3 +73,62 @@ evidence against a later one that wrongly does.
 
 On 1,200 random histories of a true register, with writes in doubt, refusals and tied clock readings, it raised no alarm. When one read in ten
 returned the previous version, it objected to 800 of 800 histories with one generator, and to 395 of 400 with two that knew nothing of each other.
+
+## Stock clients
+Until now the generator spoke only `TAGGED`, which no stock client does. So it could not see that one held read delays all those behind it on a connection.
+[`--client`](../docs/benchmarking.md#clients) adds three kinds that speak plain Redis. These were the choices:
+
+- **Connections of our own, not go-redis.** A blocking client needs a goroutine for each request in flight, and has no way to pipeline an open-loop load. This was not measured.
+- **The pacer writes to the socket itself.** The Go client wakes a writing goroutine for each packet. The stock kinds try a write that cannot block, and start a goroutine only if the kernel's buffer is full.
+  We expected this to save CPU, and it did not. The median read is about 0.07 ms quicker at 400,000 keys a second, and no quicker at 20,000.
+- **A region has 4 connections to a node however many pacers it has.** With 4 for each pacer, a held read would delay a smaller share of the others just when the load is highest.
+- **A pool is in proportion to its reads**: 16 connections for 4,000 a second. Rounding up to 80 would make a small run five times easier than a large one.
+
+One region of `steady` against one real node, 200,000 keys, 4 s, on 32 cores with a load average of 35 to 45. Times are in ms:
+
+| client | keys read, writes a second | cores used | lateness p99 | read p50 | read p99 | `PING` p99 |
+|---|---|---|---|---|---|---|
+| `tagged`, two runs | 400,000, 5,000 | 1.9, 2.0 | 1.08, 1.48 | 0.47, 0.48 | 3.8, 4.1 | 3.8, 4.1 |
+| `in-order`, in turn with those | 400,000, 5,000 | 2.0, 2.0 | 0.38, 0.72 | 0.39, 0.42 | 1.2, 2.6 | 1.2, 2.4 |
+| `pool` | 400,000, 5,000 | 8.8 | 3.86 | 1.14 | 5.5 | 7.2 |
+| `tagged` | 20,000, 2,000 | 0.7 | 0.28 | 0.28 | 0.55 | 0.54 |
+| `in-order` | 20,000, 2,000 | 0.7 | 0.44 | 0.29 | 1.4 | 1.5 |
+| `pool` | 20,000, 2,000 | 1.4 | 2.67 | 0.31 | 5.4 | 5.5 |
+
+A pool makes a system call for each request, and was the latest of the kinds. Its pacers then took 25,000 requests a second, and now take 10,000. In five alternated pairs at 20,000 reads, lateness p99 was
+1.39, 2.51, 0.38, 0.27 and 2.31 ms before, and 0.84, 1.22, 0.34, 0.37 and 0.48 after. It was not run again at 400,000, where it has yet to be seen punctual.
+
+**A hole in the checker.** A new test made a node answer with another key's value, as it would if it mixed up the order of replies. A value depended only on the key's hash XOR the version, so every
+value was also a well-formed value of every other key, with some other version. Under `--skip-load` the checker took that for an earlier run's write, and then blamed right answers in other regions. Under `--regions`
+it would have passed as another generator's write. The key now enters each word of a value. Keys that an older generator loaded must be loaded again.
+
+### The first release, by kind of client
+Nodes of b12bfda on `kestrel`, with the default clocks. 200,000 keys, 20,000 reads and 2,000 writes a second, 10 s of warm-up and 20 s measured, four cases side by side:
+
+```sh
+go run ./internal/lab/cases -cases internal/lab/cases/reads.txt -only '^kinds/' -parallel 4 ./perch-b12bfda
+```
+
+**Every one of these runs is void.** The 32 cores were busy with other work, and the generator was more than 1 ms late. Believe only what is far above `PING`, and least of all the last four rows.
+Figures are for the worst region, in ms, and are p99 but for the first. The last column is from an earlier round, three side by side, at load averages of 68 to 100. No answer was wrong, and the leader never moved.
+
+| clocks | workload | client | read p50 | read | contended | read-back | write | `PING` | lateness | load average | earlier: read (`PING`) |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | `steady` | `tagged` | 0.5 | 35 | 234 | 62 | 287 | 5.4 | 2.7 | 35 | 56 (40) |
+| 1 | `steady` | `in-order` | 1.1 | 122 | 226 | 106 | 290 | 7.6 | 4.8 | 35 | 128 (52) |
+| 1 | `steady` | `pool` | 0.5 | 33 | 157 | 65 | 291 | 12 | 7.7 | 35 | 243 (140) |
+| 1 | `steady` | `shared` | 279 | 319 | 324 | 323 | 294 | 12 | 5.7 | 35 | 365 (34) |
+| 1 | `hot` | `tagged` | 0.3 | 7.1 | 11 | 61 | 301 | 5.3 | 3.8 | 43 | 25 (18) |
+| 1 | `hot` | `in-order` | 50 | 2,816 | 2,863 | 2,769 | 302 | 5.8 | 4.0 | 43 | 3,752 (53) |
+| 1 | `hot` | `pool` | 0.4 | 16 | 18 | 61 | 301 | 7.3 | 4.0 | 43 | 2,308 (1,099) |
+| 1 | `hot` | `shared` | 281 | 324 | 325 | 323 | 287 | 4.9 | 3.3 | 43 | 420 (53) |
+| 50 | `steady` | `tagged` | 0.3 | 21 | 160 | 62 | 287 | 5.0 | 3.3 | 41 | 43 (23) |
+| 50 | `steady` | `in-order` | 0.6 | 111 | 203 | 112 | 287 | 5.5 | 3.8 | 41 | 117 (12) |
+| 50 | `steady` | `pool` | 0.3 | 33 | 156 | 63 | 291 | 9.4 | 6.0 | 41 | 158 (137) |
+| 50 | `steady` | `shared` | 277 | 318 | 332 | 327 | 290 | 6.6 | 4.3 | 41 | 335 (15) |
+| 50 | `hot` | `tagged` | 3.6 | 101 | 118 | 71 | 370 | 94 | 59 | 105 | 55 (11) |
+| 50 | `hot` | `in-order` | inf | inf | inf | inf | 407 | 97 | 84 | 113 | inf (14) |
+| 50 | `hot` | `pool` | inf | inf | inf | inf | 404 | 120 | 96 | 113 | inf (36) |
+| 50 | `hot` | `shared` | 313 | 1,256 | 1,353 | 972 | 1,320 | 73 | 57 | 105 | 321 (4.5) |
+
+On `hot` with 50 ms clocks, `in-order` and `pool` fall ever further behind, until most reads time out after 5 s. `shared` does not, and its reads take about as long as a write on either workload.
