@@ -61,3 +61,23 @@ func TestTheNewPortsTellStrangersNothing(t *testing.T) {
 		check(t, socket.Close())
 	}
 }
+
+func TestSentinelsListANodeThatTheirFilesLack(t *testing.T) {
+	skipIfShort(t)
+	cluster := startSecureCluster(t)
+	s := newStage(t, cluster, cluster.file, job{Region: "use", User: secureUser, Password: securePassword})
+	old := cluster.file.Nodes[0]
+	cluster.describe("apn-1", false)
+	cluster.writeFiles() // which the running nodes do not read again
+	added, err := cluster.file.Node("apn-1")
+	check(t, err)
+	check(t, cluster.Restart(added.Name))
+	cluster.operate("member", "add", added.Name)
+	await(t, "the new region has its own master and replica", func() bool {
+		master := s.ask(old.Sentinel, "SENTINEL", "GET-MASTER-ADDR-BY-NAME", "apn")
+		replicas := s.ask(old.Sentinel, "SENTINEL", "REPLICAS", "apn")
+		return strings.Join(master.texts(), ":") == added.Client && strings.Contains(replicas.String(), added.Replica)
+	})
+	cluster.operate("member", "remove", added.Name)
+	await(t, "the region is gone", func() bool { return s.ask(old.Sentinel, "SENTINEL", "MASTER", "apn").failed() })
+}

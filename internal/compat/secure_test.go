@@ -41,13 +41,8 @@ func startSecureCluster(t *testing.T) *secureCluster {
 		{Name: "root", PasswordHash: hash, Admin: []string{""}},
 	}}
 	for _, name := range []string{"use-1", "use-2", "use-3", "usw-1", "euw-1"} {
-		c.file.Nodes = append(c.file.Nodes, config.Node{
-			Name: name, Region: name[:3], Voter: name[4] == '1',
-			Client: freeAddress(t), Replica: freeAddress(t), Sentinel: freeAddress(t), Peer: freeAddress(t), Admin: freeAddress(t),
-		})
+		c.describe(name, name[4] == '1')
 	}
-	_, err = certs.Make(c.file, false)
-	check(t, err)
 	c.writeFiles()
 	t.Cleanup(func() {
 		for _, p := range c.processes {
@@ -57,12 +52,29 @@ func startSecureCluster(t *testing.T) *secureCluster {
 	for _, n := range c.file.Nodes {
 		check(t, c.Restart(n.Name))
 	}
-	form := exec.CommandContext(t.Context(), filepath.Join(programs, "perch"), "init", "--config", filepath.Join(c.dir, "cluster.toml"))
-	form.Env = append(os.Environ(), "PERCH_USER=root", "PERCH_PASSWORD="+securePassword)
-	if out, err := form.CombinedOutput(); err != nil {
-		t.Fatalf("perch init: %v: %s", err, out)
-	}
+	c.operate("init")
 	return c
+}
+
+// describe adds a node to the file, and makes its certificate.
+func (c *secureCluster) describe(name string, voter bool) {
+	t := c.t
+	c.file.Nodes = append(c.file.Nodes, config.Node{
+		Name: name, Region: name[:3], Voter: voter,
+		Client: freeAddress(t), Replica: freeAddress(t), Sentinel: freeAddress(t), Peer: freeAddress(t), Admin: freeAddress(t),
+	})
+	_, err := certs.Make(c.file, false)
+	check(t, err)
+}
+
+// operate runs an operator's command.
+func (c *secureCluster) operate(args ...string) {
+	args = append(args, "--config", filepath.Join(c.dir, "cluster.toml"))
+	cmd := exec.CommandContext(c.t.Context(), filepath.Join(programs, "perch"), args...)
+	cmd.Env = append(os.Environ(), "PERCH_USER=root", "PERCH_PASSWORD="+securePassword)
+	if out, err := cmd.CombinedOutput(); err != nil {
+		c.t.Fatalf("perch %s: %v: %s", args, err, out)
+	}
 }
 
 // freeAddress reserves a port as package devcluster does, by holding the UDP port of that number.

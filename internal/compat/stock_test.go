@@ -237,18 +237,22 @@ func (s *stage) startClients() {
 
 func skipIfShort(t *testing.T) {
 	if testing.Short() {
-		t.Skip("five clients run for half a minute")
+		t.Skip("it takes up to half a minute")
 	}
 	t.Parallel()
 }
 
 func TestStockClientsWithOneNodeInTheirRegion(t *testing.T) {
 	skipIfShort(t)
-	cluster, _ := startCluster(t, 80, "use", "usw", "euw")
+	cluster, nodes := startCluster(t, 80, "use", "usw", "euw")
 	s := newStage(t, cluster, cluster.Config(), lightJob())
 	s.startClients()
+	plain := []session{connect(t, "tcp", nodes[1]), connect(t, "tcp", nodes[2])}
 	s.stopAndReturn("usw-1", "euw-1")
 	s.freeze()
+	for _, c := range plain {
+		c.expect("PING", "+PONG") // A stand-in closes only its guests' connections.
+	}
 	s.finish()
 }
 
