@@ -50,7 +50,8 @@ func (s scrape) protocol(v View) {
 	s.gauge("voters", "Voters in the cluster.", float64(len(voters)))
 	s.gauge("is_voter", "Whether this node is one of them.", bit(slices.Contains(voters, r.Node)))
 	s.gauge("has_leader", "Whether this node knows of a leader that orders writes.", bit(r.Leader != ""))
-	s.gauge("bad_clock", "Whether this node's wall clock seems to be outside max_clock_offset.", bit(r.Flags.Has(wire.BadClock)))
+	s.gauge("bad_clock", "Whether this node's wall clock seems to be outside its bound.", bit(r.Flags.Has(wire.BadClock)))
+	s.clock(r.Clock)
 	s.gauge("time_in_doubt", "Whether too few of the voters' clocks are seen to agree for this node to set deadlines.", bit(r.SureUntil == 0))
 	if !v.Expires.IsZero() {
 		s.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate expires.", float64(v.Expires.Unix()))

@@ -37,6 +37,7 @@ type NodeStatus struct {
 	Ready    bool   `json:"ready"`
 	Waiting  string `json:"waiting,omitempty"` // why it is not ready
 	BadClock bool   `json:"bad_clock"`
+	Clock    Clock  `json:"clock"`
 
 	// Joined says that its start is in the log, so that its vote counts (R13).
 	Joined bool `json:"joined"`
@@ -116,6 +117,7 @@ func describe(v View) NodeStatus {
 		Received: r.Received, Accepted: r.Accepted, Chosen: r.Chosen, Highest: r.Highest, Released: r.Released, Saved: r.Saved,
 	}
 	s.Started = r.Started
+	s.Clock = describeClock(r.Clock)
 	s.MembersVersion = r.MembersVersion
 	for _, m := range r.Members {
 		s.Members = append(s.Members, Member{string(m.Node), m.Region, m.Address, m.Voter})

@@ -155,7 +155,7 @@ func (s *Survey) Print(w io.Writer) error {
 	case s.Leader == "":
 		headline = "no leader that a majority follows"
 	}
-	rows := [][]string{{"Cluster " + s.Cluster + ": " + headline}, nil, {"NODE", "REGION", "ROLE", "LEASE", "RELEASED", "LAG", "TO LEADER", "STATE"}}
+	rows := [][]string{{"Cluster " + s.Cluster + ": " + headline}, nil, {"NODE", "REGION", "ROLE", "LEASE", "RELEASED", "LAG", "TO LEADER", "CLOCK", "READ WAIT", "STATE"}}
 	for _, n := range s.Nodes {
 		rows = append(rows, s.row(n))
 	}
@@ -168,6 +168,7 @@ func (s *Survey) Print(w io.Writer) error {
 	if s.foremost != nil {
 		rows = append(append(rows, nil), s.rosterRows()...)
 	}
+	rows = append(rows, s.clockRows()...)
 	return printTable(w, append(rows, s.setAsideRows()...))
 }
 
@@ -185,8 +186,8 @@ func (s *Survey) row(n NodeStatus) []string {
 	} else if m, isMember := s.member(n.Name); isMember && m.Region != n.Region {
 		notes = append(notes, "the cluster has it in region "+m.Region+", whatever its file says")
 	}
-	if n.BadClock {
-		notes = append(notes, "its clock is outside max_clock_offset")
+	if note := n.clockNote(); note != "" {
+		notes = append(notes, note)
 	}
 	for _, p := range s.node(s.Leader).Peers {
 		// A node that the leader does not hear is on probation too, but is not slow.
@@ -201,7 +202,7 @@ func (s *Survey) row(n NodeStatus) []string {
 			notes = append(notes, "on probation for being slow")
 		}
 	}
-	return []string{n.Name, n.Region, s.role(n.Name), lease, released, lag, roundTrip, strings.Join(notes, "; ")}
+	return []string{n.Name, n.Region, s.role(n.Name), lease, released, lag, roundTrip, n.Clock.bound(), n.Clock.wait(), strings.Join(notes, "; ")}
 }
 
 func (s *Survey) role(name string) string {

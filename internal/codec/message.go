@@ -108,7 +108,7 @@ func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
 		Seq: r.Seq, Lead: packLead(r.Lead),
 		Received: uint64(r.Received), Accepted: uint64(r.Accepted), Chosen: uint64(r.Chosen),
 		Highest: uint64(r.Highest), Released: uint64(r.Released),
-		Owes: each(owes, packPeer), Flags: uint32(r.Flags),
+		Owes: each(owes, packPeer), Flags: uint32(r.Flags), Passed: int64(r.Passed),
 		Feed: string(r.Feed), Silent: names[string](r.Silent),
 		GatheredThrough: uint64(r.GatheredThrough), GatheredAsBefore: repeats(r.Gathered, s.gathered),
 	}
@@ -123,7 +123,7 @@ func (s *Stream) unpackReport(p *pb.Report) *wire.Report {
 		Seq: p.Seq, Lead: unpackLead(p.Lead),
 		Received: wire.Slot(p.Received), Accepted: wire.Slot(p.Accepted), Chosen: wire.Slot(p.Chosen),
 		Highest: wire.Slot(p.Highest), Released: wire.Slot(p.Released),
-		Owes: each(p.Owes, unpackPeer), Flags: wire.Flags(p.Flags),
+		Owes: each(p.Owes, unpackPeer), Flags: wire.Flags(p.Flags), Passed: time.Duration(p.Passed),
 		Feed: wire.NodeID(p.Feed), Silent: names[wire.NodeID](p.Silent),
 		Gathered: each(p.Gathered, unpackPeer), GatheredThrough: wire.Slot(p.GatheredThrough),
 	}
@@ -137,14 +137,14 @@ func packSurvey(s *wire.Survey) *pb.Survey {
 	links := each(s.Links, func(l wire.Link) *pb.Link {
 		return &pb.Link{To: string(l.To), RoundTrip: int64(l.RoundTrip), Offset: int64(l.Offset)}
 	})
-	return &pb.Survey{Links: links, Backups: names[string](s.Backups), Met: each(s.Met, func(key string) []byte { return []byte(key) }), Lost: int64(s.Lost), SittingOut: s.SittingOut, TokenMemory: s.TokenMemory}
+	return &pb.Survey{Links: links, Backups: names[string](s.Backups), Met: each(s.Met, func(key string) []byte { return []byte(key) }), Lost: int64(s.Lost), SittingOut: s.SittingOut, TokenMemory: s.TokenMemory, ClockError: int64(s.ClockError)}
 }
 
 func unpackSurvey(p *pb.Survey) *wire.Survey {
 	links := each(p.Links, func(l *pb.Link) wire.Link {
 		return wire.Link{To: wire.NodeID(l.To), RoundTrip: time.Duration(l.RoundTrip), Offset: time.Duration(l.Offset)}
 	})
-	return &wire.Survey{Links: links, Backups: names[wire.NodeID](p.Backups), Met: each(p.Met, func(key []byte) string { return string(key) }), Lost: time.Duration(p.Lost), SittingOut: p.SittingOut, TokenMemory: p.TokenMemory}
+	return &wire.Survey{Links: links, Backups: names[wire.NodeID](p.Backups), Met: each(p.Met, func(key []byte) string { return string(key) }), Lost: time.Duration(p.Lost), SittingOut: p.SittingOut, TokenMemory: p.TokenMemory, ClockError: time.Duration(p.ClockError)}
 }
 
 func packRenew(r *wire.Renew) *pb.Renew {
@@ -159,6 +159,7 @@ func packGrant(g *wire.Grant) *pb.Grant {
 	return &pb.Grant{
 		Holder: uint64(g.Holder), Sent: int64(g.Sent), Length: int64(g.Length),
 		Floor: uint64(g.Floor), Wall: int64(g.Wall), ClockBound: int64(g.ClockBound),
+		ClaimMiddle: int64(g.Claim.Middle), ClaimError: int64(g.Claim.Error), Relies: g.Relies,
 	}
 }
 
@@ -166,6 +167,7 @@ func unpackGrant(p *pb.Grant) *wire.Grant {
 	return &wire.Grant{
 		Holder: wire.Incarnation(p.Holder), Sent: time.Duration(p.Sent), Length: time.Duration(p.Length),
 		Floor: wire.Slot(p.Floor), Wall: time.Duration(p.Wall), ClockBound: time.Duration(p.ClockBound),
+		Claim: wire.Interval{Middle: time.Duration(p.ClaimMiddle), Error: time.Duration(p.ClaimError)}, Relies: p.Relies,
 	}
 }
 

@@ -78,6 +78,7 @@ func (r *entryRoom) packEntries(entries []wire.Entry) []*pb.Entry {
 		}
 		p.StopTime, p.Chain = int64(e.StopTime), e.Chain
 		p.ClockBound = int64(e.ClockBound)
+		p.TrueTime = e.TrueTime
 		p.Write = packWrite(&room[i].write, &e.Write)
 		list[i], previous = p, e
 	}
@@ -95,6 +96,7 @@ func unpackEntries(list []*pb.Entry) []wire.Entry {
 		return wire.Entry{
 			Slot: slot, Ballot: ballot, Write: unpackWrite(p.Write),
 			StopTime: time.Duration(p.StopTime), ClockBound: time.Duration(p.ClockBound), Chain: p.Chain,
+			TrueTime: p.TrueTime,
 		}
 	})
 }

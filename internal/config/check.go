@@ -47,6 +47,9 @@ func (c *Cluster) Validate() error {
 	if err := CheckName("cluster", c.Name); err != nil {
 		return err
 	}
+	if err := c.checkClocks(); err != nil {
+		return err
+	}
 	names := map[string]bool{}
 	users := map[string]string{} // by address
 	for i, n := range c.Nodes {

@@ -18,6 +18,11 @@ type Cluster struct {
 	// clocks. Zero means no promise, and wall clocks are then never trusted.
 	MaxClockOffset time.Duration
 
+	// UsesDaemon says that each node takes its clock's error from its machine's chronyd
+	// instead. ClockDaemon, if set, is the address of that daemon's command port.
+	UsesDaemon  bool
+	ClockDaemon string
+
 	// WriteBudget is the write latency that the planner tries to keep within. Zero
 	// means its default.
 	WriteBudget time.Duration
@@ -51,4 +56,6 @@ type Node struct {
 	// These two may be empty.
 	Replica  string // address for the Redis protocol, for reads only
 	Sentinel string // address for Redis Sentinel's protocol
+
+	ClockDaemon string // if set, takes the place of the cluster's
 }

@@ -21,6 +21,8 @@ import (
 type clusterFile struct {
 	Cluster        string        `toml:"cluster"`
 	MaxClockOffset string        `toml:"max_clock_offset,omitempty"`
+	ClockSource    string        `toml:"clock_source,omitempty"`
+	ClockDaemon    string        `toml:"clock_daemon,omitempty"`
 	WriteBudget    string        `toml:"write_budget,omitempty"`
 	LogMaxSize     string        `toml:"log_max_size,omitempty"`
 	LogMaxAge      string        `toml:"log_max_age,omitempty"`
@@ -39,6 +41,8 @@ type nodeFile struct {
 
 	Replica  string `toml:"replica,omitempty"`
 	Sentinel string `toml:"sentinel,omitempty"`
+
+	ClockDaemon string `toml:"clock_daemon,omitempty"`
 }
 
 // Load reads and validates the cluster file at path.
@@ -61,8 +65,8 @@ func Load(path string) (*Cluster, error) {
 // the number or placement of voters: see CheckPlacement.
 func Parse(text []byte) (*Cluster, error) {
 	var f clusterFile
-	const fields = "the file takes cluster, max_clock_offset, write_budget, log_max_size, log_max_age and certs; " +
-		"each [[node]] takes name, region, client, peer, admin, voter, replica and sentinel; " +
+	const fields = "the file takes cluster, max_clock_offset, clock_source, clock_daemon, write_budget, log_max_size, log_max_age and certs; " +
+		"each [[node]] takes name, region, client, peer, admin, voter, replica, sentinel and clock_daemon; " +
 		"each [[user]] takes name, password_hash, read, write, admin and monitor"
 	if err := DecodeStrict(text, &f, fields); err != nil {
 		return nil, err
@@ -77,6 +81,7 @@ func Parse(text []byte) (*Cluster, error) {
 			Client: n.Client, Peer: n.Peer, Admin: n.Admin,
 			Voter:   n.Voter == nil || *n.Voter,
 			Replica: n.Replica, Sentinel: n.Sentinel,
+			ClockDaemon: n.ClockDaemon,
 		})
 	}
 	if err := c.Validate(); err != nil {
@@ -92,6 +97,7 @@ func (f *clusterFile) parseSettings(c *Cluster) (err error) {
 		}
 	}
 	return cmp.Or(
+		f.parseClockSource(c),
 		parseDuration(&c.MaxClockOffset, "max_clock_offset", f.MaxClockOffset, `"50ms", or leave it out to make no promise about clocks`),
 		parseDuration(&c.WriteBudget, "write_budget", f.WriteBudget, `"300ms"`),
 		parseDuration(&c.LogMaxAge, "log_max_age", f.LogMaxAge, `"72h", or leave it out to trim by size alone`),
@@ -138,6 +144,10 @@ func (c *Cluster) Marshal() []byte {
 	if c.MaxClockOffset != 0 {
 		f.MaxClockOffset = c.MaxClockOffset.String()
 	}
+	if c.UsesDaemon {
+		f.ClockSource = daemonSource
+	}
+	f.ClockDaemon = c.ClockDaemon
 	if c.WriteBudget != 0 {
 		f.WriteBudget = c.WriteBudget.String()
 	}
@@ -148,7 +158,7 @@ func (c *Cluster) Marshal() []byte {
 		f.LogMaxAge = c.LogMaxAge.String()
 	}
 	for _, n := range c.Nodes {
-		f.Nodes = append(f.Nodes, nodeFile{n.Name, n.Region, n.Client, n.Peer, n.Admin, &n.Voter, n.Replica, n.Sentinel})
+		f.Nodes = append(f.Nodes, nodeFile{n.Name, n.Region, n.Client, n.Peer, n.Admin, &n.Voter, n.Replica, n.Sentinel, n.ClockDaemon})
 	}
 	text, err := toml.Marshal(f)
 	if err != nil {

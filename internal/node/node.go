@@ -30,11 +30,13 @@ import (
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/poll"
+	"github.com/perchdb/perch/internal/protocol/clocktrust"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/sample"
 	"github.com/perchdb/perch/internal/server"
 	"github.com/perchdb/perch/internal/store"
+	"github.com/perchdb/perch/internal/sys/chrony"
 	"github.com/perchdb/perch/internal/transport"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -79,6 +81,8 @@ type node struct {
 	server    *server.Server
 	sentinel  *sentinel.Sentinel
 	admin     *http.Server
+
+	daemon *chrony.Monitor // nil unless the file asks for it
 
 	tokenBytes func() int64
 	knownTick  func() once.Tick
@@ -154,10 +158,15 @@ func (n *node) assemble(peerPort poll.Listener) {
 	n.tokenBytes = machine.TokenBytes
 	reads := new(sample.Reads)
 	n.sentinel = sentinel.New(n.self, opts.Log)
+	var timeDaemon func() clocktrust.Reading
+	if opts.Cluster.UsesDaemon {
+		n.daemon = chrony.NewMonitor(opts.Cluster.DaemonAddress(n.self), now)
+		timeDaemon = n.daemon.Latest
+	}
 	n.loop = newLoop(n.store, now, opts, n.memory.backlog, replica.New(replica.Config{
 		Self: self, MaxClockOffset: opts.Cluster.MaxClockOffset, Clock: now, CPUTime: cpuTime,
 		WriteBudget: opts.Cluster.WriteBudget, Reads: reads, TokenMemory: n.memory.tokens,
-		InFile: n.inFile, Listing: n.sentinel.Listing,
+		InFile: n.inFile, Listing: n.sentinel.Listing, TimeDaemon: timeDaemon,
 		Gate: n.gate, Machine: machine, Archive: n.store, Hints: n.store, Log: opts.Log,
 		DiskFilling: func() bool { return n.store.Behind() || n.loop != nil && n.disk.filling() },
 		Warming:     n.store.Warming,
@@ -206,6 +215,9 @@ func (n *node) serve(ctx context.Context, ports *ports) error {
 	}
 	go n.turnstile.watch(loopCtx, n.now, goRound)
 	go n.memory.heap.faultAhead(loopCtx)
+	if n.daemon != nil {
+		go n.daemon.Run(loopCtx)
+	}
 	go discountTokens(loopCtx, n.tokenBytes)
 	go widen(loopCtx, &n.disk.volume)
 	go func() { watch("client", n.server.Serve(ports.client)) }()

@@ -5,6 +5,8 @@
 package release
 
 import (
+	"time"
+
 	"github.com/perchdb/perch/internal/paxos"
 	"github.com/perchdb/perch/internal/roster"
 	"github.com/perchdb/perch/internal/wire"
@@ -19,6 +21,9 @@ type Evidence struct {
 	// Report returns the latest report of a node and the incarnation that sent
 	// it, or an empty report.
 	Report func(wire.NodeID) (wire.Incarnation, *wire.Report)
+
+	// Passed is a time that true time is known to have passed, or zero (R17).
+	Passed time.Duration
 }
 
 // Cleared returns the slot through which chosen writes to an audience satisfy

@@ -30,6 +30,9 @@ type Needs struct {
 	StopTime   time.Duration
 	ClockBound time.Duration
 
+	// TrueTime says instead that true time must have passed StopTime (R17).
+	TrueTime bool
+
 	// Earlier slots with one of these hashes or ties must be released first, and
 	// so must earlier fences round one of these keys.
 	Keys   [][]byte
@@ -168,7 +171,7 @@ func (t *Tracker[T]) Advance(evidence *Evidence, known wire.Slot, now wire.Time,
 	})
 	var soonest time.Duration
 	t.stopped = slices.DeleteFunc(t.stopped, func(w *waiter[T]) bool {
-		left := w.stopWait(now, bound)
+		left := w.stopWait(now, bound, evidence.Passed)
 		if left <= 0 || w.slot <= known {
 			t.satisfy(w)
 			return true
@@ -192,9 +195,12 @@ func (t *Tracker[T]) clear(w *waiter[T], now wire.Time) {
 	}
 }
 
-// stopWait returns how long some responder may go on ignoring the write (R9).
-func (w *waiter[T]) stopWait(now wire.Time, bound time.Duration) time.Duration {
+// stopWait returns how long some responder may go on ignoring the write (R9, R17).
+func (w *waiter[T]) stopWait(now wire.Time, bound, passed time.Duration) time.Duration {
 	left := w.clearedAt + longestWait - now.Mono
+	if w.TrueTime {
+		return min(w.StopTime-passed, left)
+	}
 	if bound > 0 {
 		left = min(left, w.StopTime+max(w.ClockBound, bound)-now.Wall)
 	}

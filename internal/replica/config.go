@@ -6,6 +6,7 @@ import (
 
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/planner"
+	"github.com/perchdb/perch/internal/protocol/clocktrust"
 	"github.com/perchdb/perch/internal/sample"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -21,6 +22,10 @@ type Config struct {
 	// MaxClockOffset is the operator's promise about wall clocks, as this node's file has it.
 	// With zero, this node stamps no write and does not trust its wall clock (R9).
 	MaxClockOffset time.Duration
+
+	// TimeDaemon, if set, takes the place of that promise. It returns the latest reading of the
+	// machine's time daemon, and must not wait (R17).
+	TimeDaemon func() clocktrust.Reading
 
 	// WriteBudget is the write latency that the operator asks for, or zero. The planner tries
 	// harder beyond it, and stop times keep within it.

@@ -187,6 +187,8 @@ func (r *Replica) reserveCut() time.Duration {
 func (r *Replica) onRenew(from *peer, req *wire.Renew) {
 	r.grantor.Forgive(from.Peer, req.Disowned)
 	grant := &wire.Grant{Holder: from.Incarnation, Sent: req.Sent, Wall: r.now.Wall, ClockBound: r.wall.Bound()}
+	grant.Claim = r.wall.Claim()
+	grant.Relies = r.wall.Relies()
 	if r.mayGrant(from) {
 		grant.Length, grant.Floor = r.grantor.Grant(r.now.Mono, from.Peer, req, r.log.Highest())
 	}

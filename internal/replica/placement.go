@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -124,8 +125,11 @@ func (r *Replica) betterLeader() (best *peer) {
 	rating := r.rateLeaders(present)
 	r.leader.placement.last = rating
 	toBeat := rating.Costs[r.self.Node] - rating.Margin
+	if !r.keepsTime(r.self) {
+		toBeat = math.MaxInt64
+	}
 	for _, node := range present {
-		if p := r.byName[node]; r.hasProvedItself(p) && rating.Costs[node] < toBeat {
+		if p := r.byName[node]; r.keepsTime(p) && r.hasProvedItself(p) && rating.Costs[node] < toBeat {
 			best = p
 			toBeat = rating.Costs[node]
 		}
@@ -154,7 +158,7 @@ func (r *Replica) rateLeaders(present []wire.NodeID) Placement {
 		rating.Costs = map[wire.NodeID]time.Duration{r.self.Node: here}
 		for _, node := range present {
 			cost := r.evenCost(r.byName[node], present)
-			if known && traffic.Costs[node] > traffic.Costs[r.self.Node] {
+			if known && traffic.Costs[node] > traffic.Costs[r.self.Node] && r.keepsTime(r.self) {
 				cost = max(cost, here) // no better than the leader, whatever the distances say
 			}
 			rating.Costs[node] = cost

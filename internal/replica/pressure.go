@@ -126,7 +126,7 @@ func (r *Replica) overloaded() bool {
 // writeTime is the longest that distance and clocks can make one of this node's
 // writes take.
 func (r *Replica) writeTime() time.Duration {
-	d := r.farthest() + r.cfg.MaxClockOffset
+	d := r.farthest() + r.cfg.MaxClockOffset + 2*r.clockError()
 	if leader := r.byName[r.lead.Leader.Node]; leader != nil {
 		d += r.roundTrip(r.self, leader) / 2
 	}

@@ -165,6 +165,7 @@ type Replica struct {
 	gathering gathering
 	wall      *clocktrust.Judge
 	meetings  schedule.Meetings
+	wallFault string // as last logged
 	sampling  sampling
 	life      life
 
@@ -198,7 +199,7 @@ func New(cfg Config, boot Boot) *Replica {
 		holder:  lease.NewHolder(cfg.Self.Incarnation),
 		grantor: lease.NewGrantor(now.Mono),
 		self:    &peer{Peer: cfg.Self},
-		wall:    clocktrust.New(cfg.MaxClockOffset, now),
+		wall:    newJudge(&cfg, now),
 	}
 	r.byName = map[wire.NodeID]*peer{cfg.Self.Node: r.self}
 	r.disk.whole, r.disk.membersAt = boot.Vote.Whole, boot.Vote.Released
@@ -322,6 +323,7 @@ func (r *Replica) onBeat() {
 	r.beatCount++
 	r.renewLease()
 	r.survey()
+	r.logBound()
 	r.expireReads()
 	r.expireWrites()
 	r.weighPressure()
@@ -347,6 +349,9 @@ func (r *Replica) onBeat() {
 func (r *Replica) empty() bool { return r.cluster == 0 }
 
 func (r *Replica) readClock() {
+	if r.cfg.TimeDaemon != nil {
+		r.wall.Take(r.cfg.TimeDaemon())
+	}
 	now := r.cfg.Clock()
 	r.noticeStep(now)
 	r.life.strain.Overslept(now.Mono - r.now.Mono - tick)

@@ -49,6 +49,7 @@ func (r *Replica) report() wire.Report {
 		Released: r.settled.slot,
 		Owes:     r.grantor.Owes(r.now.Mono),
 		Flags:    r.flags(),
+		Passed:   r.wall.Vouch(),
 		Feed:     r.reports.feed,
 		Silent:   r.reports.silent,
 
@@ -197,6 +198,7 @@ func (r *Replica) onReport(from *peer, report *wire.Report) {
 		r.takeover.knownChosen = max(r.takeover.knownChosen, report.Chosen)
 		r.creditGathered(report)
 		r.timeReceipt(from, report)
+		r.wall.Hear(report.Passed)
 	}
 	from.report = *report
 }
@@ -218,6 +220,7 @@ func (r *Replica) survey() {
 	s := &wire.Survey{Met: r.meetings.Tell()}
 	s.Lost, s.SittingOut = r.life.record.Lost(r.now.Mono), r.life.sittingOut
 	s.TokenMemory = r.cfg.TokenMemory
+	s.ClockError = r.clockError()
 	for _, p := range r.peers {
 		if roundTrip, offset, ok := p.link.Best(); ok && p.member.Voter {
 			s.Links = append(s.Links, wire.Link{To: p.Node, RoundTrip: roundTrip, Offset: offset})

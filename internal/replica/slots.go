@@ -91,8 +91,8 @@ func (r *Replica) mark(e *wire.Entry, s *slot, fresh bool) {
 	}
 	if s.footprint.Writes && len(s.footprint.Hashes) > 0 {
 		stamp := gate.Stamp{Chain: e.Chain}
-		if fresh && r.wall.Heeds(e.ClockBound) {
-			stamp.From = gate.From(r.now, e.StopTime, release.LongestStop)
+		if fresh {
+			stamp.From = gate.From(r.now, r.wall.IgnoreUntil(e), release.LongestStop)
 		}
 		s.mark = r.cfg.Gate.Mark(e.Slot, s.footprint.Hashes, stamp)
 	}
@@ -184,6 +184,7 @@ func (r *Replica) apply(e *wire.Entry) {
 func commandNeeds(view *roster.View, f *Footprint, e *wire.Entry) release.Needs {
 	needs := release.Needs{Keys: f.Keys, Hashes: f.Hashes, Ties: f.Ties, StopTime: e.StopTime, AfterAll: f.Scope != Keyed}
 	needs.ClockBound = e.ClockBound
+	needs.TrueTime = e.TrueTime
 	needs.User = uint32(f.User)
 	if e.Chain != 0 {
 		needs.Ties = append(slices.Clip(f.Ties), uint64(e.Chain))
@@ -214,7 +215,7 @@ func (r *Replica) release() {
 	for _, p := range r.peers {
 		known = max(known, p.report.Released)
 	}
-	evidence := release.Evidence{Ballot: r.lead.Ballot, Report: r.reportOf}
+	evidence := release.Evidence{Ballot: r.lead.Ballot, Report: r.reportOf, Passed: r.wall.Passed()}
 	if wait := r.tracker.Advance(&evidence, known, r.now, r.wall.Bound()); wait > 0 {
 		r.wakeIn(wait)
 	}

@@ -36,22 +36,24 @@ type chain struct {
 // stamp gives a stop time to an entry that is being ordered, unless its keys are hardly read.
 func (r *Replica) stamp(e *wire.Entry, s *slot) {
 	st, f := &r.leader.stamping, &s.footprint
-	if r.wall.Bound() == 0 || len(f.Keys) == 0 {
+	if !r.wall.Relies() || len(f.Keys) == 0 {
 		return
 	}
 	r.refreshAdvice()
+	now := r.stampClock()
 	c, read := r.chainOf(f.Keys)
 	stamped := f.Writes && read && c.Plan.Delay > 0 && !r.justTookOver()
 	if len(st.view.Ranges) > 1 {
-		s.scheduled = st.stamper.Add(r.now.Wall, c, stamped, f.Hashes, f.Ties)
+		s.scheduled = st.stamper.Add(now, c, stamped, f.Hashes, f.Ties)
 		e.StopTime = s.scheduled.Stop
 		e.Chain = s.scheduled.Chain
 	} else if stamped {
-		e.StopTime, e.Chain = c.Next(r.now.Wall)
+		e.StopTime, e.Chain = c.Next(now)
 	}
 	if stamped {
-		e.StopTime = min(e.StopTime, r.now.Wall+release.LongestStop)
+		e.StopTime = min(e.StopTime, now+release.LongestStop)
 		e.ClockBound = r.wall.Bound()
+		e.TrueTime = r.cfg.TimeDaemon != nil
 		r.counters.Stamped++
 	}
 }
@@ -164,7 +166,7 @@ func (r *Replica) planChain(a *roster.Audience) schedule.Plan {
 
 func (r *Replica) stampConditions() schedule.Conditions {
 	return schedule.Conditions{
-		Bound:    r.cfg.MaxClockOffset,
+		Bound:    r.clockDoubt(),
 		Lateness: r.leader.stamping.lateness.Estimate() + r.reportGap()/2,
 		Budget:   r.cfg.WriteBudget,
 	}
@@ -203,7 +205,8 @@ func (r *Replica) majorityHeard(leader, p *peer) time.Duration {
 	})
 }
 
-// ahead returns how far a node's wall clock seems to be ahead of this voter's.
+// ahead returns how far a node's wall clock seems to be ahead of this voter's. With a time daemon
+// it is zero: plans are for the typical clock, and a poorer one costs only its own node.
 func (r *Replica) ahead(node wire.NodeID) time.Duration {
 	link, _ := r.byName[node].linkTo(r.self.Node)
 	return min(max(-link.Offset, -r.cfg.MaxClockOffset), r.cfg.MaxClockOffset)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/perchdb/perch/internal/paxos"
 	"github.com/perchdb/perch/internal/planner"
+	"github.com/perchdb/perch/internal/protocol/clocktrust"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -33,6 +34,7 @@ type Status struct {
 	Saved wire.Slot // the checkpoint that State.Scan sees
 
 	Dating
+	Clock clocktrust.Status
 
 	Members   []wire.Member
 	Roster    []wire.Range
@@ -98,6 +100,7 @@ func (r *Replica) Status() Status {
 		s.Placement = r.leader.placement.last
 	}
 	s.Waiting, s.SittingOut = r.unready(), r.life.sittingOut
+	s.Clock = r.wall.Status()
 	s.Ready = s.Waiting == ""
 	if !r.empty() {
 		s.Members, s.Roster = r.chosen.view.Members, r.chosen.view.Ranges

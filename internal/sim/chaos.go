@@ -36,6 +36,7 @@ func chaos(options Options, trace io.Writer, messages bool) Result {
 			w.Run(w.between(0, 6*time.Second)) // They need no fault, and most faults spoil them.
 		}
 		n.attackClocks()
+		n.attackDaemons()
 		n.start()
 		if options.Seed%3 == 0 {
 			n.strain()

@@ -20,6 +20,10 @@ type Node struct {
 	// MaxClockOffset is what the node's own cluster file says. Each start reads it anew.
 	MaxClockOffset time.Duration
 
+	// Daemon is the machine's time daemon. If there is one, a file without max_clock_offset
+	// has clock_source = "daemon".
+	Daemon *Daemon
+
 	// File is the cluster file, from which an empty node learns whom it may copy. Nil
 	// stands for one that names every node.
 	File *config.Cluster
@@ -72,6 +76,7 @@ func (w *World) NewNode(region string) *Node {
 	}
 	n.MaxClockOffset = w.drawBound()
 	n.wallError = w.drawWallErrorWithin(n.MaxClockOffset)
+	n.Daemon = w.drawDaemon()
 	w.nodes, w.byName[n.Name] = append(w.nodes, n), n
 	for _, other := range w.nodes {
 		n.links = append(n.links, &Link{from: n, to: other})

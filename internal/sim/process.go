@@ -102,6 +102,7 @@ func newProcess(n *Node) *process {
 	p.replica = replica.New(replica.Config{
 		Self:           wire.Peer{Node: n.Name, Incarnation: p.incarnation},
 		MaxClockOffset: n.MaxClockOffset,
+		TimeDaemon:     p.timeDaemon(),
 		InFile:         inFile(n.File),
 		TokenMemory:    n.tokenMemory(),
 		Clock:          p.clock,

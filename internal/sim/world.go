@@ -57,6 +57,10 @@ type Options struct {
 	// Unformed leaves the nodes empty, for the script to form a cluster of.
 	Unformed bool
 
+	// DaemonError, if set, gives each machine a time daemon that starts with this error. Nodes
+	// without a MaxClockOffset go by it (R17).
+	DaemonError time.Duration
+
 	// BoundsDiffer gives many nodes' files another promise than that, or none.
 	BoundsDiffer bool
 

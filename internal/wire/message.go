@@ -96,6 +96,9 @@ type Report struct {
 
 	Flags Flags
 
+	// Passed, unless zero, is a time that true time had reached when the report was made (R17).
+	Passed time.Duration
+
 	Feed   NodeID   // the node it wants the log from
 	Silent []NodeID // peers that it has not heard directly of late, sorted (R11)
 }
@@ -144,6 +147,8 @@ type Survey struct {
 	SittingOut bool          // for that reason it should neither respond, lead nor feed
 
 	TokenMemory int64 // the bytes that it has for ONCE tokens; zero if it sets no limit
+
+	ClockError time.Duration // of the interval on which it relies (R17); zero if it has none
 }
 
 // Link is what a node has measured of its way to a voter.
@@ -175,6 +180,11 @@ type Grant struct {
 	// ClockBound is the max_clock_offset on which the grantor relies, or zero while it does
 	// not trust its wall clock (R9).
 	ClockBound time.Duration
+
+	// Claim is what the grantor's time daemon says, if it has one that knows, and Relies says
+	// that the grantor believes it (R17).
+	Claim  Interval
+	Relies bool
 }
 
 // Promise is a voter's half of phase 1, sent unasked to the ballot's owner.

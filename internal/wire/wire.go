@@ -40,6 +40,16 @@ type Time struct {
 	Wall time.Duration
 }
 
+// Interval says that true time is within Error of Middle, which counts from the Unix epoch
+// (R17). The zero Interval says nothing.
+type Interval struct{ Middle, Error time.Duration }
+
+// Earliest returns a time that true time must have reached.
+func (i Interval) Earliest() time.Duration { return i.Middle - i.Error }
+
+// Latest returns a time that true time cannot have passed.
+func (i Interval) Latest() time.Duration { return i.Middle + i.Error }
+
 // Drift returns how far one node's two clocks may move apart in the given time, if neither is
 // set. That is 500 ppm, the most by which a kernel corrects the rate of its wall clock.
 func Drift(elapsed time.Duration) time.Duration { return elapsed / 2000 }
@@ -156,6 +166,10 @@ type Entry struct {
 	// Chain, if not zero, has the write released after earlier ones on the same
 	// chain. It lets a read of several hot keys be answered locally.
 	Chain uint32
+
+	// TrueTime says that StopTime is true time, as time daemons bound it (R17). ClockBound is
+	// then zero.
+	TrueTime bool
 
 	Write
 }

@@ -278,6 +278,7 @@ type Entry struct {
 	Write         *Write                 `protobuf:"bytes,4,opt,name=write,proto3" json:"write,omitempty"`
 	Chain         uint32                 `protobuf:"fixed32,5,opt,name=chain,proto3" json:"chain,omitempty"`
 	ClockBound    int64                  `protobuf:"varint,6,opt,name=clock_bound,json=clockBound,proto3" json:"clock_bound,omitempty"`
+	TrueTime      bool                   `protobuf:"varint,7,opt,name=true_time,json=trueTime,proto3" json:"true_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +353,13 @@ func (x *Entry) GetClockBound() int64 {
 		return x.ClockBound
 	}
 	return 0
+}
+
+func (x *Entry) GetTrueTime() bool {
+	if x != nil {
+		return x.TrueTime
+	}
+	return false
 }
 
 type Write struct {
@@ -1320,6 +1328,7 @@ type Report struct {
 	Gathered         []*Peer                `protobuf:"bytes,12,rep,name=gathered,proto3" json:"gathered,omitempty"`
 	GatheredThrough  uint64                 `protobuf:"varint,13,opt,name=gathered_through,json=gatheredThrough,proto3" json:"gathered_through,omitempty"`
 	GatheredAsBefore bool                   `protobuf:"varint,14,opt,name=gathered_as_before,json=gatheredAsBefore,proto3" json:"gathered_as_before,omitempty"` // on this connection
+	Passed           int64                  `protobuf:"fixed64,15,opt,name=passed,proto3" json:"passed,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1452,6 +1461,13 @@ func (x *Report) GetGatheredAsBefore() bool {
 	return false
 }
 
+func (x *Report) GetPassed() int64 {
+	if x != nil {
+		return x.Passed
+	}
+	return 0
+}
+
 type Survey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Links         []*Link                `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
@@ -1460,6 +1476,7 @@ type Survey struct {
 	SittingOut    bool                   `protobuf:"varint,5,opt,name=sitting_out,json=sittingOut,proto3" json:"sitting_out,omitempty"`
 	TokenMemory   int64                  `protobuf:"varint,12,opt,name=token_memory,json=tokenMemory,proto3" json:"token_memory,omitempty"`
 	Met           [][]byte               `protobuf:"bytes,13,rep,name=met,proto3" json:"met,omitempty"`
+	ClockError    int64                  `protobuf:"varint,14,opt,name=clock_error,json=clockError,proto3" json:"clock_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1534,6 +1551,13 @@ func (x *Survey) GetMet() [][]byte {
 		return x.Met
 	}
 	return nil
+}
+
+func (x *Survey) GetClockError() int64 {
+	if x != nil {
+		return x.ClockError
+	}
+	return 0
 }
 
 type Link struct {
@@ -1664,6 +1688,9 @@ type Grant struct {
 	Floor         uint64                 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
 	Wall          int64                  `protobuf:"varint,5,opt,name=wall,proto3" json:"wall,omitempty"`
 	ClockBound    int64                  `protobuf:"varint,6,opt,name=clock_bound,json=clockBound,proto3" json:"clock_bound,omitempty"`
+	ClaimMiddle   int64                  `protobuf:"fixed64,7,opt,name=claim_middle,json=claimMiddle,proto3" json:"claim_middle,omitempty"`
+	ClaimError    int64                  `protobuf:"varint,8,opt,name=claim_error,json=claimError,proto3" json:"claim_error,omitempty"`
+	Relies        bool                   `protobuf:"varint,9,opt,name=relies,proto3" json:"relies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1738,6 +1765,27 @@ func (x *Grant) GetClockBound() int64 {
 		return x.ClockBound
 	}
 	return 0
+}
+
+func (x *Grant) GetClaimMiddle() int64 {
+	if x != nil {
+		return x.ClaimMiddle
+	}
+	return 0
+}
+
+func (x *Grant) GetClaimError() int64 {
+	if x != nil {
+		return x.ClaimError
+	}
+	return 0
+}
+
+func (x *Grant) GetRelies() bool {
+	if x != nil {
+		return x.Relies
+	}
+	return false
 }
 
 type Promise struct {
@@ -2636,7 +2684,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06leader\x18\x03 \x01(\v2\v.perch.PeerR\x06leader\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\"1\n" +
 	"\aEntries\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.perch.EntryR\aentries\"\xb8\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\f.perch.EntryR\aentries\"\xd5\x01\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03gap\x18\x01 \x01(\x12R\x03gap\x12%\n" +
 	"\x06ballot\x18\x02 \x01(\v2\r.perch.BallotR\x06ballot\x12\x1b\n" +
@@ -2644,7 +2692,8 @@ const file_perch_proto_rawDesc = "" +
 	"\x05write\x18\x04 \x01(\v2\f.perch.WriteR\x05write\x12\x14\n" +
 	"\x05chain\x18\x05 \x01(\aR\x05chain\x12\x1f\n" +
 	"\vclock_bound\x18\x06 \x01(\x03R\n" +
-	"clockBound\"\xc8\x01\n" +
+	"clockBound\x12\x1b\n" +
+	"\ttrue_time\x18\a \x01(\bR\btrueTime\"\xc8\x01\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -2718,7 +2767,7 @@ const file_perch_proto_rawDesc = "" +
 	"\fbrief_report\x18\x15 \x01(\v2\r.perch.ReportH\x00R\vbriefReport\x12-\n" +
 	"\bsounding\x18\x16 \x01(\v2\x0f.perch.SoundingH\x00R\bsounding\x12*\n" +
 	"\alisting\x18\x1a \x01(\v2\x0e.perch.ListingH\x00R\alistingB\x06\n" +
-	"\x04body\"\xa6\x03\n" +
+	"\x04body\"\xbe\x03\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1f\n" +
 	"\x04lead\x18\x02 \x01(\v2\v.perch.LeadR\x04lead\x12\x1a\n" +
@@ -2734,7 +2783,8 @@ const file_perch_proto_rawDesc = "" +
 	"\x06silent\x18\v \x03(\tR\x06silent\x12'\n" +
 	"\bgathered\x18\f \x03(\v2\v.perch.PeerR\bgathered\x12)\n" +
 	"\x10gathered_through\x18\r \x01(\x04R\x0fgatheredThrough\x12,\n" +
-	"\x12gathered_as_before\x18\x0e \x01(\bR\x10gatheredAsBefore\"\xb5\x01\n" +
+	"\x12gathered_as_before\x18\x0e \x01(\bR\x10gatheredAsBefore\x12\x16\n" +
+	"\x06passed\x18\x0f \x01(\x10R\x06passed\"\xd6\x01\n" +
 	"\x06Survey\x12!\n" +
 	"\x05links\x18\x01 \x03(\v2\v.perch.LinkR\x05links\x12\x18\n" +
 	"\abackups\x18\x02 \x03(\tR\abackups\x12\x12\n" +
@@ -2742,7 +2792,9 @@ const file_perch_proto_rawDesc = "" +
 	"\vsitting_out\x18\x05 \x01(\bR\n" +
 	"sittingOut\x12!\n" +
 	"\ftoken_memory\x18\f \x01(\x03R\vtokenMemory\x12\x10\n" +
-	"\x03met\x18\r \x03(\fR\x03metJ\x04\b\x03\x10\x04\"M\n" +
+	"\x03met\x18\r \x03(\fR\x03met\x12\x1f\n" +
+	"\vclock_error\x18\x0e \x01(\x03R\n" +
+	"clockErrorJ\x04\b\x03\x10\x04\"M\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1d\n" +
 	"\n" +
@@ -2751,7 +2803,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x05Renew\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x1a\n" +
-	"\bdisowned\x18\x03 \x01(\x03R\bdisowned\"\x96\x01\n" +
+	"\bdisowned\x18\x03 \x01(\x03R\bdisowned\"\xf2\x01\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x16\n" +
@@ -2759,7 +2811,11 @@ const file_perch_proto_rawDesc = "" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x12\x12\n" +
 	"\x04wall\x18\x05 \x01(\x03R\x04wall\x12\x1f\n" +
 	"\vclock_bound\x18\x06 \x01(\x03R\n" +
-	"clockBound\"\x98\x01\n" +
+	"clockBound\x12!\n" +
+	"\fclaim_middle\x18\a \x01(\x10R\vclaimMiddle\x12\x1f\n" +
+	"\vclaim_error\x18\b \x01(\x03R\n" +
+	"claimError\x12\x16\n" +
+	"\x06relies\x18\t \x01(\bR\x06relies\"\x98\x01\n" +
 	"\aPromise\x12%\n" +
 	"\x06ballot\x18\x01 \x01(\v2\r.perch.BallotR\x06ballot\x12\x14\n" +
 	"\x05flags\x18\x02 \x01(\rR\x05flags\x12\x14\n" +

@@ -262,6 +262,16 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TrueTime {
+		i--
+		if m.TrueTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ClockBound != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockBound))
 		i--
@@ -1298,6 +1308,12 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Passed != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Passed))
+		i--
+		dAtA[i] = 0x79
+	}
 	if m.GatheredAsBefore {
 		i--
 		if m.GatheredAsBefore {
@@ -1430,6 +1446,11 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClockError != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockError))
+		i--
+		dAtA[i] = 0x70
 	}
 	if len(m.Met) > 0 {
 		for iNdEx := len(m.Met) - 1; iNdEx >= 0; iNdEx-- {
@@ -1611,6 +1632,27 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Relies {
+		i--
+		if m.Relies {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.ClaimError != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClaimError))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.ClaimMiddle != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClaimMiddle))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.ClockBound != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockBound))
@@ -2582,6 +2624,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.ClockBound != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockBound))
 	}
+	if m.TrueTime {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3088,6 +3133,9 @@ func (m *Report) SizeVT() (n int) {
 	if m.GatheredAsBefore {
 		n += 2
 	}
+	if m.Passed != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3124,6 +3172,9 @@ func (m *Survey) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ClockError != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockError))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3191,6 +3242,15 @@ func (m *Grant) SizeVT() (n int) {
 	}
 	if m.ClockBound != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockBound))
+	}
+	if m.ClaimMiddle != 0 {
+		n += 9
+	}
+	if m.ClaimError != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClaimError))
+	}
+	if m.Relies {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4160,6 +4220,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrueTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TrueTime = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6755,6 +6835,16 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.GatheredAsBefore = bool(v != 0)
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Passed", wireType)
+			}
+			m.Passed = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Passed = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6962,6 +7052,25 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 			m.Met = append(m.Met, make([]byte, postIndex-iNdEx))
 			copy(m.Met[len(m.Met)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockError", wireType)
+			}
+			m.ClockError = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockError |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7349,6 +7458,55 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClaimMiddle", wireType)
+			}
+			m.ClaimMiddle = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClaimMiddle = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClaimError", wireType)
+			}
+			m.ClaimError = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClaimError |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Relies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Relies = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

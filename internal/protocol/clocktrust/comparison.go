@@ -32,21 +32,27 @@ type comparison struct {
 	apart bool
 
 	relies bool // the voter trusted its own clock when it last answered
+
+	// With a time daemon, the daemons' times are compared. A voter that has no such time
+	// abstains, and counts as one that is not heard.
+	abstains bool
 }
 
 type sample struct {
 	roundTrip time.Duration
 	offset    time.Duration // how far the voter's clock seemed ahead
+	errors    time.Duration // the two daemons' own, which excuse as much of the offset
 }
 
-// observe takes an answer that arrived now.
-func (c *comparison) observe(now wire.Time, answer *wire.Grant, promised time.Duration) {
-	roundTrip := now.Mono - answer.Sent
-	latest := sample{roundTrip: roundTrip, offset: answer.Wall - (now.Wall - roundTrip/2)}
-	bound := max(promised, answer.ClockBound)
-	c.relies = answer.ClockBound > 0
+// measure takes the time in an answer that arrived now.
+func measure(now wire.Time, sent, theirs time.Duration) sample {
+	roundTrip := now.Mono - sent
+	return sample{roundTrip: roundTrip, offset: theirs - (now.Wall - roundTrip/2)}
+}
 
-	proved := latest.offset.Abs()-roundTrip/2 > bound
+// observe takes a sample of two clocks that are promised to be within a bound.
+func (c *comparison) observe(latest sample, bound time.Duration) {
+	proved := latest.offset.Abs()-latest.roundTrip/2 > bound+latest.errors
 	if proved && !c.apart {
 		c.count = 0 // The voter's clock has stepped, so the earlier samples mislead.
 	}
@@ -54,7 +60,7 @@ func (c *comparison) observe(now wire.Time, answer *wire.Grant, promised time.Du
 	c.count++
 
 	best := c.best()
-	within := best.offset.Abs() <= bound+measurementNoise+best.roundTrip/20
+	within := best.offset.Abs() <= bound+best.errors+measurementNoise+best.roundTrip/20
 	steady := c.steady()
 	c.close = false
 	switch {

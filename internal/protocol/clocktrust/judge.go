@@ -1,6 +1,6 @@
-// Package clocktrust decides whether a node may rely on its wall clock (R9).
+// Package clocktrust decides whether a node may rely on its clock (R9, R17).
 //
-// The leader stamps a write to a hot key with a stop time. A responder goes on serving the
+// The leader stamps a write with a stop time. A responder goes on serving the
 // old value until its clock reaches that time, and a releaser reveals the new value once its
 // own clock is a bound past it. So a read is stale if the releaser's clock is ahead of the
 // responder's by more than the bound that the releaser waited for.
@@ -16,11 +16,16 @@
 // The releaser has then waited for the larger of its own bound and the responder's, which
 // is what was promised. Neither the leader's file nor the leader's clock matters.
 //
-// The rest of the package is a defence against a promise that is broken. Distrust costs only
-// speed: the node stamps nothing, holds reads from receipt, and releases a stamped write when
-// a peer has, or by the monotonic clock.
+// In place of that promise, a node may take its clock's error from the machine's time daemon.
+// Each stamp says which of the two kinds it is, and a node has no bound for the other kind.
+//
+// The rest of the package is a defence against a promise that is broken, or a daemon that is
+// wrong. Distrust costs only speed: the node stamps nothing, holds reads from receipt, and
+// releases a stamped write on a peer's word, or by the monotonic clock.
 //
 //	judge.go       the verdict
+//	truetime.go    the rule for intervals of true time (R17)
+//	daemon.go      makes such an interval from a daemon's readings
 //	step.go        notices that this node's own clock has been set
 //	comparison.go  measures one voter's clock
 package clocktrust
@@ -40,7 +45,8 @@ const quarantine = time.Second
 // A Judge holds one node's opinion of its own wall clock. It is not safe for concurrent use.
 //
 // A clock starts untrusted, and becomes so again at every step, however small the bound or
-// large the step. All measurements are then forgotten, since they were of another clock.
+// large the step, and whenever its daemon knows no bound. All measurements are then forgotten,
+// since they were of another clock.
 //
 // It is harder to gain trust than to keep it. To gain it, the clock must seem close to a
 // majority of voters, and to every other voter that is heard and relies on its clock. It then
@@ -48,6 +54,8 @@ const quarantine = time.Second
 // busy cluster should not stop stamping.
 type Judge struct {
 	promised time.Duration // this node's max_clock_offset, or zero
+	daemon   *daemon       // nil unless this node has clock_source = "daemon" instead
+	hearsay  hearsay
 
 	steps       stepDetector
 	steppedAt   time.Duration // or started, on the monotonic clock
@@ -69,7 +77,12 @@ func New(promised time.Duration, now wire.Time) *Judge {
 	}
 }
 
-// Bound returns the bound on which this node relies, or zero if it does not trust its clock.
+func (j *Judge) promisesNothing() bool { return j.promised == 0 && j.daemon == nil }
+
+// Relies reports whether this node has a bound of either kind.
+func (j *Judge) Relies() bool { return j.trusted }
+
+// Bound returns the max_clock_offset on which this node relies, or zero if it does not trust its clock.
 // It holds for the reading that was last given to Read, and for no later one.
 func (j *Judge) Bound() time.Duration {
 	if !j.trusted {
@@ -92,11 +105,18 @@ func (j *Judge) Bad() (bad bool, ahead time.Duration) { return j.bad, j.ahead }
 // Read takes every reading of the clocks that the protocol acts on, before it does so. It
 // returns how far the wall clock has stepped, or zero.
 func (j *Judge) Read(now wire.Time) (step time.Duration) {
-	if j.promised == 0 {
+	step = j.steps.read(now)
+	if j.promisesNothing() {
 		return 0
 	}
-	step = j.steps.read(now)
-	if step != 0 {
+	lost := step != 0
+	if j.daemon != nil {
+		if lost {
+			j.daemon.stepped()
+		}
+		lost = j.daemon.fault(now) != ""
+	}
+	if lost {
 		j.trusted = false
 		j.steppedAt = now.Mono
 		clear(j.comparisons)
@@ -106,7 +126,7 @@ func (j *Judge) Read(now wire.Time) (step time.Duration) {
 
 // Compare takes another voter's answer to a renewal, which has just arrived.
 func (j *Judge) Compare(voter wire.NodeID, answer *wire.Grant) {
-	if j.promised == 0 {
+	if j.promisesNothing() {
 		return
 	}
 	c := j.comparisons[voter]
@@ -114,7 +134,20 @@ func (j *Judge) Compare(voter wire.NodeID, answer *wire.Grant) {
 		c = &comparison{}
 		j.comparisons[voter] = c
 	}
-	c.observe(j.steps.last, answer, j.promised)
+	now := j.steps.last
+	if j.daemon == nil {
+		c.relies = answer.ClockBound > 0
+		c.observe(measure(now, answer.Sent, answer.Wall), max(j.promised, answer.ClockBound))
+		return
+	}
+	own := j.Claim()
+	c.relies = answer.Relies
+	c.abstains = own == wire.Interval{} || answer.Claim == wire.Interval{}
+	if !c.abstains {
+		s := measure(wire.Time{Mono: now.Mono, Wall: own.Middle}, answer.Sent, answer.Claim.Middle)
+		s.errors = own.Error + answer.Claim.Error
+		c.observe(s, 0)
+	}
 }
 
 // Voter is a voter of the current membership.
@@ -126,7 +159,7 @@ type Voter struct {
 
 // Review brings the verdict up to date with the comparisons.
 func (j *Judge) Review(voters []Voter) {
-	if j.promised == 0 {
+	if j.promisesNothing() {
 		return
 	}
 	p := j.poll(voters)
@@ -176,7 +209,7 @@ func (j *Judge) poll(voters []Voter) (p poll) {
 			p.close++
 			p.offsets = append(p.offsets, 0)
 		case c != nil:
-			p.add(c, v.Silent)
+			p.add(c, v.Silent || c.abstains)
 		case !v.Silent:
 			p.undecided++
 			p.unmeasured++

@@ -227,7 +227,7 @@ func TestOneExchangeNeverBlamesAGoodClockAndFindsABadOne(t *testing.T) {
 		}
 		out, back, ahead, bound := draw("out", 0, 200), draw("back", 0, 200), draw("ahead", -600, 600), draw("bound", 0, 100)
 		var c comparison
-		c.observe(wire.Time{Mono: out + back, Wall: time.Hour + out + back}, &wire.Grant{Wall: time.Hour + out + ahead}, bound)
+		c.observe(measure(wire.Time{Mono: out + back, Wall: time.Hour + out + back}, 0, time.Hour+out+ahead), bound)
 		if (c.apart && ahead.Abs() <= bound) || (!c.apart && ahead.Abs() > bound+out+back) {
 			t.Fatalf("apart is %v", c.apart)
 		}

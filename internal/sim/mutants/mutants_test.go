@@ -54,7 +54,7 @@ func mutate(t *testing.T) *tree {
 func TestEveryPatchStillMatches(t *testing.T) { mutate(t) }
 
 func TestEveryRuleHasAMutant(t *testing.T) {
-	for rule := 1; rule <= 16; rule++ {
+	for rule := 1; rule <= 17; rule++ {
 		if !slices.ContainsFunc(table, func(m mutant) bool { return strings.HasPrefix(m.name, fmt.Sprintf("R%d/", rule)) }) {
 			t.Errorf("R%d has none", rule)
 		}

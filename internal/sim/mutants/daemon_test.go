@@ -1,0 +1,75 @@
+package mutants
+
+// These are the guards of a clock whose error comes from a time daemon.
+func init() {
+	table = append(table, []mutant{
+		{"R17/ignores_only_before_its_latest_time", "sim.TestR17IntervalsThatOnlyJustHold", wrongAnswer, []patch{
+			{"clocktrust.Judge.IgnoreUntil", `i.Latest()`, `i.Middle`},
+		}},
+		{"R17/releases_only_after_its_earliest_time", "sim.TestR17IntervalsThatOnlyJustHold", wrongAnswer, []patch{
+			{"clocktrust.Judge.Vouch", `i.Earliest()`, `i.Middle`},
+		}},
+		{"R17/seeds/interval_is_a_point", "sim.TestDaemonSeeds", wrongAnswer, []patch{
+			{"clocktrust.Judge.IgnoreUntil", `i.Latest()`, `i.Middle`},
+			{"clocktrust.Judge.Vouch", `i.Earliest()`, `i.Middle`},
+		}},
+		{"R17/no_bound_holds_from_receipt", "sim.TestR17PoorClockSlowsOnlyItsOwnReads/silent_follower", wrongAnswer, []patch{
+			{"clocktrust.Judge.IgnoreUntil", `!ok || !e.TrueTime`, `(!ok && false) || !e.TrueTime`},
+		}},
+		{"R17/responder_heeds_only_its_kind", "sim.TestR17FilesOfBothKinds/usw-1_walls_ahead", wrongAnswer, []patch{
+			{"clocktrust.Judge.IgnoreUntil", ` || !e.TrueTime`, ``},
+		}},
+		{"R17/offset_responder_heeds_only_its_kind", "sim.TestR17FilesOfBothKinds/use-1_walls_behind", wrongAnswer, []patch{
+			{"clocktrust.Judge.IgnoreUntil", `j.Heeds(e.ClockBound)`, `j.Heeds(e.ClockBound) || j.Bound() > 0`},
+		}},
+		{"R17/true_time_releases_only_its_kind", "sim.TestR17FilesOfBothKinds/usw-1_walls_behind", wrongAnswer, []patch{
+			{"release.waiter.stopWait", `w.TrueTime`, `w.TrueTime || bound == 0`},
+		}},
+		{"R17/offset_releases_only_its_kind", "sim.TestR17FilesOfBothKinds/use-1_walls_ahead", wrongAnswer, []patch{
+			{"release.waiter.stopWait", `w.TrueTime`, `w.TrueTime && bound == 0`},
+		}},
+		{"R17/wait_ends_in_time", "sim.TestR17WaitEndsWithoutAnyBound", noProgress, []patch{
+			{"release.waiter.stopWait", `min(w.StopTime-passed, left)`, `w.StopTime - passed`},
+		}},
+		{"R17/peers_say_what_has_passed", "sim.TestR17PoorClockSlowsOnlyItsOwnReads/poor_follower", timing, []patch{
+			{"replica.Replica.onReport", `r.wall.Hear(report.Passed)`, ``},
+		}},
+		{"R17/peers_word_is_its_earliest_time", "sim.TestR17PeersWordIsNotEarly", wrongAnswer, []patch{
+			{"replica.Replica.report", `r.wall.Vouch()`, `r.wall.Claim().Middle`},
+		}},
+		{"R17/peers_word_ages_slowly", "clocktrust.TestPeersWord", unitTest, []patch{
+			{"clocktrust.hearsay.read", ` - age/10`, ``},
+		}},
+		{"R17/peers_word_expires", "clocktrust.TestPeersWord", unitTest, []patch{
+			{"clocktrust.hearsay.read", ` || age > ReadingLife`, ``},
+		}},
+		{"R17/error_grows_with_age", "clocktrust.TestIntervalHoldsTrueTime", unitTest, []patch{
+			{"clocktrust.daemon.claim", ` + wire.Drift(age.Abs())`, ``},
+		}},
+		{"R17/room_for_slewing", "sim.TestR17DaemonSlewsTheClock", wrongAnswer, []patch{
+			{"clocktrust.daemon.interval", `i.Error += d.slew`, ``},
+		}},
+		{"R17/silent_daemon", "sim.TestR17SourceThatFailsMeansNoBound/silent", wrongAnswer, []patch{
+			{"clocktrust.daemon.fault", ` || now.Mono > d.last.At.Mono+ReadingLife`, ``},
+		}},
+		{"R17/unsynchronised_daemon", "sim.TestR17SourceThatFailsMeansNoBound/unsynchronised", wrongAnswer, []patch{
+			{"clocktrust.daemon.take", `r.Fault != ""`, `false`},
+			{"clocktrust.daemon.fault", `d.last.Fault != ""`, `false`},
+		}},
+		{"R17/daemon_measures_again_after_a_step", "sim.TestR17ClockStepsBehindItsDaemon/back", wrongAnswer, []patch{
+			{"clocktrust.daemon.fault", `d.owed > 0`, `false`},
+		}},
+		{"R17/tripwire", "sim.TestR17DaemonThatIsWrongIsCaught/behind", wrongAnswer, []patch{
+			{"clocktrust.Judge.Compare", `own.Error + answer.Claim.Error`, `time.Hour`},
+		}},
+		{"R17/leader_without_a_bound_hands_over", "sim.TestR17PoorClockSlowsOnlyItsOwnReads/silent_leader", timing, []patch{
+			{"replica.Replica.keepsTime", `p.survey.ClockError > 0 && `, ``},
+		}},
+		{"R17/leader_with_a_poor_clock_hands_over", "sim.TestR17PoorClockSlowsOnlyItsOwnReads/poor_leader", timing, []patch{
+			{"replica.Replica.keepsTime", ` && p.survey.ClockError <= 2*typical+poorClock`, ``},
+		}},
+		{"R17/plan_for_the_typical_clock", "sim.TestR17PoorClockSlowsOnlyItsOwnReads/poor_follower", timing, []patch{
+			{"replica.Replica.typicalError", `(len(errors)-1)/2`, `len(errors)-1`},
+		}},
+	}...)
+}

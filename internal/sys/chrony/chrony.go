@@ -1,0 +1,153 @@
+// Package chrony asks the machine's chronyd how wrong the wall clock may be (R17).
+//
+// It asks for the report that `chronyc tracking` prints, over the command port that chronyd
+// opens on loopback by default. That needs no privilege. A goroutine asks twenty times a second
+// and leaves each answer in memory, so neither reads nor the protocol's loop wait for chronyd.
+package chrony
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+
+	chronyc "github.com/facebook/time/ntp/chrony"
+
+	"github.com/perchdb/perch/internal/protocol/clocktrust"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+const (
+	pollInterval = 50 * time.Millisecond
+	timeout      = 200 * time.Millisecond
+
+	// chronyd goes on calling itself synchronised long after its sources have gone. It counts
+	// as stale once it has missed this many updates, and staleSlack has passed too.
+	staleUpdates = 8
+	staleSlack   = 5 * time.Second
+
+	// By default chronyd assumes that a crystal wanders by 1 ppm between updates. This adds
+	// the 15 ppm that NTP assumes.
+	wander = 15e-6
+)
+
+// Values in a tracking report.
+const (
+	leapNormal         = 0
+	leapUnsynchronised = 3
+
+	referenceLocal  = 0x7F7F0101
+	referenceManual = 0x4D414E55
+)
+
+// A Monitor keeps chronyd's latest reading.
+type Monitor struct {
+	address string
+	now     func() wire.Time
+	latest  atomic.Pointer[clocktrust.Reading]
+
+	conn   net.Conn // nil after a failure, so that no late answer is taken for a new one
+	client *chronyc.Client
+}
+
+// NewMonitor returns a monitor of the chronyd at a UDP address. It has no reading until it runs.
+func NewMonitor(address string, now func() wire.Time) *Monitor {
+	m := &Monitor{address: address, now: now}
+	m.latest.Store(&clocktrust.Reading{})
+	return m
+}
+
+// Latest returns the latest reading, however old. Any goroutine may call it.
+func (m *Monitor) Latest() clocktrust.Reading { return *m.latest.Load() }
+
+// Run asks for readings until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	defer m.hangUp()
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	for {
+		m.poll()
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+// poll leaves the last reading to grow old if there is no answer.
+func (m *Monitor) poll() {
+	before := m.now()
+	report, err := m.ask()
+	if err != nil {
+		m.hangUp()
+		return
+	}
+	reading := interpret(report, before, m.now())
+	m.latest.Store(&reading)
+}
+
+func (m *Monitor) ask() (*chronyc.Tracking, error) {
+	if m.conn == nil {
+		conn, err := net.Dial("udp", m.address)
+		if err != nil {
+			return nil, err
+		}
+		m.conn = conn
+		m.client = &chronyc.Client{Connection: conn}
+	}
+	if err := m.conn.SetDeadline(time.Now().Add(timeout)); err != nil {
+		return nil, err
+	}
+	reply, err := m.client.Communicate(chronyc.NewTrackingPacket())
+	if err != nil {
+		return nil, err
+	}
+	tracking, ok := reply.(*chronyc.ReplyTracking)
+	if !ok || tracking.Sequence != m.client.Sequence {
+		return nil, errors.New("not an answer to the request")
+	}
+	return &tracking.Tracking, nil
+}
+
+func (m *Monitor) hangUp() {
+	if m.conn != nil {
+		m.conn.Close()
+		m.conn = nil
+	}
+}
+
+// interpret takes a report that was made between two readings of the clocks. It dates it by
+// the first, so a slow answer counts as old. If the wall clock moved in between, the report
+// may be about either side of the move, and the error covers both.
+func interpret(t *chronyc.Tracking, before, after wire.Time) clocktrust.Reading {
+	correction := seconds(t.CurrentCorrection)
+	sinceUpdate := after.Wall + correction - time.Duration(t.RefTime.UnixNano())
+	moved := (after.Wall - before.Wall) - (after.Mono - before.Mono)
+
+	bound := seconds(t.RootDispersion + t.RootDelay/2)
+	bound += seconds(wander * sinceUpdate.Abs().Seconds())
+	bound += moved.Abs()
+	r := clocktrust.Reading{At: before, Correction: correction, Error: bound, Update: t.RefTime.UnixNano()}
+
+	switch {
+	case t.LeapStatus == leapUnsynchronised:
+		r.Fault = "chronyd is not synchronised"
+	case t.RefID == referenceLocal || t.RefID == referenceManual:
+		r.Fault = "chronyd has no source but this machine's own clock" // and yet reports no error
+	case t.LeapStatus != leapNormal:
+		r.Fault = "a leap second is due today"
+	case sinceUpdate.Abs() > staleUpdates*seconds(t.LastUpdateInterval)+staleSlack:
+		r.Fault = "chronyd has not heard from its sources of late"
+	case t.RootDispersion < 0 || t.RootDelay < 0:
+		r.Fault = "chronyd reports a negative error"
+	}
+	return r
+}
+
+// seconds keeps a wild value from overflowing, even when it is added to a time.
+func seconds(s float64) time.Duration {
+	const limit = 10 * 365 * 24 * 3600
+	return time.Duration(min(max(s, -limit), limit) * float64(time.Second))
+}
