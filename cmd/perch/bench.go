@@ -51,7 +51,7 @@ The last line has the worst region's figures. See docs/benchmarking.md.`,
 		},
 	}
 	b.declare(cmd)
-	for _, ownClusterOnly := range []string{"fault", "readers", "max-clock-offset", "clocks", "dir", "serve-arg"} {
+	for _, ownClusterOnly := range []string{"fault", "readers", "max-clock-offset", "clocks", "clock-daemon", "dir", "serve-arg"} {
 		cmd.MarkFlagsMutuallyExclusive("config", ownClusterOnly)
 	}
 	cmd.MarkFlagsMutuallyExclusive("load-only", "skip-load")
@@ -88,6 +88,7 @@ func (b *benchFlags) declare(cmd *cobra.Command) {
 	f.IntVar(&b.dev.ReadersPerRegion, "readers", 0, "readers in each region, besides its voter")
 	f.DurationVar(&b.dev.MaxClockOffset, "max-clock-offset", 50*time.Millisecond, "the cluster file's promise about clocks (0: none)")
 	f.StringSliceVar(&b.dev.Clocks, "clocks", nil, clocksUsage)
+	f.StringSliceVar(&b.dev.ClockDaemons, "clock-daemon", nil, "in place of that promise, use the running chronyd whose command port has this `address`")
 	f.StringVar(&b.dev.Dir, "dir", "", "keep the cluster's data and logs in this `folder` (default: a temporary one)")
 	f.StringArrayVar(&b.dev.ServeArgs, "serve-arg", nil, "an `argument` for each node's perch serve; may be repeated")
 

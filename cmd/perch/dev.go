@@ -46,6 +46,7 @@ TARGET is a node (use-1), a region (use), "leader" or "all".`,
 	flags.IntVar(&opts.ReadersPerRegion, "readers", 0, "readers in each region, besides its voter")
 	flags.IntVar(&opts.BasePort, "port", 6401, "the first client port; replica ports are 100 higher, sentinel ports 200, peer ports 1000 and admin ports 2000 (0: free ports)")
 	flags.DurationVar(&opts.MaxClockOffset, "max-clock-offset", 50*time.Millisecond, "the cluster file's promise about clocks (0: none)")
+	flags.StringSliceVar(&opts.ClockDaemons, "clock-daemon", nil, "in place of that promise, use the running chronyd whose command port has this `address`")
 	flags.StringSliceVar(&opts.Clocks, "clocks", nil, clocksUsage)
 	flags.StringVar(&opts.Binary, "binary", "", "the perch `executable` that runs the nodes (default: this one)")
 	flags.BoolVar(&opts.NoSentinel, "no-sentinel", false, "give the nodes no replica or sentinel ports, as an older --binary needs")

@@ -71,7 +71,8 @@ Faults: ` + strings.Join(verify.FaultNames(), ", ") + ".",
 	flags.StringVar(&geography, "geography", "kestrel", "a geography's name or `file`, as for perch dev")
 	flags.IntVar(&dev.ReadersPerRegion, "readers", 1, "readers in each region")
 	flags.DurationVar(&dev.MaxClockOffset, "max-clock-offset", 50*time.Millisecond, "as for perch dev")
-	for _, name := range []string{"faults", "long-faults", "geography", "readers", "max-clock-offset"} {
+	flags.StringSliceVar(&dev.ClockDaemons, "clock-daemon", nil, "in place of that promise, use the running chronyd whose command port has this `address`")
+	for _, name := range []string{"faults", "long-faults", "geography", "readers", "max-clock-offset", "clock-daemon"} {
 		cmd.MarkFlagsMutuallyExclusive("config", name)
 	}
 	return cmd

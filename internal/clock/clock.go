@@ -29,6 +29,9 @@ const (
 type Skew struct {
 	Offset   time.Duration // of the wall clock
 	DriftPPM float64       // of both clocks
+
+	// If StepAfter is set, the wall clock is right at first, and steps by Offset after so long.
+	StepAfter time.Duration
 }
 
 // Clock gives readings whose Mono runs through suspend, as leases need (R1).
@@ -65,10 +68,24 @@ type anchor struct {
 // New returns a clock with the given skew.
 func New(skew Skew) *Clock {
 	start := time.Now()
-	return newClock(skew, source{boot: bootTime, now: func() (awake, wall time.Duration) {
+	s := source{boot: bootTime, now: func() (awake, wall time.Duration) {
 		t := time.Now()
 		return t.Sub(start), time.Duration(t.UnixNano())
-	}})
+	}}
+	if skew.StepAfter > 0 {
+		return newClock(Skew{DriftPPM: skew.DriftPPM}, s.stepping(skew.Offset, skew.StepAfter))
+	}
+	return newClock(skew, s)
+}
+
+func (s source) stepping(by, after time.Duration) source {
+	return source{boot: s.boot, now: func() (awake, wall time.Duration) {
+		awake, wall = s.now()
+		if awake >= after {
+			wall += by
+		}
+		return awake, wall
+	}}
 }
 
 func newClock(skew Skew, s source) *Clock {

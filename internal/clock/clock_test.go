@@ -59,10 +59,10 @@ func TestSkew(t *testing.T) {
 		skew              Skew
 		after, mono, wall time.Duration // the last two are errors
 	}{
-		{Skew{10 * ms, 200}, 10 * time.Second, 2 * ms, 12 * ms},
-		{Skew{10 * ms, 200}, 1000 * time.Second, 200 * ms, 25 * ms},
-		{Skew{10 * ms, -200}, 1000 * time.Second, -200 * ms, -25 * ms},
-		{Skew{-time.Hour, -200}, 1000 * time.Second, -200 * ms, -time.Hour},
+		{Skew{Offset: 10 * ms, DriftPPM: 200}, 10 * time.Second, 2 * ms, 12 * ms},
+		{Skew{Offset: 10 * ms, DriftPPM: 200}, 1000 * time.Second, 200 * ms, 25 * ms},
+		{Skew{Offset: 10 * ms, DriftPPM: -200}, 1000 * time.Second, -200 * ms, -25 * ms},
+		{Skew{Offset: -time.Hour, DriftPPM: -200}, 1000 * time.Second, -200 * ms, -time.Hour},
 	} {
 		var m machine
 		c := m.clock(test.skew)

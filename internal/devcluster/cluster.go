@@ -37,6 +37,10 @@ type Options struct {
 	// clocks are skewed either way, but never by more than this.
 	MaxClockOffset time.Duration
 
+	// ClockDaemons, if any, take the place of that promise. They are the command ports of
+	// running chronyds, which the nodes take in turn. No clock is then skewed.
+	ClockDaemons []string
+
 	// Clocks, if set, places the wall clocks by settings of the form TARGET=OFFSET, of which a
 	// later one overrides an earlier. TARGET is a node, a region or "all". OFFSET is a duration,
 	// or "ahead" or "behind" for half the bound. Other clocks are true, and none drifts.

@@ -80,9 +80,12 @@ func (h *host) prepareNodes() error {
 			return err
 		}
 		serve := []string{h.opts.Binary, "serve", "--config", path, "--node", n.Name, "--data", h.dir.data(n.Name)}
+		if !h.config.UsesDaemon {
+			serve = append(serve, clocks[i]...)
+		}
 		h.nodes = append(h.nodes, &node{
 			Node:       n,
-			command:    slices.Concat(serve, clocks[i], h.opts.ServeArgs),
+			command:    slices.Concat(serve, h.opts.ServeArgs),
 			logPath:    h.dir.log(n.Name),
 			log:        log,
 			noSlowSync: h.opts.NoSlowSync,

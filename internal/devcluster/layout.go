@@ -73,6 +73,7 @@ func layOut(dir folder, opts Options, ports *reservation) (*config.Cluster, erro
 	default:
 		c.Name, c.Nodes = old.Name, old.Nodes
 	}
+	useDaemons(c, opts.ClockDaemons)
 	switch {
 	case opts.BasePort != 0:
 		assignPorts(c.Nodes, opts.BasePort, 1000)
@@ -89,6 +90,17 @@ func layOut(dir folder, opts Options, ports *reservation) (*config.Cluster, erro
 		}
 	}
 	return c, cmp.Or(c.Validate(), err)
+}
+
+func useDaemons(c *config.Cluster, addresses []string) {
+	c.UsesDaemon = len(addresses) > 0
+	for i := range c.Nodes {
+		c.Nodes[i].ClockDaemon = ""
+		if c.UsesDaemon {
+			c.MaxClockOffset = 0
+			c.Nodes[i].ClockDaemon = addresses[i%len(addresses)]
+		}
+	}
 }
 
 // nameNodes lists every region's first node before any second one, so that

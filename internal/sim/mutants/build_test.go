@@ -146,12 +146,20 @@ func (f *file) patched() string {
 	return text.String() + f.text[done:]
 }
 
+// folderOf finds a package, which may be among those of the protocol.
+func folderOf(pkg string) string {
+	if _, err := os.Stat(internal + "/" + pkg); err != nil {
+		return internal + "/protocol/" + pkg
+	}
+	return internal + "/" + pkg
+}
+
 // build compiles the tests of some packages, and returns the folder that has them.
 func (tr *tree) build(t *testing.T, packages []string) string {
 	dir := t.TempDir()
 	command := exec.Command("go", "test", "-c", "-vet=off", "-overlay", tr.overlay(t), "-o", dir+string(filepath.Separator))
 	for _, pkg := range packages {
-		command.Args = append(command.Args, internal+"/"+pkg)
+		command.Args = append(command.Args, folderOf(pkg))
 	}
 	if out, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("a patch in table_test.go no longer compiles: %v\n%s", err, out)

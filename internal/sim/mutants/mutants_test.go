@@ -106,10 +106,10 @@ func (m mutant) judge(t *testing.T, out string, err error) {
 func run(binaries, test, mutant string) (output string, err error) {
 	pkg, name, _ := strings.Cut(test, ".")
 	command := exec.Command(filepath.Join(binaries, pkg+".test"), "-test.timeout=5m", "-test.run=^"+strings.ReplaceAll(name, "/", "$/^")+"$")
-	if name == "TestSeeds" {
+	if name == "TestSeeds" || name == "TestDaemonSeeds" {
 		command.Args = append(command.Args, "-test.failfast") // One seed is enough.
 	}
-	command.Dir = filepath.Join(internal, pkg)
+	command.Dir = folderOf(pkg)
 	command.Env = append(os.Environ(), chosenMutant+"="+mutant, "GOMAXPROCS=1")
 	out, err := command.CombinedOutput()
 	return string(out), err
