@@ -1,4 +1,4 @@
-// Package spec checks the formal model in perch.pml with Spin.
+// Package spec checks the formal models in perch.pml and stamps.pml with Spin.
 package spec
 
 import (
@@ -21,6 +21,22 @@ type scope struct {
 	ballots        bool
 	voterRestarts  int
 	holderRestarts int
+}
+
+func (s scope) model() (file, defines string) {
+	return "perch.pml", fmt.Sprintf(
+		"#define SLOTS %d\n#define ROSTER %d\n#define BALLOTS %d\n#define VOTER_RESTARTS %d\n#define HOLDER_RESTARTS %d\n",
+		s.slots, bit(s.roster), bit(s.ballots), s.voterRestarts, s.holderRestarts)
+}
+
+// A modeller names a model, and gives the definitions that bound it.
+type modeller interface{ model() (file, defines string) }
+
+func bit(set bool) int {
+	if set {
+		return 1
+	}
+	return 0
 }
 
 var scopes = map[string]scope{
@@ -94,7 +110,7 @@ var (
 	incomplete = regexp.MustCompile(`Search not completed|depth too small|out of memory|MEMLIM`)
 )
 
-func prove(t *testing.T, s scope) {
+func prove(t *testing.T, s modeller) {
 	out := search(t, s, "None", "-O1")
 	if !strings.Contains(out, "errors: 0") || incomplete.MatchString(out) {
 		t.Fatalf("the search found a violation or did not finish; README.md says how to see the trail\n%s", out)
@@ -103,35 +119,33 @@ func prove(t *testing.T, s scope) {
 }
 
 // refute expects the assertion with the given text to fail.
-func refute(t *testing.T, s scope, flaw, assertion string) {
+func refute(t *testing.T, s modeller, flaw, assertion string) {
 	out := search(t, s, flaw, "-O0") // compiling takes longer than the search
 	if !strings.Contains(violation.FindString(out), assertion) {
 		t.Fatalf("the search should have violated %s\n%s", assertion, out)
 	}
-	t.Logf("violated after %s", states.FindString(out))
+	t.Logf("%s, after %s", violation.FindString(out), states.FindString(out))
 }
 
 // search builds Spin's verifier, runs it, and returns what it printed.
-func search(t *testing.T, s scope, flaw, optimise string) string {
+func search(t *testing.T, s modeller, flaw, optimise string) string {
 	for _, tool := range []string{"spin", "gcc"} {
 		if _, err := exec.LookPath(tool); err != nil {
 			t.Skipf("install %s to check the model", tool)
 		}
 	}
 	// Reading the model here also tells go test when its cached result is stale.
-	model, err := os.ReadFile("perch.pml")
+	file, defines := s.model()
+	model, err := os.ReadFile(file)
 	if err != nil {
 		t.Fatal(err)
 	}
-	bit := map[bool]int{true: 1}
-	model = fmt.Appendf(nil,
-		"#define SLOTS %d\n#define ROSTER %d\n#define BALLOTS %d\n#define VOTER_RESTARTS %d\n#define HOLDER_RESTARTS %d\n#define FLAW %s\n#line 1\n%s",
-		s.slots, bit[s.roster], bit[s.ballots], s.voterRestarts, s.holderRestarts, flaw, model)
+	model = fmt.Appendf(nil, "%s#define FLAW %s\n#line 1\n%s", defines, flaw, model)
 	dir := t.TempDir()
-	if err := os.WriteFile(filepath.Join(dir, "perch.pml"), model, 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(dir, file), model, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	run(t, dir, "spin", "-a", "perch.pml")
+	run(t, dir, "spin", "-a", file)
 	run(t, dir, "gcc", optimise, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=8192", "-o", "pan", "pan.c")
 	return run(t, dir, "./pan", "-E", "-n") // a run may end anywhere
 }

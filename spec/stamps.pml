@@ -1,0 +1,333 @@
+/*
+ * Stop times on discrete clocks (R9, R17), chains, and the tickets of one connection (R20).
+ * README.md says what is abstracted. perch.pml shows that R5 makes a responder receive a
+ * write before anyone releases it. This model starts from there, and stamps every write.
+ *
+ * A write happens when the first node carries it out. The properties are the two assertions
+ * in answer: a read misses no write that happened before it arrived, and none that happened
+ * before a write which its connection has already shown.
+ */
+
+#ifndef WRITES
+#define WRITES 2
+#endif
+#ifndef READS
+#define READS 2            /* on the one connection, in order */
+#endif
+#ifndef KEYS
+#define KEYS 2             /* and as many chains */
+#endif
+#ifndef END
+#define END 3              /* true time runs from 0 to here */
+#endif
+#ifndef MAX_ERROR
+#define MAX_ERROR 1        /* of a daemon's reading, before it widens */
+#endif
+#ifndef KINDS
+#define KINDS 1            /* whether some files and stamps have max_clock_offset instead */
+#endif
+#ifndef FLAW
+#define FLAW None
+#endif
+
+#define LIMIT 2            /* stands for 500 ms, and for 550 */
+#define BOUND 1            /* max_clock_offset */
+
+/* Each flaw weakens one clause. Search for its name to find the clause. */
+mtype:flaws = {
+	None, IgnoreUntilMiddle, ReleaseAtMiddle, WordOfMiddle, NoWidening, TrustUnsynchronised,
+	IgnoreWithoutBound, HeedOtherKind, ReleaseOtherKind, NoWaitForBound, IgnoreForEver, ShortWait,
+	TimeOfArrival, NoWaitForTicket, PassAnyMark, NewestChainOnly, ChainsOvertake,
+	NeverIgnored, NeverPassed
+}
+#define flawed(f) (FLAW == f)
+#define min(a, b) ((a) < (b) -> (a) : (b))
+#define bit(w) (1 << (w))
+#define has(set, w) (((set) & bit(w)) != 0)
+
+hidden byte i
+hidden byte set
+hidden byte newest
+hidden short wait
+
+/* ---- Clocks ---------------------------------------------------------------- */
+
+#define RESPONDER 0        /* has the connection */
+#define PEER      1        /* stands for every other node */
+
+#define DAEMON 0
+#define OFFSET 1
+
+byte now                   /* true time */
+bit kind[2]
+short wall[2]              /* how far ahead it is, at a node with max_clock_offset */
+
+/* What a node's clock says, just while it looks. So it may say anything else the next time. */
+bool bounded
+short ahead                /* the middle of its interval, or its wall clock, less true time */
+byte error                 /* of its interval */
+
+#define middle   (now + ahead)
+#define earliest (middle - error)
+#define latest   (middle + error)
+
+/*
+ * A daemon may have lost its sources. Otherwise its reading held true time, often only just,
+ * and since then the clock may have drifted, and the interval has widened to match.
+ */
+inline askDaemon() {
+	if
+	:: bounded = flawed(TrustUnsynchronised); ahead = -1
+	:: bounded = flawed(TrustUnsynchronised); ahead = 1
+	:: bounded = true
+		do
+		:: error < MAX_ERROR -> error++; if :: ahead++ :: ahead-- :: skip fi
+		:: break
+		od
+		if
+		:: skip
+		:: MAX_ERROR > 0 -> error = error + !flawed(NoWidening); if :: ahead++ :: ahead-- fi
+		fi
+	fi
+}
+
+inline look(n) {
+	if
+	:: kind[n] == DAEMON -> askDaemon()
+	:: kind[n] == OFFSET -> ahead = wall[n]; if :: bounded = true :: skip fi
+	fi
+}
+
+inline lookAway() { bounded = false; ahead = 0; error = 0 }
+
+proctype Time() {
+	do
+	:: d_step { now < END -> now++ }
+	od
+}
+
+/* ---- Writes ---------------------------------------------------------------- */
+
+byte received              /* by the responder, in log order */
+bit key[WRITES]
+bit chain[WRITES]
+bit stampKind[WRITES]
+byte stop[WRITES]
+byte effectAt[WRITES]      /* when the responder's mark takes effect */
+byte waitEnds[WRITES]      /* R5 holds at receipt at the earliest */
+
+byte carried[2]            /* the set that each node has carried out */
+#define happened (carried[RESPONDER] | carried[PEER])
+byte upTo[WRITES]          /* for the checks: the set that had happened, once this one had */
+
+/* The leader may choose any stop time. The responder works out once how long to ignore it. */
+proctype Receive() {
+	do
+	:: atomic { received < WRITES ->
+		if :: key[received] = 0 :: KEYS > 1 && received > 0 -> key[received] = 1 fi
+		if :: chain[received] = 0 :: KEYS > 1 && received > 0 -> chain[received] = 1 fi
+		if :: stampKind[received] = DAEMON :: KINDS -> stampKind[received] = OFFSET fi
+		stop[received] = 0
+		do :: stop[received] <= END -> stop[received]++ :: break od
+		look(RESPONDER)
+		d_step {
+			wait = stop[received] - (flawed(IgnoreUntilMiddle) -> middle : latest)
+			if
+			:: !bounded && !flawed(IgnoreWithoutBound) -> wait = 0
+			:: stampKind[received] != kind[RESPONDER] && !flawed(HeedOtherKind) -> wait = 0
+			:: else
+			fi
+			wait = (flawed(IgnoreForEver) -> wait : min(wait, LIMIT))
+			effectAt[received] = (wait > 0 -> now + wait : 0)
+			waitEnds[received] = now + LIMIT - flawed(ShortWait)
+			received++
+			lookAway()
+		}
+	}
+	od
+}
+
+#define sameKind(n, w) (stampKind[w] == kind[n] || flawed(ReleaseOtherKind))
+#define ownTime(n) (kind[n] == OFFSET -> middle - BOUND * !flawed(NoWaitForBound) : \
+	(flawed(ReleaseAtMiddle) -> middle : earliest))
+#define word (flawed(WordOfMiddle) -> middle : earliest)
+
+/* Every node keeps log order among writes that share a key or a chain. */
+#define tied(v, w) (key[v] == key[w] || (chain[v] == chain[w] && !flawed(ChainsOvertake)))
+#define follows(n, v, w) (v < w && !has(carried[n], v) && tied(v, w))
+#define isNext(n, w) (w < received && !has(carried[n], w) && !follows(n, 0, w) && !follows(n, 1 % WRITES, w))
+
+inline carryOut(n, w) {
+	if
+	:: !has(happened, w) -> upTo[w] = happened | bit(w)
+	:: else
+	fi
+	carried[n] = carried[n] | bit(w)
+	stop[w] = 0            /* of no further use */
+	waitEnds[w] = 0
+	effectAt[w] = (n == RESPONDER -> 0 : effectAt[w])
+}
+
+/* A report that says "true time has passed" arrives at once here. A later one says less. */
+inline release(n, w) {
+	if
+	:: has(happened, w) || now >= waitEnds[w] -> carryOut(n, w)
+	:: else ->
+		if
+		:: look(n)
+			if
+			:: bounded && sameKind(n, w) && ownTime(n) >= stop[w] -> carryOut(n, w)
+			:: else
+			fi
+		:: stampKind[w] == DAEMON -> askDaemon()
+			if
+			:: bounded && word >= stop[w] -> carryOut(n, w)
+			:: else
+			fi
+		fi
+		lookAway()
+	fi
+}
+
+proctype Release(byte w) {
+	do
+	:: atomic { isNext(RESPONDER, w) -> release(RESPONDER, w) }
+	:: atomic { isNext(PEER, w) -> release(PEER, w) }
+	od
+}
+
+/* ---- One connection -------------------------------------------------------- */
+
+byte arrived, ticketed, answered
+bit wanted[READS]          /* the key */
+byte arrivedAt[READS]      /* kept only for the flaw that uses it */
+byte awaits[READS]         /* the ticket: the marks then in effect, and those before them */
+byte carriedThen[READS]    /* and what had been carried out then */
+byte shown                 /* the cursor: what the connection's reads may have shown */
+
+byte due[READS]            /* for the checks: what had happened when it arrived */
+byte implied               /* and what happened before something that was shown */
+
+/* Leaves in set the marks on a read's key, through the newest that is in effect at a time. */
+inline marksInEffect(r, when) {
+	set = 0
+	newest = 0
+	for (i : 0 .. WRITES - 1) {
+		if
+		:: i < received && key[i] == wanted[r] && !has(carried[RESPONDER], i) ->
+			newest = newest | bit(i)
+			set = (effectAt[i] <= when -> (newest) : set)
+		:: else
+		fi
+	}
+}
+
+inline takeTicket(r) {
+	marksInEffect(r, now)
+	awaits[r] = set
+	carriedThen[r] = carried[RESPONDER]
+}
+
+inline answer(r) {
+	for (i : 0 .. WRITES - 1) {
+		if
+		:: i >= received || key[i] != wanted[r]
+		:: else ->
+			assert(has(carried[RESPONDER], i) || !has(due[r], i))
+			assert(has(carried[RESPONDER], i) || !has(implied, i))
+			assert(has(carried[RESPONDER], i) || !flawed(NeverIgnored))
+		fi
+	}
+	for (i : 0 .. WRITES - 1) {
+		if
+		:: has(carried[RESPONDER], i) && key[i] == wanted[r] ->
+			shown = shown | bit(i)
+			implied = implied | upTo[i]
+		:: else
+		fi
+	}
+	wanted[r] = 0; arrivedAt[r] = 0; awaits[r] = 0; carriedThen[r] = 0; due[r] = 0
+	answered++
+	ticketed = (ticketed < answered -> answered : ticketed)
+}
+
+/* Leaves in set the writes shown since the ticket, unless all the key's marks must follow them. */
+hidden byte chains
+hidden byte offKey
+inline obstacles(r) {
+	chains = 0
+	offKey = 0
+	set = shown & ~carriedThen[r]
+	for (i : 0 .. WRITES - 1) {
+		if
+		:: i < received && key[i] == wanted[r] && !has(carried[RESPONDER], i) ->
+			chains = (flawed(NewestChainOnly) -> 0 : chains) | bit(chain[i])
+		:: else
+		fi
+	}
+	for (i : 0 .. WRITES - 1) {
+		if
+		:: has(set, i) ->
+			chains = chains | bit(chain[i])
+			offKey = offKey || key[i] != wanted[r]
+		:: else
+		fi
+	}
+	set = (offKey && chains == 3 && !flawed(PassAnyMark) -> set : 0)
+}
+
+hidden byte judgedAt
+
+proctype Connection() {
+	do
+	:: atomic { arrived < READS ->
+		if :: wanted[arrived] = 0 :: KEYS > 1 -> wanted[arrived] = 1 fi
+		arrivedAt[arrived] = now * flawed(TimeOfArrival)
+		due[arrived] = happened
+		arrived++
+	}
+	:: d_step { ticketed < arrived -> takeTicket(ticketed); ticketed++ }
+	:: d_step { answered < arrived ->      /* gate.TryInTurn */
+		judgedAt = (flawed(TimeOfArrival) -> (arrivedAt[answered]) : now)
+		marksInEffect(answered, judgedAt)
+		if
+		:: set == 0 -> answer(answered)
+		:: set != 0 && answered == ticketed
+		:: set != 0 && answered < ticketed && (awaits[answered] & ~carried[RESPONDER]) != 0 && !flawed(NoWaitForTicket)
+		:: else ->
+			obstacles(answered)
+			if
+			:: set == 0 ->
+				assert(!flawed(NeverPassed) || (shown & ~carriedThen[answered]) == 0)
+				answer(answered)
+			:: else -> takeTicket(answered)
+			fi
+		fi
+		skip
+	}
+	od
+}
+
+/* Wall clocks keep their promise to each other, and may all be wrong. */
+inline startClock(n, base) {
+	if
+	:: kind[n] = DAEMON
+	:: KINDS -> kind[n] = OFFSET
+		if :: wall[n] = base :: wall[n] = base + BOUND fi
+	fi
+}
+
+init {
+	short base
+	byte w
+	atomic {
+		if :: base = -2 :: base = 1 fi
+		startClock(RESPONDER, base)
+		startClock(PEER, base)
+		base = 0
+		run Time()
+		run Receive()
+		run Connection()
+		for (w : 0 .. WRITES - 1) { run Release(w) }
+	}
+}
