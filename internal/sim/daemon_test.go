@@ -185,14 +185,10 @@ func TestR17ClockStepsBehindItsDaemon(t *testing.T) {
 			scenario(t, withDaemons, func(w *World) {
 				agreeClocks(w)
 				for _, n := range w.Nodes() {
-					n.setDaemon(8*ms, 8*ms*by/by.Abs()) // So the step leaves it close to the others.
+					n.setDaemon(9*ms, 0) // So a small step leaves it close to the others.
 				}
 				stray := w.Node("apn-1")
 				stray.Daemon.UpdateEvery = time.Second
-				for _, n := range w.Others(stray) {
-					n.Daemon.Error = 14 * ms
-				}
-				w.Node("usw-1").Daemon.Ahead = -14 * ms * by / by.Abs()
 				settleDaemons(w)
 				stray.SetWallError(by)
 				sweep(w, 3*time.Second)
@@ -264,12 +260,12 @@ func TestR17FilesOfBothKinds(t *testing.T) {
 	}
 }
 
-// Only the leader knows the time, and then not even the leader.
+// Every node loses its bound just after a write is stamped.
 func TestR17WaitEndsWithoutAnyBound(t *testing.T) {
 	scenario(t, withDaemons, func(w *World) {
 		settleDaemons(w)
 		for _, n := range w.Nodes() {
-			n.Daemon.Unsynchronised = true
+			w.After(5*ms, func() { n.Daemon.Unsynchronised = true })
 			alter(n, func(r *wire.Report) { r.Passed = 0 })
 		}
 		writeAndWatch(w.AwaitLeader(), "k")
