@@ -43,7 +43,7 @@ groups:
         expr: perch_bad_clock == 1
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "The clock of {{ $labels.instance }} is outside max_clock_offset."}
+        annotations: {summary: "The clock of {{ $labels.instance }} is outside its bound."}
 
       - alert: PerchTimeInDoubt
         expr: perch_time_in_doubt == 1 and perch_has_leader == 1

@@ -11,8 +11,8 @@ import (
 type Clock struct {
 	Source string `json:"source"` // "daemon", "max_clock_offset" or "none"
 
-	// ErrorMS is the daemon's error, or else max_clock_offset. ReadWaitMS is about how long
-	// that makes a read wait if it meets a write. Both are zero if Fault is set.
+	// ErrorMS is the daemon's error, or else max_clock_offset. ReadWaitMS is about the longest
+	// that it makes a read wait if it meets a write. Both are zero if Fault is set.
 	ErrorMS    float64 `json:"error_ms"`
 	ReadWaitMS float64 `json:"read_wait_ms"`
 
@@ -81,6 +81,6 @@ func (s scrape) clock(c clocktrust.Status) {
 	s.gauge("clock_bounded", "Whether this node relies on a bound on its clock's error.", bit(c.Fault == ""), source...)
 	if c.Fault == "" {
 		s.gauge("clock_error_seconds", "The time daemon's error, or else max_clock_offset.", c.Error.Seconds(), source...)
-		s.gauge("clock_read_wait_seconds", "About how long that makes a read wait if it meets a write.", c.Wait.Seconds())
+		s.gauge("clock_read_wait_seconds", "About the longest that it makes a read wait if it meets a write.", c.Wait.Seconds())
 	}
 }

@@ -44,6 +44,9 @@ func (n *Node) bounded() bool { return n.Up() && n.Status().Clock.Fault == "" }
 func settleDaemons(w *World) {
 	w.Await("every node has a bound", 10*time.Second, func() bool { return all(w.Nodes(), (*Node).bounded) })
 	mustStamp(w, "k", 3*time.Second)
+	if w.probes["write stamped in true time chosen"] == 0 {
+		w.Failf("the script's nodes do not use their daemons")
+	}
 }
 
 // sweep writes a key at every node in turn, and reads it everywhere each millisecond. So it

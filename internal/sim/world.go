@@ -58,7 +58,7 @@ type Options struct {
 	Unformed bool
 
 	// DaemonError, if set, gives each machine a time daemon that starts with this error. Nodes
-	// without a MaxClockOffset go by it (R17).
+	// go by it (R17), unless a MaxClockOffset is given.
 	DaemonError time.Duration
 
 	// BoundsDiffer gives many nodes' files another promise than that, or none.
@@ -123,7 +123,7 @@ const (
 func newWorld(options Options) *World {
 	options.Voters = cmp.Or(options.Voters, 5)
 	options.Once = cmp.Or(options.Once, once.Standard)
-	if !options.NoClockBound {
+	if !options.NoClockBound && options.DaemonError == 0 {
 		options.MaxClockOffset = cmp.Or(options.MaxClockOffset, defaultOffset)
 	}
 	options.Buckets = cmp.Or(options.Buckets, 1024)

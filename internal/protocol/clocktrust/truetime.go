@@ -82,7 +82,7 @@ type Status struct {
 	Error time.Duration
 	Fault string
 
-	// Wait is about how long this clock makes a read wait for a stamped write.
+	// Wait is about the longest that this clock makes a read wait for a stamped write.
 	Wait time.Duration
 }
 
