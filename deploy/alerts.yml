@@ -45,6 +45,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The clock of {{ $labels.instance }} is outside its bound."}
 
+      - alert: PerchNoClockBound
+        expr: perch_clock_bounded{source="daemon"} == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The time daemon of {{ $labels.instance }} gives no bound, so reads there are slower."}
+
       - alert: PerchTimeInDoubt
         expr: perch_time_in_doubt == 1 and perch_has_leader == 1
         for: 1m

@@ -123,7 +123,7 @@ function nodeCells({ name, region, voter, pulse, points }) {
 function stateCell(pulse) {
   if (!pulse) return ["", "state"];
   if (pulse.error) return [pulse.error, "state bad"];
-  const trouble = pulse.waiting || (pulse.bad_clock && "its clock is outside max_clock_offset");
+  const trouble = pulse.waiting || (pulse.bad_clock && "its clock is outside its bound");
   return trouble ? [trouble, "state warn"] : ["ready", "state dim"];
 }
 
