@@ -164,7 +164,7 @@ func TestR17SourceThatFailsMeansNoBound(t *testing.T) {
 		},
 		"silent": func(n *Node) {
 			n.Daemon.Silent = true
-			n.world.After(600*ms, func() { n.SetDrift(-0.003) }) // Nobody knows what it does to the clock.
+			n.world.After(600*ms, func() { n.slow(0.003, 3*time.Second) }) // as a daemon that died while slewing leaves it
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -174,8 +174,6 @@ func TestR17SourceThatFailsMeansNoBound(t *testing.T) {
 				fail(n)
 				churn(w, "k", 2*time.Second)
 				sweep(w, time.Second)
-				n.SetDrift(0)
-				n.Daemon = w.drawDaemon()
 			})
 		})
 	}
@@ -221,17 +219,21 @@ func TestR17DaemonThatIsWrongIsCaught(t *testing.T) {
 	}
 }
 
+// slow makes both of a node's clocks lose a share of their time for a while.
+func (n *Node) slow(share float64, lasts time.Duration) {
+	n.SetDrift(-share)
+	for at := ms; at <= lasts; at += ms {
+		n.world.After(at, func() { n.setWallError(n.wallError - time.Duration(share*float64(ms))) })
+	}
+	n.world.After(lasts, func() { n.SetDrift(0) })
+}
+
 // A node starts while its daemon works off a correction, by slowing both clocks by a fiftieth.
 func TestR17DaemonSlewsTheClock(t *testing.T) {
 	scenario(t, withDaemons, func(w *World) {
-		const lasts, slower = 8 * time.Second, 50
 		n := w.Node("apn-1")
-		n.SetDrift(-1.0 / slower)
-		for at := time.Duration(0); at <= lasts; at += ms {
-			w.After(at, func() { n.setWallError((lasts - at) / slower) })
-		}
-		w.After(lasts, func() { n.SetDrift(0) })
-		w.Run(ms)
+		n.SetWallError(160 * ms)
+		n.slow(0.02, 8*time.Second)
 		n.restart()
 		settleDaemons(w)
 		sweep(w, time.Second)
@@ -267,10 +269,13 @@ func TestR17FilesOfBothKinds(t *testing.T) {
 func TestR17WaitEndsWithoutAnyBound(t *testing.T) {
 	scenario(t, withDaemons, func(w *World) {
 		settleDaemons(w)
+		leader := w.AwaitLeader()
 		for _, n := range w.Nodes() {
-			w.After(5*ms, func() { n.Daemon.Unsynchronised = true })
 			alter(n, func(r *wire.Report) { r.Passed = 0 })
+			n.Daemon.Unsynchronised = true // which it hears within 50 ms
 		}
-		writeAndWatch(w.AwaitLeader(), "k")
+		mustStamp(w, "k", 60*ms)
+		w.Run(100 * ms)
+		leader.set("k", "last")
 	})
 }
