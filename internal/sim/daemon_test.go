@@ -272,10 +272,12 @@ func TestR17WaitEndsWithoutAnyBound(t *testing.T) {
 		leader := w.AwaitLeader()
 		for _, n := range w.Nodes() {
 			alter(n, func(r *wire.Report) { r.Passed = 0 })
-			n.Daemon.Unsynchronised = true // which it hears within 50 ms
 		}
-		mustStamp(w, "k", 60*ms)
-		w.Run(100 * ms)
+		churn(w, "k", 600*ms) // until the peers' last word has expired
+		mustStamp(w, "k", 100*ms)
+		for _, n := range w.Nodes() {
+			n.Daemon.Unsynchronised = true
+		}
 		leader.set("k", "last")
 	})
 }
