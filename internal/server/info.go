@@ -93,7 +93,7 @@ func (s *Server) perchFields(now wire.Time, stats Stats) []infoField {
 		{"perch_warming", warming},
 		{"perch_clock", clock},
 		{"perch_clock_source", status.Clock.Source},
-		{"perch_clock_error_us", status.Clock.Error.Microseconds()},
+		{"perch_clock_bound_us", status.Clock.Error.Microseconds()},
 		{"perch_clock_read_wait_us", status.Clock.Wait.Microseconds()},
 		{"perch_clock_fault", status.Clock.Fault},
 		{"perch_writes_stamped", status.Counters.Stamped},
