@@ -101,21 +101,35 @@ func (w *World) audit() {
 		w.checkConsumer(members[0], log)
 		return
 	}
-	if w.unrecorded {
-		return
-	}
 	ops := make([]history.Op, len(w.requests))
 	for i, r := range w.requests {
-		ops[i] = w.clockRecord.excuse(r)
+		var alone []history.Op
+		ops[i], alone = w.clockRecord.excuse(r)
+		ops = append(ops, alone...)
 		if r.OK() {
 			w.probes[r.Path.String()+" answered"]++
 		}
+	}
+	if w.unrecorded {
+		w.checkBesideUnrecorded(ops, log)
+		return
 	}
 	if result := history.Check(ops, history.Options{Log: log}); !result.OK() {
 		w.Failf("%v", result)
 	}
 	w.checkSeenBeforeSent(log)
 	w.checkConsumer(members[0], log)
+}
+
+// checkBesideUnrecorded checks the record of a run whose log also has commands from SendAs.
+// Those keep to keys of their own, unless they flush all.
+func (w *World) checkBesideUnrecorded(ops []history.Op, log []history.Entry) {
+	if slices.ContainsFunc(log, func(e history.Entry) bool { return e.Args[0] == "FLUSHALL" }) {
+		return
+	}
+	if result := history.Check(ops, history.Options{}); !result.OK() {
+		w.Failf("%v", result)
+	}
 }
 
 func (w *World) settled() bool {

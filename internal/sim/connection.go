@@ -44,8 +44,6 @@ type Connection struct {
 	received int
 	partial  bool // the first bytes of another command have arrived too
 
-	inbox []func(*process) // for the loop
-
 	jobs    []func()
 	working bool
 	fiber   *fiber // set while a job may sleep
@@ -264,7 +262,7 @@ var (
 // submit does what package node does with a write.
 func (q *queued) submit() {
 	c, r := q.connection, q.request
-	c.toLoop(func(p *process) {
+	c.process.run(task{fromWrites, func(p *process) {
 		switch {
 		case q.Vetoed():
 			c.world.probes["write refused behind another"]++
@@ -276,17 +274,6 @@ func (q *queued) submit() {
 		default:
 			p.offer(p.encode(r.Args, uint64(c.id)), 0, p.once(r, q.done))
 		}
-	})
-}
-
-// toLoop keeps the order of the connection's commands, as the loop's inbox does. A process that
-// wakes may run the connection before the tasks that were left waiting for its loop.
-func (c *Connection) toLoop(do func(*process)) {
-	c.inbox = append(c.inbox, do)
-	c.process.run(task{fromWrites, func(p *process) {
-		oldest := c.inbox[0]
-		c.inbox = c.inbox[1:]
-		oldest(p)
 	}})
 }
 

@@ -200,12 +200,12 @@ func (p *process) catchUp(backlog []task) {
 	}
 }
 
-// runTime is a clock that stands still while the process is frozen, or busy with commands.
+// runTime is a clock that stands still while the process is frozen, or busy on a slowed processor.
 func (p *process) runTime() time.Duration {
 	if p.state != running {
-		return p.frozenAt - p.frozenFor - p.workTime()
+		return p.frozenAt - p.frozenFor - p.excusedTime()
 	}
-	return p.world.now - p.frozenFor - p.workTime()
+	return p.world.now - p.frozenFor - p.excusedTime()
 }
 
 func (p *process) end() {

@@ -88,7 +88,8 @@ func TestTokenExpiresByTheLogAlone(t *testing.T) {
 		hasty.Send("ONCE token INCR n").Wait()
 
 		leader.process.machine.Once.Interval = 0
-		w.Await("the leader orders its expiry", 20*time.Second, func() bool { return hasty.process.machine.TokenBytes() == 0 })
+		// It takes 30 ticks, and the leader proposes one in each round of chores, four a second.
+		w.Await("the leader orders its expiry", 9*time.Second, func() bool { return hasty.process.machine.TokenBytes() == 0 })
 	})
 }
 

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"strings"
 	"time"
 
 	"github.com/perchdb/perch/internal/history"
+	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -161,23 +163,39 @@ func (c *clockRecord) excess(r *Request) (most time.Duration) {
 	return most
 }
 
-// excuse returns a request as the checker should see it. A GET that may be stale is taken to
-// have begun that much earlier. The keys of any other read may each be stale by a different
-// time, as may the reads of a pipeline, so those count as refused.
-func (c *clockRecord) excuse(r *Request) history.Op {
-	op := r.Op
+// excuse returns a request as the checker should see it. A read that may be stale is taken to have
+// begun that much earlier, and never by more than stampLife. The keys of one read may each be stale
+// by a different time, as may the reads of a pipeline. So the request itself counts as refused, and
+// each of its keys is checked by a read that stands alone. Transactions are not taken apart.
+func (c *clockRecord) excuse(r *Request) (op history.Op, alone []history.Op) {
+	op = r.Op
 	if c == nil || r.Path == Write || !r.OK() {
-		return op
+		return op, nil
 	}
-	excess := c.excess(r)
+	excess := min(c.excess(r), stampLife)
 	if excess == 0 {
-		return op
+		return op, nil
 	}
 	c.probes["read excused for a clock that cannot be noticed"]++
-	if op.Args[0] == "GET" && op.Client == 0 {
-		op.Call -= int64(excess)
-	} else {
-		op.Outcome = history.Refused
+	early := history.Op{Node: op.Node, Args: op.Args, Reply: op.Reply, Call: op.Call - int64(excess), Return: op.Return}
+	op.Outcome = history.Refused
+	switch command, _ := kv.Resolve(toBytes(op.Args)); {
+	case op.Args[0] == "MGET":
+		return op, splitMGet(early)
+	case command != nil && len(command.Keys.Of(toBytes(op.Args))) == 1:
+		return op, []history.Op{early}
 	}
-	return op
+	return op, nil
+}
+
+// splitMGet returns an MGET of each key. The simulator's values have no line breaks.
+func splitMGet(whole history.Op) (parts []history.Op) {
+	values := strings.Split(whole.Reply, "\r\n$")[1:]
+	for i, value := range values {
+		part := whole
+		part.Args = []string{"MGET", whole.Args[1+i]}
+		part.Reply = "*1\r\n$" + strings.TrimSuffix(value, "\r\n") + "\r\n"
+		parts = append(parts, part)
+	}
+	return parts
 }

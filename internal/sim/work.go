@@ -36,6 +36,8 @@ type loopTime struct {
 	working bool          // that time is passing
 	waiting []task        // meanwhile
 
+	// The time worked on a processor that is slower than usual: see excusedTime.
+	slow              bool
 	workBegan, worked time.Duration
 
 	backlogged bool   // the replica wants no more of the log
@@ -101,11 +103,12 @@ func (p *process) sendAfterWork(out *replica.Output) {
 	w.longestWork = max(w.longestWork, owed)
 	messages = slices.Clone(messages)
 	p.working = true
+	p.slow = n.WorkTime > usualHardware.WorkTime
 	p.workBegan = w.now
 	p.after(owed, func() {
 		send()
+		p.worked = p.excusedTime()
 		p.working = false
-		p.worked += owed
 		waiting := p.waiting
 		p.waiting = nil
 		if p.state == running {
@@ -116,10 +119,11 @@ func (p *process) sendAfterWork(out *replica.Output) {
 	})
 }
 
-// workTime is how long the loop has spent on commands. On the slowest hardware one command takes
-// seconds, which no promise of an answer in time can cover, any more than it covers a pause.
-func (p *process) workTime() time.Duration {
-	if p.working {
+// excusedTime is how long the loop has spent on commands while its processor was slowed. One command
+// can then take seconds, which no promise of an answer in time can cover, any more than it covers a
+// pause. On the usual hardware, no amount of work excuses a late answer.
+func (p *process) excusedTime() time.Duration {
+	if p.working && p.slow {
 		return p.worked + p.world.now - p.workBegan
 	}
 	return p.worked
@@ -199,7 +203,7 @@ func (p *process) offer(command []byte, waited time.Duration, done replica.Done)
 }
 
 // SendAs sends a user's command through the log, and off the record: the checker has no model
-// of the limits on work. The run still fails if nodes differ in their logs or their states.
+// of the limits on work. The other requests are then checked without the log.
 func (n *Node) SendAs(user kv.Owner, connection uint64, args []string, done replica.Done) {
 	n.world.unrecorded = true
 	n.onLoop(fromWrites, func(p *process) {
