@@ -9,7 +9,7 @@ looked for places where one relies on something that another had changed. Each f
 |---|---|---|---|
 | A pipelined `GET` missed a write that came before one which the `MGET` ahead of it showed. | The gate let the held `MGET` through, but it was too costly for the loop and went to another node. The queue still took it for a local read, and kept the tickets behind it (R20). | A look says whether it made the reply. If not, the read counts as refused by the gate. | `TestAHeldReadThatIsSentElsewhereVoidsTheTicketsBehindIt` |
 | An `INCR` took effect behind a `TRYAGAIN` in its pipeline, on a node short of memory. | The refused write's reply was withheld until the next command came, and the next was not read until that reply had gone. After 1 s the refusal ended. | A withheld reply does not stop the reading. | `TestAWithheldReplyDoesNotHoldUpTheRestOfItsPipeline` |
-| The same, behind a read that was held for over 1 s. | The refusal's second ran while the node itself was not reading the rest of the pipeline. | That time does not count. | `TestARefusalStandsWhileItsConnectionIsNotRead` |
+| The same, behind a read that was held for over 1 s. | The refusal's second ran while the node itself was not reading the rest of the pipeline. | That time does not count. | `TestARefusalStandsWhileItsConnectionIsNotRead`, and one without real time in `sequence` |
 | The same, behind a read that failed. | A command that was too large for the memory left got its `TRYAGAIN` by way of `Abort`, which counted only writes as refused. | It ends as any other refusal does. | `TestACommandRefusedOnArrivalTakesItsPipelineEvenBehindAFailure` |
 | The Go client said that a write certainly had no effect, while its first copy could still run. | It took every `ERR` and `NOPERM` for the write's own reply. But "values grew" leaves the token unused, and nodes may differ in their users. | It sends the write again after the first, and adds `ErrUnknown` to the second if another copy may run. | `TestErrorOfOneCopyIsNotTakenForNoEffect` |
 | A `ONCE` write got "too much work, and had no effect", and a late copy then ran. | That error left the token unused too. | It uses the token, like any final reply. | `TestACommandThatIsTooMuchWorkUsesItsToken` |
@@ -17,12 +17,14 @@ looked for places where one relies on something that another had changed. Each f
 | `ONCE t FENCE` got `OOM` or `UNKNOWN too old`, and advanced the fence. The Go client's next try would get `FENCED`. | The fence moved in `Order`, before the copy was judged. | The copy is judged first. | `TestARefusedCopyAdvancesNoFence` |
 | Four transactions of too many keys filled their user's account for watches. | An `EXEC` that could not be encoded, and had waited in the queue, never released its list. | It does. | `TestAnExecWithTooManyKeysReleasesItsWatch` |
 
-The simulator could have found none of these. Its connections have no limit on memory and no costly held reads, and it does not run the Go client's retries.
+The simulator's seeds had found none of these. Its connections have no limit on memory and no costly held reads, its checker has no model of the limits on work,
+and it does not run the Go client's retries.
 
 ## What held
-Five real nodes on `kestrel`, built with `-race`, served 22 hostile clients for twice 100 s, while the leader was paused, a region was cut off and a node was killed, three times each.
+Five real nodes on `kestrel`, built with `-race`, served 22 hostile clients for twice 100 s, while the leader was paused, a region was cut off and a node was killed, up to three times each.
 The clients sent pipelines of up to 120 commands with costly writes among them, pairs of reads against a relay of writes, watched transactions on one key,
-and one token to two nodes at once. RESULT
+and one token to two nodes at once. No answer was wrong in 660 pipelines, 16,481 pairs, 339 commits and 990 tokens, and no race was reported.
+The second run timed each write. Three were answered after 4.2 to 4.7 s, all by a node as it woke from its pause of 2 s.
 
 These were attacked by reading alone, and nothing was found:
 

@@ -50,8 +50,15 @@ func TestAWithheldReplyDoesNotHoldUpTheRestOfItsPipeline(t *testing.T) {
 func TestARefusalStandsWhileItsConnectionIsNotRead(t *testing.T) {
 	n, fillsMemory := startCrampedNode(t)
 	mark := n.mark("a")
-	c := n.dial().send("INCR n; GET a; " + fillsMemory + "; INCR n")
+	c := n.dial()
+
+	// The rest comes once the first write has ended, or the GET would go through the log beside it.
+	pipeline := packet("INCR n; GET a; " + fillsMemory + "; INCR n")
+	_, err := c.Write(pipeline[:100])
+	check(t, err)
 	c.expect("-TRYAGAIN ...")
+	_, err = c.Write(pipeline[100:])
+	check(t, err)
 	time.Sleep(1500 * time.Millisecond)
 	n.gate.Unmark(mark)
 	c.expect("$-1", "-TRYAGAIN ...", "-TRYAGAIN ...")

@@ -1,0 +1,42 @@
+package sequence
+
+import (
+	"testing"
+	"time"
+)
+
+// unread is a connection whose host has no room to take its input.
+type unread struct{ timer func() }
+
+func (*unread) Alive() bool                        { return true }
+func (*unread) Input() (received int, more bool)   { return 0, true }
+func (c *unread) After(_ time.Duration, do func()) { c.timer = do }
+
+type command struct{ Place }
+
+func (*command) Answer() bool { return false }
+func (*command) Start()       {}
+func (*command) Abort(Cause)  {}
+func (*command) Reply()       {}
+
+func TestARefusalOutlastsCommandsThatKeepItsConnectionUnread(t *testing.T) {
+	c := &unread{}
+	q := New[*command](c, nil, nil)
+	add := func(kind Kind) *command {
+		added := &command{Place{Kind: kind}}
+		q.Add(added)
+		return added
+	}
+	refused := add(Write)
+	add(Barrier) // never ends
+	add(Write)
+	refused.End(Refused)
+	q.Finish(refused)
+	q.Advance()
+	for range 2 * maxIntervals {
+		c.timer()
+	}
+	if !add(Write).Vetoed() {
+		t.Error("the rest of the pipeline is not refused")
+	}
+}
