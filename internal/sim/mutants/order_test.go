@@ -62,7 +62,7 @@ func init() {
 		{"pipeline/next_one_is_taken", "sim.TestARefusalCoversItsPipeline", noProgress, []patch{
 			{"sequence.Queue.WithholdsReply", `q.refusal.standing`, `false`},
 		}},
-		{"pipeline/while_it_is_not_read", "protocol/sequence.TestARefusalOutlastsCommandsThatKeepItsConnectionUnread", unitTest, []patch{
+		{"pipeline/while_it_is_not_read", "sequence.TestARefusalOutlastsCommandsThatKeepItsConnectionUnread", unitTest, []patch{
 			{"sequence.Queue.lookForPause", `len(q.commands) <= 1`, `true`},
 		}},
 		{"pipeline/withheld_reply_makes_way", "server.TestAWithheldReplyDoesNotHoldUpTheRestOfItsPipeline", unitTest, []patch{
