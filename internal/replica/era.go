@@ -56,6 +56,26 @@ func (a ancestry) note(b wire.Ballot) {
 	}
 }
 
+// upgraded returns what is on a disk with the eras of the first release renamed. All that is
+// read from a disk or a snapshot passes through here, or through upgradedCheckpoint.
+func (b Boot) upgraded() Boot {
+	b.Vote.Promised.Era = b.Vote.Promised.Era.Upgraded()
+	if b.Checkpoint != nil {
+		b.Checkpoint = upgradedCheckpoint(b.Checkpoint)
+	}
+	for i := range b.Entries {
+		ballot := &b.Entries[i].Ballot
+		ballot.Era = ballot.Era.Upgraded()
+	}
+	return b
+}
+
+func upgradedCheckpoint(c *wire.Checkpoint) *wire.Checkpoint {
+	upgraded := *c
+	upgraded.Ballot.Era = c.Ballot.Era.Upgraded()
+	return &upgraded
+}
+
 // recall returns the ancestry that a disk shows.
 func recall(boot Boot) ancestry {
 	a := ancestry{}
@@ -119,6 +139,22 @@ func (r *Replica) unbound() bool {
 // parent. Only then may it lead. After an old disk, a phase 1 might find other values for
 // those slots, and nodes that have applied them would follow without noticing.
 func (r *Replica) hasKept() bool { return r.log.Chosen() >= r.lead.Ballot.Kept }
+
+// firstChosenInEra returns the first slot that a forced recovery's era has chosen, or zero.
+func (r *Replica) firstChosenInEra() wire.Slot {
+	own := r.lead.Ballot
+	if own.Era.Tag() == 0 || r.log.Chosen() <= own.Kept {
+		return 0
+	}
+	return own.Kept + 1
+}
+
+// eraIsSaved reports whether this node would still know, after a power cut, that its era is more
+// than an attempt. Every write needs a majority of witnesses, and only such a node is one. So once
+// an era has acknowledged a write, every majority has a node that keeps it from being passed over.
+func (r *Replica) eraIsSaved() bool {
+	return r.lead.Ballot.Era.Tag() == 0 || r.disk.eraSaved > r.lead.Ballot.Kept
+}
 
 // eraIsStuck reports whether no node that is heard could lead this era, because those that
 // could have restarted. It then takes another recovery, which keeps less.

@@ -35,3 +35,16 @@ func TestLogsAgreeAsFarAsTheirErasKeptThem(t *testing.T) {
 		}
 	}
 }
+
+// One process of the first release began two eras, and another process a third.
+func TestErasOfTheFirstReleaseKeepTheirOrderAndTheirParents(t *testing.T) {
+	const one, other = 0x14c84f, 0x14c851
+	var parent wire.Era
+	for _, saved := range []wire.Era{1<<48 | one, 2<<48 | one<<24 | one, 3<<48 | one<<24 | other} {
+		era := saved.Upgraded()
+		if era <= parent || era.Parent() != parent.Tag() || era.Tag() == parent.Tag() || era.Upgraded() != era {
+			t.Errorf("%x became %x, and its parent %x", saved, era, parent)
+		}
+		parent = era
+	}
+}

@@ -188,6 +188,7 @@ func New(cfg Config, boot Boot) *Replica {
 	if cfg.CPUTime == nil {
 		cfg.CPUTime = func() time.Duration { return 0 }
 	}
+	boot = boot.upgraded()
 	now := cfg.Clock()
 	r := &Replica{
 		cfg:     cfg,
@@ -203,6 +204,7 @@ func New(cfg Config, boot Boot) *Replica {
 	}
 	r.byName = map[wire.NodeID]*peer{cfg.Self.Node: r.self}
 	r.disk.whole, r.disk.membersAt = boot.Vote.Whole, boot.Vote.Released
+	r.disk.eraAt = boot.Vote.Chosen
 	r.life.started = r.awake
 	r.ancestry = recall(boot)
 	r.intake.accounts = admission.NewAccounts(cfg.Tuning.FlightBytes)
@@ -214,7 +216,7 @@ func New(cfg Config, boot Boot) *Replica {
 		if !r.started() {
 			r.disk.whole = true // It is a founder, and may have crashed before it could save that.
 		}
-		r.log = paxos.NewLog(r.lead.Ballot, c.Slot, boot.Vote.Released, boot.Entries)
+		r.log = paxos.NewLog(r.lead.Ballot, c.Slot, max(boot.Vote.Released, boot.Vote.Chosen), boot.Entries)
 		r.startFrom(c)
 		r.takeover.knownChosen = r.log.Received()
 		r.choose()

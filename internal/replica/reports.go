@@ -67,7 +67,8 @@ func (r *Replica) flags() (flags wire.Flags) {
 	set(wire.HasJoined, r.life.joined)
 	flags |= r.diskFlags() | r.eraFlags()
 	// A voter that was removed cannot join again, yet its removal may need its word.
-	set(wire.Witness, (r.life.joined || (!r.empty() && r.self.member.Node == "")) && r.grantor.Sure(r.now.Mono))
+	removed := !r.empty() && r.self.member.Node == ""
+	set(wire.Witness, (r.life.joined || removed) && r.grantor.Sure(r.now.Mono) && r.eraIsSaved())
 	set(wire.Leading, r.leader != nil)
 	set(wire.Suspects, r.takeover.suspects)
 	set(wire.Current, r.current())

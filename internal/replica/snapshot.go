@@ -47,7 +47,7 @@ func (r *Replica) Restore(c *wire.Checkpoint, install func() error) (bool, error
 	if !r.expects(c) {
 		return false, nil
 	}
-	return r.restore(c, install)
+	return r.restore(upgradedCheckpoint(c), install)
 }
 
 func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error) {

@@ -99,7 +99,27 @@ const (
 type Tag uint32
 
 // NewEra returns the era that a forced recovery starts from parent. It has no count yet.
-func NewEra(parent Tag, random uint64) Era { return Era(parent)<<tagBits | Era(random|1)&tagMask }
+func NewEra(parent Tag, random uint64) Era {
+	even := Era(random|1) + 1
+	return Era(parent)<<tagBits | cmp.Or(even&tagMask, 2)
+}
+
+// Upgraded gives an era of the first release tags that name it alone.
+//
+// That release took the tag from the process that began the era, so two recoveries by one
+// process have the same tag, and only their counts differ. Its tags are odd, and a parent's
+// count is one less than its child's. So every node can work out the same even tags for them.
+func (e Era) Upgraded() Era {
+	if e.Tag()%2 == 0 {
+		return e
+	}
+	retag := func(tag Tag, count Era) uint64 { return uint64(tag) + 2*uint64(count) }
+	var parent Tag
+	if e.Parent() != 0 {
+		parent = NewEra(0, retag(e.Parent(), e.Count()-1)).Tag()
+	}
+	return e&^logMask | NewEra(parent, retag(e.Tag(), e.Count()))
+}
 
 // Tag returns the era's own tag.
 func (e Era) Tag() Tag { return Tag(e & tagMask) }
@@ -292,4 +312,9 @@ type Vote struct {
 	// The saved checkpoint may be older, and a restart that went by that alone would
 	// wait for voters that have been thrown away.
 	Released Slot
+
+	// Chosen is a slot through which the saved entries are chosen. It moves once in each era,
+	// to the first slot that the era chose. The saved checkpoint may be older, and a restart
+	// that went by that alone would take the era for a recovery that had failed (R14).
+	Chosen Slot
 }

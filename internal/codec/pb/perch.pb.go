@@ -723,6 +723,7 @@ type Vote struct {
 	Promised      *Ballot                `protobuf:"bytes,1,opt,name=promised,proto3" json:"promised,omitempty"`
 	Whole         bool                   `protobuf:"varint,2,opt,name=whole,proto3" json:"whole,omitempty"`
 	Released      uint64                 `protobuf:"varint,3,opt,name=released,proto3" json:"released,omitempty"`
+	Chosen        uint64                 `protobuf:"varint,4,opt,name=chosen,proto3" json:"chosen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -774,6 +775,13 @@ func (x *Vote) GetWhole() bool {
 func (x *Vote) GetReleased() uint64 {
 	if x != nil {
 		return x.Released
+	}
+	return 0
+}
+
+func (x *Vote) GetChosen() uint64 {
+	if x != nil {
+		return x.Chosen
 	}
 	return 0
 }
@@ -2722,11 +2730,12 @@ const file_perch_proto_rawDesc = "" +
 	"\x04Join\x12\x1f\n" +
 	"\x04peer\x18\x01 \x01(\v2\v.perch.PeerR\x04peer\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x06R\breplaces\x12\x16\n" +
-	"\x06before\x18\x03 \x01(\x04R\x06before\"c\n" +
+	"\x06before\x18\x03 \x01(\x04R\x06before\"{\n" +
 	"\x04Vote\x12)\n" +
 	"\bpromised\x18\x01 \x01(\v2\r.perch.BallotR\bpromised\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x1a\n" +
-	"\breleased\x18\x03 \x01(\x04R\breleased\"\xf6\x01\n" +
+	"\breleased\x18\x03 \x01(\x04R\breleased\x12\x16\n" +
+	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\"\xf6\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +

@@ -682,6 +682,11 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Chosen != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Chosen))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Released != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Released))
 		i--
@@ -2778,6 +2783,9 @@ func (m *Vote) SizeVT() (n int) {
 	}
 	if m.Released != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Released))
+	}
+	if m.Chosen != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Chosen))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5191,6 +5199,25 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Released |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Chosen", wireType)
+			}
+			m.Chosen = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Chosen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

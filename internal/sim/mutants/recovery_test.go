@@ -32,6 +32,15 @@ var recoveryMutants = []mutant{
 	{"R14/no_grant_across_eras", "sim.TestR14NodeOfAnotherEraGetsNoLease", wrongAnswer, []patch{
 		{"replica.Replica.mayGrant", `!r.inEraOf(holder.latest().Lead.Ballot)`, `false`},
 	}},
+	{"R14/eras_of_the_first_release", "sim.TestR14ErasOfTheFirstReleaseStayApart", fork, []patch{
+		{"wire.Era.Upgraded", `e.Tag()%2 == 0`, `true`},
+	}},
+	{"R14/era_is_remembered", "sim.TestR14EraIsRememberedThroughAPowerCut", wrongAnswer, []patch{
+		{"replica.New", `max(boot.Vote.Released, boot.Vote.Chosen)`, `boot.Vote.Released`},
+	}},
+	{"R14/witness_has_saved_its_era", "sim.TestR14NoWriteIsAcknowledgedBeforeItsEraIsSaved", timing, []patch{
+		{"replica.Replica.flags", ` && r.eraIsSaved()`, ``},
+	}},
 	// Any one of these three guards is enough.
 	{"R14/recover_during_a_snapshot", "sim.TestR14RecoverWaitsForASnapshot", noProgress, []patch{
 		{"replica.Replica.force", `p.report.Chosen == r.log.Chosen()`, `true`},

@@ -336,7 +336,7 @@ var table = []mutant{
 		{"replica.Replica.report", `r.log.Accepted()`, `r.log.Received()`},
 	}},
 	{"trap/commit_point_is_not_the_log", "sim.TestLogOnDiskIsNotTakenAsChosen", fork, []patch{
-		{"replica.New", `boot.Vote.Released, boot.Entries`, `^wire.Slot(0), boot.Entries`},
+		{"replica.New", `boot.Vote.Chosen), boot.Entries`, `^wire.Slot(0)), boot.Entries`},
 	}},
 
 	// Guards that no numbered rule names, most of them added after a review.

@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// asFirstRelease gives a disk the eras that the first release saved when one process began
+// two recoveries in a row. It took the tag from the process, so both have the same.
+func (d *Disk) asFirstRelease() {
+	const tag = 0x14c84f
+	rewrite := func(b *wire.Ballot) {
+		if b.Era.Parent() != 0 {
+			b.Era = 2<<48 | tag<<24 | tag
+		} else if b.Era.Tag() != 0 {
+			b.Era = 1<<48 | tag
+		}
+	}
+	rewrite(&d.vote.Promised)
+	for i := range d.entries {
+		rewrite(&d.entries[i].Ballot)
+	}
+	for i, shared := range d.steps {
+		step := *shared
+		checkpoint := *step.Checkpoint
+		rewrite(&checkpoint.Ballot)
+		step.Checkpoint = &checkpoint
+		d.steps[i] = &step
+	}
+}
+
+// A voter has a write that the second recovery lost, and comes back only after the upgrade.
+func TestR14ErasOfTheFirstReleaseStayApart(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		_, others := w.cast()
+		others[0].Crash()
+		others[1].restart()
+		w.Run(2 * time.Second)
+		w.PerchRecover().Must()
+		others[0].Start()
+		w.awaitServing(w.Nodes()...)
+
+		absent, _ := loseAWrite(w)
+		for _, n := range w.Nodes() {
+			n.Crash()
+			n.disk.asFirstRelease()
+		}
+		w.Heal()
+		absent.poll("k", 5*time.Second)
+		w.finishRecovery()
+		w.awaitServing(w.Nodes()...)
+		absent.get("other")
+	})
+}
+
+// cutPower crashes a node, and loses all of its state that it did not have to sync.
+func (n *Node) cutPower() {
+	synced := max(n.disk.firm, 1)
+	n.Crash()
+	n.disk.steps = n.disk.steps[:synced]
+	n.disk.firm = synced
+}
+
+// A recovery has succeeded, and acknowledged a write. Its voters then lose power, and come back
+// together with the voter that it went on without. They must not pass for an attempt that failed.
+func TestR14EraIsRememberedThroughAPowerCut(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		_, survivors := loseAWrite(w)
+		for _, n := range survivors {
+			n.cutPower()
+		}
+		w.acceptLosses()
+		w.Heal()
+		w.finishRecovery()
+		w.awaitServing(w.Nodes()...)
+		if r := survivors[0].get("other"); r.Reply != "$1\r\nv\r\n" {
+			w.Failf("wrong answer: a write from after the recovery is lost: %v", r)
+		}
+	})
+}
+
+// A voter that has not yet saved that its era has begun could forget it, and so vouches for no write.
+func TestR14NoWriteIsAcknowledgedBeforeItsEraIsSaved(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, survivors := w.cast()
+		leader.Crash()
+		survivors[0].restart()
+		w.Run(3 * time.Second)
+		for _, n := range survivors {
+			n.SyncTime = 50 * ms
+		}
+		w.Intercept(func(from, _ *Node, m *wire.Message) (bool, time.Duration) {
+			r, ok := m.Body.(*wire.Report)
+			if ok && r.Flags.Has(wire.Witness) && r.Lead.Ballot.Era != 0 && from.disk.vote.Chosen <= r.Lead.Ballot.Kept {
+				w.Failf("too soon: %s is a witness in an era that a power cut would make it forget", from)
+			}
+			return false, 0
+		})
+		w.PerchRecover().Must()
+		survivors[0].set("k", "v")
+	})
+}
