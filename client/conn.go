@@ -28,7 +28,9 @@ type conn struct {
 	up     atomic.Bool              // changes only under mu
 	health
 
-	tick uint64 // one more than the node last gave; under Client.mu
+	// Under Client.mu, and one more than the ticks that they stand for.
+	tick          uint64 // the last that the node gave
+	disprovedTick uint64 // one that the log turned out not to have reached
 
 	unflushed atomic.Bool   // something was queued since the writer was last woken
 	wake      chan struct{} // holds at most one signal for the writer
@@ -194,7 +196,7 @@ func (cn *conn) deliver(tag uint64, reply Reply) {
 	}
 	err := ServerError(reply.Bytes)
 	if tick, ok := err.tooOld(); ok {
-		cn.noteTick(tick)
+		cn.noteLogsTick(tick)
 		k.settle(cn, k.startOver(), Reply{}, err)
 		return
 	}

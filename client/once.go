@@ -57,13 +57,36 @@ func (cn *conn) noteTick(text string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	cn.tick = tick + 1
-	highest := cn.tick
+	var highest uint64
 	for _, other := range c.conns {
-		if other.up.Load() {
+		heard := other == cn || other.up.Load()
+		if heard && other.tick != other.disprovedTick {
 			highest = max(highest, other.tick)
 		}
 	}
-	c.tick.Store(highest)
+	if highest != 0 {
+		c.tick.Store(highest)
+	}
+}
+
+// noteLogsTick takes the tick at which the log refused a write. A node that gave a later one
+// may be left over from before a restore, and every write that stated its tick would be refused.
+// So it is ignored until it gives another, which takes a majority of its own cluster.
+func (cn *conn) noteLogsTick(text string) {
+	tick, err := strconv.ParseUint(text, 10, 63)
+	if err != nil {
+		return
+	}
+	c := cn.client
+	c.mu.Lock()
+	for _, other := range c.conns {
+		if other.tick > tick+1 {
+			other.disprovedTick = other.tick
+		}
+	}
+	cn.disprovedTick = 0
+	c.mu.Unlock()
+	cn.noteTick(text)
 }
 
 // askForTick has noteTick called if that is due, unless the connection breaks first.

@@ -100,3 +100,19 @@ func TestErrorOfOneCopyIsNotTakenForNoEffect(t *testing.T) {
 		}
 	}
 }
+
+func TestTickOfALeftoverNodeIsIgnoredOnceTheLogRefusesIt(t *testing.T) {
+	restored, lost := fakeserver.Start(t, "a"), fakeserver.Start(t, "b")
+	restored.Tick.Store(3)
+	lost.Tick.Store(4000)
+	lost.Nodes[0].Unleased.Store(true)
+	c, err := New(t.Context(), Options{Addrs: append(restored.Addrs(), lost.Addrs()...), Region: "a", Timeout: time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for i := range int64(3) {
+		c.conns[len(c.conns)-1].noteTick("4000")
+		expect(t, i+1)(c.IncrBy(t.Context(), "n", 1))
+	}
+}
