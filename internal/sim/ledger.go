@@ -17,6 +17,8 @@ type ledger struct {
 	checkpoints map[wire.Slot]sighting[*wire.Checkpoint]
 	newest      *wire.Checkpoint
 
+	foundings map[uint64]map[wire.Slot]sighting[*wire.Checkpoint] // by cluster id
+
 	fates map[wire.Slot]sighting[bool] // whether a command was in its origin's sequence
 }
 
@@ -30,6 +32,7 @@ func newLedger() ledger {
 		commands:    map[wire.Slot]sighting[[]byte]{},
 		entries:     map[wire.Slot]sighting[wire.Entry]{},
 		checkpoints: map[wire.Slot]sighting[*wire.Checkpoint]{},
+		foundings:   map[uint64]map[wire.Slot]sighting[*wire.Checkpoint]{},
 		fates:       map[wire.Slot]sighting[bool]{},
 	}
 }
@@ -71,7 +74,8 @@ func sameValue(a, b *wire.Entry) bool {
 
 func (w *World) checkCheckpoint(n *Node, c *wire.Checkpoint) {
 	if c.Ballot.Round == 0 {
-		return // Of the clusters that are half formed, only one will start.
+		w.checkFounding(n, c)
+		return
 	}
 	shared := *c
 	shared.Ballot = wire.Ballot{} // That is the saver's own, and checked against its log.
@@ -82,6 +86,20 @@ func (w *World) checkCheckpoint(n *Node, c *wire.Checkpoint) {
 	if w.ledger.newest == nil || c.Slot > w.ledger.newest.Slot {
 		w.probeVoters(w.ledger.newest, c)
 		w.ledger.newest = c
+	}
+}
+
+// checkFounding compares a checkpoint from before the first ballot with those of the same
+// cluster id. Several clusters may be half formed, and only one of them will start.
+func (w *World) checkFounding(n *Node, c *wire.Checkpoint) {
+	if w.ledger.checkpoints == nil {
+		return
+	}
+	if w.ledger.foundings[c.Cluster] == nil {
+		w.ledger.foundings[c.Cluster] = map[wire.Slot]sighting[*wire.Checkpoint]{}
+	}
+	if first, _ := firstSeen(w.ledger.foundings[c.Cluster], c.Slot, c, n); !reflect.DeepEqual(first.value, c) {
+		w.Failf("checkpoints differ at the founding:\n%s has %+v\n%s has %+v", first.by, *first.value, n, *c)
 	}
 }
 
