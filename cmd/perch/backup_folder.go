@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -13,22 +14,23 @@ import (
 func newBackupFolderCommand() *cobra.Command {
 	var salvage node.Salvage
 	cmd := &cobra.Command{
-		Use:   "folder FOLDER FILE",
+		Use:   "folder FOLDER... FILE",
 		Short: "Make a backup from a stopped node's data folder, or from data that was set aside",
 		Long: `Make a backup from a stopped node's data folder, or from a damaged folder inside
 one. It needs no running node and does not change the data. perch restore takes the
 backup.
 
 The backup has every write that the node held, in its saved state or only in its log.
-The last few may never have been acknowledged. Writes that never reached this node
-are missing, so try the folders of several nodes and compare their positions.`,
-		Example: "  perch backup folder /var/lib/perch/damaged rescued.perch",
-		Args:    cobra.ExactArgs(2),
+The last of them may never have been acknowledged. Writes that never reached this
+node are missing, so name the folders of all the nodes that are left. Do not choose
+one by its position: the longest log may lack writes that a shorter one has.`,
+		Example: "  perch backup folder /var/lib/perch/damaged rescued.perch\n  perch backup folder use-1/ euw-2/ rescued.perch",
+		Args:    cobra.MinimumNArgs(2),
 	}
 	cmd.Flags().BoolVar(&salvage.SkipLog, "skip-log", false, "ignore a damaged log, and lose the writes that only it holds")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		salvage.Folder = args[0]
-		path := args[1]
+		salvage.Folders = args[:len(args)-1]
+		path := args[len(args)-1]
 		if err := admin.CreateBackup(path, func(file *os.File) error { return salvageTo(cmd, salvage, file) }); err != nil {
 			return err
 		}
@@ -47,7 +49,7 @@ func salvageTo(cmd *cobra.Command, salvage node.Salvage, file *os.File) (err err
 	cleanUp := func() { _ = os.RemoveAll(salvage.Scratch) } // it holds only copies and links
 	defer cleanUp()
 	salvage.Fatal = func(err error) {
-		cmd.PrintErrf("perch: no backup was made from %s: %v\n", salvage.Folder, err)
+		cmd.PrintErrf("perch: no backup was made from %s: %v\n", strings.Join(salvage.Folders, ", "), err)
 		cleanUp()
 		_ = os.Remove(file.Name())
 		os.Exit(1)

@@ -138,7 +138,7 @@ func (c *Client) salvageSource(s *Survey) (config.Node, error) {
 		case n.Error != "":
 			c.note("%s does not answer, and may have more: if its disk is left, see perch backup folder.", n.Name)
 		case n.ClusterID == best.ClusterID && n.Highest > best.Saved:
-			c.note("The log of %s goes on for %d slots beyond this backup: to get them, stop it and run perch backup folder.", n.Name, n.Highest-best.Saved)
+			c.note("The log of %s goes on for %d slots beyond this backup: to get them, stop the nodes and run perch backup folder on all their folders together.", n.Name, n.Highest-best.Saved)
 		}
 		for _, aside := range n.SetAside {
 			c.note("%s has set aside %s, which may have more: see perch backup folder.", n.Name, aside.Path)

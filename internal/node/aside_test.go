@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -23,11 +24,11 @@ func (c *cluster) offline(args ...string) (string, error) {
 }
 
 // restoredFrom makes a backup from a folder, which must not change, and restores it into a cluster of one.
-func (c *cluster) restoredFrom(folder string, flags ...string) *cluster {
+func (c *cluster) restoredFrom(folder string, more ...string) *cluster {
 	c.Helper()
 	solo := emptyCluster(c.T, "solo")
 	file, before := solo.path("rescued"), c.fingerprint(folder)
-	if out, err := c.offline(append([]string{"backup", "folder", folder, file}, flags...)...); err != nil {
+	if out, err := c.offline(slices.Concat([]string{"backup", "folder", folder}, more, []string{file})...); err != nil {
 		c.Fatalf("%v: %s", err, out)
 	}
 	if c.fingerprint(folder) != before {

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
+	"strconv"
 
 	"github.com/dustin/go-humanize"
 
@@ -17,30 +19,41 @@ import (
 
 const salvageMemory = 256 << 20
 
-// Salvage says how to make a backup from a folder that no node is running on.
+// Salvage says how to make a backup from folders that no node is running on.
 type Salvage struct {
-	Folder  string // a node's data folder, or one that was set aside in it
-	Scratch string // an empty folder to work in
-	SkipLog bool   // take the saved state alone
+	Folders []string // nodes' data folders, or ones that were set aside in them
+	Scratch string   // an empty folder to work in
+	SkipLog bool     // take the saved state alone
 
 	// Fatal is called, from any goroutine, on meeting damage. It must end the process.
 	Fatal func(error)
 }
 
-// WriteBackup writes the saved state, and the writes that are only in the log, to a file.
+// WriteBackup writes the latest saved state, and the writes that are only in the logs, to a file.
 func (s Salvage) WriteBackup(ctx context.Context, file io.ReadWriter) (err error) {
-	copied, err := store.OpenCopy(s.Folder, s.Scratch, s.SkipLog, store.Options{Memory: salvageMemory, Fatal: s.Fatal})
-	if errors.Is(err, store.ErrDamaged) && !s.SkipLog {
-		return fmt.Errorf("%w; if only the log is damaged, --skip-log takes the saved state without the latest writes", err)
+	var copies []*store.Store
+	defer func() {
+		for _, copied := range copies {
+			err = errors.Join(err, copied.Close())
+		}
+	}()
+	var boots []replica.Boot
+	for i, folder := range s.Folders {
+		copied, err := s.open(folder, filepath.Join(s.Scratch, strconv.Itoa(i)))
+		if err != nil {
+			return err
+		}
+		copies = append(copies, copied)
+		boots = append(boots, copied.Boot())
+		if boots[i].Checkpoint == nil {
+			return fmt.Errorf("%s is the folder of an empty node", folder)
+		}
 	}
+	latest, boot, err := replica.Merge(boots)
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: make a backup from each side by itself", err)
 	}
-	defer func() { err = errors.Join(err, copied.Close()) }()
-	boot := copied.Boot()
-	if boot.Checkpoint == nil {
-		return fmt.Errorf("%s is the folder of an empty node", s.Folder)
-	}
+	copied := copies[latest]
 	err = replica.Replay(boot, kv.NewMachine(copied), func(save *replica.Save) error {
 		return errors.Join(copied.SaveState([]*replica.Save{save}), ctx.Err())
 	})
@@ -48,6 +61,14 @@ func (s Salvage) WriteBackup(ctx context.Context, file io.ReadWriter) (err error
 		return err
 	}
 	return copied.WriteBackup(ctx, struct{ io.ReadWriter }{file}, kv.Head) // The file is the caller's to close.
+}
+
+func (s Salvage) open(folder, scratch string) (*store.Store, error) {
+	copied, err := store.OpenCopy(folder, scratch, s.SkipLog, store.Options{Memory: salvageMemory, Fatal: s.Fatal})
+	if errors.Is(err, store.ErrDamaged) && !s.SkipLog {
+		return nil, fmt.Errorf("%s: %w; if only the log is damaged, --skip-log takes the saved state without the latest writes", folder, err)
+	}
+	return copied, err
 }
 
 // hasOtherVoter reports whether a peer could repair this node. It goes by the membership that

@@ -1,9 +1,49 @@
 package replica
 
-import "github.com/perchdb/perch/internal/wire"
+import (
+	"errors"
+
+	"github.com/perchdb/perch/internal/wire"
+)
 
 // replayBytes is about how much Replay carries out between two saves.
 const replayBytes = 4 << 20
+
+// Merge puts together what several stopped nodes of one cluster hold, as a phase 1 would. It
+// returns which node has the latest saved state, and that state with the log that follows it.
+//
+// No one node need have the best log. The longest may be that of a leader which was cut off, and
+// went on taking writes that nobody acknowledged. So each slot goes to the highest ballot.
+func Merge(boots []Boot) (latest int, merged Boot, err error) {
+	for i := range boots {
+		boots[i] = boots[i].upgraded()
+		if boots[i].Checkpoint.Cluster != boots[0].Checkpoint.Cluster {
+			return 0, Boot{}, errors.New("the folders are of different clusters")
+		}
+		if !boots[i].era().SameLog(boots[0].era()) {
+			return 0, Boot{}, errors.New("a forced recovery has separated the folders, so their logs may have gone different ways")
+		}
+		if boots[i].Checkpoint.Slot > boots[latest].Checkpoint.Slot {
+			latest = i
+		}
+	}
+	merged.Checkpoint = boots[latest].Checkpoint
+	for _, boot := range boots {
+		for _, e := range boot.Entries {
+			switch i := int(e.Slot) - int(merged.Checkpoint.Slot) - 1; {
+			case i < 0:
+			case i == len(merged.Entries):
+				merged.Entries = append(merged.Entries, e)
+			case e.Ballot.Compare(merged.Entries[i].Ballot) > 0:
+				merged.Entries[i] = e
+			}
+		}
+	}
+	return latest, merged, nil
+}
+
+// era returns the era that a node would start in.
+func (b Boot) era() wire.Era { return max(b.Vote.Promised.Era, b.Checkpoint.Ballot.Era) }
 
 // Replay carries out the whole log of a stopped node, and passes the results to save.
 //

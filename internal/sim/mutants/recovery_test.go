@@ -41,6 +41,9 @@ var recoveryMutants = []mutant{
 	{"R14/witness_has_saved_its_era", "sim.TestR14NoWriteIsAcknowledgedBeforeItsEraIsSaved", timing, []patch{
 		{"replica.Replica.flags", ` && r.eraIsSaved()`, ``},
 	}},
+	{"salvage/highest_ballot", "sim.TestSalvageKeepsWhatTheShorterLogAcknowledged", wrongAnswer, []patch{
+		{"replica.Merge", `e.Ballot.Compare(merged.Entries[i].Ballot) > 0`, `false`},
+	}},
 	// Any one of these three guards is enough.
 	{"R14/recover_during_a_snapshot", "sim.TestR14RecoverWaitsForASnapshot", noProgress, []patch{
 		{"replica.Replica.force", `p.report.Chosen == r.log.Chosen()`, `true`},
