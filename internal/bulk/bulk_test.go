@@ -219,3 +219,30 @@ func later(a, b time.Time) time.Time {
 	}
 	return b
 }
+
+// A restore keeps the fence and the keys, and loses the values.
+func TestImportKeepsToOneLog(t *testing.T) {
+	node, c := connect(t)
+	var restores atomic.Int32
+	node.SetHook(func(args []string, run func() string) string {
+		if args[0] == "LOGID" {
+			return fmt.Sprintf("$1\r\n%d\r\n", restores.Load())
+		}
+		return run()
+	})
+	placeFile := filepath.Join(t.TempDir(), "place")
+	run := func(input string, progress func(int64)) (skipped int64, err error) {
+		_, skipped, err = (&Import{Link: Over(c), Input: strings.NewReader(input), PlaceFile: placeFile, Progress: progress}).Run(t.Context())
+		return skipped, err
+	}
+	if _, err := run("k\tv\n", func(int64) { restores.Store(1) }); !errors.Is(err, errOtherLog) {
+		t.Errorf("an import during a restore ended with %v", err)
+	}
+	if _, err := run("k\tv\nbad\n", func(int64) {}); err == nil {
+		t.Fatal("it took a bad line")
+	}
+	restores.Store(2)
+	if skipped, err := run("k\tv\nj\tv\n", func(int64) {}); skipped != 0 || err != nil {
+		t.Errorf("after a restore it skipped %d lines: %v", skipped, err)
+	}
+}

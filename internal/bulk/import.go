@@ -16,6 +16,8 @@ import (
 	"github.com/perchdb/perch/client"
 )
 
+var errOtherLog = errors.New("the cluster was restored or recovered by force during the import, and may have lost some of its lines")
+
 // Sizes say how an import cuts its input. The simulator makes them tiny.
 type Sizes struct {
 	Batch                        int // bytes
@@ -46,7 +48,8 @@ var usualSizes = Sizes{
 //     that has read the fence and is about to.
 //
 // A place holds only while the fence is where its run left it. Any other run may have set
-// a key back to an early line, and been stopped before it came to the last.
+// a key back to an early line, and been stopped before it came to the last. Nor does a place
+// hold in another log: a restore or a forced recovery may have kept the fence, and lost the lines.
 type Import struct {
 	Link  Link
 	Input io.Reader
@@ -70,6 +73,7 @@ type Import struct {
 	Restarted bool
 
 	source  source
+	logID   string // from before the first write
 	fence   fence
 	loader  *Loader
 	sets    int64   // given to the loader
@@ -91,6 +95,7 @@ type place struct {
 // A savedPlace is the content of the place file.
 type savedPlace struct {
 	place
+	LogID string
 	Lane  int
 	Fence int64 // the number under which its run wrote
 }
@@ -127,6 +132,10 @@ func (im *Import) Run(ctx context.Context) (loaded, skipped int64, err error) {
 func (im *Import) begin(ctx context.Context) (*stretch, error) {
 	im.source.lines = bufio.NewReaderSize(im.Input, maxLine)
 	im.fence = fence{link: im.Link, lane: im.Lane}
+	var err error
+	if im.logID, err = im.Link.LogID(ctx); err != nil {
+		return nil, err
+	}
 	if err := im.fence.read(ctx); err != nil {
 		return nil, err
 	}
@@ -145,6 +154,13 @@ func (im *Import) begin(ctx context.Context) (*stretch, error) {
 func (im *Import) finish(ctx context.Context) error {
 	if err := im.fence.advance(ctx); err != nil {
 		return err
+	}
+	logID, err := im.Link.LogID(ctx)
+	if err != nil {
+		return err
+	}
+	if logID != im.logID {
+		return errOtherLog
 	}
 	if im.PlaceFile == "" {
 		return nil
@@ -225,7 +241,7 @@ func (im *Import) save() error {
 		return nil
 	}
 	draft := fmt.Sprint(im.PlaceFile, ".new", im.fence.number) // two runs may be saving at once
-	text, err := json.Marshal(savedPlace{im.done, im.Lane, im.fence.number})
+	text, err := json.Marshal(savedPlace{im.done, im.logID, im.Lane, im.fence.number})
 	if err == nil {
 		err = im.Files.WriteFile(draft, text)
 	}
@@ -268,7 +284,7 @@ func (im *Import) reread(ctx context.Context, text []byte) (*stretch, error) {
 	if saved.Lane != im.Lane {
 		return nil, fmt.Errorf("that import ran with --lane %d", saved.Lane)
 	}
-	if saved.Fence != im.fence.number {
+	if saved.Fence != im.fence.number || saved.LogID != im.logID {
 		im.Restarted = true
 		return &stretch{}, nil
 	}

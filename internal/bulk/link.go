@@ -18,6 +18,9 @@ type Link interface {
 	// is answered or time is up, and then calls the handler, on any goroutine.
 	Send(ctx context.Context, command *client.Command, handler client.Handler)
 
+	// LogID returns a name for the cluster's log that changes whenever writes may have been lost.
+	LogID(ctx context.Context) (string, error)
+
 	// Backlogged asks whether a node is behind, and calls answer on any goroutine.
 	Backlogged(ctx context.Context, answer func(bool))
 
@@ -35,6 +38,11 @@ type Link interface {
 func Over(c *client.Client) Link { return clientLink{c} }
 
 type clientLink struct{ *client.Client }
+
+func (l clientLink) LogID(ctx context.Context) (string, error) {
+	reply, err := do(ctx, l, "LOGID")
+	return string(reply.Bytes), err
+}
 
 func (l clientLink) Backlogged(ctx context.Context, answer func(bool)) {
 	go func() {

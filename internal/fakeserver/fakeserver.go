@@ -204,6 +204,8 @@ func (n *Node) execute(name string, args []string) string {
 	switch name {
 	case "PING":
 		return "+PONG\r\n"
+	case "LOGID":
+		return bulk("log")
 	case "LASTTICK":
 		return fmt.Sprintf(":%d\r\n", n.cluster.Tick.Load())
 	case "INFO":

@@ -32,7 +32,7 @@ var (
 // keyless lists the local commands that any user may give, because they neither
 // show nor change a key. One that is not listed needs the right to do anything.
 var keyless = []string{
-	"PING", "ECHO", "HELLO", "AUTH", "RESET", "TIME", "LASTTICK", "SELECT", "INFO", "CLIENT", "CONFIG", "COMMAND",
+	"PING", "ECHO", "HELLO", "AUTH", "RESET", "TIME", "LASTTICK", "LOGID", "SELECT", "INFO", "CLIENT", "CONFIG", "COMMAND",
 	"MULTI", "EXEC", "DISCARD", "UNWATCH", "ROLE", "READONLY", "READWRITE", "SENTINEL",
 }
 

@@ -42,6 +42,7 @@ func init() {
 		{"UNWATCH", 1, nil},
 		{"TIME", 1, tellTime},
 		{"LASTTICK", 1, lastTick},
+		{"LOGID", 1, logID},
 		{"SELECT", 2, selectDB},
 		{"INFO", -1, info},
 		{"ROLE", 1, tellRole},

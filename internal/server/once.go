@@ -1,6 +1,9 @@
 package server
 
 import (
+	"errors"
+	"fmt"
+
 	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/poll"
 	"github.com/perchdb/perch/internal/resp"
@@ -18,4 +21,18 @@ func (c *conn) claimOnce(command []byte) []byte {
 // lastTick answers LASTTICK. An old tick is safe to state, so it needs no lease.
 func lastTick(c *conn, _ [][]byte) {
 	c.out = resp.AppendInt(c.out, int64(c.server.options.Machine.Tick()))
+}
+
+var errLogUnknown = errors.New("NOLEASE this node cannot prove that its log is still the cluster's")
+
+// logID answers LOGID. A restore changes the cluster's id and a forced recovery its era, and
+// either may lose writes. A node that was left out has the old ones, but holds no lease.
+func logID(c *conn, _ [][]byte) {
+	o := &c.server.options
+	if !o.Gate.Leased(o.Backend.Now()) {
+		c.fail(errLogUnknown)
+		return
+	}
+	status := o.Backend.Status()
+	c.out = resp.AppendBulk(c.out, fmt.Sprintf("%016x-%06x", status.Cluster, status.Lead.Ballot.Era.Tag()))
 }

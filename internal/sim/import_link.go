@@ -52,6 +52,9 @@ func (r *importRun) Wait(_ context.Context, signal <-chan struct{}) error {
 	return nil
 }
 
+// LogID never changes, as no run of imports has a restore or a recovery.
+func (r *importRun) LogID(context.Context) (string, error) { return clusterName, nil }
+
 func (r *importRun) Backlogged(_ context.Context, answer func(bool)) {
 	answer(r.world.chance(0.05))
 }

@@ -21,6 +21,12 @@ func init() {
 		{"import/place_is_acknowledged", "sim.TestImportSeeds", wrongAnswer, []patch{
 			{"bulk.Import.advance", ` && im.noted[0].sets <= im.loader.Done()`, ``},
 		}},
+		{"import/place_holds_only_in_its_log", "bulk.TestImportKeepsToOneLog", unitTest, []patch{
+			{"bulk.Import.reread", `saved.LogID != im.logID`, `false`},
+		}},
+		{"import/run_keeps_to_one_log", "bulk.TestImportKeepsToOneLog", unitTest, []patch{
+			{"bulk.Import.finish", `logID != im.logID`, `logID != logID`},
+		}},
 		{"import/fence_is_saved", "kv.TestFences", unitTest, []patch{
 			{"kv.Machine.Reload", `loadFences(m.state)`, `fences{}`},
 		}},

@@ -1,0 +1,122 @@
+package node_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/client"
+)
+
+// restoreAlone empties a node, and restores a backup onto it as a cluster of one.
+func (c *cluster) restoreAlone(name, backup string) {
+	c.kill(name)
+	c.check(os.RemoveAll(c.path(name)))
+	all := c.file.Nodes
+	c.file.Nodes = append(all[:0:0], c.node(name))
+	c.writeFile()
+	c.start(name)
+	c.must("restore", backup)
+	c.file.Nodes = all
+	c.writeFile()
+}
+
+func (c *cluster) tick(name string) int64 {
+	tick, err := c.redis(name).Do(c.Context(), "LASTTICK").Int64()
+	c.check(err)
+	return tick
+}
+
+// A restore takes the log's time back. A reader of the lost cluster still answers with the later time.
+func TestClientWritesToARestoredClusterBesideALeftoverNode(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for four ticks")
+	}
+	c := newCluster(t, "a", "leftover")
+	c.file.Nodes[1].Voter = false
+	c.writeFile()
+	c.form()
+	c.must("backup", c.path("monday"))
+	future := c.tick("a") + 4
+	c.eventually("the log's time has moved on", func() bool { return c.tick("leftover") >= future })
+	c.restoreAlone("a", c.path("monday"))
+
+	options := client.Options{Addrs: []string{c.node("a").Client, c.node("leftover").Client}, Region: "near-a", Timeout: 5 * time.Second}
+	app, err := client.New(t.Context(), options)
+	c.check(err)
+	defer app.Close()
+	for want := range int64(50) {
+		if got, err := app.IncrBy(t.Context(), "n", 1); got != want+1 || err != nil {
+			t.Fatalf("increment %d gave %d, %v", want+1, got, err)
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// The backup is taken while an import overwrites keys. The import gets further, and stops.
+func TestImportDistrustsAPlaceThatARestoreHasLost(t *testing.T) {
+	const keys = 20_000
+	lines := func(from, to int, value string) string {
+		var text strings.Builder
+		for i := from; i < to; i++ {
+			fmt.Fprintf(&text, "key%05d\t%s%0200d\n", i, value, 0)
+		}
+		return text.String()
+	}
+	c := formed(t, "a")
+	importing := func(input string) {
+		cmd := c.command(t.Context(), "import", "--place", c.path("place"))
+		cmd.Stdin = strings.NewReader(input)
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+	}
+	importing(lines(0, keys, "old"))
+
+	first := c.command(t.Context(), "import", "--place", c.path("place"))
+	pipe, err := first.StdinPipe()
+	c.check(err)
+	c.check(first.Start())
+	c.eventually("the import has advanced the fence", func() bool {
+		_, err := os.Stat(c.path("place"))
+		return err == nil
+	})
+	c.must("backup", c.path("monday"))
+	_, err = pipe.Write([]byte(lines(0, keys/2, "new") + "a bad line\n"))
+	c.check(err)
+	c.check(pipe.Close())
+	if first.Wait() == nil {
+		t.Fatal("the import took a bad line")
+	}
+
+	c.restoreAlone("a", c.path("monday"))
+	importing(lines(0, keys, "new"))
+	for _, key := range []string{"key00000", "key09999", "key19999"} {
+		c.expect("a", "new", "GETRANGE", key, 0, 2)
+	}
+}
+
+func TestBackupFromSeveralFoldersHasWhatAnyHas(t *testing.T) {
+	c := newCluster(t, "a", "early", "late")
+	for i := 1; i < 3; i++ {
+		c.file.Nodes[i].Voter = false
+		c.file.Nodes[i].Region = "near-a"
+	}
+	c.writeFile()
+	c.form()
+	c.agree("first", "a", "early")
+	c.kill("early")
+	c.agree("second", "a", "late")
+	c.must("backup", "--node", "late", c.path("unused")) // so it has saved the write
+	c.terminate("late")
+	solo := c.restoredFrom(c.path("early"), c.path("late"))
+	solo.recall("second", "solo")
+
+	solo.kill("solo")
+	out, err := c.offline("backup", "folder", c.path("late"), solo.path("solo"), c.path("mixed"))
+	if err == nil || !strings.Contains(out, "different clusters") {
+		t.Fatalf("two clusters were mixed: %s", out)
+	}
+}
