@@ -118,7 +118,8 @@ func affordable(sites []Site, c Conditions, floor time.Duration) time.Duration {
 		}
 		limit = floor + Allowance - c.Handicap + time.Duration(share*float64(skew(sites)))
 	}
-	limit = max(limit-min(c.Lateness, maxOverhead), floor)
+	overhead := min(c.Lateness*3/2, maxOverhead) // Lateness is of two trips, and a write makes three.
+	limit = max(limit-overhead, floor)
 	latest := time.Duration(math.MaxInt64)
 	for _, s := range sites {
 		if s.Writes {

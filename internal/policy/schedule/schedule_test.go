@@ -27,7 +27,7 @@ func TestTheDial(t *testing.T) {
 		"no bound":            {Conditions{}, nil, 320 * ms, 200 * ms},
 		"a useless bound":     {Conditions{Bound: 220 * ms}, nil, 320 * ms, 200 * ms},
 		"the allowance":       {Conditions{Bound: ms}, nil, 355 * ms, 16 * ms},
-		"less lateness":       {Conditions{Bound: ms, Lateness: 5 * ms}, nil, 350 * ms, 21 * ms},
+		"less lateness":       {Conditions{Bound: ms, Lateness: 4 * ms}, nil, 349 * ms, 22 * ms},
 		"less a handicap":     {Conditions{Bound: ms, Handicap: 10 * ms}, nil, 345 * ms, 26 * ms},
 		"a generous budget":   {Conditions{Bound: ms, Budget: time.Second}, nil, 370 * ms, ms},
 		"a budget too small":  {Conditions{Bound: ms, Budget: ms}, nil, 320 * ms, 51 * ms},
