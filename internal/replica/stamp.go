@@ -33,25 +33,27 @@ type chain struct {
 	madeAt time.Duration
 }
 
-// stamp gives a stop time to an entry that is being ordered, unless its keys are hardly read.
+// stamp puts an entry that is being ordered on a chain and gives it a stop time, unless its keys are
+// hardly read. A chain needs no clock, and by itself lets the reads of one connection wait together (R20).
 func (r *Replica) stamp(e *wire.Entry, s *slot) {
 	st, f := &r.leader.stamping, &s.footprint
-	if !r.wall.Relies() || len(f.Keys) == 0 {
+	if len(f.Keys) == 0 {
 		return
 	}
 	r.refreshAdvice()
 	now := r.stampClock()
 	c, read := r.chainOf(f.Keys)
-	stamped := f.Writes && read && c.Plan.Delay > 0 && !r.justTookOver()
+	chained := f.Writes && read
+	var stop time.Duration
 	if len(st.view.Ranges) > 1 {
-		s.scheduled = st.stamper.Add(now, c, stamped, f.Hashes, f.Ties)
-		e.StopTime = s.scheduled.Stop
+		s.scheduled = st.stamper.Add(now, c, chained, f.Hashes, f.Ties)
+		stop = s.scheduled.Stop
 		e.Chain = s.scheduled.Chain
-	} else if stamped {
-		e.StopTime, e.Chain = c.Next(now)
+	} else if chained {
+		stop, e.Chain = c.Next(now)
 	}
-	if stamped {
-		e.StopTime = min(e.StopTime, now+release.LongestStop)
+	if chained && c.Plan.Delay > 0 && r.wall.Relies() && !r.justTookOver() {
+		e.StopTime = min(stop, now+release.LongestStop)
 		e.ClockBound = r.wall.Bound()
 		e.TrueTime = r.cfg.TimeDaemon != nil
 		r.counters.Stamped++

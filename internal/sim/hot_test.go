@@ -115,11 +115,11 @@ func TestHotKeys(t *testing.T) {
 				playHot(t, Options{Geography: geography, MaxClockOffset: bound}, 2, func(c *trial) Figures {
 					c.skew()
 					hot, others := c.measureHot(usualLoad, 12*time.Second)
-					switch {
-					case geography == "kestrel":
+					switch geography {
+					case "kestrel":
 						c.atMost("read p99", hot.ReadP99, bound+5*ms)
 						c.atMost("write p99", max(hot.WriteP99, others.WriteP99), 300*ms+bound*2/5)
-					case geography == "wide": // where both cannot be quick
+					case "wide": // where both cannot be quick
 						c.atMost("read p99", hot.ReadP99, bound+29*ms)
 					default:
 						c.atMost("read p99", hot.ReadP99, bound+5*ms)

@@ -57,6 +57,24 @@ func TestReadsInOrderDoNotQueueBehindColdKeys(t *testing.T) {
 	})
 }
 
+// Without a clock each read still waits for the writes in flight, but a queue of them waits only once.
+func TestReadsInOrderWaitTogetherWithoutAClock(t *testing.T) {
+	t.Parallel()
+	playHot(t, Options{Geography: "kestrel", NoClockBound: true}, 1, func(c *trial) Figures {
+		c.load.Stop()
+		key := func() string { return pick(c.World, "a", "b", "c") }
+		load := newLoad(c.World)
+		for _, n := range c.nodes {
+			load.poisson(n, 40, func() []string { return []string{"SET", key(), c.unique()} })
+			load.inOrder(n, 100, key)
+		}
+		f := load.measureAfter(4*time.Second, c.nodes...)
+		c.atMost("read p99", f.ReadP99, 165*ms)
+		c.atMost("write p99", f.WriteP99, c.Floor(c.nodes)+15*ms)
+		return f
+	})
+}
+
 func TestARangeThatIsHardlyReadPaysNothing(t *testing.T) {
 	for name, reads := range map[string]float64{"never": 0, "hardly": 0.5} {
 		t.Run(name, func(t *testing.T) {

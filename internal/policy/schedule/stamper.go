@@ -10,6 +10,9 @@ import (
 	"github.com/perchdb/perch/internal/roster"
 )
 
+// maxLead bounds how far a chain's earlier stop times may push a new one, in case the clock was wrong.
+const maxLead = 50 * time.Millisecond
+
 // A Chain is the stamped writes that wait for one audience. Every node releases them in log
 // order, so their stop times never fall: an earlier one would only hold reads for longer.
 type Chain struct {
@@ -49,13 +52,14 @@ type Write struct {
 
 // Next returns the stop time and the id for a write that follows none of another audience.
 func (c *Chain) Next(now time.Duration) (stop time.Duration, id uint32) {
-	c.last = max(c.last, now+c.Plan.Delay)
+	stop = now + c.Plan.Delay
+	c.last = min(max(c.last, stop), stop+maxLead)
 	return c.last, c.id
 }
 
-// Add takes the next command that the leader orders. Unless stamped is set, it only notes
+// Add takes the next command that the leader orders. Unless chained is set, it only notes
 // what later writes must wait for. The caller must call Release in the end.
-func (s *Stamper) Add(now time.Duration, c *Chain, stamped bool, hashes, ties []uint64) *Write {
+func (s *Stamper) Add(now time.Duration, c *Chain, chained bool, hashes, ties []uint64) *Write {
 	w := &Write{stamper: s, hashes: hashes, ties: ties, audience: c.Audience, due: now + c.Plan.Delay}
 	for _, links := range [...][]uint64{hashes, ties} {
 		for _, link := range links {
@@ -66,7 +70,7 @@ func (s *Stamper) Add(now time.Duration, c *Chain, stamped bool, hashes, ties []
 		}
 	}
 	switch {
-	case !stamped:
+	case !chained:
 	case w.blocker != nil:
 		w.Stop = w.due
 	default:

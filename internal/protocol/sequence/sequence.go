@@ -110,7 +110,7 @@ type Place struct {
 	finished bool
 }
 
-func (p *Place) place() *Place { return p }
+func (p *Place) place() *Place { return p } //nolint:unused // The linter misses calls through a type parameter.
 
 // Between reports whether a read has been started between two writes. The log then keeps
 // it in order with them, by the tie that all three carry (R5).
