@@ -3,11 +3,13 @@ package node_test
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/perchdb/perch/client"
+	"github.com/perchdb/perch/internal/admin"
 )
 
 // restoreAlone empties a node, and restores a backup onto it as a cluster of one.
@@ -119,4 +121,19 @@ func TestBackupFromSeveralFoldersHasWhatAnyHas(t *testing.T) {
 	if err == nil || !strings.Contains(out, "different clusters") {
 		t.Fatalf("two clusters were mixed: %s", out)
 	}
+}
+
+func isHeard(p admin.Peer) bool { return !p.Silent }
+
+func TestInitRefusesAnEmptiedMemberOfARunningCluster(t *testing.T) {
+	c := formed(t, "a", "b", "c")
+	c.kill("a")
+	c.check(os.RemoveAll(c.path("a")))
+	all := c.file.Nodes
+	defer func() { c.file.Nodes = all }() // so that all are stopped
+	c.file.Nodes = all[:1]
+	c.writeFile()
+	c.start("a")
+	c.await(func(n admin.NodeStatus) bool { return slices.ContainsFunc(n.Peers, isHeard) }, "a")
+	c.refuses("running cluster", "init")
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/perchdb/perch/internal/wire"
@@ -38,6 +40,20 @@ func (r *Replica) isFounded(p *peer) bool {
 		return false
 	}
 	return p == r.self || p.cluster == r.cluster
+}
+
+// mayFound returns an error unless this node is free to found a cluster. An empty node that a running
+// cluster calls has probably lost its disk, and that cluster's clients still come to its address.
+func (r *Replica) mayFound() error {
+	if !r.empty() {
+		return errors.New("this node already belongs to a cluster")
+	}
+	for _, p := range r.peers {
+		if !p.silent && p.is(wire.Leased) {
+			return fmt.Errorf("this node is called by %s, of a running cluster with the same name: stop that cluster, or give this node its file so that it rejoins", p.Node)
+		}
+	}
+	return nil
 }
 
 // inFile reports whether this node's cluster file names a peer.

@@ -17,8 +17,9 @@ func (r *Replica) Found(cluster uint64, members []wire.Member) error {
 		return errors.New("a cluster needs an id and a voter")
 	case cluster == r.cluster:
 		return nil
-	case !r.empty():
-		return errors.New("this node already belongs to a cluster")
+	}
+	if err := r.mayFound(); err != nil {
+		return err
 	}
 	r.startFrom(&wire.Checkpoint{Cluster: cluster, Members: members, Roster: roster.Default()})
 	r.disk.whole, r.disk.founded = true, true
@@ -30,8 +31,8 @@ func (r *Replica) Found(cluster uint64, members []wire.Member) error {
 // founder must get the same checkpoint, of a cluster that has never existed. It
 // calls install as Restore does.
 func (r *Replica) FoundFrom(c *wire.Checkpoint, install func() error) error {
-	if !r.empty() {
-		return errors.New("this node already belongs to a cluster")
+	if err := r.mayFound(); err != nil {
+		return err
 	}
 	if installed, err := r.restore(c, install); !installed {
 		return cmp.Or(err, errors.New("this node has been in touch with another cluster"))

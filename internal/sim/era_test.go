@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -102,4 +104,39 @@ func TestR14NoWriteIsAcknowledgedBeforeItsEraIsSaved(t *testing.T) {
 		w.PerchRecover().Must()
 		survivors[0].set("k", "v")
 	})
+}
+
+// One recovery loses a write, and acknowledges another. From then on every disk is good, so the
+// second must outlast all outages and recoveries, also those that meet the voter with the first.
+func TestSeedsAfterALossyRecovery(t *testing.T) {
+	playRecoverySeeds(t, func(seed uint64, trace io.Writer, messages bool) Result {
+		options := even(3, 0, replica.Tuning{})
+		options.Seed = seed
+		options.Trace = trace
+		options.Messages = messages
+		return Play(options, func(w *World) {
+			absent, survivors := loseAWrite(w)
+			w.acceptLosses()
+			for _, n := range some(w, survivors) {
+				pick(w, n.cutPower, n.Crash, n.Pause)()
+				w.After(w.between(0, 3*time.Second), n.Start)
+				w.After(w.between(0, 8*time.Second), n.Wake)
+			}
+			w.After(w.between(0, 3*time.Second), absent.Start)
+			faults := where(recoveryFaults(w), func(f fault) bool { return f.name != "membership" })
+			w.playRecoveries(faults, (*nemesis).outage)
+			w.demandProgress()
+			leader := w.AwaitLeader()
+			w.ledger.newest = leader.disk.checkpoint()
+			if !leader.disk.everWrote("other") {
+				w.Failf("wrong answer: a write from after the first recovery is lost")
+			}
+		})
+	}, "forced ballot", setAsideProbe)
+}
+
+// everWrote reports whether the saved state has ever had a key, which FLUSHALL may since have removed.
+func (d *Disk) everWrote(key string) bool {
+	writes := func(m replica.Mutation) bool { return m.Space == replica.Data && string(m.Key) == key }
+	return slices.ContainsFunc(d.steps, func(s *replica.Save) bool { return slices.ContainsFunc(s.Mutations, writes) })
 }

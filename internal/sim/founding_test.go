@@ -300,3 +300,21 @@ func TestTheSimulatorNoticesASkippedWrite(t *testing.T) {
 		t.Errorf("the run ended with %v", err)
 	}
 }
+
+// The cluster began as one node, and that node still has the file of those days when it is emptied.
+func TestInitDoesNotTakeANodeThatARunningClusterCalls(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, others := w.cast()
+		leader.set("k", "v")
+		w.Run(100 * ms)
+		leader.Backup("monday")
+		emptied := others[0]
+		emptied.File = FileOf([]*Node{emptied}, nil)
+		emptied.Empty()
+		w.Run(time.Second)
+		w.Init(emptied.File).mustFail("running cluster")
+		w.Restore(emptied.File, "monday").mustFail("running cluster")
+		emptied.File = nil
+		emptied.restart()
+	})
+}

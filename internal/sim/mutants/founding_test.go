@@ -21,6 +21,9 @@ var founding = []mutant{
 	{"founding/id_names_the_backup", "sim.TestAnInterruptedRestoreIsFinishedOnlyByItself", wrongAnswer, []patch{
 		{"admin.charter.id", `random, c.Backup)`, `random, "")`},
 	}},
+	{"founding/not_from_a_running_cluster", "sim.TestInitDoesNotTakeANodeThatARunningClusterCalls", fork, []patch{
+		{"replica.Replica.mayFound", `p.is(wire.Leased)`, `false`},
+	}},
 	{"founding/on_disk", "sim.TestAClusterWaitsUntilItsFoundersHaveSavedIt", timing, []patch{
 		{"replica.Replica.diskFlags", ` && !r.disk.founding`, ``},
 	}},
