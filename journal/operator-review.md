@@ -59,6 +59,12 @@ These were only read, and not run:
 - A backup waits for a status from after its barrier.
 - A watch lives in a connection, and a node that keeps its connections through a recovery has kept its log too.
 
+## The tests
+
+- The simulator's ledger had stopped looking at checkpoints from before the first ballot. It now compares those that have the same cluster id.
+- One operator seed of 800 added a machine that was down with the data of a failed `init`. The script meant to empty such a machine, but looked only at running ones.
+  The node rightly kept its data and never joined. The script now looks at the disk.
+
 ## What is left
 
 - Disks of the first release do not record that their era has chosen anything. The guide says to stop nodes cleanly for the upgrade, and to deal first with any that missed a recovery.

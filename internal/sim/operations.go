@@ -375,7 +375,7 @@ func (o *operations) changeAMember() {
 		verb = pick(w, "add", "promote", "remove", "remove")
 	}
 	// A node that was removed comes back under its name, and one of a failed attempt is emptied.
-	if subject.halted || subject.Up() && subject.Status().Cluster != w.ledger.newest.Cluster {
+	if subject.halted || o.isStranger(subject) {
 		w.probeIf(subject.halted, "a removed name was used again")
 		subject.File = nil
 		subject.Empty()
@@ -389,4 +389,14 @@ func (o *operations) changeAMember() {
 		c := w.Member(FileOf(nodes[:voters], nodes[voters:]), verb, subject).Unsteady()
 		c.OnEnd = func() { w.probeIf(c.Err == nil, "perch member "+verb+" succeeded") }
 	}
+}
+
+// isStranger reports whether a machine runs outside the cluster, or is down with another's data.
+// No node gives up such data by itself.
+func (o *operations) isStranger(n *Node) bool {
+	if n.Up() {
+		return n.Status().Cluster != o.ledger.newest.Cluster
+	}
+	saved := n.disk.checkpoint()
+	return saved != nil && saved.Cluster != o.ledger.newest.Cluster
 }
