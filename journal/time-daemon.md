@@ -59,7 +59,7 @@ The last row is the price of losing every daemon at once under that load. Withou
 
 On loopback the error is a few tens of microseconds, most of it our own allowance for drift. A real network adds half the round trip to the time server.
 
-A minute of `perch verify`, with the daemon of two nodes killed every ten seconds, found 84,754 reads linearizable. None of 3,000 seeds of `TestDaemonSeeds` failed, and 2,186 of them had stamps in true time.
+A minute of `perch verify`, with the daemon of two nodes killed every ten seconds, found 84,754 reads linearizable. None of 8,000 seeds of `TestDaemonSeeds` failed, and 5,763 of them had stamps in true time.
 `spec/stamps.pml` checks the rule with R9 and R20.
 
 ## What is left
