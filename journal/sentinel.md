@@ -46,3 +46,36 @@ The trial held writes for 100 ms after an announcement. That was on one machine 
   is now the cluster's longest round trip and 200 ms, and applies only to a client that asks as node-redis does. A read that waits longer than that, as in a takeover, can still fail.
 - node-redis subscribes to `switch-master` without its `+`, so it never hears of a new master. Redis follows that event with `+slave`, and so does Perch.
 - node-redis listens to one sentinel. The page gives it a ping and a time-out, so that it leaves a frozen one. The price is that it then fails the reads that it had sent, about a second's worth.
+
+## Does each part matter?
+
+Each was taken out in turn, and `TestStockClientsWithOneNodeInTheirRegion` failed each time. Its clients send 20 writes a second.
+
+| without | what happened |
+|---|---|
+| the hold | node-redis had 1 write applied twice |
+| dropping the held writes of a client that has hung up | node-redis had 3 |
+| keeping a frozen master | node-redis had 24 |
+| closing strays | the clients never all came home |
+
+The simulator does not run any of this. No answer's correctness rests on it, and what it must get right is the behaviour of real clients.
+
+## Measurements
+
+`go test ./internal/compat -run TestMeasureStockClients -measure 15s -v`, at 758fbab, on a shared machine. Read p99 and `PING` p99, in ms:
+
+| run | load average | go-redis | rueidis | ioredis | node-redis | redis-py |
+|---|---|---|---|---|---|---|
+| 1 | 25 | 2.01, 1.99 | 2.28, 2.21 | 1.59, 1.53 | 3.12, 3.09 | 1.45, 1.63 |
+| 2 | 17 | 0.77, 0.70 | 1.45, 1.42 | 0.74, 0.76 | 0.79, 0.77 | 1.23, 1.36 |
+| 3 | 18 | 1.53, 1.19 | 1.96, 1.89 | 0.54, 0.54 | 0.54, 0.53 | **82.76, 11.86** |
+| 4 | 21 | 0.57, 0.57 | 2.03, 1.84 | 2.39, 2.34 | 0.67, 0.65 | 1.14, 1.25 |
+| 5, in `use` | 11 | 0.57, 0.57 | 0.44, 0.42 | 1.00, 0.99 | 1.96, 1.88 | 0.96, 1.08 |
+
+In run 3, redis-py's `PING` and its median read were slow too, which suggests that its process was short of processor time. Nothing was recorded that would rule out
+held reads. Runs 4 and 5 were made to find out, with the node's counters, and did not show it again: none of redis-py's reads was held.
+
+Before every write to a range that is read had a stop time, the same load gave ioredis and node-redis a median read of 160 to 180 ms, on connections with no writes at all.
+Sentinel removes the wait behind a client's own writes, and stop times the wait behind a held read. Both are needed.
+
+The clients are the only load and all in one region, so the planner soon narrows their keys to it. Write p99 falls from about 280 ms to 170 as it does.

@@ -78,7 +78,10 @@ func (s *stage) timeReads(client string) (row string) {
 	j.Pings = true
 	for _, d := range startDrivers(s.T, j, client) {
 		from := time.Now().Add(warmUp)
-		time.Sleep(warmUp + *measure)
+		time.Sleep(warmUp)
+		before := s.workElsewhere(nil)[s.master()]
+		time.Sleep(*measure)
+		s.Logf("%s: its node went from %s to %s", client, before, s.workElsewhere(nil)[s.master()])
 		d.stop()
 		reads, failed := d.since(from, "read")
 		writes, _ := d.since(from, "write")
