@@ -56,6 +56,7 @@ func (h handlers) inTurn(next http.HandlerFunc) http.HandlerFunc {
 			answer(w, http.StatusServiceUnavailable, err.Error())
 			return
 		}
+		keepAlive(w)
 		func() {
 			defer turn.End()
 			next(held, r)
@@ -74,7 +75,7 @@ func (a *heldAnswer) Write(b []byte) (int, error) { return a.body.Write(b) }
 // allow answers the request itself if it reports false.
 func (h handlers) allow(w http.ResponseWriter, r *http.Request, n need) bool {
 	if h.users == nil {
-		welcome(w, r, "")
+		welcome(r, "")
 		return true
 	}
 	var user *access.User
@@ -88,7 +89,7 @@ func (h handlers) allow(w http.ResponseWriter, r *http.Request, n need) bool {
 	case !n.met(user):
 		answer(w, http.StatusForbidden, fmt.Sprintf("user %s may not %s", user.Name, n.what))
 	default:
-		welcome(w, r, user.Name)
+		welcome(r, user.Name)
 		return true
 	}
 	return false

@@ -73,9 +73,13 @@ func (c *caller) close() {
 	}
 }
 
-// welcome is for a request that has been allowed. It lets the connection stay.
-func welcome(w http.ResponseWriter, r *http.Request, user string) {
-	w.Header().Del("Connection")
+// keepAlive lets a connection bring another request. It is only for one that has waited its
+// turn. A connection with a pipeline of requests that need no turn would never sleep, and a few
+// dozen of those keep the protocol from the processors until the lease lapses.
+func keepAlive(w http.ResponseWriter) { w.Header().Del("Connection") }
+
+// welcome is for a request that has been allowed. It puts the connection out of strangers' reach.
+func welcome(r *http.Request, user string) {
 	c, ok := r.Context().Value(callerKey{}).(*caller)
 	if !ok || c.asOperator != nil {
 		return
@@ -86,7 +90,7 @@ func welcome(w http.ResponseWriter, r *http.Request, user string) {
 
 func (p Port) screen(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Connection", "close") // see welcome
+		w.Header().Set("Connection", "close") // see keepAlive
 		host := (&url.URL{Host: r.Host}).Hostname()
 		switch {
 		case r.URL.Path == "/healthz", r.URL.Path == "/readyz":

@@ -17,7 +17,7 @@ import (
 	"github.com/perchdb/perch/internal/replica"
 )
 
-const testPlaces = 16
+const testPlaces = 2 * maxViewers
 
 var readyNode = fakeNode{view: View{Cluster: "c", Replica: &replica.Status{Ready: true}, Leased: true}}
 
@@ -64,6 +64,12 @@ func (c testCaller) ask(request, host string, headers ...string) int {
 	}
 	_, _ = io.Copy(io.Discard, response.Body)
 	return response.StatusCode
+}
+
+// open sends a request, and leaves its answer to the caller.
+func (c testCaller) open(request string) *bufio.Reader {
+	_, _ = fmt.Fprintf(c, "%s HTTP/1.1\r\nHost: localhost\r\n\r\n", request)
+	return c.in
 }
 
 func (c testCaller) isClosed() bool {
@@ -134,6 +140,27 @@ func TestAFloodEndsOnlyItsOwnConnections(t *testing.T) {
 	status(operator, "root")
 	if probe := p.dial(); probe.ask("GET /readyz", "localhost") != http.StatusOK || !probe.isClosed() {
 		t.Error("a health check was not answered, or its connection was kept")
+	}
+}
+
+func TestOnlyARequestThatTookATurnKeepsItsConnection(t *testing.T) {
+	p := startPort(t, readyNode, nil)
+	for range maxViewers {
+		if _, err := http.ReadResponse(p.dial().open("GET /page/events"), nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for request, code := range map[string]int{
+		"GET /page/events":  http.StatusServiceUnavailable,
+		"POST /do/nonsense": http.StatusBadRequest,
+	} {
+		c := p.dial()
+		if got := c.ask(request, "localhost"); got != code {
+			t.Errorf("%s: got %d", request, got)
+		}
+		if c.ask("GET /healthz", "localhost") != 0 {
+			t.Errorf("%s: the connection was kept", request)
+		}
 	}
 }
 
