@@ -55,6 +55,7 @@ type Op struct {
 	Keys, Values []string      `json:",omitempty"` // for a write: what it watched, and read after that
 	Tick         string        `json:",omitempty"` // the tick that it stated with its token, if any
 	Settles      []string      `json:",omitempty"` // the transaction whose token it uses, to learn what became of that
+	FirstRan     bool          `json:",omitempty"` // it states a tick, and repeats a write that was answered
 	Unwatched    bool          `json:",omitempty"` // the WATCH before it was refused
 	Pipeline     int64         `json:",omitempty"` // ops that share one were sent untagged, in the order of History.Ops
 	Together     bool          `json:",omitempty"` // its whole pipeline went in one small write

@@ -275,6 +275,12 @@ var doctorings = []struct {
 	{"a first copy that is called too old", smoothMove, func(s *sample) {
 		s.fail("young", write, 5100, 5200, "SET p:x 10", "UNKNOWN too old").Tick = "1"
 	}},
+	{"a young repeat that is called too old", smoothMove, func(s *sample) {
+		repeat := s.fail("young", write, 5100, 5200, "SET p:x 10", "UNKNOWN too old")
+		repeat.Tick = "1"
+		repeat.Since = 100 * ms
+		repeat.FirstRan = true
+	}},
 	{"a late end", expiresSoon, func(s *sample) { s.move("alive", 2300, 2310) }},
 }
 

@@ -70,13 +70,16 @@ func (c *client) repeatWithTick() {
 	first := pick(c.rng, c.ticked)
 	repeat := copyOf(first)
 	repeat.Since = first.Call
+	repeat.FirstRan = first.answered()
 	c.do(c.anyNode(), repeat)
 }
 
 // outlivedItsTick reports whether a repeat was turned down for its age, as it may be in a healthy cluster.
+// But the token of a first copy that was answered must be recognised for 2 minutes.
 func (o *Op) outlivedItsTick() bool {
 	repeat := o.Tick != "" && o.Since > 0
-	return repeat && strings.HasPrefix(o.Err, "UNKNOWN too old")
+	recent := o.FirstRan && o.Return-o.Since < memory
+	return repeat && !recent && strings.HasPrefix(o.Err, "UNKNOWN too old")
 }
 
 func (c *conn) closeSoon() { time.AfterFunc(replyTimeout, func() { c.Close() }) }
