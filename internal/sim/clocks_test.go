@@ -65,7 +65,7 @@ func TestR9FilesThatDiffer(t *testing.T) {
 		"set_only_at_the_leader":       {odd: 10 * ms, ahead: 5 * ms, leads: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			scenario(t, Options{Geography: "kestrel", MaxClockOffset: c.usual}, func(w *World) {
+			scenario(t, Options{Geography: "kestrel", MaxClockOffset: c.usual, NoClockBound: c.usual == 0}, func(w *World) {
 				agreeClocks(w)
 				odd := w.Node("usw-1")
 				odd.restartWith(c.odd, c.ahead)

@@ -228,10 +228,21 @@ func TestAQuietClusterIsNotTakenForAFreeze(t *testing.T) {
 	})
 }
 
-// In this seed, peers that spoke in step between sparse writes kept a mended node out for good.
+// Each write sets the beats of nearby peers in step, so a reader hears nothing for a whole beat.
 func TestSparseWritesDoNotKeepANodeOut(t *testing.T) {
 	t.Parallel()
-	playAll(t, 93330, 1, func(seed uint64, trace io.Writer) Result { return Chaos(seed, trace, *messagesFlag) })
+	playAll(t, 1, 2, func(seed uint64, trace io.Writer) Result {
+		return Play(Options{Seed: seed, Voters: 7, Readers: 1, RoundTrip: 2 * ms, Trace: trace}, func(w *World) {
+			leader := w.AwaitLeader()
+			reader := w.Node("a-2")
+			for end := w.Now() + time.Minute; w.Now() < end; w.Run(400 * ms) {
+				leader.Send("SET k " + w.unique())
+				if reader.sitsOut() {
+					w.Failf("no progress: %s sat out", reader)
+				}
+			}
+		})
+	})
 }
 
 // A second failure must not cost more than a first, even if the backup is the one that sits out.

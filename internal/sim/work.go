@@ -178,7 +178,6 @@ func (s *store) backlogReaches(parts int) bool {
 	return reached
 }
 
-// writeTime is how long the disk takes for what is queued, besides the sync.
 // afterWriting calls then once a time has passed and the disk has taken some bytes. It goes by the
 // disk's rate from second to second, so that a long write ends soon after the disk is healed.
 func (s *store) afterWriting(first time.Duration, bytes int, then func()) {

@@ -404,6 +404,9 @@ var table = []mutant{
 	{"mended/leader_in_doubt", "sim.TestNoBanEndsEarlyWhileTheClocksCannotBeSettled/fast_leader", wrongAnswer, []patch{
 		{"replica.Dating.Date", `d.InDoubt(now)`, `false`},
 	}},
+	{"mended/sparse_writes", "sim.TestSparseWritesDoNotKeepANodeOut", noProgress, []patch{
+		{"replica.Replica.noteHearing", `r.pressure.received.writes < fewWrites`, `false`},
+	}},
 	{"mended/lopsided_links", "sim.TestNobodyIsBarredForLopsidedLinks", noProgress, []patch{
 		{"replica.Replica.lopsidedness", `max(extra, 0)`, `0`},
 	}},
