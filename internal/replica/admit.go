@@ -20,6 +20,11 @@ const (
 
 	// bulkyExcess is about the estimate for a change to a string of 500 kB.
 	bulkyExcess = 4 << 20
+
+	// A log that brings floodBytes a second may outrun a healthy disk. Writes below
+	// largeWrite run out of processor time first, which is for pressure to deal with.
+	floodBytes = 8 << 20
+	largeWrite = 4 << 10
 )
 
 var errCostly = fmt.Errorf("%w: this user has too much work in flight, on large values or many keys", ErrTryAgain)
@@ -100,7 +105,32 @@ func (r *Replica) mayPass(t *ticket, l *line, excess int) bool {
 	if t.connection != 0 && l.connections[t.connection] > 0 {
 		return false
 	}
-	return excess == 0
+	return excess == 0 && !r.feedsFlood(t)
+}
+
+// feedsFlood reports whether a write must wait for some holder's disk.
+//
+// A write needs only a majority's disks, so the slowest one slows nobody down. Under a flood
+// it would fall behind until its node lost its lease. A disk that is sick cannot hold the log
+// below floodBytes, so its node loses its lease as before, and then no longer counts.
+func (r *Replica) feedsFlood(t *ticket) bool {
+	if t.read || t.size < largeWrite || r.awake >= r.pressure.floodUntil {
+		return false
+	}
+	if r.intake.accounts.IsLight(t.quote.User()) {
+		return false
+	}
+	// If all that had waited went at once, it would fill the disk again before any report came.
+	return r.outrunsADisk() || float64(r.origin.bytes) >= leastWindow.bytes
+}
+
+// outrunsADisk reports whether the log is a flood, and some holder's disk is not keeping up.
+func (r *Replica) outrunsADisk() bool {
+	if r.pressure.received.bytes < floodBytes {
+		return false
+	}
+	filling := func(p *peer) bool { return !p.silent && p.is(wire.DiskFilling|wire.Leased) }
+	return filling(r.self) || slices.ContainsFunc(r.peers, filling)
 }
 
 // hasRoom reports whether a command with so much excess work may start. Like a bulk load, a heavy
@@ -108,6 +138,8 @@ func (r *Replica) mayPass(t *ticket, l *line, excess int) bool {
 func (r *Replica) hasRoom(t *ticket, excess int) bool {
 	accounts := r.intake.accounts
 	switch {
+	case r.feedsFlood(t):
+		return false
 	case excess == 0:
 		return true
 	case !accounts.Fits(t.account, excess):

@@ -38,7 +38,7 @@ type Config struct {
 	Reads *sample.Reads
 
 	// The host's disk may fall behind by three degrees. Each function may be nil.
-	DiskFilling func() bool // bulk loads should wait; peers are only told
+	DiskFilling func() bool // bulk loads and floods of large writes should wait
 	DiskLags    func() bool // clients' writes should be refused
 	DiskBehind  func() bool // there is no room for more saves
 

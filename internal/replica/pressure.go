@@ -76,6 +76,7 @@ type pressure struct {
 	// These are on the awake clock.
 	until                  time.Duration // the window applies
 	refusingUntil          time.Duration // there has lately been no room for a write
+	floodUntil             time.Duration // large writes have lately outrun a disk: see feedsFlood
 	seemingSince, seemedAt time.Duration // the first and last signs of the latest overload
 
 	burdened bool // see wire.Burdened
@@ -97,6 +98,9 @@ func (r *Replica) weighPressure() {
 	p.stretch = max(p.stretch-p.stretch/(stretchMemory/beat), r.queueExcuse(min(r.generalDelay(), longestStretch)))
 	if waiting := r.origin.waiting; len(waiting) > 0 && r.now.Mono > waiting[0].since+due {
 		p.until = r.awake + pressureMemory
+	}
+	if r.outrunsADisk() {
+		p.floodUntil = r.awake + pressureMemory
 	}
 	if !r.empty() && r.seemsOverloaded() {
 		if r.awake > p.seemedAt+pressureMemory {

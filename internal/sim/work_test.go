@@ -173,6 +173,23 @@ func TestAFullDiskRefusesOnlyTheUserWhoFillsIt(t *testing.T) {
 	})
 }
 
+// A majority saves the log with ease, so nothing is overdue until the third disk is full.
+func TestAFloodDoesNotOutrunTheSlowestDisk(t *testing.T) {
+	oneSlowerDisk := func(a *attack) {
+		slowest := a.Others(a.AwaitLeader())[1]
+		slowest.DiskRate = 50 << 20
+		slowest.MaxBacklog = 96 << 20
+	}
+	underAttack(t, oneSlowerDisk, func(a *attack) {
+		value := strings.Repeat("v", 250_000)
+		for range 500 {
+			a.pipeline(1, "SETNX", "k", value)
+			a.Run(9 * ms)
+		}
+		a.expect("TRYAGAIN")
+	})
+}
+
 // A command that waits for room must not be passed by a cheap one behind it.
 func TestACostlyCommandKeepsItsPlaceInItsPipeline(t *testing.T) {
 	scenario(t, even(3, 0, replica.Tuning{FlightBytes: 256 << 10}), func(w *World) {

@@ -67,6 +67,8 @@ var offences = []offence{
 	{name: "token-flood", commit: fillMemoryWithTokens, told: "OOM"},
 	{name: "colliding-tokens", commit: sendCollidingTokens},
 	{name: "write-flood", commit: floodWithWrites, told: "TRYAGAIN"},
+	{name: "futile-writes", commit: floodWithLargeWrites("SETNX")},
+	{name: "large-writes", commit: floodWithLargeWrites("SET")},
 
 	{name: "admin-idle", commit: idleAt(adminPort)},
 	{name: "admin-headers", commit: sendEndlessHeaders},
@@ -100,6 +102,7 @@ var offences = []offence{
 	{name: "many-inline-arguments", commit: sendManyArguments(1400, crowdedInput)},
 	{name: "idle-watches", commit: watchAndWait, told: "watches take over"},
 	{name: "metrics-flood", commit: floodWithScrapes},
+	{name: "cheap-admin-requests", commit: floodWithCheapRequests},
 	{name: "keyspace-scans", prepare: storeManyKeys, commit: repeatScans},
 }
 

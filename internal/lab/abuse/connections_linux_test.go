@@ -156,9 +156,14 @@ func watchAndWait(o *offender) {
 }
 
 // floodWithScrapes is for a user who may only monitor.
-func floodWithScrapes(o *offender) {
+func floodWithScrapes(o *offender) { o.pipelineAtAdmin("/metrics", "/page/events") }
+
+// floodWithCheapRequests spends next to none of its time within a turn.
+func floodWithCheapRequests(o *offender) { o.pipelineAtAdmin("/page/none") }
+
+func (o *offender) pipelineAtAdmin(paths ...string) {
 	login := base64.StdEncoding.EncodeToString([]byte("offender:" + password))
-	for _, path := range []string{"/metrics", "/page/events"} {
+	for _, path := range paths {
 		request := fmt.Appendf(nil, "GET %s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Basic %s\r\n\r\n", path, login)
 		o.crowd(500, func() {
 			o.overTLS(o.cluster.nodes[0], adminPort, func(s *session) {

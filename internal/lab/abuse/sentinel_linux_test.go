@@ -1,5 +1,12 @@
 package abuse
 
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+)
+
 // This file has the offences at the replica and sentinel ports.
 
 func init() {
@@ -9,6 +16,9 @@ func init() {
 		offence{name: "sentinel-hellos", commit: replayHellosAt(sentinelPort)},
 		offence{name: "every-subscriber", commit: subscribeEverywhere, told: "max number of clients", restarts: "n2"},
 		offence{name: "sentinel-flood", commit: floodWithQuestions},
+		offence{name: "subscription-churn", commit: churnSubscriptions},
+		offence{name: "sentinel-echoes", commit: leaveEchoesUnread},
+		offence{name: "replica-writes", commit: writeAtReplicaPort, told: "READONLY"},
 	)
 }
 
@@ -43,5 +53,41 @@ func floodWithQuestions(o *offender) {
 		o.running.Go(func() { awaitEnd(s) })
 		for s.send(questions) {
 		}
+	})
+}
+
+// churnSubscriptions has the node match patterns that backtrack.
+func churnSubscriptions(o *offender) {
+	subscribe := []string{"PSUBSCRIBE"}
+	for i := range 32 {
+		subscribe = append(subscribe, fmt.Sprint(strings.Repeat("*?", 30), i))
+	}
+	churn := bytes.Repeat(slices.Concat(command(subscribe...), command("PUNSUBSCRIBE")), 20)
+	o.atSentinel(300, func(s *session) {
+		o.running.Go(func() { awaitEnd(s) })
+		for s.send(churn) {
+		}
+	})
+}
+
+// leaveEchoesUnread ends subscriptions that it never had. The reply repeats their long names.
+func leaveEchoesUnread(o *offender) {
+	names := slices.Repeat([]string{noise(100_000)}, 32)
+	unsubscribe := command(append([]string{"UNSUBSCRIBE"}, names...)...)
+	o.atSentinel(600, func(s *session) {
+		for s.send(unsubscribe) {
+		}
+	})
+}
+
+func writeAtReplicaPort(o *offender) {
+	const count = 500
+	writes := bytes.Repeat(command("SET", "offender:x", "1"), count)
+	o.crowd(300, func() {
+		o.overTLS(o.cluster.nodes[0], replicaPort, func(s *session) {
+			s.call("AUTH", "offender", password)
+			for s.pipeline(writes, count) {
+			}
+		})
 	})
 }

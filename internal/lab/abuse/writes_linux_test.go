@@ -141,3 +141,10 @@ func floodWithWrites(o *offender) {
 	value := noise(10_000)
 	o.flood(8, 1000, func() []byte { return command("TAGGED", "t", "SET", "offender:"+noise(2), value) })
 }
+
+// floodWithLargeWrites fills the log as fast as the disks take it. With SETNX, the state gets none of that.
+func floodWithLargeWrites(name string) func(*offender) {
+	return func(o *offender) {
+		o.flood(100, 1, func() []byte { return command(name, "offender:"+noise(1), noise(256_000)) })
+	}
+}
