@@ -70,7 +70,9 @@ func (r *Replica) save() {
 	var save Save
 	var progress paxos.Progress
 	save.Entries, progress = r.log.Unsaved()
-	d.eraAt = max(d.eraAt, r.firstChosenInEra())
+	if r.mayWitness() { // Any other may as well forget, and so stay free to follow another recovery.
+		d.eraAt = max(d.eraAt, r.firstChosenInEra())
+	}
 	if vote := (wire.Vote{Promised: r.lead.Ballot, Whole: d.whole, Released: d.membersAt, Chosen: d.eraAt}); vote != d.vote {
 		d.vote, save.Vote = vote, &vote
 	}

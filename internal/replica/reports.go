@@ -66,9 +66,7 @@ func (r *Replica) flags() (flags wire.Flags) {
 	}
 	set(wire.HasJoined, r.life.joined)
 	flags |= r.diskFlags() | r.eraFlags()
-	// A voter that was removed cannot join again, yet its removal may need its word.
-	removed := !r.empty() && r.self.member.Node == ""
-	set(wire.Witness, (r.life.joined || removed) && r.grantor.Sure(r.now.Mono) && r.eraIsSaved())
+	set(wire.Witness, r.mayWitness() && r.grantor.Sure(r.now.Mono) && r.eraIsSaved())
 	set(wire.Leading, r.leader != nil)
 	set(wire.Suspects, r.takeover.suspects)
 	set(wire.Current, r.current())
@@ -82,6 +80,12 @@ func (r *Replica) flags() (flags wire.Flags) {
 	set(wire.BadClock, r.badClock())
 	set(wire.GoingRound, slices.ContainsFunc(r.peers, func(p *peer) bool { return p.trickles }))
 	return flags
+}
+
+// mayWitness reports whether this node has joined. A voter that was removed cannot join
+// again, yet its removal may need its word.
+func (r *Replica) mayWitness() bool {
+	return r.life.joined || (!r.empty() && r.self.member.Node == "")
 }
 
 // current reports whether the log is reaching this node promptly (R12).

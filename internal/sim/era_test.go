@@ -3,6 +3,7 @@ package sim
 import (
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -139,4 +140,30 @@ func TestSeedsAfterALossyRecovery(t *testing.T) {
 func (d *Disk) everWrote(key string) bool {
 	writes := func(m replica.Mutation) bool { return m.Space == replica.Data && string(m.Key) == key }
 	return slices.ContainsFunc(d.steps, func(s *replica.Save) bool { return slices.ContainsFunc(s.Mutations, writes) })
+}
+
+// This shows a known limit. A recovery finds the removal of one of its own voters in the log, and so
+// comes to need the voter that it went on without. That one has seen more chosen, and cannot follow.
+func TestR14RecoveryThatChangesTheVotersMayStrandThem(t *testing.T) {
+	err := Play(even(3, 0, replica.Tuning{}), func(w *World) {
+		ahead, others := w.cast()
+		keepInDoubt(others[0])
+		keepInDoubt(others[1])
+		ahead.RemoveMember(others[1])
+		w.Run(50 * ms)
+		ahead.Pause()
+		w.filters = nil
+		others[0].restart()
+		others[1].restart()
+		w.Run(3 * time.Second)
+		others[0].Recover().Must()
+		w.Run(3 * time.Second)
+		ahead.Wake()
+		w.finishRecovery()
+		w.nothingWasSetAside()
+		w.awaitServing(ahead, others[0])
+	}).Err
+	if err == nil || !strings.Contains(err.Error(), "a forced recovery has separated it") {
+		t.Errorf("the run ended with %v; if the limit is gone, make this a scenario and mend docs/guarantees.md", err)
+	}
 }

@@ -347,7 +347,7 @@ var table = []mutant{
 		{"paxos.promise.speaksThrough", `if p.More`, `if false`},
 	}},
 	{"mended/removed_witness", "sim.TestRemovedVoterRestartsBeforeItsRemovalIsReleased", noProgress, []patch{
-		{"replica.Replica.flags", `r.self.member.Node == ""`, `false`},
+		{"replica.Replica.mayWitness", `r.self.member.Node == ""`, `false`},
 	}},
 	{"mended/removal_is_remembered", "sim.TestRestartFromBeforeARemovalDoesNotWaitForTheRemoved", noProgress, []patch{
 		{"replica.Replica.save", `, Released: d.membersAt`, ``},
