@@ -30,6 +30,10 @@ const (
 	// By default chronyd assumes that a crystal wanders by 1 ppm between updates. This adds
 	// the 15 ppm that NTP assumes.
 	wander = 15e-6
+
+	// A report's numbers have 24 significant bits. That matters for a large correction, such
+	// as chronyd -x keeps for good: one of a day is rounded by up to 4 ms.
+	rounding = 1.0 / (1 << 23)
 )
 
 // Values in a tracking report.
@@ -128,6 +132,7 @@ func interpret(t *chronyc.Tracking, before, after wire.Time) clocktrust.Reading 
 
 	bound := seconds(t.RootDispersion + t.RootDelay/2)
 	bound += seconds(wander * sinceUpdate.Abs().Seconds())
+	bound += seconds(rounding * correction.Abs().Seconds())
 	bound += moved.Abs()
 	r := clocktrust.Reading{At: before, Correction: correction, Error: bound, Update: t.RefTime.UnixNano()}
 

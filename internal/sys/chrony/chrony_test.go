@@ -84,3 +84,17 @@ func TestInterpret(t *testing.T) {
 		}
 	}
 }
+
+// A report has only 24 bits for the correction, which under -x may be of any size. Near a day,
+// they come in steps of 7.8 ms, and this server is halfway between two.
+func TestReadingAllowsForTheRoundingOfALargeCorrection(t *testing.T) {
+	t.Parallel()
+	const ahead = 24*time.Hour + 3900*time.Microsecond
+	m := monitor(t, chronytest.Start(t, chronytest.Follow(chronytest.OddServer(t, ahead, 0))))
+	for range 40 {
+		if r := await(t, m, ""); (r.Correction - ahead).Abs() > r.Error {
+			t.Fatalf("the server is %v ahead, but the reading says %v, give or take %v", ahead, r.Correction, r.Error)
+		}
+		time.Sleep(pollInterval)
+	}
+}
