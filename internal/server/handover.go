@@ -134,7 +134,7 @@ func (h *Hold) Release() {
 		return slices.DeleteFunc(holds, func(other *Hold) bool { return other == h })
 	})
 	for _, c := range s.connections(func(client Client) bool { return client.Port == ClientPort }) {
-		go c.unpark() // A client that does not read must not delay the others.
+		go c.unpark(h.covers(c.client())) // A client that does not read must not delay the others.
 	}
 }
 
@@ -161,7 +161,7 @@ func (c *conn) park(p *pending, command []byte) bool {
 	if p.tagged {
 		return false
 	}
-	resendable := p.is(kv.Write) && !p.once
+	resendable := p.isResendable()
 	if len(c.parked) > 0 || resendable && c.isHeld() {
 		c.parked = append(c.parked, parkedCommand{p, command})
 		return true
@@ -173,10 +173,25 @@ func (c *conn) park(p *pending, command []byte) bool {
 	return false
 }
 
-func (c *conn) unpark() {
+// isResendable reports whether an untagged command would apply twice if it were sent again.
+func (p *pending) isResendable() bool { return p.is(kv.Write) && !p.once }
+
+func (c *conn) hasResendableInQueue() bool {
+	for p := range c.order.WaitingWrites() {
+		if p.isResendable() {
+			return true
+		}
+	}
+	return false
+}
+
+// unpark follows the end of a hold. It may have covered writes that were never parked, because
+// they still await their turn behind a slow command. Those are dropped on the same terms.
+func (c *conn) unpark(covered bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.parked) == 0 || c.isHeld() {
+	waiting := len(c.parked) > 0 || covered && c.hasResendableInQueue()
+	if !waiting || c.isHeld() {
 		return
 	}
 	parked := c.parked

@@ -97,3 +97,24 @@ func TestAStrayGetsItsRepliesBeforeItIsClosed(t *testing.T) {
 	stray.expect(":1", "EOF")
 	plain.sync()
 }
+
+// The write never reaches the hold: it is behind a command that ends only afterwards.
+func TestAWriteThatAwaitsItsTurnIsDroppedIfItsClientHangsUpInAHold(t *testing.T) {
+	n := startNode(t, Options{})
+	n.manual.Store(true)
+	leaver := n.dial().send("WATCH a; UNWATCH; INCR a")
+	slow := n.nextCall()
+	n.manual.Store(false)
+
+	hold := n.HoldWrites(everyClient)
+	hold.Drain(t.Context())
+	check(t, leaver.CloseWrite())
+	n.eventually("the server saw the end of the stream", func() bool { return n.connections(everyClient)[0].hungUp.Load() })
+	hold.Release()
+	n.dial().send("INCR a").expect(":1") // as the client would at its new master
+
+	time.Sleep(100 * time.Millisecond) // Release works in the background
+	n.carryOut(slow)
+	n.eventually("the old connection ended", func() bool { return n.CountClients(everyClient) == 1 })
+	n.dial().send("GET a").expect("1")
+}
