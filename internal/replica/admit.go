@@ -39,7 +39,8 @@ var errCostly = fmt.Errorf("%w: this user has too much work in flight, on large 
 // that would pass its allowance has no effect, on every node alike.
 //
 // A costly command that does not fit in the window waits in its user's line. So does any
-// later command of the same connection, to keep their order. Everything else goes straight on.
+// later command of the same connection, to keep their order, even if the connection has
+// logged in as another user since. Everything else goes straight on.
 type intake struct {
 	accounts *admission.Accounts
 	lines    []*line // none is empty
@@ -79,7 +80,7 @@ func (r *Replica) take(t *ticket) {
 	t.arrived = r.now.Mono
 	t.account = in.accounts.Open(user, t.size)
 
-	l := in.lineOf(user)
+	l := cmp.Or(in.lineWith(t.connection), in.lineOf(user))
 	if estimate.Known && r.mayPass(t, l, admission.Excess(estimate.Work, t.size)) {
 		r.start(t, estimate)
 		return
@@ -241,6 +242,16 @@ func (r *Replica) expireLine(l *line) {
 func (in *intake) lineOf(user admission.User) *line {
 	for _, l := range in.lines {
 		if l.user == user {
+			return l
+		}
+	}
+	return nil
+}
+
+// lineWith returns the line in which a connection has commands, or nil.
+func (in *intake) lineWith(connection uint64) *line {
+	for _, l := range in.lines {
+		if connection != 0 && l.connections[connection] > 0 {
 			return l
 		}
 	}

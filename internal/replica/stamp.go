@@ -52,6 +52,7 @@ func (r *Replica) stamp(e *wire.Entry, s *slot) {
 	} else if chained {
 		stop, e.Chain = c.Next(now)
 	}
+	e.Chain = schedule.OfUser(e.Chain, uint32(f.User))
 	if chained && c.Plan.Delay > 0 && r.wall.Relies() && !r.justTookOver() {
 		e.StopTime = min(stop, now+release.LongestStop)
 		e.ClockBound = r.wall.Bound()

@@ -1,0 +1,13 @@
+package mutants
+
+// These are the guards that keep users apart on a chain, and together on a connection.
+func init() {
+	table = append(table, []mutant{
+		{"work/each_user_has_its_own_chain", "sim.TestOneUsersSlowWriteHoldsUpNoOtherUsersChain", timing, []patch{
+			{"replica.Replica.stamp", `uint32(f.User)`, `0`},
+		}},
+		{"work/line_outlasts_a_change_of_user", "sim.TestAWriteKeepsItsPlaceWhenItsConnectionChangesUser", wrongAnswer, []patch{
+			{"replica.intake.lineWith", `connection != 0`, `false`},
+		}},
+	}...)
+}
