@@ -14,6 +14,7 @@ import (
 
 var (
 	measure       = flag.Duration("measure", 0, "measure each stock client's reads for this long, on kestrel")
+	measureClocks = flag.Duration("clocks", time.Millisecond, "max_clock_offset for the measurement; with 0, held reads wait long")
 	measureRegion = flag.String("region", "apn", "where the measured clients run")
 )
 
@@ -24,7 +25,7 @@ func TestMeasureStockClients(t *testing.T) {
 		t.Skip("give -measure 10s")
 	}
 	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
-		Binary: filepath.Join(programs, "perch"), Dir: t.TempDir(), MaxClockOffset: time.Millisecond,
+		Binary: filepath.Join(programs, "perch"), Dir: t.TempDir(), MaxClockOffset: *measureClocks,
 		NoSlowSync: true, ServeArgs: []string{"--memory", "1GiB"},
 	})
 	check(t, err)

@@ -65,10 +65,12 @@ func newDirectory(v *view, self *candidate, regions []string, last *directory, n
 	d := &directory{self: self, diameter: v.diameter()}
 	d.alternative = slices.ContainsFunc(v.pool, func(c *candidate) bool { return c != self && c.Serving })
 	sentinels := filter(v.pool, func(c *candidate) bool { return c != self && c.Sentinel != "" })
+	settled := now.Add(min(d.diameter+settleSlack, maxSettle))
 	for _, region := range regions {
 		old := last.service(region)
 		if old == nil {
-			old = &service{}
+			// This node has just come back, which may have taken a stand-in off the others' lists.
+			old = &service{settles: settled}
 		}
 		master := v.master(region, old.master.node)
 		next := &service{name: region, master: instance{parseAddress(master.Client), master.node}, settles: old.settles}
@@ -76,7 +78,7 @@ func newDirectory(v *view, self *candidate, regions []string, last *directory, n
 			next.replicas = append(next.replicas, instance{parseAddress(c.Replica), c.node})
 		}
 		if slices.ContainsFunc(missing(old.replicas, next.replicas), func(lost instance) bool { return v.hears(lost.node) }) {
-			next.settles = now.Add(min(d.diameter+settleSlack, maxSettle))
+			next.settles = settled
 		}
 		slices.SortFunc(sentinels, rank(region))
 		for _, c := range sentinels[:min(len(sentinels), maxSentinels)] {

@@ -110,6 +110,7 @@ func TestNodeRedisLearnsOfALostReplicaOnceItsReadsHaveFinished(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			sentinel := newSentinel()
 			before := directoryOf(t, "usw-1 usw, euw-1 euw, use-1 use", nil)
+			time.Sleep(time.Minute)
 			sentinel.setDirectory(directoryOf(t, "usw-1 usw, euw-1 euw, use-1 "+fault, before))
 			began := time.Now()
 			expect(t, sentinel.Open(), resp.V2, "SENTINEL REPLICAS use", "*1 *22 name usw-1:6501...")
@@ -124,4 +125,18 @@ func TestNodeRedisLearnsOfALostReplicaOnceItsReadsHaveFinished(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASentinelThatHasJustStartedLetsReadsFinishToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sentinel := newSentinel()
+		sentinel.setDirectory(directoryOf(t, "use-1 use, usw-1 usw use, euw-1 euw", nil))
+		began := time.Now()
+		s := sentinel.Open()
+		expect(t, s, resp.V2, "SENTINEL MASTER use", "*22 name use ip usw-1...")
+		expect(t, s, resp.V2, "SENTINEL REPLICAS use", "*1 *22 name use-1:6501...")
+		if waited := time.Since(began); waited != 140*time.Millisecond+settleSlack {
+			t.Errorf("it waited %v", waited)
+		}
+	})
 }
