@@ -44,6 +44,8 @@ The trial held writes for 100 ms after an announcement. That was on one machine 
 - **node-redis failed reads at SIGTERM**: 46 and 103 in two runs, and one more run failed with its output lost, out of six. It destroys a replica's connection as soon as that is no longer listed.
   The trial missed this because its reads were never held. A fixed wait of 100 ms before the list is given was a wrong guess: with no stop times, a read waits for a write's whole trip. The wait
   is now the cluster's longest round trip and 200 ms, and applies only to a client that asks as node-redis does. A read that waits longer than that, as in a takeover, can still fail.
+- That was only half of it. With no clock bound (`-clocks 0`), where reads are held longest, 2 of 6 runs still failed 18 and 84 reads. The home node's sentinel had just started,
+  had never listed the stand-in, and so saw nothing to wait for. It now waits after its start too, and 12 of 12 runs failed no read.
 - node-redis subscribes to `switch-master` without its `+`, so it never hears of a new master. Redis follows that event with `+slave`, and so does Perch.
 - node-redis listens to one sentinel. The page gives it a ping and a time-out, so that it leaves a frozen one. The price is that it then fails the reads that it had sent, about a second's worth.
 
