@@ -9,7 +9,7 @@ where `TAGGED` had a few. All figures here are p99 in the worst region, in ms. T
 | option | result |
 |---|---|
 | Hot keys only (b12bfda) | Misses the cold keys. |
-| Every write, unless the planner's samples show that its range is hardly read | Reads are right at once. But with a clock bound set, 28 of the simulator's cases missed their limits. Their loads read a key that is never written, so they paid 25 to 35 ms a write for nothing. |
+| Every write, unless the planner's samples show that its range is hardly read | Reads are right at once. But with a clock bound set, over twenty of the simulator's cases missed their limits. Their loads read a key that is never written, so they paid 25 to 35 ms a write for nothing. |
 | Estimate from the samples how often reads meet writes | Not built. With 200 million keys, a window of samples has about 15 coincidences, and it cannot see a read-back at all. |
 | **Every write to a range in which a read has lately come by a write, unless the range is hardly read** | Chosen. The gate already noted such meetings. Nodes now tell of the range and not the key, and the three bounded sets of hashes are gone. |
 
