@@ -74,4 +74,44 @@ that they had one, which the test now prints. No node exited or passed its `--me
 | third, without that, at a129623 | 47 of 48 | One node lost its lease for about 4 s in `idle-watches`, while the machine was fairly quiet. The victim's commands all succeeded. |
 
 So such a machine takes leases by itself, and these runs neither show nor rule out that those offences do. `many-keys` failed in three runs of five, and the lapse in `idle-watches` is unexplained. Those two are the likeliest to be real.
-The table has yet to run on idle cores.
+
+## Two rows on quiet machines
+
+On quiet machines of 8 cores, `metrics-flood` took a lease in 6 runs of 7, and `idle-watches` in 2 of 7. Both were real. The figures below are from 8 cores of the shared machine.
+
+| row | before | after |
+|---|---|---|
+| `metrics-flood` | a lease lost in 3 runs of 4, and the lead in the other | 5 of 5 pass |
+| `idle-watches` | a lease lost for 3.8 s in 1 run of 5 | 5 of 5 pass |
+
+Five runs prove little of a fault that came in one of five. The evidence for the second is the simulator's test, below.
+
+**It was not the metrics.** In a profile, 70% of the node's time was in the HTTP server's connections, and only 12% in reports. Half the offender's connections ask for `/page/events`, which takes no
+turn, and all but 16 were refused at once and kept open. With a pipeline to read, such a connection never sleeps. A malformed order was another way to the same. Now only a request that has
+waited its turn keeps its connection.
+
+**Nor was it the watches.** A `WATCH` that overdraws its account is refused only in the log, so the offender wrote up to 100 MB of log a second. A write needs only a majority's disks. The slowest disk
+therefore slowed nobody, until its node stopped taking the log and was barred. The rule that spares such a disk applied only once most voters were short of time.
+
+- Refusing such a `WATCH` at its origin would mend the row, and leave the same flood to `SETNX`. We did not build it.
+- Refusing writes once any disk's backlog is half full came too late. By then the node had given up its lease for having a slow disk.
+- We kept the import's signal, the first sign that a disk is behind. While any holder shows it and the log brings 8 MiB a second, a heavy user's writes of 4 KiB or more wait in its line.
+  For 2 s afterwards they may have only 2 MiB in flight from each node. Without that, all that had waited went at once, and the lease was lost again.
+
+In `TestAFloodDoesNotOutrunTheSlowestDisk` the other user's writes stalled for 3,760 ms, and now for 152. The cost, in one run each, is that the row `large-writes` got 1,301 writes through where it had 2,002.
+An import of 4 million keys on `kestrel` ran at 227,000 and 290,000 keys a second, against 216,000 and 252,000 before. A disk that takes less than 8 MiB of log a second can still be outrun.
+
+The first draft looked only at peers, so the slow node itself went on writing. The simulator found that.
+
+## The sentinel and replica ports
+
+A short second attack found nothing. These rows passed at their first run, and stay in the table:
+
+- `subscription-churn`: patterns that backtrack, subscribed and dropped without end.
+- `sentinel-echoes`: replies of 3 MB to `UNSUBSCRIBE`, never read.
+- `replica-writes`: 550,000 refused writes a second.
+- `cheap-admin-requests`: pipelines that spend next to no time within their turns.
+- `futile-writes` and `large-writes`, which were run before and after the change above.
+
+A write behind a blocked `XREAD` does not prolong a handover, during which everyone's writes are held. One thing is left, found by reading: the 16 places for open status pages are not shared by user,
+so a monitoring user can keep an operator from the page, though not from `perch status`.

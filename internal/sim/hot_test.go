@@ -115,16 +115,17 @@ func TestHotKeys(t *testing.T) {
 				playHot(t, Options{Geography: geography, MaxClockOffset: bound}, 2, func(c *trial) Figures {
 					c.skew()
 					hot, others := c.measureHot(usualLoad, 12*time.Second)
+					forSkew := (bound * 2 / 5).Truncate(ms) // 20 ms, or none
 					switch geography {
 					case "kestrel":
 						c.atMost("read p99", hot.ReadP99, bound+5*ms)
-						c.atMost("write p99", max(hot.WriteP99, others.WriteP99), 300*ms+bound*2/5)
+						c.atMost("write p99", max(hot.WriteP99, others.WriteP99), 300*ms+forSkew)
 					case "wide": // where both cannot be quick
 						c.atMost("read p99", hot.ReadP99, bound+29*ms)
 					default:
 						c.atMost("read p99", hot.ReadP99, bound+5*ms)
 					}
-					c.atMost("write p99", max(hot.WriteP99, others.WriteP99), min(c.stampedFloor()+20*ms, c.Floor(c.nodes)+35*ms+bound*2/5))
+					c.atMost("write p99", max(hot.WriteP99, others.WriteP99), min(c.stampedFloor()+20*ms, c.Floor(c.nodes)+35*ms+forSkew))
 					c.readsStayedLocal(others)
 					return hot
 				})
