@@ -36,6 +36,11 @@ func TestTheReplicaPortOnlyReads(t *testing.T) {
 		"MULTI", "+OK", "GET a", "+QUEUED", "EXEC", "*1\r\n$1\r\n1",
 		"ROLE", "*5\r\n$5\r\nslave", "CLUSTER SLOTS", "-ERR unknown", "DBSIZE", ":1",
 	)
+	replica.expect(
+		"GETEX a EX 1", "-READONLY", "GETDEL a", "-READONLY",
+		"WATCH a", "+OK", "ONCE token MULTI", "+OK", "GETEX a EX 1", "-READONLY", "EXEC", "-EXECABORT",
+	)
+	replica.expect("TAGGED 7 ONCE token DEL a", "*2\r\n$1\r\n7\r\n-READONLY")
 	replica.expect("TAGGED 7 DEL a", "*2\r\n$1\r\n7\r\n-READONLY")
 	wantAll(t, replica.do("INFO").text, "role:slave", "master_port:"+portOf(t, node.Client))
 	sentinel := connect(t, "tcp", node.Sentinel)

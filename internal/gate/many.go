@@ -24,8 +24,8 @@ import (
 // Every node keeps two writes in log order if they share a key or a chain. So:
 //
 //   - one busy key among quiet ones is never a problem, with or without stamps;
-//   - nor is any number of hot keys with the same responders that one user writes,
-//     since the leader puts those writes on one chain.
+//   - nor is any number of hot keys with the same responders, since the leader puts
+//     their writes on one chain, unless some are a very busy user's.
 //
 // In any other case the read starts afresh. It needs no lease in between.
 

@@ -262,6 +262,7 @@ func (r *Replica) takeTurn(s *slot) (work int) {
 	}
 	if s.op != nil {
 		r.intake.accounts.Charge(s.footprint.User, work, size)
+		r.chargeChains(s.footprint.User, work)
 	}
 	return work
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/planner"
+	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/policy/schedule"
 	"github.com/perchdb/perch/internal/release"
 	"github.com/perchdb/perch/internal/roster"
@@ -20,6 +21,7 @@ const takeoverSpell = 500 * time.Millisecond
 type stamping struct {
 	lateness schedule.Lateness
 	stamper  schedule.Stamper
+	sharing  schedule.Sharing
 
 	// These are made for one view, and again whenever the surveys may have changed.
 	view   *roster.View
@@ -52,12 +54,19 @@ func (r *Replica) stamp(e *wire.Entry, s *slot) {
 	} else if chained {
 		stop, e.Chain = c.Next(now)
 	}
-	e.Chain = schedule.OfUser(e.Chain, uint32(f.User))
+	e.Chain = st.sharing.Order(r.awake, uint32(f.User), len(f.Keys), e.Chain)
 	if chained && c.Plan.Delay > 0 && r.wall.Relies() && !r.justTookOver() {
 		e.StopTime = min(stop, now+release.LongestStop)
 		e.ClockBound = r.wall.Bound()
 		e.TrueTime = r.cfg.TimeDaemon != nil
 		r.counters.Stamped++
+	}
+}
+
+// chargeChains tells the leader's schedule what a user's command has cost.
+func (r *Replica) chargeChains(user admission.User, work int) {
+	if r.leader != nil {
+		r.leader.stamping.sharing.Charge(r.awake, uint32(user), time.Duration(work/workPerNanosecond))
 	}
 }
 

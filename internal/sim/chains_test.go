@@ -2,6 +2,8 @@ package sim
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -43,6 +45,66 @@ func TestAMassExpiryHoldsUpNoUsersChain(t *testing.T) {
 	}
 	underAttack(t, prepare, func(a *attack) {
 		a.Await("the last key expires", 5*time.Second, func() bool { return a.Nodes()[0].process.peek("EXISTS", "large:999") == ":0\r\n" })
+	})
+}
+
+// These are too few to be suspect when they are ordered, and more than the disk can read.
+func TestOneUsersSlowWritesLeaveTheSharedChain(t *testing.T) {
+	var keys []string
+	prepare := func(a *attack) {
+		for _, n := range a.Nodes() {
+			n.ReadTime = 2 * ms
+		}
+		for i := range 2000 {
+			keys = append(keys, fmt.Sprint("large:", i))
+			a.Nodes()[0].SendAs(offender+1, 0, []string{"SET", keys[i], "v"}, func([]byte, error) {})
+		}
+		beginChains(a)
+		for _, n := range a.Nodes() {
+			n.Evict()
+		}
+	}
+	underAttack(t, prepare, func(a *attack) {
+		for batch := range slices.Chunk(keys[:1800], 10) {
+			a.send(pick(a.World, a.Nodes()...), 0, append([]string{"DEL"}, batch...)...)
+			a.Run(10 * ms)
+		}
+	})
+}
+
+// Ordinary users share a chain, or a connection that reads the keys of two would wait for each in turn.
+func TestR20WaitsForTwoUsersWritesOverlap(t *testing.T) {
+	const bound = 50 * ms
+	scenario(t, Options{Geography: "kestrel", MaxClockOffset: bound, Buckets: 1 << 16}, func(w *World) {
+		leader, _ := w.cast()
+		leader.set(fmt.Sprint("hot:", offender), "v") // the users' writes are off the record, so they change nothing
+		leader.set(fmt.Sprint("hot:", offender+1), "v")
+		warm := w.Now() + 3*time.Second
+		load := &traffic{World: w}
+		var reads []*Request
+		for _, n := range w.Nodes() {
+			connection := n.Connect()
+			load.every(25*ms, func() {
+				user := pick(w, offender, offender+1)
+				n.SendAs(user, 0, []string{"SET", fmt.Sprint("hot:", user), "v"}, func([]byte, error) {})
+			})
+			load.every(10*ms, func() {
+				if key := fmt.Sprint("hot:", pick(w, offender, offender+1)); w.Now() < warm {
+					n.send("GET", key)
+				} else {
+					reads = append(reads, connection.Send("GET "+key)...)
+				}
+			})
+		}
+		w.Run(5 * time.Second)
+		load.stopped = true
+		w.Run(4 * time.Second)
+		var waits []time.Duration
+		for _, r := range reads {
+			waits = append(waits, time.Duration(r.Return-r.Call))
+		}
+		slices.Sort(waits)
+		w.atMost("the p99 of reads in order", waits[len(waits)*99/100], bound+10*ms)
 	})
 }
 

@@ -11,6 +11,7 @@
 //	plan.go      how late a stop time should be, and what it costs
 //	lateness.go  how much later reports come than distance explains
 //	stamper.go   keeps one write from delaying a whole chain
+//	sharing.go   and one user from delaying all the others
 package schedule
 
 import (

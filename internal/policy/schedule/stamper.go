@@ -13,7 +13,7 @@ import (
 // maxLead bounds how far a chain's earlier stop times may push a new one, in case the clock was wrong.
 const maxLead = 50 * time.Millisecond
 
-// A Chain is the stamped writes that wait for one audience. Every node releases each user's in log
+// A Chain is the stamped writes that wait for one audience. Every node releases them in log
 // order, so their stop times never fall: an earlier one would only hold reads for longer.
 type Chain struct {
 	Audience *roster.Audience
@@ -26,17 +26,6 @@ type Chain struct {
 // NewChain returns a chain without a plan. Every leader gives the same responders the same id.
 func NewChain(a *roster.Audience) *Chain {
 	return &Chain{Audience: a, id: uint32(xxh3.Hash(fmt.Append(nil, a.Responders))) | 1}
-}
-
-// OfUser returns the id of one user's part of a chain, or zero for no chain.
-//
-// A chain runs in log order, so users that shared an id could not take turns: one command that
-// reads thousands of keys from the disk would hold up every write behind it.
-func OfUser(id, user uint32) uint32 {
-	if id == 0 {
-		return 0
-	}
-	return id ^ user<<1 // ids are odd, so this is never zero
 }
 
 // A Stamper gives a leader's writes their stop times.

@@ -3,8 +3,14 @@ package mutants
 // These are the guards that keep users apart on a chain, and together on a connection.
 func init() {
 	table = append(table, []mutant{
-		{"work/each_user_has_its_own_chain", "sim.TestOneUsersSlowWriteHoldsUpNoOtherUsersChain", timing, []patch{
+		{"work/a_busy_user_has_its_own_chain", "sim.TestOneUsersSlowWriteHoldsUpNoOtherUsersChain", timing, []patch{
 			{"replica.Replica.stamp", `uint32(f.User)`, `0`},
+		}},
+		{"work/a_costly_user_has_its_own_chain", "sim.TestOneUsersSlowWritesLeaveTheSharedChain", noProgress, []patch{
+			{"replica.Replica.chargeChains", `r.leader != nil`, `false`},
+		}},
+		{"work/other_users_share_a_chain", "sim.TestR20WaitsForTwoUsersWritesOverlap", timing, []patch{
+			{"replica.Replica.stamp", `len(f.Keys), e.Chain`, `1000, e.Chain`},
 		}},
 		{"work/line_outlasts_a_change_of_user", "sim.TestAWriteKeepsItsPlaceWhenItsConnectionChangesUser", wrongAnswer, []patch{
 			{"replica.intake.lineWith", `connection != 0`, `false`},
