@@ -101,6 +101,9 @@ therefore slowed nobody, until its node stopped taking the log and was barred. T
 In `TestAFloodDoesNotOutrunTheSlowestDisk` the other user's writes stalled for 3,760 ms, and now for 152. The cost, in one run each, is that the row `large-writes` got 1,301 writes through where it had 2,002.
 An import of 4 million keys on `kestrel` ran at 227,000 and 290,000 keys a second, against 216,000 and 252,000 before. A disk that takes less than 8 MiB of log a second can still be outrun.
 
+A user who sends one write at a time is exempt. Otherwise the row `mass-delete`, which first stores 1,000 values of 1 MB that way, took 63 s where it had taken 42, and now takes 40.
+One such connection to each node is therefore paced only by a majority's disks, as before.
+
 The first draft looked only at peers, so the slow node itself went on writing. The simulator found that.
 
 ## The sentinel and replica ports

@@ -118,7 +118,7 @@ func (r *Replica) feedsFlood(t *ticket) bool {
 	if t.read || t.size < largeWrite || r.awake >= r.pressure.floodUntil {
 		return false
 	}
-	if r.intake.accounts.IsLight(t.quote.User()) {
+	if t.account.HasOneOpen() || r.intake.accounts.IsLight(t.quote.User()) {
 		return false
 	}
 	// If all that had waited went at once, it would fill the disk again before any report came.

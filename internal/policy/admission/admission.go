@@ -111,6 +111,9 @@ func (a *Account) Release(excess int) {
 	a.inFlight--
 }
 
+// HasOneOpen reports whether the user is sending this node one command at a time.
+func (a *Account) HasOneOpen() bool { return a.open == 1 }
+
 // Close undoes Open.
 func (a *Account) Close(size int) {
 	a.open--
