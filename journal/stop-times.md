@@ -35,7 +35,7 @@ Lateness is measured by the leader alone, from its voters' receipts, so it needs
 
 The aims are 30 and 355, and no variant meets both. Quicker rounds gain about 2 ms on each side for a fifth more CPU, so we kept the pace. We had guessed that the wait for a sync was part of the lateness, and it is not.
 
-Skewed clocks cost more still. Writes bear a tenth of the measured skew beyond their 35 ms, or two fifths where over 1% of reads wait. At first the share was of the *promised* bound, which made
+Skewed clocks cost more still. Where over 1% of reads wait, writes bear two fifths of the measured skew beyond their 35 ms; with a third, reads on `far` passed 55 ms. Other ranges bore a tenth at first, which took their writes to 307 ms while reads had 10 ms to spare. At first the share was of the *promised* bound, which made
 writes slower on a cluster whose clocks were in fact right.
 
 Two exceptions came from fault tests, which kept their limits:

@@ -94,3 +94,7 @@ Simulated, the worst of 40 trials of twenty pauses each, with gaps of up to 1.5 
 the length of its link to the other, and asks for grants to match. There is no healthy majority at the moment of the pause, so the test leaves three voters one round trip between pauses, and the guarantees say so.
 
 Random seeds now also repeat a fault on whichever node leads, within a second, with a chance of 0.5 or 0.8 in half of the runs.
+
+## A long grant after two pauses
+With twenty trials and not four, one of the leaders that pause in turn on `wide` cost 1,208 ms. The takeover itself took 317. The rest was a wait for a grant of 1,023 ms, where 326 is usual. A node sizes each grant by the quickest
+of its last ten round trips, and after a pause a burst of late answers had pushed all the good ones out. A burst now counts as one sample.

@@ -100,6 +100,9 @@ func (g *Gate) Revealed() uint64 { return g.revealed.Load() }
 // Leased reports whether the node holds a lease.
 func (g *Gate) Leased(now wire.Time) bool { return now.Mono < g.permit.Load().until }
 
+// Allows reports whether the node holds a lease and responds for some keys.
+func (g *Gate) Allows(now wire.Time, keys [][]byte) bool { return g.permit.Load().allowsAll(now, keys) }
+
 // allows checks the lease against the clock itself. A flag that a timer cleared
 // would still be set when a paused node woke.
 func (p *permit) allows(now wire.Time, key []byte) bool {

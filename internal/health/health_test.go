@@ -195,3 +195,14 @@ func TestLeaderCostIsTheWorstLatencyAndHalfTheMean(t *testing.T) {
 		t.Errorf("the cost is %v, want 200ms", got)
 	}
 }
+
+func TestABurstOfLateAnswersDoesNotMakeAPeerSeemDistant(t *testing.T) {
+	var l Link
+	l.Observe(wire.Time{Mono: time.Second}, 100*ms, 0)
+	for trip := 900 * ms; trip > 300*ms; trip -= 50 * ms {
+		l.Observe(wire.Time{Mono: 2 * time.Second}, trip, 0)
+	}
+	if roundTrip, _, _ := l.Best(); roundTrip != 100*ms {
+		t.Errorf("the round trip seems to be %v", roundTrip)
+	}
+}

@@ -6,6 +6,10 @@ import (
 	"github.com/perchdb/perch/internal/wire"
 )
 
+// After a pause at either end, answers come in a burst, each quicker than the last. They count
+// as one, or they would push every good sample out.
+const burst = time.Millisecond
+
 // Link measures the way to one peer.
 //
 // It goes by the quickest of the last few exchanges. Queues, pauses and lost
@@ -26,7 +30,15 @@ type sample struct {
 // Observe records an exchange that ended now, during which the peer's wall clock
 // read wall.
 func (l *Link) Observe(now wire.Time, roundTrip, wall time.Duration) {
-	l.samples[l.count%len(l.samples)] = sample{now.Mono, roundTrip, wall - (now.Wall - roundTrip/2), Calendar(wall - (now.Mono - roundTrip/2))}
+	s := sample{now.Mono, roundTrip, wall - (now.Wall - roundTrip/2), Calendar(wall - (now.Mono - roundTrip/2))}
+	if l.count > 0 {
+		last := &l.samples[(l.count-1)%len(l.samples)]
+		if s.at-last.at < burst && s.roundTrip < last.roundTrip {
+			*last = s
+			return
+		}
+	}
+	l.samples[l.count%len(l.samples)] = s
 	l.count++
 }
 

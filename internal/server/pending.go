@@ -91,6 +91,9 @@ func (c *conn) postpone(r *request) {
 	p.Kind = p.kind()
 	p.Keys = p.keys
 	p.Hashes = p.hashes
+	if p.is(kv.Read) && !c.order.Idle() {
+		c.sampleQueued(p)
+	}
 	c.order.Add(p)
 }
 

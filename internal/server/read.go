@@ -24,12 +24,22 @@ func (c *conn) readLocally(r *request, reader *localReader) bool {
 	if r.verdict == gate.Answered && reader.Cramped() {
 		return false
 	}
-	c.server.options.Reads.Note(&c.dice, r.keys, r.verdict == gate.Refused)
+	if !r.sampled {
+		c.server.options.Reads.Note(&c.dice, r.keys, r.verdict == gate.Refused)
+	}
 	if r.verdict != gate.Answered {
 		return false
 	}
 	c.counters.local.Add(uint64(len(r.keys)))
 	return true
+}
+
+// sampleQueued tells the planner of a read on its arrival. Forwarded reads go one at a time, so
+// by their turns it would see only a trickle of them, and be slow to make them local.
+func (c *conn) sampleQueued(p *pending) {
+	o := &c.server.options
+	o.Reads.Note(&c.dice, p.keys, !o.Gate.Allows(c.now(), p.keys))
+	p.sampled = true
 }
 
 // readLarge starts again with a read that the connection had no room for.

@@ -54,6 +54,7 @@ type request struct {
 	keys    [][]byte
 	hashes  []uint64
 	verdict gate.Verdict
+	sampled bool // for the planner, already
 	cold    bool // a key is only on the disk
 	fetch   bool // and a fetcher is to bring it in
 }

@@ -30,9 +30,9 @@ const (
 	// overload writes are slow anyway, and earlier stop times would only slow the reads as well.
 	maxOverhead = 12 * time.Millisecond
 
-	// Clocks that are far apart cost someone that much time. Writes bear this share of the
-	// measured skew beyond their allowance. Where many reads would feel the rest, writes bear more.
-	skewShare, contendedSkewShare = 0.1, 0.4
+	// Clocks that are far apart cost someone that much time. Where many reads would feel it,
+	// writes bear this share of the measured skew beyond their allowance.
+	skewShare = 0.4
 )
 
 // A Site is a node or a region, as seen from one leader and for one set of responders.
@@ -113,11 +113,10 @@ func useful(sites []Site, c Conditions) (latest time.Duration) {
 func affordable(sites []Site, c Conditions, floor time.Duration) time.Duration {
 	limit := c.Budget
 	if limit == 0 {
-		share := skewShare
+		limit = floor + Allowance - c.Handicap
 		if c.Contended {
-			share = contendedSkewShare
+			limit += time.Duration(skewShare * float64(skew(sites)))
 		}
-		limit = floor + Allowance - c.Handicap + time.Duration(share*float64(skew(sites)))
 	}
 	overhead := min(c.Lateness*3/2, maxOverhead) // Lateness is of two trips, and a write makes three.
 	limit = max(limit-overhead, floor)

@@ -32,7 +32,7 @@ func TestTheDial(t *testing.T) {
 		"a generous budget":   {Conditions{Bound: ms, Budget: time.Second}, nil, 370 * ms, ms},
 		"a budget too small":  {Conditions{Bound: ms, Budget: ms}, nil, 320 * ms, 51 * ms},
 		"only near writes":    {Conditions{Bound: ms}, func(s []Site) { s[1].Writes = false }, 320 * ms, ms},
-		"far's clock is slow": {Conditions{Bound: 50 * ms}, func(s []Site) { s[1].Ahead = -50 * ms }, 360 * ms, 110 * ms},
+		"far's clock is slow": {Conditions{Bound: 50 * ms}, func(s []Site) { s[1].Ahead = -50 * ms }, 355 * ms, 115 * ms},
 		"and keys are hot":    {Conditions{Bound: 50 * ms, Contended: true}, func(s []Site) { s[1].Ahead = -50 * ms }, 375 * ms, 95 * ms},
 	} {
 		sites := twoSites()
