@@ -26,7 +26,7 @@ be safe and able to go on when the alarm is false.
 
 1. The order only gives consent, in memory, for 10 s. The command sends it to each named voter with every poll. So a lost, late,
    repeated or concurrent order is the same as any other.
-2. A forced ballot starts when a majority consents and has caught up. Other voters ignore it until it has chosen a slot.
+2. A forced ballot starts when a majority consents and has caught up. Other nodes ignore it until it has chosen a slot.
 3. If it proposed nothing, the old era raises its rank above it, and its nodes come back. If it did, another recovery can take over.
 4. A node that can follow nobody waits. It sets its data aside only when a leader says that a joined majority has on disk, under a
    higher ballot, everything that phase 1 found.

@@ -67,28 +67,6 @@ func (r *Recovery) Tail(view *roster.View, quorum wire.Quorum, chosen wire.Slot)
 	return tail, false
 }
 
-// Covers reports whether a majority of voters has promised, both in the view as of chosen and
-// in each view that the promised slots lead to. It goes by names alone, among the nodes that
-// count. So it decides nothing: it foresees whether these nodes could choose the whole tail.
-func (r *Recovery) Covers(view *roster.View, chosen wire.Slot, counts func(wire.NodeID) bool) bool {
-	var usable []promise
-	var votes []Vote
-	for _, p := range r.promises {
-		if p.After <= chosen {
-			usable = append(usable, p)
-			votes = append(votes, Vote{From: p.from, Whole: counts(p.from.Node), Slot: math.MaxUint64})
-		}
-	}
-	for slot := chosen + 1; Decided(view, wire.Forced, votes) > 0; slot++ {
-		e := latest(usable, slot)
-		if e == nil {
-			return true
-		}
-		view = view.WithMembership(&e.Write)
-	}
-	return false
-}
-
 // speaksThrough returns the last slot of which the promise tells.
 func (p promise) speaksThrough() wire.Slot {
 	if p.More {

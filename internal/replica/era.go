@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"github.com/perchdb/perch/internal/roster"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -141,51 +140,6 @@ func (r *Replica) unbound() bool {
 // those slots, and nodes that have applied them would follow without noticing.
 func (r *Replica) hasKept() bool { return r.log.Chosen() >= r.lead.Ballot.Kept }
 
-// eraCanFinish reports whether the nodes that have promised could choose all that phase 1 has
-// found, although it may change the voters. Until then a new era proposes nothing, and so can
-// be undone. If it chose a part, it might come to need a voter that cannot follow it, and its
-// own nodes could no longer go back to that voter.
-func (r *Replica) eraCanFinish() bool {
-	if r.lead.Ballot.Era.Tag() == 0 || r.firstChosenInEra() != 0 {
-		return true
-	}
-	return r.takeover.recovery.Covers(r.chosen.view, r.log.Chosen(), r.hasDiskInEra)
-}
-
-// outgrowsEra reports whether a change would leave a forced recovery's era without a majority of
-// the voters. Its origin has counted the voters that run, but perhaps before the recovery. Such a
-// change must wait: a voter that cannot follow comes over only while this era has a majority.
-func (r *Replica) outgrowsEra(change *wire.MemberChange) bool {
-	if r.lead.Ballot.Era.Tag() == 0 || change.Base < r.chosen.view.Version {
-		return false
-	}
-	voters := roster.VotersOf(change.Members)
-	present := 0
-	for _, node := range voters {
-		if r.hasDiskInEra(node) {
-			present++
-		}
-	}
-	return present <= len(voters)/2
-}
-
-// hasDiskInEra goes by a node's last report, however old that is.
-func (r *Replica) hasDiskInEra(node wire.NodeID) bool {
-	p := r.byName[node]
-	return p != nil && p.is(wire.WholeDisk)
-}
-
-// chosenByHearsay returns the slots that this node takes for chosen on a peer's word. In an attempt
-// it takes none, and waits for a majority's votes. It may have helped a rival recovery that kept
-// less to choose a slot. That one then needs it back, which more chosen slots would rule out.
-func (r *Replica) chosenByHearsay() wire.Slot {
-	if !exists(r.lead.Ballot, r.takeover.knownChosen) {
-		// What its own disk remembers is no hearsay: see eraIsSaved.
-		return min(r.takeover.knownChosen, max(r.disk.membersAt, r.disk.eraAt))
-	}
-	return r.takeover.knownChosen
-}
-
 // firstChosenInEra returns the first slot that a forced recovery's era has chosen, or zero.
 func (r *Replica) firstChosenInEra() wire.Slot {
 	own := r.lead.Ballot
@@ -246,9 +200,8 @@ func (r *Replica) meet(from *peer, report *wire.Report) bool {
 		return false
 	}
 	// An attempt concerns only the nodes that the operator named, so that one which
-	// fails cannot draw a voter away from a healthy majority. No operator names a reader,
-	// but the slots to be recovered may promote it: see eraCanFinish.
-	invited := r.consents() || exists(ballot, report.Chosen) || !r.isVoter()
+	// fails cannot draw a voter away from a healthy majority.
+	invited := r.consents() || exists(ballot, report.Chosen)
 	own := r.report()
 	if invited && r.mayFollow(&own, ballot) {
 		r.enterEra(report.Lead)

@@ -187,9 +187,6 @@ func (r *Replica) isAhead(p *peer) bool {
 // mayFeedReader allows voters, and readers of this region that sort earlier, so
 // that feeds form no cycle and a region without a voter still takes the log once.
 func (r *Replica) mayFeedReader(p *peer) bool {
-	if p.apart != nil {
-		return false // No log crosses from one era to another.
-	}
 	if p.silent || p.cluster != r.cluster || p.is(wire.Leaving) {
 		return false
 	}

@@ -106,12 +106,8 @@ func (r *Replica) orderAll(from *peer, s *wire.Submit) {
 		return // and with no echo, so that another node takes over
 	}
 	for i, parsed := range r.parseAll(len(s.Writes), func(i int) []byte { return s.Writes[i].Command }) {
-		w := &s.Writes[i]
-		if w.Members != nil && r.outgrowsEra(w.Members) {
-			continue // Its origin sends it again.
-		}
 		// Joins are exempt from the bound, as it may take one to choose the rest.
-		if r.isNewJoin(w) || (r.leader.isNext(w) && r.leader.unchosen < mostUnchosenBytes) {
+		if w := &s.Writes[i]; r.isNewJoin(w) || (r.leader.isNext(w) && r.leader.unchosen < mostUnchosenBytes) {
 			r.order(*w, parsed)
 		}
 	}

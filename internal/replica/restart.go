@@ -115,8 +115,6 @@ func (r *Replica) force() {
 			return false
 		case p.apart != nil:
 			return r.stalled(p.apart) && r.mayFollow(&p.apart.report, ballot)
-		case r.waitsForVotes(p):
-			return true
 		}
 		// A laggard catches up first, which may take a snapshot and hours.
 		return p == r.self || p.report.Chosen == r.log.Chosen()
@@ -132,16 +130,6 @@ func (r *Replica) force() {
 	}
 	r.cfg.Log.Warn("recovering from a bare majority of disks, on an operator's command", "kept", ballot.Kept)
 	r.enterEra(wire.Lead{Ballot: ballot, Leader: r.self.Peer})
-}
-
-// waitsForVotes reports whether a peer in this attempt holds all that this node has seen chosen,
-// although it may not say so: see chosenByHearsay.
-func (r *Replica) waitsForVotes(p *peer) bool {
-	chosen := r.log.Chosen()
-	if exists(r.lead.Ballot, chosen) || p.report.Lead.Ballot != r.lead.Ballot {
-		return false
-	}
-	return p.report.Chosen < chosen && p.report.Received >= chosen
 }
 
 // keepsMore reports whether a node of another era consents too, and has all that this node has

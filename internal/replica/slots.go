@@ -112,7 +112,7 @@ func (r *Replica) choose() {
 	if r.log.Chosen() == r.log.Received() {
 		return
 	}
-	known := r.chosenByHearsay()
+	known := r.takeover.knownChosen
 	var room [16]paxos.Vote
 	for {
 		view, votes := r.chosen.view, r.votes(room[:0])

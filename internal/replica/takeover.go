@@ -301,9 +301,6 @@ func (r *Replica) takeOver() {
 	if r.log.Received() != r.log.Chosen() {
 		return
 	}
-	if !r.eraCanFinish() {
-		return
-	}
 	tail, complete := r.takeover.recovery.Tail(r.chosen.view, r.lead.Ballot.Quorum, r.log.Chosen())
 	for i := range tail {
 		r.receive(&tail[i], r.parse(tail[i].Command))

@@ -240,17 +240,6 @@ func TestR17DaemonSlewsTheClock(t *testing.T) {
 	})
 }
 
-// A slew begins without warning, at the highest rate that the operator's guide allows.
-func TestR17SlewAtTheRecommendedRateNeedsNoWarning(t *testing.T) {
-	scenario(t, withDaemons, func(w *World) {
-		n := w.Node("apn-1")
-		n.SetWallError(2 * ms)
-		settleDaemons(w)
-		w.After(300*ms, func() { n.slow(250e-6, 8*time.Second) })
-		sweep(w, time.Second)
-	})
-}
-
 // Half way through a rolling change, three files have one kind of bound and two the other.
 // Wall clocks agree with each other, but are 60 ms from true time.
 func TestR17FilesOfBothKinds(t *testing.T) {

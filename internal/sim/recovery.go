@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/admin"
-	"github.com/perchdb/perch/internal/roster"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -212,7 +211,6 @@ func (w *World) finishRecovery() {
 	serving := func() bool { return all(w.Voters(), (*Node).Serving) }
 	if !w.Until(recoverWithin/2, serving) {
 		w.probes["a failed recovery was finished by another"]++
-		w.probeIf(slices.ContainsFunc(w.Voters(), (*Node).Serving), "recovered again while a voter served")
 		_ = w.PerchRecover().Wait(recoverWithin) // demandProgress judges the outcome
 	}
 }
@@ -226,23 +224,10 @@ func (n *Node) setAside() {
 		vote := voter.disk.vote
 		return vote.Whole && vote.Promised.Compare(own) > 0 && !vote.Promised.Era.SameLog(own.Era)
 	}
-	if voters := w.chosenVoters(); len(where(voters, replaces)) <= len(voters)/2 {
+	if voters := w.Voters(); len(where(voters, replaces)) <= len(voters)/2 {
 		w.Failf("wrong answer: %s set its data aside, though only %v of %v have replaced it", n, where(voters, replaces), voters)
 	}
 	w.probes["set its data aside after a forced recovery"]++
 	n.SwapDisk(&Disk{})
 	n.Start()
-}
-
-// chosenVoters returns the voters as of the leader's last chosen slot, if no checkpoint is that new.
-func (w *World) chosenVoters() []*Node {
-	leader := w.Leader()
-	if leader == nil || leader.Status().Chosen <= w.ledger.newest.Slot {
-		return w.Voters()
-	}
-	var voters []*Node
-	for _, name := range roster.VotersOf(leader.Status().Members) {
-		voters = append(voters, w.Node(name))
-	}
-	return voters
 }

@@ -17,27 +17,6 @@ var recoveryMutants = []mutant{
 	{"R14/era_has_what_it_kept", "sim.TestR14EraHasWhatItKept", failure{"fork", `s: (violation|the saved states of)`}, []patch{
 		{"replica.Replica.hasKept", `r.log.Chosen() >= r.lead.Ballot.Kept`, `true`},
 	}},
-	{"R14/era_can_finish", "sim.TestR14RecoveryThatChangesTheVotersStrandsNobody", noProgress, []patch{
-		{"replica.Replica.takeOver", `!r.eraCanFinish()`, `false`},
-	}},
-	{"R14/era_foresees_a_promotion", "sim.TestR14RecoveryThatFindsAPromotionStrandsNobody", noProgress, []patch{
-		{"paxos.Recovery.Covers", `view = view.WithMembership(&e.Write)`, ``},
-	}},
-	{"R14/reader_follows_an_attempt", "sim.TestR14RecoveryGoesOnWithTheReaderThatItPromotes", noProgress, []patch{
-		{"replica.Replica.meet", ` || !r.isVoter()`, ``},
-	}},
-	{"R14/change_waits_for_the_era", "sim.TestR14LateRemovalLeavesTheEraItsMajority", noProgress, []patch{
-		{"replica.Replica.outgrowsEra", `present <= len(voters)/2`, `present < 0`},
-	}},
-	{"R14/feed_of_the_same_era", "sim.TestR14ReaderTakesTheLogFromItsOwnEra", noProgress, []patch{
-		{"replica.Replica.mayFeedReader", `p.apart != nil`, `false`},
-	}},
-	{"R14/no_hearsay_in_an_attempt", "sim.TestR14RivalRecoveriesDoNotSplitTheVotersInHalf", noProgress, []patch{
-		{"replica.Replica.chosenByHearsay", `!exists(r.lead.Ballot, r.takeover.knownChosen)`, `false`},
-	}},
-	{"R14/own_disk_is_no_hearsay", "sim.TestSeedsAfterALossyRecovery", wrongAnswer, []patch{
-		{"replica.Replica.chosenByHearsay", `max(r.disk.membersAt, r.disk.eraAt)`, `0`},
-	}},
 	{"R14/named_incarnations", "sim.TestR14OnlyTheNamedIncarnationsCount", wrongAnswer, []patch{
 		{"replica.Replica.diskCounts", ` | wire.Consents`, ``},
 	}},
