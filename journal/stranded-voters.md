@@ -1,6 +1,6 @@
 # Recoveries that strand good disks: four causes, and a fix that was held back
 
-**This fault is still there.** None of the rules or new tests below is in the code.
+**This fault is still there.** The four rules below, with their tests, are in commit de6310f, and were taken out again in the next.
 
 ## The problem
 A [forced recovery](forced-recovery.md) starts an era. A voter that has seen more chosen than the era kept cannot follow it, and comes over only
@@ -35,6 +35,12 @@ We thought that to learn less is always safe. It is not.
 - In seed 2060 a restarted node seemed free to go back to an older era, which raised its ballot for it. The node then learned more chosen, and could not. Rule 4 seems to widen that window from a message's trip to seconds.
 - In that state a node holds slots of a later era under the attempt's ballot, and `unbound` overlooks them because they are within `Kept`. If it did go back, they could outrank
   what the older era has chosen. That would be a fork. It is reasoned and not shown, and a restart may open the same window briefly today.
+
+## A fifth cause, which is mended
+Seed 177 of `TestLossyRecoverySeeds` left four voters split two against two, although the older pair's log was a prefix of the newer pair's. A ballot names only its era's parent. The older pair had slept through
+two recoveries, and so could not trace the line back to its own era. While nodes are apart, each report now lists the eras that its sender's comes from. That adds no rule, only facts that a node would have heard had it been awake.
+It helps a node to join a recovery, but only while some node remembers the line. That is kept in memory, and a disk shows only the eras of its newest entries. When the scenario also restarted
+the last node that knew the line, one seed of four was stranded. So the line should go into the checkpoint. One that returns to a running majority after two recoveries may still set good data aside, with proof.
 
 ## What to do next
 Rules 1 to 3 showed no harm, and leave alone the rule for who may follow whom. For cause 4, try ignoring a peer's word only if the node's chosen slots and all the kept ones are of one era, and check `unbound`.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -43,7 +44,9 @@ func TestClientWritesToARestoredClusterBesideALeftoverNode(t *testing.T) {
 	c.must("backup", c.path("monday"))
 	future := c.tick("a") + 4
 	c.eventually("the log's time has moved on", func() bool { return c.tick("leftover") >= future })
+	c.pause("leftover") // A restore refuses a node that its old cluster is calling.
 	c.restoreAlone("a", c.path("monday"))
+	c.signal(syscall.SIGCONT, "leftover")
 
 	options := client.Options{Addrs: []string{c.node("a").Client, c.node("leftover").Client}, Region: "near-a", Timeout: 5 * time.Second}
 	app, err := client.New(t.Context(), options)

@@ -105,6 +105,20 @@ func (a ancestry) source(b wire.Ballot, through wire.Slot) wire.Tag {
 	return b.Era.Tag()
 }
 
+// ancestors returns the eras that this node's comes from, newest first, if a peer of another era is
+// there to need them. One that slept through two recoveries could not otherwise tell that it may follow.
+func (r *Replica) ancestors() (line []wire.Ballot) {
+	if r.highestApart(anyApart) == nil {
+		return nil
+	}
+	b, known := r.ancestry[r.lead.Ballot.Era.Parent()]
+	for known && len(line) < len(r.ancestry) {
+		line = append(line, b)
+		b, known = r.ancestry[b.Era.Parent()]
+	}
+	return line
+}
+
 // mayFollow reports whether a node can move to a higher ballot of another era and keep its data.
 func (r *Replica) mayFollow(node *wire.Report, to wire.Ballot) bool {
 	own := node.Lead.Ballot
@@ -190,6 +204,9 @@ func (r *Replica) eraFlags() (flags wire.Flags) {
 func (r *Replica) meet(from *peer, report *wire.Report) bool {
 	ballot := report.Lead.Ballot
 	r.ancestry.note(ballot)
+	for _, ancestor := range report.Ancestors {
+		r.ancestry.note(ancestor)
+	}
 	if from.apart == nil || from.apart.ballot() != ballot {
 		from.apart = &apart{since: r.awake}
 	}

@@ -53,6 +53,7 @@ func (r *Replica) report() wire.Report {
 		Feed:     r.reports.feed,
 		Silent:   r.reports.silent,
 
+		Ancestors:       r.ancestors(),
 		Gathered:        r.gathering.readers,
 		GatheredThrough: r.gatheredThrough(),
 	}

@@ -331,3 +331,29 @@ func TestR14EraHasWhatItKept(t *testing.T) {
 		w.awaitServing(first, forgetful)
 	})
 }
+
+// A third recovery needs the sleeper, which cannot tell from its ballot alone that they share a log.
+func TestR14VoterThatSleptThroughTwoRecoveriesFollows(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		w.cast()
+		sleeper, awake := w.Nodes()[2], w.Nodes()[:2]
+		sleeper.Crash()
+		for range 2 {
+			awake[0].set("k", w.unique())
+			w.Run(time.Second)
+			awake[0].restart()
+			awake[1].restart()
+			w.Run(2 * time.Second)
+			awake[0].Recover().Must()
+			w.awaitServing(awake...)
+		}
+		w.Run(time.Second)
+		awake[1].Crash()
+		w.Run(2 * time.Second) // or the leader would still vouch that a majority has replaced the sleeper
+		sleeper.Start()
+		w.Run(3 * time.Second)
+		awake[0].Recover().Must()
+		w.awaitServing(awake[0], sleeper)
+		w.nothingWasSetAside()
+	})
+}

@@ -101,6 +101,9 @@ type Report struct {
 
 	Feed   NodeID   // the node it wants the log from
 	Silent []NodeID // peers that it has not heard directly of late, sorted (R11)
+
+	// Ancestors has a ballot of each era that the sender's comes from, while it hears a peer of another (R14).
+	Ancestors []Ballot
 }
 
 // Hears reports whether the reporter hears a node directly.

@@ -1337,6 +1337,7 @@ type Report struct {
 	GatheredThrough  uint64                 `protobuf:"varint,13,opt,name=gathered_through,json=gatheredThrough,proto3" json:"gathered_through,omitempty"`
 	GatheredAsBefore bool                   `protobuf:"varint,14,opt,name=gathered_as_before,json=gatheredAsBefore,proto3" json:"gathered_as_before,omitempty"` // on this connection
 	Passed           int64                  `protobuf:"fixed64,15,opt,name=passed,proto3" json:"passed,omitempty"`
+	Ancestors        []*Ballot              `protobuf:"bytes,30,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1474,6 +1475,13 @@ func (x *Report) GetPassed() int64 {
 		return x.Passed
 	}
 	return 0
+}
+
+func (x *Report) GetAncestors() []*Ballot {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
 }
 
 type Survey struct {
@@ -2776,7 +2784,7 @@ const file_perch_proto_rawDesc = "" +
 	"\fbrief_report\x18\x15 \x01(\v2\r.perch.ReportH\x00R\vbriefReport\x12-\n" +
 	"\bsounding\x18\x16 \x01(\v2\x0f.perch.SoundingH\x00R\bsounding\x12*\n" +
 	"\alisting\x18\x1a \x01(\v2\x0e.perch.ListingH\x00R\alistingB\x06\n" +
-	"\x04body\"\xbe\x03\n" +
+	"\x04body\"\xeb\x03\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1f\n" +
 	"\x04lead\x18\x02 \x01(\v2\v.perch.LeadR\x04lead\x12\x1a\n" +
@@ -2793,7 +2801,8 @@ const file_perch_proto_rawDesc = "" +
 	"\bgathered\x18\f \x03(\v2\v.perch.PeerR\bgathered\x12)\n" +
 	"\x10gathered_through\x18\r \x01(\x04R\x0fgatheredThrough\x12,\n" +
 	"\x12gathered_as_before\x18\x0e \x01(\bR\x10gatheredAsBefore\x12\x16\n" +
-	"\x06passed\x18\x0f \x01(\x10R\x06passed\"\xd6\x01\n" +
+	"\x06passed\x18\x0f \x01(\x10R\x06passed\x12+\n" +
+	"\tancestors\x18\x1e \x03(\v2\r.perch.BallotR\tancestors\"\xd6\x01\n" +
 	"\x06Survey\x12!\n" +
 	"\x05links\x18\x01 \x03(\v2\v.perch.LinkR\x05links\x12\x18\n" +
 	"\abackups\x18\x02 \x03(\tR\abackups\x12\x12\n" +
@@ -2977,25 +2986,26 @@ var file_perch_proto_depIdxs = []int32{
 	2,  // 31: perch.Report.lead:type_name -> perch.Lead
 	0,  // 32: perch.Report.owes:type_name -> perch.Peer
 	0,  // 33: perch.Report.gathered:type_name -> perch.Peer
-	17, // 34: perch.Survey.links:type_name -> perch.Link
-	1,  // 35: perch.Promise.ballot:type_name -> perch.Ballot
-	4,  // 36: perch.Promise.entries:type_name -> perch.Entry
-	2,  // 37: perch.Append.lead:type_name -> perch.Lead
-	4,  // 38: perch.Append.entries:type_name -> perch.Entry
-	1,  // 39: perch.Rewind.ballot:type_name -> perch.Ballot
-	5,  // 40: perch.Submit.writes:type_name -> perch.Write
-	24, // 41: perch.Submit.probe:type_name -> perch.Probe
-	2,  // 42: perch.Echo.lead:type_name -> perch.Lead
-	24, // 43: perch.Echo.probe:type_name -> perch.Probe
-	27, // 44: perch.Listing.distances:type_name -> perch.Distance
-	32, // 45: perch.Traffic.local:type_name -> perch.Sample
-	32, // 46: perch.Traffic.forwarded:type_name -> perch.Sample
-	32, // 47: perch.Traffic.writes:type_name -> perch.Sample
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	1,  // 34: perch.Report.ancestors:type_name -> perch.Ballot
+	17, // 35: perch.Survey.links:type_name -> perch.Link
+	1,  // 36: perch.Promise.ballot:type_name -> perch.Ballot
+	4,  // 37: perch.Promise.entries:type_name -> perch.Entry
+	2,  // 38: perch.Append.lead:type_name -> perch.Lead
+	4,  // 39: perch.Append.entries:type_name -> perch.Entry
+	1,  // 40: perch.Rewind.ballot:type_name -> perch.Ballot
+	5,  // 41: perch.Submit.writes:type_name -> perch.Write
+	24, // 42: perch.Submit.probe:type_name -> perch.Probe
+	2,  // 43: perch.Echo.lead:type_name -> perch.Lead
+	24, // 44: perch.Echo.probe:type_name -> perch.Probe
+	27, // 45: perch.Listing.distances:type_name -> perch.Distance
+	32, // 46: perch.Traffic.local:type_name -> perch.Sample
+	32, // 47: perch.Traffic.forwarded:type_name -> perch.Sample
+	32, // 48: perch.Traffic.writes:type_name -> perch.Sample
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_perch_proto_init() }

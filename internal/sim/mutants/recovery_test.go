@@ -54,3 +54,9 @@ var recoveryMutants = []mutant{
 		{"replica.Replica.mayInstall", `r.ancestry.source(c.Ballot, c.Slot) == r.ancestry.source(own, c.Slot)`, `false`},
 	}},
 }
+
+func init() {
+	table = append(table, mutant{"R14/ancestors_are_told", "sim.TestR14VoterThatSleptThroughTwoRecoveriesFollows", noProgress, []patch{
+		{"replica.Replica.meet", `r.ancestry.note(ancestor)`, `_ = ancestor`},
+	}})
+}
