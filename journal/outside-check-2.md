@@ -114,3 +114,15 @@ To excuse every null during a fault would hide a lost watch. So the client now s
 
 **Three mistakes were in the new checks themselves.** The order of the log after a read was judged by times that the scheduler had already moved. A transaction that got the reply of the probe that settled it was taken for a lost write.
 And `UNKNOWN too old`, for a repeat that was minutes old, counted against a move of the leader.
+
+## Repeated after the reviews' fixes
+At 82dc6db, with stop times on every range that is read, each run alone on a virtual machine of 8 cores, and with new seeds. All passed at the first try. One change to forced recovery (349a4cf) came later, and only the simulator has run it.
+
+| run | result |
+|---|---|
+| B, seed 431: the new faults, with a pause and a cut of 3 minutes | 836,154 operations fit one order; leaders that pause in turn cost 694 ms at worst |
+| B, `pairs`, `bulky`, 451: every short fault | 1,632,694 operations; 737 ms |
+| V, `kestrel`, 452: 47 faults, `--long-faults 3m` | 539,334 reads and 188,650 writes answered |
+| V, `near.toml`, 413: `long-pipelines` | 41,131 commands kept their order |
+| all 62 rows of `TestAbuse`, 10 s each | passed |
+| `TestSeeds`, 10,000 seeds from 100,001 | passed |
