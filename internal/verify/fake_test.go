@@ -96,7 +96,7 @@ func (f *fake) serve(node string, c net.Conn) {
 			return
 		}
 		args := request.texts()
-		refusing = refusing || doubtsTime(args)
+		refusing = refusing || f.doubtsTime(args)
 		var answer string
 		if refusing {
 			answer = "-TRYAGAIN\r\n"
@@ -111,9 +111,13 @@ func (f *fake) serve(node string, c net.Conn) {
 	}
 }
 
-// doubtsTime picks a tenth of the writes that set a lifetime.
-func doubtsTime(args []string) bool {
-	return args[len(args)-1] == farLifetime && strings.HasSuffix(args[2], "7")
+// doubtsTime picks a tenth of the writes that set a lifetime. The bug that needs a refusal gets them
+// all, since a starved run may send too few for a tenth to be any.
+func (f *fake) doubtsTime(args []string) bool {
+	if args[len(args)-1] != farLifetime {
+		return false
+	}
+	return f.bug == passedRefusal || strings.HasSuffix(args[2], "7")
 }
 
 func (f *fake) do(node string, args []string) string {
