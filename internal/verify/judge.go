@@ -27,6 +27,8 @@ const (
 // A judge turns the record into a Report. While the run is under way only find
 // and trouble are called. Then come begin, window for each window, and finish.
 type judge struct {
+	loadEnded time.Duration
+
 	nodes   []config.Node
 	regions map[string]string // by node
 
@@ -72,6 +74,7 @@ func (j *judge) trouble(err error) {
 }
 
 func (j *judge) begin(events []Event, length time.Duration) {
+	j.loadEnded = length
 	j.report.timeline = newTimeline(events, length)
 	for _, e := range events {
 		if e.Fault == faultCut || e.Fault == faultPause || e.Fault == faultPauseLeader {
@@ -215,6 +218,9 @@ func (j *judge) judgeResumes() {
 				continue
 			}
 			took, ok := pause.resumed[node.Region]
+			if !ok && j.loadEnded < pause.Start+resumeLimit {
+				continue // The clients stopped before the limit was up.
+			}
 			times = append(times, took)
 			when := fmt.Sprintf("after %v at %.1fs", pause.Event, pause.Start.Seconds())
 			if !ok {
