@@ -126,3 +126,13 @@ At 82dc6db, with stop times on every range that is read, each run alone on a vir
 | V, `near.toml`, 413: `long-pipelines` | 41,131 commands kept their order |
 | all 62 rows of `TestAbuse`, 10 s each | passed |
 | `TestSeeds`, 10,000 seeds from 100,001 | passed |
+
+## Three tests changed afterwards
+
+A second reader agreed that each test was wrong, and named what each change gives up. None of these gaps is closed yet.
+
+| change | why | gap |
+|---|---|---|
+| b980b0e: `perch verify` skips a leader pause that began under 1 s before the load ended, if no write was answered | It blamed a correct cluster in 7 runs of 12; afterwards in none of 16. | A real stall there goes unjudged, and the report still counts the pause. The load should outlast the last pause. |
+| 77c38b9: the fake server of `TestEachBugBreaksItsPromise` refuses more often | A starved run had no refusal to find. | A checker that only sometimes finds the bug passes more easily. A fixed history would be stricter. |
+| 349a4cf: `TestClientWritesToARestoredClusterBesideALeftoverNode` pauses the leftover node during the restore | The running node could make the restore refuse. | Nothing asserts that the leftover's time is still ahead when it wakes. |

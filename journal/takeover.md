@@ -90,8 +90,7 @@ Simulated, the worst of 40 trials of twenty pauses each, with gaps of up to 1.5 
 | 3 | 360 | 490 | 608 | 932 |
 | 5 | 358 | 688 | 799 | 907 |
 
-**One pattern still misses.** With three voters on `far`, pause each leader in the very instant that the last one wakes: the fourth pause takes about 1,420 ms. Two of the voters are then never awake together. It appears that each takes its own pause for
-the length of its link to the other, and asks for grants to match. There is no healthy majority at the moment of the pause, so the test leaves three voters one round trip between pauses, and the guarantees say so.
+**One pattern still misses, rarely.** With three voters on `far`, pause each leader in the very instant that the last one wakes. The fourth pause once took about 1,420 ms, and we gave the test a round trip between pauses, arguing that there was no healthy majority. That was wrong: it hid the case, so it is undone. Without the allowance, 40 trials now pass (worst 963 ms; the table's 932 was with it), and one of 400 fails: seed 358, at 1,075 ms (`-run PauseInTurn/far/3 -trials 400`). We have traced neither that failure nor what removed the 1,420.
 
 Random seeds now also repeat a fault on whichever node leads, within a second, with a chance of 0.5 or 0.8 in half of the runs.
 

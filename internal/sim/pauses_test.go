@@ -20,10 +20,6 @@ func TestLeadersPauseInTurn(t *testing.T) {
 					c.load.Stop()
 					gaps := []time.Duration{700 * ms, 700 * ms, 0, 300 * ms, 1500 * ms}
 					gap := gaps[(c.number-1)%len(gaps)]
-					if voters == 3 && geography == "far" {
-						// The last leader is part of the healthy majority, and must have heard from the others.
-						gap = max(gap, c.RoundTrip(c.nodes[1], c.nodes[2]))
-					}
 					for turn := range 20 {
 						resume := c.pauseLeader()
 						c.atMost(fmt.Sprintf("resume after pause %d", turn+1), resume, time.Second)
