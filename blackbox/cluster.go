@@ -23,6 +23,7 @@ import (
 type node struct {
 	target
 	peer, admin   string
+	index         int // in cluster.nodes
 	place         int // its region's index in the geography
 	voter, member bool
 	used          bool          // it has been a member, so its name cannot be given to a replacement
@@ -53,9 +54,11 @@ type cluster struct {
 	ctx     context.Context // ends a long fault early
 }
 
-func newCluster(geo geography, rec *recorder) (*cluster, error) {
+func newCluster(geo geography, device *os.File, rec *recorder) (*cluster, error) {
 	c := &cluster{recorder: rec, geo: geo, port: *firstPort, rng: rand.New(rand.NewPCG(*seed, 1<<32))}
 	c.cut, c.sockets = map[[2]*node]bool{}, map[net.Conn]bool{}
+	c.ways, c.spells = map[[2]*node]*way{}, map[[2]*node]weather{}
+	c.device, c.climate = device, mixes[*mixName].climate
 	add := func(n *node, voter, member bool) {
 		n.voter, n.member, n.used = voter, member, member
 		c.nodes = append(c.nodes, n)
@@ -66,6 +69,12 @@ func newCluster(geo geography, rec *recorder) (*cluster, error) {
 	// Spares have regions of their own, so that no change of members leaves a region that the cluster cannot lose.
 	for i := range 3 * *rounds {
 		add(c.newNode(fmt.Sprint("new", i), c.rng.IntN(len(geo.regions))), i%3 > 0, false)
+	}
+	if device != nil {
+		if len(c.nodes) > 128 {
+			return nil, errors.New("packets have addresses for only 128 nodes: give fewer -rounds")
+		}
+		go c.bounce(geo, c.nodes)
 	}
 	for _, n := range c.nodes {
 		if err := c.writeFile(n.path(".toml"), c.nodes, n); err != nil {
@@ -78,7 +87,7 @@ func newCluster(geo geography, rec *recorder) (*cluster, error) {
 func (c *cluster) newNode(region string, place int) *node {
 	return &node{
 		target: target{Name: fmt.Sprint(region, "-", len(c.nodes)), Region: region, Client: freeAddress(&c.port)},
-		peer:   freeAddress(&c.port), admin: freeAddress(&c.port), place: place}
+		peer:   freeAddress(&c.port), admin: freeAddress(&c.port), index: len(c.nodes), place: place}
 }
 
 func freeAddress(port *int) string {

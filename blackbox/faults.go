@@ -63,13 +63,23 @@ var faults = map[string]func(*cluster){
 	"crash-loop":      (*cluster).crashLoop,
 	"roll-bound":      (*cluster).rollClockBound,
 	"long-pipelines":  (*cluster).longPipelines,
+	"lose-region":     func(c *cluster) { c.spellOnRegion(weather{loss: pick(c.rng, []float64{0.05, 0.1, 0.3})}) },
+	"bursts":          func(c *cluster) { c.spellOnAll(weather{bursts: 0.03, blackouts: true}) },
+	"scramble":        func(c *cluster) { c.spellOnAll(weather{loss: 0.01, reorder: 0.2, duplicate: 0.2}) },
+	"block-udp":       func(c *cluster) { c.spellOnAll(weather{noUDP: true}) },
+	"flicker-udp":     (*cluster).flickerUDP,
+	"black-hole":      func(c *cluster) { c.spellOnRegion(weather{largestUDP: pick(c.rng, []int{576, 1200, 1280, 1400})}) },
+	"narrow":          func(c *cluster) { c.spellOnRegion(weather{mbit: 1 + c.rng.IntN(10)}) },
 	"long-pause":      (*cluster).longPause,
 	"long-cut":        (*cluster).longCut,
 	"long-outage":     (*cluster).longOutage,
 }
 
 // newestFaults come after the shuffled ones, so that the seeds in the journal keep their order.
-var newestFaults = []string{"drip-leader", "leaders-in-turn", "flap", "crash-loop", "roll-bound", "long-pipelines"}
+var newestFaults = []string{
+	"drip-leader", "leaders-in-turn", "flap", "crash-loop", "roll-bound", "long-pipelines",
+	"lose-region", "bursts", "scramble", "block-udp", "flicker-udp", "black-hole", "narrow",
+}
 
 // round returns the names of one round's faults.
 func (c *cluster) round(last bool) []string {

@@ -29,6 +29,8 @@ type History struct {
 	Logs   map[string][]Entry // each node's stream, from the run's first entry to its last, read after the run
 	Stalls []string           // of the harness itself, which excuse nothing but may explain a late reply
 	Upsets []string           // what went wrong with processes and operators' commands
+
+	Entrances map[string][]string // for each perch proxy, the nodes that it knows
 }
 
 type kind string
@@ -79,8 +81,16 @@ func (o *Op) answered() bool { return o.Err == "" }
 
 func (o *Op) refused() bool { return o.failedWith("TRYAGAIN", "LOADING") }
 
+// outgrown reports whether a write was turned down in the log, as docs/commands.md allows. Those behind it still run.
+func (o *Op) outgrown() bool {
+	return o.Kind == write && strings.HasPrefix(o.Err, "ERR the command's values grew")
+}
+
 // void reports whether the reply promised that this attempt had no effect.
 func (o *Op) void() bool {
+	if o.outgrown() {
+		return true
+	}
 	if o.Args[0] != "EXEC" {
 		return o.refused()
 	}
@@ -117,14 +127,14 @@ func parseEntries(r reply) (entries []Entry) {
 
 // A Fault lasts from its injection until every member is ready again.
 type Fault struct {
-	Name          string
-	Start, End    time.Duration
-	Stopped       []string      `json:",omitempty"` // nodes that were paused, killed or started
-	Isolated      []string      `json:",omitempty"` // nodes that reached no majority that may vote, from Cut until Healed
-	Cut, Healed   time.Duration `json:",omitempty"`
-	Noisy         string        `json:",omitempty"` // a node that should sit out
-	Out, OutUntil time.Duration `json:",omitempty"` // a span in which it did, and nothing else was wrong
-	Waits         []Wait        `json:",omitempty"`
+	Name            string
+	Start, End      time.Duration
+	Stopped         []string      `json:",omitempty"` // nodes that were paused, killed or started
+	Isolated        []string      `json:",omitempty"` // nodes that reached no majority that may vote, from Cut until Healed
+	Cut, Healed     time.Duration `json:",omitempty"`
+	Noisy           string        `json:",omitempty"` // a node with two neighbours that kept freezing
+	Woke, CalmUntil time.Duration `json:",omitempty"` // from the end of its last freeze, a span in which nothing else was wrong
+	Waits           []Wait        `json:",omitempty"`
 }
 
 // A Wait is how long a node's admin port or INFO took to show what was promised.

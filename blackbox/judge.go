@@ -71,6 +71,7 @@ func judge(h *History) *verdict {
 		case op.Kind == bulk:
 			t.checkImport(op)
 		case op.Args[0] == "EXEC" && op.Reply == null && refused[op.Pipeline]: // in place of TRYAGAIN
+		case t.lostWatchInAFault(op):
 		case op.Due != "" && op.Return-op.Since < memory:
 			t.expect(remembered, op.Reply == op.Due, "%v, not %s as since %v", op, op.Due, op.Since)
 		}
@@ -135,7 +136,7 @@ func (t *trial) replay() {
 		if !t.owns(e) {
 			continue
 		}
-		w := t.writes[identity(e.Token, e.Args)]
+		w := t.writes[identity(t.clientsToken(e), e.Args)]
 		unsent := e.Args[0] == "EXPIRED" || e.Args[0] == "MSET" && t.family(e.Args[1]) == "import"
 		t.expect(noPhantom, w != nil || unsent, "nobody sent %v", e)
 		if w == nil {
@@ -212,7 +213,7 @@ func (t *trial) ackedBefore(when time.Duration) int {
 func (t *trial) checkError(op *Op) {
 	code, _, _ := strings.Cut(op.Err, " ")
 	t.outcomes[string(op.Kind)+" "+cmp.Or(code, "ok")]++
-	if !op.answered() {
+	if !op.answered() && !op.outgrown() && !t.lostCursorInAFault(op) {
 		own := "NOLEASE"
 		if op.Kind == write {
 			own = "UNKNOWN"

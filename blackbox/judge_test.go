@@ -91,8 +91,8 @@ func newSample() *sample {
 		{Name: "pause-member", Start: 5000 * ms, End: 8000 * ms, Stopped: []string{"b"}},
 		{Name: "move-leader", Start: 5000 * ms, End: 8000 * ms},
 		{Name: "cut", Start: 10000 * ms, Cut: 10000 * ms, Healed: 15000 * ms, End: 16000 * ms, Isolated: []string{"a"}},
-		{Name: "noise", Start: 18500 * ms, End: 19005 * ms, Noisy: "b", Out: 18600 * ms, OutUntil: 18900 * ms,
-			Waits: []Wait{{comesBack, "b", 75_000 * ms}, {stepsIn, "b", 2100 * ms}, {leaderless, "b", 1000 * ms}, {goesRound, "b", 20_000 * ms}}}}
+		{Name: "noise", Start: 18500 * ms, End: 19005 * ms, Noisy: "b", Woke: 18600 * ms, CalmUntil: 18900 * ms,
+			Waits: []Wait{{comesBack, "b", 2100 * ms}, {stepsIn, "b", 2100 * ms}, {leaderless, "b", 1000 * ms}, {goesRound, "b", 20_000 * ms}, {isFenced, "b", 300 * ms}}}}
 	s.add("next door", read, 18700, 18710, "GET p:w", "9").Node = "b"
 	s.add("resumed", write, 5100, 5900, "SET p:z 8", "OK")
 	s.add("ahead", read, 5100, 7950, "GET p:x", "6").Pipeline = 2
@@ -228,8 +228,8 @@ var doctorings = []struct {
 	{"a slow takeover", resumesSoon, func(s *sample) { s.move("resumed", 5100, 6001) }},
 	{"a late UNKNOWN", answersSoon, func(s *sample) { s.move("unknown", 130, 4131) }},
 	{"a dropped connection", staysOpen, func(s *sample) { s.ops["unknown"].Err = broken }},
-	{"a noisy node that stays in", sitsOut, func(s *sample) { s.Faults[5].Out = 0 }},
-	{"a refusal while sitting out", servesOut, func(s *sample) { s.ops["next door"].Err = "NOLEASE" }},
+	{"a frozen node that is not fenced", isFenced, func(s *sample) { s.Faults[5].Waits[4].Took += ms }},
+	{"a refusal on waking", servesOut, func(s *sample) { s.ops["next door"].Err = "NOLEASE" }},
 	{"a long time out", comesBack, func(s *sample) { s.Faults[5].Waits[0].Took += ms }},
 	{"a region left without a lease", stepsIn, func(s *sample) { s.Faults[5].Waits[1].Took += ms }},
 	{"a stranded node that names a leader", leaderless, func(s *sample) { s.Faults[5].Waits[2].Took += ms }},

@@ -25,8 +25,10 @@ var (
 	binary      = flag.String("perch", "", "the binary to start a cluster of")
 	clusterFile = flag.String("cluster", "", "the file of a running cluster; log in with $PERCH_USER and $PERCH_PASSWORD")
 	historyFile = flag.String("history", "", "a saved record to judge again")
-	geoName     = flag.String("geography", "three", "with -perch: three, five, seven, pairs, thin or twenty")
-	mixName     = flag.String("mix", "reads", "the traffic: reads, bulky, chases, or flushes, which deletes every key of the cluster")
+	geoName     = flag.String("geography", "three", "with -perch: three, five, seven, pairs, thin, trios or twenty")
+	mixName     = flag.String("mix", "reads", "the traffic: reads, bulky, chases; drizzle, lossy, bursty or parcels, which lose packets too; or flushes, which deletes every key of the cluster")
+	packets     = flag.Bool("packets", false, "with -perch: emulate packets, so that TCP too meets distance and loss (Linux); the mixes that lose packets imply it")
+	proxied     = flag.Bool("proxy", false, "with -perch: add clients that go through a perch proxy in each region")
 	timeline    = flag.String("timeline", "", "with -history: a file of the faults that someone else injected; see learnFaults in attach.go")
 	faultList   = flag.String("faults", "", "with -perch: the faults to inject, in order, with commas (default: all, shuffled)")
 	rounds      = flag.Int("rounds", 1, "with -perch: how many times to go through the faults")
@@ -69,6 +71,13 @@ func run(ctx context.Context) (err error) {
 	if *binary == "" && *clusterFile == "" {
 		return errors.New("give -perch, -cluster or -history; see -help")
 	}
+	var device *os.File
+	if *clusterFile == "" && (*packets || mixes[*mixName].climate != weather{}) {
+		if device, err = enterNamespaces(ctx); err != nil {
+			log.Printf("only UDP will lose packets, since this system cannot emulate TCP's: %v", err)
+			device = nil
+		}
+	}
 	if *dir == "" {
 		if *dir, err = os.MkdirTemp("", "blackbox"); err != nil {
 			return err
@@ -82,7 +91,7 @@ func run(ctx context.Context) (err error) {
 	if *clusterFile != "" {
 		err = attach(ctx, rec)
 	} else {
-		err = startAndBreak(ctx, rec)
+		err = startAndBreak(ctx, device, rec)
 	}
 	return errors.Join(err, rec.save(filepath.Join(*dir, "history.gz")), report(&rec.History))
 }
@@ -100,12 +109,12 @@ func report(h *History) error {
 	return judge(h).print(*realTime)
 }
 
-func startAndBreak(ctx context.Context, rec *recorder) error {
+func startAndBreak(ctx context.Context, device *os.File, rec *recorder) error {
 	geo, ok := geographies[*geoName]
 	if !ok {
 		return fmt.Errorf("no geography is called %q", *geoName)
 	}
-	c, err := newCluster(geo, rec)
+	c, err := newCluster(geo, device, rec)
 	if err != nil {
 		return err
 	}
@@ -113,7 +122,16 @@ func startAndBreak(ctx context.Context, rec *recorder) error {
 	if err := c.form(); err != nil {
 		return err
 	}
-	load, err := startLoad(rec, targetsOf(c.nodes))
+	targets := targetsOf(c.nodes)
+	if *proxied {
+		entrances, closeAll, err := c.openEntrances()
+		defer closeAll()
+		if err != nil {
+			return err
+		}
+		targets = append(targets, entrances...)
+	}
+	load, err := startLoad(rec, targets)
 	if err != nil {
 		return err
 	}

@@ -12,9 +12,11 @@ import (
 // A mix is a kind of traffic.
 type mix struct {
 	roles      []role
-	writeEvery int  // one in so many of the open loop's commands is a write
-	large      bool // values are up to 1 MB
-	varied     bool // more commands, wider ones, and RESP3
+	writeEvery int     // one in so many of the open loop's commands is a write
+	large      bool    // values are up to 1 MB
+	parcels    bool    // and one in 200 has 128 KiB or more
+	varied     bool    // more commands, wider ones, and RESP3
+	climate    weather // with -perch: of all links between regions, all the time
 }
 
 var mixes = map[string]mix{
@@ -24,6 +26,12 @@ var mixes = map[string]mix{
 	// Most reads follow a write from node to node. The other roles are rarer, so that a large cluster fits one machine.
 	// The open loop must still write many times a second, or the time to resume would be the wait for its next write.
 	"chases": {roles: append(slowed(8, slices.Concat(commonRoles, lastingRoles)), role{(*client).chase, 200 * time.Millisecond}), writeEvery: 2, varied: true},
+	// The next three meet every fault on a network that is never quite well. The first is as bad as the targets allow.
+	"drizzle": {roles: slices.Concat(commonRoles, lastingRoles), writeEvery: 4, varied: true, climate: weather{loss: 0.001}},
+	"lossy":   {roles: slices.Concat(commonRoles, lastingRoles), writeEvery: 12, climate: weather{loss: 0.01, reorder: 0.01, duplicate: 0.01}},
+	"bursty":  {roles: slices.Concat(commonRoles, lastingRoles), writeEvery: 4, large: true, varied: true, climate: weather{bursts: 0.01}},
+	// Most faults find a write under way that is large enough to be sent ahead of the log.
+	"parcels": {roles: slices.Concat(commonRoles, lastingRoles), writeEvery: 4, large: true, parcels: true, varied: true, climate: weather{loss: 0.001}},
 	// FLUSHALL deletes everyone's keys, so this needs a cluster of its own.
 	"flushes": {roles: append(slices.Clone(commonRoles), role{(*client).flush, 20 * time.Second}), writeEvery: 3, varied: true},
 }
@@ -39,6 +47,9 @@ func slowed(times time.Duration, roles []role) []role {
 func (c *client) value() string {
 	if !c.mix.large {
 		return c.unique()
+	}
+	if c.mix.parcels && c.rng.IntN(200) == 0 {
+		return fmt.Sprint(c.unique(), "~", 128<<10+c.rng.IntN(256<<10))
 	}
 	limit := 600
 	switch n := c.rng.IntN(5000); {

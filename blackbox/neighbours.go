@@ -1,7 +1,6 @@
 package main
 
 import (
-	"log"
 	"strings"
 	"syscall"
 	"time"
@@ -25,9 +24,10 @@ func (c *cluster) crowded() []*node {
 	return c.members()
 }
 
-func (n *node) sitsOut() bool {
-	why, err := n.get("/readyz")
-	return err != nil && strings.Contains(why, "freezing")
+// seesFenced reports whether a node's metrics say that another is fenced.
+func (n *node) seesFenced(other *node) bool {
+	metrics, _ := n.get("/metrics")
+	return strings.Contains(metrics, "\nperch_peer_fenced{peer=\""+other.Name+"\"} 1\n")
 }
 
 func (n *node) ready() bool {
@@ -35,41 +35,35 @@ func (n *node) ready() bool {
 	return err == nil
 }
 
-// beNoisy freezes a node briefly every second or two, and reports whether it sits out at the end.
-func (c *cluster) beNoisy(n *node) bool {
-	out := false
+// beNoisy freezes a node briefly every second or two. If it has two neighbours, they must fence it
+// even so at the end, and it must then be back at once.
+func (c *cluster) beNoisy(n *node) (guarded bool) {
 	for end := c.now() + noisySpell; c.now() < end; {
 		c.freeze(150*time.Millisecond+c.upTo(300), n)
 		time.Sleep(time.Second + c.upTo(1000))
-		out = n.sitsOut()
-		if out && len(c.neighbours(n)) == 0 {
-			c.upset("in %s: %s sits out, though it is alone in its region", c.fault.Name, n.Name)
-		}
 	}
-	log.Printf("%6.1fs   %s, with %d neighbours, sits out: %t", c.now().Seconds(), n.Name, len(c.neighbours(n)), out)
-	if len(c.neighbours(n)) > 1 {
-		c.fault.Noisy = n.Name
+	neighbours := c.neighbours(n)
+	if len(neighbours) < 2 {
+		return false
 	}
-	if out {
-		c.fault.Out = c.now()
-		time.Sleep(3 * time.Second)
-		c.fault.OutUntil = c.now()
-	}
-	return out
+	frozen := c.now()
+	c.signal(syscall.SIGSTOP, n)
+	c.clock(isFenced, n, frozen, time.Second, func() bool { return neighbours[0].seesFenced(n) })
+	c.signal(syscall.SIGCONT, n)
+
+	c.fault.Noisy, c.fault.Woke = n.Name, c.now()
+	c.clock(comesBack, n, c.fault.Woke, *patience, n.ready)
+	time.Sleep(c.fault.Woke + 3*time.Second - c.now())
+	c.fault.CalmUntil = c.now()
+	return true
 }
 
-func (c *cluster) noise() {
-	n := pick(c.rng, c.crowded())
-	if c.beNoisy(n) {
-		// Its last freeze ended at most 2 s before it was last seen out.
-		c.clock(comesBack, n, c.fault.Out-2*time.Second, *patience, n.ready)
-	}
-}
+func (c *cluster) noise() { c.beNoisy(pick(c.rng, c.crowded())) }
 
-// desert has a node sit out, and then fails all its neighbours, which have been answering its reads.
+// desert fails all the neighbours of a noisy node, which have been backing its lease.
 func (c *cluster) desert() {
 	n := pick(c.rng, c.crowded())
-	out, others := c.beNoisy(n) && n.sitsOut(), c.neighbours(n)
+	guarded, others := c.beNoisy(n), c.neighbours(n)
 	fail, mend := func() { c.kill(others...) }, func() { c.start(others...) }
 	switch c.rng.IntN(3) {
 	case 0:
@@ -79,7 +73,8 @@ func (c *cluster) desert() {
 	}
 	failed := c.now()
 	fail()
-	if out {
+	if guarded {
+		time.Sleep(200 * time.Millisecond) // until their last local grants have run out
 		c.clock(stepsIn, n, failed, 5*time.Second, n.ready)
 	}
 	time.Sleep(failed + 5*time.Second - c.now())

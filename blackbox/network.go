@@ -1,8 +1,12 @@
 package main
 
 import (
+	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/netip"
+	"os"
 	"sync"
 	"time"
 )
@@ -66,6 +70,15 @@ var geographies = map[string]geography{
 		jitter:  20,
 		mbit:    50,
 	},
+	// Three nodes in each region, so that any of them can be fenced by its neighbours, and few enough for 8 cores.
+	"trios": {
+		regions: []string{"waw", "dfw", "sin"},
+		oneWay:  [][]int{{0, 65, 85}, {75, 0, 110}, {95, 100, 0}},
+		voters:  []int{0, 1, 2},
+		readers: []int{0, 0, 1, 1, 2, 2},
+		offsets: []int{-20, 25, 0},
+		promise: "50ms",
+	},
 	// Just enough nodes that reports are gathered by region, so that each replacement of a voter crosses that line twice.
 	// One region has two voters, and one has none.
 	"twenty": {
@@ -78,13 +91,23 @@ var geographies = map[string]geography{
 	},
 }
 
-// A network carries the nodes' connections to each other. A cut holds bytes back, as TCP does, so that they arrive
-// late when it heals; a reset loses them.
+// trip draws how long something takes from one node to another.
+func (geo geography) trip(from, to *node) time.Duration {
+	return time.Duration(geo.oneWay[from.place][to.place])*time.Millisecond + rand.N(time.Duration(max(geo.jitter, 2))*time.Millisecond)
+}
+
+// A network carries the nodes' connections and datagrams to each other. A cut holds bytes back, as TCP does, so that
+// they arrive late when it heals; a reset loses them.
 type network struct {
+	device  *os.File // if set, packets pass through it on their way to a proxy, which then adds no distance
+	climate weather  // between regions
+
 	mu      sync.Mutex
 	cut     map[[2]*node]bool // from, to
 	sockets map[net.Conn]bool
 	drip    [2]*node // a link that carries only 10 kB a second of large parcels; the first of those decides its start
+	ways    map[[2]*node]*way
+	spells  map[[2]*node]weather
 }
 
 func (n *network) setDrip(to *node) { n.setDripFrom(nil, to) }
@@ -101,6 +124,13 @@ func (n *network) drips(from, to *node) bool {
 	if n.drip == [2]*node{nil, to} {
 		n.drip[0] = from
 	}
+	return n.drip == [2]*node{from, to}
+}
+
+// isDripping is drips for a datagram, which does not decide the link's start.
+func (n *network) isDripping(from, to *node) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	return n.drip == [2]*node{from, to}
 }
 
@@ -149,10 +179,11 @@ func (n *network) reset() {
 
 // proxy returns the address at which one node reaches another. It lasts as long as the process.
 func (n *network) proxy(geo geography, from, to *node) (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, datagrams, err := n.listen()
 	if err != nil {
 		return "", err
 	}
+	go n.relay(datagrams, from, to, geo)
 	go func() {
 		for {
 			near, err := listener.Accept()
@@ -168,7 +199,68 @@ func (n *network) proxy(geo geography, from, to *node) (string, error) {
 			go n.carry(far, near, to, from, geo)
 		}
 	}()
+	if n.device != nil {
+		return fmt.Sprintf("127.%d.0.%d:%d", 128+from.index, 1+to.index, listener.Addr().(*net.TCPAddr).Port), nil
+	}
 	return listener.Addr().String(), nil
+}
+
+// listen finds a port that is free for both TCP and UDP.
+func (n *network) listen() (net.Listener, net.PacketConn, error) {
+	address := "127.0.0.1:0"
+	if n.device != nil {
+		address = "0.0.0.0:0" // all of this namespace
+	}
+	for tries := 0; ; tries++ {
+		listener, err := net.Listen("tcp4", address)
+		if err != nil {
+			return nil, nil, err
+		}
+		datagrams, err := net.ListenPacket("udp4", listener.Addr().String())
+		if err == nil || tries == 100 {
+			return listener, datagrams, err
+		}
+		listener.Close()
+	}
+}
+
+// relay passes datagrams on, from an address that their receiver does not know, as a NAT would.
+func (n *network) relay(socket net.PacketConn, from, to *node, geo geography) {
+	const headers = 28
+	_ = socket.(*net.UDPConn).SetReadBuffer(4 << 20) // or as much as is allowed
+	target := net.UDPAddrFromAddrPort(netip.MustParseAddrPort(to.peer))
+	for buffer := make([]byte, 64<<10); ; {
+		size, source, err := socket.ReadFrom(buffer)
+		if err != nil || source.String() == to.peer { // an answer to that address goes nowhere
+			continue
+		}
+		datagram := bytes.Clone(buffer[:size])
+		deliver := func() { _, _ = socket.WriteTo(datagram, target) }
+		if n.device != nil {
+			deliver()
+		} else {
+			n.send(geo, n.way(from, to), size+headers, true, deliver)
+		}
+	}
+}
+
+// bounce carries the packets of the device, whose addresses packets_linux.go explains.
+func (n *network) bounce(geo geography, nodes []*node) {
+	const protocol, source, destination, udp = 9, 12, 16, 17
+	for buffer := make([]byte, 2048); ; {
+		size, err := n.device.Read(buffer)
+		if err != nil {
+			return
+		}
+		p := bytes.Clone(buffer[:size])
+		from, to := int(p[destination+1])-128, int(p[destination+3])-1
+		if p[0]>>4 != 4 || min(from, to) < 0 || max(from, to) >= len(nodes) {
+			continue
+		}
+		copy(p[destination:], p[source:destination])
+		copy(p[source:], []byte{127, byte(128 + to), 0, byte(1 + from)})
+		n.send(geo, n.way(nodes[from], nodes[to]), size, p[protocol] == udp, func() { _, _ = n.device.Write(p) })
+	}
 }
 
 type parcel struct {
@@ -188,10 +280,13 @@ func (n *network) carry(in, out net.Conn, from, to *node, geo geography) {
 			if err != nil {
 				return
 			}
-			if geo.mbit > 0 {
-				time.Sleep(time.Duration(size*8/geo.mbit) * time.Microsecond)
+			var delay time.Duration
+			if n.device == nil {
+				if geo.mbit > 0 {
+					time.Sleep(time.Duration(size*8/geo.mbit) * time.Microsecond)
+				}
+				delay = geo.trip(from, to)
 			}
-			delay := time.Duration(geo.oneWay[from.place][to.place])*time.Millisecond + rand.N(time.Duration(max(geo.jitter, 2))*time.Millisecond)
 			parcels <- parcel{append([]byte(nil), buffer[:size]...), time.Now().Add(delay)}
 		}
 	}()

@@ -11,7 +11,9 @@ import (
 const longestLease = 2100 * time.Millisecond
 
 // "At once" is taken as a lease, and a node gets as long again as its half second to show that it has no leader.
-var waitLimits = map[check]time.Duration{comesBack: 75 * time.Second, stepsIn: longestLease, leaderless: time.Second, goesRound: 20 * time.Second}
+var waitLimits = map[check]time.Duration{
+	isFenced: 300 * time.Millisecond, comesBack: longestLease, stepsIn: longestLease, leaderless: time.Second, goesRound: 20 * time.Second,
+}
 
 // checkIsolation is no matter of speed: however starved a node is, it must not answer without a lease, or acknowledge
 // without a majority. A repeat under ONCE needs none.
@@ -87,7 +89,7 @@ func (t *trial) measure() {
 		if op.Kind != write || t.disturbed(op.Call, op.Return, op.Node) {
 			continue
 		}
-		if !t.disturbed(op.Call-op.Idle, op.Return, op.Node) {
+		if !t.disturbed(op.Call-op.Idle, op.Return, op.Node) && !t.hadNoNode(op) {
 			t.expect(staysOpen, !op.failedWith(broken), "%v", op)
 		}
 		t.time(answersSoon, op.Return-op.Call, 4*time.Second, op)
@@ -97,7 +99,7 @@ func (t *trial) measure() {
 			t.time(w.Promise, w.Took, waitLimits[w.Promise], w.Node+" in the "+f.Name+" at "+f.Start.String())
 		}
 		if f.Noisy != "" {
-			t.checkSittingOut(f)
+			t.checkWaking(f)
 		}
 		switch f.Name {
 		case "pause-leader":
@@ -113,12 +115,11 @@ func (t *trial) measure() {
 	t.measureLocality()
 }
 
-// checkSittingOut demands that a noisy node sat out, and went on serving.
-func (t *trial) checkSittingOut(f Fault) {
-	t.expect(sitsOut, f.Out > 0, "%s, in the %s at %v", f.Noisy, f.Name, f.Start)
+// checkWaking demands that a noisy node served from the moment that it woke, with or without a lease.
+func (t *trial) checkWaking(f Fault) {
 	for _, op := range t.Ops {
 		oldConnection := op.failedWith(broken) && op.Call-op.Idle < f.Start
-		if op.Node == f.Noisy && op.Call > f.Out && op.Return < f.OutUntil && !oldConnection {
+		if op.Node == f.Noisy && op.Call > f.Woke && op.Return < f.CalmUntil && !oldConnection {
 			t.expect(servesOut, op.answered() || op.outlivedItsTick(), "%v", op)
 		}
 	}

@@ -47,9 +47,9 @@ const (
 	answersSoon  check = "a running node answers a write within 4 s"
 	staysOpen    check = "a running node keeps the connection, and answers"
 	expiresSoon  check = "without faults, a key ends within 1 s of its time"
-	sitsOut      check = "a node that keeps freezing sits out, if it has two neighbours"
-	servesOut    check = "it still answers reads and writes"
-	comesBack    check = "it is back within 75 s of its last freeze"
+	isFenced     check = "a node that keeps freezing is fenced within 300 ms, if it has two neighbours"
+	servesOut    check = "it answers reads and writes as soon as it wakes"
+	comesBack    check = "it is back within a lease of its last freeze"
 	stepsIn      check = "it is back within a lease if its neighbours fail"
 	leaderless   check = "a node that hears no majority names no leader within 1 s"
 	goesRound    check = "a voter goes round a link that trickles within 20 s"
@@ -60,7 +60,7 @@ var (
 		logAfterRead, neverLate, noEffect, inOrder, behindRefusal, watched, settled,
 		remembered, notEarly, fullScan, steadyStream, freshStream, backedUp, imported, knownError, operable}
 	realTimeChecks = []check{resumesSoon, resumesAgain, outlivesAny, smoothMove, readsLocally, answersSoon, staysOpen, expiresSoon,
-		sitsOut, servesOut, comesBack, stepsIn, leaderless, goesRound}
+		isFenced, servesOut, comesBack, stepsIn, leaderless, goesRound}
 )
 
 type verdict struct {

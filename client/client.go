@@ -36,6 +36,9 @@ type Options struct {
 	// TLS needs RootCAs, with the cluster's ca.crt in them.
 	TLS *tls.Config
 
+	// RESP3 has the nodes reply in that version of the protocol. Only Reply.Raw shows it.
+	RESP3 bool
+
 	// ConnsPerNode is the number of connections to each node; 1 by default.
 	// One carries a few hundred thousand commands a second.
 	ConnsPerNode int
@@ -44,7 +47,7 @@ type Options struct {
 	// refused for the age of its Tick.
 	Timeout time.Duration
 	// HedgeAfter is how long a node may ignore a PING, beyond its usual round
-	// trip, before its commands are also sent to another; 20 ms by default.
+	// trip, before its commands are also sent to another; 12 ms by default.
 	HedgeAfter time.Duration
 
 	// DisableRetries hands the first failure of a command to the caller.
@@ -113,7 +116,7 @@ func New(ctx context.Context, opts Options) (*Client, error) {
 	}
 	opts.ConnsPerNode = cmp.Or(opts.ConnsPerNode, 1)
 	opts.Timeout = cmp.Or(opts.Timeout, 10*time.Second)
-	opts.HedgeAfter = cmp.Or(opts.HedgeAfter, 20*time.Millisecond)
+	opts.HedgeAfter = cmp.Or(opts.HedgeAfter, 12*time.Millisecond)
 
 	c := &Client{opts: opts, region: opts.Region, tokenPrefix: rand.Text()[:18]}
 	c.life, c.stop = context.WithCancel(context.Background())
@@ -190,6 +193,9 @@ func (c *Client) watch() {
 
 // Region returns the region whose nodes the client prefers.
 func (c *Client) Region() string { return c.region }
+
+// Connected reports whether any node has accepted the client's login, and is still connected.
+func (c *Client) Connected() bool { return c.pick(false, nil) != nil }
 
 // Close ends the connections. Commands in flight fail with ErrClosed. It must
 // not be called from a Handler.

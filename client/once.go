@@ -118,13 +118,19 @@ func (k *call) spell(cmd *Command) {
 	k.cmd.body = append(k.cmd.body, cmd.body...)
 }
 
-func (k *call) addOwnOnce() {
-	c := k.client
+// StartOnce starts a command with the words "ONCE token TICK n", with a new token. It is
+// for a caller that adds a write, and may send that by a Line as well as by Send.
+func (c *Client) StartOnce(cmd *Command) *Command {
 	var token [32]byte
-	k.cmd.AddString("ONCE").Add(strconv.AppendUint(append(token[:0], c.tokenPrefix...), c.tokens.Add(1), 36))
+	cmd.Reset("ONCE").Add(strconv.AppendUint(append(token[:0], c.tokenPrefix...), c.tokens.Add(1), 36))
 	if tick, ok := c.knownTick(); ok {
-		k.cmd.addTick(tick)
+		cmd.addTick(tick)
 	}
+	return cmd
+}
+
+func (k *call) addOwnOnce() {
+	k.client.StartOnce(&k.cmd)
 	k.prefixArgs = k.cmd.argc
 	k.prefixSize = len(k.cmd.body)
 }

@@ -21,8 +21,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/perchdb/perch/internal/config"
-	"github.com/perchdb/perch/internal/devcluster"
 	"github.com/perchdb/perch/internal/geo"
+	"github.com/perchdb/perch/internal/lab/wan"
 )
 
 // etcd has a member in each region, and clients use their own region's. It is tuned
@@ -98,7 +98,7 @@ func (m *member) connect(ctx context.Context) (etcdStore, error) {
 func startPeerProxy(ctx context.Context, g *geo.Geography, from string, members []*member) (address string, err error) {
 	routes := map[string]string{}
 	for _, to := range members {
-		if routes[peerHost(to.region)], err = devcluster.Distant(ctx, g, from, to.region, to.peer); err != nil {
+		if routes[peerHost(to.region)], err = wan.Distant(ctx, g, from, to.region, to.peer); err != nil {
 			return "", err
 		}
 	}

@@ -69,6 +69,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} runs, but holds no lease or has not caught up."}
 
+      - alert: PerchUDPBlocked
+        expr: perch_peer_udp_blocked == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} reaches {{ $labels.peer }} only over TCP."}
+
       - alert: PerchLinkDown
         expr: perch_peer_silent == 1 or perch_peer_detoured == 1
         for: 10m

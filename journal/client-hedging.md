@@ -5,7 +5,7 @@ wait as long, while other reads take under a millisecond, and the client cannot 
 other node. During a write stall, every write would be doubled.
 
 So the client judges the node and not the request. A connection that has commands waiting and hears nothing sends a tagged `PING`, which a running node
-answers at once. If that goes unanswered for `HedgeAfter` (20 ms) beyond the node's round trip, its waiting commands are also sent to another node, under
+answers at once. If that goes unanswered for `HedgeAfter` (20 ms then, [12 now](proxy.md#what-else-was-wrong)) beyond the node's round trip, its waiting commands are also sent to another node, under
 the same `ONCE` tokens, and new ones avoid it. A busy connection never sends that `PING`, and no command needs a timer.
 
 That does not help with a node that is cut off from its peers. It answers `PING`, and kept writes for 3.5 s until it said `UNKNOWN`. Having the node give up sooner

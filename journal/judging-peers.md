@@ -61,6 +61,8 @@ the floor of the *other* nodes, 192 ms without `apn`. Now a voter whose disk has
 writes wait for. That is a real price, its region's local reads, and we would revisit it if such disks turn out to be common.
 
 ## A noisy host
+[Fencing](fencing.md#a-noisy-host) has since replaced what this section describes.
+
 At [full load](full-load.md) one machine of fifteen lost 20 to 40% of its time in bursts, and write p99 was 555 ms against 307 without it. Nothing above catches such a node.
 Its peers forget lateness at a tenth, excuse 300 ms of it while the log is heavy, and readmit it within 16 s. Its own watch excuses a process that is using a third of a core. And a p99 allows 1% to *all* nodes together.
 

@@ -129,7 +129,12 @@ At 82dc6db, with stop times on every range that is read, each run alone on a vir
 
 ## Three tests changed afterwards
 
-A second reader agreed that each test was wrong, and named what each change gives up. None of these gaps is closed yet.
+A second reader agreed that each test was wrong, and named what each change gives up. The gaps have since been closed:
+
+- The load outlasts every pause by the limit, and a pause that an interruption cuts short is reported as unfinished (`TestEveryLeaderPauseIsJudged`, `TestLoadOutlastsTheLastLeaderPause`).
+  The judge had a second fault, which also blamed a correct cluster: it counted a write only for the latest pause, though a region may send none between two.
+- `TestEachBugBreaksItsPromise` also judges a fixed history, in which one write passes one of 50 refusals.
+- The test of the leftover node asserts that its time is ahead, and `TestInitAndRestoreRefuseAnEmptiedMemberOfARunningCluster` covers the refusal.
 
 | change | why | gap |
 |---|---|---|

@@ -148,6 +148,35 @@ ordinary load that is answered within a few milliseconds, and a run whose ordina
 One crowded node cannot show what five do to each other's leases, so `crowds` keeps that case, for a machine with cores to spare. In one run, with 13 cores for the generator,
 it kept 96% of its peak in 245 MiB, with no lapse or ballot, and was normal after **12.75 s**.
 
+## A second try at the crowd, and at the rate of writes
+On a quiet 32-core machine, with three scenarios side by side and five cores or more for each generator. **Both misses remain.**
+
+A crowded node answers 1.5 million reads a second, so 13 s at three times that can leave 39 million in the sockets.
+
+- **Smaller buffers do not help.** Against a slow reader on loopback, one sender parked 1.9 MB. With the receiver's buffer at 16 KiB and segments of 1,460 or 3,400 bytes it still parked 0.8 to 1 MB, since its own buffer grows.
+- **Nor did shedding** (711acb6, removed again). A connection that kept waiting 100 ms for its turns was set aside, and emptied by refusals in spare time, or else in an eighth of the time. A refusal
+  took 105 ns without its system calls, a sixth of an answer. On real sockets the node refused only about 550,000 a second and answered far fewer. We did not find where the time went.
+
+| 2,000 connections | of the peak | answers took | normal after |
+|---|---|---|---|
+| to one node, as it is | 96, 125% | 5.1, 5.2 s | **over 20 s** |
+| with shedding | **44, 60, 72%** | 0.3 to 0.6 s | **17.5, 12, over 20 s** |
+| to each of five, as it is | 166% | 3.1 s | **12 s** |
+| with shedding | 84% | 0.4 s | **over 20 s** |
+
+Shedding gave prompt answers, which real callers might prefer, but lost the aim that was met and did not gain the other. What is left is to close such connections, which costs nothing for each read.
+
+| other scenarios | of the peak | lapses, ballots | normal after |
+|---|---|---|---|
+| small writes, with stalls ridden out ([write-rate.md](write-rate.md)) | 89, **77**, 107, **71%** | **5 ballots in one run, 2 lapses in another** | 0.5 to 1 s |
+| and only as far as a small node has room | 88, 86, **79.9%** | none | 0.5 s |
+| writes of 256 KiB | 89% | none | 1.25 s |
+| reads, 64 connections | 122% | none | 3.5 s |
+| reads of 256 KiB, alone and with clients that never read | 113, 103% | none | 0.5, 0.75 s |
+
+With small writes the sustained rate is steadier than the peak: 35,000 to 38,000 a second in five runs of seven, against peaks of 40,000 to 50,000. Compactions are 30% of such a node's time, and the peak
+comes while its state is still small.
+
 ## Open
 
 - **A crowd of small reads recovers slowly.** The generator parks some 4 GB of requests in its own sockets' buffers. By a profile, a refusal would

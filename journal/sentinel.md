@@ -81,3 +81,25 @@ Before every write to a range that is read had a stop time, the same load gave i
 Sentinel removes the wait behind a client's own writes, and stop times the wait behind a held read. Both are needed.
 
 The clients are the only load and all in one region, so the planner soon narrows their keys to it. Write p99 falls from about 280 ms to 170 as it does.
+
+## Reads in a short freeze
+
+A freeze of 3 s failed reads in two clients. Forwarding had no part in it: both gave up by themselves, on time-outs that we had recommended so that they would leave a frozen node.
+
+| client and setting | failed reads in a freeze of its only node, at 2,000 reads a second |
+|---|---|
+| go-redis, `ReadTimeout` 0.5 s | 319, and 0 to 508 before |
+| the same, with 8 retries and a longer wait for the pool | 0, 410, 416. It never retries a read whose *new connection* timed out. |
+| **go-redis, `ReadTimeout` 5 s** | 0, 0, 0 |
+| node-redis, 1 s for its sentinel | 2,065 |
+| **node-redis, 5 s** | 0 in five runs, and **5,998** in one, at a load average of 269 |
+
+Those were all the reads of the 3 s, so the time-out of 5 s had no part in it. A node that wakes has no lease, and takes itself off the list of replicas. node-redis hears that,
+and destroys its connection with the reads in flight. The sentinel holds its answer back for them, but for a fixed time of at most 0.7 s, and a starved node needs longer.
+Freezing a node again 30 ms after it wakes shows this every time: 400, 401 and 401 reads failed, at 200 a second.
+
+No wait is long enough for every machine, and a frozen node's reads are dropped in any case once another sentinel is asked. node-redis alone does not send a lost read again, so its settings now have
+a line that does. At SIGTERM the test still demands that no read needs it.
+
+The price of both time-outs is
+that reads wait for the node. Whoever wants neither should use [the proxy](proxy.md).

@@ -16,7 +16,7 @@ to 40, then 33 to 100 again.
 - **One page size**, 16 KiB, for slabs and index alike. Values over 2 KiB are cut into pieces to keep it so.
 - **Extendible hashing** with 28 bits of hash in each slot, so a split reads one page and no record.
 - **A read-write lock a shard.** Readers that validate afterwards would save two atomic operations, but read memory
-  while it moves and need fences that Go does not offer on arm64. They were not built.
+  while it moves and need fences that Go does not offer on arm64. They came later, for amd64: see [read-tail.md](read-tail.md).
 
 ## Memory
 Bytes a key beyond key and value, after each of the three passes:

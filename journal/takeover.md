@@ -90,10 +90,46 @@ Simulated, the worst of 40 trials of twenty pauses each, with gaps of up to 1.5 
 | 3 | 360 | 490 | 608 | 932 |
 | 5 | 358 | 688 | 799 | 907 |
 
-**One pattern still misses, rarely.** With three voters on `far`, pause each leader in the very instant that the last one wakes. The fourth pause once took about 1,420 ms, and we gave the test a round trip between pauses, arguing that there was no healthy majority. That was wrong: it hid the case, so it is undone. Without the allowance, 40 trials now pass (worst 963 ms; the table's 932 was with it), and one of 400 fails: seed 358, at 1,075 ms (`-run PauseInTurn/far/3 -trials 400`). We have traced neither that failure nor what removed the 1,420.
+**One pattern still missed, rarely.** With three voters on `far`, pause each leader in the very instant that the last one wakes. The fourth pause once took about 1,420 ms, and we gave the test a round trip between pauses, arguing that there was no healthy majority. That was wrong: it hid the case, so it is undone. Without the allowance, 40 trials now pass (worst 963 ms; the table's 932 was with it), and one of 400 fails: seed 358, at 1,075 ms (`-run PauseInTurn/far/3 -trials 400`). We never found what removed the 1,420.
+
+Seed 358 was two voters with different lists of backups, each promising to itself. The leader's list travels in its survey, and surveys had no order. One from its *previous* turn had gone the long way round, through a peer,
+and overwrote a newer one at a voter that had just woken. Surveys are numbered now. All 400 trials pass, the worst at 993 ms.
 
 Random seeds now also repeat a fault on whichever node leads, within a second, with a chance of 0.5 or 0.8 in half of the runs.
 
 ## A long grant after two pauses
 With twenty trials and not four, one of the leaders that pause in turn on `wide` cost 1,208 ms. The takeover itself took 317. The rest was a wait for a grant of 1,023 ms, where 326 is usual. A node sizes each grant by the quickest
 of its last ten round trips, and after a pause a burst of late answers had pushed all the good ones out. A burst now counts as one sample.
+
+That held only while each answer was quicker than the last. Answers that have gone through a peer come out of order, and one trial in 400 on `far` asked for a grant of 1,052 ms and resumed after 1,404. That may well be the 1,420 above.
+A node now takes no sample from an exchange that spans a pause of its own. Nor does it take that pause for a delay of the whole network, which had excused a stopped leader for 80 ms more (1,002 ms in one trial of 2,000).
+
+## The leader and its first backup stop together
+At 25,000 writes a second that took 1.9 s, and we suspected that the voters waited out the backup. The nodes' logs showed otherwise: they passed over it at once, and the second backup led after 0.43 s. The rest was TCP's slow start.
+Over UDP, with 0.1% loss, writes resumed after 758, 754 and 791 ms.
+
+The voters did wait if the backup stopped a little *later*, once they had named it. Each then had to hear that a majority suspected it too. Now a voter that named a backup, and finds it silent before it has led, names the next one by itself.
+It must have named that backup itself, or one voter's dead link to a successor would unseat it. Simulated on `kestrel`, resume in ms from the leader's pause, worst of 8 trials:
+
+| the backup stops later by | 0 | 60 to 80 | 120 to 160 | 180 to 240 | 240 to 320 |
+|---|---|---|---|---|---|
+| before | 680 | 677 | 893 | 968 | 1,043 |
+| after | 680 | 677 | 745 | 819 | 893 |
+
+## The return of the best leader
+A leader that had paused was shunned for 10 s, and a move then had to prove steady for 1.5 s more. So writes stayed slower for 12 s after it woke, or for good if the gain was under the margin for a move.
+That caution is for a node that pauses again and again. But most pauses are single, and no rule can tell the two apart within 3 s.
+
+So the first pause is forgiven: the lead goes back once the node has run for 1.2 s and holds a lease, for any gain beyond jitter. A second within 30 s is shunned as before.
+Our first version forgave every pause that came later than that. On `kestrel`, where the second best is nearly as good and the lead used not to return at all, a pause every 35 s then cost 9 takeovers in place of 1.
+Now a second return within ten minutes must gain as much as any other move.
+
+Simulated, a leader that pauses for 2 s in each period, for five minutes. Takeovers, and the seconds for which another node led, before → after:
+
+| period | 5 s | 15 s | 20 s | 35 s | 60 s |
+|---|---|---|---|---|---|
+| `kestrel` | 1 → 2 | 1 → 2 | 1 → 2 | 1 → 2 | 1 → 2 |
+| `wide` | 1 → 2 | 5 → 5 | 11 → 11 | 9 → 9 | 6 → 6 |
+| `wide`, seconds away | 300 → 298 | 296 → 285 | 240 → 185 | 126 → 27 | 70 → 15 |
+
+So a leader that keeps pausing costs one takeover more than it did, at most. The handover back delays the writes then in flight by about 60 ms. Trials of a paused leader that follow each other within 30 s are, by design, a leader that keeps pausing.

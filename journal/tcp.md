@@ -1,5 +1,7 @@
 # TCP between regions
 
+**This is how things were before [the present transport](transport.md).** What it describes now serves only where UDP is blocked.
+
 ## The problem
 The [first run at full load](full-load.md) had a write p99 of 539 ms against a floor of 265, and a takeover that stalled writes for 1.6 s. Neither showed on one machine,
 where a proxy makes the distance and TCP itself sees none. We suspected lost packets. That was wrong.

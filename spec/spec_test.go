@@ -55,7 +55,12 @@ var largeScopes = map[string]scope{
 	"roster and holder restart": {slots: 2, roster: true, ballots: true, holderRestarts: 1},
 }
 
-func TestNoReadIsStale(t *testing.T) {
+func TestNoReadIsStale(t *testing.T) { proveAll(t, scopes) }
+
+func TestNoReadIsStaleInLargeScopes(t *testing.T) { proveAllIfLong(t, largeScopes) }
+
+// proveAll searches small scopes, all at once.
+func proveAll[M modeller](t *testing.T, scopes map[string]M) {
 	t.Parallel()
 	for name, s := range scopes {
 		t.Run(name, func(t *testing.T) {
@@ -65,11 +70,12 @@ func TestNoReadIsStale(t *testing.T) {
 	}
 }
 
-func TestNoReadIsStaleInLargeScopes(t *testing.T) {
+// proveAllIfLong searches large scopes one at a time, because each may take gigabytes.
+func proveAllIfLong[M modeller](t *testing.T, scopes map[string]M) {
 	if !*long {
 		t.Skip("run `go test ./spec -v -long -timeout 30m` for these")
 	}
-	for name, s := range largeScopes {
+	for name, s := range scopes {
 		t.Run(name, func(t *testing.T) { prove(t, s) })
 	}
 }

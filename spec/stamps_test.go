@@ -29,24 +29,9 @@ var largeStampScopes = map[string]stampScope{
 	"three reads":        {writes: 3, reads: 3, keys: 2, end: 1},
 }
 
-func TestStampedReadsAreCurrentAndInOrder(t *testing.T) {
-	t.Parallel()
-	for name, s := range stampScopes {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			prove(t, s)
-		})
-	}
-}
+func TestStampedReadsAreCurrentAndInOrder(t *testing.T) { proveAll(t, stampScopes) }
 
-func TestStampedReadsInLargeScopes(t *testing.T) {
-	if !*long {
-		t.Skip("run `go test ./spec -v -long -timeout 30m` for these")
-	}
-	for name, s := range largeStampScopes {
-		t.Run(name, func(t *testing.T) { prove(t, s) })
-	}
-}
+func TestStampedReadsInLargeScopes(t *testing.T) { proveAllIfLong(t, largeStampScopes) }
 
 func TestEachClauseOfStampsIsNeeded(t *testing.T) {
 	const stale, outOfOrder = "due[", "implied"

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/perchdb/perch/internal/admin"
 	"github.com/perchdb/perch/internal/bench"
 	"github.com/perchdb/perch/internal/bulk"
 	"github.com/perchdb/perch/internal/devcluster"
@@ -25,7 +27,7 @@ type benchFlags struct {
 	dev    devcluster.Options
 
 	config, geography, fault string
-	once, resilient          bool
+	once, resilient, proxy   bool
 	loadOnly, json           bool
 }
 
@@ -38,7 +40,9 @@ func newBenchCommand() *cobra.Command {
 region. Without --config, it starts a cluster on this machine for the run. With
 it, it overwrites keys that begin with ent:, ban: and match:.
 
-The last line has the worst region's figures. See docs/benchmarking.md.`,
+The last line has the worst region's figures. See docs/benchmarking.md.
+
+` + linksHelp,
 		Example: `  perch bench
   perch bench --workload hot --client in-order --config perch-dev/cluster.toml
   perch bench --fault pause:leader:5s --trials 20 --reads 8000 --writes 1000`,
@@ -51,7 +55,8 @@ The last line has the worst region's figures. See docs/benchmarking.md.`,
 		},
 	}
 	b.declare(cmd)
-	for _, ownClusterOnly := range []string{"fault", "readers", "max-clock-offset", "clocks", "clock-daemon", "dir", "serve-arg"} {
+	network := declareNetwork(cmd, &b.dev)
+	for _, ownClusterOnly := range append(network, "readers", "max-clock-offset", "clocks", "clock-daemon", "dir", "serve-arg", "tls", "binary") {
 		cmd.MarkFlagsMutuallyExclusive("config", ownClusterOnly)
 	}
 	cmd.MarkFlagsMutuallyExclusive("load-only", "skip-load")
@@ -74,6 +79,7 @@ func (b *benchFlags) declare(cmd *cobra.Command) {
 	f.StringSliceVar(&b.load.HotRegions, "hot-regions", nil, "in hot, add a second range of hot keys, ent:near:, which only these `regions` read")
 	f.StringVar(&b.load.Skew, "skew", "", "the `region` that brings 60% of the reads")
 	f.DurationVar(&b.load.Duration, "duration", 30*time.Second, "how long to measure")
+	f.Float64Var(&b.load.WarmUpWrites, "warm-up-writes", 0, "fewer writes a second for the warm-up, so that the measuring begins with a step")
 	f.DurationVar(&b.load.WarmUp, "warm-up", 5*time.Second, "how long the load runs before that")
 	f.Uint64Var(&b.load.Seed, "seed", 0, "repeat the requests of an earlier run (default: a new one)")
 	f.BoolVar(&b.load.SkipLoad, "skip-load", false, "use the keys that an earlier run loaded")
@@ -91,6 +97,8 @@ func (b *benchFlags) declare(cmd *cobra.Command) {
 	f.StringSliceVar(&b.dev.ClockDaemons, "clock-daemon", nil, "in place of that promise, use the running chronyd whose command port has this `address`")
 	f.StringVar(&b.dev.Dir, "dir", "", "keep the cluster's data and logs in this `folder` (default: a temporary one)")
 	f.StringArrayVar(&b.dev.ServeArgs, "serve-arg", nil, "an `argument` for each node's perch serve; may be repeated")
+	f.StringVar(&b.dev.Binary, "binary", "", "the perch `executable` that runs the nodes, which may be an older one (default: this one)")
+	f.BoolVar(&b.dev.TLS, "tls", false, tlsUsage)
 
 	f.StringVar(&b.fault, "fault", "", "run trials of `KIND[:TARGET][:DURATION]`; kinds: "+strings.Join(bench.FaultKinds(), ", "))
 	f.IntVar(&b.trials.Count, "trials", 5, "how often to inject the fault")
@@ -99,6 +107,7 @@ func (b *benchFlags) declare(cmd *cobra.Command) {
 	f.IntVar(&b.load.Client.ConnsPerNode, "connections", 0, "connections to each node for reads (default: 1 if tagged, 4 if in-order or shared; a pool has 80 for 20,000 reads a second)")
 	f.DurationVar(&b.load.Client.Timeout, "timeout", 5*time.Second, "when a request counts as failed")
 	f.BoolVar(&b.once, "once", false, "send writes under ONCE")
+	f.BoolVar(&b.proxy, "proxy", false, "send each region's requests through a perch proxy of its own")
 	f.BoolVar(&b.resilient, "resilient", false, "retry, hedge and use other regions, as the Go client does by default")
 }
 
@@ -120,6 +129,9 @@ func (b *benchFlags) complete(cmd *cobra.Command) (err error) {
 		}
 		if b.trials.Fault, err = bench.ParseFault(b.fault); err != nil {
 			return err
+		}
+		if b.config != "" && b.trials.Fault.NeedsFaults() {
+			return errors.New("with --config, the only --fault is move: the others need a cluster that perch bench starts")
 		}
 	}
 	if b.config == "" || given("geography") {
@@ -153,12 +165,21 @@ func (b *benchFlags) run(cmd *cobra.Command) error {
 
 	var report benchReport
 	err := b.onCluster(cmd, func() error {
-		measured, err := b.measure(cmd.Context())
-		if err != nil || measured == nil {
+		login, err := logIn(cmd, b.load.Cluster)
+		if err != nil {
 			return err
 		}
-		report = measured
-		return report.Err()
+		b.load.Client.Username, b.load.Client.Password, b.load.Client.TLS = login.User, login.Password, login.TLS
+		b.load.Operator = admin.NewClient(b.load.Cluster, login, cmd.ErrOrStderr())
+		return withProxies(cmd, b.proxy, b.load.Cluster, func(proxies map[string]string) error {
+			b.load.Proxies = proxies
+			measured, err := b.measure(cmd.Context())
+			if err != nil || measured == nil {
+				return err
+			}
+			report = measured
+			return report.Err()
+		})
 	})
 	if report == nil {
 		return err
@@ -185,11 +206,10 @@ func (b *benchFlags) onCluster(cmd *cobra.Command, use func() error) (err error)
 		if b.load.Cluster, err = loadCluster(cmd, b.config); err != nil {
 			return err
 		}
-		login, err := logIn(cmd, b.load.Cluster)
-		if err != nil {
-			return err
+		if dev, err := devcluster.Attach(filepath.Dir(b.config)); err == nil {
+			defer func() { _ = dev.Stop() }() // which only detaches
+			b.load.Traffic = dev.Traffic
 		}
-		b.load.Client.Username, b.load.Client.Password, b.load.Client.TLS = login.User, login.Password, login.TLS
 		return use()
 	}
 	if b.dev.Dir == "" {
@@ -205,11 +225,13 @@ func (b *benchFlags) onCluster(cmd *cobra.Command, use func() error) (err error)
 		}()
 	}
 	b.dev.Geography = b.load.Geography
-	cluster, err := devcluster.Start(ctx, b.dev)
+	b.dev.NoSentinel = b.dev.Binary != ""
+	cluster, err := startCluster(cmd, b.dev)
 	if err != nil {
 		return err
 	}
 	b.load.Cluster, b.trials.Cluster = cluster.Config(), cluster
+	b.load.Traffic = cluster.Traffic
 	return errors.Join(use(), cluster.Stop())
 }
 

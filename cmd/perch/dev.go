@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"text/tabwriter"
@@ -20,6 +21,8 @@ import (
 const clocksUsage = "set the wall clocks by `TARGET=OFFSET`, as in all=behind,use=ahead,apn=-10ms; " +
 	"ahead and behind are half the bound (default: spread over 80% of it)"
 
+const tlsUsage = "put TLS on every port, with certificates that are made in the cluster's folder"
+
 func newDevCommand() *cobra.Command {
 	var opts devcluster.Options
 	var geography string
@@ -30,7 +33,9 @@ func newDevCommand() *cobra.Command {
 sockets, emulated distance and skewed clocks. Ctrl-C stops it; its data survives.
 
 The commands below break and mend a running one, and show what happens. Their
-TARGET is a node (use-1), a region (use), "leader" or "all".`,
+TARGET is a node (use-1), a region (use), "leader" or "all".
+
+` + linksHelp,
 		Example: "  perch dev\n  perch dev pause leader --for 3s\n  perch dev cut apn\n  perch dev heal",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -50,6 +55,8 @@ TARGET is a node (use-1), a region (use), "leader" or "all".`,
 	flags.StringSliceVar(&opts.Clocks, "clocks", nil, clocksUsage)
 	flags.StringVar(&opts.Binary, "binary", "", "the perch `executable` that runs the nodes (default: this one)")
 	flags.BoolVar(&opts.NoSentinel, "no-sentinel", false, "give the nodes no replica or sentinel ports, as an older --binary needs")
+	flags.BoolVar(&opts.TLS, "tls", false, tlsUsage)
+	declareNetwork(cmd, &opts)
 	for _, fault := range devFaults {
 		cmd.AddCommand(fault.command(&opts.Dir))
 	}
@@ -63,7 +70,7 @@ func runDev(cmd *cobra.Command, opts devcluster.Options) error {
 	if err != nil {
 		return err
 	}
-	cluster, err := devcluster.Start(ctx, opts)
+	cluster, err := startCluster(cmd, opts)
 	if err != nil {
 		if ctx.Err() != nil {
 			return errors.New("interrupted before the cluster was ready")
@@ -100,7 +107,7 @@ func printDevCluster(out io.Writer, cluster *devcluster.Cluster, g *geo.Geograph
 		if n.Voter {
 			role = "voter"
 		}
-		row := []string{n.Region, n.Name, role, n.Client, n.Sentinel, "http://" + n.Admin, ""}
+		row := []string{n.Region, n.Name, role, n.Client, n.Sentinel, cluster.AdminURL(n), ""}
 		for _, r := range g.Regions {
 			row = append(row, fmt.Sprint(g.RoundTrip(n.Region, r).Milliseconds()))
 		}
@@ -116,6 +123,11 @@ func printDevHints(cmd *cobra.Command, cluster *devcluster.Cluster, dir string, 
 	dirFlag := ""
 	if cmd.Flags().Changed("dir") {
 		dirFlag = " --dir " + dir
+	}
+	if certs := cluster.Config().Certs; certs != "" {
+		tlsFlags := " --tls --cacert " + filepath.Join(certs, "ca.crt")
+		first += tlsFlags
+		last += tlsFlags
 	}
 	_, _ = fmt.Fprintf(cmd.OutOrStdout(), `
 Ready. Ctrl-C stops it. Watch it, and break it, at http://%s

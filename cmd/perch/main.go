@@ -41,6 +41,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newDevCommand(),
 		newServeCommand(),
+		newProxyCommand(),
 		newInitCommand(),
 		newStatusCommand(),
 		newMemberCommand(),

@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/perchdb/perch/internal/config"
 	"github.com/perchdb/perch/internal/devcluster"
 	"github.com/perchdb/perch/internal/geo"
 	"github.com/perchdb/perch/internal/verify"
@@ -39,7 +40,7 @@ sent, and none of its writes behind one that was refused.
 By default it starts a cluster on this machine and injects faults. With --config
 it injects none, and leaves keys that begin with "verify:" in that cluster.
 
-Faults: ` + strings.Join(verify.FaultNames(), ", ") + ".",
+Faults: ` + strings.Join(verify.FaultNames(), ", ") + ".\n\n" + linksHelp,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if opts.Duration <= 0 || opts.Rate <= 0 || opts.Load < 0 {
@@ -72,7 +73,9 @@ Faults: ` + strings.Join(verify.FaultNames(), ", ") + ".",
 	flags.IntVar(&dev.ReadersPerRegion, "readers", 1, "readers in each region")
 	flags.DurationVar(&dev.MaxClockOffset, "max-clock-offset", 50*time.Millisecond, "as for perch dev")
 	flags.StringSliceVar(&dev.ClockDaemons, "clock-daemon", nil, "in place of that promise, use the running chronyd whose command port has this `address`")
-	for _, name := range []string{"faults", "long-faults", "geography", "readers", "max-clock-offset", "clock-daemon"} {
+	flags.Bool("proxy", false, "add clients that go through a perch proxy in each region")
+	flags.BoolVar(&dev.TLS, "tls", false, tlsUsage)
+	for _, name := range append(declareNetwork(cmd, &dev), "faults", "long-faults", "geography", "readers", "max-clock-offset", "clock-daemon", "tls") {
 		cmd.MarkFlagsMutuallyExclusive("config", name)
 	}
 	return cmd
@@ -87,7 +90,7 @@ func verifyRunning(cmd *cobra.Command, opts verify.Options, configPath string) e
 		return err
 	}
 	opts.Nodes, opts.Faults = cluster.Nodes, nil
-	return runVerify(cmd, opts)
+	return runVerify(cmd, opts, cluster)
 }
 
 func verifyOwn(cmd *cobra.Command, opts verify.Options, dev devcluster.Options, geography string) (err error) {
@@ -113,13 +116,16 @@ func verifyOwn(cmd *cobra.Command, opts verify.Options, dev devcluster.Options, 
 	if dev.Dir, err = os.MkdirTemp(opts.Dir, "cluster-"); err != nil {
 		return err
 	}
-	cluster, err := devcluster.Start(cmd.Context(), dev)
+	cluster, err := startCluster(cmd, dev)
 	if err != nil {
 		return err
 	}
+	if opts.Login, err = logIn(cmd, cluster.Config()); err != nil {
+		return errors.Join(err, cluster.Stop())
+	}
 	opts.Nodes, opts.Cluster = cluster.Config().Nodes, cluster
 	opts.Perch = func(args ...string) error { return runOperatorCommand(cmd.Context(), cluster.ConfigPath(), args) }
-	if err := errors.Join(runVerify(cmd, opts), cluster.Stop()); err != nil {
+	if err := errors.Join(runVerify(cmd, opts, cluster.Config()), cluster.Stop()); err != nil {
 		return fmt.Errorf("%w; the nodes' logs and data are in %s", err, dev.Dir)
 	}
 	return os.RemoveAll(dev.Dir)
@@ -139,7 +145,15 @@ func runOperatorCommand(ctx context.Context, configPath string, args []string) e
 	return nil
 }
 
-func runVerify(cmd *cobra.Command, opts verify.Options) error {
+func runVerify(cmd *cobra.Command, opts verify.Options, cluster *config.Cluster) error {
+	wanted, _ := cmd.Flags().GetBool("proxy")
+	return withProxies(cmd, wanted, cluster, func(proxies map[string]string) error {
+		opts.Proxies = proxies
+		return reportVerify(cmd, opts)
+	})
+}
+
+func reportVerify(cmd *cobra.Command, opts verify.Options) error {
 	cmd.PrintErrf("seed %d, %d nodes, %v\n", opts.Seed, len(opts.Nodes), opts.Duration)
 	report, err := verify.Run(cmd.Context(), opts)
 	if report == nil {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/perchdb/perch/internal/admin"
 	"github.com/perchdb/perch/internal/backup"
+	"github.com/perchdb/perch/internal/peer/transport"
 	"github.com/perchdb/perch/internal/store"
-	"github.com/perchdb/perch/internal/transport"
 )
 
 func newVersionCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/perchdb/perch/internal/peer/transport"
 	"github.com/perchdb/perch/internal/replica"
-	"github.com/perchdb/perch/internal/transport"
 	"github.com/perchdb/perch/internal/wire"
 )
 

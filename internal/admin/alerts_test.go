@@ -9,7 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/peer/transport"
 	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/wire"
 )
 
 func readFile(t *testing.T, path string) string {
@@ -23,6 +25,7 @@ func readFile(t *testing.T, path string) string {
 // A rule over a metric that has been renamed would be silent for ever.
 func TestAlertsUseRealMetricsAndAreExplained(t *testing.T) {
 	node := fakeNode{view: View{Replica: &replica.Status{Peers: []replica.PeerStatus{{Node: "b"}}}, Expires: time.Now()}}
+	node.view.Traffic = map[wire.NodeID]transport.Traffic{"b": {}}
 	scraped := httptest.NewRecorder()
 	metricsHandler(node).ServeHTTP(scraped, httptest.NewRequest("GET", "/metrics", nil))
 	rules, guide := readFile(t, "../../deploy/alerts.yml"), readFile(t, "../../docs/operations.md")

@@ -57,6 +57,11 @@ func (c *Client) Survey(ctx context.Context) *Survey {
 	return summarize(c.cluster.Name, nodes)
 }
 
+// Metrics returns a node's metrics, in Prometheus's text format.
+func (c *Client) Metrics(ctx context.Context, n config.Node) ([]byte, error) {
+	return c.call(ctx, http.MethodGet, n, "/metrics", nil)
+}
+
 // ask decodes a node's answer, of which status is all or part. A failure ends up there.
 func (c *Client) ask(ctx context.Context, n config.Node, path string, answer any, status *NodeStatus) {
 	timeout := surveyTimeout

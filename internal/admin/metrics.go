@@ -77,6 +77,7 @@ func (s scrape) peers(v View) {
 		s.gauge("peer_detoured", "Whether messages to the peer go through another node.", bit(p.Via != ""), peer...)
 		s.gauge("peer_round_trip_seconds", "The round trip to the peer.", p.RoundTrip.Seconds(), peer...)
 		s.gauge("peer_lag_seconds", "How far the peer is behind in the log.", p.Lag.Seconds(), peer...)
+		s.gauge("peer_fenced", "Whether the peer's neighbours have stopped backing its lease.", bit(p.Fenced), peer...)
 		s.gauge("peer_probation", "Whether the peer is refused grants for being slow.", bit(p.Probation), peer...)
 	}
 	for name, t := range v.Traffic {
@@ -85,6 +86,14 @@ func (s scrape) peers(v View) {
 		s.counter("peer_sent_bytes_total", "Bytes sent to the peer.", t.Sent, peer...)
 		s.counter("peer_received_bytes_total", "Bytes received from the peer.", t.Received, peer...)
 		s.counter("peer_dropped_messages_total", "Messages dropped because the peer was unreachable or slow.", t.Dropped, peer...)
+		s.gauge("peer_udp_blocked", "Whether a peer of another region can be reached only over TCP.", bit(t.Fallback), peer...)
+		if !t.UDP {
+			continue
+		}
+		s.gauge("peer_packet_loss_ratio", "The share of datagrams to the peer that were lately lost, before repair.", t.Path.Loss, peer...)
+		s.gauge("peer_late_repair_seconds", "How long an outage the link is guarded against; 0 if it has had none lately.", t.Path.LateDelay.Seconds(), peer...)
+		s.gauge("peer_capacity_bytes_per_second", "What the link carried when it was full; 0 if it has not been for a minute.", t.Path.Capacity, peer...)
+		s.counter("peer_resent_packets_total", "Datagrams that had to be sent again, at the cost of a round trip.", t.Path.Resent, peer...)
 	}
 }
 

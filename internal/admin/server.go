@@ -25,11 +25,11 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/access"
+	"github.com/perchdb/perch/internal/peer/transport"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/server"
 	"github.com/perchdb/perch/internal/store"
 	"github.com/perchdb/perch/internal/sys/fair"
-	"github.com/perchdb/perch/internal/transport"
 	"github.com/perchdb/perch/internal/wire"
 )
 

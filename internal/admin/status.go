@@ -89,11 +89,17 @@ type Peer struct {
 	Name        string  `json:"name"`
 	Connected   bool    `json:"connected"`
 	Silent      bool    `json:"silent"`
+	Fenced      bool    `json:"fenced"`
 	Via         string  `json:"via,omitempty"`
 	RoundTripMS float64 `json:"round_trip_ms"`
 	LagMS       float64 `json:"lag_ms"`
 	Owed        bool    `json:"owed"`
 	Probation   bool    `json:"probation"`
+
+	// Messages to another region go over UDP, unless that is blocked.
+	UDP        bool    `json:"udp"`
+	UDPBlocked bool    `json:"udp_blocked"`
+	Loss       float64 `json:"loss"` // the share of datagrams to it that were lately lost, before repair
 }
 
 // waiting says why the node is not ready, or is empty if it is.
@@ -127,7 +133,8 @@ func describe(v View) NodeStatus {
 	s.SetAside = v.SetAside
 	for _, p := range r.Peers {
 		s.Peers = append(s.Peers, Peer{
-			Name: string(p.Node), Connected: v.Traffic[p.Node].Connected, Silent: p.Silent, Via: string(p.Via),
+			Name: string(p.Node), Connected: v.Traffic[p.Node].Connected, Silent: p.Silent, Fenced: p.Fenced, Via: string(p.Via),
+			UDP: v.Traffic[p.Node].UDP, UDPBlocked: v.Traffic[p.Node].Fallback, Loss: v.Traffic[p.Node].Path.Loss,
 			RoundTripMS: milliseconds(p.RoundTrip), LagMS: milliseconds(p.Lag), Owed: p.Owed, Probation: p.Probation,
 		})
 	}

@@ -172,6 +172,26 @@ func (s *Survey) Print(w io.Writer) error {
 	return printTable(w, append(rows, s.setAsideRows()...))
 }
 
+// linkNotes names the peers to which a node's links are worse than they should be.
+func (n *NodeStatus) linkNotes() (notes []string) {
+	const noticeableLoss = 0.02
+	var blocked, lossy []string
+	for _, p := range n.Peers {
+		if p.UDPBlocked {
+			blocked = append(blocked, p.Name)
+		} else if p.Loss >= noticeableLoss {
+			lossy = append(lossy, fmt.Sprintf("%.0f%% to %s", 100*p.Loss, p.Name))
+		}
+	}
+	if len(blocked) > 0 {
+		notes = append(notes, "uses TCP, as UDP is blocked, to "+strings.Join(blocked, ", "))
+	}
+	if len(lossy) > 0 {
+		notes = append(notes, "loses packets: "+strings.Join(lossy, ", "))
+	}
+	return notes
+}
+
 func (s *Survey) row(n NodeStatus) []string {
 	lease, released, lag, roundTrip := "-", "-", "-", "-"
 	notes := []string{cmp.Or(n.trouble(), "ready")}
@@ -189,6 +209,7 @@ func (s *Survey) row(n NodeStatus) []string {
 	if note := n.clockNote(); note != "" {
 		notes = append(notes, note)
 	}
+	notes = append(notes, n.linkNotes()...)
 	for _, p := range s.node(s.Leader).Peers {
 		// A node that the leader does not hear is on probation too, but is not slow.
 		if p.Name != n.Name || (p.Silent && p.Via == "") {

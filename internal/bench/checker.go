@@ -51,6 +51,7 @@ const (
 // never invent one.
 type checker struct {
 	provenance provenance
+	noSwaps    bool      // matches are written like any other key
 	writer     version   // the upper half of this generator's versions; not zero
 	tracked    keyFilter // has every key that a shard has
 	writes     atomic.Uint32
@@ -294,7 +295,7 @@ func (c *checker) beginWrite(k key, remove bool, now instant) change {
 		ch.version = c.writer | version(c.writes.Add(1))
 		s.versions[keyVersion{k, ch.version}] = versionState{seen: never}
 	}
-	if k.family() >= matches {
+	if k.family() >= matches && !c.noSwaps {
 		ch.expected = max(ks.newest, loaded)
 	}
 	s.keys[k] = ks

@@ -50,12 +50,19 @@ func (l *load) newSender(ln *lane) (sender, error) {
 	opts := l.opts.Client
 	opts.Region = l.regions[ln.region]
 	opts.Addrs = l.opts.addrs(opts.Region)
+	proxy := l.opts.Proxies[opts.Region]
+	if proxy != "" { // with as many connections as the nodes would have had
+		opts.Addrs = slices.Repeat([]string{proxy}, len(opts.Addrs))
+	}
 	if l.opts.kind() != Tagged {
+		if l.opts.Direct != "" {
+			opts.Addrs = []string{l.opts.Direct}
+		}
 		s := &stockClient{opts: opts}
 		l.layOut(s, ln)
 		return s, s.connect(l.ctx)
 	}
-	if !opts.DisableFallback {
+	if !opts.DisableFallback && proxy == "" {
 		opts.Addrs = l.opts.addrs("")
 	}
 	c, err := client.New(l.ctx, opts)

@@ -24,6 +24,8 @@ type Faults interface {
 	Delay(target string, extra time.Duration) error
 	ScaleDelays(factor float64) error
 	Lose(target string, fraction float64) error
+	Narrow(target string, rate float64, queue time.Duration) error
+	BlockUDP(target string) error
 	Spikes(every, size time.Duration) error
 	SlowSync(target string, d time.Duration) error
 	Stutter(target string, frozen, period time.Duration) error
@@ -35,10 +37,11 @@ type Faults interface {
 type scope uint8
 
 const (
-	ofNodes   scope = iota // stops or harms each
-	ofRegions              // does so to their whole regions
-	ofLink                 // harms the way between two, and stops neither
-	ofNetwork              // has none
+	ofNodes    scope = iota // stops or harms each
+	ofRegions               // does so to their whole regions
+	ofLink                  // harms the way between two, and stops neither
+	ofNetwork               // has none
+	ofOperator              // names it in a command, and stops nothing
 )
 
 type faultKind struct {
@@ -48,7 +51,13 @@ type faultKind struct {
 	stretch    Millis // multiplies distances, unless it is zero
 }
 
-type action func(c Faults, targets []string) error
+type action func(c controls, targets []string) error
+
+// controls are the means to disturb a cluster.
+type controls struct {
+	Faults
+	moveLeader func(to string) error
+}
 
 const delayFactor = 3
 
@@ -60,22 +69,32 @@ var faultKinds = map[string]faultKind{
 	"deafen":   harm(Faults.Deafen),
 	"starve":   harm(Faults.Starve),
 	"slowsync": harm(func(c Faults, t string) error { return c.SlowSync(t, 500*time.Millisecond) }),
+	"hungsync": harm(func(c Faults, t string) error { return c.SlowSync(t, 15*time.Second) }),
 	"stutter":  harm(func(c Faults, t string) error { return c.Stutter(t, 300*time.Millisecond, time.Second) }),
 	"lose":     harm(func(c Faults, t string) error { return c.Lose(t, 0.02) }),
 	"delay":    harm(func(c Faults, t string) error { return c.Delay(t, 200*time.Millisecond) }),
-	"cutlink": {target: "link", scope: ofLink, end: heal, begin: func(c Faults, t []string) error {
+	"cutlink": {target: "link", scope: ofLink, end: heal, begin: func(c controls, t []string) error {
 		return errors.Join(c.CutLink(t[0], t[1]), c.CutLink(t[1], t[0]))
 	}},
-	"scale": {scope: ofNetwork, stretch: delayFactor, end: heal, begin: func(c Faults, _ []string) error {
+	"scale": {scope: ofNetwork, stretch: delayFactor, end: heal, begin: func(c controls, _ []string) error {
 		return c.ScaleDelays(delayFactor)
 	}},
-	"spikes": {scope: ofNetwork, end: heal, begin: func(c Faults, _ []string) error {
+	"spikes": {scope: ofNetwork, end: heal, begin: func(c controls, _ []string) error {
 		return c.Spikes(2*time.Second, 50*time.Millisecond)
+	}},
+	"narrow": {scope: ofNetwork, end: heal, begin: func(c controls, _ []string) error {
+		return c.Narrow("all", 15e6, 100*time.Millisecond)
+	}},
+	"blockudp": {scope: ofNetwork, end: heal, begin: func(c controls, _ []string) error {
+		return c.BlockUDP("all")
+	}},
+	"move": {target: "voter", scope: ofOperator, end: func(controls, []string) error { return nil }, begin: func(c controls, t []string) error {
+		return c.moveLeader(t[0])
 	}},
 }
 
 func each(f func(Faults, string) error) action {
-	return func(c Faults, targets []string) (err error) {
+	return func(c controls, targets []string) (err error) {
 		for _, t := range targets {
 			err = errors.Join(err, f(c, t))
 		}
@@ -83,7 +102,7 @@ func each(f func(Faults, string) error) action {
 	}
 }
 
-func heal(c Faults, _ []string) error { return c.Heal() }
+func heal(c controls, _ []string) error { return c.Heal() }
 
 func harm(f func(Faults, string) error) faultKind {
 	return faultKind{target: "leader", begin: each(f), end: heal}
@@ -125,6 +144,9 @@ func ParseFault(spec string) (Fault, error) {
 	return f, nil
 }
 
+// NeedsFaults reports whether the fault takes more than an operator can do to any cluster.
+func (f Fault) NeedsFaults() bool { return f.kind.scope != ofOperator }
+
 func (f Fault) String() string {
 	return strings.Replace(fmt.Sprintf("%s:%s:%v", f.name, f.target, f.duration), "::", ":", 1)
 }
@@ -141,7 +163,7 @@ func (f Fault) resolve(c cast) (nodes []config.Node, targets []string, err error
 	for part := range strings.FieldsFuncSeq(f.target, func(r rune) bool { return r == '+' }) {
 		found := c.find(part, nodes)
 		if len(found) == 0 {
-			return nil, nil, fmt.Errorf("no further node is %q: use leader, backup, responder, each, link, or the name of a node or region", part)
+			return nil, nil, fmt.Errorf("no further node is %q: use leader, backup, responder, voter, each, link, or the name of a node or region", part)
 		}
 		nodes = append(nodes, found...)
 	}
@@ -170,6 +192,8 @@ func (c cast) find(part string, taken []config.Node) []config.Node {
 		part = c.backup
 	case "responder":
 		return c.inTurn(c.where(func(n config.Node) bool { return n.Name != c.leader }, taken))
+	case "voter":
+		return c.inTurn(c.where(func(n config.Node) bool { return n.Voter && n.Name != c.leader }, taken))
 	case "each":
 		return c.inTurn(c.where(func(config.Node) bool { return true }, taken))
 	case "link":

@@ -27,6 +27,9 @@ type load struct {
 	pacers   []*pacer
 	window   atomic.Pointer[window] // nil while nothing is timed
 
+	phase      atomic.Int32 // a phase
+	openWrites atomic.Int64 // sent and not answered
+
 	ctx    context.Context // ends at stop, or with the cause of a pacer's failure
 	cancel context.CancelCauseFunc
 	tasks  sync.WaitGroup
@@ -34,6 +37,15 @@ type load struct {
 	mu    sync.Mutex
 	wrong Wrong
 }
+
+// A phase says how many of the writes that fall due are sent.
+type phase = int32
+
+const (
+	warmingUp phase = iota // Options.WarmUpWrites, if that is set
+	flowing                // all
+	draining               // none
+)
 
 // A lane is a client of one region. No two pacers share one, nor its tally: at a million
 // requests a second, they would spend their time taking its locks from each other.
@@ -65,6 +77,7 @@ func startLoad(ctx context.Context, opts *Options) (*load, error) {
 		workload: newWorkload(opts, regions),
 		checker:  newChecker(opts.provenance()),
 	}
+	l.checker.noSwaps = opts.NoCompareAndSet
 	l.ctx, l.cancel = context.WithCancelCause(ctx)
 	if err := l.start(); err != nil {
 		l.stop()
@@ -91,6 +104,7 @@ func (l *load) start() (err error) {
 	for _, p := range l.pacers {
 		l.tasks.Go(func() { l.cancel(p.run(l.ctx)) })
 	}
+	defer l.phase.Store(flowing)
 	return progress.Sleep(l.ctx, l.opts.Progress, "warming up", l.opts.WarmUp)
 }
 
@@ -117,12 +131,12 @@ func (l *load) addLane(region int) *lane {
 func (l *load) streams() (byRegion [][]stream) {
 	for _, i := range l.driven {
 		streams := []stream{
-			{l.lanes[i], l.keysRead(i) * l.workload.requestsPerKey(), (*pacer).read},
-			{l.lanes[i], l.writesPerRegion(), (*pacer).write},
-			{l.lanes[i], pingsPerSecond, (*pacer).ping},
+			{l.lanes[i], l.keysRead(i) * l.workload.requestsPerKey(), (*pacer).read, false},
+			{l.lanes[i], l.writesPerRegion(), (*pacer).write, true},
+			{l.lanes[i], pingsPerSecond, (*pacer).ping, false},
 		}
 		if l.opts.MixedPipelines > 0 {
-			streams = append(streams, stream{l.lanes[i], l.opts.MixedPipelines, (*pacer).mixedPipeline})
+			streams = append(streams, stream{l.lanes[i], l.opts.MixedPipelines, (*pacer).mixedPipeline, true})
 		}
 		byRegion = append(byRegion, streams)
 	}
@@ -135,6 +149,15 @@ func (l *load) keysRead(region int) float64 {
 }
 
 func (l *load) writesPerRegion() float64 { return l.opts.Writes / float64(len(l.regions)) }
+
+// drain sends no more writes, and waits for the answers to the last. One that took effect after
+// the next run had begun would make that run's checker find a stale value.
+func (l *load) drain() {
+	l.phase.Store(draining)
+	if l.awaitPacers() == nil {
+		_ = await(l.ctx, func() bool { return l.openWrites.Load() == 0 }) // it fails only if the load has ended
+	}
+}
 
 // stop ends the load and returns the wrong answers of its whole life.
 func (l *load) stop() Wrong {

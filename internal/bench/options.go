@@ -13,8 +13,10 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/client"
+	"github.com/perchdb/perch/internal/admin"
 	"github.com/perchdb/perch/internal/config"
 	"github.com/perchdb/perch/internal/geo"
+	"github.com/perchdb/perch/internal/lab/wan"
 )
 
 // Options describe a load.
@@ -22,11 +24,22 @@ type Options struct {
 	Cluster *config.Cluster
 	// Geography gives the floors of write latency. It may be nil.
 	Geography *geo.Geography
+	// Operator reads the nodes' metrics and moves the leader, and Traffic reads the counters of an
+	// emulated network. Either may be nil.
+	Operator *admin.Client
+	Traffic  func() (wan.Traffic, error)
 	// Kind is the kind of client; Tagged by default.
 	Kind string
+	// Proxies, if set, has the address of a perch proxy for each region's clients.
+	Proxies map[string]string
 	// Client is the pattern for each region's client. Its Addrs and Region are ignored.
 	// The stock kinds use only its login, TLS, Timeout and ConnsPerNode.
 	Client client.Options
+	// Direct, if set, is where the stock kinds send their requests. Loading and INFO still go
+	// to Cluster. It lets them drive a server that lacks Perch's own commands.
+	Direct string
+	// NoCompareAndSet writes match routes with a plain SET, as Redis 7 has no IFEQ.
+	NoCompareAndSet bool
 
 	Workload string
 	Seed     uint64
@@ -47,6 +60,9 @@ type Options struct {
 	// Reads, in keys a second, and Writes are for all regions together, also
 	// if only some are driven.
 	Reads, Writes float64
+
+	// WarmUpWrites, unless zero, is a lower rate for the warm-up. The measuring then begins with a step.
+	WarmUpWrites float64
 	// Skew names the region that brings 60% of the reads. If it is empty, all
 	// bring the same.
 	Skew string
@@ -82,7 +98,7 @@ func (o *Options) Check() error {
 		return errors.New("--connections must not be negative")
 	case o.Keys < minKeys || o.Keys > maxKeys:
 		return fmt.Errorf("--keys must be between %d and %d", minKeys, maxKeys)
-	case min(o.Reads, o.Writes, o.MixedPipelines) < 0 || min(o.WarmUp, o.Duration) < 0:
+	case min(o.Reads, o.Writes, o.WarmUpWrites, o.MixedPipelines) < 0 || min(o.WarmUp, o.Duration) < 0:
 		return errors.New("rates and durations must not be negative")
 	case len(o.Regions) > 0 && !o.SkipLoad:
 		return errors.New("--regions needs --skip-load, or one generator's loading would undo another's writes: run once with --load-only first")

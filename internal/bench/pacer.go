@@ -30,9 +30,10 @@ var pacerCapacity = 200_000.0
 
 // A stream is one kind of request from one region, at a steady rate.
 type stream struct {
-	lane *lane
-	rate float64 // requests a second
-	send func(p *pacer, r *request)
+	lane   *lane
+	rate   float64 // requests a second
+	send   func(p *pacer, r *request)
+	writes bool
 }
 
 // A pacer sends requests when they are due, whatever has become of earlier ones.
@@ -114,8 +115,9 @@ func (p *pacer) run(ctx context.Context) error {
 	for due := now(); ctx.Err() == nil; {
 		sent := 0
 		for at := now(); due <= at && sent < maxBurst; at = now() {
-			s := p.chooseStream()
-			s.send(p, p.load.newRequest(s.lane, p.load.window.Load(), due, at))
+			if s := p.chooseStream(); !s.writes || p.sendsWrite() {
+				s.send(p, p.load.newRequest(s.lane, p.load.window.Load(), due, at))
+			}
 			due += instant(p.rng.ExpFloat64() * p.meanGap)
 			sent++
 		}
@@ -140,6 +142,18 @@ func (p *pacer) chooseStream() *stream {
 		}
 	}
 	return &p.streams[0]
+}
+
+// sendsWrite thins out the writes that fall due. What is left of a Poisson process is one too.
+func (p *pacer) sendsWrite() bool {
+	opts := p.load.opts
+	switch p.load.phase.Load() {
+	case warmingUp:
+		return opts.WarmUpWrites == 0 || p.rng.Float64()*opts.Writes < opts.WarmUpWrites
+	case draining:
+		return false
+	}
+	return true
 }
 
 func (p *pacer) ping(r *request) { r.sendPing(&p.cmd) }

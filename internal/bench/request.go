@@ -69,6 +69,7 @@ func (r *request) sendRead(cmd *client.Command, c class, keys ...key) {
 
 func (r *request) sendWrite(cmd *client.Command, c class, k key, remove bool) {
 	r.class = c
+	r.load.openWrites.Add(1)
 	r.change = r.load.checker.beginWrite(k, remove, r.sent)
 	if keys := r.load.workload.keys; remove {
 		keys.addName(cmd.Reset("DEL"), k)
@@ -155,6 +156,7 @@ func (r *request) judgeValue(t *ticket, reply client.Reply, at instant) {
 }
 
 func (r *request) judgeWrite(reply client.Reply, err error, at instant) {
+	defer r.load.openWrites.Add(-1)
 	ch, e := &r.change, unknown
 	switch {
 	case errors.Is(err, client.ErrUnknown):

@@ -44,6 +44,7 @@ func (r *Report) Tables() string {
 		r.Regions[i].print(p)
 	}
 	p.line("Leader %s, after %d changes. The generator collected garbage %d times.", r.Leader, r.LeaderChanges, r.Collections)
+	r.Cost.print(p)
 	if m := r.Move; m != nil {
 		p.line("The readers of %s moved to %s, and were local after %v ms.", m.Prefix, m.To, m.LocalAfter)
 	}
@@ -105,12 +106,14 @@ func (r *Report) Headline() string {
 	}
 	line += fmt.Sprintf(" leader=%s leader_changes=%d", cmp.Or(r.Leader, "-"), r.LeaderChanges)
 	var reads, writes float64
-	var failed int64
+	var failed, lapses int64
 	for _, region := range r.Regions {
 		reads += region.ReadsPerSecond
 		writes += region.WritesPerSecond
+		lapses += region.LeaseLapses
 		failed += region.Reads.Failed + region.Writes.Failed + region.MixedWrites.Failed
 	}
+	line += fmt.Sprintf(" lease_lapses=%d", lapses) + r.Cost.headline()
 	return r.headline(fmt.Sprintf("%s reads_per_s=%.0f writes_per_s=%.0f failed=%d", line, reads, writes, failed))
 }
 
@@ -124,6 +127,12 @@ func (r *TrialsReport) Tables() string {
 		p.row(t.Target, t.UsualStall, t.Stall, t.Resume, t.WakingStall, t.SecondStalls, t.SlowestWrite, t.FailedWrites, t.SettledP99, t.Floor,
 			t.UncontendedP99, t.FailedReads, t.NonLocalReads, t.LeaseLapses, t.LeaderChanges, t.LeaderChangesAfter, t.LocalAgain)
 	}
+	p.line("")
+	p.line("In the region that was stopped, beside the slowest read elsewhere.")
+	p.row("target", "failed", "reads refused", "slowest read", "elsewhere")
+	for _, t := range slices.Concat(r.Trials, []Trial{r.Median, r.Worst}) {
+		p.row(t.Target, t.OwnFailed, t.OwnRefused, t.OwnSlowestRead, t.SlowestRead)
+	}
 	return p.finish(&r.Verdict)
 }
 
@@ -135,6 +144,6 @@ func (r *TrialsReport) Headline() string {
 		overFloor = worse(overFloor, t.SettledP99-t.Floor)
 	}
 	return r.headline(fmt.Sprintf(
-		"%s trials=%d median_stall_ms=%v worst_stall_ms=%v worst_resume_ms=%v over_floor_ms=%v local_again_ms=%v second_stall=%d failed_writes=%d failed_reads=%d not_local=%d",
-		r.Fault, len(r.Trials), r.Median.Stall, w.Stall, w.Resume, overFloor, w.LocalAgain, w.SecondStalls, w.FailedWrites, w.FailedReads, w.NonLocalReads))
+		"%s trials=%d median_stall_ms=%v worst_stall_ms=%v worst_resume_ms=%v over_floor_ms=%v local_again_ms=%v second_stall=%d failed_writes=%d failed_reads=%d not_local=%d lease_lapses=%d",
+		r.Fault, len(r.Trials), r.Median.Stall, w.Stall, w.Resume, overFloor, w.LocalAgain, w.SecondStalls, w.FailedWrites, w.FailedReads, w.NonLocalReads, w.LeaseLapses))
 }

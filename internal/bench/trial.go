@@ -62,22 +62,33 @@ type Trial struct {
 	Floor      Millis `json:"floor_ms"`
 
 	UncontendedP99 Millis `json:"uncontended_read_p99_ms"`
+	SlowestRead    Millis `json:"slowest_uncontended_read_ms"`
 	FailedReads    int64  `json:"failed_uncontended_reads"`
 	NonLocalReads  int64  `json:"reads_not_local"` // forwarded or refused, from INFO
 	LeaseLapses    int64  `json:"lease_lapses"`
 
 	LeaderChanges      int64 `json:"leader_changes"`
 	LeaderChangesAfter int64 `json:"leader_changes_after"`
-	// LocalAgain is for the stopped regions, from the end of the fault.
-	LocalAgain Millis `json:"local_again_ms"`
+
+	// These are for the stopped regions. LocalAgain counts from the end of the fault.
+	LocalAgain     Millis `json:"local_again_ms"`
+	OwnSlowestRead Millis `json:"own_slowest_uncontended_read_ms"`
+	OwnFailed      int64  `json:"own_failed_requests"`
+	OwnRefused     int64  `json:"own_reads_refused"` // from INFO, even if the client then asked elsewhere
 }
 
 func (t *Trial) times() []*Millis {
-	return []*Millis{&t.UsualStall, &t.Stall, &t.WakingStall, &t.Resume, &t.SlowestWrite, &t.SettledP99, &t.Floor, &t.UncontendedP99, &t.LocalAgain}
+	return []*Millis{
+		&t.UsualStall, &t.Stall, &t.WakingStall, &t.Resume, &t.SlowestWrite, &t.SettledP99, &t.Floor, &t.UncontendedP99, &t.LocalAgain,
+		&t.SlowestRead, &t.OwnSlowestRead,
+	}
 }
 
 func (t *Trial) counts() []*int64 {
-	return []*int64{&t.SecondStalls, &t.FailedWrites, &t.FailedReads, &t.NonLocalReads, &t.LeaseLapses, &t.LeaderChanges, &t.LeaderChangesAfter}
+	return []*int64{
+		&t.SecondStalls, &t.FailedWrites, &t.FailedReads, &t.NonLocalReads, &t.LeaseLapses, &t.LeaderChanges, &t.LeaderChangesAfter,
+		&t.OwnFailed, &t.OwnRefused,
+	}
 }
 
 // An episode is the course of one trial.
@@ -145,7 +156,7 @@ func (l *load) runTrial(series TrialOptions, i int) (Trial, *window, error) {
 		if e.stopped, targets, err = f.resolve(c); err != nil {
 			return err
 		}
-		if err := e.play(l.ctx, series.Cluster, f, targets); err != nil {
+		if err := e.play(l.ctx, controls{series.Cluster, l.moveLeader}, f, targets); err != nil {
 			return err
 		}
 		if err := sleep(l.ctx, max(series.Calm, localFor+maxGap)); err != nil {
@@ -156,7 +167,7 @@ func (l *load) runTrial(series TrialOptions, i int) (Trial, *window, error) {
 	if err != nil {
 		return Trial{}, nil, err
 	}
-	if f.kind.scope == ofLink {
+	if f.kind.scope == ofLink || f.kind.scope == ofOperator {
 		e.stopped = nil
 	}
 	t := l.measureTrial(w, e)
@@ -165,8 +176,10 @@ func (l *load) runTrial(series TrialOptions, i int) (Trial, *window, error) {
 	return t, w, nil
 }
 
+func (l *load) moveLeader(to string) error { return l.opts.Operator.MoveLeader(l.ctx, to) }
+
 // play injects the fault and undoes it, even after an error.
-func (e *episode) play(ctx context.Context, cluster Faults, f Fault, targets []string) error {
+func (e *episode) play(ctx context.Context, cluster controls, f Fault, targets []string) error {
 	e.began = now()
 	err := f.kind.begin(cluster, targets)
 	e.held = now()
@@ -198,12 +211,16 @@ func (l *load) measureTrial(w *window, e episode) Trial {
 	t.Floor = newLayout(l.opts, e.stopped).bestFloor()
 	for _, i := range l.driven {
 		region := l.regions[i]
+		reads, info := w.regions[i].latency(uncontendedReads), l.monitor.increase(region, e.began, w.to)
 		if slices.ContainsFunc(e.stopped, func(n config.Node) bool { return n.Region == region }) {
+			t.OwnSlowestRead = worse(t.OwnSlowestRead, reads.Max)
+			t.OwnFailed += w.regions[i].latency(uncontendedReads, contendedReads, readBacks, globalWrites, regionalWrites, movedWrites).Failed
+			t.OwnRefused += info[readsRefused]
 			t.LocalAgain = worse(t.LocalAgain, l.monitor.localAgain(region, e.ended))
 			continue
 		}
 		t.addWrites(w.regions[i].timeline(), w.from, e)
-		reads, info := w.regions[i].latency(uncontendedReads), l.monitor.increase(region, e.began, w.to)
+		t.SlowestRead = worse(t.SlowestRead, reads.Max)
 		t.UncontendedP99 = worse(t.UncontendedP99, reads.P99)
 		t.FailedReads += reads.Failed
 		t.NonLocalReads += info[readsForwarded] + info[readsRefused]

@@ -52,7 +52,20 @@ func ForClient(c *config.Cluster) (*tls.Config, error) {
 	if c.Certs == "" {
 		return nil, nil
 	}
-	path := pairOf(c, authorityName).certificate
+	return Trust(AuthorityFile(c))
+}
+
+// AuthorityFile returns the path of a cluster's ca.crt.
+func AuthorityFile(c *config.Cluster) string { return pairOf(c, authorityName).certificate }
+
+// NodeFiles returns the paths of a node's certificate and key.
+func NodeFiles(c *config.Cluster, node string) (certificate, key string) {
+	files := nodePair(c, node)
+	return files.certificate, files.key
+}
+
+// Trust is ForClient for a machine that has the authority's certificate, and no cluster file.
+func Trust(path string) (*tls.Config, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the cluster's authority (make it with perch certs, or copy it here): %w", err)

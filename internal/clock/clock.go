@@ -17,8 +17,8 @@ const (
 	// never set looks long past.
 	origin = time.Hour
 
-	// tolerance bounds how much suspended time can go uncounted. Leases allow
-	// 50 ms for the error of clocks (R1).
+	// tolerance bounds how much suspended time can go uncounted. A local debt allows
+	// 2 ms for that (R18), and a voter's has more to spare (R1).
 	tolerance = time.Millisecond
 
 	// maxWander is how far drift may take the wall clock from true time.

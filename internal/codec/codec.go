@@ -28,7 +28,15 @@ func AppendMessage(dst []byte, m *wire.Message) []byte { return new(Stream).Appe
 // other end puts it back, so a replica always gets the whole report (R5). So too with
 // the readers that a node speaks for.
 type Stream struct {
-	owes, gathered []wire.Peer // the last lists that were spelt out and not empty
+	// These are the last lists that were spelt out and not empty.
+	owes     []wire.Debt
+	gathered []wire.Peer
+}
+
+// Equal reports whether two streams would encode and parse every message alike. Messages
+// that leave a stream as it was may be parsed in any order among themselves.
+func (s *Stream) Equal(other *Stream) bool {
+	return slices.Equal(s.owes, other.owes) && slices.Equal(s.gathered, other.gathered)
 }
 
 // Append is AppendMessage for the next message of a stream.
@@ -55,6 +63,7 @@ func (s *Stream) Parse(data []byte) (*wire.Message, error) {
 	return &wire.Message{
 		Cluster: p.Cluster, From: unpackPeer(p.From),
 		To: wire.NodeID(p.To), Via: wire.NodeID(p.Via), Body: body,
+		Omitted: each(p.Omitted, unpackOmission),
 	}, nil
 }
 
@@ -131,6 +140,11 @@ func each[A, B any](list []A, convert func(A) B) []B {
 
 // names converts a list from one kind of string to another.
 func names[B, A ~string](list []A) []B {
+	return each(list, func(a A) B { return B(a) })
+}
+
+// numbers converts a list from one kind of number to another.
+func numbers[B, A ~uint64](list []A) []B {
 	return each(list, func(a A) B { return B(a) })
 }
 

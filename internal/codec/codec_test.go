@@ -16,8 +16,8 @@ import (
 func bodies() []wire.Body {
 	return []wire.Body{
 		&wire.Report{}, &wire.Survey{}, &wire.Renew{}, &wire.Grant{}, &wire.Promise{}, &wire.Append{},
-		&wire.Rewind{}, &wire.Submit{}, &wire.Echo{}, &wire.Sounding{}, &wire.Query{}, &wire.Answer{}, &wire.Traffic{},
-		&wire.Listing{},
+		&wire.Rewind{}, &wire.Submit{}, &wire.Echo{}, &wire.LinkProbe{}, &wire.Query{}, &wire.Answer{}, &wire.Traffic{},
+		&wire.Listing{}, &wire.LocalRenew{}, &wire.LocalGrant{}, &wire.Parcel{}, &wire.ParcelHeld{},
 	}
 }
 
@@ -39,6 +39,8 @@ func fill(v reflect.Value, rng *rand.Rand, zero float64) {
 		fill(v.Elem().Elem(), rng, zero)
 	case kind == reflect.Slice:
 		v.Set(reflect.MakeSlice(v.Type(), 3, 3))
+		fallthrough
+	case kind == reflect.Array:
 		for i := range v.Len() {
 			fill(v.Index(i), rng, zero)
 		}
@@ -160,14 +162,18 @@ func BenchmarkEntries(b *testing.B) {
 }
 
 func TestAStreamRepeatsNoDebts(t *testing.T) {
-	a, b, b2 := wire.Peer{Node: "a", Incarnation: 1}, wire.Peer{Node: "b", Incarnation: 1}, wire.Peer{Node: "b", Incarnation: 2}
+	a := wire.Debt{Holder: wire.Peer{Node: "a", Incarnation: 1}}
+	b := wire.Debt{Holder: wire.Peer{Node: "b", Incarnation: 1}}
+	b2 := wire.Debt{Holder: wire.Peer{Node: "b", Incarnation: 2}}
+	guarded := wire.Debt{Holder: b.Holder, Terms: wire.Terms{a.Holder, b2.Holder}}
 	var out, in Stream
 	for i, step := range []struct {
-		owes  []wire.Peer
+		owes  []wire.Debt
 		brief bool
 	}{
-		{nil, false}, {[]wire.Peer{a, b}, false}, {[]wire.Peer{a, b}, true}, {nil, false}, {[]wire.Peer{a, b}, true},
-		{[]wire.Peer{a, b2}, false}, {[]wire.Peer{a}, false}, {[]wire.Peer{a}, true}, {[]wire.Peer{a, b}, false},
+		{nil, false}, {[]wire.Debt{a, b}, false}, {[]wire.Debt{a, b}, true}, {nil, false}, {[]wire.Debt{a, b}, true},
+		{[]wire.Debt{a, b2}, false}, {[]wire.Debt{a}, false}, {[]wire.Debt{a}, true}, {[]wire.Debt{a, b}, false},
+		{[]wire.Debt{a, guarded}, false}, {[]wire.Debt{a, guarded}, true},
 	} {
 		m := &wire.Message{Body: &wire.Report{Seq: uint64(i), Owes: step.owes}}
 		data := out.Append(nil, m)
@@ -188,12 +194,12 @@ func TestAStreamRepeatsNoGatheredReaders(t *testing.T) {
 		gathered []wire.Peer
 		spelt    bool
 	}{{[]wire.Peer{a}, true}, {[]wire.Peer{a}, false}, {nil, false}, {[]wire.Peer{a2}, true}, {[]wire.Peer{a2}, false}, {[]wire.Peer{a}, true}} {
-		m := &wire.Message{Body: &wire.Report{Owes: []wire.Peer{a}, Gathered: step.gathered, GatheredThrough: wire.Slot(i)}}
+		m := &wire.Message{Body: &wire.Report{Owes: []wire.Debt{{Holder: a}}, Gathered: step.gathered, GatheredThrough: wire.Slot(i)}}
 		data := out.Append(nil, m)
 		if got, err := in.Parse(data); err != nil || !reflect.DeepEqual(got, m) {
 			t.Fatalf("report %d came back as %+v, %v", i, got, err)
 		}
-		forgetful := Stream{owes: []wire.Peer{a}}
+		forgetful := Stream{owes: []wire.Debt{{Holder: a}}}
 		if got, err := forgetful.Parse(data); err != nil || (got.Body.(*wire.Report).Gathered != nil) != step.spelt {
 			t.Errorf("report %d by itself came back as %+v, %v", i, got, err)
 		}

@@ -11,6 +11,7 @@ import (
 
 func (s *Stream) packMessage(m *wire.Message, room *entryRoom) *pb.Message {
 	p := &pb.Message{Cluster: m.Cluster, From: packPeer(m.From), To: string(m.To), Via: string(m.Via)}
+	p.Omitted = each(m.Omitted, packOmission)
 	switch b := m.Body.(type) {
 	case *wire.Report:
 		if repeats(b.Owes, s.owes) {
@@ -25,6 +26,10 @@ func (s *Stream) packMessage(m *wire.Message, room *entryRoom) *pb.Message {
 		p.Body = &pb.Message_Renew{Renew: packRenew(b)}
 	case *wire.Grant:
 		p.Body = &pb.Message_Grant{Grant: packGrant(b)}
+	case *wire.LocalRenew:
+		p.Body = &pb.Message_LocalRenew{LocalRenew: packLocalRenew(b)}
+	case *wire.LocalGrant:
+		p.Body = &pb.Message_LocalGrant{LocalGrant: packLocalGrant(b)}
 	case *wire.Promise:
 		p.Body = &pb.Message_Promise{Promise: packPromise(b, room)}
 	case *wire.Append:
@@ -35,12 +40,16 @@ func (s *Stream) packMessage(m *wire.Message, room *entryRoom) *pb.Message {
 		p.Body = &pb.Message_Submit{Submit: packSubmit(b)}
 	case *wire.Echo:
 		p.Body = &pb.Message_Echo{Echo: packEcho(b)}
-	case *wire.Sounding:
-		p.Body = &pb.Message_Sounding{Sounding: &pb.Sounding{Sent: int64(b.Sent), Ballast: b.Ballast, Returned: b.Returned}}
+	case *wire.Parcel:
+		p.Body = &pb.Message_Parcel{Parcel: &pb.Parcel{Name: packParcelName(b.Name), Body: b.Body}}
+	case *wire.ParcelHeld:
+		p.Body = &pb.Message_ParcelHeld{ParcelHeld: packParcelName(b.Name)}
+	case *wire.LinkProbe:
+		p.Body = &pb.Message_LinkProbe{LinkProbe: &pb.LinkProbe{Sent: int64(b.Sent), Padding: b.Padding, Returned: b.Returned}}
 	case *wire.Listing:
 		p.Body = &pb.Message_Listing{Listing: packListing(b)}
 	case *wire.Query:
-		p.Body = &pb.Message_Query{Query: &pb.Query{Id: b.ID, Command: b.Command}}
+		p.Body = &pb.Message_Query{Query: packQuery(b)}
 	case *wire.Answer:
 		p.Body = &pb.Message_Answer{Answer: packAnswer(b)}
 	case *wire.Traffic:
@@ -67,6 +76,10 @@ func (s *Stream) unpackBody(p *pb.Message) wire.Body {
 		return unpackRenew(b.Renew)
 	case *pb.Message_Grant:
 		return unpackGrant(b.Grant)
+	case *pb.Message_LocalRenew:
+		return unpackLocalRenew(b.LocalRenew)
+	case *pb.Message_LocalGrant:
+		return unpackLocalGrant(b.LocalGrant)
 	case *pb.Message_Promise:
 		return unpackPromise(b.Promise)
 	case *pb.Message_Append:
@@ -77,12 +90,16 @@ func (s *Stream) unpackBody(p *pb.Message) wire.Body {
 		return unpackSubmit(b.Submit)
 	case *pb.Message_Echo:
 		return unpackEcho(b.Echo)
-	case *pb.Message_Sounding:
-		return &wire.Sounding{Sent: time.Duration(b.Sounding.Sent), Ballast: orNil(b.Sounding.Ballast), Returned: b.Sounding.Returned}
+	case *pb.Message_Parcel:
+		return &wire.Parcel{Name: unpackParcelName(b.Parcel.Name), Body: orNil(b.Parcel.Body)}
+	case *pb.Message_ParcelHeld:
+		return &wire.ParcelHeld{Name: unpackParcelName(b.ParcelHeld)}
+	case *pb.Message_LinkProbe:
+		return &wire.LinkProbe{Sent: time.Duration(b.LinkProbe.Sent), Padding: orNil(b.LinkProbe.Padding), Returned: b.LinkProbe.Returned}
 	case *pb.Message_Listing:
 		return unpackListing(b.Listing)
 	case *pb.Message_Query:
-		return &wire.Query{ID: b.Query.Id, Command: orNil(b.Query.Command)}
+		return unpackQuery(b.Query)
 	case *pb.Message_Answer:
 		return unpackAnswer(b.Answer)
 	case *pb.Message_Traffic:
@@ -101,16 +118,17 @@ func (s *Stream) remember(r *wire.Report) *wire.Report {
 	return r
 }
 
-func repeats(list, last []wire.Peer) bool { return len(list) > 0 && slices.Equal(list, last) }
+func repeats[T comparable](list, last []T) bool { return len(list) > 0 && slices.Equal(list, last) }
 
-func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
+func (s *Stream) packReport(r *wire.Report, owes []wire.Debt) *pb.Report {
 	p := &pb.Report{
-		Ancestors: each(r.Ancestors, packBallot),
-		Seq:       r.Seq, Lead: packLead(r.Lead),
+		Prefixes: each(r.Prefixes, packPrefix), MembersVersion: r.MembersVersion,
+		Seq: r.Seq, Lead: packLead(r.Lead),
 		Received: uint64(r.Received), Accepted: uint64(r.Accepted), Chosen: uint64(r.Chosen),
 		Highest: uint64(r.Highest), Released: uint64(r.Released),
-		Owes: each(owes, packPeer), Flags: uint32(r.Flags), Passed: int64(r.Passed),
+		Owes: each(owes, packDebt), Flags: uint32(r.Flags), Passed: int64(r.Passed),
 		Feed: string(r.Feed), Silent: names[string](r.Silent),
+		Guards: numbers[uint64](r.Guards), Fenced: names[string](r.Fenced),
 		GatheredThrough: uint64(r.GatheredThrough), GatheredAsBefore: repeats(r.Gathered, s.gathered),
 	}
 	if !p.GatheredAsBefore {
@@ -121,12 +139,13 @@ func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
 
 func (s *Stream) unpackReport(p *pb.Report) *wire.Report {
 	r := &wire.Report{
-		Ancestors: each(p.Ancestors, unpackBallot),
-		Seq:       p.Seq, Lead: unpackLead(p.Lead),
+		Prefixes: each(p.Prefixes, unpackPrefix), MembersVersion: p.MembersVersion,
+		Seq: p.Seq, Lead: unpackLead(p.Lead),
 		Received: wire.Slot(p.Received), Accepted: wire.Slot(p.Accepted), Chosen: wire.Slot(p.Chosen),
 		Highest: wire.Slot(p.Highest), Released: wire.Slot(p.Released),
-		Owes: each(p.Owes, unpackPeer), Flags: wire.Flags(p.Flags), Passed: time.Duration(p.Passed),
+		Owes: each(p.Owes, unpackDebt), Flags: wire.Flags(p.Flags), Passed: time.Duration(p.Passed),
 		Feed: wire.NodeID(p.Feed), Silent: names[wire.NodeID](p.Silent),
+		Guards: numbers[wire.Incarnation](p.Guards), Fenced: names[wire.NodeID](p.Fenced),
 		Gathered: each(p.Gathered, unpackPeer), GatheredThrough: wire.Slot(p.GatheredThrough),
 	}
 	if p.GatheredAsBefore {
@@ -139,27 +158,35 @@ func packSurvey(s *wire.Survey) *pb.Survey {
 	links := each(s.Links, func(l wire.Link) *pb.Link {
 		return &pb.Link{To: string(l.To), RoundTrip: int64(l.RoundTrip), Offset: int64(l.Offset)}
 	})
-	return &pb.Survey{Links: links, Backups: names[string](s.Backups), Met: each(s.Met, func(key string) []byte { return []byte(key) }), Lost: int64(s.Lost), SittingOut: s.SittingOut, TokenMemory: s.TokenMemory, ClockError: int64(s.ClockError)}
+	p := &pb.Survey{Links: links, Backups: names[string](s.Backups), Met: each(s.Met, func(key string) []byte { return []byte(key) }), SittingOut: s.SittingOut, TokenMemory: s.TokenMemory, ClockError: int64(s.ClockError)}
+	p.Seq = s.Seq
+	p.Source = string(s.Source)
+	p.NeedsSnapshot = s.NeedsSnapshot
+	return p
 }
 
 func unpackSurvey(p *pb.Survey) *wire.Survey {
 	links := each(p.Links, func(l *pb.Link) wire.Link {
 		return wire.Link{To: wire.NodeID(l.To), RoundTrip: time.Duration(l.RoundTrip), Offset: time.Duration(l.Offset)}
 	})
-	return &wire.Survey{Links: links, Backups: names[wire.NodeID](p.Backups), Met: each(p.Met, func(key []byte) string { return string(key) }), Lost: time.Duration(p.Lost), SittingOut: p.SittingOut, TokenMemory: p.TokenMemory, ClockError: time.Duration(p.ClockError)}
+	s := &wire.Survey{Links: links, Backups: names[wire.NodeID](p.Backups), Met: each(p.Met, func(key []byte) string { return string(key) }), SittingOut: p.SittingOut, TokenMemory: p.TokenMemory, ClockError: time.Duration(p.ClockError)}
+	s.Seq = p.Seq
+	s.Source = wire.NodeID(p.Source)
+	s.NeedsSnapshot = p.NeedsSnapshot
+	return s
 }
 
 func packRenew(r *wire.Renew) *pb.Renew {
-	return &pb.Renew{Sent: int64(r.Sent), Length: int64(r.Length), Disowned: int64(r.Disowned)}
+	return &pb.Renew{Sent: int64(r.Sent), Length: int64(r.Length), Terms: packTerms(r.Terms), Disowned: int64(r.Disowned)}
 }
 
 func unpackRenew(p *pb.Renew) *wire.Renew {
-	return &wire.Renew{Sent: time.Duration(p.Sent), Length: time.Duration(p.Length), Disowned: time.Duration(p.Disowned)}
+	return &wire.Renew{Sent: time.Duration(p.Sent), Length: time.Duration(p.Length), Terms: unpackTerms(p.Terms), Disowned: time.Duration(p.Disowned)}
 }
 
 func packGrant(g *wire.Grant) *pb.Grant {
 	return &pb.Grant{
-		Holder: uint64(g.Holder), Sent: int64(g.Sent), Length: int64(g.Length),
+		Holder: uint64(g.Holder), Sent: int64(g.Sent), Length: int64(g.Length), Terms: packTerms(g.Terms),
 		Floor: uint64(g.Floor), Wall: int64(g.Wall), ClockBound: int64(g.ClockBound),
 		ClaimMiddle: int64(g.Claim.Middle), ClaimError: int64(g.Claim.Error), Relies: g.Relies,
 	}
@@ -167,7 +194,7 @@ func packGrant(g *wire.Grant) *pb.Grant {
 
 func unpackGrant(p *pb.Grant) *wire.Grant {
 	return &wire.Grant{
-		Holder: wire.Incarnation(p.Holder), Sent: time.Duration(p.Sent), Length: time.Duration(p.Length),
+		Holder: wire.Incarnation(p.Holder), Sent: time.Duration(p.Sent), Length: time.Duration(p.Length), Terms: unpackTerms(p.Terms),
 		Floor: wire.Slot(p.Floor), Wall: time.Duration(p.Wall), ClockBound: time.Duration(p.ClockBound),
 		Claim: wire.Interval{Middle: time.Duration(p.ClaimMiddle), Error: time.Duration(p.ClaimError)}, Relies: p.Relies,
 	}
@@ -242,14 +269,6 @@ func unpackEcho(p *pb.Echo) *wire.Echo {
 		Lead: unpackLead(p.Lead), Origin: wire.Incarnation(p.Origin),
 		Probe: unpackProbe(p.Probe), Ordered: p.Ordered, Unpromised: p.Unpromised,
 	}
-}
-
-func packAnswer(a *wire.Answer) *pb.Answer {
-	return &pb.Answer{Asker: uint64(a.Asker), Id: a.ID, Reply: a.Reply, Refused: a.Refused}
-}
-
-func unpackAnswer(p *pb.Answer) *wire.Answer {
-	return &wire.Answer{Asker: wire.Incarnation(p.Asker), ID: p.Id, Reply: orNil(p.Reply), Refused: p.Refused}
 }
 
 func packTraffic(t *wire.Traffic) *pb.Traffic {

@@ -33,9 +33,13 @@ func (l failingLog) Printf(_ context.Context, format string, args ...any) {
 }
 
 func TestGoRedis(t *testing.T) {
-	db, ctx := redis.NewClient(&redis.Options{Addr: startPerch(t)}), t.Context()
-	defer db.Close()
 	redis.SetLogger(failingLog{t})
+	atEachEntrance(t, tourWithGoRedis)
+}
+
+func tourWithGoRedis(t *testing.T, address string) {
+	db, ctx := redis.NewClient(&redis.Options{Addr: address}), t.Context()
+	defer db.Close()
 	check(t, db.Set(ctx, "ban", "x", time.Hour).Err())
 	check(t, db.HSet(ctx, "player", "level", 3).Err())
 	buy := func(meddle bool) error {
@@ -80,9 +84,11 @@ func TestNodeClients(t *testing.T) {
 			if _, err := os.Stat(filepath.Join("testdata/node/node_modules", module)); err != nil {
 				t.Skipf("%s is not installed: run npm install in internal/compat/testdata/node", client)
 			}
-			if out := run(t, "node", "testdata/node/"+client+".mjs", portOf(t, startPerch(t))); out != "ok\n" {
-				t.Error(out)
-			}
+			atEachEntrance(t, func(t *testing.T, address string) {
+				if out := run(t, "node", "testdata/node/"+client+".mjs", portOf(t, address)); out != "ok\n" {
+					t.Error(out)
+				}
+			})
 		})
 	}
 }
@@ -92,12 +98,18 @@ func TestPythonRedis(t *testing.T) {
 	if exec.Command(python, "-c", "import redis").Run() != nil {
 		t.Skip("redis-py is not installed: install Debian's python3-redis")
 	}
-	wantAll(t, run(t, python, "testdata/tour.py", portOf(t, startPerch(t))), "ok")
+	atEachEntrance(t, func(t *testing.T, address string) {
+		wantAll(t, run(t, python, "testdata/tour.py", portOf(t, address)), "ok")
+	})
 }
 
 func TestRedisCLI(t *testing.T) {
 	need(t, "redis-cli", "install Debian's redis-tools")
-	port := portOf(t, startPerch(t))
+	atEachEntrance(t, tourWithRedisCLI)
+}
+
+func tourWithRedisCLI(t *testing.T, address string) {
+	port := portOf(t, address)
 	session := exec.Command("redis-cli", "-p", port)
 	session.Stdin = strings.NewReader("SET ban x EX 3600\nWATCH coins\nMULTI\nDECRBY coins 5\nSADD items sword\nEXEC\nHSET player level 3\nHGETALL player\nXLEN perch:log\n")
 	out, err := session.CombinedOutput()

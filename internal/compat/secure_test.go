@@ -16,6 +16,7 @@ import (
 	"github.com/perchdb/perch/internal/config"
 	"github.com/perchdb/perch/internal/devcluster"
 	"github.com/perchdb/perch/internal/geo"
+	"github.com/perchdb/perch/internal/lab/wan"
 )
 
 const (
@@ -38,6 +39,7 @@ func startSecureCluster(t *testing.T) *secureCluster {
 	check(t, err)
 	c.file = &config.Cluster{Name: "secure", Certs: filepath.Join(c.dir, "certs"), Users: []access.User{
 		{Name: secureUser, PasswordHash: hash, Write: []string{""}},
+		{Name: "viewer", PasswordHash: hash, Read: []string{"a"}},
 		{Name: "root", PasswordHash: hash, Admin: []string{""}},
 	}}
 	for _, name := range []string{"use-1", "use-2", "use-3", "usw-1", "euw-1"} {
@@ -77,20 +79,29 @@ func (c *secureCluster) operate(args ...string) {
 	}
 }
 
-// freeAddress reserves a port as package devcluster does, by holding the UDP port of that number.
+// freeAddress reserves, until the test ends, a port that is free for both TCP and UDP.
 func freeAddress(t *testing.T) string {
 	for {
-		address := fmt.Sprint("127.0.0.1:", 10_000+rand.N(6_000))
-		reservation, err := net.ListenPacket("udp", address)
+		port := 10_000 + rand.N[uint16](6_000)
+		address := fmt.Sprint("127.0.0.1:", port)
+		reservation, err := devcluster.ReservePort(port)
 		if err != nil {
 			continue
 		}
 		t.Cleanup(func() { _ = reservation.Close() })
-		if l, err := net.Listen("tcp", address); err == nil {
-			check(t, l.Close())
+		if isFree(address) {
 			return address
 		}
 	}
+}
+
+func isFree(address string) bool {
+	datagrams, err := net.ListenPacket("udp", address)
+	if err != nil || datagrams.Close() != nil {
+		return false
+	}
+	listener, err := net.Listen("tcp", address)
+	return err == nil && listener.Close() == nil
 }
 
 func (c *secureCluster) writeFiles() {
@@ -102,7 +113,7 @@ func (c *secureCluster) writeFiles() {
 		own.Nodes = slices.Clone(own.Nodes)
 		for i, to := range own.Nodes {
 			if to.Region != from.Region {
-				own.Nodes[i].Peer, err = devcluster.Distant(c.t.Context(), geography, from.Region, to.Region, to.Peer)
+				own.Nodes[i].Peer, err = wan.Distant(c.t.Context(), geography, from.Region, to.Region, to.Peer)
 				check(c.t, err)
 			}
 		}
@@ -133,6 +144,11 @@ func (c *secureCluster) Terminate(name string) error {
 		return err
 	}
 	return c.processes[name].Wait()
+}
+
+func (c *secureCluster) Kill(name string) {
+	check(c.t, c.processes[name].Process.Kill())
+	_ = c.processes[name].Wait() // it says that it was killed
 }
 
 func (c *secureCluster) Pause(name string) error {

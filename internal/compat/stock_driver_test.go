@@ -28,6 +28,8 @@ type job struct {
 	Rate   int    // requests a second
 	Recent int    // a read picks one of so many latest keys, whose writes may be in flight
 
+	ViaProxy bool // which is at Ping; the client then has no special settings
+
 	Ping  string // an address for a plain connection
 	Pings bool   // send PING there too
 }
@@ -51,7 +53,7 @@ type driver struct {
 
 // A request is one line of a driver's output.
 type request struct {
-	kind    string // read, write or ping
+	kind    string // read, write or ping; or resent, for a further attempt at a read by node-redis
 	key     int
 	began   time.Time
 	took    time.Duration
@@ -59,7 +61,10 @@ type request struct {
 }
 
 // settingsOf returns the block of code under a client's heading.
-func settingsOf(t *testing.T, client string) string {
+func (j job) settingsOf(t *testing.T, client string) string {
+	if j.ViaProxy {
+		return plainSettings[client]
+	}
 	page, err := os.ReadFile("../../docs/clients.md")
 	check(t, err)
 	found := regexp.MustCompile("(?s)\n### " + client + " .*?```\\w+\n(.*?)```").FindSubmatch(page)
@@ -81,22 +86,22 @@ func fillIn(t *testing.T, dir, name string, replacements ...string) string {
 var buildingGoDriver sync.Mutex
 
 // goDriver is a module of its own, so that its clients are none of the server's dependencies.
-func goDriver(t *testing.T) string {
+func (j job) goDriver(t *testing.T) string {
 	buildingGoDriver.Lock()
 	defer buildingGoDriver.Unlock()
-	binary := filepath.Join(programs, "stock-driver")
+	binary := filepath.Join(programs, fmt.Sprint("stock-driver-", j.ViaProxy))
 	if _, err := os.Stat(binary); err != nil {
 		dir := t.TempDir()
 		fillIn(t, dir, "go.mod")
 		fillIn(t, dir, "go.sum")
-		fillIn(t, dir, "driver.go", "// PAGE go-redis", settingsOf(t, "go-redis"), "// PAGE rueidis", settingsOf(t, "rueidis"))
+		fillIn(t, dir, "driver.go", "// PAGE go-redis", j.settingsOf(t, "go-redis"), "// PAGE rueidis", j.settingsOf(t, "rueidis"))
 		run(t, "go", "-C", dir, "build", "-o", binary, ".")
 	}
 	return binary
 }
 
 // driverCommand returns nil if the client is not installed.
-func driverCommand(t *testing.T, client string) []string {
+func (j job) driverCommand(t *testing.T, client string) []string {
 	dir := t.TempDir()
 	switch client {
 	case "redis-py":
@@ -104,7 +109,7 @@ func driverCommand(t *testing.T, client string) []string {
 		if exec.Command(python, "-c", "import redis").Run() != nil {
 			return nil
 		}
-		return []string{python, fillIn(t, dir, "driver.py", "# PAGE", settingsOf(t, client))}
+		return []string{python, fillIn(t, dir, "driver.py", "# PAGE", j.settingsOf(t, client))}
 	case "ioredis", "node-redis":
 		modules, err := filepath.Abs("testdata/node/node_modules")
 		check(t, err)
@@ -112,15 +117,15 @@ func driverCommand(t *testing.T, client string) []string {
 			return nil
 		}
 		check(t, os.Symlink(modules, filepath.Join(dir, "node_modules")))
-		return []string{"node", fillIn(t, dir, "driver.mjs", "// PAGE", settingsOf(t, client))}
+		return []string{"node", fillIn(t, dir, "driver.mjs", "// PAGE", j.settingsOf(t, client))}
 	}
-	return []string{goDriver(t)}
+	return []string{j.goDriver(t)}
 }
 
 // startDrivers returns once each client that is installed has shown that MULTI and MGET work.
 func startDrivers(t *testing.T, j job, clients ...string) (drivers []*driver) {
 	for _, client := range clients {
-		command := driverCommand(t, client)
+		command := j.driverCommand(t, client)
 		if command == nil {
 			t.Run(client, func(t *testing.T) { t.Skip("not installed: see .ci/run") })
 			continue

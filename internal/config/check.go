@@ -191,8 +191,11 @@ func (a address) check() error {
 	return nil
 }
 
-func (a address) isLoopback() bool {
-	host, _, _ := net.SplitHostPort(a.value) // a malformed address has no host, and is not loopback
+func (a address) isLoopback() bool { return IsLoopback(a.value) }
+
+// IsLoopback reports whether a host and port are of this machine alone.
+func IsLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address) // a malformed address has no host, and is not loopback
 	ip, _ := netip.ParseAddr(host)
 	return ip.IsLoopback() || strings.EqualFold(host, "localhost")
 }

@@ -5,6 +5,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/perchdb/perch/internal/config"
 	"github.com/perchdb/perch/internal/geo"
+	"github.com/perchdb/perch/internal/lab/wan"
 )
 
 // Options describe a cluster to start. Only Dir is required.
@@ -57,6 +59,15 @@ type Options struct {
 	// to every fsync, which a benchmark without distance may notice.
 	NoSlowSync bool
 
+	// Network is how traffic between the nodes is carried; by default, through proxies.
+	Network wan.Mode
+
+	// Impairments are faults of the network that hold from the start, and that Heal leaves.
+	Impairments []Fault
+
+	// TLS puts TLS on every port, with certificates that are made in Dir.
+	TLS bool
+
 	// ServeArgs are added to each node's command line.
 	ServeArgs []string
 
@@ -70,15 +81,20 @@ type Options struct {
 // A target is a node's name, a region's name, "leader" or "all". To Resume and
 // Restart, "leader" means the node that was last paused, killed or terminated
 // under that name, if it is still down, although another leads by now.
+//
+// A fault of the network strikes the links that join its target to other nodes. Its
+// target may also be A/B, for the links between two targets, or A:B, for those from A to B.
 type Cluster struct {
 	dir    folder
 	config *config.Cluster
+	caller caller
 	driver driver
 }
 
 // A driver is the host of the nodes, or a connection to it.
 type driver interface {
 	apply(Fault) (nodes []string, err error)
+	traffic() (wan.Traffic, error)
 	stop() error
 }
 
@@ -94,7 +110,7 @@ func Start(ctx context.Context, opts Options) (*Cluster, error) {
 		h.release()
 		return nil, err
 	}
-	return &Cluster{dir: h.dir, config: h.config, driver: h}, nil
+	return &Cluster{dir: h.dir, config: h.config, caller: h.caller, driver: h}, nil
 }
 
 func (o *Options) fillDefaults() (err error) {
@@ -109,6 +125,7 @@ func (o *Options) fillDefaults() (err error) {
 			return fmt.Errorf("cannot find the perch binary: %w", err)
 		}
 	}
+	o.Network = cmp.Or(o.Network, wan.Proxies)
 	if o.Geography == nil {
 		o.Geography, err = geo.Load("kestrel")
 	}
@@ -123,6 +140,9 @@ func (c *Cluster) ConfigPath() string { return c.dir.config() }
 
 // DataDir returns a node's data folder.
 func (c *Cluster) DataDir(node string) string { return c.dir.data(node) }
+
+// Traffic counts what has been sent between regions.
+func (c *Cluster) Traffic() (wan.Traffic, error) { return c.driver.traffic() }
 
 // Stop stops the nodes, and reports any that crashed or did not stop cleanly.
 // On an attached Cluster it only detaches.
@@ -165,7 +185,7 @@ func (c *Cluster) CutLink(from, to string) error {
 // Deafen lets the target send to other nodes, but not receive from them.
 func (c *Cluster) Deafen(target string) error { return c.do(Fault{Kind: Deafen, Target: target}) }
 
-// Heal ends every network and slowness fault. It does not resume or restart.
+// Heal ends every network and slowness fault but the Impairments. It does not resume or restart.
 func (c *Cluster) Heal() error { return c.do(Fault{Kind: Heal}) }
 
 // Delay makes each round trip between the target and other nodes longer by
@@ -184,7 +204,45 @@ func (c *Cluster) Lose(target string, fraction float64) error {
 	return c.do(Fault{Kind: Lose, Target: target, Factor: fraction})
 }
 
-// Spikes stalls each link for size once in every period, each at its own moment.
+// LoseBursts drops a fraction of them too, but in outages of wan.MeanBurst on average.
+func (c *Cluster) LoseBursts(target string, fraction float64) error {
+	return c.do(Fault{Kind: LoseBursts, Target: target, Factor: fraction})
+}
+
+// Blackout drops all of them for part of every period.
+func (c *Cluster) Blackout(target string, length, period time.Duration) error {
+	return c.do(Fault{Kind: Blackout, Target: target, Length: length, Period: period})
+}
+
+// Reorder holds a fraction of them for wan.ReorderDelay, so that others pass.
+func (c *Cluster) Reorder(target string, fraction float64) error {
+	return c.do(Fault{Kind: Reorder, Target: target, Factor: fraction})
+}
+
+// Duplicate delivers a fraction of them twice.
+func (c *Cluster) Duplicate(target string, fraction float64) error {
+	return c.do(Fault{Kind: Duplicate, Target: target, Factor: fraction})
+}
+
+// Narrow limits the target's links to so many bits a second each way, behind a queue of the given
+// length. All nodes of a region share what it has to another.
+func (c *Cluster) Narrow(target string, rate float64, queue time.Duration) error {
+	return c.do(Fault{Kind: Narrow, Target: target, Factor: rate, Length: queue})
+}
+
+// BlockUDP lets only TCP pass on the target's links.
+func (c *Cluster) BlockUDP(target string) error { return c.do(Fault{Kind: BlockUDP, Target: target}) }
+
+// LowerMTU limits the size of their packets. See wan.Conditions for a black hole.
+func (c *Cluster) LowerMTU(target string, bytes int, blackHole bool) error {
+	f := Fault{Kind: MTU, Target: target, Bytes: bytes}
+	if blackHole {
+		f.Kind = BlackHole
+	}
+	return c.do(f)
+}
+
+// Spikes stalls the way between each two regions for size once in every period, each at its own moment.
 func (c *Cluster) Spikes(every, size time.Duration) error {
 	return c.do(Fault{Kind: Spikes, Length: size, Period: every})
 }

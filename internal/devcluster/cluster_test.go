@@ -16,6 +16,7 @@ import (
 
 	"github.com/perchdb/perch/internal/config"
 	"github.com/perchdb/perch/internal/geo"
+	"github.com/perchdb/perch/internal/lab/wan"
 )
 
 // A slow machine can only make things later. So what must happen is given a
@@ -68,7 +69,7 @@ func eventually(t *testing.T, what string, ok func() bool) {
 // ask calls a fake node's admin port, and reports whether it said yes in time.
 func ask(c *Cluster, node, path string, timeout time.Duration) (body string, ok bool) {
 	n, _ := c.Config().Node(node)
-	client := http.Client{Timeout: timeout, Transport: adminClient.Transport}
+	client := http.Client{Timeout: timeout, Transport: c.caller.http.Transport}
 	resp, err := client.Get("http://" + n.Admin + path)
 	if err != nil {
 		return "", false
@@ -190,8 +191,8 @@ func TestNetworkFaultsPickTheirLinks(t *testing.T) {
 
 	must(t, c.Deafen("use-1"))
 	must(t, c.CutLink("usw-1", "euw-2"))
-	for r, l := range c.driver.(*host).network.links {
-		if want := r.to == "use-1" || r == (route{"usw-1", "euw-2"}); want != (l.Load().healed != nil) {
+	for r, conditions := range c.driver.(*host).network.Conditions() {
+		if want := r.To == "use-1" || r == (wan.Route{From: "usw-1", To: "euw-2"}); want != conditions.Cut {
 			t.Errorf("%v: cut should be %v", r, want)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/lab/wan"
 )
 
 // Attach returns a handle on the cluster that another process runs in dir.
@@ -23,11 +24,14 @@ func Attach(dir string) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("no cluster is running in %s: start one with `perch dev`, or name its folder with --dir", dir)
 	}
-	c, err := config.Load(f.config())
+	c := &Cluster{dir: f, driver: remote{client}}
+	if c.config, err = config.Load(f.config()); err == nil {
+		c.caller, err = newCaller(c.config)
+	}
 	if err != nil {
 		return nil, errors.Join(err, client.Close())
 	}
-	return &Cluster{dir: f, config: c, driver: remote{client}}, nil
+	return c, nil
 }
 
 type remote struct{ client *rpc.Client }
@@ -35,6 +39,11 @@ type remote struct{ client *rpc.Client }
 func (r remote) apply(f Fault) (nodes []string, err error) {
 	err = r.client.Call("Control.Apply", f, &nodes)
 	return nodes, err
+}
+
+func (r remote) traffic() (t wan.Traffic, err error) {
+	err = r.client.Call("Control.Traffic", true, &t)
+	return t, err
 }
 
 func (r remote) stop() error { return r.client.Close() }
@@ -91,7 +100,13 @@ func (s *controlServer) accept(ctx context.Context, server *rpc.Server) {
 	}
 }
 
-// Apply is the one call that the socket serves.
+// Traffic serves Cluster.Traffic.
+func (s *controlServer) Traffic(_ bool, t *wan.Traffic) (err error) {
+	*t, err = s.host.traffic()
+	return err
+}
+
+// Apply serves Cluster.Apply.
 func (s *controlServer) Apply(f Fault, nodes *[]string) (err error) {
 	*nodes, err = s.host.apply(f)
 	return err

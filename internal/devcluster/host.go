@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/lab/wan"
 )
 
 // startTimeout is generous: a node with much data takes a while to open it.
@@ -27,7 +28,8 @@ type host struct {
 	lock    *os.File
 	ports   reservation
 	config  *config.Cluster
-	network *network
+	caller  caller
+	network *wan.Network
 	nodes   []*node // in the order of config.Nodes
 	control *controlServer
 
@@ -44,10 +46,16 @@ func (h *host) start(ctx context.Context) (err error) {
 	if h.config, err = layOut(h.dir, h.opts, &h.ports); err != nil {
 		return err
 	}
-	if h.network, err = newNetwork(h.config.Nodes, h.opts.Geography); err != nil {
+	if h.caller, err = secure(h.config); err != nil {
+		return err
+	}
+	if h.network, err = wan.New(h.config.Nodes, h.opts.Geography, h.opts.Network); err != nil {
 		return err
 	}
 	if err := h.prepareNodes(); err != nil {
+		return err
+	}
+	if err := h.impair(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
@@ -74,7 +82,7 @@ func (h *host) prepareNodes() error {
 	log := &sharedLog{w: h.opts.Log}
 	for i, n := range h.config.Nodes {
 		view := *h.config
-		view.Nodes = h.network.seenFrom(n.Name, h.config.Nodes)
+		view.Nodes = h.network.SeenFrom(n.Name, h.config.Nodes)
 		path := h.dir.nodeConfig(n.Name)
 		if err := os.WriteFile(path, view.Marshal(), 0o644); err != nil {
 			return err
@@ -89,6 +97,8 @@ func (h *host) prepareNodes() error {
 			logPath:    h.dir.log(n.Name),
 			log:        log,
 			noSlowSync: h.opts.NoSlowSync,
+			caller:     h.caller,
+			machine:    h.network.Machine(n.Name),
 		})
 	}
 	return os.WriteFile(h.dir.config(), h.config.Marshal(), 0o644)
@@ -110,7 +120,7 @@ func (h *host) form(ctx context.Context) error {
 // awaitLeases gives up on all nodes as soon as one has crashed, since the
 // others may be waiting for that one.
 func (h *host) awaitLeases(ctx context.Context) error {
-	if err := awaitOK(ctx, h.config.Nodes, "/readyz", h.crashes); err != nil {
+	if err := h.caller.awaitOK(ctx, h.config.Nodes, "/readyz", h.crashes); err != nil {
 		return fmt.Errorf("%w\nthe nodes' logs are in %s", err, h.dir)
 	}
 	return nil
@@ -136,7 +146,7 @@ func (h *host) release() {
 		n.retire()
 	}
 	if h.network != nil {
-		h.network.close()
+		h.network.Close()
 	}
 	h.ports.release()
 	if h.lock != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"net"
@@ -20,9 +21,10 @@ import (
 // A folder is where a cluster lives:
 //
 //	cluster.toml   the cluster file, for clients and operators
-//	use-1.toml     use-1's copy, in which its peers' addresses are proxies
+//	use-1.toml     use-1's copy, with the peer addresses of the emulated network
 //	use-1.log      its output
 //	use-1/         its data
+//	certs/         the certificates, if it has TLS
 //	formed         exists once `perch init` has succeeded
 //	control        a link to the control socket, while the cluster runs
 type folder string
@@ -32,6 +34,7 @@ func (f folder) config() string                { return f.path("cluster.toml") }
 func (f folder) nodeConfig(node string) string { return f.path(node + ".toml") }
 func (f folder) log(node string) string        { return f.path(node + ".log") }
 func (f folder) data(node string) string       { return f.path(node) }
+func (f folder) certs() string                 { return f.path("certs") }
 func (f folder) formed() string                { return f.path("formed") }
 func (f folder) control() string               { return f.path("control") }
 
@@ -74,6 +77,11 @@ func layOut(dir folder, opts Options, ports *reservation) (*config.Cluster, erro
 		c.Name, c.Nodes = old.Name, old.Nodes
 	}
 	useDaemons(c, opts.ClockDaemons)
+	if opts.TLS {
+		if c.Certs, err = filepath.Abs(dir.certs()); err != nil {
+			return nil, err
+		}
+	}
 	switch {
 	case opts.BasePort != 0:
 		assignPorts(c.Nodes, opts.BasePort, 1000)
@@ -133,14 +141,28 @@ func assignPorts(nodes []config.Node, base, stride int) {
 	}
 }
 
-// A reservation keeps other clusters off the nodes' ports before those are bound, and
-// while a node is down. It holds the UDP ports of the same numbers.
-type reservation []net.PacketConn
+// ReservePort keeps other clusters off a port of this machine before a node binds it, and while
+// that node is down. Nodes use both TCP and UDP, so it holds the UDP port of that number on another
+// loopback address. Where there is no other, it holds a port whose number follows from it.
+func ReservePort(port uint16) (io.Closer, error) {
+	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 2), Port: int(port)})
+	if errors.Is(err, syscall.EADDRNOTAVAIL) {
+		return net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 20_000 + int(port)%40_000})
+	}
+	return socket, err
+}
+
+// A reservation holds all the ports of some nodes.
+type reservation []io.Closer
 
 func (r *reservation) take(nodes []config.Node) error {
 	for _, n := range nodes {
 		for _, address := range n.Addresses() {
-			socket, err := net.ListenPacket("udp", address)
+			local, err := net.ResolveUDPAddr("udp", address)
+			if err != nil {
+				return err
+			}
+			socket, err := ReservePort(uint16(local.Port))
 			if err != nil {
 				return errPortTaken(n, err)
 			}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/perchdb/perch/internal/clock"
 	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/lab/wan"
 )
 
 // stopTimeout is how long a node has to exit after SIGTERM.
@@ -25,6 +26,8 @@ type node struct {
 	logPath    string
 	log        *sharedLog
 	noSlowSync bool
+	caller     caller
+	machine    *wan.Machine // nil if it runs on the host
 
 	logStart  atomic.Int64 // where in the log the latest process began
 	syncDelay atomic.Int64 // nanoseconds; it is the disk's, so it outlives a process
@@ -42,7 +45,7 @@ func (n *node) restart(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return awaitOK(ctx, []config.Node{n.Node}, "/healthz", func() error { return n.exitOf(p) })
+	return n.caller.awaitOK(ctx, []config.Node{n.Node}, "/healthz", func() error { return n.exitOf(p) })
 }
 
 func (n *node) replace() (*process, error) {
@@ -68,7 +71,7 @@ func (n *node) replace() (*process, error) {
 	if n.noSlowSync {
 		syncDelay = nil
 	}
-	p, err := spawn(cmd, syncDelay)
+	p, err := spawn(cmd, syncDelay, n.machine)
 	if err != nil {
 		_ = file.Close()
 		return nil, fmt.Errorf("cannot start %s: %w", n.Name, err)

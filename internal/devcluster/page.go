@@ -33,7 +33,7 @@ const (
 // traffic, until ctx ends. Unlike a node's own page, it survives any fault.
 func (c *Cluster) ServePage(ctx context.Context, l net.Listener) {
 	p := &playground{cluster: c, ctx: ctx}
-	server := &http.Server{Handler: admin.Page{Cluster: c.config, Act: p.act}.Handler(), ReadHeaderTimeout: answerTimeout}
+	server := &http.Server{Handler: admin.Page{Cluster: c.config, TLS: c.caller.tls, Act: p.act}.Handler(), ReadHeaderTimeout: answerTimeout}
 	port := admin.Port{Cluster: c.config, MaxStrangers: maxPageConnections}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	var senders sync.WaitGroup
@@ -82,7 +82,7 @@ func (p *playground) harm(f Fault, undo Kind) error {
 func (p *playground) send(n config.Node) {
 	for p.ctx.Err() == nil {
 		if p.sending.Load() {
-			options := client.Options{Addrs: []string{n.Client}, DisableRetries: true, DisableHedging: true, DisableOnce: true, Timeout: buttonFault}
+			options := client.Options{Addrs: []string{n.Client}, TLS: p.cluster.caller.tls, DisableRetries: true, DisableHedging: true, DisableOnce: true, Timeout: buttonFault}
 			if c, err := client.New(p.ctx, options); err == nil {
 				p.sendBy(c)
 			}

@@ -28,13 +28,13 @@ const (
 
 // Leader returns the node that a majority of voters name as their leader. It
 // waits a few seconds for them to agree.
-func (c *Cluster) Leader() (string, error) { return awaitLeader(c.config) }
+func (c *Cluster) Leader() (string, error) { return c.caller.awaitLeader(c.config) }
 
-func awaitLeader(c *config.Cluster) (string, error) {
+func (c caller) awaitLeader(cluster *config.Cluster) (string, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), leaderTimeout)
 	defer cancel()
-	view := newView(c)
-	for s := range watch(ctx, c.Nodes) {
+	view := newView(cluster)
+	for s := range c.watch(ctx, cluster.Nodes) {
 		view.states[s.node] = s.state
 		if leader := view.leader(); leader != "" {
 			return leader, nil
@@ -55,7 +55,7 @@ type Event struct {
 func (c *Cluster) Watch(ctx context.Context, report func(Event)) {
 	view := newView(c.config)
 	leader := ""
-	for s := range watch(ctx, c.config.Nodes) {
+	for s := range c.caller.watch(ctx, c.config.Nodes) {
 		old, known := view.states[s.node]
 		view.states[s.node] = s.state
 		if !known {
@@ -116,12 +116,12 @@ type sighting struct {
 
 // watch asks each node for its state again and again, so that a frozen one
 // delays no other. The channel is closed when ctx has ended.
-func watch(ctx context.Context, nodes []config.Node) <-chan sighting {
+func (c caller) watch(ctx context.Context, nodes []config.Node) <-chan sighting {
 	sightings := make(chan sighting)
 	go func() {
 		defer close(sightings)
 		_ = each(nodes, func(n config.Node) error {
-			p := prober{address: n.Client}
+			p := prober{caller: c, address: n.Client}
 			defer p.hangUp()
 			for {
 				s := p.probe(ctx)
@@ -142,6 +142,7 @@ func watch(ctx context.Context, nodes []config.Node) <-chan sighting {
 // A prober sends INFO to one node. A full Redis client would retry, and log,
 // the very failures that this is here to see.
 type prober struct {
+	caller  caller
 	address string
 	conn    net.Conn // nil after a failure
 	reader  *bufio.Reader
@@ -170,7 +171,7 @@ func (p *prober) probe(ctx context.Context) state {
 
 func (p *prober) info(ctx context.Context) (string, error) {
 	if p.conn == nil {
-		conn, err := net.DialTimeout("tcp", p.address, answerTimeout)
+		conn, err := p.caller.dial(p.address)
 		if err != nil {
 			return "", err
 		}

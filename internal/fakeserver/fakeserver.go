@@ -26,7 +26,7 @@ const (
 // Null is the reply for an absent key or a failed condition.
 const Null = "$-1\r\n"
 
-// A Hook stands between a node and each command but an untagged INFO or HELLO, given
+// A Hook stands between a node and each command but an untagged INFO, HELLO or CLIENT, given
 // without its prefixes. It returns the encoded reply, and may call run to get the right one.
 type Hook func(args []string, run func() string) string
 
@@ -148,6 +148,9 @@ func readLength(in *bufio.Reader) (int, error) {
 }
 
 func (n *Node) answer(args []string) string {
+	if args[0] == "CLIENT" {
+		return "+OK\r\n"
+	}
 	if args[0] == "INFO" || args[0] == "HELLO" {
 		return n.once("", args)
 	}

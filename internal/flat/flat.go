@@ -5,7 +5,8 @@ import (
 	"iter"
 	"math/bits"
 	"math/rand/v2"
-	"sync/atomic"
+
+	"github.com/perchdb/perch/internal/sys/prefetch"
 )
 
 const minCells = 8
@@ -54,7 +55,7 @@ func (m *Map[V]) find(key uint64) int {
 // Warm starts to fetch a key's memory. Call it for many keys, and then use them.
 func (m *Map[V]) Warm(key uint64) {
 	if m.count > 0 {
-		atomic.LoadUint64(&m.cells[m.home(key)].key) // a plain load would be optimized away
+		prefetch.Object(&m.cells[m.home(key)])
 	}
 }
 

@@ -7,7 +7,7 @@
 //	lateness.go   tells a lasting slowness from a spike
 //	standing.go   whether a holder may go on having leases (R10)
 //	strain.go     whether this node itself is starved of its processor
-//	record.go     whether it has been freezing too often, over minutes
+//	stutter.go    whether a peer keeps freezing briefly
 //	placement.go  what a leader's place costs the writes
 //	calendar.go   the time of day as most voters have it
 package health

@@ -6,7 +6,7 @@ import (
 	"math"
 )
 
-// Work is counted in units of about half a nanosecond on the protocol's loop, or one
+// Work is counted in units of about half a nanosecond of a core, or one
 // byte of memory. These prices decide which commands in the log have an effect, so a
 // change to any of them needs a new form of command: see formMetered.
 const (
@@ -51,6 +51,12 @@ var (
 	// This is no TRYAGAIN, because later commands of the same pipeline may have taken effect.
 	errOutgrown = errors.New("ERR the command's values grew while it was on its way, and it had no effect: send it again")
 
+	// A client does not know that its read went through the log. It is refused as any read is.
+	errReadOutgrown = errors.New("NOLEASE the read went through the log, and its values grew on the way: send it again")
+
+	// A final write has used its token: see MakeFinal.
+	errOutgrownForGood = errors.New("ERR the command outgrew its estimate, and had no effect: send it again, under a new token if it had one")
+
 	errTooManyKeys = fmt.Errorf("ERR a write may name at most %d keys: split it", MaxWrittenKeys)
 	errLegacyLimit = fmt.Errorf("ERR the command handles over %d bytes of values, and had no effect: split it", legacyLimit)
 )
@@ -71,6 +77,10 @@ var (
 type account struct {
 	work      int // not counting the reply
 	allowance int
+	legacy    bool // the entry states no allowance: see unmetered
+
+	// stored is the part of the work that is for changes, which the loop has to commit.
+	stored int
 
 	// handled is the bytes of values that were read and written.
 	handled int
@@ -93,13 +103,18 @@ func (c *call) afford(work int) bool {
 }
 
 func (c *call) overdraft() error {
-	if c.allowance < maxWork {
-		return errOutgrown
+	switch {
+	case c.allowance >= maxWork:
+		return errTooMuchWork
+	case c.op != nil && c.op.command.Kind == Read:
+		return errReadOutgrown
+	case c.op != nil && c.op.retry.final:
+		return errOutgrownForGood
 	}
-	return errTooMuchWork
+	return errOutgrown
 }
 
-// outgrown reports whether the op got errOutgrown, and so may succeed if it is sent again.
+// outgrown reports whether the op passed a lowered allowance, and so may succeed if it is sent again.
 func (o *op) outgrown() bool { return o.overdrawn && o.allowance < maxWork }
 
 // withinLimits lets a command whose work or reply grows with its arguments stop early.
@@ -119,7 +134,7 @@ func (c *call) withinLimits() error {
 	return nil
 }
 
-func (c *call) pastLegacyLimit() bool { return c.allowance == unmetered && c.handled > legacyLimit }
+func (c *call) pastLegacyLimit() bool { return c.legacy && c.handled > legacyLimit }
 
 // entryWork is what an op costs before it runs.
 func (o *op) entryWork() int {

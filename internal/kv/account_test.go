@@ -123,6 +123,8 @@ func hostileCommands(command *Command, keys []string) (commands [][][]byte) {
 
 // A bill compares what a command was charged with what it really cost.
 type bill struct {
+	tried int // bytes read by a Start that gave up
+
 	args                    [][]byte
 	reply                   string
 	size, estimate, charged int
@@ -157,12 +159,19 @@ func audit(state *tally, args [][]byte, inFlight int) (b bill, legal bool) {
 	return b.run(m, state, encoded), true
 }
 
+const tryBudget = 256 << 10
+
 func (b bill) run(m *Machine, state *tally, encoded []byte) bill {
 	*state = tally{records: state.records, filter: state.filter}
 	before, start := allocated(), time.Now()
 	parsed := m.Parse(encoded)
 	parsed.Order(1)
-	reply := parsed.Run(true)
+	if _, done := parsed.Start(true, tryBudget); !done {
+		b.tried = state.read
+		state.read = 0
+		parsed.Execute()
+	}
+	reply, _ := parsed.Commit()
 	mutations := parsed.Settle(nil)
 	b.took = time.Since(start)
 	b.allocated = allocated() - before
@@ -190,6 +199,8 @@ func (b bill) check(t *testing.T) {
 		t.Errorf("%v: allocated %d bytes, and was charged %d", b, b.allocated, b.charged)
 	case b.touched > b.charged:
 		t.Errorf("%v: read, wrote and replied %d bytes, and was charged %d", b, b.touched, b.charged)
+	case b.tried > min(tryBudget, b.charged):
+		t.Errorf("%v: read %d bytes on the loop before it was given up", b, b.tried)
 	case b.charged > maxWork+maxOverrun:
 		t.Errorf("%v: went on to %d", b, b.charged)
 	case b.overdrawn && b.changes+b.mutations > 0:

@@ -303,7 +303,7 @@ func scanItems(kind byte) func(*call) error {
 // stops matching at the call's limits.
 func (c *call) keepMatches(s *collection, pattern glob) (count int) {
 	budget := (c.allowance - c.spent()) / workPerPatternByte
-	if c.allowance == unmetered {
+	if c.legacy {
 		budget = legacyLimit - c.handled
 	}
 	left := budget
@@ -320,7 +320,7 @@ func (c *call) keepMatches(s *collection, pattern glob) (count int) {
 		rest = after
 	}
 	c.work += len(s.payload) + workPerPatternByte*(budget-left)
-	if c.allowance == unmetered {
+	if c.legacy {
 		c.handled += budget - left
 	}
 	s.payload = kept

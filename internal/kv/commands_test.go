@@ -67,7 +67,7 @@ func TestADeadlineThatIsNotSavedYetIsNotSkipped(t *testing.T) {
 	var unsaved []replica.Mutation
 	for _, line := range []string{"SET a x PX 10", "SET b x PX 20"} {
 		op := n.order(encode(t, line))
-		op.Run(false)
+		replica.Run(op, false)
 		unsaved = op.Settle(unsaved)
 		for range 3 {
 			n.applyAll(n.choresAt(time.Second))
@@ -229,7 +229,7 @@ func TestASmallCommandTellsOfItsLargeWork(t *testing.T) {
 	n := newNode(t)
 	n.do("SET big " + strings.Repeat("a", MaxValueSize))
 	op := n.order(encode(t, "SETRANGE big 0 b"))
-	if op.Run(false); op.Work() < MaxValueSize {
+	if replica.Run(op, false); op.Work() < MaxValueSize {
 		t.Errorf("its work was %d bytes", op.Work())
 	}
 }

@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"math"
+	"sync/atomic"
 
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/replica"
@@ -57,7 +58,7 @@ type deadlines struct {
 // A key that is not in it has none, so overwriting it needs no look at the old value. The
 // filter fills up over some millions of keys, and then most overwrites do look.
 type keyFilter struct {
-	bits *[filterBits / 64]uint64 // nil while it is empty
+	bits *[filterBits / 64]atomic.Uint64 // nil while it is empty; jobs read them
 	full bool
 }
 
@@ -70,16 +71,16 @@ const (
 
 func (f *keyFilter) add(hash uint64) {
 	if f.bits == nil {
-		f.bits = new([filterBits / 64]uint64)
+		f.bits = new([filterBits / 64]atomic.Uint64)
 	}
-	f.bits[hash%filterBits/64] |= 1 << (hash % 64)
+	f.bits[hash%filterBits/64].Or(1 << (hash % 64))
 }
 
 func (f *keyFilter) mayHave(hash uint64) bool {
 	if f.bits == nil {
 		return false
 	}
-	return f.full || f.bits[hash%filterBits/64]&(1<<(hash%64)) != 0
+	return f.full || f.bits[hash%filterBits/64].Load()&(1<<(hash%64)) != 0
 }
 
 func loadDeadlines(state replica.State) deadlines {

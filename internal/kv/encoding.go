@@ -26,7 +26,7 @@ import (
 //	formOnceStated  | the tick that its client stated:64
 //	formOnceAssumed | the tick that its origin knew before it arrived:64
 //
-// and the ticks themselves are
+// If it came on a strict connection, the byte formFinal is before that. The ticks themselves are
 //
 //	formTick | number:64 | memory for tokens:64
 //
@@ -56,6 +56,7 @@ const (
 	formOnceStated byte = iota + 16
 	formOnceAssumed
 	formTick
+	formFinal
 )
 
 var errUnreadable = errors.New("ERR unreadable command")

@@ -106,12 +106,17 @@ func flushAll(c *call) error {
 	if !c.afford(workPerFlush) {
 		return nil
 	}
-	o := c.op
-	c.state.Clear(o.slot)
-	o.machine.deadlines.keys = keyFilter{}
-	o.machine.largeHeaders = largeHeaders{}
-	o.machine.watches.clear()
-	o.others = o.machine.watchTable.noteFlush(o.others, o.slot)
-	o.others = append(o.others, replica.Mutation{Space: replica.Data, Ranged: true}, dropAllRecords(recordDeadline), dropAllRecords(recordWatch))
+	c.stored += workPerFlush
+	c.op.effect = (*op).flush
 	return c.replyOK()
+}
+
+func (o *op) flush() {
+	m := o.machine
+	m.state.Clear(o.slot)
+	m.deadlines.keys = keyFilter{}
+	m.largeHeaders = largeHeaders{}
+	m.watches.clear()
+	o.others = m.watchTable.noteFlush(o.others, o.slot)
+	o.others = append(o.others, replica.Mutation{Space: replica.Data, Ranged: true}, dropAllRecords(recordDeadline), dropAllRecords(recordWatch))
 }

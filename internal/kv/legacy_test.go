@@ -51,11 +51,18 @@ func TestEntriesOfTheFirstReleaseKeepTheirResults(t *testing.T) {
 			args := draw()
 			steps += fmt.Sprint(" ", len(args), " ", strings.Join(args, " "))
 		}
-		reply := n.apply(appendBody([]byte{formClient}, nil, 1, "EXEC", words(steps)))
+		op := n.order(appendBody([]byte{formClient}, nil, 1, "EXEC", words(steps)))
+		ranIn := &n.call
+		if _, done := op.Start(true, 2<<20); !done {
+			ranIn = opOf(op).job
+			op.Execute()
+		}
+		reply, _ := op.Commit()
+		n.state.Apply(op.Settle(nil))
 		if reply[0] == '-' {
 			stopped++
 		}
-		fmt.Fprint(digest, string(reply), n.call.handled)
+		fmt.Fprint(digest, string(reply), ranIn.handled)
 	}
 	_, head := Head(n.state)
 	fmt.Fprint(digest, head)

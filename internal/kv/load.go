@@ -1,6 +1,6 @@
 package kv
 
-import "math"
+import "bytes"
 
 // A cache is a state that keeps only some of its keys in memory.
 type cache interface {
@@ -42,53 +42,19 @@ func (h *largeHeaders) note(ch change) {
 	h.bytes += largeHeaderOverhead + len(ch.key)
 }
 
-// NeedsDisk implements replica.Op.
-//
-// The account cannot bound the time spent on the disk, because nodes differ in what they have
-// cached. A DEL of 2,000 keys that hold 1 MiB each is little work, but may read 2 GiB. So the
-// reads come first, one to a call, and the loop does other things in between. The op is released
-// by then, so nothing else can change its keys. It keeps their headers, which is all that DEL
-// needs. Values that the command may read stay in the state's cache, up to the most that it could.
-func (o *op) NeedsDisk(wantReply bool) bool {
-	if o.headers != nil {
-		return o.loaded < len(o.keys)
-	}
-	return !o.machine.inMemory(o.keys, o.hashes) && o.readsKeys(wantReply)
-}
-
-// Load goes on through the keys, as far as the first that is on disk.
-func (o *op) Load() {
-	m := o.machine
-	if o.headers == nil {
-		o.headers = map[string][]byte{}
-		o.loadsValues = o.command.IsTransaction() || tariffOf(o.command, o.args).perByte > 0
-	}
-	for onDisk := false; !onDisk && o.loaded < len(o.keys); o.loaded++ {
-		i := o.loaded
-		if o.blind() && !m.deadlines.keys.mayHave(o.hashes[i]) {
+// of returns the headers that are known of some keys, or nil.
+func (h *largeHeaders) of(keys [][]byte) (headers map[string][]byte) {
+	for _, key := range keys {
+		header, known := h.byKey[string(key)]
+		if !known {
 			continue
 		}
-		if header, known := m.largeHeaders.byKey[string(o.keys[i])]; known && !o.loadsValues {
-			o.headers[string(o.keys[i])] = header[:]
-			continue
+		if headers == nil {
+			headers = map[string][]byte{}
 		}
-		limit := maxRecordHeader
-		onDisk = !m.inMemory(o.keys[i:i+1], o.hashes[i:i+1])
-		if onDisk && o.loadsValues && o.loadedBytes < min(o.allowance, maxWork) {
-			limit = math.MaxInt
-		}
-		record, _ := m.state.Get(m.peeked[:0], o.keys[i], o.hashes[i], limit)
-		m.peeked = record
-		o.loadedBytes += len(record)
-		o.headers[string(o.keys[i])] = append([]byte(nil), record[:min(len(record), maxRecordHeader)]...)
+		headers[string(key)] = bytes.Clone(header[:])
 	}
-}
-
-func (o *op) readsKeys(wantReply bool) bool {
-	if o.command.Kind == Write {
-		return !o.needsNoRead()
-	}
-	return o.command.Kind == Read && wantReply
+	return headers
 }
 
 // needsNoRead reports whether the op only overwrites keys that have no deadline.

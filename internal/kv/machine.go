@@ -49,7 +49,7 @@ type Retention struct {
 // that share nothing run in a different order on each. So state is of three
 // kinds, by when it may be touched:
 //
-//   - Keys, their watches, and tokens are read and changed in Run. The footprint
+//   - Keys, their watches, and tokens are read in Start or Execute, and changed in Commit. The footprint
 //     names them, so the commands on any one of them run in log order.
 //   - What all commands depend on, the tick, the horizon and the quota of tokens, changes in Order,
 //     and each command takes its copy there.
@@ -76,11 +76,10 @@ type Machine struct {
 	// The first changes in Order and the second in Settle: see retry.
 	tokenQuota, replyQuota quota
 
-	call  call
-	reply []byte // scratch
+	call  call // for commands that run on the loop
 	spare spare
 
-	// These serve quotes and loads.
+	// These serve quotes and jobs.
 	largeHeaders largeHeaders
 	cache        cache         // the state, unless it has every key in memory
 	growth       flat.Map[int] // what this node's writes in flight may add to each key
@@ -101,6 +100,7 @@ func NewMachine(state replica.State) *Machine {
 		state:     state,
 		call:      call{state: state, version: resp.V3},
 	}
+	m.call.spare = &m.spare
 	m.cache, _ = state.(cache)
 	m.Reload()
 	return m
@@ -134,7 +134,7 @@ func (m *Machine) Parse(command []byte) replica.Op {
 	}
 	switch form, size := command[0], len(command); {
 	case form == formClient, form == formTied, form == formWatching, form == formOwned, form == formReap,
-		form == formOnceStated, form == formOnceAssumed:
+		form == formOnceStated, form == formOnceAssumed, form == formFinal:
 		o, err := m.parseOp(command)
 		if err != nil {
 			return unreadable{err: err}
@@ -182,10 +182,10 @@ func (m *Machine) Chores(now wire.Time) (chores [][]byte) {
 // all live about as long: until they are saved.
 type spare []byte
 
-// take returns an empty buffer with room for size bytes.
+// take returns an empty buffer with room for size bytes. A nil spare allocates each.
 func (s *spare) take(size int) []byte {
 	const block = 16 << 10
-	if size > block/8 {
+	if s == nil || size > block/8 {
 		return make([]byte, 0, size)
 	}
 	if size > len(*s) {

@@ -52,7 +52,7 @@ func (n *node) order(command []byte) replica.Op {
 
 func (n *node) apply(command []byte) []byte {
 	op := n.order(command)
-	reply := op.Run(true)
+	reply := replica.Run(op, true)
 	n.state.Apply(op.Settle(nil))
 	return reply
 }
@@ -285,7 +285,7 @@ func runShuffled(n *node, ops []replica.Op, random *rand.Rand) []string {
 			free = replies[j] != "" || !slices.ContainsFunc(names(j), func(name uint64) bool { return slices.Contains(names(i), name) })
 		}
 		if free {
-			replies[i] = string(ops[i].Run(true))
+			replies[i] = string(replica.Run(ops[i], true))
 		}
 		for ; settled < len(ops) && replies[settled] != ""; settled++ {
 			n.state.Apply(ops[settled].Settle(nil))
@@ -336,7 +336,7 @@ func BenchmarkWrite(b *testing.B) {
 					appendNumber(command[:numberSize+3], 0, uint64(n.slot)) // a new token
 				}
 				op := n.order(command)
-				op.Run(false)
+				replica.Run(op, false)
 				changes = op.Settle(changes[:0])
 			}
 		})
@@ -356,7 +356,7 @@ func (s *putSpy) Put(slot wire.Slot, key []byte, hash uint64, value []byte) {
 func TestAKeyNamedTwiceShowsOnlyItsLastValue(t *testing.T) {
 	spy := &putSpy{State: kvtest.NewState()}
 	n := &node{Machine: NewMachine(spy), t: t}
-	n.order(encode(t, "MSET a 1 b 2 a 3")).Run(false)
+	replica.Run(n.order(encode(t, "MSET a 1 b 2 a 3")), false)
 	if got := strings.Join(spy.puts, " "); got != "b2 a3" {
 		t.Errorf("readers could see %s, want b2 a3", got)
 	}

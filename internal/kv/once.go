@@ -2,7 +2,6 @@ package kv
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -26,7 +25,8 @@ var (
 	replyTokensFull = resp.AppendError(nil, "OOM the command had no effect: this user's share of the memory for ONCE tokens is full until older ones expire")
 	replyNotKept    = resp.AppendError(nil, "REPLYLOST the write has run once, but this user's share of the memory for long replies had no room for its reply")
 
-	errBadTick = errors.New("ERR ONCE token TICK needs a tick from LASTTICK, and then a command")
+	errTokensFull = fmt.Errorf("%w: this user's share of the memory for ONCE tokens is full", replica.ErrTryAgain)
+	errBadTick    = errors.New("ERR ONCE token TICK needs a tick from LASTTICK, and then a command")
 )
 
 // A retry is the part of an op that makes a write take effect once.
@@ -50,15 +50,15 @@ type retry struct {
 	form  byte // formOnceStated, formOnceAssumed, or zero in a log from before ticks
 	tick  once.Tick
 	owner Owner
-	hash  uint64 // for the index
+	hash  uint64 // of its token: see indexHash
+	final bool   // see MakeFinal
 
 	// Set by Order.
 	refusal []byte // the reply in place of running, if the token is unknown
 	charge  int64
 
-	// Set by Run.
-	ran   bool
-	reply []byte
+	ran   bool   // its result uses the token
+	reply []byte // set by Commit
 }
 
 const retryHeaderSize = 8 + 2 + 1
@@ -103,8 +103,30 @@ func SetKnownTick(command []byte, known once.Tick) {
 	}
 }
 
-// cutTick undoes appendTick. Neither the command nor what is left of it is empty.
+// MakeFinal marks a ONCE write whose first copy in the log decides for all. It comes after SetKnownTick.
+//
+// The log may turn away any other write, and leave its token unused. The writes behind it on its
+// connection have their slots by then, so a copy that ran later would have changed places with them.
+// A final write uses its token even if it outgrows its allowance. And its owner's quota is judged
+// by its origin, which can still refuse the writes behind it. So a quota can be overdrawn by what
+// is in flight.
+func MakeFinal(command []byte) []byte {
+	return append(append(make([]byte, 0, 1+len(command)), formFinal), command...)
+}
+
+// originRefusal judges a final write by the quota as it is at its origin.
+func (o *op) originRefusal() error {
+	if o.retry.final && !o.machine.tokenQuota.allows(o.retry.owner, keptSize(o.token, o.replyRoom())) {
+		return errTokensFull
+	}
+	return nil
+}
+
+// cutTick undoes appendTick and MakeFinal. Neither the command nor what is left of it is empty.
 func (r *retry) cutTick(command []byte) []byte {
+	if r.final = command[0] == formFinal && len(command) > 1; r.final {
+		command = command[1:]
+	}
 	if len(command) <= numberSize {
 		return command
 	}
@@ -114,14 +136,6 @@ func (r *retry) cutTick(command []byte) []byte {
 	r.form = command[0]
 	r.tick = once.Tick(numberOf(command))
 	return command[numberSize:]
-}
-
-// tokenTie orders the copies of one write. Every node must find the same tie, so it cannot
-// have a secret seed. With a weaker hash, a user could choose a token that ties its own
-// write, perhaps a stalled one, to another user's.
-func tokenTie(token []byte) uint64 {
-	sum := sha256.Sum256(token)
-	return binary.BigEndian.Uint64(sum[:])
 }
 
 // replyRoom is the longest reply that the token's own charge pays for.
@@ -134,7 +148,6 @@ func (o *op) replyRoom() int {
 
 func (o *op) orderOnce() {
 	m, r := o.machine, &o.retry
-	r.hash = indexHash(o.token)
 	m.tokens.coming = append(m.tokens.coming, r.hash)
 	if r.form == 0 {
 		return
@@ -147,7 +160,7 @@ func (o *op) orderOnce() {
 	switch now := m.ticks.ordered; {
 	case !m.Once.Admits(tick, now):
 		r.refusal = replyTooOld(tick, now)
-	case !m.tokenQuota.allows(r.owner, charge):
+	case !r.final && !m.tokenQuota.allows(r.owner, charge):
 		r.refusal = replyTokensFull
 	default:
 		r.charge = charge
@@ -161,30 +174,26 @@ func replyTooOld(tick, now once.Tick) []byte {
 	return resp.AppendError(nil, fmt.Sprintf(text, tick, now))
 }
 
-func (o *op) callOnce() []byte {
+// replyToRetry decides the reply to a repeat, and to a copy that Order refused.
+func (o *op) replyToRetry() (reply []byte, decided bool) {
 	tokens, r := &o.machine.tokens, &o.retry
 	tokens.warmNext()
 	if reply, found := tokens.find(o.token, r.hash, o.horizon); found {
-		o.entry = nil
-		return reply
+		return bytes.Clone(reply), true
 	}
-	if r.refusal != nil {
-		o.entry = nil
-		return r.refusal
+	return r.refusal, r.refusal != nil
+}
+
+// useToken remembers the token of a write that ran, with its reply.
+func (o *op) useToken() {
+	tokens, r := &o.machine.tokens, &o.retry
+	if len(o.reply) <= o.replyRoom() {
+		r.reply = tokens.known.add(o.slot, o.token, r.hash, o.reply, tokens.settled)
+		return
 	}
-	reply := o.call()
-	if o.outgrown() {
-		return reply // the token stays unused, so that the write can be sent again
-	}
-	r.ran = true
-	if len(reply) <= o.replyRoom() {
-		r.reply = tokens.known.add(o.slot, o.token, r.hash, reply, tokens.settled)
-		return reply
-	}
-	r.reply = bytes.Clone(reply)
+	r.reply = bytes.Clone(o.reply)
 	tokens.known.add(o.slot, o.token, r.hash, nil, tokens.settled)
 	tokens.unsettled[o.slot] = r.reply
-	return reply
 }
 
 func (o *op) settleOnce(changes []replica.Mutation) []replica.Mutation {

@@ -1,8 +1,10 @@
 package kv
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"strings"
@@ -235,7 +237,7 @@ func randomRetry(random *rand.Rand, n *node) []byte {
 }
 
 func TestTokensWithOneHash(t *testing.T) {
-	q := newTokenQueue()
+	var q tokenQueue
 	q.add(1, []byte("a"), 7, []byte("first"), 0)
 	q.add(2, []byte("b"), 7, []byte("second"), 0)
 	for token, want := range map[string]string{"a": "first", "b": "second", "c": ""} {
@@ -258,11 +260,60 @@ func TestTokensMadeToCollideShareNoChainOrTie(t *testing.T) {
 		ties[n.Parse(user.Claim(command)).Footprint().Ties[0]] = true
 		n.apply(user.Claim(command))
 	}
+	// Tokens that share a shard and a tag are searched one by one. By chance two do so in 1 run of 17,000.
 	chains := 0
 	for i := range n.tokens.known.index {
-		chains += n.tokens.known.index[i].Len()
+		tags := map[uint64]bool{}
+		for _, cell := range n.tokens.known.index[i].cells {
+			if cell != 0 {
+				tags[cell.tag()] = true
+			}
+		}
+		chains += len(tags)
 	}
 	if len(weak) != 1 || len(ties) != count || chains != count {
 		t.Errorf("%d tokens have %d weak hashes, %d ties and %d chains", count, len(weak), len(ties), chains)
+	}
+}
+
+// The queue starts just before its addresses wrap round. Tokens come again, and some replies fill a chunk.
+func TestTheTokenQueueAgreesWithAMap(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	q := tokenQueue{head: addressEnd - 5*chunkStep}
+	latest := map[string]wire.Slot{}
+	replyFor := func(slot wire.Slot) []byte {
+		if slot%9973 == 0 {
+			return make([]byte, slot%3*maxTokenChunk/2+7)
+		}
+		return fmt.Append(nil, slot)
+	}
+	var horizon wire.Slot
+	for slot := wire.Slot(1); slot < 200_000; slot++ {
+		if random.IntN(20_000) == 0 {
+			horizon += wire.Slot(random.Int64N(int64(slot - horizon)))
+		}
+		token := fmt.Append(nil, random.IntN(50_000))
+		kept, want := q.find(token, indexHash(token)), latest[string(token)]
+		if max(kept.slot, want) > horizon && (kept.slot != want || !bytes.Equal(kept.reply, replyFor(want))) {
+			t.Fatalf("token %s has slot %d, want %d", token, kept.slot, want)
+		}
+		q.add(slot, token, indexHash(token), replyFor(slot), horizon)
+		latest[string(token)] = slot
+	}
+	for q.sweepOne(math.MaxUint64) > 0 {
+		continue
+	}
+	if q.memory() != 0 {
+		t.Errorf("an empty queue takes %d bytes", q.memory())
+	}
+}
+
+// A node for 200 million keys gives tokens 1.9 GiB.
+func TestAHundredThousandWritesASecondFitALargeNode(t *testing.T) {
+	const seconds = 30 * 5.6
+	user := OwnerNamed("game")
+	q := newQuota(tokenShare(1990 << 20))
+	if size := keptSize(user.qualify(make([]byte, 24)), shortReply) * 100_000 * seconds; !q.allows(user, size) {
+		t.Errorf("%d MiB do not fit", size>>20)
 	}
 }

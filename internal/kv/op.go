@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -9,6 +8,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/resp"
+	"github.com/perchdb/perch/internal/sys/prefetch"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -34,22 +34,24 @@ type op struct {
 	// From formMetered.
 	user      admission.User
 	allowance int
-
-	// Set by Load, if some key was not in memory.
-	headers             map[string][]byte // nil for an absent key
-	loaded, loadedBytes int
-	loadsValues         bool
+	slow      bool
 
 	// Set by Order.
 	slot    wire.Slot
 	horizon wire.Slot // tokens and watches through this slot are forgotten, as of ours
 
-	// entry is the encoded body for the stream. Run drops it if the op is to have none.
+	// entry is the encoded body for the stream. It is dropped if the op is to have none.
 	entry []byte
 
-	// Set by Run.
+	// Set by Start.
+	wantReply bool
+	job       *call // if the rest is left to Execute
+
+	// The result.
 	changes     []change
 	others      []replica.Mutation
+	effect      func(*op) // what Commit does besides the changes, if anything
+	reply       []byte
 	watchRecord []byte
 	work        int
 	overdrawn   bool // it ran out of allowance, and had no effect
@@ -115,7 +117,8 @@ func (o *op) findFootprint(conn uint64) {
 		o.hashes = append(o.hashes, gate.Hash(key))
 	}
 	if len(o.token) > 0 {
-		o.ties = append(o.ties, tokenTie(o.token))
+		o.retry.hash = indexHash(o.token)
+		o.ties = append(o.ties, o.retry.hash)
 	}
 	if conn != 0 {
 		o.ties = append(o.ties, conn)
@@ -127,6 +130,7 @@ func (o *op) Footprint() replica.Footprint {
 	return replica.Footprint{
 		Keys: o.keys, Hashes: o.hashes, Ties: o.ties,
 		Writes: o.command.Kind == Write && o.command.Keys != noKeys, Blind: o.needsNoRead(), Scope: o.command.scope(o.keys), User: o.user,
+		Slow: o.mayBeSlow(),
 	}
 }
 
@@ -147,68 +151,15 @@ func (o *op) Order(slot wire.Slot) {
 	}
 }
 
-func (o *op) Run(wantReply bool) []byte {
-	if o.command.Kind != Write {
-		o.entry = nil
-	}
-	var reply []byte
-	switch {
-	case o.once():
-		reply = o.callOnce()
-	case o.command.Kind != Read || wantReply:
-		reply = o.call()
-	}
-	o.headers = nil
-	if !wantReply {
-		return nil
-	}
-	return bytes.Clone(reply)
-}
-
 // Work is never less than the op's entry costs, even if its command did not run.
 func (o *op) Work() int { return max(o.work, o.entryWork()) }
 
 func (o *op) Memory() int {
-	memory := len(o.retry.reply)
+	memory := max(len(o.reply), len(o.retry.reply))
 	for _, ch := range o.changes {
 		memory += len(ch.record)
 	}
 	return max(memory, o.size)
-}
-
-// call returns the command's reply, which is valid until the next op runs.
-func (o *op) call() []byte {
-	if o.stopped || len(o.watched) > 0 && !o.unchanged() {
-		o.entry = nil
-		return resp.V3.AppendNull(nil)
-	}
-	m, c := o.machine, &o.machine.call
-	c.op, c.args, c.keys, c.hashes = o, o.args, o.keys, o.hashes
-	c.account = account{work: o.entryWork(), allowance: o.allowance}
-	reply := c.run(m.reply[:0], o.command)
-	o.work = c.work
-	if o.overdrawn = c.work > o.allowance; o.overdrawn {
-		o.entry = nil
-		o.changes = nil
-	}
-	for _, ch := range o.changes {
-		o.change(ch)
-	}
-	if cap(reply) <= keptScratch {
-		m.reply = reply
-	}
-	return reply
-}
-
-// change makes a record visible.
-func (o *op) change(ch change) {
-	o.machine.state.Put(o.slot, ch.key, ch.hash, ch.record)
-	o.breakWatch(ch.hash)
-	o.machine.watchTable.noteChange(ch.key, o.slot)
-	o.machine.largeHeaders.note(ch)
-	if parseRecord(ch.record).deadline != 0 {
-		o.machine.deadlines.keys.add(ch.hash)
-	}
 }
 
 func (o *op) Settle(changes []replica.Mutation) []replica.Mutation {
@@ -230,6 +181,8 @@ func (o *op) Settle(changes []replica.Mutation) []replica.Mutation {
 	return append(changes, m.record(recordEntry, m.stream.last, entry))
 }
 
+func (o *op) Prefetch() { prefetch.Object(o) }
+
 func (m *Machine) record(kind byte, n uint64, value []byte) replica.Mutation {
 	return replica.Mutation{Space: replica.Records, Key: appendNumber(m.spare.take(numberSize), kind, n), Value: value}
 }
@@ -239,9 +192,10 @@ type inert struct{}
 
 func (inert) Footprint() replica.Footprint                         { return replica.Footprint{} }
 func (inert) Order(wire.Slot)                                      {}
-func (inert) Run(bool) []byte                                      { return resp.AppendStatus(nil, "OK") }
-func (inert) Load()                                                {}
-func (inert) NeedsDisk(bool) bool                                  { return false }
+func (inert) Start(bool, int) (int, bool)                          { return 0, true }
+func (inert) Execute()                                             {}
+func (inert) Commit() ([]byte, int)                                { return resp.AppendStatus(nil, "OK"), 0 }
+func (inert) Prefetch()                                            {}
 func (inert) Memory() int                                          { return 0 }
 func (inert) Work() int                                            { return 0 }
 func (inert) Settle(changes []replica.Mutation) []replica.Mutation { return changes }
@@ -252,4 +206,4 @@ type unreadable struct {
 	err error
 }
 
-func (u unreadable) Run(bool) []byte { return resp.AppendError(nil, u.err.Error()) }
+func (u unreadable) Commit() ([]byte, int) { return resp.AppendError(nil, u.err.Error()), 0 }

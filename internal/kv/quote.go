@@ -16,9 +16,12 @@ import (
 //	| formMetered | user:32 | allowance:16 | a command of any other form |
 //	+-------------+---------+--------------+-----------------------------+
 //
-// Its allowance is one more than that number, in units of allowanceUnit.
+// Its allowance is one more than that number, in units of allowanceUnit. The origin writes
+// formMeteredSlow in place of the first byte if it expects the command to be slow. That changes
+// no result.
 const (
-	formMetered byte = 0x20
+	formMetered     byte = 0x20
+	formMeteredSlow byte = 0x21
 
 	meterSize     = 1 + 4 + 2
 	allowanceUnit = maxWork >> 16
@@ -37,19 +40,22 @@ func (o Owner) Meter(command []byte) []byte {
 	return append(metered, command...)
 }
 
-func isMetered(command []byte) bool { return len(command) > meterSize && command[0] == formMetered }
+func isMetered(command []byte) bool { return len(command) > meterSize && isMeter(command[0]) }
+
+func isMeter(form byte) bool { return form == formMetered || form == formMeteredSlow }
 
 func meteredUser(command []byte) admission.User {
 	return admission.User(binary.BigEndian.Uint32(command[1:]))
 }
 
 func (m *Machine) parseMetered(command []byte) replica.Op {
-	if command[meterSize] == formMetered || command[meterSize] == formReap {
+	if isMeter(command[meterSize]) || command[meterSize] == formReap {
 		return unreadable{err: errUnreadable}
 	}
 	parsed := m.Parse(command[meterSize:])
 	if o := opOf(parsed); o != nil {
 		o.user = meteredUser(command)
+		o.slow = command[0] == formMeteredSlow
 		o.allowance = (int(binary.BigEndian.Uint16(command[5:])) + 1) * allowanceUnit
 	}
 	return parsed
@@ -128,6 +134,7 @@ func (q *quote) Estimate(depth replica.Depth) replica.Estimate {
 	}
 	o := q.op
 	e := estimator{quote: q, depth: depth, Estimate: replica.Estimate{Known: true, Connection: o.connection}}
+	e.Refusal = o.originRefusal()
 	e.Work = o.entryWork()
 	e.Effort = workPerArgument*len(o.args) + workPerLookup*len(o.keys) // to parse it
 	q.variable = false
@@ -151,6 +158,9 @@ func (q *quote) Commit(inFlight int) []byte {
 		allowance = min(q.work+maxWork/inFlight, maxWork)
 	}
 	binary.BigEndian.PutUint16(q.command[5:], uint16((allowance-1)/allowanceUnit))
+	if q.work > admission.LongWork {
+		q.command[0] = formMeteredSlow
+	}
 	for _, g := range q.growth {
 		addGrowth(&q.machine.growth, g.hash, g.bytes)
 	}

@@ -30,6 +30,17 @@ func TestACommandThatOutgrowsItsAllowanceHasNoEffect(t *testing.T) {
 	}
 }
 
+func TestAReadThatOutgrowsItsAllowanceIsRefusedAsAnyRead(t *testing.T) {
+	for _, line := range []string{"GET k", "MGET j k", "EXEC 2 GET k"} {
+		n := newNode(t)
+		tight := n.admit(line, 10_000)
+		n.script("SET k " + strings.Repeat("v", 100_000) + " => +OK") // from another node
+		if reply := string(n.apply(tight)); !strings.HasPrefix(reply, "-NOLEASE ") {
+			t.Errorf("%s got %.80q", line, reply)
+		}
+	}
+}
+
 // Its client is told that it had no effect, and not to send it again. So no late copy may run.
 func TestACommandThatIsTooMuchWorkUsesItsToken(t *testing.T) {
 	n := newNode(t)
@@ -148,13 +159,14 @@ func TestKeysAreRemovedWithoutReadingTheirValues(t *testing.T) {
 			command = n.Chores(wire.Time{Mono: 1, Wall: 1 << 40})[0]
 		}
 		*disk = onDisk{State: disk.State}
-		op, loads := n.order(command), 0
-		for ; op.NeedsDisk(false); loads++ {
-			op.Load()
+		op := n.order(command)
+		if _, done := op.Start(false, maxWork); done || disk.reads > 0 {
+			t.Fatalf("the loop made %d reads", disk.reads)
 		}
-		op.Run(false)
-		if loads != count || disk.reads != count || disk.bytes > count*maxRecordHeader {
-			t.Errorf("%d loads made %d reads of %d bytes", loads, disk.reads, disk.bytes)
+		op.Execute()
+		op.Commit()
+		if disk.reads != count || disk.bytes > count*maxRecordHeader {
+			t.Errorf("it made %d reads of %d bytes", disk.reads, disk.bytes)
 		}
 		if n.state.Apply(op.Settle(nil)); n.records(recordDeadline) != 0 {
 			t.Error("deadlines are left")
@@ -173,10 +185,7 @@ func TestTheHeadersOfLargeValuesAreRememberedUntilTheyChange(t *testing.T) {
 		}
 		disk.reads = 0
 		op := n.order(n.admit("DEL k", 1))
-		for op.NeedsDisk(true) {
-			op.Load()
-		}
-		if reply := string(op.Run(true)); reply != want || reply == ":1\r\n" && disk.reads > 0 {
+		if reply := string(replica.Run(op, true)); reply != want || reply == ":1\r\n" && disk.reads > 0 {
 			t.Errorf("after %s: got %q, with %d reads", between, reply, disk.reads)
 		}
 	}

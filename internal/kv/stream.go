@@ -183,7 +183,7 @@ func checkXadd(args [][]byte) error {
 
 // xadd does nothing but have an entry, as every write does. It runs once all before it
 // are settled, so that entry is the next.
-func xadd(c *call) error { return c.replyBulk(appendID(nil, c.op.machine.stream.last+1)) }
+func xadd(c *call) error { return c.replyBulk(appendID(nil, c.position+1)) }
 
 func appendID(dst []byte, position uint64) []byte {
 	return append(strconv.AppendUint(dst, position, 10), "-0"...)
@@ -217,12 +217,12 @@ type barrier struct {
 
 func (barrier) Footprint() replica.Footprint { return replica.Footprint{Scope: replica.Prefix} }
 
-func (b barrier) Run(bool) []byte {
-	reply := resp.AppendArray(nil, 3)
+func (b barrier) Commit() (reply []byte, work int) {
+	reply = resp.AppendArray(nil, 3)
 	for _, n := range []uint64{b.stream.first, b.stream.last, uint64(b.stream.slot)} {
 		reply = resp.AppendInt(reply, int64(n))
 	}
-	return reply
+	return reply, 0
 }
 
 // Bounds is what a barrier saw: the stream's ends, and the slot that must be saved for

@@ -4,83 +4,89 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/perchdb/perch/internal/flat"
 	"github.com/perchdb/perch/internal/wire"
 )
 
 const (
-	tokenHeaderSize = 8 + 8 + 4
-	maxTokenChunk   = 1 << 20
+	tokenHeaderSize = 8 // of a token with a short reply
+	maxTokenChunk   = 1 << offsetBits
 
 	indexShards   = 256
-	perIndexEntry = 48 // 16 bytes a cell, of which a third are in use on average
+	perIndexEntry = 16 // 8 bytes a cell, of which at least half are in use
 )
 
 // A tokenQueue maps tokens to replies, and gives up the oldest first.
 //
 // There may be tens of millions, so they cost the garbage collector nothing:
 // they lie in a queue of byte chunks, in the order in which they were added, under an
-// index without pointers.
+// index without pointers. The numbers here are varints:
 //
-//	+---------+-------------+---------+--------------+-------+-------+
-//	| slot:64 | previous:64 | size:32 | token size:8 | token | reply |
-//	+---------+-------------+---------+--------------+-------+-------+
-//	                                  |<----------- size ----------->|
+//	+------+------------+-------+------------+-------+
+//	| slot | token size | token | reply size | reply |
+//	+------+------------+-------+------------+-------+
 type tokenQueue struct {
-	// index gives the last token added with each hash. Those before it are
-	// chained by their field previous. A shard grows in one pause, so there are many.
-	index [indexShards]flat.Map[address]
+	// A shard of the index grows in one pause, so there are many.
+	index [indexShards]tokenIndex
 
-	// chunks[0] holds head, the oldest token not swept. Their bytes never change.
+	// chunks[0] holds head, the oldest token not swept. Their bytes never change. A chunk
+	// larger than maxTokenChunk has only one token.
 	chunks [][]byte
 	head   address
 	bytes  int64 // the capacity of the chunks
 }
 
-// An address is a chunk's serial number and an offset in it. Zero is below all.
+// An address is a chunk's serial number, which wraps round, and an offset in that chunk.
 type address uint64
 
-const chunkStep address = 1 << 32
+const (
+	offsetBits  = 20
+	addressBits = offsetBits + 18
+
+	chunkStep  address = 1 << offsetBits
+	addressEnd address = 1 << addressBits
+)
 
 type keptToken struct {
 	slot         wire.Slot
-	previous     address
 	token, reply []byte
 	size         int
 }
 
-func newTokenQueue() tokenQueue { return tokenQueue{head: chunkStep} }
-
 // keptSize is the memory that a token and its reply take in a queue.
 func keptSize(token []byte, replySize int) int64 {
-	return int64(perIndexEntry + tokenHeaderSize + 1 + len(token) + replySize)
+	return int64(perIndexEntry + tokenHeaderSize + len(token) + replySize)
 }
 
 // shard returns the part of the index for a hash. Equal shards would all double in the
 // same second. These get shares that range over a factor of two, and so take turns.
-func (q *tokenQueue) shard(hash uint64) *flat.Map[address] {
+func (q *tokenQueue) shard(hash uint64) *tokenIndex {
 	const one = 1 << 16
 	x := hash % one
 	return &q.index[x*(x+2*one)/(3*one*one/indexShards)]
 }
 
 func (q *tokenQueue) at(a address) keptToken {
-	b := q.chunks[a/chunkStep-q.head/chunkStep][a%chunkStep:]
-	size := tokenHeaderSize + int(binary.LittleEndian.Uint32(b[16:]))
-	token, reply, _ := cutField(b[tokenHeaderSize:size])
-	return keptToken{wire.Slot(binary.LittleEndian.Uint64(b)), address(binary.LittleEndian.Uint64(b[8:])), token, reply, size}
+	chunk := (a/chunkStep - q.head/chunkStep) % (addressEnd / chunkStep)
+	b := q.chunks[chunk][a%chunkStep:]
+	slot, n := binary.Uvarint(b)
+	token, rest, _ := cutField(b[n:])
+	reply, rest, _ := cutField(rest)
+	return keptToken{wire.Slot(slot), token, reply, len(b) - len(rest)}
+}
+
+// chunkAt returns the address of the start of chunks[i].
+func (q *tokenQueue) chunkAt(i int) address {
+	return (q.head/chunkStep + address(i)) * chunkStep % addressEnd
 }
 
 // find returns the token's latest use. The slot is zero if there is none.
-func (q *tokenQueue) find(token []byte, hash uint64) keptToken {
-	for a := q.shard(hash).Get(hash); a >= q.head; {
-		kept := q.at(a)
-		if bytes.Equal(kept.token, token) {
-			return kept
+func (q *tokenQueue) find(token []byte, hash uint64) (latest keptToken) {
+	for a := range q.shard(hash).candidates(hash) {
+		if kept := q.at(a); kept.slot > latest.slot && bytes.Equal(kept.token, token) {
+			latest = kept
 		}
-		a = kept.previous
 	}
-	return keptToken{}
+	return latest
 }
 
 // add remembers a token, and returns its own copy of the reply.
@@ -95,14 +101,12 @@ func (q *tokenQueue) add(slot wire.Slot, token []byte, hash uint64, reply []byte
 		}
 		owed -= freed
 	}
-	size := 1 + len(token) + len(reply)
-	last := q.reserve(tokenHeaderSize + size)
+	const longestHeader = binary.MaxVarintLen64 + 1 + binary.MaxVarintLen32
+	last := q.reserve(longestHeader + len(token) + len(reply))
 	chunk := q.chunks[last]
-	a := (q.head/chunkStep+address(last))*chunkStep + address(len(chunk))
-	chunk = binary.LittleEndian.AppendUint64(chunk, uint64(slot))
-	chunk = binary.LittleEndian.AppendUint64(chunk, uint64(q.shard(hash).Put(hash, a)))
-	chunk = binary.LittleEndian.AppendUint32(chunk, uint32(size))
-	chunk = append(appendField(chunk, token), reply...)
+	q.shard(hash).add(hash, q.chunkAt(last)+address(len(chunk)))
+	chunk = binary.AppendUvarint(chunk, uint64(slot))
+	chunk = appendField(appendField(chunk, token), reply)
 	q.chunks[last] = chunk
 	return chunk[len(chunk)-len(reply) : len(chunk) : len(chunk)]
 }
@@ -110,7 +114,7 @@ func (q *tokenQueue) add(slot wire.Slot, token []byte, hash uint64, reply []byte
 // reserve makes room in the last chunk, and returns its index.
 func (q *tokenQueue) reserve(size int) int {
 	last := len(q.chunks) - 1
-	if last >= 0 && cap(q.chunks[last])-len(q.chunks[last]) >= size {
+	if last >= 0 && min(cap(q.chunks[last]), maxTokenChunk)-len(q.chunks[last]) >= size {
 		return last
 	}
 	if last >= 0 {
@@ -141,13 +145,14 @@ func (q *tokenQueue) sweepOne(horizon wire.Slot) (freed int64) {
 		return 0
 	}
 	hash := indexHash(kept.token)
-	q.shard(hash).Remove(hash, q.head)
-	q.head += address(kept.size)
-	if chunk := q.chunks[0]; int(q.head%chunkStep) == len(chunk) {
+	q.shard(hash).remove(hash, q.head)
+	if chunk := q.chunks[0]; int(q.head%chunkStep)+kept.size == len(chunk) {
+		q.head = q.chunkAt(1)
 		q.bytes -= int64(cap(chunk))
 		q.chunks[0] = nil
 		q.chunks = q.chunks[1:]
-		q.head = (q.head/chunkStep + 1) * chunkStep
+	} else {
+		q.head += address(kept.size)
 	}
 	return keptSize(kept.token, len(kept.reply))
 }
@@ -155,7 +160,7 @@ func (q *tokenQueue) sweepOne(horizon wire.Slot) (freed int64) {
 func (q *tokenQueue) memory() int64 {
 	total := q.bytes
 	for i := range q.index {
-		total += perIndexEntry * int64(q.index[i].Len())
+		total += q.index[i].memory()
 	}
 	return total
 }

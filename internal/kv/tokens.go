@@ -24,7 +24,7 @@ const (
 // log moves. When its memory is reclaimed is each node's own affair.
 type tokens struct {
 	// known has every token, with its reply if that is short. A long reply is in unsettled
-	// from Run to Settle, and then in long if its owner's quota had room.
+	// from Commit to Settle, and then in long if its owner's quota had room.
 	known, long tokenQueue
 	unsettled   map[wire.Slot][]byte
 
@@ -41,11 +41,13 @@ type tokens struct {
 // indexSeed is this process's secret, so a client cannot choose tokens that collide.
 var indexSeed = maphash.MakeSeed()
 
+// indexHash finds a token in the index, and is the tie that orders the copies of its write. Nodes
+// differ in it, but all that a tie needs is to be the same for every copy at one node.
 func indexHash(token []byte) uint64 { return maphash.Bytes(indexSeed, token) }
 
 // newTokens knows the saved horizon, and no token yet.
 func newTokens(state replica.State) tokens {
-	t := tokens{known: newTokenQueue(), long: newTokenQueue(), unsettled: map[wire.Slot][]byte{}}
+	t := tokens{unsettled: map[wire.Slot][]byte{}}
 	scanRecords(state, recordHorizon, 0, func(_ uint64, value []byte) bool {
 		t.settled = wire.Slot(binary.BigEndian.Uint64(value))
 		return false
@@ -80,7 +82,7 @@ func (t *tokens) warmNext() {
 	}
 	t.warm = min(len(t.coming), warmTokens)
 	for _, hash := range t.coming[:t.warm] {
-		t.known.shard(hash).Warm(hash)
+		t.known.shard(hash).warm(hash)
 	}
 	t.coming = t.coming[t.warm:]
 }

@@ -32,7 +32,7 @@ const (
 // Every node must agree on that, although commands on different keys run in different orders:
 //
 //   - Order takes and releases lists, and keeps the accounts.
-//   - Run only notes that a key has changed, or looks whether it has. An EXEC is tied to
+//   - Commit only notes that a key has changed, and Start looks whether it has. An EXEC is tied to
 //     the keys of its list, so it runs in log order with the writes to them.
 //   - Settle saves all this, and frees a released list, which no command can need by then.
 //
@@ -169,14 +169,14 @@ func (t *watchTable) hasExpired(horizon wire.Slot) bool {
 
 func (t *watchTable) oldest() *heldList { return t.byAge.Front().Value.(*heldList) }
 
-// noteChange is for the Run of every write.
+// noteChange is for the Commit of every write.
 func (t *watchTable) noteChange(key []byte, slot wire.Slot) {
 	if k := t.keys[string(key)]; k != nil {
 		k.changed = slot
 	}
 }
 
-// noteFlush is for the Run of a FLUSHALL, and appends what that must save.
+// noteFlush is for the Commit of a FLUSHALL, and appends what that must save.
 func (t *watchTable) noteFlush(changes []replica.Mutation, slot wire.Slot) []replica.Mutation {
 	t.flushed = slot
 	return append(changes, slotRecord(appendNumber(nil, recordFlushed, 0), slot))

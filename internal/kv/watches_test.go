@@ -113,7 +113,7 @@ func TestAKeyNamedTwiceBeforeItsTwinShowsOnlyItsLastValue(t *testing.T) {
 	twin := twinOfBan42(t)
 	spy := &putSpy{State: kvtest.NewState()}
 	n := &node{Machine: NewMachine(spy), t: t}
-	n.order(encode(t, "MSET ban:42 a ban:42 b "+twin+" c")).Run(false)
+	replica.Run(n.order(encode(t, "MSET ban:42 a ban:42 b "+twin+" c")), false)
 	if want := []string{"ban:42b", twin + "c"}; !slices.Equal(spy.puts, want) {
 		t.Errorf("readers could see %q, want %q", spy.puts, want)
 	}

@@ -98,16 +98,20 @@ func (w *watches) memory() int64 {
 }
 
 func watch(c *call) error {
-	o, w := c.op, &c.op.machine.watches
-	w.sweep(o.machine.tokens.settled, sweptPerAdd*len(c.hashes))
-	for _, hash := range c.hashes {
+	c.op.effect = (*op).watchKeys
+	return c.replyInt(int64(c.op.slot))
+}
+
+func (o *op) watchKeys() {
+	w := &o.machine.watches
+	w.sweep(o.machine.tokens.settled, sweptPerAdd*len(o.hashes))
+	for _, hash := range o.hashes {
 		since := w.since(hash, o.horizon)
 		if since == 0 {
 			since = o.slot
 		}
 		o.noteWatch(hashWatch{hash, since})
 	}
-	return c.replyInt(int64(o.slot))
 }
 
 func (o *op) noteWatch(event hashWatch) {

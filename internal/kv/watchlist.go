@@ -127,11 +127,13 @@ func (o *watchOp) Order(slot wire.Slot) {
 	}
 }
 
-func (o *watchOp) Run(bool) []byte {
+func (o *watchOp) Start(bool, int) (work int, done bool) { return 0, true }
+
+func (o *watchOp) Commit() (reply []byte, work int) {
 	if o.held == nil {
-		return resp.AppendError(nil, errWatchesFull.Error())
+		return resp.AppendError(nil, errWatchesFull.Error()), o.entryWork()
 	}
-	return resp.AppendStatus(nil, "OK")
+	return resp.AppendStatus(nil, "OK"), o.entryWork()
 }
 
 func (o *watchOp) Settle(changes []replica.Mutation) []replica.Mutation {
@@ -159,13 +161,16 @@ func (o *guardedOp) Order(slot wire.Slot) {
 	o.released = o.machine.watchTable.release(o.id)
 }
 
-func (o *guardedOp) Run(wantReply bool) []byte {
+func (o *guardedOp) Start(wantReply bool, budget int) (work int, done bool) {
 	o.stopped = !o.machine.watchTable.unchanged(o.released, o.watchedKeys)
-	reply := o.op.Run(wantReply)
+	return o.op.Start(wantReply, budget)
+}
+
+func (o *guardedOp) Commit() (reply []byte, work int) {
 	if o.outgrown() { // That error says to send it again, but the watch has ended.
-		return resp.V3.AppendNull(nil)
+		o.reply = resp.V3.AppendNull(nil)
 	}
-	return reply
+	return o.op.Commit()
 }
 
 func (o *guardedOp) Settle(changes []replica.Mutation) []replica.Mutation {

@@ -13,15 +13,15 @@ type Grantor struct {
 	sure time.Duration
 
 	debts []debt
-	owes  []wire.Peer // the debts' holders; replaced, never changed, as reports share it
+	owes  []wire.Debt // one for each of debts; replaced, never changed, as reports share it
 }
 
-// A debt is an unbroken run of grants to one incarnation (R3).
+// A debt is an unbroken run of grants to one incarnation (R3), on one set of terms (R18).
 type debt struct {
-	holder wire.Peer
-	floor  wire.Slot
-	until  time.Duration // on the grantor's clock
-	asked  time.Duration // the latest request granted, on the holder's clock
+	wire.Debt
+	floor wire.Slot
+	until time.Duration // on the grantor's clock
+	asked time.Duration // the latest request granted, on the holder's clock
 }
 
 // NewGrantor returns the grantor of a node that starts now.
@@ -40,11 +40,12 @@ func (g *Grantor) Grant(now time.Duration, holder wire.Peer, req *wire.Renew, hi
 	if !g.Sure(now) || req.Length <= 0 {
 		return 0, 0
 	}
-	i := slices.Index(g.owes, holder)
+	owed := wire.Debt{Holder: holder, Terms: req.Terms}
+	i := slices.Index(g.owes, owed)
 	if i < 0 {
 		i = len(g.debts)
-		g.debts = append(g.debts, debt{holder: holder, floor: highest})
-		g.owes = append(slices.Clip(g.owes), holder)
+		g.debts = append(g.debts, debt{Debt: owed, floor: highest})
+		g.owes = append(slices.Clip(g.owes), owed)
 	}
 	d, length := &g.debts[i], min(req.Length, Longest)
 	d.until = max(d.until, now+length+Drift) // R1: a debt is never shortened
@@ -52,13 +53,13 @@ func (g *Grantor) Grant(now time.Duration, holder wire.Peer, req *wire.Renew, hi
 	return length, d.floor
 }
 
-// Forgive ends the debt to a holder that has disowned every grant in it.
+// Forgive ends each debt in which the holder has disowned every grant.
 func (g *Grantor) Forgive(holder wire.Peer, disowned time.Duration) {
-	g.end(func(d debt) bool { return d.holder == holder && d.asked <= disowned })
+	g.end(func(d debt) bool { return d.Holder == holder && d.asked <= disowned })
 }
 
-// Owes ends the debts that have run out, and returns the holders of the rest.
-func (g *Grantor) Owes(now time.Duration) []wire.Peer {
+// Owes ends the debts that have run out, and returns the rest.
+func (g *Grantor) Owes(now time.Duration) []wire.Debt {
 	g.end(func(d debt) bool { return d.until <= now })
 	return g.owes
 }
@@ -67,8 +68,8 @@ func (g *Grantor) end(ended func(debt) bool) {
 	if g.debts = slices.DeleteFunc(g.debts, ended); len(g.debts) == len(g.owes) {
 		return
 	}
-	g.owes = make([]wire.Peer, len(g.debts))
+	g.owes = make([]wire.Debt, len(g.debts))
 	for i, d := range g.debts {
-		g.owes[i] = d.holder
+		g.owes[i] = d.Debt
 	}
 }

@@ -56,7 +56,7 @@ func TestHolderUntil(t *testing.T) {
 		for _, answer := range c.answers {
 			h.Granted(voter(answer.from), answer.grant)
 		}
-		if got := h.Until(voters, c.applied); got != c.want {
+		if got := h.Until(voters, Progress{Chosen: c.applied}); got != c.want {
 			t.Errorf("%s: the lease ends at %d, want %d", c.name, got, c.want)
 		}
 	}
@@ -65,7 +65,7 @@ func TestHolderUntil(t *testing.T) {
 func TestGrantOfASupersededVoterDoesNotCount(t *testing.T) { // R13
 	h := NewHolder(holder.Incarnation)
 	h.Granted(voters[0], grantOf(10, 300, 0))
-	if until := h.Until([]wire.Peer{{Node: voters[0].Node, Incarnation: 2}}, 0); until != 0 {
+	if until := h.Until([]wire.Peer{{Node: voters[0].Node, Incarnation: 2}}, Progress{}); until != 0 {
 		t.Errorf("the lease lasts until %d", until)
 	}
 }
@@ -75,21 +75,28 @@ func TestHandBackDisownsAllRequestsSoFar(t *testing.T) {
 	h.Granted(voters[0], grantOf(10, 300, 0))
 	h.HandBack(20)
 	h.Granted(voters[0], grantOf(20, 300, 0)) // was on its way
-	if until := h.Until(one, 0); until != 0 {
+	if until := h.Until(one, Progress{}); until != 0 {
 		t.Errorf("a lease that was handed back lasts until %d", until)
 	}
-	if got, want := *h.Request(21, time.Hour), (wire.Renew{Sent: 21, Length: Longest, Disowned: 20}); got != want {
+	if got, want := *h.Request(21, time.Hour, wire.Terms{}), (wire.Renew{Sent: 21, Length: Longest, Disowned: 20}); got != want {
 		t.Errorf("the next request is %+v, want %+v", got, want)
 	}
 	h.Granted(voters[0], grantOf(21, 300, 0))
-	if until := h.Until(one, 0); until != 321 {
+	if until := h.Until(one, Progress{}); until != 321 {
 		t.Errorf("the next lease lasts until %d, want 321", until)
 	}
 }
 
+func holders(debts []wire.Debt) (peers []wire.Peer) {
+	for _, d := range debts {
+		peers = append(peers, d.Holder)
+	}
+	return peers
+}
+
 func wantOwes(t *testing.T, g *Grantor, now time.Duration, want ...wire.Peer) {
 	t.Helper()
-	if got := g.Owes(now); !slices.Equal(got, want) {
+	if got := holders(g.Owes(now)); !slices.Equal(got, want) {
 		t.Errorf("at %v it owes %v, want %v", now, got, want)
 	}
 }
@@ -145,7 +152,7 @@ func TestForgiveNeedsEveryGrantDisowned(t *testing.T) {
 	reported := g.Owes(sure)
 	g.Forgive(holder, 20)
 	wantOwes(t, g, sure, other)
-	if !slices.Equal(reported, []wire.Peer{holder, other}) {
+	if !slices.Equal(holders(reported), []wire.Peer{holder, other}) {
 		t.Errorf("a report already sent now says %v", reported)
 	}
 }
@@ -168,7 +175,7 @@ func (p *pair) grantorClock() time.Duration { return time.Hour + p.now + p.now/(
 func (p *pair) request(t *rapid.T) {
 	p.now++
 	length := rapid.SampledFrom([]time.Duration{0, 100 * ms, Longest, time.Hour}).Draw(t, "length")
-	p.requests = append(p.requests, p.holder.Request(p.now, length))
+	p.requests = append(p.requests, p.holder.Request(p.now, length, wire.Terms{}))
 }
 
 func (p *pair) grant(t *rapid.T) {
@@ -186,10 +193,10 @@ func (p *pair) deliver(t *rapid.T) {
 // every slot for which the voter vouched without naming it.
 func (p *pair) report(t *rapid.T) {
 	p.highest++
-	if now := p.grantorClock(); p.grantor.Sure(now) && !slices.Contains(p.grantor.Owes(now), holder) {
+	if now := p.grantorClock(); p.grantor.Sure(now) && !slices.Contains(holders(p.grantor.Owes(now)), holder) {
 		p.unnamed = p.highest
 	}
-	if p.unnamed > 0 && p.now < p.holder.Until(voters[:1], p.unnamed-1) {
+	if p.unnamed > 0 && p.now < p.holder.Until(voters[:1], Progress{Chosen: p.unnamed - 1}) {
 		t.Fatalf("the holder has a lease without slot %d, which was released behind its back", p.unnamed)
 	}
 }

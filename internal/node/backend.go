@@ -19,15 +19,15 @@ func (l *loop) Submit(command []byte, place *sequence.Place, done replica.Done) 
 }
 
 // Read implements server.Backend.
-func (n *node) Read(command []byte, done replica.Done) {
-	// A read costs many times more by way of another node. To send that way all that an
+func (n *node) Read(command []byte, waited time.Duration, done replica.Done) {
+	// A read costs many times more by way of the log. To send that way all that an
 	// overloaded node has would keep it from getting its lease back, and take theirs too.
 	// One that sits out wants no lease, and is back at once if a neighbour loses its own.
 	if n.turnstile.thronged.Load() && !n.gate.Leased(n.now()) && !n.Status().SittingOut {
 		done(nil, errOverloaded)
 		return
 	}
-	n.offer(request{command: command, done: done, read: true})
+	n.offer(request{command: command, done: done, read: true, waited: waited})
 }
 
 func (l *loop) offer(r request) {

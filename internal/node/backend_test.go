@@ -16,7 +16,7 @@ func TestAThrongedNodePassesReadsOnOnlyIfItSitsOut(t *testing.T) {
 		n.status.Store(&replica.Status{SittingOut: sittingOut})
 		n.turnstile.thronged.Store(true)
 		refused := false
-		n.Read([]byte("GET k"), func([]byte, error) { refused = true })
+		n.Read([]byte("GET k"), 0, func([]byte, error) { refused = true })
 		if refused == sittingOut {
 			t.Errorf("sitting out: %t; refused: %t", sittingOut, refused)
 		}

@@ -144,6 +144,32 @@ func TestRecoverWhenTheLeaderSurvived(t *testing.T) {
 	c.agree("new", "a", "b")
 }
 
+// Only the checkpoint of a, which has restarted since, shows that c's log is a part of its own.
+func TestRecoverWithAVoterThatSleptThroughTwoRecoveries(t *testing.T) {
+	c := formed(t, "a", "b", "c")
+	c.agree("kept", "a", "b", "c")
+	goOnWith := func(names ...string) {
+		c.start(names...)
+		c.await(func(n admin.NodeStatus) bool { return strings.Contains(n.Waiting, "perch recover") }, names...)
+		c.must("recover", "--yes")
+		c.await(ready, names...)
+	}
+	c.kill("c")
+	for _, key := range []string{"first", "second"} {
+		c.kill("a", "b")
+		goOnWith("a", "b")
+		c.agree(key, "a", "b")
+	}
+	c.kill("a", "b")
+	goOnWith("a", "c")
+	for _, key := range []string{"kept", "first", "second"} {
+		c.recall(key, "a", "c")
+	}
+	if _, err := os.Stat(c.path("c/damaged")); err == nil {
+		t.Error("good data was set aside")
+	}
+}
+
 func TestLoneVoterKeepsItsDamagedData(t *testing.T) {
 	c := formed(t, "a")
 	c.agree("kept", "a")

@@ -99,7 +99,7 @@ func (d *disk) enqueue(s *replica.Save) {
 	d.log.add(s, size)
 }
 
-// behind says that the loop must take in no more of the log.
+// behind says that the loop must run no more commands, and soon take in no more of the log.
 func (d *disk) behind() bool { return d.backlog.Load() >= d.maxBacklog }
 
 // lagging says that clients' writes should be refused. All nodes save the same writes,

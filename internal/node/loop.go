@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/peer/transport"
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/poll"
 	"github.com/perchdb/perch/internal/protocol/sequence"
@@ -18,7 +19,6 @@ import (
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/server"
 	"github.com/perchdb/perch/internal/store"
-	"github.com/perchdb/perch/internal/transport"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -30,7 +30,7 @@ var (
 	laneShares = [wire.Lanes]share{
 		wire.ControlLane: {4 << 20, math.MaxInt},
 		wire.LogLane:     {16 << 20, 256 << 10},
-		wire.ReadLane:    {limit: 4 << 20}, // see step
+		wire.ReadLane:    {4 << 20, 256 << 10},
 	}
 	clientShare = share{64 << 20, 2 << 20}
 )
@@ -63,7 +63,9 @@ type loop struct {
 	peers     *transport.Transport
 	peerPort  poll.Listener
 	disk      *disk
+	workers   *workers
 	snapshots *snapshots
+	forwarder forwarding
 
 	bell     queue.Bell // rung by every inbox, and by the disk
 	lanes    [wire.Lanes]*queue.Queue[*wire.Message]
@@ -95,6 +97,7 @@ type request struct {
 	place   *sequence.Place // on its connection; may be nil
 	done    replica.Done
 	read    bool
+	waited  time.Duration // by a read, for responders
 	arrived time.Duration
 }
 
@@ -106,6 +109,7 @@ func newLoop(s *store.Store, now func() wire.Time, opts Options, maxBacklog int6
 	l.requests = queue.New[request](clientShare.limit, l.bell)
 	l.tasks = queue.New[func()](maxTasks, l.bell)
 	l.disk = startDisk(s, r.Status().Saved, maxBacklog, l.bell, opts.Fatal)
+	l.workers = newWorkers(l.bell)
 	l.snapshots = newSnapshots(s, l.bell, opts.Log)
 	l.beginLeaving, l.noteLeft = sync.OnceFunc(r.Leave), sync.OnceFunc(func() { close(l.left) })
 	return l
@@ -128,8 +132,9 @@ func (l *loop) run(ctx context.Context) error {
 		inFlight, busy := s.Highest-s.Released, l.pace.isBusy(l.now().Mono)
 		seat.keep(busy && inFlight >= worthAThread)
 		l.disk.spacing.Store(int64(l.pace.syncSpacing()))
-		if wake > 0 && inFlight >= worthBatching {
-			if wake -= l.nap(wake, busy); wake <= 0 || len(l.bell) > 0 {
+		if wake > 0 && inFlight >= worthBatching && l.workers.idle() {
+			forwards := l.forwarder.isActive(l.now().Mono)
+			if wake -= l.nap(wake, busy || forwards); wake <= 0 || len(l.bell) > 0 {
 				continue
 			}
 		}
@@ -175,8 +180,8 @@ func (l *loop) round(ctx context.Context) (wake time.Duration, err error) {
 	for _, m := range out.Messages {
 		l.peers.Send(m)
 	}
-	for _, way := range out.Standby {
-		l.peers.KeepOpen(way.To, way.Rate)
+	for _, job := range out.Jobs {
+		l.workers.start(job)
 	}
 	if out.Save != nil {
 		l.disk.enqueue(out.Save)
@@ -222,11 +227,11 @@ func (l *loop) takeInput() {
 	default:
 	}
 	l.reportSaves()
-	// The loop may not wait for the disk, so it bounds the disk's queue by taking
-	// in nothing that would add to it.
-	behind := l.disk.behind() || l.backlogged
+	l.workers.report(l.replica)
+	// The loop may not wait for the disk, so the replica bounds the disk's queue by
+	// having it take in nothing that would add to it.
 	for lane := range wire.Lanes {
-		if lane != wire.LogLane || !behind {
+		if lane != wire.LogLane || !l.backlogged {
 			l.step(lane)
 		}
 	}
@@ -247,22 +252,7 @@ func (l *loop) reportSaves() {
 }
 
 func (l *loop) step(lane wire.Lane) {
-	if lane != wire.ReadLane {
-		l.stepSome(lane, laneShares[lane].perRound)
-		return
-	}
-	// The size of a query says nothing of its answer's, so these are timed as well.
-	const longest = 3 * time.Millisecond
-	end := l.now().Mono + longest
-	for l.stepSome(lane, 1) > 0 {
-		if l.now().Mono > end {
-			return
-		}
-	}
-}
-
-func (l *loop) stepSome(lane wire.Lane, bytes int) (count int) {
-	l.messages = l.lanes[lane].Take(l.messages[:0], bytes)
+	l.messages = l.lanes[lane].Take(l.messages[:0], laneShares[lane].perRound)
 	for _, m := range l.messages {
 		if lane != wire.ControlLane {
 			l.pace.count(m.Weight())
@@ -270,7 +260,6 @@ func (l *loop) stepSome(lane wire.Lane, bytes int) (count int) {
 		l.replica.Step(m)
 	}
 	clear(l.messages)
-	return len(l.messages)
 }
 
 // takeRequests is timed, since a command of many keys takes milliseconds to parse and estimate.
@@ -295,7 +284,7 @@ func (l *loop) takeSomeRequests(bytes int) (count int) {
 		case now-r.arrived > maxWait:
 			r.done(nil, errOverloaded)
 		case r.read:
-			l.replica.Read(r.command, r.done)
+			l.replica.Read(r.command, r.waited, r.done)
 		case diskLags && !l.replica.Spares(r.command):
 			r.done(nil, errSlowDisk)
 		default:
@@ -309,6 +298,9 @@ func (l *loop) takeSomeRequests(bytes int) (count int) {
 // restore is the one place where the loop waits for the disk. A node that needs
 // a snapshot is answering no reads, and nobody is waiting for it.
 func (l *loop) restore(staged *store.Staged) error {
+	if save := l.replica.PrepareRestore(staged.Checkpoint); save != nil {
+		l.disk.enqueue(save)
+	}
 	l.disk.drain()
 	l.reportSaves()
 	installed, err := l.replica.Restore(staged.Checkpoint, staged.Install)
@@ -348,10 +340,18 @@ func (l *loop) shut() {
 
 // deliver blocks while the message's inbox is full.
 func (l *loop) deliver(m *wire.Message) {
+	if l.forwarder.Takes(m) {
+		l.forwarder.Receive(m)
+		return
+	}
 	l.lanes[m.Body.Lane()].Put(m, m.Weight())
 }
 
+// tryDeliver leaves forwarded reads to their lane's own goroutine. They may need the disk.
 func (l *loop) tryDeliver(m *wire.Message) bool {
+	if l.forwarder.Takes(m) {
+		return false
+	}
 	return l.lanes[m.Body.Lane()].Offer(m, m.Weight())
 }
 

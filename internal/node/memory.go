@@ -24,8 +24,14 @@ const hugeHeap = 1 << 30
 const hugeSlack = 128 << 20
 
 // The heap grows by this many percent between collections. So small a heap would
-// otherwise be collected many times a second. For the least, see discountTokens.
+// otherwise be collected many times a second. For the least, see heapGrowth.
 const usualGrowth, leastGrowth = 400, 50
+
+// If that would still fill too soon, the heap may grow by more, up to maxExtraRoom bytes.
+const (
+	secondsBetweenCollections = 8
+	maxExtraRoom              = 512 << 20
+)
 
 // memory is how many bytes each part of a node may take.
 type memory struct {
@@ -102,22 +108,46 @@ func sumMetrics(names ...string) (sum int64) {
 	return sum
 }
 
-// discountTokens keeps the heap from growing by five bytes for each byte of ONCE tokens,
-// which cost the collector nothing. Memory that a virtual machine has never used can be
-// so slow to come that the loop falls behind.
-func discountTokens(ctx context.Context, tokenBytes func() int64) {
+// paceCollector sets how far the heap grows between collections.
+//
+// A collection keeps every core busy for some milliseconds, and delays the reads that come
+// meanwhile. Under steady writes the heap is small and quickly filled, and one collection a
+// second would be enough to set the p99.9 of reads. So a busy heap gets more room.
+func (m memory) paceCollector(ctx context.Context, tokenBytes func() int64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	for growth := usualGrowth; clock.Sleep(ctx, time.Second); {
-		if next := heapGrowth(sumMetrics("/gc/heap/live:bytes"), tokenBytes()); next != growth {
+	growth, last := usualGrowth, sumMetrics("/gc/heap/allocs:bytes")
+	for clock.Sleep(ctx, time.Second) {
+		live, allocated := sumMetrics("/gc/heap/live:bytes"), sumMetrics("/gc/heap/allocs:bytes")
+		room := min((allocated-last)*secondsBetweenCollections, m.heapSize/4, maxExtraRoom)
+		last = allocated
+		if next := max(heapGrowth(live, tokenBytes()), growthFor(room, live, growth)); next != growth {
 			growth = next
 			debug.SetGCPercent(growth)
 		}
 	}
 }
 
-// heapGrowth goes in steps, as each change stops the world for a moment.
+// growthFor returns a growth that gives a heap about so much room, or zero if the usual one
+// does. It keeps the present growth if that is near enough.
+func growthFor(room, live int64, present int) int {
+	const leastLive = 4 << 20 // Go goes by this much when the heap is smaller
+	wanted := int(100 * room / max(live, leastLive))
+	switch {
+	case present > usualGrowth && wanted > present/2 && wanted < present*3/2:
+		return present
+	case wanted > usualGrowth*3/2:
+		return wanted
+	}
+	return 0
+}
+
+// heapGrowth keeps the heap from growing by five bytes for each byte of ONCE tokens,
+// which cost the collector nothing. Memory that a virtual machine has never used can be
+// so slow to come that the loop falls behind.
+//
+// It goes in steps, as each change stops the world for a moment.
 func heapGrowth(live, tokens int64) int {
 	steps := int(usualGrowth / leastGrowth * tokens / max(live, 1))
 	return max(usualGrowth-steps*leastGrowth, leastGrowth)

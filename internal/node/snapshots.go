@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/peer/transport"
 	"github.com/perchdb/perch/internal/queue"
 	"github.com/perchdb/perch/internal/store"
-	"github.com/perchdb/perch/internal/transport"
 	"github.com/perchdb/perch/internal/wire"
 )
 

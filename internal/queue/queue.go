@@ -41,7 +41,7 @@ func (b Bell) Ring() {
 }
 
 // New returns a queue that rings bell when it stops being empty, and after each
-// Take that leaves something behind.
+// Take that leaves something behind. The bell may be nil.
 func New[T any](limit int, bell Bell) *Queue[T] {
 	q := &Queue[T]{limit: limit, bell: bell}
 	q.room.L = &q.mu
@@ -97,6 +97,13 @@ func (q *Queue[T]) Take(dst []T, budget int) []T {
 	q.size -= taken
 	q.room.Broadcast()
 	return dst
+}
+
+// IsEmpty reports whether Take would return nothing.
+func (q *Queue[T]) IsEmpty() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.items) == 0
 }
 
 // Close refuses further values. Those in the queue can still be taken.

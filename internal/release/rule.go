@@ -1,10 +1,11 @@
 // Package release decides when a chosen slot may be revealed.
 //
-// This file is the rule itself, R5 and R6. The Tracker applies it to the slots
+// This file is the rule itself, R5, R6 and R19. The Tracker applies it to the slots
 // that are waiting, and keeps those that share a key in order.
 package release
 
 import (
+	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/paxos"
@@ -28,7 +29,7 @@ type Evidence struct {
 
 // Cleared returns the slot through which chosen writes to an audience satisfy
 // R5: a majority of voters have each said, in one report, that they hold the slot
-// and whom they owe, and every responder so named has reported receiving it.
+// and whom they owe, and every responder so named has reported receiving it or is fenced.
 //
 // Take any responder with a lease. Its majority of grantors shares a voter with
 // this one. If that voter's run of grants began before the report, the report
@@ -58,12 +59,13 @@ func (e *Evidence) vouched(voter wire.Peer, a *roster.Audience, wanted wire.Slot
 		// that starts after a slot is chosen, though, joins beyond it.
 		slot = report.Chosen
 	}
-	for _, holder := range report.Owes {
+	for i := range report.Owes {
 		if slot < wanted {
 			return 0
 		}
-		if receipt := e.receipt(holder); receipt < slot && a.Includes(holder.Node) {
-			slot = receipt
+		debt := &report.Owes[i]
+		if receipt := e.receipt(debt.Holder); receipt < slot && a.Includes(debt.Holder.Node) {
+			slot = min(slot, max(receipt, e.fenced(debt)))
 		}
 	}
 	return slot
@@ -79,4 +81,31 @@ func (e *Evidence) receipt(holder wire.Peer) wire.Slot {
 		return report.Chosen
 	}
 	return report.Received
+}
+
+// fenced returns the slot through which a debt's guardians have settled it (R19).
+//
+// The argument is that of Cleared, once more. A holder that counts on this debt has a local
+// grant from one of the two. That guardian's report left the holder out, so its run of local
+// grants began later, with a floor at or past the slot. The holder has marked the write.
+func (e *Evidence) fenced(debt *wire.Debt) wire.Slot {
+	if debt.Terms.Plain() {
+		return 0
+	}
+	return min(e.word(debt.Terms[0], debt.Holder), e.word(debt.Terms[1], debt.Holder))
+}
+
+// word returns the slot through which one guardian has said, in one report, that it holds
+// the log and owes a holder no local grant.
+func (e *Evidence) word(guardian, holder wire.Peer) wire.Slot {
+	incarnation, report := e.Report(guardian.Node)
+	switch {
+	case incarnation != guardian.Incarnation: // it knows nothing of that one's grants
+		return 0
+	case slices.Contains(report.Guards, holder.Incarnation):
+		return 0
+	case report.Lead.Ballot.Compare(e.Ballot) < 0: // the holder may be given other writes at that ballot
+		return report.Chosen
+	}
+	return report.Highest
 }

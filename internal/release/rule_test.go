@@ -37,7 +37,11 @@ func (r reports) evidence() *Evidence {
 
 // holds returns a witness's report. It has accepted nothing, which must not matter.
 func holds(highest wire.Slot, owes ...wire.Peer) *wire.Report {
-	return &wire.Report{Flags: wire.Witness, Highest: highest, Owes: owes}
+	report := &wire.Report{Flags: wire.Witness, Highest: highest}
+	for _, holder := range owes {
+		report.Owes = append(report.Owes, wire.Debt{Holder: holder})
+	}
+	return report
 }
 
 // got returns the report of a holder that has seen slot 1 chosen.
@@ -70,8 +74,48 @@ func TestCleared(t *testing.T) {
 		{"R6: a receipt at a later ballot", reports{a: holds(9), b: holds(9, h), h: got(6, round+1)}, 6},
 		{"R13: another incarnation than the slot's voter", reports{a: holds(9), peer("b", 2): holds(9)}, 0},
 		{"R13: it counts as far as it has seen chosen", reports{a: holds(9), peer("b", 2): {Flags: wire.Witness, Highest: 9, Chosen: 6}}, 6},
-		{"R13: and its debts count too", reports{a: holds(9), peer("b", 2): {Flags: wire.Witness, Chosen: 6, Owes: []wire.Peer{h}}}, 0},
+		{"R13: and its debts count too", reports{a: holds(9), peer("b", 2): {Flags: wire.Witness, Chosen: 6, Owes: []wire.Debt{{Holder: h}}}}, 0},
 	} {
+		if got := test.reports.evidence().Cleared(narrow, test.want); got != test.want {
+			t.Errorf("%s: cleared through %d, want %d", test.name, got, test.want)
+		}
+	}
+}
+
+func TestFenced(t *testing.T) { // R19
+	x, y, z := peer("x", 1), peer("y", 1), peer("z", 1) // neighbours of h
+	owes := func(terms ...wire.Terms) *wire.Report {
+		report := holds(9)
+		for _, t := range terms {
+			report.Owes = append(report.Owes, wire.Debt{Holder: h, Terms: t})
+		}
+		return report
+	}
+	says := func(highest wire.Slot, round uint64, guards ...wire.Incarnation) *wire.Report {
+		return &wire.Report{Lead: wire.Lead{Ballot: wire.Ballot{Round: round}}, Chosen: 1, Received: 2, Highest: highest, Guards: guards}
+	}
+	xy := wire.Terms{x, y}
+	for _, test := range []struct {
+		name    string
+		reports reports
+		want    wire.Slot
+	}{
+		{"both guardians", reports{b: owes(xy), x: says(8, round), y: says(7, round)}, 7},
+		{"no further than the voter", reports{b: owes(xy), x: says(12, round), y: says(12, round), c: holds(99)}, 9},
+		{"a receipt is as good", reports{b: owes(xy), x: says(3, round), y: says(3, round), h: got(6, round)}, 6},
+		{"the first alone", reports{b: owes(xy), x: says(8, round)}, 0},
+		{"the second alone", reports{b: owes(xy), y: says(8, round)}, 0},
+		{"one still guards it", reports{b: owes(xy), x: says(8, round), y: says(8, round, h.Incarnation)}, 0},
+		{"one guards another", reports{b: owes(xy), x: says(8, round), y: says(8, round, 2)}, 8},
+		{"a neighbour that is not named", reports{b: owes(xy), x: says(8, round), z: says(8, round)}, 0},
+		{"another incarnation", reports{b: owes(xy), x: says(8, round), peer("y", 2): says(8, round)}, 0},
+		{"an earlier ballot", reports{b: owes(xy), x: says(8, round), y: says(8, round-1)}, 1},
+		{"a later ballot", reports{b: owes(xy), x: says(8, round), y: says(8, round+1)}, 8},
+		{"a plain debt", reports{b: owes(wire.Terms{}), x: says(8, round), y: says(8, round)}, 0},
+		{"a plain debt too", reports{b: owes(xy, wire.Terms{}), x: says(8, round), y: says(8, round)}, 0},
+		{"each debt by its own terms", reports{b: owes(xy, wire.Terms{y, z}), x: says(8, round), y: says(8, round), z: says(5, round)}, 5},
+	} {
+		test.reports[a] = holds(9)
 		if got := test.reports.evidence().Cleared(narrow, test.want); got != test.want {
 			t.Errorf("%s: cleared through %d, want %d", test.name, got, test.want)
 		}

@@ -41,7 +41,9 @@ func drain(t *Tracker[int]) (released, settled []int) {
 		if slot, ok := t.NextSettled(); ok {
 			settled = append(settled, slot)
 		} else if slot, ok := t.NextReleased(); ok {
-			released = append(released, slot)
+			if t.Commit(wire.Slot(slot)) {
+				released = append(released, slot)
+			}
 		} else {
 			return released, settled
 		}
@@ -223,4 +225,22 @@ func TestSlotsAreReleasedNoSoonerAndNoLaterThanDue(t *testing.T) {
 			t.Fatalf("an idle tracker keeps %+v", tracker)
 		}
 	})
+}
+
+func TestAChainIsExecutedSideBySideAndCommittedInLogOrder(t *testing.T) {
+	onChain := func(keys string) Needs {
+		needs := write(narrow, keys)
+		needs.Chain = 7
+		return needs
+	}
+	tracker := trackerOf(onChain("a"), onChain("b"), write(narrow, "c"), write(narrow, "a"), onChain("d"))
+	tracker.Advance(receipts(9, 9), 0, wire.Time{}, 0)
+	slow, _ := tracker.NextReleased()
+	if committed, settled := drain(tracker); !slices.Equal(committed, []int{3}) || settled != nil {
+		t.Errorf("while slot %d ran, %v were committed and %v settled", slow, committed, settled)
+	}
+	tracker.Return(wire.Slot(slow))
+	if committed, settled := drain(tracker); !slices.Equal(committed, []int{1, 2, 4, 5}) || len(settled) != 5 {
+		t.Errorf("afterwards, %v were committed and %v settled", committed, settled)
+	}
 }

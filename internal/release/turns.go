@@ -16,7 +16,8 @@ type turns[T any] struct {
 
 type userQueue[T any] struct {
 	user  uint32
-	items []T
+	items []T // those before head are gone
+	head  int
 	total int
 
 	resting bool
@@ -33,11 +34,11 @@ func (t *turns[T]) push(user uint32, item T) {
 	q.items = append(q.items, item)
 }
 
-// peek returns the item whose turn it is.
-func (t *turns[T]) peek() (item T, ok bool) {
+// pop returns the item whose turn it is.
+func (t *turns[T]) pop() (item T, ok bool) {
 	var next *userQueue[T]
 	for _, q := range t.users {
-		if len(q.items) == 0 || q.resting {
+		if q.head == len(q.items) || q.resting {
 			continue
 		}
 		if next == nil || q.total < next.total {
@@ -50,15 +51,18 @@ func (t *turns[T]) peek() (item T, ok bool) {
 	}
 	t.current = next
 	t.started = next.total
-	return next.items[0], true
+	return next.take(), true
 }
 
-func (t *turns[T]) pop() (item T, ok bool) {
-	if item, ok = t.peek(); ok {
-		clear(t.current.items[:1])
-		t.current.items = t.current.items[1:]
+// take keeps the queue's memory, as a chain's slots come and go one at a time.
+func (q *userQueue[T]) take() T {
+	item := q.items[q.head]
+	q.head++
+	if 2*q.head >= len(q.items) {
+		q.items = slices.Delete(q.items, 0, q.head)
+		q.head = 0
 	}
-	return item, ok
+	return item
 }
 
 func (t *turns[T]) charge(work int) { t.current.total += work }

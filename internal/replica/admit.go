@@ -40,7 +40,8 @@ var errCostly = fmt.Errorf("%w: this user has too much work in flight, on large 
 //
 // A costly command that does not fit in the window waits in its user's line. So does any
 // later command of the same connection, to keep their order, even if the connection has
-// logged in as another user since. Everything else goes straight on.
+// logged in as another user since. A large command waits for its parcel, in a line of its
+// own. Everything else goes straight on.
 type intake struct {
 	accounts *admission.Accounts
 	lines    []*line // none is empty
@@ -51,6 +52,7 @@ type intake struct {
 // A line is one user's waiting commands, oldest first.
 type line struct {
 	user        admission.User
+	forParcel   bool // it holds up nothing but its own connection
 	tickets     []*ticket
 	connections map[uint64]int // how many tickets each has
 }
@@ -61,11 +63,12 @@ type ticket struct {
 	account    *admission.Account
 	connection uint64
 	size       int
+	parcel     wire.ParcelName // zero unless it was sent ahead
 
-	read     bool // the gate refused it; otherwise it goes through the log
+	read     bool // the gate refused it, and no responder answered it
 	done     Done
 	arrived  time.Duration
-	deadline time.Duration // of a write
+	deadline time.Duration
 
 	loadedAt time.Duration // when to estimate it at the earliest
 	excess   int           // as last estimated
@@ -76,12 +79,20 @@ type ticket struct {
 func (r *Replica) take(t *ticket) {
 	in, user := &r.intake, t.quote.User()
 	estimate := t.quote.Estimate(Glance)
+	if estimate.Refusal != nil {
+		t.done(nil, estimate.Refusal)
+		return
+	}
 	t.connection = estimate.Connection
 	t.arrived = r.now.Mono
 	t.account = in.accounts.Open(user, t.size)
 
-	l := cmp.Or(in.lineWith(t.connection), in.lineOf(user))
-	if estimate.Known && r.mayPass(t, l, admission.Excess(estimate.Work, t.size)) {
+	forParcel := r.awaitsParcel(t)
+	l := in.lineWith(t.connection)
+	if l == nil && !forParcel {
+		l = in.lineOf(user)
+	}
+	if estimate.Known && !forParcel && r.mayPass(t, l, admission.Excess(estimate.Work, t.size)) {
 		r.start(t, estimate)
 		return
 	}
@@ -91,7 +102,7 @@ func (r *Replica) take(t *ticket) {
 		t.loadedAt = r.now.Mono + loadTime
 	}
 	if l == nil {
-		l = &line{user: user, connections: map[uint64]int{}}
+		l = &line{user: user, forParcel: forParcel, connections: map[uint64]int{}}
 		in.lines = append(in.lines, l)
 	}
 	t.quote.Shelve()
@@ -156,7 +167,7 @@ func (r *Replica) start(t *ticket, estimate Estimate) {
 	t.reserved = admission.Excess(estimate.Work, t.size)
 	command := t.quote.Commit(t.account.Reserve(t.reserved))
 	if t.read {
-		r.forward(command, t.arrived, func(reply []byte, err error) {
+		r.readThroughLog(command, t.deadline, func(reply []byte, err error) {
 			r.intake.accounts.Charge(t.quote.User(), estimate.Work, t.size) // it ran elsewhere
 			t.close()
 			t.done(reply, err)
@@ -193,6 +204,8 @@ func (r *Replica) advanceLine(l *line) {
 		switch {
 		case r.now.Mono < t.loadedAt:
 			r.wakeIn(t.loadedAt - r.now.Mono)
+			return
+		case r.awaitsParcel(t):
 			return
 		case effort > flushWork:
 			r.wakeIn(0)
@@ -241,7 +254,7 @@ func (r *Replica) expireLine(l *line) {
 
 func (in *intake) lineOf(user admission.User) *line {
 	for _, l := range in.lines {
-		if l.user == user {
+		if l.user == user && !l.forParcel {
 			return l
 		}
 	}

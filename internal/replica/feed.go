@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/perchdb/perch/internal/policy/guardians"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -11,9 +12,15 @@ const (
 	// A peer is sent this much beyond what it has reported receiving.
 	feedWindow = 16 << 20
 
-	// Reading old entries from disk holds up the loop, so a flush sends a peer
-	// only so many batches.
+	// A flush sends a peer only so many batches, or one that is read from the disk.
 	batchesPerFlush = 4
+
+	// A reader leaves a feed that has missed two requests for local grants. That is well before it is
+	// fenced, because the next feed is a round trip away. A false alarm costs a round trip's worth of the log.
+	quietFeed = 2*guardians.Interval + 2*time.Millisecond
+
+	// A reader leaves a feed that works only for one that is this much quicker, so that jitter switches none.
+	feedLoyalty = 10 * time.Millisecond
 
 	// A node stops receiving while this many slots wait only for its processor.
 	mostBacklog = 128 << 10
@@ -51,12 +58,30 @@ func (s *subscription) acknowledge(received wire.Slot) {
 func (r *Replica) feed() {
 	r.lastFed = nil
 	for _, p := range r.peers {
-		if p.cluster == r.cluster && p.apart == nil && (p.report.Feed == r.self.Node || (r.leader != nil && p.member.Voter)) {
+		if p.report.Feed == r.self.Node {
+			p.namedAt = r.awake
+		}
+		if r.feeds(p) {
 			r.feedPeer(p)
 		} else {
 			p.feed.active = false
 		}
 	}
+}
+
+// feeds reports whether this node should send a peer the log.
+func (r *Replica) feeds(p *peer) bool {
+	switch {
+	case p.cluster != r.cluster || p.apart != nil:
+		return false
+	case p.report.Feed == r.self.Node:
+		return true
+	case r.leader != nil && p.member.Voter:
+		// One that is catching up from its snapshot's source needs no second copy from the leader's disk.
+		return p.report.Feed == "" || p.report.Received >= r.log.Base()
+	}
+	// A neighbour that turns to a far feed would otherwise have nothing for a round trip.
+	return p.feed.active && r.sameRegion(p) && r.awake < p.namedAt+r.farthest()
 }
 
 func (r *Replica) feedPeer(p *peer) {
@@ -86,6 +111,9 @@ func (r *Replica) feedPeer(p *peer) {
 			sent.bytes += a.Entries[i].Size()
 		}
 		s.sent, s.inFlight, s.bytes = sent.through, append(s.inFlight, sent), s.bytes+sent.bytes
+		if a.After < r.log.Base() {
+			break // reading the disk holds up the loop, and so this node's own receipts
+		}
 	}
 	if heartbeat { // so that a lost last batch shows as a gap
 		r.send(p, r.append(s))
@@ -116,6 +144,7 @@ func (r *Replica) onAppend(from *peer, a *wire.Append) {
 	if a.Lead.Ballot != r.lead.Ballot {
 		return
 	}
+	from.fedAt = r.awake
 	r.takeover.knownChosen = max(r.takeover.knownChosen, a.Chosen)
 	switch received := r.log.Received(); {
 	case a.After > received:
@@ -125,7 +154,7 @@ func (r *Replica) onAppend(from *peer, a *wire.Append) {
 		}
 	case a.Trimmed:
 		r.onTrimmed(from, a.After+1)
-	case r.disk.bytes > mostUnsavedBytes || (r.busy && len(r.slots) > mostBacklog):
+	case r.executor.busy && len(r.slots) > mostBacklog:
 		// Dropped: the next one will show the gap.
 	default:
 		fresh := a.Entries[min(int(received-a.After), len(a.Entries)):]
@@ -135,6 +164,11 @@ func (r *Replica) onAppend(from *peer, a *wire.Append) {
 			}
 		}
 		r.timeline.Note(r.awake, r.log.Received())
+		if a.Chosen > received && r.lead.Ballot.Era != 0 {
+			// Chosen slots must never pass for proposals: see chosenToRemember. The very
+			// next message may invite this node into another era.
+			r.choose()
+		}
 	}
 }
 
@@ -190,6 +224,10 @@ func (r *Replica) mayFeedReader(p *peer) bool {
 	if p.silent || p.cluster != r.cluster || p.is(wire.Leaving) {
 		return false
 	}
+	// Where every host has hiccups, second feeds would only add to the work.
+	if p.ward && r.awake > p.heard+max(quietFeed, guardians.Interval+r.fencing.stretch.Extra(r.awake)) {
+		return false
+	}
 	return p.member.Voter || p.is(wire.Leading) || (r.sameRegion(p) && p.Node < r.self.Node)
 }
 
@@ -211,19 +249,42 @@ func (r *Replica) regionFetchesTwice() bool {
 	return voter && reader
 }
 
-// compareFeeds prefers a peer that the log is reaching (R12), then one that does not
-// keep freezing, then one of this region, then a voter, then the quickest way from the leader.
+// compareFeeds prefers a peer that the log is reaching (R12), then one that neither sits out
+// nor keeps freezing, then one of this region, then a voter, then the quickest way from the leader.
 func (r *Replica) compareFeeds(leader, a, b *peer) int {
-	const coarse = 10 * time.Millisecond // so that jitter does not switch feeds
 	if order := cmp.Or(
-		prefer(a.is(wire.Current), b.is(wire.Current)),
+		prefer(r.logReaches(a), r.logReaches(b)),
 		prefer(!a.survey.SittingOut, !b.survey.SittingOut),
+		prefer(!r.stutters(a), !r.stutters(b)),
 		prefer(r.sameRegion(a), r.sameRegion(b)),
 		prefer(a.member.Voter, b.member.Voter),
 	); order != 0 || !a.member.Voter {
 		return order
 	}
-	return cmp.Compare(r.delayThrough(leader, a)/coarse, r.delayThrough(leader, b)/coarse)
+	return cmp.Compare(r.feedCost(leader, a), r.feedCost(leader, b))
+}
+
+// logReaches reports whether a peer has the log promptly. One that has just woken says so until it
+// learns better, so a reader turns to a neighbour only if that has about as much as the reader has.
+func (r *Replica) logReaches(p *peer) bool {
+	if r.sameRegion(p) && p.Node != r.reports.feed && p.lag > lateSlack+r.reportGap() {
+		return false
+	}
+	return p.is(wire.Current)
+}
+
+// feedCost rates a voter as this reader's feed. If the last feed has just failed and will be
+// fenced, writes wait only for the next one. The time that the request takes then counts too, which
+// favours a near voter over the leader.
+func (r *Replica) feedCost(leader, p *peer) time.Duration {
+	cost := r.delayThrough(leader, p)
+	switch last := r.byName[r.reports.feed]; {
+	case last == p:
+		cost -= feedLoyalty
+	case last != nil && last.ward && !r.mayFeedReader(last):
+		cost += r.roundTrip(r.self, p) / 2
+	}
+	return cost
 }
 
 // delayThrough returns how long the log would take to this node by way of a peer.

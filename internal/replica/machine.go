@@ -27,12 +27,14 @@ type Machine interface {
 
 // Op is one command on its way through the log. An Op that is overwritten or
 // out of sequence is dropped after Footprint. Any other passes through Order,
-// Run and Settle, on every node.
+// Start, perhaps Execute, Commit and Settle, on every node.
 //
 // A command runs when it is released, not when it is chosen. So no unreleased
 // value exists anywhere, and nothing can reveal one by mistake. Commands that
-// share no key may run in different orders on different nodes, so Run must
-// depend on, and change, only what the footprint names.
+// share no key may run in different orders on different nodes, or at the same time. So a
+// command must depend on, and change, only what its footprint names.
+//
+// Execute may be called on any goroutine, and all else is called on the loop.
 type Op interface {
 	// Footprint says what the command touches.
 	Footprint() Footprint
@@ -40,23 +42,41 @@ type Op interface {
 	// Order is called in log order, once the slot is chosen.
 	Order(slot wire.Slot)
 
-	// NeedsDisk is asked once the command is released. For as long as it says yes, Load is
-	// called to read one key from the disk, so that Run need not.
-	NeedsDisk(wantReply bool) bool
-	Load()
+	// Start is called once the command is released. It works out the command's result, unless
+	// that takes the disk or more work than the budget. Then it leaves the rest to Execute.
+	// The result is the same either way, and changes nothing yet. It need not include a
+	// reply that is not wanted.
+	Start(wantReply bool, budget int) (work int, done bool)
 
-	// Run carries the command out. It may skip building the reply if that is
-	// not wanted. A forwarded read is Run by itself, perhaps several times.
-	Run(wantReply bool) (reply []byte)
+	// Execute works out the result that Start did not, however long that takes. It may read
+	// the command's keys from the State, and must touch nothing else that is shared.
+	Execute()
 
-	// Work returns what Run cost, in units of about half a nanosecond. Memory returns the
-	// bytes that it keeps until Settle. A few bytes of command can rewrite a large value.
+	// Commit makes the result visible. Its work is in proportion to what the command changed.
+	Commit() (reply []byte, work int)
+
+	// Work returns what the whole command cost, in units of about half a nanosecond. Memory
+	// returns the bytes that its result keeps until Settle. A few bytes of command can
+	// rewrite a large value.
 	Work() int
 	Memory() int
 
-	// Settle is called in log order, once every slot through this one has run.
+	// Settle is called in log order, once every slot through this one is committed.
 	// It appends the command's changes for the disk.
 	Settle(changes []Mutation) []Mutation
+
+	// Prefetch says that the Op is about to be used.
+	Prefetch()
+}
+
+// Run takes an Op from Start to Commit on the caller's goroutine. A read that is not in
+// the log may be run several times.
+func Run(op Op, wantReply bool) (reply []byte) {
+	if _, done := op.Start(wantReply, serialBudget); !done {
+		op.Execute()
+	}
+	reply, _ = op.Commit()
+	return reply
 }
 
 // Footprint is what the protocol needs to know of a command.
@@ -75,6 +95,9 @@ type Footprint struct {
 
 	// Blind says that it does not look at their values. It is only a hint.
 	Blind bool
+
+	// Slow says that it may take many milliseconds. It is only a hint too.
+	Slow bool
 
 	Scope Scope
 
@@ -126,6 +149,9 @@ type Estimate struct {
 
 	// Connection, unless zero, is shared by commands that must keep their order.
 	Connection uint64
+
+	// Refusal, unless nil, keeps a command that has just arrived out of the log. It wraps ErrTryAgain.
+	Refusal error
 }
 
 // Scope says what a command waits for besides its keys.

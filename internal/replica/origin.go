@@ -85,7 +85,7 @@ func (r *Replica) Submit(command []byte, waited time.Duration, done Done) {
 		return
 	}
 	size := (&wire.Write{Command: command}).Size()
-	r.take(&ticket{quote: quote, size: size, done: done, deadline: r.now.Mono + writeTimeout - waited})
+	r.take(&ticket{quote: quote, size: size, parcel: r.sendAhead(command), done: done, deadline: r.now.Mono + writeTimeout - waited})
 }
 
 // isFull reports whether this node takes writes from light users only.
@@ -119,6 +119,8 @@ func (r *Replica) refusal() error {
 		return errLeaving
 	case r.life.cutOff:
 		return errCutOff
+	case r.backlog.outrun:
+		return errOutrun
 	case r.atCapacity(lightReserve):
 		return errOverloaded
 	}
@@ -130,7 +132,7 @@ func (r *Replica) atCapacity(times int) bool {
 	flight := times * r.cfg.Tuning.FlightBytes
 	return r.origin.count+r.intake.count >= times*mostWrites ||
 		r.origin.bytes+r.intake.bytes >= flight ||
-		r.passed >= mostPassedFlights*flight
+		r.resultsFill(times)
 }
 
 // sendWrites sends the leader the writes that it has not had, and now and then a

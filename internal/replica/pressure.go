@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -11,6 +12,11 @@ const (
 	// Under pressure, writes may queue for this long beyond what distance explains.
 	// It is enough that no node runs out of work.
 	allowedQueue = 100 * time.Millisecond
+
+	// Writes that are overdue for less than longestStall may have met a pause and no overload. Until
+	// then an origin keeps as many in flight as it had had released in stallWindow.
+	longestStall = 2 * time.Second
+	stallWindow  = 1200 * time.Millisecond
 
 	// Pressure lasts this long after it last refused a write.
 	pressureMemory = 2 * time.Second
@@ -42,6 +48,14 @@ const (
 // stays within it even while it changes its leader, and so refuses nothing.
 var leastWindow = volume{writes: 4096, bytes: 2 << 20}
 
+// narrowWindow is the share of that which is left when links are the limit. A narrow one would
+// take seconds for all of it, and the leader's reads would wait for the writes in that queue.
+// It applies once writes have been overdue for narrowAfter.
+const (
+	narrowWindow = 1.0 / 32
+	narrowAfter  = 300 * time.Millisecond
+)
+
 // A volume is an amount of writes. Small ones cost by their number and large ones by
 // their size, so either can fill a window.
 type volume struct{ writes, bytes float64 }
@@ -66,15 +80,22 @@ func (v volume) windows() float64 {
 // take. By Little's law that settles where writes take just that time. The rest is
 // refused before it has cost any other node anything.
 //
+// A node that pauses for a moment makes writes overdue too, but then the queue drains by itself, and
+// refusing gains nothing. As in CoDel, only time tells the two apart. So at first the origin
+// goes by its rate from before, which still bounds the queue if it is an overload.
+//
 // The queues that remain must not be taken for sickness: a new leader, or a barred
 // holder, would add to the work and mend nothing. The two are told apart by the rate of
 // the log, which is at its best in an overload and falls when a node is sick. More
 // is excused once most voters are visibly short of time: see overloaded.
 type pressure struct {
 	released volume // this node's own writes, over the time that one should take
+	usual    volume // the same over stallWindow
+	before   volume // usual, as of overdueSince
 
 	// These are on the awake clock.
-	until                  time.Duration // the window applies
+	overdueSince           time.Duration // zero unless writes are overdue, or have been refused since
+	refusedAt              time.Duration // by the window
 	refusingUntil          time.Duration // there has lately been no room for a write
 	floodUntil             time.Duration // large writes have lately outrun a disk: see feedsFlood
 	seemingSince, seemedAt time.Duration // the first and last signs of the latest overload
@@ -96,9 +117,11 @@ func (r *Replica) weighPressure() {
 	p.received.fade(elapsed, time.Second)
 	p.released.fade(elapsed, due)
 	p.stretch = max(p.stretch-p.stretch/(stretchMemory/beat), r.queueExcuse(min(r.generalDelay(), longestStretch)))
-	if waiting := r.origin.waiting; len(waiting) > 0 && r.now.Mono > waiting[0].since+due {
-		p.until = r.awake + pressureMemory
-	}
+	p.usual.fade(elapsed, stallWindow)
+	room := float64(r.cfg.Tuning.FlightBytes / slotOverhead) // which binds only on a small node
+	p.usual.writes = min(p.usual.writes, room)
+	waiting := r.origin.waiting
+	p.noteOverdue(r.awake, len(waiting) > 0 && r.now.Mono > waiting[0].since+due)
 	if r.outrunsADisk() {
 		p.floodUntil = r.awake + pressureMemory
 	}
@@ -111,6 +134,36 @@ func (r *Replica) weighPressure() {
 	if r.overloaded() {
 		p.stretch = max(p.stretch, longestStretch/2)
 	}
+}
+
+func (p *pressure) noteRelease(w *wire.Write) {
+	p.released.add(w)
+	p.usual.add(w)
+}
+
+func (p *pressure) noteOverdue(now time.Duration, overdue bool) {
+	switch {
+	case overdue && p.overdueSince == 0:
+		p.overdueSince = now
+		p.before = p.usual
+	case !overdue && now > p.refusedAt+pressureMemory:
+		p.overdueSince = 0
+	}
+}
+
+// window returns how many writes this node may have in flight, in least windows. A queue at the
+// leader's links is no stall, unless it passes at once, as when a host on the way was held up.
+func (p *pressure) window(now time.Duration, linksAreFull bool) float64 {
+	window := max(p.released.windows(), 1)
+	switch {
+	case p.overdueSince == 0:
+		return math.Inf(1)
+	case linksAreFull && now >= p.overdueSince+narrowAfter:
+		return max(p.released.windows(), narrowWindow)
+	case now < p.overdueSince+longestStall:
+		return max(window, p.before.windows())
+	}
+	return window
 }
 
 // seemsOverloaded reports whether writes are being refused, the log is heavy all the same,
@@ -141,10 +194,10 @@ func (r *Replica) writeTime() time.Duration {
 func (r *Replica) admits() bool {
 	p, o := &r.pressure, &r.origin
 	inFlight := volume{float64(o.count), float64(o.bytes)}
-	if r.awake >= p.until || inFlight.windows() < max(p.released.windows(), 1) {
+	if inFlight.windows() < p.window(r.awake, r.logIsQueued()) {
 		return true
 	}
-	p.until = r.awake + pressureMemory
+	p.refusedAt = r.awake
 	return false
 }
 
@@ -158,9 +211,20 @@ func (r *Replica) pushBack() {
 	// Receiving a write costs much less than carrying it out. A node that took all it was
 	// sent would hide that it is the slowest until its memory was full, and then freeze.
 	r.out.Backlogged = r.isBacklogged()
+	if r.refusesLog() {
+		r.out.Backlogged = true
+		r.takeover.progressAt = r.awake // the leader's echoes wait on that lane too
+	}
 }
 
-func (r *Replica) isBacklogged() bool { return r.busy && len(r.slots) > easyBacklog }
+// isBacklogged is slow to blame the workers: one slow job keeps every later slot from settling,
+// and yet delays few of them.
+func (r *Replica) isBacklogged() bool {
+	if r.executor.busy && len(r.slots) > easyBacklog {
+		return true
+	}
+	return r.executor.hasJobsRunning() && (len(r.slots) > mostBacklog || r.resultsFill(lightReserve))
+}
 
 // sparesPeer reports whether writes should be refused for the sake of a holder's disk. In
 // an overload one disk is always the slowest, and if it filled up the log would stand still.

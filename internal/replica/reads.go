@@ -1,52 +1,39 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/protocol/forward"
 	"github.com/perchdb/perch/internal/wire"
 )
 
 const (
 	// A read is held at the gate for at most holdTimeout, and then has readTimeout to
-	// find an answer elsewhere, of which a responder gets forwardTimeout.
-	holdTimeout    = 1400 * time.Millisecond
-	readTimeout    = 2 * time.Second
-	forwardTimeout = 1200 * time.Millisecond
+	// find an answer elsewhere, of which responders get forward.Timeout.
+	holdTimeout = 1400 * time.Millisecond
+	readTimeout = 2 * time.Second
 
-	mostForwarded = 16 << 10
-
-	// A responder answers on its loop, so it reads only so many keys from its disk for a query.
-	maxQueryDiskReads = 16
+	maxWaitingReads = 16 << 10
 )
 
 var errTooManyReads = fmt.Errorf("%w: too many reads are waiting for other nodes", ErrNoLease)
 
-// reads are those that this node's gate refused. Each goes one hop to the nearest
-// responder, and failing that through the log.
+// reads are those that this node's gate refused, and that no responder answered in its
+// place. They go through the log.
 type reads struct {
-	lastID uint64
-	open   map[uint64]*read // forwarded and not answered
-	order  []*read          // includes all that are open, oldest first
-	logged []*proposal      // may still be unanswered
+	logged []*proposal // may still be unanswered
 
 	// A read's cost is in its reply, which is known too late. So they are bounded by the
 	// mean size of recent ones.
 	replySize int
 }
 
-type read struct {
-	id      uint64
-	command []byte
-	done    Done
-	to      *peer
-	since   time.Duration
-}
-
-// Read answers a read that the gate refused, or fails with ErrNoLease.
-func (r *Replica) Read(command []byte, done Done) {
+// Read answers such a read, or fails with ErrNoLease. It has waited so long for responders.
+func (r *Replica) Read(command []byte, waited time.Duration, done Done) {
 	if r.life.leftAt != 0 && r.awake >= r.life.leftAt {
 		done(nil, fmt.Errorf("%w: it is shutting down", ErrNoLease))
 		return
@@ -56,7 +43,8 @@ func (r *Replica) Read(command []byte, done Done) {
 		done(nil, errTooManyReads)
 		return
 	}
-	r.take(&ticket{quote: quote, size: (&wire.Write{Command: command}).Size(), read: true, done: done})
+	deadline := r.now.Mono + readTimeout - waited
+	r.take(&ticket{quote: quote, size: (&wire.Write{Command: command}).Size(), read: true, done: done, deadline: deadline})
 }
 
 // reserveFor returns how many times the usual bounds apply to a user.
@@ -69,58 +57,27 @@ func (r *Replica) reserveFor(user admission.User) int {
 
 func (r *Replica) readsAreFull(times int) bool {
 	s, flight := &r.reads, times*r.cfg.Tuning.FlightBytes
-	return (len(s.open)+len(s.logged))*s.replySize > 2*flight ||
-		len(s.open)+r.intake.count >= times*mostForwarded ||
+	return len(s.logged)*s.replySize > 2*flight ||
+		r.intake.count >= times*maxWaitingReads ||
 		r.intake.bytes >= flight
-}
-
-// forward sends a read that has been admitted to a responder, or through the log.
-func (r *Replica) forward(command []byte, since time.Duration, done Done) {
-	s := &r.reads
-	rd := &read{command: command, done: done, since: since}
-	if rd.to = r.responder(command); rd.to == nil {
-		r.readThroughLog(rd)
-		return
-	}
-	if s.open == nil {
-		s.open = map[uint64]*read{}
-	}
-	s.lastID++
-	rd.id = s.lastID
-	s.open[rd.id], s.order = rd, append(s.order, rd)
-	r.counters.Forwarded++
-	r.send(rd.to, &wire.Query{ID: rd.id, Command: command})
-}
-
-// responder returns the nearest peer that should be able to answer a read.
-func (r *Replica) responder(command []byte) *peer {
-	if r.empty() {
-		return nil
-	}
-	keys := r.cfg.Machine.Parse(command).Footprint().Keys
-	responds := func(p *peer) bool {
-		return p.is(wire.Leased) &&
-			!slices.ContainsFunc(keys, func(key []byte) bool { return !r.chosen.view.Audience(key).Includes(p.Node) })
-	}
-	if len(keys) > 1 && responds(r.self) {
-		return nil // its keys were never all still here, and would not be there
-	}
-	return r.nearest(responds)
 }
 
 // readThroughLog orders the read like a write. It takes half the origin's room at
 // most, so that reads cannot crowd writes out.
-func (r *Replica) readThroughLog(rd *read) {
+func (r *Replica) readThroughLog(command []byte, deadline time.Duration, done Done) {
 	crowded := r.origin.count >= mostWrites/2 || !r.admits() || r.atCapacity(1)
-	if crowded && !r.Spares(rd.command) {
-		rd.done(nil, errTooManyReads)
+	if crowded && !r.Spares(command) {
+		done(nil, errTooManyReads)
 		return
 	}
-	p := r.propose(wire.Write{Command: rd.command}, rd.since+readTimeout-r.now.Mono, func(reply []byte, err error) {
+	p := r.propose(wire.Write{Command: command}, deadline-r.now.Mono, func(reply []byte, err error) {
 		if err != nil {
-			err = fmt.Errorf("%w, and reached no node that can: %s", ErrNoLease, r.waitingFor())
+			done(nil, fmt.Errorf("%w, and reached no node that can: %s", ErrNoLease, r.waitingFor()))
+			return
 		}
-		r.reads.finish(rd, reply, err)
+		const recent = 128
+		r.reads.replySize += (len(reply) - r.reads.replySize) / recent
+		done(reply, nil)
 	})
 	if p != nil {
 		r.reads.logged = append(r.reads.logged, p)
@@ -128,64 +85,32 @@ func (r *Replica) readThroughLog(rd *read) {
 	}
 }
 
-// onQuery answers a peer's read exactly as it would a client's, but from this
-// node's own state alone.
-func (r *Replica) onQuery(from *peer, q *wire.Query) {
-	answer := &wire.Answer{Asker: from.Incarnation, ID: q.ID, Refused: true}
-	op := r.cfg.Machine.Parse(q.Command)
-	f := op.Footprint()
-	if f.Writes || f.Scope != Keyed || len(f.Keys) == 0 || from.cluster != r.cluster {
-		r.send(from, answer)
-		return
+// routes says which peers are worth asking for a read.
+func (r *Replica) routes() *forward.Routes {
+	if r.empty() {
+		return &forward.Routes{}
 	}
-	if len(f.Keys) > maxQueryDiskReads && r.cfg.Hints != nil && !r.cfg.Hints.InMemory(f.Keys, f.Hashes) {
-		r.send(from, answer) // through the log, its keys are loaded a few at a time
-		return
-	}
-	var reply []byte
-	r.cfg.Gate.Hold(f.Keys, f.Hashes, func() { reply = op.Run(true) }, func(answered bool) {
-		if answered {
-			answer.Reply, answer.Refused = reply, false
+	routes := &forward.Routes{Cluster: r.cluster, View: r.chosen.view, Detours: map[wire.NodeID]wire.NodeID{}}
+	routes.Guarded = r.permit.wanting && r.fencing.choice.Guarded()
+	distances := map[wire.NodeID]time.Duration{}
+	for _, p := range r.peers {
+		if p.via() != "" {
+			routes.Detours[p.Node] = p.via()
 		}
-		r.send(from, answer)
-	})
-}
-
-func (r *Replica) onAnswer(a *wire.Answer) {
-	rd := r.reads.open[a.ID]
-	if rd == nil || a.Asker != r.self.Incarnation {
-		return
+		if !p.silent && p.is(wire.Leased) && p.member.Node != "" {
+			routes.Holders = append(routes.Holders, p.member)
+			distances[p.Node] = r.roundTrip(r.self, p)
+		}
 	}
-	delete(r.reads.open, a.ID)
-	if a.Refused {
-		r.readThroughLog(rd)
-		return
-	}
-	r.reads.finish(rd, a.Reply, nil)
-}
-
-func (s *reads) finish(rd *read, reply []byte, err error) {
-	const recent = 128
-	if err == nil {
-		s.replySize += (len(reply) - s.replySize) / recent
-	}
-	rd.done(reply, err)
+	slices.SortStableFunc(routes.Holders, func(a, b wire.Member) int { return cmp.Compare(distances[a.Node], distances[b.Node]) })
+	return routes
 }
 
 func (r *Replica) expireReads() {
+	r.cfg.Forwarder.Review(r.routes(), r.awake)
 	s := &r.reads
-	order, logged := s.order, s.logged
-	s.order, s.logged = nil, nil // an answer may bring more reads
-	for _, rd := range order {
-		switch {
-		case s.open[rd.id] == nil:
-		case rd.to.silent || r.now.Mono > rd.since+forwardTimeout:
-			delete(s.open, rd.id)
-			r.readThroughLog(rd)
-		default:
-			s.order = append(s.order, rd)
-		}
-	}
+	logged := s.logged
+	s.logged = nil // an answer may bring more reads
 	for _, p := range logged {
 		if r.life.cutOff {
 			p.answer(nil, errCutOff)
@@ -193,7 +118,7 @@ func (r *Replica) expireReads() {
 			s.logged = append(s.logged, p)
 		}
 	}
-	if r.life.cutOff {
+	if r.life.cutOff || r.backlog.outrun {
 		r.cfg.Gate.Expire(r.now.Mono)
 	} else {
 		r.cfg.Gate.Expire(r.now.Mono - holdTimeout)

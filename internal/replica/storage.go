@@ -74,7 +74,7 @@ type Archive interface {
 
 // State is where a state machine keeps its data.
 //
-// Data is visible before it is saved. A write calls Put when it is released,
+// Data is visible before it is saved. A write calls Put when it is committed,
 // which may be out of log order, though never for one key. The same change
 // reaches the disk later, as a Mutation, once every slot before it is released
 // too. So memory and disk only ever hold released values.

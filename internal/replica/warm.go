@@ -1,9 +1,17 @@
 package replica
 
-import "github.com/perchdb/perch/internal/wire"
+import (
+	"github.com/perchdb/perch/internal/sys/prefetch"
+	"github.com/perchdb/perch/internal/wire"
+)
 
-// warmKeys is about how many keys have their memory fetched together.
-const warmKeys = 48
+const (
+	// warmKeys is about how many keys have their memory fetched together.
+	warmKeys = 32
+
+	// warmBytes is how much of a command is fetched. The processor foresees the rest.
+	warmBytes = 256
+)
 
 // Hints is told of keys before they are needed. Nothing that it does or leaves
 // undone can change an answer.
@@ -30,19 +38,44 @@ type warmth struct {
 	parsed []*slot
 	keys   [][]byte
 	hashes []uint64
+	ties   []uint64
 }
 
-// gather takes the keys of the first few slots, and returns the last of those.
-func (w *warmth) gather(slots []*slot) (last wire.Slot) {
+// warmFrom takes the keys of a few slots from the given one on, and returns those slots. Each pass
+// asks for the memory that the next one needs.
+func (r *Replica) warmFrom(first wire.Slot) []*slot {
+	w := &r.warmth
+	slots := r.slots[first-r.settled.slot-1:]
+	slots = slots[:min(len(slots), warmKeys)]
+	for i, s := range slots {
+		number := first + wire.Slot(i)
+		prefetch.Object(s)
+		prefetch.Object(r.log.At(number))
+		r.tracker.WarmSlot(number)
+	}
+	for _, s := range slots {
+		if s.op != nil {
+			s.op.Prefetch()
+			prefetch.Object(s.mark)
+			prefetch.Bytes(r.log.At(s.number).Command, warmBytes)
+		}
+	}
 	clear(w.keys)
-	w.keys, w.hashes = w.keys[:0], w.hashes[:0]
-	for _, s := range slots[:min(len(slots), warmKeys)] {
-		w.keys, w.hashes = append(w.keys, s.footprint.Keys...), append(w.hashes, s.footprint.Hashes...)
-		if last = s.number; len(w.keys) >= warmKeys {
+	w.keys = w.keys[:0]
+	w.hashes = w.hashes[:0]
+	w.ties = w.ties[:0]
+	for i, s := range slots {
+		w.keys = append(w.keys, s.footprint.Keys...)
+		w.hashes = append(w.hashes, s.footprint.Hashes...)
+		w.ties = append(w.ties, s.footprint.Ties...)
+		if len(w.keys) >= warmKeys {
+			slots = slots[:i+1]
 			break
 		}
 	}
-	return last
+	r.tracker.Warm(w.hashes)
+	r.tracker.Warm(w.ties)
+	return slots
 }
 
 // parseAll parses commands that are about to be received. The result is valid until
@@ -65,19 +98,20 @@ func (r *Replica) parseAll(count int, command func(i int) []byte) []*slot {
 // warmToChoose comes before a slot is handed to the tracker.
 func (r *Replica) warmToChoose(number wire.Slot) {
 	if w := &r.warmth; number > w.chosen {
-		w.chosen = w.gather(r.slots[number-r.settled.slot-1:])
-		r.tracker.Warm(w.hashes)
+		w.chosen = number + wire.Slot(len(r.warmFrom(number))) - 1
 	}
 }
 
 // warmToRun comes before a slot is carried out. Most are, in log order.
 func (r *Replica) warmToRun(number wire.Slot) {
-	if w := &r.warmth; number > w.released {
-		w.released = w.gather(r.slots[number-r.settled.slot-1:])
-		r.tracker.Warm(w.hashes)
-		r.cfg.Gate.Warm(w.hashes)
-		if r.cfg.Hints != nil {
-			r.cfg.Hints.Prefetch(w.keys, w.hashes)
-		}
+	w := &r.warmth
+	if number <= w.released {
+		return
 	}
+	w.released = number + wire.Slot(len(r.warmFrom(number))) - 1
+	r.cfg.Gate.Warm(w.hashes)
+	if r.cfg.Hints != nil {
+		r.cfg.Hints.Prefetch(w.keys, w.hashes)
+	}
+	r.cfg.Gate.WarmMarked(w.hashes)
 }

@@ -16,6 +16,15 @@ const (
 	// A read of files that are cached takes a third of slowRead. To hand it over would
 	// cost more than it does, so its connection waits for it.
 	slowRead = 150 * time.Microsecond
+
+	// While reads take under cachedRead, so many guests at a time may make them too.
+	cachedRead = 60 * time.Microsecond
+	diskGuests = 2
+
+	// If more than so many in a round want to, none may for a while. The receivers then
+	// share the work among all cores.
+	diskGuestsPerRound = 8
+	diskCrowdedFor     = 100 * time.Millisecond
 )
 
 // fetchers bring in the keys of tagged reads that memory lacks, so that the other
@@ -26,6 +35,11 @@ const (
 type fetchers struct {
 	// margin is by how much reads of the disk have lately been quicker than slowRead.
 	margin atomic.Int64
+
+	guests atomic.Int64 // that are reading the disk themselves
+	asked  atomic.Int64 // how many have wanted to since a round last ended
+
+	crowdedUntil atomic.Int64 // on the monotonic clock
 }
 
 // A fetchQueue has one user's reads, and counts their fetchers. So no read waits behind
@@ -37,6 +51,31 @@ type fetchQueue struct {
 }
 
 func (f *fetchers) diskIsSlow() bool { return f.margin.Load() <= 0 }
+
+// admitGuest counts a guest in if it returns true. A disk that hangs keeps only those few,
+// whom package poll soon replaces.
+func (f *fetchers) admitGuest(now time.Duration) bool {
+	if f.margin.Load() < int64(slowRead-cachedRead) || int64(now) < f.crowdedUntil.Load() {
+		return false
+	}
+	if f.asked.Add(1) > diskGuestsPerRound {
+		f.asked.Store(0)
+		f.crowdedUntil.Store(int64(now + diskCrowdedFor))
+		return false
+	}
+	if f.guests.Add(1) > diskGuests {
+		f.guests.Add(-1)
+		return false
+	}
+	return true
+}
+
+// endRound writes only if it must, as every packet comes here.
+func (f *fetchers) endRound() {
+	if f.asked.Load() != 0 {
+		f.asked.Store(0)
+	}
+}
 
 // noteDiskRead may lose a sample to another's. One very long read may be only a busy
 // processor, and counts for little.

@@ -84,3 +84,29 @@ func TestAFetchedReadStillPassesTheGate(t *testing.T) {
 	n.nextCall().done([]byte("$3\r\nfar\r\n"), nil)
 	c.expect("[t far]")
 }
+
+func TestAGuestReadsOnlyAFewKeysAndOnlyFromAQuickDisk(t *testing.T) {
+	for _, c := range []struct {
+		name     string
+		readTime time.Duration
+		others   int64 // guests that are at the disk already
+		input    string
+		want     bool
+	}{
+		{"cached files", cachedRead / 2, 0, "GET cold; GET a; GET cold2", true},
+		{"many keys", cachedRead / 2, 0, "MGET cold cold2 cold3", false},
+		{"a real disk", 2 * cachedRead, 0, "GET cold", false},
+		{"a disk that has hung", cachedRead / 2, diskGuests, "GET cold", false},
+	} {
+		n := startNode(t, Options{})
+		n.fetchers.margin.Store(int64(slowRead - c.readTime))
+		n.fetchers.guests.Store(c.others)
+		g := guest{newConn(n.Server, new(lent), 0)}
+		g.arrived(copy(g.input.space(), packet(c.input)))
+		g.hurry(true)
+		answered, wentToDisk := g.takeQuickly(), n.state.reads.Load() > 0
+		if answered != c.want || wentToDisk != c.want || n.fetchers.guests.Load() != c.others {
+			t.Errorf("%s: answered is %v and went to the disk is %v, want %v", c.name, answered, wentToDisk, c.want)
+		}
+	}
+}

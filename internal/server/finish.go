@@ -21,6 +21,7 @@ func (c *conn) finish() {
 	var done []*pending
 	for range c.mail.wake {
 		c.mu.Lock()
+		c.borrowOut()
 		c.begin()
 		done = c.mail.collect(done)
 		for _, p := range done {
@@ -28,6 +29,7 @@ func (c *conn) finish() {
 		}
 		c.order.Advance()
 		c.flush()
+		c.returnOut()
 		c.roomy.Signal()
 		c.mu.Unlock()
 	}
@@ -110,5 +112,6 @@ func (c *conn) count(p *pending) {
 		c.counters.held.Add(keys)
 	default:
 		c.counters.forwarded.Add(keys)
+		c.noteForwarded(len(p.reply))
 	}
 }

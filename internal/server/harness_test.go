@@ -164,7 +164,7 @@ func (n *node) Submit(command []byte, place *sequence.Place, done replica.Done) 
 	n.receive(call{command: command, place: place, done: done})
 }
 
-func (n *node) Read(command []byte, done replica.Done) {
+func (n *node) Read(command []byte, _ time.Duration, done replica.Done) {
 	n.receive(call{command: command, done: done, read: true})
 }
 
@@ -201,7 +201,7 @@ func (n *node) carryOut(c call) {
 	op := n.machine.Parse(c.command)
 	n.slot++
 	op.Order(n.slot)
-	reply := op.Run(true)
+	reply := replica.Run(op, true)
 	n.state.Apply(op.Settle(nil))
 	n.machine.Chores(wire.Time{Mono: 1})
 	c.done(reply, nil)

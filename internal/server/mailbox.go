@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/queue"
 )
 
@@ -13,6 +14,10 @@ const (
 
 	// maxReplyBytes bounds the larger replies that wait for one client.
 	maxReplyBytes = 64 << 20
+
+	// A read that left before its turn can be made again, so its reply is kept only while
+	// there is plenty of room: for this much, and for half of the budget besides.
+	maxFollowerBytes = 16 << 20
 )
 
 var errReplyDropped = errors.New("there is no memory to keep the reply: read replies sooner, or ask for fewer large ones at a time")
@@ -50,14 +55,24 @@ func (m *mailbox) post(p *pending) {
 	// A reply's size is not known when its command is taken, so this is the only
 	// place to bound it.
 	if size := len(p.reply); size > smallReply {
-		if m.replyBytes+size <= maxReplyBytes && m.budget.take(size) {
+		if m.hasRoom(size, p.follows) && m.budget.take(size) {
 			m.replyBytes += size
 		} else {
 			p.reply, p.failure = nil, errReplyDropped
 		}
 	}
+	if p.follows && p.failure != nil {
+		p.End(sequence.Failed)
+	}
 	m.done = append(m.done, p)
 	m.wake.Ring()
+}
+
+func (m *mailbox) hasRoom(size int, follows bool) bool {
+	if !follows {
+		return m.replyBytes+size <= maxReplyBytes
+	}
+	return m.replyBytes+size <= maxFollowerBytes && m.budget.hasRoom(int(m.budget.limit/2))
 }
 
 // collect returns the finished commands, in exchange for its last result.

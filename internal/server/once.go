@@ -13,8 +13,11 @@ import (
 //
 // The tick is that of the socket's latest read. So the write must come here before the
 // connection is read again, and not later, when its turn comes.
-func (c *conn) claimOnce(command []byte) []byte {
+func (c *conn) claimOnce(command []byte, final bool) []byte {
 	kv.SetKnownTick(command, poll.KnownBeforeRead(c.socket))
+	if final {
+		command = kv.MakeFinal(command)
+	}
 	return c.owner.Claim(command)
 }
 

@@ -144,3 +144,16 @@ func TestGoRedisAppliesNoPipelinedWriteTwice(t *testing.T) {
 		check(t, c.Close())
 	}
 }
+
+func TestAStrictConnectionTakesNoWriteAfterARefusal(t *testing.T) {
+	n := startNode(t, Options{})
+	c := n.dial()
+	c.send("CLIENT STRICT; INCR n").expect("+OK", ":1")
+	n.manual.Store(true)
+	c.send("INCR n")
+	n.nextCall().done(nil, replica.ErrTryAgain)
+	n.manual.Store(false)
+	c.expect("-TRYAGAIN ...") // which another connection gets only once the refusal has ended
+	c.send("INCR n; GET n").expect("-TRYAGAIN ...", "1")
+	c.send("WATCH n; MULTI; INCR n; EXEC").expect("+OK", "+OK", "+QUEUED", "-TRYAGAIN ...")
+}

@@ -18,6 +18,9 @@ const (
 
 	// lingerTime is how long a closing connection's input is discarded.
 	lingerTime = 100 * time.Millisecond
+
+	// guestDiskReads is how many keys a guest may read from the disk in one turn.
+	guestDiskReads = 2
 )
 
 var past = time.Unix(1, 0)
@@ -72,7 +75,7 @@ func (c *conn) limitStall() bool {
 
 // A guest stands in for the receiver, on one of the poller's workers. It must never wait
 // for the client, the disk or the protocol. At anything that might, it stops, and the
-// receiver's next call of serve goes on from there.
+// receiver's next call of serve goes on from there. The one exception is in takeWithin.
 type guest struct{ *conn }
 
 // Receive keeps mu if it returns true.
@@ -91,6 +94,8 @@ func (g guest) Receive() bool {
 
 func (g guest) Send() {
 	g.flush()
+	g.returnOut()
+	g.server.fetchers.endRound()
 	g.hurry(false)
 	g.mu.Unlock()
 }
@@ -123,14 +128,20 @@ func (g guest) read() bool {
 
 // takeQuickly reports whether it has taken all the input.
 func (g guest) takeQuickly() bool {
+	g.borrowBatch()
+	g.borrowOut()
 	g.begin()
+	diskReads := guestDiskReads
 	for r := g.next(); r != nil; r = g.next() {
-		if !g.isQuick(r) || !g.take(r) || g.congested() || len(g.out) >= flushSize {
+		if !g.isQuick(r) || !g.takeWithin(r, &diskReads) || g.congested() || len(g.out) >= flushSize {
 			return false
 		}
 	}
-	g.input.tidy()
-	return !g.ending
+	if g.input.tidy(); g.ending {
+		return false
+	}
+	g.returnBatch()
+	return true
 }
 
 func (g guest) isQuick(r *request) bool {
@@ -140,8 +151,24 @@ func (g guest) isQuick(r *request) bool {
 	case r.local != nil:
 		return r.local.name == "PING"
 	default:
-		return r.fetch || !r.cold
+		return true
 	}
+}
+
+// takeWithin reads a key or two from files that the kernel has cached, which costs less than
+// to wake the receiver for them. It counts them off diskReads.
+func (g guest) takeWithin(r *request, diskReads *int) bool {
+	if !r.cold || r.fetch {
+		return g.take(r)
+	}
+	f := &g.server.fetchers
+	if *diskReads -= len(r.keys); *diskReads < 0 || !f.admitGuest(g.now().Mono) {
+		return false
+	}
+	defer f.guests.Add(-1)
+	g.reader.KeepTo(nil)
+	defer g.reader.KeepTo(g.server.options.State)
+	return g.take(r)
 }
 
 // hangUp closes a socket. With input unread that would reset the connection, and

@@ -16,6 +16,7 @@ import (
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/protocol/forward"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/queue"
 	"github.com/perchdb/perch/internal/replica"
@@ -31,11 +32,11 @@ type Backend interface {
 	Now() wire.Time
 
 	// Submit orders a command through the log, keeping the order of its calls.
-	// Read serves a read that the gate has refused. Neither blocks, and each
-	// calls done exactly once. When its turn comes, a command whose place is Vetoed
-	// fails with ErrBehindRefusal. The place may be nil.
+	// Read does so for a read that no responder has answered in the time waited. Neither
+	// blocks, and each calls done exactly once. When its turn comes, a command whose place
+	// is Vetoed fails with ErrBehindRefusal. The place may be nil.
 	Submit(command []byte, place *sequence.Place, done replica.Done)
-	Read(command []byte, done replica.Done)
+	Read(command []byte, waited time.Duration, done replica.Done)
 
 	// WaitSaved returns once State.Scan sees the slot.
 	WaitSaved(ctx context.Context, slot wire.Slot) error
@@ -64,6 +65,9 @@ type Options struct {
 	Reads   *sample.Reads // gets a sample of the keys read
 
 	State State
+
+	// Forwarder takes the reads that the gate refuses. Without one they go through the log.
+	Forwarder *forward.Forwarder
 
 	// Warming, if set, reports whether the State is still being read into memory.
 	Warming func() bool
@@ -150,6 +154,7 @@ func New(o Options) *Server {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	o.Reads = cmp.Or(o.Reads, new(sample.Reads))
 	o.MaxConnections = cmp.Or(o.MaxConnections, 10_000)
+	o.Forwarder = cmp.Or(o.Forwarder, forward.New(forward.Config{Gate: o.Gate, Clock: o.Backend.Now}))
 	if o.Yield == nil {
 		o.Yield = func(wire.Time) bool { return false }
 	}

@@ -38,6 +38,20 @@ func TestOneUsersSlowWriteHoldsUpNoOtherUsersChain(t *testing.T) {
 	})
 }
 
+// None of these has keys enough to be taken off its chain as slow, and they run one at a time.
+func TestOneUsersPipelineHoldsUpNoOtherUsersChain(t *testing.T) {
+	var keys []string
+	prepare := func(a *attack) {
+		keys = storeKeysOnDisk(a)
+		beginChains(a)
+	}
+	underAttack(t, prepare, func(a *attack) {
+		for batch := range slices.Chunk(keys, 50) {
+			a.send(a.Nodes()[0], 1, append([]string{"DEL"}, batch...)...)
+		}
+	})
+}
+
 func TestAMassExpiryHoldsUpNoUsersChain(t *testing.T) {
 	prepare := func(a *attack) {
 		beginChains(a)
@@ -50,6 +64,18 @@ func TestAMassExpiryHoldsUpNoUsersChain(t *testing.T) {
 
 // These are too few to be suspect when they are ordered, and more than the disk can read.
 func TestOneUsersSlowWritesLeaveTheSharedChain(t *testing.T) {
+	deleteColdKeys(t, func(a *attack, command []string) {
+		a.slowest = 500 * ms
+		a.send(a.Nodes()[0], 1, command...) // on one connection, so one at a time
+	})
+}
+
+func TestOneUsersSlowWritesSideBySideHoldUpNoOtherUser(t *testing.T) {
+	deleteColdKeys(t, func(a *attack, command []string) { a.send(pick(a.World, a.Nodes()...), 0, command...) })
+}
+
+// deleteColdKeys has one user delete ten keys from a slow disk every 10 ms.
+func deleteColdKeys(t *testing.T, send func(a *attack, command []string)) {
 	var keys []string
 	prepare := func(a *attack) {
 		for _, n := range a.Nodes() {
@@ -66,7 +92,7 @@ func TestOneUsersSlowWritesLeaveTheSharedChain(t *testing.T) {
 	}
 	underAttack(t, prepare, func(a *attack) {
 		for batch := range slices.Chunk(keys[:1800], 10) {
-			a.send(pick(a.World, a.Nodes()...), 0, append([]string{"DEL"}, batch...)...)
+			send(a, append([]string{"DEL"}, batch...))
 			a.Run(10 * ms)
 		}
 	})

@@ -32,7 +32,7 @@ const (
 	Write     Path = iota
 	Local          // a read that the gate answered at once
 	Held           // a read that the gate answered after a wait
-	Forwarded      // a read that the gate refused, and the replica took over
+	Forwarded      // a read that the gate refused, and that went to another node or through the log
 )
 
 func (p Path) String() string { return [...]string{"write", "local", "held", "forwarded"}[p] }
@@ -176,16 +176,14 @@ func hadNoEffect(err error) bool {
 }
 
 // read does what the server does: it tries the gate, waits there if it is held,
-// and otherwise leaves the read to the replica.
+// and otherwise forwards the read.
 func (p *process) read(r *Request, command *kv.Command) {
 	args := toBytes(r.Args)
 	keys := command.Keys.Of(args)
 	hashes := hashesOf(keys)
 	var reply []byte
 	look := func() { reply = p.reader.Read(reply[:0], resp.V3, command, args, hashes) }
-	forward := func() {
-		p.run(task{fromWrites, func(*process) { p.replica.Read(p.encode(r.Args, 0), p.once(r, r.answer)) }})
-	}
+	forward := func() { p.ask(r, p.forwardable(r, keys, 0), r.answer) }
 	verdict := p.gate.Try(p.clock(), keys, hashes, look)
 	p.reads.Note(&p.dice, keys, verdict == gate.Refused)
 	switch verdict {
@@ -202,7 +200,7 @@ func (p *process) read(r *Request, command *kv.Command) {
 				r.Path = Held
 				r.answer(reply, nil)
 			} else {
-				p.after(0, forward) // The loop cannot be entered from within.
+				forward()
 			}
 		})
 	}

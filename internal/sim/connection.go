@@ -291,19 +291,12 @@ func (q *queued) hold() {
 	c.queue.Hold(look, func(answered bool) {
 		resumed()
 		if !answered {
-			p.after(0, q.forward) // The loop cannot be entered from within.
+			p.ask(q.request, p.forwardable(q.request, q.Keys, c.id), q.done)
 			return
 		}
 		q.request.Path = Held
 		q.done(reply, nil)
 	})
-}
-
-func (q *queued) forward() {
-	c := q.connection
-	c.process.run(task{fromWrites, func(p *process) {
-		p.replica.Read(p.encode(q.request.Args, uint64(c.id)), p.once(q.request, q.done))
-	}})
 }
 
 // done is a replica.Done, which heeds only its first call.

@@ -16,16 +16,9 @@ func TestDaemonSeeds(t *testing.T) {
 	const usual = 100
 	count := cmp.Or(*seedsFlag, effort(12, usual, 300))
 	results := playAll(t, *firstFlag, count, func(seed uint64, trace io.Writer) Result { return DaemonChaos(seed, trace, *messagesFlag) })
-	for _, name := range []string{
+	demandOften(t, results, usual,
 		"write stamped in true time chosen", "stamped write chosen", "daemon's error changed", "daemon went silent",
-		"daemon lost its sources", "clock stepped behind its daemon", "kind of bound changed",
-	} {
-		seeds := len(where(results, func(r Result) bool { return r.Probes[name] > 0 }))
-		t.Logf("%5d of %d seeds: %s", seeds, len(results), name)
-		if len(results) >= usual && seeds < len(results)/10 {
-			t.Errorf("too few seeds reached %q", name)
-		}
-	}
+		"daemon lost its sources", "clock stepped behind its daemon", "kind of bound changed")
 }
 
 const goodClock = 100 * time.Microsecond

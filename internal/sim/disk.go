@@ -105,9 +105,11 @@ type store struct {
 	disk    *Disk
 
 	queue   []*replica.Save // not yet synced
+	backlog int             // their bytes
 	syncing bool
 
 	fetching *Disk // a snapshot on its way, or staged
+	flowing  *Disk // the last one that its source began to send
 	staged   *Disk // one that has arrived
 	backup   *Disk // staged by perch restore
 	source   *Node // of the last one
@@ -122,6 +124,7 @@ func newStore(p *process) *store {
 
 func (s *store) save(save *replica.Save) {
 	s.queue = append(s.queue, save)
+	s.backlog += weigh(save)
 	s.startSync()
 }
 
@@ -131,7 +134,7 @@ func (s *store) startSync() {
 	}
 	p, through := s.process, s.queue[len(s.queue)-1].ID
 	s.syncing = true
-	s.afterWriting(p.node.SyncTime, s.backlog(), func() {
+	s.afterWriting(p.node.SyncTime, s.backlog, func() {
 		p.run(task{fromDisk, func(*process) {
 			s.syncing = false
 			s.finish(through)
@@ -146,6 +149,7 @@ func (s *store) finish(through uint64) {
 		return
 	}
 	for ; len(s.queue) > 0 && s.queue[0].ID <= through; s.queue = s.queue[1:] {
+		s.backlog -= weigh(s.queue[0])
 		s.write(s.queue[0])
 		s.Apply(s.queue[0].Mutations)
 	}
@@ -222,6 +226,8 @@ func (s *store) fetchSnapshot(from *Node) {
 		case s.fetching != snapshot:
 		case !reachable():
 			s.fetching = nil
+		case !s.hasTurnAt(from) || p.node.DiskHangs:
+			p.after(100*time.Millisecond, proceed)
 		case from.SnapshotRate > 0 && s.fetched < end:
 			s.fetched += int64(from.SnapshotRate)
 			p.after(time.Second, proceed)
@@ -230,6 +236,23 @@ func (s *store) fetchSnapshot(from *Node) {
 		}
 	}
 	p.after(w.RoundTrip(p.node, from)+w.scale(time.Millisecond, 500*time.Millisecond), proceed)
+}
+
+// hasTurnAt reports whether a source is sending this node's snapshot. It sends one at a time.
+func (s *store) hasTurnAt(source *Node) bool {
+	w := s.process.world
+	if s.flowing == s.fetching {
+		return true
+	}
+	for _, n := range where(w.Others(s.process.node), (*Node).Up) {
+		if other := n.process.store; other.source == source && other.fetching != nil && other.flowing == other.fetching && other.staged == nil {
+			w.probes["a snapshot waited for its source"]++
+			return false
+		}
+	}
+	s.flowing = s.fetching
+	w.probeIf(source.region != s.process.node.region, "a snapshot left its region")
+	return true
 }
 
 // progress is a replica.Config's Fetched.
@@ -248,6 +271,9 @@ func (s *store) restoreIfStaged() {
 		return
 	}
 	s.staged, s.fetching = nil, nil
+	if save := p.replica.PrepareRestore(snapshot.checkpoint()); save != nil {
+		s.save(save)
+	}
 	if len(s.queue) > 0 {
 		s.finish(s.queue[len(s.queue)-1].ID)
 	}

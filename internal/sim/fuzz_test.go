@@ -88,10 +88,10 @@ func FuzzPeerMessage(f *testing.F) {
 				longTail, report := *m, *r
 				longTail.Body, report.Seq, report.Highest = &report, math.MaxInt64, 800_000
 				f.Add(uint8(0), codec.AppendMessage(nil, &longTail), []byte{})
-				sounding := *m // No link trickles in so short a run.
+				probe := *m // No link trickles in so short a run.
 				for _, returned := range []bool{false, true} {
-					sounding.Body = &wire.Sounding{Ballast: []byte{0}, Returned: returned}
-					f.Add(uint8(0), codec.AppendMessage(nil, &sounding), []byte{0, 7})
+					probe.Body = &wire.LinkProbe{Padding: []byte{0}, Returned: returned}
+					f.Add(uint8(0), codec.AppendMessage(nil, &probe), []byte{0, 7})
 				}
 			}
 			return false, 0

@@ -41,7 +41,6 @@ func LongChaos(seed uint64, longest time.Duration, trace io.Writer, messages boo
 		n.stopped = true
 		w.Heal()
 		n.traffic.stopped = true
-		w.outwaitSittingOut()
 		w.demandProgress()
 		w.demandOnceWrites()
 		w.demandQuickTakeover()
@@ -99,17 +98,6 @@ func (n *nemesis) slowSnapshot(behind *Node) {
 		}
 		links.Mend()
 	})
-}
-
-// outwaitSittingOut allows for R10: a node that was ill for long sits out for up to 70 s more.
-func (w *World) outwaitSittingOut() {
-	const longestSitOut = 70 * time.Second
-	// It takes a lease while no neighbour can stand in, and may hand it back when one can.
-	nobody := func() bool { return all(w.nodes, func(n *Node) bool { return !n.Status().SittingOut }) }
-	somebody := func() bool { return !nobody() }
-	for end := w.now + longestSitOut; w.now < end && w.Until(operatorWaits, somebody); {
-		w.Until(end-w.now, nobody)
-	}
 }
 
 // demandOnceWrites fails if a member that is well again still states an old tick.

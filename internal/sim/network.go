@@ -1,15 +1,17 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/peer/route"
 	"github.com/perchdb/perch/internal/wire"
 )
 
 // Link is the way from one node to another, in one direction. Its fields are
-// its faults, and a script may set them at any time. Without any, it behaves as
-// one TCP connection for each lane: nothing is lost, and each lane keeps its order.
+// its faults, and a script may set them at any time. Without any, nothing is lost
+// and each lane keeps its order.
 type Link struct {
 	Faults
 
@@ -18,6 +20,12 @@ type Link struct {
 	clearAt  [wire.Lanes]time.Duration // when the lane's last ordered message arrives
 	sentAt   [wire.Lanes]time.Duration // when the lane last sent a packet
 	windows  [wire.Lanes]window
+
+	freeAt   time.Duration // when the log's lane has sent all that it was given
+	carried  uint64
+	logBytes int64 // since standBy last looked
+	gauge    route.Gauge
+	readAt   time.Duration
 }
 
 // Faults is what can be wrong with a link.
@@ -27,9 +35,19 @@ type Faults struct {
 	// The chance of each mishap for a message.
 	Loss, Duplication, Reordering float64
 
-	// PacketLoss is loss as it looks through TCP: the lane stops until the
-	// packet has been sent again.
+	// DatagramLoss is loss as it looks through package datagram. Most is repaired within
+	// milliseconds, and a report or grant that is late holds up no other.
+	DatagramLoss float64
+
+	// PacketLoss is loss as it looks through TCP, where UDP is blocked: the lane stops
+	// until the packet has been sent again.
 	PacketLoss float64
+
+	// Rate, if set, is how many bytes a second each lane but the control lane carries.
+	Rate int
+
+	// Proxied hides the link's backlog from its sender, as a proxy with a deep buffer does.
+	Proxied bool
 
 	// FirstWindow, if set, is how many bytes a lane that has been quiet may carry
 	// in a round trip. That doubles for as long as it is used, as in TCP's slow start.
@@ -172,14 +190,65 @@ func (l *Link) carry(m *wire.Message, late time.Duration) {
 	if l.FirstWindow > 0 {
 		leaves = l.windows[lane].admit(w.now, m.Weight(), l.FirstWindow, w.RoundTrip(l.from, l.to))
 	}
+	if l.Rate > 0 && lane != wire.ControlLane {
+		leaves = max(leaves, l.sentAt[lane]) + time.Duration(m.Weight())*time.Second/time.Duration(l.Rate)
+	}
+	if lane == wire.LogLane {
+		l.occupy(leaves, m.Weight())
+	}
 	if l.sentAt[lane] != leaves { // Messages sent at one instant share a packet.
 		l.sentAt[lane] = leaves
 		l.clearAt[lane] = max(l.clearAt[lane], leaves+l.trip(lane))
 	}
+	if lane == wire.ControlLane {
+		late += l.repairTime()
+	}
 	w.events.push(l.clearAt[lane]+late, w.newDelivery(l, m).arrive)
 }
 
-// keepOpen does what the transport's fillers do.
+// occupy notes that the log's lane is busy until the given time with so many more bytes.
+func (l *Link) occupy(until time.Duration, bytes int) {
+	w := l.from.world
+	l.freeAt = max(l.freeAt, until)
+	l.logBytes += int64(bytes)
+	if until > w.now {
+		w.events.push(until, func() { l.carried += uint64(bytes) })
+	}
+}
+
+// isFull reads the link's gauge, as the transport does.
+func (l *Link) isFull() bool {
+	now := l.from.world.now
+	if now >= l.readAt+route.GaugeInterval {
+		l.readAt = now
+		l.gauge.Observe(now, route.Reading{Backlog: l.freeAt > now && !l.Proxied, Carried: l.carried})
+	}
+	return l.gauge.IsFull(now)
+}
+
+// standBy does what the transport's fillers do, on links where UDP is blocked.
+func (p *process) standBy() {
+	n, w := p.node, p.world
+	if w.now < p.stoodByAt+route.StandbyInterval {
+		return
+	}
+	var bytes int64
+	for _, l := range n.Inbound() {
+		bytes += l.logBytes
+		l.logBytes = 0
+	}
+	logRate := int64(float64(bytes) / (w.now - p.stoodByAt).Seconds())
+	p.stoodByAt = w.now
+	if !slices.ContainsFunc(n.Outbound(), func(l *Link) bool { return l.FirstWindow > 0 }) {
+		return
+	}
+	for to, rate := range route.StandbyRates(n.Name, p.replica.Status().Members, logRate) {
+		if rate > 0 {
+			n.Link(w.Node(to)).keepOpen(float64(rate))
+		}
+	}
+}
+
 func (l *Link) keepOpen(rate float64) {
 	if c := &l.windows[wire.LogLane]; !l.Shrunk {
 		c.size = max(c.size, 4*int(rate*l.from.world.RoundTrip(l.from, l.to).Seconds())) // admit halves it
@@ -211,11 +280,30 @@ func (l *Link) trip(lane wire.Lane) time.Duration {
 		trip += w.between(0, w.jitter)
 	}
 	for w.chance(l.PacketLoss) {
-		// The sender learns of the loss from a later packet's acknowledgement,
-		// and allows a quarter of a round trip for reordering.
-		trip += roundTrip*5/4 + 10*time.Millisecond
+		trip += l.resendTime()
+	}
+	if lane != wire.ControlLane {
+		trip += l.repairTime()
 	}
 	return trip
+}
+
+// resendTime is what a loss costs if the sender must learn of it. It does so from a later
+// packet's acknowledgement, and allows a quarter of a round trip for reordering.
+func (l *Link) resendTime() time.Duration {
+	return l.from.world.RoundTrip(l.from, l.to)*5/4 + 10*time.Millisecond
+}
+
+// repairTime returns how much later a datagram arrives for being lost, if it is.
+func (l *Link) repairTime() (delay time.Duration) {
+	w := l.from.world
+	if !w.chance(l.DatagramLoss) {
+		return 0
+	}
+	if w.chance(math.Pow(l.DatagramLoss, 4)) { // so were its two repeats and its two late copies
+		return l.resendTime()
+	}
+	return w.between(time.Millisecond, 14*time.Millisecond)
 }
 
 // delivery is a message on its way. Most events are deliveries, so they are used
@@ -230,7 +318,7 @@ type delivery struct {
 func (w *World) newDelivery(l *Link, m *wire.Message) *delivery {
 	if len(w.spare) == 0 {
 		d := &delivery{}
-		d.arrive = func() { d.link.to.onLoop(fromPeer(d.link.from, d.message.Body.Lane()), d.step) }
+		d.arrive = func() { d.link.to.onLoop(d.link.sourceOf(d.message), d.step) }
 		d.step = func(p *process) {
 			p.receive(d.link.from, d.message)
 			w.spare = append(w.spare, d)
@@ -247,6 +335,16 @@ func (p *process) receive(from *Node, m *wire.Message) {
 	if m.Via != "" {
 		passed := *m // It may arrive twice, and a filter may change it on its next hop.
 		m = &passed
+	}
+	if m.To != p.node.Name && m.Via == p.node.Name {
+		if to := p.world.byName[m.To]; to != nil && to != p.node {
+			p.node.Link(to).send(m)
+		}
+		return
+	}
+	if p.forwarder.Takes(m) {
+		p.forwarder.Receive(m)
+		return
 	}
 	p.world.clockRecord.hear(p, m)
 	p.replica.Step(m)

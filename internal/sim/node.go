@@ -94,6 +94,17 @@ func (n *Node) member() wire.Member {
 	return wire.Member{Node: n.Name, Region: n.Region, Address: string(n.Name) + ":7401"}
 }
 
+// neighbours names the other machines of the node's region, as far as its file has them.
+func (n *Node) neighbours() (names []wire.NodeID) {
+	named := inFile(n.File)
+	for _, other := range n.world.Others(n) {
+		if other.Region == n.Region && (named == nil || named(other.Name)) {
+			names = append(names, other.Name)
+		}
+	}
+	return names
+}
+
 // Up reports whether the node has a process, paused or not.
 func (n *Node) Up() bool { return n.process != nil }
 

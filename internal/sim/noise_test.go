@@ -1,13 +1,18 @@
 package sim
 
 import (
+	"cmp"
+	"flag"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/replica"
 )
+
+var busyFlag = flag.Duration("busy", 20*time.Second, "how long the hosts are busy in TestBusyHostsKeepTheirLeases")
 
 // These tests give each region two readers besides its voter, and put some of the nodes on
 // hosts that take their time away now and then.
@@ -64,189 +69,182 @@ func playLong(t *testing.T, trials int, script func(*trial)) {
 	t.Helper()
 	t.Parallel()
 	playAll(t, 1, trials, func(seed uint64, trace io.Writer) Result {
-		return Play(Options{Seed: seed, Geography: "kestrel", Readers: 10, Trace: trace}, func(w *World) { script(longTrial(w)) })
+		return Play(Options{Seed: seed, Geography: "kestrel", Readers: 10, Trace: trace, Messages: *messagesFlag}, func(w *World) { script(longTrial(w)) })
 	})
-}
-
-// watchLeases lets time pass, and returns for how long each node had no lease.
-func (c *trial) watchLeases(d time.Duration) map[*Node]time.Duration {
-	const step = 100 * ms
-	without := map[*Node]time.Duration{}
-	for end := c.Now() + d; c.Now() < end; c.Run(step) {
-		for _, n := range c.nodes {
-			if !n.Leased() {
-				without[n] += step
-			}
-		}
-	}
-	return without
 }
 
 // The ways to choose noisy nodes. No two of them share a region.
 var victims = map[string]func(*trial) []*Node{
 	"reader": func(c *trial) []*Node { return []*Node{c.aReader()} },
 	"voter":  func(c *trial) []*Node { return []*Node{c.anotherVoter()} },
+
+	// Writes wait longest for this region.
+	"far_reader": func(c *trial) []*Node { return []*Node{c.Node("apn-2")} },
+	"far_voter":  func(c *trial) []*Node { return []*Node{c.Node("apn-1")} },
+
 	"leader": func(c *trial) []*Node { return []*Node{c.leader} },
 	"three":  func(c *trial) []*Node { return []*Node{c.Node("euw-1"), c.Node("sae-2"), c.Node("usw-3")} },
 }
 
-// TestExperimentNoise makes the table in journal/judging-peers.md.
+// TestExperimentNoise makes a table in journal/fencing.md.
 func TestExperimentNoise(t *testing.T) {
 	if !*experimentsFlag {
 		t.Skip("needs -experiments")
 	}
-	const length = 5 * time.Minute
 	for _, how := range []noise{rareLongFreezes, shortFreezes, mixedFreezes, bursts, rareBursts} {
 		for role, choose := range victims {
 			t.Run(how.name+"/"+role, func(t *testing.T) {
 				playLong(t, max(*trialsFlag, 1), func(c *trial) {
 					noisy := choose(c)
-					for _, n := range noisy {
-						c.disturb(how, n)
-					}
-					without := c.watchLeases(length)
+					c.disturbEach(how, noisy...)
+					c.Run(5 * time.Minute)
 					f := c.finish(c.Others(noisy...))
-					t.Logf("%s/%s: write p99 %s; %d reads not local; %d changes of leader; without a lease: %v",
-						how.name, role, millis(f.WriteP99), f.NotLocal(), c.leaderChanges()/uint64(len(c.nodes)), without)
-					c.replace(noisy...)
+					t.Logf("%s/%s: write p99 %s; %d reads not local; %d changes of leader",
+						how.name, role, millis(f.WriteP99), f.NotLocal(), c.leaderChanges()/uint64(len(c.nodes)))
 				})
 			})
 		}
-		t.Run(how.name+"/all", func(t *testing.T) {
-			playLong(t, max(*trialsFlag, 1), func(c *trial) {
-				c.load.Stop()
-				for _, n := range c.nodes {
-					c.disturb(how, n)
-				}
-				var out time.Duration
-				for ; c.Now() < c.start+length; c.Run(time.Second) {
-					out += time.Duration(len(where(c.nodes, (*Node).sitsOut))) * time.Second
-				}
-				t.Logf("%s/all: the nodes sat out for %v in all", how.name, out)
-				c.replace(where(c.nodes, (*Node).sitsOut)...)
+	}
+}
+
+func (w *World) disturbEach(how noise, nodes ...*Node) {
+	for _, n := range nodes {
+		w.disturb(how, n)
+	}
+}
+
+// These freezes are frequent, and mostly too short for a takeover. Fencing alone would leave them in the tail.
+func TestANodeThatStuttersNeitherLeadsNorFeeds(t *testing.T) {
+	for name, freeze := range map[string]time.Duration{"leader/65": 65 * ms, "leader/80": 80 * ms, "far_voter/80": 80 * ms} {
+		role, _, _ := strings.Cut(name, "/")
+		t.Run(name, func(t *testing.T) {
+			playLong(t, effort(1, 1, 4), func(c *trial) {
+				noisy := victims[role](c)[0]
+				noisy.Stutter(freeze, 900*ms)
+				c.Run(5 * time.Second)
+				c.mark()
+				c.Run(20 * time.Second)
+				c.atMost("write p99", c.finish(c.Others(noisy)).WriteP99, 310*ms)
 			})
 		})
 	}
 }
 
-func TestNoisyNodeSitsOut(t *testing.T) {
-	for role, how := range map[string]noise{"reader": mixedFreezes, "voter": bursts, "leader": shortFreezes, "three": rareLongFreezes} {
+func TestANoisyNodeCostsWritesLittle(t *testing.T) {
+	for role, how := range map[string]noise{
+		"reader": mixedFreezes, "voter": bursts, "leader": shortFreezes, "three": rareLongFreezes, "far_voter": mixedFreezes,
+	} {
 		t.Run(role, func(t *testing.T) {
 			if testing.Short() && role != "voter" {
 				t.Skip("takes minutes of simulated time")
 			}
 			playLong(t, effort(1, 1, 4), func(c *trial) {
 				noisy := victims[role](c)
-				for _, n := range noisy {
-					c.disturb(how, n)
-				}
-				c.Await("the noisy nodes sit out", 90*time.Second, func() bool { return all(noisy, (*Node).sitsOut) })
-				c.Run(40 * time.Second) // The first rests are short.
+				c.disturbEach(how, noisy...)
+				c.Run(40 * time.Second) // for it to stop leading and feeding
 				c.mark()
 				c.Run(30 * time.Second)
 				f := c.finish(c.Others(noisy...))
 				c.atMost(fmt.Sprintf("with %s noisy, write p99", noisy), f.WriteP99, c.Floor(c.Nodes())+35*ms)
 				c.readsStayedLocal(f)
-				c.replace(noisy...)
 			})
 		})
 	}
 }
 
-func (n *Node) sitsOut() bool { return strings.Contains(n.Status().Waiting, "freezing") }
-
-// replace moves nodes to quiet hosts, so that the audit need not wait for their rests to end.
-func (c *trial) replace(nodes ...*Node) {
-	for _, n := range nodes {
-		n.Steady()
-		n.Crash()
+// watchLapses lets time pass. It returns the longest lapse of a lease, leaving out the time for which
+// its holder was frozen, and how many lapses there were. A node that is starved far more than
+// the voters hands its lease back, which is no lapse.
+func (c *trial) watchLapses(length time.Duration) (longest time.Duration, count int) {
+	lapsed := map[*Node]time.Duration{}
+	for end := c.Now() + length; c.Now() < end; c.Run(ms) {
+		for _, n := range c.nodes {
+			if n.Leased() {
+				lapsed[n] = 0
+			} else if n.Up() && n.process.state == running {
+				if lapsed[n] == 0 {
+					count++
+				}
+				lapsed[n] += ms
+				longest = max(longest, lapsed[n])
+			}
+		}
 	}
+	return longest, count
 }
 
-// neverSitOut lets time pass.
-func (c *trial) neverSitOut(d time.Duration, nodes ...*Node) {
-	if c.Until(d, func() bool { return slices.ContainsFunc(nodes, (*Node).sitsOut) }) {
-		c.Failf("%s sat out", where(nodes, (*Node).sitsOut))
-	}
-}
-
-func TestNobodySitsOutInVain(t *testing.T) {
-	heavy := noise{shortest: 20 * ms, longest: 120 * ms, share: 0.15}
-	for name, begin := range map[string]func(*trial){
-		"one host for all": func(c *trial) { c.disturb(heavy, c.nodes...) },
-		"all hosts alike": func(c *trial) {
-			for _, n := range c.nodes {
-				c.disturb(heavy, n)
-			}
-		},
-		"all hosts alike, with rare long freezes": func(c *trial) {
-			for _, n := range c.nodes {
-				c.disturb(mixedFreezes, n)
-			}
-		},
-		"all hosts but its neighbours": func(c *trial) {
-			for _, n := range c.Others(c.Node("sae-1"), c.Node("sae-2")) {
-				c.disturb(heavy, n)
-			}
-		},
-		"most of a region": func(c *trial) {
-			c.disturb(heavy, c.Node("sae-2"))
-			c.disturb(heavy, c.Node("sae-3"))
-		},
-		"its neighbour is down": func(c *trial) {
+// A long freeze costs a round trip to a majority, and a node with one neighbour left may rest for a while.
+func TestHarderNoiseCostsLongerLapses(t *testing.T) {
+	for name, want := range map[string]struct {
+		begin func(*trial)
+		limit time.Duration
+	}{
+		"rare_long_freezes":      {func(c *trial) { c.disturbEach(mixedFreezes, c.nodes...) }, 600 * ms},
+		"a_drill_of_long_pauses": {func(c *trial) { c.aReader().Stutter(2*time.Second, 3*time.Second) }, 250 * ms},
+		"its_neighbour_is_down": {func(c *trial) {
 			c.Node("sae-2").Crash()
-			c.disturb(heavy, c.Node("sae-3"))
-		},
-		"a range is its alone": func(c *trial) {
-			c.leader.Pin("own:", "sae-3").Must()
-			c.disturb(heavy, c.Node("sae-3"))
-		},
-		"a drill of long pauses": func(c *trial) { c.aReader().Stutter(2*time.Second, 3*time.Second) },
+			c.disturb(noise{shortest: 20 * ms, longest: 120 * ms, share: 0.15}, c.Node("sae-3"))
+		}, 4600 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {
 			playLong(t, effort(1, 1, 4), func(c *trial) {
-				begin(c)
-				c.neverSitOut(20*time.Second, c.nodes...)
+				want.begin(c)
+				longest, _ := c.watchLapses(*busyFlag)
 				c.load.Stop()
+				c.atMost("a lapse beyond the node's own freeze", longest, want.limit)
 			})
 		})
 	}
 }
 
-// With no writes, a reader hears each peer about once a beat, and the few that are left may speak together.
-func TestAQuietClusterIsNotTakenForAFreeze(t *testing.T) {
-	t.Parallel()
-	playAll(t, 1, 4, func(seed uint64, trace io.Writer) Result {
-		return Play(Options{Seed: seed, Voters: 5, Readers: 1, RoundTrip: 45 * ms, Trace: trace}, func(w *World) {
-			w.AwaitLeader()
-			w.Node("c-1").Crash()
-			w.Node("d-1").Crash()
-			if reader := w.Node("a-2"); w.Until(2*time.Minute, reader.sitsOut) {
-				w.Failf("%s sat out", reader)
-			}
-		})
-	})
-}
-
-// Each write sets the beats of nearby peers in step, so a reader hears nothing for a whole beat.
-func TestSparseWritesDoNotKeepANodeOut(t *testing.T) {
-	t.Parallel()
-	playAll(t, 1, 2, func(seed uint64, trace io.Writer) Result {
-		return Play(Options{Seed: seed, Voters: 7, Readers: 1, RoundTrip: 2 * ms, Trace: trace}, func(w *World) {
-			leader := w.AwaitLeader()
-			reader := w.Node("a-2")
-			for end := w.Now() + time.Minute; w.Now() < end; w.Run(400 * ms) {
-				leader.Send("SET k " + w.unique())
-				if reader.sitsOut() {
-					w.Failf("no progress: %s sat out", reader)
+func TestBusyHostsKeepTheirLeases(t *testing.T) {
+	heavy := noise{shortest: 20 * ms, longest: 120 * ms, share: 0.15}
+	for name, begin := range map[string]func(*trial){
+		"one_host_for_all":             func(c *trial) { c.disturb(heavy, c.nodes...) },
+		"all_hosts_alike":              func(c *trial) { c.disturbEach(heavy, c.nodes...) },
+		"all_hosts_but_its_neighbours": func(c *trial) { c.disturbEach(heavy, c.Others(c.Node("sae-1"), c.Node("sae-2"))...) },
+		"most_of_a_region":             func(c *trial) { c.disturbEach(heavy, c.Node("sae-2"), c.Node("sae-3")) },
+		"a_range_is_its_alone": func(c *trial) {
+			c.leader.Pin("own:", "sae-3").Must()
+			c.disturb(heavy, c.Node("sae-3"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playLong(t, cmp.Or(*trialsFlag, effort(1, 1, 4)), func(c *trial) {
+				begin(c)
+				longest, count := c.watchLapses(*busyFlag)
+				f := c.finish(c.nodes)
+				t.Logf("%d lapses, the longest of %s; %v", count, millis(longest), f)
+				c.atMost("a lapse beyond the node's own freeze", longest, 100*ms)
+				if logged := c.Counters().ReadsLogged - c.before.ReadsLogged; logged > 0 || f.Refused > 0 {
+					c.Failf("too slow: %d reads went through the log: %v", logged, f)
 				}
-			}
+				if f.NotLocal() > f.Local/20 {
+					c.Failf("too slow: reads did not stay local: %v", f)
+				}
+			})
 		})
+	}
+}
+
+// With few writes or none, neighbours hear little of each other but their local grants.
+func TestAQuietClusterIsNotTakenForAFreeze(t *testing.T) {
+	scenario(t, guarded(2, replica.Tuning{}), func(w *World) {
+		leader, _ := w.castGuarded()
+		lapses, fences := w.Counters().LeaseLapses, w.probes["a ward was fenced"]
+		w.Run(10 * time.Second)
+		for range 25 {
+			leader.Send("SET k " + w.unique())
+			w.Run(400 * ms)
+		}
+		if w.Counters().LeaseLapses > lapses || w.probes["a ward was fenced"] > fences {
+			w.Failf("a healthy node was fenced")
+		}
 	})
 }
 
-// A second failure must not cost more than a first, even if the backup is the one that sits out.
-func TestLeaderPausesWhileItsBackupSitsOut(t *testing.T) {
+// A second failure must not cost more than a first, even if the backup is the one that was noisy.
+func TestLeaderPausesAfterItsBackupWasNoisy(t *testing.T) {
 	playLong(t, effort(1, 1, 4), func(c *trial) {
 		backup := c.Node(c.leader.Status().Backups[0])
 		backup.Stutter(220*ms, 2500*ms)
@@ -254,71 +252,43 @@ func TestLeaderPausesWhileItsBackupSitsOut(t *testing.T) {
 		backup.Steady()
 		c.Run(3 * time.Second)
 		c.mark()
-		if !backup.sitsOut() {
-			c.Failf("%s does not sit out", backup)
-		}
 		c.leader.Pause()
 		c.Run(2 * time.Second)
-		c.atMost("write stall", c.finish(c.Others(c.leader)).Stall, 750*ms)
-		c.replace(backup)
+		c.atMost("write stall", c.finish(c.Others(c.leader)).Stall, 600*ms)
 	})
 }
 
-func TestNodeThatSitsOutComesBack(t *testing.T) {
-	playLong(t, effort(1, 1, 4), func(c *trial) {
-		noisy := c.anotherVoter()
-		spell := func() {
-			noisy.Stutter(120*ms, 500*ms)
-			c.Run(6 * time.Second)
-			if noisy.Steady(); !noisy.sitsOut() {
-				c.Failf("%s does not sit out", noisy)
-			}
-		}
-		spell()
-		c.Await("one bad spell is over", 20*time.Second, noisy.Serving)
-		c.Run(15 * time.Second)
-		spell()
-		if c.Until(20*time.Second, noisy.Serving) {
-			c.Failf("%s is back as soon after a second spell", noisy)
-		}
-		neighbour := c.regionOf(noisy)[1]
-		neighbour.Crash()
-		c.Await("it stands in for "+neighbour.String(), time.Second, noisy.Serving)
-		c.load.Stop()
-	})
-}
-
-// The longest rest must leave time to get a lease again.
-func TestNodeIsBackWithin75SecondsOfItsLastFreeze(t *testing.T) {
-	lightTrial(t, Options{Voters: 3, Readers: 3}, func(c *trial) {
+// It needs a round trip to the voters, and earns no probation however often it freezes (R10).
+func TestANoisyNodeIsBackAtOnce(t *testing.T) {
+	lightTrial(t, Options{Voters: 3, Readers: 2, ReaderRegions: 1}, func(c *trial) {
 		noisy := c.aReader()
 		for range 30 {
-			c.Run(3 * time.Second)
 			noisy.Pause()
-			c.Run(300 * ms)
+			c.Run(500 * ms)
 			noisy.Wake()
+			c.Await("it is back", 250*ms, noisy.Leased)
+			c.Run(time.Second)
 		}
-		if c.Run(time.Minute); !noisy.sitsOut() {
-			c.Failf("%s does not take the longest rest", noisy)
-		}
-		c.Await("it is back", 15*time.Second, noisy.Serving)
 		c.load.Stop()
 	})
 }
 
-// Every node takes an outage of the network for a freeze of its own.
-func TestOutagesThatAllSharedExcuseNoNode(t *testing.T) {
-	lightTrial(t, Options{Voters: 3, Readers: 6}, func(c *trial) {
-		for range 5 {
-			c.Links().Cut(Drop)
-			c.Run(250 * ms)
-			c.Links().Mend()
-			c.Run(2 * time.Second)
-		}
-		noisy := c.aReader()
-		noisy.Stutter(300*ms, 1800*ms)
-		c.Await(noisy.String()+" sits out", 20*time.Second, noisy.sitsOut)
-		c.replace(noisy)
-		c.load.Stop()
+// With two nodes in a region, only a noisy one is guarded.
+func TestANoisyNodeWithOneNeighbourCostsWritesLittle(t *testing.T) {
+	t.Parallel()
+	playAll(t, 1, 3, func(seed uint64, trace io.Writer) Result {
+		return Play(Options{Seed: seed, Geography: "kestrel", Readers: 5, Trace: trace}, func(w *World) {
+			c := longTrial(w)
+			noisy := c.aReader()
+			c.disturb(mixedFreezes, noisy)
+			c.Run(90 * time.Second)
+			c.mark()
+			c.Run(30 * time.Second)
+			f := c.finish(c.Others(noisy))
+			t.Logf("%s: %v", noisy, f)
+			c.atMost(fmt.Sprintf("with %s noisy, write p99", noisy), f.WriteP99, c.Floor(c.Nodes())+35*ms)
+			noisy.Steady()
+			noisy.Crash()
+		})
 	})
 }

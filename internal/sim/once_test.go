@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/protocol/once"
 )
 
@@ -153,9 +154,35 @@ func TestTokensFitTheSmallestNode(t *testing.T) {
 				taken++
 			}
 		}
-		const leastToken = 96
+		const leastToken = 49 // its place in the index, its header, one byte of its own, and room for a reply
 		if taken == 0 || int64(taken)*leastToken > smallest.tokenMemory() {
 			w.Failf("unbounded: %d tokens were taken, and a node has %d bytes", taken, smallest.tokenMemory())
+		}
+	})
+}
+
+// The log takes a final write's token whatever the quota, so nothing but its origin bounds that memory.
+func TestAnOriginRefusesFinalWritesWhileTokensAreFull(t *testing.T) {
+	options := even(3, 0, lenient)
+	options.TokenMemory = 2 << 10
+	scenario(t, options, func(w *World) {
+		_, others := w.cast()
+		others[0].awaitTick(2)
+		taken := 0
+		for range 100 {
+			args, answered := []string{"ONCE", w.unique(), "SET", "final", "v"}, false
+			others[0].onLoop(fromWrites, func(p *process) {
+				p.offer(kv.MakeFinal(p.encode(args, 0)), 0, p.once(args, func(_ []byte, err error) {
+					answered = true
+					if !hadNoEffect(err) {
+						taken++
+					}
+				}))
+			})
+			w.Await("the write is answered", 5*time.Second, func() bool { return answered })
+		}
+		if taken == 0 || taken > 60 {
+			w.Failf("%d writes were taken, with memory for about 40", taken)
 		}
 	})
 }

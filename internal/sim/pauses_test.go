@@ -114,3 +114,57 @@ func TestBackupWithoutALeaseIsPassedOver(t *testing.T) {
 		}
 	})
 }
+
+// Voters that go by different lists promise to different backups, which costs one more trip.
+func TestAnOldSurveyDoesNotChangeTheBackups(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, _ := w.cast()
+		first := w.Node(leader.Status().Backups[0])
+		replay := w.record(func(m *wire.Message) bool {
+			s, ok := m.Body.(*wire.Survey)
+			return ok && len(s.Backups) > 0 && s.Backups[0] == first.Name
+		})
+		starve(first)
+		leader.set("k", "v")
+		w.Run(time.Second)
+		replay()
+		for range 50 {
+			if w.Run(ms); first.Status().Backups[0] == first.Name {
+				w.Failf("too slow: %s has gone back to an old list", first)
+			}
+		}
+	})
+}
+
+// The backup may stop before any voter has turned to it, or after some or all have.
+func TestTheFirstBackupStopsJustAfterTheLeader(t *testing.T) {
+	for _, readers := range []int{0, 10} {
+		for _, later := range []time.Duration{0, 60 * ms, 120 * ms, 180 * ms, 240 * ms} {
+			t.Run(fmt.Sprint(5+readers, "/", later), func(t *testing.T) {
+				runTrials(t, Options{Geography: "kestrel", Readers: readers}, func(c *trial) Figures {
+					backup := c.Node(c.leader.Status().Backups[0])
+					c.leader.Pause()
+					c.Run(later + c.between(0, later/3))
+					backup.Pause()
+					c.Run(1500 * ms)
+					f := c.finish(c.Others(c.leader, backup))
+					c.atMost("resume", f.Resume, time.Second)
+					return f
+				})
+			})
+		}
+	}
+}
+
+func TestAVoterThatCannotHearASuccessorUnseatsNobody(t *testing.T) {
+	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
+		leader, others := w.cast()
+		ballot := leader.Status().Lead.Ballot
+		withhold(others[0], sentBy(anything, others[2]))
+		w.Run(300 * ms)
+		leader.MoveLeader(others[2])
+		if w.Run(2 * time.Second); others[1].Status().Lead.Ballot != ballot {
+			w.Failf("too soon: %s replaced a leader that all the others could hear", others[0])
+		}
+	})
+}

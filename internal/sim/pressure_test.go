@@ -227,3 +227,40 @@ func TestAProbeThatWaitedIsNotEchoedToTheNextIncarnation(t *testing.T) {
 		w.atMost("the wait for a write", w.Now()-stuck, time.Second)
 	})
 }
+
+// A node's loop stalls for half a second, as when its host withholds the processor.
+func TestAStallAtAHighRateRefusesNothing(t *testing.T) {
+	value := strings.Repeat("v", 8<<10) // the least window is then 0.25 s of the load
+	playSeeds(t, 1, Options{Voters: 3, RoundTrip: 100 * ms, Tuning: longLeases}, func(w *World) {
+		leader, others := w.cast()
+		refused := 0
+		for at := time.Duration(0); at < 9*time.Second; at += ms {
+			w.After(at, func() {
+				leader.SendAs(0, 0, []string{"SETNX", fmt.Sprint("k", at%(64*ms)), value}, func(_ []byte, err error) {
+					if err != nil {
+						refused++
+					}
+				})
+			})
+		}
+		w.Run(3 * time.Second)
+		for range 3 {
+			others[0].Stall()
+			w.Run(500 * ms)
+			others[0].Wake()
+			w.Run(time.Second)
+		}
+		if refused > 0 {
+			w.Failf("no progress: %d writes were refused", refused)
+		}
+
+		for _, n := range w.Nodes() {
+			n.SyncTime = 1400 * ms
+		}
+		w.Run(1400 * ms)
+		if refused == 0 {
+			w.Failf("unbounded: nothing was refused when the writes stayed overdue")
+		}
+		w.Heal()
+	})
+}

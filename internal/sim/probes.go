@@ -37,6 +37,7 @@ func (w *World) probeVoters(before, after *wire.Checkpoint) {
 }
 
 func (w *World) probeMessage(m *wire.Message) {
+	w.probeIf(len(m.Omitted) > 0, "a parcel was named")
 	switch b := m.Body.(type) {
 	case *wire.Append:
 		w.probeIf(b.Trimmed, "log trimmed under a peer")
@@ -48,10 +49,15 @@ func (w *World) probeMessage(m *wire.Message) {
 	case *wire.Report:
 		w.probeIf(b.GatheredThrough > 0 && len(b.Gathered) > 1, "receipts gathered")
 		w.probeIf(b.Flags.Has(wire.GoingRound), "went round a trickle")
+		w.probeIf(len(b.Fenced) > 0, "a ward was fenced")
+	case *wire.Renew:
+		w.probeTerms(w.Node(m.From.Node), b.Terms)
 	case *wire.Rewind:
 		w.probes["feed rewound"]++
 	case *wire.Answer:
-		w.probeIf(b.Refused, "forwarded read refused")
+		for _, reply := range b.Replies {
+			w.probeIf(reply.Verdict == wire.ReadRefused, "forwarded read refused")
+		}
 	}
 }
 

@@ -3,11 +3,13 @@ package sim
 import (
 	"cmp"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/protocol/forward"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/sample"
 	"github.com/perchdb/perch/internal/wire"
@@ -27,6 +29,7 @@ type process struct {
 	origin      time.Duration // what Mono would have read when the run began
 	replica     *replica.Replica
 	gate        *gate.Gate
+	forwarder   *forward.Forwarder
 	machine     *kv.Machine
 	store       *store
 	reader      *kv.Reader
@@ -46,8 +49,11 @@ type process struct {
 	flushAt   time.Duration // of the one timer that counts, or never
 	onTimer   func()        // flushIfDue, bound once
 	leaving   bool
-	queued    int     // requests that its connections have yet to answer
-	calls     []*call // the unanswered ones, and some answered ones behind them
+	terms     []wire.Terms // the guardians that it has named, in the order of first use
+	queued    int          // requests that its connections have yet to answer
+	calls     []*call      // the unanswered ones, and some answered ones behind them
+
+	stoodByAt time.Duration
 }
 
 type runState uint8
@@ -74,6 +80,9 @@ const (
 	fromDisk
 	fromTimer
 	fromPeers
+
+	// fromWorkers shares a source, as the number of sources is part of every seed.
+	fromWorkers = fromDisk
 )
 
 func fromPeer(n *Node, lane wire.Lane) source {
@@ -98,12 +107,15 @@ func newProcess(n *Node) *process {
 	p.gate, p.store = gate.New(p.clock, w.options.Buckets), newStore(p)
 	p.machine, p.reader, p.onTimer = kv.NewMachine(p.store), kv.NewReader(p.store, p.clock), p.flushIfDue
 	p.machine.Once = w.options.Once
+	p.jobDice = rand.New(rand.NewPCG(uint64(p.incarnation), 0))
 	p.dice = sample.Dice(^p.incarnation)
+	p.forwarder = p.newForwarder()
 	p.replica = replica.New(replica.Config{
 		Self:           wire.Peer{Node: n.Name, Incarnation: p.incarnation},
 		MaxClockOffset: n.MaxClockOffset,
 		TimeDaemon:     p.timeDaemon(),
 		InFile:         inFile(n.File),
+		Neighbours:     n.neighbours(),
 		TokenMemory:    n.tokenMemory(),
 		Clock:          p.clock,
 		Stopwatch:      func() time.Duration { return p.owed },
@@ -112,7 +124,9 @@ func newProcess(n *Node) *process {
 		DiskBehind:     func() bool { return p.store.backlogReaches(1) },
 		Warming:        func() bool { return n.Warming },
 		Fetched:        p.store.progress,
+		LinkIsFull:     func(peer wire.NodeID) bool { return n.Link(n.world.Node(peer)).isFull() },
 		Gate:           p.gate,
+		Forwarder:      p.forwarder,
 		Reads:          &p.reads,
 		Machine:        watchedMachine{p.machine, n},
 		Archive:        n.disk,
@@ -240,10 +254,11 @@ func (p *process) flush() {
 	if out.Save != nil {
 		p.store.save(out.Save)
 	}
-	p.sendAfterWork(&out)
-	for _, way := range out.Standby {
-		n.Link(w.Node(way.To)).keepOpen(way.Rate)
+	for _, job := range out.Jobs {
+		p.startJob(job)
 	}
+	p.sendAfterWork(&out)
+	p.standBy()
 	if out.HangUp && p.store.staged == nil {
 		p.store.fetching = nil
 	}

@@ -16,10 +16,6 @@ func withReaders(t *testing.T, name string, script func(*trial) Figures) {
 	}
 }
 
-func (w *World) regionOf(n *Node) []*Node {
-	return where(w.nodes, func(other *Node) bool { return other.Region == n.Region })
-}
-
 // The limits apply to every other node, so also to the readers that it fed (R12).
 func TestOneNodeOfARegionStops(t *testing.T) {
 	roles := map[string]func(*trial) *Node{"leader": (*trial).theLeader, "voter": (*trial).anotherVoter, "reader": (*trial).aReader}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/planner"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -79,8 +80,9 @@ func TestARangeThatIsHardlyReadPaysNothing(t *testing.T) {
 	for name, reads := range map[string]float64{"never": 0, "hardly": 0.5} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			playHot(t, Options{Geography: "kestrel"}, 1, func(c *trial) Figures {
+			playHot(t, Options{Geography: "kestrel"}, 4, func(c *trial) Figures {
 				c.load.Stop()
+				c.Run(planner.Careful.Window) // That load read the range as often as it wrote.
 				load := newLoad(c.World)
 				for _, n := range c.nodes {
 					load.poisson(n, 100, func() []string { return []string{"SET", fmt.Sprint("audit:", c.rand.IntN(5)), c.unique()} })

@@ -119,11 +119,6 @@ func split(a, b []*Node) Links {
 // A match picks out messages.
 type match = func(*wire.Message) bool
 
-func is[B wire.Body](m *wire.Message) bool {
-	_, ok := m.Body.(B)
-	return ok
-}
-
 func anything(*wire.Message) bool { return true }
 
 // sentBy matches those messages of some nodes that match.

@@ -106,8 +106,12 @@ func playAll(t *testing.T, first uint64, count int, play func(seed uint64, trace
 
 func TestSeeds(t *testing.T) {
 	const usual = 300
-	count := cmp.Or(*seedsFlag, effort(40, usual, 1000))
-	results := playAll(t, *firstFlag, count, func(seed uint64, trace io.Writer) Result { return Chaos(seed, trace, *messagesFlag) })
+	sweepSeeds(t, effort(40, usual, 1000), usual, Chaos, rareSituations...)
+}
+
+// sweepSeeds plays seeds, and logs the probes that they hit. If it played enough, it demands some.
+func sweepSeeds(t *testing.T, count, enough int, play func(uint64, io.Writer, bool) Result, mustReach ...string) {
+	results := playAll(t, *firstFlag, cmp.Or(*seedsFlag, count), func(seed uint64, trace io.Writer) Result { return play(seed, trace, *messagesFlag) })
 	probes := map[string]int{}
 	var simulated time.Duration
 	for _, result := range results {
@@ -120,8 +124,8 @@ func TestSeeds(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(probes)) {
 		t.Logf("%9d %s", probes[name], name)
 	}
-	for _, name := range rareSituations {
-		if len(results) >= usual && probes[name] == 0 {
+	for _, name := range mustReach {
+		if len(results) >= enough && probes[name] == 0 {
 			t.Errorf("no seed reached %q: teach the faults to reach it", name)
 		}
 	}
@@ -131,16 +135,29 @@ func TestSeeds(t *testing.T) {
 // after a forced recovery have scenarios instead, which check their own probes.
 var rareSituations = []string{
 	"the loop was busy with commands", "a key was read from disk", "a disk was backlogged",
+	"a command ran on a worker", "commands ran side by side",
 	"local answered", "held answered", "forwarded answered", "forwarded read refused", "stream read",
 	"no-op chosen", "stamped write chosen", "roster change chosen", "member change chosen", "rejoin chosen",
 	"roster change in a promised tail", "member change in a promised tail",
 	"voters went from 3 to 2", "voters went from 2 to 1", "voters went from 1 to 2", "voters went from 2 to 3",
-	"write refused behind another",
+	"write refused behind another", "read followed another to its responder", "follower withdrawn",
 	"clock bound changed", "fault repeated at the leader", "read excused for a clock that cannot be noticed",
-	"feed rewound", "log sent through a peer", "log trimmed under a peer", "snapshot installed",
+	"feed rewound", "a parcel was named", "log sent through a peer", "log trimmed under a peer", "snapshot installed",
 	"ONCE write too old", "no memory for a token", "long reply not kept",
 	"writes passed on after a handover", "left gracefully", "halted on removal",
 	"disk damaged", "disk damaged after a membership change", "restart from disks", "recovered by the operator",
+}
+
+// demandOften fails unless a tenth of the seeds reached each situation, if there were enough to tell.
+func demandOften(t *testing.T, results []Result, enough int, situations ...string) {
+	t.Helper()
+	for _, name := range situations {
+		seeds := len(where(results, func(r Result) bool { return r.Probes[name] > 0 }))
+		t.Logf("%5d of %d seeds: %s", seeds, len(results), name)
+		if len(results) >= enough && seeds < len(results)/10 {
+			t.Errorf("too few seeds reached %q", name)
+		}
+	}
 }
 
 func TestASeedReplaysExactly(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/peer/datagram"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -105,8 +106,8 @@ func TestJoinsDoNotPileUp(t *testing.T) {
 	})
 }
 
-// newBusyTrial has 1 MB of writes a second, over connections that are slow to start.
-func newBusyTrial(w *World) *trial {
+// newBusyTrial has 1 MB of writes a second. Each stage of its links' conditions lasts a while.
+func newBusyTrial(w *World, stages ...func(*Link)) *trial {
 	c, value := newTrial(w, 0), strings.Repeat("v", 2<<10)
 	var heavy func()
 	heavy = func() {
@@ -118,37 +119,45 @@ func newBusyTrial(w *World) *trial {
 		}
 	}
 	heavy()
-	for _, window := range []int{1 << 20, 14 << 10} { // those in use start open
-		c.Links().Set("slow start", func(l *Link) { l.FirstWindow = window })
-		c.Run(1500 * ms)
+	for _, stage := range stages {
+		c.Links().Set("limit", stage)
+		c.Run(3 * time.Second / time.Duration(len(stages)))
 	}
 	c.mark()
 	return c
 }
 
+// overTCP has links on which UDP is blocked. The connections in use start open.
+var overTCP = []func(*Link){func(l *Link) { l.FirstWindow = 1 << 20 }, func(l *Link) { l.FirstWindow = 14 << 10 }}
+
 func TestQuietWaysAreReadyForAFailure(t *testing.T) {
-	for name, victim := range map[string]func(*trial) *Node{
-		"leader": (*trial).theLeader,
-		"voter":  func(c *trial) *Node { return c.Node("apn-1") },
+	for carrier, stages := range map[string][]func(*Link){
+		"UDP": {func(l *Link) { l.Rate = datagram.FirstRate }},
+		"TCP": overTCP,
 	} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, Options{Geography: "kestrel", Readers: 5}, func(w *World) {
-				c := newBusyTrial(w)
-				stopped := victim(c)
-				stopped.Pause()
-				c.Run(2 * time.Second)
-				f := c.finish(c.Others(stopped))
-				c.atMost("write stall", f.Stall, 850*ms)
-				c.readsStayedLocal(f)
+		for name, victim := range map[string]func(*trial) *Node{
+			"leader": (*trial).theLeader,
+			"voter":  func(c *trial) *Node { return c.Node("apn-1") },
+		} {
+			t.Run(carrier+"/"+name, func(t *testing.T) {
+				scenario(t, Options{Geography: "kestrel", Readers: 5}, func(w *World) {
+					c := newBusyTrial(w, stages...)
+					stopped := victim(c)
+					stopped.Pause()
+					c.Run(2 * time.Second)
+					f := c.finish(c.Others(stopped))
+					c.atMost("write stall", f.Stall, 850*ms)
+					c.readsStayedLocal(f)
+				})
 			})
-		})
+		}
 	}
 }
 
 func TestASlowStartDoesNotUnseatALeader(t *testing.T) {
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		w.Links().Set("shrunk", func(l *Link) { l.Shrunk = true })
-		c := newBusyTrial(w)
+		c := newBusyTrial(w, overTCP...)
 		c.leader.Pause()
 		c.Run(3 * time.Second)
 		f := c.finish(c.Others(c.leader))

@@ -72,6 +72,21 @@ func TestResponderPauses(t *testing.T) {
 	})
 }
 
+func TestALossyRegionKeepsItsLocalReads(t *testing.T) {
+	for role, choose := range map[string]func(*trial) *Node{"leader": (*trial).theLeader, "responder": (*trial).aResponder} {
+		t.Run(role, func(t *testing.T) {
+			runTrials(t, Options{Geography: "kestrel"}, func(c *trial) Figures {
+				choose(c).Links().Set("5% datagram loss", func(l *Link) { l.DatagramLoss = 0.05 })
+				c.Run(5 * time.Second)
+				f := c.finish(c.Nodes())
+				c.atMost("write p99", f.WriteP99, c.Floor(c.Nodes())+50*ms)
+				c.readsStayedLocal(f)
+				return f
+			})
+		})
+	}
+}
+
 func TestSlowNode(t *testing.T) {
 	for _, illness := range []struct {
 		name  string

@@ -73,13 +73,18 @@ func describe(body wire.Body) string {
 	case *wire.Promise:
 		return fmt.Sprintf("Promise %v %s after=%d more=%t%s", b.Ballot, describeFlags(b.Flags), b.After, b.More, describeEntries(b.Entries))
 	case *wire.Report:
-		return fmt.Sprintf("Report #%d lead=%s received=%d accepted=%d chosen=%d highest=%d released=%d %s owes=%s feed=%s silent=%v gathered=%s through %d",
+		return fmt.Sprintf("Report #%d lead=%s received=%d accepted=%d chosen=%d highest=%d released=%d %s owes=%s guards=%s fenced=%v feed=%s silent=%v gathered=%s through %d",
 			b.Seq, describeLead(b.Lead), b.Received, b.Accepted, b.Chosen, b.Highest, b.Released,
-			describeFlags(b.Flags), describeAll(b.Owes, describePeer), b.Feed, b.Silent, describeAll(b.Gathered, describePeer), b.GatheredThrough)
+			describeFlags(b.Flags), describeAll(b.Owes, describeDebt), describeAll(b.Guards, describeIncarnation), b.Fenced,
+			b.Feed, b.Silent, describeAll(b.Gathered, describePeer), b.GatheredThrough)
 	case *wire.Submit:
 		return fmt.Sprintf("Submit %s probe=%v passed=%t", describeAll(b.Writes, describeWrite), b.Probe, b.Passed)
-	case *wire.Sounding:
-		return fmt.Sprintf("Sounding sent=%v returned=%t", b.Sent, b.Returned)
+	case *wire.Parcel:
+		return fmt.Sprintf("Parcel %v of %d bytes", b.Name, len(b.Body))
+	case *wire.ParcelHeld:
+		return fmt.Sprintf("ParcelHeld %v", b.Name)
+	case *wire.LinkProbe:
+		return fmt.Sprintf("LinkProbe sent=%v returned=%t", b.Sent, b.Returned)
 	}
 	name := strings.TrimPrefix(fmt.Sprintf("%T", body), "*wire.")
 	return name + " " + strings.TrimPrefix(fmt.Sprintf("%+v", body), "&")
@@ -93,7 +98,18 @@ func describeAll[T any](items []T, one func(T) string) string {
 	return "[" + strings.Join(texts, ", ") + "]"
 }
 
-func describePeer(p wire.Peer) string { return fmt.Sprintf("%s/%04x", p.Node, uint16(p.Incarnation)) }
+func describeIncarnation(i wire.Incarnation) string { return fmt.Sprintf("%04x", uint16(i)) }
+
+func describePeer(p wire.Peer) string {
+	return string(p.Node) + "/" + describeIncarnation(p.Incarnation)
+}
+
+func describeDebt(d wire.Debt) string {
+	if d.Terms.Plain() {
+		return describePeer(d.Holder)
+	}
+	return describePeer(d.Holder) + " under " + describeAll(d.Terms[:], describePeer)
+}
 
 func describeLead(l wire.Lead) string {
 	return fmt.Sprintf("%v/q%d/t%d/%s", l.Ballot, l.Ballot.Quorum, l.Turn, l.Leader.Node)
@@ -101,9 +117,10 @@ func describeLead(l wire.Lead) string {
 
 var flagNames = map[wire.Flags]string{
 	wire.HasJoined: "joined", wire.WholeDisk: "whole", wire.Witness: "witness", wire.Leading: "leading", wire.Suspects: "suspects",
-	wire.Current: "current", wire.Leased: "leased", wire.Leaving: "leaving", wire.BadClock: "badclock", wire.MembersSaved: "memberssaved",
+	wire.Current: "current", wire.Guarded: "guarded", wire.Leased: "leased", wire.Leaving: "leaving", wire.BadClock: "badclock", wire.MembersSaved: "memberssaved",
 	wire.Strained: "strained", wire.Refusing: "refusing", wire.Burdened: "burdened", wire.DiskFilling: "diskfilling",
 	wire.GoingRound: "goinground",
+	wire.LinksFull:  "linksfull",
 }
 
 // describeFlags shows a flag that has no name here as a number, so that a trace hides none.

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -19,6 +20,8 @@ import (
 var trialsFlag = flag.Int("trials", 0, "trials of each timing test (default 4; 20 if CI is set; 2 with -short)")
 
 var stampedFlag = flag.Bool("stamped", false, "have reads meet writes in every timing test, so that all their writes get stop times")
+
+var writesFlag = flag.Int("writes", 0, "add this many writes a second to every timing test; 25000 takes about a minute for each trial of 15 nodes")
 
 const (
 	ms = time.Millisecond
@@ -35,6 +38,8 @@ type trial struct {
 	leader *Node
 	start  time.Duration
 	before replica.Counters
+
+	failedExtra map[*Node]int // of the writes that -writes adds, since the mark
 }
 
 // runTrials plays a script on five voters that all respond for every key, and logs
@@ -75,6 +80,9 @@ func newTrial(w *World, number int) *trial {
 		}
 		return leader == best
 	})
+	if *writesFlag > 0 {
+		c.addWrites(*writesFlag)
+	}
 	w.Run(warmUp + w.between(0, 200*ms))
 	c.mark()
 	return c
@@ -93,10 +101,34 @@ func (c *trial) keepStamping() {
 	c.After(time.Second, c.keepStamping)
 }
 
+// addWrites spreads more writes a second over the nodes, until the load stops. They are off
+// the record and go to few keys, or a run would take hours.
+func (c *trial) addWrites(rate int) {
+	const keys = 1000
+	c.unrecorded = true
+	c.failedExtra = map[*Node]int{}
+	value, sent := strings.Repeat("v", 64), 0
+	var next func()
+	next = func() {
+		n := c.nodes[sent%len(c.nodes)]
+		sent++
+		n.submit([]string{"SET", fmt.Sprint("extra:", sent%keys), value}, func(_ []byte, err error) {
+			if err != nil {
+				c.failedExtra[n]++
+			}
+		})
+		if !c.load.stopped {
+			c.After(time.Second/time.Duration(rate), next)
+		}
+	}
+	next()
+}
+
 // mark starts the period that is measured.
 func (c *trial) mark() {
 	c.leader = c.AwaitLeader()
 	c.start, c.before = c.Now(), c.Counters()
+	clear(c.failedExtra)
 }
 
 func (c *trial) theLeader() *Node { return c.leader }
@@ -113,6 +145,9 @@ func (c *trial) finish(nodes []*Node) Figures {
 	end := c.Now()
 	c.load.Stop()
 	f := c.load.Measure(c.start, end, nodes...)
+	for _, n := range nodes {
+		f.FailedWrites += c.failedExtra[n]
+	}
 	earlier := c.load.Measure(c.start-500*ms, c.start, nodes...)
 	earlier.Resume = 0
 	return Worst(f, earlier)

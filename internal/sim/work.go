@@ -15,6 +15,7 @@ import (
 // Commands take time on the loop, by the work that the state machine charges for them. A flush
 // is carried out at once, but its messages leave only when that time has passed, and until then
 // the loop takes no input. Less than flushGap costs nothing, as the loop would have been idle.
+// A job takes its time on a worker.
 type Hardware struct {
 	// WorkTime is how long a million units of work take.
 	WorkTime time.Duration
@@ -22,10 +23,18 @@ type Hardware struct {
 	// ReadTime is how long it takes to read a key that Evict has left on disk.
 	ReadTime time.Duration
 
+	// JobShare is the share of commands that become jobs although they are quick. Each job waits
+	// for up to JobDelay before it runs, and as long again before the loop hears of its end.
+	JobShare float64
+	JobDelay time.Duration
+
 	// DiskRate, unless zero, is how many bytes the disk saves in a second. MaxBacklog is how
 	// many may wait for it, as in package node.
 	DiskRate   int
 	MaxBacklog int
+
+	// DiskHangs keeps any save from ending, for as long as it is set.
+	DiskHangs bool
 }
 
 var usualHardware = Hardware{WorkTime: 500 * time.Microsecond, ReadTime: time.Millisecond, MaxBacklog: 128 << 20}
@@ -44,14 +53,71 @@ type loopTime struct {
 	heldBack   []task // on the log's lane
 
 	evicted map[string]bool
+
+	jobs    int        // on workers
+	jobDice *rand.Rand // its own, so that the faults of a seed do not depend on it
 }
 
-func (o *watchedOp) Run(wantReply bool) []byte {
-	reply := o.Op.Run(wantReply)
-	if p := o.node.process; p != nil {
-		p.owed += time.Duration(o.Work()) * o.node.WorkTime / 1e6
+// Start leaves a share of the commands to workers, whatever they cost.
+func (o *watchedOp) Start(wantReply bool, budget int) (work int, done bool) {
+	if p := o.node.process; p != nil && p.jobDice.Float64() < o.node.JobShare {
+		budget = 0
 	}
-	return reply
+	work, done = o.Op.Start(wantReply, budget)
+	o.node.owe(work)
+	return work, done
+}
+
+func (o *watchedOp) Execute() {
+	o.Op.Execute()
+	o.node.owe(o.Work())
+}
+
+func (o *watchedOp) Commit() (reply []byte, work int) {
+	reply, work = o.Op.Commit()
+	o.node.owe(work)
+	return reply, work
+}
+
+func (n *Node) owe(work int) {
+	if n.Up() {
+		n.process.owed += time.Duration(work) * n.WorkTime / 1e6
+	}
+}
+
+// startJob runs a job after one delay, and reports it after another and the time that it took.
+// There are as many workers as jobs.
+func (p *process) startJob(job *replica.Job) {
+	p.jobs++
+	p.world.probes["a command ran on a worker"]++
+	p.world.probeIf(p.jobs > 1, "commands ran side by side")
+	p.after(p.jobDelay(), func() {
+		p.run(task{fromReads, func(*process) { // like a read, it goes on while the loop is stalled
+			took := p.offLoop(job.Run)
+			p.after(took+p.jobDelay(), func() { p.finishJob(job, took) })
+		}})
+	})
+}
+
+func (p *process) finishJob(job *replica.Job, took time.Duration) {
+	p.run(task{fromWorkers, func(*process) {
+		p.jobs--
+		p.replica.Finished(job, took)
+	}})
+}
+
+// offLoop returns the time that some work takes, and does not charge the loop for it.
+func (p *process) offLoop(do func()) time.Duration {
+	before := p.owed
+	do()
+	took := p.owed - before
+	p.owed = before
+	return took
+}
+
+// jobDelay is mostly short, and now and then near the node's JobDelay.
+func (p *process) jobDelay() time.Duration {
+	return p.node.JobDelay >> p.jobDice.IntN(10)
 }
 
 // holdsBack keeps a task for later, if the loop cannot take it now.
@@ -61,7 +127,7 @@ func (p *process) holdsBack(t task) bool {
 		return false
 	case p.working:
 		p.waiting = append(p.waiting, t)
-	case t.source.isLogLane() && (len(p.heldBack) > 0 || p.refusesLog()):
+	case t.source.isLogLane() && (len(p.heldBack) > 0 || p.backlogged):
 		p.heldBack = append(p.heldBack, t)
 	default:
 		return false
@@ -73,11 +139,9 @@ func (s source) isLogLane() bool {
 	return s >= fromPeers && wire.Lane(int(s-fromPeers)%int(wire.Lanes)) == wire.LogLane
 }
 
-func (p *process) refusesLog() bool { return p.backlogged || p.store.backlogReaches(1) }
-
 // resumeLog comes before a flush.
 func (p *process) resumeLog() {
-	for len(p.heldBack) > 0 && !p.refusesLog() {
+	for len(p.heldBack) > 0 && !p.backlogged {
 		t := p.heldBack[0]
 		p.heldBack = p.heldBack[1:]
 		t.do(p)
@@ -142,7 +206,7 @@ func (n *Node) Evict() {
 	})
 }
 
-// Get charges the loop for a key that is on disk, even if a client's goroutine reads it.
+// Get charges the loop or the job for a key that is on disk. The loop pays for a client's read too.
 func (s *store) Get(dst, key []byte, hash uint64, limit int) ([]byte, bool) {
 	if p := s.process; p.evicted[string(key)] {
 		delete(p.evicted, string(key))
@@ -157,23 +221,20 @@ func (s *store) InMemory(keys [][]byte, _ []uint64) bool {
 	return !slices.ContainsFunc(keys, func(key []byte) bool { return s.process.evicted[string(key)] })
 }
 
-// backlog returns the bytes that wait for the disk.
-func (s *store) backlog() (bytes int) {
-	for _, save := range s.queue {
-		for i := range save.Entries {
-			bytes += save.Entries[i].Size()
-		}
-		for _, m := range save.Mutations {
-			bytes += len(m.Key) + len(m.Value)
-		}
+// weigh returns the bytes that a save adds to the disk's backlog.
+func weigh(save *replica.Save) (bytes int) {
+	for i := range save.Entries {
+		bytes += save.Entries[i].Size()
+	}
+	for _, m := range save.Mutations {
+		bytes += len(m.Key) + len(m.Value)
 	}
 	return bytes
 }
 
 // backlogReaches reports whether the backlog is at least one part in so many of its limit.
 func (s *store) backlogReaches(parts int) bool {
-	n := s.process.node
-	reached := n.DiskRate > 0 && s.backlog()*parts >= n.MaxBacklog
+	reached := s.backlog*parts >= s.process.node.MaxBacklog
 	s.process.world.probeIf(reached && parts == 1, "a disk was backlogged")
 	return reached
 }
@@ -183,6 +244,8 @@ func (s *store) backlogReaches(parts int) bool {
 func (s *store) afterWriting(first time.Duration, bytes int, then func()) {
 	p, rate := s.process, s.process.node.DiskRate
 	switch {
+	case p.node.DiskHangs:
+		p.after(pollInterval, func() { s.afterWriting(first, bytes, then) })
 	case rate == 0:
 		p.after(first, then)
 	case bytes <= rate:
@@ -229,6 +292,20 @@ func (n *nemesis) strain() {
 			node.Evict()
 		}
 		n.later(time.Duration(random.Int64N(int64(500*time.Millisecond))), change)
+	}
+	change()
+}
+
+// scatterJobs has each node leave some of its commands to workers, which finish late and in any
+// order, until the faults stop.
+func (n *nemesis) scatterJobs() {
+	random := rand.New(rand.NewPCG(n.options.Seed, 2))
+	var change func()
+	change = func() {
+		node := n.nodes[random.IntN(len(n.nodes))]
+		node.JobShare = []float64{0, 0.05, 0.5, 1}[random.IntN(4)]
+		node.JobDelay = 500 * time.Millisecond >> random.IntN(8)
+		n.later(time.Duration(random.Int64N(int64(300*time.Millisecond))), change)
 	}
 	change()
 }

@@ -20,6 +20,7 @@ type attack struct {
 	*World
 	answers map[string]int // the offender's, by their first words
 	open    int
+	slowest time.Duration // that any of the other user's writes may take
 }
 
 // underAttack fails unless every node keeps its lease and the other user is served. The
@@ -29,7 +30,7 @@ func underAttack(t *testing.T, prepare, commit func(*attack)) {
 	t.Parallel()
 	playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
 		return Play(Options{Seed: seed, Voters: 3, Geography: "kestrel", Trace: trace}, func(w *World) {
-			a := &attack{World: w, answers: map[string]int{}}
+			a := &attack{World: w, answers: map[string]int{}, slowest: 1500 * ms}
 			w.cast()
 			prepare(a)
 			a.await()
@@ -52,7 +53,7 @@ func underAttack(t *testing.T, prepare, commit func(*attack)) {
 			if figures.FailedWrites+figures.Refused > 0 {
 				w.Failf("no progress: the other user had %v", figures)
 			}
-			w.atMost("the other user's slowest write", figures.WriteMax, 1500*ms)
+			w.atMost("the other user's slowest write", figures.WriteMax, a.slowest)
 		})
 	})
 }

@@ -35,6 +35,10 @@ type Options struct {
 	// unless a number is given.
 	Voters, Readers int
 
+	// ReaderRegions, if set, keeps the readers to that many regions. A few of them are
+	// then enough for leases to be guarded (R18).
+	ReaderRegions int
+
 	// Geography is a name that [geo.Load] knows. Without one, each voter has a
 	// region of its own, and round trips are drawn from 1 to 300 ms.
 	Geography string
@@ -145,7 +149,11 @@ func (w *World) form() {
 	}
 	var members []wire.Member
 	for i := range w.options.Voters + w.options.Readers {
-		member := w.NewNode(w.regions[i%len(w.regions)]).member()
+		regions := len(w.regions)
+		if i >= w.options.Voters && w.options.ReaderRegions > 0 {
+			regions = min(regions, w.options.ReaderRegions)
+		}
+		member := w.NewNode(w.regions[i%regions]).member()
 		member.Voter = i < w.options.Voters
 		members = append(members, member)
 	}

@@ -98,6 +98,9 @@ func (s *Store) StageBackup(ctx context.Context, conn io.ReadWriter, first wire.
 	return staged, err
 }
 
+// errBadRecord is damage that shows before the checksum at the end is reached.
+var errBadRecord = fmt.Errorf("%w: a record is malformed or out of order", backup.ErrDamaged)
+
 func (st *Staged) addBackup(r *backup.Reader, first *wire.Checkpoint) error {
 	for {
 		chunk, err := r.Next()
@@ -106,9 +109,11 @@ func (st *Staged) addBackup(r *backup.Reader, first *wire.Checkpoint) error {
 		} else if err != nil {
 			return err
 		} else if len(chunk) == 0 {
-			return errGarbled
+			return errBadRecord
 		}
-		if err := st.add(chunk); err != nil {
+		if err := st.add(chunk); errors.Is(err, errGarbled) {
+			return errBadRecord
+		} else if err != nil {
 			return err
 		}
 	}

@@ -86,11 +86,14 @@ func (c *chain) commit(durability *pebble.WriteOptions, note uint64, fill func(*
 	return errors.Join(err, batch.Close())
 }
 
+// keepBuffer lets a busy node's batches share one buffer. Each would otherwise grow its own from nothing.
+var keepBuffer = pebble.WithMaxRetainedSizeBytes(8 << 20)
+
 func (c *chain) newBatch() *pebble.Batch {
 	if c.indexed {
 		return c.db.NewIndexedBatch()
 	}
-	return c.db.NewBatch()
+	return c.db.NewBatch(keepBuffer)
 }
 
 // firstLink is the chunk that ends a snapshot's last file, which counts as its first batch.

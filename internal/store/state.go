@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/perchdb/perch/internal/codec"
 	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/sys/prefetch"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -45,6 +47,7 @@ type stateDB struct {
 	synced atomic.Pointer[wire.Checkpoint] // at or before saved
 	key    []byte                          // save's buffer
 	piles  [1 + 256][]*replica.Mutation    // likewise: Data, and then each kind of record
+	sorter sorter
 }
 
 func (s *Store) openState(generation uint64, mustExist bool) (*stateDB, error) {
@@ -114,6 +117,7 @@ func (d *stateDB) mutateAll(batch *pebble.Batch, saves []*replica.Save) (err err
 }
 
 func (d *stateDB) mutatePiles(batch *pebble.Batch) (err error) {
+	d.piles[0] = d.sorter.sort(d.piles[0])
 	for i, pile := range &d.piles {
 		for _, m := range pile {
 			err = cmp.Or(err, d.mutate(batch, m))
@@ -122,6 +126,41 @@ func (d *stateDB) mutatePiles(batch *pebble.Batch) (err error) {
 		d.piles[i] = pile[:0]
 	}
 	return err
+}
+
+// A sorter puts clients' keys in order. Pebble's skip list then finds most of the way to each
+// in the processor's cache, where the last key left it.
+type sorter struct{ keys []placedKey }
+
+type placedKey struct {
+	key      []byte
+	place    int
+	mutation *replica.Mutation
+}
+
+// sort reorders a pile, and leaves only the last mutation of each key.
+func (s *sorter) sort(pile []*replica.Mutation) []*replica.Mutation {
+	for i, m := range pile {
+		prefetch.Bytes(m.Key, 64)
+		s.keys = append(s.keys, placedKey{m.Key, i, m})
+	}
+	slices.SortFunc(s.keys, func(a, b placedKey) int {
+		if order := bytes.Compare(a.key, b.key); order != 0 {
+			return order
+		}
+		return b.place - a.place
+	})
+	clear(pile)
+	pile = pile[:0]
+	for i, k := range s.keys {
+		if i == 0 || !bytes.Equal(k.key, s.keys[i-1].key) {
+			prefetch.Bytes(k.mutation.Value, 128)
+			pile = append(pile, k.mutation)
+		}
+	}
+	clear(s.keys)
+	s.keys = s.keys[:0]
+	return pile
 }
 
 func (d *stateDB) mutate(batch *pebble.Batch, m *replica.Mutation) error {

@@ -2,6 +2,7 @@ package table
 
 import (
 	"hash/maphash"
+	"sync/atomic"
 	"unsafe"
 )
 
@@ -126,6 +127,14 @@ type index struct {
 	// by an aligned run of 1<<(depth-d) of them.
 	directory []branch
 	depth     uint8
+
+	// published is the directory, for those who read it without the lock.
+	published atomic.Pointer[[]branch]
+}
+
+func (x *index) setDirectory(directory []branch) {
+	x.directory = directory
+	x.published.Store(&directory)
 }
 
 func (x *index) branch(f fingerprint) branch { return x.directory[f>>(32-x.depth)] }
@@ -158,20 +167,13 @@ func (x *index) find(f fingerprint, matches func(address) bool) (cursor, bool) {
 	return cursor{}, false
 }
 
-func (x *index) prefetch(f fingerprint) {
-	if len(x.directory) > 0 {
-		b := x.branch(f)
-		prefetch(unsafe.Pointer(&x.leaf(b.page).slots[home(f, b.depth)]))
-	}
-}
-
 func (x *index) insert(f fingerprint, at address) error {
 	if len(x.directory) == 0 {
 		root, err := x.build(f, 0)
 		if err != nil {
 			return err
 		}
-		x.directory = []branch{root}
+		x.setDirectory([]branch{root})
 	}
 	for {
 		b := x.branch(f)
@@ -244,7 +246,7 @@ func (x *index) deepen() {
 	for i := range doubled {
 		doubled[i] = x.directory[i/2]
 	}
-	x.directory = doubled
+	x.setDirectory(doubled)
 	x.depth++
 }
 

@@ -2,15 +2,13 @@ package table
 
 import (
 	"bytes"
-	"sync"
-	"unsafe"
 )
 
 // A shard is an index and the records that it names, under one lock. Every
 // record in a slab, but for its holes, has exactly one slot in the index. The methods leave locking
 // to the caller.
 type shard struct {
-	mu sync.RWMutex
+	mu seqlock
 	index
 	slabs   []slab // by class; nil until the first write
 	entries int    // records that are not pieces
@@ -72,15 +70,6 @@ func (s *shard) get(dst []byte, f fingerprint, key []byte, limit int) ([]byte, A
 		dst, limit = append(dst, piece...), limit-len(piece)
 	}
 	return append(dst, rest[:min(len(rest), limit)]...), Present
-}
-
-// prefetchRecord asks for the first two cache lines of the likeliest record.
-func (s *shard) prefetchRecord(f fingerprint) {
-	if c, ok := s.find(f, func(address) bool { return true }); ok {
-		r := s.record(c.slot().address())
-		prefetch(unsafe.Pointer(&r[0]))
-		prefetch(unsafe.Pointer(&r[min(64, len(r)-1)]))
-	}
 }
 
 // put stores an entry. If it fails, nothing has changed.

@@ -42,9 +42,9 @@ var (
 // A Table maps keys to values for many readers and a few writers.
 //
 // A key's hash chooses one of up to 128 shards, each with its own lock, index
-// and slabs, all built of equal pages from one arena. A read shares one shard's
-// lock for two cache misses, the slot and the record, and copies the value out.
-// Nothing outside the lock ever points into the arena, so a writer is free to
+// and slabs, all built of equal pages from one arena. A read takes two cache
+// misses, the slot and the record, and copies the value out. It either shares the shard's
+// lock or checks afterwards that no writer held it (see seqlock). So a writer is free to
 // move records, and it does: all but a few gaps are filled at once (see slab) and the
 // index grows and shrinks a page at a time (see index). There is no background
 // compaction to fall behind, and no operation whose cost grows with the table.
@@ -132,6 +132,14 @@ func (t *Table) Get(dst []byte, hash uint64, key []byte) ([]byte, Answer) {
 // GetUpTo is Get for no more than the first limit bytes of the value.
 func (t *Table) GetUpTo(dst []byte, hash uint64, key []byte, limit int) ([]byte, Answer) {
 	s, f := t.locate(hash, key)
+	// Only under the lock may a read mark its entry, and only eviction looks at the marks.
+	var required header
+	if t.arena.used.Load()*pageSize > t.limit/2 {
+		required = flagReferenced
+	}
+	if value, answer, ok := s.tryGet(dst, f, key, limit, required); ok {
+		return value, answer
+	}
 	s.mu.RLock()
 	dst, answer := s.get(dst, f, key, limit)
 	s.mu.RUnlock()
@@ -145,19 +153,6 @@ func (t *Table) Knows(hash uint64, key []byte) bool {
 	_, known := s.lookup(f, key, 0)
 	s.mu.RUnlock()
 	return known
-}
-
-// Prefetch overlaps the cache misses of the Gets that are about to follow. It
-// pays from a few keys to a few dozen.
-func (t *Table) Prefetch(hashes []uint64, keys [][]byte) {
-	for _, stage := range [...]func(*shard, fingerprint){(*shard).prefetch, (*shard).prefetchRecord} {
-		for i, hash := range hashes {
-			s, f := t.locate(hash, keys[i])
-			s.mu.RLock()
-			stage(s, f)
-			s.mu.RUnlock()
-		}
-	}
 }
 
 // Put sets key's value, or records its absence if value is nil. The entry is pinned
@@ -233,6 +228,7 @@ func (t *Table) Close() error {
 		s := &t.shards[i]
 		s.mu.Lock()
 		s.directory, s.slabs, s.entries, s.closed = nil, nil, 0, true
+		s.published.Store(nil)
 		s.mu.Unlock()
 	}
 	return t.arena.close()

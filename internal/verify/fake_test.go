@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,7 +45,8 @@ type fake struct {
 	log     []history.Entry
 	replies map[string]string // by token, and by key for staleReads
 	writes  int
-	kept    [][]string // for lateCopies
+	passes  atomic.Int64 // writes that went ahead behind a refusal
+	kept    [][]string   // for lateCopies
 	down    map[string]bool
 	cut     map[string]bool
 }
@@ -90,12 +92,16 @@ func (f *fake) serve(node string, c net.Conn) {
 	in := bufio.NewReader(c)
 	refusing := false // the rest of a packet
 	for {
-		refusing = refusing && in.Buffered() > 0 && f.bug != passedRefusal
+		refusing = refusing && in.Buffered() > 0
 		request, err := readReply(in)
 		if err != nil {
 			return
 		}
 		args := request.texts()
+		if refusing && f.bug == passedRefusal && !f.doubtsTime(args) && !isRead(history.Op{Args: args}) {
+			refusing = false
+			f.passes.Add(1)
+		}
 		refusing = refusing || f.doubtsTime(args)
 		var answer string
 		if refusing {
@@ -201,20 +207,27 @@ func (f *fake) set(states map[string]bool, target string, value bool) error {
 	return nil
 }
 
-func (f *fake) Leader() (string, error)                            { return "a", nil }
-func (f *fake) DataDir(node string) string                         { return filepath.Join(f.dir, node) }
-func (f *fake) Pause(target string) error                          { return f.set(f.down, target, true) }
-func (f *fake) Resume(target string) error                         { return f.set(f.down, target, false) }
-func (f *fake) Kill(target string) error                           { return f.Pause(target) }
-func (f *fake) Terminate(target string) error                      { return f.Pause(target) }
-func (f *fake) FailSync(target string) error                       { return f.Pause(target) }
-func (f *fake) Cut(target string) error                            { return f.set(f.cut, target, true) }
-func (f *fake) Deafen(target string) error                         { return f.Cut(target) }
-func (f *fake) CutLink(_, _ string) error                          { return nil }
-func (f *fake) Delay(string, time.Duration) error                  { return nil }
-func (f *fake) Lose(string, float64) error                         { return nil }
-func (f *fake) SlowSync(string, time.Duration) error               { return nil }
-func (f *fake) Stutter(string, time.Duration, time.Duration) error { return nil }
+func (f *fake) Leader() (string, error)                             { return "a", nil }
+func (f *fake) DataDir(node string) string                          { return filepath.Join(f.dir, node) }
+func (f *fake) Pause(target string) error                           { return f.set(f.down, target, true) }
+func (f *fake) Resume(target string) error                          { return f.set(f.down, target, false) }
+func (f *fake) Kill(target string) error                            { return f.Pause(target) }
+func (f *fake) Terminate(target string) error                       { return f.Pause(target) }
+func (f *fake) FailSync(target string) error                        { return f.Pause(target) }
+func (f *fake) Cut(target string) error                             { return f.set(f.cut, target, true) }
+func (f *fake) Deafen(target string) error                          { return f.Cut(target) }
+func (f *fake) CutLink(_, _ string) error                           { return nil }
+func (f *fake) Delay(string, time.Duration) error                   { return nil }
+func (f *fake) Lose(string, float64) error                          { return nil }
+func (f *fake) SlowSync(string, time.Duration) error                { return nil }
+func (f *fake) LoseBursts(string, float64) error                    { return nil }
+func (f *fake) Blackout(string, time.Duration, time.Duration) error { return nil }
+func (f *fake) Reorder(string, float64) error                       { return nil }
+func (f *fake) Duplicate(string, float64) error                     { return nil }
+func (f *fake) Narrow(string, float64, time.Duration) error         { return nil }
+func (f *fake) BlockUDP(string) error                               { return nil }
+func (f *fake) LowerMTU(string, int, bool) error                    { return nil }
+func (f *fake) Stutter(string, time.Duration, time.Duration) error  { return nil }
 
 func (f *fake) Restart(target string) error {
 	if err := os.MkdirAll(f.DataDir(target), 0o755); err != nil {

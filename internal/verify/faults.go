@@ -11,6 +11,7 @@ import (
 )
 
 // Cluster is a cluster that a run may harm. A target is a node, a region or "all".
+// For a fault of the network it may also be FROM:TO, the links from one such target to another.
 type Cluster interface {
 	Leader() (string, error)
 	// WaitSound returns when every node is ready and has no damage left to find.
@@ -30,6 +31,13 @@ type Cluster interface {
 	Deafen(target string) error
 	Delay(target string, extra time.Duration) error
 	Lose(target string, fraction float64) error
+	LoseBursts(target string, fraction float64) error
+	Blackout(target string, length, period time.Duration) error
+	Reorder(target string, fraction float64) error
+	Duplicate(target string, fraction float64) error
+	Narrow(target string, rate float64, queue time.Duration) error
+	BlockUDP(target string) error
+	LowerMTU(target string, bytes int, blackHole bool) error
 	SlowSync(target string, d time.Duration) error
 	Stutter(target string, frozen, period time.Duration) error
 	Heal() error
@@ -71,6 +79,13 @@ var faults = []fault{
 	{name: "deafen", begin: func(b *blow) error { return b.cluster.Deafen(b.target) }},
 	{name: "delay", begin: func(b *blow) error { return b.cluster.Delay(b.target, b.upTo(600*time.Millisecond)) }},
 	{name: "loss", begin: (*blow).lose},
+	{name: "loss-everywhere", begin: (*blow).loseEverywhere},
+	{name: "bursts", begin: func(b *blow) error { return b.cluster.LoseBursts(b.someLinks(), b.percentUpTo(10)) }},
+	{name: "blackouts", begin: (*blow).blackOut},
+	{name: "reorder", begin: (*blow).reorder},
+	{name: "narrow", begin: (*blow).narrow},
+	{name: "block-udp", begin: func(b *blow) error { return b.cluster.BlockUDP(b.someLinks()) }},
+	{name: "mtu", begin: (*blow).lowerMTU},
 	{name: "stutter", begin: func(b *blow) error { return b.cluster.Stutter(b.target, b.upTo(600*time.Millisecond), time.Second) }},
 	{name: "slow-sync", begin: func(b *blow) error { return b.cluster.SlowSync(b.target, b.upTo(time.Second)) }, linuxOnly: true},
 	// A node that another fault keeps from the log would have nothing to sync.
@@ -132,11 +147,13 @@ func (b *blow) upTo(limit time.Duration) time.Duration {
 	return d
 }
 
-func (b *blow) lose() error {
-	percent := 1 + b.random.IntN(30)
+func (b *blow) percentUpTo(limit int) (fraction float64) {
+	percent := 1 + b.random.IntN(limit)
 	b.detail = fmt.Sprint(percent, "%")
-	return b.cluster.Lose(b.target, float64(percent)/100)
+	return float64(percent) / 100
 }
+
+func (b *blow) lose() error { return b.cluster.Lose(b.target, b.percentUpTo(30)) }
 
 func (b *blow) cutLink() error {
 	peer := b.nodeOutside(b.random, b.region).Name

@@ -49,6 +49,9 @@ func (r *run) raceReads(ctx context.Context, random *rand.Rand, at config.Node, 
 	first := r.keys.key(window, 0)
 	second := r.keys.key(window, keysPerPrefix)
 	reader := &session{run: r, node: at}
+	if r.Proxies != nil && random.IntN(2) == 0 {
+		reader.node = r.proxyOf(at.Region)
+	}
 	defer reader.close()
 	writers := map[string]*session{}
 	for _, node := range r.Nodes {

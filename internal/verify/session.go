@@ -121,7 +121,7 @@ func (a *application) play(draw func() errand) {
 
 // sessionPause keeps the sessions' share of the recorded traffic to about a fifth.
 func (r *run) sessionPause() time.Duration {
-	return time.Duration(40*len(r.Nodes)) * time.Second / time.Duration(r.Rate)
+	return time.Duration(40*(len(r.Nodes)+len(r.Proxies))) * time.Second / time.Duration(r.Rate)
 }
 
 // try waits briefly for an errand. If that has not ended, the session is no longer the

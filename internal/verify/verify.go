@@ -31,6 +31,7 @@ import (
 // Options describes a run.
 type Options struct {
 	Nodes    []config.Node
+	Proxies  map[string]string // the address of a perch proxy for each region, if clients are to use those too
 	Login    access.Login
 	Duration time.Duration
 	Seed     uint64
@@ -84,6 +85,9 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		}
 		if !logIsWhole {
 			log = nil
+		}
+		if r.Proxies != nil {
+			forgetProxiesTokens(ops, log)
 		}
 		r.judge.window(r.recorder.path(window), ops, log)
 	}
@@ -154,7 +158,7 @@ func (r *run) exercise(ctx context.Context) (windows int, events []Event) {
 	defer connections.Wait()
 	defer disconnect()
 	var recorded, background []*client
-	for _, node := range r.Nodes {
+	for _, node := range r.entrances() {
 		connect := func(tagged bool) *client {
 			c := &client{
 				id: len(recorded), node: node, login: r.Login, tagged: tagged, recorder: r.recorder, garbled: r.judge.trouble,
@@ -172,13 +176,18 @@ func (r *run) exercise(ctx context.Context) (windows int, events []Event) {
 	w := &workload{keys: r.keys, random: r.random(1), clients: recorded, open: map[int]*window{}}
 	r.workload = w
 	senders.Go(func() { pace(sending, r.Rate, w.burst) })
-	for _, node := range r.Nodes {
+	for _, node := range r.entrances() {
 		a := &application{run: r, home: node, sending: sending, connected: connected, waiting: &connections}
 		senders.Go(func() { a.play(w.pipeline) })
 		senders.Go(func() { a.play(w.onceWrite) })
 	}
 	senders.Go(func() { pace(sending, r.Load, backgroundLoad(r.random(2), background)) })
+	senders.Go(func() {
+		<-sending.Done()
+		r.judge.loadEnded = r.recorder.now()
+	})
 	events = r.harm(ctx)
+	r.outlastLeaderPauses(ctx, events)
 	stop()
 	senders.Wait()
 
@@ -191,10 +200,20 @@ func (r *run) exercise(ctx context.Context) (windows int, events []Event) {
 	return w.windows, events
 }
 
+// outlastLeaderPauses waits until the limit is up for every pause of the leader. A pause may end as
+// soon as one region has resumed, and the others can be judged only while their clients send.
+func (r *run) outlastLeaderPauses(ctx context.Context, events []Event) {
+	for _, e := range events {
+		if e.Fault == faultPauseLeader {
+			clock.Sleep(ctx, e.Start+resumeLimit-r.recorder.now())
+		}
+	}
+}
+
 // harm lets the run's time pass, with faults if any were asked for.
 func (r *run) harm(ctx context.Context) []Event {
 	n := &nemesis{
-		cluster: r.Cluster, nodes: r.Nodes, perch: r.Perch, random: r.random(3), raceReads: r.raceReads,
+		cluster: r.Cluster, nodes: r.Nodes, login: r.Login, perch: r.Perch, random: r.random(3), raceReads: r.raceReads,
 		now: r.recorder.now, second: cmp.Or(r.second, time.Second), progress: r.Progress,
 		kinds: slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return !slices.Contains(r.Faults, f.name) }),
 	}

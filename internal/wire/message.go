@@ -17,6 +17,9 @@ type Message struct {
 	Via NodeID
 
 	Body Body
+
+	// Omitted lists the commands in Body that the receiver must complete before it reads them.
+	Omitted []Omission
 }
 
 // Hop returns the node to which self must hand the message.
@@ -40,12 +43,18 @@ func (m *Message) Weight() int {
 		for i := range b.Writes {
 			weight += b.Writes[i].Size()
 		}
-	case *Sounding:
-		weight += len(b.Ballast)
+	case *Parcel:
+		weight += len(b.Body)
+	case *LinkProbe:
+		weight += len(b.Padding)
 	case *Query:
-		weight += len(b.Command)
+		for i := range b.Reads {
+			weight += 64 + len(b.Reads[i].Command)
+		}
 	case *Answer:
-		weight += len(b.Reply)
+		for i := range b.Replies {
+			weight += 64 + len(b.Replies[i].Bytes)
+		}
 	case *Traffic:
 		weight += 64 * (len(b.Local.Keys) + len(b.Forwarded.Keys) + len(b.Writes.Keys))
 	}
@@ -57,7 +66,7 @@ func (m *Message) Weight() int {
 
 // Body is one of the pointer types in this file.
 type Body interface {
-	// Lane says which connection carries the body.
+	// Lane says which queue the body waits in.
 	Lane() Lane
 }
 
@@ -68,7 +77,7 @@ type Lane uint8
 const (
 	ControlLane Lane = iota // reports and leases
 	LogLane                 // writes and the log
-	ReadLane                // forwarded reads, and samples
+	ReadLane                // forwarded reads, samples and parcels
 	Lanes                   // the number of lanes
 )
 
@@ -85,9 +94,16 @@ type Report struct {
 	Highest  Slot // held at any ballot (R7)
 	Released Slot // everything through it is released
 
-	// Owes lists the holders that may have a live grant from this voter (R5).
-	// It is complete only if Witness is set (R4).
-	Owes []Peer
+	// Owes lists the holders that may have a live grant from this voter, once for each set
+	// of terms (R5, R18). It is complete only if Witness is set (R4).
+	Owes []Debt
+
+	// Guards lists all holders that may have a live local grant from this node (R19).
+	Guards []Incarnation
+
+	// Fenced names the neighbours that count on this node for local grants and have stopped
+	// getting them. It is only news: no release rests on it.
+	Fenced []NodeID
 
 	// In a large cluster, a node speaks for the readers that it feeds. Each of Gathered has
 	// reported receiving through GatheredThrough, at Lead's ballot.
@@ -102,8 +118,29 @@ type Report struct {
 	Feed   NodeID   // the node it wants the log from
 	Silent []NodeID // peers that it has not heard directly of late, sorted (R11)
 
-	// Ancestors has a ballot of each era that the sender's comes from, while it hears a peer of another (R14).
-	Ancestors []Ballot
+	// Prefixes is empty unless the sender hears a peer of another era. It then describes the
+	// sender's log through Chosen, and through the last slot that each such peer has seen
+	// chosen, if that is less (R14).
+	Prefixes []Prefix
+
+	// MembersVersion counts the changes of members that the sender has seen chosen. It is sent with Prefixes.
+	MembersVersion uint64
+}
+
+// Prefix names the start of a chosen log: see package lineage.
+type Prefix struct {
+	Through Slot
+	Digest  uint64 // zero if the sender cannot tell
+}
+
+// Digest returns what the report says of the log through a slot, and whether it says anything.
+func (r *Report) Digest(through Slot) (digest uint64, ok bool) {
+	for _, prefix := range r.Prefixes {
+		if prefix.Through == through {
+			return prefix.Digest, true
+		}
+	}
+	return 0, false
 }
 
 // Hears reports whether the reporter hears a node directly.
@@ -135,6 +172,9 @@ const (
 	Consents                       // an operator lets its disk count in a forced recovery (R14)
 	Unbound                        // it has promised to a forced recovery, but accepted nothing from it
 	Prevails                       // it leads, and a joined majority has on disk all that lower ballots chose
+	Guarded                        // it asks for guarded grants only (R18)
+	EraWritten                     // its chosen log has a slot whose author is of its era (R14)
+	LinksFull                      // it leads, and the log waits for its links to the voters
 )
 
 // Has reports whether all of the flags in want are set.
@@ -142,16 +182,20 @@ func (f Flags) Has(want Flags) bool { return f&want == want }
 
 // Survey carries what changes slowly and matters only for speed.
 type Survey struct {
+	Seq uint64 // orders one incarnation's surveys
+
 	Links   []Link
 	Backups []NodeID // from the leader: who should follow it, best first
 	Met     []string // the starts of the ranges in which a read here has come by a write in flight
 
-	Lost       time.Duration // to its own freezes, in the last few minutes
-	SittingOut bool          // for that reason it should neither respond, lead nor feed
+	SittingOut bool // it is warming up or its disk is behind, so it should neither respond, lead nor feed
 
 	TokenMemory int64 // the bytes that it has for ONCE tokens; zero if it sets no limit
 
 	ClockError time.Duration // of the interval on which it relies (R17); zero if it has none
+
+	NeedsSnapshot bool   // the log cannot supply what it lacks
+	Source        NodeID // the peer from which one is coming, if any
 }
 
 // Link is what a node has measured of its way to a voter.
@@ -166,6 +210,7 @@ type Link struct {
 type Renew struct {
 	Sent   time.Duration // on the holder's clock
 	Length time.Duration
+	Terms  Terms
 
 	// Disowned hands a lease back: the holder will use no grant for a request
 	// that it sent at or before this time.
@@ -177,6 +222,7 @@ type Grant struct {
 	Holder Incarnation
 	Sent   time.Duration // copied from the request
 	Length time.Duration
+	Terms  Terms         // of the debt that the grantor has recorded
 	Floor  Slot          // R2
 	Wall   time.Duration // the grantor's wall clock
 
@@ -247,27 +293,57 @@ type Echo struct {
 	Unpromised bool
 }
 
-// Sounding tests whether a link that trickled can carry the log again. Its receiver sends
+// LinkProbe tests whether a link can carry the log. Its receiver sends
 // it straight back.
-type Sounding struct {
+type LinkProbe struct {
 	Sent     time.Duration // on the clock of the node that first sent it
-	Ballast  []byte
+	Padding  []byte
 	Returned bool
 }
 
-// Query forwards a read to a responder.
+// Query forwards reads to a responder.
 type Query struct {
-	ID      uint64
-	Command []byte
+	Reads []Read
 }
 
-// Answer answers a Query.
+// Read is one read of a Query.
+type Read struct {
+	ID      uint64
+	Command []byte
+
+	// Connection is zero for a tagged read. Reads with the same one take effect in the
+	// order of their arrival.
+	Connection uint64
+
+	// Large lifts the usual bound on the size of its values.
+	Large bool
+}
+
+// Answer has replies to the reads of any number of queries.
 type Answer struct {
 	Asker   Incarnation
-	ID      uint64
-	Reply   []byte
-	Refused bool
+	Replies []Reply
 }
+
+// Reply answers a Read.
+type Reply struct {
+	ID      uint64
+	Verdict ReadVerdict
+	Bytes   []byte
+
+	// Serial counts the reads that had arrived at the responder, this one included.
+	Serial uint64
+}
+
+// ReadVerdict says what became of a Read.
+type ReadVerdict uint32
+
+// The verdicts.
+const (
+	ReadRefused  ReadVerdict = iota // the responder cannot prove that it is current
+	ReadAnswered                    // the Reply has its Bytes
+	ReadTooLarge                    // it needs more memory or disk than it may have
+)
 
 // Traffic tells the leader's planner which keys a node's clients have used since
 // its last such message.
@@ -302,8 +378,7 @@ func (*Grant) Lane() Lane { return ControlLane }
 func (*Rewind) Lane() Lane { return ControlLane }
 
 // Lane implements Body. A takeover waits for promises, and most are short. On the log's
-// lane they would queue behind the writes that are sent to the new leader, on a
-// connection that has been quiet until then and is slow to start.
+// lane they would queue behind the writes that are sent to the new leader.
 func (p *Promise) Lane() Lane {
 	const short = 8 << 10
 	size := 0
@@ -325,7 +400,7 @@ func (*Submit) Lane() Lane { return LogLane }
 func (*Echo) Lane() Lane { return LogLane }
 
 // Lane implements Body.
-func (*Sounding) Lane() Lane { return LogLane }
+func (*LinkProbe) Lane() Lane { return LogLane }
 
 // Lane implements Body.
 func (*Query) Lane() Lane { return ReadLane }

@@ -40,7 +40,7 @@ func (p *peer) observe(status *replica.PeerStatus, elapsed time.Duration) *candi
 		p.silentFor = 0
 		p.probe.refused.Store(false)
 	}
-	if p.silentFor >= replicaPatience {
+	if p.silentFor >= replicaPatience || status.Fenced && p.silentFor >= fencedPatience {
 		p.absent = true
 	}
 	if p.heardFor >= returnTime {

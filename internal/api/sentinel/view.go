@@ -12,6 +12,10 @@ const (
 	// A node gets no readers once it has been silent or without a lease for this long.
 	replicaPatience = 400 * time.Millisecond
 
+	// One that its neighbours have fenced is known to have stopped, and not to be behind a bad
+	// link. It has been frozen for about as long again by the time that they say so.
+	fencedPatience = 50 * time.Millisecond
+
 	// A silent node keeps its writers for this long, unless its process is known to be gone.
 	// It may only be frozen, with writes in flight that their clients would send again.
 	masterPatience = 5 * time.Second
@@ -29,7 +33,7 @@ type candidate struct {
 	node wire.NodeID
 
 	silentFor time.Duration
-	absent    bool // it has been silent for replicaPatience, and is not yet steadily heard again
+	absent    bool // it has been silent for too long, and is not yet steadily heard again
 	gone      bool // it is silent, and nothing listens on its client port
 }
 

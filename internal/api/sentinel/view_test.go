@@ -141,6 +141,19 @@ func TestABriefLapseMovesNobodyAndAFreezeDoes(t *testing.T) {
 	pass(500*time.Millisecond, false, false)
 }
 
+func TestAFencedNodeLosesItsReadersAtOnce(t *testing.T) {
+	for _, fenced := range []bool{false, true} {
+		var p peer
+		status := &replica.PeerStatus{Listing: &wire.Listing{}, Silent: true, Fenced: fenced}
+		if p.observe(status, lookInterval).absent {
+			t.Errorf("fenced: %t; a hiccup has moved its clients", fenced)
+		}
+		if absent := p.observe(status, lookInterval).absent; absent != fenced {
+			t.Errorf("fenced: %t; absent: %t", fenced, absent)
+		}
+	}
+}
+
 func TestDistancesOutliveTheirRegionAndIgnoreJitter(t *testing.T) {
 	status := &replica.Status{Members: []wire.Member{{Node: "euw-1", Region: "euw"}, {Node: "use-1", Region: "use"}, {Node: "usw-1", Region: "usw"}}}
 	status.Peers = []replica.PeerStatus{

@@ -271,14 +271,20 @@ func (x *Entries) GetEntries() []*Entry {
 // An entry leaves out what follows from the one before it in its list. The
 // first is compared with an entry of all zeroes.
 type Entry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Gap           int64                  `protobuf:"zigzag64,1,opt,name=gap,proto3" json:"gap,omitempty"`    // its slot, less the slot after the previous entry's
-	Ballot        *Ballot                `protobuf:"bytes,2,opt,name=ballot,proto3" json:"ballot,omitempty"` // absent if the same as the previous entry's
-	StopTime      int64                  `protobuf:"varint,3,opt,name=stop_time,json=stopTime,proto3" json:"stop_time,omitempty"`
-	Write         *Write                 `protobuf:"bytes,4,opt,name=write,proto3" json:"write,omitempty"`
-	Chain         uint32                 `protobuf:"fixed32,5,opt,name=chain,proto3" json:"chain,omitempty"`
-	ClockBound    int64                  `protobuf:"varint,6,opt,name=clock_bound,json=clockBound,proto3" json:"clock_bound,omitempty"`
-	TrueTime      bool                   `protobuf:"varint,7,opt,name=true_time,json=trueTime,proto3" json:"true_time,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Gap      int64                  `protobuf:"zigzag64,1,opt,name=gap,proto3" json:"gap,omitempty"`    // its slot, less the slot after the previous entry's
+	Ballot   *Ballot                `protobuf:"bytes,2,opt,name=ballot,proto3" json:"ballot,omitempty"` // absent if the same as the previous entry's
+	Write    *Write                 `protobuf:"bytes,4,opt,name=write,proto3" json:"write,omitempty"`
+	TrueTime bool                   `protobuf:"varint,7,opt,name=true_time,json=trueTime,proto3" json:"true_time,omitempty"`
+	Author   uint64                 `protobuf:"fixed64,8,opt,name=author,proto3" json:"author,omitempty"` // exclusive-or the previous entry's
+	// Entries that are ordered together mostly have the same stamp, which then takes no room.
+	StopTimeStep   int64  `protobuf:"zigzag64,9,opt,name=stop_time_step,json=stopTimeStep,proto3" json:"stop_time_step,omitempty"`        // less the previous entry's
+	ClockBoundStep int64  `protobuf:"zigzag64,10,opt,name=clock_bound_step,json=clockBoundStep,proto3" json:"clock_bound_step,omitempty"` // likewise
+	ChainChange    uint32 `protobuf:"fixed32,11,opt,name=chain_change,json=chainChange,proto3" json:"chain_change,omitempty"`             // exclusive-or the previous entry's
+	// Older logs have these in their place.
+	StopTime      int64  `protobuf:"varint,3,opt,name=stop_time,json=stopTime,proto3" json:"stop_time,omitempty"`
+	Chain         uint32 `protobuf:"fixed32,5,opt,name=chain,proto3" json:"chain,omitempty"`
+	ClockBound    int64  `protobuf:"varint,6,opt,name=clock_bound,json=clockBound,proto3" json:"clock_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,18 +333,53 @@ func (x *Entry) GetBallot() *Ballot {
 	return nil
 }
 
-func (x *Entry) GetStopTime() int64 {
-	if x != nil {
-		return x.StopTime
-	}
-	return 0
-}
-
 func (x *Entry) GetWrite() *Write {
 	if x != nil {
 		return x.Write
 	}
 	return nil
+}
+
+func (x *Entry) GetTrueTime() bool {
+	if x != nil {
+		return x.TrueTime
+	}
+	return false
+}
+
+func (x *Entry) GetAuthor() uint64 {
+	if x != nil {
+		return x.Author
+	}
+	return 0
+}
+
+func (x *Entry) GetStopTimeStep() int64 {
+	if x != nil {
+		return x.StopTimeStep
+	}
+	return 0
+}
+
+func (x *Entry) GetClockBoundStep() int64 {
+	if x != nil {
+		return x.ClockBoundStep
+	}
+	return 0
+}
+
+func (x *Entry) GetChainChange() uint32 {
+	if x != nil {
+		return x.ChainChange
+	}
+	return 0
+}
+
+func (x *Entry) GetStopTime() int64 {
+	if x != nil {
+		return x.StopTime
+	}
+	return 0
 }
 
 func (x *Entry) GetChain() uint32 {
@@ -353,13 +394,6 @@ func (x *Entry) GetClockBound() int64 {
 		return x.ClockBound
 	}
 	return 0
-}
-
-func (x *Entry) GetTrueTime() bool {
-	if x != nil {
-		return x.TrueTime
-	}
-	return false
 }
 
 type Write struct {
@@ -795,6 +829,7 @@ type Checkpoint struct {
 	Roster        []*Range               `protobuf:"bytes,5,rep,name=roster,proto3" json:"roster,omitempty"`
 	Sessions      []*Session             `protobuf:"bytes,6,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	Ballot        *Ballot                `protobuf:"bytes,7,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	Lineage       []*Run                 `protobuf:"bytes,8,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -878,6 +913,73 @@ func (x *Checkpoint) GetBallot() *Ballot {
 	return nil
 }
 
+func (x *Checkpoint) GetLineage() []*Run {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+type Run struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Author        uint64                 `protobuf:"fixed64,2,opt,name=author,proto3" json:"author,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Run) Reset() {
+	*x = Run{}
+	mi := &file_perch_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Run) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Run) ProtoMessage() {}
+
+func (x *Run) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Run.ProtoReflect.Descriptor instead.
+func (*Run) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Run) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Run) GetAuthor() uint64 {
+	if x != nil {
+		return x.Author
+	}
+	return 0
+}
+
+func (x *Run) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 type Range struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -890,7 +992,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_perch_proto_msgTypes[12]
+	mi := &file_perch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +1004,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[12]
+	mi := &file_perch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +1017,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{12}
+	return file_perch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Range) GetStart() []byte {
@@ -956,7 +1058,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_perch_proto_msgTypes[13]
+	mi := &file_perch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1070,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[13]
+	mi := &file_perch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1083,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{13}
+	return file_perch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Session) GetOrigin() uint64 {
@@ -1004,6 +1106,7 @@ type Message struct {
 	From    *Peer                  `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	To      string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	Via     string                 `protobuf:"bytes,4,opt,name=via,proto3" json:"via,omitempty"`
+	Omitted []*Omission            `protobuf:"bytes,50,rep,name=omitted,proto3" json:"omitted,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Report
@@ -1019,8 +1122,12 @@ type Message struct {
 	//	*Message_Answer
 	//	*Message_Traffic
 	//	*Message_BriefReport
-	//	*Message_Sounding
+	//	*Message_LinkProbe
 	//	*Message_Listing
+	//	*Message_LocalRenew
+	//	*Message_LocalGrant
+	//	*Message_Parcel
+	//	*Message_ParcelHeld
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1028,7 +1135,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_perch_proto_msgTypes[14]
+	mi := &file_perch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1147,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[14]
+	mi := &file_perch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1160,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{14}
+	return file_perch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Message) GetCluster() uint64 {
@@ -1082,6 +1189,13 @@ func (x *Message) GetVia() string {
 		return x.Via
 	}
 	return ""
+}
+
+func (x *Message) GetOmitted() []*Omission {
+	if x != nil {
+		return x.Omitted
+	}
+	return nil
 }
 
 func (x *Message) GetBody() isMessage_Body {
@@ -1208,10 +1322,10 @@ func (x *Message) GetBriefReport() *Report {
 	return nil
 }
 
-func (x *Message) GetSounding() *Sounding {
+func (x *Message) GetLinkProbe() *LinkProbe {
 	if x != nil {
-		if x, ok := x.Body.(*Message_Sounding); ok {
-			return x.Sounding
+		if x, ok := x.Body.(*Message_LinkProbe); ok {
+			return x.LinkProbe
 		}
 	}
 	return nil
@@ -1221,6 +1335,42 @@ func (x *Message) GetListing() *Listing {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Listing); ok {
 			return x.Listing
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetLocalRenew() *LocalRenew {
+	if x != nil {
+		if x, ok := x.Body.(*Message_LocalRenew); ok {
+			return x.LocalRenew
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetLocalGrant() *LocalGrant {
+	if x != nil {
+		if x, ok := x.Body.(*Message_LocalGrant); ok {
+			return x.LocalGrant
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetParcel() *Parcel {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Parcel); ok {
+			return x.Parcel
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetParcelHeld() *ParcelName {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ParcelHeld); ok {
+			return x.ParcelHeld
 		}
 	}
 	return nil
@@ -1282,12 +1432,28 @@ type Message_BriefReport struct {
 	BriefReport *Report `protobuf:"bytes,21,opt,name=brief_report,json=briefReport,proto3,oneof"` // owes whom the last one of its stream that owed anyone did
 }
 
-type Message_Sounding struct {
-	Sounding *Sounding `protobuf:"bytes,22,opt,name=sounding,proto3,oneof"`
+type Message_LinkProbe struct {
+	LinkProbe *LinkProbe `protobuf:"bytes,22,opt,name=link_probe,json=linkProbe,proto3,oneof"`
 }
 
 type Message_Listing struct {
 	Listing *Listing `protobuf:"bytes,26,opt,name=listing,proto3,oneof"`
+}
+
+type Message_LocalRenew struct {
+	LocalRenew *LocalRenew `protobuf:"bytes,40,opt,name=local_renew,json=localRenew,proto3,oneof"`
+}
+
+type Message_LocalGrant struct {
+	LocalGrant *LocalGrant `protobuf:"bytes,41,opt,name=local_grant,json=localGrant,proto3,oneof"`
+}
+
+type Message_Parcel struct {
+	Parcel *Parcel `protobuf:"bytes,51,opt,name=parcel,proto3,oneof"`
+}
+
+type Message_ParcelHeld struct {
+	ParcelHeld *ParcelName `protobuf:"bytes,52,opt,name=parcel_held,json=parcelHeld,proto3,oneof"`
 }
 
 func (*Message_Report) isMessage_Body() {}
@@ -1316,9 +1482,173 @@ func (*Message_Traffic) isMessage_Body() {}
 
 func (*Message_BriefReport) isMessage_Body() {}
 
-func (*Message_Sounding) isMessage_Body() {}
+func (*Message_LinkProbe) isMessage_Body() {}
 
 func (*Message_Listing) isMessage_Body() {}
+
+func (*Message_LocalRenew) isMessage_Body() {}
+
+func (*Message_LocalGrant) isMessage_Body() {}
+
+func (*Message_Parcel) isMessage_Body() {}
+
+func (*Message_ParcelHeld) isMessage_Body() {}
+
+type ParcelName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        uint64                 `protobuf:"fixed64,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParcelName) Reset() {
+	*x = ParcelName{}
+	mi := &file_perch_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParcelName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParcelName) ProtoMessage() {}
+
+func (x *ParcelName) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParcelName.ProtoReflect.Descriptor instead.
+func (*ParcelName) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ParcelName) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *ParcelName) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+type Parcel struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          *ParcelName            `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Body          []byte                 `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Parcel) Reset() {
+	*x = Parcel{}
+	mi := &file_perch_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Parcel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Parcel) ProtoMessage() {}
+
+func (x *Parcel) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
+func (*Parcel) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Parcel) GetName() *ParcelName {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Parcel) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+type Omission struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         int64                  `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Parcel        *ParcelName            `protobuf:"bytes,2,opt,name=parcel,proto3" json:"parcel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Omission) Reset() {
+	*x = Omission{}
+	mi := &file_perch_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Omission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Omission) ProtoMessage() {}
+
+func (x *Omission) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Omission.ProtoReflect.Descriptor instead.
+func (*Omission) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Omission) GetIndex() int64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Omission) GetParcel() *ParcelName {
+	if x != nil {
+		return x.Parcel
+	}
+	return nil
+}
 
 type Report struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1329,7 +1659,7 @@ type Report struct {
 	Chosen           uint64                 `protobuf:"varint,5,opt,name=chosen,proto3" json:"chosen,omitempty"`
 	Highest          uint64                 `protobuf:"varint,6,opt,name=highest,proto3" json:"highest,omitempty"`
 	Released         uint64                 `protobuf:"varint,7,opt,name=released,proto3" json:"released,omitempty"`
-	Owes             []*Peer                `protobuf:"bytes,8,rep,name=owes,proto3" json:"owes,omitempty"`
+	Owes             []*Debt                `protobuf:"bytes,8,rep,name=owes,proto3" json:"owes,omitempty"`
 	Flags            uint32                 `protobuf:"varint,9,opt,name=flags,proto3" json:"flags,omitempty"`
 	Feed             string                 `protobuf:"bytes,10,opt,name=feed,proto3" json:"feed,omitempty"`
 	Silent           []string               `protobuf:"bytes,11,rep,name=silent,proto3" json:"silent,omitempty"`
@@ -1337,14 +1667,17 @@ type Report struct {
 	GatheredThrough  uint64                 `protobuf:"varint,13,opt,name=gathered_through,json=gatheredThrough,proto3" json:"gathered_through,omitempty"`
 	GatheredAsBefore bool                   `protobuf:"varint,14,opt,name=gathered_as_before,json=gatheredAsBefore,proto3" json:"gathered_as_before,omitempty"` // on this connection
 	Passed           int64                  `protobuf:"fixed64,15,opt,name=passed,proto3" json:"passed,omitempty"`
-	Ancestors        []*Ballot              `protobuf:"bytes,30,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	Prefixes         []*Prefix              `protobuf:"bytes,31,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	MembersVersion   uint64                 `protobuf:"varint,32,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"`
+	Guards           []uint64               `protobuf:"fixed64,40,rep,packed,name=guards,proto3" json:"guards,omitempty"`
+	Fenced           []string               `protobuf:"bytes,41,rep,name=fenced,proto3" json:"fenced,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_perch_proto_msgTypes[15]
+	mi := &file_perch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1689,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[15]
+	mi := &file_perch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1702,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{15}
+	return file_perch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Report) GetSeq() uint64 {
@@ -1421,7 +1754,7 @@ func (x *Report) GetReleased() uint64 {
 	return 0
 }
 
-func (x *Report) GetOwes() []*Peer {
+func (x *Report) GetOwes() []*Debt {
 	if x != nil {
 		return x.Owes
 	}
@@ -1477,29 +1810,218 @@ func (x *Report) GetPassed() int64 {
 	return 0
 }
 
-func (x *Report) GetAncestors() []*Ballot {
+func (x *Report) GetPrefixes() []*Prefix {
 	if x != nil {
-		return x.Ancestors
+		return x.Prefixes
 	}
 	return nil
+}
+
+func (x *Report) GetMembersVersion() uint64 {
+	if x != nil {
+		return x.MembersVersion
+	}
+	return 0
+}
+
+func (x *Report) GetGuards() []uint64 {
+	if x != nil {
+		return x.Guards
+	}
+	return nil
+}
+
+func (x *Report) GetFenced() []string {
+	if x != nil {
+		return x.Fenced
+	}
+	return nil
+}
+
+// The first release reads this as a Peer, and so takes every debt for a plain one.
+type Debt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Terms         *Terms                 `protobuf:"bytes,3,opt,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Debt) Reset() {
+	*x = Debt{}
+	mi := &file_perch_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Debt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Debt) ProtoMessage() {}
+
+func (x *Debt) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Debt.ProtoReflect.Descriptor instead.
+func (*Debt) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Debt) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Debt) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Debt) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+// Absent if they are plain.
+type Terms struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         *Peer                  `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
+	Second        *Peer                  `protobuf:"bytes,2,opt,name=second,proto3" json:"second,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Terms) Reset() {
+	*x = Terms{}
+	mi := &file_perch_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Terms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Terms) ProtoMessage() {}
+
+func (x *Terms) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Terms.ProtoReflect.Descriptor instead.
+func (*Terms) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Terms) GetFirst() *Peer {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *Terms) GetSecond() *Peer {
+	if x != nil {
+		return x.Second
+	}
+	return nil
+}
+
+type Prefix struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Through       uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Prefix) Reset() {
+	*x = Prefix{}
+	mi := &file_perch_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Prefix) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Prefix) ProtoMessage() {}
+
+func (x *Prefix) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Prefix.ProtoReflect.Descriptor instead.
+func (*Prefix) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Prefix) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Prefix) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
 }
 
 type Survey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Links         []*Link                `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
 	Backups       []string               `protobuf:"bytes,2,rep,name=backups,proto3" json:"backups,omitempty"`
-	Lost          int64                  `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
 	SittingOut    bool                   `protobuf:"varint,5,opt,name=sitting_out,json=sittingOut,proto3" json:"sitting_out,omitempty"`
 	TokenMemory   int64                  `protobuf:"varint,12,opt,name=token_memory,json=tokenMemory,proto3" json:"token_memory,omitempty"`
 	Met           [][]byte               `protobuf:"bytes,13,rep,name=met,proto3" json:"met,omitempty"`
 	ClockError    int64                  `protobuf:"varint,14,opt,name=clock_error,json=clockError,proto3" json:"clock_error,omitempty"`
+	Seq           uint64                 `protobuf:"varint,20,opt,name=seq,proto3" json:"seq,omitempty"`
+	Source        string                 `protobuf:"bytes,21,opt,name=source,proto3" json:"source,omitempty"`
+	NeedsSnapshot bool                   `protobuf:"varint,22,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_perch_proto_msgTypes[16]
+	mi := &file_perch_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +2033,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[16]
+	mi := &file_perch_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +2046,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{16}
+	return file_perch_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Survey) GetLinks() []*Link {
@@ -1539,13 +2061,6 @@ func (x *Survey) GetBackups() []string {
 		return x.Backups
 	}
 	return nil
-}
-
-func (x *Survey) GetLost() int64 {
-	if x != nil {
-		return x.Lost
-	}
-	return 0
 }
 
 func (x *Survey) GetSittingOut() bool {
@@ -1576,6 +2091,27 @@ func (x *Survey) GetClockError() int64 {
 	return 0
 }
 
+func (x *Survey) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Survey) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Survey) GetNeedsSnapshot() bool {
+	if x != nil {
+		return x.NeedsSnapshot
+	}
+	return false
+}
+
 type Link struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -1587,7 +2123,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_perch_proto_msgTypes[17]
+	mi := &file_perch_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +2135,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[17]
+	mi := &file_perch_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +2148,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{17}
+	return file_perch_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Link) GetTo() string {
@@ -1641,13 +2177,14 @@ type Renew struct {
 	Sent          int64                  `protobuf:"varint,1,opt,name=sent,proto3" json:"sent,omitempty"`
 	Length        int64                  `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
 	Disowned      int64                  `protobuf:"varint,3,opt,name=disowned,proto3" json:"disowned,omitempty"`
+	Terms         *Terms                 `protobuf:"bytes,4,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_perch_proto_msgTypes[18]
+	mi := &file_perch_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +2196,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[18]
+	mi := &file_perch_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +2209,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{18}
+	return file_perch_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Renew) GetSent() int64 {
@@ -1696,6 +2233,13 @@ func (x *Renew) GetDisowned() int64 {
 	return 0
 }
 
+func (x *Renew) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
 type Grant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Holder        uint64                 `protobuf:"fixed64,1,opt,name=holder,proto3" json:"holder,omitempty"`
@@ -1707,13 +2251,14 @@ type Grant struct {
 	ClaimMiddle   int64                  `protobuf:"fixed64,7,opt,name=claim_middle,json=claimMiddle,proto3" json:"claim_middle,omitempty"`
 	ClaimError    int64                  `protobuf:"varint,8,opt,name=claim_error,json=claimError,proto3" json:"claim_error,omitempty"`
 	Relies        bool                   `protobuf:"varint,9,opt,name=relies,proto3" json:"relies,omitempty"`
+	Terms         *Terms                 `protobuf:"bytes,10,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_perch_proto_msgTypes[19]
+	mi := &file_perch_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +2270,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[19]
+	mi := &file_perch_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +2283,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{19}
+	return file_perch_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Grant) GetHolder() uint64 {
@@ -1804,6 +2349,157 @@ func (x *Grant) GetRelies() bool {
 	return false
 }
 
+func (x *Grant) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+type LocalRenew struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sent          int64                  `protobuf:"varint,1,opt,name=sent,proto3" json:"sent,omitempty"`
+	Length        int64                  `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	Highest       uint64                 `protobuf:"varint,3,opt,name=highest,proto3" json:"highest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocalRenew) Reset() {
+	*x = LocalRenew{}
+	mi := &file_perch_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocalRenew) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocalRenew) ProtoMessage() {}
+
+func (x *LocalRenew) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocalRenew.ProtoReflect.Descriptor instead.
+func (*LocalRenew) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *LocalRenew) GetSent() int64 {
+	if x != nil {
+		return x.Sent
+	}
+	return 0
+}
+
+func (x *LocalRenew) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *LocalRenew) GetHighest() uint64 {
+	if x != nil {
+		return x.Highest
+	}
+	return 0
+}
+
+type LocalGrant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holder        uint64                 `protobuf:"fixed64,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	Sent          int64                  `protobuf:"varint,2,opt,name=sent,proto3" json:"sent,omitempty"`
+	Length        int64                  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	Floor         uint64                 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
+	Ballot        *Ballot                `protobuf:"bytes,5,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	Stutters      bool                   `protobuf:"varint,6,opt,name=stutters,proto3" json:"stutters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocalGrant) Reset() {
+	*x = LocalGrant{}
+	mi := &file_perch_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocalGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocalGrant) ProtoMessage() {}
+
+func (x *LocalGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocalGrant.ProtoReflect.Descriptor instead.
+func (*LocalGrant) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *LocalGrant) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *LocalGrant) GetSent() int64 {
+	if x != nil {
+		return x.Sent
+	}
+	return 0
+}
+
+func (x *LocalGrant) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *LocalGrant) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *LocalGrant) GetBallot() *Ballot {
+	if x != nil {
+		return x.Ballot
+	}
+	return nil
+}
+
+func (x *LocalGrant) GetStutters() bool {
+	if x != nil {
+		return x.Stutters
+	}
+	return false
+}
+
 type Promise struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ballot        *Ballot                `protobuf:"bytes,1,opt,name=ballot,proto3" json:"ballot,omitempty"`
@@ -1817,7 +2513,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_perch_proto_msgTypes[20]
+	mi := &file_perch_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +2525,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[20]
+	mi := &file_perch_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +2538,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{20}
+	return file_perch_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Promise) GetBallot() *Ballot {
@@ -1894,7 +2590,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_perch_proto_msgTypes[21]
+	mi := &file_perch_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +2602,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[21]
+	mi := &file_perch_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2615,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{21}
+	return file_perch_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Append) GetLead() *Lead {
@@ -1975,7 +2671,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_perch_proto_msgTypes[22]
+	mi := &file_perch_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2683,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[22]
+	mi := &file_perch_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2696,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{22}
+	return file_perch_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Rewind) GetBallot() *Ballot {
@@ -2035,7 +2731,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_perch_proto_msgTypes[23]
+	mi := &file_perch_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2743,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[23]
+	mi := &file_perch_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2756,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{23}
+	return file_perch_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Submit) GetWrites() []*Write {
@@ -2094,7 +2790,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_perch_proto_msgTypes[24]
+	mi := &file_perch_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2802,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[24]
+	mi := &file_perch_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2815,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{24}
+	return file_perch_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Probe) GetAt() int64 {
@@ -2149,7 +2845,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_perch_proto_msgTypes[25]
+	mi := &file_perch_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2857,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[25]
+	mi := &file_perch_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2870,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{25}
+	return file_perch_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Echo) GetLead() *Lead {
@@ -2230,7 +2926,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2938,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2951,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{26}
+	return file_perch_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Listing) GetVersion() uint64 {
@@ -2338,7 +3034,7 @@ type Distance struct {
 
 func (x *Distance) Reset() {
 	*x = Distance{}
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +3046,7 @@ func (x *Distance) String() string {
 func (*Distance) ProtoMessage() {}
 
 func (x *Distance) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +3059,7 @@ func (x *Distance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Distance.ProtoReflect.Descriptor instead.
 func (*Distance) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{27}
+	return file_perch_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Distance) GetRegion() string {
@@ -2380,30 +3076,30 @@ func (x *Distance) GetRoundTrip() int64 {
 	return 0
 }
 
-type Sounding struct {
+type LinkProbe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sent          int64                  `protobuf:"varint,1,opt,name=sent,proto3" json:"sent,omitempty"`
-	Ballast       []byte                 `protobuf:"bytes,2,opt,name=ballast,proto3" json:"ballast,omitempty"`
+	Padding       []byte                 `protobuf:"bytes,2,opt,name=padding,proto3" json:"padding,omitempty"`
 	Returned      bool                   `protobuf:"varint,3,opt,name=returned,proto3" json:"returned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Sounding) Reset() {
-	*x = Sounding{}
-	mi := &file_perch_proto_msgTypes[28]
+func (x *LinkProbe) Reset() {
+	*x = LinkProbe{}
+	mi := &file_perch_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Sounding) String() string {
+func (x *LinkProbe) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Sounding) ProtoMessage() {}
+func (*LinkProbe) ProtoMessage() {}
 
-func (x *Sounding) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[28]
+func (x *LinkProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,26 +3110,26 @@ func (x *Sounding) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Sounding.ProtoReflect.Descriptor instead.
-func (*Sounding) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{28}
+// Deprecated: Use LinkProbe.ProtoReflect.Descriptor instead.
+func (*LinkProbe) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{37}
 }
 
-func (x *Sounding) GetSent() int64 {
+func (x *LinkProbe) GetSent() int64 {
 	if x != nil {
 		return x.Sent
 	}
 	return 0
 }
 
-func (x *Sounding) GetBallast() []byte {
+func (x *LinkProbe) GetPadding() []byte {
 	if x != nil {
-		return x.Ballast
+		return x.Padding
 	}
 	return nil
 }
 
-func (x *Sounding) GetReturned() bool {
+func (x *LinkProbe) GetReturned() bool {
 	if x != nil {
 		return x.Returned
 	}
@@ -2442,15 +3138,14 @@ func (x *Sounding) GetReturned() bool {
 
 type Query struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Command       []byte                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	Reads         []*Read                `protobuf:"bytes,3,rep,name=reads,proto3" json:"reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +3157,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,36 +3170,95 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{29}
+	return file_perch_proto_rawDescGZIP(), []int{38}
 }
 
-func (x *Query) GetId() uint64 {
+func (x *Query) GetReads() []*Read {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+type Read struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Command       []byte                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	Connection    uint64                 `protobuf:"fixed64,3,opt,name=connection,proto3" json:"connection,omitempty"`
+	Large         bool                   `protobuf:"varint,4,opt,name=large,proto3" json:"large,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Read) Reset() {
+	*x = Read{}
+	mi := &file_perch_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Read) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Read) ProtoMessage() {}
+
+func (x *Read) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Read.ProtoReflect.Descriptor instead.
+func (*Read) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *Read) GetId() uint64 {
 	if x != nil {
 		return x.Id
 	}
 	return 0
 }
 
-func (x *Query) GetCommand() []byte {
+func (x *Read) GetCommand() []byte {
 	if x != nil {
 		return x.Command
 	}
 	return nil
 }
 
+func (x *Read) GetConnection() uint64 {
+	if x != nil {
+		return x.Connection
+	}
+	return 0
+}
+
+func (x *Read) GetLarge() bool {
+	if x != nil {
+		return x.Large
+	}
+	return false
+}
+
 type Answer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Asker         uint64                 `protobuf:"fixed64,1,opt,name=asker,proto3" json:"asker,omitempty"`
-	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	Reply         []byte                 `protobuf:"bytes,3,opt,name=reply,proto3" json:"reply,omitempty"`
-	Refused       bool                   `protobuf:"varint,4,opt,name=refused,proto3" json:"refused,omitempty"`
+	Replies       []*Reply               `protobuf:"bytes,5,rep,name=replies,proto3" json:"replies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_perch_proto_msgTypes[30]
+	mi := &file_perch_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +3270,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[30]
+	mi := &file_perch_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +3283,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{30}
+	return file_perch_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Answer) GetAsker() uint64 {
@@ -2539,25 +3293,79 @@ func (x *Answer) GetAsker() uint64 {
 	return 0
 }
 
-func (x *Answer) GetId() uint64 {
+func (x *Answer) GetReplies() []*Reply {
+	if x != nil {
+		return x.Replies
+	}
+	return nil
+}
+
+type Reply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Verdict       uint32                 `protobuf:"varint,2,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Bytes         []byte                 `protobuf:"bytes,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Serial        uint64                 `protobuf:"varint,4,opt,name=serial,proto3" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reply) Reset() {
+	*x = Reply{}
+	mi := &file_perch_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reply) ProtoMessage() {}
+
+func (x *Reply) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reply.ProtoReflect.Descriptor instead.
+func (*Reply) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *Reply) GetId() uint64 {
 	if x != nil {
 		return x.Id
 	}
 	return 0
 }
 
-func (x *Answer) GetReply() []byte {
+func (x *Reply) GetVerdict() uint32 {
 	if x != nil {
-		return x.Reply
+		return x.Verdict
+	}
+	return 0
+}
+
+func (x *Reply) GetBytes() []byte {
+	if x != nil {
+		return x.Bytes
 	}
 	return nil
 }
 
-func (x *Answer) GetRefused() bool {
+func (x *Reply) GetSerial() uint64 {
 	if x != nil {
-		return x.Refused
+		return x.Serial
 	}
-	return false
+	return 0
 }
 
 type Traffic struct {
@@ -2572,7 +3380,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_perch_proto_msgTypes[31]
+	mi := &file_perch_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +3392,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[31]
+	mi := &file_perch_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +3405,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{31}
+	return file_perch_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Traffic) GetPeriod() int64 {
@@ -2638,7 +3446,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_perch_proto_msgTypes[32]
+	mi := &file_perch_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +3458,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[32]
+	mi := &file_perch_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +3471,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{32}
+	return file_perch_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Sample) GetKeys() [][]byte {
@@ -2700,16 +3508,21 @@ const file_perch_proto_rawDesc = "" +
 	"\x06leader\x18\x03 \x01(\v2\v.perch.PeerR\x06leader\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\"1\n" +
 	"\aEntries\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.perch.EntryR\aentries\"\xd5\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\f.perch.EntryR\aentries\"\xe0\x02\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03gap\x18\x01 \x01(\x12R\x03gap\x12%\n" +
-	"\x06ballot\x18\x02 \x01(\v2\r.perch.BallotR\x06ballot\x12\x1b\n" +
-	"\tstop_time\x18\x03 \x01(\x03R\bstopTime\x12\"\n" +
-	"\x05write\x18\x04 \x01(\v2\f.perch.WriteR\x05write\x12\x14\n" +
+	"\x06ballot\x18\x02 \x01(\v2\r.perch.BallotR\x06ballot\x12\"\n" +
+	"\x05write\x18\x04 \x01(\v2\f.perch.WriteR\x05write\x12\x1b\n" +
+	"\ttrue_time\x18\a \x01(\bR\btrueTime\x12\x16\n" +
+	"\x06author\x18\b \x01(\x06R\x06author\x12$\n" +
+	"\x0estop_time_step\x18\t \x01(\x12R\fstopTimeStep\x12(\n" +
+	"\x10clock_bound_step\x18\n" +
+	" \x01(\x12R\x0eclockBoundStep\x12!\n" +
+	"\fchain_change\x18\v \x01(\aR\vchainChange\x12\x1b\n" +
+	"\tstop_time\x18\x03 \x01(\x03R\bstopTime\x12\x14\n" +
 	"\x05chain\x18\x05 \x01(\aR\x05chain\x12\x1f\n" +
 	"\vclock_bound\x18\x06 \x01(\x03R\n" +
-	"clockBound\x12\x1b\n" +
-	"\ttrue_time\x18\a \x01(\bR\btrueTime\"\xc8\x01\n" +
+	"clockBound\"\xc8\x01\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -2743,7 +3556,7 @@ const file_perch_proto_rawDesc = "" +
 	"\bpromised\x18\x01 \x01(\v2\r.perch.BallotR\bpromised\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x1a\n" +
 	"\breleased\x18\x03 \x01(\x04R\breleased\x12\x16\n" +
-	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\"\xf6\x01\n" +
+	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\"\x9c\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
@@ -2752,7 +3565,13 @@ const file_perch_proto_rawDesc = "" +
 	"\amembers\x18\x04 \x03(\v2\r.perch.MemberR\amembers\x12$\n" +
 	"\x06roster\x18\x05 \x03(\v2\f.perch.RangeR\x06roster\x12*\n" +
 	"\bsessions\x18\x06 \x03(\v2\x0e.perch.SessionR\bsessions\x12%\n" +
-	"\x06ballot\x18\a \x01(\v2\r.perch.BallotR\x06ballot\"m\n" +
+	"\x06ballot\x18\a \x01(\v2\r.perch.BallotR\x06ballot\x12$\n" +
+	"\alineage\x18\b \x03(\v2\n" +
+	".perch.RunR\alineage\"K\n" +
+	"\x03Run\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x16\n" +
+	"\x06author\x18\x02 \x01(\x06R\x06author\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"m\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x1e\n" +
 	"\n" +
@@ -2762,12 +3581,13 @@ const file_perch_proto_rawDesc = "" +
 	"\x06budget\x18\x04 \x01(\x03R\x06budget\"3\n" +
 	"\aSession\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xe0\x05\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xda\a\n" +
 	"\aMessage\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1f\n" +
 	"\x04from\x18\x02 \x01(\v2\v.perch.PeerR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x10\n" +
-	"\x03via\x18\x04 \x01(\tR\x03via\x12'\n" +
+	"\x03via\x18\x04 \x01(\tR\x03via\x12)\n" +
+	"\aomitted\x182 \x03(\v2\x0f.perch.OmissionR\aomitted\x12'\n" +
 	"\x06report\x18\x05 \x01(\v2\r.perch.ReportH\x00R\x06report\x12'\n" +
 	"\x06survey\x18\x06 \x01(\v2\r.perch.SurveyH\x00R\x06survey\x12$\n" +
 	"\x05renew\x18\a \x01(\v2\f.perch.RenewH\x00R\x05renew\x12$\n" +
@@ -2781,10 +3601,28 @@ const file_perch_proto_rawDesc = "" +
 	"\x05query\x18\x0e \x01(\v2\f.perch.QueryH\x00R\x05query\x12'\n" +
 	"\x06answer\x18\x0f \x01(\v2\r.perch.AnswerH\x00R\x06answer\x12*\n" +
 	"\atraffic\x18\x14 \x01(\v2\x0e.perch.TrafficH\x00R\atraffic\x122\n" +
-	"\fbrief_report\x18\x15 \x01(\v2\r.perch.ReportH\x00R\vbriefReport\x12-\n" +
-	"\bsounding\x18\x16 \x01(\v2\x0f.perch.SoundingH\x00R\bsounding\x12*\n" +
-	"\alisting\x18\x1a \x01(\v2\x0e.perch.ListingH\x00R\alistingB\x06\n" +
-	"\x04body\"\xeb\x03\n" +
+	"\fbrief_report\x18\x15 \x01(\v2\r.perch.ReportH\x00R\vbriefReport\x121\n" +
+	"\n" +
+	"link_probe\x18\x16 \x01(\v2\x10.perch.LinkProbeH\x00R\tlinkProbe\x12*\n" +
+	"\alisting\x18\x1a \x01(\v2\x0e.perch.ListingH\x00R\alisting\x124\n" +
+	"\vlocal_renew\x18( \x01(\v2\x11.perch.LocalRenewH\x00R\n" +
+	"localRenew\x124\n" +
+	"\vlocal_grant\x18) \x01(\v2\x11.perch.LocalGrantH\x00R\n" +
+	"localGrant\x12'\n" +
+	"\x06parcel\x183 \x01(\v2\r.perch.ParcelH\x00R\x06parcel\x124\n" +
+	"\vparcel_held\x184 \x01(\v2\x11.perch.ParcelNameH\x00R\n" +
+	"parcelHeldB\x06\n" +
+	"\x04body\"<\n" +
+	"\n" +
+	"ParcelName\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"C\n" +
+	"\x06Parcel\x12%\n" +
+	"\x04name\x18\x01 \x01(\v2\x11.perch.ParcelNameR\x04name\x12\x12\n" +
+	"\x04body\x18\x02 \x01(\fR\x04body\"K\n" +
+	"\bOmission\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x03R\x05index\x12)\n" +
+	"\x06parcel\x18\x02 \x01(\v2\x11.perch.ParcelNameR\x06parcel\"\xc8\x04\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1f\n" +
 	"\x04lead\x18\x02 \x01(\v2\v.perch.LeadR\x04lead\x12\x1a\n" +
@@ -2793,7 +3631,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06chosen\x18\x05 \x01(\x04R\x06chosen\x12\x18\n" +
 	"\ahighest\x18\x06 \x01(\x04R\ahighest\x12\x1a\n" +
 	"\breleased\x18\a \x01(\x04R\breleased\x12\x1f\n" +
-	"\x04owes\x18\b \x03(\v2\v.perch.PeerR\x04owes\x12\x14\n" +
+	"\x04owes\x18\b \x03(\v2\v.perch.DebtR\x04owes\x12\x14\n" +
 	"\x05flags\x18\t \x01(\rR\x05flags\x12\x12\n" +
 	"\x04feed\x18\n" +
 	" \x01(\tR\x04feed\x12\x16\n" +
@@ -2801,27 +3639,43 @@ const file_perch_proto_rawDesc = "" +
 	"\bgathered\x18\f \x03(\v2\v.perch.PeerR\bgathered\x12)\n" +
 	"\x10gathered_through\x18\r \x01(\x04R\x0fgatheredThrough\x12,\n" +
 	"\x12gathered_as_before\x18\x0e \x01(\bR\x10gatheredAsBefore\x12\x16\n" +
-	"\x06passed\x18\x0f \x01(\x10R\x06passed\x12+\n" +
-	"\tancestors\x18\x1e \x03(\v2\r.perch.BallotR\tancestors\"\xd6\x01\n" +
+	"\x06passed\x18\x0f \x01(\x10R\x06passed\x12)\n" +
+	"\bprefixes\x18\x1f \x03(\v2\r.perch.PrefixR\bprefixes\x12'\n" +
+	"\x0fmembers_version\x18  \x01(\x04R\x0emembersVersion\x12\x16\n" +
+	"\x06guards\x18( \x03(\x06R\x06guards\x12\x16\n" +
+	"\x06fenced\x18) \x03(\tR\x06fencedJ\x04\b\x1e\x10\x1f\"`\n" +
+	"\x04Debt\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\"\n" +
+	"\x05terms\x18\x03 \x01(\v2\f.perch.TermsR\x05terms\"O\n" +
+	"\x05Terms\x12!\n" +
+	"\x05first\x18\x01 \x01(\v2\v.perch.PeerR\x05first\x12#\n" +
+	"\x06second\x18\x02 \x01(\v2\v.perch.PeerR\x06second\":\n" +
+	"\x06Prefix\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x99\x02\n" +
 	"\x06Survey\x12!\n" +
 	"\x05links\x18\x01 \x03(\v2\v.perch.LinkR\x05links\x12\x18\n" +
-	"\abackups\x18\x02 \x03(\tR\abackups\x12\x12\n" +
-	"\x04lost\x18\x04 \x01(\x03R\x04lost\x12\x1f\n" +
+	"\abackups\x18\x02 \x03(\tR\abackups\x12\x1f\n" +
 	"\vsitting_out\x18\x05 \x01(\bR\n" +
 	"sittingOut\x12!\n" +
 	"\ftoken_memory\x18\f \x01(\x03R\vtokenMemory\x12\x10\n" +
 	"\x03met\x18\r \x03(\fR\x03met\x12\x1f\n" +
 	"\vclock_error\x18\x0e \x01(\x03R\n" +
-	"clockErrorJ\x04\b\x03\x10\x04\"M\n" +
+	"clockError\x12\x10\n" +
+	"\x03seq\x18\x14 \x01(\x04R\x03seq\x12\x16\n" +
+	"\x06source\x18\x15 \x01(\tR\x06source\x12%\n" +
+	"\x0eneeds_snapshot\x18\x16 \x01(\bR\rneedsSnapshotJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"M\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18\x02 \x01(\x03R\troundTrip\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x12R\x06offset\"O\n" +
+	"\x06offset\x18\x03 \x01(\x12R\x06offset\"s\n" +
 	"\x05Renew\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x1a\n" +
-	"\bdisowned\x18\x03 \x01(\x03R\bdisowned\"\xf2\x01\n" +
+	"\bdisowned\x18\x03 \x01(\x03R\bdisowned\x12\"\n" +
+	"\x05terms\x18\x04 \x01(\v2\f.perch.TermsR\x05terms\"\x96\x02\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x16\n" +
@@ -2833,7 +3687,22 @@ const file_perch_proto_rawDesc = "" +
 	"\fclaim_middle\x18\a \x01(\x10R\vclaimMiddle\x12\x1f\n" +
 	"\vclaim_error\x18\b \x01(\x03R\n" +
 	"claimError\x12\x16\n" +
-	"\x06relies\x18\t \x01(\bR\x06relies\"\x98\x01\n" +
+	"\x06relies\x18\t \x01(\bR\x06relies\x12\"\n" +
+	"\x05terms\x18\n" +
+	" \x01(\v2\f.perch.TermsR\x05terms\"R\n" +
+	"\n" +
+	"LocalRenew\x12\x12\n" +
+	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x18\n" +
+	"\ahighest\x18\x03 \x01(\x04R\ahighest\"\xa9\x01\n" +
+	"\n" +
+	"LocalGrant\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12\x12\n" +
+	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x14\n" +
+	"\x05floor\x18\x04 \x01(\x04R\x05floor\x12%\n" +
+	"\x06ballot\x18\x05 \x01(\v2\r.perch.BallotR\x06ballot\x12\x1a\n" +
+	"\bstutters\x18\x06 \x01(\bR\bstutters\"\x98\x01\n" +
 	"\aPromise\x12%\n" +
 	"\x06ballot\x18\x01 \x01(\v2\r.perch.BallotR\x06ballot\x12\x14\n" +
 	"\x05flags\x18\x02 \x01(\rR\x05flags\x12\x14\n" +
@@ -2881,19 +3750,28 @@ const file_perch_proto_rawDesc = "" +
 	"\bDistance\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1d\n" +
 	"\n" +
-	"round_trip\x18\x02 \x01(\x03R\troundTrip\"T\n" +
-	"\bSounding\x12\x12\n" +
+	"round_trip\x18\x02 \x01(\x03R\troundTrip\"U\n" +
+	"\tLinkProbe\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
-	"\aballast\x18\x02 \x01(\fR\aballast\x12\x1a\n" +
-	"\breturned\x18\x03 \x01(\bR\breturned\"1\n" +
-	"\x05Query\x12\x0e\n" +
+	"\apadding\x18\x02 \x01(\fR\apadding\x12\x1a\n" +
+	"\breturned\x18\x03 \x01(\bR\breturned\"6\n" +
+	"\x05Query\x12!\n" +
+	"\x05reads\x18\x03 \x03(\v2\v.perch.ReadR\x05readsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"f\n" +
+	"\x04Read\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\acommand\x18\x02 \x01(\fR\acommand\"^\n" +
+	"\acommand\x18\x02 \x01(\fR\acommand\x12\x1e\n" +
+	"\n" +
+	"connection\x18\x03 \x01(\x06R\n" +
+	"connection\x12\x14\n" +
+	"\x05large\x18\x04 \x01(\bR\x05large\"L\n" +
 	"\x06Answer\x12\x14\n" +
-	"\x05asker\x18\x01 \x01(\x06R\x05asker\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05reply\x18\x03 \x01(\fR\x05reply\x12\x18\n" +
-	"\arefused\x18\x04 \x01(\bR\arefused\"\x9a\x01\n" +
+	"\x05asker\x18\x01 \x01(\x06R\x05asker\x12&\n" +
+	"\areplies\x18\x05 \x03(\v2\f.perch.ReplyR\arepliesJ\x04\b\x02\x10\x05\"_\n" +
+	"\x05Reply\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\averdict\x18\x02 \x01(\rR\averdict\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\fR\x05bytes\x12\x16\n" +
+	"\x06serial\x18\x04 \x01(\x04R\x06serial\"\x9a\x01\n" +
 	"\aTraffic\x12\x16\n" +
 	"\x06period\x18\x01 \x01(\x03R\x06period\x12#\n" +
 	"\x05local\x18\x02 \x01(\v2\r.perch.SampleR\x05local\x12+\n" +
@@ -2915,7 +3793,7 @@ func file_perch_proto_rawDescGZIP() []byte {
 	return file_perch_proto_rawDescData
 }
 
-var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_perch_proto_goTypes = []any{
 	(*Peer)(nil),         // 0: perch.Peer
 	(*Ballot)(nil),       // 1: perch.Ballot
@@ -2929,27 +3807,38 @@ var file_perch_proto_goTypes = []any{
 	(*Join)(nil),         // 9: perch.Join
 	(*Vote)(nil),         // 10: perch.Vote
 	(*Checkpoint)(nil),   // 11: perch.Checkpoint
-	(*Range)(nil),        // 12: perch.Range
-	(*Session)(nil),      // 13: perch.Session
-	(*Message)(nil),      // 14: perch.Message
-	(*Report)(nil),       // 15: perch.Report
-	(*Survey)(nil),       // 16: perch.Survey
-	(*Link)(nil),         // 17: perch.Link
-	(*Renew)(nil),        // 18: perch.Renew
-	(*Grant)(nil),        // 19: perch.Grant
-	(*Promise)(nil),      // 20: perch.Promise
-	(*Append)(nil),       // 21: perch.Append
-	(*Rewind)(nil),       // 22: perch.Rewind
-	(*Submit)(nil),       // 23: perch.Submit
-	(*Probe)(nil),        // 24: perch.Probe
-	(*Echo)(nil),         // 25: perch.Echo
-	(*Listing)(nil),      // 26: perch.Listing
-	(*Distance)(nil),     // 27: perch.Distance
-	(*Sounding)(nil),     // 28: perch.Sounding
-	(*Query)(nil),        // 29: perch.Query
-	(*Answer)(nil),       // 30: perch.Answer
-	(*Traffic)(nil),      // 31: perch.Traffic
-	(*Sample)(nil),       // 32: perch.Sample
+	(*Run)(nil),          // 12: perch.Run
+	(*Range)(nil),        // 13: perch.Range
+	(*Session)(nil),      // 14: perch.Session
+	(*Message)(nil),      // 15: perch.Message
+	(*ParcelName)(nil),   // 16: perch.ParcelName
+	(*Parcel)(nil),       // 17: perch.Parcel
+	(*Omission)(nil),     // 18: perch.Omission
+	(*Report)(nil),       // 19: perch.Report
+	(*Debt)(nil),         // 20: perch.Debt
+	(*Terms)(nil),        // 21: perch.Terms
+	(*Prefix)(nil),       // 22: perch.Prefix
+	(*Survey)(nil),       // 23: perch.Survey
+	(*Link)(nil),         // 24: perch.Link
+	(*Renew)(nil),        // 25: perch.Renew
+	(*Grant)(nil),        // 26: perch.Grant
+	(*LocalRenew)(nil),   // 27: perch.LocalRenew
+	(*LocalGrant)(nil),   // 28: perch.LocalGrant
+	(*Promise)(nil),      // 29: perch.Promise
+	(*Append)(nil),       // 30: perch.Append
+	(*Rewind)(nil),       // 31: perch.Rewind
+	(*Submit)(nil),       // 32: perch.Submit
+	(*Probe)(nil),        // 33: perch.Probe
+	(*Echo)(nil),         // 34: perch.Echo
+	(*Listing)(nil),      // 35: perch.Listing
+	(*Distance)(nil),     // 36: perch.Distance
+	(*LinkProbe)(nil),    // 37: perch.LinkProbe
+	(*Query)(nil),        // 38: perch.Query
+	(*Read)(nil),         // 39: perch.Read
+	(*Answer)(nil),       // 40: perch.Answer
+	(*Reply)(nil),        // 41: perch.Reply
+	(*Traffic)(nil),      // 42: perch.Traffic
+	(*Sample)(nil),       // 43: perch.Sample
 }
 var file_perch_proto_depIdxs = []int32{
 	1,  // 0: perch.Lead.ballot:type_name -> perch.Ballot
@@ -2964,48 +3853,64 @@ var file_perch_proto_depIdxs = []int32{
 	0,  // 9: perch.Join.peer:type_name -> perch.Peer
 	1,  // 10: perch.Vote.promised:type_name -> perch.Ballot
 	8,  // 11: perch.Checkpoint.members:type_name -> perch.Member
-	12, // 12: perch.Checkpoint.roster:type_name -> perch.Range
-	13, // 13: perch.Checkpoint.sessions:type_name -> perch.Session
+	13, // 12: perch.Checkpoint.roster:type_name -> perch.Range
+	14, // 13: perch.Checkpoint.sessions:type_name -> perch.Session
 	1,  // 14: perch.Checkpoint.ballot:type_name -> perch.Ballot
-	0,  // 15: perch.Message.from:type_name -> perch.Peer
-	15, // 16: perch.Message.report:type_name -> perch.Report
-	16, // 17: perch.Message.survey:type_name -> perch.Survey
-	18, // 18: perch.Message.renew:type_name -> perch.Renew
-	19, // 19: perch.Message.grant:type_name -> perch.Grant
-	20, // 20: perch.Message.promise:type_name -> perch.Promise
-	21, // 21: perch.Message.append:type_name -> perch.Append
-	22, // 22: perch.Message.rewind:type_name -> perch.Rewind
-	23, // 23: perch.Message.submit:type_name -> perch.Submit
-	25, // 24: perch.Message.echo:type_name -> perch.Echo
-	29, // 25: perch.Message.query:type_name -> perch.Query
-	30, // 26: perch.Message.answer:type_name -> perch.Answer
-	31, // 27: perch.Message.traffic:type_name -> perch.Traffic
-	15, // 28: perch.Message.brief_report:type_name -> perch.Report
-	28, // 29: perch.Message.sounding:type_name -> perch.Sounding
-	26, // 30: perch.Message.listing:type_name -> perch.Listing
-	2,  // 31: perch.Report.lead:type_name -> perch.Lead
-	0,  // 32: perch.Report.owes:type_name -> perch.Peer
-	0,  // 33: perch.Report.gathered:type_name -> perch.Peer
-	1,  // 34: perch.Report.ancestors:type_name -> perch.Ballot
-	17, // 35: perch.Survey.links:type_name -> perch.Link
-	1,  // 36: perch.Promise.ballot:type_name -> perch.Ballot
-	4,  // 37: perch.Promise.entries:type_name -> perch.Entry
-	2,  // 38: perch.Append.lead:type_name -> perch.Lead
-	4,  // 39: perch.Append.entries:type_name -> perch.Entry
-	1,  // 40: perch.Rewind.ballot:type_name -> perch.Ballot
-	5,  // 41: perch.Submit.writes:type_name -> perch.Write
-	24, // 42: perch.Submit.probe:type_name -> perch.Probe
-	2,  // 43: perch.Echo.lead:type_name -> perch.Lead
-	24, // 44: perch.Echo.probe:type_name -> perch.Probe
-	27, // 45: perch.Listing.distances:type_name -> perch.Distance
-	32, // 46: perch.Traffic.local:type_name -> perch.Sample
-	32, // 47: perch.Traffic.forwarded:type_name -> perch.Sample
-	32, // 48: perch.Traffic.writes:type_name -> perch.Sample
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	12, // 15: perch.Checkpoint.lineage:type_name -> perch.Run
+	0,  // 16: perch.Message.from:type_name -> perch.Peer
+	18, // 17: perch.Message.omitted:type_name -> perch.Omission
+	19, // 18: perch.Message.report:type_name -> perch.Report
+	23, // 19: perch.Message.survey:type_name -> perch.Survey
+	25, // 20: perch.Message.renew:type_name -> perch.Renew
+	26, // 21: perch.Message.grant:type_name -> perch.Grant
+	29, // 22: perch.Message.promise:type_name -> perch.Promise
+	30, // 23: perch.Message.append:type_name -> perch.Append
+	31, // 24: perch.Message.rewind:type_name -> perch.Rewind
+	32, // 25: perch.Message.submit:type_name -> perch.Submit
+	34, // 26: perch.Message.echo:type_name -> perch.Echo
+	38, // 27: perch.Message.query:type_name -> perch.Query
+	40, // 28: perch.Message.answer:type_name -> perch.Answer
+	42, // 29: perch.Message.traffic:type_name -> perch.Traffic
+	19, // 30: perch.Message.brief_report:type_name -> perch.Report
+	37, // 31: perch.Message.link_probe:type_name -> perch.LinkProbe
+	35, // 32: perch.Message.listing:type_name -> perch.Listing
+	27, // 33: perch.Message.local_renew:type_name -> perch.LocalRenew
+	28, // 34: perch.Message.local_grant:type_name -> perch.LocalGrant
+	17, // 35: perch.Message.parcel:type_name -> perch.Parcel
+	16, // 36: perch.Message.parcel_held:type_name -> perch.ParcelName
+	16, // 37: perch.Parcel.name:type_name -> perch.ParcelName
+	16, // 38: perch.Omission.parcel:type_name -> perch.ParcelName
+	2,  // 39: perch.Report.lead:type_name -> perch.Lead
+	20, // 40: perch.Report.owes:type_name -> perch.Debt
+	0,  // 41: perch.Report.gathered:type_name -> perch.Peer
+	22, // 42: perch.Report.prefixes:type_name -> perch.Prefix
+	21, // 43: perch.Debt.terms:type_name -> perch.Terms
+	0,  // 44: perch.Terms.first:type_name -> perch.Peer
+	0,  // 45: perch.Terms.second:type_name -> perch.Peer
+	24, // 46: perch.Survey.links:type_name -> perch.Link
+	21, // 47: perch.Renew.terms:type_name -> perch.Terms
+	21, // 48: perch.Grant.terms:type_name -> perch.Terms
+	1,  // 49: perch.LocalGrant.ballot:type_name -> perch.Ballot
+	1,  // 50: perch.Promise.ballot:type_name -> perch.Ballot
+	4,  // 51: perch.Promise.entries:type_name -> perch.Entry
+	2,  // 52: perch.Append.lead:type_name -> perch.Lead
+	4,  // 53: perch.Append.entries:type_name -> perch.Entry
+	1,  // 54: perch.Rewind.ballot:type_name -> perch.Ballot
+	5,  // 55: perch.Submit.writes:type_name -> perch.Write
+	33, // 56: perch.Submit.probe:type_name -> perch.Probe
+	2,  // 57: perch.Echo.lead:type_name -> perch.Lead
+	33, // 58: perch.Echo.probe:type_name -> perch.Probe
+	36, // 59: perch.Listing.distances:type_name -> perch.Distance
+	39, // 60: perch.Query.reads:type_name -> perch.Read
+	41, // 61: perch.Answer.replies:type_name -> perch.Reply
+	43, // 62: perch.Traffic.local:type_name -> perch.Sample
+	43, // 63: perch.Traffic.forwarded:type_name -> perch.Sample
+	43, // 64: perch.Traffic.writes:type_name -> perch.Sample
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_perch_proto_init() }
@@ -3013,7 +3918,7 @@ func file_perch_proto_init() {
 	if File_perch_proto != nil {
 		return
 	}
-	file_perch_proto_msgTypes[14].OneofWrappers = []any{
+	file_perch_proto_msgTypes[15].OneofWrappers = []any{
 		(*Message_Report)(nil),
 		(*Message_Survey)(nil),
 		(*Message_Renew)(nil),
@@ -3027,8 +3932,12 @@ func file_perch_proto_init() {
 		(*Message_Answer)(nil),
 		(*Message_Traffic)(nil),
 		(*Message_BriefReport)(nil),
-		(*Message_Sounding)(nil),
+		(*Message_LinkProbe)(nil),
 		(*Message_Listing)(nil),
+		(*Message_LocalRenew)(nil),
+		(*Message_LocalGrant)(nil),
+		(*Message_Parcel)(nil),
+		(*Message_ParcelHeld)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3036,7 +3945,7 @@ func file_perch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_proto_rawDesc), len(file_perch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

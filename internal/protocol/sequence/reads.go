@@ -39,6 +39,7 @@ func (q *Queue[C]) ForgetTime() { q.reads.now = wire.Time{} }
 
 // Try is the gate's Try, for an untagged read whose turn has come.
 func (q *Queue[C]) Try(keys [][]byte, hashes []uint64, look func()) gate.Verdict {
+	defer q.noteShown(hashes)
 	if q.reads.ticketed > 0 {
 		return q.tryWithTicket(look)
 	}
@@ -112,7 +113,9 @@ func (q *Queue[C]) noteFinished(p *Place) {
 	q.reads.holding = nil
 	if p.outcome == Answered && p.held != nil {
 		q.reads.cursor = p.held.Cursor
+		q.noteShown(p.Hashes)
 	} else {
 		q.reads.ticketed = 0
+		q.forwarding.noteAnsweredElsewhere(p)
 	}
 }

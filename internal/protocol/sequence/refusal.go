@@ -57,6 +57,7 @@ func (p *Place) Vetoed() bool {
 type refusal struct {
 	pipeline *pipeline // the one that commands join; nil until one has
 
+	final     bool // it never ends, and so needs no pause
 	standing  bool
 	intervals int // for which it has stood
 	received  int // the connection's count at the start of the last
@@ -68,6 +69,12 @@ func (r *refusal) current() *pipeline {
 	}
 	return r.pipeline
 }
+
+// MakeRefusalsFinal takes all the rest of the connection for one pipeline.
+func (q *Queue[C]) MakeRefusalsFinal() { q.refusal.final = true }
+
+// RefusalsAreFinal reports whether MakeRefusalsFinal has been called.
+func (q *Queue[C]) RefusalsAreFinal() bool { return q.refusal.final }
 
 // Refuse is for a host that sheds load, and so answers a read with a refusal at once. That
 // reply is not withheld.
@@ -86,7 +93,7 @@ func (q *Queue[C]) Refuse() {
 
 func (q *Queue[C]) beginRefusing(refused *pipeline) {
 	r := &q.refusal
-	if r.standing || refused != r.pipeline {
+	if r.final || r.standing || refused != r.pipeline {
 		return
 	}
 	r.standing = true
@@ -107,7 +114,7 @@ func (q *Queue[C]) lookForPause() {
 		q.connection.After(pauseInterval, q.lookForPause)
 		return
 	}
-	*r = refusal{}
+	*r = refusal{final: r.final}
 	q.Advance()
 }
 

@@ -3,6 +3,8 @@ package sequence
 import (
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/wire"
 )
 
 // unread is a connection whose host has no room to take its input.
@@ -14,10 +16,12 @@ func (c *unread) After(_ time.Duration, do func()) { c.timer = do }
 
 type command struct{ Place }
 
-func (*command) Answer() bool { return false }
-func (*command) Start()       {}
-func (*command) Abort(Cause)  {}
-func (*command) Reply()       {}
+func (*command) Answer() bool            { return false }
+func (*command) Follow(wire.NodeID) bool { return false }
+func (*command) Withdraw()               {}
+func (*command) Start()                  {}
+func (*command) Abort(Cause)             {}
+func (*command) Reply()                  {}
 
 func TestARefusalOutlastsCommandsThatKeepItsConnectionUnread(t *testing.T) {
 	c := &unread{}

@@ -1,9 +1,10 @@
 // Package sequence makes the untagged commands of one connection take effect, and be
 // answered, in the order sent.
 //
-//	sequence.go  when each command may start
-//	reads.go     the time that a read goes by, and reads that wait together (R20)
-//	refusal.go   why a refused write takes the rest of its pipeline with it
+//	sequence.go   when each command may start
+//	reads.go      the time that a read goes by, and reads that wait together (R20)
+//	forwarded.go  reads that go to another node together (R20)
+//	refusal.go    why a refused write takes the rest of its pipeline with it
 //
 // It has no goroutines, sockets or parser. The server runs it on real connections, and
 // the simulator runs the same code on simulated ones.
@@ -35,6 +36,10 @@ const (
 
 	// Barrier commands, such as WATCH and SCAN, read by way of the log, and run alone.
 	Barrier
+
+	// Relayed commands change no data, and the host keeps them in order with the writes by
+	// its own means. So they start on arrival. Only a proxy has them.
+	Relayed
 )
 
 // Outcome is how a command that was started has ended.
@@ -73,6 +78,14 @@ type Command interface {
 	// Between is true, it must go through the log instead.
 	Start()
 
+	// Follow sends a read to a responder before its turn, and reports false if that node does
+	// not respond for its keys, or there would be no room for its reply.
+	// The read ends as a started one does, but gets no second attempt.
+	Follow(responder wire.NodeID) bool
+
+	// Withdraw forgets the outcome of a Follow that has finished.
+	Withdraw()
+
 	// Abort takes the place of Start, and makes the reply an error.
 	Abort(Cause)
 
@@ -106,8 +119,10 @@ type Place struct {
 	ticket   gate.Ticket
 	held     *gate.Read // set once the gate has answered the read after a wait
 	between  bool
+	strict   bool // it came after MakeRefusalsFinal
 	outcome  Outcome
 	finished bool
+	journey
 }
 
 func (p *Place) place() *Place { return p } //nolint:unused // The linter misses calls through a type parameter.
@@ -120,7 +135,9 @@ func (p *Place) Between() bool { return p.between }
 // be called before the next write of the connection is checked with Vetoed.
 func (p *Place) End(outcome Outcome) {
 	p.outcome = outcome
-	if outcome == Refused && p.pipeline != nil {
+	// A write that has failed may yet be refused, when it is too late to say so.
+	mayBeRefused := outcome == Failed && p.Kind == Write && p.strict
+	if (outcome == Refused || mayBeRefused) && p.pipeline != nil {
 		p.pipeline.refuseFrom(p.number)
 	}
 }
@@ -131,7 +148,8 @@ func (p *Place) End(outcome Outcome) {
 // What has started is always the front of the queue. It is either one command, or a run
 // of commands that the log keeps in order. A run has writes, and the reads between them:
 // if those waited for their turn here, each would cost the writes behind it a round trip.
-// Any other command starts only when all before it have been answered.
+// Any other command starts only when all before it have been answered. A read that is sent
+// to another node before its turn does not count as started: see forwarded.go.
 //
 // A connection that only makes local reads never adds to its queue. It asks Idle and Try.
 //
@@ -147,13 +165,14 @@ type Queue[C Command] struct {
 	writes   int // in commands, and not started
 	doomed   int // how many of the next to start were waiting behind one that failed
 
-	reads   reads
-	refusal refusal
+	reads      reads
+	forwarding forwarding
+	refusal    refusal
 }
 
 // New returns an empty queue. The clock must be the gate's.
 func New[C Command](connection Connection, g *gate.Gate, clock func() wire.Time) *Queue[C] {
-	return &Queue[C]{connection: connection, gate: g, clock: clock}
+	return &Queue[C]{connection: connection, gate: g, clock: clock, forwarding: forwarding{reach: maxReach}}
 }
 
 // Idle reports whether a command that arrives now has its turn at once. The host then
@@ -167,12 +186,15 @@ func (q *Queue[C]) Add(c C) {
 	q.added++
 	p.number = q.added
 	p.pipeline = q.refusal.current()
+	p.strict = q.refusal.final
 	q.commands = append(q.commands, c)
 	if p.Kind == Write {
 		q.writes++
 	}
 	if tried {
 		q.start(c, false)
+	} else if p.Kind == Read && !q.gate.Allows(q.Now(), p.Keys) {
+		q.forwarding.lastRefused = p.number
 	}
 	q.Advance()
 }
@@ -181,6 +203,9 @@ func (q *Queue[C]) Add(c C) {
 func (q *Queue[C]) Finish(c C) {
 	p := c.place()
 	p.finished = true
+	if p.follower {
+		return // until its turn
+	}
 	q.noteFinished(p)
 	switch p.outcome {
 	case Refused:
@@ -193,15 +218,30 @@ func (q *Queue[C]) Finish(c C) {
 // Advance replies to the finished commands at the front, and starts those whose turn has come.
 func (q *Queue[C]) Advance() {
 	for len(q.commands) > 0 && q.connection.Alive() && !q.WithholdsReply() {
-		if front := q.commands[0]; front.place().finished {
-			front.Reply()
-			q.started--
-			q.dequeue()
-		} else if !q.startNext() {
+		if !q.step() {
 			break
 		}
 	}
 	q.issueTickets()
+	q.sendFollowers()
+}
+
+// step reports whether there was anything to do.
+func (q *Queue[C]) step() bool {
+	front := q.commands[0]
+	switch p := front.place(); {
+	case p.follower && p.finished:
+		q.judgeFollower(front)
+	case p.follower:
+		return false
+	case p.finished:
+		front.Reply()
+		q.started--
+		q.dequeue()
+	default:
+		return q.startNext()
+	}
+	return true
 }
 
 // startNext reports whether there was a command that could start.
@@ -225,11 +265,12 @@ func (q *Queue[C]) startNext() bool {
 
 // joinsRun reports whether the next command may start before those that have are done.
 func (q *Queue[C]) joinsRun(next *Place) bool {
-	if front := q.commands[0].place(); front.Kind != Write && !front.between {
+	front := q.commands[0].place()
+	if front.Kind != Write && front.Kind != Relayed && !front.between {
 		return false
 	}
 	switch next.Kind {
-	case Write, Known:
+	case Write, Known, Relayed:
 		return true
 	case Read:
 		return q.writes > 0
@@ -271,6 +312,7 @@ func (q *Queue[C]) dequeue() {
 	q.commands[0] = none
 	q.commands = q.commands[1:]
 	q.reads.ticketed = max(q.reads.ticketed-1, 0)
+	q.forwarding.noteDequeued()
 }
 
 // WaitingWrites visits the writes that have not started, in order.

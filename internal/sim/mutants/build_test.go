@@ -61,9 +61,12 @@ func load(t *testing.T) *tree {
 	must(t, err)
 	paths, err := filepath.Glob(filepath.Join(root, "*", "*.go"))
 	must(t, err)
-	nested, err := filepath.Glob(filepath.Join(root, "protocol", "*", "*.go"))
-	must(t, err)
-	for _, path := range append(paths, nested...) {
+	for _, group := range groups {
+		nested, err := filepath.Glob(filepath.Join(root, group, "*", "*.go"))
+		must(t, err)
+		paths = append(paths, nested...)
+	}
+	for _, path := range paths {
 		text, err := os.ReadFile(path)
 		must(t, err)
 		syntax, err := parser.ParseFile(token.NewFileSet(), path, text, parser.SkipObjectResolution)
@@ -146,10 +149,16 @@ func (f *file) patched() string {
 	return text.String() + f.text[done:]
 }
 
-// folderOf finds a package, which may be among those of the protocol.
+// groups are the folders whose packages have guards too.
+var groups = []string{"protocol", "policy", "peer"}
+
+// folderOf finds a package, which may be in a group.
 func folderOf(pkg string) string {
-	if _, err := os.Stat(internal + "/" + pkg); err != nil {
-		return internal + "/protocol/" + pkg
+	for _, group := range groups {
+		nested := internal + "/" + group + "/" + pkg
+		if _, err := os.Stat(nested); err == nil {
+			return nested
+		}
 	}
 	return internal + "/" + pkg
 }

@@ -3,10 +3,10 @@ package mutants
 // These are the guards that keep users apart on a chain, and together on a connection.
 func init() {
 	table = append(table, []mutant{
-		{"work/a_busy_user_has_its_own_chain", "sim.TestOneUsersSlowWriteHoldsUpNoOtherUsersChain", timing, []patch{
+		{"work/a_busy_user_has_its_own_chain", "sim.TestOneUsersPipelineHoldsUpNoOtherUsersChain", timing, []patch{
 			{"replica.Replica.stamp", `uint32(f.User)`, `0`},
 		}},
-		{"work/a_costly_user_has_its_own_chain", "sim.TestOneUsersSlowWritesLeaveTheSharedChain", noProgress, []patch{
+		{"work/a_costly_user_has_its_own_chain", "sim.TestOneUsersSlowWritesLeaveTheSharedChain", timing, []patch{
 			{"replica.Replica.chargeChains", `r.leader != nil`, `false`},
 		}},
 		{"work/other_users_share_a_chain", "sim.TestR20WaitsForTwoUsersWritesOverlap", timing, []patch{

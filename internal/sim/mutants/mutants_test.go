@@ -54,7 +54,7 @@ func mutate(t *testing.T) *tree {
 func TestEveryPatchStillMatches(t *testing.T) { mutate(t) }
 
 func TestEveryRuleHasAMutant(t *testing.T) {
-	for rule := 1; rule <= 17; rule++ {
+	for rule := 1; rule <= 20; rule++ {
 		if !slices.ContainsFunc(table, func(m mutant) bool { return strings.HasPrefix(m.name, fmt.Sprintf("R%d/", rule)) }) {
 			t.Errorf("R%d has none", rule)
 		}
@@ -106,7 +106,7 @@ func (m mutant) judge(t *testing.T, out string, err error) {
 func run(binaries, test, mutant string) (output string, err error) {
 	pkg, name, _ := strings.Cut(test, ".")
 	command := exec.Command(filepath.Join(binaries, pkg+".test"), "-test.timeout=5m", "-test.run=^"+strings.ReplaceAll(name, "/", "$/^")+"$")
-	if name == "TestSeeds" || name == "TestDaemonSeeds" {
+	if strings.HasSuffix(name, "Seeds") {
 		command.Args = append(command.Args, "-test.failfast") // One seed is enough.
 	}
 	command.Dir = folderOf(pkg)

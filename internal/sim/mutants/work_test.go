@@ -9,16 +9,19 @@ func init() {
 		{"work/allowance", "sim.TestCommandsThatTurnOutCostlyAreStopped", noProgress, []patch{
 			{"kv.quote.Commit", `q.variable`, `false`},
 		}},
-		{"work/pause_between_commands", "sim.TestCostlyTransactionsTakeNoLease", timing, []patch{
-			{"replica.Replica.run", `s.op.Work()`, `0`},
+		{"work/costly_commands_leave_the_loop", "sim.TestASlowCommandDelaysOnlyWhatMustFollowIt/processor", timing, []patch{
+			{"kv.op.Start", `o.slow || `, ``},
+		}},
+		{"work/a_try_on_the_loop_is_short", "sim.TestCommandsThatTurnOutCostlyAreStopped", noProgress, []patch{
+			{"replica.Replica.startSlot", `s.wantsReply(), budget`, `s.wantsReply(), budget<<20`},
 		}},
 		{"work/flush_is_costly", "sim.TestPipelinedFlushesTakeNoLease", noProgress, []patch{
 			{"kv.tariffOf", `fixed: workPerFlush`, `fixed: 0`},
 		}},
-		{"work/disk_is_read_a_key_at_a_time", "sim.TestDeletingManyKeysOnDiskTakesNoLease", timing, []patch{
-			{"replica.Replica.takeTurn", `s.op.NeedsDisk(s.wantsReply())`, `false`},
+		{"work/disk_is_read_off_the_loop", "sim.TestDeletingManyKeysOnDiskTakesNoLease", timing, []patch{
+			{"kv.op.Start", ` || !m.inMemory(o.keys, o.hashes)`, ``},
 		}},
-		{"work/users_take_turns", "sim.TestTheExpiryOfManyKeysOnDiskTakesNoLease", timing, []patch{
+		{"work/users_take_turns", "sim.TestUsersTakeTurnsOnTheLoop", timing, []patch{
 			{"replica.commandNeeds", `uint32(f.User)`, `0`},
 		}},
 		{"work/light_users_are_spared", "sim.TestAFullDiskRefusesOnlyTheUserWhoFillsIt", noProgress, []patch{
@@ -38,16 +41,16 @@ func init() {
 		}},
 		{"work/overdrawn_has_no_effect", "kv.TestTheLimitsOnWork", unitTest, []patch{
 			{"kv.call.withinLimits", `c.overdrawn()`, `false`},
-			{"kv.op.call", `o.changes = nil`, ``},
+			{"kv.op.run", `o.changes = nil`, ``},
 		}},
 		{"work/too_much_work_uses_its_token", "kv.TestACommandThatIsTooMuchWorkUsesItsToken", unitTest, []patch{
 			{"kv.op.outgrown", ` && o.allowance < maxWork`, ``},
 		}},
 		{"work/overdrawn_keeps_its_token", "kv.TestACommandThatOutgrowsItsAllowanceHasNoEffect", unitTest, []patch{
-			{"kv.op.callOnce", `o.outgrown()`, `false`},
+			{"kv.op.run", `o.outgrown()`, `false`},
 		}},
 		{"work/outgrown_exec_replies_null", "kv.TestAWatchedExecThatOutgrowsItsAllowanceRepliesNull", unitTest, []patch{
-			{"kv.guardedOp.Run", `o.outgrown()`, `false`},
+			{"kv.guardedOp.Commit", `o.outgrown()`, `false`},
 		}},
 		{"work/old_entries_keep_old_limits", "kv.TestEntriesOfTheFirstReleaseKeepTheirResults", unitTest, []patch{
 			{"kv.call.head", `c.inLegacyTransaction()`, `false`},

@@ -1,0 +1,271 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/perchdb/perch/internal/codec"
+	"github.com/perchdb/perch/internal/peer/datagram"
+	"github.com/perchdb/perch/internal/queue"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+const (
+	// A lane is dialled again soon after it breaks, and then steadily.
+	firstRedial  = 20 * time.Millisecond
+	steadyRedial = 100 * time.Millisecond
+
+	// A refusal lasts until an operator acts, so there is no hurry.
+	refusedRedial = time.Second
+
+	// writeBatch is how much one system call carries, if that much is waiting.
+	writeBatch = 256 << 10
+)
+
+// link is one lane to one peer: a queue, and a goroutine that keeps a TCP connection. That
+// goroutine also empties the queue, unless the peer's path is in use.
+type link struct {
+	peer   *peer
+	lane   wire.Lane
+	queue  *queue.Queue[*wire.Message]
+	queued queue.Bell
+	called queue.Bell // the peer has dialled us, so it is worth dialling now
+
+	congestion atomic.Pointer[congestion] // of the latest connection
+	questions  chan byte                  // see path
+	fillerRate atomic.Int64               // see standBy
+
+	// receiver is held by the connection that is read for this lane. While Deliver
+	// blocks, its successors wait here, where they can be ended, and do not pile up.
+	receiver *semaphore.Weighted
+
+	troubled bool // a failure has been logged since the lane was last up
+}
+
+func newLink(p *peer, lane wire.Lane) *link {
+	l := &link{peer: p, lane: lane, queued: queue.NewBell(), called: queue.NewBell(), receiver: semaphore.NewWeighted(1)}
+	l.queue = queue.New[*wire.Message](queueLimits[lane], nil)
+	l.questions = make(chan byte, 1)
+	return l
+}
+
+func (l *link) send(m *wire.Message) {
+	if !l.queue.Offer(m, m.Weight()) {
+		l.peer.dropped.Add(1)
+		return
+	}
+	l.peer.unwritten.Add(1)
+	if path := l.peer.path; path.inUse.Load() {
+		path.wake()
+	} else {
+		l.queued.Ring()
+	}
+}
+
+// ask has a question sent on the connection, in place of any that is still waiting. Calls must not overlap.
+func (l *link) ask(question byte) {
+	select {
+	case <-l.questions:
+	default:
+	}
+	l.questions <- question
+}
+
+// discard empties the queue, if it was waiting for the connection.
+func (l *link) discard() {
+	if l.peer.path.inUse.Load() {
+		return
+	}
+	n := len(l.queue.Take(nil, math.MaxInt))
+	l.peer.unwritten.Add(-int64(n))
+	l.peer.dropped.Add(uint64(n))
+}
+
+func (l *link) run(ctx context.Context) {
+	var wait time.Duration
+	for {
+		conn := l.connect(ctx, wait)
+		if conn == nil {
+			return
+		}
+		wasUp, err := l.carry(ctx, conn)
+		switch _, refused := errors.AsType[refusal](err); {
+		case refused:
+			l.peer.t.complain("a peer refuses this node", err)
+			wait = refusedRedial
+		case wasUp:
+			wait = firstRedial
+		default:
+			wait = steadyRedial
+		}
+		l.noteTrouble(ctx, err)
+	}
+}
+
+// connect waits, and then starts an attempt at every tick until one succeeds. It
+// does not wait for the earlier ones: in a partition they hang, and the first
+// to be made after it heals should win. It returns nil when ctx ends.
+func (l *link) connect(ctx context.Context, wait time.Duration) net.Conn {
+	ctx, cancel := context.WithCancel(ctx)
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	defer cancel()
+	results := make(chan dialResult)
+	tick := time.NewTimer(wait)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case r := <-results:
+			if r.err == nil {
+				return r.conn
+			}
+			l.noteTrouble(ctx, r.err)
+			continue
+		case <-l.called:
+		case <-tick.C:
+			// What is queued at the first tick has had no chance yet. So a new
+			// peer's first messages, and those of a short break, are not lost.
+			if wait > firstRedial {
+				l.discard()
+			}
+		}
+		attempts.Go(func() { l.attempt(ctx, results) })
+		wait = steadyRedial
+		tick.Reset(wait)
+	}
+}
+
+type dialResult struct {
+	conn net.Conn
+	err  error
+}
+
+func (l *link) attempt(ctx context.Context, results chan<- dialResult) {
+	conn, err := l.peer.dial(ctx)
+	select {
+	case results <- dialResult{conn, err}:
+	case <-ctx.Done():
+		if err == nil {
+			_ = conn.Close()
+		}
+	}
+}
+
+// carry writes messages to conn until it breaks, and says whether the peer had
+// welcomed it. Messages follow the hello at once, which saves a round trip: a
+// peer that refuses the hello never looks at them.
+func (l *link) carry(parent context.Context, conn net.Conn) (wasUp bool, err error) {
+	ctx, cancel := context.WithCancel(parent)
+	defer cancel()
+	raw, err := conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return false, errors.Join(err, conn.Close())
+	}
+	segment := prepareLane(raw)
+	address := conn.RemoteAddr().(*net.TCPAddr).AddrPort()
+	h := l.peer.t.hello(l.peer.name, l.lane)
+	if l.lane == wire.ControlLane && l.peer.t.pump != nil {
+		secret := datagram.NewSecret()
+		h.Secret = secret[:]
+	}
+	if conn, err = l.peer.greet(ctx, conn, h); err != nil {
+		return false, err
+	}
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer cancel()
+	l.congestion.Store(newCongestion(raw))
+	writer.Go(func() { l.write(ctx, conn, segment) })
+
+	// Whatever breaks the writer also ends these reads, which know more about why.
+	v, err := readVerdict(conn)
+	if err != nil {
+		return false, err
+	}
+	l.noteUp(v)
+	l.peer.welcomed.Add(1)
+	defer l.peer.welcomed.Add(-1)
+	if v.Datagrams && h.Secret != nil {
+		defer l.peer.path.startSending(datagram.Secret(h.Secret), address)()
+	}
+	for answer := make([]byte, 1); ; l.peer.path.noteAnswer(answer[0]) {
+		if _, err := conn.Read(answer); err != nil {
+			return true, err
+		}
+	}
+}
+
+func (l *link) write(ctx context.Context, w io.Writer, segment int) {
+	var batch []*wire.Message
+	var buf []byte
+	var stream codec.Stream
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		batch = batch[:0]
+		if !l.peer.path.inUse.Load() {
+			batch = l.queue.Take(batch, writeBatch)
+		}
+		if len(batch) == 0 {
+			select {
+			case <-l.queued:
+				continue
+			case <-l.fillerDue(timer, segment):
+				buf = appendFrame(buf, func(b []byte) []byte { return append(b, notAMessage) })
+			case question := <-l.questions:
+				buf = appendFrame(buf, func(b []byte) []byte { return append(b, notAMessage, question) })
+			case <-ctx.Done():
+				return
+			}
+		}
+		buf = l.encode(buf, &stream, batch)
+		l.congestion.Load().review(time.Now())
+		_, err := w.Write(buf)
+		l.peer.unwritten.Add(-int64(len(batch)))
+		if err != nil {
+			return
+		}
+		clear(batch)
+		buf = reuse(buf)
+	}
+}
+
+func (l *link) encode(buf []byte, stream *codec.Stream, batch []*wire.Message) []byte {
+	for _, m := range batch {
+		var fits bool
+		if buf, fits = appendMessage(buf, stream, m); !fits {
+			l.peer.dropped.Add(1)
+			l.peer.log.Error("dropped a message that is too large to send", "bytes", m.Weight(), "limit", maxPayload)
+		}
+	}
+	return buf
+}
+
+// The lanes to a peer mostly fail and recover together, so one speaks for all.
+
+func (l *link) noteUp(v verdict) {
+	if l.lane == wire.ControlLane {
+		l.peer.version.Store(int32(v.Version))
+		l.peer.isFar.Store(v.Datagrams)
+		l.peer.log.Info("connected to a peer")
+	}
+	l.troubled = false
+}
+
+func (l *link) noteTrouble(ctx context.Context, err error) {
+	if l.lane == wire.ControlLane && !l.troubled && ctx.Err() == nil {
+		l.peer.log.Warn("cannot reach a peer; will keep trying", "error", err)
+	}
+	l.troubled = true
+}

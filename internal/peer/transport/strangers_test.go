@@ -1,0 +1,82 @@
+package transport
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/wire"
+)
+
+func dialAsStranger(t *testing.T, address string) net.Conn {
+	conn, err := net.Dial("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = conn.Close() })
+	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout / 2)) // so that it is not the timeout that ends it
+	return conn
+}
+
+func TestStrangersMakeWayForAPeer(t *testing.T) {
+	const places = 16
+	l := listen(t, "127.0.0.1:0")
+	address := l.Addr().String()
+	b := Start(l, Options{
+		Cluster: "test", Self: "b", Addresses: book{"b": address}, MaxStrangers: places, Log: slog.New(slog.DiscardHandler),
+		Deliver: func(*wire.Message) {}, Offer: func(*wire.Message) bool { return true },
+	})
+	defer b.Close()
+	flood := func() {
+		first := dialAsStranger(t, address)
+		for range 4 * places {
+			dialAsStranger(t, address)
+		}
+		if _, err := first.Read(make([]byte, 1)); err != io.EOF {
+			t.Fatal("the oldest stranger was not evicted:", err)
+		}
+	}
+	flood()
+	peer := dialAsStranger(t, address)
+	if err := writeJSON(peer, hello{Version: Version, Cluster: "test", From: "a", To: "b"}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := readVerdict(peer); err != nil {
+		t.Fatal(err)
+	}
+	callers := func() int {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		return len(b.callers)
+	}
+	await(t, "the peer", func() bool { return callers() == 1 })
+	flood()
+	if callers() != 1 {
+		t.Error("the peer was evicted")
+	}
+}
+
+// A gluttonous Security takes a handshake of any length.
+type gluttonous struct {
+	Security
+	read chan int64
+}
+
+func (g gluttonous) Server(_ context.Context, conn net.Conn) (net.Conn, wire.NodeID, error) {
+	n, _ := io.Copy(io.Discard, conn)
+	g.read <- n
+	return nil, "", io.ErrUnexpectedEOF
+}
+
+func TestAStrangersHandshakeIsBounded(t *testing.T) {
+	security := gluttonous{read: make(chan int64, 1)}
+	stranger := dialAsStranger(t, start(t, "b", book{}, security).address())
+	_, _ = stranger.Write(make([]byte, 4*maxStrangerBytes)) // it may be cut short
+	_ = stranger.Close()
+	if n := <-security.read; n > maxStrangerBytes {
+		t.Errorf("%d bytes were read", n)
+	}
+}
