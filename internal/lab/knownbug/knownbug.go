@@ -1,0 +1,92 @@
+// Package knownbug marks a test as expected to fail, because it shows a bug that is still open.
+//
+// Write the test as if the bug were fixed, and wrap its body:
+//
+//	func TestFullDiskKeepsServing(t *testing.T) {
+//		knownbug.Shows(t, "one-user-fills-every-disk", "no space left", func(t *testing.T) {
+//			...
+//		})
+//	}
+//
+// The name is that of journal/bug-NAME.md, which "Known issues" in the README must link to.
+// The body runs in a child process, so it may also show its bug by crashing. To see it fail as
+// an ordinary test, set PERCH_KNOWN_BUGS=fail.
+package knownbug
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+)
+
+const variable = "PERCH_KNOWN_BUGS"
+
+// Shows passes only if body fails with output that matches the regular expression symptom.
+// So it fails once the bug is gone, and also if body starts to fail for another reason.
+func Shows(t *testing.T, bug, symptom string, body func(*testing.T)) {
+	t.Helper()
+	if play(t, bug, symptom, body) == passed {
+		t.Errorf("the bug %s no longer shows: make this an ordinary test, and take the bug out of the README", bug)
+	}
+}
+
+// MayShow is like Shows, for a bug that shows only by chance. It also passes if body does.
+func MayShow(t *testing.T, bug, symptom string, body func(*testing.T)) {
+	t.Helper()
+	if play(t, bug, symptom, body) == passed {
+		t.Logf("the open bug %s did not show this time", bug)
+	}
+}
+
+type outcome int
+
+const (
+	passed outcome = iota
+	showed
+	ranInPlace
+)
+
+// play runs t again in a child process, in which it calls body.
+func play(t *testing.T, bug, symptom string, body func(*testing.T)) outcome {
+	t.Helper()
+	if os.Getenv(variable) == "fail" {
+		body(t)
+		return ranInPlace
+	}
+	child := exec.Command(os.Args[0], arguments(t)...)
+	child.Env = append(os.Environ(), variable+"=fail")
+	child.WaitDelay = 10 * time.Second // a body that crashes may leave processes that hold the pipe
+	output, err := child.CombinedOutput()
+
+	var exit *exec.ExitError
+	switch {
+	case err == nil && strings.Contains(string(output), "--- SKIP: "+t.Name()+" "):
+		t.Skipf("the test of the open bug %s was skipped:\n%s", bug, output)
+	case err == nil:
+		return passed
+	case !errors.As(err, &exit):
+		t.Fatalf("cannot run the test of %s: %v", bug, err)
+	case !regexp.MustCompile(symptom).Match(output):
+		t.Fatalf("the test of %s failed, but not with %q:\n%s", bug, symptom, output)
+	}
+	t.Logf("the open bug %s shows, as expected:\n%s", bug, output)
+	return showed
+}
+
+// arguments are the flags with which this test binary runs t alone.
+func arguments(t *testing.T) []string {
+	levels := strings.Split(t.Name(), "/")
+	for i, level := range levels {
+		levels[i] = "^" + regexp.QuoteMeta(level) + "$"
+	}
+	args := []string{"-test.v", "-test.run=" + strings.Join(levels, "/"), fmt.Sprint("-test.short=", testing.Short())}
+	if deadline, ok := t.Deadline(); ok {
+		args = append(args, fmt.Sprint("-test.timeout=", time.Until(deadline)))
+	}
+	return args
+}
