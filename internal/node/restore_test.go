@@ -47,6 +47,9 @@ func TestClientWritesToARestoredClusterBesideALeftoverNode(t *testing.T) {
 	c.pause("leftover") // A restore refuses a node that its old cluster is calling.
 	c.restoreAlone("a", c.path("monday"))
 	c.signal(syscall.SIGCONT, "leftover")
+	if leftover, restored := c.tick("leftover"), c.tick("a"); leftover <= restored {
+		t.Fatalf("the leftover node is at tick %d, which is not ahead of the restored cluster's %d", leftover, restored)
+	}
 
 	options := client.Options{Addrs: []string{c.node("a").Client, c.node("leftover").Client}, Region: "near-a", Timeout: 5 * time.Second}
 	app, err := client.New(t.Context(), options)
@@ -128,8 +131,9 @@ func TestBackupFromSeveralFoldersHasWhatAnyHas(t *testing.T) {
 
 func isHeard(p admin.Peer) bool { return !p.Silent }
 
-func TestInitRefusesAnEmptiedMemberOfARunningCluster(t *testing.T) {
+func TestInitAndRestoreRefuseAnEmptiedMemberOfARunningCluster(t *testing.T) {
 	c := formed(t, "a", "b", "c")
+	c.must("backup", c.path("monday"))
 	c.kill("a")
 	c.check(os.RemoveAll(c.path("a")))
 	all := c.file.Nodes
@@ -139,4 +143,5 @@ func TestInitRefusesAnEmptiedMemberOfARunningCluster(t *testing.T) {
 	c.start("a")
 	c.await(func(n admin.NodeStatus) bool { return slices.ContainsFunc(n.Peers, isHeard) }, "a")
 	c.refuses("running cluster", "init")
+	c.refuses("running cluster", "restore", c.path("monday"))
 }

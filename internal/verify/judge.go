@@ -27,7 +27,7 @@ const (
 // A judge turns the record into a Report. While the run is under way only find
 // and trouble are called. Then come begin, window for each window, and finish.
 type judge struct {
-	loadEnded time.Duration
+	loadEnded time.Duration // when the clients stopped sending
 
 	nodes   []config.Node
 	regions map[string]string // by node
@@ -74,7 +74,6 @@ func (j *judge) trouble(err error) {
 }
 
 func (j *judge) begin(events []Event, length time.Duration) {
-	j.loadEnded = length
 	j.report.timeline = newTimeline(events, length)
 	for _, e := range events {
 		if e.Fault == faultCut || e.Fault == faultPause || e.Fault == faultPauseLeader {
@@ -97,6 +96,7 @@ func (j *judge) window(path string, ops []history.Op, log []history.Entry) {
 	for _, op := range ops {
 		j.tally(op)
 	}
+	j.noteOnlyCopies(ops)
 	unfinished := func(why string, promises ...promise) {
 		for _, p := range promises {
 			j.find(p, Unfinished, why)
@@ -181,13 +181,37 @@ func (j *judge) tally(op history.Op) {
 	default:
 		j.report.Writes++
 		// A repeat under ONCE may be answered from before the pause, and proves nothing.
-		i := sort.Search(len(j.leaderPauses), func(i int) bool { return j.leaderPauses[i].Start > call })
-		if i > 0 && op.Args[0] != "ONCE" {
-			pause, region := j.leaderPauses[i-1], j.regions[op.Node]
-			if sofar, ok := pause.resumed[region]; !ok || ret-pause.Start < sofar {
-				pause.resumed[region] = ret - pause.Start
-			}
+		if op.Args[0] != "ONCE" {
+			j.noteResumed(j.regions[op.Node], call, ret)
 		}
+	}
+}
+
+// noteOnlyCopies counts the ONCE writes that were never repeated, since a region may send no other
+// kind for most of a second. All copies of a write are in one window.
+func (j *judge) noteOnlyCopies(ops []history.Op) {
+	copies := map[string]int{}
+	for _, op := range ops {
+		if op.Args[0] == "ONCE" {
+			copies[op.Args[1]]++
+		}
+	}
+	for _, op := range ops {
+		if op.Args[0] == "ONCE" && copies[op.Args[1]] == 1 && op.Outcome == history.Done {
+			j.noteResumed(j.regions[op.Node], time.Duration(op.Call), time.Duration(op.Return))
+		}
+	}
+}
+
+// noteResumed counts an acknowledged write for every pause that began before it was sent. Pauses
+// may follow each other so closely that a region sends no write between them.
+func (j *judge) noteResumed(region string, call, ret time.Duration) {
+	before := sort.Search(len(j.leaderPauses), func(i int) bool { return j.leaderPauses[i].Start > call })
+	for _, pause := range slices.Backward(j.leaderPauses[:before]) {
+		if sofar, ok := pause.resumed[region]; ok && sofar <= ret-pause.Start {
+			return // That write counted for the earlier pauses too.
+		}
+		pause.resumed[region] = ret - pause.Start
 	}
 }
 
@@ -218,12 +242,11 @@ func (j *judge) judgeResumes() {
 				continue
 			}
 			took, ok := pause.resumed[node.Region]
-			if !ok && j.loadEnded < pause.Start+resumeLimit {
-				continue // The clients stopped before the limit was up.
-			}
 			times = append(times, took)
 			when := fmt.Sprintf("after %v at %.1fs", pause.Event, pause.Start.Seconds())
-			if !ok {
+			if !ok && j.loadEnded < pause.Start+resumeLimit { // Only an interruption ends the load so soon.
+				j.find(resumes, Unfinished, when+", the clients stopped before the limit was up")
+			} else if !ok {
 				j.find(resumes, Violated, fmt.Sprintf("%s, no write was answered in %s", when, node.Region))
 			} else if took > resumeLimit {
 				j.find(resumes, Violated, fmt.Sprintf("%s, %s took %v", when, node.Region, took.Round(time.Millisecond)))

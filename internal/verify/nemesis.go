@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/perchdb/perch/internal/access"
 	"github.com/perchdb/perch/internal/clock"
 	"github.com/perchdb/perch/internal/config"
 )
@@ -33,6 +34,7 @@ func (e Event) String() string { return strings.TrimSpace(e.Fault + " " + e.Targ
 type nemesis struct {
 	cluster   Cluster
 	nodes     []config.Node
+	login     access.Login
 	perch     func(args ...string) error
 	raceReads func(ctx context.Context, random *rand.Rand, at config.Node, length time.Duration)
 	kinds     []fault

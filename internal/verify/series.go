@@ -67,7 +67,7 @@ func (b *blow) pauseLeadersInTurn(ctx context.Context) error {
 		}
 		blows[0].detail = untilResumed
 		witness := b.nodeOutside(b.random, blows[0].region)
-		if err := b.episode(blows, func() { awaitWrite(ctx, witness) }); err != nil {
+		if err := b.episode(blows, func() { b.awaitWrite(ctx, witness) }); err != nil {
 			return err
 		}
 		clock.Sleep(ctx, b.second*7/10)
@@ -79,10 +79,10 @@ func (b *blow) pauseLeadersInTurn(ctx context.Context) error {
 }
 
 // awaitWrite returns once a node has acknowledged a write, or after replyTimeout.
-func awaitWrite(ctx context.Context, node config.Node) {
+func (n *nemesis) awaitWrite(ctx context.Context, node config.Node) {
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()
-	c := caller{address: node.Client}
+	c := caller{address: node.Client, login: n.login}
 	defer c.close()
 	for {
 		got, _ := c.call(ctx, "SET", probeKey, "1")

@@ -178,7 +178,12 @@ func (r *run) exercise(ctx context.Context) (windows int, events []Event) {
 		senders.Go(func() { a.play(w.onceWrite) })
 	}
 	senders.Go(func() { pace(sending, r.Load, backgroundLoad(r.random(2), background)) })
+	senders.Go(func() {
+		<-sending.Done()
+		r.judge.loadEnded = r.recorder.now()
+	})
 	events = r.harm(ctx)
+	r.outlastLeaderPauses(ctx, events)
 	stop()
 	senders.Wait()
 
@@ -191,10 +196,20 @@ func (r *run) exercise(ctx context.Context) (windows int, events []Event) {
 	return w.windows, events
 }
 
+// outlastLeaderPauses waits until the limit is up for every pause of the leader. A pause may end as
+// soon as one region has resumed, and the others can be judged only while their clients send.
+func (r *run) outlastLeaderPauses(ctx context.Context, events []Event) {
+	for _, e := range events {
+		if e.Fault == faultPauseLeader {
+			clock.Sleep(ctx, e.Start+resumeLimit-r.recorder.now())
+		}
+	}
+}
+
 // harm lets the run's time pass, with faults if any were asked for.
 func (r *run) harm(ctx context.Context) []Event {
 	n := &nemesis{
-		cluster: r.Cluster, nodes: r.Nodes, perch: r.Perch, random: r.random(3), raceReads: r.raceReads,
+		cluster: r.Cluster, nodes: r.Nodes, login: r.Login, perch: r.Perch, random: r.random(3), raceReads: r.raceReads,
 		now: r.recorder.now, second: cmp.Or(r.second, time.Second), progress: r.Progress,
 		kinds: slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return !slices.Contains(r.Faults, f.name) }),
 	}

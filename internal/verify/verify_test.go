@@ -64,6 +64,114 @@ func TestEachBugBreaksItsPromise(t *testing.T) {
 			}
 		})
 	}
+	// A live run gives the checker many chances. This history gives it one.
+	t.Run("one write passes one refusal", func(t *testing.T) {
+		const none = -1
+		for _, passed := range []int{none, 0, 17, 49} {
+			j := newJudge([]config.Node{{Name: "a"}})
+			j.begin(nil, time.Second)
+			j.window("window", refusedPipelines(50, passed), nil)
+			if got := j.report.Promises[pipelines]; (got.Status == Violated) != (passed != none) {
+				t.Errorf("with a write behind refusal %d: got %v", passed, got)
+			}
+		}
+	})
+}
+
+// refusedPipelines returns pipelines of two writes each. All are refused, but for the second
+// write of the pipeline with the given index.
+func refusedPipelines(count, passed int) (ops []history.Op) {
+	for i := range count {
+		first := history.Op{
+			Client: i, Node: "a", Args: []string{"SET", "first", "v"}, Call: int64(2 * i), Return: int64(2*i + 1),
+			Reply: "-TRYAGAIN\r\n", Outcome: history.Refused,
+		}
+		second := first
+		second.Args = []string{"SET", "second", "v"}
+		second.After = len(ops) + 1
+		second.Together = true
+		if i == passed {
+			second.Reply = "+OK\r\n"
+			second.Outcome = history.Done
+		}
+		ops = append(ops, first, second)
+	}
+	return ops
+}
+
+// No write is answered after the pause. That is a violation once the clients have tried for the
+// whole limit, and never a pass.
+func TestEveryLeaderPauseIsJudged(t *testing.T) {
+	pause := Event{Fault: faultPauseLeader, Target: "a", Detail: untilResumed, Start: time.Second, End: time.Second}
+	for tried, want := range map[time.Duration]Status{0: Unfinished, resumeLimit - 1: Unfinished, resumeLimit: Violated} {
+		j := newJudge([]config.Node{{Name: "a", Region: "east"}, {Name: "b", Region: "west"}})
+		j.loadEnded = pause.Start + tried
+		j.begin([]Event{pause}, 10*time.Second)
+		if got := j.finish(0, 0).Promises[resumes]; got.Status != want {
+			t.Errorf("the load ended %v after the pause: got %v, want %v", tried, got, want)
+		}
+	}
+}
+
+// The only write is sent after a second pause. It counts for the first too, from when that began.
+func TestAWriteCountsForEveryEarlierPause(t *testing.T) {
+	const second = 500 * time.Millisecond
+	for answered, want := range map[time.Duration]Status{resumeLimit: Held, resumeLimit + 1: Violated} {
+		j := newJudge([]config.Node{{Name: "a", Region: "east"}, {Name: "b", Region: "west"}})
+		j.loadEnded = 10 * time.Second
+		j.begin([]Event{
+			{Fault: faultPauseLeader, Target: "a", Detail: untilResumed},
+			{Fault: faultPauseLeader, Target: "a", Detail: untilResumed, Start: second, End: second},
+		}, j.loadEnded)
+		j.tally(history.Op{Node: "b", Args: []string{"SET", "k", "v"}, Call: int64(second + 1), Return: int64(answered), Outcome: history.Done})
+		if got := j.finish(0, 0).Promises[resumes]; got.Status != want {
+			t.Errorf("answered %v after the first pause: got %v, want %v", answered, got, want)
+		}
+	}
+}
+
+func TestAOnceWriteShowsThatWritesResumedUnlessItWasRepeated(t *testing.T) {
+	only := history.Op{Node: "b", Args: []string{"ONCE", "t", "SET", "k", "v"}, Call: 2e9, Return: 2.1e9, Outcome: history.Done}
+	earlier, refused := only, only
+	earlier.Call = 1e9
+	earlier.Outcome = history.Unknown
+	refused.Outcome = history.Refused
+	for name, c := range map[string]struct {
+		ops  []history.Op
+		want Status
+	}{
+		"sent once": {[]history.Op{only}, Held},
+		"repeated":  {[]history.Op{earlier, only}, Violated},
+		"refused":   {[]history.Op{refused}, Violated},
+	} {
+		j := newJudge([]config.Node{{Name: "a", Region: "east"}, {Name: "b", Region: "west"}})
+		j.loadEnded = 10 * time.Second
+		j.begin([]Event{{Fault: faultPauseLeader, Target: "a", Start: 1500 * time.Millisecond, End: 5 * time.Second}}, j.loadEnded)
+		j.noteOnlyCopies(c.ops)
+		if got := j.finish(0, 0).Promises[resumes]; got.Status != c.want {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+// The series ends some milliseconds after its last pause began.
+func TestLoadOutlastsTheLastLeaderPause(t *testing.T) {
+	t.Parallel()
+	f := startFake(t, "")
+	r, err := prepare(t.Context(), Options{
+		Nodes: f.nodes, Duration: 200 * time.Millisecond, Seed: 1, Rate: 200, Dir: t.TempDir(), Progress: io.Discard,
+		Faults: []string{"leaders-in-turn"}, Cluster: f, second: time.Microsecond,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, events := r.exercise(t.Context())
+	if len(events) == 0 {
+		t.Fatal("no leader was paused")
+	}
+	if last := events[len(events)-1]; r.judge.loadEnded < last.Start+resumeLimit {
+		t.Errorf("the load ended at %v, and %v began at %v", r.judge.loadEnded, last, last.Start)
+	}
 }
 
 func TestTroubleIsNoPass(t *testing.T) {
@@ -96,6 +204,7 @@ func TestTimedPromises(t *testing.T) {
 		"stale after a pause":    {faultPause, []history.Op{write(2000*ms, 2200*ms), op("a", 3000*ms, 5001*ms, "GET k", "$-1\r\n")}, refusesWhenCutOff, Violated},
 	} {
 		j := newJudge([]config.Node{{Name: "a", Region: "east"}, {Name: "b", Region: "west"}})
+		j.loadEnded = 6 * time.Second
 		j.begin([]Event{{Fault: c.fault, Target: "a", Start: time.Second, End: 5 * time.Second}}, 6*time.Second)
 		j.window("window", c.ops, nil)
 		if got := j.finish(0, 0).Promises[c.promise]; got.Status != c.want {
