@@ -105,10 +105,11 @@ func (st *Staged) addBackup(r *backup.Reader, first *wire.Checkpoint) error {
 			break
 		} else if err != nil {
 			return err
-		} else if len(chunk) == 0 {
-			return errGarbled
 		}
-		if err := st.add(chunk); err != nil {
+		err = st.add(chunk)
+		if len(chunk) == 0 || errors.Is(err, errGarbled) {
+			return fmt.Errorf("%w: a chunk is malformed", backup.ErrDamaged)
+		} else if err != nil {
 			return err
 		}
 	}
