@@ -10,6 +10,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 var long = flag.Bool("long", false, "also search the large scopes, which takes minutes and up to 8 GB")
@@ -129,11 +131,8 @@ func refute(t *testing.T, s modeller, flaw, assertion string) {
 
 // search builds Spin's verifier, runs it, and returns what it printed.
 func search(t *testing.T, s modeller, flaw, optimise string) string {
-	for _, tool := range []string{"spin", "gcc"} {
-		if _, err := exec.LookPath(tool); err != nil {
-			t.Skipf("install %s to check the model", tool)
-		}
-	}
+	tool.Need(t, "spin")
+	tool.Need(t, "gcc")
 	// Reading the model here also tells go test when its cached result is stale.
 	file, defines := s.model()
 	model, err := os.ReadFile(file)

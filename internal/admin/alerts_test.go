@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/replica"
 )
 
@@ -39,9 +40,7 @@ func TestAlertsUseRealMetricsAndAreExplained(t *testing.T) {
 }
 
 func TestAlertsFire(t *testing.T) {
-	if _, err := exec.LookPath("promtool"); err != nil {
-		t.Skip("the alert rules are tested by promtool: install it")
-	}
+	tool.Need(t, "promtool")
 	if out, err := exec.Command("promtool", "test", "rules", "../../deploy/alerts_test.yml").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}

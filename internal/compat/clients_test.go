@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 // Each client is used with its default settings, for the same tour: a string with a
@@ -76,9 +78,9 @@ func TestNodeClients(t *testing.T) {
 	t.Parallel()
 	for client, module := range map[string]string{"ioredis": "ioredis", "node-redis": "redis"} {
 		t.Run(client, func(t *testing.T) {
-			need(t, "node", "install Node.js")
+			tool.Need(t, "node")
 			if _, err := os.Stat(filepath.Join("testdata/node/node_modules", module)); err != nil {
-				t.Skipf("%s is not installed: run npm install in internal/compat/testdata/node", client)
+				tool.Missing(t, client)
 			}
 			if out := run(t, "node", "testdata/node/"+client+".mjs", portOf(t, startPerch(t))); out != "ok\n" {
 				t.Error(out)
@@ -90,13 +92,13 @@ func TestNodeClients(t *testing.T) {
 func TestPythonRedis(t *testing.T) {
 	const python = "/usr/bin/python3" // Debian's, whatever else is on the path
 	if exec.Command(python, "-c", "import redis").Run() != nil {
-		t.Skip("redis-py is not installed: install Debian's python3-redis")
+		tool.Missing(t, "redis-py")
 	}
 	wantAll(t, run(t, python, "testdata/tour.py", portOf(t, startPerch(t))), "ok")
 }
 
 func TestRedisCLI(t *testing.T) {
-	need(t, "redis-cli", "install Debian's redis-tools")
+	tool.Need(t, "redis-cli")
 	port := portOf(t, startPerch(t))
 	session := exec.Command("redis-cli", "-p", port)
 	session.Stdin = strings.NewReader("SET ban x EX 3600\nWATCH coins\nMULTI\nDECRBY coins 5\nSADD items sword\nEXEC\nHSET player level 3\nHGETALL player\nXLEN perch:log\n")
@@ -108,7 +110,7 @@ func TestRedisCLI(t *testing.T) {
 }
 
 func TestYCSB(t *testing.T) {
-	need(t, "go-ycsb", "run internal/compat/testdata/build-ycsb DIR, with DIR on the path")
+	tool.Need(t, "go-ycsb")
 	common := []string{"redis", "-p", "redis.addr=" + startPerch(t), "-p", "recordcount=200", "-p", "operationcount=400", "-p", "threadcount=4",
 		"-p", "readproportion=0.5", "-p", "updateproportion=0.5"}
 	out := run(t, "go-ycsb", append([]string{"load"}, common...)...) + run(t, "go-ycsb", append([]string{"run"}, common...)...)

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 var (
@@ -191,7 +192,7 @@ func same(args []string, steps [][]string, got, want reply) bool {
 }
 
 func startRedis(t *testing.T) (socket string) {
-	need(t, "redis-server", "install Debian's redis-server to compare Perch with it")
+	tool.Need(t, "redis-server")
 	dir, err := os.MkdirTemp("", "redis") // short enough for a socket's name
 	check(t, err)
 	socket = filepath.Join(dir, "socket")

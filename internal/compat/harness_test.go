@@ -58,30 +58,38 @@ func startReaders(t *testing.T, readers, roundTripMS int, regions ...string) (_ 
 	check(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
+	dir := t.TempDir()
 	c, err := devcluster.Start(ctx, devcluster.Options{
-		Binary: filepath.Join(programs, "perch"), Dir: t.TempDir(), Geography: geography, ReadersPerRegion: readers,
+		Binary: filepath.Join(programs, "perch"), Dir: dir, Geography: geography, ReadersPerRegion: readers,
 		NoSlowSync: true, ServeArgs: []string{"--memory", "1GiB"},
 	})
 	check(t, err)
 	t.Cleanup(func() { check(t, c.Stop()) })
+	t.Cleanup(func() { showLogsOnFailure(t, dir) })
 	for _, n := range c.Config().Nodes {
 		addresses = append(addresses, n.Client)
 	}
 	return c, addresses
 }
 
+// showLogsOnFailure prints the end of each node's log, if the test has failed.
+func showLogsOnFailure(t *testing.T, dir string) {
+	if !t.Failed() {
+		return
+	}
+	const maxShown = 8 << 10
+	paths, _ := filepath.Glob(filepath.Join(dir, "*.log")) // the pattern is well formed
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		check(t, err)
+		t.Logf("%s ends:\n%s", filepath.Base(path), text[max(len(text)-maxShown, 0):])
+	}
+}
+
 func startPerch(t *testing.T) (address string) {
 	t.Parallel()
 	_, addresses := startCluster(t, 0, "use")
 	return addresses[0]
-}
-
-// need skips the test unless a program is installed.
-func need(t *testing.T, program, remedy string) {
-	t.Helper()
-	if _, err := exec.LookPath(program); err != nil {
-		t.Skipf("%s is not installed: %s", program, remedy)
-	}
 }
 
 // run returns what a program prints, and fails the test if the program does.

@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -48,6 +49,7 @@ func startSecureCluster(t *testing.T) *secureCluster {
 		for _, p := range c.processes {
 			_ = p.Wait() // the end of the test's context has killed it
 		}
+		showLogsOnFailure(t, c.dir)
 	})
 	for _, n := range c.file.Nodes {
 		check(t, c.Restart(n.Name))
@@ -121,7 +123,12 @@ func (c *secureCluster) Restart(name string) error {
 	data := filepath.Join(c.dir, name)
 	p := exec.CommandContext(c.t.Context(), filepath.Join(programs, "perch"), "serve",
 		"--config", data+".toml", "--node", name, "--data", data, "--memory", "1GiB")
-	if err := p.Start(); err != nil {
+	log, err := os.OpenFile(data+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	p.Stderr = log
+	if err := errors.Join(p.Start(), log.Close()); err != nil {
 		return err
 	}
 	c.processes[name] = p

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 var stockClients = []string{"go-redis", "rueidis", "ioredis", "node-redis", "redis-py"}
@@ -122,7 +124,7 @@ func startDrivers(t *testing.T, j job, clients ...string) (drivers []*driver) {
 	for _, client := range clients {
 		command := driverCommand(t, client)
 		if command == nil {
-			t.Run(client, func(t *testing.T) { t.Skip("not installed: see .ci/run") })
+			t.Run(client, func(t *testing.T) { tool.Missing(t, client) })
 			continue
 		}
 		j.Client = client

@@ -92,6 +92,7 @@ func TestBackupUnderLoadRestoresTheLogAtItsPosition(t *testing.T) {
 	c.file.Nodes[5].Voter = false
 	c.writeFile()
 	c.start(c.names()...)
+	c.await(running, c.names()...)
 	c.refuseDamaged(file)
 	c.must("restore", file)
 	c.await(ready, c.names()...)

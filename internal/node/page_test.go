@@ -16,6 +16,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/perchdb/perch/internal/devcluster"
+	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 var picture = flag.String("picture", "", "have TestStatusPageShowsATakeover take its time, and save a picture to this `file`")
@@ -27,10 +28,7 @@ type tab struct {
 }
 
 func openTab(t *testing.T) tab {
-	path, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("the status page is tested in a real browser: install chromium")
-	}
+	path := tool.Need(t, "chromium")
 	ctx, cancel := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(path), chromedp.NoSandbox, chromedp.IgnoreCertErrors, chromedp.WSURLReadTimeout(patience),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))...) // there is no internet

@@ -18,6 +18,7 @@ import (
 
 	"github.com/perchdb/perch/internal/admin"
 	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 func TestKillingAllUnderLoadLosesNoAcknowledgedWrite(t *testing.T) {
@@ -204,9 +205,7 @@ func TestBadCommandsGetClearErrorsAndCostNothing(t *testing.T) {
 }
 
 func TestRedisToolsWorkAtEveryNode(t *testing.T) {
-	if _, err := exec.LookPath("redis-benchmark"); err != nil {
-		t.Skip("redis-benchmark is not installed")
-	}
+	tool.Need(t, "redis-benchmark")
 	c := formed(t, "a", "b", "c")
 	run := func(tool, name string, args ...string) string {
 		_, port, _ := net.SplitHostPort(c.node(name).Client)

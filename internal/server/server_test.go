@@ -17,6 +17,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/resp"
 	"github.com/perchdb/perch/internal/roster"
@@ -363,9 +364,7 @@ func TestGoRedis(t *testing.T) {
 }
 
 func TestRedisTools(t *testing.T) {
-	if _, err := exec.LookPath("redis-benchmark"); err != nil {
-		t.Skip("redis-benchmark is not installed")
-	}
+	tool.Need(t, "redis-benchmark")
 	_, port, _ := net.SplitHostPort(startNode(t, Options{}).address)
 	for _, args := range [][]string{{"redis-benchmark", "-q", "-n", "200", "-c", "4", "-P", "4", "-t", "ping,set,get,incr,mset"}, {"redis-cli", "-3", "-e", "INFO"}} {
 		output, err := exec.Command(args[0], append([]string{"-p", port}, args[1:]...)...).CombinedOutput()

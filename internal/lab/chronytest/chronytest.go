@@ -14,6 +14,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 // A Daemon is one chronyd.
@@ -25,12 +27,9 @@ type Daemon struct {
 	stop func()
 }
 
-// Start runs a chronyd with the given directives until the test ends. It skips the test if
-// there is no chronyd on the PATH.
+// Start runs a chronyd with the given directives until the test ends. It needs chronyd on the PATH.
 func Start(t testing.TB, directives ...string) *Daemon {
-	if _, err := exec.LookPath("chronyd"); err != nil {
-		t.Skip("put chronyd on the PATH for this test, as .ci/run does")
-	}
+	tool.Need(t, "chronyd")
 	d := &Daemon{Address: fmt.Sprint("127.0.0.1:", freePort(t)), NTPPort: freePort(t), t: t, stop: func() {}}
 	t.Cleanup(d.Stop)
 	d.Restart(directives...)
