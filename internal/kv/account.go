@@ -51,6 +51,9 @@ var (
 	// This is no TRYAGAIN, because later commands of the same pipeline may have taken effect.
 	errOutgrown = errors.New("ERR the command's values grew while it was on its way, and it had no effect: send it again")
 
+	// A client cannot know that its read went through the log, so it gets a read's usual refusal.
+	errReadOutgrown = errors.New("NOLEASE the read went through the log, and its values grew on the way: send it again")
+
 	errTooManyKeys = fmt.Errorf("ERR a write may name at most %d keys: split it", MaxWrittenKeys)
 	errLegacyLimit = fmt.Errorf("ERR the command handles over %d bytes of values, and had no effect: split it", legacyLimit)
 )
@@ -93,13 +96,16 @@ func (c *call) afford(work int) bool {
 }
 
 func (c *call) overdraft() error {
-	if c.allowance < maxWork {
-		return errOutgrown
+	switch {
+	case c.allowance >= maxWork:
+		return errTooMuchWork
+	case c.op != nil && c.op.command.Kind == Read:
+		return errReadOutgrown
 	}
-	return errTooMuchWork
+	return errOutgrown
 }
 
-// outgrown reports whether the op got errOutgrown, and so may succeed if it is sent again.
+// outgrown reports whether the op passed a lowered allowance, and so may succeed if it is sent again.
 func (o *op) outgrown() bool { return o.overdrawn && o.allowance < maxWork }
 
 // withinLimits lets a command whose work or reply grows with its arguments stop early.

@@ -30,6 +30,17 @@ func TestACommandThatOutgrowsItsAllowanceHasNoEffect(t *testing.T) {
 	}
 }
 
+func TestAReadThatOutgrowsItsAllowanceIsRefusedAsAnyRead(t *testing.T) {
+	for _, line := range []string{"GET k", "MGET j k", "EXEC 2 GET k"} {
+		n := newNode(t)
+		tight := n.admit(line, 10_000)
+		n.script("SET k " + strings.Repeat("v", 100_000) + " => +OK") // from another node
+		if reply := string(n.apply(tight)); !strings.HasPrefix(reply, "-NOLEASE ") {
+			t.Errorf("%s got %.80q", line, reply)
+		}
+	}
+}
+
 // Its client is told that it had no effect, and not to send it again. So no late copy may run.
 func TestACommandThatIsTooMuchWorkUsesItsToken(t *testing.T) {
 	n := newNode(t)

@@ -1,0 +1,14 @@
+# A plain read could get an error that is meant for writes
+
+Status: fixed.
+
+**How it showed.** In two fault runs of `blackbox` on 4f822e3's predecessors, 15 plain `GET`s got `ERR the command's values grew while it was on its way`.
+No answer was wrong. But clients retry a read on `NOLEASE`, and give up on `ERR`.
+
+**Cause.** A node without a lease sends reads through the log, with an allowance of work. A write at another node had meanwhile made the value too large for that allowance.
+
+**Fix.** Such a read now gets `NOLEASE` (`overdraft` in internal/kv/account.go). A read's reply is kept nowhere, so no log replays differently.
+
+**Test.** `TestAReadThatOutgrowsItsAllowanceIsRefusedAsAnyRead` in internal/kv fails without the fix.
+
+**Cost.** None.
