@@ -1,0 +1,23 @@
+# Tests failed by chance
+
+Status: partly fixed.
+
+At 580e070, `.ci/run` and the README's test command each failed on their one run from a fresh clone. No failure showed a wrong answer.
+
+| how it showed | cause | fix |
+|---|---|---|
+| `TestLargeReadsAreRefusedOnlyWhenTheirQueueKeepsGrowing` raced, in 7 of 113 runs beside load. | The test filled its fake socket while the connection's timer read it. | The fake socket has a lock. |
+| `TestSpreadsLoadOverItsOwnRegion` counted 65 commands for 64. | It counted the `INFO` that the client sends by itself after 50 ms. | It counts the `MGET`s, against the same numbers. |
+| `TestBackupUnderLoadRestoresTheLogAtItsPosition` was told "garbled" for "damaged". | This was Perch's fault. A node stages each chunk before it reaches the file's checksum, and reported a malformed chunk as a broken snapshot. | It says that the backup is damaged. `TestEveryFlippedBitInABackupIsReportedAsDamage` fails without that. |
+| The same test found an admin port closed. | It did not wait for the nodes to start. | It waits. |
+| `go test ./...` passed Go's limit of 10 minutes on four cores. | The simulator needs longer. | The README's command has a `-timeout` that holds on two cores. |
+| Four tests of `internal/compat` failed when starved. | They ran beside the simulator, which takes every core. Stock clients then time out, and nodes shed load. | The README's command and `.ci/run` run one package at a time. A failure now prints the nodes' logs. |
+
+A missing tool used to skip its tests silently, and `TestAlertsFire` never ran. With `CI` set, a missing tool now fails the test (internal/lab/tool), and `.ci/run` brings `promtool`.
+
+No test was skipped, retried or loosened, and no fewer seeds are played.
+
+**Cost.** The tests take longer, since packages no longer overlap.
+
+**What is left.** The four tests of `internal/compat` still assume that they get a processor, so other work on a small machine can fail them.
+That no read fails at SIGTERM is not yet asserted on simulated time.
