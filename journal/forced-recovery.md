@@ -70,6 +70,8 @@ Whether a damaged node is the only voter used to come from the cluster file. The
 so the voters' names are now kept in a small file too.
 
 ## What remains
+[Comparing the logs](stranded-voters.md) has since made the first three of these rare.
+
 - A node with a good disk that had seen more chosen than a recovery kept still sets its data aside (327 times in the 2,000 seeds).
   That costs a snapshot, and disk space until an operator acts.
 - If a recovery succeeds and one of its voters is then lost for good, such a node cannot take its place. The way on is a backup.

@@ -4,11 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 )
 
 // Recover lets a bare majority of voters go on from their disks (R14). It first
-// calls confirm with the voters that will take part, and those that will not.
+// calls confirm with the voters that will take part, and those that will not, and again if it finds a further voter.
 // It is safe to interrupt, to repeat, and to run twice at once.
 func (c *Client) Recover(ctx context.Context, confirm func(present, absent []string) error) error {
 	s := c.Survey(ctx)
@@ -27,6 +28,14 @@ func (c *Client) Recover(ctx context.Context, confirm func(present, absent []str
 	}
 	return c.pursue(ctx, patience, func(s *Survey) error {
 		if s.Leader == "" {
+			// The recovery may have found a promotion in the log, and then needs the new voter too.
+			isNew := func(voter string) bool { return !slices.Contains(present, voter) && !slices.Contains(absent, voter) }
+			if running, rest := s.disks(); slices.ContainsFunc(running, isNew) {
+				present, absent = running, rest
+				if err := confirm(present, absent); err != nil {
+					return err
+				}
+			}
 			return c.consent(ctx, s, present)
 		}
 		if n := s.node(s.Leader); !n.Ready {

@@ -105,8 +105,8 @@ func repeats(list, last []wire.Peer) bool { return len(list) > 0 && slices.Equal
 
 func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
 	p := &pb.Report{
-		Ancestors: each(r.Ancestors, packBallot),
-		Seq:       r.Seq, Lead: packLead(r.Lead),
+		Prefixes: each(r.Prefixes, packPrefix), MembersVersion: r.MembersVersion,
+		Seq: r.Seq, Lead: packLead(r.Lead),
 		Received: uint64(r.Received), Accepted: uint64(r.Accepted), Chosen: uint64(r.Chosen),
 		Highest: uint64(r.Highest), Released: uint64(r.Released),
 		Owes: each(owes, packPeer), Flags: uint32(r.Flags), Passed: int64(r.Passed),
@@ -121,8 +121,8 @@ func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
 
 func (s *Stream) unpackReport(p *pb.Report) *wire.Report {
 	r := &wire.Report{
-		Ancestors: each(p.Ancestors, unpackBallot),
-		Seq:       p.Seq, Lead: unpackLead(p.Lead),
+		Prefixes: each(p.Prefixes, unpackPrefix), MembersVersion: p.MembersVersion,
+		Seq: p.Seq, Lead: unpackLead(p.Lead),
 		Received: wire.Slot(p.Received), Accepted: wire.Slot(p.Accepted), Chosen: wire.Slot(p.Chosen),
 		Highest: wire.Slot(p.Highest), Released: wire.Slot(p.Released),
 		Owes: each(p.Owes, unpackPeer), Flags: wire.Flags(p.Flags), Passed: time.Duration(p.Passed),

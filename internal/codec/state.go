@@ -79,6 +79,7 @@ func (r *entryRoom) packEntries(entries []wire.Entry) []*pb.Entry {
 		p.StopTime, p.Chain = int64(e.StopTime), e.Chain
 		p.ClockBound = int64(e.ClockBound)
 		p.TrueTime = e.TrueTime
+		p.Author = uint64(e.Author ^ previous.Author)
 		p.Write = packWrite(&room[i].write, &e.Write)
 		list[i], previous = p, e
 	}
@@ -88,13 +89,15 @@ func (r *entryRoom) packEntries(entries []wire.Entry) []*pb.Entry {
 func unpackEntries(list []*pb.Entry) []wire.Entry {
 	var slot wire.Slot
 	var ballot wire.Ballot
+	var author wire.Author
 	return each(list, func(p *pb.Entry) wire.Entry {
 		slot += 1 + wire.Slot(p.Gap)
 		if p.Ballot != nil {
 			ballot = unpackBallot(p.Ballot)
 		}
+		author ^= wire.Author(p.Author)
 		return wire.Entry{
-			Slot: slot, Ballot: ballot, Write: unpackWrite(p.Write),
+			Slot: slot, Ballot: ballot, Author: author, Write: unpackWrite(p.Write),
 			StopTime: time.Duration(p.StopTime), ClockBound: time.Duration(p.ClockBound), Chain: p.Chain,
 			TrueTime: p.TrueTime,
 		}
@@ -168,6 +171,9 @@ func packCheckpoint(c *wire.Checkpoint) *pb.Checkpoint {
 		Sessions: each(c.Sessions, func(s wire.Session) *pb.Session {
 			return &pb.Session{Origin: uint64(s.Origin), Seq: s.Seq}
 		}),
+		Lineage: each(c.Lineage, func(r wire.Run) *pb.Run {
+			return &pb.Run{First: uint64(r.First), Author: uint64(r.Author), Digest: r.Digest}
+		}),
 	}
 }
 
@@ -181,5 +187,16 @@ func unpackCheckpoint(p *pb.Checkpoint) *wire.Checkpoint {
 		Sessions: each(p.Sessions, func(s *pb.Session) wire.Session {
 			return wire.Session{Origin: wire.Incarnation(s.Origin), Seq: s.Seq}
 		}),
+		Lineage: each(p.Lineage, func(r *pb.Run) wire.Run {
+			return wire.Run{First: wire.Slot(r.First), Author: wire.Author(r.Author), Digest: r.Digest}
+		}),
 	}
+}
+
+func packPrefix(p wire.Prefix) *pb.Prefix {
+	return &pb.Prefix{Through: uint64(p.Through), Digest: p.Digest}
+}
+
+func unpackPrefix(p *pb.Prefix) wire.Prefix {
+	return wire.Prefix{Through: wire.Slot(p.Through), Digest: p.Digest}
 }

@@ -309,6 +309,9 @@ func (l *loop) takeSomeRequests(bytes int) (count int) {
 // restore is the one place where the loop waits for the disk. A node that needs
 // a snapshot is answering no reads, and nobody is waiting for it.
 func (l *loop) restore(staged *store.Staged) error {
+	if save := l.replica.PrepareRestore(staged.Checkpoint); save != nil {
+		l.disk.enqueue(save)
+	}
 	l.disk.drain()
 	l.reportSaves()
 	installed, err := l.replica.Restore(staged.Checkpoint, staged.Install)

@@ -114,6 +114,7 @@ func (l *Log) Receive(e wire.Entry) {
 	if e.Slot != l.received+1 {
 		panic(fmt.Sprintf("paxos: slot %d does not follow %d", e.Slot, l.received))
 	}
+	parts := e.Slot <= l.highest && differ(l.At(e.Slot).Author, e.Author)
 	e.Ballot = l.ballot
 	l.put(e)
 	l.received++
@@ -121,6 +122,9 @@ func (l *Log) Receive(e wire.Entry) {
 		l.unsaved = make([]wire.Entry, 0, l.lastSave*5/4)
 	}
 	l.unsaved = append(l.unsaved, e)
+	if parts {
+		l.voidFrom(e.Slot + 1)
+	}
 }
 
 func (l *Log) put(e wire.Entry) {

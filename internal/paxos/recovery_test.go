@@ -108,7 +108,7 @@ func TestTail(t *testing.T) {
 		for _, p := range c.promises {
 			r.Add(p.from, p.Promise)
 		}
-		tail, complete := r.Tail(viewOf(3), c.quorum, chosen)
+		tail, complete := r.Tail(viewOf(3), nil, c.quorum, chosen)
 		if complete != c.complete || !slices.Equal(seqs(tail), c.want) {
 			t.Errorf("%s: got %v, %v; want %v, %v", c.name, seqs(tail), complete, c.want, c.complete)
 		}
@@ -133,7 +133,7 @@ func TestLaterBallotsKeepWhatWasChosen(t *testing.T) {
 				l.Adopt(wire.Ballot{Round: round})
 				r.Add(voter, &wire.Promise{Entries: l.Slice(0, l.Highest(), 1<<20)})
 			}
-			tail, ok := r.Tail(view, wire.Joined, 0)
+			tail, ok := r.Tail(view, nil, wire.Joined, 0)
 			if got := seqs(tail); !ok || len(got) < len(chosen) || !slices.Equal(got[:len(chosen)], chosen) {
 				t.Fatalf("round %d recovered %v, %v; but %v was chosen", round, got, ok, chosen)
 			}

@@ -36,8 +36,8 @@ type disk struct {
 	// The last membership change settled, and the last that the disk knows to be.
 	membersAt, membersSaved wire.Slot
 
-	// The first slot chosen in the latest era, and the last such that is on disk: see wire.Vote.Chosen.
-	eraAt, eraSaved wire.Slot
+	// The last slot that a restart must know to be chosen, and the last that it would: see wire.Vote.Chosen.
+	chosenAt, chosenSaved wire.Slot
 
 	doneAt    time.Duration // of the last save
 	quick     bool          // the last save of entries was
@@ -60,7 +60,7 @@ type pendingSave struct {
 	progress   paxos.Progress
 	checkpoint wire.Slot
 	membersAt  wire.Slot
-	eraAt      wire.Slot
+	chosenAt   wire.Slot
 	bytes      int
 	issuedAt   time.Duration
 }
@@ -70,10 +70,8 @@ func (r *Replica) save() {
 	var save Save
 	var progress paxos.Progress
 	save.Entries, progress = r.log.Unsaved()
-	if r.mayWitness() { // Any other may as well forget, and so stay free to follow another recovery.
-		d.eraAt = max(d.eraAt, r.firstChosenInEra())
-	}
-	if vote := (wire.Vote{Promised: r.lead.Ballot, Whole: d.whole, Released: d.membersAt, Chosen: d.eraAt}); vote != d.vote {
+	d.chosenAt = max(d.chosenAt, r.chosenToRemember(save.Entries))
+	if vote := (wire.Vote{Promised: r.lead.Ballot, Whole: d.whole, Released: d.membersAt, Chosen: d.chosenAt}); vote != d.vote {
 		d.vote, save.Vote = vote, &vote
 	}
 	if d.founded || (r.settled.slot > d.issued && d.checkpoints.due(r.awake, checkpointInterval)) {
@@ -85,7 +83,7 @@ func (r *Replica) save() {
 		return
 	}
 	d.lastID++
-	pending := pendingSave{id: d.lastID, progress: progress, checkpoint: d.issued, membersAt: d.membersAt, eraAt: d.eraAt, issuedAt: r.awake}
+	pending := pendingSave{id: d.lastID, progress: progress, checkpoint: d.issued, membersAt: d.membersAt, chosenAt: d.chosenAt, issuedAt: r.awake}
 	for i := range save.Entries {
 		pending.bytes += save.Entries[i].Size()
 	}
@@ -110,7 +108,7 @@ func (r *Replica) Saved(id uint64) {
 			d.quick = r.awake <= done.issuedAt+quickSave
 		}
 		d.saved, d.membersSaved = max(d.saved, done.checkpoint), done.membersAt
-		d.eraSaved = done.eraAt
+		d.chosenSaved = done.chosenAt
 		d.pending, d.bytes = d.pending[1:], d.bytes-done.bytes
 	}
 	r.log.Forget(d.saved, r.cfg.Tuning.KeepEntries, r.cfg.Tuning.KeepBytes)

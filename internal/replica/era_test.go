@@ -14,9 +14,6 @@ func TestLogsAgreeAsFarAsTheirErasKeptThem(t *testing.T) {
 	child := from(first, 1, 10)
 	sibling := from(first, 3, 12)
 	grandchild := from(child, 5, 20)
-	stranger := from(from(first, 7, 10), 9, 20) // its parent is not known
-	known := ancestry{}
-	known.note(child)
 	for name, c := range map[string]struct {
 		a, b    wire.Ballot
 		through wire.Slot
@@ -24,13 +21,15 @@ func TestLogsAgreeAsFarAsTheirErasKeptThem(t *testing.T) {
 		"parent and child":     {first, child, 10},
 		"siblings":             {child, sibling, 10},
 		"child and grandchild": {child, grandchild, 20},
-		"two generations":      {first, grandchild, 10},
-		"uncle and nephew":     {sibling, grandchild, 10},
-		"unknown parent":       {first, stranger, 0},
+		"two generations":      {first, grandchild, 0}, // these take digests
+		"uncle and nephew":     {sibling, grandchild, 0},
 	} {
 		for slot := wire.Slot(1); slot < 25; slot++ {
-			if agree := known.source(c.a, slot) == known.source(c.b, slot); agree != (slot <= c.through) {
+			if agree := keptAlike(c.a, c.b, slot); agree != (slot <= c.through) {
 				t.Errorf("%s: agreement through slot %d is %t", name, slot, agree)
+			}
+			if keptAlike(c.a, c.b, slot) != keptAlike(c.b, c.a, slot) {
+				t.Errorf("%s: agreement through slot %d depends on who asks", name, slot)
 			}
 		}
 	}
@@ -46,5 +45,16 @@ func TestErasOfTheFirstReleaseKeepTheirOrderAndTheirParents(t *testing.T) {
 			t.Errorf("%x became %x, and its parent %x", saved, era, parent)
 		}
 		parent = era
+	}
+}
+
+// Logs of the first release have no authors, and so no digests.
+func TestLogsWithoutAuthorsNeverMatch(t *testing.T) {
+	unknown := []wire.Prefix{{Through: 12}}
+	node := wire.Report{Chosen: 12, Prefixes: unknown}
+	guide := wire.Report{Chosen: 12, Prefixes: unknown}
+	guide.Lead.Ballot = wire.Ballot{Era: wire.NewEra(0, 1), Kept: 10}
+	if contains(&guide, &node) {
+		t.Error("two logs of which nothing is known were taken to be equal")
 	}
 }

@@ -135,6 +135,11 @@ func (r *Replica) onAppend(from *peer, a *wire.Append) {
 			}
 		}
 		r.timeline.Note(r.awake, r.log.Received())
+		if a.Chosen > received && r.lead.Ballot.Era != 0 {
+			// Chosen slots must never pass for proposals: see chosenToRemember. The very
+			// next message may invite this node into another era.
+			r.choose()
+		}
 	}
 }
 

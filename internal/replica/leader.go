@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/planner"
+	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -36,6 +37,8 @@ type leader struct {
 	since time.Duration
 	after wire.Slot // the last slot that it took over
 
+	author wire.Author // of the slots that it orders
+
 	// ordered is the last Seq of each origin in the log, chosen or not. It only
 	// saves slots; the ledger decides what takes effect.
 	ordered  map[wire.Incarnation]uint64
@@ -51,6 +54,7 @@ type leader struct {
 // startLeading begins to order writes after what has been received.
 func (r *Replica) startLeading() {
 	r.leader = &leader{since: r.awake, after: r.log.Received(), ordered: maps.Clone(r.chosen.sessions)}
+	r.leader.author = lineage.AuthorOf(r.lead.Ballot)
 	r.leader.planning.planner = planner.New(r.cfg.Tuning.Planner, cmp.Or(r.cfg.WriteBudget, planner.DefaultBudget))
 	for number := r.log.Chosen() + 1; number <= r.log.Received(); number++ {
 		r.leader.note(&r.log.At(number).Write)
@@ -125,7 +129,7 @@ func (r *Replica) isNewJoin(w *wire.Write) bool {
 
 // order gives a write the next slot.
 func (r *Replica) order(w wire.Write, s *slot) {
-	e := wire.Entry{Slot: r.log.Received() + 1, Write: w}
+	e := wire.Entry{Slot: r.log.Received() + 1, Author: r.leader.author, Write: w}
 	s.orderedAt = r.now.Mono
 	r.stamp(&e, s)
 	r.leader.note(&w)
@@ -142,6 +146,9 @@ func (r *Replica) fill() {
 		}
 	}
 	l := r.leader
+	if !r.eraHasWritten(r.log.Chosen()) {
+		highest = max(highest, l.after+1) // Nothing is released until it has: see eraIsSaved.
+	}
 	l.nextFill = max(l.nextFill, r.awake-fillBurst*fillPace)
 	for n := 0; r.log.Received() < highest && n < fillsPerFlush && l.nextFill <= r.awake && l.unchosen < mostUnchosenBytes; n++ {
 		l.nextFill += fillPace

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/roster"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -9,8 +10,9 @@ import (
 // two: one as of the last slot chosen, which it acts on, and one as of the last
 // slot settled, which it saves.
 type ledger struct {
-	slot wire.Slot
-	view *roster.View
+	slot    wire.Slot
+	view    *roster.View
+	lineage lineage.Lineage
 
 	// sessions has the last Seq that took effect from each member's present
 	// incarnation, and no other keys.
@@ -18,7 +20,7 @@ type ledger struct {
 }
 
 func newLedger(c *wire.Checkpoint) ledger {
-	l := ledger{slot: c.Slot, sessions: map[wire.Incarnation]uint64{}}
+	l := ledger{slot: c.Slot, lineage: c.Lineage, sessions: map[wire.Incarnation]uint64{}}
 	for _, s := range c.Sessions {
 		l.sessions[s.Origin] = s.Seq
 	}
@@ -28,8 +30,10 @@ func newLedger(c *wire.Checkpoint) ledger {
 
 // apply takes the next slot, and reports whether it is in its origin's sequence.
 // One that is not, a repeat or one that follows a loss, has no effect.
-func (l *ledger) apply(w *wire.Write) bool {
+func (l *ledger) apply(e *wire.Entry) bool {
 	l.slot++
+	l.lineage = l.lineage.Extend(l.slot, e.Author)
+	w := &e.Write
 	last, known := l.sessions[w.Origin]
 	inSequence := known && w.Seq == last+1
 	if inSequence {
@@ -55,7 +59,7 @@ func (l *ledger) setView(view *roster.View) {
 
 func (l *ledger) checkpoint(cluster uint64, ballot wire.Ballot) *wire.Checkpoint {
 	c := &wire.Checkpoint{
-		Cluster: cluster, Slot: l.slot, Ballot: ballot,
+		Cluster: cluster, Slot: l.slot, Ballot: ballot, Lineage: l.lineage,
 		Version: l.view.Version, Members: l.view.Members, Roster: l.view.Ranges,
 	}
 	for _, m := range l.view.Members {

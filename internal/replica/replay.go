@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 
+	"github.com/perchdb/perch/internal/paxos"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -13,7 +14,8 @@ const replayBytes = 4 << 20
 // returns which node has the latest saved state, and that state with the log that follows it.
 //
 // No one node need have the best log. The longest may be that of a leader which was cut off, and
-// went on taking writes that nobody acknowledged. So each slot goes to the highest ballot.
+// went on taking writes that nobody acknowledged. So each slot goes to the highest ballot,
+// unless a disk knows it to be chosen.
 func Merge(boots []Boot) (latest int, merged Boot, err error) {
 	for i := range boots {
 		boots[i] = boots[i].upgraded()
@@ -28,17 +30,12 @@ func Merge(boots []Boot) (latest int, merged Boot, err error) {
 		}
 	}
 	merged.Checkpoint = boots[latest].Checkpoint
+	var promises []*wire.Promise
 	for _, boot := range boots {
-		for _, e := range boot.Entries {
-			switch i := int(e.Slot) - int(merged.Checkpoint.Slot) - 1; {
-			case i < 0:
-			case i == len(merged.Entries):
-				merged.Entries = append(merged.Entries, e)
-			case e.Ballot.Compare(merged.Entries[i].Ballot) > 0:
-				merged.Entries[i] = e
-			}
-		}
+		paxos.Vouch(boot.Entries, max(boot.Vote.Released, boot.Vote.Chosen))
+		promises = append(promises, &wire.Promise{Ballot: wire.Ballot{Era: boot.era()}, After: boot.Checkpoint.Slot, Entries: boot.Entries})
 	}
+	merged.Entries = paxos.Merge(promises, merged.Checkpoint.Lineage, merged.Checkpoint.Slot)
 	return latest, merged, nil
 }
 
@@ -56,7 +53,7 @@ func Replay(boot Boot, machine Machine, save func(*Save) error) error {
 	unsaved := 0
 	for i := range boot.Entries {
 		e := &boot.Entries[i]
-		if state.apply(&e.Write) && e.Command != nil {
+		if state.apply(e) && e.Command != nil {
 			op := machine.Parse(e.Command)
 			op.Order(e.Slot)
 			for op.NeedsDisk(false) {

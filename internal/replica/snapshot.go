@@ -41,9 +41,21 @@ func (r *Replica) FoundFrom(c *wire.Checkpoint, install func() error) error {
 	return nil
 }
 
+// PrepareRestore returns what must be saved before a snapshot is installed, or nil. The snapshot may
+// cover the only slots that show this node's later ones to be of a lost log. Call it right after Flush.
+func (r *Replica) PrepareRestore(c *wire.Checkpoint) (save *Save) {
+	if r.empty() || !r.expects(c) || !r.mayInstall(upgradedCheckpoint(c)) {
+		return nil
+	}
+	r.log.Compare(c.Lineage, c.Slot)
+	r.save()
+	save, r.out.Save = r.out.Save, nil
+	return save
+}
+
 // Restore moves the replica on to a peer's snapshot, unless it has got that far
 // by itself. It calls install to replace the data and the saved checkpoint. No
-// save may be outstanding.
+// save may be outstanding, that of PrepareRestore included.
 func (r *Replica) Restore(c *wire.Checkpoint, install func() error) (bool, error) {
 	if !r.expects(c) {
 		return false, nil
@@ -58,7 +70,6 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 	r.readClock()
 	if r.empty() && c.Ballot.Compare(r.lead.Ballot) > 0 {
 		r.moveTo(wire.Lead{Ballot: c.Ballot}) // of any era
-		r.ancestry.note(c.Ballot)
 	}
 	if !r.mayInstall(c) {
 		return false, nil

@@ -248,6 +248,9 @@ func (s *store) restoreIfStaged() {
 		return
 	}
 	s.staged, s.fetching = nil, nil
+	if save := p.replica.PrepareRestore(snapshot.checkpoint()); save != nil {
+		s.save(save)
+	}
 	if len(s.queue) > 0 {
 		s.finish(s.queue[len(s.queue)-1].ID)
 	}

@@ -79,10 +79,17 @@ func TestR14EraIsRememberedThroughAPowerCut(t *testing.T) {
 		w.Heal()
 		w.finishRecovery()
 		w.awaitServing(w.Nodes()...)
-		if r := survivors[0].get("other"); r.Reply != "$1\r\nv\r\n" {
-			w.Failf("wrong answer: a write from after the recovery is lost: %v", r)
-		}
+		survivors[0].mustHaveKeptItsEra("old")
 	})
+}
+
+// mustHaveKeptItsEra fails if the write from after a lossy recovery is gone, or the one that it lost is back.
+func (n *Node) mustHaveKeptItsEra(kept string) {
+	for _, want := range [][2]string{{"other", "v"}, {"k", kept}} {
+		if r := n.get(want[0]); !strings.HasSuffix(r.Reply, "\n"+want[1]+"\r\n") {
+			n.world.Failf("wrong answer: the log from after the recovery is lost: %v", r)
+		}
+	}
 }
 
 // A voter that has not yet saved that its era has begun could forget it, and so vouches for no write.
@@ -129,41 +136,239 @@ func TestSeedsAfterALossyRecovery(t *testing.T) {
 			w.demandProgress()
 			leader := w.AwaitLeader()
 			w.ledger.newest = leader.disk.checkpoint()
-			if !leader.disk.everWrote("other") {
+			if !leader.disk.everWrote("other", "v") {
 				w.Failf("wrong answer: a write from after the first recovery is lost")
+			}
+			if leader.disk.everWrote("k", "lost") {
+				w.Failf("wrong answer: the write that the first recovery lost is back")
 			}
 		})
 	}, "forced ballot", setAsideProbe)
 }
 
-// everWrote reports whether the saved state has ever had a key, which FLUSHALL may since have removed.
-func (d *Disk) everWrote(key string) bool {
-	writes := func(m replica.Mutation) bool { return m.Space == replica.Data && string(m.Key) == key }
+// everWrote reports whether the saved state has ever had a key with a value, which FLUSHALL may since have removed.
+func (d *Disk) everWrote(key, value string) bool {
+	writes := func(m replica.Mutation) bool {
+		return m.Space == replica.Data && string(m.Key) == key && strings.HasSuffix(string(m.Value), value)
+	}
 	return slices.ContainsFunc(d.steps, func(s *replica.Save) bool { return slices.ContainsFunc(s.Mutations, writes) })
 }
 
-// This shows a known limit. A recovery finds the removal of one of its own voters in the log, and so
-// comes to need the voter that it went on without. That one has seen more chosen, and cannot follow.
-func TestR14RecoveryThatChangesTheVotersMayStrandThem(t *testing.T) {
-	err := Play(even(3, 0, replica.Tuning{}), func(w *World) {
-		ahead, others := w.cast()
-		keepInDoubt(others[0])
-		keepInDoubt(others[1])
-		ahead.RemoveMember(others[1])
-		w.Run(50 * ms)
-		ahead.Pause()
-		w.filters = nil
-		others[0].restart()
-		others[1].restart()
-		w.Run(3 * time.Second)
-		others[0].Recover().Must()
-		w.Run(3 * time.Second)
-		ahead.Wake()
-		w.finishRecovery()
-		w.nothingWasSetAside()
-		w.awaitServing(ahead, others[0])
-	}).Err
-	if err == nil || !strings.Contains(err.Error(), "a forced recovery has separated it") {
-		t.Errorf("the run ended with %v; if the limit is gone, make this a scenario and mend docs/guarantees.md", err)
+// drawIntoARival has three voters of five lose some writes in a recovery, and acknowledge another. The
+// voter that has the lost writes then starts a rival recovery, and draws the fifth into it. That one can
+// catch up on them once feed is called.
+func drawIntoARival(w *World) (rival, drawn *Node, survivors []*Node, feed func()) {
+	rival, others := w.cast()
+	drawn, survivors = others[0], others[1:4]
+	w.acceptLosses()
+	old := survivors[0].CopyDisk()
+	for _, n := range others[2:] {
+		n.Crash()
 	}
+	w.awaitServing(rival, drawn, survivors[0])
+	for range 20 {
+		rival.set("k", w.unique())
+	}
+	rival.Pause()
+	drawn.cutPower()
+	survivors[0].SwapDisk(old)
+	for _, n := range others[1:] {
+		withhold(n, sentBy(anything, rival, drawn))
+		n.Start()
+	}
+	feed = starve(drawn)
+	drawn.Start()
+	w.Run(3 * time.Second)
+	survivors[0].Recover().Must()
+	w.awaitServing(others[1:]...)
+	survivors[0].set("k", "first")
+	survivors[0].set("k", "acknowledged") // Only the checkpoint knows this to be chosen.
+
+	seemStalled(rival)
+	rival.Wake()
+	w.Run(time.Second)
+	rival.Recover().Must()
+	w.Await("the rival has drawn a voter", 5*time.Second, func() bool { return drawn.disk.vote.Promised.Owner == rival.process.incarnation })
+	return rival, drawn, survivors, feed
+}
+
+func (w *World) mustKeepWhatWasAcknowledged(survivors []*Node) {
+	w.finishRecovery()
+	w.awaitServing(survivors...)
+	if r := survivors[0].get("k"); !strings.Contains(r.Reply, "acknowledged") {
+		w.Failf("wrong answer: a write from after the recovery is lost: %v", r)
+	}
+}
+
+// A voter catches up from a rival recovery, on writes that the cluster has lost, and so holds them under
+// the rival's high ballot. If a power cut made it forget that they are chosen, it could join the cluster,
+// and in the next phase 1 they would outrank what the cluster has acknowledged in their place.
+func TestR14CatchingUpInARivalRecoveryIsRemembered(t *testing.T) {
+	scenario(t, even(5, 1, replica.Tuning{}), func(w *World) {
+		rival, drawn, survivors, feed := drawIntoARival(w)
+		reader := w.Nodes()[5]
+		feed()
+		w.Run(time.Second)
+
+		reader.Pause()
+		rival.Crash()
+		w.filters = nil
+		drawn.cutPower()
+		for _, n := range survivors {
+			n.cutPower()
+		}
+		for _, n := range []*Node{drawn, survivors[0], survivors[1]} { // Any phase 1 now needs the drawn voter.
+			n.Start()
+		}
+		w.Run(5 * time.Second)
+		_ = w.PerchRecover().Wait(5 * time.Second)
+		survivors[2].Start()
+		reader.Wake()
+		w.mustKeepWhatWasAcknowledged(survivors)
+	})
+}
+
+// The same, with no power cut at the drawn voter. It pauses, and wakes to find both the lost writes and the
+// cluster's next recovery waiting. It must see that they are chosen before it decides whether it may follow.
+func TestR14CatchingUpInARivalRecoveryCountsAtOnce(t *testing.T) {
+	raceScenario(t, even(5, 1, replica.Tuning{}), func(w *World) {
+		rival, drawn, survivors, _ := drawIntoARival(w)
+		reader := w.Nodes()[5]
+		reader.Pause()
+		w.filters = nil
+		var late *wire.Message
+		stop := withhold(drawn, func(m *wire.Message) bool {
+			if a, ok := m.Body.(*wire.Append); ok && len(a.Entries) > 0 {
+				late = m
+			}
+			return m == late
+		})
+		split([]*Node{rival}, survivors)
+		withhold(drawn, func(m *wire.Message) bool { // so that only a forced ballot draws it back
+			r, ok := m.Body.(*wire.Report)
+			return ok && r.Lead.Ballot.Quorum != wire.Forced && r.Lead.Ballot.Compare(drawn.disk.vote.Promised) > 0
+		})
+		for _, n := range survivors {
+			n.cutPower()
+		}
+		survivors[0].Start()
+		survivors[1].Start()
+		w.Run(500 * ms)
+		survivors[0].Recover().Must()
+		forced := func(n *Node) bool { return n.Status().Lead.Ballot.Quorum == wire.Forced }
+		w.Await("the next recovery begins", 5*time.Second, func() bool { return slices.ContainsFunc(survivors, forced) })
+
+		drawn.Pause()
+		stop()
+		rival.Link(drawn).carry(late, 0)
+		w.Run(50 * ms)
+		rival.Crash()
+		drawn.Wake()
+		w.Run(3 * time.Second)
+		w.filters = nil
+		survivors[2].Start()
+		reader.Wake()
+		w.mustKeepWhatWasAcknowledged(survivors)
+	})
+}
+
+// seemStalled keeps a node from hearing that the era of another has chosen anything.
+func seemStalled(to *Node) {
+	alter(to, func(r *wire.Report) {
+		r.Chosen = min(r.Chosen, r.Lead.Ballot.Kept)
+		r.Flags &^= wire.Prevails
+		r.Prefixes = nil
+	})
+}
+
+// A recovery on an old disk finds one write that the absent voter has too, and loses the next. Its voters
+// must remember more than that first slot, or after a power cut their logs would seem part of the absent one's.
+func TestR14EraThatBeginsLikeItsParentIsNotPassedOver(t *testing.T) {
+	raceScenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		absent, survivors := w.cast()
+		w.acceptLosses()
+		for _, n := range survivors {
+			keepInDoubt(n)
+		}
+		absent.send("SET", "k", "found")
+		w.Run(50 * ms)
+		old := survivors[0].CopyDisk()
+		survivors[1].Crash()
+		absent.send("SET", "k", "lost")
+		w.Run(50 * ms)
+		absent.Pause()
+		w.filters = nil
+		survivors[0].restartOn(old)
+		survivors[1].Start()
+		w.Run(3 * time.Second)
+		w.PerchRecover().Must()
+		survivors[0].set("other", "v")
+		for _, n := range survivors {
+			n.cutPower()
+		}
+		w.Heal()
+		w.finishRecovery()
+		w.awaitServing(w.Nodes()...)
+		survivors[0].mustHaveKeptItsEra("found")
+	})
+}
+
+// One voter was replaced while it was down, and another starts on a disk from before that. Cut off from the
+// rest, they pass for a majority, and an operator recovers them. The voters that ran all along must prevail.
+func TestR14RecoveryOfFormerVotersYieldsToARunningMajority(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		w.cast()
+		w.acceptLosses()
+		former, running := w.Nodes()[:2], w.Nodes()[2:]
+		forgetful, replaced := former[0], former[1]
+		old := forgetful.CopyDisk()
+		replaced.Crash()
+		w.awaitServing(forgetful, running[0], running[1])
+		running[0].Promote(running[1]).Must()
+		w.Run(time.Second)
+		running[0].RemoveMember(replaced).Must()
+
+		links := split(former, running)
+		forgetful.restartOn(old)
+		replaced.Start()
+		w.Run(2 * time.Second)
+		forgetful.Recover().Must()
+		w.awaitServing(w.Nodes()...)
+		running[0].set("k", "acknowledged")
+		links.Mend()
+		w.Run(10 * time.Second)
+		replaced.Crash()
+		w.mustKeepWhatWasAcknowledged(append([]*Node{forgetful}, running...))
+	})
+}
+
+// An old disk has let two eras choose different slots. The one with the lower ballot has a majority of the
+// disks, and no joined voter to overrule the other. To wait for the other could never help.
+func TestR14MajorityRecoversBesideAHigherEraThatDiffers(t *testing.T) {
+	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
+		w.cast()
+		w.acceptLosses()
+		first, second, forgetful := w.Nodes()[:3], w.Nodes()[2:], w.Nodes()[2]
+		old := forgetful.CopyDisk()
+		for _, n := range second[1:] {
+			n.Crash()
+		}
+		w.awaitServing(first...)
+		recoverTwice(w, first)
+		for _, n := range first {
+			n.Crash()
+		}
+		forgetful.SwapDisk(old)
+		for _, n := range second {
+			n.Start()
+		}
+		w.Run(2 * time.Second)
+		w.PerchRecover().Must()
+		forgetful.set("k", "acknowledged")
+		for _, n := range second {
+			n.Crash()
+		}
+		w.Heal()
+		w.mustKeepWhatWasAcknowledged(w.Nodes())
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/admin"
+	"github.com/perchdb/perch/internal/roster"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -78,6 +79,14 @@ func recoveryFaults(w *World) []fault {
 }
 
 func (w *World) playRecoveries(faults []fault, outages ...func(*nemesis)) {
+	n := w.playOutages(faults, outages...)
+	w.Run(w.between(0, 2*time.Second))
+	n.traffic.stopped = true
+	w.finishRecovery()
+}
+
+// playOutages plays faults, outages and operators for a while, and then heals the cluster.
+func (w *World) playOutages(faults []fault, outages ...func(*nemesis)) *nemesis {
 	n := &nemesis{World: w, traffic: w.startTraffic(), faults: faults, copies: map[*Node]*Disk{}}
 	n.traffic.silence = 0.8 // The runs are long, and many of their writes end in doubt.
 	n.gap = w.scale(time.Second, 8*time.Second)
@@ -92,9 +101,7 @@ func (w *World) playRecoveries(faults []fault, outages ...func(*nemesis)) {
 		w.interruptCommands()
 	}
 	w.Heal()
-	w.Run(w.between(0, 2*time.Second))
-	n.traffic.stopped = true
-	w.finishRecovery()
+	return n
 }
 
 // outage leaves a bare majority of voters, and restarts some of those, so that only an
@@ -224,10 +231,24 @@ func (n *Node) setAside() {
 		vote := voter.disk.vote
 		return vote.Whole && vote.Promised.Compare(own) > 0 && !vote.Promised.Era.SameLog(own.Era)
 	}
-	if voters := w.Voters(); len(where(voters, replaces)) <= len(voters)/2 {
+	if voters := w.chosenVoters(); len(where(voters, replaces)) <= len(voters)/2 {
 		w.Failf("wrong answer: %s set its data aside, though only %v of %v have replaced it", n, where(voters, replaces), voters)
 	}
 	w.probes["set its data aside after a forced recovery"]++
 	n.SwapDisk(&Disk{})
 	n.Start()
+}
+
+// chosenVoters returns the voters as of the leader's last chosen slot, if no checkpoint is that new.
+// A change of voters holds from when it is chosen, and is saved only once it is released.
+func (w *World) chosenVoters() []*Node {
+	leader := w.Leader()
+	if leader == nil || leader.Status().Chosen <= w.ledger.newest.Slot {
+		return w.Voters()
+	}
+	var voters []*Node
+	for _, name := range roster.VotersOf(leader.Status().Members) {
+		voters = append(voters, w.Node(name))
+	}
+	return voters
 }

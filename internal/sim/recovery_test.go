@@ -1,10 +1,7 @@
 package sim
 
 import (
-	"cmp"
 	"io"
-	"maps"
-	"slices"
 	"testing"
 	"time"
 
@@ -15,7 +12,7 @@ import (
 const setAsideProbe = "set its data aside after a forced recovery"
 
 func TestRecoverySeeds(t *testing.T) {
-	playRecoverySeeds(t, RecoveryChaos, "forced ballot", "two recoveries at once", "perch recover succeeded", "snapshot installed", setAsideProbe)
+	playRecoverySeeds(t, RecoveryChaos, "forced ballot", "two recoveries at once", "perch recover succeeded", "snapshot installed")
 }
 
 func TestLossyRecoverySeeds(t *testing.T) {
@@ -25,22 +22,7 @@ func TestLossyRecoverySeeds(t *testing.T) {
 func playRecoverySeeds(t *testing.T, play func(uint64, io.Writer, bool) Result, mustReach ...string) {
 	t.Parallel()
 	const usual = 100
-	count := cmp.Or(*seedsFlag, effort(12, usual, 300))
-	results := playAll(t, *firstFlag, count, func(seed uint64, trace io.Writer) Result { return play(seed, trace, *messagesFlag) })
-	probes := map[string]int{}
-	for _, result := range results {
-		for name, hits := range result.Probes {
-			probes[name] += hits
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(probes)) {
-		t.Logf("%9d %s", probes[name], name)
-	}
-	for _, name := range mustReach {
-		if len(results) >= usual && probes[name] == 0 {
-			t.Errorf("no seed reached %q: teach the faults to reach it", name)
-		}
-	}
+	sweepSeeds(t, effort(12, usual, 300), usual, play, mustReach...)
 }
 
 func (w *World) awaitServing(nodes ...*Node) {
@@ -189,22 +171,33 @@ func TestR14OnlyTheNamedIncarnationsCount(t *testing.T) {
 	})
 }
 
+// writeWithoutTheFirstVoter lets two voters of three choose a write, and pauses the reader that has
+// applied it. It returns forgetful's disk from before the write. After crashHolder, the holder's
+// disk has the write, but not as chosen.
+func writeWithoutTheFirstVoter(w *World) (first, forgetful, holder *Node, old *Disk, crashHolder func()) {
+	w.cast()
+	w.acceptLosses()
+	first, forgetful, holder = w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
+	first.Crash()
+	w.awaitServing(forgetful, holder)
+	w.Run(time.Second)
+	old, steps := forgetful.CopyDisk(), len(holder.disk.steps)
+	holder.set("k", "v")
+	w.Run(100 * ms)
+	w.Nodes()[3].Pause()
+	return first, forgetful, holder, old, func() {
+		holder.Crash()
+		holder.disk.steps = holder.disk.steps[:steps]
+		holder.disk.firm = 0
+	}
+}
+
 // A recovery on an old disk proposes a slot that was chosen already, and gets no further. If
 // the old era took that proposal for its own, it would fork from the reader unnoticed.
 func TestR14ProposalOfAFailedRecoveryStaysInItsEra(t *testing.T) {
 	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
-		w.cast()
-		w.acceptLosses()
-		starter, forgetful, holder, reader := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2], w.Nodes()[3]
-		starter.Crash()
-		w.awaitServing(forgetful, holder)
-		w.Run(time.Second)
-		old, steps := forgetful.CopyDisk(), len(holder.disk.steps)
-		holder.set("k", "v")
-		w.Run(100 * ms)
-		reader.Pause()
-		holder.Crash()
-		holder.disk.steps, holder.disk.firm = holder.disk.steps[:steps], 0 // It holds the write, but not as chosen.
+		starter, forgetful, holder, old, crashHolder := writeWithoutTheFirstVoter(w)
+		crashHolder()
 		forgetful.restartOn(old)
 		starter.Start()
 		w.Run(2 * time.Second)
@@ -299,16 +292,7 @@ func TestR14FailedRecoveryDrawsNoVoterAway(t *testing.T) {
 // would now prefer the proposal of an earlier, failed recovery, while the reader trusts the era to have the write.
 func TestR14EraHasWhatItKept(t *testing.T) {
 	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
-		w.cast()
-		w.acceptLosses()
-		first, forgetful, holder, reader := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2], w.Nodes()[3]
-		first.Crash()
-		w.awaitServing(forgetful, holder)
-		w.Run(time.Second)
-		old, steps := forgetful.CopyDisk(), len(holder.disk.steps)
-		holder.set("k", "v")
-		w.Run(100 * ms)
-		reader.Pause()
+		first, forgetful, holder, old, crashHolder := writeWithoutTheFirstVoter(w)
 		holder.Pause()
 		forgetful.restartOn(old)
 		first.Start()
@@ -321,8 +305,7 @@ func TestR14EraHasWhatItKept(t *testing.T) {
 		w.Run(500 * ms)
 		holder.Recover().Must()
 		w.Await("the holder's era is heard", 5*time.Second, func() bool { return first.disk.vote.Promised.Owner == holder.process.incarnation })
-		holder.Crash()
-		holder.disk.steps, holder.disk.firm = holder.disk.steps[:steps], 0
+		crashHolder()
 		holder.Start()
 		w.Run(11 * time.Second)
 		feedFirst()
@@ -338,22 +321,46 @@ func TestR14VoterThatSleptThroughTwoRecoveriesFollows(t *testing.T) {
 		w.cast()
 		sleeper, awake := w.Nodes()[2], w.Nodes()[:2]
 		sleeper.Crash()
-		for range 2 {
-			awake[0].set("k", w.unique())
-			w.Run(time.Second)
-			awake[0].restart()
-			awake[1].restart()
-			w.Run(2 * time.Second)
-			awake[0].Recover().Must()
-			w.awaitServing(awake...)
-		}
+		recoverTwice(w, awake)
 		w.Run(time.Second)
 		awake[1].Crash()
+		awake[0].restart()     // so that only its disk knows of the eras in between
 		w.Run(2 * time.Second) // or the leader would still vouch that a majority has replaced the sleeper
 		sleeper.Start()
 		w.Run(3 * time.Second)
 		awake[0].Recover().Must()
 		w.awaitServing(awake[0], sleeper)
+		w.nothingWasSetAside()
+	})
+}
+
+func recoverTwice(w *World, voters []*Node) {
+	for range 2 {
+		voters[0].set("k", w.unique())
+		w.Run(time.Second)
+		for _, n := range voters {
+			n.restart()
+		}
+		w.Run(2 * time.Second)
+		voters[0].Recover().Must()
+		w.awaitServing(voters...)
+	}
+}
+
+// The sleeper returns to a running majority, with entries that it has not seen chosen. They are of an era
+// that the cluster's went on from, and so can outrank nothing.
+func TestR14SleeperWithUnchosenEntriesKeepsItsData(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		leader, others := w.cast()
+		sleeper := others[1]
+		keepInDoubt(sleeper)
+		leader.send("SET", "k", "v")
+		w.Run(50 * ms)
+		sleeper.Crash()
+		w.filters = nil
+		recoverTwice(w, w.Others(sleeper))
+		sleeper.Start()
+		w.awaitServing(sleeper)
 		w.nothingWasSetAside()
 	})
 }

@@ -106,8 +106,12 @@ func playAll(t *testing.T, first uint64, count int, play func(seed uint64, trace
 
 func TestSeeds(t *testing.T) {
 	const usual = 300
-	count := cmp.Or(*seedsFlag, effort(40, usual, 1000))
-	results := playAll(t, *firstFlag, count, func(seed uint64, trace io.Writer) Result { return Chaos(seed, trace, *messagesFlag) })
+	sweepSeeds(t, effort(40, usual, 1000), usual, Chaos, rareSituations...)
+}
+
+// sweepSeeds plays seeds, and logs the probes that they hit. If it played enough, it demands some.
+func sweepSeeds(t *testing.T, count, enough int, play func(uint64, io.Writer, bool) Result, mustReach ...string) {
+	results := playAll(t, *firstFlag, cmp.Or(*seedsFlag, count), func(seed uint64, trace io.Writer) Result { return play(seed, trace, *messagesFlag) })
 	probes := map[string]int{}
 	var simulated time.Duration
 	for _, result := range results {
@@ -120,8 +124,8 @@ func TestSeeds(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(probes)) {
 		t.Logf("%9d %s", probes[name], name)
 	}
-	for _, name := range rareSituations {
-		if len(results) >= usual && probes[name] == 0 {
+	for _, name := range mustReach {
+		if len(results) >= enough && probes[name] == 0 {
 			t.Errorf("no seed reached %q: teach the faults to reach it", name)
 		}
 	}

@@ -102,8 +102,29 @@ type Report struct {
 	Feed   NodeID   // the node it wants the log from
 	Silent []NodeID // peers that it has not heard directly of late, sorted (R11)
 
-	// Ancestors has a ballot of each era that the sender's comes from, while it hears a peer of another (R14).
-	Ancestors []Ballot
+	// Prefixes is empty unless the sender hears a peer of another era. It then describes the
+	// sender's log through Chosen, and through the last slot that each such peer has seen
+	// chosen, if that is less (R14).
+	Prefixes []Prefix
+
+	// MembersVersion counts the changes of members that the sender has seen chosen. It is sent with Prefixes.
+	MembersVersion uint64
+}
+
+// Prefix names the start of a chosen log: see package lineage.
+type Prefix struct {
+	Through Slot
+	Digest  uint64 // zero if the sender cannot tell
+}
+
+// Digest returns what the report says of the log through a slot, and whether it says anything.
+func (r *Report) Digest(through Slot) (digest uint64, ok bool) {
+	for _, prefix := range r.Prefixes {
+		if prefix.Through == through {
+			return prefix.Digest, true
+		}
+	}
+	return 0, false
 }
 
 // Hears reports whether the reporter hears a node directly.
@@ -135,6 +156,7 @@ const (
 	Consents                       // an operator lets its disk count in a forced recovery (R14)
 	Unbound                        // it has promised to a forced recovery, but accepted nothing from it
 	Prevails                       // it leads, and a joined majority has on disk all that lower ballots chose
+	EraWritten                     // its chosen log has a slot whose author is of its era (R14)
 )
 
 // Has reports whether all of the flags in want are set.

@@ -279,6 +279,7 @@ type Entry struct {
 	Chain         uint32                 `protobuf:"fixed32,5,opt,name=chain,proto3" json:"chain,omitempty"`
 	ClockBound    int64                  `protobuf:"varint,6,opt,name=clock_bound,json=clockBound,proto3" json:"clock_bound,omitempty"`
 	TrueTime      bool                   `protobuf:"varint,7,opt,name=true_time,json=trueTime,proto3" json:"true_time,omitempty"`
+	Author        uint64                 `protobuf:"fixed64,8,opt,name=author,proto3" json:"author,omitempty"` // exclusive-or the previous entry's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +361,13 @@ func (x *Entry) GetTrueTime() bool {
 		return x.TrueTime
 	}
 	return false
+}
+
+func (x *Entry) GetAuthor() uint64 {
+	if x != nil {
+		return x.Author
+	}
+	return 0
 }
 
 type Write struct {
@@ -795,6 +803,7 @@ type Checkpoint struct {
 	Roster        []*Range               `protobuf:"bytes,5,rep,name=roster,proto3" json:"roster,omitempty"`
 	Sessions      []*Session             `protobuf:"bytes,6,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	Ballot        *Ballot                `protobuf:"bytes,7,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	Lineage       []*Run                 `protobuf:"bytes,8,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -878,6 +887,73 @@ func (x *Checkpoint) GetBallot() *Ballot {
 	return nil
 }
 
+func (x *Checkpoint) GetLineage() []*Run {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+type Run struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Author        uint64                 `protobuf:"fixed64,2,opt,name=author,proto3" json:"author,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Run) Reset() {
+	*x = Run{}
+	mi := &file_perch_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Run) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Run) ProtoMessage() {}
+
+func (x *Run) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Run.ProtoReflect.Descriptor instead.
+func (*Run) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Run) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Run) GetAuthor() uint64 {
+	if x != nil {
+		return x.Author
+	}
+	return 0
+}
+
+func (x *Run) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 type Range struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -890,7 +966,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_perch_proto_msgTypes[12]
+	mi := &file_perch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +978,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[12]
+	mi := &file_perch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +991,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{12}
+	return file_perch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Range) GetStart() []byte {
@@ -956,7 +1032,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_perch_proto_msgTypes[13]
+	mi := &file_perch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1044,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[13]
+	mi := &file_perch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1057,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{13}
+	return file_perch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Session) GetOrigin() uint64 {
@@ -1028,7 +1104,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_perch_proto_msgTypes[14]
+	mi := &file_perch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1116,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[14]
+	mi := &file_perch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1129,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{14}
+	return file_perch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Message) GetCluster() uint64 {
@@ -1337,14 +1413,15 @@ type Report struct {
 	GatheredThrough  uint64                 `protobuf:"varint,13,opt,name=gathered_through,json=gatheredThrough,proto3" json:"gathered_through,omitempty"`
 	GatheredAsBefore bool                   `protobuf:"varint,14,opt,name=gathered_as_before,json=gatheredAsBefore,proto3" json:"gathered_as_before,omitempty"` // on this connection
 	Passed           int64                  `protobuf:"fixed64,15,opt,name=passed,proto3" json:"passed,omitempty"`
-	Ancestors        []*Ballot              `protobuf:"bytes,30,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	Prefixes         []*Prefix              `protobuf:"bytes,31,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	MembersVersion   uint64                 `protobuf:"varint,32,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_perch_proto_msgTypes[15]
+	mi := &file_perch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1433,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[15]
+	mi := &file_perch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1446,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{15}
+	return file_perch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Report) GetSeq() uint64 {
@@ -1477,11 +1554,70 @@ func (x *Report) GetPassed() int64 {
 	return 0
 }
 
-func (x *Report) GetAncestors() []*Ballot {
+func (x *Report) GetPrefixes() []*Prefix {
 	if x != nil {
-		return x.Ancestors
+		return x.Prefixes
 	}
 	return nil
+}
+
+func (x *Report) GetMembersVersion() uint64 {
+	if x != nil {
+		return x.MembersVersion
+	}
+	return 0
+}
+
+type Prefix struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Through       uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Prefix) Reset() {
+	*x = Prefix{}
+	mi := &file_perch_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Prefix) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Prefix) ProtoMessage() {}
+
+func (x *Prefix) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Prefix.ProtoReflect.Descriptor instead.
+func (*Prefix) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Prefix) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Prefix) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
 }
 
 type Survey struct {
@@ -1499,7 +1635,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_perch_proto_msgTypes[16]
+	mi := &file_perch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1647,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[16]
+	mi := &file_perch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1660,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{16}
+	return file_perch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Survey) GetLinks() []*Link {
@@ -1587,7 +1723,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_perch_proto_msgTypes[17]
+	mi := &file_perch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1735,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[17]
+	mi := &file_perch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1748,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{17}
+	return file_perch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Link) GetTo() string {
@@ -1647,7 +1783,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_perch_proto_msgTypes[18]
+	mi := &file_perch_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1795,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[18]
+	mi := &file_perch_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1808,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{18}
+	return file_perch_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Renew) GetSent() int64 {
@@ -1713,7 +1849,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_perch_proto_msgTypes[19]
+	mi := &file_perch_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1861,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[19]
+	mi := &file_perch_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1874,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{19}
+	return file_perch_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Grant) GetHolder() uint64 {
@@ -1817,7 +1953,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_perch_proto_msgTypes[20]
+	mi := &file_perch_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1965,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[20]
+	mi := &file_perch_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1978,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{20}
+	return file_perch_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Promise) GetBallot() *Ballot {
@@ -1894,7 +2030,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_perch_proto_msgTypes[21]
+	mi := &file_perch_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +2042,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[21]
+	mi := &file_perch_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2055,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{21}
+	return file_perch_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Append) GetLead() *Lead {
@@ -1975,7 +2111,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_perch_proto_msgTypes[22]
+	mi := &file_perch_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2123,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[22]
+	mi := &file_perch_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2136,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{22}
+	return file_perch_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Rewind) GetBallot() *Ballot {
@@ -2035,7 +2171,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_perch_proto_msgTypes[23]
+	mi := &file_perch_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2183,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[23]
+	mi := &file_perch_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2196,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{23}
+	return file_perch_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Submit) GetWrites() []*Write {
@@ -2094,7 +2230,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_perch_proto_msgTypes[24]
+	mi := &file_perch_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2242,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[24]
+	mi := &file_perch_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2255,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{24}
+	return file_perch_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Probe) GetAt() int64 {
@@ -2149,7 +2285,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_perch_proto_msgTypes[25]
+	mi := &file_perch_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2297,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[25]
+	mi := &file_perch_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2310,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{25}
+	return file_perch_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Echo) GetLead() *Lead {
@@ -2230,7 +2366,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2378,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2391,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{26}
+	return file_perch_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Listing) GetVersion() uint64 {
@@ -2338,7 +2474,7 @@ type Distance struct {
 
 func (x *Distance) Reset() {
 	*x = Distance{}
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2486,7 @@ func (x *Distance) String() string {
 func (*Distance) ProtoMessage() {}
 
 func (x *Distance) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2499,7 @@ func (x *Distance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Distance.ProtoReflect.Descriptor instead.
 func (*Distance) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{27}
+	return file_perch_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Distance) GetRegion() string {
@@ -2391,7 +2527,7 @@ type Sounding struct {
 
 func (x *Sounding) Reset() {
 	*x = Sounding{}
-	mi := &file_perch_proto_msgTypes[28]
+	mi := &file_perch_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2539,7 @@ func (x *Sounding) String() string {
 func (*Sounding) ProtoMessage() {}
 
 func (x *Sounding) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[28]
+	mi := &file_perch_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2552,7 @@ func (x *Sounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sounding.ProtoReflect.Descriptor instead.
 func (*Sounding) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{28}
+	return file_perch_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Sounding) GetSent() int64 {
@@ -2450,7 +2586,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2598,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2611,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{29}
+	return file_perch_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Query) GetId() uint64 {
@@ -2504,7 +2640,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_perch_proto_msgTypes[30]
+	mi := &file_perch_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2652,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[30]
+	mi := &file_perch_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2665,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{30}
+	return file_perch_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Answer) GetAsker() uint64 {
@@ -2572,7 +2708,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_perch_proto_msgTypes[31]
+	mi := &file_perch_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +2720,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[31]
+	mi := &file_perch_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +2733,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{31}
+	return file_perch_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Traffic) GetPeriod() int64 {
@@ -2638,7 +2774,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_perch_proto_msgTypes[32]
+	mi := &file_perch_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +2786,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[32]
+	mi := &file_perch_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +2799,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{32}
+	return file_perch_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Sample) GetKeys() [][]byte {
@@ -2700,7 +2836,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06leader\x18\x03 \x01(\v2\v.perch.PeerR\x06leader\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\"1\n" +
 	"\aEntries\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.perch.EntryR\aentries\"\xd5\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\f.perch.EntryR\aentries\"\xed\x01\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03gap\x18\x01 \x01(\x12R\x03gap\x12%\n" +
 	"\x06ballot\x18\x02 \x01(\v2\r.perch.BallotR\x06ballot\x12\x1b\n" +
@@ -2709,7 +2845,8 @@ const file_perch_proto_rawDesc = "" +
 	"\x05chain\x18\x05 \x01(\aR\x05chain\x12\x1f\n" +
 	"\vclock_bound\x18\x06 \x01(\x03R\n" +
 	"clockBound\x12\x1b\n" +
-	"\ttrue_time\x18\a \x01(\bR\btrueTime\"\xc8\x01\n" +
+	"\ttrue_time\x18\a \x01(\bR\btrueTime\x12\x16\n" +
+	"\x06author\x18\b \x01(\x06R\x06author\"\xc8\x01\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -2743,7 +2880,7 @@ const file_perch_proto_rawDesc = "" +
 	"\bpromised\x18\x01 \x01(\v2\r.perch.BallotR\bpromised\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x1a\n" +
 	"\breleased\x18\x03 \x01(\x04R\breleased\x12\x16\n" +
-	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\"\xf6\x01\n" +
+	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\"\x9c\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
@@ -2752,7 +2889,13 @@ const file_perch_proto_rawDesc = "" +
 	"\amembers\x18\x04 \x03(\v2\r.perch.MemberR\amembers\x12$\n" +
 	"\x06roster\x18\x05 \x03(\v2\f.perch.RangeR\x06roster\x12*\n" +
 	"\bsessions\x18\x06 \x03(\v2\x0e.perch.SessionR\bsessions\x12%\n" +
-	"\x06ballot\x18\a \x01(\v2\r.perch.BallotR\x06ballot\"m\n" +
+	"\x06ballot\x18\a \x01(\v2\r.perch.BallotR\x06ballot\x12$\n" +
+	"\alineage\x18\b \x03(\v2\n" +
+	".perch.RunR\alineage\"K\n" +
+	"\x03Run\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x16\n" +
+	"\x06author\x18\x02 \x01(\x06R\x06author\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"m\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x1e\n" +
 	"\n" +
@@ -2784,7 +2927,7 @@ const file_perch_proto_rawDesc = "" +
 	"\fbrief_report\x18\x15 \x01(\v2\r.perch.ReportH\x00R\vbriefReport\x12-\n" +
 	"\bsounding\x18\x16 \x01(\v2\x0f.perch.SoundingH\x00R\bsounding\x12*\n" +
 	"\alisting\x18\x1a \x01(\v2\x0e.perch.ListingH\x00R\alistingB\x06\n" +
-	"\x04body\"\xeb\x03\n" +
+	"\x04body\"\x98\x04\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1f\n" +
 	"\x04lead\x18\x02 \x01(\v2\v.perch.LeadR\x04lead\x12\x1a\n" +
@@ -2801,8 +2944,12 @@ const file_perch_proto_rawDesc = "" +
 	"\bgathered\x18\f \x03(\v2\v.perch.PeerR\bgathered\x12)\n" +
 	"\x10gathered_through\x18\r \x01(\x04R\x0fgatheredThrough\x12,\n" +
 	"\x12gathered_as_before\x18\x0e \x01(\bR\x10gatheredAsBefore\x12\x16\n" +
-	"\x06passed\x18\x0f \x01(\x10R\x06passed\x12+\n" +
-	"\tancestors\x18\x1e \x03(\v2\r.perch.BallotR\tancestors\"\xd6\x01\n" +
+	"\x06passed\x18\x0f \x01(\x10R\x06passed\x12)\n" +
+	"\bprefixes\x18\x1f \x03(\v2\r.perch.PrefixR\bprefixes\x12'\n" +
+	"\x0fmembers_version\x18  \x01(\x04R\x0emembersVersionJ\x04\b\x1e\x10\x1f\":\n" +
+	"\x06Prefix\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xd6\x01\n" +
 	"\x06Survey\x12!\n" +
 	"\x05links\x18\x01 \x03(\v2\v.perch.LinkR\x05links\x12\x18\n" +
 	"\abackups\x18\x02 \x03(\tR\abackups\x12\x12\n" +
@@ -2915,7 +3062,7 @@ func file_perch_proto_rawDescGZIP() []byte {
 	return file_perch_proto_rawDescData
 }
 
-var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_perch_proto_goTypes = []any{
 	(*Peer)(nil),         // 0: perch.Peer
 	(*Ballot)(nil),       // 1: perch.Ballot
@@ -2929,27 +3076,29 @@ var file_perch_proto_goTypes = []any{
 	(*Join)(nil),         // 9: perch.Join
 	(*Vote)(nil),         // 10: perch.Vote
 	(*Checkpoint)(nil),   // 11: perch.Checkpoint
-	(*Range)(nil),        // 12: perch.Range
-	(*Session)(nil),      // 13: perch.Session
-	(*Message)(nil),      // 14: perch.Message
-	(*Report)(nil),       // 15: perch.Report
-	(*Survey)(nil),       // 16: perch.Survey
-	(*Link)(nil),         // 17: perch.Link
-	(*Renew)(nil),        // 18: perch.Renew
-	(*Grant)(nil),        // 19: perch.Grant
-	(*Promise)(nil),      // 20: perch.Promise
-	(*Append)(nil),       // 21: perch.Append
-	(*Rewind)(nil),       // 22: perch.Rewind
-	(*Submit)(nil),       // 23: perch.Submit
-	(*Probe)(nil),        // 24: perch.Probe
-	(*Echo)(nil),         // 25: perch.Echo
-	(*Listing)(nil),      // 26: perch.Listing
-	(*Distance)(nil),     // 27: perch.Distance
-	(*Sounding)(nil),     // 28: perch.Sounding
-	(*Query)(nil),        // 29: perch.Query
-	(*Answer)(nil),       // 30: perch.Answer
-	(*Traffic)(nil),      // 31: perch.Traffic
-	(*Sample)(nil),       // 32: perch.Sample
+	(*Run)(nil),          // 12: perch.Run
+	(*Range)(nil),        // 13: perch.Range
+	(*Session)(nil),      // 14: perch.Session
+	(*Message)(nil),      // 15: perch.Message
+	(*Report)(nil),       // 16: perch.Report
+	(*Prefix)(nil),       // 17: perch.Prefix
+	(*Survey)(nil),       // 18: perch.Survey
+	(*Link)(nil),         // 19: perch.Link
+	(*Renew)(nil),        // 20: perch.Renew
+	(*Grant)(nil),        // 21: perch.Grant
+	(*Promise)(nil),      // 22: perch.Promise
+	(*Append)(nil),       // 23: perch.Append
+	(*Rewind)(nil),       // 24: perch.Rewind
+	(*Submit)(nil),       // 25: perch.Submit
+	(*Probe)(nil),        // 26: perch.Probe
+	(*Echo)(nil),         // 27: perch.Echo
+	(*Listing)(nil),      // 28: perch.Listing
+	(*Distance)(nil),     // 29: perch.Distance
+	(*Sounding)(nil),     // 30: perch.Sounding
+	(*Query)(nil),        // 31: perch.Query
+	(*Answer)(nil),       // 32: perch.Answer
+	(*Traffic)(nil),      // 33: perch.Traffic
+	(*Sample)(nil),       // 34: perch.Sample
 }
 var file_perch_proto_depIdxs = []int32{
 	1,  // 0: perch.Lead.ballot:type_name -> perch.Ballot
@@ -2964,48 +3113,49 @@ var file_perch_proto_depIdxs = []int32{
 	0,  // 9: perch.Join.peer:type_name -> perch.Peer
 	1,  // 10: perch.Vote.promised:type_name -> perch.Ballot
 	8,  // 11: perch.Checkpoint.members:type_name -> perch.Member
-	12, // 12: perch.Checkpoint.roster:type_name -> perch.Range
-	13, // 13: perch.Checkpoint.sessions:type_name -> perch.Session
+	13, // 12: perch.Checkpoint.roster:type_name -> perch.Range
+	14, // 13: perch.Checkpoint.sessions:type_name -> perch.Session
 	1,  // 14: perch.Checkpoint.ballot:type_name -> perch.Ballot
-	0,  // 15: perch.Message.from:type_name -> perch.Peer
-	15, // 16: perch.Message.report:type_name -> perch.Report
-	16, // 17: perch.Message.survey:type_name -> perch.Survey
-	18, // 18: perch.Message.renew:type_name -> perch.Renew
-	19, // 19: perch.Message.grant:type_name -> perch.Grant
-	20, // 20: perch.Message.promise:type_name -> perch.Promise
-	21, // 21: perch.Message.append:type_name -> perch.Append
-	22, // 22: perch.Message.rewind:type_name -> perch.Rewind
-	23, // 23: perch.Message.submit:type_name -> perch.Submit
-	25, // 24: perch.Message.echo:type_name -> perch.Echo
-	29, // 25: perch.Message.query:type_name -> perch.Query
-	30, // 26: perch.Message.answer:type_name -> perch.Answer
-	31, // 27: perch.Message.traffic:type_name -> perch.Traffic
-	15, // 28: perch.Message.brief_report:type_name -> perch.Report
-	28, // 29: perch.Message.sounding:type_name -> perch.Sounding
-	26, // 30: perch.Message.listing:type_name -> perch.Listing
-	2,  // 31: perch.Report.lead:type_name -> perch.Lead
-	0,  // 32: perch.Report.owes:type_name -> perch.Peer
-	0,  // 33: perch.Report.gathered:type_name -> perch.Peer
-	1,  // 34: perch.Report.ancestors:type_name -> perch.Ballot
-	17, // 35: perch.Survey.links:type_name -> perch.Link
-	1,  // 36: perch.Promise.ballot:type_name -> perch.Ballot
-	4,  // 37: perch.Promise.entries:type_name -> perch.Entry
-	2,  // 38: perch.Append.lead:type_name -> perch.Lead
-	4,  // 39: perch.Append.entries:type_name -> perch.Entry
-	1,  // 40: perch.Rewind.ballot:type_name -> perch.Ballot
-	5,  // 41: perch.Submit.writes:type_name -> perch.Write
-	24, // 42: perch.Submit.probe:type_name -> perch.Probe
-	2,  // 43: perch.Echo.lead:type_name -> perch.Lead
-	24, // 44: perch.Echo.probe:type_name -> perch.Probe
-	27, // 45: perch.Listing.distances:type_name -> perch.Distance
-	32, // 46: perch.Traffic.local:type_name -> perch.Sample
-	32, // 47: perch.Traffic.forwarded:type_name -> perch.Sample
-	32, // 48: perch.Traffic.writes:type_name -> perch.Sample
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	12, // 15: perch.Checkpoint.lineage:type_name -> perch.Run
+	0,  // 16: perch.Message.from:type_name -> perch.Peer
+	16, // 17: perch.Message.report:type_name -> perch.Report
+	18, // 18: perch.Message.survey:type_name -> perch.Survey
+	20, // 19: perch.Message.renew:type_name -> perch.Renew
+	21, // 20: perch.Message.grant:type_name -> perch.Grant
+	22, // 21: perch.Message.promise:type_name -> perch.Promise
+	23, // 22: perch.Message.append:type_name -> perch.Append
+	24, // 23: perch.Message.rewind:type_name -> perch.Rewind
+	25, // 24: perch.Message.submit:type_name -> perch.Submit
+	27, // 25: perch.Message.echo:type_name -> perch.Echo
+	31, // 26: perch.Message.query:type_name -> perch.Query
+	32, // 27: perch.Message.answer:type_name -> perch.Answer
+	33, // 28: perch.Message.traffic:type_name -> perch.Traffic
+	16, // 29: perch.Message.brief_report:type_name -> perch.Report
+	30, // 30: perch.Message.sounding:type_name -> perch.Sounding
+	28, // 31: perch.Message.listing:type_name -> perch.Listing
+	2,  // 32: perch.Report.lead:type_name -> perch.Lead
+	0,  // 33: perch.Report.owes:type_name -> perch.Peer
+	0,  // 34: perch.Report.gathered:type_name -> perch.Peer
+	17, // 35: perch.Report.prefixes:type_name -> perch.Prefix
+	19, // 36: perch.Survey.links:type_name -> perch.Link
+	1,  // 37: perch.Promise.ballot:type_name -> perch.Ballot
+	4,  // 38: perch.Promise.entries:type_name -> perch.Entry
+	2,  // 39: perch.Append.lead:type_name -> perch.Lead
+	4,  // 40: perch.Append.entries:type_name -> perch.Entry
+	1,  // 41: perch.Rewind.ballot:type_name -> perch.Ballot
+	5,  // 42: perch.Submit.writes:type_name -> perch.Write
+	26, // 43: perch.Submit.probe:type_name -> perch.Probe
+	2,  // 44: perch.Echo.lead:type_name -> perch.Lead
+	26, // 45: perch.Echo.probe:type_name -> perch.Probe
+	29, // 46: perch.Listing.distances:type_name -> perch.Distance
+	34, // 47: perch.Traffic.local:type_name -> perch.Sample
+	34, // 48: perch.Traffic.forwarded:type_name -> perch.Sample
+	34, // 49: perch.Traffic.writes:type_name -> perch.Sample
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_perch_proto_init() }
@@ -3013,7 +3163,7 @@ func file_perch_proto_init() {
 	if File_perch_proto != nil {
 		return
 	}
-	file_perch_proto_msgTypes[14].OneofWrappers = []any{
+	file_perch_proto_msgTypes[15].OneofWrappers = []any{
 		(*Message_Report)(nil),
 		(*Message_Survey)(nil),
 		(*Message_Renew)(nil),
@@ -3036,7 +3186,7 @@ func file_perch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_proto_rawDesc), len(file_perch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

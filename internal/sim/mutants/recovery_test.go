@@ -3,7 +3,19 @@ package mutants
 func init() { table = append(table, recoveryMutants...) }
 
 // withoutProof sets data aside on hearing of any era that may lack it, as the first release did.
-var withoutProof = patch{"replica.Replica.meet", `report.Flags.Has(wire.Prevails)`, `!r.mayFollow(&own, ballot)`}
+var withoutProof = patch{"replica.Replica.meet", `compared && report.Flags.Has(wire.Prevails)`, `(compared || true) && !mayFollow(&own, report)`}
+
+// withoutDigests compares logs by their eras alone.
+var withoutDigests = patch{"replica.contains", `ofNode != 0`, `false`}
+
+// withoutAuthors is a log of the first release, whose leftovers nothing can void.
+var withoutAuthors = patch{"paxos.differ", `a != b`, `false`}
+
+// keepsLeftovers sets a node aside rather than void its unchosen entries.
+var keepsLeftovers = patch{"replica.Replica.meet", `r.mayGiveUpLeftovers(&own, report)`, `false`}
+
+// onlyVotersConsent goes by what a node itself knows of the membership.
+var onlyVotersConsent = patch{"replica.Replica.Recover", `r.empty() ||`, `r.empty() || !r.isVoter() ||`}
 
 var recoveryMutants = []mutant{
 	{"R14/failed_recovery_by_seeds", "sim.TestRecoverySeeds", wrongAnswer, []patch{withoutProof}},
@@ -12,7 +24,7 @@ var recoveryMutants = []mutant{
 		{"replica.Replica.onBeat", `r.overtake()`, ``},
 	}},
 	{"R14/proposal_binds", "sim.TestR14ProposalOfAFailedRecoveryStaysInItsEra", failure{"fork", `s: (violation|the saved states of)`}, []patch{
-		{"replica.Replica.unbound", `slot > b.Kept`, `false`},
+		{"replica.Replica.unbound", `e.Ballot.Era.Tag() != parent`, `parent != parent`},
 	}},
 	{"R14/era_has_what_it_kept", "sim.TestR14EraHasWhatItKept", failure{"fork", `s: (violation|the saved states of)`}, []patch{
 		{"replica.Replica.hasKept", `r.log.Chosen() >= r.lead.Ballot.Kept`, `true`},
@@ -23,8 +35,40 @@ var recoveryMutants = []mutant{
 	{"R14/attempt_takes_consent", "sim.TestR14FailedRecoveryDrawsNoVoterAway", wrongAnswer, []patch{
 		{"replica.Replica.meet", `r.consents() || exists(ballot, report.Chosen)`, `true`},
 	}},
-	{"R14/ancestry", "replica.TestLogsAgreeAsFarAsTheirErasKeptThem", unitTest, []patch{
-		{"replica.ancestry.source", `if !known`, `if !known || true`},
+	{"R14/kept_by_a_child", "replica.TestLogsAgreeAsFarAsTheirErasKeptThem", unitTest, []patch{
+		{"replica.keptAlike", ` || ofB == a.Era.Tag()`, ``},
+	}},
+	{"R14/kept_by_the_guide", "replica.TestLogsAgreeAsFarAsTheirErasKeptThem", unitTest, []patch{
+		{"replica.keptAlike", ` || ofA == b.Era.Tag()`, ``},
+	}},
+	{"R14/digests_after_a_removal", "sim.TestR14RecoveryThatChangesTheVotersStrandsNobody", noProgress, []patch{withoutDigests}},
+	{"R14/digests_after_a_promotion", "sim.TestR14RecoveryThatFindsAPromotionStrandsNobody", noProgress, []patch{withoutDigests}},
+	{"R14/digests_after_a_late_removal", "sim.TestR14LateRemovalLeavesTheEraItsMajority", noProgress, []patch{withoutDigests}},
+	{"R14/digests_after_a_rival", "sim.TestR14RivalRecoveriesDoNotSplitTheVotersInHalf", noProgress, []patch{withoutDigests}},
+	{"R14/digests_after_a_sleep", "sim.TestR14VoterThatSleptThroughTwoRecoveriesFollows", noProgress, []patch{withoutDigests}},
+	{"R14/entries_of_an_ancestor", "sim.TestR14SleeperWithUnchosenEntriesKeepsItsData", wrongAnswer, []patch{
+		{"replica.Replica.eraFlags", `r.eraHasWritten(r.log.Chosen())`, `false`}, keepsLeftovers,
+	}},
+	{"R14/attempt_is_no_ancestor", "sim.TestR14ProposalOfAFailedRecoveryStaysInItsEra", failure{"fork", `s: (violation|the saved states of)`}, []patch{
+		{"replica.Replica.eraFlags", `r.eraHasWritten(r.log.Chosen())`, `true`},
+	}},
+	{"R14/lineage_is_saved", "sim.TestR14VoterThatSleptThroughTwoRecoveriesFollows", noProgress, []patch{
+		{"replica.ledger.checkpoint", `Lineage: l.lineage`, `Lineage: nil`},
+	}},
+	{"R14/digests_must_match", "sim.TestR14VoterReturnsAfterAForcedRecovery", fork, []patch{
+		{"replica.contains", `ofNode == ofGuide`, `ofGuide != 0`},
+	}},
+	{"R14/no_digest_is_no_match", "replica.TestLogsWithoutAuthorsNeverMatch", unitTest, []patch{
+		{"replica.contains", `ofNode != 0 && `, ``},
+	}},
+	{"R14/compare_before_setting_aside", "sim.TestR14VoterThatWasAheadKeepsItsData", wrongAnswer, []patch{
+		{"replica.Replica.meet", `compared && `, `(compared || true) && `},
+	}},
+	{"R14/consent_before_promotion", "sim.TestR14VoterThatMissedItsPromotionConsents", noProgress, []patch{onlyVotersConsent}},
+	{"R14/consent_without_a_feed", "sim.TestR14PromotedReaderWhoseFeedIsOfAnotherEra", noProgress, []patch{onlyVotersConsent}},
+	{"R14/era_has_written", "sim.TestR14EraThatBeginsLikeItsParentIsNotPassedOver", wrongAnswer, []patch{
+		{"replica.Replica.chosenToRemember", `r.chosen.lineage.LastRunOf(r.lead.Ballot.Era.Tag(), chosen)`, `min(chosen, r.lead.Ballot.Kept+1)`},
+		{"replica.Replica.eraIsSaved", `r.eraHasWritten(r.disk.chosenSaved)`, `r.lead.Ballot.Era.Tag() == 0 || r.disk.chosenSaved > r.lead.Ballot.Kept`},
 	}},
 	{"R14/consent_lapses", "sim.TestR14ConsentLapses", wrongAnswer, []patch{
 		{"replica.Replica.Recover", `+ consentSpan`, `+ time.Hour`},
@@ -41,22 +85,65 @@ var recoveryMutants = []mutant{
 	{"R14/era_is_remembered_by_seeds", "sim.TestSeedsAfterALossyRecovery", wrongAnswer, []patch{
 		{"replica.New", `max(boot.Vote.Released, boot.Vote.Chosen)`, `boot.Vote.Released`},
 	}},
+	{"R14/catching_up_is_remembered", "sim.TestR14CatchingUpInARivalRecoveryIsRemembered", wrongAnswer, []patch{
+		{"replica.Replica.chosenToRemember", `e.Slot <= chosen`, `false`}, withoutAuthors,
+	}},
+	{"R14/catching_up_counts_at_once", "sim.TestR14CatchingUpInARivalRecoveryCountsAtOnce", wrongAnswer, []patch{
+		{"replica.Replica.onAppend", `a.Chosen > received &&`, `false &&`}, withoutAuthors,
+	}},
+	{"R14/consent_before_a_replacement", "sim.TestR14VoterThatMissedAReplacementConsents", noProgress, []patch{
+		{"replica.Replica.Recover", ` && !r.isBehindAnotherEra()`, ``},
+	}},
+	{"R14/checkpoint_follows_the_era", "sim.TestR14SnapshotFromBeforeTwoRecoveries", noProgress, []patch{
+		{"replica.New", `!r.inEraOf(c.Ballot)`, `false`},
+	}},
 	{"R14/witness_has_saved_its_era", "sim.TestR14NoWriteIsAcknowledgedBeforeItsEraIsSaved", timing, []patch{
 		{"replica.Replica.flags", ` && r.eraIsSaved()`, ``},
 	}},
 	{"salvage/highest_ballot", "sim.TestSalvageKeepsWhatTheShorterLogAcknowledged", wrongAnswer, []patch{
-		{"replica.Merge", `e.Ballot.Compare(merged.Entries[i].Ballot) > 0`, `false`},
+		{"paxos.merger.pick", `e.Ballot.Compare(best.Ballot) > 0`, `false`},
+	}},
+	{"salvage/chosen_outranks", "sim.TestSalvagePrefersNoLeftoverToAnAcknowledgedWrite", wrongAnswer, []patch{
+		{"replica.Merge", `max(boot.Vote.Released, boot.Vote.Chosen)`, `0`},
+	}},
+	{"R14/leftovers_in_a_promise", "sim.TestR14LeftoversInAPromiseOutrankNothing", wrongAnswer, []patch{
+		{"paxos.newMerger", `p.Entries[j].Slot <= chosen`, `false`},
+	}},
+	{"R14/leftovers_after_catching_up", "sim.TestR14LeftoversOutrankNothingAfterCatchingUp", wrongAnswer, []patch{
+		{"paxos.Log.Receive", `l.voidFrom(e.Slot + 1)`, ``},
+	}},
+	{"R14/void_is_saved", "sim.TestR14LeftoversOutrankNothingAfterCatchingUp", wrongAnswer, []patch{
+		{"paxos.Log.voidFrom", `l.unsaved = append(l.unsaved, *e)`, ``},
+	}},
+	{"R14/leftovers_after_a_snapshot", "sim.TestR14LeftoversOutrankNothingAfterASnapshot", wrongAnswer, []patch{
+		{"replica.Replica.PrepareRestore", `r.log.Compare(c.Lineage, c.Slot)`, ``},
+	}},
+	{"R14/leftovers_in_the_tail", "sim.TestR14LeftoversOfAnEraThatRoseOutrankNothing", wrongAnswer, []patch{
+		{"paxos.merger.pick", `m.parted[i] = true`, ``},
+	}},
+	{"R14/promise_vouches", "sim.TestR14LeftoversOfAnEraThatRoseOutrankNothing", wrongAnswer, []patch{
+		{"replica.Replica.promise", `p.Ballot.Era != 0`, `false`},
+	}},
+	{"R14/void_is_not_revived", "sim.TestR14LostChangeOfMembersStaysLost", wrongAnswer, []patch{
+		{"paxos.merger.entry", `IsVoid(e) || (m.parted[promise] && e.Ballot.Era != p.Ballot.Era)`, `false`},
+	}},
+	{"R14/majority_beside_a_fork", "sim.TestR14MajorityRecoversBesideAHigherEraThatDiffers", noProgress, []patch{
+		{"replica.Replica.forcedBallot", ` || differ(&rival.apart.report, guide)`, ``},
+	}},
+	{"R14/promoted_voter_is_asked", "sim.TestR14RecoverAsksAVoterThatItFindsPromoted", noProgress, []patch{
+		{"admin.Client.Recover", `slices.ContainsFunc(running, isNew)`, `slices.ContainsFunc(running, isNew) && false`},
+	}},
+	{"R14/proposer_keeps_its_data", "sim.TestR14ProposerOfAFailedRecoveryKeepsItsData", wrongAnswer, []patch{keepsLeftovers}},
+	{"R14/proposer_voids_its_leftovers", "sim.TestR14ProposerOfAFailedRecoveryKeepsItsData", wrongAnswer, []patch{
+		{"replica.Replica.meet", `r.log.VoidLeftovers()`, ``},
+	}},
+	{"R14/running_majority_outlives", "sim.TestR14RecoveryOfFormerVotersYieldsToARunningMajority", wrongAnswer, []patch{
+		{"replica.Replica.meet", ` && !r.outlives(report)`, ``},
 	}},
 	// Any one of these three guards is enough.
 	{"R14/recover_during_a_snapshot", "sim.TestR14RecoverWaitsForASnapshot", noProgress, []patch{
 		{"replica.Replica.force", `p.report.Chosen == r.log.Chosen()`, `true`},
 		{"replica.Replica.enterEra", `r.disk.founded = true`, ``},
-		{"replica.Replica.mayInstall", `r.ancestry.source(c.Ballot, c.Slot) == r.ancestry.source(own, c.Slot)`, `false`},
+		{"replica.Replica.mayInstall", `keptAlike(c.Ballot, own, c.Slot)`, `false`},
 	}},
-}
-
-func init() {
-	table = append(table, mutant{"R14/ancestors_are_told", "sim.TestR14VoterThatSleptThroughTwoRecoveriesFollows", noProgress, []patch{
-		{"replica.Replica.meet", `r.ancestry.note(ancestor)`, `_ = ancestor`},
-	}})
 }

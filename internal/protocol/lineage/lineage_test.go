@@ -1,0 +1,83 @@
+package lineage
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/perchdb/perch/internal/wire"
+)
+
+func of(authors []wire.Author) (l Lineage) {
+	for i, author := range authors {
+		l = l.Extend(wire.Slot(i+1), author)
+	}
+	return l
+}
+
+// With so few authors, logs often part and then go on alike.
+func TestDigestsAreEqualJustWhereLogsAre(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	draw := func() []wire.Author {
+		log := make([]wire.Author, 8)
+		for i := range log {
+			log[i] = wire.Author(1 + random.IntN(2))
+		}
+		return log
+	}
+	for range 2000 {
+		a, b := draw(), draw()
+		for slot := 1; slot <= len(a); slot++ {
+			same := of(a).Digest(wire.Slot(slot)) == of(b[:slot]).Digest(wire.Slot(slot))
+			if same != slices.Equal(a[:slot], b[:slot]) {
+				t.Fatalf("%v and %v: equality of digests through slot %d is %t", a, b, slot, same)
+			}
+		}
+	}
+}
+
+func TestSlotsWithoutAuthorsHaveNoDigest(t *testing.T) {
+	l := of([]wire.Author{0, 0, 7, 0, 8})
+	for i, known := range []bool{false, false, true, false, true} {
+		if digest := l.Digest(wire.Slot(i + 1)); (digest != 0) != known {
+			t.Errorf("slot %d has digest %x", i+1, digest)
+		}
+	}
+}
+
+func TestOldRunsAreDroppedAndStillCount(t *testing.T) {
+	log := make([]wire.Author, 3*maxRuns)
+	for i := range log {
+		log[i] = wire.Author(i + 1)
+	}
+	l, last := of(log), wire.Slot(len(log))
+	if len(l) != maxRuns || l.Digest(last-maxRuns) != 0 || l.Digest(last-maxRuns+1) == 0 {
+		t.Errorf("it keeps %d runs, from slot %d", len(l), l[0].First)
+	}
+	log[0] = 1000
+	if of(log).Digest(last) == l.Digest(last) {
+		t.Error("a difference in a dropped run went unnoticed")
+	}
+}
+
+// Checkpoints share a lineage with the ledger that goes on extending it.
+func TestExtendChangesNothingShared(t *testing.T) {
+	shared := slices.Grow(of([]wire.Author{1}), 4)
+	first := shared.Extend(2, 2)
+	shared.Extend(2, 3)
+	if first[1].Author != 2 {
+		t.Error("one extension overwrote another")
+	}
+}
+
+func TestAuthorNamesItsBallotAndEra(t *testing.T) {
+	era := wire.NewEra(0, 0xfffff1)
+	seen := map[wire.Author]bool{0: true}
+	for _, b := range []wire.Ballot{{}, {Round: 1}, {Owner: 1}, {Quorum: wire.Disks}, {Era: era}, {Era: era.Above(era)}} {
+		author := AuthorOf(b)
+		if seen[author] || author.Era() != b.Era.Tag() {
+			t.Errorf("%v has author %x", b, author)
+		}
+		seen[author] = true
+	}
+}

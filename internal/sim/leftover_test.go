@@ -1,0 +1,233 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// In these tests a voter holds leftovers from a log that a recovery on an old disk went on without. It has
+// not seen them chosen, so it may join the cluster again.
+
+// leaveProposals has two recoveries fail, and leave their proposals with one voter. An old disk then forgets
+// its promise to them, so the recovery that succeeds has a lower ballot than those proposals.
+func leaveProposals(w *World) (holder *Node, survivors []*Node) {
+	w.cast()
+	w.acceptLosses()
+	holder, survivors = w.Nodes()[0], w.Nodes()[1:]
+	forgetful, absent := survivors[0], survivors[1]
+	absent.Crash()
+	w.awaitServing(holder, forgetful)
+	old := forgetful.CopyDisk()
+	for range 20 {
+		holder.set("k", w.unique())
+	}
+	feed := starve(forgetful)
+	for range 2 {
+		for _, n := range []*Node{holder, forgetful} {
+			n.cutPower()
+			n.Start()
+		}
+		w.Run(2 * time.Second)
+		holder.Recover().Must()
+		w.Run(3 * time.Second)
+	}
+	holder.Crash()
+	feed()
+	forgetful.restartOn(old)
+	absent.Start()
+	w.Run(2 * time.Second)
+	w.PerchRecover().Must()
+	w.awaitServing(survivors...)
+	forgetful.set("k", "first")
+	forgetful.set("k", "acknowledged")
+	if left := holder.disk.entries[forgetful.disk.last()-1]; left.Ballot.Compare(forgetful.disk.vote.Promised) < 0 {
+		w.Failf("the script has missed its case")
+	}
+	return holder, survivors
+}
+
+// recoverWith replaces one of the survivors by the holder, after a power cut at the other.
+func recoverWith(holder *Node, survivors []*Node) *Command {
+	survivors[1].Crash()
+	survivors[0].cutPower()
+	survivors[0].Start()
+	holder.Start()
+	holder.world.Run(3 * time.Second)
+	return holder.world.PerchRecover()
+}
+
+func (w *World) awaitFollowing(n, guide *Node) {
+	w.Await("it follows", 10*time.Second, func() bool { return n.disk.vote.Promised.Owner == guide.process.incarnation })
+}
+
+// The holder promises before it has caught up, so the leader can see that its log went another way.
+func TestR14LeftoversInAPromiseOutrankNothing(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		holder, survivors := leaveProposals(w)
+		feed := starve(holder)
+		recoverWith(holder, survivors)
+		w.Await("phase 1 is over", 10*time.Second, func() bool { return survivors[0].Status().Flags.Has(wire.Leading) })
+		feed()
+		w.mustKeepWhatWasAcknowledged([]*Node{survivors[0], holder})
+	})
+}
+
+// The holder catches up first, which overwrites the slots that show that its log went another way.
+func TestR14LeftoversOutrankNothingAfterCatchingUp(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		holder, survivors := leaveProposals(w)
+		catchUpAndRestart(holder, survivors)
+		w.mustKeepWhatWasAcknowledged([]*Node{survivors[0], holder})
+	})
+}
+
+// The same, by a snapshot.
+func TestR14LeftoversOutrankNothingAfterASnapshot(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{KeepEntries: 1}), func(w *World) {
+		holder, survivors := leaveProposals(w)
+		w.Run(time.Second)
+		survivors[0].TrimLog()
+		survivors[0].set("k", "acknowledged again")
+		survivors[0].set("k", "acknowledged last")
+		catchUpAndRestart(holder, survivors)
+		w.finishRecovery()
+		w.awaitServing(survivors[0], holder)
+		if r := holder.get("k"); r.Reply != "$17\r\nacknowledged last\r\n" {
+			w.Failf("wrong answer: a write from after the recovery is lost: %v", r)
+		}
+	})
+}
+
+func catchUpAndRestart(holder *Node, survivors []*Node) {
+	w := holder.world
+	stop := withhold(survivors[0], sentBy(is[*wire.Promise], holder))
+	recoverWith(holder, survivors)
+	w.awaitFollowing(holder, survivors[0])
+	w.Await("the holder catches up", 10*time.Second, func() bool { return holder.Status().Chosen == survivors[0].Status().Chosen })
+	w.Run(100 * ms)
+	holder.restart()
+	w.Run(100 * ms)
+	stop()
+}
+
+func TestSalvagePrefersNoLeftoverToAnAcknowledgedWrite(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		holder, survivors := leaveProposals(w)
+		survivors[0].set("acknowledged", "v")
+		starve(holder)
+		withhold(survivors[0], is[*wire.Promise])
+		recoverWith(holder, survivors)
+		w.awaitFollowing(holder, survivors[0])
+		w.Run(100 * ms)
+		left, kept := holder.CopyDisk(), survivors[0].CopyDisk()
+		if !w.salvage(left, kept)["acknowledged"] || !w.salvage(kept, left)["acknowledged"] {
+			w.Failf("wrong answer: the backup lacks an acknowledged write that one of its disks has")
+		}
+		w.filters = nil
+		w.finishRecovery()
+	})
+}
+
+// The lost log has two changes of members, and the cluster has since made one of its own. So the second
+// fits the cluster's version, although it was made from other members.
+func TestR14LostChangeOfMembersStaysLost(t *testing.T) {
+	scenario(t, even(3, 3, lenient), func(w *World) {
+		w.cast()
+		w.acceptLosses()
+		nodes := w.Nodes()
+		leader := w.AwaitLeader()
+		voters := w.Others(leader)[:2]
+		holder, absent, readers := voters[0], voters[1], nodes[3:]
+		absent.Crash()
+		w.awaitServing(leader, holder)
+		for _, n := range readers {
+			n.Crash()
+		}
+		w.Run(3 * time.Second)
+		old := leader.CopyDisk()
+		alter(holder, func(a *wire.Append) { a.Chosen = 0 })
+		alter(holder, func(r *wire.Report) { r.Chosen, r.Accepted, r.Released = 0, 0, 0 })
+		leader.RemoveMember(readers[0]).Must()
+		for range 30 {
+			leader.set("k", w.unique())
+		}
+		leader.RemoveMember(readers[1]).Must()
+		holder.Crash()
+		w.filters = nil
+		leader.restartOn(old)
+		absent.Start()
+		w.Run(2 * time.Second)
+		w.PerchRecover().Must()
+		w.awaitServing(leader, absent)
+		leader.RemoveMember(readers[2]).Must()
+		recoverWith(holder, []*Node{leader, absent}).Must()
+		w.awaitServing(leader, holder)
+		if members := leader.Status().Members; slices.ContainsFunc(members, func(m wire.Member) bool { return m.Node == readers[2].Name }) {
+			w.Failf("wrong answer: %s was removed, and is a member again: %v", readers[2], members)
+		}
+	})
+}
+
+// The old era overrules a failed recovery, so its ballots rise, and an old disk forgets that. A voter brings
+// proposals of those ballots into the era that lost them, and is the one to lead its next phase 1.
+func TestR14LeftoversOfAnEraThatRoseOutrankNothing(t *testing.T) {
+	scenario(t, even(5, 0, lenient), func(w *World) {
+		w.cast()
+		w.acceptLosses()
+		nodes := w.Nodes()
+		starter, holder, unaware, forgetful, absent := nodes[0], nodes[1], nodes[2], nodes[3], nodes[4]
+		absent.Crash()
+		old := forgetful.CopyDisk()
+		forgetful.Pause()
+		unaware.restart()
+		w.Run(2 * time.Second)
+		w.onForcedBallot(func(n *Node) {
+			unaware.Crash()
+			n.Links().Cut(Drop)
+		})
+		starter.Recover().Must()
+		w.Run(11 * time.Second)
+		alter(holder, func(a *wire.Append) { a.Chosen = 0 })
+		alter(holder, func(r *wire.Report) { r.Chosen, r.Accepted, r.Released = 0, 0, 0 })
+		withhold(holder, sentBy(is[*wire.Promise], starter, forgetful))
+		starter.Links().Mend()
+		forgetful.Wake()
+		w.awaitServing(starter, forgetful)
+		for range 30 {
+			starter.set("k", w.unique())
+		}
+		starter.Crash()
+		holder.Crash()
+		w.filters = nil
+
+		survivors := []*Node{forgetful, unaware, absent}
+		forgetful.restartOn(old)
+		unaware.Start()
+		absent.Start()
+		w.Run(2 * time.Second)
+		w.PerchRecover().Must()
+		w.awaitServing(survivors...)
+		forgetful.set("k", "first")
+		forgetful.set("k", "acknowledged")
+
+		feed := starve(holder)
+		holder.Start()
+		w.Await("the holder follows", 10*time.Second, func() bool { return holder.disk.vote.Promised.Era.Tag() != 0 })
+		for _, n := range survivors {
+			n.cutPower()
+			n.Start()
+		}
+		alter(holder, func(r *wire.Report) { r.Chosen = 0 })
+		for _, n := range survivors {
+			withhold(n, is[*wire.Promise])
+		}
+		w.Until(20*time.Second, func() bool { return holder.Status().Flags.Has(wire.Leading) })
+		feed()
+		w.filters = nil
+		w.mustKeepWhatWasAcknowledged(survivors)
+	})
+}
