@@ -49,6 +49,9 @@ func (s *Store) pebbleOptions(mustExist bool) *pebble.Options {
 		// while a stalled write would hold up the next vote.
 		L0StopWritesThreshold: 1000,
 		Logger:                pebbleLogger{s},
+		// Damage that is met in the background ends the process, and a copy's user may be
+		// able to do without the damaged part.
+		DisableTableStats: s.options.isCopy,
 		EventListener: &pebble.EventListener{
 			// The read or compaction that met the damage returns it as an error.
 			DataCorruption: func(pebble.DataCorruptionInfo) {},
@@ -82,6 +85,7 @@ func (s *Store) logOptions(mustExist bool) *pebble.Options {
 	// In files of their own, entries overlap nothing. Only the small files with the vote
 	// and the chain pile up, and compacting those would drag the entries along.
 	o.L0CompactionThreshold = 256
+	o.DisableAutomaticCompactions = s.options.isCopy
 	o.Experimental.SpanPolicyFunc = func(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 		if bytes.Compare(start, entriesEnd) < 0 {
 			end = entriesEnd

@@ -14,6 +14,10 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perchdb/perch/internal/codec"
+	"github.com/perchdb/perch/internal/queue"
+	"github.com/perchdb/perch/internal/wire"
 )
 
 // OpenCopy opens the data of a stopped node, or data that was set aside, and leaves it as
@@ -66,6 +70,7 @@ func openCopy(source, scratch string, skipLog bool, generations []uint64, option
 	owner := ownerOf(source)
 	options.Cluster = owner.Cluster
 	options.Node = owner.Node
+	options.isCopy = true
 	f := folder{vfs.Default, scratch}
 	databases := []string{logName}
 	if skipLog {
@@ -85,8 +90,7 @@ func openCopy(source, scratch string, skipLog bool, generations []uint64, option
 		}
 	}
 	if skipLog {
-		// A later state is a snapshot that was on its way, and may not be whole.
-		if err := startLog(f, generations[0], options); err != nil {
+		if err := startLog(f, generations, options); err != nil {
 			return nil, err
 		}
 	}
@@ -141,12 +145,53 @@ func copyDatabase(from, to string) error {
 	return err
 }
 
-// startLog makes an empty log that names a state.
-func startLog(f folder, generation uint64, options Options) error {
-	s := &Store{options: options.withDefaults(), folder: f}
+// startLog makes an empty log that names the latest of some states.
+func startLog(f folder, generations []uint64, options Options) error {
+	s := &Store{options: options.withDefaults(), folder: f, flushed: queue.NewBell()}
+	generation, err := s.latestState(generations)
+	if err != nil {
+		return f.diagnose(err)
+	}
 	log, err := s.openLog(false)
 	if err != nil {
 		return err
 	}
 	return errors.Join(log.adopt(generation, 1), log.db.Close())
+}
+
+// latestState picks among a folder's states without the log, which names the right one.
+//
+// There are several if the node stopped while it took a snapshot. The last is either still
+// arriving, and has no checkpoint yet, or is whole. An earlier one may have been replaced, and
+// be half removed. A whole snapshot holds only released writes, so it will do even if the
+// node had not yet installed it, unless the node would have refused it.
+func (s *Store) latestState(generations []uint64) (latest uint64, err error) {
+	latest = generations[0]
+	var best *wire.Checkpoint
+	for _, generation := range slices.Backward(generations) {
+		checkpoint, err := s.peekCheckpoint(generation)
+		if err != nil && best == nil {
+			return 0, fmt.Errorf("%s: %w", stateName(generation), err)
+		}
+		if err != nil || checkpoint == nil {
+			continue
+		}
+		if best == nil || best.Cluster != checkpoint.Cluster || best.Slot < checkpoint.Slot {
+			latest = generation
+			best = checkpoint
+		}
+	}
+	return latest, nil
+}
+
+// peekCheckpoint returns the checkpoint of a state that is not open, or nil if it has none.
+func (s *Store) peekCheckpoint(generation uint64) (*wire.Checkpoint, error) {
+	options := s.stateOptions(true)
+	options.DisableAutomaticCompactions = true
+	db, err := s.openPebble(stateName(generation), options)
+	if err != nil {
+		return nil, err
+	}
+	checkpoint, err := readRecord(db, checkpointKey, codec.ParseCheckpoint)
+	return checkpoint, errors.Join(err, db.Close())
 }
