@@ -28,8 +28,12 @@ func (f *fence) read(ctx context.Context) error {
 }
 
 // advance ends all writes under the present number, unless another run has done so first.
+//
+// The step is random because a restore or a forced recovery may have set the counter back. A run
+// from before that may still be writing, and must not find its number in use again.
 func (f *fence) advance(ctx context.Context) error {
-	reply, err := do(ctx, f.link, "FENCE", strconv.Itoa(f.lane), strconv.FormatInt(f.number, 10))
+	step := 1 + int64(f.link.Random())
+	reply, err := do(ctx, f.link, "FENCEBY", strconv.Itoa(f.lane), strconv.FormatInt(f.number, 10), strconv.FormatInt(step, 10))
 	if err != nil {
 		return explainFenced(err)
 	}

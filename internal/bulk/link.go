@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"math/rand/v2"
 	"os"
 	"time"
 
@@ -29,6 +30,9 @@ type Link interface {
 
 	// Wait takes a value from a channel, to which a handler or some work will send.
 	Wait(ctx context.Context, signal <-chan struct{}) error
+
+	// Random returns a number that no other run is likely to get.
+	Random() uint32
 
 	Now() time.Time
 	Sleep(time.Duration)
@@ -61,6 +65,7 @@ func (clientLink) Wait(ctx context.Context, signal <-chan struct{}) error {
 }
 
 func (clientLink) Go(work func())        { go work() }
+func (clientLink) Random() uint32        { return rand.Uint32() }
 func (clientLink) Now() time.Time        { return time.Now() }
 func (clientLink) Sleep(d time.Duration) { time.Sleep(d) }
 

@@ -290,7 +290,7 @@ func TestStreamRepliesAreRedis(t *testing.T) {
 
 func TestEveryCommandIsCompared(t *testing.T) {
 	// Redis 7.0 has no DELIFEQ, and XADD's ids are times there. Fences are Perch's own.
-	others := []string{"DELIFEQ", "FENCE", "MSETFENCED", "XADD", "XLEN", "XRANGE", "XREAD"}
+	others := []string{"DELIFEQ", "FENCE", "FENCEBY", "MSETFENCED", "XADD", "XLEN", "XRANGE", "XREAD"}
 	for _, command := range kv.Commands {
 		if !slices.ContainsFunc(slices.Concat(shapes, loneShapes, flushShapes, others), func(shape string) bool { return strings.Fields(shape)[0] == command.Name }) {
 			t.Errorf("add %s to the differential test", command.Name)

@@ -230,7 +230,7 @@ func (n *Node) execute(name string, args []string) string {
 			data[args[i]] = args[i+1]
 		}
 		return "+OK\r\n"
-	case "FENCE", "MSETFENCED":
+	case "FENCE", "FENCEBY", "MSETFENCED":
 		return n.passFence(name, args)
 	case "DEL":
 		before := len(data)
@@ -256,6 +256,9 @@ func (n *Node) passFence(name string, args []string) string {
 		return "-FENCED the fence has been advanced\r\n"
 	case name == "MSETFENCED":
 		return n.execute("MSET", args[2:])
+	case name == "FENCEBY":
+		step, _ := strconv.Atoi(args[2])
+		c.fence += step
 	default:
 		c.fence++
 	}

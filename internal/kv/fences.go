@@ -12,7 +12,11 @@ import (
 // Lanes is how many fences each user has.
 const Lanes = 256
 
+// MaxFenceStep leaves a lane billions of steps before its number could come round again.
+const MaxFenceStep = 1 << 32
+
 var (
+	errStep   = fmt.Errorf("ERR a step is a number from 1 to %d", MaxFenceStep)
 	errFenced = errors.New("FENCED the command had no effect: the fence has been advanced")
 	errLane   = fmt.Errorf("ERR a lane is a number from 0 to %d", Lanes-1)
 )
@@ -22,11 +26,15 @@ var (
 //
 //	FENCE lane                             replies with the lane's number, at first 0
 //	FENCE lane number                      advances the number by one, and replies with the new one
+//	FENCEBY lane number step               does the same by a step of at least one
 //	MSETFENCED lane number key value…      is an MSET
 //
-// The last two fail with FENCED unless the lane has that number. So a process that has advanced a
+// The last three fail with FENCED unless the lane has that number. So a process that has advanced a
 // fence knows that no write made under an earlier number will ever take effect, however long a
 // paused node has kept it. Nor can a late FENCE stop that process, since it names the old number.
+//
+// A restore, or a recovery that loses writes, sets a lane back. Steps of one would then give out a
+// number that some process still holds, so perch import takes random steps.
 //
 // Each user has its own lanes, so none can stop another's import. The numbers change in Order, where
 // each command also learns whether it passes. They are never reset, not even by FLUSHALL. On disk:
@@ -57,7 +65,7 @@ func loadFences(state replica.Scanner) fences {
 	return f
 }
 
-// orderAtFence is part of Order. Only FENCE has no keys.
+// orderAtFence is part of Order. Only FENCE and FENCEBY have no keys.
 func (o *op) orderAtFence() (number int64, err error) {
 	isFence := len(o.keys) == 0
 	if isFence {
@@ -72,21 +80,41 @@ func (o *op) orderAtFence() (number int64, err error) {
 	if len(o.args) == 2 {
 		return number, nil
 	}
+	step, err := o.fenceStep()
+	if err != nil {
+		return 0, err
+	}
 	stated, ok := resp.ParseInt(o.args[2])
 	switch {
-	case isFence && len(o.args) > 3:
-		return 0, ErrSyntax
 	case !ok:
 		return 0, errNotInteger
 	case stated != number:
 		return 0, errFenced
 	case isFence:
-		number++
+		number += step
 		o.machine.fences[l] = number
 		key := append(appendNumber(nil, recordFence, uint64(l.owner)), l.index)
 		o.others = append(o.others, replica.Mutation{Space: replica.Records, Key: key, Value: binary.BigEndian.AppendUint64(nil, uint64(number))})
 	}
 	return number, nil
+}
+
+// fenceStep returns how far a command advances a fence that it passes.
+func (o *op) fenceStep() (int64, error) {
+	switch o.command.Name {
+	case "FENCEBY":
+		step, ok := resp.ParseInt(o.args[3])
+		if !ok || step < 1 || step > MaxFenceStep {
+			return 0, errStep
+		}
+		return step, nil
+	case "FENCE":
+		if len(o.args) > 3 {
+			return 0, ErrSyntax
+		}
+		return 1, nil
+	}
+	return 0, nil
 }
 
 func fence(c *call) error {

@@ -41,3 +41,20 @@ func TestARefusedCopyAdvancesNoFence(t *testing.T) {
 	n.limitTokens(0)
 	n.script("ONCE u TICK 31 FENCE 7 0 => -OOM...\nFENCE 7 => :0")
 }
+
+func TestAFenceAdvancesByAStep(t *testing.T) {
+	n := newNode(t)
+	n.script(`
+		ONCE t FENCEBY 7 0 40 => :40
+		ONCE t FENCEBY 7 0 40 => :40
+		FENCEBY 7 0 40 => -FENCED...
+		FENCEBY 7 40 0 => -ERR a step is...
+		FENCEBY 7 40 -40 => -ERR a step is...
+		FENCEBY 7 40 4294967297 => -ERR a step is...
+		FENCEBY 7 40 4294967296 => :4294967336`)
+	n.restart()
+	n.script(`
+		MSETFENCED 7 40 a late => -FENCED...
+		MSETFENCED 7 4294967336 a 1 => +OK
+		XLEN perch:log => :1`)
+}

@@ -346,7 +346,7 @@ func tariffOf(command *Command, args [][]byte) tariff {
 		t = tariff{perArgByte: workPerStoredByte, grows: byValue, value: 4}
 	case "SETEX", "PSETEX":
 		t = tariff{perArgByte: workPerStoredByte, grows: byValue, value: 3}
-	case "DEL", "UNLINK", "EXISTS", "TYPE", "TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME", "WATCH", "XADD", "FENCE", "EXPIRED":
+	case "DEL", "UNLINK", "EXISTS", "TYPE", "TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME", "WATCH", "XADD", "FENCE", "FENCEBY", "EXPIRED":
 		t = tariff{grows: byNothing}
 	case "FLUSHALL", "FLUSHDB":
 		t = tariff{fixed: workPerFlush, grows: byNothing}

@@ -86,6 +86,7 @@ var Commands = []Command{
 
 	// Imports.
 	{"FENCE", Write, -2, noKeys, fence},
+	{"FENCEBY", Write, 4, noKeys, fence},
 	{"MSETFENCED", Write, -5, fencedPairs, msetFenced},
 
 	// The log.

@@ -78,7 +78,7 @@ func TestEveryCommandKeepsToThePrefixes(t *testing.T) {
 		if command.Name == "KEYS" {
 			args[1] = "en*"
 		}
-		if command.Name == "FENCE" { // it touches no key: see TestEachUserHasItsOwnFences
+		if command.Name == "FENCE" || command.Name == "FENCEBY" { // it touches no key: see TestEachUserHasItsOwnFences
 			refuse(auditor, args)
 			continue
 		}

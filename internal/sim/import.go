@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -114,6 +115,7 @@ func (im *importer) start() {
 	r := &importRun{
 		Command: &Command{world: w, what: "import", region: w.rand.IntN(len(w.regions))},
 		node:    pick(w, w.nodes...), silence: w.between(time.Second, 4*time.Second), patience: time.Minute,
+		steps: rand.New(rand.NewPCG(uint64(len(im.runs)), uint64(w.now))),
 	}
 	if !im.stopped {
 		im.bringFaults(r)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -22,7 +23,8 @@ import (
 // each command under a token and a tick, and repeats it at another node after a failure or a silence.
 type importRun struct {
 	*Command
-	node *Node
+	node  *Node
+	steps *rand.Rand // of the fence
 
 	// A command is repeated after so long a silence, and given up after so long in all.
 	silence, patience time.Duration
@@ -37,6 +39,8 @@ var errImportTimedOut = errors.New("no answer in time")
 
 func (r *importRun) Now() time.Time { return time.Unix(0, int64(epoch+r.world.now)) }
 func (r *importRun) Go(work func()) { work() }
+
+func (r *importRun) Random() uint32 { return r.steps.Uint32() }
 
 func (r *importRun) Sleep(d time.Duration) {
 	r.resumeAfter(d, r.running)
@@ -134,7 +138,7 @@ func (r *importRun) serve(n *Node, call *importCall, done replica.Done) {
 				done(nil, replica.ErrNoLease)
 			}
 		})
-	case name == "FENCE":
+	case name == "FENCE", name == "FENCEBY":
 		n.submit(slices.Concat(call.once, call.args), done)
 	default:
 		pairs := call.args[1:]

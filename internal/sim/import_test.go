@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/bulk"
+	"github.com/perchdb/perch/internal/replica"
 )
 
 func TestImportSeeds(t *testing.T) {
@@ -55,7 +56,7 @@ func TestAnImportThatDozedThroughAnotherWritesNothing(t *testing.T) {
 			if verb == "MSETFENCED" && isAnswer {
 				second.Interrupt()
 			}
-			if verb == "FENCE" && second.heardAt > 0 && !isAnswer {
+			if verb == "FENCEBY" && second.heardAt > 0 && !isAnswer {
 				delay = 900 * time.Millisecond
 			}
 			return false, delay
@@ -104,4 +105,62 @@ func TestAnImportDistrustsAPlaceThatAnotherRunHasPassed(t *testing.T) {
 	if result.Err != nil {
 		t.Fatal(result.Err)
 	}
+}
+
+// A forced recovery loses the first run's advance of the fence. That run's write arrives while the
+// second run is about to finish.
+func TestAnImportFromBeforeALossyRecoveryCannotWriteIntoTheNext(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		absent, survivors := w.cast()
+		im := &importer{
+			nemesis: &nemesis{World: w, stopped: true}, files: memoryFiles{},
+			keys: []string{"k"}, last: map[string]string{"k": "right"},
+			sizes: bulk.Sizes{Batch: 1, FirstStretch: 1, LargestStretch: 1, PlaceSpacing: 1},
+		}
+		w.acceptLosses()
+		old := survivors[0].CopyDisk()
+		survivors[1].Crash()
+		w.Run(2 * time.Second)
+
+		arrival := w.now + 30*time.Second
+		im.input = "k\twrong\n"
+		im.start()
+		first := im.runs[0]
+		first.node = survivors[0]
+		first.Filter = func(_ *Node, verb string, _ bool) (drop bool, delay time.Duration) {
+			if verb == "MSETFENCED" {
+				first.Interrupt()
+				delay = arrival - w.now
+			}
+			return false, delay
+		}
+		w.Await("the first run has sent its write", 5*time.Second, func() bool { return first.Ended })
+		absent.Crash()
+		survivors[0].restartOn(old)
+		survivors[1].Start()
+		w.Run(3 * time.Second)
+		w.PerchRecover().Must()
+		w.awaitServing(survivors...)
+
+		im.input = "k\tright\n"
+		im.start()
+		second := im.runs[1]
+		second.node = survivors[0]
+		hasWritten := false
+		second.Filter = func(_ *Node, verb string, _ bool) (drop bool, delay time.Duration) {
+			hasWritten = hasWritten || verb == "MSETFENCED"
+			if verb == "FENCEBY" && hasWritten {
+				delay = max(0, arrival+time.Second-w.now)
+			}
+			return false, delay
+		}
+		if err := second.Command.Wait(time.Minute); err != nil || !hasWritten {
+			w.Failf("no progress: the second run ended with %v", err)
+		}
+		absent.SwapDisk(&Disk{})
+		absent.Start()
+		w.awaitServing(w.Nodes()...)
+		im.audit()
+		w.ledger.newest = w.AwaitLeader().disk.checkpoint() // The lost log may have been longer.
+	})
 }

@@ -12,6 +12,9 @@ func init() {
 		{"import/fence_is_advanced_last", "sim.TestAnImportThatDozedThroughAnotherWritesNothing", wrongAnswer, []patch{
 			{"bulk.Import.finish", `im.fence.advance(ctx)`, `ctx.Err()`},
 		}},
+		{"import/fence_takes_a_random_step", "sim.TestAnImportFromBeforeALossyRecoveryCannotWriteIntoTheNext", wrongAnswer, []patch{
+			{"bulk.fence.advance", `int64(f.link.Random())`, `int64(0)`},
+		}},
 		{"import/place_holds_only_under_its_fence", "sim.TestAnImportDistrustsAPlaceThatAnotherRunHasPassed", wrongAnswer, []patch{
 			{"bulk.Import.reread", `saved.Fence != im.fence.number`, `false`},
 		}},
