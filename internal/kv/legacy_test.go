@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"github.com/perchdb/perch/internal/gate"
 )
 
 // An entry without an allowance must replay to the result that the first release gave it. That
@@ -61,5 +63,25 @@ func TestEntriesOfTheFirstReleaseKeepTheirResults(t *testing.T) {
 	fmt.Fprint(digest, head)
 	if got := fmt.Sprintf("%x", digest.Sum(nil)[:8]); got != want || stopped == 0 {
 		t.Errorf("the digest is %s, with %d transactions stopped", got, stopped)
+	}
+}
+
+// The first release stored every value of a repeated key if a later key had the same hash.
+// Here the second value takes the transaction past that release's limit.
+func TestAnMSETOfTheFirstReleaseCountsEachValueOfACollidingKey(t *testing.T) {
+	const key = "ban:42"
+	const twin = "game:___________\xdf\xd4\x6d\xe9\x83\x90\x97\xdb\xc1\x43\x10\xfa\xa8\xeb\xed\x80"
+	if gate.Hash([]byte(key)) != gate.Hash([]byte(twin)) {
+		t.Fatal("the keys do not collide")
+	}
+	value := strings.Repeat("v", 1_000_000)
+	for last, refused := range map[string]bool{twin: true, "other": false} {
+		n := newNode(t)
+		n.do("SET big " + value)
+		steps := strings.Repeat("2 EXISTS big ", 32) + fmt.Sprintf("7 MSET %s %s %[1]s %[2]s %s 1", key, value, last)
+		reply := n.apply(appendBody([]byte{formClient}, nil, 1, "EXEC", words(steps)))
+		if got := reply[0] == '-'; got != refused {
+			t.Errorf("with %q as the last key, the reply is %.60q", last, reply)
+		}
 	}
 }
