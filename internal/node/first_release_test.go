@@ -2,10 +2,14 @@ package node_test
 
 import (
 	"encoding/json"
+	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/perchdb/perch/internal/admin"
 )
 
 // The files here were written by the first release, and are never made again. They hold
@@ -13,12 +17,18 @@ import (
 // state and in an unsettled tail of the log. See make.py.
 const firstRelease = "testdata/first-release/"
 
+// These were written in the same way by 580e070, the last release with disk format 3. They also
+// hold entries that would have another result if they were logged today.
+const lastOfFormat3 = "testdata/580e070/"
+
 // firstReleaseCluster returns three stopped voters with the first release's data folders.
-func firstReleaseCluster(t *testing.T) *cluster {
+func firstReleaseCluster(t *testing.T) *cluster { return clusterOfRelease(t, firstRelease) }
+
+func clusterOfRelease(t *testing.T, release string) *cluster {
 	c := newCluster(t, "a", "b", "c")
-	c.file.Name = "first-release"
+	c.file.Name = filepath.Base(release)
 	c.writeFile()
-	if out, err := exec.Command("tar", "-xzf", firstRelease+"folders.tar.gz", "--no-same-owner", "-C", c.dir).CombinedOutput(); err != nil {
+	if out, err := exec.Command("tar", "-xzf", release+"folders.tar.gz", "--no-same-owner", "-C", c.dir).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	return c
@@ -27,7 +37,12 @@ func firstReleaseCluster(t *testing.T) *cluster {
 // answersAsFirstRelease repeats recorded commands, and expects the recorded replies.
 func (c *cluster) answersAsFirstRelease(name, record string) {
 	c.Helper()
-	text, err := os.ReadFile(firstRelease + record)
+	c.answersAsRecorded(name, firstRelease+record)
+}
+
+func (c *cluster) answersAsRecorded(name, record string) {
+	c.Helper()
+	text, err := os.ReadFile(record)
 	c.check(err)
 	var exchanges []struct{ Command, Reply string }
 	c.check(json.Unmarshal(text, &exchanges))
@@ -53,4 +68,26 @@ func TestBackupOfTheFirstReleaseRestores(t *testing.T) {
 	c.start("solo")
 	c.must("restore", firstRelease+"backup.perch")
 	c.answersAsFirstRelease("solo", "backup.json")
+}
+
+func TestDataFoldersOf580e070Open(t *testing.T) {
+	c := clusterOfRelease(t, lastOfFormat3)
+	c.start(c.names()...)
+	c.await(ready, c.names()...)
+	c.agree("after", "b", "a", "c")
+	c.answersAsRecorded("b", lastOfFormat3+"folders.json")
+}
+
+func TestBackupOf580e070RestoresAndCannotGoBack(t *testing.T) {
+	c := newCluster(t, "solo")
+	c.start("solo")
+	c.must("restore", lastOfFormat3+"backup.perch")
+	c.answersAsRecorded("solo", lastOfFormat3+"backup.json")
+
+	c.must("backup", c.path("new.perch"))
+	file, err := admin.CheckBackup(t.Context(), c.path("new.perch"), io.Discard)
+	c.check(err)
+	if format := file.Header.DiskFormat; format <= 3 {
+		t.Errorf("a new backup has disk format %d, which older releases accept", format)
+	}
 }

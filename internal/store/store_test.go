@@ -81,6 +81,22 @@ func TestOpenRefusesFoldersThatAreNotItsOwn(t *testing.T) {
 	expect("run a newer perch", testOptions(fs))
 }
 
+// Every release so far refuses a format above 3, and would skip entries that this one logs.
+func TestOpeningAnOlderFolderLocksOlderReleasesOut(t *testing.T) {
+	fs := vfs.NewMem()
+	d := start(t, testOptions(fs))
+	d.stop()
+	f := folder{fs, testDir}
+	owner := identity{oldestFormat, "kestrel", "use-1"}
+	must(t, f.claim(owner))
+	start(t, testOptions(fs)).stop()
+	format, err := f.check(owner)
+	must(t, err)
+	if format <= 3 {
+		t.Errorf("the folder has format %d", format)
+	}
+}
+
 func TestUnsavedChangesOutliveEviction(t *testing.T) {
 	const keys = 3000
 	d := start(t, testOptions(vfs.NewMem()))

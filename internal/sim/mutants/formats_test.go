@@ -1,0 +1,16 @@
+package mutants
+
+// These guards give a log entry one result, on every node and in every release.
+func init() {
+	table = append(table, []mutant{
+		{"result/filter_is_not_asked_about_a_staged_key", "kv.TestOneLogHasOneResult", unitTest, []patch{
+			{"kv.call.mayBeIndexed", `staged.oldDeadline != 0`, `staged.oldDeadline != 0 || c.op.machine.deadlines.keys.mayHave(c.hashes[i])`},
+		}},
+		{"result/old_mset_counts_each_value", "kv.TestAnMSETOfTheFirstReleaseCountsEachValueOfACollidingKey", unitTest, []patch{
+			{"kv.call.setPairs", `c.inLegacyTransaction()`, `false`},
+		}},
+		{"result/older_releases_are_locked_out", "store.TestOpeningAnOlderFolderLocksOlderReleasesOut", unitTest, []patch{
+			{"store.Store.load", `format != Format`, `!exists`},
+		}},
+	}...)
+}
