@@ -94,7 +94,7 @@ var (
 
 	// These cannot be steps of a transaction.
 	randomLoners = []string{
-		"FLUSHALL", "FLUSHDB", "FENCE 1", "FENCE 1 N", "FENCE 1 N", "FENCE 1 N",
+		"FLUSHALL", "FLUSHDB", "FENCE 1", "FENCE 1 N", "FENCEBY 1 N 2", "FENCE 1 N",
 		"MSETFENCED 1 N K V", "MSETFENCED 1 N K V", "MSETFENCED 1 N K V K V",
 	}
 )
@@ -221,12 +221,15 @@ func (w *logWriter) encode(owner Owner, conn int, args [][]byte) []byte {
 }
 
 // meter gives some commands so small an allowance that they may run out, and
-// leaves some without any, as the first release did.
+// some the forms of earlier releases.
 func (w *logWriter) meter(owner Owner, command []byte) []byte {
 	if w.chance(10) {
 		return command
 	}
 	command = owner.Meter(command)
+	if w.chance(10) {
+		command[0] = formMeteredLax
+	}
 	if w.chance(3) {
 		binary.BigEndian.PutUint16(command[5:], uint16(w.random.IntN(24)))
 	}

@@ -36,8 +36,9 @@ var (
 // A restore, or a recovery that loses writes, sets a lane back. Steps of one would then give out a
 // number that some process still holds, so perch import takes random steps.
 //
-// Each user has its own lanes, so none can stop another's import. The numbers change in Order, where
-// each command also learns whether it passes. They are never reset, not even by FLUSHALL. On disk:
+// Each user has its own lanes, so none can stop another's import. A number changes in Run, since only
+// then is it known whether a FENCE under ONCE is a repeat. The commands on one lane share a tie, and so
+// run in log order. The numbers are never reset, not even by FLUSHALL. On disk:
 //
 //	recordFence | owner:64 | lane:8  ->  number:64
 type fences map[lane]int64
@@ -47,10 +48,8 @@ type lane struct {
 	index uint8
 }
 
-// A passage is what a command found at its fence.
-type passage struct {
-	number int64 // after the command
-	err    error
+func (l lane) recordKey() []byte {
+	return append(appendNumber(nil, recordFence, uint64(l.owner)), l.index)
 }
 
 // UsesFence reports whether the command must be claimed by its user even without a token.
@@ -65,17 +64,24 @@ func loadFences(state replica.Scanner) fences {
 	return f
 }
 
-// orderAtFence is part of Order. Only FENCE and FENCEBY have no keys.
-func (o *op) orderAtFence() (number int64, err error) {
-	isFence := len(o.keys) == 0
-	if isFence {
-		o.entry = nil
-	}
+func (o *op) lane() (_ lane, ok bool) {
 	index, ok := resp.ParseInt(o.args[1])
-	if !ok || index < 0 || index >= Lanes {
+	return lane{o.retry.owner, uint8(index)}, ok && index >= 0 && index < Lanes
+}
+
+func (o *op) tieToLane() {
+	if l, ok := o.lane(); ok {
+		o.ties = append(o.ties, tokenTie(l.recordKey()))
+	}
+}
+
+// passFence checks the command's number, and returns the lane's number after the command.
+func (o *op) passFence() (number int64, err error) {
+	isFence := len(o.keys) == 0 // FENCE or FENCEBY
+	l, ok := o.lane()
+	if !ok {
 		return 0, errLane
 	}
-	l := lane{o.retry.owner, uint8(index)}
 	number = o.machine.fences[l]
 	if len(o.args) == 2 {
 		return number, nil
@@ -93,8 +99,7 @@ func (o *op) orderAtFence() (number int64, err error) {
 	case isFence:
 		number += step
 		o.machine.fences[l] = number
-		key := append(appendNumber(nil, recordFence, uint64(l.owner)), l.index)
-		o.others = append(o.others, replica.Mutation{Space: replica.Records, Key: key, Value: binary.BigEndian.AppendUint64(nil, uint64(number))})
+		o.others = append(o.others, replica.Mutation{Space: replica.Records, Key: l.recordKey(), Value: binary.BigEndian.AppendUint64(nil, uint64(number))})
 	}
 	return number, nil
 }
@@ -118,18 +123,20 @@ func (o *op) fenceStep() (int64, error) {
 }
 
 func fence(c *call) error {
-	if err := c.op.passage.err; err != nil {
+	c.op.entry = nil
+	number, err := c.op.passFence()
+	if err != nil {
 		return err
 	}
-	return c.replyInt(c.op.passage.number)
+	return c.replyInt(number)
 }
 
 // msetFenced appears in the stream as an MSET, so that consumers need know nothing of fences.
 func msetFenced(c *call) error {
 	o := c.op
-	if o.passage.err != nil {
+	if _, err := o.passFence(); err != nil {
 		o.entry = nil
-		return o.passage.err
+		return err
 	}
 	o.entry = renameEntry(o.entry, 3, "MSET")
 	c.args = c.args[2:] // mset takes the first for its name

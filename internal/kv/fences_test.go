@@ -58,3 +58,16 @@ func TestAFenceAdvancesByAStep(t *testing.T) {
 		MSETFENCED 7 4294967336 a 1 => +OK
 		XLEN perch:log => :1`)
 }
+
+func TestAUsedTokenAdvancesNoFence(t *testing.T) {
+	for form, want := range map[byte]string{formMetered: ":1", formMeteredLax: ":3"} {
+		n := newNode(t)
+		for _, line := range []string{"ONCE t FENCE 7 0", "ONCE t FENCE 7 1", "ONCE u INCR k", "ONCE u FENCE 7 2"} {
+			if reply := n.apply(inForm(form, encode(t, line))); string(reply) != ":1\r\n" {
+				t.Errorf("form %#x: %s replied %q", form, line, reply)
+			}
+		}
+		n.restart()
+		n.script("FENCE 7 => " + want)
+	}
+}

@@ -49,7 +49,7 @@ type Retention struct {
 // that share nothing run in a different order on each. So state is of three
 // kinds, by when it may be touched:
 //
-//   - Keys, their watches, and tokens are read and changed in Run. The footprint
+//   - Keys, their watches, tokens and fences are read and changed in Run. The footprint
 //     names them, so the commands on any one of them run in log order.
 //   - What all commands depend on, the tick, the horizon and the quota of tokens, changes in Order,
 //     and each command takes its copy there.

@@ -166,6 +166,9 @@ func (o *op) callOnce() []byte {
 	tokens.warmNext()
 	if reply, found := tokens.find(o.token, r.hash, o.horizon); found {
 		o.entry = nil
+		if o.lax && o.command.UsesFence() && r.refusal == nil {
+			_, _ = o.passFence()
+		}
 		return reply
 	}
 	if r.refusal != nil {

@@ -17,7 +17,6 @@ import (
 type op struct {
 	machine *Machine
 	command *Command
-	passage passage // set by Order, if the command uses a fence
 
 	body
 	watched []byte // the list of a command of formWatching
@@ -34,6 +33,11 @@ type op struct {
 	// From formMetered.
 	user      admission.User
 	allowance int
+
+	// lax marks an entry from before disk format 4, which keeps two faults of that time. A step
+	// that makes the reply too large does not stop its transaction, and a FENCE advances its
+	// lane although its token has been used.
+	lax bool
 
 	// Set by Load, if some key was not in memory.
 	headers             map[string][]byte // nil for an absent key
@@ -76,7 +80,7 @@ func (m *Machine) parseOp(encoded []byte) (o *op, err error) {
 	if o == nil {
 		o = new(op)
 	}
-	*o = op{machine: m, size: len(encoded), user: replica.Unmetered, allowance: unmetered}
+	*o = op{machine: m, size: len(encoded), user: replica.Unmetered, allowance: unmetered, lax: true}
 	o.args, o.hashes, o.ties, o.changes = o.room.args[:0], o.room.hashes[:0], o.room.ties[:0], o.room.changes[:0]
 	if encoded[0] == formWatching {
 		if o.watched, encoded, _ = cutField(encoded[1:]); len(encoded) == 0 || len(o.watched)%watchedSize != 0 {
@@ -120,6 +124,9 @@ func (o *op) findFootprint(conn uint64) {
 	if conn != 0 {
 		o.ties = append(o.ties, conn)
 	}
+	if o.command.UsesFence() {
+		o.tieToLane()
+	}
 	eachWatched(o.watched, func(w hashWatch) { o.ties = append(o.ties, w.hash) })
 }
 
@@ -141,9 +148,6 @@ func (o *op) Order(slot wire.Slot) {
 	o.slot, o.horizon = slot, tokens.ordered
 	if o.once() {
 		o.orderOnce()
-	}
-	if o.command.UsesFence() && o.retry.refusal == nil { // a refused copy must not advance it
-		o.passage.number, o.passage.err = o.orderAtFence()
 	}
 }
 

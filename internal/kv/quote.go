@@ -17,8 +17,15 @@ import (
 //	+-------------+---------+--------------+-----------------------------+
 //
 // Its allowance is one more than that number, in units of allowanceUnit.
+//
+// The first byte also says by which rules the command runs, since an entry must replay as it first
+// ran. So a change to what a command does needs a new value here, and a higher store.Format
+// and transport.Version.
 const (
-	formMetered byte = 0x20
+	formMetered byte = 0x21
+
+	// formMeteredLax is what 580e070 wrote: see op.lax.
+	formMeteredLax byte = 0x20
 
 	meterSize     = 1 + 4 + 2
 	allowanceUnit = maxWork >> 16
@@ -37,19 +44,22 @@ func (o Owner) Meter(command []byte) []byte {
 	return append(metered, command...)
 }
 
-func isMetered(command []byte) bool { return len(command) > meterSize && command[0] == formMetered }
+func isMetered(command []byte) bool { return len(command) > meterSize && isMeter(command[0]) }
+
+func isMeter(form byte) bool { return form == formMetered || form == formMeteredLax }
 
 func meteredUser(command []byte) admission.User {
 	return admission.User(binary.BigEndian.Uint32(command[1:]))
 }
 
 func (m *Machine) parseMetered(command []byte) replica.Op {
-	if command[meterSize] == formMetered || command[meterSize] == formReap {
+	if isMeter(command[meterSize]) || command[meterSize] == formReap {
 		return unreadable{err: errUnreadable}
 	}
 	parsed := m.Parse(command[meterSize:])
 	if o := opOf(parsed); o != nil {
 		o.user = meteredUser(command)
+		o.lax = command[0] == formMeteredLax
 		o.allowance = (int(binary.BigEndian.Uint16(command[5:])) + 1) * allowanceUnit
 	}
 	return parsed

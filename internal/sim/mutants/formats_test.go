@@ -12,5 +12,17 @@ func init() {
 		{"result/older_releases_are_locked_out", "store.TestOpeningAnOlderFolderLocksOlderReleasesOut", unitTest, []patch{
 			{"store.Store.load", `format != Format`, `!exists`},
 		}},
+		{"result/oversized_step_stops_its_transaction", "kv.TestAStepWithTooLargeAReplyStopsItsTransaction", unitTest, []patch{
+			{"kv.runSteps", `!c.op.lax`, `false`},
+		}},
+		{"result/used_token_advances_no_fence", "kv.TestAUsedTokenAdvancesNoFence", unitTest, []patch{
+			{"kv.op.callOnce", `o.lax && `, ``},
+		}},
+		{"result/old_entries_keep_their_faults", "kv.TestAUsedTokenAdvancesNoFence", unitTest, []patch{
+			{"kv.Machine.parseMetered", `command[0] == formMeteredLax`, `false`},
+		}},
+		{"result/a_lane_runs_in_log_order", "kv.TestOneLogHasOneResult", unitTest, []patch{
+			{"kv.op.findFootprint", `o.tieToLane()`, ``},
+		}},
 	}...)
 }

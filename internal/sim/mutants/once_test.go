@@ -42,7 +42,7 @@ var onceMutants = []mutant{
 		{"kv.Machine.loadTicks", `m.ticks.settled = m.ticks.ordered`, `m.ticks.settled = m.ticks.ordered; m.ticks.seen = m.ticks.ordered`},
 	}},
 	{"R16/refused_copy_advances_no_fence", "kv.TestARefusedCopyAdvancesNoFence", unitTest, []patch{
-		{"kv.op.Order", ` && o.retry.refusal == nil`, ``},
+		{"kv.op.callOnce", `return r.refusal`, `o.call(); return r.refusal`},
 	}},
 	{"R16/ticks_apply_in_sequence", "sim.TestResentTicksCountOnce", wrongAnswer, []patch{
 		{"kv.tick.Order", `t.number != m.ticks.ordered+1`, `false`},
