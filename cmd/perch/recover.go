@@ -11,8 +11,8 @@ import (
 	"github.com/perchdb/perch/internal/admin"
 )
 
-const recoveryRisk = `A cluster that has lost its majority restarts by itself once one more voter than a
-majority is back with its data, so that one old copy of a disk is outvoted.
+const recoveryRisk = `A cluster that has lost its majority restarts by itself once every voter is back,
+and one more than a majority has its data, so that old copies of disks are outvoted.
 Recovery goes on with a bare majority. If any of their data folders is an old copy
 (a restored backup, a rolled-back disk, or a disk that lost synced writes),
 ACKNOWLEDGED WRITES MAY BE LOST FOR GOOD. If you can start another voter with its

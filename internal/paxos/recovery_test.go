@@ -105,8 +105,13 @@ func TestTail(t *testing.T) {
 		}, []uint64{60, 1}, true},
 	} {
 		var r Recovery
+		var present []Vote
 		for _, p := range c.promises {
 			r.Add(p.from, p.Promise)
+			present = append(present, Vote{From: p.from, Whole: p.Flags.Has(wire.WholeDisk)})
+		}
+		if c.quorum == wire.Disks {
+			r.Roll = rollOf(present...)
 		}
 		tail, complete := r.Tail(viewOf(3), nil, c.quorum, chosen)
 		if complete != c.complete || !slices.Equal(seqs(tail), c.want) {

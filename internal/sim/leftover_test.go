@@ -221,6 +221,7 @@ func TestR14LeftoversOfAnEraThatRoseOutrankNothing(t *testing.T) {
 			n.cutPower()
 			n.Start()
 		}
+		starter.restartOn(&Disk{}) // A restart must hear every voter.
 		alter(holder, func(r *wire.Report) { r.Chosen = 0 })
 		for _, n := range survivors {
 			withhold(n, is[*wire.Promise])

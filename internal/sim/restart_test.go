@@ -142,6 +142,10 @@ func TestR14OldDiskOfAClusterOfOneListensFirst(t *testing.T) {
 			first.Promote(reader).Must()
 		}
 		others[0].set("k", "new")
+		first.Links().Slow(200 * ms)
+		w.Run(100 * ms) // for what is on its way to arrive
+		first.Crash()
+		w.Run(500 * ms)
 		first.restartOn(disk)
 		w.Run(3 * time.Second)
 		first.get("k")
