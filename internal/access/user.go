@@ -5,6 +5,7 @@ package access
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // DefaultUser is the user of a client that gives only a password, as in Redis.
@@ -49,6 +50,17 @@ func covers(prefixes []string, key []byte) bool {
 		}
 	}
 	return false
+}
+
+// AdminPrefix returns the shortest prefix by which the user administers a key, or else the key.
+func (u *User) AdminPrefix(key []byte) string {
+	shortest := string(key)
+	for _, prefix := range u.Admin {
+		if strings.HasPrefix(shortest, prefix) {
+			shortest = prefix
+		}
+	}
+	return shortest
 }
 
 // MayWriteSome reports whether there is any key that the user may write.

@@ -40,7 +40,7 @@ func (o order) need(v verb) need {
 // guard serves only requests that meet a need.
 func (h handlers) guard(n need, next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if h.allow(w, r, n) {
+		if _, allowed := h.admit(w, r, n); allowed {
 			next(w, r)
 		}
 	}
@@ -72,13 +72,12 @@ type heldAnswer struct {
 
 func (a *heldAnswer) Write(b []byte) (int, error) { return a.body.Write(b) }
 
-// allow answers the request itself if it reports false.
-func (h handlers) allow(w http.ResponseWriter, r *http.Request, n need) bool {
+// admit returns the user of a request that is allowed, and answers any other request itself.
+func (h handlers) admit(w http.ResponseWriter, r *http.Request, n need) (user *access.User, allowed bool) {
 	if h.users == nil {
 		welcome(r, "")
-		return true
+		return &access.User{Admin: []string{""}}, true
 	}
-	var user *access.User
 	if name, password, given := r.BasicAuth(); given {
 		user = h.users.LogIn(r.Context(), r.RemoteAddr, name, password)
 	}
@@ -90,9 +89,9 @@ func (h handlers) allow(w http.ResponseWriter, r *http.Request, n need) bool {
 		answer(w, http.StatusForbidden, fmt.Sprintf("user %s may not %s", user.Name, n.what))
 	default:
 		welcome(r, user.Name)
-		return true
+		return user, true
 	}
-	return false
+	return nil, false
 }
 
 // userOf names, for the log, the user of a request that has been allowed.

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/roster"
 	"github.com/perchdb/perch/internal/wire"
@@ -47,6 +49,9 @@ type order struct {
 	Prefix     []byte        `json:"prefix,omitempty"`
 	Responders []string      `json:"responders,omitempty"`
 	Budget     time.Duration `json:"budget,omitempty"`
+
+	// share is the prefix that the order's user administers. The node sets it.
+	share string
 }
 
 func (o order) operation(v verb, n Node) (Operation, error) {
@@ -97,6 +102,9 @@ func (o order) founders() ([]wire.Member, error) {
 	if o.ID == 0 || len(o.Members) == 0 {
 		return nil, errors.New("a new cluster needs an id and members")
 	}
+	if len(o.Members) > replica.MaxMembers {
+		return nil, fmt.Errorf("a cluster may have at most %d members", replica.MaxMembers)
+	}
 	if !o.isNamedBy(o.ID) {
 		return nil, errors.New("that id belongs to a cluster with other members or another backup")
 	}
@@ -114,7 +122,11 @@ func (o order) changeRoster(responders []string, pinned bool) (Operation, error)
 	if len(responders) == 0 {
 		return nil, errors.New("a range needs a responder: name a node or a region")
 	}
-	change := wire.RosterChange{Responders: responders, Pinned: pinned, Budget: o.Budget}
+	if len(o.Prefix) > kv.MaxKeySize {
+		return nil, fmt.Errorf("a prefix may have at most %d bytes, as a key may", kv.MaxKeySize)
+	}
+	responders = slices.Compact(slices.Sorted(slices.Values(responders)))
+	change := wire.RosterChange{Responders: responders, Pinned: pinned, Budget: o.Budget, Share: o.share}
 	change.Start, change.End = roster.Interval(string(o.Prefix))
 	return func(r *replica.Replica, done replica.Done) { r.ChangeRoster(change, done) }, nil
 }

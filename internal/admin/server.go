@@ -137,11 +137,13 @@ func (h handlers) status(w http.ResponseWriter, _ *http.Request) {
 func (h handlers) obey(w http.ResponseWriter, r *http.Request) {
 	v := verb(r.PathValue("order"))
 	o, err := h.parseOrder(w, r)
-	if err == nil && !h.allow(w, r, o.need(v)) {
-		return
-	}
 	var operation Operation
 	if err == nil {
+		user, allowed := h.admit(w, r, o.need(v))
+		if !allowed {
+			return
+		}
+		o.share = user.AdminPrefix(o.Prefix)
 		operation, err = o.operation(v, h.node)
 	}
 	if err != nil {

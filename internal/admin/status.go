@@ -144,7 +144,13 @@ func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 
 
 func memberOf(n config.Node) Member { return Member{n.Name, n.Region, n.Peer, n.Voter} }
 
+// maxAddress allows for the longest host name and a port.
+const maxAddress = 300
+
 func (m Member) check() error {
+	if len(m.Address) > maxAddress {
+		return fmt.Errorf("an address may have at most %d bytes", maxAddress)
+	}
 	return errors.Join(config.CheckName("name", m.Name), config.CheckName("region", m.Region))
 }
 

@@ -119,6 +119,7 @@ func packWrite(p *pb.Write, w *wire.Write) *pb.Write {
 		p.Roster = &pb.RosterChange{
 			Start: []byte(c.Start), End: []byte(c.End),
 			Responders: c.Responders, Pinned: c.Pinned, Budget: int64(c.Budget), Planned: c.Planned,
+			Bounded: c.Bounded, Share: []byte(c.Share),
 		}
 	}
 	if c := w.Members; c != nil {
@@ -136,6 +137,7 @@ func unpackWrite(p *pb.Write) wire.Write {
 		w.Roster = &wire.RosterChange{
 			Start: string(c.Start), End: string(c.End),
 			Responders: c.Responders, Pinned: c.Pinned, Budget: time.Duration(c.Budget), Planned: c.Planned,
+			Bounded: c.Bounded, Share: string(c.Share),
 		}
 	}
 	if c := p.GetMembers(); c != nil {

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -77,7 +78,43 @@ func (v *View) WithRoster(c *wire.RosterChange) *View {
 			ranges = appendRange(ranges, r)
 		}
 	}
+	if c.Bounded && v.outgrownBy(ranges, c.Share) {
+		return v
+	}
 	return New(v.Version, v.Members, ranges)
+}
+
+// The roster is part of every checkpoint and every status, so orders must keep it small. Every
+// node applies these bounds in log order, which orders given at the same time cannot get round.
+// They decide what entries in a log do, so they and weigh must never change.
+const (
+	MaxBytes      = 256 << 10
+	MaxShareBytes = 32 << 10 // of the ranges under the prefix that one user administers
+
+	rangeOverhead = 64
+)
+
+// outgrownBy reports whether new ranges would pass a bound. Whatever does not enlarge the roster
+// is allowed, so that one which an earlier release let grow can be cut down.
+func (v *View) outgrownBy(ranges []wire.Range, share string) bool {
+	if weigh(ranges, "") > max(MaxBytes, weigh(v.Ranges, "")) {
+		return true
+	}
+	return share != "" && weigh(ranges, share) > max(MaxShareBytes, weigh(v.Ranges, share))
+}
+
+// weigh returns the size of the ranges that start under a prefix.
+func weigh(ranges []wire.Range, prefix string) (bytes int) {
+	for _, r := range ranges {
+		if !strings.HasPrefix(r.Start, prefix) {
+			continue
+		}
+		bytes += rangeOverhead + len(r.Start)
+		for _, name := range r.Responders {
+			bytes += len(name)
+		}
+	}
+	return bytes
 }
 
 // overrules reports whether an operator has given an order that a planned change

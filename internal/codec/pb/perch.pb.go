@@ -462,6 +462,8 @@ type RosterChange struct {
 	Pinned        bool                   `protobuf:"varint,4,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	Planned       bool                   `protobuf:"varint,5,opt,name=planned,proto3" json:"planned,omitempty"`
 	Budget        int64                  `protobuf:"varint,6,opt,name=budget,proto3" json:"budget,omitempty"`
+	Bounded       bool                   `protobuf:"varint,7,opt,name=bounded,proto3" json:"bounded,omitempty"`
+	Share         []byte                 `protobuf:"bytes,8,opt,name=share,proto3" json:"share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +538,20 @@ func (x *RosterChange) GetBudget() int64 {
 		return x.Budget
 	}
 	return 0
+}
+
+func (x *RosterChange) GetBounded() bool {
+	if x != nil {
+		return x.Bounded
+	}
+	return false
+}
+
+func (x *RosterChange) GetShare() []byte {
+	if x != nil {
+		return x.Share
+	}
+	return nil
 }
 
 type MemberChange struct {
@@ -2853,7 +2869,7 @@ const file_perch_proto_rawDesc = "" +
 	"\acommand\x18\x03 \x01(\fR\acommand\x12+\n" +
 	"\x06roster\x18\x04 \x01(\v2\x13.perch.RosterChangeR\x06roster\x12-\n" +
 	"\amembers\x18\x05 \x01(\v2\x13.perch.MemberChangeR\amembers\x12\x1f\n" +
-	"\x04join\x18\x06 \x01(\v2\v.perch.JoinR\x04join\"\xa0\x01\n" +
+	"\x04join\x18\x06 \x01(\v2\v.perch.JoinR\x04join\"\xd0\x01\n" +
 	"\fRosterChange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1e\n" +
@@ -2862,7 +2878,9 @@ const file_perch_proto_rawDesc = "" +
 	"responders\x12\x16\n" +
 	"\x06pinned\x18\x04 \x01(\bR\x06pinned\x12\x18\n" +
 	"\aplanned\x18\x05 \x01(\bR\aplanned\x12\x16\n" +
-	"\x06budget\x18\x06 \x01(\x03R\x06budget\"K\n" +
+	"\x06budget\x18\x06 \x01(\x03R\x06budget\x12\x18\n" +
+	"\abounded\x18\a \x01(\bR\abounded\x12\x14\n" +
+	"\x05share\x18\b \x01(\fR\x05share\"K\n" +
 	"\fMemberChange\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12'\n" +
 	"\amembers\x18\x02 \x03(\v2\r.perch.MemberR\amembers\"\x86\x01\n" +

@@ -104,6 +104,7 @@ func (c *cluster) writeFiles(offenderWritesAll bool) {
 	}
 	file := &config.Cluster{Name: "abuse", Certs: filepath.Join(c.dir, "certs"), Users: []access.User{
 		{Name: "root", PasswordHash: hash, Admin: []string{""}},
+		{Name: "tenant", PasswordHash: hash, Admin: []string{"tenant:"}},
 		{Name: "victim", PasswordHash: hash, Read: []string{""}, Write: []string{"victim:"}},
 		{Name: "offender", PasswordHash: hash, Read: []string{""}, Write: []string{offenderPrefix}, Monitor: true},
 	}}

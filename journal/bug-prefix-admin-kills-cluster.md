@@ -1,0 +1,22 @@
+# A user who administered one prefix could grow the roster without bound
+
+Status: fixed.
+
+**How it showed.** A user with `admin` over `game:` pinned prefixes of 700 kB. Seven pins broke `perch status`, and about a hundred took
+every node to four times its `--memory`, also after a restart.
+
+**The cause.** Nothing bounded an order's prefix or the number of ranges, and the whole roster is part of every checkpoint and every status.
+
+**The fix.**
+- The admin port refuses a prefix that is longer than a key may be, and an address of over 300 bytes. It drops repeated responders.
+- A cluster has at most 1,024 members. Changes of members go one at a time, so the origin can check that.
+- An order that would take the roster past 256 KiB, or the ranges under its user's prefix past 32 KiB, has no effect and gets an error.
+  Every node decides that in log order. A check at the origin alone would let through any number of orders that were given at once.
+- Only entries that say `Bounded` are held to this, so those of earlier releases replay as they first ran. A change that does not enlarge
+  the roster always passes, so a roster that is too large already can be cut down.
+
+**The tests.** `TestOrdersKeepTheRosterSmall` in `internal/sim`, with the mutants `orders/*`; `TestOversizedOrdersAreRefused` in `internal/admin`;
+and the rows `huge-pins`, `long-pins` and `many-pins` of `TestAbuse`.
+
+**The cost.** A roster change in the log has two more fields. Eight users who all fill their shares fill the roster, and then nobody can pin more
+until somebody unpins.
