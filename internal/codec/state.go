@@ -166,7 +166,7 @@ func unpackMember(p *pb.Member) wire.Member {
 func packCheckpoint(c *wire.Checkpoint) *pb.Checkpoint {
 	return &pb.Checkpoint{
 		Cluster: c.Cluster, Slot: uint64(c.Slot), Ballot: packBallot(c.Ballot), Version: c.Version,
-		Members: each(c.Members, packMember),
+		Members: each(c.Members, packMember), FormerRegions: c.FormerRegions,
 		Roster: each(c.Roster, func(r wire.Range) *pb.Range {
 			return &pb.Range{Start: []byte(r.Start), Responders: r.Responders, Pinned: r.Pinned, Budget: int64(r.Budget)}
 		}),
@@ -182,7 +182,7 @@ func packCheckpoint(c *wire.Checkpoint) *pb.Checkpoint {
 func unpackCheckpoint(p *pb.Checkpoint) *wire.Checkpoint {
 	return &wire.Checkpoint{
 		Cluster: p.Cluster, Slot: wire.Slot(p.Slot), Ballot: unpackBallot(p.Ballot), Version: p.Version,
-		Members: each(p.Members, unpackMember),
+		Members: each(p.Members, unpackMember), FormerRegions: p.FormerRegions,
 		Roster: each(p.Roster, func(r *pb.Range) wire.Range {
 			return wire.Range{Start: string(r.Start), Responders: r.Responders, Pinned: r.Pinned, Budget: time.Duration(r.Budget)}
 		}),

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -267,6 +268,38 @@ func TestStockClientsWithThreeNodesTLSAndPasswords(t *testing.T) {
 	s.startClients()
 	s.stopAndReturn(s.home()...)
 	s.freeze()
+	s.finish()
+}
+
+func TestStockClientsOfARegionWhoseOnlyNodeIsRemoved(t *testing.T) {
+	skipIfShort(t)
+	standIns := []string{"usw-1", "euw-1", "apn-1"}
+	cluster, _ := startCluster(t, 80, "use", "usw", "euw", "apn")
+	s := newStage(t, cluster, cluster.Config(), lightJob())
+	s.startClients()
+	run(t, filepath.Join(programs, "perch"), "member", "remove", "use-1", "--config", cluster.ConfigPath())
+	s.down = "use-1"
+	s.awaitClientsAt(standIns...)
+	s.finish()
+
+	// No process that has seen the region's node is left, on either side.
+	for _, node := range standIns {
+		check(t, cluster.Kill(node))
+	}
+	for _, node := range standIns {
+		check(t, cluster.Restart(node))
+	}
+	for _, n := range s.file.Nodes[1:] {
+		connect(t, "tcp", n.Sentinel)
+		await(t, n.Name+" names a stand-in", func() bool {
+			master := s.ask(n.Sentinel, "SENTINEL", "GET-MASTER-ADDR-BY-NAME", "use")
+			return slices.Contains(standIns, s.nodeAt(strings.Join(master.texts(), ":")))
+		})
+		await(t, n.Name+" takes writes", func() bool { return !s.ask(n.Client, "SET", "a", "1").failed() })
+	}
+	s.job.Ping = s.file.Nodes[1].Client
+	s.drivers = startDrivers(t, s.job, stockClients...)
+	s.awaitClientsAt(standIns...)
 	s.finish()
 }
 

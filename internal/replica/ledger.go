@@ -1,10 +1,15 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/roster"
 	"github.com/perchdb/perch/internal/wire"
 )
+
+// maxFormerRegions bounds what changes of members can put into a checkpoint.
+const maxFormerRegions = 64
 
 // ledger is the protocol's own state after a prefix of the log. A replica keeps
 // two: one as of the last slot chosen, which it acts on, and one as of the last
@@ -17,6 +22,9 @@ type ledger struct {
 	// sessions has the last Seq that took effect from each member's present
 	// incarnation, and no other keys.
 	sessions map[wire.Incarnation]uint64
+
+	// formerRegions have had a member and have none now. The slice is replaced, and never changed.
+	formerRegions []string
 }
 
 func newLedger(c *wire.Checkpoint) ledger {
@@ -24,6 +32,7 @@ func newLedger(c *wire.Checkpoint) ledger {
 	for _, s := range c.Sessions {
 		l.sessions[s.Origin] = s.Seq
 	}
+	l.formerRegions = c.FormerRegions
 	l.setView(roster.New(c.Version, c.Members, c.Roster))
 	return l
 }
@@ -40,11 +49,29 @@ func (l *ledger) apply(e *wire.Entry) bool {
 		l.sessions[w.Origin] = w.Seq
 	}
 	if view := l.view.WithMembership(w); view != l.view {
+		l.formerRegions = formerRegions(l.formerRegions, l.view, view)
 		l.setView(view)
 	} else if inSequence && w.Roster != nil {
 		l.view = l.view.WithRoster(w.Roster)
 	}
 	return inSequence
+}
+
+// formerRegions brings a list of the regions without a member up to date with a change of view.
+func formerRegions(former []string, before, after *roster.View) []string {
+	former = slices.Clone(former)
+	for _, m := range before.Members {
+		if !slices.Contains(former, m.Region) {
+			former = append(former, m.Region)
+		}
+	}
+	for _, m := range after.Members {
+		former = slices.DeleteFunc(former, func(region string) bool { return region == m.Region })
+	}
+	if len(former) == 0 {
+		return nil
+	}
+	return former[max(len(former)-maxFormerRegions, 0):]
 }
 
 func (l *ledger) setView(view *roster.View) {
@@ -61,6 +88,7 @@ func (l *ledger) checkpoint(cluster uint64, ballot wire.Ballot) *wire.Checkpoint
 	c := &wire.Checkpoint{
 		Cluster: cluster, Slot: l.slot, Ballot: ballot, Lineage: l.lineage,
 		Version: l.view.Version, Members: l.view.Members, Roster: l.view.Ranges,
+		FormerRegions: l.formerRegions,
 	}
 	for _, m := range l.view.Members {
 		if seq := l.sessions[m.Incarnation]; seq != 0 {

@@ -168,7 +168,9 @@ func (s *Sentinel) isInformed(status *replica.Status, others []*candidate) bool 
 	return s.fitness.serving && (len(others) >= len(status.Members)-1 || s.fitness.readyFor >= listenTime)
 }
 
-func regionsOf(status *replica.Status) (regions []string) {
+// regionsOf includes the regions that have lost their last member, since their applications still run.
+func regionsOf(status *replica.Status) []string {
+	regions := slices.Clone(status.FormerRegions)
 	for _, m := range status.Members {
 		regions = append(regions, m.Region)
 	}

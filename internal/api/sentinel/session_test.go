@@ -42,7 +42,7 @@ func TestQuestions(t *testing.T) {
 	sentinel.setDirectory(directoryOf(t, "use-1 use, usw-1 usw", nil))
 	for command, want := range map[string]string{
 		"SENTINEL get-master-addr-by-name euw":  "*2 use-1 6401",
-		"SENTINEL get-master-addr-by-name mars": "*-1",
+		"SENTINEL get-master-addr-by-name mars": "-ERR No such master...",
 		"SENTINEL MASTER usw":                   "*22 name usw ip usw-1 port 6401...",
 		"SENTINEL MASTER mars":                  "-ERR No such master...",
 		"SENTINEL MASTERS":                      "*3 *22 name euw...",

@@ -820,6 +820,7 @@ type Checkpoint struct {
 	Sessions      []*Session             `protobuf:"bytes,6,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	Ballot        *Ballot                `protobuf:"bytes,7,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	Lineage       []*Run                 `protobuf:"bytes,8,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	FormerRegions []string               `protobuf:"bytes,15,rep,name=former_regions,json=formerRegions,proto3" json:"former_regions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -906,6 +907,13 @@ func (x *Checkpoint) GetBallot() *Ballot {
 func (x *Checkpoint) GetLineage() []*Run {
 	if x != nil {
 		return x.Lineage
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetFormerRegions() []string {
+	if x != nil {
+		return x.FormerRegions
 	}
 	return nil
 }
@@ -2898,7 +2906,7 @@ const file_perch_proto_rawDesc = "" +
 	"\bpromised\x18\x01 \x01(\v2\r.perch.BallotR\bpromised\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x1a\n" +
 	"\breleased\x18\x03 \x01(\x04R\breleased\x12\x16\n" +
-	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\"\x9c\x02\n" +
+	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\"\xc3\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
@@ -2909,7 +2917,8 @@ const file_perch_proto_rawDesc = "" +
 	"\bsessions\x18\x06 \x03(\v2\x0e.perch.SessionR\bsessions\x12%\n" +
 	"\x06ballot\x18\a \x01(\v2\r.perch.BallotR\x06ballot\x12$\n" +
 	"\alineage\x18\b \x03(\v2\n" +
-	".perch.RunR\alineage\"K\n" +
+	".perch.RunR\alineage\x12%\n" +
+	"\x0eformer_regions\x18\x0f \x03(\tR\rformerRegions\"K\n" +
 	"\x03Run\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\x06R\x06author\x12\x16\n" +

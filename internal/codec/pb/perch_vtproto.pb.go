@@ -768,6 +768,15 @@ func (m *Checkpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FormerRegions) > 0 {
+		for iNdEx := len(m.FormerRegions) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FormerRegions[iNdEx])
+			copy(dAtA[i:], m.FormerRegions[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerRegions[iNdEx])))
+			i--
+			dAtA[i] = 0x7a
+		}
+	}
 	if len(m.Lineage) > 0 {
 		for iNdEx := len(m.Lineage) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Lineage[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2991,6 +3000,12 @@ func (m *Checkpoint) SizeVT() (n int) {
 	if len(m.Lineage) > 0 {
 		for _, e := range m.Lineage {
 			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.FormerRegions) > 0 {
+		for _, s := range m.FormerRegions {
+			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -5766,6 +5781,38 @@ func (m *Checkpoint) UnmarshalVT(dAtA []byte) error {
 			if err := m.Lineage[len(m.Lineage)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerRegions", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerRegions = append(m.FormerRegions, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
