@@ -8,10 +8,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/perchdb/perch/internal/backup"
 	"github.com/perchdb/perch/internal/config"
 	"github.com/perchdb/perch/internal/progress"
+	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/wire"
 )
 
 // BackupOptions say where a backup comes from.
@@ -125,11 +128,15 @@ func (c *Client) backupSource(s *Survey, opts BackupOptions) (config.Node, error
 }
 
 // salvageSource returns the node of the cluster that has saved the most, voter or not, and
-// tells the operator where more might be found.
+// tells the operator where more might be found. It passes over the nodes that a forced recovery
+// went on without: their logs may be longer, and still lack every write since.
 func (c *Client) salvageSource(s *Survey) (config.Node, error) {
 	best := *s.foremost
 	for _, n := range s.Nodes {
-		if n.ClusterID == best.ClusterID && n.Saved > best.Saved {
+		if n.ClusterID != best.ClusterID || s.isReplaced(n) {
+			continue
+		}
+		if n.Saved > best.Saved || s.isReplaced(best) {
 			best = n
 		}
 	}
@@ -137,6 +144,8 @@ func (c *Client) salvageSource(s *Survey) (config.Node, error) {
 		switch {
 		case n.Error != "":
 			c.note("%s does not answer, and may have more: if its disk is left, see perch backup folder.", n.Name)
+		case n.ClusterID == best.ClusterID && !n.Era.SameLog(best.Era):
+			c.note("A forced recovery has separated %s from %s, and it may have other writes: to get them, stop the nodes and run perch backup folder on all their folders together.", n.Name, best.Name)
 		case n.ClusterID == best.ClusterID && n.Highest > best.Saved:
 			c.note("The log of %s goes on for %d slots beyond this backup: to get them, stop the nodes and run perch backup folder on all their folders together.", n.Name, n.Highest-best.Saved)
 		}
@@ -145,6 +154,17 @@ func (c *Client) salvageSource(s *Survey) (config.Node, error) {
 		}
 	}
 	return c.cluster.Node(best.Name)
+}
+
+// isReplaced reports whether some node has the log of a forced recovery that n has missed.
+func (s *Survey) isReplaced(n NodeStatus) bool {
+	return slices.ContainsFunc(s.Nodes, func(other NodeStatus) bool {
+		return other.ClusterID == n.ClusterID && other.side().Replaces(n.side())
+	})
+}
+
+func (n NodeStatus) side() replica.Side {
+	return replica.Side{Ballot: wire.Ballot{Era: n.Era, Kept: n.Kept}, Chosen: n.Chosen}
 }
 
 // CheckBackup reads all of a file, and returns an error unless it is a whole backup.

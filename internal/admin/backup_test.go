@@ -2,9 +2,11 @@ package admin
 
 import (
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/wire"
 )
 
 func TestSalvagePrefersACurrentReaderToAStaleVoter(t *testing.T) {
@@ -17,5 +19,34 @@ func TestSalvagePrefersACurrentReaderToAStaleVoter(t *testing.T) {
 	c := &Client{cluster: &config.Cluster{Nodes: []config.Node{{Name: "voter"}, {Name: "reader"}, {Name: "stranger"}}}, notes: io.Discard}
 	if n, err := c.backupSource(s, BackupOptions{Salvage: true}); err != nil || n.Name != "reader" {
 		t.Fatalf("got %q, %v", n.Name, err)
+	}
+}
+
+func TestSalvagePassesOverTheSideThatARecoveryLeftOut(t *testing.T) {
+	first := wire.NewEra(0, 10).Above(0)
+	failed := wire.NewEra(0, 20).Above(first)
+	for want, nodes := range map[string][]NodeStatus{
+		"recovered": {
+			{Name: "left-out", Chosen: 220, Saved: 220},
+			{Name: "recovered", Era: first, Kept: 20, Chosen: 40, Saved: 40},
+			{Name: "tried", Era: failed, Kept: 220, Chosen: 220, Saved: 220},
+		},
+		"ahead": {
+			{Name: "tried", Era: failed, Kept: 20, Chosen: 20, Saved: 20},
+			{Name: "ahead", Chosen: 220, Saved: 220},
+		},
+	} {
+		var notes strings.Builder
+		c := &Client{cluster: &config.Cluster{}, notes: &notes}
+		for i, n := range nodes {
+			nodes[i].ClusterID = 7
+			c.cluster.Nodes = append(c.cluster.Nodes, config.Node{Name: n.Name})
+		}
+		if n, err := c.backupSource(summarize("c", nodes), BackupOptions{Salvage: true}); err != nil || n.Name != want {
+			t.Errorf("got %q, %v; want %q", n.Name, err, want)
+		}
+		if !strings.Contains(notes.String(), "has separated tried from "+want) {
+			t.Errorf("the operator was told only this: %s", &notes)
+		}
 	}
 }

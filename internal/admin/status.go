@@ -33,6 +33,10 @@ type NodeStatus struct {
 	Ballot  string        `json:"ballot"`
 	Backups []wire.NodeID `json:"backups"`
 
+	// Era and Kept are those of its ballot. They tell the sides of a forced recovery apart.
+	Era  wire.Era  `json:"era,string"`
+	Kept wire.Slot `json:"kept"`
+
 	Lease    bool   `json:"lease"`
 	Ready    bool   `json:"ready"`
 	Waiting  string `json:"waiting,omitempty"` // why it is not ready
@@ -117,6 +121,8 @@ func describe(v View) NodeStatus {
 		Received: r.Received, Accepted: r.Accepted, Chosen: r.Chosen, Highest: r.Highest, Released: r.Released, Saved: r.Saved,
 	}
 	s.Started = r.Started
+	s.Era = r.Lead.Ballot.Era
+	s.Kept = r.Lead.Ballot.Kept
 	s.Clock = describeClock(r.Clock)
 	s.MembersVersion = r.MembersVersion
 	for _, m := range r.Members {

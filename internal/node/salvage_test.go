@@ -52,3 +52,37 @@ func TestBackupFromAFolderRefusesALogThatIsCutShort(t *testing.T) {
 		t.Fatalf("with --skip-log: %v: %s", err, out)
 	}
 }
+
+// Voter a has more of the log than b, but b has what was written after a recovery on an old disk.
+func TestBackupsOfAForkedClusterTakeTheSideThatWentOn(t *testing.T) {
+	c := formed(t, "a", "b", "c")
+	c.agree("kept", "a", "b", "c")
+	c.kill("b")
+	c.check(os.CopyFS(c.path("old"), os.DirFS(c.path("b"))))
+	c.start("b")
+	c.await(ready, "b")
+	c.kill("c")
+	for i := range 100 {
+		c.agree(fmt.Sprint("lost", i), "a")
+	}
+	c.must("backup", "--node", "a", c.path("unused")) // so a has saved the writes
+	c.terminate("a")
+	c.kill("b")
+	c.check(os.RemoveAll(c.path("b")))
+	c.check(os.Rename(c.path("old"), c.path("b")))
+	c.start("b", "c")
+	c.await(running, "b", "c")
+	c.must("recover", "--yes")
+	c.agree("later", "b")
+	c.must("backup", "--node", "b", c.path("unused too"))
+	c.kill("c")
+	c.terminate("b")
+
+	out, err := c.offline("backup", "folder", c.path("a"), c.path("b"), c.path("mixed"))
+	if err == nil || !strings.Contains(out, "went on with the log in "+c.path("b")+",") {
+		t.Errorf("the side was not named: %s", out)
+	}
+	c.start("a", "b")
+	c.await(running, "a", "b")
+	c.contains(c.must("backup", "--salvage", c.path("last")), "from b of")
+}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"math"
 
 	"github.com/perchdb/perch/internal/paxos"
 	"github.com/perchdb/perch/internal/wire"
@@ -10,37 +11,41 @@ import (
 // replayBytes is about how much Replay carries out between two saves.
 const replayBytes = 4 << 20
 
-// Merge puts together what several stopped nodes of one cluster hold, as a phase 1 would. It
+// Merge puts together what several stopped nodes of one cluster hold, as a forced recovery would. It
 // returns which node has the latest saved state, and that state with the log that follows it.
 //
 // No one node need have the best log. The longest may be that of a leader which was cut off, and
 // went on taking writes that nobody acknowledged. So each slot goes to the highest ballot,
 // unless a disk knows it to be chosen.
+//
+// The nodes may be of different eras, as long as their chosen logs are prefixes of one. They always
+// are if every recovery had good disks. Otherwise the error is a [SidesError].
 func Merge(boots []Boot) (latest int, merged Boot, err error) {
+	var sides []Side
 	for i := range boots {
 		boots[i] = boots[i].upgraded()
 		if boots[i].Checkpoint.Cluster != boots[0].Checkpoint.Cluster {
 			return 0, Boot{}, errors.New("the folders are of different clusters")
 		}
-		if !boots[i].era().SameLog(boots[0].era()) {
-			return 0, Boot{}, errors.New("a forced recovery has separated the folders, so their logs may have gone different ways")
-		}
 		if boots[i].Checkpoint.Slot > boots[latest].Checkpoint.Slot {
 			latest = i
 		}
+		sides = append(sides, boots[i].side())
+	}
+	if err := checkSides(sides); err != nil {
+		return 0, Boot{}, err
 	}
 	merged.Checkpoint = boots[latest].Checkpoint
+	// Under an era of its own, all entries are leftovers. They count only until their log parts from the merged one.
+	ballot := wire.Ballot{Era: math.MaxUint64}
 	var promises []*wire.Promise
 	for _, boot := range boots {
 		paxos.Vouch(boot.Entries, max(boot.Vote.Released, boot.Vote.Chosen))
-		promises = append(promises, &wire.Promise{Ballot: wire.Ballot{Era: boot.era()}, After: boot.Checkpoint.Slot, Entries: boot.Entries})
+		promises = append(promises, &wire.Promise{Ballot: ballot, After: boot.Checkpoint.Slot, Entries: boot.Entries})
 	}
 	merged.Entries = paxos.Merge(promises, merged.Checkpoint.Lineage, merged.Checkpoint.Slot)
 	return latest, merged, nil
 }
-
-// era returns the era that a node would start in.
-func (b Boot) era() wire.Era { return max(b.Vote.Promised.Era, b.Checkpoint.Ballot.Era) }
 
 // Replay carries out the whole log of a stopped node, and passes the results to save.
 //

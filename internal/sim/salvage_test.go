@@ -1,6 +1,10 @@
 package sim
 
 import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
 	"testing"
 
 	"github.com/perchdb/perch/internal/kv"
@@ -52,5 +56,63 @@ func TestSalvageKeepsWhatTheShorterLogAcknowledged(t *testing.T) {
 		if !w.salvage(long, short)["acknowledged"] || !w.salvage(short, long)["acknowledged"] {
 			w.Failf("wrong answer: the backup lacks an acknowledged write that one of its disks has")
 		}
+	})
+}
+
+// Recoveries start, fail and overlap, on good disks. At any moment, a backup from the folders of any
+// majority must have all that is chosen, whatever eras they are in.
+func TestSeedsThatSalvageAnyMajority(t *testing.T) {
+	playRecoverySeeds(t, func(seed uint64, trace io.Writer, messages bool) Result {
+		return Play(recoveryOptions(seed, trace, messages), func(w *World) {
+			var check func()
+			check = func() {
+				w.checkSalvage()
+				w.After(w.between(0, 300*ms), check)
+			}
+			w.After(0, check)
+			faults := where(recoveryFaults(w), func(f fault) bool { return f.name != "membership" })
+			w.playRecoveries(faults, (*nemesis).outage, (*nemesis).outageDuringSnapshot)
+		})
+	}, "folders of different eras were merged")
+}
+
+func (w *World) checkSalvage() {
+	majority := len(w.Voters())/2 + 1
+	nodes := shuffled(w, where(w.Voters(), func(n *Node) bool { return n.disk.vote.Whole }))
+	if len(nodes) < majority {
+		return
+	}
+	nodes = nodes[:majority]
+	var boots []replica.Boot
+	for _, n := range nodes {
+		boots = append(boots, n.disk.boot())
+		w.probeIf(!n.disk.vote.Promised.Era.SameLog(nodes[0].disk.vote.Promised.Era), "folders of different eras were merged")
+	}
+	_, merged, err := replica.Merge(boots)
+	if err != nil {
+		w.Failf("no progress: a backup from %v: %v", nodes, err)
+	}
+	for slot, chosen := range w.ledger.commands {
+		i := int(slot) - int(merged.Checkpoint.Slot) - 1
+		if i >= len(merged.Entries) || i >= 0 && !bytes.Equal(merged.Entries[i].Command, chosen.value) {
+			w.Failf("wrong answer: a backup from %v lacks a write that is chosen", nodes)
+		}
+	}
+}
+
+// The voter that a recovery on an old disk went on without has saved a write that the others lack.
+func TestSalvageNamesTheSideThatARecoveryWentOnWith(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		absent, survivors := loseAWrite(w)
+		_, _, err := replica.Merge([]replica.Boot{absent.disk.boot(), survivors[0].disk.boot(), survivors[1].disk.boot()})
+		if sides, ok := errors.AsType[*replica.SidesError](err); !ok || !slices.Equal(sides.Latest, []int{1, 2}) {
+			w.Failf("wrong answer: folders whose logs differ gave %#v", err)
+		}
+		if !w.salvage(survivors[0].disk, survivors[1].disk)["other"] {
+			w.Failf("wrong answer: the backup lacks the write from after the recovery")
+		}
+		absent.Start()
+		w.demandProgress()
+		w.ledger.newest = w.AwaitLeader().disk.checkpoint() // The lost log may have been longer.
 	})
 }

@@ -103,6 +103,18 @@ var recoveryMutants = []mutant{
 	{"salvage/highest_ballot", "sim.TestSalvageKeepsWhatTheShorterLogAcknowledged", wrongAnswer, []patch{
 		{"paxos.merger.pick", `e.Ballot.Compare(best.Ballot) > 0`, `false`},
 	}},
+	{"salvage/sides_are_compared", "sim.TestSalvageNamesTheSideThatARecoveryWentOnWith", wrongAnswer, []patch{
+		{"replica.Merge", `checkSides(sides)`, `checkSides(sides[:1])`},
+	}},
+	{"salvage/digests_join_eras", "sim.TestSeedsThatSalvageAnyMajority", noProgress, []patch{
+		{"replica.Side.agrees", `own != 0`, `false`},
+	}},
+	{"salvage/leftovers_are_void", "replica.TestMergeTakesNoLeftoversOfALostLog", unitTest, []patch{
+		{"replica.Merge", `math.MaxUint64`, `math.MaxUint64 * 0`},
+	}},
+	{"salvage/replaced_side_is_passed_over", "admin.TestSalvagePassesOverTheSideThatARecoveryLeftOut", unitTest, []patch{
+		{"admin.Survey.isReplaced", `other.side().Replaces(n.side())`, `false`},
+	}},
 	{"salvage/chosen_outranks", "sim.TestSalvagePrefersNoLeftoverToAnAcknowledgedWrite", wrongAnswer, []patch{
 		{"replica.Merge", `max(boot.Vote.Released, boot.Vote.Chosen)`, `0`},
 	}},

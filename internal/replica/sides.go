@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/perchdb/perch/internal/protocol/lineage"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// A Side says whose log a node holds, for the tools that make a backup from what is left of a
+// cluster. A forced recovery on an old disk may have forked that log: see era.go.
+type Side struct {
+	Ballot  wire.Ballot     // only its Era and Kept count
+	Chosen  wire.Slot       // the last slot that the node knows to be chosen
+	Lineage lineage.Lineage // through Chosen, or nil if it is not known
+}
+
+// side returns what a disk is sure of.
+func (b Boot) side() Side {
+	s := Side{Ballot: b.Checkpoint.Ballot, Chosen: b.Checkpoint.Slot, Lineage: b.Checkpoint.Lineage}
+	if b.Vote.Promised.Compare(s.Ballot) > 0 {
+		s.Ballot = b.Vote.Promised
+	}
+	for _, e := range b.Entries {
+		if e.Slot > max(b.Vote.Released, b.Vote.Chosen) {
+			break
+		}
+		s.Chosen = e.Slot
+		s.Lineage = s.Lineage.Extend(e.Slot, e.Author)
+	}
+	return s
+}
+
+// agrees reports whether one side's chosen log is proven to be a prefix of the other's.
+func (s Side) agrees(o Side) bool {
+	through := min(s.Chosen, o.Chosen)
+	own := s.Lineage.Digest(through)
+	other := o.Lineage.Digest(through)
+	if own != 0 && other != 0 {
+		return own == other
+	}
+	return through == 0 || s.Ballot.Era.SameLog(o.Ballot.Era) || keptAlike(s.Ballot, o.Ballot, through)
+}
+
+// Replaces reports whether a forced recovery went on from the other side's era, or beside it, and
+// has chosen slots that this side holds. A recovery that chose nothing replaces nothing, however
+// high its ballot is.
+func (s Side) Replaces(o Side) bool {
+	own := source(s.Ballot, s.Chosen)
+	other := source(o.Ballot, o.Chosen)
+	switch {
+	case own == other, own == 0:
+		return false
+	case other == 0, other == s.Ballot.Era.Parent():
+		return true
+	case s.Lineage.LastRunOf(other, s.Chosen) != 0:
+		return true
+	}
+	bothHaveChosen := own == s.Ballot.Era.Tag() && other == o.Ballot.Era.Tag()
+	return bothHaveChosen && s.Ballot.Era > o.Ballot.Era
+}
+
+// SidesError says that Merge was given disks whose logs differ, or cannot be compared.
+type SidesError struct {
+	// Latest lists the disks with the log that the cluster went on with. It is empty if they do
+	// not show which that is.
+	Latest []int
+}
+
+func (*SidesError) Error() string {
+	return "a forced recovery has separated the folders, and their logs differ or cannot be compared"
+}
+
+// checkSides returns a SidesError unless all the chosen logs are prefixes of one.
+func checkSides(sides []Side) error {
+	var err *SidesError
+	for _, s := range sides {
+		rivals := slices.DeleteFunc(slices.Clone(sides), s.agrees)
+		if len(rivals) == 0 {
+			continue
+		}
+		err = &SidesError{}
+		if len(slices.DeleteFunc(rivals, s.Replaces)) > 0 {
+			continue
+		}
+		for i, o := range sides {
+			if s.agrees(o) {
+				err.Latest = append(err.Latest, i)
+			}
+		}
+		break
+	}
+	if err == nil {
+		return nil
+	}
+	return err
+}

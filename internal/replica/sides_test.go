@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/perchdb/perch/internal/protocol/lineage"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// The ballots of the letters in a test's logs. Those of r and s begin two eras that keep two slots.
+var letters = map[rune]wire.Ballot{
+	'a': {Round: 1},
+	'r': {Round: 2, Era: wire.NewEra(0, 10).Above(0), Kept: 2},
+	's': {Round: 2, Era: wire.NewEra(0, 20).Above(wire.Era(0).Above(0)), Kept: 2},
+}
+
+// diskOf returns a disk that has promised a letter's ballot, and has a slot for each letter of its logs.
+func diskOf(promised rune, saved, unsaved string) Boot {
+	boot := Boot{Vote: wire.Vote{Promised: letters[promised]}, Checkpoint: &wire.Checkpoint{Cluster: 1, Slot: wire.Slot(len(saved))}}
+	for i, letter := range saved + unsaved {
+		e := wire.Entry{Slot: wire.Slot(i + 1), Ballot: letters[letter], Author: lineage.AuthorOf(letters[letter])}
+		if i < len(saved) {
+			boot.Checkpoint.Lineage = lineage.Lineage(boot.Checkpoint.Lineage).Extend(e.Slot, e.Author)
+		} else {
+			boot.Entries = append(boot.Entries, e)
+		}
+	}
+	return boot
+}
+
+// withoutAuthors returns a disk as a release that kept no authors left it.
+func withoutAuthors(boot Boot) Boot {
+	boot.Checkpoint.Lineage = nil
+	return boot
+}
+
+func TestMergeTakesNoLeftoversOfALostLog(t *testing.T) {
+	_, merged, err := Merge([]Boot{diskOf('a', "aa", "aaaaa"), diskOf('r', "aar", "r")})
+	if err != nil || merged.Checkpoint.Slot != 3 || len(merged.Entries) != 1 {
+		t.Errorf("got %+v, %v", merged, err)
+	}
+}
+
+func TestMergeNamesTheLatestSide(t *testing.T) {
+	tried := diskOf('s', "aaaa", "")
+	tried.Vote.Promised.Kept = 4
+	logged := diskOf('r', "aa", "r")
+	logged.Vote.Chosen = 3
+	for name, c := range map[string]struct {
+		disks  []Boot
+		latest []int
+	}{
+		"the shorter log is later":     {[]Boot{diskOf('a', "aaaaa", ""), diskOf('r', "aar", ""), diskOf('a', "a", "")}, []int{1, 2}},
+		"only the log shows the era":   {[]Boot{diskOf('a', "aaaaa", ""), logged}, []int{1}},
+		"a failed recovery is no side": {[]Boot{diskOf('r', "aar", ""), tried}, []int{0}},
+		"two recoveries have written":  {[]Boot{diskOf('r', "aarrr", ""), diskOf('s', "aas", "")}, []int{1}},
+		"an earlier release":           {[]Boot{withoutAuthors(diskOf('a', "aaaaa", "")), withoutAuthors(diskOf('r', "aaar", ""))}, []int{1}},
+	} {
+		_, _, err := Merge(c.disks)
+		if sides, ok := errors.AsType[*SidesError](err); !ok || !slices.Equal(sides.Latest, c.latest) {
+			t.Errorf("%s: got %#v, want the side %v", name, err, c.latest)
+		}
+	}
+}

@@ -1,0 +1,21 @@
+# `perch backup folder` refused good folders after any forced recovery, and did not say which to use
+
+Status: fixed.
+
+**How it showed.** Two voters recovered without a third. One of the two was then lost. The command refused the two good folders that were left, and told the operator to make
+a backup from each. The one at position 220 had 20 of 40 acknowledged writes. The one at position 40 had all.
+
+**Cause.** `Merge` refused any folders whose promised eras differed, even if one era was only an attempt that had failed.
+
+**Fix.** `Merge` compares the logs that the disks know to be chosen, by their digests or by their ballots (`replica/sides.go`). If those are prefixes of one log, it merges
+the rest as a forced recovery would, and so drops leftovers from where they part. Otherwise it refuses, and names the folders of the side that the cluster went on with:
+that of the latest era which has chosen a slot. No merge can be right there, since both sides may have acknowledged writes for the same slots.
+
+**Tests.** `sim.TestSeedsThatSalvageAnyMajority` merges a random majority of the disks several times a second amid failing recoveries, and demands every chosen write.
+`sim.TestSalvageNamesTheSideThatARecoveryWentOnWith`, `replica.TestMergeNamesTheLatestSide`, `replica.TestMergeTakesNoLeftoversOfALostLog` and
+`node.TestBackupsOfAForkedClusterTakeTheSideThatWentOn` cover old disks. The mutants are under `salvage/`.
+
+**Limits.** Logs from before entries had authors, or more than 64 changes of leader apart, can be compared only by their ballots. The command then names a side and does not merge.
+If two recoveries on old disks have both written, and a third has failed since, the folders may not show which side served last. The command says so.
+
+**Cost.** None.

@@ -1,0 +1,16 @@
+# `perch backup --salvage` could copy the side that a forced recovery had left out
+
+Status: fixed.
+
+**How it showed.** A voter had 100 writes that a recovery on an old disk went on without. With that voter and one of the recovered ones running, the command copied the first,
+and so lacked every write since the recovery.
+
+**Cause.** `salvageSource` compared only how far the nodes had saved. Slots of different eras cannot be compared.
+
+**Fix.** A node's status has its era, and how much that kept. The command passes over a node whose era another has replaced (`replica.Side.Replaces`). A recovery that chose
+nothing replaces nothing. The command names each node of another era, and says how to get its writes.
+
+**Tests.** `admin.TestSalvagePassesOverTheSideThatARecoveryLeftOut`, with the mutant `salvage/replaced_side_is_passed_over`, and
+`node.TestBackupsOfAForkedClusterTakeTheSideThatWentOn`.
+
+**Cost.** Two more fields in a node's status, `era` and `kept`.
