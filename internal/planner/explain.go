@@ -67,11 +67,6 @@ func (pl *plan) explainStamps(k *keyRange, a *Account) {
 		a.StopTimes = "none, as it is read too little to pay for them"
 	case k.schedule.Delay == 0:
 		a.StopTimes = "none, as reads would wait no less with these clocks"
-	case k.stamping.Merged:
-		wide := pl.model.schedule(k.load, pl.everyone(), true)
-		a.Latency = wide.Write
-		a.Wait = wide.Wait
-		a.StopTimes = "those of a range that every node reads, as it is busy and read together with another that is"
 	default:
 		a.Latency = k.schedule.Write
 		a.Wait = k.schedule.Wait

@@ -157,7 +157,6 @@ type keyRange struct {
 	// These are set only for the view's own ranges: see adviseStamps.
 	stamping Stamping
 	schedule schedule.Plan
-	waiting  []float64
 }
 
 func (pl *plan) newRange(span roster.Span, r wire.Range) keyRange {

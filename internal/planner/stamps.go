@@ -15,10 +15,6 @@ const (
 
 	// A range is contended if this share of some region's reads wait for its writes.
 	contendedShare = 0.01
-
-	// Two chains are merged if the waits for each add up to this many connections' time in one
-	// region, and parted again at half of that.
-	mergeAt = 1.0
 )
 
 // Stamping is the planner's advice on the stop times of a range's writes (R9). The zero
@@ -26,7 +22,6 @@ const (
 type Stamping struct {
 	Unread    bool     // the range is read too little to pay for stop times
 	Contended bool     // see schedule.Conditions
-	Merged    bool     // its writes go on the chain that waits for every node
 	Writers   []string // the regions that write it, if enough of that has been seen
 }
 
@@ -92,8 +87,7 @@ func (pl *plan) adviseStamps() {
 			continue
 		}
 		k.schedule = pl.model.schedule(k.load, k.responders, false)
-		k.waiting = pl.waiting(k)
-		for r, waiting := range k.waiting {
+		for r, waiting := range pl.waiting(k) {
 			k.stamping.Contended = k.stamping.Contended || waiting > contendedShare*pl.all.reads[r].weight()
 		}
 		k.schedule = pl.model.schedule(k.load, k.responders, k.stamping.Contended)
@@ -102,7 +96,6 @@ func (pl *plan) adviseStamps() {
 			k.stamping.Unread = pl.isUnread(k)
 		}
 	}
-	pl.mergeChains()
 	for i := range pl.ranges {
 		next[pl.ranges[i].Span] = pl.ranges[i].stamping
 	}
@@ -144,40 +137,6 @@ func (pl *plan) waiting(k *keyRange) []float64 {
 		}
 	}
 	return waiting
-}
-
-// mergeChains puts ranges on one chain if a region's reads keep waiting for several.
-//
-// A connection's reads wait together only while the writes that they meet are on one chain
-// (R20). If two chains are both always busy, its waits add up without end. The price of one
-// chain is that the narrower range's writes take as long as the wider one's.
-func (pl *plan) mergeChains() {
-	for r := range pl.regions {
-		var busy []*keyRange
-		chains := map[set]bool{}
-		for i := range pl.ranges {
-			if k := &pl.ranges[i]; pl.keepsWaiting(k, r) {
-				busy = append(busy, k)
-				chains[k.responders] = true
-			}
-		}
-		for _, k := range busy {
-			if len(chains) > 1 && k.responders != pl.everyone() && k.strict == 0 {
-				k.stamping.Merged = true
-			}
-		}
-	}
-}
-
-func (pl *plan) keepsWaiting(k *keyRange, region int) bool {
-	if k.waiting == nil || k.stamping.Unread || !k.load.met {
-		return false
-	}
-	limit := mergeAt
-	if pl.stamps[k.Span].Merged {
-		limit /= 2
-	}
-	return k.waiting[region]/pl.seconds()*k.schedule.Wait.Seconds() > limit
 }
 
 // seconds is how much of the window there has been.

@@ -1,7 +1,7 @@
 // Package release decides when a chosen slot may be revealed.
 //
 // This file is the rule itself, R5 and R6. The Tracker applies it to the slots
-// that are waiting, and keeps those that share a key in order.
+// that are waiting, and releases them in log order.
 package release
 
 import (

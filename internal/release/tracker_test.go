@@ -22,7 +22,7 @@ func receipts(ofH, ofFar wire.Slot) *Evidence {
 func write(audience *roster.Audience, keys string) Needs {
 	needs := Needs{Audiences: []*roster.Audience{audience}}
 	for _, key := range []byte(keys) {
-		needs.Keys, needs.Hashes = append(needs.Keys, []byte{key}), append(needs.Hashes, uint64(key))
+		needs.Hashes = append(needs.Hashes, uint64(key))
 	}
 	return needs
 }
@@ -48,38 +48,80 @@ func drain(t *Tracker[int]) (released, settled []int) {
 	}
 }
 
+func with(needs Needs, change func(*Needs)) Needs {
+	change(&needs)
+	return needs
+}
+
+func tied(n *Needs) { n.Ties = []uint64{7} }
+
 // In each log, far has yet to receive slot 1.
-func TestWhatMayPassASlotThatWaits(t *testing.T) {
+func TestNothingPassesASlotThatWaits(t *testing.T) {
 	both := []*roster.Audience{narrow, wide}
-	with := func(needs Needs, change func(*Needs)) Needs { change(&needs); return needs }
-	tied := func(n *Needs) { n.Ties = []uint64{7} }
-	fence := func(span roster.Span) Needs { return Needs{Audiences: both[1:], Fence: &span} }
+	for name, log := range map[string][]Needs{
+		"another range":            {write(wide, "a"), write(narrow, "b")},
+		"a no-op":                  {write(wide, "a"), {}},
+		"the same key":             {write(wide, "a"), write(narrow, "a")},
+		"a chain of keys":          {write(wide, "a"), write(narrow, "abb"), write(narrow, "b")},
+		"a tie":                    {with(write(wide, "a"), tied), with(write(narrow, "b"), tied)},
+		"a write to both ranges":   {{Audiences: both}},
+		"R8, R15: behind a change": {write(wide, ""), write(narrow, "ac"), write(narrow, "d"), {}},
+		"one that comes after all": {write(wide, "a"), write(narrow, "b"), {AfterAll: true}},
+	} {
+		tracker := trackerOf(log...)
+		tracker.Advance(receipts(9, 0), 0, wire.Time{}, 0)
+		if released, settled := drain(tracker); released != nil || settled != nil {
+			t.Errorf("%s: released %v and settled %v before far caught up", name, released, settled)
+		}
+		tracker.Advance(receipts(9, 9), 0, wire.Time{}, 0)
+		released, settled := drain(tracker)
+		if len(settled) != len(log) || !slices.IsSorted(settled) || len(released) != len(log) || released[0] != 1 {
+			t.Errorf("%s: released %v and settled %v", name, released, settled)
+		}
+	}
+}
+
+// In each log all slots are released, and slot 1 is of a user that has no turn for now.
+func TestWhatMayRunBeforeASlotThatIsReleased(t *testing.T) {
 	for _, test := range []struct {
 		name        string
 		log         []Needs
-		early, late []int // released before far catches up, and after
+		early, late []int // carried out before that user's turn, and from then on
 	}{
-		{"another range", []Needs{write(wide, "a"), write(narrow, "b")}, []int{2}, []int{1}},
+		{"another key", []Needs{write(wide, "a"), write(narrow, "b")}, []int{2}, []int{1}},
 		{"a no-op", []Needs{write(wide, "a"), {}}, []int{2}, []int{1}},
 		{"not the same key", []Needs{write(wide, "a"), write(narrow, "a")}, nil, []int{1, 2}},
 		{"nor a chain of keys", []Needs{write(wide, "a"), write(narrow, "abb"), write(narrow, "b")}, nil, []int{1, 2, 3}},
 		{"nor a tie", []Needs{with(write(wide, "a"), tied), with(write(narrow, "b"), tied)}, nil, []int{1, 2}},
-		{"nor a write to both ranges", []Needs{{Audiences: both}}, nil, []int{1}},
 		{"nor one that comes after all", []Needs{write(wide, "a"), {AfterAll: true}, write(narrow, "b")}, []int{3}, []int{1, 2}},
-		{"R8: a key outside a fence", []Needs{fence(roster.Span{Start: "b", End: "d"}), write(narrow, "ac"), write(narrow, "d")}, []int{3}, []int{1, 2}},
-		{"R15: only a no-op, if the fence is total", []Needs{fence(roster.Span{}), write(narrow, ""), {}}, []int{3}, []int{1, 2}},
+		{"nothing, if it is a wall", []Needs{{Wall: true}, write(narrow, "b"), {}}, nil, []int{1, 2, 3}},
 	} {
+		test.log[0].User = 1
 		tracker := trackerOf(test.log...)
-		tracker.Advance(receipts(9, 0), 0, wire.Time{}, 0)
-		early, tooSoon := drain(tracker)
 		tracker.Advance(receipts(9, 9), 0, wire.Time{}, 0)
+		if first, _ := tracker.PeekReleased(); first != 1 {
+			t.Fatalf("%s: slot %d has the first turn", test.name, first)
+		}
+		tracker.Rest()
+		early, tooSoon := drain(tracker)
+		tracker.EndRest()
 		late, settled := drain(tracker)
 		if !slices.Equal(early, test.early) || !slices.Equal(late, test.late) {
-			t.Errorf("%s: released %v and then %v, want %v and then %v", test.name, early, late, test.early, test.late)
+			t.Errorf("%s: ran %v and then %v, want %v and then %v", test.name, early, late, test.early, test.late)
 		}
 		if tooSoon != nil || len(settled) != len(test.log) || !slices.IsSorted(settled) {
 			t.Errorf("%s: settled %v and then %v", test.name, tooSoon, settled)
 		}
+	}
+}
+
+func TestNothingPassesAStopTime(t *testing.T) {
+	stamped := write(narrow, "a")
+	stamped.StopTime = 100 * ms
+	tracker := trackerOf(stamped, write(narrow, "b"))
+	tracker.Advance(receipts(9, 9), 0, wire.Time{}, ms)
+	if released, _ := drain(tracker); released != nil {
+		t.Errorf("released %v before the first slot's stop time", released)
 	}
 }
 
@@ -139,6 +181,7 @@ func TestAPeersWordNeedsNoEvidenceOrClock(t *testing.T) {
 var anyNeeds = rapid.Custom(func(t *rapid.T) Needs {
 	audience := rapid.SampledFrom([]*roster.Audience{narrow, wide}).Draw(t, "audience")
 	needs := write(audience, rapid.StringMatching("[a-e]{0,2}").Draw(t, "keys"))
+	needs.User = uint32(rapid.IntRange(0, 2).Draw(t, "user"))
 	switch rapid.IntRange(0, 9).Draw(t, "kind") {
 	case 4:
 		return Needs{}
@@ -149,9 +192,7 @@ var anyNeeds = rapid.Custom(func(t *rapid.T) Needs {
 	case 7:
 		needs.AfterAll = true
 	case 8:
-		needs.Fence = &roster.Span{Start: "b", End: "d"}
-	case 9:
-		needs.Fence = &roster.Span{}
+		needs.Wall = true
 	}
 	return needs
 })
@@ -161,12 +202,10 @@ func waitsFor(later, earlier Needs) bool {
 	shared := slices.ContainsFunc(slices.Concat(later.Hashes, later.Ties), func(hash uint64) bool {
 		return slices.Contains(earlier.Hashes, hash) || slices.Contains(earlier.Ties, hash)
 	})
-	fenced := earlier.Fence != nil && len(later.Audiences) > 0 &&
-		(*earlier.Fence == roster.Span{} || slices.ContainsFunc(later.Keys, earlier.Fence.Contains))
-	return shared || fenced || later.AfterAll
+	return shared || earlier.Wall || later.AfterAll
 }
 
-// naive knows, the slow way, which slots may be released.
+// naive knows, the slow way, which slots may be carried out.
 type naive struct {
 	log      []Needs
 	released map[int]bool
@@ -180,8 +219,13 @@ func (n *naive) due(slot int, evidence *Evidence) bool {
 			return false
 		}
 	}
-	uncleared := func(a *roster.Audience) bool { return evidence.Cleared(a, 0) < wire.Slot(slot) }
-	return !n.released[slot] && !slices.ContainsFunc(needs.Audiences, uncleared)
+	for i, earlier := range n.log[:slot] {
+		uncleared := func(a *roster.Audience) bool { return evidence.Cleared(a, 0) < wire.Slot(i+1) }
+		if slices.ContainsFunc(earlier.Audiences, uncleared) {
+			return false
+		}
+	}
+	return !n.released[slot]
 }
 
 func (n *naive) check(t *rapid.T, tracker *Tracker[int], evidence *Evidence) {
@@ -219,7 +263,7 @@ func TestSlotsAreReleasedNoSoonerAndNoLaterThanDue(t *testing.T) {
 			model.check(t, tracker, receipts(ofH, ofFar))
 		}
 		model.check(t, tracker, receipts(99, 99))
-		if left := len(tracker.unsettled) + len(tracker.queues) + len(tracker.fences) + tracker.last.Len(); left != 0 {
+		if left := len(tracker.unsettled) + len(tracker.queues) + len(tracker.unreleased) + tracker.last.Len(); left != 0 {
 			t.Fatalf("an idle tracker keeps %+v", tracker)
 		}
 	})

@@ -7,16 +7,16 @@ import (
 	"github.com/perchdb/perch/internal/roster"
 )
 
-func TestEachFenceRoundAllKeysFollowsOnlyTheLast(t *testing.T) {
+func TestEachWallFollowsOnlyTheLast(t *testing.T) {
 	const count = 1000
-	fence := Needs{Audiences: []*roster.Audience{{}}, Fence: &roster.Span{}, AfterAll: true}
-	tracker := trackerOf(slices.Repeat([]Needs{fence}, count)...)
+	wall := Needs{Audiences: []*roster.Audience{{}}, Wall: true, AfterAll: true}
+	tracker := trackerOf(slices.Repeat([]Needs{wall}, count)...)
 	links := 0
 	for _, w := range tracker.unsettled {
 		links += len(w.followers)
 	}
 	if links != count-1 {
-		t.Errorf("%d fences have %d links", count, links)
+		t.Errorf("%d walls have %d links", count, links)
 	}
 }
 

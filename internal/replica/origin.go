@@ -17,8 +17,8 @@ const (
 	mostWrites         = 32 << 10
 	defaultFlightBytes = 16 << 20
 
-	// Writes that are released past such a slot stay in memory until it is. Every node has
-	// them all, and refuses its own once they weigh this many times its FlightBytes.
+	// Writes that are carried out past a slow one stay in memory until that is too. Every node
+	// has them all, and refuses its own once they weigh this many times its FlightBytes.
 	mostPassedFlights = 4
 
 	// Those bounds are for heavy users. Light users, chores and operators may go this many

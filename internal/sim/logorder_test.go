@@ -12,43 +12,40 @@ import (
 
 // These tests hold promise 2 to its statement in docs/guarantees.md. The audit at the end of
 // every run checks the rest: one log on all nodes, in the order of real time, of each key and of
-// each connection.
+// each connection, and reads that see a prefix of it.
 
 // position returns where a node's stream has the entry that mentions a word, or -1.
 func (n *Node) position(word string) int {
 	return slices.IndexFunc(n.stream(), func(e history.Entry) bool { return slices.Contains(e.Args, word) })
 }
 
-func TestOnlyUnrelatedWritesBecomeVisibleOutOfLogOrder(t *testing.T) {
+func TestNoWriteBecomesVisibleOutOfLogOrder(t *testing.T) {
 	// Each sends a write of "earlier" that must wait, and then one of "later" to the key narrow.
-	for name, c := range map[string]struct {
-		send   func(n *Node)
-		passes bool
-	}{
-		"unrelated": {passes: true, send: func(n *Node) {
+	for name, send := range map[string]func(n *Node){
+		"unrelated": func(n *Node) {
 			n.Send("SET wide earlier")
 			n.Send("SET narrow later")
-		}},
-		"shared_key": {send: func(n *Node) {
+		},
+		"shared_key": func(n *Node) {
 			n.Send("MSET wide earlier narrow:too earlier")
 			n.Send("MSET narrow later narrow:too later")
-		}},
-		"one_connection": {send: func(n *Node) { n.Pipeline("SET wide earlier", "SET narrow later") }},
-		"watched_key": {send: func(n *Node) {
+		},
+		"one_connection": func(n *Node) { n.Pipeline("SET wide earlier", "SET narrow later") },
+		"watched_key": func(n *Node) {
 			n.Watch([]string{"narrow:watched"}, func(list *kv.WatchList) {
 				n.SendIfUnchanged(list, transaction("SET wide earlier"))
 				n.Send("MSET narrow later narrow:watched later")
 			})
-		}},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, even(3, 0, lenient), func(w *World) {
 				leader, unblock := blockWide(w)
-				c.send(leader)
+				send(leader)
 				w.Run(500 * ms)
 				sawLater := strings.Contains(leader.get("narrow").Reply, "later")
 				sawEarlier := strings.Contains(leader.process.peek("GET", "wide"), "earlier")
-				if sawEarlier || sawLater != c.passes {
+				if sawEarlier || sawLater {
 					w.Failf("wrong answer: the earlier write is visible: %v; the later: %v", sawEarlier, sawLater)
 				}
 				unblock()
@@ -65,8 +62,9 @@ func TestOnlyUnrelatedWritesBecomeVisibleOutOfLogOrder(t *testing.T) {
 	}
 }
 
-// With no fault at all, one client reads the later write, and then misses the earlier one.
-func TestAReaderMaySeeAStateThatIsNoPrefixOfTheLog(t *testing.T) {
+// With no fault at all, a client that has read the later write must not miss the earlier one,
+// whose stop time is further away.
+func TestAReaderSeesOnlyPrefixesOfTheLog(t *testing.T) {
 	scenario(t, stamping, func(w *World) {
 		leader, _ := heat(w, "wide")
 		leader.Pin("near", leader.String()).Must()
@@ -74,12 +72,12 @@ func TestAReaderMaySeeAStateThatIsNoPrefixOfTheLog(t *testing.T) {
 		leader.set("near", "later")
 		near := leader.get("near")
 		wide := leader.get("wide")
-		if !strings.Contains(near.Reply, "later") || strings.Contains(wide.Reply, "earlier") {
-			w.Failf("the writes were seen in log order: %v, %v", near, wide)
+		if !strings.Contains(near.Reply, "later") || !strings.Contains(wide.Reply, "earlier") {
+			w.Failf("wrong answer: the writes were not seen in log order: %v, %v", near, wide)
 		}
 		w.Run(2 * time.Second)
 		if earlier := leader.position("earlier"); earlier < 0 || earlier > leader.position("later") {
-			w.Failf("the log has the order in which they were seen: %v", leader.stream())
+			w.Failf("the script did not put the wide write first: %v", leader.stream())
 		}
 	})
 }

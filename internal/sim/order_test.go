@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 )
 
 // These are the seeds of TestSeeds in which pipelined reads are most at risk: they have a near
-// majority, and clocks that may be far enough apart for one write to overtake another.
+// majority, and clocks that may be far enough apart for a write to overtake the stop time of another.
 func TestSeedsThatOvertake(t *testing.T) {
 	t.Parallel()
 	var seeds []uint64
@@ -39,6 +40,31 @@ func TestR20ReadFollowsAForwardedRead(t *testing.T) {
 		leader.set("hot", "new")
 		leader.set("busy", "second")
 		reads[1].Wait()
+	})
+}
+
+// The first read sleeps until it can show a write that came after one to "hot". The reader has yet
+// to carry that out, and by the time at which the first read began it could still ignore it.
+func TestR20ReadFollowsAReadThatSlept(t *testing.T) {
+	scenario(t, stamping, func(w *World) {
+		w.AwaitLeader().Pin("cold", wire.Everyone).Must()
+		leader, others := heat(w, "hot")
+		slowUserAt(others[0]).hold("x", time.Second)
+		c := others[0].Connect()
+		c.Lurks = true
+		c.Dawdle = 1
+		c.LongestDawdle = time.Second
+		reads := c.Send("GET cold", "GET hot")
+		w.Run(ms)
+		c.Dawdle = 0
+		leader.Send("MSET hot new x new").Wait()
+		leader.set("cold", "new")
+		if !strings.Contains(reads[0].Wait().Reply, "new") {
+			w.Failf("the script's first read did not sleep: %v", reads[0])
+		}
+		if reads[1].Wait().OK() && !strings.Contains(reads[1].Reply, "new") {
+			w.Failf("wrong answer: %v came after %v", reads[1], reads[0])
+		}
 	})
 }
 

@@ -19,6 +19,9 @@ type flow struct {
 	node     *Node
 	stopped  bool
 	requests []*Request
+
+	// responders are those for which its writes should wait, once the roster has settled.
+	responders []*Node
 }
 
 type workload struct {
@@ -39,6 +42,7 @@ func playWorkload(t *testing.T, geography string, script func(*workload)) {
 			l := &workload{World: w, reads: map[*Node]*flow{}, writes: map[*Node]*flow{}}
 			for _, n := range w.Nodes() {
 				l.reads[n], l.writes[n] = l.start(n, 200, "GET ent:%d"), l.start(n, 5, "SET ent:%d v")
+				l.writes[n].responders = w.Nodes()
 			}
 			script(l)
 			for _, f := range l.flows {
@@ -79,17 +83,56 @@ func (l *workload) local(what string, f Figures) {
 	}
 }
 
+// floor returns how long after the leader orders a write a node can release it: that is the path
+// through the nearest majority of voters, and through each responder.
+func (l *workload) floor(leader, at *Node, responders []*Node) time.Duration {
+	through := func(n *Node) time.Duration { return (l.RoundTrip(leader, n) + l.RoundTrip(n, at)) / 2 }
+	var paths []time.Duration
+	for _, voter := range l.Voters() {
+		paths = append(paths, through(voter))
+	}
+	slices.Sort(paths)
+	floor := max(paths[len(paths)/2], through(leader))
+	for _, n := range responders {
+		floor = max(floor, through(n))
+	}
+	return floor
+}
+
 // nearFloor compares writes with the path through the nearest majority of voters.
 func (l *workload) nearFloor(writer *Node, f Figures) {
 	leader := l.AwaitLeader()
-	var paths []time.Duration
-	for _, voter := range l.Voters() {
-		paths = append(paths, (l.RoundTrip(writer, leader)+l.RoundTrip(leader, voter)+l.RoundTrip(voter, writer))/2)
-	}
-	slices.Sort(paths)
-	if floor := max(paths[len(paths)/2], l.RoundTrip(writer, leader)); f.WriteP99 > floor+20*ms {
+	if floor := l.RoundTrip(writer, leader)/2 + l.floor(leader, writer, nil); f.WriteP99 > floor+20*ms {
 		l.Failf("writes from %s have a floor of %s, and: %v", writer, millis(floor), f)
 	}
+}
+
+// nearFloorInOrder gives each of a flow's writes since some time a floor of its own: the latest
+// of those of itself and of the writes that the leader ordered before it (R5).
+func (l *workload) nearFloorInOrder(f *flow, from time.Duration) {
+	const jitter = 5 * ms // by which writes may change places on their ways to the leader
+	leader := l.AwaitLeader()
+	orderedAt := func(r *Request) time.Duration { return time.Duration(r.Call) + l.RoundTrip(r.node, leader)/2 }
+	writes := where(f.requests, func(r *Request) bool {
+		return time.Duration(r.Call) >= from && time.Duration(r.Call) < l.Now()-time.Second
+	})
+	due := make([]time.Duration, len(writes))
+	for _, other := range l.flows {
+		floor := l.floor(leader, f.node, other.responders)
+		for _, earlier := range where(other.requests, func(r *Request) bool { return r.Path == Write }) {
+			at := orderedAt(earlier)
+			for i, r := range writes {
+				if at <= orderedAt(r)+jitter {
+					due[i] = max(due[i], at+floor)
+				}
+			}
+		}
+	}
+	var excess []time.Duration
+	for i, r := range writes {
+		excess = append(excess, time.Duration(r.Return)-due[i])
+	}
+	l.atMost(fmt.Sprintf("the p99 of the time by which writes from %s miss their floors", f.node), percentile(excess, 99), 20*ms)
 }
 
 func respondsAlone(n *Node, prefix string) bool {
@@ -106,14 +149,16 @@ func TestNarrowWritesAreNearTheirFloor(t *testing.T) {
 				for _, n := range l.Nodes() {
 					own := strings.Replace(key, "REGION", n.Region, 1)
 					reads[n], writes[n] = l.start(n, 25, "GET "+own), l.start(n, 10, "SET "+own+" v")
+					writes[n].responders = []*Node{n}
 					audits[n] = l.start(n, 10, "SET audit:%d v")
 					l.start(n, 0.02, "GET audit:%d")
 				}
 				l.Run(35 * time.Second)
+				from := l.Now()
 				during := l.watch(10 * time.Second)
 				for _, n := range l.Nodes() {
-					l.nearFloor(n, during(writes[n]))
-					l.nearFloor(n, during(audits[n]))
+					l.nearFloorInOrder(writes[n], from)
+					l.nearFloorInOrder(audits[n], from)
 					l.local(n.Region+"'s own reads", during(reads[n]))
 					l.local("the reads of all", measure(l.reads[n].requests, 0, l.Now()-time.Second))
 				}
@@ -126,8 +171,9 @@ func TestTheRosterFollowsReaders(t *testing.T) {
 	playWorkload(t, "kestrel", func(l *workload) {
 		old, next, bystander := l.Node("apn-1"), l.Node("euw-1"), l.Node("sae-1")
 		moving, others := l.start(old, 25, "GET match:apn:%d"), l.start(bystander, 25, "GET match:sae:%d")
-		l.start(old, 10, "SET match:apn:%d v")
+		l.start(old, 10, "SET match:apn:%d v").responders = []*Node{old, next}
 		otherWrites := l.start(bystander, 10, "SET match:sae:%d v")
+		otherWrites.responders = []*Node{bystander}
 		respond := func(n *Node) func() bool { return func() bool { return respondsAlone(n, "match:apn:") } }
 		l.Await("apn alone responds", time.Minute, respond(old))
 		l.Run(5 * time.Second)
@@ -138,7 +184,7 @@ func TestTheRosterFollowsReaders(t *testing.T) {
 		l.Await("euw alone responds", 40*time.Second, respond(next))
 		l.local("the moved reads", measure(moving.requests, moved+2*time.Second, l.Now()-time.Second))
 		l.local("another range's reads", measure(others.requests, 0, l.Now()-time.Second))
-		l.nearFloor(bystander, measure(otherWrites.requests, moved, l.Now()-time.Second))
+		l.nearFloorInOrder(otherWrites, moved)
 
 		// Neither time nor a leader without figures changes anything.
 		planned := l.Counters().Planned

@@ -138,18 +138,15 @@ func TestANodeThatRunsFarBehindIsBacklogged(t *testing.T) {
 	})
 }
 
-// Writes to other ranges are released past a slot that is held up, but stay in memory.
+// Other users' writes are carried out past a slot that waits for the disk, but stay in memory.
 func TestWritesDoNotPileUpBehindASlotThatIsHeldUp(t *testing.T) {
-	const flight, size = 256 << 10, 16 << 10
+	const flight, size = 256 << 10, 128 << 10
 	value := strings.Repeat("v", size)
 	scenario(t, even(3, 0, replica.Tuning{Lenient: true, FlightBytes: flight}), func(w *World) {
-		leader, others := w.cast()
-		leader.Pin("", wire.Everyone).Must()
-		leader.Pin("narrow:", leader.String()).Must()
-		starve(others[0])
-		leader.Send("SET wide 1")
+		leader, _ := w.cast()
+		done := slowUserAt(leader).hold("held", time.Second)
 		passed := 0
-		for leader.send("SET", "narrow:k", value).Wait().OK() {
+		for leader.send("SET", "k", value).Wait().OK() && !done() {
 			if passed++; passed*size > 8*flight {
 				w.Failf("unbounded: %d writes are in memory behind one", passed)
 			}
@@ -157,8 +154,29 @@ func TestWritesDoNotPileUpBehindASlotThatIsHeldUp(t *testing.T) {
 		if passed*size < 3*flight {
 			w.Failf("no progress: only %d writes passed one that is held up", passed)
 		}
-		w.Heal()
+		w.Await("the slow write is answered", 2*time.Second, done)
 		w.Run(500 * ms)
+		leader.set("k", value)
+	})
+}
+
+// No write passes a slot that is not released, so those behind it count as in flight.
+func TestWritesDoNotPileUpBehindASlotThatIsNotReleased(t *testing.T) {
+	const flight, size = 256 << 10, 16 << 10
+	value := strings.Repeat("v", size)
+	scenario(t, even(3, 0, replica.Tuning{Lenient: true, FlightBytes: flight}), func(w *World) {
+		leader, unblock := blockWide(w)
+		before := leader.Status().Highest
+		leader.Send("SET wide 1")
+		for range 200 {
+			leader.send("SET", "narrow:k", value)
+			w.Run(10 * ms)
+		}
+		if behind := leader.Status().Highest - before; behind*size > 8*flight {
+			w.Failf("unbounded: %d writes are in memory behind one", behind)
+		}
+		unblock()
+		w.Run(time.Second)
 		leader.set("narrow:k", value)
 	})
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -48,6 +49,54 @@ func blockWide(w *World) (leader *Node, unblock func()) {
 	leader, others := w.cast()
 	leader.Pin("narrow", leader.String()).Must()
 	return leader, starve(others[0])
+}
+
+// A slowUser deletes keys that one node has only on disk. There each takes its ReadTime, so the
+// command is carried out long after its release, and other users' writes pass it meanwhile.
+type slowUser struct {
+	node *Node
+	keys []string
+}
+
+// slowUserAt stores a thousand such keys. It takes two seconds.
+func slowUserAt(n *Node) *slowUser {
+	w, u := n.world, &slowUser{node: n}
+	n.Pin("slow:", wire.Everyone).Must() // In a range of their own, they end no other keys' stop times.
+	for i := range 1000 {
+		u.keys = append(u.keys, fmt.Sprint("slow:", i))
+		n.SendAs(offender, 0, []string{"SET", u.keys[i], "v"}, func(_ []byte, err error) {
+			if err != nil {
+				w.Failf("the script could not store a key: %v", err)
+			}
+			w.acknowledged++
+		})
+	}
+	w.Run(2 * time.Second)
+	n.Evict()
+	return u
+}
+
+// hold keeps later writes to a key from being carried out at the user's node for about so long.
+// It returns once its command is in the log, with a function that reports whether that is answered.
+func (u *slowUser) hold(key string, long time.Duration) (done func() bool) {
+	n, count := u.node, int(long/u.node.ReadTime)
+	answered := false
+	before := n.Status().Received
+	n.SendAs(offender, 0, append([]string{"DEL", key}, u.keys[:count]...), func([]byte, error) { answered = true })
+	u.keys = u.keys[count:]
+	n.world.Await("the slow command is in the log", time.Second, func() bool { return n.Status().Received > before })
+	return func() bool { return answered }
+}
+
+func TestR5WritesToOneKeyAreCarriedOutInOrder(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		leader, _ := w.cast()
+		leader.set("k", "first")
+		slowUserAt(leader).hold("k", 300*ms)
+		leader.set("k", "second")
+		w.Run(time.Second)
+		leader.get("k")
+	})
 }
 
 func TestR5WritesToOneKeyKeepTheirOrder(t *testing.T) {

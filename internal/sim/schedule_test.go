@@ -124,9 +124,11 @@ func TestAWriteWithoutKeysNeedsNoStopTime(t *testing.T) {
 	})
 }
 
-// Clients in use write and read a range for which only use responds. They share no key and no
-// connection with the one other client, and so should notice neither it nor a pause in apn.
-func TestANarrowRangeIsNotHeldUpByOthers(t *testing.T) {
+// Clients in use write and read a range for which only use responds. One other client writes
+// a range that every node reads, for two seconds. The first clients' writes are released behind
+// those (R5), and must lose no more than that. Once it stops they must not notice a pause in apn.
+// Their reads must notice neither.
+func TestANarrowRangeIsHeldUpOnlyByEarlierWrites(t *testing.T) {
 	for name, other := range map[string]func(*Node){
 		"pipeline":      func(n *Node) { n.Pipeline("SET all:x v", "SET near:other v") },
 		"MSET then SET": func(n *Node) { n.Send("MSET all:x v near:other v"); n.Send("SET near:other v") },
@@ -145,16 +147,26 @@ func TestANarrowRangeIsNotHeldUpByOthers(t *testing.T) {
 				load.poisson(use, 500, func() []string { return []string{"GET", fmt.Sprint("near:", written-w.rand.IntN(50))} })
 				w.Run(time.Second)
 				start := w.Now()
-				for i := range 40 {
-					if i == 20 {
-						w.Node("apn-1").Pause()
-					}
+				var wide []*Request
+				for range 20 {
+					sent := len(w.requests)
 					other(use)
+					wide = append(wide, w.requests[sent])
 					w.Run(100 * ms)
 				}
+				w.Run(300 * ms)
+				w.Node("apn-1").Pause()
+				w.Run(2 * time.Second)
 				load.Stop()
+				for _, r := range where(load.requests[use], func(r *Request) bool { return r.Path == Write }) {
+					limit := 120 * ms
+					for _, earlier := range where(wide, func(e *Request) bool { return e.Call <= r.Call }) {
+						limit = max(limit, time.Duration(earlier.Return-r.Call)+15*ms)
+					}
+					w.atMost(r.String(), time.Duration(r.Return-r.Call), limit)
+				}
 				f := load.Measure(start, w.Now(), use)
-				w.atMost("the slowest write", f.WriteMax, 120*ms)
+				w.atMost("the slowest write", f.WriteMax, w.Floor(w.Nodes()))
 				w.atMost("read p99", f.ReadP99, 6*ms)
 			})
 		})

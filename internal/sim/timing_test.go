@@ -66,8 +66,36 @@ func TestResponderPauses(t *testing.T) {
 		if own := c.load.Measure(woke+2*time.Second, end, paused); own.NotLocal() > 0 {
 			c.Failf("%s has no local reads 2 s after waking: %v", paused, own)
 		}
-		usual, during := narrow.Measure(c.start-time.Second, c.start-500*ms, others...), narrow.Measure(c.start-500*ms, woke, others...)
-		c.atMost(fmt.Sprintf("the slowest write to a range without %s", paused), during.WriteMax, usual.WriteMax+50*ms)
+		// These are released behind the writes that wait for its lease to run out (R5), and no later.
+		what := fmt.Sprintf("the slowest write to a range without %s", paused)
+		usual := narrow.Measure(c.start-time.Second, c.start-500*ms, others...)
+		during := narrow.Measure(c.start-500*ms, woke, others...)
+		c.atMost(what, during.WriteMax, max(usual.WriteMax, f.WriteMax)+50*ms)
+		after := narrow.Measure(c.start+time.Second, woke-500*ms, others...)
+		c.atMost(what+", once its lease has run out,", after.WriteMax, usual.WriteMax+50*ms)
+		return f
+	})
+}
+
+// A write waits for the responders of earlier writes, and for no other node.
+func TestANodePausesThatNoWriteNeeds(t *testing.T) {
+	onEachGeography(t, "3s", func(c *trial) Figures {
+		c.load.Stop()
+		paused := c.aResponder()
+		others := c.Others(paused)
+		var names []string
+		for _, n := range others {
+			names = append(names, n.String())
+		}
+		c.leader.Pin("narrow:", names...).Must()
+		c.load = c.StartLoad("narrow:", 2*loadGap, others)
+		c.Run(time.Second)
+		c.mark()
+		paused.Pause()
+		c.Run(3 * time.Second)
+		usual := c.load.Measure(c.start-time.Second, c.start-500*ms, others...)
+		f := c.finish(others)
+		c.atMost(fmt.Sprintf("the slowest write to a range without %s", paused), f.WriteMax, usual.WriteMax+50*ms)
 		return f
 	})
 }

@@ -41,6 +41,33 @@ func TestMultiKeyReadIsValidatedAgainAfterItsWait(t *testing.T) {
 	})
 }
 
+func TestMultiKeyReadWaitsUntilEachOfItsKeysIsWritten(t *testing.T) {
+	scenario(t, even(5, 0, lenient), func(w *World) {
+		leader, others := w.cast()
+		holder := others[0]
+		slowUserAt(holder).hold("b", 400*ms)
+		leader.set("b", "new") // carried out, though not at the holder
+		leader.Send("SET a new")
+		w.Run(15 * ms)
+		holder.Send("MGET a b").Wait()
+	})
+}
+
+// While the read waits for c, a and then b are written, and the holder can carry out only the second.
+func TestMultiKeyReadPassesNoWriteThatComesBeforeOneThatItShows(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		leader, others := w.cast()
+		holder := others[0]
+		slow := slowUserAt(holder)
+		slow.hold("c", 200*ms)
+		slow.hold("x", 200*ms)
+		read := holder.Send("MGET a b c")
+		leader.Send("MSET a new x new").Wait()
+		leader.set("b", "new")
+		read.Wait()
+	})
+}
+
 func TestMultiKeyReadNeedsAResponderForAllKeys(t *testing.T) {
 	scenario(t, even(3, 0, lenient), func(w *World) {
 		leader, others := w.cast()
@@ -65,16 +92,27 @@ func TestReadThroughTheLogWaitsForItsKeys(t *testing.T) {
 	})
 }
 
+func TestReadThroughTheLogWaitsUntilItsKeysAreWritten(t *testing.T) {
+	scenario(t, even(5, 0, lenient), func(w *World) {
+		leader, others := w.cast()
+		asked, responder := others[0], others[1]
+		leader.Pin("a", leader.String()).Must()
+		leader.Pin("b", responder.String()).Must()
+		slowUserAt(asked).hold("b", time.Second)
+		leader.set("b", "new")
+		asked.Send("MGET a b").Wait()
+	})
+}
+
 // The checker takes a token for one command, so the repeat here stays off the record.
 func TestTokenOrdersItsWritesAsAKeyWould(t *testing.T) {
 	scenario(t, even(3, 0, lenient), func(w *World) {
-		leader, unblock := blockWide(w)
-		leader.Send("ONCE token SET wide v")
-		leader.submit(strings.Fields("ONCE token SET narrow v"), func([]byte, error) {})
-		w.Run(time.Second)
-		unblock()
-		w.Run(time.Second)
-		leader.get("narrow")
+		leader, _ := w.cast()
+		slowUserAt(leader).hold("held", 300*ms)
+		leader.Send("ONCE token SET held v")
+		leader.submit(strings.Fields("ONCE token SET free v"), func([]byte, error) {})
+		w.Run(2 * time.Second)
+		leader.get("free")
 	})
 }
 
@@ -105,11 +143,13 @@ func TestPipelinedWritesBecomeVisibleInOrder(t *testing.T) {
 
 func TestStreamIncludesEveryAcknowledgedWrite(t *testing.T) {
 	scenario(t, even(3, 0, lenient), func(w *World) {
-		leader, unblock := blockWide(w)
-		leader.Send("SET wide first")
-		leader.set("narrow", "second")
+		leader, _ := w.cast()
+		done := slowUserAt(leader).hold("first", 500*ms)
+		leader.set("other", "second")
+		if done() {
+			w.Failf("the script did not hold up the first write")
+		}
 		leader.ReadStream()
-		w.After(time.Second, unblock)
 		w.Await("the stream is read", 2*time.Second, func() bool { return w.probes["stream read"] > 0 })
 	})
 }

@@ -10,8 +10,7 @@
 //	meetings.go  which ranges can gain by stop times
 //	plan.go      how late a stop time should be, and what it costs
 //	lateness.go  how much later reports come than distance explains
-//	stamper.go   keeps one write from delaying a whole chain
-//	sharing.go   and one user from delaying all the others
+//	sharing.go   keeps one user's commands from delaying all the others
 package schedule
 
 import (
@@ -20,7 +19,7 @@ import (
 )
 
 const (
-	// Allowance is how much a stop time may add to the slowest write of a chain.
+	// Allowance is how much a stop time may add to the slowest write of an audience.
 	Allowance = 35 * time.Millisecond
 
 	// NoLimit is a Budget under which only reads count.
@@ -64,7 +63,7 @@ type Conditions struct {
 	Contended bool // many reads meet a write even with stop times
 }
 
-// A Plan says how to stamp the writes of one chain.
+// A Plan says how to stamp the writes of one audience.
 //
 // A stop time is a dial. If it is late enough, every responder has its reports by then, and
 // no read waits for longer than the clock bound. But every writer must wait for it too, even

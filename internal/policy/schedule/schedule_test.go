@@ -56,28 +56,6 @@ func TestLatenessFollowsTheSlowReportsAndNotAStall(t *testing.T) {
 	}
 }
 
-func TestAWriteBehindAWiderOneStaysOffItsChain(t *testing.T) {
-	wide := NewChain(&roster.Audience{Responders: []wire.NodeID{"a", "b"}})
-	narrow := NewChain(&roster.Audience{Responders: []wire.NodeID{"a"}})
-	wide.Plan.Delay = 200 * ms
-	narrow.Plan.Delay = 50 * ms
-	const connection, wideKey, narrowKey, otherKey = 1, 2, 3, 4
-	var s Stamper
-	want := func(w *Write, stop time.Duration, chain uint32) {
-		t.Helper()
-		if w.Stop != stop || w.Chain != chain {
-			t.Errorf("the write stops at %v on chain %x, want %v and %x", w.Stop, w.Chain, stop, chain)
-		}
-	}
-	first := s.Add(0, wide, true, []uint64{wideKey}, []uint64{connection})
-	want(s.Add(0, narrow, true, []uint64{narrowKey}, []uint64{connection}), 200*ms, 0)
-	want(s.Add(10*ms, narrow, true, []uint64{narrowKey}, nil), 200*ms, 0)
-	want(s.Add(10*ms, narrow, true, []uint64{otherKey}, nil), 60*ms, narrow.id)
-	want(s.Add(10*ms, wide, true, []uint64{wideKey}, []uint64{connection}), 210*ms, wide.id)
-	first.Release()
-	want(s.Add(200*ms, narrow, true, []uint64{narrowKey}, nil), 250*ms, narrow.id)
-}
-
 func TestMeetingsFollowTheRosterAndFade(t *testing.T) {
 	view := func(starts ...string) *roster.View {
 		var ranges []wire.Range

@@ -2,6 +2,10 @@ package schedule
 
 import "time"
 
+// SharedChain is the chain of every range. A chain is also a tie, so it is not a small number,
+// which a connection's tie might be.
+const SharedChain = 0x5bd1e995
+
 const (
 	// keyTime is the guess at what a key will cost, when its write is ordered. Most cost a
 	// thousandth of it, and one that has to be read from the disk about four times as much.
@@ -11,19 +15,19 @@ const (
 	// over. A user who takes over a quarter of the loop then has a growing backlog.
 	loopShare = 4
 
-	// A user whose backlog passes maxBacklog has chains of its own for apartTime.
+	// A user whose backlog passes maxBacklog has a chain of its own for apartTime.
 	maxBacklog = 125 * time.Millisecond
 	apartTime  = time.Minute
 
-	// apartBit tells the chains of user zero from the shared ones.
+	// apartBit tells the chain of user zero from the shared one.
 	apartBit = 1 << 31
 )
 
-// Sharing decides which users share chains.
+// Sharing decides which users share a chain.
 //
 // A chain runs in log order, so the users on it cannot take turns: a command that reads
 // thousands of keys from the disk holds up every write behind it. But if each user had its own
-// chains, the waits of a connection that reads two users' keys would add up (R20).
+// chain, the waits of a connection that reads two users' keys would add up (R20).
 //
 // So users share until one of them could delay the others. Each has a backlog, which shrinks
 // as time passes. It grows by a guess when a write is ordered, since afterwards it is too late

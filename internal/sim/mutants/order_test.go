@@ -6,7 +6,7 @@ func init() {
 		{"R20/time_again_after_a_write_is_revealed", "server.TestReadsOfOnePacketTakeEffectInOrder", unitTest, []patch{
 			{"sequence.Queue.Try", `q.gate.Revealed() != q.reads.revealed`, `false`},
 		}},
-		{"R20/seeds_find_reads_out_of_order", "sim.TestSeedsThatOvertake", wrongAnswer, []patch{
+		{"R20/time_again_after_a_read_that_slept", "sim.TestR20ReadFollowsAReadThatSlept", wrongAnswer, []patch{
 			{"sequence.Queue.Try", `q.gate.Revealed() != q.reads.revealed`, `false`},
 		}},
 		{"R20/time_again_after_a_command_ends", "sim.TestR20ReadFollowsAForwardedRead", wrongAnswer, []patch{
