@@ -25,7 +25,7 @@ type Node struct {
 	Daemon *Daemon
 
 	// File is the cluster file, from which an empty node learns whom it may copy. Nil
-	// stands for one that names every node.
+	// stands for one that names every node, and is up to date about the voters.
 	File *config.Cluster
 
 	// SyncTime is how long the disk takes to sync.
@@ -55,6 +55,7 @@ type Node struct {
 
 	ordered map[wire.Slot]bool // the slots whose commands this process carries out, until they are saved
 
+	nominated bool // somebody has asked for its promotion
 	dismissed bool // somebody has asked for its removal
 	halted    bool // it has learned of its removal
 }

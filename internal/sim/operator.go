@@ -85,6 +85,7 @@ func (n *Node) AddMember(added *Node) *Order {
 
 // Promote asks n to make a reader a voter.
 func (n *Node) Promote(reader *Node) *Order {
+	reader.nominated = true
 	return n.order("promote "+reader.String(), func(r *replica.Replica, done replica.Done) { r.Promote(reader.Name, done) })
 }
 

@@ -197,6 +197,27 @@ func inFile(file *config.Cluster) func(wire.NodeID) bool {
 	}
 }
 
+// fileVoters is a replica.Config's FileVoters. Unless the node was given a file, it has that of an
+// operator who calls a node a voter before promoting it, and takes it out once it is removed.
+func (n *Node) fileVoters() (voters []wire.NodeID) {
+	w := n.world
+	if n.File != nil {
+		for _, listed := range where(n.File.Nodes, func(c config.Node) bool { return c.Voter }) {
+			voters = append(voters, wire.NodeID(listed.Name))
+		}
+		return voters
+	}
+	if w.ledger.newest == nil {
+		return nil
+	}
+	for _, m := range w.ledger.newest.Members {
+		if m.Voter || w.Node(m.Node).nominated {
+			voters = append(voters, m.Node)
+		}
+	}
+	return voters
+}
+
 func describeFile(file *config.Cluster) string {
 	return describeAll(file.Nodes, func(n config.Node) string {
 		if n.Voter {

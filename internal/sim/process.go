@@ -104,6 +104,7 @@ func newProcess(n *Node) *process {
 		MaxClockOffset: n.MaxClockOffset,
 		TimeDaemon:     p.timeDaemon(),
 		InFile:         inFile(n.File),
+		FileVoters:     n.fileVoters(),
 		TokenMemory:    n.tokenMemory(),
 		Clock:          p.clock,
 		Stopwatch:      func() time.Duration { return p.owed },

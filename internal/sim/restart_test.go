@@ -142,6 +142,7 @@ func TestR14OldDiskOfAClusterOfOneListensFirst(t *testing.T) {
 			first.Promote(reader).Must()
 		}
 		others[0].set("k", "new")
+		first.File = FileOf([]*Node{first}, others) // as old as the disk
 		first.Links().Slow(200 * ms)
 		w.Run(100 * ms) // for what is on its way to arrive
 		first.Crash()

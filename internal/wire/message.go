@@ -157,6 +157,7 @@ const (
 	Unbound                        // it has promised to a forced recovery, but accepted nothing from it
 	Prevails                       // it leads, and a joined majority has on disk all that lower ballots chose
 	EraWritten                     // its chosen log has a slot whose author is of its era (R14)
+	Outgrown                       // the cluster may have voters that it does not know of, so it joins no restart (R14)
 )
 
 // Has reports whether all of the flags in want are set.

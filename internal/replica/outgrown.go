@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// A restart hears every voter that its disks name (R14). But old disks name the voters of their
+// own day, and may be all or most of those while they are a minority of today's:
+//
+//	on the old disk   a
+//	today             a  b  c      b and c have gone on, and a would restart alone
+//
+// Nothing on the disk shows that. Two things outside it can: what a peer has said is chosen, and
+// the cluster file. While either gives a voter cause for doubt, it takes no part in a restart, and
+// says so in its reports. `perch recover` can still go on, in a new era.
+
+// mayBeOutgrown reports whether the cluster may have voters that this node does not know of.
+func (r *Replica) mayBeOutgrown() bool {
+	if !r.isVoter() {
+		return false
+	}
+	return r.lacksChosenSlots() || len(r.unheardNewcomers()) > 0
+}
+
+// lacksChosenSlots reports whether some peer has called a slot chosen that no node in reach holds.
+func (r *Replica) lacksChosenSlots() bool {
+	known := r.takeover.knownChosen
+	if known <= r.log.Highest() {
+		return false
+	}
+	return r.nearest(func(p *peer) bool { return p.report.Highest >= known }) == nil
+}
+
+// newcomers returns the nodes that the cluster file calls voters and this node's log does not,
+// if they could have become voters without any good disk here knowing.
+//
+// That takes a majority of the known voters to have accepted the change and forgotten it. If
+// those would be most of the file's voters too, it is beyond any promise, and far more likely
+// that the file still lists a voter that was removed.
+func (r *Replica) newcomers() (nodes []wire.NodeID) {
+	if !r.life.fromDisk || r.life.joined {
+		return nil
+	}
+	view, file := r.chosen.view, r.cfg.FileVoters
+	forgetful := view.Majority()
+	for _, v := range view.Voters {
+		if !slices.Contains(file, v.Node) {
+			forgetful-- // It may have been removed, so it need not be among the bad disks.
+		}
+	}
+	if 2*forgetful > len(file) {
+		return nil
+	}
+	for _, node := range file {
+		if m, _ := view.Member(node); !m.Voter {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// callNewcomers has reports sent to the newcomers, so that one which is empty answers.
+func (r *Replica) callNewcomers() {
+	for _, node := range r.newcomers() {
+		r.peer(node)
+	}
+}
+
+func (r *Replica) unheardNewcomers() (names []string) {
+	for _, node := range r.newcomers() {
+		if p := r.byName[node]; p == nil || !p.isReporting() {
+			names = append(names, string(node))
+		}
+	}
+	return names
+}
+
+// isReporting reports whether a peer is heard, and has said how far its log of this era goes.
+func (p *peer) isReporting() bool { return !p.silent && p.apart == nil && p.report.Seq > 0 }
+
+// awaitsNewcomers reports whether a restart's phase 1 lacks the promise of a newcomer that has
+// data. It may hold its own promotion without knowing that this was chosen.
+func (r *Replica) awaitsNewcomers() bool {
+	if r.lead.Ballot.Quorum != wire.Disks {
+		return false
+	}
+	return slices.ContainsFunc(r.newcomers(), func(node wire.NodeID) bool {
+		p := r.peer(node)
+		return p.cluster != 0 && !r.takeover.recovery.Has(p.Peer, r.log.Chosen())
+	})
+}
+
+// whyOutgrown says why a voter keeps a restart waiting, or nothing if none does.
+func (r *Replica) whyOutgrown() string {
+	if unheard := r.unheardNewcomers(); len(unheard) > 0 {
+		return fmt.Sprintf("its data may be an old copy, since its cluster file has voters that its data does not, so it waits for %s: start what is missing, or correct the file and restart this node, or see `perch recover`",
+			strings.Join(unheard, ", "))
+	}
+	if r.lacksChosenSlots() {
+		return "its data is old, since a node that is now silent had more of the log: bring that node back or, if it is gone for good, see `perch recover`"
+	}
+	if doubters := r.voterNames(saying(wire.Outgrown)); len(doubters) > 0 {
+		return fmt.Sprintf("it waits for %s, whose data may be an old copy: see the reason there", strings.Join(doubters, ", "))
+	}
+	return ""
+}

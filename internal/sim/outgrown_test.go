@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// grow promotes the readers, and has a write acknowledged.
+func grow(w *World, readers []*Node) {
+	first := w.Nodes()[0]
+	for _, n := range readers {
+		first.Promote(n).Must()
+		w.Run(2 * time.Second)
+	}
+	first.set("k", "new")
+}
+
+// outgrow makes voters of the readers, and then cuts those off. The first voters stop, and a
+// majority of them get their disks from before. The others have been down all along.
+func outgrow(w *World) (first, added []*Node) {
+	w.cast()
+	first, added = w.Nodes()[:w.options.Voters], w.Nodes()[w.options.Voters:]
+	forgetful := first[:len(first)/2+1]
+	for _, n := range first[len(forgetful):] {
+		n.Crash()
+	}
+	w.Run(2 * time.Second)
+	disks := map[*Node]*Disk{}
+	for _, n := range forgetful {
+		disks[n] = n.CopyDisk()
+	}
+	grow(w, added)
+	split(first, added)
+	w.Run(100 * ms) // for what is on its way to arrive
+	for _, n := range forgetful {
+		n.SwapDisk(disks[n])
+	}
+	return first, added
+}
+
+func TestR14OldDisksOfASmallerClusterWait(t *testing.T) {
+	for name, options := range map[string]Options{
+		"one_of_three": even(1, 2, lenient),
+		"one_of_two":   even(1, 1, lenient),
+		"two_of_five":  even(3, 2, lenient),
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, options, func(w *World) {
+				first, added := outgrow(w)
+				for _, n := range first {
+					n.Start()
+				}
+				w.Run(5 * time.Second)
+				first[0].mustRefuse("k")
+				first[0].mustSay("waits for "+added[0].String(), "correct the file", "perch recover")
+			})
+		})
+	}
+}
+
+// Only one voter has today's file, and its reports do not say in time that it has doubts.
+func TestR14OneVotersDoubtStopsARestart(t *testing.T) {
+	scenario(t, even(3, 2, lenient), func(w *World) {
+		first, added := outgrow(w)
+		for _, n := range first[:2] {
+			n.File = FileOf(first, added)
+			alter(n, func(r *wire.Report) { r.Flags &^= wire.Outgrown })
+		}
+		for _, n := range first {
+			n.Start()
+		}
+		w.Run(5 * time.Second)
+		first[0].mustRefuse("k")
+	})
+}
+
+// The file is as old as the disk, but the node hears the others before it is cut off.
+func TestR14OldDiskRemembersThatOthersWereAhead(t *testing.T) {
+	scenario(t, even(1, 2, lenient), func(w *World) {
+		first, added := outgrow(w)
+		old := first[0]
+		old.File = FileOf(first, added)
+		starve(old)
+		old.Links().Mend()
+		old.Start()
+		w.Run(2 * time.Second)
+		old.Links().Cut(Drop)
+		w.Run(5 * time.Second)
+		old.mustRefuse("k")
+		old.mustSay("its data is old")
+	})
+}
+
+// The new voter has its promotion and a write in its log, and does not know that they were chosen.
+func TestR14OldDiskAsksANewVoterForItsLog(t *testing.T) {
+	scenario(t, even(1, 1, lenient), func(w *World) {
+		old, others := w.cast()
+		added := others[0]
+		disk, checkpoints := old.CopyDisk(), added.CopyDisk()
+		grow(w, others)
+		old.SwapDisk(disk)
+		added.Crash()
+		added.disk.steps, added.disk.firm = checkpoints.steps, checkpoints.firm
+		added.disk.vote.Released = 0
+		old.Start()
+		added.Start()
+		w.awaitServing(old, added)
+		old.get("k")
+	})
+}
+
+// A file that is ahead of the log, or still has a dead voter that was removed, need not stop a restart.
+func TestR14RestartGoesOnBesideAHarmlessFile(t *testing.T) {
+	t.Run("removed", func(t *testing.T) {
+		scenario(t, even(3, 0, lenient), func(w *World) {
+			leader, others := w.cast()
+			others[0].File = w.File()
+			others[1].Crash()
+			others[1].halted = true
+			leader.RemoveMember(others[1]).Must()
+			w.Run(time.Second)
+			others[0].restart()
+			w.awaitServing(leader, others[0])
+		})
+	})
+	t.Run("not_yet_added", func(t *testing.T) {
+		scenario(t, even(1, 0, lenient), func(w *World) {
+			first, _ := w.cast()
+			first.File = FileOf([]*Node{first, w.NewNode(first.Region), w.NewNode(first.Region)}, nil)
+			first.restart()
+			w.awaitServing(first)
+		})
+	})
+}
+
+func TestR14RecoveryGoesOnWithoutTheVotersOfAWrongFile(t *testing.T) {
+	scenario(t, even(1, 0, lenient), func(w *World) {
+		first, _ := w.cast()
+		absent := w.NewNode(first.Region)
+		absent.Crash()
+		first.File = FileOf([]*Node{first, absent}, nil)
+		first.restart()
+		w.Run(3 * time.Second)
+		first.mustRefuse("k")
+		w.PerchRecover().Must()
+	})
+}
