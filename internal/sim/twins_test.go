@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// keepOldAddress has some nodes go on sending to a machine that was replaced under its name.
+func keepOldAddress(old *Node, nodes ...*Node) {
+	for _, n := range nodes {
+		old.world.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
+			if from == n && to != old && to.Name == old.Name && m.Via == "" && m.From.Node == n.Name {
+				n.Link(old).send(m)
+			}
+			return m.From.Node == old.Name && m.Via != "", 0
+		})
+	}
+}
+
+// One voter of five is cut off from the leader's side, and an empty machine is started there under its
+// name. The network splits just after that machine's Join has reached witness. On the smaller side, the
+// log's connections to holder and old are stalled, while leases still get through.
+func TestR4ReplacedVoterThatStillRunsGivesNoLease(t *testing.T) {
+	raceScenario(t, even(5, 0, lenient), replaceOneOfFive)
+}
+
+// The same, with grantors that stop renewing a holder which stays behind.
+func TestR4ReplacedVoterThatStillRunsGivesNoLeaseUnderR10(t *testing.T) {
+	raceScenario(t, even(5, 0, replica.Tuning{}), replaceOneOfFive)
+}
+
+func replaceOneOfFive(w *World) {
+	leader, others := w.cast()
+	holder, witness, old, fourth := others[0], others[1], others[2], others[3]
+	leader.set("ban", "none")
+	w.Run(time.Second)
+	split([]*Node{old}, []*Node{leader, fourth})
+
+	replacement := old.replace()
+	small, large := []*Node{holder, witness, old}, []*Node{leader, fourth, replacement}
+	split(small, []*Node{replacement})
+	isItsJoin := carries(func(e wire.Entry) bool {
+		return e.Join != nil && e.Join.Peer.Incarnation == replacement.process.incarnation
+	})
+	sent := false
+	w.Intercept(func(from, _ *Node, m *wire.Message) (bool, time.Duration) {
+		if !sent && isItsJoin(m.Body) {
+			sent = true
+			w.After(30*ms, func() { split(small, large) })
+		}
+		fromSmall := from == holder || from == witness
+		stalled := m.To == holder.Name || m.To == old.Name && fromSmall
+		return sent && stalled && is[*wire.Append](m), 0
+	})
+	keepOldAddress(old, holder, witness)
+	w.Await("the replacement serves", 20*time.Second, replacement.Serving)
+	leader.set("ban", "cheating")
+	holder.poll("ban", time.Second)
+	w.filters = nil
+	old.Crash()
+}
+
+// Of three voters, the old process reaches only one and its replacement only the other. The snapshot
+// is slow, so the replacement's wait from its start is over when it joins.
+func TestR4ReplacedVoterThatStillRunsServesNothingStale(t *testing.T) {
+	scenario(t, even(3, 0, longLeases), func(w *World) {
+		leader, others := w.cast()
+		old, between := others[0], others[1]
+		leader.set("k", "old")
+		w.Run(time.Second)
+		split([]*Node{old}, []*Node{leader})
+		replacement := old.replace()
+		split([]*Node{replacement}, []*Node{between, old})
+		w.Intercept(func(from, _ *Node, m *wire.Message) (bool, time.Duration) {
+			return m.Via != "" || from == between && m.To == old.Name && is[*wire.Append](m), 0
+		})
+		keepOldAddress(old, between)
+		leader.SnapshotRate = slowSnapshot / 3
+		w.Await("the replacement joins", 20*time.Second, func() bool { return replacement.Status().Flags.Has(wire.HasJoined) })
+		if !old.Leased() {
+			w.Failf("the script did not keep the old process's lease alive")
+		}
+		hunt(leader, old, "k")
+		w.filters = nil
+		old.Crash()
+	})
+}
