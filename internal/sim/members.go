@@ -7,8 +7,8 @@ import (
 	"github.com/perchdb/perch/internal/wire"
 )
 
-// The faults here change the membership. They leave the voters alone while a disk is
-// bad, since fewer or other voters might not outvote it.
+// The faults here change the membership. While disks are bad, they make only those
+// changes that leave a majority of good ones.
 
 const maxNodes = 10
 
@@ -117,14 +117,15 @@ func (n *nemesis) add() *Node {
 }
 
 func (n *nemesis) promote(reader *Node) {
-	if !n.hasDamage() {
+	n.probeIf(n.hasDamage(), "membership change beside a bad disk")
+	if !slices.Contains(n.damaged, reader) {
 		n.changes = append(n.changes, n.anyMember().Promote(reader))
 	}
 }
 
 // remove may ask for the last voter too: it is for the replica to refuse.
 func (n *nemesis) remove(node *Node) {
-	if !n.hasDamage() {
+	if !n.hasDamage() || n.outvotes(n.damaged, node) {
 		n.changes = append(n.changes, n.anyMember().RemoveMember(node))
 	}
 }
