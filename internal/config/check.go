@@ -148,7 +148,7 @@ func (c *Cluster) countVoters() (total int, byRegion map[string]int) {
 func (c *Cluster) AllLoopback() bool {
 	for _, n := range c.Nodes {
 		for _, a := range n.addresses() {
-			if !a.isLoopback() {
+			if !IsLoopback(a.value) {
 				return false
 			}
 		}
@@ -191,8 +191,10 @@ func (a address) check() error {
 	return nil
 }
 
-func (a address) isLoopback() bool {
-	host, _, _ := net.SplitHostPort(a.value) // a malformed address has no host, and is not loopback
+// IsLoopback reports whether a host and port are of this machine alone. It decides both whether
+// a file needs passwords and what a node listens on, so that the two cannot disagree.
+func IsLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address) // a malformed address has no host, and is not loopback
 	ip, _ := netip.ParseAddr(host)
 	return ip.IsLoopback() || strings.EqualFold(host, "localhost")
 }
