@@ -72,7 +72,7 @@ func (c *Client) download(ctx context.Context, file io.Writer, opts BackupOption
 		if opts.Salvage {
 			path += "?salvage"
 		}
-		body, err = c.open(ctx, http.MethodGet, n, path, nil, nil)
+		body, err = c.open(ctx, http.MethodGet, n, path, nil)
 		return err
 	})
 	if err != nil {

@@ -1,17 +1,16 @@
 package admin
 
 import (
+	"bufio"
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"time"
 
 	"github.com/perchdb/perch/internal/backup"
 )
-
-// foundingHeader carries the order that a restored cluster is founded on.
-const foundingHeader = "Perch-Founding"
 
 func (h handlers) backup(w http.ResponseWriter, r *http.Request) {
 	if !r.URL.Query().Has("salvage") {
@@ -40,13 +39,26 @@ func (h handlers) stage(w http.ResponseWriter, r *http.Request) {
 	answer(w, http.StatusOK, "staged")
 }
 
+// stageFrom takes a line with the order that the cluster is founded on, and then the backup.
+// The order lists all members, and so may be too long for a header.
 func (h handlers) stageFrom(r *http.Request, conn *transfer) error {
+	body := bufio.NewReaderSize(conn.in, maxOrderSize)
+	conn.in = body
+	if err := conn.extend(conn.control.SetReadDeadline); err != nil {
+		return err
+	}
+	line, err := body.ReadSlice('\n')
+	if err != nil {
+		return fmt.Errorf("malformed order: %w", err)
+	}
+	founding := bytes.Clone(line)
+
 	var start bytes.Buffer
 	file, err := backup.NewReader(io.TeeReader(conn, &start))
 	if err != nil {
 		return err
 	}
-	first, err := ParseStaging(h.node, []byte(r.Header.Get(foundingHeader)), file.Header)
+	first, err := ParseStaging(h.node, founding, file.Header)
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"strings"
 	"syscall"
@@ -96,7 +95,7 @@ func (c *Client) send(ctx context.Context, to string, v verb, o order) error {
 }
 
 func (c *Client) call(ctx context.Context, method string, n config.Node, path string, body []byte) ([]byte, error) {
-	answer, err := c.open(ctx, method, n, path, nil, bytes.NewReader(body))
+	answer, err := c.open(ctx, method, n, path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +103,7 @@ func (c *Client) call(ctx context.Context, method string, n config.Node, path st
 }
 
 // open returns the body of an answer that is a success, and any other as an error.
-func (c *Client) open(ctx context.Context, method string, n config.Node, path string, header http.Header, body io.Reader) (io.ReadCloser, error) {
+func (c *Client) open(ctx context.Context, method string, n config.Node, path string, body io.Reader) (io.ReadCloser, error) {
 	scheme := "http://"
 	if c.login.TLS != nil {
 		scheme = "https://"
@@ -113,7 +112,6 @@ func (c *Client) open(ctx context.Context, method string, n config.Node, path st
 	if err != nil {
 		return nil, err
 	}
-	maps.Copy(request.Header, header)
 	if c.login.Password != "" {
 		request.SetBasicAuth(c.login.User, c.login.Password)
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -50,14 +51,15 @@ func (c *Client) stageAll(ctx context.Context, file io.Reader, nodes []config.No
 		pipes, all = append(pipes, pipe), append(all, pipe)
 		context.AfterFunc(ctx, func() { _ = body.Close() })
 		group.Go(func() error {
-			answer, err := c.open(ctx, http.MethodPut, n, "/restore", http.Header{foundingHeader: {string(founding)}}, io.NopCloser(body))
+			answer, err := c.open(ctx, http.MethodPut, n, "/restore", io.NopCloser(body))
 			if err != nil {
 				return fmt.Errorf("%s: %w", n.Name, err)
 			}
 			return answer.Close()
 		})
 	}
-	_, err := io.Copy(io.MultiWriter(all...), file)
+	order := strings.NewReader(string(founding) + "\n")
+	_, err := io.Copy(io.MultiWriter(all...), io.MultiReader(order, file))
 	for _, pipe := range pipes {
 		_ = pipe.CloseWithError(err) // it never fails
 	}

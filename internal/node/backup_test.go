@@ -124,9 +124,9 @@ func (c *cluster) refuseDamaged(file string) {
 	c.check(os.WriteFile(c.path("damaged"), content, 0o600))
 	c.refuses("damaged", "restore", c.path("damaged"))
 
-	request, err := http.NewRequest(http.MethodPut, "http://"+c.file.Nodes[0].Admin+"/restore", bytes.NewReader(content))
+	body := append([]byte(c.stagingOrder(file)+"\n"), content...)
+	request, err := http.NewRequest(http.MethodPut, "http://"+c.file.Nodes[0].Admin+"/restore", bytes.NewReader(body))
 	c.check(err)
-	request.Header.Set("Perch-Founding", c.stagingOrder(file))
 	response, err := http.DefaultClient.Do(request)
 	c.check(err)
 	why, err := io.ReadAll(response.Body)

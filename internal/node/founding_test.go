@@ -10,10 +10,9 @@ import (
 )
 
 // request does one step of an operator's command at one node.
-func (c *cluster) request(method, name, path, founding string, body []byte) {
+func (c *cluster) request(method, name, path string, body []byte) {
 	request, err := http.NewRequest(method, "http://"+c.node(name).Admin+path, bytes.NewReader(body))
 	c.check(err)
-	request.Header.Set("Perch-Founding", founding)
 	response, err := http.DefaultClient.Do(request)
 	c.check(err)
 	c.check(response.Body.Close())
@@ -34,9 +33,10 @@ func TestARestoreOntoOneNodeIsFinishedOnlyByTheSameRestore(t *testing.T) {
 	founding := c.stagingOrder(old.path("monday"))
 	content, err := os.ReadFile(old.path("monday"))
 	c.check(err)
-	c.request(http.MethodPut, "a", "/restore", founding, content)
-	c.request(http.MethodPut, "b", "/restore", founding, content)
-	c.request(http.MethodPost, "a", "/do/restore", "", []byte(founding))
+	staging := append([]byte(founding+"\n"), content...)
+	c.request(http.MethodPut, "a", "/restore", staging)
+	c.request(http.MethodPut, "b", "/restore", staging)
+	c.request(http.MethodPost, "a", "/do/restore", []byte(founding))
 	c.kill("a")
 	c.start("a")
 	c.await(func(n admin.NodeStatus) bool { return n.ClusterID != 0 }, "a")
