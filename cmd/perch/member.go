@@ -9,14 +9,32 @@ import (
 )
 
 func newMemberCommand() *cobra.Command {
-	add := nodeCommand("add", "Add a node that the cluster file describes", (*admin.Client).Add, "%s has been added.")
+	add := memberCommand("add", "Add a node that the cluster file describes", (*admin.Client).Add, "%s has been added.")
 	add.Long = `Add a node that the cluster file describes. It joins as a reader. If the file calls
 it a voter, the command waits until it is running and has caught up, and promotes
 it. The running nodes learn its address from the log, and need no restart.`
 	return group("member", "Add, promote and remove nodes", add,
-		nodeCommand("promote", "Make a reader a voter, once it has caught up", (*admin.Client).Promote, "%s is a voter."),
-		nodeCommand("remove", "Take a node out of the cluster; it then stops", (*admin.Client).Remove,
+		memberCommand("promote", "Make a reader a voter, once it has caught up", (*admin.Client).Promote, "%s is a voter."),
+		memberCommand("remove", "Take a node out of the cluster; it then stops", (*admin.Client).Remove,
 			"%s has been removed. Take it out of the cluster file too."))
+}
+
+// memberCommand is nodeCommand for a change of members, which may put too many voters in one region.
+func memberCommand(verb, short string, change func(*admin.Client, context.Context, string) error, done string) *cobra.Command {
+	var allow bool
+	var cmd *cobra.Command
+	cmd = nodeCommand(verb, short, func(c *admin.Client, ctx context.Context, name string) error {
+		c.AllowRegionMajority = allow
+		if err := change(c, ctx, name); err != nil {
+			return err
+		}
+		if warning := c.Survey(ctx).Warning; warning != "" {
+			cmd.PrintErrf("Warning: %s.\n", warning)
+		}
+		return nil
+	}, done)
+	cmd.Flags().BoolVar(&allow, "allow-region-majority", false, "go on although one region would hold most of the voters, and could take acknowledged writes with it")
+	return cmd
 }
 
 // nodeCommand returns a command that does something to one node, and says so.

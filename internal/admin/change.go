@@ -93,6 +93,9 @@ func (c *Client) Add(ctx context.Context, name string) error {
 	err = c.change(ctx, patience, func(s *Survey) error {
 		m, isMember := s.member(name)
 		if !isMember {
+			if err := c.checkSpread(s.Members, s.withVoter(memberOf(n))); n.Voter && err != nil {
+				return err
+			}
 			return c.send(ctx, s.Leader, verbAdd, s.orderAbout(memberOf(n)))
 		}
 		if m.Region != n.Region {
@@ -110,8 +113,12 @@ func (c *Client) Add(ctx context.Context, name string) error {
 // Promote makes a reader a voter, waiting until it has caught up.
 func (c *Client) Promote(ctx context.Context, name string) error {
 	return c.change(ctx, catchUpPatience, func(s *Survey) error {
-		if m, _ := s.member(name); m.Voter {
+		m, isMember := s.member(name)
+		if m.Voter {
 			return nil
+		}
+		if err := c.checkSpread(s.Members, s.withVoter(m)); isMember && err != nil {
+			return err
 		}
 		return c.send(ctx, s.Leader, verbPromote, s.orderAbout(Member{Name: name}))
 	})
@@ -126,6 +133,9 @@ func (c *Client) Remove(ctx context.Context, name string) error {
 				return nil
 			}
 			return fmt.Errorf("%s is not a member: see perch status", name)
+		}
+		if err := c.checkSpread(s.Members, s.without(name)); err != nil {
+			return err
 		}
 		asked = true
 		if s.Leader != name {

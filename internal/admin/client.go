@@ -26,6 +26,9 @@ const (
 
 // Client operates the cluster that a file describes, through its admin ports.
 type Client struct {
+	// AllowRegionMajority lets a change of members leave most voters in one of several regions.
+	AllowRegionMajority bool
+
 	cluster *config.Cluster
 	login   access.Login
 	http    *http.Client

@@ -23,6 +23,9 @@ type Survey struct {
 	Members []Member `json:"members"`
 	Roster  []Range  `json:"roster"`
 
+	// Warning says what the loss of one region would do, unless those members would go on without it.
+	Warning string `json:"warning,omitempty"`
+
 	Placement *Placement `json:"placement,omitempty"` // the leader's
 
 	Nodes []NodeStatus `json:"nodes"` // in the order of the cluster file
@@ -50,6 +53,7 @@ func summarize(cluster string, nodes []NodeStatus) *Survey {
 		return s
 	}
 	s.Members, s.Roster = s.foremost.Members, s.foremost.Roster
+	s.Warning = placementWarning(s.Members)
 	voters, followers := s.voters(), map[string]int{}
 	for _, voter := range voters {
 		n := s.node(voter)
@@ -164,6 +168,9 @@ func (s *Survey) Print(w io.Writer) error {
 			n.Region = m.Region
 			rows = append(rows, s.row(n))
 		}
+	}
+	if s.Warning != "" {
+		rows = append(rows, nil, []string{"Warning: " + s.Warning + "."})
 	}
 	if s.foremost != nil {
 		rows = append(append(rows, nil), s.rosterRows()...)

@@ -59,6 +59,7 @@ func (w *World) Perch(file *config.Cluster, what string, run func(context.Contex
 	w.operators.commands = append(w.operators.commands, c)
 	c.logf("starts, with %s", describeFile(file))
 	client := admin.NewLinkedClient(file, operatorLink{c}, commandNotes{c})
+	client.AllowRegionMajority = true // The simulator puts its nodes anywhere.
 	c.spawn(func() { c.end(run(context.Background(), client)) })
 	return c
 }

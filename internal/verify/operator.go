@@ -38,6 +38,9 @@ func (b *blow) unpin() error {
 	return b.operateInTurn([]string{"roster", "pin", b.detail, b.target}, []string{"roster", "unpin", b.detail})
 }
 
+// anyRegion lets changes that overlap pass through a majority in one region.
+const anyRegion = "--allow-region-majority"
+
 // replaceMember takes the target out of the cluster, and adds it again with an
 // empty disk. The cluster file says whether it is then promoted.
 func (b *blow) replaceMember() error { return b.inBackground(b.replacement()) }
@@ -50,7 +53,7 @@ func (b *blow) promoteReader() error {
 	}
 	asVoter, replace := b.moment(), b.replacement()
 	return b.inBackground(func() error {
-		if err := b.insist("member", "promote", b.target); err != nil {
+		if err := b.insist("member", "promote", b.target, anyRegion); err != nil {
 			return err
 		}
 		time.Sleep(asVoter)
@@ -64,14 +67,14 @@ func (b *blow) replacement() func() error {
 	removed := b.moment()
 	return func() error {
 		// An earlier attempt may have taken effect after it had given up.
-		if err := b.insist("member", "remove", b.target); err != nil && (!b.shared || !isGone(err)) {
+		if err := b.insist("member", "remove", b.target, anyRegion); err != nil && (!b.shared || !isGone(err)) {
 			return err
 		}
 		time.Sleep(removed)
 		if err := onDisk(emptyDisk)(b); err != nil {
 			return err
 		}
-		return errors.Join(b.restart(), b.insist("member", "add", b.target))
+		return errors.Join(b.restart(), b.insist("member", "add", b.target, anyRegion))
 	}
 }
 
