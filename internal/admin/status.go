@@ -91,6 +91,7 @@ type Range struct {
 // Peer is what one node knows of another.
 type Peer struct {
 	Name        string  `json:"name"`
+	Address     string  `json:"address,omitempty"` // where the node dials it
 	Connected   bool    `json:"connected"`
 	Silent      bool    `json:"silent"`
 	Via         string  `json:"via,omitempty"`
@@ -135,6 +136,7 @@ func describe(v View) NodeStatus {
 		s.Peers = append(s.Peers, Peer{
 			Name: string(p.Node), Connected: v.Traffic[p.Node].Connected, Silent: p.Silent, Via: string(p.Via),
 			RoundTripMS: milliseconds(p.RoundTrip), LagMS: milliseconds(p.Lag), Owed: p.Owed, Probation: p.Probation,
+			Address: v.Traffic[p.Node].Address,
 		})
 	}
 	return s

@@ -193,6 +193,7 @@ func (s *Survey) row(n NodeStatus) []string {
 	} else if m, isMember := s.member(n.Name); isMember && m.Region != n.Region {
 		notes = append(notes, "the cluster has it in region "+m.Region+", whatever its file says")
 	}
+	notes = append(notes, s.addressNotes(n)...)
 	if note := n.clockNote(); note != "" {
 		notes = append(notes, note)
 	}
@@ -210,6 +211,20 @@ func (s *Survey) row(n NodeStatus) []string {
 		}
 	}
 	return []string{n.Name, n.Region, s.role(n.Name), lease, released, lag, roundTrip, n.Clock.bound(), n.Clock.wait(), strings.Join(notes, "; ")}
+}
+
+// addressNotes names the running members that a node fails to reach at an address which only its own file has.
+func (s *Survey) addressNotes(n NodeStatus) (notes []string) {
+	for _, p := range n.Peers {
+		m, isMember := s.member(p.Name)
+		if !isMember || p.Connected || s.node(p.Name).Error != "" {
+			continue
+		}
+		if p.Address != "" && p.Address != m.Address {
+			notes = append(notes, fmt.Sprintf("it cannot reach %s at %s, and the cluster has it at %s: check its cluster file", p.Name, p.Address, m.Address))
+		}
+	}
+	return notes
 }
 
 func (s *Survey) role(name string) string {

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"net/http"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/perchdb/perch/internal/admin"
@@ -61,4 +64,36 @@ func TestARemovedNameIsAddedAgainAtAnotherAddress(t *testing.T) {
 	c.kill("a")
 	c.recall("kept", "c")
 	c.agree("new", "b", "c")
+}
+
+func TestARestartWithAnOldFileDialsTheAddressInTheLog(t *testing.T) {
+	c := formed(t, "a", "b", "c")
+	c.check(os.WriteFile(c.path("old.toml"), c.file.Marshal(), 0o644))
+	c.flags["a"] = []string{"--config", c.path("old.toml")}
+	c.eventually("a has noted the addresses", func() bool {
+		_, err := os.Stat(filepath.Join(c.path("a"), "ADDRESSES"))
+		return err == nil
+	})
+	c.must("member", "remove", "c")
+	c.kill("c")
+	c.check(os.RemoveAll(c.path("c")))
+	c.file.Nodes = c.file.Nodes[:2]
+	c.describe("c")
+	c.start("c")
+	c.must("member", "add", "c")
+	c.must("backup", "--node", "a", c.path("unused")) // so a has saved the change
+	c.terminate("a")
+	c.start("a")
+	c.await(func(n admin.NodeStatus) bool {
+		return n.Ready && slices.ContainsFunc(n.Peers, func(p admin.Peer) bool { return p.Name == "c" && p.Connected })
+	}, "a")
+	c.contains(c.log("a"), "update the file")
+
+	// An empty folder has only the file to go by, so the operator is told.
+	c.kill("a")
+	c.check(os.RemoveAll(c.path("a")))
+	c.start("a")
+	c.eventually("the status names the old address", func() bool {
+		return strings.Contains(c.must("status"), "and the cluster has it at "+c.node("c").Peer)
+	})
 }

@@ -18,6 +18,7 @@ func (s *Store) runChores() {
 		case now := <-ticker.C:
 			s.must(s.chores(now))
 			s.must(s.noteVoters(s.view.Load().state.saved.Load()))
+			s.must(s.noteAddresses(s.view.Load().state.saved.Load()))
 			s.lookForAside(s.SetAside())
 		}
 	}

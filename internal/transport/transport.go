@@ -25,6 +25,10 @@ type Options struct {
 	// log gives its name a new address, since the name is then another machine's.
 	Addresses map[wire.NodeID]string
 
+	// Logged has those of Addresses that the log gave to the same names before this
+	// run. So one that the log has since replaced is dropped after a restart too.
+	Logged map[wire.NodeID]string
+
 	// Deliver is called with each message, on its connection's goroutine. While
 	// it blocks, that lane of that peer is held back and no other.
 	Deliver func(*wire.Message)
@@ -89,6 +93,7 @@ type Traffic struct {
 	Sent, Received uint64 // bytes, snapshots included
 	Dropped        uint64 // messages that were never written
 	Connected      bool   // the peer has welcomed every lane
+	Address        string // where it is dialled
 }
 
 // Start accepts peers on l, which it owns from now on, and dials them.
@@ -97,6 +102,7 @@ func Start(l net.Listener, opts Options) *Transport {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.file = maps.Clone(opts.Addresses)
 	t.logged = map[wire.NodeID]string{}
+	maps.Copy(t.logged, opts.Logged)
 	t.SetMembers(nil)
 	t.running.Go(func() { t.accept(l) })
 	return t
@@ -129,6 +135,9 @@ func (t *Transport) noteAddress(m wire.Member) {
 		return
 	}
 	if last, known := t.logged[m.Node]; known && last != m.Address {
+		if t.file[m.Node] != m.Address {
+			t.opts.Log.Warn("the cluster has a newer address for a node than the cluster file: update the file", "peer", m.Node, "address", m.Address, "in_file", t.file[m.Node])
+		}
 		delete(t.file, m.Node)
 	}
 	t.logged[m.Node] = m.Address
@@ -158,7 +167,7 @@ func (t *Transport) Traffic() map[wire.NodeID]Traffic {
 	defer t.mu.RUnlock()
 	traffic := make(map[wire.NodeID]Traffic, len(t.peers))
 	for name, p := range t.peers {
-		traffic[name] = Traffic{p.sent.Load(), p.received.Load(), p.dropped.Load(), p.welcomed.Load() == int32(wire.Lanes)}
+		traffic[name] = Traffic{p.sent.Load(), p.received.Load(), p.dropped.Load(), p.welcomed.Load() == int32(wire.Lanes), p.address}
 	}
 	return traffic
 }
