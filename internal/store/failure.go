@@ -1,9 +1,14 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
+	"strconv"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -22,7 +27,7 @@ func (s *Store) must(err error) {
 	if err == nil {
 		return
 	}
-	if pebble.IsCorruptionError(err) || errors.Is(err, errMalformed) {
+	if pebble.IsCorruptionError(err) || errors.Is(err, errMalformed) || s.staysUnreadable(err) {
 		err = s.Condemn(s.folder.damaged(err))
 	} else {
 		err = s.failure(err)
@@ -33,6 +38,58 @@ func (s *Store) must(err error) {
 	panic(err)
 }
 
+// unreadableRuns is how many runs must fail to read one file before that counts as damage.
+// An error that passes, such as from a loose cable, should not cost a node its data.
+const unreadableRuns = 3
+
+// IsUnreadable reports whether the disk failed to deliver a file. A bad sector shows so, and so
+// does any rot under a file system with checksums of its own.
+func IsUnreadable(err error) bool { return unreadablePath(err) != "" }
+
+func unreadablePath(err error) string {
+	failed, ok := errors.AsType[*fs.PathError](err)
+	if !ok || !slices.Contains([]string{"open", "read", "readdirent"}, failed.Op) {
+		return ""
+	}
+	if errors.Is(failed, syscall.EIO) || errors.Is(failed, syscall.EBADMSG) {
+		return failed.Path
+	}
+	return ""
+}
+
+// staysUnreadable notes on the disk which file err is about, if that could not be read. It reports
+// whether enough runs have now ended so, with no whole pass of the scrub in between.
+func (s *Store) staysUnreadable(err error) bool {
+	path := unreadablePath(err)
+	if path == "" || s.options.isCopy {
+		return false
+	}
+	s.condemning.Lock()
+	defer s.condemning.Unlock()
+	line := []byte(strconv.Quote(path) + "\n")
+	note, _ := s.folder.read(unreadableName)  // Without it, the count begins again.
+	if !slices.Contains(s.unreadable, path) { // Several goroutines may meet the same block.
+		s.unreadable = append(s.unreadable, path)
+		note = append(note, line...)
+		if s.folder.write(unreadableName, note) != nil {
+			return false // The whole disk may be away.
+		}
+	}
+	return bytes.Count(note, line) >= unreadableRuns
+}
+
+// forgetUnreadable is for when every file has been read.
+func (s *Store) forgetUnreadable() {
+	s.condemning.Lock()
+	defer s.condemning.Unlock()
+	if len(s.unreadable) == 0 {
+		_ = s.folder.fs.Remove(s.folder.path(unreadableName)) // There is usually none.
+	}
+}
+
 func (s *Store) failure(err error) error {
+	if IsUnreadable(err) && !s.options.isCopy {
+		err = fmt.Errorf("%w; if %d runs fail to read that file, the data counts as damaged", err, unreadableRuns)
+	}
 	return s.folder.withAsideHint(fmt.Errorf("storage in %s failed (check the disk and its free space, then start the node again): %w", s.folder.dir, err))
 }

@@ -40,6 +40,7 @@ func (s *Store) scrub() {
 				s.must(fmt.Errorf("scrub %s: %w", path, err))
 			}
 		}
+		s.forgetUnreadable()
 		s.scrubs.Add(1)
 		if !clock.Sleep(s.ctx, scrubRest) {
 			return

@@ -1,0 +1,15 @@
+# A block that could not be read put a node in a crash loop that only an operator ended
+
+Status: fixed.
+
+**How it showed.** Every read of one old log file failed with EIO, as on a bad sector. The node exited at each of five starts, and set nothing aside.
+
+**Cause.** The store never took an error of the system for damage. That is right for one that passes, but nothing noticed one that lasts.
+
+**Fix.** A run that fails to read a file notes its name in `data/UNREADABLE`. The third run that fails on the same file takes it for damage, so the node sets its data aside
+and is repaired from its peers. A whole pass of the scrub clears the note. If the note cannot be written, the whole disk may be away, and the run does not count.
+`perch backup folder --skip-log` also passes over a log that cannot be read.
+
+**Tests.** `store.TestAFileThatTheScrubCanNeverReadIsDamage` and `store.TestAFileThatOpenCanNeverReadIsDamage`. Both fail without the fix.
+
+**Cost.** A disk that fails the same read in three runs, and would then have got better, costs its node a snapshot. The data that was set aside is kept.
