@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
@@ -23,7 +24,9 @@ func TestAFileThatOpenCanNeverReadIsDamage(t *testing.T) {
 	f, _ := closedFolder(t)
 	fail := func(run int) {
 		t.Helper()
-		_, err := Open(f.dir, f.withBadSector(f.files(t, logName, "MANIFEST")[len(f.files(t, logName, "MANIFEST"))-1]))
+		database, err := pebble.Peek(f.path(logName), f.fs)
+		must(t, err)
+		_, err = Open(f.dir, f.withBadSector(database.ManifestFilename))
 		if !errors.Is(err, syscall.EIO) || errors.Is(err, ErrDamaged) != (run == 3) {
 			t.Fatalf("run %d ended with %v", run, err)
 		}
