@@ -43,6 +43,9 @@ type order struct {
 	// Base, with ID, is the version of the membership that a change of it was meant for.
 	Base uint64 `json:"base,omitempty"`
 
+	// Seen is when the command last saw the node that it tells to recover.
+	Seen replica.Moment `json:"seen,omitzero"`
+
 	Cluster    string        `json:"cluster"`
 	ID         uint64        `json:"id,omitempty,string"`
 	Member     Member        `json:"member,omitzero"`
@@ -66,7 +69,7 @@ func (o order) operation(v verb, n Node) (Operation, error) {
 	case verbRestore:
 		return func(r *replica.Replica, done replica.Done) { done(nil, n.StartFromBackup(r, o.ID)) }, nil
 	case verbRecover:
-		return func(r *replica.Replica, done replica.Done) { done(nil, r.Recover()) }, nil
+		return func(r *replica.Replica, done replica.Done) { done(nil, r.Recover(o.Seen)) }, nil
 	case verbLead:
 		return func(r *replica.Replica, done replica.Done) { done(nil, r.MoveLeader(node)) }, nil
 	case verbPin:

@@ -52,7 +52,7 @@ func (c *Client) consent(ctx context.Context, s *Survey, voters []string) error 
 	refusals := make([]error, len(voters))
 	c.link.Together(len(voters), func(i int) {
 		if n := s.node(voters[i]); n.Error == "" {
-			refusals[i] = c.send(ctx, n.Name, verbRecover, order{})
+			refusals[i] = c.send(ctx, n.Name, verbRecover, order{Seen: n.Moment})
 		}
 	})
 	var reasons []string

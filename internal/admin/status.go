@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/store"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -22,6 +23,9 @@ type NodeStatus struct {
 	Cluster   string `json:"cluster"`
 	ClusterID uint64 `json:"cluster_id,string"` // zero while the node is empty
 	Version   string `json:"version"`
+
+	// Moment is when the node gave this account. An order to recover quotes it.
+	Moment replica.Moment `json:"moment"`
 
 	// Started says that its cluster has had a ballot. Until then it is only half formed.
 	Started bool `json:"started"`
@@ -121,6 +125,7 @@ func describe(v View) NodeStatus {
 		BadClock: r.Flags.Has(wire.BadClock), Joined: r.Flags.Has(wire.HasJoined), WholeDisk: r.Flags.Has(wire.WholeDisk),
 		Received: r.Received, Accepted: r.Accepted, Chosen: r.Chosen, Highest: r.Highest, Released: r.Released, Saved: r.Saved,
 	}
+	s.Moment = r.Moment
 	s.Started = r.Started
 	s.Era = r.Lead.Ballot.Era
 	s.Kept = r.Lead.Ballot.Kept

@@ -105,7 +105,7 @@ func repeats(list, last []wire.Peer) bool { return len(list) > 0 && slices.Equal
 
 func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
 	p := &pb.Report{
-		Prefixes: each(r.Prefixes, packPrefix), MembersVersion: r.MembersVersion,
+		Prefixes: each(r.Prefixes, packPrefix), MembersVersion: r.MembersVersion, Replaced: each(r.Replaced, packBallot),
 		Seq: r.Seq, Lead: packLead(r.Lead),
 		Received: uint64(r.Received), Accepted: uint64(r.Accepted), Chosen: uint64(r.Chosen),
 		Highest: uint64(r.Highest), Released: uint64(r.Released),
@@ -121,7 +121,7 @@ func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
 
 func (s *Stream) unpackReport(p *pb.Report) *wire.Report {
 	r := &wire.Report{
-		Prefixes: each(p.Prefixes, unpackPrefix), MembersVersion: p.MembersVersion,
+		Prefixes: each(p.Prefixes, unpackPrefix), MembersVersion: p.MembersVersion, Replaced: each(p.Replaced, unpackBallot),
 		Seq: p.Seq, Lead: unpackLead(p.Lead),
 		Received: wire.Slot(p.Received), Accepted: wire.Slot(p.Accepted), Chosen: wire.Slot(p.Chosen),
 		Highest: wire.Slot(p.Highest), Released: wire.Slot(p.Released),

@@ -276,7 +276,7 @@ func TestR14CatchingUpInARivalRecoveryCountsAtOnce(t *testing.T) {
 func seemStalled(to *Node) {
 	alter(to, func(r *wire.Report) {
 		r.Chosen = min(r.Chosen, r.Lead.Ballot.Kept)
-		r.Flags &^= wire.Prevails
+		r.Replaced = nil
 		r.Prefixes = nil
 	})
 }

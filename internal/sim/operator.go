@@ -71,11 +71,15 @@ func (n *Node) MoveLeader(to *Node) *Order {
 
 // Recover tells every node to go on with a bare majority of disks, and returns n's order.
 func (n *Node) Recover() *Order {
-	give := func(r *replica.Replica, done replica.Done) { done(nil, r.Recover()) }
 	for _, other := range n.world.Others(n) {
-		other.order("recover", give)
+		other.consent()
 	}
-	return n.order("recover", give)
+	return n.consent()
+}
+
+// consent tells n alone that its disk may count in a forced recovery.
+func (n *Node) consent() *Order {
+	return n.order("recover", func(r *replica.Replica, done replica.Done) { done(nil, r.Recover(r.Status().Moment)) })
 }
 
 // AddMember asks n to add a node as a reader.

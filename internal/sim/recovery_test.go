@@ -234,7 +234,7 @@ func TestR14ConsentLapses(t *testing.T) {
 func TestR14NodeOfAnotherEraGetsNoLease(t *testing.T) {
 	scenario(t, even(3, 0, lenient), func(w *World) {
 		absent, survivors := loseAWrite(w)
-		alter(absent, func(r *wire.Report) { r.Flags &^= wire.Prevails })
+		alter(absent, func(r *wire.Report) { r.Replaced = nil })
 		withhold(absent, func(m *wire.Message) bool {
 			if g, ok := m.Body.(*wire.Grant); ok && g.Length > 0 {
 				w.probes["granted"]++

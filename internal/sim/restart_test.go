@@ -88,6 +88,10 @@ func TestR13LateJoinDoesNotUndoANewerOne(t *testing.T) {
 		restart()
 		replay()
 		w.Run(time.Second)
+		n.Pause() // While its successor answers, a dead process is not even heard.
+		w.Run(time.Second)
+		replay()
+		w.Run(time.Second)
 	})
 }
 

@@ -109,6 +109,10 @@ type Report struct {
 
 	// MembersVersion counts the changes of members that the sender has seen chosen. It is sent with Prefixes.
 	MembersVersion uint64
+
+	// Replaced lists ballots of other eras that the sender, as leader, has heard of. Since then, a joined
+	// majority has shown that it has on disk all that lower ballots chose (R14).
+	Replaced []Ballot
 }
 
 // Prefix names the start of a chosen log: see package lineage.
@@ -155,7 +159,6 @@ const (
 	GoingRound                     // some peer is in Silent because the link with it only trickles
 	Consents                       // an operator lets its disk count in a forced recovery (R14)
 	Unbound                        // it has promised to a forced recovery, but accepted nothing from it
-	Prevails                       // it leads, and a joined majority has on disk all that lower ballots chose
 	EraWritten                     // its chosen log has a slot whose author is of its era (R14)
 	Outgrown                       // the cluster may have voters that it does not know of, so it joins no restart (R14)
 )

@@ -1439,6 +1439,7 @@ type Report struct {
 	Passed           int64                  `protobuf:"fixed64,15,opt,name=passed,proto3" json:"passed,omitempty"`
 	Prefixes         []*Prefix              `protobuf:"bytes,31,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	MembersVersion   uint64                 `protobuf:"varint,32,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"`
+	Replaced         []*Ballot              `protobuf:"bytes,33,rep,name=replaced,proto3" json:"replaced,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1590,6 +1591,13 @@ func (x *Report) GetMembersVersion() uint64 {
 		return x.MembersVersion
 	}
 	return 0
+}
+
+func (x *Report) GetReplaced() []*Ballot {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
 }
 
 type Prefix struct {
@@ -2954,7 +2962,7 @@ const file_perch_proto_rawDesc = "" +
 	"\fbrief_report\x18\x15 \x01(\v2\r.perch.ReportH\x00R\vbriefReport\x12-\n" +
 	"\bsounding\x18\x16 \x01(\v2\x0f.perch.SoundingH\x00R\bsounding\x12*\n" +
 	"\alisting\x18\x1a \x01(\v2\x0e.perch.ListingH\x00R\alistingB\x06\n" +
-	"\x04body\"\x98\x04\n" +
+	"\x04body\"\xc3\x04\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1f\n" +
 	"\x04lead\x18\x02 \x01(\v2\v.perch.LeadR\x04lead\x12\x1a\n" +
@@ -2973,7 +2981,8 @@ const file_perch_proto_rawDesc = "" +
 	"\x12gathered_as_before\x18\x0e \x01(\bR\x10gatheredAsBefore\x12\x16\n" +
 	"\x06passed\x18\x0f \x01(\x10R\x06passed\x12)\n" +
 	"\bprefixes\x18\x1f \x03(\v2\r.perch.PrefixR\bprefixes\x12'\n" +
-	"\x0fmembers_version\x18  \x01(\x04R\x0emembersVersionJ\x04\b\x1e\x10\x1f\":\n" +
+	"\x0fmembers_version\x18  \x01(\x04R\x0emembersVersion\x12)\n" +
+	"\breplaced\x18! \x03(\v2\r.perch.BallotR\breplacedJ\x04\b\x1e\x10\x1f\":\n" +
 	"\x06Prefix\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xd6\x01\n" +
@@ -3164,25 +3173,26 @@ var file_perch_proto_depIdxs = []int32{
 	0,  // 33: perch.Report.owes:type_name -> perch.Peer
 	0,  // 34: perch.Report.gathered:type_name -> perch.Peer
 	17, // 35: perch.Report.prefixes:type_name -> perch.Prefix
-	19, // 36: perch.Survey.links:type_name -> perch.Link
-	1,  // 37: perch.Promise.ballot:type_name -> perch.Ballot
-	4,  // 38: perch.Promise.entries:type_name -> perch.Entry
-	2,  // 39: perch.Append.lead:type_name -> perch.Lead
-	4,  // 40: perch.Append.entries:type_name -> perch.Entry
-	1,  // 41: perch.Rewind.ballot:type_name -> perch.Ballot
-	5,  // 42: perch.Submit.writes:type_name -> perch.Write
-	26, // 43: perch.Submit.probe:type_name -> perch.Probe
-	2,  // 44: perch.Echo.lead:type_name -> perch.Lead
-	26, // 45: perch.Echo.probe:type_name -> perch.Probe
-	29, // 46: perch.Listing.distances:type_name -> perch.Distance
-	34, // 47: perch.Traffic.local:type_name -> perch.Sample
-	34, // 48: perch.Traffic.forwarded:type_name -> perch.Sample
-	34, // 49: perch.Traffic.writes:type_name -> perch.Sample
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	1,  // 36: perch.Report.replaced:type_name -> perch.Ballot
+	19, // 37: perch.Survey.links:type_name -> perch.Link
+	1,  // 38: perch.Promise.ballot:type_name -> perch.Ballot
+	4,  // 39: perch.Promise.entries:type_name -> perch.Entry
+	2,  // 40: perch.Append.lead:type_name -> perch.Lead
+	4,  // 41: perch.Append.entries:type_name -> perch.Entry
+	1,  // 42: perch.Rewind.ballot:type_name -> perch.Ballot
+	5,  // 43: perch.Submit.writes:type_name -> perch.Write
+	26, // 44: perch.Submit.probe:type_name -> perch.Probe
+	2,  // 45: perch.Echo.lead:type_name -> perch.Lead
+	26, // 46: perch.Echo.probe:type_name -> perch.Probe
+	29, // 47: perch.Listing.distances:type_name -> perch.Distance
+	34, // 48: perch.Traffic.local:type_name -> perch.Sample
+	34, // 49: perch.Traffic.forwarded:type_name -> perch.Sample
+	34, // 50: perch.Traffic.writes:type_name -> perch.Sample
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_perch_proto_init() }

@@ -3,7 +3,7 @@ package mutants
 func init() { table = append(table, recoveryMutants...) }
 
 // withoutProof sets data aside on hearing of any era that may lack it, as the first release did.
-var withoutProof = patch{"replica.Replica.meet", `compared && report.Flags.Has(wire.Prevails)`, `(compared || true) && !mayFollow(&own, report)`}
+var withoutProof = patch{"replica.Replica.meet", `compared && isReplaced`, `(compared || true) && !mayFollow(&own, report)`}
 
 // withoutDigests compares logs by their eras alone.
 var withoutDigests = patch{"replica.contains", `ofNode != 0`, `false`}
@@ -151,6 +151,22 @@ var recoveryMutants = []mutant{
 	}},
 	{"R14/running_majority_outlives", "sim.TestR14RecoveryOfFormerVotersYieldsToARunningMajority", wrongAnswer, []patch{
 		{"replica.Replica.meet", ` && !r.outlives(report)`, ``},
+	}},
+	{"R14/proof_is_fresh", "sim.TestR14WokenLeaderSetsNobodyAside", wrongAnswer, []patch{
+		{"replica.Replica.prevailsOver", `p.aliveAt <= other.heardAt`, `false`},
+	}},
+	{"R14/proof_names_its_ballot", "sim.TestR14LateProofSetsNobodyAside", wrongAnswer, []patch{
+		{"replica.Replica.meet", `slices.Contains(report.Replaced, r.lead.Ballot)`, `len(report.Replaced) > 0`},
+	}},
+	{"R14/order_names_its_process", "sim.TestR14LateOrderToRecoverGivesNoConsent/later_process", wrongAnswer, []patch{
+		{"replica.Replica.Recover", `seen.Incarnation != r.self.Incarnation`, `false`},
+		{"replica.Replica.Recover", `min(seen.Mono, r.now.Mono)`, `r.now.Mono`},
+	}},
+	{"R14/order_is_dated", "sim.TestR14LateOrderToRecoverGivesNoConsent/same_process", wrongAnswer, []patch{
+		{"replica.Replica.Recover", `min(seen.Mono, r.now.Mono)`, `r.now.Mono`},
+	}},
+	{"R14/dead_process_is_not_heard", "sim.TestR14LateReportsOfADeadProcessDoNotHideItsSuccessor", noProgress, []patch{
+		{"replica.Replica.hear", `p.hasOutlived(m.From.Incarnation)`, `false`},
 	}},
 	// Any one of these three guards is enough.
 	{"R14/recover_during_a_snapshot", "sim.TestR14RecoverWaitsForASnapshot", noProgress, []patch{
