@@ -51,12 +51,29 @@ func (s *subscription) acknowledge(received wire.Slot) {
 func (r *Replica) feed() {
 	r.lastFed = nil
 	for _, p := range r.peers {
-		if p.cluster == r.cluster && p.apart == nil && (p.report.Feed == r.self.Node || (r.leader != nil && p.member.Voter)) {
+		if p.report.Feed == r.self.Node {
+			p.namedAt = r.awake
+		}
+		if r.feeds(p) {
 			r.feedPeer(p)
 		} else {
 			p.feed.active = false
 		}
 	}
+}
+
+// feeds reports whether this node should send a peer the log.
+func (r *Replica) feeds(p *peer) bool {
+	switch {
+	case p.cluster != r.cluster || p.apart != nil:
+		return false
+	case p.report.Feed == r.self.Node:
+		return true
+	case r.leader != nil && p.member.Voter:
+		return true
+	}
+	// A neighbour that turns to a far feed would otherwise have nothing for a round trip.
+	return p.feed.active && r.sameRegion(p) && r.awake < p.namedAt+r.farthest()
 }
 
 func (r *Replica) feedPeer(p *peer) {
@@ -113,6 +130,11 @@ func (r *Replica) onAppend(from *peer, a *wire.Append) {
 		return
 	}
 	r.follow(a.Lead)
+	if from.Node == r.lead.Leader.Node {
+		for i := range a.Entries {
+			r.pressure.fromLeader.add(&a.Entries[i].Write)
+		}
+	}
 	if a.Lead.Ballot != r.lead.Ballot {
 		return
 	}
@@ -192,7 +214,7 @@ func (r *Replica) isAhead(p *peer) bool {
 // mayFeedReader allows voters, and readers of this region that sort earlier, so
 // that feeds form no cycle and a region without a voter still takes the log once.
 func (r *Replica) mayFeedReader(p *peer) bool {
-	if p.silent || p.cluster != r.cluster || p.is(wire.Leaving) {
+	if p.silent || p.cluster != r.cluster || p.is(wire.Leaving) || r.isTooFar(p) {
 		return false
 	}
 	return p.member.Voter || p.is(wire.Leading) || (r.sameRegion(p) && p.Node < r.self.Node)

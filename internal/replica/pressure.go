@@ -33,6 +33,17 @@ const (
 	holderQueueExcuse = 300 * time.Millisecond
 	leaderQueueExcuse = 1500 * time.Millisecond
 
+	// The rate of the leader's link is measured over this time.
+	linkMemory = 250 * time.Millisecond
+
+	// A link that was full counts as such for this long, which outlasts the repair of a lost packet.
+	fullLinkMemory = 600 * time.Millisecond
+
+	// Once a write has gone unchosen for stuckAfter, an origin may have only this share of
+	// leastWindow in flight. A narrow link needs more than writeTimeout for whole ones.
+	stuckAfter = writeTimeout / 2
+	stuckShare = 1.0 / 16
+
 	// Leases are then lengthened too, by up to this much, if grants have been late.
 	longestStretch = 300 * time.Millisecond
 	stretchMemory  = 5 * time.Second
@@ -76,6 +87,7 @@ type pressure struct {
 	// These are on the awake clock.
 	until                  time.Duration // the window applies
 	refusingUntil          time.Duration // there has lately been no room for a write
+	linkFullUntil          time.Duration // see watchLeaderLink
 	floodUntil             time.Duration // large writes have lately outrun a disk: see feedsFlood
 	seemingSince, seemedAt time.Duration // the first and last signs of the latest overload
 
@@ -84,6 +96,8 @@ type pressure struct {
 	received volume  // the log, over a second
 	best     float64 // of received, in windows
 	fadedAt  time.Duration
+
+	fromLeader volume // all entries that the leader has sent, old copies included, over linkMemory
 
 	stretch time.Duration // how late a majority's grants have been under a heavy log, fading
 }
@@ -95,6 +109,7 @@ func (r *Replica) weighPressure() {
 	p.best = max(p.received.windows(), p.best*float64(bestRateMemory)/float64(bestRateMemory+elapsed))
 	p.received.fade(elapsed, time.Second)
 	p.released.fade(elapsed, due)
+	p.fromLeader.fade(elapsed, linkMemory)
 	p.stretch = max(p.stretch-p.stretch/(stretchMemory/beat), r.queueExcuse(min(r.generalDelay(), longestStretch)))
 	if waiting := r.origin.waiting; len(waiting) > 0 && r.now.Mono > waiting[0].since+due {
 		p.until = r.awake + pressureMemory
@@ -141,7 +156,11 @@ func (r *Replica) writeTime() time.Duration {
 func (r *Replica) admits() bool {
 	p, o := &r.pressure, &r.origin
 	inFlight := volume{float64(o.count), float64(o.bytes)}
-	if r.awake >= p.until || inFlight.windows() < max(p.released.windows(), 1) {
+	least := 1.0
+	if len(o.unchosen) > 0 && r.now.Mono > o.unchosen[0].since+stuckAfter {
+		least = stuckShare
+	}
+	if r.awake >= p.until || inFlight.windows() < max(p.released.windows(), least) {
 		return true
 	}
 	p.until = r.awake + pressureMemory
@@ -177,10 +196,43 @@ func (r *Replica) queueExcuse(excuse time.Duration) time.Duration {
 	return excuse
 }
 
+// leaderLinkIsBusy reports whether the link from the leader carries too much to be one that trickles.
+func (r *Replica) leaderLinkIsBusy() bool {
+	return r.pressure.fromLeader.bytes/linkMemory.Seconds() >= leastCarried/tricklePatience.Seconds()
+}
+
+// watchLeaderLink notes when the link from the leader is full: probes are late, and the log is queued
+// ahead of their echoes, although it comes at about its best rate.
+func (r *Replica) watchLeaderLink(leader *peer, late time.Duration) {
+	p := &r.pressure
+	queued := leader.report.Received > r.log.Received()
+	rate := p.fromLeader.windows() / linkMemory.Seconds()
+	if late > basePatience && queued && r.leaderLinkIsBusy() && rate >= p.best/2 {
+		p.linkFullUntil = r.awake + fullLinkMemory
+	}
+}
+
+func (r *Replica) leaderLinkIsFull() bool { return r.awake < r.pressure.linkFullUntil }
+
+// drainExcuse returns how much of the leader's lateness is put down to a backlog on a full link.
+//
+// A new ballot would not mend that, and would add another copy of the unchosen writes to the queues.
+// Each ballot begins by sending such a copy, so more is excused in its first seconds.
+func (r *Replica) drainExcuse() time.Duration {
+	switch {
+	case !r.leaderLinkIsFull():
+		return 0
+	case r.awake < r.takeover.ballotAt+ballotDrain:
+		return ballotDrain
+	}
+	return leaderQueueExcuse
+}
+
 // freezeExcuse is how much longer than usual a healthy node may be silent. In an overload
-// any of them stops now and then, for its collector or its compactions.
+// any of them stops now and then, for its collector or its compactions. A full link loses
+// packets, and each loss stops a lane until it is repaired.
 func (r *Replica) freezeExcuse() time.Duration {
-	if r.overloaded() {
+	if r.overloaded() || r.leaderLinkIsFull() {
 		return longestStretch
 	}
 	return 0

@@ -51,6 +51,12 @@ func (r *Replica) watchFlows() {
 	if r.mayBlameLinks() {
 		feed, leader = r.directSource(r.reports.feed), r.directSource(r.lead.Leader.Node)
 	}
+	if leader != nil && r.probesAreStuck() {
+		r.goRound(leader)
+	}
+	if r.awake <= r.takeover.ballotAt+ballotDrain {
+		feed, leader = nil, nil
+	}
 	if r.inflow.stuckFor(r.awake, feed, uint64(r.log.Received()), uint64(r.takeover.knownChosen)) > tricklePatience {
 		r.goRound(feed)
 	}
@@ -66,10 +72,20 @@ func (r *Replica) watchFlows() {
 	}
 }
 
+// probesAreStuck reports whether this voter's probes take too long, with nothing much ahead of them
+// either way. That shows a link that is dead for the log, or only late, even in a ballot's first seconds.
+func (r *Replica) probesAreStuck() bool {
+	t := &r.takeover
+	if !t.suspects || r.lead.Ballot.Quorum != wire.Joined || r.awake <= t.progressAt+tricklePatience {
+		return false
+	}
+	return !r.leaderLinkIsBusy() && r.origin.bytes < leastCarried
+}
+
 // mayBlameLinks reports whether neither this node nor the whole cluster is slow.
 func (r *Replica) mayBlameLinks() bool {
 	slow := r.lacksSnapshot() || r.self.is(wire.Strained) || r.disk.bytes > mostUnsavedBytes || r.isBacklogged()
-	settled := r.awake > r.takeover.ballotAt+ballotDrain && r.countVoters(saying(wire.Current)) >= r.chosen.view.Majority()
+	settled := r.countVoters(saying(wire.Current)) >= r.chosen.view.Majority()
 	return !slow && settled && !r.overloaded()
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -16,24 +17,35 @@ func TestLeadersPauseInTurn(t *testing.T) {
 	for _, geography := range []string{"local", "kestrel", "wide", "far"} {
 		for _, voters := range []int{3, 5} {
 			t.Run(fmt.Sprint(geography, "/", voters), func(t *testing.T) {
-				runTrials(t, Options{Geography: geography, Voters: voters}, func(c *trial) (worst Figures) {
-					c.load.Stop()
-					gaps := []time.Duration{700 * ms, 700 * ms, 0, 300 * ms, 1500 * ms}
-					gap := gaps[(c.number-1)%len(gaps)]
-					for turn := range 20 {
-						resume := c.pauseLeader()
-						c.atMost(fmt.Sprintf("resume after pause %d", turn+1), resume, time.Second)
-						worst.Resume = max(worst.Resume, resume)
-						c.Run(gap)
-						if c.number%2 == 1 {
-							c.Await("all nodes serve", recoverWithin, func() bool { return all(c.nodes, (*Node).Serving) })
-						}
-					}
-					return worst
-				})
+				runTrials(t, Options{Geography: geography, Voters: voters}, (*trial).pauseInTurn)
 			})
 		}
 	}
+}
+
+// This trial once took 1,075 ms. TestAnOvertakenSurveyChangesNoRanking has its cause as a scenario.
+func TestLeadersPauseInTurnWithASeedThatFailed(t *testing.T) {
+	t.Parallel()
+	playAll(t, 358, 1, func(seed uint64, trace io.Writer) Result {
+		options := Options{Geography: "far", Voters: 3, Seed: seed, Trace: trace, Messages: *messagesFlag}
+		return Play(options, func(w *World) { newTrial(w, int(seed)).pauseInTurn() })
+	})
+}
+
+func (c *trial) pauseInTurn() (worst Figures) {
+	c.load.Stop()
+	gaps := []time.Duration{700 * ms, 700 * ms, 0, 300 * ms, 1500 * ms}
+	gap := gaps[(c.number-1)%len(gaps)]
+	for turn := range 20 {
+		resume := c.pauseLeader()
+		c.atMost(fmt.Sprintf("resume after pause %d", turn+1), resume, time.Second)
+		worst.Resume = max(worst.Resume, resume)
+		c.Run(gap)
+		if c.number%2 == 1 {
+			c.Await("all nodes serve", recoverWithin, func() bool { return all(c.nodes, (*Node).Serving) })
+		}
+	}
+	return worst
 }
 
 // pauseLeader freezes the leader until every other node has had a write acknowledged, and

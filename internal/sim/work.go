@@ -26,6 +26,9 @@ type Hardware struct {
 	// many may wait for it, as in package node.
 	DiskRate   int
 	MaxBacklog int
+
+	// DiskHangs keeps any save from ending, for as long as it is set.
+	DiskHangs bool
 }
 
 var usualHardware = Hardware{WorkTime: 500 * time.Microsecond, ReadTime: time.Millisecond, MaxBacklog: 128 << 20}
@@ -173,7 +176,7 @@ func (s *store) backlog() (bytes int) {
 // backlogReaches reports whether the backlog is at least one part in so many of its limit.
 func (s *store) backlogReaches(parts int) bool {
 	n := s.process.node
-	reached := n.DiskRate > 0 && s.backlog()*parts >= n.MaxBacklog
+	reached := (n.DiskRate > 0 || n.DiskHangs) && s.backlog()*parts >= n.MaxBacklog
 	s.process.world.probeIf(reached && parts == 1, "a disk was backlogged")
 	return reached
 }
@@ -183,6 +186,8 @@ func (s *store) backlogReaches(parts int) bool {
 func (s *store) afterWriting(first time.Duration, bytes int, then func()) {
 	p, rate := s.process, s.process.node.DiskRate
 	switch {
+	case p.node.DiskHangs:
+		p.after(100*time.Millisecond, func() { s.afterWriting(first, bytes, then) })
 	case rate == 0:
 		p.after(first, then)
 	case bytes <= rate:

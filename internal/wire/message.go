@@ -168,6 +168,8 @@ func (f Flags) Has(want Flags) bool { return f&want == want }
 
 // Survey carries what changes slowly and matters only for speed.
 type Survey struct {
+	Seq uint64 // rises with each survey of one incarnation
+
 	Links   []Link
 	Backups []NodeID // from the leader: who should follow it, best first
 	Met     []string // the starts of the ranges in which a read here has come by a write in flight

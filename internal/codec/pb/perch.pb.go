@@ -1661,6 +1661,7 @@ type Survey struct {
 	TokenMemory   int64                  `protobuf:"varint,12,opt,name=token_memory,json=tokenMemory,proto3" json:"token_memory,omitempty"`
 	Met           [][]byte               `protobuf:"bytes,13,rep,name=met,proto3" json:"met,omitempty"`
 	ClockError    int64                  `protobuf:"varint,14,opt,name=clock_error,json=clockError,proto3" json:"clock_error,omitempty"`
+	Seq           uint64                 `protobuf:"varint,20,opt,name=seq,proto3" json:"seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1740,6 +1741,13 @@ func (x *Survey) GetMet() [][]byte {
 func (x *Survey) GetClockError() int64 {
 	if x != nil {
 		return x.ClockError
+	}
+	return 0
+}
+
+func (x *Survey) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
 	}
 	return 0
 }
@@ -2985,7 +2993,7 @@ const file_perch_proto_rawDesc = "" +
 	"\breplaced\x18! \x03(\v2\r.perch.BallotR\breplacedJ\x04\b\x1e\x10\x1f\":\n" +
 	"\x06Prefix\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xd6\x01\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xe8\x01\n" +
 	"\x06Survey\x12!\n" +
 	"\x05links\x18\x01 \x03(\v2\v.perch.LinkR\x05links\x12\x18\n" +
 	"\abackups\x18\x02 \x03(\tR\abackups\x12\x12\n" +
@@ -2995,7 +3003,8 @@ const file_perch_proto_rawDesc = "" +
 	"\ftoken_memory\x18\f \x01(\x03R\vtokenMemory\x12\x10\n" +
 	"\x03met\x18\r \x03(\fR\x03met\x12\x1f\n" +
 	"\vclock_error\x18\x0e \x01(\x03R\n" +
-	"clockErrorJ\x04\b\x03\x10\x04\"M\n" +
+	"clockError\x12\x10\n" +
+	"\x03seq\x18\x14 \x01(\x04R\x03seqJ\x04\b\x03\x10\x04\"M\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1d\n" +
 	"\n" +

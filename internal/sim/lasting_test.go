@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"cmp"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// TestSeeds demands progress only once it has healed every fault. Here a minority falls ill and
+// stays so, and the other voters, which are healthy and connected, must go on writing meanwhile.
+func TestProgressWhileFaultsLast(t *testing.T) {
+	t.Parallel()
+	playAll(t, *firstFlag, cmp.Or(*seedsFlag, effort(10, 60, 200)), playLastingFaults)
+}
+
+const (
+	// The illnesses begin within onset of each other, and last for illFor.
+	onset  = 2 * time.Second
+	illFor = 25 * time.Second
+
+	// Each sick voter may cost a takeover, or the wait for a lease to end, so the limit is for each.
+	stallPerSickNode = 2 * time.Second
+)
+
+func playLastingFaults(seed uint64, trace io.Writer) Result {
+	options := Options{Seed: seed, Trace: trace, Messages: *messagesFlag}
+	options.Voters = []int{3, 5, 4, 5, 7}[seed%5]
+	options.Readers = []int{0, 0, 2}[seed%3]
+	if options.Voters <= 5 {
+		options.Geography = []string{"kestrel", "wide", "far", "local"}[seed%4]
+	} else {
+		options.RoundTrip = 60 * ms
+	}
+	return Play(options, func(w *World) {
+		w.Voters()[0].Pin("", wire.Everyone).Must()
+		w.Run(w.between(3*time.Second, 5*time.Second))
+		sick := w.drawSickMinority()
+		healthy := where(w.Voters(), func(n *Node) bool { return !slices.Contains(sick, n) })
+		load := w.StartLoad("k:", pick(w, 100*ms, 100*ms, 1500*ms), w.Nodes())
+		w.Run(time.Second)
+		start := w.Now()
+		for _, n := range sick {
+			w.After(pick(w, 0, w.between(0, onset)), func() { pick(w, illnesses...)(w, n) })
+		}
+		w.Run(illFor)
+		end := w.Now() - 5*time.Second // so that no write is saved by the end of the load
+		load.stopped = true
+		w.Run(answerWithin)
+		f := load.Measure(start, end, healthy...)
+		w.atMost("write stall of the healthy voters", f.Stall, time.Duration(1+len(sick))*stallPerSickNode)
+	})
+}
+
+// drawSickMinority favours the voters that matter most: the leader and its first backups.
+func (w *World) drawSickMinority() []*Node {
+	leader := w.AwaitLeader()
+	voters := []*Node{leader}
+	for _, name := range leader.Status().Backups {
+		if name != leader.Name {
+			voters = append(voters, w.Node(name))
+		}
+	}
+	if w.chance(0.5) {
+		voters = shuffled(w, voters)
+	}
+	sick := voters[:(len(w.Voters())-1)/2]
+	if readers := w.Others(w.Voters()...); len(readers) > 0 && w.chance(0.5) {
+		sick = append(slices.Clip(sick), pick(w, readers...))
+	}
+	return sick
+}
+
+// someLinks draws links of a node: to all its peers or to some, and in one direction or both.
+func (w *World) someLinks(n *Node) Links {
+	peers := pick(w, w.nodes, some(w, w.nodes))
+	out := From([]*Node{n}, peers)
+	in := From(peers, []*Node{n})
+	return pick(w, out, in, slices.Concat(out, in))
+}
+
+var illnesses = []func(*World, *Node){
+	func(_ *World, n *Node) { n.Crash() },
+	func(_ *World, n *Node) { n.Pause() },
+	func(w *World, n *Node) { w.someLinks(n).Cut(pick(w, Drop, Hold)) },
+	func(w *World, n *Node) { w.someLinks(n).Slow(w.scale(200*ms, 8*time.Second)) },
+	func(w *World, n *Node) {
+		w.someLinks(n).Slow(w.scale(200*ms, 8*time.Second), pick(w, wire.LogLane, wire.ControlLane))
+	},
+	func(w *World, n *Node) { w.dropLog(w.someLinks(n)) },
+	func(w *World, n *Node) {
+		links := w.someLinks(n)
+		w.Logf("narrow: %v", links)
+		w.narrowLinks(links, pick(w, trickle, 4*trickle))
+	},
+	func(w *World, n *Node) {
+		n.DiskHangs = true
+		n.MaxBacklog = pick(w, 4<<10, usualHardware.MaxBacklog)
+		n.logf("the disk hangs, with room for %d bytes", n.MaxBacklog)
+	},
+	func(w *World, n *Node) {
+		n.SyncTime = w.scale(300*ms, 5*time.Second)
+		n.logf("a sync takes %v", n.SyncTime)
+	},
+}

@@ -1,0 +1,221 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// These tests demand that the healthy nodes go on writing while a fault lasts.
+
+// dropLog stops the log's lane of some links, and lets the small messages of the others through.
+func (w *World) dropLog(links Links) {
+	w.Logf("the log's lane is dead: %v", links)
+	w.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
+		return m.Body.Lane() == wire.LogLane && slices.Contains(links, from.Link(to)), 0
+	})
+}
+
+// backup returns the voter that the leader has ranked in the given place, counting from zero.
+func (c *trial) backup(place int) *Node { return c.Node(c.leader.Status().Backups[place]) }
+
+// keepsWriting lets time pass, and demands that no write of the given nodes fails or waits too long.
+func (c *trial) keepsWriting(nodes []*Node, lasting, limit time.Duration) Figures {
+	c.Run(lasting)
+	f := c.finish(nodes)
+	if f.FailedWrites > 0 {
+		c.Failf("no progress: at %v, %v", nodes, f)
+	}
+	c.atMost("write stall", f.Stall, limit)
+	return f
+}
+
+// lighten replaces the load by one with a longer gap, which makes a long trial cheap.
+func (c *trial) lighten(gap time.Duration) {
+	c.load.Stop()
+	c.load = c.StartLoad("k:", gap, c.Nodes())
+	c.mark()
+}
+
+func TestALateNodeStopsNoWrites(t *testing.T) {
+	for role, choose := range map[string]func(*trial) *Node{
+		"leader": (*trial).theLeader,
+		"voter":  (*trial).anotherVoter,
+		"reader": (*trial).aReader,
+	} {
+		t.Run(role, func(t *testing.T) {
+			runTrials(t, Options{Voters: 3, Readers: 3, RoundTrip: 60 * ms}, func(c *trial) Figures {
+				c.lighten(100 * ms)
+				late := choose(c)
+				late.Outbound().Slow(3500 * ms)
+				return c.keepsWriting(c.Others(late), 20*time.Second, time.Second)
+			})
+		})
+	}
+}
+
+// With no writes nobody is behind, so only its round trip shows that the node is late.
+func TestALateNodeIsNotOwedInAnIdleCluster(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, others := w.cast()
+		others[0].Outbound().Slow(3500 * ms)
+		w.Run(15 * time.Second)
+		start := w.Now()
+		leader.set("k", "v")
+		w.atMost("a write", w.Now()-start, 100*ms)
+	})
+}
+
+func TestLeaderPausesWhileAVoterIsLate(t *testing.T) {
+	runTrials(t, Options{Geography: "kestrel"}, func(c *trial) Figures {
+		c.lighten(100 * ms)
+		late := c.anotherVoter()
+		late.Links().Slow(400 * ms) // each way
+		c.Run(8 * time.Second)
+		c.mark()
+		c.leader.Pause()
+		return c.keepsWriting(c.Others(c.leader, late), 2*time.Second, time.Second)
+	})
+}
+
+func TestTwoSickVotersDoNotKeepTheLead(t *testing.T) {
+	for name, spoil := range map[string]func(*trial, *Node){
+		"their_log_is_lost": func(c *trial, n *Node) { c.dropLog(n.Outbound()) },
+		"their_log_is_late": func(_ *trial, n *Node) { n.Outbound().Slow(5*time.Second, wire.LogLane) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runTrials(t, Options{Voters: 5, RoundTrip: 40 * ms}, func(c *trial) Figures {
+				sick := []*Node{c.leader, c.backup(0)}
+				for _, n := range sick {
+					spoil(c, n)
+				}
+				return c.keepsWriting(c.Others(sick...), 5*time.Second, time.Second)
+			})
+		})
+	}
+}
+
+// Neither backup ever leads, so neither replaces the ranking that names them first.
+func TestTwoBackupsThatCannotTakeOverArePassed(t *testing.T) {
+	runTrials(t, Options{Voters: 7, RoundTrip: 40 * ms}, func(c *trial) Figures {
+		first, second := c.backup(0), c.backup(1)
+		withhold(first, is[*wire.Promise])
+		withhold(second, is[*wire.Promise])
+		c.leader.Pause()
+		return c.keepsWriting(c.Others(c.leader, first, second), 4*time.Second, 1500*ms)
+	})
+}
+
+func TestALeaderThatReachesNoMajorityIsReplaced(t *testing.T) {
+	for voters, down := range map[int]int{4: 0, 5: 1} {
+		t.Run(fmt.Sprint(voters, "_voters"), func(t *testing.T) {
+			runTrials(t, Options{Voters: voters, RoundTrip: 40 * ms}, func(c *trial) Figures {
+				others := shuffled(c.World, c.Others(c.leader))
+				for _, n := range others[:down] {
+					n.Crash()
+				}
+				c.Run(time.Second)
+				c.mark()
+				healthy := others[down:]
+				c.dropLog(From([]*Node{c.leader}, healthy[:2]))
+				return c.keepsWriting(healthy, 4*time.Second, time.Second)
+			})
+		})
+	}
+}
+
+func TestWaysAreReadyWhenTheFirstBackupIsDown(t *testing.T) {
+	for name, earlier := range map[string]time.Duration{"long_before": 3 * time.Second, "together": 0} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+				c := newBusyTrial(w)
+				backup := c.backup(0)
+				backup.Crash()
+				c.Run(earlier)
+				c.mark()
+				c.leader.Pause()
+				c.Run(2 * time.Second)
+				c.atMost("resume", c.finish(c.Others(c.leader, backup)).Resume, time.Second)
+			})
+		})
+	}
+}
+
+// The log reaches the old leader late, as it does over connections that start slowly.
+func TestAWokenLeaderIsNotOwedUntilItHasCaughtUp(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newBusyTrial(w)
+		old := c.leader
+		old.Pause()
+		starve(old)
+		c.Run(time.Second)
+		old.Wake()
+		c.neverOwed(old, 2*time.Second)
+		c.load.Stop()
+	})
+}
+
+// A new ballot starts the measure of lag afresh, and so would hide one that is older.
+func TestATakeoverReadmitsNoHolderThatIsFarBehind(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newBusyTrial(w)
+		behind := c.backup(3)
+		starve(behind)
+		c.Run(2 * time.Second)
+		c.leader.Crash()
+		c.neverOwed(behind, 1500*ms)
+		c.load.Stop()
+	})
+}
+
+// neverOwed lets time pass, and fails if another voter grants the holder a lease meanwhile.
+func (w *World) neverOwed(holder *Node, lasting time.Duration) {
+	owed := func(p replica.PeerStatus) bool { return p.Node == holder.Name && p.Owed }
+	for end := w.Now() + lasting; w.Now() < end; w.Run(10 * ms) {
+		for _, n := range w.Others(holder) {
+			if slices.ContainsFunc(n.Status().Peers, owed) {
+				w.Failf("too soon: %s granted %s a lease, though it lacks the log", n, holder)
+			}
+		}
+	}
+}
+
+// Voters that hold different rankings promise to different backups, which costs a takeover another trip.
+func TestAnOvertakenSurveyChangesNoRanking(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, _ := w.cast()
+		first := w.Node(leader.Status().Backups[0])
+		recording := true
+		replay := w.record(func(m *wire.Message) bool { return recording && sentBy(is[*wire.Survey], leader)(m) })
+		w.Run(250 * ms)
+		recording = false
+		withhold(first, is[*wire.Grant]) // It loses its lease, and with that its place.
+		ranksItselfFirst := func() bool { return first.Status().Backups[0] == first.Name }
+		w.Await("the ranking changes", 2*time.Second, func() bool { return !ranksItselfFirst() })
+		replay()
+		if w.Until(100*ms, ranksItselfFirst) {
+			w.Failf("too slow: %s went back to an older ranking", first)
+		}
+	})
+}
+
+// The voters have named the backup by the time that it stops.
+func TestBackupPausesJustAfterTheLeader(t *testing.T) {
+	for _, later := range []time.Duration{200 * ms, 280 * ms, 320 * ms} {
+		t.Run(later.String(), func(t *testing.T) {
+			runTrials(t, Options{Geography: "kestrel"}, func(c *trial) Figures {
+				backup := c.backup(0)
+				c.leader.Pause()
+				c.After(later, backup.Pause)
+				c.Run(3 * time.Second)
+				f := c.finish(c.Others(c.leader, backup))
+				c.atMost("resume", f.Resume, time.Second)
+				return f
+			})
+		})
+	}
+}
