@@ -14,7 +14,8 @@ func newMemberCommand() *cobra.Command {
 it a voter, the command waits until it is running and has caught up, and promotes
 it. The running nodes learn its address from the log, and need no restart.`
 	return group("member", "Add, promote and remove nodes", add,
-		memberCommand("promote", "Make a reader a voter, once it has caught up", (*admin.Client).Promote, "%s is a voter."),
+		memberCommand("promote", "Make a reader a voter, once it has caught up", (*admin.Client).Promote,
+			"%s is a voter. See that every node's cluster file calls it one."),
 		memberCommand("remove", "Take a node out of the cluster; it then stops", (*admin.Client).Remove,
 			"%s has been removed. Take it out of the cluster file too."))
 }

@@ -53,6 +53,9 @@ type NodeStatus struct {
 	// WholeDisk says that its disk would count in a restart (R14).
 	WholeDisk bool `json:"whole_disk"`
 
+	// Caution says why it must not be stopped now, if the cluster would not come back with it.
+	Caution string `json:"caution,omitempty"`
+
 	// SetAside is the data that it no longer uses, and keeps for an operator.
 	SetAside []store.SetAside `json:"set_aside,omitempty"`
 
@@ -127,6 +130,7 @@ func describe(v View) NodeStatus {
 	}
 	s.Moment = r.Moment
 	s.Started = r.Started
+	s.Caution = r.Caution
 	s.Era = r.Lead.Ballot.Era
 	s.Kept = r.Lead.Ballot.Kept
 	s.Clock = describeClock(r.Clock)

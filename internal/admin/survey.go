@@ -194,6 +194,9 @@ func (s *Survey) row(n NodeStatus) []string {
 		notes = append(notes, "the cluster has it in region "+m.Region+", whatever its file says")
 	}
 	notes = append(notes, s.addressNotes(n)...)
+	if n.Caution != "" {
+		notes = append(notes, n.Caution)
+	}
 	if note := n.clockNote(); note != "" {
 		notes = append(notes, note)
 	}

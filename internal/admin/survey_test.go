@@ -3,6 +3,8 @@ package admin
 import (
 	"strings"
 	"testing"
+
+	"github.com/perchdb/perch/internal/replica"
 )
 
 func printed(t *testing.T, nodes ...NodeStatus) string {
@@ -30,5 +32,12 @@ func TestOnlyANodeThatIsHeardIsCalledSlow(t *testing.T) {
 		if text := printed(t, leader, NodeStatus{Name: "b-1"}); strings.Contains(text, "slow") != slow {
 			t.Errorf("with %+v, the status is:\n%s", peer, text)
 		}
+	}
+}
+
+func TestStatusSaysWhichVoterMustNotBeRestarted(t *testing.T) {
+	n := describe(View{Replica: &replica.Status{Node: "a-1", Ready: true, Caution: "do not restart it"}, Leased: true})
+	if text := printed(t, n); !strings.Contains(text, "ready; do not restart it") {
+		t.Errorf("the status is:\n%s", text)
 	}
 }

@@ -1,0 +1,22 @@
+# An old disk from a smaller cluster forked it
+
+Status: fixed.
+
+**How it showed.** A cluster grew from one voter to three. The first then started on a copy of its disk from before, and heard no peer for a second. It served stale reads and took writes of its own, and the fork outlived the cut.
+If it had first heard the others' ballot, it also took the lead from them. In the simulator, two old disks of five did the same beside a third voter that had been down since there were three.
+
+**Cause.** A restart went by the voters on the disk alone. It also forgot that a peer was ahead as soon as that peer fell silent.
+
+**Fix.** `replica/outgrown.go`. A voter promises to no restart, and says so in its reports, while:
+- its cluster file calls a node a voter that its log does not, and that node is silent; or
+- it has heard of chosen slots that no node in reach holds.
+
+If such a node is heard, the restart waits for its promise too, since it may hold its own promotion without knowing that it was chosen. Each reason is shown by `perch status`, and `perch recover` overrides both, in a new era.
+The file is ignored by a node that has joined, and where the old disks would have to be most of the file's voters. So removing a dead voter of three needs no new file before a restart.
+
+**What no fix can reach.** If the file is as old as the disk and no newer voter is heard, the node sees exactly what it would in a cluster that never grew. [docs/guarantees.md](../docs/guarantees.md#an-old-disk-from-a-smaller-cluster) has that as an assumption.
+
+**Tests.** internal/sim/outgrown_test.go, starting with `TestR14OldDisksOfASmallerClusterWait`; four mutants; and `TestMinoritySeeds`, which puts back disks from before random changes of members.
+`TestR14OldDiskOfAClusterOfOneListensFirst` now gives the node its old file too, so that it still tests the listening alone.
+
+**Cost.** After a restart of the majority, a file that lists a silent voter which was removed, or not yet added, can keep the cluster waiting until that node is started or the file corrected.

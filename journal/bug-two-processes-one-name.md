@@ -1,0 +1,17 @@
+# A node that was replaced under its name, while it still ran, gave stale reads
+
+Status: fixed.
+
+**How it showed.** On real processes, with three voters. The old process reached one of the other voters, and its empty replacement reached the other. The old one gave up to 89 stale reads in a row before it learned of the `Join` and halted.
+
+**Cause.** The old process held a lease from itself and one voter. The new process and the third voter were a majority of witnesses that owed it nothing. R4's wait counted from the new process's start, which assumes that the old one is dead by then.
+
+**Fix.** `replica/twins.go`. Half a second after a voter receives a `Join`, its grants have a floor at or past that slot. A voter that replaces another is no witness until 2.6 s after it has seen its `Join` chosen.
+A majority accepted the `Join`, so every lease that ignores it has ended by then. Both rules wait only for time, so they cannot hang as [a release of the `Join`](restarts.md) could.
+
+**Tests.** `TestR4ReplacedVoterThatStillRunsServesNothingStale`, with the mutant `R4/waits_after_its_join`. See also [the same cause at another holder](bug-replaced-voter-still-grants.md).
+
+**Cost.** A voter that restarts is ready 2.6 s after it has joined, where it was ready 2.05 s after its start. That holds up writes only if it is needed for the majority, as after a restart of all nodes or a forced recovery.
+A node that has not seen a `Join` chosen half a second after the voters received it has no lease until it does.
+
+**What no fix can reach.** Copies of a majority of the voters, or of a sole voter, are simply a second cluster.
