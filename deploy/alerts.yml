@@ -39,6 +39,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Over 1% of the reads at {{ $labels.instance }} are refused."}
 
+      - alert: PerchFork
+        expr: max by (job, instance) (perch_peer_differs) == 1 or max by (job, instance) (perch_set_aside_forks) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "The data of {{ $labels.instance }} differs from that of another node, or did until it was set aside."}
+
       - alert: PerchBadClock
         expr: perch_bad_clock == 1
         for: 1m

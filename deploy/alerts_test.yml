@@ -38,3 +38,15 @@ tests:
         eval_time: 18m
         exp_samples:
           - {labels: '{alertname="PerchWritesFailing"}', value: 1}
+
+  - name: a fork wakes somebody, whether it lasts or a node has set its data aside
+    interval: 10s
+    input_series:
+      - {series: 'perch_peer_differs{job="perch", instance="a", peer="b"}', values: "0x6 1x20"}
+      - {series: 'perch_set_aside_forks{job="perch", instance="c"}', values: "0x6 1x20"}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 1m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="PerchFork"}', value: 2}

@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/perchdb/perch/internal/replica"
 )
 
 // setAsideRows lists the data that nodes have set aside, if any has.
@@ -23,10 +25,14 @@ func (s *Survey) setAsideRows() (rows [][]string) {
 }
 
 func (s scrape) setAside(v View) {
-	var bytes int64
+	var bytes, forks int64
 	for _, aside := range v.SetAside {
 		bytes += aside.Bytes
+		if strings.HasPrefix(aside.Reason, replica.ErrForked.Error()) {
+			forks++
+		}
 	}
 	s.gauge("set_aside_folders", "Folders of data that this node has set aside, and keeps until an operator removes them.", float64(len(v.SetAside)))
 	s.gauge("set_aside_bytes", "Their size.", float64(bytes))
+	s.gauge("set_aside_forks", "How many of them had forked from the data of a majority.", float64(forks))
 }

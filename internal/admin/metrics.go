@@ -78,6 +78,7 @@ func (s scrape) peers(v View) {
 		s.gauge("peer_round_trip_seconds", "The round trip to the peer.", p.RoundTrip.Seconds(), peer...)
 		s.gauge("peer_lag_seconds", "How far the peer is behind in the log.", p.Lag.Seconds(), peer...)
 		s.gauge("peer_probation", "Whether the peer is refused grants for being slow.", bit(p.Probation), peer...)
+		s.gauge("peer_differs", "Whether the peer has chosen another log than this node, or has another result from the same.", bit(p.Differs), peer...)
 	}
 	for name, t := range v.Traffic {
 		peer := []string{"peer", printable(string(name))}

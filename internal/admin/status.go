@@ -106,6 +106,9 @@ type Peer struct {
 	LagMS       float64 `json:"lag_ms"`
 	Owed        bool    `json:"owed"`
 	Probation   bool    `json:"probation"`
+
+	// Differs says that the two have chosen different logs, or have different results from one (R21).
+	Differs bool `json:"differs,omitempty"`
 }
 
 // waiting says why the node is not ready, or is empty if it is.
@@ -146,6 +149,7 @@ func describe(v View) NodeStatus {
 			Name: string(p.Node), Connected: v.Traffic[p.Node].Connected, Silent: p.Silent, Via: string(p.Via),
 			RoundTripMS: milliseconds(p.RoundTrip), LagMS: milliseconds(p.Lag), Owed: p.Owed, Probation: p.Probation,
 			Address: v.Traffic[p.Node].Address,
+			Differs: p.Differs,
 		})
 	}
 	return s

@@ -200,6 +200,11 @@ func (s *Survey) row(n NodeStatus) []string {
 	if note := n.clockNote(); note != "" {
 		notes = append(notes, note)
 	}
+	for _, p := range n.Peers {
+		if p.Differs {
+			notes = append(notes, "FORKED: its data differs from that of "+p.Name)
+		}
+	}
 	for _, p := range s.node(s.Leader).Peers {
 		// A node that the leader does not hear is on probation too, but is not slow.
 		if p.Name != n.Name || (p.Silent && p.Via == "") {

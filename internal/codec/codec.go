@@ -26,9 +26,10 @@ func AppendMessage(dst []byte, m *wire.Message) []byte { return new(Stream).Appe
 // Most of a voter's report is whom it owes, which grows with the cluster and seldom
 // changes. A stream spells that out only when it differs from the last time, and the
 // other end puts it back, so a replica always gets the whole report (R5). So too with
-// the readers that a node speaks for.
+// the readers that a node speaks for, and with the lineage that every message carries.
 type Stream struct {
 	owes, gathered []wire.Peer // the last lists that were spelt out and not empty
+	lineage        []wire.Run  // of the last message
 }
 
 // Append is AppendMessage for the next message of a stream.
@@ -54,7 +55,7 @@ func (s *Stream) Parse(data []byte) (*wire.Message, error) {
 	}
 	return &wire.Message{
 		Cluster: p.Cluster, From: unpackPeer(p.From),
-		To: wire.NodeID(p.To), Via: wire.NodeID(p.Via), Body: body,
+		To: wire.NodeID(p.To), Via: wire.NodeID(p.Via), Log: s.unpackLog(&p), Body: body,
 	}, nil
 }
 

@@ -181,6 +181,25 @@ func TestAStreamRepeatsNoDebts(t *testing.T) {
 	}
 }
 
+func TestAStreamRepeatsNoLineage(t *testing.T) {
+	one := []wire.Run{{First: 1, Author: 2, Digest: 3}}
+	two := []wire.Run{one[0], {First: 4, Author: 5, Digest: 6}}
+	var out, in Stream
+	for i, step := range []struct {
+		lineage []wire.Run
+		spelt   bool
+	}{{one, true}, {one, false}, {two, true}, {two, false}, {nil, false}, {two, true}} {
+		m := &wire.Message{Log: wire.ChosenLog{Through: wire.Slot(i), Lineage: step.lineage}, Body: &wire.Renew{}}
+		data := out.Append(nil, m)
+		if got, err := in.Parse(data); err != nil || !reflect.DeepEqual(got, m) {
+			t.Fatalf("message %d came back as %+v, %v", i, got, err)
+		}
+		if got, err := ParseMessage(data); err != nil || (got.Log.Lineage != nil) != step.spelt {
+			t.Errorf("message %d by itself came back as %+v, %v", i, got, err)
+		}
+	}
+}
+
 func TestAStreamRepeatsNoGatheredReaders(t *testing.T) {
 	a, a2 := wire.Peer{Node: "a", Incarnation: 1}, wire.Peer{Node: "a", Incarnation: 2}
 	var out, in Stream

@@ -11,6 +11,7 @@ import (
 
 func (s *Stream) packMessage(m *wire.Message, room *entryRoom) *pb.Message {
 	p := &pb.Message{Cluster: m.Cluster, From: packPeer(m.From), To: string(m.To), Via: string(m.Via)}
+	s.packLog(p, m.Log)
 	switch b := m.Body.(type) {
 	case *wire.Report:
 		if repeats(b.Owes, s.owes) {
@@ -101,7 +102,24 @@ func (s *Stream) remember(r *wire.Report) *wire.Report {
 	return r
 }
 
-func repeats(list, last []wire.Peer) bool { return len(list) > 0 && slices.Equal(list, last) }
+func (s *Stream) packLog(p *pb.Message, log wire.ChosenLog) {
+	p.Era = uint64(log.Era)
+	p.Chosen = uint64(log.Through)
+	p.LineageAsBefore = repeats(log.Lineage, s.lineage)
+	if !p.LineageAsBefore {
+		p.Lineage = each(log.Lineage, packRun)
+		s.lineage = log.Lineage
+	}
+}
+
+func (s *Stream) unpackLog(p *pb.Message) wire.ChosenLog {
+	if !p.LineageAsBefore {
+		s.lineage = each(p.Lineage, unpackRun)
+	}
+	return wire.ChosenLog{Era: wire.Era(p.Era), Through: wire.Slot(p.Chosen), Lineage: s.lineage}
+}
+
+func repeats[T comparable](list, last []T) bool { return len(list) > 0 && slices.Equal(list, last) }
 
 func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
 	p := &pb.Report{
@@ -162,6 +180,7 @@ func packGrant(g *wire.Grant) *pb.Grant {
 		Holder: uint64(g.Holder), Sent: int64(g.Sent), Length: int64(g.Length),
 		Floor: uint64(g.Floor), Wall: int64(g.Wall), ClockBound: int64(g.ClockBound),
 		ClaimMiddle: int64(g.Claim.Middle), ClaimError: int64(g.Claim.Error), Relies: g.Relies,
+		OutcomeSlot: uint64(g.Outcome.Slot), OutcomeLog: g.Outcome.Log, OutcomeResult: g.Outcome.Result,
 	}
 }
 
@@ -170,6 +189,7 @@ func unpackGrant(p *pb.Grant) *wire.Grant {
 		Holder: wire.Incarnation(p.Holder), Sent: time.Duration(p.Sent), Length: time.Duration(p.Length),
 		Floor: wire.Slot(p.Floor), Wall: time.Duration(p.Wall), ClockBound: time.Duration(p.ClockBound),
 		Claim: wire.Interval{Middle: time.Duration(p.ClaimMiddle), Error: time.Duration(p.ClaimError)}, Relies: p.Relies,
+		Outcome: wire.Outcome{Slot: wire.Slot(p.OutcomeSlot), Log: p.OutcomeLog, Result: p.OutcomeResult},
 	}
 }
 

@@ -173,9 +173,8 @@ func packCheckpoint(c *wire.Checkpoint) *pb.Checkpoint {
 		Sessions: each(c.Sessions, func(s wire.Session) *pb.Session {
 			return &pb.Session{Origin: uint64(s.Origin), Seq: s.Seq}
 		}),
-		Lineage: each(c.Lineage, func(r wire.Run) *pb.Run {
-			return &pb.Run{First: uint64(r.First), Author: uint64(r.Author), Digest: r.Digest}
-		}),
+		Lineage: each(c.Lineage, packRun),
+		Changes: c.Changes,
 	}
 }
 
@@ -189,10 +188,17 @@ func unpackCheckpoint(p *pb.Checkpoint) *wire.Checkpoint {
 		Sessions: each(p.Sessions, func(s *pb.Session) wire.Session {
 			return wire.Session{Origin: wire.Incarnation(s.Origin), Seq: s.Seq}
 		}),
-		Lineage: each(p.Lineage, func(r *pb.Run) wire.Run {
-			return wire.Run{First: wire.Slot(r.First), Author: wire.Author(r.Author), Digest: r.Digest}
-		}),
+		Lineage: each(p.Lineage, unpackRun),
+		Changes: p.Changes,
 	}
+}
+
+func packRun(r wire.Run) *pb.Run {
+	return &pb.Run{First: uint64(r.First), Author: uint64(r.Author), Digest: r.Digest}
+}
+
+func unpackRun(p *pb.Run) wire.Run {
+	return wire.Run{First: wire.Slot(p.First), Author: wire.Author(p.Author), Digest: p.Digest}
 }
 
 func packPrefix(p wire.Prefix) *pb.Prefix {

@@ -3,6 +3,7 @@
 package kv
 
 import (
+	"encoding/binary"
 	"sync/atomic"
 	"time"
 
@@ -108,6 +109,9 @@ func NewMachine(state replica.State) *Machine {
 
 // Position returns the stream's last position. Any goroutine may call it.
 func (m *Machine) Position() uint64 { return m.tip.position.Load() }
+
+// StreamHash implements replica.Machine.
+func (m *Machine) StreamHash() uint64 { return binary.BigEndian.Uint64(m.stream.hash[:]) }
 
 // TokenBytes returns about how much memory ONCE tokens and their replies take.
 // Any goroutine may call it.

@@ -65,7 +65,7 @@ func (r *Replica) feed() {
 // feeds reports whether this node should send a peer the log.
 func (r *Replica) feeds(p *peer) bool {
 	switch {
-	case p.cluster != r.cluster || p.apart != nil:
+	case p.cluster != r.cluster || p.apart != nil || p.fork != nil:
 		return false
 	case p.report.Feed == r.self.Node:
 		return true

@@ -18,6 +18,7 @@ type ledger struct {
 	slot    wire.Slot
 	view    *roster.View
 	lineage lineage.Lineage
+	changes uint64 // see noteOutcome, which keeps it only in the ledger that is saved
 
 	// sessions has the last Seq that took effect from each member's present
 	// incarnation, and no other keys.
@@ -28,7 +29,7 @@ type ledger struct {
 }
 
 func newLedger(c *wire.Checkpoint) ledger {
-	l := ledger{slot: c.Slot, lineage: c.Lineage, sessions: map[wire.Incarnation]uint64{}}
+	l := ledger{slot: c.Slot, lineage: c.Lineage, changes: c.Changes, sessions: map[wire.Incarnation]uint64{}}
 	for _, s := range c.Sessions {
 		l.sessions[s.Origin] = s.Seq
 	}
@@ -86,7 +87,7 @@ func (l *ledger) setView(view *roster.View) {
 
 func (l *ledger) checkpoint(cluster uint64, ballot wire.Ballot) *wire.Checkpoint {
 	c := &wire.Checkpoint{
-		Cluster: cluster, Slot: l.slot, Ballot: ballot, Lineage: l.lineage,
+		Cluster: cluster, Slot: l.slot, Ballot: ballot, Lineage: l.lineage, Changes: l.changes,
 		Version: l.view.Version, Members: l.view.Members, Roster: l.view.Ranges,
 		FormerRegions: l.formerRegions,
 	}

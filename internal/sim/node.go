@@ -57,6 +57,7 @@ type Node struct {
 
 	nominated bool // somebody has asked for its promotion
 	dismissed bool // somebody has asked for its removal
+	forked    bool // the script has made its data differ from that of a majority
 	halted    bool // it has learned of its removal
 }
 

@@ -45,6 +45,7 @@ func Play(options Options, script func(*World)) (result Result) {
 	w.demandProgress()
 	w.slowTicks()
 	w.audit()
+	w.checkNoFalseAlarm()
 	return Result{Counters: w.Counters()}
 }
 

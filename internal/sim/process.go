@@ -271,6 +271,10 @@ func (p *process) halt(reason error) {
 		p.node.setAside()
 		return
 	}
+	if errors.Is(reason, replica.ErrForked) {
+		p.node.setForkAside(reason)
+		return
+	}
 	if !p.node.dismissed {
 		p.world.Failf("%s halted, though nobody removed it or started it twice: %v", p.node, reason)
 	}

@@ -111,6 +111,7 @@ type World struct {
 
 	longestWork time.Duration // that any loop has spent on commands in one flush
 	unrecorded  bool          // some writes are not among the requests
+	forked      bool          // the script has forced a fork
 }
 
 const (
@@ -309,6 +310,7 @@ func addCounters(sum *replica.Counters, c replica.Counters) {
 	sum.Planned += c.Planned
 	sum.Forwarded += c.Forwarded
 	sum.ReadsLogged += c.ReadsLogged
+	sum.Differences += c.Differences
 }
 
 // excuses lists why nodes are not serving, for a failure's one-line reason.

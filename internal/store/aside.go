@@ -17,7 +17,7 @@ import (
 	"github.com/perchdb/perch/internal/wire"
 )
 
-// SetAside is data that a node has stopped using, because it was damaged or because a
+// SetAside is data that a node has stopped using, because it was damaged or had forked, or because a
 // forced recovery went on without it. It may hold the last copy of a write, so no node
 // ever deletes it, not even on a full disk. An operator does, by removing the folder.
 type SetAside struct {

@@ -16,7 +16,25 @@ type Message struct {
 	// way is silent (R11).
 	Via NodeID
 
+	// Log is what the sender had seen chosen. A node takes nothing from a peer of its own era
+	// whose log has gone another way (R21).
+	Log ChosenLog
+
 	Body Body
+}
+
+// ChosenLog names a node's chosen log, and every start of it: see package lineage.
+type ChosenLog struct {
+	Era     Era
+	Through Slot
+	Lineage []Run
+}
+
+// Outcome is what came of a log, through a slot at which all nodes note that (R21).
+type Outcome struct {
+	Slot   Slot
+	Log    uint64 // the log's digest
+	Result uint64 // a hash of the stream, and of the changes to keys
 }
 
 // Hop returns the node to which self must hand the message.
@@ -216,6 +234,9 @@ type Grant struct {
 	// that the grantor believes it (R17).
 	Claim  Interval
 	Relies bool
+
+	// Outcome is the grantor's latest, or zero.
+	Outcome Outcome
 }
 
 // Promise is a voter's half of phase 1, sent unasked to the ballot's owner.

@@ -821,6 +821,7 @@ type Checkpoint struct {
 	Ballot        *Ballot                `protobuf:"bytes,7,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	Lineage       []*Run                 `protobuf:"bytes,8,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	FormerRegions []string               `protobuf:"bytes,15,rep,name=former_regions,json=formerRegions,proto3" json:"former_regions,omitempty"`
+	Changes       uint64                 `protobuf:"fixed64,12,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -916,6 +917,13 @@ func (x *Checkpoint) GetFormerRegions() []string {
 		return x.FormerRegions
 	}
 	return nil
+}
+
+func (x *Checkpoint) GetChanges() uint64 {
+	if x != nil {
+		return x.Changes
+	}
+	return 0
 }
 
 type Run struct {
@@ -1099,11 +1107,15 @@ func (x *Session) GetSeq() uint64 {
 }
 
 type Message struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	From    *Peer                  `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
-	To      string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
-	Via     string                 `protobuf:"bytes,4,opt,name=via,proto3" json:"via,omitempty"`
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Cluster         uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	From            *Peer                  `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	To              string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	Via             string                 `protobuf:"bytes,4,opt,name=via,proto3" json:"via,omitempty"`
+	Era             uint64                 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
+	Chosen          uint64                 `protobuf:"varint,41,opt,name=chosen,proto3" json:"chosen,omitempty"`
+	Lineage         []*Run                 `protobuf:"bytes,42,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	LineageAsBefore bool                   `protobuf:"varint,43,opt,name=lineage_as_before,json=lineageAsBefore,proto3" json:"lineage_as_before,omitempty"` // on this connection
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Report
@@ -1182,6 +1194,34 @@ func (x *Message) GetVia() string {
 		return x.Via
 	}
 	return ""
+}
+
+func (x *Message) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Message) GetChosen() uint64 {
+	if x != nil {
+		return x.Chosen
+	}
+	return 0
+}
+
+func (x *Message) GetLineage() []*Run {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *Message) GetLineageAsBefore() bool {
+	if x != nil {
+		return x.LineageAsBefore
+	}
+	return false
 }
 
 func (x *Message) GetBody() isMessage_Body {
@@ -1883,6 +1923,9 @@ type Grant struct {
 	ClaimMiddle   int64                  `protobuf:"fixed64,7,opt,name=claim_middle,json=claimMiddle,proto3" json:"claim_middle,omitempty"`
 	ClaimError    int64                  `protobuf:"varint,8,opt,name=claim_error,json=claimError,proto3" json:"claim_error,omitempty"`
 	Relies        bool                   `protobuf:"varint,9,opt,name=relies,proto3" json:"relies,omitempty"`
+	OutcomeSlot   uint64                 `protobuf:"varint,13,opt,name=outcome_slot,json=outcomeSlot,proto3" json:"outcome_slot,omitempty"`
+	OutcomeLog    uint64                 `protobuf:"fixed64,14,opt,name=outcome_log,json=outcomeLog,proto3" json:"outcome_log,omitempty"`
+	OutcomeResult uint64                 `protobuf:"fixed64,15,opt,name=outcome_result,json=outcomeResult,proto3" json:"outcome_result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1978,6 +2021,27 @@ func (x *Grant) GetRelies() bool {
 		return x.Relies
 	}
 	return false
+}
+
+func (x *Grant) GetOutcomeSlot() uint64 {
+	if x != nil {
+		return x.OutcomeSlot
+	}
+	return 0
+}
+
+func (x *Grant) GetOutcomeLog() uint64 {
+	if x != nil {
+		return x.OutcomeLog
+	}
+	return 0
+}
+
+func (x *Grant) GetOutcomeResult() uint64 {
+	if x != nil {
+		return x.OutcomeResult
+	}
+	return 0
 }
 
 type Promise struct {
@@ -2922,7 +2986,7 @@ const file_perch_proto_rawDesc = "" +
 	"\bpromised\x18\x01 \x01(\v2\r.perch.BallotR\bpromised\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x1a\n" +
 	"\breleased\x18\x03 \x01(\x04R\breleased\x12\x16\n" +
-	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\"\xc3\x02\n" +
+	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\"\xdd\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
@@ -2934,7 +2998,8 @@ const file_perch_proto_rawDesc = "" +
 	"\x06ballot\x18\a \x01(\v2\r.perch.BallotR\x06ballot\x12$\n" +
 	"\alineage\x18\b \x03(\v2\n" +
 	".perch.RunR\alineage\x12%\n" +
-	"\x0eformer_regions\x18\x0f \x03(\tR\rformerRegions\"K\n" +
+	"\x0eformer_regions\x18\x0f \x03(\tR\rformerRegions\x12\x18\n" +
+	"\achanges\x18\f \x01(\x06R\achanges\"K\n" +
 	"\x03Run\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\x06R\x06author\x12\x16\n" +
@@ -2948,12 +3013,17 @@ const file_perch_proto_rawDesc = "" +
 	"\x06budget\x18\x04 \x01(\x03R\x06budget\"3\n" +
 	"\aSession\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xe0\x05\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xdc\x06\n" +
 	"\aMessage\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1f\n" +
 	"\x04from\x18\x02 \x01(\v2\v.perch.PeerR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x10\n" +
-	"\x03via\x18\x04 \x01(\tR\x03via\x12'\n" +
+	"\x03via\x18\x04 \x01(\tR\x03via\x12\x10\n" +
+	"\x03era\x18( \x01(\x04R\x03era\x12\x16\n" +
+	"\x06chosen\x18) \x01(\x04R\x06chosen\x12$\n" +
+	"\alineage\x18* \x03(\v2\n" +
+	".perch.RunR\alineage\x12*\n" +
+	"\x11lineage_as_before\x18+ \x01(\bR\x0flineageAsBefore\x12'\n" +
 	"\x06report\x18\x05 \x01(\v2\r.perch.ReportH\x00R\x06report\x12'\n" +
 	"\x06survey\x18\x06 \x01(\v2\r.perch.SurveyH\x00R\x06survey\x12$\n" +
 	"\x05renew\x18\a \x01(\v2\f.perch.RenewH\x00R\x05renew\x12$\n" +
@@ -3013,7 +3083,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x05Renew\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x1a\n" +
-	"\bdisowned\x18\x03 \x01(\x03R\bdisowned\"\xf2\x01\n" +
+	"\bdisowned\x18\x03 \x01(\x03R\bdisowned\"\xdd\x02\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x16\n" +
@@ -3025,7 +3095,11 @@ const file_perch_proto_rawDesc = "" +
 	"\fclaim_middle\x18\a \x01(\x10R\vclaimMiddle\x12\x1f\n" +
 	"\vclaim_error\x18\b \x01(\x03R\n" +
 	"claimError\x12\x16\n" +
-	"\x06relies\x18\t \x01(\bR\x06relies\"\x98\x01\n" +
+	"\x06relies\x18\t \x01(\bR\x06relies\x12!\n" +
+	"\foutcome_slot\x18\r \x01(\x04R\voutcomeSlot\x12\x1f\n" +
+	"\voutcome_log\x18\x0e \x01(\x06R\n" +
+	"outcomeLog\x12%\n" +
+	"\x0eoutcome_result\x18\x0f \x01(\x06R\routcomeResult\"\x98\x01\n" +
 	"\aPromise\x12%\n" +
 	"\x06ballot\x18\x01 \x01(\v2\r.perch.BallotR\x06ballot\x12\x14\n" +
 	"\x05flags\x18\x02 \x01(\rR\x05flags\x12\x14\n" +
@@ -3163,45 +3237,46 @@ var file_perch_proto_depIdxs = []int32{
 	1,  // 14: perch.Checkpoint.ballot:type_name -> perch.Ballot
 	12, // 15: perch.Checkpoint.lineage:type_name -> perch.Run
 	0,  // 16: perch.Message.from:type_name -> perch.Peer
-	16, // 17: perch.Message.report:type_name -> perch.Report
-	18, // 18: perch.Message.survey:type_name -> perch.Survey
-	20, // 19: perch.Message.renew:type_name -> perch.Renew
-	21, // 20: perch.Message.grant:type_name -> perch.Grant
-	22, // 21: perch.Message.promise:type_name -> perch.Promise
-	23, // 22: perch.Message.append:type_name -> perch.Append
-	24, // 23: perch.Message.rewind:type_name -> perch.Rewind
-	25, // 24: perch.Message.submit:type_name -> perch.Submit
-	27, // 25: perch.Message.echo:type_name -> perch.Echo
-	31, // 26: perch.Message.query:type_name -> perch.Query
-	32, // 27: perch.Message.answer:type_name -> perch.Answer
-	33, // 28: perch.Message.traffic:type_name -> perch.Traffic
-	16, // 29: perch.Message.brief_report:type_name -> perch.Report
-	30, // 30: perch.Message.sounding:type_name -> perch.Sounding
-	28, // 31: perch.Message.listing:type_name -> perch.Listing
-	2,  // 32: perch.Report.lead:type_name -> perch.Lead
-	0,  // 33: perch.Report.owes:type_name -> perch.Peer
-	0,  // 34: perch.Report.gathered:type_name -> perch.Peer
-	17, // 35: perch.Report.prefixes:type_name -> perch.Prefix
-	1,  // 36: perch.Report.replaced:type_name -> perch.Ballot
-	19, // 37: perch.Survey.links:type_name -> perch.Link
-	1,  // 38: perch.Promise.ballot:type_name -> perch.Ballot
-	4,  // 39: perch.Promise.entries:type_name -> perch.Entry
-	2,  // 40: perch.Append.lead:type_name -> perch.Lead
-	4,  // 41: perch.Append.entries:type_name -> perch.Entry
-	1,  // 42: perch.Rewind.ballot:type_name -> perch.Ballot
-	5,  // 43: perch.Submit.writes:type_name -> perch.Write
-	26, // 44: perch.Submit.probe:type_name -> perch.Probe
-	2,  // 45: perch.Echo.lead:type_name -> perch.Lead
-	26, // 46: perch.Echo.probe:type_name -> perch.Probe
-	29, // 47: perch.Listing.distances:type_name -> perch.Distance
-	34, // 48: perch.Traffic.local:type_name -> perch.Sample
-	34, // 49: perch.Traffic.forwarded:type_name -> perch.Sample
-	34, // 50: perch.Traffic.writes:type_name -> perch.Sample
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	12, // 17: perch.Message.lineage:type_name -> perch.Run
+	16, // 18: perch.Message.report:type_name -> perch.Report
+	18, // 19: perch.Message.survey:type_name -> perch.Survey
+	20, // 20: perch.Message.renew:type_name -> perch.Renew
+	21, // 21: perch.Message.grant:type_name -> perch.Grant
+	22, // 22: perch.Message.promise:type_name -> perch.Promise
+	23, // 23: perch.Message.append:type_name -> perch.Append
+	24, // 24: perch.Message.rewind:type_name -> perch.Rewind
+	25, // 25: perch.Message.submit:type_name -> perch.Submit
+	27, // 26: perch.Message.echo:type_name -> perch.Echo
+	31, // 27: perch.Message.query:type_name -> perch.Query
+	32, // 28: perch.Message.answer:type_name -> perch.Answer
+	33, // 29: perch.Message.traffic:type_name -> perch.Traffic
+	16, // 30: perch.Message.brief_report:type_name -> perch.Report
+	30, // 31: perch.Message.sounding:type_name -> perch.Sounding
+	28, // 32: perch.Message.listing:type_name -> perch.Listing
+	2,  // 33: perch.Report.lead:type_name -> perch.Lead
+	0,  // 34: perch.Report.owes:type_name -> perch.Peer
+	0,  // 35: perch.Report.gathered:type_name -> perch.Peer
+	17, // 36: perch.Report.prefixes:type_name -> perch.Prefix
+	1,  // 37: perch.Report.replaced:type_name -> perch.Ballot
+	19, // 38: perch.Survey.links:type_name -> perch.Link
+	1,  // 39: perch.Promise.ballot:type_name -> perch.Ballot
+	4,  // 40: perch.Promise.entries:type_name -> perch.Entry
+	2,  // 41: perch.Append.lead:type_name -> perch.Lead
+	4,  // 42: perch.Append.entries:type_name -> perch.Entry
+	1,  // 43: perch.Rewind.ballot:type_name -> perch.Ballot
+	5,  // 44: perch.Submit.writes:type_name -> perch.Write
+	26, // 45: perch.Submit.probe:type_name -> perch.Probe
+	2,  // 46: perch.Echo.lead:type_name -> perch.Lead
+	26, // 47: perch.Echo.probe:type_name -> perch.Probe
+	29, // 48: perch.Listing.distances:type_name -> perch.Distance
+	34, // 49: perch.Traffic.local:type_name -> perch.Sample
+	34, // 50: perch.Traffic.forwarded:type_name -> perch.Sample
+	34, // 51: perch.Traffic.writes:type_name -> perch.Sample
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_perch_proto_init() }

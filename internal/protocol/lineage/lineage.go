@@ -54,6 +54,17 @@ func (l Lineage) Digest(through wire.Slot) uint64 {
 	return 0
 }
 
+// Differs reports whether two logs are proven to differ at or before a slot that both have.
+func (l Lineage) Differs(other Lineage, through wire.Slot) bool {
+	if l.hasDropped(through) || other.hasDropped(through) {
+		return false
+	}
+	return l.runOf(through).Digest != other.runOf(through).Digest
+}
+
+// hasDropped reports whether a slot's run may have been dropped.
+func (l Lineage) hasDropped(slot wire.Slot) bool { return len(l) >= maxRuns && slot < l[0].First }
+
 // Author returns the author of a slot, or zero, on the same terms as Digest.
 func (l Lineage) Author(slot wire.Slot) wire.Author { return l.runOf(slot).Author }
 

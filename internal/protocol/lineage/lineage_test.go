@@ -81,3 +81,29 @@ func TestAuthorNamesItsBallotAndEra(t *testing.T) {
 		seen[author] = true
 	}
 }
+
+func TestDiffers(t *testing.T) {
+	var old Lineage // of a release that kept no authors
+	shared := old.Extend(10, 1)
+	forked := shared.Extend(20, 2)
+	long := shared
+	for i := range maxRuns {
+		long = long.Extend(wire.Slot(30+i), wire.Author(3+i))
+	}
+	for name, c := range map[string]struct {
+		a, b    Lineage
+		through wire.Slot
+		want    bool
+	}{
+		"before the fork":             {shared, forked, 19, false},
+		"at the fork":                 {shared, forked, 20, true},
+		"old slots":                   {old, shared, 9, false},
+		"an old slot and a new one":   {old, shared, 10, true},
+		"a run that one has dropped":  {shared, long, 29, false},
+		"the oldest run that is kept": {shared, long, 30, true},
+	} {
+		if c.a.Differs(c.b, c.through) != c.want || c.b.Differs(c.a, c.through) != c.want {
+			t.Errorf("%s: Differs is not %t both ways", name, c.want)
+		}
+	}
+}

@@ -1,0 +1,46 @@
+package node_test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/store"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// applyAlone stands for any fault that gives one node another result from the same log. The
+// stopped node's state gets one write more than the others', and its log is not touched.
+func (c *cluster) applyAlone(name, command string) {
+	s, err := store.Open(c.path(name), store.Options{Cluster: c.file.Name, Node: name, Memory: 64 << 20})
+	c.check(err)
+	checkpoint := s.Boot().Checkpoint
+	encoded, err := kv.Encode(bytes.Fields([]byte(command)), 0, wire.Time{})
+	c.check(err)
+	op := kv.NewMachine(s).Parse(encoded)
+	op.Order(checkpoint.Slot)
+	op.Run(false)
+	c.check(s.SaveState([]*replica.Save{{Checkpoint: checkpoint, Mutations: op.Settle(nil)}}))
+	c.check(s.Close())
+}
+
+// The first release could fork a cluster for good. The upgrade must find that.
+func TestNodeThatHadForkedSetsItsDataAside(t *testing.T) {
+	c := firstReleaseCluster(t)
+	c.applyAlone("c", "SET gold stolen")
+	c.start(c.names()...)
+	c.await(setAside(1), "c")
+	c.await(setAside(0), "a", "b")
+	c.expect("c", "0", "EXISTS", "gold")
+
+	why := replica.ErrForked.Error()
+	if !strings.Contains(c.log("c"), why) || !strings.Contains(c.must("status"), why) {
+		t.Errorf("the log and perch status do not both say %q", why)
+	}
+	if !strings.Contains(c.metrics("c"), "perch_set_aside_forks 1") {
+		t.Error("the metrics do not show the fork")
+	}
+	c.restoredFrom(c.path("c/damaged")).expect("solo", "stolen", "GET", "gold")
+}

@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/perchdb/perch/internal/protocol/lineage"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// This file notices a fork that no forced recovery made (R21). It is a second line of defence, for
+// when a majority of disks was rolled back, a folder was altered, or Perch itself has a bug.
+//
+// Nodes compare two things:
+//
+//   - What was chosen. Every message names its sender's chosen log. A node drops all that comes from
+//     a peer of its era whose log differs, so neither gets a vote, a grant or a slot from the other.
+//   - What came of it. At each tick and each join, a node notes a hash of its stream and of the
+//     changes to its keys. Voters put their latest one in their answers to renewals.
+//
+// A node stops only if a running majority of voters agree with each other and differ from it. Any two
+// majorities share a voter, so no majority can be stopped. If nodes differ and no majority agrees,
+// they only say so.
+
+// ErrForked halts a node that differs from a running majority. It must set its data aside and start empty.
+var ErrForked = errors.New("this node's data has forked from that of a majority of voters")
+
+// fork is what a node knows of a peer of its own era that has chosen another log.
+type fork struct {
+	log    wire.ChosenLog // the first that was seen to differ
+	joined bool
+}
+
+func (r *Replica) chosenLog() wire.ChosenLog {
+	return wire.ChosenLog{Era: r.lead.Ballot.Era, Through: r.chosen.slot, Lineage: r.chosen.lineage}
+}
+
+// logsDiffer compares two logs through the last slot that both, and this node, have seen chosen.
+func (r *Replica) logsDiffer(a, b wire.ChosenLog) bool {
+	return lineage.Lineage(a.Lineage).Differs(b.Lineage, min(a.Through, b.Through, r.chosen.slot))
+}
+
+// isForked reports whether a message must be dropped, because its sender has chosen another log.
+func (r *Replica) isForked(from *peer, m *wire.Message) bool {
+	if !r.lead.Ballot.Era.SameLog(m.Log.Era) {
+		from.fork = nil // Eras may differ, and era.go keeps them apart.
+		return false
+	}
+	if from.fork == nil && !r.logsDiffer(m.Log, r.chosenLog()) {
+		return false
+	}
+	if from.fork == nil {
+		r.noteDifference(from, "the log has forked: a peer has chosen other writes than this node, and is ignored")
+		from.fork = &fork{log: m.Log}
+		// What it said before the difference showed was of its own log too.
+		from.report = wire.Report{}
+		r.takeover.knownChosen = 0
+	}
+	if report, ok := m.Body.(*wire.Report); ok {
+		from.fork.joined = report.Flags.Has(wire.HasJoined)
+	}
+	r.stopIfOutvoted("they have chosen other writes", func(p *peer) bool {
+		return p.fork != nil && p.fork.joined && !r.logsDiffer(p.fork.log, from.fork.log)
+	})
+	return true
+}
+
+// noteOutcome takes a slot that has just been settled, and its changes for the disk.
+func (r *Replica) noteOutcome(s *slot, e *wire.Entry, mutations []Mutation) {
+	// Earlier releases wrote entries without authors, and kept no hash. Each node was upgraded
+	// at a checkpoint of its own, so the hash can cover only the entries that follow theirs.
+	if e.Author == 0 {
+		return
+	}
+	l := &r.settled
+	for i := range mutations {
+		if m := &mutations[i]; m.Space == Data {
+			l.changes = mix(mix(l.changes, xxh3.Hash(m.Key)), xxh3.Hash(m.Value))
+		}
+	}
+	if e.Join != nil || s.footprint.Landmark {
+		result := mix(l.changes, r.cfg.Machine.StreamHash())
+		r.self.outcome = wire.Outcome{Slot: l.slot, Log: l.lineage.Digest(l.slot), Result: result}
+	}
+}
+
+// mix adds a word to a running hash. It is part of the format of a checkpoint, and must never change.
+// It can be undone, so two hashes that differ go on differing while the same words are added.
+func mix(hash, word uint64) uint64 {
+	hash = (hash ^ word) * 0x9e3779b97f4a7c15
+	return hash ^ hash>>32
+}
+
+// compareOutcomes takes the latest outcome of a voter.
+func (r *Replica) compareOutcomes(from *peer, theirs wire.Outcome) {
+	from.outcome = theirs
+	own := r.self.outcome
+	if theirs.Slot != own.Slot || theirs.Log != own.Log {
+		return
+	}
+	if theirs.Result == own.Result {
+		return
+	}
+	if !from.otherResult {
+		from.otherResult = true
+		r.noteDifference(from, "the data has forked: a peer has another result from the same log")
+	}
+	r.stopIfOutvoted("they have another result from the same log", func(p *peer) bool {
+		return p.is(wire.HasJoined) && p.outcome == theirs
+	})
+}
+
+func (r *Replica) noteDifference(from *peer, what string) {
+	r.counters.Differences++
+	r.cfg.Log.Error(what, "peer", from.Node)
+}
+
+// stopIfOutvoted halts this node if a majority of voters is against it. They must have joined, since
+// this node will come back empty, and a restart from disks would then lack it (R14).
+func (r *Replica) stopIfOutvoted(why string, against func(*peer) bool) {
+	if r.countVoters(against) < r.chosen.view.Majority() {
+		return
+	}
+	r.out.Halt = fmt.Errorf("%w: %s", ErrForked, why)
+	r.holder.HandBack(r.now.Mono)
+	r.updatePermit()
+}
+
+func hasForked(p *peer) bool { return p.fork != nil }

@@ -1,0 +1,316 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// tickTime is enough for the next tick to be logged, and for nodes to compare their results there.
+const tickTime = 7 * time.Second
+
+// crashAfterSync is a crash that takes back no checkpoint.
+func (n *Node) crashAfterSync() {
+	n.disk.firm = len(n.disk.steps)
+	n.Crash()
+}
+
+// tamper stops a node, and carries out a command on its saved state alone. Only the changes to
+// the given spaces are kept.
+func (n *Node) tamper(command string, spaces ...replica.Space) {
+	n.crashAfterSync()
+	encoded, err := kv.Encode(bytes.Fields([]byte(command)), 0, wire.Time{})
+	if err != nil {
+		n.world.Failf("%v", err)
+	}
+	d := n.disk
+	op := kv.NewMachine(d.state()).Parse(encoded)
+	op.Order(d.checkpointSlot())
+	op.Run(false)
+	kept := where(op.Settle(nil), func(m replica.Mutation) bool { return slices.Contains(spaces, m.Space) })
+	d.steps = append(slices.Clip(d.steps), &replica.Save{Checkpoint: d.checkpoint(), Mutations: kept})
+	d.firm = len(d.steps)
+}
+
+// mustLoseFork fails unless a node soon sets its data aside, without ever showing a value of a key.
+func (n *Node) mustLoseFork(within time.Duration, key, value string) {
+	w := n.world
+	for end := w.Now() + within; n.forked; w.Run(10 * ms) {
+		if w.Now() > end {
+			w.Failf("wrong answer: %s still goes on from data that has forked", n)
+		}
+		n.send("GET", key).Then(func(r *Request) {
+			if strings.Contains(r.Reply, value) {
+				w.Failf("wrong answer: %v", r)
+			}
+		})
+	}
+}
+
+// rollBackVoters takes a write, and then restarts all voters on disks from before it. It returns
+// the disk that the first had. Readers are cut off, and keep the write.
+func rollBackVoters(w *World, lostWrites, newWrites int) (lost *Disk) {
+	w.cast()
+	voters := w.Voters()
+	voters[0].set("k", "old")
+	w.Run(200 * ms)
+	disks := map[*Node]*Disk{}
+	for _, n := range voters {
+		disks[n] = n.CopyDisk()
+	}
+	before := w.ledger.newest
+	for range lostWrites {
+		voters[0].set("k", "lost")
+	}
+	w.Run(200 * ms)
+	voters[0].TrimLog()
+	lost = voters[0].CopyDisk()
+	split(voters, w.Others(voters...))
+	w.expectFork()
+	for _, n := range voters {
+		n.SwapDisk(disks[n])
+	}
+	w.Run(200 * ms) // for what is on its way to arrive
+	w.ledger.newest = before
+	for _, n := range voters {
+		n.Start()
+	}
+	w.Await("the voters serve", 20*time.Second, func() bool { return all(voters, (*Node).Serving) })
+	for range newWrites {
+		voters[1].set("other", "v")
+	}
+	return lost
+}
+
+func TestR21NodeReturnsAfterAMajorityWasRolledBack(t *testing.T) {
+	for name, writes := range map[string]struct{ lost, new int }{"ahead": {40, 1}, "behind": {1, 40}} {
+		t.Run("reader_"+name, func(t *testing.T) {
+			scenario(t, even(3, 1, lenient), func(w *World) {
+				rollBackVoters(w, writes.lost, writes.new)
+				reader := w.Nodes()[3]
+				w.expectFork(reader)
+				reader.Links().Mend()
+				reader.mustLoseFork(time.Second, "k", "lost")
+			})
+		})
+		t.Run("voter_"+name, func(t *testing.T) {
+			scenario(t, even(3, 0, lenient), func(w *World) {
+				lost := rollBackVoters(w, writes.lost, writes.new)
+				voter := w.Voters()[0]
+				w.expectFork(voter)
+				voter.restartOn(lost)
+				voter.mustLoseFork(time.Second, "k", "lost")
+			})
+		})
+	}
+}
+
+// The reader hears too few voters to know that it is the one that is wrong.
+func TestR21ForkedNodeThatHearsNoMajorityAnswersNothing(t *testing.T) {
+	scenario(t, even(3, 1, lenient), func(w *World) {
+		rollBackVoters(w, 2, 1)
+		reader, leader := w.Nodes()[3], w.AwaitLeader()
+		stop := withhold(reader, sentBy(anything, w.Others(leader)...))
+		Between(reader, leader).Mend()
+		for range 20 {
+			reader.submit([]string{"XLEN", kv.StreamKey}, func(_ []byte, err error) {
+				if err == nil && !reader.forked {
+					w.Failf("wrong answer: %s let a client read a stream that has lost writes", reader)
+				}
+			})
+			w.Run(100 * ms)
+		}
+		reader.mustRefuse("k")
+		if why := reader.Status().Waiting; !strings.Contains(why, "forked") {
+			w.Failf("wrong answer: %s says only that %s", reader, why)
+		}
+		w.Run(answerWithin)
+		w.expectFork(reader)
+		stop()
+		reader.Links().Mend()
+		reader.mustLoseFork(time.Second, "k", "lost")
+	})
+}
+
+// forgeWrite has a node take a value in place of "right", as if another ballot had proposed that.
+func forgeWrite(victim *Node, value string) (stop func()) {
+	return alter(victim, func(a *wire.Append) {
+		a.Entries = slices.Clone(a.Entries)
+		for i, e := range a.Entries {
+			if bytes.Contains(e.Command, []byte("right")) {
+				a.Entries[i].Command = bytes.Replace(e.Command, []byte("right"), []byte(value), 1)
+				a.Entries[i].Author += wire.Author(value[0])
+			}
+		}
+	})
+}
+
+func TestR21VoterWithALeaseChoosesAnotherWrite(t *testing.T) {
+	scenario(t, even(5, 0, longLeases), func(w *World) {
+		leader, others := w.cast()
+		w.expectFork(others[0])
+		stop := forgeWrite(others[0], "wrong")
+		leader.send("SET", "k", "right")
+		if !w.Until(200*ms, func() bool { return !others[0].forked }) {
+			w.Failf("wrong answer: %s still goes on from a log that has forked", others[0])
+		}
+		stop()
+	})
+}
+
+func differsFromAny(n *Node) bool {
+	return slices.ContainsFunc(n.Status().Peers, func(p replica.PeerStatus) bool { return p.Differs })
+}
+
+// mustOnlyWarn fails unless nodes that differ keep running, and say that they differ.
+func mustOnlyWarn(w *World, nodes ...*Node) {
+	w.Run(tickTime)
+	for _, n := range nodes {
+		if !differsFromAny(n) {
+			w.Failf("wrong answer: %s does not say that it differs from a peer", n)
+		}
+	}
+}
+
+func TestR21NodeWithAnotherStreamStopsBeforeItAnswers(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		leader, others := w.cast()
+		leader.set("k", "right")
+		for _, n := range []*Node{others[0], others[2]} { // a voter and a reader
+			w.Run(200 * ms)
+			w.expectFork(n)
+			n.tamper("SET k stolen", replica.Data, replica.Records)
+			n.Start()
+			n.mustLoseFork(time.Second, "k", "stolen")
+			w.Await("it is repaired", 20*time.Second, n.Serving)
+		}
+	})
+}
+
+// The streams stay equal, so the difference shows only in what a later write makes of the key.
+func TestR21NodeWithAnotherValueStops(t *testing.T) {
+	for name, restarts := range map[string]bool{"at_the_next_tick": false, "after_a_restart": true} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+				leader, others := w.cast()
+				victim := others[0]
+				w.expectFork(victim)
+				victim.tamper("SET gold 500", replica.Data)
+				victim.Start()
+				w.Await("it serves", 20*time.Second, victim.Serving)
+				leader.Send("INCR gold").Wait()
+				if restarts {
+					w.Run(100 * ms)
+					victim.crashAfterSync()
+					victim.Start()
+				}
+				if !w.Until(tickTime, func() bool { return !victim.forked }) {
+					w.Failf("wrong answer: %s still goes on from data that has forked", victim)
+				}
+			})
+		})
+	}
+}
+
+func TestR21NoNodeStopsUnlessAMajorityAgrees(t *testing.T) {
+	t.Run("results", func(t *testing.T) {
+		scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+			leader, others := w.cast()
+			w.expectFork()
+			for _, n := range others {
+				n.tamper("SET k "+n.String(), replica.Records)
+				n.Start()
+			}
+			mustOnlyWarn(w, w.Nodes()...)
+			leader.set("k", "v")
+			for _, n := range others { // The operator sides with the leader.
+				n.restartOn(leader.CopyDisk())
+			}
+		})
+	})
+	t.Run("logs", func(t *testing.T) {
+		scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+			leader, others := w.cast()
+			w.expectFork()
+			stopFirst, stopSecond := forgeWrite(others[0], "wrong"), forgeWrite(others[1], "other")
+			leader.send("SET", "k", "right")
+			mustOnlyWarn(w, w.Nodes()...)
+			stopFirst()
+			stopSecond()
+			for _, n := range others {
+				n.restartOn(leader.CopyDisk())
+			}
+		})
+	})
+}
+
+// If it left sooner, the restart would lack a disk, and the other two would need an operator.
+func TestR21ForkedVoterStaysUntilTheOthersHaveRestarted(t *testing.T) {
+	raceScenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		_, others := w.cast()
+		victim, slow := others[0], others[1]
+		w.expectFork(victim)
+		victim.tamper("SET k stolen", replica.Records)
+		stop := w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
+			s, ok := m.Body.(*wire.Submit)
+			return ok && m.From.Node == slow.Name && len(s.Writes) > 0, 0
+		})
+		for _, n := range w.Nodes() {
+			n.restart()
+		}
+		w.Run(5 * time.Second)
+		stop()
+		w.Await("it has set its data aside", tickTime, func() bool { return !victim.forked })
+	})
+}
+
+// downgrade makes a stopped node's disk one of a release that kept neither authors nor a hash of changes.
+func (d *Disk) downgrade() {
+	for i := range d.entries {
+		d.entries[i].Author = 0
+	}
+	d.steps = slices.Clone(d.steps)
+	for i, step := range d.steps {
+		checkpoint := *step.Checkpoint
+		checkpoint.Lineage = nil
+		checkpoint.Changes = 0
+		d.steps[i] = &replica.Save{Checkpoint: &checkpoint, Mutations: step.Mutations}
+	}
+}
+
+func TestR21Upgrade(t *testing.T) {
+	for name, forked := range map[string]bool{"stops_no_healthy_node": false, "finds_an_old_fork": true} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+				leader, others := w.cast()
+				for range 5 {
+					leader.set("k", w.unique())
+				}
+				w.Run(200 * ms)
+				w.acceptLosses() // The old checkpoints are no longer those that the checks have seen.
+				for i, n := range w.Nodes() {
+					n.crashAfterSync()
+					n.disk.firm -= i // so that each replays another part of the old log
+					n.disk.steps = n.disk.steps[:n.disk.firm]
+					n.disk.downgrade()
+				}
+				if forked {
+					w.expectFork(others[0])
+					others[0].tamper("SET gold stolen", replica.Data, replica.Records)
+				}
+				w.Run(200 * ms) // for what is on its way to arrive
+				w.Heal()
+				w.Run(2 * tickTime)
+				if others[0].forked {
+					w.Failf("wrong answer: %s still goes on from data that has forked", others[0])
+				}
+			})
+		})
+	}
+}
