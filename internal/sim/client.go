@@ -11,6 +11,7 @@ import (
 	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/resp"
+	"github.com/perchdb/perch/internal/wire"
 )
 
 // Request is one command from a client that sits next to its node. Every request
@@ -22,6 +23,7 @@ type Request struct {
 
 	node  *Node
 	then  func(*Request)
+	era   wire.Tag // of its node, when that answered
 	ahead *Request // the one before it in its pipeline
 }
 
@@ -117,6 +119,10 @@ func (r *Request) answer(reply []byte, err error) {
 		r.Outcome = history.Refused
 	default:
 		w.Failf("%v got an error that no client could act on: %v", r, err)
+	}
+	if r.OK() {
+		r.era = r.node.era()
+		w.servingEra = r.era
 	}
 	if r.OK() && r.Path == Write && r.Args[0] != "ONCE" {
 		w.acknowledged++

@@ -22,6 +22,8 @@ type Disk struct {
 
 	steps []*replica.Save // those with a checkpoint, in order
 	firm  int             // how many steps would survive a crash; they cover trimmed
+
+	copiedAt time.Duration // if it came from CopyDisk
 }
 
 func (d *Disk) clone() *Disk {

@@ -204,12 +204,19 @@ func (n *Node) SetDrift(drift float64) {
 }
 
 // CopyDisk returns a copy of the node's disk, as a backup would take it.
-func (n *Node) CopyDisk() *Disk { return n.disk.clone() }
+func (n *Node) CopyDisk() *Disk {
+	d := n.disk.clone()
+	d.copiedAt = n.world.now
+	return d
+}
 
 // SwapDisk crashes the node and gives it another disk. The zero Disk is empty.
 func (n *Node) SwapDisk(d *Disk) {
 	n.Crash()
 	n.logf("disk swapped for one with slots through %d, vote %+v", d.last(), d.vote)
+	if n.world.boundsLosses {
+		n.world.noteRollback(n, d)
+	}
 	n.disk = d.clone()
 }
 

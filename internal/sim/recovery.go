@@ -22,10 +22,10 @@ func RecoveryChaos(seed uint64, trace io.Writer, messages bool) Result {
 }
 
 // LossyRecoveryChaos is RecoveryChaos with one old disk at a time. A recovery may then lose
-// writes, but the members must still end with one log and one state.
+// the writes that the disk lacks, but no others, and the members must still end with one log and one state.
 func LossyRecoveryChaos(seed uint64, trace io.Writer, messages bool) Result {
 	return Play(recoveryOptions(seed, trace, messages), func(w *World) {
-		w.acceptLosses()
+		w.boundLosses()
 		kinds := where(recoveryFaults(w), func(f fault) bool { return f.name != "membership" })
 		w.playRecoveries(kinds, (*nemesis).outage, (*nemesis).forgetWrites, (*nemesis).forgetWrites)
 		w.demandProgress()
@@ -213,9 +213,10 @@ func (w *World) PerchRecover() *Command {
 }
 
 // finishRecovery runs the command once more if the healed cluster still asks for it. That
-// is the way forward from a recovery that stopped halfway.
+// is the way forward from a recovery that stopped halfway. A voter that lags behind a majority
+// which serves gets neither this help nor more time.
 func (w *World) finishRecovery() {
-	serving := func() bool { return all(w.Voters(), (*Node).Serving) }
+	serving := func() bool { return len(where(w.Voters(), (*Node).Serving)) > len(w.Voters())/2 }
 	if !w.Until(recoverWithin/2, serving) {
 		w.probes["a failed recovery was finished by another"]++
 		_ = w.PerchRecover().Wait(recoverWithin) // demandProgress judges the outcome

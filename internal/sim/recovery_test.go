@@ -16,7 +16,8 @@ func TestRecoverySeeds(t *testing.T) {
 }
 
 func TestLossyRecoverySeeds(t *testing.T) {
-	playRecoverySeeds(t, LossyRecoveryChaos, "forced ballot", "disk damaged", setAsideProbe)
+	playRecoverySeeds(t, LossyRecoveryChaos, "forced ballot", "disk damaged", setAsideProbe,
+		"answer excused for an old disk", "answer checked beside an old disk")
 }
 
 func playRecoverySeeds(t *testing.T, play func(uint64, io.Writer, bool) Result, mustReach ...string) {

@@ -109,9 +109,26 @@ func TestSeeds(t *testing.T) {
 	sweepSeeds(t, effort(40, usual, 1000), usual, Chaos, rareSituations...)
 }
 
+// pastFailures has, by test, the seeds that have ever failed. sweepSeeds always plays them. A change to the
+// protocol moves a seed's draws, so each cause has a scenario too.
+var pastFailures = map[string][]uint64{
+	"TestRecoverySeeds":                               {374, 709, 11778, 16140},
+	"TestLossyRecoverySeeds":                          {467},
+	"TestSeedsThatRecoverAChangeOfVoters":             {166, 214, 259},
+	"TestSeedsThatRecoverFromAnyMajority":             {160},
+	"TestSeedsThatRecoverFromAnyMajorityAfterChanges": {1080142},
+	"TestEpisodes/old_disk_and_members":               {1802},
+	"TestOperatorSeeds":                               {1090356},
+}
+
 // sweepSeeds plays seeds, and logs the probes that they hit. If it played enough, it demands some.
 func sweepSeeds(t *testing.T, count, enough int, play func(uint64, io.Writer, bool) Result, mustReach ...string) {
 	results := playAll(t, *firstFlag, cmp.Or(*seedsFlag, count), func(seed uint64, trace io.Writer) Result { return play(seed, trace, *messagesFlag) })
+	if *seedFlag == 0 {
+		for _, seed := range pastFailures[t.Name()] {
+			playAll(t, seed, 1, func(seed uint64, trace io.Writer) Result { return play(seed, trace, false) })
+		}
+	}
 	probes := map[string]int{}
 	var simulated time.Duration
 	for _, result := range results {

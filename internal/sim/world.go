@@ -89,6 +89,11 @@ type World struct {
 	events  eventQueue
 	digest  uint64 // of every message and reply so far, with its time
 
+	// See losses.go.
+	boundsLosses bool
+	rollbacks    []*rollback
+	servingEra   wire.Tag // of the last answer
+
 	regions    []string
 	roundTrips [][]time.Duration // by index in regions
 	jitter     time.Duration
