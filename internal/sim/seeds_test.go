@@ -152,7 +152,7 @@ func sweepSeeds(t *testing.T, count, enough int, play func(uint64, io.Writer, bo
 // after a forced recovery have scenarios instead, which check their own probes.
 var rareSituations = []string{
 	"the loop was busy with commands", "a key was read from disk", "a disk was backlogged",
-	"local answered", "held answered", "forwarded answered", "forwarded read refused", "stream read",
+	"local answered", "held answered", "forwarded answered", "forwarded read refused", "stream read", "keys scanned",
 	"no-op chosen", "stamped write chosen", "roster change chosen", "member change chosen", "rejoin chosen",
 	"roster change in a promised tail", "member change in a promised tail",
 	"voters went from 3 to 2", "voters went from 2 to 1", "voters went from 1 to 2", "voters went from 2 to 3",

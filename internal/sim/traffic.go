@@ -23,6 +23,8 @@ type traffic struct {
 	latest   map[string]string // the value of each key that was revealed last
 	revealed map[string]bool   // keys with their values
 
+	readsOfAll int // see readAll
+
 	writes []func() []string // the kinds of write in this run
 	chase  float64           // the chance that a node is asked after a revelation
 
@@ -48,7 +50,7 @@ func (w *World) startTraffic() *traffic {
 	t.every(writeGap, t.write)
 	t.every(readGap, func() { t.read(pick(w, w.nodes...)) })
 	if w.chance(0.3) {
-		t.every(4*writeGap, func() { pick(w, w.nodes...).ReadStream() })
+		t.every(4*writeGap, func() { t.readAll(pick(w, w.nodes...)) })
 	}
 	if w.options.TokenMemory > 0 {
 		t.every(2*writeGap, t.swapLongValue)

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/geo"
+	"github.com/perchdb/perch/internal/history"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
@@ -105,8 +106,9 @@ type World struct {
 
 	connections  []*Connection
 	requests     []*Request
-	acknowledged int // writes, other than those that may be repeats
-	words        int // counts calls of unique
+	scans        []*history.Op // see Scan
+	acknowledged int           // writes, other than those that may be repeats
+	words        int           // counts calls of unique
 	ledger       ledger
 	clockRecord  *clockRecord     // nil unless the run may break the promise about clocks unnoticed
 	probes       map[string]int   // how often the run has reached each rare situation
