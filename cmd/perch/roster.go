@@ -25,8 +25,9 @@ func newRosterCommand() *cobra.Command {
 	pin := &cobra.Command{
 		Use:   "pin PREFIX RESPONDER...",
 		Short: "Choose the nodes or regions that respond for a prefix",
-		Long: `Choose the nodes or regions that answer reads of the keys with a prefix. Writes to
-those keys then wait for them alone, and other nodes forward their reads.`,
+		Long: `Choose the nodes or regions that answer reads of the keys with a prefix. Other nodes
+forward their reads. Writes to those keys wait for these responders, and for the
+writes that come before them in the log.`,
 		Example: "  perch roster pin match:euw: euw use-1 --config cluster.toml",
 		Args:    cobra.MinimumNArgs(2),
 	}
@@ -45,10 +46,14 @@ those keys then wait for them alone, and other nodes forward their reads.`,
 func newStrictCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "strict PREFIX [BUDGET]",
-		Short: "Keep a prefix's writes within a budget, even if its reads must travel",
-		Long: `Keep the writes to a prefix within a budget, by default the cluster file's
-write_budget. A region that would hold them up for longer stops responding for
-those keys, however much it reads them. This replaces any pin of the prefix.`,
+		Short: "Let only regions within a write budget respond for a prefix, even if its reads must travel",
+		Long: `Give the writes to a prefix a budget, by default the cluster file's write_budget.
+A region that would hold them up for longer stops responding for those keys,
+however much it reads them. This replaces any pin of the prefix.
+
+Writes take effect in log order, so these still wait behind earlier writes to
+other keys. The budget holds only while those are within it too. To bound all
+writes, give the empty prefix. "perch roster show" names the range that is to blame.`,
 		Example: "  perch roster strict orders: 200ms --config cluster.toml",
 		Args:    cobra.RangeArgs(1, 2),
 	}
@@ -60,6 +65,10 @@ those keys, however much it reads them. This replaces any pin of the prefix.`,
 			}
 		}
 		err = c.Strict(cmd.Context(), args[0], budget)
-		return announce(cmd, err, "Keys that begin with %q have a strict write budget of %v.", args[0], budget)
+		done := "Keys that begin with %q have a strict write budget of %v."
+		if args[0] != "" {
+			done += "\nSlower writes to other keys can still hold theirs up: see perch roster show."
+		}
+		return announce(cmd, err, done, args[0], budget)
 	})
 }

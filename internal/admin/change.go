@@ -62,7 +62,7 @@ func (c *Client) Pin(ctx context.Context, prefix string, responders []string) er
 	})
 }
 
-// Strict has the planner keep the writes to a prefix within a budget, whatever that
+// Strict has the planner keep a prefix's responders within a write budget, whatever that
 // costs its reads.
 func (c *Client) Strict(ctx context.Context, prefix string, budget time.Duration) error {
 	return c.change(ctx, patience, func(s *Survey) error {

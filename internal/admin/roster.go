@@ -18,7 +18,8 @@ type Plan struct {
 	Traffic        []Rate  `json:"traffic"`
 	WriteLatencyMS float64 `json:"write_latency_ms"` // predicted, for the worst placed writer
 	BudgetMS       float64 `json:"budget_ms"`
-	ReadWaitMS     float64 `json:"read_wait_ms"` // predicted, for a read that meets a write
+	ReadWaitMS     float64 `json:"read_wait_ms"`     // predicted, for a read that meets a write
+	Behind         string  `json:"behind,omitempty"` // the earlier writes that slow these, if any
 	StopTimes      string  `json:"stop_times"`
 	Reason         string  `json:"reason"`
 	OverBudget     string  `json:"over_budget,omitempty"` // why, if it is
@@ -56,6 +57,7 @@ func describeRoster(r *replica.Status) (ranges []Range) {
 func describePlan(a planner.Account) *Plan {
 	p := &Plan{WriteLatencyMS: milliseconds(a.Latency), BudgetMS: milliseconds(a.Budget), Reason: a.Reason, OverBudget: a.OverBudget}
 	p.ReadWaitMS = milliseconds(a.Wait)
+	p.Behind = a.Behind
 	p.StopTimes = a.StopTimes
 	for _, rate := range a.Traffic {
 		p.Traffic = append(p.Traffic, Rate(rate))
@@ -167,10 +169,14 @@ func (p *Plan) rows() [][]string {
 	if p.OverBudget != "" {
 		latency = p.OverBudget
 	}
-	return append(rows,
+	rows = append(rows,
 		[]string{"  reads/s", strings.Join(reads, ", ")},
 		[]string{"  writes/s", strings.Join(writes, ", ")},
-		[]string{"  a write", latency},
+		[]string{"  a write", latency})
+	if p.Behind != "" {
+		rows = append(rows, []string{"  log order", p.Behind})
+	}
+	return append(rows,
 		[]string{"  a read", fmt.Sprintf("waits for %.0f ms at most, if it meets a write", p.ReadWaitMS)},
 		[]string{"  stop times", p.StopTimes})
 }

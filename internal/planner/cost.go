@@ -81,10 +81,12 @@ func (l load) writers(share float64) (s set) {
 //	+ Σ forwarded reads × round trip × the weight of a read
 //
 // A write's latency includes what a stop time adds, if the range is read enough to get them: see stampsPay.
+// It also includes the wait for earlier writes to other ranges: see behind.go.
 type model struct {
 	budget    time.Duration
 	chosen    []time.Duration   // by writer: when it has heard from a majority
 	heard     [][]time.Duration // by writer and responder: when it has that receipt
+	earlier   []time.Duration   // by writer: when the writes before its own are usually released
 	roundTrip [][]time.Duration
 
 	conditions schedule.Conditions
@@ -102,6 +104,7 @@ func (pl *plan) newModel(c Cluster, regions []string) *model {
 		}
 	}
 	m := &model{budget: pl.budget, conditions: c.Stamps, ahead: make([]time.Duration, len(nodes))}
+	m.earlier = make([]time.Duration, len(nodes))
 	for i, writer := range nodes {
 		m.toLeader = append(m.toLeader, c.Distance(writer, c.Leader))
 		m.readRate = append(m.readRate, pl.all.reads[i].weight()/pl.seconds()/sharedConnections)
@@ -126,6 +129,11 @@ func (pl *plan) newModel(c Cluster, regions []string) *model {
 }
 
 func (m *model) latency(writer int, responders set) time.Duration {
+	return max(m.ownLatency(writer, responders), m.earlier[writer])
+}
+
+// ownLatency is that of a write that waits for no other.
+func (m *model) ownLatency(writer int, responders set) time.Duration {
 	latency := m.chosen[writer]
 	for r := range responders.all {
 		latency = max(latency, m.heard[writer][r])

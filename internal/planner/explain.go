@@ -2,12 +2,16 @@ package planner
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/perchdb/perch/internal/roster"
 	"github.com/perchdb/perch/internal/wire"
 )
+
+// noticeable is the least delay by earlier writes that an account mentions.
+const noticeable = time.Millisecond
 
 // Account explains one range to an operator.
 type Account struct {
@@ -22,6 +26,7 @@ type Account struct {
 	// Wait is the longest that a read is predicted to wait for a write.
 	Wait time.Duration
 
+	Behind     string // which earlier writes its own wait for, if that makes them slower
 	StopTimes  string // whether its writes have them, and why
 	Reason     string // why it has these responders
 	OverBudget string // why its writes take longer than the budget, if they do
@@ -36,6 +41,7 @@ type Rate struct {
 func (pl *plan) explain() []Account {
 	seconds := pl.seconds()
 	accounts := make([]Account, len(pl.ranges))
+	earlier := pl.stampedStreams()
 	for i := range pl.ranges {
 		k, a := &pl.ranges[i], &accounts[i]
 		*a = Account{Span: k.Span, Of: pl.view.Ranges[i], Budget: pl.budget, Reason: pl.reason(k)}
@@ -48,12 +54,72 @@ func (pl *plan) explain() []Account {
 			}
 		}
 		writer := pl.slowestWriter(k)
-		if a.Latency = pl.model.latency(writer, k.responders); a.Latency > a.Budget && len(k.writes) > 0 {
+		if a.Latency = pl.model.ownLatency(writer, k.responders); a.Latency > a.Budget && len(k.writes) > 0 {
 			a.OverBudget = pl.excuse(k, writer, a.Budget, seconds)
 		}
 		pl.explainStamps(k, a)
+		pl.explainEarlierWrites(k, a, earlier)
 	}
 	return accounts
+}
+
+// stampedStreams returns the writes in the window with their stop times, sorted for each region.
+func (pl *plan) stampedStreams() (byWriter [][]stream) {
+	streams := pl.streams(pl.model, nil)
+	for _, s := range streams {
+		if s.of.stamping.Unread || s.of.schedule.Delay == 0 {
+			continue
+		}
+		for writer := range s.latency {
+			s.latency[writer] = s.of.schedule.Latency(pl.model.site(writer, s.of.responders))
+		}
+	}
+	for writer := range pl.regions {
+		byWriter = append(byWriter, slowestFirst(streams, writer))
+	}
+	return byWriter
+}
+
+// explainEarlierWrites corrects an account for the writes that closely follow one to another range.
+func (pl *plan) explainEarlierWrites(k *keyRange, a *Account, streams [][]stream) {
+	var worst, alone time.Duration
+	var slowest int
+	var blamed *keyRange
+	writers := pl.usualWriters(k)
+	for r := range pl.regions {
+		latency, by := heldUp(streams[r], r, shortestGap, k)
+		if writers.has(r) {
+			alone = max(alone, pl.model.ownLatency(r, k.responders))
+			if latency > worst {
+				worst = latency
+				slowest = r
+				blamed = by
+			}
+		}
+		if k.responders.has(r) && (k.stamping.Unread || k.schedule.Delay == 0) {
+			a.Wait = max(a.Wait, latency-2*pl.model.toLeader[r]) // from when the region receives a write
+		}
+	}
+	a.Latency = max(a.Latency, worst)
+	if worst < alone+noticeable {
+		return
+	}
+	cause := "they wait behind earlier writes to " + describeSpan(blamed.Span)
+	a.Behind = fmt.Sprintf("%s; alone they would take %d ms", cause, alone.Milliseconds())
+	if worst > a.Budget && len(k.writes) > 0 {
+		a.OverBudget = pl.overBudget(slowest, worst, a.Budget) + cause
+	}
+}
+
+func describeSpan(span roster.Span) string {
+	from, upTo := "the start", "the end"
+	if span.Start != "" {
+		from = strconv.Quote(span.Start)
+	}
+	if span.End != "" {
+		upTo = strconv.Quote(span.End)
+	}
+	return fmt.Sprintf("the keys from %s up to %s", from, upTo)
 }
 
 func (pl *plan) explainStamps(k *keyRange, a *Account) {
@@ -75,14 +141,18 @@ func (pl *plan) explainStamps(k *keyRange, a *Account) {
 	}
 }
 
-func (pl *plan) slowestWriter(k *keyRange) int {
-	writers := k.load.writers(rareWriter)
-	if writers == 0 {
-		writers = pl.everyone()
+// usualWriters returns the regions that write a range or, if none does, all.
+func (pl *plan) usualWriters(k *keyRange) set {
+	if writers := k.load.writers(rareWriter); writers != 0 {
+		return writers
 	}
+	return pl.everyone()
+}
+
+func (pl *plan) slowestWriter(k *keyRange) int {
 	slowest := -1
-	for w := range writers.all {
-		if slowest < 0 || pl.model.latency(w, k.responders) > pl.model.latency(slowest, k.responders) {
+	for w := range pl.usualWriters(k).all {
+		if slowest < 0 || pl.model.ownLatency(w, k.responders) > pl.model.ownLatency(slowest, k.responders) {
 			slowest = w
 		}
 	}
@@ -128,10 +198,14 @@ func (pl *plan) reason(k *keyRange) string {
 	return strings.Join(clauses, "; ")
 }
 
+func (pl *plan) overBudget(writer int, latency, budget time.Duration) string {
+	return fmt.Sprintf("writes from %s take %d ms, over the budget of %d ms: ", pl.regions[writer].name, latency.Milliseconds(), budget.Milliseconds())
+}
+
 // excuse says why a region's writes to a range are over budget.
 func (pl *plan) excuse(k *keyRange, writer int, budget time.Duration, seconds float64) string {
-	latency := pl.model.latency(writer, k.responders)
-	text := fmt.Sprintf("writes from %s take %d ms, over the budget of %d ms: ", pl.regions[writer].name, latency.Milliseconds(), budget.Milliseconds())
+	latency := pl.model.ownLatency(writer, k.responders)
+	text := pl.overBudget(writer, latency, budget)
 	for r := range k.responders.all {
 		switch name := pl.regions[r].name; {
 		case pl.model.heard[writer][r] < latency || latency == pl.model.chosen[writer]:

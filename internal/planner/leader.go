@@ -75,7 +75,7 @@ func (pl *plan) rateLeaders(c Cluster, regions []string) (l Leaders) {
 	_, here := pl.predictWrites(pl.model)
 	for _, voter := range c.View.Voters {
 		c.Leader = voter.Node
-		stamped, plain := pl.predictWrites(pl.newModel(c, regions))
+		stamped, plain := pl.predictWrites(pl.modelUnder(c, regions))
 		l.Costs[voter.Node] = LeaderCost(stamped)
 		if !c.Silent(voter.Node) {
 			l.Handicap = max(l.Handicap, tailLatency(here)-tailLatency(plain))

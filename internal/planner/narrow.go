@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/perchdb/perch/internal/roster"
 )
@@ -31,10 +30,6 @@ const (
 	contrastNearby = 8
 )
 
-// worthwhile is the least gain in mean write latency for which keys are taken from
-// any region in the first place.
-const worthwhile = 5 * time.Millisecond
-
 // A cell is a prefix that some regions do not read.
 type cell struct {
 	roster.Span
@@ -42,20 +37,48 @@ type cell struct {
 	writes float64
 }
 
+// A drop is some keys, and those of their responders that it keeps.
+type drop struct {
+	keyRange
+	kept set
+}
+
 // narrow drops regions from the prefixes that they do not read, most written first.
+//
+// While other writes wait for a region, dropping it gains little. But if every region has a prefix
+// of its own, all the drops may gain together where none would alone. So narrow first finds the
+// drops that would pay if no write waited for another, and judges each as if all those were made.
 func (pl *plan) narrow() {
 	if len(pl.all.writes) == 0 || pl.now-pl.window.unreadAt < pl.policy.Shortest {
 		return
 	}
 	cells := pl.cellsUnder(pl.all, 0, 0)
 	slices.SortStableFunc(cells, func(a, b cell) int { return cmp.Compare(b.writes, a.writes) })
+	var possible []drop
 	for _, c := range cells {
 		for _, k := range pl.partsOf(c.Span) {
-			if responders := pl.fewer(&k, c.unread); responders != k.responders && pl.roomFor(k.Span) {
-				pl.change(&k, responders)
-			}
+			possible = append(possible, drop{k, k.responders &^ c.unread})
 		}
 	}
+	hoped := pl.paying(pl.model.behind(nil), possible)
+	for _, d := range pl.paying(pl.model.behind(pl.streams(pl.model, hoped)), hoped) {
+		pl.change(&d.keyRange, d.kept)
+	}
+}
+
+// paying returns as much of each drop as pays by a model, for as long as the roster has room.
+func (pl *plan) paying(m *model, drops []drop) (paying []drop) {
+	forwarded := make([]float64, len(pl.regions))
+	for r, region := range pl.regions {
+		forwarded[r] = region.forwarded
+	}
+	for _, d := range drops {
+		d.kept = pl.fewer(m, &d.keyRange, d.responders&^d.kept, forwarded)
+		if d.kept != d.responders && pl.roomFor(d.Span, len(paying)) {
+			paying = append(paying, d)
+		}
+	}
+	return paying
 }
 
 // cellsUnder walks the radix tree of the sampled writes, whose keys all share
@@ -150,32 +173,34 @@ func (pl *plan) partsOf(span roster.Span) (parts []keyRange) {
 }
 
 // fewer returns a range's responders less those that do not pay for themselves.
-// Reads count double here, so that widen will not want them back.
-func (pl *plan) fewer(k *keyRange, unread set) set {
+// Reads count double here, so that widen will not want them back. It adds to
+// the share of its reads that each region forwards.
+func (pl *plan) fewer(m *model, k *keyRange, unread set, forwarded []float64) set {
 	var optional set
 	for r := range (k.responders & unread).all {
 		region, share := pl.regions[r], pl.share(r, k.reads[r])
-		if (share == 0 || region.forwarded+share <= pl.policy.Trivial) && !pl.tenures.has(pl.now, k.Span, region.name) {
+		if (share == 0 || forwarded[r]+share <= pl.policy.Trivial) && !pl.tenures.has(pl.now, k.Span, region.name) {
 			optional = optional.with(r)
 		}
 	}
 	if optional == 0 || len(k.writes) < pl.fewestWrites() {
 		return k.responders
 	}
-	kept := pl.withinBudget(k, pl.model.cheapest(k.load, k.responders&^optional, optional, 2*pl.policy.ReadWeight))
-	if k.responders == pl.everyone() && pl.model.meanLatency(k.load, k.responders)-pl.model.meanLatency(k.load, kept) < worthwhile {
+	kept := pl.withinBudget(k, m.cheapest(k.load, k.responders&^optional, optional, 2*pl.policy.ReadWeight))
+	gain := m.meanLatency(k.load, k.responders) - m.meanLatency(k.load, kept)
+	if k.responders == pl.everyone() && gain < pl.policy.Worthwhile {
 		return k.responders
 	}
 	for r := range (k.responders &^ kept).all {
-		pl.regions[r].forwarded += pl.share(r, k.reads[r])
+		forwarded[r] += pl.share(r, k.reads[r])
 	}
 	return kept
 }
 
-// roomFor reports whether the roster stays within its bound if a span is changed too.
-func (pl *plan) roomFor(span roster.Span) bool {
+// roomFor reports whether the roster stays within its bound if a span is changed after some others.
+func (pl *plan) roomFor(span roster.Span, others int) bool {
 	isRange := slices.ContainsFunc(pl.ranges, func(k keyRange) bool { return k.Span == span })
-	return isRange || len(pl.ranges)+2*(len(pl.changes)+1) <= mostRanges
+	return isRange || len(pl.ranges)+2*(others+1) <= mostRanges
 }
 
 func prefixSpan(prefix string) (s roster.Span) {

@@ -4,6 +4,7 @@
 //
 //	window.go   the samples of the last half minute
 //	cost.go     what a set of responders costs
+//	behind.go   how long a write waits for earlier writes to other ranges
 //	widen.go    adds responders, on little evidence
 //	narrow.go   finds prefixes and drops responders, on much evidence
 //	tenure.go   makes a responder that keeps coming back harder to drop
@@ -52,10 +53,17 @@ type Policy struct {
 
 	// Evidence scales the numbers of samples that a drop needs.
 	Evidence float64
+
+	// Worthwhile is the least gain in mean write latency for which keys are taken from
+	// any region in the first place.
+	Worthwhile time.Duration
 }
 
 // Careful is the policy of a real cluster.
-var Careful = Policy{Window: 30 * time.Second, Shortest: 5 * time.Second, ReadWeight: 4, Trivial: 0.0015, Evidence: 1}
+var Careful = Policy{
+	Window: 30 * time.Second, Shortest: 5 * time.Second,
+	ReadWeight: 4, Trivial: 0.0015, Evidence: 1, Worthwhile: 5 * time.Millisecond,
+}
 
 // Planner is one leader's memory of the traffic.
 //
@@ -119,14 +127,20 @@ func (p *Planner) Plan(now time.Duration, c Cluster) Advice {
 	p.tenures.forget(now)
 	pl := &plan{Planner: p, now: now, view: c.View, met: c.Met, bounded: c.Stamps.Bound > 0}
 	pl.regions, pl.all = p.window.survey(now, p.policy, c, names)
-	pl.model = pl.newModel(c, names)
 	pl.readRoster()
+	pl.model = pl.modelUnder(c, names)
 	pl.adviseStamps()
 	pl.widen()
 	if len(pl.changes) == 0 {
 		pl.narrow()
 	}
 	return Advice{pl.changes, pl.explain(), pl.rateLeaders(c, names)}
+}
+
+// modelUnder returns the model for the cluster's leader, with the roster and the writes as they are.
+func (pl *plan) modelUnder(c Cluster, regions []string) *model {
+	m := pl.newModel(c, regions)
+	return m.behind(pl.streams(m, nil))
 }
 
 // plan is the state of one call of Plan. It knows regions by their index in regions.

@@ -56,6 +56,11 @@ func newRig(t testing.TB, geography string) *rig {
 	}
 }
 
+// takeAnyGain has the planner narrow a range however little that gains. It is for tests of which
+// regions are dropped, and when, in traffic where the wait for earlier writes leaves only a few
+// milliseconds to gain.
+func (r *rig) takeAnyGain() { r.policy.Worthwhile = time.Microsecond }
+
 // evenly and zipf draw a number for the format.
 func evenly(format string) func(*rand.Rand) string {
 	return func(r *rand.Rand) string { return fmt.Sprintf(format, r.IntN(100_000)) }
@@ -165,6 +170,7 @@ func TestPrefixesAreFoundWhateverTheirSpelling(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, "kestrel")
+			r.takeAnyGain()
 			r.steady(9000, 60)
 			own := func(region string) func(*rand.Rand) string {
 				return evenly(strings.Replace(format, "REGION", region, 1))
@@ -188,6 +194,7 @@ func TestRegionAfterAShard(t *testing.T) {
 	t.Parallel()
 	for _, shards := range []int{8, 50} { // the second needs more ranges than there may be
 		r := newRig(t, "kestrel")
+		r.takeAnyGain()
 		r.steady(9000, 10)
 		for _, region := range r.regions {
 			r.flows = append(r.flows, flow{region, 3000, 300, func(rng *rand.Rand) string {
@@ -246,6 +253,7 @@ func TestReadsThatFollowALoad(t *testing.T) {
 
 func TestWriteHeavyKeysThatAreHardlyRead(t *testing.T) {
 	r := newRig(t, "kestrel")
+	r.takeAnyGain()
 	r.steady(10_000, 60)
 	r.everywhere(1, 200, evenly("audit:%d"))
 	r.run(10 * time.Second)
@@ -274,6 +282,7 @@ func TestKeysThatCountUp(t *testing.T) {
 func regional(t *testing.T, reads float64) (*rig, *flow) {
 	t.Parallel()
 	r := newRig(t, "kestrel")
+	r.takeAnyGain()
 	r.steady(9*reads, 60)
 	r.flows = append(r.flows, flow{"apn", 0, 60, evenly("match:%d")}, flow{"apn", reads, 0, zipf("match:%d")})
 	r.run(30 * time.Second)
@@ -353,6 +362,67 @@ func TestBudgets(t *testing.T) {
 	r.quiet(5 * time.Second)
 	if a := r.account("ent:"); !strings.Contains(a.OverBudget, "whoever responds") {
 		t.Fatalf("a budget that cannot be met is explained as %+v", a)
+	}
+}
+
+// ownPrefixes gives each region a prefix that it alone reads and writes.
+func (r *rig) ownPrefixes(reads, writes float64) {
+	for _, region := range r.regions {
+		r.flows = append(r.flows, flow{region, reads, writes, evenly("match:" + region + ":%d")})
+	}
+}
+
+// A write waits for the earlier ones (R5), and here there is always one that needs every region.
+func TestNoRegionIsDroppedForNothing(t *testing.T) {
+	for name, traffic := range map[string]func(*rig){
+		"many wide writes":      func(r *rig) { r.steady(9000, 125); r.ownPrefixes(1000, 10) },
+		"every region's writes": func(r *rig) { r.steady(9000, 0); r.ownPrefixes(1000, 500) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, "kestrel")
+			traffic(r)
+			r.quiet(40 * time.Second)
+		})
+	}
+}
+
+// No one of these drops would gain anything while the other prefixes waited for every region.
+func TestDropsThatPayOnlyTogether(t *testing.T) {
+	r := newRig(t, "kestrel")
+	r.steady(9000, 1)
+	r.ownPrefixes(1000, 60)
+	r.run(10 * time.Second)
+	for _, region := range r.regions {
+		r.expect("match:"+region+":1", region)
+	}
+	r.quiet(40 * time.Second)
+}
+
+func TestAnAccountCountsTheWaitForEarlierWrites(t *testing.T) {
+	const budget = 120 * ms
+	r := newRig(t, "kestrel")
+	r.steady(9000, 0)
+	r.flows = append(r.flows, flow{"use", 1000, 100, evenly("near:%d")})
+	r.order("near:", wire.RosterChange{Responders: []string{"use"}, Budget: budget})
+	r.run(10 * time.Second)
+	alone := r.account("near:")
+	if alone.Latency > budget || alone.Behind != "" || alone.OverBudget != "" {
+		t.Fatalf("the only range that is written is explained as %+v", alone)
+	}
+
+	r.flows = append(r.flows, flow{"use", 0, 100, evenly("ent:%016d")})
+	r.run(10 * time.Second)
+	a, wide := r.account("near:"), r.account("ent:")
+	if a.Latency < wide.Latency-ms || a.Wait < wide.Latency-ms {
+		t.Errorf("beside writes that take %v, a range is explained as %+v", wide.Latency, a)
+	}
+	const cause = `behind earlier writes to the keys from the start up to "near:"`
+	if !strings.Contains(a.OverBudget, cause) || !strings.Contains(a.Behind, cause) {
+		t.Errorf("a strict budget that other writes break is explained as %+v", a)
+	}
+	if wide.Behind != "" {
+		t.Errorf("the slowest range is explained as %+v", wide)
 	}
 }
 

@@ -134,8 +134,9 @@ func TestAScanWaitsForAWriteThatIsCarriedOutLate(t *testing.T) {
 }
 
 func TestFenceRepliesAfterTheWritesThatItLetThrough(t *testing.T) {
-	scenario(t, stamping, func(w *World) {
-		leader, others := heat(w, "k")
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		leader, others := w.cast()
+		w.After(500*ms, starve(others[0]))
 		fenced := false
 		leader.SendAs(offender, 0, strings.Fields("MSETFENCED 1 0 fenced v"), func([]byte, error) {})
 		leader.SendAs(offender, 0, strings.Fields("FENCE 1 0"), func(_ []byte, err error) { fenced = err == nil })

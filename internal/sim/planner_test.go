@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/planner"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -165,6 +166,22 @@ func TestNarrowWritesAreNearTheirFloor(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The account is what perch roster show prints.
+func TestTheRosterTellsHowLongNarrowWritesTake(t *testing.T) {
+	playWorkload(t, "kestrel", func(l *workload) {
+		writer := l.Node("usw-1")
+		writer.Pin("near:", "usw").Must()
+		writes := l.start(writer, 30, "SET near:%d v")
+		l.Run(10 * time.Second)
+		got := l.watch(10 * time.Second)(writes).WriteP99
+		accounts := l.AwaitLeader().Status().Accounts
+		told := accounts[slices.IndexFunc(accounts, func(a planner.Account) bool { return a.Start == "near:" })]
+		if (told.Latency - got).Abs() > 20*ms {
+			l.Failf("writes have a p99 of %s, and are explained as %+v", millis(got), told)
+		}
+	})
 }
 
 func TestTheRosterFollowsReaders(t *testing.T) {
