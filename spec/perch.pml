@@ -171,7 +171,7 @@ proctype Grant(byte v) provided (!admitted) {
 #define vouches(v, s)     (inReport(v, NOBODY, s) || inReport(v, 1, s) || inReport(v, 2, s))
 #define cleared(s)        (vouches(0, s) + vouches(1, s) + vouches(2, s) >= (flawed(OneWitness) -> 1 : 2)) /* R5 */
 
-/* Every slot is a write to the one key or a fence round it, so they go in order. */
+/* Slots are released in log order (R5). */
 proctype Release() {
 	do
 	:: d_step { released < SLOTS && cleared(released + 1); released++ }

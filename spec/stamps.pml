@@ -3,9 +3,9 @@
  * README.md says what is abstracted. perch.pml shows that R5 makes a responder receive a
  * write before anyone releases it. This model starts from there, and stamps every write.
  *
- * A write happens when the first node carries it out. The properties are the two assertions
- * in answer: a read misses no write that happened before it arrived, and none that happened
- * before a write which its connection has already shown.
+ * A write happens when the first node releases it, and the responder carries it out some time later.
+ * The properties are the two assertions in answer: a read misses no write that happened before it
+ * arrived, and none that comes in the log before a write which its connection has already shown.
  */
 
 #ifndef WRITES
@@ -37,7 +37,7 @@
 mtype:flaws = {
 	None, IgnoreUntilMiddle, ReleaseAtMiddle, WordOfMiddle, NoWidening, TrustUnsynchronised,
 	IgnoreWithoutBound, HeedOtherKind, ReleaseOtherKind, NoWaitForBound, IgnoreForEver, ShortWait,
-	TimeOfArrival, NoWaitForTicket, PassAnyMark, NewestChainOnly, ChainsOvertake,
+	TimeOfArrival, NoWaitForTicket, PassAnyMark, NewestChainOnly, ChainsOvertake, ReleaseOutOfOrder,
 	NeverIgnored, NeverPassed
 }
 #define flawed(f) (FLAW == f)
@@ -116,9 +116,9 @@ byte stop[WRITES]
 byte effectAt[WRITES]      /* when the responder's mark takes effect */
 byte waitEnds[WRITES]      /* R5 holds at receipt at the earliest */
 
-byte carried[2]            /* the set that each node has carried out */
-#define happened (carried[RESPONDER] | carried[PEER])
-byte upTo[WRITES]          /* for the checks: the set that had happened, once this one had */
+byte happened              /* the set that some node has released */
+byte carried               /* and that the responder has carried out */
+#define before(w) (bit(w) - 1)
 
 /* The leader may choose any stop time. The responder works out once how long to ignore it. */
 proctype Receive() {
@@ -152,36 +152,34 @@ proctype Receive() {
 	(flawed(ReleaseAtMiddle) -> middle : earliest))
 #define word (flawed(WordOfMiddle) -> middle : earliest)
 
-/* Every node keeps log order among writes that share a key or a chain. */
-#define tied(v, w) (key[v] == key[w] || (chain[v] == chain[w] && !flawed(ChainsOvertake)))
-#define follows(n, v, w) (v < w && !has(carried[n], v) && tied(v, w))
-#define isNext(n, w) (w < received && !has(carried[n], w) && !follows(n, 0, w) && !follows(n, 1 % WRITES, w))
+/* Every node releases in log order (R5). */
+#define isDue(w) (w < received && !has(happened, w) && ((before(w) & ~happened) == 0 || flawed(ReleaseOutOfOrder)))
 
-inline carryOut(n, w) {
-	if
-	:: !has(happened, w) -> upTo[w] = happened | bit(w)
-	:: else
-	fi
-	carried[n] = carried[n] | bit(w)
+/* It carries out released writes in any order, unless they share a key or a chain. */
+#define tied(v, w) (key[v] == key[w] || (chain[v] == chain[w] && !flawed(ChainsOvertake)))
+#define follows(v, w) (v < w && !has(carried, v) && tied(v, w))
+#define isNext(w) (has(happened, w) && !has(carried, w) && !follows(0, w) && !follows(1 % WRITES, w))
+
+inline happen(w) {
+	happened = happened | bit(w)
 	stop[w] = 0            /* of no further use */
 	waitEnds[w] = 0
-	effectAt[w] = (n == RESPONDER -> 0 : effectAt[w])
 }
 
 /* A report that says "true time has passed" arrives at once here. A later one says less. */
 inline release(n, w) {
 	if
-	:: has(happened, w) || now >= waitEnds[w] -> carryOut(n, w)
+	:: now >= waitEnds[w] -> happen(w)
 	:: else ->
 		if
 		:: look(n)
 			if
-			:: bounded && sameKind(n, w) && ownTime(n) >= stop[w] -> carryOut(n, w)
+			:: bounded && sameKind(n, w) && ownTime(n) >= stop[w] -> happen(w)
 			:: else
 			fi
 		:: stampKind[w] == DAEMON -> askDaemon()
 			if
-			:: bounded && word >= stop[w] -> carryOut(n, w)
+			:: bounded && word >= stop[w] -> happen(w)
 			:: else
 			fi
 		fi
@@ -191,8 +189,9 @@ inline release(n, w) {
 
 proctype Release(byte w) {
 	do
-	:: atomic { isNext(RESPONDER, w) -> release(RESPONDER, w) }
-	:: atomic { isNext(PEER, w) -> release(PEER, w) }
+	:: atomic { isDue(w) -> release(RESPONDER, w) }
+	:: atomic { isDue(w) -> release(PEER, w) }
+	:: d_step { isNext(w) -> carried = carried | bit(w); effectAt[w] = 0 }
 	od
 }
 
@@ -206,7 +205,7 @@ byte carriedThen[READS]    /* and what had been carried out then */
 byte shown                 /* the cursor: what the connection's reads may have shown */
 
 byte due[READS]            /* for the checks: what had happened when it arrived */
-byte implied               /* and what happened before something that was shown */
+byte implied               /* and what comes in the log before something that was shown */
 
 /* Leaves in set the marks on a read's key, through the newest that is in effect at a time. */
 inline marksInEffect(r, when) {
@@ -214,7 +213,7 @@ inline marksInEffect(r, when) {
 	newest = 0
 	for (i : 0 .. WRITES - 1) {
 		if
-		:: i < received && key[i] == wanted[r] && !has(carried[RESPONDER], i) ->
+		:: i < received && key[i] == wanted[r] && !has(carried, i) ->
 			newest = newest | bit(i)
 			set = (effectAt[i] <= when -> (newest) : set)
 		:: else
@@ -225,7 +224,7 @@ inline marksInEffect(r, when) {
 inline takeTicket(r) {
 	marksInEffect(r, now)
 	awaits[r] = set
-	carriedThen[r] = carried[RESPONDER]
+	carriedThen[r] = carried
 }
 
 inline answer(r) {
@@ -233,16 +232,16 @@ inline answer(r) {
 		if
 		:: i >= received || key[i] != wanted[r]
 		:: else ->
-			assert(has(carried[RESPONDER], i) || !has(due[r], i))
-			assert(has(carried[RESPONDER], i) || !has(implied, i))
-			assert(has(carried[RESPONDER], i) || !flawed(NeverIgnored))
+			assert(has(carried, i) || !has(due[r], i))
+			assert(has(carried, i) || !has(implied, i))
+			assert(has(carried, i) || !flawed(NeverIgnored))
 		fi
 	}
 	for (i : 0 .. WRITES - 1) {
 		if
-		:: has(carried[RESPONDER], i) && key[i] == wanted[r] ->
+		:: has(carried, i) && key[i] == wanted[r] ->
 			shown = shown | bit(i)
-			implied = implied | upTo[i]
+			implied = implied | before(i)
 		:: else
 		fi
 	}
@@ -260,7 +259,7 @@ inline obstacles(r) {
 	set = shown & ~carriedThen[r]
 	for (i : 0 .. WRITES - 1) {
 		if
-		:: i < received && key[i] == wanted[r] && !has(carried[RESPONDER], i) ->
+		:: i < received && key[i] == wanted[r] && !has(carried, i) ->
 			chains = (flawed(NewestChainOnly) -> 0 : chains) | bit(chain[i])
 		:: else
 		fi
@@ -293,7 +292,7 @@ proctype Connection() {
 		if
 		:: set == 0 -> answer(answered)
 		:: set != 0 && answered == ticketed
-		:: set != 0 && answered < ticketed && (awaits[answered] & ~carried[RESPONDER]) != 0 && !flawed(NoWaitForTicket)
+		:: set != 0 && answered < ticketed && (awaits[answered] & ~carried) != 0 && !flawed(NoWaitForTicket)
 		:: else ->
 			obstacles(answered)
 			if

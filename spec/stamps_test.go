@@ -63,6 +63,7 @@ func TestEachClauseOfStampsIsNeeded(t *testing.T) {
 		{"R9", "NoWaitForBound", "clocks", stale},
 		{"R9", "IgnoreForEver", "clocks", stale},
 		{"R9", "ShortWait", "clocks", stale},
+		{"R5", "ReleaseOutOfOrder", "order", outOfOrder},
 		{"R20", "TimeOfArrival", "order", outOfOrder},
 		{"R20", "NoWaitForTicket", "order", ""},
 		{"R20", "PassAnyMark", "order", outOfOrder},

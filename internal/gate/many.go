@@ -10,7 +10,7 @@ import (
 // key is written all the time there is no instant at which none of them has a mark
 // in effect, so this file finds one in the past.
 //
-// Say that a write happens when the first node carries it out. At the read's start
+// Say that a write happens when the first node releases it. At the read's start
 // and again at its end, the permit shows that whatever has happened is carried out
 // here, or has a mark in effect. The read waits for the marks that were in effect at
 // its start, and its values are then those of the instant
@@ -21,11 +21,12 @@ import (
 // before the start, or the read would have waited for it. One that has no mark in
 // effect at the end has not happened yet. That leaves those that have, and each must
 // be known to happen after every write that was carried out here during the wait.
-// Every node keeps two writes in log order if they share a key or a chain. So:
+// Writes happen in log order, and a node carries them out in that order if they share a
+// key or a chain. So:
 //
 //   - one busy key among quiet ones is never a problem, with or without stamps;
-//   - nor is any number of hot keys with the same responders, since the leader puts
-//     their writes on one chain, unless some are a very busy user's.
+//   - nor is any number of hot keys, since the leader puts their writes on one chain,
+//     unless some are a very busy user's.
 //
 // In any other case the read starts afresh. It needs no lease in between.
 

@@ -253,8 +253,7 @@ func TestReadsThatFollowALoad(t *testing.T) {
 
 func TestWriteHeavyKeysThatAreHardlyRead(t *testing.T) {
 	r := newRig(t, "kestrel")
-	r.takeAnyGain()
-	r.steady(10_000, 60)
+	r.steady(10_000, 1)
 	r.everywhere(1, 200, evenly("audit:%d"))
 	r.run(10 * time.Second)
 	r.expect("audit:1", "use")
