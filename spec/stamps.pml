@@ -30,7 +30,7 @@
 #define FLAW None
 #endif
 
-#define LIMIT 2            /* stands for 500 ms, and for 550 */
+#define LIMIT 2            /* stands for 450 ms, and for 550 */
 #define BOUND 1            /* max_clock_offset */
 
 /* Each flaw weakens one clause. Search for its name to find the clause. */

@@ -376,7 +376,7 @@ func TestMarksKeepTheirOrderHoweverTheyComeAndGo(t *testing.T) {
 			}
 		}
 		k := n.shard(hash).keys.Get(hash)
-		if (k == nil) != (len(marks) == 0) || k != nil && k.marks[0].slot != oldest || k.newest(n.now) != newest {
+		if (k == nil) != (len(marks) == 0) || k != nil && k.marks[0].slot != oldest || k.newest(n.now, nil) != newest {
 			t.Fatalf("the key is %+v, want %d marks from slot %d, and %d the newest in effect", k, len(marks), oldest, newest)
 		}
 	}

@@ -22,8 +22,13 @@ const (
 	Longest = 2 * time.Second
 
 	// Drift is what a grantor adds to each debt, for the difference in rate
-	// between its clock and the holder's (R1). It allows for 2.5%.
+	// between its clock and the holder's (R1). That is enough for a grant of 250 ms.
+	// Of a longer one, the holder counts only a part: see usable.
 	Drift = 50 * time.Millisecond
+
+	// maxUnused is the most by which a usable grant may fall short of what was wanted. Up to
+	// that, a holder would rather have less to spare than stall writes for longer if it freezes.
+	maxUnused = 40 * time.Millisecond
 )
 
 // Holder keeps the grants that one incarnation has been given.
@@ -46,7 +51,14 @@ func NewHolder(self wire.Incarnation) *Holder {
 
 // Request returns a request for a grant, to be sent no earlier than now.
 func (h *Holder) Request(now, length time.Duration) *wire.Renew {
+	length = max(length, (length-maxUnused)*6/5-Drift) // the inverse of usable
 	return &wire.Renew{Sent: now, Length: min(length, Longest), Disowned: h.disowned}
+}
+
+// usable returns how much of a grant the holder may count. That ends before the grantor's debt
+// even if time daemons slew the holder's clock to its slowest, and the grantor's to its fastest.
+func usable(length time.Duration) time.Duration {
+	return min(length, wire.CountedAtLeast(wire.TrueAtLeast(length+Drift)))
 }
 
 // Granted records a voter's answer. A grant counts from when its request was
@@ -55,7 +67,7 @@ func (h *Holder) Granted(voter wire.Peer, g *wire.Grant) {
 	if g.Holder != h.self || g.Length <= 0 || g.Sent <= h.disowned {
 		return
 	}
-	if until := g.Sent + g.Length; until > h.grants[voter.Node].until {
+	if until := g.Sent + usable(g.Length); until > h.grants[voter.Node].until {
 		h.grants[voter.Node] = grant{from: voter.Incarnation, until: until, floor: g.Floor}
 	}
 }

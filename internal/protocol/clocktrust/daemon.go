@@ -41,8 +41,12 @@ type Reading struct {
 // move the interval. That clock drifts, and the interval widens with age to match. The daemon
 // may also slew it, far faster than it drifts, to work off a correction. So the interval is
 // wider again by as much as the daemon's time has moved against that clock in the last second.
-// That covers a correction that has just appeared, and a slew that is under way. A correction
-// that stays as it is, as under chronyd -x, costs nothing.
+// That also covers a daemon whose time jumps, until comparisons with the voters can judge it.
+// A correction that stays as it is, as under chronyd -x, costs nothing.
+//
+// No reading foretells the start of a slew, though. So reads and releases go by ceiling and
+// earliest, which move each end of the interval as if the fastest slew against it were under
+// way. With a reading every 50 ms, that adds up to 5 ms at each end.
 type daemon struct {
 	last Reading
 
@@ -118,6 +122,16 @@ func (d *daemon) interval(now wire.Time) wire.Interval {
 	i := d.claim(now)
 	i.Error += d.slew
 	return i
+}
+
+// ceiling returns the end of the interval as of the last reading. The gate carries it forward.
+func (d *daemon) ceiling() wire.Ceiling {
+	return wire.Ceiling{At: d.last.At.Mono, Latest: d.interval(d.last.At).Latest()}
+}
+
+// earliest returns a time that true time has passed, however the clock has been slewed.
+func (d *daemon) earliest(now wire.Time) time.Duration {
+	return d.interval(d.last.At).Earliest() + wire.TrueAtLeast(now.Mono-d.last.At.Mono)
 }
 
 // hearsay is the best that peers have said of how far true time has come. It lets a node with

@@ -1,6 +1,7 @@
 package clocktrust
 
 import (
+	"math"
 	"time"
 
 	"github.com/perchdb/perch/internal/wire"
@@ -23,8 +24,8 @@ func NewForDaemon(now wire.Time) *Judge {
 // Take takes the daemon's latest reading. It must be fetched before the clocks are next Read.
 func (j *Judge) Take(r Reading) { j.daemon.take(r) }
 
-// Interval returns the interval on which this node relies, if it has one. It holds for the
-// reading that was last given to Read.
+// Interval returns this node's interval, if it has one. It is for plans and for operators, and
+// leaves out a slew that has begun since the daemon's last reading: see Ceiling and Vouch.
 func (j *Judge) Interval() (_ wire.Interval, ok bool) {
 	if j.daemon == nil || !j.trusted {
 		return wire.Interval{}, false
@@ -41,23 +42,34 @@ func (j *Judge) Claim() wire.Interval {
 }
 
 // IgnoreUntil returns the time on this node's wall clock until which reads may ignore an
-// entry's write, or zero if they must wait for it from now on.
+// entry's write, or zero if they must wait for it from now on. The wall clock has no say
+// about a stop time in true time, which the gate compares with the Ceiling.
 func (j *Judge) IgnoreUntil(e *wire.Entry) time.Duration {
-	if j.Heeds(e.ClockBound) {
+	switch {
+	case e.TrueTime:
+		return math.MaxInt64
+	case j.Heeds(e.ClockBound):
 		return e.StopTime
 	}
-	i, ok := j.Interval()
-	if !ok || !e.TrueTime {
-		return 0
+	return 0
+}
+
+// Ceiling returns the end of this node's interval at the daemon's last reading, or the zero
+// Ceiling if it has no bound.
+func (j *Judge) Ceiling() wire.Ceiling {
+	if j.daemon == nil || !j.trusted {
+		return wire.Ceiling{}
 	}
-	return j.steps.last.Wall + (e.StopTime - i.Latest())
+	return j.daemon.ceiling()
 }
 
 // Vouch returns a time that true time has passed by this node's own interval, or zero.
 // What it has only heard is left out, or a wrong word could go round for ever.
 func (j *Judge) Vouch() time.Duration {
-	i, _ := j.Interval()
-	return i.Earliest()
+	if j.daemon == nil || !j.trusted {
+		return 0
+	}
+	return j.daemon.earliest(j.steps.last)
 }
 
 // Hear takes what a peer vouched for in a report that has just arrived.

@@ -34,6 +34,26 @@ func TestIntervalHoldsTrueTime(t *testing.T) {
 	})
 }
 
+// A slew of any rate up to chronyd's default begins just after a reading.
+func TestEndsOfTheIntervalAllowForASlew(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		then := wire.Time{Mono: time.Hour, Wall: 1000 * time.Hour}
+		var d daemon
+		d.take(Reading{At: then})
+		age := time.Duration(rapid.Int64Range(0, int64(ReadingLife)).Draw(t, "age"))
+		rate := 1 + rapid.Float64Range(-1, 1).Draw(t, "slew")*(1.0/12+500e-6)
+		truth := then.Wall + time.Duration(float64(age)/rate)
+		now := wire.Time{Mono: then.Mono + age, Wall: then.Wall + age}
+		const rounding = 2 * time.Nanosecond
+		if earliest := d.earliest(now); earliest > truth+rounding {
+			t.Fatalf("true time is %v, before %v", truth, earliest)
+		}
+		if at := d.ceiling().MayReach(truth); at > now.Mono+rounding {
+			t.Fatalf("true time reached %v at %v, before %v", truth, now.Mono, at)
+		}
+	})
+}
+
 func TestFirstCorrectionMayBeSlewed(t *testing.T) {
 	var d daemon
 	now := wire.Time{Mono: time.Hour, Wall: 1000 * time.Hour}

@@ -4,23 +4,25 @@ package mutants
 func init() {
 	table = append(table, []mutant{
 		{"R17/ignores_only_before_its_latest_time", "sim.TestR17IntervalsThatOnlyJustHold", wrongAnswer, []patch{
-			{"clocktrust.Judge.IgnoreUntil", `i.Latest()`, `i.Middle`},
+			{"clocktrust.daemon.ceiling", `.Latest()`, `.Middle`},
 		}},
 		{"R17/releases_only_after_its_earliest_time", "sim.TestR17IntervalsThatOnlyJustHold", wrongAnswer, []patch{
-			{"clocktrust.Judge.Vouch", `i.Earliest()`, `i.Middle`},
+			{"clocktrust.daemon.earliest", `.Earliest()`, `.Middle`},
 		}},
 		{"R17/seeds/interval_is_a_point", "sim.TestDaemonSeeds", wrongAnswer, []patch{
-			{"clocktrust.Judge.IgnoreUntil", `i.Latest()`, `i.Middle`},
-			{"clocktrust.Judge.Vouch", `i.Earliest()`, `i.Middle`},
+			{"clocktrust.daemon.ceiling", `.Latest()`, `.Middle`},
+			{"clocktrust.daemon.earliest", `.Earliest()`, `.Middle`},
 		}},
 		{"R17/no_bound_holds_from_receipt", "sim.TestR17PoorClockSlowsOnlyItsOwnReads/silent_follower", wrongAnswer, []patch{
-			{"clocktrust.Judge.IgnoreUntil", `!ok || !e.TrueTime`, `(!ok && false) || !e.TrueTime`},
+			{"wire.Ceiling.MayReach", `c.At == 0 || `, ``},
 		}},
 		{"R17/responder_heeds_only_its_kind", "sim.TestR17FilesOfBothKinds/usw-1_walls_ahead", wrongAnswer, []patch{
-			{"clocktrust.Judge.IgnoreUntil", ` || !e.TrueTime`, ``},
+			{"clocktrust.Judge.IgnoreUntil", `case e.TrueTime:`, `case e.TrueTime, j.daemon != nil && e.StopTime != 0:`},
+			{"replica.Replica.mark", `if e.TrueTime {`, `if e.TrueTime || r.cfg.TimeDaemon != nil {`},
 		}},
 		{"R17/offset_responder_heeds_only_its_kind", "sim.TestR17FilesOfBothKinds/use-1_walls_behind", wrongAnswer, []patch{
-			{"clocktrust.Judge.IgnoreUntil", `j.Heeds(e.ClockBound)`, `j.Heeds(e.ClockBound) || j.Bound() > 0`},
+			{"clocktrust.Judge.IgnoreUntil", `case e.TrueTime:`, `case j.Bound() > 0: return e.StopTime; case e.TrueTime:`},
+			{"replica.Replica.mark", `if e.TrueTime {`, `if e.TrueTime && r.cfg.TimeDaemon != nil {`},
 		}},
 		{"R17/true_time_releases_only_its_kind", "sim.TestR17FilesOfBothKinds/usw-1_walls_behind", wrongAnswer, []patch{
 			{"release.waiter.stopWait", `w.TrueTime`, `w.TrueTime || bound == 0`},
@@ -46,10 +48,19 @@ func init() {
 		{"R17/error_grows_with_age", "clocktrust.TestIntervalHoldsTrueTime", unitTest, []patch{
 			{"clocktrust.daemon.claim", ` + wire.Drift(age.Abs())`, ``},
 		}},
-		{"R17/room_for_slewing", "sim.TestR17DaemonSlewsTheClock", wrongAnswer, []patch{
+		{"R17/room_for_a_slow_clock", "sim.TestR17SlewAtTheDefaultRate/slow_silent", wrongAnswer, []patch{
+			{"wire.Ceiling.MayReach", `CountedAtLeast(t-c.Latest)`, `(t - c.Latest)`},
+		}},
+		{"R17/room_for_a_fast_clock", "sim.TestR17SlewAtTheDefaultRate/fast_silent", wrongAnswer, []patch{
+			{"clocktrust.daemon.earliest", `wire.TrueAtLeast`, ``},
+		}},
+		{"R17/room_for_a_daemon_that_changes_its_mind", "sim.TestR17DaemonThatIsWrongIsCaught/behind", wrongAnswer, []patch{
 			{"clocktrust.daemon.interval", `i.Error += d.slew`, ``},
 		}},
-		{"R17/silent_daemon", "sim.TestR17SourceThatFailsMeansNoBound/silent", wrongAnswer, []patch{
+		{"R1/holder_allows_for_slews", "sim.TestR1LeasesAllowForOppositeSlews", wrongAnswer, []patch{
+			{"lease.Holder.Granted", `usable(g.Length)`, `g.Length`},
+		}},
+		{"R17/silent_daemon", "sim.TestR17PoorClockSlowsOnlyItsOwnReads/silent_leader", timing, []patch{
 			{"clocktrust.daemon.fault", ` || now.Mono > d.last.At.Mono+ReadingLife`, ``},
 		}},
 		{"R17/unsynchronised_daemon", "sim.TestR17SourceThatFailsMeansNoBound/unsynchronised", wrongAnswer, []patch{

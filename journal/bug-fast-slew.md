@@ -1,0 +1,33 @@
+# A time daemon that slewed the clock could make a read stale
+
+Status: fixed.
+
+This is the fast slew of `removed-tests`.
+
+**How it showed.** In the simulator, a node's clocks began to run 2% slow without warning, and the history was not linearizable in 4 seeds of 4. By default
+chronyd may change the rate by 8.3%. The scenario had been eased until it passed, and the guide asked for a lower `maxslewrate`, which no node checked.
+
+**Cause.** chronyd slews the monotonic clock together with the wall clock, and four places assumed that it keeps its rate.
+
+| | assumed | now |
+|---|---|---|
+| A responder worked out at receipt when true time would reach a stop time. | 0.05% | The gate allows for a clock that is an eleventh slow. |
+| A releaser carried the daemon's last reading forward. | 0.05% | It allows for a clock that is an eleventh fast. |
+| A stamp takes effect within one limit, and its wait ends after another. | 10% between two clocks | The first limit is 450 ms in place of 500, which allows for 22%. |
+| A grantor adds 50 ms to a grant. This needs no `clock_source`. | 2.5% between two clocks, for the longest grant | The holder counts at most five sixths of the debt. |
+
+Taking an eleventh off the whole wait at receipt would have cost a read over 20 ms. So the gate compares each stop time with the daemon's latest reading,
+and only the 50 ms since that reading need the allowance.
+
+**Tests.** `TestR17FastSlewWithoutWarning` and `TestR17SlewAtTheRecommendedRateNeedsNoWarning` are the two original scenarios. The first failed without the fix, as did all four cases of
+`TestR17SlewAtTheDefaultRate`, and `TestR1LeasesAllowForOppositeSlews`. We did not get a stale read out of the two limits, so `TestLimitsAllowForOppositeSlews` only checks their arithmetic.
+
+No test was eased. Three mutants now name other tests, because the new allowance covers what their old ones did: `R1/drift`, `R17/silent_daemon`, and `R17/room_for_slewing`, which is now
+`R17/room_for_a_daemon_that_changes_its_mind`.
+
+**Cost.** With `clock_source = "daemon"` and clocks within 0.1 ms, the slowest read of a hot key on `kestrel` went from 1.4 to 8.9 ms in the simulator, and the slowest write from 290 to 293 ms.
+A lease has up to 40 ms less to spare. Grants of over 490 ms are asked for longer by a fifth of the excess, and no lease lasts over 1.7 s.
+
+**What failed.** We first deleted the rule that widens the interval by the daemon's recent movement. `TestR17DaemonThatIsWrongIsCaught` then failed, so the rule stays.
+
+**What remains an assumption.** A leader whose clock is slewed over 2.5% fast for two minutes on end shortens the window of `ONCE` without a tick, to 115 s at worst. That takes a correction of several seconds.
