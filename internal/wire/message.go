@@ -216,6 +216,15 @@ type Renew struct {
 	// Disowned hands a lease back: the holder will use no grant for a request
 	// that it sent at or before this time.
 	Disowned time.Duration
+
+	Clock Sighting // zero unless the holder is a reader with a max_clock_offset
+}
+
+// A Sighting is what a reader has measured of its wall clock against one voter's (R9).
+type Sighting struct {
+	Ahead  time.Duration // how far the reader's clock seems ahead
+	Margin time.Duration // by how much that may be wrong
+	Bound  time.Duration // the reader's max_clock_offset
 }
 
 // Grant answers a Renew. With no Length it is a refusal.
@@ -237,6 +246,13 @@ type Grant struct {
 
 	// Outcome is the grantor's latest, or zero.
 	Outcome Outcome
+
+	// ReaderGap, unless zero, is how far the holder's wall clock is ahead of some other
+	// reader's. That is more than max_clock_offset allows (R9).
+	ReaderGap time.Duration
+
+	// Members is the newest version of the membership that the grantor knows of, chosen or not.
+	Members uint64
 }
 
 // Promise is a voter's half of phase 1, sent unasked to the ballot's owner.

@@ -1857,6 +1857,9 @@ type Renew struct {
 	Sent          int64                  `protobuf:"varint,1,opt,name=sent,proto3" json:"sent,omitempty"`
 	Length        int64                  `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
 	Disowned      int64                  `protobuf:"varint,3,opt,name=disowned,proto3" json:"disowned,omitempty"`
+	ClockAhead    int64                  `protobuf:"zigzag64,8,opt,name=clock_ahead,json=clockAhead,proto3" json:"clock_ahead,omitempty"`
+	ClockMargin   int64                  `protobuf:"varint,9,opt,name=clock_margin,json=clockMargin,proto3" json:"clock_margin,omitempty"`
+	ClockBound    int64                  `protobuf:"varint,10,opt,name=clock_bound,json=clockBound,proto3" json:"clock_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1912,6 +1915,27 @@ func (x *Renew) GetDisowned() int64 {
 	return 0
 }
 
+func (x *Renew) GetClockAhead() int64 {
+	if x != nil {
+		return x.ClockAhead
+	}
+	return 0
+}
+
+func (x *Renew) GetClockMargin() int64 {
+	if x != nil {
+		return x.ClockMargin
+	}
+	return 0
+}
+
+func (x *Renew) GetClockBound() int64 {
+	if x != nil {
+		return x.ClockBound
+	}
+	return 0
+}
+
 type Grant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Holder        uint64                 `protobuf:"fixed64,1,opt,name=holder,proto3" json:"holder,omitempty"`
@@ -1926,6 +1950,8 @@ type Grant struct {
 	OutcomeSlot   uint64                 `protobuf:"varint,13,opt,name=outcome_slot,json=outcomeSlot,proto3" json:"outcome_slot,omitempty"`
 	OutcomeLog    uint64                 `protobuf:"fixed64,14,opt,name=outcome_log,json=outcomeLog,proto3" json:"outcome_log,omitempty"`
 	OutcomeResult uint64                 `protobuf:"fixed64,15,opt,name=outcome_result,json=outcomeResult,proto3" json:"outcome_result,omitempty"`
+	ReaderGap     int64                  `protobuf:"zigzag64,20,opt,name=reader_gap,json=readerGap,proto3" json:"reader_gap,omitempty"`
+	Members       uint64                 `protobuf:"varint,21,opt,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2040,6 +2066,20 @@ func (x *Grant) GetOutcomeLog() uint64 {
 func (x *Grant) GetOutcomeResult() uint64 {
 	if x != nil {
 		return x.OutcomeResult
+	}
+	return 0
+}
+
+func (x *Grant) GetReaderGap() int64 {
+	if x != nil {
+		return x.ReaderGap
+	}
+	return 0
+}
+
+func (x *Grant) GetMembers() uint64 {
+	if x != nil {
+		return x.Members
 	}
 	return 0
 }
@@ -3079,11 +3119,17 @@ const file_perch_proto_rawDesc = "" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18\x02 \x01(\x03R\troundTrip\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x12R\x06offset\"O\n" +
+	"\x06offset\x18\x03 \x01(\x12R\x06offset\"\xb4\x01\n" +
 	"\x05Renew\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x1a\n" +
-	"\bdisowned\x18\x03 \x01(\x03R\bdisowned\"\xdd\x02\n" +
+	"\bdisowned\x18\x03 \x01(\x03R\bdisowned\x12\x1f\n" +
+	"\vclock_ahead\x18\b \x01(\x12R\n" +
+	"clockAhead\x12!\n" +
+	"\fclock_margin\x18\t \x01(\x03R\vclockMargin\x12\x1f\n" +
+	"\vclock_bound\x18\n" +
+	" \x01(\x03R\n" +
+	"clockBound\"\x96\x03\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x16\n" +
@@ -3099,7 +3145,10 @@ const file_perch_proto_rawDesc = "" +
 	"\foutcome_slot\x18\r \x01(\x04R\voutcomeSlot\x12\x1f\n" +
 	"\voutcome_log\x18\x0e \x01(\x06R\n" +
 	"outcomeLog\x12%\n" +
-	"\x0eoutcome_result\x18\x0f \x01(\x06R\routcomeResult\"\x98\x01\n" +
+	"\x0eoutcome_result\x18\x0f \x01(\x06R\routcomeResult\x12\x1d\n" +
+	"\n" +
+	"reader_gap\x18\x14 \x01(\x12R\treaderGap\x12\x18\n" +
+	"\amembers\x18\x15 \x01(\x04R\amembers\"\x98\x01\n" +
 	"\aPromise\x12%\n" +
 	"\x06ballot\x18\x01 \x01(\v2\r.perch.BallotR\x06ballot\x12\x14\n" +
 	"\x05flags\x18\x02 \x01(\rR\x05flags\x12\x14\n" +

@@ -1816,6 +1816,21 @@ func (m *Renew) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockBound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockBound))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.ClockMargin != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockMargin))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.ClockAhead != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ClockAhead)<<1)^uint64((m.ClockAhead>>63))))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Disowned != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Disowned))
 		i--
@@ -1863,6 +1878,20 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Members != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Members))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.ReaderGap != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ReaderGap)<<1)^uint64((m.ReaderGap>>63))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.OutcomeResult != 0 {
 		i -= 8
@@ -3559,6 +3588,15 @@ func (m *Renew) SizeVT() (n int) {
 	if m.Disowned != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Disowned))
 	}
+	if m.ClockAhead != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.ClockAhead))
+	}
+	if m.ClockMargin != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockMargin))
+	}
+	if m.ClockBound != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockBound))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3604,6 +3642,12 @@ func (m *Grant) SizeVT() (n int) {
 	}
 	if m.OutcomeResult != 0 {
 		n += 9
+	}
+	if m.ReaderGap != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.ReaderGap))
+	}
+	if m.Members != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Members))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8182,6 +8226,65 @@ func (m *Renew) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockAhead", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.ClockAhead = int64(v)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockMargin", wireType)
+			}
+			m.ClockMargin = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockMargin |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockBound", wireType)
+			}
+			m.ClockBound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockBound |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8426,6 +8529,46 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OutcomeResult = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReaderGap", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.ReaderGap = int64(v)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Members", wireType)
+			}
+			m.Members = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Members |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

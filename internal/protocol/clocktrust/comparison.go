@@ -31,6 +31,11 @@ type comparison struct {
 	close bool
 	apart bool
 
+	// lastClose is the best exchange as of when the clocks were last close, and readerGap is
+	// from the voter's last answer: see readers.go.
+	lastClose sample
+	readerGap time.Duration
+
 	relies bool // the voter trusted its own clock when it last answered
 
 	// With a time daemon, the daemons' times are compared. A voter that has no such time
@@ -43,6 +48,9 @@ type sample struct {
 	offset    time.Duration // how far the voter's clock seemed ahead
 	errors    time.Duration // the two daemons' own, which excuse as much of the offset
 }
+
+// margin is by how much an exchange may mislead on an ordinary link.
+func (s sample) margin() time.Duration { return measurementNoise + s.roundTrip/20 }
 
 // measure takes the time in an answer that arrived now.
 func measure(now wire.Time, sent, theirs time.Duration) sample {
@@ -60,7 +68,7 @@ func (c *comparison) observe(latest sample, bound time.Duration) {
 	c.count++
 
 	best := c.best()
-	within := best.offset.Abs() <= bound+best.errors+measurementNoise+best.roundTrip/20
+	within := best.offset.Abs() <= bound+best.errors+best.margin()
 	steady := c.steady()
 	c.close = false
 	switch {
@@ -72,6 +80,9 @@ func (c *comparison) observe(latest sample, bound time.Duration) {
 	case within && c.count >= window:
 		c.close = true
 		c.apart = false
+	}
+	if c.close {
+		c.lastClose = best
 	}
 }
 

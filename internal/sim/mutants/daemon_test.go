@@ -57,6 +57,12 @@ func init() {
 		{"R17/room_for_a_daemon_that_changes_its_mind", "sim.TestR17DaemonThatIsWrongIsCaught/behind", wrongAnswer, []patch{
 			{"clocktrust.daemon.interval", `i.Error += d.slew`, ``},
 		}},
+		{"R9/readers_are_compared", "sim.TestR9ReadersAreComparedWithEachOther/both_off_centre", wrongAnswer, []patch{
+			{"replica.Replica.renewFrom", `request.Clock = r.wall.Sighting(voter.Node)`, ``},
+		}},
+		{"R9/reader_near_the_median_goes_on", "sim.TestR9ReadersAreComparedWithEachOther/one_off_centre", wrongAnswer, []patch{
+			{"clocktrust.Judge.givesWayToReader", `> j.promised/2`, `>= 0`},
+		}},
 		{"R1/holder_allows_for_slews", "sim.TestR1LeasesAllowForOppositeSlews", wrongAnswer, []patch{
 			{"lease.Holder.Granted", `usable(g.Length)`, `g.Length`},
 		}},

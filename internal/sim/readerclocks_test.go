@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// Two readers' clocks err in opposite ways. Each is within the bound of every voter's.
+func TestR9ReadersAreComparedWithEachOther(t *testing.T) {
+	for name, c := range map[string]struct {
+		bound, voters, fast, slow time.Duration
+		bad                       []wire.NodeID
+	}{
+		"both_off_centre": {50 * ms, 0, 45 * ms, -45 * ms, []wire.NodeID{"use-2", "usw-2"}},
+		"only_just":       {50 * ms, 0, 35 * ms, -35 * ms, []wire.NodeID{"use-2", "usw-2"}},
+		"one_off_centre":  {50 * ms, 0, 20 * ms, -48 * ms, []wire.NodeID{"usw-2"}},
+
+		// These keep the promise. The second is the guide's setting for clocks within 50 ms of true time.
+		"voters_at_one_end":  {50 * ms, 25 * ms, 25 * ms, -25 * ms, nil},
+		"50ms_from_the_true": {100 * ms, 50 * ms, 50 * ms, -50 * ms, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, Options{Geography: "kestrel", Readers: 2, MaxClockOffset: c.bound}, func(w *World) {
+				for _, n := range w.Voters() {
+					n.SetWallError(c.voters)
+				}
+				w.Node("use-2").SetWallError(c.fast)
+				w.Node("usw-2").SetWallError(c.slow)
+				churn(w, "k", 3*time.Second)
+				mustStamp(w, "k", time.Second)
+				sweep(w, time.Second)
+				for _, n := range w.Nodes() {
+					want := slices.Contains(c.bad, n.Name)
+					if n.Status().Flags.Has(wire.BadClock) != want || n.bounded() == want {
+						w.Failf("wrong answer: %s says of its clock %+v", n, n.Status().Clock)
+					}
+				}
+
+				w.Node("use-2").SetWallError(c.voters)
+				w.Await("every node has a bound again", 3*time.Second, func() bool { return all(w.Nodes(), (*Node).bounded) })
+			})
+		})
+	}
+}
