@@ -196,7 +196,7 @@ func unpackGrant(p *pb.Grant) *wire.Grant {
 		Holder: wire.Incarnation(p.Holder), Sent: time.Duration(p.Sent), Length: time.Duration(p.Length),
 		Floor: wire.Slot(p.Floor), Wall: time.Duration(p.Wall), ClockBound: time.Duration(p.ClockBound),
 		Claim: wire.Interval{Middle: time.Duration(p.ClaimMiddle), Error: time.Duration(p.ClaimError)}, Relies: p.Relies,
-		Outcome: wire.Outcome{Slot: wire.Slot(p.OutcomeSlot), Log: p.OutcomeLog, Result: p.OutcomeResult},
+		Outcome:   wire.Outcome{Slot: wire.Slot(p.OutcomeSlot), Log: p.OutcomeLog, Result: p.OutcomeResult},
 		ReaderGap: time.Duration(p.ReaderGap), Members: p.Members,
 	}
 }

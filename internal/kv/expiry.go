@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/resp"
+	"github.com/perchdb/perch/internal/wire"
 )
 
 var (
@@ -80,24 +82,66 @@ func (o expiryOption) deadline(c *call) (int64, error) {
 	return o.form.deadline(c, o.amount, 1)
 }
 
-// NeedsTime reports whether a command that has passed Check depends on the time at which it was taken.
-func (c *Command) NeedsTime(args [][]byte) bool {
+// A timeUse says what a command needs the time for.
+type timeUse uint8
+
+const (
+	countsFromNow  timeUse = 1 << iota // it gives or reports a lifetime
+	statesDeadline                     // which deletes its key if it has passed
+)
+
+// timeUse is for a command that has passed Check.
+func (c *Command) timeUse(args [][]byte) (use timeUse) {
 	switch c.Name {
-	case "SETEX", "PSETEX", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "TTL", "PTTL":
-		return true
+	case "SETEX", "PSETEX", "EXPIRE", "PEXPIRE", "TTL", "PTTL":
+		return countsFromNow
+	case "EXPIREAT", "PEXPIREAT":
+		return statesDeadline
 	case "SET":
 		options, _ := parseSetOptions(args[3:])
-		return options.expiry.form != nil
+		return options.expiry.timeUse()
 	case "GETEX":
-		return len(args) > 2 && !resp.Is(args[2], "PERSIST")
+		option, _ := parseGetExOption(args[2:])
+		return option.timeUse()
 	case writeTransaction.Name:
 		for command, step := range steps(args) {
-			if command.NeedsTime(step) {
-				return true
-			}
+			use |= command.timeUse(step)
 		}
 	}
-	return false
+	return use
+}
+
+func (o expiryOption) timeUse() timeUse {
+	switch {
+	case o.form == nil:
+		return 0
+	case o.form.relative:
+		return countsFromNow
+	}
+	return statesDeadline
+}
+
+// Date returns the time that a write is to carry in the log, or else replica.ErrClocksInDoubt.
+//
+// Behind a slow link, a node knows the time only roughly. A key must not end early for that, so a
+// lifetime is counted from a late estimate, and a stated deadline is compared with an early one.
+func (c *Command) Date(args [][]byte, dating replica.Dating, now wire.Time) (wire.Time, error) {
+	undated := wire.Time{Mono: now.Mono}
+	late := dating.NotTooEarly(now)
+	early := dating.NotTooLate(now)
+	inDoubt := dating.InDoubt(now)
+	if !inDoubt && late == early {
+		return late, nil
+	}
+	switch use := c.timeUse(args); {
+	case inDoubt && use == 0:
+		return undated, nil
+	case inDoubt, use == countsFromNow|statesDeadline:
+		return undated, replica.ErrClocksInDoubt
+	case use == statesDeadline:
+		return early, nil
+	}
+	return late, nil
 }
 
 // storeUntil stores the first key's value with a deadline. One that had passed by the

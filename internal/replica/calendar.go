@@ -21,19 +21,19 @@ var ErrClocksInDoubt = fmt.Errorf("%w: too few of the voters' clocks are seen to
 
 // Dating is what a node knows of the time of day.
 type Dating struct {
-	Calendar  health.Calendar // what commands take their time from
-	SureUntil time.Duration   // on the monotonic clock; zero if it was in doubt when set
+	health.TimeOfDay               // what commands take their time from
+	SureUntil        time.Duration // on the monotonic clock; zero if it was in doubt when set
 }
 
 // InDoubt reports whether the calendar is only a guess. No key is then given a deadline, or ended.
 func (d Dating) InDoubt(now wire.Time) bool { return now.Mono >= d.SureUntil }
 
-// Date returns the time as the log takes it. The wall time is zero while it is in doubt.
-func (d Dating) Date(now wire.Time) wire.Time {
+// Due returns the time by which keys end. The wall time is zero while it is in doubt.
+func (d Dating) Due(now wire.Time) wire.Time {
 	if d.InDoubt(now) {
 		return wire.Time{Mono: now.Mono}
 	}
-	return d.Calendar.Correct(now)
+	return d.Passed(now)
 }
 
 // Dating returns the part of the status that each command needs.
@@ -47,11 +47,40 @@ func (r *Replica) setCalendar() {
 			links = append(links, &p.link)
 		}
 	}
-	calendar, sure := health.NewCalendar(r.now, links, r.isVoter())
-	r.dating = Dating{Calendar: cmp.Or(calendar, r.dating.Calendar)}
-	if sure {
-		r.dating.SureUntil = r.now.Mono + sureFor
+	read, sure := health.NewCalendar(r.now, links, r.isVoter(), 0)
+	switch {
+	case !sure:
+		r.confirmer.Forget()
+		r.dating = Dating{TimeOfDay: cmp.Or(read, r.dating.TimeOfDay)}
+	case r.knowsTheVoters() && r.confirmer.Confirms(read.Calendar, r.now, links, r.isVoter()):
+		r.dating = Dating{TimeOfDay: read, SureUntil: r.now.Mono + sureFor}
+	case r.dating.InDoubt(r.now):
+		r.dating.TimeOfDay = read // as a guess
+	default:
+		// What this node was last sure of holds for the rest of sureFor.
 	}
+}
+
+// knowsTheVoters reports whether no voter knows of a later membership than this node does. A majority
+// of the old voters may be a minority of the new. One of any such majority has received the change.
+func (r *Replica) knowsTheVoters() bool {
+	for _, p := range r.peers {
+		if p.member.Voter && !p.silent && p.apart == nil && p.members > r.chosen.view.Version {
+			return false
+		}
+	}
+	return true
+}
+
+// newestMembers returns the version of the membership, counting a change that is only received.
+func (r *Replica) newestMembers() uint64 {
+	version := r.chosen.view.Version
+	for _, s := range r.permit.changes {
+		if e := r.log.At(s.number); e.Members != nil && e.Members.Base == version {
+			return version + 1
+		}
+	}
+	return version
 }
 
 // doChores has the leader order what the passing of time calls for, such as expiry.
@@ -59,7 +88,7 @@ func (r *Replica) doChores() {
 	if !r.life.chores.due(r.awake, cmp.Or(r.cfg.Tuning.ChoreInterval, choreInterval)) {
 		return
 	}
-	date := r.dating.Date(r.now)
+	date := r.dating.Due(r.now)
 	if r.origin.choreBytes > maxChoreBytes {
 		date.Wall = 0 // so no more keys fall due until these have expired
 	}

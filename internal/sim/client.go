@@ -137,7 +137,8 @@ func (r *Request) answer(reply []byte, err error) {
 }
 
 func (p *process) encode(args []string, connection uint64) []byte {
-	command, err := kv.Encode(toBytes(args), connection, p.replica.Dating().Date(p.clock()))
+	date, _ := p.date(args)
+	command, err := kv.Encode(toBytes(args), connection, date)
 	if err != nil {
 		p.world.Failf("the script sent %q: %v", args, err)
 	}
@@ -169,12 +170,18 @@ func (p *process) refusesDeadline(r *Request) bool {
 }
 
 func (p *process) timeIsInDoubtFor(r *Request) bool {
-	if !p.replica.Dating().InDoubt(p.clock()) {
-		return false
-	}
-	_, args, _ := kv.CutOnce(toBytes(r.Args))
+	_, err := p.date(r.Args)
+	return errors.Is(err, replica.ErrClocksInDoubt)
+}
+
+// date returns the time that the server would give a command.
+func (p *process) date(words []string) (wire.Time, error) {
+	_, args, _ := kv.CutOnce(toBytes(words))
 	command, err := kv.Resolve(args)
-	return err == nil && command.NeedsTime(args)
+	if err != nil {
+		return wire.Time{}, err
+	}
+	return command.Date(args, p.replica.Dating(), p.clock())
 }
 
 func hadNoEffect(err error) bool {

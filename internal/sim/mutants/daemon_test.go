@@ -63,6 +63,21 @@ func init() {
 		{"R9/reader_near_the_median_goes_on", "sim.TestR9ReadersAreComparedWithEachOther/one_off_centre", wrongAnswer, []patch{
 			{"clocktrust.Judge.givesWayToReader", `> j.promised/2`, `>= 0`},
 		}},
+		{"expiry/lifetime_counts_from_a_late_estimate", "sim.TestAWrongClockBehindAQueueEndsNoBanEarly/slow_origin_1.3s", wrongAnswer, []patch{
+			{"health.TimeOfDay.NotTooEarly", `t.Latest != 0`, `false`},
+		}},
+		{"expiry/deadline_is_compared_with_an_early_estimate", "sim.TestADeadlineBehindAQueueHasNotPassedEarly/0s", wrongAnswer, []patch{
+			{"kv.Command.Date", `return early, nil`, `return late, nil`},
+		}},
+		{"expiry/keys_end_by_a_time_that_has_passed", "sim.TestAWrongClockBehindAQueueEndsNoBanEarly/fast_leader_1.3s", wrongAnswer, []patch{
+			{"replica.Dating.Due", `d.Passed(now)`, `d.Calendar.Correct(now)`},
+		}},
+		{"expiry/old_readings_move_no_calendar", "sim.TestClocksThatGoWrongInTurnEndNoBan/leader", wrongAnswer, []patch{
+			{"health.Confirmer.Confirms", `voter, k.proposedAt)`, `voter, 0)`},
+		}},
+		{"expiry/old_voters_date_nothing", "sim.TestAReaderThatMissedAChangeOfVotersDatesNoBan", wrongAnswer, []patch{
+			{"replica.Replica.setCalendar", `r.knowsTheVoters() && `, ``},
+		}},
 		{"R1/holder_allows_for_slews", "sim.TestR1LeasesAllowForOppositeSlews", wrongAnswer, []patch{
 			{"lease.Holder.Granted", `usable(g.Length)`, `g.Length`},
 		}},

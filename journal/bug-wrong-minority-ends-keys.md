@@ -1,0 +1,23 @@
+# A minority of wrong clocks could end keys early
+
+Status: fixed.
+
+**How it showed.** [The journal on commands](commands.md#expiry) admitted three cases, and each showed in the simulator.
+
+| case | cause | fix |
+|---|---|---|
+| Behind a queue of 0.9 s, a clock that was 1.3 s out shortened a lifetime by as much. | A node took its own clock for right if no measurement proved it wrong. | A node keeps the earliest and the latest time that may be right. A lifetime counts from at most 250 ms before the latest, and the leader ends keys by the earliest. |
+| One voter of three was an hour fast and stopped. Then another stepped to the same time, and every key ended. | The old reading of the first clock still counted, so the two looked like a majority. | A time of day that has moved counts only once exchanges that began afterwards give it again (`health.Confirmer`). |
+| A reader lacked the log in which one voter became three. It dated keys by that voter alone, whose clock was slow. | It went by the voters that it knew of. | Each grant names the newest membership that its voter has received. A node that is behind that keeps its last time for 2 s, and is then in doubt. |
+
+A late estimate would harm `EXPIREAT` and its like, which delete a key at once if the deadline has passed. So those are dated by an early one, and a transaction with both kinds
+is refused while the two differ.
+
+**Tests.** `TestAWrongClockBehindAQueueEndsNoBanEarly`, `TestClocksThatGoWrongInTurnEndNoBan` and `TestAReaderThatMissedAChangeOfVotersDatesNoBan` failed without the fix.
+So did `TestADeadlineBehindAQueueHasNotPassedEarly`, in its case with a wrong clock.
+
+**Cost.** Keys end later by about half the leader's round trip to its nearest majority. In the simulator the worst overrun is 550 ms, against a limit of 1 s. A node that has just
+started takes lifetimes one round trip later.
+
+**What remains.** Lifetimes are exact to 250 ms: a node whose clock is slow by less than that goes by it. No measurement across an ocean could do much better, and to count from
+the latest time in every case would make `PTTL` report more than was set.
