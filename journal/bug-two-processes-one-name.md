@@ -9,9 +9,10 @@ Status: fixed.
 **Fix.** `replica/twins.go`. Half a second after a voter receives a `Join`, its grants have a floor at or past that slot. A voter that replaces another is no witness until 2.6 s after it has seen its `Join` chosen.
 A majority accepted the `Join`, so every lease that ignores it has ended by then. Both rules wait only for time, so they cannot hang as [a release of the `Join`](restarts.md) could.
 
-**Tests.** `TestR4ReplacedVoterThatStillRunsServesNothingStale`, with the mutant `R4/waits_after_its_join`. See also [the same cause at another holder](bug-replaced-voter-still-grants.md).
+**Tests.** `TestR4ReplacedVoterThatStillRunsServesNothingStale`, with the mutant `R4/waits_after_its_join`. `TestTwinSeeds` replaces running voters at random; without the wait, 5 of its first 200 seeds gave a stale read. See also [the same cause at another holder](bug-replaced-voter-still-grants.md).
 
 **Cost.** A voter that restarts is ready 2.6 s after it has joined, where it was ready 2.05 s after its start. That holds up writes only if it is needed for the majority, as after a restart of all nodes or a forced recovery.
+On simulated `kestrel`, one voter was ready 2.8 s after its restart instead of 2.1 s. After a restart of all five it took 4.2 s instead of 2.2 s, the restart's roll call included.
 A node that has not seen a `Join` chosen half a second after the voters received it has no lease until it does.
 
 **What no fix can reach.** Copies of a majority of the voters, or of a sole voter, are simply a second cluster.

@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"cmp"
+	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -86,5 +89,55 @@ func TestR4ReplacedVoterThatStillRunsServesNothingStale(t *testing.T) {
 		hunt(leader, old, "k")
 		w.filters = nil
 		old.Crash()
+	})
+}
+
+// TestTwinSeeds replaces a minority of running voters under their names, among faults of the network.
+func TestTwinSeeds(t *testing.T) {
+	names := []string{"pause", "stall", "cut", "partition", "delay", "late lane", "bad link", "leader move", "roster"}
+	playAll(t, *firstFlag, cmp.Or(*seedsFlag, effort(5, 40, 100)), func(seed uint64, trace io.Writer) Result {
+		options := drawOptions(seed)
+		options.Voters = []int{3, 5}[seed%2]
+		options.Trace, options.Messages = trace, *messagesFlag
+		return Play(options, func(w *World) {
+			n := &nemesis{World: w, traffic: w.startTraffic()}
+			n.start()
+			n.faults = some(w, where(faults, func(f fault) bool { return slices.Contains(names, f.name) }))
+			w.Run(w.between(0, 2*time.Second))
+			doubled := shuffled(w, w.Voters())[:1+w.rand.IntN(options.Voters/2)]
+			for _, old := range doubled {
+				n.double(old)
+				w.Run(w.between(0, 3*time.Second))
+			}
+			w.Run(w.between(5*time.Second, 8*time.Second))
+			n.stopped = true
+			n.traffic.stopped = true
+			for _, old := range doubled {
+				old.Crash()
+			}
+		})
+	})
+}
+
+// double starts a second machine under a node's name. Some nodes reach only the first machine, and
+// some of those get no log for a while, so that they miss the Join.
+func (n *nemesis) double(old *Node) {
+	w := n.World
+	others := shuffled(w, w.Others(old))
+	loyal := others[:pick(w, len(w.Voters())/2, w.rand.IntN(len(others)))]
+	disk := pick(w, &Disk{}, old.CopyDisk())
+	replacement := old.replace()
+	replacement.restartOn(disk)
+	keepOldAddress(old, loyal...)
+	split([]*Node{old}, others[len(loyal):])
+	split([]*Node{replacement}, loyal)
+	starved := append(where(loyal, func(*Node) bool { return w.chance(0.4) }), old)
+	for _, source := range others {
+		source.SnapshotRate = pick(w, 0, slowSnapshot/2)
+	}
+	n.later(pick(w, 0, w.between(0, 3*time.Second)), func() {
+		n.later(7*time.Second, w.Intercept(func(_, to *Node, m *wire.Message) (bool, time.Duration) {
+			return slices.Contains(starved, to) && is[*wire.Append](m), 0
+		}))
 	})
 }
