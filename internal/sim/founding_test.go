@@ -53,12 +53,12 @@ func TestInitWithAnEditedFileDoesNotFinishAnother(t *testing.T) {
 	})
 }
 
-// Four voters of five would be enough for a restart from disks.
+// The node that they share is a reader, which a restart from disks would not wait for.
 func TestOfTwoInitsThatShareANodeOneFormsACluster(t *testing.T) {
-	scenario(t, unformed(9), func(w *World) {
+	scenario(t, unformed(7), func(w *World) {
 		nodes := w.Nodes()
-		w.Init(FileOf(chosenNodes(nodes, 0, 1, 2, 3, 8), nil))
-		w.Init(FileOf(nodes[4:], nil))
+		w.Init(FileOf(nodes[:3], nodes[6:]))
+		w.Init(FileOf(nodes[3:6], nodes[6:]))
 		w.Run(5 * time.Second)
 	})
 }

@@ -140,8 +140,18 @@ func (o *operations) formCluster() {
 	faults.stopped = true
 	w.Heal()
 	w.awaitQuietOperators()
+	formed := false
+	var watch func()
+	watch = func() { // A founder that restarted with another attempt's file asks for its own.
+		if !formed {
+			w.correctFiles()
+			w.After(operatorWaits, watch)
+		}
+	}
+	w.After(operatorWaits, watch)
 	o.finishForming(file, backup)
 	o.checkAttempts()
+	formed = true
 }
 
 // runUnsteadily waits for an attempt, which it often interrupts between two orders.

@@ -135,6 +135,25 @@ func TestR14RestartGoesOnBesideAHarmlessFile(t *testing.T) {
 	})
 }
 
+// The file is of another attempt to form a cluster, whose other voters will never answer.
+func TestR14RestartGoesOnOnceTheFileIsCorrected(t *testing.T) {
+	scenario(t, unformed(3), func(w *World) {
+		nodes := w.Nodes()
+		alone := nodes[0]
+		w.Init(FileOf(nodes[:1], nil)).Must()
+		for _, n := range nodes[1:] {
+			n.Crash()
+		}
+		alone.File = FileOf(nodes, nil)
+		alone.restart()
+		w.Run(3 * time.Second)
+		alone.mustSay("correct the file")
+		alone.File = FileOf(nodes[:1], nil)
+		alone.restart()
+		w.awaitServing(alone)
+	})
+}
+
 func TestR14RecoveryGoesOnWithoutTheVotersOfAWrongFile(t *testing.T) {
 	scenario(t, even(1, 0, lenient), func(w *World) {
 		first, _ := w.cast()
