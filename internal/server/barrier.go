@@ -95,7 +95,7 @@ func (p *pending) follow(timeout time.Duration) (wire.Slot, error) {
 		case <-p.conn.drained.Done():
 			return 0, nil
 		case <-checks:
-			if p.conn.isStalled() {
+			if p.conn.isStalled() || p.holdsUpAHandover() {
 				return 0, nil
 			}
 			if o.Gate.Leased(o.Backend.Now()) {

@@ -80,10 +80,8 @@ func (p *pending) failureCode() string {
 	switch {
 	case !p.is(kv.Write):
 		return "NOLEASE"
-	case errors.Is(p.failure, replica.ErrTryAgain):
-		return "TRYAGAIN"
-	case errors.Is(p.failure, replica.ErrLoading):
-		return "LOADING"
+	case hadNoEffect(p.failure):
+		return p.refusalCode(errors.Is(p.failure, replica.ErrLoading))
 	default:
 		return "UNKNOWN"
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/perchdb/perch/internal/clock"
 	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/protocol/sequence"
 )
 
 // This file lets package sentinel move clients to another node without losing a reply.
@@ -34,7 +35,7 @@ type mobility struct {
 	opened time.Time
 	region atomic.Pointer[string]
 
-	// taking ends when no more input is to be read. What has been read is still answered.
+	// taking ends when no more input is to be read. The commands that have been taken are still answered.
 	taking  context.Context
 	dismiss context.CancelFunc
 
@@ -43,7 +44,10 @@ type mobility struct {
 
 	// These are under the connection's mutex.
 	parked     []parkedCommand
-	unanswered int // writes that a hold would have stopped, submitted and not yet replied to
+	pipeline   *pipeline      // the one that commands join
+	unanswered int            // pending commands of pipelines that have begun
+	lull       *sequence.Lull // nil unless one is being looked for
+	leaving    bool           // it is to close at the next
 }
 
 type parkedCommand struct {
@@ -76,11 +80,17 @@ func (c *conn) client() Client {
 // twice. So a node holds new writes and drains the others before it lets the news out. When
 // the hold ends, the writes of clients that have hung up are dropped, and the rest run.
 //
+// Some clients resend a whole pipeline, with the writes that were answered. So a hold stops only
+// pipelines that have not begun. One that has runs to its end, which Drain looks for.
+//
 // Stock clients send neither TAGGED nor ONCE, so such writes are never held. Nor is a read,
 // unless it is behind a held write on its connection.
 type Hold struct {
 	server *Server
 	covers func(Client) bool
+
+	// drained is set when Drain returns, even in failure. Clients may then hang up at any moment, so no write starts.
+	drained atomic.Bool
 }
 
 // HoldWrites starts a hold on the connections, present and future, that covers selects.
@@ -96,8 +106,9 @@ func (s *Server) changeHolds(change func([]*Hold) []*Hold) {
 	s.holds.Store(new(change(slices.Clone(*s.holds.Load()))))
 }
 
-// Drain returns once the writes that started before the hold have been answered.
+// Drain returns once the pipelines that began before the hold have ended, and been answered.
 func (h *Hold) Drain(ctx context.Context) {
+	defer h.drained.Store(true)
 	lastSeen := map[*conn]time.Time{}
 	for _, c := range h.server.connections(h.covers) {
 		lastSeen[c] = time.Now()
@@ -124,7 +135,10 @@ func (c *conn) isDrained() (drained, known bool) {
 		return false, false
 	}
 	defer c.mu.Unlock()
-	return c.unanswered == 0 || c.dead, true
+	if c.dead {
+		return true, true
+	}
+	return !c.seekLull(true) && c.unanswered == 0, true
 }
 
 // Release ends the hold.
@@ -156,19 +170,25 @@ func (c *conn) isHeld() bool {
 	return slices.ContainsFunc(*c.server.holds.Load(), func(h *Hold) bool { return h.covers(c.client()) })
 }
 
+// isStopped reports whether a hold keeps a write from starting.
+func (c *conn) isStopped(p *pending) bool {
+	return slices.ContainsFunc(*c.server.holds.Load(), func(h *Hold) bool {
+		return h.covers(c.client()) && (!p.pipeline.begun || h.drained.Load())
+	})
+}
+
 // park reports whether a command that is about to be submitted has to wait for a hold.
 func (c *conn) park(p *pending, command []byte) bool {
 	if p.tagged {
 		return false
 	}
 	resendable := p.isResendable()
-	if len(c.parked) > 0 || resendable && c.isHeld() {
+	if len(c.parked) > 0 || resendable && c.isStopped(p) {
 		c.parked = append(c.parked, parkedCommand{p, command})
 		return true
 	}
 	if resendable {
-		p.counted = true
-		c.unanswered++
+		c.beginPipeline(p.pipeline)
 	}
 	return false
 }
@@ -208,8 +228,8 @@ func (c *conn) unpark(covered bool) {
 	}
 }
 
-// DismissStrays closes each connection that has been a stray in so many calls in a row. It first
-// answers every command that it has read, so a command with no reply has had no effect.
+// DismissStrays closes each connection that has been a stray in so many calls in a row. It waits
+// for the end of a pipeline, and answers all of it. So a pipeline with no reply has had no effect.
 func (s *Server) DismissStrays(isStray func(Client) bool, calls int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -220,8 +240,8 @@ func (s *Server) DismissStrays(isStray func(Client) bool, calls int) {
 			continue
 		}
 		c.strikes++
-		if c.strikes >= calls {
-			c.dismiss()
+		if c.strikes == calls {
+			go c.leave(false)
 		}
 	}
 }

@@ -22,17 +22,18 @@ func TestAHoldStopsNewWritesAndDrainsTheRest(t *testing.T) {
 	inFlight := n.nextCall()
 
 	hold := n.HoldWrites(everyClient)
-	c.send("INCR a; GET a; ONCE token INCR a").sync()
 	late := n.dial().send("INCR b")
 	late.sync()
 	n.noCall()
 	n.dial().send("GET a").expect("$-1")
 
-	brief, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	brief, cancel := context.WithTimeout(t.Context(), 700*time.Millisecond) // time to find the end of its pipeline
 	defer cancel()
 	if hold.Drain(brief); brief.Err() == nil {
 		t.Fatal("it drained with a write in flight")
 	}
+	c.send("INCR a; GET a; ONCE token INCR a").sync()
+	n.noCall()
 	n.manual.Store(false)
 	n.carryOut(inFlight)
 	hold.Drain(t.Context())

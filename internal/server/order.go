@@ -44,7 +44,7 @@ func (p *pending) outcome() sequence.Outcome {
 	return sequence.Failed
 }
 
-// invitesResend reports whether a request's own error is one that clients retry.
+// invitesResend reports whether a request's own error is a refusal, which an application may retry.
 func invitesResend(err error) bool { return err != nil && strings.HasPrefix(err.Error(), "TRYAGAIN") }
 
 // Answer implements sequence.Command.

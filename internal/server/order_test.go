@@ -120,24 +120,30 @@ func TestARefusedWriteTakesItsPipelineWithIt(t *testing.T) {
 	first, second := n.nextCall(), n.nextCall()
 	first.done(nil, replica.ErrLoading)
 	n.carryOut(second)
-	c.expect("-LOADING ...", "-TRYAGAIN ...")
+	c.expect("-TRYAGAIN this node is not ready", "-TRYAGAIN ...")
 	n.manual.Store(false)
 	c.send("INCR n").expect(":1")
 }
 
-// go-redis sends a whole pipeline again if its first reply is TRYAGAIN. The long one takes many packets.
+// An application may send a whole pipeline again if its first reply is TRYAGAIN. The long one takes many packets.
 func TestGoRedisAppliesNoPipelinedWriteTwice(t *testing.T) {
 	for _, length := range []int64{2, 5000} {
 		var refusals atomic.Int32
 		n := startNode(t, Options{Full: func(admission.User) bool { return refusals.Add(-1) == 0 }})
 		c := redis.NewClient(&redis.Options{Addr: n.address, ReadTimeout: patience})
 		refusals.Store(1)
-		pipeline := c.Pipeline()
-		for range length {
-			pipeline.Incr(t.Context(), "coins")
+		send := func() error {
+			pipeline := c.Pipeline()
+			for range length {
+				pipeline.Incr(t.Context(), "coins")
+			}
+			_, err := pipeline.Exec(t.Context())
+			return err
 		}
-		_, err := pipeline.Exec(t.Context())
-		check(t, err)
+		if err := send(); !redis.HasErrorPrefix(err, "TRYAGAIN") {
+			t.Fatalf("the first try ended in %v", err)
+		}
+		check(t, send())
 		if coins, err := c.Get(t.Context(), "coins").Int64(); coins != length {
 			t.Errorf("%d increments made %d (error: %v)", length, coins, err)
 		}

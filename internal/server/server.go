@@ -252,8 +252,8 @@ func (s *Server) retire(c *conn) {
 	c.counters.addTo(&s.closed)
 }
 
-// Shutdown stops taking connections and commands, sends the replies to those
-// already taken, and closes every connection. If ctx ends first, the remaining
+// Shutdown stops taking connections, lets each finish its pipeline, sends
+// the replies, and closes every connection. If ctx ends first, the remaining
 // replies are dropped. Either way no connection is left when it returns.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.mu.Lock()

@@ -109,7 +109,7 @@ func TestFailures(t *testing.T) {
 	n := startNode(t, Options{})
 	n.manual.Store(true)
 	c := n.dial()
-	for failure, want := range map[error]string{replica.ErrTryAgain: "-TRYAGAIN ...", replica.ErrLoading: "-LOADING ...", replica.ErrUnknown: "-UNKNOWN ...", errors.New("other"): "-UNKNOWN ..."} {
+	for failure, want := range map[error]string{replica.ErrTryAgain: "-TRYAGAIN ...", replica.ErrLoading: "-TRYAGAIN reason: this node is not ready", replica.ErrUnknown: "-UNKNOWN ...", errors.New("other"): "-UNKNOWN ..."} {
 		c.send("SET a 1")
 		n.nextCall().done(nil, fmt.Errorf("reason: %w", failure))
 		c.expect(want)

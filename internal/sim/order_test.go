@@ -113,17 +113,19 @@ func TestARefusalCoversItsPipeline(t *testing.T) {
 	scenario(t, even(3, 0, lenient), func(w *World) {
 		c := w.AwaitLeader().Connect()
 		pipeline := func() []string { return []string{"SET a " + w.unique(), "GET a", "SET b " + w.unique()} }
-		inPackets := func() (requests []*Request) {
+		inPackets := func(stall time.Duration) (requests []*Request) {
 			requests = c.newRequests(slices.Concat(pipeline(), pipeline(), pipeline()))
 			for i := range requests {
-				w.After(time.Duration(i)*4*ms, func() { c.deliver(requests[i:i+1], false) })
+				w.After(time.Duration(i)*4*ms+time.Duration(min(i, 1))*stall, func() { c.deliver(requests[i:i+1], false) })
 			}
 			return requests
 		}
 		for _, send := range []func() []*Request{
 			func() []*Request { return c.SendInTwo(pipeline(), 1, false, 5*ms) },
+			func() []*Request { return c.SendInTwo(pipeline(), 1, false, 220*ms) }, // a packet is lost
 			func() []*Request { return c.SendInTwo(pipeline(), 1, true, 300*ms) },
-			inPackets,
+			func() []*Request { return inPackets(0) },
+			func() []*Request { return inPackets(235 * ms) },
 		} {
 			c.refuseNextWrite()
 			refused := send()

@@ -15,10 +15,11 @@ const (
 	// Clients get minNotice to act on an announcement, besides two round trips: one for the
 	// news to reach them by way of any sentinel, and one for their questions and their goodbye.
 	minNotice = settleSlack + 200*time.Millisecond
+	maxNotice = 2 * time.Second
 
 	// A connection that names its region is known to be a Sentinel client's. It is held until
 	// this long after the hold began, which leaves a write time to run within its promised 4 s.
-	maxNotice = 2 * time.Second
+	namedHold = 2500 * time.Millisecond
 
 	// lingerTime outlasts the 5 s by which Lettuce delays its reaction to an event.
 	lingerTime = 6500 * time.Millisecond
@@ -31,7 +32,7 @@ const (
 
 // handOver lets writers go so that none of their writes applies twice:
 //
-//  1. Hold their new writes, and answer those in flight.
+//  1. Hold their new pipelines of writes, and answer all of those that have begun.
 //  2. Announce the change. Clients that follow events now hang up.
 //  3. Hold on until they have had time to.
 //  4. Drop the held writes of those that have hung up, and run the rest.
@@ -48,7 +49,7 @@ func (s *Sentinel) handOver(affected func(server.Client) bool, announce func()) 
 	s.change(announce)
 	s.waitForClients(s.notice(), affected)
 	all.Release()
-	s.waitForClients(maxNotice-time.Since(began), isNamed)
+	s.waitForClients(namedHold-time.Since(began), isNamed)
 }
 
 // change publishes the result of an edit at once.

@@ -5,20 +5,25 @@ import (
 	"time"
 )
 
-// Some clients send a whole pipeline again when its first reply is TRYAGAIN or LOADING. If
-// a later write of that pipeline had taken effect, it would then do so twice. So once a
-// command is refused, every write behind it in its pipeline is refused too.
+// Once a command is refused, every write behind it in its pipeline is refused too. So an
+// application can send the pipeline again from there, and its writes keep their order.
 //
 // The Redis protocol does not say where a pipeline ends, and a long one arrives in many
 // packets. So the refusal stands until the client pauses between two commands. The last
 // reply is withheld until then. A client that waits for all its replies therefore always
 // does pause, and what it sends next is never taken for a part of the old pipeline.
+//
+// A packet can be later than any pause. So the server also words its refusals in such a
+// way that no stock client resends a pipeline by itself: see server/refusals.go.
 const (
 	// A pause is an interval of this length in which nothing arrives.
 	pauseInterval = 10 * time.Millisecond
 
-	// A connection that many callers share may never pause. After busyIntervals it is
-	// enough that all its input has been taken, and after maxIntervals not even that.
+	// A pause ends a refusal only after so many intervals, which outlast one lost packet.
+	minIntervals = 25
+
+	// A connection that many callers share may never pause. Once input has come in busyIntervals,
+	// it is enough that all of it has been taken, and after maxIntervals not even that.
 	// An interval does not count if nothing was read while commands were waiting: the
 	// host may have had no room for the rest of the pipeline.
 	busyIntervals = 10
@@ -59,6 +64,7 @@ type refusal struct {
 
 	standing  bool
 	intervals int // for which it has stood
+	busy      int // those in which input came
 	received  int // the connection's count at the start of the last
 }
 
@@ -102,7 +108,11 @@ func (q *Queue[C]) lookForPause() {
 	if !paused || len(q.commands) <= 1 {
 		r.intervals++
 	}
-	ended := !more && (paused || r.intervals >= busyIntervals)
+	if !paused {
+		r.busy++
+	}
+	waited := paused && r.intervals >= minIntervals
+	ended := !more && (waited || r.busy >= busyIntervals)
 	if !ended && r.intervals < maxIntervals {
 		q.connection.After(pauseInterval, q.lookForPause)
 		return

@@ -4,6 +4,7 @@
 //	sequence.go  when each command may start
 //	reads.go     the time that a read goes by, and reads that wait together (R20)
 //	refusal.go   why a refused write takes the rest of its pipeline with it
+//	lull.go      when a connection may be held or closed without cutting a pipeline in two
 //
 // It has no goroutines, sockets or parser. The server runs it on real connections, and
 // the simulator runs the same code on simulated ones.

@@ -56,6 +56,27 @@ func init() {
 		{"pipeline/until_a_pause", "sim.TestARefusalCoversItsPipeline", wrongAnswer, []patch{
 			{"sequence.Queue.lookForPause", `paused := received == r.received`, `paused := true`},
 		}},
+		{"pipeline/outlasts_a_lost_packet", "sim.TestARefusalCoversItsPipeline", wrongAnswer, []patch{
+			{"sequence.Queue.lookForPause", `r.intervals >= minIntervals`, `true`},
+		}},
+		{"pipeline/go-redis_does_not_resend", "server.TestGoRedisResendsNoPipelineHoweverLateItsPackets", unitTest, []patch{
+			{"server.conn.wording", `c.isGoRedis`, `false`},
+		}},
+		{"pipeline/redis-py_does_not_resend", "server.TestOnlyATaggedWriteIsRefusedWithLoading", unitTest, []patch{
+			{"server.request.refusalCode", ` && r.tagged`, ``},
+		}},
+		{"pipeline/not_held_once_begun", "server.TestNoPartingCutsAPipelineWithALatePacket/handover", unitTest, []patch{
+			{"server.conn.isStopped", `!p.pipeline.begun`, `true`},
+		}},
+		{"pipeline/closed_in_a_lull", "server.TestNoPartingCutsAPipelineWithALatePacket/stray", unitTest, []patch{
+			{"server.conn.leave", `!c.seekLull(urgent)`, `true`},
+		}},
+		{"pipeline/replies_wait_for_the_lull", "server.TestNoPartingCutsAPipelineWithALatePacket/handover", unitTest, []patch{
+			{"server.conn.flush", `c.withholdsReplies()`, `false`},
+		}},
+		{"pipeline/no_lull_inside_a_stream", "server.TestNoPartingCutsALongPipeline", unitTest, []patch{
+			{"sequence.Lull.Look", `case more:`, `case false:`},
+		}},
 		{"pipeline/not_inside_a_command", "sim.TestARefusalCoversItsPipeline", wrongAnswer, []patch{
 			{"sequence.Queue.lookForPause", `!more &&`, `(more || true) &&`},
 		}},
@@ -72,7 +93,7 @@ func init() {
 			{"sequence.Queue.start", ` && p.Kind != Local`, ``},
 		}},
 		{"pipeline/shared_connection_recovers", "sim.TestARefusalEndsOnABusyConnection", timing, []patch{
-			{"sequence.Queue.lookForPause", `r.intervals >= busyIntervals`, `false`},
+			{"sequence.Queue.lookForPause", `r.busy >= busyIntervals`, `false`},
 		}},
 	}...)
 }

@@ -1,0 +1,102 @@
+package server
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/perchdb/perch/internal/protocol/sequence"
+	"github.com/perchdb/perch/internal/replica"
+)
+
+// This file keeps a hold or a close from cutting a pipeline in two: sequence.Lull has the reason.
+// Except where it says otherwise, it runs under the connection's lock.
+
+var errLongPipeline = fmt.Errorf("%w: this node is sending its clients elsewhere, and cannot wait for the rest of this pipeline", replica.ErrTryAgain)
+
+// A pipeline is the untagged commands that arrive between two lulls. Nobody looks
+// for a lull until there is a need, so it may be many of the client's own pipelines.
+type pipeline struct {
+	// begun is set once one of its writes has started, which would apply twice if it were sent again.
+	// From then on, all of it must be answered before the client is made to leave.
+	begun bool
+
+	pending int
+	ended   atomic.Bool // a lull has followed it
+}
+
+func (c *conn) joinPipeline(p *pending) {
+	p.pipeline = c.pipeline
+	p.pipeline.pending++
+	if p.pipeline.begun {
+		c.unanswered++
+	}
+	if c.lull != nil && c.lull.Refuses() && p.isResendable() {
+		p.refusal = errLongPipeline
+	}
+}
+
+func (c *conn) leavePipeline(p *pending) {
+	p.pipeline.pending--
+	if p.pipeline.begun {
+		c.unanswered--
+	}
+}
+
+func (c *conn) beginPipeline(pl *pipeline) {
+	if !pl.begun {
+		pl.begun = true
+		c.unanswered += pl.pending
+	}
+}
+
+// holdsUpAHandover tells a blocked read to give up, as if it had timed out. It needs no lock.
+func (p *pending) holdsUpAHandover() bool { return p.pipeline != nil && p.pipeline.ended.Load() }
+
+// seekLull ends the present pipeline at the next lull, if it has begun. It reports whether it has.
+func (c *conn) seekLull(urgent bool) bool {
+	if !c.pipeline.begun || c.ending {
+		return false
+	}
+	if c.lull == nil {
+		c.lull = &sequence.Lull{}
+		c.lookForLull()
+	}
+	if urgent {
+		c.lull.Urgent = true
+	}
+	return true
+}
+
+func (c *conn) lookForLull() {
+	if !c.lull.Look(c.Input()) && !c.ending {
+		c.After(sequence.LookInterval, c.lookForLull)
+		return
+	}
+	c.lull = nil
+	c.pipeline.ended.Store(true)
+	c.pipeline = &pipeline{}
+	if c.leaving {
+		c.stopTaking()
+	}
+}
+
+func (c *conn) withholdsReplies() bool { return c.lull != nil && c.lull.Withholds() && !c.ending }
+
+// leave closes the connection between two pipelines, once all that it has taken is answered.
+// It takes the lock itself, which a client that does not read can keep from it.
+func (c *conn) leave(urgent bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.leaving = true
+	if c.hasResendableInQueue() { // those will run
+		c.beginPipeline(c.pipeline)
+	}
+	if !c.seekLull(urgent) {
+		c.stopTaking()
+	}
+}
+
+func (c *conn) stopTaking() {
+	c.ending = true
+	c.dismiss()
+}

@@ -1,0 +1,44 @@
+package server
+
+import (
+	"bytes"
+	"strings"
+
+	"github.com/perchdb/perch/internal/resp"
+)
+
+// Two stock clients send a whole pipeline again, by themselves, when one of its replies is a refusal:
+//
+//   - go-redis does if the first reply begins with "TRYAGAIN " or "LOADING ", the space included.
+//   - redis-py does if any reply's first word is LOADING, which it takes for a broken connection.
+//
+// Other writes of that pipeline may have taken effect. The server cannot rule that out, because
+// it cannot know where a pipeline begins and ends. So it never sends those words to those clients.
+
+// refusalCode returns the code for a write that had no effect. Both codes mean
+// the same to a client, and no stock client sends TAGGED.
+func (r *request) refusalCode(loading bool) string {
+	if loading && r.tagged {
+		return "LOADING"
+	}
+	return "TRYAGAIN"
+}
+
+// noteGoRedis takes a HELLO or a CLIENT SETINFO. go-redis can be told to keep its name to
+// itself, but it always opens with a HELLO in lower case.
+func (c *conn) noteGoRedis(args [][]byte) {
+	named := len(args) == 4 && resp.Is(args[2], "LIB-NAME") && bytes.HasPrefix(args[3], []byte("go-redis"))
+	if named || string(args[0]) == "hello" {
+		c.isGoRedis = true
+	}
+}
+
+// wording gives go-redis a tab after TRYAGAIN, in place of the space. It then passes the error to the
+// application, whose test for the prefix still holds. Only the client port has writes to protect.
+func (c *conn) wording(failure string) string {
+	reason, refused := strings.CutPrefix(failure, "TRYAGAIN ")
+	if refused && c.isGoRedis && c.port == ClientPort {
+		return "TRYAGAIN\t" + reason
+	}
+	return failure
+}
