@@ -43,6 +43,24 @@ func TestLoggingIn(t *testing.T) {
 	n.dial().send("SET a " + strings.Repeat("x", 2*inputSize)).expect("EOF")
 }
 
+func TestALoginThatIsRefusedChangesNothing(t *testing.T) {
+	n := startGuarded(t)
+	login := "AUTH default " + password
+	for commands, replies := range map[string][]string{
+		"MULTI; " + login + "; EXEC":            {"+OK", "-ERR Command not allowed...", "-EXECABORT ..."},
+		"MULTI; HELLO 2 " + login + "; DISCARD": {"+OK", "-ERR Command not allowed...", "+OK"},
+		"HELLO 4 " + login:                      {"-NOPROTO ..."},
+		"HELLO x " + login:                      {"-ERR Protocol version..."},
+		"HELLO 2 " + login + " SETNAME a\tb":    {"-ERR Client names..."},
+		"TAGGED t HELLO 2 " + login + " MORE":   {"[t -ERR Syntax error..."},
+	} {
+		c := n.as("auditor")
+		c.send(commands).expect(replies...)
+		c.send("SET a 1").expect("-NOPERM ...")
+	}
+	n.dial().send("HELLO 4 "+login+"; GET a").expect("-NOPROTO ...", "-NOAUTH ...")
+}
+
 func TestLoginCountsFromItsPlaceInThePipeline(t *testing.T) {
 	n := startGuarded(t)
 	n.manual.Store(true)
