@@ -82,9 +82,15 @@ const (
 // so when a node refuses, disconnects, falls silent or loses its lease. A write
 // keeps one ONCE token and one [Tick] through all of this, and so takes effect at
 // most once, however long any of its copies is delayed.
+//
+// The exception is SCAN, whose cursor works only at the node that gave it. Each step
+// goes to that node for as long as it is connected. If it is not, or has restarted,
+// the step fails with "ERR invalid cursor", and the scan must start again from 0.
 type Client struct {
 	opts  Options
 	conns []*conn
+
+	cursors cursors
 
 	routes atomic.Pointer[routes]
 	turn   atomic.Uint64 // counts commands, to rotate over connections

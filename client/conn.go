@@ -191,6 +191,9 @@ func (cn *conn) deliver(tag uint64, reply Reply) {
 		return // a probe, or an attempt that has expired
 	}
 	if reply.Kind != Error {
+		if k.isScan {
+			cn.client.cursors.note(reply, cn)
+		}
 		k.settle(cn, answered, reply, nil)
 		return
 	}
