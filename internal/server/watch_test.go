@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/replica"
@@ -129,5 +131,37 @@ func TestARefusedUnwatchIsSentAgain(t *testing.T) {
 	refused.done(nil, replica.ErrTryAgain)
 	if again := n.nextCall(); string(again.command) != string(refused.command) {
 		t.Errorf("got %q, want %q", again.command, refused.command)
+	}
+}
+
+// Only the first WATCH of each pipeline leaves the connection's queue. The backend then refuses everything.
+func TestHangingUpBehindWatchesCostsTheLogLittle(t *testing.T) {
+	for name, round := range map[string]string{
+		"UNWATCH": "; WATCH a; UNWATCH",
+		"EXEC":    "; WATCH a; MULTI; EXEC",
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n := newNode(t, Options{})
+				n.manual.Store(true)
+				c := n.dialPipe()
+				_, err := c.Write(packet("PING" + strings.Repeat(round, 500)))
+				check(t, err)
+				synctest.Wait()
+				n.connections(everyClient)[0].abandon() // as when a reply cannot be sent
+				check(t, c.Close())
+
+				submitted := 0
+				for end := time.Now().Add(time.Hour); time.Now().Before(end) && submitted < 100; time.Sleep(time.Second) {
+					for ; len(n.calls) > 0; submitted++ {
+						(<-n.calls).done(nil, replica.ErrTryAgain)
+					}
+				}
+				if submitted < 2 || submitted > 20 {
+					t.Errorf("one connection had %d commands submitted", submitted)
+				}
+				check(t, n.Shutdown(t.Context()))
+			})
+		})
 	}
 }

@@ -87,6 +87,7 @@ var offences = []offence{
 	{name: "guesses-at-first-login", commit: guessPasswordsFromElsewhere, restarts: "n0"},
 
 	{name: "hang-up-behind-xread", commit: hangUpBehindBlockedReads},
+	{name: "hang-up-behind-watches", commit: hangUpBehindWatches},
 	{name: "every-connection", commit: openEveryConnection, told: "max number of clients"},
 	{name: "unread-replies", prepare: storeBlob, commit: leaveRepliesUnread},
 	{name: "half-sent-commands", commit: sendHalfOfLargeCommands},

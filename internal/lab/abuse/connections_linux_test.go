@@ -24,6 +24,21 @@ func hangUpBehindBlockedReads(o *offender) {
 	}
 }
 
+// hangUpBehindWatches leaves thousands of lists in each connection's queue.
+func hangUpBehindWatches(o *offender) {
+	watch := command("WATCH", "offender:x")
+	for _, rest := range [][]byte{command("UNWATCH"), slices.Concat(command("MULTI"), command("EXEC"))} {
+		commands := bytes.Repeat(slices.Concat(watch, rest), 8000)
+		o.crowd(1, func() {
+			o.asUser(o.cluster.nodes[0], func(s *session) {
+				_ = s.SetDeadline(time.Now().Add(200 * time.Millisecond))
+				s.send(commands)
+				time.Sleep(50 * time.Millisecond)
+			})
+		})
+	}
+}
+
 func openEveryConnection(o *offender) {
 	o.crowd(manyConnections/2, func() { o.asUser(o.cluster.nodes[0], (*session).drain) })
 }
