@@ -54,7 +54,7 @@ func TestAScanStaysAtTheNodeThatGaveItsCursor(t *testing.T) {
 
 	// Any other read would be sent to a second node too.
 	frozen := cluster.Nodes[cursor[0]-'1']
-	resume := frozen.Pause()
-	time.AfterFunc(10*c.opts.HedgeAfter, resume)
+	frozen.Pause()
+	time.AfterFunc(10*c.opts.HedgeAfter, frozen.Resume)
 	step(cursor)
 }

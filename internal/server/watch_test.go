@@ -150,6 +150,7 @@ func TestHangingUpBehindWatchesCostsTheLogLittle(t *testing.T) {
 				synctest.Wait()
 				n.connections(everyClient)[0].abandon() // as when a reply cannot be sent
 				check(t, c.Close())
+				synctest.Wait()
 
 				submitted := 0
 				for end := time.Now().Add(time.Hour); time.Now().Before(end) && submitted < 100; time.Sleep(time.Second) {
