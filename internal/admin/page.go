@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/perchdb/perch/internal/access"
 	"github.com/perchdb/perch/internal/config"
 	"github.com/perchdb/perch/internal/server"
@@ -60,14 +58,18 @@ func (p Page) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, pageFiles, "page/index.html") })
 	mux.Handle("GET /page/", http.FileServerFS(pageFiles))
-	viewers := semaphore.NewWeighted(maxViewers)
+	var open viewers
 	mux.HandleFunc("GET /page/events", func(w http.ResponseWriter, r *http.Request) {
-		if !viewers.TryAcquire(1) {
+		ctx, end := context.WithCancel(r.Context())
+		defer end()
+		user, _, _ := r.BasicAuth()
+		v := &viewer{user: user, end: end}
+		if !open.enter(v) {
 			answer(w, http.StatusServiceUnavailable, "too many status pages are open at this node")
 			return
 		}
-		defer viewers.Release(1)
-		p.events(w, r)
+		defer open.leave(v)
+		p.events(w, r.WithContext(ctx))
 	})
 	if p.Act != nil {
 		mux.HandleFunc("POST /page/act/{action}/{node}", func(w http.ResponseWriter, r *http.Request) {

@@ -128,8 +128,8 @@ type Server struct {
 	closed Stats // the counts of connections that have ended
 	lastID int64
 
-	shares   map[string]*share // of the users who have logged in
-	loggedIn int               // connections
+	shares       map[string]*share // of the users who have logged in
+	commonPlaces int               // their connections, beyond the places that are kept for each
 
 	holds atomic.Pointer[[]*Hold] // replaced under mu, and never changed
 

@@ -62,6 +62,27 @@ func (c *conn) charge(sh *share) {
 	c.mail.budget = sh.buffered
 }
 
+// keptPlaces returns how many connections each user can have whatever the others do. Together
+// they are the eighth that is kept from any one user, or one each if that is more and there is room.
+func (s *Server) keptPlaces() int {
+	users := s.options.Users.Count()
+	places := s.options.MaxConnections
+	if users <= 1 || users > places/2 {
+		return 0
+	}
+	return max(places/8/(users-1), 1)
+}
+
+// hasPlaceFor needs the server's mutex.
+func (s *Server) hasPlaceFor(sh *share) bool {
+	kept := s.keptPlaces()
+	if sh.connections < kept {
+		return true
+	}
+	common := s.options.MaxConnections - kept*s.options.Users.Count()
+	return s.commonPlaces < common && sh.connections < sh.maxConnections
+}
+
 // takePlace moves a connection from the lobby to one of a user's places. A stranger has
 // no pending command and no large one, so no memory has to move with it.
 func (c *conn) takePlace(user string) error {
@@ -72,11 +93,13 @@ func (c *conn) takePlace(user string) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	sh := s.shareOf(user)
-	if s.loggedIn >= s.options.MaxConnections || sh.connections >= sh.maxConnections {
+	if !s.hasPlaceFor(sh) {
 		s.closed.Rejected++
 		return errTooManyClients
 	}
-	s.loggedIn++
+	if sh.connections >= s.keptPlaces() {
+		s.commonPlaces++
+	}
 	sh.connections++
 	c.charge(sh)
 	if c.stay != nil {
@@ -88,8 +111,10 @@ func (c *conn) takePlace(user string) error {
 // leavePlace needs the server's mutex.
 func (c *conn) leavePlace() {
 	if c.share != c.server.anonymous {
-		c.server.loggedIn--
 		c.share.connections--
+		if c.share.connections >= c.server.keptPlaces() {
+			c.server.commonPlaces--
+		}
 	}
 	if c.stay != nil {
 		c.stay.Close()

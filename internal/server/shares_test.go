@@ -62,6 +62,33 @@ func TestOneUserCannotTakeEveryConnection(t *testing.T) {
 	n.as("greedy")
 }
 
+func TestTwoUsersCannotShutOutAThird(t *testing.T) {
+	hash, err := access.HashPassword(password)
+	check(t, err)
+	n := startNode(t, Options{MaxConnections: 32, Users: access.NewUsers([]access.User{
+		{Name: "first", PasswordHash: hash}, {Name: "second", PasswordHash: hash}, {Name: "third", PasswordHash: hash},
+	})})
+	takeAll := func(user string) (taken []*client) {
+		for {
+			c := n.dial()
+			if c.send("AUTH "+user+" "+password).reply() != "+OK" {
+				return taken
+			}
+			taken = append(taken, c)
+		}
+	}
+	for range 2 { // every place is given back
+		taken := [][]*client{takeAll("first"), takeAll("second"), takeAll("third")}
+		if got := fmt.Sprint(len(taken[0]), len(taken[1]), len(taken[2])); got != "28 2 2" {
+			t.Fatalf("the users got %s connections", got)
+		}
+		for _, c := range slices.Concat(taken...) {
+			check(t, c.Close())
+		}
+		n.eventually("they have gone", func() bool { return n.Stats().Connections == 0 })
+	}
+}
+
 func TestOneUserCannotTakeAllMemory(t *testing.T) {
 	const limit = 1 << 20
 	value := strings.Repeat("v", 15<<10)
