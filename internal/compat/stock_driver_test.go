@@ -53,7 +53,7 @@ type driver struct {
 
 // A request is one line of a driver's output.
 type request struct {
-	kind    string // read, write or ping
+	kind    string // read, write or ping; or resent, for a further attempt at a read by node-redis
 	key     int
 	began   time.Time
 	took    time.Duration

@@ -197,20 +197,31 @@ func (s *stage) stopAndReturn(standIns ...string) {
 	check(s, s.faults.Restart(stopped))
 	s.down = ""
 	s.awaitClientsAt(s.home()...)
+	s.noReadFailed(from, "at SIGTERM")
 	for _, d := range s.drivers {
-		if _, failed := d.since(from, "read"); len(failed) > 0 {
-			s.Errorf("%s: at SIGTERM, reads: %s", d.Client, describe(failed))
+		if resent, _ := d.since(from, "resent"); len(resent) > 0 {
+			s.Errorf("%s: at SIGTERM, it dropped %d reads and had to send them again", d.Client, len(resent))
 		}
 	}
 }
 
-// freeze stops the master for 3 s.
+func (s *stage) noReadFailed(since time.Time, when string) {
+	for _, d := range s.drivers {
+		if _, failed := d.since(since, "read"); len(failed) > 0 {
+			s.Errorf("%s: %s, reads: %s", d.Client, when, describe(failed))
+		}
+	}
+}
+
+// freeze stops the master for 3 s. No read may fail.
 func (s *stage) freeze() {
+	from := time.Now().Add(-100 * time.Millisecond) // for those in flight
 	master := s.master()
 	check(s, s.faults.Pause(master))
 	time.Sleep(3 * time.Second)
 	check(s, s.faults.Resume(master))
 	s.awaitClientsAt(s.home()...)
+	s.noReadFailed(from, "in a freeze")
 }
 
 // finish stops the clients. Those that are named may have had writes applied twice.
@@ -323,4 +334,24 @@ func TestStockClientsLeaveANodeThatCannotServe(t *testing.T) {
 		suffer(cluster.Pause, cluster.Resume)
 	}
 	s.finish("node-redis")
+}
+
+// A node that wakes has no lease, and takes itself off the list of replicas. On a busy machine it
+// may be long before it has answered the reads that waited for it, which is what the stutter brings about.
+func TestNodeRedisFailsNoReadWhenItsNodeIsSlowToWake(t *testing.T) {
+	skipIfShort(t)
+	cluster, _ := startCluster(t, 80, "use", "usw", "euw")
+	s := newStage(t, cluster, cluster.Config(), lightJob())
+	s.drivers = startDrivers(t, s.job, "node-redis")
+	s.awaitClientsAt("use-1")
+	from := time.Now()
+	for _, frozen := range []time.Duration{2 * time.Second, 500 * time.Millisecond, 500 * time.Millisecond} {
+		check(t, cluster.Pause("use-1"))
+		time.Sleep(frozen)
+		check(t, cluster.Resume("use-1"))
+		time.Sleep(30 * time.Millisecond)
+	}
+	s.awaitClientsAt("use-1")
+	s.noReadFailed(from, "in a stutter")
+	s.finish()
 }

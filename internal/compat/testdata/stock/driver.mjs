@@ -27,8 +27,12 @@ async function ioredis() {
 async function nodeRedis() {
   const { createClient } = await import('redis');
   const own = job.Pings && (await createClient({ username: user, password, socket: { ...socket, ...parse(job.Ping) } }).connect());
+  const get = (key, attempt) => {
+    if (attempt > 0) lines += `resent 0 ${Date.now() * 1000} 0 ok\n`;
+    return client.get(key);
+  };
   return {
-    get: (key) => client.get(key),
+    get: (key, attempts = 0) => reading(() => get(key, attempts++)),
     incr: (key) => client.incr(key),
     multi: (a, b) => client.multi().incr(a).incrBy(b, 2).exec(),
     mget: (a, b) => client.mGet([a, b]),

@@ -1,0 +1,20 @@
+# With the documented settings, a short freeze failed reads in go-redis and node-redis
+
+Status: fixed.
+
+This fix and its measurements come from the work after 580e070 that did not land.
+
+**How it showed.** At 2,000 reads a second, a freeze of 3 s of a region's only node failed up to 508 reads in go-redis, and over 2,000 in node-redis. None was answered wrongly.
+
+**Cause.** Both gave up by themselves, on time-outs that docs/clients.md recommended so that they would leave a frozen node. go-redis never retries a read whose new connection timed out.
+node-redis also destroys a replica's connection, with its reads in flight, when a node that wakes without a lease takes itself off the list. The sentinel holds that news back for at most 0.7 s, and a starved node needs longer.
+
+**Fix.** The documented time-outs are 5 s, and node-redis's settings have a line that sends a dropped read again.
+
+**Tests.** `compat.TestNodeRedisFailsNoReadWhenItsNodeIsSlowToWake`. The freeze in the other tests of the stock clients now demands that no read fails, and at SIGTERM no read may need sending again.
+
+**Cost.** The reads of those two clients wait for a frozen node, where some used to go to another.
+
+**What failed.** go-redis with eight retries and a longer wait for its pool still failed about 400 reads in two runs of three.
+
+**Left out.** The other changes of that work to the server, the Go client, the sentinel and the poller served its features or its speed: the proxy, fencing, forwarding between edges, dedicated workers and an earlier hedge.
