@@ -12,6 +12,7 @@ Each such region keeps its service. A name that the cluster never had gets `ERR 
 
 **Tests.** `compat.TestStockClientsOfARegionWhoseOnlyNodeIsRemoved` removes a running node under all five stock clients, then restarts every other node and starts new clients.
 `replica.TestCheckpointsRememberTheRegionsThatHadAMember` holds the list. One line of `sentinel.TestQuestions` demanded the null, and now demands the error.
+`TestSentinelsListANodeThatTheirFilesLack` ended by demanding that the region be gone. It now demands that the removed node be gone, and that another stand in.
 
 **Cost.** A checkpoint has one more field, with at most 64 names. A node that restarts does not know its distance to a region without a node, so the stand-in may be further away than it need be.
 A region that was lost before this release, or before a backup was restored, is an unknown name: its clients get the error until a node is added there.

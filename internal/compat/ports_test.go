@@ -84,5 +84,10 @@ func TestSentinelsListANodeThatTheirFilesLack(t *testing.T) {
 		return strings.Join(master.texts(), ":") == added.Client && strings.Contains(replicas.String(), added.Replica)
 	})
 	cluster.operate("member", "remove", added.Name)
-	await(t, "the region is gone", func() bool { return s.ask(old.Sentinel, "SENTINEL", "MASTER", "apn").failed() })
+	await(t, "the node is no longer listed, and another stands in", func() bool {
+		master := s.ask(old.Sentinel, "SENTINEL", "GET-MASTER-ADDR-BY-NAME", "apn")
+		replicas := s.ask(old.Sentinel, "SENTINEL", "REPLICAS", "apn")
+		standIn := s.nodeAt(strings.Join(master.texts(), ":"))
+		return standIn != "" && standIn != added.Name && len(replicas.elements) > 0 && !strings.Contains(replicas.String(), added.Replica)
+	})
 }
