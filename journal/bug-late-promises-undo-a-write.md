@@ -13,6 +13,8 @@ If another appears, the owner starts a new ballot. No message changed: every nod
 
 **Tests.** `TestR14LatePromisesOfRebuiltVotersCannotUndoAWrite`, `TestR14OldDisksInTurnCannotReviveARestartsLeader` for votes, `TestR14LateWordOfAnEmptyVoterDoesNotCount`, and `TestRollNeedsAllAtOneInstant`. Each has a mutant.
 `TestR14OldDiskOfAClusterOfOneListensFirst` now has slower links, or the roll call alone would outlast them and its mutant would survive.
+The roll call also moved the simulator's draws, and four other mutants had been caught by luck. `mended/sparse_writes` now has a unit test, and `R14/checkpoint_follows_the_era` a script that lets the last reports arrive.
+`work/floods_resume_slowly` and `work/a_costly_user_has_its_own_chain` still stall the other user for over 2 s, and that now counts without a timeout. No test's limit changed.
 
 **Cost.** A restart from disks, and the founding of a cluster, take up to a round trip and 50 ms more. Until a majority has joined, the others learn what is chosen from the ballot's owner alone.
 

@@ -20,3 +20,4 @@ The file is ignored by a node that has joined, and where the old disks would hav
 `TestR14OldDiskOfAClusterOfOneListensFirst` now gives the node its old file too, so that it still tests the listening alone.
 
 **Cost.** After a restart of the majority, a file that lists a silent voter which was removed, or not yet added, can keep the cluster waiting until that node is started or the file corrected.
+So can a founder that restarts with the file of another attempt, as seed 183 of `TestOperatorSeeds` showed. The simulated operator now follows the node's advice, as does `TestR14RestartGoesOnOnceTheFileIsCorrected`.

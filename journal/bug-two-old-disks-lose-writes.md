@@ -18,6 +18,7 @@ Existing tests that changed:
 - `TestDecided` expected four disks of five to decide. It now expects that only beside a fifth voter that is empty, and `TestQuorumsIntersect` demands a larger overlap.
 - `TestR14LeftoversOfAnEraThatRoseOutrankNothing` restarted four voters of five. It starts the fifth too, empty, or its mutants would survive.
 - The mutants `R14/one_more_than_a_majority` and `R14/empty_disk` are now held by other tests, since hearing every voter backs them up in the old ones.
+- The two clusters of `TestOfTwoInitsThatShareANodeOneFormsACluster` now share a reader. A shared voter is caught by the restart's rule, and no longer tests the founders'.
 - The simulated operator takes the voters from the node that has seen most chosen, as the real command does. The last checkpoint may lack a change that is chosen.
 
 **Cost.** With five or more voters, a restart of the majority now waits for a dead voter until it is started, even empty, or an operator runs `perch recover`. It also waits for a voter that needs a snapshot.
@@ -25,4 +26,4 @@ Existing tests that changed:
 **Attempts that failed.**
 - To need every *disk* leaves five voters waiting for ever beside one empty disk.
 - A first sketch had an empty voter repeat each slot that it heard proposed, and counted whole disks in any incarnation. That leaves the fork of `TestR14OldDisksInTurnCannotReviveARestartsLeader`, in which only one disk is ever bad.
-- The roll call takes longer than a takeover. Crediting that time to the new leader as progress also halved the voters' patience again. With 300 ms round trips and a short patience, one random seed then never finished a ballot.
+- The roll call takes longer than a takeover. Crediting that time to the new leader as progress also halved the voters' patience again. With 300 ms round trips and a short patience, one random seed then never finished a ballot. `TestR14RestartOutlastsAShortPatience` is that case.

@@ -13,6 +13,7 @@ A majority accepted the `Join`, so every lease that ignores it has ended by then
 
 **Cost.** A voter that restarts is ready 2.6 s after it has joined, where it was ready 2.05 s after its start. That holds up writes only if it is needed for the majority, as after a restart of all nodes or a forced recovery.
 On simulated `kestrel`, one voter was ready 2.8 s after its restart instead of 2.1 s. After a restart of all five it took 4.2 s instead of 2.2 s, the restart's roll call included.
+A voter that is told to stop waits for such a neighbour for up to 3.5 s, where it was 2.5 s (`TestHurriedRestartWaitsForTheNewWitness`).
 A node that has not seen a `Join` chosen half a second after the voters received it has no lease until it does.
 
 **What no fix can reach.** Copies of a majority of the voters, or of a sole voter, are simply a second cluster.

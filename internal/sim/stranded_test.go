@@ -375,6 +375,7 @@ func TestR14SnapshotFromBeforeTwoRecoveries(t *testing.T) {
 			w.awaitServing(source, lost)
 		}
 		lost.Crash()
+		w.Run(100 * ms) // or its last report would release that write
 		source.cutPower()
 		source.Start()
 		laggard.Start()

@@ -6,7 +6,7 @@ func init() {
 		{"work/a_busy_user_has_its_own_chain", "sim.TestOneUsersSlowWriteHoldsUpNoOtherUsersChain", timing, []patch{
 			{"replica.Replica.stamp", `uint32(f.User)`, `0`},
 		}},
-		{"work/a_costly_user_has_its_own_chain", "sim.TestOneUsersSlowWritesLeaveTheSharedChain", noProgress, []patch{
+		{"work/a_costly_user_has_its_own_chain", "sim.TestOneUsersSlowWritesLeaveTheSharedChain", stall, []patch{
 			{"replica.Replica.chargeChains", `r.leader != nil`, `false`},
 		}},
 		{"work/other_users_share_a_chain", "sim.TestR20WaitsForTwoUsersWritesOverlap", timing, []patch{

@@ -28,6 +28,7 @@ var (
 	fork        = failure{"fork", `s: (the log forks|checkpoints differ|the saved states of)`}
 	noProgress  = failure{"no progress", `s: (no progress:|\S+ halted, though)`}
 	timing      = failure{"timing limit", `s: too (slow|soon):`}
+	stall       = failure{"stall", `s: (no progress|too slow):`} // whether a request also times out is chance
 	unbounded   = failure{"growth without bound", `s: unbounded:`}
 	crash       = failure{"panic", `s: panic in `}
 

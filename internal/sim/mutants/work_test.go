@@ -24,10 +24,10 @@ func init() {
 		{"work/light_users_are_spared", "sim.TestAFullDiskRefusesOnlyTheUserWhoFillsIt", noProgress, []patch{
 			{"replica.Replica.Spares", `return `, `return false && `},
 		}},
-		{"work/floods_spare_the_slowest_disk", "sim.TestAFloodDoesNotOutrunTheSlowestDisk", noProgress, []patch{
+		{"work/floods_spare_the_slowest_disk", "sim.TestAFloodDoesNotOutrunTheSlowestDisk", stall, []patch{
 			{"replica.Replica.outrunsADisk", `r.pressure.received.bytes < floodBytes`, `true`},
 		}},
-		{"work/floods_resume_slowly", "sim.TestAFloodDoesNotOutrunTheSlowestDisk", noProgress, []patch{
+		{"work/floods_resume_slowly", "sim.TestAFloodDoesNotOutrunTheSlowestDisk", stall, []patch{
 			{"replica.Replica.feedsFlood", `float64(r.origin.bytes) >= leastWindow.bytes`, `false`},
 		}},
 		{"work/line_keeps_a_connections_order", "sim.TestACostlyCommandKeepsItsPlaceInItsPipeline", wrongAnswer, []patch{

@@ -1,0 +1,29 @@
+package replica
+
+import (
+	"testing"
+	"time"
+)
+
+// Whether the peers' beats fall into step in the simulator is a matter of chance. Here they are.
+func TestAQuietBeatIsNoFreezeWhileWritesAreFew(t *testing.T) {
+	r := &Replica{awake: time.Hour}
+	r.life.joined = true
+	for range 7 {
+		r.peers = append(r.peers, &peer{})
+	}
+	hearOnceABeat := func() time.Duration {
+		for range 20 {
+			r.now.Mono += beat
+			r.noteHearing()
+		}
+		return r.life.record.Lost(r.now.Mono)
+	}
+	if lost := hearOnceABeat(); lost > 0 {
+		t.Errorf("with no writes, it has lost %v", lost)
+	}
+	r.pressure.received.writes = fewWrites
+	if hearOnceABeat() == 0 {
+		t.Error("with many writes, it has lost nothing")
+	}
+}
