@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -43,8 +44,8 @@ func split(letters string) (keys [][]byte, hashes []uint64) {
 }
 
 func (n *node) stamp(slot wire.Slot, letters string, from wire.Time) *Mark {
-	_, hashes := split(letters)
-	return n.Mark(slot, hashes, Stamp{From: from})
+	keys, hashes := split(letters)
+	return n.Mark(slot, keys, hashes, Stamp{From: from})
 }
 
 func (n *node) mark(slot wire.Slot, letters string) *Mark { return n.stamp(slot, letters, wire.Time{}) }
@@ -325,13 +326,15 @@ func BenchmarkRead(b *testing.B) {
 
 func BenchmarkMarkAndUnmark(b *testing.B) {
 	n := newNode(1 << 16)
-	hashes := make([]uint64, 4096)
-	for i := range hashes {
-		hashes[i] = Hash(fmt.Append(nil, i))
+	keys := make([][]byte, 4096)
+	hashes := make([]uint64, len(keys))
+	for i := range keys {
+		keys[i] = fmt.Append(nil, i)
+		hashes[i] = Hash(keys[i])
 	}
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i = (i + 1) % len(hashes) {
-		n.Unmark(n.Mark(1, hashes[i:i+1], Stamp{}))
+		n.Unmark(n.Mark(1, keys[i:i+1], hashes[i:i+1], Stamp{}))
 	}
 }
 
@@ -359,8 +362,25 @@ func TestOverwritingALongTailTakesLinearTime(t *testing.T) {
 	}
 }
 
+// With a mark for each mention, taking the old ones from under the new took quadratic time.
+func TestAKeyThatAWriteNamesManyTimesIsMarkedOnce(t *testing.T) {
+	n := newNode(1024)
+	letters := strings.Repeat("ab", 10_000)
+	old := n.mark(1, letters)
+	again := n.mark(1, letters)
+	id := n.id([]byte("a"))
+	if k := n.shard(id).keys.Get(id); len(k.marks)+len(k.later) != 2 {
+		t.Fatalf("two writes left %d marks on a key", len(k.marks)+len(k.later))
+	}
+	n.Unmark(old)
+	n.want(t, Held, "a", "b")
+	n.carryOut(again)
+	n.want(t, Answered, "a", "b", "ab")
+}
+
 func TestMarksKeepTheirOrderHoweverTheyComeAndGo(t *testing.T) {
-	n, dice, hash := newNode(1), rand.New(rand.NewPCG(1, 2)), Hash([]byte("a"))
+	n, dice := newNode(1), rand.New(rand.NewPCG(1, 2))
+	id := n.id([]byte("a"))
 	var marks []*Mark
 	for range 20_000 {
 		if i := dice.IntN(12); i < len(marks) {
@@ -375,7 +395,7 @@ func TestMarksKeepTheirOrderHoweverTheyComeAndGo(t *testing.T) {
 				newest = max(newest, m.slot)
 			}
 		}
-		k := n.shard(hash).keys.Get(hash)
+		k := n.shard(id).keys.Get(id)
 		if (k == nil) != (len(marks) == 0) || k != nil && k.marks[0].slot != oldest || k.newest(n.now, nil) != newest {
 			t.Fatalf("the key is %+v, want %d marks from slot %d, and %d the newest in effect", k, len(marks), oldest, newest)
 		}

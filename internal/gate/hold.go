@@ -70,15 +70,15 @@ func (g *Gate) decide(h *hold) {
 // park leaves h with one of its keys, unless it has nothing to wait for. The key with
 // the newest mark comes first, since that one usually goes last.
 func (g *Gate) park(h *hold) bool {
-	parksAt := func(hash uint64) bool { return g.shard(hash).park(hash, h) }
-	return parksAt(h.Ticket.key) || slices.ContainsFunc(h.Hashes, parksAt)
+	parksAt := func(id uint64) bool { return g.shard(id).park(id, h) }
+	return parksAt(h.Ticket.key) || slices.ContainsFunc(h.Keys, func(key []byte) bool { return parksAt(g.id(key)) })
 }
 
 // park leaves h with a key, if that has a mark which h must wait for.
-func (s *shard) park(hash uint64, h *hold) bool {
+func (s *shard) park(id uint64, h *hold) bool {
 	s.Lock()
 	defer s.Unlock()
-	k := s.keys.Get(hash)
+	k := s.keys.Get(id)
 	if k == nil || k.marks[0].slot > h.Ticket.slot {
 		return false
 	}

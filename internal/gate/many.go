@@ -87,8 +87,10 @@ func (b *bucket) streak() (s streak) {
 
 // mayPass reports whether a read may ignore the marks that took effect on one of its
 // keys after its ticket, by the argument above and that in turn.go.
-func (g *Gate) mayPass(r *Read, busy uint64) bool {
-	chain := uint64(g.shard(busy).chain(busy))
+// Keys with one hash count as one here, since their writes are carried out in log order.
+func (g *Gate) mayPass(r *Read, key []byte, busy uint64) bool {
+	id := g.id(key)
+	chain := uint64(g.shard(id).chain(id))
 	for _, other := range r.Hashes {
 		if other != busy && !g.buckets[g.bucket(other)].streak().precedes(chain, r.Ticket.since) {
 			return false
@@ -98,21 +100,22 @@ func (g *Gate) mayPass(r *Read, busy uint64) bool {
 }
 
 // chain returns the chain that all of a key's marks are on, or zero.
-func (s *shard) chain(hash uint64) uint32 {
+func (s *shard) chain(id uint64) uint32 {
 	s.Lock()
 	defer s.Unlock()
-	if k := s.keys.Get(hash); k != nil && k.marks[0].slot > k.offChain {
+	if k := s.keys.Get(id); k != nil && k.marks[0].slot > k.offChain {
 		return k.chain
 	}
 	return 0
 }
 
-// newest returns the newest mark in effect on any of some keys, and that key.
-func (g *Gate) newest(now wire.Time, hashes []uint64) (slot wire.Slot, key uint64) {
-	for _, hash := range hashes {
-		if s := g.inEffect(now, hash); s > slot {
-			slot, key = s, hash
+// newest returns the newest mark in effect on any of some keys, and that key's id.
+func (g *Gate) newest(now wire.Time, keys [][]byte, hashes []uint64) (slot wire.Slot, id uint64) {
+	for i, hash := range hashes {
+		if s := g.inEffect(now, keys[i], hash); s > slot {
+			slot = s
+			id = g.id(keys[i])
 		}
 	}
-	return slot, key
+	return slot, id
 }

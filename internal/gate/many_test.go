@@ -7,8 +7,8 @@ import (
 )
 
 func (n *node) chained(slot wire.Slot, letters string, chain uint32, from wire.Time) *Mark {
-	_, hashes := split(letters)
-	return n.Mark(slot, hashes, Stamp{From: from, Chain: chain})
+	keys, hashes := split(letters)
+	return n.Mark(slot, keys, hashes, Stamp{From: from, Chain: chain})
 }
 
 // In each case a read of "abc" waits for slot 2, which is on chain 1 and writes a.

@@ -26,7 +26,7 @@ type Ticket struct {
 	valid bool
 
 	slot wire.Slot // of the newest mark to wait for, or zero
-	key  uint64    // which has that mark
+	key  uint64    // the id of the key that has that mark
 
 	// Revealed and the permit's epoch, from before the marks were looked at.
 	since, epoch uint64
@@ -44,7 +44,7 @@ func (g *Gate) Ticket(keys [][]byte, hashes []uint64) Ticket {
 	if !p.allowsAll(now, keys) {
 		return Ticket{}
 	}
-	slot, key := g.newest(now, hashes)
+	slot, key := g.newest(now, keys, hashes)
 	return Ticket{valid: true, slot: slot, key: key, since: since, epoch: p.epoch}
 }
 
@@ -101,11 +101,11 @@ func (g *Gate) tryWithTicket(r *Read) Verdict {
 		return Held
 	}
 	compared := 0
-	for _, hash := range r.Hashes {
-		if !g.blocked(now, hash) {
+	for i, hash := range r.Hashes {
+		if !g.blocked(now, r.Keys[i], hash) {
 			continue
 		}
-		if compared += len(r.Hashes); compared > maxCompared || !g.mayPass(r, hash) {
+		if compared += len(r.Hashes); compared > maxCompared || !g.mayPass(r, r.Keys[i], hash) {
 			return r.startAfresh()
 		}
 	}
@@ -124,8 +124,9 @@ func (r *Read) startAfresh() Verdict {
 // mustWait reports whether a mark that the read's ticket names is still there. It adds to
 // the ticket any write that is being carried out, of which the read might see half.
 func (g *Gate) mustWait(r *Read) bool {
-	for _, hash := range r.Hashes {
-		m := g.shard(hash).oldestMark(hash)
+	for _, key := range r.Keys {
+		id := g.id(key)
+		m := g.shard(id).oldestMark(id)
 		if m == nil {
 			continue
 		}
@@ -139,10 +140,10 @@ func (g *Gate) mustWait(r *Read) bool {
 	return false
 }
 
-func (s *shard) oldestMark(hash uint64) *Mark {
+func (s *shard) oldestMark(id uint64) *Mark {
 	s.Lock()
 	defer s.Unlock()
-	if k := s.keys.Get(hash); k != nil {
+	if k := s.keys.Get(id); k != nil {
 		return k.marks[0]
 	}
 	return nil

@@ -51,14 +51,17 @@ func (r *Replica) parseAll(count int, command func(i int) []byte) []*slot {
 	w := &r.warmth
 	clear(w.parsed)
 	w.parsed, w.hashes = w.parsed[:0], w.hashes[:0]
+	clear(w.keys)
+	w.keys = w.keys[:0]
 	for i := range count {
 		s := r.parse(command(i))
 		w.parsed, w.hashes = append(w.parsed, s), append(w.hashes, s.footprint.Hashes...)
+		w.keys = append(w.keys, s.footprint.Keys...)
 		if r.cfg.Hints != nil && !s.footprint.Blind {
 			r.cfg.Hints.Expect(s.footprint.Keys, s.footprint.Hashes)
 		}
 	}
-	r.cfg.Gate.Warm(w.hashes)
+	r.cfg.Gate.Warm(w.keys, w.hashes)
 	return w.parsed
 }
 
@@ -75,7 +78,7 @@ func (r *Replica) warmToRun(number wire.Slot) {
 	if w := &r.warmth; number > w.released {
 		w.released = w.gather(r.slots[number-r.settled.slot-1:])
 		r.tracker.Warm(w.hashes)
-		r.cfg.Gate.Warm(w.hashes)
+		r.cfg.Gate.Warm(w.keys, w.hashes)
 		if r.cfg.Hints != nil {
 			r.cfg.Hints.Prefetch(w.keys, w.hashes)
 		}

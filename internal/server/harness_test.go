@@ -219,7 +219,7 @@ func (n *node) nextCall() call {
 }
 
 func (n *node) mark(key string) *gate.Mark {
-	return n.gate.Mark(1, []uint64{gate.Hash([]byte(key))}, gate.Stamp{})
+	return n.gate.Mark(1, [][]byte{[]byte(key)}, []uint64{gate.Hash([]byte(key))}, gate.Stamp{})
 }
 
 func (n *node) eventually(what string, holds func() bool) {

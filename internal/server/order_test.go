@@ -23,7 +23,7 @@ type write struct {
 }
 
 func (n *node) receiveWrite(slot wire.Slot, key string, stamp gate.Stamp) write {
-	return write{n, key, n.gate.Mark(slot, []uint64{gate.Hash([]byte(key))}, stamp)}
+	return write{n, key, n.gate.Mark(slot, [][]byte{[]byte(key)}, []uint64{gate.Hash([]byte(key))}, stamp)}
 }
 
 func (w write) carryOut(value string) {

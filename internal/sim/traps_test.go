@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -174,5 +175,30 @@ func TestHeldReadIsNotStarved(t *testing.T) {
 		w.After(300*ms, func() { read = others[0].Send("GET k") })
 		hunt(leader, leader, "k")
 		w.atMost("the read", time.Duration(read.Wait().Return-read.Call), w.Floor(w.Nodes()))
+	})
+}
+
+// A user who could time its reads of the twin would learn when the other key is written.
+func TestAWriteHoldsNoReadOfAKeyWithTheSameHash(t *testing.T) {
+	const key, twin = "ban:42", "game:___________\xdf\xd4\x6d\xe9\x83\x90\x97\xdb\xc1\x43\x10\xfa\xa8\xeb\xed\x80"
+	if gate.Hash([]byte(key)) != gate.Hash([]byte(twin)) {
+		t.Fatal("the two keys do not collide")
+	}
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		leader, others := w.cast()
+		feed := starve(others[0])
+		write := leader.send("SET", key, "cheating")
+		w.Run(100 * ms)
+		reads := append(leader.Pipeline("GET "+twin, "GET "+twin), leader.send("MGET", twin, "other"))
+		own := leader.send("GET", key)
+		w.Run(100 * ms)
+		if !all(reads, (*Request).OK) {
+			w.Failf("too slow: reads of the twin wait for the other key's write: %v", reads)
+		}
+		if own.Answered {
+			w.Failf("the script held up no write: %v", own)
+		}
+		feed()
+		write.Wait()
 	})
 }
