@@ -78,6 +78,8 @@ We weighed two other rules. One ranks last the entries of any era that kept less
 of a recovery, and so strands good disks. The two earlier mends for catching up now matter only where authors cannot be compared.
 
 ## Numbers
+These were measured in the work that did not land (4f822e3), from which the design was then brought over.
+
 | seeds | before | now |
 |---|---|---|
 | `TestRecoverySeeds`: stranded | 2 of 1,000 | 0 of 20,000 |
@@ -97,18 +99,12 @@ One of the 20,000 fails for another reason. In seed 11778 the recovery succeeds,
 
 ## What remains
 - Logs that really differ, after an old disk, still need a majority on one side. Otherwise the operator must choose a side, by a backup.
-- A node cannot be compared once 64 further authors have written, nor at slots from the first release. It then follows only a parent, child or sibling era that kept all its slots. Otherwise it is set aside, with proof.
-  Real processes showed this: a voter stayed down from the upgrade on and missed two recoveries, and `perch recover` could then not go on with it and one other. So start every voter once after the upgrade.
-- Leftovers are not voided where the slots that differ are from the first release, or more than 64 authors back when a snapshot or a promise is compared.
-- A write from before a failed recovery on an old disk may be lost by the next, although that has good disks. Nothing shows that the failed one proposed in error.
+- A voter that is ahead of a recovery by slots of an older release [cannot be compared](bug-logs-cannot-be-compared.md).
+- A write from before a failed recovery on an old disk [may be lost by the next](bug-failed-recovery-on-an-old-disk.md), although that has good disks.
 - If both sides of a split have changed their members as often, the higher ballot prevails, whichever side that is.
 - A good disk that holds proposals of a failed recovery is still set aside if the old era prevails and has changed its members. If that era loses a voter before the node is rebuilt, it is one disk short.
-- A voter that is heard but hears nothing counts toward a restart from disks, and so keeps `perch recover` from starting. Stop it.
-- An older binary drops authors and the lineage. Nodes that were downgraded and upgraded again may have different digests for one log, and then go by their eras alone.
 
-## Three earlier changes to tests, checked afresh
+## Two earlier changes to tests, checked afresh
 - **Emptying a machine that is down with another cluster's data** is right. In 800 operator seeds it happened 8 times, and never to a member.
 - **Running `perch recover` again unless all voters serve** is right: in seed 16140 one voter's last lease had passed for health, and the cluster did need the command. It is a little less strict.
-  A straggler has 15 s longer, and may be helped by the command. In 8,000 seeds the command was run again beside a serving voter twice.
-- **`TestR17DaemonSlewsTheClock`** is less strict than its first form. A slew of 2% without warning still gives stale reads in 4 seeds of 4. The guarantees exclude that.
-  One of 250 ppm, the guide's `maxslewrate`, gave none.
+  A straggler has 15 s longer, and may be helped by the command. In 8,000 seeds the command was run again beside a serving voter twice. It has since been [made strict again](bug-two-good-disks-stranded.md).

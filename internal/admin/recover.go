@@ -21,7 +21,7 @@ func (c *Client) Recover(ctx context.Context, confirm func(present, absent []str
 	}
 	present, absent := s.disks()
 	if len(present) <= len(absent) {
-		return fmt.Errorf("recovery needs a majority of the voters running with their data, and these are not: %s; start some of them, or restore a backup", strings.Join(absent, ", "))
+		return fmt.Errorf("recovery needs a majority of the voters running with their data, and these are not: %s; start some of them, or restore a backup", s.explainAbsence(absent))
 	}
 	if err := confirm(present, absent); err != nil {
 		return err
@@ -64,6 +64,17 @@ func (c *Client) consent(ctx context.Context, s *Survey, voters []string) error 
 		}
 	}
 	return pending("the voters have not recovered yet; it is safe to run the command again\n  %s", strings.Join(reasons, "\n  "))
+}
+
+// explainAbsence lists some voters, each with the reason why it gave no status, if it gave none.
+func (s *Survey) explainAbsence(voters []string) string {
+	described := slices.Clone(voters)
+	for i, voter := range voters {
+		if reason := s.node(voter).Error; reason != "" {
+			described[i] += " (" + reason + ")"
+		}
+	}
+	return strings.Join(described, ", ")
 }
 
 // disks divides the voters into those that run with a whole disk and the rest.

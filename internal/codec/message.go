@@ -123,7 +123,8 @@ func repeats[T comparable](list, last []T) bool { return len(list) > 0 && slices
 
 func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
 	p := &pb.Report{
-		Prefixes: each(r.Prefixes, packPrefix), MembersVersion: r.MembersVersion, Replaced: each(r.Replaced, packBallot),
+		Prefixes: each(r.Prefixes, packPrefix), MembersVersion: r.MembersVersion,
+		Replaced: each(r.Replaced, packBallot), Branches: each(r.Branches, packBranch),
 		Seq: r.Seq, Lead: packLead(r.Lead),
 		Received: uint64(r.Received), Accepted: uint64(r.Accepted), Chosen: uint64(r.Chosen),
 		Highest: uint64(r.Highest), Released: uint64(r.Released),
@@ -139,7 +140,8 @@ func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
 
 func (s *Stream) unpackReport(p *pb.Report) *wire.Report {
 	r := &wire.Report{
-		Prefixes: each(p.Prefixes, unpackPrefix), MembersVersion: p.MembersVersion, Replaced: each(p.Replaced, unpackBallot),
+		Prefixes: each(p.Prefixes, unpackPrefix), MembersVersion: p.MembersVersion,
+		Replaced: each(p.Replaced, unpackBallot), Branches: each(p.Branches, unpackBranch),
 		Seq: p.Seq, Lead: unpackLead(p.Lead),
 		Received: wire.Slot(p.Received), Accepted: wire.Slot(p.Accepted), Chosen: wire.Slot(p.Chosen),
 		Highest: wire.Slot(p.Highest), Released: wire.Slot(p.Released),

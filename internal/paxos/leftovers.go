@@ -38,8 +38,15 @@ func Vouch(entries []wire.Entry, chosen wire.Slot) {
 	}
 }
 
-// differ reports whether two authors are known to be different. The first release kept none.
-func differ(a, b wire.Author) bool { return a != b && a != 0 && b != 0 }
+// differ reports whether the authors of two entries show that they are different values. An entry of a
+// release that kept no authors has none however often it is proposed again, so it differs from any that has one.
+func differ(a, b wire.Author) bool { return a != b }
+
+// hasParted reports whether a chosen log is known to have another value in an entry's slot.
+func hasParted(chosen lineage.Lineage, e *wire.Entry) bool {
+	author := chosen.Author(e.Slot)
+	return author != 0 && differ(e.Author, author)
+}
 
 // voidFrom voids the leftovers of other eras, from a slot on. Ballots only fall along the
 // leftovers, so those are the last ones.
@@ -64,7 +71,7 @@ func (l *Log) VoidLeftovers() { l.voidFrom(l.received + 1) }
 // Compare voids the leftovers that a chosen log, which ends at the given slot, has parted from.
 func (l *Log) Compare(chosen lineage.Lineage, through wire.Slot) {
 	for slot := l.received + 1; slot <= min(through, l.highest); slot++ {
-		if differ(l.At(slot).Author, chosen.Author(slot)) {
+		if hasParted(chosen, l.At(slot)) {
 			l.voidFrom(slot)
 			return
 		}
@@ -82,7 +89,7 @@ func newMerger(promises []*wire.Promise, log lineage.Lineage, chosen wire.Slot) 
 	m := &merger{promises, make([]bool, len(promises))}
 	for i, p := range promises {
 		for j := 0; j < len(p.Entries) && p.Entries[j].Slot <= chosen && !m.parted[i]; j++ {
-			m.parted[i] = differ(p.Entries[j].Author, log.Author(p.Entries[j].Slot))
+			m.parted[i] = hasParted(log, &p.Entries[j])
 		}
 	}
 	return m

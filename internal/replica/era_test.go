@@ -58,3 +58,25 @@ func TestLogsWithoutAuthorsNeverMatch(t *testing.T) {
 		t.Error("two logs of which nothing is known were taken to be equal")
 	}
 }
+
+func TestABranchVouchesOnlyForItsParent(t *testing.T) {
+	parent := wire.NewEra(0, 1)
+	guide := wire.Report{Chosen: 50, Branches: []wire.Branch{{Parent: parent.Tag(), Kept: 20}}}
+	guide.Lead.Ballot = wire.Ballot{Era: wire.NewEra(100, 3), Kept: 40}
+	for name, c := range map[string]struct {
+		ballot wire.Ballot
+		chosen wire.Slot
+		want   bool
+	}{
+		"the parent":                   {wire.Ballot{Era: parent, Kept: 10}, 20, true},
+		"the parent, further on":       {wire.Ballot{Era: parent, Kept: 10}, 21, false},
+		"an attempt on the parent":     {wire.Ballot{Era: wire.NewEra(parent.Tag(), 5), Kept: 15}, 15, true},
+		"one that has chosen its own":  {wire.Ballot{Era: wire.NewEra(parent.Tag(), 5), Kept: 15}, 16, false},
+		"an era beside the parent too": {wire.Ballot{Era: wire.NewEra(0, 7), Kept: 10}, 15, false},
+	} {
+		node := wire.Report{Lead: wire.Lead{Ballot: c.ballot}, Chosen: c.chosen}
+		if contains(&guide, &node) != c.want {
+			t.Errorf("%s: contains is not %t", name, c.want)
+		}
+	}
+}

@@ -130,6 +130,7 @@ func (r *Replica) isNewJoin(w *wire.Write) bool {
 // order gives a write the next slot.
 func (r *Replica) order(w wire.Write, s *slot) {
 	e := wire.Entry{Slot: r.log.Received() + 1, Author: r.leader.author, Write: w}
+	e.Branch = r.branchToRecord()
 	s.orderedAt = r.now.Mono
 	r.stamp(&e, s)
 	r.leader.note(&w)

@@ -274,11 +274,13 @@ func TestR21ForkedVoterStaysUntilTheOthersHaveRestarted(t *testing.T) {
 func (d *Disk) downgrade() {
 	for i := range d.entries {
 		d.entries[i].Author = 0
+		d.entries[i].Branch = nil
 	}
 	d.steps = slices.Clone(d.steps)
 	for i, step := range d.steps {
 		checkpoint := *step.Checkpoint
 		checkpoint.Lineage = nil
+		checkpoint.Ancestors = nil
 		checkpoint.Changes = 0
 		d.steps[i] = &replica.Save{Checkpoint: &checkpoint, Mutations: step.Mutations}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -15,6 +16,11 @@ import (
 // leaveProposals has two recoveries fail, and leave their proposals with one voter. An old disk then forgets
 // its promise to them, so the recovery that succeeds has a lower ballot than those proposals.
 func leaveProposals(w *World) (holder *Node, survivors []*Node) {
+	return leaveProposalsAnd(w, func() {})
+}
+
+// leaveProposalsAnd calls meanwhile before the recovery that succeeds, while all nodes are down.
+func leaveProposalsAnd(w *World, meanwhile func()) (holder *Node, survivors []*Node) {
 	w.cast()
 	w.acceptLosses()
 	holder, survivors = w.Nodes()[0], w.Nodes()[1:]
@@ -37,7 +43,9 @@ func leaveProposals(w *World) (holder *Node, survivors []*Node) {
 	}
 	holder.Crash()
 	feed()
-	forgetful.restartOn(old)
+	forgetful.SwapDisk(old)
+	meanwhile()
+	forgetful.Start()
 	absent.Start()
 	w.Run(2 * time.Second)
 	w.PerchRecover().Must()
@@ -80,6 +88,19 @@ func TestR14LeftoversInAPromiseOutrankNothing(t *testing.T) {
 func TestR14LeftoversOutrankNothingAfterCatchingUp(t *testing.T) {
 	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
 		holder, survivors := leaveProposals(w)
+		catchUpAndRestart(holder, survivors)
+		w.mustKeepWhatWasAcknowledged([]*Node{survivors[0], holder})
+	})
+}
+
+// The same, with leftovers from a release that kept no authors.
+func TestR14LeftoversOfAnOlderReleaseOutrankNothing(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		holder, survivors := leaveProposalsAnd(w, func() {
+			for _, n := range w.Nodes() {
+				n.disk.downgrade()
+			}
+		})
 		catchUpAndRestart(holder, survivors)
 		w.mustKeepWhatWasAcknowledged([]*Node{survivors[0], holder})
 	})
@@ -230,5 +251,29 @@ func TestR14LeftoversOfAnEraThatRoseOutrankNothing(t *testing.T) {
 		feed()
 		w.filters = nil
 		w.mustKeepWhatWasAcknowledged(survivors)
+	})
+}
+
+// A recovery on an old disk proposes another value for an acknowledged write's slot, and fails. The next has
+// good disks, but cannot tell this from a recovery that chose its value, and so takes the higher ballot.
+func TestR14FailedRecoveryOnAnOldDiskLosesNoWrite(t *testing.T) {
+	knownbug.Shows(t, "failed-recovery-on-an-old-disk", "the write from before the failed recovery is lost", func(t *testing.T) {
+		scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+			starter, forgetful, holder, old, crashHolder := writeWithoutTheFirstVoter(w)
+			crashHolder()
+			forgetful.restartOn(old)
+			starter.Start()
+			w.Run(2 * time.Second)
+			starve(forgetful)
+			starter.Recover().Must()
+			w.Run(11 * time.Second)
+			forgetful.Crash()
+			holder.Start()
+			w.Run(2 * time.Second)
+			w.PerchRecover().Must()
+			if r := holder.get("k"); r.Reply != "$1\r\nv\r\n" {
+				w.Failf("wrong answer: the write from before the failed recovery is lost: %v", r)
+			}
+		})
 	})
 }

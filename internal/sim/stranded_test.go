@@ -1,11 +1,15 @@
 package sim
 
 import (
+	"context"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/admin"
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/paxos"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/roster"
@@ -64,11 +68,21 @@ func TestSeedsThatRecoverFromAnyMajorityAfterChanges(t *testing.T) {
 				n.Start()
 			}
 			w.Run(3 * time.Second)
-			_ = w.PerchRecover().Wait(recoverWithin) // It refuses if they need no help.
+			_ = w.recoverWithFile(w.Nodes()).Wait(recoverWithin) // It refuses if they need no help.
 			serves := func(n *Node) bool { return n.Serving() || !slices.Contains(left, n) }
 			w.Await("the majority serves", recoverWithin, func() bool { return all(w.Voters(), serves) })
 		})
 	}, "forced ballot", "a voter stayed down", "member change in a promised tail")
+}
+
+// recoverWithFile is PerchRecover with a cluster file that names the given nodes. An operator adds a node to
+// the file before adding it to the cluster, so the file may have members that no checkpoint has yet.
+func (w *World) recoverWithFile(nodes []*Node) *Command {
+	voters := w.Voters()
+	file := FileOf(voters, where(nodes, func(n *Node) bool { return !slices.Contains(voters, n) }))
+	return w.Perch(file, "recover", func(ctx context.Context, c *admin.Client) error {
+		return c.Recover(ctx, func(_, _ []string) error { return nil })
+	})
 }
 
 // hasEveryMajority reports whether some stopped nodes are a majority of the latest voters that
@@ -459,5 +473,171 @@ func TestR14ProposerOfAFailedRecoveryIsSetAsideWithProof(t *testing.T) {
 			w.Failf("the script has missed its case")
 		}
 		starter.get("k")
+	})
+}
+
+// crashAheadOfTheRest stops all voters. Only the leader's disk knows that its last write was chosen.
+func crashAheadOfTheRest(w *World) (ahead *Node, others []*Node) {
+	ahead, others = w.cast()
+	for _, n := range others {
+		keepInDoubt(n)
+	}
+	ahead.set("k", "before")
+	for _, n := range others {
+		n.Crash()
+	}
+	w.Run(time.Second)
+	ahead.TrimLog() // which syncs its checkpoint
+	ahead.Crash()
+	w.filters = nil
+	return ahead, others
+}
+
+// recoverFrom starts some voters, and has the operator recover them.
+func (w *World) recoverFrom(voters ...*Node) {
+	for _, n := range voters {
+		n.Start()
+	}
+	w.Run(3 * time.Second)
+	w.PerchRecover().Must()
+	w.awaitServing(voters...)
+}
+
+// swapIn loses as many voters as it takes for the next recovery to need the sleeper.
+func swapIn(sleeper *Node, others []*Node) {
+	w := sleeper.world
+	others[0].set("k", "after")
+	kept := others[:len(others)/2]
+	for _, n := range w.Others(kept...) {
+		n.Crash()
+	}
+	w.Run(2 * time.Second)
+	w.recoverFrom(append([]*Node{sleeper}, kept...)...)
+	w.nothingWasSetAside()
+	sleeper.get("k")
+}
+
+// One voter of a recovery is lost for good. The voter that it went on without must be able to stand in,
+// although it had seen more chosen than the recovery kept.
+func TestR14VoterThatWasAheadStandsIn(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		ahead, others := crashAheadOfTheRest(w)
+		w.recoverFrom(others...)
+		swapIn(ahead, others)
+	})
+}
+
+// The same, if the cluster was upgraded while all were down. Nothing then names the slots in question.
+func TestR14VoterThatWasAheadBeforeAnUpgradeStandsIn(t *testing.T) {
+	knownbug.Shows(t, "logs-cannot-be-compared", "no progress: perch recover", func(t *testing.T) {
+		scenario(t, even(3, 0, lenient), func(w *World) {
+			ahead, others := crashAheadOfTheRest(w)
+			w.upgradeAll()
+			w.recoverFrom(others...)
+			swapIn(ahead, others)
+		})
+	})
+}
+
+// upgradeAll gives every node the disk that a release without authors would have left.
+func (w *World) upgradeAll() {
+	for _, n := range w.Nodes() {
+		n.Crash()
+		n.disk.downgrade()
+	}
+	w.Run(time.Second) // for what they sent to be gone
+	newest := w.ledger.newest
+	w.ledger = newLedger()
+	w.ledger.newest = newest
+}
+
+// A voter stays down from before an upgrade, and misses two recoveries.
+func TestR14VoterThatSleptThroughAnUpgradeStandsIn(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		leader, rest := w.cast()
+		sleeper, others := rest[0], []*Node{leader, rest[1]}
+		leader.set("k", "before")
+		w.Run(time.Second)
+		leader.TrimLog() // so that no other disk knows of more
+		w.upgradeAll()
+		w.recoverFrom(others...)
+		recoverTwice(w, others)
+		swapIn(sleeper, others)
+	})
+}
+
+// outlastTheLineage changes the leader until no checkpoint's lineage has a slot from before.
+func outlastTheLineage(w *World, voters []*Node) {
+	before := voters[0].Status().Chosen
+	for voters[0].disk.checkpoint().Lineage[0].First <= before {
+		leader := w.AwaitLeader()
+		leader.Pause()
+		w.Await("another node leads", 20*time.Second, func() bool { return w.Leader() != nil && w.Leader() != leader })
+		leader.Wake()
+		w.Leader().send("SET", "other", w.unique())
+		w.Run(time.Second)
+	}
+	w.awaitServing(voters...)
+}
+
+func TestR14VoterStandsInAfterManyLeaders(t *testing.T) {
+	t.Run("ahead", func(t *testing.T) {
+		playSeeds(t, 1, even(5, 0, lenient), func(w *World) {
+			ahead, others := crashAheadOfTheRest(w)
+			w.recoverFrom(others...)
+			outlastTheLineage(w, others)
+			swapIn(ahead, others)
+		})
+	})
+	t.Run("behind", func(t *testing.T) {
+		playSeeds(t, 1, even(5, 0, lenient), func(w *World) {
+			_, others := w.cast()
+			sleeper := others[0]
+			sleeper.Crash()
+			others = w.Others(sleeper)
+			outlastTheLineage(w, others)
+			recoverTwice(w, others)
+			swapIn(sleeper, others)
+		})
+	})
+}
+
+// The third voter is heard, so a restart from disks seems possible. It hears nothing, so none can finish.
+func TestR14RecoveryGoesOnBesideADeafVoter(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, rest := w.cast()
+		deaf, others := rest[0], []*Node{leader, rest[1]}
+		From(others, []*Node{deaf}).Cut(Drop)
+		leader.set("k", "v")
+		w.Run(time.Second)
+		leader.TrimLog() // A recovery does wait for a voter that has seen more chosen than the others.
+		for _, n := range w.Nodes() {
+			n.restart()
+		}
+		w.recoverFrom(others...)
+		others[0].get("k")
+	})
+}
+
+// A recovery finds that a node was added and promoted, and needs it. The command must name that voter if
+// the cluster file lacks it, and go on once the file has it.
+func TestR14RecoverNamesAVoterThatTheFileLacks(t *testing.T) {
+	scenario(t, even(3, 1, lenient), func(w *World) {
+		lost, others := w.cast()
+		added := others[2]
+		lost.Promote(added).Must()
+		w.Run(time.Second)
+		lost.Crash()
+		for _, n := range others {
+			n.restart()
+		}
+		w.Run(3 * time.Second)
+		err := w.Perch(FileOf(w.Others(added), nil), "recover", func(ctx context.Context, c *admin.Client) error {
+			return c.Recover(ctx, func(_, _ []string) error { return nil })
+		}).Wait(recoverWithin)
+		if err == nil || !strings.Contains(err.Error(), added.String()+" (it is not in the cluster file)") {
+			w.Failf("wrong answer: the command did not say what is wrong with %s: %v", added, err)
+		}
+		w.recoverFrom(others...)
 	})
 }

@@ -125,6 +125,9 @@ type Report struct {
 	// chosen, if that is less (R14).
 	Prefixes []Prefix
 
+	// Branches says where the sender's chosen log left earlier eras. It is sent with Prefixes.
+	Branches []Branch
+
 	// MembersVersion counts the changes of members that the sender has seen chosen. It is sent with Prefixes.
 	MembersVersion uint64
 

@@ -280,6 +280,7 @@ type Entry struct {
 	ClockBound    int64                  `protobuf:"varint,6,opt,name=clock_bound,json=clockBound,proto3" json:"clock_bound,omitempty"`
 	TrueTime      bool                   `protobuf:"varint,7,opt,name=true_time,json=trueTime,proto3" json:"true_time,omitempty"`
 	Author        uint64                 `protobuf:"fixed64,8,opt,name=author,proto3" json:"author,omitempty"` // exclusive-or the previous entry's
+	Branch        *Branch                `protobuf:"bytes,12,opt,name=branch,proto3" json:"branch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +369,13 @@ func (x *Entry) GetAuthor() uint64 {
 		return x.Author
 	}
 	return 0
+}
+
+func (x *Entry) GetBranch() *Branch {
+	if x != nil {
+		return x.Branch
+	}
+	return nil
 }
 
 type Write struct {
@@ -820,6 +828,7 @@ type Checkpoint struct {
 	Sessions      []*Session             `protobuf:"bytes,6,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	Ballot        *Ballot                `protobuf:"bytes,7,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	Lineage       []*Run                 `protobuf:"bytes,8,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	Ancestors     []*Ancestor            `protobuf:"bytes,20,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	FormerRegions []string               `protobuf:"bytes,15,rep,name=former_regions,json=formerRegions,proto3" json:"former_regions,omitempty"`
 	Changes       uint64                 `protobuf:"fixed64,12,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -912,6 +921,13 @@ func (x *Checkpoint) GetLineage() []*Run {
 	return nil
 }
 
+func (x *Checkpoint) GetAncestors() []*Ancestor {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
 func (x *Checkpoint) GetFormerRegions() []string {
 	if x != nil {
 		return x.FormerRegions
@@ -926,6 +942,118 @@ func (x *Checkpoint) GetChanges() uint64 {
 	return 0
 }
 
+type Branch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Parent        uint32                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Kept          uint64                 `protobuf:"varint,2,opt,name=kept,proto3" json:"kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Branch) Reset() {
+	*x = Branch{}
+	mi := &file_perch_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Branch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Branch) ProtoMessage() {}
+
+func (x *Branch) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Branch.ProtoReflect.Descriptor instead.
+func (*Branch) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Branch) GetParent() uint32 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *Branch) GetKept() uint64 {
+	if x != nil {
+		return x.Kept
+	}
+	return 0
+}
+
+type Ancestor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Branch        *Branch                `protobuf:"bytes,1,opt,name=branch,proto3" json:"branch,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	Lineage       []*Run                 `protobuf:"bytes,3,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ancestor) Reset() {
+	*x = Ancestor{}
+	mi := &file_perch_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ancestor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ancestor) ProtoMessage() {}
+
+func (x *Ancestor) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
+func (*Ancestor) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Ancestor) GetBranch() *Branch {
+	if x != nil {
+		return x.Branch
+	}
+	return nil
+}
+
+func (x *Ancestor) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Ancestor) GetLineage() []*Run {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 type Run struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
@@ -937,7 +1065,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_perch_proto_msgTypes[12]
+	mi := &file_perch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1077,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[12]
+	mi := &file_perch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1090,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{12}
+	return file_perch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Run) GetFirst() uint64 {
@@ -998,7 +1126,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_perch_proto_msgTypes[13]
+	mi := &file_perch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1138,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[13]
+	mi := &file_perch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1151,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{13}
+	return file_perch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Range) GetStart() []byte {
@@ -1064,7 +1192,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_perch_proto_msgTypes[14]
+	mi := &file_perch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1204,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[14]
+	mi := &file_perch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1217,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{14}
+	return file_perch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Session) GetOrigin() uint64 {
@@ -1140,7 +1268,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_perch_proto_msgTypes[15]
+	mi := &file_perch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1280,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[15]
+	mi := &file_perch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1293,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{15}
+	return file_perch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Message) GetCluster() uint64 {
@@ -1480,13 +1608,14 @@ type Report struct {
 	Prefixes         []*Prefix              `protobuf:"bytes,31,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	MembersVersion   uint64                 `protobuf:"varint,32,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"`
 	Replaced         []*Ballot              `protobuf:"bytes,33,rep,name=replaced,proto3" json:"replaced,omitempty"`
+	Branches         []*Branch              `protobuf:"bytes,34,rep,name=branches,proto3" json:"branches,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_perch_proto_msgTypes[16]
+	mi := &file_perch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1627,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[16]
+	mi := &file_perch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1640,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{16}
+	return file_perch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Report) GetSeq() uint64 {
@@ -1640,6 +1769,13 @@ func (x *Report) GetReplaced() []*Ballot {
 	return nil
 }
 
+func (x *Report) GetBranches() []*Branch {
+	if x != nil {
+		return x.Branches
+	}
+	return nil
+}
+
 type Prefix struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Through       uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
@@ -1650,7 +1786,7 @@ type Prefix struct {
 
 func (x *Prefix) Reset() {
 	*x = Prefix{}
-	mi := &file_perch_proto_msgTypes[17]
+	mi := &file_perch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1798,7 @@ func (x *Prefix) String() string {
 func (*Prefix) ProtoMessage() {}
 
 func (x *Prefix) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[17]
+	mi := &file_perch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1811,7 @@ func (x *Prefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prefix.ProtoReflect.Descriptor instead.
 func (*Prefix) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{17}
+	return file_perch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Prefix) GetThrough() uint64 {
@@ -1708,7 +1844,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_perch_proto_msgTypes[18]
+	mi := &file_perch_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1856,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[18]
+	mi := &file_perch_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1869,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{18}
+	return file_perch_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Survey) GetLinks() []*Link {
@@ -1803,7 +1939,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_perch_proto_msgTypes[19]
+	mi := &file_perch_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1951,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[19]
+	mi := &file_perch_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1964,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{19}
+	return file_perch_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Link) GetTo() string {
@@ -1866,7 +2002,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_perch_proto_msgTypes[20]
+	mi := &file_perch_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +2014,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[20]
+	mi := &file_perch_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +2027,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{20}
+	return file_perch_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Renew) GetSent() int64 {
@@ -1958,7 +2094,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_perch_proto_msgTypes[21]
+	mi := &file_perch_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2106,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[21]
+	mi := &file_perch_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2119,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{21}
+	return file_perch_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Grant) GetHolder() uint64 {
@@ -2097,7 +2233,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_perch_proto_msgTypes[22]
+	mi := &file_perch_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2245,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[22]
+	mi := &file_perch_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2258,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{22}
+	return file_perch_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Promise) GetBallot() *Ballot {
@@ -2174,7 +2310,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_perch_proto_msgTypes[23]
+	mi := &file_perch_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2322,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[23]
+	mi := &file_perch_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2335,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{23}
+	return file_perch_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Append) GetLead() *Lead {
@@ -2255,7 +2391,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_perch_proto_msgTypes[24]
+	mi := &file_perch_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2403,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[24]
+	mi := &file_perch_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2416,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{24}
+	return file_perch_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Rewind) GetBallot() *Ballot {
@@ -2315,7 +2451,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_perch_proto_msgTypes[25]
+	mi := &file_perch_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2463,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[25]
+	mi := &file_perch_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2476,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{25}
+	return file_perch_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Submit) GetWrites() []*Write {
@@ -2374,7 +2510,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2522,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2535,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{26}
+	return file_perch_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Probe) GetAt() int64 {
@@ -2429,7 +2565,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2577,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2590,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{27}
+	return file_perch_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Echo) GetLead() *Lead {
@@ -2510,7 +2646,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_perch_proto_msgTypes[28]
+	mi := &file_perch_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2658,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[28]
+	mi := &file_perch_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2671,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{28}
+	return file_perch_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Listing) GetVersion() uint64 {
@@ -2618,7 +2754,7 @@ type Distance struct {
 
 func (x *Distance) Reset() {
 	*x = Distance{}
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +2766,7 @@ func (x *Distance) String() string {
 func (*Distance) ProtoMessage() {}
 
 func (x *Distance) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +2779,7 @@ func (x *Distance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Distance.ProtoReflect.Descriptor instead.
 func (*Distance) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{29}
+	return file_perch_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Distance) GetRegion() string {
@@ -2671,7 +2807,7 @@ type Sounding struct {
 
 func (x *Sounding) Reset() {
 	*x = Sounding{}
-	mi := &file_perch_proto_msgTypes[30]
+	mi := &file_perch_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2819,7 @@ func (x *Sounding) String() string {
 func (*Sounding) ProtoMessage() {}
 
 func (x *Sounding) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[30]
+	mi := &file_perch_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +2832,7 @@ func (x *Sounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sounding.ProtoReflect.Descriptor instead.
 func (*Sounding) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{30}
+	return file_perch_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Sounding) GetSent() int64 {
@@ -2730,7 +2866,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_perch_proto_msgTypes[31]
+	mi := &file_perch_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2878,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[31]
+	mi := &file_perch_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2891,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{31}
+	return file_perch_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Query) GetId() uint64 {
@@ -2784,7 +2920,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_perch_proto_msgTypes[32]
+	mi := &file_perch_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2932,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[32]
+	mi := &file_perch_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2945,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{32}
+	return file_perch_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Answer) GetAsker() uint64 {
@@ -2852,7 +2988,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_perch_proto_msgTypes[33]
+	mi := &file_perch_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +3000,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[33]
+	mi := &file_perch_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +3013,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{33}
+	return file_perch_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Traffic) GetPeriod() int64 {
@@ -2918,7 +3054,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_perch_proto_msgTypes[34]
+	mi := &file_perch_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +3066,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[34]
+	mi := &file_perch_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +3079,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{34}
+	return file_perch_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Sample) GetKeys() [][]byte {
@@ -2980,7 +3116,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06leader\x18\x03 \x01(\v2\v.perch.PeerR\x06leader\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\"1\n" +
 	"\aEntries\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.perch.EntryR\aentries\"\xed\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\f.perch.EntryR\aentries\"\x94\x02\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03gap\x18\x01 \x01(\x12R\x03gap\x12%\n" +
 	"\x06ballot\x18\x02 \x01(\v2\r.perch.BallotR\x06ballot\x12\x1b\n" +
@@ -2990,7 +3126,8 @@ const file_perch_proto_rawDesc = "" +
 	"\vclock_bound\x18\x06 \x01(\x03R\n" +
 	"clockBound\x12\x1b\n" +
 	"\ttrue_time\x18\a \x01(\bR\btrueTime\x12\x16\n" +
-	"\x06author\x18\b \x01(\x06R\x06author\"\xc8\x01\n" +
+	"\x06author\x18\b \x01(\x06R\x06author\x12%\n" +
+	"\x06branch\x18\f \x01(\v2\r.perch.BranchR\x06branch\"\xc8\x01\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -3026,7 +3163,7 @@ const file_perch_proto_rawDesc = "" +
 	"\bpromised\x18\x01 \x01(\v2\r.perch.BallotR\bpromised\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x1a\n" +
 	"\breleased\x18\x03 \x01(\x04R\breleased\x12\x16\n" +
-	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\"\xdd\x02\n" +
+	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\"\x8c\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
@@ -3037,9 +3174,18 @@ const file_perch_proto_rawDesc = "" +
 	"\bsessions\x18\x06 \x03(\v2\x0e.perch.SessionR\bsessions\x12%\n" +
 	"\x06ballot\x18\a \x01(\v2\r.perch.BallotR\x06ballot\x12$\n" +
 	"\alineage\x18\b \x03(\v2\n" +
-	".perch.RunR\alineage\x12%\n" +
+	".perch.RunR\alineage\x12-\n" +
+	"\tancestors\x18\x14 \x03(\v2\x0f.perch.AncestorR\tancestors\x12%\n" +
 	"\x0eformer_regions\x18\x0f \x03(\tR\rformerRegions\x12\x18\n" +
-	"\achanges\x18\f \x01(\x06R\achanges\"K\n" +
+	"\achanges\x18\f \x01(\x06R\achanges\"4\n" +
+	"\x06Branch\x12\x16\n" +
+	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x12\n" +
+	"\x04kept\x18\x02 \x01(\x04R\x04kept\"k\n" +
+	"\bAncestor\x12%\n" +
+	"\x06branch\x18\x01 \x01(\v2\r.perch.BranchR\x06branch\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\x12$\n" +
+	"\alineage\x18\x03 \x03(\v2\n" +
+	".perch.RunR\alineage\"K\n" +
 	"\x03Run\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\x06R\x06author\x12\x16\n" +
@@ -3080,7 +3226,7 @@ const file_perch_proto_rawDesc = "" +
 	"\fbrief_report\x18\x15 \x01(\v2\r.perch.ReportH\x00R\vbriefReport\x12-\n" +
 	"\bsounding\x18\x16 \x01(\v2\x0f.perch.SoundingH\x00R\bsounding\x12*\n" +
 	"\alisting\x18\x1a \x01(\v2\x0e.perch.ListingH\x00R\alistingB\x06\n" +
-	"\x04body\"\xc3\x04\n" +
+	"\x04body\"\xee\x04\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1f\n" +
 	"\x04lead\x18\x02 \x01(\v2\v.perch.LeadR\x04lead\x12\x1a\n" +
@@ -3100,7 +3246,8 @@ const file_perch_proto_rawDesc = "" +
 	"\x06passed\x18\x0f \x01(\x10R\x06passed\x12)\n" +
 	"\bprefixes\x18\x1f \x03(\v2\r.perch.PrefixR\bprefixes\x12'\n" +
 	"\x0fmembers_version\x18  \x01(\x04R\x0emembersVersion\x12)\n" +
-	"\breplaced\x18! \x03(\v2\r.perch.BallotR\breplacedJ\x04\b\x1e\x10\x1f\":\n" +
+	"\breplaced\x18! \x03(\v2\r.perch.BallotR\breplaced\x12)\n" +
+	"\bbranches\x18\" \x03(\v2\r.perch.BranchR\bbranchesJ\x04\b\x1e\x10\x1f\":\n" +
 	"\x06Prefix\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xe8\x01\n" +
@@ -3230,7 +3377,7 @@ func file_perch_proto_rawDescGZIP() []byte {
 	return file_perch_proto_rawDescData
 }
 
-var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_perch_proto_goTypes = []any{
 	(*Peer)(nil),         // 0: perch.Peer
 	(*Ballot)(nil),       // 1: perch.Ballot
@@ -3244,29 +3391,31 @@ var file_perch_proto_goTypes = []any{
 	(*Join)(nil),         // 9: perch.Join
 	(*Vote)(nil),         // 10: perch.Vote
 	(*Checkpoint)(nil),   // 11: perch.Checkpoint
-	(*Run)(nil),          // 12: perch.Run
-	(*Range)(nil),        // 13: perch.Range
-	(*Session)(nil),      // 14: perch.Session
-	(*Message)(nil),      // 15: perch.Message
-	(*Report)(nil),       // 16: perch.Report
-	(*Prefix)(nil),       // 17: perch.Prefix
-	(*Survey)(nil),       // 18: perch.Survey
-	(*Link)(nil),         // 19: perch.Link
-	(*Renew)(nil),        // 20: perch.Renew
-	(*Grant)(nil),        // 21: perch.Grant
-	(*Promise)(nil),      // 22: perch.Promise
-	(*Append)(nil),       // 23: perch.Append
-	(*Rewind)(nil),       // 24: perch.Rewind
-	(*Submit)(nil),       // 25: perch.Submit
-	(*Probe)(nil),        // 26: perch.Probe
-	(*Echo)(nil),         // 27: perch.Echo
-	(*Listing)(nil),      // 28: perch.Listing
-	(*Distance)(nil),     // 29: perch.Distance
-	(*Sounding)(nil),     // 30: perch.Sounding
-	(*Query)(nil),        // 31: perch.Query
-	(*Answer)(nil),       // 32: perch.Answer
-	(*Traffic)(nil),      // 33: perch.Traffic
-	(*Sample)(nil),       // 34: perch.Sample
+	(*Branch)(nil),       // 12: perch.Branch
+	(*Ancestor)(nil),     // 13: perch.Ancestor
+	(*Run)(nil),          // 14: perch.Run
+	(*Range)(nil),        // 15: perch.Range
+	(*Session)(nil),      // 16: perch.Session
+	(*Message)(nil),      // 17: perch.Message
+	(*Report)(nil),       // 18: perch.Report
+	(*Prefix)(nil),       // 19: perch.Prefix
+	(*Survey)(nil),       // 20: perch.Survey
+	(*Link)(nil),         // 21: perch.Link
+	(*Renew)(nil),        // 22: perch.Renew
+	(*Grant)(nil),        // 23: perch.Grant
+	(*Promise)(nil),      // 24: perch.Promise
+	(*Append)(nil),       // 25: perch.Append
+	(*Rewind)(nil),       // 26: perch.Rewind
+	(*Submit)(nil),       // 27: perch.Submit
+	(*Probe)(nil),        // 28: perch.Probe
+	(*Echo)(nil),         // 29: perch.Echo
+	(*Listing)(nil),      // 30: perch.Listing
+	(*Distance)(nil),     // 31: perch.Distance
+	(*Sounding)(nil),     // 32: perch.Sounding
+	(*Query)(nil),        // 33: perch.Query
+	(*Answer)(nil),       // 34: perch.Answer
+	(*Traffic)(nil),      // 35: perch.Traffic
+	(*Sample)(nil),       // 36: perch.Sample
 }
 var file_perch_proto_depIdxs = []int32{
 	1,  // 0: perch.Lead.ballot:type_name -> perch.Ballot
@@ -3274,58 +3423,63 @@ var file_perch_proto_depIdxs = []int32{
 	4,  // 2: perch.Entries.entries:type_name -> perch.Entry
 	1,  // 3: perch.Entry.ballot:type_name -> perch.Ballot
 	5,  // 4: perch.Entry.write:type_name -> perch.Write
-	6,  // 5: perch.Write.roster:type_name -> perch.RosterChange
-	7,  // 6: perch.Write.members:type_name -> perch.MemberChange
-	9,  // 7: perch.Write.join:type_name -> perch.Join
-	8,  // 8: perch.MemberChange.members:type_name -> perch.Member
-	0,  // 9: perch.Join.peer:type_name -> perch.Peer
-	1,  // 10: perch.Vote.promised:type_name -> perch.Ballot
-	8,  // 11: perch.Checkpoint.members:type_name -> perch.Member
-	13, // 12: perch.Checkpoint.roster:type_name -> perch.Range
-	14, // 13: perch.Checkpoint.sessions:type_name -> perch.Session
-	1,  // 14: perch.Checkpoint.ballot:type_name -> perch.Ballot
-	12, // 15: perch.Checkpoint.lineage:type_name -> perch.Run
-	0,  // 16: perch.Message.from:type_name -> perch.Peer
-	12, // 17: perch.Message.lineage:type_name -> perch.Run
-	16, // 18: perch.Message.report:type_name -> perch.Report
-	18, // 19: perch.Message.survey:type_name -> perch.Survey
-	20, // 20: perch.Message.renew:type_name -> perch.Renew
-	21, // 21: perch.Message.grant:type_name -> perch.Grant
-	22, // 22: perch.Message.promise:type_name -> perch.Promise
-	23, // 23: perch.Message.append:type_name -> perch.Append
-	24, // 24: perch.Message.rewind:type_name -> perch.Rewind
-	25, // 25: perch.Message.submit:type_name -> perch.Submit
-	27, // 26: perch.Message.echo:type_name -> perch.Echo
-	31, // 27: perch.Message.query:type_name -> perch.Query
-	32, // 28: perch.Message.answer:type_name -> perch.Answer
-	33, // 29: perch.Message.traffic:type_name -> perch.Traffic
-	16, // 30: perch.Message.brief_report:type_name -> perch.Report
-	30, // 31: perch.Message.sounding:type_name -> perch.Sounding
-	28, // 32: perch.Message.listing:type_name -> perch.Listing
-	2,  // 33: perch.Report.lead:type_name -> perch.Lead
-	0,  // 34: perch.Report.owes:type_name -> perch.Peer
-	0,  // 35: perch.Report.gathered:type_name -> perch.Peer
-	17, // 36: perch.Report.prefixes:type_name -> perch.Prefix
-	1,  // 37: perch.Report.replaced:type_name -> perch.Ballot
-	19, // 38: perch.Survey.links:type_name -> perch.Link
-	1,  // 39: perch.Promise.ballot:type_name -> perch.Ballot
-	4,  // 40: perch.Promise.entries:type_name -> perch.Entry
-	2,  // 41: perch.Append.lead:type_name -> perch.Lead
-	4,  // 42: perch.Append.entries:type_name -> perch.Entry
-	1,  // 43: perch.Rewind.ballot:type_name -> perch.Ballot
-	5,  // 44: perch.Submit.writes:type_name -> perch.Write
-	26, // 45: perch.Submit.probe:type_name -> perch.Probe
-	2,  // 46: perch.Echo.lead:type_name -> perch.Lead
-	26, // 47: perch.Echo.probe:type_name -> perch.Probe
-	29, // 48: perch.Listing.distances:type_name -> perch.Distance
-	34, // 49: perch.Traffic.local:type_name -> perch.Sample
-	34, // 50: perch.Traffic.forwarded:type_name -> perch.Sample
-	34, // 51: perch.Traffic.writes:type_name -> perch.Sample
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	12, // 5: perch.Entry.branch:type_name -> perch.Branch
+	6,  // 6: perch.Write.roster:type_name -> perch.RosterChange
+	7,  // 7: perch.Write.members:type_name -> perch.MemberChange
+	9,  // 8: perch.Write.join:type_name -> perch.Join
+	8,  // 9: perch.MemberChange.members:type_name -> perch.Member
+	0,  // 10: perch.Join.peer:type_name -> perch.Peer
+	1,  // 11: perch.Vote.promised:type_name -> perch.Ballot
+	8,  // 12: perch.Checkpoint.members:type_name -> perch.Member
+	15, // 13: perch.Checkpoint.roster:type_name -> perch.Range
+	16, // 14: perch.Checkpoint.sessions:type_name -> perch.Session
+	1,  // 15: perch.Checkpoint.ballot:type_name -> perch.Ballot
+	14, // 16: perch.Checkpoint.lineage:type_name -> perch.Run
+	13, // 17: perch.Checkpoint.ancestors:type_name -> perch.Ancestor
+	12, // 18: perch.Ancestor.branch:type_name -> perch.Branch
+	14, // 19: perch.Ancestor.lineage:type_name -> perch.Run
+	0,  // 20: perch.Message.from:type_name -> perch.Peer
+	14, // 21: perch.Message.lineage:type_name -> perch.Run
+	18, // 22: perch.Message.report:type_name -> perch.Report
+	20, // 23: perch.Message.survey:type_name -> perch.Survey
+	22, // 24: perch.Message.renew:type_name -> perch.Renew
+	23, // 25: perch.Message.grant:type_name -> perch.Grant
+	24, // 26: perch.Message.promise:type_name -> perch.Promise
+	25, // 27: perch.Message.append:type_name -> perch.Append
+	26, // 28: perch.Message.rewind:type_name -> perch.Rewind
+	27, // 29: perch.Message.submit:type_name -> perch.Submit
+	29, // 30: perch.Message.echo:type_name -> perch.Echo
+	33, // 31: perch.Message.query:type_name -> perch.Query
+	34, // 32: perch.Message.answer:type_name -> perch.Answer
+	35, // 33: perch.Message.traffic:type_name -> perch.Traffic
+	18, // 34: perch.Message.brief_report:type_name -> perch.Report
+	32, // 35: perch.Message.sounding:type_name -> perch.Sounding
+	30, // 36: perch.Message.listing:type_name -> perch.Listing
+	2,  // 37: perch.Report.lead:type_name -> perch.Lead
+	0,  // 38: perch.Report.owes:type_name -> perch.Peer
+	0,  // 39: perch.Report.gathered:type_name -> perch.Peer
+	19, // 40: perch.Report.prefixes:type_name -> perch.Prefix
+	1,  // 41: perch.Report.replaced:type_name -> perch.Ballot
+	12, // 42: perch.Report.branches:type_name -> perch.Branch
+	21, // 43: perch.Survey.links:type_name -> perch.Link
+	1,  // 44: perch.Promise.ballot:type_name -> perch.Ballot
+	4,  // 45: perch.Promise.entries:type_name -> perch.Entry
+	2,  // 46: perch.Append.lead:type_name -> perch.Lead
+	4,  // 47: perch.Append.entries:type_name -> perch.Entry
+	1,  // 48: perch.Rewind.ballot:type_name -> perch.Ballot
+	5,  // 49: perch.Submit.writes:type_name -> perch.Write
+	28, // 50: perch.Submit.probe:type_name -> perch.Probe
+	2,  // 51: perch.Echo.lead:type_name -> perch.Lead
+	28, // 52: perch.Echo.probe:type_name -> perch.Probe
+	31, // 53: perch.Listing.distances:type_name -> perch.Distance
+	36, // 54: perch.Traffic.local:type_name -> perch.Sample
+	36, // 55: perch.Traffic.forwarded:type_name -> perch.Sample
+	36, // 56: perch.Traffic.writes:type_name -> perch.Sample
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_perch_proto_init() }
@@ -3333,7 +3487,7 @@ func file_perch_proto_init() {
 	if File_perch_proto != nil {
 		return
 	}
-	file_perch_proto_msgTypes[15].OneofWrappers = []any{
+	file_perch_proto_msgTypes[17].OneofWrappers = []any{
 		(*Message_Report)(nil),
 		(*Message_Survey)(nil),
 		(*Message_Renew)(nil),
@@ -3356,7 +3510,7 @@ func file_perch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_proto_rawDesc), len(file_perch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,6 +8,9 @@ var withoutProof = patch{"replica.Replica.meet", `compared && isReplaced`, `(com
 // withoutDigests compares logs by their eras alone.
 var withoutDigests = patch{"replica.contains", `ofNode != 0`, `false`}
 
+// withoutBranches forgets where a log left its earlier eras.
+var withoutBranches = patch{"replica.Replica.branches", `r.highestApart(anyApart) == nil`, `true`}
+
 // withoutAuthors is a log of the first release, whose leftovers nothing can void.
 var withoutAuthors = patch{"paxos.differ", `a != b`, `false`}
 
@@ -45,7 +48,7 @@ var recoveryMutants = []mutant{
 	{"R14/digests_after_a_promotion", "sim.TestR14RecoveryThatFindsAPromotionStrandsNobody", noProgress, []patch{withoutDigests}},
 	{"R14/digests_after_a_late_removal", "sim.TestR14LateRemovalLeavesTheEraItsMajority", noProgress, []patch{withoutDigests}},
 	{"R14/digests_after_a_rival", "sim.TestR14RivalRecoveriesDoNotSplitTheVotersInHalf", noProgress, []patch{withoutDigests}},
-	{"R14/digests_after_a_sleep", "sim.TestR14VoterThatSleptThroughTwoRecoveriesFollows", noProgress, []patch{withoutDigests}},
+	{"R14/digests_after_a_sleep", "sim.TestR14VoterThatSleptThroughTwoRecoveriesFollows", noProgress, []patch{withoutDigests, withoutBranches}},
 	{"R14/entries_of_an_ancestor", "sim.TestR14SleeperWithUnchosenEntriesKeepsItsData", wrongAnswer, []patch{
 		{"replica.Replica.eraFlags", `r.eraHasWritten(r.log.Chosen())`, `false`}, keepsLeftovers,
 	}},
@@ -53,7 +56,7 @@ var recoveryMutants = []mutant{
 		{"replica.Replica.eraFlags", `r.eraHasWritten(r.log.Chosen())`, `true`},
 	}},
 	{"R14/lineage_is_saved", "sim.TestR14VoterThatSleptThroughTwoRecoveriesFollows", noProgress, []patch{
-		{"replica.ledger.checkpoint", `Lineage: l.lineage`, `Lineage: nil`},
+		{"replica.ledger.checkpoint", `Lineage: l.lineage`, `Lineage: nil`}, withoutBranches,
 	}},
 	{"R14/digests_must_match", "sim.TestR14VoterReturnsAfterAForcedRecovery", fork, []patch{
 		{"replica.contains", `ofNode == ofGuide`, `ofGuide != 0`},
@@ -167,6 +170,27 @@ var recoveryMutants = []mutant{
 	}},
 	{"R14/dead_process_is_not_heard", "sim.TestR14LateReportsOfADeadProcessDoNotHideItsSuccessor", noProgress, []patch{
 		{"replica.Replica.hear", `p.hasOutlived(m.From.Incarnation)`, `false`},
+	}},
+	{"R14/digests_when_a_voter_is_lost", "sim.TestR14VoterThatWasAheadStandsIn", noProgress, []patch{withoutDigests}},
+	{"R14/branches_after_many_leaders", "sim.TestR14VoterStandsInAfterManyLeaders/behind", noProgress, []patch{withoutBranches}},
+	{"R14/branches_after_an_upgrade", "sim.TestR14VoterThatSleptThroughAnUpgradeStandsIn", noProgress, []patch{withoutBranches}},
+	{"R14/digests_of_ancestors", "sim.TestR14VoterStandsInAfterManyLeaders/ahead", noProgress, []patch{
+		{"lineage.Ancestors.Digest", `through <= ancestor.Last`, `false`},
+	}},
+	{"R14/branch_ends_at_kept", "sim.TestR14VoterReturnsAfterAForcedRecovery", fork, []patch{
+		{"replica.keptFrom", `node.Chosen > b.Kept`, `false`},
+	}},
+	{"R14/branch_names_its_parent", "replica.TestABranchVouchesOnlyForItsParent", unitTest, []patch{
+		{"replica.keptFrom", `b.Parent == ballot.Era.Tag()`, `true`},
+	}},
+	{"R14/leftovers_without_authors", "sim.TestR14LeftoversOfAnOlderReleaseOutrankNothing", wrongAnswer, []patch{
+		{"paxos.differ", `return `, `return a != 0 && b != 0 && `},
+	}},
+	{"R14/recovery_beside_a_deaf_voter", "sim.TestR14RecoveryGoesOnBesideADeafVoter", noProgress, []patch{
+		{"replica.Replica.force", ` && !r.hasDeafVoter()`, ``},
+	}},
+	{"R14/record_is_checked_beside_losses", "sim.TestEpisodes/old_disk", wrongAnswer, []patch{
+		{"lease.Holder.Until", ` && g.floor <= applied`, ``},
 	}},
 	// Any one of these three guards is enough.
 	{"R14/recover_during_a_snapshot", "sim.TestR14RecoverWaitsForASnapshot", noProgress, []patch{

@@ -1,0 +1,24 @@
+# Logs could not be compared after 64 changes of leader, or across an upgrade
+
+Status: partly fixed.
+
+**How it showed.** In three scenarios:
+
+- A voter with a good disk missed a recovery and more than 64 changes of leader. When the next recovery needed it, `perch recover` never finished.
+- The same happened to a voter that stayed down from before an upgrade, and missed two recoveries.
+- A failed recovery left proposals under a release that kept no authors. After the upgrade they displaced an acknowledged write.
+
+**The cause.** A checkpoint's lineage has the last 64 runs, and older releases wrote none. A missing author was also taken to match any other.
+
+**The fix.** An era's first entries say which era it went on from, and through which slot. The checkpoint keeps that for the last 16 recoveries, each with the lineage as it then was (`protocol/lineage/ancestors.go`).
+So the number of leaders no longer matters, and slots that a recovery kept need no authors. An entry without an author now differs from any that has one.
+
+**The tests.** `TestR14VoterStandsInAfterManyLeaders`, `TestR14VoterThatSleptThroughAnUpgradeStandsIn` and `TestR14LeftoversOfAnOlderReleaseOutrankNothing`, each with a mutant.
+
+**The cost.** Each entry has 8 more bytes in memory. Each forced recovery adds up to 1.6 KB to the checkpoint, for the last 16.
+
+**What is still open.** A voter may be ahead of a recovery by slots that an older release wrote. It cannot then stand in for a voter that is lost later.
+`TestR14VoterThatWasAheadBeforeAnUpgradeStandsIn` shows that, and is expected to fail. Those releases saved nothing that names a log once it is trimmed. To follow without proof would fork the log if the recovery had used an old disk.
+So the voter keeps its data and serves nothing, and the way on is a backup from the folders. It takes a voter that has been down ever since the upgrade.
+
+By reasoning, the same is left for a voter that has missed over 64 leaders and also either over 16 recoveries, or one that chose only what it found and was followed by another.
