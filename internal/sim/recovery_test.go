@@ -2,6 +2,7 @@ package sim
 
 import (
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +19,41 @@ func TestRecoverySeeds(t *testing.T) {
 func TestLossyRecoverySeeds(t *testing.T) {
 	playRecoverySeeds(t, LossyRecoveryChaos, "forced ballot", "disk damaged", setAsideProbe,
 		"answer excused for an old disk", "answer checked beside an old disk")
+}
+
+// The check of a lossy run must pass the write that the old disk lost, and no other wrong answer.
+func TestOnlyWhatAnOldDiskLostIsExcused(t *testing.T) {
+	for _, forged := range []string{"", "before", "after"} {
+		options := even(3, 0, replica.Tuning{})
+		options.Seed = 1
+		result := Play(options, func(w *World) {
+			holder, others := w.cast()
+			w.boundLosses()
+			reads := map[string]*Request{}
+			holder.set("before", "v")
+			reads["before"] = holder.get("before")
+			others[1].Crash()
+			w.Run(time.Second)
+			old := others[0].CopyDisk()
+			holder.set("k", "lost")
+			holder.Crash()
+			others[0].SwapDisk(old)
+			w.recoverFrom(others...)
+			others[0].get("k")
+			others[0].set("after", "v")
+			reads["after"] = others[0].get("after")
+			if forged != "" {
+				reads[forged].Reply = "$-1\r\n"
+			}
+			w.Heal()
+			w.demandProgress()
+			w.ledger.newest = w.AwaitLeader().disk.checkpoint()
+		})
+		found := result.Err != nil && strings.Contains(result.Err.Error(), "violation")
+		if found != (forged != "") || !found && result.Err != nil {
+			t.Errorf("with a forged read of %q, the run ended with %v", forged, result.Err)
+		}
+	}
 }
 
 func playRecoverySeeds(t *testing.T, play func(uint64, io.Writer, bool) Result, mustReach ...string) {

@@ -189,9 +189,6 @@ var recoveryMutants = []mutant{
 	{"R14/recovery_beside_a_deaf_voter", "sim.TestR14RecoveryGoesOnBesideADeafVoter", noProgress, []patch{
 		{"replica.Replica.force", ` && !r.hasDeafVoter()`, ``},
 	}},
-	{"R14/record_is_checked_beside_losses", "sim.TestEpisodes/old_disk", wrongAnswer, []patch{
-		{"lease.Holder.Until", ` && g.floor <= applied`, ``},
-	}},
 	// Any one of these three guards is enough.
 	{"R14/recover_during_a_snapshot", "sim.TestR14RecoverWaitsForASnapshot", noProgress, []patch{
 		{"replica.Replica.force", `p.report.Chosen == r.log.Chosen()`, `true`},
