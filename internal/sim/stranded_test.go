@@ -391,6 +391,7 @@ func TestR14SnapshotFromBeforeTwoRecoveries(t *testing.T) {
 		lost.Crash()
 		w.Run(100 * ms) // or its last report would release that write
 		source.cutPower()
+		w.Run(100 * ms) // The lost voter's last reports would release the slots again.
 		source.Start()
 		laggard.Start()
 		w.Run(3 * time.Second)

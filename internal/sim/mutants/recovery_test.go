@@ -20,16 +20,19 @@ var keepsLeftovers = patch{"replica.Replica.meet", `r.mayGiveUpLeftovers(&own, r
 // onlyVotersConsent goes by what a node itself knows of the membership.
 var onlyVotersConsent = patch{"replica.Replica.Recover", `r.empty() ||`, `r.empty() || !r.isVoter() ||`}
 
+// forkBesideLosses is a fork in a run that accepts lost writes, and so compares no slots.
+var forkBesideLosses = failure{"fork", `s: (violation|the saved states of|the log forks)`}
+
 var recoveryMutants = []mutant{
 	{"R14/failed_recovery_by_seeds", "sim.TestRecoverySeeds", wrongAnswer, []patch{withoutProof}},
 	{"R14/set_aside_takes_proof", "sim.TestR14ForcedBallotThatNobodyHeardIsUndone", wrongAnswer, []patch{withoutProof}},
 	{"R14/failed_recovery_is_undone", "sim.TestR14ForcedBallotThatNobodyHeardIsUndone", noProgress, []patch{
 		{"replica.Replica.onBeat", `r.overtake()`, ``},
 	}},
-	{"R14/proposal_binds", "sim.TestR14ProposalOfAFailedRecoveryStaysInItsEra", failure{"fork", `s: (violation|the saved states of)`}, []patch{
+	{"R14/proposal_binds", "sim.TestR14ProposalOfAFailedRecoveryStaysInItsEra", forkBesideLosses, []patch{
 		{"replica.Replica.unbound", `e.Ballot.Era.Tag() != parent`, `parent != parent`},
 	}},
-	{"R14/era_has_what_it_kept", "sim.TestR14EraHasWhatItKept", failure{"fork", `s: (violation|the saved states of)`}, []patch{
+	{"R14/era_has_what_it_kept", "sim.TestR14EraHasWhatItKept", forkBesideLosses, []patch{
 		{"replica.Replica.hasKept", `r.log.Chosen() >= r.lead.Ballot.Kept`, `true`},
 	}},
 	{"R14/named_incarnations", "sim.TestR14OnlyTheNamedIncarnationsCount", wrongAnswer, []patch{
@@ -52,11 +55,11 @@ var recoveryMutants = []mutant{
 	{"R14/entries_of_an_ancestor", "sim.TestR14SleeperWithUnchosenEntriesKeepsItsData", wrongAnswer, []patch{
 		{"replica.Replica.eraFlags", `r.eraHasWritten(r.log.Chosen())`, `false`}, keepsLeftovers,
 	}},
-	{"R14/attempt_is_no_ancestor", "sim.TestR14ProposalOfAFailedRecoveryStaysInItsEra", failure{"fork", `s: (violation|the saved states of)`}, []patch{
+	{"R14/attempt_is_no_ancestor", "sim.TestR14ProposalOfAFailedRecoveryStaysInItsEra", forkBesideLosses, []patch{
 		{"replica.Replica.eraFlags", `r.eraHasWritten(r.log.Chosen())`, `true`},
 	}},
-	{"R14/lineage_is_saved", "sim.TestR14VoterThatSleptThroughTwoRecoveriesFollows", noProgress, []patch{
-		{"replica.ledger.checkpoint", `Lineage: l.lineage`, `Lineage: nil`}, withoutBranches,
+	{"R14/lineage_is_saved", "sim.TestR14VoterThatWasAheadStandsIn", noProgress, []patch{
+		{"replica.ledger.checkpoint", `Lineage: l.lineage`, `Lineage: nil`},
 	}},
 	{"R14/digests_must_match", "sim.TestR14VoterReturnsAfterAForcedRecovery", fork, []patch{
 		{"replica.contains", `ofNode == ofGuide`, `ofGuide != 0`},
@@ -136,7 +139,7 @@ var recoveryMutants = []mutant{
 	{"R14/leftovers_in_the_tail", "sim.TestR14LeftoversOfAnEraThatRoseOutrankNothing", wrongAnswer, []patch{
 		{"paxos.merger.pick", `m.parted[i] = true`, ``},
 	}},
-	{"R14/promise_vouches", "sim.TestR14LeftoversOfAnEraThatRoseOutrankNothing", wrongAnswer, []patch{
+	{"R14/promise_vouches", "sim.TestR14LeftoversOfAnEraThatRoseOutrankNothing", forkBesideLosses, []patch{
 		{"replica.Replica.promise", `p.Ballot.Era != 0`, `false`},
 	}},
 	{"R14/void_is_not_revived", "sim.TestR14LostChangeOfMembersStaysLost", wrongAnswer, []patch{
