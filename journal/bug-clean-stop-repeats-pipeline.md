@@ -1,6 +1,6 @@
 # A clean stop made go-redis apply a write twice
 
-Status: fixed.
+Status: partly fixed.
 
 **How it showed.** One SIGTERM made five or six `INCR`s count twice through go-redis with its defaults, and no pipeline reported an error.
 
@@ -15,6 +15,8 @@ A pipeline that is still arriving after 1 s has its other writes refused, in wor
 **What cannot be fixed.** go-redis resends whenever its connection ends in a pipeline, and it ends them all when it hears of a new master. After an answered write, a client that is idle and
 one that has stalled before its next command have sent the same bytes. A node that is to stop must leave the first in a bounded time, and so leaves the second too.
 So some bound is needed. It is 0.4 s for a stall exactly between two commands, and 2 s for the whole of a pipeline's arrival. docs/clients.md states both.
+`TestAHandoverCutsNoPipelineThatStallsForLong` shows what is left, and is expected to fail. The close of a stray has no deadline, and could be made safe by never closing a connection that has written.
+But redis-py's writers would then never come home, so it uses the same 0.4 s.
 
 **Tests.** `server.TestNoPartingCutsAPipelineWithALatePacket` and `TestNoPartingCutsALongPipeline` try a handover, a stray's close and a shutdown, on simulated time. Mutants remove each guard.
 The simulator of the protocol has no handovers, so it does not run this. `TestAHoldStopsNewWritesAndDrainsTheRest` demanded that a write be held right behind one in flight, which was

@@ -7,8 +7,10 @@ import "sync/atomic"
 // A user's budget is part of the server's. Some bytes are taken whatever the limit, such as
 // each connection's allowance, so a user can be over it. The parent is charged only up to the
 // child's limit. That way one user can never spend the parent for the others.
+// Nor is it charged for the first bytes, which are kept for the child whatever the others take.
 type budget struct {
 	limit  int64
+	kept   int64
 	used   atomic.Int64
 	parent *budget // may be nil
 }
@@ -18,9 +20,11 @@ func (b *budget) add(bytes int) {
 	after := b.used.Add(int64(bytes))
 	if b.parent != nil {
 		before := after - int64(bytes)
-		b.parent.add(int(min(after, b.limit) - min(before, b.limit)))
+		b.parent.add(int(b.parentsPart(after) - b.parentsPart(before)))
 	}
 }
+
+func (b *budget) parentsPart(used int64) int64 { return max(min(used, b.limit)-b.kept, 0) }
 
 // take counts the bytes if they fit.
 func (b *budget) take(bytes int) bool {
@@ -36,10 +40,15 @@ func (b *budget) take(bytes int) bool {
 }
 
 func (b *budget) hasRoom(bytes int) bool {
-	if b.used.Load()+int64(bytes) > b.limit {
+	before := b.used.Load()
+	after := before + int64(bytes)
+	if after > b.limit {
 		return false
 	}
-	return b.parent == nil || b.parent.hasRoom(bytes)
+	if b.parent == nil || after <= b.kept {
+		return true
+	}
+	return b.parent.hasRoom(int(b.parentsPart(after) - b.parentsPart(before)))
 }
 
 func (b *budget) spent() bool { return !b.hasRoom(1) }

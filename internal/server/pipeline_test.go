@@ -2,12 +2,15 @@ package server
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"net"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
 // A pipedClient runs on simulated time. Its replies must each be one line.
@@ -54,7 +57,9 @@ func (c *pipedClient) exchange(commands int, gap time.Duration, packets ...[]byt
 var partings = map[string]func(*node, *pipedClient){
 	"handover": func(n *node, c *pipedClient) {
 		hold := n.HoldWrites(everyClient)
-		hold.Drain(n.t.Context())
+		ctx, cancel := context.WithTimeout(n.t.Context(), promised)
+		defer cancel()
+		hold.Drain(ctx)
 		synctest.Wait()
 		check(n.t, c.Close()) // at the announcement
 		time.Sleep(400 * time.Millisecond)
@@ -108,6 +113,15 @@ func TestNoPartingCutsAPipelineWithALatePacket(t *testing.T) {
 			}
 		})
 	}
+}
+
+// To the server, this client looks exactly like one that is idle.
+func TestAHandoverCutsNoPipelineThatStallsForLong(t *testing.T) {
+	knownbug.Shows(t, "clean-stop-repeats-pipeline", "took effect, and would be sent again", func(t *testing.T) {
+		partAfter(t, 50*time.Millisecond, partings["handover"], func(c *pipedClient, key string) []string {
+			return c.exchange(2, time.Second, packet("INCR "+key), packet("SET seen 1"))
+		})
+	})
 }
 
 func TestNoPartingCutsALongPipeline(t *testing.T) {

@@ -139,6 +139,9 @@ type Server struct {
 	buffered *budget
 	outgoing outgoing // may take half of that
 
+	// commonMemory takes the place of buffered for several users. It lacks what is kept for each.
+	commonMemory *budget
+
 	building *fair.Turns // one for each builder
 	builders sync.Pool
 
@@ -162,6 +165,9 @@ func New(o Options) *Server {
 	s.scanSlices = newScanSlices()
 	s.inquiries = fair.NewTurns(1)
 	s.strangers = lobby.New(cmp.Or(o.MaxStrangers, o.MaxConnections/4))
+	if o.Users != nil && o.Users.Count() > 1 {
+		s.commonMemory = &budget{limit: s.buffered.limit - s.keptMemory()*int64(o.Users.Count())}
+	}
 	s.anonymous = s.newShare("")
 	s.shares = map[string]*share{}
 	s.outgoing = outgoing{limit: int(s.buffered.limit+1) / 2, freed: queue.NewBell()}

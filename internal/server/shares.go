@@ -48,6 +48,8 @@ func (s *Server) shareOf(user string) *share {
 	sh := s.newShare(user)
 	if s.options.Users.Count() > 1 {
 		sh.buffered.limit -= sh.buffered.limit / 4 // even on the smallest node, that leaves room for the largest value
+		sh.buffered.kept = s.keptMemory()
+		sh.buffered.parent = s.commonMemory
 		sh.maxConnections -= sh.maxConnections / 8
 		sh.scans = newScanTurns(2)
 	}
@@ -60,6 +62,12 @@ func (c *conn) charge(sh *share) {
 	c.share = sh
 	c.input.budget = sh.buffered
 	c.mail.budget = sh.buffered
+}
+
+// keptMemory returns the bytes that each of several users can have whatever the others do.
+// The other users' parts add up to the quarter that is kept from any one.
+func (s *Server) keptMemory() int64 {
+	return s.buffered.limit / 4 / int64(s.options.Users.Count()-1)
 }
 
 // keptPlaces returns how many connections each user can have whatever the others do. Together

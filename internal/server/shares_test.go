@@ -62,12 +62,36 @@ func TestOneUserCannotTakeEveryConnection(t *testing.T) {
 	n.as("greedy")
 }
 
-func TestTwoUsersCannotShutOutAThird(t *testing.T) {
+func threeUsers(t *testing.T) *access.Users {
 	hash, err := access.HashPassword(password)
 	check(t, err)
-	n := startNode(t, Options{MaxConnections: 32, Users: access.NewUsers([]access.User{
-		{Name: "first", PasswordHash: hash}, {Name: "second", PasswordHash: hash}, {Name: "third", PasswordHash: hash},
-	})})
+	var users []access.User
+	for _, name := range []string{"first", "second", "third"} {
+		users = append(users, access.User{Name: name, PasswordHash: hash, Write: []string{""}})
+	}
+	return access.NewUsers(users)
+}
+
+func TestTwoUsersCannotTakeAllMemory(t *testing.T) {
+	const limit = 4 << 20
+	n := startNode(t, Options{MaxBuffered: limit, Users: threeUsers(t)})
+	step := "SET k " + strings.Repeat("v", 15<<10)
+	for _, user := range []string{"first", "second"} {
+		for refusals := 0; refusals < 10; {
+			c := n.as(user)
+			c.send("MULTI; " + step + "; " + step + "; " + step).expect("+OK")
+			replies := []string{c.reply(), c.reply(), c.reply()}
+			if strings.Contains(fmt.Sprint(replies), "TRYAGAIN") {
+				refusals++
+			}
+		}
+	}
+	large := strings.Repeat("v", 100<<10)
+	n.as("third").send("SET k "+large+"; GET k").expect("+OK", large)
+}
+
+func TestTwoUsersCannotShutOutAThird(t *testing.T) {
+	n := startNode(t, Options{MaxConnections: 32, Users: threeUsers(t)})
 	takeAll := func(user string) (taken []*client) {
 		for {
 			c := n.dial()
