@@ -44,6 +44,8 @@ type leader struct {
 	ordered  map[wire.Incarnation]uint64
 	unchosen int // bytes
 
+	lastLarge wire.Slot // the last whose write is large: see largeWriteExcuse
+
 	nextFill time.Duration // when the next no-op is due, on the awake clock
 
 	placement placement
@@ -57,7 +59,7 @@ func (r *Replica) startLeading() {
 	r.leader.author = lineage.AuthorOf(r.lead.Ballot)
 	r.leader.planning.planner = planner.New(r.cfg.Tuning.Planner, cmp.Or(r.cfg.WriteBudget, planner.DefaultBudget))
 	for number := r.log.Chosen() + 1; number <= r.log.Received(); number++ {
-		r.leader.note(&r.log.At(number).Write)
+		r.leader.note(r.log.At(number))
 	}
 	r.cfg.Log.Info("leading", "ballot", r.lead.Ballot, "turn", r.lead.Turn, "after", r.log.Received())
 }
@@ -76,8 +78,12 @@ func (r *Replica) orderEarly() {
 	}
 }
 
-func (l *leader) note(w *wire.Write) {
+func (l *leader) note(e *wire.Entry) {
+	w := &e.Write
 	l.unchosen += w.Size()
+	if w.Size() >= slowWrite {
+		l.lastLarge = e.Slot
+	}
 	if l.isNext(w) {
 		l.ordered[w.Origin] = w.Seq
 	}
@@ -133,7 +139,7 @@ func (r *Replica) order(w wire.Write, s *slot) {
 	e.Branch = r.branchToRecord()
 	s.orderedAt = r.now.Mono
 	r.stamp(&e, s)
-	r.leader.note(&w)
+	r.leader.note(&e)
 	r.receive(&e, s)
 }
 

@@ -158,7 +158,9 @@ func (r *Replica) admits() bool {
 	inFlight := volume{float64(o.count), float64(o.bytes)}
 	least := 1.0
 	if len(o.unchosen) > 0 && r.now.Mono > o.unchosen[0].since+stuckAfter {
-		least = stuckShare
+		var oldest volume // It may be slow only because it is large.
+		oldest.add(&o.unchosen[0].write)
+		least = min(stuckShare+oldest.windows(), 1)
 	}
 	if r.awake >= p.until || inFlight.windows() < max(p.released.windows(), least) {
 		return true

@@ -47,15 +47,12 @@ func (f *flow) stuckFor(now time.Duration, p *peer, has, wants uint64) time.Dura
 
 // watchFlows looks for a link that trickles.
 func (r *Replica) watchFlows() {
+	if hop := r.stuckHop(); hop != nil {
+		r.goRound(hop)
+	}
 	var feed, leader *peer
-	if r.mayBlameLinks() {
+	if r.mayBlameLinks() && r.awake > r.takeover.ballotAt+ballotDrain {
 		feed, leader = r.directSource(r.reports.feed), r.directSource(r.lead.Leader.Node)
-	}
-	if leader != nil && r.probesAreStuck() {
-		r.goRound(leader)
-	}
-	if r.awake <= r.takeover.ballotAt+ballotDrain {
-		feed, leader = nil, nil
 	}
 	if r.inflow.stuckFor(r.awake, feed, uint64(r.log.Received()), uint64(r.takeover.knownChosen)) > tricklePatience {
 		r.goRound(feed)
@@ -72,14 +69,23 @@ func (r *Replica) watchFlows() {
 	}
 }
 
-// probesAreStuck reports whether this voter's probes take too long, with nothing much ahead of them
-// either way. That shows a link that is dead for the log, or only late, even in a ballot's first seconds.
-func (r *Replica) probesAreStuck() bool {
+// stuckHop returns the peer to which this voter's probes go first, if they take too long with nothing
+// much ahead of them either way. That is the leader, or the node on a detour to it. This shows a way
+// that is dead for the log, or only late, even in a ballot's first seconds.
+func (r *Replica) stuckHop() *peer {
 	t := &r.takeover
-	if !t.suspects || r.lead.Ballot.Quorum != wire.Joined || r.awake <= t.progressAt+tricklePatience {
-		return false
+	leader := r.byName[r.lead.Leader.Node]
+	if !t.suspects || r.lead.Ballot.Quorum != wire.Joined || leader == nil || leader == r.self || leader.silent {
+		return nil
 	}
-	return !r.leaderLinkIsBusy() && r.origin.bytes < leastCarried
+	if r.awake <= max(t.progressAt, leader.logMovedAt)+tricklePatience {
+		return nil
+	}
+	busy := r.leaderLinkIsBusy() || leader.is(wire.LargeWrite) || r.origin.bytes >= leastCarried
+	if busy || !r.mayBlameLinks() {
+		return nil
+	}
+	return r.byName[cmp.Or(leader.logVia, leader.Node)]
 }
 
 // mayBlameLinks reports whether neither this node nor the whole cluster is slow.
@@ -100,7 +106,7 @@ func (r *Replica) directSource(node wire.NodeID) *peer {
 // goRound gives up the link with p, once another has proved better. If none does, the
 // narrow part is this node's own, or the whole network's.
 func (r *Replica) goRound(p *peer) {
-	other := func(q *peer) bool { return q != p && q.member.Voter && q.via == "" }
+	other := func(q *peer) bool { return q != p && q.member.Voter && q.via == "" && !q.sounding.isOverdue(r.awake) }
 	q := cmp.Or(r.nearest(func(q *peer) bool { return other(q) && !r.sharesWay(p, q) }), r.nearest(other))
 	if q == nil || p.trickles {
 		return
@@ -109,8 +115,13 @@ func (r *Replica) goRound(p *peer) {
 		r.sound(q)
 		return
 	}
-	p.trickles, p.sounding = true, sounding{next: r.awake + retestAfter}
-	r.cfg.Log.Warn("going round a link that only trickles", "peer", p.Node)
+	// A link that has failed the test which this one passed is no better, and must not become the detour.
+	for _, bad := range r.peers {
+		if !bad.trickles && (bad == p || bad.sounding.isOverdue(r.awake)) {
+			bad.trickles, bad.sounding = true, sounding{next: r.awake + retestAfter}
+			r.cfg.Log.Warn("going round a link that only trickles", "peer", bad.Node)
+		}
+	}
 }
 
 // sharesWay reports whether a detour through via would cross between the same two regions.
@@ -122,6 +133,11 @@ func (r *Replica) sharesWay(p, via *peer) bool {
 // every write each time that it failed.
 type sounding struct {
 	sentAt, passedAt, next time.Duration
+}
+
+// isOverdue reports whether the last test is a recent one, and its ballast has not come back in time.
+func (s *sounding) isOverdue(now time.Duration) bool {
+	return s.passedAt < s.sentAt && now > s.sentAt+tricklePatience && now < s.next
 }
 
 // soundLinks finds out when a link no longer trickles.

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -128,6 +129,61 @@ func TestALeaderThatReachesNoMajorityIsReplaced(t *testing.T) {
 	}
 }
 
+// The leader goes on choosing the writes of the rest, so only some voters' own writes are at stake.
+func TestAHealthyVoterGetsPastASickLeader(t *testing.T) {
+	for name, spoil := range map[string]func(c *trial) (sick []*Node){
+		"in_a_new_ballot": func(c *trial) []*Node {
+			c.dropLog(Links{c.backup(3).Link(c.leader)})
+			return nil
+		},
+		"log_is_late": func(c *trial) []*Node {
+			Between(c.leader, c.backup(3)).Slow(1900*ms, wire.LogLane)
+			return nil
+		},
+		"half_are_unheard": func(c *trial) []*Node {
+			down := c.backup(1)
+			down.Crash()
+			c.dropLog(From([]*Node{c.backup(2), c.backup(3)}, []*Node{c.leader}))
+			return []*Node{down}
+		},
+		"nearest_detour_is_dead": func(c *trial) []*Node {
+			voter, nearest := c.Node("apn-1"), c.Node("usw-1")
+			c.dropLog(From([]*Node{c.leader, nearest}, []*Node{voter}))
+			return []*Node{nearest}
+		},
+		"detour_is_dead_further_on": func(c *trial) []*Node {
+			voter, reader := c.Node("euw-1"), c.Node("use-2")
+			c.dropLog(From([]*Node{voter, reader}, []*Node{c.leader}))
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runTrials(t, Options{Geography: "kestrel", Readers: 1}, func(c *trial) Figures {
+				c.lighten(100 * ms)
+				voters := where(c.Voters(), func(n *Node) bool { return n != c.leader })
+				sick := spoil(c)
+				c.Run(10 * time.Second)
+				f := c.finish(where(voters, func(n *Node) bool { return !slices.Contains(sick, n) }))
+				limit := 3500 * ms
+				if len(sick) > 0 {
+					limit += stallPerSickNode
+				}
+				c.atMost("write stall", f.Stall, limit)
+				return f
+			})
+		})
+	}
+}
+
+// When the link's first messages come at last, a detour has long overtaken them.
+func TestALinkThatIsSecondsLateIsNotGoneBackTo(t *testing.T) {
+	runTrials(t, Options{Voters: 3, RoundTrip: 40 * ms}, func(c *trial) Figures {
+		c.lighten(100 * ms)
+		Between(c.leader, c.anotherVoter()).Slow(4 * time.Second)
+		return c.keepsWriting(c.Nodes(), 10*time.Second, time.Second)
+	})
+}
+
 func TestWaysAreReadyWhenTheFirstBackupIsDown(t *testing.T) {
 	for name, earlier := range map[string]time.Duration{"long_before": 3 * time.Second, "together": 0} {
 		t.Run(name, func(t *testing.T) {
@@ -182,6 +238,27 @@ func (w *World) neverOwed(holder *Node, lasting time.Duration) {
 			}
 		}
 	}
+}
+
+// newColdTrial has a light load, over connections that have never carried much.
+func newColdTrial(w *World) *trial {
+	c := newTrial(w, 0)
+	c.lighten(100 * ms)
+	c.Links().Set("slow start", func(l *Link) { l.FirstWindow = 14 << 10 })
+	c.Run(time.Second)
+	c.mark()
+	return c
+}
+
+func TestOneLargeValueUnseatsNoLeader(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newColdTrial(w)
+		c.Node("apn-1").set("large", strings.Repeat("v", 1_000_000))
+		c.keepsWriting(c.Nodes(), time.Second, 2500*ms)
+		if c.Counters().Ballots > c.before.Ballots {
+			c.Failf("too slow: a healthy leader was replaced")
+		}
+	})
 }
 
 // Voters that hold different rankings promise to different backups, which costs a takeover another trip.

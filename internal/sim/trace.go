@@ -103,7 +103,7 @@ var flagNames = map[wire.Flags]string{
 	wire.HasJoined: "joined", wire.WholeDisk: "whole", wire.Witness: "witness", wire.Leading: "leading", wire.Suspects: "suspects",
 	wire.Current: "current", wire.Leased: "leased", wire.Leaving: "leaving", wire.BadClock: "badclock", wire.MembersSaved: "memberssaved",
 	wire.Strained: "strained", wire.Refusing: "refusing", wire.Burdened: "burdened", wire.DiskFilling: "diskfilling",
-	wire.GoingRound: "goinground", wire.Outgrown: "outgrown",
+	wire.GoingRound: "goinground", wire.Outgrown: "outgrown", wire.LargeWrite: "largewrite",
 }
 
 // describeFlags shows a flag that has no name here as a number, so that a trace hides none.

@@ -182,6 +182,7 @@ const (
 	Unbound                        // it has promised to a forced recovery, but accepted nothing from it
 	EraWritten                     // its chosen log has a slot whose author is of its era (R14)
 	Outgrown                       // the cluster may have voters that it does not know of, so it joins no restart (R14)
+	LargeWrite                     // it leads, and has ordered a large write that is not yet chosen
 )
 
 // Has reports whether all of the flags in want are set.
