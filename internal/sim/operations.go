@@ -224,6 +224,7 @@ func (o *operations) checkAttempts() {
 	if backup == "" { // Clients of a cluster that was lost can expect nothing of this one.
 		w.probeIf(len(o.backups) > 0, "an init won against a restore")
 		w.requests = nil
+		w.scans = nil
 		w.acknowledged = 0
 	}
 	// The operator hands out the file that won.
