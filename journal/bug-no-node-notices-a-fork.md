@@ -24,3 +24,6 @@ Every other simulated run compares the running hash in every checkpoint, and fai
 - A value that was altered without a trace in the stream shows only when a write depends on it.
 - The majority may be the side that is wrong. A first draft of one scenario saw that: the altered node had trimmed its log, a second took a snapshot from it during a restart of all, and the third was outvoted.
   Its data is kept.
+
+**Mutants that changed.** Four older mutants make replicas differ, and now fail as a fork, which is sooner than the wrong answer that they were held to:
+`trap/expiry_is_logged`, `trap/token_is_a_key`, `tokens/charges_are_saved` and `R16/ticks_are_saved`. Their tests are unchanged.

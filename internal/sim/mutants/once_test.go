@@ -68,10 +68,10 @@ var onceMutants = []mutant{
 	{"R16/long_freeze_closes_the_queue", "poll.TestLongFreezeClosesEveryConnection", unitTest, []patch{
 		{"poll.dated.Accept", `d.isDraining()`, `false`},
 	}},
-	{"R16/ticks_are_saved", "sim.TestRestartedNodeForgetsTokensWithTheOthers", wrongAnswer, []patch{
+	{"R16/ticks_are_saved", "sim.TestRestartedNodeForgetsTokensWithTheOthers", fork, []patch{
 		{"kv.Machine.loadTicks", `m.ticks.settled = m.ticks.ordered`, `m.ticks.settled = m.ticks.ordered; m.ticks.slots = nil`},
 	}},
-	{"tokens/charges_are_saved", "sim.TestRestartedNodeForgetsTokensWithTheOthers", wrongAnswer, []patch{
+	{"tokens/charges_are_saved", "sim.TestRestartedNodeForgetsTokensWithTheOthers", fork, []patch{
 		{"kv.Machine.loadRetries", `int64(binary.BigEndian.Uint16(record[8:]))`, `0`},
 	}},
 	{"tokens/limit_is_the_smallest_nodes", "sim.TestTokensFitTheSmallestNode", unbounded, []patch{
