@@ -12,6 +12,8 @@ At 580e070, `.ci/run` and the README's test command each failed on their one run
 | The same test found an admin port closed. | It did not wait for the nodes to start. | It waits. |
 | `go test ./...` passed Go's limit of 10 minutes on four cores. | The simulator needs longer. | The README's command has a `-timeout` that holds on two cores. |
 | Four tests of `internal/compat` failed when starved. | They ran beside the simulator, which takes every core. Stock clients then time out, and nodes shed load. | The README's command and `.ci/run` run one package at a time. A failure now prints the nodes' logs. |
+| The race detector fired in `internal/verify`, in one of 20 runs beside load. | A fault that replaces a member wrote its description in the background, while the run read it. | It leaves the description alone. |
+| `TestStockKindsDoNotBlameLostOrLateReplies` saw no failed read, in one of 20 runs under the race detector. | The load starts before the timing does, and the test's one late reply fell in between. | Every 40th `MGET` is late, from the same one on. The assertions are unchanged. |
 
 A missing tool used to skip its tests silently, and `TestAlertsFire` never ran. With `CI` set, a missing tool now fails the test (internal/lab/tool), and `.ci/run` brings `promtool`.
 

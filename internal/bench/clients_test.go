@@ -109,7 +109,8 @@ func TestStockKindsDoNotBlameLostOrLateReplies(t *testing.T) {
 		var writes, reads atomic.Int64
 		cluster.Nodes[1].SetHook(func(args []string, run func() string) string {
 			reply := run()
-			if args[0] == "MGET" && reads.Add(1) == 3 {
+			// The load starts before the timing does, so on a busy machine the first late reply is not counted.
+			if args[0] == "MGET" && reads.Add(1)%40 == 3 {
 				time.Sleep(250 * time.Millisecond)
 			}
 			if args[0] != "SET" {

@@ -71,7 +71,11 @@ func (b *blow) replacement() func() error {
 			return err
 		}
 		time.Sleep(removed)
-		if err := onDisk(emptyDisk)(b); err != nil {
+		// This runs in the background, so unlike onDisk it must leave the blow's detail alone.
+		if err := b.kill(); err != nil {
+			return err
+		}
+		if _, err := emptyDisk(b.cluster.DataDir(b.target), nil); err != nil {
 			return err
 		}
 		return errors.Join(b.restart(), b.insist("member", "add", b.target, anyRegion))
