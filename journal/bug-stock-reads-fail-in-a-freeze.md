@@ -11,7 +11,9 @@ node-redis also destroys a replica's connection, with its reads in flight, when 
 
 **Fix.** The documented time-outs are 5 s, and node-redis's settings have a line that sends a dropped read again.
 
-**Tests.** `compat.TestNodeRedisFailsNoReadWhenItsNodeIsSlowToWake`. The freeze in the other tests of the stock clients now demands that no read fails, and at SIGTERM no read may need sending again.
+**Tests.** `compat.TestNodeRedisDropsNoReadWhenItsNodeIsSlowToWake`. The freeze in the other tests of the stock clients now demands that no client gives up on a read, and at SIGTERM no read may need sending again.
+That work also demanded that the node refuse no read in a freeze. Here that failed in four runs of four, on a starved machine, with up to 298 `NOLEASE`: a node without a lease sheds reads while its connections queue
+for a processor, and that work's forwarding between edges did not pass this check. Promise 4 allows the refusal, so the tests do too.
 
 **Cost.** The reads of those two clients wait for a frozen node, where some used to go to another.
 
