@@ -43,15 +43,18 @@ func TestLeaderStops(t *testing.T) {
 	}
 }
 
+func namesOf(nodes []*Node) (names []string) {
+	for _, n := range nodes {
+		names = append(names, n.String())
+	}
+	return names
+}
+
 func TestResponderPauses(t *testing.T) {
 	onEachGeography(t, "3s", func(c *trial) Figures {
 		paused := c.aResponder()
 		others := c.Others(paused)
-		var names []string
-		for _, n := range others {
-			names = append(names, n.String())
-		}
-		c.leader.Pin("narrow:", names...).Must()
+		c.leader.Pin("narrow:", namesOf(others)...).Must()
 		narrow := c.StartLoad("narrow:", 2*loadGap, others)
 		c.Run(time.Second)
 		c.mark()
@@ -83,11 +86,7 @@ func TestANodePausesThatNoWriteNeeds(t *testing.T) {
 		c.load.Stop()
 		paused := c.aResponder()
 		others := c.Others(paused)
-		var names []string
-		for _, n := range others {
-			names = append(names, n.String())
-		}
-		c.leader.Pin("narrow:", names...).Must()
+		c.leader.Pin("narrow:", namesOf(others)...).Must()
 		c.load = c.StartLoad("narrow:", 2*loadGap, others)
 		c.Run(time.Second)
 		c.mark()
@@ -97,6 +96,63 @@ func TestANodePausesThatNoWriteNeeds(t *testing.T) {
 		f := c.finish(others)
 		c.atMost(fmt.Sprintf("the slowest write to a range without %s", paused), f.WriteMax, usual.WriteMax+50*ms)
 		return f
+	})
+}
+
+// Every write waits behind those to a range for which one sick node responds (R5). That must cost
+// the writes to other ranges no more than it would if that node responded for them too.
+func TestTheSickResponderOfOneRangeStallsOthersOnlyOnce(t *testing.T) {
+	const (
+		oneLease = 750 * ms // with a write, as in judgeStop
+		judging  = 600 * ms // how long R10 bears with a holder that is late, but goes on renewing
+	)
+	for name, illness := range map[string]struct {
+		begin func(*Node)
+		stall time.Duration
+	}{
+		"paused":                {func(n *Node) { n.Pause() }, oneLease},
+		"deaf":                  {func(n *Node) { n.Inbound().Cut(Hold) }, oneLease},
+		"frozen_300ms_a_second": {func(n *Node) { n.Stutter(300*ms, time.Second) }, oneLease},
+		"starved":               {func(n *Node) { n.Stutter(95*ms, 100*ms) }, oneLease},
+		"log_3s_late":           {func(n *Node) { n.Inbound().Slow(3*time.Second, wire.LogLane) }, judging + oneLease},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runTrials(t, Options{Geography: "kestrel"}, func(c *trial) Figures {
+				sick := c.aResponder()
+				others := c.Others(sick)
+				c.leader.Pin("k:", namesOf(others)...).Must()
+				c.leader.Pin("own:", sick.String()).Must()
+				own := c.StartLoad("own:", 2*loadGap, others[:1])
+				c.Run(time.Second)
+				c.mark()
+				illness.begin(sick)
+				c.Run(6 * time.Second)
+				own.stopped = true
+				end := c.Now()
+				f := c.finish(others)
+				c.atMost(fmt.Sprintf("with %s sick, write stall", sick), f.Stall, illness.stall)
+				later := c.load.Measure(c.start+3*time.Second, end, others...)
+				c.atMost(fmt.Sprintf("with %s sick, write p99", sick), later.WriteP99, c.floorUnder(c.leader, others)+50*ms)
+				c.readsStayedLocal(f)
+				return f
+			})
+		})
+	}
+}
+
+// The leader alone responds for one range, so after it stops, all writes wait for its lease.
+func TestALeaderStopsThatRespondsForOneRange(t *testing.T) {
+	onEachGeography(t, "paused", func(c *trial) Figures {
+		others := c.Others(c.leader)
+		c.leader.Pin("k:", namesOf(others)...).Must()
+		c.leader.Pin("own:", c.leader.String()).Must()
+		own := c.StartLoad("own:", 2*loadGap, others[:1])
+		c.Run(time.Second)
+		c.mark()
+		c.leader.Pause()
+		c.Run(3 * time.Second)
+		own.stopped = true
+		return c.judgeStop(c.leader)
 	})
 }
 
