@@ -1,0 +1,13 @@
+# Receiving again a write that named one key many times took quadratic time
+
+Status: fixed.
+
+**How it showed.** Only in a microbenchmark: 1.24 s for 20 slots that each named one key 10,000 times, when a new ballot overwrote them.
+
+**Cause.** The gate put one mark on the key for each mention. Each old one was then taken out from under all the new ones.
+
+**Fix.** A write marks each of its keys once.
+
+**Tests.** `gate.TestAKeyThatAWriteNamesManyTimesIsMarkedOnce` fails under the mutant `trap/key_is_marked_once`.
+
+**Cost.** None.
