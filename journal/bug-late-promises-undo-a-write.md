@@ -12,6 +12,7 @@ Votes had the same flaw as promises, and so would a late word that a node is emp
 If another appears, the owner starts a new ballot. No message changed: every node already answers renewals. `paxos/roll.go` has the argument.
 
 **Tests.** `TestR14LatePromisesOfRebuiltVotersCannotUndoAWrite`, `TestR14OldDisksInTurnCannotReviveARestartsLeader` for votes, `TestR14LateWordOfAnEmptyVoterDoesNotCount`, and `TestRollNeedsAllAtOneInstant`. Each has a mutant.
+The first restarts one voter more than the script that found the bug, since a node now also ignores a process that it has seen outlived. Without the roll it still forks.
 `TestR14OldDiskOfAClusterOfOneListensFirst` now has slower links, or the roll call alone would outlast them and its mutant would survive.
 The roll call also moved the simulator's draws, and four other mutants had been caught by luck. `mended/sparse_writes` now has a unit test, and `R14/checkpoint_follows_the_era` a script that lets the last reports arrive.
 `work/floods_resume_slowly` and `work/a_costly_user_has_its_own_chain` still stall the other user for over 2 s, and that now counts without a timeout. No test's limit changed.

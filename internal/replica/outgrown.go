@@ -82,16 +82,13 @@ func (r *Replica) unheardNewcomers() (names []string) {
 // isReporting reports whether a peer is heard, and has said how far its log of this era goes.
 func (p *peer) isReporting() bool { return !p.silent && p.apart == nil && p.report.Seq > 0 }
 
-// awaitsNewcomers reports whether a restart's phase 1 lacks the promise of a newcomer that has
-// data. It may hold its own promotion without knowing that this was chosen.
-func (r *Replica) awaitsNewcomers() bool {
-	if r.lead.Ballot.Quorum != wire.Disks {
-		return false
+// newcomersToAsk returns the newcomers that have data, if a restart is under way. This node's promise
+// names them, since the ballot's owner may have an older file.
+func (r *Replica) newcomersToAsk() []wire.NodeID {
+	if r.lead.Ballot.Quorum != wire.Disks || !r.isVoter() {
+		return nil
 	}
-	return slices.ContainsFunc(r.newcomers(), func(node wire.NodeID) bool {
-		p := r.peer(node)
-		return p.cluster != 0 && !r.takeover.recovery.Has(p.Peer, r.log.Chosen())
-	})
+	return slices.DeleteFunc(r.newcomers(), func(node wire.NodeID) bool { return r.peer(node).cluster == 0 })
 }
 
 // whyOutgrown says why a voter keeps a restart waiting, or nothing if none does.

@@ -101,13 +101,40 @@ func TestR14OldDiskAsksANewVoterForItsLog(t *testing.T) {
 		disk, checkpoints := old.CopyDisk(), added.CopyDisk()
 		grow(w, others)
 		old.SwapDisk(disk)
-		added.Crash()
-		added.disk.steps, added.disk.firm = checkpoints.steps, checkpoints.firm
-		added.disk.vote.Released = 0
+		added.forgetWhatWasChosenSince(checkpoints)
 		old.Start()
 		added.Start()
 		w.awaitServing(old, added)
 		old.get("k")
+	})
+}
+
+// forgetWhatWasChosenSince stops a node with all of its log, as if it had heard of nothing chosen since a copy was taken.
+func (n *Node) forgetWhatWasChosenSince(old *Disk) {
+	n.Crash()
+	n.disk.steps = old.steps
+	n.disk.firm = old.firm
+	n.disk.vote.Released = old.vote.Released
+	n.disk.vote.Chosen = old.vote.Chosen
+}
+
+// The same with two old disks of five. Only one voter has today's file, and in most seeds it does not own the restart's ballot.
+func TestR14OwnerWithAnOldFileAsksTheNewVotersToo(t *testing.T) {
+	scenario(t, even(3, 2, lenient), func(w *World) {
+		copies := []*Disk{w.Nodes()[3].CopyDisk(), w.Nodes()[4].CopyDisk()}
+		first, added := outgrow(w)
+		for _, n := range w.Others(first[1]) {
+			n.File = FileOf(first, added)
+		}
+		for i, n := range added {
+			n.forgetWhatWasChosenSince(copies[i])
+		}
+		w.Links().Mend()
+		for _, n := range w.Nodes() {
+			n.Start()
+		}
+		w.awaitServing(first...)
+		first[2].get("k")
 	})
 }
 

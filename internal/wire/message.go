@@ -266,6 +266,10 @@ type Promise struct {
 	After   Slot    // at most what the voter has seen chosen
 	Entries []Entry // what it holds beyond After
 	More    bool    // it holds more, which a later promise will bring
+
+	// Newcomers may have become voters without the sender knowing. A restart that counts this
+	// promise needs theirs too (R14).
+	Newcomers []NodeID
 }
 
 // Append carries the log from any node to any other. Its entries are those that

@@ -2227,6 +2227,7 @@ type Promise struct {
 	After         uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	Entries       []*Entry               `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
 	More          bool                   `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
+	Newcomers     []string               `protobuf:"bytes,6,rep,name=newcomers,proto3" json:"newcomers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2294,6 +2295,13 @@ func (x *Promise) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *Promise) GetNewcomers() []string {
+	if x != nil {
+		return x.Newcomers
+	}
+	return nil
 }
 
 type Append struct {
@@ -3295,13 +3303,14 @@ const file_perch_proto_rawDesc = "" +
 	"\x0eoutcome_result\x18\x0f \x01(\x06R\routcomeResult\x12\x1d\n" +
 	"\n" +
 	"reader_gap\x18\x14 \x01(\x12R\treaderGap\x12\x18\n" +
-	"\amembers\x18\x15 \x01(\x04R\amembers\"\x98\x01\n" +
+	"\amembers\x18\x15 \x01(\x04R\amembers\"\xb6\x01\n" +
 	"\aPromise\x12%\n" +
 	"\x06ballot\x18\x01 \x01(\v2\r.perch.BallotR\x06ballot\x12\x14\n" +
 	"\x05flags\x18\x02 \x01(\rR\x05flags\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12&\n" +
 	"\aentries\x18\x04 \x03(\v2\f.perch.EntryR\aentries\x12\x12\n" +
-	"\x04more\x18\x05 \x01(\bR\x04more\"\xaf\x01\n" +
+	"\x04more\x18\x05 \x01(\bR\x04more\x12\x1c\n" +
+	"\tnewcomers\x18\x06 \x03(\tR\tnewcomers\"\xaf\x01\n" +
 	"\x06Append\x12\x1f\n" +
 	"\x04lead\x18\x01 \x01(\v2\v.perch.LeadR\x04lead\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +

@@ -2136,6 +2136,15 @@ func (m *Promise) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Newcomers) > 0 {
+		for iNdEx := len(m.Newcomers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Newcomers[iNdEx])
+			copy(dAtA[i:], m.Newcomers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Newcomers[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if m.More {
 		i--
 		if m.More {
@@ -3873,6 +3882,12 @@ func (m *Promise) SizeVT() (n int) {
 	}
 	if m.More {
 		n += 2
+	}
+	if len(m.Newcomers) > 0 {
+		for _, s := range m.Newcomers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9277,6 +9292,38 @@ func (m *Promise) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.More = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Newcomers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Newcomers = append(m.Newcomers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
