@@ -6,13 +6,13 @@ Status: fixed.
 
 **Cause.** The old process held a lease from itself and one voter. The new process and the third voter were a majority of witnesses that owed it nothing. R4's wait counted from the new process's start, which assumes that the old one is dead by then.
 
-**Fix.** `replica/twins.go`. Half a second after a voter receives a `Join`, its grants have a floor at or past that slot. A voter that replaces another is no witness until 2.6 s after it has seen its `Join` chosen.
+**Fix.** `replica/twins.go`. Half a second after a voter receives a `Join`, its grants have a floor at or past that slot. A voter that replaces another is no witness until 2.65 s after it has seen its `Join` chosen.
 A majority accepted the `Join`, so every lease that ignores it has ended by then. Both rules wait only for time, so they cannot hang as [a release of the `Join`](restarts.md) could.
 
 **Tests.** `TestR4ReplacedVoterThatStillRunsServesNothingStale`, with the mutant `R4/waits_after_its_join`. `TestTwinSeeds` replaces running voters at random; without the wait, 5 of its first 200 seeds gave a stale read. See also [the same cause at another holder](bug-replaced-voter-still-grants.md).
 
-**Cost.** A voter that restarts is ready 2.6 s after it has joined, where it was ready 2.05 s after its start. That holds up writes only if it is needed for the majority, as after a restart of all nodes or a forced recovery.
-On simulated `kestrel`, one voter was ready 2.8 s after its restart instead of 2.1 s. After a restart of all five it took 4.2 s instead of 2.2 s, the restart's roll call included.
+**Cost.** A voter that restarts is ready 2.65 s after it has joined, where it was ready 2.05 s after its start. That holds up writes only if it is needed for the majority, as after a restart of all nodes or a forced recovery.
+On simulated `kestrel`, one voter was ready about 2.9 s after its restart instead of 2.1 s. After a restart of all five it took about 4.3 s instead of 2.2 s, the restart's roll call included.
 A voter that is told to stop waits for such a neighbour for up to 3.5 s, where it was 2.5 s (`TestHurriedRestartWaitsForTheNewWitness`).
 A node that has not seen a `Join` chosen half a second after the voters received it has no lease until it does.
 

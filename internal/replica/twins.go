@@ -20,8 +20,9 @@ const (
 	// joinNotice lets a healthy holder see a Join chosen before its grants depend on that.
 	joinNotice = 500 * time.Millisecond
 
-	// joinSettles allows for drift during the notice, and during the grant.
-	joinSettles = joinNotice + lease.Longest + 2*lease.Drift
+	// joinSettles allows for the notice on the slowest clock while this one runs at its fastest,
+	// and then for the longest debt (R1).
+	joinSettles = joinNotice*12/10 + lease.Longest + lease.Drift
 )
 
 // twins is what a node keeps for those two rules. Times are on the monotonic clock.

@@ -27,7 +27,7 @@ func keepOldAddress(old *Node, nodes ...*Node) {
 // name. The network splits just after that machine's Join has reached witness. On the smaller side, the
 // log's connections to holder and old are stalled, while leases still get through.
 func TestR4ReplacedVoterThatStillRunsGivesNoLease(t *testing.T) {
-	raceScenario(t, even(5, 0, lenient), replaceOneOfFive)
+	scenario(t, even(5, 0, lenient), replaceOneOfFive)
 }
 
 // The same, with grantors that stop renewing a holder which stays behind.
@@ -56,7 +56,8 @@ func replaceOneOfFive(w *World) {
 		}
 		fromSmall := from == holder || from == witness
 		stalled := m.To == holder.Name || m.To == old.Name && fromSmall
-		return sent && stalled && is[*wire.Append](m), 0
+		bringsLog := is[*wire.Append](m) || is[*wire.Promise](m)
+		return sent && stalled && bringsLog, 0
 	})
 	keepOldAddress(old, holder, witness)
 	w.Await("the replacement serves", 20*time.Second, replacement.Serving)
