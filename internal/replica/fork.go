@@ -3,9 +3,11 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/perchdb/perch/internal/lease"
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -30,7 +32,8 @@ var ErrForked = errors.New("this node's data has forked from that of a majority 
 // fork is what a node knows of a peer of its own era that has chosen another log.
 type fork struct {
 	log    wire.ChosenLog // the first that was seen to differ
-	joined bool
+	since  time.Duration  // when that was, on the awake clock
+	report wire.Report    // its latest
 }
 
 func (r *Replica) chosenLog() wire.ChosenLog {
@@ -53,18 +56,29 @@ func (r *Replica) isForked(from *peer, m *wire.Message) bool {
 	}
 	if from.fork == nil {
 		r.noteDifference(from, "the log has forked: a peer has chosen other writes than this node, and is ignored")
-		from.fork = &fork{log: m.Log}
+		from.fork = &fork{log: m.Log, since: r.awake}
 		// What it said before the difference showed was of its own log too.
 		from.report = wire.Report{}
 		r.takeover.knownChosen = 0
 	}
-	if report, ok := m.Body.(*wire.Report); ok {
-		from.fork.joined = report.Flags.Has(wire.HasJoined)
+	if report, ok := m.Body.(*wire.Report); ok && report.Seq > from.fork.report.Seq {
+		from.fork.report = *report
+		if r.isOutgrownBy(from.fork) {
+			r.stopForFork("it has gone on with voters that the cluster has since changed")
+		}
 	}
 	r.stopIfOutvoted("they have chosen other writes", func(p *peer) bool {
-		return p.fork != nil && p.fork.joined && !r.logsDiffer(p.fork.log, from.fork.log)
+		return p.fork != nil && p.fork.report.Flags.Has(wire.HasJoined) && !r.logsDiffer(p.fork.log, from.fork.log)
 	})
 	return true
+}
+
+// isOutgrownBy reports whether a majority of a later membership has the peer's log. An old disk from a smaller
+// cluster may be a majority by its own count. A peer that has a lease for longer than any grant lasts is getting
+// new grants, and only voters with its own log give those.
+func (r *Replica) isOutgrownBy(f *fork) bool {
+	renewed := f.report.Flags.Has(wire.Leased) && r.awake > f.since+lease.Longest
+	return renewed && f.report.MembersVersion > r.chosen.view.Version
 }
 
 // noteOutcome takes a slot that has just been settled, and its changes for the disk.
@@ -120,9 +134,12 @@ func (r *Replica) noteDifference(from *peer, what string) {
 // stopIfOutvoted halts this node if a majority of voters is against it. They must have joined, since
 // this node will come back empty, and a restart from disks would then lack it (R14).
 func (r *Replica) stopIfOutvoted(why string, against func(*peer) bool) {
-	if r.countVoters(against) < r.chosen.view.Majority() {
-		return
+	if r.countVoters(against) >= r.chosen.view.Majority() {
+		r.stopForFork(why)
 	}
+}
+
+func (r *Replica) stopForFork(why string) {
 	r.out.Halt = fmt.Errorf("%w: %s", ErrForked, why)
 	r.holder.HandBack(r.now.Mono)
 	r.updatePermit()

@@ -138,6 +138,53 @@ func TestR21ForkedNodeThatHearsNoMajorityAnswersNothing(t *testing.T) {
 	})
 }
 
+func TestR21OldDiskThatWentOnAloneStopsWhenItMeetsTheCluster(t *testing.T) {
+	scenario(t, even(1, 2, replica.Tuning{}), func(w *World) {
+		first, others := w.cast()
+		disk := first.CopyDisk()
+		for _, reader := range others {
+			w.Run(time.Second)
+			first.Promote(reader).Must()
+		}
+		others[0].set("k", "new")
+		w.expectFork(first)
+		first.File = FileOf([]*Node{first}, others) // as old as the disk
+		first.Links().Cut(Drop)
+		w.Run(100 * ms) // for what is on its way to arrive
+		first.restartOn(disk)
+		w.Await("it serves alone", 20*time.Second, first.Serving)
+		first.set("k", "other")
+		stop := withhold(first, anything) // The others hear of its lease first, and must not give way.
+		first.Links().Mend()
+		w.Run(3 * time.Second)
+		stop()
+		if !w.Until(3*time.Second, func() bool { return !first.forked }) {
+			w.Failf("wrong answer: %s still goes on from a log that has forked", first)
+		}
+	})
+}
+
+// No majority has joined, so the forked voter keeps its data, and the restart lacks a disk.
+func TestR21RecoveryGoesOnWithoutAForkedVoter(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		lost := rollBackVoters(w, 2, 1)
+		w.Run(200 * ms)
+		for _, n := range w.Nodes() {
+			n.crashAfterSync()
+		}
+		w.Run(200 * ms)
+		voter := w.Voters()[0]
+		w.expectFork(voter)
+		voter.SwapDisk(lost)
+		w.Heal()
+		w.Run(5 * time.Second)
+		voter.mustRefuse("k")
+		if err := w.PerchRecover().Wait(recoverWithin); err != nil {
+			w.Failf("no progress: %v", err)
+		}
+	})
+}
+
 // forgeWrite has a node take a value in place of "right", as if another ballot had proposed that.
 func forgeWrite(victim *Node, value string) (stop func()) {
 	return alter(victim, func(a *wire.Append) {

@@ -125,7 +125,8 @@ type Report struct {
 	// chosen, if that is less (R14).
 	Prefixes []Prefix
 
-	// Branches says where the sender's chosen log left earlier eras. It is sent with Prefixes.
+	// Branches says where the sender's chosen log left earlier eras. It is sent
+	// with Prefixes, and while the sender hears a peer whose log has forked (R21).
 	Branches []Branch
 
 	// MembersVersion counts the changes of members that the sender has seen chosen. It is sent with Prefixes.

@@ -23,7 +23,7 @@ func init() {
 			{"replica.Replica.noteOutcome", `e.Join != nil`, `false`},
 		}},
 		{"R21/lease_ends_at_once", "sim.TestR21VoterWithALeaseChoosesAnotherWrite", wrongAnswer, []patch{
-			{"replica.Replica.stopIfOutvoted", `r.holder.HandBack(r.now.Mono)`, ``},
+			{"replica.Replica.stopForFork", `r.holder.HandBack(r.now.Mono)`, ``},
 		}},
 		{"R21/majority_agrees_on_the_log", "sim.TestR21NoNodeStopsUnlessAMajorityAgrees/logs", fork, []patch{
 			{"replica.Replica.isForked", `!r.logsDiffer(p.fork.log, from.fork.log)`, `true`},
@@ -36,6 +36,12 @@ func init() {
 		}},
 		{"R21/old_entries_are_not_hashed", "sim.TestR21Upgrade/stops_no_healthy_node", fork, []patch{
 			{"replica.Replica.noteOutcome", `e.Author == 0`, `false`},
+		}},
+		{"R21/later_voters_outvote", "sim.TestR21OldDiskThatWentOnAloneStopsWhenItMeetsTheCluster", wrongAnswer, []patch{
+			{"replica.Replica.isOutgrownBy", `return renewed`, `return false && renewed`},
+		}},
+		{"R21/earlier_voters_do_not", "sim.TestR21OldDiskThatWentOnAloneStopsWhenItMeetsTheCluster", fork, []patch{
+			{"replica.Replica.isOutgrownBy", `f.report.MembersVersion > r.chosen.view.Version`, `true`},
 		}},
 		{"R21/eras_may_differ", "sim.TestR14VoterReturnsAfterAForcedRecovery", fork, []patch{
 			{"replica.Replica.isForked", `!r.lead.Ballot.Era.SameLog(m.Log.Era)`, `false`},
