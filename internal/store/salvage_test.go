@@ -16,10 +16,11 @@ func TestACopyWithoutTheLogTakesTheLatestWholeState(t *testing.T) {
 	receiver := startIn(t, dir, testOptions(vfs.Default))
 	receiver.put("stale", []byte("x"))
 	receiver.save()
-	receiver = receiver.restart()
+	receiver.stop() // An open database removes files in the background, which a copy would trip over.
 	first := filepath.Join(dataName, stateName(0))
 	replaced := t.TempDir()
 	must(t, os.CopyFS(replaced, os.DirFS(filepath.Join(dir, first))))
+	receiver = startIn(t, dir, testOptions(vfs.Default))
 
 	if _, err := receiver.fetch(sender.Store, &link{breakAt: 1 << 20}); err == nil {
 		t.Fatal("the link did not break")
