@@ -30,6 +30,7 @@ The backups of such disks have [their own entry](bug-backup-folder-across-eras.m
 - `TestSeedsThatRecoverAChangeOfVoters` had been removed with an earlier fix, and is back.
 - `TestRecoverySeeds` no longer demands that some seed sets a good disk aside, since that is now rare. `TestR14ProposerOfAFailedRecoveryIsSetAsideWithProof` reaches that case for certain.
 - `TestLossyRecoverySeeds` did not look at what the clients saw. It now checks their record, and excuses only answers that the old disk can have undone (`internal/sim/losses.go`). In 500 seeds it checked 163,990 answers and excused 16,311.
+  Its first form overlooked an era that every disk had left before the rollback, and so blamed Perch for seed 103918 of `TestEpisodes/old_disk`. `TestOnlyWhatAnOldDiskLostIsExcused` has that case, and forged answers.
 - The simulated operator ran the command again unless all voters served, which gave a straggler 15 s more and perhaps help. It now stops waiting, and does nothing, as soon as a majority serves.
 - In seed 1080142 of `TestSeedsThatRecoverFromAnyMajorityAfterChanges`, the operator's file lacked a voter that had been added. That test now gives the command a file with every node.
 - The judge of a setting aside goes by the leader's chosen voters, and no longer by those of the newest checkpoint.

@@ -23,7 +23,7 @@ import (
 
 // rollback is one use of an old disk.
 type rollback struct {
-	copiedAt, joinedAt time.Duration
+	copiedAt, putBackAt, joinedAt time.Duration
 
 	eras     []wire.Tag // that any disk was in when the copy was put back
 	harmless bool       // no recovery went on from the copy
@@ -37,7 +37,7 @@ func (w *World) boundLosses() {
 
 // noteRollback is called before a node gets an old disk.
 func (w *World) noteRollback(n *Node, old *Disk) {
-	b := &rollback{copiedAt: old.copiedAt, joinedAt: math.MaxInt64}
+	b := &rollback{copiedAt: old.copiedAt, putBackAt: w.now, joinedAt: math.MaxInt64}
 	for _, node := range w.nodes {
 		b.eras = append(b.eras, node.era())
 	}
@@ -58,7 +58,8 @@ func (w *World) noteRollback(n *Node, old *Disk) {
 func (n *Node) era() wire.Tag { return n.disk.vote.Promised.Era.Tag() }
 
 func (b *rollback) mayHaveLost(r *Request) bool {
-	if b.harmless || !slices.Contains(b.eras, r.era) {
+	ofAnEarlierEra := r.Return <= int64(b.putBackAt) || slices.Contains(b.eras, r.era)
+	if b.harmless || !ofAnEarlierEra {
 		return false
 	}
 	return r.Return >= int64(b.copiedAt) && r.Call <= int64(b.joinedAt)

@@ -36,6 +36,7 @@ func TestOnlyWhatAnOldDiskLostIsExcused(t *testing.T) {
 			w.Run(time.Second)
 			old := others[0].CopyDisk()
 			holder.set("k", "lost")
+			recoverTwice(w, []*Node{holder, others[0]}) // No disk is then in the eras that took those writes.
 			holder.Crash()
 			others[0].SwapDisk(old)
 			w.recoverFrom(others...)

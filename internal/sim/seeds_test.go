@@ -117,6 +117,7 @@ var pastFailures = map[string][]uint64{
 	"TestSeedsThatRecoverAChangeOfVoters":             {166, 214, 259},
 	"TestSeedsThatRecoverFromAnyMajority":             {160},
 	"TestSeedsThatRecoverFromAnyMajorityAfterChanges": {1080142},
+	"TestEpisodes/old_disk":                           {103918},
 	"TestEpisodes/old_disk_and_members":               {1802},
 	"TestOperatorSeeds":                               {1090356},
 }
