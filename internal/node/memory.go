@@ -31,6 +31,7 @@ const usualGrowth, leastGrowth = 400, 50
 type memory struct {
 	store int64
 	heap  heapBlock // empty if the heap is small
+	limit int64     // on Go's memory: see leaveHeadroom
 
 	// The rest are parts of the heap.
 	buffers, tokens int64
@@ -63,7 +64,7 @@ func shareMemory(total int64) memory {
 	}
 	const perBuilder = 128 << 20 // several times the largest reply
 	return memory{
-		store: total - heap, heap: block, buffers: min(heap/4, 256<<20), tokens: heap / 2,
+		store: total - heap, heap: block, limit: limit, buffers: min(heap/4, 256<<20), tokens: heap / 2,
 		backlog: min(heap/4, 128<<20), log: int(min(heap/16, 64<<20)), flight: int(min(heap/64, 16<<20)),
 		heapSize: heap, builders: int(max(heap/perBuilder, 1)),
 	}
@@ -113,6 +114,27 @@ func discountTokens(ctx context.Context, tokenBytes func() int64) {
 		if next := heapGrowth(sumMetrics("/gc/heap/live:bytes"), tokenBytes()); next != growth {
 			growth = next
 			debug.SetGCPercent(growth)
+		}
+	}
+}
+
+// heapHeadroom is the least that the limit leaves above what is live. It covers the runtime's
+// own needs, and a few of the largest values as garbage.
+const heapHeadroom = 40 << 20
+
+// leaveHeadroom lifts the limit on Go's memory for as long as what is live comes close to it.
+//
+// Go would otherwise collect without pause, and free next to nothing. That traps a small node which
+// has fallen behind: its backlog fills the heap, the collector takes most of its processor, and the
+// backlog grows. With room to work it catches up, and takes less memory than it would in the trap.
+func leaveHeadroom(ctx context.Context, limit int64) {
+	const interval = 100 * time.Millisecond
+	const step = 4 << 20 // as each change stops the world for a moment
+	for present := limit; clock.Sleep(ctx, interval); {
+		needed := sumMetrics("/gc/heap/live:bytes") + heapHeadroom
+		if next := max(limit, needed/step*step); next != present {
+			present = next
+			debug.SetMemoryLimit(present)
 		}
 	}
 }
