@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 )
@@ -27,11 +28,18 @@ func TestAHoldStopsNewWritesAndDrainsTheRest(t *testing.T) {
 	n.noCall()
 	n.dial().send("GET a").expect("$-1")
 
-	brief, cancel := context.WithTimeout(t.Context(), 700*time.Millisecond) // time to find the end of its pipeline
+	brief, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
 	if hold.Drain(brief); brief.Err() == nil {
 		t.Fatal("it drained with a write in flight")
 	}
+	n.eventually("its pipeline has ended", func() bool {
+		return !slices.ContainsFunc(n.connections(everyClient), func(c *conn) bool {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			return c.seekLull(true)
+		})
+	})
 	c.send("INCR a; GET a; ONCE token INCR a").sync()
 	n.noCall()
 	n.manual.Store(false)
