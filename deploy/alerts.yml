@@ -39,6 +39,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Over 1% of the reads at {{ $labels.instance }} are refused."}
 
+      - alert: PerchDiskFull
+        expr: perch_disk_free_bytes < perch_disk_headroom_bytes
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The disk of {{ $labels.instance }} is nearly full."}
+
       - alert: PerchFork
         expr: max by (job, instance) (perch_peer_differs) == 1 or max by (job, instance) (perch_set_aside_forks) > 0
         for: 30s
@@ -102,6 +108,12 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "A sync at {{ $labels.instance }} takes over 50 ms on average."}
+
+      - alert: PerchDiskFilling
+        expr: perch_disk_free_bytes < perch_disk_headroom_bytes + perch_disk_bytes / 2
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The disk of {{ $labels.instance }} will be full before its data has grown by half."}
 
       - alert: PerchDataSetAside
         expr: perch_set_aside_folders > 0

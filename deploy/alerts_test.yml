@@ -50,3 +50,21 @@ tests:
         eval_time: 3m
         exp_samples:
           - {labels: '{alertname="PerchFork"}', value: 2}
+
+  - name: a disk that fills brings a ticket first, and then a page
+    interval: 1m
+    input_series:
+      - {series: 'perch_disk_free_bytes{job="perch", instance="a"}', values: "900x5 400x15 90x5"}
+      - {series: 'perch_disk_headroom_bytes{job="perch", instance="a"}', values: "100x30"}
+      - {series: 'perch_disk_bytes{job="perch", instance="a"}', values: "1000x30"}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 5m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="PerchDiskFilling"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="PerchDiskFilling"}', value: 1}
+          - {labels: '{alertname="PerchDiskFull"}', value: 1}

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/roster"
 	"github.com/perchdb/perch/internal/server"
 	"github.com/perchdb/perch/internal/wire"
@@ -56,6 +57,7 @@ func (s scrape) protocol(v View) {
 	if !v.Expires.IsZero() {
 		s.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate expires.", float64(v.Expires.Unix()))
 	}
+	s.gauge("disks_full", "Whether this node refuses writes that add data, because too few voters have room for them.", bit(r.Room != replica.Ample))
 	s.gauge("roster_ranges", "Ranges in the roster.", float64(len(r.Roster)))
 	for stage, slot := range map[string]wire.Slot{
 		"received": r.Received, "accepted": r.Accepted, "chosen": r.Chosen, "released": r.Released, "saved": r.Saved,
@@ -108,6 +110,8 @@ func (s scrape) usage(u Usage) {
 	s.add(prometheus.CounterValue, "disk_save_seconds_total", "Time spent writing and syncing them.", u.SaveTime.Seconds())
 	s.gauge("disk_backlog_bytes", "Bytes waiting for the disk.", float64(u.SaveBacklog))
 	s.gauge("disk_bytes", "The size of the log and the state on disk.", float64(u.Store.DiskBytes))
+	s.gauge("disk_free_bytes", "The free space on the disk.", float64(u.Store.FreeBytes))
+	s.gauge("disk_headroom_bytes", "The free space below which the disk counts as full.", float64(u.Store.Headroom))
 	s.counter("disk_scrubs_total", "Times that every block on the disk has been checked since the start.", u.Store.Scrubs)
 	s.gauge("table_keys", "Keys in memory.", float64(u.Store.Entries))
 	s.gauge("table_bytes", "The memory that they take.", float64(u.Store.TableBytes))

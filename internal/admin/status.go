@@ -56,6 +56,9 @@ type NodeStatus struct {
 	// Caution says why it must not be stopped now, if the cluster would not come back with it.
 	Caution string `json:"caution,omitempty"`
 
+	// DiskFull says that its disk has no room for writes that add data.
+	DiskFull bool `json:"disk_full,omitempty"`
+
 	// SetAside is the data that it no longer uses, and keeps for an operator.
 	SetAside []store.SetAside `json:"set_aside,omitempty"`
 
@@ -134,6 +137,7 @@ func describe(v View) NodeStatus {
 	s.Moment = r.Moment
 	s.Started = r.Started
 	s.Caution = r.Caution
+	s.DiskFull = r.Flags.Has(wire.DiskScarce)
 	s.Era = r.Lead.Ballot.Era
 	s.Kept = r.Lead.Ballot.Kept
 	s.Clock = describeClock(r.Clock)

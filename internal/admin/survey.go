@@ -200,6 +200,9 @@ func (s *Survey) row(n NodeStatus) []string {
 	if note := n.clockNote(); note != "" {
 		notes = append(notes, note)
 	}
+	if n.DiskFull {
+		notes = append(notes, "its disk is nearly full")
+	}
 	for _, p := range n.Peers {
 		if p.Differs {
 			notes = append(notes, "FORKED: its data differs from that of "+p.Name)

@@ -132,6 +132,34 @@ func (q *quote) parse() {
 	}
 }
 
+func (q *quote) NeedsRoom() replica.Room {
+	if q.parse(); q.op == nil {
+		return replica.Exhausted
+	}
+	if !q.op.command.IsTransaction() {
+		return q.op.command.needsRoom()
+	}
+	room := q.op.command.needsRoom()
+	for command := range steps(q.op.args) {
+		room = min(room, command.needsRoom())
+	}
+	return room
+}
+
+// needsRoom takes any write that it does not know to add data.
+func (c *Command) needsRoom() replica.Room {
+	if c.Kind != Write {
+		return replica.Exhausted
+	}
+	switch c.Name {
+	case "FLUSHALL", "FLUSHDB":
+		return replica.Exhausted
+	case "DEL", "UNLINK", "GETDEL", "DELIFEQ", "HDEL", "SREM", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "EXEC":
+		return replica.Scarce
+	}
+	return replica.Ample
+}
+
 func (q *quote) Estimate(depth replica.Depth) replica.Estimate {
 	if q.parse(); q.op == nil {
 		return replica.Estimate{Known: true}

@@ -95,6 +95,9 @@ const Unmetered = ^admission.User(0)
 type Quote interface {
 	User() admission.User
 
+	// NeedsRoom returns how full the disks may be for the command to be taken.
+	NeedsRoom() Room
+
 	// Estimate bounds the work of the command by the present state. It may be repeated.
 	Estimate(Depth) Estimate
 

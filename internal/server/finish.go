@@ -80,11 +80,20 @@ func (p *pending) failureCode() string {
 	switch {
 	case !p.is(kv.Write):
 		return "NOLEASE"
+	case p.isOutOfSpace():
+		return "OOM"
 	case hadNoEffect(p.failure):
 		return p.refusalCode(errors.Is(p.failure, replica.ErrLoading))
 	default:
 		return "UNKNOWN"
 	}
+}
+
+// isOutOfSpace reports whether a write gets OOM, which clients do not retry by themselves. OOM also says
+// that no earlier copy of the write has run. That is not known here of one with a token, or of a repeated EXEC.
+func (p *pending) isOutOfSpace() bool {
+	mayBeRepeat := p.once || (p.watches != nil && p.watches.repeat)
+	return errors.Is(p.failure, replica.ErrDisksFull) && !mayBeRepeat
 }
 
 func (c *conn) count(p *pending) {

@@ -166,3 +166,17 @@ func TestHangingUpBehindWatchesCostsTheLogLittle(t *testing.T) {
 		})
 	}
 }
+
+func TestFullDisksAreToldAsOOMUnlessAnEarlierCopyMayHaveRun(t *testing.T) {
+	n := startNode(t, Options{})
+	c := n.dial()
+	n.failExec(c, "EXEC", replica.ErrDisksFull, false)
+	c.expect("-OOM ...")
+
+	n.manual.Store(true)
+	for command, want := range map[string]string{"SET a 1": "-OOM ...", "ONCE t SET a 1": "-TRYAGAIN ..."} {
+		c := n.dial().send(command)
+		n.nextCall().done(nil, replica.ErrDisksFull)
+		c.expect(want)
+	}
+}

@@ -36,6 +36,9 @@ type Node struct {
 	// DiskLags has the node believe that its disk has a long backlog.
 	DiskLags bool
 
+	// DiskRoom is how full the node believes its disk to be.
+	DiskRoom replica.Room
+
 	// Warming has the node believe that its data is not yet in memory.
 	Warming bool
 
@@ -228,6 +231,7 @@ func (w *World) Heal() {
 	for _, n := range w.nodes {
 		n.SyncTime, n.SnapshotRate = healthySync, 0
 		n.Hardware = usualHardware
+		n.DiskRoom = replica.Ample
 		n.Steady()
 		if !n.halted {
 			n.Start()

@@ -111,6 +111,7 @@ func newProcess(n *Node) *process {
 		DiskLags:       func() bool { return n.DiskLags || p.store.backlogReaches(2) },
 		DiskFilling:    func() bool { return p.store.backlogReaches(8) },
 		DiskBehind:     func() bool { return p.store.backlogReaches(1) },
+		DiskRoom:       func() replica.Room { return n.DiskRoom },
 		Warming:        func() bool { return n.Warming },
 		Fetched:        p.store.progress,
 		Gate:           p.gate,

@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"time"
+
+	"github.com/perchdb/perch/internal/replica"
 )
 
 // choreInterval is how far the state on disk may trail after a power loss.
@@ -35,6 +37,10 @@ func (s *Store) chores(now time.Time) error {
 	durable, err := state.sync()
 	if err != nil {
 		return err
+	}
+	s.space.used.Store(int64(state.db.Metrics().DiskSpaceUsage()))
+	if s.Room() == replica.Exhausted {
+		return s.log.trim(durable, min(s.options.LogRetention, s.space.headroom.Load()/compactionShare))
 	}
 	// A peer that is taking a snapshot will need the log from there on, but one
 	// that never finishes must not fill the disk, and so take this node out as well.

@@ -24,7 +24,7 @@ func (s *Store) Condemn(reason error) error {
 // must stops the node if err is not nil. Damage is noted on the disk first, so
 // that the next start repairs the node instead of meeting it again.
 func (s *Store) must(err error) {
-	if err == nil {
+	if err == nil || errors.Is(err, errNoRoom) {
 		return
 	}
 	if pebble.IsCorruptionError(err) || errors.Is(err, errMalformed) || s.staysUnreadable(err) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -39,6 +40,7 @@ type stateDB struct {
 	generation uint64
 	folder     folder
 	garbage    garbage
+	swept      atomic.Bool // no key has changed since the last sweep began
 
 	users  sync.RWMutex                    // locked for good by close
 	saved  atomic.Pointer[wire.Checkpoint] // nil while empty
@@ -90,8 +92,16 @@ func (d *stateDB) save(saves []*replica.Save, logBatches uint64) error {
 	if err == nil {
 		d.saved.Store(checkpoint)
 		d.garbage.note(saves)
+		if slices.ContainsFunc(saves, mayFreeSpace) {
+			d.swept.Store(false)
+		}
 	}
 	return err
+}
+
+// mayFreeSpace reports whether a save changes a key or trims the stream. A tick does neither.
+func mayFreeSpace(save *replica.Save) bool {
+	return slices.ContainsFunc(save.Mutations, func(m replica.Mutation) bool { return m.Space == replica.Data || m.Ranged })
 }
 
 // mutateAll writes one kind of record at a time. Each kind comes in key order, and Pebble

@@ -164,26 +164,28 @@ type Flags uint32
 
 // What a node may say of itself.
 const (
-	HasJoined    Flags = 1 << iota // its incarnation is in the log, and its disk has caught up past it
-	WholeDisk                      // its disk counts in a restart: see Vote.Whole
-	Witness                        // it can name all its debts, so its reports count toward a release (R4)
-	Leading                        // it is Lead's leader and is ordering writes
-	Suspects                       // it wants another leader than Lead's
-	Current                        // the log is reaching it promptly
-	Leased                         // it holds a lease
-	Leaving                        // it is about to stop
-	BadClock                       // it has evidence that its wall clock is out of bounds
-	MembersSaved                   // its disk knows of the last membership change that it has settled
-	Strained                       // it keeps waking late, or its disk is slow
-	Refusing                       // it has lately refused writes for want of room
-	Burdened                       // its disk is so far behind that it would take no more writes
-	DiskFilling                    // its disk takes less than the log brings, so bulk loads should wait
-	GoingRound                     // some peer is in Silent because the link with it only trickles
-	Consents                       // an operator lets its disk count in a forced recovery (R14)
-	Unbound                        // it has promised to a forced recovery, but accepted nothing from it
-	EraWritten                     // its chosen log has a slot whose author is of its era (R14)
-	Outgrown                       // the cluster may have voters that it does not know of, so it joins no restart (R14)
-	LargeWrite                     // it leads, and has ordered a large write that is not yet chosen
+	HasJoined     Flags = 1 << iota // its incarnation is in the log, and its disk has caught up past it
+	WholeDisk                       // its disk counts in a restart: see Vote.Whole
+	Witness                         // it can name all its debts, so its reports count toward a release (R4)
+	Leading                         // it is Lead's leader and is ordering writes
+	Suspects                        // it wants another leader than Lead's
+	Current                         // the log is reaching it promptly
+	Leased                          // it holds a lease
+	Leaving                         // it is about to stop
+	BadClock                        // it has evidence that its wall clock is out of bounds
+	MembersSaved                    // its disk knows of the last membership change that it has settled
+	Strained                        // it keeps waking late, or its disk is slow
+	Refusing                        // it has lately refused writes for want of room
+	Burdened                        // its disk is so far behind that it would take no more writes
+	DiskFilling                     // its disk takes less than the log brings, so bulk loads should wait
+	GoingRound                      // some peer is in Silent because the link with it only trickles
+	Consents                        // an operator lets its disk count in a forced recovery (R14)
+	Unbound                         // it has promised to a forced recovery, but accepted nothing from it
+	EraWritten                      // its chosen log has a slot whose author is of its era (R14)
+	Outgrown                        // the cluster may have voters that it does not know of, so it joins no restart (R14)
+	LargeWrite                      // it leads, and has ordered a large write that is not yet chosen
+	DiskScarce                      // its disk has room only for writes that remove data
+	DiskExhausted                   // its disk has none for those either
 )
 
 // Has reports whether all of the flags in want are set.

@@ -1,0 +1,22 @@
+package mutants
+
+// These are the guards against full disks.
+func init() {
+	table = append(table, []mutant{
+		{"room/writes_are_refused", "sim.TestFullDisksRefuseOnlyWhatAddsData", unbounded, []patch{
+			{"replica.Replica.Submit", `r.life.room != Ample`, `false`},
+		}},
+		{"room/deletions_go_on", "sim.TestFullDisksRefuseOnlyWhatAddsData", noProgress, []patch{
+			{"replica.Replica.Submit", `r.life.room > quote.NeedsRoom()`, `true`},
+		}},
+		{"room/every_step_counts", "sim.TestFullDisksRefuseOnlyWhatAddsData", unbounded, []patch{
+			{"kv.quote.NeedsRoom", `!q.op.command.IsTransaction()`, `true`},
+		}},
+		{"room/a_minority_stops_nothing", "sim.TestAFullDiskStopsWritesOnlyIfItsVoterIsNeeded", noProgress, []patch{
+			{"replica.Replica.clusterRoom", `r.countVoters(saying(0))-scarce >= r.chosen.view.Majority()`, `false`},
+		}},
+		{"room/silent_voters_have_none", "sim.TestAFullDiskStopsWritesOnlyIfItsVoterIsNeeded", unbounded, []patch{
+			{"replica.Replica.clusterRoom", `r.countVoters(saying(0))`, `len(r.chosen.view.Voters)`},
+		}},
+	}...)
+}

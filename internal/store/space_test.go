@@ -1,0 +1,100 @@
+package store
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perchdb/perch/internal/replica"
+)
+
+const smallDiskSize = 96 << 20
+
+// smallDisk says that it has only so much room. It refuses no write, so that a test can see how full it got.
+type smallDisk struct {
+	vfs.FS
+	foreign atomic.Int64 // the bytes that other programs take
+}
+
+func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	free := smallDiskSize - d.foreign.Load() - sizeOf(d.FS, testDir)
+	return vfs.DiskUsage{TotalBytes: smallDiskSize, AvailBytes: uint64(max(free, 0))}, nil
+}
+
+func startOnSmallDisk(t *testing.T) (*driver, *smallDisk) {
+	disk := &smallDisk{FS: vfs.NewMem()}
+	options := testOptions(disk)
+	options.LogRetention = 1 << 20
+	return start(t, options), disk
+}
+
+func (d *driver) awaitRoom(want replica.Room) {
+	d.t.Helper()
+	eventually(d.t, "the room to be "+want.String(), func() bool { return d.Room() == want })
+}
+
+// settleDown writes keys, and waits until they are in the last level and the log is trimmed.
+func (d *driver) settleDown(count, size int) {
+	for i := range count {
+		d.put(keyOf(i), randomValue(size))
+		d.save()
+	}
+	must(d.t, d.compact(d.view.Load().state.db, []byte{0}, checkpointKey))
+	must(d.t, d.log.db.Flush())
+	must(d.t, d.chores(time.Now()))
+}
+
+func TestDeletingKeysGivesBackRoom(t *testing.T) {
+	const keys = 200
+	d, disk := startOnSmallDisk(t)
+	d.settleDown(keys, 40<<10)
+	eventually(t, "the disk to be nearly full", func() bool { // Pebble removes its old files in the background.
+		free, _ := d.diskUsage()
+		disk.foreign.Add(free - d.Stats().Headroom + 2<<20)
+		return d.Room() == replica.Scarce
+	})
+	for i := range keys {
+		d.put(keyOf(i), nil)
+	}
+	d.save()
+	d.awaitRoom(replica.Ample)
+}
+
+func TestACompactionWithoutRoomGivesUpAndHarmsNothing(t *testing.T) {
+	d, disk := startOnSmallDisk(t)
+	d.settleDown(10, 10<<10)
+	disk.foreign.Store(smallDiskSize)
+	d.awaitRoom(replica.Exhausted)
+	d.put(keyOf(5), randomValue(10<<10))
+	d.save()
+	db := d.view.Load().state.db
+	if err := d.compact(db, []byte{0}, checkpointKey); !errors.Is(err, errNoRoom) {
+		t.Errorf("a compaction on a full disk returned %v", err)
+	}
+	disk.foreign.Store(0)
+	d.awaitRoom(replica.Ample)
+	must(t, d.compact(db, []byte{0}, checkpointKey))
+	d.restart().expectSaved(d.data)
+}
+
+func TestOnlyAStartOnAFullDiskTakesTheReserve(t *testing.T) {
+	d, disk := startOnSmallDisk(t)
+	reserved := func() bool {
+		_, err := disk.Stat(disk.PathJoin(testDir, reserveName))
+		return err == nil
+	}
+	eventually(t, "the reserve", reserved)
+	disk.foreign.Store(smallDiskSize * 4 / 5)
+	if d = d.restart(); !reserved() {
+		t.Error("a start with room enough took the reserve")
+	}
+	disk.foreign.Store(smallDiskSize)
+	if d = d.restart(); reserved() || d.Room() != replica.Exhausted {
+		t.Errorf("after a start on a full disk the room is %v, and the reserve is there: %t", d.Room(), reserved())
+	}
+	disk.foreign.Store(0)
+	eventually(t, "a new reserve", reserved)
+}

@@ -1,0 +1,33 @@
+# One user could fill every disk, and no node could start again
+
+Status: fixed.
+
+**How it showed.** With disks of 300 MB, a user who could write one prefix stored about 240 MB. All three nodes exited, and each start failed
+with "no space left on device". So nothing could be read, and nothing could be deleted.
+
+**The cause.** Admission knew a disk's backlog but not its free space. A failed write is fatal, and a start needs room too.
+
+**The fix.**
+- The store measures its free space ten times a second, against a headroom that grows with the node's memory and data (`store/space.go`). Each node says in its reports when it is short.
+- Unless a majority of voters is running and has room, origins refuse writes that may add data, with `OOM` (`replica/room.go`). Nothing that is in the log is refused, so replicas cannot differ.
+  A write under `ONCE` gets `TRYAGAIN` instead, because `OOM` would say that no earlier copy had run.
+- Deletions go on, but each adds to the stream. So with under a quarter of the headroom left they are refused too, except for `FLUSHALL`, and the log is cut short.
+- Pebble compacts only when new writes come, so deleted data would have kept its space for ever. While room is short, the store compacts its state one file at a time.
+- A compaction that would take the last eighth of the headroom gives up and is tried again, where it used to end the node.
+- The file `RESERVE` holds room for one start, in case another program fills the disk.
+- `perch_disk_free_bytes`, `perch_disk_headroom_bytes` and `perch_disks_full` are new, with the alerts `PerchDiskFilling` and `PerchDiskFull`.
+
+With real processes on 300 MB, writes were refused after 116 MB, and resumed 0.7 s after half of the keys were deleted. Then the nodes were killed, and their disks
+filled to the last byte. All three started, answered reads and took a `FLUSHALL`.
+
+A first version refused deletions only when a majority had used up three quarters of its headroom. A flood of deletions of absent keys then filled the fullest of three disks. Now one voter is enough.
+
+**The tests.** `TestFullDisksRefuseOnlyWhatAddsData` and `TestAFullDiskStopsWritesOnlyIfItsVoterIsNeeded` in `internal/sim`, with the mutants `room/*`. `space_test.go` in `internal/store`
+has the compactions and the reserve, and `TestFullDisksAreToldAsOOMUnlessAnEarlierCopyMayHaveRun` in `internal/server` the replies.
+
+**The cost.** The headroom and the reserve, of up to 144 MiB, hold no data. Reports have two more flags.
+
+**What remains.**
+- No user has a share of the disk, so the refusal falls on all who write until the offender's keys are deleted.
+- A minority whose disks are smaller than the rest still runs out and exits. To wait for it would let one disk stop the cluster.
+- A folder that an earlier release filled has no reserve, and needs some megabytes freed by hand.
