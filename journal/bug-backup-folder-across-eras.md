@@ -12,7 +12,7 @@ the rest as a forced recovery would, and so drops leftovers from where they part
 that of the latest era which has chosen a slot. No merge can be right there, since both sides may have acknowledged writes for the same slots.
 
 **Tests.** `sim.TestSeedsThatSalvageAnyMajority` merges a random majority of the disks several times a second amid failing recoveries, and demands every chosen write.
-`sim.TestSalvageNamesTheSideThatARecoveryWentOnWith`, `replica.TestMergeNamesTheLatestSide`, `replica.TestMergeTakesNoLeftoversOfALostLog` and
+`sim.TestSeedsThatSalvageAfterALossyRecovery`, `sim.TestSalvageNamesTheSideThatARecoveryWentOnWith`, `replica.TestMergeNamesTheLatestSide`, `replica.TestMergeTakesNoLeftoversOfALostLog` and
 `node.TestBackupsOfAForkedClusterTakeTheSideThatWentOn` cover old disks. The mutants are under `salvage/`.
 
 **Limits.** Logs from before entries had authors, or more than 64 changes of leader apart, can be compared only by their ballots. The command then names a side and does not merge.

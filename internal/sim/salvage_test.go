@@ -6,9 +6,11 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/wire"
 )
 
 // salvage returns the data that perch backup folder would find on some disks.
@@ -115,4 +117,56 @@ func TestSalvageNamesTheSideThatARecoveryWentOnWith(t *testing.T) {
 		w.demandProgress()
 		w.ledger.newest = w.AwaitLeader().disk.checkpoint() // The lost log may have been longer.
 	})
+}
+
+// One recovery loses a write, and acknowledges another. Through all later outages, a backup from any
+// two of the three folders must have the second, if the operator takes the side that the command names.
+func TestSeedsThatSalvageAfterALossyRecovery(t *testing.T) {
+	playRecoverySeeds(t, func(seed uint64, trace io.Writer, messages bool) Result {
+		options := even(3, 0, replica.Tuning{})
+		options.Seed = seed
+		options.Trace = trace
+		options.Messages = messages
+		return Play(options, func(w *World) {
+			absent, survivors := loseAWrite(w)
+			w.acceptLosses()
+			var check func()
+			check = func() {
+				w.checkLatestSide()
+				w.After(w.between(0, 300*ms), check)
+			}
+			w.After(0, check)
+			for _, n := range some(w, survivors) {
+				pick(w, n.cutPower, n.Crash, n.Pause)()
+				w.After(w.between(0, 3*time.Second), n.Start)
+				w.After(w.between(0, 8*time.Second), n.Wake)
+			}
+			w.After(w.between(0, 3*time.Second), absent.Start)
+			faults := where(recoveryFaults(w), func(f fault) bool { return f.name != "membership" })
+			w.playRecoveries(faults, (*nemesis).outage)
+			w.demandProgress()
+			w.ledger.newest = w.AwaitLeader().disk.checkpoint() // The lost log may have been longer.
+		})
+	}, "a side was named")
+}
+
+func (w *World) checkLatestSide() {
+	nodes := shuffled(w, where(w.Voters(), func(n *Node) bool { return n.disk.vote.Whole }))
+	if len(nodes) < 2 {
+		return
+	}
+	nodes = nodes[:2]
+	latest, merged, err := replica.Merge([]replica.Boot{nodes[0].disk.boot(), nodes[1].disk.boot()})
+	if sides, ok := errors.AsType[*replica.SidesError](err); ok && len(sides.Latest) == 1 {
+		w.probes["a side was named"]++
+		nodes = []*Node{nodes[sides.Latest[0]]}
+		latest, merged, err = replica.Merge([]replica.Boot{nodes[0].disk.boot()})
+	}
+	if err != nil {
+		w.Failf("no progress: a backup from %v: %v", nodes, err)
+	}
+	isTheWrite := func(e wire.Entry) bool { return bytes.Contains(e.Command, []byte("other")) }
+	if !nodes[latest].disk.everWrote("other", "v") && !slices.ContainsFunc(merged.Entries, isTheWrite) {
+		w.Failf("wrong answer: a backup from %v lacks the write from after the recovery", nodes)
+	}
 }
