@@ -9,6 +9,9 @@ Status: fixed.
 **Fix.** `replica/twins.go`. Half a second after a voter receives a `Join`, its grants have a floor at or past that slot. A voter that replaces another is no witness until 2.65 s after it has seen its `Join` chosen.
 A majority accepted the `Join`, so every lease that ignores it has ended by then. Both rules wait only for time, so they cannot hang as [a release of the `Join`](restarts.md) could.
 
+That alone was not enough. Seed 1061 of `TestTwinSeeds` still gave a stale read, at the *new* process. The old one had caught up past the `Join` and a write in one step, and its last report
+vouched for the write without its successor's debts. So a process that sees itself replaced is no witness from that instant (`TestR4ReplacedVoterIsNoWitnessAsItHalts`).
+
 **Tests.** `TestR4ReplacedVoterThatStillRunsServesNothingStale`, with the mutant `R4/waits_after_its_join`. `TestTwinSeeds` replaces running voters at random; without the wait, 5 of its first 200 seeds gave a stale read. See also [the same cause at another holder](bug-replaced-voter-still-grants.md).
 
 **Cost.** A voter that restarts is ready 2.65 s after it has joined, where it was ready 2.05 s after its start. That holds up writes only if it is needed for the majority, as after a restart of all nodes or a forced recovery.

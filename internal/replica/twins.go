@@ -54,7 +54,17 @@ func (t *twins) leastFloor(now time.Duration) wire.Slot {
 	return t.floor
 }
 
-// knowsItsDebts reports whether no lease can still rest on an earlier incarnation of this node.
+// isReplaced reports whether the log names another incarnation in place of this one. This node then
+// halts, but may still send a report. That must vouch for nothing, since it lacks its successor's debts.
+func (r *Replica) isReplaced() bool {
+	named := r.self.member.Incarnation
+	return r.life.joinedAt != 0 && named != 0 && named != r.self.Incarnation
+}
+
+// knowsItsDebts reports whether no lease can rest on another incarnation of this node.
 func (r *Replica) knowsItsDebts() bool {
+	if r.isReplaced() {
+		return false
+	}
 	return r.grantor.Sure(r.now.Mono) && r.now.Mono >= r.life.twins.witnessAt
 }

@@ -93,10 +93,40 @@ func TestR4ReplacedVoterThatStillRunsServesNothingStale(t *testing.T) {
 	})
 }
 
+// The old process catches up past its successor's Join and a write, all in one step, and reports as it halts. With the
+// leader and one more, it would be a majority that owes nothing to a holder whose grants come from the others.
+func TestR4ReplacedVoterIsNoWitnessAsItHalts(t *testing.T) {
+	scenario(t, even(5, 0, longLeases), func(w *World) {
+		leader, others := w.cast()
+		holder, old, fourth := others[0], others[2], others[3]
+		old.SyncTime = 5 * ms // so that its reports do not wait for its saves
+		leader.set("k", "old")
+		w.Run(time.Second)
+		old.Links().Cut(Drop)
+		replacement := old.replace()
+		Between(old, replacement).Cut(Drop)
+		w.awaitServing(replacement)
+
+		// Only the holder, one more voter and the replacement go on granting to the holder.
+		split([]*Node{holder, replacement}, []*Node{leader, fourth})
+		starve(holder)
+		w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) { return m.Via != "", 0 })
+		w.Run(3 * time.Second)
+		write := leader.send("SET", "k", "new")
+		w.Run(100 * ms)
+
+		keepOldAddress(old, leader)
+		Between(old, leader).Mend()
+		write.Then(func(*Request) { holder.send("GET", "k") })
+		w.Await("the old process halts", 2*time.Second, func() bool { return !old.Up() })
+		w.Run(time.Second)
+	})
+}
+
 // TestTwinSeeds replaces a minority of running voters under their names, among faults of the network.
 func TestTwinSeeds(t *testing.T) {
 	names := []string{"pause", "stall", "cut", "partition", "delay", "late lane", "bad link", "leader move", "roster"}
-	playAll(t, *firstFlag, cmp.Or(*seedsFlag, effort(5, 40, 100)), func(seed uint64, trace io.Writer) Result {
+	play := func(seed uint64, trace io.Writer) Result {
 		options := drawOptions(seed)
 		options.Voters = []int{3, 5}[seed%2]
 		options.Trace, options.Messages = trace, *messagesFlag
@@ -117,7 +147,9 @@ func TestTwinSeeds(t *testing.T) {
 				old.Crash()
 			}
 		})
-	})
+	}
+	playAll(t, *firstFlag, cmp.Or(*seedsFlag, effort(5, 40, 100)), play)
+	playAll(t, 1061, 1, play) // It found the case of TestR4ReplacedVoterIsNoWitnessAsItHalts.
 }
 
 // double starts a second machine under a node's name. Some nodes reach only the first machine, and
