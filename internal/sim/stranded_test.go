@@ -560,6 +560,7 @@ func TestR14VoterThatSleptThroughAnUpgradeStandsIn(t *testing.T) {
 		leader.set("k", "before")
 		w.Run(time.Second)
 		leader.TrimLog() // so that no other disk knows of more
+		sleeper.TrimLog()
 		w.upgradeAll()
 		w.recoverFrom(others...)
 		recoverTwice(w, others)
@@ -594,6 +595,7 @@ func TestR14VoterStandsInAfterManyLeaders(t *testing.T) {
 		playSeeds(t, 1, even(5, 0, lenient), func(w *World) {
 			_, others := w.cast()
 			sleeper := others[0]
+			sleeper.TrimLog() // A node that has saved nothing as chosen may follow anyone.
 			sleeper.Crash()
 			others = w.Others(sleeper)
 			outlastTheLineage(w, others)
