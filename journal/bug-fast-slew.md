@@ -16,6 +16,8 @@ chronyd may change the rate by 8.3%. The scenario had been eased until it passed
 | A stamp takes effect within one limit, and its wait ends after another. | 10% between two clocks | The first limit is 450 ms in place of 500, which allows for 22%. |
 | A grantor adds 50 ms to a grant. This needs no `clock_source`. | 2.5% between two clocks, for the longest grant | The holder counts at most five sixths of the debt. |
 
+For the same reason, a voter that has replaced another waits 50 ms longer before its reports count.
+
 Taking an eleventh off the whole wait at receipt would have cost a read over 20 ms. So the gate compares each stop time with the daemon's latest reading,
 and only the 50 ms since that reading need the allowance.
 
@@ -26,6 +28,7 @@ No test was eased. Three mutants now name other tests, because the new allowance
 `R17/room_for_a_daemon_that_changes_its_mind`.
 
 **Cost.** With `clock_source = "daemon"` and clocks within 0.1 ms, the slowest read of a hot key on `kestrel` went from 1.4 to 8.9 ms in the simulator, and the slowest write from 290 to 293 ms.
+On real processes with real chronyds (`TestClocksFromRealDaemons`, one run), read p99 at nodes with good clocks was 6 to 8 ms. [The journal on the daemon](time-daemon.md) has 1 to 2 ms from before.
 A lease has up to 40 ms less to spare. Grants of over 490 ms are asked for longer by a fifth of the excess, and no lease lasts over 1.7 s.
 
 **What failed.** We first deleted the rule that widens the interval by the daemon's recent movement. `TestR17DaemonThatIsWrongIsCaught` then failed, so the rule stays.

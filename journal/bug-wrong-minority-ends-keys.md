@@ -14,7 +14,7 @@ A late estimate would harm `EXPIREAT` and its like, which delete a key at once i
 is refused while the two differ.
 
 **Tests.** `TestAWrongClockBehindAQueueEndsNoBanEarly`, `TestClocksThatGoWrongInTurnEndNoBan` and `TestAReaderThatMissedAChangeOfVotersDatesNoBan` failed without the fix.
-So did `TestADeadlineBehindAQueueHasNotPassedEarly`, in its case with a wrong clock.
+So did `TestADeadlineBehindAQueueHasNotPassedEarly`, in its case with a wrong clock. The mutant `mended/leader_in_doubt` now also removes the new bound, which covers its case too.
 
 **Cost.** Keys end later by about half the leader's round trip to its nearest majority. In the simulator the worst overrun is 550 ms, against a limit of 1 s. A node that has just
 started takes lifetimes one round trip later.

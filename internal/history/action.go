@@ -179,7 +179,7 @@ func (a *action) deduceParts() {
 	_, rest, _ := strings.Cut(a.reply, "\r\n")
 	for i, step := range a.steps {
 		part := &action{command: step}
-		part.reply, rest = cutReply(rest)
+		part.reply, rest = CutReply(rest)
 		part.deduce()
 		a.parts[i] = part
 	}

@@ -48,15 +48,15 @@ func cutBulk(s string) (first, rest string, ok bool) {
 	return s[:end], s[end:], true
 }
 
-// cutReply splits the first reply, which may be an array, off s. Both parts are
+// CutReply splits the first reply, which may be an array, off s. Both parts are
 // empty if s does not begin with a whole one.
-func cutReply(s string) (first, rest string) {
+func CutReply(s string) (first, rest string) {
 	head, rest, ok := strings.Cut(s, "\r\n")
 	if strings.HasPrefix(head, "$") {
 		_, rest, ok = cutBulk(s)
 	} else if count, isArray := strings.CutPrefix(head, "*"); isArray {
 		for n, _ := strconv.Atoi(count); n > 0 && ok; n-- {
-			first, rest = cutReply(rest)
+			first, rest = CutReply(rest)
 			ok = first != ""
 		}
 	}

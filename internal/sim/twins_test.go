@@ -35,6 +35,11 @@ func TestR4ReplacedVoterThatStillRunsGivesNoLeaseUnderR10(t *testing.T) {
 	raceScenario(t, even(5, 0, replica.Tuning{}), replaceOneOfFive)
 }
 
+// The same, where nobody takes over. A takeover on the smaller side mostly ends the holder's lease by itself.
+func TestR4ReplacedVoterThatStillRunsGivesNoLeaseWithoutATakeover(t *testing.T) {
+	scenario(t, even(5, 0, replica.Tuning{Lenient: true, Patience: time.Minute}), replaceOneOfFive)
+}
+
 func replaceOneOfFive(w *World) {
 	leader, others := w.cast()
 	holder, witness, old, fourth := others[0], others[1], others[2], others[3]

@@ -1,11 +1,17 @@
 package sim
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
+	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/history"
 	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/kv/kvtest"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -16,7 +22,8 @@ import (
 // of a majority of voters in which the two clocks seemed within the bound and the margin, and
 // it has not seen its clock step in the last second. The record works that out from the true
 // clocks and the messages, and asks a replica only who the voters are. A read is then excused
-// by as much as the promise is broken.
+// by as much as the promise is broken, unless none of its keys has had a stamped write, or the
+// two nodes' own exchanges had proved that one of them must give way.
 //
 // Only random runs keep such a record. A scenario is excused nothing.
 type clockRecord struct {
@@ -24,6 +31,17 @@ type clockRecord struct {
 	seen  map[*Node]*clockSeen // by each node's present process
 	open  map[*Node]*credit
 	spans []*credit
+
+	parser   *kv.Machine
+	stamped  map[uint64]time.Duration // when each key's first stamped write was received, by hash
+	disputes map[[2]*Node][]dispute   // by the node that measured and the voter, oldest first
+}
+
+// A dispute is an unbroken run of exchanges, each of which proved a node's clock too far from
+// that of a voter that said it relied on its own.
+type dispute struct {
+	from, to time.Duration
+	voting   bool // the node that measured was a voter at some point
 }
 
 // clockSeen is what one process has had the chance to learn of its clock.
@@ -49,10 +67,29 @@ const (
 
 	// quarantine is the documents' second, less the time between two renewals.
 	quarantine = 900 * time.Millisecond
+
+	// disputeGap is the longest silence within a dispute. It is too short for the voter to count as unheard.
+	disputeGap = 100 * time.Millisecond
 )
 
 func newClockRecord(w *World) *clockRecord {
-	return &clockRecord{World: w, seen: map[*Node]*clockSeen{}, open: map[*Node]*credit{}}
+	return &clockRecord{
+		World: w, seen: map[*Node]*clockSeen{}, open: map[*Node]*credit{},
+		parser: kv.NewMachine(kvtest.NewState()), stamped: map[uint64]time.Duration{}, disputes: map[[2]*Node][]dispute{},
+	}
+}
+
+// noteStamps takes the entries that a node receives. A stale read takes two nodes that have the
+// write, and at most one of them leads.
+func (c *clockRecord) noteStamps(entries []wire.Entry) {
+	for _, e := range entries {
+		if e.StopTime == 0 {
+			continue
+		}
+		for _, hash := range c.parser.Parse(e.Command).Footprint().Hashes {
+			c.stamped[hash] = cmp.Or(c.stamped[hash], c.now)
+		}
+	}
 }
 
 // hear takes each message that a process is about to handle.
@@ -61,12 +98,18 @@ func (c *clockRecord) hear(p *process, m *wire.Message) {
 		return
 	}
 	switch body := m.Body.(type) {
+	case *wire.Append:
+		c.noteStamps(body.Entries)
+		return
 	case *wire.Renew:
 		c.look(p.node)
 	case *wire.Grant:
 		c.look(p.node)
 		if body.Holder == p.incarnation && p.seemsClose(body) {
 			c.seen[p.node].agreed[c.Node(m.From.Node)] = c.seen[p.node].last
+		}
+		if body.Holder == p.incarnation {
+			c.noteDispute(p, c.Node(m.From.Node), body)
 		}
 	default:
 		return
@@ -93,10 +136,57 @@ func (c *clockRecord) movedSince(n *Node, then reading) bool {
 	return (n.wallError - then.wallError).Abs() > unseen
 }
 
-func (p *process) seemsClose(g *wire.Grant) bool {
+// exchange returns what a grant that has just arrived shows of its voter's clock.
+func (p *process) exchange(g *wire.Grant) (offset, roundTrip time.Duration) {
 	now := p.clock()
-	roundTrip := now.Mono - g.Sent
-	offset := g.Wall - (now.Wall - roundTrip/2)
+	roundTrip = now.Mono - g.Sent
+	return g.Wall - (now.Wall - roundTrip/2), roundTrip
+}
+
+func (c *clockRecord) noteDispute(p *process, voter *Node, g *wire.Grant) {
+	members := p.node.Status().Members
+	votes := func(n *Node) bool {
+		return slices.ContainsFunc(members, func(m wire.Member) bool { return m.Voter && m.Node == n.Name })
+	}
+	offset, roundTrip := p.exchange(g)
+	proved := offset.Abs()-roundTrip/2 > max(p.node.MaxClockOffset, g.ClockBound)
+	pair := [2]*Node{p.node, voter}
+	runs := c.disputes[pair]
+	if !proved || g.ClockBound == 0 || !votes(voter) {
+		if len(runs) > 0 && runs[len(runs)-1] != (dispute{}) {
+			c.disputes[pair] = append(runs, dispute{}) // so that the next proof begins a new one
+		}
+		return
+	}
+	if len(runs) == 0 || c.now > runs[len(runs)-1].to+disputeGap {
+		runs = append(runs, dispute{from: c.now})
+	}
+	last := &runs[len(runs)-1]
+	last.to = c.now
+	last.voting = last.voting || votes(p.node)
+	c.disputes[pair] = runs
+}
+
+// mustGiveWay reports whether one of two nodes had to distrust its clock throughout a time. A reader
+// gives way to a voter at once. Of two voters one must, once both have their proof.
+func (c *clockRecord) mustGiveWay(a, b *Node, from, to time.Duration) bool {
+	sides := 0
+	for _, pair := range [][2]*Node{{a, b}, {b, a}} {
+		for _, d := range c.disputes[pair] {
+			if d.from > from || d.to < to {
+				continue
+			}
+			if !d.voting {
+				return true
+			}
+			sides++
+		}
+	}
+	return sides == 2
+}
+
+func (p *process) seemsClose(g *wire.Grant) bool {
+	offset, roundTrip := p.exchange(g)
 	margin := 2*time.Millisecond + roundTrip/20
 	return offset.Abs() <= max(p.node.MaxClockOffset, g.ClockBound)+margin
 }
@@ -155,7 +245,7 @@ func (c *clockRecord) excess(r *Request) (most time.Duration) {
 			continue
 		}
 		for _, releaser := range spans {
-			if releaser.node != responder.node {
+			if releaser.node != responder.node && !c.mustGiveWay(releaser.node, responder.node, from, to) {
 				most = max(most, releaser.wallError-responder.wallError-max(releaser.bound, responder.bound))
 			}
 		}
@@ -166,10 +256,10 @@ func (c *clockRecord) excess(r *Request) (most time.Duration) {
 // excuse returns a request as the checker should see it. A read that may be stale is taken to have
 // begun that much earlier, and never by more than stampLife. The keys of one read may each be stale
 // by a different time, as may the reads of a pipeline. So the request itself counts as refused, and
-// each of its keys is checked by a read that stands alone. Transactions are not taken apart.
+// each of its keys is checked by a read that stands alone.
 func (c *clockRecord) excuse(r *Request) (op history.Op, alone []history.Op) {
 	op = r.Op
-	if c == nil || r.Path == Write || !r.OK() {
+	if c == nil || r.Path == Write || !r.OK() || !c.readsStamped(op) {
 		return op, nil
 	}
 	excess := min(c.excess(r), stampLife)
@@ -177,25 +267,65 @@ func (c *clockRecord) excuse(r *Request) (op history.Op, alone []history.Op) {
 		return op, nil
 	}
 	c.probes["read excused for a clock that cannot be noticed"]++
-	early := history.Op{Node: op.Node, Args: op.Args, Reply: op.Reply, Call: op.Call - int64(excess), Return: op.Return}
-	op.Outcome = history.Refused
-	switch command, _ := kv.Resolve(toBytes(op.Args)); {
-	case op.Args[0] == "MGET":
-		return op, splitMGet(early)
-	case command != nil && len(command.Keys.Of(toBytes(op.Args))) == 1:
-		return op, []history.Op{early}
+	alone = splitRead(history.Op{Node: op.Node, Args: op.Args, Reply: op.Reply, Call: op.Call, Return: op.Return})
+	for i := range alone {
+		if c.readsStamped(alone[i]) {
+			alone[i].Call -= int64(excess)
+		}
 	}
-	return op, nil
+	op.Outcome = history.Refused
+	return op, alone
 }
 
-// splitMGet returns an MGET of each key. The simulator's values have no line breaks.
-func splitMGet(whole history.Op) (parts []history.Op) {
-	values := strings.Split(whole.Reply, "\r\n$")[1:]
-	for i, value := range values {
-		part := whole
-		part.Args = []string{"MGET", whole.Args[1+i]}
-		part.Reply = "*1\r\n$" + strings.TrimSuffix(value, "\r\n") + "\r\n"
-		parts = append(parts, part)
+// readsStamped reports whether a write to one of a read's keys had been stamped by its end.
+func (c *clockRecord) readsStamped(op history.Op) bool {
+	args := toBytes(op.Args)
+	command, err := kv.Resolve(args)
+	if err != nil || command.Kind != kv.Read {
+		return false
+	}
+	return slices.ContainsFunc(command.Keys.Of(args), func(key []byte) bool {
+		at, ok := c.stamped[gate.Hash(key)]
+		return ok && at <= time.Duration(op.Return)
+	})
+}
+
+// splitRead returns a read of each key. An EXISTS that found only some of its keys does not say
+// which, and so has no parts.
+func splitRead(whole history.Op) (parts []history.Op) {
+	part := func(args []string, reply string) history.Op {
+		op := whole
+		op.Args = args
+		op.Reply = reply
+		return op
+	}
+	name, operands := whole.Args[0], whole.Args[1:]
+	_, elements, _ := strings.Cut(whole.Reply, "\r\n")
+	var element string
+	switch name {
+	case "MGET":
+		for _, key := range operands {
+			element, elements = history.CutReply(elements)
+			parts = append(parts, part([]string{name, key}, "*1\r\n"+element))
+		}
+	case "EXEC":
+		for len(operands) > 0 {
+			words, _ := strconv.Atoi(operands[0])
+			element, elements = history.CutReply(elements)
+			parts = append(parts, splitRead(part(operands[1:1+words], element))...)
+			operands = operands[1+words:]
+		}
+	case "EXISTS":
+		for _, key := range operands {
+			switch whole.Reply {
+			case ":0\r\n":
+				parts = append(parts, part([]string{name, key}, ":0\r\n"))
+			case fmt.Sprintf(":%d\r\n", len(operands)):
+				parts = append(parts, part([]string{name, key}, ":1\r\n"))
+			}
+		}
+	default:
+		parts = append(parts, whole)
 	}
 	return parts
 }
