@@ -13,6 +13,10 @@ const (
 	throttledSamples = 5
 	lossMemory       = 5 * time.Second
 
+	// A lane that stands by is throttled once it has lost packets in this many samples, each
+	// within lossMemory of the last. Its fillers are too small to wait, however small its window.
+	standbyLosses = 3
+
 	pacedSpell = 30 * time.Second
 )
 
@@ -26,15 +30,18 @@ var (
 // log at all times. BBR all but stops for 200 ms in every ten seconds, to measure the
 // round trip, and every write waits for every lane. CUBIC never stops, but one lost packet
 // in thousands holds it to a few megabytes a second. So a lane has CUBIC, and BBR for a
-// spell whenever losses throttle it.
+// spell whenever losses throttle it, or would if it had to take over.
 type congestion struct {
 	read func() (unsent, resent uint32)
 	use  func(names []string)
+
+	standsBy bool // the lane is being kept ready for a takeover
 
 	sampledAt, lostAt time.Time
 	pacedUntil        time.Time // zero under CUBIC
 	resent            uint32
 	throttled         int
+	losses            int // samples with a loss, since the last lossMemory without one
 }
 
 // A controller is a syscall.RawConn or a poll.Lender.
@@ -58,22 +65,34 @@ func (c *congestion) review(now time.Time) {
 	}
 	unsent, resent := c.read()
 	if c.sampledAt = now; resent != c.resent {
+		if now.Sub(c.lostAt) > lossMemory {
+			c.losses = 0
+		}
+		c.losses++
 		c.resent, c.lostAt = resent, now
 	}
+	unready := c.standsBy && c.losses >= standbyLosses && now.Sub(c.lostAt) <= lossMemory
 	switch {
 	case !c.pacedUntil.IsZero():
-		if now.After(c.pacedUntil) {
+		if now.After(c.pacedUntil) && !unready {
 			c.pacedUntil = time.Time{}
 			c.use(byLoss)
 		}
+	case unready:
+		c.beginSpell(now)
 	case unsent == 0 || now.Sub(c.lostAt) > lossMemory:
 		c.throttled = max(c.throttled-1, 0)
 	case c.throttled < throttledSamples:
 		c.throttled++
 	default:
-		c.throttled, c.pacedUntil = 0, now.Add(pacedSpell)
-		c.use(paced)
+		c.beginSpell(now)
 	}
+}
+
+func (c *congestion) beginSpell(now time.Time) {
+	c.throttled = 0
+	c.pacedUntil = now.Add(pacedSpell)
+	c.use(paced)
 }
 
 // pace is for a snapshot, which wants only speed, and should not flood the lanes' way.

@@ -34,3 +34,35 @@ func TestOnlyLossesThatThrottleALaneBringASpellOfPacing(t *testing.T) {
 		}
 	}
 }
+
+// Fillers never wait for the window, so only its losses show that a quiet lane could not carry the log.
+func TestALaneThatStandsByIsPacedWhileItKeepsLosingPackets(t *testing.T) {
+	var resent uint32
+	now, using := time.Unix(1, 0), "cubic"
+	c := congestion{
+		standsBy: true,
+		read:     func() (uint32, uint32) { return 0, resent },
+		use:      func(names []string) { using = names[0] },
+	}
+	for _, step := range []struct {
+		what            string
+		lasts, lossEach time.Duration
+		want            string
+	}{
+		{"stray losses", time.Minute, 2 * lossMemory, "cubic"},
+		{"a loss each second", 4 * time.Second, time.Second, "bbr"},
+		{"more than a spell of that", pacedSpell + time.Second, time.Second, "bbr"},
+		{"calm", 2 * lossMemory, time.Hour, "cubic"},
+	} {
+		for passed := congestionSample; passed <= step.lasts; passed += congestionSample {
+			if passed%step.lossEach == 0 {
+				resent++
+			}
+			now = now.Add(congestionSample)
+			c.review(now)
+		}
+		if using != step.want {
+			t.Fatalf("after %s the lane has %s", step.what, using)
+		}
+	}
+}

@@ -194,7 +194,9 @@ func (l *link) write(ctx context.Context, w io.Writer, segment int, congestion *
 			}
 		}
 		buf = l.encode(buf, &stream, batch)
-		congestion.review(time.Now())
+		now := time.Now()
+		congestion.standsBy = l.standby.lasts(now)
+		congestion.review(now)
 		_, err := w.Write(buf)
 		l.peer.unwritten.Add(-int64(len(batch)))
 		if err != nil {

@@ -44,10 +44,12 @@ func (s *standby) set(rate float64) (began bool) {
 	return s.until.Swap(now.Add(standbyLapse).UnixNano()) <= now.UnixNano()
 }
 
+func (s *standby) lasts(now time.Time) bool { return s.until.Load() > now.UnixNano() }
+
 // due returns when the next filler is, on a connection with the given size of packet.
 // The channel is nil if none is wanted.
 func (s *standby) due(timer *time.Timer, segment int) <-chan time.Time {
-	if until := s.until.Load(); until == 0 || until <= time.Now().UnixNano() {
+	if !s.lasts(time.Now()) {
 		return nil
 	}
 	timer.Reset(max(time.Duration(segment)*time.Second/time.Duration(s.rate.Load()), shortestFillerGap))
