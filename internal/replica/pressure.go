@@ -39,6 +39,9 @@ const (
 	// A link that was full counts as such for this long, which outlasts the repair of a lost packet.
 	fullLinkMemory = 600 * time.Millisecond
 
+	// One lost packet makes a link seem full for up to this long. That must not delay a takeover.
+	lossRepair = 250 * time.Millisecond
+
 	// Once a write has gone unchosen for stuckAfter, an origin may have only this share of
 	// leastWindow in flight. A narrow link needs more than writeTimeout for whole ones.
 	stuckAfter = writeTimeout / 2
@@ -88,6 +91,7 @@ type pressure struct {
 	until                  time.Duration // the window applies
 	refusingUntil          time.Duration // there has lately been no room for a write
 	linkFullUntil          time.Duration // see watchLeaderLink
+	linkFullFor            time.Duration // for how long it has been seen so, since it last was not
 	floodUntil             time.Duration // large writes have lately outrun a disk: see feedsFlood
 	seemingSince, seemedAt time.Duration // the first and last signs of the latest overload
 
@@ -205,12 +209,16 @@ func (r *Replica) leaderLinkIsBusy() bool {
 
 // watchLeaderLink notes when the link from the leader is full: probes are late, and the log is queued
 // ahead of their echoes, although it comes at about its best rate.
-func (r *Replica) watchLeaderLink(leader *peer, late time.Duration) {
+func (r *Replica) watchLeaderLink(leader *peer, late, elapsed time.Duration) {
 	p := &r.pressure
 	queued := leader.report.Received > r.log.Received()
 	rate := p.fromLeader.windows() / linkMemory.Seconds()
+	if !r.leaderLinkIsFull() {
+		p.linkFullFor = 0
+	}
 	if late > basePatience && queued && r.leaderLinkIsBusy() && rate >= p.best/2 {
 		p.linkFullUntil = r.awake + fullLinkMemory
+		p.linkFullFor += elapsed
 	}
 }
 
@@ -234,7 +242,7 @@ func (r *Replica) drainExcuse() time.Duration {
 // any of them stops now and then, for its collector or its compactions. A full link loses
 // packets, and each loss stops a lane until it is repaired.
 func (r *Replica) freezeExcuse() time.Duration {
-	if r.overloaded() || r.leaderLinkIsFull() {
+	if r.overloaded() || r.pressure.linkFullFor > lossRepair {
 		return longestStretch
 	}
 	return 0

@@ -83,21 +83,32 @@ func TestLeaderPausesWhileAVoterIsLate(t *testing.T) {
 	})
 }
 
+// On this geography the leader and its first backup rank each other first.
 func TestTwoSickVotersDoNotKeepTheLead(t *testing.T) {
 	for name, spoil := range map[string]func(*trial, *Node){
 		"their_log_is_lost": func(c *trial, n *Node) { c.dropLog(n.Outbound()) },
 		"their_log_is_late": func(_ *trial, n *Node) { n.Outbound().Slow(5*time.Second, wire.LogLane) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runTrials(t, Options{Voters: 5, RoundTrip: 40 * ms}, func(c *trial) Figures {
+			runTrials(t, Options{Geography: "kestrel"}, func(c *trial) Figures {
 				sick := []*Node{c.leader, c.backup(0)}
 				for _, n := range sick {
 					spoil(c, n)
 				}
-				return c.keepsWriting(c.Others(sick...), 5*time.Second, time.Second)
+				return c.keepsWriting(c.Others(sick...), 6*time.Second, 1500*ms)
 			})
 		})
 	}
+}
+
+// Each of the two gets its probes back from the other. Once a healthy voter leads, its log does not
+// reach them, so writes wait for two takeovers and then for two leases to end.
+func TestTwoVotersThatHearOnlyEachOtherDoNotKeepTheLead(t *testing.T) {
+	runTrials(t, Options{Geography: "kestrel"}, func(c *trial) Figures {
+		sick := []*Node{c.leader, c.backup(0)}
+		c.dropLog(From(c.Others(sick...), sick))
+		return c.keepsWriting(c.Others(sick...), 6*time.Second, 2800*ms)
+	})
 }
 
 // Neither backup ever leads, so neither replaces the ranking that names them first.
@@ -150,6 +161,11 @@ func TestAHealthyVoterGetsPastASickLeader(t *testing.T) {
 			voter, nearest := c.Node("apn-1"), c.Node("usw-1")
 			c.dropLog(From([]*Node{c.leader, nearest}, []*Node{voter}))
 			return []*Node{nearest}
+		},
+		"the_leaders_detour_is_dead": func(c *trial) []*Node {
+			c.dropLog(c.Node("use-2").Links())
+			c.leader.Link(c.Node("euw-1")).cut = Drop
+			return nil
 		},
 		"detour_is_dead_further_on": func(c *trial) []*Node {
 			voter, reader := c.Node("euw-1"), c.Node("use-2")
