@@ -46,4 +46,4 @@ The leader is paused for 3 s; the stall is that of the worst other region.
 
 The simulator now has slow start (`Faults.FirstWindow`). Without the fillers its stall is 2,964 ms for a paused leader, and 1,110 for a paused voter whose reader must take the log from afar.
 
-**Left:** only the first backup's ways are kept open. If it fails together with the leader, a busy cluster on an ordinary network takes about 1.7 s.
+At first only the first backup's ways were kept open, and a takeover without it took about 1.7 s. [All ways between voters are now](bug-takeover-is-cold-when-backup-is-down.md).

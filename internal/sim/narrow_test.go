@@ -63,14 +63,18 @@ func TestAPauseOnNarrowLinksCostsNoTakeover(t *testing.T) {
 func TestNarrowLinksRecoverFromACutOfAll(t *testing.T) {
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newNarrowTrial(w, 80)
-		c.Links().Cut(Hold)
-		c.Run(3 * time.Second)
-		c.Links().Mend()
-		c.start = c.Now() + 500*ms
-		c.Run(15 * time.Second)
-		f := c.finish(c.Nodes())
-		c.atMost("write stall after the links are mended", f.Stall, 3*time.Second)
+		c.atMost("write stall after the links are mended", c.cutAllLinks(), 3*time.Second)
 	})
+}
+
+// cutAllLinks does so for 3 s, and returns the longest stall of the writes that begin afterwards.
+func (c *trial) cutAllLinks() time.Duration {
+	c.Links().Cut(Hold)
+	c.Run(3 * time.Second)
+	c.Links().Mend()
+	c.start = c.Now() + 500*ms // finish looks that far back
+	c.Run(15 * time.Second)
+	return c.finish(c.Nodes()).Stall
 }
 
 func TestLeaderPausesOnNarrowLinks(t *testing.T) {

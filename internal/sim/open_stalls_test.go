@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/lab/knownbug"
+)
+
+// These tests hold promise 5 to cases in which it is not yet kept.
+
+func TestLeaderPausesBehindALargeValue(t *testing.T) {
+	knownbug.Shows(t, "large-value-breaks-promise-5", "too slow: resume", func(t *testing.T) {
+		scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+			c := newColdTrial(w)
+			c.Node("apn-1").send("SET", "large", strings.Repeat("v", 1_000_000))
+			c.Run(50 * ms)
+			c.mark()
+			c.leader.Pause()
+			c.mustResume(c.leader)
+		})
+	})
+}
+
+// The simulator's losses stop a lane for a round trip. They do not shrink its window, as real ones also do.
+func TestLeaderPausesWhilePacketsAreLost(t *testing.T) {
+	knownbug.Shows(t, "packet-loss-breaks-promise-5", "too slow: resume", func(t *testing.T) {
+		playAll(t, 1, 12, func(seed uint64, trace io.Writer) Result {
+			return Play(Options{Geography: "kestrel", Seed: seed, Trace: trace}, pauseLeadersAmidLosses)
+		})
+	})
+}
+
+func pauseLeadersAmidLosses(w *World) {
+	c := newTrial(w, 0)
+	c.Links().Set("2% packet loss", func(l *Link) { l.PacketLoss = 0.02 })
+	for range 8 {
+		c.Run(time.Second)
+		c.atMost("resume", c.pauseLeader(), time.Second)
+	}
+	c.load.Stop()
+}
+
+func TestBackupPausesAsItTakesOverFarAway(t *testing.T) {
+	knownbug.Shows(t, "takeover-with-a-second-sick-voter", "too slow: resume", func(t *testing.T) {
+		scenario(t, Options{Geography: "wide"}, func(w *World) {
+			c := newTrial(w, 0)
+			backup := c.backup(0)
+			c.leader.Pause()
+			c.After(400*ms, backup.Pause)
+			c.mustResume(c.leader, backup)
+		})
+	})
+}
+
+// The writes that waited for the cut to end must all be sent at once, and the links have little room for them.
+func TestLinksThatAreNearlyFullAreCut(t *testing.T) {
+	knownbug.Shows(t, "one-pause-stops-writes-for-minutes", "too slow: write stall", func(t *testing.T) {
+		scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+			c := newNarrowTrial(w, 90)
+			c.atMost("write stall after the links are mended", c.cutAllLinks(), time.Second)
+		})
+	})
+}
+
+// mustResume holds the nodes that have not stopped to promise 5.
+func (c *trial) mustResume(stopped ...*Node) {
+	c.Run(3 * time.Second)
+	c.atMost("resume", c.finish(c.Others(stopped...)).Resume, time.Second)
+}

@@ -1,0 +1,20 @@
+# A leader whose log reached too few voters was never replaced
+
+Status: fixed.
+
+## How it showed
+One voter of five was down, and the leader's log did not reach two of the other three. Nothing was chosen, and there was no takeover. The simulator showed the same with four voters and none down.
+
+## The cause
+A takeover needs a majority to suspect the leader. The leader and the one voter that it served got their probes back, so they were content.
+
+## The fix
+A voter also suspects the leader if the voters that do not are no majority (`leaderLacksMajority`). It does so once a slot has waited 100 ms longer than the farthest round trip,
+or once that state has lasted for 1 s. The second rule is for a leader that still chooses its own writes, but hears none of half the voters.
+
+## The tests
+`TestALeaderThatReachesNoMajorityIsReplaced` in `internal/sim` failed before. `TestAHealthyVoterGetsPastASickLeader/half_are_unheard` holds the second rule.
+On real processes 200 of 200 writes now succeed, and the longest gap was 0.3 s.
+
+## The cost
+While a voter is down, fewer suspicions are enough for a takeover. That at first made one large value cost more ballots: see [that bug](bug-large-value-breaks-promise-5.md).

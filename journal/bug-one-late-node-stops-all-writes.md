@@ -1,0 +1,25 @@
+# One node whose messages came seconds late made every write fail
+
+Status: fixed.
+
+## How it showed
+All that one node sent was 3.5 s late. It was barred, readmitted 8 s later, and from then on every write at every node ended in `UNKNOWN`. A reader was enough.
+
+## The cause
+After ten samples the delay was taken for distance, and distance excused any lag. The node's grants had run out when they reached it, so it never had a lease. But every voter owed it, and so each write waited for its receipt.
+
+## The fix
+A round trip counts as distance only up to 500 ms beyond that to the nearest majority that is heard (`measureReach` in `replica/peers.go`). A node beyond that:
+- is late to its grantors, even while no writes show it;
+- feeds no reader;
+- is not excused its round trip as leader;
+- does not lengthen the waits that go by the farthest voter.
+
+Distance also excuses a lag of 1 s at most.
+
+## The tests
+`TestALateNodeStopsNoWrites`, `TestALateNodeIsNotOwedInAnIdleCluster` and `TestLeaderPausesWhileAVoterIsLate` in `internal/sim` failed before.
+On real processes 200 of 200 writes now succeed, with a late voter and with a late reader. The longest gap was 0.4 s.
+
+## The cost
+A node that really is that far away, as behind a satellite, holds no lease. Its reads go to another node.

@@ -1,0 +1,25 @@
+# A healthy voter's writes failed for as long as its way to a sick leader was bad
+
+Status: fixed.
+
+## How it showed
+`TestProgressWhileFaultsLast` in `internal/sim` makes a minority ill and demands that every other voter goes on writing meanwhile. It was written after the three hangs beside this one were fixed.
+Of its first 3,500 seeds, 20 failed at some stage of this work. In each, the leader still served enough voters to stay, and some healthy voter could not get its writes through: for 5 to 12 s, or for good.
+
+## The causes, and their fixes
+| | |
+|---|---|
+| No link was blamed in a ballot's first 10 s. One that was just under 2 s late each way never was. | A voter goes round its link with the leader if its probes take over 2 s, with nothing much ahead of them (`stuckHop`). |
+| A detour is first tested with ballast, always through the nearest voter, whose link could be as bad. | The next voter is tried, and the link that failed the test is avoided too. |
+| The detour went through a reader whose own link to the leader was dead. | Voters that do not suspect the leader are preferred, also to a detour that is in use. A detour on which probes are stuck is left. |
+| A link that was seconds late seemed mended when its old messages arrived. | While a detour is in use, only a recent report ends a link's silence (`showsDirectWay`). |
+| The leader heard none of half the voters, and still chose its own writes. | See [a leader without a majority](bug-leader-without-a-majority-is-kept.md). |
+
+## The tests
+`TestProgressWhileFaultsLastWithSeedsThatFailed` keeps those seeds. `TestAHealthyVoterGetsPastASickLeader` and `TestALinkThatIsSecondsLateIsNotGoneBackTo` are the scenarios.
+
+The seeds' limit is 2 s, and 2 s more for each sick node. It began as 1.5 s each, and was raised before the test was first committed, because a link is blamed only after 2 s.
+So the test demands progress. It does not demand promise 5's one second, which is for a leader that pauses.
+
+## The cost
+A voter that keeps suspecting the leader sends 512 KiB of ballast to another voter, at most once in 40 s to each.

@@ -1,0 +1,19 @@
+# A takeover took 2 s when the first backup was down
+
+Status: fixed.
+
+## How it showed
+Under 25,000 writes a second at real distances, the leader paused while its first backup was down, or together with it. Writes resumed after about 2 s.
+
+## The cause
+Only the connections to and from the first backup were kept ready, even if it was dead. The voter that did take over began in TCP's slow start.
+
+## The fix
+The ways between all voters are kept ready (`standBy`). For the ways to and from readers, the first backup that is not silent counts.
+
+## The test
+`TestWaysAreReadyWhenTheFirstBackupIsDown` in `internal/sim` took 1,645 ms before. On real processes, on a busy machine, writes resumed after 904 ms in one run.
+
+## The cost
+While the log brings over 28 KiB a second, each quiet way between two voters carries up to 1,000 tiny packets a second.
+With five voters that is 12 ways, where it was at most 6. The number grows with the square of the voters.

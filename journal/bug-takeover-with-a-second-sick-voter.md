@@ -1,0 +1,21 @@
+# With a second sick voter, writes take over a second to resume
+
+Status: partly fixed.
+
+## How it showed
+The leader of five voters paused. Writes resumed after 1.1 to 1.2 s if its first backup paused 300 ms later, and after 1.4 s if another voter's round trips were 800 ms longer than usual.
+
+## The cause
+Voters that had moved to the backup's ballot each had to hear that a majority suspected it too. The late voter's delay counted as distance, so it kept its lease and every write waited for it.
+
+## The fix
+A voter that named a backup, and finds it silent before it has led, names the next by itself (`backupHasStopped`). `TestBackupPausesJustAfterTheLeader` in `internal/sim` failed before, at 280 and 320 ms.
+
+The late voter [now loses its lease](bug-one-late-node-stops-all-writes.md). `TestLeaderPausesWhileAVoterIsLate` took 1,369 ms before.
+
+## What is still open
+A backup that stops about when it begins to lead costs a second takeover, and the wait for its own lease to end. Each takes under a second, but the two together need not.
+`TestBackupPausesAsItTakesOverFarAway` shows 1.2 s on `wide`, and is expected to fail. Only shorter leases or less patience would mend that. Neither was tried.
+
+## The cost
+A voter that loses sight of a backup in the midst of a takeover may start one ballot more.
