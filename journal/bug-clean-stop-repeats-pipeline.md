@@ -25,3 +25,14 @@ the bug. It now sends those commands after the drain has waited for the pipeline
 **Cost.** A handover or a stop takes 0.4 s longer if any open connection has written without a token, and up to 2 s longer behind a long pipeline. Such a connection's replies wait for about 0.4 s once, reads too,
 and a blocked `XREAD` on it returns empty. A named connection is held for 2.5 s in place of 2, so that its client has about as long as before to act on the announcement.
 A plain client whose input streams without a break for over 1 s now gets `TRYAGAIN` in a handover.
+
+**Second reading.** We looked for hangs, replies out of order and late answers, and found no hang and no disorder. Three faults showed, and are mended. Each test fails without its fix.
+
+- A node without Sentinel clients first left, and then waited for lulls. So for 0.4 s every connection that had ever written got `NOLEASE` or `TRYAGAIN`, where it used to be closed, and
+  clients take only a closed connection to another node. On real processes, 20 such connections of 20 got an error at each stop. Every node now closes its clients before it leaves
+  (`node.TestAPlainClientIsClosedAtSIGTERMAndGetsNoRefusal`). The cost is that its port is closed while it hands over, and while a voter waits up to about 3 s for a neighbour that has only just started.
+- On a shared connection, a lull kept a write's `UNKNOWN` until 4.07 s. The replies now go out once a write has waited for 3.2 s (`server.TestALullKeepsNoWriteWaitingBeyondThePromise`).
+- A held write was answered only when the hold ended, and a drain of up to 4 s is followed by a notice of up to 2 s. That is older than this fix, which made drains longer.
+  Such a write now gets `TRYAGAIN` after 2.8 s (`server.TestAHoldKeepsNoWriteWaitingBeyondThePromise`).
+
+A stop now allows its clients 6 s in place of 5, since a write may arrive 2 s into it. We did not see a reply lost for that reason.

@@ -51,6 +51,7 @@ func (c *conn) accept(p *pending) {
 
 func (c *conn) sendReply(p *pending) {
 	c.count(p)
+	c.limitWithholding(p)
 	c.beginReply(&p.request)
 	switch {
 	case p.err != nil:

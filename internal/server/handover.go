@@ -48,6 +48,7 @@ type mobility struct {
 	unanswered int            // pending commands of pipelines that have begun
 	lull       *sequence.Lull // nil unless one is being looked for
 	leaving    bool           // it is to close at the next
+	repliesDue time.Duration  // when the replies that it withholds must go out; zero if none is a write's
 }
 
 type parkedCommand struct {
@@ -185,12 +186,32 @@ func (c *conn) park(p *pending, command []byte) bool {
 	resendable := p.isResendable()
 	if len(c.parked) > 0 || resendable && c.isStopped(p) {
 		c.parked = append(c.parked, parkedCommand{p, command})
+		if len(c.parked) == 1 {
+			c.awaitOverdue()
+		}
 		return true
 	}
 	if resendable {
 		c.beginPipeline(p.pipeline)
 	}
 	return false
+}
+
+// awaitOverdue refuses each parked command once it is too late to start it. A hold
+// waits for its slowest connection, and can outlast the time in which a write must be answered.
+func (c *conn) awaitOverdue() {
+	c.After(c.parked[0].arrived+longestWait-c.now().Mono, func() {
+		if c.dead || c.hungUp.Load() {
+			return // see unpark
+		}
+		for len(c.parked) > 0 && c.now().Mono-c.parked[0].arrived >= longestWait {
+			c.parked[0].done(nil, errWaitedTooLong)
+			c.parked = c.parked[1:]
+		}
+		if len(c.parked) > 0 {
+			c.awaitOverdue()
+		}
+	})
 }
 
 // isResendable reports whether an untagged command would apply twice if it were sent again.

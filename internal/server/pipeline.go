@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/replica"
 )
@@ -69,10 +70,15 @@ func (c *conn) seekLull(urgent bool) bool {
 
 func (c *conn) lookForLull() {
 	if !c.lull.Look(c.Input()) && !c.ending {
+		if c.repliesDue != 0 && c.now().Mono >= c.repliesDue {
+			c.repliesDue = 0
+			c.lull.LetOut()
+		}
 		c.After(sequence.LookInterval, c.lookForLull)
 		return
 	}
 	c.lull = nil
+	c.repliesDue = 0
 	c.pipeline.ended.Store(true)
 	c.pipeline = &pipeline{}
 	if c.leaving {
@@ -81,6 +87,16 @@ func (c *conn) lookForLull() {
 }
 
 func (c *conn) withholdsReplies() bool { return c.lull != nil && c.lull.Withholds() && !c.ending }
+
+// limitWithholding sees that a lull does not keep a write's reply for longer than is promised.
+func (c *conn) limitWithholding(p *pending) {
+	if c.lull == nil || !p.is(kv.Write) {
+		return
+	}
+	if due := p.arrived + answerWithin; c.repliesDue == 0 || due < c.repliesDue {
+		c.repliesDue = due
+	}
+}
 
 // leave closes the connection between two pipelines, once all that it has taken is answered.
 // It takes the lock itself, which a client that does not read can keep from it.

@@ -106,10 +106,10 @@ func (s *Sentinel) yield(region string, claimed time.Time) {
 }
 
 // Withdraw sends all clients elsewhere before the node stops, and serves those that are slow
-// to go. If there are no Sentinel clients, it returns false at once.
-func (s *Sentinel) Withdraw() bool {
+// to go. If there are no Sentinel clients, it returns at once.
+func (s *Sentinel) Withdraw() {
 	if s.listing.Load() == nil {
-		return false
+		return
 	}
 	stop := func() {
 		s.stopping = true
@@ -117,7 +117,7 @@ func (s *Sentinel) Withdraw() bool {
 	}
 	if !s.inUse.Load() {
 		s.change(stop)
-		return false
+		return
 	}
 	s.log.Info("stopping: sending Sentinel's clients to other nodes")
 	var announced time.Time
@@ -126,7 +126,6 @@ func (s *Sentinel) Withdraw() bool {
 		announced = time.Now()
 	})
 	s.waitForClients(lingerTime-time.Since(announced), func(c server.Client) bool { return c.Port != server.SentinelPort })
-	return true
 }
 
 // A period is an interval of time. The zero one contains nothing.

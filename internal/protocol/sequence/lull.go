@@ -85,5 +85,8 @@ func (l *Lull) Look(received int, more bool) bool {
 // Withholds reports whether the host is to keep its replies back.
 func (l *Lull) Withholds() bool { return l.withheld > 0 }
 
+// LetOut stops the withholding until the next look. That can delay the lull, but never makes a false one.
+func (l *Lull) LetOut() { l.withheld = 0 }
+
 // Refuses reports whether the host is to refuse the writes that arrive.
 func (l *Lull) Refuses() bool { return l.more && l.urgentLooks > refusingLooks }

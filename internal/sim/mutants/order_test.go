@@ -77,6 +77,12 @@ func init() {
 		{"pipeline/no_lull_inside_a_stream", "server.TestNoPartingCutsALongPipeline", unitTest, []patch{
 			{"sequence.Lull.Look", `case more:`, `case false:`},
 		}},
+		{"pipeline/lull_keeps_the_promise", "server.TestALullKeepsNoWriteWaitingBeyondThePromise", unitTest, []patch{
+			{"server.conn.lookForLull", `c.repliesDue != 0`, `false`},
+		}},
+		{"pipeline/hold_keeps_the_promise", "server.TestAHoldKeepsNoWriteWaitingBeyondThePromise", unitTest, []patch{
+			{"server.conn.park", `len(c.parked) == 1`, `false`},
+		}},
 		{"pipeline/not_inside_a_command", "sim.TestARefusalCoversItsPipeline", wrongAnswer, []patch{
 			{"sequence.Queue.lookForPause", `!more &&`, `(more || true) &&`},
 		}},

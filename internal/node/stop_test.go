@@ -1,0 +1,42 @@
+package node_test
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// Behind a balancer, a stock client takes a closed connection to another node. It passes an error to its caller.
+func TestAPlainClientIsClosedAtSIGTERMAndGetsNoRefusal(t *testing.T) {
+	c := formed(t, "a", "b", "c")
+	c.await(ready, c.names()...)
+	socket, err := net.Dial("tcp", c.node("a").Client)
+	c.check(err)
+	defer func() { _ = socket.Close() }()
+	c.check(socket.SetDeadline(time.Now().Add(patience)))
+	replies := bufio.NewReader(socket)
+	ask := func(command string) (reply string) {
+		_, _ = fmt.Fprint(socket, command, "\r\n") // If it is closed, there is no reply.
+		reply, _ = replies.ReadString('\n')
+		return reply
+	}
+	c.eventually("the connection has written", func() bool { return ask("SET k v") == "+OK\r\n" })
+
+	c.signal(syscall.SIGTERM, "a")
+	for open := true; open; {
+		for _, command := range []string{"EXISTS k", "SET k v"} {
+			reply := ask(command)
+			if strings.Contains(reply, "shutting down") {
+				t.Errorf("%s got %q", command, reply)
+			}
+			open = reply != ""
+		}
+	}
+	if code := c.exitCode("a"); code != 0 {
+		t.Errorf("it exited with %d", code)
+	}
+}

@@ -1,0 +1,82 @@
+package server
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/perchdb/perch/internal/replica"
+)
+
+// followTime makes the node's clock follow simulated time, until the function that it returns has shut the node down.
+func (n *node) followTime() (stop func()) {
+	ctx, cancel := context.WithCancel(n.t.Context())
+	go func() {
+		for ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+			n.mono.Add(int64(time.Millisecond))
+		}
+	}()
+	return func() {
+		cancel()
+		_ = n.Shutdown(ctx)
+		time.Sleep(time.Minute) // for the timers
+	}
+}
+
+// The write's fate is unknown after 3 s. The search for a lull begins just before that, or
+// just before an earlier answer, and other callers on the connection draw it out.
+func TestALullKeepsNoWriteWaitingBeyondThePromise(t *testing.T) {
+	for name, part := range partings {
+		for _, answeredAfter := range []time.Duration{2500 * time.Millisecond, 3 * time.Second} {
+			synctest.Test(t, func(t *testing.T) {
+				n := newNode(t, Options{})
+				defer n.followTime()()
+				n.manual.Store(true)
+				c := n.dialPipe()
+				sent := time.Now()
+				c.exchange(0, 0, packet("INCR n"))
+				write := n.nextCall()
+				time.AfterFunc(answeredAfter, func() { write.done(nil, replica.ErrUnknown) })
+				time.Sleep(answeredAfter - 10*time.Millisecond)
+				go part(n, c)
+				go func() {
+					ping := packet("PING")
+					c.exchange(0, 390*time.Millisecond, nil, ping[:3], ping[3:], ping, ping, ping)
+				}()
+				reply := <-c.replies
+				if took := time.Since(sent); !strings.HasPrefix(reply, "-UNKNOWN") || took >= promised {
+					t.Errorf("%s: after %v, the reply is %q", name, took, reply)
+				}
+				time.Sleep(promised)
+			})
+		}
+	}
+}
+
+// A hold lasts as long as its slowest connection needs, and then for the notice to clients.
+func TestAHoldKeepsNoWriteWaitingBeyondThePromise(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNode(t, Options{})
+		defer n.followTime()()
+		hold := n.HoldWrites(everyClient)
+		time.AfterFunc(6*time.Second, hold.Release)
+		c := n.dialPipe()
+		sent := time.Now()
+		const gap = time.Second
+		c.exchange(0, gap, packet("INCR n"), packet("INCR n"))
+		for range 2 {
+			reply := <-c.replies
+			if took := time.Since(sent); !strings.HasPrefix(reply, "-TRYAGAIN") || took >= promised {
+				t.Errorf("after %v, the reply is %q", took, reply)
+			}
+			sent = sent.Add(gap)
+		}
+		time.Sleep(promised)
+		if replies := c.exchange(1, 0, packet("INCR n")); replies[0] != ":1" {
+			t.Errorf("after the hold, the reply is %q", replies[0])
+		}
+	})
+}
