@@ -71,7 +71,7 @@ func (r *Replica) watchFlows() {
 
 // stuckHop returns the peer to which this voter's probes go first, if they take too long with nothing
 // much ahead of them either way. That is the leader, or the node on a detour to it. This shows a way
-// that is dead for the log, or only late, even in a ballot's first seconds.
+// that is dead for the log, or only late, even in a ballot's first seconds if the log has been light.
 func (r *Replica) stuckHop() *peer {
 	t := &r.takeover
 	leader := r.byName[r.lead.Leader.Node]
@@ -82,7 +82,9 @@ func (r *Replica) stuckHop() *peer {
 		return nil
 	}
 	busy := r.leaderLinkIsBusy() || leader.is(wire.LargeWrite) || r.origin.bytes >= leastCarried
-	if busy || !r.mayBlameLinks() {
+	// After a busy log, this node's own old copies may be ahead of its probes.
+	draining := r.awake <= t.ballotAt+ballotDrain && r.pressure.best*leastWindow.bytes >= leastCarried
+	if busy || draining || !r.mayBlameLinks() {
 		return nil
 	}
 	return r.byName[cmp.Or(leader.logVia, leader.Node)]

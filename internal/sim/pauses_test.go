@@ -114,15 +114,22 @@ func TestLeadersThatFreezeAsTheyTakeOver(t *testing.T) {
 }
 
 func TestBackupWithoutALeaseIsPassedOver(t *testing.T) {
-	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
-		leader, _ := w.cast()
-		ill := w.Node(leader.Status().Backups[0])
-		starve(ill)
-		leader.set("k", "v")
-		w.Run(time.Second)
-		leader.Pause()
-		if w.awaitNewLeader(leader) == ill {
-			w.Failf("too slow: %s is behind and holds no lease, and was made the leader", ill)
-		}
-	})
+	scenario(t, even(5, 0, replica.Tuning{}), starveTheFirstBackup)
+}
+
+// Among equal distances, jitter alone may take the backup's place from it.
+func TestBestPlacedBackupWithoutALeaseIsPassedOver(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, starveTheFirstBackup)
+}
+
+func starveTheFirstBackup(w *World) {
+	leader, _ := w.cast()
+	ill := w.Node(leader.Status().Backups[0])
+	starve(ill)
+	leader.set("k", "v")
+	w.Run(time.Second)
+	leader.Pause()
+	if w.awaitNewLeader(leader) == ill {
+		w.Failf("too slow: %s is behind and holds no lease, and was made the leader", ill)
+	}
 }
