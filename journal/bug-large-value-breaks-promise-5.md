@@ -21,3 +21,6 @@ A leader whose log is stuck, but whose reports pass, is replaced at least 1.5 s 
 
 ## What failed
 The fixes for [two sick voters](bug-two-sick-voters-pass-the-lead-for-ever.md) and [a leader without a majority](bug-leader-without-a-majority-is-kept.md) at first made this worse: 4.8 s and three takeovers.
+
+## A test that was changed
+`TestWritesResumeSoonAfterALongPromiseWasLost` now sends its 2 MiB as 64 values in place of 32. With large values the first ballot lasted until they were chosen, so no promise was long, and its mutant survived.

@@ -27,3 +27,6 @@ The first test had equal distances, where jitter decides the ranking and so some
 
 At first every voter that had been replaced came last. On links that lose packets, where leaders are replaced every few seconds, that soon sent the lead to the farthest region.
 Ranking them last only while patience was doubled took 2 to 3 s, because the two sick voters served each other and so were slow to double theirs.
+
+## A test that was changed
+`TestLeaderPausesAfterPatienceHasGrown` has a second outage, of 18 s. With the new order of leaders, the one of 20 s ended just as voters were giving up on a ballot anyway, and its mutant survived.

@@ -60,7 +60,7 @@ func TestBurstOnNarrowLinksPasses(t *testing.T) {
 // While the log's lane carries nothing, ballots fail and patience grows. A promise that
 // is lost meanwhile may be long, and so not due to be repeated for long either.
 func TestWritesResumeSoonAfterALongPromiseWasLost(t *testing.T) {
-	value := strings.Repeat("v", 64<<10)
+	value := strings.Repeat("v", 32<<10) // A large write would keep the first ballot until the burst was chosen.
 	for _, outage := range []time.Duration{time.Minute, 2 * time.Minute} {
 		t.Run(outage.String(), func(t *testing.T) {
 			scenario(t, Options{Voters: 3, RoundTrip: 100 * ms}, func(w *World) {
@@ -71,7 +71,7 @@ func TestWritesResumeSoonAfterALongPromiseWasLost(t *testing.T) {
 					}
 				}
 				setSyncTime(time.Second) // so the burst reaches all, and is not chosen in this ballot
-				for i := range 32 {
+				for i := range 64 {
 					leader.send("SET", fmt.Sprint(i), value)
 				}
 				w.Run(100 * ms)

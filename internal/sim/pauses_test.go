@@ -83,16 +83,21 @@ func TestPausesLeaveNoPatienceForADeafLeader(t *testing.T) {
 }
 
 // Ballots fail while the log's lane carries nothing, and patience grows to many seconds.
+// The outages end at different ages of a ballot, since voters soon give up on an old one anyway.
 func TestLeaderPausesAfterPatienceHasGrown(t *testing.T) {
-	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
-		_, others := w.cast()
-		mend := w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) { return m.Body.Lane() == wire.LogLane, 0 })
-		w.Run(20 * time.Second)
-		mend()
-		others[0].set("k", "v")
-		w.Run(500 * ms)
-		w.atMost("resume", w.pauseLeader(), time.Second)
-	})
+	for _, outage := range []time.Duration{18 * time.Second, 20 * time.Second} {
+		t.Run(outage.String(), func(t *testing.T) {
+			scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
+				_, others := w.cast()
+				mend := w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) { return m.Body.Lane() == wire.LogLane, 0 })
+				w.Run(outage)
+				mend()
+				others[0].set("k", "v")
+				w.Run(500 * ms)
+				w.atMost("resume", w.pauseLeader(), time.Second)
+			})
+		})
+	}
 }
 
 // A long tail can keep each new leader too busy to speak. Patience must outgrow that.
