@@ -20,3 +20,6 @@ The roll call also moved the simulator's draws, and four other mutants had been 
 **Cost.** A restart from disks, and the founding of a cluster, take up to a round trip and 50 ms more. Until a majority has joined, the others learn what is chosen from the ballot's owner alone.
 
 **Rejected.** The owner could ignore the incarnations that it has seen replaced in the log. That misses those that never joined, and promises that it already holds.
+
+**Second reading.** The script that found the bug now stops early, also in its control, because the second voter ignores the late report of a process that it has seen outlived. With that rule taken out, the same 11 seeds as before reach the end of that script, and none forks.
+The adapted test differs only in restarting that voter first, and it also fails if no seed reaches its end. The Spin model never covered restarts from disks, and says so.

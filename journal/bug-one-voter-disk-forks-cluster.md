@@ -21,3 +21,10 @@ The file is ignored by a node that has joined, and where the old disks would hav
 
 **Cost.** Reports have a new flag, and promises a new field. After a restart of the majority, a file that lists a silent voter which was removed, or not yet added, can keep the cluster waiting until that node is started or the file corrected.
 So can a founder that restarts with the file of another attempt, as seed 183 of `TestOperatorSeeds` showed. The simulated operator now follows the node's advice, as does `TestR14RestartGoesOnOnceTheFileIsCorrected`.
+
+**Second reading.** Every new voter was empty before it was added. Late or repeated reports from those days made an old disk take the new voters for empty, and it restarted alone and forked the log.
+A voter now believes such a word only once the node has answered a renewal from its present process (`TestR14LateWordOfAnEmptyNewcomerDoesNotCount`, with a mutant).
+These answers are not held to one instant, as the roll's are. To abuse that, all the new voters would have to be emptied in turn while the old disk runs, and no test has shown it.
+
+No case was found in which the rule for ignoring the file is unsafe. The stated cost is real, though. If a voter was replaced under a new name and one voter's file still lists the old one, a restart of the majority waits until that file is corrected.
+The simulated operator restarted any node that asked for a correction, which could hide a node that asks wrongly. It now leaves a node alone whose file was right.

@@ -10,3 +10,6 @@ A holder on that side answered with a value that the larger side had overwritten
 **Fix and cost.** Those of [two processes under one name](bug-two-processes-one-name.md). The voter that holds the `Join` raises its floor, which ends the holder's lease before the new process is a witness.
 
 **Tests.** `TestR4ReplacedVoterThatStillRunsGivesNoLease`, and its variants `…UnderR10` and `…WithoutATakeover`. The last kills the mutant `R4/floor_after_a_join` in every seed.
+
+**Second reading.** The same stale read came back if the name was removed instead of joined. That is fixed: see [the other file](bug-two-processes-one-name.md).
+The floor cannot outrun the log for good, since a node's highest slot never falls and the leader fills up to it.

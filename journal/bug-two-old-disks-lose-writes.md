@@ -27,3 +27,7 @@ Existing tests that changed:
 - To need every *disk* leaves five voters waiting for ever beside one empty disk.
 - A first sketch had an empty voter repeat each slot that it heard proposed, and counted whole disks in any incarnation. That leaves the fork of `TestR14OldDisksInTurnCannotReviveARestartsLeader`, in which only one disk is ever bad.
 - The roll call takes longer than a takeover. Crediting that time to the new leader as progress also halved the voters' patience again. With 300 ms round trips and a short patience, one random seed then never finished a ballot. `TestR14RestartOutlastsAShortPatience` is that case.
+
+**Second reading.** No lost write was found, by reading or in new seeds of `TestMinoritySeeds`. Seed 701150 made no progress: a slow restart of five voters chose a removal from its tail, which left three disks of four.
+That needs `perch recover`, as the nodes said, but the simulated operator had looked only once, before it. It now goes on looking, within the same time limit, and `TestR14RestartThatChoosesARemovalCanBeRecovered` is the scenario.
+The mutant `R14/one_more_than_a_majority` is held by a fork in the simulator again, and the two inits that share a voter are back beside those that share a reader.

@@ -20,3 +20,11 @@ A voter that is told to stop waits for such a neighbour for up to 3.5 s, where i
 A node that has not seen a `Join` chosen half a second after the voters received it has no lease until it does.
 
 **What no fix can reach.** Copies of a majority of the voters, or of a sole voter, are simply a second cluster.
+
+**Second reading.** Two relatives gave stale reads in the simulator, in every seed, and are fixed. Both come of a name that is *removed* while two processes run under it.
+- A process that finds its name removed is a witness without any `Join`, so neither rule covered it, and it vouched for earlier writes without the other process's debts.
+  A change of members now raises the floors as a `Join` does, and such a process waits 2.65 s after it has seen its removal chosen.
+  The tests are `TestR4RemovedVoterThatStillRunsGivesNoLease` and `…ServesNothingStale`, each with a mutant.
+  The cost is that wait, if a removal needs the word of a removed voter that restarted. A node that has not seen a change of members chosen half a second after the voters received it also has no lease until it does.
+- An old process that caught up past its successor's `Join` *and* its removal in one step no longer saw itself replaced, and vouched in its last report.
+  It now stops being a witness for good when it applies the `Join` (`TestR4ReplacedVoterIsNoWitnessOnceItsNameIsRemoved`).

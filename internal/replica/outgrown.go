@@ -63,10 +63,13 @@ func (r *Replica) newcomers() (nodes []wire.NodeID) {
 	return nodes
 }
 
-// callNewcomers has reports sent to the newcomers, so that one which is empty answers.
+// callNewcomers has reports sent to the newcomers. One that may be empty also gets a renewal, which
+// asks for no lease, but dates its answer.
 func (r *Replica) callNewcomers() {
 	for _, node := range r.newcomers() {
-		r.peer(node)
+		if p := r.peer(node); p != r.self && p.cluster == 0 {
+			r.send(p, r.holder.Request(r.now.Mono, 0))
+		}
 	}
 }
 
@@ -80,7 +83,13 @@ func (r *Replica) unheardNewcomers() (names []string) {
 }
 
 // isReporting reports whether a peer is heard, and has said how far its log of this era goes.
-func (p *peer) isReporting() bool { return !p.silent && p.apart == nil && p.report.Seq > 0 }
+// Every node was empty before it was added, so a word from those days must not count.
+func (p *peer) isReporting() bool {
+	if p.cluster == 0 && p.aliveAt == 0 {
+		return false
+	}
+	return !p.silent && p.apart == nil && p.report.Seq > 0
+}
 
 // newcomersToAsk returns the newcomers that have data, if a restart is under way. This node's promise
 // names them, since the ballot's owner may have an older file.

@@ -16,6 +16,9 @@ import (
 //
 // A majority accepted the Join, so every lease has a grant from one of them. By then that grant
 // has run out, or has a floor that its holder can reach only by applying the Join.
+//
+// A process that finds its name removed cannot join, yet may be a witness (see mayWitness). For it,
+// the change of members stands in for the Join in both rules.
 const (
 	// joinNotice lets a healthy holder see a Join chosen before its grants depend on that.
 	joinNotice = 500 * time.Millisecond
@@ -39,7 +42,8 @@ type heldJoin struct {
 
 // hold notes an entry that this node is about to accept.
 func (t *twins) hold(e *wire.Entry, now time.Duration) {
-	if e.Join != nil && e.Join.Replaces != 0 {
+	replaces := e.Join != nil && e.Join.Replaces != 0
+	if replaces || e.Members != nil {
 		t.leastFloor(now) // A reader never asks, and would keep them all.
 		t.recent = append(t.recent, heldJoin{e.Slot, now})
 	}
@@ -54,17 +58,16 @@ func (t *twins) leastFloor(now time.Duration) wire.Slot {
 	return t.floor
 }
 
-// isReplaced reports whether the log names another incarnation in place of this one. This node then
-// halts, but may still send a report. That must vouch for nothing, since it lacks its successor's debts.
-func (r *Replica) isReplaced() bool {
-	named := r.self.member.Incarnation
-	return r.life.joinedAt != 0 && named != 0 && named != r.self.Incarnation
+// watchRemoval starts the wait of a process that has not joined, when it first sees that it is no member.
+func (t *twins) watchRemoval(isMember bool, now time.Duration) {
+	if isMember {
+		t.witnessAt = 0
+	} else if t.witnessAt == 0 {
+		t.witnessAt = now + joinSettles
+	}
 }
 
 // knowsItsDebts reports whether no lease can rest on another incarnation of this node.
 func (r *Replica) knowsItsDebts() bool {
-	if r.isReplaced() {
-		return false
-	}
 	return r.grantor.Sure(r.now.Mono) && r.now.Mono >= r.life.twins.witnessAt
 }

@@ -53,6 +53,15 @@ func TestInitWithAnEditedFileDoesNotFinishAnother(t *testing.T) {
 	})
 }
 
+func TestOfTwoInitsThatShareAVoterOneFormsACluster(t *testing.T) {
+	scenario(t, unformed(9), func(w *World) {
+		nodes := w.Nodes()
+		w.Init(FileOf(chosenNodes(nodes, 0, 1, 2, 3, 8), nil))
+		w.Init(FileOf(nodes[4:], nil))
+		w.Run(5 * time.Second)
+	})
+}
+
 // The node that they share is a reader, which a restart from disks would not wait for.
 func TestOfTwoInitsThatShareANodeOneFormsACluster(t *testing.T) {
 	scenario(t, unformed(7), func(w *World) {

@@ -138,6 +138,43 @@ func TestR14OwnerWithAnOldFileAsksTheNewVotersToo(t *testing.T) {
 	})
 }
 
+// The new voters were empty before they were added. What they said then reaches the old disk long after.
+func TestR14LateWordOfAnEmptyNewcomerDoesNotCount(t *testing.T) {
+	scenario(t, even(1, 0, lenient), func(w *World) {
+		old, _ := w.cast()
+		disk := old.CopyDisk()
+		var late []func()
+		stop := w.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
+			if to == old && m.Cluster == 0 {
+				late = append(late, func() { from.Link(to).carry(m, 0) })
+			}
+			return false, 0
+		})
+		added := []*Node{w.NewNode(old.Region), w.NewNode(old.Region)}
+		for _, n := range added {
+			old.AddMember(n).Must()
+			w.awaitServing(n)
+		}
+		stop()
+		w.Run(3 * time.Second)
+		grow(w, added)
+		split([]*Node{old}, added)
+		w.Run(100 * ms) // for what is on its way to arrive
+		old.restartOn(disk)
+		w.Run(2 * time.Second)
+		old.Links().Mend()
+		stop = withhold(old, func(m *wire.Message) bool { return true })
+		for range 60 {
+			for _, deliver := range late {
+				deliver()
+			}
+			w.Run(50 * ms)
+		}
+		old.mustRefuse("k")
+		stop()
+	})
+}
+
 // A file that is ahead of the log, or still has a dead voter that was removed, need not stop a restart.
 func TestR14RestartGoesOnBesideAHarmlessFile(t *testing.T) {
 	t.Run("removed", func(t *testing.T) {

@@ -25,6 +25,7 @@ type process struct {
 
 	incarnation wire.Incarnation
 	origin      time.Duration // what Mono would have read when the run began
+	fileVoters  []wire.NodeID // as it read them at its start
 	replica     *replica.Replica
 	gate        *gate.Gate
 	machine     *kv.Machine
@@ -99,12 +100,13 @@ func newProcess(n *Node) *process {
 	p.machine, p.reader, p.onTimer = kv.NewMachine(p.store), kv.NewReader(p.store, p.clock), p.flushIfDue
 	p.machine.Once = w.options.Once
 	p.dice = sample.Dice(^p.incarnation)
+	p.fileVoters = n.fileVoters()
 	p.replica = replica.New(replica.Config{
 		Self:           wire.Peer{Node: n.Name, Incarnation: p.incarnation},
 		MaxClockOffset: n.MaxClockOffset,
 		TimeDaemon:     p.timeDaemon(),
 		InFile:         inFile(n.File),
-		FileVoters:     n.fileVoters(),
+		FileVoters:     p.fileVoters,
 		TokenMemory:    n.tokenMemory(),
 		Clock:          p.clock,
 		Stopwatch:      func() time.Duration { return p.owed },

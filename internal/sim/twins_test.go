@@ -101,30 +101,107 @@ func TestR4ReplacedVoterThatStillRunsServesNothingStale(t *testing.T) {
 // The old process catches up past its successor's Join and a write, all in one step, and reports as it halts. With the
 // leader and one more, it would be a majority that owes nothing to a holder whose grants come from the others.
 func TestR4ReplacedVoterIsNoWitnessAsItHalts(t *testing.T) {
-	scenario(t, even(5, 0, longLeases), func(w *World) {
-		leader, others := w.cast()
-		holder, old, fourth := others[0], others[2], others[3]
-		old.SyncTime = 5 * ms // so that its reports do not wait for its saves
-		leader.set("k", "old")
-		w.Run(time.Second)
-		old.Links().Cut(Drop)
-		replacement := old.replace()
-		Between(old, replacement).Cut(Drop)
-		w.awaitServing(replacement)
+	scenario(t, even(5, 0, longLeases), func(w *World) { haltAfterAWrite(w, false) })
+}
 
-		// Only the holder, one more voter and the replacement go on granting to the holder.
-		split([]*Node{holder, replacement}, []*Node{leader, fourth})
-		starve(holder)
-		w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) { return m.Via != "", 0 })
-		w.Run(3 * time.Second)
-		write := leader.send("SET", "k", "new")
+// The same step goes on to the successor's removal, after which the log names no incarnation at all.
+func TestR4ReplacedVoterIsNoWitnessOnceItsNameIsRemoved(t *testing.T) {
+	scenario(t, even(5, 0, longLeases), func(w *World) { haltAfterAWrite(w, true) })
+}
+
+func haltAfterAWrite(w *World, removed bool) {
+	leader, others := w.cast()
+	holder, old, fourth := others[0], others[2], others[3]
+	old.SyncTime = 5 * ms // so that its reports do not wait for its saves
+	leader.set("k", "old")
+	w.Run(time.Second)
+	old.Links().Cut(Drop)
+	replacement := old.replace()
+	Between(old, replacement).Cut(Drop)
+	w.awaitServing(replacement)
+
+	// Only the holder, one more voter and the replacement go on granting to the holder.
+	split([]*Node{holder, replacement}, []*Node{leader, fourth})
+	starve(holder)
+	w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) { return m.Via != "", 0 })
+	w.Run(3 * time.Second)
+	write := leader.send("SET", "k", "new")
+	w.Run(100 * ms)
+	if removed {
+		leader.RemoveMember(replacement)
+		w.Run(100 * ms)
+	}
+
+	keepOldAddress(old, leader)
+	Between(old, leader).Mend()
+	write.Then(func(*Request) { holder.send("GET", "k") })
+	w.Await("the old process halts", 2*time.Second, func() bool { return !old.Up() })
+	w.Run(time.Second)
+}
+
+// One voter of five is taken for dead and removed, and another machine is started under its name. That one never joins,
+// but it may vouch for the slots up to the removal. The network splits just after those have reached one voter of the smaller side.
+func TestR4RemovedVoterThatStillRunsGivesNoLease(t *testing.T) {
+	scenario(t, even(5, 0, replica.Tuning{Lenient: true, Patience: time.Minute}), func(w *World) {
+		leader, others := w.cast()
+		holder, between, old, fourth := others[0], others[1], others[2], others[3]
+		leader.set("ban", "none")
+		w.Run(time.Second)
+		disk := old.CopyDisk()
+		split([]*Node{old}, []*Node{leader, fourth})
+		w.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
+			return m.Via != "" || is[*wire.Append](m) && (to == holder || to == old), 0
+		})
+		write := leader.send("SET", "ban", "cheating")
+		write.Then(func(*Request) { holder.send("GET", "ban") })
+		w.Run(10 * ms)
+		leader.RemoveMember(old)
 		w.Run(100 * ms)
 
-		keepOldAddress(old, leader)
-		Between(old, leader).Mend()
-		write.Then(func(*Request) { holder.send("GET", "k") })
-		w.Await("the old process halts", 2*time.Second, func() bool { return !old.Up() })
+		replacement := old.replace()
+		replacement.restartOn(disk)
+		split([]*Node{holder, between, old}, []*Node{leader, fourth, replacement})
+		keepOldAddress(old, holder, between)
+		w.Run(2 * time.Second)
+		holder.poll("ban", 2*time.Second)
+		w.filters = nil
+		old.Crash()
+		replacement.Crash()
+		replacement.halted = true
+	})
+}
+
+// The other machine has run for a while when the name is removed, so its wait from its start is over.
+// The grants that were given just before the removal are still live.
+func TestR4RemovedVoterThatStillRunsServesNothingStale(t *testing.T) {
+	tuning := longLeases
+	tuning.Patience = time.Minute
+	scenario(t, even(3, 0, tuning), func(w *World) {
+		leader, others := w.cast()
+		old, between := others[0], others[1]
+		leader.set("k", "old")
 		w.Run(time.Second)
+		disk := old.CopyDisk()
+		split([]*Node{old}, []*Node{leader})
+		replacement := old.replace()
+		replacement.restartOn(disk)
+		split([]*Node{replacement}, []*Node{between, old})
+		w.Intercept(func(_, to *Node, m *wire.Message) (bool, time.Duration) {
+			return m.Via != "" || isJoin(m) || to == old && is[*wire.Append](m), 0
+		})
+		keepOldAddress(old, between)
+		w.Run(3 * time.Second)
+		if !old.Leased() {
+			w.Failf("the script did not keep the old process's lease alive")
+		}
+		leader.send("SET", "k", "new").Then(func(*Request) { old.send("GET", "k") })
+		w.Run(10 * ms)
+		leader.RemoveMember(old)
+		w.Run(4 * time.Second)
+		w.filters = nil
+		old.Crash()
+		replacement.Crash()
+		replacement.halted = true
 	})
 }
 
