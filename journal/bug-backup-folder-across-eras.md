@@ -19,3 +19,9 @@ that of the latest era which has chosen a slot. No merge can be right there, sin
 If two recoveries on old disks have both written, and a third has failed since, the folders may not show which side served last. The command says so.
 
 **Cost.** None.
+
+**Second reading.** The command took a recovery's era for the latest even after the old era had overruled it. Given the folders of [former voters](bug-former-voters-replace-a-running-majority.md) and of the real cluster, it told the operator
+to restore the first alone (4 seeds of 4). A recovery now replaces no era whose ballot has risen above its own (`TestSalvageNamesNoSideThatWasOverruled`, mutant `salvage/overruled_side_is_not_named`).
+The command then says that the folders do not show which side served last. It says the same if the old era rose before an old disk lost it, since the ballots are alike in both cases.
+
+In 400 seeds with changes of members, every merge of a majority had all chosen writes.

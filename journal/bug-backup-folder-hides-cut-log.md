@@ -15,3 +15,5 @@ The command gave the store no logger.
 That is one reason to name the folders of all the nodes that are left.
 
 **Cost.** None.
+
+**Second reading.** A real log whose write-ahead files were cut to nothing was refused too.

@@ -18,3 +18,5 @@ are dropped (`hasOutlived` in `replica/peers.go`). They are heard again if the p
 - `TestR14LatePromisesOfRebuiltVotersCannotUndoAWrite` restarts the receiver of the late report first, so that it has never heard the dead process.
 
 **The cost.** Up to 128 bytes for each peer.
+
+**Second reading.** We found no right answer that rests on a dropped message. Both changed tests still fail their mutants.

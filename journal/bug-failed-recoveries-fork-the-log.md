@@ -16,3 +16,6 @@ Status: fixed.
 **The tests.** `TestR14CatchingUpInARivalRecoveryIsRemembered`, `TestR14CatchingUpInARivalRecoveryCountsAtOnce` and `TestR14ProposalOfAFailedRecoveryStaysInItsEra`, each with a mutant.
 
 **The cost.** In a cluster that has had a forced recovery, a node that catches up saves its vote with each batch.
+
+**Second reading.** We read the rules for what a disk remembers as chosen, beside the rule that a restart hears every voter, and found no fault. Four mutants now also accept the message of the fork detector.
+That is as strict, since it is given only when two chosen logs of one era differ.

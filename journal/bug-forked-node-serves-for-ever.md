@@ -21,3 +21,6 @@ Every other simulated run fails if any node reports a difference.
 A voter whose log has forked no longer counts toward a majority, even if that leaves too few.
 
 **What remains.** Logs cannot be compared across more than 64 changes of leader. Such a node is compared once it has caught up, and a snapshot may have replaced its data by then.
+
+**Second reading.** With five voters, one forked voter could stop both a restart and `perch recover`. It counted as heard, so the other four waited for a restart, which needs its dropped answers (4 seeds of 4).
+It now counts as absent, and the command goes on without it (`TestR21RecoveryGoesOnWithoutAForkedVoter/five`, mutant `R21/forked_voter_is_absent`).

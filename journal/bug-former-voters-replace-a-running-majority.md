@@ -12,3 +12,5 @@ When the network healed, the voters that had run all along began to set their da
 **The test.** `TestR14RecoveryOfFormerVotersYieldsToARunningMajority`, with the mutant `R14/running_majority_outlives`.
 
 **The cost.** Reports carry the version of the members while a peer of another era is heard.
+
+**Second reading.** The fix holds, but the backup commands [took the side that had been overruled](bug-backup-folder-across-eras.md).

@@ -14,3 +14,5 @@ Status: fixed.
 `sim.TestAnImportThatDozedThroughAnotherWritesNothing` now delays `FENCEBY` where it delayed `FENCE`.
 
 **Cost.** One more command. Two runs on either side of a restore still draw the same number once in four billion times. This `perch import` needs nodes that know `FENCEBY`.
+
+**Second reading.** We went through restores from before, during and after a run, and a step that arrives late, and found no fault. A run that outlives a restore is also stopped by its check of the log's id.

@@ -13,3 +13,5 @@ An incarnation belongs to one process, so the order cannot reach another cluster
 **The test.** `TestR14LateOrderToRecoverGivesNoConsent`, with the mutants `R14/order_names_its_process` and `R14/order_is_dated`.
 
 **The cost.** The `perch recover` of an earlier release is refused by these nodes.
+
+**Second reading.** We read the fix, and found no fault.

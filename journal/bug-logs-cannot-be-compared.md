@@ -22,3 +22,6 @@ So the number of leaders no longer matters, and slots that a recovery kept need 
 So the voter keeps its data and serves nothing, and the way on is a backup from the folders. It takes a voter that has been down ever since the upgrade.
 
 By reasoning, the same is left for a voter that has missed over 64 leaders and also either over 16 recoveries, or one that chose only what it found and was followed by another.
+
+**Second reading.** We found no way for a `Branch` to reach a log of which it is not true. On real processes, b12bfda and 580e070 each ran a recovery and were then killed under load. This release recovered from
+one of their voters and the sleeper, and made a backup from folders of different eras. No acknowledged write was lost.

@@ -14,3 +14,6 @@ nothing replaces nothing. The command names each node of another era, and says h
 `node.TestBackupsOfAForkedClusterTakeTheSideThatWentOn`.
 
 **Cost.** Two more fields in a node's status, `era` and `kept`.
+
+**Second reading.** A recovery may choose only slots that it found, and then be overruled by the old era. Given the status of such a node and of one that went on, the command took the first.
+[The same mend](bug-backup-folder-across-eras.md) covers it, and the test has the case. If an old era rose before an old disk lost it, the command now takes the node that has saved the most, and names the other.

@@ -15,3 +15,10 @@ Status: fixed.
 **The cost.** Each entry has 8 more bytes in memory, and each batch 9 on the wire and the disk.
 
 **What we did not do.** Ranking the entries by the ancestry of their eras also passes the first case. It does not stop the lost change of members.
+
+**Second reading.** The same loss was still possible. `voidFrom` did nothing if the log's last slot was void already. But a node can void a long tail, and then take a failing recovery's proposals
+for the first of those slots. They stayed, and displaced an acknowledged write in 4 seeds of 4 (`TestR14LeftoversBeforeVoidSlotsOutrankNothing`, mutant `R14/leftovers_before_void_slots`).
+It now voids all that lies between this era's entries and the void ones.
+
+We also played 9,000 episodes with three rollbacks, and traced the 14 that failed. Ten lost a write in a restart at which most disks were old. In one the judge looked at the disks only after a further rollback.
+Three were stuck: two voters were left, one had an old disk, and their logs really differed. That is the [case for a backup](stranded-voters.md#what-remains).

@@ -14,3 +14,5 @@ measured in the background, so its damage comes back as an error and cannot end 
 **Tests.** `node.TestSkipLogStillUsesTheGoodLogs` and `store.TestACopyWithoutTheLogTakesTheLatestWholeState`. Both fail without the fix.
 
 **Cost.** A damaged folder is opened twice.
+
+**Second reading.** On real folders we removed the log's folder, emptied it, and removed its write-ahead files. Each was refused without the flag. With it, the backup reached the same position as with both logs whole.

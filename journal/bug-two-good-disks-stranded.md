@@ -38,3 +38,10 @@ The backups of such disks have [their own entry](bug-backup-folder-across-eras.m
 Seed 1090356 of `TestOperatorSeeds` and seed 11778 of `TestRecoverySeeds` failed only in work that did not land, each with a reader that stayed on probation. They pass here and are kept. We did not trace the first.
 
 **The cost.** See [the design](stranded-voters.md#the-design).
+
+**Second reading.** We followed the guide on real processes, under load. We lost a region and replaced its voter, recovered twice with different pairs, and restored from the folders. All 25,827 acknowledged writes came back.
+The guide did not say that running voters need the new file when the others come back at new addresses, and now does.
+
+The changed tests are right, and none is less strict. The check of lossy runs still excuses every answer between the copy and the rollback, even one that a good disk of the recovery held.
+
+Seed 1090356 has nothing to do with recovery. The simulated operator's file put a reader into a region 300 ms away. The reader took the log from a node there, so it was always one hop late, and the voters rightly kept it on probation.

@@ -18,3 +18,5 @@ it sent after it first heard of that ballot (`prevailsOver` in `replica/era.go`)
 **The cost.** A node that has to set its data aside does so about one round trip later. Reports have one more field.
 
 **What we did not do.** A node could refuse to yield while it hears a majority of its own. That fails when its partner is briefly down, and two sides with different members would then never come together.
+
+**Second reading.** We tried by reasoning a stale report beside a fresh answer to a renewal, and an answer meant for an earlier process of the leader. Neither gives a false proof. We did not try it on real processes.

@@ -31,6 +31,10 @@ func TestSalvagePassesOverTheSideThatARecoveryLeftOut(t *testing.T) {
 			{Name: "recovered", Era: first, Kept: 20, Chosen: 40, Saved: 40},
 			{Name: "tried", Era: failed, Kept: 220, Chosen: 220, Saved: 220},
 		},
+		"went-on": { // The recovery chose only what it found, and the old era has overruled it.
+			{Name: "tried", Era: first, Kept: 20, Chosen: 40, Saved: 20},
+			{Name: "went-on", Era: wire.Era(0).Above(first), Chosen: 220, Saved: 220},
+		},
 		"ahead": {
 			{Name: "tried", Era: failed, Kept: 20, Chosen: 20, Saved: 20},
 			{Name: "ahead", Chosen: 220, Saved: 220},

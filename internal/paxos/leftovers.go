@@ -1,6 +1,8 @@
 package paxos
 
 import (
+	"sort"
+
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -48,20 +50,17 @@ func hasParted(chosen lineage.Lineage, e *wire.Entry) bool {
 	return author != 0 && differ(e.Author, author)
 }
 
-// voidFrom voids the leftovers of other eras, from a slot on. Ballots only fall along the
-// leftovers, so those are the last ones.
+// voidFrom voids the leftovers of other eras, from a slot on. Ballots only fall along the leftovers,
+// so those lie between the ones of this era and the ones that are void already.
 func (l *Log) voidFrom(first wire.Slot) {
-	if first > l.highest {
-		return
-	}
-	if last := l.At(l.highest); last.Ballot.Era == l.ballot.Era || IsVoid(last) {
-		return
-	}
-	for slot := first; slot <= l.highest; slot++ {
-		if e := l.At(slot); e.Ballot.Era != l.ballot.Era {
-			e.Ballot = void
-			l.unsaved = append(l.unsaved, *e)
-		}
+	ofThisEra := sort.Search(int(l.highest+1-first), func(i int) bool {
+		e := l.At(first + wire.Slot(i))
+		return e.Ballot.Era != l.ballot.Era || IsVoid(e)
+	})
+	for slot := first + wire.Slot(ofThisEra); slot <= l.highest && !IsVoid(l.At(slot)); slot++ {
+		e := l.At(slot)
+		e.Ballot = void
+		l.unsaved = append(l.unsaved, *e)
 	}
 }
 

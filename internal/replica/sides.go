@@ -44,20 +44,21 @@ func (s Side) agrees(o Side) bool {
 
 // Replaces reports whether a forced recovery went on from the other side's era, or beside it, and
 // has chosen slots that this side holds. A recovery that chose nothing replaces nothing, however
-// high its ballot is.
+// high its ballot is. Nor does one above which the other era has risen: that era may have overruled it.
 func (s Side) Replaces(o Side) bool {
 	own := source(s.Ballot, s.Chosen)
 	other := source(o.Ballot, o.Chosen)
 	switch {
 	case own == other, own == 0:
 		return false
+	case other == o.Ballot.Era.Tag() && o.Ballot.Era > s.Ballot.Era:
+		return false
 	case other == 0, other == s.Ballot.Era.Parent():
 		return true
 	case s.Lineage.LastRunOf(other, s.Chosen) != 0:
 		return true
 	}
-	bothHaveChosen := own == s.Ballot.Era.Tag() && other == o.Ballot.Era.Tag()
-	return bothHaveChosen && s.Ballot.Era > o.Ballot.Era
+	return own == s.Ballot.Era.Tag() && other == o.Ballot.Era.Tag() // Both have chosen, and this one ranks higher.
 }
 
 // SidesError says that Merge was given disks whose logs differ, or cannot be compared.

@@ -317,29 +317,35 @@ func TestR14EraThatBeginsLikeItsParentIsNotPassedOver(t *testing.T) {
 // rest, they pass for a majority, and an operator recovers them. The voters that ran all along must prevail.
 func TestR14RecoveryOfFormerVotersYieldsToARunningMajority(t *testing.T) {
 	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
-		w.cast()
-		w.acceptLosses()
-		former, running := w.Nodes()[:2], w.Nodes()[2:]
-		forgetful, replaced := former[0], former[1]
-		old := forgetful.CopyDisk()
-		replaced.Crash()
-		w.awaitServing(forgetful, running[0], running[1])
-		running[0].Promote(running[1]).Must()
-		w.Run(time.Second)
-		running[0].RemoveMember(replaced).Must()
-
-		links := split(former, running)
-		forgetful.restartOn(old)
-		replaced.Start()
-		w.Run(2 * time.Second)
-		forgetful.Recover().Must()
-		w.awaitServing(w.Nodes()...)
-		running[0].set("k", "acknowledged")
+		forgetful, replaced, running, links := recoverFormerVoters(w)
 		links.Mend()
 		w.Run(10 * time.Second)
 		replaced.Crash()
 		w.mustKeepWhatWasAcknowledged(append([]*Node{forgetful}, running...))
 	})
+}
+
+func recoverFormerVoters(w *World) (forgetful, replaced *Node, running []*Node, links Links) {
+	w.cast()
+	w.acceptLosses()
+	former := w.Nodes()[:2]
+	running = w.Nodes()[2:]
+	forgetful, replaced = former[0], former[1]
+	old := forgetful.CopyDisk()
+	replaced.Crash()
+	w.awaitServing(forgetful, running[0], running[1])
+	running[0].Promote(running[1]).Must()
+	w.Run(time.Second)
+	running[0].RemoveMember(replaced).Must()
+
+	links = split(former, running)
+	forgetful.restartOn(old)
+	replaced.Start()
+	w.Run(2 * time.Second)
+	forgetful.Recover().Must()
+	w.awaitServing(w.Nodes()...)
+	running[0].set("k", "acknowledged")
+	return forgetful, replaced, running, links
 }
 
 // An old disk has let two eras choose different slots. The one with the lower ballot has a majority of the

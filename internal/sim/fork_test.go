@@ -164,25 +164,29 @@ func TestR21OldDiskThatWentOnAloneStopsWhenItMeetsTheCluster(t *testing.T) {
 	})
 }
 
-// No majority has joined, so the forked voter keeps its data, and the restart lacks a disk.
+// No majority has joined, so the forked voter keeps its data. A restart cannot hear it, even if the others have enough disks.
 func TestR21RecoveryGoesOnWithoutAForkedVoter(t *testing.T) {
-	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
-		lost := rollBackVoters(w, 2, 1)
-		w.Run(200 * ms)
-		for _, n := range w.Nodes() {
-			n.crashAfterSync()
-		}
-		w.Run(200 * ms)
-		voter := w.Voters()[0]
-		w.expectFork(voter)
-		voter.SwapDisk(lost)
-		w.Heal()
-		w.Run(5 * time.Second)
-		voter.mustRefuse("k")
-		if err := w.PerchRecover().Wait(recoverWithin); err != nil {
-			w.Failf("no progress: %v", err)
-		}
-	})
+	for name, voters := range map[string]int{"three": 3, "five": 5} {
+		t.Run(name, func(t *testing.T) { scenario(t, even(voters, 0, replica.Tuning{}), recoverBesideAForkedVoter) })
+	}
+}
+
+func recoverBesideAForkedVoter(w *World) {
+	lost := rollBackVoters(w, 2, 1)
+	w.Run(200 * ms)
+	for _, n := range w.Nodes() {
+		n.crashAfterSync()
+	}
+	w.Run(200 * ms)
+	voter := w.Voters()[0]
+	w.expectFork(voter)
+	voter.SwapDisk(lost)
+	w.Heal()
+	w.Run(5 * time.Second)
+	voter.mustRefuse("k")
+	if err := w.PerchRecover().Wait(recoverWithin); err != nil {
+		w.Failf("no progress: %v", err)
+	}
 }
 
 // forgeWrite has a node take a value in place of "right", as if another ballot had proposed that.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/paxos"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -103,6 +104,67 @@ func TestR14LeftoversOfAnOlderReleaseOutrankNothing(t *testing.T) {
 		})
 		catchUpAndRestart(holder, survivors)
 		w.mustKeepWhatWasAcknowledged([]*Node{survivors[0], holder})
+	})
+}
+
+// The same, if the holder had voided a long tail of its own, and the recoveries that failed got their proposals
+// only into the first of those slots. So its log ends in void slots, and has leftovers before them.
+func TestR14LeftoversBeforeVoidSlotsOutrankNothing(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		holder := w.Nodes()[2] // Being last by name, it starts no recovery.
+		if leader, _ := w.cast(); leader != holder {
+			leader.MoveLeader(holder).Must()
+		}
+		w.acceptLosses()
+		w.Run(time.Second)
+		holder.Links().Cut(Drop)
+		for _, n := range w.Others(holder) {
+			starve(n)
+		}
+		for range 60 {
+			holder.send("SET", "unchosen", w.unique())
+		}
+		forgetful := w.awaitNewLeader(holder)
+		absent := w.Others(holder, forgetful)[0]
+		forgetful.send("SET", "k", "unchosen")
+		w.Run(50 * ms)
+		old := forgetful.CopyDisk()
+		for _, n := range w.Nodes() {
+			n.Crash()
+		}
+		w.filters = nil
+		holder.Links().Mend()
+
+		reached := holder.disk.last() - 10
+		alter(holder, func(a *wire.Append) {
+			a.Entries = where(a.Entries, func(e wire.Entry) bool { return e.Slot <= reached })
+		})
+		for _, n := range []*Node{holder, forgetful} {
+			alter(n, func(r *wire.Report) { r.Accepted = 0 })
+		}
+		for range 2 {
+			holder.Start()
+			forgetful.Start()
+			w.Run(2 * time.Second)
+			forgetful.Recover().Must()
+			w.Run(3 * time.Second)
+			holder.Crash()
+			forgetful.Crash()
+		}
+		w.filters = nil
+
+		survivors := []*Node{forgetful, absent}
+		forgetful.SwapDisk(old)
+		w.recoverFrom(survivors...)
+		forgetful.set("k", "first")
+		forgetful.set("k", "acknowledged")
+		left := holder.disk.entries[forgetful.disk.last()-1]
+		last := holder.disk.entries[len(holder.disk.entries)-1]
+		if left.Ballot.Compare(forgetful.disk.vote.Promised) < 0 || !paxos.IsVoid(&last) {
+			w.Failf("the script has missed its case")
+		}
+		catchUpAndRestart(holder, survivors)
+		w.mustKeepWhatWasAcknowledged([]*Node{forgetful, holder})
 	})
 }
 

@@ -119,6 +119,22 @@ func TestSalvageNamesTheSideThatARecoveryWentOnWith(t *testing.T) {
 	})
 }
 
+// The running majority has overruled a recovery of former voters. The command must not tell the operator
+// to restore that recovery's side, although its era is the younger.
+func TestSalvageNamesNoSideThatWasOverruled(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		_, replaced, running, links := recoverFormerVoters(w)
+		overruled := replaced.CopyDisk()
+		links.Mend()
+		w.Run(10 * time.Second)
+		replaced.Crash()
+		_, _, err := replica.Merge([]replica.Boot{overruled.boot(), running[0].disk.boot(), running[1].disk.boot()})
+		if sides, ok := errors.AsType[*replica.SidesError](err); !ok || slices.Contains(sides.Latest, 0) {
+			w.Failf("wrong answer: the folders of an overruled recovery and of the cluster gave %#v", err)
+		}
+	})
+}
+
 // One recovery loses a write, and acknowledges another. Through all later outages, a backup from any
 // two of the three folders must have the second, if the operator takes the side that the command names.
 func TestSeedsThatSalvageAfterALossyRecovery(t *testing.T) {

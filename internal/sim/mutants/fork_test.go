@@ -10,6 +10,9 @@ func init() {
 			{"replica.Replica.Step", `!r.isForked(p, m)`, `(!r.isForked(p, m) || true)`},
 			{"replica.Replica.feeds", `p.fork != nil`, `false`},
 		}},
+		{"R21/forked_voter_is_absent", "sim.TestR21RecoveryGoesOnWithoutAForkedVoter/five", noProgress, []patch{
+			{"replica.Replica.absentVoters", `hasForked(p)`, `false`},
+		}},
 		{"R21/streams_are_compared", "sim.TestR21Upgrade/finds_an_old_fork", wrongAnswer, []patch{
 			{"replica.Replica.noteOutcome", `r.cfg.Machine.StreamHash()`, `0`},
 		}},

@@ -121,6 +121,9 @@ var recoveryMutants = []mutant{
 	{"salvage/replaced_side_is_passed_over", "admin.TestSalvagePassesOverTheSideThatARecoveryLeftOut", unitTest, []patch{
 		{"admin.Survey.isReplaced", `other.side().Replaces(n.side())`, `false`},
 	}},
+	{"salvage/overruled_side_is_not_named", "sim.TestSalvageNamesNoSideThatWasOverruled", wrongAnswer, []patch{
+		{"replica.Side.Replaces", `o.Ballot.Era > s.Ballot.Era`, `false`},
+	}},
 	{"salvage/chosen_outranks", "sim.TestSalvagePrefersNoLeftoverToAnAcknowledgedWrite", wrongAnswer, []patch{
 		{"replica.Merge", `max(boot.Vote.Released, boot.Vote.Chosen)`, `0`},
 	}},
@@ -129,6 +132,9 @@ var recoveryMutants = []mutant{
 	}},
 	{"R14/leftovers_after_catching_up", "sim.TestR14LeftoversOutrankNothingAfterCatchingUp", wrongAnswer, []patch{
 		{"paxos.Log.Receive", `l.voidFrom(e.Slot + 1)`, ``},
+	}},
+	{"R14/leftovers_before_void_slots", "sim.TestR14LeftoversBeforeVoidSlotsOutrankNothing", wrongAnswer, []patch{
+		{"paxos.Log.voidFrom", `!IsVoid(l.At(slot))`, `!IsVoid(l.At(l.highest))`},
 	}},
 	{"R14/void_is_saved", "sim.TestR14LeftoversOutrankNothingAfterCatchingUp", wrongAnswer, []patch{
 		{"paxos.Log.voidFrom", `l.unsaved = append(l.unsaved, *e)`, ``},
