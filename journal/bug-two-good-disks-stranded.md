@@ -44,4 +44,4 @@ The guide did not say that running voters need the new file when the others come
 
 The changed tests are right, and none is less strict. The check of lossy runs still excuses every answer between the copy and the rollback, even one that a good disk of the recovery held.
 
-Seed 1090356 has nothing to do with recovery. The simulated operator's file put a reader into a region 300 ms away. The reader took the log from a node there, so it was always one hop late, and the voters rightly kept it on probation.
+Seed 1090356 has nothing to do with recovery. It had [a reader in the wrong region](bug-reader-in-the-wrong-region.md).
