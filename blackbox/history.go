@@ -24,6 +24,7 @@ type History struct {
 	Skew   time.Duration // how early a key may expire
 	Began  time.Time     // by the wall clock, for faults that someone else timed
 	Blind  bool          // there were faults that Faults does not list
+	Alone  bool          // the run started the cluster, so the log accounts for every key
 	Ops    []*Op
 	Faults []Fault
 	Logs   map[string][]Entry // each node's stream, from the run's first entry to its last, read after the run
@@ -34,12 +35,13 @@ type History struct {
 type kind string
 
 const (
-	write  kind = "write"  // Args are as the log should show them
-	read   kind = "read"   // Keys had Values, at one instant
-	scan   kind = "scan"   // Keys are all that begin with Args[1]
-	follow kind = "follow" // Entries are up to Count that come after position From
-	backup kind = "backup" // it was taken at position From, whose hash is Reply; once restored, Keys had Values
-	bulk   kind = "import" // it set Keys to Values
+	write   kind = "write"   // Args are as the log should show them
+	read    kind = "read"    // Keys had Values, at one instant
+	scan    kind = "scan"    // Keys are all that begin with Args[1], after Count steps
+	listing kind = "listing" // Reply is what Keys[0] describes, at one instant
+	follow  kind = "follow"  // Entries are up to Count that come after position From
+	backup  kind = "backup"  // it was taken at position From, whose hash is Reply; once restored, Keys had Values
+	bulk    kind = "import"  // it set Keys to Values
 )
 
 // An Op is one attempt at a command or a transaction. No two writes have equal Args, unless they have tokens.
@@ -189,6 +191,8 @@ func (r *recorder) end(op *Op, got reply) {
 		if len(got.items) == 2 {
 			op.Entries = parseEntries(got.items[1])
 		}
+	case op.Kind == listing:
+		op.Reply = listed(op, got)
 	case op.Args[0] == "MGET" || op.Kind == read && op.Args[0] == "EXEC":
 		op.Reply, op.Values = got.String(), got.strings()
 	case op.Kind == read:

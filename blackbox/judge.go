@@ -27,9 +27,10 @@ type trial struct {
 	versions   map[string][]version // by key, in the log's order; the first is the key's absence
 	sortedKeys []string             // of versions, once needed
 	events     []*event
-	entries    []*logged // the run's own, in the log's order
+	entries    []*logged // in the log's order; on a cluster with other users, only the run's own
 	acked      []*logged // by the time of their first acknowledgement
 	sightings  []sighting
+	census     census
 }
 
 // A logged is a write with all its attempts.
@@ -131,12 +132,14 @@ func (t *trial) gatherWrites() {
 
 func (t *trial) replay() {
 	state := model{}
+	t.startCensus()
 	for _, e := range t.log {
-		if !t.owns(e) {
+		if !t.owns(e) && !t.Alone {
 			continue
 		}
 		w := t.writes[identity(e.Token, e.Args)]
-		unsent := e.Args[0] == "EXPIRED" || e.Args[0] == "MSET" && t.family(e.Args[1]) == "import"
+		imported := e.Args[0] == "MSET" && t.family(e.Args[1]) == "import"
+		unsent := e.Args[0] == "EXPIRED" || imported || !t.owns(e) // The faults write some keys of their own.
 		t.expect(noPhantom, w != nil || unsent, "nobody sent %v", e)
 		if w == nil {
 			w = &logged{event: event{op: &Op{Node: "the log", Args: e.Args}, latest: never}}
@@ -160,10 +163,14 @@ func (t *trial) replay() {
 				t.expect(rightReply, op.Reply == due, "%v, but at %d the reply is %s", op, e.Position, due)
 			}
 		}
+		if n := len(t.entries); n > 0 {
+			t.entries[n-1].precedes(&w.event)
+		}
 		t.events, t.entries = append(t.events, &w.event), append(t.entries, w)
 		for _, key := range keys {
 			t.addVersion(key, state[key], w)
 		}
+		t.count(state, keys, w)
 	}
 }
 

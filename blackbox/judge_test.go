@@ -33,6 +33,29 @@ func (s *sample) fail(name string, k kind, from, to time.Duration, command, err 
 	return op
 }
 
+func (s *sample) list(name string, from, to time.Duration, command, reply string) {
+	op := s.add(name, listing, from, to, command, reply)
+	op.Keys = []string{hotKeys}
+	if command == "DBSIZE" {
+		op.Keys = []string{allKeys}
+	}
+}
+
+// overlap adds two writes of new keys that are both in flight from 30 s to 30.1 s, and a read that shows the second by 30.02 s.
+func (s *sample) overlap(first, second string) {
+	s.add("set first", write, 30_000, 30_100, "SET "+first+" 1", "OK")
+	s.add("set second", write, 30_000, 30_100, "SET "+second+" 1", "OK")
+	s.add("get second", read, 30_010, 30_020, "GET "+second, "1")
+	s.setLog(append(slices.Clone(sampleLog), "SET "+first+" 1", "SET "+second+" 1")...)
+}
+
+// scanRoll adds a SCAN of so many steps that lists the first key of the roll and these others.
+func (s *sample) scanRoll(from, to time.Duration, steps int, others ...string) {
+	op := s.add("later scan", scan, from, to, "SCAN p:roll:", "")
+	op.Count = steps
+	op.Keys = append(others, "p:roll:1")
+}
+
 // setLog gives both nodes a log of these commands.
 func (s *sample) setLog(commands ...string) {
 	var log []Entry
@@ -59,12 +82,12 @@ func (s *sample) swap(i, j int) {
 func (s *sample) append(command string) { s.setLog(append(slices.Clone(sampleLog), command)...) }
 
 func newSample() *sample {
-	s := &sample{History: History{Prefix: "p:", Skew: 100 * ms}, ops: map[string]*Op{}}
+	s := &sample{History: History{Prefix: "p:", Skew: 100 * ms, Alone: true}, ops: map[string]*Op{}}
 	s.setLog(sampleLog...)
 	s.add("first", write, 0, 10, "SET p:x 1", "OK")
 	s.add("x", write, 20, 100, "SET p:x 2", "OK")
 	s.add("y", write, 20, 100, "SET p:y 3", "OK")
-	s.add("early read", read, 30, 40, "MGET p:x p:y", "1 3") // y is visible before x, against the log's order
+	s.add("early read", read, 30, 40, "MGET p:x p:y", "2 3")
 	s.add("rival read", read, 30, 40, "MGET p:x p:y", "1 nil")
 	s.add("later read", read, 50, 60, "GET p:y", "3")
 	s.add("last read", read, 110, 120, "GET p:x", "2")
@@ -78,6 +101,7 @@ func newSample() *sample {
 	exec.Keys, exec.Values = []string{"p:x"}, []string{"2"}
 	s.add("roll", write, 210, 220, "SET p:roll:1 here", "OK")
 	s.add("scan", scan, 230, 240, "SCAN p:roll:", "").Keys = []string{"p:roll:1"}
+	s.list("count", 230, 240, "DBSIZE", "6")
 	first := s.add("follow", follow, 230, 240, "XREAD", "")
 	first.Count, first.Entries = batchSize, slices.Clone(s.Logs["a"][:8])
 	copied := s.add("backup", backup, 230, 240, "backup", "")
@@ -207,7 +231,10 @@ var doctorings = []struct {
 	{"a read of the future", fresh, func(s *sample) { s.answer("last read", "6") }},
 	{"a read of a refused write", fresh, func(s *sample) { s.answer("last read", "9") }},
 	{"a read that goes back", linearizable, func(s *sample) { s.answer("later read", "nil") }},
-	{"two orders of two keys", linearizable, func(s *sample) { s.answer("rival read", "2", "nil") }},
+	{"two orders of two keys", linearizable, func(s *sample) {
+		s.answer("early read", "1", "3")
+		s.answer("rival read", "2", "nil")
+	}},
 	{"a pipelined read of a later write", linearizable, func(s *sample) { s.answer("piped read", "5") }},
 	{"a key back from expiry", linearizable, func(s *sample) { s.move("alive", 3100, 3110) }},
 	{"a right answer without a lease", refuses, func(s *sample) { s.answer("cut off", "8") }},
@@ -281,6 +308,32 @@ var doctorings = []struct {
 		repeat.Since = 100 * ms
 		repeat.FirstRan = true
 	}},
+	{"a read that shows no prefix of the log", linearizable, func(s *sample) { s.answer("early read", "1", "3") }},
+	{"a write that is visible before an overlapping one ahead of it in the log", linearizable, func(s *sample) {
+		s.overlap("p:first", "p:second")
+		s.add("get first", read, 30_030, 30_040, "GET p:first", null)
+	}},
+	{"a KEYS behind a GET of another key", linearizable, func(s *sample) {
+		s.overlap("p:hot:1", "p:second")
+		s.list("keys", 30_030, 30_040, "KEYS p:hot:*", "[]")
+	}},
+	{"a DBSIZE behind a GET", linearizable, func(s *sample) {
+		s.overlap("p:first", "p:second")
+		s.list("size", 30_030, 30_040, "DBSIZE", "10")
+	}},
+	{"a SCAN behind a GET of another key", linearizable, func(s *sample) {
+		s.overlap("p:roll:2", "p:second")
+		s.scanRoll(30_030, 30_040, 2)
+	}},
+	{"a step of a SCAN that shows no prefix of the log", linearizable, func(s *sample) {
+		s.overlap("p:roll:2", "p:roll:3")
+		s.scanRoll(30_000, 30_040, 1, "p:roll:3")
+	}},
+	{"a KEYS that shows no prefix of the log", rightListing, func(s *sample) {
+		s.overlap("p:hot:1", "p:hot:2")
+		s.list("keys", 30_000, 30_040, "KEYS p:hot:*", "[p:hot:2]")
+	}},
+	{"a stale DBSIZE", rightListing, func(s *sample) { s.answer("count", "5") }},
 	{"a late end", expiresSoon, func(s *sample) { s.move("alive", 2300, 2310) }},
 }
 
@@ -329,12 +382,15 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 				s.add("taken", write, 21_000, 21_010, "SET p:x 15", "OK"))
 			s.append("SET p:x 15")
 		},
-		"a write that is visible before an overlapping one ahead of it in the log": func(s *sample) {
-			s.add("wide", write, 30_000, 30_100, "SET p:first 1", "OK")
-			s.add("near", write, 30_010, 30_020, "SET p:second 1", "OK")
-			s.add("new near", read, 30_030, 30_040, "GET p:second", "1")
-			s.add("old wide", read, 30_050, 30_060, "GET p:first", null)
-			s.setLog(append(slices.Clone(sampleLog), "SET p:first 1", "SET p:second 1")...)
+		"listings that agree with a GET": func(s *sample) {
+			s.overlap("p:hot:1", "p:second")
+			s.list("early keys", 30_000, 30_040, "KEYS p:hot:*", "[]")
+			s.list("late keys", 30_030, 30_040, "KEYS p:hot:*", "[p:hot:1]")
+			s.list("size", 30_030, 30_040, "DBSIZE", "11")
+		},
+		"a SCAN whose later step finds a later write": func(s *sample) {
+			s.overlap("p:roll:2", "p:roll:3")
+			s.scanRoll(30_000, 30_040, 2, "p:roll:3")
 		},
 		"null in place of TRYAGAIN": func(s *sample) { s.nullWatch() },
 		"a resend that runs": func(s *sample) {

@@ -113,6 +113,7 @@ func startAndBreak(ctx context.Context, rec *recorder) error {
 	if err := c.form(); err != nil {
 		return err
 	}
+	rec.Alone = true
 	load, err := startLoad(rec, targetsOf(c.nodes))
 	if err != nil {
 		return err

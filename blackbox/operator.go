@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -37,7 +38,7 @@ func (c *cluster) grow() {
 	}
 	old, fresh := pick(c.rng, []*node{c.leader(), c.shuffledVoters()[0]}), spares[0]
 	c.enlist(fresh)
-	c.must(c.operate("member", "promote", fresh.Name))
+	c.must(c.changeMember("promote", fresh))
 	fresh.voter = true
 	c.freeze(time.Second, c.leader())
 	c.must(c.await("/readyz", c.members()...))
@@ -68,7 +69,7 @@ func (c *cluster) ghost() {
 			c.split([]*node{old})
 		})
 	}
-	c.must(c.operate("member", "remove", old.Name))
+	c.must(c.changeMember("remove", old))
 	outage.Wait()
 	c.enlist(fresh)
 	c.kill(forgetful)
@@ -83,17 +84,28 @@ func (c *cluster) ghost() {
 	c.kill(old) // unless it has heard of its removal
 }
 
+// changeMember consents to a majority in one region if it is asked to. The spare nodes are in any region.
+func (c *cluster) changeMember(verb string, n *node) error {
+	const consent = "--allow-region-majority"
+	err := c.operate("member", verb, n.Name)
+	if err != nil && strings.Contains(err.Error(), consent) {
+		log.Printf("%6.1fs   %s %s needs %s", c.now().Seconds(), verb, n.Name, consent)
+		err = c.operate("member", verb, n.Name, consent)
+	}
+	return err
+}
+
 // enlist starts a spare node, and makes it a member.
 func (c *cluster) enlist(n *node) {
 	n.member, n.used = true, true
 	c.start(n)
-	c.must(c.operate("member", "add", n.Name))
+	c.must(c.changeMember("add", n))
 }
 
 func (c *cluster) remove(n *node) {
 	n.process.doomed.Store(true)
 	c.fault.Stopped = append(c.fault.Stopped, n.Name)
-	c.must(c.operate("member", "remove", n.Name))
+	c.must(c.changeMember("remove", n))
 	n.member = false
 }
 

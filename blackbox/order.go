@@ -12,7 +12,7 @@ import (
 // An event is a read or a write that must be given an instant between earliest and latest, and before those of next.
 // A history is linearizable, across all its keys together, if every event can be given one.
 //
-// The log's order binds only writes that share a key: the others may become visible in any order.
+// Each write precedes the next one in the log, whatever their keys. So every read must show a prefix of the log.
 type event struct {
 	op               *Op
 	earliest, latest time.Duration
@@ -35,9 +35,6 @@ type version struct {
 func (t *trial) addVersion(key string, v *value, by *logged) {
 	versions := t.versionsOf(key)
 	last, text := versions[len(versions)-1], null
-	if last.by != nil {
-		last.by.precedes(&by.event)
-	}
 	if v != nil {
 		text = v.String()
 	}
@@ -64,6 +61,10 @@ func (t *trial) checkOrder() {
 		case op.void(), op.gotAnothersReply():
 		case op.Kind == read && op.answered():
 			e = t.placeRead(op)
+		case op.Kind == listing && op.answered():
+			e = t.placeListing(op)
+		case op.Kind == scan && op.answered():
+			t.placeScan(op)
 		case op.Kind == write:
 			// A repeat under ONCE may have taken effect long before its own place in a pipeline.
 			if w := t.writes[identity(op.Token, op.Args)]; w.position != 0 && w.chances() == 1 {
@@ -103,8 +104,8 @@ type sighting struct {
 	position int
 }
 
-// checkLogAfterReads completes promise 2. Writes that overlap may become visible in another order than the log's. But
-// once any client has seen a write, acknowledged or not, a write that is sent later does not overlap it.
+// checkLogAfterReads demands that once any client has seen a write, acknowledged or not, a write that is sent later
+// comes later in the log. schedule would notice that too, but could not say so plainly.
 func (t *trial) checkLogAfterReads() {
 	slices.SortFunc(t.sightings, func(a, b sighting) int { return cmp.Compare(a.read.Return, b.read.Return) })
 	var rising []sighting // those that showed more of the log than any before
@@ -124,12 +125,17 @@ func (t *trial) checkLogAfterReads() {
 	}
 }
 
-func (t *trial) placeRead(op *Op) *event {
+func (t *trial) newEvent(op *Op) *event {
 	e := &event{op: op, earliest: op.Call, latest: op.Return}
 	t.events = append(t.events, e)
+	return e
+}
+
+func (t *trial) placeRead(op *Op) *event {
+	e := t.newEvent(op)
 	if t.expect(fresh, len(op.Values) == len(op.Keys), "%v has the wrong number of values", op) {
 		for i, key := range op.Keys {
-			t.placeAmong(e, t.versionsOf(key), absent(op.Values[i]))
+			t.placeAmong(fresh, e, t.versionsOf(key), absent(op.Values[i]))
 		}
 	}
 	return e
@@ -140,7 +146,7 @@ func absent(seen string) string { return strings.Replace(seen, "[]", null, 1) }
 
 // placeAmong puts a read after the write that it saw and before the next. Where a value repeats, as absence does, it
 // takes the widest span that the read can have seen.
-func (t *trial) placeAmong(e *event, versions []version, seen string) {
+func (t *trial) placeAmong(c check, e *event, versions []version, seen string) {
 	oldest, newest := -1, -1
 	i := sort.Search(len(versions), func(i int) bool { return versions[i].begun > e.latest }) - 1
 	for ; ; i-- {
@@ -156,10 +162,10 @@ func (t *trial) placeAmong(e *event, versions []version, seen string) {
 		if i > 0 {
 			after = versions[i].by.op
 		}
-		t.expect(fresh, false, "%v saw %s, which the key did not hold at or after %v", e.op, seen, after)
+		t.expect(c, false, "%v saw %s, which the key did not hold at or after %v", e.op, seen, after)
 		return
 	}
-	t.expect(fresh, true, "")
+	t.expect(c, true, "")
 	if oldest > 0 {
 		versions[oldest].by.precedes(e)
 		t.sightings = append(t.sightings, sighting{e.op, versions[oldest].by.position})

@@ -30,6 +30,7 @@ var commonRoles = []role{
 	{(*client).failOver, 300 * time.Millisecond},
 	{(*client).settle, 500 * time.Millisecond},
 	{(*client).resendWatched, 300 * time.Millisecond},
+	{(*client).list, 300 * time.Millisecond},
 }
 
 // These expect their keys to last.
@@ -242,6 +243,7 @@ func (c *client) scan() {
 			c.hangUp()
 			return
 		}
+		op.Count++
 		op.Keys = append(op.Keys, r.items[1].strings()...)
 		if cursor = r.items[0].text; cursor == "0" {
 			c.end(op, reply{})

@@ -18,7 +18,7 @@ const (
 	noPhantom     check = "2 the log holds only what was sent"
 	rightReply    check = "2 each reply, and each repeat's, is what the log's order gives"
 	fresh         check = "3 a read reflects every acknowledged write"
-	linearizable  check = "3 reads, writes and pipelines fit one order across all keys"
+	linearizable  check = "2, 3 all reads, listings and pipelines fit the log's order"
 	refuses       check = "4 a cut-off node refuses reads"
 	waits         check = "1 nothing is acknowledged by a minority and a forgetful voter"
 	remembered    check = "tokens and watches last 2 minutes"
@@ -34,6 +34,7 @@ const (
 	watched       check = "EXEC runs only if its watched keys are unchanged"
 	notEarly      check = "no key expires early"
 	fullScan      check = "SCAN lists every acknowledged key, and no other"
+	rightListing  check = "KEYS, SCAN and DBSIZE show the keys at a current position"
 	steadyStream  check = "a consumer that changes node never skips, repeats or forks"
 	freshStream   check = "XREAD includes every acknowledged write"
 	knownError    check = "every error is a documented one"
@@ -58,7 +59,7 @@ const (
 var (
 	safetyChecks = []check{durable, waits, oneLog, logInTime, noPhantom, rightReply, fresh, linearizable, refuses, atMostOnce,
 		logAfterRead, neverLate, noEffect, inOrder, behindRefusal, watched, settled,
-		remembered, notEarly, fullScan, steadyStream, freshStream, backedUp, imported, knownError, operable}
+		remembered, notEarly, fullScan, rightListing, steadyStream, freshStream, backedUp, imported, knownError, operable}
 	realTimeChecks = []check{resumesSoon, resumesAgain, outlivesAny, smoothMove, readsLocally, answersSoon, staysOpen, expiresSoon,
 		sitsOut, servesOut, comesBack, stepsIn, leaderless, goesRound}
 )

@@ -34,7 +34,8 @@ exits 0 only if every check finished and found nothing.
 
 Clients send tagged commands, untagged pipelines of reads and writes, and ONCE
 writes that they repeat at other nodes. A pipeline must take effect in the order
-sent, and none of its writes behind one that was refused.
+sent, and none of its writes behind one that was refused. Every read, KEYS, SCAN
+and DBSIZE among them, must show a prefix of the log that never shrinks.
 
 By default it starts a cluster on this machine and injects faults. With --config
 it injects none, and leaves keys that begin with "verify:" in that cluster.

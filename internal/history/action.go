@@ -11,7 +11,7 @@ const never = math.MaxInt64
 
 // An action is one thing that happened to the data, or may have. Most
 // operations are one action each. All attempts under one ONCE token are a single
-// action, and refused operations and unanswered reads are none.
+// action, and refused operations, unanswered reads and listings are none.
 type action struct {
 	*command
 	args  []string // without the ONCE prefix
@@ -55,7 +55,7 @@ func actionsOf(ops []Op) ([]*action, Result) {
 		if op.After < 0 || op.After > i || op.Outcome == Done && (op.Reply == "" || op.Return < op.Call) {
 			return nil, unfinished("operation #%d is not recorded properly: %v", i, op)
 		}
-		if op.Outcome == Refused {
+		if op.Outcome == Refused || IsListing(op.Args) {
 			continue
 		}
 		token, args := splitOnce(op.Args)

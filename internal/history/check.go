@@ -26,7 +26,7 @@ type Options struct {
 }
 
 // Check decides whether the operations are linearizable, given that all their
-// keys start out absent.
+// keys start out absent. It leaves listings to [Prefixes].
 func Check(ops []Op, options Options) Result {
 	ops, log, result := complete(ops, options.Log)
 	if !result.OK() {

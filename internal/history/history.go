@@ -2,7 +2,8 @@
 //
 // [Check] asks whether one copy of the data, changing at single instants, could
 // have given the replies, and whether the log tells the same story as the
-// clients. [MergeLogs] asks whether the replicas keep one log.
+// clients. [Prefixes] asks whether writes became visible in the log's order.
+// [MergeLogs] asks whether the replicas keep one log.
 //
 // The package has its own model of the commands and shares no code with the
 // server, so that one mistake cannot hide on both sides. It reads no clock and
@@ -98,6 +99,7 @@ const (
 	LostWrite                      // an acknowledged write is not in the log
 	BrokenLog                      // the log has a gap, a fork, a stray entry or a wrong order
 	BrokenPipeline                 // a write was acknowledged behind a refusal in its pipeline
+	OutOfOrder                     // writes became visible in another order than the log's
 )
 
 // Result is a verdict and, unless it is a pass, the reason.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -26,6 +27,7 @@ const (
 	forkedLog     bug = "one node has other hashes"
 	gappedLog     bug = "one node skips an entry"
 	shortLog      bug = "one node's log ends early"
+	phantomKeys   bug = "listings have a key that nobody wrote"
 	neverReady    bug = "the cluster does not recover"
 	noTags        bug = "replies carry no tag"
 	passedRefusal bug = "a write goes ahead behind a refused one"
@@ -127,12 +129,14 @@ func (f *fake) do(node string, args []string) string {
 	switch {
 	case args[0] == "INFO":
 		return bulk(fmt.Sprintf("perch_position:%d\r\n", len(f.log)))
-	case args[1] == ballast:
+	case slices.Contains(args, ballast):
 		return ":1\r\n"
 	case !healthy && (read || args[0] == "XRANGE"):
 		return "-NOLEASE\r\n"
 	case args[0] == "XRANGE":
 		return f.xrange(node, args)
+	case history.IsListing(args):
+		return f.list(args)
 	case read:
 		answer, _ := f.store.Do(args)
 		if key := strings.Join(args, " "); f.bug == staleReads && node == "c" {
@@ -155,6 +159,29 @@ func (f *fake) do(node string, args []string) string {
 		f.write(args)
 	}
 	return "-UNKNOWN\r\n"
+}
+
+func (f *fake) list(args []string) string {
+	prefix := ""
+	if args[0] != "DBSIZE" {
+		prefix = strings.TrimSuffix(args[len(args)-1], "*")
+	}
+	var keys []string
+	for key, value := range f.store {
+		if strings.HasPrefix(key, prefix) && value != "$-1\r\n" {
+			keys = append(keys, key)
+		}
+	}
+	if f.bug == phantomKeys {
+		keys = append(keys, prefix+"phantom")
+	}
+	switch args[0] {
+	case "DBSIZE":
+		return fmt.Sprintf(":%d\r\n", len(keys))
+	case "SCAN":
+		return array(bulk("0"), bulks(keys...))
+	}
+	return bulks(keys...)
 }
 
 func (f *fake) write(args []string) string {

@@ -25,7 +25,8 @@ const (
 )
 
 // A judge turns the record into a Report. While the run is under way only find
-// and trouble are called. Then come begin, window for each window, and finish.
+// and trouble are called. Then come begin, window for each window, order for each
+// window, and finish.
 type judge struct {
 	loadEnded time.Duration // when the clients stopped sending
 
@@ -38,6 +39,10 @@ type judge struct {
 	isolations    map[string][]Event // by node: its cuts and pauses, in order
 	isolatedReads int                // reads sent to a node during one of them
 	leaderPauses  []leaderPause      // in order
+
+	// prefixes gets every entry from the ledger during the run.
+	prefixes history.Prefixes
+	listings int // KEYS, SCAN and DBSIZE that were answered and judged
 
 	pipelined int // commands sent behind another on an untagged connection
 }
@@ -87,7 +92,7 @@ func (j *judge) begin(events []Event, length time.Duration) {
 }
 
 func isRead(op history.Op) bool {
-	return op.Args[0] == "GET" || op.Args[0] == "MGET" || op.Args[0] == "EXISTS"
+	return slices.Contains([]string{"GET", "MGET", "EXISTS"}, op.Args[0]) || history.IsListing(op.Args)
 }
 
 // window judges one window, which is kept at path. Its log is nil if no voter's
@@ -110,6 +115,9 @@ func (j *judge) window(path string, ops []history.Op, log []history.Entry) {
 		budget = quickBudget
 	}
 	result := history.Check(ops, history.Options{Log: log, Budget: budget})
+	if result.OK() {
+		j.order(path, ops, log)
+	}
 	if result.Verdict == history.Violation {
 		// If the window is better off without its pipelines, they are to blame.
 		apart := withoutPipelines(ops)
@@ -137,6 +145,16 @@ func (j *judge) window(path string, ops []history.Op, log []history.Entry) {
 				j.find(refusesWhenCutOff, Violated, fmt.Sprintf("during %v: %s", e, evidence))
 			}
 		}
+	}
+}
+
+// order holds a window to the log's order, and to what the windows so far have shown of it.
+func (j *judge) order(path string, ops []history.Op, log []history.Entry) {
+	if log == nil {
+		return // That leaves promise 2 unfinished.
+	}
+	if result := j.prefixes.Check(ops, log); !result.OK() {
+		j.find(oneOrder, Violated, path+": "+result.Explanation)
 	}
 }
 
@@ -178,6 +196,9 @@ func (j *judge) tally(op history.Op) {
 		j.report.Unknown++
 	case isRead(op):
 		j.report.Reads++
+		if history.IsListing(op.Args) && (op.Args[0] != "DBSIZE" || j.prefixes.Counts()) {
+			j.listings++
+		}
 	default:
 		j.report.Writes++
 		// A repeat under ONCE may be answered from before the pause, and proves nothing.
@@ -221,7 +242,10 @@ func (j *judge) finish(entries, compared int) *Report {
 		j.trouble(fmt.Errorf("%d reads and %d writes were answered, which shows nothing", r.Reads, r.Writes))
 	}
 	j.find(durable, Held, fmt.Sprintf("%d acknowledgements found in the log; every key read back at every node", r.Writes))
-	j.find(oneOrder, Held, fmt.Sprintf("%d entries, %d comparisons with other copies", entries, compared))
+	j.find(oneOrder, Held, fmt.Sprintf("%d entries, %d comparisons with other copies; all reads and %d listings of keys in that order", entries, compared, j.listings))
+	if !j.prefixes.Counts() {
+		j.report.Promises[oneOrder].Evidence += " (DBSIZE was not judged, since the cluster has other keys)"
+	}
 	j.find(freshReads, Held, fmt.Sprintf("%d reads are linearizable", r.Reads))
 	if j.isolatedReads > 0 {
 		j.find(refusesWhenCutOff, Held, fmt.Sprintf("%d reads at cut-off or paused nodes", j.isolatedReads))

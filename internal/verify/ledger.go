@@ -25,7 +25,8 @@ type ledger struct {
 	login    access.Login
 	keys     keyspace
 	recorder *recorder
-	first    uint64 // the position at which the run began to read
+	prefixes *history.Prefixes // guarded by mu during the run
+	first    uint64            // the position at which the run began to read
 	seed     maphash.Seed
 
 	mu       sync.Mutex
@@ -134,6 +135,7 @@ func (l *ledger) compare(voter *config.Node, from uint64, entries []history.Entr
 			continue
 		}
 		l.sights = append(l.sights, this)
+		l.prefixes.Count(entry)
 		if window, ok := l.keys.windowOf(entry.Args); ok {
 			l.recorder.add(window, line{Entry: &entry})
 		}

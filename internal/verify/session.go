@@ -194,3 +194,20 @@ func (w *workload) onceWrite() errand {
 	}
 	return e
 }
+
+// listing draws a KEYS or a SCAN of a window's keys in one range, or now and then a DBSIZE.
+func (w *workload) listing() errand {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	win := w.window(pick(w.random, lanes))
+	win.ops++
+	pattern := w.keys.stem(win.number, pick(w.random, prefixes)) + "*"
+	args := []string{"KEYS", pattern}
+	switch draw := w.random.IntN(10); {
+	case draw < 4:
+		args = []string{"SCAN", "0", "MATCH", pattern}
+	case draw == 4 && w.counts:
+		args = []string{"DBSIZE"}
+	}
+	return errand{window: win.number, steps: []step{{args: args}}}
+}

@@ -75,20 +75,32 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 	r.say("checking %d windows", windows)
 	r.judge.begin(events, r.recorder.now())
+	err = r.eachWindow(windows, logIsWhole, r.judge.window)
+	if err == nil && r.judge.report.Passed() {
+		// Only now is it known how much of the log the later windows had shown, and when.
+		err = r.eachWindow(windows, logIsWhole, r.judge.order)
+	}
+	if err != nil {
+		return nil, err
+	}
+	report := r.judge.finish(len(r.ledger.sights), r.ledger.compared)
+	return report, r.save(report)
+}
+
+func (r *run) eachWindow(windows int, logIsWhole bool, check func(string, []history.Op, []history.Entry)) error {
 	for window := range windows {
 		ops, log, err := r.recorder.load(window)
 		if errors.Is(err, os.ErrNotExist) {
 			continue // Nothing was sent, not even to read it back, and that is on record.
 		} else if err != nil {
-			return nil, err
+			return err
 		}
 		if !logIsWhole {
 			log = nil
 		}
-		r.judge.window(r.recorder.path(window), ops, log)
+		check(r.recorder.path(window), ops, log)
 	}
-	report := r.judge.finish(len(r.ledger.sights), r.ledger.compared)
-	return report, r.save(report)
+	return nil
 }
 
 func prepare(ctx context.Context, options Options) (*run, error) {
@@ -100,10 +112,11 @@ func prepare(ctx context.Context, options Options) (*run, error) {
 	}
 	r := &run{Options: options, keys: keyspace(strconv.FormatInt(time.Now().UnixMicro(), 36)), judge: newJudge(options.Nodes)}
 	r.recorder = &recorder{dir: filepath.Join(r.Dir, "history-"+string(r.keys)), buffers: map[int][]byte{}}
-	r.ledger = &ledger{login: r.Login, keys: r.keys, recorder: r.recorder, seed: maphash.MakeSeed()}
+	r.ledger = &ledger{login: r.Login, keys: r.keys, recorder: r.recorder, prefixes: &r.judge.prefixes, seed: maphash.MakeSeed()}
 	if err := r.ledger.findStart(ctx, r.Nodes[voter]); err != nil {
 		return nil, fmt.Errorf("read the log at %s (is the cluster running?): %w", r.Nodes[voter].Name, err)
 	}
+	r.judge.prefixes.First = r.ledger.first
 	r.recorder.start = time.Now()
 	return r, os.MkdirAll(r.recorder.dir, 0o755)
 }
@@ -169,13 +182,14 @@ func (r *run) exercise(ctx context.Context) (windows int, events []Event) {
 	}
 
 	sending, stop := context.WithCancel(ctx)
-	w := &workload{keys: r.keys, random: r.random(1), clients: recorded, open: map[int]*window{}}
+	w := &workload{keys: r.keys, random: r.random(1), clients: recorded, open: map[int]*window{}, counts: r.ledger.first == 1}
 	r.workload = w
 	senders.Go(func() { pace(sending, r.Rate, w.burst) })
 	for _, node := range r.Nodes {
 		a := &application{run: r, home: node, sending: sending, connected: connected, waiting: &connections}
 		senders.Go(func() { a.play(w.pipeline) })
 		senders.Go(func() { a.play(w.onceWrite) })
+		senders.Go(func() { a.play(w.listing) })
 	}
 	senders.Go(func() { pace(sending, r.Load, backgroundLoad(r.random(2), background)) })
 	senders.Go(func() {

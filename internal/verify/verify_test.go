@@ -51,6 +51,7 @@ func TestEachBugBreaksItsPromise(t *testing.T) {
 	for bug, p := range map[bug]promise{
 		staleReads: freshReads, lostWrites: durable, ignoredTokens: oneOrder,
 		forkedLog: oneOrder, gappedLog: oneOrder, shortLog: oneOrder, passedRefusal: pipelines,
+		phantomKeys: oneOrder,
 	} {
 		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()
@@ -76,6 +77,23 @@ func TestEachBugBreaksItsPromise(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Each key by itself is linearizable here.
+func TestWritesThatBecomeVisibleOutOfLogOrderBreakPromise2(t *testing.T) {
+	wide := []string{"SET", "wide", "1"}
+	near := []string{"SET", "near", "1"}
+	j := newJudge([]config.Node{{Name: "a"}})
+	j.prefixes.First = 1
+	j.begin(nil, time.Second)
+	j.window("window", []history.Op{
+		{Args: wide, Call: 0, Return: 100, Reply: "+OK\r\n"},
+		{Args: near, Call: 0, Return: 20, Reply: "+OK\r\n"},
+		{Args: []string{"GET", "wide"}, Call: 30, Return: 40, Reply: "$-1\r\n"},
+	}, []history.Entry{{Position: 1, Args: wide}, {Position: 2, Args: near}})
+	if got := j.report.Promises[oneOrder]; got.Status != Violated {
+		t.Error(got)
+	}
 }
 
 // refusedPipelines returns pipelines of two writes each. All are refused, but for the second

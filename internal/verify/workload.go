@@ -32,7 +32,12 @@ var lanes = []int{0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 2, 3}
 type keyspace string
 
 func (s keyspace) key(window, index int) string {
-	return fmt.Sprintf("%s%s:%d:%d", prefixes[index/keysPerPrefix], s, window, index%keysPerPrefix)
+	return s.stem(window, prefixes[index/keysPerPrefix]) + strconv.Itoa(index%keysPerPrefix)
+}
+
+// stem returns how a window's keys in one range begin.
+func (s keyspace) stem(window int, prefix string) string {
+	return fmt.Sprintf("%s%s:%d:", prefix, s, window)
 }
 
 // windowOf returns the window of the first key that a command names.
@@ -64,6 +69,7 @@ type workload struct {
 	open    map[int]*window // by lane
 	windows int             // how many were ever opened
 	serial  int             // makes each value and token unique
+	counts  bool            // whether to send DBSIZE, which can be judged only by a log that is read from its start
 }
 
 // pace calls send, which returns how many requests it made, often enough to make
