@@ -105,9 +105,21 @@ func (c *cluster) writeFile(path string, nodes []*node, owner *node) (err error)
 			}
 		}
 		text += fmt.Sprintf("\n[[node]]\nname = %q\nregion = %q\nclient = %q\npeer = %q\nadmin = %q\nvoter = %t\n",
-			n.Name, n.Region, n.Client, peer, n.admin, n.voter)
+			n.Name, n.Region, n.Client, peer, n.admin, n.member && n.voter)
 	}
 	return os.WriteFile(path, []byte(text), 0o644)
+}
+
+// listAsVoter corrects every node's file after a change of members, as docs/operations.md asks. A restart of the
+// majority would otherwise wait for a voter that has been removed.
+func (c *cluster) listAsVoter(n *node, voter bool) {
+	line := func(voter bool) string { return fmt.Sprintf("admin = %q\nvoter = %t\n", n.admin, voter) }
+	for _, owner := range c.nodes {
+		text, err := os.ReadFile(owner.path(".toml"))
+		c.must(err)
+		corrected := strings.Replace(string(text), line(!voter), line(voter), 1)
+		c.must(os.WriteFile(owner.path(".toml"), []byte(corrected), 0o644))
+	}
 }
 
 func (c *cluster) where(keep func(*node) bool) []*node {

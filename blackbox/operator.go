@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -38,8 +37,9 @@ func (c *cluster) grow() {
 	}
 	old, fresh := pick(c.rng, []*node{c.leader(), c.shuffledVoters()[0]}), spares[0]
 	c.enlist(fresh)
-	c.must(c.changeMember("promote", fresh))
+	c.must(c.operate("member", "promote", fresh.Name))
 	fresh.voter = true
+	c.listAsVoter(fresh, true)
 	c.freeze(time.Second, c.leader())
 	c.must(c.await("/readyz", c.members()...))
 	c.remove(old)
@@ -69,7 +69,8 @@ func (c *cluster) ghost() {
 			c.split([]*node{old})
 		})
 	}
-	c.must(c.changeMember("remove", old))
+	c.must(c.operate("member", "remove", old.Name))
+	c.listAsVoter(old, false)
 	outage.Wait()
 	c.enlist(fresh)
 	c.kill(forgetful)
@@ -84,29 +85,20 @@ func (c *cluster) ghost() {
 	c.kill(old) // unless it has heard of its removal
 }
 
-// changeMember consents to a majority in one region if it is asked to. The spare nodes are in any region.
-func (c *cluster) changeMember(verb string, n *node) error {
-	const consent = "--allow-region-majority"
-	err := c.operate("member", verb, n.Name)
-	if err != nil && strings.Contains(err.Error(), consent) {
-		log.Printf("%6.1fs   %s %s needs %s", c.now().Seconds(), verb, n.Name, consent)
-		err = c.operate("member", verb, n.Name, consent)
-	}
-	return err
-}
-
 // enlist starts a spare node, and makes it a member.
 func (c *cluster) enlist(n *node) {
 	n.member, n.used = true, true
+	c.listAsVoter(n, n.voter)
 	c.start(n)
-	c.must(c.changeMember("add", n))
+	c.must(c.operate("member", "add", n.Name))
 }
 
 func (c *cluster) remove(n *node) {
 	n.process.doomed.Store(true)
 	c.fault.Stopped = append(c.fault.Stopped, n.Name)
-	c.must(c.changeMember("remove", n))
+	c.must(c.operate("member", "remove", n.Name))
 	n.member = false
+	c.listAsVoter(n, false)
 }
 
 var backupMark = regexp.MustCompile(`position +(\d+)\s+log hash +(\w+)`)
@@ -138,6 +130,7 @@ func (c *cluster) backUp() {
 
 func (c *cluster) restore(file string, op *Op) error {
 	n := c.newNode("restored", 0)
+	n.member = true
 	n.voter = true
 	if err := errors.Join(c.writeFile(n.path(".toml"), []*node{n}, n), c.serve(n)); err != nil {
 		return err
