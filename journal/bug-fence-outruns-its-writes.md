@@ -12,3 +12,5 @@ Status: fixed.
 [another fix](bug-once-fence.md) added, and which by itself keeps them in order too.
 
 **Cost.** `FENCE` takes as long as the slowest write ahead of it.
+
+**Second reading.** It rests on the order of release alone, and [that reading](bug-log-order-release.md) found no wrong answer.

@@ -13,3 +13,5 @@ Status: fixed.
 The simulator runs the real barrier and `kv.Scan`, but has its own few lines for the server's wait for the disk. The demonstration showed it in 0 rounds of 30.
 
 **Cost.** That of the log order.
+
+**Second reading.** It rests on the order of release alone, and [that reading](bug-log-order-release.md) found no wrong answer.

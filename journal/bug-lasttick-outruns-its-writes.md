@@ -11,3 +11,5 @@ Status: fixed.
 **Tests.** `sim.TestNoWriteTakesEffectAfterLastTickHasRuledItOut` fails under the mutant `R16/last_tick_is_settled`. The demonstration is quiet.
 
 **Cost.** `LASTTICK` is later by about one write, and stands still while writes do.
+
+**Second reading.** The tick is published in two places: when it is settled, and from the saved state at a start or after a snapshot, which holds settled slots only. No way round that was found.

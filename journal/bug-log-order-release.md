@@ -65,3 +65,14 @@ Other tests changed too:
 
 **What failed.** A first version gave a narrow write the stop time that the wide write before it would have had. That was planned for the farthest writer, and cost a near one 55 ms for nothing.
 The stop time is now planned for the narrow range's own readers and writers.
+
+**Second reading.** No state that is not a prefix of the log was found, by reading the paths of local, held, queued, forwarded and logged reads, scans, watches and expiry against the new tracker.
+Nor did 160 runs of a throwaway script find one. It mixed `GET`, `MGET`, pipelines and scans over four ranges with changing responders, with skewed or daemon clocks, a slow user and a pause of the leader.
+With the old order of release it failed in 4 runs of 24.
+No cycle is possible, since a slot waits only for earlier ones, for reports and for clocks. Three other things came of it:
+- One user could stall the others' writes through the shared chain. That is [partly fixed](bug-collision-stalls-writes.md).
+- A responder whose log is 3 s late stalls writes for 1.31 s on `kestrel`, in the worst of four simulated trials. With the roster of a new cluster, 580e070 stalled for 1.33 s too.
+  What is new is that writes to ranges without that responder stall as well; they took 273 ms. P51 is about nodes that stop, and those cost one lease. The guarantees now give this cost.
+- The replaced tests are as strict for the new rule. Of the six that call `takeAnyGain`, five also pass under the usual policy once each region makes one wide write a second.
+  `TestRegionAfterAShard` does not: at 300 writes a second from each region the roster stays wide, as docs/roster.md says.
+  The fault that random seeds no longer find needs a released write to be carried out after a later one. They have no second user with keys on disk, so only scripts cover that.

@@ -11,3 +11,6 @@ Status: fixed.
 **Tests.** `gate.TestAKeyThatAWriteNamesManyTimesIsMarkedOnce` fails under the mutant `trap/key_is_marked_once`.
 
 **Cost.** None.
+
+**Second reading.** `add` leaves the new mark last among those through its slot, so a second mention always finds it, also when a ballot overwrites the middle of the log.
+Reading `seek` and `drop` showed no other way to make one write cost more than its keys and the marks in flight. That was not measured.

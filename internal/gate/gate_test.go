@@ -31,7 +31,7 @@ type node struct {
 
 func newNode(buckets int) *node {
 	n := &node{now: wire.Time{Mono: time.Second, Wall: 1000 * time.Hour}}
-	n.Gate = New(func() wire.Time { return n.now }, buckets)
+	n.Gate = New(func() wire.Time { return n.now }, buckets, 0)
 	n.Open(leaseEnd, allKeys)
 	return n
 }
@@ -77,7 +77,7 @@ func (n *node) want(t *testing.T, want Verdict, reads ...string) {
 
 func TestNewGateIsClosed(t *testing.T) {
 	n := newNode(1)
-	n.Gate = New(n.clock, 1)
+	n.Gate = New(n.clock, 1, 0)
 	n.want(t, Refused, "a", "ab")
 }
 
@@ -115,7 +115,7 @@ func TestMarksHoldOnlyTheirOwnKeys(t *testing.T) {
 		n.Unmark(nil)
 		n.want(t, Answered, "abc")
 		for i := range n.words {
-			if n.words[i].Load()&1 != 0 {
+			if n.words[i].Load() != 0 {
 				t.Errorf("bucket %d of %d is left on the slow path", i, buckets)
 			}
 		}

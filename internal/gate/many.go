@@ -59,16 +59,19 @@ func (s streak) join(other streak) streak {
 	return s
 }
 
-// bucket is what the gate knows of the keys that share a word. To take them for one key
+// bucket is what the gate knows of the keys that fall into it. To take them for one key
 // can only make a read start afresh.
 type bucket struct {
-	marks uint32 // belongs to the protocol's loop
+	changes atomic.Uint32 // see touch
 
 	// The streak of the bucket's writes, by chain. streak loads these in the opposite
 	// order to that in which note stores them, so a race can only make it seem shorter.
 	chain        atomic.Uint32
 	last, broken atomic.Uint64
 }
+
+// touch comes after each change to the marks of one of the bucket's keys, and before a write to one is carried out.
+func (b *bucket) touch() { b.changes.Add(1) }
 
 func (b *bucket) note(chain uint32, number uint64) {
 	if chain != b.chain.Load() {
@@ -88,11 +91,12 @@ func (b *bucket) streak() (s streak) {
 // mayPass reports whether a read may ignore the marks that took effect on one of its
 // keys after its ticket, by the argument above and that in turn.go.
 // Keys with one hash count as one here, since their writes are carried out in log order.
-func (g *Gate) mayPass(r *Read, key []byte, busy uint64) bool {
+// buckets has that of each of the read's keys.
+func (g *Gate) mayPass(r *Read, key []byte, busy uint64, buckets []*bucket) bool {
 	id := g.id(key)
 	chain := uint64(g.shard(id).chain(id))
-	for _, other := range r.Hashes {
-		if other != busy && !g.buckets[g.bucket(other)].streak().precedes(chain, r.Ticket.since) {
+	for i, other := range r.Hashes {
+		if other != busy && !buckets[i].streak().precedes(chain, r.Ticket.since) {
 			return false
 		}
 	}

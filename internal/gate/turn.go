@@ -89,7 +89,7 @@ const maxCompared = 1 << 20
 
 // tryWithTicket answers a read although some of its keys have marks in effect.
 func (g *Gate) tryWithTicket(r *Read) Verdict {
-	before := g.sum(r.Hashes)
+	before := g.sum(r.Keys)
 	p := g.permit.Load()
 	now := g.clock()
 	switch {
@@ -100,17 +100,21 @@ func (g *Gate) tryWithTicket(r *Read) Verdict {
 	case g.mustWait(r):
 		return Held
 	}
+	buckets := make([]*bucket, 0, 16)
+	for _, key := range r.Keys {
+		buckets = append(buckets, g.bucket(key))
+	}
 	compared := 0
 	for i, hash := range r.Hashes {
 		if !g.blocked(now, r.Keys[i], hash) {
 			continue
 		}
-		if compared += len(r.Hashes); compared > maxCompared || !g.mayPass(r, r.Keys[i], hash) {
+		if compared += len(r.Hashes); compared > maxCompared || !g.mayPass(r, r.Keys[i], hash, buckets) {
 			return r.startAfresh()
 		}
 	}
 	r.Look()
-	if len(r.Keys) > 1 && !g.stoodStill(r.Hashes, before, p) {
+	if len(r.Keys) > 1 && !g.stoodStill(r.Keys, before, p) {
 		return r.startAfresh()
 	}
 	return Answered
@@ -151,8 +155,8 @@ func (s *shard) oldestMark(id uint64) *Mark {
 
 // noteShown comes after a read's look, so that it covers every write that the look saw.
 func (g *Gate) noteShown(r *Read) {
-	for _, hash := range r.Hashes {
-		written := g.buckets[g.bucket(hash)].streak()
+	for i, hash := range r.Hashes {
+		written := g.bucket(r.Keys[i]).streak()
 		r.Cursor.byChain = r.Cursor.byChain.join(written)
 		r.Cursor.byKey = r.Cursor.byKey.join(streak{tie: hash, last: written.last})
 	}

@@ -12,7 +12,7 @@ import (
 func TestAThrongedNodePassesReadsOnOnlyIfItSitsOut(t *testing.T) {
 	for _, sittingOut := range []bool{false, true} {
 		now := func() wire.Time { return wire.Time{Mono: 1} }
-		n := &node{loop: &loop{now: now, requests: queue.New[request](1<<20, queue.NewBell())}, gate: gate.New(now, 1), turnstile: newTurnstile()}
+		n := &node{loop: &loop{now: now, requests: queue.New[request](1<<20, queue.NewBell())}, gate: gate.New(now, 1, 0), turnstile: newTurnstile()}
 		n.status.Store(&replica.Status{SittingOut: sittingOut})
 		n.turnstile.thronged.Store(true)
 		refused := false

@@ -182,6 +182,7 @@ var anyNeeds = rapid.Custom(func(t *rapid.T) Needs {
 	audience := rapid.SampledFrom([]*roster.Audience{narrow, wide}).Draw(t, "audience")
 	needs := write(audience, rapid.StringMatching("[a-e]{0,2}").Draw(t, "keys"))
 	needs.User = uint32(rapid.IntRange(0, 2).Draw(t, "user"))
+	needs.Chain = rapid.SampledFrom([]uint32{0, 0, 1, 'a'}).Draw(t, "chain") // The last is also a key's hash.
 	switch rapid.IntRange(0, 9).Draw(t, "kind") {
 	case 4:
 		return Needs{}
@@ -202,7 +203,8 @@ func waitsFor(later, earlier Needs) bool {
 	shared := slices.ContainsFunc(slices.Concat(later.Hashes, later.Ties), func(hash uint64) bool {
 		return slices.Contains(earlier.Hashes, hash) || slices.Contains(earlier.Ties, hash)
 	})
-	return shared || earlier.Wall || later.AfterAll
+	chained := later.Chain != 0 && later.Chain == earlier.Chain
+	return shared || chained || earlier.Wall || later.AfterAll
 }
 
 // naive knows, the slow way, which slots may be carried out.
@@ -263,7 +265,7 @@ func TestSlotsAreReleasedNoSoonerAndNoLaterThanDue(t *testing.T) {
 			model.check(t, tracker, receipts(ofH, ofFar))
 		}
 		model.check(t, tracker, receipts(99, 99))
-		if left := len(tracker.unsettled) + len(tracker.queues) + len(tracker.unreleased) + tracker.last.Len(); left != 0 {
+		if left := len(tracker.unsettled) + len(tracker.queues) + len(tracker.unreleased) + tracker.last.Len() + tracker.chains.Len(); left != 0 {
 			t.Fatalf("an idle tracker keeps %+v", tracker)
 		}
 	})

@@ -96,7 +96,7 @@ func newProcess(n *Node) *process {
 	boot := n.disk.boot()
 	n.logf("start as %04x with checkpoint %d, slots through %d, vote %+v",
 		uint16(p.incarnation), n.disk.checkpointSlot(), n.disk.last(), boot.Vote)
-	p.gate, p.store = gate.New(p.clock, w.options.Buckets), newStore(p)
+	p.gate, p.store = gate.New(p.clock, w.options.Buckets, w.options.GateSecret), newStore(p)
 	p.machine, p.reader, p.onTimer = kv.NewMachine(p.store), kv.NewReader(p.store, p.clock), p.flushIfDue
 	p.machine.Once = w.options.Once
 	p.dice = sample.Dice(^p.incarnation)

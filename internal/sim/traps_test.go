@@ -178,9 +178,12 @@ func TestHeldReadIsNotStarved(t *testing.T) {
 	})
 }
 
+// These keys of two users have the same gate.Hash.
+const banKey, banTwin = "ban:42", "game:___________\xdf\xd4\x6d\xe9\x83\x90\x97\xdb\xc1\x43\x10\xfa\xa8\xeb\xed\x80"
+
 // A user who could time its reads of the twin would learn when the other key is written.
 func TestAWriteHoldsNoReadOfAKeyWithTheSameHash(t *testing.T) {
-	const key, twin = "ban:42", "game:___________\xdf\xd4\x6d\xe9\x83\x90\x97\xdb\xc1\x43\x10\xfa\xa8\xeb\xed\x80"
+	const key, twin = banKey, banTwin
 	if gate.Hash([]byte(key)) != gate.Hash([]byte(twin)) {
 		t.Fatal("the two keys do not collide")
 	}
@@ -201,4 +204,31 @@ func TestAWriteHoldsNoReadOfAKeyWithTheSameHash(t *testing.T) {
 		feed()
 		write.Wait()
 	})
+}
+
+// A user keeps a key of its own busy, and reads it together with the twin. The read must
+// not start its wait afresh because the other key was written meanwhile.
+func TestAWriteProlongsNoReadOfAKeyWithTheSameHash(t *testing.T) {
+	for name, commands := range map[string][]string{
+		"MGET":     {"MGET game:busy " + banTwin},
+		"pipeline": {"GET game:busy", "GET " + banTwin, "GET game:busy"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := Options{Voters: 3, RoundTrip: 200 * ms, Tuning: lenient, GateSecret: 0x9e3779b97f4a7c15}
+			scenario(t, options, func(w *World) {
+				w.Run(2 * time.Second)
+				leader, _ := w.cast()
+				leader.send("SET", banKey, "cheating")
+				w.Run(30 * ms)
+				leader.Send("SET game:busy 1")
+				w.Run(30 * ms)
+				reads := leader.Pipeline(commands...)
+				w.Run(80 * ms)
+				later := leader.Send("SET game:busy 2").Wait()
+				if last := reads[len(reads)-1].Wait(); last.Return > later.Return-int64(50*ms) {
+					w.Failf("too slow: %v waited for %v, which came after it", last, later)
+				}
+			})
+		})
+	}
 }

@@ -9,7 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/policy/schedule"
 	"github.com/perchdb/perch/internal/replica"
 )
 
@@ -144,6 +147,33 @@ func TestDeletingManyKeysOnDiskTakesNoLease(t *testing.T) {
 	underAttack(t, func(a *attack) { keys = storeKeysOnDisk(a) }, func(a *attack) {
 		a.send(a.Nodes()[0], 1, append([]string{"DEL"}, keys...)...)
 		a.expect("ok")
+	})
+}
+
+// deleteSlowly has the offender delete a key together with many that are on disk, while the other
+// user's writes are on the shared chain. Then it calls meanwhile.
+func deleteSlowly(t *testing.T, key string, meanwhile func(*Node)) {
+	var keys []string
+	underAttack(t, func(a *attack) { keys = storeKeysOnDisk(a) }, func(a *attack) {
+		leader, _ := heat(a.World, "met")
+		a.send(leader, 1, append([]string{"DEL", key}, keys...)...)
+		a.Run(50 * ms)
+		meanwhile(leader)
+		a.expect("ok")
+	})
+}
+
+func TestAKeyWhoseHashIsAChainsNumberHoldsUpNoChain(t *testing.T) {
+	const key = "game:___________\xdf\xd4\x6d\xe9\x83\x90\x97\xdb\x86\x9b\x3f\x29\x99\xf8\xd1\x87"
+	if gate.Hash([]byte(key)) != schedule.SharedChain {
+		t.Fatal("the key's hash is not the chain's number")
+	}
+	deleteSlowly(t, key, func(*Node) {})
+}
+
+func TestAKeyWithAnothersHashHoldsUpNoOtherKeys(t *testing.T) {
+	knownbug.Shows(t, "collision-stalls-writes", "the other user's slowest write", func(t *testing.T) {
+		deleteSlowly(t, banTwin, func(n *Node) { n.send("SET", banKey, "cheating") })
 	})
 }
 

@@ -68,6 +68,8 @@ type Options struct {
 	Tuning  replica.Tuning
 	Buckets int // of each gate; 1024 unless given
 
+	GateSecret uint64 // puts keys in those buckets
+
 	TokenMemory int64 // about what each node has for tokens; plenty unless given
 
 	// Trace, if set, gets faults and the replicas' logs. It does not change the run.

@@ -2,8 +2,7 @@ package schedule
 
 import "time"
 
-// SharedChain is the chain of every range. A chain is also a tie, so it is not a small number,
-// which a connection's tie might be.
+// SharedChain is the chain of every range.
 const SharedChain = 0x5bd1e995
 
 const (

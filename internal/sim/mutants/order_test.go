@@ -44,7 +44,7 @@ func init() {
 			{"gate.Gate.mustWait", `m.running.Load()`, `false`},
 		}},
 		{"R20/keys_stand_still", "gate.TestAReadInTurnIsValidatedAfterItsLook", unitTest, []patch{
-			{"gate.Gate.Reveal", `g.touch(k.hash)`, ``},
+			{"gate.Gate.Reveal", `k.bucket.touch()`, ``},
 		}},
 		{"R20/waits_overlap", "sim.TestR20WaitsOfOneConnectionOverlap", timing, []patch{
 			{"sequence.Queue.Hold", `q.reads.holding = front`, ``},
