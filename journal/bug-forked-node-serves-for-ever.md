@@ -24,3 +24,8 @@ A voter whose log has forked no longer counts toward a majority, even if that le
 
 **Second reading.** With five voters, one forked voter could stop both a restart and `perch recover`. It counted as heard, so the other four waited for a restart, which needs its dropped answers (4 seeds of 4).
 It now counts as absent, and the command goes on without it (`TestR21RecoveryGoesOnWithoutAForkedVoter/five`, mutant `R21/forked_voter_is_absent`).
+
+**Second reading, continued.** One node could stop a healthy majority. An old disk from a one-voter cluster went on alone, and its operator removed the readers that it could not reach.
+Its membership was then the later one, and when the network healed, the nodes of the real cluster set their data aside.
+A node now gives way only to as many such peers as make a majority of its own voters. `TestR21OldDiskThatChangedItsMembersStopsNoMajority` shows it, with the mutant `R21/one_old_disk_stops_no_majority`.
+In that case neither side stops, and both say that they differ. The encoding of lineages on a connection, and the handling of late messages, were read and showed no fault.

@@ -27,3 +27,7 @@ Every other simulated run compares the running hash in every checkpoint, and fai
 
 **Mutants that changed.** Four older mutants make replicas differ, and now fail as a fork, which is sooner than the wrong answer that they were held to:
 `trap/expiry_is_logged`, `trap/token_is_a_key`, `tokens/charges_are_saved` and `R16/ticks_are_saved`. Their tests are unchanged.
+
+**Second reading.** One bad voter of three could stop a healthy one. The third voter had been cut off, took its snapshot from the bad one, and so made a majority with it.
+A node that differs from a voter, and has no majority on its side, now reports `Disputed`, and nobody asks it for a snapshot. The cost is that the third voter stays behind until the operator
+has chosen a side. `TestR21SnapshotBreaksNoTie` shows it, with the mutant `R21/copies_break_no_tie`. A snapshot that is taken before the difference has shown still spreads it.

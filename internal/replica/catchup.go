@@ -95,7 +95,7 @@ func (r *Replica) findSnapshot() {
 		r.catchUp.cluster = cluster
 	}
 	offers := func(p *peer) bool {
-		if !r.mayCopy(p) {
+		if !r.mayCopy(p) || p.is(wire.Disputed) {
 			return false
 		}
 		// An empty node knows no regions. The first peer that it hears may be the farthest.

@@ -34,6 +34,8 @@ type fork struct {
 	log    wire.ChosenLog // the first that was seen to differ
 	since  time.Duration  // when that was, on the awake clock
 	report wire.Report    // its latest
+
+	outgrows bool // see isOutgrownBy, as of that report
 }
 
 func (r *Replica) chosenLog() wire.ChosenLog {
@@ -63,9 +65,8 @@ func (r *Replica) isForked(from *peer, m *wire.Message) bool {
 	}
 	if report, ok := m.Body.(*wire.Report); ok && report.Seq > from.fork.report.Seq {
 		from.fork.report = *report
-		if r.isOutgrownBy(from.fork) {
-			r.stopForFork("it has gone on with voters that the cluster has since changed")
-		}
+		from.fork.outgrows = r.isOutgrownBy(from.fork)
+		r.stopIfOutgrown(from.fork)
 	}
 	r.stopIfOutvoted("they have chosen other writes", func(p *peer) bool {
 		return p.fork != nil && p.fork.report.Flags.Has(wire.HasJoined) && !r.logsDiffer(p.fork.log, from.fork.log)
@@ -79,6 +80,23 @@ func (r *Replica) isForked(from *peer, m *wire.Message) bool {
 func (r *Replica) isOutgrownBy(f *fork) bool {
 	renewed := f.report.Flags.Has(wire.Leased) && r.awake > f.since+lease.Longest
 	return renewed && f.report.MembersVersion > r.chosen.view.Version
+}
+
+// stopIfOutgrown halts this node if the peers that have outgrown it with one log are as many as a majority of its
+// own voters. The later membership alone would not do, since an old disk that went on alone can change its members too.
+func (r *Replica) stopIfOutgrown(by *fork) {
+	peers := 0
+	for _, p := range r.peers {
+		if p.silent || p.fork == nil {
+			continue
+		}
+		if p.fork.outgrows && !r.logsDiffer(p.fork.log, by.log) {
+			peers++
+		}
+	}
+	if peers >= r.chosen.view.Majority() {
+		r.stopForFork("it has gone on with voters that the cluster has since changed")
+	}
 }
 
 // noteOutcome takes a slot that has just been settled, and its changes for the disk.
@@ -124,6 +142,15 @@ func (r *Replica) compareOutcomes(from *peer, theirs wire.Outcome) {
 	r.stopIfOutvoted("they have another result from the same log", func(p *peer) bool {
 		return p.is(wire.HasJoined) && p.outcome == theirs
 	})
+}
+
+// isDisputed reports whether a voter has another result than this node, and no majority has this node's. It then
+// gives no snapshot. The copy would agree with it, and so outvote the other side without being any evidence.
+func (r *Replica) isDisputed() bool {
+	if r.empty() || r.countVoters(func(p *peer) bool { return p.otherResult }) == 0 {
+		return false
+	}
+	return r.countVoters(func(p *peer) bool { return p.outcome == r.self.outcome }) < r.chosen.view.Majority()
 }
 
 func (r *Replica) noteDifference(from *peer, what string) {

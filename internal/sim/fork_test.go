@@ -367,3 +367,59 @@ func TestR21Upgrade(t *testing.T) {
 		})
 	}
 }
+
+// The old disk's side has changed its members more often, which does not make it the cluster.
+func TestR21OldDiskThatChangedItsMembersStopsNoMajority(t *testing.T) {
+	scenario(t, even(1, 3, replica.Tuning{}), func(w *World) {
+		first, others := w.cast()
+		disk := first.CopyDisk()
+		for _, reader := range others[:2] {
+			w.Run(time.Second)
+			first.Promote(reader).Must()
+		}
+		others[0].set("k", "new")
+		w.expectFork()
+		first.File = FileOf([]*Node{first}, others) // as old as the disk
+		first.Links().Cut(Drop)
+		w.Run(100 * ms) // for what is on its way to arrive
+		first.restartOn(disk)
+		w.Await("it serves alone", 20*time.Second, first.Serving)
+		for _, unheard := range others {
+			w.Run(time.Second)
+			first.RemoveMember(unheard).Must()
+		}
+		first.Links().Mend()
+		mustOnlyWarn(w, others[0], others[1])
+		others[0].set("k", "newer")
+		first.restartOn(&Disk{})
+	})
+}
+
+// A copy agrees with its source, so it would turn a tie into a majority against the healthy voter.
+func TestR21SnapshotBreaksNoTie(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{KeepEntries: 4}), func(w *World) {
+		healthy, others := w.cast()
+		altered, laggard := others[0], others[1]
+		w.expectFork()
+		altered.tamper("SET gold 500", replica.Data)
+		altered.Start()
+		w.Await("it serves", 20*time.Second, altered.Serving)
+		w.Run(3 * time.Second) // for it to become a witness
+		laggard.Links().Cut(Drop)
+		healthy.Send("INCR gold").Wait()
+		for range 10 {
+			healthy.set("k", w.unique())
+		}
+		mustOnlyWarn(w, healthy, altered)
+		healthy.TrimLog()
+		altered.TrimLog()
+		stop := withhold(laggard, sentBy(anything, healthy)) // so that it turns to the altered voter
+		laggard.Links().Mend()
+		w.Run(3 * time.Second)
+		stop()
+		w.Run(2 * tickTime)
+
+		altered.restartOn(&Disk{}) // The operator sides with the healthy voter.
+		w.Await("all serve", 30*time.Second, func() bool { return all(w.Nodes(), (*Node).Serving) })
+	})
+}

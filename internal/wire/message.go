@@ -186,6 +186,7 @@ const (
 	LargeWrite                      // it leads, and has ordered a large write that is not yet chosen
 	DiskScarce                      // its disk has room only for writes that remove data
 	DiskExhausted                   // its disk has none for those either
+	Disputed                        // a voter's data differs from its own, and no majority sides with it (R21)
 )
 
 // Has reports whether all of the flags in want are set.

@@ -46,6 +46,12 @@ func init() {
 		{"R21/earlier_voters_do_not", "sim.TestR21OldDiskThatWentOnAloneStopsWhenItMeetsTheCluster", fork, []patch{
 			{"replica.Replica.isOutgrownBy", `f.report.MembersVersion > r.chosen.view.Version`, `true`},
 		}},
+		{"R21/one_old_disk_stops_no_majority", "sim.TestR21OldDiskThatChangedItsMembersStopsNoMajority", fork, []patch{
+			{"replica.Replica.stopIfOutgrown", `r.chosen.view.Majority()`, `1`},
+		}},
+		{"R21/copies_break_no_tie", "sim.TestR21SnapshotBreaksNoTie", fork, []patch{
+			{"replica.Replica.flags", `r.isDisputed()`, `false`},
+		}},
 		{"R21/eras_may_differ", "sim.TestR14VoterReturnsAfterAForcedRecovery", fork, []patch{
 			{"replica.Replica.isForked", `!r.lead.Ballot.Era.SameLog(m.Log.Era)`, `false`},
 		}},
