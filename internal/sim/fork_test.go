@@ -423,3 +423,30 @@ func TestR21SnapshotBreaksNoTie(t *testing.T) {
 		w.Await("all serve", 30*time.Second, func() bool { return all(w.Nodes(), (*Node).Serving) })
 	})
 }
+
+// Each side is one voter, so only the versions of their memberships tell them apart.
+func TestR21OldDiskOfAReplacedVoterGivesWay(t *testing.T) {
+	scenario(t, even(1, 1, replica.Tuning{}), func(w *World) {
+		first, others := w.cast()
+		heir := others[0]
+		disk := first.CopyDisk()
+		first.Promote(heir).Must()
+		w.Run(time.Second)
+		heir.RemoveMember(first).Must()
+		w.Run(3 * time.Second)
+		heir.set("k", "new")
+		w.expectFork(first)
+		first.File = FileOf([]*Node{first}, others) // as old as the disk
+		first.Links().Cut(Drop)
+		first.restartOn(disk)
+		w.Await("it serves alone", 20*time.Second, first.Serving)
+		first.set("k", "other")
+		stop := withhold(first, anything) // The heir hears of its lease first, and must not give way.
+		first.Links().Mend()
+		w.Run(3 * time.Second)
+		stop()
+		if !w.Until(5*time.Second, func() bool { return !first.forked }) {
+			w.Failf("wrong answer: %s still goes on from a log that has forked", first)
+		}
+	})
+}

@@ -43,7 +43,7 @@ func init() {
 		{"R21/later_voters_outvote", "sim.TestR21OldDiskThatWentOnAloneStopsWhenItMeetsTheCluster", wrongAnswer, []patch{
 			{"replica.Replica.isOutgrownBy", `return renewed`, `return false && renewed`},
 		}},
-		{"R21/earlier_voters_do_not", "sim.TestR21OldDiskThatWentOnAloneStopsWhenItMeetsTheCluster", fork, []patch{
+		{"R21/earlier_voters_do_not", "sim.TestR21OldDiskOfAReplacedVoterGivesWay", fork, []patch{
 			{"replica.Replica.isOutgrownBy", `f.report.MembersVersion > r.chosen.view.Version`, `true`},
 		}},
 		{"R21/one_old_disk_stops_no_majority", "sim.TestR21OldDiskThatChangedItsMembersStopsNoMajority", fork, []patch{
