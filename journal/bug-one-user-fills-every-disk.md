@@ -31,3 +31,14 @@ has the compactions and the reserve, and `TestFullDisksAreToldAsOOMUnlessAnEarli
 - No user has a share of the disk, so the refusal falls on all who write until the offender's keys are deleted.
 - A minority whose disks are smaller than the rest still runs out and exits. To wait for it would let one disk stop the cluster.
 - A folder that an earlier release filled has no reserve, and needs some megabytes freed by hand.
+
+**Second reading.** With real processes on disks of 300 MB, one user still made two or three nodes exit, in five ways: with a pipeline of `EXPIRE` on values of 500 kB, with the same of `APPEND`,
+with `DELIFEQ` and long arguments, with `WATCH` from a user who may only read, and with plain `SET` at `--memory 16GiB`. News of a disk takes a few tenths of a second, and the writes that were still taken ran at full speed.
+- While room is short, each origin now paces its heavy users, also their writes that were already waiting. On a disk too small for the full headroom it always paces rewrites of large values.
+- `WATCH` saves its keys, so it is refused together with deletions.
+- Write buffers are at most a 64th of the disk.
+- An empty cluster on a large disk with 300 MiB free answered `OOM` to every write. The headroom now goes by the space that other programs leave.
+
+None of the five then stopped a node, though one run came within 7 MB. The tests are `TestRewritesSlowDownOnFullDisks` and `TestWatchesAreRefusedWithDeletions` in `internal/sim`, with more mutants `room/*`,
+`TestALargeDiskWithLittleFreeCountsAsASmallOne` in `internal/store`, and `TestFullDiskRefusesWritesUntilKeysAreDeleted`, which runs a real node where a user may mount a file system.
+One case remains. With the default `log_max_size` and `--log-retention` on such a disk, overwrites of one key filled it with stream and log, and neither `DEL` nor `FLUSHALL` ended the `OOM`.

@@ -148,6 +148,9 @@ func (q *quote) NeedsRoom() replica.Room {
 
 // needsRoom takes any write that it does not know to add data.
 func (c *Command) needsRoom() replica.Room {
+	if c.Kind == Watch { // Its keys are saved.
+		return replica.Scarce
+	}
 	if c.Kind != Write {
 		return replica.Exhausted
 	}

@@ -46,6 +46,8 @@ type intake struct {
 	lines    []*line // none is empty
 
 	count, bytes int // of the commands in all lines
+
+	pacedUntil time.Duration // on the monotonic clock: see pace
 }
 
 // A line is one user's waiting commands, oldest first.
@@ -106,7 +108,7 @@ func (r *Replica) mayPass(t *ticket, l *line, excess int) bool {
 	if t.connection != 0 && l.connections[t.connection] > 0 {
 		return false
 	}
-	return excess == 0 && !r.feedsFlood(t)
+	return excess == 0 && !r.feedsFlood(t) && !r.isPaced(t, excess)
 }
 
 // feedsFlood reports whether a write must wait for some holder's disk.
@@ -139,7 +141,7 @@ func (r *Replica) outrunsADisk() bool {
 func (r *Replica) hasRoom(t *ticket, excess int) bool {
 	accounts := r.intake.accounts
 	switch {
-	case r.feedsFlood(t):
+	case r.feedsFlood(t), r.isPaced(t, excess):
 		return false
 	case excess == 0:
 		return true
@@ -154,6 +156,7 @@ func (r *Replica) hasRoom(t *ticket, excess int) bool {
 // start sends a command on its way, with an allowance.
 func (r *Replica) start(t *ticket, estimate Estimate) {
 	t.reserved = admission.Excess(estimate.Work, t.size)
+	r.pace(t)
 	command := t.quote.Commit(t.account.Reserve(t.reserved))
 	if t.read {
 		r.forward(command, t.arrived, func(reply []byte, err error) {

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"fmt"
+	"time"
 
+	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -12,6 +14,10 @@ import (
 
 // ErrDisksFull refuses a write for want of room on the voters' disks.
 var ErrDisksFull = fmt.Errorf("%w: the cluster's disks are nearly full; delete keys, or give the nodes more space", ErrTryAgain)
+
+// pacedWork is the work that an origin starts in a second while room is short. That is
+// 2 MiB of commands, or about twice as much of values that are rewritten.
+const pacedWork = 32 << 20
 
 // Room says how full a disk is.
 type Room uint8
@@ -51,4 +57,30 @@ func (r *Replica) clusterRoom() Room {
 		return Scarce
 	}
 	return Exhausted
+}
+
+// pace notes a write that starts. Even a deletion takes space, and news of a disk takes a few tenths of a second
+// to reach the origins. At full speed, the writes that are still taken would use up the headroom in that time.
+func (r *Replica) pace(t *ticket) {
+	if !r.keepsToPace(t, t.reserved) {
+		return
+	}
+	work := admission.WorkPerByte*t.size + t.reserved
+	from := max(r.intake.pacedUntil, r.now.Mono-beat)
+	r.intake.pacedUntil = from + time.Duration(work)*time.Second/pacedWork
+}
+
+// isPaced reports whether a write with so much excess work must wait for its turn.
+func (r *Replica) isPaced(t *ticket, excess int) bool {
+	return r.now.Mono < r.intake.pacedUntil && r.keepsToPace(t, excess)
+}
+
+// keepsToPace spares light users, so that a flood cannot keep an operator from deleting. On a small
+// disk, rewrites of large values never go at full speed: those in flight could outweigh its headroom.
+func (r *Replica) keepsToPace(t *ticket, excess int) bool {
+	outweighs := excess > 0 && r.cfg.DiskTight != nil && r.cfg.DiskTight()
+	if r.life.room == Ample && !outweighs {
+		return false
+	}
+	return !t.read && !r.intake.accounts.IsLight(t.quote.User())
 }

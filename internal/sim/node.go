@@ -39,6 +39,9 @@ type Node struct {
 	// DiskRoom is how full the node believes its disk to be.
 	DiskRoom replica.Room
 
+	// DiskTight says that the disk is too small for rewrites at full speed.
+	DiskTight bool
+
 	// Warming has the node believe that its data is not yet in memory.
 	Warming bool
 

@@ -114,6 +114,7 @@ func newProcess(n *Node) *process {
 		DiskFilling:    func() bool { return p.store.backlogReaches(8) },
 		DiskBehind:     func() bool { return p.store.backlogReaches(1) },
 		DiskRoom:       func() replica.Room { return n.DiskRoom },
+		DiskTight:      func() bool { return n.DiskTight },
 		Warming:        func() bool { return n.Warming },
 		Fetched:        p.store.progress,
 		Gate:           p.gate,

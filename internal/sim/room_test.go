@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"io"
 	"testing"
 	"time"
 
 	"github.com/perchdb/perch/internal/history"
+	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/replica"
 )
 
@@ -67,5 +69,65 @@ func TestAFullDiskStopsWritesOnlyIfItsVoterIsNeeded(t *testing.T) {
 		others[1].Crash()
 		w.Run(time.Second)
 		mustTurnDown(w, "SET k w")
+	})
+}
+
+// Each of these commands is a few bytes, and has a value of 1 MiB written to the disks again.
+func TestRewritesSlowDownOnFullDisks(t *testing.T) {
+	for name, test := range map[string]struct {
+		command []string
+		before  bool // they were waiting at their origins when the disks became full
+		room    replica.Room
+	}{
+		"allowed":         {[]string{"EXPIRE", "big", "100000"}, false, replica.Scarce},
+		"already_waiting": {[]string{"APPEND", "big", "x"}, true, replica.Scarce},
+		"small_disks":     {[]string{"APPEND", "big", "x"}, false, replica.Ample},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
+				return Play(Options{Seed: seed, Voters: 3, RoundTrip: 20 * ms, Trace: trace}, func(w *World) {
+					a := &attack{World: w, answers: map[string]int{}}
+					leader, _ := w.cast()
+					storeLargeString(a)
+					a.await()
+					if test.before {
+						a.pipeline(200, test.command...)
+					}
+					for _, n := range w.Nodes() {
+						n.DiskTight = test.room == replica.Ample
+					}
+					setRoom(test.room, w.Nodes()...)
+					clear(a.answers)
+					if !test.before {
+						a.pipeline(200, test.command...)
+					}
+					w.Run(200 * ms)
+					began := w.Now()
+					if r := leader.Send("DEL other").Wait(); !r.OK() {
+						w.Failf("no progress: %v", r)
+					}
+					w.atMost("another user's deletion", w.Now()-began, 200*ms)
+					if a.await(); a.answers["ok"] > 30 {
+						w.Failf("unbounded: %d MiB were written to full disks", a.answers["ok"])
+					}
+				})
+			})
+		})
+	}
+}
+
+func TestWatchesAreRefusedWithDeletions(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, _ := w.cast()
+		watched := false
+		for _, room := range []replica.Room{replica.Exhausted, replica.Scarce} {
+			setRoom(room, w.Nodes()...)
+			leader.Watch([]string{"k"}, func(*kv.WatchList) { watched = true })
+			w.Run(time.Second)
+			if watched != (room == replica.Scarce) {
+				w.Failf("unbounded: the room is %v, and a WATCH was saved: %t", room, watched)
+			}
+		}
 	})
 }

@@ -39,6 +39,7 @@ func (s *Store) chores(now time.Time) error {
 		return err
 	}
 	s.space.used.Store(int64(state.db.Metrics().DiskSpaceUsage()))
+	s.space.logged.Store(int64(s.log.db.Metrics().DiskSpaceUsage()))
 	if s.Room() == replica.Exhausted {
 		return s.log.trim(durable, min(s.options.LogRetention, s.space.headroom.Load()/compactionShare))
 	}

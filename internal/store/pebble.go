@@ -24,7 +24,15 @@ var errMalformed = errors.New("malformed record")
 // writer has to wait for the disk.
 const queuedMemtables = 4
 
-func (o Options) memtableSize() int64 { return min(max(o.Memory/128, 256<<10), 64<<20) }
+// memtableSize suits the disk as well as the memory. Each write buffer has a write-ahead log
+// of its size, and several of them may be flushed at once.
+func (o Options) memtableSize() int64 {
+	size := min(o.Memory/128, 64<<20)
+	if o.diskSize > 0 {
+		size = min(size, o.diskSize/64)
+	}
+	return max(size, 256<<10)
+}
 
 // logMemtableSize allows for trimming, as only what has left the write buffer can go.
 func (o Options) logMemtableSize() int64 { return min(o.memtableSize(), max(o.LogRetention/8, 64<<10)) }

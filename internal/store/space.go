@@ -27,6 +27,12 @@ const (
 	exhaustedShare  = 4
 	compactionShare = 8
 
+	// minHeadroom is kept free however little other programs leave.
+	minHeadroom = 128 << 20
+
+	// maxOvershoot is about the most that is written between a disk becoming full and the writes stopping.
+	maxOvershoot = 512 << 20
+
 	spaceInterval = 100 * time.Millisecond
 	reserveName   = "RESERVE"
 )
@@ -39,10 +45,16 @@ type space struct {
 	free, headroom atomic.Int64
 	room           atomic.Uint32 // a replica.Room
 	used           atomic.Int64  // by the state
+	logged         atomic.Int64  // by the log
+	tight          atomic.Bool
 }
 
 // Room says how full the disk is. Any goroutine may call it.
 func (s *Store) Room() replica.Room { return replica.Room(s.space.room.Load()) }
+
+// IsTight reports whether writes at full speed could use up the free space before they are
+// refused. Any goroutine may call it.
+func (s *Store) IsTight() bool { return s.space.tight.Load() }
 
 func (s *Store) diskUsage() (free, total int64) {
 	usage, err := s.folder.fs.GetDiskUsage(s.folder.dir)
@@ -57,7 +69,10 @@ func (s *Store) measureSpace() (total int64) {
 	free, total := s.diskUsage()
 	// That is for the writes in flight, for the write buffers and their compaction, and for
 	// compactions further down, which grow with the data.
-	headroom := min(256<<20+16*s.options.memtableSize()+s.space.used.Load()/10, total/3)
+	wanted := 256<<20 + 16*s.options.memtableSize() + s.space.used.Load()/10
+	// A large disk that other programs have nearly filled counts as a small one, of the size that they leave.
+	available := free + s.space.used.Load() + s.space.logged.Load()
+	headroom := min(wanted, max(available/3, minHeadroom), total/3)
 	was, room := s.Room(), replica.Ample
 	switch {
 	case free < headroom/exhaustedShare:
@@ -67,6 +82,7 @@ func (s *Store) measureSpace() (total int64) {
 	case was != replica.Ample && free < headroom+headroom/16: // so that it does not flap
 		room = replica.Scarce
 	}
+	s.space.tight.Store(total > 0 && free < min(wanted, maxOvershoot))
 	s.space.free.Store(free)
 	s.space.headroom.Store(headroom)
 	s.space.room.Store(uint32(room))

@@ -98,3 +98,24 @@ func TestOnlyAStartOnAFullDiskTakesTheReserve(t *testing.T) {
 	disk.foreign.Store(0)
 	eventually(t, "a new reserve", reserved)
 }
+
+// crowdedDisk is a large one that other programs have nearly filled.
+type crowdedDisk struct{ vfs.FS }
+
+const crowdedDiskFree = 300 << 20
+
+func (crowdedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: crowdedDiskFree}, nil
+}
+
+func TestALargeDiskWithLittleFreeCountsAsASmallOne(t *testing.T) {
+	options := testOptions(crowdedDisk{vfs.NewMem()})
+	options.Memory = 2 << 30
+	d := start(t, options)
+	if d.Room() != replica.Ample {
+		t.Errorf("an empty store with 300 MiB to grow in wants %d bytes free", d.Stats().Headroom)
+	}
+	if size := d.Store.options.memtableSize(); 2*queuedMemtables*size > d.Stats().Headroom/2 {
+		t.Errorf("write buffers of %d bytes could take most of the headroom", size)
+	}
+}

@@ -12,6 +12,18 @@ func init() {
 		{"room/every_step_counts", "sim.TestFullDisksRefuseOnlyWhatAddsData", unbounded, []patch{
 			{"kv.quote.NeedsRoom", `!q.op.command.IsTransaction()`, `true`},
 		}},
+		{"room/rewrites_are_paced", "sim.TestRewritesSlowDownOnFullDisks/allowed", unbounded, []patch{
+			{"replica.Replica.keepsToPace", `r.life.room == Ample`, `true`},
+		}},
+		{"room/small_disks_are_paced", "sim.TestRewritesSlowDownOnFullDisks/small_disks", unbounded, []patch{
+			{"replica.Replica.keepsToPace", `excess > 0`, `false`},
+		}},
+		{"room/waiting_writes_are_paced", "sim.TestRewritesSlowDownOnFullDisks/already_waiting", unbounded, []patch{
+			{"replica.Replica.hasRoom", `r.isPaced(t, excess)`, `false`},
+		}},
+		{"room/watches_take_room", "sim.TestWatchesAreRefusedWithDeletions", unbounded, []patch{
+			{"kv.Command.needsRoom", `c.Kind == Watch`, `false`},
+		}},
 		{"room/a_minority_stops_nothing", "sim.TestAFullDiskStopsWritesOnlyIfItsVoterIsNeeded", noProgress, []patch{
 			{"replica.Replica.clusterRoom", `r.countVoters(saying(0))-scarce >= r.chosen.view.Majority()`, `false`},
 		}},
