@@ -20,3 +20,6 @@ and the rows `huge-pins`, `long-pins` and `many-pins` of `TestAbuse`.
 
 **The cost.** A roster change in the log has two more fields. Eight users who all fill their shares fill the roster, and then nobody can pin more
 until somebody unpins.
+
+**Second reading.** No fault was found. With real processes, a prefix's admin gave about 5,500 orders from 300 connections, with long prefixes, prefixes that end in `0xff`, and extreme budgets.
+Meanwhile every status, pin and move of the leader by the operator succeeded, as did every write of another user, and one `unpin` of the whole prefix was taken afterwards. The replay of old entries was checked by reading only.
