@@ -9,19 +9,22 @@ a backup from each. The one at position 220 had 20 of 40 acknowledged writes. Th
 
 **Fix.** `Merge` compares the logs that the disks know to be chosen, by their digests or by their ballots (`replica/sides.go`). If those are prefixes of one log, it merges
 the rest as a forced recovery would, and so drops leftovers from where they part. Otherwise it refuses, and names the folders of the side that the cluster went on with:
-that of the latest era which has chosen a slot. No merge can be right there, since both sides may have acknowledged writes for the same slots.
+that of the era which went on from the other and has chosen a slot. No merge can be right there, since both sides may have acknowledged writes for the same slots.
 
 **Tests.** `sim.TestSeedsThatSalvageAnyMajority` merges a random majority of the disks several times a second amid failing recoveries, and demands every chosen write.
 `sim.TestSeedsThatSalvageAfterALossyRecovery`, `sim.TestSalvageNamesTheSideThatARecoveryWentOnWith`, `replica.TestMergeNamesTheLatestSide`, `replica.TestMergeTakesNoLeftoversOfALostLog` and
 `node.TestBackupsOfAForkedClusterTakeTheSideThatWentOn` cover old disks. The mutants are under `salvage/`.
 
 **Limits.** Logs from before entries had authors, or more than 64 changes of leader apart, can be compared only by their ballots. The command then names a side and does not merge.
-If two recoveries on old disks have both written, and a third has failed since, the folders may not show which side served last. The command says so.
+If two recoveries have both written, and one used a disk from before the other, the folders do not show which side served last. The command says so.
 
 **Cost.** None.
 
 **Second reading.** The command took a recovery's era for the latest even after the old era had overruled it. Given the folders of [former voters](bug-former-voters-replace-a-running-majority.md) and of the real cluster, it told the operator
 to restore the first alone (4 seeds of 4). A recovery now replaces no era whose ballot has risen above its own (`TestSalvageNamesNoSideThatWasOverruled`, mutant `salvage/overruled_side_is_not_named`).
 The command then says that the folders do not show which side served last. It says the same if the old era rose before an old disk lost it, since the ballots are alike in both cases.
+
+It also ranked two eras that had both written, and of which neither descends from the other. But an old disk began one of them, and had forgotten the other's rank. So in 2 of 1,500 episodes, and in
+`TestSalvageDoesNotGuessByRank`, it named the side that lacked the latest writes. It now names neither (mutant `salvage/rank_is_no_evidence`), and one case of `TestMergeNamesTheLatestSide`, which demanded the guess, is changed.
 
 In 400 seeds with changes of members, every merge of a majority had all chosen writes.

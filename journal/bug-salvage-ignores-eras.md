@@ -17,3 +17,4 @@ nothing replaces nothing. The command names each node of another era, and says h
 
 **Second reading.** A recovery may choose only slots that it found, and then be overruled by the old era. Given the status of such a node and of one that went on, the command took the first.
 [The same mend](bug-backup-folder-across-eras.md) covers it, and the test has the case. If an old era rose before an old disk lost it, the command now takes the node that has saved the most, and names the other.
+A status has no lineage, so of two eras that have both written the command still takes the one that ranks higher. After an old disk that may be the lost one, and only its note tells of the other.

@@ -42,7 +42,7 @@ func (s Side) agrees(o Side) bool {
 	return through == 0 || s.Ballot.Era.SameLog(o.Ballot.Era) || keptAlike(s.Ballot, o.Ballot, through)
 }
 
-// Replaces reports whether a forced recovery went on from the other side's era, or beside it, and
+// Replaces reports whether a forced recovery went on from the other side's era, and
 // has chosen slots that this side holds. A recovery that chose nothing replaces nothing, however
 // high its ballot is. Nor does one above which the other era has risen: that era may have overruled it.
 func (s Side) Replaces(o Side) bool {
@@ -57,8 +57,12 @@ func (s Side) Replaces(o Side) bool {
 		return true
 	case s.Lineage.LastRunOf(other, s.Chosen) != 0:
 		return true
+	case s.Lineage.Digest(min(s.Chosen, o.Chosen)) != 0:
+		return false // The eras went on side by side. An old disk began one of them, so their ranks say nothing.
 	}
-	return own == s.Ballot.Era.Tag() && other == o.Ballot.Era.Tag() // Both have chosen, and this one ranks higher.
+	// Without a lineage, a higher rank is the only sign that this era descends from the other.
+	bothHaveChosen := own == s.Ballot.Era.Tag() && other == o.Ballot.Era.Tag()
+	return bothHaveChosen && s.Ballot.Era.Count() > o.Ballot.Era.Count()
 }
 
 // SidesError says that Merge was given disks whose logs differ, or cannot be compared.

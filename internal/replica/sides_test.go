@@ -55,7 +55,8 @@ func TestMergeNamesTheLatestSide(t *testing.T) {
 		"the shorter log is later":     {[]Boot{diskOf('a', "aaaaa", ""), diskOf('r', "aar", ""), diskOf('a', "a", "")}, []int{1, 2}},
 		"only the log shows the era":   {[]Boot{diskOf('a', "aaaaa", ""), logged}, []int{1}},
 		"a failed recovery is no side": {[]Boot{diskOf('r', "aar", ""), tried}, []int{0}},
-		"two recoveries have written":  {[]Boot{diskOf('r', "aarrr", ""), diskOf('s', "aas", "")}, []int{1}},
+		"two recoveries have written":  {[]Boot{diskOf('r', "aarrr", ""), diskOf('s', "aas", "")}, nil},
+		"the same, without authors":    {[]Boot{withoutAuthors(diskOf('r', "aarrr", "")), withoutAuthors(diskOf('s', "aas", ""))}, []int{1}},
 		"an earlier release":           {[]Boot{withoutAuthors(diskOf('a', "aaaaa", "")), withoutAuthors(diskOf('r', "aaar", ""))}, []int{1}},
 	} {
 		_, _, err := Merge(c.disks)

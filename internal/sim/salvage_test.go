@@ -135,6 +135,31 @@ func TestSalvageNamesNoSideThatWasOverruled(t *testing.T) {
 	})
 }
 
+// An old disk forgets two recoveries, so the era that the cluster goes on with ranks below the one that it lost.
+func TestSalvageDoesNotGuessByRank(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		w.cast()
+		w.acceptLosses()
+		lost, forgetful, absent := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
+		absent.Crash()
+		old := forgetful.CopyDisk()
+		w.awaitServing(lost, forgetful)
+		recoverTwice(w, []*Node{lost, forgetful})
+		lost.set("k", "lost")
+		lost.Crash()
+		forgetful.SwapDisk(old)
+		w.recoverFrom(forgetful, absent)
+		absent.set("k", "acknowledged")
+		_, _, err := replica.Merge([]replica.Boot{lost.disk.boot(), absent.disk.boot()})
+		if sides, ok := errors.AsType[*replica.SidesError](err); !ok || slices.Contains(sides.Latest, 0) {
+			w.Failf("wrong answer: the folders of a lost era and of the cluster gave %#v", err)
+		}
+		lost.Start()
+		w.demandProgress()
+		w.ledger.newest = w.AwaitLeader().disk.checkpoint() // The lost log may have been longer.
+	})
+}
+
 // One recovery loses a write, and acknowledges another. Through all later outages, a backup from any
 // two of the three folders must have the second, if the operator takes the side that the command names.
 func TestSeedsThatSalvageAfterALossyRecovery(t *testing.T) {

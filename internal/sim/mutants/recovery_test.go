@@ -124,6 +124,9 @@ var recoveryMutants = []mutant{
 	{"salvage/overruled_side_is_not_named", "sim.TestSalvageNamesNoSideThatWasOverruled", wrongAnswer, []patch{
 		{"replica.Side.Replaces", `o.Ballot.Era > s.Ballot.Era`, `false`},
 	}},
+	{"salvage/rank_is_no_evidence", "sim.TestSalvageDoesNotGuessByRank", wrongAnswer, []patch{
+		{"replica.Side.Replaces", `s.Lineage.Digest(min(s.Chosen, o.Chosen)) != 0`, `false`},
+	}},
 	{"salvage/chosen_outranks", "sim.TestSalvagePrefersNoLeftoverToAnAcknowledgedWrite", wrongAnswer, []patch{
 		{"replica.Merge", `max(boot.Vote.Released, boot.Vote.Chosen)`, `0`},
 	}},
