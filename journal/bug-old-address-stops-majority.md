@@ -7,12 +7,15 @@ The two that were left then refused reads and writes, on a whole network.
 
 **Cause.** The file's address overrules the log's, since it may lead through a proxy. A node dropped it when the log gave the name a new one, but knew that only in memory.
 
-**Fix.** A node notes, in `ADDRESSES` in its data folder, which of its file's addresses the log has had too. If the log has since replaced one, the node ignores it, and logs
-that the file is out of date. The note outlasts a repair of damaged data. An address that the log never had is still believed.
+**Fix.** Checkpoints list the last 64 addresses that names have lost (`formerAddresses` in replica/ledger.go). A node ignores an address in its file that is on that list, and logs
+that the file is out of date. The list reaches a node on an empty folder with its snapshot. An address that the log never had is still believed.
 
-**What a node cannot know.** On a new, empty folder, or if the file leads through a proxy to the old machine, a wrong address looks like one that the operator chose. `perch status` now says
+**What a node cannot know.** If the file leads through a proxy to the old machine, a wrong address looks like one that the operator chose. So does one that was lost before this release. `perch status` now says
 when a node cannot reach a running member at an address that differs from the log's. We did not let the node try both, for the reason in [founding.md](founding.md).
 
-**Test.** `node.TestARestartWithAnOldFileDialsTheAddressInTheLog`, which fails without the fix.
+**Tests.** `node.TestARestartWithAnOldFileDialsTheAddressInTheLog`, which fails without the fix, and `replica.TestCheckpointsRememberTheAddressesThatANameHasLost`.
 
-**Cost.** One small file, which is written when the members change, and `address` for each peer in a node's status.
+**Cost.** One more field in a checkpoint, and `address` for each peer in a node's status.
+
+**Second reading.** The first fix kept a note in each node's data folder, so a node that lost its disk and started with the old file still dialled the old address. The list in the
+checkpoint replaces that note. The test demanded only a line in `perch status` of such a node, and now demands that it connect. It demands that line for an address that the log never had.

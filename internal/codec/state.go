@@ -174,7 +174,7 @@ func unpackMember(p *pb.Member) wire.Member {
 func packCheckpoint(c *wire.Checkpoint) *pb.Checkpoint {
 	return &pb.Checkpoint{
 		Cluster: c.Cluster, Slot: uint64(c.Slot), Ballot: packBallot(c.Ballot), Version: c.Version,
-		Members: each(c.Members, packMember), FormerRegions: c.FormerRegions,
+		Members: each(c.Members, packMember), FormerRegions: c.FormerRegions, FormerAddresses: each(c.FormerAddresses, packMember),
 		Roster: each(c.Roster, func(r wire.Range) *pb.Range {
 			return &pb.Range{Start: []byte(r.Start), Responders: r.Responders, Pinned: r.Pinned, Budget: int64(r.Budget)}
 		}),
@@ -192,7 +192,7 @@ func packCheckpoint(c *wire.Checkpoint) *pb.Checkpoint {
 func unpackCheckpoint(p *pb.Checkpoint) *wire.Checkpoint {
 	return &wire.Checkpoint{
 		Cluster: p.Cluster, Slot: wire.Slot(p.Slot), Ballot: unpackBallot(p.Ballot), Version: p.Version,
-		Members: each(p.Members, unpackMember), FormerRegions: p.FormerRegions,
+		Members: each(p.Members, unpackMember), FormerRegions: p.FormerRegions, FormerAddresses: each(p.FormerAddresses, unpackMember),
 		Roster: each(p.Roster, func(r *pb.Range) wire.Range {
 			return wire.Range{Start: string(r.Start), Responders: r.Responders, Pinned: r.Pinned, Budget: time.Duration(r.Budget)}
 		}),

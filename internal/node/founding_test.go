@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -70,10 +69,6 @@ func TestARestartWithAnOldFileDialsTheAddressInTheLog(t *testing.T) {
 	c := formed(t, "a", "b", "c")
 	c.check(os.WriteFile(c.path("old.toml"), c.file.Marshal(), 0o644))
 	c.flags["a"] = []string{"--config", c.path("old.toml")}
-	c.eventually("a has noted the addresses", func() bool {
-		_, err := os.Stat(filepath.Join(c.path("a"), "ADDRESSES"))
-		return err == nil
-	})
 	c.must("member", "remove", "c")
 	c.kill("c")
 	c.check(os.RemoveAll(c.path("c")))
@@ -84,16 +79,26 @@ func TestARestartWithAnOldFileDialsTheAddressInTheLog(t *testing.T) {
 	c.must("backup", "--node", "a", c.path("unused")) // so a has saved the change
 	c.terminate("a")
 	c.start("a")
-	c.await(func(n admin.NodeStatus) bool {
+	reachesC := func(n admin.NodeStatus) bool {
 		return n.Ready && slices.ContainsFunc(n.Peers, func(p admin.Peer) bool { return p.Name == "c" && p.Connected })
-	}, "a")
+	}
+	c.await(reachesC, "a")
 	c.contains(c.log("a"), "update the file")
 
-	// An empty folder has only the file to go by, so the operator is told.
+	// On an empty folder it learns that from its snapshot.
 	c.kill("a")
 	c.check(os.RemoveAll(c.path("a")))
 	c.start("a")
-	c.eventually("the status names the old address", func() bool {
+	c.await(reachesC, "a")
+
+	// An address that the log never had may be a proxy's. So it is believed, and the operator is told.
+	wrong := c.file
+	wrong.Nodes = slices.Clone(wrong.Nodes)
+	wrong.Nodes[2].Peer = freeAddress()
+	c.check(os.WriteFile(c.path("old.toml"), wrong.Marshal(), 0o644))
+	c.terminate("a")
+	c.start("a")
+	c.eventually("the status names the wrong address", func() bool {
 		return strings.Contains(c.must("status"), "and the cluster has it at "+c.node("c").Peer)
 	})
 }

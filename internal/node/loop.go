@@ -332,6 +332,7 @@ func (l *loop) publish() {
 	l.published, l.pace.distance = l.now().Mono, toMajority(&status)
 	if !slices.Equal(status.Members, l.members) {
 		l.members = slices.Clone(status.Members)
+		l.peers.NoteFormer(status.FormerAddresses)
 		l.peers.SetMembers(l.members)
 	}
 	for _, answer := range l.afterPublish {

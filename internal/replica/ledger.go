@@ -8,8 +8,11 @@ import (
 	"github.com/perchdb/perch/internal/wire"
 )
 
-// maxFormerRegions bounds what changes of members can put into a checkpoint.
-const maxFormerRegions = 64
+// These bound what changes of members can put into a checkpoint.
+const (
+	maxFormerRegions   = 64
+	maxFormerAddresses = 64
+)
 
 // ledger is the protocol's own state after a prefix of the log. A replica keeps
 // two: one as of the last slot chosen, which it acts on, and one as of the last
@@ -28,6 +31,9 @@ type ledger struct {
 
 	// formerRegions have had a member and have none now. The slice is replaced, and never changed.
 	formerRegions []string
+
+	// formerAddresses are as in wire.Checkpoint. This slice too is never changed.
+	formerAddresses []wire.Member
 }
 
 func newLedger(c *wire.Checkpoint) ledger {
@@ -37,6 +43,7 @@ func newLedger(c *wire.Checkpoint) ledger {
 	}
 	l.ancestors = c.Ancestors
 	l.formerRegions = c.FormerRegions
+	l.formerAddresses = c.FormerAddresses
 	l.setView(roster.New(c.Version, c.Members, c.Roster))
 	return l
 }
@@ -55,6 +62,7 @@ func (l *ledger) apply(e *wire.Entry) bool {
 	}
 	if view := l.view.WithMembership(w); view != l.view {
 		l.formerRegions = formerRegions(l.formerRegions, l.view, view)
+		l.formerAddresses = formerAddresses(l.formerAddresses, l.view, view)
 		l.setView(view)
 	} else if inSequence && w.Roster != nil {
 		l.view = l.view.WithRoster(w.Roster)
@@ -79,6 +87,25 @@ func formerRegions(former []string, before, after *roster.View) []string {
 	return former[max(len(former)-maxFormerRegions, 0):]
 }
 
+// formerAddresses brings a list of the addresses that names have lost up to date with a change of view.
+func formerAddresses(former []wire.Member, before, after *roster.View) []wire.Member {
+	addresses := make(map[wire.NodeID]string, len(after.Members))
+	for _, m := range after.Members {
+		addresses[m.Node] = m.Address
+	}
+	former = slices.Clone(former)
+	for _, m := range before.Members {
+		if m.Address != "" {
+			former = append(former, wire.Member{Node: m.Node, Address: m.Address})
+		}
+	}
+	former = slices.DeleteFunc(former, func(m wire.Member) bool { return addresses[m.Node] == m.Address })
+	if len(former) == 0 {
+		return nil
+	}
+	return slices.Clone(former[max(len(former)-maxFormerAddresses, 0):])
+}
+
 func (l *ledger) setView(view *roster.View) {
 	sessions := make(map[wire.Incarnation]uint64, len(view.Members))
 	for _, m := range view.Members {
@@ -93,7 +120,7 @@ func (l *ledger) checkpoint(cluster uint64, ballot wire.Ballot) *wire.Checkpoint
 	c := &wire.Checkpoint{
 		Cluster: cluster, Slot: l.slot, Ballot: ballot, Lineage: l.lineage, Ancestors: l.ancestors, Changes: l.changes,
 		Version: l.view.Version, Members: l.view.Members, Roster: l.view.Ranges,
-		FormerRegions: l.formerRegions,
+		FormerRegions: l.formerRegions, FormerAddresses: l.formerAddresses,
 	}
 	for _, m := range l.view.Members {
 		if seq := l.sessions[m.Incarnation]; seq != 0 {

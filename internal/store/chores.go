@@ -20,9 +20,6 @@ func (s *Store) runChores() {
 		case now := <-ticker.C:
 			s.must(s.chores(now))
 			s.must(s.noteVoters(s.view.Load().state.saved.Load()))
-			if err := s.noteAddresses(s.view.Load().state.saved.Load()); err != nil {
-				s.options.Log.Warn("could not note the peers' addresses", "error", err)
-			}
 			s.lookForAside(s.SetAside())
 		}
 	}

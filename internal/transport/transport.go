@@ -25,10 +25,6 @@ type Options struct {
 	// log gives its name a new address, since the name is then another machine's.
 	Addresses map[wire.NodeID]string
 
-	// Logged has those of Addresses that the log gave to the same names before this
-	// run. So one that the log has since replaced is dropped after a restart too.
-	Logged map[wire.NodeID]string
-
 	// Deliver is called with each message, on its connection's goroutine. While
 	// it blocks, that lane of that peer is held back and no other.
 	Deliver func(*wire.Message)
@@ -102,7 +98,6 @@ func Start(l net.Listener, opts Options) *Transport {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.file = maps.Clone(opts.Addresses)
 	t.logged = map[wire.NodeID]string{}
-	maps.Copy(t.logged, opts.Logged)
 	t.SetMembers(nil)
 	t.running.Go(func() { t.accept(l) })
 	return t
@@ -127,6 +122,18 @@ func (t *Transport) SetMembers(members []wire.Member) {
 		}
 	}
 	t.reconcile()
+}
+
+// NoteFormer gives addresses that the log once had for these names, perhaps before this run. If the
+// cluster file still has one, it is dropped as soon as SetMembers gives that name another.
+func (t *Transport) NoteFormer(former []wire.Member) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, m := range former {
+		if t.file[m.Node] == m.Address {
+			t.logged[m.Node] = m.Address
+		}
+	}
 }
 
 // noteAddress drops the file's address for a name that was removed and added again elsewhere.

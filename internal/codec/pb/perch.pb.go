@@ -819,20 +819,21 @@ func (x *Vote) GetChosen() uint64 {
 }
 
 type Checkpoint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Slot          uint64                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	Members       []*Member              `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
-	Roster        []*Range               `protobuf:"bytes,5,rep,name=roster,proto3" json:"roster,omitempty"`
-	Sessions      []*Session             `protobuf:"bytes,6,rep,name=sessions,proto3" json:"sessions,omitempty"`
-	Ballot        *Ballot                `protobuf:"bytes,7,opt,name=ballot,proto3" json:"ballot,omitempty"`
-	Lineage       []*Run                 `protobuf:"bytes,8,rep,name=lineage,proto3" json:"lineage,omitempty"`
-	Ancestors     []*Ancestor            `protobuf:"bytes,20,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
-	FormerRegions []string               `protobuf:"bytes,15,rep,name=former_regions,json=formerRegions,proto3" json:"former_regions,omitempty"`
-	Changes       uint64                 `protobuf:"fixed64,12,opt,name=changes,proto3" json:"changes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Cluster         uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Slot            uint64                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	Version         uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Members         []*Member              `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	Roster          []*Range               `protobuf:"bytes,5,rep,name=roster,proto3" json:"roster,omitempty"`
+	Sessions        []*Session             `protobuf:"bytes,6,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	Ballot          *Ballot                `protobuf:"bytes,7,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	Lineage         []*Run                 `protobuf:"bytes,8,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	Ancestors       []*Ancestor            `protobuf:"bytes,20,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	FormerRegions   []string               `protobuf:"bytes,15,rep,name=former_regions,json=formerRegions,proto3" json:"former_regions,omitempty"`
+	FormerAddresses []*Member              `protobuf:"bytes,16,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
+	Changes         uint64                 `protobuf:"fixed64,12,opt,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -931,6 +932,13 @@ func (x *Checkpoint) GetAncestors() []*Ancestor {
 func (x *Checkpoint) GetFormerRegions() []string {
 	if x != nil {
 		return x.FormerRegions
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetFormerAddresses() []*Member {
+	if x != nil {
+		return x.FormerAddresses
 	}
 	return nil
 }
@@ -3171,7 +3179,7 @@ const file_perch_proto_rawDesc = "" +
 	"\bpromised\x18\x01 \x01(\v2\r.perch.BallotR\bpromised\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x1a\n" +
 	"\breleased\x18\x03 \x01(\x04R\breleased\x12\x16\n" +
-	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\"\x8c\x03\n" +
+	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\"\xc6\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
@@ -3184,7 +3192,8 @@ const file_perch_proto_rawDesc = "" +
 	"\alineage\x18\b \x03(\v2\n" +
 	".perch.RunR\alineage\x12-\n" +
 	"\tancestors\x18\x14 \x03(\v2\x0f.perch.AncestorR\tancestors\x12%\n" +
-	"\x0eformer_regions\x18\x0f \x03(\tR\rformerRegions\x12\x18\n" +
+	"\x0eformer_regions\x18\x0f \x03(\tR\rformerRegions\x128\n" +
+	"\x10former_addresses\x18\x10 \x03(\v2\r.perch.MemberR\x0fformerAddresses\x12\x18\n" +
 	"\achanges\x18\f \x01(\x06R\achanges\"4\n" +
 	"\x06Branch\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x12\n" +
@@ -3445,50 +3454,51 @@ var file_perch_proto_depIdxs = []int32{
 	1,  // 15: perch.Checkpoint.ballot:type_name -> perch.Ballot
 	14, // 16: perch.Checkpoint.lineage:type_name -> perch.Run
 	13, // 17: perch.Checkpoint.ancestors:type_name -> perch.Ancestor
-	12, // 18: perch.Ancestor.branch:type_name -> perch.Branch
-	14, // 19: perch.Ancestor.lineage:type_name -> perch.Run
-	0,  // 20: perch.Message.from:type_name -> perch.Peer
-	14, // 21: perch.Message.lineage:type_name -> perch.Run
-	18, // 22: perch.Message.report:type_name -> perch.Report
-	20, // 23: perch.Message.survey:type_name -> perch.Survey
-	22, // 24: perch.Message.renew:type_name -> perch.Renew
-	23, // 25: perch.Message.grant:type_name -> perch.Grant
-	24, // 26: perch.Message.promise:type_name -> perch.Promise
-	25, // 27: perch.Message.append:type_name -> perch.Append
-	26, // 28: perch.Message.rewind:type_name -> perch.Rewind
-	27, // 29: perch.Message.submit:type_name -> perch.Submit
-	29, // 30: perch.Message.echo:type_name -> perch.Echo
-	33, // 31: perch.Message.query:type_name -> perch.Query
-	34, // 32: perch.Message.answer:type_name -> perch.Answer
-	35, // 33: perch.Message.traffic:type_name -> perch.Traffic
-	18, // 34: perch.Message.brief_report:type_name -> perch.Report
-	32, // 35: perch.Message.sounding:type_name -> perch.Sounding
-	30, // 36: perch.Message.listing:type_name -> perch.Listing
-	2,  // 37: perch.Report.lead:type_name -> perch.Lead
-	0,  // 38: perch.Report.owes:type_name -> perch.Peer
-	0,  // 39: perch.Report.gathered:type_name -> perch.Peer
-	19, // 40: perch.Report.prefixes:type_name -> perch.Prefix
-	1,  // 41: perch.Report.replaced:type_name -> perch.Ballot
-	12, // 42: perch.Report.branches:type_name -> perch.Branch
-	21, // 43: perch.Survey.links:type_name -> perch.Link
-	1,  // 44: perch.Promise.ballot:type_name -> perch.Ballot
-	4,  // 45: perch.Promise.entries:type_name -> perch.Entry
-	2,  // 46: perch.Append.lead:type_name -> perch.Lead
-	4,  // 47: perch.Append.entries:type_name -> perch.Entry
-	1,  // 48: perch.Rewind.ballot:type_name -> perch.Ballot
-	5,  // 49: perch.Submit.writes:type_name -> perch.Write
-	28, // 50: perch.Submit.probe:type_name -> perch.Probe
-	2,  // 51: perch.Echo.lead:type_name -> perch.Lead
-	28, // 52: perch.Echo.probe:type_name -> perch.Probe
-	31, // 53: perch.Listing.distances:type_name -> perch.Distance
-	36, // 54: perch.Traffic.local:type_name -> perch.Sample
-	36, // 55: perch.Traffic.forwarded:type_name -> perch.Sample
-	36, // 56: perch.Traffic.writes:type_name -> perch.Sample
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	8,  // 18: perch.Checkpoint.former_addresses:type_name -> perch.Member
+	12, // 19: perch.Ancestor.branch:type_name -> perch.Branch
+	14, // 20: perch.Ancestor.lineage:type_name -> perch.Run
+	0,  // 21: perch.Message.from:type_name -> perch.Peer
+	14, // 22: perch.Message.lineage:type_name -> perch.Run
+	18, // 23: perch.Message.report:type_name -> perch.Report
+	20, // 24: perch.Message.survey:type_name -> perch.Survey
+	22, // 25: perch.Message.renew:type_name -> perch.Renew
+	23, // 26: perch.Message.grant:type_name -> perch.Grant
+	24, // 27: perch.Message.promise:type_name -> perch.Promise
+	25, // 28: perch.Message.append:type_name -> perch.Append
+	26, // 29: perch.Message.rewind:type_name -> perch.Rewind
+	27, // 30: perch.Message.submit:type_name -> perch.Submit
+	29, // 31: perch.Message.echo:type_name -> perch.Echo
+	33, // 32: perch.Message.query:type_name -> perch.Query
+	34, // 33: perch.Message.answer:type_name -> perch.Answer
+	35, // 34: perch.Message.traffic:type_name -> perch.Traffic
+	18, // 35: perch.Message.brief_report:type_name -> perch.Report
+	32, // 36: perch.Message.sounding:type_name -> perch.Sounding
+	30, // 37: perch.Message.listing:type_name -> perch.Listing
+	2,  // 38: perch.Report.lead:type_name -> perch.Lead
+	0,  // 39: perch.Report.owes:type_name -> perch.Peer
+	0,  // 40: perch.Report.gathered:type_name -> perch.Peer
+	19, // 41: perch.Report.prefixes:type_name -> perch.Prefix
+	1,  // 42: perch.Report.replaced:type_name -> perch.Ballot
+	12, // 43: perch.Report.branches:type_name -> perch.Branch
+	21, // 44: perch.Survey.links:type_name -> perch.Link
+	1,  // 45: perch.Promise.ballot:type_name -> perch.Ballot
+	4,  // 46: perch.Promise.entries:type_name -> perch.Entry
+	2,  // 47: perch.Append.lead:type_name -> perch.Lead
+	4,  // 48: perch.Append.entries:type_name -> perch.Entry
+	1,  // 49: perch.Rewind.ballot:type_name -> perch.Ballot
+	5,  // 50: perch.Submit.writes:type_name -> perch.Write
+	28, // 51: perch.Submit.probe:type_name -> perch.Probe
+	2,  // 52: perch.Echo.lead:type_name -> perch.Lead
+	28, // 53: perch.Echo.probe:type_name -> perch.Probe
+	31, // 54: perch.Listing.distances:type_name -> perch.Distance
+	36, // 55: perch.Traffic.local:type_name -> perch.Sample
+	36, // 56: perch.Traffic.forwarded:type_name -> perch.Sample
+	36, // 57: perch.Traffic.writes:type_name -> perch.Sample
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_perch_proto_init() }
