@@ -36,3 +36,4 @@ A plain client whose input streams without a break for over 1 s now gets `TRYAGA
   Such a write now gets `TRYAGAIN` after 2.8 s (`server.TestAHoldKeepsNoWriteWaitingBeyondThePromise`).
 
 A stop now allows its clients 6 s in place of 5, since a write may arrive 2 s into it. We did not see a reply lost for that reason.
+Afterwards we stopped a real node six times, with and without Sentinel and a frozen majority, under plain, pipelining and shared connections. No reply was lost, none took over 3.3 s, and each stop ended with status 0.

@@ -12,3 +12,5 @@ The damage is noted on the disk, so the next start repairs the node.
 **Test.** `TestDamageStartsANodeAgainUnlessItWasToldToStop` in `cmd/perch`, which fails without the check.
 
 **Cost.** A restart for damage waits 0.1 s, for a signal that is on its way.
+
+**Second reading.** We read both ways to a restart, and each looks for the signal. The case that first showed the bug stays quiet.

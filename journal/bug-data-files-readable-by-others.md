@@ -12,3 +12,5 @@ a mount point or hold other things. If the mode cannot be set, the node logs a w
 **Test.** `store.TestOthersCannotReadTheDataInAFolderThatIsOpenToThem`, which fails without the fix.
 
 **Cost.** A tool that copies the folder must run as the node's user or as root.
+
+**Second reading.** On a real node, only two empty files lie outside `data/`. Backups and their scratch folders are made private too. We found no fault.

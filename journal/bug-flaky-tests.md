@@ -23,3 +23,6 @@ No test was skipped, retried or loosened, and no fewer seeds are played.
 
 **What is left.** The four tests of `internal/compat` still assume that they get a processor, so other work on a small machine can fail them.
 That no read fails at SIGTERM is not yet asserted on simulated time.
+
+**Second reading.** No changed test asserts less than it did, and `perch verify` now judges pauses that it used to pass over. `internal/compat` passed twice on four cores.
+With more work on those cores, stock clients got `NOLEASE` at SIGTERM in one run of six, so what is left above is real.

@@ -14,3 +14,5 @@ A first step goes anywhere. If the connection is down, another node answers that
 **Cost.** A step waits for a frozen node, up to the client's `Timeout`. A scan allocates a little for each step.
 
 **Not chosen.** A sketch sent every scan to the region's first healthy node. Which node that is changes as connections come up, so it lost the first scan of a new client.
+
+**Second reading.** Cursors are random, so two nodes do not give the same one, and both answers to a hedged first step are noted. We found no fault. The case that first showed the bug stays quiet.

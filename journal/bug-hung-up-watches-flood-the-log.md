@@ -12,3 +12,5 @@ Nobody was charged for them, and each that was refused was tried again every sec
 **Tests.** `server.TestHangingUpBehindWatchesCostsTheLogLittle`, and the row `hang-up-behind-watches` of `TestAbuse`.
 
 **Cost.** After a node has refused writes for some time, a list may stay on its user's account for about as long again.
+
+**Second reading.** We looked for a way by which a `WATCH` reaches the log without its list being marked as sent, and found none. The case that first showed the bug stays quiet.

@@ -31,3 +31,6 @@ go-redis no longer retries a refusal by itself on the client port, even of a sin
 
 **Not chosen.** Another code for all clients would break scripts that go by the first word. `UNKNOWN` would hide that the write had no effect. Closing the connection after
 a refusal makes go-redis resend too, with any earlier write of the pipeline that did take effect.
+
+**Second reading.** We traced every place that makes a `TRYAGAIN` or `LOADING`, and each on the client port passes through the new wording. go-redis 8 sends no `HELLO`, so it keeps the space,
+but its source resends no pipeline for an error in a reply. The three changed tests are as strict as before. The case that first showed the bug stays quiet.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `node.TestALoopbackAddressIsBoundAlone`, which fails without the fix.
 
 **Cost.** None.
+
+**Second reading.** We read the change, and found no address that counts as loopback and is bound more widely. The case that first showed the bug stays quiet.

@@ -16,3 +16,5 @@ since their changes overlap or pick regions at random.
 
 **Cost.** A cluster of two regions needs the flag to replace a voter, and so does a script that shrinks a cluster of several regions to one voter.
 Each `perch member` ends with one more survey, which takes a second if a node does not answer.
+
+**Second reading.** A change passes only if no region then has a majority, or if the same region had one before and its share does not grow. We found no way round that. The case that first showed the bug stays quiet.

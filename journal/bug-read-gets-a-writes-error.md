@@ -12,3 +12,5 @@ No answer was wrong. But clients retry a read on `NOLEASE`, and give up on `ERR`
 **Test.** `TestAReadThatOutgrowsItsAllowanceIsRefusedAsAnyRead` in internal/kv fails without the fix.
 
 **Cost.** None.
+
+**Second reading.** We read the change, and found no fault.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `server.TestALoginThatIsRefusedChangesNothing`.
 
 **Cost.** None. A `HELLO` with both a wrong password and a bad version now gets `NOPROTO` in place of `WRONGPASS`.
+
+**Second reading.** We read each way in which a login can be answered with an error: under `TAGGED` or `ONCE`, in a transaction, on the other ports, and behind a failed command. None changes the user. The case that first showed the bug stays quiet.

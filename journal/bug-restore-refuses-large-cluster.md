@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `admin.TestABackupIsStagedForAClusterOfAThousandNodes`, which fails without the fix. Two tests in `node` that send a backup by hand now put the order in the body.
 
 **Cost.** `perch restore` and the nodes that it restores must both have this change.
+
+**Second reading.** We found no fault. The two changed tests only move the order, and assert the same. The case that first showed the bug stays quiet.

@@ -18,3 +18,5 @@ Each such region keeps its service. A name that the cluster never had gets `ERR 
 A region that was lost before this release, or before a backup was restored, is an unknown name: its clients get the error until a node is added there.
 
 **Not chosen.** Serving every unknown name from the asked node's own region would need no state. But it would hide a mistyped region, and publish no events for it.
+
+**Second reading.** We read how the list reaches a checkpoint and a sentinel, and found no fault. The two changed tests had demanded the bug itself, and now demand more. The case that first showed the bug stays quiet.

@@ -28,3 +28,5 @@ With the fix the node was ready after 0.7 to 6.6 s. In two more runs, which rest
 
 **Cost.** A node whose heap is full of live data may hold up to 40 MiB of garbage beyond it. Each node reads one figure from the runtime ten times a second.
 A node that is simply too slow for the load still stays behind.
+
+**Second reading.** We read the change, and found no fault. We did not repeat the runs under load.

@@ -1,6 +1,6 @@
 # With the documented settings, a short freeze failed reads in go-redis and node-redis
 
-Status: fixed.
+Status: partly fixed.
 
 This fix and its measurements come from the work after 580e070 that did not land.
 
@@ -20,3 +20,8 @@ for a processor, and that work's forwarding between edges did not pass this chec
 **What failed.** go-redis with eight retries and a longer wait for its pool still failed about 400 reads in two runs of three.
 
 **Left out.** The other changes of that work to the server, the Go client, the sentinel and the poller served its features or its speed: the proxy, fencing, forwarding between edges, dedicated workers and an earlier hedge.
+
+**Second reading.** At 580e070 the freeze asserted nothing about reads, and the assertion at SIGTERM is unchanged. So the tests are stricter than they were then.
+But the stricter assertion that was dropped was not wrong: docs/clients.md said that such reads wait or go to another node, and healthy nodes could have answered them. On four busy cores it failed
+in four runs of six, with up to 734 reads of one client, all shed by `node.Read` or failed behind one that was. So that part is open, and `node.TestAShortFreezeFailsNoRead` showed it in two runs of eight.
+We did not try to stop shedding after a pause, since the shedding keeps a node's backlog from costing its peers their leases.

@@ -13,3 +13,5 @@ and is repaired from its peers. A whole pass of the scrub clears the note. If th
 **Tests.** `store.TestAFileThatTheScrubCanNeverReadIsDamage` and `store.TestAFileThatOpenCanNeverReadIsDamage`. Both fail without the fix.
 
 **Cost.** A disk that fails the same read in three runs, and would then have got better, costs its node a snapshot. The data that was set aside is kept.
+
+**Second reading.** We found no fault. A supervisor can make three runs in a few seconds, so a disk that fails reads for that long, and still takes writes, counts as damaged. The case that first showed the bug stays quiet.
