@@ -115,7 +115,7 @@ func TestALargeDiskWithLittleFreeCountsAsASmallOne(t *testing.T) {
 	if d.Room() != replica.Ample {
 		t.Errorf("an empty store with 300 MiB to grow in wants %d bytes free", d.Stats().Headroom)
 	}
-	if size := d.Store.options.memtableSize(); 2*queuedMemtables*size > d.Stats().Headroom/2 {
+	if size := d.options.memtableSize(); 2*queuedMemtables*size > d.Stats().Headroom/2 {
 		t.Errorf("write buffers of %d bytes could take most of the headroom", size)
 	}
 }
