@@ -266,3 +266,24 @@ func TestTokensMadeToCollideShareNoChainOrTie(t *testing.T) {
 		t.Errorf("%d tokens have %d weak hashes, %d ties and %d chains", count, len(weak), len(ties), chains)
 	}
 }
+
+// A time daemon may slew the leader's clock fast for as long as its correction takes. Chores
+// are asked for all the time here, so that ticks come as fast as the rule lets them.
+func TestOnceKeepsItsTwoMinutesUnderALeaderThatIsSlewedFast(t *testing.T) {
+	const command = "ONCE t INCR n"
+	n := newNode(t)
+	n.tick(40)
+	n.as(0, command)
+	ran := n.Tick()
+	n.tick(1)
+	for passed := time.Duration(0); passed <= 2*time.Minute; passed += time.Millisecond {
+		n.chores(time.Second + passed*12/11)
+	}
+
+	// The repeat arrives now, and is held up until its token has been forgotten.
+	repeat := encode(t, command)
+	SetKnownTick(repeat, n.Once.Understate(n.Tick()))
+	n.tick(int(ran + n.Once.Lifetime - n.Tick()))
+	n.apply(Owner(0).Claim(repeat))
+	n.script("GET n => $1 1")
+}

@@ -14,7 +14,8 @@ import (
 // The tick is that of the socket's latest read. So the write must come here before the
 // connection is read again, and not later, when its turn comes.
 func (c *conn) claimOnce(command []byte) []byte {
-	kv.SetKnownTick(command, poll.KnownBeforeRead(c.socket))
+	rule := c.server.options.Machine.Once
+	kv.SetKnownTick(command, rule.Understate(poll.KnownBeforeRead(c.socket)))
 	return c.owner.Claim(command)
 }
 

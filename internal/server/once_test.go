@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -85,4 +86,20 @@ func TestOnceWriteThatWaitedInItsSocketIsTooOld(t *testing.T) {
 	}
 	c.expect("-UNKNOWN too old...")
 	c.send("ONCE new INCR n").expect(":1")
+}
+
+// Two of the five ticks that the log allows a write are spent on a leader that may be slewed fast.
+func TestOnceWriteIsBackdatedForASlew(t *testing.T) {
+	n, tick := startDated(t)
+	tick(100)
+	c := n.dial()
+	c.sync()
+	n.manual.Store(true)
+	for delay, want := range map[int]string{2: ":1", 3: "-UNKNOWN too old..."} {
+		c.send(fmt.Sprintf("ONCE t%d INCR n", delay))
+		write := n.nextCall()
+		tick(delay)
+		n.carryOut(write)
+		c.expect(want)
+	}
 }

@@ -142,7 +142,7 @@ func (p *process) encode(args []string, connection uint64) []byte {
 	if err != nil {
 		p.world.Failf("the script sent %q: %v", args, err)
 	}
-	kv.SetKnownTick(command, p.knownBeforeRead())
+	kv.SetKnownTick(command, p.machine.Once.Understate(p.knownBeforeRead()))
 	return command
 }
 

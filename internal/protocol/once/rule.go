@@ -12,9 +12,9 @@
 //   - The client states a tick that it saw before it sent the first copy, and puts the
 //     same tick on every copy. That needs no clock and has no time limit.
 //   - The client states nothing. The origin then takes the tick that it knew before the
-//     copy reached its machine (see [Arrivals]), less [Rule.Backdate]. Ticks are at least
-//     [Rule.Interval] apart, so that is enough if the copy arrived within [Rule.Window]
-//     of the first being sent.
+//     copy reached its machine (see [Arrivals]), less [Rule.Backdate] and [Rule.ForSlew].
+//     Ticks are at least [Rule.Interval] apart, so that is enough if the copy arrived within
+//     [Rule.Window] of the first being sent.
 package once
 
 import "time"
@@ -35,23 +35,34 @@ type Rule struct {
 	// Backdate is how many ticks earlier than its arrival a write counts as having been
 	// first sent, if its client does not say. The rest of Lifetime is its time to reach the log.
 	Backdate Tick
+
+	// ForSlew is how many more ticks a time daemon could fit into those, by slewing the leader's
+	// clock fast. The origin takes them off, since old entries must keep their Backdate.
+	ForSlew Tick
 }
 
-// Standard keeps a token for at least 145 s, and gives stock clients a window of just
-// over 2 minutes.
-var Standard = Rule{Interval: 5 * time.Second, Lifetime: 30, Backdate: 25}
+// Standard keeps a token for at least 132 s, and gives stock clients a window of 123 s,
+// even if the leader's clock runs an eleventh fast.
+var Standard = Rule{Interval: 5 * time.Second, Lifetime: 30, Backdate: 25, ForSlew: 2}
 
 // Window is the time after the first copy is sent, within which every copy that states
 // no tick must reach a node's machine.
 //
-// One tick may be chosen just after the first copy is sent, so it takes Backdate
-// intervals for more than Backdate ticks to pass. The leader's clock may run 2.5% fast.
+// One tick may be chosen just after the first copy is sent, so it takes n intervals for
+// more than n ticks to pass. This allows for a leader's clock that runs 2.5% fast. One that
+// is slewed faster shortens the window, but not below 2 minutes under [Standard].
 func (r Rule) Window() time.Duration {
-	return r.Interval * time.Duration(r.Backdate) * 1000 / 1025
+	return r.Interval * time.Duration(r.Backdate+r.ForSlew) * 1000 / 1025
+}
+
+// Understate returns the tick that an origin writes into a command whose client states none,
+// given the tick that it knew before the command arrived.
+func (r Rule) Understate(known Tick) Tick {
+	return known - min(known, r.ForSlew)
 }
 
 // Assume returns the tick of a write whose client states none, given the tick that its
-// origin knew before the write arrived.
+// origin wrote into it.
 func (r Rule) Assume(known Tick) Tick {
 	return known - min(known, r.Backdate)
 }

@@ -37,6 +37,12 @@ var onceMutants = []mutant{
 	{"R16/ticks_are_an_interval_apart", "sim.TestStockRepeatsAtTheEndOfTheirWindow", wrongAnswer, []patch{
 		{"kv.ticks.nextIsDue", `>= interval`, `>= interval/2`},
 	}},
+	{"R16/origin_allows_for_a_slew", "kv.TestOnceKeepsItsTwoMinutesUnderALeaderThatIsSlewedFast", unitTest, []patch{
+		{"once.Rule.Understate", ` - min(known, r.ForSlew)`, ``},
+	}},
+	{"R16/server_allows_for_a_slew", "server.TestOnceWriteIsBackdatedForASlew", unitTest, []patch{
+		{"server.conn.claimOnce", `rule.Understate(`, `(0*rule.ForSlew + `},
+	}},
 	// It would take a takeover for each tick to gain enough.
 	{"R16/wait_begins_anew_after_a_start", "kv.TestTicksAreAnIntervalApart", unitTest, []patch{
 		{"kv.Machine.loadTicks", `m.ticks.settled = m.ticks.ordered`, `m.ticks.settled = m.ticks.ordered; m.ticks.seen = m.ticks.ordered`},
