@@ -16,3 +16,7 @@ We did not take the simpler rule that every reader over half the bound from the 
 **Test.** `TestR9ReadersAreComparedWithEachOther`. Its three cases that break the promise failed without the fix. The other two keep the promise, and no node may give way.
 
 **Cost.** Three more numbers in a reader's renewal, and one in a grant. An excess within the margin of the two measurements still goes unnoticed, as it does between voters.
+
+**Second reading.** The fix raised false alarms. A voter that freezes answers late, and a reader passed that skewed measurement on with the margin of a good one. Readers that kept the promise then
+gave up their clocks for a moment, and logged that these were wrong. A measurement from an unsteady link now carries half its round trip as further margin, so two readers are compared less finely while their links are unsteady.
+`TestR9AFreezingVoterSetsNoReadersApart` failed without that.

@@ -17,3 +17,6 @@ We did not refuse `ONCE` before `FENCE`. The Go client sends it so, and an impor
 The mutant `R16/refused_copy_advances_no_fence` now patches `callOnce`, since the line that it patched is gone. Its test is the same.
 
 **Cost.** A new form of log entry, which is part of disk format 4. The writes of one import run in log order, whatever their keys.
+
+**Second reading.** Fences under used tokens replayed as 580e070 ran them, in random logs and across upgrades of real clusters. One guard had no test: an old entry that was both a repeat and too old must
+not advance its lane. `TestARefusedCopyOfAnEarlierReleaseAdvancesNoFence` and its mutant now hold it.

@@ -88,35 +88,45 @@ type timeUse uint8
 const (
 	countsFromNow  timeUse = 1 << iota // it gives or reports a lifetime
 	statesDeadline                     // which deletes its key if it has passed
+	nearDeadline                       // it has passed by the late estimate, and not by the early one
 )
 
+// estimates are an early and a late guess at the time, in milliseconds.
+type estimates struct{ early, late int64 }
+
 // timeUse is for a command that has passed Check.
-func (c *Command) timeUse(args [][]byte) (use timeUse) {
+func (c *Command) timeUse(args [][]byte, now estimates) (use timeUse) {
 	switch c.Name {
 	case "SETEX", "PSETEX", "EXPIRE", "PEXPIRE", "TTL", "PTTL":
 		return countsFromNow
-	case "EXPIREAT", "PEXPIREAT":
-		return statesDeadline
+	case "EXPIREAT":
+		return expiryOption{form: atSeconds, amount: args[2]}.timeUse(now)
+	case "PEXPIREAT":
+		return expiryOption{form: atMillis, amount: args[2]}.timeUse(now)
 	case "SET":
 		options, _ := parseSetOptions(args[3:])
-		return options.expiry.timeUse()
+		return options.expiry.timeUse(now)
 	case "GETEX":
 		option, _ := parseGetExOption(args[2:])
-		return option.timeUse()
+		return option.timeUse(now)
 	case writeTransaction.Name:
 		for command, step := range steps(args) {
-			use |= command.timeUse(step)
+			use |= command.timeUse(step, now)
 		}
 	}
 	return use
 }
 
-func (o expiryOption) timeUse() timeUse {
+func (o expiryOption) timeUse(now estimates) timeUse {
 	switch {
 	case o.form == nil:
 		return 0
 	case o.form.relative:
 		return countsFromNow
+	}
+	amount, _ := resp.ParseInt(o.amount)
+	if amount > now.early/o.form.unit && amount <= now.late/o.form.unit {
+		return statesDeadline | nearDeadline
 	}
 	return statesDeadline
 }
@@ -125,6 +135,7 @@ func (o expiryOption) timeUse() timeUse {
 //
 // Behind a slow link, a node knows the time only roughly. A key must not end early for that, so a
 // lifetime is counted from a late estimate, and a stated deadline is compared with an early one.
+// A transaction has only one time. If it needs both, it is refused until its deadline has passed by both.
 func (c *Command) Date(args [][]byte, dating replica.Dating, now wire.Time) (wire.Time, error) {
 	undated := wire.Time{Mono: now.Mono}
 	late := dating.NotTooEarly(now)
@@ -133,12 +144,13 @@ func (c *Command) Date(args [][]byte, dating replica.Dating, now wire.Time) (wir
 	if !inDoubt && late == early {
 		return late, nil
 	}
-	switch use := c.timeUse(args); {
+	use := c.timeUse(args, estimates{early.Wall.Milliseconds(), late.Wall.Milliseconds()})
+	switch {
 	case inDoubt && use == 0:
 		return undated, nil
-	case inDoubt, use == countsFromNow|statesDeadline:
+	case inDoubt, use == countsFromNow|statesDeadline|nearDeadline:
 		return undated, replica.ErrClocksInDoubt
-	case use == statesDeadline:
+	case use&nearDeadline != 0:
 		return early, nil
 	}
 	return late, nil

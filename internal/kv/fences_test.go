@@ -71,3 +71,12 @@ func TestAUsedTokenAdvancesNoFence(t *testing.T) {
 		n.script("FENCE 7 => " + want)
 	}
 }
+
+// In 580e070 a used token did not stop a FENCE, but a refusal did.
+func TestARefusedCopyOfAnEarlierReleaseAdvancesNoFence(t *testing.T) {
+	n := newNode(t)
+	n.tick(31)
+	n.script("ONCE t TICK 31 FENCE 7 0 => :1")
+	n.apply(inForm(formMeteredLax, encode(t, "ONCE t TICK 0 FENCE 7 1")))
+	n.script("FENCE 7 => :1")
+}

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/perchdb/perch/internal/gate"
+	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -120,5 +122,31 @@ func TestAReaderThatMissedAChangeOfVotersDatesNoBan(t *testing.T) {
 		w.Run(2 * time.Second)
 		readers[0].mustSeeBan(taken)
 		banLasts(behind)
+	})
+}
+
+// Across an ocean, a clock that is 200 ms out keeps its node's two estimates of the time apart for good.
+func TestATransactionWithBothKindsOfExpiryWaitsOnlyForANearDeadline(t *testing.T) {
+	scenario(t, Options{Voters: 3, RoundTrip: 200 * ms}, func(w *World) {
+		_, others := w.cast()
+		origin := others[0]
+		origin.SetWallError(-200 * ms)
+		w.Run(3 * time.Second)
+		date := func(ahead time.Duration) error {
+			deadline := origin.process.clock().Wall + ahead
+			line := fmt.Sprint("EXEC 5 SET session v EX 60 3 PEXPIREAT ban ", deadline.Milliseconds())
+			args := toBytes(strings.Fields(line))
+			command, _ := kv.Resolve(args)
+			_, err := command.Date(args, origin.process.replica.Dating(), origin.process.clock())
+			return err
+		}
+		for _, ahead := range []time.Duration{-time.Second, time.Second, time.Hour} {
+			if err := date(ahead); err != nil {
+				w.Failf("no progress: with a deadline %v ahead: %v", ahead, err)
+			}
+		}
+		if date(10*ms) == nil {
+			w.Failf("wrong answer: a deadline between the two estimates was taken for passed")
+		}
 	})
 }

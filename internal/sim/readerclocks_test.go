@@ -45,3 +45,22 @@ func TestR9ReadersAreComparedWithEachOther(t *testing.T) {
 		})
 	}
 }
+
+// A voter that wakes answers late, and so seems ahead. The readers keep the promise throughout.
+func TestR9AFreezingVoterSetsNoReadersApart(t *testing.T) {
+	scenario(t, Options{Voters: 3, Readers: 2, RoundTrip: 80 * ms, MaxClockOffset: 50 * ms}, func(w *World) {
+		_, others := w.cast()
+		freezing, readers := others[0], others[2:]
+		for _, n := range w.Nodes() {
+			n.SetWallError(24 * ms)
+		}
+		freezing.SetWallError(-24 * ms)
+		readers[0].SetWallError(-24 * ms)
+		w.Run(4 * time.Second)
+		w.disturb(noise{shortest: 20 * ms, longest: 600 * ms, share: 0.8}, freezing)
+		if w.Until(20*time.Second, func() bool { return !all(readers, (*Node).bounded) }) {
+			w.Failf("too slow: a reader gave up a good clock")
+		}
+		freezing.Steady()
+	})
+}

@@ -31,9 +31,10 @@ type comparison struct {
 	close bool
 	apart bool
 
-	// lastClose is the best exchange as of when the clocks were last close, and readerGap is
-	// from the voter's last answer: see readers.go.
+	// lastClose is the best exchange as of when the clocks were last close, and wasSteady says
+	// whether the link was then. readerGap is from the voter's last answer: see readers.go.
 	lastClose sample
+	wasSteady bool
 	readerGap time.Duration
 
 	relies bool // the voter trusted its own clock when it last answered
@@ -83,6 +84,7 @@ func (c *comparison) observe(latest sample, bound time.Duration) {
 	}
 	if c.close {
 		c.lastClose = best
+		c.wasSteady = steady
 	}
 }
 

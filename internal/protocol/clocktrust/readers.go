@@ -28,7 +28,11 @@ func (j *Judge) Sighting(voter wire.NodeID) wire.Sighting {
 	if j.promised == 0 || c == nil || c.apart || c.lastClose == (sample{}) {
 		return wire.Sighting{}
 	}
-	return wire.Sighting{Ahead: -c.lastClose.offset, Margin: c.lastClose.margin(), Bound: j.promised}
+	margin := c.lastClose.margin()
+	if !c.wasSteady {
+		margin += c.lastClose.roundTrip / 2 // One way may have been held up, as when the voter froze.
+	}
+	return wire.Sighting{Ahead: -c.lastClose.offset, Margin: margin, Bound: j.promised}
 }
 
 // CompareReaders takes a renewal's sighting at a voter. It returns how far that reader's clock is

@@ -16,6 +16,12 @@ func init() {
 		{"R17/no_bound_holds_from_receipt", "sim.TestR17PoorClockSlowsOnlyItsOwnReads/silent_follower", wrongAnswer, []patch{
 			{"wire.Ceiling.MayReach", `c.At == 0 || `, ``},
 		}},
+		{"R17/no_ceiling_without_a_bound", "sim.TestR17SourceThatFailsMeansNoBound/unsynchronised", wrongAnswer, []patch{
+			{"clocktrust.Judge.Ceiling", ` || !j.trusted`, ``},
+		}},
+		{"R17/no_word_without_a_bound", "sim.TestR17DaemonThatIsWrongIsCaught/ahead", wrongAnswer, []patch{
+			{"clocktrust.Judge.Vouch", ` || !j.trusted`, ``},
+		}},
 		{"R17/responder_heeds_only_its_kind", "sim.TestR17FilesOfBothKinds/usw-1_walls_ahead", wrongAnswer, []patch{
 			{"clocktrust.Judge.IgnoreUntil", `case e.TrueTime:`, `case e.TrueTime, j.daemon != nil && e.StopTime != 0:`},
 			{"replica.Replica.mark", `if e.TrueTime {`, `if e.TrueTime || r.cfg.TimeDaemon != nil {`},
@@ -60,6 +66,9 @@ func init() {
 		{"R9/readers_are_compared", "sim.TestR9ReadersAreComparedWithEachOther/both_off_centre", wrongAnswer, []patch{
 			{"replica.Replica.renewFrom", `request.Clock = r.wall.Sighting(voter.Node)`, ``},
 		}},
+		{"R9/unsteady_link_sets_no_readers_apart", "sim.TestR9AFreezingVoterSetsNoReadersApart", timing, []patch{
+			{"clocktrust.Judge.Sighting", `!c.wasSteady`, `false`},
+		}},
 		{"R9/reader_near_the_median_goes_on", "sim.TestR9ReadersAreComparedWithEachOther/one_off_centre", wrongAnswer, []patch{
 			{"clocktrust.Judge.givesWayToReader", `> j.promised/2`, `>= 0`},
 		}},
@@ -68,6 +77,9 @@ func init() {
 		}},
 		{"expiry/deadline_is_compared_with_an_early_estimate", "sim.TestADeadlineBehindAQueueHasNotPassedEarly/0s", wrongAnswer, []patch{
 			{"kv.Command.Date", `return early, nil`, `return late, nil`},
+		}},
+		{"expiry/near_deadline_is_not_dated_late", "sim.TestATransactionWithBothKindsOfExpiryWaitsOnlyForANearDeadline", wrongAnswer, []patch{
+			{"kv.expiryOption.timeUse", `statesDeadline | nearDeadline`, `statesDeadline`},
 		}},
 		{"expiry/keys_end_by_a_time_that_has_passed", "sim.TestAWrongClockBehindAQueueEndsNoBanEarly/fast_leader_1.3s", wrongAnswer, []patch{
 			{"replica.Dating.Due", `d.Passed(now)`, `d.Calendar.Correct(now)`},

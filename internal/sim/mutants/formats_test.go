@@ -21,6 +21,9 @@ func init() {
 		{"result/old_entries_keep_their_faults", "kv.TestAUsedTokenAdvancesNoFence", unitTest, []patch{
 			{"kv.Machine.parseMetered", `command[0] == formMeteredLax`, `false`},
 		}},
+		{"result/old_refused_copy_advances_no_fence", "kv.TestARefusedCopyOfAnEarlierReleaseAdvancesNoFence", unitTest, []patch{
+			{"kv.op.callOnce", ` && r.refusal == nil`, ``},
+		}},
 		{"result/a_lane_runs_in_log_order", "kv.TestOneLogHasOneResult", unitTest, []patch{
 			{"kv.op.findFootprint", `o.tieToLane()`, ``},
 		}},
