@@ -33,4 +33,11 @@ A lease has up to 40 ms less to spare. Grants of over 490 ms are asked for longe
 
 **What failed.** We first deleted the rule that widens the interval by the daemon's recent movement. `TestR17DaemonThatIsWrongIsCaught` then failed, so the rule stays.
 
-**What remains an assumption.** A leader whose clock is slewed over 2.5% fast for two minutes on end shortens the window of `ONCE` without a tick, to 115 s at worst. That takes a correction of several seconds.
+**Second reading.** We worked through the arithmetic of leases, restarts, joins, ceilings and the two limits, and it holds. Three things needed mending.
+
+- **A leader that was slewed fast could shorten the window of `ONCE` without a tick to 115 s**, against a promise of 2 minutes. The origin now backdates such a write by two more ticks, which gives 123 s at worst.
+  Entries that are already in a log keep their meaning. `TestOnceKeepsItsTwoMinutesUnderALeaderThatIsSlewedFast` ran a write twice without that. It drives the state machine alone; in a cluster the wait between chores hid most of the loss.
+  The cost is that such a write has about 10 s to reach the log, in place of 20 s, before it is answered `UNKNOWN too old`.
+  We first tried ticks of 5.24 s. That costs 3% of the rate of tokens, and changes every simulated run: `TestNoisyNodeSitsOut/voter` then failed, because the noisy node's rest ended just before its next burst. That can happen with any schedule, and is not mended.
+- `stamps.pml` still had a responder judge a stop time only once. A new scope lets it do so again at any step, so that a mark can also cease to be in effect. The search found no violation.
+- No mutant showed that a node without a bound has no ceiling and vouches for nothing. Two now do.

@@ -26,6 +26,9 @@
 #ifndef KINDS
 #define KINDS 1            /* whether some files and stamps have max_clock_offset instead */
 #endif
+#ifndef AGAIN
+#define AGAIN 0            /* whether the responder judges a stop time again: see JudgeAgain */
+#endif
 #ifndef FLAW
 #define FLAW None
 #endif
@@ -38,7 +41,7 @@ mtype:flaws = {
 	None, IgnoreUntilMiddle, ReleaseAtMiddle, WordOfMiddle, NoWidening, TrustUnsynchronised,
 	IgnoreWithoutBound, HeedOtherKind, ReleaseOtherKind, NoWaitForBound, IgnoreForEver, ShortWait,
 	TimeOfArrival, NoWaitForTicket, PassAnyMark, NewestChainOnly, ChainsOvertake, ReleaseOutOfOrder,
-	NeverIgnored, NeverPassed
+	PutOffForEver, NeverIgnored, NeverPassed
 }
 #define flawed(f) (FLAW == f)
 #define min(a, b) ((a) < (b) -> (a) : (b))
@@ -120,7 +123,7 @@ byte happened              /* the set that some node has released */
 byte carried               /* and that the responder has carried out */
 #define before(w) (bit(w) - 1)
 
-/* The leader may choose any stop time. The responder works out once how long to ignore it. */
+/* The leader may choose any stop time. The responder works out how long to ignore it. */
 proctype Receive() {
 	do
 	:: atomic { received < WRITES ->
@@ -147,6 +150,24 @@ proctype Receive() {
 	od
 }
 
+/*
+ * The gate compares a stop time in true time with each new reading of the daemon. So a mark may take
+ * effect sooner or later than it would have, or cease to be in effect, until the limit.
+ */
+proctype JudgeAgain(byte w) {
+	do
+	:: atomic { w < received && !has(carried, w) && stampKind[w] == DAEMON && kind[RESPONDER] == DAEMON ->
+		askDaemon()
+		d_step {
+			wait = (bounded -> stop[w] - latest : 0)
+			wait = (flawed(PutOffForEver) -> wait : min(wait, waitEnds[w] - now))
+			effectAt[w] = (wait > 0 -> now + wait : 0)
+			lookAway()
+		}
+	}
+	od
+}
+
 #define sameKind(n, w) (stampKind[w] == kind[n] || flawed(ReleaseOtherKind))
 #define ownTime(n) (kind[n] == OFFSET -> middle - BOUND * !flawed(NoWaitForBound) : \
 	(flawed(ReleaseAtMiddle) -> middle : earliest))
@@ -162,8 +183,10 @@ proctype Receive() {
 
 inline happen(w) {
 	happened = happened | bit(w)
+#if !AGAIN
 	stop[w] = 0            /* of no further use */
 	waitEnds[w] = 0
+#endif
 }
 
 /* A report that says "true time has passed" arrives at once here. A later one says less. */
@@ -191,7 +214,7 @@ proctype Release(byte w) {
 	do
 	:: atomic { isDue(w) -> release(RESPONDER, w) }
 	:: atomic { isDue(w) -> release(PEER, w) }
-	:: d_step { isNext(w) -> carried = carried | bit(w); effectAt[w] = 0 }
+	:: d_step { isNext(w) -> carried = carried | bit(w); effectAt[w] = 0; stop[w] = 0; waitEnds[w] = 0 }
 	od
 }
 
@@ -328,5 +351,8 @@ init {
 		run Receive()
 		run Connection()
 		for (w : 0 .. WRITES - 1) { run Release(w) }
+#if AGAIN
+		for (w : 0 .. WRITES - 1) { run JudgeAgain(w) }
+#endif
 	}
 }

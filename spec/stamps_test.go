@@ -9,19 +9,20 @@ import (
 type stampScope struct {
 	writes, reads, keys int
 	end, maxError       int
-	kinds               bool
+	kinds, again        bool
 }
 
 func (s stampScope) model() (file, defines string) {
 	return "stamps.pml", fmt.Sprintf(
-		"#define WRITES %d\n#define READS %d\n#define KEYS %d\n#define END %d\n#define MAX_ERROR %d\n#define KINDS %d\n",
-		s.writes, s.reads, s.keys, s.end, s.maxError, bit(s.kinds))
+		"#define WRITES %d\n#define READS %d\n#define KEYS %d\n#define END %d\n#define MAX_ERROR %d\n#define KINDS %d\n#define AGAIN %d\n",
+		s.writes, s.reads, s.keys, s.end, s.maxError, bit(s.kinds), bit(s.again))
 }
 
 var stampScopes = map[string]stampScope{
 	"clocks": {writes: 2, reads: 1, keys: 1, end: 4, maxError: 2, kinds: true},
 	"order":  {writes: 3, reads: 2, keys: 2, end: 1},
 	"both":   {writes: 2, reads: 2, keys: 2, end: 2, maxError: 1},
+	"again":  {writes: 2, reads: 2, keys: 2, end: 2, maxError: 1, again: true},
 }
 
 var largeStampScopes = map[string]stampScope{
@@ -57,6 +58,7 @@ func TestEachClauseOfStampsIsNeeded(t *testing.T) {
 		{"R17", "WordOfMiddle", "clocks", stale},
 		{"R17", "NoWidening", "clocks", stale},
 		{"R17", "TrustUnsynchronised", "clocks", stale},
+		{"R17", "PutOffForEver", "again", stale},
 		{"R17", "IgnoreWithoutBound", "clocks", stale},
 		{"R17", "HeedOtherKind", "clocks", stale},
 		{"R17", "ReleaseOtherKind", "clocks", stale},
