@@ -13,3 +13,5 @@ releases are marked `lax`, and replay as they first ran.
 `TestDataFoldersOf580e070Open` does from a log that 580e070 wrote.
 
 **Cost.** A new form of log entry, which is part of disk format 4.
+
+**Second reading.** We looked for another limit that a step could meet without ending its transaction, and for a way in which a client's write reaches the log in an old form. We found neither.

@@ -22,3 +22,5 @@ voter's comparison of two readers, shows them apart. To judge that, the record w
 **What failed.** We first noted a stamp when the simulator saw its entry chosen. That can be a millisecond after the read, and seed 10 failed for it. It is now noted on receipt.
 
 **Cost.** None.
+
+**Second reading.** We read the excuse against the rule that nodes follow, and found no case that it excuses beyond those above. We ran no further seeds for it.

@@ -12,3 +12,5 @@ The transaction had an `MSET` that named a key twice, and then another key with 
 **Test.** `TestAnMSETOfTheFirstReleaseCountsEachValueOfACollidingKey`, which failed without the fix.
 
 **Cost.** None.
+
+**Second reading.** 160,000 random entries that the first release wrote got the same replies here, and left the same keys and stream. None had keys with one hash, so for those we only compared the code of the two releases. Nothing came of it.

@@ -22,3 +22,6 @@ We also read every other piece of state that is a node's own: the cached headers
 One reaches a reply: a repeat under `ONCE` that runs before its first copy has settled gets a long reply that a later repeat may be told was lost. Both answers are true.
 
 **Cost.** None.
+
+**Second reading.** The machines of b12bfda and 580e070 each wrote and ran 160,000 random entries, and this one replayed them. Keys, fences and the stream were equal after every entry.
+The charge of a transaction was lower in a case that we looked at, by the price of one deadline, as the fix foresees. No entry was close enough to its allowance for that to change its result.
