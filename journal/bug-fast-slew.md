@@ -36,8 +36,8 @@ A lease has up to 40 ms less to spare. Grants of over 490 ms are asked for longe
 **Second reading.** We worked through the arithmetic of leases, restarts, joins, ceilings and the two limits, and it holds. Three things needed mending.
 
 - **A leader that was slewed fast could shorten the window of `ONCE` without a tick to 115 s**, against a promise of 2 minutes. The origin now backdates such a write by two more ticks, which gives 123 s at worst.
-  Entries that are already in a log keep their meaning. `TestOnceKeepsItsTwoMinutesUnderALeaderThatIsSlewedFast` ran a write twice without that. It drives the state machine alone; in a cluster the wait between chores hid most of the loss.
+  Entries that are already in a log keep their meaning. `TestOnceKeepsItsTwoMinutesUnderALeaderThatIsSlewedFast` ran a write twice without that. It drives the state machine alone; by our arithmetic the wait between chores made up the loss in a cluster, unless the leader changed often.
   The cost is that such a write has about 10 s to reach the log, in place of 20 s, before it is answered `UNKNOWN too old`.
-  We first tried ticks of 5.24 s. That costs 3% of the rate of tokens, and changes every simulated run: `TestNoisyNodeSitsOut/voter` then failed, because the noisy node's rest ended just before its next burst. That can happen with any schedule, and is not mended.
+  We first tried ticks of 5.24 s. That costs 3% of the rate of tokens, and changes every simulated run: `TestNoisyNodeSitsOut/voter` then failed, because the noisy node's rest ended just before its next burst. Nine other seeds passed. A rest can be shorter than a calm whatever the ticks do, and that is not mended.
 - `stamps.pml` still had a responder judge a stop time only once. A new scope lets it do so again at any step, so that a mark can also cease to be in effect. The search found no violation.
 - No mutant showed that a node without a bound has no ceiling and vouches for nothing. Two now do.
