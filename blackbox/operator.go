@@ -170,6 +170,11 @@ func (c *cluster) importThroughTakeover() {
 	done := make(chan error)
 	go func() {
 		_, err := perch(*patience, operatorsFile(), "import", file)
+		if err != nil && *mixName == "flushes" && strings.Contains(err.Error(), "this cluster lacks") {
+			// A FLUSHALL has deleted what the first run loaded, and docs/import.md says to start again.
+			c.must(os.Remove(file + ".place"))
+			_, err = perch(*patience, operatorsFile(), "import", file)
+		}
 		op.Return = c.now()
 		if err != nil {
 			op.Err = "UNKNOWN"
