@@ -1,6 +1,6 @@
 # A node that got another result from the same log went on answering
 
-Status: fixed.
+Status: partly fixed.
 
 **How it showed.** A stopped node's state was given one write more than the others'. After its start it was ready, answered from that state, and could lead.
 A cluster that the first release had forked stayed forked in the same way.
@@ -30,6 +30,7 @@ Every other simulated run compares the running hash in every checkpoint, and fai
 
 **Second reading.** One bad voter of three could stop a healthy one. The third voter had been cut off, took its snapshot from the bad one, and so made a majority with it.
 A node that differs from a voter, and has no majority on its side, now reports `Disputed`, and nobody asks it for a snapshot. The cost is that the third voter stays behind until the operator
-has chosen a side. `TestR21SnapshotBreaksNoTie` shows it, with the mutant `R21/copies_break_no_tie`. A snapshot that is taken before the difference has shown still spreads it.
+has chosen a side. `TestR21SnapshotBreaksNoTie` shows it, with the mutant `R21/copies_break_no_tie`. A snapshot that is taken before the difference has shown still spreads it,
+as `TestR21EarlySnapshotStopsNoHealthyVoter` shows, which is expected to fail. The healthy voter's data is then set aside, and kept.
 Folders of both earlier releases were upgraded under load, with their nodes at different positions. Expiry, `FLUSHALL`, a frozen node, a snapshot, a restart of all and a restore then raised no false alarm.
 The four changed mutants fail because checkpoints really differ, so their tests are as strict as they were.

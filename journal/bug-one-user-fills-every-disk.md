@@ -1,6 +1,6 @@
 # One user could fill every disk, and no node could start again
 
-Status: fixed.
+Status: partly fixed.
 
 **How it showed.** With disks of 300 MB, a user who could write one prefix stored about 240 MB. All three nodes exited, and each start failed
 with "no space left on device". So nothing could be read, and nothing could be deleted.
@@ -42,3 +42,4 @@ with `DELIFEQ` and long arguments, with `WATCH` from a user who may only read, a
 None of the five then stopped a node, though one run came within 7 MB. The tests are `TestRewritesSlowDownOnFullDisks` and `TestWatchesAreRefusedWithDeletions` in `internal/sim`, with more mutants `room/*`,
 `TestALargeDiskWithLittleFreeCountsAsASmallOne` in `internal/store`, and `TestFullDiskRefusesWritesUntilKeysAreDeleted`, which runs a real node where a user may mount a file system.
 One case remains. With the default `log_max_size` and `--log-retention` on such a disk, overwrites of one key filled it with stream and log, and neither `DEL` nor `FLUSHALL` ended the `OOM`.
+`TestOverwritesLeaveNoDiskFullForGood` shows that, and is expected to fail. To trim the stream by itself, Perch would have to drop entries that it was told to keep.

@@ -6,36 +6,64 @@ import (
 	"os"
 	"os/exec"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
-// The node mounts a small file system of its own, in a namespace that ends with it.
+// formOnSmallDisk has the only node mount a file system of its own, in a namespace that ends with it.
+func (c *cluster) formOnSmallDisk() *redis.Client {
+	c.check(os.Mkdir(c.path("a"), 0o700))
+	mount := fmt.Sprintf("mount -t tmpfs -o size=192m disk %q", c.path("a"))
+	if out, err := exec.Command("unshare", "-rm", "sh", "-c", mount).CombinedOutput(); err != nil {
+		c.Skipf("this user cannot mount a file system: %v: %s", err, out)
+	}
+	c.prelude = fmt.Sprintf(`exec unshare -rm sh -c '%s && exec "$@"' sh "$@"`, mount)
+	c.form()
+	client := redis.NewClient(&redis.Options{Addr: c.node("a").Client, ReadTimeout: patience, MaxRetries: -1})
+	c.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+// fillDisk writes one value in each turn, which is slow enough that even a starved node sees its disk fill.
+func (c *cluster) fillDisk(client *redis.Client, nextKey func() string) {
+	random := rand.NewChaCha8([32]byte{})
+	value := make([]byte, 512<<10)
+	c.eventually("a write gets OOM", func() bool {
+		_, _ = random.Read(value) // It never fails.
+		return redis.HasErrorPrefix(client.Set(c.Context(), nextKey(), value, 0).Err(), "OOM")
+	})
+}
+
 func TestFullDiskRefusesWritesUntilKeysAreDeleted(t *testing.T) {
 	c := newCluster(t, "a")
 	c.file.LogMaxSize = 1 << 20
 	c.writeFile()
-	c.check(os.Mkdir(c.path("a"), 0o700))
-	mount := fmt.Sprintf("mount -t tmpfs -o size=192m disk %q", c.path("a"))
-	if out, err := exec.Command("unshare", "-rm", "sh", "-c", mount).CombinedOutput(); err != nil {
-		t.Skipf("this user cannot mount a file system: %v: %s", err, out)
-	}
-	c.prelude = fmt.Sprintf(`exec unshare -rm sh -c '%s && exec "$@"' sh "$@"`, mount)
 	c.flags["a"] = []string{"--log-retention", "4MiB"}
-	c.form()
-
-	client := redis.NewClient(&redis.Options{Addr: c.node("a").Client, ReadTimeout: patience, MaxRetries: -1})
-	defer func() { _ = client.Close() }()
-	random := rand.NewChaCha8([32]byte{})
-	value := make([]byte, 512<<10)
+	client := c.formOnSmallDisk()
 	var keys []string
-	// One write in each turn is slow enough that even a starved node sees its disk fill.
-	c.eventually("a write gets OOM", func() bool {
-		_, _ = random.Read(value) // It never fails.
+	c.fillDisk(client, func() string {
 		keys = append(keys, fmt.Sprint("k", len(keys)))
-		return redis.HasErrorPrefix(client.Set(t.Context(), keys[len(keys)-1], value, 0).Err(), "OOM")
+		return keys[len(keys)-1]
 	})
 	c.expect("a", "0", "EXISTS", "absent")
 	c.eventually("the keys are deleted", func() bool { return client.Del(t.Context(), keys...).Err() == nil })
 	c.eventually("writes resume", func() bool { return client.Set(t.Context(), "k", "v", 0).Err() == nil })
+}
+
+// The stream and the log may each take more than this disk, and keep every value that was overwritten.
+func TestOverwritesLeaveNoDiskFullForGood(t *testing.T) {
+	t.Parallel()
+	knownbug.MayShow(t, "one-user-fills-every-disk", "writes do not resume|it never happened", func(t *testing.T) {
+		c := emptyCluster(t, "a")
+		client := c.formOnSmallDisk()
+		c.fillDisk(client, func() string { return "k" })
+		c.eventually("all is deleted", func() bool { return client.FlushAll(t.Context()).Err() == nil })
+		time.Sleep(3 * time.Second)
+		if err := client.Set(t.Context(), "k", "v", 0).Err(); err != nil {
+			t.Fatalf("writes do not resume: %v", err)
+		}
+	})
 }

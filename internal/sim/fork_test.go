@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -448,5 +449,30 @@ func TestR21OldDiskOfAReplacedVoterGivesWay(t *testing.T) {
 		if !w.Until(5*time.Second, func() bool { return !first.forked }) {
 			w.Failf("wrong answer: %s still goes on from a log that has forked", first)
 		}
+	})
+}
+
+// All three restart, so the snapshot is taken before any results have been compared.
+func TestR21EarlySnapshotStopsNoHealthyVoter(t *testing.T) {
+	knownbug.Shows(t, "no-node-notices-a-fork", "was stopped for nothing", func(t *testing.T) {
+		scenario(t, even(3, 0, replica.Tuning{KeepEntries: 4}), func(w *World) {
+			healthy, others := w.cast()
+			altered, laggard := others[0], others[1]
+			laggard.Crash()
+			for range 10 {
+				healthy.set("k", w.unique())
+			}
+			w.Run(time.Second)
+			w.expectFork(altered)
+			healthy.TrimLog()
+			altered.TrimLog()
+			healthy.crashAfterSync()
+			altered.tamper("SET gold stolen", replica.Data, replica.Records)
+			altered.Start()
+			laggard.Start()
+			w.Run(5 * time.Second)
+			healthy.Start()
+			w.Run(2 * tickTime)
+		})
 	})
 }
