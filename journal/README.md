@@ -10,3 +10,11 @@ One file for each key decision: what the problem was, what we tried, the numbers
 | **The node** | [the table](table.md) · [the store](store.md) · [the client edge](client-edge.md) · [clocks, sockets and disks](running-a-node.md) |
 | **For users** | [commands](commands.md) · [watches, and hashes that stand for keys](watches.md) · [import](import.md) · [security](security.md) · [strangers and greedy users](strangers.md) · [backup](backup.md) · [Sentinel for stock clients](sentinel.md) · [hedging in the Go client](client-hedging.md) |
 | **Evidence** | [the simulator](simulator.md) · [operators in the simulator](operators-in-the-simulator.md) · [the model](formal-model.md) · [checking histories](checking-histories.md) · [the check from outside](outside-check.md), and [again with long faults and pipelines](outside-check-2.md) · [first use](first-use.md) · [the load generator](load-generator.md) · [emulated distance](emulated-distance.md) |
+
+## Bugs
+
+Each `bug-*.md` file is one bug: how it showed, its cause, the fix, the test, the cost and the attempts that failed. Its third line says whether it is fixed.
+The README's [known issues](../README.md#known-issues) are those that are not.
+
+See also [the list of promises](promises.md), [the check of the fixes from outside](outside-check-4.md), [what they cost in speed](cost-of-the-fixes.md),
+[what is only suspected](suspected.md) and [the work that did not land](unlanded-work.md).

@@ -25,12 +25,12 @@ It says that other writes can break the budget, and `perch status` says when the
 `spec/stamps.pml` now demands a prefix of the log, and finds a violation with the flaw `ReleaseOutOfOrder`. The demonstration showed it in 0 rounds of 40.
 `TestTheRosterTellsHowLongNarrowWritesTake` compares the planner's figure with simulated writes.
 
-**Cost.** A regional write takes about as long as a global one while those flow. These figures are from the trial of the fix's first sketch, one run each on real processes, with 1 ms clocks on `kestrel`:
+**Cost.** A regional write takes about as long as a global one while those flow. These figures are from the last of [three runs each](cost-of-the-fixes.md) on real processes, with 1 ms clocks on `kestrel`:
 
 | p99 of regional writes, ms | use | usw | euw | sae | apn |
 |---|---|---|---|---|---|
-| before | 118 | 184 | 192 | 229 | 200 |
-| after | 224 | 260 | 266 | 288 | 302 |
+| before | 101 | 167 | 167 | 205 | 182 |
+| after | 221 | 257 | 264 | 285 | 300 |
 
 A sick responder of one range now stalls the writes to all ranges, as a responder of every key always did. In the simulator on `kestrel`, writes to other ranges stalled for up to 670 ms when it
 paused, went deaf, stuttered or was starved. That is one lease and one write. One whose log is late, but which goes on renewing, stalls them for up to 600 ms more, because R10 bears with it that long.

@@ -1,0 +1,63 @@
+package knownbug
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+const root = "../../.."
+
+func read(t *testing.T, path string) string {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+// markedBugs returns the bugs that some test is marked with.
+func markedBugs(t *testing.T) map[string]bool {
+	mark := regexp.MustCompile(`knownbug\.\w+\(t, "([^"]+)"`)
+	bugs := map[string]bool{}
+	err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		for _, match := range mark.FindAllStringSubmatch(read(t, path), -1) {
+			bugs[match[1]] = true
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return bugs
+}
+
+func TestEachOpenBugHasItsTestItsPageAndItsLineInTheReadme(t *testing.T) {
+	_, issues, _ := strings.Cut(read(t, root+"/README.md"), "\n## Known issues\n")
+	issues, _, _ = strings.Cut(issues, "\n## ")
+	marked := markedBugs(t)
+	marked["flaky-tests"] = true // The tests that it names are its tests.
+
+	pages, _ := filepath.Glob(root + "/journal/bug-*.md") // the pattern is well formed
+	for _, page := range pages {
+		file := filepath.Base(page)
+		bug := strings.TrimSuffix(strings.TrimPrefix(file, "bug-"), ".md")
+		open := !strings.Contains(read(t, page), "\nStatus: fixed.")
+		if listed := strings.Contains(issues, file); listed != open {
+			t.Errorf("%s: open is %v, but listed under Known issues is %v", bug, open, listed)
+		}
+		if marked[bug] != open {
+			t.Errorf("%s: open is %v, but having a test that is expected to fail is %v", bug, open, marked[bug])
+		}
+		delete(marked, bug)
+	}
+	for bug := range marked {
+		t.Errorf("a test is marked with %s, which has no page in the journal", bug)
+	}
+}
