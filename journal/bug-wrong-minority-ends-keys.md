@@ -22,6 +22,9 @@ started takes lifetimes one round trip later.
 **What remains.** Lifetimes are exact to 250 ms: a node whose clock is slow by less than that goes by it. No measurement across an ocean could do much better, and to count from
 the latest time in every case would make `PTTL` report more than was set.
 
-**Second reading.** The refusal of a transaction with both kinds of expiry was not confined to queues. On `kestrel`, any node whose clock was 200 ms slow refused it for good, whatever its deadline.
+**Second reading.** Clocks that went wrong in turn could still end every key. The second was read again while it was wrong, and then stopped. That reading confirmed the time for 10 s, within which the first went wrong once more.
+The confirming exchanges must now all have begun in the last 1.5 s. `TestAClockThatGoesWrongAgainEndsNoBan` failed without that. Two clocks that are wrong within 1.5 s of each other count as wrong together, since an exchange may take a second.
+
+The refusal of a transaction with both kinds of expiry was not confined to queues. On `kestrel`, any node whose clock was 200 ms slow refused it for good, whatever its deadline.
 It is now refused only while a stated deadline lies between the two estimates, since any other gives one result by both. `TestATransactionWithBothKindsOfExpiryWaitsOnlyForANearDeadline` failed without that.
 The mutant `mended/leader_in_doubt` had come to remove two guards, which left the first held by nothing. It removes only that one again, and `TestClocksThatGoWrongInTurnEndNoBan` catches it.

@@ -17,6 +17,9 @@ const (
 
 	// An exchange that took longer than this, as across a pause, says too little to count.
 	slowestReading = time.Second
+
+	// together is how recently the exchanges that confirm a calendar must all have begun.
+	together = slowestReading * 3 / 2
 )
 
 // A Calendar tells the time of day as most voters have it. Keys expire by it, so that
@@ -98,7 +101,7 @@ func (l *Link) reading(now wire.Time, own Calendar, since time.Duration) (theirs
 // A reading counts for readingLife, so that a voter's restart puts nothing in doubt. But its clock
 // may have been mended meanwhile, and another have gone wrong in the same way. The two would look
 // like a majority, though they were never wrong together. So a calendar that has moved counts
-// only once it is also found by exchanges that all began after it was first seen.
+// only once it is also found by exchanges that all began after it was first seen, and close together.
 type Confirmer struct {
 	confirmed Calendar
 
@@ -116,7 +119,8 @@ func (k *Confirmer) Confirms(c Calendar, now wire.Time, links []*Link, voter boo
 		k.proposed = c
 		k.proposedAt = now.Mono
 	}
-	fresh, sure := NewCalendar(now, links, voter, k.proposedAt)
+	since := max(k.proposedAt, now.Mono-together)
+	fresh, sure := NewCalendar(now, links, voter, since)
 	if !sure || !fresh.Calendar.near(c) {
 		return false
 	}

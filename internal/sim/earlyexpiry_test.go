@@ -150,3 +150,24 @@ func TestATransactionWithBothKindsOfExpiryWaitsOnlyForANearDeadline(t *testing.T
 		}
 	})
 }
+
+// The second clock is read again while it is wrong. It has long been mended when the first goes wrong once more.
+func TestAClockThatGoesWrongAgainEndsNoBan(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{Patience: time.Minute}), func(w *World) {
+		leader, others := w.cast()
+		leader.Send("SET ban cheating PX 600000").Wait()
+		for _, n := range others {
+			n.SetWallError(time.Hour)
+			w.Run(1500 * ms)
+			n.Pause()
+			n.SetWallError(0)
+		}
+		w.Run(2500 * ms)
+		others[0].SetWallError(time.Hour)
+		others[0].Wake()
+		w.Run(3 * time.Second)
+		others[1].Wake()
+		w.Run(3 * time.Second)
+		leader.mustSeeBan(true)
+	})
+}

@@ -85,7 +85,10 @@ func init() {
 			{"replica.Dating.Due", `d.Passed(now)`, `d.Calendar.Correct(now)`},
 		}},
 		{"expiry/old_readings_move_no_calendar", "sim.TestClocksThatGoWrongInTurnEndNoBan/leader", wrongAnswer, []patch{
-			{"health.Confirmer.Confirms", `voter, k.proposedAt)`, `voter, 0)`},
+			{"health.Confirmer.Confirms", `max(k.proposedAt, `, `max(0, `},
+		}},
+		{"expiry/confirming_readings_are_close_together", "sim.TestAClockThatGoesWrongAgainEndsNoBan", wrongAnswer, []patch{
+			{"health.Confirmer.Confirms", `now.Mono-together`, `0`},
 		}},
 		{"expiry/old_voters_date_nothing", "sim.TestAReaderThatMissedAChangeOfVotersDatesNoBan", wrongAnswer, []patch{
 			{"replica.Replica.setCalendar", `r.knowsTheVoters() && `, ``},
