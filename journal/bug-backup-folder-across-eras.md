@@ -28,3 +28,10 @@ It also ranked two eras that had both written, and of which neither descends fro
 `TestSalvageDoesNotGuessByRank`, it named the side that lacked the latest writes. It now names neither (mutant `salvage/rank_is_no_evidence`), and one case of `TestMergeNamesTheLatestSide`, which demanded the guess, is changed.
 
 In 400 seeds with changes of members, every merge of a majority had all chosen writes.
+
+**Third reading.** The guess by rank was left for logs without authors, where it is no better, and is now gone. So the case of `TestMergeNamesTheLatestSide` that demanded it names no side either.
+
+A folder of the first release does not record which of its entries were chosen. If one side of a lossy recovery had its writes only in its log, `Merge` saw no difference. It then dropped the writes since the recovery,
+or put the lost ones after them, without a word. In a folder with no authors, all the entries of its own era now count in the comparison, so the command refuses and names the later side
+(three cases of `TestMergeNamesTheLatestSide`, on made-up disks; mutant `salvage/logs_without_authors_count`). The cost is the same refusal where the recovery lost nothing, since such logs cannot show that.
+By reasoning, a folder of that release is still merged if it stopped under the recovery's own ballot, which ends about a second after a majority has joined. It looks like a recovery that failed.

@@ -24,7 +24,10 @@ So can a founder that restarts with the file of another attempt, as seed 183 of 
 
 **Second reading.** Every new voter was empty before it was added. Late or repeated reports from those days made an old disk take the new voters for empty, and it restarted alone and forked the log.
 A voter now believes such a word only once the node has answered a renewal from its present process (`TestR14LateWordOfAnEmptyNewcomerDoesNotCount`, with a mutant).
-These answers are not held to one instant, as the roll's are. To abuse that, all the new voters would have to be emptied in turn while the old disk runs, and no test has shown it.
 
 No case was found in which the rule for ignoring the file is unsafe. The stated cost is real, though. If a voter was replaced under a new name and one voter's file still lists the old one, a restart of the majority waits until that file is corrected.
 The simulated operator restarted any node that asked for a correction, which could hide a node that asks wrongly. It now leaves a node alone whose file was right.
+
+**Third reading.** Those answers were not held to one instant, as the roll's are. Four new voters lost their disks in turn, and the old disk heard each while it was empty, and then only late copies of that.
+It restarted alone and forked the log in 4 seeds of 4, though no more than two disks of five were ever bad. Now each new voter must answer a renewal that was sent after the last of their processes,
+or of the voters', was first heard (`TestR14NewcomersThatAreEmptyInTurnDoNotCount`, mutant `R14/newcomers_at_one_instant`). Where the file has such voters, that costs a restart up to a beat and a round trip.

@@ -16,5 +16,8 @@ nothing replaces nothing. The command names each node of another era, and says h
 **Cost.** Two more fields in a node's status, `era` and `kept`.
 
 **Second reading.** A recovery may choose only slots that it found, and then be overruled by the old era. Given the status of such a node and of one that went on, the command took the first.
-[The same mend](bug-backup-folder-across-eras.md) covers it, and the test has the case. If an old era rose before an old disk lost it, the command now takes the node that has saved the most, and names the other.
-A status has no lineage, so of two eras that have both written the command still takes the one that ranks higher. After an old disk that may be the lost one, and only its note tells of the other.
+[The same mend](bug-backup-folder-across-eras.md) covers it, and the test has the case.
+
+**Third reading.** The command still guessed in two cases: by rank if two recoveries had both written, and by length if the old era had risen. After an old disk either guess can be the lost side.
+It now refuses unless every node that it does not pass over is known to share the log that it copies, and points to the folders and to `--node` (`TestSalvageDoesNotGuessWhichSideServedLast`, mutant `salvage/no_guess_from_statuses`).
+The case of the risen era moved to that test from the other, which demanded the guess. The cost is a refusal also beside a running node that has missed two recoveries on good disks.

@@ -31,3 +31,5 @@ Existing tests that changed:
 **Second reading.** No lost write was found, by reading or in new seeds of `TestMinoritySeeds`. Seed 701150 made no progress: a slow restart of five voters chose a removal from its tail, which left three disks of four.
 That needs `perch recover`, as the nodes said, but the simulated operator had looked only once, before it. It now goes on looking, within the same time limit, and `TestR14RestartThatChoosesARemovalCanBeRecovered` is the scenario.
 The mutant `R14/one_more_than_a_majority` is held by a fork in the simulator again, and the two inits that share a voter are back beside those that share a reader.
+
+**Third reading.** The change to the simulated operator is as strict as before. The cluster has the same 30 s in all, and the operator steps in at most once, and only in the same state of the disks.

@@ -14,4 +14,9 @@ and is repaired from its peers. A whole pass of the scrub clears the note. If th
 
 **Cost.** A disk that fails the same read in three runs, and would then have got better, costs its node a snapshot. The data that was set aside is kept.
 
-**Second reading.** We found no fault. A supervisor can make three runs in a few seconds, so a disk that fails reads for that long, and still takes writes, counts as damaged. The case that first showed the bug stays quiet.
+**Second reading.** A supervisor can make three runs in a few seconds, so a disk that fails reads for that long, and still takes writes, counts as damaged. The case that first showed the bug stays quiet.
+
+**Third reading.** That could cost a sole voter its service for good. The third run saved its verdict in `data/DAMAGED`, so every later start refused the folder, even once the disk was well.
+That verdict is no longer saved. Each start reads the file again, and the data counts as damaged only if that fails too. A sole voter never sets its data aside, so it starts as soon as the errors end.
+`TestAFileThatTheScrubCanNeverReadIsDamage` demanded that a start on a healthy disk be refused. It now demands that on the bad disk, and a good start afterwards, and failed without this change.
+A spell that outlasts those starts still makes a node with other voters set its data aside. If it strikes a majority at once, they need an operator.

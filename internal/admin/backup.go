@@ -141,6 +141,10 @@ func (c *Client) salvageSource(s *Survey) (config.Node, error) {
 		}
 	}
 	for _, n := range s.Nodes {
+		if n.ClusterID == best.ClusterID && !s.isReplaced(n) && !n.side().Agrees(best.side()) {
+			const advice = "stop the nodes and run perch backup folder on all their folders together, or copy each with --node"
+			return config.Node{}, fmt.Errorf("a forced recovery has separated %s from %s, and they do not show which served last: %s", n.Name, best.Name, advice)
+		}
 		switch {
 		case n.Error != "":
 			c.note("%s does not answer, and may have more: if its disk is left, see perch backup folder.", n.Name)

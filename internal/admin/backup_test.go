@@ -31,10 +31,6 @@ func TestSalvagePassesOverTheSideThatARecoveryLeftOut(t *testing.T) {
 			{Name: "recovered", Era: first, Kept: 20, Chosen: 40, Saved: 40},
 			{Name: "tried", Era: failed, Kept: 220, Chosen: 220, Saved: 220},
 		},
-		"went-on": { // The recovery chose only what it found, and the old era has overruled it.
-			{Name: "tried", Era: first, Kept: 20, Chosen: 40, Saved: 20},
-			{Name: "went-on", Era: wire.Era(0).Above(first), Chosen: 220, Saved: 220},
-		},
 		"ahead": {
 			{Name: "tried", Era: failed, Kept: 20, Chosen: 20, Saved: 20},
 			{Name: "ahead", Chosen: 220, Saved: 220},
@@ -51,6 +47,27 @@ func TestSalvagePassesOverTheSideThatARecoveryLeftOut(t *testing.T) {
 		}
 		if !strings.Contains(notes.String(), "has separated tried from "+want) {
 			t.Errorf("the operator was told only this: %s", &notes)
+		}
+	}
+}
+
+// In each case either node may hold the latest writes, and their statuses would be the same.
+func TestSalvageDoesNotGuessWhichSideServedLast(t *testing.T) {
+	first := wire.NewEra(0, 10).Above(0)
+	for name, era := range map[string]wire.Era{
+		"two recoveries have written": wire.NewEra(0, 20).Above(first),
+		"the old era has risen":       wire.Era(0).Above(first),
+	} {
+		s := summarize("c", []NodeStatus{
+			{Name: "a", ClusterID: 7, Era: first, Kept: 20, Chosen: 40, Saved: 40},
+			{Name: "b", ClusterID: 7, Era: era, Kept: 20, Chosen: 220, Saved: 220},
+		})
+		c := &Client{cluster: &config.Cluster{Nodes: []config.Node{{Name: "a"}, {Name: "b"}}}, notes: io.Discard}
+		if n, err := c.backupSource(s, BackupOptions{Salvage: true}); err == nil || !strings.Contains(err.Error(), "--node") {
+			t.Errorf("%s: got %q, %v", name, n.Name, err)
+		}
+		if n, err := c.backupSource(s, BackupOptions{Salvage: true, Node: "a"}); err != nil || n.Name != "a" {
+			t.Errorf("%s: with a node named, got %q, %v", name, n.Name, err)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -63,29 +64,45 @@ func (r *Replica) newcomers() (nodes []wire.NodeID) {
 	return nodes
 }
 
-// callNewcomers has reports sent to the newcomers. One that may be empty also gets a renewal, which
+// callNewcomers has reports sent to the newcomers. Each also gets a renewal, which
 // asks for no lease, but dates its answer.
 func (r *Replica) callNewcomers() {
 	for _, node := range r.newcomers() {
-		if p := r.peer(node); p != r.self && p.cluster == 0 {
+		if p := r.peer(node); p != r.self {
 			r.send(p, r.holder.Request(r.now.Mono, 0))
 		}
 	}
 }
 
 func (r *Replica) unheardNewcomers() (names []string) {
-	for _, node := range r.newcomers() {
-		if p := r.byName[node]; p == nil || !p.isReporting() {
+	newcomers := r.newcomers()
+	if len(newcomers) == 0 {
+		return nil
+	}
+	since := r.lastArrival(newcomers)
+	for _, node := range newcomers {
+		if p := r.byName[node]; p == nil || p != r.self && !p.isReporting(since) {
 			names = append(names, string(node))
 		}
 	}
 	return names
 }
 
-// isReporting reports whether a peer is heard, and has said how far its log of this era goes.
-// Every node was empty before it was added, so a word from those days must not count.
-func (p *peer) isReporting() bool {
-	if p.cluster == 0 && p.aliveAt == 0 {
+// lastArrival returns when the newest process of a voter or a newcomer was first heard.
+func (r *Replica) lastArrival(newcomers []wire.NodeID) (last time.Duration) {
+	for _, p := range r.peers {
+		if len(p.arrivals) > 0 && (p.member.Voter || slices.Contains(newcomers, p.Node)) {
+			last = max(last, p.arrivals[len(p.arrivals)-1].at)
+		}
+	}
+	return last
+}
+
+// isReporting reports whether a peer is heard, has said how far its log of this era goes, and has
+// answered a renewal that was sent after an instant. Every node was empty before it was added, and each
+// may lose its disk in turn. So their words count only if they were all true at once.
+func (p *peer) isReporting(since time.Duration) bool {
+	if p.aliveAt <= since {
 		return false
 	}
 	return !p.silent && p.apart == nil && p.report.Seq > 0

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/perchdb/perch/internal/paxos"
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -15,7 +16,7 @@ type Side struct {
 	Lineage lineage.Lineage // through Chosen, or nil if it is not known
 }
 
-// side returns what a disk is sure of.
+// side returns what a disk is sure of, or what it cannot rule out if an earlier release wrote it.
 func (b Boot) side() Side {
 	s := Side{Ballot: b.Checkpoint.Ballot, Chosen: b.Checkpoint.Slot, Lineage: b.Checkpoint.Lineage}
 	if b.Vote.Promised.Compare(s.Ballot) > 0 {
@@ -28,11 +29,21 @@ func (b Boot) side() Side {
 		s.Chosen = e.Slot
 		s.Lineage = s.Lineage.Extend(e.Slot, e.Author)
 	}
+	if len(s.Lineage) > 0 || s.Ballot.Quorum == wire.Forced {
+		return s
+	}
+	// A release that kept no authors did not record what was chosen either, and nothing shows where
+	// its log parts from another. So all that the disk took in its era may have been acknowledged.
+	for _, e := range b.Entries {
+		if e.Author == 0 && e.Ballot.Era.SameLog(s.Ballot.Era) && !paxos.IsVoid(&e) {
+			s.Chosen = max(s.Chosen, e.Slot)
+		}
+	}
 	return s
 }
 
-// agrees reports whether one side's chosen log is proven to be a prefix of the other's.
-func (s Side) agrees(o Side) bool {
+// Agrees reports whether one side's chosen log is proven to be a prefix of the other's.
+func (s Side) Agrees(o Side) bool {
 	through := min(s.Chosen, o.Chosen)
 	own := s.Lineage.Digest(through)
 	other := o.Lineage.Digest(through)
@@ -55,14 +66,9 @@ func (s Side) Replaces(o Side) bool {
 		return false
 	case other == 0, other == s.Ballot.Era.Parent():
 		return true
-	case s.Lineage.LastRunOf(other, s.Chosen) != 0:
-		return true
-	case s.Lineage.Digest(min(s.Chosen, o.Chosen)) != 0:
-		return false // The eras went on side by side. An old disk began one of them, so their ranks say nothing.
 	}
-	// Without a lineage, a higher rank is the only sign that this era descends from the other.
-	bothHaveChosen := own == s.Ballot.Era.Tag() && other == o.Ballot.Era.Tag()
-	return bothHaveChosen && s.Ballot.Era.Count() > o.Ballot.Era.Count()
+	// Ranks say nothing here, since an old disk forgets them.
+	return s.Lineage.LastRunOf(other, s.Chosen) != 0
 }
 
 // SidesError says that Merge was given disks whose logs differ, or cannot be compared.
@@ -80,7 +86,7 @@ func (*SidesError) Error() string {
 func checkSides(sides []Side) error {
 	var err *SidesError
 	for _, s := range sides {
-		rivals := slices.DeleteFunc(slices.Clone(sides), s.agrees)
+		rivals := slices.DeleteFunc(slices.Clone(sides), s.Agrees)
 		if len(rivals) == 0 {
 			continue
 		}
@@ -89,7 +95,7 @@ func checkSides(sides []Side) error {
 			continue
 		}
 		for i, o := range sides {
-			if s.agrees(o) {
+			if s.Agrees(o) {
 				err.Latest = append(err.Latest, i)
 			}
 		}

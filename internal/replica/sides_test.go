@@ -33,6 +33,9 @@ func diskOf(promised rune, saved, unsaved string) Boot {
 // withoutAuthors returns a disk as a release that kept no authors left it.
 func withoutAuthors(boot Boot) Boot {
 	boot.Checkpoint.Lineage = nil
+	for i := range boot.Entries {
+		boot.Entries[i].Author = 0
+	}
 	return boot
 }
 
@@ -56,7 +59,10 @@ func TestMergeNamesTheLatestSide(t *testing.T) {
 		"only the log shows the era":   {[]Boot{diskOf('a', "aaaaa", ""), logged}, []int{1}},
 		"a failed recovery is no side": {[]Boot{diskOf('r', "aar", ""), tried}, []int{0}},
 		"two recoveries have written":  {[]Boot{diskOf('r', "aarrr", ""), diskOf('s', "aas", "")}, nil},
-		"the same, without authors":    {[]Boot{withoutAuthors(diskOf('r', "aarrr", "")), withoutAuthors(diskOf('s', "aas", ""))}, []int{1}},
+		"the same, without authors":    {[]Boot{withoutAuthors(diskOf('r', "aarrr", "")), withoutAuthors(diskOf('s', "aas", ""))}, nil},
+		"its new era is only logged":   {[]Boot{withoutAuthors(diskOf('a', "aaaaa", "")), withoutAuthors(diskOf('r', "aa", "rr"))}, []int{1}},
+		"its lost log is only logged":  {[]Boot{withoutAuthors(diskOf('a', "aa", "aaa")), withoutAuthors(diskOf('r', "aar", ""))}, []int{1}},
+		"both are only logged":         {[]Boot{withoutAuthors(diskOf('a', "aa", "aaa")), withoutAuthors(diskOf('r', "aa", "r"))}, []int{1}},
 		"an earlier release":           {[]Boot{withoutAuthors(diskOf('a', "aaaaa", "")), withoutAuthors(diskOf('r', "aaar", ""))}, []int{1}},
 	} {
 		_, _, err := Merge(c.disks)

@@ -175,6 +175,60 @@ func TestR14LateWordOfAnEmptyNewcomerDoesNotCount(t *testing.T) {
 	})
 }
 
+// The new voters lose their disks in turn, and each is repaired before the next. The old disk hears
+// each while it is empty, and then only late copies of that. No more than two disks of five are ever bad.
+func TestR14NewcomersThatAreEmptyInTurnDoNotCount(t *testing.T) {
+	scenario(t, even(1, 4, lenient), func(w *World) {
+		old, added := w.cast()
+		disk := old.CopyDisk()
+		grow(w, added)
+		links := split([]*Node{old}, added)
+		w.Run(100 * ms) // for what is on its way to arrive
+		old.restartOn(disk)
+		w.awaitServing(added...)
+
+		var emptied *Node
+		late := map[*Node]*wire.Message{}
+		stop := w.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
+			switch {
+			case to == old && from == emptied && m.Via == "" && is[*wire.Report](m):
+				late[from] = m
+			case to == old && m == late[from]:
+			case to == old:
+				return from != emptied || m.Via != "", 0
+			case from == old:
+				return to != emptied || !is[*wire.Report](m) && !is[*wire.Renew](m), 0
+			case from == emptied || to == emptied:
+				return true, 0
+			}
+			return false, 0
+		})
+		links.Mend()
+		run := func(span time.Duration) {
+			for range span / (50 * ms) {
+				for _, n := range added {
+					if m := late[n]; m != nil && n != emptied {
+						n.Link(old).carry(m, 0)
+					}
+				}
+				w.Run(50 * ms)
+			}
+		}
+		for _, n := range added {
+			emptied = n
+			n.restartOn(&Disk{})
+			run(time.Second)
+			emptied = nil
+			run(5 * time.Second)
+			if late[n] == nil || !n.disk.vote.Whole {
+				w.Failf("the script has missed its case")
+			}
+		}
+		old.mustRefuse("k")
+		stop()
+	})
+}
+
 // A file that is ahead of the log, or still has a dead voter that was removed, need not stop a restart.
 func TestR14RestartGoesOnBesideAHarmlessFile(t *testing.T) {
 	t.Run("removed", func(t *testing.T) {

@@ -5,9 +5,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,9 +30,12 @@ func (s *Store) must(err error) {
 	if err == nil || errors.Is(err, errNoRoom) {
 		return
 	}
-	if pebble.IsCorruptionError(err) || errors.Is(err, errMalformed) || s.staysUnreadable(err) {
+	switch {
+	case pebble.IsCorruptionError(err) || errors.Is(err, errMalformed):
 		err = s.Condemn(s.folder.damaged(err))
-	} else {
+	case s.staysUnreadable(err):
+		err = fmt.Errorf("%w: %w, unless it can read that file", s.folder.damaged(err), ErrCondemned)
+	default:
 		err = s.failure(err)
 	}
 	if s.options.Fatal != nil {
@@ -76,6 +82,33 @@ func (s *Store) staysUnreadable(err error) bool {
 		}
 	}
 	return bytes.Count(note, line) >= unreadableRuns
+}
+
+// retryUnreadable reads the files that enough runs have failed on. The verdict on them is never saved,
+// since a sole voter could not start again after that, even if its disk got better.
+func (s *Store) retryUnreadable() error {
+	note, _ := s.folder.read(unreadableName) // There is usually none.
+	failures := map[string]int{}
+	for line := range strings.SplitSeq(string(note), "\n") {
+		failures[line]++
+		path, err := strconv.Unquote(line)
+		if err != nil || failures[line] != unreadableRuns {
+			continue
+		}
+		if err := s.readThrough(path); IsUnreadable(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) readThrough(path string) error {
+	file, err := s.options.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, io.NewSectionReader(file, 0, math.MaxInt64))
+	return errors.Join(err, file.Close())
 }
 
 // forgetUnreadable is for when every file has been read.

@@ -63,7 +63,14 @@ func TestAFileThatTheScrubCanNeverReadIsDamage(t *testing.T) {
 		}
 		must(t, s.Close())
 	}
-	if _, err := Open(f.dir, testOptions(f.fs)); !errors.Is(err, ErrDamaged) {
+	if _, err := Open(f.dir, f.withBadSector(path)); !errors.Is(err, ErrDamaged) {
 		t.Errorf("the next start: %v", err)
 	}
+
+	// A sole voter has nowhere to be repaired from, so it must be able to start once the disk is well.
+	s, err := Open(f.dir, testOptions(f.fs))
+	if err != nil {
+		t.Fatalf("a start after the errors have passed: %v", err)
+	}
+	must(t, s.Close())
 }

@@ -113,7 +113,7 @@ var recoveryMutants = []mutant{
 		{"replica.Merge", `checkSides(sides)`, `checkSides(sides[:1])`},
 	}},
 	{"salvage/digests_join_eras", "sim.TestSeedsThatSalvageAnyMajority", noProgress, []patch{
-		{"replica.Side.agrees", `own != 0`, `false`},
+		{"replica.Side.Agrees", `own != 0`, `false`},
 	}},
 	{"salvage/leftovers_are_void", "replica.TestMergeTakesNoLeftoversOfALostLog", unitTest, []patch{
 		{"replica.Merge", `math.MaxUint64`, `math.MaxUint64 * 0`},
@@ -125,7 +125,13 @@ var recoveryMutants = []mutant{
 		{"replica.Side.Replaces", `o.Ballot.Era > s.Ballot.Era`, `false`},
 	}},
 	{"salvage/rank_is_no_evidence", "sim.TestSalvageDoesNotGuessByRank", wrongAnswer, []patch{
-		{"replica.Side.Replaces", `s.Lineage.Digest(min(s.Chosen, o.Chosen)) != 0`, `false`},
+		{"replica.Side.Replaces", `s.Lineage.LastRunOf(other, s.Chosen) != 0`, `s.Ballot.Era > o.Ballot.Era`},
+	}},
+	{"salvage/no_guess_from_statuses", "admin.TestSalvageDoesNotGuessWhichSideServedLast", unitTest, []patch{
+		{"admin.Client.salvageSource", `!n.side().Agrees(best.side())`, `false`},
+	}},
+	{"salvage/logs_without_authors_count", "replica.TestMergeNamesTheLatestSide", unitTest, []patch{
+		{"replica.Boot.side", `e.Author == 0`, `false`},
 	}},
 	{"salvage/chosen_outranks", "sim.TestSalvagePrefersNoLeftoverToAnAcknowledgedWrite", wrongAnswer, []patch{
 		{"replica.Merge", `max(boot.Vote.Released, boot.Vote.Chosen)`, `0`},
