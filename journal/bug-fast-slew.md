@@ -29,7 +29,7 @@ No test was eased. Three mutants now name other tests, because the new allowance
 
 **Cost.** With `clock_source = "daemon"` and clocks within 0.1 ms, the slowest read of a hot key on `kestrel` went from 1.4 to 8.9 ms in the simulator, and the slowest write from 290 to 293 ms.
 On real processes with real chronyds (`TestClocksFromRealDaemons`, one run), read p99 at nodes with good clocks was 6 to 8 ms. [The journal on the daemon](time-daemon.md) has 1 to 2 ms from before.
-A lease has up to 40 ms less to spare. Grants of over 490 ms are asked for longer by a fifth of the excess, and no lease lasts over 1.7 s.
+A lease has up to 20 ms less to spare. Grants of over 370 ms are asked for longer by a fifth of the excess, and no lease lasts over 1.7 s.
 
 **What failed.** We first deleted the rule that widens the interval by the daemon's recent movement. `TestR17DaemonThatIsWrongIsCaught` then failed, so the rule stays.
 
@@ -41,3 +41,6 @@ A lease has up to 40 ms less to spare. Grants of over 490 ms are asked for longe
   We first tried ticks of 5.24 s. That costs 3% of the rate of tokens, and changes every simulated run: `TestNoisyNodeSitsOut/voter` then failed, because the noisy node's rest ended just before its next burst. Nine other seeds passed. A rest can be shorter than a calm whatever the ticks do, and that is not mended.
 - `stamps.pml` still had a responder judge a stop time only once. A new scope lets it do so again at any step, so that a mark can also cease to be in effect. The search found no violation.
 - No mutant showed that a node without a bound has no ceiling and vouches for nothing. Two now do.
+
+**Too little margin.** A lease at first had up to 40 ms less to spare. On `far` that left 140 ms, which a beat and two spikes of 50 ms use up: in five quiet minutes, a lease lapsed in 8 seeds of 20, against none at 580e070.
+It now has at most 20 ms less, and none lapsed in 40 seeds. That makes a stall on `far` up to 24 ms longer. `TestTwoSpikesAtOnceCostNoLease` is the scenario.

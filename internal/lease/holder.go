@@ -28,7 +28,8 @@ const (
 
 	// maxUnused is the most by which a usable grant may fall short of what was wanted. Up to
 	// that, a holder would rather have less to spare than stall writes for longer if it freezes.
-	maxUnused = 40 * time.Millisecond
+	// What is left of the usual margin must outlast a beat and two spikes of 50 ms.
+	maxUnused = 20 * time.Millisecond
 )
 
 // Holder keeps the grants that one incarnation has been given.
