@@ -20,3 +20,5 @@ Nor does it take its own pause for a delay of the whole network, which excused a
 
 ## The cost
 One more field in each survey.
+
+**Second reading.** A new process starts its numbers afresh, and its peers forget the old ones, so a restart hides no survey. The mutant `stalls/overtaken_survey` was added.

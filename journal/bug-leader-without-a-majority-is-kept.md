@@ -18,3 +18,6 @@ On real processes 200 of 200 writes now succeed, and the longest gap was 0.3 s.
 
 ## The cost
 While a voter is down, fewer suspicions are enough for a takeover. That at first made one large value cost more ballots: see [that bug](bug-large-value-breaks-promise-5.md).
+
+**Second reading.** Sixty quiet clusters with spikes of 50 ms changed no leader in up to five minutes each. The mutants `stalls/leader_needs_a_majority` and `stalls/suspicions_that_last` now hold the two rules.
+This guard backs up those of `mended/silence_is_no_queue` and `mended/lost_promise`, so those mutants remove it too. They no longer show that their first guard is needed by itself.

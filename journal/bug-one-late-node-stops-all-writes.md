@@ -23,3 +23,6 @@ On real processes 200 of 200 writes now succeed, with a late voter and with a la
 
 ## The cost
 A node that really is that far away, as behind a satellite, holds no lease. Its reads go to another node.
+
+**Second reading.** With three voters 20 ms apart, a reader or voter whose round trips were 450 ms longer kept its lease. At 540 ms it had none, as the cost above says; at 580e070 it had one.
+Neither caused a takeover. The mutants `stalls/lateness_is_no_distance` and `stalls/late_node_under_load` now hold the guards.

@@ -35,3 +35,9 @@ The cluster now comes back, but a backlog on links that are nearly full takes ov
 
 ## What failed
 With the first two fixes but no excuse for silence, and no smaller window, the cut still cost nine takeovers, and no node had recovered after 22 s.
+
+**Second reading.** Two more cases are open, each with a log of 800 KiB a second and links of 512 KiB a second. Their tests are expected to fail.
+- `TestOnlyTheLeadersLinksAreTooNarrow`: writes stall for about 3 s, and some fail, before the leader is replaced. At 580e070 they stalled for 0.5 s and none failed, so the excuse for a full link caused this.
+  It stays, because the stall that it mends lasted for minutes.
+- `TestOneLinkCarriesMuchButLessThanTheLog`: the voter goes round the link, finds that it carries the ballast, and goes back to it about every 15 s. Each time, the other nodes' writes stall for 1.2 to 1.3 s.
+  580e070 had a stall as long.

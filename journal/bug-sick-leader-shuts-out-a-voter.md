@@ -23,3 +23,7 @@ So the test demands progress. It does not demand promise 5's one second, which i
 
 ## The cost
 A voter that keeps suspecting the leader sends 512 KiB of ballast to another voter, at most once in 40 s to each.
+
+**Second reading.** The limit of `TestProgressWhileFaultsLast` was raised after the test had failed. It allows 4 to 10 s, and looks only at stalls, so it shows that there is no hang and no more than that.
+The scenarios' limit of 3.5 s is the one that guards the time. With a voter's way to the leader dead, its writes stalled for 2.3 s, or 3.0 s amid large values, and none failed. At 580e070 it was 8.5 s, and 55 failed.
+The mutants `stalls/stuck_probes_blame_a_link` and `stalls/late_link_stays_silent` were added.

@@ -23,3 +23,5 @@ That node's reads are forwarded until its disk has caught up.
 
 ## What failed
 At first the exception lasted only for a round trip. Disks that were all slow filled at different times, and the first to do so gave up its lease.
+
+**Second reading.** The fix was read, and nothing was found. The mutant `stalls/disk_steps_aside` was added.

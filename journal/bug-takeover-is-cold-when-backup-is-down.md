@@ -17,3 +17,6 @@ The ways between all voters are kept ready (`standBy`). For the ways to and from
 ## The cost
 While the log brings over 28 KiB a second, each quiet way between two voters carries up to 1,000 tiny packets a second.
 With five voters that is 12 ways, where it was at most 6. The number grows with the square of the voters.
+
+**Second reading.** An idle cluster sends no fillers. By the code's arithmetic, a way carries one for each full packet of the log: 20 a second at 28 KiB a second, and the most from 1.4 MB a second on.
+At about 100 bytes each with their headers, that is 7% of the log's rate on each way, and at most 1.2 MB a second among five voters. This was not measured.

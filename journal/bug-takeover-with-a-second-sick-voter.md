@@ -19,3 +19,5 @@ A backup that stops about when it begins to lead costs a second takeover, and th
 
 ## The cost
 A voter that loses sight of a backup in the midst of a takeover may start one ballot more.
+
+**Second reading.** The fix was read, and nothing was found. The mutant `stalls/stopped_backup_is_passed` was added.

@@ -30,3 +30,6 @@ Ranking them last only while patience was doubled took 2 to 3 s, because the two
 
 ## A test that was changed
 `TestLeaderPausesAfterPatienceHasGrown` has a second outage, of 18 s. With the new order of leaders, the one of 20 s ended just as voters were giving up on a ballot anyway, and its mutant survived.
+
+**Second reading.** No new cycle was found by reading. The mutants `stalls/replaced_voters_come_last` and `stalls/turn_goes_down_the_list` now hold the two guards.
+`TestLeaderPausesAfterPatienceHasGrown` kept its first case and its limit, so it is as strict as it was.

@@ -18,3 +18,6 @@ On real processes the node was readmitted 0.06 s behind, and the others' longest
 
 ## The cost
 The woken node forwards its reads for as long as it takes to catch up.
+
+**Second reading.** Two mutants were added, which treat a barred holder as an admitted one. `TestATakeoverReadmitsNoHolderThatIsFarBehind` still passes if only the comparison with `chosenBefore` is removed,
+so that guard has no test of its own. `TestMovingTheLeaderUnderLoadFailsNoWrite` is new, and passes.

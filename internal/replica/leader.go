@@ -44,7 +44,9 @@ type leader struct {
 	ordered  map[wire.Incarnation]uint64
 	unchosen int // bytes
 
-	lastLarge wire.Slot // the last whose write is large: see largeWriteExcuse
+	// See hasLargeWrite.
+	lastLarge  wire.Slot     // the last whose write is large
+	largeSince time.Duration // from when some large write has always been unchosen, on the awake clock
 
 	nextFill time.Duration // when the next no-op is due, on the awake clock
 
@@ -59,7 +61,7 @@ func (r *Replica) startLeading() {
 	r.leader.author = lineage.AuthorOf(r.lead.Ballot)
 	r.leader.planning.planner = planner.New(r.cfg.Tuning.Planner, cmp.Or(r.cfg.WriteBudget, planner.DefaultBudget))
 	for number := r.log.Chosen() + 1; number <= r.log.Received(); number++ {
-		r.leader.note(r.log.At(number))
+		r.noteOrdered(r.log.At(number))
 	}
 	r.cfg.Log.Info("leading", "ballot", r.lead.Ballot, "turn", r.lead.Turn, "after", r.log.Received())
 }
@@ -78,10 +80,14 @@ func (r *Replica) orderEarly() {
 	}
 }
 
-func (l *leader) note(e *wire.Entry) {
+func (r *Replica) noteOrdered(e *wire.Entry) {
+	l := r.leader
 	w := &e.Write
 	l.unchosen += w.Size()
 	if w.Size() >= slowWrite {
+		if l.lastLarge <= r.log.Chosen() {
+			l.largeSince = r.awake
+		}
 		l.lastLarge = e.Slot
 	}
 	if l.isNext(w) {
@@ -139,7 +145,7 @@ func (r *Replica) order(w wire.Write, s *slot) {
 	e.Branch = r.branchToRecord()
 	s.orderedAt = r.now.Mono
 	r.stamp(&e, s)
-	r.leader.note(&e)
+	r.noteOrdered(&e)
 	r.receive(&e, s)
 }
 

@@ -60,9 +60,13 @@ func TestBurstOnNarrowLinksPasses(t *testing.T) {
 // While the log's lane carries nothing, ballots fail and patience grows. A promise that
 // is lost meanwhile may be long, and so not due to be repeated for long either.
 func TestWritesResumeSoonAfterALongPromiseWasLost(t *testing.T) {
-	value := strings.Repeat("v", 32<<10) // A large write would keep the first ballot until the burst was chosen.
-	for _, outage := range []time.Duration{time.Minute, 2 * time.Minute} {
-		t.Run(outage.String(), func(t *testing.T) {
+	// Values of over 42 KiB keep the first ballot for longer, so only the smaller ones are sure to make a promise long.
+	for _, c := range []struct {
+		size   int
+		outage time.Duration
+	}{{32 << 10, time.Minute}, {32 << 10, 2 * time.Minute}, {64 << 10, time.Minute}, {64 << 10, 2 * time.Minute}} {
+		value := strings.Repeat("v", c.size)
+		t.Run(fmt.Sprint(c.size, "_bytes_", c.outage), func(t *testing.T) {
 			scenario(t, Options{Voters: 3, RoundTrip: 100 * ms}, func(w *World) {
 				leader, others := w.cast()
 				setSyncTime := func(d time.Duration) {
@@ -71,13 +75,13 @@ func TestWritesResumeSoonAfterALongPromiseWasLost(t *testing.T) {
 					}
 				}
 				setSyncTime(time.Second) // so the burst reaches all, and is not chosen in this ballot
-				for i := range 64 {
+				for i := range 2 << 20 / c.size {
 					leader.send("SET", fmt.Sprint(i), value)
 				}
 				w.Run(100 * ms)
 				setSyncTime(ms)
 				mend := w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) { return m.Body.Lane() == wire.LogLane, 0 })
-				w.Run(outage)
+				w.Run(c.outage)
 				mend()
 				mended := w.Now()
 				others[0].set("k", "v")

@@ -277,6 +277,77 @@ func TestOneLargeValueUnseatsNoLeader(t *testing.T) {
 	})
 }
 
+// Long grants are counted only in part, which must leave enough to spare.
+func TestTwoSpikesAtOnceCostNoLease(t *testing.T) {
+	scenario(t, Options{Geography: "far"}, func(w *World) {
+		c := newTrial(w, 0)
+		c.lighten(500 * ms)
+		for _, n := range c.Nodes() {
+			n.Outbound().Slow(50 * ms)
+			c.Run(150 * ms)
+			n.Outbound().Mend()
+			n.Inbound().Slow(50 * ms)
+			c.Run(150 * ms)
+			n.Inbound().Mend()
+			c.Run(time.Second)
+		}
+		c.load.Stop()
+		if lapses := c.Counters().LeaseLapses - c.before.LeaseLapses; lapses > 0 {
+			c.Failf("too slow: %d leases lapsed", lapses)
+		}
+	})
+}
+
+// keepSending has a node write a value of the given size again and again, for as long as the load lasts.
+func (c *trial) keepSending(n *Node, size int, gap time.Duration) {
+	value := strings.Repeat("v", size)
+	var write func()
+	write = func() {
+		n.send("SET", "bulk", value)
+		if !c.load.stopped {
+			c.After(gap, write)
+		}
+	}
+	write()
+}
+
+// The leader's log is late by less than one large write is excused, and such a write is always unchosen.
+func TestAStreamOfLargeValuesKeepsNoSickLeader(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newTrial(w, 0)
+		c.lighten(100 * ms)
+		sick := c.leader
+		c.keepSending(sick, 44<<10, 700*ms) // too little to fill a link
+		sick.Outbound().Slow(1200*ms, wire.LogLane)
+		c.Run(7 * time.Second)
+		c.mark()
+		c.keepsWriting(c.Others(sick), 2*time.Second, 500*ms)
+	})
+}
+
+func TestAStreamOfLargeValuesUnseatsNoLeader(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newColdTrial(w)
+		c.keepSending(c.leader, 100<<10, 50*ms)
+		c.keepsWriting(c.Nodes(), 8*time.Second, 2500*ms)
+		if c.Counters().Ballots > c.before.Ballots {
+			c.Failf("too slow: a healthy leader was replaced")
+		}
+	})
+}
+
+// Each voter has its turn, over connections that start slowly.
+func TestMovingTheLeaderUnderLoadFailsNoWrite(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newBusyTrial(w)
+		for _, n := range c.Others(c.leader) {
+			c.AwaitLeader().MoveLeader(n).Must()
+			c.Run(time.Second)
+		}
+		c.keepsWriting(c.Nodes(), 0, time.Second)
+	})
+}
+
 // Voters that hold different rankings promise to different backups, which costs a takeover another trip.
 func TestAnOvertakenSurveyChangesNoRanking(t *testing.T) {
 	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {

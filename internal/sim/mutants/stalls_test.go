@@ -1,0 +1,56 @@
+package mutants
+
+// The guards that keep a healthy majority writing while a minority is sick.
+func init() {
+	table = append(table, []mutant{
+		{"stalls/lateness_is_no_distance", "sim.TestALateNodeIsNotOwedInAnIdleCluster", stall, []patch{
+			{"replica.Replica.lateness", `r.isTooFar(p)`, `false`},
+		}},
+		{"stalls/late_node_under_load", "sim.TestALateNodeStopsNoWrites/reader", stall, []patch{
+			{"replica.Replica.lateness", `r.isTooFar(p)`, `false`},
+			{"replica.Replica.lags", `min(r.expectedLag(p), hopelessLag)`, `r.expectedLag(p)`}, // a second guard
+		}},
+		{"stalls/replaced_voters_come_last", "sim.TestTwoSickVotersDoNotKeepTheLead/their_log_is_lost", stall, []patch{
+			{"replica.Replica.rankBackups", `max(p.shunnedUntil, r.awake)`, `r.awake`},
+		}},
+		{"stalls/turn_goes_down_the_list", "sim.TestTwoBackupsThatCannotTakeOverArePassed", stall, []patch{
+			{"replica.Replica.candidates", `backups[i+1:], backups[:max(i, 0)]`, `backups[:max(i, 0)], backups[i+1:]`},
+		}},
+		{"stalls/leader_needs_a_majority", "sim.TestALeaderThatReachesNoMajorityIsReplaced", stall, []patch{
+			{"replica.Replica.watchLeader", `slow || outnumbered`, `slow || outnumbered && false`},
+		}},
+		{"stalls/suspicions_that_last", "sim.TestAHealthyVoterGetsPastASickLeader/half_are_unheard", stall, []patch{
+			{"replica.Replica.leaderLacksMajority", `t.servingAt+calmSpell`, `t.servingAt+time.Hour`},
+		}},
+		{"stalls/stuck_probes_blame_a_link", "sim.TestAHealthyVoterGetsPastASickLeader/in_a_new_ballot", stall, []patch{
+			{"replica.Replica.stuckHop", `!t.suspects`, `true`},
+		}},
+		{"stalls/late_link_stays_silent", "sim.TestALinkThatIsSecondsLateIsNotGoneBackTo", stall, []patch{
+			{"replica.Replica.hear", `p.showsDirectWay(m, r.awake)`, `true`},
+		}},
+		{"stalls/disk_steps_aside", "sim.TestADiskFallsBehindTheLog/leader/slowly", stall, []patch{
+			{"replica.Replica.watchBacklog", `l.outrun = true`, `l.outrun = false`},
+		}},
+		{"stalls/slow_start_wins_no_lease", "sim.TestAWokenLeaderIsNotOwedUntilItHasCaughtUp", timing, []patch{
+			{"replica.Replica.lags", `p.standing.Admitted()`, `true`},
+		}},
+		{"stalls/older_lag_counts", "sim.TestATakeoverReadmitsNoHolderThatIsFarBehind", timing, []patch{
+			{"replica.Replica.lags", `p.standing.Admitted()`, `true`},
+		}},
+		{"stalls/overtaken_survey", "sim.TestAnOvertakenSurveyChangesNoRanking", timing, []patch{
+			{"replica.Replica.onSurvey", `s.Seq < from.survey.Seq`, `false`},
+		}},
+		{"stalls/stopped_backup_is_passed", "sim.TestBackupPausesJustAfterTheLeader", timing, []patch{
+			{"replica.Replica.backupHasStopped", `!t.suspects`, `true`},
+		}},
+		{"stalls/large_write_is_excused", "sim.TestOneLargeValueUnseatsNoLeader", stall, []patch{
+			{"replica.Replica.largeWriteExcuse", `!leader.is(wire.LargeWrite)`, `true`},
+		}},
+		{"stalls/large_writes_excuse_ends", "sim.TestAStreamOfLargeValuesKeepsNoSickLeader", timing, []patch{
+			{"replica.Replica.hasLargeWrite", `l.largeSince+largeWritesWarmUp`, `l.largeSince+time.Hour`},
+		}},
+		{"stalls/long_grants_keep_a_margin", "sim.TestTwoSpikesAtOnceCostNoLease", timing, []patch{
+			{"lease.Holder.Request", `length-maxUnused`, `length-2*maxUnused`},
+		}},
+	}...)
+}
