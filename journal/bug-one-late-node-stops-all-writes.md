@@ -26,3 +26,7 @@ A node that really is that far away, as behind a satellite, holds no lease. Its 
 
 **Second reading.** With three voters 20 ms apart, a reader or voter whose round trips were 450 ms longer kept its lease. At 540 ms it had none, as the cost above says; at 580e070 it had one.
 Neither caused a takeover. The mutants `stalls/lateness_is_no_distance` and `stalls/late_node_under_load` now hold the guards.
+
+With the longer leases of [another fix](bug-fast-slew.md), `TestDelaysTriple/all/far` failed in seed 10, which CI runs. When all round trips grew to 900 ms, voters believed the other peers' new distance before the leader's,
+and replaced it. A voter now goes by its own measure of the leader if that is clearly longer (`leaderRoundTrip`). The step in delay can still pass for silence and cost a takeover, as it could at 580e070.
+At such distances that can outlast a write's 3 s: it did in seed 100, and in no other of the first 100. At 580e070 none of those failed.
