@@ -26,3 +26,7 @@ That no read fails at SIGTERM is not yet asserted on simulated time.
 
 **Second reading.** No changed test asserts less than it did, and `perch verify` now judges pauses that it used to pass over. `internal/compat` passed twice on four cores.
 With more work on those cores, stock clients got `NOLEASE` at SIGTERM in one run of six, so what is left above is real.
+
+`TestNoisyNodeSitsOut` gives the same result on every run of one commit, but any change that moves the simulator's draws can fail it. We have not changed it.
+At d7a3368, seed 3 of its case `three` froze one node only four times in 90 s. That made a record of 650 ms where 700 is bad, so the node rightly did not sit out, and the test demands that it does.
+In a trial that we dropped, seed 1 of `voter` had a write p99 of 316 ms against 300, because the node's rest ended just before its next burst.
