@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/perchdb/perch/internal/gate"
+	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/queue"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
@@ -21,4 +23,18 @@ func TestAThrongedNodePassesReadsOnOnlyIfItSitsOut(t *testing.T) {
 			t.Errorf("sitting out: %t; refused: %t", sittingOut, refused)
 		}
 	}
+}
+
+func TestOneUserCannotFillTheLoopsInbox(t *testing.T) {
+	knownbug.Shows(t, "hung-up-writes-flood-a-node", "too much work waiting", func(t *testing.T) {
+		const flooder, other kv.Owner = 1, 2
+		now := func() wire.Time { return wire.Time{Mono: 1} }
+		l := &loop{now: now, requests: queue.New[request](clientShare.limit, queue.NewBell())}
+		for refused := false; !refused; {
+			l.Submit(flooder.Meter([]byte("SET k v")), nil, func([]byte, error) { refused = true })
+		}
+		l.Submit(other.Meter([]byte("SET k v")), nil, func(_ []byte, err error) {
+			t.Errorf("the only write of another user: %v", err)
+		})
+	})
 }

@@ -101,6 +101,9 @@ func (q *Queue[C]) beginRefusing(refused *pipeline) {
 }
 
 func (q *Queue[C]) lookForPause() {
+	if !q.connection.Alive() {
+		return // Its commands will never leave, so the refusal would stand for ever.
+	}
 	r := &q.refusal
 	received, more := q.connection.Input()
 	paused := received == r.received

@@ -40,3 +40,32 @@ func TestARefusalOutlastsCommandsThatKeepItsConnectionUnread(t *testing.T) {
 		t.Error("the rest of the pipeline is not refused")
 	}
 }
+
+// hungUp is a connection whose client may have gone.
+type hungUp struct {
+	unread
+	gone bool
+}
+
+func (c *hungUp) Alive() bool { return !c.gone }
+
+// A timer keeps the connection and all its commands in memory.
+func TestARefusalLeavesNoTimerOnceTheClientHasGone(t *testing.T) {
+	c := &hungUp{}
+	q := New[*command](c, nil, nil)
+	refused := &command{Place{Kind: Write}}
+	q.Add(refused)
+	q.Add(&command{Place{Kind: Write}})
+	refused.End(Refused)
+	q.Finish(refused)
+	c.gone = true
+	for range 2 * maxIntervals {
+		fire := c.timer
+		c.timer = nil
+		fire()
+		if c.timer == nil {
+			return
+		}
+	}
+	t.Error("the queue still looks for the end of the pipeline")
+}
