@@ -14,12 +14,19 @@ const (
 
 	maxClients   = 10_000
 	maxStrangers = 1024
+
+	// reservedFiles is for what does not shrink with the limit on open files: the listeners, the
+	// links to peers, and the least that each of the store's databases keeps open.
+	reservedFiles = 256
+
+	// minFiles is the lowest limit on open files with which a node starts.
+	minFiles = 2 * reservedFiles
 )
 
 // places is how many connections each port may have.
 //
 // A file that the store cannot open stops the node, so every port has a fixed part of the
-// limit on open files, and together they leave the store its own:
+// limit on open files, less reservedFiles, and together they leave the store its own:
 //
 //	client, replica and sentinel   1/2, of which a fifth is for strangers if there are users
 //	admin port                     1/16 for strangers, and 1/64 for operators
@@ -33,6 +40,7 @@ type places struct {
 }
 
 func sharePlaces(heap int64, files int, hasUsers bool) places {
+	files -= reservedFiles
 	clientFiles := files / 2
 	if hasUsers {
 		clientFiles -= clientFiles / 5

@@ -16,3 +16,17 @@ func TestThePortsLeaveTheStoreItsFiles(t *testing.T) {
 		t.Errorf("a large node has %+v", p)
 	}
 }
+
+// Pebble keeps up to 64 tables of each database open, however few it is allowed. Its other
+// files, the listeners and the links to peers do not shrink with the limit either.
+func TestALowLimitLeavesTheStoreItsFiles(t *testing.T) {
+	const leastTables, others = 64, 128
+	for _, files := range []int{512, 768, 1024} {
+		p := sharePlaces(4<<30, files, true)
+		ports := p.clients + p.clientStrangers + p.operators + p.adminStrangers + p.peerStrangers
+		store := max(files/4, leastTables) + max(files/16, leastTables)
+		if ports+store+others > files {
+			t.Errorf("of %d files, the ports take %+v", files, p)
+		}
+	}
+}

@@ -159,6 +159,16 @@ func TestClientsCannotTakeTheDisksDescriptors(t *testing.T) {
 	}
 }
 
+func TestANodeRefusesTooLowALimitOnOpenFiles(t *testing.T) {
+	c := newCluster(t, "a")
+	c.prelude = "ulimit -n 256"
+	c.start("a")
+	if code := c.exitCode("a"); code != 1 {
+		t.Fatalf("a exited with %d", code)
+	}
+	c.contains(c.log("a"), "ulimit -n")
+}
+
 // overwrite sets a key that nobody else writes, and so can repeat a write of unknown
 // outcome under the same token.
 func (c *cluster) overwrite(name, key, value string) {
