@@ -43,7 +43,7 @@ Two exceptions came from fault tests, which kept their limits:
 - With the best leader paused, reads of hot keys waited 64 to 89 ms under the next one, against a limit of 55. While a voter is missing, contended ranges now turn the dial fully towards reads.
 
 Every timing scenario now has a clock bound, but most of their loads never read what they write, and so get no stop times. `go test ./internal/sim -stamped` forces them on in all trials. Seven cases then miss a limit
-of the floor plus 15 or 20 ms for ordinary writes, by the cost of the stop time. In one more, `TestOneLinkTricklesAfterAnother`, no detour starts within 10 s, and we have not found out why. All limits on stalls hold.
+of the floor plus 15 or 20 ms for ordinary writes, by the cost of the stop time. In one more, `TestOneLinkTricklesAfterAnother`, no detour started within 10 s. The test was at fault: the lead had moved, and it slowed the old leader's link. It now looks up the leader again. All limits on stalls hold.
 
 ## One rule for the leader
 b12bfda placed the leader by the traffic, and then moved it again for the sake of stamps as if every voter wrote. With one writer the two rules took turns for ever. There is now one cost: the latency of the

@@ -74,7 +74,8 @@ func lightTrial(t *testing.T, options Options, script func(*trial)) {
 			c := newTrial(w, int(seed))
 			c.load.Stop()
 			c.load = w.StartLoad("k:", 50*ms, w.Nodes())
-			w.Run(10 * time.Second) // No link is blamed in a ballot's first seconds.
+			w.Run(10 * time.Second)    // No link is blamed in a ballot's first seconds.
+			c.leader = c.AwaitLeader() // The lead may have moved meanwhile.
 			script(c)
 		})
 	})
