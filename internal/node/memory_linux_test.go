@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
 // Each of these commands is a few bytes of log, and makes a megabyte to be saved.
@@ -24,12 +26,42 @@ func TestSmallWritesToALargeValueStayWithinMemory(t *testing.T) {
 	}
 	_, _ = pipeline.Exec(t.Context()) // some may be refused, or time out
 
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", c.processes["a"].Process.Pid))
+	if peak := c.peakKiB("a"); peak > 1<<20 {
+		t.Errorf("with --memory 1GiB, it took %d MiB", peak>>10)
+	}
+}
+
+// Long replies are the quickest way to fill the memory for tokens. On a slow machine, some
+// may expire before the restart.
+func TestARestartWithLessMemoryStaysWithinIt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several hundred megabytes")
+	}
+	knownbug.MayShow(t, "restart-loads-every-token", "with --memory 128MiB", func(t *testing.T) {
+		c := newCluster(t, "a")
+		c.flags["a"] = []string{"--memory", "12GiB"}
+		c.form()
+		value := strings.Repeat("v", 1<<20)
+		c.expect("a", "OK", "SET", "large", value)
+		for token := range 130 {
+			c.expect("a", value, "ONCE", token, "GETEX", "large")
+		}
+		c.terminate("a")
+		c.flags["a"] = []string{"--memory", "128MiB"}
+		c.start("a")
+		c.await(ready, "a")
+		if peak := c.peakKiB("a"); peak > 128<<10 {
+			t.Errorf("with --memory 128MiB, it took %d MiB", peak>>10)
+		}
+	})
+}
+
+// peakKiB returns the most memory that a running node has had.
+func (c *cluster) peakKiB(name string) (peak int) {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", c.processes[name].Process.Pid))
 	c.check(err)
 	_, line, _ := strings.Cut(string(status), "VmHWM:")
-	var peakKiB int
-	_, err = fmt.Sscan(line, &peakKiB)
-	if c.check(err); peakKiB > 1<<20 {
-		t.Errorf("with --memory 1GiB, it took %d MiB", peakKiB>>10)
-	}
+	_, err = fmt.Sscan(line, &peak)
+	c.check(err)
+	return peak
 }

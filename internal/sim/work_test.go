@@ -220,6 +220,24 @@ func TestAFloodDoesNotOutrunTheSlowestDisk(t *testing.T) {
 	})
 }
 
+// Heavy users are held back for one slow disk only while the log brings 8 MiB a second.
+func TestASmallerFloodDoesNotOutrunAVerySlowDisk(t *testing.T) {
+	knownbug.Shows(t, "flood-outruns-one-slow-disk", "the other user had|the other user's slowest write", func(t *testing.T) {
+		oneSlowDisk := func(a *attack) {
+			slowest := a.Others(a.AwaitLeader())[1]
+			slowest.DiskRate = 4 << 20
+			slowest.MaxBacklog = 8 << 20
+		}
+		underAttack(t, oneSlowDisk, func(a *attack) {
+			value := strings.Repeat("v", 50_000)
+			for range 400 {
+				a.pipeline(1, "SETNX", "k", value)
+				a.Run(20 * ms)
+			}
+		})
+	})
+}
+
 // A command that waits for room must not be passed by a cheap one behind it.
 func TestACostlyCommandKeepsItsPlaceInItsPipeline(t *testing.T) {
 	scenario(t, even(3, 0, replica.Tuning{FlightBytes: 256 << 10}), func(w *World) {

@@ -1,0 +1,20 @@
+# Suspected faults that we could not show
+
+Each of these was admitted, suspected or never attacked. We tried each briefly, once unless the table says otherwise, so a quiet result is no proof. All but the last used real processes on loopback.
+
+| suspicion | what we tried | what we saw |
+|---|---|---|
+| Two processes on one folder | A second process on a running node's folder: with the same ports, with other ports, and under another name. | Each exited and said why. The first went on serving. We tried no network file system. |
+| A folder under another name | A stopped node's folder under another node's name, and under another cluster's. | Both were refused, and the folder still served under its own name. |
+| A restore onto some nodes only | Two of three nodes were emptied, while the third was paused or running. Three of five were emptied and given a file that named only them, while the other two ran. | Each restore was refused. We did not try it with the old nodes cut off, which [guarantees.md](../docs/guarantees.md) lists as an assumption. |
+| Files that differ in regions | One node restarted with other regions for itself and a peer. | It served, and `perch status` said that the cluster has it in another region. |
+| Files that differ in users | One node restarted with the users in another order, and another prefix for one. | Each node enforced its own file, as documented. A user's token was known at both nodes, and not to another user. All nodes had the same data. Nothing warns that the files differ. |
+| Long replies that wait | Twenty connections each pipelined 300 writes that return 1 MB, with and without `ONCE`, and read nothing, at `--memory 256MiB`. | No node passed 132 MiB in 18 rounds of 4 s. Before [the leak behind a hang-up](bug-hung-up-writes-flood-a-node.md) was fixed, one grew to 230 MiB in six. We did not hold up settling meanwhile, nor fill the heap's other shares. |
+| `costly-surprises` takes leases | That row of `TestAbuse`, for 10 s, once on four cores and twice on three. | It passed each time. |
+| A voter without a lease behind two bad links | In the simulator, one of five voters had bad links for the log to the leader and to each other voter in turn. They carried 1 KiB a second, or were 3 s or an hour late. | In all nine runs it went round them, and held its lease from 30 s to 60 s. We tried no readers, and no links that go bad at different times. |
+
+We did not try the recovery of 2,000 connections of small reads from an overload.
+
+These suspicions proved true: [a low limit on open files](bug-low-limit-on-open-files.md), [writes behind which a user hangs up](bug-hung-up-writes-flood-a-node.md),
+[writes of many keys](bug-many-keys-take-leases.md), [a restart with less memory](bug-restart-loads-every-token.md), [a flood on one slow disk](bug-flood-outruns-one-slow-disk.md)
+and [a flood of hellos](bug-hellos-evict-a-caller.md).
