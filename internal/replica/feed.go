@@ -17,6 +17,9 @@ const (
 
 	// A node stops receiving while this many slots wait only for its processor.
 	mostBacklog = 128 << 10
+
+	// A feed whose round trip is longer by less than this leaves no gap that is worth a second copy of the log.
+	clearlyFarther = 100 * time.Millisecond
 )
 
 // subscription is the log on its way to one peer. The leader feeds every voter,
@@ -73,7 +76,20 @@ func (r *Replica) feeds(p *peer) bool {
 		return true
 	}
 	// A neighbour that turns to a far feed would otherwise have nothing for a round trip.
-	return p.feed.active && r.sameRegion(p) && r.awake < p.namedAt+r.farthest()
+	if !p.feed.active || r.awake >= p.namedAt+r.farthest() {
+		return false
+	}
+	return r.sameRegion(p) || r.turnedAfarInTakeover(p)
+}
+
+// turnedAfarInTakeover reports whether a reader now names a feed that is clearly farther from it than this node,
+// while the ballot is new. The takeover has then used up most of the second that writes may stall for.
+func (r *Replica) turnedAfarInTakeover(p *peer) bool {
+	feed := r.byName[p.report.Feed]
+	if feed == nil || p.member.Voter || r.awake > r.takeover.ballotAt+settledBallot {
+		return false
+	}
+	return r.roundTrip(p, feed) > r.roundTrip(p, r.self)+clearlyFarther
 }
 
 func (r *Replica) feedPeer(p *peer) {
