@@ -122,3 +122,12 @@ func (c *trial) mustResume(stopped ...*Node) {
 	c.Run(3 * time.Second)
 	c.atMost("resume", c.finish(c.Others(stopped...)).Resume, time.Second)
 }
+
+// This is a trial of TestDelaysTriple beyond those that CI plays. A change in the draws may hide the bug.
+func TestAStepInAllDelaysFailsNoWrite(t *testing.T) {
+	knownbug.MayShow(t, "delay-step-costs-a-takeover", "writes did not keep completing", func(t *testing.T) {
+		playAll(t, 100, 1, func(seed uint64, trace io.Writer) Result {
+			return Play(Options{Seed: seed, Geography: "far", Trace: trace}, func(w *World) { newTrial(w, int(seed)).tripleDelays() })
+		})
+	})
+}

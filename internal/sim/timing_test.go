@@ -244,15 +244,15 @@ func TestTinyPatience(t *testing.T) {
 	runTrials(t, Options{Geography: "kestrel", Tuning: replica.Tuning{Patience: tenth}}, (*trial).keepsGoing)
 }
 
-func TestDelaysTriple(t *testing.T) {
-	onEachGeography(t, "all", func(c *trial) Figures {
-		c.Links().Set("delays triple", func(l *Link) {
-			for lane := range l.Delay {
-				l.Delay[lane] = c.RoundTrip(l.from, l.to)
-			}
-		})
-		return c.keepsGoing()
+func TestDelaysTriple(t *testing.T) { onEachGeography(t, "all", (*trial).tripleDelays) }
+
+func (c *trial) tripleDelays() Figures {
+	c.Links().Set("delays triple", func(l *Link) {
+		for lane := range l.Delay {
+			l.Delay[lane] = c.RoundTrip(l.from, l.to)
+		}
 	})
+	return c.keepsGoing()
 }
 
 func TestRollingRestart(t *testing.T) {
