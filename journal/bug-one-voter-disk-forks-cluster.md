@@ -12,14 +12,14 @@ If it had first heard the others' ballot, it also took the lead from them. In th
 - it has heard of chosen slots that no node in reach holds.
 
 If such a node is heard, the voter's promise names it and the restart waits for its promise too, since it may hold its own promotion without knowing that it was chosen. Each reason is shown by `perch status`, and `perch recover` overrides both, in a new era.
-The file is ignored by a node that has joined, and where the old disks would have to be most of the file's voters. So removing a dead voter of three needs no new file before a restart.
+The file is ignored by a node that has joined, and where the old disks would have to be at least two, and half of the file's voters. So removing a dead voter of three needs no new file before a restart.
 
 **What no fix can reach.** If the file is as old as the disk and no newer voter is heard, the node sees exactly what it would in a cluster that never grew. [docs/guarantees.md](../docs/guarantees.md#an-old-disk-from-a-smaller-cluster) has that as an assumption.
 
 **Tests.** internal/sim/outgrown_test.go, starting with `TestR14OldDisksOfASmallerClusterWait`; five mutants; and `TestMinoritySeeds`, which puts back disks from before random changes of members.
 `TestR14OldDiskOfAClusterOfOneListensFirst` now gives the node its old file too, so that it still tests the listening alone.
 
-**Cost.** Reports have a new flag, and promises a new field. After a restart of the majority, a file that lists a silent voter which was removed, or not yet added, can keep the cluster waiting until that node is started or the file corrected.
+**Cost.** Reports have a new flag, and promises a new field. After a restart of the majority, a file that lists a silent voter which was removed, or not yet added, can keep the cluster waiting until that node is started or the file corrected ([its own page](bug-stale-file-holds-up-a-restart.md)).
 So can a founder that restarts with the file of another attempt, as seed 183 of `TestOperatorSeeds` showed. The simulated operator now follows the node's advice, as does `TestR14RestartGoesOnOnceTheFileIsCorrected`.
 
 **Second reading.** Every new voter was empty before it was added. Late or repeated reports from those days made an old disk take the new voters for empty, and it restarted alone and forked the log.

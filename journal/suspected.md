@@ -18,3 +18,5 @@ We did not try the recovery of 2,000 connections of small reads from an overload
 These suspicions proved true: [a low limit on open files](bug-low-limit-on-open-files.md), [writes behind which a user hangs up](bug-hung-up-writes-flood-a-node.md),
 [writes of many keys](bug-many-keys-take-leases.md), [a restart with less memory](bug-restart-loads-every-token.md), [a flood on one slow disk](bug-flood-outruns-one-slow-disk.md)
 and [a flood of hellos](bug-hellos-evict-a-caller.md).
+
+One more was seen once, in [the check from outside](outside-check-4.md), and not traced. In the row `every-subscriber` of `TestAbuse`, 8 of another user's 194 new connections were closed, on starved cores. A longer run passed.

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -250,6 +252,42 @@ func TestR14RestartGoesOnBesideAHarmlessFile(t *testing.T) {
 			first.restart()
 			w.awaitServing(first)
 		})
+	})
+}
+
+// restartAllBesideSpares restarts all voters with a file that also lists voters which never run.
+func restartAllBesideSpares(w *World, spares int) {
+	w.cast()
+	voters := w.Voters()
+	listed := slices.Clone(voters)
+	for range spares {
+		spare := w.NewNode(voters[0].Region)
+		spare.Crash()
+		spare.halted = true
+		listed = append(listed, spare)
+	}
+	for _, n := range voters {
+		n.Crash()
+		n.File = FileOf(listed, nil)
+	}
+	for _, n := range voters {
+		n.Start()
+	}
+	w.awaitServing(voters...)
+}
+
+// The commonest stale file has one name too many: a voter that was replaced, or is yet to be added.
+func TestR14RestartGoesOnBesideOneSpareVoter(t *testing.T) {
+	for name, voters := range map[string]int{"three": 3, "five": 5} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, even(voters, 0, lenient), func(w *World) { restartAllBesideSpares(w, 1) })
+		})
+	}
+}
+
+func TestR14RestartGoesOnBesideTwoSpareVoters(t *testing.T) {
+	knownbug.Shows(t, "stale-file-holds-up-a-restart", "correct the file", func(t *testing.T) {
+		scenario(t, even(3, 0, lenient), func(w *World) { restartAllBesideSpares(w, 2) })
 	})
 }
 
