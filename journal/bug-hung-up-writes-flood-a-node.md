@@ -15,3 +15,5 @@ That error comes from the loop's inbox, which is one queue for all users. It ref
 `node.TestOneUserCannotFillTheLoopsInbox` shows the first of those, and is expected to fail. A queue for each user was not tried.
 
 **An attempt that failed.** We kept a dead connection's memory on its user's account until the loop had given back all its commands. The node still grew to 1,186 MiB. Together with the fix it made no clear difference, so we took it out.
+
+**Second reading.** We found no fault by reading. A connection that is dead stays dead and sends no more replies, so the refusal that now stands on it withholds nothing from a client. We did not repeat the flood.

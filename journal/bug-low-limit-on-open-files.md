@@ -12,3 +12,5 @@ exited, because its store could not open a file. With 256, two did, and writes s
 **Tests.** `node.TestALowLimitLeavesTheStoreItsFiles` and `TestANodeRefusesTooLowALimitOnOpenFiles`.
 
 **Cost.** A node whose connections are bounded by this limit takes about 128 fewer: 384 in place of 512, with a limit of 1,024. The reserve does not grow with the number of peers, and we tried only three nodes.
+
+**Second reading.** We found no fault by reading. With the lowest limit every port still has places, and the fewest are the operators' four. We did not repeat the attack, or try more nodes.

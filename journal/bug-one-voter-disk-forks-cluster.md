@@ -12,7 +12,7 @@ If it had first heard the others' ballot, it also took the lead from them. In th
 - it has heard of chosen slots that no node in reach holds.
 
 If such a node is heard, the voter's promise names it and the restart waits for its promise too, since it may hold its own promotion without knowing that it was chosen. Each reason is shown by `perch status`, and `perch recover` overrides both, in a new era.
-The file is ignored by a node that has joined, and where the old disks would have to be at least two, and half of the file's voters. So removing a dead voter of three needs no new file before a restart.
+The file is ignored by a node that has joined, and where the old disks would have to be most of the file's voters. So removing a dead voter of three needs no new file before a restart.
 
 **What no fix can reach.** If the file is as old as the disk and no newer voter is heard, the node sees exactly what it would in a cluster that never grew. [docs/guarantees.md](../docs/guarantees.md#an-old-disk-from-a-smaller-cluster) has that as an assumption.
 

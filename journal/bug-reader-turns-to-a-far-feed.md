@@ -14,3 +14,5 @@ A feed already went on for a round trip in such a case, but only within its own 
 **Test.** `TestAReaderTurnsToAFarFeedInATakeover` in `internal/sim`. Without the fix, one of its 12 seeds took 1,004 ms. It does not force the race, so a change that moves the simulator's draws could blunt it, and it has no mutant.
 
 **Cost.** Such a reader may get the log twice for one round trip.
+
+**Second reading.** We found no fault by reading. The fix only keeps a feed going that was already active, for a bounded time, and after the checks for another cluster, era or fork. A reader could already get the log from two nodes in its own region.

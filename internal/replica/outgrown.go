@@ -40,8 +40,8 @@ func (r *Replica) lacksChosenSlots() bool {
 // if they could have become voters without any good disk here knowing.
 //
 // That takes a majority of the known voters to have accepted the change and forgotten it. If
-// those would be no minority of the file's voters, it is beyond any promise, and far more likely
-// that the file still lists a voter that was removed. But one old disk is always allowed for.
+// those would be most of the file's voters too, it is beyond any promise, and far more likely
+// that the file still lists a voter that was removed.
 func (r *Replica) newcomers() (nodes []wire.NodeID) {
 	if !r.life.fromDisk || r.life.joined {
 		return nil
@@ -53,7 +53,7 @@ func (r *Replica) newcomers() (nodes []wire.NodeID) {
 			forgetful-- // It may have been removed, so it need not be among the bad disks.
 		}
 	}
-	if forgetful > max((len(file)-1)/2, 1) {
+	if 2*forgetful > len(file) {
 		return nil
 	}
 	for _, node := range file {
