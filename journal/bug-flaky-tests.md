@@ -14,6 +14,8 @@ At 580e070, `.ci/run` and the README's test command each failed on their one run
 | Four tests of `internal/compat` failed when starved. | They ran beside the simulator, which takes every core. Stock clients then time out, and nodes shed load. | The README's command and `.ci/run` run one package at a time. A failure now prints the nodes' logs. |
 | The race detector fired in `internal/verify`, in one of 20 runs beside load. | A fault that replaces a member wrote its description in the background, while the run read it. | It leaves the description alone. |
 | `TestStockKindsDoNotBlameLostOrLateReplies` saw no failed read, in one of 20 runs under the race detector. | The load starts before the timing does, and the test's one late reply fell in between. | Every 40th `MGET` is late, from the same one on. The assertions are unchanged. |
+| The race detector fired in two tests of `internal/server`. | Their harness changed the rule for ticks while connections ran, and connections had begun to read that rule. | The harness sets it before the node starts. |
+| Two tests of unreadable files failed under the race detector. | Pebble's files may change the buffer that they are given, and do so there. The store then counted failures in that buffer. | The store writes a copy. |
 
 A missing tool used to skip its tests silently, and `TestAlertsFire` never ran. With `CI` set, a missing tool now fails the test (internal/lab/tool), and `.ci/run` brings `promtool`.
 

@@ -82,3 +82,19 @@ In D1 and D2, a real chronyd that all nodes shared was frozen, killed, and left 
 - C accepts a tab after `TRYAGAIN` from go-redis alone, and demands that such a write had no effect.
 
 **A fault of the harness.** In B2 a `FLUSHALL` of its own came between the two runs of an import, which then refused to go on, as docs/import.md says. With `-mix flushes`, `blackbox` now starts such an import again.
+
+## The demonstrations and new seeds, afterwards
+
+The 53 demonstrations of bugs in 580e070 ran once each. The seven that measure time ran one at a time on eight cores of their own, at 9b7ca82, and the others at 195a194. Those two commits differ only in tests and documents.
+
+48 were quiet. One of them is `packet-loss-breaks-promise-5`, which is a matter of chance and is still open. These five were not:
+
+| | |
+|---|---|
+| `large-value-breaks-promise-5` | It is still open. Writes resumed after 1,602 ms. |
+| `takeover-with-a-second-sick-voter` | It is still open. On `wide`, three trials of five took over 1 s. |
+| `restart-with-a-voter-down-stops-all` | It is still open. |
+| `late-promises-undo-a-write` | Its script no longer reaches the race. [The adapted copy](bug-late-promises-undo-a-write.md) passes, and a second reader found it as strict. |
+| `removed-tests` | It does not compile, because its tests are back in the project under the same names. They pass. |
+
+At 9b7ca82, these passed from seed 27010001 on: 3,000 `TestSeeds`, 1,500 each of `TestMinoritySeeds`, `TestRecoverySeeds` and `TestEpisodes`, and 1,000 `TestLossyRecoverySeeds`.

@@ -107,6 +107,7 @@ func newNode(t testing.TB, o Options) *node {
 	n := &node{t: t, state: &state{State: kvtest.NewState()}, calls: make(chan call, 2*maxPending)}
 	n.mono.Store(1)
 	n.gate, n.machine = gate.New(n.Now, 1024, 0), kv.NewMachine(n.state)
+	n.machine.Once.Interval = 0 // A tick is due whenever a test asks for one.
 	n.gate.Open(time.Second, roster.Keys{{}})
 	o.Backend, o.Gate, o.Machine, o.State, o.Node, o.Region = n, n.gate, n.machine, n.state, "use-1", "use"
 	n.Server = New(o)

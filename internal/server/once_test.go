@@ -13,7 +13,6 @@ import (
 func (n *node) tick(count int, memory int64) {
 	for range count {
 		n.mu.Lock()
-		n.machine.Once.Interval = 0
 		n.machine.Retention.TokenMemory = func() int64 { return memory }
 		chores := n.machine.Chores(wire.Time{Mono: 1})
 		n.mu.Unlock()
