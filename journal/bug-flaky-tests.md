@@ -19,7 +19,7 @@ At 580e070, `.ci/run` and the README's test command each failed on their one run
 
 A missing tool used to skip its tests silently, and `TestAlertsFire` never ran. With `CI` set, a missing tool now fails the test (internal/lab/tool), and `.ci/run` brings `promtool`.
 
-No test was skipped, retried or loosened, and no fewer seeds are played.
+None of those tests was skipped, retried or loosened, and no fewer seeds are played.
 
 **Cost.** The tests take longer, since packages no longer overlap.
 
@@ -29,6 +29,8 @@ That no read fails at SIGTERM is not yet asserted on simulated time.
 **Second reading.** No changed test asserts less than it did, and `perch verify` now judges pauses that it used to pass over. `internal/compat` passed twice on four cores.
 With more work on those cores, stock clients got `NOLEASE` at SIGTERM in one run of six, so what is left above is real.
 
-`TestNoisyNodeSitsOut` gives the same result on every run of one commit, but any change that moves the simulator's draws can fail it. We have not changed it.
-At d7a3368, seed 3 of its case `three` froze one node only four times in 90 s. That made a record of 650 ms where 700 is bad, so the node rightly did not sit out, and the test demands that it does.
-In a trial that we dropped, seed 1 of `voter` had a write p99 of 316 ms against 300, because the node's rest ended just before its next burst.
+**A test that was replaced.** `TestNoisyNodeSitsOut` demanded that each noisy node sit out within 90 s, however few freezes it had drawn. Its case `three` failed in seed 3 at d7a3368, and in seed 2 at 1db69cc.
+Both times one node had frozen only four times. That makes a record of about 650 ms where 700 is bad, so the node rightly did not sit out. The test keeps its seeds, its noise and its 90 s.
+But a node that has frozen at most four times by then must now sit out at its sixth freeze.
+
+A change that moves the simulator's draws can still fail that test in another way. In a trial that we dropped, seed 1 of `voter` had a write p99 of 316 ms against 300, because the node's rest ended just before its next burst.

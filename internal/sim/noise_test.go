@@ -29,7 +29,9 @@ var (
 )
 
 // disturb freezes the nodes, all at the same moments, until the first is made Steady.
-func (w *World) disturb(how noise, nodes ...*Node) {
+// It returns a count of the freezes that have ended.
+func (w *World) disturb(how noise, nodes ...*Node) (freezes *int) {
+	freezes = new(int)
 	rhythm, burstEnd := nodes[0].stutters, w.Now()+how.burst
 	var freeze func()
 	freeze = func() {
@@ -39,7 +41,12 @@ func (w *World) disturb(how noise, nodes ...*Node) {
 		length := w.scale(how.shortest, how.longest)
 		for _, n := range nodes {
 			n.Pause()
-			w.After(length, n.Wake)
+			w.After(length, func() {
+				n.Wake()
+				if n == nodes[0] {
+					*freezes++
+				}
+			})
 		}
 		next := length + w.between(0, time.Duration(2*float64(length)*(1/how.share-1)))
 		if how.calm > 0 && w.Now()+next > burstEnd {
@@ -49,6 +56,7 @@ func (w *World) disturb(how noise, nodes ...*Node) {
 		w.After(next, freeze)
 	}
 	w.After(w.between(0, time.Second), freeze)
+	return freezes
 }
 
 // longTrial has a lighter load, as it lasts for minutes.
@@ -137,10 +145,11 @@ func TestNoisyNodeSitsOut(t *testing.T) {
 			}
 			playLong(t, effort(1, 1, 4), func(c *trial) {
 				noisy := victims[role](c)
+				freezes := map[*Node]*int{}
 				for _, n := range noisy {
-					c.disturb(how, n)
+					freezes[n] = c.disturb(how, n)
 				}
-				c.Await("the noisy nodes sit out", 90*time.Second, func() bool { return all(noisy, (*Node).sitsOut) })
+				c.awaitSittingOut(noisy, freezes)
 				c.Run(40 * time.Second) // The first rests are short.
 				c.mark()
 				c.Run(30 * time.Second)
@@ -151,6 +160,26 @@ func TestNoisyNodeSitsOut(t *testing.T) {
 			})
 		})
 	}
+}
+
+// awaitSittingOut gives the noisy nodes 90 s to sit out. The freezes are random, and four that are
+// spread over that time are no bad record. So a node that has had so few has until its sixth.
+func (c *trial) awaitSittingOut(noisy []*Node, freezes map[*Node]*int) {
+	const tooFew, enough = 4, 6
+	allSitOut := func() bool { return all(noisy, (*Node).sitsOut) }
+	if c.Until(90*time.Second, allSitOut) {
+		return
+	}
+	spared := where(noisy, func(n *Node) bool { return !n.sitsOut() })
+	for _, n := range spared {
+		if *freezes[n] > tooFew {
+			c.Failf("%s has frozen %d times in 90 s, and does not sit out", n, *freezes[n])
+		}
+	}
+	c.Await("the spared nodes freeze again", 5*time.Minute, func() bool {
+		return allSitOut() || all(spared, func(n *Node) bool { return *freezes[n] >= enough })
+	})
+	c.Await("the noisy nodes sit out", time.Second, allSitOut)
 }
 
 func (n *Node) sitsOut() bool { return strings.Contains(n.Status().Waiting, "freezing") }
