@@ -31,6 +31,7 @@ With more work on those cores, stock clients got `NOLEASE` at SIGTERM in one run
 
 **A test that was replaced.** `TestNoisyNodeSitsOut` demanded that each noisy node sit out within 90 s, however few freezes it had drawn. Its case `three` failed in seed 3 at d7a3368, and in seed 2 at 1db69cc.
 Both times one node had frozen only four times. That makes a record of about 650 ms where 700 is bad, so the node rightly did not sit out. The test keeps its seeds, its noise and its 90 s.
-But a node that has frozen at most four times by then must now sit out at its sixth freeze.
+But a node whose injected freezes have not added up to a bad record by then must now sit out within a second of when they do.
+A second reader agreed that the old test was wrong, and found that our first replacement, which only counted freezes, excused too much. This rule is that reader's.
 
 A change that moves the simulator's draws can still fail that test in another way. In a trial that we dropped, seed 1 of `voter` had a write p99 of 316 ms against 300, because the node's rest ended just before its next burst.

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -28,10 +29,23 @@ var (
 	rareBursts      = noise{name: "rare_bursts", shortest: 20 * ms, longest: 300 * ms, share: 0.4, burst: 8 * time.Second, calm: 80 * time.Second}
 )
 
+// A toll adds up the freezes that were injected, to tell whether they have made a host noisy.
+// Its numbers are those of health.Record, spelt out so that a change there cannot ease a test.
+type toll struct {
+	at, lost time.Duration
+	wasBad   bool
+}
+
+func (t *toll) add(now, freeze time.Duration) {
+	faded := float64(t.lost) * math.Exp(-float64(now-t.at)/float64(3*time.Minute))
+	t.at = now
+	t.lost = time.Duration(faded) + min(freeze, 200*ms)
+	t.wasBad = t.wasBad || t.lost > 700*ms
+}
+
 // disturb freezes the nodes, all at the same moments, until the first is made Steady.
-// It returns a count of the freezes that have ended.
-func (w *World) disturb(how noise, nodes ...*Node) (freezes *int) {
-	freezes = new(int)
+func (w *World) disturb(how noise, nodes ...*Node) *toll {
+	taken := new(toll)
 	rhythm, burstEnd := nodes[0].stutters, w.Now()+how.burst
 	var freeze func()
 	freeze = func() {
@@ -39,14 +53,10 @@ func (w *World) disturb(how noise, nodes ...*Node) (freezes *int) {
 			return
 		}
 		length := w.scale(how.shortest, how.longest)
+		taken.add(w.Now()+length, length)
 		for _, n := range nodes {
 			n.Pause()
-			w.After(length, func() {
-				n.Wake()
-				if n == nodes[0] {
-					*freezes++
-				}
-			})
+			w.After(length, n.Wake)
 		}
 		next := length + w.between(0, time.Duration(2*float64(length)*(1/how.share-1)))
 		if how.calm > 0 && w.Now()+next > burstEnd {
@@ -56,7 +66,7 @@ func (w *World) disturb(how noise, nodes ...*Node) (freezes *int) {
 		w.After(next, freeze)
 	}
 	w.After(w.between(0, time.Second), freeze)
-	return freezes
+	return taken
 }
 
 // longTrial has a lighter load, as it lasts for minutes.
@@ -145,11 +155,11 @@ func TestNoisyNodeSitsOut(t *testing.T) {
 			}
 			playLong(t, effort(1, 1, 4), func(c *trial) {
 				noisy := victims[role](c)
-				freezes := map[*Node]*int{}
+				tolls := map[*Node]*toll{}
 				for _, n := range noisy {
-					freezes[n] = c.disturb(how, n)
+					tolls[n] = c.disturb(how, n)
 				}
-				c.awaitSittingOut(noisy, freezes)
+				c.awaitSittingOut(noisy, tolls)
 				c.Run(40 * time.Second) // The first rests are short.
 				c.mark()
 				c.Run(30 * time.Second)
@@ -162,22 +172,20 @@ func TestNoisyNodeSitsOut(t *testing.T) {
 	}
 }
 
-// awaitSittingOut gives the noisy nodes 90 s to sit out. The freezes are random, and four that are
-// spread over that time are no bad record. So a node that has had so few has until its sixth.
-func (c *trial) awaitSittingOut(noisy []*Node, freezes map[*Node]*int) {
-	const tooFew, enough = 4, 6
+// awaitSittingOut gives the noisy nodes 90 s to sit out. The freezes are random, and may by then
+// have been too few for a bad record. Such a node must sit out as soon as they are enough.
+func (c *trial) awaitSittingOut(noisy []*Node, tolls map[*Node]*toll) {
 	allSitOut := func() bool { return all(noisy, (*Node).sitsOut) }
 	if c.Until(90*time.Second, allSitOut) {
 		return
 	}
-	spared := where(noisy, func(n *Node) bool { return !n.sitsOut() })
-	for _, n := range spared {
-		if *freezes[n] > tooFew {
-			c.Failf("%s has frozen %d times in 90 s, and does not sit out", n, *freezes[n])
+	for _, n := range noisy {
+		if tolls[n].wasBad && !n.sitsOut() {
+			c.Failf("%s has frozen often enough in 90 s, and does not sit out", n)
 		}
 	}
-	c.Await("the spared nodes freeze again", 5*time.Minute, func() bool {
-		return allSitOut() || all(spared, func(n *Node) bool { return *freezes[n] >= enough })
+	c.Await("all have frozen often enough", 5*time.Minute, func() bool {
+		return all(noisy, func(n *Node) bool { return tolls[n].wasBad })
 	})
 	c.Await("the noisy nodes sit out", time.Second, allSitOut)
 }
