@@ -1,0 +1,14 @@
+// Package wan holds only a test, of takeovers among real nodes whose TCP sees the distance.
+//
+// `perch dev` delays bytes in a proxy, so there TCP never meets slow start, a lost packet or
+// back-off. Here each packet between two nodes passes a small router, in a network namespace that
+// the test makes for itself. That takes Linux, /dev/net/tun, and either root or user namespaces.
+// Without them the test is skipped, and says why.
+//
+// The test always demands right answers, and that writes resume. It holds them to the 1 s of
+// promise 5 only with -idle, which needs about four idle cores:
+//
+//	go test ./internal/lab/wan -v -idle
+//	go test ./internal/lab/wan -v -idle -pauses 8 -writes 5000 -loss 0.001
+//	go test ./internal/lab/wan -v -idle -pauses 1 -large 1000000
+package wan

@@ -1,0 +1,135 @@
+package wan
+
+import (
+	"context"
+	"flag"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/geo"
+)
+
+var (
+	idle       = flag.Bool("idle", false, "the machine is otherwise idle, so that writes must resume within 1 s")
+	pauses     = flag.Int("pauses", 2, "how many leaders are paused, one after another")
+	writeRate  = flag.Float64("writes", 200, "writes a second, at all nodes together")
+	loss       = flag.Float64("loss", 0, "the share of packets that each link loses")
+	megabits   = flag.Int("megabits", 1000, "what each link carries in a second")
+	largeSize  = flag.Int("large", 0, "the size of a value that the last region is sent just before each pause")
+	geography  = flag.String("geography", "kestrel", "the regions and their distances, as for perch dev")
+	binaryPath = flag.String("perch", "", "the program to test, in place of one built from this source")
+	showLogs   = flag.Bool("logs", false, "print the nodes' logs")
+)
+
+const (
+	calm          = 6 * time.Second // before each pause
+	shortestPause = 3 * time.Second
+)
+
+func TestWritesResumeAfterTheLeaderPauses(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes half a minute")
+	}
+	inNamespace(t, func(binary string) {
+		g, err := geo.Load(*geography)
+		check(t, err)
+		startRouter(t, g)
+		nodes := startCluster(t, binary, g)
+		writers, stop := startLoad(t, nodes)
+		defer stop()
+		for range *pauses {
+			time.Sleep(calm)
+			logLatency(t, writers, calm/2)
+			pauseLeader(t, nodes, writers)
+		}
+		stop()
+		for _, n := range nodes {
+			for _, w := range writers {
+				n.mustHave(t, w.writes())
+			}
+		}
+	})
+}
+
+func startLoad(t *testing.T, nodes []*node) (writers []*writer, stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var clients sync.WaitGroup
+	for _, n := range nodes {
+		writers = append(writers, &writer{node: n})
+	}
+	for _, w := range writers {
+		clients.Go(func() { w.run(ctx, t, *writeRate/float64(len(nodes))) })
+		clients.Go(func() { readLatest(ctx, t, w.node, writers) })
+	}
+	return writers, func() {
+		cancel()
+		clients.Wait()
+	}
+}
+
+// logLatency tells how long the writes took that were acknowledged of late.
+func logLatency(t *testing.T, writers []*writer, last time.Duration) {
+	since := time.Now().Add(-last)
+	var took []int64
+	for _, w := range writers {
+		for _, write := range w.writes() {
+			if write.okAt.After(since) {
+				took = append(took, write.okAt.Sub(write.sentAt).Milliseconds())
+			}
+		}
+	}
+	if slices.Sort(took); len(took) > 0 {
+		t.Logf("%d writes in %v: median %d ms, p99 %d ms", len(took), last, took[len(took)/2], took[len(took)*99/100])
+	}
+}
+
+// pauseLeader keeps the leader paused until every other node has had a new write acknowledged.
+func pauseLeader(t *testing.T, nodes []*node, writers []*writer) {
+	leader := nodes[findLeader(t, nodes)]
+	others := slices.DeleteFunc(slices.Clone(writers), func(w *writer) bool { return w.node == leader })
+	last := others[len(others)-1].node
+	if *largeSize > 0 {
+		var client sync.WaitGroup
+		defer client.Wait()
+		client.Go(func() { setLarge(t, last) })
+		time.Sleep(50 * time.Millisecond)
+	}
+	pausedAt := time.Now()
+	check(t, leader.process.Signal(syscall.SIGSTOP))
+	time.Sleep(shortestPause)
+
+	times := map[string]time.Duration{}
+	var worst time.Duration
+	for _, w := range others {
+		await(t, "writes to resume at "+w.name, func() bool {
+			took, ok := w.resumed(pausedAt)
+			times[w.name] = took.Round(time.Millisecond)
+			return ok
+		})
+		worst = max(worst, times[w.name])
+	}
+	t.Logf("%s paused at %s, and writes resumed after %d ms: %v; %d ballots so far",
+		leader.name, pausedAt.Format("15:04:05.000"), worst.Milliseconds(), times, last.ballots())
+	if *idle && worst > time.Second {
+		t.Errorf("too slow: promise 5 allows 1 s")
+	}
+	check(t, leader.process.Signal(syscall.SIGCONT))
+}
+
+func setLarge(t *testing.T, n *node) {
+	start := time.Now()
+	value := start.String() + strings.Repeat("v", *largeSize)
+	value = value[:*largeSize]
+	result := n.client.Set(t.Context(), "item:large", value, 0)
+	t.Logf("the large value at %s took %v, with error %v", n.name, time.Since(start).Round(time.Millisecond), result.Err())
+	if result.Err() != nil {
+		return
+	}
+	if got, err := n.client.Get(t.Context(), "item:large").Result(); err == nil && got != value {
+		t.Errorf("%s has another large value than the one that it acknowledged", n.name)
+	}
+}
