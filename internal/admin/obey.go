@@ -40,7 +40,13 @@ func ParseStaging(n Node, body []byte, h backup.Header) (wire.Checkpoint, error)
 		return wire.Checkpoint{}, errors.New("that is not the backup that the order names: has the file been replaced?")
 	}
 	view := roster.New(0, members, roster.Default())
-	return wire.Checkpoint{Cluster: o.ID, Members: view.Members, Roster: view.Ranges}, nil
+	first := wire.Checkpoint{Cluster: o.ID, Members: view.Members, Roster: view.Ranges}
+	for _, node := range h.Removed {
+		if _, isFounder := view.Member(node); !isFounder {
+			first.Removed = append(first.Removed, node)
+		}
+	}
+	return first, nil
 }
 
 func decodeOrder(n Node, body []byte) (o order, err error) {

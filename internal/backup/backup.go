@@ -58,6 +58,9 @@ type Header struct {
 
 	// Estimate is roughly the size of the chunks, uncompressed.
 	Estimate int64 `json:"estimate"`
+
+	// Removed are the names that the cluster had removed. A restored cluster shuts them out too.
+	Removed []wire.NodeID `json:"removed,omitempty"`
 }
 
 // A Writer writes a backup.
@@ -67,8 +70,21 @@ type Writer struct {
 	buffer []byte
 }
 
+// latestThatFit returns the end of a list of names. No release reads a header of over 4 KiB.
+func latestThatFit(names []wire.NodeID) []wire.NodeID {
+	room := 3 << 10
+	for i, name := range slices.Backward(names) {
+		room -= len(name) + len(`"",`)
+		if room < 0 {
+			return names[i+1:]
+		}
+	}
+	return names
+}
+
 // NewWriter writes the header.
 func NewWriter(out io.Writer, h Header) (*Writer, error) {
+	h.Removed = latestThatFit(h.Removed)
 	h.Format = Format
 	line, err := json.Marshal(h)
 	if err != nil {

@@ -186,6 +186,7 @@ func packCheckpoint(c *wire.Checkpoint) *pb.Checkpoint {
 		}),
 		Lineage: each(c.Lineage, packRun),
 		Changes: c.Changes,
+		Removed: each(c.Removed, func(node wire.NodeID) string { return string(node) }),
 	}
 }
 
@@ -193,6 +194,7 @@ func unpackCheckpoint(p *pb.Checkpoint) *wire.Checkpoint {
 	return &wire.Checkpoint{
 		Cluster: p.Cluster, Slot: wire.Slot(p.Slot), Ballot: unpackBallot(p.Ballot), Version: p.Version,
 		Members: each(p.Members, unpackMember), FormerRegions: p.FormerRegions, FormerAddresses: each(p.FormerAddresses, unpackMember),
+		Removed: each(p.Removed, func(node string) wire.NodeID { return wire.NodeID(node) }),
 		Roster: each(p.Roster, func(r *pb.Range) wire.Range {
 			return wire.Range{Start: string(r.Start), Responders: r.Responders, Pinned: r.Pinned, Budget: time.Duration(r.Budget)}
 		}),

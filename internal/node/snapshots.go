@@ -4,9 +4,11 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/clock"
 	"github.com/perchdb/perch/internal/queue"
 	"github.com/perchdb/perch/internal/store"
 	"github.com/perchdb/perch/internal/transport"
@@ -45,6 +47,28 @@ type snapshots struct {
 
 func newSnapshots(s *store.Store, notify queue.Bell, log *slog.Logger) *snapshots {
 	return &snapshots{store: s, notify: notify, log: log, sending: make(chan struct{}, 1), hangUp: func() {}}
+}
+
+// serveSnapshot sends nothing to a name that is shut out, and breaks off if the name is shut out meanwhile.
+func (l *loop) serveSnapshot(ctx context.Context, to wire.NodeID, conn net.Conn) {
+	isWelcome := func() bool {
+		status := l.Status()
+		return status != nil && !slices.Contains(status.ShutOut, to)
+	}
+	if !isWelcome() {
+		return
+	}
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	go func() {
+		for clock.Sleep(ctx, statusInterval) {
+			if !isWelcome() {
+				hangUp()
+				_ = conn.Close() // the transfer then fails, and says so
+			}
+		}
+	}()
+	l.snapshots.serve(ctx, to, conn)
 }
 
 func (s *snapshots) serve(ctx context.Context, to wire.NodeID, conn net.Conn) {

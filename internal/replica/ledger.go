@@ -34,6 +34,9 @@ type ledger struct {
 
 	// formerAddresses are as in wire.Checkpoint. This slice too is never changed.
 	formerAddresses []wire.Member
+
+	// removed is as in wire.Checkpoint, and is never changed either.
+	removed []wire.NodeID
 }
 
 func newLedger(c *wire.Checkpoint) ledger {
@@ -45,6 +48,10 @@ func newLedger(c *wire.Checkpoint) ledger {
 	l.formerRegions = c.FormerRegions
 	l.formerAddresses = c.FormerAddresses
 	l.setView(roster.New(c.Version, c.Members, c.Roster))
+	l.removed = c.Removed
+	if len(c.Removed) == 0 { // An earlier release kept only the addresses.
+		l.removed = removedNames(nil, c.FormerAddresses, l.view)
+	}
 	return l
 }
 
@@ -63,6 +70,7 @@ func (l *ledger) apply(e *wire.Entry) bool {
 	if view := l.view.WithMembership(w); view != l.view {
 		l.formerRegions = formerRegions(l.formerRegions, l.view, view)
 		l.formerAddresses = formerAddresses(l.formerAddresses, l.view, view)
+		l.removed = removedNames(l.removed, l.view.Members, view)
 		l.setView(view)
 	} else if inSequence && w.Roster != nil {
 		l.view = l.view.WithRoster(w.Roster)
@@ -120,7 +128,7 @@ func (l *ledger) checkpoint(cluster uint64, ballot wire.Ballot) *wire.Checkpoint
 	c := &wire.Checkpoint{
 		Cluster: cluster, Slot: l.slot, Ballot: ballot, Lineage: l.lineage, Ancestors: l.ancestors, Changes: l.changes,
 		Version: l.view.Version, Members: l.view.Members, Roster: l.view.Ranges,
-		FormerRegions: l.formerRegions, FormerAddresses: l.formerAddresses,
+		FormerRegions: l.formerRegions, FormerAddresses: l.formerAddresses, Removed: l.removed,
 	}
 	for _, m := range l.view.Members {
 		if seq := l.sessions[m.Incarnation]; seq != 0 {

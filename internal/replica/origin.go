@@ -119,7 +119,7 @@ func (r *Replica) refusal() error {
 	switch {
 	case r.life.joinedAt == 0:
 		return fmt.Errorf("%w: %s", ErrLoading, r.waitingFor())
-	case r.life.leaving || r.life.removedAt != 0:
+	case r.life.leaving || r.life.removedAt != 0 || r.life.haltAt != 0:
 		return errLeaving
 	case r.life.cutOff:
 		return errCutOff

@@ -121,5 +121,10 @@ func (r *Replica) startFrom(c *wire.Checkpoint) {
 		r.mark(e, s, false)
 		r.slots = append(r.slots, s)
 	}
+	for _, p := range r.peers {
+		if r.shutsOut(p.Node) {
+			p.report = wire.Report{}
+		}
+	}
 	r.viewChanged()
 }

@@ -210,6 +210,9 @@ func (s *store) losePower() {
 func (s *store) fetchSnapshot(from *Node) {
 	p, w := s.process, s.process.world
 	reachable := func() bool {
+		if from.Up() && slices.Contains(from.Status().ShutOut, p.node.Name) {
+			return false
+		}
 		return from.Up() && from.process.state != paused && from.Link(p.node).cut == 0 && p.node.Link(from).cut == 0
 	}
 	if s.fetching != nil || !reachable() || from.disk.checkpoint() == nil {

@@ -106,6 +106,7 @@ func newProcess(n *Node) *process {
 		MaxClockOffset: n.MaxClockOffset,
 		TimeDaemon:     p.timeDaemon(),
 		InFile:         inFile(n.File),
+		InFileNow:      n.inFileNow,
 		FileVoters:     p.fileVoters,
 		TokenMemory:    n.tokenMemory(),
 		Clock:          p.clock,

@@ -129,7 +129,7 @@ type Report struct {
 	// with Prefixes, and while the sender hears a peer whose log has forked (R21).
 	Branches []Branch
 
-	// MembersVersion counts the changes of members that the sender has seen chosen. It is sent with Prefixes.
+	// MembersVersion counts the changes of members that the sender has seen chosen. It is sent with Prefixes, and with ShutsOut.
 	MembersVersion uint64
 
 	// Replaced lists ballots of other eras that the sender, as leader, has heard of. Since then, a joined
@@ -187,6 +187,8 @@ const (
 	DiskScarce                      // its disk has room only for writes that remove data
 	DiskExhausted                   // its disk has none for those either
 	Disputed                        // a voter's data differs from its own, and no majority sides with it (R21)
+	ShutsOut                        // it has seen the receiver's removal released, and takes nothing from it (R15)
+	Dismisses                       // a running majority has that removal on disk, so the receiver may stop
 )
 
 // Has reports whether all of the flags in want are set.

@@ -831,6 +831,7 @@ type Checkpoint struct {
 	Ancestors       []*Ancestor            `protobuf:"bytes,20,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	FormerRegions   []string               `protobuf:"bytes,15,rep,name=former_regions,json=formerRegions,proto3" json:"former_regions,omitempty"`
 	FormerAddresses []*Member              `protobuf:"bytes,16,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
+	Removed         []string               `protobuf:"bytes,24,rep,name=removed,proto3" json:"removed,omitempty"`
 	Changes         uint64                 `protobuf:"fixed64,12,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -939,6 +940,13 @@ func (x *Checkpoint) GetFormerRegions() []string {
 func (x *Checkpoint) GetFormerAddresses() []*Member {
 	if x != nil {
 		return x.FormerAddresses
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetRemoved() []string {
+	if x != nil {
+		return x.Removed
 	}
 	return nil
 }
@@ -3179,7 +3187,7 @@ const file_perch_proto_rawDesc = "" +
 	"\bpromised\x18\x01 \x01(\v2\r.perch.BallotR\bpromised\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x1a\n" +
 	"\breleased\x18\x03 \x01(\x04R\breleased\x12\x16\n" +
-	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\"\xc6\x03\n" +
+	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\"\xe0\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
@@ -3194,6 +3202,7 @@ const file_perch_proto_rawDesc = "" +
 	"\tancestors\x18\x14 \x03(\v2\x0f.perch.AncestorR\tancestors\x12%\n" +
 	"\x0eformer_regions\x18\x0f \x03(\tR\rformerRegions\x128\n" +
 	"\x10former_addresses\x18\x10 \x03(\v2\r.perch.MemberR\x0fformerAddresses\x12\x18\n" +
+	"\aremoved\x18\x18 \x03(\tR\aremoved\x12\x18\n" +
 	"\achanges\x18\f \x01(\x06R\achanges\"4\n" +
 	"\x06Branch\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x12\n" +

@@ -1,0 +1,33 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/clock"
+	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+func names(file *config.Cluster, name wire.NodeID) bool {
+	return slices.ContainsFunc(file.Nodes, func(n config.Node) bool { return n.Name == string(name) })
+}
+
+func (n *node) inFile(name wire.NodeID) bool { return names(n.opts.Cluster, name) }
+
+// inFileNow is a replica.Config's InFileNow.
+func (n *node) inFileNow(name wire.NodeID) bool { return names(n.latestFile.Load(), name) }
+
+// watchFile keeps latestFile up to date, so that to take a removed node out of the file needs no
+// restart. A file that cannot be read, perhaps because it is half written, changes nothing.
+func (n *node) watchFile(ctx context.Context) {
+	for n.opts.ClusterPath != "" && clock.Sleep(ctx, time.Second) {
+		if !n.Status().HasRemoved {
+			continue
+		}
+		if file, err := config.Load(n.opts.ClusterPath); err == nil {
+			n.latestFile.Store(file)
+		}
+	}
+}

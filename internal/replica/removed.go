@@ -1,0 +1,155 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/roster"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// A removed node keeps its key, and need not run this code. So once a node has seen a removal
+// released, it shuts that name out until the log adds it again (R15). It drops all that the name
+// sends or passes on, and sends it nothing but reports, which hold no keys and no values. To the
+// rest of the protocol that is only the loss of messages.
+//
+// Those reports tell the other node that it was removed. They also keep it from going on alone
+// with an old disk, since they show that the cluster has more of the log.
+//
+// The name may have been added again in slots that this node lacks. It normally learns of that
+// from any other peer. But the returned node may be the only one that can tell it, and nothing in
+// a message could tell that node from a thief. So the operator decides: a node that has long heard
+// no running majority takes the word of its cluster file, as that is now.
+
+const (
+	// maxRemoved bounds the names that a checkpoint remembers. The oldest is forgotten first.
+	maxRemoved = 1024
+
+	// A node doubts its list of removed names once it has heard no running majority for this long.
+	// That is ample for a node that starts to reach its peers.
+	doubtAfter = 5 * time.Second
+)
+
+// removals is what a node keeps for this file. Times are on the awake clock.
+type removals struct {
+	caller    wire.NodeID   // the last name that was shut out
+	calledAt  time.Duration // when that was
+	listedAt  time.Duration // when a name was last shut out although the cluster file has it
+	shutOutAt time.Duration // when a peer last said that it shuts this node out
+	warnings  timer
+}
+
+// removedNames returns a list of removed names with the given nodes added, and the members of a view taken out.
+func removedNames(removed []wire.NodeID, former []wire.Member, view *roster.View) []wire.NodeID {
+	removed = slices.Clone(removed)
+	for _, m := range former {
+		if !slices.Contains(removed, m.Node) {
+			removed = append(removed, m.Node)
+		}
+	}
+	removed = slices.DeleteFunc(removed, func(node wire.NodeID) bool {
+		_, isMember := view.Member(node)
+		return isMember
+	})
+	if len(removed) == 0 {
+		return nil
+	}
+	return removed[max(len(removed)-maxRemoved, 0):]
+}
+
+// releasedRemovals returns the names whose removal is released. Until then it may need their word.
+func (r *Replica) releasedRemovals() []wire.NodeID {
+	if r.settled.slot < r.disk.membersAt {
+		return r.chosen.removed // This node has just started, and its checkpoint is older than its log.
+	}
+	return r.settled.removed
+}
+
+// shutsOut reports whether a name gets no data from this node, and no hearing.
+func (r *Replica) shutsOut(node wire.NodeID) bool {
+	removed := r.releasedRemovals()
+	if len(removed) == 0 || node == "" {
+		return false
+	}
+	return !r.mayHaveReturned(node) && slices.Contains(removed, node)
+}
+
+func (r *Replica) mayHaveReturned(node wire.NodeID) bool {
+	if _, isMember := r.chosen.view.Member(node); isMember {
+		return true
+	}
+	inDoubt := r.awake > max(r.takeover.quorumAt, r.life.started)+doubtAfter
+	return inDoubt && r.isInFileNow(node)
+}
+
+func (r *Replica) isInFileNow(node wire.NodeID) bool {
+	return r.cfg.InFileNow != nil && r.cfg.InFileNow(node)
+}
+
+// shutOut lists the names for which shutsOut holds.
+func (r *Replica) shutOut() []wire.NodeID {
+	return slices.DeleteFunc(slices.Clone(r.releasedRemovals()), r.mayHaveReturned)
+}
+
+// turnsAway reports whether a message must be dropped, because a name that is shut out has sent it or passed it on.
+func (r *Replica) turnsAway(m *wire.Message) bool {
+	if !r.shutsOut(m.From.Node) {
+		return m.Via != r.self.Node && r.shutsOut(m.Via)
+	}
+	s := &r.removals
+	s.caller = m.From.Node
+	s.calledAt = r.awake
+	if r.isInFileNow(s.caller) {
+		s.listedAt = r.awake
+		if s.warnings.due(r.awake, time.Minute) {
+			r.cfg.Log.Warn("refusing a node that was removed; unless it is to be added again, take it out of the cluster file", "peer", s.caller)
+		}
+	}
+	// Two nodes that shut each other out must not answer each other for ever.
+	if report, ok := m.Body.(*wire.Report); ok && !report.Flags.Has(wire.ShutsOut) {
+		r.tellOfRemoval(m.From.Node)
+	}
+	return true
+}
+
+func (r *Replica) tellOfRemoval(node wire.NodeID) {
+	report := r.reports.toInner.report
+	report.MembersVersion = r.settled.view.Version
+	report.Flags |= wire.ShutsOut
+	// Without a lease, this node might be speaking for a majority that is long gone.
+	if r.now.Mono < r.permit.until && r.removalIsSaved(r.disk.membersAt) {
+		report.Flags |= wire.Dismisses
+	}
+	r.out.Messages = append(r.out.Messages, r.message(node, "", &report))
+}
+
+// noteShutOut takes a report from a peer that shuts this node out. If this incarnation joined
+// under earlier members than that peer has, it has been removed, and can never join again.
+// Otherwise the peer may be the one that is behind.
+func (r *Replica) noteShutOut(report *wire.Report) {
+	l := &r.life
+	if l.removedAt == 0 && report.MembersVersion <= r.chosen.view.Version {
+		return
+	}
+	r.removals.shutOutAt = r.awake
+	if report.Flags.Has(wire.Dismisses) && l.joinedAt != 0 && l.haltAt == 0 {
+		l.haltAt = r.awake + farewell
+	}
+}
+
+// isShutOut reports whether a peer with later members has just said that this node is not one of them.
+func (r *Replica) isShutOut() bool { return r.awake < r.removals.shutOutAt+isolation }
+
+// awaitsListedCaller reports whether a node in the cluster file is calling, and has not been heard yet.
+// It may have more of the log than the disks here, so a restart must not go on without it (R14).
+func (r *Replica) awaitsListedCaller() bool { return r.awake < r.removals.listedAt+restartGrace }
+
+// whyRefusing adds to the reason why a node has no majority, if it is shutting out a node that calls.
+func (r *Replica) whyRefusing() string {
+	s := &r.removals
+	if r.awake > s.calledAt+isolation {
+		return ""
+	}
+	return fmt.Sprintf("; it refuses %s, which its data says was removed: if that was added again, see that this node's cluster file names it", s.caller)
+}
