@@ -48,6 +48,14 @@ func isMetered(command []byte) bool { return len(command) > meterSize && isMeter
 
 func isMeter(form byte) bool { return form == formMetered || form == formMeteredLax }
 
+// UserOf returns the user of a command, which is zero unless it comes from Meter.
+func UserOf(command []byte) admission.User {
+	if !isMetered(command) {
+		return 0
+	}
+	return meteredUser(command)
+}
+
 func meteredUser(command []byte) admission.User {
 	return admission.User(binary.BigEndian.Uint32(command[1:]))
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/admin"
+	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
@@ -34,9 +36,17 @@ func (l *loop) offer(r request) {
 	// Charging each command a kilobyte bounds their number as well as their bytes.
 	const overhead = 1 << 10
 	r.arrived = l.now().Mono
-	if !l.requests.Offer(r, overhead+len(r.command)) {
+	if !l.requests.Offer(r.line(), r, overhead+len(r.command)) {
 		r.done(nil, errOverloaded)
 	}
+}
+
+// line says with whose commands a request waits.
+func (r *request) line() admission.User {
+	if r.place != nil && r.place.Line != 0 {
+		return admission.User(r.place.Line)
+	}
+	return kv.UserOf(r.command)
 }
 
 // WaitSaved implements server.Backend.

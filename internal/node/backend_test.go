@@ -1,11 +1,13 @@
 package node
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/kv"
-	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/queue"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
@@ -14,7 +16,7 @@ import (
 func TestAThrongedNodePassesReadsOnOnlyIfItSitsOut(t *testing.T) {
 	for _, sittingOut := range []bool{false, true} {
 		now := func() wire.Time { return wire.Time{Mono: 1} }
-		n := &node{loop: &loop{now: now, requests: queue.New[request](1<<20, queue.NewBell())}, gate: gate.New(now, 1, 0), turnstile: newTurnstile()}
+		n := &node{loop: &loop{now: now, requests: queue.NewFair[admission.User, request](1<<20, queue.NewBell())}, gate: gate.New(now, 1, 0), turnstile: newTurnstile()}
 		n.status.Store(&replica.Status{SittingOut: sittingOut})
 		n.turnstile.thronged.Store(true)
 		refused := false
@@ -26,15 +28,33 @@ func TestAThrongedNodePassesReadsOnOnlyIfItSitsOut(t *testing.T) {
 }
 
 func TestOneUserCannotFillTheLoopsInbox(t *testing.T) {
-	knownbug.Shows(t, "hung-up-writes-flood-a-node", "too much work waiting", func(t *testing.T) {
-		const flooder, other kv.Owner = 1, 2
-		now := func() wire.Time { return wire.Time{Mono: 1} }
-		l := &loop{now: now, requests: queue.New[request](clientShare.limit, queue.NewBell())}
-		for refused := false; !refused; {
-			l.Submit(flooder.Meter([]byte("SET k v")), nil, func([]byte, error) { refused = true })
-		}
-		l.Submit(other.Meter([]byte("SET k v")), nil, func(_ []byte, err error) {
-			t.Errorf("the only write of another user: %v", err)
-		})
+	const flooder, other kv.Owner = 1, 2
+	now := func() wire.Time { return wire.Time{Mono: 1} }
+	l := &loop{now: now, requests: queue.NewFair[admission.User, request](clientShare.limit, queue.NewBell())}
+	for refused := false; !refused; {
+		l.Submit(flooder.Meter([]byte("SET k v")), nil, func([]byte, error) { refused = true })
+	}
+	l.Submit(other.Meter([]byte("SET k v")), nil, func(_ []byte, err error) {
+		t.Errorf("the only write of another user: %v", err)
 	})
+	isOthers := func(r request) bool { return kv.UserOf(r.command) == other.User() }
+	if !slices.ContainsFunc(l.requests.Take(nil, 64<<10), isOthers) {
+		t.Error("the other user's write waits behind the flood")
+	}
+}
+
+func TestAConnectionKeepsItsOrderInTheInboxAcrossALogin(t *testing.T) {
+	const first, second kv.Owner = 1, 2
+	now := func() wire.Time { return wire.Time{Mono: 1} }
+	l := &loop{now: now, requests: queue.NewFair[admission.User, request](clientShare.limit, queue.NewBell())}
+	place := &sequence.Place{Line: uint32(first.User())}
+	for range 100 {
+		l.Submit(first.Meter([]byte("SET k old")), place, nil)
+	}
+	l.Submit(second.Meter([]byte("SET k new")), place, nil)
+	for _, r := range l.requests.Take(nil, 64<<10) {
+		if kv.UserOf(r.command) == second.User() {
+			t.Error("a write has overtaken others of its connection")
+		}
+	}
 }

@@ -55,7 +55,8 @@ var (
 // It works in rounds. A round takes every control message and a bounded share of
 // each other inbox, and ends with one Flush. So however much clients and peers
 // send, a report or a renewal waits for one short round at most. When an inbox is
-// full, clients are told to try again and peers' connections are held back.
+// full, clients are told to try again and peers' connections are held back. Each user
+// has a line of its own in the clients' inbox, so a flood delays and refuses only its sender.
 type loop struct {
 	replica   *replica.Replica
 	now       func() wire.Time
@@ -67,7 +68,7 @@ type loop struct {
 
 	bell     queue.Bell // rung by every inbox, and by the disk
 	lanes    [wire.Lanes]*queue.Queue[*wire.Message]
-	requests *queue.Queue[request]
+	requests *queue.Fair[admission.User, request]
 	tasks    *queue.Queue[func()] // from operators
 
 	full    atomic.Pointer[admission.Heavy] // set if the last round left no room for their writes
@@ -103,7 +104,7 @@ func newLoop(s *store.Store, now func() wire.Time, opts Options, maxBacklog int6
 	for lane := range l.lanes {
 		l.lanes[lane] = queue.New[*wire.Message](laneShares[lane].limit, l.bell)
 	}
-	l.requests = queue.New[request](clientShare.limit, l.bell)
+	l.requests = queue.NewFair[admission.User, request](clientShare.limit, l.bell)
 	l.tasks = queue.New[func()](maxTasks, l.bell)
 	l.disk = startDisk(s, r.Status().Saved, maxBacklog, l.bell, opts.Fatal)
 	l.snapshots = newSnapshots(s, l.bell, opts.Log)

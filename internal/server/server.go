@@ -30,7 +30,7 @@ import (
 type Backend interface {
 	Now() wire.Time
 
-	// Submit orders a command through the log, keeping the order of its calls.
+	// Submit orders a command through the log, keeping the order of its calls whose places have one Line.
 	// Read serves a read that the gate has refused. Neither blocks, and each
 	// calls done exactly once. When its turn comes, a command whose place is Vetoed
 	// fails with ErrBehindRefusal. The place may be nil.

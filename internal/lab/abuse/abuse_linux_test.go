@@ -88,6 +88,8 @@ var offences = []offence{
 
 	{name: "hang-up-behind-xread", commit: hangUpBehindBlockedReads},
 	{name: "hang-up-behind-watches", commit: hangUpBehindWatches},
+	{name: "hang-up-behind-writes", commit: hangUpBehind("SET", "offender:x", "1")},
+	{name: "hang-up-behind-fences", commit: hangUpBehind("FENCE", "0", "1")},
 	{name: "every-connection", commit: openEveryConnection, told: "max number of clients"},
 	{name: "unread-replies", prepare: storeBlob, commit: leaveRepliesUnread},
 	{name: "half-sent-commands", commit: sendHalfOfLargeCommands},

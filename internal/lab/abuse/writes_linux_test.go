@@ -148,3 +148,15 @@ func floodWithLargeWrites(name string) func(*offender) {
 		o.flood(100, 1, func() []byte { return command(name, "offender:"+noise(1), noise(256_000)) })
 	}
 }
+
+// hangUpBehind sends one node pipeline after pipeline, each on a new connection, and reads no reply.
+func hangUpBehind(args ...string) func(*offender) {
+	return func(o *offender) {
+		commands := bytes.Repeat(command(args...), 8000)
+		o.crowd(4, func() {
+			for o.ctx.Err() == nil {
+				o.asUser(o.cluster.nodes[0], func(s *session) { s.send(commands) })
+			}
+		})
+	}
+}

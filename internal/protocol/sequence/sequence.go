@@ -102,6 +102,10 @@ type Place struct {
 	Keys   [][]byte
 	Hashes []uint64
 
+	// Line, unless zero, names the line in which the command waits for the node's loop. It is the
+	// same for all commands of a connection, whoever logs in on it, so that they keep their order.
+	Line uint32
+
 	number   uint64 // in the order of arrival
 	pipeline *pipeline
 	ticket   gate.Ticket

@@ -1,0 +1,44 @@
+package queue
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestAFairQueueServesEachKeyInOrderAndInTurn(t *testing.T) {
+	bell := NewBell()
+	q := NewFair[string, int](1000, bell)
+	flood := 0
+	for q.Offer("flood", flood, 1) {
+		flood++
+	}
+	if flood != 1000 {
+		t.Errorf("one key has room for %d", flood)
+	}
+	if !q.Offer("other", -1, 1) {
+		t.Fatal("another key has no room")
+	}
+	<-bell
+	taken := q.Take(nil, 10)
+	if len(taken) != 10 || !slices.Contains(taken, -1) || len(bell) == 0 {
+		t.Errorf("the first batch is %v, and the bell has %d rings", taken, len(bell))
+	}
+	taken = slices.DeleteFunc(q.Take(taken, 2000), func(n int) bool { return n < 0 })
+	if len(taken) != flood || !slices.IsSorted(taken) {
+		t.Errorf("the flood came out as %v", taken)
+	}
+	if q.size != 0 || len(q.lines) != 0 {
+		t.Errorf("an empty queue holds %d bytes in %d lines", q.size, len(q.lines))
+	}
+}
+
+func TestManyKeysStayWithinTwiceTheLimit(t *testing.T) {
+	q := NewFair[int, int](1000, NewBell())
+	for key := range 100 {
+		for q.Offer(key, 0, 1) {
+		}
+	}
+	if q.size > 2000 {
+		t.Errorf("it holds %d", q.size)
+	}
+}
