@@ -207,7 +207,7 @@ func packPromise(p *wire.Promise, room *entryRoom) *pb.Promise {
 	return &pb.Promise{
 		Ballot: packBallot(p.Ballot), Flags: uint32(p.Flags),
 		After: uint64(p.After), Entries: room.packEntries(p.Entries), More: p.More,
-		Newcomers: names[string](p.Newcomers),
+		Newcomers: names[string](p.Newcomers), Before: p.Before,
 	}
 }
 
@@ -215,7 +215,7 @@ func unpackPromise(p *pb.Promise) *wire.Promise {
 	return &wire.Promise{
 		Ballot: unpackBallot(p.Ballot), Flags: wire.Flags(p.Flags),
 		After: wire.Slot(p.After), Entries: unpackEntries(p.Entries), More: p.More,
-		Newcomers: names[wire.NodeID](p.Newcomers),
+		Newcomers: names[wire.NodeID](p.Newcomers), Before: p.Before,
 	}
 }
 

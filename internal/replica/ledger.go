@@ -37,6 +37,9 @@ type ledger struct {
 
 	// removed is as in wire.Checkpoint, and is never changed either.
 	removed []wire.NodeID
+
+	// tenures are not saved. Unless the members have never changed, all begin at the checkpoint.
+	tenures roster.Tenures
 }
 
 func newLedger(c *wire.Checkpoint) ledger {
@@ -51,6 +54,9 @@ func newLedger(c *wire.Checkpoint) ledger {
 	l.removed = c.Removed
 	if len(c.Removed) == 0 { // An earlier release kept only the addresses.
 		l.removed = removedNames(nil, c.FormerAddresses, l.view)
+	}
+	if c.Version > 0 {
+		l.tenures = l.tenures.After(c.Slot, &roster.View{}, l.view)
 	}
 	return l
 }
@@ -71,6 +77,7 @@ func (l *ledger) apply(e *wire.Entry) bool {
 		l.formerRegions = formerRegions(l.formerRegions, l.view, view)
 		l.formerAddresses = formerAddresses(l.formerAddresses, l.view, view)
 		l.removed = removedNames(l.removed, l.view.Members, view)
+		l.tenures = l.tenures.After(l.slot, l.view, view)
 		l.setView(view)
 	} else if inSequence && w.Roster != nil {
 		l.view = l.view.WithRoster(w.Roster)
@@ -113,6 +120,8 @@ func formerAddresses(former []wire.Member, before, after *roster.View) []wire.Me
 	}
 	return slices.Clone(former[max(len(former)-maxFormerAddresses, 0):])
 }
+
+func (l *ledger) hasRemoved(node wire.NodeID) bool { return slices.Contains(l.removed, node) }
 
 func (l *ledger) setView(view *roster.View) {
 	sessions := make(map[wire.Incarnation]uint64, len(view.Members))

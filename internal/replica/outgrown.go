@@ -18,13 +18,16 @@ import (
 // Nothing on the disk shows that. Two things outside it can: what a peer has said is chosen, and
 // the cluster file. While either gives a voter cause for doubt, it takes no part in a restart, and
 // says so in its reports. `perch recover` can still go on, in a new era.
+//
+// A file also goes stale, and lists voters that were removed or never added. Where some good disk
+// would know of it had they become voters, the restart passes over them: see roster/growth.go.
 
 // mayBeOutgrown reports whether the cluster may have voters that this node does not know of.
 func (r *Replica) mayBeOutgrown() bool {
 	if !r.isVoter() {
 		return false
 	}
-	return r.lacksChosenSlots() || len(r.unheardNewcomers()) > 0
+	return r.lacksChosenSlots() || len(r.awaitedNewcomers()) > 0
 }
 
 // lacksChosenSlots reports whether some peer has called a slot chosen that no node in reach holds.
@@ -74,7 +77,46 @@ func (r *Replica) callNewcomers() {
 	}
 }
 
-func (r *Replica) unheardNewcomers() (names []string) {
+// awaitedNewcomers returns the newcomers that keep this node out of a restart.
+func (r *Replica) awaitedNewcomers() (names []string) {
+	unheard := r.unheardNewcomers()
+	if len(unheard) == 0 || r.mayPassOver(unheard) {
+		return nil
+	}
+	for _, node := range unheard {
+		names = append(names, string(node))
+	}
+	return names
+}
+
+// mayPassOver reports whether some voter's promise would tell of it, had these nodes become voters.
+func (r *Replica) mayPassOver(nodes []wire.NodeID) bool {
+	view := r.chosen.view
+	for _, node := range nodes {
+		if _, isReader := view.Member(node); isReader {
+			return false // Readers can be promoted while a voter is down.
+		}
+		if p := r.byName[node]; p != nil && !p.silent {
+			return false // It is better to learn what it has.
+		}
+	}
+	return r.disk.guarded && view.CannotHaveGrown(r.cfg.FileVoters, r.chosen.hasRemoved)
+}
+
+// judgedBefore returns a promise's wire.Promise.Before. Another voter's promise may bring the
+// addition of a node that this one has passed over.
+func (r *Replica) judgedBefore() uint64 {
+	if !r.votesInRestart() || len(r.unheardNewcomers()) == 0 {
+		return 0
+	}
+	return r.chosen.view.Version + 1
+}
+
+func (r *Replica) votesInRestart() bool {
+	return r.lead.Ballot.Quorum == wire.Disks && r.isVoter()
+}
+
+func (r *Replica) unheardNewcomers() (nodes []wire.NodeID) {
 	newcomers := r.newcomers()
 	if len(newcomers) == 0 {
 		return nil
@@ -82,10 +124,10 @@ func (r *Replica) unheardNewcomers() (names []string) {
 	since := r.lastArrival(newcomers)
 	for _, node := range newcomers {
 		if p := r.byName[node]; p == nil || p != r.self && !p.isReporting(since) {
-			names = append(names, string(node))
+			nodes = append(nodes, node)
 		}
 	}
-	return names
+	return nodes
 }
 
 // lastArrival returns when the newest process of a voter or a newcomer was first heard.
@@ -108,20 +150,23 @@ func (p *peer) isReporting(since time.Duration) bool {
 	return !p.silent && p.apart == nil && p.report.Seq > 0
 }
 
-// newcomersToAsk returns the newcomers that have data, if a restart is under way. This node's promise
-// names them, since the ballot's owner may have an older file.
+// newcomersToAsk returns the newcomers that are heard and have data, if a restart is under way. This node's
+// promise names them, since the ballot's owner may have an older file.
 func (r *Replica) newcomersToAsk() []wire.NodeID {
-	if r.lead.Ballot.Quorum != wire.Disks || !r.isVoter() {
+	if !r.votesInRestart() {
 		return nil
 	}
-	return slices.DeleteFunc(r.newcomers(), func(node wire.NodeID) bool { return r.peer(node).cluster == 0 })
+	unheard := r.unheardNewcomers()
+	return slices.DeleteFunc(r.newcomers(), func(node wire.NodeID) bool {
+		return slices.Contains(unheard, node) || r.peer(node).cluster == 0
+	})
 }
 
 // whyOutgrown says why a voter keeps a restart waiting, or nothing if none does.
 func (r *Replica) whyOutgrown() string {
-	if unheard := r.unheardNewcomers(); len(unheard) > 0 {
+	if awaited := r.awaitedNewcomers(); len(awaited) > 0 {
 		return fmt.Sprintf("its data may be an old copy, since its cluster file has voters that its data does not, so it waits for %s: start what is missing, or correct the file and restart this node, or see `perch recover`",
-			strings.Join(unheard, ", "))
+			strings.Join(awaited, ", "))
 	}
 	if r.lacksChosenSlots() {
 		return "its data is old, since a node that is now silent had more of the log: bring that node back or, if it is gone for good, see `perch recover`"

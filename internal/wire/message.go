@@ -276,6 +276,11 @@ type Promise struct {
 	// Newcomers may have become voters without the sender knowing. A restart that counts this
 	// promise needs theirs too (R14).
 	Newcomers []NodeID
+
+	// Before, unless it is zero, says that the sender has passed over silent voters in its cluster file.
+	// That was judged by the members that it knew, so a restart counts this promise only for the slots
+	// whose version of the membership is lower (R14).
+	Before uint64
 }
 
 // Append carries the log from any node to any other. Its entries are those that

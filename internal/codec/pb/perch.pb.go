@@ -756,6 +756,7 @@ type Vote struct {
 	Whole         bool                   `protobuf:"varint,2,opt,name=whole,proto3" json:"whole,omitempty"`
 	Released      uint64                 `protobuf:"varint,3,opt,name=released,proto3" json:"released,omitempty"`
 	Chosen        uint64                 `protobuf:"varint,4,opt,name=chosen,proto3" json:"chosen,omitempty"`
+	Guarded       bool                   `protobuf:"varint,5,opt,name=guarded,proto3" json:"guarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -816,6 +817,13 @@ func (x *Vote) GetChosen() uint64 {
 		return x.Chosen
 	}
 	return 0
+}
+
+func (x *Vote) GetGuarded() bool {
+	if x != nil {
+		return x.Guarded
+	}
+	return false
 }
 
 type Checkpoint struct {
@@ -2244,6 +2252,7 @@ type Promise struct {
 	Entries       []*Entry               `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
 	More          bool                   `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
 	Newcomers     []string               `protobuf:"bytes,6,rep,name=newcomers,proto3" json:"newcomers,omitempty"`
+	Before        uint64                 `protobuf:"varint,7,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2318,6 +2327,13 @@ func (x *Promise) GetNewcomers() []string {
 		return x.Newcomers
 	}
 	return nil
+}
+
+func (x *Promise) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
 }
 
 type Append struct {
@@ -3182,12 +3198,13 @@ const file_perch_proto_rawDesc = "" +
 	"\x04Join\x12\x1f\n" +
 	"\x04peer\x18\x01 \x01(\v2\v.perch.PeerR\x04peer\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x06R\breplaces\x12\x16\n" +
-	"\x06before\x18\x03 \x01(\x04R\x06before\"{\n" +
+	"\x06before\x18\x03 \x01(\x04R\x06before\"\x95\x01\n" +
 	"\x04Vote\x12)\n" +
 	"\bpromised\x18\x01 \x01(\v2\r.perch.BallotR\bpromised\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x1a\n" +
 	"\breleased\x18\x03 \x01(\x04R\breleased\x12\x16\n" +
-	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\"\xe0\x03\n" +
+	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\x12\x18\n" +
+	"\aguarded\x18\x05 \x01(\bR\aguarded\"\xe0\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
@@ -3321,14 +3338,15 @@ const file_perch_proto_rawDesc = "" +
 	"\x0eoutcome_result\x18\x0f \x01(\x06R\routcomeResult\x12\x1d\n" +
 	"\n" +
 	"reader_gap\x18\x14 \x01(\x12R\treaderGap\x12\x18\n" +
-	"\amembers\x18\x15 \x01(\x04R\amembers\"\xb6\x01\n" +
+	"\amembers\x18\x15 \x01(\x04R\amembers\"\xce\x01\n" +
 	"\aPromise\x12%\n" +
 	"\x06ballot\x18\x01 \x01(\v2\r.perch.BallotR\x06ballot\x12\x14\n" +
 	"\x05flags\x18\x02 \x01(\rR\x05flags\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12&\n" +
 	"\aentries\x18\x04 \x03(\v2\f.perch.EntryR\aentries\x12\x12\n" +
 	"\x04more\x18\x05 \x01(\bR\x04more\x12\x1c\n" +
-	"\tnewcomers\x18\x06 \x03(\tR\tnewcomers\"\xaf\x01\n" +
+	"\tnewcomers\x18\x06 \x03(\tR\tnewcomers\x12\x16\n" +
+	"\x06before\x18\a \x01(\x04R\x06before\"\xaf\x01\n" +
 	"\x06Append\x12\x1f\n" +
 	"\x04lead\x18\x01 \x01(\v2\v.perch.LeadR\x04lead\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +

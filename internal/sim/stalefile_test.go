@@ -1,0 +1,178 @@
+package sim
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/replica"
+)
+
+// enlist starts a new node in n's region, and has n add it as a reader.
+func (n *Node) enlist() *Node {
+	w := n.world
+	added := w.NewNode(n.Region)
+	n.AddMember(added).Must()
+	w.awaitServing(added)
+	w.Run(3 * time.Second)
+	return added
+}
+
+// bury stops a voter for good, and has n remove it.
+func (n *Node) bury(dead *Node) {
+	dead.Crash()
+	dead.halted = true
+	n.RemoveMember(dead).Must()
+	n.world.Run(time.Second)
+}
+
+// replaceDead follows the operator's guide for a dead voter, and returns its successor.
+func (n *Node) replaceDead(dead *Node) *Node {
+	n.bury(dead)
+	added := n.enlist()
+	grow(n.world, []*Node{added})
+	return added
+}
+
+func restartAllWithFile(w *World, listed []*Node) {
+	voters := w.Voters()
+	for _, n := range voters {
+		n.Crash()
+		n.File = FileOf(listed, nil)
+	}
+	for _, n := range voters {
+		n.Start()
+	}
+	w.awaitServing(voters...)
+	voters[0].get("k")
+}
+
+func TestR14RestartGoesOnBesideRemovedVoters(t *testing.T) {
+	t.Run("replaced_and_the_file_left_alone", func(t *testing.T) {
+		scenario(t, even(3, 0, lenient), func(w *World) {
+			w.cast()
+			first := w.Voters()
+			first[0].replaceDead(first[2])
+			restartAllWithFile(w, first)
+		})
+	})
+	t.Run("two_replaced_and_the_file_only_added_to", func(t *testing.T) {
+		scenario(t, even(3, 0, lenient), func(w *World) {
+			w.cast()
+			first := w.Voters()
+			first[0].replaceDead(first[2])
+			first[0].replaceDead(first[1])
+			restartAllWithFile(w, w.Nodes())
+		})
+	})
+	t.Run("five_became_three", func(t *testing.T) {
+		scenario(t, even(5, 0, lenient), func(w *World) {
+			w.cast()
+			first := w.Voters()
+			first[0].bury(first[4])
+			first[0].bury(first[3])
+			restartAllWithFile(w, first)
+		})
+	})
+}
+
+// The new voter can be promoted first, and the dead one removed afterwards.
+func TestR15VoterIsAddedBesideADeadOne(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		w.cast()
+		first := w.Voters()
+		first[2].Crash()
+		w.Run(2 * time.Second)
+		grow(w, []*Node{first[0].enlist()})
+		first[0].bury(first[2])
+		restartAllWithFile(w, w.Nodes())
+	})
+}
+
+// copyDisks returns a function that cuts the first voters off from all other nodes, and gives some the disks that they have now.
+func copyDisks(w *World, first, forgetful []*Node) (putBack func()) {
+	disks := map[*Node]*Disk{}
+	for _, n := range forgetful {
+		disks[n] = n.CopyDisk()
+	}
+	return func() {
+		split(first, w.Others(first...))
+		w.Run(100 * ms) // for what is on its way to arrive
+		for _, n := range forgetful {
+			n.SwapDisk(disks[n])
+		}
+	}
+}
+
+// mustNotRestart starts the first voters, with a file that has every node but the last that was promoted.
+func mustNotRestart(w *World, first []*Node) {
+	nodes := w.Nodes()
+	for _, n := range first {
+		if n.File == nil {
+			n.File = FileOf(nodes[:len(nodes)-1], nil)
+		}
+		n.Start()
+	}
+	w.Run(5 * time.Second)
+	first[0].mustRefuse("k")
+}
+
+// Three voters grow to five while one is down, and the operator removes it when told to. It comes
+// back with a good disk, and the two others with old ones.
+func TestR15ClusterDoesNotGrowBehindAVotersBack(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		w.cast()
+		first := w.Voters()
+		asked, down := first[0], first[2]
+		down.Crash()
+		w.Run(2 * time.Second)
+		putBack := copyDisks(w, first, first[:2])
+		for len(w.Voters()) < 5 {
+			added := asked.enlist()
+			err := asked.Promote(added).Wait()
+			if errors.Is(err, replica.ErrTryAgain) && strings.Contains(err.Error(), down.String()) {
+				asked.RemoveMember(down).Must()
+				w.Run(time.Second)
+				asked.Promote(added).Must()
+			}
+			w.Run(2 * time.Second)
+		}
+		asked.set("k", "new")
+		putBack()
+		mustNotRestart(w, first)
+	})
+}
+
+// The one good disk has the new members only in the tail of its log, and its own file is too old to cause any doubt.
+func TestR14PromiseThatPassesOverANodeEndsAtItsAddition(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		w.cast()
+		first := w.Voters()
+		down := first[2]
+		checkpoints := down.CopyDisk()
+		putBack := copyDisks(w, first, first[:2])
+		added := []*Node{first[0].enlist(), first[0].enlist()}
+		down.forgetWhatWasChosenSince(checkpoints)
+		down.File = FileOf(first, nil)
+		w.Run(2 * time.Second)
+		grow(w, added)
+		putBack()
+		mustNotRestart(w, first)
+	})
+}
+
+// An earlier release let a cluster grow while a voter was down. This one does not, so the third old disk stands for that voter's.
+func TestR14DisksOfAnEarlierReleasePassOverNobody(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		w.cast()
+		first := w.Voters()
+		putBack := copyDisks(w, first, first)
+		grow(w, []*Node{first[0].enlist(), first[0].enlist()})
+		putBack()
+		for _, n := range first {
+			n.disk.vote.Guarded = false
+		}
+		mustNotRestart(w, first)
+	})
+}
