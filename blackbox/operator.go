@@ -70,7 +70,7 @@ func (c *cluster) ghost() {
 		})
 	}
 	c.must(c.operate("member", "remove", old.Name))
-	c.listAsVoter(old, false)
+	c.leaveListed(old)
 	outage.Wait()
 	c.enlist(fresh)
 	c.kill(forgetful)
@@ -98,7 +98,7 @@ func (c *cluster) remove(n *node) {
 	c.fault.Stopped = append(c.fault.Stopped, n.Name)
 	c.must(c.operate("member", "remove", n.Name))
 	n.member = false
-	c.listAsVoter(n, false)
+	c.leaveListed(n)
 }
 
 var backupMark = regexp.MustCompile(`position +(\d+)\s+log hash +(\w+)`)

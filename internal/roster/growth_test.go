@@ -213,6 +213,37 @@ func TestNoRestartPassesOverAVoterOfToday(t *testing.T) {
 	}
 }
 
+// Each letter is a node, and those from x on are known to have been removed.
+func TestWhichFilesARestartPassesOver(t *testing.T) {
+	for _, c := range []struct {
+		voters int
+		file   string
+		want   bool
+	}{
+		{1, "ax", false},
+		{3, "abcd", true},
+		{3, "abx", true},
+		{3, "abcdx", true},
+		{3, "abcxy", true},
+		{3, "abcde", false},
+		{3, "axy", false},
+		{3, "abxy", false},
+		{5, "abcdefg", true},
+		{5, "abcxy", true},
+		{5, "abcdefxy", true},
+		{5, "abcdefxyz", false},
+	} {
+		var file []wire.NodeID
+		for _, letter := range c.file {
+			file = append(file, wire.NodeID(letter))
+		}
+		wasRemoved := func(node wire.NodeID) bool { return node >= "x" }
+		if got := founded(c.voters, 0).view().CannotHaveGrown(file, wasRemoved); got != c.want {
+			t.Errorf("%d voters with the file %s: got %t", c.voters, c.file, got)
+		}
+	}
+}
+
 // Whatever has gone before, a dead voter can be removed, and once none is dead the cluster can grow.
 func TestDeadVotersCanAlwaysBeReplaced(t *testing.T) {
 	for voters := 1; voters <= 5; voters++ {

@@ -19,6 +19,9 @@ func init() {
 		{"R14/known_voters_are_no_minority", model, unitTest, []patch{
 			{"roster.View.CannotHaveGrown", `minority(len(file)+1)`, `minority(len(file))`},
 		}},
+		{"R14/removed_voters_may_return", "roster.TestWhichFilesARestartPassesOver", unitTest, []patch{
+			{"roster.View.CannotHaveGrown", `unknown > v.Majority()`, `unknown < 0`},
+		}},
 		{"R14/file_may_be_stale_and_behind", "sim.TestR15ClusterDoesNotGrowBehindAVotersBack", fork, []patch{
 			{"roster.View.CannotHaveGrown", `fresh < v.Majority()`, `fresh <= v.Majority()`},
 		}},
