@@ -320,3 +320,25 @@ func TestCrashesWhileFoundingLeaveANodeThatStarts(t *testing.T) {
 		}
 	}
 }
+
+// Pebble can panic if a compaction that it has been asked for is cancelled.
+func TestAStoreThatStopsSeesOutItsCompaction(t *testing.T) {
+	var holding atomic.Bool
+	held := make(chan struct{})
+	release := make(chan struct{})
+	d := start(t, testOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") && holding.CompareAndSwap(true, false) {
+			close(held)
+			<-release
+		}
+		return nil
+	}))))
+	d.fill(10, 1<<10)
+	holding.Store(true)
+	done := make(chan error)
+	go func() { done <- d.compact(d.view.Load().state.db, []byte{0}, checkpointKey) }()
+	<-held
+	d.Store.stop()
+	close(release)
+	must(t, <-done)
+}
