@@ -112,7 +112,11 @@ func TestHotKeys(t *testing.T) {
 		for _, bound := range []time.Duration{50 * ms, ms} {
 			t.Run(fmt.Sprint(geography, "/", bound), func(t *testing.T) {
 				t.Parallel()
-				playHot(t, Options{Geography: geography, MaxClockOffset: bound}, 2, func(c *trial) Figures {
+				trials := 2
+				if geography == "wide" && bound == 50*ms { // Its later skews are harder.
+					trials = 8
+				}
+				playHot(t, Options{Geography: geography, MaxClockOffset: bound}, trials, func(c *trial) Figures {
 					c.skew()
 					hot, others := c.measureHot(usualLoad, 12*time.Second)
 					forSkew := (bound * 2 / 5).Truncate(ms) // 20 ms, or none
@@ -120,8 +124,9 @@ func TestHotKeys(t *testing.T) {
 					case "kestrel":
 						c.atMost("read p99", hot.ReadP99, bound+5*ms)
 						c.atMost("write p99", max(hot.WriteP99, others.WriteP99), 300*ms+forSkew)
-					case "wide": // where both cannot be quick
-						c.atMost("read p99", hot.ReadP99, bound+29*ms)
+					case "wide": // Both cannot be quick, so reads may lose what writes gain.
+						gain := max(c.stampedFloor()-hot.WriteP99, 0)
+						c.atMost("read p99", hot.ReadP99, bound+5*ms+gain)
 					default:
 						c.atMost("read p99", hot.ReadP99, bound+5*ms)
 					}
