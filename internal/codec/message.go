@@ -172,6 +172,7 @@ func unpackSurvey(p *pb.Survey) *wire.Survey {
 func packRenew(r *wire.Renew) *pb.Renew {
 	return &pb.Renew{
 		Sent: int64(r.Sent), Length: int64(r.Length), Disowned: int64(r.Disowned),
+		Compare:    uint64(r.Compare),
 		ClockAhead: int64(r.Clock.Ahead), ClockMargin: int64(r.Clock.Margin), ClockBound: int64(r.Clock.Bound),
 	}
 }
@@ -179,7 +180,8 @@ func packRenew(r *wire.Renew) *pb.Renew {
 func unpackRenew(p *pb.Renew) *wire.Renew {
 	return &wire.Renew{
 		Sent: time.Duration(p.Sent), Length: time.Duration(p.Length), Disowned: time.Duration(p.Disowned),
-		Clock: wire.Sighting{Ahead: time.Duration(p.ClockAhead), Margin: time.Duration(p.ClockMargin), Bound: time.Duration(p.ClockBound)},
+		Compare: wire.Slot(p.Compare),
+		Clock:   wire.Sighting{Ahead: time.Duration(p.ClockAhead), Margin: time.Duration(p.ClockMargin), Bound: time.Duration(p.ClockBound)},
 	}
 }
 
@@ -189,7 +191,7 @@ func packGrant(g *wire.Grant) *pb.Grant {
 		Floor: uint64(g.Floor), Wall: int64(g.Wall), ClockBound: int64(g.ClockBound),
 		ClaimMiddle: int64(g.Claim.Middle), ClaimError: int64(g.Claim.Error), Relies: g.Relies,
 		OutcomeSlot: uint64(g.Outcome.Slot), OutcomeLog: g.Outcome.Log, OutcomeResult: g.Outcome.Result,
-		ReaderGap: int64(g.ReaderGap), Members: g.Members,
+		ReaderGap: int64(g.ReaderGap), Members: g.Members, Source: string(g.Source),
 	}
 }
 
@@ -199,7 +201,7 @@ func unpackGrant(p *pb.Grant) *wire.Grant {
 		Floor: wire.Slot(p.Floor), Wall: time.Duration(p.Wall), ClockBound: time.Duration(p.ClockBound),
 		Claim: wire.Interval{Middle: time.Duration(p.ClaimMiddle), Error: time.Duration(p.ClaimError)}, Relies: p.Relies,
 		Outcome:   wire.Outcome{Slot: wire.Slot(p.OutcomeSlot), Log: p.OutcomeLog, Result: p.OutcomeResult},
-		ReaderGap: time.Duration(p.ReaderGap), Members: p.Members,
+		ReaderGap: time.Duration(p.ReaderGap), Members: p.Members, Source: wire.NodeID(p.Source),
 	}
 }
 

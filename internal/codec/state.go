@@ -187,6 +187,7 @@ func packCheckpoint(c *wire.Checkpoint) *pb.Checkpoint {
 		Lineage: each(c.Lineage, packRun),
 		Changes: c.Changes,
 		Removed: each(c.Removed, func(node wire.NodeID) string { return string(node) }),
+		Source:  string(c.Source),
 	}
 }
 
@@ -206,6 +207,7 @@ func unpackCheckpoint(p *pb.Checkpoint) *wire.Checkpoint {
 		}),
 		Lineage: each(p.Lineage, unpackRun),
 		Changes: p.Changes,
+		Source:  wire.NodeID(p.Source),
 	}
 }
 

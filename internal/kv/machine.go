@@ -4,6 +4,7 @@ package kv
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -109,6 +110,15 @@ func NewMachine(state replica.State) *Machine {
 
 // Position returns the stream's last position. Any goroutine may call it.
 func (m *Machine) Position() uint64 { return m.tip.position.Load() }
+
+// Describe implements replica.Machine.
+func (m *Machine) Describe(command []byte) [][]byte {
+	o := opOf(m.Parse(command))
+	if o == nil || o.command == &reapCommand || !o.Footprint().Writes {
+		return nil
+	}
+	return slices.Clone(o.args)
+}
 
 // StreamHash implements replica.Machine.
 func (m *Machine) StreamHash() uint64 { return binary.BigEndian.Uint64(m.stream.hash[:]) }

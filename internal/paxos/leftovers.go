@@ -59,9 +59,24 @@ func (l *Log) voidFrom(first wire.Slot) {
 	})
 	for slot := first + wire.Slot(ofThisEra); slot <= l.highest && !IsVoid(l.At(slot)); slot++ {
 		e := l.At(slot)
+		l.noteDisplaced(e)
 		e.Ballot = void
 		l.unsaved = append(l.unsaved, *e)
 	}
+}
+
+func (l *Log) noteDisplaced(e *wire.Entry) {
+	if !IsVoid(e) && !e.Ballot.Era.SameLog(l.ballot.Era) {
+		l.displaced = append(l.displaced, *e)
+	}
+}
+
+// TakeDisplaced hands over the leftovers of other eras that were overwritten by another value, or
+// voided, since the last call. After a recovery on an old disk, they may have been chosen.
+func (l *Log) TakeDisplaced() []wire.Entry {
+	displaced := l.displaced
+	l.displaced = nil
+	return displaced
 }
 
 // VoidLeftovers voids all that is left over from other eras.

@@ -47,6 +47,8 @@ type Log struct {
 
 	unsaved  []wire.Entry
 	lastSave int // its length, which the next is likely to have too
+
+	displaced []wire.Entry // see TakeDisplaced
 }
 
 // A page is a run of slots that begins at a multiple of its size. One long slice
@@ -115,6 +117,9 @@ func (l *Log) Receive(e wire.Entry) {
 		panic(fmt.Sprintf("paxos: slot %d does not follow %d", e.Slot, l.received))
 	}
 	parts := e.Slot <= l.highest && differ(l.At(e.Slot).Author, e.Author)
+	if parts {
+		l.noteDisplaced(l.At(e.Slot))
+	}
 	e.Ballot = l.ballot
 	l.put(e)
 	l.received++

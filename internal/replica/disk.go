@@ -71,6 +71,7 @@ func (r *Replica) save() {
 	var save Save
 	var progress paxos.Progress
 	save.Entries, progress = r.log.Unsaved()
+	save.Displaced = r.displacedWrites()
 	d.chosenAt = max(d.chosenAt, r.chosenToRemember(save.Entries))
 	if vote := (wire.Vote{Promised: r.lead.Ballot, Whole: d.whole, Released: d.membersAt, Chosen: d.chosenAt, Guarded: d.guarded}); vote != d.vote {
 		d.vote, save.Vote = vote, &vote

@@ -21,7 +21,8 @@ type ledger struct {
 	slot    wire.Slot
 	view    *roster.View
 	lineage lineage.Lineage
-	changes uint64 // see noteOutcome, which keeps it only in the ledger that is saved
+	changes uint64      // see noteOutcome, which keeps it only in the ledger that is saved
+	source  wire.NodeID // see confirmCopy, which does the same
 
 	ancestors lineage.Ancestors
 
@@ -47,6 +48,7 @@ func newLedger(c *wire.Checkpoint) ledger {
 	for _, s := range c.Sessions {
 		l.sessions[s.Origin] = s.Seq
 	}
+	l.source = c.Source
 	l.ancestors = c.Ancestors
 	l.formerRegions = c.FormerRegions
 	l.formerAddresses = c.FormerAddresses
@@ -138,6 +140,7 @@ func (l *ledger) checkpoint(cluster uint64, ballot wire.Ballot) *wire.Checkpoint
 		Cluster: cluster, Slot: l.slot, Ballot: ballot, Lineage: l.lineage, Ancestors: l.ancestors, Changes: l.changes,
 		Version: l.view.Version, Members: l.view.Members, Roster: l.view.Ranges,
 		FormerRegions: l.formerRegions, FormerAddresses: l.formerAddresses, Removed: l.removed,
+		Source: l.source,
 	}
 	for _, m := range l.view.Members {
 		if seq := l.sessions[m.Incarnation]; seq != 0 {

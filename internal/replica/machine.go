@@ -20,6 +20,9 @@ type Machine interface {
 	// of most voters, or zero while that is in doubt.
 	Chores(now wire.Time) [][]byte
 
+	// Describe returns the words of a client's write, and nil for any other command.
+	Describe(command []byte) [][]byte
+
 	// StreamHash returns a hash of the commands that have taken effect in the slots settled so far.
 	StreamHash() uint64
 
@@ -80,9 +83,6 @@ type Footprint struct {
 	Blind bool
 
 	Scope Scope
-
-	// Landmark marks a command that is logged every few seconds. Nodes compare their results there (R21).
-	Landmark bool
 
 	// User says whose turn on the loop the command takes, and who is charged for it.
 	User admission.User

@@ -80,6 +80,10 @@ func (r *Replica) Submit(command []byte, waited time.Duration, done Done) {
 		done(nil, err)
 		return
 	}
+	if !r.life.compared { // R21
+		done(nil, fmt.Errorf("%w: %s", ErrLoading, r.waitingFor()))
+		return
+	}
 	if r.life.room != Ample && r.life.room > quote.NeedsRoom() {
 		done(nil, ErrDisksFull)
 		return

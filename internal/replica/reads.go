@@ -116,12 +116,17 @@ func (r *Replica) readThroughLog(rd *read) {
 		rd.done(nil, errTooManyReads)
 		return
 	}
-	p := r.propose(wire.Write{Command: rd.command}, rd.since+readTimeout-r.now.Mono, func(reply []byte, err error) {
+	done := func(reply []byte, err error) {
 		if err != nil {
 			err = fmt.Errorf("%w, and reached no node that can: %s", ErrNoLease, r.waitingFor())
 		}
 		r.reads.finish(rd, reply, err)
-	})
+	}
+	if !r.life.compared { // R21: the reply would come from this node's own state
+		done(nil, ErrLoading)
+		return
+	}
+	p := r.propose(wire.Write{Command: rd.command}, rd.since+readTimeout-r.now.Mono, done)
 	if p != nil {
 		r.reads.logged = append(r.reads.logged, p)
 		r.counters.ReadsLogged++

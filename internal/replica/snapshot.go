@@ -88,6 +88,7 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 
 	overtaken := r.slots
 	r.startFrom(c)
+	r.settled.source = cmp.Or(c.Source, r.catchUp.sequel, r.self.Node)
 	for _, s := range overtaken {
 		r.unmark(s) // only now that the data, or a new mark, stands in for it
 		if s.own != nil {
@@ -112,6 +113,8 @@ func (r *Replica) startFrom(c *wire.Checkpoint) {
 		}
 	}
 	r.chosen, r.settled = newLedger(c), newLedger(c)
+	r.settled.source = cmp.Or(c.Source, r.self.Node)
+	r.startResults()
 	r.tracker, r.slots, r.passed = release.NewTracker[*slot](), nil, 0
 	r.disk.mutations, r.disk.issued, r.disk.saved = nil, c.Slot, c.Slot
 	for number := c.Slot + 1; number <= r.log.Highest(); number++ {

@@ -35,9 +35,19 @@ type Save struct {
 	// twice. They never remove later slots (R7).
 	Entries []wire.Entry
 
+	// Displaced must be kept for the operator, and synced before Entries destroy it.
+	Displaced []Displaced
+
 	// Mutations bring the data up to Checkpoint, which is nil if there are none.
 	Checkpoint *wire.Checkpoint
 	Mutations  []Mutation
+}
+
+// Displaced is a client's write that a forced recovery has pushed out of this node's log. It may
+// have been acknowledged, but only if some recovery was tried on an old disk (R14).
+type Displaced struct {
+	Slot  wire.Slot
+	Words [][]byte
 }
 
 // Mutation is one change to the state machine's saved data.

@@ -23,6 +23,8 @@ type Disk struct {
 	steps []*replica.Save // those with a checkpoint, in order
 	firm  int             // how many steps would survive a crash; they cover trimmed
 
+	displaced []replica.Displaced
+
 	copiedAt time.Duration // if it came from CopyDisk
 }
 
@@ -163,6 +165,7 @@ func (s *store) write(save *replica.Save) {
 		}
 		d.vote = *save.Vote
 	}
+	d.displaced = append(slices.Clip(d.displaced), save.Displaced...)
 	for _, e := range save.Entries {
 		if e.Slot <= d.checkpointSlot() {
 			w.checkChosen(n, e)

@@ -13,7 +13,7 @@ import (
 	"github.com/perchdb/perch/internal/wire"
 )
 
-// tickTime is enough for the next tick to be logged, and for nodes to compare their results there.
+// tickTime is enough for the next tick to be logged, and for nodes to compare their results after it.
 const tickTime = 7 * time.Second
 
 // crashAfterSync is a crash that takes back no checkpoint.
@@ -247,7 +247,7 @@ func TestR21NodeWithAnotherStreamStopsBeforeItAnswers(t *testing.T) {
 
 // The streams stay equal, so the difference shows only in what a later write makes of the key.
 func TestR21NodeWithAnotherValueStops(t *testing.T) {
-	for name, restarts := range map[string]bool{"at_the_next_tick": false, "after_a_restart": true} {
+	for name, restarts := range map[string]bool{"while_it_runs": false, "after_a_restart": true} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
 				leader, others := w.cast()
@@ -262,12 +262,45 @@ func TestR21NodeWithAnotherValueStops(t *testing.T) {
 					victim.crashAfterSync()
 					victim.Start()
 				}
-				if !w.Until(tickTime, func() bool { return !victim.forked }) {
+				if !w.Until(time.Second, func() bool { return !victim.forked }) {
 					w.Failf("wrong answer: %s still goes on from data that has forked", victim)
 				}
 			})
 		})
 	}
+}
+
+// One voter's answers come so late that the log has moved on by thousands of slots.
+func TestR21NodeStopsSoonUnderLoad(t *testing.T) {
+	playSeeds(t, 1, even(3, 0, lenient), func(w *World) {
+		leader, others := w.cast()
+		victim, far := others[0], others[1]
+		w.expectFork(victim)
+		victim.tamper("SET gold 500", replica.Data)
+		victim.Start()
+		w.awaitServing(victim)
+		w.Run(3 * time.Second) // for it to become a witness
+		w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
+			if m.From.Node == far.Name && m.To == victim.Name && m.Body.Lane() == wire.ControlLane {
+				return false, 150 * ms
+			}
+			return false, 0
+		})
+		w.Run(time.Second)
+		leader.Pin("", leader.String()).Must()
+		for round := 0; victim.forked; round++ {
+			if round == 20 {
+				leader.send("INCR", "gold")
+			}
+			if round > 100 {
+				w.Failf("wrong answer: %s still goes on from data that has forked", victim)
+			}
+			for range 301 {
+				leader.submit([]string{"SET", "k", "v"}, func([]byte, error) {})
+			}
+			w.Run(10 * ms)
+		}
+	})
 }
 
 func TestR21NoNodeStopsUnlessAMajorityAgrees(t *testing.T) {
@@ -280,6 +313,7 @@ func TestR21NoNodeStopsUnlessAMajorityAgrees(t *testing.T) {
 				n.Start()
 			}
 			mustOnlyWarn(w, w.Nodes()...)
+			w.awaitServing(w.Nodes()...)
 			leader.set("k", "v")
 			for _, n := range others { // The operator sides with the leader.
 				n.restartOn(leader.CopyDisk())
@@ -334,6 +368,7 @@ func (d *Disk) downgrade() {
 		checkpoint.Lineage = nil
 		checkpoint.Ancestors = nil
 		checkpoint.Changes = 0
+		checkpoint.Source = ""
 		d.steps[i] = &replica.Save{Checkpoint: &checkpoint, Mutations: step.Mutations}
 	}
 }
@@ -396,7 +431,7 @@ func TestR21OldDiskThatChangedItsMembersStopsNoMajority(t *testing.T) {
 	})
 }
 
-// A copy agrees with its source, so it would turn a tie into a majority against the healthy voter.
+// While two voters differ, the third copies neither.
 func TestR21SnapshotBreaksNoTie(t *testing.T) {
 	scenario(t, even(3, 0, replica.Tuning{KeepEntries: 4}), func(w *World) {
 		healthy, others := w.cast()
@@ -419,6 +454,9 @@ func TestR21SnapshotBreaksNoTie(t *testing.T) {
 		w.Run(3 * time.Second)
 		stop()
 		w.Run(2 * tickTime)
+		if laggard.disk.checkpointSlot() >= altered.disk.trimmed {
+			w.Failf("wrong answer: %s has copied data that is in dispute", laggard)
+		}
 
 		altered.restartOn(&Disk{}) // The operator sides with the healthy voter.
 		w.Await("all serve", 30*time.Second, func() bool { return all(w.Nodes(), (*Node).Serving) })
@@ -452,26 +490,205 @@ func TestR21OldDiskOfAReplacedVoterGivesWay(t *testing.T) {
 	})
 }
 
-// All three restart, so the snapshot is taken before any results have been compared.
+// copyBeforeComparing restarts all three voters, so that one takes a snapshot from an altered one before any
+// results have been compared. The healthy one is left down.
+func copyBeforeComparing(w *World, meanwhile func()) (healthy, altered, laggard *Node) {
+	healthy, others := w.cast()
+	altered, laggard = others[0], others[1]
+	laggard.Crash()
+	for range 10 {
+		healthy.set("k", w.unique())
+	}
+	w.Run(time.Second)
+	w.expectFork(altered)
+	healthy.TrimLog()
+	altered.TrimLog()
+	healthy.crashAfterSync()
+	altered.tamper("SET gold stolen", replica.Data, replica.Records)
+	meanwhile()
+	altered.Start()
+	laggard.Start()
+	w.Run(5 * time.Second)
+	if laggard.disk.checkpointSlot() < altered.disk.trimmed {
+		w.Failf("the script has missed its case")
+	}
+	return healthy, altered, laggard
+}
+
 func TestR21EarlySnapshotStopsNoHealthyVoter(t *testing.T) {
-	knownbug.Shows(t, "no-node-notices-a-fork", "was stopped for nothing", func(t *testing.T) {
-		scenario(t, even(3, 0, replica.Tuning{KeepEntries: 4}), func(w *World) {
-			healthy, others := w.cast()
-			altered, laggard := others[0], others[1]
-			laggard.Crash()
-			for range 10 {
-				healthy.set("k", w.unique())
-			}
+	for _, name := range []string{"at_once", "after_a_restart", "after_an_upgrade"} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, even(3, 0, replica.Tuning{KeepEntries: 4}), func(w *World) {
+				healthy, altered, laggard := copyBeforeComparing(w, func() {
+					if name == "after_an_upgrade" {
+						w.upgradeAll()
+					}
+				})
+				if name != "at_once" {
+					laggard.restart()
+				}
+				healthy.Start()
+				w.Run(tickTime)
+				mustOnlyWarn(w, w.Nodes()...)
+				if r := healthy.get("gold"); r.Path != Local || strings.Contains(r.Reply, "stolen") {
+					w.Failf("no progress: the healthy voter does not answer from its own data: %v", r)
+				}
+				disk := healthy.CopyDisk() // The operator sides with the healthy voter.
+				altered.restartOn(disk.clone())
+				laggard.restartOn(disk.clone())
+			})
+		})
+	}
+}
+
+// One voter is rebuilt from another, and the third is altered later. The first two must then count as two.
+func TestR21ConfirmedCopyCounts(t *testing.T) {
+	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
+		w.cast()
+		nodes := w.Nodes()
+		nodes[4].Crash() // so that the voters are never unanimous
+		nodes[0].restartOn(&Disk{})
+		w.awaitServing(nodes[:4]...)
+		w.Run(tickTime)
+		alterOneBesideTheSource(w, nodes[0], nodes[1:4])
+	})
+}
+
+// Both other voters are rebuilt from one before either copy is confirmed.
+func TestR21CopiesCountOnceAllVotersAgree(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, others := w.cast()
+		w.Run(time.Second)
+		for _, n := range w.Nodes() {
+			n.crashAfterSync()
+		}
+		for _, n := range others {
+			steps := n.disk.steps
+			checkpoint := *n.disk.checkpoint()
+			checkpoint.Source = leader.Name
+			n.disk.steps = append(slices.Clip(steps), &replica.Save{Checkpoint: &checkpoint})
+		}
+		w.Heal()
+		w.awaitServing(w.Nodes()...)
+		w.Run(tickTime)
+		alterOneBesideTheSource(w, others[0], []*Node{leader, others[1]})
+	})
+}
+
+func alterOneBesideTheSource(w *World, rebuilt *Node, others []*Node) {
+	victim := where(others, func(n *Node) bool { return n != rebuilt.process.store.source })[0]
+	w.expectFork(victim)
+	victim.tamper("SET k stolen", replica.Data, replica.Records)
+	victim.Start()
+	victim.mustLoseFork(tickTime, "k", "stolen")
+}
+
+// The voters grant it leases and take its writes, and their outcomes are late.
+func TestR21NodeAnswersNothingBeforeItIsCompared(t *testing.T) {
+	for name, command := range map[string][]string{
+		"read":                 {"GET", "k"},
+		"read_through_the_log": {"GET", "k"},
+		"write":                {"SET", "k", "other", "GET"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, even(3, 0, lenient), func(w *World) {
+				_, others := w.cast()
+				victim := others[0]
+				w.expectFork(victim)
+				victim.tamper("SET k stolen", replica.Data, replica.Records)
+				stop := alter(victim, func(g *wire.Grant) { g.Outcome = wire.Outcome{} })
+				if name == "read_through_the_log" { // No peer seems able to answer.
+					alter(victim, func(r *wire.Report) { r.Flags &^= wire.Leased })
+				}
+				victim.Start()
+				for range 20 {
+					w.Run(100 * ms)
+					if r := victim.send(command...).Wait(); strings.Contains(r.Reply, "stolen") {
+						w.Failf("wrong answer: %v", r)
+					}
+				}
+				stop()
+				victim.mustLoseFork(tickTime, "k", "stolen")
+			})
+		})
+	}
+}
+
+// The first voter to answer differs, and with the node's own grant that makes a lease.
+func TestR21NodeThatDiffersAwaitsEveryRunningVoter(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		_, others := w.cast()
+		victim := others[0]
+		w.expectFork(victim)
+		victim.tamper("SET k stolen", replica.Data, replica.Records)
+		stop := withhold(victim, sentBy(is[*wire.Grant], others[1]))
+		victim.Start()
+		if w.Until(5*time.Second, victim.Leased) {
+			w.Failf("wrong answer: %s answers from data that has forked", victim)
+		}
+		stop()
+		victim.mustLoseFork(tickTime, "k", "stolen")
+	})
+}
+
+// An old disk goes on alone, gives two empty readers its log, and changes its members more often than the cluster has.
+func TestR21ReadersOfAnOldDiskStopNoVoter(t *testing.T) {
+	scenario(t, even(1, 5, replica.Tuning{}), func(w *World) {
+		first, others := w.cast()
+		disk := first.CopyDisk()
+		voters, readers := others[:2], others[2:4]
+		for _, n := range voters {
 			w.Run(time.Second)
-			w.expectFork(altered)
-			healthy.TrimLog()
-			altered.TrimLog()
-			healthy.crashAfterSync()
-			altered.tamper("SET gold stolen", replica.Data, replica.Records)
+			first.Promote(n).Must()
+		}
+		voters[0].set("k", "new")
+		w.expectFork()
+		side := append([]*Node{first}, readers...)
+		split(side, w.Others(side...))
+		w.Run(100 * ms)                             // for what is on its way to arrive
+		first.File = FileOf([]*Node{first}, others) // as old as the disk
+		first.restartOn(disk)
+		for _, n := range readers {
+			n.File = first.File
+			n.restartOn(&Disk{})
+		}
+		w.awaitServing(side...)
+		for _, unheard := range w.Others(side...) {
+			w.Run(time.Second)
+			first.RemoveMember(unheard).Must()
+		}
+		for _, n := range side {
+			n.Links().Mend()
+		}
+		mustOnlyWarn(w, voters...)
+		voters[0].set("k", "newer")
+		for _, n := range side {
+			n.Crash()
+		}
+		for _, n := range side {
+			n.restartOn(&Disk{})
+		}
+	})
+}
+
+// The streams are equal and no write has met the altered value, so the copy is confirmed before the difference shows.
+func TestR21CopyOfAValueAlteredWithoutATraceStopsNoHealthyVoter(t *testing.T) {
+	knownbug.Shows(t, "no-node-notices-a-fork", "was stopped for nothing", func(t *testing.T) {
+		scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+			healthy, others := w.cast()
+			altered, rebuilt := others[0], others[1]
+			w.expectFork(altered, rebuilt)
+			altered.tamper("SET gold 500", replica.Data)
 			altered.Start()
-			laggard.Start()
-			w.Run(5 * time.Second)
-			healthy.Start()
+			w.awaitServing(altered)
+			w.Run(3 * time.Second)                               // for it to become a witness
+			stop := withhold(rebuilt, sentBy(anything, healthy)) // so that it turns to the altered voter
+			rebuilt.restartOn(&Disk{})
+			w.Run(3 * time.Second)
+			stop()
+			w.awaitServing(rebuilt)
+			w.Run(tickTime)
+			healthy.Send("INCR gold").Wait()
 			w.Run(2 * tickTime)
 		})
 	})

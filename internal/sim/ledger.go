@@ -73,11 +73,12 @@ func sameValue(a, b *wire.Entry) bool {
 }
 
 func (w *World) checkCheckpoint(n *Node, c *wire.Checkpoint) {
+	shared := *c
+	shared.Source = "" // Each node has its own.
 	if c.Ballot.Round == 0 {
-		w.checkFounding(n, c)
+		w.checkFounding(n, &shared)
 		return
 	}
-	shared := *c
 	shared.Ballot = wire.Ballot{} // That is the saver's own, and checked against its log.
 	c = &shared
 	if first, _ := firstSeen(w.ledger.checkpoints, c.Slot, c, n); !reflect.DeepEqual(first.value, c) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -316,26 +317,108 @@ func TestR14LeftoversOfAnEraThatRoseOutrankNothing(t *testing.T) {
 	})
 }
 
-// A recovery on an old disk proposes another value for an acknowledged write's slot, and fails. The next has
-// good disks, but cannot tell this from a recovery that chose its value, and so takes the higher ballot.
+// failOnAnOldDisk has a recovery on an old disk propose another value for an acknowledged write's slot, and fail.
+func failOnAnOldDisk(w *World) (starter, forgetful, holder *Node) {
+	starter, forgetful, holder, old, crashHolder := writeWithoutTheFirstVoter(w)
+	crashHolder()
+	forgetful.restartOn(old)
+	starter.Start()
+	w.Run(2 * time.Second)
+	starve(forgetful)
+	starter.Recover().Must()
+	w.Run(11 * time.Second)
+	return starter, forgetful, holder
+}
+
+func mustRecoverTheWrite(holder *Node) {
+	w := holder.world
+	holder.Start()
+	w.Run(2 * time.Second)
+	w.PerchRecover().Must()
+	if r := holder.get("k"); r.Reply != "$1\r\nv\r\n" {
+		w.Failf("wrong answer: the write from before the failed recovery is lost: %v", r)
+	}
+}
+
+// The next recovery has good disks. It cannot tell that the first chose nothing, and so must take the higher ballot.
 func TestR14FailedRecoveryOnAnOldDiskLosesNoWrite(t *testing.T) {
-	knownbug.Shows(t, "failed-recovery-on-an-old-disk", "the write from before the failed recovery is lost", func(t *testing.T) {
-		scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
-			starter, forgetful, holder, old, crashHolder := writeWithoutTheFirstVoter(w)
-			crashHolder()
-			forgetful.restartOn(old)
-			starter.Start()
-			w.Run(2 * time.Second)
-			starve(forgetful)
-			starter.Recover().Must()
-			w.Run(11 * time.Second)
+	for name, between := range map[string]func(starter, forgetful *Node){
+		"its_leader_runs_on": func(_, forgetful *Node) { forgetful.Crash() },
+		"its_leader_restarts": func(starter, forgetful *Node) {
 			forgetful.Crash()
-			holder.Start()
-			w.Run(2 * time.Second)
-			w.PerchRecover().Must()
-			if r := holder.get("k"); r.Reply != "$1\r\nv\r\n" {
-				w.Failf("wrong answer: the write from before the failed recovery is lost: %v", r)
-			}
+			starter.restart()
+		},
+		"it_fails_twice": func(starter, forgetful *Node) {
+			starter.restart()
+			starter.world.Run(2 * time.Second)
+			starter.Recover().Must()
+			starter.world.Run(11 * time.Second)
+			forgetful.Crash()
+		},
+		"all_take_part": func(starter, forgetful *Node) {
+			starter.restart()
+			forgetful.restart()
+			starter.world.Run(time.Second)
+			starter.world.filters = nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+				starter, forgetful, holder := failOnAnOldDisk(w)
+				between(starter, forgetful)
+				mustRecoverTheWrite(holder)
+			})
 		})
+	}
+}
+
+// failWithAWriteOfItsOwn is like failOnAnOldDisk, but the failed recovery finds an unacknowledged write for the slot.
+func failWithAWriteOfItsOwn(w *World) (holder *Node) {
+	starter, forgetful, holder := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
+	if leader, _ := w.cast(); leader != starter {
+		leader.MoveLeader(starter).Must()
+	}
+	w.acceptLosses()
+	w.Run(time.Second)
+	old, steps := forgetful.CopyDisk(), len(holder.disk.steps)
+	starter.Links().Cut(Drop)
+	starter.send("SET", "k", "unacknowledged")
+	w.Run(50 * ms)
+	starter.Crash()
+	w.awaitNewLeader(starter)
+	holder.set("k", "v")
+	holder.Crash()
+	holder.disk.steps = holder.disk.steps[:steps]
+	holder.disk.firm = 0
+
+	forgetful.restartOn(old)
+	starter.Links().Mend()
+	starter.Start()
+	w.Run(2 * time.Second)
+	starve(forgetful)
+	starter.Recover().Must()
+	w.Run(11 * time.Second)
+	forgetful.Crash()
+	return holder
+}
+
+// The other write may be chosen in that slot, and the acknowledged one would then find another state than it did.
+func TestR14FailedRecoveryWithAWriteOfItsOwnLosesNoWrite(t *testing.T) {
+	knownbug.Shows(t, "failed-recovery-on-an-old-disk", "the write from before the failed recovery is lost", func(t *testing.T) {
+		scenario(t, even(3, 0, replica.Tuning{}), func(w *World) { mustRecoverTheWrite(failWithAWriteOfItsOwn(w)) })
+	})
+}
+
+func TestR14DisplacedWritesAreKept(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		holder := failWithAWriteOfItsOwn(w)
+		holder.Start()
+		w.Run(2 * time.Second)
+		w.PerchRecover().Must()
+		w.awaitServing(holder)
+		isTheWrite := func(d replica.Displaced) bool { return fmt.Sprintf("%s", d.Words) == "[SET k v]" }
+		if !slices.ContainsFunc(holder.disk.displaced, isTheWrite) {
+			w.Failf("wrong answer: an acknowledged write is gone without a trace: %s keeps only %v", holder, holder.disk.displaced)
+		}
 	})
 }

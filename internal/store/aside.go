@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 
+	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/roster"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -137,6 +139,30 @@ func (s *Store) SetAside() []SetAside { return *s.aside.Load() }
 func (s *Store) lookForAside(known []SetAside) {
 	list := s.folder.listAside(known)
 	s.aside.Store(&list)
+}
+
+// keepDisplaced adds to a file a line for each write that some saves will drop from the log.
+func (s *Store) keepDisplaced(saves []*replica.Save) error {
+	var lines []byte
+	for _, save := range saves {
+		for _, write := range save.Displaced {
+			lines = fmt.Appendf(lines, "slot %d:", write.Slot)
+			for _, word := range write.Words {
+				lines = fmt.Appendf(lines, " %+q", word)
+			}
+			lines = append(lines, '\n')
+		}
+	}
+	if lines == nil {
+		return nil
+	}
+	earlier, err := s.folder.read(displacedName)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	s.options.Log.Warn("a forced recovery has displaced writes from this node's log; if any recovery was tried on an old disk, check whether the cluster has them",
+		"writes", bytes.Count(lines, []byte("\n")), "file", s.folder.path(displacedName))
+	return s.folder.write(displacedName, append(earlier, lines...))
 }
 
 // noteVoters keeps the voters' names in a file of their own, where SavedVoters finds them

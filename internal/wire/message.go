@@ -30,7 +30,7 @@ type ChosenLog struct {
 	Lineage []Run
 }
 
-// Outcome is what came of a log, through a slot at which all nodes note that (R21).
+// Outcome is what came of a log, through a slot (R21).
 type Outcome struct {
 	Slot   Slot
 	Log    uint64 // the log's digest
@@ -228,6 +228,8 @@ type Renew struct {
 	Disowned time.Duration
 
 	Clock Sighting // zero unless the holder is a reader with a max_clock_offset
+
+	Compare Slot // asks for the grantor's Outcome there (R21)
 }
 
 // A Sighting is what a reader has measured of its wall clock against one voter's (R9).
@@ -254,8 +256,9 @@ type Grant struct {
 	Claim  Interval
 	Relies bool
 
-	// Outcome is the grantor's latest, or zero.
+	// Outcome is the one that was asked for, or zero. Source is that of its state: see Checkpoint.
 	Outcome Outcome
+	Source  NodeID
 
 	// ReaderGap, unless zero, is how far the holder's wall clock is ahead of some other
 	// reader's. That is more than max_clock_offset allows (R9).

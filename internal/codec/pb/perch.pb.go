@@ -841,6 +841,7 @@ type Checkpoint struct {
 	FormerAddresses []*Member              `protobuf:"bytes,16,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
 	Removed         []string               `protobuf:"bytes,24,rep,name=removed,proto3" json:"removed,omitempty"`
 	Changes         uint64                 `protobuf:"fixed64,12,opt,name=changes,proto3" json:"changes,omitempty"`
+	Source          string                 `protobuf:"bytes,27,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -964,6 +965,13 @@ func (x *Checkpoint) GetChanges() uint64 {
 		return x.Changes
 	}
 	return 0
+}
+
+func (x *Checkpoint) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
 }
 
 type Branch struct {
@@ -2020,6 +2028,7 @@ type Renew struct {
 	ClockAhead    int64                  `protobuf:"zigzag64,8,opt,name=clock_ahead,json=clockAhead,proto3" json:"clock_ahead,omitempty"`
 	ClockMargin   int64                  `protobuf:"varint,9,opt,name=clock_margin,json=clockMargin,proto3" json:"clock_margin,omitempty"`
 	ClockBound    int64                  `protobuf:"varint,10,opt,name=clock_bound,json=clockBound,proto3" json:"clock_bound,omitempty"`
+	Compare       uint64                 `protobuf:"varint,14,opt,name=compare,proto3" json:"compare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2096,6 +2105,13 @@ func (x *Renew) GetClockBound() int64 {
 	return 0
 }
 
+func (x *Renew) GetCompare() uint64 {
+	if x != nil {
+		return x.Compare
+	}
+	return 0
+}
+
 type Grant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Holder        uint64                 `protobuf:"fixed64,1,opt,name=holder,proto3" json:"holder,omitempty"`
@@ -2110,6 +2126,7 @@ type Grant struct {
 	OutcomeSlot   uint64                 `protobuf:"varint,13,opt,name=outcome_slot,json=outcomeSlot,proto3" json:"outcome_slot,omitempty"`
 	OutcomeLog    uint64                 `protobuf:"fixed64,14,opt,name=outcome_log,json=outcomeLog,proto3" json:"outcome_log,omitempty"`
 	OutcomeResult uint64                 `protobuf:"fixed64,15,opt,name=outcome_result,json=outcomeResult,proto3" json:"outcome_result,omitempty"`
+	Source        string                 `protobuf:"bytes,27,opt,name=source,proto3" json:"source,omitempty"`
 	ReaderGap     int64                  `protobuf:"zigzag64,20,opt,name=reader_gap,json=readerGap,proto3" json:"reader_gap,omitempty"`
 	Members       uint64                 `protobuf:"varint,21,opt,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2228,6 +2245,13 @@ func (x *Grant) GetOutcomeResult() uint64 {
 		return x.OutcomeResult
 	}
 	return 0
+}
+
+func (x *Grant) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
 }
 
 func (x *Grant) GetReaderGap() int64 {
@@ -3204,7 +3228,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x1a\n" +
 	"\breleased\x18\x03 \x01(\x04R\breleased\x12\x16\n" +
 	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\x12\x18\n" +
-	"\aguarded\x18\x05 \x01(\bR\aguarded\"\xe0\x03\n" +
+	"\aguarded\x18\x05 \x01(\bR\aguarded\"\xf8\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
@@ -3220,7 +3244,8 @@ const file_perch_proto_rawDesc = "" +
 	"\x0eformer_regions\x18\x0f \x03(\tR\rformerRegions\x128\n" +
 	"\x10former_addresses\x18\x10 \x03(\v2\r.perch.MemberR\x0fformerAddresses\x12\x18\n" +
 	"\aremoved\x18\x18 \x03(\tR\aremoved\x12\x18\n" +
-	"\achanges\x18\f \x01(\x06R\achanges\"4\n" +
+	"\achanges\x18\f \x01(\x06R\achanges\x12\x16\n" +
+	"\x06source\x18\x1b \x01(\tR\x06source\"4\n" +
 	"\x06Branch\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x12\n" +
 	"\x04kept\x18\x02 \x01(\x04R\x04kept\"k\n" +
@@ -3309,7 +3334,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18\x02 \x01(\x03R\troundTrip\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x12R\x06offset\"\xb4\x01\n" +
+	"\x06offset\x18\x03 \x01(\x12R\x06offset\"\xce\x01\n" +
 	"\x05Renew\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x1a\n" +
@@ -3319,7 +3344,8 @@ const file_perch_proto_rawDesc = "" +
 	"\fclock_margin\x18\t \x01(\x03R\vclockMargin\x12\x1f\n" +
 	"\vclock_bound\x18\n" +
 	" \x01(\x03R\n" +
-	"clockBound\"\x96\x03\n" +
+	"clockBound\x12\x18\n" +
+	"\acompare\x18\x0e \x01(\x04R\acompare\"\xae\x03\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x16\n" +
@@ -3335,7 +3361,8 @@ const file_perch_proto_rawDesc = "" +
 	"\foutcome_slot\x18\r \x01(\x04R\voutcomeSlot\x12\x1f\n" +
 	"\voutcome_log\x18\x0e \x01(\x06R\n" +
 	"outcomeLog\x12%\n" +
-	"\x0eoutcome_result\x18\x0f \x01(\x06R\routcomeResult\x12\x1d\n" +
+	"\x0eoutcome_result\x18\x0f \x01(\x06R\routcomeResult\x12\x16\n" +
+	"\x06source\x18\x1b \x01(\tR\x06source\x12\x1d\n" +
 	"\n" +
 	"reader_gap\x18\x14 \x01(\x12R\treaderGap\x12\x18\n" +
 	"\amembers\x18\x15 \x01(\x04R\amembers\"\xce\x01\n" +

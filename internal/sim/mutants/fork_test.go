@@ -1,5 +1,8 @@
 package mutants
 
+// leaseBeforeComparing lets a node that has started use its grants at once.
+var leaseBeforeComparing = patch{"replica.Replica.updatePermit", `!r.life.compared`, `false`}
+
 // These are the guards that notice a fork, and those that keep the check from doing harm.
 func init() {
 	table = append(table, []mutant{
@@ -14,16 +17,16 @@ func init() {
 			{"replica.Replica.absentVoters", `hasForked(p)`, `false`},
 		}},
 		{"R21/streams_are_compared", "sim.TestR21Upgrade/finds_an_old_fork", wrongAnswer, []patch{
-			{"replica.Replica.noteOutcome", `r.cfg.Machine.StreamHash()`, `0`},
+			{"replica.Replica.noteResult", `r.cfg.Machine.StreamHash()`, `0`},
 		}},
 		{"R21/values_are_compared", "sim.TestR21NodeWithAnotherValueStops", wrongAnswer, []patch{
 			{"replica.Replica.noteOutcome", `xxh3.Hash(m.Value)`, `0`},
 		}},
-		{"R21/compared_at_each_tick", "sim.TestR21NodeWithAnotherValueStops/at_the_next_tick", wrongAnswer, []patch{
-			{"replica.Replica.noteOutcome", `s.footprint.Landmark`, `false`},
+		{"R21/compared_under_load", "sim.TestR21NodeStopsSoonUnderLoad", wrongAnswer, []patch{
+			{"replica.Replica.slotToCompare", `slot % sparseStep`, `0`},
 		}},
-		{"R21/compared_at_each_start", "sim.TestR21NodeWithAnotherStreamStopsBeforeItAnswers", wrongAnswer, []patch{
-			{"replica.Replica.noteOutcome", `e.Join != nil`, `false`},
+		{"R21/voters_are_asked_alike", "sim.TestR21NodeStopsSoonUnderLoad", wrongAnswer, []patch{
+			{"replica.Replica.slotToCompare", `r.awake < r.results.doubtUntil`, `false`},
 		}},
 		{"R21/lease_ends_at_once", "sim.TestR21VoterWithALeaseChoosesAnotherWrite", wrongAnswer, []patch{
 			{"replica.Replica.stopForFork", `r.holder.HandBack(r.now.Mono)`, ``},
@@ -32,10 +35,10 @@ func init() {
 			{"replica.Replica.isForked", `!r.logsDiffer(p.fork.log, from.fork.log)`, `true`},
 		}},
 		{"R21/majority_agrees_on_the_result", "sim.TestR21NoNodeStopsUnlessAMajorityAgrees/results", fork, []patch{
-			{"replica.Replica.compareOutcomes", `p.outcome == theirs`, `p.otherResult`},
+			{"replica.Replica.doubt", `p.verdict.outcome == theirs`, `p.verdict.hasDiffered`},
 		}},
 		{"R21/majority_has_joined", "sim.TestR21ForkedVoterStaysUntilTheOthersHaveRestarted", noProgress, []patch{
-			{"replica.Replica.compareOutcomes", `p.is(wire.HasJoined)`, `true`},
+			{"replica.Replica.doubt", `p.is(wire.HasJoined)`, `true`},
 		}},
 		{"R21/old_entries_are_not_hashed", "sim.TestR21Upgrade/stops_no_healthy_node", fork, []patch{
 			{"replica.Replica.noteOutcome", `e.Author == 0`, `false`},
@@ -49,8 +52,42 @@ func init() {
 		{"R21/one_old_disk_stops_no_majority", "sim.TestR21OldDiskThatChangedItsMembersStopsNoMajority", fork, []patch{
 			{"replica.Replica.stopIfOutgrown", `r.chosen.view.Majority()`, `1`},
 		}},
-		{"R21/copies_break_no_tie", "sim.TestR21SnapshotBreaksNoTie", fork, []patch{
+		{"R21/copies_break_no_tie", "sim.TestR21SnapshotBreaksNoTie", wrongAnswer, []patch{
 			{"replica.Replica.flags", `r.isDisputed()`, `false`},
+		}},
+		{"R21/copies_count_once", "sim.TestR21EarlySnapshotStopsNoHealthyVoter/at_once", fork, []patch{
+			{"replica.Replica.countSources", `slices.Contains(sources, source)`, `slices.Contains(sources[:0], source)`},
+		}},
+		{"R21/source_is_saved", "sim.TestR21EarlySnapshotStopsNoHealthyVoter/after_a_restart", fork, []patch{
+			{"replica.Replica.startFrom", `cmp.Or(c.Source, r.self.Node)`, `r.self.Node`},
+		}},
+		{"R21/source_is_named_at_an_upgrade", "sim.TestR21EarlySnapshotStopsNoHealthyVoter/after_an_upgrade", fork, []patch{
+			{"replica.New", `c.Source == ""`, `false`},
+		}},
+		{"R21/majority_confirms_a_copy", "sim.TestR21ConfirmedCopyCounts", wrongAnswer, []patch{
+			{"replica.Replica.confirmCopy", `r.countSources(r.agrees) >= view.Majority()`, `false`},
+		}},
+		{"R21/all_voters_confirm_a_copy", "sim.TestR21CopiesCountOnceAllVotersAgree", wrongAnswer, []patch{
+			{"replica.Replica.confirmCopy", `r.countVoters(r.agrees) == len(view.Voters)`, `false`},
+		}},
+		{"R21/compared_before_a_lease", "sim.TestR21NodeAnswersNothingBeforeItIsCompared/read", wrongAnswer, []patch{leaseBeforeComparing}},
+		{"R21/compared_before_a_logged_read", "sim.TestR21NodeAnswersNothingBeforeItIsCompared/read_through_the_log", wrongAnswer, []patch{
+			{"replica.Replica.readThroughLog", `!r.life.compared`, `false`},
+		}},
+		{"R21/compared_before_a_write", "sim.TestR21NodeAnswersNothingBeforeItIsCompared/write", wrongAnswer, []patch{
+			{"replica.Replica.Submit", `!r.life.compared`, `false`},
+		}},
+		{"R21/compared_with_every_voter", "sim.TestR21NodeThatDiffersAwaitsEveryRunningVoter", wrongAnswer, []patch{
+			{"replica.Replica.isTied", `awaited > 0`, `awaited < 0`},
+		}},
+		{"R21/tie_admits_clients", "sim.TestR21EarlySnapshotStopsNoHealthyVoter/at_once", noProgress, []patch{
+			{"replica.Replica.admitClients", `r.isTied()`, `false`},
+		}},
+		{"R21/old_agreement_is_void", "sim.TestR21SnapshotBreaksNoTie", wrongAnswer, []patch{
+			{"replica.Replica.agrees", `r.results.firstDoubted`, `0`},
+		}},
+		{"R21/readers_outvote_nobody", "sim.TestR21ReadersOfAnOldDiskStopNoVoter", fork, []patch{
+			{"replica.Replica.stopIfOutgrown", `len(p.fork.report.Owes) > 0`, `true`},
 		}},
 		{"R21/eras_may_differ", "sim.TestR14VoterReturnsAfterAForcedRecovery", fork, []patch{
 			{"replica.Replica.isForked", `!r.lead.Ballot.Era.SameLog(m.Log.Era)`, `false`},

@@ -14,6 +14,9 @@ var withoutBranches = patch{"replica.Replica.branches", `r.highestApart(anyApart
 // withoutAuthors is a log of the first release, whose leftovers nothing can void.
 var withoutAuthors = patch{"paxos.differ", `a != b`, `false`}
 
+// withoutRescue gives up the writes that no-ops of another era displace.
+var withoutRescue = patch{"replica.Replica.takeOver", `r.eraIsOnTrial()`, `false`}
+
 // keepsLeftovers sets a node aside rather than void its unchosen entries.
 var keepsLeftovers = patch{"replica.Replica.meet", `r.mayGiveUpLeftovers(&own, report)`, `false`}
 
@@ -39,7 +42,23 @@ var recoveryMutants = []mutant{
 		{"replica.Replica.diskCounts", ` | wire.Consents`, ``},
 	}},
 	{"R14/attempt_takes_consent", "sim.TestR14FailedRecoveryDrawsNoVoterAway", wrongAnswer, []patch{
-		{"replica.Replica.meet", `r.consents() || exists(ballot, report.Chosen)`, `true`},
+		{"replica.Replica.meet", `r.consents()`, `true`},
+	}},
+	{"R14/displaced_writes_are_rescued", "sim.TestR14FailedRecoveryOnAnOldDiskLosesNoWrite", wrongAnswer, []patch{withoutRescue}},
+	{"R14/only_no_ops_on_trial", "sim.TestR14FailedRecoveryOnAnOldDiskLosesNoWrite", wrongAnswer, []patch{
+		{"replica.Replica.orderAll", `r.eraIsOnTrial()`, `false`},
+	}},
+	{"R14/late_voter_gets_a_phase_1", "sim.TestR14FailedRecoveryOnAnOldDiskLosesNoWrite/its_leader_runs_on", wrongAnswer, []patch{
+		{"replica.wouldOverwrite", `return `, `return false && `},
+	}},
+	{"R14/rescued_writes_find_their_state", "paxos.TestDisplaced", unitTest, []patch{
+		{"paxos.Recovery.Displaced", `startsWith(theirs, writes)`, `len(theirs) >= len(writes)`},
+	}},
+	{"R14/lost_log_is_not_rescued", "paxos.TestDisplaced", unitTest, []patch{
+		{"paxos.Recovery.Displaced", `Merge(promises, log, chosen)`, `Merge(promises, nil, chosen)`},
+	}},
+	{"R14/displaced_writes_are_kept", "sim.TestR14DisplacedWritesAreKept", wrongAnswer, []patch{
+		{"paxos.Log.noteDisplaced", `!IsVoid(e)`, `false`},
 	}},
 	{"R14/kept_by_a_child", "replica.TestLogsAgreeAsFarAsTheirErasKeptThem", unitTest, []patch{
 		{"replica.keptAlike", ` || ofB == a.Era.Tag()`, ``},
@@ -143,6 +162,7 @@ var recoveryMutants = []mutant{
 		{"paxos.Log.Receive", `l.voidFrom(e.Slot + 1)`, ``},
 	}},
 	{"R14/leftovers_before_void_slots", "sim.TestR14LeftoversBeforeVoidSlotsOutrankNothing", wrongAnswer, []patch{
+		withoutRescue,
 		{"paxos.Log.voidFrom", `!IsVoid(l.At(slot))`, `!IsVoid(l.At(l.highest))`},
 	}},
 	{"R14/void_is_saved", "sim.TestR14LeftoversOutrankNothingAfterCatchingUp", wrongAnswer, []patch{
@@ -154,7 +174,7 @@ var recoveryMutants = []mutant{
 	{"R14/leftovers_in_the_tail", "sim.TestR14LeftoversOfAnEraThatRoseOutrankNothing", wrongAnswer, []patch{
 		{"paxos.merger.pick", `m.parted[i] = true`, ``},
 	}},
-	{"R14/promise_vouches", "sim.TestR14LeftoversOfAnEraThatRoseOutrankNothing", forkBesideLosses, []patch{
+	{"R14/promise_vouches", "sim.TestR14LeftoversOfAnEraThatRoseOutrankNothing", wrongAnswer, []patch{
 		{"replica.Replica.promise", `p.Ballot.Era != 0`, `false`},
 	}},
 	{"R14/void_is_not_revived", "sim.TestR14LostChangeOfMembersStaysLost", wrongAnswer, []patch{
