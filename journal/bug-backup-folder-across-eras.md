@@ -34,4 +34,7 @@ In 400 seeds with changes of members, every merge of a majority had all chosen w
 A folder of the first release does not record which of its entries were chosen. If one side of a lossy recovery had its writes only in its log, `Merge` saw no difference. It then dropped the writes since the recovery,
 or put the lost ones after them, without a word. In a folder with no authors, all the entries of its own era now count in the comparison, so the command refuses and names the later side
 (three cases of `TestMergeNamesTheLatestSide`, on made-up disks; mutant `salvage/logs_without_authors_count`). The cost is the same refusal where the recovery lost nothing, since such logs cannot show that.
-By reasoning, a folder of that release is still merged if it stopped under the recovery's own ballot, which ends about a second after a majority has joined. It looks like a recovery that failed.
+
+**Fourth reading.** A folder of that release was still merged if it had stopped under the recovery's own ballot, which ends about a second after a majority has joined. It looked like a recovery that had failed.
+Its entries now count if its checkpoint is beyond the slots kept, or if a node has written after its own join (`TestMergeSeesWritesUnderAForcedBallot`, on made-up disks; mutant `salvage/forced_ballot_may_have_served`).
+If all of that second's writes came from nodes that had never restarted, the folder holds just what a failed recovery could have left, and is merged.

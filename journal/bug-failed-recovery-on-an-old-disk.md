@@ -1,23 +1,48 @@
-# A recovery on an old disk can lose a write even if it fails
+# A recovery on an old disk could lose a write even if it failed
 
-Status: open.
+Status: partly fixed.
 
-**How it shows.** Two voters of three, B and C, acknowledge a write, and crash before C's disk knows that it is chosen. B comes back on an old disk. `perch recover` with A and B proposes another value for that slot, and fails.
-A second recovery uses A and C, whose disks are good, and the write is lost. `TestR14FailedRecoveryOnAnOldDiskLosesNoWrite` shows this, and is expected to fail.
+**How it showed.** Two voters of three, B and C, acknowledge a write, and crash before C's disk knows that it is chosen. B comes back on an old disk. `perch recover` with A and B proposes another value for that slot, and fails.
+A second recovery uses A and C, whose disks are good, and the write was lost without a word.
 
-**The cause.** Phase 1 takes A's value, which has the higher ballot.
+**The cause.** The second phase 1 takes A's value, which has the higher ballot. It must: in another history every disk is good, only C ever had the write, and B has seen A's value chosen.
+A and C hold exactly the same in both. If A still led the first attempt, there was not even a second phase 1. C simply followed, and was overwritten.
 
-**Why no rule for phase 1 can mend it.** Take a second history, in which every disk is good. Only C ever had the write, so nobody acknowledged it. The recovery with A and B chose A's value, and B has applied it.
-A and C hold exactly the same in both histories. The first needs C's value, and the second needs A's.
+**The fix** does not choose between the two values. It keeps both (`paxos/rescue.go`).
+- Until an era has a chosen slot of its own, its leader orders nothing new but no-ops. Joins and clients' writes wait.
+- A voter that holds slots beyond those kept does not follow an attempt that has ended its phase 1. A new attempt starts, and hears it.
+- If a promise holds all the writes that phase 1 found and more, the leader orders the rest again, after the no-ops.
+- A node that overwrites or voids a client's write of another era first adds it to `data/DISPLACED`, and logs a warning. That also covers recoveries that succeed on an old disk.
 
-**What we weighed.** None of these was built.
+**Why that is safe.** A rescued write keeps its origin and its number. If it was never acknowledged, the leader does only what a late copy of the origin's own message would make it do, and that may come at any time.
+So the rules for `ONCE`, `WATCH`, fences, expiry and a connection's order meet nothing new. If it was acknowledged, only no-ops have come before it, so it finds the state that it found the first time.
+A log that parted from the cluster's at a slot that is known to be chosen is never rescued, so no lost write comes back after later ones.
 
-| option | outcome |
-|---|---|
-| Prefer C's value unless a disk knows that the first recovery has chosen something. | In the second history that replaces a chosen slot, so recoveries on good disks would fork logs and strand B. |
-| Refuse to recover when the two values differ. | That is the usual state after a leader was cut off and one recovery failed. Good disks could then never go on. |
-| Let the recovery take effect only after one more round. | That moves the moment after which A must assume that it has. A crash just after that moment still makes the command fail. |
-| Sync that a write is chosen before it is acknowledged. | That does close this case, since C's disk would tell the histories apart. It adds a round trip and a sync to every write. And if A has learnt that its own value is chosen, the two logs differ and an operator must still choose. |
+**The tests.** `TestR14FailedRecoveryOnAnOldDiskLosesNoWrite` is now an ordinary test, with three more cases. `TestR14DisplacedWritesAreKept`, `paxos.TestDisplaced` and `store.TestDisplacedWritesOutlastRestarts` are new.
+Each part of the fix has a mutant. `R14/leftovers_before_void_slots` now also removes the rescue, without which its test passed. `R14/promise_vouches` now fails as a lost write, and not as a fork.
 
-So a `perch recover` that fails may have taken effect, like a write that times out. What it may lose is what it would have lost by succeeding, and the command warns of that before it starts.
-A write that C's disk knows to be chosen is not overwritten. The guide tells operators to copy the folders first if one may be old.
+**The cost.** One more round trip and sync in each forced recovery. A voter that comes late to a failed attempt waits a second or two for a new one. The file grows until an operator removes it.
+
+**An attempt that failed.** At first the leader dropped the joins that came too early. They were repeated only after the voters had given up on the ballot, so a recovery beside a deaf voter never ended. It now holds them.
+
+## What no system can avoid
+
+A recovery on an old disk may take effect although its command fails, and it then loses what it would have lost by succeeding. Take any system that lets two voters of three go on.
+
+1. In history X all disks are good. C alone holds `INCR k`, which nobody acknowledged. A and B recover, and acknowledge another `INCR k` with the reply 1. The message that says so to the operator is lost, and B dies.
+2. History Y is the same, but B and C had acknowledged the first `INCR k` with the reply 1, and B came back on a disk from before it.
+
+A and B cannot tell the two apart, so they answer 1 in both. In Y two increments have then both returned 1, and no later recovery can put them in one order. To avoid Y, A and B would have to refuse in X too,
+and so never go on without C. That is what the cluster does until an operator runs the command. [guarantees.md](../docs/guarantees.md) lists this as an assumption.
+
+Perch takes that step when the recovery's first slot is chosen. That is a few round trips, and up to 2 s, before it can answer a client.
+
+## What remains
+
+In these cases a recovery that had not taken effect still loses the write. It is then in C's file.
+
+- The first recovery found another write for that slot, which a deposed leader had left with A. That one may be chosen, and the acknowledged write would then find another state than it did. A `SET NX` could fail,
+  and the writes that its client made on the strength of it still apply. So we rescue none. `TestR14FailedRecoveryWithAWriteOfItsOwnLosesNoWrite` shows this, and is expected to fail.
+- By reasoning: C's promise carries 16 MiB at a time, and only that much is rescued. The rest is also lost if the second recovery fails too, just when C has saved the no-ops and no disk has the rescued writes.
+
+To close the first, a recovery would have to take back slots that are chosen but not released. That would break the rule that all logs on good disks are prefixes of one, on which every later recovery rests. We did not build it.

@@ -21,6 +21,10 @@ So the number of leaders no longer matters, and slots that a recovery kept need 
 `TestR14VoterThatWasAheadBeforeAnUpgradeStandsIn` shows that, and is expected to fail. Those releases saved nothing that names a log once it is trimmed. To follow without proof would fork the log if the recovery had used an old disk.
 So the voter keeps its data and serves nothing, and the way on is a backup from the folders. It takes a voter that has been down ever since the upgrade.
 
+**An attempt that failed.** We let such a voter follow any era that went on from its own. With an old disk in the recovery, the voter then kept a write that the others had replaced, and the log forked.
+`TestR14VoterWithALostWriteOfAnOlderReleaseStaysApart` shows that, and the attempt is kept as the mutant `R14/slots_without_authors_prove_nothing`.
+The streams' hashes are no proof either. They leave out joins, changes of members and the origins' numbers, and they have positions, not slots.
+
 By reasoning, the same is left for a voter that has missed over 64 leaders and also either over 16 recoveries, or one that chose only what it found and was followed by another.
 
 **Second reading.** We found no way for a `Branch` to reach a log of which it is not true. On real processes, b12bfda and 580e070 each ran a recovery and were then killed under load. This release recovered from

@@ -7,7 +7,7 @@ A cluster that the first release had forked stayed forked in the same way.
 
 **The cause.** No message between nodes said anything about results.
 
-**The fix** is the second half of R21, in `internal/replica/fork.go`.
+**The first fix** is the second half of R21, in `internal/replica/fork.go`.
 - As it settles a write, a node adds the keys and values that it stores to a running hash, which is saved in each checkpoint. At each tick and each join it combines that with the stream's hash.
   The stream's hash alone would miss equal commands with unequal effects. The running hash alone would miss a fork from before the upgrade.
 - Voters state their latest outcome in each answer to a renewal. So a node that starts is compared at its own join, by the same messages that would give it a lease.
@@ -19,18 +19,37 @@ Every other simulated run compares the running hash in every checkpoint, and fai
 
 **The cost.** Two hashes for each key written, 9 bytes in each checkpoint and about 23 in each answer to a renewal. A node that forks needs room for a second copy of its data.
 
-**What remains.**
-- A running node that forks gives wrong answers until the next tick, which is about 5 s at most.
-- A value that was altered without a trace in the stream shows only when a write depends on it.
-- The majority may be the side that is wrong. A first draft of one scenario saw that: the altered node had trimmed its log, a second took a snapshot from it during a restart of all, and the third was outvoted.
-  Its data is kept.
-
 **Mutants that changed.** Four older mutants make replicas differ, and now fail as a fork, which is sooner than the wrong answer that they were held to:
 `trap/expiry_is_logged`, `trap/token_is_a_key`, `tokens/charges_are_saved` and `R16/ticks_are_saved`. Their tests are unchanged.
 
 **Second reading.** One bad voter of three could stop a healthy one. The third voter had been cut off, took its snapshot from the bad one, and so made a majority with it.
 A node that differs from a voter, and has no majority on its side, now reports `Disputed`, and nobody asks it for a snapshot. The cost is that the third voter stays behind until the operator
-has chosen a side. `TestR21SnapshotBreaksNoTie` shows it, with the mutant `R21/copies_break_no_tie`. A snapshot that is taken before the difference has shown still spreads it,
-as `TestR21EarlySnapshotStopsNoHealthyVoter` shows, which is expected to fail. The healthy voter's data is then set aside, and kept.
+has chosen a side. `TestR21SnapshotBreaksNoTie` shows it, with the mutant `R21/copies_break_no_tie`.
 Folders of both earlier releases were upgraded under load, with their nodes at different positions. Expiry, `FLUSHALL`, a frozen node, a snapshot, a restart of all and a restore then raised no false alarm.
 The four changed mutants fail because checkpoints really differ, so their tests are as strict as they were.
+
+## The second fix
+
+Four faults were left. Each has a test that fails if a mutant removes its guard.
+
+| fault | fix | test |
+|---|---|---|
+| A snapshot taken before a difference showed made a majority with its source, and stopped the healthy voter. | Each checkpoint names the node that worked its state out. A copy keeps that name, also through a restart, until a majority of names or every voter agrees with it. Voters with one name count as one. | `TestR21EarlySnapshotStopsNoHealthyVoter`, `TestR21ConfirmedCopyCounts`, `TestR21CopiesCountOnceAllVotersAgree` |
+| A node that started could hold a lease, take writes and read through the log before it was compared. | It does none of those until a majority agrees with it, or no result has a majority. | `TestR21NodeAnswersNothingBeforeItIsCompared`, `TestR21NodeThatDiffersAwaitsEveryRunningVoter` |
+| An old disk that went on alone gave two readers its log, and the three stopped healthy voters. | Only peers that grant leases count. | `TestR21ReadersOfAnOldDiskStopNoVoter` |
+| A running node that forked went on until the next tick, for up to 5 s. | Nodes remember their results at recent slots, and every renewal asks for one. Ticks and joins no longer play a part. | `TestR21NodeWithAnotherValueStops`, `TestR21NodeStopsSoonUnderLoad` |
+
+**Tests that changed.** `TestR21EarlySnapshotStopsNoHealthyVoter` is now an ordinary test. It ends with an operator's choice, since one state stands against one. `TestR21NodeWithAnotherValueStops` allows 1 s, and not 7.
+`TestR21SnapshotBreaksNoTie` now demands that no snapshot be taken, since a copy no longer stops anybody. `TestR21NoNodeStopsUnlessAMajorityAgrees` also demands that all nodes serve.
+The mutants for comparing at ticks and joins are gone with that code. `R3/grants` also removes the wait for a comparison, which backs its guard up.
+
+**The cost.** 192 KiB in each node, one more hash for each slot, a name in each checkpoint and grant, and a slot in each renewal. If the voter that differs is the only one besides a fresh copy and its source, it is not stopped, and all three raise the alert.
+
+**An attempt that failed.** At first a node that started waited to be compared at its join. Three scenarios need a lease before the join, and a snapshot that covered the join meant a wait for the next tick.
+
+## What remains
+
+- A running node that forks gives wrong answers for the few round trips that a comparison takes. To prevent that, every answer would have to wait for a majority.
+- A value that was altered with its checksums, and without a trace in the stream, shows only when a write depends on it. A snapshot taken before then copies it, and is confirmed. The two then outvote the healthy voter,
+  whose data is set aside and kept. `TestR21CopyOfAValueAlteredWithoutATraceStopsNoHealthyVoter` shows this, and is expected to fail.
+  If copies were never confirmed, one snapshot would leave a cluster of three unable to stop its third voter for good. A real fix must hash all stored data at one slot on several nodes, and we did not build that.

@@ -20,3 +20,4 @@ and is repaired from its peers. A whole pass of the scrub clears the note. If th
 That verdict is no longer saved. Each start reads the file again, and the data counts as damaged only if that fails too. A sole voter never sets its data aside, so it starts as soon as the errors end.
 `TestAFileThatTheScrubCanNeverReadIsDamage` demanded that a start on a healthy disk be refused. It now demands that on the bad disk, and a good start afterwards, and failed without this change.
 A spell that outlasts those starts still makes a node with other voters set its data aside. If it strikes a majority at once, they need an operator.
+Nothing is lost then: once the errors end, the folders open for `perch backup folder` with all their slots (`TestDataSetAsideForReadErrorsIsWholeOnceTheyEnd`).

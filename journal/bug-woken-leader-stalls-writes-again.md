@@ -20,4 +20,4 @@ On real processes the node was readmitted 0.06 s behind, and the others' longest
 The woken node forwards its reads for as long as it takes to catch up.
 
 **Second reading.** Two mutants were added, which treat a barred holder as an admitted one. `TestATakeoverReadmitsNoHolderThatIsFarBehind` still passes if only the comparison with `chosenBefore` is removed,
-so that guard has no test of its own. `TestMovingTheLeaderUnderLoadFailsNoWrite` is new, and passes.
+because the holder is still on probation. `TestATakeoverReadmitsNoPardonedHolderThatIsBehind` holds that guard, with the mutant `stalls/lag_from_before_the_ballot`. `TestMovingTheLeaderUnderLoadFailsNoWrite` is new, and passes.

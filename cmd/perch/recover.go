@@ -16,7 +16,8 @@ and one more than a majority has its data, so that old copies of disks are outvo
 Recovery goes on with a bare majority. If any of their data folders is an old copy
 (a restored backup, a rolled-back disk, or a disk that lost synced writes),
 ACKNOWLEDGED WRITES MAY BE LOST FOR GOOD. If you can start another voter with its
-data, do that instead.`
+data, do that instead. Each node lists the writes that a recovery pushes out of its
+log in the file data/DISPLACED.`
 
 func newRecoverCommand() *cobra.Command {
 	cmd := &cobra.Command{

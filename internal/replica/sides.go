@@ -29,7 +29,7 @@ func (b Boot) side() Side {
 		s.Chosen = e.Slot
 		s.Lineage = s.Lineage.Extend(e.Slot, e.Author)
 	}
-	if len(s.Lineage) > 0 || s.Ballot.Quorum == wire.Forced {
+	if len(s.Lineage) > 0 || (s.Ballot.Quorum == wire.Forced && !b.hasServed(s.Ballot)) {
 		return s
 	}
 	// A release that kept no authors did not record what was chosen either, and nothing shows where
@@ -40,6 +40,23 @@ func (b Boot) side() Side {
 		}
 	}
 	return s
+}
+
+// hasServed reports whether a disk shows that a recovery's own ballot was more than an attempt. It does if the
+// checkpoint is beyond what was kept, or a node has written after its join, which it does only once that is chosen.
+func (b Boot) hasServed(forced wire.Ballot) bool {
+	joined := map[wire.Incarnation]bool{}
+	for _, e := range b.Entries {
+		if e.Ballot != forced {
+			continue
+		}
+		if e.Join != nil {
+			joined[e.Join.Peer.Incarnation] = true
+		} else if joined[e.Origin] {
+			return true
+		}
+	}
+	return b.Checkpoint.Slot > forced.Kept
 }
 
 // Agrees reports whether one side's chosen log is proven to be a prefix of the other's.

@@ -71,3 +71,27 @@ func TestMergeNamesTheLatestSide(t *testing.T) {
 		}
 	}
 }
+
+// The first release was stopped just after a recovery, before it had left the recovery's own ballot.
+func TestMergeSeesWritesUnderAForcedBallot(t *testing.T) {
+	forced := letters['r']
+	forced.Quorum = wire.Forced
+	recovered := func(writes ...wire.Write) Boot {
+		boot := withoutAuthors(diskOf('r', "aa", ""))
+		boot.Vote.Promised = forced
+		for i, w := range writes {
+			boot.Entries = append(boot.Entries, wire.Entry{Slot: wire.Slot(3 + i), Ballot: forced, Write: w})
+		}
+		return boot
+	}
+	join := wire.Write{Join: &wire.Join{Peer: wire.Peer{Node: "a", Incarnation: 7}}}
+	write := wire.Write{Origin: 7, Seq: 1, Command: []byte("acknowledged")}
+
+	_, _, err := Merge([]Boot{withoutAuthors(diskOf('a', "aaaaa", "")), recovered(join, write)})
+	if sides, ok := errors.AsType[*SidesError](err); !ok || !slices.Equal(sides.Latest, []int{1}) {
+		t.Errorf("a recovery that took a write: got %#v", err)
+	}
+	if _, _, err := Merge([]Boot{withoutAuthors(diskOf('a', "aaaaa", "")), recovered(join)}); err != nil {
+		t.Errorf("a recovery that failed: %v", err)
+	}
+}

@@ -244,6 +244,24 @@ func TestATakeoverReadmitsNoHolderThatIsFarBehind(t *testing.T) {
 	})
 }
 
+// A voter that regains its own lease pardons all holders. One instant without a measure of lag would then readmit this one.
+func TestATakeoverReadmitsNoPardonedHolderThatIsBehind(t *testing.T) {
+	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
+		leader, others := w.cast()
+		behind := others[3]
+		starve(behind)
+		leader.set("k", "v")
+		w.Run(time.Second)
+		grantor := others[0]
+		stop := withhold(grantor, is[*wire.Grant])
+		w.Await("its lease lapses", time.Second, func() bool { return !grantor.Leased() })
+		stop()
+		w.awaitServing(grantor)
+		leader.Crash()
+		w.neverOwed(behind, 3*time.Second)
+	})
+}
+
 // neverOwed lets time pass, and fails if another voter grants the holder a lease meanwhile.
 func (w *World) neverOwed(holder *Node, lasting time.Duration) {
 	owed := func(p replica.PeerStatus) bool { return p.Node == holder.Name && p.Owed }

@@ -540,6 +540,30 @@ func TestR14VoterThatWasAheadBeforeAnUpgradeStandsIn(t *testing.T) {
 	})
 }
 
+// Why that voter may not simply follow. Here the recovery had an old disk, and found another value for its slot.
+func TestR14VoterWithALostWriteOfAnOlderReleaseStaysApart(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		deposed, others := w.cast()
+		ahead, forgetful := others[0], others[1]
+		old := forgetful.CopyDisk()
+		deposed.Links().Cut(Drop)
+		deposed.send("SET", "k", "unacknowledged")
+		w.Run(50 * ms)
+		deposed.Crash()
+		w.awaitNewLeader(deposed)
+		ahead.set("k", "lost")
+		w.Run(100 * ms)
+		ahead.TrimLog()
+		forgetful.SwapDisk(old)
+		w.upgradeAll()
+		w.acceptLosses()
+		deposed.Links().Mend()
+		w.recoverFrom(deposed, forgetful)
+		ahead.Start()
+		w.awaitServing(ahead)
+	})
+}
+
 // upgradeAll gives every node the disk that a release without authors would have left.
 func (w *World) upgradeAll() {
 	for _, n := range w.Nodes() {

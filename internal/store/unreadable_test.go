@@ -3,11 +3,15 @@ package store
 import (
 	"errors"
 	"io/fs"
+	"path/filepath"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/perchdb/perch/internal/wire"
 )
 
 // withBadSector returns options under which one file cannot be read.
@@ -73,4 +77,32 @@ func TestAFileThatTheScrubCanNeverReadIsDamage(t *testing.T) {
 		t.Fatalf("a start after the errors have passed: %v", err)
 	}
 	must(t, s.Close())
+}
+
+// If a spell of errors strikes most voters, the cluster's last copies are in the folders that they set aside.
+func TestDataSetAsideForReadErrorsIsWholeOnceTheyEnd(t *testing.T) {
+	dir := t.TempDir()
+	d := startIn(t, dir, testOptions(vfs.Default))
+	d.put("k", []byte("v"))
+	d.save()
+	f := d.folder
+	d.stop()
+	var err error
+	for range 3 {
+		database, peekErr := pebble.Peek(f.path(logName), f.fs)
+		must(t, peekErr)
+		_, err = Open(dir, f.withBadSector(database.ManifestFilename))
+	}
+	if !errors.Is(err, ErrDamaged) {
+		t.Fatalf("the third run ended with %v", err)
+	}
+	must(t, Quarantine(dir, err))
+
+	copied, err := OpenCopy(filepath.Join(dir, quarantineName), t.TempDir(), false, testOptions(vfs.Default))
+	must(t, err)
+	boot := copied.Boot()
+	if held := slotOf(boot.Checkpoint) + wire.Slot(len(boot.Entries)); held != d.slot {
+		t.Errorf("the folder has %d slots of %d", held, d.slot)
+	}
+	must(t, copied.Close())
 }

@@ -60,6 +60,12 @@ var recoveryMutants = []mutant{
 	{"R14/displaced_writes_are_kept", "sim.TestR14DisplacedWritesAreKept", wrongAnswer, []patch{
 		{"paxos.Log.noteDisplaced", `!IsVoid(e)`, `false`},
 	}},
+	{"R14/slots_without_authors_prove_nothing", "sim.TestR14VoterWithALostWriteOfAnOlderReleaseStaysApart", forkBesideLosses, []patch{
+		{"replica.keptFrom", `node.Chosen > b.Kept`, `false`},
+	}},
+	{"salvage/forced_ballot_may_have_served", "replica.TestMergeSeesWritesUnderAForcedBallot", unitTest, []patch{
+		{"replica.Boot.hasServed", `joined[e.Origin]`, `false`},
+	}},
 	{"R14/kept_by_a_child", "replica.TestLogsAgreeAsFarAsTheirErasKeptThem", unitTest, []patch{
 		{"replica.keptAlike", ` || ofB == a.Era.Tag()`, ``},
 	}},

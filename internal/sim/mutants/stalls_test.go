@@ -37,6 +37,12 @@ func init() {
 		{"stalls/older_lag_counts", "sim.TestATakeoverReadmitsNoHolderThatIsFarBehind", timing, []patch{
 			{"replica.Replica.lags", `p.standing.Admitted()`, `true`},
 		}},
+		{"stalls/lag_from_before_the_ballot", "sim.TestATakeoverReadmitsNoPardonedHolderThatIsBehind", timing, []patch{
+			{"replica.Replica.lags", `p.report.Received < r.takeover.chosenBefore`, `false`},
+		}},
+		{"stalls/near_feed_goes_on", "sim.TestANearFeedGoesOnUntilAFarOneCanBegin", timing, []patch{
+			{"replica.Replica.feeds", `r.turnedAfarInTakeover(p)`, `false`},
+		}},
 		{"stalls/overtaken_survey", "sim.TestAnOvertakenSurveyChangesNoRanking", timing, []patch{
 			{"replica.Replica.onSurvey", `s.Seq < from.survey.Seq`, `false`},
 		}},
