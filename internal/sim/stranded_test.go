@@ -355,11 +355,13 @@ func TestR14VoterThatMissedAReplacementConsents(t *testing.T) {
 		w.Await("the replaced voter halts", 10*time.Second, func() bool { return replaced.halted })
 		lost.restart()
 		w.Run(3 * time.Second)
+		stop := withhold(lost, is[*wire.Promise]) // so that the recovery chooses nothing
 		w.PerchRecover()
 		w.Await("a recovery has both voters", 10*time.Second, func() bool { return added.Status().Lead.Ballot.Quorum == wire.Forced })
 		lost.Crash()
 		w.interruptCommands()
 		w.Run(11 * time.Second)
+		stop()
 		sleeper.Start()
 		w.Run(2 * time.Second)
 		w.finishRecovery()

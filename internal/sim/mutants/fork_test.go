@@ -48,6 +48,7 @@ func init() {
 		}},
 		{"R21/earlier_voters_do_not", "sim.TestR21OldDiskOfAReplacedVoterGivesWay", fork, []patch{
 			{"replica.Replica.isOutgrownBy", `f.report.MembersVersion > r.chosen.view.Version`, `true`},
+			{"replica.Replica.shutsOut", `len(removed) == 0`, `true`}, // a second guard
 		}},
 		{"R21/one_old_disk_stops_no_majority", "sim.TestR21OldDiskThatChangedItsMembersStopsNoMajority", fork, []patch{
 			{"replica.Replica.stopIfOutgrown", `r.chosen.view.Majority()`, `1`},
