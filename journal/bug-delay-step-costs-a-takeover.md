@@ -1,13 +1,22 @@
-# When all delays triple at once, a needless takeover can time writes out
+# When all delays tripled at once, a needless takeover could time writes out
 
-Status: open.
+Status: fixed.
 
-**How it showed.** In the simulator on `far`, every round trip grew from 300 to 900 ms in one instant. In seed 100 of `TestDelaysTriple`, and in no other of the first 100, six writes at one node failed.
-At 580e070 none of those seeds failed. No answer was wrong.
+## How it showed
+In the simulator on `far`, every round trip grew from 300 to 900 ms in one instant. In seed 100 of `TestDelaysTriple`, six writes at one node failed. No answer was wrong.
 
-**Cause.** For 300 ms no message arrives anywhere. Each voter takes that for the silence of a majority, and asks for a new leader. At such distances the takeover takes about 2.7 s, and a write may wait for 3.
-That takeover could happen at 580e070 too. We have not found which of the later changes, if any, made it slower.
+## The cause
+For 300 ms no message arrives anywhere. A voter excused its leader's silence by how overdue a majority's answers were. But a second rule had it ask for a new leader
+when it heard no majority, and that rule had no such excuse. It fired a few milliseconds before the first late message came. At such distances the takeover takes 2.7 s, and a write may wait for 3.
 
-**Not tried.** A voter that hears nobody at all could wait longer before it suspects the leader, since a takeover needs a majority anyway.
+## The fix
+Both rules now have the same excuse (`stranded` in `watchLeader`). The second is there for voters that have restarted. Those answer again, which ends the excuse.
+A suspicion binds a voter to nothing, so a later one can cost only time.
 
-**Test.** `TestAStepInAllDelaysFailsNoWrite` in internal/sim plays that seed, and is expected to fail.
+In 120 trials on `far`, the longest stall is now 1,377 ms, where a write takes 1,350. A cut of all links for 3 s no longer costs a takeover in the simulator.
+
+## The tests
+`TestAStepInAllDelaysFailsNoWrite` plays seed 100. `TestAStepInAllDelaysCostsNoTakeover` is its scenario. It has a step of 350 ms, and fails in every seed without the fix (mutant `stalls/general_silence_is_excused`).
+
+## The cost
+A voter that hears no majority says that it suspects the leader after 10 s, and not after 0.2 s. It refuses writes as soon as it did before.

@@ -28,7 +28,8 @@ The fixes for [two sick voters](bug-two-sick-voters-pass-the-lead-for-ever.md) a
 **Second reading.** One client could keep a sick leader with this excuse. The leader's log was 1.2 s late, and values of 44 KiB came so often that one was always unchosen. Every write then took 1.5 s for as long as that lasted, where 580e070 had
 replaced the leader in 0.3 s. The excuse now ends once large writes have been unchosen for 4 s without a break (`hasLargeWrite`). `TestAStreamOfLargeValuesKeepsNoSickLeader` and the mutant `stalls/large_writes_excuse_ends` show it.
 
-That mends only a thin stream. At five such values a second, the excuse for a full link takes over, and the leader was still there after 40 s. `TestALateLeaderHasABusyLogOfLargeValues` shows that, and is expected to fail.
+That mends only a thin stream. At five such values a second, the excuse for a full link takes over, and the leader was still there after 40 s. `TestALateLeaderHasABusyLogOfLargeValues` showed that.
+It passes now that [a wider link to the next leader ends that excuse](bug-one-pause-stops-writes-for-minutes.md#the-excuse-for-a-full-link-kept-bad-leaders).
 A leader whose log is dead is replaced after 2.5 s amid large values, against 0.5 s without. One that pauses is replaced as soon as ever.
 
 The old workload of `TestWritesResumeSoonAfterALongPromiseWasLost` still passes, and is a case of it again.

@@ -13,7 +13,7 @@ At 20.147 s and 20.182 s each of the two names itself, which costs the takeover 
 Surveys are numbered, and an older one is ignored.
 
 Two relatives were mended with it. A node takes no sample of a round trip that spans a pause of its own, since that made its next grants too long.
-Nor does it take its own pause for a delay of the whole network, which excused a stopped leader. These two have no test of their own.
+Nor does it take its own pause for a delay of the whole network, which excused a stopped leader. `TestANodeDoesNotTakeItsOwnPauseForDistance` and `TestAWokenVoterSuspectsAStoppedLeaderPromptly` each fail without theirs.
 
 ## The tests
 `TestAnOvertakenSurveyChangesNoRanking` in `internal/sim` is the scenario, and failed before. `TestLeadersPauseInTurnWithASeedThatFailed` keeps seed 358 in CI.

@@ -25,19 +25,39 @@ Three things sent data again without regard to what was still queued, and each s
 `TestAPauseOnNarrowLinksCostsNoTakeover` in `internal/sim` failed before. `TestNarrowLinksRecoverFromACutOfAll` and `TestLeaderPausesOnNarrowLinks` each failed in two seeds of four.
 The simulator's links lose no packets when they are full, so only real processes showed the need to excuse silence.
 
-## What is still open
-The cluster now comes back, but a backlog on links that are nearly full takes over a second to pass. `TestLinksThatAreNearlyFullAreCut` shows 1.6 s, and is expected to fail.
-
 ## The cost
 - A leader that stops while its links have been full is replaced 0.3 s later.
-- A leader whose own links carry between half and all of a log of over 256 KiB a second is kept until its probes are 1.5 s late, or for a ballot's first 10 s.
+- A leader whose own links carry between half and all of a log of over 256 KiB a second is kept until its probes are 1.5 s late, or for a ballot's first 10 s, unless the next leader's links are clearly wider.
 - In a stall of over 1.5 s, some writes get `TRYAGAIN` that would have waited.
 
 ## What failed
 With the first two fixes but no excuse for silence, and no smaller window, the cut still cost nine takeovers, and no node had recovered after 22 s.
 
-**Second reading.** Two more cases are open, each with a log of 800 KiB a second and links of 512 KiB a second. Their tests are expected to fail.
-- `TestOnlyTheLeadersLinksAreTooNarrow`: writes stall for about 3 s, and some fail, before the leader is replaced. At 580e070 they stalled for 0.5 s and none failed, so the excuse for a full link caused this.
-  It stays, because the stall that it mends lasted for minutes.
-- `TestOneLinkCarriesMuchButLessThanTheLog`: the voter goes round the link, finds that it carries the ballast, and goes back to it about every 15 s. Each time, the other nodes' writes stall for 1.2 to 1.3 s.
-  580e070 had a stall as long.
+## The excuse for a full link kept bad leaders
+With a log of 800 KiB a second, and links of 512 KiB a second from the leader alone, writes stalled for 3 s and some failed. At 580e070 they had stalled for 0.5 s.
+A leader whose busy log was 1.2 s late was kept for ever. On the leader's own link, both look like a backlog on all links.
+
+A voter whose link is full now times some ballast to the first backup and back (`replica/rival.go`). If that link carries 1.5 times the log's rate, with all of the delay counted against one direction,
+the leader gets no excuse. The result only decides whether a voter suspects, and a takeover still needs a majority, so no answer rests on it. The message is the one that tests links that trickle, and 9c4e987 returns it too.
+
+`TestOnlyTheLeadersLinksAreTooNarrow`, `TestANewLeadersLinksAreTooNarrow` and `TestALateLeaderHasABusyLogOfLargeValues` fail without it. `TestABurstOnLinksThatAreAllNarrowCostsNoTakeover` holds the other side.
+On real processes a leader whose links fell to 5, 6 or 7 Mbit/s, under a log of 8, was replaced as quickly before as after, with stalls of 0.5 to 1.0 s. So only the simulator showed this bug.
+
+It costs up to 768 KiB each way in 10 s for each voter whose link is full, on a link that the log does not use.
+
+## One link that carried much, but less than the log
+A voter went round such a link, found that it returned 512 KiB in 2 s, and went back to it every 15 s. Each time the other nodes' writes stalled for 1.3 s.
+The ballast must now come back at the log's present rate (`soundingLimit`, `TestOneLinkCarriesMuchButLessThanTheLog`). So under a heavy log, a voter may keep its detour after the link is mended, until the load falls.
+
+If the link reordered nothing, the voter never went round it, and stayed without a lease. It now does once it has been falling behind for 10 s while a wider link is known (`TestAVoterGoesRoundALinkThatTheLogOutruns`).
+A first attempt waited only 2 s, and so gave up a link that was working off a burst (`TestAVoterBehindABurstKeepsItsLink`).
+
+## A cut of links that are nearly full
+`TestLinksThatAreNearlyFullAreCut` stalled for 1.6 s after the cut. [Without the needless takeover](bug-delay-step-costs-a-takeover.md) that fell to 1.09 s. An origin that hears no majority now also keeps to the small window
+as soon as its writes are overdue, and the test passes its limit of 1 s. In such a cut, an origin with over 128 KiB in flight answers `TRYAGAIN` about 0.2 s sooner.
+
+## What is still open
+- On real processes, with links 80% full, writes resumed 1.9 and 2.1 s after a cut of 3 s, against 3.2 s before. Each run still had one takeover. On links of 200 Mbit/s it took 1.4 s,
+  so most of it is probably TCP's wait before it sends again, which the simulator lacks.
+- An entry shows no progress until all of it has come. If all links of one voter carry 700 KiB a second, a write of 3 MiB sends it on a detour that is no better. Its own writes then stall for 8.8 s, where the link needs 4.4.
+  `TestOneHugeWriteCostsNoDetour` shows that, and is expected to fail. A fix would have the sender announce a large entry's size, and was not tried.

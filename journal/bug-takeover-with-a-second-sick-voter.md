@@ -15,7 +15,15 @@ The late voter [now loses its lease](bug-one-late-node-stops-all-writes.md). `Te
 
 ## What is still open
 A backup that stops about when it begins to lead costs a second takeover, and the wait for its own lease to end. Each takes under a second, but the two together need not.
-`TestBackupPausesAsItTakesOverFarAway` shows 1.2 s on `wide`, and is expected to fail. Only shorter leases or less patience would mend that. Neither was tried.
+`TestBackupPausesAsItTakesOverFarAway` shows 1.2 s on `wide`, and is expected to fail.
+
+We moved the backup's pause in steps of 50 ms, with one simulated trial each. Writes resume at most 590 ms after that pause on `kestrel`, 885 on `wide` and 860 on `far`, which is about what any leader's pause costs.
+Counted from the first pause, the worst is 886, 1,384 and 1,369 ms. `TestWritesResumeWithinASecondOfTheBackupPausing` holds the second pause to promise 5.
+
+**Tried, and taken out.** With a lease margin of 80 ms in place of 180, and a patience of 25 ms in place of 100, the worst on `wide` was still 1,262 ms. Such a margin [loses leases to every small hiccup](lease-length.md).
+
+No setting is likely to do it. On `wide` the backup can stop 500 ms after the leader, before any of its writes is released. The others must then miss it, tell each other, gather promises and send the log again.
+That is four trips of up to 150 ms, on top of the patience, and 500 ms are left. Nor may they release a write before the backup's lease has ended, or it could serve a stale read.
 
 ## The cost
 A voter that loses sight of a backup in the midst of a takeover may start one ballot more.

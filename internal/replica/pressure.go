@@ -42,8 +42,8 @@ const (
 	// One lost packet makes a link seem full for up to this long. That must not delay a takeover.
 	lossRepair = 250 * time.Millisecond
 
-	// Once a write has gone unchosen for stuckAfter, an origin may have only this share of
-	// leastWindow in flight. A narrow link needs more than writeTimeout for whole ones.
+	// Once a write has gone unchosen for stuckAfter, or is overdue while no majority is heard, an origin may
+	// have only this share of leastWindow in flight. A narrow link needs more than writeTimeout for whole ones.
 	stuckAfter = writeTimeout / 2
 	stuckShare = 1.0 / 16
 
@@ -161,7 +161,7 @@ func (r *Replica) admits() bool {
 	p, o := &r.pressure, &r.origin
 	inFlight := volume{float64(o.count), float64(o.bytes)}
 	least := 1.0
-	if len(o.unchosen) > 0 && r.now.Mono > o.unchosen[0].since+stuckAfter {
+	if r.writesAreStuck() {
 		var oldest volume // It may be slow only because it is large.
 		oldest.add(&o.unchosen[0].write)
 		least = min(stuckShare+oldest.windows(), 1)
@@ -171,6 +171,15 @@ func (r *Replica) admits() bool {
 	}
 	p.until = r.awake + pressureMemory
 	return false
+}
+
+// writesAreStuck reports whether this node's writes are piling up, and will all need the links at once.
+func (r *Replica) writesAreStuck() bool {
+	o := &r.origin
+	if len(o.unchosen) == 0 {
+		return false
+	}
+	return !r.hearsVoters() || r.now.Mono > o.unchosen[0].since+stuckAfter
 }
 
 // pushBack tells the host what not to bring for now.
@@ -219,10 +228,14 @@ func (r *Replica) watchLeaderLink(leader *peer, late, elapsed time.Duration) {
 	if late > basePatience && queued && r.leaderLinkIsBusy() && rate >= p.best/2 {
 		p.linkFullUntil = r.awake + fullLinkMemory
 		p.linkFullFor += elapsed
+		r.compareWithRival(leader)
 	}
 }
 
-func (r *Replica) leaderLinkIsFull() bool { return r.awake < r.pressure.linkFullUntil }
+// leaderLinkIsFull reports whether that link is full, and no better one is known.
+func (r *Replica) leaderLinkIsFull() bool {
+	return r.awake < r.pressure.linkFullUntil && !r.rivalIsWider()
+}
 
 // drainExcuse returns how much of the leader's lateness is put down to a backlog on a full link.
 //

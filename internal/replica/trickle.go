@@ -81,7 +81,8 @@ func (r *Replica) stuckHop() *peer {
 	if r.awake <= max(t.progressAt, leader.logMovedAt)+tricklePatience {
 		return nil
 	}
-	busy := r.leaderLinkIsBusy() || leader.is(wire.LargeWrite) || r.origin.bytes >= leastCarried
+	onlyBusy := r.leaderLinkIsBusy() && !r.logOutrunsLink()
+	busy := onlyBusy || leader.is(wire.LargeWrite) || r.origin.bytes >= leastCarried
 	// After a busy log, this node's own old copies may be ahead of its probes.
 	draining := r.awake <= t.ballotAt+ballotDrain && r.pressure.best*leastWindow.bytes >= leastCarried
 	if busy || draining || !r.mayBlameLinks() {
@@ -109,7 +110,10 @@ func (r *Replica) directSource(node wire.NodeID) *peer {
 // narrow part is this node's own, or the whole network's.
 func (r *Replica) goRound(p *peer) {
 	other := func(q *peer) bool { return q != p && q.member.Voter && q.via == "" && !q.sounding.isOverdue(r.awake) }
-	q := cmp.Or(r.nearest(func(q *peer) bool { return other(q) && !r.sharesWay(p, q) }), r.nearest(other))
+	apart := func(q *peer) bool { return other(q) && !r.sharesWay(p, q) }
+	// A voter that the log is not reaching may well fail the test, which would cost tricklePatience.
+	well := func(q *peer) bool { return apart(q) && q.is(wire.Current) }
+	q := cmp.Or(r.nearest(well), r.nearest(apart), r.nearest(other))
 	if q == nil || p.trickles {
 		return
 	}
@@ -159,9 +163,23 @@ func (r *Replica) sound(p *peer) {
 	}
 }
 
+// soundingLimit returns how soon the ballast must be back. A link that was given up must
+// show that it carries the log's present rate, since a return to it would otherwise stall every write.
+func (r *Replica) soundingLimit(p *peer) time.Duration {
+	if !p.trickles {
+		return tricklePatience
+	}
+	atLogRate := time.Duration(leastCarried / max(r.pressure.received.bytes, 1) * float64(time.Second))
+	return min(r.roundTrip(r.self, p)+max(atLogRate, lateSlack), tricklePatience)
+}
+
 func (r *Replica) onSounding(from *peer, m *wire.Sounding) {
 	if !m.Returned {
 		r.sendVia(from, "", &wire.Sounding{Sent: m.Sent, Ballast: m.Ballast, Returned: true})
+		return
+	}
+	if len(m.Ballast) <= maxRivalBallast {
+		r.onRivalSounding(from, m)
 		return
 	}
 	s, took := &from.sounding, r.awake-m.Sent
@@ -169,7 +187,7 @@ func (r *Replica) onSounding(from *peer, m *wire.Sounding) {
 		s.next = r.awake + retestAfter
 	}
 	switch {
-	case took < tricklePatience:
+	case took < r.soundingLimit(from):
 		if from.trickles {
 			r.cfg.Log.Info("a link no longer trickles", "peer", from.Node)
 		}

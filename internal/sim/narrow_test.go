@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +14,7 @@ func newNarrowTrial(w *World, percent int) *trial {
 	const rate = 2 << 20
 	c := newTrial(w, 0)
 	c.lighten(100 * ms)
-	w.queueLinks(rate)
+	w.queueLinks(w.Links(), rate)
 	value := strings.Repeat("v", rate*percent/100/len(w.nodes)/int(time.Second/loadGap))
 	var write func()
 	write = func() {
@@ -31,9 +32,9 @@ func newNarrowTrial(w *World, percent int) *trial {
 }
 
 // queueLinks is like narrow, but its queues come before the links, whose jitter then reorders nothing.
-func (w *World) queueLinks(rate int) {
-	queue := w.narrowing(w.Links(), rate)
-	w.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
+func (w *World) queueLinks(links Links, rate int) (mend func()) {
+	queue := w.narrowing(links, rate)
+	return w.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
 		link := from.Link(to)
 		drop, wait := queue(from, to, m)
 		if drop || wait == 0 {
@@ -83,5 +84,128 @@ func TestLeaderPausesOnNarrowLinks(t *testing.T) {
 		c.leader.Pause()
 		c.After(3*time.Second, c.leader.Wake)
 		c.keepsWriting(c.Others(c.leader), 12*time.Second, 1500*ms)
+	})
+}
+
+// The writes that waited for the cut to end must all be sent at once, and the links have little room for them.
+func TestLinksThatAreNearlyFullAreCut(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newNarrowTrial(w, 90)
+		c.atMost("write stall after the links are mended", c.cutAllLinks(), time.Second)
+	})
+}
+
+// Only the leader's links are too narrow for the log, so a takeover mends it.
+func TestOnlyTheLeadersLinksAreTooNarrow(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newTrial(w, 0)
+		c.lighten(100 * ms)
+		c.keepSending(c.Node("euw-1"), 16<<10, 20*ms)
+		c.Run(10 * time.Second)
+		c.mark()
+		c.narrowLinks(c.leader.Outbound(), 512<<10)
+		c.keepsWriting(c.Others(c.leader), 10*time.Second, time.Second)
+	})
+}
+
+// A log that is late, but comes at its full rate, looks like a backlog on a full link. The gap with which
+// the lateness begins would give it away, but the excuse for a large write covers that.
+func TestALateLeaderHasABusyLogOfLargeValues(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newTrial(w, 0)
+		c.lighten(100 * ms)
+		sick := c.leader
+		c.keepSending(sick, 44<<10, 200*ms)
+		c.Run(time.Second)
+		sick.Outbound().Slow(1200*ms, wire.LogLane)
+		c.Run(15 * time.Second)
+		c.mark()
+		c.keepsWriting(c.Others(sick), 2*time.Second, time.Second)
+	})
+}
+
+// The link returns the ballast within 2 s, but the voter must not go back to it.
+func TestOneLinkCarriesMuchButLessThanTheLog(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newTrial(w, 0)
+		c.lighten(100 * ms)
+		c.keepSending(c.Node("euw-1"), 16<<10, 20*ms)
+		c.Run(10 * time.Second)
+		behind := c.Node("apn-1")
+		c.narrowLinks(Links{c.leader.Link(behind)}, 512<<10)
+		c.Run(10 * time.Second) // It has gone round the link by now.
+		c.mark()
+		c.keepsWriting(c.Others(behind), 20*time.Second, time.Second)
+	})
+}
+
+// newBulkTrial has a log of 800 KiB a second, under a leader whose ballot is still new.
+func newBulkTrial(w *World) *trial {
+	c := newTrial(w, 0)
+	c.lighten(100 * ms)
+	c.keepSending(c.Node("euw-1"), 16<<10, 20*ms)
+	c.Run(2 * time.Second)
+	c.mark()
+	return c
+}
+
+// More is excused in a ballot's first seconds, but only if the next leader's links are no better.
+func TestANewLeadersLinksAreTooNarrow(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newBulkTrial(w)
+		c.queueLinks(c.leader.Outbound(), 512<<10)
+		c.keepsWriting(c.Others(c.leader), 6*time.Second, time.Second)
+	})
+}
+
+func TestABurstOnLinksThatAreAllNarrowCostsNoTakeover(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newNarrowTrial(w, 40)
+		for range 64 {
+			c.leader.send("SET", "burst", strings.Repeat("v", 32<<10))
+		}
+		c.keepsWriting(c.Nodes(), 3*time.Second, 1500*ms)
+		if c.Counters().Ballots > c.before.Ballots {
+			c.Failf("too slow: a healthy leader was replaced")
+		}
+	})
+}
+
+// The link loses and reorders nothing, so it never looks like one that trickles.
+func TestAVoterGoesRoundALinkThatTheLogOutruns(t *testing.T) {
+	for rate, within := range map[int]time.Duration{512 << 10: 12 * time.Second, 720 << 10: 20 * time.Second} {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+				c := newBulkTrial(w)
+				behind := c.Node("apn-1")
+				mend := c.queueLinks(Links{c.leader.Link(behind)}, rate)
+				if !c.Until(within, func() bool { return goesRound(behind) }) {
+					c.Failf("too slow: %s has not got round its link", behind)
+				}
+				c.Await("it serves again", 5*time.Second, behind.Serving)
+				mend()
+				if !c.Until(15*time.Second, func() bool { return !goesRound(behind) }) {
+					c.Failf("too slow: the link is mended, and %s still goes round it", behind)
+				}
+				c.load.Stop()
+			})
+		})
+	}
+}
+
+// A detour would put all that the voter has missed ahead of a healthy voter's log.
+func TestAVoterBehindABurstKeepsItsLink(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newBulkTrial(w)
+		c.Run(8 * time.Second) // No busy link is blamed in a ballot's first seconds.
+		behind := c.Node("apn-1")
+		c.queueLinks(Links{c.leader.Link(behind)}, 1200<<10)
+		for range 128 {
+			c.leader.send("SET", "burst", strings.Repeat("v", 32<<10))
+		}
+		if c.Until(6*time.Second, func() bool { return goesRound(behind) }) {
+			c.Failf("too slow: %s gave up a link on which it was catching up", behind)
+		}
+		c.load.Stop()
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/knownbug"
-	"github.com/perchdb/perch/internal/wire"
 )
 
 // These tests hold promise 5 to cases in which it is not yet kept.
@@ -56,63 +55,18 @@ func TestBackupPausesAsItTakesOverFarAway(t *testing.T) {
 	})
 }
 
-// The writes that waited for the cut to end must all be sent at once, and the links have little room for them.
-func TestLinksThatAreNearlyFullAreCut(t *testing.T) {
-	knownbug.Shows(t, "one-pause-stops-writes-for-minutes", "too slow: write stall", func(t *testing.T) {
-		scenario(t, Options{Geography: "kestrel"}, func(w *World) {
-			c := newNarrowTrial(w, 90)
-			c.atMost("write stall after the links are mended", c.cutAllLinks(), time.Second)
-		})
-	})
-}
-
-// Only the leader's links are too narrow for the log, so a takeover mends it. Voters cannot tell that
-// from a backlog on all links, which a takeover makes worse, and so they wait.
-func TestOnlyTheLeadersLinksAreTooNarrow(t *testing.T) {
-	knownbug.Shows(t, "one-pause-stops-writes-for-minutes", "no progress: at|too slow: write stall", func(t *testing.T) {
-		scenario(t, Options{Geography: "kestrel"}, func(w *World) {
-			c := newTrial(w, 0)
-			c.lighten(100 * ms)
-			c.keepSending(c.Node("euw-1"), 16<<10, 20*ms)
-			c.Run(10 * time.Second)
-			c.mark()
-			c.narrowLinks(c.leader.Outbound(), 512<<10)
-			c.keepsWriting(c.Others(c.leader), 10*time.Second, time.Second)
-		})
-	})
-}
-
-// A log that is late, but comes at its full rate, looks like a backlog on a full link. The gap with which
-// the lateness begins would give it away, but the excuse for a large write covers that.
-func TestALateLeaderHasABusyLogOfLargeValues(t *testing.T) {
-	knownbug.Shows(t, "large-value-breaks-promise-5", "too slow: write stall", func(t *testing.T) {
-		scenario(t, Options{Geography: "kestrel"}, func(w *World) {
-			c := newTrial(w, 0)
-			c.lighten(100 * ms)
-			sick := c.leader
-			c.keepSending(sick, 44<<10, 200*ms)
-			c.Run(time.Second)
-			sick.Outbound().Slow(1200*ms, wire.LogLane)
-			c.Run(15 * time.Second)
-			c.mark()
-			c.keepsWriting(c.Others(sick), 2*time.Second, time.Second)
-		})
-	})
-}
-
-// The link passes the test with ballast, which asks for less than the log does. So the voter goes back to it.
-func TestOneLinkCarriesMuchButLessThanTheLog(t *testing.T) {
-	knownbug.Shows(t, "one-pause-stops-writes-for-minutes", "too slow: write stall", func(t *testing.T) {
-		scenario(t, Options{Geography: "kestrel"}, func(w *World) {
-			c := newTrial(w, 0)
-			c.lighten(100 * ms)
-			c.keepSending(c.Node("euw-1"), 16<<10, 20*ms)
-			c.Run(10 * time.Second)
-			behind := c.Node("apn-1")
-			c.narrowLinks(Links{c.leader.Link(behind)}, 512<<10)
-			c.Run(10 * time.Second) // It has gone round the link by now.
-			c.mark()
-			c.keepsWriting(c.Others(behind), 20*time.Second, time.Second)
+// The log shows no progress until a whole entry has come. The detour is as narrow, and carries the entry again.
+func TestOneHugeWriteCostsNoDetour(t *testing.T) {
+	knownbug.Shows(t, "one-pause-stops-writes-for-minutes", "took a link for one that trickles", func(t *testing.T) {
+		lightTrial(t, Options{Voters: 3}, func(c *trial) {
+			voter := c.anotherVoter()
+			c.narrowLinks(voter.Links(), 700<<10)
+			value := strings.Repeat("v", 1<<20)
+			c.leader.send("MSET", "a", value, "b", value, "c", value)
+			if c.Until(10*time.Second, func() bool { return goesRound(voter) }) {
+				c.Failf("too slow: %s took a link for one that trickles", voter)
+			}
+			c.load.Stop()
 		})
 	})
 }
@@ -121,13 +75,4 @@ func TestOneLinkCarriesMuchButLessThanTheLog(t *testing.T) {
 func (c *trial) mustResume(stopped ...*Node) {
 	c.Run(3 * time.Second)
 	c.atMost("resume", c.finish(c.Others(stopped...)).Resume, time.Second)
-}
-
-// This is a trial of TestDelaysTriple beyond those that CI plays. A change in the draws may hide the bug.
-func TestAStepInAllDelaysFailsNoWrite(t *testing.T) {
-	knownbug.MayShow(t, "delay-step-costs-a-takeover", "writes did not keep completing", func(t *testing.T) {
-		playAll(t, 100, 1, func(seed uint64, trace io.Writer) Result {
-			return Play(Options{Seed: seed, Geography: "far", Trace: trace}, func(w *World) { newTrial(w, int(seed)).tripleDelays() })
-		})
-	})
 }

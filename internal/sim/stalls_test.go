@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -400,4 +401,110 @@ func TestBackupPausesJustAfterTheLeader(t *testing.T) {
 			})
 		})
 	}
+}
+
+// This is a trial of TestDelaysTriple that once failed. The next test is its scenario.
+func TestAStepInAllDelaysFailsNoWrite(t *testing.T) {
+	playAll(t, 100, 1, func(seed uint64, trace io.Writer) Result {
+		return Play(Options{Seed: seed, Geography: "far", Trace: trace}, func(w *World) { newTrial(w, int(seed)).tripleDelays() })
+	})
+}
+
+// For 350 ms no message arrives anywhere. No other leader would be heard either.
+func TestAStepInAllDelaysCostsNoTakeover(t *testing.T) {
+	runTrials(t, Options{Geography: "far"}, func(c *trial) Figures {
+		c.Links().Slow(350 * ms)
+		if c.Until(3*time.Second, func() bool { return c.Counters().Ballots > c.before.Ballots }) {
+			c.Failf("too slow: a healthy leader was replaced")
+		}
+		return c.keepsGoing()
+	})
+}
+
+// A voter whose probes are stuck tests another link before it takes a detour. The nearest is no good here.
+func TestASickNeighbourDoesNotDelayADetour(t *testing.T) {
+	runTrials(t, Options{Geography: "kestrel"}, func(c *trial) Figures {
+		c.lighten(100 * ms)
+		voter, nearest := c.Node("apn-1"), c.Node("usw-1")
+		c.dropLog(nearest.Inbound())
+		c.Run(3 * time.Second)
+		c.mark()
+		c.dropLog(Links{voter.Link(c.leader)})
+		return c.keepsWriting([]*Node{voter}, 6*time.Second, 3*time.Second)
+	})
+}
+
+// Each leader that stops takes its own lease with it, so the second is counted anew.
+func TestWritesResumeWithinASecondOfTheBackupPausing(t *testing.T) {
+	for _, later := range []time.Duration{200 * ms, 300 * ms, 400 * ms, 500 * ms} {
+		t.Run(later.String(), func(t *testing.T) {
+			scenario(t, Options{Geography: "wide"}, func(w *World) {
+				c := newTrial(w, 0)
+				backup := c.backup(0)
+				c.leader.Pause()
+				c.Run(later)
+				c.start = c.Now()
+				backup.Pause()
+				c.mustResume(c.leader, backup)
+			})
+		})
+	}
+}
+
+// The answers that wait for a paused node are as old as its pause. Taken for round trips, they
+// would make it ask for long grants, and every write would wait for those if it paused again.
+func TestANodeDoesNotTakeItsOwnPauseForDistance(t *testing.T) {
+	scenario(t, Options{Geography: "far"}, func(w *World) {
+		c := newTrial(w, 0)
+		c.lighten(500 * ms)
+		n := c.anotherVoter()
+		var longest time.Duration
+		c.Intercept(func(from, _ *Node, m *wire.Message) (bool, time.Duration) {
+			if renew, ok := m.Body.(*wire.Renew); ok && from == n {
+				longest = max(longest, renew.Length)
+			}
+			return false, 0
+		})
+		c.Run(time.Second)
+		usual := longest
+		n.Stutter(500*ms, 600*ms) // Every exchange spans a pause.
+		c.Run(10 * time.Second)
+		n.Steady()
+		c.load.Stop()
+		c.atMost("the longest grant that it asked for", longest, usual+100*ms)
+	})
+}
+
+// No peer has answered a woken voter for as long as it was paused. If it took that for a delay of
+// the whole network, it would excuse the leader until a round trip had shown otherwise.
+func TestAWokenVoterSuspectsAStoppedLeaderPromptly(t *testing.T) {
+	scenario(t, Options{Geography: "far", Voters: 3}, func(w *World) {
+		c := newTrial(w, 0)
+		n := c.anotherVoter()
+		n.Pause()
+		c.Run(2 * time.Second)
+		c.leader.Pause()
+		c.Run(200 * ms) // Its last messages arrive.
+		n.Wake()
+		if !c.Until(250*ms, func() bool { return n.Status().Flags.Has(wire.Suspects) }) {
+			c.Failf("too slow: %s does not suspect the leader", n)
+		}
+		c.load.Stop()
+	})
+}
+
+// A leader that hears nothing does not learn that it has been replaced, and its readers still hear it.
+func TestReadersLeaveADeafLeader(t *testing.T) {
+	runTrials(t, Options{Geography: "kestrel", Readers: 10}, func(c *trial) Figures {
+		deaf := c.leader
+		deaf.Inbound().Cut(Drop)
+		c.Run(3 * time.Second)
+		f := c.finish(c.Others(deaf))
+		if f.FailedWrites > 0 {
+			c.Failf("no progress: with %s deaf, %v", deaf, f)
+		}
+		c.atMost("resume", f.Resume, time.Second)
+		c.readsStayedLocal(c.load.Measure(c.start+1500*ms, c.start+3*time.Second, c.Others(deaf)...))
+		return f
+	})
 }

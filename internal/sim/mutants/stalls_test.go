@@ -55,6 +55,39 @@ func init() {
 		{"stalls/large_writes_excuse_ends", "sim.TestAStreamOfLargeValuesKeepsNoSickLeader", timing, []patch{
 			{"replica.Replica.hasLargeWrite", `l.largeSince+largeWritesWarmUp`, `l.largeSince+time.Hour`},
 		}},
+		{"stalls/wider_link_ends_the_excuse", "sim.TestANewLeadersLinksAreTooNarrow", stall, []patch{
+			{"replica.Replica.leaderLinkIsFull", `!r.rivalIsWider()`, `true`},
+		}},
+		{"stalls/narrow_rival_keeps_the_excuse", "sim.TestABurstOnLinksThatAreAllNarrowCostsNoTakeover", stall, []patch{
+			{"replica.Replica.onRivalSounding", `clearlyWider*r.rateToBeat()`, `0*r.rateToBeat()`},
+		}},
+		{"stalls/outrun_link_is_given_up", "sim.TestAVoterGoesRoundALinkThatTheLogOutruns", timing, []patch{
+			{"replica.Replica.stuckHop", `!r.logOutrunsLink()`, `true`},
+		}},
+		{"stalls/burst_costs_no_link", "sim.TestAVoterBehindABurstKeepsItsLink", timing, []patch{
+			{"replica.Replica.logOutrunsLink", `r.rival.losing`, `true`},
+		}},
+		{"stalls/link_must_carry_the_log", "sim.TestOneLinkCarriesMuchButLessThanTheLog", timing, []patch{
+			{"replica.Replica.soundingLimit", `!p.trickles`, `true`},
+		}},
+		{"stalls/general_silence_is_excused", "sim.TestAStepInAllDelaysCostsNoTakeover", timing, []patch{
+			{"replica.Replica.watchLeader", `t.quorumAt+silentFor+excuse`, `t.quorumAt+silentFor`},
+		}},
+		{"stalls/cut_closes_the_window", "sim.TestLinksThatAreNearlyFullAreCut", timing, []patch{
+			{"replica.Replica.writesAreStuck", `!r.hearsVoters()`, `false`},
+		}},
+		{"stalls/well_voter_is_tested_first", "sim.TestASickNeighbourDoesNotDelayADetour", stall, []patch{
+			{"replica.Replica.goRound", `q.is(wire.Current)`, `true`},
+		}},
+		{"stalls/own_pause_is_no_distance", "sim.TestANodeDoesNotTakeItsOwnPauseForDistance", timing, []patch{
+			{"replica.Replica.onGrant", `g.Sent >= r.life.wokeAt`, `true`},
+		}},
+		{"stalls/own_pause_is_no_general_delay", "sim.TestAWokenVoterSuspectsAStoppedLeaderPromptly", timing, []patch{
+			{"replica.Replica.generalDelay", `max(p.answered, r.life.wokeAt)`, `p.answered`},
+		}},
+		{"stalls/deaf_leader_is_no_feed", "sim.TestReadersLeaveADeafLeader", stall, []patch{
+			{"replica.Replica.current", `r.hearsVoters()`, `true`},
+		}},
 		{"stalls/long_grants_keep_a_margin", "sim.TestTwoSpikesAtOnceCostNoLease", timing, []patch{
 			{"lease.Holder.Request", `length-maxUnused`, `length-2*maxUnused`},
 		}},
