@@ -18,5 +18,9 @@ In 120 trials on `far`, the longest stall is now 1,377 ms, where a write takes 1
 ## The tests
 `TestAStepInAllDelaysFailsNoWrite` plays seed 100. `TestAStepInAllDelaysCostsNoTakeover` is its scenario. It has a step of 350 ms, and fails in every seed without the fix (mutant `stalls/general_silence_is_excused`).
 
+## What the fix broke at first
+A deaf voter no longer complained, so the others took it for one that the leader serves. In seed 699 of `TestProgressWhileFaultsLast`, a leader that reached no majority was kept for 9.5 s.
+Voters now leave out a peer that says that it hears no majority, unless they have just been deaf themselves. `TestADeafVoterMakesNoMajorityForTheLeader` and `TestACutOfAllLinksCostsNoTakeover` hold the two sides.
+
 ## The cost
 A voter that hears no majority says that it suspects the leader after 10 s, and not after 0.2 s. It refuses writes as soon as it did before.

@@ -508,3 +508,47 @@ func TestReadersLeaveADeafLeader(t *testing.T) {
 		return f
 	})
 }
+
+// The leader's log reaches two voters of five, itself included. One of the others is deaf, and does not complain.
+func TestADeafVoterMakesNoMajorityForTheLeader(t *testing.T) {
+	runTrials(t, Options{Voters: 5, RoundTrip: 40 * ms}, func(c *trial) Figures {
+		others := shuffled(c.World, c.Others(c.leader))
+		deaf, healthy := others[0], others[1:]
+		deaf.Inbound().Cut(Drop)
+		c.Run(time.Second)
+		c.mark()
+		c.dropLog(From([]*Node{c.leader}, healthy[:2]))
+		return c.keepsWriting(healthy, 4*time.Second, time.Second)
+	})
+}
+
+// With no writes, the deaf voter is not behind, so only its own reports show what ails it.
+func TestALeaderDoesNotHandOverToADeafVoter(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newTrial(w, 0)
+		c.load.Stop()
+		deaf := c.backup(0)
+		deaf.Inbound().Cut(Drop)
+		c.Run(500 * ms)
+		c.leader.Leave()
+		named := func() bool {
+			return slices.ContainsFunc(c.Others(c.leader, deaf), func(n *Node) bool { return n.Status().Lead.Leader.Node == deaf.Name })
+		}
+		if c.Until(time.Second, named) {
+			c.Failf("too slow: the lead went to %s, which is deaf", deaf)
+		}
+	})
+}
+
+// When the cut ends, every voter's first reports say that it is deaf.
+func TestACutOfAllLinksCostsNoTakeover(t *testing.T) {
+	runTrials(t, Options{Geography: "far"}, func(c *trial) Figures {
+		c.Links().Cut(Hold)
+		c.Run(2 * time.Second)
+		c.Links().Mend()
+		if c.Until(3*time.Second, func() bool { return c.Counters().Ballots > c.before.Ballots }) {
+			c.Failf("too slow: a healthy leader was replaced")
+		}
+		return c.finish(c.Nodes())
+	})
+}

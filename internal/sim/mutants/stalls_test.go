@@ -88,6 +88,12 @@ func init() {
 		{"stalls/deaf_leader_is_no_feed", "sim.TestReadersLeaveADeafLeader", stall, []patch{
 			{"replica.Replica.current", `r.hearsVoters()`, `true`},
 		}},
+		{"stalls/deaf_voter_is_not_served", "sim.TestADeafVoterMakesNoMajorityForTheLeader", stall, []patch{
+			{"replica.Replica.leaderLacksMajority", `r.hearsMajority(p)`, `true`},
+		}},
+		{"stalls/deaf_voter_gets_no_turn", "sim.TestALeaderDoesNotHandOverToADeafVoter", timing, []patch{
+			{"replica.Replica.fitToLead", `!r.hearsMajority(p)`, `false`},
+		}},
 		{"stalls/long_grants_keep_a_margin", "sim.TestTwoSpikesAtOnceCostNoLease", timing, []patch{
 			{"lease.Holder.Request", `length-maxUnused`, `length-2*maxUnused`},
 		}},
