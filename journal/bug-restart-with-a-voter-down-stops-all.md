@@ -1,17 +1,34 @@
-# With one voter of three down, a restart of another stops the cluster
+# With one voter of three down, a restart of another stopped the cluster
 
-Status: open.
+Status: fixed.
 
 **How it showed.** On real processes. One voter was dead, or up with an empty disk. A second was stopped cleanly and started again. Nothing was served until the third came back with its data, or an operator ran `perch recover`. No answer was wrong.
 
-**Cause.** A restart from disks must hear every voter (R14). The two would see exactly the same if the third were only cut off, had acknowledged a write with the second alone, and the second had then been rolled back.
-That is one bad disk, so the write must survive. After a crash, therefore, no fix can let the two go on.
+**Cause.** A restart from disks must hear every voter (R14), because nothing showed that the second voter's disk was not an old copy.
 
-**Not tried yet.** A clean stop could avoid it. The voter would tell a running one its last ballot and slot, and that one would vouch for a disk that matches.
+**Fix.** R22, in `replica/heirs.go`. A voter whose clean stop leaves no majority seals its disk last of all, and names one running process as its voucher. A process that starts from that disk promises and accepts in the
+stopped one's place, but only beside the voucher, until it has joined. No message has to arrive at the stop, and the voucher remembers nothing. [protocol.md](../docs/protocol.md#coming-back-from-a-clean-stop) has the argument.
 
-**Rejected.** Two whole disks could restart beside an empty third. But one empty and one old disk of three would then lose writes unnoticed, where the cluster now waits.
+**What it does not cover.** A crash, a stop of over 20 s, a voucher that restarts meanwhile, and a voter that dies only after the clean stop. The cluster then waits as before, and `perch recover` loses nothing from good disks.
+[guarantees.md](../docs/guarantees.md#a-restart-while-a-voter-is-down) has the arguments.
 
-**Meanwhile.** `perch status` says `do not restart it` beside each voter whose stop would strand the cluster, and such a voter logs an error if it is stopped anyway.
-[The guide](../docs/operations.md#before-you-restart-another-voter) says what to do first. A cluster that waits names the voter, and `perch recover` loses nothing from good disks.
+**Why a seal lapses.** Voter a seals its disk and names b, which is then cut off. An operator recovers a and c, and they take writes. Then a is put back to a copy from its stop, and meets b. With one old disk, the two would revive the old era.
+In the simulator the log forks in just that way, both if the seal never lapses and if the recovery does not wait for it. The span is thus also the time for which such a recovery waits.
+It is 20 s, which is 24 s with the worst slew, so that one run of `perch recover` outlasts it.
 
-**Tests.** `TestCleanRestartBesideADeadVoterGoesOn` in internal/sim is expected to fail. `TestVoterWhoseStopWouldStrandTheClusterSaysSo` holds the warning, and follows its advice.
+**A clean stop of all running voters cannot be made safe.** Say that a and b seal their disks together while c is down, and that a later start needs both seals. Then a and c are started and recovered, and take writes while b stays off.
+Then c goes down, a is put back to its sealed copy, and b is started. The two see exactly what they would have seen after the planned stop, and only one disk is old. No process has run throughout, so no clock that Perch trusts
+can make the seals lapse. The only way out is never to recover from a sealed disk, which would strand two good disks of three. Remove the dead voter before a full stop.
+
+**Rejected.**
+- Any running voter may vouch. Two copies of the disk then each make a majority with another voter, and the log forks in the simulator. So it must be one, named at the stop.
+- Sealing at every clean stop. That would sometimes help when a voter dies during the stop, but any recovery after an ordinary stop might then have to wait.
+- Two whole disks could restart beside an empty third. But one empty and one old disk of three would then lose writes unnoticed, where the cluster now waits.
+
+**A first draft made recoveries wait for no reason.** Seeds 247 and 290 of `TestCleanStopSeeds` needed a recovery in which the voucher itself took part. An order to recover now ends the voucher's seals at once: `TestR22RecoveryWithTheVoucherDoesNotWait`.
+
+**Cost.** A recovery from a sealed disk, whose voucher is not heard, waits until 24 s after that node's start. That includes the case that all voters were stopped one by one, and the last one stopped does not come back.
+A stop that no other voter answers takes up to 2 s longer. The vote on disk, reports and promises have new fields. They are part of peer format 8 and disk format 5.
+
+**Tests.** `TestCleanRestartBesideADeadVoterGoesOn` was expected to fail, and now passes. The `TestR22` scenarios hold each guard, with a mutant for each, for 3 to 7 voters. `TestCleanStopSeeds` and `TestCleanStopsAmidRecoveries` play random faults, and the
+usual random faults now include such stops, with copies of sealed disks put back. `TestCleanRestartBesideADeadVoter` in internal/node uses real processes and SIGTERM, of a leader and of a follower.

@@ -1,6 +1,9 @@
 package sim
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // forgetInAMinority lets a bare majority go on, and then spoils all of its disks that it may.
 func (n *nemesis) forgetInAMinority(*Node) {
@@ -53,5 +56,53 @@ func (n *nemesis) forgetChanges(*Node) {
 		for _, node := range pick(w, nil, before, w.nodes) {
 			n.bounce(node)
 		}
+	})
+}
+
+// leaveABareMajority takes a minority away, and stops some of the rest cleanly. Each may come back on its own disk or
+// on an older one. Later it may get a copy from its stop, and then meet only the voters that were away.
+func (n *nemesis) leaveABareMajority(*Node) {
+	w := n.World
+	voters := shuffled(w, w.Voters())
+	majority := len(voters)/2 + 1
+	for _, node := range voters[majority:] {
+		n.takeAway(node)
+	}
+	for _, node := range voters[:pick(w, 1, 1, max(majority-1, 1))] {
+		older := pick(w, node.CopyDisk(), cmp.Or(n.copies[node], &Disk{}))
+		n.later(pick(w, 0, n.span()), func() {
+			node.Leave()
+			n.onceDown(node, func() { n.comeBack(node, older, voters[:majority]) })
+		})
+	}
+}
+
+func (n *nemesis) onceDown(node *Node, do func()) {
+	if node.Up() {
+		n.later(20*time.Millisecond, func() { n.onceDown(node, do) })
+	} else {
+		do()
+	}
+}
+
+func (n *nemesis) comeBack(node *Node, older *Disk, stayed []*Node) {
+	w := n.World
+	stopped := node.CopyDisk()
+	n.copies[node] = stopped
+	if w.chance(0.2) {
+		n.damage(node, older)
+	}
+	n.restart(node, pick(w, time.Millisecond, n.span()))
+	if w.chance(0.4) {
+		return
+	}
+	n.later(pick(w, n.span(), w.between(time.Second, 6*time.Second)), func() {
+		if w.chance(0.5) {
+			apart := where(stayed, func(other *Node) bool { return other != node })
+			links := append(From(apart, w.Others(apart...)), From(w.Others(apart...), apart)...)
+			links.Cut(Drop)
+			n.later(w.between(time.Second, 4*time.Second), links.Mend)
+		}
+		n.damage(node, stopped)
 	})
 }

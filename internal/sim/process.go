@@ -264,6 +264,11 @@ func (p *process) flush() {
 	case p.leaving && p.replica.Left():
 		n.logf("has left")
 		w.probes["left gracefully"]++
+		if save := p.replica.Seal(); save != nil {
+			w.probes["disk sealed"]++
+			p.store.save(save)
+			p.store.finish(save.ID)
+		}
 		p.end()
 	default:
 		p.flushBy(w.now + time.Duration(float64(out.Wake)/(1+n.drift)) + time.Microsecond)

@@ -4,22 +4,18 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
 // One voter of three is dead, and another is stopped cleanly and started again.
 func TestCleanRestartBesideADeadVoterGoesOn(t *testing.T) {
-	knownbug.Shows(t, "restart-with-a-voter-down-stops-all", "a restart must hear every voter", func(t *testing.T) {
-		scenario(t, even(3, 0, lenient), func(w *World) {
-			leader, others := w.cast()
-			others[1].Crash()
-			w.Run(20 * time.Second)
-			others[0].Leave()
-			w.Run(leaveWithin + time.Second)
-			others[0].Start()
-			w.awaitServing(leader, others[0])
-		})
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		leader, others := w.cast()
+		others[1].Crash()
+		w.Run(20 * time.Second)
+		others[0].Leave()
+		w.Run(leaveWithin + time.Second)
+		others[0].Start()
+		w.awaitServing(leader, others[0])
 	})
 }
 

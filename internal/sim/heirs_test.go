@@ -1,0 +1,328 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// stop stops a node cleanly, and returns a copy of its disk.
+func (n *Node) stop() *Disk {
+	n.Leave()
+	n.world.Await("it has left", leaveWithin-ms, func() bool { return !n.Up() })
+	return n.CopyDisk()
+}
+
+// seal is stop for a node that must leave a seal which names the voucher.
+func (n *Node) seal(voucher *Node) *Disk {
+	disk := n.stop()
+	if named := disk.vote.Seal.Voucher.Node; named != voucher.Name {
+		n.world.Failf("the script had %s name %q as its voucher, and not %s", n, named, voucher)
+	}
+	return disk
+}
+
+func TestR22BareMajorityRestartsInTurn(t *testing.T) {
+	for voters := 3; voters <= 7; voters++ {
+		t.Run(fmt.Sprint(voters), func(t *testing.T) {
+			scenario(t, even(voters, 1, replica.Tuning{}), func(w *World) {
+				leader, others := w.cast()
+				running := append([]*Node{leader}, others[:voters/2]...)
+				for _, n := range others[voters/2 : voters-1] {
+					n.Crash() // The first stop begins before they are missed.
+				}
+				for _, n := range running {
+					n.stop()
+					w.Run(time.Second)
+					n.Start()
+					w.awaitServing(running...)
+					n.set("k", w.unique())
+				}
+			})
+		})
+	}
+}
+
+func TestR22StopWaitsForABusyVoucher(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		voucher, others := w.cast()
+		others[1].Crash()
+		w.Run(3 * time.Second)
+		voucher.Pause()
+		w.After(time.Second, voucher.Wake)
+		others[0].stop()
+		others[0].Start()
+		w.awaitServing(voucher, others[0])
+	})
+}
+
+func TestR22CleanRestartBesideAnEmptyVoterGoesOn(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		leader, others := w.cast()
+		leader.SnapshotRate = 1
+		others[0].SnapshotRate = 1
+		others[1].restartOn(&Disk{})
+		w.Run(time.Second)
+		others[0].stop()
+		others[0].Start()
+		w.awaitServing(leader, others[0])
+	})
+}
+
+// The leader dies as the other voter stops, so the heir's promise is needed, and with it a write that the voucher lacks.
+func TestR22HeirTakesPartInATakeover(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{Lenient: true, Patience: time.Second}), func(w *World) {
+		leader, others := w.cast()
+		stopping, voucher := others[0], others[1]
+		feed := starve(voucher)
+		leader.send("SET", "k", "new")
+		w.Run(100 * ms)
+		leader.Crash()
+		stopping.seal(voucher)
+		feed()
+		stopping.Start()
+		w.awaitServing(others...)
+		voucher.get("k")
+	})
+}
+
+// writeWithout has two voters of three acknowledge a write that the third lacks. One of them then
+// dies, and the other comes back on an old disk and meets the third.
+func writeWithout(third, dying, forgetful *Node, old *Disk) {
+	w := third.world
+	third.Links().Cut(Drop)
+	w.awaitServing(dying, forgetful)
+	dying.set("k", "new")
+	dying.Crash()
+	forgetful.SwapDisk(old)
+	w.Run(100 * ms) // for what is on its way to arrive
+	third.Links().Mend()
+	forgetful.Start()
+	w.Run(5 * time.Second)
+	third.mustRefuse("k")
+}
+
+func TestR22DiskWithoutASealIsNoHeir(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		leader, others := w.cast()
+		writeWithout(leader, others[1], others[0], others[0].CopyDisk())
+	})
+}
+
+func TestR22SealOfAnEarlierStopDoesNotCount(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		voucher, others := w.cast()
+		others[1].Crash()
+		sealed := others[0].seal(voucher)
+		others[0].Start()
+		others[1].Start()
+		w.awaitServing(w.Nodes()...)
+		writeWithout(voucher, others[1], others[0], sealed)
+	})
+}
+
+// The voter that seemed dead was only cut off, and still takes the stopped incarnation for the latest.
+func TestR22OnlyTheNamedVoterVouches(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		voucher, others := w.cast()
+		others[1].Links().Cut(Drop)
+		sealed := others[0].seal(voucher)
+		others[0].Start()
+		writeWithout(others[1], voucher, others[0], sealed)
+	})
+}
+
+// Two machines start from one sealed disk. One reaches the voucher, and the other the voter that was cut off.
+func TestR22TwoCopiesOfASealedDiskDoNotBothGoOn(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		voucher, others := w.cast()
+		first, away := others[0], others[1]
+		away.Links().Cut(Drop)
+		sealed := first.seal(voucher)
+		second := first.replace()
+		second.restartOn(sealed)
+		Between(second, away).Cut(Drop)
+		Between(first, voucher).Cut(Drop)
+		Between(first, away).Mend()
+		keepOldAddress(first, away)
+		first.Start()
+		w.awaitServing(voucher, second)
+		voucher.set("k", "new")
+		w.Run(2 * time.Second)
+		away.mustRefuse("k")
+		w.filters = nil
+		first.Crash()
+	})
+}
+
+// Nobody is left who has run all along, so two disks of three are not enough.
+func TestR22VoucherThatRestartsDoesNotVouch(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		voucher, others := w.cast()
+		others[1].Crash()
+		others[0].seal(voucher)
+		voucher.stop()
+		voucher.Start()
+		others[0].Start()
+		w.Run(3 * time.Second)
+		voucher.mustRefuse("k")
+		voucher.mustSay("waits for "+others[1].String(), "perch recover")
+		recoversAtOnce(w)
+	})
+}
+
+func TestR22StartAfterTheSealHasLapsedNeedsTheOperator(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		voucher, others := w.cast()
+		others[1].Crash()
+		others[0].seal(voucher)
+		w.Run(21 * time.Second)
+		others[0].Start()
+		w.Run(2 * time.Second)
+		voucher.mustSay("waits for "+others[1].String(), "perch recover")
+		recoversAtOnce(w)
+	})
+}
+
+// A second voter of the three that ran has crashed, so the heir is not enough.
+func TestR22RecoveryWithTheVoucherDoesNotWait(t *testing.T) {
+	scenario(t, even(5, 0, lenient), func(w *World) {
+		voucher, others := w.cast()
+		others[2].Crash()
+		others[3].Crash()
+		others[0].seal(voucher)
+		others[1].restart()
+		others[0].Start()
+		w.Run(2 * time.Second)
+		recoversAtOnce(w)
+	})
+}
+
+// The voucher takes an order to recover, which frees the sealed disk, and is then cut off. The other two recover.
+func TestR22VoucherThatWasToldToRecoverNoLongerVouches(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		voucher, others := w.cast()
+		stopping, away := others[0], others[1]
+		away.Crash()
+		sealed := stopping.seal(voucher)
+		w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
+			return isJoin(m) && m.To == voucher.Name && away.era() == 0, 0
+		})
+		stopping.Start()
+		w.Run(500 * ms)
+		voucher.consent().Must()
+		w.Run(200 * ms)
+		voucher.Links().Cut(Drop)
+		away.Start()
+		w.Run(2 * time.Second)
+		recoversAtOnce(w)
+		writeWithout(voucher, away, stopping, sealed)
+	})
+}
+
+func recoversAtOnce(w *World) {
+	began := w.Now()
+	if err := w.PerchRecover().Wait(recoverWithin); err != nil || w.Now() > began+10*time.Second {
+		w.Failf("too slow: the recovery took %v: %v", w.Now()-began, err)
+	}
+}
+
+// The voucher is cut off, and the sealed disk helps to recover without it. A copy of that disk then
+// meets the voucher, whose clock has been as slow as the disk's own was fast.
+func TestR22SealedCopyCannotReviveTheEraBeforeARecovery(t *testing.T) {
+	for name, drift := range map[string]float64{"steady_clocks": 0, "slewed_clocks": 1.0 / 12} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, even(3, 0, lenient), func(w *World) {
+				voucher, others := w.cast()
+				stopping, away := others[0], others[1]
+				away.Crash()
+				sealed := stopping.seal(voucher)
+				voucher.Links().Cut(Drop)
+				voucher.SetDrift(-drift)
+				stopping.SetDrift(drift)
+				stopping.Start()
+				away.Start()
+				w.Run(200 * ms)
+				stopping.restart() // The seal must outlast this.
+				w.Run(500 * ms)
+				_ = w.PerchRecover().Wait(recoverWithin)
+				writeWithout(voucher, away, stopping, sealed)
+			})
+		})
+	}
+}
+
+// The log names a second copy, which then dies. The first can do nothing as an heir, and all voters are up.
+func TestR22UselessHeirDoesNotHoldUpARestart(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		voucher, others := w.cast()
+		others[1].Crash()
+		sealed := others[0].seal(voucher)
+		others[0].Start()
+		w.Await("it has joined", 5*time.Second, func() bool { return others[0].Status().Flags.Has(wire.HasJoined) })
+		others[0].restartOn(sealed)
+		others[1].Start()
+		w.Await("they serve", 10*time.Second, func() bool { return all(w.Nodes(), (*Node).Serving) })
+	})
+}
+
+// TestCleanStopSeeds adds clean stops in a bare majority to the usual faults.
+func TestCleanStopSeeds(t *testing.T) {
+	const usual = 100
+	play := func(seed uint64, trace io.Writer) Result {
+		options := drawOptions(seed)
+		options.Trace, options.Messages = trace, *messagesFlag
+		options.Voters = []int{3, 3, 4, 5, 5, 6, 7}[seed%7]
+		return Play(options, func(w *World) {
+			n := &nemesis{World: w, traffic: w.startTraffic()}
+			n.traffic.silence = 0.8
+			n.start()
+			n.gap = w.scale(500*ms, 8*time.Second)
+			for range 2 {
+				w.Run(w.between(time.Second, 3*time.Second))
+				n.leaveABareMajority(nil)
+				w.Run(w.between(5*time.Second, 10*time.Second))
+			}
+			n.stopped = true
+			w.Heal()
+			n.traffic.stopped = true
+		})
+	}
+	results := playAll(t, *firstFlag, cmp.Or(*seedsFlag, effort(10, usual, 300)), play)
+	for _, seed := range []uint64{247, 290} { // They found the case of TestR22RecoveryWithTheVoucherDoesNotWait.
+		playAll(t, seed, 1, play)
+	}
+	for _, name := range []string{"disk sealed", "heir vouched for", "sealed disk put back"} {
+		reached := len(where(results, func(r Result) bool { return r.Probes[name] > 0 }))
+		t.Logf("%d of %d seeds reached %q", reached, len(results), name)
+		if reached == 0 && len(results) >= usual {
+			t.Errorf("no seed reached %q: teach the faults to reach it", name)
+		}
+	}
+}
+
+// TestCleanStopsAmidRecoveries is TestRecoverySeeds with outages in which voters stop cleanly.
+func TestCleanStopsAmidRecoveries(t *testing.T) {
+	const usual = 40
+	outage := func(n *nemesis) {
+		voters := shuffled(n.World, n.Voters())
+		majority := len(voters)/2 + 1
+		for _, absent := range voters[majority:] {
+			n.takeAway(absent)
+		}
+		for _, survivor := range some(n.World, voters[:majority]) {
+			n.later(n.span(), func() { n.leave(survivor) })
+		}
+	}
+	play := func(seed uint64, trace io.Writer, messages bool) Result {
+		return Play(recoveryOptions(seed, trace, messages), func(w *World) {
+			w.playRecoveries(recoveryFaults(w), outage, outage, (*nemesis).outage)
+		})
+	}
+	sweepSeeds(t, effort(5, usual, 200), usual, play, "heir vouched for")
+}
