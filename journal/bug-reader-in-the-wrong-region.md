@@ -1,13 +1,17 @@
-# A reader that the cluster file puts in a distant region may stay without a lease
+# A reader that the cluster file puts in a distant region stayed without a lease
 
-Status: open.
+Status: fixed.
 
 **How it showed.** In seed 1090356 of `TestOperatorSeeds`, in work that did not land, a reader stayed on probation for over 30 s after the last fault. It forwarded its reads, and no answer was wrong.
 The simulated operator had given it the region of two readers that were 300 ms away.
 
-**The cause.** Readers do not measure the way to each other, and take two of one region to be 1 ms apart. This one took the log from such a neighbour, so it seemed 150 ms late for as long as writes came.
+**The cause.** Readers did not measure the way to each other, and took two of one region to be 1 ms apart. This one took the log from such a neighbour, so it seemed 150 ms late for as long as writes came.
 That is too little to lose a lease by, and too much to end a probation.
 
-**The test.** `TestReaderInTheWrongRegionGetsItsLeaseBack` is expected to fail. With both readers in one place, the same faults cost the lease for under 2 s.
+**Fix.** A reader without a lease times the way to the reader that feeds it. If the round trip is over 50 ms, it takes the log from another node, and voters know how far they are from each reader.
+It goes on timing that neighbour, and returns to it if the delay passes. Only the choice of a feed changes, on which no answer rests.
 
-**No fix was tried.** Readers would have to measure the way to their feeds. Meanwhile, remove the node and add it again with its true region.
+**Test.** `TestReaderInTheWrongRegionGetsItsLeaseBack`, which fails under the mutant `R12/distant_neighbour`.
+
+**Cost.** Five more renewals a second from such a reader. One that is over 50 ms from its neighbours fetches its own copy of the log.
+While a reader in the wrong region keeps its lease it measures nothing, and writes wait for its longer way, as before.

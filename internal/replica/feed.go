@@ -20,6 +20,10 @@ const (
 
 	// A feed whose round trip is longer by less than this leaves no gap that is worth a second copy of the log.
 	clearlyFarther = 100 * time.Millisecond
+
+	// Voters take two readers of one region to be next to each other. One that had the log from
+	// a neighbour with a much longer round trip than this would always seem late: see lateSlack.
+	farthestNeighbour = 50 * time.Millisecond
 )
 
 // subscription is the log on its way to one peer. The leader feeds every voter,
@@ -233,7 +237,30 @@ func (r *Replica) mayFeedReader(p *peer) bool {
 	if p.silent || p.cluster != r.cluster || p.is(wire.Leaving) || r.isTooFar(p) {
 		return false
 	}
-	return p.member.Voter || p.is(wire.Leading) || (r.sameRegion(p) && p.Node < r.self.Node)
+	return p.member.Voter || p.is(wire.Leading) || (r.sameRegion(p) && p.Node < r.self.Node && !isDistant(p))
+}
+
+// isDistant reports whether this node has found a peer too far away to be its neighbour, whatever their regions are.
+func isDistant(p *peer) bool {
+	roundTrip, _, measured := p.link.Best()
+	return measured && roundTrip > farthestNeighbour
+}
+
+// measureNeighbours times the way to the reader that feeds this one, while this one has no lease. It goes
+// on with any that it has found distant, since that may pass. The renewals ask for no lease.
+func (r *Replica) measureNeighbours() {
+	if r.isVoter() {
+		return
+	}
+	for _, p := range r.peers {
+		if p.member.Voter || p.silent || !r.sameRegion(p) {
+			continue
+		}
+		suspect := p.Node == r.reports.feed && r.permit.wanting && !r.permit.held
+		if suspect || isDistant(p) {
+			r.send(p, r.holder.Request(r.now.Mono, 0))
+		}
+	}
 }
 
 // regionFetchesTwice reports whether this reader could have the log from a voter of its

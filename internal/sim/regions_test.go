@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/admin"
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
 )
 
@@ -60,34 +59,32 @@ func TestAMajorityInOneRegionNeedsConsent(t *testing.T) {
 
 // Two readers have one region in the cluster file, and are 300 ms apart. Seed 1090356 of TestOperatorSeeds once had this.
 func TestReaderInTheWrongRegionGetsItsLeaseBack(t *testing.T) {
-	knownbug.Shows(t, "reader-in-the-wrong-region", "no progress: the reader has no lease", func(t *testing.T) {
-		playSeeds(t, 1, Options{Voters: 3, RoundTrip: 300 * ms}, func(w *World) {
-			leader, others := w.cast()
-			feed := w.NewNode(others[0].Region)
-			fed := w.NewNode(others[1].Region)
-			if fed.Name < feed.Name {
-				feed, fed = fed, feed
-			}
-			for _, n := range []*Node{feed, fed} {
-				n.Region = "elsewhere"
-				n.Start()
-				leader.AddMember(n).Must()
-				w.awaitServing(n)
-			}
-			for range 3 {
-				leader.send("SET", "k", w.unique())
-				fed.Pause()
-				w.Run(1200 * ms)
-				fed.Wake()
-				w.Run(700 * ms)
-			}
-			for range 400 {
-				leader.send("SET", "k", w.unique())
-				w.Run(50 * ms)
-			}
-			if !fed.Leased() {
-				w.Failf("no progress: the reader has no lease 20 s after its last pause")
-			}
-		})
+	playSeeds(t, 1, Options{Voters: 3, RoundTrip: 300 * ms}, func(w *World) {
+		leader, others := w.cast()
+		feed := w.NewNode(others[0].Region)
+		fed := w.NewNode(others[1].Region)
+		if fed.Name < feed.Name {
+			feed, fed = fed, feed
+		}
+		for _, n := range []*Node{feed, fed} {
+			n.Region = "elsewhere"
+			n.Start()
+			leader.AddMember(n).Must()
+			w.awaitServing(n)
+		}
+		for range 3 {
+			leader.send("SET", "k", w.unique())
+			fed.Pause()
+			w.Run(1200 * ms)
+			fed.Wake()
+			w.Run(700 * ms)
+		}
+		for range 400 {
+			leader.send("SET", "k", w.unique())
+			w.Run(50 * ms)
+		}
+		if !fed.Leased() {
+			w.Failf("no progress: the reader has no lease 20 s after its last pause")
+		}
 	})
 }
