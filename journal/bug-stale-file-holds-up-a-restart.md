@@ -21,8 +21,10 @@ Three voters now restart beside one spare, one voter that was replaced, or two m
 Otherwise all that are left have bad disks, and the second rule sees to it that they are no minority. A removed voter may come back with a good disk that knows nothing, and a file may be one voter behind. The margin allows for both at once.
 
 **Tests.** `TestR14RestartGoesOnBesideOneSpareVoter` and `TestR14RestartGoesOnBesideRemovedVoters` in internal/sim fail without the fix. The rest of stalefile_test.go attacks it, and there are ten mutants.
-`roster.TestNoRestartPassesOverAVoterOfToday` tries the two rules on every history of up to four steps, from one to five voters, with true, stale and lagging files. `blackbox` now leaves the last removed voter in every node's file.
-No safety test changed.
+`roster.TestNoRestartPassesOverAVoterOfToday` tries the two rules on every history of up to four steps, from one to five voters, with true, stale and lagging files (three steps from four voters up). It also passed with five steps, up to three voters.
+`blackbox` now leaves the last removed voter in every node's file. With the faults `replace,kill-all`, 9c4e987 then does not come back, and this release does.
+No safety test changed. `TestR15ACorrectedFileEndsALockOut` removed a running voter beside an uninformed one, which is now refused. It cuts those two apart instead, with the same checks.
+That showed a stall: a voter that heard a majority only through the returned name shut it out again at once. Such a majority no longer counts for that (mutant `R15/doubt_outlasts_a_relayed_majority`).
 
 **Cost.**
 - While a voter is down, a second new node cannot be promoted until that voter is running or removed. Nor can the first, if the leader has not heard that voter since the leader started, and the members have ever changed.

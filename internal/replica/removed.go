@@ -37,6 +37,7 @@ type removals struct {
 	calledAt  time.Duration // when that was
 	listedAt  time.Duration // when a name was last shut out although the cluster file has it
 	shutOutAt time.Duration // when a peer last said that it shuts this node out
+	quorumAt  time.Duration // when a running majority was last heard without the help of a removed name
 	warnings  timer
 }
 
@@ -79,8 +80,22 @@ func (r *Replica) mayHaveReturned(node wire.NodeID) bool {
 	if _, isMember := r.chosen.view.Member(node); isMember {
 		return true
 	}
-	inDoubt := r.awake > max(r.takeover.quorumAt, r.life.started)+doubtAfter
+	inDoubt := r.awake > max(r.removals.quorumAt, r.life.started)+doubtAfter
 	return inDoubt && r.isInFileNow(node)
+}
+
+// noteQuorum is called while a running majority is heard. Voters that are heard only through a removed name
+// do not end the doubt, or this node would shut that name out again before it had learned of its return.
+func (r *Replica) noteQuorum() {
+	unaided := func(p *peer) bool {
+		if p != r.self && r.awake > p.heardAlone+silence {
+			return false
+		}
+		return r.mayVote(p)
+	}
+	if r.countVoters(unaided) >= r.chosen.view.Majority() {
+		r.removals.quorumAt = r.awake
+	}
 }
 
 func (r *Replica) isInFileNow(node wire.NodeID) bool {

@@ -171,15 +171,15 @@ func TestR15ACorrectedFileEndsALockOut(t *testing.T) {
 		bringBack(leader, returned)
 		w.Run(3 * time.Second)
 		leader.Promote(returned).Must()
-		expel(leader, spare)
 		leader.Crash()
 		stale.Links().Mend()
+		split([]*Node{stale}, []*Node{spare})
 		w.Run(10 * time.Second)
 		s := stale.Status()
 		if !slices.Contains(s.ShutOut, returned.Name) || !strings.Contains(s.Waiting, "it refuses "+returned.String()) {
 			w.Failf("wrong answer: the file does not name %s, yet %s shuts out %v, and says %q", returned, stale, s.ShutOut, s.Waiting)
 		}
-		stale.File = FileOf(w.Others(spare), nil)
+		stale.File = FileOf(w.Nodes(), nil)
 		w.Await("both serve", recoverWithin, func() bool { return stale.Serving() && returned.Serving() })
 	})
 }

@@ -21,6 +21,9 @@ func init() {
 		{"removed/may_have_returned", "sim.TestR15AnOldDiskHearsANameThatWasAddedAgain", noProgress, []patch{
 			{"replica.Replica.mayHaveReturned", `inDoubt && r.isInFileNow(node)`, `inDoubt && false`},
 		}},
+		{"R15/doubt_outlasts_a_relayed_majority", "sim.TestR15ACorrectedFileEndsALockOut", noProgress, []patch{
+			{"replica.Replica.noteQuorum", `r.awake > p.heardAlone+silence`, `false`},
+		}},
 		{"removed/restart_waits_for_a_caller", "sim.TestR15ARestartWaitsForAListedCaller", fork, []patch{
 			{"replica.Replica.mayRestart", `r.awaitsListedCaller()`, `false`},
 		}},
