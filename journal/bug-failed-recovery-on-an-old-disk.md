@@ -18,7 +18,7 @@ A and C hold exactly the same in both. If A still led the first attempt, there w
 So the rules for `ONCE`, `WATCH`, fences, expiry and a connection's order meet nothing new. If it was acknowledged, only no-ops have come before it, so it finds the state that it found the first time.
 A log that parted from the cluster's at a slot that is known to be chosen is never rescued, so no lost write comes back after later ones.
 
-**The tests.** `TestR14FailedRecoveryOnAnOldDiskLosesNoWrite` is now an ordinary test, with three more cases. `TestR14DisplacedWritesAreKept`, `paxos.TestDisplaced` and `store.TestDisplacedWritesOutlastRestarts` are new.
+**The tests.** `TestR14FailedRecoveryOnAnOldDiskLosesNoWrite` is now an ordinary test, with three more cases. `TestR14RescuedWritesApplyOnce`, `TestR14DisplacedWritesAreKept`, `paxos.TestDisplaced` and `store.TestDisplacedWritesOutlastRestarts` are new.
 Each part of the fix has a mutant. `R14/leftovers_before_void_slots` now also removes the rescue, without which its test passed. `R14/promise_vouches` now fails as a lost write, and not as a fork.
 
 **The cost.** One more round trip and sync in each forced recovery. A voter that comes late to a failed attempt waits a second or two for a new one. The file grows until an operator removes it.

@@ -422,3 +422,39 @@ func TestR14DisplacedWritesAreKept(t *testing.T) {
 		}
 	})
 }
+
+// All disks are good, and only a leader that crashed holds some writes. The reader that sent them is still running
+// and sends them again, so the rescue makes a second copy of each.
+func TestR14RescuedWritesApplyOnce(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		starter, lost, holder, reader := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2], w.Nodes()[3]
+		if leader, _ := w.cast(); leader != holder {
+			leader.MoveLeader(holder).Must()
+		}
+		w.Run(time.Second)
+		feedStarter := starve(starter)
+		starve(lost)
+		starve(reader)
+		for range 5 {
+			reader.send("INCR", "reader")
+			holder.send("INCR", "holder")
+		}
+		w.Run(50 * ms)
+		holder.Crash()
+		lost.restart()
+		w.Run(2 * time.Second)
+		feedStarter()
+		starter.Recover().Must()
+		w.Run(11 * time.Second)
+
+		lost.Crash()
+		w.filters = nil
+		w.recoverFrom(starter, holder)
+		w.Run(time.Second)
+		for _, key := range []string{"reader", "holder"} {
+			if r := starter.get(key); r.Reply != "$1\r\n5\r\n" {
+				w.Failf("wrong answer: after five increments, %v", r)
+			}
+		}
+	})
+}
