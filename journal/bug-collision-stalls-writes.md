@@ -1,6 +1,6 @@
-# A user with a crafted key can stall other users' writes for seconds
+# A user with a crafted key could stall other users' writes for seconds
 
-Status: partly fixed.
+Status: fixed.
 
 **How it showed.** In the simulator, a user deleted 2,000 keys that were only on disk, together with one crafted key of its own prefix. Another user's writes, to other keys, stalled for 2.1 s. Without that key the longest took 0.2 s.
 No answer was wrong.
@@ -10,13 +10,18 @@ A user whose commands are costly is taken off that chain. But anyone can make a 
 1. Chains were kept in one map with the hashes. So a key whose hash was the shared chain's number, a constant, held up that chain.
 2. A key with the hash of another user's key holds up the next write to that key, and through it the chain. So would one with the tie of a token that the offender can guess.
 
-**Fix.** The tracker keeps chains in a map of their own, which ends the first way.
+**Fix.** The tracker keeps chains in a map of their own, which ends the first way. For the second, it now knows keys by a hash with a secret seed (`keyID` in `kv/op.go`).
+Nodes need not agree on that, since it only says which commands wait for each other. Three things had relied on the order of keys with one XXH3:
+- The entry of a watched `EXEC` names its keys by XXH3 alone. But once the entry is ordered, the table of watches gives the whole keys, so the `EXEC` takes its ties from there (`LateTies`). No entry changed its form.
+- Watches of the first release are kept by XXH3, and must replay as they ran. Such a `WATCH` now waits for all earlier slots. Until the horizon passes the last one, every command is tied by XXH3 as well.
+- The gate let a waiting read pass a write if all that the read showed had that write's hash. It now compares its own secret ids. Without this change the fix could have given wrong answers.
 
-**What stays open.** The second way. The offender must know the name of a key that is written while its own command runs.
-A secret hash will not do as it did in the gate: the log's entry for a watched `EXEC` names the watched keys by XXH3 alone, and must be ordered with the writes to them.
-A fix needs either a new form of that entry, or a gate that compares slots in place of chains, which the order of release now allows. Neither has been tried.
+**Why it is safe.** Commands on one key still run in log order, and so does an `EXEC` with the writes to the keys that it checks. Nothing else in the state is kept by XXH3, but for
+the filter of deadlines and the estimates of cost, which already differ between nodes and decide no result. `kv.TestOneLogHasOneResult` now has two keys with one hash among its seven.
 
-**Tests.** `sim.TestAKeyWhoseHashIsAChainsNumberHoldsUpNoChain` failed before, and fails under the mutant `R9/chain_is_no_hash`.
-`sim.TestAKeyWithAnothersHashHoldsUpNoOtherKeys` shows the second way, and is expected to fail.
+**Tests.** `sim.TestAKeyWhoseHashIsAChainsNumberHoldsUpNoChain` shows the first way, and `sim.TestAKeyWithAnothersHashHoldsUpNoOtherKeys` the second: the other user's slowest write
+fell from 2,117 ms to 201. The mutants `collision/*` remove each of the guards above. The mutant `R9/chain_is_no_hash` now undoes the secret seed too, since either would stop the first way.
 
-**Cost.** None is expected; it was not measured.
+**Cost.** Each key of a command is hashed once more, and takes 8 bytes more until it is settled. That was not measured.
+
+A user who may read the other's key needs no collision. That is [a bug of its own](bug-slow-transaction-holds-a-key-it-reads.md).

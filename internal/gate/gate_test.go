@@ -36,9 +36,16 @@ func newNode(buckets int) *node {
 	return n
 }
 
+// colliding has two keys with one hash, for which the letters X and Y stand.
+var colliding = map[byte]string{
+	'X': "ban:42",
+	'Y': "game:___________\xdf\xd4\x6d\xe9\x83\x90\x97\xdb\xc1\x43\x10\xfa\xa8\xeb\xed\x80",
+}
+
 func split(letters string) (keys [][]byte, hashes []uint64) {
 	for _, letter := range []byte(letters) {
-		keys, hashes = append(keys, []byte{letter}), append(hashes, Hash([]byte{letter}))
+		key := []byte(cmp.Or(colliding[letter], string([]byte{letter})))
+		keys, hashes = append(keys, key), append(hashes, Hash(key))
 	}
 	return keys, hashes
 }

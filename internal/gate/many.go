@@ -90,12 +90,10 @@ func (b *bucket) streak() (s streak) {
 
 // mayPass reports whether a read may ignore the marks that took effect on one of its
 // keys after its ticket, by the argument above and that in turn.go.
-// Keys with one hash count as one here, since their writes are carried out in log order.
-// buckets has that of each of the read's keys.
-func (g *Gate) mayPass(r *Read, key []byte, busy uint64, buckets []*bucket) bool {
-	id := g.id(key)
-	chain := uint64(g.shard(id).chain(id))
-	for i, other := range r.Hashes {
+// busy is that key's id. ids and buckets have those of each of the read's keys.
+func (g *Gate) mayPass(r *Read, busy uint64, ids []uint64, buckets []*bucket) bool {
+	chain := uint64(g.shard(busy).chain(busy))
+	for i, other := range ids {
 		if other != busy && !buckets[i].streak().precedes(chain, r.Ticket.since) {
 			return false
 		}

@@ -55,6 +55,17 @@ func TestOneBusyKeyNeedsNoChain(t *testing.T) {
 	r.want(t, Answered)
 }
 
+// The write to Y may be later in the log than the second one to X, although it was carried out first.
+func TestKeysWithOneHashAreNotOneBusyKey(t *testing.T) {
+	n := newNode(1024)
+	m := n.mark(1, "X")
+	r := n.hold("XY")
+	n.mark(2, "X")
+	n.carryOut(n.mark(3, "Y"))
+	n.carryOut(m)
+	r.want(t, Held)
+}
+
 func TestACrowdOfReadsIsResumedOverSeveralRounds(t *testing.T) {
 	n := newNode(1024)
 	m := n.mark(1, "a")

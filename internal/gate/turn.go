@@ -100,8 +100,10 @@ func (g *Gate) tryWithTicket(r *Read) Verdict {
 	case g.mustWait(r):
 		return Held
 	}
+	ids := make([]uint64, 0, 16)
 	buckets := make([]*bucket, 0, 16)
 	for _, key := range r.Keys {
+		ids = append(ids, g.id(key))
 		buckets = append(buckets, g.bucket(key))
 	}
 	compared := 0
@@ -109,7 +111,7 @@ func (g *Gate) tryWithTicket(r *Read) Verdict {
 		if !g.blocked(now, r.Keys[i], hash) {
 			continue
 		}
-		if compared += len(r.Hashes); compared > maxCompared || !g.mayPass(r, r.Keys[i], hash, buckets) {
+		if compared += len(r.Hashes); compared > maxCompared || !g.mayPass(r, ids[i], ids, buckets) {
 			return r.startAfresh()
 		}
 	}
@@ -155,9 +157,9 @@ func (s *shard) oldestMark(id uint64) *Mark {
 
 // noteShown comes after a read's look, so that it covers every write that the look saw.
 func (g *Gate) noteShown(r *Read) {
-	for i, hash := range r.Hashes {
-		written := g.bucket(r.Keys[i]).streak()
+	for _, key := range r.Keys {
+		written := g.bucket(key).streak()
 		r.Cursor.byChain = r.Cursor.byChain.join(written)
-		r.Cursor.byKey = r.Cursor.byKey.join(streak{tie: hash, last: written.last})
+		r.Cursor.byKey = r.Cursor.byKey.join(streak{tie: g.id(key), last: written.last})
 	}
 }

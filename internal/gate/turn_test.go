@@ -62,6 +62,21 @@ func TestReadsInTurn(t *testing.T) { // R20
 	}
 }
 
+// The first read shows slot 2, so the second may not pass slot 1.
+func TestAReadInTurnPassesNoWriteForSharingAHash(t *testing.T) {
+	n := newNode(1024)
+	first, second := n.queued("Y"), n.queued("X")
+	n.mark(1, "X")
+	n.carryOut(n.mark(2, "Y"))
+	if verdict := n.TryInTurn(first); verdict != Answered {
+		t.Fatalf("the first read is %s", verdicts[verdict])
+	}
+	second.Cursor = first.Cursor
+	if verdict := n.TryInTurn(second); verdict != Held {
+		t.Errorf("the second read is %s", verdicts[verdict])
+	}
+}
+
 // Without a lease, a write that is not even marked here may have happened already.
 func TestNoTicketWithoutALease(t *testing.T) {
 	n := newNode(1024)

@@ -115,6 +115,7 @@ type logWriter struct {
 	random *rand.Rand
 	log    []loggedResult
 
+	twin     string
 	millis   int64
 	due      [][]byte // chores that are on their way, and may arrive twice
 	watching [3]*WatchList
@@ -123,6 +124,7 @@ type logWriter struct {
 
 func newLogWriter(t *testing.T, random *rand.Rand) *logWriter {
 	w := &logWriter{node: newNode(t), random: random, millis: 1_000_000}
+	w.twin = twinOfBan42(t)
 	w.Once = briefTokens
 	w.Retention.StreamBytes = 1 << 20
 	memory := 2000 + random.Int64N(30_000)
@@ -241,7 +243,7 @@ func (w *logWriter) draw(lines ...string) [][]byte {
 	for i, arg := range args {
 		switch string(arg) {
 		case "K":
-			args[i] = fmt.Append(nil, "k", w.random.IntN(7))
+			args[i] = w.drawKey()
 		case "V":
 			args[i] = w.drawValue()
 		case "T":
@@ -253,6 +255,18 @@ func (w *logWriter) draw(lines ...string) [][]byte {
 		}
 	}
 	return args
+}
+
+// drawKey has two keys with one hash among its seven.
+func (w *logWriter) drawKey() []byte {
+	switch n := w.random.IntN(7); n {
+	case 0:
+		return []byte("ban:42")
+	case 1:
+		return []byte(w.twin)
+	default:
+		return fmt.Append(nil, "k", n)
+	}
 }
 
 func (w *logWriter) drawValue() []byte {
@@ -336,8 +350,10 @@ func (r *logReplayer) orderNext() {
 		return
 	}
 	op := r.Parse(r.log[next].command)
-	r.open = append(r.open, &replayedOp{Op: op, footprint: op.Footprint(), wantsReply: r.random.IntN(2) == 0})
+	footprint := op.Footprint()
 	op.Order(wire.Slot(next + 1))
+	footprint.Ties = slices.Concat(footprint.Ties, op.LateTies())
+	r.open = append(r.open, &replayedOp{Op: op, footprint: footprint, wantsReply: r.random.IntN(2) == 0})
 }
 
 func (r *logReplayer) tryToRun(i int) {
@@ -370,9 +386,9 @@ func (o *replayedOp) waitsFor(earlier *replayedOp) bool {
 	if earlier.footprint.Scope == replica.Total {
 		return true
 	}
-	own := slices.Concat(o.footprint.Hashes, o.footprint.Ties)
+	own := slices.Concat(o.footprint.IDs, o.footprint.Ties)
 	shared := func(hash uint64) bool { return slices.Contains(own, hash) }
-	return slices.ContainsFunc(earlier.footprint.Hashes, shared) || slices.ContainsFunc(earlier.footprint.Ties, shared)
+	return slices.ContainsFunc(earlier.footprint.IDs, shared) || slices.ContainsFunc(earlier.footprint.Ties, shared)
 }
 
 func savedLines(state *kvtest.State) (lines []string) {

@@ -47,8 +47,16 @@ func (n *node) order(command []byte) replica.Op {
 	op := n.Parse(command)
 	n.slot++
 	op.Order(n.slot)
-	return op
+	return orderedOp{op, op.LateTies()}
 }
+
+// An orderedOp keeps the late ties that it had when it was ordered.
+type orderedOp struct {
+	replica.Op
+	lateTies []uint64
+}
+
+func (o orderedOp) LateTies() []uint64 { return o.lateTies }
 
 func (n *node) apply(command []byte) []byte {
 	op := n.order(command)
@@ -250,6 +258,37 @@ func TestAnyAllowedOrderGivesOneResult(t *testing.T) {
 	}
 }
 
+// The first release watched keys by their hashes, so its entries tie together keys that have the same one.
+func TestKeysWithOneHashGiveOneResultUnderTheFirstReleasesWatches(t *testing.T) {
+	keys := []string{"ban:42", twinOfBan42(t)}
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		inOrder, shuffled := newNode(t), newNode(t)
+		for range 3 {
+			var ops []replica.Op
+			var want []string
+			for range 6 {
+				key := keys[random.IntN(2)]
+				command := [][]byte{
+					encode(t, "INCR "+key),
+					encode(t, "INCR "+key),
+					encode(t, "WATCH "+key),
+					ifUnchangedV1(encode(t, "EXEC 2 INCR other"), key, inOrder.slot),
+				}[random.IntN(4)]
+				want = append(want, string(inOrder.apply(command)))
+				ops = append(ops, shuffled.order(command))
+			}
+			if got := runShuffled(shuffled, ops, random); !slices.Equal(got, want) {
+				t.Fatalf("seed %d: got %q, want %q", seed, got, want)
+			}
+			shuffled.restart()
+		}
+		if !reflect.DeepEqual(inOrder.state.Clone(), shuffled.state.Clone()) {
+			t.Fatalf("seed %d: the saved states differ", seed)
+		}
+	}
+}
+
 func randomCommand(t *testing.T, random *rand.Rand, n *node) []byte {
 	a, b := random.IntN(8), random.IntN(8)
 	switch random.IntN(16) {
@@ -277,10 +316,12 @@ func randomCommand(t *testing.T, random *rand.Rand, n *node) []byte {
 // runShuffled runs ops in a random order that their footprints allow.
 func runShuffled(n *node, ops []replica.Op, random *rand.Rand) []string {
 	replies := make([]string, len(ops))
-	names := func(i int) []uint64 { return slices.Concat(ops[i].Footprint().Hashes, ops[i].Footprint().Ties) }
+	names := func(i int) []uint64 {
+		return slices.Concat(ops[i].Footprint().IDs, ops[i].Footprint().Ties, ops[i].LateTies())
+	}
 	for settled := 0; settled < len(ops); {
 		i := settled + random.IntN(len(ops)-settled)
-		free := replies[i] == ""
+		free := replies[i] == "" && (i == settled || ops[i].Footprint().Scope == replica.Keyed)
 		for j := settled; j < i && free; j++ {
 			free = replies[j] != "" || !slices.ContainsFunc(names(j), func(name uint64) bool { return slices.Contains(names(i), name) })
 		}

@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"cmp"
+	"hash/maphash"
 	"slices"
 
 	"github.com/perchdb/perch/internal/gate"
@@ -21,10 +22,12 @@ type op struct {
 	body
 	watched []byte // the list of a command of formWatching
 	stopped bool   // by a watch: see guardedOp
+	listed  bool   // it is part of a watchOp
 	retry   retry  // if it is a ONCE write
 
 	keys   [][]byte
 	hashes []uint64
+	ids    []uint64 // see keyID
 	ties   []uint64 // the token's first, if there is a token
 
 	size       int // of its encoding
@@ -61,6 +64,7 @@ type op struct {
 	room struct {
 		args    [3][]byte
 		hashes  [1]uint64
+		ids     [1]uint64
 		ties    [2]uint64
 		changes [1]change
 	}
@@ -82,6 +86,7 @@ func (m *Machine) parseOp(encoded []byte) (o *op, err error) {
 	}
 	*o = op{machine: m, size: len(encoded), user: replica.Unmetered, allowance: unmetered, lax: true}
 	o.args, o.hashes, o.ties, o.changes = o.room.args[:0], o.room.hashes[:0], o.room.ties[:0], o.room.changes[:0]
+	o.ids = o.room.ids[:0]
 	if encoded[0] == formWatching {
 		if o.watched, encoded, _ = cutField(encoded[1:]); len(encoded) == 0 || len(o.watched)%watchedSize != 0 {
 			return nil, errUnreadable
@@ -115,8 +120,10 @@ func (o *op) findFootprint(conn uint64) {
 	o.connection = conn
 	o.keys = o.command.Keys.Of(o.args)
 	o.hashes = slices.Grow(o.hashes, len(o.keys))
+	o.ids = slices.Grow(o.ids, len(o.keys))
 	for _, key := range o.keys {
 		o.hashes = append(o.hashes, gate.Hash(key))
+		o.ids = append(o.ids, keyID(key))
 	}
 	if len(o.token) > 0 {
 		o.ties = append(o.ties, tokenTie(o.token))
@@ -130,10 +137,20 @@ func (o *op) findFootprint(conn uint64) {
 	eachWatched(o.watched, func(w hashWatch) { o.ties = append(o.ties, w.hash) })
 }
 
+var idSeed = maphash.MakeSeed()
+
+// keyID stands for a key in replica.Footprint.IDs. It decides only which commands wait for
+// each other, and never a result, so each process has a secret seed of its own.
+func keyID(key []byte) uint64 { return maphash.Bytes(idSeed, key) }
+
 func (o *op) Footprint() replica.Footprint {
+	scope := o.command.scope(o.keys)
+	if o.watchesByHash() {
+		scope = replica.Prefix
+	}
 	return replica.Footprint{
-		Keys: o.keys, Hashes: o.hashes, Ties: o.ties,
-		Writes: o.command.Kind == Write && o.command.Keys != noKeys, Blind: o.needsNoRead(), Scope: o.command.scope(o.keys), User: o.user,
+		Keys: o.keys, Hashes: o.hashes, IDs: o.ids, Ties: o.ties,
+		Writes: o.command.Kind == Write && o.command.Keys != noKeys, Blind: o.needsNoRead(), Scope: scope, User: o.user,
 	}
 }
 
@@ -149,6 +166,17 @@ func (o *op) Order(slot wire.Slot) {
 	if o.once() {
 		o.orderOnce()
 	}
+	if o.watchesByHash() {
+		o.machine.watches.newest = slot
+	}
+}
+
+// LateTies orders the command by its keys' hashes too, while a watch of the first release may be in force.
+func (o *op) LateTies() []uint64 {
+	if o.machine.watches.newest > o.horizon {
+		return o.hashes
+	}
+	return nil
 }
 
 func (o *op) Run(wantReply bool) []byte {
@@ -243,6 +271,7 @@ type inert struct{}
 
 func (inert) Footprint() replica.Footprint                         { return replica.Footprint{} }
 func (inert) Order(wire.Slot)                                      {}
+func (inert) LateTies() []uint64                                   { return nil }
 func (inert) Run(bool) []byte                                      { return resp.AppendStatus(nil, "OK") }
 func (inert) Load()                                                {}
 func (inert) NeedsDisk(bool) bool                                  { return false }

@@ -24,8 +24,8 @@ var (
 //	formGuarded | list:64 | size | hash:64… | the EXEC
 //	formUnwatch | list:64
 //
-// The hashes are those of the watched keys, and order the EXEC with writes to them. There are none
-// if any WATCH failed, or was never answered. Such an EXEC replies null.
+// The hashes are those of the watched keys. This release only counts them, but earlier ones order the EXEC
+// by them. There are none if any WATCH failed, or was never answered. Such an EXEC replies null.
 type WatchList struct {
 	id          uint64
 	hashes      []byte
@@ -99,10 +99,8 @@ func (m *Machine) parseWatchOp(command []byte) replica.Op {
 	}
 	if form == formWatch {
 		owner, _ := cutOwner(rest)
+		o.listed = true
 		return &watchOp{op: o, id: id, account: owner}
-	}
-	for hash := range slices.Chunk(hashes, 8) {
-		o.ties = append(o.ties, binary.BigEndian.Uint64(hash))
 	}
 	return &guardedOp{op: o, id: id, watchedKeys: len(hashes) / 8}
 }
@@ -157,6 +155,17 @@ func (o *guardedOp) Order(slot wire.Slot) {
 	o.op.Order(slot)
 	o.expired = o.machine.watchTable.expire(o.horizon)
 	o.released = o.machine.watchTable.release(o.id)
+}
+
+// LateTies orders the EXEC with the writes to the keys that it watches.
+func (o *guardedOp) LateTies() []uint64 {
+	ties := slices.Clone(o.op.LateTies())
+	for _, w := range o.released {
+		for _, k := range w.keys {
+			ties = append(ties, k.id)
+		}
+	}
+	return ties
 }
 
 func (o *guardedOp) Run(wantReply bool) []byte {

@@ -46,6 +46,9 @@ type Op interface {
 	// Order is called in log order, once the slot is chosen.
 	Order(slot wire.Slot)
 
+	// LateTies is asked after Order. It returns more ties, which depend on the slots before this one.
+	LateTies() []uint64
+
 	// NeedsDisk is asked once the command is released. For as long as it says yes, Load is
 	// called to read one key from the disk, so that Run need not.
 	NeedsDisk(wantReply bool) bool
@@ -70,10 +73,14 @@ type Footprint struct {
 	Keys   [][]byte
 	Hashes []uint64 // gate.Hash of each key
 
+	// IDs stand for the keys in the order of commands. They differ between nodes, and nobody can
+	// make two keys with one ID. So no user can make another's writes wait by choosing its keys.
+	IDs []uint64
+
 	// Ties order the command with others that have the same tie, as a shared
 	// key would, but hold no reads and have no responders. A ONCE token is one,
-	// and so is a connection whose writes must become visible in order. So is the hash
-	// of a watched key: ties and hashes are matched with each other too.
+	// and so is a connection whose writes must become visible in order. So is the ID
+	// of a watched key: ties and IDs are matched with each other too.
 	Ties []uint64
 
 	// Writes says that the command may change its keys.

@@ -30,14 +30,17 @@ type warmth struct {
 	parsed []*slot
 	keys   [][]byte
 	hashes []uint64
+	ids    []uint64
 }
 
 // gather takes the keys of the first few slots, and returns the last of those.
 func (w *warmth) gather(slots []*slot) (last wire.Slot) {
 	clear(w.keys)
 	w.keys, w.hashes = w.keys[:0], w.hashes[:0]
+	w.ids = w.ids[:0]
 	for _, s := range slots[:min(len(slots), warmKeys)] {
 		w.keys, w.hashes = append(w.keys, s.footprint.Keys...), append(w.hashes, s.footprint.Hashes...)
+		w.ids = append(w.ids, s.footprint.IDs...)
 		if last = s.number; len(w.keys) >= warmKeys {
 			break
 		}
@@ -69,7 +72,7 @@ func (r *Replica) parseAll(count int, command func(i int) []byte) []*slot {
 func (r *Replica) warmToChoose(number wire.Slot) {
 	if w := &r.warmth; number > w.chosen {
 		w.chosen = w.gather(r.slots[number-r.settled.slot-1:])
-		r.tracker.Warm(w.hashes)
+		r.tracker.Warm(w.ids)
 	}
 }
 
@@ -77,7 +80,7 @@ func (r *Replica) warmToChoose(number wire.Slot) {
 func (r *Replica) warmToRun(number wire.Slot) {
 	if w := &r.warmth; number > w.released {
 		w.released = w.gather(r.slots[number-r.settled.slot-1:])
-		r.tracker.Warm(w.hashes)
+		r.tracker.Warm(w.ids)
 		r.cfg.Gate.Warm(w.keys, w.hashes)
 		if r.cfg.Hints != nil {
 			r.cfg.Hints.Prefetch(w.keys, w.hashes)

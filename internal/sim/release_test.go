@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -96,6 +97,20 @@ func TestR5WritesToOneKeyAreCarriedOutInOrder(t *testing.T) {
 		leader.set("k", "second")
 		w.Run(time.Second)
 		leader.get("k")
+	})
+}
+
+func TestAWatchedExecIsCarriedOutAfterAnEarlierWriteToItsKey(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		leader, _ := w.cast()
+		leader.set("k", "first")
+		var list *kv.WatchList
+		leader.Watch([]string{"k"}, func(watched *kv.WatchList) { list = watched })
+		w.Await("the key is watched", answerWithin, func() bool { return list != nil })
+		slowUserAt(leader).hold("k", 300*ms)
+		if exec := leader.SendIfUnchanged(list, transaction("SET other 1")).Wait(); exec.OK() {
+			w.Failf("wrong answer: %v passed a change to its watched key", exec)
+		}
 	})
 }
 

@@ -172,8 +172,20 @@ func TestAKeyWhoseHashIsAChainsNumberHoldsUpNoChain(t *testing.T) {
 }
 
 func TestAKeyWithAnothersHashHoldsUpNoOtherKeys(t *testing.T) {
-	knownbug.Shows(t, "collision-stalls-writes", "the other user's slowest write", func(t *testing.T) {
-		deleteSlowly(t, banTwin, func(n *Node) { n.send("SET", banKey, "cheating") })
+	deleteSlowly(t, banTwin, func(n *Node) { n.send("SET", banKey, "cheating") })
+}
+
+// The transaction must see the key as of its own slot, so the next write to that key waits for it.
+func TestASlowTransactionThatReadsAnothersKeyHoldsUpNoOtherKeys(t *testing.T) {
+	knownbug.Shows(t, "slow-transaction-holds-a-key-it-reads", "the other user's slowest write", func(t *testing.T) {
+		var keys []string
+		underAttack(t, func(a *attack) { keys = storeKeysOnDisk(a) }, func(a *attack) {
+			leader, _ := heat(a.World, "met")
+			a.send(leader, 1, transaction("GET "+banKey, "DEL "+strings.Join(keys, " "))...)
+			a.Run(50 * ms)
+			leader.send("SET", banKey, "cheating")
+			a.expect("ok")
+		})
 	})
 }
 

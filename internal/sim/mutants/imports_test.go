@@ -38,7 +38,7 @@ func init() {
 			{"kv.watchTable.noteChange", `k.changed = slot`, ``},
 		}},
 		{"watch/exec_is_tied_to_its_keys", "kv.TestWatchesGiveOneResultInAnyAllowedOrder", unitTest, []patch{
-			{"kv.Machine.parseWatchOp", `append(o.ties, binary.BigEndian.Uint64(hash))`, `append(o.ties, uint64(len(hash)))`},
+			{"kv.guardedOp.LateTies", `append(ties, k.id)`, `append(ties, uint64(len(k.key)))`},
 		}},
 		{"watch/only_settled_watches_save_a_change", "kv.TestWatchesGiveOneResultInAnyAllowedOrder", unitTest, []patch{
 			{"kv.watchTable.saveChange", ` || k.savedHolders == 0`, ``},
