@@ -43,6 +43,10 @@ type Retention struct {
 
 	// StreamAge, unless zero, is the age at which entries go whatever the size.
 	StreamAge time.Duration
+
+	// Disks, if set, reports whether writes are being refused for want of space, and the longest
+	// stream that this node's disk could ever hold, or zero. See squeeze.
+	Disks func() (full bool, streamRoom uint64)
 }
 
 // A Machine gives commands their meaning. It implements replica.Machine.
@@ -71,6 +75,7 @@ type Machine struct {
 	watches   watches
 	deadlines deadlines
 	stream    stream
+	squeeze   squeeze
 
 	watchTable *watchTable
 	fences     fences
@@ -137,6 +142,7 @@ func (m *Machine) Reload() {
 	m.deadlines = loadDeadlines(m.state)
 	m.largeHeaders = largeHeaders{}
 	m.stream = loadStream(m.state)
+	m.squeeze.flushed = 0
 	m.tip.publish(&m.stream)
 	m.tokenBytes.Store(m.tokens.memory() + m.watches.memory())
 }
@@ -175,7 +181,8 @@ func (m *Machine) Chores(now wire.Time) (chores [][]byte) {
 	m.tokens.sweep(sweptPerChores)
 	m.watches.sweep(m.tokens.settled, sweptPerChores)
 	m.tokenBytes.Store(m.tokens.memory() + m.watches.memory())
-	trimTo := m.stream.excess(m.Retention.StreamBytes)
+	m.squeeze.review(now.Mono, &m.Retention)
+	trimTo := max(m.stream.excess(m.squeeze.limit(&m.Retention)), m.squeeze.flushedThrough(now.Mono))
 	if now.Wall != 0 {
 		chores = m.deadlines.due(m.state, now.Wall.Milliseconds(), m.stream.last)
 		trimTo = max(trimTo, m.stream.aged(now.Wall, m.Retention.StreamAge))

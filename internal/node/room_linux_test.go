@@ -6,11 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"testing"
-	"time"
 
 	"github.com/redis/go-redis/v9"
-
-	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
 // formOnSmallDisk has the only node mount a file system of its own, in a namespace that ends with it.
@@ -55,15 +52,24 @@ func TestFullDiskRefusesWritesUntilKeysAreDeleted(t *testing.T) {
 
 // The stream and the log may each take more than this disk, and keep every value that was overwritten.
 func TestOverwritesLeaveNoDiskFullForGood(t *testing.T) {
-	t.Parallel()
-	knownbug.MayShow(t, "one-user-fills-every-disk", "writes do not resume|it never happened", func(t *testing.T) {
-		c := emptyCluster(t, "a")
-		client := c.formOnSmallDisk()
-		c.fillDisk(client, func() string { return "k" })
-		c.eventually("all is deleted", func() bool { return client.FlushAll(t.Context()).Err() == nil })
-		time.Sleep(3 * time.Second)
-		if err := client.Set(t.Context(), "k", "v", 0).Err(); err != nil {
-			t.Fatalf("writes do not resume: %v", err)
-		}
-	})
+	c := newCluster(t, "a")
+	client := c.formOnSmallDisk()
+	c.fillDisk(client, func() string { return "k" })
+	c.eventually("all is deleted", func() bool { return client.FlushAll(t.Context()).Err() == nil })
+	c.eventually("writes resume", func() bool { return client.Set(t.Context(), "k", "v", 0).Err() == nil })
+}
+
+// Nothing has to be deleted for that, and the disk then takes its own size in overwrites.
+func TestWritesResumeByThemselvesAfterOverwrites(t *testing.T) {
+	c := newCluster(t, "a")
+	client := c.formOnSmallDisk()
+	c.expect("a", "OK", "SET", "kept", "v")
+	c.fillDisk(client, func() string { return "k" })
+	random := rand.NewChaCha8([32]byte{1})
+	value := make([]byte, 512<<10)
+	for range 384 {
+		_, _ = random.Read(value) // It never fails.
+		c.eventually("an overwrite is taken", func() bool { return client.Set(t.Context(), "k", value, 0).Err() == nil })
+	}
+	c.expect("a", "v", "GET", "kept")
 }

@@ -59,6 +59,9 @@ func (r *Replica) clusterRoom() Room {
 	return Exhausted
 }
 
+// DisksAreFull reports whether this node is refusing writes for want of space.
+func (r *Replica) DisksAreFull() bool { return r.life.room != Ample }
+
 // pace notes a write that starts. Even a deletion takes space, and news of a disk takes a few tenths of a second
 // to reach the origins. At full speed, the writes that are still taken would use up the headroom in that time.
 func (r *Replica) pace(t *ticket) {

@@ -42,6 +42,9 @@ type Node struct {
 	// DiskTight says that the disk is too small for rewrites at full speed.
 	DiskTight bool
 
+	// StreamRoom, unless zero, is the longest stream that the disk could hold.
+	StreamRoom uint64
+
 	// Warming has the node believe that its data is not yet in memory.
 	Warming bool
 

@@ -126,6 +126,7 @@ func newProcess(n *Node) *process {
 		Tuning:         w.options.Tuning,
 	}, boot)
 	p.machine.Retention.TokenMemory = p.replica.LeastTokenMemory
+	p.machine.Retention.Disks = func() (bool, uint64) { return p.replica.DisksAreFull(), n.StreamRoom }
 	return p
 }
 

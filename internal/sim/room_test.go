@@ -2,6 +2,7 @@ package sim
 
 import (
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -115,6 +116,74 @@ func TestRewritesSlowDownOnFullDisks(t *testing.T) {
 			})
 		})
 	}
+}
+
+// streamLength returns how many entries of the stream the leader has saved, a second from now.
+func streamLength(w *World) (entries int) {
+	w.Run(time.Second)
+	w.AwaitLeader().process.store.Scan(replica.Records, []byte("s"), []byte("t"), func(_, _ []byte) bool {
+		entries++
+		return true
+	})
+	return entries
+}
+
+// overwrite adds a hundred entries of about 1 kB to the stream.
+func overwrite(n *Node) {
+	for range 100 {
+		n.set("k", strings.Repeat("v", 1000))
+	}
+}
+
+func TestAStreamThatCannotFitGivesWayOnceTheDisksAreFull(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, _ := w.cast()
+		for _, n := range w.Nodes() {
+			n.StreamRoom = 40_000
+		}
+		w.Run(time.Second)
+		overwrite(leader)
+		if entries := streamLength(w); entries < 100 {
+			w.Failf("wrong answer: the disks have room, and only %d entries are kept", entries)
+		}
+		setRoom(replica.Scarce, w.Nodes()...)
+		if entries := streamLength(w); entries > 25 {
+			w.Failf("unbounded: the disks are full, and %d entries are kept", entries)
+		}
+		setRoom(replica.Ample, w.Nodes()...)
+		overwrite(leader)
+		if entries := streamLength(w); entries > 25 || entries < 15 {
+			w.Failf("unbounded: the disks were full before, and %d entries are kept", entries)
+		}
+	})
+}
+
+// Other programs may have taken the space, so the stream stays until an operator has deleted all else in vain.
+func TestAStreamThatCouldFitGivesWayOnlyAfterAFlush(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, _ := w.cast()
+		for _, n := range w.Nodes() {
+			n.StreamRoom = 1 << 30
+		}
+		mustKeepAll := func(when string) {
+			if entries := streamLength(w); entries < 100 {
+				w.Failf("wrong answer: %s, only %d entries are kept", when, entries)
+			}
+		}
+		overwrite(leader)
+		mustTake(w, "FLUSHALL")
+		w.Run(time.Second)
+		setRoom(replica.Scarce, w.Nodes()...)
+		w.Run(12 * time.Second)
+		mustKeepAll("after a FLUSHALL that came before the disks were full")
+		mustTake(w, "FLUSHALL")
+		w.Run(5 * time.Second)
+		mustKeepAll("before the keys have had time to give back their space")
+		w.Run(5 * time.Second)
+		if entries := streamLength(w); entries > 1 {
+			w.Failf("unbounded: the disks are full, and %d entries are kept", entries)
+		}
+	})
 }
 
 func TestWatchesAreRefusedWithDeletions(t *testing.T) {

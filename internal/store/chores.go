@@ -37,17 +37,18 @@ func (s *Store) chores(now time.Time) error {
 	}
 	s.space.used.Store(int64(state.db.Metrics().DiskSpaceUsage()))
 	s.space.logged.Store(int64(s.log.db.Metrics().DiskSpaceUsage()))
+	retention := s.logRetention()
 	if s.Room() == replica.Exhausted {
-		return s.log.trim(durable, min(s.options.LogRetention, s.space.headroom.Load()/compactionShare))
+		return s.log.trim(durable, min(retention, s.space.headroom.Load()/compactionShare))
 	}
 	// A peer that is taking a snapshot will need the log from there on, but one
 	// that never finishes must not fill the disk, and so take this node out as well.
 	const snapshotGrace, reserve = 16, 3
-	if usage, err := s.folder.fs.GetDiskUsage(s.folder.dir); err == nil && usage.AvailBytes < uint64(reserve*s.options.LogRetention) {
-		return s.log.trim(durable, s.options.LogRetention)
+	if usage, err := s.folder.fs.GetDiskUsage(s.folder.dir); err == nil && usage.AvailBytes < uint64(reserve*retention) {
+		return s.log.trim(durable, retention)
 	}
-	if err := s.log.trim(min(durable, s.offers.oldest()), s.options.LogRetention); err != nil {
+	if err := s.log.trim(min(durable, s.offers.oldest()), retention); err != nil {
 		return err
 	}
-	return s.log.trim(durable, snapshotGrace*s.options.LogRetention)
+	return s.log.trim(durable, snapshotGrace*retention)
 }

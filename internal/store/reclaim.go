@@ -60,7 +60,7 @@ func (s *Store) reclaim() {
 func (s *Store) reclaimOnce() (err error) {
 	state := s.acquireView().state
 	defer state.release()
-	for kind, end := range state.garbage.take(s.options.LogRetention / 4) {
+	for kind, end := range state.garbage.take(s.logRetention() / 4) {
 		if lower, upper := bounds(replica.Records, []byte{kind}, end); len(upper) > len(lower) {
 			err = errors.Join(err, s.compact(state.db, lower, upper))
 		}

@@ -17,6 +17,7 @@ import (
 // disk free, its headroom, and gives way in steps as that is used up:
 //
 //	free space below   what happens
+//	twice the headroom the log is kept to an eighth of the disk
 //	the headroom       writes that add data are refused, and deleted data is compacted away
 //	a quarter of it    deletions are refused too, and the log is cut short
 //	an eighth of it    compactions give up, and leave the rest to the log and the write buffers
@@ -24,6 +25,7 @@ import (
 // Another program may fill the disk all the same. A start needs room too, so the file RESERVE
 // holds some, and a start that needs it removes the file.
 const (
+	logShare        = 8
 	exhaustedShare  = 4
 	compactionShare = 8
 
@@ -47,6 +49,8 @@ type space struct {
 	used           atomic.Int64  // by the state
 	logged         atomic.Int64  // by the log
 	tight          atomic.Bool
+	logRoom        atomic.Int64 // the most that the log may keep, or zero while there is plenty free
+	streamRoom     atomic.Int64
 }
 
 // Room says how full the disk is. Any goroutine may call it.
@@ -55,6 +59,19 @@ func (s *Store) Room() replica.Room { return replica.Room(s.space.room.Load()) }
 // IsTight reports whether writes at full speed could use up the free space before they are
 // refused. Any goroutine may call it.
 func (s *Store) IsTight() bool { return s.space.tight.Load() }
+
+// StreamRoom returns about the longest stream that the disk could hold, if there were no keys and no other
+// programs. It is zero if that is not known. Any goroutine may call it.
+func (s *Store) StreamRoom() uint64 { return uint64(s.space.streamRoom.Load()) }
+
+// logRetention is Options.LogRetention, unless that is too much for a disk that is filling.
+// The log is kept only for peers that fall behind, and those can take a snapshot instead.
+func (s *Store) logRetention() int64 {
+	if room := s.space.logRoom.Load(); room > 0 {
+		return min(s.options.LogRetention, room)
+	}
+	return s.options.LogRetention
+}
 
 func (s *Store) diskUsage() (free, total int64) {
 	usage, err := s.folder.fs.GetDiskUsage(s.folder.dir)
@@ -83,6 +100,14 @@ func (s *Store) measureSpace() (total int64) {
 		room = replica.Scarce
 	}
 	s.space.tight.Store(total > 0 && free < min(wanted, maxOvershoot))
+	var logRoom int64
+	if free < 2*headroom {
+		logRoom = available / logShare
+	}
+	s.space.logRoom.Store(logRoom)
+	buffers := 2 * queuedMemtables * s.options.memtableSize()
+	others := min(wanted, total/3) + s.reserveSize(total) + buffers + min(s.options.LogRetention, total/logShare)
+	s.space.streamRoom.Store(max(total-others, 0))
 	s.space.free.Store(free)
 	s.space.headroom.Store(headroom)
 	s.space.room.Store(uint32(room))

@@ -99,6 +99,25 @@ func TestOnlyAStartOnAFullDiskTakesTheReserve(t *testing.T) {
 	eventually(t, "a new reserve", reserved)
 }
 
+func TestALogThatIsTooLongForItsDiskGivesBackRoom(t *testing.T) {
+	disk := &smallDisk{FS: vfs.NewMem()}
+	options := testOptions(disk)
+	options.LogRetention = 1 << 30
+	d := start(t, options)
+	for range 200 {
+		d.put(keyOf(0), randomValue(200<<10))
+		d.save()
+	}
+	must(t, d.log.db.Flush())
+	eventually(t, "the log to be trimmed", func() bool {
+		files, err := d.log.extents()
+		return err == nil && files.sizeAfter(0) < smallDiskSize/3
+	})
+	if room := d.StreamRoom(); room < smallDiskSize/4 || room > smallDiskSize/2 {
+		t.Errorf("the stream has room for %d bytes", room)
+	}
+}
+
 // crowdedDisk is a large one that other programs have nearly filled.
 type crowdedDisk struct{ vfs.FS }
 

@@ -24,6 +24,18 @@ func init() {
 		{"room/watches_take_room", "sim.TestWatchesAreRefusedWithDeletions", unbounded, []patch{
 			{"kv.Command.needsRoom", `c.Kind == Watch`, `false`},
 		}},
+		{"room/a_stream_that_cannot_fit_gives_way", "sim.TestAStreamThatCannotFitGivesWayOnceTheDisksAreFull", unbounded, []patch{
+			{"kv.squeeze.limit", `s.squeezed`, `false`},
+		}},
+		{"room/the_stream_stays_while_there_is_room", "sim.TestAStreamThatCannotFitGivesWayOnceTheDisksAreFull", wrongAnswer, []patch{
+			{"kv.squeeze.review", `s.squeezed || full`, `true`},
+		}},
+		{"room/the_stream_follows_a_flush", "sim.TestAStreamThatCouldFitGivesWayOnlyAfterAFlush", unbounded, []patch{
+			{"kv.op.Settle", `o.command.Keys == everything`, `false`},
+		}},
+		{"room/the_stream_outlasts_an_ordinary_flush", "sim.TestAStreamThatCouldFitGivesWayOnlyAfterAFlush", wrongAnswer, []patch{
+			{"kv.squeeze.review", `!full`, `false`},
+		}},
 		{"room/a_minority_stops_nothing", "sim.TestAFullDiskStopsWritesOnlyIfItsVoterIsNeeded", noProgress, []patch{
 			{"replica.Replica.clusterRoom", `r.countVoters(saying(0))-scarce >= r.chosen.view.Majority()`, `false`},
 		}},
