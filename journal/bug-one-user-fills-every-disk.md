@@ -1,6 +1,6 @@
 # One user could fill every disk, and no node could start again
 
-Status: partly fixed.
+Status: fixed.
 
 **How it showed.** With disks of 300 MB, a user who could write one prefix stored about 240 MB. All three nodes exited, and each start failed
 with "no space left on device". So nothing could be read, and nothing could be deleted.
@@ -27,7 +27,7 @@ has the compactions and the reserve, and `TestFullDisksAreToldAsOOMUnlessAnEarli
 
 **The cost.** The headroom and the reserve, of up to 144 MiB, hold no data. Reports have two more flags.
 
-**What remains.**
+**The limits.**
 - No user has a share of the disk, so the refusal falls on all who write until the offender's keys are deleted.
 - A minority whose disks are smaller than the rest still runs out and exits. To wait for it would let one disk stop the cluster.
 - A folder that an earlier release filled has no reserve, and needs some megabytes freed by hand.
@@ -41,5 +41,14 @@ with `DELIFEQ` and long arguments, with `WATCH` from a user who may only read, a
 
 None of the five then stopped a node, though one run came within 7 MB. The tests are `TestRewritesSlowDownOnFullDisks` and `TestWatchesAreRefusedWithDeletions` in `internal/sim`, with more mutants `room/*`,
 `TestALargeDiskWithLittleFreeCountsAsASmallOne` in `internal/store`, and `TestFullDiskRefusesWritesUntilKeysAreDeleted`, which runs a real node where a user may mount a file system.
-One case remains. With the default `log_max_size` and `--log-retention` on such a disk, overwrites of one key filled it with stream and log, and neither `DEL` nor `FLUSHALL` ended the `OOM`.
-`TestOverwritesLeaveNoDiskFullForGood` shows that, and is expected to fail. To trim the stream by itself, Perch would have to drop entries that it was told to keep.
+
+**Overwrites.** With the default `log_max_size` and `--log-retention` on such a disk, overwrites of one key filled it with stream and log, and neither `DEL` nor `FLUSHALL` ended the `OOM`. Both now give way.
+- With under twice its headroom free, a node keeps its log to an eighth of the space that other programs leave. A peer that needs more takes a snapshot.
+- The stream is clients' data, so it gives way only once writes are refused (`kv/squeeze.go`). If the leader's disk could not hold `log_max_size` even when empty, the stream is then kept to half of what it could hold.
+  That goes by the disk's size and not by its free space, or another program that filled the disk would cost the whole stream.
+- If writes are still refused 10 s after a `FLUSHALL`, the entries before that go. This covers a disk that other programs have nearly filled, and a leader whose disk is larger than the others'.
+
+Each trim is an ordinary entry that the leader proposes, so replicas cannot differ. The cost is that on such a disk a consumer can be told sooner that its position has been trimmed.
+
+The tests are `TestOverwritesLeaveNoDiskFullForGood` and `TestWritesResumeByThemselvesAfterOverwrites` in `internal/node`, and `TestALogThatIsTooLongForItsDiskGivesBackRoom` in `internal/store`.
+The first used to look once, 3 s after its `FLUSHALL`. It now waits as the other tests of real nodes do, and the times are asserted in `internal/sim`, by `TestAStreamThat*` and four mutants `room/*`.

@@ -178,6 +178,7 @@ func (q *quote) Estimate(depth replica.Depth) replica.Estimate {
 	o := q.op
 	e := estimator{quote: q, depth: depth, Estimate: replica.Estimate{Known: true, Connection: o.connection}}
 	e.Work = o.entryWork()
+	e.Keys = len(o.keys)
 	e.Effort = workPerArgument*len(o.args) + workPerLookup*len(o.keys) // to parse it
 	q.variable = false
 	q.growth = q.growth[:0]

@@ -25,6 +25,15 @@ const (
 	// largeWrite run out of processor time first, which is for pressure to deal with.
 	floodBytes = 8 << 20
 	largeWrite = 4 << 10
+
+	// While several users write, a heavy one is held back for a disk from sharedFloodBytes on, lest it
+	// take that node from the others. A disk that takes less, or has saved nothing for diskHang, is sick.
+	sharedFloodBytes = 1 << 20
+	diskHang         = 5 * time.Second
+	sharingMemory    = time.Minute
+
+	// When the disk has caught up, an origin may have this share of a second's log in flight.
+	resumeShare = 8
 )
 
 var errCostly = fmt.Errorf("%w: this user has too much work in flight, on large values or many keys", ErrTryAgain)
@@ -48,6 +57,10 @@ type intake struct {
 	count, bytes int // of the commands in all lines
 
 	pacedUntil time.Duration // on the monotonic clock: see pace
+
+	lastUser    admission.User // whose command ran last, not counting chores
+	sharedUntil time.Duration  // on the awake clock: see noteUser
+	hasRun      bool           // lastUser is set
 }
 
 // A line is one user's waiting commands, oldest first.
@@ -72,6 +85,7 @@ type ticket struct {
 	loadedAt time.Duration // when to estimate it at the earliest
 	excess   int           // as last estimated
 	reserved int
+	keys     int
 }
 
 // take starts a command at once, or puts it in its user's line.
@@ -79,6 +93,8 @@ func (r *Replica) take(t *ticket) {
 	in, user := &r.intake, t.quote.User()
 	estimate := t.quote.Estimate(Glance)
 	t.connection = estimate.Connection
+	t.keys = estimate.Keys
+	r.expectWide(user, t.keys)
 	t.arrived = r.now.Mono
 	t.account = in.accounts.Open(user, t.size)
 
@@ -115,25 +131,61 @@ func (r *Replica) mayPass(t *ticket, l *line, excess int) bool {
 //
 // A write needs only a majority's disks, so the slowest one slows nobody down. Under a flood
 // it would fall behind until its node lost its lease. A disk that is sick cannot hold the log
-// below floodBytes, so its node loses its lease as before, and then no longer counts.
+// below the rate of a flood, so its node loses its lease as before, and then no longer counts.
 func (r *Replica) feedsFlood(t *ticket) bool {
-	if t.read || t.size < largeWrite || r.awake >= r.pressure.floodUntil {
+	if t.read || r.awake >= r.pressure.floodUntil || r.intake.accounts.IsLight(t.quote.User()) {
 		return false
 	}
-	if t.account.HasOneOpen() || r.intake.accounts.IsLight(t.quote.User()) {
+	if !r.isShared() && (t.size < largeWrite || t.account.HasOneOpen()) {
 		return false
 	}
 	// If all that had waited went at once, it would fill the disk again before any report came.
-	return r.outrunsADisk() || float64(r.origin.bytes) >= leastWindow.bytes
+	window := min(leastWindow.bytes, r.pressure.received.bytes/resumeShare)
+	return r.outrunsADisk() || float64(r.origin.bytes) >= window
 }
 
 // outrunsADisk reports whether the log is a flood, and some holder's disk is not keeping up.
 func (r *Replica) outrunsADisk() bool {
-	if r.pressure.received.bytes < floodBytes {
-		return false
+	rate := r.pressure.received.bytes
+	flood := rate >= floodBytes
+	sharedFlood := rate >= sharedFloodBytes && r.isShared()
+	filling := func(p *peer) bool {
+		switch {
+		case p.silent || !p.is(wire.DiskFilling):
+			return false
+		case flood && p.is(wire.Leased):
+			return true
+		case !sharedFlood || r.awake > p.savedAt+diskHang:
+			return false
+		}
+		// A node may have handed back its lease because of that disk, and still take its clients' writes.
+		return p.is(wire.Leased) || p.is(wire.Current)
 	}
-	filling := func(p *peer) bool { return !p.silent && p.is(wire.DiskFilling|wire.Leased) }
 	return filling(r.self) || slices.ContainsFunc(r.peers, filling)
+}
+
+// noteUser is told whose command has run.
+func (r *Replica) noteUser(user admission.User) {
+	in := &r.intake
+	if user == Unmetered {
+		return
+	}
+	if in.hasRun && user != in.lastUser {
+		in.sharedUntil = r.awake + sharingMemory
+	}
+	in.lastUser = user
+	in.hasRun = true
+}
+
+// isShared reports whether the log has lately had commands of more than one user.
+func (r *Replica) isShared() bool { return r.awake < r.intake.sharedUntil }
+
+// noteSaves keeps p.savedAt up to date.
+func (r *Replica) noteSaves(p *peer) {
+	if p.report.Accepted != p.saved {
+		p.saved = p.report.Accepted
+		p.savedAt = r.awake
+	}
 }
 
 // hasRoom reports whether a command with so much excess work may start. Like a bulk load, a heavy
@@ -146,6 +198,8 @@ func (r *Replica) hasRoom(t *ticket, excess int) bool {
 	case excess == 0:
 		return true
 	case !accounts.Fits(t.account, excess):
+		return false
+	case !t.read && t.keys >= admission.WideKeys && !accounts.FitsWide(t.account, excess):
 		return false
 	case t.read || excess < bulkyExcess || accounts.IsLight(t.quote.User()):
 		return true

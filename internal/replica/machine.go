@@ -136,6 +136,7 @@ const (
 // An Estimate is the most that a command should cost.
 type Estimate struct {
 	Work   int
+	Keys   int  // how many it names
 	Known  bool // false if a Glance gave up
 	OnDisk bool // it did so because a key was not in memory
 	Effort int  // the work of making the estimate

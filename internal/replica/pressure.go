@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -50,6 +51,9 @@ const (
 	// Leases are then lengthened too, by up to this much, if grants have been late.
 	longestStretch = 300 * time.Millisecond
 	stretchMemory  = 5 * time.Second
+
+	// A command of many keys lengthens them for this long, which is enough for it to run.
+	wideMemory = 500 * time.Millisecond
 )
 
 // leastWindow is what an origin may always have in flight. A cluster at ordinary load
@@ -92,7 +96,8 @@ type pressure struct {
 	refusingUntil          time.Duration // there has lately been no room for a write
 	linkFullUntil          time.Duration // see watchLeaderLink
 	linkFullFor            time.Duration // for how long it has been seen so, since it last was not
-	floodUntil             time.Duration // large writes have lately outrun a disk: see feedsFlood
+	floodUntil             time.Duration // writes have lately outrun a disk: see feedsFlood
+	wideUntil              time.Duration // see expectWide
 	seemingSince, seemedAt time.Duration // the first and last signs of the latest overload
 
 	burdened bool // see wire.Burdened
@@ -117,6 +122,10 @@ func (r *Replica) weighPressure() {
 	p.stretch = max(p.stretch-p.stretch/(stretchMemory/beat), r.queueExcuse(min(r.generalDelay(), longestStretch)))
 	if waiting := r.origin.waiting; len(waiting) > 0 && r.now.Mono > waiting[0].since+due {
 		p.until = r.awake + pressureMemory
+	}
+	r.noteSaves(r.self)
+	for _, peer := range r.peers {
+		r.noteSaves(peer)
 	}
 	if r.outrunsADisk() {
 		p.floodUntil = r.awake + pressureMemory
@@ -261,8 +270,19 @@ func (r *Replica) freezeExcuse() time.Duration {
 	return 0
 }
 
+// expectWide is told of each command that arrives. One of thousands of keys may hold up every node's loop
+// before any grant has been late. So leases are lengthened at once, unless such commands have proved quick.
+func (r *Replica) expectWide(user admission.User, keys int) {
+	if keys >= admission.WideKeys && !r.intake.accounts.RunsWideQuickly(user) {
+		r.pressure.wideUntil = r.awake + wideMemory
+	}
+}
+
 // leaseMargin grows before the lease would lapse, because reads that must go elsewhere
 // would add to the overload. Where grants are prompt, a heavy log lengthens no stall.
 func (r *Replica) leaseMargin() time.Duration {
+	if r.awake < r.pressure.wideUntil {
+		return r.cfg.Tuning.LeaseMargin + longestStretch
+	}
 	return r.cfg.Tuning.LeaseMargin + min(2*r.pressure.stretch, longestStretch)
 }

@@ -128,11 +128,13 @@ func streamLength(w *World) (entries int) {
 	return entries
 }
 
-// overwrite adds a hundred entries of about 1 kB to the stream.
+// overwrite adds a hundred entries of about 1 kB to the stream. They are off the record, since
+// the checker would look for them there.
 func overwrite(n *Node) {
 	for range 100 {
-		n.set("k", strings.Repeat("v", 1000))
+		n.SendAs(offender, 0, []string{"SET", "k", strings.Repeat("v", 1000)}, func([]byte, error) {})
 	}
+	n.world.Run(time.Second)
 }
 
 func TestAStreamThatCannotFitGivesWayOnceTheDisksAreFull(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/policy/schedule"
 	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/wire"
 )
 
 const offender kv.Owner = 7
@@ -189,6 +190,80 @@ func TestASlowTransactionThatReadsAnothersKeyHoldsUpNoOtherKeys(t *testing.T) {
 	})
 }
 
+func widestWrite() []string {
+	write := []string{"MSET"}
+	for i := range kv.MaxWrittenKeys {
+		write = append(write, fmt.Sprint("k", i), "")
+	}
+	return write
+}
+
+// Receiving takes no simulated time, so a pause stands for what the first such writes do to a starved node.
+func TestLeasesAreLongerOnlyUntilWritesOfManyKeysProveQuick(t *testing.T) {
+	t.Parallel()
+	playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
+		return Play(Options{Seed: seed, Voters: 3, RoundTrip: 2 * ms, Trace: trace}, func(w *World) {
+			a := &attack{World: w, answers: map[string]int{}}
+			leader, others := w.cast()
+			lapsesAfterAWrite := func() bool {
+				w.Run(2 * time.Second)
+				a.send(leader, 1, widestWrite()...)
+				w.Run(100 * ms)
+				for _, n := range others {
+					n.Pause()
+				}
+				w.Run(400 * ms)
+				lapsed := !leader.Status().Flags.Has(wire.Leased)
+				for _, n := range others {
+					n.Wake()
+				}
+				a.await()
+				return lapsed
+			}
+			if lapsesAfterAWrite() {
+				w.Failf("too soon: the lease lapsed behind the first write of many keys")
+			}
+			if !lapsesAfterAWrite() {
+				w.Failf("too slow: leases are still long, although such writes are quick here")
+			}
+		})
+	})
+}
+
+// On these processors one write of 10,000 keys takes about 90 ms.
+func TestWritesOfManyKeysTakeNoLeaseFromStarvedNodes(t *testing.T) {
+	t.Parallel()
+	write := widestWrite()
+	playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
+		return Play(Options{Seed: seed, Voters: 3, RoundTrip: 2 * ms, Trace: trace}, func(w *World) {
+			a := &attack{World: w, answers: map[string]int{}}
+			w.cast()
+			load := w.StartLoad("victim:", loadGap, w.Nodes())
+			w.Run(warmUp)
+			for _, n := range w.Nodes() {
+				n.WorkTime = 12 * usualHardware.WorkTime
+			}
+			start, before := w.Now(), w.Counters()
+			for range 4 {
+				a.pipeline(6, write...)
+				w.Run(time.Second)
+			}
+			a.await()
+			end := w.Now()
+			load.Stop()
+
+			figures := load.Measure(start, end, w.Nodes()...)
+			t.Logf("longest turn of a loop: %v; victim: %v; offender: %v", w.longestWork, figures, a.answers)
+			if lapses := w.Counters().LeaseLapses - before.LeaseLapses; lapses > 0 {
+				w.Failf("too slow: %d leases lapsed", lapses)
+			}
+			if figures.FailedWrites+figures.Refused > 0 || a.answers["ok"] < 4 {
+				w.Failf("no progress: the other user had %v, and the offender %v", figures, a.answers)
+			}
+		})
+	})
+}
+
 func TestTheExpiryOfManyKeysOnDiskTakesNoLease(t *testing.T) {
 	underAttack(t, func(a *attack) { storeKeysOnDisk(a, "PX", "3000") }, func(a *attack) {
 		a.Await("the last key expires", 5*time.Second, func() bool { return a.Nodes()[0].process.peek("EXISTS", "large:999") == ":0\r\n" })
@@ -232,20 +307,69 @@ func TestAFloodDoesNotOutrunTheSlowestDisk(t *testing.T) {
 	})
 }
 
-// Heavy users are held back for one slow disk only while the log brings 8 MiB a second.
+// withOneSlowDisk gives a voter a disk that takes 4 MiB a second.
+func withOneSlowDisk(maxBacklog int) func(*attack) {
+	return func(a *attack) {
+		slowest := a.Others(a.AwaitLeader())[1]
+		slowest.DiskRate = 4 << 20
+		slowest.MaxBacklog = maxBacklog
+	}
+}
+
 func TestASmallerFloodDoesNotOutrunAVerySlowDisk(t *testing.T) {
-	knownbug.Shows(t, "flood-outruns-one-slow-disk", "the other user had|the other user's slowest write", func(t *testing.T) {
-		oneSlowDisk := func(a *attack) {
-			slowest := a.Others(a.AwaitLeader())[1]
-			slowest.DiskRate = 4 << 20
-			slowest.MaxBacklog = 8 << 20
+	underAttack(t, withOneSlowDisk(8<<20), func(a *attack) {
+		value := strings.Repeat("v", 50_000)
+		for range 400 {
+			a.pipeline(1, "SETNX", "k", value)
+			a.Run(20 * ms)
 		}
-		underAttack(t, oneSlowDisk, func(a *attack) {
+	})
+}
+
+func TestAFloodOfSmallWritesDoesNotOutrunAVerySlowDisk(t *testing.T) {
+	underAttack(t, withOneSlowDisk(8<<20), func(a *attack) {
+		value := strings.Repeat("v", 3500)
+		for range 400 {
+			a.pipeline(14, "SETNX", "k", value)
+			a.Run(20 * ms)
+		}
+	})
+}
+
+// The backlog is that of the smallest node.
+func TestLargeWritesOneAtATimeDoNotOutrunAVerySlowDisk(t *testing.T) {
+	underAttack(t, withOneSlowDisk(14<<20), func(a *attack) {
+		value := strings.Repeat("v", 500_000)
+		for end := a.Now() + 8*time.Second; a.Now() < end; a.await() {
+			a.pipeline(1, "SETNX", "k", value)
+		}
+	})
+}
+
+// One voter's broken disk is no reason to go on refusing anybody.
+func TestAHungDiskHoldsBackAHeavyUserOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
+		return Play(Options{Seed: seed, Voters: 3, RoundTrip: 20 * ms, Trace: trace}, func(w *World) {
+			a := &attack{World: w, answers: map[string]int{}}
+			leader, others := w.cast()
+			others[1].DiskHangs = true
 			value := strings.Repeat("v", 50_000)
-			for range 400 {
-				a.pipeline(1, "SETNX", "k", value)
-				a.Run(20 * ms)
+			write := func(seconds int) {
+				for range 100 * seconds {
+					a.send(leader, 1, "SETNX", "k", value)
+					leader.send("SET", "other", "1")
+					a.Run(10 * ms)
+				}
 			}
+			write(7)
+			clear(a.answers)
+			write(2)
+			if a.answers["ok"] < 180 {
+				w.Failf("too slow: of 200 writes, the heavy user had %v", a.answers)
+			}
+			others[1].DiskHangs = false
+			a.await()
 		})
 	})
 }

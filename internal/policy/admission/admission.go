@@ -26,6 +26,16 @@ const (
 	// counts double. That halves the share of the loop, and leaves bulk loads their speed.
 	LongWork = 8 << 20
 
+	// WideKeys is the number of keys from which a command is called wide. Units of work assume an idle
+	// processor. On a node that is short of one, each step of a wide command holds up the renewal of
+	// leases for tens of milliseconds. So wide commands are priced by the time that they really take.
+	WideKeys = 4000
+
+	// Running a wide write is about one part in wideCostFactor of what it costs a node, which also parses,
+	// marks, saves and compacts its keys. No more than maxWideRun counts, as the node may have been paused.
+	wideCostFactor = 8
+	maxWideRun     = 50 * time.Millisecond
+
 	// A user is light if another has had lightFactor times its load, over about loadMemory.
 	lightFactor = 4
 	loadMemory  = 5 * time.Second
@@ -61,6 +71,10 @@ type Account struct {
 	open, bytes int // the commands that this node has taken and not finished
 	inFlight    int // those of them that it has sent on
 	reserved    int // their estimated excess
+
+	// slowness is how many times their usual debt the user's wide commands have lately cost here.
+	// It is at least one, or else zero because none has run yet.
+	slowness float64
 
 	debt   int
 	recent float64 // all work, fading over loadMemory
@@ -98,6 +112,14 @@ func (s *Accounts) Fits(a *Account, excess int) bool {
 	return a.reserved+a.debt+excess <= s.window
 }
 
+// FitsWide is what a wide command must pass besides Fits. A user's first one goes alone.
+func (s *Accounts) FitsWide(a *Account, excess int) bool {
+	if a.reserved == 0 {
+		return true
+	}
+	return a.slowness > 0 && int(a.slowness*float64(a.reserved+excess))+a.debt <= s.window
+}
+
 // Reserve notes that an open command is now in flight, and returns how many of the user's are.
 func (a *Account) Reserve(excess int) (inFlight int) {
 	a.reserved += excess
@@ -128,6 +150,25 @@ func (s *Accounts) Charge(user User, work, size int) {
 		a.debt += Excess(work, size)
 	}
 	a.recent += float64(work)
+}
+
+// ChargeWide goes with Charge, and raises the debt for a wide command to what it really cost.
+func (s *Accounts) ChargeWide(user User, work int, took time.Duration) {
+	a := s.of(user)
+	usual := 2 * work
+	cost := max(int(repayRate*wideCostFactor*min(took, maxWideRun).Seconds()), usual)
+	a.debt += cost - usual
+
+	// One run that was spared by luck says little, so the slowness rises at once and falls in steps.
+	slowness := float64(cost) / float64(usual)
+	a.slowness = max(slowness, (3*a.slowness+slowness)/4)
+}
+
+// RunsWideQuickly reports whether the user's wide commands are known to take about their usual time here.
+func (s *Accounts) RunsWideQuickly(user User) bool {
+	const tolerated = 3
+	a := s.byUser[user]
+	return a != nil && a.slowness > 0 && a.slowness < tolerated
 }
 
 // Age repays debts, and forgets idle users.

@@ -25,10 +25,40 @@ func init() {
 			{"replica.Replica.Spares", `return `, `return false && `},
 		}},
 		{"work/floods_spare_the_slowest_disk", "sim.TestAFloodDoesNotOutrunTheSlowestDisk", stall, []patch{
-			{"replica.Replica.outrunsADisk", `r.pressure.received.bytes < floodBytes`, `true`},
+			{"replica.Replica.outrunsADisk", `p.silent || !p.is(wire.DiskFilling)`, `true`},
 		}},
-		{"work/floods_resume_slowly", "sim.TestAFloodDoesNotOutrunTheSlowestDisk", stall, []patch{
-			{"replica.Replica.feedsFlood", `float64(r.origin.bytes) >= leastWindow.bytes`, `false`},
+		{"work/small_floods_spare_a_shared_disk", "sim.TestASmallerFloodDoesNotOutrunAVerySlowDisk", stall, []patch{
+			{"replica.Replica.outrunsADisk", `r.isShared()`, `false`},
+		}},
+		{"work/small_floods_resume_more_slowly", "sim.TestASmallerFloodDoesNotOutrunAVerySlowDisk", stall, []patch{
+			{"replica.Replica.feedsFlood", `r.pressure.received.bytes/resumeShare`, `leastWindow.bytes`},
+		}},
+		{"work/small_writes_are_a_flood_too", "sim.TestAFloodOfSmallWritesDoesNotOutrunAVerySlowDisk", stall, []patch{
+			{"replica.Replica.feedsFlood", `!r.isShared()`, `true`},
+		}},
+		{"work/single_writes_are_a_flood_too", "sim.TestLargeWritesOneAtATimeDoNotOutrunAVerySlowDisk", stall, []patch{
+			{"replica.Replica.feedsFlood", `!r.isShared()`, `true`},
+		}},
+		{"work/floods_spare_a_node_that_rests", "sim.TestLargeWritesOneAtATimeDoNotOutrunAVerySlowDisk", stall, []patch{
+			{"replica.Replica.outrunsADisk", `p.is(wire.Current)`, `false`},
+		}},
+		{"work/a_hung_disk_is_not_waited_for", "sim.TestAHungDiskHoldsBackAHeavyUserOnlyBriefly", timing, []patch{
+			{"replica.Replica.outrunsADisk", `r.awake > p.savedAt+diskHang`, `false`},
+		}},
+		{"work/wide_writes_lengthen_leases", "sim.TestLeasesAreLongerOnlyUntilWritesOfManyKeysProveQuick", timing, []patch{
+			{"replica.Replica.leaseMargin", `r.awake < r.pressure.wideUntil`, `false`},
+		}},
+		{"work/quick_wide_writes_lengthen_no_lease", "sim.TestLeasesAreLongerOnlyUntilWritesOfManyKeysProveQuick", timing, []patch{
+			{"replica.Replica.expectWide", `!r.intake.accounts.RunsWideQuickly(user)`, `true`},
+		}},
+		{"work/wide_writes_are_timed", "sim.TestWritesOfManyKeysTakeNoLeaseFromStarvedNodes", stall, []patch{
+			{"replica.Replica.runTimed", `r.cfg.Stopwatch()-start`, `start-start`},
+		}},
+		{"work/wide_writes_have_a_window", "sim.TestWritesOfManyKeysTakeNoLeaseFromStarvedNodes", stall, []patch{
+			{"replica.Replica.hasRoom", `t.keys >= admission.WideKeys`, `false`},
+		}},
+		{"work/floods_resume_slowly", "sim.TestASmallerFloodDoesNotOutrunAVerySlowDisk", stall, []patch{
+			{"replica.Replica.feedsFlood", `float64(r.origin.bytes) >= window`, `window < 0`},
 		}},
 		{"work/line_keeps_a_connections_order", "sim.TestACostlyCommandKeepsItsPlaceInItsPipeline", wrongAnswer, []patch{
 			{"replica.Replica.mayPass", `l.connections[t.connection] > 0`, `false`},
