@@ -19,4 +19,4 @@ These suspicions proved true: [a low limit on open files](bug-low-limit-on-open-
 [writes of many keys](bug-many-keys-take-leases.md), [a restart with less memory](bug-restart-loads-every-token.md), [a flood on one slow disk](bug-flood-outruns-one-slow-disk.md)
 and [a flood of hellos](bug-hellos-evict-a-caller.md).
 
-One more was seen once, in [the check from outside](outside-check-4.md), and not traced. In the row `every-subscriber` of `TestAbuse`, 8 of another user's 194 new connections were closed, on starved cores. A longer run passed.
+One more was seen once, in [the check from outside](outside-check-4.md): another user's new connections were closed in the row `every-subscriber` of `TestAbuse`. It has since been [traced and fixed](bug-one-user-leaves-too-few-connections.md).

@@ -50,7 +50,10 @@ func (s *Server) shareOf(user string) *share {
 		sh.buffered.limit -= sh.buffered.limit / 4 // even on the smallest node, that leaves room for the largest value
 		sh.buffered.kept = s.keptMemory()
 		sh.buffered.parent = s.commonMemory
-		sh.maxConnections -= sh.maxConnections / 8
+		// The eighth that is kept is split among all the others, and most of them may be idle.
+		// So one user must also leave enough for any other to reach an eighth.
+		eighth := sh.maxConnections / 8
+		sh.maxConnections -= eighth + max(eighth-s.keptPlaces(), 0)
 		sh.scans = newScanTurns(2)
 	}
 	s.shares[user] = sh

@@ -103,13 +103,23 @@ func TestTwoUsersCannotShutOutAThird(t *testing.T) {
 	}
 	for range 2 { // every place is given back
 		taken := [][]*client{takeAll("first"), takeAll("second"), takeAll("third")}
-		if got := fmt.Sprint(len(taken[0]), len(taken[1]), len(taken[2])); got != "28 2 2" {
+		if got := fmt.Sprint(len(taken[0]), len(taken[1]), len(taken[2])); got != "26 4 2" {
 			t.Fatalf("the users got %s connections", got)
 		}
 		for _, c := range slices.Concat(taken...) {
 			check(t, c.Close())
 		}
 		n.eventually("they have gone", func() bool { return n.Stats().Connections == 0 })
+	}
+}
+
+func TestIdleUsersDoNotShrinkWhatOneUserLeavesAnother(t *testing.T) {
+	const places = 64
+	n := startNode(t, Options{MaxConnections: places, Users: threeUsers(t)})
+	for n.dial().send("AUTH first "+password).reply() == "+OK" {
+	}
+	for range places / 8 {
+		n.as("second")
 	}
 }
 
