@@ -23,7 +23,7 @@ filled to the last byte. All three started, answered reads and took a `FLUSHALL`
 A first version refused deletions only when a majority had used up three quarters of its headroom. A flood of deletions of absent keys then filled the fullest of three disks. Now one voter is enough.
 
 **The tests.** `TestFullDisksRefuseOnlyWhatAddsData` and `TestAFullDiskStopsWritesOnlyIfItsVoterIsNeeded` in `internal/sim`, with the mutants `room/*`. `space_test.go` in `internal/store`
-has the compactions and the reserve, and `TestFullDisksAreToldAsOOMUnlessAnEarlierCopyMayHaveRun` in `internal/server` the replies.
+has the compactions and the reserve, and each of its tests was seen to fail with its guard removed by hand, and `TestFullDisksAreToldAsOOMUnlessAnEarlierCopyMayHaveRun` in `internal/server` the replies.
 
 **The cost.** The headroom and the reserve, of up to 144 MiB, hold no data. Reports have two more flags.
 

@@ -94,7 +94,7 @@ func (r *Replica) take(t *ticket) {
 	estimate := t.quote.Estimate(Glance)
 	t.connection = estimate.Connection
 	t.keys = estimate.Keys
-	r.expectWide(user, t.keys)
+	r.expectWide(user, t.keys, wideMemory)
 	t.arrived = r.now.Mono
 	t.account = in.accounts.Open(user, t.size)
 

@@ -52,7 +52,8 @@ const (
 	longestStretch = 300 * time.Millisecond
 	stretchMemory  = 5 * time.Second
 
-	// A command of many keys lengthens them for this long, which is enough for it to run.
+	// A command of many keys lengthens them for this long, which is enough for it to run. One
+	// that has run slowly does so for stretchMemory.
 	wideMemory = 500 * time.Millisecond
 )
 
@@ -270,11 +271,11 @@ func (r *Replica) freezeExcuse() time.Duration {
 	return 0
 }
 
-// expectWide is told of each command that arrives. One of thousands of keys may hold up every node's loop
-// before any grant has been late. So leases are lengthened at once, unless such commands have proved quick.
-func (r *Replica) expectWide(user admission.User, keys int) {
+// expectWide is told of each command. One of thousands of keys may hold up every node's loop before any
+// grant has been late. So leases are lengthened at once, for a time, unless such commands have proved quick.
+func (r *Replica) expectWide(user admission.User, keys int, during time.Duration) {
 	if keys >= admission.WideKeys && !r.intake.accounts.RunsWideQuickly(user) {
-		r.pressure.wideUntil = r.awake + wideMemory
+		r.pressure.wideUntil = max(r.pressure.wideUntil, r.awake+during)
 	}
 }
 
