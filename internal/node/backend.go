@@ -22,14 +22,20 @@ func (l *loop) Submit(command []byte, place *sequence.Place, done replica.Done) 
 
 // Read implements server.Backend.
 func (n *node) Read(command []byte, done replica.Done) {
-	// A read costs many times more by way of another node. To send that way all that an
-	// overloaded node has would keep it from getting its lease back, and take theirs too.
-	// One that sits out wants no lease, and is back at once if a neighbour loses its own.
-	if n.turnstile.thronged.Load() && !n.gate.Leased(n.now()) && !n.Status().SittingOut {
+	if n.seemsOverloaded() && !n.allowance.take(command, n.now().Mono) {
 		done(nil, errOverloaded)
 		return
 	}
 	n.offer(request{command: command, done: done, read: true})
+}
+
+// seemsOverloaded reports whether the node should be sparing with the reads that it passes on.
+//
+// A read costs many times more by way of another node. To send that way all that an
+// overloaded node has would keep it from getting its lease back, and take theirs too.
+// One that sits out wants no lease, and is back at once if a neighbour loses its own.
+func (n *node) seemsOverloaded() bool {
+	return n.turnstile.thronged.Load() && !n.gate.Leased(n.now()) && !n.Status().SittingOut
 }
 
 func (l *loop) offer(r request) {

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/kv"
@@ -19,11 +20,50 @@ func TestAThrongedNodePassesReadsOnOnlyIfItSitsOut(t *testing.T) {
 		n := &node{loop: &loop{now: now, requests: queue.NewFair[admission.User, request](1<<20, queue.NewBell())}, gate: gate.New(now, 1, 0), turnstile: newTurnstile()}
 		n.status.Store(&replica.Status{SittingOut: sittingOut})
 		n.turnstile.thronged.Store(true)
+		n.allowance.fullAt = now().Mono + fullAllowance // it is spent
 		refused := false
 		n.Read([]byte("GET k"), func([]byte, error) { refused = true })
 		if refused == sittingOut {
 			t.Errorf("sitting out: %t; refused: %t", sittingOut, refused)
 		}
+	}
+}
+
+func TestAThrongedNodePassesOnABacklogAndShedsAFlood(t *testing.T) {
+	clock := wire.Time{Mono: 1}
+	now := func() wire.Time { return clock }
+	n := &node{loop: &loop{now: now, requests: queue.New[request](clientShare.limit, queue.NewBell())}, gate: gate.New(now, 1, 0), turnstile: newTurnstile()}
+	n.status.Store(&replica.Status{})
+	n.turnstile.thronged.Store(true)
+	passedOn := func(reads int) int {
+		for range reads {
+			n.Read([]byte("GET k"), func([]byte, error) { reads-- })
+		}
+		return reads
+	}
+	const backlog = 10_000 // a freeze of 5 s, at 2,000 reads a second
+	if got := passedOn(backlog); got != backlog {
+		t.Errorf("of a backlog of %d reads, it passed on %d", backlog, got)
+	}
+	passedOn(100_000)
+	clock.Mono += time.Second
+	if got := passedOn(100_000); got != 1000 {
+		t.Errorf("in one second of a flood, it passed on %d reads", got)
+	}
+}
+
+func TestAReadThatAFreezeKeptFromTheLoopIsNotShed(t *testing.T) {
+	const woken = 3 * time.Second
+	var l loop
+	if l.shedsAsLate(request{read: true}, woken) {
+		t.Error("the read was shed")
+	}
+	if !l.shedsAsLate(request{}, woken) {
+		t.Error("a write was started with no time left")
+	}
+	l.allowance.fullAt = woken + fullAllowance
+	if !l.shedsAsLate(request{read: true}, woken) {
+		t.Error("a late read was passed on in a flood")
 	}
 }
 

@@ -75,6 +75,8 @@ type loop struct {
 	leaving atomic.Bool
 	left    chan struct{} // closed once the replica has left
 
+	allowance allowance
+
 	status atomic.Pointer[replica.Status]
 	rounds atomic.Uint64
 
@@ -293,7 +295,7 @@ func (l *loop) takeSomeRequests(bytes int) (count int) {
 		switch {
 		case r.place.Vetoed():
 			r.done(nil, server.ErrBehindRefusal)
-		case now-r.arrived > maxWait:
+		case l.shedsAsLate(r, now):
 			r.done(nil, errOverloaded)
 		case r.read:
 			l.replica.Read(r.command, r.done)
@@ -305,6 +307,14 @@ func (l *loop) takeSomeRequests(bytes int) (count int) {
 	}
 	clear(l.batch)
 	return len(l.batch)
+}
+
+// shedsAsLate reports whether a command has waited too long. A late read does no harm, so the allowance may cover it.
+func (l *loop) shedsAsLate(r request, now time.Duration) bool {
+	if now-r.arrived <= maxWait {
+		return false
+	}
+	return !r.read || !l.allowance.take(r.command, now)
 }
 
 // restore is the one place where the loop waits for the disk. A node that needs

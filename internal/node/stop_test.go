@@ -8,8 +8,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
 // Behind a balancer, a stock client takes a closed connection to another node. It passes an error to its caller.
@@ -45,35 +43,33 @@ func TestAPlainClientIsClosedAtSIGTERMAndGetsNoRefusal(t *testing.T) {
 
 // The node wakes without a lease, but its peers are healthy and could answer for it.
 func TestAShortFreezeFailsNoRead(t *testing.T) {
-	knownbug.MayShow(t, "stock-reads-fail-in-a-freeze", "NOLEASE", func(t *testing.T) {
-		c := formed(t, "a", "b", "c")
-		c.await(ready, c.names()...)
-		var sockets []net.Conn
-		for range 200 {
-			socket, err := net.Dial("tcp", c.node("a").Client)
-			c.check(err)
-			t.Cleanup(func() { _ = socket.Close() })
-			sockets = append(sockets, socket)
-		}
-		c.pause("a")
-		const reads = 10
-		for _, socket := range sockets {
-			_, err := fmt.Fprint(socket, strings.Repeat("EXISTS k\r\n", reads))
-			c.check(err)
-		}
-		time.Sleep(2 * time.Second)
-		c.signal(syscall.SIGCONT, "a")
-		for _, socket := range sockets {
-			c.check(socket.SetDeadline(time.Now().Add(patience)))
-			replies := bufio.NewReader(socket)
-			for range reads {
-				reply, err := replies.ReadString('\n')
-				if reply != ":0\r\n" {
-					t.Fatalf("a read got %q, %v", reply, err)
-				}
+	c := formed(t, "a", "b", "c")
+	c.await(ready, c.names()...)
+	var sockets []net.Conn
+	for range 200 {
+		socket, err := net.Dial("tcp", c.node("a").Client)
+		c.check(err)
+		t.Cleanup(func() { _ = socket.Close() })
+		sockets = append(sockets, socket)
+	}
+	c.pause("a")
+	const reads = 10
+	for _, socket := range sockets {
+		_, err := fmt.Fprint(socket, strings.Repeat("EXISTS k\r\n", reads))
+		c.check(err)
+	}
+	time.Sleep(2 * time.Second)
+	c.signal(syscall.SIGCONT, "a")
+	for _, socket := range sockets {
+		c.check(socket.SetDeadline(time.Now().Add(patience)))
+		replies := bufio.NewReader(socket)
+		for range reads {
+			reply, err := replies.ReadString('\n')
+			if reply != ":0\r\n" {
+				t.Fatalf("a read got %q, %v", reply, err)
 			}
 		}
-	})
+	}
 }
 
 func TestCleanRestartBesideADeadVoter(t *testing.T) {
