@@ -99,24 +99,32 @@ func goDriver(t *testing.T) string {
 
 // driverCommand returns nil if the client is not installed.
 func driverCommand(t *testing.T, client string) []string {
-	dir := t.TempDir()
 	switch client {
 	case "redis-py":
+		return scriptCommand(t, client, "driver.py")
+	case "ioredis", "node-redis":
+		return scriptCommand(t, client, "driver.mjs")
+	}
+	return []string{goDriver(t)}
+}
+
+// scriptCommand runs a script with a client's settings. It returns nil if the client is not installed.
+func scriptCommand(t *testing.T, client, script string) []string {
+	dir := t.TempDir()
+	if client == "redis-py" {
 		const python = "/usr/bin/python3"
 		if exec.Command(python, "-c", "import redis").Run() != nil {
 			return nil
 		}
-		return []string{python, fillIn(t, dir, "driver.py", "# PAGE", settingsOf(t, client))}
-	case "ioredis", "node-redis":
-		modules, err := filepath.Abs("testdata/node/node_modules")
-		check(t, err)
-		if _, err := os.Stat(modules); err != nil {
-			return nil
-		}
-		check(t, os.Symlink(modules, filepath.Join(dir, "node_modules")))
-		return []string{"node", fillIn(t, dir, "driver.mjs", "// PAGE", settingsOf(t, client))}
+		return []string{python, fillIn(t, dir, script, "# PAGE", settingsOf(t, client))}
 	}
-	return []string{goDriver(t)}
+	modules, err := filepath.Abs("testdata/node/node_modules")
+	check(t, err)
+	if _, err := os.Stat(modules); err != nil {
+		return nil
+	}
+	check(t, os.Symlink(modules, filepath.Join(dir, "node_modules")))
+	return []string{"node", fillIn(t, dir, script, "// PAGE", settingsOf(t, client))}
 }
 
 // startDrivers returns once each client that is installed has shown that MULTI and MGET work.

@@ -207,11 +207,13 @@ func (s *stage) stopAndReturn(standIns ...string) {
 	}
 }
 
-// noReadGivenUp allows only the node's own refusals. One that wakes has no lease, and may refuse reads while it is busy.
+// noReadGivenUp allows only the refusals of a node whose peers do not answer in time, as on a starved machine. No read may be shed.
 func (s *stage) noReadGivenUp(since time.Time, when string) {
 	for _, d := range s.drivers {
 		_, failed := d.since(since, "read")
-		failed = slices.DeleteFunc(failed, func(r request) bool { return strings.Contains(r.failure, "NOLEASE") })
+		failed = slices.DeleteFunc(failed, func(r request) bool {
+			return strings.Contains(r.failure, "NOLEASE") && !strings.Contains(r.failure, "too much work waiting")
+		})
 		if len(failed) > 0 {
 			s.Errorf("%s: %s, reads: %s", d.Client, when, describe(failed))
 		}

@@ -41,6 +41,9 @@ type Lender interface {
 	// Unread returns how many bytes of input the kernel holds.
 	Unread() int
 
+	// Unacknowledged returns how many bytes of output the other machine is not yet known to have.
+	Unacknowledged() int
+
 	// Control calls f with the socket's descriptor, unless it is closed.
 	Control(f func(fd uintptr)) error
 

@@ -188,6 +188,11 @@ func (s *socket) Unread() int {
 	return n
 }
 
+func (s *socket) Unacknowledged() int {
+	n, _ := s.call(func(fd uintptr, _ []byte) (int, error) { return unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) }, nil)
+	return n
+}
+
 func (s *socket) Control(f func(fd uintptr)) error {
 	_, err := s.call(func(fd uintptr, _ []byte) (int, error) { f(fd); return 0, nil }, nil)
 	return err

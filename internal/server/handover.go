@@ -28,12 +28,16 @@ type Client struct {
 
 	// Region is set if the connection's name has a part such as "region=use", between commas.
 	Region string
+
+	// Follows is set if it has named a library that may hang up when it hears of a new master.
+	Follows bool
 }
 
 // mobility is the part of a connection that handovers use.
 type mobility struct {
-	opened time.Time
-	region atomic.Pointer[string]
+	opened  time.Time
+	region  atomic.Pointer[string]
+	library atomic.Uint32
 
 	// taking ends when no more input is to be read. The commands that have been taken are still answered.
 	taking  context.Context
@@ -45,6 +49,8 @@ type mobility struct {
 	// These are under the connection's mutex.
 	parked     []parkedCommand
 	pipeline   *pipeline      // the one that commands join
+	hasWritten bool           // one of its pipelines has begun
+	farewell   *farewell      // nil unless one is due or has been sent
 	unanswered int            // pending commands of pipelines that have begun
 	lull       *sequence.Lull // nil unless one is being looked for
 	leaving    bool           // it is to close at the next
@@ -68,6 +74,7 @@ func (c *conn) setName(name string) {
 
 func (c *conn) client() Client {
 	client := Client{Port: c.port, Opened: c.opened}
+	client.Follows = !c.uses(unnamedLibrary) && !c.uses(redisPy)
 	if region := c.region.Load(); region != nil {
 		client.Region = *region
 	}
@@ -107,7 +114,7 @@ func (s *Server) changeHolds(change func([]*Hold) []*Hold) {
 	s.holds.Store(new(change(slices.Clone(*s.holds.Load()))))
 }
 
-// Drain returns once the pipelines that began before the hold have ended, and been answered.
+// Drain returns once the pipelines that began before the hold have ended and been answered, and every farewell is settled.
 func (h *Hold) Drain(ctx context.Context) {
 	defer h.drained.Store(true)
 	lastSeen := map[*conn]time.Time{}
@@ -138,6 +145,9 @@ func (c *conn) isDrained() (drained, known bool) {
 	defer c.mu.Unlock()
 	if c.dead {
 		return true, true
+	}
+	if c.farewell != nil {
+		return c.farewell.settled.Load(), true
 	}
 	return !c.seekLull(true) && c.unanswered == 0, true
 }

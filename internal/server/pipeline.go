@@ -46,6 +46,7 @@ func (c *conn) leavePipeline(p *pending) {
 func (c *conn) beginPipeline(pl *pipeline) {
 	if !pl.begun {
 		pl.begun = true
+		c.hasWritten = true
 		c.unanswered += pl.pending
 	}
 }
@@ -69,7 +70,8 @@ func (c *conn) seekLull(urgent bool) bool {
 }
 
 func (c *conn) lookForLull() {
-	if !c.lull.Look(c.Input()) && !c.ending {
+	received, more := c.Input()
+	if !c.lull.Look(received, more, c.owesReplies()) && !c.ending {
 		if c.repliesDue != 0 && c.now().Mono >= c.repliesDue {
 			c.repliesDue = 0
 			c.lull.LetOut()
@@ -81,12 +83,22 @@ func (c *conn) lookForLull() {
 	c.repliesDue = 0
 	c.pipeline.ended.Store(true)
 	c.pipeline = &pipeline{}
+	if len(c.parked) == 0 { // A held connection must be read on, or nobody would see its client hang up.
+		c.bidFarewell()
+	}
 	if c.leaving {
 		c.stopTaking()
 	}
 }
 
-func (c *conn) withholdsReplies() bool { return c.lull != nil && c.lull.Withholds() && !c.ending }
+func (c *conn) owesReplies() bool { return c.pending > 0 || len(c.out) > 0 }
+
+func (c *conn) withholdsReplies() bool {
+	if c.farewell != nil {
+		return true // see sendFarewell
+	}
+	return c.lull != nil && c.lull.Withholds() && !c.ending
+}
 
 // limitWithholding sees that a lull does not keep a write's reply for longer than is promised.
 func (c *conn) limitWithholding(p *pending) {
@@ -105,6 +117,9 @@ func (c *conn) leave(urgent bool) {
 	defer c.mu.Unlock()
 	c.leaving = true
 	if c.hasResendableInQueue() { // those will run
+		c.beginPipeline(c.pipeline)
+	}
+	if c.hasWritten && len(c.parked) == 0 { // An earlier lull may have been inside a pipeline.
 		c.beginPipeline(c.pipeline)
 	}
 	if !c.seekLull(urgent) {

@@ -9,8 +9,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
 // A pipedClient runs on simulated time. Its replies must each be one line.
@@ -57,7 +55,7 @@ func (c *pipedClient) exchange(commands int, gap time.Duration, packets ...[]byt
 var partings = map[string]func(*node, *pipedClient){
 	"handover": func(n *node, c *pipedClient) {
 		hold := n.HoldWrites(everyClient)
-		ctx, cancel := context.WithTimeout(n.t.Context(), promised)
+		ctx, cancel := context.WithTimeout(n.t.Context(), 8*time.Second) // as package sentinel does
 		defer cancel()
 		hold.Drain(ctx)
 		synctest.Wait()
@@ -117,10 +115,8 @@ func TestNoPartingCutsAPipelineWithALatePacket(t *testing.T) {
 
 // To the server, this client looks exactly like one that is idle.
 func TestAHandoverCutsNoPipelineThatStallsForLong(t *testing.T) {
-	knownbug.Shows(t, "clean-stop-repeats-pipeline", "took effect, and would be sent again", func(t *testing.T) {
-		partAfter(t, 50*time.Millisecond, partings["handover"], func(c *pipedClient, key string) []string {
-			return c.exchange(2, time.Second, packet("INCR "+key), packet("SET seen 1"))
-		})
+	partAfter(t, 50*time.Millisecond, partings["handover"], func(c *pipedClient, key string) []string {
+		return c.exchange(2, time.Second, packet("INCR "+key), packet("SET seen 1"))
 	})
 }
 

@@ -1,11 +1,6 @@
 package server
 
-import (
-	"bytes"
-	"strings"
-
-	"github.com/perchdb/perch/internal/resp"
-)
+import "strings"
 
 // Two stock clients send a whole pipeline again, by themselves, when one of its replies is a refusal:
 //
@@ -24,20 +19,11 @@ func (r *request) refusalCode(loading bool) string {
 	return "TRYAGAIN"
 }
 
-// noteGoRedis takes a HELLO or a CLIENT SETINFO. go-redis can be told to keep its name to
-// itself, but it always opens with a HELLO in lower case.
-func (c *conn) noteGoRedis(args [][]byte) {
-	named := len(args) == 4 && resp.Is(args[2], "LIB-NAME") && bytes.HasPrefix(args[3], []byte("go-redis"))
-	if named || string(args[0]) == "hello" {
-		c.isGoRedis = true
-	}
-}
-
 // wording gives go-redis a tab after TRYAGAIN, in place of the space. It then passes the error to the
 // application, whose test for the prefix still holds. Only the client port has writes to protect.
 func (c *conn) wording(failure string) string {
 	reason, refused := strings.CutPrefix(failure, "TRYAGAIN ")
-	if refused && c.isGoRedis && c.port == ClientPort {
+	if refused && c.uses(goRedis) && c.port == ClientPort {
 		return "TRYAGAIN\t" + reason
 	}
 	return failure

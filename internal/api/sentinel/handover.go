@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// drainTime is longer than any write waits for its answer.
-	drainTime = 4 * time.Second
+	// drainTime allows over 3 s for the rest of a pipeline to arrive, and the remainder for its answers and its farewell.
+	drainTime = 8 * time.Second
 
 	// Clients get minNotice to act on an announcement, besides two round trips: one for the
 	// news to reach them by way of any sentinel, and one for their questions and their goodbye.
@@ -20,6 +20,9 @@ const (
 	// A connection that names its region is known to be a Sentinel client's. It is held until
 	// this long after the hold began, which leaves a write time to run within its promised 4 s.
 	namedHold = 2500 * time.Millisecond
+
+	// If such a connection's library also acts on announcements, it has this long to, however long the drain took.
+	followerNotice = 2 * time.Second
 
 	// lingerTime outlasts the 5 s by which Lettuce delays its reaction to an event.
 	lingerTime = 6500 * time.Millisecond
@@ -41,15 +44,19 @@ func (s *Sentinel) handOver(affected func(server.Client) bool, announce func()) 
 	all := s.server.HoldWrites(affected)
 	isNamed := func(c server.Client) bool { return c.Region != "" && affected(c) }
 	named := s.server.HoldWrites(isNamed)
-	defer named.Release()
+	isFollower := func(c server.Client) bool { return c.Follows && isNamed(c) }
+	defer s.server.HoldWrites(isFollower).Release()
 	ctx, cancel := context.WithTimeout(s.life, drainTime)
 	defer cancel()
 	all.Drain(ctx)
 
 	s.change(announce)
+	announced := time.Now()
 	s.waitForClients(s.notice(), affected)
 	all.Release()
 	s.waitForClients(namedHold-time.Since(began), isNamed)
+	named.Release()
+	s.waitForClients(followerNotice-time.Since(announced), isFollower)
 }
 
 // change publishes the result of an edit at once.

@@ -10,6 +10,10 @@ const (
 	// That outlasts a packet that was lost and sent again.
 	silentLooks = 20
 
+	// While the client is owed no reply, waiting delays nothing on its connection. So the silence must then be
+	// longer. It cannot be much longer, since the writes of other connections are held meanwhile.
+	idleLooks = 60
+
 	// A connection that many callers share may never be silent. Once it has been sending for
 	// silentLooks, it is enough that its input has ended with a whole command at so many looks
 	// in a row. The packets of one long pipeline hardly ever do.
@@ -21,6 +25,7 @@ const (
 
 	// A host that cannot wait refuses the rest of a long pipeline after
 	// refusingLooks, so that it ends sooner, and gives up after maxLooks.
+	// Both count from the first sign of a pipeline.
 	refusingLooks = 50
 	maxLooks      = 100
 )
@@ -44,6 +49,7 @@ type Lull struct {
 
 	received int  // the connection's count at the last look
 	more     bool // input was then waiting, or a command was incomplete
+	active   bool // some look has found input, or a reply that was owed
 
 	silent     int // looks in a row without input
 	firstInput int // the look that first saw any, or zero
@@ -51,14 +57,17 @@ type Lull struct {
 	withheld   int // looks since the replies were last let out
 }
 
-// Look takes what Connection.Input returns, and reports whether
-// the next command is to count as the first of a pipeline.
-func (l *Lull) Look(received int, more bool) bool {
+// Look takes what Connection.Input returns, and whether the client is owed a reply.
+// It reports whether the next command is to count as the first of a pipeline.
+func (l *Lull) Look(received int, more, owed bool) bool {
 	arrived := l.looks > 0 && received != l.received
 	l.looks++
 	l.received = received
 	l.more = more
-	if l.Urgent {
+	if arrived || more || owed {
+		l.active = true
+	}
+	if l.Urgent && l.active {
 		l.urgentLooks++
 	}
 	if arrived && l.firstInput == 0 {
@@ -75,11 +84,18 @@ func (l *Lull) Look(received int, more bool) bool {
 		l.silent++
 	}
 	l.withheld++
+	if !l.active {
+		l.withheld = 1
+	}
 	if l.withheld > withholdingLooks && l.silent == 0 {
 		l.withheld = 0
 	}
 	shared := arrived && l.whole >= wholeLooks && l.looks-l.firstInput >= silentLooks
-	return l.silent > silentLooks || shared || l.urgentLooks > maxLooks
+	silence := idleLooks
+	if owed {
+		silence = silentLooks
+	}
+	return l.silent > silence || shared || l.urgentLooks > maxLooks
 }
 
 // Withholds reports whether the host is to keep its replies back.

@@ -60,7 +60,7 @@ func init() {
 			{"sequence.Queue.lookForPause", `r.intervals >= minIntervals`, `true`},
 		}},
 		{"pipeline/go-redis_does_not_resend", "server.TestGoRedisResendsNoPipelineHoweverLateItsPackets", unitTest, []patch{
-			{"server.conn.wording", `c.isGoRedis`, `false`},
+			{"server.conn.wording", `c.uses(goRedis)`, `false`},
 		}},
 		{"pipeline/redis-py_does_not_resend", "server.TestOnlyATaggedWriteIsRefusedWithLoading", unitTest, []patch{
 			{"server.request.refusalCode", ` && r.tagged`, ``},
@@ -76,6 +76,18 @@ func init() {
 		}},
 		{"pipeline/no_lull_inside_a_stream", "server.TestNoPartingCutsALongPipeline", unitTest, []patch{
 			{"sequence.Lull.Look", `case more:`, `case false:`},
+		}},
+		{"pipeline/idle_for_longer", "server.TestAHandoverCutsNoPipelineThatStallsForLong", unitTest, []patch{
+			{"sequence.Lull.Look", `silence := idleLooks`, `silence := silentLooks`},
+		}},
+		{"pipeline/farewell", "server.TestGoRedisResendsNoPipelineThatAStopCuts", unitTest, []patch{
+			{"server.conn.bidFarewell", `words == ""`, `true`},
+		}},
+		{"pipeline/farewell_awaits_a_client_at_work", "server.TestAPartingWaitsForAClientThatStallsBetweenCommands", unitTest, []patch{
+			{"server.conn.awaitSettling", ` && !f.atWork.Load()`, ``},
+		}},
+		{"pipeline/farewell_is_acknowledged", "server.TestAHandoverWaitsUntilTheFarewellIsAcknowledged", unitTest, []patch{
+			{"server.conn.awaitSettling", `c.lender.Unacknowledged() == 0`, `true`},
 		}},
 		{"pipeline/lull_keeps_the_promise", "server.TestALullKeepsNoWriteWaitingBeyondThePromise", unitTest, []patch{
 			{"server.conn.lookForLull", `c.repliesDue != 0`, `false`},

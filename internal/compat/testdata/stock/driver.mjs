@@ -14,6 +14,8 @@ const tls = job.CA ? { ca: readFileSync(job.CA) } : undefined;
 // PAGE
 
 async function ioredis() {
+  // A command's time-out would otherwise include finding the master and connecting to it.
+  await Promise.all([writer, reader].map((c) => new Promise((resolve) => c.once('ready', resolve))));
   const own = job.Pings && new Redis({ ...parse(job.Ping), username: user, password, tls });
   return {
     get: (key) => reader.get(key),
