@@ -12,12 +12,6 @@ A node that had been removed exited without closing its connections in order at 
 `sequence.Lull` finds the pipeline's end. It keeps the replies back, so that a client that waits for them must fall silent, and takes 0.4 s of silence for the end.
 A pipeline that is still arriving after 1 s has its other writes refused, in words that no stock client retries, so that it ends with errors and is not resent.
 
-**What cannot be fixed.** go-redis resends whenever its connection ends in a pipeline, and it ends them all when it hears of a new master. After an answered write, a client that is idle and
-one that has stalled before its next command have sent the same bytes. A node that is to stop must leave the first in a bounded time, and so leaves the second too.
-So some bound is needed. It is 0.4 s for a stall exactly between two commands, and 2 s for the whole of a pipeline's arrival. docs/clients.md states both.
-`TestAHandoverCutsNoPipelineThatStallsForLong` shows what is left, and is expected to fail. The close of a stray has no deadline, and could be made safe by never closing a connection that has written.
-But redis-py's writers would then never come home, so it uses the same 0.4 s.
-
 **Tests.** `server.TestNoPartingCutsAPipelineWithALatePacket` and `TestNoPartingCutsALongPipeline` try a handover, a stray's close and a shutdown, on simulated time. Mutants remove each guard.
 The simulator of the protocol has no handovers, so it does not run this. `TestAHoldStopsNewWritesAndDrainsTheRest` demanded that a write be held right behind one in flight, which was
 the bug. It now sends those commands after the drain has waited for the pipeline's end, and demands the same of them.
@@ -37,3 +31,36 @@ A plain client whose input streams without a break for over 1 s now gets `TRYAGA
 
 A stop now allows its clients 6 s in place of 5, since a write may arrive 2 s into it. We did not see a reply lost for that reason.
 Afterwards we stopped a real node six times, with and without Sentinel and a frozen majority, under plain, pipelining and shared connections. No reply was lost, none took over 3.3 s, and each stop ended with status 0.
+
+## The farewell
+
+The lull left a pipeline that stalled for over 0.4 s between two commands, or was still arriving after 2 s. We read what each client does when its pipeline is cut.
+
+| client | when the connection ends | what it does not retry |
+|---|---|---|
+| go-redis 9.24 | It resends the whole pipeline. | A reply that it cannot parse. An error reply is not enough, since the next command would still meet the end. |
+| redis-py, with retries on | The same. | A reply that it cannot parse. |
+| node-redis 6.4, in Sentinel mode | The same, also after a reply that it cannot parse. | An error reply. |
+
+**Fix.** After the lull, a connection of those clients that has written gets such bytes behind its last reply, and runs nothing more (`server/farewell.go`). So they can never answer a write that then runs, and they are not a null.
+The node discards further input, so that the client can finish sending. Before it announces or closes, it waits for up to 5 s until the kernel has had the farewell acknowledged, and until a client that is known to be at work has hung up.
+It closes a stray of those clients only when the client has, or when it stops. For all clients, a connection that is owed no reply must now be silent for 1.2 s, and the 2 s count from the pipeline's first sign.
+A named client that acts on announcements is held for 2 s after the announcement, however long the drain took.
+
+**A relative: removing a member.** Beside CPU load, `compat.TestStockClientsOfARegionWhoseOnlyNodeIsRemoved` showed node-redis applying writes twice, in two runs of two. A removed node ended its loop first, and then closed its clients.
+So its writes in flight never got a reply, and it waited for them in vain. The loop now runs until the clients are closed. `node.TestARemovedNodeAnswersEveryWriteThatTookEffect` fails without that, because the node leaves writes unanswered.
+
+**Tests.** `server/farewell_test.go` plays each client and each parting on simulated time, and the real go-redis through a stop. `compat.TestNoStockClientResendsAPipelineThatAStopCuts` does that for the real node-redis and redis-py.
+`TestAHandoverCutsNoPipelineThatStallsForLong` is unchanged and now passes. Mutants remove each guard. Two tests changed: `TestAStrayGetsItsRepliesBeforeItIsClosed` also expects the farewell,
+and the handover in `pipeline_test.go` allows the drain the 8 s that the sentinel now does.
+
+**Cost.** A handover or a stop takes 1.2 to 1.7 s, where it took 0.4, if an open connection has written. Behind a stalled client it takes up to 8 s, and held writes get `TRYAGAIN` after 2.8 s.
+A handover now disconnects plain go-redis and node-redis connections that have written. An idle go-redis connection over TLS fails its next command, unless its client has heard of a new master. node-redis failed one write at each handover.
+
+**Not chosen.** A reset after the farewell would spare that idle connection, since go-redis retries a command that it cannot send. But it would also make a paused client resend.
+Withholding replies for longer than 0.4 s would make a client with a short time-out resend. We did not use the kernel's count of segments out of order, since the farewell covers a lost packet without it.
+
+**What no server can avoid** is a client that is itself paused or cut off for longer than a stop can wait. docs/clients.md has the argument and the bounds, and docs/guarantees.md lists it as an assumption.
+
+**What is left.** A client that does not say what it is gets no farewell, since clients that never resend would take it for a broken server. go-redis 8 is one that resends all the same, and so is redis-py 4 with retries on and no name.
+For them the lull is the only guard. `TestAHandoverCutsNoStalledPipelineOfAnUnknownClient` shows that, and is expected to fail.

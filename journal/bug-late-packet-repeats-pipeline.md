@@ -34,3 +34,8 @@ a refusal makes go-redis resend too, with any earlier write of the pipeline that
 
 **Second reading.** We traced every place that makes a `TRYAGAIN` or `LOADING`, and each on the client port passes through the new wording. go-redis 8 sends no `HELLO`, so it keeps the space,
 but its source resends no pipeline for an error in a reply. The three changed tests are as strict as before. The case that first showed the bug stays quiet.
+
+**Can the timer go?** We looked again, and found no way. After a refusal, a write may be the late end of that pipeline or the start of the next, and the bytes are the same.
+Refusing it for ever would end a pooled connection's use, and a [farewell](bug-clean-stop-repeats-pipeline.md#the-farewell) at each refusal would turn an overload into a storm of new connections.
+No stock client depends on the timer. The script stands for an application that resends commands which were not refused, and docs/commands.md tells it not to.
+ioredis also opens with `hello` in lower case, and used to get the tab. It is now told apart by its name.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -82,6 +83,7 @@ type loop struct {
 
 	// The rest belongs to the loop's goroutine.
 	beginLeaving, noteLeft func() // each acts once
+	onRemoval              func() // sees to it that the loop is ended
 	reported               uint64 // the last save that the replica has been told is done
 	backlogged             bool
 	pace                   pacer
@@ -184,7 +186,9 @@ func (l *loop) round(ctx context.Context) (wake time.Duration, err error) {
 	if out.Save != nil {
 		l.disk.enqueue(out.Save)
 	}
-	if out.Halt != nil {
+	if errors.Is(out.Halt, replica.ErrRemoved) {
+		l.onRemoval()
+	} else if out.Halt != nil {
 		return 0, out.Halt
 	}
 	if staged := l.snapshots.take(); staged != nil {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -83,5 +85,51 @@ func TestCleanRestartBesideADeadVoter(t *testing.T) {
 		c.start(name)
 		c.await(ready, "a", "b")
 		c.expect("a", name, "GET", "k")
+	}
+}
+
+// A stock client sends a write again if its connection ends with no reply.
+func TestARemovedNodeAnswersEveryWriteThatTookEffect(t *testing.T) {
+	c := formed(t, "a", "b", "c")
+	c.await(ready, c.names()...)
+	var writers sync.WaitGroup
+	var answers atomic.Int64
+	for range 32 {
+		socket, err := net.Dial("tcp", c.node("c").Client)
+		c.check(err)
+		c.check(socket.SetDeadline(time.Now().Add(patience)))
+		writers.Go(func() {
+			defer func() { _ = socket.Close() }()
+			for replies := bufio.NewReader(socket); ; {
+				_, _ = fmt.Fprint(socket, "INCR n\r\n") // If it is closed, there is no reply.
+				reply, err := replies.ReadString('\n')
+				if err != nil {
+					return
+				}
+				if strings.HasPrefix(reply, ":") || strings.HasPrefix(reply, "-UNKNOWN") {
+					answers.Add(1)
+				}
+			}
+		})
+	}
+	c.eventually("writes flow", func() bool { return answers.Load() > 100 })
+	c.must("member", "remove", "c")
+	writers.Wait()
+	c.exitCode("c")
+	if strings.Contains(c.log("c"), "before every client had taken its replies") {
+		t.Error("it left writes unanswered")
+	}
+
+	var count int64
+	c.eventually("the count can be read", func() bool {
+		socket, err := net.Dial("tcp", c.node("a").Client)
+		c.check(err)
+		defer func() { _ = socket.Close() }()
+		_, _ = fmt.Fprint(socket, "INCRBY n 0\r\n") // A failure shows in the reply.
+		_, err = fmt.Fscanf(socket, ":%d", &count)
+		return err == nil
+	})
+	if count > answers.Load() {
+		t.Errorf("%d increments took effect, and only %d were answered", count, answers.Load())
 	}
 }

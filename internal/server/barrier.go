@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/perchdb/perch/internal/kv"
@@ -23,6 +24,47 @@ const (
 	goroutineSize = 8 << 10
 )
 
+var errGaveWay = errors.New("the read was given up, since a write behind it on its connection had to be answered")
+
+// A barrierRead is an untagged read of this kind while it runs. A connection has one at most.
+// Replies keep their order, so it has only as long as the first write behind it.
+type barrierRead struct {
+	giveUp context.CancelCauseFunc
+	timer  *time.Timer // nil until a write waits behind it
+}
+
+// launchBarrierRead is called under the connection's lock.
+func (c *conn) launchBarrierRead(p *pending, read func() ([]byte, error)) {
+	var giveUp context.CancelCauseFunc
+	p.wanted, giveUp = context.WithCancelCause(c.alive)
+	if !p.tagged {
+		c.barrierRead = &barrierRead{giveUp: giveUp}
+		c.limitBarrierRead()
+	}
+	c.server.running.Go(func() {
+		defer giveUp(nil)
+		p.done(read())
+	})
+}
+
+// limitBarrierRead is called whenever a barrier read starts, or a write joins the queue.
+func (c *conn) limitBarrierRead() {
+	r := c.barrierRead
+	if r == nil || r.timer != nil {
+		return
+	}
+	if limit, found := c.timeForNextWrite(); found {
+		r.timer = time.AfterFunc(limit, func() { r.giveUp(errGaveWay) })
+	}
+}
+
+func (c *conn) endBarrierRead() {
+	if c.barrierRead.timer != nil {
+		c.barrierRead.timer.Stop()
+	}
+	c.barrierRead = nil
+}
+
 // passBarrier returns the barrier's reply.
 func (p *pending) passBarrier() ([]byte, error) {
 	type outcome struct {
@@ -34,13 +76,13 @@ func (p *pending) passBarrier() ([]byte, error) {
 	select {
 	case o := <-passed:
 		return o.reply, o.err
-	case <-p.conn.alive.Done():
-		return nil, p.conn.alive.Err()
+	case <-p.wanted.Done():
+		return nil, context.Cause(p.wanted)
 	}
 }
 
 func (p *pending) awaitSaved(slot wire.Slot) error {
-	ctx, cancel := context.WithTimeout(p.conn.alive, saveTimeout)
+	ctx, cancel := context.WithTimeout(p.wanted, saveTimeout)
 	defer cancel()
 	return p.conn.server.options.Backend.WaitSaved(ctx, slot)
 }
@@ -93,6 +135,8 @@ func (p *pending) follow(timeout time.Duration) (wire.Slot, error) {
 		case <-expired:
 			return 0, nil
 		case <-p.conn.drained.Done():
+			return 0, nil
+		case <-p.wanted.Done():
 			return 0, nil
 		case <-checks:
 			if p.conn.isStalled() || p.holdsUpAHandover() {

@@ -81,8 +81,8 @@ func (c *conn) farewellWords() string {
 	case c.uses(goRedis):
 		// This is not RESP. An error reply would answer one command only, and the next would meet the end.
 		return farewellReason
-	case c.uses(nodeRedis) && named:
-		// Only its Sentinel client resends. It does so after a protocol error too, but stops at the first error reply.
+	case c.uses(nodeRedis):
+		// Its Sentinel client resends after a protocol error too, but stops at the first error reply.
 		return "-" + farewellReason
 	case c.uses(redisPy), c.uses(unnamedLibrary) && named: // Before version 5, redis-py gave no name of its own.
 		if c.leaving { // It ignores announcements.

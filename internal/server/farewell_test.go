@@ -18,7 +18,7 @@ import (
 // resenders has what each client that resends whole pipelines says first, and how its farewell begins.
 var resenders = map[string]struct{ greeting, farewell string }{
 	"go-redis":   {"CLIENT SETINFO LIB-NAME go-redis(,go1.26)", "UNKNOWN"},
-	"node-redis": {"CLIENT SETINFO LIB-NAME node-redis; CLIENT SETNAME region=use", "-UNKNOWN"},
+	"node-redis": {"CLIENT SETINFO LIB-NAME node-redis", "-UNKNOWN"},
 	"redis-py":   {"CLIENT SETINFO LIB-NAME redis-py", "UNKNOWN"},
 	"redis-py 4": {"CLIENT SETNAME region=use", "UNKNOWN"},
 }

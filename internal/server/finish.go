@@ -41,6 +41,9 @@ func (c *conn) accept(p *pending) {
 	if p.watches != nil {
 		c.noteWatchOutcome(p)
 	}
+	if p.wanted != nil && !p.tagged {
+		c.endBarrierRead()
+	}
 	if p.tagged {
 		c.sendReply(p)
 		c.discard(p)

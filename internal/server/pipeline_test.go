@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
 // A pipedClient runs on simulated time. Its replies must each be one line.
@@ -117,6 +119,15 @@ func TestNoPartingCutsAPipelineWithALatePacket(t *testing.T) {
 func TestAHandoverCutsNoPipelineThatStallsForLong(t *testing.T) {
 	partAfter(t, 50*time.Millisecond, partings["handover"], func(c *pipedClient, key string) []string {
 		return c.exchange(2, time.Second, packet("INCR "+key), packet("SET seen 1"))
+	})
+}
+
+// This client has not said what it is, so it gets no farewell.
+func TestAHandoverCutsNoStalledPipelineOfAnUnknownClient(t *testing.T) {
+	knownbug.Shows(t, "clean-stop-repeats-pipeline", "took effect, and would be sent again", func(t *testing.T) {
+		partAfter(t, 50*time.Millisecond, partings["handover"], func(c *pipedClient, key string) []string {
+			return c.exchange(2, 2*time.Second, packet("INCR "+key), packet("SET seen 1"))
+		})
 	})
 }
 

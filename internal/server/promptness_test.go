@@ -1,13 +1,16 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/roster"
 )
 
 // followTime makes the node's clock follow simulated time, until the function that it returns has shut the node down.
@@ -78,5 +81,54 @@ func TestAHoldKeepsNoWriteWaitingBeyondThePromise(t *testing.T) {
 		if replies := c.exchange(1, 0, packet("INCR n")); replies[0] != ":1" {
 			t.Errorf("after the hold, the reply is %q", replies[0])
 		}
+	})
+}
+
+// The scans' barriers never pass, and nothing is added to the stream.
+func TestASlowReadKeepsNoWriteWaitingBeyondThePromise(t *testing.T) {
+	for read, want := range map[string]string{
+		"SCAN 0": "-NOLEASE", "KEYS *": "-NOLEASE", "DBSIZE": "-NOLEASE", "XLEN perch:log": "-NOLEASE",
+		"XREAD BLOCK 0 STREAMS perch:log $": "*-1",
+	} {
+		for _, gap := range []time.Duration{0, 2 * time.Second} {
+			synctest.Test(t, func(t *testing.T) {
+				n := newNode(t, Options{})
+				defer n.followTime()()
+				n.gate.Open(time.Hour, roster.Keys{{}})
+				n.manual.Store(want == "-NOLEASE")
+				c := n.dialPipe()
+				c.exchange(0, gap, packet(read), packet("INCR n"))
+				time.Sleep(promised)
+				if len(c.replies) < 2 {
+					t.Fatalf("behind %s, the write has no reply after %v", read, promised)
+				}
+				if replies := c.exchange(2, 0); !strings.HasPrefix(replies[0], want) || !strings.HasPrefix(replies[1], "-TRYAGAIN") {
+					t.Errorf("%s: the replies are %q", read, replies)
+				}
+			})
+		}
+	}
+}
+
+// No write is released, so each gets UNKNOWN after 3 s. The last is not even read until then.
+func TestEveryWriteOfALongPipelineIsAnsweredAsPromised(t *testing.T) {
+	knownbug.Shows(t, "late-answers", "the last write was answered after", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			const writes = maxPending + 1
+			n := newNode(t, Options{})
+			defer n.followTime()()
+			n.manual.Store(true)
+			go func() {
+				for range writes {
+					write := n.nextCall()
+					time.AfterFunc(3*time.Second, func() { write.done(nil, replica.ErrUnknown) })
+				}
+			}()
+			sent := time.Now()
+			n.dialPipe().exchange(writes, 0, bytes.Repeat(packet("INCR n"), writes))
+			if took := time.Since(sent); took >= promised {
+				t.Errorf("the last write was answered after %v", took)
+			}
+		})
 	})
 }

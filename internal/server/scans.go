@@ -42,7 +42,7 @@ func newScanTurns(divisor int) scanTurns {
 // runScan is for a scan that has passed its barrier.
 func (p *pending) runScan() (reply []byte, failure error) {
 	s, share := p.conn.server, p.conn.share
-	ctx, cancel := context.WithCancelCause(p.conn.alive)
+	ctx, cancel := context.WithCancelCause(p.wanted)
 	defer cancel(nil)
 	defer context.AfterFunc(p.conn.drained, func() {
 		time.AfterFunc(scanAfterClose, func() { cancel(errScanAbandoned) })

@@ -89,6 +89,9 @@ func init() {
 		{"pipeline/farewell_is_acknowledged", "server.TestAHandoverWaitsUntilTheFarewellIsAcknowledged", unitTest, []patch{
 			{"server.conn.awaitSettling", `c.lender.Unacknowledged() == 0`, `true`},
 		}},
+		{"pipeline/scan_gives_way_to_a_write", "server.TestASlowReadKeepsNoWriteWaitingBeyondThePromise", unitTest, []patch{
+			{"server.conn.limitBarrierRead", `r == nil`, `true`},
+		}},
 		{"pipeline/lull_keeps_the_promise", "server.TestALullKeepsNoWriteWaitingBeyondThePromise", unitTest, []patch{
 			{"server.conn.lookForLull", `c.repliesDue != 0`, `false`},
 		}},

@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/lab/knownbug"
+)
+
+// The stock clients' tests demand this on real processes, where a busy machine can blur it.
+// A node's clients have gone before it leaves, so its own reads count only until then.
+func TestNoReadFailsWhileANodeStopsAndReturns(t *testing.T) {
+	onEachGeography(t, "in_turn", func(c *trial) (worst Figures) {
+		for _, n := range []*Node{c.leader, c.aResponder()} {
+			from := c.Now()
+			n.Leave()
+			c.Await(n.String()+" has left", leaveWithin, func() bool { return !n.Up() })
+			c.Run(time.Second)
+			n.Start()
+			c.Await(n.String()+" is back", 10*time.Second, n.Serving)
+			back := c.Now()
+			c.Run(2 * time.Second)
+			f := Worst(c.load.Measure(from, back, c.Others(n)...), c.load.Measure(back, back+time.Second, c.Nodes()...))
+			if f.Refused > 0 {
+				c.Failf("no progress: reads failed while %s restarted: %v", n, f)
+			}
+			worst = Worst(worst, f)
+		}
+		c.load.Stop()
+		return worst
+	})
+}
+
+func TestNoReadFailsInAShortFreeze(t *testing.T) {
+	onEachGeography(t, "3s", func(c *trial) Figures {
+		frozen := c.aResponder()
+		from := c.Now() - 300*ms // for those in flight
+		frozen.Pause()
+		c.Run(3 * time.Second)
+		frozen.Wake()
+		c.Run(4 * time.Second)
+		c.load.Stop()
+		f := c.load.Measure(from, c.Now(), c.Nodes()...)
+		if f.Refused > 0 {
+			c.Failf("no progress: reads failed: %v", f)
+		}
+		return f
+	})
+}
+
+func TestManyKeysThatFallDueTogetherEndWithinASecond(t *testing.T) {
+	knownbug.Shows(t, "late-answers", "too slow: the last key's overrun", func(t *testing.T) {
+		const keys, perWrite = 8000, 100
+		prefix := strings.Repeat("k", 1000) // These count as much as 100,000 short keys, and are quicker to play.
+		playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
+			return Play(Options{Seed: seed, Voters: 3, Geography: "kestrel", Trace: trace}, func(w *World) {
+				a := &attack{World: w, answers: map[string]int{}}
+				w.cast()
+				n := w.Nodes()[0]
+				const lead = 6 * time.Second
+				due := w.Now() + lead
+				for first := 0; first < keys; first += perWrite {
+					var steps []string
+					for i := range perWrite {
+						steps = append(steps, fmt.Sprintf("SET %s%06d x PX %d", prefix, first+i, (due-w.Now()).Milliseconds()))
+					}
+					a.send(n, 1, transaction(steps...)...)
+					w.Run(40 * ms)
+				}
+				a.expect("ok")
+				w.Run(due - w.Now())
+				w.Await("the last key ends", 10*time.Second, func() bool {
+					return n.process.peek("EXISTS", fmt.Sprintf("%s%06d", prefix, keys-1)) == ":0\r\n"
+				})
+				w.atMost("the last key's overrun", w.Now()-due, time.Second)
+			})
+		})
+	})
+}
+
+func TestAMassDeleteHoldsUpNoOtherUsersScan(t *testing.T) {
+	knownbug.Shows(t, "late-answers", "too slow: the other user's DBSIZE", func(t *testing.T) {
+		var keys []string
+		underAttack(t, func(a *attack) { keys = storeKeysOnDisk(a) }, func(a *attack) {
+			n := a.Nodes()[0]
+			a.send(n, 1, append([]string{"DEL"}, keys...)...)
+			a.Run(100 * ms)
+			asked := a.Now()
+			n.Send("DBSIZE").Wait()
+			a.atMost("the other user's DBSIZE", a.Now()-asked, 1500*ms)
+		})
+	})
+}
