@@ -48,7 +48,8 @@ It closes a stray of those clients only when the client has, or when it stops. F
 A named client that acts on announcements is held for 2 s after the announcement, however long the drain took.
 
 **A relative: removing a member.** Beside CPU load, `compat.TestStockClientsOfARegionWhoseOnlyNodeIsRemoved` showed node-redis applying writes twice, in two runs of two. A removed node ended its loop first, and then closed its clients.
-So its writes in flight never got a reply, and it waited for them in vain. The loop now runs until the clients are closed. `node.TestARemovedNodeAnswersEveryWriteThatTookEffect` fails without that, because the node leaves writes unanswered.
+So its writes in flight never got a reply, and it waited for them in vain. The loop now runs until the clients are closed, and answers those writes with `UNKNOWN`.
+That was not enough: the peers no longer hear a removed node, so they named another master as soon as its port closed. The port now stays open until the node has handed over. `node.TestARemovedNodeAnswersEveryWriteThatTookEffect` fails without that, because the node leaves writes unanswered.
 
 **Tests.** `server/farewell_test.go` plays each client and each parting on simulated time, and the real go-redis through a stop. `compat.TestNoStockClientResendsAPipelineThatAStopCuts` does that for the real node-redis and redis-py.
 `TestAHandoverCutsNoPipelineThatStallsForLong` is unchanged and now passes. Mutants remove each guard. Two tests changed: `TestAStrayGetsItsRepliesBeforeItIsClosed` also expects the farewell,

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -251,8 +252,9 @@ func (r *Replica) expireWrites() {
 	o := &r.origin
 	waiting := o.waiting
 	o.waiting = make([]*proposal, 0, len(waiting)) // an answer may submit more
+	removed := errors.Is(r.out.Halt, ErrRemoved)   // it will hear no more of them
 	for _, p := range waiting {
-		if r.now.Mono >= p.deadline {
+		if r.now.Mono >= p.deadline || removed {
 			p.answer(nil, errTimedOut)
 		} else if p.done != nil {
 			o.waiting = append(o.waiting, p)

@@ -135,6 +135,17 @@ func (s *Sentinel) Withdraw() {
 	s.waitForClients(lingerTime-time.Since(announced), func(c server.Client) bool { return c.Port != server.SentinelPort })
 }
 
+// AwaitYielding returns once a node that is no longer a member has handed over its regions. Its client port
+// must stay open until then. Otherwise its peers, which no longer hear it, would name another master at once.
+func (s *Sentinel) AwaitYielding() {
+	for began := time.Now(); time.Since(began) < masterPatience; {
+		listing := s.listing.Load()
+		if listing == nil || len(listing.Masters) == 0 || !clock.Sleep(s.life, lookInterval) {
+			return
+		}
+	}
+}
+
 // A period is an interval of time. The zero one contains nothing.
 type period struct{ from, to time.Time }
 
