@@ -82,6 +82,13 @@ func (s *stage) nodeAt(address string) string {
 // ask sends one command on a connection of its own.
 func (s *stage) ask(address string, args ...string) reply {
 	s.Helper()
+	c := s.logIn(address)
+	defer func() { _ = c.Close() }()
+	return c.do(args...)
+}
+
+func (s *stage) logIn(address string) session {
+	s.Helper()
 	trust, err := certs.ForClient(s.file)
 	check(s, err)
 	var socket net.Conn
@@ -91,12 +98,48 @@ func (s *stage) ask(address string, args ...string) reply {
 		socket, err = tls.Dial("tcp", address, trust)
 	}
 	check(s, err)
-	defer func() { _ = socket.Close() }()
 	c := session{&conn{socket, bufio.NewReader(socket)}, s.T}
 	if s.job.User != "" {
 		c.do("AUTH", s.job.User, s.job.Password)
 	}
-	return c.do(args...)
+	return c
+}
+
+// watchBystanders follows a sentinel while one node suffers a fault. The function that it returns says which
+// other nodes were taken off their own region's list meanwhile, as when a busy machine costs them their leases.
+//
+// That is a second fault, for which docs/clients.md allows reads to fail. The limits for the first alone are then
+// left to sim.TestNoReadFailsWhileANodeStopsAndReturns and sim.TestNoReadFailsInAShortFreeze. Answers are judged in any case.
+func (s *stage) watchBystanders(faulty string) (lapsed func() []string) {
+	c := s.logIn(s.file.Nodes[len(s.file.Nodes)-1].Sentinel)
+	c.do("SUBSCRIBE", "+sdown")
+	check(s, c.SetDeadline(time.Time{}))
+	found := make(chan []string, 1)
+	go func() {
+		var names []string
+		for event, err := readReply(c.in); err == nil; event, err = readReply(c.in) {
+			text := strings.Join(event.texts(), " ")
+			for _, n := range s.file.Nodes {
+				if n.Name != faulty && strings.Contains(text, " "+n.Replica+" ") && strings.Contains(text, " @ "+n.Region+" ") {
+					names = append(names, n.Name)
+				}
+			}
+		}
+		found <- names
+	}()
+	return func() []string {
+		_ = c.Close() // which ends the reading
+		return <-found
+	}
+}
+
+// complainer returns Errorf, unless the machine has added a fault of its own.
+func (s *stage) complainer(lapsed []string) func(format string, args ...any) {
+	if len(lapsed) == 0 {
+		return s.Errorf
+	}
+	s.Logf("%v could not serve either, so reads may have failed", lapsed)
+	return s.Logf
 }
 
 func (s *stage) master() string {
@@ -192,30 +235,33 @@ func (s *stage) stopAndReturn(standIns ...string) {
 	from := time.Now()
 	s.down = s.master()
 	stopped := s.down
+	lapsed := s.watchBystanders(stopped)
 	check(s, s.faults.Terminate(stopped))
 	s.awaitClientsAt(standIns...)
 	check(s, s.faults.Restart(stopped))
 	s.down = ""
 	s.awaitClientsAt(s.home()...)
+	complain := s.complainer(lapsed())
 	for _, d := range s.drivers {
 		if _, failed := d.since(from, "read"); len(failed) > 0 {
-			s.Errorf("%s: at SIGTERM, reads: %s", d.Client, describe(failed))
+			complain("%s: at SIGTERM, reads: %s", d.Client, describe(failed))
 		}
 		if resent, _ := d.since(from, "resent"); len(resent) > 0 {
-			s.Errorf("%s: at SIGTERM, it dropped %d reads and had to send them again", d.Client, len(resent))
+			complain("%s: at SIGTERM, it dropped %d reads and had to send them again", d.Client, len(resent))
 		}
 	}
 }
 
 // noReadGivenUp allows only the refusals of a node whose peers do not answer in time, as on a starved machine. No read may be shed.
-func (s *stage) noReadGivenUp(since time.Time, when string) {
+func (s *stage) noReadGivenUp(since time.Time, when string, lapsed []string) {
+	complain := s.complainer(lapsed)
 	for _, d := range s.drivers {
 		_, failed := d.since(since, "read")
 		failed = slices.DeleteFunc(failed, func(r request) bool {
 			return strings.Contains(r.failure, "NOLEASE") && !strings.Contains(r.failure, "too much work waiting")
 		})
 		if len(failed) > 0 {
-			s.Errorf("%s: %s, reads: %s", d.Client, when, describe(failed))
+			complain("%s: %s, reads: %s", d.Client, when, describe(failed))
 		}
 	}
 }
@@ -224,11 +270,12 @@ func (s *stage) noReadGivenUp(since time.Time, when string) {
 func (s *stage) freeze() {
 	from := time.Now().Add(-100 * time.Millisecond) // for those in flight
 	master := s.master()
+	lapsed := s.watchBystanders(master)
 	check(s, s.faults.Pause(master))
 	time.Sleep(3 * time.Second)
 	check(s, s.faults.Resume(master))
 	s.awaitClientsAt(s.home()...)
-	s.noReadGivenUp(from, "in a freeze")
+	s.noReadGivenUp(from, "in a freeze", lapsed())
 }
 
 // finish stops the clients. Those that are named may have had writes applied twice.
@@ -359,6 +406,6 @@ func TestNodeRedisDropsNoReadWhenItsNodeIsSlowToWake(t *testing.T) {
 		time.Sleep(30 * time.Millisecond)
 	}
 	s.awaitClientsAt("use-1")
-	s.noReadGivenUp(from, "in a stutter")
+	s.noReadGivenUp(from, "in a stutter", nil)
 	s.finish()
 }

@@ -76,7 +76,6 @@ type farewell struct {
 // farewellWords returns nothing for a client that needs no farewell. It is called when the node
 // is about to close the connection, or else to announce a new master.
 func (c *conn) farewellWords() string {
-	named := c.client().Region != ""
 	switch {
 	case c.uses(goRedis):
 		// This is not RESP. An error reply would answer one command only, and the next would meet the end.
@@ -84,10 +83,8 @@ func (c *conn) farewellWords() string {
 	case c.uses(nodeRedis):
 		// Its Sentinel client resends after a protocol error too, but stops at the first error reply.
 		return "-" + farewellReason
-	case c.uses(redisPy), c.uses(unnamedLibrary) && named: // Before version 5, redis-py gave no name of its own.
-		if c.leaving { // It ignores announcements.
-			return farewellReason
-		}
+	case c.uses(redisPy) && c.leaving: // It ignores announcements.
+		return farewellReason
 	}
 	return ""
 }

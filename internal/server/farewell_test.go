@@ -20,7 +20,6 @@ var resenders = map[string]struct{ greeting, farewell string }{
 	"go-redis":   {"CLIENT SETINFO LIB-NAME go-redis(,go1.26)", "UNKNOWN"},
 	"node-redis": {"CLIENT SETINFO LIB-NAME node-redis", "-UNKNOWN"},
 	"redis-py":   {"CLIENT SETINFO LIB-NAME redis-py", "UNKNOWN"},
-	"redis-py 4": {"CLIENT SETNAME region=use", "UNKNOWN"},
 }
 
 // forEachParting plays a client whose pipeline of two commands begins 10 ms after the node has begun to part from it, or
@@ -28,7 +27,7 @@ var resenders = map[string]struct{ greeting, farewell string }{
 func forEachParting(t *testing.T, play func(t *testing.T, c *pipedClient, early bool)) {
 	for name, part := range partings {
 		for library, client := range resenders {
-			if name == "handover" && strings.HasPrefix(library, "redis-py") {
+			if name == "handover" && library == "redis-py" {
 				continue // It does not hang up at an announcement.
 			}
 			for _, early := range []bool{false, true} {

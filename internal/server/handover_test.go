@@ -103,7 +103,7 @@ func TestAStrayGetsItsRepliesBeforeItIsClosed(t *testing.T) {
 	stray.sync()
 	n.DismissStrays(isStray, 2)
 	n.carryOut(inFlight)
-	stray.expect(":1", "UNKNOWN the node has ended this connection...", "EOF")
+	stray.expect(":1", "EOF")
 	plain.sync()
 }
 
