@@ -39,7 +39,7 @@ The lull left a pipeline that stalled for over 0.4 s between two commands, or wa
 | client | when the connection ends | what it does not retry |
 |---|---|---|
 | go-redis 9.24 | It resends the whole pipeline. | A reply that it cannot parse. An error reply is not enough, since the next command would still meet the end. |
-| redis-py, with retries on | The same. | A reply that it cannot parse. |
+| redis-py | 4.3 does not resend. Later versions do, but we could not run one. | In 4.3, a reply that it cannot parse is no error of the connection. We rely on that for later versions. |
 | node-redis 6.4, in Sentinel mode | The same, also after a reply that it cannot parse. | An error reply. |
 
 **Fix.** After the lull, a connection of those clients that has written gets such bytes behind its last reply, and runs nothing more (`server/farewell.go`). So they can never answer a write that then runs, and they are not a null.
@@ -51,9 +51,8 @@ A named client that acts on announcements is held for 2 s after the announcement
 So its writes in flight never got a reply, and it waited for them in vain. The loop now runs until the clients are closed, and answers those writes with `UNKNOWN`.
 That was not enough: the peers no longer hear a removed node, so they named another master as soon as its port closed. The port now stays open until the node has handed over. `node.TestARemovedNodeAnswersEveryWriteThatTookEffect` fails without that, because the node leaves writes unanswered.
 
-**Tests.** `server/farewell_test.go` plays each client and each parting on simulated time, and the real go-redis through a stop. `compat.TestNoStockClientResendsAPipelineThatAStopCuts` does that for the real node-redis and redis-py.
-`TestAHandoverCutsNoPipelineThatStallsForLong` is unchanged and now passes. Mutants remove each guard. Two tests changed: `TestAStrayGetsItsRepliesBeforeItIsClosed` also expects the farewell,
-and the handover in `pipeline_test.go` allows the drain the 8 s that the sentinel now does.
+**Tests.** `server/farewell_test.go` plays each client and each parting on simulated time, and the real go-redis through a stop. `compat.TestNodeRedisResendsNoPipelineThatAStopCuts` does that for the real node-redis, whose one increment gives 2 without the farewell.
+`TestAHandoverCutsNoPipelineThatStallsForLong` is unchanged and now passes. Mutants remove each guard. The handover in `pipeline_test.go` allows the drain the 8 s that the sentinel now does.
 
 **Cost.** A handover or a stop takes 1.2 to 1.7 s, where it took 0.4, if an open connection has written. Behind a stalled client it takes up to 8 s, and held writes get `TRYAGAIN` after 2.8 s.
 A handover now disconnects plain go-redis and node-redis connections that have written. An idle go-redis connection over TLS fails its next command, unless its client has heard of a new master. node-redis failed one write at each handover.
@@ -63,5 +62,5 @@ Withholding replies for longer than 0.4 s would make a client with a short time-
 
 **What no server can avoid** is a client that is itself paused or cut off for longer than a stop can wait. docs/clients.md has the argument and the bounds, and docs/guarantees.md lists it as an assumption.
 
-**What is left.** A client that does not say what it is gets no farewell, since clients that never resend would take it for a broken server. go-redis 8 is one that resends all the same, and so is redis-py 4 with retries on and no name.
+**What is left.** A client that does not say what it is gets no farewell, since clients that never resend would take it for a broken server. go-redis 8 is one that resends all the same.
 For them the lull is the only guard. `TestAHandoverCutsNoStalledPipelineOfAnUnknownClient` shows that, and is expected to fail.
