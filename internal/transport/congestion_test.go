@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -9,8 +10,11 @@ func TestOnlyLossesThatThrottleALaneBringASpellOfPacing(t *testing.T) {
 	var unsent, resent uint32
 	now, using := time.Unix(1, 0), "cubic"
 	c := congestion{
-		read: func() (uint32, uint32) { return unsent, resent },
-		use:  func(names []string) { using = names[0] },
+		read: func() sendState { return sendState{unsent: int(unsent), resent: resent} },
+		use: func(names []string) bool {
+			using = names[0]
+			return true
+		},
 	}
 	for _, step := range []struct {
 		what           string
@@ -41,8 +45,11 @@ func TestALaneThatStandsByIsPacedWhileItKeepsLosingPackets(t *testing.T) {
 	now, using := time.Unix(1, 0), "cubic"
 	c := congestion{
 		standsBy: true,
-		read:     func() (uint32, uint32) { return 0, resent },
-		use:      func(names []string) { using = names[0] },
+		read:     func() sendState { return sendState{resent: resent} },
+		use: func(names []string) bool {
+			using = names[0]
+			return true
+		},
 	}
 	for _, step := range []struct {
 		what            string
@@ -65,4 +72,76 @@ func TestALaneThatStandsByIsPacedWhileItKeepsLosingPackets(t *testing.T) {
 			t.Fatalf("after %s the lane has %s", step.what, using)
 		}
 	}
+}
+
+// A fakeSocket notes each congestion control that it is given.
+type fakeSocket struct {
+	state  sendState
+	hasBBR bool
+	given  []string
+	now    time.Time
+}
+
+func (s *fakeSocket) congestion() *congestion {
+	s.now = time.Unix(1, 0)
+	return &congestion{
+		read: func() sendState { return s.state },
+		use: func(names []string) bool {
+			s.given = append(s.given, names[0])
+			return s.hasBBR || names[0] != "bbr"
+		},
+	}
+}
+
+// mustBeGiven writes for a while, and demands that the socket is given just these controls meanwhile.
+func (s *fakeSocket) mustBeGiven(t *testing.T, c *congestion, within time.Duration, want ...string) {
+	t.Helper()
+	s.given = nil
+	for end := s.now.Add(within); s.now.Before(end); s.now = s.now.Add(time.Millisecond) {
+		c.review(s.now)
+	}
+	if !slices.Equal(s.given, want) {
+		t.Fatalf("in %v with %+v, the lane was given %q, and not %q", within, s.state, s.given, want)
+	}
+}
+
+// It must not wait for losses: they would have left it a small window by then.
+func TestAFarLaneHasBBRFromItsFirstWrite(t *testing.T) {
+	s := &fakeSocket{hasBBR: true, state: sendState{leastRoundTrip: 65 * time.Millisecond, unsent: 1}}
+	s.mustBeGiven(t, s.congestion(), time.Millisecond, "bbr")
+}
+
+func TestANearLaneKeepsCubic(t *testing.T) {
+	s := &fakeSocket{hasBBR: true, state: sendState{leastRoundTrip: 300 * time.Microsecond, roundTrip: time.Second}}
+	s.mustBeGiven(t, s.congestion(), time.Minute)
+}
+
+func TestALaneOnANarrowLinkGoesBackToCubic(t *testing.T) {
+	s := &fakeSocket{hasBBR: true, state: sendState{leastRoundTrip: 65 * time.Millisecond}}
+	c := s.congestion()
+	s.mustBeGiven(t, c, time.Second, "bbr")
+	c.narrow = true
+	s.mustBeGiven(t, c, time.Minute, "cubic")
+}
+
+func TestASystemWithoutBBRLeavesALaneAsItIs(t *testing.T) {
+	s := &fakeSocket{state: sendState{leastRoundTrip: 65 * time.Millisecond}}
+	c := s.congestion()
+	s.mustBeGiven(t, c, restartAfter, "bbr")
+	if c.paced {
+		t.Error("the lane would be opened, though it cannot keep a window")
+	}
+}
+
+func TestBBRStartsAfreshBeforeItWouldStopUnlessTheLaneIsBehind(t *testing.T) {
+	s := &fakeSocket{hasBBR: true, state: sendState{leastRoundTrip: 65 * time.Millisecond}}
+	c := s.congestion()
+	s.mustBeGiven(t, c, 9*time.Second, "bbr", "cubic", "bbr", "cubic", "bbr")
+	s.state.unsent = 1
+	s.mustBeGiven(t, c, time.Minute)
+	s.state.unsent = 0
+	s.state.repairing = true // BBR would forget the window that it means to go back to
+	s.mustBeGiven(t, c, time.Minute)
+	s.state.repairing = false
+	s.mustBeGiven(t, c, time.Second, "cubic", "bbr")
 }

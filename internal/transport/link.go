@@ -44,6 +44,9 @@ type link struct {
 
 	standby standby
 
+	// narrowUntil outlasts a connection, since the next one starts with a backlog. Only the writer uses it.
+	narrowUntil time.Time
+
 	// receiver is held by the connection that is read for this lane. While Deliver
 	// blocks, its successors wait here, where they can be ended, and do not pile up.
 	receiver *semaphore.Weighted
@@ -182,21 +185,30 @@ func (l *link) write(ctx context.Context, w io.Writer, segment int, congestion *
 	var stream codec.Stream
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	var opening opening
+	steps := time.NewTimer(openingDelay)
+	defer steps.Stop()
+	if l.lane != wire.LogLane {
+		steps.Stop()
+	}
 	for {
 		if batch = l.queue.Take(batch[:0], writeBatch); len(batch) == 0 {
 			select {
 			case <-l.queued:
 				continue
 			case <-l.standby.due(timer, segment):
-				buf = appendFrame(buf, func(b []byte) []byte { return append(b, filler...) })
+				buf = append(buf, fillerFrame...)
+			case <-steps.C:
+				buf = l.open(buf, &opening, steps, congestion)
 			case <-ctx.Done():
 				return
 			}
 		}
 		buf = l.encode(buf, &stream, batch)
-		now := time.Now()
-		congestion.standsBy = l.standby.lasts(now)
-		congestion.review(now)
+		if len(buf)+len(batch) == 0 {
+			continue
+		}
+		l.review(congestion, time.Now())
 		_, err := w.Write(buf)
 		l.peer.unwritten.Add(-int64(len(batch)))
 		if err != nil {
@@ -205,6 +217,43 @@ func (l *link) write(ctx context.Context, w io.Writer, segment int, congestion *
 		clear(batch)
 		buf = reuse(buf)
 	}
+}
+
+func (l *link) review(c *congestion, now time.Time) {
+	c.standsBy = l.standby.lasts(now)
+	c.narrow = now.Before(l.narrowUntil)
+	c.review(now)
+}
+
+// open appends the fillers for one step of an opening, and sets the timer for the next.
+func (l *link) open(buf []byte, o *opening, next *time.Timer, c *congestion) []byte {
+	// A paused peer's kernel takes connections and bytes, but that peer welcomes none.
+	if l.peer.welcomed.Load() < int32(wire.Lanes) || !l.peer.t.eitherVotes(l.peer.name) {
+		next.Reset(openingDelay)
+		return buf
+	}
+	now := time.Now()
+	l.review(c, now)
+	if !c.paced || c.narrow {
+		next.Reset(reopenAfter)
+		return buf
+	}
+	padding, result := o.step(now, c.read())
+	switch result {
+	case goesOn:
+		next.Reset(openingStep)
+	case opened:
+		next.Reset(reopenAfter)
+	case gaveUp:
+		next.Reset(retryAfter)
+	case tooNarrow:
+		l.narrowUntil = now.Add(retryAfter)
+		next.Reset(retryAfter)
+	}
+	for range padding / len(fillerFrame) {
+		buf = append(buf, fillerFrame...)
+	}
+	return buf
 }
 
 func (l *link) encode(buf []byte, stream *codec.Stream, batch []*wire.Message) []byte {

@@ -12,5 +12,5 @@ func setAckTimeout(fd int, d time.Duration) error {
 
 // This system has one congestion control, which goes by loss.
 
-func setCongestionControl(int, []string)    {}
-func sendState(int) (unsent, resent uint32) { return 0, 0 }
+func setCongestionControl(int, []string) bool { return false }
+func readSendState(int) sendState             { return sendState{} }

@@ -10,20 +10,33 @@ func setAckTimeout(fd int, d time.Duration) error {
 	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(d/time.Millisecond))
 }
 
-// setCongestionControl takes the first of the names that the system allows, if any.
-func setCongestionControl(fd int, names []string) {
+// setCongestionControl takes the first of the names that the system allows, and reports whether there was one.
+func setCongestionControl(fd int, names []string) bool {
 	for _, name := range names {
 		if unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name) == nil {
-			return
+			return true
 		}
 	}
+	return false
 }
 
-// sendState returns the bytes that wait for the window, and the packets ever sent again.
-func sendState(fd int) (unsent, resent uint32) {
+func readSendState(fd int) sendState {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
-		return 0, 0
+		return sendState{}
 	}
-	return info.Notsent_bytes, info.Total_retrans
+	unacknowledged, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ) // it fails only for a listener
+	roundTrip := time.Duration(info.Rtt) * time.Microsecond
+	return sendState{
+		window:     int(info.Snd_cwnd) * int(info.Snd_mss),
+		inFlight:   max(unacknowledged-int(info.Notsent_bytes), 0),
+		windowUsed: int(info.Unacked) * int(info.Snd_mss),
+		unsent:     int(info.Notsent_bytes),
+		resent:     info.Total_retrans,
+		repairing:  info.Ca_state != 0,
+		roundTrip:  roundTrip,
+
+		// Until it has measured one, the kernel gives 0 for the first and the largest number for this.
+		leastRoundTrip: min(time.Duration(info.Min_rtt)*time.Microsecond, roundTrip),
+	}
 }

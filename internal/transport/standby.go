@@ -18,6 +18,8 @@ const (
 // filler is the payload of a frame that carries no message. No message encodes as it.
 const filler = "\x00"
 
+var fillerFrame = appendFrame(nil, func(b []byte) []byte { return append(b, filler...) })
+
 // KeepOpen keeps the log lane to a peer ready to carry so many bytes a second.
 //
 // TCP shrinks the window of a quiet connection to ten packets. It counts packets and not

@@ -76,6 +76,7 @@ type Transport struct {
 
 	mu      sync.RWMutex
 	members map[wire.NodeID]string // addresses in the log
+	voters  map[wire.NodeID]bool
 	logged  map[wire.NodeID]string // the last that the log gave to each name in file
 	file    map[wire.NodeID]string // what is left of Addresses
 	callers map[laneKey]*caller    // the newest accepted connection of each lane
@@ -115,7 +116,9 @@ func (t *Transport) SetMembers(members []wire.Member) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.members = map[wire.NodeID]string{}
+	t.voters = map[wire.NodeID]bool{}
 	for _, m := range members {
+		t.voters[m.Node] = m.Voter
 		if m.Address != "" {
 			t.members[m.Node] = m.Address
 			t.noteAddress(m)
@@ -207,6 +210,13 @@ func (t *Transport) peer(name wire.NodeID) *peer {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.peers[name]
+}
+
+// eitherVotes reports whether this node or a peer is a voter. Only then may one lead the other.
+func (t *Transport) eitherVotes(name wire.NodeID) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.voters[name] || t.voters[t.opts.Self]
 }
 
 // reconcile restores the invariant of t.peers. The caller holds t.mu.

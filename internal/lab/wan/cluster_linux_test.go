@@ -46,7 +46,7 @@ func await(t *testing.T, what string, done func() bool) {
 	t.Helper()
 	for start := time.Now(); !done(); time.Sleep(20 * time.Millisecond) {
 		if time.Since(start) > patience {
-			t.Fatalf("waited %v for %s", patience, what)
+			t.Fatalf("gave up waiting for %s after %v", what, time.Since(start))
 		}
 	}
 }
@@ -104,10 +104,17 @@ func (n *node) start(t *testing.T, cmd *exec.Cmd) {
 	check(t, cmd.Start())
 	n.process = cmd.Process
 	n.client = redis.NewClient(&redis.Options{Addr: n.address, Protocol: 2, DisableIdentity: true, MaxRetries: -1, ReadTimeout: 10 * time.Second})
+	exited := make(chan struct{})
+	go func() {
+		defer close(exited)
+		if err := cmd.Wait(); t.Context().Err() == nil {
+			t.Errorf("%s exited by itself (%v):\n%s", n.name, err, n.log())
+		}
+	}()
 	t.Cleanup(func() {
 		_ = n.client.Close()
 		_ = cmd.Process.Kill() // it may have exited
-		_ = cmd.Wait()
+		<-exited
 		if *showLogs {
 			t.Logf("%s:\n%s", n.name, n.log())
 		}

@@ -1,4 +1,4 @@
-// Package wan holds only a test, of takeovers among real nodes whose TCP sees the distance.
+// Package wan holds only tests, of takeovers among real nodes whose TCP sees the distance.
 //
 // `perch dev` delays bytes in a proxy, so there TCP never meets slow start, a lost packet or
 // back-off. Here each packet between two nodes passes a small router, in a network namespace that
@@ -9,6 +9,8 @@
 // promise 5 only with -idle, which needs about four idle cores:
 //
 //	go test ./internal/lab/wan -v -idle
-//	go test ./internal/lab/wan -v -idle -pauses 8 -writes 5000 -loss 0.001
-//	go test ./internal/lab/wan -v -idle -pauses 1 -large 1000000
+//	go test ./internal/lab/wan -v -idle -run TestLeaderPauses -pauses 8 -writes 1000 -loss 0.01
+//	go test ./internal/lab/wan -v -idle -run TestLeaderPauses -large 500000 -megabits 100
+//
+// Behind a large value, or amid losses, that limit is kept only if the kernel has BBR.
 package wan

@@ -3,6 +3,7 @@ package wan
 import (
 	"encoding/binary"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -34,6 +35,9 @@ const (
 
 // inNamespace runs t again in a process that has a network of its own, and calls body there.
 func inNamespace(t *testing.T, body func(binary string)) {
+	if testing.Short() {
+		t.Skip("it takes over 20 s")
+	}
 	if binary := os.Getenv(binaryVariable); binary != "" {
 		body(binary)
 		return
@@ -59,9 +63,14 @@ func inNamespace(t *testing.T, body func(binary string)) {
 	t.Logf("\n%s", output)
 }
 
-// ownFlags returns this process's arguments, without those that go test has added.
-func ownFlags() []string {
-	return slices.DeleteFunc(slices.Clone(os.Args[1:]), func(arg string) bool { return strings.HasPrefix(arg, "-test.") })
+// ownFlags returns the flags that were given, without those of go test itself.
+func ownFlags() (args []string) {
+	flag.Visit(func(f *flag.Flag) {
+		if !strings.HasPrefix(f.Name, "test.") {
+			args = append(args, fmt.Sprintf("-%s=%s", f.Name, f.Value))
+		}
+	})
+	return args
 }
 
 // openDevice makes the tun device, and brings it and the loopback device up.

@@ -30,29 +30,48 @@ const (
 	shortestPause = 3 * time.Second
 )
 
-func TestWritesResumeAfterTheLeaderPauses(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it takes half a minute")
+// This one takes all its settings from the flags.
+func TestLeaderPauses(t *testing.T) {
+	inNamespace(t, func(binary string) { pauseLeaders(t, binary) })
+}
+
+func TestBehindALargeValue(t *testing.T) {
+	inNamespace(t, func(binary string) {
+		*largeSize = 1_000_000
+		pauseLeaders(t, binary)
+	})
+}
+
+func TestWhilePacketsAreLost(t *testing.T) {
+	if !*idle {
+		t.Skip("its load needs four cores, so it runs only with -idle")
 	}
 	inNamespace(t, func(binary string) {
-		g, err := geo.Load(*geography)
-		check(t, err)
-		startRouter(t, g)
-		nodes := startCluster(t, binary, g)
-		writers, stop := startLoad(t, nodes)
-		defer stop()
-		for range *pauses {
-			time.Sleep(calm)
-			logLatency(t, writers, calm/2)
-			pauseLeader(t, nodes, writers)
-		}
-		stop()
-		for _, n := range nodes {
-			for _, w := range writers {
-				n.mustHave(t, w.writes())
-			}
-		}
+		*loss = 0.001
+		*writeRate = 5000
+		*pauses = max(*pauses, 8)
+		pauseLeaders(t, binary)
 	})
+}
+
+func pauseLeaders(t *testing.T, binary string) {
+	g, err := geo.Load(*geography)
+	check(t, err)
+	startRouter(t, g)
+	nodes := startCluster(t, binary, g)
+	writers, stop := startLoad(t, nodes)
+	defer stop()
+	for range *pauses {
+		time.Sleep(calm)
+		logLatency(t, writers, calm/2)
+		pauseLeader(t, nodes, writers)
+	}
+	stop()
+	for _, n := range nodes {
+		for _, w := range writers {
+			n.mustHave(t, w.writes())
+		}
+	}
 }
 
 func startLoad(t *testing.T, nodes []*node) (writers []*writer, stop func()) {
