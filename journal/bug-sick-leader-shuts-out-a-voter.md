@@ -18,12 +18,32 @@ Of its first 3,500 seeds, 20 failed at some stage of this work. In each, the lea
 ## The tests
 `TestProgressWhileFaultsLastWithSeedsThatFailed` keeps those seeds. `TestAHealthyVoterGetsPastASickLeader` and `TestALinkThatIsSecondsLateIsNotGoneBackTo` are the scenarios.
 
-The seeds' limit is 2 s, and 2 s more for each sick node. It began as 1.5 s each, and was raised before the test was first committed, because a link is blamed only after 2 s.
+The seeds' limit was at first 2 s, and 2 s more for each sick node. It began as 1.5 s each, and was raised before the test was first committed, because a link is blamed only after 2 s.
 So the test demands progress. It does not demand promise 5's one second, which is for a leader that pauses.
 
 ## The cost
 A voter that keeps suspecting the leader sends 512 KiB of ballast to another voter, at most once in 40 s to each.
 
-**Second reading.** The limit of `TestProgressWhileFaultsLast` was raised after the test had failed. It allows 4 to 10 s, and looks only at stalls, so it shows that there is no hang and no more than that.
+**Second reading.** The limit of `TestProgressWhileFaultsLast` was raised after the test had failed. It allowed 4 to 10 s, and looked only at stalls, so it showed that there is no hang and no more than that.
 The scenarios' limit of 3.5 s is the one that guards the time. With a voter's way to the leader dead, its writes stalled for 2.3 s, or 3.0 s amid large values, and none failed. At 580e070 it was 8.5 s, and 55 failed.
 The mutants `stalls/stuck_probes_blame_a_link` and `stalls/late_link_stays_silent` were added.
+
+## Measuring the stalls
+We played 5,000 seeds, and read the traces of the longest stalls. Half of all stalls are under about 0.6 s. These causes stood out, and were mended:
+
+| cause | stall | test |
+|---|---|---|
+| A voter gave up a detour that trickled, but its log stayed on it for 4 s more, since a change of way waits while writes are overdue. | up to 7.1 s | `TestADetourThatTricklesIsLeftAtOnce` |
+| Before a detour, the voter tested its link to the nearest voter, even if the log was not reaching that one. | up to 5.3 s | `TestASickNeighbourDoesNotDelayADetour` |
+| A leader with a hung disk handed over to a deaf voter, five times running. | 3.4 s | `TestALeaderDoesNotHandOverToADeafVoter` |
+
+The limit now depends on what is sick (`stallLimit`), and is nowhere higher than before. The longest stalls leave out the seeds that were mended.
+
+| what is sick | longest stall | limit |
+|---|---|---|
+| only nodes and disks | 1.3 s | 1.5 s |
+| also whole links | 2.4 s | 3 s |
+| one lane of one node's links | 3.4 s | 4 s |
+| that, and another node's links | 4.5 s | 5.5 s |
+
+The last two rows are mostly the 2 s that it takes to blame a link, once or twice. A shorter time would send the log round links that have only lost a few packets, so we left it.

@@ -20,7 +20,9 @@ func TestProgressWhileFaultsLast(t *testing.T) {
 
 // Each of these seeds has shown a healthy voter whose writes failed for seconds, or for good.
 func TestProgressWhileFaultsLastWithSeedsThatFailed(t *testing.T) {
-	for _, seed := range []uint64{5, 20, 33, 45, 61, 80, 128, 132, 135, 137, 152, 190, 194, 699, 993, 1056, 1088, 1172, 1381, 1396, 1709} {
+	for _, seed := range []uint64{
+		5, 20, 33, 45, 61, 80, 128, 132, 135, 137, 152, 190, 194, 699, 993, 1056, 1061, 1088, 1172, 1381, 1396, 1709, 1983, 2848, 3054, 4146, 4636,
+	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			playAll(t, seed, 1, playLastingFaults)
@@ -32,10 +34,24 @@ const (
 	// The illnesses begin within onset of each other, and last for illFor.
 	onset  = 2 * time.Second
 	illFor = 25 * time.Second
-
-	// Each sick voter may cost a takeover, or the wait for a lease to end, so the limit is for each.
-	stallPerSickNode = 2 * time.Second
 )
+
+// stallLimit depends on what is sick. A node that stops costs a takeover, or the wait for its lease to end.
+// A link that is cut or late needs a detour. One on which only the log's lane is bad takes 2 s to
+// find, and the first link that is then tried may be another sick node's.
+func stallLimit(ills []illness) time.Duration {
+	links := where(ills, func(i illness) bool { return i.strikes != theNode })
+	lanes := where(ills, func(i illness) bool { return i.strikes == oneLane })
+	switch {
+	case len(links) == 0:
+		return 1500 * ms
+	case len(lanes) == 0:
+		return 3 * time.Second
+	case len(links) == 1:
+		return 4 * time.Second
+	}
+	return 5500 * ms
+}
 
 func playLastingFaults(seed uint64, trace io.Writer) Result {
 	options := Options{Seed: seed, Trace: trace, Messages: *messagesFlag}
@@ -54,15 +70,20 @@ func playLastingFaults(seed uint64, trace io.Writer) Result {
 		load := w.StartLoad("k:", pick(w, 100*ms, 100*ms, 1500*ms), w.Nodes())
 		w.Run(time.Second)
 		start := w.Now()
+		var ills []illness
 		for _, n := range sick {
-			w.After(pick(w, 0, w.between(0, onset)), func() { pick(w, illnesses...)(w, n) })
+			w.After(pick(w, 0, w.between(0, onset)), func() {
+				ill := pick(w, illnesses...)
+				ills = append(ills, ill)
+				ill.begin(w, n)
+			})
 		}
 		w.Run(illFor)
 		end := w.Now() - 5*time.Second // so that no write is saved by the end of the load
 		load.stopped = true
 		w.Run(answerWithin)
 		f := load.Measure(start, end, healthy...)
-		w.atMost("write stall of the healthy voters", f.Stall, time.Duration(1+len(sick))*stallPerSickNode)
+		w.atMost("write stall of the healthy voters", f.Stall, stallLimit(ills))
 	})
 }
 
@@ -93,27 +114,41 @@ func (w *World) someLinks(n *Node) Links {
 	return pick(w, out, in, slices.Concat(out, in))
 }
 
-var illnesses = []func(*World, *Node){
-	func(_ *World, n *Node) { n.Crash() },
-	func(_ *World, n *Node) { n.Pause() },
-	func(w *World, n *Node) { w.someLinks(n).Cut(pick(w, Drop, Hold)) },
-	func(w *World, n *Node) { w.someLinks(n).Slow(w.scale(200*ms, 8*time.Second)) },
-	func(w *World, n *Node) {
+type illness struct {
+	strikes part
+	begin   func(*World, *Node)
+}
+
+// A part is what an illness strikes.
+type part int
+
+const (
+	theNode part = iota
+	wholeLinks
+	oneLane
+)
+
+var illnesses = []illness{
+	{theNode, func(_ *World, n *Node) { n.Crash() }},
+	{theNode, func(_ *World, n *Node) { n.Pause() }},
+	{wholeLinks, func(w *World, n *Node) { w.someLinks(n).Cut(pick(w, Drop, Hold)) }},
+	{wholeLinks, func(w *World, n *Node) { w.someLinks(n).Slow(w.scale(200*ms, 8*time.Second)) }},
+	{oneLane, func(w *World, n *Node) {
 		w.someLinks(n).Slow(w.scale(200*ms, 8*time.Second), pick(w, wire.LogLane, wire.ControlLane))
-	},
-	func(w *World, n *Node) { w.dropLog(w.someLinks(n)) },
-	func(w *World, n *Node) {
+	}},
+	{oneLane, func(w *World, n *Node) { w.dropLog(w.someLinks(n)) }},
+	{oneLane, func(w *World, n *Node) {
 		links := w.someLinks(n)
 		w.Logf("narrow: %v", links)
 		w.narrowLinks(links, pick(w, trickle, 4*trickle))
-	},
-	func(w *World, n *Node) {
+	}},
+	{theNode, func(w *World, n *Node) {
 		n.DiskHangs = true
 		n.MaxBacklog = pick(w, 4<<10, usualHardware.MaxBacklog)
 		n.logf("the disk hangs, with room for %d bytes", n.MaxBacklog)
-	},
-	func(w *World, n *Node) {
+	}},
+	{theNode, func(w *World, n *Node) {
 		n.SyncTime = w.scale(300*ms, 5*time.Second)
 		n.logf("a sync takes %v", n.SyncTime)
-	},
+	}},
 }

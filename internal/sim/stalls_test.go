@@ -183,7 +183,7 @@ func TestAHealthyVoterGetsPastASickLeader(t *testing.T) {
 				f := c.finish(where(voters, func(n *Node) bool { return !slices.Contains(sick, n) }))
 				limit := 3500 * ms
 				if len(sick) > 0 {
-					limit += stallPerSickNode
+					limit += 2 * time.Second // The first link that it tries may be the sick node's.
 				}
 				c.atMost("write stall", f.Stall, limit)
 				return f
@@ -550,5 +550,19 @@ func TestACutOfAllLinksCostsNoTakeover(t *testing.T) {
 			c.Failf("too slow: a healthy leader was replaced")
 		}
 		return c.finish(c.Nodes())
+	})
+}
+
+// The voter's writes are overdue by the time that it gives up the detour, which is no reason to stay on it.
+func TestADetourThatTricklesIsLeftAtOnce(t *testing.T) {
+	runTrials(t, Options{Geography: "kestrel"}, func(c *trial) Figures {
+		c.lighten(100 * ms)
+		voter, nearest := c.Node("apn-1"), c.Node("usw-1")
+		c.dropLog(Links{voter.Link(nearest)})
+		Links{voter.Link(c.leader)}.Cut(Drop)
+		c.Run(8 * time.Second)
+		f := c.finish([]*Node{voter})
+		c.atMost("write stall", f.Stall, 3500*ms)
+		return f
 	})
 }

@@ -94,6 +94,9 @@ func init() {
 		{"stalls/deaf_voter_gets_no_turn", "sim.TestALeaderDoesNotHandOverToADeafVoter", timing, []patch{
 			{"replica.Replica.fitToLead", `!r.hearsMajority(p)`, `false`},
 		}},
+		{"stalls/bad_detour_is_left_at_once", "sim.TestADetourThatTricklesIsLeftAtOnce", timing, []patch{
+			{"replica.Replica.routeLog", `hop.trickles`, `false`},
+		}},
 		{"stalls/long_grants_keep_a_margin", "sim.TestTwoSpikesAtOnceCostNoLease", timing, []patch{
 			{"lease.Holder.Request", `length-maxUnused`, `length-2*maxUnused`},
 		}},
