@@ -72,6 +72,7 @@ type Machine struct {
 	state     replica.State
 	ticks     ticks
 	tokens    tokens
+	tokenRoom TokenRoom
 	watches   watches
 	deadlines deadlines
 	stream    stream
@@ -101,11 +102,15 @@ type Machine struct {
 }
 
 // NewMachine returns a machine that goes on from what state has saved.
-func NewMachine(state replica.State) *Machine {
+func NewMachine(state replica.State) *Machine { return NewMachineWithin(state, TokenRoom{}) }
+
+// NewMachineWithin is NewMachine for a node whose memory is bounded.
+func NewMachineWithin(state replica.State, room TokenRoom) *Machine {
 	m := &Machine{
 		Retention: Retention{TokenMemory: func() int64 { return 2 << 30 }, StreamBytes: 1 << 30},
 		Once:      once.Standard,
 		state:     state,
+		tokenRoom: room,
 		call:      call{state: state, version: resp.V3},
 	}
 	m.cache, _ = state.(cache)

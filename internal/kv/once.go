@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/replica"
@@ -210,6 +211,7 @@ func (o *op) settleOnce(changes []replica.Mutation) []replica.Mutation {
 			reply = nil
 		}
 	}
+	m.tokens.shed()
 	record := m.spare.take(retryHeaderSize + 1 + len(token) + len(reply))
 	record = binary.BigEndian.AppendUint64(record, uint64(r.owner))
 	record = binary.BigEndian.AppendUint16(record, uint16(r.charge))
@@ -224,7 +226,8 @@ func (m *Machine) keepLongReply(slot wire.Slot, owner Owner, token, reply []byte
 
 // loadRetries restores the tokens and both quotas. It comes after loadTicks.
 func (m *Machine) loadRetries() {
-	m.tokens = newTokens(m.state)
+	m.tokens.overflow.dropThrough(math.MaxUint64)
+	m.tokens = newTokens(m.state, m.tokenRoom)
 	t := &m.tokens
 	t.loadUnticked(m.state)
 	scanRecords(m.state, recordRetry, uint64(t.settled)+1, func(number uint64, record []byte) bool {
@@ -240,6 +243,7 @@ func (m *Machine) loadRetries() {
 		if len(token) > 0 {
 			t.known.add(slot, token, indexHash(token), reply, t.settled)
 		}
+		t.noteLoaded(slot)
 		return true
 	})
 }

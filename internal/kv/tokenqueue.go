@@ -35,6 +35,7 @@ type tokenQueue struct {
 	chunks [][]byte
 	head   address
 	bytes  int64 // the capacity of the chunks
+	size   int64 // the sum of the tokens' keptSize
 }
 
 // An address is a chunk's serial number and an offset in it. Zero is below all.
@@ -95,6 +96,7 @@ func (q *tokenQueue) add(slot wire.Slot, token []byte, hash uint64, reply []byte
 		}
 		owed -= freed
 	}
+	q.size += keptSize(token, len(reply))
 	size := 1 + len(token) + len(reply)
 	last := q.reserve(tokenHeaderSize + size)
 	chunk := q.chunks[last]
@@ -131,13 +133,17 @@ func (q *tokenQueue) trim(i int) {
 	}
 }
 
+func (q *tokenQueue) oldest() (_ keptToken, ok bool) {
+	if len(q.chunks) == 0 {
+		return keptToken{}, false
+	}
+	return q.at(q.head), true
+}
+
 // sweepOne reclaims the oldest token if it is behind the horizon, and returns its keptSize.
 func (q *tokenQueue) sweepOne(horizon wire.Slot) (freed int64) {
-	if len(q.chunks) == 0 {
-		return 0
-	}
-	kept := q.at(q.head)
-	if kept.slot > horizon {
+	kept, ok := q.oldest()
+	if !ok || kept.slot > horizon {
 		return 0
 	}
 	hash := indexHash(kept.token)
@@ -149,7 +155,9 @@ func (q *tokenQueue) sweepOne(horizon wire.Slot) (freed int64) {
 		q.chunks = q.chunks[1:]
 		q.head = (q.head/chunkStep + 1) * chunkStep
 	}
-	return keptSize(kept.token, len(kept.reply))
+	freed = keptSize(kept.token, len(kept.reply))
+	q.size -= freed
+	return freed
 }
 
 func (q *tokenQueue) memory() int64 {

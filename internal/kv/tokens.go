@@ -28,6 +28,10 @@ type tokens struct {
 	known, long tokenQueue
 	unsettled   map[wire.Slot][]byte
 
+	// Those that do not fit in this node's memory are only in state.
+	overflow overflow
+	state    replica.Scanner
+
 	// The horizon: tokens through this slot are forgotten. Commands yet to be
 	// ordered go by ordered; none yet to run has one below settled.
 	ordered, settled wire.Slot
@@ -44,8 +48,10 @@ var indexSeed = maphash.MakeSeed()
 func indexHash(token []byte) uint64 { return maphash.Bytes(indexSeed, token) }
 
 // newTokens knows the saved horizon, and no token yet.
-func newTokens(state replica.State) tokens {
+func newTokens(state replica.State, room TokenRoom) tokens {
 	t := tokens{known: newTokenQueue(), long: newTokenQueue(), unsettled: map[wire.Slot][]byte{}}
+	t.overflow.room = room
+	t.state = state
 	scanRecords(state, recordHorizon, 0, func(_ uint64, value []byte) bool {
 		t.settled = wire.Slot(binary.BigEndian.Uint64(value))
 		return false
@@ -68,8 +74,15 @@ func (t *tokens) loadUnticked(state replica.State) {
 			reply = nil
 		}
 		t.known.add(wire.Slot(slot), token, indexHash(token), reply, t.settled)
+		t.noteLoaded(wire.Slot(slot))
 		return true
 	})
+}
+
+// noteLoaded follows each token that is read from the disk.
+func (t *tokens) noteLoaded(slot wire.Slot) {
+	t.overflow.saved = max(t.overflow.saved, slot)
+	t.shed()
 }
 
 // warmNext comes before each token runs. They do so in about log order, and each misses
@@ -89,7 +102,7 @@ func (t *tokens) warmNext() {
 func (t *tokens) find(token []byte, hash uint64, horizon wire.Slot) (reply []byte, found bool) {
 	first := t.known.find(token, hash)
 	if first.slot <= horizon {
-		return nil, false
+		return t.findOnDisk(token, hash, horizon)
 	}
 	if len(first.reply) > 0 {
 		return first.reply, true
@@ -99,6 +112,11 @@ func (t *tokens) find(token []byte, hash uint64, horizon wire.Slot) (reply []byt
 	}
 	if long := t.long.find(token, hash); long.slot == first.slot {
 		return long.reply, true
+	}
+	if first.slot <= t.overflow.through {
+		if reply, ok := t.savedReply(first.slot, token); ok {
+			return reply, true
+		}
 	}
 	return replyNotKept, true
 }
@@ -110,6 +128,7 @@ func (t *tokens) forgetThrough(horizon wire.Slot, changes []replica.Mutation) []
 	}
 	from, to := uint64(t.settled)+1, uint64(horizon)+1
 	t.settled = horizon
+	t.overflow.dropThrough(horizon)
 	return append(changes,
 		dropRecords(recordRetry, from, to),
 		dropRecords(recordToken, from, to),
@@ -126,4 +145,6 @@ func (t *tokens) sweep(limit int) {
 	}
 }
 
-func (t *tokens) memory() int64 { return t.known.memory() + t.long.memory() }
+func (t *tokens) memory() int64 {
+	return t.known.memory() + t.long.memory() + int64(len(t.overflow.open))
+}

@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/redis/go-redis/v9"
-
-	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
 // Each of these commands is a few bytes of log, and makes a megabyte to be saved.
@@ -37,23 +35,21 @@ func TestARestartWithLessMemoryStaysWithinIt(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes several hundred megabytes")
 	}
-	knownbug.MayShow(t, "restart-loads-every-token", "with --memory 128MiB", func(t *testing.T) {
-		c := newCluster(t, "a")
-		c.flags["a"] = []string{"--memory", "12GiB"}
-		c.form()
-		value := strings.Repeat("v", 1<<20)
-		c.expect("a", "OK", "SET", "large", value)
-		for token := range 130 {
-			c.expect("a", value, "ONCE", token, "GETEX", "large")
-		}
-		c.terminate("a")
-		c.flags["a"] = []string{"--memory", "128MiB"}
-		c.start("a")
-		c.await(ready, "a")
-		if peak := c.peakKiB("a"); peak > 128<<10 {
-			t.Errorf("with --memory 128MiB, it took %d MiB", peak>>10)
-		}
-	})
+	c := newCluster(t, "a")
+	c.flags["a"] = []string{"--memory", "12GiB"}
+	c.form()
+	value := strings.Repeat("v", 1<<20)
+	c.expect("a", "OK", "SET", "large", value)
+	for token := range 130 {
+		c.expect("a", value, "ONCE", token, "GETEX", "large")
+	}
+	c.terminate("a")
+	c.flags["a"] = []string{"--memory", "128MiB"}
+	c.start("a")
+	c.await(ready, "a")
+	if peak := c.peakKiB("a"); peak > 128<<10 {
+		t.Errorf("with --memory 128MiB, it took %d MiB", peak>>10)
+	}
 }
 
 // peakKiB returns the most memory that a running node has had.

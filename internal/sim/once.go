@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/history"
+	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/protocol/once"
 )
 
@@ -35,6 +36,14 @@ func (n *Node) tokenMemory() int64 {
 		return 1 << 30
 	}
 	return n.world.options.TokenMemory + int64(n.index)<<9
+}
+
+// tokenRoom gives every other node room for only a few tokens, so that it looks the rest up on its disk.
+func (n *Node) tokenRoom() kv.TokenRoom {
+	if n.index%2 == 1 {
+		return kv.TokenRoom{Memory: 512}
+	}
+	return kv.TokenRoom{}
 }
 
 // Tick returns what LASTTICK would, or zero while the node is down.

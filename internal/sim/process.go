@@ -97,7 +97,8 @@ func newProcess(n *Node) *process {
 	n.logf("start as %04x with checkpoint %d, slots through %d, vote %+v",
 		uint16(p.incarnation), n.disk.checkpointSlot(), n.disk.last(), boot.Vote)
 	p.gate, p.store = gate.New(p.clock, w.options.Buckets, w.options.GateSecret), newStore(p)
-	p.machine, p.reader, p.onTimer = kv.NewMachine(p.store), kv.NewReader(p.store, p.clock), p.flushIfDue
+	p.machine = kv.NewMachineWithin(p.store, n.tokenRoom())
+	p.reader, p.onTimer = kv.NewReader(p.store, p.clock), p.flushIfDue
 	p.machine.Once = w.options.Once
 	p.dice = sample.Dice(^p.incarnation)
 	p.fileVoters = n.fileVoters()

@@ -1,0 +1,19 @@
+package mutants
+
+// The guards of the tokens that do not fit in a node's memory.
+func init() {
+	table = append(table, []mutant{
+		{"overflow/tokens_are_found_on_disk", "kv.TestNoReplyDependsOnANodesMemory", unitTest, []patch{
+			{"kv.tokens.find", `t.findOnDisk(token, hash, horizon)`, `nil, false`},
+		}},
+		{"overflow/replies_are_found_on_disk", "kv.TestNoReplyDependsOnANodesMemory", unitTest, []patch{
+			{"kv.tokens.find", `first.slot <= t.overflow.through`, `false`},
+		}},
+		{"overflow/only_saved_tokens_leave", "kv.TestNoReplyDependsOnANodesMemory", unitTest, []patch{
+			{"kv.tokens.shed", `!t.mayLeave(kept.slot)`, `false`},
+		}},
+		{"overflow/the_horizon_holds_on_disk", "kv.TestNoReplyDependsOnANodesMemory", unitTest, []patch{
+			{"kv.overflow.candidates", `slot > horizon`, `slot > 0*horizon`},
+		}},
+	}...)
+}
