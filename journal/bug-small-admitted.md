@@ -1,6 +1,6 @@
 # Users who together could shut out another
 
-Status: partly fixed.
+Status: fixed.
 
 The fault of `ONCE` before `FENCE`, which was found with these, has [its own page](bug-once-fence.md).
 
@@ -17,7 +17,13 @@ could never have are now kept for the other users, in equal parts (`server/share
 **Cost.** What is kept for an idle user is not lent to the others. With three users, two busy ones can have 15/16 of the connections and 7/8 of the memory.
 A node that has more users than half of its connections keeps no connections.
 
-**Still open.** Each user who fills its share of the memory for tokens leaves a fifth of what was free. So about ten, one after another, leave a newcomer no room for a `ONCE` write until their tokens expire.
-`kv.TestSeveralUsersLeaveAnotherRoomForTokens` shows it, and is expected to fail. No fix was tried: the log does not know the users, and a floor would change what entries that are already in a log do.
+**Tokens.** Each user who filled its share of the memory for tokens left a fifth of what was free. So about ten, one after another, left a newcomer no room for a `ONCE` write until their tokens expired.
+Each tick now states how many users the leader's file has, and an eighth of the memory is kept for them in equal floors (`kv/quota.go`). A tick of an earlier release states no number and gives no floor,
+so entries that are already in a log do what they did. The floors decide only whether a new token is admitted, so none is forgotten early.
 
-**Second reading.** We checked the sums of what is kept and what is common, for two users and for more, and found no fault. The case that first showed the bug stays quiet.
+`kv.TestSeveralUsersLeaveAnotherRoomForTokens` now tells the quota the number of users, as a tick does. `TestEachUserCanAlwaysReachItsFloor` and `TestTheLogSaysWhetherUsersHaveFloors` are new, with the mutants `tokens/floors_*`.
+
+One user can still take 80%, and with two users nothing changes. With eleven, a second busy user has 10% at once where it had 16%. A floor is small: with eleven users and `--memory 1GiB`, it is about 120 `ONCE` writes a second.
+After an upgrade, a new user or a lower `--memory`, a floor may be out of reach until older tokens expire. 9c4e987 would skip the longer tick, so this needs disk format 5 and peer version 8.
+
+**Second reading, before the tokens.** We checked the sums of what is kept and what is common, for two users and for more, and found no fault. The case that first showed the bug stays quiet.

@@ -28,7 +28,7 @@ import (
 //
 // and the ticks themselves are
 //
-//	formTick | number:64 | memory for tokens:64
+//	formTick | number:64 | memory for tokens:64 | users:32, unless zero
 //
 // The body, which the stream keeps as it is, holds the time in milliseconds as a
 // varint, and then the ONCE token (empty if there is none), the name in upper case

@@ -38,6 +38,9 @@ type Retention struct {
 	// TokenMemory returns the bytes that ONCE tokens and their replies may take on each node.
 	TokenMemory func() int64
 
+	// Users is how many users the cluster file has. Each gets a floor in that memory.
+	Users int
+
 	// StreamBytes is the size down to which the stream is trimmed.
 	StreamBytes uint64
 
@@ -171,7 +174,7 @@ func (m *Machine) Parse(command []byte) replica.Op {
 		return m.parseMetered(command)
 	case form == formBarrier && size == 1:
 		return barrier{stream: &m.stream}
-	case form == formTick && size == tickSize:
+	case form == formTick && (size == tickSize || size == tickSize+usersSize):
 		return m.parseTick(command)
 	case form == formForget && size == numberSize:
 		return &forget{tokens: &m.tokens, through: wire.Slot(numberOf(command))}

@@ -211,7 +211,7 @@ func (o *op) settleOnce(changes []replica.Mutation) []replica.Mutation {
 			reply = nil
 		}
 	}
-	m.tokens.shed()
+	m.tokens.shed(m.tokens.limit())
 	record := m.spare.take(retryHeaderSize + 1 + len(token) + len(reply))
 	record = binary.BigEndian.AppendUint64(record, uint64(r.owner))
 	record = binary.BigEndian.AppendUint16(record, uint16(r.charge))

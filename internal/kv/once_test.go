@@ -196,6 +196,7 @@ func TestQuotasAreTheSameInAnyOrderAndAfterARestart(t *testing.T) {
 		inOrder.Once.Lifetime = 3
 		shuffled.Once.Lifetime = 3
 		inOrder.Retention.TokenMemory = func() int64 { return 3000 + random.Int64N(3000) }
+		inOrder.Retention.Users = int(seed % 4)
 		for range 20 {
 			var ops []replica.Op
 			var want []string

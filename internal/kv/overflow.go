@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 
@@ -49,6 +50,8 @@ type overflow struct {
 
 	through wire.Slot // no later token or reply has left the memory
 	saved   wire.Slot // the disk is known to have the tokens through this slot
+
+	inherited wire.Slot // the last token that was loaded, if they did not all fit
 
 	cells [cellsPerRead * cellSize]byte // scratch
 }
@@ -142,11 +145,11 @@ func (o *overflow) dropThrough(horizon wire.Slot) {
 	})
 }
 
-// shed moves the oldest tokens out of the memory while it is too full, as far as they are saved.
+// shed moves the oldest tokens out of the memory while they take more than limit, as far as they are saved.
 // Long replies go first, since they need no index.
-func (t *tokens) shed() {
+func (t *tokens) shed(limit int64) {
 	o := &t.overflow
-	for o.room.Memory > 0 && t.known.size+t.long.size > o.room.Memory {
+	for t.size() > limit {
 		if kept, ok := t.long.oldest(); ok && t.mayLeave(kept.slot) {
 			o.through = max(o.through, kept.slot)
 			t.long.sweepOne(kept.slot)
@@ -162,6 +165,38 @@ func (t *tokens) shed() {
 		}
 		t.known.sweepOne(kept.slot)
 	}
+}
+
+// limit returns how much of the tokens may be in memory. That is far less until those that
+// did not fit at the start have expired, since the node then has other leftovers to work off.
+func (t *tokens) limit() int64 {
+	switch o := &t.overflow; {
+	case o.room.Memory == 0:
+		return math.MaxInt64
+	case o.inherited > t.settled:
+		return o.room.Memory / 8
+	default:
+		return o.room.Memory
+	}
+}
+
+func (t *tokens) size() int64 { return t.known.size + t.long.size }
+
+// noteLoaded follows each token that is read from the disk.
+func (t *tokens) noteLoaded(slot wire.Slot) {
+	o := &t.overflow
+	o.saved = max(o.saved, slot)
+	if o.inherited == 0 && t.size() <= t.limit() {
+		return
+	}
+	if o.inherited == 0 {
+		// All of them are saved, so this empties the queues. Their indexes would stay large.
+		t.shed(0)
+		t.known = newTokenQueue()
+		t.long = newTokenQueue()
+	}
+	o.inherited = max(o.inherited, slot)
+	t.shed(t.limit())
 }
 
 // mayLeave reports whether the token of a slot is forgotten, or is on the disk.

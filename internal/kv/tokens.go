@@ -79,12 +79,6 @@ func (t *tokens) loadUnticked(state replica.State) {
 	})
 }
 
-// noteLoaded follows each token that is read from the disk.
-func (t *tokens) noteLoaded(slot wire.Slot) {
-	t.overflow.saved = max(t.overflow.saved, slot)
-	t.shed()
-}
-
 // warmNext comes before each token runs. They do so in about log order, and each misses
 // the processor's cache in the index. Taken for many at once, those misses overlap.
 func (t *tokens) warmNext() {

@@ -128,6 +128,7 @@ func newProcess(n *Node) *process {
 	}, boot)
 	p.machine.Retention.TokenMemory = p.replica.LeastTokenMemory
 	p.machine.Retention.Disks = func() (bool, uint64) { return p.replica.DisksAreFull(), n.StreamRoom }
+	p.machine.Retention.Users = n.index % 3 // The files differ, and only the leader's may count.
 	return p
 }
 

@@ -1,6 +1,6 @@
 package mutants
 
-// The guards of the tokens that do not fit in a node's memory.
+// The guards of the tokens that do not fit in a node's memory, and of each user's floor.
 func init() {
 	table = append(table, []mutant{
 		{"overflow/tokens_are_found_on_disk", "kv.TestNoReplyDependsOnANodesMemory", unitTest, []patch{
@@ -14,6 +14,15 @@ func init() {
 		}},
 		{"overflow/the_horizon_holds_on_disk", "kv.TestNoReplyDependsOnANodesMemory", unitTest, []patch{
 			{"kv.overflow.candidates", `slot > horizon`, `slot > 0*horizon`},
+		}},
+		{"tokens/floors_are_kept", "kv.TestEachUserCanAlwaysReachItsFloor", unitTest, []patch{
+			{"kv.quota.allows", `free < q.keptForOthers(owner)`, `false`},
+		}},
+		{"tokens/floors_survive_a_restart", "kv.TestTheLogSaysWhetherUsersHaveFloors", unitTest, []patch{
+			{"kv.tick.Settle", `appendUsers(value, t.users)`, `appendUsers(value, 0)`},
+		}},
+		{"tokens/floors_come_from_the_log", "kv.TestTheLogSaysWhetherUsersHaveFloors", unitTest, []patch{
+			{"kv.tick.Order", `keepFor(t.users)`, `keepFor(uint32(m.Retention.Users))`},
 		}},
 	}...)
 }
