@@ -1,11 +1,24 @@
-# A node that restarts with less memory still loads every token
+# A node that restarts with less memory loaded every token
 
-Status: open.
+Status: partly fixed.
 
-**How it showed.** A node with `--memory 12GiB` kept 130 replies of 1 MiB under `ONCE` tokens. Restarted at once with `--memory 128MiB`, it took 198 MiB. Without the tokens it stayed within its bound.
+**How it showed.** A node with `--memory 12GiB` kept 130 replies of 1 MiB under `ONCE` tokens. Restarted at once with `--memory 128MiB`, it took 198 MiB. With three million short tokens it took 405 MiB.
 
-**The cause.** Every node must know every live token, or a repeated write would apply twice there. Tokens are looked up only in memory. A lower limit holds for new tokens, and the old ones stay for about 160 s.
+**The cause.** Every node must know every live token, or a repeated write would apply twice there. Tokens were looked up only in memory. A lower limit holds only for new tokens, and the old ones stay for about 160 s.
 
-**The test.** `node.TestARestartWithLessMemoryStaysWithinIt` is expected to fail.
+**The fix.** Tokens are saved under their slots anyway. A node whose tokens exceed its own memory for them now leaves the oldest on the disk (`kv/overflow.go`), at a start, after a snapshot, or while it catches up.
+It finds them by hash tables of 8 bytes a token, all but one of which are in scratch files. A token leaves the memory only once a checkpoint has it, and a look-up compares the whole token.
+So no reply depends on where a token is, and nothing in the log or on the disk has changed.
 
-**No fix was tried.** Tokens would have to be read from the disk. Meanwhile, lower `--memory` first, and the machine's or container's memory a few minutes later.
+**A second cause.** The three million tokens then still took 140 MiB. The store's write buffers grow with `--memory`, and a start reads all that they held. A clean stop now writes them out, unless the disk is nearly full.
+With both fixes that case took 105 MiB, and 30,000 repeats got their first replies.
+
+**Tests.** `node.TestARestartWithLessMemoryStaysWithinIt`, `TestACleanStopLeavesNoWriteBuffersForASmallerNode`, `kv.TestARestartWithLessMemoryKnowsEveryToken` and `TestNoReplyDependsOnANodesMemory`, with the mutants `overflow/*`.
+In the simulator, every other node now has room for only a few tokens.
+
+**Cost.** While tokens are on the disk, each `ONCE` write reads the scratch files, and a repeat reads the store, on the loop. Those 30,000 repeats took 1.2 s, against 0.5 s from memory.
+A clean stop has up to two write buffers more to write. A node that cannot read its scratch file exits.
+
+**Still open.** If the node crashed, or stopped on a nearly full disk, the next start still reads its write buffers. After a kill at `--memory 12GiB`, a start with 128 MiB took 178 MiB.
+`node.TestACrashLeavesNoWriteBuffersForASmallerNode` is expected to fail. Pebble holds the whole of its write-ahead log in memory before it writes any of it out. The way round that is small buffers
+on every node, which would slow all writes, and we did not try it. Stop a node cleanly before you lower its memory.

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
 // Each of these commands is a few bytes of log, and makes a megabyte to be saved.
@@ -44,6 +46,39 @@ func TestARestartWithLessMemoryStaysWithinIt(t *testing.T) {
 		c.expect("a", value, "ONCE", token, "GETEX", "large")
 	}
 	c.terminate("a")
+	c.flags["a"] = []string{"--memory", "128MiB"}
+	c.start("a")
+	c.await(ready, "a")
+	if peak := c.peakKiB("a"); peak > 128<<10 {
+		t.Errorf("with --memory 128MiB, it took %d MiB", peak>>10)
+	}
+}
+
+// The store's write buffers grow with the memory, and a start reads all that they held.
+func TestACleanStopLeavesNoWriteBuffersForASmallerNode(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several hundred megabytes")
+	}
+	shrinkAfterWrites(t, (*cluster).terminate)
+}
+
+func TestACrashLeavesNoWriteBuffersForASmallerNode(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several hundred megabytes")
+	}
+	knownbug.MayShow(t, "restart-loads-every-token", "with --memory 128MiB", func(t *testing.T) {
+		shrinkAfterWrites(t, func(c *cluster, name string) { c.kill(name) })
+	})
+}
+
+func shrinkAfterWrites(t *testing.T, stop func(c *cluster, name string)) {
+	c := newCluster(t, "a")
+	c.flags["a"] = []string{"--memory", "12GiB"}
+	c.form()
+	for key := range 115 {
+		c.expect("a", "OK", "SET", key%5, strings.Repeat("v", 1<<20))
+	}
+	stop(c, "a")
 	c.flags["a"] = []string{"--memory", "128MiB"}
 	c.start("a")
 	c.await(ready, "a")
