@@ -9,4 +9,19 @@ We showed this on the lobby alone. On loopback, where a handshake is quick, the 
 
 **The test.** `lobby.TestAFloodOfHellosSparesACallerAtItsAddress` is expected to fail.
 
-**No fix was tried.** Until its handshake ends, nothing tells the caller from the flood. Keep the ports behind a firewall, or let the balancer pass on its callers' addresses as the source of its packets.
+**Why no rule in the lobby can fix it.** Until its handshake ends, a caller has sent only a hello, and a flood can send copies of that very hello. Each connection needs a descriptor for a round trip.
+If more of them come in that time than the lobby has places, some must be closed or kept out, and the caller is as likely to be among those as any copy.
+A rule can only move the loss about. The test's caller comes first, so refusing newcomers would pass it, and would then shut out every caller that comes during a flood.
+
+**What we tried.** We played three rules in a model outside the project: 1,024 places, callers with a round trip of 200 ms, and hellos at random times that never finish. These are the callers that got in.
+
+| a full lobby closes | 1,000 hellos a second | 4,000 | 10,000 | 20,000 |
+|---|---|---|---|---|
+| the oldest, as now | 100% | 100% | 0% | 0% |
+| one at random | 84% | 49% | 15% | 2% |
+| the oldest if it has had 500 ms, and otherwise the newcomer | 100% | 54% | 22% | 10% |
+
+Neither of the others comes near 99% where the present rule fails, and both fail under floods that it withstands. So we changed nothing.
+To stop accepting would move the queue into the kernel, where callers from other addresses, who are safe today, would wait too.
+
+Keep the ports behind a firewall, or let the balancer pass on its callers' addresses as the source of its packets.
