@@ -17,6 +17,7 @@ every node to four times its `--memory`, also after a restart.
 
 **The tests.** `TestOrdersKeepTheRosterSmall` in `internal/sim`, with the mutants `orders/*`; `TestOversizedOrdersAreRefused` in `internal/admin`;
 and the rows `huge-pins`, `long-pins` and `many-pins` of `TestAbuse`.
+All three rows fail on 580e070. In 10 s, `huge-pins` took a node to 1,173 MiB of 512, and `long-pins` cost two nodes their leases. `many-pins` did no harm in that time, and failed only because no pin was refused.
 
 **The cost.** A roster change in the log has two more fields. Eight users who all fill their shares fill the roster, and then nobody can pin more
 until somebody unpins.

@@ -8,7 +8,7 @@ In the simulator, the same name could also have the log, forward reads, raise th
 **Cause.** A peer was anyone with a certificate of the cluster.
 
 **The fix.** The checkpoint keeps the names that were removed, and a backup carries them into a restored cluster. Once a node has seen a removal released, the replica drops all that the name sends or
-passes on, and sends it nothing but answers to its reports (`replica/removed.go`). The node refuses it snapshots, and breaks off one that is under way.
+passes on, and sends it nothing but answers to its reports (`replica/removed.go`). The node refuses it snapshots, breaks off one that is under way, and reads its connections too slowly for a flood.
 The check is on each message and not in the handshake, so it holds for open connections, and runs in the simulator. The admin and client ports never took a node's key.
 
 - It waits for the release, because a removal may need the removed voter's word.
@@ -21,7 +21,7 @@ from an old disk. And no restart begins while a name in the cluster file is call
 
 **What it does not cover.** [security.md](../docs/security.md#a-removed-nodes-key) has the list. The chief case is a name that is left in the cluster file of a node that has lost its majority.
 
-**Tests.** `node.TestARemovedNodesKeyGetsNoData`, `admin.TestARestoredClusterKeepsTheRemovedNames`, and those in internal/sim/removed_test.go, with the mutants `removed/*`.
+**Tests.** `node.TestARemovedNodesKeyGetsNoData`, `TestARemovalEndsATransferOfASnapshot`, `TestARemovedNodeCannotFloodTheInbox`, `admin.TestARestoredClusterKeepsTheRemovedNames`, and those in internal/sim/removed_test.go, with the mutants `removed/*`.
 
 **Cost.** A restart from a disk that missed a name's return takes 5 s more. So does any restart of the majority while a removed node runs and is still in the file.
 A removed node that is started again no longer follows the log or forwards reads, so it has more to catch up on if it is added again.

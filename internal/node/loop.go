@@ -42,6 +42,9 @@ const (
 	// maxWait is how long a command may wait for the loop.
 	maxWait = 400 * time.Millisecond
 
+	// removedPause follows each message on a connection from a node that was removed.
+	removedPause = 2 * time.Millisecond
+
 	// statusInterval is how often the replica's status is copied out.
 	statusInterval = 10 * time.Millisecond
 )
@@ -367,11 +370,32 @@ func (l *loop) shut() {
 
 // deliver blocks while the message's inbox is full.
 func (l *loop) deliver(m *wire.Message) {
+	if l.isFromRemoved(m) {
+		// The replica ignores it, but a flood would still crowd real peers out of the inbox.
+		time.Sleep(removedPause)
+		if _, mayAnswer := m.Body.(*wire.Report); !mayAnswer {
+			return
+		}
+	}
 	l.lanes[m.Body.Lane()].Put(m, m.Weight())
 }
 
 func (l *loop) tryDeliver(m *wire.Message) bool {
-	return l.lanes[m.Body.Lane()].Offer(m, m.Weight())
+	return !l.isFromRemoved(m) && l.lanes[m.Body.Lane()].Offer(m, m.Weight())
+}
+
+func (l *loop) isFromRemoved(m *wire.Message) bool {
+	return l.shutsOut(m.From.Node) || l.shutsOut(m.Via)
+}
+
+// shutsOut goes by the latest status. Any goroutine may call it.
+func (l *loop) shutsOut(name wire.NodeID) bool {
+	status := l.Status()
+	if status == nil {
+		return false
+	}
+	_, found := slices.BinarySearch(status.ShutOut, name)
+	return found
 }
 
 // leave starts the handover, and returns a channel that is closed at its end.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"net"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -51,10 +50,7 @@ func newSnapshots(s *store.Store, notify queue.Bell, log *slog.Logger) *snapshot
 
 // serveSnapshot sends nothing to a name that is shut out, and breaks off if the name is shut out meanwhile.
 func (l *loop) serveSnapshot(ctx context.Context, to wire.NodeID, conn net.Conn) {
-	isWelcome := func() bool {
-		status := l.Status()
-		return status != nil && !slices.Contains(status.ShutOut, to)
-	}
+	isWelcome := func() bool { return l.Status() != nil && !l.shutsOut(to) }
 	if !isWelcome() {
 		return
 	}

@@ -104,7 +104,9 @@ func (r *Replica) isInFileNow(node wire.NodeID) bool {
 
 // shutOut lists the names for which shutsOut holds.
 func (r *Replica) shutOut() []wire.NodeID {
-	return slices.DeleteFunc(slices.Clone(r.releasedRemovals()), r.mayHaveReturned)
+	names := slices.DeleteFunc(slices.Clone(r.releasedRemovals()), r.mayHaveReturned)
+	slices.Sort(names)
+	return names
 }
 
 // turnsAway reports whether a message must be dropped, because a name that is shut out has sent it or passed it on.
