@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -325,4 +326,46 @@ func TestCleanStopsAmidRecoveries(t *testing.T) {
 		})
 	}
 	sweepSeeds(t, effort(5, usual, 200), usual, play, "heir vouched for")
+}
+
+// TestSealedTwinSeeds starts two machines from one sealed disk, and lets each of the other nodes reach one of them.
+func TestSealedTwinSeeds(t *testing.T) {
+	names := []string{"pause", "stall", "cut", "partition", "delay", "late lane", "bad link", "leader move"}
+	play := func(seed uint64, trace io.Writer) Result {
+		options := drawOptions(seed)
+		options.Voters = []int{3, 3, 4, 5, 7}[seed%5]
+		options.Trace = trace
+		options.Messages = *messagesFlag
+		return Play(options, func(w *World) {
+			n := &nemesis{World: w, traffic: w.startTraffic()}
+			n.traffic.silence = 0.8
+			n.start()
+			n.faults = where(faults, func(f fault) bool { return slices.Contains(names, f.name) })
+			n.gap = w.scale(time.Second, 8*time.Second)
+			w.Run(w.between(0, 2*time.Second))
+			voters := shuffled(w, w.Voters())
+			first, away := voters[0], voters[len(voters)/2+1:]
+			links := split(away, w.Others(away...))
+			first.Leave()
+			w.Await("it has stopped", 2*leaveWithin, func() bool { return !first.Up() })
+			loyal := where(w.Others(first), func(other *Node) bool { return slices.Contains(away, other) != w.chance(0.3) })
+			others := w.Others(append(loyal, first)...)
+			links.Mend()
+			second := first.replace()
+			second.dismissed = true // Either may halt.
+			second.restartOn(first.CopyDisk())
+			keepOldAddress(first, loyal...)
+			split(append(loyal, first), pick(w, others, nil))
+			split([]*Node{first}, others)
+			split([]*Node{second}, loyal)
+			first.Start()
+			w.Run(w.between(4*time.Second, 8*time.Second))
+			n.stopped = true
+			n.traffic.stopped = true
+			first.Crash()
+			second.Crash()
+			second.halted = false
+		})
+	}
+	playAll(t, *firstFlag, cmp.Or(*seedsFlag, effort(5, 40, 100)), play)
 }

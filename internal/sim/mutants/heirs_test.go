@@ -30,6 +30,7 @@ var heirMutants = []mutant{
 	{"R22/needs_the_latest_seal", "sim.TestR22SealOfAnEarlierStopDoesNotCount", fork, []patch{anySeal}},
 	{"R22/one_voucher", "sim.TestR22OnlyTheNamedVoterVouches", fork, []patch{anyVoucher}},
 	{"R22/one_voucher_for_two_copies", "sim.TestR22TwoCopiesOfASealedDiskDoNotBothGoOn", fork, []patch{anyVoucher}},
+	{"R22/one_voucher_by_seeds", "sim.TestSealedTwinSeeds", fork, []patch{anyVoucher}},
 	{"R22/beside_the_voucher", "paxos.TestHeirCountsOnlyBesideItsVoucher", unitTest, []patch{
 		{"paxos.appendHeirs", `min(voteOf(heir.Peer, votes), voucher.Slot)`, `voteOf(heir.Peer, votes)`},
 	}},
