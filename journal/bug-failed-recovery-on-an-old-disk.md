@@ -19,7 +19,7 @@ So the rules for `ONCE`, `WATCH`, fences, expiry and a connection's order meet n
 A log that parted from the cluster's at a slot that is known to be chosen is never rescued, so no lost write comes back after later ones.
 
 **The tests.** `TestR14FailedRecoveryOnAnOldDiskLosesNoWrite` is now an ordinary test, with three more cases. `TestR14RescuedWritesApplyOnce`, `TestR14DisplacedWritesAreKept`, `paxos.TestDisplaced` and `store.TestDisplacedWritesOutlastRestarts` are new.
-Each part of the fix has a mutant. `R14/leftovers_before_void_slots` now also removes the rescue, without which its test passed. `R14/promise_vouches` now fails as a lost write, and not as a fork.
+Each part of the fix has a mutant. `R14/leftovers_before_void_slots` now also removes the rescue, without which its test passed. `R14/promise_vouches` may now fail as a lost write, as well as by a fork.
 
 **The cost.** One more round trip and sync in each forced recovery. A voter that comes late to a failed attempt waits a second or two for a new one. The file grows until an operator removes it.
 

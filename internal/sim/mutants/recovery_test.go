@@ -26,6 +26,9 @@ var onlyVotersConsent = patch{"replica.Replica.Recover", `r.empty() ||`, `r.empt
 // forkBesideLosses is a fork in a run that accepts lost writes, and so compares no slots.
 var forkBesideLosses = failure{"fork", `s: (violation|the saved states of|the log forks)`}
 
+// forkOrLoss is for a chosen slot that is overwritten. Which of the two shows first is chance.
+var forkOrLoss = failure{"fork or lost write", forkBesideLosses.pattern + `|` + wrongAnswer.pattern}
+
 var recoveryMutants = []mutant{
 	{"R14/failed_recovery_by_seeds", "sim.TestRecoverySeeds", wrongAnswer, []patch{withoutProof}},
 	{"R14/set_aside_takes_proof", "sim.TestR14ForcedBallotThatNobodyHeardIsUndone", wrongAnswer, []patch{withoutProof}},
@@ -180,7 +183,7 @@ var recoveryMutants = []mutant{
 	{"R14/leftovers_in_the_tail", "sim.TestR14LeftoversOfAnEraThatRoseOutrankNothing", wrongAnswer, []patch{
 		{"paxos.merger.pick", `m.parted[i] = true`, ``},
 	}},
-	{"R14/promise_vouches", "sim.TestR14LeftoversOfAnEraThatRoseOutrankNothing", wrongAnswer, []patch{
+	{"R14/promise_vouches", "sim.TestR14LeftoversOfAnEraThatRoseOutrankNothing", forkOrLoss, []patch{
 		{"replica.Replica.promise", `p.Ballot.Era != 0`, `false`},
 	}},
 	{"R14/void_is_not_revived", "sim.TestR14LostChangeOfMembersStaysLost", wrongAnswer, []patch{
