@@ -130,11 +130,13 @@ func (c *conn) awaitGoodbye(f *farewell) {
 }
 
 func (c *conn) discardInput(f *farewell) {
+	o := &c.server.options
 	buffer := make([]byte, 4<<10)
 	for c.socket.SetReadDeadline(time.Time{}) == nil { // The deadline that ended the receiver may be set late.
 		n, err := c.socket.Read(buffer)
 		if n > 0 {
 			f.atWork.Store(true)
+			o.Yield(o.Backend.Now()) // A client may send without end.
 		}
 		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			return
