@@ -106,7 +106,7 @@ func (s *stage) logIn(address string) session {
 }
 
 // watchBystanders follows a sentinel while one node suffers a fault. The function that it returns says which
-// other nodes were taken off their own region's list meanwhile, as when a busy machine costs them their leases.
+// nodes were taken off their own region's list meanwhile, apart from that one once, as when a busy machine costs them their leases.
 //
 // That is a second fault, for which docs/clients.md allows reads to fail. The limits for the first alone are then
 // left to sim.TestNoReadFailsWhileANodeStopsAndReturns and sim.TestNoReadFailsInAShortFreeze. Answers are judged in any case.
@@ -120,10 +120,13 @@ func (s *stage) watchBystanders(faulty string) (lapsed func() []string) {
 		for event, err := readReply(c.in); err == nil; event, err = readReply(c.in) {
 			text := strings.Join(event.texts(), " ")
 			for _, n := range s.file.Nodes {
-				if n.Name != faulty && strings.Contains(text, " "+n.Replica+" ") && strings.Contains(text, " @ "+n.Region+" ") {
+				if strings.Contains(text, " "+n.Replica+" ") && strings.Contains(text, " @ "+n.Region+" ") {
 					names = append(names, n.Name)
 				}
 			}
+		}
+		if first := slices.Index(names, faulty); first >= 0 {
+			names = slices.Delete(names, first, first+1)
 		}
 		found <- names
 	}()
