@@ -227,9 +227,15 @@ func (l *link) review(c *congestion, now time.Time) {
 
 // open appends the fillers for one step of an opening, and sets the timer for the next.
 func (l *link) open(buf []byte, o *opening, next *time.Timer, c *congestion) []byte {
+	wait, worthIt := l.peer.t.openingTurn(l.peer.name)
 	// A paused peer's kernel takes connections and bytes, but that peer welcomes none.
-	if l.peer.welcomed.Load() < int32(wire.Lanes) || !l.peer.t.eitherVotes(l.peer.name) {
+	if l.peer.welcomed.Load() < int32(wire.Lanes) || !worthIt {
 		next.Reset(openingDelay)
+		return buf
+	}
+	if !o.hasTurn {
+		o.hasTurn = true
+		next.Reset(wait)
 		return buf
 	}
 	now := time.Now()

@@ -16,6 +16,9 @@ const (
 	openingDelay = time.Second
 	openingStep  = 4 * time.Millisecond
 
+	// A voter's lanes with readers begin about this far apart.
+	openingSpacing = time.Second
+
 	// Fillers keep this many bytes in flight at first, and a quarter more in each round trip.
 	firstFlight = 16 << 10
 
@@ -41,6 +44,7 @@ const (
 // Fillers only make up what the lane's messages leave of a flight, and the flight grows more slowly than
 // the window. So messages find room in the window, and a narrow link shows a queue before it drops packets.
 type opening struct {
+	hasTurn   bool
 	wasOpened bool // by an earlier opening of this connection
 	isWide    bool // the link has carried wideRate
 

@@ -70,6 +70,28 @@ func TestAnOpeningMakesRoomForTheLargestValue(t *testing.T) {
 	}
 }
 
+func TestLanesWithReadersAreOpenedInTurn(t *testing.T) {
+	members := []wire.Member{{Node: "a", Voter: true}, {Node: "b", Voter: true}, {Node: "reader"}, {Node: "other"}}
+	voter := start(t, "a", book{}, nil)
+	reader := start(t, "reader", book{}, nil)
+	voter.SetMembers(members)
+	reader.SetMembers(members)
+	if wait, worthIt := voter.openingTurn("b"); wait != 0 || !worthIt {
+		t.Errorf("between voters: %v, %v", wait, worthIt)
+	}
+	if _, worthIt := reader.openingTurn("other"); worthIt {
+		t.Error("a lane between readers would be opened")
+	}
+	var longest time.Duration
+	for range 100 {
+		wait, _ := voter.openingTurn("reader")
+		longest = max(longest, wait)
+	}
+	if longest < 2*openingSpacing {
+		t.Errorf("lanes to readers wait %v at most", longest)
+	}
+}
+
 // Fillers that doubled with each round trip overflowed such a link, and took its reports with them.
 func TestAnOpeningGivesUpOnANarrowLinkBeforeItsQueueIsLong(t *testing.T) {
 	for _, rate := range []float64{250e3, 1e6, 2e6} {

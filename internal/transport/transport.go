@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -76,7 +77,7 @@ type Transport struct {
 
 	mu      sync.RWMutex
 	members map[wire.NodeID]string // addresses in the log
-	voters  map[wire.NodeID]bool
+	voters  map[wire.NodeID]bool   // has every member
 	logged  map[wire.NodeID]string // the last that the log gave to each name in file
 	file    map[wire.NodeID]string // what is left of Addresses
 	callers map[laneKey]*caller    // the newest accepted connection of each lane
@@ -212,11 +213,17 @@ func (t *Transport) peer(name wire.NodeID) *peer {
 	return t.peers[name]
 }
 
-// eitherVotes reports whether this node or a peer is a voter. Only then may one lead the other.
-func (t *Transport) eitherVotes(name wire.NodeID) bool {
+// openingTurn says whether the lane to a peer is worth opening, and how long it should wait for that.
+// It is if one end could lead the other. Lanes with a reader take turns, by chance, since those of
+// all readers at once could fill a voter's network.
+func (t *Transport) openingTurn(name wire.NodeID) (wait time.Duration, worthIt bool) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.voters[name] || t.voters[t.opts.Self]
+	theirs, ours := t.voters[name], t.voters[t.opts.Self]
+	if theirs == ours {
+		return 0, ours
+	}
+	return rand.N(time.Duration(len(t.voters)) * openingSpacing), true
 }
 
 // reconcile restores the invariant of t.peers. The caller holds t.mu.
