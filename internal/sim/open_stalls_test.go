@@ -25,7 +25,8 @@ func TestLeaderPausesBehindALargeValue(t *testing.T) {
 	})
 }
 
-// The simulator's losses stop a lane for a round trip. They do not shrink its window, as real ones also do.
+// The simulator's losses stop a lane for a round trip. They do not shrink its window, as real ones do without BBR.
+// Nor does it send copies of control messages, as the transport does. Real processes miss the limit at 1% even so.
 func TestLeaderPausesWhilePacketsAreLost(t *testing.T) {
 	knownbug.Shows(t, "packet-loss-breaks-promise-5", "too slow: resume", func(t *testing.T) {
 		playAll(t, 1, 12, func(seed uint64, trace io.Writer) Result {

@@ -52,6 +52,7 @@ type congestion struct {
 	standsBy bool // the lane is being kept ready for a takeover
 	narrow   bool // an opening has found its link narrow
 
+	far       bool
 	paced     bool      // the lane has BBR
 	startedAt time.Time // when it last asked for that
 
@@ -97,7 +98,8 @@ func (c *congestion) review(now time.Time) {
 	c.sampledAt = now
 	state := c.read()
 	c.watchLosses(now, state)
-	farAndWide := state.leastRoundTrip >= farRoundTrip && !c.narrow
+	c.far = state.leastRoundTrip >= farRoundTrip
+	farAndWide := c.far && !c.narrow
 	switch {
 	case !farAndWide && c.spellUntil.IsZero():
 		if c.paced {

@@ -29,7 +29,7 @@ func (recording) SetDeadline(time.Time) error  { return nil }
 
 // FuzzPeerInput sends the peer port a hello, a message and then anything. It frames the
 // first two itself, since no mutation would get past a checksum. Whatever is delivered
-// must be on its own lane, and fit to be passed on.
+// must be on its own lane, unless it is a control message's copy, and fit to be passed on.
 //
 // It is sent twice: all at once, and in pieces through a polled socket to a node whose
 // inbox is full at times. The two must come to the same.
@@ -84,7 +84,8 @@ func takeIn(t *testing.T, raw net.Conn, declines uint8) (in intake, welcomed boo
 	}
 	port.opts.Deliver = func(m *wire.Message) {
 		again, err := codec.ParseMessage(codec.AppendMessage(nil, m))
-		if err != nil || !reflect.DeepEqual(m, again) || m.Body.Lane() != h.Lane || m.Weight() <= 0 {
+		isCopy := m.Body.Lane() == wire.ControlLane && h.Lane == wire.ReadLane
+		if err != nil || !reflect.DeepEqual(m, again) || (m.Body.Lane() != h.Lane && !isCopy) || m.Weight() <= 0 {
 			t.Errorf("%+v on lane %d came back as %+v, %v", m, h.Lane, again, err)
 		}
 		in.messages = append(in.messages, m)

@@ -223,6 +223,9 @@ func (l *link) review(c *congestion, now time.Time) {
 	c.standsBy = l.standby.lasts(now)
 	c.narrow = now.Before(l.narrowUntil)
 	c.review(now)
+	if c.far && c.lostAt.Equal(now) {
+		l.peer.copier.noteLoss(now)
+	}
 }
 
 // open appends the fillers for one step of an opening, and sets the timer for the next.

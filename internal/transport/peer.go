@@ -36,6 +36,7 @@ type peer struct {
 	log     *slog.Logger
 	stop    context.CancelFunc
 	links   [wire.Lanes]*link
+	copier  copier
 
 	sent, received, dropped atomic.Uint64
 	unwritten               atomic.Int64 // messages queued or being written

@@ -88,7 +88,7 @@ func (in *inflow) parse(payload []byte) (*wire.Message, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case m.Body.Lane() != in.lane:
+	case !mayCarry(in.lane, m.Body):
 		return nil, fmt.Errorf("a %T does not belong on lane %d", m.Body, in.lane)
 	// A node speaks for itself, or vouches for a message that it passes on,
 	// having made this same check (R11).

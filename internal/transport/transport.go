@@ -58,7 +58,8 @@ type Security interface {
 }
 
 // Transport keeps one connection to each peer for each lane, so that reports
-// and leases never queue behind the log.
+// and leases never queue behind the log. While packets are being lost, they also go
+// by a second connection: see copier.
 //
 // A node sends only on connections that it dialled and receives only on those
 // that it accepted. So two nodes never race to set up one connection, and each
@@ -107,8 +108,13 @@ func Start(l net.Listener, opts Options) *Transport {
 
 // Send queues m for its next hop. It never blocks.
 func (t *Transport) Send(m *wire.Message) {
-	if p := t.peer(m.Hop(t.opts.Self)); p != nil {
-		p.links[m.Body.Lane()].send(m)
+	p := t.peer(m.Hop(t.opts.Self))
+	if p == nil {
+		return
+	}
+	p.links[m.Body.Lane()].send(m)
+	if p.copier.wants(m.Body, time.Now) {
+		p.links[copyLane].send(m)
 	}
 }
 

@@ -2,10 +2,10 @@
 //
 // `perch dev` delays bytes in a proxy, so there TCP never meets slow start, a lost packet or
 // back-off. Here each packet between two nodes passes a small router, in a network namespace that
-// the test makes for itself. That takes Linux, /dev/net/tun, and either root or user namespaces.
-// Without them the test is skipped, and says why.
+// each test makes for itself. That takes Linux, /dev/net/tun, and either root or user namespaces.
+// Without them a test is skipped, and says why.
 //
-// The test always demands right answers, and that writes resume. It holds them to the 1 s of
+// The tests always demand right answers, and that writes resume. They hold them to the 1 s of
 // promise 5 only with -idle, which needs about four idle cores:
 //
 //	go test ./internal/lab/wan -v -idle

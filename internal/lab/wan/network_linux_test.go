@@ -94,10 +94,11 @@ func openDevice() (*os.File, error) {
 		set(tun, device, unix.TUNSETIFF, func(r *unix.Ifreq) { r.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI) }),
 		set(socket, device, unix.SIOCSIFADDR, func(r *unix.Ifreq) { _ = r.SetInet4Addr([]byte{10, 1, 255, 1}) }),
 		set(socket, device, unix.SIOCSIFNETMASK, func(r *unix.Ifreq) { _ = r.SetInet4Addr([]byte{255, 255, 0, 0}) }),
-		set(socket, device, unix.SIOCSIFTXQLEN, func(r *unix.Ifreq) { r.SetUint32(20_000) }),
 		set(socket, device, unix.SIOCSIFFLAGS, up),
 		set(socket, "lo", unix.SIOCSIFFLAGS, up),
 	)
+	// Only root may lengthen the device's queue. For other users, a burst may lose packets there.
+	_ = set(socket, device, unix.SIOCSIFTXQLEN, func(r *unix.Ifreq) { r.SetUint32(20_000) })
 	return os.NewFile(uintptr(tun), device), err
 }
 
