@@ -34,19 +34,19 @@ const (
 type library uint8
 
 const (
-	unnamedLibrary library = iota
+	unknownLibrary library = iota
 	goRedis
 	redisPy
 	nodeRedis
-	otherLibrary
+	ioRedis
 )
 
-var libraries = map[string]library{"go-redis": goRedis, "redis-py": redisPy, "node-redis": nodeRedis, "ioredis": otherLibrary}
+var libraries = map[string]library{"go-redis": goRedis, "redis-py": redisPy, "node-redis": nodeRedis, "ioredis": ioRedis}
 
 // noteLibrary takes a HELLO or a CLIENT SETINFO. go-redis can be told to keep its name to
 // itself, but it always opens with a HELLO in lower case. So does ioredis, which then gives its name.
 func (c *conn) noteLibrary(args [][]byte) {
-	if string(args[0]) == "hello" && c.uses(unnamedLibrary) {
+	if string(args[0]) == "hello" && c.uses(unknownLibrary) {
 		c.library.Store(uint32(goRedis))
 	}
 	if len(args) != 4 || !resp.Is(args[2], "LIB-NAME") {
@@ -57,7 +57,6 @@ func (c *conn) noteLibrary(args [][]byte) {
 			c.library.Store(uint32(l))
 		}
 	}
-	c.library.CompareAndSwap(uint32(unnamedLibrary), uint32(otherLibrary))
 }
 
 func (c *conn) uses(l library) bool { return library(c.library.Load()) == l }

@@ -29,7 +29,7 @@ type Client struct {
 	// Region is set if the connection's name has a part such as "region=use", between commas.
 	Region string
 
-	// Follows is set if it has named a library that may hang up when it hears of a new master.
+	// Follows is set if its library is one that hangs up when it hears of a new master.
 	Follows bool
 }
 
@@ -74,7 +74,7 @@ func (c *conn) setName(name string) {
 
 func (c *conn) client() Client {
 	client := Client{Port: c.port, Opened: c.opened}
-	client.Follows = !c.uses(unnamedLibrary) && !c.uses(redisPy)
+	client.Follows = c.uses(goRedis) || c.uses(nodeRedis) || c.uses(ioRedis)
 	if region := c.region.Load(); region != nil {
 		client.Region = *region
 	}

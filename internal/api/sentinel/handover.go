@@ -21,8 +21,9 @@ const (
 	// this long after the hold began, which leaves a write time to run within its promised 4 s.
 	namedHold = 2500 * time.Millisecond
 
-	// If such a connection's library also acts on announcements, it has this long to, however long the drain took.
-	followerNotice = 2 * time.Second
+	// If such a connection's library acts on announcements, it is sure to hang up, and a write that ran meanwhile
+	// would be sent again. So it is held for as long as a stopping node stays, even if its writes are refused.
+	followerNotice = lingerTime
 
 	// lingerTime outlasts the 5 s by which Lettuce delays its reaction to an event.
 	lingerTime = 6500 * time.Millisecond
