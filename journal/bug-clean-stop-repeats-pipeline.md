@@ -46,7 +46,7 @@ The lull left a pipeline that stalled for over 0.4 s between two commands, or wa
 The node discards further input, so that the client can finish sending. Before it announces or closes, it waits for up to 5 s until the kernel has had the farewell acknowledged, and until a client that is known to be at work has hung up.
 It closes a stray of those clients only when the client has, or when it stops. For all clients, a connection that is owed no reply must now be silent for 1.2 s, and the 2 s count from the pipeline's first sign.
 A named client that acts on announcements is held until it hangs up, for up to 6.5 s after the announcement. With 2 s, a starved node-redis applied one write twice, in one of about 30 runs with a handover.
-We think that it acted on the announcement after the hold, but did not trace that, and no test shows it.
+We think that it acted on the announcement after the hold, but did not trace that. `sentinel.TestANamedClientThatIsSlowToFollowHasNoWriteRun` fails with 2 s.
 
 **A relative: removing a member.** Beside CPU load, `compat.TestStockClientsOfARegionWhoseOnlyNodeIsRemoved` showed node-redis applying writes twice, in two runs of two. A removed node ended its loop first, and then closed its clients.
 So its writes in flight never got a reply, and it waited for them in vain. The loop now runs until the clients are closed, and answers those writes with `UNKNOWN`.
