@@ -12,11 +12,14 @@ See [strangers.md](strangers.md#two-rows-on-quiet-machines). Writes of under 4 K
 - While more than one user has written in the last minute, a heavy user is held back from 1 MiB a second on, whatever the size of its writes.
 - That also holds for a node which has handed back its lease because its disk is slow, as long as it keeps up with the log. Its clients' writes would otherwise fail.
 - A disk that has saved nothing for 5 s is not waited for under this rule.
-- Once the disk has caught up, an origin lets go at most an eighth of a second's log at a time. With the threshold alone lowered, 96 writes failed, because three origins each let go 2 MiB at once.
+- Once the disk has caught up, an origin of such a cluster lets go at most an eighth of a second's log at a time. With the threshold alone lowered, 96 writes failed, because three origins each let go 2 MiB at once.
+
+A first version took ticks for the commands of a second user, and so held back a user who was alone. The row `mass-expiry` of `TestAbuse` then could not store its values in time.
+`TestAUserWhoIsAloneIsNotHeldBackForASlowDisk` holds that.
 
 **The tests** are in `internal/sim`: `TestASmallerFloodDoesNotOutrunAVerySlowDisk`, `TestAFloodOfSmallWritesDoesNotOutrunAVerySlowDisk`, `TestLargeWritesOneAtATimeDoNotOutrunAVerySlowDisk`
 and `TestAHungDiskHoldsBackAHeavyUserOnlyBriefly`. Each fails under a mutant `work/*`. In the first, the other user's slowest write now takes 151 ms.
 The mutant `work/floods_resume_slowly` now names that test, since the larger flood passes without its guard. No real slow disk was tried.
 
-**The cost.** In a cluster with several users, one slow disk now holds a heavy user to that disk's rate, down to 1 MiB a second, and a hung one does so for 5 s. A cluster with one user is as before, but for the smaller steps.
+**The cost.** In a cluster with several users, one slow disk now holds a heavy user to that disk's rate, down to 1 MiB a second, and a hung one does so for 5 s. A cluster with one user is as before.
 A disk that cannot take 1 MiB of log a second counts as a failed node, which its clients must leave. Some such line is needed, or one broken disk could stop a user altogether.

@@ -32,7 +32,7 @@ const (
 	diskHang         = 5 * time.Second
 	sharingMemory    = time.Minute
 
-	// When the disk has caught up, an origin may have this share of a second's log in flight.
+	// When that disk has caught up, an origin may have this share of a second's log in flight.
 	resumeShare = 8
 )
 
@@ -140,7 +140,10 @@ func (r *Replica) feedsFlood(t *ticket) bool {
 		return false
 	}
 	// If all that had waited went at once, it would fill the disk again before any report came.
-	window := min(leastWindow.bytes, r.pressure.received.bytes/resumeShare)
+	window := leastWindow.bytes
+	if r.isShared() {
+		window = min(window, r.pressure.received.bytes/resumeShare)
+	}
 	return r.outrunsADisk() || float64(r.origin.bytes) >= window
 }
 
@@ -164,10 +167,10 @@ func (r *Replica) outrunsADisk() bool {
 	return filling(r.self) || slices.ContainsFunc(r.peers, filling)
 }
 
-// noteUser is told whose command has run.
-func (r *Replica) noteUser(user admission.User) {
-	in := &r.intake
-	if user == Unmetered {
+// noteUser is told of each command that has run. Chores have no user: a tick names no key, and an expiry is unmetered.
+func (r *Replica) noteUser(f *Footprint) {
+	in, user := &r.intake, f.User
+	if user == Unmetered || len(f.Keys) == 0 {
 		return
 	}
 	if in.hasRun && user != in.lastUser {

@@ -346,6 +346,27 @@ func TestLargeWritesOneAtATimeDoNotOutrunAVerySlowDisk(t *testing.T) {
 	})
 }
 
+// Ticks go through the log all the while, and must not pass for another user.
+func TestAUserWhoIsAloneIsNotHeldBackForASlowDisk(t *testing.T) {
+	t.Parallel()
+	playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
+		return Play(Options{Seed: seed, Voters: 3, RoundTrip: 20 * ms, Trace: trace}, func(w *World) {
+			a := &attack{World: w, answers: map[string]int{}}
+			leader, others := w.cast()
+			others[1].DiskRate = 4 << 20
+			value := strings.Repeat("v", 50_000)
+			for range 1000 {
+				a.send(leader, 1, "SETNX", "k", value)
+				a.Run(10 * ms)
+			}
+			others[1].DiskRate = 0
+			if a.await(); a.answers["TRYAGAIN"] > 0 {
+				w.Failf("too slow: the only user had %v", a.answers)
+			}
+		})
+	})
+}
+
 // One voter's broken disk is no reason to go on refusing anybody.
 func TestAHungDiskHoldsBackAHeavyUserOnlyBriefly(t *testing.T) {
 	t.Parallel()

@@ -42,6 +42,9 @@ func init() {
 		{"work/floods_spare_a_node_that_rests", "sim.TestLargeWritesOneAtATimeDoNotOutrunAVerySlowDisk", stall, []patch{
 			{"replica.Replica.outrunsADisk", `p.is(wire.Current)`, `false`},
 		}},
+		{"work/ticks_are_no_user", "sim.TestAUserWhoIsAloneIsNotHeldBackForASlowDisk", timing, []patch{
+			{"replica.Replica.noteUser", `len(f.Keys) == 0`, `false`},
+		}},
 		{"work/a_hung_disk_is_not_waited_for", "sim.TestAHungDiskHoldsBackAHeavyUserOnlyBriefly", timing, []patch{
 			{"replica.Replica.outrunsADisk", `r.awake > p.savedAt+diskHang`, `false`},
 		}},
