@@ -35,6 +35,7 @@ We played 5,000 seeds, and read the traces of the longest stalls. Half of all st
 |---|---|---|
 | A voter gave up a detour that trickled, but its log stayed on it for 4 s more, since a change of way waits while writes are overdue. | up to 7.1 s | `TestADetourThatTricklesIsLeftAtOnce` |
 | Before a detour, the voter tested its link to the nearest voter, even if the log was not reaching that one. | up to 5.3 s | `TestASickNeighbourDoesNotDelayADetour` |
+| A detour led through a node whose disk was so far behind that it had stopped reading the log's lane. This failed the new limit, in one of 1,500 more seeds. | 3.1 s | `TestNoDetourLeadsThroughANodeWhoseDiskIsFull` |
 | A leader with a hung disk handed over to a deaf voter, five times running. | 3.4 s | `TestALeaderDoesNotHandOverToADeafVoter` |
 
 The limit now depends on what is sick (`stallLimit`), and is nowhere higher than before. The longest stalls leave out the seeds that were mended.

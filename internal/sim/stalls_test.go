@@ -566,3 +566,18 @@ func TestADetourThatTricklesIsLeftAtOnce(t *testing.T) {
 		return f
 	})
 }
+
+func TestNoDetourLeadsThroughANodeWhoseDiskIsFull(t *testing.T) {
+	runTrials(t, Options{Geography: "kestrel"}, func(c *trial) Figures {
+		voter, nearest := c.Node("apn-1"), c.Node("usw-1")
+		nearest.DiskHangs = true
+		nearest.MaxBacklog = 4 << 10
+		c.Run(2 * time.Second)
+		c.mark()
+		Links{voter.Link(c.leader)}.Cut(Drop)
+		c.Run(5 * time.Second)
+		f := c.finish([]*Node{voter})
+		c.atMost("write stall", f.Stall, time.Second)
+		return f
+	})
+}

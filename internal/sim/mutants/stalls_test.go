@@ -97,6 +97,9 @@ func init() {
 		{"stalls/bad_detour_is_left_at_once", "sim.TestADetourThatTricklesIsLeftAtOnce", timing, []patch{
 			{"replica.Replica.routeLog", `hop.trickles`, `false`},
 		}},
+		{"stalls/full_disk_is_no_way", "sim.TestNoDetourLeadsThroughANodeWhoseDiskIsFull", timing, []patch{
+			{"replica.peer.isDoubtfulWayTo", `p.is(wire.Burdened)`, `false`},
+		}},
 		{"stalls/long_grants_keep_a_margin", "sim.TestTwoSpikesAtOnceCostNoLease", timing, []patch{
 			{"lease.Holder.Request", `length-maxUnused`, `length-2*maxUnused`},
 		}},
