@@ -12,15 +12,38 @@ A megabyte takes a quiet TCP connection about seven round trips, on each of its 
 The leader's reports say when a write of over 42 KiB is not yet chosen. Voters then allow its probes eight round trips more (`largeWriteExcuse`).
 `TestOneLargeValueUnseatsNoLeader` in `internal/sim` failed before. On real processes the pause now costs one takeover. The other nodes resumed after 0.54 s, and the value's own node after 1.6 s.
 
+## The second fix: windows that are open
+The rest was slow start, behind which a node's small writes waited too. CUBIC forgets a window that is not used, but BBR keeps it. So far lanes now have BBR, and each new log lane to or from a voter
+sends fillers until its window holds the largest value (`transport/opening.go`). Only the timing of bytes changes, so no answer can.
+
+| real processes, `kestrel` distances | before, ms | after, ms |
+|---|---|---|
+| 1 Gbit/s | 1,615, 1,634 | 604 to 654 in nine runs; 952 in one that shared its cores with another cluster |
+| 100 Mbit/s | | 727, 750 |
+| 50 Mbit/s | 1,710 | **1,488, 1,414** |
+
+`TestBehindALargeValue` in `internal/lab/wan` is that case, and demands the 1 s with `-idle`. `TestALaneToAVoterIsOpenedWithFillers` and the tests beside it in `internal/transport` run always.
+
 ## What is still open
-A node's writes keep their order, so its small ones wait behind the large one. `TestLeaderPausesBehindALargeValue` shows 2.2 s, and is expected to fail.
-To keep promise 5, a value's bytes would have to travel on a lane of their own, and be ordered only once they have arrived. That was not tried.
+The value's node still takes over 1 s:
+
+- on links of 50 Mbit/s or less. The likely cause at 50 is that the burst overflows the link's queue;
+- if the kernel has no BBR, or does not allow it;
+- until a lane is opened. That is 3 to 7 s after it connects. A lane with a reader first waits for up to a second for each member. A lane whose link seemed full is tried again after ten minutes,
+  and delays of over 20 ms from any cause make it seem so.
+
+`TestLeaderPausesBehindALargeValue` in `internal/sim` has small windows, shows 2.2 s, and is expected to fail. To mend those cases, a value's bytes would have to reach every node by a lane of their own, and be ordered only then. That was not tried.
 
 ## The cost
 A leader whose log is stuck, but whose reports pass, is replaced at least 1.5 s later if a large write is waiting. One that has stopped is not.
 
+An opening sends 2 to 5 MB, once for each connection. On a narrow link it makes a queue of up to about 100 ms for a moment, and does so again every ten minutes.
+
 ## What failed
 The fixes for [two sick voters](bug-two-sick-voters-pass-the-lead-for-ever.md) and [a leader without a majority](bug-leader-without-a-majority-is-kept.md) at first made this worse: 4.8 s and three takeovers.
+
+The first openings doubled their fillers in each round trip, on top of the lane's messages, and left every far lane with BBR. On links of 15 Mbit/s that were 70% full, they overflowed the queue, and the median write took 0.7 s
+in place of 0.27. BBR's bursts after a takeover lost reports too, and one takeover took 9.9 s. Fillers now grow by a quarter, give way to messages, and stop at a queue, and a narrow link goes back to CUBIC.
 
 ## A test that was changed
 `TestWritesResumeSoonAfterALongPromiseWasLost` now sends its 2 MiB as 64 values in place of 32. With large values the first ballot lasted until they were chosen, so no promise was long, and its mutant survived.

@@ -1,30 +1,49 @@
 # On links that lose packets, a takeover can take over a second
 
-Status: open.
+Status: partly fixed.
 
-## How it shows
-One packet in a thousand is lost between regions, under 5,000 writes a second. About one pause of the leader in three takes over 1 s. Leaders are also replaced with no fault.
+## How it showed
+One packet in a thousand was lost between regions, under 5,000 writes a second. Up to one pause of the leader in three took over 1 s. Leaders were also replaced with no fault, and leases lapsed.
 
 ## The cause
-At that loss and distance, CUBIC's window carries less than the log, so a new leader is slow to send its backlog. Each lost report or promise also costs a round trip, whatever the window.
+`ss -ti` and the nodes' logs, in real runs, showed two things.
 
-## What was tried
-Real processes over delayed packets, on a busy machine, mostly with two clusters on five cores:
+- **CUBIC's windows were full.** After a few losses, log lanes had 50 to 160 packets, and control lanes as few as 22. A lane turned to BBR only once it had suffered, and a new leader was slow to send its backlog.
+- **Each loss stops a connection for over a round trip.** A peer counts as silent after 140 ms, so one lost report was enough to bar a holder or lapse a lease.
 
-| | pauses over 1 s | the worst, ms |
-|---|---|---|
-| 580e070 | 4 of 12 | 1,425 |
-| with the ways between all voters kept ready, and the other fixes for stalls | 19 of 28 | 2,404 |
-| and a lane that stands by turns to BBR while it keeps losing packets | 6 of 20 | 1,267 |
+## The fix
+- A far lane has BBR from its first write, and [its window is opened](bug-large-value-breaks-promise-5.md#the-second-fix-windows-that-are-open). BBR's pause, for which [it was given up](tcp.md#the-tail-was-bbr), is avoided:
+  a lane with no backlog starts BBR afresh every 4 s (`transport/congestion.go`).
+- For 30 s after a loss, control messages also go by the read lane's connection (`transport/copies.go`). Reports are thinned to one in 15 ms there.
 
-So the other fixes made this worse, and the last row only makes up for that. It was kept, and `TestALaneThatStandsByIsPacedWhileItKeepsLosingPackets` in `internal/transport` holds it.
-A likely reason, not traced, is that fillers meet losses too, which leaves CUBIC a small window that grows slowly.
-Turning every lossy lane to BBR was run only on an overloaded machine, where 5 of 8 pauses missed.
+Neither can change an answer. The first changes only when bytes leave. The second repeats and reorders messages, which the protocol allows, and the simulator's random faults do.
 
-Hiding a loss would take a second copy or a repair code, which TCP does not offer.
+Real processes over delayed packets, `kestrel` distances, 0.1% loss, 5,000 writes a second, on four cores of a busy machine:
 
-## The test
-`TestLeaderPausesWhilePacketsAreLost` in `internal/sim` is expected to fail. The simulator's losses do not shrink a window, so it needs 2% loss to show the bug in most seeds.
+| | pauses over 1 s | the worst, ms | lapsed leases for each pause | needless takeovers |
+|---|---|---|---|---|
+| 9c4e987 | 4 of 28 | 1,575 | 5.9 | 10 |
+| BBR and open windows | 0 of 26 | 841 | 7.8 in 6 pauses | 3 in 6 pauses |
+| and copies | 0 of 26 | 778 | 1, the paused node's own, in 6 pauses | 0 in 6 pauses |
+
+## What is still open
+- **At 1% loss,** four pauses of four took 1.0 to 1.4 s, with or without the copies. The log's lanes have no copy, and a write waits for several of them in a row.
+  A second copy of the log would hide that, but would double the load on a link that loses packets because it is full. It was not tried.
+- **Without BBR** in the kernel, or on a link of under 3 MB a second, a lane's window is as it was. That was not measured again.
+- Single voters still suspect a healthy leader when an echo waits for a lost packet, so needless takeovers still happen. A later run of eight pauses, which took 786 ms at worst, had at least two.
+
+## The tests
+`TestWhilePacketsAreLost` in `internal/lab/wan` is the case above, and runs with `-idle`. `TestAFarLaneHasBBRFromItsFirstWrite`, `TestBBRStartsAfreshBeforeItWouldStopUnlessTheLaneIsBehind` and
+`TestAReportArrivesTwiceOnceAFarLaneHasLostAPacket` in `internal/transport` fail without their fixes.
+`TestLeaderPausesWhilePacketsAreLost` in `internal/sim` has 2% loss, and is expected to fail.
+
+`FuzzPeerInput` demanded that each message arrive on its own lane. It now also allows a control message on the read lane, and nothing else.
 
 ## The cost
-After a takeover on such links, the new leader's lanes have BBR for up to 30 s, with [its tail](tcp.md).
+Copies are about a hundred small messages a second to each peer, while losses last. Forwarded reads share their connection, and so wait for a lost packet more often.
+A node of peer version 7 would hang up on a copy, but version 8 refuses such a node anyway.
+
+## What failed
+- Keeping the ways between all voters ready under CUBIC made this worse: 19 of 28 pauses missed, against 4 of 12 at 580e070. Turning only such lanes to BBR, once they had lost packets, brought that back to 6 of 20.
+  Near and narrow lanes still do so.
+- BBR that is never restarted, on links of 15 Mbit/s that were 70% full and lost nothing, raised the p99 of writes from 0.4 s to about 1 s every ten seconds.

@@ -45,7 +45,7 @@ func (w *writer) run(ctx context.Context, t *testing.T, rate float64) {
 		stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
 		var sender sync.WaitGroup
 		sender.Go(func() { w.send(conn, rate) })
-		w.receive(t, bufio.NewScanner(conn))
+		w.receive(t, bufio.NewReader(conn))
 		stop()
 		_ = conn.Close()
 		sender.Wait()
@@ -82,14 +82,15 @@ func appendCommand(b []byte, words ...string) []byte {
 }
 
 // receive reads replies of four lines: the array's length, the tag's length, the tag, and the result.
-func (w *writer) receive(t *testing.T, lines *bufio.Scanner) {
+func (w *writer) receive(t *testing.T, lines *bufio.Reader) {
 	for {
 		var reply [4]string
 		for i := range reply {
-			if !lines.Scan() || lines.Err() != nil { // after an error, the line may be cut short
+			line, err := lines.ReadString('\n')
+			if err != nil {
 				return
 			}
-			reply[i] = lines.Text()
+			reply[i] = strings.TrimSpace(line)
 		}
 		number, err := strconv.Atoi(reply[2])
 		switch {

@@ -2,13 +2,17 @@ package wan
 
 import (
 	"context"
+	"errors"
 	"flag"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"github.com/perchdb/perch/internal/geo"
 )
@@ -141,14 +145,14 @@ func pauseLeader(t *testing.T, nodes []*node, writers []*writer) {
 
 func setLarge(t *testing.T, n *node) {
 	start := time.Now()
-	value := start.String() + strings.Repeat("v", *largeSize)
-	value = value[:*largeSize]
-	result := n.client.Set(t.Context(), "item:large", value, 0)
+	key := fmt.Sprint("item:large", start.UnixNano())
+	value := strings.Repeat("v", *largeSize)
+	result := n.client.Set(t.Context(), key, value, 0)
 	t.Logf("the large value at %s took %v, with error %v", n.name, time.Since(start).Round(time.Millisecond), result.Err())
 	if result.Err() != nil {
 		return
 	}
-	if got, err := n.client.Get(t.Context(), "item:large").Result(); err == nil && got != value {
-		t.Errorf("%s has another large value than the one that it acknowledged", n.name)
+	if got, err := n.client.Get(t.Context(), key).Result(); errors.Is(err, redis.Nil) || (err == nil && got != value) {
+		t.Errorf("%s lacks the large value that it acknowledged", n.name)
 	}
 }
