@@ -57,6 +57,10 @@ A first attempt waited only 2 s, and so gave up a link that was working off a bu
 as soon as its writes are overdue, and the test passes its limit of 1 s. In such a cut, an origin with over 128 KiB in flight answers `TRYAGAIN` about 0.2 s sooner.
 
 ## What is still open
+- On real processes, the pause of a follower on links that are 60% full still costs a takeover now and then. As the follower wakes, the leader's links fill, and it falls silent for 160 ms before they have been full
+  for long enough to excuse that. On two cores of a busy machine, 9c4e987 had a takeover in 6 runs of 10, with stalls of 1.5 to 3.2 s. This code had one in 3 runs of 16, with stalls of 4.6 to 5.5 s.
+  We do not know why those are longer. The ballast may be in the new leader's way. Sending it 250 ms later gave no takeover in 14 runs, which may be chance, but failed `TestOnlyTheLeadersLinksAreTooNarrow` at 1.1 s, and was taken out.
+  No test shows this, since the simulator's full links lose no packets.
 - On real processes, with links 80% full, writes resumed 1.9 and 2.1 s after a cut of 3 s, against 3.2 s before. Each run still had one takeover. On links of 200 Mbit/s it took 1.4 s,
   so most of it is probably TCP's wait before it sends again, which the simulator lacks.
 - An entry shows no progress until all of it has come. If all links of one voter carry 700 KiB a second, a write of 3 MiB sends it on a detour that is no better. Its own writes then stall for 8.8 s, where the link needs 4.4.
