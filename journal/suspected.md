@@ -22,3 +22,6 @@ These suspicions proved true: [a low limit on open files](bug-low-limit-on-open-
 and [a flood of hellos](bug-hellos-evict-a-caller.md).
 
 One more was seen once, in [the check from outside](outside-check-4.md): another user's new connections were closed in the row `every-subscriber` of `TestAbuse`. It has since been [traced and fixed](bug-one-user-leaves-too-few-connections.md).
+
+In the row `mass-expiry` of `TestAbuse`, on four cores of a machine with a load average of about 100, a lease lapsed in two runs of three, both at 9c4e987 and since.
+In the one run whose logs we read, the leader stood still for about 0.25 s as the keys expired. We did not trace it further, or try a quiet machine.
