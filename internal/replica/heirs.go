@@ -24,8 +24,9 @@ import (
 // An heir only promises and accepts. It grants nothing and is no witness until it has joined like any
 // other process, so the rules for leases stand as they are.
 //
-// A voucher that is cut off cannot know of a forced recovery that used the disk. A copy would then
-// revive the old era. So a seal lapses, and until then its disk counts in no recovery.
+// A voucher that is cut off cannot know of a forced recovery that used the disk, or of a restart in
+// which another process had its name. A copy of the disk would then revive the old log. So a seal
+// lapses, and until then its disk counts in neither.
 const (
 	// sealSpan is how long a voucher honours a seal, on its own clock.
 	sealSpan = 20 * time.Second
@@ -38,18 +39,18 @@ const (
 	voucherPatience = 2 * time.Second
 )
 
-// Seal returns the last save of a clean stop, or nil if the other voters can let this one back in by
-// themselves. The replica must not be called again: a later vote would be missing from a sealed disk.
+// Seal returns the last save of a voter's clean stop, or nil. Without a voucher, it only shows that this
+// process vouches no more. The replica must not be called again: a later vote would be missing from a sealed disk.
 func (r *Replica) Seal() (save *Save) {
 	if !r.life.joined || !r.isVoter() {
 		return nil
 	}
-	voucher := r.pickVoucher()
-	if voucher == nil {
-		return nil
+	r.disk.seal = wire.Seal{Acceptor: r.self.Incarnation}
+	if voucher := r.pickVoucher(); voucher != nil {
+		r.disk.seal.Voucher = voucher.Peer
+		r.disk.seal.At = voucher.asked
+		r.cfg.Log.Info("sealing the data, so that a peer can vouch for it at the next start", "voucher", voucher.Node, "within", sealSpan)
 	}
-	r.disk.seal = wire.Seal{Acceptor: r.self.Incarnation, Voucher: voucher.Peer, At: voucher.asked}
-	r.cfg.Log.Info("sealing the data, so that a peer can vouch for it at the next start", "voucher", voucher.Node, "within", sealSpan)
 	r.save()
 	return r.out.Save
 }
@@ -101,9 +102,9 @@ func (r *Replica) heirs() (heirs []wire.Heir) {
 }
 
 // hasLapsed reports whether this node will never again honour a seal that names it. An order to
-// recover ends its seals, so that a recovery in which it takes part need not wait for them.
+// recover ends its seals, and so does a restart's ballot. Neither then has to wait for them.
 func (r *Replica) hasLapsed(seal wire.Seal) bool {
-	return r.now.Mono >= seal.At+sealSpan || r.life.orderedAt > seal.At
+	return r.now.Mono >= seal.At+sealSpan || r.life.sealsEndedAt > seal.At
 }
 
 // isHeir reports whether a voter that is heard vouches for a node's present incarnation.
@@ -118,6 +119,9 @@ func (r *Replica) mayVote(p *peer) bool { return p.is(wire.HasJoined) || r.isHei
 // breakSeal takes the seal off the disk once no copy of the disk could make use of it. Until then
 // it stays through any restart.
 func (r *Replica) breakSeal() {
+	if r.life.joined {
+		r.disk.seal = wire.Seal{}
+	}
 	if !r.isSealed() {
 		return
 	}
@@ -127,14 +131,23 @@ func (r *Replica) breakSeal() {
 	if p.Peer == seal.Voucher {
 		lapsed = lapsed || p.latest().OrderedAt > seal.At
 	} else {
-		lapsed = lapsed || p.aliveAt > 0 // The voucher has restarted.
+		// Another process under its name proves nothing, unless its disk says that the voucher has stopped.
+		lapsed = lapsed || p.latest().Seal.Acceptor == seal.Voucher.Incarnation
 	}
-	if lapsed || r.life.joined {
-		r.disk.seal = wire.Seal{}
+	if lapsed {
+		r.disk.seal = wire.Seal{Acceptor: seal.Acceptor}
 	}
 }
 
-func (r *Replica) isSealed() bool { return r.disk.seal.Acceptor != 0 }
+func (r *Replica) isSealed() bool { return r.disk.seal.NamesVoucher() }
+
+// hasLostVoucher reports whether a node shows a seal whose voucher is not the process that is heard
+// under that name. A restart must wait until that seal has lapsed.
+func (r *Replica) hasLostVoucher(p *peer) bool {
+	seal := p.report.Seal
+	voucher := r.byName[seal.Voucher.Node]
+	return seal.NamesVoucher() && (voucher == nil || voucher.Peer != seal.Voucher)
+}
 
 // whySealed says why a recovery waits for this node.
 func (r *Replica) whySealed() string {

@@ -258,6 +258,115 @@ func TestR22SealedCopyCannotReviveTheEraBeforeARecovery(t *testing.T) {
 	}
 }
 
+// strandVoucher cuts a voucher off, and starts another machine on the given disk under its name.
+// It returns that machine, and a function that turns it off and gives the name back.
+func strandVoucher(voucher *Node, disk *Disk) (twin *Node, giveBack func()) {
+	w := voucher.world
+	twin = voucher.replace()
+	twin.restartOn(disk)
+	voucher.Links().Cut(Drop)
+	return twin, func() {
+		twin.Crash()
+		twin.halted = true
+		w.byName[voucher.Name] = voucher
+		voucher.halted = false
+	}
+}
+
+// The voucher is taken for dead, and an empty machine answers under its name for a moment. The other two recover.
+func TestR22TwinOfTheVoucherDoesNotFreeADiskForARecovery(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		voucher, others := w.cast()
+		stopping, away := others[0], others[1]
+		away.Crash()
+		sealed := stopping.seal(voucher)
+		_, giveBack := strandVoucher(voucher, &Disk{})
+		stopping.Start()
+		away.Start()
+		w.Run(time.Second)
+		giveBack()
+		w.Run(time.Second)
+		_ = w.PerchRecover().Wait(recoverWithin)
+		writeWithout(voucher, away, stopping, sealed)
+	})
+}
+
+// The voucher is taken for dead, and a machine with a copy of its disk helps to restart the cluster.
+func TestR22TwinOfTheVoucherDoesNotFreeADiskForARestart(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		voucher, others := w.cast()
+		stopping, away := others[0], others[1]
+		away.Crash()
+		sealed := stopping.seal(voucher)
+		twin, giveBack := strandVoucher(voucher, voucher.CopyDisk())
+		stopping.Start()
+		away.Start()
+		w.Await("they serve", recoverWithin, func() bool { return all([]*Node{twin, stopping, away}, (*Node).Serving) })
+		giveBack()
+		writeWithout(voucher, away, stopping, sealed)
+	})
+}
+
+// The voucher loses its disk, so only a recovery can go on, and that must wait for the seal. The script
+// ends there: it is the simulator's own operator that must not give its order too soon.
+func TestR22OperatorOutlastsASeal(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		voucher, others := w.cast()
+		others[1].Crash()
+		others[0].seal(voucher)
+		voucher.SwapDisk(&Disk{})
+	})
+}
+
+// All voters stop in turn. The last one's disk shows that it has stopped, so no seal is waited for.
+func TestR22OrderlyStopOfAllRestartsAtOnce(t *testing.T) {
+	for _, voters := range []int{2, 3, 5} {
+		t.Run(fmt.Sprint(voters), func(t *testing.T) {
+			scenario(t, even(voters, 0, lenient), func(w *World) {
+				for _, n := range shuffled(w, w.Nodes()) {
+					n.stop()
+				}
+				restartsAtOnce(w)
+			})
+		})
+	}
+}
+
+// A second voter of the three that ran has crashed, so the heir is not enough. All five are up.
+func TestR22RestartWithTheVoucherDoesNotWait(t *testing.T) {
+	scenario(t, even(5, 0, lenient), func(w *World) {
+		voucher, others := w.cast()
+		others[2].Crash()
+		others[3].Crash()
+		others[0].seal(voucher)
+		others[1].Crash()
+		restartsAtOnce(w)
+	})
+}
+
+func restartsAtOnce(w *World) {
+	w.Heal()
+	if !w.Until(10*time.Second, func() bool { return all(w.Nodes(), (*Node).Serving) }) {
+		w.Failf("too slow: the restart is not over%s", w.excuses())
+	}
+}
+
+func TestR22RestartAfterTheVoucherCrashedSaysWhyItWaits(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		voucher, others := w.cast()
+		others[1].Crash()
+		others[0].seal(voucher)
+		voucher.Crash()
+		w.Heal()
+		w.Run(3 * time.Second)
+		for _, n := range w.Nodes() {
+			n.mustSay(others[0].String(), "stopped cleanly")
+		}
+		w.Run(20 * time.Second)
+		restartsAtOnce(w)
+	})
+}
+
 // The log names a second copy, which then dies. The first can do nothing as an heir, and all voters are up.
 func TestR22UselessHeirDoesNotHoldUpARestart(t *testing.T) {
 	scenario(t, even(3, 0, lenient), func(w *World) {

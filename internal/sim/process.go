@@ -268,9 +268,9 @@ func (p *process) flush() {
 		n.logf("has left")
 		w.probes["left gracefully"]++
 		if save := p.replica.Seal(); save != nil {
-			w.probes["disk sealed"]++
 			p.store.save(save)
 			p.store.finish(save.ID)
+			w.probeIf(n.disk.vote.Seal.NamesVoucher(), "disk sealed")
 		}
 		p.end()
 	default:

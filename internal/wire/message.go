@@ -139,8 +139,8 @@ type Report struct {
 	Seal  Seal   // on the sender's disk (R22)
 	Heirs []Heir // that the sender vouches for
 
-	// OrderedAt is when the sender last took an order to recover, on its monotonic clock. It
-	// honours no seal from before then.
+	// OrderedAt is when the sender last took an order to recover, or moved to a restart's ballot,
+	// on its monotonic clock. It honours no seal from before then.
 	OrderedAt time.Duration
 }
 
