@@ -478,3 +478,65 @@ func TestSealedTwinSeeds(t *testing.T) {
 	}
 	playAll(t, *firstFlag, cmp.Or(*seedsFlag, effort(5, 40, 100)), play)
 }
+
+// TestSealedCopiesAfterAnOutage gets a cluster going by any means after a clean stop and the loss of its voucher.
+// The sealed disks are then put back, and meet only the voters that had stayed with them.
+func TestSealedCopiesAfterAnOutage(t *testing.T) {
+	play := func(seed uint64, trace io.Writer) Result {
+		options := drawOptions(seed)
+		options.Voters = []int{3, 3, 4, 5, 7}[seed%5]
+		options.Trace = trace
+		options.Messages = *messagesFlag
+		return Play(options, playSealedCopies)
+	}
+	playAll(t, *firstFlag, cmp.Or(*seedsFlag, effort(5, 40, 100)), play)
+}
+
+func playSealedCopies(w *World) {
+	traffic := w.startTraffic()
+	traffic.silence = 0.8
+	voters := shuffled(w, w.Voters())
+	stayed, away := voters[:len(voters)/2+1], voters[len(voters)/2+1:]
+	for _, n := range away {
+		n.Crash()
+	}
+	stopped := stayed[:pick(w, 1, len(away))]
+	copies := map[*Node]*Disk{}
+	for _, n := range stopped {
+		n.Leave()
+		w.Await("it has stopped", 2*leaveWithin, func() bool { return !n.Up() })
+		copies[n] = n.CopyDisk()
+	}
+	voucher := cmp.Or(w.byName[copies[stopped[0]].vote.Seal.Voucher.Node], stayed[len(stayed)-1])
+	soon := func(do func()) { w.After(pick(w, 0, w.between(0, 3*time.Second)), do) }
+	for _, n := range slices.Concat(stopped, away) {
+		soon(n.Start)
+	}
+	var twin *Node
+	replace := func() {
+		twin = voucher.replace()
+		twin.dismissed = true // Either may halt.
+		voucher.Links().Cut(Drop)
+	}
+	soon(pick(w, voucher.Pause, voucher.Leave, voucher.restart, func() { voucher.Links().Cut(Drop) }, replace, replace))
+	for end := w.Now() + pick(w, 5*time.Second, 10*time.Second, 28*time.Second); w.Now() < end; w.Run(time.Second) {
+		w.interruptCommands()
+		w.PerchRecover()
+	}
+	w.interruptCommands()
+
+	w.Links().Mend()
+	split(stayed, w.Others(stayed...))
+	voucher.Wake()
+	for _, n := range stopped {
+		n.restartOn(copies[n])
+		if twin != nil {
+			keepOldAddress(voucher, n)
+		}
+	}
+	w.Run(4 * time.Second)
+	traffic.stopped = true
+	if twin != nil {
+		voucher.Crash()
+	}
+}

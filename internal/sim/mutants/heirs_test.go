@@ -58,6 +58,9 @@ var heirMutants = []mutant{
 	{"R22/twin_does_not_end_the_wait", "sim.TestR22TwinOfTheVoucherDoesNotFreeADiskForARecovery", fork, []patch{
 		{"replica.Replica.breakSeal", voucherHasStopped, `p.aliveAt > 0`},
 	}},
+	{"R22/recovery_waits_by_seeds", "sim.TestSealedCopiesAfterAnOutage", fork, []patch{
+		{"replica.Replica.consents", ` && !r.isSealed()`, ``},
+	}},
 	{"R22/restart_waits", "sim.TestR22TwinOfTheVoucherDoesNotFreeADiskForARestart", fork, []patch{
 		{"replica.Replica.promise", `r.isSealed()`, `false`},
 		{"replica.Replica.replaceLeader", `r.countVoters(r.hasLostVoucher) > 0`, `false`},
