@@ -32,7 +32,8 @@ can make the seals lapse. The only way out is never to recover from a sealed dis
 **A first draft made recoveries wait for no reason.** Seeds 247 and 290 of `TestCleanStopSeeds` needed a recovery in which the voucher itself took part. An order to recover now ends the voucher's seals at once: `TestR22RecoveryWithTheVoucherDoesNotWait`.
 
 **Cost.** A recovery from a sealed disk, whose voucher is not heard, waits until 24 s after that node's start. That includes the case that all voters were stopped one by one, and the last one stopped does not come back.
-A recovery or a restart also waits that long if the voucher crashed, or came back on another disk. After a clean stop of the voucher nothing waits.
+A recovery or a restart also waits that long if the voucher crashed, or came back on another disk. On real processes, both served 26.9 s after the start, which leaves `perch recover` 3 s of its patience.
+After a clean stop of the voucher, both took 3.8 s.
 On real processes such a recovery took 24.9 s, and one with the voucher present took 0.2 s.
 A stop that no other voter answers takes up to 2 s longer. The vote on disk, reports and promises have new fields. They are part of peer format 8 and disk format 5.
 
