@@ -45,6 +45,7 @@ usual random faults now include such stops, with copies of sealed disks put back
 - A machine with a copy of the voucher's disk took part in a restart, which did not look at seals: `TestR22TwinOfTheVoucherDoesNotFreeADiskForARestart`.
 
 Each forked in 4 of 4 seeds. Now a sealed disk counts in neither until its seal has ended, and only the voucher's own disk can say that the voucher has stopped. `TestSealedCopiesAfterAnOutage` plays recoveries and put-back seals at random.
+Its seed 1409 stalled after an interrupted recovery, until the script ran the command again as the nodes advised.
 By argument, two cases remain. Both need a copy of the running voucher's disk, and guarantees.md now says that such a copy counts as old. One is a forced recovery on that copy. The other is a restart in which the sealed voter has
 an old disk too, so that most disks are bad.
 

@@ -490,6 +490,7 @@ func TestSealedCopiesAfterAnOutage(t *testing.T) {
 		return Play(options, playSealedCopies)
 	}
 	playAll(t, *firstFlag, cmp.Or(*seedsFlag, effort(5, 40, 100)), play)
+	playAll(t, 1409, 1, play) // It ends with a recovery that stopped halfway.
 }
 
 func playSealedCopies(w *World) {
@@ -539,4 +540,6 @@ func playSealedCopies(w *World) {
 	if twin != nil {
 		voucher.Crash()
 	}
+	w.Heal()
+	w.finishRecovery() // One may have been interrupted halfway.
 }
