@@ -25,3 +25,6 @@ Neither of the others comes near 99% where the present rule fails, and both fail
 To stop accepting would move the queue into the kernel, where callers from other addresses, who are safe today, would wait too.
 
 Keep the ports behind a firewall, or let the balancer pass on its callers' addresses as the source of its packets.
+
+**Second reading.** The argument holds for the lobby: callers that have sent the same bytes from the same address cannot be told apart, and the places are finite. We found no small fix.
+It is a limit of any port with a bounded number of connections, and [security.md](../docs/security.md#what-this-does-not-cover) states it as one.

@@ -32,3 +32,6 @@ The other user's writes still share one log and those cores with the flood, so t
 **An attempt that failed.** We kept a dead connection's memory on its user's account until the loop had given back all its commands. The node still grew to 1,186 MiB. Together with the fix it made no clear difference, so we took it out.
 
 **Second reading, of the timer.** We found no fault by reading. A connection that is dead stays dead and sends no more replies, so the refusal that now stands on it withholds nothing from a client. We did not repeat the flood.
+
+**Second reading, of the lines.** We followed each way into the inbox, and found no fault. Every write carries its connection's line. Forwarded reads and barriers go by the present user instead, but their connection has already put them in order.
+An empty line is dropped, so the memory is bounded by the bytes that wait.

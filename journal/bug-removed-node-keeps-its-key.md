@@ -1,6 +1,6 @@
 # A removed node's key still got all data
 
-Status: fixed.
+Status: partly fixed.
 
 **How it showed.** A cluster with TLS and users removed `c`. A program with `c`'s certificate then asked `a` for a snapshot, and got it.
 In the simulator, the same name could also have the log, forward reads, raise the ballot, and displace a voter, under its own name or as another's relay.
@@ -17,7 +17,7 @@ The check is on each message and not in the handshake, so it holds for open conn
   So a node that has heard no running majority for 5 s goes by its cluster file, which it reads again each second.
 
 **Why it is safe.** To the protocol, shutting out is the loss of messages. Two defences against old disks rest on hearing a peer, and both are kept. A removed node still gets reports, so it does not go on alone
-from an old disk. And no restart begins while a name in the cluster file is calling and has not been heard.
+from an old disk. And no restart begins while a name in the cluster file is calling and has not been heard, or once any name that is shut out has claimed slots that no node in reach holds.
 
 **What it does not cover.** [security.md](../docs/security.md#a-removed-nodes-key) has the list. The chief case is a name that is left in the cluster file of a node that has lost its majority.
 
@@ -26,3 +26,21 @@ from an old disk. And no restart begins while a name in the cluster file is call
 **Cost.** A restart from a disk that missed a name's return takes 5 s more. So does any restart of the majority while a removed node runs and is still in the file.
 A removed node that is started again no longer follows the log or forwards reads, so it has more to catch up on if it is added again.
 The checkpoint and the backup's header each have a new field, which 9c4e987 ignores, so no format's number changed for this.
+
+**Second reading.** We found two faults that the fix had caused, and mended them.
+
+- **The log forked.** Two of three voters were removed and added again. The third came back on a disk from between, with the cluster file of that day. It shut out both, restarted alone, and chose other writes, although they called it all the time.
+  Before the fix it heard them and caught up. Now a shut-out name's claim of more of the log keeps a voter that has just started out of a restart (`TestR15AnOldDiskDoesNotGoOnAloneWhileReturnedNamesCall`).
+  That costs something: a stolen key can hold up a restart of the majority until `perch recover`. It stops no running cluster (`TestR15AFalseClaimHoldsUpOnlyARestart`).
+- **A removal that a recovery had undone still counted.** A voter that came back from the lost era made a voter of the recovered cluster unready, and told the operator to add it.
+  Another era's word now counts only if that era runs (`TestR15ARemovalThatARecoveryUndidUnsettlesNobody`).
+
+Removing a follower under load, also while the leader paused, stalled writes no longer than before. We read the peer, snapshot, admin and client ports, and found no other way in.
+
+**Still open.** Both of these tests in internal/sim are expected to fail.
+
+- A node that has been cut off for 5 s gives all data to a removed name that is still in its file (`TestR15ANodeThatIsCutOffStillShutsOutARemovedName`). A node that has not yet learned of the removal does so too.
+- If that old disk, with its old file, hears nobody when it starts, it goes on alone, which [no node can notice in time](../docs/guarantees.md#an-old-disk-from-a-smaller-cluster). It used to stop 2 s after it met the running cluster.
+  If it takes those voters for removed, it now serves its own log until an operator corrects its file and restarts it (`TestR15AnOldDiskThatWentOnAloneYieldsToReturnedNames`). To believe them would let a stolen key stop a sole voter and have its data set aside.
+
+Both come from shutting out a name and not a key. If each addition had a key of its own, and the log named it, a returned node could be told from a thief. We did not try that.

@@ -17,8 +17,13 @@ With both fixes that case took 105 MiB, and 30,000 repeats got their first repli
 In the simulator, every other node now has room for only a few tokens.
 
 **Cost.** While tokens are on the disk, each `ONCE` write reads the scratch files, and a repeat reads the store, on the loop. Those 30,000 repeats took 1.2 s, against 0.5 s from memory.
-A clean stop has up to two write buffers more to write. A node that cannot read its scratch file exits.
+A clean stop has up to two write buffers more to write. A node that cannot read its scratch file, or finds it damaged, exits.
 
 **Still open.** If the node crashed, or stopped on a nearly full disk, the next start still reads its write buffers. After a kill at `--memory 12GiB`, a start with 128 MiB took 178 MiB.
 `node.TestACrashLeavesNoWriteBuffersForASmallerNode` is expected to fail. Pebble holds the whole of its write-ahead log in memory before it writes any of it out. The way round that is small buffers
 on every node, which would slow all writes, and we did not try it. Stop a node cleanly before you lower its memory.
+
+**Second reading.** The scratch files had no checksums, unlike all else on the disk. With one of them zeroed, as a failed write may leave it, the node missed a live token and applied its write twice.
+Each block of 256 bytes now has a checksum in memory (`kv.TestADamagedIndexAppliesNoWriteTwice`). By reading, we found no other way to miss a live token or to find a dead one.
+The flush at a clean stop comes after the seal is saved, and a write that fails in it ends the process, so a full disk cannot hang it.
+We did not measure look-ups when the kernel has no room to cache the scratch files. Each `ONCE` write then reads the disk once for each file, on the loop.

@@ -27,3 +27,6 @@ One user can still take 80%, and with two users nothing changes. With eleven, a 
 After an upgrade, a new user or a lower `--memory`, a floor may be out of reach until older tokens expire. 9c4e987 would skip the longer tick, so this needs disk format 5 and peer version 8.
 
 **Second reading, before the tokens.** We checked the sums of what is kept and what is common, for two users and for more, and found no fault. The case that first showed the bug stays quiet.
+
+**Second reading, of the floors.** We found no fault by reading. A floor depends only on the latest tick and on the charges, and a restart or a snapshot restores both. A tick without a number of users leaves the old sums as they were.
+The floors are kept by count, so a user who was taken out of the file uses up one of them until its tokens expire.

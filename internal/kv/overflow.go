@@ -3,7 +3,9 @@ package kv
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"math"
 	"os"
@@ -30,7 +32,7 @@ const (
 	// Live tokens are never 2³² slots apart. An empty cell is zero.
 	cellSize = 8
 
-	// Cells are read so many at a time. A search seldom needs more.
+	// Cells are read in blocks of so many. A search seldom needs two.
 	cellsPerRead = 32
 
 	maxIndexBytes = 32 << 20
@@ -60,6 +62,18 @@ type tokenIndex struct {
 	cells io.ReaderAt
 	count int
 	last  wire.Slot // the highest in it
+	sums  []uint32  // of each block, if the cells are in a file
+}
+
+// read fills cells with the block that starts at a cell.
+func (x *tokenIndex) read(cells []byte, first int) error {
+	if _, err := x.cells.ReadAt(cells, int64(first*cellSize)); err != nil {
+		return err
+	}
+	if x.sums != nil && crc32.ChecksumIEEE(cells) != x.sums[first/cellsPerRead] {
+		return errors.New("the disk has returned other bytes than were written")
+	}
+	return nil
 }
 
 func (o *overflow) cellCount() int {
@@ -103,6 +117,9 @@ func (o *overflow) moveToFile(index *tokenIndex) {
 		return
 	}
 	index.cells = file
+	for block := range slices.Chunk(o.open, cellsPerRead*cellSize) {
+		index.sums = append(index.sums, crc32.ChecksumIEEE(block))
+	}
 }
 
 // candidates returns the slots after the horizon whose tokens may have a hash.
@@ -110,12 +127,13 @@ func (o *overflow) candidates(hash uint64, horizon wire.Slot) (slots []wire.Slot
 	size := o.cellCount()
 	for _, index := range o.indexes {
 		for i, ended := int(hash%uint64(size)), false; !ended; i %= size {
-			cells := o.cells[:min(cellsPerRead, size-i)*cellSize]
-			if _, err := index.cells.ReadAt(cells, int64(i*cellSize)); err != nil {
+			first := i - i%cellsPerRead
+			cells := o.cells[:min(cellsPerRead, size-first)*cellSize]
+			if err := index.read(cells, first); err != nil {
 				// To go on without the token could apply a write twice.
 				panic(fmt.Sprintf("cannot read the index of ONCE tokens: %v", err))
 			}
-			for ; len(cells) > 0 && !ended; cells = cells[cellSize:] {
+			for cells = cells[(i-first)*cellSize:]; len(cells) > 0 && !ended; cells = cells[cellSize:] {
 				cell := binary.LittleEndian.Uint64(cells)
 				slot := index.last - wire.Slot(uint32(index.last)-uint32(cell))
 				if cell>>32 == tag(hash) && slot > horizon {

@@ -87,3 +87,24 @@ func TestNoReplyDependsOnANodesMemory(t *testing.T) {
 		}
 	}
 }
+
+// A write that fails on its way from the kernel to the disk reports no error, and may leave zeros.
+func TestADamagedIndexAppliesNoWriteTwice(t *testing.T) {
+	n := newNode(t)
+	n.tick(1)
+	for i := range 2000 {
+		n.as(1, fmt.Sprint("ONCE ", i, " INCR k"))
+	}
+	n.tokenRoom = TokenRoom{Memory: 64 << 10, Scratch: scratchIn(t)}
+	n.restart()
+	file := n.tokens.overflow.indexes[0].cells.(*os.File)
+	if _, err := file.WriteAt(make([]byte, n.tokens.overflow.cellCount()*cellSize), 0); err != nil {
+		t.Fatal(err)
+	}
+	defer func() {
+		if reason := fmt.Sprint(recover()); !strings.Contains(reason, "index of ONCE tokens") {
+			t.Errorf("the node did not stop for the damage: %s", reason)
+		}
+	}()
+	t.Errorf("a repeat got %q", n.as(1, "ONCE 0 INCR k"))
+}

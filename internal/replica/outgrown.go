@@ -27,12 +27,13 @@ func (r *Replica) mayBeOutgrown() bool {
 	if !r.isVoter() {
 		return false
 	}
-	return r.lacksChosenSlots() || len(r.awaitedNewcomers()) > 0
+	return r.lacksChosenSlots() || r.lacksClaimedSlots() || len(r.awaitedNewcomers()) > 0
 }
 
 // lacksChosenSlots reports whether some peer has called a slot chosen that no node in reach holds.
-func (r *Replica) lacksChosenSlots() bool {
-	known := r.takeover.knownChosen
+func (r *Replica) lacksChosenSlots() bool { return r.isOutOfReach(r.takeover.knownChosen) }
+
+func (r *Replica) isOutOfReach(known wire.Slot) bool {
 	if known <= r.log.Highest() {
 		return false
 	}
@@ -170,6 +171,10 @@ func (r *Replica) whyOutgrown() string {
 	}
 	if r.lacksChosenSlots() {
 		return "its data is old, since a node that is now silent had more of the log: bring that node back or, if it is gone for good, see `perch recover`"
+	}
+	if r.lacksClaimedSlots() {
+		return fmt.Sprintf("its data may be an old copy, since %s, which its data says was removed, claims more of the log: if that was added again, put it in this node's cluster file; if not, keep it away and restart this node, or see `perch recover`",
+			r.removals.claimant)
 	}
 	if doubters := r.voterNames(saying(wire.Outgrown)); len(doubters) > 0 {
 		return fmt.Sprintf("it waits for %s, whose data may be an old copy: see the reason there", strings.Join(doubters, ", "))

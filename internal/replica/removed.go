@@ -21,6 +21,9 @@ import (
 // from any other peer. But the returned node may be the only one that can tell it, and nothing in
 // a message could tell that node from a thief. So the operator decides: a node that has long heard
 // no running majority takes the word of its cluster file, as that is now.
+//
+// The file may be as old as the disk. So a name that is shut out can still do one thing: by saying
+// that it has more of the log, it keeps a voter that has just started out of a restart (R14).
 
 const (
 	// maxRemoved bounds the names that a checkpoint remembers. The oldest is forgotten first.
@@ -39,6 +42,10 @@ type removals struct {
 	shutOutAt time.Duration // when a peer last said that it shuts this node out
 	quorumAt  time.Duration // when a running majority was last heard without the help of a removed name
 	warnings  timer
+
+	// claimed is the most that a name that is shut out has called chosen before this node joined.
+	claimed  wire.Slot
+	claimant wire.NodeID
 }
 
 // removedNames returns a list of removed names with the given nodes added, and the members of a view taken out.
@@ -123,11 +130,35 @@ func (r *Replica) turnsAway(m *wire.Message) bool {
 			r.cfg.Log.Warn("refusing a node that was removed; unless it is to be added again, take it out of the cluster file", "peer", s.caller)
 		}
 	}
+	report, isReport := m.Body.(*wire.Report)
+	if !isReport {
+		return true
+	}
+	if m.Cluster == r.cluster {
+		r.noteClaim(m.From.Node, report)
+	}
 	// Two nodes that shut each other out must not answer each other for ever.
-	if report, ok := m.Body.(*wire.Report); ok && !report.Flags.Has(wire.ShutsOut) {
+	if !report.Flags.Has(wire.ShutsOut) {
 		r.tellOfRemoval(m.From.Node)
 	}
 	return true
+}
+
+// noteClaim passes over the slots of an earlier era, which a recovery has gone on without.
+func (r *Replica) noteClaim(from wire.NodeID, report *wire.Report) {
+	ballot := report.Lead.Ballot
+	if !r.inEraOf(ballot) && ballot.Compare(r.lead.Ballot) < 0 {
+		return
+	}
+	if s := &r.removals; !r.life.joined && report.Chosen > s.claimed {
+		s.claimed = report.Chosen
+		s.claimant = from
+	}
+}
+
+// lacksClaimedSlots is lacksChosenSlots for the word of the names that are shut out.
+func (r *Replica) lacksClaimedSlots() bool {
+	return !r.life.joined && r.isOutOfReach(r.removals.claimed)
 }
 
 func (r *Replica) tellOfRemoval(node wire.NodeID) {
@@ -146,6 +177,9 @@ func (r *Replica) tellOfRemoval(node wire.NodeID) {
 // Otherwise the peer may be the one that is behind.
 func (r *Replica) noteShutOut(report *wire.Report) {
 	l := &r.life
+	if !r.inEraOf(report.Lead.Ballot) && !report.Flags.Has(wire.Dismisses) {
+		return // A recovery may have undone the removal, and only a side that runs can overrule that.
+	}
 	if l.removedAt == 0 && report.MembersVersion <= r.chosen.view.Version {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -144,6 +145,18 @@ func TestR15AnOldDiskHearsANameThatWasAddedAgain(t *testing.T) {
 
 // Most disks are old, which is beyond any promise. The returned node has what they lack, and is heard in time.
 func TestR15ARestartWaitsForAListedCaller(t *testing.T) {
+	rollBackBesideAListedCaller(t, func(*Node) {})
+}
+
+// A recovery does not heed the caller's claim, so it must wait until the caller has been heard.
+func TestR15ARecoveryWaitsForAListedCaller(t *testing.T) {
+	rollBackBesideAListedCaller(t, func(voter *Node) {
+		voter.world.Run(500 * ms)
+		voter.Recover().Must()
+	})
+}
+
+func rollBackBesideAListedCaller(t *testing.T, then func(voter *Node)) {
 	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
 		leader, others := w.cast()
 		returned, voter := others[0], others[1]
@@ -155,6 +168,7 @@ func TestR15ARestartWaitsForAListedCaller(t *testing.T) {
 		w.Run(time.Second)
 		leader.restartOn(disks[0])
 		voter.restartOn(disks[1])
+		then(voter)
 		w.Await("a voter serves", 3*recoverWithin, leader.Serving)
 		leader.get("k")
 	})
@@ -206,5 +220,144 @@ func TestR15ALateDismissalSparesANameThatWasAddedAgain(t *testing.T) {
 		if !returned.Up() {
 			w.Failf("no progress: a member has stopped")
 		}
+	})
+}
+
+// returnBesideAnOldDisk removes two of three voters and adds them again. It returns the third,
+// with a copy of its disk from when it was alone, and the file of that day.
+func returnBesideAnOldDisk(w *World) (first *Node, disk *Disk, returned []*Node) {
+	first, returned = w.cast()
+	for _, n := range returned {
+		expel(first, n)
+	}
+	w.Run(time.Second)
+	disk = first.CopyDisk()
+	for _, n := range returned {
+		bringBack(first, n)
+		w.Run(3 * time.Second)
+		first.Promote(n).Must()
+	}
+	first.set("k", "new")
+	first.File = FileOf([]*Node{first}, nil)
+	return first, disk, returned
+}
+
+// One disk of three is old, and so is its cluster file. Only the calls of the other two show that.
+func TestR15AnOldDiskDoesNotGoOnAloneWhileReturnedNamesCall(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		first, disk, returned := returnBesideAnOldDisk(w)
+		first.restartOn(disk)
+		w.Run(3 * time.Second)
+		first.mustRefuse("k")
+		links := split([]*Node{first}, returned)
+		w.Run(10 * time.Second)
+		first.mustRefuse("k")
+		if why := first.Status().Waiting; !strings.Contains(why, "cluster file") {
+			w.Failf("no progress: it waits because %q", why)
+		}
+		links.Mend()
+		first.File = w.File()
+		w.awaitServing(w.Nodes()...)
+		first.get("k")
+	})
+}
+
+// The recovery has undone the removal, and a voter that knew of it comes back.
+func TestR15ARemovalThatARecoveryUndidUnsettlesNobody(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		knowing, others := w.cast()
+		w.acceptLosses()
+		forgetful, kept := others[0], others[1]
+		disk := forgetful.CopyDisk()
+		kept.Crash()
+		knowing.RemoveMember(kept).Must()
+		w.Run(time.Second)
+		knowing.File = FileOf([]*Node{knowing, forgetful}, nil)
+		knowing.Crash()
+		forgetful.restartOn(disk)
+		kept.Start()
+		w.Run(2 * time.Second)
+		forgetful.Recover().Must()
+		w.awaitServing(forgetful, kept)
+		w.Run(3 * time.Second)
+		knowing.Start()
+		for range 100 {
+			w.Run(100 * ms)
+			if !kept.Serving() {
+				w.Failf("no progress: a voter of the recovered cluster says %q", kept.Status().Waiting)
+			}
+		}
+		knowing.File = w.File()
+	})
+}
+
+// A thief's claim of more of the log stops no running cluster, and no recovery.
+func TestR15AFalseClaimHoldsUpOnlyARestart(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		leader, others := w.cast()
+		thief := others[2]
+		voters := w.Others(thief)
+		leader.set("k", "v")
+		expel(leader, thief)
+		claim := func() {
+			for range 60 {
+				for _, to := range voters {
+					s := to.Status()
+					report := &wire.Report{Seq: 1, Lead: s.Lead, Chosen: 1 << 60}
+					thief.Link(to).send(&wire.Message{Cluster: s.Cluster, From: wire.Peer{Node: thief.Name, Incarnation: 1}, To: to.Name, Body: report})
+				}
+				w.Run(50 * ms)
+			}
+		}
+		for _, n := range voters {
+			n.restart()
+			claim()
+			w.awaitServing(voters...)
+		}
+		for _, n := range voters {
+			n.restart()
+		}
+		claim()
+		leader.Recover().Must()
+		w.awaitServing(voters...)
+		leader.get("k")
+	})
+}
+
+// The operator has not yet taken the name out of the file. The node has not missed any return of it.
+func TestR15ANodeThatIsCutOffStillShutsOutARemovedName(t *testing.T) {
+	knownbug.Shows(t, "removed-node-keeps-its-key", "would send a snapshot", func(t *testing.T) {
+		scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+			leader, others := w.cast()
+			thief, voter := others[2], others[0]
+			voter.File = w.File()
+			expel(leader, thief)
+			split([]*Node{voter}, []*Node{leader, others[1]})
+			w.Run(10 * time.Second)
+			if !slices.Contains(voter.Status().ShutOut, thief.Name) {
+				w.Failf("wrong answer: %s would send a snapshot to %s, which was removed", voter, thief)
+			}
+		})
+	})
+}
+
+// The old disk has an old file too, and hears nobody until it has gone on alone. No node could notice that in time.
+func TestR15AnOldDiskThatWentOnAloneYieldsToReturnedNames(t *testing.T) {
+	knownbug.Shows(t, "removed-node-keeps-its-key", "still serves its own log", func(t *testing.T) {
+		scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+			first, disk, returned := returnBesideAnOldDisk(w)
+			links := split([]*Node{first}, returned)
+			w.Run(200 * ms) // for what is on its way to arrive
+			w.expectFork(first)
+			first.restartOn(disk)
+			w.awaitServing(w.Nodes()...)
+			links.Mend()
+			w.Run(20 * time.Second)
+			if first.Serving() && len(first.Status().Members) == 1 {
+				w.Failf("wrong answer: %s still serves its own log", first)
+			}
+			first.File = w.File()
+			first.restart()
+		})
 	})
 }

@@ -15,6 +15,9 @@ func init() {
 		{"overflow/the_horizon_holds_on_disk", "kv.TestNoReplyDependsOnANodesMemory", unitTest, []patch{
 			{"kv.overflow.candidates", `slot > horizon`, `slot > 0*horizon`},
 		}},
+		{"overflow/the_index_is_checked", "kv.TestADamagedIndexAppliesNoWriteTwice", unitTest, []patch{
+			{"kv.tokenIndex.read", `x.sums != nil`, `false`},
+		}},
 		{"tokens/floors_are_kept", "kv.TestEachUserCanAlwaysReachItsFloor", unitTest, []patch{
 			{"kv.quota.allows", `free < q.keptForOthers(owner)`, `false`},
 		}},

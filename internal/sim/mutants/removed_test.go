@@ -24,8 +24,14 @@ func init() {
 		{"R15/doubt_outlasts_a_relayed_majority", "sim.TestR15ACorrectedFileEndsALockOut", noProgress, []patch{
 			{"replica.Replica.noteQuorum", `r.awake > p.heardAlone+silence`, `false`},
 		}},
-		{"removed/restart_waits_for_a_caller", "sim.TestR15ARestartWaitsForAListedCaller", fork, []patch{
+		{"removed/recovery_waits_for_a_caller", "sim.TestR15ARecoveryWaitsForAListedCaller", fork, []patch{
 			{"replica.Replica.mayRestart", `r.awaitsListedCaller()`, `false`},
+		}},
+		{"removed/restart_heeds_a_claim", "sim.TestR15AnOldDiskDoesNotGoOnAloneWhileReturnedNamesCall", fork, []patch{
+			{"replica.Replica.mayBeOutgrown", `r.lacksClaimedSlots()`, `false`},
+		}},
+		{"removed/a_lost_era_has_no_say", "sim.TestR15ARemovalThatARecoveryUndidUnsettlesNobody", noProgress, []patch{
+			{"replica.Replica.noteShutOut", `!r.inEraOf(report.Lead.Ballot)`, `false`},
 		}},
 		{"removed/dismissal_needs_later_members", "sim.TestR15ALateDismissalSparesANameThatWasAddedAgain", noProgress, []patch{
 			{"replica.Replica.noteShutOut", `report.MembersVersion <= r.chosen.view.Version`, `false`},
