@@ -32,3 +32,7 @@ But a backlog is bounded, and an overload goes on. The node now has an allowance
 `TestAShortFreezeFailsNoRead` is an ordinary test again, and the stock clients' tests allow no read to be shed in a freeze. `TestAThrongedNodePassesReadsOnOnlyIfItSitsOut` now starts with the allowance spent, and demands the same.
 
 The cost is that an overloaded node sends its peers that many reads more. We did not measure an overload again.
+
+**A stale clock.** `TestAShortFreezeFailsNoRead` still failed in 4 of 48 runs under the race detector beside load, each time with `NOLEASE` just after the node woke.
+The replica read its clock only for a peer's message and at a flush. If a client's command came first after a freeze, it was dated from before the freeze, and its time was up at once. A write then got `UNKNOWN`.
+The first command of each round now checks for a pause. `sim.TestAFreezeDoesNotCountAgainstTheCommandsAfterIt` fails without that.

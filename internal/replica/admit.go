@@ -61,6 +61,8 @@ type intake struct {
 	lastUser    admission.User // whose command ran last, not counting chores
 	sharedUntil time.Duration  // on the awake clock: see noteUser
 	hasRun      bool           // lastUser is set
+
+	clockIsChecked bool // since the last flush: see noticePause
 }
 
 // A line is one user's waiting commands, oldest first.
@@ -86,6 +88,18 @@ type ticket struct {
 	excess   int           // as last estimated
 	reserved int
 	keys     int
+}
+
+// noticePause comes before a command is dated. If the process has been frozen since the clock
+// was last read, the command's time would otherwise be up before it began.
+func (r *Replica) noticePause() {
+	if r.intake.clockIsChecked {
+		return
+	}
+	r.intake.clockIsChecked = true
+	if r.cfg.Clock().Mono > r.now.Mono+silence {
+		r.readClock()
+	}
 }
 
 // take starts a command at once, or puts it in its user's line.

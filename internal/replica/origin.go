@@ -75,6 +75,7 @@ type proposal struct {
 // Submit puts a command through the log. A connection's commands take effect in the order
 // in which they are submitted. The time that one has already waited counts against it.
 func (r *Replica) Submit(command []byte, waited time.Duration, done Done) {
+	r.noticePause()
 	r.sampleWrite(command)
 	quote := r.cfg.Machine.Quote(command)
 	if err := r.refusal(); err != nil {

@@ -47,6 +47,7 @@ type read struct {
 
 // Read answers a read that the gate refused, or fails with ErrNoLease.
 func (r *Replica) Read(command []byte, done Done) {
+	r.noticePause()
 	if r.life.leftAt != 0 && r.awake >= r.life.leftAt {
 		done(nil, fmt.Errorf("%w: it is shutting down", ErrNoLease))
 		return

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/replica"
 )
 
 // The stock clients' tests demand this on real processes, where a busy machine can blur it.
@@ -49,6 +51,32 @@ func TestNoReadFailsInAShortFreeze(t *testing.T) {
 		}
 		return f
 	})
+}
+
+// The first thing that the loop takes after a freeze is a client's command, and not a peer's message.
+func TestAFreezeDoesNotCountAgainstTheCommandsAfterIt(t *testing.T) {
+	for name, args := range map[string][]string{"read": {"GET", "k"}, "write": {"SET", "other", "v"}} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+				_, others := w.cast()
+				frozen := others[0]
+				frozen.Pause()
+				w.Run(4 * time.Second)
+				outcome := errors.New("no answer")
+				done := func(_ []byte, err error) { outcome = err }
+				if p := frozen.process; name == "read" {
+					p.replica.Read(p.encode(args, 0), done)
+				} else {
+					p.replica.Submit(p.encode(args, 0), 0, done)
+				}
+				frozen.Wake()
+				w.Run(3 * time.Second)
+				if outcome != nil {
+					w.Failf("no progress: %v", outcome)
+				}
+			})
+		})
+	}
 }
 
 func TestManyKeysThatFallDueTogetherEndWithinASecond(t *testing.T) {
