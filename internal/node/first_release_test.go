@@ -21,6 +21,9 @@ const firstRelease = "testdata/first-release/"
 // hold entries that would have another result if they were logged today.
 const lastOfFormat3 = "testdata/580e070/"
 
+// And these by 9c4e987, the only release with disk format 4.
+const lastOfFormat4 = "testdata/9c4e987/"
+
 // firstReleaseCluster returns three stopped voters with the first release's data folders.
 func firstReleaseCluster(t *testing.T) *cluster { return clusterOfRelease(t, firstRelease) }
 
@@ -89,5 +92,27 @@ func TestBackupOf580e070RestoresAndCannotGoBack(t *testing.T) {
 	c.check(err)
 	if format := file.Header.DiskFormat; format <= 3 {
 		t.Errorf("a new backup has disk format %d, which older releases accept", format)
+	}
+}
+
+func TestDataFoldersOf9c4e987Open(t *testing.T) {
+	c := clusterOfRelease(t, lastOfFormat4)
+	c.start(c.names()...)
+	c.await(ready, c.names()...)
+	c.agree("after", "b", "a", "c")
+	c.answersAsRecorded("b", lastOfFormat4+"folders.json")
+}
+
+func TestBackupOf9c4e987RestoresAndCannotGoBack(t *testing.T) {
+	c := newCluster(t, "solo")
+	c.start("solo")
+	c.must("restore", lastOfFormat4+"backup.perch")
+	c.answersAsRecorded("solo", lastOfFormat4+"backup.json")
+
+	c.must("backup", c.path("new.perch"))
+	file, err := admin.CheckBackup(t.Context(), c.path("new.perch"), io.Discard)
+	c.check(err)
+	if format := file.Header.DiskFormat; format <= 4 {
+		t.Errorf("a new backup has disk format %d, which 9c4e987 accepts", format)
 	}
 }
