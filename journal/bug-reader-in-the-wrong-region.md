@@ -15,3 +15,7 @@ It goes on timing that neighbour, and returns to it if the delay passes. Only th
 
 **Cost.** Five more renewals a second from such a reader. One that is over 50 ms from its neighbours fetches its own copy of the log.
 While a reader in the wrong region keeps its lease it measures nothing, and writes wait for its longer way, as before.
+
+**Second reading.** With three readers the stall came back. The misplaced one was 80 ms away, and the second kept its lease although it took the log from there. The third turned to the second, was as late as before, and stayed on probation.
+A reader without a lease now times the way to its feed's feed too, and passes by a neighbour that is fed from afar (`TestReaderBehindOneInTheWrongRegionGetsItsLeaseBack`, mutant `R12/neighbour_with_a_distant_feed`).
+Round trips from 52 to 120 ms then passed, whichever reader was paused. The renewals ask for no lease, so a reader that answers one owes nothing.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/wire"
@@ -237,7 +238,16 @@ func (r *Replica) mayFeedReader(p *peer) bool {
 	if p.silent || p.cluster != r.cluster || p.is(wire.Leaving) || r.isTooFar(p) {
 		return false
 	}
-	return p.member.Voter || p.is(wire.Leading) || (r.sameRegion(p) && p.Node < r.self.Node && !isDistant(p))
+	return p.member.Voter || p.is(wire.Leading) || (r.sameRegion(p) && p.Node < r.self.Node && !r.bringsLogFromAfar(p))
+}
+
+// bringsLogFromAfar reports whether a reader is distant, or takes the log from another that is. It
+// may keep its own lease over that way, and so never find out.
+func (r *Replica) bringsLogFromAfar(p *peer) bool {
+	if feed := r.byName[p.report.Feed]; feed != nil && !feed.member.Voter && isDistant(feed) {
+		return true
+	}
+	return isDistant(p)
 }
 
 // isDistant reports whether this node has found a peer too far away to be its neighbour, whatever their regions are.
@@ -246,17 +256,21 @@ func isDistant(p *peer) bool {
 	return measured && roundTrip > farthestNeighbour
 }
 
-// measureNeighbours times the way to the reader that feeds this one, while this one has no lease. It goes
-// on with any that it has found distant, since that may pass. The renewals ask for no lease.
+// measureNeighbours times the way to the reader that feeds this one, and to that one's feed, while this one
+// has no lease. It goes on with any that it has found distant, since that may pass. The renewals ask for no lease.
 func (r *Replica) measureNeighbours() {
 	if r.isVoter() {
 		return
+	}
+	upstream := []wire.NodeID{r.reports.feed}
+	if feed := r.byName[r.reports.feed]; feed != nil {
+		upstream = append(upstream, feed.report.Feed)
 	}
 	for _, p := range r.peers {
 		if p.member.Voter || p.silent || !r.sameRegion(p) {
 			continue
 		}
-		suspect := p.Node == r.reports.feed && r.permit.wanting && !r.permit.held
+		suspect := slices.Contains(upstream, p.Node) && r.permit.wanting && !r.permit.held
 		if suspect || isDistant(p) {
 			r.send(p, r.holder.Request(r.now.Mono, 0))
 		}

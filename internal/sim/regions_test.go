@@ -88,3 +88,34 @@ func TestReaderInTheWrongRegionGetsItsLeaseBack(t *testing.T) {
 		}
 	})
 }
+
+// The misplaced reader is only 80 ms away. The second reader keeps its lease although it takes the log from
+// there, and the third would be just as late if it took the log from the second.
+func TestReaderBehindOneInTheWrongRegionGetsItsLeaseBack(t *testing.T) {
+	playSeeds(t, 12, Options{Voters: 3, RoundTrip: 80 * ms}, func(w *World) {
+		leader, others := w.cast()
+		misplaced := w.NewNode(others[0].Region)
+		second := w.NewNode(others[1].Region)
+		third := w.NewNode(others[1].Region)
+		for _, n := range []*Node{second, third, misplaced} {
+			n.Region = "elsewhere"
+			n.Start()
+			leader.AddMember(n).Must()
+			w.awaitServing(n)
+		}
+		for range 3 {
+			leader.send("SET", "k", w.unique())
+			third.Pause()
+			w.Run(1200 * ms)
+			third.Wake()
+			w.Run(700 * ms)
+		}
+		for range 400 {
+			leader.send("SET", "k", w.unique())
+			w.Run(50 * ms)
+		}
+		if !third.Leased() {
+			w.Failf("no progress: the reader has no lease 20 s after its last pause")
+		}
+	})
+}
