@@ -19,7 +19,7 @@ The file is ignored by a node that has joined, and where the old disks would hav
 **Tests.** internal/sim/outgrown_test.go, starting with `TestR14OldDisksOfASmallerClusterWait`; five mutants; and `TestMinoritySeeds`, which puts back disks from before random changes of members.
 `TestR14OldDiskOfAClusterOfOneListensFirst` now gives the node its old file too, so that it still tests the listening alone.
 
-**Cost.** Reports have a new flag, and promises a new field. After a restart of the majority, a file that lists several silent voters which were removed, or not yet added, can keep the cluster waiting until they are started or the file corrected ([its own page](bug-stale-file-holds-up-a-restart.md)).
+**Cost.** Reports have a new flag, and promises a new field. After a restart of the majority, a file that lists silent voters which were removed, or not yet added, can keep the cluster waiting until they are started or the file corrected ([its own page](bug-stale-file-holds-up-a-restart.md)).
 So can a founder that restarts with the file of another attempt, as seed 183 of `TestOperatorSeeds` showed. The simulated operator now follows the node's advice, as does `TestR14RestartGoesOnOnceTheFileIsCorrected`.
 
 **Second reading.** Every new voter was empty before it was added. Late or repeated reports from those days made an old disk take the new voters for empty, and it restarted alone and forked the log.

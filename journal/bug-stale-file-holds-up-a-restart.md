@@ -11,17 +11,17 @@ Three voters could grow to five while one was down. With the other two back on o
 **Fix.** That growth is no longer allowed, so a restart has less to suspect. Both rules are in `roster/growth.go`.
 
 - A voter whose disk lacks the addition of another may miss one promotion at most. More of the voters that it knows must have that addition than could have old disks, also after any removal.
-- A restart passes over silent voters of the file that are no members, if the known voters are most of the file's, with a margin. It still waits for a reader that the file calls a voter.
+- A restart of three or more voters passes over one silent name, if its disks know that the name was removed and the file has all of their voters besides.
 - Such a promise counts only up to the next change of members. The one good disk may have the addition only in its tail, and a file too old to doubt anything.
 - Earlier releases grew freely, so only a disk that has joined under this one passes over anybody.
 
-Three voters now restart beside one spare, one voter that was replaced, or two more names of which one was removed. Five restart beside two spares, or two voters that were replaced.
+So a cluster restarts after one voter was removed or replaced, if the file was only added to.
 
-**Why it is safe.** Say that a node became a voter after the disks' day. If a voter of that day is left and has a good disk, then it or another good disk among them holds a later change of members, and the restart hears them all.
-Otherwise all that are left have bad disks, and the second rule sees to it that they are no minority. A removed voter may come back with a good disk that knows nothing, and a file may be one voter behind. The margin allows for both at once.
+**Why it is safe.** The name matters only if it has returned since the disks' day. If a voter of that day is left and has a good disk, then it or another good disk among them holds a later change of members, and the restart hears them all.
+Otherwise all that are left have bad disks. With a file that is true, or lacks two voters at most, those are no minority.
 
-**Tests.** `TestR14RestartGoesOnBesideOneSpareVoter` and `TestR14RestartGoesOnBesideRemovedVoters` in internal/sim fail without the fix. The rest of stalefile_test.go attacks it, and there are ten mutants.
-`roster.TestNoRestartPassesOverAVoterOfToday` tries the two rules on every history of up to four steps, from one to five voters, with true, stale and lagging files (three steps from four voters up). It also passed with five steps, up to three voters.
+**Tests.** `TestR14RestartGoesOnBesideARemovedVoter` in internal/sim fails without the fix. The rest of stalefile_test.go and laggingfile_test.go attack it, and there are ten mutants.
+`roster.TestNoRestartPassesOverAVoterOfToday` tries the two rules on every history of up to four steps, from one to five voters, with true, stale and lagging files (three steps from four voters up).
 `blackbox` now leaves the last removed voter in every node's file. With the faults `replace,kill-all`, 9c4e987 then does not come back, and this release does.
 No safety test changed. `TestR15ACorrectedFileEndsALockOut` removed a running voter beside an uninformed one, which is now refused. It cuts those two apart instead, with the same checks.
 That showed a stall: a voter that heard a majority only through the returned name shut it out again at once. Such a majority no longer counts for that (mutant `R15/doubt_outlasts_a_relayed_majority`).
@@ -30,12 +30,32 @@ That showed a stall: a voter that heard a majority only through the returned nam
 - While a voter is down, a second new node cannot be promoted until that voter is running or removed. Nor can the first, if the leader has not heard that voter since the leader started, and the members have ever changed.
   A running voter cannot be removed if that leaves a bare majority beside such a voter. A dead voter can always be removed.
 - Promises and votes each have a new field. The peer format is 8 and the disk format 5.
-- A file that still lists removed voters protects a little less than it did: [docs/guarantees.md](../docs/guarantees.md#an-old-disk-from-a-smaller-cluster) has the two cases. No rule that passes over a spare can tell them from one.
+- 9c4e987 never restarted with that file, and so was safe with it whatever had happened. Now such a file no longer warns of growth that it was not told of. Beyond that, the two differ only after the removed name has returned as a voter:
+  if the files then lack two of today's voters and still list a removed one, or lack three, a minority of old disks can fork the log. The simulator showed the first.
+  [docs/guarantees.md](../docs/guarantees.md#an-old-disk-from-a-smaller-cluster) has the bounds. Its assumption, a file that names today's voters, is that of 9c4e987.
 
-**What is left.** The restart still waits if the file has more names too many, if there is a sole voter, and at the first start after an upgrade. `TestR14RestartGoesOnBesideTwoSpareVoters` is expected to fail.
-Three voters with two spares see exactly what they would if one had been removed while down, the cluster had grown to five, the files lacked only the last, and two disks were old.
-`TestR15ClusterDoesNotGrowBehindAVotersBack` is that case, and forks under the mutant `R14/file_may_be_stale_and_behind`. We kept the wait, since lost writes are worse.
+**What is left.** The restart still waits if the file lists a spare, or two removed voters, or a removed voter in place of its successor. So it does if there is a sole voter, and at the first start after an upgrade.
+`TestR14RestartGoesOnBesideOneSpareVoter` and `TestR14RestartGoesOnBesideRemovedVoters` are expected to fail. In each, the nodes see exactly what they would in one of the forks below. We kept the wait, since lost writes are worse.
+After an upgrade from 580e070 or b12bfda, a voter that was removed before it may not be known as removed, and is then waited for too.
 
 **An attempt that failed.** We first let the restart go on where the old disks would have had to be half of the file's voters, with no limit on growth. But a file can also be one voter behind.
 Three voters grew to five, and their files had only the fourth. Two came back on old disks, and the three forked the log in 18 seeds of 32. 500 new seeds of `TestMinoritySeeds` had passed.
 `TestR14OldDisksWaitWithAFileThatIsOneVoterBehind` and the mutant `R14/file_may_be_one_behind` hold that.
+
+**Second reading.** At first the restart passed over any few names, within a margin for a file that is stale or one voter behind. That forked the log in five histories in which 9c4e987 waits, all in laggingfile_test.go.
+
+| history, after the disks were copied | the files | old disks |
+|---|---|---|
+| c died and was replaced by d, as the guide says. Then e and f were added. | a b d | 2 of 5 |
+| The same, but d was added before c was removed. | a b c d | 2 of 5 |
+| The same as the first, but d was a name that had been removed before. | a b d | 2 of 5 |
+| Five voters became three, of which two were new, under new names or under earlier ones. | all seven | 1 of 3, and two of removed voters |
+
+In each, voters that had been removed while down came back with good disks. The rule is now the narrow one above, and each of its conditions has a mutant that forks.
+The model had not tried files that are two voters behind, or a file that lists a reader. It now does, and begins with a removed name.
+Two mutants forked in only one or two seeds of four, because a report on its way warned the old disks. The scripts now wait for such reports to be lost.
+
+Sealed copies (R22) from before the growth did not restart in 16 seeds. Growth across a forced recovery or a restore was only read.
+On real processes, one voter grew to five, a dead voter was replaced, and a lost region with two voters was rebuilt, under the same names and under new ones. A promotion that waits names the voter to remove.
+That removal can in turn be refused for leaving most voters in one region, and the guide now says what to do.
+Folders and backups of b12bfda, 580e070 and 9c4e987 opened, and each of those refused the new ones and left the folder untouched. `TestDataFoldersOf9c4e987Open` and `TestBackupOf9c4e987RestoresAndCannotGoBack` keep that.

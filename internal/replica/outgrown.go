@@ -19,8 +19,8 @@ import (
 // the cluster file. While either gives a voter cause for doubt, it takes no part in a restart, and
 // says so in its reports. `perch recover` can still go on, in a new era.
 //
-// A file also goes stale, and lists voters that were removed or never added. Where some good disk
-// would know of it had they become voters, the restart passes over them: see roster/growth.go.
+// A file also goes stale, and lists a voter that was removed. Where some good disk would know of it
+// had that name returned, the restart passes over it: see roster/growth.go.
 
 // mayBeOutgrown reports whether the cluster may have voters that this node does not know of.
 func (r *Replica) mayBeOutgrown() bool {
@@ -92,16 +92,12 @@ func (r *Replica) awaitedNewcomers() (names []string) {
 
 // mayPassOver reports whether some voter's promise would tell of it, had these nodes become voters.
 func (r *Replica) mayPassOver(nodes []wire.NodeID) bool {
-	view := r.chosen.view
 	for _, node := range nodes {
-		if _, isReader := view.Member(node); isReader {
-			return false // Readers can be promoted while a voter is down.
-		}
 		if p := r.byName[node]; p != nil && !p.silent {
 			return false // It is better to learn what it has.
 		}
 	}
-	return r.disk.guarded && view.CannotHaveGrown(r.cfg.FileVoters, r.chosen.hasRemoved)
+	return r.disk.guarded && r.chosen.view.CannotHaveGrown(r.cfg.FileVoters, r.chosen.hasRemoved)
 }
 
 // judgedBefore returns a promise's wire.Promise.Before. Another voter's promise may bring the

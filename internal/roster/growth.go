@@ -6,13 +6,13 @@ import (
 	"github.com/perchdb/perch/internal/wire"
 )
 
-// A cluster that restarts from its disks may find a silent voter in its cluster file that is no
-// member on those disks. Mostly that node was removed, or never added. But the disks look just the
-// same if the cluster has grown behind their backs:
+// A cluster that restarts from its disks may find a silent voter in its cluster file that those disks
+// know to have been removed. Mostly the file is just stale. But the disks look the same if that name
+// has returned, and the cluster has grown behind their backs:
 //
-//	a  b   are back on copies from when the voters were a, b and c
+//	a  b   are back on copies from when the voters were a, b and c, and x had been removed
 //	c      has a good disk, but has been down since then
-//	d  e   were added and promoted meanwhile, and have the latest writes
+//	x  e   were added and promoted meanwhile, and have the latest writes
 //
 // So the cluster is not allowed to grow that far while c is down (R15). Uninformed is the rule for
 // changes, and CannotHaveGrown is what a restart may conclude from it (R14). The tests beside
@@ -77,33 +77,25 @@ func (t Tenures) Uninformed(before, after []wire.NodeID, saved func(wire.NodeID)
 	return behind
 }
 
-// CannotHaveGrown reports whether a restart that hears all of the view's voters would learn of
-// it, had any node become a voter that is no member of the view. The file has the voters of the cluster
-// file, and wasRemoved tells whether a name is known to have been a member.
+// CannotHaveGrown reports whether a restart that hears all of the view's voters may pass over the
+// rest of the cluster file's. That holds for one kind of file: it has all of those voters, and one
+// more that wasRemoved. Any other file may show a change that the disks have missed:
+//
+//	a new name         may have become a voter
+//	a missing voter    may have been removed while it was down, and so knows of nothing
+//	two removed names  may both have returned, and outnumber the old disks that are left
 func (v *View) CannotHaveGrown(file []wire.NodeID, wasRemoved func(wire.NodeID) bool) bool {
-	var known, unknown, fresh int
-	for _, node := range file {
-		if m, _ := v.Member(node); m.Voter {
-			known++
-			continue
-		}
-		unknown++
-		if !wasRemoved(node) {
-			fresh++
-		}
-	}
-	// Growth is hidden only if every known voter that is left has a bad disk. Those must be no
-	// minority, even if the file is one voter behind.
-	if known <= minority(len(file)+1) {
+	others := slices.DeleteFunc(slices.Clone(file), func(node wire.NodeID) bool {
+		m, _ := v.Member(node)
+		return m.Voter
+	})
+	if known := len(file) - len(others); known < len(v.Voters) {
 		return false
 	}
-	// The file may still list voters that were removed while they were down. A majority of the view
-	// has then forgotten that, and is a minority only beside more new voters than it has itself.
-	if unknown > v.Majority() {
-		return false
+	if minority(len(v.Voters)) == 0 {
+		return false // All of so few disks can be a minority of today's.
 	}
-	// Such a file may be one voter behind as well.
-	return fresh < v.Majority()
+	return len(others) == 1 && wasRemoved(others[0])
 }
 
 func minority(voters int) int { return (voters - 1) / 2 }

@@ -19,9 +19,11 @@ type history struct {
 	tenures Tenures
 	downAt  map[wire.NodeID]wire.Slot // the last slot on the disk of each node that is down or removed
 	names   []wire.NodeID             // all that were ever members
-	reused  bool                      // a name was added again
 	story   string
 }
+
+// removedAtFirst is a name that was removed before each history begins.
+const removedAtFirst wire.NodeID = "x"
 
 func founded(voters, readers int) history {
 	h := history{story: fmt.Sprintf("%d voters and %d readers", voters, readers)}
@@ -31,6 +33,7 @@ func founded(voters, readers int) history {
 		members = append(members, wire.Member{Node: h.names[i], Voter: i < voters})
 	}
 	h.views = []*View{New(0, members, nil)}
+	h.names = append(h.names, removedAtFirst)
 	return h
 }
 
@@ -77,7 +80,6 @@ func (h history) change(what string, node wire.NodeID, members []wire.Member) (_
 func (h history) add(node wire.NodeID) (_ history, ok bool) {
 	h, ok = h.change("add", node, append(slices.Clone(h.view().Members), wire.Member{Node: node}))
 	if slices.Contains(h.names, node) {
-		h.reused = true
 		h.downAt = maps.Clone(h.downAt)
 		delete(h.downAt, node)
 	} else {
@@ -157,24 +159,30 @@ func (h history) checkRestart(t *testing.T, slot wire.Slot) (hidden bool) {
 		return false
 	}
 	wasRemoved := func(node wire.NodeID) bool {
-		return slices.ContainsFunc(h.views[:slot], func(v *View) bool {
+		if _, isMember := old.Member(node); isMember {
+			return false
+		}
+		return node == removedAtFirst || slices.ContainsFunc(h.views[:slot], func(v *View) bool {
 			_, wasMember := v.Member(node)
 			return wasMember
 		})
 	}
 	check := func(file []wire.NodeID) {
-		listsReader := slices.ContainsFunc(old.Members, func(m wire.Member) bool { return !m.Voter && slices.Contains(file, m.Node) })
-		if !listsReader && slices.ContainsFunc(file, isNew) && old.CannotHaveGrown(file, wasRemoved) {
+		if old.CannotHaveGrown(file, wasRemoved) {
 			t.Fatalf("%s: the voters %v restart with the file %v, but today's are %v", h.story, VotersOf(old.Members), file, today)
 		}
 	}
-	stale := [][]wire.NodeID{nil}
-	if oldDisksOfRemoved == 0 {
-		stale = subsets(append(slices.DeleteFunc(slices.Clone(h.names), func(n wire.NodeID) bool { return slices.Contains(today, n) }), "spare"))
+	for i := range today {
+		check(slices.Concat(today[:i], today[i+1:]))
+		for j := range i {
+			check(slices.Concat(today[:j], today[j+1:i], today[i+1:]))
+		}
 	}
-	for _, extra := range stale {
-		check(slices.Concat(today, extra))
-		if len(extra) == 0 || !h.reused {
+	for _, extra := range subsets(append(slices.DeleteFunc(slices.Clone(h.names), func(n wire.NodeID) bool { return slices.Contains(today, n) }), "spare")) {
+		if len(today) > 1 || oldDisksOfRemoved == 0 {
+			check(slices.Concat(today, extra))
+		}
+		if oldDisksOfRemoved == 0 {
 			for i := range today {
 				check(slices.Concat(today[:i], today[i+1:], extra))
 			}
@@ -221,17 +229,13 @@ func TestWhichFilesARestartPassesOver(t *testing.T) {
 		want   bool
 	}{
 		{1, "ax", false},
-		{3, "abcd", true},
-		{3, "abx", true},
-		{3, "abcdx", true},
-		{3, "abcxy", true},
-		{3, "abcde", false},
-		{3, "axy", false},
-		{3, "abxy", false},
-		{5, "abcdefg", true},
-		{5, "abcxy", true},
-		{5, "abcdefxy", true},
-		{5, "abcdefxyz", false},
+		{3, "abcx", true},
+		{3, "abcd", false},
+		{3, "abx", false},
+		{3, "abcdx", false},
+		{3, "abcxy", false},
+		{5, "abcdex", true},
+		{5, "abcdexy", false},
 	} {
 		var file []wire.NodeID
 		for _, letter := range c.file {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
 )
 
@@ -48,33 +49,41 @@ func restartAllWithFile(w *World, listed []*Node) {
 	voters[0].get("k")
 }
 
-func TestR14RestartGoesOnBesideRemovedVoters(t *testing.T) {
-	t.Run("replaced_and_the_file_left_alone", func(t *testing.T) {
-		scenario(t, even(3, 0, lenient), func(w *World) {
-			w.cast()
-			first := w.Voters()
-			first[0].replaceDead(first[2])
-			restartAllWithFile(w, first)
+func TestR14RestartGoesOnBesideARemovedVoter(t *testing.T) {
+	for name, voters := range map[string]int{"three": 3, "five": 5} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, even(voters, 0, lenient), func(w *World) {
+				w.cast()
+				first := w.Voters()
+				first[0].replaceDead(first[2])
+				restartAllWithFile(w, w.Nodes())
+			})
 		})
-	})
-	t.Run("two_replaced_and_the_file_only_added_to", func(t *testing.T) {
-		scenario(t, even(3, 0, lenient), func(w *World) {
-			w.cast()
-			first := w.Voters()
+	}
+}
+
+// Each of these files is also that of a cluster which has grown behind the disks' backs: see laggingfile_test.go.
+func TestR14RestartGoesOnBesideRemovedVoters(t *testing.T) {
+	for name, change := range map[string]func(w *World, first []*Node) (listed []*Node){
+		"replaced_and_the_file_left_alone": func(_ *World, first []*Node) []*Node {
+			first[0].replaceDead(first[2])
+			return first
+		},
+		"two_replaced_and_the_file_only_added_to": func(w *World, first []*Node) []*Node {
 			first[0].replaceDead(first[2])
 			first[0].replaceDead(first[1])
-			restartAllWithFile(w, w.Nodes())
+			return w.Nodes()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Shows(t, "stale-file-holds-up-a-restart", "correct the file", func(t *testing.T) {
+				scenario(t, even(3, 0, lenient), func(w *World) {
+					w.cast()
+					restartAllWithFile(w, change(w, w.Voters()))
+				})
+			})
 		})
-	})
-	t.Run("five_became_three", func(t *testing.T) {
-		scenario(t, even(5, 0, lenient), func(w *World) {
-			w.cast()
-			first := w.Voters()
-			first[0].bury(first[4])
-			first[0].bury(first[3])
-			restartAllWithFile(w, first)
-		})
-	})
+	}
 }
 
 // The new voter can be promoted first, and the dead one removed afterwards.
@@ -98,10 +107,10 @@ func copyDisks(w *World, first, forgetful []*Node) (putBack func()) {
 	}
 	return func() {
 		split(first, w.Others(first...))
-		w.Run(100 * ms) // for what is on its way to arrive
 		for _, n := range forgetful {
 			n.SwapDisk(disks[n])
 		}
+		w.Run(500 * ms) // A report that was still on its way would tell the old disks that they are old.
 	}
 }
 
@@ -118,16 +127,24 @@ func mustNotRestart(w *World, first []*Node) {
 	first[0].mustRefuse("k")
 }
 
+// shrinkToThree removes the last of four voters. A restart of the others may pass over its name.
+func shrinkToThree(w *World) (first []*Node, removed *Node) {
+	w.cast()
+	voters := w.Voters()
+	voters[0].bury(voters[3])
+	return voters[:3], voters[3]
+}
+
 // Three voters grow to five while one is down, and the operator removes it when told to. It comes
 // back with a good disk, and the two others with old ones.
 func TestR15ClusterDoesNotGrowBehindAVotersBack(t *testing.T) {
-	scenario(t, even(3, 0, lenient), func(w *World) {
-		w.cast()
-		first := w.Voters()
+	scenario(t, even(4, 0, lenient), func(w *World) {
+		first, returned := shrinkToThree(w)
 		asked, down := first[0], first[2]
 		down.Crash()
 		w.Run(2 * time.Second)
 		putBack := copyDisks(w, first, first[:2])
+		asked.promoteAgain(returned)
 		for len(w.Voters()) < 5 {
 			added := asked.enlist()
 			err := asked.Promote(added).Wait()
@@ -146,13 +163,13 @@ func TestR15ClusterDoesNotGrowBehindAVotersBack(t *testing.T) {
 
 // The one good disk has the new members only in the tail of its log, and its own file is too old to cause any doubt.
 func TestR14PromiseThatPassesOverANodeEndsAtItsAddition(t *testing.T) {
-	scenario(t, even(3, 0, lenient), func(w *World) {
-		w.cast()
-		first := w.Voters()
+	scenario(t, even(4, 0, lenient), func(w *World) {
+		first, returned := shrinkToThree(w)
 		down := first[2]
 		checkpoints := down.CopyDisk()
 		putBack := copyDisks(w, first, first[:2])
-		added := []*Node{first[0].enlist(), first[0].enlist()}
+		bringBack(first[0], returned)
+		added := []*Node{returned, first[0].enlist()}
 		down.forgetWhatWasChosenSince(checkpoints)
 		down.File = FileOf(first, nil)
 		w.Run(2 * time.Second)
@@ -164,11 +181,11 @@ func TestR14PromiseThatPassesOverANodeEndsAtItsAddition(t *testing.T) {
 
 // An earlier release let a cluster grow while a voter was down. This one does not, so the third old disk stands for that voter's.
 func TestR14DisksOfAnEarlierReleasePassOverNobody(t *testing.T) {
-	scenario(t, even(3, 0, lenient), func(w *World) {
-		w.cast()
-		first := w.Voters()
+	scenario(t, even(4, 0, lenient), func(w *World) {
+		first, returned := shrinkToThree(w)
 		putBack := copyDisks(w, first, first)
-		grow(w, []*Node{first[0].enlist(), first[0].enlist()})
+		bringBack(first[0], returned)
+		grow(w, []*Node{returned, first[0].enlist()})
 		putBack()
 		for _, n := range first {
 			n.disk.vote.Guarded = false

@@ -1,14 +1,11 @@
 package mutants
 
-// These guards let a restart pass over the stale voters of a cluster file, and no others.
+// These guards let a restart pass over a removed voter in a cluster file, and no other.
 func init() {
 	const model = "roster.TestNoRestartPassesOverAVoterOfToday"
 	table = append(table, []mutant{
-		{"R14/passes_over_stale_voters", "sim.TestR14RestartGoesOnBesideRemovedVoters", noProgress, []patch{
+		{"R14/passes_over_stale_voters", "sim.TestR14RestartGoesOnBesideARemovedVoter", noProgress, []patch{
 			{"replica.Replica.awaitedNewcomers", ` || r.mayPassOver(unheard)`, ``},
-		}},
-		{"R14/passes_over_no_reader", "sim.TestR14OldDisksWaitWithAFileThatIsOneVoterBehind", fork, []patch{
-			{"replica.Replica.mayPassOver", `; isReader {`, `; isReader && false {`},
 		}},
 		{"R14/passing_over_is_for_one_view", "sim.TestR14PromiseThatPassesOverANodeEndsAtItsAddition", fork, []patch{
 			{"paxos.Recovery.Tail", `isOutdated(usable, view)`, `false`},
@@ -16,14 +13,17 @@ func init() {
 		{"R14/earlier_releases_grew_freely", "sim.TestR14DisksOfAnEarlierReleasePassOverNobody", fork, []patch{
 			{"replica.Replica.mayPassOver", `r.disk.guarded && `, ``},
 		}},
-		{"R14/known_voters_are_no_minority", model, unitTest, []patch{
-			{"roster.View.CannotHaveGrown", `minority(len(file)+1)`, `minority(len(file))`},
+		{"R14/passes_over_no_new_name", "sim.TestR14OldDisksWaitWithAFileThatIsTwoVotersBehind", fork, []patch{
+			{"roster.View.CannotHaveGrown", ` && wasRemoved(others[0])`, ``},
 		}},
-		{"R14/removed_voters_may_return", "roster.TestWhichFilesARestartPassesOver", unitTest, []patch{
-			{"roster.View.CannotHaveGrown", `unknown > v.Majority()`, `unknown < 0`},
+		{"R14/file_has_every_known_voter", "sim.TestR14OldDisksWaitWithAFileThatIsTwoVotersBehind", fork, []patch{
+			{"roster.View.CannotHaveGrown", `known < len(v.Voters)`, `known < 0`},
 		}},
-		{"R14/file_may_be_stale_and_behind", "sim.TestR15ClusterDoesNotGrowBehindAVotersBack", fork, []patch{
-			{"roster.View.CannotHaveGrown", `fresh < v.Majority()`, `fresh <= v.Majority()`},
+		{"R14/passes_over_one_name", "sim.TestR14OldDisksOfRemovedVotersWait", fork, []patch{
+			{"roster.View.CannotHaveGrown", `len(others) == 1`, `len(others) >= 1`},
+		}},
+		{"R14/few_voters_pass_over_nobody", model, unitTest, []patch{
+			{"roster.View.CannotHaveGrown", `minority(len(v.Voters)) == 0`, `false`},
 		}},
 		{"R15/voters_know_of_growth", "sim.TestR15ClusterDoesNotGrowBehindAVotersBack", fork, []patch{
 			{"replica.Replica.checkInformed", `len(uninformed) == 0`, `len(uninformed) >= 0`},
