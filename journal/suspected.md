@@ -19,7 +19,7 @@ So the connections wait behind their own requests, most of which their sender's 
 
 These suspicions proved true: [a low limit on open files](bug-low-limit-on-open-files.md), [writes behind which a user hangs up](bug-hung-up-writes-flood-a-node.md),
 [writes of many keys](bug-many-keys-take-leases.md), [a restart with less memory](bug-restart-loads-every-token.md), [a flood on one slow disk](bug-flood-outruns-one-slow-disk.md)
-and [a flood of hellos](hellos.md).
+and [a flood of hellos](bug-hellos-evict-a-caller.md).
 
 One more was seen once, in [the check from outside](outside-check-4.md): another user's new connections were closed in the row `every-subscriber` of `TestAbuse`. It has since been [traced and fixed](bug-one-user-leaves-too-few-connections.md).
 
