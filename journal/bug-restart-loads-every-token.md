@@ -25,5 +25,5 @@ on every node, which would slow all writes, and we did not try it. Stop a node c
 
 **Second reading.** The scratch files had no checksums, unlike all else on the disk. With one of them zeroed, as a failed write may leave it, the node missed a live token and applied its write twice.
 Each block of 256 bytes now has a checksum in memory (`kv.TestADamagedIndexAppliesNoWriteTwice`). By reading, we found no other way to miss a live token or to find a dead one.
-The flush at a clean stop comes after the seal is saved, and a write that fails in it ends the process, so a full disk cannot hang it.
+The flush at a clean stop comes after the last save, and a write that fails in it ends the process, so a full disk cannot hang it.
 We did not measure look-ups when the kernel has no room to cache the scratch files. Each `ONCE` write then reads the disk once for each file, on the loop.

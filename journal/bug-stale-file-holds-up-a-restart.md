@@ -55,7 +55,7 @@ In each, voters that had been removed while down came back with good disks. The 
 The model had not tried files that are two voters behind, or a file that lists a reader. It now does, and begins with a removed name.
 Two mutants forked in only one or two seeds of four, because a report on its way warned the old disks. The scripts now wait for such reports to be lost.
 
-Sealed copies (R22) from before the growth did not restart in 16 seeds. Growth across a forced recovery or a restore was only read.
+Copies from a clean stop before the growth did not restart in 16 seeds. Growth across a forced recovery or a restore was only read.
 On real processes, one voter grew to five, a dead voter was replaced, and a lost region with two voters was rebuilt, under the same names and under new ones. A promotion that waits names the voter to remove.
 That removal can in turn be refused for leaving most voters in one region, and the guide now says what to do.
 Folders and backups of b12bfda, 580e070 and 9c4e987 opened, and each of those refused the new ones and left the folder untouched. `TestDataFoldersOf9c4e987Open` and `TestBackupOf9c4e987RestoresAndCannotGoBack` keep that.

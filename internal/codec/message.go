@@ -125,7 +125,6 @@ func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
 	p := &pb.Report{
 		Prefixes: each(r.Prefixes, packPrefix), MembersVersion: r.MembersVersion,
 		Replaced: each(r.Replaced, packBallot), Branches: each(r.Branches, packBranch),
-		Seal: packSeal(r.Seal), Heirs: each(r.Heirs, packHeir), OrderedAt: int64(r.OrderedAt),
 		Seq: r.Seq, Lead: packLead(r.Lead),
 		Received: uint64(r.Received), Accepted: uint64(r.Accepted), Chosen: uint64(r.Chosen),
 		Highest: uint64(r.Highest), Released: uint64(r.Released),
@@ -143,7 +142,6 @@ func (s *Stream) unpackReport(p *pb.Report) *wire.Report {
 	r := &wire.Report{
 		Prefixes: each(p.Prefixes, unpackPrefix), MembersVersion: p.MembersVersion,
 		Replaced: each(p.Replaced, unpackBallot), Branches: each(p.Branches, unpackBranch),
-		Seal: unpackSeal(p.Seal), Heirs: each(p.Heirs, unpackHeir), OrderedAt: time.Duration(p.OrderedAt),
 		Seq: p.Seq, Lead: unpackLead(p.Lead),
 		Received: wire.Slot(p.Received), Accepted: wire.Slot(p.Accepted), Chosen: wire.Slot(p.Chosen),
 		Highest: wire.Slot(p.Highest), Released: wire.Slot(p.Released),
@@ -211,7 +209,7 @@ func packPromise(p *wire.Promise, room *entryRoom) *pb.Promise {
 	return &pb.Promise{
 		Ballot: packBallot(p.Ballot), Flags: uint32(p.Flags),
 		After: uint64(p.After), Entries: room.packEntries(p.Entries), More: p.More,
-		Newcomers: names[string](p.Newcomers), Before: p.Before, Heirs: each(p.Heirs, packHeir),
+		Newcomers: names[string](p.Newcomers), Before: p.Before,
 	}
 }
 
@@ -219,7 +217,7 @@ func unpackPromise(p *pb.Promise) *wire.Promise {
 	return &wire.Promise{
 		Ballot: unpackBallot(p.Ballot), Flags: wire.Flags(p.Flags),
 		After: wire.Slot(p.After), Entries: unpackEntries(p.Entries), More: p.More,
-		Newcomers: names[wire.NodeID](p.Newcomers), Before: p.Before, Heirs: each(p.Heirs, unpackHeir),
+		Newcomers: names[wire.NodeID](p.Newcomers), Before: p.Before,
 	}
 }
 

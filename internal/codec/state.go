@@ -31,26 +31,6 @@ func unpackBallot(p *pb.Ballot) wire.Ballot {
 	}
 }
 
-// packSeal leaves out the zero seal, which nearly every report has.
-func packSeal(s wire.Seal) *pb.Seal {
-	if s == (wire.Seal{}) {
-		return nil
-	}
-	return &pb.Seal{Acceptor: uint64(s.Acceptor), Voucher: packPeer(s.Voucher), At: int64(s.At)}
-}
-
-func unpackSeal(p *pb.Seal) wire.Seal {
-	return wire.Seal{Acceptor: wire.Incarnation(p.GetAcceptor()), Voucher: unpackPeer(p.GetVoucher()), At: time.Duration(p.GetAt())}
-}
-
-func packHeir(h wire.Heir) *pb.Heir {
-	return &pb.Heir{Peer: packPeer(h.Peer), Of: uint64(h.Of)}
-}
-
-func unpackHeir(p *pb.Heir) wire.Heir {
-	return wire.Heir{Peer: unpackPeer(p.Peer), Of: wire.Incarnation(p.Of)}
-}
-
 func packLead(l wire.Lead) *pb.Lead {
 	return &pb.Lead{Ballot: packBallot(l.Ballot), Turn: l.Turn, Leader: packPeer(l.Leader), After: uint64(l.After)}
 }

@@ -74,20 +74,6 @@ func TestAShortFreezeFailsNoRead(t *testing.T) {
 	}
 }
 
-func TestCleanRestartBesideADeadVoter(t *testing.T) {
-	c := formed(t, "a", "b", "c")
-	c.await(ready, c.names()...)
-	c.kill("c")
-	// The first stop leaves b as the leader, so one of the rest is of a leader and one of a follower.
-	for _, name := range []string{"a", "a", "b"} {
-		c.expect(name, "OK", "SET", "k", name)
-		c.terminate(name)
-		c.start(name)
-		c.await(ready, "a", "b")
-		c.expect("a", name, "GET", "k")
-	}
-}
-
 // A stock client sends a write again if its connection ends with no reply.
 func TestARemovedNodeAnswersEveryWriteThatTookEffect(t *testing.T) {
 	c := formed(t, "a", "b", "c")

@@ -5,7 +5,7 @@
 // An acceptor is one incarnation of a voter, so no acceptor ever restarts or
 // forgets. A restart is a change of membership, by a Join in the log, and the
 // voters for each slot are those of the view that the slots before it lead to.
-// Disks matter only when too few acceptors are left to choose that Join (R14, R22).
+// Disks matter only when too few acceptors are left to choose that Join (R14).
 package paxos
 
 import (

@@ -172,7 +172,7 @@ func (r *Replica) sendWrites() {
 // foresee it. A wrong guess costs a resend.
 func (r *Replica) addressee() *peer {
 	if !r.isVoter() {
-		if backup, _ := r.wantedLeader(r.mayVote); backup != nil {
+		if backup, _ := r.wantedLeader(wire.HasJoined); backup != nil {
 			return backup
 		}
 	}

@@ -98,7 +98,7 @@ func (r *Replica) noteQuorum() {
 		if p != r.self && r.awake > p.heardAlone+silence {
 			return false
 		}
-		return r.mayVote(p)
+		return p.is(wire.HasJoined)
 	}
 	if r.countVoters(unaided) >= r.chosen.view.Majority() {
 		r.removals.quorumAt = r.awake

@@ -48,7 +48,6 @@ func (w *World) probeMessage(m *wire.Message) {
 	case *wire.Report:
 		w.probeIf(b.GatheredThrough > 0 && len(b.Gathered) > 1, "receipts gathered")
 		w.probeIf(b.Flags.Has(wire.GoingRound), "went round a trickle")
-		w.probeIf(len(b.Heirs) > 0, "heir vouched for")
 	case *wire.Rewind:
 		w.probes["feed rewound"]++
 	case *wire.Answer:

@@ -267,11 +267,6 @@ func (p *process) flush() {
 	case p.leaving && p.replica.Left():
 		n.logf("has left")
 		w.probes["left gracefully"]++
-		if save := p.replica.Seal(); save != nil {
-			p.store.save(save)
-			p.store.finish(save.ID)
-			w.probeIf(n.disk.vote.Seal.NamesVoucher(), "disk sealed")
-		}
 		p.end()
 	default:
 		p.flushBy(w.now + time.Duration(float64(out.Wake)/(1+n.drift)) + time.Microsecond)

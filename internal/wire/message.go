@@ -135,13 +135,6 @@ type Report struct {
 	// Replaced lists ballots of other eras that the sender, as leader, has heard of. Since then, a joined
 	// majority has shown that it has on disk all that lower ballots chose (R14).
 	Replaced []Ballot
-
-	Seal  Seal   // on the sender's disk (R22)
-	Heirs []Heir // that the sender vouches for
-
-	// OrderedAt is when the sender last took an order to recover, or moved to a restart's ballot,
-	// on its monotonic clock. It honours no seal from before then.
-	OrderedAt time.Duration
 }
 
 // Prefix names the start of a chosen log: see package lineage.
@@ -291,8 +284,6 @@ type Promise struct {
 	// That was judged by the members that it knew, so a restart counts this promise only for the slots
 	// whose version of the membership is lower (R14).
 	Before uint64
-
-	Heirs []Heir // that the sender vouches for (R22)
 }
 
 // Append carries the log from any node to any other. Its entries are those that

@@ -757,7 +757,6 @@ type Vote struct {
 	Released      uint64                 `protobuf:"varint,3,opt,name=released,proto3" json:"released,omitempty"`
 	Chosen        uint64                 `protobuf:"varint,4,opt,name=chosen,proto3" json:"chosen,omitempty"`
 	Guarded       bool                   `protobuf:"varint,5,opt,name=guarded,proto3" json:"guarded,omitempty"`
-	Seal          *Seal                  `protobuf:"bytes,10,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -827,125 +826,6 @@ func (x *Vote) GetGuarded() bool {
 	return false
 }
 
-func (x *Vote) GetSeal() *Seal {
-	if x != nil {
-		return x.Seal
-	}
-	return nil
-}
-
-type Seal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Acceptor      uint64                 `protobuf:"fixed64,1,opt,name=acceptor,proto3" json:"acceptor,omitempty"`
-	Voucher       *Peer                  `protobuf:"bytes,2,opt,name=voucher,proto3" json:"voucher,omitempty"`
-	At            int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Seal) Reset() {
-	*x = Seal{}
-	mi := &file_perch_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Seal) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Seal) ProtoMessage() {}
-
-func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Seal.ProtoReflect.Descriptor instead.
-func (*Seal) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *Seal) GetAcceptor() uint64 {
-	if x != nil {
-		return x.Acceptor
-	}
-	return 0
-}
-
-func (x *Seal) GetVoucher() *Peer {
-	if x != nil {
-		return x.Voucher
-	}
-	return nil
-}
-
-func (x *Seal) GetAt() int64 {
-	if x != nil {
-		return x.At
-	}
-	return 0
-}
-
-type Heir struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Peer          *Peer                  `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
-	Of            uint64                 `protobuf:"fixed64,2,opt,name=of,proto3" json:"of,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Heir) Reset() {
-	*x = Heir{}
-	mi := &file_perch_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Heir) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Heir) ProtoMessage() {}
-
-func (x *Heir) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Heir.ProtoReflect.Descriptor instead.
-func (*Heir) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *Heir) GetPeer() *Peer {
-	if x != nil {
-		return x.Peer
-	}
-	return nil
-}
-
-func (x *Heir) GetOf() uint64 {
-	if x != nil {
-		return x.Of
-	}
-	return 0
-}
-
 type Checkpoint struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Cluster         uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -968,7 +848,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_perch_proto_msgTypes[13]
+	mi := &file_perch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +860,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[13]
+	mi := &file_perch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +873,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{13}
+	return file_perch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Checkpoint) GetCluster() uint64 {
@@ -1104,7 +984,7 @@ type Branch struct {
 
 func (x *Branch) Reset() {
 	*x = Branch{}
-	mi := &file_perch_proto_msgTypes[14]
+	mi := &file_perch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +996,7 @@ func (x *Branch) String() string {
 func (*Branch) ProtoMessage() {}
 
 func (x *Branch) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[14]
+	mi := &file_perch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1009,7 @@ func (x *Branch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Branch.ProtoReflect.Descriptor instead.
 func (*Branch) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{14}
+	return file_perch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Branch) GetParent() uint32 {
@@ -1157,7 +1037,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_perch_proto_msgTypes[15]
+	mi := &file_perch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1049,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[15]
+	mi := &file_perch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1062,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{15}
+	return file_perch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ancestor) GetBranch() *Branch {
@@ -1217,7 +1097,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_perch_proto_msgTypes[16]
+	mi := &file_perch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1109,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[16]
+	mi := &file_perch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1122,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{16}
+	return file_perch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Run) GetFirst() uint64 {
@@ -1278,7 +1158,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_perch_proto_msgTypes[17]
+	mi := &file_perch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1170,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[17]
+	mi := &file_perch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1183,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{17}
+	return file_perch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Range) GetStart() []byte {
@@ -1344,7 +1224,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_perch_proto_msgTypes[18]
+	mi := &file_perch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1236,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[18]
+	mi := &file_perch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1249,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{18}
+	return file_perch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Session) GetOrigin() uint64 {
@@ -1420,7 +1300,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_perch_proto_msgTypes[19]
+	mi := &file_perch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1312,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[19]
+	mi := &file_perch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1325,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{19}
+	return file_perch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Message) GetCluster() uint64 {
@@ -1761,16 +1641,13 @@ type Report struct {
 	MembersVersion   uint64                 `protobuf:"varint,32,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"`
 	Replaced         []*Ballot              `protobuf:"bytes,33,rep,name=replaced,proto3" json:"replaced,omitempty"`
 	Branches         []*Branch              `protobuf:"bytes,34,rep,name=branches,proto3" json:"branches,omitempty"`
-	Seal             *Seal                  `protobuf:"bytes,50,opt,name=seal,proto3" json:"seal,omitempty"`
-	Heirs            []*Heir                `protobuf:"bytes,51,rep,name=heirs,proto3" json:"heirs,omitempty"`
-	OrderedAt        int64                  `protobuf:"varint,52,opt,name=ordered_at,json=orderedAt,proto3" json:"ordered_at,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_perch_proto_msgTypes[20]
+	mi := &file_perch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1659,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[20]
+	mi := &file_perch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1672,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{20}
+	return file_perch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Report) GetSeq() uint64 {
@@ -1931,27 +1808,6 @@ func (x *Report) GetBranches() []*Branch {
 	return nil
 }
 
-func (x *Report) GetSeal() *Seal {
-	if x != nil {
-		return x.Seal
-	}
-	return nil
-}
-
-func (x *Report) GetHeirs() []*Heir {
-	if x != nil {
-		return x.Heirs
-	}
-	return nil
-}
-
-func (x *Report) GetOrderedAt() int64 {
-	if x != nil {
-		return x.OrderedAt
-	}
-	return 0
-}
-
 type Prefix struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Through       uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
@@ -1962,7 +1818,7 @@ type Prefix struct {
 
 func (x *Prefix) Reset() {
 	*x = Prefix{}
-	mi := &file_perch_proto_msgTypes[21]
+	mi := &file_perch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +1830,7 @@ func (x *Prefix) String() string {
 func (*Prefix) ProtoMessage() {}
 
 func (x *Prefix) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[21]
+	mi := &file_perch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +1843,7 @@ func (x *Prefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prefix.ProtoReflect.Descriptor instead.
 func (*Prefix) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{21}
+	return file_perch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Prefix) GetThrough() uint64 {
@@ -2020,7 +1876,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_perch_proto_msgTypes[22]
+	mi := &file_perch_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +1888,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[22]
+	mi := &file_perch_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +1901,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{22}
+	return file_perch_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Survey) GetLinks() []*Link {
@@ -2115,7 +1971,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_perch_proto_msgTypes[23]
+	mi := &file_perch_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +1983,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[23]
+	mi := &file_perch_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +1996,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{23}
+	return file_perch_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Link) GetTo() string {
@@ -2179,7 +2035,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_perch_proto_msgTypes[24]
+	mi := &file_perch_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2047,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[24]
+	mi := &file_perch_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2060,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{24}
+	return file_perch_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Renew) GetSent() int64 {
@@ -2279,7 +2135,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_perch_proto_msgTypes[25]
+	mi := &file_perch_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2147,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[25]
+	mi := &file_perch_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2160,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{25}
+	return file_perch_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Grant) GetHolder() uint64 {
@@ -2421,14 +2277,13 @@ type Promise struct {
 	More          bool                   `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
 	Newcomers     []string               `protobuf:"bytes,6,rep,name=newcomers,proto3" json:"newcomers,omitempty"`
 	Before        uint64                 `protobuf:"varint,7,opt,name=before,proto3" json:"before,omitempty"`
-	Heirs         []*Heir                `protobuf:"bytes,12,rep,name=heirs,proto3" json:"heirs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2295,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2308,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{26}
+	return file_perch_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Promise) GetBallot() *Ballot {
@@ -2505,13 +2360,6 @@ func (x *Promise) GetBefore() uint64 {
 	return 0
 }
 
-func (x *Promise) GetHeirs() []*Heir {
-	if x != nil {
-		return x.Heirs
-	}
-	return nil
-}
-
 type Append struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lead          *Lead                  `protobuf:"bytes,1,opt,name=lead,proto3" json:"lead,omitempty"`
@@ -2526,7 +2374,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2386,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2399,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{27}
+	return file_perch_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Append) GetLead() *Lead {
@@ -2607,7 +2455,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_perch_proto_msgTypes[28]
+	mi := &file_perch_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2619,7 +2467,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[28]
+	mi := &file_perch_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2632,7 +2480,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{28}
+	return file_perch_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Rewind) GetBallot() *Ballot {
@@ -2667,7 +2515,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2527,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2540,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{29}
+	return file_perch_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Submit) GetWrites() []*Write {
@@ -2726,7 +2574,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_perch_proto_msgTypes[30]
+	mi := &file_perch_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2586,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[30]
+	mi := &file_perch_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2599,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{30}
+	return file_perch_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Probe) GetAt() int64 {
@@ -2781,7 +2629,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_perch_proto_msgTypes[31]
+	mi := &file_perch_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +2641,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[31]
+	mi := &file_perch_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2806,7 +2654,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{31}
+	return file_perch_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Echo) GetLead() *Lead {
@@ -2862,7 +2710,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_perch_proto_msgTypes[32]
+	mi := &file_perch_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +2722,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[32]
+	mi := &file_perch_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +2735,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{32}
+	return file_perch_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Listing) GetVersion() uint64 {
@@ -2970,7 +2818,7 @@ type Distance struct {
 
 func (x *Distance) Reset() {
 	*x = Distance{}
-	mi := &file_perch_proto_msgTypes[33]
+	mi := &file_perch_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2982,7 +2830,7 @@ func (x *Distance) String() string {
 func (*Distance) ProtoMessage() {}
 
 func (x *Distance) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[33]
+	mi := &file_perch_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2995,7 +2843,7 @@ func (x *Distance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Distance.ProtoReflect.Descriptor instead.
 func (*Distance) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{33}
+	return file_perch_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Distance) GetRegion() string {
@@ -3023,7 +2871,7 @@ type Sounding struct {
 
 func (x *Sounding) Reset() {
 	*x = Sounding{}
-	mi := &file_perch_proto_msgTypes[34]
+	mi := &file_perch_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +2883,7 @@ func (x *Sounding) String() string {
 func (*Sounding) ProtoMessage() {}
 
 func (x *Sounding) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[34]
+	mi := &file_perch_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +2896,7 @@ func (x *Sounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sounding.ProtoReflect.Descriptor instead.
 func (*Sounding) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{34}
+	return file_perch_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Sounding) GetSent() int64 {
@@ -3082,7 +2930,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_perch_proto_msgTypes[35]
+	mi := &file_perch_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +2942,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[35]
+	mi := &file_perch_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +2955,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{35}
+	return file_perch_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Query) GetId() uint64 {
@@ -3136,7 +2984,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_perch_proto_msgTypes[36]
+	mi := &file_perch_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3148,7 +2996,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[36]
+	mi := &file_perch_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3161,7 +3009,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{36}
+	return file_perch_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Answer) GetAsker() uint64 {
@@ -3204,7 +3052,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_perch_proto_msgTypes[37]
+	mi := &file_perch_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3064,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[37]
+	mi := &file_perch_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3077,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{37}
+	return file_perch_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Traffic) GetPeriod() int64 {
@@ -3270,7 +3118,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_perch_proto_msgTypes[38]
+	mi := &file_perch_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3130,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[38]
+	mi := &file_perch_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3143,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{38}
+	return file_perch_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Sample) GetKeys() [][]byte {
@@ -3374,22 +3222,13 @@ const file_perch_proto_rawDesc = "" +
 	"\x04Join\x12\x1f\n" +
 	"\x04peer\x18\x01 \x01(\v2\v.perch.PeerR\x04peer\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x06R\breplaces\x12\x16\n" +
-	"\x06before\x18\x03 \x01(\x04R\x06before\"\xb6\x01\n" +
+	"\x06before\x18\x03 \x01(\x04R\x06before\"\x95\x01\n" +
 	"\x04Vote\x12)\n" +
 	"\bpromised\x18\x01 \x01(\v2\r.perch.BallotR\bpromised\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x1a\n" +
 	"\breleased\x18\x03 \x01(\x04R\breleased\x12\x16\n" +
 	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\x12\x18\n" +
-	"\aguarded\x18\x05 \x01(\bR\aguarded\x12\x1f\n" +
-	"\x04seal\x18\n" +
-	" \x01(\v2\v.perch.SealR\x04seal\"Y\n" +
-	"\x04Seal\x12\x1a\n" +
-	"\bacceptor\x18\x01 \x01(\x06R\bacceptor\x12%\n" +
-	"\avoucher\x18\x02 \x01(\v2\v.perch.PeerR\avoucher\x12\x0e\n" +
-	"\x02at\x18\x03 \x01(\x03R\x02at\"7\n" +
-	"\x04Heir\x12\x1f\n" +
-	"\x04peer\x18\x01 \x01(\v2\v.perch.PeerR\x04peer\x12\x0e\n" +
-	"\x02of\x18\x02 \x01(\x06R\x02of\"\xf8\x03\n" +
+	"\aguarded\x18\x05 \x01(\bR\aguarded\"\xf8\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
@@ -3455,7 +3294,7 @@ const file_perch_proto_rawDesc = "" +
 	"\fbrief_report\x18\x15 \x01(\v2\r.perch.ReportH\x00R\vbriefReport\x12-\n" +
 	"\bsounding\x18\x16 \x01(\v2\x0f.perch.SoundingH\x00R\bsounding\x12*\n" +
 	"\alisting\x18\x1a \x01(\v2\x0e.perch.ListingH\x00R\alistingB\x06\n" +
-	"\x04body\"\xd1\x05\n" +
+	"\x04body\"\xee\x04\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1f\n" +
 	"\x04lead\x18\x02 \x01(\v2\v.perch.LeadR\x04lead\x12\x1a\n" +
@@ -3476,11 +3315,7 @@ const file_perch_proto_rawDesc = "" +
 	"\bprefixes\x18\x1f \x03(\v2\r.perch.PrefixR\bprefixes\x12'\n" +
 	"\x0fmembers_version\x18  \x01(\x04R\x0emembersVersion\x12)\n" +
 	"\breplaced\x18! \x03(\v2\r.perch.BallotR\breplaced\x12)\n" +
-	"\bbranches\x18\" \x03(\v2\r.perch.BranchR\bbranches\x12\x1f\n" +
-	"\x04seal\x182 \x01(\v2\v.perch.SealR\x04seal\x12!\n" +
-	"\x05heirs\x183 \x03(\v2\v.perch.HeirR\x05heirs\x12\x1d\n" +
-	"\n" +
-	"ordered_at\x184 \x01(\x03R\torderedAtJ\x04\b\x1e\x10\x1f\":\n" +
+	"\bbranches\x18\" \x03(\v2\r.perch.BranchR\bbranchesJ\x04\b\x1e\x10\x1f\":\n" +
 	"\x06Prefix\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xe8\x01\n" +
@@ -3530,7 +3365,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06source\x18\x1b \x01(\tR\x06source\x12\x1d\n" +
 	"\n" +
 	"reader_gap\x18\x14 \x01(\x12R\treaderGap\x12\x18\n" +
-	"\amembers\x18\x15 \x01(\x04R\amembers\"\xf1\x01\n" +
+	"\amembers\x18\x15 \x01(\x04R\amembers\"\xce\x01\n" +
 	"\aPromise\x12%\n" +
 	"\x06ballot\x18\x01 \x01(\v2\r.perch.BallotR\x06ballot\x12\x14\n" +
 	"\x05flags\x18\x02 \x01(\rR\x05flags\x12\x14\n" +
@@ -3538,8 +3373,7 @@ const file_perch_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2\f.perch.EntryR\aentries\x12\x12\n" +
 	"\x04more\x18\x05 \x01(\bR\x04more\x12\x1c\n" +
 	"\tnewcomers\x18\x06 \x03(\tR\tnewcomers\x12\x16\n" +
-	"\x06before\x18\a \x01(\x04R\x06before\x12!\n" +
-	"\x05heirs\x18\f \x03(\v2\v.perch.HeirR\x05heirs\"\xaf\x01\n" +
+	"\x06before\x18\a \x01(\x04R\x06before\"\xaf\x01\n" +
 	"\x06Append\x12\x1f\n" +
 	"\x04lead\x18\x01 \x01(\v2\v.perch.LeadR\x04lead\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -3615,7 +3449,7 @@ func file_perch_proto_rawDescGZIP() []byte {
 	return file_perch_proto_rawDescData
 }
 
-var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_perch_proto_goTypes = []any{
 	(*Peer)(nil),         // 0: perch.Peer
 	(*Ballot)(nil),       // 1: perch.Ballot
@@ -3628,34 +3462,32 @@ var file_perch_proto_goTypes = []any{
 	(*Member)(nil),       // 8: perch.Member
 	(*Join)(nil),         // 9: perch.Join
 	(*Vote)(nil),         // 10: perch.Vote
-	(*Seal)(nil),         // 11: perch.Seal
-	(*Heir)(nil),         // 12: perch.Heir
-	(*Checkpoint)(nil),   // 13: perch.Checkpoint
-	(*Branch)(nil),       // 14: perch.Branch
-	(*Ancestor)(nil),     // 15: perch.Ancestor
-	(*Run)(nil),          // 16: perch.Run
-	(*Range)(nil),        // 17: perch.Range
-	(*Session)(nil),      // 18: perch.Session
-	(*Message)(nil),      // 19: perch.Message
-	(*Report)(nil),       // 20: perch.Report
-	(*Prefix)(nil),       // 21: perch.Prefix
-	(*Survey)(nil),       // 22: perch.Survey
-	(*Link)(nil),         // 23: perch.Link
-	(*Renew)(nil),        // 24: perch.Renew
-	(*Grant)(nil),        // 25: perch.Grant
-	(*Promise)(nil),      // 26: perch.Promise
-	(*Append)(nil),       // 27: perch.Append
-	(*Rewind)(nil),       // 28: perch.Rewind
-	(*Submit)(nil),       // 29: perch.Submit
-	(*Probe)(nil),        // 30: perch.Probe
-	(*Echo)(nil),         // 31: perch.Echo
-	(*Listing)(nil),      // 32: perch.Listing
-	(*Distance)(nil),     // 33: perch.Distance
-	(*Sounding)(nil),     // 34: perch.Sounding
-	(*Query)(nil),        // 35: perch.Query
-	(*Answer)(nil),       // 36: perch.Answer
-	(*Traffic)(nil),      // 37: perch.Traffic
-	(*Sample)(nil),       // 38: perch.Sample
+	(*Checkpoint)(nil),   // 11: perch.Checkpoint
+	(*Branch)(nil),       // 12: perch.Branch
+	(*Ancestor)(nil),     // 13: perch.Ancestor
+	(*Run)(nil),          // 14: perch.Run
+	(*Range)(nil),        // 15: perch.Range
+	(*Session)(nil),      // 16: perch.Session
+	(*Message)(nil),      // 17: perch.Message
+	(*Report)(nil),       // 18: perch.Report
+	(*Prefix)(nil),       // 19: perch.Prefix
+	(*Survey)(nil),       // 20: perch.Survey
+	(*Link)(nil),         // 21: perch.Link
+	(*Renew)(nil),        // 22: perch.Renew
+	(*Grant)(nil),        // 23: perch.Grant
+	(*Promise)(nil),      // 24: perch.Promise
+	(*Append)(nil),       // 25: perch.Append
+	(*Rewind)(nil),       // 26: perch.Rewind
+	(*Submit)(nil),       // 27: perch.Submit
+	(*Probe)(nil),        // 28: perch.Probe
+	(*Echo)(nil),         // 29: perch.Echo
+	(*Listing)(nil),      // 30: perch.Listing
+	(*Distance)(nil),     // 31: perch.Distance
+	(*Sounding)(nil),     // 32: perch.Sounding
+	(*Query)(nil),        // 33: perch.Query
+	(*Answer)(nil),       // 34: perch.Answer
+	(*Traffic)(nil),      // 35: perch.Traffic
+	(*Sample)(nil),       // 36: perch.Sample
 }
 var file_perch_proto_depIdxs = []int32{
 	1,  // 0: perch.Lead.ballot:type_name -> perch.Ballot
@@ -3663,70 +3495,64 @@ var file_perch_proto_depIdxs = []int32{
 	4,  // 2: perch.Entries.entries:type_name -> perch.Entry
 	1,  // 3: perch.Entry.ballot:type_name -> perch.Ballot
 	5,  // 4: perch.Entry.write:type_name -> perch.Write
-	14, // 5: perch.Entry.branch:type_name -> perch.Branch
+	12, // 5: perch.Entry.branch:type_name -> perch.Branch
 	6,  // 6: perch.Write.roster:type_name -> perch.RosterChange
 	7,  // 7: perch.Write.members:type_name -> perch.MemberChange
 	9,  // 8: perch.Write.join:type_name -> perch.Join
 	8,  // 9: perch.MemberChange.members:type_name -> perch.Member
 	0,  // 10: perch.Join.peer:type_name -> perch.Peer
 	1,  // 11: perch.Vote.promised:type_name -> perch.Ballot
-	11, // 12: perch.Vote.seal:type_name -> perch.Seal
-	0,  // 13: perch.Seal.voucher:type_name -> perch.Peer
-	0,  // 14: perch.Heir.peer:type_name -> perch.Peer
-	8,  // 15: perch.Checkpoint.members:type_name -> perch.Member
-	17, // 16: perch.Checkpoint.roster:type_name -> perch.Range
-	18, // 17: perch.Checkpoint.sessions:type_name -> perch.Session
-	1,  // 18: perch.Checkpoint.ballot:type_name -> perch.Ballot
-	16, // 19: perch.Checkpoint.lineage:type_name -> perch.Run
-	15, // 20: perch.Checkpoint.ancestors:type_name -> perch.Ancestor
-	8,  // 21: perch.Checkpoint.former_addresses:type_name -> perch.Member
-	14, // 22: perch.Ancestor.branch:type_name -> perch.Branch
-	16, // 23: perch.Ancestor.lineage:type_name -> perch.Run
-	0,  // 24: perch.Message.from:type_name -> perch.Peer
-	16, // 25: perch.Message.lineage:type_name -> perch.Run
-	20, // 26: perch.Message.report:type_name -> perch.Report
-	22, // 27: perch.Message.survey:type_name -> perch.Survey
-	24, // 28: perch.Message.renew:type_name -> perch.Renew
-	25, // 29: perch.Message.grant:type_name -> perch.Grant
-	26, // 30: perch.Message.promise:type_name -> perch.Promise
-	27, // 31: perch.Message.append:type_name -> perch.Append
-	28, // 32: perch.Message.rewind:type_name -> perch.Rewind
-	29, // 33: perch.Message.submit:type_name -> perch.Submit
-	31, // 34: perch.Message.echo:type_name -> perch.Echo
-	35, // 35: perch.Message.query:type_name -> perch.Query
-	36, // 36: perch.Message.answer:type_name -> perch.Answer
-	37, // 37: perch.Message.traffic:type_name -> perch.Traffic
-	20, // 38: perch.Message.brief_report:type_name -> perch.Report
-	34, // 39: perch.Message.sounding:type_name -> perch.Sounding
-	32, // 40: perch.Message.listing:type_name -> perch.Listing
-	2,  // 41: perch.Report.lead:type_name -> perch.Lead
-	0,  // 42: perch.Report.owes:type_name -> perch.Peer
-	0,  // 43: perch.Report.gathered:type_name -> perch.Peer
-	21, // 44: perch.Report.prefixes:type_name -> perch.Prefix
-	1,  // 45: perch.Report.replaced:type_name -> perch.Ballot
-	14, // 46: perch.Report.branches:type_name -> perch.Branch
-	11, // 47: perch.Report.seal:type_name -> perch.Seal
-	12, // 48: perch.Report.heirs:type_name -> perch.Heir
-	23, // 49: perch.Survey.links:type_name -> perch.Link
-	1,  // 50: perch.Promise.ballot:type_name -> perch.Ballot
-	4,  // 51: perch.Promise.entries:type_name -> perch.Entry
-	12, // 52: perch.Promise.heirs:type_name -> perch.Heir
-	2,  // 53: perch.Append.lead:type_name -> perch.Lead
-	4,  // 54: perch.Append.entries:type_name -> perch.Entry
-	1,  // 55: perch.Rewind.ballot:type_name -> perch.Ballot
-	5,  // 56: perch.Submit.writes:type_name -> perch.Write
-	30, // 57: perch.Submit.probe:type_name -> perch.Probe
-	2,  // 58: perch.Echo.lead:type_name -> perch.Lead
-	30, // 59: perch.Echo.probe:type_name -> perch.Probe
-	33, // 60: perch.Listing.distances:type_name -> perch.Distance
-	38, // 61: perch.Traffic.local:type_name -> perch.Sample
-	38, // 62: perch.Traffic.forwarded:type_name -> perch.Sample
-	38, // 63: perch.Traffic.writes:type_name -> perch.Sample
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	8,  // 12: perch.Checkpoint.members:type_name -> perch.Member
+	15, // 13: perch.Checkpoint.roster:type_name -> perch.Range
+	16, // 14: perch.Checkpoint.sessions:type_name -> perch.Session
+	1,  // 15: perch.Checkpoint.ballot:type_name -> perch.Ballot
+	14, // 16: perch.Checkpoint.lineage:type_name -> perch.Run
+	13, // 17: perch.Checkpoint.ancestors:type_name -> perch.Ancestor
+	8,  // 18: perch.Checkpoint.former_addresses:type_name -> perch.Member
+	12, // 19: perch.Ancestor.branch:type_name -> perch.Branch
+	14, // 20: perch.Ancestor.lineage:type_name -> perch.Run
+	0,  // 21: perch.Message.from:type_name -> perch.Peer
+	14, // 22: perch.Message.lineage:type_name -> perch.Run
+	18, // 23: perch.Message.report:type_name -> perch.Report
+	20, // 24: perch.Message.survey:type_name -> perch.Survey
+	22, // 25: perch.Message.renew:type_name -> perch.Renew
+	23, // 26: perch.Message.grant:type_name -> perch.Grant
+	24, // 27: perch.Message.promise:type_name -> perch.Promise
+	25, // 28: perch.Message.append:type_name -> perch.Append
+	26, // 29: perch.Message.rewind:type_name -> perch.Rewind
+	27, // 30: perch.Message.submit:type_name -> perch.Submit
+	29, // 31: perch.Message.echo:type_name -> perch.Echo
+	33, // 32: perch.Message.query:type_name -> perch.Query
+	34, // 33: perch.Message.answer:type_name -> perch.Answer
+	35, // 34: perch.Message.traffic:type_name -> perch.Traffic
+	18, // 35: perch.Message.brief_report:type_name -> perch.Report
+	32, // 36: perch.Message.sounding:type_name -> perch.Sounding
+	30, // 37: perch.Message.listing:type_name -> perch.Listing
+	2,  // 38: perch.Report.lead:type_name -> perch.Lead
+	0,  // 39: perch.Report.owes:type_name -> perch.Peer
+	0,  // 40: perch.Report.gathered:type_name -> perch.Peer
+	19, // 41: perch.Report.prefixes:type_name -> perch.Prefix
+	1,  // 42: perch.Report.replaced:type_name -> perch.Ballot
+	12, // 43: perch.Report.branches:type_name -> perch.Branch
+	21, // 44: perch.Survey.links:type_name -> perch.Link
+	1,  // 45: perch.Promise.ballot:type_name -> perch.Ballot
+	4,  // 46: perch.Promise.entries:type_name -> perch.Entry
+	2,  // 47: perch.Append.lead:type_name -> perch.Lead
+	4,  // 48: perch.Append.entries:type_name -> perch.Entry
+	1,  // 49: perch.Rewind.ballot:type_name -> perch.Ballot
+	5,  // 50: perch.Submit.writes:type_name -> perch.Write
+	28, // 51: perch.Submit.probe:type_name -> perch.Probe
+	2,  // 52: perch.Echo.lead:type_name -> perch.Lead
+	28, // 53: perch.Echo.probe:type_name -> perch.Probe
+	31, // 54: perch.Listing.distances:type_name -> perch.Distance
+	36, // 55: perch.Traffic.local:type_name -> perch.Sample
+	36, // 56: perch.Traffic.forwarded:type_name -> perch.Sample
+	36, // 57: perch.Traffic.writes:type_name -> perch.Sample
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_perch_proto_init() }
@@ -3734,7 +3560,7 @@ func file_perch_proto_init() {
 	if File_perch_proto != nil {
 		return
 	}
-	file_perch_proto_msgTypes[19].OneofWrappers = []any{
+	file_perch_proto_msgTypes[17].OneofWrappers = []any{
 		(*Message_Report)(nil),
 		(*Message_Survey)(nil),
 		(*Message_Renew)(nil),
@@ -3757,7 +3583,7 @@ func file_perch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_proto_rawDesc), len(file_perch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
