@@ -37,6 +37,9 @@ and so never go on without C. That is what the cluster does until an operator ru
 
 Perch takes that step when the recovery's first slot is chosen. That is a few round trips, and up to 2 s, before it can answer a client.
 
+The same holds for a fresh copy of the disk of a voter that still runs. Say that B and C run behind a cut, and that A is recovered with a copy of B's disk. The two see exactly what they would if B had restarted and C were dead,
+so they must go on. B and C are a majority that never stopped, so they go on too, and the copy lacks their votes. In the simulator that forked the log in 4 of 4 seeds, as it did at 9c4e987. Turn a machine off before you recover with a copy of its disk.
+
 ## What remains
 
 In these cases a recovery that had not taken effect still loses the write. It is then in C's file.

@@ -126,6 +126,35 @@ func TestRecoveryAfterACleanStopDoesNotWait(t *testing.T) {
 	})
 }
 
+// A recovery is interrupted once its leader has proposed, and the other voter in it goes back to its disk from
+// before. All voters are then up, but in two eras. They say so, and the command finishes what it began.
+func TestRecoveryThatLostADiskHalfwayCanBeFinished(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		w.cast()
+		starter, forgetful, absent := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
+		starter.set("k", "v")
+		w.Run(time.Second)
+		absent.Crash()
+		forgetful.stop()
+		stopped := forgetful.CopyDisk()
+		forgetful.Start()
+		starter.restart()
+		w.Run(2 * time.Second)
+		feed := starve(forgetful)
+		w.PerchRecover()
+		w.Await("the recovery has proposed", recoverWithin, func() bool { return starter.disk.last() > stopped.last() })
+		w.interruptCommands()
+		forgetful.restartOn(stopped)
+		feed()
+		absent.Start()
+		w.Run(5 * time.Second)
+		absent.mustSay("run `perch recover` again")
+		w.finishRecovery()
+		w.awaitServing(w.Nodes()...)
+		absent.get("k")
+	})
+}
+
 // TestCleanStopSeeds adds clean stops in a bare majority to the usual faults.
 func TestCleanStopSeeds(t *testing.T) {
 	play := func(seed uint64, trace io.Writer) Result {
@@ -227,7 +256,7 @@ func TestStoppedCopiesAfterAnOutage(t *testing.T) {
 		return Play(options, playStoppedCopies)
 	}
 	playAll(t, *firstFlag, cmp.Or(*seedsFlag, effort(5, 40, 100)), play)
-	playAll(t, 1409, 1, play) // It ends with a recovery that stopped halfway.
+	playAll(t, 1409, 1, play) // It found the case of TestRecoveryThatLostADiskHalfwayCanBeFinished.
 }
 
 func playStoppedCopies(w *World) {
