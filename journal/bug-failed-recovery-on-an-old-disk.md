@@ -25,6 +25,22 @@ Each part of the fix has a mutant. `R14/leftovers_before_void_slots` now also re
 
 **An attempt that failed.** At first the leader dropped the joins that came too early. They were repeated only after the voters had given up on the ballot, so a recovery beside a deaf voter never ended. It now holds them.
 
+**Second reading.** The good voter could still be overwritten without a phase 1, in two ways. Both lost the write, and both are mended in `wouldOverwrite`.
+- If the failed recovery had got an earlier write of its tail chosen, its era counted as more than an attempt. C then followed it unasked, and its leader, still running, sent the no-op.
+  Half of 400 random timings lost the write, and now none does. The wait now lasts until the era has written. See `TestR14RecoveryThatChoseOnlyItsTailLosesNoWrite`.
+- C took the word of B, which had received nothing, that phase 1 was not over. Only the leader's word now counts. See `TestR14OnlyItsLeaderInvitesToAnAttempt`.
+
+An attempt also gives way now to a consenting voter that waits like this, if no majority has received its first slot. It could otherwise stand for ever beside a B that receives nothing.
+At first it gave way in any case, and a recovery on slow disks beside a late voter never ended. That test, `TestR14SlowRecoveryIsLeftAlone`, also found an older fault:
+with syncs of about 0.53 s, the leader of an attempt found itself slow and started another, every second. It no longer does.
+The cost: while the leader of such a failed recovery runs on, C's return no longer restarts the cluster, and the command must be run again.
+A recovery in which the old disk takes part can still take effect without C's promise, if C consents too late for its phase 1. The next section covers that.
+
+With good disks, 600 seeds failed a recovery and then ran another, under the simulator's usual traffic and with joins and changes of members in flight. About one in six of a sample rescued writes. None gave a wrong answer, and no second recovery was stranded.
+On real processes 100 ms apart, a recovery was failed by killing B just after its promise. The next one rescued six acknowledged `INCR`s once each, and a retry of the one under `ONCE` got its first reply.
+`data/DISPLACED` is in a folder that only the node's user can enter. Each recovery can add the unchosen tail to it, and nothing else does.
+The simulator judged a node that set its data aside by the voters of the longest log, even a lost one. `TestSettingAsideIsJudgedByTheLogThatWentOn` shows that, and it is mended.
+
 ## What no system can avoid
 
 A recovery on an old disk may take effect although its command fails, and it then loses what it would have lost by succeeding. Take any system that lets two voters of three go on.

@@ -47,6 +47,11 @@ The mutants for comparing at ticks and joins are gone with that code. `R3/grants
 
 **An attempt that failed.** At first a node that started waited to be compared at its join. Three scenarios need a lease before the join, and a snapshot that covered the join meant a wait for the next tick.
 
+**Second reading.** A node went on asking about the first slot in doubt, because each late answer renewed the doubt. Voters that had restarted since could not answer, so a forked voter of five served for up to 10 s.
+A doubt now moves on to a later slot after 2 s. `TestR21DoubtMovesOnToLaterSlots` shows it, with the mutant `R21/doubt_moves_on`.
+On real processes under load, folders of all three earlier releases were upgraded after a kill, with one voter behind. A laggard, an empty voter, a restart of all, a forced recovery and a restore followed.
+Every node served within about 4 s, and none raised an alarm. The changed tests are at least as strict as they were. Each mutant that removes a second guard still needs its first: the second alone fails no test of theirs.
+
 ## What remains
 
 - A running node that forks gives wrong answers for the few round trips that a comparison takes. To prevent that, every answer would have to wait for a majority.

@@ -250,7 +250,8 @@ func (r *Replica) doubt(from *peer) {
 		r.noteDifference(from, "the data has forked: a peer has another result from the same log")
 	}
 	theirs := from.verdict.outcome
-	if r.awake >= r.results.doubtUntil {
+	// Late answers must not prolong a doubt, since voters that have restarted may know only later slots.
+	if r.awake >= r.results.doubtUntil && theirs.Slot != r.results.doubted {
 		r.results.firstDoubted = cmp.Or(r.results.firstDoubted, theirs.Slot)
 		r.results.doubted = theirs.Slot
 		r.results.doubtUntil = r.awake + doubtSpan

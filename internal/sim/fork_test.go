@@ -303,6 +303,43 @@ func TestR21NodeStopsSoonUnderLoad(t *testing.T) {
 	})
 }
 
+// Two voters have restarted since the slot at which the difference showed. Answers about that slot are always on their way.
+func TestR21DoubtMovesOnToLaterSlots(t *testing.T) {
+	scenario(t, even(5, 0, lenient), func(w *World) {
+		leader, others := w.cast()
+		victim, restarted := others[0], others[1:3]
+		w.expectFork(victim)
+		victim.tamper("SET gold 500", replica.Data)
+		victim.Start()
+		w.awaitServing(victim)
+		w.Run(3 * time.Second) // for it to become a witness
+		w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
+			if m.To == victim.Name && m.From.Node != victim.Name && is[*wire.Grant](m) {
+				return false, 120 * ms
+			}
+			return false, 0
+		})
+		stop := withhold(victim, sentBy(is[*wire.Grant], restarted...))
+		leader.Send("INCR gold").Wait()
+		w.Run(time.Second)
+		for _, n := range restarted {
+			leader.set("k", w.unique())
+			w.Run(time.Second)
+			n.crashAfterSync()
+			n.Start()
+			w.awaitServing(n)
+			w.Run(3 * time.Second)
+		}
+		stop()
+		for end := w.Now() + 3*time.Second; victim.forked; w.Run(5 * ms) {
+			if w.Now() > end {
+				w.Failf("wrong answer: %s still goes on from data that has forked", victim)
+			}
+			leader.send("SET", "k", "v")
+		}
+	})
+}
+
 func TestR21NoNodeStopsUnlessAMajorityAgrees(t *testing.T) {
 	t.Run("results", func(t *testing.T) {
 		scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {

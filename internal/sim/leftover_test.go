@@ -335,8 +335,12 @@ func mustRecoverTheWrite(holder *Node) {
 	holder.Start()
 	w.Run(2 * time.Second)
 	w.PerchRecover().Must()
+	mustHaveTheWrite(holder)
+}
+
+func mustHaveTheWrite(holder *Node) {
 	if r := holder.get("k"); r.Reply != "$1\r\nv\r\n" {
-		w.Failf("wrong answer: the write from before the failed recovery is lost: %v", r)
+		holder.world.Failf("wrong answer: the write from before the failed recovery is lost: %v", r)
 	}
 }
 
@@ -367,6 +371,153 @@ func TestR14FailedRecoveryOnAnOldDiskLosesNoWrite(t *testing.T) {
 				starter, forgetful, holder := failOnAnOldDisk(w)
 				between(starter, forgetful)
 				mustRecoverTheWrite(holder)
+			})
+		})
+	}
+}
+
+// The holder comes while the command still runs. The other voter has received nothing, so by its report
+// alone the attempt might still be in its phase 1.
+func TestR14OnlyItsLeaderInvitesToAnAttempt(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		starter, forgetful, holder, old, crashHolder := writeWithoutTheFirstVoter(w)
+		crashHolder()
+		forgetful.restartOn(old)
+		starter.Start()
+		w.Run(2 * time.Second)
+		starve(forgetful)
+		starter.Recover().Must()
+		w.Run(time.Second)
+		holder.Start()
+		w.Run(200 * ms)
+		holder.Recover().Must()
+		w.awaitServing(holder)
+		mustHaveTheWrite(holder)
+	})
+}
+
+// failAfterTheTail is like failOnAnOldDisk, but the recovery first gets an earlier write chosen that its phase 1 found.
+// So its era is more than an attempt, although it has not written.
+func failAfterTheTail(w *World) (starter, forgetful, holder *Node) {
+	starter, forgetful, holder = w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
+	w.cast()
+	w.acceptLosses()
+	w.Run(time.Second)
+	steps := map[*Node]int{}
+	for _, n := range w.Nodes() {
+		steps[n] = len(n.disk.steps)
+	}
+	forgetChosen := func(n *Node, d *Disk) {
+		d.steps = d.steps[:steps[n]]
+		d.firm = 0
+	}
+	holder.set("earlier", "u")
+	w.Run(100 * ms)
+	starter.Crash()
+	forgetChosen(starter, starter.disk)
+	old := forgetful.CopyDisk()
+	forgetChosen(forgetful, old)
+	w.awaitServing(forgetful, holder)
+	w.Run(time.Second)
+	holder.set("k", "v")
+	w.Run(100 * ms)
+	holder.Crash()
+	forgetChosen(holder, holder.disk)
+
+	forgetful.restartOn(old)
+	tail := starter.disk.last()
+	starter.Start()
+	w.Run(2 * time.Second)
+	alter(forgetful, func(a *wire.Append) {
+		a.Entries = where(a.Entries, func(e wire.Entry) bool { return e.Slot <= tail })
+	})
+	starter.Recover().Must()
+	w.Run(time.Second)
+	if s := starter.Status(); s.Chosen <= s.Lead.Ballot.Kept || s.Chosen != tail {
+		w.Failf("the script has missed its case")
+	}
+	return starter, forgetful, holder
+}
+
+// crashKnowingWhatIsChosen leaves the disk as it would be if the node had had to catch up on its chosen slots.
+func crashKnowingWhatIsChosen(n *Node) {
+	chosen := n.Status().Chosen
+	n.Crash()
+	n.disk.vote.Chosen = chosen
+}
+
+func TestR14RecoveryThatChoseOnlyItsTailLosesNoWrite(t *testing.T) {
+	for name, between := range map[string]func(starter, forgetful, holder *Node){
+		"its_leader_runs_on": func(starter, forgetful, _ *Node) {
+			forgetful.Crash()
+			starter.world.Run(11 * time.Second)
+		},
+		"both_run_on": func(_, _, _ *Node) {},
+		"the_other_voter_restarts": func(starter, forgetful, holder *Node) {
+			withhold(forgetful, sentBy(anything, starter))
+			withhold(starter, sentBy(anything, forgetful))
+			crashKnowingWhatIsChosen(forgetful)
+			forgetful.Start()
+			starter.world.Run(time.Second)
+			holder.Start()
+			starter.world.Run(500 * ms)
+			forgetful.Crash()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+				starter, forgetful, holder := failAfterTheTail(w)
+				between(starter, forgetful, holder)
+				mustRecoverTheWrite(holder)
+				w.filters = nil
+			})
+		})
+	}
+}
+
+// No node leads the failed recovery any more, so the voters need no operator.
+func TestR14RestartAfterAFailedRecoveryLosesNoWrite(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		starter, forgetful, holder := failAfterTheTail(w)
+		crashKnowingWhatIsChosen(starter)
+		forgetful.Crash()
+		w.Run(200 * ms) // for what is on its way to arrive
+		w.filters = nil
+		w.Heal()
+		w.awaitServing(w.Nodes()...)
+		mustHaveTheWrite(holder)
+	})
+}
+
+// Each attempt takes longer than usual, and one voter always hears of it too late for its phase 1.
+func TestR14SlowRecoveryIsLeftAlone(t *testing.T) {
+	for _, sync := range []time.Duration{530 * ms, 750 * ms} {
+		t.Run(sync.String(), func(t *testing.T) {
+			scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
+				w.cast()
+				nodes := w.Nodes()
+				first, late := nodes[0], nodes[3]
+				first.set("k", "v")
+				for _, n := range nodes {
+					n.Crash()
+				}
+				w.Run(200 * ms) // for what is on its way to arrive
+				for _, n := range nodes[:4] {
+					n.SyncTime = sync
+					n.Start()
+				}
+				stop := w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
+					if m.To == late.Name && m.From.Node != late.Name {
+						return false, 1800 * ms
+					}
+					return false, 0
+				})
+				w.Run(5 * time.Second)
+				w.PerchRecover()
+				w.Await("the first voter joins", 20*time.Second, func() bool { return first.Status().Flags.Has(wire.HasJoined) })
+				stop()
+				w.Heal()
+				w.finishRecovery()
 			})
 		})
 	}

@@ -241,10 +241,14 @@ func (n *Node) setAside() {
 }
 
 // chosenVoters returns the voters as of the leader's last chosen slot, if no checkpoint is that new.
-// A change of voters holds from when it is chosen, and is saved only once it is released.
+// A change of voters holds from when it is chosen, and is saved only once it is released. Where
+// a log may have been lost, the newest checkpoint may be of that log, so only the leader can tell.
 func (w *World) chosenVoters() []*Node {
 	leader := w.Leader()
-	if leader == nil || leader.Status().Chosen <= w.ledger.newest.Slot {
+	if leader == nil {
+		return w.Voters()
+	}
+	if !w.acceptsLosses() && leader.Status().Chosen <= w.ledger.newest.Slot {
 		return w.Voters()
 	}
 	var voters []*Node

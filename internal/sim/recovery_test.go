@@ -402,3 +402,37 @@ func TestR14SleeperWithUnchosenEntriesKeepsItsData(t *testing.T) {
 		w.nothingWasSetAside()
 	})
 }
+
+// The lost log is the longer one, and has another voter. The check must count the voters of the log that went on.
+func TestSettingAsideIsJudgedByTheLogThatWentOn(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		w.cast()
+		w.acceptLosses()
+		holder, forgetful, absent, promoted := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2], w.Nodes()[3]
+		file := w.File()
+		absent.Crash()
+		w.awaitServing(holder, forgetful)
+		w.Run(3 * time.Second)
+		old := forgetful.CopyDisk()
+		holder.Promote(promoted).Must()
+		w.Run(3 * time.Second)
+		for range 60 {
+			holder.set("k", w.unique())
+		}
+		holder.Crash()
+		promoted.Crash()
+		forgetful.SwapDisk(old)
+		w.Run(200 * ms) // for what is on its way to arrive
+		for _, n := range []*Node{forgetful, absent} {
+			n.File = file
+			n.Start()
+		}
+		w.Run(3 * time.Second)
+		forgetful.Recover().Must()
+		absent.Recover().Must()
+		w.awaitServing(forgetful, absent)
+		holder.Start()
+		w.Await("it has set its data aside", 10*time.Second, func() bool { return w.probes[setAsideProbe] > 0 })
+		w.ledger.newest = w.AwaitLeader().disk.checkpoint()
+	})
+}

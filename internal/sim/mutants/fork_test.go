@@ -28,6 +28,9 @@ func init() {
 		{"R21/voters_are_asked_alike", "sim.TestR21NodeStopsSoonUnderLoad", wrongAnswer, []patch{
 			{"replica.Replica.slotToCompare", `r.awake < r.results.doubtUntil`, `false`},
 		}},
+		{"R21/doubt_moves_on", "sim.TestR21DoubtMovesOnToLaterSlots", wrongAnswer, []patch{
+			{"replica.Replica.doubt", `theirs.Slot != r.results.doubted`, `true`},
+		}},
 		{"R21/lease_ends_at_once", "sim.TestR21VoterWithALeaseChoosesAnotherWrite", wrongAnswer, []patch{
 			{"replica.Replica.stopForFork", `r.holder.HandBack(r.now.Mono)`, ``},
 		}},

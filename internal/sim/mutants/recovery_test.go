@@ -52,7 +52,28 @@ var recoveryMutants = []mutant{
 		{"replica.Replica.orderAll", `r.eraIsOnTrial()`, `false`},
 	}},
 	{"R14/late_voter_gets_a_phase_1", "sim.TestR14FailedRecoveryOnAnOldDiskLosesNoWrite/its_leader_runs_on", wrongAnswer, []patch{
-		{"replica.wouldOverwrite", `return `, `return false && `},
+		{"replica.Replica.wouldOverwrite", `attempt.Flags.Has(wire.Leading)`, `false`},
+	}},
+	{"R14/trial_outlasts_the_tail", "sim.TestR14RecoveryThatChoseOnlyItsTailLosesNoWrite/its_leader_runs_on", wrongAnswer, []patch{
+		{"replica.Replica.wouldOverwrite", `attempt.Flags.Has(wire.EraWritten)`, `exists(lead.Ballot, attempt.Chosen)`},
+	}},
+	{"R14/only_the_leader_invites", "sim.TestR14OnlyItsLeaderInvitesToAnAttempt", wrongAnswer, []patch{
+		{"replica.Replica.wouldOverwrite", `lead.Leader.Node != from.Node`, `false`},
+	}},
+	{"R14/restarted_voter_invites_late", "sim.TestR14RecoveryThatChoseOnlyItsTailLosesNoWrite/the_other_voter_restarts", wrongAnswer, []patch{
+		{"replica.Replica.wouldOverwrite", `!r.stalled(from.apart)`, `false`},
+	}},
+	{"R14/restarted_voter_invites", "sim.TestR14RestartAfterAFailedRecoveryLosesNoWrite", noProgress, []patch{
+		{"replica.Replica.wouldOverwrite", `!r.stalled(from.apart)`, `true`},
+	}},
+	{"R14/slow_attempt_is_not_stuck", "sim.TestR14SlowRecoveryIsLeftAlone/750ms", noProgress, []patch{
+		{"replica.Replica.forcedBallotFailed", `r.trialIsStuck()`, `r.eraIsOnTrial()`},
+	}},
+	{"R14/slow_leader_keeps_its_attempt", "sim.TestR14SlowRecoveryIsLeftAlone/530ms", noProgress, []patch{
+		{"replica.Replica.forcedBallotFailed", ` && r.leader == nil`, ``},
+	}},
+	{"R14/late_voter_ends_an_attempt", "sim.TestR14RecoveryThatChoseOnlyItsTailLosesNoWrite/both_run_on", noProgress, []patch{
+		{"replica.Replica.forcedBallotFailed", `r.countVoters(r.awaitsAnotherAttempt) > 0`, `false`},
 	}},
 	{"R14/rescued_writes_find_their_state", "paxos.TestDisplaced", unitTest, []patch{
 		{"paxos.Recovery.Displaced", `startsWith(theirs, writes)`, `len(theirs) >= len(writes)`},
