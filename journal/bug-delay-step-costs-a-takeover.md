@@ -24,3 +24,6 @@ Voters now leave out a peer that says that it hears no majority, unless they hav
 
 ## The cost
 A voter that hears no majority says that it suspects the leader after 10 s, and not after 0.2 s. It refuses writes as soon as it did before.
+
+**Second reading.** `TestAStepInAllDelaysFailsNoWrite` plays what it played while it was expected to fail. A voter that hears most others only through a detour might pass for deaf, so we cut all links but those of one or two hubs,
+with five and seven voters. The lead settled as it does without the rule for deaf voters, no write failed, and no stall was over 0.8 s. Nothing was found.

@@ -37,7 +37,7 @@ With the first two fixes but no excuse for silence, and no smaller window, the c
 With a log of 800 KiB a second, and links of 512 KiB a second from the leader alone, writes stalled for 3 s and some failed. At 580e070 they had stalled for 0.5 s.
 A leader whose busy log was 1.2 s late was kept for ever. On the leader's own link, both look like a backlog on all links.
 
-A voter whose link is full now times some ballast to the first backup and back (`replica/rival.go`). If that link carries 1.5 times the log's rate, with all of the delay counted against one direction,
+A voter whose link is full now times some ballast to the first backup and back (`replica/rival.go`). If that link carries 1.5 times the log's rate for each other voter, with all of the delay counted against one direction,
 the leader gets no excuse. The result only decides whether a voter suspects, and a takeover still needs a majority, so no answer rests on it. The message is the one that tests links that trickle, and 9c4e987 returns it too.
 
 `TestOnlyTheLeadersLinksAreTooNarrow`, `TestANewLeadersLinksAreTooNarrow` and `TestALateLeaderHasABusyLogOfLargeValues` fail without it. `TestABurstOnLinksThatAreAllNarrowCostsNoTakeover` holds the other side.
@@ -56,11 +56,36 @@ A first attempt waited only 2 s, and so gave up a link that was working off a bu
 `TestLinksThatAreNearlyFullAreCut` stalled for 1.6 s after the cut. [Without the needless takeover](bug-delay-step-costs-a-takeover.md) that fell to 1.09 s. An origin that hears no majority now also keeps to the small window
 as soon as its writes are overdue, and the test passes its limit of 1 s. In such a cut, an origin with over 128 KiB in flight answers `TRYAGAIN` about 0.2 s sooner.
 
+## Bursts, and shared uplinks
+**Second reading.** The five tests that were expected to fail are as strict as they were. Two faults were found.
+
+*The ballast unseated healthy leaders.* Often the narrow part is each node's own uplink. The leader shares its uplink among all voters and the ballast has one to itself, so any other link seemed wider.
+In the simulator a follower's pause, a burst or a cut then cost a takeover, and a burst stalled writes for up to 2.5 s in place of 1.3. The other link must now be wide enough to feed all voters
+(`TestAPauseOnNarrowUplinksCostsNoTakeover`). So a leader with narrow links is excused unless the next one's are six times as wide, with five voters.
+
+*A burst stopped the lanes before the link seemed full.* A follower that wakes sends the leader all the writes that waited for it. They overflow the leader's links, which drop packets of every lane.
+A link counted as full only by its rate, and excused silence only after 250 ms of that. It now does at once if the leader reports 1.4 times as many slots waiting as the lateness explains (`burstIsQueued`).
+A lost packet or a dead lane queues only what the log brings meanwhile. `TestABurstThatOverflowsTheLinksCostsNoTakeover` fails without it. Like the other excuses, it only delays a suspicion.
+
+We paused a follower for 3 s, three times in each run and 15 s apart, on real processes with two cores of a busy machine:
+
+| code | pauses | with a takeover | with a stall of over 1.1 s | longest stall |
+|---|---|---|---|---|
+| before | 18 | 8 | 9 | 5.7 s |
+| before, with no ballast | 9 | 2 | 3 | 2.5 s |
+| **now** | 33 | 4 | 5 | 5.9 s |
+| now, with no ballast | 33 | 0 | 0 | 1.0 s |
+
+So the ballast probably causes the takeovers that remain. We kept it, since without it a leader whose busy log is 1.2 s late is never replaced.
+Sending none for 5 s after a burst still gave two takeovers in 18 pauses, and was taken out. So was an excuse for silence as soon as any link seemed full, with two in nine.
+
+The cost: a leader that stops while a burst is queued is replaced later. In the simulator on narrow links, writes then resumed after 1.75 s in place of 1.3.
+On wide links with a burst every 450 ms, the cost was at most 170 ms, and writes still resumed within 1 s of a leader's pause.
+
 ## What is still open
-- On real processes, the pause of a follower on links that are 60% full still costs a takeover now and then. As the follower wakes, the leader's links fill, and it falls silent for 160 ms before they have been full
-  for long enough to excuse that. On two cores of a busy machine, 9c4e987 had a takeover in 6 runs of 10, with stalls of 1.5 to 3.2 s. This code had one in 3 runs of 16, with stalls of 4.6 to 5.5 s.
-  We do not know why those are longer. The ballast may be in the new leader's way. Sending it 250 ms later gave no takeover in 14 runs, which may be chance, but failed `TestOnlyTheLeadersLinksAreTooNarrow` at 1.1 s, and was taken out.
-  No test shows this, since the simulator's full links lose no packets.
+- On real processes, the pause of a follower on links that are 60% full still costs a takeover about one time in eight. See the table above.
+- A takeover on such links is slow, whatever began it: promises and the new leader's log queue behind the writes that are sent again. On real processes it stalled writes for 1 to 6 s.
+  `TestLeaderPausesBehindABurstOnNarrowLinks` shows 1.8 s, and is expected to fail. The simulator's full links lose no packets, so it does not show the needless takeover itself.
 - On real processes, with links 80% full, writes resumed 1.9 and 2.1 s after a cut of 3 s, against 3.2 s before. Each run still had one takeover. On links of 200 Mbit/s it took 1.4 s,
   so most of it is probably TCP's wait before it sends again, which the simulator lacks.
 - An entry shows no progress until all of it has come. If all links of one voter carry 700 KiB a second, a write of 3 MiB sends it on a detour that is no better. Its own writes then stall for 8.8 s, where the link needs 4.4.

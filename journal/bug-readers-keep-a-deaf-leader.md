@@ -16,3 +16,5 @@ A leader says so only while it hears a majority of voters (`current` in `replica
 
 ## The cost
 None was seen.
+
+**Second reading.** Every use of the flag was read. It chooses feeds and detours, and slows a flood of writes. No lease or majority is counted by it.

@@ -48,3 +48,14 @@ The limit now depends on what is sick (`stallLimit`), and is nowhere higher than
 | that, and another node's links | 4.5 s | 5.5 s |
 
 The last two rows are mostly the 2 s that it takes to blame a link, once or twice. A shorter time would send the log round links that have only lost a few packets, so we left it.
+
+**Second reading.** The limits are nowhere higher than before. But 3 of 2,600 fresh seeds broke them, each for a cause of its own. They are now among the seeds that failed.
+
+| seed | stall | cause | fix | scenario |
+|---|---|---|---|---|
+| 20664 | 9.4 s | The leader answered a voter through a sick peer. The voter had chosen another, so it blamed one healthy link after another. | A leader answers a voter that suspects it by that voter's own detour (`wayBack`). | `TestALeaderAnswersByTheVotersDetour` |
+| 21376 | 6.1 s | The leader's detour led through a voter that the log had not been reaching for 13 s. | A voter that suspects the leader and has lost its lease is a doubtful way to anyone. | `TestALeaderTakesNoDetourThroughAVoterThatItMisses` |
+| 21506 | 4.2 s | A takeover went to a voter that served no majority. The others waited 1 s to be sure, and then needed a second takeover. | They wait half as long in a ballot's first 2 s. | `TestANewLeaderThatServesNoMajorityGoesSoon` |
+
+Each scenario fails without its fix. These rules only choose routes and the moment of a suspicion, so no answer rests on them. A change of the leader's way sends what was in flight once more.
+With one voter of five down, two that suspect a new leader for half a second now cost a takeover.

@@ -43,6 +43,9 @@ const (
 	// One lost packet makes a link seem full for up to this long. That must not delay a takeover.
 	lossRepair = 250 * time.Millisecond
 
+	// A burst has queued this many times what the log would have at its best rate.
+	clearBurst = 1.4
+
 	// Once a write has gone unchosen for stuckAfter, or is overdue while no majority is heard, an origin may
 	// have only this share of leastWindow in flight. A narrow link needs more than writeTimeout for whole ones.
 	stuckAfter = writeTimeout / 2
@@ -227,7 +230,7 @@ func (r *Replica) leaderLinkIsBusy() bool {
 }
 
 // watchLeaderLink notes when the link from the leader is full: probes are late, and the log is queued
-// ahead of their echoes, although it comes at about its best rate.
+// ahead of their echoes, although it comes at about its best rate or because it holds a burst.
 func (r *Replica) watchLeaderLink(leader *peer, late, elapsed time.Duration) {
 	p := &r.pressure
 	queued := leader.report.Received > r.log.Received()
@@ -235,11 +238,31 @@ func (r *Replica) watchLeaderLink(leader *peer, late, elapsed time.Duration) {
 	if !r.leaderLinkIsFull() {
 		p.linkFullFor = 0
 	}
-	if late > basePatience && queued && r.leaderLinkIsBusy() && rate >= p.best/2 {
-		p.linkFullUntil = r.awake + fullLinkMemory
-		p.linkFullFor += elapsed
-		r.compareWithRival(leader)
+	if late <= basePatience || !queued {
+		return
 	}
+	switch {
+	case r.burstIsQueued(leader, late):
+		p.linkFullFor = max(p.linkFullFor, lossRepair)
+	case !r.leaderLinkIsBusy() || rate < p.best/2:
+		return
+	}
+	p.linkFullUntil = r.awake + fullLinkMemory
+	p.linkFullFor += elapsed
+	r.compareWithRival(leader)
+}
+
+// burstIsQueued reports whether clearly more of a busy log is waiting than its best rate brings in the time
+// by which it is late. A lost packet or a dead lane would not explain that. A burst does, and one that
+// overflows a narrow link stops all its lanes before their rate can show that it is full.
+func (r *Replica) burstIsQueued(leader *peer, late time.Duration) bool {
+	p := &r.pressure
+	if p.best*leastWindow.bytes < leastCarried/tricklePatience.Seconds() {
+		return false
+	}
+	bestSlots := p.received.writes * p.best / p.received.windows()
+	waiting := leader.report.Received - r.log.Received()
+	return float64(waiting) > clearBurst*bestSlots*late.Seconds()
 }
 
 // leaderLinkIsFull reports whether that link is full, and no better one is known.

@@ -11,8 +11,8 @@ import (
 // The result can only end an excuse, and it still takes a majority to replace the leader.
 
 const (
-	// The other link must carry this many times what the leader's does, or what the log has needed
-	// if that is more. A takeover sends the backlog again, so it needs room to spare.
+	// For each voter that it would feed, the other link must carry this many times what the leader's does,
+	// or what the log has needed if that is more. A takeover sends the backlog again, so it needs room to spare.
 	clearlyWider = 1.5
 
 	// TCP's window may hold back the first tries.
@@ -98,7 +98,9 @@ func (r *Replica) onRivalSounding(from *peer, m *wire.Sounding) {
 	}
 	// All of the delay may have come on the way back, if the narrow part is this node's own.
 	took := r.awake - m.Sent - r.roundTrip(r.self, from)
-	r.rival.wider = float64(len(m.Ballast)) > clearlyWider*r.rateToBeat()*took.Seconds()
+	// The narrow part may be each node's own uplink. The ballast has that to itself, but a leader shares it among all voters.
+	copies := float64(len(r.chosen.view.Voters) - 1)
+	r.rival.wider = float64(len(m.Ballast)) > copies*clearlyWider*r.rateToBeat()*took.Seconds()
 	if r.rival.wider {
 		r.cfg.Log.Info("the leader's link is full, and another voter's is clearly wider", "peer", from.Node)
 	} else if r.rival.tries < rivalTries && r.leaderLinkIsFull() {

@@ -22,6 +22,7 @@ func TestProgressWhileFaultsLast(t *testing.T) {
 func TestProgressWhileFaultsLastWithSeedsThatFailed(t *testing.T) {
 	for _, seed := range []uint64{
 		5, 20, 33, 45, 61, 80, 128, 132, 135, 137, 152, 190, 194, 699, 993, 1056, 1061, 1088, 1172, 1381, 1396, 1709, 1983, 2848, 3054, 4146, 4636, 5856,
+		20664, 21376, 21506,
 	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

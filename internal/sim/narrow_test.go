@@ -11,11 +11,18 @@ import (
 
 // newNarrowTrial has links of 2 MB a second, of which the log takes the given share.
 func newNarrowTrial(w *World, percent int) *trial {
-	const rate = 2 << 20
 	c := newTrial(w, 0)
 	c.lighten(100 * ms)
-	w.queueLinks(w.Links(), rate)
-	value := strings.Repeat("v", rate*percent/100/len(w.nodes)/int(time.Second/loadGap))
+	w.queueLinks(w.Links(), narrowRate)
+	c.fillLinks(percent)
+	return c
+}
+
+const narrowRate = 2 << 20
+
+// fillLinks has all nodes write, so that the log takes the given share of narrowRate.
+func (c *trial) fillLinks(percent int) {
+	value := strings.Repeat("v", narrowRate*percent/100/len(c.nodes)/int(time.Second/loadGap))
 	var write func()
 	write = func() {
 		for _, n := range c.nodes {
@@ -28,7 +35,6 @@ func newNarrowTrial(w *World, percent int) *trial {
 	write()
 	c.Run(2 * time.Second)
 	c.mark()
-	return c
 }
 
 // queueLinks is like narrow, but its queues come before the links, whose jitter then reorders nothing.
@@ -207,5 +213,62 @@ func TestAVoterBehindABurstKeepsItsLink(t *testing.T) {
 			c.Failf("too slow: %s gave up a link on which it was catching up", behind)
 		}
 		c.load.Stop()
+	})
+}
+
+// queueUplinks has each node's log lanes share one narrow way out.
+func (w *World) queueUplinks(rate int) {
+	freeAt := map[*Node]time.Duration{}
+	w.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
+		if m.Body.Lane() != wire.LogLane {
+			return false, 0
+		}
+		freeAt[from] = max(freeAt[from], w.Now()) + time.Duration(m.Weight())*time.Second/time.Duration(rate)
+		w.After(freeAt[from]-w.Now(), func() { from.Link(to).carry(m, 0) })
+		return true, 0
+	})
+}
+
+// Any link but the leader's seems wide, since only the leader sends to all voters at once.
+func TestAPauseOnNarrowUplinksCostsNoTakeover(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newTrial(w, 0)
+		c.lighten(100 * ms)
+		c.queueUplinks(4 * narrowRate)
+		c.fillLinks(70)
+		paused := c.Node("sae-1")
+		paused.Pause()
+		c.After(3*time.Second, paused.Wake)
+		c.keepsWriting(c.Others(paused), 8*time.Second, time.Second)
+		if c.Counters().Ballots > c.before.Ballots {
+			c.Failf("too slow: a healthy leader was replaced")
+		}
+	})
+}
+
+// sendBurst has the leader order as many small writes at once as a node has waiting after a pause of 3 s.
+func (c *trial) sendBurst() {
+	value := strings.Repeat("v", 2<<10)
+	for range 400 {
+		c.leader.send("SET", "burst", value)
+	}
+}
+
+// A real queue that overflows drops packets of every lane, and each lane stops until they are sent again.
+func TestABurstThatOverflowsTheLinksCostsNoTakeover(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newTrial(w, 0)
+		c.lighten(100 * ms)
+		c.queueLinks(From(c.Others(c.leader), c.Nodes()), narrowRate)
+		c.fillLinks(60)
+		c.leader.Outbound().Slow(400*ms, wire.LogLane)
+		c.sendBurst()
+		c.Run(50 * ms)
+		c.leader.Outbound().Cut(Hold)
+		c.After(300*ms, c.leader.Outbound().Mend)
+		c.keepsWriting(c.Nodes(), 3*time.Second, 1500*ms)
+		if c.Counters().Ballots > c.before.Ballots {
+			c.Failf("too slow: a healthy leader was replaced")
+		}
 	})
 }

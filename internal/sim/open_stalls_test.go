@@ -57,6 +57,20 @@ func TestBackupPausesAsItTakesOverFarAway(t *testing.T) {
 	})
 }
 
+// Voters take the silence for lost packets at first, and the next leader must send the burst again.
+func TestLeaderPausesBehindABurstOnNarrowLinks(t *testing.T) {
+	knownbug.Shows(t, "one-pause-stops-writes-for-minutes", "too slow: resume", func(t *testing.T) {
+		scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+			c := newNarrowTrial(w, 60)
+			c.sendBurst()
+			c.Run(300 * ms)
+			c.mark()
+			c.leader.Pause()
+			c.mustResume(c.leader)
+		})
+	})
+}
+
 // The log shows no progress until a whole entry has come. The detour is as narrow, and carries the entry again.
 func TestOneHugeWriteCostsNoDetour(t *testing.T) {
 	knownbug.Shows(t, "one-pause-stops-writes-for-minutes", "took a link for one that trickles", func(t *testing.T) {

@@ -581,3 +581,47 @@ func TestNoDetourLeadsThroughANodeWhoseDiskIsFull(t *testing.T) {
 		return f
 	})
 }
+
+// The leader's nearest way to the voter is dead for the log. The voter has chosen another, and can blame only that.
+func TestALeaderAnswersByTheVotersDetour(t *testing.T) {
+	runTrials(t, Options{Geography: "kestrel"}, func(c *trial) Figures {
+		c.lighten(100 * ms)
+		voter, nearest := c.Node("apn-1"), c.Node("usw-1")
+		c.dropLog(Links{nearest.Link(voter)})
+		Links{nearest.Link(c.leader)}.Cut(Drop)
+		c.Run(time.Second)
+		c.mark()
+		Between(voter, c.leader).Cut(Drop)
+		return c.keepsWriting([]*Node{voter}, 6*time.Second, 1500*ms)
+	})
+}
+
+// The nearest way to the voter leads through another that the log has long ceased to reach.
+func TestALeaderTakesNoDetourThroughAVoterThatItMisses(t *testing.T) {
+	runTrials(t, Options{Geography: "kestrel"}, func(c *trial) Figures {
+		c.lighten(100 * ms)
+		voter, nearest := c.Node("apn-1"), c.Node("usw-1")
+		c.dropLog(nearest.Inbound())
+		c.Run(3 * time.Second)
+		c.mark()
+		Links{c.leader.Link(voter)}.Cut(Drop)
+		return c.keepsWriting([]*Node{voter}, 4*time.Second, 1500*ms)
+	})
+}
+
+// The first backup hears the writes of only one other voter. Two that it does not hear are too few to replace it.
+func TestANewLeaderThatServesNoMajorityGoesSoon(t *testing.T) {
+	runTrials(t, Options{Geography: "far"}, func(c *trial) Figures {
+		c.lighten(100 * ms)
+		backup := c.backup(0)
+		unheard := c.Others(c.leader, backup)[:2]
+		c.dropLog(From(unheard, []*Node{backup}))
+		c.leader.Crash()
+		c.Await("the backup leads", 2*time.Second, func() bool { return backup.Status().Flags.Has(wire.Leading) })
+		if !c.Until(1500*ms, func() bool { return backup.Status().Lead.Leader.Node != backup.Name }) {
+			c.Failf("too slow: %s still leads", backup)
+		}
+		c.load.Stop()
+		return Figures{}
+	})
+}

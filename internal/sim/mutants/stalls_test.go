@@ -20,7 +20,7 @@ func init() {
 			{"replica.Replica.watchLeader", `slow || outnumbered`, `slow || outnumbered && false`},
 		}},
 		{"stalls/suspicions_that_last", "sim.TestAHealthyVoterGetsPastASickLeader/half_are_unheard", stall, []patch{
-			{"replica.Replica.leaderLacksMajority", `t.servingAt+calmSpell`, `t.servingAt+time.Hour`},
+			{"replica.Replica.leaderLacksMajority", `t.servingAt+lasting`, `t.servingAt+time.Hour`},
 		}},
 		{"stalls/stuck_probes_blame_a_link", "sim.TestAHealthyVoterGetsPastASickLeader/in_a_new_ballot", stall, []patch{
 			{"replica.Replica.stuckHop", `!t.suspects`, `true`},
@@ -60,6 +60,21 @@ func init() {
 		}},
 		{"stalls/narrow_rival_keeps_the_excuse", "sim.TestABurstOnLinksThatAreAllNarrowCostsNoTakeover", stall, []patch{
 			{"replica.Replica.onRivalSounding", `clearlyWider*r.rateToBeat()`, `0*r.rateToBeat()`},
+		}},
+		{"stalls/rival_must_feed_all_voters", "sim.TestAPauseOnNarrowUplinksCostsNoTakeover", timing, []patch{
+			{"replica.Replica.onRivalSounding", `len(r.chosen.view.Voters) - 1`, `1`},
+		}},
+		{"stalls/burst_shows_a_full_link", "sim.TestABurstThatOverflowsTheLinksCostsNoTakeover", timing, []patch{
+			{"replica.Replica.watchLeaderLink", `r.burstIsQueued(leader, late)`, `false`},
+		}},
+		{"stalls/leader_answers_by_the_same_way", "sim.TestALeaderAnswersByTheVotersDetour", stall, []patch{
+			{"replica.Replica.wayBack", `r.leader == nil`, `true`},
+		}},
+		{"stalls/missed_voter_is_no_detour", "sim.TestALeaderTakesNoDetourThroughAVoterThatItMisses", timing, []patch{
+			{"replica.peer.isDoubtfulWayTo", `p.is(wire.Burdened) || p.is(wire.Suspects)`, `p.is(wire.Burdened)`},
+		}},
+		{"stalls/new_leader_gets_less_grace", "sim.TestANewLeaderThatServesNoMajorityGoesSoon", timing, []patch{
+			{"replica.Replica.leaderLacksMajority", `lasting /= 2`, `lasting /= 1`},
 		}},
 		{"stalls/outrun_link_is_given_up", "sim.TestAVoterGoesRoundALinkThatTheLogOutruns", timing, []patch{
 			{"replica.Replica.stuckHop", `!r.logOutrunsLink()`, `true`},
