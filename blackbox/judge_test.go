@@ -163,6 +163,14 @@ func (s *sample) nullWatch() *Op {
 	return witness
 }
 
+// repeatTooOld adds a repeat that states tick 1, and is turned down at a tick of the log.
+func (s *sample) repeatTooOld(tick string) *Op {
+	repeat := s.fail("young", write, 5100, 5200, "SET p:x 10", "UNKNOWN too old "+tick)
+	repeat.Tick = "1"
+	repeat.Since = 100 * ms
+	return repeat
+}
+
 // race adds two writes, the second sent after the first was acknowledged, and a pipeline that reads them backwards.
 func (s *sample) race(second, first string) {
 	s.add("set first", write, 30_000, 30_010, "SET p:first 1", "OK")
@@ -202,6 +210,11 @@ var doctorings = []struct {
 		s.fail("alone", write, 5100, 8000, "SET p:x 10", "TRYAGAIN").Pipeline = 3
 	}},
 	{"a slow refusal behind a quick read", smoothMove, func(s *sample) { s.move("ahead", 5100, 5200) }},
+	{"a refusal behind a slow write", smoothMove, func(s *sample) {
+		s.ops["resumed"].Pipeline = 4
+		s.move("resumed", 5100, 7950)
+		s.fail("second", write, 5100, 7950, "SET p:x 10", "TRYAGAIN").Pipeline = 4
+	}},
 	{"a node that only drops writes", resumesSoon, func(s *sample) {
 		s.fail("dropped", write, 5100, 5110, "SET p:x 10", broken).Node = "c"
 	}},
@@ -300,14 +313,12 @@ var doctorings = []struct {
 	}},
 	{"a watch that is lost though nothing was refused", remembered, func(s *sample) { s.nullWatch().Err = "UNKNOWN" }},
 	{"a first copy that is called too old", smoothMove, func(s *sample) {
-		s.fail("young", write, 5100, 5200, "SET p:x 10", "UNKNOWN too old").Tick = "1"
+		s.fail("young", write, 5100, 5200, "SET p:x 10", "UNKNOWN too old 31").Tick = "1"
 	}},
 	{"a young repeat that is called too old", smoothMove, func(s *sample) {
-		repeat := s.fail("young", write, 5100, 5200, "SET p:x 10", "UNKNOWN too old")
-		repeat.Tick = "1"
-		repeat.Since = 100 * ms
-		repeat.FirstRan = true
+		s.repeatTooOld("31").FirstRan = true
 	}},
+	{"a repeat that is called too old within 30 ticks", smoothMove, func(s *sample) { s.repeatTooOld("30") }},
 	{"a read that shows no prefix of the log", linearizable, func(s *sample) { s.answer("early read", "1", "3") }},
 	{"a write that is visible before an overlapping one ahead of it in the log", linearizable, func(s *sample) {
 		s.overlap("p:first", "p:second")
@@ -392,6 +403,7 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.overlap("p:roll:2", "p:roll:3")
 			s.scanRoll(30_000, 30_040, 2, "p:roll:3")
 		},
+		"a repeat that is too old":  func(s *sample) { s.repeatTooOld("31") },
 		"null in place of TRYAGAIN": func(s *sample) { s.nullWatch() },
 		"a resend that runs": func(s *sample) {
 			s.together(5,

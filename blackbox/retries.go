@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -75,11 +76,17 @@ func (c *client) repeatWithTick() {
 }
 
 // outlivedItsTick reports whether a repeat was turned down for its age, as it may be in a healthy cluster.
-// But the token of a first copy that was answered must be recognised for 2 minutes.
+// The log's tick, which is the error's last word, must then be 30 beyond the stated one.
+// And the token of a first copy that was answered must be recognised for 2 minutes.
 func (o *Op) outlivedItsTick() bool {
-	repeat := o.Tick != "" && o.Since > 0
+	const tickLifetime = 30
+	if o.Tick == "" || o.Since == 0 || !strings.HasPrefix(o.Err, "UNKNOWN too old") {
+		return false
+	}
+	stated, _ := strconv.Atoi(o.Tick)
+	reached, _ := strconv.Atoi(o.Err[strings.LastIndex(o.Err, " ")+1:])
 	recent := o.FirstRan && o.Return-o.Since < memory
-	return repeat && !recent && strings.HasPrefix(o.Err, "UNKNOWN too old")
+	return reached-stated >= tickLifetime && !recent
 }
 
 func (c *conn) closeSoon() { time.AfterFunc(replyTimeout, func() { c.Close() }) }

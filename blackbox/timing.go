@@ -125,8 +125,9 @@ func (t *trial) checkSittingOut(f Fault) {
 }
 
 // checkMove allows only the refusal that docs/commands.md gives a write that has waited 2.8 s for its turn.
+// Writes travel together, so only a read holds one up, or the WATCH of a transaction.
 func (t *trial) checkMove(f Fault) {
-	turns := map[int64]time.Duration{} // by pipeline: when its last command so far was answered
+	turns := map[int64]time.Duration{} // by pipeline: when the last such command so far was answered
 	for _, op := range t.Ops {
 		if op.Call <= f.Start || op.Call >= f.End {
 			continue
@@ -136,7 +137,9 @@ func (t *trial) checkMove(f Fault) {
 			excused := op.outlivedItsTick() || queued && op.failedWith("TRYAGAIN")
 			t.expect(smoothMove, op.answered() || excused, "%v", op)
 		}
-		turns[op.Pipeline] = op.Return
+		if op.Kind != write || op.Args[0] == "EXEC" {
+			turns[op.Pipeline] = op.Return
+		}
 	}
 }
 

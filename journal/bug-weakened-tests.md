@@ -16,13 +16,19 @@ Status: fixed.
 | The simulator excused wrong reads. | [Its own page](bug-simulator-excuses-clocks.md). |
 | `perch verify` skipped a last pause, and two tests were made easier to pass. | They are as strict as they were, since 306dd45. |
 | That a poor clock slows only its own node was checked on real daemons only with `-idle`. | That stays, since a busy machine fails it. CI holds the same rule on simulated time, to 5 ms in place of a share: `TestR17PoorClockSlowsOnlyItsOwnReads`. |
-| `TestHotKeys` allowed reads on `wide` the bound + 29 ms, for + 5. | They get + 5 again, and besides only what the same run's writes gain over `stampedFloor`, below which no write can go unless reads wait. The flat limit was looser than that for some clocks and unreachable for others: trials 5 to 8 failed it, at 580e070 too. CI now plays those. |
-| It allowed other keys' writes the floor + 35 ms, for + 15. | That cannot be put back. [Writes are released in log order](bug-log-order-release.md), so they wait for the stop times of those ahead. |
+| `TestHotKeys` allowed reads on `wide` the bound + 29 ms, for + 5. | They get + 5 again, and besides only what the same run's writes gain over `stampedFloor`, below which no write can go unless reads wait. The flat limit was looser than that for some clocks and unreachable for others: trials 5 to 8 failed it, at 580e070 too. CI now plays those, and allows them about + 43 ms. Trials 1 to 4 must also keep to + 29. |
+| It allowed other keys' writes the floor + 35 ms, or + 55 with a bound of 50 ms, for + 15. | That cannot be put back. [Writes are released in log order](bug-log-order-release.md), so they wait for the stop times of those ahead. |
 | CI ran no faults on real processes, and a missing tool was a warning. | `TestRealProcessesGiveRightAnswersThroughFaults` in blackbox runs eight faults under load and judges the record. A missing tool fails CI. |
 | A test of trickling links slowed the link of a former leader. | It asks who leads first. |
+| After failures, blackbox excused `UNKNOWN too old`, and `TRYAGAIN` in a leader's move. | Both are [documented](../docs/commands.md#errors), but the excuses were wider. The first now needs the log's tick to be 30 beyond the stated one, also if the first copy got no answer. The second needs 2.8 s behind a read or a transaction, and no longer behind a plain write. `TestEveryCheckCanFail` has a case for each. |
+| Its mix `chases` was given more writes after a resume of 1.04 s. | That stays. The node was sent its first write only after 689 ms, and [the limit is the same](outside-check.md). We did not play that seed again with the old mix. |
 | No test held the way round Pebble's panic on closing. | `TestAStoreThatStopsSeesOutItsCompaction` failed 20 times of 20 without it. |
 
 **What is not a test's fault.** Some misses of speed were never explained: [write p99 under illness](fault-runs.md), [a lapse under large writes](overload.md) and [stalls at 100,000 writes a second](../docs/performance.md).
 We did not trace them. Nor did we trace trial 32 of `TestHotKeys/wide/50ms`, beyond CI, in which writes take 409 ms against 375.
 
 **The cost.** CI takes about two minutes longer.
+
+**Second reading.** In the trials of `TestHotKeys` that CI had played, the new limit on `wide` came to + 5 to + 22 ms, so it was stricter than + 29. But it would have risen if writes got quicker, so those trials now have both limits.
+It is not as strict as the first + 5, which trials 3 to 8 miss, and so do both trials with a bound of 1 ms. We corrected one row, and added the two on blackbox's excuses and `chases`. We did not repeat the runs behind the other rows.
+The test of real processes passed four runs of four on one core, three of them partly or wholly beside four busy loops. It judges no time but its patience of 90 s.

@@ -126,6 +126,9 @@ func TestHotKeys(t *testing.T) {
 						c.atMost("write p99", max(hot.WriteP99, others.WriteP99), 300*ms+forSkew)
 					case "wide": // Both cannot be quick, so reads may lose what writes gain.
 						gain := max(c.stampedFloor()-hot.WriteP99, 0)
+						if c.number <= 4 { // With these skews they lose little, however much writes gain.
+							gain = min(gain, 24*ms)
+						}
 						c.atMost("read p99", hot.ReadP99, bound+5*ms+gain)
 					default:
 						c.atMost("read p99", hot.ReadP99, bound+5*ms)
