@@ -56,10 +56,19 @@ That was not enough: the peers no longer hear a removed node, so they named anot
 `TestAHandoverCutsNoPipelineThatStallsForLong` is unchanged and now passes. Mutants remove each guard. The handover in `pipeline_test.go` allows the drain the 8 s that the sentinel now does.
 
 **Cost.** A handover or a stop takes 1.2 to 1.7 s, where it took 0.4, if an open connection has written. Behind a stalled client it takes up to 8 s, and held writes get `TRYAGAIN` after 2.8 s.
-A handover now disconnects plain go-redis and node-redis connections that have written. An idle go-redis connection over TLS fails its next command, unless its client has heard of a new master. node-redis failed one write at each handover.
+A handover now disconnects plain go-redis and node-redis connections that have written. An idle go-redis connection over TLS costs its client a retry, unless that has heard of a new master. node-redis failed one write at each handover.
 
 **Not chosen.** A reset after the farewell would spare that idle connection, since go-redis retries a command that it cannot send. But it would also make a paused client resend.
 Withholding replies for longer than 0.4 s would make a client with a short time-out resend. We did not use the kernel's count of segments out of order, since the farewell covers a lost packet without it.
+
+**Second reading.** We read how go-redis takes the farewell in commands, pipelines and transactions. No reply can shift, since the farewell follows the last reply and nothing runs after it. Two faults showed, and are mended. Each test fails without its fix.
+
+- Over TLS, go-redis took the farewell on an idle connection as the reply to its next command, and failed even a read that it used to retry elsewhere (`TestAFarewellFailsNoReadOfAnIdleGoRedisOverTLS`).
+  Its farewell now begins with 64 `READONLY` errors. It resends a pipeline only if the first reply is one of them, and then none of that pipeline has run. `TestGoRedisResendsNoPipelineThatAStopCuts` now cuts off 1, 2, 64 and 65 commands, and expects that word.
+  Each idle connection still costs one retry, as a closed one does, and a pipeline of over 64 commands still fails.
+- While a farewell was due, every reply waited for the last. So a write's `UNKNOWN` came after 4.9 s (`TestAFarewellKeepsNoWriteWaitingBeyondThePromise`). Only the last reply waits now.
+
+By its limits a stop can take about 29 s, before the store closes. The guide allowed 30 s, and now allows the 60 s of the systemd unit. We could not run redis-py 5.
 
 **What no server can avoid** is a client that is itself paused or cut off for longer than a stop can wait. docs/clients.md has the argument and the bounds, and docs/guarantees.md lists it as an assumption.
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,10 @@ import (
 const (
 	farewellReason = "UNKNOWN the node has ended this connection, perhaps in the middle of a pipeline\r\n"
 
+	// go-redis first gets so many refusals: see goRedisFarewell.
+	farewellRefusals = 64
+	farewellRefusal  = "-READONLY the node has ended this connection, and did not run this command\r\n"
+
 	// A client that is known to be at work on a connection has this long to close it.
 	// By then go-redis has given up by itself on a pipeline that it could not send.
 	farewellPatience = 5 * time.Second
@@ -29,6 +34,13 @@ const (
 	// A client has one such interval to read a farewell that its machine has acknowledged.
 	farewellInterval = 100 * time.Millisecond
 )
+
+// goRedisFarewell serves both an idle client and one in the middle of a pipeline. Over TLS, go-redis cannot see
+// that an idle connection has input, so it takes the farewell as the replies to whatever it sends next.
+//
+// It resends a pipeline only if the first reply is READONLY, and then none of it has run. Otherwise it passes the
+// refusals to the application. A pipeline that outlasts them meets a line that is not RESP, which it never retries.
+var goRedisFarewell = strings.Repeat(farewellRefusal, farewellRefusals) + farewellReason
 
 // A library is the kind of client at the other end, as far as it has said.
 type library uint8
@@ -77,8 +89,7 @@ type farewell struct {
 func (c *conn) farewellWords() string {
 	switch {
 	case c.uses(goRedis):
-		// This is not RESP. An error reply would answer one command only, and the next would meet the end.
-		return farewellReason
+		return goRedisFarewell
 	case c.uses(nodeRedis):
 		// Its Sentinel client resends after a protocol error too, but stops at the first error reply.
 		return "-" + farewellReason

@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -13,11 +14,12 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/perchdb/perch/internal/poll"
+	"github.com/perchdb/perch/internal/replica"
 )
 
 // resenders has what each client that resends whole pipelines says first, and how its farewell begins.
 var resenders = map[string]struct{ greeting, farewell string }{
-	"go-redis":   {"CLIENT SETINFO LIB-NAME go-redis(,go1.26)", "UNKNOWN"},
+	"go-redis":   {"CLIENT SETINFO LIB-NAME go-redis(,go1.26)", "-READONLY"},
 	"node-redis": {"CLIENT SETINFO LIB-NAME node-redis", "-UNKNOWN"},
 	"redis-py":   {"CLIENT SETINFO LIB-NAME redis-py", "UNKNOWN"},
 }
@@ -140,35 +142,107 @@ func (s lossySocket) Write(p []byte) (int, error) {
 	return len(p), err
 }
 
-// The client's second connection goes to another node, where the pipeline would run again.
-func TestGoRedisResendsNoPipelineThatAStopCuts(t *testing.T) {
-	n := startNode(t, Options{})
-	other := startNode(t, Options{})
+// dialInTurn returns a go-redis client with the default retries. Its first connection goes to one node, and all later ones to another.
+func dialInTurn(t *testing.T, first, second *node, wrap func(net.Conn) net.Conn) *redis.Client {
 	var dials atomic.Int32
 	c := redis.NewClient(&redis.Options{
-		Addr: n.address, ReadTimeout: patience, WriteTimeout: patience,
+		Addr: first.address, ReadTimeout: patience, WriteTimeout: patience,
 		Dialer: func(_ context.Context, network, address string) (net.Conn, error) {
 			if dials.Add(1) > 1 {
-				return net.Dial(network, other.address)
+				return net.Dial(network, second.address)
 			}
 			socket, err := net.Dial(network, address)
-			return lossySocket{socket}, err
+			return wrap(socket), err
 		},
 	})
-	defer func() { check(t, c.Close()) }()
-	pipeline := c.Pipeline()
-	pipeline.Incr(t.Context(), "coins")
-	pipeline.Set(t.Context(), "seen", "x", 0)
-	pipeline.Set(t.Context(), "seen", "y", 0)
-	result := make(chan error)
-	go func() {
-		_, err := pipeline.Exec(t.Context())
-		result <- err
-	}()
-	n.eventually("the increment ran", func() bool { return n.Stats().Writes > 0 })
-	check(t, n.Shutdown(t.Context()))
-	if err := <-result; err == nil || !strings.Contains(err.Error(), "UNKNOWN") {
-		t.Errorf("the application got %v", err)
+	t.Cleanup(func() { check(t, c.Close()) })
+	return c
+}
+
+// The pipeline would run again at the other node.
+func TestGoRedisResendsNoPipelineThatAStopCuts(t *testing.T) {
+	for lost, want := range map[int]string{1: "READONLY", 2: "READONLY", farewellRefusals: "READONLY", farewellRefusals + 1: "UNKNOWN"} {
+		t.Run(fmt.Sprint(lost, " lost"), func(t *testing.T) {
+			t.Parallel()
+			n := startNode(t, Options{})
+			other := startNode(t, Options{})
+			pipeline := dialInTurn(t, n, other, func(c net.Conn) net.Conn { return lossySocket{c} }).Pipeline()
+			increment := pipeline.Incr(t.Context(), "coins")
+			var last *redis.StatusCmd
+			for range lost {
+				last = pipeline.Set(t.Context(), "seen", "x", 0)
+			}
+			result := make(chan error)
+			go func() {
+				_, err := pipeline.Exec(t.Context())
+				result <- err
+			}()
+			n.eventually("the increment ran", func() bool { return n.Stats().Writes > 0 })
+			check(t, n.Shutdown(t.Context()))
+			if err := <-result; err == nil || !strings.Contains(fmt.Sprint(last.Err()), want) {
+				t.Errorf("the application got %v, and %v for the last command", err, last.Err())
+			}
+			if redis.IsReadOnlyError(increment.Err()) {
+				t.Errorf("the increment ran, but got %v", increment.Err())
+			}
+			other.dial().send("GET coins").expect("$-1")
+		})
 	}
-	other.dial().send("GET coins").expect("$-1")
+}
+
+// An opaqueSocket keeps go-redis from looking for input on an idle connection, as TLS does.
+type opaqueSocket struct{ net.Conn }
+
+func TestAFarewellFailsNoReadOfAnIdleGoRedisOverTLS(t *testing.T) {
+	for _, reads := range []int{1, 2, farewellRefusals} {
+		t.Run(fmt.Sprint(reads, " reads"), func(t *testing.T) {
+			t.Parallel()
+			n := startNode(t, Options{})
+			other := startNode(t, Options{})
+			other.dial().send("SET coins 1").expect("+OK")
+			c := dialInTurn(t, n, other, func(c net.Conn) net.Conn { return opaqueSocket{c} })
+			send := func(commands int, args ...any) error {
+				if reads == 1 { // Pipelines have a pool of their own.
+					return c.Do(t.Context(), args...).Err()
+				}
+				pipeline := c.Pipeline()
+				for range commands {
+					pipeline.Do(t.Context(), args...)
+				}
+				_, err := pipeline.Exec(t.Context())
+				return err
+			}
+			check(t, send(1, "INCR", "coins"))
+			check(t, n.Shutdown(t.Context()))
+			check(t, send(reads, "GET", "coins"))
+		})
+	}
+}
+
+// Each write's fate is unknown after 3 s. The second arrives just before the lull, so the farewell is due after 4.9 s.
+func TestAFarewellKeepsNoWriteWaitingBeyondThePromise(t *testing.T) {
+	for name, part := range partings {
+		synctest.Test(t, func(t *testing.T) {
+			n := newNode(t, Options{})
+			defer n.followTime()()
+			n.manual.Store(true)
+			c := n.dialPipe()
+			c.exchange(1, 0, packet(resenders["node-redis"].greeting))
+			sent := time.Now()
+			for _, pause := range []time.Duration{1900 * time.Millisecond, 0} {
+				c.exchange(0, 0, packet("INCR n"))
+				write := n.nextCall()
+				time.AfterFunc(3*time.Second, func() { write.done(nil, replica.ErrUnknown) })
+				time.Sleep(pause)
+			}
+			go part(n, c)
+			reply := <-c.replies
+			if took := time.Since(sent); !strings.HasPrefix(reply, "-UNKNOWN") || took >= promised {
+				t.Errorf("%s: after %v, the reply is %q", name, took, reply)
+			}
+			time.Sleep(time.Minute)
+			_ = c.Close()
+			time.Sleep(time.Minute)
+		})
+	}
 }

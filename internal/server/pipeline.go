@@ -95,7 +95,7 @@ func (c *conn) owesReplies() bool { return c.pending > 0 || len(c.out) > 0 }
 
 func (c *conn) withholdsReplies() bool {
 	if c.farewell != nil {
-		return true // see sendFarewell
+		return c.pending == 0 // Only the last reply waits: see sendFarewell.
 	}
 	return c.lull != nil && c.lull.Withholds() && !c.ending
 }

@@ -83,6 +83,12 @@ func init() {
 		{"pipeline/farewell", "server.TestGoRedisResendsNoPipelineThatAStopCuts", unitTest, []patch{
 			{"server.conn.bidFarewell", `words == ""`, `true`},
 		}},
+		{"pipeline/farewell_spares_an_idle_client", "server.TestAFarewellFailsNoReadOfAnIdleGoRedisOverTLS", unitTest, []patch{
+			{"server.conn.farewellWords", `return goRedisFarewell`, `return farewellReason`},
+		}},
+		{"pipeline/farewell_keeps_the_promise", "server.TestAFarewellKeepsNoWriteWaitingBeyondThePromise", unitTest, []patch{
+			{"server.conn.withholdsReplies", `c.pending == 0`, `true`},
+		}},
 		{"pipeline/farewell_awaits_a_client_at_work", "server.TestAPartingWaitsForAClientThatStallsBetweenCommands", unitTest, []patch{
 			{"server.conn.awaitSettling", ` && !f.atWork.Load()`, ``},
 		}},

@@ -41,7 +41,11 @@ func goRedis(pingAddress string) operations {
 	own := redis.NewClient(&redis.Options{Addr: pingAddress, Username: user, Password: password, TLSConfig: tlsConfig})
 	return operations{
 		get: func(key string) (string, error) {
-			value, err := reader.Get(ctx, key).Result()
+			var value string
+			err := reading(func() (err error) {
+				value, err = reader.Get(ctx, key).Result()
+				return err
+			})
 			if err == redis.Nil {
 				err = nil
 			}
