@@ -39,6 +39,10 @@ Real processes over delayed packets, `kestrel` distances, 0.1% loss, 5,000 write
 
 `FuzzPeerInput` demanded that each message arrive on its own lane. It now also allows a control message on the read lane, and nothing else.
 
+**Second reading.** We read how reports, renewals, grants, promises and rewinds are taken twice or late, and found no fault. The simulator's random faults repeat up to 30% of messages.
+We also played 200 seeds in which every control message came a second time, up to 0.4 s late, and all passed. The changes to `FuzzPeerInput` and the two older tests of congestion take nothing else away.
+`internal/lab/wan` passed three runs on one core beside three busy loops. We ran no kernel without BBR and no narrow link.
+
 ## The cost
 Copies are about a hundred small messages a second to each peer, while losses last. Forwarded reads share their connection, and so wait for a lost packet more often.
 A node of peer version 7 would hang up on a copy, but version 8 refuses such a node anyway.
