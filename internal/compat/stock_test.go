@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -107,6 +108,7 @@ func (s *stage) logIn(address string) session {
 
 // watchBystanders follows a sentinel while one node suffers a fault. The function that it returns says which
 // nodes were taken off their own region's list meanwhile, apart from that one once, as when a busy machine costs them their leases.
+// It names none unless this process was starved too, since the fault itself must cost no other node its lease.
 //
 // That is a second fault, for which docs/clients.md allows reads to fail. The limits for the first alone are then
 // left to sim.TestNoReadFailsWhileANodeStopsAndReturns and sim.TestNoReadFailsInAShortFreeze. Answers are judged in any case.
@@ -130,9 +132,39 @@ func (s *stage) watchBystanders(faulty string) (lapsed func() []string) {
 		}
 		found <- names
 	}()
+	longestStall := watchMachine()
 	return func() []string {
 		_ = c.Close() // which ends the reading
-		return <-found
+		names := <-found
+		stall := longestStall()
+		s.Logf("the test itself stood still for up to %v, and these nodes left their lists: %v", stall, names)
+		if stall < starved {
+			return nil
+		}
+		return names
+	}
+}
+
+// A process that only sleeps is not woken this late unless the machine is short of processors.
+const starved = 50 * time.Millisecond
+
+// watchMachine sleeps in short steps until the function that it returns is called. That says how late it woke at worst.
+func watchMachine() (longestStall func() time.Duration) {
+	const step = 2 * time.Millisecond
+	result := make(chan time.Duration)
+	var stop atomic.Bool
+	go func() {
+		var worst time.Duration
+		for !stop.Load() {
+			began := time.Now()
+			time.Sleep(step)
+			worst = max(worst, time.Since(began)-step)
+		}
+		result <- worst
+	}()
+	return func() time.Duration {
+		stop.Store(true)
+		return <-result
 	}
 }
 
