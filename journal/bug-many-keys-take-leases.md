@@ -10,7 +10,7 @@ outside the loop. Rounds took 40 to 260 ms, and a renewal has to pass through th
 
 **The fix** is in admission, so no log entry does anything new. It concerns commands of 4,000 keys or more (`admission.WideKeys`).
 - Each node times them, and charges their user eight times that if it is more than the usual debt. The user's window shrinks by the same factor, and its first such write goes alone.
-- A node asks for leases that are 300 ms longer while such a command is on its way, unless that user's have proved quick there, and for 5 s after one has run slowly (`expectWide`).
+- A node asks for leases that are up to 300 ms longer while such a command is on its way, unless that user's have proved quick there, and for 5 s after one has run slowly (`expectWide`).
 
 In twelve runs on three cores, on a machine with a load average of over 100, at least 99% of each kind of the victim's requests succeeded every time. Ten runs lost no lease.
 
@@ -27,3 +27,10 @@ If a node pauses while its lease is longer, writes wait up to 300 ms more for it
 
 **Attempts that failed.** With the charge and a fixed gap of 30 ms between such writes, leases lapsed in two runs of three. With the charge and the window alone, they lapsed in two of five.
 Giving the loop a round of only control messages after each long round did no better, at three of six, and was taken out again.
+
+**Second reading.** The longer lease is safe: each request names its length, the grantor owes what it grants, and a restart waits out `lease.Longest` whatever was asked. The measured time
+reaches only admission and the length that is asked for, and never an entry's allowance or result.
+
+But it let any user stretch a takeover. With one write of 4,000 keys 150 ms before the leader paused, writes stalled for 1,035 ms on `wide` and 1,091 ms among three voters 200 ms apart, against 820 and 736 without it.
+The extra time is now 300 ms less the round trip to the farthest voter, and those stalls are 819 and 851 ms. On `kestrel` it went from 908 to 728. So far nodes that are short of processors get little or no longer lease.
+A lapse only sends reads elsewhere, which is the lesser evil. The test is `sim.TestAWriteOfManyKeysDelaysNoTakeover`, with the mutant `work/far_leases_are_lengthened_less`.

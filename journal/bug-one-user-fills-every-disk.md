@@ -52,3 +52,8 @@ Each trim is an ordinary entry that the leader proposes, so replicas cannot diff
 
 The tests are `TestOverwritesLeaveNoDiskFullForGood` and `TestWritesResumeByThemselvesAfterOverwrites` in `internal/node`, and `TestALogThatIsTooLongForItsDiskGivesBackRoom` in `internal/store`.
 The first used to look once, 3 s after its `FLUSHALL`. It now waits as the other tests of real nodes do, and the times are asserted in `internal/sim`, by `TestAStreamThat*` and four mutants `room/*`.
+
+**Second reading.** Replicas cannot differ, since each trim is an entry, and the log is never cut beyond what the state has saved. But the stream gave way in two cases in which it should not have.
+- A `FLUSHALL` that failed with a syntax error has an entry too, and counted. Ten seconds later the whole stream was gone, although no key was. Now only one that runs counts (`TestAFlushThatFailsCostsTheStreamNothing`).
+- With only the leader's disk small and full, a pause of another voter made all three drop four fifths of the stream. Now the full disks alone must leave no majority with room
+  (`TestOnePauseBesideOneFullDiskCostsTheStreamNothing`, and the mutant `room/the_stream_outlasts_a_pause`). Short of that, writes wait for the voter that is away.

@@ -47,7 +47,7 @@ type Retention struct {
 	// StreamAge, unless zero, is the age at which entries go whatever the size.
 	StreamAge time.Duration
 
-	// Disks, if set, reports whether writes are being refused for want of space, and the longest
+	// Disks, if set, reports whether so many disks are full that writes are refused, and the longest
 	// stream that this node's disk could ever hold, or zero. See squeeze.
 	Disks func() (full bool, streamRoom uint64)
 }

@@ -258,9 +258,6 @@ func (o *op) Settle(changes []replica.Mutation) []replica.Mutation {
 		return changes
 	}
 	entry := m.stream.add(m.spare.take(entryHeaderSize+len(o.entry)), o.slot, o.entry, m.squeeze.least(&m.Retention))
-	if o.command.Keys == everything {
-		m.squeeze.flushed = m.stream.last
-	}
 	m.tip.publish(&m.stream)
 	return append(changes, m.record(recordEntry, m.stream.last, entry))
 }

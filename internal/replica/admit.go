@@ -26,8 +26,8 @@ const (
 	floodBytes = 8 << 20
 	largeWrite = 4 << 10
 
-	// While several users write, a heavy one is held back for a disk from sharedFloodBytes on, lest it
-	// take that node from the others. A disk that takes less, or has saved nothing for diskHang, is sick.
+	// While a light user writes, a heavy one is held back for a disk from sharedFloodBytes on, lest it
+	// take that node from the other. A disk that takes less, or has saved nothing for diskHang, is sick.
 	sharedFloodBytes = 1 << 20
 	diskHang         = 5 * time.Second
 	sharingMemory    = time.Minute
@@ -58,9 +58,8 @@ type intake struct {
 
 	pacedUntil time.Duration // on the monotonic clock: see pace
 
-	lastUser    admission.User // whose command ran last, not counting chores
-	sharedUntil time.Duration  // on the awake clock: see noteUser
-	hasRun      bool           // lastUser is set
+	writers map[admission.User]time.Duration // when each user's last command ran, on the awake clock
+	shared  bool                             // one of them is light, and wrote within sharingMemory
 
 	clockIsChecked bool // since the last flush: see noticePause
 }
@@ -150,12 +149,12 @@ func (r *Replica) feedsFlood(t *ticket) bool {
 	if t.read || r.awake >= r.pressure.floodUntil || r.intake.accounts.IsLight(t.quote.User()) {
 		return false
 	}
-	if !r.isShared() && (t.size < largeWrite || t.account.HasOneOpen()) {
+	if !r.intake.shared && (t.size < largeWrite || t.account.HasOneOpen()) {
 		return false
 	}
 	// If all that had waited went at once, it would fill the disk again before any report came.
 	window := leastWindow.bytes
-	if r.isShared() {
+	if r.intake.shared {
 		window = min(window, r.pressure.received.bytes/resumeShare)
 	}
 	return r.outrunsADisk() || float64(r.origin.bytes) >= window
@@ -165,7 +164,7 @@ func (r *Replica) feedsFlood(t *ticket) bool {
 func (r *Replica) outrunsADisk() bool {
 	rate := r.pressure.received.bytes
 	flood := rate >= floodBytes
-	sharedFlood := rate >= sharedFloodBytes && r.isShared()
+	sharedFlood := rate >= sharedFloodBytes && r.intake.shared
 	filling := func(p *peer) bool {
 		switch {
 		case p.silent || !p.is(wire.DiskFilling):
@@ -183,19 +182,25 @@ func (r *Replica) outrunsADisk() bool {
 
 // noteUser is told of each command that has run. Chores have no user: a tick names no key, and an expiry is unmetered.
 func (r *Replica) noteUser(f *Footprint) {
-	in, user := &r.intake, f.User
-	if user == Unmetered || len(f.Keys) == 0 {
-		return
+	if f.User != Unmetered && len(f.Keys) > 0 {
+		r.intake.writers[f.User] = r.awake
 	}
-	if in.hasRun && user != in.lastUser {
-		in.sharedUntil = r.awake + sharingMemory
-	}
-	in.lastUser = user
-	in.hasRun = true
 }
 
-// isShared reports whether the log has lately had commands of more than one user.
-func (r *Replica) isShared() bool { return r.awake < r.intake.sharedUntil }
+// reviewWriters keeps intake.shared up to date. Among users of about the same load nobody is light. To
+// hold them back would then spare nobody, and one sick disk would fail the writes at every node.
+func (r *Replica) reviewWriters() {
+	in := &r.intake
+	heavy := in.accounts.Heavy()
+	in.shared = false
+	for user, at := range in.writers {
+		if r.awake > at+sharingMemory {
+			delete(in.writers, user)
+		} else if heavy.Spares(user) {
+			in.shared = true
+		}
+	}
+}
 
 // noteSaves keeps p.savedAt up to date.
 func (r *Replica) noteSaves(p *peer) {

@@ -127,6 +127,7 @@ func (r *Replica) weighPressure() {
 	if waiting := r.origin.waiting; len(waiting) > 0 && r.now.Mono > waiting[0].since+due {
 		p.until = r.awake + pressureMemory
 	}
+	r.reviewWriters()
 	r.noteSaves(r.self)
 	for _, peer := range r.peers {
 		r.noteSaves(peer)
@@ -305,8 +306,10 @@ func (r *Replica) expectWide(user admission.User, keys int, during time.Duration
 // leaseMargin grows before the lease would lapse, because reads that must go elsewhere
 // would add to the overload. Where grants are prompt, a heavy log lengthens no stall.
 func (r *Replica) leaseMargin() time.Duration {
+	stretch := min(2*r.pressure.stretch, longestStretch)
 	if r.awake < r.pressure.wideUntil {
-		return r.cfg.Tuning.LeaseMargin + longestStretch
+		// Any user can bring this about, so it may use only the time that distance leaves of a takeover's second.
+		stretch = max(stretch, longestStretch-r.farthest())
 	}
-	return r.cfg.Tuning.LeaseMargin + min(2*r.pressure.stretch, longestStretch)
+	return r.cfg.Tuning.LeaseMargin + stretch
 }

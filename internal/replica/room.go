@@ -59,8 +59,15 @@ func (r *Replica) clusterRoom() Room {
 	return Exhausted
 }
 
-// DisksAreFull reports whether this node is refusing writes for want of space.
-func (r *Replica) DisksAreFull() bool { return r.life.room != Ample }
+// DisksAreFull reports whether writes are refused for want of space, and would be even if every voter
+// that is silent came back with room. The stream gives way to nothing less, or a pause could cost its entries.
+func (r *Replica) DisksAreFull() bool {
+	if r.life.room == Ample {
+		return false
+	}
+	view := r.chosen.view
+	return len(view.Voters)-r.countVoters(saying(wire.DiskScarce)) < view.Majority()
+}
 
 // pace notes a write that starts. Even a deletion takes space, and news of a disk takes a few tenths of a second
 // to reach the origins. At full speed, the writes that are still taken would use up the headroom in that time.

@@ -188,6 +188,36 @@ func TestAStreamThatCouldFitGivesWayOnlyAfterAFlush(t *testing.T) {
 	})
 }
 
+func TestAFlushThatFailsCostsTheStreamNothing(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, _ := w.cast()
+		overwrite(leader)
+		setRoom(replica.Scarce, w.Nodes()...)
+		leader.SendAs(offender, 0, []string{"FLUSHALL", "NOW"}, func([]byte, error) {})
+		w.Run(12 * time.Second)
+		if entries := streamLength(w); entries < 100 {
+			w.Failf("wrong answer: no key was deleted, and only %d entries are kept", entries)
+		}
+	})
+}
+
+// Writes are refused only for as long as the voter is away. That must cost time, and no entries.
+func TestOnePauseBesideOneFullDiskCostsTheStreamNothing(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, others := w.cast()
+		leader.StreamRoom = 40_000
+		w.Run(time.Second)
+		overwrite(leader)
+		setRoom(replica.Scarce, leader)
+		others[0].Pause()
+		w.Run(3 * time.Second)
+		others[0].Wake()
+		if entries := streamLength(w); entries < 100 {
+			w.Failf("wrong answer: two disks of three have room, and only %d entries are kept", entries)
+		}
+	})
+}
+
 func TestWatchesAreRefusedWithDeletions(t *testing.T) {
 	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
 		leader, _ := w.cast()

@@ -12,6 +12,7 @@ import (
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/policy/schedule"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
@@ -230,6 +231,25 @@ func TestLeasesAreLongerOnlyUntilWritesOfManyKeysProveQuick(t *testing.T) {
 	})
 }
 
+// Far nodes need nearly all of the second for a takeover, so their leases have none of it to spare.
+func TestAWriteOfManyKeysDelaysNoTakeover(t *testing.T) {
+	write := widestWrite()[:1+2*admission.WideKeys]
+	for name, options := range map[string]Options{
+		"wide":   {Geography: "wide"},
+		"200_ms": {Voters: 3, RoundTrip: 200 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runTrials(t, options, func(c *trial) Figures {
+				c.leader.SendAs(offender, 1, write, func([]byte, error) {})
+				c.Run(150 * ms)
+				c.mark()
+				c.leader.Pause()
+				return c.keepsWriting(c.Others(c.leader), 2*time.Second, time.Second)
+			})
+		})
+	}
+}
+
 // On these processors one write of 10,000 keys takes about 90 ms.
 func TestWritesOfManyKeysTakeNoLeaseFromStarvedNodes(t *testing.T) {
 	t.Parallel()
@@ -365,6 +385,35 @@ func TestAUserWhoIsAloneIsNotHeldBackForASlowDisk(t *testing.T) {
 			}
 		})
 	})
+}
+
+// To hold back two users of the same load would spare neither, and one sick disk would fail writes at every node.
+func TestEqualUsersAreNotHeldBackForASickDisk(t *testing.T) {
+	for name, sicken := range map[string]func(*Node){
+		"hung": func(n *Node) { n.DiskHangs = true },
+		"slow": func(n *Node) { n.DiskRate = 1500_000 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
+				return Play(Options{Seed: seed, Voters: 3, RoundTrip: 20 * ms, Trace: trace}, func(w *World) {
+					a := &attack{World: w, answers: map[string]int{}}
+					leader, others := w.cast()
+					w.After(time.Second, func() { sicken(others[1]) })
+					write := []string{"SETNX", "k", strings.Repeat("v", 25_000)}
+					for range 800 {
+						a.send(leader, 1, write...)
+						leader.SendAs(offender+1, 2, write, func([]byte, error) {})
+						a.Run(10 * ms)
+					}
+					others[1].Hardware = usualHardware
+					if a.await(); a.answers["TRYAGAIN"] > 0 {
+						w.Failf("too slow: one of the users had %v", a.answers)
+					}
+				})
+			})
+		})
+	}
 }
 
 // One voter's broken disk is no reason to go on refusing anybody.

@@ -31,7 +31,10 @@ func init() {
 			{"kv.squeeze.review", `s.squeezed || full`, `true`},
 		}},
 		{"room/the_stream_follows_a_flush", "sim.TestAStreamThatCouldFitGivesWayOnlyAfterAFlush", unbounded, []patch{
-			{"kv.op.Settle", `o.command.Keys == everything`, `false`},
+			{"kv.flushAll", `o.machine.stream.last + 1`, `0`},
+		}},
+		{"room/the_stream_outlasts_a_pause", "sim.TestOnePauseBesideOneFullDiskCostsTheStreamNothing", wrongAnswer, []patch{
+			{"replica.Replica.DisksAreFull", `len(view.Voters)`, `r.countVoters(saying(0))`},
 		}},
 		{"room/the_stream_outlasts_an_ordinary_flush", "sim.TestAStreamThatCouldFitGivesWayOnlyAfterAFlush", wrongAnswer, []patch{
 			{"kv.squeeze.review", `!full`, `false`},

@@ -28,16 +28,16 @@ func init() {
 			{"replica.Replica.outrunsADisk", `p.silent || !p.is(wire.DiskFilling)`, `true`},
 		}},
 		{"work/small_floods_spare_a_shared_disk", "sim.TestASmallerFloodDoesNotOutrunAVerySlowDisk", stall, []patch{
-			{"replica.Replica.outrunsADisk", `r.isShared()`, `false`},
+			{"replica.Replica.outrunsADisk", `r.intake.shared`, `false`},
 		}},
 		{"work/small_floods_resume_more_slowly", "sim.TestASmallerFloodDoesNotOutrunAVerySlowDisk", stall, []patch{
 			{"replica.Replica.feedsFlood", `r.pressure.received.bytes/resumeShare`, `leastWindow.bytes`},
 		}},
 		{"work/small_writes_are_a_flood_too", "sim.TestAFloodOfSmallWritesDoesNotOutrunAVerySlowDisk", stall, []patch{
-			{"replica.Replica.feedsFlood", `!r.isShared()`, `true`},
+			{"replica.Replica.feedsFlood", `!r.intake.shared`, `true`},
 		}},
 		{"work/single_writes_are_a_flood_too", "sim.TestLargeWritesOneAtATimeDoNotOutrunAVerySlowDisk", stall, []patch{
-			{"replica.Replica.feedsFlood", `!r.isShared()`, `true`},
+			{"replica.Replica.feedsFlood", `!r.intake.shared`, `true`},
 		}},
 		{"work/floods_spare_a_node_that_rests", "sim.TestLargeWritesOneAtATimeDoNotOutrunAVerySlowDisk", stall, []patch{
 			{"replica.Replica.outrunsADisk", `p.is(wire.Current)`, `false`},
@@ -53,6 +53,12 @@ func init() {
 		}},
 		{"work/quick_wide_writes_lengthen_no_lease", "sim.TestLeasesAreLongerOnlyUntilWritesOfManyKeysProveQuick", timing, []patch{
 			{"replica.Replica.expectWide", `!r.intake.accounts.RunsWideQuickly(user)`, `true`},
+		}},
+		{"work/far_leases_are_lengthened_less", "sim.TestAWriteOfManyKeysDelaysNoTakeover", timing, []patch{
+			{"replica.Replica.leaseMargin", `longestStretch-r.farthest()`, `longestStretch`},
+		}},
+		{"work/equal_users_wait_for_no_disk", "sim.TestEqualUsersAreNotHeldBackForASickDisk", timing, []patch{
+			{"replica.Replica.reviewWriters", `heavy.Spares(user)`, `heavy.Spares(user) || len(in.writers) > 1`},
 		}},
 		{"work/wide_writes_are_timed", "sim.TestWritesOfManyKeysTakeNoLeaseFromStarvedNodes", stall, []patch{
 			{"replica.Replica.runTimed", `r.cfg.Stopwatch()-start`, `start-start`},
