@@ -43,7 +43,7 @@ func init() {
 			{"replica.Replica.outrunsADisk", `p.is(wire.Current)`, `false`},
 		}},
 		{"work/ticks_are_no_user", "sim.TestAUserWhoIsAloneIsNotHeldBackForASlowDisk", timing, []patch{
-			{"replica.Replica.noteUser", `len(f.Keys) == 0`, `false`},
+			{"replica.Replica.noteUser", `len(f.Keys) > 0`, `true`},
 		}},
 		{"work/a_hung_disk_is_not_waited_for", "sim.TestAHungDiskHoldsBackAHeavyUserOnlyBriefly", timing, []patch{
 			{"replica.Replica.outrunsADisk", `r.awake > p.savedAt+diskHang`, `false`},
