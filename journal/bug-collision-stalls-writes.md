@@ -25,3 +25,6 @@ fell from 2,117 ms to 201. The mutants `collision/*` remove each of the guards a
 **Cost.** Each key of a command is hashed once more, and takes 8 bytes more until it is settled. That was not measured.
 
 A user who may read the other's key needs no collision. That is [a bug of its own](bug-slow-transaction-holds-a-key-it-reads.md).
+
+**Second reading.** We followed each remaining use of `gate.Hash` in the machine, the gate and the table, and the ties of both kinds of watch, and found none that a result rests on.
+With `gate.Hash` cut down to two values, so that half of all keys collide, 400 random runs of the simulator passed. Its nodes share one process, and so one secret. Logs of the first release were not replayed again.

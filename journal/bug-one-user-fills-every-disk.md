@@ -57,3 +57,8 @@ The first used to look once, 3 s after its `FLUSHALL`. It now waits as the other
 - A `FLUSHALL` that failed with a syntax error has an entry too, and counted. Ten seconds later the whole stream was gone, although no key was. Now only one that runs counts (`TestAFlushThatFailsCostsTheStreamNothing`).
 - With only the leader's disk small and full, a pause of another voter made all three drop four fifths of the stream. Now the full disks alone must leave no majority with room
   (`TestOnePauseBesideOneFullDiskCostsTheStreamNothing`, and the mutant `room/the_stream_outlasts_a_pause`). Short of that, writes wait for the voter that is away.
+
+`TestWritesResumeByThemselvesAfterOverwrites` also failed in 2 of about 20 runs. In the one whose log we read, the node had exited with "no space left on device": when writes resumed at full speed,
+its free space fell from 69 MiB to 16 in 0.2 s. On a disk that small, plain writes are now paced too, at 16 MiB a second for each origin (`TestPlainWritesSlowDownOnSmallDisks`, and the mutant `room/plain_writes_are_paced`).
+The least that was free during that test, sampled every 3 ms, was 6 to 26 MiB in eleven runs before, and 24 to 37 in twelve runs after. The test itself is unchanged.
+`TestOverwritesLeaveNoDiskFullForGood` is less strict about time than it was. In four runs, writes resumed within 0.6 s of its `FLUSHALL`, so the old 3 s were met.

@@ -13,3 +13,6 @@ One user could take seven eighths, and the rest was split among all other users,
 **The tests.** `server.TestIdleUsersDoNotShrinkWhatOneUserLeavesAnother` failed before. `TestTwoUsersCannotShutOutAThird` demands exact numbers, which went from 28, 2 and 2 to 26, 4 and 2.
 
 **The cost.** In a cluster with more than two users, one may have fewer of a node's connections: down to three quarters, with many users.
+
+**Second reading.** The new numbers are as strict as the old, and the third user keeps its two. By the arithmetic, the second user's eighth holds while there are no more users than an eighth of the places.
+Beyond that each user's one kept place comes out of it.

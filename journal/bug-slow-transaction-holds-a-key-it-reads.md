@@ -10,4 +10,4 @@ If that write is on the shared chain, the writes behind it wait too. By the code
 
 **The test.** `sim.TestASlowTransactionThatReadsAnothersKeyHoldsUpNoOtherKeys` is expected to fail.
 
-**No fix was tried.** It would take a copy of each key that a waiting command only reads, made before the next write to it. Until then, let users who do not trust each other read only their own prefixes.
+**No fix was tried.** It would take a copy of each key that a waiting command only reads, made before the next write to it. That write would then be carried out ahead of an earlier one that marks the same key, which the argument in `gate/many.go` does not allow for. Until then, let users who do not trust each other read only their own prefixes.

@@ -25,3 +25,4 @@ One more was seen once, in [the check from outside](outside-check-4.md): another
 
 In the row `mass-expiry` of `TestAbuse`, on four cores of a machine with a load average of about 100, a lease lapsed in two runs of three, both at 9c4e987 and since.
 In the one run whose logs we read, the leader stood still for about 0.25 s as the keys expired. We did not trace it further, or try a quiet machine.
+Four later runs, on four cores at a load average of 130 to 210, lost no lease.

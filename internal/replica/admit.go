@@ -137,7 +137,7 @@ func (r *Replica) mayPass(t *ticket, l *line, excess int) bool {
 	if t.connection != 0 && l.connections[t.connection] > 0 {
 		return false
 	}
-	return excess == 0 && !r.feedsFlood(t) && !r.isPaced(t, excess)
+	return excess == 0 && !r.feedsFlood(t) && !r.isPaced(t)
 }
 
 // feedsFlood reports whether a write must wait for some holder's disk.
@@ -215,7 +215,7 @@ func (r *Replica) noteSaves(p *peer) {
 func (r *Replica) hasRoom(t *ticket, excess int) bool {
 	accounts := r.intake.accounts
 	switch {
-	case r.feedsFlood(t), r.isPaced(t, excess):
+	case r.feedsFlood(t), r.isPaced(t):
 		return false
 	case excess == 0:
 		return true

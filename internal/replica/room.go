@@ -19,6 +19,9 @@ var ErrDisksFull = fmt.Errorf("%w: the cluster's disks are nearly full; delete k
 // 2 MiB of commands, or about twice as much of values that are rewritten.
 const pacedWork = 32 << 20
 
+// tightSpeedup is how many times faster than that plain writes may go, while a small disk still has room.
+const tightSpeedup = 8
+
 // Room says how full a disk is.
 type Room uint8
 
@@ -72,24 +75,27 @@ func (r *Replica) DisksAreFull() bool {
 // pace notes a write that starts. Even a deletion takes space, and news of a disk takes a few tenths of a second
 // to reach the origins. At full speed, the writes that are still taken would use up the headroom in that time.
 func (r *Replica) pace(t *ticket) {
-	if !r.keepsToPace(t, t.reserved) {
+	if !r.keepsToPace(t) {
 		return
 	}
 	work := admission.WorkPerByte*t.size + t.reserved
+	if r.life.room == Ample && t.reserved == 0 {
+		work /= tightSpeedup
+	}
 	from := max(r.intake.pacedUntil, r.now.Mono-beat)
 	r.intake.pacedUntil = from + time.Duration(work)*time.Second/pacedWork
 }
 
-// isPaced reports whether a write with so much excess work must wait for its turn.
-func (r *Replica) isPaced(t *ticket, excess int) bool {
-	return r.now.Mono < r.intake.pacedUntil && r.keepsToPace(t, excess)
+// isPaced reports whether a write must wait for its turn.
+func (r *Replica) isPaced(t *ticket) bool {
+	return r.now.Mono < r.intake.pacedUntil && r.keepsToPace(t)
 }
 
 // keepsToPace spares light users, so that a flood cannot keep an operator from deleting. On a small
-// disk, rewrites of large values never go at full speed: those in flight could outweigh its headroom.
-func (r *Replica) keepsToPace(t *ticket, excess int) bool {
-	outweighs := excess > 0 && r.cfg.DiskTight != nil && r.cfg.DiskTight()
-	if r.life.room == Ample && !outweighs {
+// disk, writes never go at full speed: each byte is saved several times, and those in flight could outweigh its headroom.
+func (r *Replica) keepsToPace(t *ticket) bool {
+	tight := r.cfg.DiskTight != nil && r.cfg.DiskTight()
+	if r.life.room == Ample && !tight {
 		return false
 	}
 	return !t.read && !r.intake.accounts.IsLight(t.quote.User())

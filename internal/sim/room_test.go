@@ -118,6 +118,31 @@ func TestRewritesSlowDownOnFullDisks(t *testing.T) {
 	}
 }
 
+// The user offers 50 MB a second. A real node wrote its disk's whole headroom in a fifth of a second that way.
+func TestPlainWritesSlowDownOnSmallDisks(t *testing.T) {
+	t.Parallel()
+	playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
+		return Play(Options{Seed: seed, Voters: 3, RoundTrip: 2 * ms, Trace: trace}, func(w *World) {
+			a := &attack{World: w, answers: map[string]int{}}
+			leader, _ := w.cast()
+			leader.DiskTight = true
+			value := strings.Repeat("v", 500_000)
+			for range 50 {
+				a.send(leader, 1, "SET", "k", value)
+				w.Run(10 * ms)
+			}
+			taken := a.answers["ok"]
+			if taken > 25 {
+				w.Failf("unbounded: %d of 50 writes went to a small disk in half a second", taken)
+			}
+			if taken < 10 {
+				w.Failf("too slow: the disk has room, and took only %d writes", taken)
+			}
+			a.await()
+		})
+	})
+}
+
 // streamLength returns how many entries of the stream the leader has saved, a second from now.
 func streamLength(w *World) (entries int) {
 	w.Run(time.Second)

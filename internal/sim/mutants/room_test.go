@@ -16,10 +16,13 @@ func init() {
 			{"replica.Replica.keepsToPace", `r.life.room == Ample`, `true`},
 		}},
 		{"room/small_disks_are_paced", "sim.TestRewritesSlowDownOnFullDisks/small_disks", unbounded, []patch{
-			{"replica.Replica.keepsToPace", `excess > 0`, `false`},
+			{"replica.Replica.keepsToPace", `!tight`, `(true || tight)`},
+		}},
+		{"room/plain_writes_are_paced", "sim.TestPlainWritesSlowDownOnSmallDisks", unbounded, []patch{
+			{"replica.Replica.pace", `work /= tightSpeedup`, `work = 0`},
 		}},
 		{"room/waiting_writes_are_paced", "sim.TestRewritesSlowDownOnFullDisks/already_waiting", unbounded, []patch{
-			{"replica.Replica.hasRoom", `r.isPaced(t, excess)`, `false`},
+			{"replica.Replica.hasRoom", `r.isPaced(t)`, `false`},
 		}},
 		{"room/watches_take_room", "sim.TestWatchesAreRefusedWithDeletions", unbounded, []patch{
 			{"kv.Command.needsRoom", `c.Kind == Watch`, `false`},
