@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/logging"
 
 	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/lab/tool"
@@ -350,6 +351,7 @@ func (l failingLog) Printf(_ context.Context, format string, args ...any) {
 
 func TestGoRedis(t *testing.T) {
 	redis.SetLogger(failingLog{t})
+	t.Cleanup(logging.Disable) // The logger is the whole process's, and must not outlive t.
 	n, ctx := startNode(t, Options{}), t.Context()
 	for _, protocol := range []int{2, 3} {
 		c := redis.NewClient(&redis.Options{Addr: n.address, Protocol: protocol, ClientName: "test"})
