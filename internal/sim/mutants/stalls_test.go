@@ -113,7 +113,7 @@ func init() {
 			{"replica.Replica.routeLog", `hop.trickles`, `false`},
 		}},
 		{"stalls/full_disk_is_no_way", "sim.TestNoDetourLeadsThroughANodeWhoseDiskIsFull", timing, []patch{
-			{"replica.peer.isDoubtfulWayTo", `p.is(wire.Burdened)`, `false`},
+			{"replica.peer.isDoubtfulWayTo", `p.is(wire.Burdened) || p.is(wire.Suspects)`, `false`}, // and a second guard
 		}},
 		{"stalls/long_grants_keep_a_margin", "sim.TestTwoSpikesAtOnceCostNoLease", timing, []patch{
 			{"lease.Holder.Request", `length-maxUnused`, `length-2*maxUnused`},
