@@ -31,16 +31,24 @@ The checkpoint and the backup's header each have a new field, which 9c4e987 igno
 
 - **The log forked.** Two of three voters were removed and added again. The third came back on a disk from between, with the cluster file of that day. It shut out both, restarted alone, and chose other writes, although they called it all the time.
   Before the fix it heard them and caught up. Now a shut-out name's claim of more of the log keeps a voter that has just started out of a restart (`TestR15AnOldDiskDoesNotGoOnAloneWhileReturnedNamesCall`).
-  That costs something: a stolen key can hold up a restart of the majority until `perch recover`. It stops no running cluster (`TestR15AFalseClaimHoldsUpOnlyARestart`).
+  That costs something: a stolen key can hold up a restart of the majority until `perch recover`. That claim stops no running cluster (`TestR15AFalseClaimHoldsUpOnlyARestart`).
 - **A removal that a recovery had undone still counted.** A voter that came back from the lost era made a voter of the recovered cluster unready, and told the operator to add it.
   Another era's word now counts only if that era runs (`TestR15ARemovalThatARecoveryUndidUnsettlesNobody`).
 
 Removing a follower under load, also while the leader paused, stalled writes no longer than before. We read the peer, snapshot, admin and client ports, and found no other way in.
 
-**Still open.** Both of these tests in internal/sim are expected to fail.
+**Third reading.** The fix had caused one more wrong answer. If that old disk, with its old file, hears nobody when it starts, it goes on alone, which [no node can notice in time](../docs/guarantees.md#an-old-disk-from-a-smaller-cluster).
+At 9c4e987 it stopped 2 s after it met the running cluster. Since it now took those voters for removed, it served its own log for good. It did the same after a `perch recover` on that disk, in an era of its own.
 
-- A node that has been cut off for 5 s gives all data to a removed name that is still in its file (`TestR15ANodeThatIsCutOffStillShutsOutARemovedName`). A node that has not yet learned of the removal does so too.
-- If that old disk, with its old file, hears nobody when it starts, it goes on alone, which [no node can notice in time](../docs/guarantees.md#an-old-disk-from-a-smaller-cluster). It used to stop 2 s after it met the running cluster.
-  If it takes those voters for removed, it now serves its own log until an operator corrects its file and restarts it (`TestR15AnOldDiskThatWentOnAloneYieldsToReturnedNames`). To believe them would let a stolen key stop a sole voter and have its data set aside.
+Now a node counts the names that it shuts out when they claim a lease as voters of later members, together with the other peers of another log or era that do. Once they are as many as a majority of its own voters, it answers no client,
+grants no lease and is no witness. That takes one exchange of reports, and outlasts the contact. The node keeps its data and goes on shutting them out, so a thief gets nothing and changes nothing. With a true file and a restart, it hears them and finds the fork.
 
-Both come from shutting out a name and not a key. If each addition had a key of its own, and the log named it, a returned node could be told from a thief. We did not try that.
+The cost is that as many stolen keys as a majority of the voters can stop a healthy cluster, until they are kept away and its nodes are restarted. For a sole voter that is one key. It sees just what the old disk sees, so one of the two must give way, and we chose the right answer.
+The tests are `TestR15AnOldDiskThatWentOnAloneYieldsToReturnedNames`, `TestR15AnOldDiskThatWasRecoveredYieldsToReturnedNames`, `TestR15AReturnedNameAndANewVoterCountTogether`, `TestR15OneRemovedKeySilencesNoMajority` and `TestR15ASilencedVoterKeepsItsDataAndServesNoReader`.
+
+By reading, two kinds of partial contact would have stopped such a node at 9c4e987, and now do not until more links mend. In one, it hears today's voters only through a returned name that is a mere reader, or is too few by itself.
+In the other, two or more old disks are in another era than the cluster, and hear only its leader, whose name has returned. To believe either would let one key stop any cluster.
+
+**Still open.** A node that has been cut off for 5 s gives all data to a removed name that is still in its file. `TestR15ANodeThatIsCutOffStillShutsOutARemovedName` is expected to fail. A node that has not yet learned of the removal does so too.
+
+All this comes from shutting out a name and not a key. If each addition had a key of its own, and the log named it, a returned node could be told from a thief. We did not try that.

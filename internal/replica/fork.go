@@ -264,7 +264,7 @@ func (r *Replica) doubt(from *peer) {
 
 // admitClients lets a node that has started answer, once a majority agrees with it or none can.
 func (r *Replica) admitClients() {
-	if !r.life.compared {
+	if !r.life.compared && !r.isSuperseded() {
 		r.life.compared = r.countVoters(r.agrees) >= r.chosen.view.Majority() || r.isTied()
 	}
 }

@@ -22,8 +22,10 @@ import (
 // a message could tell that node from a thief. So the operator decides: a node that has long heard
 // no running majority takes the word of its cluster file, as that is now.
 //
-// The file may be as old as the disk. So a name that is shut out can still do one thing: by saying
-// that it has more of the log, it keeps a voter that has just started out of a restart (R14).
+// The file may be as old as the disk. So a name that is shut out can still do two things. By saying
+// that it has more of the log, it keeps a voter that has just started out of a restart (R14). And by
+// saying that it serves as a voter of later members, it helps to silence a node that may have gone on
+// alone (R21). Since a thief could say the same, that node keeps its data, and takes none from the name.
 
 const (
 	// maxRemoved bounds the names that a checkpoint remembers. The oldest is forgotten first.
@@ -46,6 +48,9 @@ type removals struct {
 	// claimed is the most that a name that is shut out has called chosen before this node joined.
 	claimed  wire.Slot
 	claimant wire.NodeID
+
+	laterVoters  map[wire.NodeID]time.Duration // when each name that is shut out last claimed to be one
+	supersededBy uint64                        // a version of the members: see isSuperseded
 }
 
 // removedNames returns a list of removed names with the given nodes added, and the members of a view taken out.
@@ -136,6 +141,7 @@ func (r *Replica) turnsAway(m *wire.Message) bool {
 	}
 	if m.Cluster == r.cluster {
 		r.noteClaim(m.From.Node, report)
+		r.noteLaterVoter(m, report)
 	}
 	// Two nodes that shut each other out must not answer each other for ever.
 	if !report.Flags.Has(wire.ShutsOut) {
@@ -160,6 +166,66 @@ func (r *Replica) noteClaim(from wire.NodeID, report *wire.Report) {
 func (r *Replica) lacksClaimedSlots() bool {
 	return !r.life.joined && r.isOutOfReach(r.removals.claimed)
 }
+
+// servesLaterMembers reports whether a report is from a voter that has a lease under later members than this
+// node has. Only a voter grants leases, and it names its members only while it hears of another log or era.
+func (r *Replica) servesLaterMembers(report *wire.Report) bool {
+	return report.Flags.Has(wire.Leased) && len(report.Owes) > 0 && report.MembersVersion > r.chosen.view.Version
+}
+
+// noteLaterVoter is stopIfOutgrown for the word of the names that are shut out, and takes as many voters.
+func (r *Replica) noteLaterVoter(m *wire.Message, report *wire.Report) {
+	if r.isSuperseded() || !r.servesLaterMembers(report) {
+		return
+	}
+	// A relay can forge the sender's name, and one key must not count as several.
+	speaker := m.From.Node
+	if r.shutsOut(m.Via) {
+		speaker = m.Via
+	}
+	s := &r.removals
+	if s.laterVoters == nil {
+		s.laterVoters = map[wire.NodeID]time.Duration{}
+	}
+	s.laterVoters[speaker] = r.awake
+	if r.countLaterVoters() < r.chosen.view.Majority() {
+		return
+	}
+	s.supersededBy = report.MembersVersion
+	r.life.compared = false
+	r.updatePermit()
+	r.cfg.Log.Error("this node has stopped serving: "+whySuperseded, "peer", speaker)
+}
+
+func (r *Replica) countLaterVoters() (n int) {
+	for node, heard := range r.removals.laterVoters {
+		if r.shutsOut(node) && r.awake < heard+isolation {
+			n++
+		}
+	}
+	for _, p := range r.peers {
+		if p.silent || r.shutsOut(p.Node) {
+			continue
+		}
+		report := p.latest()
+		if p.fork != nil {
+			report = &p.fork.report
+		}
+		if r.servesLaterMembers(report) {
+			n++
+		}
+	}
+	return n
+}
+
+// isSuperseded reports whether the cluster seems to have gone on without this node's log. The node then answers no
+// client, grants no lease and is no witness. That outlasts the contact, and ends only if it learns of those members.
+func (r *Replica) isSuperseded() bool {
+	return !r.empty() && r.removals.supersededBy > r.chosen.view.Version
+}
+
+const whySuperseded = "its data may be an old copy, since names that its data says were removed claim to be voters again: " +
+	"if they are, put them in this node's cluster file, and if not, keep them away; then restart this node"
 
 func (r *Replica) tellOfRemoval(node wire.NodeID) {
 	report := r.reports.toInner.report

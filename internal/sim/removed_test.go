@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/history"
 	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
@@ -341,23 +342,171 @@ func TestR15ANodeThatIsCutOffStillShutsOutARemovedName(t *testing.T) {
 	})
 }
 
+// mustYield mends the links of a node that has gone on alone. It must stop serving at once, and keep its data.
+// That must outlast the contact, and a restart. With a true file, it then joins the others.
+func mustYield(first *Node, returned []*Node, links Links) {
+	w := first.world
+	mustBeSilenced := func() {
+		if first.Serving() {
+			w.Failf("wrong answer: %s still serves its own log", first)
+		}
+		first.mustRefuse("k")
+		if first.send("SET", "k", "lost").Wait().Outcome != history.Refused {
+			w.Failf("wrong answer: %s still takes writes", first)
+		}
+		if s := first.Status(); len(s.Members) != 1 || !strings.Contains(s.Waiting, "cluster file") {
+			w.Failf("wrong answer: %s has the members %v, and waits because %q", first, s.Members, s.Waiting)
+		}
+	}
+	links.Mend()
+	w.Run(time.Second)
+	mustBeSilenced()
+	links = split([]*Node{first}, returned)
+	w.Run(10 * time.Second)
+	mustBeSilenced()
+	links.Mend()
+	first.restart()
+	w.Run(3 * time.Second)
+	mustBeSilenced()
+	first.File = w.File()
+	first.restart()
+	w.Await("it serves the cluster's log", 3*recoverWithin, func() bool { return first.Serving() && len(first.Status().Members) > 1 })
+	first.get("k")
+}
+
 // The old disk has an old file too, and hears nobody until it has gone on alone. No node could notice that in time.
 func TestR15AnOldDiskThatWentOnAloneYieldsToReturnedNames(t *testing.T) {
-	knownbug.Shows(t, "removed-node-keeps-its-key", "still serves its own log", func(t *testing.T) {
-		scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
-			first, disk, returned := returnBesideAnOldDisk(w)
-			links := split([]*Node{first}, returned)
-			w.Run(200 * ms) // for what is on its way to arrive
-			w.expectFork(first)
-			first.restartOn(disk)
-			w.awaitServing(w.Nodes()...)
-			links.Mend()
-			w.Run(20 * time.Second)
-			if first.Serving() && len(first.Status().Members) == 1 {
-				w.Failf("wrong answer: %s still serves its own log", first)
-			}
-			first.File = w.File()
-			first.restart()
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		first, disk, returned := returnBesideAnOldDisk(w)
+		links := split([]*Node{first}, returned)
+		w.Run(200 * ms) // for what is on its way to arrive
+		w.expectFork(first)
+		first.restartOn(disk)
+		w.awaitServing(w.Nodes()...)
+		mustYield(first, returned, links)
+	})
+}
+
+// The old disk is held out of a restart, and the operator overrules that. It then goes on in an era of its own.
+func TestR15AnOldDiskThatWasRecoveredYieldsToReturnedNames(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		first, disk, returned := returnBesideAnOldDisk(w)
+		w.acceptLosses()
+		first.restartOn(disk)
+		w.Run(3 * time.Second)
+		links := split([]*Node{first}, returned)
+		w.Run(3 * time.Second)
+		first.Recover().Must()
+		w.awaitServing(w.Nodes()...)
+		mustYield(first, returned, links)
+	})
+}
+
+// Two disks of five are old. It takes two voters to stop them, and only one of those that they hear is shut out.
+func TestR15AReturnedNameAndANewVoterCountTogether(t *testing.T) {
+	scenario(t, even(4, 1, replica.Tuning{}), func(w *World) {
+		leader, others := w.cast()
+		old := []*Node{leader, others[0]}
+		returned := others[1:3]
+		promoted := others[3]
+		for _, n := range returned {
+			expel(leader, n)
+		}
+		w.Run(time.Second)
+		disks := []*Disk{old[0].CopyDisk(), old[1].CopyDisk()}
+		oldFile := FileOf(old, nil)
+		for _, n := range returned {
+			bringBack(leader, n)
+		}
+		for _, n := range others[1:] {
+			w.Run(3 * time.Second)
+			leader.Promote(n).Must()
+		}
+		leader.set("k", "new")
+		unheard := split(old, returned[:1])
+		links := split(old, []*Node{returned[1], promoted})
+		for _, n := range old {
+			n.Crash()
+		}
+		w.Run(200 * ms) // for what is on its way to arrive
+		w.expectFork(old...)
+		for i, n := range old {
+			n.File = oldFile
+			n.restartOn(disks[i])
+		}
+		w.awaitServing(w.Nodes()...)
+		stop := w.Intercept(func(_, to *Node, m *wire.Message) (bool, time.Duration) {
+			return m.From.Node == returned[0].Name && slices.Contains(old, to), 0 // by a relay too
 		})
+		links.Mend()
+		w.Run(2 * time.Second)
+		for _, n := range old {
+			if n.Serving() && len(n.Status().Members) < len(w.Nodes()) {
+				w.Failf("wrong answer: %s still serves its own log", n)
+			}
+		}
+		stop()
+		unheard.Mend()
+		for _, n := range old {
+			n.File = w.File()
+			n.restart()
+		}
+	})
+}
+
+// claimToVote has a thief say, under a name, that it serves as a voter of later members.
+func claimToVote(thief *Node, name wire.NodeID, to *Node) {
+	s := to.Status()
+	from := wire.Peer{Node: name, Incarnation: 1}
+	report := &wire.Report{Seq: 1, Lead: s.Lead, Flags: wire.Leased, Owes: []wire.Peer{from}, MembersVersion: 1 << 60}
+	m := &wire.Message{Cluster: s.Cluster, From: from, To: to.Name, Body: report}
+	if name != thief.Name {
+		m.Via = thief.Name
+	}
+	thief.Link(to).send(m)
+	thief.world.Run(50 * ms)
+}
+
+// One key cannot silence a cluster of several voters, even if it speaks for other removed names too.
+func TestR15OneRemovedKeySilencesNoMajority(t *testing.T) {
+	scenario(t, even(3, 2, replica.Tuning{}), func(w *World) {
+		leader, others := w.cast()
+		thief, other := others[2], others[3]
+		expel(leader, thief)
+		expel(leader, other)
+		for _, to := range w.Voters() {
+			claimToVote(thief, thief.Name, to)
+			claimToVote(thief, other.Name, to)
+			if !to.Serving() {
+				w.Failf("no progress: one key has silenced %s", to)
+			}
+		}
+		leader.set("k", "v")
+	})
+}
+
+// A sole voter cannot tell the thief from a name that has returned. Its reader must fall silent with it.
+// The thief gets nothing although it is still in the file, and a restart undoes what it did.
+func TestR15ASilencedVoterKeepsItsDataAndServesNoReader(t *testing.T) {
+	scenario(t, even(1, 2, replica.Tuning{}), func(w *World) {
+		voter, others := w.cast()
+		thief, reader := others[0], others[1]
+		voter.File = w.File()
+		voter.set("k", "v")
+		expel(voter, thief)
+		stop := mustGetNoData(thief)
+		defer stop()
+		for range 200 {
+			claimToVote(thief, thief.Name, voter)
+		}
+		if reader.Leased() || !slices.Contains(voter.Status().ShutOut, thief.Name) {
+			w.Failf("wrong answer: the reader has a lease, or the thief is heard")
+		}
+		if reader.send("SET", "other", "v").Wait().OK() {
+			w.Failf("wrong answer: a silenced voter has released a write")
+		}
+		voter.restart()
+		w.awaitServing(voter, reader)
+		reader.get("k")
 	})
 }

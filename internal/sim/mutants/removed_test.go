@@ -30,6 +30,30 @@ func init() {
 		{"removed/restart_heeds_a_claim", "sim.TestR15AnOldDiskDoesNotGoOnAloneWhileReturnedNamesCall", fork, []patch{
 			{"replica.Replica.mayBeOutgrown", `r.lacksClaimedSlots()`, `false`},
 		}},
+		{"removed/later_voters_silence_an_old_disk", "sim.TestR15AnOldDiskThatWentOnAloneYieldsToReturnedNames", wrongAnswer, []patch{
+			{"replica.Replica.turnsAway", `r.noteLaterVoter(m, report)`, ``},
+		}},
+		{"removed/later_voters_silence_a_recovered_disk", "sim.TestR15AnOldDiskThatWasRecoveredYieldsToReturnedNames", wrongAnswer, []patch{
+			{"replica.Replica.turnsAway", `r.noteLaterVoter(m, report)`, ``},
+		}},
+		{"removed/silence_lasts", "sim.TestR15AnOldDiskThatWentOnAloneYieldsToReturnedNames", wrongAnswer, []patch{
+			{"replica.Replica.admitClients", ` && !r.isSuperseded()`, ``},
+		}},
+		{"removed/silenced_voter_grants_nothing", "sim.TestR15ASilencedVoterKeepsItsDataAndServesNoReader", wrongAnswer, []patch{
+			{"replica.Replica.mayGrant", `r.isSuperseded()`, `false`},
+		}},
+		{"removed/silenced_voter_is_no_witness", "sim.TestR15ASilencedVoterKeepsItsDataAndServesNoReader", wrongAnswer, []patch{
+			{"replica.Replica.flags", ` && !r.isSuperseded()`, ``},
+		}},
+		{"removed/other_voters_count_too", "sim.TestR15AReturnedNameAndANewVoterCountTogether", wrongAnswer, []patch{
+			{"replica.Replica.countLaterVoters", `r.servesLaterMembers(report)`, `r.servesLaterMembers(report) && false`},
+		}},
+		{"removed/silencing_takes_a_majority", "sim.TestR15OneRemovedKeySilencesNoMajority", noProgress, []patch{
+			{"replica.Replica.noteLaterVoter", `r.chosen.view.Majority()`, `1`},
+		}},
+		{"removed/one_key_counts_once", "sim.TestR15OneRemovedKeySilencesNoMajority", noProgress, []patch{
+			{"replica.Replica.noteLaterVoter", `r.shutsOut(m.Via)`, `false`},
+		}},
 		{"removed/a_lost_era_has_no_say", "sim.TestR15ARemovalThatARecoveryUndidUnsettlesNobody", noProgress, []patch{
 			{"replica.Replica.noteShutOut", `!r.inEraOf(report.Lead.Ballot)`, `false`},
 		}},
