@@ -16,11 +16,15 @@ This was a fault of a test, and no wrong answer is known behind it.
 
 **Test.** `TestTheExcuseForClocksIsNarrow`. 2,500 seeds of `TestSeeds` and 600 of `TestDaemonSeeds` found no wrong answer that the wider excuse had hidden.
 
-**What remains.** An excused `EXISTS` that found only some of its keys is still not checked, since it does not say which: `TestEveryExcusedReadIsChecked` is expected to fail. Two nodes are still excused if only a steady link, or a
-voter's comparison of two readers, shows them apart. To judge that, the record would have to repeat the node's own rule. The scenarios for R9, which are excused nothing, cover those cases.
+**What remains.** Two nodes are still excused if only a steady link, or a
+voter's comparison of two readers, shows them apart: `TestReadersThatAVoterHasSetApartAreNotExcused` is expected to fail. To judge that, the record would have to repeat the node's own rule. The scenarios for R9, which are excused nothing, cover those cases.
 
 **What failed.** We first noted a stamp when the simulator saw its entry chosen. That can be a millisecond after the read, and seed 10 failed for it. It is now noted on receipt.
 
 **Cost.** None.
 
 **Second reading.** We read the excuse against the rule that nodes follow, and found no case that it excuses beyond those above. We ran no further seeds for it.
+
+**Third reading.** An excused `EXISTS` that found only some of its keys was not checked, since it does not say which. Now each key is tried as present and as absent, and enough must be possible each way.
+That can raise no false alarm: each try is a read of one key, as for any other excused read, and a search that gives up counts in its favour.
+`TestEveryExcusedReadIsChecked` asked only that such a read be split. It now gives the check six records, of which three must fail.

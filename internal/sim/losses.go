@@ -80,7 +80,5 @@ func (w *World) checkBesideLosses(log []history.Entry) {
 		ops[i], alone = w.clockRecord.excuse(r)
 		ops = append(ops, alone...)
 	}
-	if result := history.Check(ops, history.Options{Log: log}); !result.OK() {
-		w.Failf("%v", result)
-	}
+	w.checkRecord(ops, history.Options{Log: log})
 }

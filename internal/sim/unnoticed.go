@@ -35,6 +35,14 @@ type clockRecord struct {
 	parser   *kv.Machine
 	stamped  map[uint64]time.Duration // when each key's first stamped write was received, by hash
 	disputes map[[2]*Node][]dispute   // by the node that measured and the voter, oldest first
+
+	tallies []tally // left by excuse for checkTallies
+}
+
+// A tally is an excused EXISTS that found only some of its keys, and does not say which.
+type tally struct {
+	whole history.Op
+	keys  []history.Op // a read of each, without a reply
 }
 
 // A dispute is an unbroken run of exchanges, each of which proved a node's clock too far from
@@ -267,14 +275,50 @@ func (c *clockRecord) excuse(r *Request) (op history.Op, alone []history.Op) {
 		return op, nil
 	}
 	c.probes["read excused for a clock that cannot be noticed"]++
-	alone = splitRead(history.Op{Node: op.Node, Args: op.Args, Reply: op.Reply, Call: op.Call, Return: op.Return})
-	for i := range alone {
-		if c.readsStamped(alone[i]) {
-			alone[i].Call -= int64(excess)
+	backdated := func(part history.Op) history.Op {
+		if c.readsStamped(part) {
+			part.Call -= int64(excess)
 		}
+		return part
+	}
+	for _, part := range splitRead(history.Op{Node: op.Node, Args: op.Args, Reply: op.Reply, Call: op.Call, Return: op.Return}) {
+		if part.Args[0] != "EXISTS" || len(part.Args) == 2 {
+			alone = append(alone, backdated(part))
+			continue
+		}
+		t := tally{whole: part}
+		for _, key := range part.Args[1:] {
+			part.Args = []string{"EXISTS", key}
+			t.keys = append(t.keys, backdated(part))
+		}
+		c.tallies = append(c.tallies, t)
 	}
 	op.Outcome = history.Refused
 	return op, alone
+}
+
+// checkTallies demands that enough keys of each tally could have been present, and enough absent, beside a record that
+// has passed. It tries each key by itself, and counts a search that gives up in the read's favour.
+func (c *clockRecord) checkTallies(ops []history.Op, options history.Options) error {
+	if c == nil {
+		return nil
+	}
+	tallies := c.tallies
+	c.tallies = nil
+	for _, t := range tallies {
+		couldGet := func(reply string) int {
+			return len(where(t.keys, func(read history.Op) bool {
+				read.Reply = reply
+				return history.Check(append(slices.Clip(ops), read), options).Verdict != history.Violation
+			}))
+		}
+		c.probes["excused EXISTS checked by its count"]++
+		found, err := strconv.Atoi(strings.Trim(t.whole.Reply, ":\r\n"))
+		if err != nil || couldGet(":1\r\n") < found || couldGet(":0\r\n") < len(t.keys)-found {
+			return fmt.Errorf("wrong answer: no choice of keys explains %v", t.whole)
+		}
+	}
+	return nil
 }
 
 // readsStamped reports whether a write to one of a read's keys had been stamped by its end.
@@ -291,7 +335,7 @@ func (c *clockRecord) readsStamped(op history.Op) bool {
 }
 
 // splitRead returns a read of each key. An EXISTS that found only some of its keys does not say
-// which, and so has no parts.
+// which, and so stays whole.
 func splitRead(whole history.Op) (parts []history.Op) {
 	part := func(args []string, reply string) history.Op {
 		op := whole
@@ -322,6 +366,8 @@ func splitRead(whole history.Op) (parts []history.Op) {
 				parts = append(parts, part([]string{name, key}, ":0\r\n"))
 			case fmt.Sprintf(":%d\r\n", len(operands)):
 				parts = append(parts, part([]string{name, key}, ":1\r\n"))
+			default:
+				return []history.Op{whole}
 			}
 		}
 	default:

@@ -51,10 +51,61 @@ func TestTheExcuseForClocksIsNarrow(t *testing.T) {
 	}
 }
 
+// An EXISTS of two keys finds one. The stamped key may be stale by 30 ms, and the other not at all.
 func TestEveryExcusedReadIsChecked(t *testing.T) {
-	knownbug.Shows(t, "simulator-excuses-clocks", "is not checked", func(t *testing.T) {
-		if read := (history.Op{Args: []string{"EXISTS", "a", "b"}, Reply: ":1\r\n"}); len(splitRead(read)) == 0 {
-			t.Errorf("%v is not checked", read.Args)
+	const call = 10 * time.Second
+	const long, lately, unset = time.Second, 10 * ms, -time.Second // how long before the read a key was set
+	for name, c := range map[string]struct {
+		hot, cold time.Duration
+		isRight   bool
+	}{
+		"only the stamped key is there": {long, unset, true},
+		"only the other is there":       {unset, long, true},
+		"the stamped key is new":        {lately, long, true},
+		"the other is new":              {long, lately, false},
+		"both are there":                {long, long, false},
+		"neither is there":              {unset, unset, false},
+	} {
+		slow, fast := &Node{}, &Node{}
+		record := newClockRecord(&World{probes: map[string]int{}})
+		record.stamped[gate.Hash([]byte("hot"))] = time.Second
+		record.spans = []*credit{
+			{node: slow, to: never, wallError: -40 * ms, bound: 50 * ms},
+			{node: fast, to: never, wallError: 40 * ms, bound: 50 * ms},
 		}
+		set := func(key string, ago time.Duration) history.Op {
+			return history.Op{Args: []string{"SET", key, "v"}, Reply: "+OK\r\n", Call: int64(call - ago - ms), Return: int64(call - ago)}
+		}
+		request := &Request{node: slow, Path: Local, Answered: true}
+		request.Op = history.Op{Args: []string{"EXISTS", "hot", "cold"}, Reply: ":1\r\n", Call: int64(call), Return: int64(call)}
+		record.excuse(request)
+		err := record.checkTallies([]history.Op{set("hot", c.hot), set("cold", c.cold)}, history.Options{})
+		if (err == nil) != c.isRight {
+			t.Errorf("%s: the check says %v", name, err)
+		}
+	}
+}
+
+// Each reader's clock is close to the voters', and only their comparison shows the two apart.
+func TestReadersThatAVoterHasSetApartAreNotExcused(t *testing.T) {
+	knownbug.Shows(t, "simulator-excuses-clocks", "would be excused", func(t *testing.T) {
+		scenario(t, Options{Geography: "kestrel", Readers: 2, MaxClockOffset: 50 * ms}, func(w *World) {
+			w.clockRecord = newClockRecord(w)
+			for _, n := range w.Nodes() {
+				n.SetWallError(0)
+			}
+			fast, slow := w.Node("use-2"), w.Node("usw-2")
+			fast.SetWallError(45 * ms)
+			slow.SetWallError(-45 * ms)
+			churn(w, "k", 3*time.Second)
+			w.Await("both give up their bounds", 5*time.Second, func() bool { return !fast.bounded() && !slow.bounded() })
+			churn(w, "k", time.Second)
+			read := &Request{node: slow, Path: Local}
+			read.Call = int64(w.Now())
+			read.Return = read.Call
+			if excess := w.clockRecord.excess(read); excess > 0 {
+				w.Failf("wrong answer: a read that is stale by %v would be excused", excess)
+			}
+		})
 	})
 }
