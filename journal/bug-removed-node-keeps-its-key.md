@@ -46,8 +46,10 @@ grants no lease and is no witness. That takes one exchange of reports, and outla
 The cost is that as many stolen keys as a majority of the voters can stop a healthy cluster, until they are kept away and its nodes are restarted. For a sole voter that is one key. It sees just what the old disk sees, so one of the two must give way, and we chose the right answer.
 The tests are `TestR15AnOldDiskThatWentOnAloneYieldsToReturnedNames`, `TestR15AnOldDiskThatWasRecoveredYieldsToReturnedNames`, `TestR15AReturnedNameAndANewVoterCountTogether`, `TestR15OneRemovedKeySilencesNoMajority` and `TestR15ASilencedVoterKeepsItsDataAndServesNoReader`.
 
-By reading, two kinds of partial contact would have stopped such a node at 9c4e987, and now do not until more links mend. In one, it hears today's voters only through a returned name that is a mere reader, or is too few by itself.
-In the other, two or more old disks are in another era than the cluster, and hear only its leader, whose name has returned. To believe either would let one key stop any cluster.
+Our first mend missed contact through a relay, which 9c4e987 noticed. So a report is now answered by the way that it came, and one that a shut-out name passes on counts as that name's word
+(`TestR15AnOldDiskYieldsToVotersBehindAReturnedName`, `TestR15AnOldDiskYieldsToReturnedNamesBehindAReader`).
+
+By reading, that leaves one case that 9c4e987 could stop sooner. Two or more old disks have gone on together, and hear the cluster only from or through a single returned name. They go on until they hear a second voter by another way. To believe that one name would let one key stop any cluster.
 
 **Still open.** A node that has been cut off for 5 s gives all data to a removed name that is still in its file. `TestR15ANodeThatIsCutOffStillShutsOutARemovedName` is expected to fail. A node that has not yet learned of the removal does so too.
 

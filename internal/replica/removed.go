@@ -124,7 +124,11 @@ func (r *Replica) shutOut() []wire.NodeID {
 // turnsAway reports whether a message must be dropped, because a name that is shut out has sent it or passed it on.
 func (r *Replica) turnsAway(m *wire.Message) bool {
 	if !r.shutsOut(m.From.Node) {
-		return m.Via != r.self.Node && r.shutsOut(m.Via)
+		isPassedOn := m.Via != r.self.Node && r.shutsOut(m.Via)
+		if isPassedOn {
+			r.answerRelayed(m)
+		}
+		return isPassedOn
 	}
 	s := &r.removals
 	s.caller = m.From.Node
@@ -145,9 +149,21 @@ func (r *Replica) turnsAway(m *wire.Message) bool {
 	}
 	// Two nodes that shut each other out must not answer each other for ever.
 	if !report.Flags.Has(wire.ShutsOut) {
-		r.tellOfRemoval(m.From.Node)
+		r.tellOfRemoval(m)
 	}
 	return true
+}
+
+// answerRelayed takes a report that a name that is shut out has passed on as that name's own word.
+// The answer lets the sender notice another log, and so name its members.
+func (r *Replica) answerRelayed(m *wire.Message) {
+	report, isReport := m.Body.(*wire.Report)
+	if !isReport || m.Cluster != r.cluster || report.Flags.Has(wire.ShutsOut) {
+		return
+	}
+	r.noteLaterVoter(m, report)
+	answer := r.reports.toInner.report
+	r.out.Messages = append(r.out.Messages, r.message(m.From.Node, m.Via, &answer))
 }
 
 // noteClaim passes over the slots of an earlier era, which a recovery has gone on without.
@@ -168,7 +184,7 @@ func (r *Replica) lacksClaimedSlots() bool {
 }
 
 // servesLaterMembers reports whether a report is from a voter that has a lease under later members than this
-// node has. Only a voter grants leases, and it names its members only while it hears of another log or era.
+// node has. Only a voter grants leases, and it names its members only while it knows of another log or era.
 func (r *Replica) servesLaterMembers(report *wire.Report) bool {
 	return report.Flags.Has(wire.Leased) && len(report.Owes) > 0 && report.MembersVersion > r.chosen.view.Version
 }
@@ -204,7 +220,7 @@ func (r *Replica) countLaterVoters() (n int) {
 		}
 	}
 	for _, p := range r.peers {
-		if p.silent || r.shutsOut(p.Node) {
+		if p.silent || !hasParted(p) || r.shutsOut(p.Node) {
 			continue
 		}
 		report := p.latest()
@@ -227,7 +243,8 @@ func (r *Replica) isSuperseded() bool {
 const whySuperseded = "its data may be an old copy, since names that its data says were removed claim to be voters again: " +
 	"if they are, put them in this node's cluster file, and if not, keep them away; then restart this node"
 
-func (r *Replica) tellOfRemoval(node wire.NodeID) {
+// tellOfRemoval answers a report by the way that it came.
+func (r *Replica) tellOfRemoval(m *wire.Message) {
 	report := r.reports.toInner.report
 	report.MembersVersion = r.settled.view.Version
 	report.Flags |= wire.ShutsOut
@@ -235,7 +252,11 @@ func (r *Replica) tellOfRemoval(node wire.NodeID) {
 	if r.now.Mono < r.permit.until && r.removalIsSaved(r.disk.membersAt) {
 		report.Flags |= wire.Dismisses
 	}
-	r.out.Messages = append(r.out.Messages, r.message(node, "", &report))
+	via := m.Via
+	if via == r.self.Node {
+		via = ""
+	}
+	r.out.Messages = append(r.out.Messages, r.message(m.From.Node, via, &report))
 }
 
 // noteShutOut takes a report from a peer that shuts this node out. If this incarnation joined

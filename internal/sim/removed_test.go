@@ -402,6 +402,63 @@ func TestR15AnOldDiskThatWasRecoveredYieldsToReturnedNames(t *testing.T) {
 	})
 }
 
+// The old disk is cut off from today's other voters, and only a reader whose name has returned can pass on their word.
+func TestR15AnOldDiskYieldsToVotersBehindAReturnedName(t *testing.T) {
+	scenario(t, even(1, 3, replica.Tuning{}), func(w *World) {
+		first, others := w.cast()
+		returned, promoted := others[0], others[1:]
+		expel(first, returned)
+		w.Run(time.Second)
+		disk := first.CopyDisk()
+		bringBack(first, returned)
+		for _, n := range promoted {
+			w.Run(3 * time.Second)
+			first.Promote(n).Must()
+		}
+		goOnAloneUntilRelayed(first, disk, promoted, returned)
+	})
+}
+
+// goOnAloneUntilRelayed starts a node alone on an old disk, and then lets it reach the voters through one relay.
+func goOnAloneUntilRelayed(first *Node, disk *Disk, voters []*Node, relay *Node) {
+	w := first.world
+	first.set("k", "new")
+	first.File = FileOf([]*Node{first}, nil)
+	direct := split([]*Node{first}, voters)
+	relayed := split([]*Node{first}, []*Node{relay})
+	w.Run(200 * ms) // for what is on its way to arrive
+	w.expectFork(first)
+	first.restartOn(disk)
+	w.awaitServing(w.Nodes()...)
+	relayed.Mend()
+	w.Run(2 * time.Second)
+	if first.Serving() && len(first.Status().Members) < len(w.Nodes()) {
+		w.Failf("wrong answer: %s still serves its own log", first)
+	}
+	direct.Mend()
+	first.File = w.File()
+	first.restart()
+}
+
+// The old disk is cut off from the voters whose names have returned, and their word comes through a reader.
+func TestR15AnOldDiskYieldsToReturnedNamesBehindAReader(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		first, others := w.cast()
+		returned, reader := others[:2], others[2]
+		for _, n := range returned {
+			expel(first, n)
+		}
+		w.Run(time.Second)
+		disk := first.CopyDisk()
+		for _, n := range returned {
+			bringBack(first, n)
+			w.Run(3 * time.Second)
+			first.Promote(n).Must()
+		}
+		goOnAloneUntilRelayed(first, disk, returned, reader)
+	})
+}
+
 // Two disks of five are old. It takes two voters to stop them, and only one of those that they hear is shut out.
 func TestR15AReturnedNameAndANewVoterCountTogether(t *testing.T) {
 	scenario(t, even(4, 1, replica.Tuning{}), func(w *World) {

@@ -54,6 +54,15 @@ func init() {
 		{"removed/one_key_counts_once", "sim.TestR15OneRemovedKeySilencesNoMajority", noProgress, []patch{
 			{"replica.Replica.noteLaterVoter", `r.shutsOut(m.Via)`, `false`},
 		}},
+		{"removed/relayed_word_counts", "sim.TestR15AnOldDiskYieldsToVotersBehindAReturnedName", wrongAnswer, []patch{
+			{"replica.Replica.turnsAway", `r.answerRelayed(m)`, ``},
+		}},
+		{"removed/members_are_told_to_a_silent_fork", "sim.TestR15AnOldDiskYieldsToVotersBehindAReturnedName", wrongAnswer, []patch{
+			{"replica.Replica.membersVersion", `!slices.ContainsFunc(r.peers, hasParted)`, `r.nearest(hasParted) == nil`},
+		}},
+		{"removed/answer_takes_the_detour", "sim.TestR15AnOldDiskYieldsToReturnedNamesBehindAReader", wrongAnswer, []patch{
+			{"replica.Replica.tellOfRemoval", `via == r.self.Node`, `true`},
+		}},
 		{"removed/a_lost_era_has_no_say", "sim.TestR15ARemovalThatARecoveryUndidUnsettlesNobody", noProgress, []patch{
 			{"replica.Replica.noteShutOut", `!r.inEraOf(report.Lead.Ballot)`, `false`},
 		}},
