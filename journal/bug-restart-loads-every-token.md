@@ -27,3 +27,5 @@ on every node, which would slow all writes, and we did not try it. Stop a node c
 Each block of 256 bytes now has a checksum in memory (`kv.TestADamagedIndexAppliesNoWriteTwice`). By reading, we found no other way to miss a live token or to find a dead one.
 The flush at a clean stop comes after the last save, and a write that fails in it ends the process, so a full disk cannot hang it.
 We did not measure look-ups when the kernel has no room to cache the scratch files. Each `ONCE` write then reads the disk once for each file, on the loop.
+
+**Third reading, of the checksums.** By reading, we found no fault. Every search reads whole blocks, also the short one at the end of a file, and the sums are taken from memory and not from the disk.

@@ -36,3 +36,5 @@ The cost is that an overloaded node sends its peers that many reads more. We did
 **A stale clock.** `TestAShortFreezeFailsNoRead` still failed in 4 of 48 runs under the race detector beside load, each time with `NOLEASE` just after the node woke.
 The replica read its clock only for a peer's message and at a flush. If a client's command came first after a freeze, it was dated from before the freeze, and its time was up at once. A write then got `UNKNOWN`.
 The first command of each round now checks for a pause. `sim.TestAFreezeDoesNotCountAgainstTheCommandsAfterIt` fails without that.
+
+**Second reading, of the stale clock.** By reading, we found no wrong answer: the check only reads the clock earlier than a flush would. A freeze in the middle of a round still dates the rest of that round from before it, so those commands may fail. We did not show that.
