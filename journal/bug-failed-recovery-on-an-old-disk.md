@@ -41,6 +41,13 @@ On real processes 100 ms apart, a recovery was failed by killing B just after it
 `data/DISPLACED` is in a folder that only the node's user can enter. Each recovery can add the unchosen tail to it, and nothing else does.
 The simulator judged a node that set its data aside by the voters of the longest log, even a lost one. `TestSettingAsideIsJudgedByTheLogThatWentOn` shows that, and it is mended.
 
+**Third reading.** `wouldOverwrite` knew the leader by its name alone. A leader that has restarted hears of its own lead from a follower, and its report then looks like one from phase 1.
+C followed on that word, took the no-op from the follower, and the write was lost in a recovery on good disks. Only the process that began the attempt now counts.
+`TestR14RestartedLeaderInvitesNobody` shows it, with the mutant `R14/restarted_leader_invites_nobody`. It also judges `R14/only_the_leader_invites` now, which its first test caught in only 27 seeds of 64.
+The cost above grows a little: the command must be run again for as long as the voters remember who led the failed recovery, which they do until all of them have been down at once.
+
+With good disks, 300 seeds of three and five voters crashed under traffic, interrupted a recovery, and brought stragglers back for another. None lost a write, set data aside or stranded a node.
+
 ## What no system can avoid
 
 A recovery on an old disk may take effect although its command fails, and it then loses what it would have lost by succeeding. Take any system that lets two voters of three go on.

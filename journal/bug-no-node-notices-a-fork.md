@@ -52,6 +52,8 @@ A doubt now moves on to a later slot after 2 s. `TestR21DoubtMovesOnToLaterSlots
 On real processes under load, folders of all three earlier releases were upgraded after a kill, with one voter behind. A laggard, an empty voter, a restart of all, a forced recovery and a restore followed.
 Every node served within about 4 s, and none raised an alarm. The changed tests are at least as strict as they were. Each mutant that removes a second guard still needs its first: the second alone fails no test of theirs.
 
+**Third reading.** The change to `doubt` was read, and no fault was found. It changes only which slot is asked about, and not what it takes to stop a node.
+
 ## What remains
 
 - A running node that forks gives wrong answers for the few round trips that a comparison takes. To prevent that, every answer would have to wait for a majority.

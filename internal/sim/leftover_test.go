@@ -396,6 +396,44 @@ func TestR14OnlyItsLeaderInvitesToAnAttempt(t *testing.T) {
 	})
 }
 
+// The leader of a failed attempt restarts, and hears from a follower that it leads. Its report then looks like one
+// from phase 1. If the holder believed that, it would take the follower's no-op, and so complete a majority for it.
+func TestR14RestartedLeaderInvitesNobody(t *testing.T) {
+	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
+		w.cast()
+		w.acceptLosses()
+		nodes := w.Nodes()
+		starter, follower, forgetful, holder, absent := nodes[0], nodes[1], nodes[2], nodes[3], nodes[4]
+		starter.Crash()
+		follower.Crash()
+		w.awaitServing(forgetful, holder, absent)
+		w.Run(time.Second)
+		old := forgetful.CopyDisk()
+		steps := len(holder.disk.steps)
+		holder.set("k", "v")
+		w.Run(100 * ms)
+		absent.Crash()
+		holder.Crash()
+		holder.disk.steps = holder.disk.steps[:steps]
+		holder.disk.firm = 0
+
+		forgetful.restartOn(old)
+		starter.Start()
+		follower.Start()
+		w.Run(2 * time.Second)
+		starve(forgetful)
+		starter.Recover().Must()
+		w.Run(time.Second)
+		forgetful.Crash()
+		starter.restart()
+		w.Run(500 * ms)
+		holder.Start()
+		w.Run(200 * ms)
+		w.PerchRecover().Must()
+		mustHaveTheWrite(holder)
+	})
+}
+
 // failAfterTheTail is like failOnAnOldDisk, but the recovery first gets an earlier write chosen that its phase 1 found.
 // So its era is more than an attempt, although it has not written.
 func failAfterTheTail(w *World) (starter, forgetful, holder *Node) {

@@ -57,8 +57,11 @@ var recoveryMutants = []mutant{
 	{"R14/trial_outlasts_the_tail", "sim.TestR14RecoveryThatChoseOnlyItsTailLosesNoWrite/its_leader_runs_on", wrongAnswer, []patch{
 		{"replica.Replica.wouldOverwrite", `attempt.Flags.Has(wire.EraWritten)`, `exists(lead.Ballot, attempt.Chosen)`},
 	}},
-	{"R14/only_the_leader_invites", "sim.TestR14OnlyItsLeaderInvitesToAnAttempt", wrongAnswer, []patch{
-		{"replica.Replica.wouldOverwrite", `lead.Leader.Node != from.Node`, `false`},
+	{"R14/only_the_leader_invites", "sim.TestR14RestartedLeaderInvitesNobody", wrongAnswer, []patch{
+		{"replica.Replica.wouldOverwrite", `lead.Leader != from.Peer`, `false`},
+	}},
+	{"R14/restarted_leader_invites_nobody", "sim.TestR14RestartedLeaderInvitesNobody", wrongAnswer, []patch{
+		{"replica.Replica.wouldOverwrite", `lead.Leader != from.Peer`, `lead.Leader.Node != from.Node`},
 	}},
 	{"R14/restarted_voter_invites_late", "sim.TestR14RecoveryThatChoseOnlyItsTailLosesNoWrite/the_other_voter_restarts", wrongAnswer, []patch{
 		{"replica.Replica.wouldOverwrite", `!r.stalled(from.apart)`, `false`},
