@@ -176,7 +176,12 @@ func rollBackBesideAListedCaller(t *testing.T, then func(voter *Node)) {
 }
 
 // A voter misses the return of a name, and then has no majority without it.
-func TestR15ACorrectedFileEndsALockOut(t *testing.T) {
+func TestR15ACorrectedFileEndsALockOut(t *testing.T) { correctAFile(t, 0) }
+
+// The voter hears a majority through the returned name well before the log tells it of that return.
+func TestR15ACorrectedFileEndsALockOutIfTheLogComesLate(t *testing.T) { correctAFile(t, time.Second) }
+
+func correctAFile(t *testing.T, logDelay time.Duration) {
 	scenario(t, even(4, 0, replica.Tuning{}), func(w *World) {
 		leader, others := w.cast()
 		returned, stale, spare := others[0], others[1], others[2]
@@ -194,6 +199,13 @@ func TestR15ACorrectedFileEndsALockOut(t *testing.T) {
 		if !slices.Contains(s.ShutOut, returned.Name) || !strings.Contains(s.Waiting, "it refuses "+returned.String()) {
 			w.Failf("wrong answer: the file does not name %s, yet %s shuts out %v, and says %q", returned, stale, s.ShutOut, s.Waiting)
 		}
+		stop := w.Intercept(func(_, to *Node, m *wire.Message) (bool, time.Duration) {
+			if m.Body.Lane() == wire.LogLane && to == stale && stale.Status().MembersVersion == s.MembersVersion {
+				return false, logDelay
+			}
+			return false, 0
+		})
+		defer stop()
 		stale.File = FileOf(w.Nodes(), nil)
 		w.Await("both serve", recoverWithin, func() bool { return stale.Serving() && returned.Serving() })
 	})

@@ -21,7 +21,7 @@ func init() {
 		{"removed/may_have_returned", "sim.TestR15AnOldDiskHearsANameThatWasAddedAgain", noProgress, []patch{
 			{"replica.Replica.mayHaveReturned", `inDoubt && r.isInFileNow(node)`, `inDoubt && false`},
 		}},
-		{"R15/doubt_outlasts_a_relayed_majority", "sim.TestR15ACorrectedFileEndsALockOut", noProgress, []patch{
+		{"R15/doubt_outlasts_a_relayed_majority", "sim.TestR15ACorrectedFileEndsALockOutIfTheLogComesLate", noProgress, []patch{
 			{"replica.Replica.noteQuorum", `r.awake > p.heardAlone+silence`, `false`},
 		}},
 		{"removed/recovery_waits_for_a_caller", "sim.TestR15ARecoveryWaitsForAListedCaller", fork, []patch{
