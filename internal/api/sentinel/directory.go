@@ -18,6 +18,9 @@ const (
 	// Reads get that and settleSlack to finish, but never so long that a question times out.
 	settleSlack = 200 * time.Millisecond
 	maxSettle   = 700 * time.Millisecond
+
+	// maxFirstWait is under the 0.5 s that docs/clients.md has redis-py wait for a sentinel.
+	maxFirstWait = 400 * time.Millisecond
 )
 
 // A directory is all that this node tells clients at one moment. It is never changed.
@@ -65,7 +68,7 @@ func newDirectory(v *view, self *candidate, regions []string, last *directory, n
 	d := &directory{self: self, diameter: v.diameter()}
 	d.alternative = slices.ContainsFunc(v.pool, func(c *candidate) bool { return c != self && c.Serving })
 	sentinels := filter(v.pool, func(c *candidate) bool { return c != self && c.Sentinel != "" })
-	settled := now.Add(min(d.diameter+settleSlack, maxSettle))
+	settled := now.Add(d.settleTime())
 	for _, region := range regions {
 		old := last.service(region)
 		if old == nil {
@@ -88,6 +91,9 @@ func newDirectory(v *view, self *candidate, regions []string, last *directory, n
 	}
 	return d
 }
+
+// settleTime allows for a round trip between any two nodes.
+func (d *directory) settleTime() time.Duration { return min(d.diameter+settleSlack, maxSettle) }
 
 // service returns nil if there is none of that name, or no directory.
 func (d *directory) service(name string) *service {

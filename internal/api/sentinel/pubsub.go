@@ -115,7 +115,7 @@ func (s *session) subscribe(r *reply, verb string, names [][]byte, pattern bool)
 		r.fail(errTooManySubscriptions)
 		return
 	}
-	s.sentinel.inUse.Store(true)
+	s.sentinel.noteUse()
 	if !s.listening {
 		s.listening = true
 		s.position = s.sentinel.events.listen(s.bell)

@@ -62,7 +62,8 @@ type Sentinel struct {
 	events    events
 
 	// inUse is set once any node has had a Sentinel client. Until then no write is ever held.
-	inUse atomic.Bool
+	inUse     atomic.Bool
+	usedSince atomic.Pointer[time.Time] // when this node learned that
 
 	mu       sync.Mutex
 	lookedAt time.Time
@@ -110,6 +111,15 @@ func (f *fitness) observe(ready bool, now time.Time, elapsed time.Duration) {
 // New returns a sentinel that knows nothing yet.
 func New(self config.Node, log *slog.Logger) *Sentinel {
 	return &Sentinel{self: self, log: log, peers: map[wire.NodeID]*peer{}, claims: map[string]*claim{}}
+}
+
+// noteUse records that some node has a Sentinel client, and returns since when this one has known it.
+func (s *Sentinel) noteUse() time.Time {
+	if s.usedSince.Load() == nil {
+		s.usedSince.CompareAndSwap(nil, new(time.Now()))
+		s.inUse.Store(true)
+	}
+	return *s.usedSince.Load()
 }
 
 // Listing returns what peers should know of this node, or nil. Any goroutine may call it.
@@ -216,7 +226,7 @@ func (s *Sentinel) observePeers(status *replica.Status, elapsed time.Duration) (
 			continue
 		}
 		if p.Listing.InUse {
-			s.inUse.Store(true)
+			s.noteUse()
 		}
 		peers[p.Node] = s.peers[p.Node]
 		if peers[p.Node] == nil {

@@ -109,6 +109,7 @@ func TestNodeRedisLearnsOfALostReplicaOnceItsReadsHaveFinished(t *testing.T) {
 	for fault, want := range map[string]time.Duration{"stopping": 140*time.Millisecond + settleSlack, "silent=1s": 0} {
 		synctest.Test(t, func(t *testing.T) {
 			sentinel := newSentinel()
+			sentinel.noteUse()
 			before := directoryOf(t, "usw-1 usw, euw-1 euw, use-1 use", nil)
 			time.Sleep(time.Minute)
 			sentinel.setDirectory(directoryOf(t, "usw-1 usw, euw-1 euw, use-1 "+fault, before))
@@ -139,4 +140,29 @@ func TestASentinelThatHasJustStartedLetsReadsFinishToo(t *testing.T) {
 			t.Errorf("it waited %v", waited)
 		}
 	})
+}
+
+// The stand-in has not heard of the client, and drops its claim with no handover. A client that
+// was sent to it would hang up on the news, and resend its writes in flight.
+func TestTheFirstClientIsNotSentToAMasterThatLeavesWithoutAHandover(t *testing.T) {
+	for question, want := range map[string]string{
+		"GET-MASTER-ADDR-BY-NAME euw": "*2 euw-1 6401",
+		"MASTER euw":                  "*22 name euw ip euw-1...",
+		"MASTERS":                     "*3 *22 name euw ip euw-1...",
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			sentinel := newSentinel()
+			before := directoryOf(t, "usw-1 usw, use-1 use euw, euw-1 euw", nil)
+			sentinel.setDirectory(before)
+			after := directoryOf(t, "usw-1 usw, use-1 use, euw-1 euw", before)
+			time.AfterFunc(before.diameter, func() { sentinel.setDirectory(after) })
+			expect(t, sentinel.Open(), resp.V2, "SENTINEL "+question, want)
+
+			began := time.Now()
+			expect(t, sentinel.Open(), resp.V2, "SENTINEL "+question, want)
+			if waited := time.Since(began); waited > 0 {
+				t.Errorf("a later client waited %v", waited)
+			}
+		})
+	}
 }
