@@ -23,4 +23,23 @@ Reads follow `PING` as closely as before, and global writes have not changed. Th
 Regional writes pay for [the one order](bug-log-order-release.md). Narrowing their ranges would now gain nothing at this load, so the planner leaves them wide.
 That is also why `regional`'s reads are quick: readers that move find that their region still responds for the keys.
 
-Not measured: clocks 50 ms apart, a time daemon on a quiet machine, the highest rate of writes, and the full size. Each bug's page has its other costs, such as those to availability.
+## After the second batch of fixes
+
+580e070 and a6923e8 ran in the same way. The last row is `perch bench --trials 3 --keys 100000 --reads 8000 --writes 1000 --fault pause:leader:3s`. No request failed, and no answer was wrong.
+
+| | 580e070 | a6923e8 |
+|---|---|---|
+| `steady`, reads | (2.41), (2.87), 1.35 | 1.51, (3.46), 1.45 |
+| `steady`, `PING` | (2.44), (2.78), 1.33 | 1.55, (3.54), 1.46 |
+| `steady`, writes | (302), (302), 298 | 300, (304), 299 |
+| `hot`, reads | (4.47), (3.29), 2.04 | 2.36, (7.01), 1.91 |
+| `hot`, `PING` | (4.16), (2.86), 1.51 | 1.84, (6.45), 1.42 |
+| `hot`, writes | (304), (303), 299 | 300, (311), 299 |
+| the worst stall of writes when the leader pauses | 661, 643, 652 | 660, 645, 655 |
+
+No change shows, though half of the runs are void. In the one pair on a quiet host, a whole run took 504 s of processor time before and 536 s after.
+These runs hide distance from TCP, so they say nothing of [BBR on far lanes](bug-large-value-breaks-promise-5.md).
+
+## What was not measured
+
+Clocks 50 ms apart, a time daemon on a quiet machine, the highest rate of writes, and the full size. Each bug's page has its other costs, such as those to availability.
