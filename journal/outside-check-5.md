@@ -1,7 +1,7 @@
 # The fifth check from outside
 
 This checks the fixes that came after 9c4e987 against [the list of promises](promises.md), whose letters B, V, C and S it uses. Its author wrote none of those fixes.
-Every node was its own process. Each run had a network namespace to itself, and was built from the newest commit of the moment, so most runs are of a commit before the last.
+Every node was its own process. Each run had a network namespace to itself, and was built from the newest commit of the moment, so most runs are of a commit before the last. Those from B7 on have the same code as 33f60eb.
 B, V, K and W had four cores to themselves, but for work of the lowest priority. The others shared four cores, mostly in pairs. Time limits counted as failures in all of them.
 
 No run showed a lost write, a fork or a stale read. One showed writes that applied twice.
@@ -12,6 +12,7 @@ No run showed a lost write, a fork or a stale read. One showed writes that appli
 |---|---|---|
 | that a handover applies no write twice (docs/clients.md) | In L2, go-redis with its default settings applied a pipeline of 30 twice, just after the cluster's start. P35 held, since its settings turn resending off. | [Reduced and fixed](bug-first-sentinel-client-is-not-handed-over.md). This page's author wrote that fix, so it has not been checked from outside. |
 | P54 | In C8, two voters did not come back after one had restarted. Its file listed a removed voter, and also one that was being added. | This is [the open bug](bug-stale-file-holds-up-a-restart.md). An ordinary replacement meets it if the old name stays in the files. Correcting them, as the nodes ask, ended it in every later run. |
+| the owner's rule, in time only | In C12, a clean restart of one voter beside a dead one stopped the cluster until the dead one was back. | This is [an open bug](bug-restart-with-a-voter-down-stops-all.md) again. Its fix was taken out in 9df2dfc, because it could fork the log. C2 and C5 had passed with that fix, so they missed the fork. |
 | P49, P50 | In B2, one node of 56 "resumed" after 1,001 ms. | The record shows that node answering writes 624 ms after the pause. But those sent after the pause had tokens, which the judge does not count, and it was sent no other for 603 ms. The verdict stands. B6 has three times the load. |
 | P55 | In B5, with twenty nodes on four cores, one node's median read took 21 ms, against a limit of 20. | Not traced. The median of all nodes was 12 ms, against 1 ms with five nodes, so it may be starvation. |
 
@@ -47,10 +48,19 @@ A client that resends could apply a write twice that way too.
 | K1 | c7274d2 | `go test ./internal/compat -run Stock -hard-faults`, with all five clients | | passed: none stale, none twice. Its tests ran at once and starved the nodes, so some failed reads were excused |
 | W1 | a581a4a | `go test ./internal/lab/wan -idle` | | passed: 12 pauses, 682 ms at worst |
 | W2 | e535327 | the same with `-run TestLeaderPauses -pauses 6 -geography wide -loss 0.001 -writes 500` | | passed: 753 ms |
+| B6 | e104332 | `-geography seven -rate 60 -seed 510018 -real-time -faults leaders-in-turn,grow,recover,leaders-in-turn,leaders-in-turn` | 188,220; 25,287 | passed: 168 resumes, 710 ms at worst |
+| B7 | 2fcba31 | `-geography three -mix flushes -rate 60 -seed 510021 -real-time`, 12 faults | 198,349; 38,075 | passed; 859 ms |
+| C7 | 2fcba31 | `-seed 510012 -voters 7 -readers 0 -rounds 5 -rate 20 -stale -bound 1ms` | 59,786; 14,938 | passed: 9 old and 9 empty disks |
+| C12 | 2fcba31 | `-seed 510019 -voters 3 -readers 1 -rounds 5 -rate 40 -power 3G -lanes seal,roster` | 59,015; 15,083 | passed, but the cluster waited for the dead voter after all 5 clean stops, as above |
+| C13 | 33f60eb | `-seed 510020 -voters 3 -readers 1 -rounds 6 -rate 40 -stale -power 3G -memory 128MiB -lanes process,network,recover,member` | 111,794; 23,497 | passed: 12 recoveries, 46 losses of power |
+| V2 | 33f60eb | `--seed 510022 --duration 90s --load 300 --rate 400` | 33,467; 11,489 | passed: 22 faults, 726 ms |
+| L3 | 33f60eb | as L2, with `-seed 510023 -pipes 7` | 977,892 writes sent | passed |
+| S2 | 33f60eb | all ten earlier cases, and the operator's again | | passed |
 
 The faults of B1 were `pause-leader,grow,old-disk-all,terminate,ghost,kill-all,replace,leaders-in-turn,rot,recover,long-pipelines,storm,import,drip-leader,overload,pause-leader`.
 B2's were `pause-leader,kill-region,empty-disks,grow,old-disk-all,terminate,cut-minority,recover,spoil-disks,ghost,leaders-in-turn,storm`.
 B4's were `pause-leader,grow,replace,kill-all,terminate,fail-disks,spoil-disk-all,break-snapshot,recover,wake-cut-off,pins,outvote-clocks,roll-bound,links,backup,leaders-in-turn,noise,desert`.
+B7's were `pause-leader,grow,old-disk-all,terminate,ghost,kill-all,replace,leaders-in-turn,recover,storm,backup,pins`.
 
 The new cases of S:
 - **An operator** followed docs/operations.md, with TLS and users, under writes. The leader's region was lost for good and replaced. Then the majority crashed three times, for steps 1, 2 and 3 of "Lose the majority". All 7,763 acknowledged writes were there at the end.
@@ -67,7 +77,7 @@ The new cases of S:
 | held | the others, but for those below |
 | not checked | P19 and P76. Narrow links. A disk that ignores or reorders flushes. |
 
-"Held" means only that these runs showed no breach. Apart from C8 they did not try the open bugs in the README's known issues, which break their promises whatever is said here.
+"Held" means only that these runs showed no breach. Apart from C8 and C12 they did not try the open bugs in the README's known issues, which break their promises whatever is said here.
 
 ## Changes to the checkers
 
