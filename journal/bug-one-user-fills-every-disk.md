@@ -62,3 +62,7 @@ The first used to look once, 3 s after its `FLUSHALL`. It now waits as the other
 its free space fell from 69 MiB to 16 in 0.2 s. On a disk that small, plain writes are now paced too, at 16 MiB a second for each origin (`TestPlainWritesSlowDownOnSmallDisks`, and the mutant `room/plain_writes_are_paced`).
 The least that was free during that test, sampled every 3 ms, was 6 to 26 MiB in eleven runs before, and 24 to 37 in twelve runs after. The test itself is unchanged.
 `TestOverwritesLeaveNoDiskFullForGood` is less strict about time than it was. In four runs, writes resumed within 0.6 s of its `FLUSHALL`, so the old 3 s were met.
+
+**A further reading.** That pacing had a fault of its own: plain writes waited for the same turns as rewrites of large values. On a small disk with room, in the simulator, fifty `APPEND`s a second to a value of 1 MiB
+failed 42 of the same user's 300 small `SET`s, and delayed others by up to 1 s. Plain writes now take their turns apart while there is room, and all 300 took under 9 ms.
+See `TestSmallWritesPassPacedRewrites`, and the mutant `room/plain_writes_have_their_own_pace`. The two kinds together may now go at the sum of their rates.

@@ -56,7 +56,9 @@ type intake struct {
 
 	count, bytes int // of the commands in all lines
 
-	pacedUntil time.Duration // on the monotonic clock: see pace
+	// These are on the monotonic clock: see pace.
+	pacedUntil      time.Duration
+	plainPacedUntil time.Duration
 
 	writers map[admission.User]time.Duration // when each user's last command ran, on the awake clock
 	shared  bool                             // one of them is light, and wrote within sharingMemory
@@ -137,7 +139,7 @@ func (r *Replica) mayPass(t *ticket, l *line, excess int) bool {
 	if t.connection != 0 && l.connections[t.connection] > 0 {
 		return false
 	}
-	return excess == 0 && !r.feedsFlood(t) && !r.isPaced(t)
+	return excess == 0 && !r.feedsFlood(t) && !r.isPaced(t, excess)
 }
 
 // feedsFlood reports whether a write must wait for some holder's disk.
@@ -215,7 +217,7 @@ func (r *Replica) noteSaves(p *peer) {
 func (r *Replica) hasRoom(t *ticket, excess int) bool {
 	accounts := r.intake.accounts
 	switch {
-	case r.feedsFlood(t), r.isPaced(t):
+	case r.feedsFlood(t), r.isPaced(t, excess):
 		return false
 	case excess == 0:
 		return true

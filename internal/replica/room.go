@@ -79,17 +79,26 @@ func (r *Replica) pace(t *ticket) {
 		return
 	}
 	work := admission.WorkPerByte*t.size + t.reserved
-	if r.life.room == Ample && t.reserved == 0 {
+	until := &r.intake.pacedUntil
+	if r.hasPlainPace(t.reserved) {
 		work /= tightSpeedup
+		until = &r.intake.plainPacedUntil
 	}
-	from := max(r.intake.pacedUntil, r.now.Mono-beat)
-	r.intake.pacedUntil = from + time.Duration(work)*time.Second/pacedWork
+	*until = max(*until, r.now.Mono-beat) + time.Duration(work)*time.Second/pacedWork
 }
 
-// isPaced reports whether a write must wait for its turn.
-func (r *Replica) isPaced(t *ticket) bool {
-	return r.now.Mono < r.intake.pacedUntil && r.keepsToPace(t)
+// isPaced reports whether a write with so much excess work must wait for its turn.
+func (r *Replica) isPaced(t *ticket, excess int) bool {
+	until := r.intake.pacedUntil
+	if r.hasPlainPace(excess) {
+		until = r.intake.plainPacedUntil
+	}
+	return r.now.Mono < until && r.keepsToPace(t)
 }
+
+// hasPlainPace reports whether a write takes its turns apart from the rewrites of large values.
+// A few of those use up a whole second, and would fail small writes although the disks have room.
+func (r *Replica) hasPlainPace(excess int) bool { return r.life.room == Ample && excess == 0 }
 
 // keepsToPace spares light users, so that a flood cannot keep an operator from deleting. On a small
 // disk, writes never go at full speed: each byte is saved several times, and those in flight could outweigh its headroom.

@@ -143,6 +143,32 @@ func TestPlainWritesSlowDownOnSmallDisks(t *testing.T) {
 	})
 }
 
+// The rewrites come faster than a small disk may take them. The same user's small writes must not wait for those.
+func TestSmallWritesPassPacedRewrites(t *testing.T) {
+	t.Parallel()
+	playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
+		return Play(Options{Seed: seed, Voters: 3, RoundTrip: 2 * ms, Trace: trace}, func(w *World) {
+			rewrites := &attack{World: w, answers: map[string]int{}}
+			small := &attack{World: w, answers: map[string]int{}}
+			leader, _ := w.cast()
+			storeLargeString(rewrites)
+			rewrites.await()
+			leader.DiskTight = true
+			for range 20 {
+				rewrites.send(leader, 1, "APPEND", "big", "x")
+				began := w.Now()
+				small.send(leader, 2, "SET", "k", "v")
+				small.await()
+				w.atMost("a small write", w.Now()-began, 200*ms)
+			}
+			if small.answers["ok"] != 20 {
+				w.Failf("no progress: the small writes got %v", small.answers)
+			}
+			rewrites.await()
+		})
+	})
+}
+
 // streamLength returns how many entries of the stream the leader has saved, a second from now.
 func streamLength(w *World) (entries int) {
 	w.Run(time.Second)

@@ -21,8 +21,11 @@ func init() {
 		{"room/plain_writes_are_paced", "sim.TestPlainWritesSlowDownOnSmallDisks", unbounded, []patch{
 			{"replica.Replica.pace", `work /= tightSpeedup`, `work = 0`},
 		}},
+		{"room/plain_writes_have_their_own_pace", "sim.TestSmallWritesPassPacedRewrites", timing, []patch{
+			{"replica.Replica.isPaced", `r.hasPlainPace(excess)`, `false`},
+		}},
 		{"room/waiting_writes_are_paced", "sim.TestRewritesSlowDownOnFullDisks/already_waiting", unbounded, []patch{
-			{"replica.Replica.hasRoom", `r.isPaced(t)`, `false`},
+			{"replica.Replica.hasRoom", `r.isPaced(t, excess)`, `false`},
 		}},
 		{"room/watches_take_room", "sim.TestWatchesAreRefusedWithDeletions", unbounded, []patch{
 			{"kv.Command.needsRoom", `c.Kind == Watch`, `false`},
