@@ -51,6 +51,10 @@ Our first mend missed contact through a relay, which 9c4e987 noticed. So a repor
 
 By reading, that leaves one case that 9c4e987 could stop sooner. Two or more old disks have gone on together, and hear the cluster only from or through a single returned name. They go on until they hear a second voter by another way. To believe that one name would let one key stop any cluster.
 
+**Fourth reading.** A voter that was heard both directly and through a removed name counted as two. So one old disk that had gone on alone with its reader, and had changed its members more often than the cluster, silenced both
+other voters of three until they were restarted. No key was stolen. Each voter now counts once: see `TestR15OneOldDiskHeardTwiceSilencesNoMajority`, and the mutant `removed/one_voter_counts_once`.
+A voter that merely lagged behind the return of two names was silenced by forged claims of the true members, and served again by itself once it had the log.
+
 **Still open.** A node that has been cut off for 5 s gives all data to a removed name that is still in its file. `TestR15ANodeThatIsCutOffStillShutsOutARemovedName` is expected to fail. A node that has not yet learned of the removal does so too.
 
 All this comes from shutting out a name and not a key. If each addition had a key of its own, and the log named it, a returned node could be told from a thief. We did not try that.

@@ -49,8 +49,14 @@ type removals struct {
 	claimed  wire.Slot
 	claimant wire.NodeID
 
-	laterVoters  map[wire.NodeID]time.Duration // when each name that is shut out last claimed to be one
-	supersededBy uint64                        // a version of the members: see isSuperseded
+	laterVoters  map[wire.NodeID]laterVoter // the last that each name that is shut out has spoken for
+	supersededBy uint64                     // a version of the members: see isSuperseded
+}
+
+// laterVoter is a claim that a node serves as a voter of later members.
+type laterVoter struct {
+	node  wire.NodeID
+	heard time.Duration
 }
 
 // removedNames returns a list of removed names with the given nodes added, and the members of a view taken out.
@@ -201,9 +207,9 @@ func (r *Replica) noteLaterVoter(m *wire.Message, report *wire.Report) {
 	}
 	s := &r.removals
 	if s.laterVoters == nil {
-		s.laterVoters = map[wire.NodeID]time.Duration{}
+		s.laterVoters = map[wire.NodeID]laterVoter{}
 	}
-	s.laterVoters[speaker] = r.awake
+	s.laterVoters[speaker] = laterVoter{node: m.From.Node, heard: r.awake}
 	if r.countLaterVoters() < r.chosen.view.Majority() {
 		return
 	}
@@ -213,10 +219,12 @@ func (r *Replica) noteLaterVoter(m *wire.Message, report *wire.Report) {
 	r.cfg.Log.Error("this node has stopped serving: "+whySuperseded, "peer", speaker)
 }
 
-func (r *Replica) countLaterVoters() (n int) {
-	for node, heard := range r.removals.laterVoters {
-		if r.shutsOut(node) && r.awake < heard+isolation {
-			n++
+// countLaterVoters counts each voter once, by however many ways it is heard.
+func (r *Replica) countLaterVoters() int {
+	voters := map[wire.NodeID]bool{}
+	for speaker, claim := range r.removals.laterVoters {
+		if r.shutsOut(speaker) && r.awake < claim.heard+isolation {
+			voters[claim.node] = true
 		}
 	}
 	for _, p := range r.peers {
@@ -228,10 +236,10 @@ func (r *Replica) countLaterVoters() (n int) {
 			report = &p.fork.report
 		}
 		if r.servesLaterMembers(report) {
-			n++
+			voters[p.Node] = true
 		}
 	}
-	return n
+	return len(voters)
 }
 
 // isSuperseded reports whether the cluster seems to have gone on without this node's log. The node then answers no

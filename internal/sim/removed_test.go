@@ -523,6 +523,58 @@ func TestR15AReturnedNameAndANewVoterCountTogether(t *testing.T) {
 	})
 }
 
+// An old disk goes on alone with its reader, and changes its members more often than the cluster has.
+// The cluster hears it both directly and through that reader, whose name it has removed.
+func TestR15OneOldDiskHeardTwiceSilencesNoMajority(t *testing.T) {
+	scenario(t, even(1, 4, replica.Tuning{}), func(w *World) {
+		first, others := w.cast()
+		reader, spare, promoted := others[0], others[1], others[2:]
+		w.Run(time.Second)
+		disk := first.CopyDisk()
+		readersDisk := reader.CopyDisk()
+		for _, n := range promoted {
+			w.Run(3 * time.Second)
+			first.Promote(n).Must()
+		}
+		expel(first, reader)
+		w.Run(time.Second)
+
+		spare.Crash()
+		first.File = FileOf([]*Node{first}, nil)
+		reader.File = first.File
+		links := split([]*Node{first, reader}, promoted)
+		w.Run(200 * ms) // for what is on its way to arrive
+		w.expectFork(first, reader)
+		first.restartOn(disk)
+		reader.halted = false
+		reader.restartOn(readersDisk)
+		w.awaitServing(first, reader, promoted[0], promoted[1])
+		for range 2 {
+			first.RemoveMember(spare).Must()
+			w.Run(time.Second)
+			first.AddMember(spare).Must()
+			w.Run(time.Second)
+		}
+
+		links.Mend()
+		w.Run(3 * time.Second)
+		stop := w.Intercept(func(from, to *Node, _ *wire.Message) (bool, time.Duration) {
+			return to == first && from != reader, 0
+		})
+		w.Run(5 * time.Second)
+		for _, n := range promoted {
+			if !n.Serving() {
+				w.Failf("no progress: one old disk has silenced %s", n)
+			}
+		}
+		stop()
+		reader.Crash()
+		reader.halted = true
+		first.File = w.File()
+		first.Empty()
+	})
+}
+
 // claimToVote has a thief say, under a name, that it serves as a voter of later members.
 func claimToVote(thief *Node, name wire.NodeID, to *Node) {
 	s := to.Status()

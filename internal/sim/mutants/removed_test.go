@@ -54,6 +54,9 @@ func init() {
 		{"removed/one_key_counts_once", "sim.TestR15OneRemovedKeySilencesNoMajority", noProgress, []patch{
 			{"replica.Replica.noteLaterVoter", `r.shutsOut(m.Via)`, `false`},
 		}},
+		{"removed/one_voter_counts_once", "sim.TestR15OneOldDiskHeardTwiceSilencesNoMajority", noProgress, []patch{
+			{"replica.Replica.noteLaterVoter", `laterVoter{node: m.From.Node, heard: r.awake}`, `laterVoter{node: speaker, heard: r.awake}`},
+		}},
 		{"removed/relayed_word_counts", "sim.TestR15AnOldDiskYieldsToVotersBehindAReturnedName", wrongAnswer, []patch{
 			{"replica.Replica.turnsAway", `r.answerRelayed(m)`, ``},
 		}},
