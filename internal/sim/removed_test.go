@@ -568,8 +568,7 @@ func TestR15OneOldDiskHeardTwiceSilencesNoMajority(t *testing.T) {
 			}
 		}
 		stop()
-		reader.Crash()
-		reader.halted = true
+		reader.SwapDisk(&Disk{}) // or the emptied voter might copy it
 		first.File = w.File()
 		first.Empty()
 	})
