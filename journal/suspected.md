@@ -26,3 +26,10 @@ One more was seen once, in [the check from outside](outside-check-4.md): another
 In the row `mass-expiry` of `TestAbuse`, on four cores of a machine with a load average of about 100, a lease lapsed in two runs of three, both at 9c4e987 and since.
 In the one run whose logs we read, the leader stood still for about 0.25 s as the keys expired. We did not trace it further, or try a quiet machine.
 Four later runs, on four cores at a load average of 130 to 210, lost no lease.
+
+These came up in the reading of later fixes, and have not been shown:
+- Five nodes that shared one file system of 520 MiB filled it during a bulk load, where 9c4e987 reached 85%. That is one run of each.
+- A side that went on alone from old disks, with enough voters and more changes of members, might [silence](bug-removed-node-keeps-its-key.md) the true side. So might two old disks go on answering while they hear the cluster through only one name that has returned.
+- Two nodes that both shut out a relay might pass reports back and forth through it.
+- A stuck recovery might not give way if its starved follower comes before the leader by name. A consenting voter whose disk hangs might hold one up until it is stopped.
+- Once users outnumber an eighth of the places for connections, one might not get its eighth.
