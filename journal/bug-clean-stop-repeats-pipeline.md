@@ -70,6 +70,12 @@ Withholding replies for longer than 0.4 s would make a client with a short time-
 
 By its limits a stop can take about 29 s, before the store closes. The guide allowed 30 s, and now allows the 60 s of the systemd unit. We could not run redis-py 5.
 
+**Second reading, of those 64 errors.** We read how go-redis 9.0.5, 9.7.3, 9.12.1, 9.17.2 and 9.24 take them, and ran only 9.24, with a stand-in for TLS. All resend a pipeline only for its first reply, and no reply can shift.
+But go-redis does not clear a pipeline's errors between tries. An idle connection met the farewell, the retry ran at another node, and its replies were lost. Every command but the first then still said "did not run this command", although it had run
+(`TestAFarewellLeavesNoRefusalOnAWriteThatARetryRan`, which fails without the fix). Now only the first error is `READONLY`, and the other 63 are `UNKNOWN`. So `TestGoRedisResendsNoPipelineThatAStopCuts` expects `UNKNOWN` again for the last of 2 or 64 lost commands.
+The first command can still keep its `READONLY`, if a retry fails while it is being sent. So that error now speaks only of its own connection. The settings of docs/clients.md never retry a write.
+A removed node waits only 5 s for its handover, although a drain may take 8 s. Waiting longer would gain nothing, since its peers name another master after those 5 s of silence.
+
 **What no server can avoid** is a client that is itself paused or cut off for longer than a stop can wait. docs/clients.md has the argument and the bounds, and docs/guarantees.md lists it as an assumption.
 
 **What is left.** A client that does not say what it is gets no farewell, since clients that never resend would take it for a broken server. go-redis 8 is one that resends all the same.

@@ -23,9 +23,9 @@ import (
 const (
 	farewellReason = "UNKNOWN the node has ended this connection, perhaps in the middle of a pipeline\r\n"
 
-	// go-redis first gets so many refusals: see goRedisFarewell.
-	farewellRefusals = 64
-	farewellRefusal  = "-READONLY the node has ended this connection, and did not run this command\r\n"
+	// go-redis first gets so many error replies, of which the first is a refusal: see goRedisFarewell.
+	farewellErrors  = 64
+	farewellRefusal = "-READONLY the node has ended this connection, and runs no more commands on it\r\n"
 
 	// A client that is known to be at work on a connection has this long to close it.
 	// By then go-redis has given up by itself on a pipeline that it could not send.
@@ -39,8 +39,11 @@ const (
 // that an idle connection has input, so it takes the farewell as the replies to whatever it sends next.
 //
 // It resends a pipeline only if the first reply is READONLY, and then none of it has run. Otherwise it passes the
-// refusals to the application. A pipeline that outlasts them meets a line that is not RESP, which it never retries.
-var goRedisFarewell = strings.Repeat(farewellRefusal, farewellRefusals) + farewellReason
+// errors to the application. A pipeline that outlasts them meets a line that is not RESP, which it never retries.
+//
+// The errors behind the first must not say that a command had no effect. If go-redis resends the
+// pipeline and loses the replies, those commands keep them, although they may then have run.
+var goRedisFarewell = farewellRefusal + strings.Repeat("-"+farewellReason, farewellErrors-1) + farewellReason
 
 // A library is the kind of client at the other end, as far as it has said.
 type library uint8

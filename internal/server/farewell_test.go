@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -161,7 +162,7 @@ func dialInTurn(t *testing.T, first, second *node, wrap func(net.Conn) net.Conn)
 
 // The pipeline would run again at the other node.
 func TestGoRedisResendsNoPipelineThatAStopCuts(t *testing.T) {
-	for lost, want := range map[int]string{1: "READONLY", 2: "READONLY", farewellRefusals: "READONLY", farewellRefusals + 1: "UNKNOWN"} {
+	for lost, want := range map[int]string{1: "READONLY", 2: "UNKNOWN", farewellErrors: "UNKNOWN", farewellErrors + 1: "UNKNOWN"} {
 		t.Run(fmt.Sprint(lost, " lost"), func(t *testing.T) {
 			t.Parallel()
 			n := startNode(t, Options{})
@@ -194,7 +195,7 @@ func TestGoRedisResendsNoPipelineThatAStopCuts(t *testing.T) {
 type opaqueSocket struct{ net.Conn }
 
 func TestAFarewellFailsNoReadOfAnIdleGoRedisOverTLS(t *testing.T) {
-	for _, reads := range []int{1, 2, farewellRefusals} {
+	for _, reads := range []int{1, 2, farewellErrors} {
 		t.Run(fmt.Sprint(reads, " reads"), func(t *testing.T) {
 			t.Parallel()
 			n := startNode(t, Options{})
@@ -244,5 +245,60 @@ func TestAFarewellKeepsNoWriteWaitingBeyondThePromise(t *testing.T) {
 			_ = c.Close()
 			time.Sleep(time.Minute)
 		})
+	}
+}
+
+// A deafSocket ends as the replies to its first increments arrive.
+type deafSocket struct {
+	net.Conn
+	deaf bool
+}
+
+func (s *deafSocket) Write(p []byte) (int, error) {
+	s.deaf = s.deaf || bytes.Contains(p, []byte("incr"))
+	return s.Conn.Write(p)
+}
+
+func (s *deafSocket) Read(p []byte) (int, error) {
+	n, err := s.Conn.Read(p)
+	if s.deaf {
+		_ = s.Close() // so that no later read waits
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+// If a retry's replies are lost, go-redis leaves all commands but the first with their errors from the try before.
+func TestAFarewellLeavesNoRefusalOnAWriteThatARetryRan(t *testing.T) {
+	n := startNode(t, Options{})
+	other := startNode(t, Options{})
+	var dials atomic.Int32
+	c := redis.NewClient(&redis.Options{
+		Addr: n.address, ReadTimeout: patience, WriteTimeout: patience, MaxRetries: 1,
+		Dialer: func(_ context.Context, network, address string) (net.Conn, error) {
+			if dials.Add(1) > 1 {
+				socket, err := net.Dial(network, other.address)
+				return &deafSocket{Conn: socket}, err
+			}
+			socket, err := net.Dial(network, address)
+			return opaqueSocket{socket}, err
+		},
+	})
+	defer func() { check(t, c.Close()) }()
+	increments := func(pipeline redis.Pipeliner) error {
+		pipeline.Incr(t.Context(), "coins")
+		pipeline.Incr(t.Context(), "gems")
+		return nil
+	}
+	_, err := c.Pipelined(t.Context(), increments)
+	check(t, err)
+	check(t, n.Shutdown(t.Context()))
+
+	commands, _ := c.Pipelined(t.Context(), increments) // Each command has its own error.
+	other.eventually("both increments ran", func() bool { return other.Stats().Writes == 2 })
+	for _, command := range commands {
+		if redis.IsReadOnlyError(command.Err()) {
+			t.Errorf("%v ran, but got %v", command.Args(), command.Err())
+		}
 	}
 }

@@ -86,6 +86,9 @@ func init() {
 		{"pipeline/farewell_spares_an_idle_client", "server.TestAFarewellFailsNoReadOfAnIdleGoRedisOverTLS", unitTest, []patch{
 			{"server.conn.farewellWords", `return goRedisFarewell`, `return farewellReason`},
 		}},
+		{"pipeline/farewell_refuses_only_once", "server.TestAFarewellLeavesNoRefusalOnAWriteThatARetryRan", unitTest, []patch{
+			{"server.conn.farewellWords", `return goRedisFarewell`, `return strings.Repeat(farewellRefusal, farewellErrors) + farewellReason`},
+		}},
 		{"pipeline/farewell_keeps_the_promise", "server.TestAFarewellKeepsNoWriteWaitingBeyondThePromise", unitTest, []patch{
 			{"server.conn.withholdsReplies", `c.pending == 0`, `true`},
 		}},
