@@ -52,6 +52,8 @@ Each trim is an ordinary entry that the leader proposes, so replicas cannot diff
 
 The tests are `TestOverwritesLeaveNoDiskFullForGood` and `TestWritesResumeByThemselvesAfterOverwrites` in `internal/node`, and `TestALogThatIsTooLongForItsDiskGivesBackRoom` in `internal/store`.
 The first used to look once, 3 s after its `FLUSHALL`. It now waits as the other tests of real nodes do, and the times are asserted in `internal/sim`, by `TestAStreamThat*` and four mutants `room/*`.
+Those did not assert the 3 s: the simulator sets the room by hand, and no test timed the store. Two tests now do, on simulated time. `sim.TestWritesResumeSoonAfterOverwritesHaveFilledTheDisks` allows 1 s for the stream to give way
+and for writes to resume, and `store.TestADiskFullOfOverwritesHasRoomSoonAfterTheStreamGivesWay` allows a real store 2 s to give back the room. Each fails without the code that it times. Neither counts the time that a real disk takes.
 
 **Second reading.** Replicas cannot differ, since each trim is an entry, and the log is never cut beyond what the state has saved. But the stream gave way in two cases in which it should not have.
 - A `FLUSHALL` that failed with a syntax error has an entry too, and counted. Ten seconds later the whole stream was gone, although no key was. Now only one that runs counts (`TestAFlushThatFailsCostsTheStreamNothing`).

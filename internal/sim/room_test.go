@@ -170,9 +170,13 @@ func TestSmallWritesPassPacedRewrites(t *testing.T) {
 }
 
 // streamLength returns how many entries of the stream the leader has saved, a second from now.
-func streamLength(w *World) (entries int) {
+func streamLength(w *World) int {
 	w.Run(time.Second)
-	w.AwaitLeader().process.store.Scan(replica.Records, []byte("s"), []byte("t"), func(_, _ []byte) bool {
+	return savedStreamLength(w.AwaitLeader())
+}
+
+func savedStreamLength(n *Node) (entries int) {
+	n.process.store.Scan(replica.Records, []byte("s"), []byte("t"), func(_, _ []byte) bool {
 		entries++
 		return true
 	})
@@ -208,6 +212,39 @@ func TestAStreamThatCannotFitGivesWayOnceTheDisksAreFull(t *testing.T) {
 		if entries := streamLength(w); entries > 25 || entries < 15 {
 			w.Failf("unbounded: the disks were full before, and %d entries are kept", entries)
 		}
+	})
+}
+
+// The disks here are full for as long as the stream is long. A real store then needs up
+// to 2 s more: see store.TestADiskFullOfOverwritesHasRoomSoonAfterTheStreamGivesWay.
+func TestWritesResumeSoonAfterOverwritesHaveFilledTheDisks(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, _ := w.cast()
+		for _, n := range w.Nodes() {
+			n.StreamRoom = 40_000
+		}
+		w.Run(time.Second)
+		overwrite(leader)
+		for _, n := range w.Nodes() {
+			n.DiskRoom = replica.Scarce
+		}
+		began := w.Now()
+		mustTake(w, "FLUSHALL")
+		for full := w.Nodes(); len(full) > 0; {
+			w.Run(10 * ms)
+			w.atMost("the wait for room", w.Now()-began, time.Second)
+			for _, n := range full {
+				if savedStreamLength(n) <= 25 {
+					n.DiskRoom = replica.Ample
+				}
+			}
+			full = where(full, func(n *Node) bool { return n.DiskRoom != replica.Ample })
+		}
+		for !leader.Send("SET k v").Wait().OK() {
+			w.Run(10 * ms)
+			w.atMost("the wait for a write", w.Now()-began, time.Second)
+		}
+		w.atMost("the wait for a write", w.Now()-began, time.Second)
 	})
 }
 

@@ -2,8 +2,11 @@ package store
 
 import (
 	"errors"
+	"os"
+	"os/exec"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -116,6 +119,42 @@ func TestALogThatIsTooLongForItsDiskGivesBackRoom(t *testing.T) {
 	if room := d.StreamRoom(); room < smallDiskSize/4 || room > smallDiskSize/2 {
 		t.Errorf("the stream has room for %d bytes", room)
 	}
+}
+
+// Overwrites have filled the disk with log and stream, for which keys stand in here. The stream
+// gives way within a second (sim.TestWritesResumeSoonAfterOverwritesHaveFilledTheDisks), and the store has the rest of 3 s.
+func TestADiskFullOfOverwritesHasRoomSoonAfterTheStreamGivesWay(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes under the race detector")
+	}
+	// Pebble pools channels for the whole process, and those of simulated time must not reach other tests.
+	const alone = "PERCH_TEST_ALONE"
+	if os.Getenv(alone) == "" {
+		test := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		test.Env = append(os.Environ(), alone+"=1")
+		if out, err := test.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		options := testOptions(&smallDisk{FS: vfs.NewMem()})
+		options.LogRetention = 1 << 30
+		d := start(t, options)
+		for key := 0; d.Room() == replica.Ample; time.Sleep(5 * time.Second) { // until trimming the log no longer helps
+			for ; d.Room() == replica.Ample; key++ {
+				d.put(keyOf(key), randomValue(200<<10))
+				d.save()
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+		d.clear()
+		d.save()
+		time.Sleep(2 * time.Second)
+		if d.Room() != replica.Ample {
+			t.Errorf("2 s after all was deleted, the room is %v", d.Room())
+		}
+	})
 }
 
 // crowdedDisk is a large one that other programs have nearly filled.
