@@ -59,3 +59,6 @@ Copies from a clean stop before the growth did not restart in 16 seeds. Growth a
 On real processes, one voter grew to five, a dead voter was replaced, and a lost region with two voters was rebuilt, under the same names and under new ones. A promotion that waits names the voter to remove.
 That removal can in turn be refused for leaving most voters in one region, and the guide now says what to do.
 Folders and backups of b12bfda, 580e070 and 9c4e987 opened, and each of those refused the new ones and left the folder untouched. `TestDataFoldersOf9c4e987Open` and `TestBackupOf9c4e987RestoresAndCannotGoBack` keep that.
+
+**A test that the limit on growth had blunted.** `TestANameThatIsAddedAgainIsNotPromotedForItsLastProcess` asked for its promotion before the voters had reported the addition. The new rule refused that first, so the test passed without its own guard.
+It now waits 40 ms for those reports, and its mutant fails it again.
