@@ -99,3 +99,17 @@ Any line with the word "forked" in a node's log now fails a run. There was none.
 - C accepts `OOM` for a write, but only in a run that filled disks, and demands that it had no effect.
 - After C4, a node that has had a second process may exit with "only one may run under each name". C then starts it again.
 - After C8, a file that is corrected at a node's request also loses the removed voter.
+
+## The demonstrations and new seeds, afterwards
+
+At bddf8a6, the 46 demonstrations of bugs in 580e070 that do not measure time ran once each, on a busy machine. 42 were quiet. These four were not:
+
+| | |
+|---|---|
+| `restart-with-a-voter-down-stops-all` | It is still open. |
+| `no-node-notices-a-fork` | Its test on real nodes passes. Its test of determinism has its own copy of the rule for which commands wait for each other, and [that rule has changed](bug-collision-stalls-writes.md). Given `Footprint.IDs` and `LateTies`, it passes all 100 seeds. |
+| `late-promises-undo-a-write`, `removed-tests` | As in [the last check](outside-check-4.md). |
+
+From seed 27020001 on, these passed: 5,000 `TestSeeds`, 4,000 `TestMinoritySeeds`, 3,000 `TestRecoverySeeds`, 2,000 each of `TestEpisodes`, `TestLossyRecoverySeeds`, `TestOperatorSeeds`,
+`TestSeedsThatRecoverFromAnyMajorityAfterChanges` and `TestSeedsThatRecoverAChangeOfVoters`, and 1,000 each of `TestSeedsAfterALossyRecovery`, `TestTwinSeeds` and `TestSeedsThatSalvageAfterALossyRecovery`.
+Of 2,000 `TestProgressWhileFaultsLast`, [two failed](bug-two-sick-voters-still-stall-writes.md).

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -27,6 +28,17 @@ func TestProgressWhileFaultsLastWithSeedsThatFailed(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			playAll(t, seed, 1, playLastingFaults)
+		})
+	}
+}
+
+func TestProgressBesideTwoVotersThatAreVeryLateOrMute(t *testing.T) {
+	for _, seed := range []uint64{27020858, 27020938} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			knownbug.Shows(t, "two-sick-voters-still-stall-writes", "write stall of the healthy voters", func(t *testing.T) {
+				playAll(t, seed, 1, playLastingFaults)
+			})
 		})
 	}
 }
