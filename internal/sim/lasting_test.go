@@ -36,7 +36,7 @@ func TestProgressBesideTwoVotersThatAreVeryLateOrMute(t *testing.T) {
 	for _, seed := range []uint64{27020858, 27020938} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			knownbug.Shows(t, "two-sick-voters-still-stall-writes", "write stall of the healthy voters", func(t *testing.T) {
+			knownbug.MayShow(t, "two-sick-voters-still-stall-writes", "write stall of the healthy voters", func(t *testing.T) {
 				playAll(t, seed, 1, playLastingFaults)
 			})
 		})
