@@ -46,7 +46,7 @@ None of the five then stopped a node, though one run came within 7 MB. The tests
 - With under twice its headroom free, a node keeps its log to an eighth of the space that other programs leave. A peer that needs more takes a snapshot.
 - The stream is clients' data, so it gives way only once writes are refused (`kv/squeeze.go`). If the leader's disk could not hold `log_max_size` even when empty, the stream is then kept to half of what it could hold.
   That goes by the disk's size and not by its free space, or another program that filled the disk would cost the whole stream.
-- If writes are still refused 10 s after a `FLUSHALL`, the entries before that go. This covers a disk that other programs have nearly filled, and a leader whose disk is larger than the others'.
+- If writes are still refused 10 s after a `FLUSHALL`, the entries before that go. That rule has since been taken out: see the end of this page.
 
 Each trim is an ordinary entry that the leader proposes, so replicas cannot differ. The cost is that on such a disk a consumer can be told sooner that its position has been trimmed.
 
@@ -68,3 +68,9 @@ The least that was free during that test, sampled every 3 ms, was 6 to 26 MiB in
 **A further reading.** That pacing had a fault of its own: plain writes waited for the same turns as rewrites of large values. On a small disk with room, in the simulator, fifty `APPEND`s a second to a value of 1 MiB
 failed 42 of the same user's 300 small `SET`s, and delayed others by up to 1 s. Plain writes now take their turns apart while there is room, and all 300 took under 9 ms.
 See `TestSmallWritesPassPacedRewrites`, and the mutant `room/plain_writes_have_their_own_pace`. The two kinds together may now go at the sum of their rates.
+
+**The rule for `FLUSHALL` is gone.** It broke P24, which says that `FLUSHALL` keeps the log. In the simulator, with disks that were full for some other reason, one `FLUSHALL` cost all of the stream but its own entry.
+That includes entries of `XADD`, which have no other copy. An outage must not be ended by losing data that nobody asked to lose, so the rule was deleted, with its two mutants.
+`TestAStreamThatCouldFitGivesWayOnlyAfterAFlush` demanded the loss. `TestAFlushOnFullDisksCostsTheStreamNothing` replaces it: it keeps the first check, demands the opposite of the last, and failed before the change.
+The cost falls on disks that other programs have nearly filled, or that are smaller than the leader's. If the stream fills those, writes are refused until the operator frees space or lowers
+`log_max_size` (`TestALowerLimitTrimsTheStreamOnFullDisks`).

@@ -111,7 +111,6 @@ func flushAll(c *call) error {
 	o.machine.deadlines.keys = keyFilter{}
 	o.machine.largeHeaders = largeHeaders{}
 	o.machine.watches.clear()
-	o.machine.squeeze.flushed = o.machine.stream.last + 1 // All before it are settled, so its entry is the next.
 	o.others = o.machine.watchTable.noteFlush(o.others, o.slot)
 	o.others = append(o.others, replica.Mutation{Space: replica.Data, Ranged: true}, dropAllRecords(recordDeadline), dropAllRecords(recordWatch))
 	return c.replyOK()

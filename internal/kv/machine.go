@@ -150,7 +150,6 @@ func (m *Machine) Reload() {
 	m.deadlines = loadDeadlines(m.state)
 	m.largeHeaders = largeHeaders{}
 	m.stream = loadStream(m.state)
-	m.squeeze.flushed = 0
 	m.tip.publish(&m.stream)
 	m.tokenBytes.Store(m.tokens.memory() + m.watches.memory())
 }
@@ -189,8 +188,8 @@ func (m *Machine) Chores(now wire.Time) (chores [][]byte) {
 	m.tokens.sweep(sweptPerChores)
 	m.watches.sweep(m.tokens.settled, sweptPerChores)
 	m.tokenBytes.Store(m.tokens.memory() + m.watches.memory())
-	m.squeeze.review(now.Mono, &m.Retention)
-	trimTo := max(m.stream.excess(m.squeeze.limit(&m.Retention)), m.squeeze.flushedThrough(now.Mono))
+	m.squeeze.review(&m.Retention)
+	trimTo := m.stream.excess(m.squeeze.limit(&m.Retention))
 	if now.Wall != 0 {
 		chores = m.deadlines.due(m.state, now.Wall.Milliseconds(), m.stream.last)
 		trimTo = max(trimTo, m.stream.aged(now.Wall, m.Retention.StreamAge))

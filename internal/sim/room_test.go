@@ -248,8 +248,8 @@ func TestWritesResumeSoonAfterOverwritesHaveFilledTheDisks(t *testing.T) {
 	})
 }
 
-// Other programs may have taken the space, so the stream stays until an operator has deleted all else in vain.
-func TestAStreamThatCouldFitGivesWayOnlyAfterAFlush(t *testing.T) {
+// Other programs have taken the space here, and may give it back. FLUSHALL keeps the log all the same.
+func TestAFlushOnFullDisksCostsTheStreamNothing(t *testing.T) {
 	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
 		leader, _ := w.cast()
 		for _, n := range w.Nodes() {
@@ -267,11 +267,28 @@ func TestAStreamThatCouldFitGivesWayOnlyAfterAFlush(t *testing.T) {
 		w.Run(12 * time.Second)
 		mustKeepAll("after a FLUSHALL that came before the disks were full")
 		mustTake(w, "FLUSHALL")
-		w.Run(5 * time.Second)
-		mustKeepAll("before the keys have had time to give back their space")
-		w.Run(5 * time.Second)
-		if entries := streamLength(w); entries > 1 {
-			w.Failf("unbounded: the disks are full, and %d entries are kept", entries)
+		w.Run(30 * time.Second)
+		mustKeepAll("after a FLUSHALL on full disks")
+	})
+}
+
+// If the stream is what fills the disks, the operator can let it go.
+func TestALowerLimitTrimsTheStreamOnFullDisks(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, _ := w.cast()
+		overwrite(leader)
+		w.Run(time.Second)
+		setRoom(replica.Exhausted, w.Nodes()...)
+		for _, n := range w.Nodes() {
+			n.Leave()
+			w.Await(n.String()+" has left", leaveWithin, func() bool { return !n.Up() })
+			n.Start()
+			n.process.machine.Retention.StreamBytes = 20_000
+			w.Await(n.String()+" is back", 10*time.Second, n.Serving)
+			w.Run(3 * time.Second)
+		}
+		if entries := streamLength(w); entries > 25 {
+			w.Failf("unbounded: the limit was lowered, and %d entries are kept", entries)
 		}
 	})
 }

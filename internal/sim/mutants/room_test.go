@@ -36,14 +36,8 @@ func init() {
 		{"room/the_stream_stays_while_there_is_room", "sim.TestAStreamThatCannotFitGivesWayOnceTheDisksAreFull", wrongAnswer, []patch{
 			{"kv.squeeze.review", `s.squeezed || full`, `true`},
 		}},
-		{"room/the_stream_follows_a_flush", "sim.TestAStreamThatCouldFitGivesWayOnlyAfterAFlush", unbounded, []patch{
-			{"kv.flushAll", `o.machine.stream.last + 1`, `0`},
-		}},
 		{"room/the_stream_outlasts_a_pause", "sim.TestOnePauseBesideOneFullDiskCostsTheStreamNothing", wrongAnswer, []patch{
 			{"replica.Replica.DisksAreFull", `len(view.Voters)`, `r.countVoters(saying(0))`},
-		}},
-		{"room/the_stream_outlasts_an_ordinary_flush", "sim.TestAStreamThatCouldFitGivesWayOnlyAfterAFlush", wrongAnswer, []patch{
-			{"kv.squeeze.review", `!full`, `false`},
 		}},
 		{"room/a_minority_stops_nothing", "sim.TestAFullDiskStopsWritesOnlyIfItsVoterIsNeeded", noProgress, []patch{
 			{"replica.Replica.clusterRoom", `r.countVoters(saying(0))-scarce >= r.chosen.view.Majority()`, `false`},
