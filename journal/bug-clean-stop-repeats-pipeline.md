@@ -78,5 +78,20 @@ A removed node waits only 5 s for its handover, although a drain may take 8 s. W
 
 **What no server can avoid** is a client that is itself paused or cut off for longer than a stop can wait. docs/clients.md has the argument and the bounds, and docs/guarantees.md lists it as an assumption.
 
-**What is left.** A client that does not say what it is gets no farewell, since clients that never resend would take it for a broken server. go-redis 8 is one that resends all the same.
-For them the lull is the only guard. `TestAHandoverCutsNoStalledPipelineOfAnUnknownClient` shows that, and is expected to fail.
+## go-redis 8
+
+It says nothing of itself, so it got no farewell. With the real go-redis 8.11.5 and real nodes, a pipeline whose end was lost at a SIGTERM counted its `INCR` twice with no error, in three runs of three.
+
+**Fix.** It spells commands in lower case, so an unknown connection that writes in lower case now gets a farewell (`noteSpelling`). The same three runs then counted once, and ended with an error.
+ioredis and `redis-cli` are told apart by the `INFO` or `COMMAND DOCS` with which they open, since ioredis throws at a reply that it did not ask for.
+The tests of `server/farewell_test.go` now play this client too, and fail without the fix.
+
+**Cost.** Each connection of go-redis 8 that has written is ended by a handover, and fails its next pipeline or transaction, with no effect. A single command is retried. Other clients that write in lower case may fail one command.
+
+## What is left
+
+A client that is not recognised gets no farewell. That includes a connection of go-redis 8 that sent `INFO` before its first write. No ending suits every such client: one may resend after any error,
+and those that we know of take a closed connection to another node, but not a farewell. `TestAHandoverCutsNoPipelineOfAnUnknownClientAtWork` shows this part, and is expected to fail.
+
+`TestAHandoverCutsNoStalledPipelineOfAnUnknownClient` used to stand for it, but fails just the same if its client gives the name of go-redis. It shows the pause that no server can cover, and is expected to fail too.
+A longer wait would only move that bound, and hold every other client's writes meanwhile.

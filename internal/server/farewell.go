@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+	"unicode"
 
 	"github.com/perchdb/perch/internal/resp"
 )
@@ -45,15 +46,17 @@ const (
 // pipeline and loses the replies, those commands keep them, although they may then have run.
 var goRedisFarewell = farewellRefusal + strings.Repeat("-"+farewellReason, farewellErrors-1) + farewellReason
 
-// A library is the kind of client at the other end, as far as it has said.
+// A library is the kind of client at the other end, as far as that is known.
 type library uint8
 
 const (
 	unknownLibrary library = iota
 	goRedis
+	oldGoRedis // before version 9
 	redisPy
 	nodeRedis
 	ioRedis
+	otherLibrary // see noteInquiry
 )
 
 var libraries = map[string]library{"go-redis": goRedis, "redis-py": redisPy, "node-redis": nodeRedis, "ioredis": ioRedis}
@@ -72,6 +75,20 @@ func (c *conn) noteLibrary(args [][]byte) {
 			c.library.Store(uint32(l))
 		}
 	}
+}
+
+// noteSpelling takes the name of a write. Before version 9, go-redis says nothing of itself, but it spells
+// commands in lower case, which few clients do. One that is taken for it gets a farewell where it needed none.
+func (c *conn) noteSpelling(name []byte) {
+	if c.uses(unknownLibrary) && !bytes.ContainsFunc(name, unicode.IsUpper) {
+		c.library.Store(uint32(oldGoRedis))
+	}
+}
+
+// noteInquiry takes an INFO or a COMMAND DOCS. Two other clients write in lower case and may give no name,
+// but they ask one of these first: ioredis, which throws if it gets a reply that it did not ask for, and redis-cli at its prompt.
+func (c *conn) noteInquiry() {
+	c.library.CompareAndSwap(uint32(unknownLibrary), uint32(otherLibrary))
 }
 
 func (c *conn) uses(l library) bool { return library(c.library.Load()) == l }
@@ -93,6 +110,9 @@ func (c *conn) farewellWords() string {
 	switch {
 	case c.uses(goRedis):
 		return goRedisFarewell
+	case c.uses(oldGoRedis):
+		// It retries a single command after the refusal. It resends no pipeline for either line.
+		return farewellRefusal + farewellReason
 	case c.uses(nodeRedis):
 		// Its Sentinel client resends after a protocol error too, but stops at the first error reply.
 		return "-" + farewellReason

@@ -21,6 +21,7 @@ import (
 // resenders has what each client that resends whole pipelines says first, and how its farewell begins.
 var resenders = map[string]struct{ greeting, farewell string }{
 	"go-redis":   {"CLIENT SETINFO LIB-NAME go-redis(,go1.26)", "-READONLY"},
+	"go-redis 8": {"set greeted 1", "-READONLY"},
 	"node-redis": {"CLIENT SETINFO LIB-NAME node-redis", "-UNKNOWN"},
 	"redis-py":   {"CLIENT SETINFO LIB-NAME redis-py", "UNKNOWN"},
 }
@@ -91,6 +92,27 @@ func TestAPartingWaitsForAClientThatStallsBetweenCommands(t *testing.T) {
 		}
 		mustSend(t, c, packet("SET seen 1"))
 	})
+}
+
+// These write in lower case too, and resend no pipeline. ioredis would throw at a farewell.
+func TestAClientThatOpensWithAnInquiryIsNotTakenForGoRedis(t *testing.T) {
+	for _, inquiry := range []string{"info nothing", "COMMAND DOCS"} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newNode(t, Options{})
+			c := n.dialPipe()
+			mustSend(t, c, packet(inquiry+"; incr coins"))
+			synctest.Wait()
+			check(t, n.Shutdown(t.Context()))
+			var last string
+			for reply := range c.replies {
+				last = reply
+			}
+			if last != ":1" {
+				t.Errorf("after %s, the last line is %q", inquiry, last)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
 }
 
 // A cutOffLender is a socket whose output does not reach its client until it is healed.

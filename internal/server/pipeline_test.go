@@ -122,7 +122,20 @@ func TestAHandoverCutsNoPipelineThatStallsForLong(t *testing.T) {
 	})
 }
 
-// This client has not said what it is, so it gets no farewell.
+// Nothing tells what this client is, so it gets no farewell. It is owed a reply, so with one it would be waited for.
+func TestAHandoverCutsNoPipelineOfAnUnknownClientAtWork(t *testing.T) {
+	knownbug.Shows(t, "clean-stop-repeats-pipeline", "took effect, and would be sent again", func(t *testing.T) {
+		partAfter(t, 50*time.Millisecond, partings["handover"], func(c *pipedClient, key string) []string {
+			if key == "coins:0" { // The next pipeline is to begin just after the handover has.
+				defer time.Sleep(60 * time.Millisecond)
+				return c.exchange(1, 0, packet("INCR "+key))
+			}
+			return c.exchange(2, 2*time.Second, packet("INCR "+key), packet("SET seen 1"))
+		})
+	})
+}
+
+// A farewell would not help this one. It has had its reply, and looks idle for longer than a handover waits.
 func TestAHandoverCutsNoStalledPipelineOfAnUnknownClient(t *testing.T) {
 	knownbug.Shows(t, "clean-stop-repeats-pipeline", "took effect, and would be sent again", func(t *testing.T) {
 		partAfter(t, 50*time.Millisecond, partings["handover"], func(c *pipedClient, key string) []string {

@@ -83,6 +83,9 @@ func init() {
 		{"pipeline/farewell", "server.TestGoRedisResendsNoPipelineThatAStopCuts", unitTest, []patch{
 			{"server.conn.bidFarewell", `words == ""`, `true`},
 		}},
+		{"pipeline/farewell_for_go-redis_8", "server.TestAPipelineWhoseEndNeverArrivesEndsInAFarewell", unitTest, []patch{
+			{"server.conn.noteSpelling", `c.uses(unknownLibrary)`, `false`},
+		}},
 		{"pipeline/farewell_spares_an_idle_client", "server.TestAFarewellFailsNoReadOfAnIdleGoRedisOverTLS", unitTest, []patch{
 			{"server.conn.farewellWords", `return goRedisFarewell`, `return farewellReason`},
 		}},
