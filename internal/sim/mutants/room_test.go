@@ -34,7 +34,7 @@ func init() {
 			{"kv.squeeze.limit", `s.squeezed`, `false`},
 		}},
 		{"room/the_stream_stays_while_there_is_room", "sim.TestAStreamThatCannotFitGivesWayOnceTheDisksAreFull", wrongAnswer, []patch{
-			{"kv.squeeze.review", `s.squeezed || full`, `true`},
+			{"kv.squeeze.review", `s.squeezed || full`, `full || !full`},
 		}},
 		{"room/the_stream_outlasts_a_pause", "sim.TestOnePauseBesideOneFullDiskCostsTheStreamNothing", wrongAnswer, []patch{
 			{"replica.Replica.DisksAreFull", `len(view.Voters)`, `r.countVoters(saying(0))`},
