@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -23,22 +22,11 @@ func TestProgressWhileFaultsLast(t *testing.T) {
 func TestProgressWhileFaultsLastWithSeedsThatFailed(t *testing.T) {
 	for _, seed := range []uint64{
 		5, 20, 33, 45, 61, 80, 128, 132, 135, 137, 152, 190, 194, 699, 993, 1056, 1061, 1088, 1172, 1381, 1396, 1709, 1983, 2848, 3054, 4146, 4636, 5856,
-		20664, 21376, 21506,
+		20664, 21376, 21506, 27020858, 27020938,
 	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			playAll(t, seed, 1, playLastingFaults)
-		})
-	}
-}
-
-func TestProgressBesideTwoVotersThatAreVeryLateOrMute(t *testing.T) {
-	for _, seed := range []uint64{27020858, 27020938} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			knownbug.MayShow(t, "two-sick-voters-still-stall-writes", "write stall of the healthy voters", func(t *testing.T) {
-				playAll(t, seed, 1, playLastingFaults)
-			})
 		})
 	}
 }

@@ -15,6 +15,7 @@ func init() {
 		}},
 		{"stalls/turn_goes_down_the_list", "sim.TestTwoBackupsThatCannotTakeOverArePassed", stall, []patch{
 			{"replica.Replica.candidates", `backups[i+1:], backups[:max(i, 0)]`, `backups[:max(i, 0)], backups[i+1:]`},
+			{"replica.Replica.candidates", `r.takeover.failed`, `r.takeover.failed[:0]`}, // a second guard
 		}},
 		{"stalls/leader_needs_a_majority", "sim.TestALeaderThatReachesNoMajorityIsReplaced", stall, []patch{
 			{"replica.Replica.watchLeader", `slow || outnumbered`, `slow || outnumbered && false`},
@@ -114,6 +115,21 @@ func init() {
 		}},
 		{"stalls/full_disk_is_no_way", "sim.TestNoDetourLeadsThroughANodeWhoseDiskIsFull", timing, []patch{
 			{"replica.peer.isDoubtfulWayTo", `p.is(wire.Burdened) || p.is(wire.Suspects)`, `false`}, // and a second guard
+		}},
+		{"stalls/old_suspicions_wait", "sim.TestOldSuspicionsUnseatNoNewLeader", timing, []patch{
+			{"replica.Replica.awaitsFresherNews", `r.nearestMajority(r.answerAge) > oldNews`, `false`},
+		}},
+		{"stalls/late_voter_gets_no_turn", "sim.TestAVoterThatIsSecondsLateGetsNoTurn", timing, []patch{
+			{"replica.Replica.wantedLeader", `r.answersLate(p)`, `false`},
+		}},
+		{"stalls/failed_backups_come_last", "sim.TestTwoRankingsDoNotKeepTheLeadBetweenSickVoters", stall, []patch{
+			{"replica.Replica.candidates", `r.takeover.failed`, `r.takeover.failed[:0]`},
+		}},
+		{"stalls/outbid_backup_has_not_failed", "sim.TestASplitRoundDoublesNoPatience", timing, []patch{
+			{"replica.Replica.adopt", `lead.Ballot.Round == r.lead.Ballot.Round`, `false`},
+		}},
+		{"stalls/light_log_is_no_backlog", "sim.TestALightLogTakesADetourAtOnce", timing, []patch{
+			{"replica.Replica.backlogTo", `hopelessLag, toCarry`, `hopelessLag, toCarry+time.Hour`},
 		}},
 		{"stalls/long_grants_keep_a_margin", "sim.TestTwoSpikesAtOnceCostNoLease", timing, []patch{
 			{"lease.Holder.Request", `length-maxUnused`, `length-2*maxUnused`},
