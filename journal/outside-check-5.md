@@ -16,7 +16,7 @@ No run showed a lost write, a fork or a stale read. One showed writes that appli
 | P49, P50 | In B2, one node of 56 "resumed" after 1,001 ms. | The record shows that node answering writes 624 ms after the pause. But those sent after the pause had tokens, which the judge does not count, and it was sent no other for 603 ms. The verdict stands. B6 has three times the load. |
 | P55 | In B5, with twenty nodes on four cores, one node's median read took 21 ms, against a limit of 20. | Not traced. The median of all nodes was 12 ms, against 1 ms with five nodes, so it may be starvation. |
 
-One thing was seen that broke nothing. With packets lost, a go-redis client once went back to the old master for 24 ms, though no sentinel had. We think that a sentinel's answer came late.
+One thing was seen that broke nothing. With packets lost, a go-redis client once went back to the old master for 24 ms, though no sentinel had. We think that a sentinel's answer came late, which has since been [shown to apply writes twice](bug-late-news-repeats-go-redis-writes.md).
 A client that resends could apply a write twice that way too.
 
 ## The runs

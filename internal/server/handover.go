@@ -31,6 +31,9 @@ type Client struct {
 
 	// Follows is set if its library is one that hangs up when it hears of a new master.
 	Follows bool
+
+	// GoRedis is set for any version of go-redis, which asks a sentinel again for each new connection.
+	GoRedis bool
 }
 
 // mobility is the part of a connection that handovers use.
@@ -42,6 +45,8 @@ type mobility struct {
 	// taking ends when no more input is to be read. The commands that have been taken are still answered.
 	taking  context.Context
 	dismiss context.CancelFunc
+
+	barredUntil atomic.Pointer[time.Time] // see BarWrites
 
 	hungUp  atomic.Bool // the receiver has read the end of the stream
 	strikes int         // under the server's mutex: see DismissStrays
@@ -75,6 +80,7 @@ func (c *conn) setName(name string) {
 func (c *conn) client() Client {
 	client := Client{Port: c.port, Opened: c.opened}
 	client.Follows = c.uses(goRedis) || c.uses(nodeRedis) || c.uses(ioRedis)
+	client.GoRedis = c.uses(goRedis) || c.uses(oldGoRedis)
 	if region := c.region.Load(); region != nil {
 		client.Region = *region
 	}
@@ -177,6 +183,20 @@ func (s *Server) connections(selected func(Client) bool) (conns []*conn) {
 // CountClients returns how many connections are selected.
 func (s *Server) CountClients(selected func(Client) bool) int { return len(s.connections(selected)) }
 
+// BarWrites makes the selected connections close, for some time, in place of starting their first write. That includes
+// a write that is now held. None of such a connection's writes has run, so its client can safely send them all again.
+func (s *Server) BarWrites(selected func(Client) bool, d time.Duration) {
+	until := time.Now().Add(d)
+	for _, c := range s.connections(selected) {
+		c.barredUntil.Store(&until)
+	}
+}
+
+func (c *conn) isBarred() bool {
+	until := c.barredUntil.Load()
+	return until != nil && !c.hasWritten && time.Now().Before(*until)
+}
+
 func (c *conn) isHeld() bool {
 	return slices.ContainsFunc(*c.server.holds.Load(), func(h *Hold) bool { return h.covers(c.client()) })
 }
@@ -188,12 +208,17 @@ func (c *conn) isStopped(p *pending) bool {
 	})
 }
 
-// park reports whether a command that is about to be submitted has to wait for a hold.
+// park reports whether a command that is about to be submitted has to wait for a hold, or is dropped.
 func (c *conn) park(p *pending, command []byte) bool {
 	if p.tagged {
 		return false
 	}
 	resendable := p.isResendable()
+	if resendable && c.isBarred() {
+		c.die()
+		c.dismiss()
+		return true
+	}
 	if len(c.parked) > 0 || resendable && c.isStopped(p) {
 		c.parked = append(c.parked, parkedCommand{p, command})
 		if len(c.parked) == 1 {
@@ -255,7 +280,9 @@ func (c *conn) unpark(covered bool) {
 	}
 	c.order.ForgetTime()
 	for _, p := range parked {
-		c.submit(p.pending, p.command)
+		if !c.dead {
+			c.submit(p.pending, p.command)
+		}
 	}
 }
 

@@ -38,6 +38,9 @@ type SentinelSession interface {
 	// Answer appends the reply to a command, which may be an unknown one.
 	Answer(out []byte, version resp.Version, args [][]byte) []byte
 
+	// NoteGoRedis says that the client is go-redis, of version 9 or later.
+	NoteGoRedis()
+
 	// Published is rung when AppendMessages may have something.
 	Published() queue.Bell
 
@@ -55,6 +58,9 @@ var sharedWithSentinel = []string{"HELLO", "AUTH", "QUIT", "CLIENT", "INFO"}
 
 // sentinelCommand stands for all the others.
 var sentinelCommand = localCommand{"SENTINEL", -1, func(c *conn, args [][]byte) {
+	if c.uses(goRedis) {
+		c.sentinel.NoteGoRedis()
+	}
 	c.out = c.sentinel.Answer(c.out, c.version, args)
 }}
 

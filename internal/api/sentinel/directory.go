@@ -19,6 +19,9 @@ const (
 	settleSlack = 200 * time.Millisecond
 	maxSettle   = 700 * time.Millisecond
 
+	// lossSlack and a round trip are time for a lost packet to be sent again.
+	lossSlack = 300 * time.Millisecond
+
 	// maxFirstWait is under the 0.5 s that docs/clients.md has redis-py wait for a sentinel.
 	maxFirstWait = 400 * time.Millisecond
 )
@@ -42,6 +45,9 @@ type service struct {
 
 	// settles is when the replicas that were taken off the list will have answered their reads.
 	settles time.Time
+
+	// switched is when this node last named another master. It is zero if it never has.
+	switched time.Time
 }
 
 // An instance is one port of one node.
@@ -77,6 +83,10 @@ func newDirectory(v *view, self *candidate, regions []string, last *directory, n
 		}
 		master := v.master(region, old.master.node)
 		next := &service{name: region, master: instance{parseAddress(master.Client), master.node}, settles: old.settles}
+		next.switched = old.switched
+		if old.master.node != "" && old.master != next.master {
+			next.switched = now
+		}
 		for _, c := range v.replicas(region) {
 			next.replicas = append(next.replicas, instance{parseAddress(c.Replica), c.node})
 		}
@@ -94,6 +104,9 @@ func newDirectory(v *view, self *candidate, regions []string, last *directory, n
 
 // settleTime allows for a round trip between any two nodes.
 func (d *directory) settleTime() time.Duration { return min(d.diameter+settleSlack, maxSettle) }
+
+// lateness is how long an answer may take to reach a client, if its packet is lost once. It is shorter than a handover's notice.
+func (d *directory) lateness() time.Duration { return min(d.diameter+lossSlack, maxSettle) }
 
 // service returns nil if there is none of that name, or no directory.
 func (d *directory) service(name string) *service {

@@ -40,6 +40,9 @@ const (
 //  2. Announce the change. Clients that follow events now hang up.
 //  3. Hold on until they have had time to.
 //  4. Drop the held writes of those that have hung up, and run the rest.
+//
+// go-redis without a name may be a plain client, or one that has yet to act on the announcement. So in step 4
+// its connections are closed in place of writing. The first kind comes back, and the second asks a sentinel.
 func (s *Sentinel) handOver(affected func(server.Client) bool, announce func()) {
 	began := time.Now()
 	all := s.server.HoldWrites(affected)
@@ -54,6 +57,10 @@ func (s *Sentinel) handOver(affected func(server.Client) bool, announce func()) 
 	s.change(announce)
 	announced := time.Now()
 	s.waitForClients(s.notice(), affected)
+	if s.hasAlternative() {
+		mayFollow := func(c server.Client) bool { return c.GoRedis && affected(c) && !isFollower(c) }
+		s.server.BarWrites(mayFollow, followerNotice-time.Since(announced))
+	}
 	all.Release()
 	s.waitForClients(namedHold-time.Since(began), isNamed)
 	named.Release()

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -60,39 +61,119 @@ func (l pipeListener) Accept() (net.Conn, error) {
 
 func (pipeListener) Close() error { return nil }
 
+// A handoverStage is a sentinel with a server, on simulated time.
+type handoverStage struct {
+	*Sentinel
+	backend *countingBackend
+}
+
+func newHandoverStage(t *testing.T) handoverStage {
+	backend := &countingBackend{}
+	s := New(config.Node{}, slog.New(slog.DiscardHandler))
+	clients := server.New(server.Options{
+		Backend: backend, Gate: gate.New(backend.Now, 1, 0), Machine: kv.NewMachine(kvtest.NewState()), State: unusedState{}, Sentinel: s,
+	})
+	s.Start(t.Context(), clients, func() *replica.Status { return &replica.Status{} })
+	s.directory.Store(&directory{alternative: true})
+	t.Cleanup(func() { _ = clients.Shutdown(context.Background()) })
+	return handoverStage{s, backend}
+}
+
+// dial sends a greeting. It returns the connection and the lines that arrive on it, until it ends.
+func (s handoverStage) dial(port server.Port, greeting string) (net.Conn, <-chan string) {
+	sockets := make(chan net.Conn, 1)
+	near, far := net.Pipe()
+	sockets <- far
+	close(sockets)
+	_ = s.server.ServePort(pipeListener{sockets: sockets}, port) // It ends after that one.
+	lines := make(chan string, 100)
+	go func() {
+		defer close(lines)
+		for replies := bufio.NewScanner(near); replies.Scan(); {
+			lines <- replies.Text()
+		}
+	}()
+	_, _ = fmt.Fprint(near, greeting)
+	synctest.Wait()
+	return near, lines
+}
+
+func everyClient(server.Client) bool { return true }
+
 // The client is starved, and hangs up only 6 s after the announcement. It would resend a write that had run by then.
 func TestANamedClientThatIsSlowToFollowHasNoWriteRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		backend := &countingBackend{}
-		clients := server.New(server.Options{
-			Backend: backend, Gate: gate.New(backend.Now, 1, 0), Machine: kv.NewMachine(kvtest.NewState()), State: unusedState{},
-		})
-		sockets := make(chan net.Conn, 1)
-		near, far := net.Pipe()
-		sockets <- far
-		close(sockets)
-		_ = clients.Serve(pipeListener{sockets: sockets}) // It ends after that one.
-		go func() {
-			for replies := bufio.NewScanner(near); replies.Scan(); {
-				t.Log(replies.Text())
-			}
-		}()
-		_, _ = fmt.Fprint(near, "CLIENT SETINFO LIB-NAME node-redis\r\nCLIENT SETNAME region=use\r\n")
-		synctest.Wait()
-
-		s := New(config.Node{}, slog.New(slog.DiscardHandler))
-		s.Start(t.Context(), clients, func() *replica.Status { return &replica.Status{} })
-		s.directory.Store(&directory{alternative: true})
-		go s.handOver(func(server.Client) bool { return true }, func() {})
+		s := newHandoverStage(t)
+		near, _ := s.dial(server.ClientPort, "CLIENT SETINFO LIB-NAME node-redis\r\nCLIENT SETNAME region=use\r\n")
+		go s.handOver(everyClient, func() {})
 		for range 6 {
 			time.Sleep(time.Second)
 			_, _ = fmt.Fprint(near, "INCR n\r\n")
 		}
 		_ = near.Close()
 		time.Sleep(time.Minute)
-		if writes := backend.writes.Load(); writes > 0 {
+		if writes := s.backend.writes.Load(); writes > 0 {
 			t.Errorf("%d writes ran after the announcement", writes)
 		}
-		_ = clients.Shutdown(context.Background())
 	})
+}
+
+const goRedisGreeting = "CLIENT SETINFO LIB-NAME go-redis\r\n"
+
+// One write is held, and the other comes after the hold. A plain client loses only a try, since its next connection may write.
+func TestGoRedisWithoutANameThatIsSlowToFollowHasNoWriteRun(t *testing.T) {
+	for _, delay := range []time.Duration{100 * time.Millisecond, 6 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newHandoverStage(t)
+			near, lines := s.dial(server.ClientPort, goRedisGreeting)
+			<-lines
+			go s.handOver(everyClient, func() {})
+			time.Sleep(delay)
+			_, _ = fmt.Fprint(near, "INCR n\r\nONCE token INCR n\r\n")
+			if line, open := <-lines; open || s.backend.writes.Load() > 0 {
+				t.Errorf("after %v: a write ran, or got the reply %q", delay, line)
+			}
+			s.dial(server.ClientPort, goRedisGreeting+"INCR n\r\n")
+			if writes := s.backend.writes.Load(); writes != 1 {
+				t.Errorf("after %v: with a new connection, %d writes ran", delay, writes)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
+// An answer that names the old master is lost just before the switch, and sent again. If go-redis
+// had heard of the new master by then, it would hang up on that, and resend its writes in flight.
+func TestGoRedisHearsOfANewMasterOnlyAfterALostAnswerHasArrived(t *testing.T) {
+	const question = "SENTINEL GET-MASTER-ADDR-BY-NAME use\r\n"
+	for _, greeting := range []string{goRedisGreeting, "PING\r\n"} {
+		for _, way := range []string{question, "SUBSCRIBE +switch-master\r\n"} {
+			synctest.Test(t, func(t *testing.T) {
+				s := newHandoverStage(t)
+				before := directoryOf(t, "usw-1 usw, euw-1 euw, use-1 use", nil)
+				s.setDirectory(before)
+				s.noteUse()
+				time.Sleep(time.Minute)
+				near, lines := s.dial(server.SentinelPort, greeting+way)
+				s.setDirectory(directoryOf(t, "usw-1 usw, euw-1 euw, use-1 stopping", before))
+				switched := time.Now()
+				if way == question {
+					_, _ = fmt.Fprint(near, question)
+				}
+				for line := range lines {
+					if strings.Contains(line, "usw-1") {
+						break
+					}
+				}
+				waited := time.Since(switched)
+				resending := 210*time.Millisecond + before.diameter
+				if greeting == goRedisGreeting && (waited < resending || waited >= s.notice()) {
+					t.Errorf("%q: go-redis heard after %v", way, waited)
+				}
+				if greeting != goRedisGreeting && waited > 0 {
+					t.Errorf("%q: another client waited %v", way, waited)
+				}
+			})
+		}
+	}
 }

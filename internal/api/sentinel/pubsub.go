@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/queue"
@@ -38,11 +39,16 @@ type event struct {
 	text    string
 }
 
+type publishedEvent struct {
+	event
+	at time.Time
+}
+
 // events keeps the latest events, once for all subscribers. Each has only a position in
 // them, so one that does not read costs no memory and delays nobody.
 type events struct {
 	mu        sync.Mutex
-	recent    []event
+	recent    []publishedEvent
 	count     int // ever published
 	listeners map[queue.Bell]struct{}
 }
@@ -54,7 +60,9 @@ func (e *events) publish(news []event) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.count += len(news)
-	e.recent = append(e.recent, news...)
+	for _, item := range news {
+		e.recent = append(e.recent, publishedEvent{item, time.Now()})
+	}
 	e.recent = e.recent[max(len(e.recent)-keptEvents, 0):]
 	for bell := range e.listeners {
 		bell.Ring()
@@ -79,7 +87,7 @@ func (e *events) stopListening(bell queue.Bell) {
 }
 
 // after returns the events after a position, unless some of them are gone.
-func (e *events) after(position int) (news []event, complete bool) {
+func (e *events) after(position int) (news []publishedEvent, complete bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	behind := e.count - position
@@ -175,6 +183,9 @@ func (s *session) AppendMessages(out []byte, version resp.Version) (_ []byte, co
 		s.bell.Ring()
 	}
 	e := news[0]
+	if e.channel == switchMaster {
+		s.awaitLateAnswers(e.at)
+	}
 	r := reply{out, version}
 	for _, sub := range s.subscriptions {
 		switch {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -63,7 +64,9 @@ func load(t *testing.T) *tree {
 	must(t, err)
 	nested, err := filepath.Glob(filepath.Join(root, "protocol", "*", "*.go"))
 	must(t, err)
-	for _, path := range append(paths, nested...) {
+	apis, err := filepath.Glob(filepath.Join(root, "api", "*", "*.go"))
+	must(t, err)
+	for _, path := range slices.Concat(paths, nested, apis) {
 		text, err := os.ReadFile(path)
 		must(t, err)
 		syntax, err := parser.ParseFile(token.NewFileSet(), path, text, parser.SkipObjectResolution)
@@ -146,12 +149,14 @@ func (f *file) patched() string {
 	return text.String() + f.text[done:]
 }
 
-// folderOf finds a package, which may be among those of the protocol.
+// folderOf finds a package, which may be among those of the protocol or the APIs.
 func folderOf(pkg string) string {
-	if _, err := os.Stat(internal + "/" + pkg); err != nil {
-		return internal + "/protocol/" + pkg
+	for _, group := range []string{"/", "/api/"} {
+		if _, err := os.Stat(internal + group + pkg); err == nil {
+			return internal + group + pkg
+		}
 	}
-	return internal + "/" + pkg
+	return internal + "/protocol/" + pkg
 }
 
 // build compiles the tests of some packages, and returns the folder that has them.

@@ -101,6 +101,12 @@ func init() {
 		{"pipeline/farewell_is_acknowledged", "server.TestAHandoverWaitsUntilTheFarewellIsAcknowledged", unitTest, []patch{
 			{"server.conn.awaitSettling", `c.lender.Unacknowledged() == 0`, `true`},
 		}},
+		{"handover/unnamed_go-redis_is_barred", "sentinel.TestGoRedisWithoutANameThatIsSlowToFollowHasNoWriteRun", unitTest, []patch{
+			{"server.conn.park", `c.isBarred()`, `false`},
+		}},
+		{"handover/news_waits_for_late_answers", "sentinel.TestGoRedisHearsOfANewMasterOnlyAfterALostAnswerHasArrived", unitTest, []patch{
+			{"sentinel.session.awaitLateAnswers", `!s.goRedis`, `true`},
+		}},
 		{"pipeline/scan_gives_way_to_a_write", "server.TestASlowReadKeepsNoWriteWaitingBeyondThePromise", unitTest, []patch{
 			{"server.conn.limitBarrierRead", `r == nil`, `true`},
 		}},
