@@ -25,7 +25,7 @@ func main() {
 	flag.Parse()
 	// By default go-redis resends a write whose connection broke, which could count twice.
 	here := redis.NewClient(&redis.Options{Addr: *hereAddress, MaxRetries: -1})
-	there := redis.NewClient(&redis.Options{Addr: *thereAddress})
+	there := redis.NewClient(&redis.Options{Addr: *thereAddress, MaxRetries: -1})
 
 	player := rand.Text()[:8]
 	for _, use := range []func(ctx context.Context, here, there *redis.Client, player string) error{entitlements, bans, matchRouting} {
