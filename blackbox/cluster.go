@@ -49,7 +49,6 @@ type cluster struct {
 	rng     *rand.Rand
 	fault   Fault // the one in progress
 	laggard *node // if set, the clocks within 20 ms of it are 40 ms behind the rest
-	stale   *node // the voter that was removed last, which the nodes' files still list
 	load    *load
 	ctx     context.Context // ends a long fault early
 }
@@ -111,7 +110,8 @@ func (c *cluster) writeFile(path string, nodes []*node, owner *node) (err error)
 	return os.WriteFile(path, []byte(text), 0o644)
 }
 
-// listAsVoter corrects every node's file after a change of members, as docs/operations.md asks.
+// listAsVoter corrects every node's file after a change of members, as docs/operations.md asks. A restart of the
+// majority would otherwise wait for a voter that has been removed.
 func (c *cluster) listAsVoter(n *node, voter bool) {
 	line := func(voter bool) string { return fmt.Sprintf("admin = %q\nvoter = %t\n", n.admin, voter) }
 	for _, owner := range c.nodes {
@@ -120,14 +120,6 @@ func (c *cluster) listAsVoter(n *node, voter bool) {
 		corrected := strings.Replace(string(text), line(!voter), line(voter), 1)
 		c.must(os.WriteFile(owner.path(".toml"), []byte(corrected), 0o644))
 	}
-}
-
-// leaveListed leaves a removed voter in the files until the next is removed. One such name must not hold up a restart.
-func (c *cluster) leaveListed(n *node) {
-	if c.stale != nil {
-		c.listAsVoter(c.stale, false)
-	}
-	c.stale = n
 }
 
 func (c *cluster) where(keep func(*node) bool) []*node {

@@ -70,7 +70,7 @@ func (c *cluster) ghost() {
 		})
 	}
 	c.must(c.operate("member", "remove", old.Name))
-	c.leaveListed(old)
+	c.listAsVoter(old, false)
 	outage.Wait()
 	c.enlist(fresh)
 	c.kill(forgetful)
@@ -98,7 +98,7 @@ func (c *cluster) remove(n *node) {
 	c.fault.Stopped = append(c.fault.Stopped, n.Name)
 	c.must(c.operate("member", "remove", n.Name))
 	n.member = false
-	c.leaveListed(n)
+	c.listAsVoter(n, false)
 }
 
 var backupMark = regexp.MustCompile(`position +(\d+)\s+log hash +(\w+)`)

@@ -159,3 +159,27 @@ func TestLaterBallotsKeepWhatWasChosen(t *testing.T) {
 		}
 	})
 }
+
+// Nodes of 5f1066c make such promises. One disk has the addition of a member in its tail.
+func TestAPromiseThatPassesOverANodeEndsAtAChangeOfMembers(t *testing.T) {
+	view := viewOf(3)
+	add := at(1, 1)
+	add.Members = &wire.MemberChange{Base: view.Version, Members: append(slices.Clone(view.Members), wire.Member{Node: "new"})}
+	for _, before := range []uint64{0, view.Version + 1} {
+		var r Recovery
+		var votes []Vote
+		for n := range 3 {
+			votes = append(votes, Vote{From: reborn(n), Whole: true})
+		}
+		r.Roll = rollOf(votes...)
+		doubting := promised(reborn(0), 10)
+		doubting.Before = before
+		for _, p := range []promise{doubting, promised(reborn(1), 10), promised(reborn(2), 10, add)} {
+			r.Add(p.from, p.Promise)
+		}
+		tail, complete := r.Tail(view, nil, wire.Disks, 10)
+		if len(tail) != 1 || complete != (before == 0) {
+			t.Errorf("with Before at %d, the tail has %d entries, and complete is %t", before, len(tail), complete)
+		}
+	}
+}

@@ -30,9 +30,8 @@ const (
 
 // disk is what a replica knows of its disk.
 type disk struct {
-	whole   bool      // see wire.Vote.Whole
-	guarded bool      // see wire.Vote.Guarded
-	vote    wire.Vote // as of the last save issued
+	whole bool      // see wire.Vote.Whole
+	vote  wire.Vote // as of the last save issued
 
 	// The last membership change settled, and the last that the disk knows to be.
 	membersAt, membersSaved wire.Slot
@@ -73,7 +72,7 @@ func (r *Replica) save() {
 	save.Entries, progress = r.log.Unsaved()
 	save.Displaced = r.displacedWrites()
 	d.chosenAt = max(d.chosenAt, r.chosenToRemember(save.Entries))
-	if vote := (wire.Vote{Promised: r.lead.Ballot, Whole: d.whole, Released: d.membersAt, Chosen: d.chosenAt, Guarded: d.guarded}); vote != d.vote {
+	if vote := (wire.Vote{Promised: r.lead.Ballot, Whole: d.whole, Released: d.membersAt, Chosen: d.chosenAt}); vote != d.vote {
 		d.vote, save.Vote = vote, &vote
 	}
 	if d.founded || (r.settled.slot > d.issued && d.checkpoints.due(r.awake, checkpointInterval)) {

@@ -19,8 +19,8 @@ import (
 // the cluster file. While either gives a voter cause for doubt, it takes no part in a restart, and
 // says so in its reports. `perch recover` can still go on, in a new era.
 //
-// A file also goes stale, and lists a voter that was removed. Where some good disk would know of it
-// had that name returned, the restart passes over it: see roster/growth.go.
+// That holds for a name that the disk knows to have been removed, too. Mostly the file is just stale,
+// but it looks the same if the name has returned and the cluster has grown further.
 
 // mayBeOutgrown reports whether the cluster may have voters that this node does not know of.
 func (r *Replica) mayBeOutgrown() bool {
@@ -80,33 +80,10 @@ func (r *Replica) callNewcomers() {
 
 // awaitedNewcomers returns the newcomers that keep this node out of a restart.
 func (r *Replica) awaitedNewcomers() (names []string) {
-	unheard := r.unheardNewcomers()
-	if len(unheard) == 0 || r.mayPassOver(unheard) {
-		return nil
-	}
-	for _, node := range unheard {
+	for _, node := range r.unheardNewcomers() {
 		names = append(names, string(node))
 	}
 	return names
-}
-
-// mayPassOver reports whether some voter's promise would tell of it, had these nodes become voters.
-func (r *Replica) mayPassOver(nodes []wire.NodeID) bool {
-	for _, node := range nodes {
-		if p := r.byName[node]; p != nil && !p.silent {
-			return false // It is better to learn what it has.
-		}
-	}
-	return r.disk.guarded && r.chosen.view.CannotHaveGrown(r.cfg.FileVoters, r.chosen.hasRemoved)
-}
-
-// judgedBefore returns a promise's wire.Promise.Before. Another voter's promise may bring the
-// addition of a node that this one has passed over.
-func (r *Replica) judgedBefore() uint64 {
-	if !r.votesInRestart() || len(r.unheardNewcomers()) == 0 {
-		return 0
-	}
-	return r.chosen.view.Version + 1
 }
 
 func (r *Replica) votesInRestart() bool {

@@ -6,17 +6,16 @@ import (
 	"github.com/perchdb/perch/internal/wire"
 )
 
-// A cluster that restarts from its disks may find a silent voter in its cluster file that those disks
-// know to have been removed. Mostly the file is just stale. But the disks look the same if that name
-// has returned, and the cluster has grown behind their backs:
+// Old disks and old cluster files may be all that a restart has to go by:
 //
-//	a  b   are back on copies from when the voters were a, b and c, and x had been removed
+//	a  b   are back on copies from when the voters were a, b and c
 //	c      has a good disk, but has been down since then
-//	x  e   were added and promoted meanwhile, and have the latest writes
+//	d  e   were added and promoted meanwhile, and have the latest writes
 //
-// So the cluster is not allowed to grow that far while c is down (R15). Uninformed is the rule for
-// changes, and CannotHaveGrown is what a restart may conclude from it (R14). The tests beside
-// this file try both on every history of a small cluster.
+// So the cluster is not allowed to grow that far while c is down (R15). It must be removed first.
+//
+// Nodes of 5f1066c, which are still peers, rely on that to restart beside a removed voter in their
+// files. The tests beside this file try their rule and this one on every history of a small cluster.
 
 // Tenure says since when a member has been one, and since when it has voted. Either slot may
 // be later than the truth. Both are zero for a founder.
@@ -75,27 +74,6 @@ func (t Tenures) Uninformed(before, after []wire.NodeID, saved func(wire.NodeID)
 		return uninformed
 	}
 	return behind
-}
-
-// CannotHaveGrown reports whether a restart that hears all of the view's voters may pass over the
-// rest of the cluster file's. That holds for one kind of file: it has all of those voters, and one
-// more that wasRemoved. Any other file may show a change that the disks have missed:
-//
-//	a new name         may have become a voter
-//	a missing voter    may have been removed while it was down, and so knows of nothing
-//	two removed names  may both have returned, and outnumber the old disks that are left
-func (v *View) CannotHaveGrown(file []wire.NodeID, wasRemoved func(wire.NodeID) bool) bool {
-	others := slices.DeleteFunc(slices.Clone(file), func(node wire.NodeID) bool {
-		m, _ := v.Member(node)
-		return m.Voter
-	})
-	if known := len(file) - len(others); known < len(v.Voters) {
-		return false
-	}
-	if minority(len(v.Voters)) == 0 {
-		return false // All of so few disks can be a minority of today's.
-	}
-	return len(others) == 1 && wasRemoved(others[0])
 }
 
 func minority(voters int) int { return (voters - 1) / 2 }

@@ -137,6 +137,27 @@ func (h history) exploreStops(voters []wire.NodeID, steps int, visit func(histor
 	}
 }
 
+// passesOver reports whether a node of 5f1066c that hears all of the view's voters restarts without the
+// rest of the cluster file's. That holds for one kind of file: it has all of those voters, and one
+// more that wasRemoved. Any other file may show a change that the disks have missed:
+//
+//	a new name         may have become a voter
+//	a missing voter    may have been removed while it was down, and so knows of nothing
+//	two removed names  may both have returned, and outnumber the old disks that are left
+func passesOver(v *View, file []wire.NodeID, wasRemoved func(wire.NodeID) bool) bool {
+	others := slices.DeleteFunc(slices.Clone(file), func(node wire.NodeID) bool {
+		m, _ := v.Member(node)
+		return m.Voter
+	})
+	if known := len(file) - len(others); known < len(v.Voters) {
+		return false
+	}
+	if minority(len(v.Voters)) == 0 {
+		return false // All of so few disks can be a minority of today's.
+	}
+	return len(others) == 1 && wasRemoved(others[0])
+}
+
 // checkRestart has the voters of an earlier view restart, with no disk that holds a later change, and with
 // each kind of cluster file. They must not pass over the file's other voters, if a minority of old disks is enough for that.
 func (h history) checkRestart(t *testing.T, slot wire.Slot) (hidden bool) {
@@ -168,7 +189,7 @@ func (h history) checkRestart(t *testing.T, slot wire.Slot) (hidden bool) {
 		})
 	}
 	check := func(file []wire.NodeID) {
-		if old.CannotHaveGrown(file, wasRemoved) {
+		if passesOver(old, file, wasRemoved) {
 			t.Fatalf("%s: the voters %v restart with the file %v, but today's are %v", h.story, VotersOf(old.Members), file, today)
 		}
 	}
@@ -217,33 +238,6 @@ func TestNoRestartPassesOverAVoterOfToday(t *testing.T) {
 				})
 				t.Logf("%d histories, and %d restarts in which no disk shows the growth", histories, hidden)
 			})
-		}
-	}
-}
-
-// Each letter is a node, and those from x on are known to have been removed.
-func TestWhichFilesARestartPassesOver(t *testing.T) {
-	for _, c := range []struct {
-		voters int
-		file   string
-		want   bool
-	}{
-		{1, "ax", false},
-		{3, "abcx", true},
-		{3, "abcd", false},
-		{3, "abx", false},
-		{3, "abcdx", false},
-		{3, "abcxy", false},
-		{5, "abcdex", true},
-		{5, "abcdexy", false},
-	} {
-		var file []wire.NodeID
-		for _, letter := range c.file {
-			file = append(file, wire.NodeID(letter))
-		}
-		wasRemoved := func(node wire.NodeID) bool { return node >= "x" }
-		if got := founded(c.voters, 0).view().CannotHaveGrown(file, wasRemoved); got != c.want {
-			t.Errorf("%d voters with the file %s: got %t", c.voters, c.file, got)
 		}
 	}
 }

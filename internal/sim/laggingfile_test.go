@@ -96,3 +96,29 @@ func TestR14OldDisksOfRemovedVotersWait(t *testing.T) {
 		})
 	}
 }
+
+// The files have the three voters of the old disks, and one that those know to have been removed. That looks
+// like a file that is merely stale, but the cluster has grown to five, and two disks of those are old.
+func TestR14OldDisksWaitForANameThatTheyTakeForRemoved(t *testing.T) {
+	for name, replace := range map[string]func(asked, dead, removed *Node){
+		"the_name_has_returned": func(asked, dead, removed *Node) {
+			asked.promoteAgain(removed)
+			asked.bury(dead)
+		},
+		"the_files_are_as_old_as_the_disks": func(asked, dead, _ *Node) {
+			asked.replaceDead(dead)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, even(4, 0, lenient), func(w *World) {
+				first, removed := shrinkToThree(w)
+				listed := w.Nodes()
+				first[2].Crash()
+				w.Run(2 * time.Second)
+				putBack := copyDisks(w, first, first[:2])
+				replace(first[0], first[2], removed)
+				growToFive(w, first, listed, putBack)
+			})
+		})
+	}
+}

@@ -52,11 +52,13 @@ func restartAllWithFile(w *World, listed []*Node) {
 func TestR14RestartGoesOnBesideARemovedVoter(t *testing.T) {
 	for name, voters := range map[string]int{"three": 3, "five": 5} {
 		t.Run(name, func(t *testing.T) {
-			scenario(t, even(voters, 0, lenient), func(w *World) {
-				w.cast()
-				first := w.Voters()
-				first[0].replaceDead(first[2])
-				restartAllWithFile(w, w.Nodes())
+			knownbug.Shows(t, "stale-file-holds-up-a-restart", "correct the file", func(t *testing.T) {
+				scenario(t, even(voters, 0, lenient), func(w *World) {
+					w.cast()
+					first := w.Voters()
+					first[0].replaceDead(first[2])
+					restartAllWithFile(w, w.Nodes())
+				})
 			})
 		})
 	}
@@ -95,7 +97,7 @@ func TestR15VoterIsAddedBesideADeadOne(t *testing.T) {
 		w.Run(2 * time.Second)
 		grow(w, []*Node{first[0].enlist()})
 		first[0].bury(first[2])
-		restartAllWithFile(w, w.Nodes())
+		restartAllWithFile(w, w.Voters())
 	})
 }
 
@@ -127,7 +129,7 @@ func mustNotRestart(w *World, first []*Node) {
 	first[0].mustRefuse("k")
 }
 
-// shrinkToThree removes the last of four voters. A restart of the others may pass over its name.
+// shrinkToThree removes the last of four voters.
 func shrinkToThree(w *World) (first []*Node, removed *Node) {
 	w.cast()
 	voters := w.Voters()
@@ -135,21 +137,22 @@ func shrinkToThree(w *World) (first []*Node, removed *Node) {
 	return voters[:3], voters[3]
 }
 
-// Three voters grow to five while one is down, and the operator removes it when told to. It comes
-// back with a good disk, and the two others with old ones.
+// Three voters grow to five while one is down, and no file is told. The operator removes that voter when
+// told to, and empties its folder. It comes back, and the two others do so with old disks.
 func TestR15ClusterDoesNotGrowBehindAVotersBack(t *testing.T) {
-	scenario(t, even(4, 0, lenient), func(w *World) {
-		first, returned := shrinkToThree(w)
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		w.cast()
+		first := w.Voters()
 		asked, down := first[0], first[2]
 		down.Crash()
 		w.Run(2 * time.Second)
 		putBack := copyDisks(w, first, first[:2])
-		asked.promoteAgain(returned)
 		for len(w.Voters()) < 5 {
 			added := asked.enlist()
 			err := asked.Promote(added).Wait()
 			if errors.Is(err, replica.ErrTryAgain) && strings.Contains(err.Error(), down.String()) {
 				asked.RemoveMember(down).Must()
+				down.SwapDisk(&Disk{})
 				w.Run(time.Second)
 				asked.Promote(added).Must()
 			}
@@ -157,12 +160,15 @@ func TestR15ClusterDoesNotGrowBehindAVotersBack(t *testing.T) {
 		}
 		asked.set("k", "new")
 		putBack()
+		for _, n := range first {
+			n.File = FileOf(first, nil)
+		}
 		mustNotRestart(w, first)
 	})
 }
 
 // The one good disk has the new members only in the tail of its log, and its own file is too old to cause any doubt.
-func TestR14PromiseThatPassesOverANodeEndsAtItsAddition(t *testing.T) {
+func TestR14OldDisksWaitBesideATailWithNewMembers(t *testing.T) {
 	scenario(t, even(4, 0, lenient), func(w *World) {
 		first, returned := shrinkToThree(w)
 		down := first[2]
@@ -180,16 +186,13 @@ func TestR14PromiseThatPassesOverANodeEndsAtItsAddition(t *testing.T) {
 }
 
 // An earlier release let a cluster grow while a voter was down. This one does not, so the third old disk stands for that voter's.
-func TestR14DisksOfAnEarlierReleasePassOverNobody(t *testing.T) {
+func TestR14OldDisksWaitAfterGrowthUnderAnEarlierRelease(t *testing.T) {
 	scenario(t, even(4, 0, lenient), func(w *World) {
 		first, returned := shrinkToThree(w)
 		putBack := copyDisks(w, first, first)
 		bringBack(first[0], returned)
 		grow(w, []*Node{returned, first[0].enlist()})
 		putBack()
-		for _, n := range first {
-			n.disk.vote.Guarded = false
-		}
 		mustNotRestart(w, first)
 	})
 }
