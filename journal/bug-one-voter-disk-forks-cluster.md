@@ -25,9 +25,23 @@ So can a founder that restarts with the file of another attempt, as seed 183 of 
 **Second reading.** Every new voter was empty before it was added. Late or repeated reports from those days made an old disk take the new voters for empty, and it restarted alone and forked the log.
 A voter now believes such a word only once the node has answered a renewal from its present process (`TestR14LateWordOfAnEmptyNewcomerDoesNotCount`, with a mutant).
 
-No case was found in which the rule for ignoring the file is unsafe. The stated cost is real, though. If a voter was replaced under a new name and one voter's file still lists the old one, a restart of the majority waits until that file is corrected.
+That reading found no case in which the rule for ignoring the file is unsafe, but the fourth did. The stated cost is real, though. If a voter was replaced under a new name and one voter's file still lists the old one, a restart of the majority waits until that file is corrected.
 The simulated operator restarted any node that asked for a correction, which could hide a node that asks wrongly. It now leaves a node alone whose file was right.
 
 **Third reading.** Those answers were not held to one instant, as the roll's are. Four new voters lost their disks in turn, and the old disk heard each while it was empty, and then only late copies of that.
 It restarted alone and forked the log in 4 seeds of 4, though no more than two disks of five were ever bad. Now each new voter must answer a renewal that was sent after the last of their processes,
 or of the voters', was first heard (`TestR14NewcomersThatAreEmptyInTurnDoNotCount`, mutant `R14/newcomers_at_one_instant`). Where the file has such voters, that costs a restart up to a beat and a round trip.
+
+**Fourth reading.** A voter decided once, by the voters on its own disk, that its file could be ignored. Its promise then also counted past a change of members in another disk's tail. That forked the log with true files, in 4 seeds of 4:
+
+1. The voters were a, b, c and d. While d was down, x was promoted. Then c went down with that in its log, and did not know that it was chosen.
+2. The others promoted e and removed x, whose folder was emptied.
+3. a and b came back on disks from before step 1, beside c, d and the empty x, and out of e's reach. That is two old disks of five.
+
+With four voters, hiding a change takes three of the file's five, so all ignored the silent e. With x a voter it takes only two, and nobody judged again. One old disk of three did the same, if x had an old disk too.
+
+The promise of a voter that ignores its file now counts only up to the next change of members, and it judges again once that is chosen (`TestR14AFileIsJudgedAgainAfterAChangeInTheTail`, mutant `R14/passing_over_is_for_one_view`).
+At first that stalled a restart for good if the change removed a voter, which then never promised again. Only the promises of those that still vote now count for this (`TestR14RestartGoesOnPastARemovalInTheTail`, with a mutant).
+That is enough, since any majority that has forgotten a change has a whole disk among it, and that voter judges.
+
+It costs such a restart another round of promises, and may make it wait for a stale file that it would have ignored. No format changed. Voters of 5f1066c keep the fault until they are upgraded.

@@ -44,11 +44,11 @@ It could forbid a replaced name to vote again, but the guide allows that, and in
 
 ## What is left of the third attempt
 
-Nodes of 5f1066c are still peers, and still pass over such a name until they are upgraded. So the two guards that they rely on stay, and can go with the next change of the peer format.
+Nodes of 5f1066c are still peers, and still pass over such a name until they are upgraded. So the two guards that they rely on stay.
 
 - A voter whose disk lacks the addition of another may miss one promotion at most. More of the voters that it knows must have that addition than could have old disks, also after any removal (`roster/growth.go`).
   That also stops one fork with files that were never told of any growth: see `TestR15ClusterDoesNotGrowBehindAVotersBack`.
-- A promise that passes over a name counts only up to the next change of members (`paxos.TestAPromiseThatPassesOverANodeEndsAtAChangeOfMembers`).
+- A promise that passes over a name counts only up to the next change of members (`paxos.TestAPromiseThatPassesOverANodeEndsAtAChangeOfMembers`). That has since mended [another fork](bug-one-voter-disk-forks-cluster.md).
 
 **Cost.** While a voter is down, a second new node cannot be promoted until that voter is running or removed. Nor can the first, if the leader has not heard that voter since the leader started, and the members have ever changed.
 A running voter cannot be removed if that leaves a bare majority beside such a voter. A dead voter can always be removed. The undoing changed no format.

@@ -160,7 +160,7 @@ func TestLaterBallotsKeepWhatWasChosen(t *testing.T) {
 	})
 }
 
-// Nodes of 5f1066c make such promises. One disk has the addition of a member in its tail.
+// One disk has the addition of a member in its tail.
 func TestAPromiseThatPassesOverANodeEndsAtAChangeOfMembers(t *testing.T) {
 	view := viewOf(3)
 	add := at(1, 1)

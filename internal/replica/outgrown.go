@@ -46,8 +46,9 @@ func (r *Replica) isOutOfReach(known wire.Slot) bool {
 // That takes a majority of the known voters to have accepted the change and forgotten it. If
 // those would be most of the file's voters too, it is beyond any promise, and far more likely
 // that the file still lists a voter that was removed.
-func (r *Replica) newcomers() (nodes []wire.NodeID) {
-	if !r.life.fromDisk || r.life.joined {
+func (r *Replica) newcomers() []wire.NodeID {
+	unknown := r.unknownVoters()
+	if len(unknown) == 0 {
 		return nil
 	}
 	view, file := r.chosen.view, r.cfg.FileVoters
@@ -60,12 +61,30 @@ func (r *Replica) newcomers() (nodes []wire.NodeID) {
 	if 2*forgetful > len(file) {
 		return nil
 	}
-	for _, node := range file {
-		if m, _ := view.Member(node); !m.Voter {
+	return unknown
+}
+
+// unknownVoters returns the nodes that the cluster file calls voters and a disk that may be old does not.
+func (r *Replica) unknownVoters() (nodes []wire.NodeID) {
+	if !r.life.fromDisk || r.life.joined {
+		return nil
+	}
+	for _, node := range r.cfg.FileVoters {
+		if m, _ := r.chosen.view.Member(node); !m.Voter {
 			nodes = append(nodes, node)
 		}
 	}
 	return nodes
+}
+
+// judgedBefore returns a promise's wire.Promise.Before. That the file may be ignored holds only for the voters that
+// this node knows. Another disk may bring a change, after which fewer of today's voters could hide the next.
+func (r *Replica) judgedBefore() uint64 {
+	ignoresFile := len(r.newcomers()) < len(r.unknownVoters())
+	if !r.votesInRestart() || !ignoresFile {
+		return 0
+	}
+	return r.chosen.view.Version + 1
 }
 
 // callNewcomers has reports sent to the newcomers. Each also gets a renewal, which

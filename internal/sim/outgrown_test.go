@@ -330,3 +330,91 @@ func TestR14RecoveryGoesOnWithoutTheVotersOfAWrongFile(t *testing.T) {
 		w.PerchRecover().Must()
 	})
 }
+
+// The files are true, and have so few voters more than the disks that they cause no doubt. But a good disk has
+// the promotion of a passing voter in its tail. With that voter, a minority of today's could make the next changes.
+func TestR14AFileIsJudgedAgainAfterAChangeInTheTail(t *testing.T) {
+	for name, c := range map[string]struct {
+		voters    int
+		isEmptied bool
+	}{
+		"the_removed_voter_is_emptied":      {4, true},
+		"the_removed_voter_has_an_old_disk": {2, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, even(c.voters, 2, lenient), func(w *World) {
+				w.cast()
+				nodes := w.Nodes()
+				first, passing, added := nodes[:c.voters], nodes[c.voters], nodes[c.voters+1]
+				forgetful, good := first[:c.voters/2], first[c.voters/2:]
+				asked := first[0]
+				for _, n := range good[1:] {
+					n.Crash()
+				}
+				w.Run(2 * time.Second)
+				checkpoints, passingDisk := good[0].CopyDisk(), passing.CopyDisk()
+				putBack := copyDisks(w, w.Others(added), forgetful)
+				asked.Promote(passing).Must()
+				w.Run(2 * time.Second)
+				good[0].forgetWhatWasChosenSince(checkpoints)
+				w.Run(3 * time.Second)
+				grow(w, []*Node{added})
+				expel(asked, passing)
+				asked.set("k", "newer")
+
+				putBack()
+				if c.isEmptied {
+					passingDisk = &Disk{}
+				}
+				passing.halted = false
+				passing.restartOn(passingDisk)
+				for _, n := range first {
+					n.Start()
+				}
+				w.Run(10 * time.Second)
+				asked.mustRefuse("k")
+				asked.mustSay("waits for " + added.String())
+				w.Links().Mend()
+				w.awaitServing(asked)
+				asked.get("k")
+			})
+		})
+	}
+}
+
+// All disks are good, and a removal is only in their tails. The files list a spare, and are ignored at first, so each voter
+// must promise again once the removal is chosen. The removed node is not heard to do so.
+func TestR14RestartGoesOnPastARemovalInTheTail(t *testing.T) {
+	for name, index := range map[string]int{"of_a_voter": 3, "of_a_reader": 4} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, even(4, 1, lenient), func(w *World) {
+				w.cast()
+				members := slices.Clone(w.Nodes())
+				asked, removed := members[0], members[index]
+				file := FileOf(append(w.Voters(), w.NewNode(asked.Region)), nil)
+				var checkpoints []*Disk
+				for _, n := range members {
+					checkpoints = append(checkpoints, n.CopyDisk())
+				}
+				expel(asked, removed)
+				asked.set("k", "new")
+				for i, n := range members {
+					n.forgetWhatWasChosenSince(checkpoints[i])
+					n.File = file
+				}
+				w.Run(500 * ms)
+				stop := w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
+					promise, ok := m.Body.(*wire.Promise)
+					return ok && m.From.Node == removed.Name && promise.Before == 0, 0
+				})
+				defer stop()
+				removed.halted = false
+				for _, n := range members {
+					n.Start()
+				}
+				w.awaitServing(members[:3]...)
+				asked.get("k")
+			})
+		})
+	}
+}

@@ -282,7 +282,7 @@ type Promise struct {
 
 	// Before, unless it is zero, says that the sender has passed over silent voters in its cluster file.
 	// That was judged by the members that it knew, so a restart counts this promise only for the slots
-	// whose version of the membership is lower (R14). Only nodes of 5f1066c send it.
+	// whose version of the membership is lower (R14).
 	Before uint64
 }
 

@@ -5,10 +5,13 @@ func init() {
 	const model = "roster.TestNoRestartPassesOverAVoterOfToday"
 	table = append(table, []mutant{
 		{"R14/removed_name_is_awaited", "sim.TestR14OldDisksWaitForANameThatTheyTakeForRemoved", fork, []patch{
-			{"replica.Replica.newcomers", `!m.Voter`, `!m.Voter && !r.chosen.hasRemoved(node)`},
+			{"replica.Replica.unknownVoters", `!m.Voter`, `!m.Voter && !r.chosen.hasRemoved(node)`},
 		}},
-		{"R14/passing_over_is_for_one_view", "paxos.TestAPromiseThatPassesOverANodeEndsAtAChangeOfMembers", unitTest, []patch{
-			{"paxos.Recovery.Tail", `isOutdated(usable, view)`, `false`},
+		{"R14/passing_over_is_for_one_view", "sim.TestR14AFileIsJudgedAgainAfterAChangeInTheTail", fork, []patch{
+			{"paxos.Recovery.Tail", `isOutdated(r.promises, view)`, `false`},
+		}},
+		{"R14/removed_voter_need_not_promise_again", "sim.TestR14RestartGoesOnPastARemovalInTheTail", noProgress, []patch{
+			{"paxos.isOutdated", `m.Voter && `, `(m.Voter || true) && `},
 		}},
 		{"R15/voters_know_of_growth", "sim.TestR15ClusterDoesNotGrowBehindAVotersBack", fork, []patch{
 			{"replica.Replica.checkInformed", `len(uninformed) == 0`, `len(uninformed) >= 0`},
