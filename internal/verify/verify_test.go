@@ -259,9 +259,17 @@ func TestDiskFaultsLeaveADifferentDisk(t *testing.T) {
 			continue
 		}
 		f := startFake(t, "")
-		b := &blow{nemesis: &nemesis{cluster: f, second: 1, perch: func(...string) error { return nil }}, fault: kind, random: rand.New(rand.NewPCG(1, 0)), target: "a"}
+		voted := make(chan struct{})
+		perch := func(...string) error {
+			<-voted // A replacement runs in the background, and would empty the folder during the vote.
+			return nil
+		}
+		b := &blow{nemesis: &nemesis{cluster: f, second: 1, perch: perch}, fault: kind, random: rand.New(rand.NewPCG(1, 0)), target: "a"}
 		wal := filepath.Join(f.DataDir("a"), "wal")
-		beginErr, writeErr, endErr := b.begin(b), appendFile(wal, []byte("voted\n")), b.end(b)
+		beginErr := b.begin(b)
+		writeErr := appendFile(wal, []byte("voted\n"))
+		close(voted)
+		endErr := b.end(b)
 		content, err := os.ReadFile(wal)
 		intact := bytes.HasPrefix(content, []byte("started\n")) && bytes.Contains(content, []byte("started\nvoted\n"))
 		if beginErr != nil || writeErr != nil || endErr != nil || err != nil || intact {
