@@ -88,8 +88,7 @@ func freeAddress(t *testing.T) string {
 			continue
 		}
 		t.Cleanup(func() { _ = reservation.Close() })
-		if l, err := net.Listen("tcp", address); err == nil {
-			check(t, l.Close())
+		if devcluster.CheckPort(address) == nil {
 			return address
 		}
 	}

@@ -174,16 +174,28 @@ func (r *reservation) takeFree(nodes []config.Node) (err error) {
 func checkPorts(nodes []config.Node) error {
 	for _, n := range nodes {
 		for _, address := range n.Addresses() {
-			l, err := net.Listen("tcp", address)
-			if err == nil {
-				err = l.Close()
-			}
-			if err != nil {
+			if err := CheckPort(address); err != nil {
 				return errPortTaken(n, err)
 			}
 		}
 	}
 	return nil
+}
+
+// CheckPort returns nil if a node could listen on an address.
+func CheckPort(address string) error {
+	l, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	// A child that is being started has a copy of the socket until it runs its program.
+	// So to close ours is not enough to free the port.
+	if socket, err := l.(*net.TCPListener).SyscallConn(); err == nil {
+		_ = socket.Control(func(fd uintptr) {
+			_ = syscall.Shutdown(int(fd), syscall.SHUT_RDWR) // Only Linux does this for a listener.
+		})
+	}
+	return l.Close()
 }
 
 func errPortTaken(n config.Node, cause error) error {

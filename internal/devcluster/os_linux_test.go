@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strconv"
@@ -9,7 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/perchdb/perch/internal/config"
 )
 
 func TestSlowSync(t *testing.T) {
@@ -52,6 +56,30 @@ func TestStarve(t *testing.T) {
 	if healed := cores(); starved != 1 || healed != before {
 		t.Errorf("use-1 had %d cores, then %d, then %d", before, starved, healed)
 	}
+}
+
+func TestAPortIsFreeAfterItsCheckWhileProcessesStart(t *testing.T) {
+	nodes := make([]config.Node, 1)
+	var ports reservation
+	must(t, ports.takeFree(nodes))
+	defer ports.release()
+	var starters errgroup.Group
+	for range 4 {
+		starters.Go(func() error {
+			for range 25 {
+				if err := exec.Command("true").Run(); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	started := make(chan error, 1)
+	go func() { started <- starters.Wait() }()
+	for len(started) == 0 {
+		must(t, CheckPort(nodes[0].Client))
+	}
+	must(t, <-started)
 }
 
 // BenchmarkSync shows what the fsync trap costs while it delays nothing.

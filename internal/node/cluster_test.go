@@ -171,6 +171,9 @@ func TestServeRefusesMistakes(t *testing.T) {
 		t.Fatal("the data folder was made before the ports were bound")
 	}
 
+	// A process that another test is starting may still have a copy of the squatter's socket.
+	c.file.Nodes[0].Admin = freeAddress()
+	c.writeFile()
 	c.start("a")
 	c.await(running, "a")
 	c.terminate("a")

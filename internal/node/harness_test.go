@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,6 +19,7 @@ import (
 
 	"github.com/perchdb/perch/internal/admin"
 	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/devcluster"
 )
 
 // patience is only there to end a test that hangs.
@@ -102,7 +102,7 @@ func freeAddress() string {
 	lastPort.CompareAndSwap(0, 16_500+rand.Int32N(13_500))
 	for {
 		address := fmt.Sprint("127.0.0.1:", lastPort.Add(1))
-		if l, err := net.Listen("tcp", address); err == nil && l.Close() == nil {
+		if devcluster.CheckPort(address) == nil {
 			return address
 		}
 	}
