@@ -12,10 +12,19 @@ import (
 	"github.com/perchdb/perch/internal/replica"
 )
 
+// withThreeVotersToo also plays a script on clusters like those of the stock clients' tests, in which
+// one faulty voter leaves a bare majority.
+func withThreeVotersToo(t *testing.T, name string, script func(*trial) Figures) {
+	onEachGeography(t, name, script)
+	t.Run(name+"/three_voters", func(t *testing.T) {
+		runTrials(t, Options{Geography: "kestrel", Voters: 3, Readers: 2}, script)
+	})
+}
+
 // The stock clients' tests demand this on real processes, where a busy machine can blur it.
 // A node's clients have gone before it leaves, so its own reads count only until then.
 func TestNoReadFailsWhileANodeStopsAndReturns(t *testing.T) {
-	onEachGeography(t, "in_turn", func(c *trial) (worst Figures) {
+	withThreeVotersToo(t, "in_turn", func(c *trial) (worst Figures) {
 		for _, n := range []*Node{c.leader, c.aResponder()} {
 			from := c.Now()
 			n.Leave()
@@ -37,20 +46,22 @@ func TestNoReadFailsWhileANodeStopsAndReturns(t *testing.T) {
 }
 
 func TestNoReadFailsInAShortFreeze(t *testing.T) {
-	onEachGeography(t, "3s", func(c *trial) Figures {
-		frozen := c.aResponder()
-		from := c.Now() - 300*ms // for those in flight
-		frozen.Pause()
-		c.Run(3 * time.Second)
-		frozen.Wake()
-		c.Run(4 * time.Second)
-		c.load.Stop()
-		f := c.load.Measure(from, c.Now(), c.Nodes()...)
-		if f.Refused > 0 {
-			c.Failf("no progress: reads failed: %v", f)
-		}
-		return f
-	})
+	withThreeVotersToo(t, "responder", func(c *trial) Figures { return c.freezeFailsNoRead(c.aResponder()) })
+	withThreeVotersToo(t, "leader", func(c *trial) Figures { return c.freezeFailsNoRead(c.leader) })
+}
+
+func (c *trial) freezeFailsNoRead(frozen *Node) Figures {
+	from := c.Now() - 300*ms // for those in flight
+	frozen.Pause()
+	c.Run(3 * time.Second)
+	frozen.Wake()
+	c.Run(4 * time.Second)
+	c.load.Stop()
+	f := c.load.Measure(from, c.Now(), c.Nodes()...)
+	if f.Refused > 0 {
+		c.Failf("no progress: reads failed: %v", f)
+	}
+	return f
 }
 
 // The first thing that the loop takes after a freeze is a client's command, and not a peer's message.
