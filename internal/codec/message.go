@@ -192,6 +192,7 @@ func packGrant(g *wire.Grant) *pb.Grant {
 		ClaimMiddle: int64(g.Claim.Middle), ClaimError: int64(g.Claim.Error), Relies: g.Relies,
 		OutcomeSlot: uint64(g.Outcome.Slot), OutcomeLog: g.Outcome.Log, OutcomeResult: g.Outcome.Result,
 		ReaderGap: int64(g.ReaderGap), Members: g.Members, Source: string(g.Source),
+		AuditSlot: uint64(g.Audit.Slot), AuditLog: g.Audit.Log, AuditResult: g.Audit.Result,
 	}
 }
 
@@ -202,6 +203,7 @@ func unpackGrant(p *pb.Grant) *wire.Grant {
 		Claim: wire.Interval{Middle: time.Duration(p.ClaimMiddle), Error: time.Duration(p.ClaimError)}, Relies: p.Relies,
 		Outcome:   wire.Outcome{Slot: wire.Slot(p.OutcomeSlot), Log: p.OutcomeLog, Result: p.OutcomeResult},
 		ReaderGap: time.Duration(p.ReaderGap), Members: p.Members, Source: wire.NodeID(p.Source),
+		Audit: wire.Outcome{Slot: wire.Slot(p.AuditSlot), Log: p.AuditLog, Result: p.AuditResult},
 	}
 }
 

@@ -133,7 +133,7 @@ func (d *disk) saveLog(batch []*replica.Save) error {
 		if s.Checkpoint == nil {
 			continue
 		}
-		d.state.add(&replica.Save{Checkpoint: s.Checkpoint, Mutations: s.Mutations}, weighState(s))
+		d.state.add(&replica.Save{Checkpoint: s.Checkpoint, Mutations: s.Mutations, Audit: s.Audit}, weighState(s))
 		if !d.hasState { // it may be the one that founds the cluster
 			d.state.pending.Wait()
 			d.hasState = true

@@ -2,6 +2,8 @@ package node_test
 
 import (
 	"bytes"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,8 +14,9 @@ import (
 )
 
 // applyAlone stands for any fault that gives one node another result from the same log. The
-// stopped node's state gets one write more than the others', and its log is not touched.
-func (c *cluster) applyAlone(name, command string) {
+// stopped node's state gets one write more than the others', and its log is not touched. Only the
+// changes to the given spaces are kept.
+func (c *cluster) applyAlone(name, command string, spaces ...replica.Space) {
 	s, err := store.Open(c.path(name), store.Options{Cluster: c.file.Name, Node: name, Memory: 64 << 20})
 	c.check(err)
 	checkpoint := s.Boot().Checkpoint
@@ -22,14 +25,15 @@ func (c *cluster) applyAlone(name, command string) {
 	op := kv.NewMachine(s).Parse(encoded)
 	op.Order(checkpoint.Slot)
 	op.Run(false)
-	c.check(s.SaveState([]*replica.Save{{Checkpoint: checkpoint, Mutations: op.Settle(nil)}}))
+	kept := slices.DeleteFunc(op.Settle(nil), func(m replica.Mutation) bool { return !slices.Contains(spaces, m.Space) })
+	c.check(s.SaveState([]*replica.Save{{Checkpoint: checkpoint, Mutations: kept}}))
 	c.check(s.Close())
 }
 
 // The first release could fork a cluster for good. The upgrade must find that.
 func TestNodeThatHadForkedSetsItsDataAside(t *testing.T) {
 	c := firstReleaseCluster(t)
-	c.applyAlone("c", "SET gold stolen")
+	c.applyAlone("c", "SET gold stolen", replica.Data, replica.Records)
 	c.start(c.names()...)
 	c.await(setAside(1), "c")
 	c.await(setAside(0), "a", "b")
@@ -43,4 +47,17 @@ func TestNodeThatHadForkedSetsItsDataAside(t *testing.T) {
 		t.Error("the metrics do not show the fork")
 	}
 	c.restoredFrom(c.path("c/damaged")).expect("solo", "stolen", "GET", "gold")
+}
+
+// Whichever voter the empty one copies, its audit shows the difference before any write meets the value.
+func TestAuditFindsAValueAlteredWithoutATrace(t *testing.T) {
+	c := firstReleaseCluster(t)
+	c.applyAlone("c", "SET gold 500", replica.Data)
+	c.start(c.names()...)
+	c.await(ready, c.names()...)
+	c.kill("b")
+	c.check(os.RemoveAll(c.path("b")))
+	c.start("b")
+	c.eventually("a and c differ", func() bool { return strings.Contains(c.log("a"), "a peer stores other keys or values") })
+	c.await(setAside(0), c.names()...)
 }

@@ -101,12 +101,15 @@ func (r *Replica) doChores() {
 
 // proposeChore awaits no answer. Otherwise a tick that met a takeover would count as an
 // overdue write, and an idle node would refuse the next burst from its clients.
-func (r *Replica) proposeChore(command []byte) {
-	if p := r.propose(wire.Write{Command: command}, writeTimeout, func([]byte, error) {}); p != nil {
-		p.done = nil
-		p.chore = true
-		r.origin.choreBytes += p.write.Size()
+func (r *Replica) proposeChore(command []byte) (isTaken bool) {
+	p := r.propose(wire.Write{Command: command}, writeTimeout, func([]byte, error) {})
+	if p == nil {
+		return false
 	}
+	p.done = nil
+	p.chore = true
+	r.origin.choreBytes += p.write.Size()
+	return true
 }
 
 // LeastTokenMemory returns the smallest Config.TokenMemory among the members that this node

@@ -52,6 +52,7 @@ type disk struct {
 	saved       wire.Slot  // of the last one done
 	founded     bool       // the first checkpoint of a cluster, or of an era, is yet to be issued
 	founding    bool       // that of a cluster is not yet on disk
+	audit       bool       // one is due at the last slot settled: see beginAudit
 	checkpoints timer
 }
 
@@ -75,9 +76,11 @@ func (r *Replica) save() {
 	if vote := (wire.Vote{Promised: r.lead.Ballot, Whole: d.whole, Released: d.membersAt, Chosen: d.chosenAt}); vote != d.vote {
 		d.vote, save.Vote = vote, &vote
 	}
-	if d.founded || (r.settled.slot > d.issued && d.checkpoints.due(r.awake, checkpointInterval)) {
+	if d.founded || d.audit || (r.settled.slot > d.issued && d.checkpoints.due(r.awake, checkpointInterval)) {
 		save.Checkpoint, save.Mutations = r.settled.checkpoint(r.cluster, r.lead.Ballot), d.mutations
 		d.issued, d.founded = r.settled.slot, false
+		save.Audit = d.audit
+		d.audit = false
 		d.mutations = make([]Mutation, 0, len(d.mutations)*5/4) // the next will be about as large
 	}
 	if save.Vote == nil && save.Entries == nil && save.Checkpoint == nil {

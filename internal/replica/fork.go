@@ -27,7 +27,7 @@ import (
 // A node stops only if a running majority of voters agree with each other and differ from it. Any two
 // majorities share a voter, so no majority can be stopped. If nodes differ and no majority agrees,
 // they only say so. A voter that took its state from another adds nothing to that one's word, until
-// its results have been confirmed.
+// an audit has confirmed it: see audit.go.
 
 // ErrForked halts a node that differs from a running majority. It must set its data aside and start empty.
 var ErrForked = errors.New("this node's data has forked from that of a majority of voters")
@@ -47,7 +47,9 @@ type verdict struct {
 	source  wire.NodeID  // of the state that it came of
 	agrees  bool
 
-	hasDiffered bool // in any outcome
+	audit wire.Outcome // the latest that could be compared
+
+	hasDiffered bool // in any outcome or audit
 }
 
 const (
@@ -69,6 +71,8 @@ type results struct {
 	firstDoubted wire.Slot     // at which a voter was first seen to differ
 	doubted      wire.Slot     // the one that is being asked about
 	doubtUntil   time.Duration // on the awake clock
+
+	audits audits
 }
 
 type result struct {
@@ -230,9 +234,7 @@ func (r *Replica) compareOutcomes(from *peer, g *wire.Grant) {
 	v.outcome = g.Outcome
 	v.source = cmp.Or(g.Source, from.Node)
 	v.agrees = g.Outcome == own
-	if v.agrees {
-		r.confirmCopy()
-	} else {
+	if !v.agrees {
 		r.doubt(from)
 	}
 	r.admitClients()
@@ -296,19 +298,6 @@ func (r *Replica) countSources(meets func(*peer) bool) int {
 		sources = append(sources, source)
 		return true
 	})
-}
-
-// confirmCopy lets a state that came by a snapshot count as this node's own, once a majority has
-// reached the same outcome by separate ways. It does so too if all voters agree, since nobody is then
-// outvoted. Otherwise a cluster whose voters were replaced in quick turn would never again have such a majority.
-func (r *Replica) confirmCopy() {
-	if r.settled.source == r.self.Node {
-		return
-	}
-	view := r.chosen.view
-	if r.countSources(r.agrees) >= view.Majority() || r.countVoters(r.agrees) == len(view.Voters) {
-		r.settled.source = r.self.Node
-	}
 }
 
 // isDisputed reports whether a voter has another result than this node, and no majority has this node's. It then

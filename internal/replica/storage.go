@@ -41,6 +41,9 @@ type Save struct {
 	// Mutations bring the data up to Checkpoint, which is nil if there are none.
 	Checkpoint *wire.Checkpoint
 	Mutations  []Mutation
+
+	// Audit asks for a hash of all of Data, as of exactly this Checkpoint: see Config.Audited.
+	Audit bool
 }
 
 // Displaced is a client's write that a forced recovery has pushed out of this node's log. It may

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
+	"hash/fnv"
 	"slices"
 	"time"
 
@@ -116,9 +118,20 @@ type store struct {
 	backup   *Disk // staged by perch restore
 	source   *Node // of the last one
 	fetched  int64 // bytes of all slow ones
+
+	audit audit // the latest
 }
 
-const slowSnapshot = 64 << 20
+type audit struct {
+	slot   wire.Slot
+	hash   uint64
+	doneAt time.Duration
+}
+
+const (
+	slowSnapshot = 64 << 20
+	auditTime    = 200 * time.Millisecond
+)
 
 func newStore(p *process) *store {
 	return &store{State: p.node.disk.state(), process: p, disk: p.node.disk}
@@ -152,8 +165,28 @@ func (s *store) finish(through uint64) {
 	for ; len(s.queue) > 0 && s.queue[0].ID <= through; s.queue = s.queue[1:] {
 		s.write(s.queue[0])
 		s.Apply(s.queue[0].Mutations)
+		if s.queue[0].Audit {
+			s.startAudit()
+		}
 	}
 	s.process.replica.Saved(through)
+}
+
+func (s *store) startAudit() {
+	hasher := fnv.New64a()
+	s.Scan(replica.Data, nil, nil, func(key, value []byte) bool {
+		_, _ = fmt.Fprintf(hasher, "%d %d %s%s", len(key), len(value), key, value)
+		return true
+	})
+	s.audit = audit{s.disk.checkpointSlot(), hasher.Sum64(), s.process.world.now + auditTime}
+}
+
+// audited is a replica.Config's Audited.
+func (s *store) audited() (wire.Slot, uint64) {
+	if s.process.world.now < s.audit.doneAt {
+		return 0, 0
+	}
+	return s.audit.slot, s.audit.hash
 }
 
 // write puts a save on the disk, and holds the replica to its side of the contract.

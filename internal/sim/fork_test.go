@@ -2,13 +2,13 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/perchdb/perch/internal/kv"
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -708,25 +708,94 @@ func TestR21ReadersOfAnOldDiskStopNoVoter(t *testing.T) {
 	})
 }
 
-// The streams are equal and no write has met the altered value, so the copy is confirmed before the difference shows.
+// The streams are equal and no write has met the altered value, so only an audit shows the difference in time.
 func TestR21CopyOfAValueAlteredWithoutATraceStopsNoHealthyVoter(t *testing.T) {
-	knownbug.Shows(t, "no-node-notices-a-fork", "was stopped for nothing", func(t *testing.T) {
-		scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
-			healthy, others := w.cast()
-			altered, rebuilt := others[0], others[1]
-			w.expectFork(altered, rebuilt)
-			altered.tamper("SET gold 500", replica.Data)
-			altered.Start()
-			w.awaitServing(altered)
-			w.Run(3 * time.Second)                               // for it to become a witness
-			stop := withhold(rebuilt, sentBy(anything, healthy)) // so that it turns to the altered voter
-			rebuilt.restartOn(&Disk{})
-			w.Run(3 * time.Second)
-			stop()
-			w.awaitServing(rebuilt)
-			w.Run(tickTime)
-			healthy.Send("INCR gold").Wait()
-			w.Run(2 * tickTime)
-		})
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		healthy, others := w.cast()
+		altered, rebuilt := others[0], others[1]
+		alterWithoutATrace(altered)
+		rebuilt.rebuildFrom(altered)
+		w.Run(tickTime)
+		warned := all(w.Nodes(), differsFromAny)
+		healthy.Send("INCR gold").Wait()
+		w.Run(2 * tickTime)
+		if !warned {
+			w.Failf("wrong answer: the nodes did not say that they differ before a write met the value")
+		}
+		sideWith(healthy)
 	})
+}
+
+// The altered value reaches the voter by way of a reader, which takes part in no audit.
+func TestR21CopyOfAReadersCopyStopsNoHealthyVoter(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		healthy, others := w.cast()
+		altered, rebuilt, reader := others[0], others[1], others[2]
+		alterWithoutATrace(altered)
+		reader.rebuildFrom(altered)
+		w.Run(tickTime)
+		rebuilt.rebuildFrom(reader)
+		w.Run(tickTime)
+		reader.Crash() // Its own fate is not in question.
+		healthy.Send("INCR gold").Wait()
+		w.Run(2 * tickTime)
+		sideWith(healthy)
+	})
+}
+
+// The copy never hears the first audit's result. At the second, slots are settled many at a time.
+func TestR21CopyIsConfirmedUnderLoadByALaterAudit(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, others := w.cast()
+		rebuilt := others[0]
+		var lost wire.Slot
+		alter(rebuilt, func(g *wire.Grant) {
+			if lost = cmp.Or(lost, g.Audit.Slot); g.Audit.Slot == lost {
+				g.Audit = wire.Outcome{}
+			}
+		})
+		rebuilt.restartOn(&Disk{})
+		w.Await("the first audit ends", 20*time.Second, func() bool { return lost != 0 })
+		w.Run(9 * time.Second)
+		for _, n := range w.Nodes() {
+			n.SyncTime = 30 * ms
+		}
+		for range 500 {
+			leader.send("SET", w.unique(), "v")
+			w.Run(3 * ms)
+		}
+		w.Run(tickTime)
+		if source := rebuilt.disk.checkpoint().Source; source != rebuilt.Name {
+			w.Failf("no progress: %s still counts as a copy of %s", rebuilt, source)
+		}
+	})
+}
+
+func alterWithoutATrace(n *Node) {
+	n.world.expectFork()
+	n.tamper("SET gold 500", replica.Data)
+	n.Start()
+	n.world.awaitServing(n)
+	n.world.Run(3 * time.Second) // for it to become a witness
+}
+
+// rebuildFrom empties a node, and has it take its snapshot from a given peer.
+func (n *Node) rebuildFrom(source *Node) {
+	w := n.world
+	stop := withhold(n, sentBy(anything, w.Others(source)...))
+	n.restartOn(&Disk{})
+	w.Run(3 * time.Second)
+	if n.process.store.source != source {
+		w.Failf("the script has missed its case")
+	}
+	stop()
+	w.awaitServing(n)
+}
+
+// sideWith is the operator's choice in a tie.
+func sideWith(healthy *Node) {
+	disk := healthy.CopyDisk()
+	for _, n := range healthy.world.Others(healthy) {
+		n.restartOn(disk.clone())
+	}
 }

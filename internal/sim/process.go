@@ -119,6 +119,7 @@ func newProcess(n *Node) *process {
 		DiskTight:      func() bool { return n.DiskTight },
 		Warming:        func() bool { return n.Warming },
 		Fetched:        p.store.progress,
+		Audited:        p.store.audited,
 		Gate:           p.gate,
 		Reads:          &p.reads,
 		Machine:        watchedMachine{p.machine, n},

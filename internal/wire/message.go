@@ -260,6 +260,9 @@ type Grant struct {
 	Outcome Outcome
 	Source  NodeID
 
+	// Audit is the grantor's latest hash of all its keys and values, or zero (R21).
+	Audit Outcome
+
 	// ReaderGap, unless zero, is how far the holder's wall clock is ahead of some other
 	// reader's. That is more than max_clock_offset allows (R9).
 	ReaderGap time.Duration

@@ -2121,6 +2121,9 @@ type Grant struct {
 	Source        string                 `protobuf:"bytes,27,opt,name=source,proto3" json:"source,omitempty"`
 	ReaderGap     int64                  `protobuf:"zigzag64,20,opt,name=reader_gap,json=readerGap,proto3" json:"reader_gap,omitempty"`
 	Members       uint64                 `protobuf:"varint,21,opt,name=members,proto3" json:"members,omitempty"`
+	AuditSlot     uint64                 `protobuf:"varint,28,opt,name=audit_slot,json=auditSlot,proto3" json:"audit_slot,omitempty"`
+	AuditLog      uint64                 `protobuf:"fixed64,29,opt,name=audit_log,json=auditLog,proto3" json:"audit_log,omitempty"`
+	AuditResult   uint64                 `protobuf:"fixed64,30,opt,name=audit_result,json=auditResult,proto3" json:"audit_result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2256,6 +2259,27 @@ func (x *Grant) GetReaderGap() int64 {
 func (x *Grant) GetMembers() uint64 {
 	if x != nil {
 		return x.Members
+	}
+	return 0
+}
+
+func (x *Grant) GetAuditSlot() uint64 {
+	if x != nil {
+		return x.AuditSlot
+	}
+	return 0
+}
+
+func (x *Grant) GetAuditLog() uint64 {
+	if x != nil {
+		return x.AuditLog
+	}
+	return 0
+}
+
+func (x *Grant) GetAuditResult() uint64 {
+	if x != nil {
+		return x.AuditResult
 	}
 	return 0
 }
@@ -3336,7 +3360,7 @@ const file_perch_proto_rawDesc = "" +
 	"\vclock_bound\x18\n" +
 	" \x01(\x03R\n" +
 	"clockBound\x12\x18\n" +
-	"\acompare\x18\x0e \x01(\x04R\acompare\"\xae\x03\n" +
+	"\acompare\x18\x0e \x01(\x04R\acompare\"\x8d\x04\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x16\n" +
@@ -3356,7 +3380,11 @@ const file_perch_proto_rawDesc = "" +
 	"\x06source\x18\x1b \x01(\tR\x06source\x12\x1d\n" +
 	"\n" +
 	"reader_gap\x18\x14 \x01(\x12R\treaderGap\x12\x18\n" +
-	"\amembers\x18\x15 \x01(\x04R\amembers\"\xce\x01\n" +
+	"\amembers\x18\x15 \x01(\x04R\amembers\x12\x1d\n" +
+	"\n" +
+	"audit_slot\x18\x1c \x01(\x04R\tauditSlot\x12\x1b\n" +
+	"\taudit_log\x18\x1d \x01(\x06R\bauditLog\x12!\n" +
+	"\faudit_result\x18\x1e \x01(\x06R\vauditResult\"\xce\x01\n" +
 	"\aPromise\x12%\n" +
 	"\x06ballot\x18\x01 \x01(\v2\r.perch.BallotR\x06ballot\x12\x14\n" +
 	"\x05flags\x18\x02 \x01(\rR\x05flags\x12\x14\n" +

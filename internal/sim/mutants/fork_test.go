@@ -69,10 +69,22 @@ func init() {
 			{"replica.New", `c.Source == ""`, `false`},
 		}},
 		{"R21/majority_confirms_a_copy", "sim.TestR21ConfirmedCopyCounts", wrongAnswer, []patch{
-			{"replica.Replica.confirmCopy", `r.countSources(r.agrees) >= view.Majority()`, `false`},
+			{"replica.Replica.confirms", `r.countSources(sides) >= view.Majority()`, `false`},
 		}},
 		{"R21/all_voters_confirm_a_copy", "sim.TestR21CopiesCountOnceAllVotersAgree", wrongAnswer, []patch{
-			{"replica.Replica.confirmCopy", `r.countVoters(r.agrees) == len(view.Voters)`, `false`},
+			{"replica.Replica.confirms", `r.countVoters(sides) == len(view.Voters)`, `false`},
+		}},
+		{"R21/copies_are_audited", "sim.TestR21CopyOfAValueAlteredWithoutATraceStopsNoHealthyVoter", fork, []patch{
+			{"replica.Replica.compareAudits", `p.verdict.audit == own`, `true`},
+		}},
+		{"R21/audit_reports_a_difference", "sim.TestR21CopyOfAValueAlteredWithoutATraceStopsNoHealthyVoter", wrongAnswer, []patch{
+			{"replica.Replica.compareAudits", `theirs != own`, `false`},
+		}},
+		{"R21/audits_are_of_one_slot", "sim.TestR21CopyIsConfirmedUnderLoadByALaterAudit", noProgress, []patch{
+			{"replica.Replica.release", `!r.disk.audit`, `true`},
+		}},
+		{"R21/audit_is_repeated", "sim.TestR21CopyIsConfirmedUnderLoadByALaterAudit", noProgress, []patch{
+			{"replica.Replica.askForAudit", `r.awake < a.repeatAt`, `a.asked > 0`},
 		}},
 		{"R21/compared_before_a_lease", "sim.TestR21NodeAnswersNothingBeforeItIsCompared/read", wrongAnswer, []patch{leaseBeforeComparing}},
 		{"R21/compared_before_a_logged_read", "sim.TestR21NodeAnswersNothingBeforeItIsCompared/read_through_the_log", wrongAnswer, []patch{
