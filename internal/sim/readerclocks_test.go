@@ -64,3 +64,46 @@ func TestR9AFreezingVoterSetsNoReadersApart(t *testing.T) {
 		freezing.Steady()
 	})
 }
+
+// Only one voter hears both readers. The others that each hears are off centre its way, within the promise.
+func TestR9ReadersThatHearOtherVotersAreCompared(t *testing.T) {
+	scenario(t, Options{Voters: 5, Readers: 2, RoundTrip: 200 * ms, MaxClockOffset: 50 * ms}, func(w *World) {
+		nodes := w.Nodes()
+		nodes[0].SetWallError(0)
+		fast, slow := nodes[5], nodes[6]
+		fast.SetWallError(46 * ms)
+		slow.SetWallError(-46 * ms)
+		for i := range 2 {
+			nodes[1+i].SetWallError(24 * ms)
+			nodes[3+i].SetWallError(-24 * ms)
+		}
+		withhold(fast, sentBy(anything, nodes[3:5]...))
+		withhold(slow, sentBy(anything, nodes[1:3]...))
+		churn(w, "k", 3*time.Second)
+		mustStamp(w, "k", time.Second)
+		sweep(w, time.Second)
+	})
+}
+
+// The fast voter hears only one other, and drifts away from it. That one hears both, and has the third on its side.
+func TestR9VotersThatHearOtherVotersDoNotBothGoOn(t *testing.T) {
+	scenario(t, Options{Voters: 3, RoundTrip: 200 * ms, MaxClockOffset: 50 * ms}, func(w *World) {
+		leader, others := w.cast()
+		fast, unheard := others[0], others[1]
+		for _, n := range w.Nodes() {
+			n.SetWallError(0)
+		}
+		leader.Pin("", leader.String(), fast.String()).Must()
+		churn(w, "k", 3*time.Second)
+		w.Run(time.Second)
+		withhold(fast, sentBy(anything, unheard))
+		w.Run(time.Second)
+		for ahead := time.Duration(0); ahead < 120*ms; ahead += ms / 2 { // Each stride looks like drift.
+			fast.setWallError(ahead)
+			w.Run(2 * time.Second)
+		}
+		churn(w, "k", 2*time.Second)
+		mustStamp(w, "k", time.Second)
+		sweep(w, time.Second)
+	})
+}

@@ -23,7 +23,7 @@ import (
 // it has not seen its clock step in the last second. The record works that out from the true
 // clocks and the messages, and asks a replica only who the voters are. A read is then excused
 // by as much as the promise is broken, unless none of its keys has had a stamped write, or the
-// two nodes' own exchanges had proved that one of them must give way.
+// exchanges had shown that one of the two nodes must give way.
 //
 // Only random runs keep such a record. A scenario is excused nothing.
 type clockRecord struct {
@@ -34,7 +34,7 @@ type clockRecord struct {
 
 	parser   *kv.Machine
 	stamped  map[uint64]time.Duration // when each key's first stamped write was received, by hash
-	disputes map[[2]*Node][]dispute   // by the node that measured and the voter, oldest first
+	disputes map[[2]*Node][]dispute   // by the node that measured and the other, oldest first
 
 	tallies []tally // left by excuse for checkTallies
 }
@@ -45,8 +45,8 @@ type tally struct {
 	keys  []history.Op // a read of each, without a reply
 }
 
-// A dispute is an unbroken run of exchanges, each of which proved a node's clock too far from
-// that of a voter that said it relied on its own.
+// A dispute is an unbroken run of exchanges, each of which showed a node's clock too far from that of a
+// voter that said it relied on its own. Between two readers, their exchanges with some voter showed it.
 type dispute struct {
 	from, to time.Duration
 	voting   bool // the node that measured was a voter at some point
@@ -54,9 +54,68 @@ type dispute struct {
 
 // clockSeen is what one process has had the chance to learn of its clock.
 type clockSeen struct {
-	last      reading           // when it last handled a renewal or a grant
-	steppedAt time.Duration     // at the earliest
-	agreed    map[*Node]reading // when each voter's clock last seemed close
+	last      reading              // when it last handled a renewal or a grant
+	steppedAt time.Duration        // at the earliest
+	agreed    map[*Node]reading    // when each voter's clock last seemed close
+	windows   map[*Node]*exchanges // by voter
+}
+
+func newClockSeen() *clockSeen {
+	return &clockSeen{agreed: map[*Node]reading{}, windows: map[*Node]*exchanges{}}
+}
+
+// exchanges are a window of the latest that a node has had with one process of a voter. The record does not ask which
+// of them the node goes by. It draws only the conclusions that would follow from any.
+type exchanges struct {
+	voter    wire.Incarnation
+	at       time.Duration // of the last
+	byReader bool
+	latest   []exchange
+}
+
+// An exchange is what one grant showed of its voter's clock.
+type exchange struct {
+	offset, roundTrip time.Duration
+	bound             time.Duration // the larger of the two nodes'
+}
+
+func (e exchange) margin() time.Duration { return 2*time.Millisecond + e.roundTrip/20 }
+func (e exchange) seemsClose() bool      { return e.offset.Abs() <= e.bound+e.margin() }
+func (e exchange) provesApart() bool     { return e.offset.Abs()-e.roundTrip/2 > e.bound }
+
+// isSteady reports whether the window is full, and most of its exchanges were about as quick as the quickest.
+func (w *exchanges) isSteady() bool {
+	if len(w.latest) < windowSize {
+		return false
+	}
+	quickest := slices.MinFunc(w.latest, func(a, b exchange) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
+	quick := where(w.latest, func(e exchange) bool { return e.roundTrip <= quickest.roundTrip+steadyWithin })
+	return len(quick) > windowSize/2
+}
+
+// showsApart reports whether the two clocks must seem too far apart to the node that measured.
+func (w *exchanges) showsApart() bool {
+	if w.latest[len(w.latest)-1].provesApart() {
+		return true
+	}
+	return !slices.ContainsFunc(w.latest, exchange.seemsClose) && w.isSteady()
+}
+
+// isAheadOf reports whether one reader's clock must seem over a bound ahead of another's to the voter of both windows.
+func (w *exchanges) isAheadOf(other *exchanges, bound time.Duration) bool {
+	for _, own := range w.latest {
+		for _, theirs := range other.latest {
+			if theirs.offset-own.offset <= bound+own.margin()+theirs.margin() {
+				return false
+			}
+		}
+	}
+	return w.isSighting() && other.isSighting()
+}
+
+// isSighting reports whether a reader must be telling the voter what the window shows.
+func (w *exchanges) isSighting() bool {
+	return w.byReader && all(w.latest, exchange.seemsClose) && w.isSteady()
 }
 
 type reading struct{ at, wallError time.Duration }
@@ -78,6 +137,13 @@ const (
 
 	// disputeGap is the longest silence within a dispute. It is too short for the voter to count as unheard.
 	disputeGap = 100 * time.Millisecond
+
+	// These two say what the documents mean by a steady link.
+	windowSize   = 10
+	steadyWithin = 5 * time.Millisecond
+
+	// hearsayTime is for two readers' measurements to reach a voter, and for its verdict to come back.
+	hearsayTime = time.Second
 )
 
 func newClockRecord(w *World) *clockRecord {
@@ -113,11 +179,8 @@ func (c *clockRecord) hear(p *process, m *wire.Message) {
 		c.look(p.node)
 	case *wire.Grant:
 		c.look(p.node)
-		if body.Holder == p.incarnation && p.seemsClose(body) {
-			c.seen[p.node].agreed[c.Node(m.From.Node)] = c.seen[p.node].last
-		}
 		if body.Holder == p.incarnation {
-			c.noteDispute(p, c.Node(m.From.Node), body)
+			c.noteExchange(p, m.From, body)
 		}
 	default:
 		return
@@ -128,7 +191,7 @@ func (c *clockRecord) hear(p *process, m *wire.Message) {
 func (c *clockRecord) look(n *Node) {
 	s := c.seen[n]
 	if s == nil {
-		s = &clockSeen{agreed: map[*Node]reading{}}
+		s = newClockSeen()
 		c.seen[n] = s
 	} else if c.movedSince(n, s.last) {
 		s.steppedAt = s.last.at
@@ -144,39 +207,69 @@ func (c *clockRecord) movedSince(n *Node, then reading) bool {
 	return (n.wallError - then.wallError).Abs() > unseen
 }
 
-// exchange returns what a grant that has just arrived shows of its voter's clock.
-func (p *process) exchange(g *wire.Grant) (offset, roundTrip time.Duration) {
-	now := p.clock()
-	roundTrip = now.Mono - g.Sent
-	return g.Wall - (now.Wall - roundTrip/2), roundTrip
-}
+// noteExchange takes a grant that has just arrived.
+func (c *clockRecord) noteExchange(p *process, from wire.Peer, g *wire.Grant) {
+	n, voter, now := p.node, c.Node(from.Node), p.clock()
+	e := exchange{roundTrip: now.Mono - g.Sent, bound: max(n.MaxClockOffset, g.ClockBound)}
+	e.offset = g.Wall - (now.Wall - e.roundTrip/2)
+	seen := c.seen[n]
+	if e.seemsClose() {
+		seen.agreed[voter] = seen.last
+	}
 
-func (c *clockRecord) noteDispute(p *process, voter *Node, g *wire.Grant) {
-	members := p.node.Status().Members
+	members := n.Status().Members
 	votes := func(n *Node) bool {
 		return slices.ContainsFunc(members, func(m wire.Member) bool { return m.Voter && m.Node == n.Name })
 	}
-	offset, roundTrip := p.exchange(g)
-	proved := offset.Abs()-roundTrip/2 > max(p.node.MaxClockOffset, g.ClockBound)
-	pair := [2]*Node{p.node, voter}
-	runs := c.disputes[pair]
-	if !proved || g.ClockBound == 0 || !votes(voter) {
-		if len(runs) > 0 && runs[len(runs)-1] != (dispute{}) {
-			c.disputes[pair] = append(runs, dispute{}) // so that the next proof begins a new one
-		}
-		return
+	w := seen.windows[voter]
+	if w == nil || w.voter != from.Incarnation {
+		w = &exchanges{voter: from.Incarnation}
+		seen.windows[voter] = w
 	}
+	w.at = c.now
+	w.byReader = votes(voter) && !votes(n)
+	w.latest = append(w.latest[max(len(w.latest)+1-windowSize, 0):], e)
+
+	pair := [2]*Node{n, voter}
+	if g.ClockBound > 0 && votes(voter) && w.showsApart() {
+		last := c.prolong(pair, 0)
+		last.voting = last.voting || votes(n)
+	} else if runs := c.disputes[pair]; len(runs) > 0 && runs[len(runs)-1] != (dispute{}) {
+		c.disputes[pair] = append(runs, dispute{}) // so that the next proof begins a new one
+	}
+	if w.byReader {
+		c.compareReaders(n, voter)
+	}
+}
+
+// compareReaders notes the readers whose clocks a voter must find too far behind that of another.
+func (c *clockRecord) compareReaders(reader, voter *Node) {
+	own := c.seen[reader].windows[voter]
+	for other, seen := range c.seen {
+		theirs := seen.windows[voter]
+		if theirs == nil || theirs.voter != own.voter || c.now > theirs.at+disputeGap {
+			continue
+		}
+		if own.isAheadOf(theirs, max(reader.MaxClockOffset, other.MaxClockOffset)) {
+			c.prolong([2]*Node{reader, other}, hearsayTime)
+		}
+	}
+}
+
+// prolong makes a dispute last until now, and returns it. A new one counts only after a delay.
+func (c *clockRecord) prolong(pair [2]*Node, delay time.Duration) *dispute {
+	runs := c.disputes[pair]
 	if len(runs) == 0 || c.now > runs[len(runs)-1].to+disputeGap {
-		runs = append(runs, dispute{from: c.now})
+		runs = append(runs, dispute{from: c.now + delay})
+		c.disputes[pair] = runs
 	}
 	last := &runs[len(runs)-1]
 	last.to = c.now
-	last.voting = last.voting || votes(p.node)
-	c.disputes[pair] = runs
+	return last
 }
 
 // mustGiveWay reports whether one of two nodes had to distrust its clock throughout a time. A reader
-// gives way to a voter at once. Of two voters one must, once both have their proof.
+// gives way to a voter at once, and so does one of two readers. Of two voters one must, once both have their proof.
 func (c *clockRecord) mustGiveWay(a, b *Node, from, to time.Duration) bool {
 	sides := 0
 	for _, pair := range [][2]*Node{{a, b}, {b, a}} {
@@ -193,16 +286,13 @@ func (c *clockRecord) mustGiveWay(a, b *Node, from, to time.Duration) bool {
 	return sides == 2
 }
 
-func (p *process) seemsClose(g *wire.Grant) bool {
-	offset, roundTrip := p.exchange(g)
-	margin := 2*time.Millisecond + roundTrip/20
-	return offset.Abs() <= max(p.node.MaxClockOffset, g.ClockBound)+margin
-}
-
 // forget follows the end of a node's process.
 func (c *clockRecord) forget(n *Node) {
 	if c != nil {
-		c.seen[n] = &clockSeen{last: reading{at: c.now, wallError: n.wallError}, steppedAt: c.now, agreed: map[*Node]reading{}}
+		s := newClockSeen()
+		s.last = reading{at: c.now, wallError: n.wallError}
+		s.steppedAt = c.now
+		c.seen[n] = s
 		c.close(n)
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/history"
-	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
 func TestTheExcuseForClocksIsNarrow(t *testing.T) {
@@ -88,24 +87,44 @@ func TestEveryExcusedReadIsChecked(t *testing.T) {
 
 // Each reader's clock is close to the voters', and only their comparison shows the two apart.
 func TestReadersThatAVoterHasSetApartAreNotExcused(t *testing.T) {
-	knownbug.Shows(t, "simulator-excuses-clocks", "would be excused", func(t *testing.T) {
-		scenario(t, Options{Geography: "kestrel", Readers: 2, MaxClockOffset: 50 * ms}, func(w *World) {
-			w.clockRecord = newClockRecord(w)
-			for _, n := range w.Nodes() {
-				n.SetWallError(0)
-			}
-			fast, slow := w.Node("use-2"), w.Node("usw-2")
-			fast.SetWallError(45 * ms)
-			slow.SetWallError(-45 * ms)
-			churn(w, "k", 3*time.Second)
-			w.Await("both give up their bounds", 5*time.Second, func() bool { return !fast.bounded() && !slow.bounded() })
-			churn(w, "k", time.Second)
-			read := &Request{node: slow, Path: Local}
-			read.Call = int64(w.Now())
-			read.Return = read.Call
-			if excess := w.clockRecord.excess(read); excess > 0 {
-				w.Failf("wrong answer: a read that is stale by %v would be excused", excess)
-			}
-		})
+	scenario(t, Options{Geography: "kestrel", Readers: 2, MaxClockOffset: 50 * ms}, func(w *World) {
+		w.clockRecord = newClockRecord(w)
+		for _, n := range w.Nodes() {
+			n.SetWallError(0)
+		}
+		fast, slow := w.Node("use-2"), w.Node("usw-2")
+		fast.SetWallError(45 * ms)
+		slow.SetWallError(-45 * ms)
+		churn(w, "k", 3*time.Second)
+		w.Await("both give up their bounds", 5*time.Second, func() bool { return !fast.bounded() && !slow.bounded() })
+		churn(w, "k", time.Second)
+		mustNotBeExcused(slow)
 	})
+}
+
+// The reader is close to a majority. No one exchange proves it too far from the other voter.
+func TestNodesThatASteadyLinkShowsApartAreNotExcused(t *testing.T) {
+	scenario(t, Options{Voters: 3, Readers: 1, RoundTrip: 80 * ms, MaxClockOffset: 50 * ms}, func(w *World) {
+		w.clockRecord = newClockRecord(w)
+		for _, n := range w.Nodes() {
+			n.SetWallError(0)
+		}
+		fast, slow := w.Nodes()[1], w.Nodes()[3]
+		fast.SetWallError(40 * ms)
+		slow.SetWallError(-40 * ms)
+		w.Run(4 * time.Second)
+		mustNotBeExcused(slow)
+	})
+}
+
+// mustNotBeExcused fails if a read that a node answers now may be stale.
+func mustNotBeExcused(n *Node) {
+	w := n.world
+	read := &Request{node: n, Path: Local}
+	read.Call = int64(w.Now())
+	read.Return = read.Call
+	w.Run(disputeGap) // As at the end of a run, the record knows how each dispute went on.
+	if excess := w.clockRecord.excess(read); excess > 0 {
+		w.Failf("wrong answer: a read that is stale by %v would be excused", excess)
+	}
 }

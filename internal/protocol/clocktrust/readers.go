@@ -12,7 +12,8 @@ import (
 // Each renewal says what its reader has measured of that voter's clock, and the answer says
 // whether that is too far from what another reader has said. Two readers that trust their clocks
 // are each close to a majority, so some voter hears from both. At least one of them is then over
-// half the bound from the voters' median, and any that is gives way.
+// half the bound from that voter, and any that is gives way. The voters' median would not do, since
+// the two readers may hear different voters.
 
 // sightingLife is how long a voter goes by what a reader has said.
 const sightingLife = 2 * time.Second
@@ -64,8 +65,8 @@ func wider(a, b time.Duration) time.Duration {
 	return min(a, b)
 }
 
-// givesWayToReader reports whether a voter finds this node too far from another reader, and this
-// node may be the one at fault. The poll's offsets must be sorted.
-func (j *Judge) givesWayToReader(p *poll) bool {
-	return p.readerGap != 0 && p.offsets[len(p.offsets)/2].Abs() > j.promised/2
+// givesWayToReader reports whether this voter finds the node too far from another reader, and the
+// node may be the one at fault.
+func (c *comparison) givesWayToReader(promised time.Duration) bool {
+	return c.readerGap != 0 && c.best().offset.Abs() > promised/2
 }

@@ -69,8 +69,14 @@ func init() {
 		{"R9/unsteady_link_sets_no_readers_apart", "sim.TestR9AFreezingVoterSetsNoReadersApart", timing, []patch{
 			{"clocktrust.Judge.Sighting", `!c.wasSteady`, `false`},
 		}},
-		{"R9/reader_near_the_median_goes_on", "sim.TestR9ReadersAreComparedWithEachOther/one_off_centre", wrongAnswer, []patch{
-			{"clocktrust.Judge.givesWayToReader", `> j.promised/2`, `>= 0`},
+		{"R9/reader_near_the_voter_goes_on", "sim.TestR9ReadersAreComparedWithEachOther/one_off_centre", wrongAnswer, []patch{
+			{"clocktrust.comparison.givesWayToReader", `> promised/2`, `>= 0`},
+		}},
+		{"R9/readers_go_by_the_voter_that_compares_them", "sim.TestR9ReadersThatHearOtherVotersAreCompared", wrongAnswer, []patch{
+			{"clocktrust.Judge.Review", `p.readerGap != 0`, `p.readerGap != 0 && p.offsets[len(p.offsets)/2].Abs() > j.promised/2`},
+		}},
+		{"R9/majority_of_all_voters_is_nearer", "sim.TestR9VotersThatHearOtherVotersDoNotBothGoOn", wrongAnswer, []patch{
+			{"clocktrust.Judge.rival", `< majority`, `< (len(p.offsets)+1)/2`},
 		}},
 		{"expiry/lifetime_counts_from_a_late_estimate", "sim.TestAWrongClockBehindAQueueEndsNoBanEarly/slow_origin_1.3s", wrongAnswer, []patch{
 			{"health.TimeOfDay.NotTooEarly", `t.Latest != 0`, `false`},
