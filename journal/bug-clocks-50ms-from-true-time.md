@@ -9,7 +9,7 @@ Every node called its clock good.
 And readers measured only voters, so nobody noticed that the two had broken the bound.
 
 **Fix.** The documents now give `"100ms"` for such clocks. A reader also tells each voter what it has measured of that voter's clock, and the voter says whether another reader is too far from that
-(`clocktrust/readers.go`). Of two such readers, any that is over half the bound from the voters' median stops relying on its clock, and raises the usual alert.
+(`clocktrust/readers.go`). Of two such readers, any that is over half the bound from that voter ([at first, from the voters' median](bug-simulator-excuses-clocks.md#the-rest-of-the-excuse)) stops relying on its clock, and raises the usual alert.
 
 We did not take the simpler rule that every reader over half the bound from the median gives way. It would slow, and raise an alert for, a reader that keeps the promise while the voters are at its other end.
 

@@ -1,6 +1,6 @@
 # A node that got another result from the same log went on answering
 
-Status: partly fixed.
+Status: fixed.
 
 **How it showed.** A stopped node's state was given one write more than the others'. After its start it was ready, answered from that state, and could lead.
 A cluster that the first release had forked stayed forked in the same way.
@@ -54,9 +54,25 @@ Every node served within about 4 s, and none raised an alarm. The changed tests 
 
 **Third reading.** The change to `doubt` was read, and no fault was found. It changes only which slot is asked about, and not what it takes to stop a node.
 
-## What remains
+## The third fix
+
+A value that was altered with its checksums, and without a trace in the stream, showed only when a write depended on it. A snapshot taken before then copied it, and the copy was confirmed, since
+outcomes cover only what writes store. The two then outvoted the healthy voter. Never to confirm a copy is no cure: one snapshot would leave a cluster of three unable to stop its third voter for good.
+
+Now a copy is confirmed only by an **audit** (`replica/audit.go`, `store/audit.go`). A voter that has a copy puts an empty write in the log. Every voter saves a checkpoint at exactly that slot,
+hashes its keys and values from a view of that instant, and states the hash in its grants. The copy asks again after 10 s, and then at doubling intervals, until it is confirmed. A reader never confirms its copy, and passes on its source's name.
+
+**Why that is safe.** An audit only withholds a confirmation or raises the alert. No rule that stops a node counts it, and no read or write waits for it. Earlier releases take the empty write for a no-op and ignore the hash, so no format changes.
+
+**The tests.** `TestR21CopyOfAValueAlteredWithoutATraceStopsNoHealthyVoter` is now an ordinary test. It lets no node stop, demands the alert before a write meets the value, and ends with an operator's choice.
+`TestR21CopyOfAReadersCopyStopsNoHealthyVoter`, `TestR21CopyIsConfirmedUnderLoadByALaterAudit`, `TestAnAuditHashesTheDataAsOfItsCheckpoint` and, on real nodes, `TestAuditFindsAValueAlteredWithoutATrace` are new.
+Four mutants hold the guards. Every other simulated run fails if an audit finds a difference.
+
+**The cost.** After a voter has taken a snapshot, or a reader that has taken one is promoted, every voter reads all its data once, on at most half a processor. Its disk keeps overwritten values meanwhile, so it gives up if that is full.
+Grants then carry about 23 bytes more. Until the audit has ended, a cluster of three can report its third voter, but not stop it. If that voter's data is altered already, that lasts until an operator acts: two disks of three were bad, and nothing says which state is right.
+
+## Limits
 
 - A running node that forks gives wrong answers for the few round trips that a comparison takes. To prevent that, every answer would have to wait for a majority.
-- A value that was altered with its checksums, and without a trace in the stream, shows only when a write depends on it. A snapshot taken before then copies it, and is confirmed. The two then outvote the healthy voter,
-  whose data is set aside and kept. `TestR21CopyOfAValueAlteredWithoutATraceStopsNoHealthyVoter` shows this, and is expected to fail.
-  If copies were never confirmed, one snapshot would leave a cluster of three unable to stop its third voter for good. A real fix must hash all stored data at one slot on several nodes, and we did not build that.
+- A node answers with a value that was altered together with its checksums until a write meets it, or an operator acts on an audit. The promises assume that checksums catch damage.
+- An audit covers keys and values, and not the records beside them, such as `ONCE` tokens.
