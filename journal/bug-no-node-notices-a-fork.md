@@ -65,7 +65,7 @@ hashes its keys and values from a view of that instant, and states the hash in i
 **Why that is safe.** An audit only withholds a confirmation or raises the alert. No rule that stops a node counts it, and no read or write waits for it. Earlier releases take the empty write for a no-op and ignore the hash, so no format changes.
 
 **The tests.** `TestR21CopyOfAValueAlteredWithoutATraceStopsNoHealthyVoter` is now an ordinary test. It lets no node stop, demands the alert before a write meets the value, and ends with an operator's choice.
-`TestR21CopyOfAReadersCopyStopsNoHealthyVoter`, `TestR21CopyIsConfirmedUnderLoadByALaterAudit`, `TestAnAuditHashesTheDataAsOfItsCheckpoint` and, on real nodes, `TestAuditFindsAValueAlteredWithoutATrace` are new.
+`TestR21CopyOfAReadersCopyStopsNoHealthyVoter`, `TestR21CopyIsConfirmedUnderLoadByALaterAudit`, `TestAnAuditHashesTheDataAsOfItsCheckpoint` and, on real nodes, `TestAuditFindsAValueAlteredWithoutATrace` and `TestAuditConfirmsARightCopy` are new.
 Four mutants hold the guards. Every other simulated run fails if an audit finds a difference.
 
 **The cost.** After a voter has taken a snapshot, or a reader that has taken one is promoted, every voter reads all its data once, on at most half a processor. Its disk keeps overwritten values meanwhile, so it gives up if that is full.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/perchdb/perch/internal/kv"
@@ -60,4 +61,21 @@ func TestAuditFindsAValueAlteredWithoutATrace(t *testing.T) {
 	c.start("b")
 	c.eventually("a and c differ", func() bool { return strings.Contains(c.log("a"), "a peer stores other keys or values") })
 	c.await(setAside(0), c.names()...)
+}
+
+// The data is from the first release, and writes go on throughout.
+func TestAuditConfirmsARightCopy(t *testing.T) {
+	c := firstReleaseCluster(t)
+	c.start(c.names()...)
+	c.await(ready, c.names()...)
+	defer c.churn(new(atomic.Int64))()
+	c.kill("b")
+	c.check(os.RemoveAll(c.path("b")))
+	c.start("b")
+	c.eventually("b is confirmed", func() bool { return strings.Contains(c.log("b"), "an audit has confirmed") })
+	for _, name := range c.names() {
+		if strings.Contains(c.log(name), "forked") {
+			t.Errorf("%s reports a fork", name)
+		}
+	}
 }

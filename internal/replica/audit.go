@@ -76,6 +76,7 @@ func (r *Replica) compareAudits(from *peer, theirs wire.Outcome) {
 	}
 	if r.isCopy() && r.confirms(func(p *peer) bool { return r.agrees(p) && p.verdict.audit == own }) {
 		r.settled.source = r.self.Node
+		r.cfg.Log.Info("an audit has confirmed the data that this node took by a snapshot", "slot", own.Slot)
 	}
 }
 
