@@ -67,6 +67,7 @@ hashes its keys and values from a view of that instant, and states the hash in i
 **The tests.** `TestR21CopyOfAValueAlteredWithoutATraceStopsNoHealthyVoter` is now an ordinary test. It lets no node stop, demands the alert before a write meets the value, and ends with an operator's choice.
 `TestR21CopyOfAReadersCopyStopsNoHealthyVoter`, `TestR21CopyIsConfirmedUnderLoadByALaterAudit`, `TestAnAuditHashesTheDataAsOfItsCheckpoint` and, on real nodes, `TestAuditFindsAValueAlteredWithoutATrace` and `TestAuditConfirmsARightCopy` are new.
 Four mutants hold the guards. Every other simulated run fails if an audit finds a difference.
+On real processes, a copy among nodes of 5f1066c served, and was confirmed under load once they had been upgraded. That release then opened its folder again.
 
 **The cost.** After a voter has taken a snapshot, or a reader that has taken one is promoted, every voter reads all its data once, on at most half a processor. Its disk keeps overwritten values meanwhile, so it gives up if that is full.
 Grants then carry about 23 bytes more. Until the audit has ended, a cluster of three can report its third voter, but not stop it. If that voter's data is altered already, that lasts until an operator acts: two disks of three were bad, and nothing says which state is right.
