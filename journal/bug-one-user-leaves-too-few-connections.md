@@ -14,5 +14,9 @@ One user could take seven eighths, and the rest was split among all other users,
 
 **The cost.** In a cluster with more than two users, one may have fewer of a node's connections: down to three quarters, with many users.
 
-**Second reading.** The new numbers are as strict as the old, and the third user keeps its two. By the arithmetic, the second user's eighth holds while there are no more users than an eighth of the places.
-Beyond that each user's one kept place comes out of it.
+**Second reading.** The new numbers are as strict as the old, and the third user keeps its two. But the second user's eighth held only while there were no more users than an eighth of the places.
+Beyond that each user's one kept place came out of it: with 64 places it failed from 10 users on. The first user's ceiling now allows for those places, and so can fall to three eighths. The same test now has up to 103 users.
+
+**The same fault in memory.** One user could take three quarters of the memory for large commands, and the rest was split among all others. With 4 MiB and 33 users, another user's `SET` of 100 KiB then got `TRYAGAIN`.
+By the arithmetic, a node of 512 MiB with 15 users would have refused a value of 1 MiB. The kept parts now leave enough for any one other user to have an eighth (`keptMemory`).
+The cost is that, with over three users, the part that each keeps against *several* greedy users is smaller, by up to half. The test is `TestIdleUsersDoNotShrinkTheMemoryThatOneUserLeavesAnother`.

@@ -32,4 +32,3 @@ These came up in the reading of later fixes, and have not been shown:
 - A side that went on alone from old disks, with enough voters and more changes of members, might [silence](bug-removed-node-keeps-its-key.md) the true side. So might two old disks go on answering while they hear the cluster through only one name that has returned.
 - Two nodes that both shut out a relay might pass reports back and forth through it.
 - A stuck recovery might not give way if its starved follower comes before the leader by name. A consenting voter whose disk hangs might hold one up until it is stopped.
-- Once users outnumber an eighth of the places for connections, one might not get its eighth.

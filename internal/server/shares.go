@@ -53,7 +53,8 @@ func (s *Server) shareOf(user string) *share {
 		// The eighth that is kept is split among all the others, and most of them may be idle.
 		// So one user must also leave enough for any other to reach an eighth.
 		eighth := sh.maxConnections / 8
-		sh.maxConnections -= eighth + max(eighth-s.keptPlaces(), 0)
+		keptForOthers := max(eighth, s.keptPlaces()*(s.options.Users.Count()-1))
+		sh.maxConnections -= keptForOthers + max(eighth-s.keptPlaces(), 0)
 		sh.scans = newScanTurns(2)
 	}
 	s.shares[user] = sh
@@ -68,9 +69,15 @@ func (c *conn) charge(sh *share) {
 }
 
 // keptMemory returns the bytes that each of several users can have whatever the others do.
-// The other users' parts add up to the quarter that is kept from any one.
+//
+// The other users' parts come out of the quarter that is kept from any one. Most of them may be
+// idle, so the parts must leave enough of that quarter for any one of them to reach an eighth.
 func (s *Server) keptMemory() int64 {
-	return s.buffered.limit / 4 / int64(s.options.Users.Count()-1)
+	others := int64(s.options.Users.Count() - 1)
+	if others == 1 {
+		return s.buffered.limit / 4
+	}
+	return s.buffered.limit / 8 / (others - 1)
 }
 
 // keptPlaces returns how many connections each user can have whatever the others do. Together

@@ -62,12 +62,18 @@ func TestOneUserCannotTakeEveryConnection(t *testing.T) {
 	n.as("greedy")
 }
 
-func threeUsers(t *testing.T) *access.Users {
+func threeUsers(t *testing.T) *access.Users { return threeUsersAnd(t, 0) }
+
+// threeUsersAnd adds so many users that never log in.
+func threeUsersAnd(t *testing.T, idle int) *access.Users {
 	hash, err := access.HashPassword(password)
 	check(t, err)
 	var users []access.User
 	for _, name := range []string{"first", "second", "third"} {
 		users = append(users, access.User{Name: name, PasswordHash: hash, Write: []string{""}})
+	}
+	for i := range idle {
+		users = append(users, access.User{Name: fmt.Sprint("idle", i), PasswordHash: hash})
 	}
 	return access.NewUsers(users)
 }
@@ -115,12 +121,32 @@ func TestTwoUsersCannotShutOutAThird(t *testing.T) {
 
 func TestIdleUsersDoNotShrinkWhatOneUserLeavesAnother(t *testing.T) {
 	const places = 64
-	n := startNode(t, Options{MaxConnections: places, Users: threeUsers(t)})
-	for n.dial().send("AUTH first "+password).reply() == "+OK" {
+	for _, idle := range []int{0, 4, 7, 15, 29, 100} {
+		t.Run(fmt.Sprint(idle), func(t *testing.T) {
+			n := startNode(t, Options{MaxConnections: places, Users: threeUsersAnd(t, idle)})
+			for n.dial().send("AUTH first "+password).reply() == "+OK" {
+			}
+			for range places / 8 {
+				n.as("second")
+			}
+		})
 	}
-	for range places / 8 {
-		n.as("second")
+}
+
+func TestIdleUsersDoNotShrinkTheMemoryThatOneUserLeavesAnother(t *testing.T) {
+	const limit = 4 << 20
+	n := startNode(t, Options{MaxBuffered: limit, Users: threeUsersAnd(t, 30)})
+	step := "SET k " + strings.Repeat("v", 15<<10)
+	for refusals := 0; refusals < 10; {
+		c := n.as("first")
+		c.send("MULTI; " + step + "; " + step + "; " + step).expect("+OK")
+		replies := []string{c.reply(), c.reply(), c.reply()}
+		if strings.Contains(fmt.Sprint(replies), "TRYAGAIN") {
+			refusals++
+		}
 	}
+	large := strings.Repeat("v", 100<<10)
+	n.as("second").send("SET k "+large+"; GET k").expect("+OK", large)
 }
 
 func TestOneUserCannotTakeAllMemory(t *testing.T) {
