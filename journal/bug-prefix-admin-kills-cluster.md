@@ -24,3 +24,7 @@ until somebody unpins.
 
 **Second reading.** No fault was found. With real processes, a prefix's admin gave about 5,500 orders from 300 connections, with long prefixes, prefixes that end in `0xff`, and extreme budgets.
 Meanwhile every status, pin and move of the leader by the operator succeeded, as did every write of another user, and one `unpin` of the whole prefix was taken afterwards. The replay of old entries was checked by reading only.
+
+**Third reading.** The order itself was bounded only at 1 MiB, and was parsed before its rights were known. A list of 340,000 empty members fits in that. When a prefix's admin sent such orders on 50 connections (the row `huge-orders`),
+the node reached 716 MiB of 512 and lost its lease, and about 30% of another user's requests failed. Unless a user administers all keys, its orders may now have 16 KiB. That holds the longest prefix and about 150 responders with the longest names,
+so to pin more of them a user must name regions. The test is `admin.TestOnlyTheClustersAdministratorMaySendALargeOrder`. The row `wide-orders` stays just within the new limit.

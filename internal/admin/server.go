@@ -17,6 +17,7 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -25,6 +26,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/access"
+	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/server"
 	"github.com/perchdb/perch/internal/store"
@@ -35,6 +37,10 @@ import (
 
 const (
 	maxOrderSize = 1 << 20
+
+	// maxPrefixOrderSize is for a user who administers only some keys. It holds the longest prefix
+	// and a few hundred responders. An order can take a hundred times its size to parse.
+	maxPrefixOrderSize = 16 << 10
 
 	// orderTimeout is longer than the replica takes over any answer.
 	orderTimeout = 5 * time.Second
@@ -101,7 +107,7 @@ func NewServer(n Node, users *access.Users, page Page, log *slog.Logger) *http.S
 	mux.Handle("GET /debug/pprof/trace", h.guard(toAdminister, pprof.Trace))
 	mux.Handle("GET /backup", h.guard(toAdminister, h.backup))
 	mux.Handle("PUT /restore", h.guard(toAdminister, h.stage))
-	mux.Handle("POST /do/{order}", h.guard(toGiveOrders, h.obey))
+	mux.HandleFunc("POST /do/{order}", h.obey)
 	return &http.Server{
 		// A web page must not be able to send orders through an operator's browser.
 		Handler:           http.NewCrossOriginProtection().Handler(mux),
@@ -135,12 +141,15 @@ func (h handlers) status(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (h handlers) obey(w http.ResponseWriter, r *http.Request) {
+	user, allowed := h.admit(w, r, toGiveOrders)
+	if !allowed {
+		return
+	}
 	v := verb(r.PathValue("order"))
-	o, err := h.parseOrder(w, r)
+	o, err := h.parseOrder(w, r, user)
 	var operation Operation
 	if err == nil {
-		user, allowed := h.admit(w, r, o.need(v))
-		if !allowed {
+		if _, allowed := h.admit(w, r, o.need(v)); !allowed {
 			return
 		}
 		o.share = user.AdminPrefix(o.Prefix)
@@ -161,8 +170,16 @@ func (h handlers) obey(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (h handlers) parseOrder(w http.ResponseWriter, r *http.Request) (o order, err error) {
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxOrderSize)).Decode(&o); err != nil {
+func (h handlers) parseOrder(w http.ResponseWriter, r *http.Request, user *access.User) (o order, err error) {
+	limit := int64(maxPrefixOrderSize)
+	if toAdminister.met(user) {
+		limit = maxOrderSize
+	}
+	err = json.NewDecoder(http.MaxBytesReader(w, r.Body, limit)).Decode(&o)
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return o, fmt.Errorf("this user's orders may have at most %d KiB, and a prefix may have at most %d bytes", limit>>10, kv.MaxKeySize)
+	}
+	if err != nil {
 		return o, fmt.Errorf("malformed order: %w", err)
 	}
 	return o, h.checkCluster(o)

@@ -19,6 +19,8 @@ func init() {
 		offence{name: "huge-pins", commit: pinPrefixes(700_000), told: "a prefix may have at most"},
 		offence{name: "long-pins", commit: pinPrefixes(kv.MaxKeySize), told: "unpin some prefixes"},
 		offence{name: "many-pins", commit: pinPrefixes(0), told: "unpin some prefixes"},
+		offence{name: "huge-orders", commit: sendWideOrders(340_000)},
+		offence{name: "wide-orders", commit: sendWideOrders(5000)},
 	)
 }
 
@@ -30,14 +32,23 @@ func pinPrefixes(length int) func(*offender) {
 			o.crowd(8, func() {
 				prefix := fmt.Sprint("tenant:", rand.Uint64())
 				prefix += strings.Repeat("x", max(length-len(prefix), 0))
-				o.pin(&client, n, prefix)
+				order, _ := json.Marshal(map[string]any{"cluster": "abuse", "prefix": []byte(prefix), "responders": []string{"*"}})
+				o.pin(&client, n, order)
 			})
 		}
 	}
 }
 
-func (o *offender) pin(client *http.Client, n *node, prefix string) {
-	order, _ := json.Marshal(map[string]any{"cluster": "abuse", "prefix": []byte(prefix), "responders": []string{"*"}})
+// sendWideOrders sends orders whose parsed form is many times their size.
+func sendWideOrders(members int) func(*offender) {
+	return func(o *offender) {
+		client := http.Client{Transport: &http.Transport{TLSClientConfig: o.cluster.tls}}
+		order := fmt.Appendf(nil, `{"cluster": "abuse", "members": [%s{}]}`, strings.Repeat("{},", members))
+		o.crowd(50, func() { o.pin(&client, o.cluster.nodes[0], order) })
+	}
+}
+
+func (o *offender) pin(client *http.Client, n *node, order []byte) {
 	request, err := http.NewRequestWithContext(o.ctx, http.MethodPost, "https://"+n.address(adminPort)+"/do/pin", bytes.NewReader(order))
 	if err != nil {
 		return
