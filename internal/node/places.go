@@ -32,11 +32,12 @@ const (
 //	admin port                     1/16 for strangers, and 1/64 for operators
 //	peer port                      1/32 for strangers
 //	the store                      1/4 for the state, and 1/16 for the log
-//	peers, and all else            the remaining 5/64
+//	attempts to reach peers        1/16 for those that overlap
+//	peers, and all else            the remaining 1/64
 type places struct {
 	clients, clientStrangers  int
 	operators, adminStrangers int
-	peerStrangers             int
+	peerStrangers, redials    int
 }
 
 func sharePlaces(heap int64, files int, hasUsers bool) places {
@@ -53,6 +54,7 @@ func sharePlaces(heap int64, files int, hasUsers bool) places {
 		operators:       min(strangers, files/64),
 		adminStrangers:  min(strangers, files/16),
 		peerStrangers:   min(strangers, files/32),
+		redials:         files / 16,
 	}
 }
 

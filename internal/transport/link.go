@@ -98,7 +98,8 @@ func (l *link) run(ctx context.Context) {
 
 // connect waits, and then starts an attempt at every tick until one succeeds. It
 // does not wait for the earlier ones: in a partition they hang, and the first
-// to be made after it heals should win. It returns nil when ctx ends.
+// to be made after it heals should win. But if so many hang that descriptors are short, it makes
+// only one at a time. It returns nil when ctx ends.
 func (l *link) connect(ctx context.Context, wait time.Duration) net.Conn {
 	ctx, cancel := context.WithCancel(ctx)
 	var attempts sync.WaitGroup
@@ -107,6 +108,7 @@ func (l *link) connect(ctx context.Context, wait time.Duration) net.Conn {
 	results := make(chan dialResult)
 	tick := time.NewTimer(wait)
 	defer tick.Stop()
+	own := semaphore.NewWeighted(1)
 	for {
 		select {
 		case <-ctx.Done():
@@ -125,10 +127,25 @@ func (l *link) connect(ctx context.Context, wait time.Duration) net.Conn {
 				l.discard()
 			}
 		}
-		attempts.Go(func() { l.attempt(ctx, results) })
+		if room := acquireAny(own, l.peer.t.redials); room != nil {
+			attempts.Go(func() {
+				defer room.Release(1)
+				l.attempt(ctx, results)
+			})
+		}
 		wait = steadyRedial
 		tick.Reset(wait)
 	}
+}
+
+// acquireAny takes one from the first pool that has any, and returns that pool or nil.
+func acquireAny(pools ...*semaphore.Weighted) *semaphore.Weighted {
+	for _, pool := range pools {
+		if pool.TryAcquire(1) {
+			return pool
+		}
+	}
+	return nil
 }
 
 type dialResult struct {

@@ -2,13 +2,18 @@ package transport
 
 import (
 	"flag"
+	"fmt"
+	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/perchdb/perch/internal/wire"
 )
 
 var partitionLength = flag.Duration("partition", 0, "how much longer TestPartitionHeals keeps its nodes apart")
@@ -71,4 +76,42 @@ func TestPartitionHeals(t *testing.T) {
 	healed := time.Now()
 	reach(t, a, b)
 	t.Logf("a report arrived %v after the partition healed", time.Since(healed))
+}
+
+func openFiles(t *testing.T) int {
+	files, err := os.ReadDir("/proc/self/fd")
+	if err != nil {
+		t.Skipf("cannot count the open files: %v", err)
+	}
+	return len(files)
+}
+
+// An attempt to reach such a peer hangs until it times out, and holds a descriptor meanwhile.
+func TestPeersThatAreCutOffTakeFewDescriptors(t *testing.T) {
+	const peers, redials = 4, 5
+	deaf := listen(t, "127.0.0.1:0")
+	defer deaf.Close()
+	filter(t, deaf, 0)
+	addresses := book{}
+	for i := range peers {
+		addresses[wire.NodeID(fmt.Sprint("cut", i))] = deaf.Addr().String()
+	}
+	own := listen(t, "127.0.0.1:0")
+	before := openFiles(t)
+	a := Start(own, Options{Cluster: "test", Self: "a", Addresses: addresses, MaxRedials: redials, Log: slog.New(slog.DiscardHandler)})
+	defer a.Close()
+	for range 10 {
+		time.Sleep(steadyRedial)
+		// A count is not made at one moment, so it may have both a socket and its successor.
+		if taken, most := openFiles(t)-before, 2*(peers*int(wire.Lanes)+redials); taken > most {
+			t.Fatalf("%d descriptors are taken, and at most %d should be", taken, most)
+		}
+	}
+
+	filter(t, deaf, 1<<20)
+	accepted, err := deaf.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = accepted.Close()
 }

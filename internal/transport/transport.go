@@ -2,6 +2,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -11,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -45,6 +48,10 @@ type Options struct {
 	// It is 1,024 unless set.
 	MaxStrangers int
 
+	// MaxRedials bounds the attempts to reach peers that overlap an earlier attempt of their
+	// lane. Each holds a descriptor. It is 4,096 unless set.
+	MaxRedials int
+
 	Log *slog.Logger
 }
 
@@ -73,6 +80,7 @@ type Transport struct {
 	ctx     context.Context // ends on Close
 	cancel  context.CancelFunc
 	running sync.WaitGroup
+	redials *semaphore.Weighted // see Options.MaxRedials
 
 	complained atomic.Int64 // when complain last logged, in Unix nanoseconds
 
@@ -99,6 +107,7 @@ type Traffic struct {
 func Start(l net.Listener, opts Options) *Transport {
 	t := &Transport{opts: opts, callers: map[laneKey]*caller{}, peers: map[wire.NodeID]*peer{}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.redials = semaphore.NewWeighted(int64(cmp.Or(opts.MaxRedials, 4096)))
 	t.file = maps.Clone(opts.Addresses)
 	t.logged = map[wire.NodeID]string{}
 	t.SetMembers(nil)
