@@ -20,4 +20,4 @@ Like the rest of a handover this goes by time, so a longer delay between the nod
 
 **Second reading.** We compared the wait with each stock client's time-out. Only that of redis-py is near it: 0.5 s with the settings of docs/clients.md, and then it tries the next sentinel.
 So if the only sentinel that it can reach is over 0.1 s away, its first write can fail with `MasterNotFoundError`, with no effect. The real redis-py did so against a stand-in for a sentinel 0.14 s away, and not at 0.07 s.
-The wait never runs on a worker that other connections share. The changed test is as strict as it was.
+The changed test is as strict as it was.

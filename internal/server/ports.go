@@ -35,7 +35,7 @@ type Sentinel interface {
 
 // A SentinelSession answers what only the sentinel port knows. Its caller makes one call at a time.
 type SentinelSession interface {
-	// Answer appends the reply to a command, which may be an unknown one.
+	// Answer appends the reply to a command, which may be an unknown one. It may wait.
 	Answer(out []byte, version resp.Version, args [][]byte) []byte
 
 	// NoteGoRedis says that the client is go-redis, of version 9 or later.
@@ -62,6 +62,7 @@ var sentinelCommand = localCommand{"SENTINEL", -1, func(c *conn, args [][]byte) 
 		c.sentinel.NoteGoRedis()
 	}
 	c.out = c.sentinel.Answer(c.out, c.version, args)
+	c.begin() // Answers that have waited all end together, however short of processors the node is.
 }}
 
 // screen refuses what a connection's user or port does not allow.

@@ -137,6 +137,8 @@ func (g guest) isQuick(r *request) bool {
 	switch {
 	case g.multi.open, !r.tagged && !g.order.Idle():
 		return false
+	case g.port == SentinelPort: // its answers may wait
+		return false
 	case r.local != nil:
 		return r.local.name == "PING"
 	default:
