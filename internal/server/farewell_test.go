@@ -14,6 +14,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/poll"
 	"github.com/perchdb/perch/internal/replica"
 )
@@ -240,6 +241,26 @@ func TestAFarewellFailsNoReadOfAnIdleGoRedisOverTLS(t *testing.T) {
 			check(t, send(reads, "GET", "coins"))
 		})
 	}
+}
+
+// Any user can turn handovers on, by calling a sentinel port once.
+func TestAHandoverFailsNoCommandOfAPlainGoRedisThatNeverRetries(t *testing.T) {
+	knownbug.Shows(t, "handover-fails-plain-clients", "READONLY", func(t *testing.T) {
+		n := startNode(t, Options{})
+		c := redis.NewClient(&redis.Options{
+			Addr: n.address, MaxRetries: -1, ReadTimeout: patience, WriteTimeout: patience,
+			Dialer: func(_ context.Context, network, address string) (net.Conn, error) {
+				socket, err := net.Dial(network, address)
+				return opaqueSocket{socket}, err
+			},
+		})
+		defer c.Close()
+		check(t, c.Incr(t.Context(), "coins").Err())
+		hold := n.HoldWrites(everyClient)
+		hold.Drain(t.Context())
+		hold.Release()
+		check(t, c.Incr(t.Context(), "coins").Err())
+	})
 }
 
 // Each write's fate is unknown after 3 s. The second arrives just before the lull, so the farewell is due after 4.9 s.

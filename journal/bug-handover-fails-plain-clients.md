@@ -1,0 +1,15 @@
+# A handover fails commands of plain go-redis clients
+
+Status: open.
+
+**How it showed.** In the row `every-subscriber` of `TestAbuse`, a node restarts, and the node that stood in for its region hands that back. The victim is a plain go-redis client, with TLS and no retries.
+Four of its 343 watched transactions got `READONLY the node has ended this connection`. That is 98.8%, where the row demands 99%. Its other requests all but always succeeded.
+
+**The cause.** This is a cost of [the farewell](bug-clean-stop-repeats-pipeline.md#the-farewell), which keeps writes from applying twice. Once any user has called a sentinel port, a stand-in must treat as a Sentinel client's every connection
+that names no region and was opened since 5 s before it stood in. Those that have written get a farewell. Over TLS go-redis does not notice that on an idle connection, and takes it as the reply to its next command.
+That command has no effect. A client that retries loses nothing, except inside `Watch` or a transaction.
+
+**Why we changed nothing.** The node cannot tell a plain client from a Sentinel client that gives no name, nor an idle connection from one whose pipeline is late. We considered sparing the users who have never called a sentinel port.
+But a client may log in there as another user than at the client port, and its writes could then apply twice again. A refused command is the lesser harm.
+
+**The test.** `server.TestAHandoverFailsNoCommandOfAPlainGoRedisThatNeverRetries` is expected to fail.
