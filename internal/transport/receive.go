@@ -90,10 +90,17 @@ func (in *inflow) parse(payload []byte) (*wire.Message, error) {
 		return nil, err
 	case !mayCarry(in.lane, m.Body):
 		return nil, fmt.Errorf("a %T does not belong on lane %d", m.Body, in.lane)
-	// A node speaks for itself, or vouches for a message that it passes on,
-	// having made this same check (R11).
-	case in.opts.Security != nil && m.From.Node != in.node && (m.Via != in.node || m.To != in.opts.Self):
-		return nil, fmt.Errorf("%s sent a message in the name of %q", in.node, m.From.Node)
+	case in.opts.Security != nil && !in.maySend(m):
+		return nil, fmt.Errorf("%s sent a message in the name of %q, by way of %q", in.node, m.From.Node, m.Via)
 	}
 	return m, nil
+}
+
+// maySend reports whether a message names the peer as its last hop. A node speaks for
+// itself, or vouches for a message that it passes on, having made this same check (R11).
+func (in *inflow) maySend(m *wire.Message) bool {
+	if m.Via == "" || m.Via == in.opts.Self {
+		return m.From.Node == in.node
+	}
+	return m.Via == in.node && m.To == in.opts.Self
 }

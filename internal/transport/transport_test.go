@@ -331,7 +331,7 @@ func TestPeerSpeaksOnlyForItselfOrAsTheRelay(t *testing.T) {
 		_ = conn.SetDeadline(time.Now().Add(patience))
 		return conn
 	}
-	for _, forged := range [][3]wire.NodeID{{"c", "", "b"}, {"c", "d", "b"}, {"c", "b", "d"}, {"c", "a", "d"}} {
+	for _, forged := range [][3]wire.NodeID{{"c", "", "b"}, {"c", "d", "b"}, {"c", "b", "d"}, {"c", "a", "d"}, {"a", "d", "b"}} {
 		if _, err := send(forged[0], forged[1], forged[2]).Read(make([]byte, 1)); err != io.EOF {
 			t.Fatalf("from, via and to %v: %v", forged, err)
 		}
