@@ -49,11 +49,18 @@ The tests are `TestR15AnOldDiskThatWentOnAloneYieldsToReturnedNames`, `TestR15An
 Our first mend missed contact through a relay, which 9c4e987 noticed. So a report is now answered by the way that it came, and one that a shut-out name passes on counts as that name's word
 (`TestR15AnOldDiskYieldsToVotersBehindAReturnedName`, `TestR15AnOldDiskYieldsToReturnedNamesBehindAReader`).
 
-By reading, that leaves one case that 9c4e987 could stop sooner. Two or more old disks have gone on together, and hear the cluster only from or through a single returned name. They go on until they hear a second voter by another way. To believe that one name would let one key stop any cluster.
+That leaves [one case](bug-old-disks-go-on-alone.md) that 9c4e987 could stop sooner. Two or more old disks have gone on together, and hear the cluster only from or through a single returned name. They go on until they hear a second voter by another way. To believe that one name would let one key stop any cluster.
 
 **Fourth reading.** A voter that was heard both directly and through a removed name counted as two. So one old disk that had gone on alone with its reader, and had changed its members more often than the cluster, silenced both
 other voters of three until they were restarted. No key was stolen. Each voter now counts once: see `TestR15OneOldDiskHeardTwiceSilencesNoMajority`, and the mutant `removed/one_voter_counts_once`.
 A voter that merely lagged behind the return of two names was silenced by forged claims of the true members, and served again by itself once it had the log.
+
+**Fifth reading.** One key could still silence two or three voters, if a second name had ever been removed. The thief spoke once as a relay, and once under its own name with the other as its relay.
+Nothing checked that a message came from the relay that it named. The transport now closes such a connection (`transport.TestPeerSpeaksOnlyForItselfOrAsTheRelay`).
+By reading, a removed node that still runs passes the thief's word on all the same, and so counts as a second key.
+
+Two voters that both shut out a relay answered each other's answers through it, 90 times a second, for as long as it ran. A relayed report is now answered only if it is of another log or era
+(`TestR15AReportDoesNotBounceThroughARemovedRelay`, with a mutant).
 
 **Still open.** A node that has been cut off for 5 s gives all data to a removed name that is still in its file. `TestR15ANodeThatIsCutOffStillShutsOutARemovedName` is expected to fail. A node that has not yet learned of the removal does so too.
 

@@ -63,4 +63,4 @@ A running voter cannot be removed if that leaves a bare majority beside such a v
 That showed a stall: a voter that heard a majority only through the returned name shut it out again at once. Such a majority no longer counts for that (mutant `R15/doubt_outlasts_a_relayed_majority`).
 
 `TestANameThatIsAddedAgainIsNotPromotedForItsLastProcess` asked for its promotion before the voters had reported the addition. The limit refused that first, so the test passed without its own guard.
-It now waits 40 ms for those reports, and its mutant fails it again.
+It now waits 40 ms for those reports and checks the reason for the refusal, and its mutant fails it again.

@@ -29,6 +29,4 @@ Four later runs, on four cores at a load average of 130 to 210, lost no lease.
 
 These came up in the reading of later fixes, and have not been shown:
 - Five nodes that shared one file system of 520 MiB filled it during a bulk load, where 9c4e987 reached 85%. That is one run of each.
-- A side that went on alone from old disks, with enough voters and more changes of members, might [silence](bug-removed-node-keeps-its-key.md) the true side. So might two old disks go on answering while they hear the cluster through only one name that has returned.
-- Two nodes that both shut out a relay might pass reports back and forth through it.
 - A stuck recovery might not give way if its starved follower comes before the leader by name. A consenting voter whose disk hangs might hold one up until it is stopped.

@@ -168,6 +168,9 @@ func (r *Replica) answerRelayed(m *wire.Message) {
 		return
 	}
 	r.noteLaterVoter(m, report)
+	if r.inEraOf(report.Lead.Ballot) && !r.logsDiffer(m.Log, r.chosenLog()) {
+		return // There is nothing to notice, and the sender might answer the answer.
+	}
 	answer := r.reports.toInner.report
 	r.out.Messages = append(r.out.Messages, r.message(m.From.Node, m.Via, &answer))
 }

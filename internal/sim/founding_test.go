@@ -193,7 +193,7 @@ func TestANameThatIsAddedAgainIsNotPromotedForItsLastProcess(t *testing.T) {
 		leader.RemoveMember(reader).Must()
 		leader.AddMember(reader).Must()
 		w.Run(40 * ms) // Until the voters say that they have saved the addition, any promotion is refused.
-		if err := leader.Promote(reader).Wait(); !errors.Is(err, replica.ErrTryAgain) {
+		if err := leader.Promote(reader).Wait(); !errors.Is(err, replica.ErrTryAgain) || !strings.Contains(err.Error(), "has not joined") {
 			w.Failf("wrong answer: the promotion of a member that has never joined ended with %v", err)
 		}
 		w.Heal()

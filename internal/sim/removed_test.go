@@ -471,55 +471,108 @@ func TestR15AnOldDiskYieldsToReturnedNamesBehindAReader(t *testing.T) {
 	})
 }
 
+// goOnAsTwoOfFive has two old disks of five go on by themselves. It returns the other voters, of which the first two
+// have names that those disks take for removed.
+func goOnAsTwoOfFive(w *World) (old, later []*Node) {
+	leader, others := w.cast()
+	old = []*Node{leader, others[0]}
+	later = others[1:]
+	for _, n := range later[:2] {
+		expel(leader, n)
+	}
+	w.Run(time.Second)
+	disks := []*Disk{old[0].CopyDisk(), old[1].CopyDisk()}
+	oldFile := FileOf(old, nil)
+	for _, n := range later[:2] {
+		bringBack(leader, n)
+	}
+	for _, n := range later {
+		w.Run(3 * time.Second)
+		leader.Promote(n).Must()
+	}
+	leader.set("k", "new")
+	split(old, later)
+	for _, n := range old {
+		n.Crash()
+	}
+	w.Run(200 * ms) // for what is on its way to arrive
+	w.expectFork(old...)
+	for i, n := range old {
+		n.File = oldFile
+		n.restartOn(disks[i])
+	}
+	w.awaitServing(w.Nodes()...)
+	return old, later
+}
+
+// mustYieldTo lets the old disks reach some voters, and checks that they stop. Then it puts all right.
+func mustYieldTo(old, heard []*Node) {
+	w := old[0].world
+	append(From(old, heard), From(heard, old)...).Mend()
+	w.Run(2 * time.Second)
+	for _, n := range old {
+		if n.Serving() && len(n.Status().Members) < len(w.Nodes()) {
+			w.Failf("wrong answer: %s still serves its own log", n)
+		}
+	}
+	w.filters = nil
+	w.Links().Mend()
+	for _, n := range old {
+		n.File = w.File()
+		n.restart()
+	}
+}
+
 // Two disks of five are old. It takes two voters to stop them, and only one of those that they hear is shut out.
 func TestR15AReturnedNameAndANewVoterCountTogether(t *testing.T) {
 	scenario(t, even(4, 1, replica.Tuning{}), func(w *World) {
-		leader, others := w.cast()
-		old := []*Node{leader, others[0]}
-		returned := others[1:3]
-		promoted := others[3]
-		for _, n := range returned {
-			expel(leader, n)
-		}
-		w.Run(time.Second)
-		disks := []*Disk{old[0].CopyDisk(), old[1].CopyDisk()}
-		oldFile := FileOf(old, nil)
-		for _, n := range returned {
-			bringBack(leader, n)
-		}
-		for _, n := range others[1:] {
-			w.Run(3 * time.Second)
-			leader.Promote(n).Must()
-		}
-		leader.set("k", "new")
-		unheard := split(old, returned[:1])
-		links := split(old, []*Node{returned[1], promoted})
-		for _, n := range old {
-			n.Crash()
-		}
-		w.Run(200 * ms) // for what is on its way to arrive
-		w.expectFork(old...)
-		for i, n := range old {
-			n.File = oldFile
-			n.restartOn(disks[i])
-		}
-		w.awaitServing(w.Nodes()...)
-		stop := w.Intercept(func(_, to *Node, m *wire.Message) (bool, time.Duration) {
-			return m.From.Node == returned[0].Name && slices.Contains(old, to), 0 // by a relay too
+		old, later := goOnAsTwoOfFive(w)
+		w.Intercept(func(_, to *Node, m *wire.Message) (bool, time.Duration) {
+			return m.From.Node == later[0].Name && slices.Contains(old, to), 0 // by a relay too
 		})
-		links.Mend()
-		w.Run(2 * time.Second)
-		for _, n := range old {
-			if n.Serving() && len(n.Status().Members) < len(w.Nodes()) {
-				w.Failf("wrong answer: %s still serves its own log", n)
+		mustYieldTo(old, later[1:])
+	})
+}
+
+func TestR15TwoOldDisksYieldToOneReturnedName(t *testing.T) {
+	knownbug.Shows(t, "old-disks-go-on-alone", "still serves its own log", func(t *testing.T) {
+		scenario(t, even(4, 1, replica.Tuning{}), func(w *World) {
+			old, later := goOnAsTwoOfFive(w)
+			mustYieldTo(old, later[:1])
+		})
+	})
+}
+
+// The old disk has an old file, goes on alone, and is given two new voters. Its members have then changed more often than the cluster's.
+func TestR21ASideThatGrewFromAnOldDiskStopsNoTrueVoter(t *testing.T) {
+	knownbug.Shows(t, "old-disks-go-on-alone", "was stopped for nothing", func(t *testing.T) {
+		scenario(t, even(1, 2, replica.Tuning{}), func(w *World) {
+			first, promoted := w.cast()
+			w.Run(3 * time.Second)
+			disk := first.CopyDisk()
+			grow(w, promoted)
+			spares := []*Node{w.NewNode(first.Region), w.NewNode(first.Region)}
+			side := w.Others(promoted...)
+			for _, n := range side {
+				n.Crash()
 			}
-		}
-		stop()
-		unheard.Mend()
-		for _, n := range old {
-			n.File = w.File()
-			n.restart()
-		}
+			links := split(side, promoted)
+			w.Run(200 * ms) // for what is on its way to arrive
+			w.expectFork(side...)
+			first.File = FileOf([]*Node{first}, nil)
+			first.restartOn(disk)
+			w.awaitServing(first, promoted[0], promoted[1])
+			for _, n := range spares {
+				n.File = FileOf([]*Node{first}, spares)
+				n.restartOn(&Disk{})
+				first.AddMember(n).Must()
+				w.awaitServing(n)
+				w.Run(3 * time.Second)
+				first.Promote(n).Must()
+			}
+			links.Mend()
+			w.Run(6 * time.Second)
+		})
 	})
 }
 
@@ -628,5 +681,34 @@ func TestR15ASilencedVoterKeepsItsDataAndServesNoReader(t *testing.T) {
 		voter.restart()
 		w.awaitServing(voter, reader)
 		reader.get("k")
+	})
+}
+
+// A report is on its way through a node when that is removed. Both ends now shut out the relay, which still runs.
+func TestR15AReportDoesNotBounceThroughARemovedRelay(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		leader, others := w.cast()
+		relay := others[2]
+		expel(leader, relay)
+		relay.halted = false
+		relay.Empty()
+		w.Run(time.Second)
+		passedOn := 0
+		stop := w.Intercept(func(from, _ *Node, m *wire.Message) (bool, time.Duration) {
+			isBetweenVoters := m.From.Node != relay.Name && m.To != relay.Name
+			if from == relay && isBetweenVoters {
+				passedOn++
+			}
+			if passedOn > 2 {
+				w.Failf("no progress: two voters answer each other through %s", relay)
+			}
+			return false, 0
+		})
+		defer stop()
+		s := leader.Status()
+		from := wire.Peer{Node: leader.Name, Incarnation: leader.process.incarnation}
+		report := &wire.Report{Seq: 1, Lead: s.Lead}
+		leader.Link(relay).send(&wire.Message{Cluster: s.Cluster, From: from, To: others[0].Name, Via: relay.Name, Body: report})
+		w.Run(time.Second)
 	})
 }

@@ -66,6 +66,9 @@ func init() {
 		{"removed/answer_takes_the_detour", "sim.TestR15AnOldDiskYieldsToReturnedNamesBehindAReader", wrongAnswer, []patch{
 			{"replica.Replica.tellOfRemoval", `via == r.self.Node`, `true`},
 		}},
+		{"removed/answers_do_not_bounce", "sim.TestR15AReportDoesNotBounceThroughARemovedRelay", noProgress, []patch{
+			{"replica.Replica.answerRelayed", `!r.logsDiffer(m.Log, r.chosenLog())`, `false`},
+		}},
 		{"removed/a_lost_era_has_no_say", "sim.TestR15ARemovalThatARecoveryUndidUnsettlesNobody", noProgress, []patch{
 			{"replica.Replica.noteShutOut", `!r.inEraOf(report.Lead.Ballot)`, `false`},
 		}},
