@@ -151,6 +151,7 @@ func (o *op) Footprint() replica.Footprint {
 	return replica.Footprint{
 		Keys: o.keys, Hashes: o.hashes, IDs: o.ids, Ties: o.ties,
 		Writes: o.command.Kind == Write && o.command.Keys != noKeys, Blind: o.needsNoRead(), Scope: scope, User: o.user,
+		Foreign: o.command.Kind != Write || o.command.IsTransaction() || o.command == &reapCommand,
 	}
 }
 

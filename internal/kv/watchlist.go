@@ -160,7 +160,11 @@ func (o *guardedOp) Order(slot wire.Slot) {
 // LateTies orders the EXEC with the writes to the keys that it watches.
 func (o *guardedOp) LateTies() []uint64 {
 	ties := slices.Clone(o.op.LateTies())
-	for _, w := range o.released {
+	watches := o.released
+	if held := o.machine.watchTable.lists[o.id]; o.slot == 0 && held != nil { // It has yet to be ordered.
+		watches = held.watches
+	}
+	for _, w := range watches {
 		for _, k := range w.keys {
 			ties = append(ties, k.id)
 		}

@@ -47,6 +47,7 @@ type Op interface {
 	Order(slot wire.Slot)
 
 	// LateTies is asked after Order. It returns more ties, which depend on the slots before this one.
+	// Before Order it returns a guess at them, and changes nothing.
 	LateTies() []uint64
 
 	// NeedsDisk is asked once the command is released. For as long as it says yes, Load is
@@ -88,6 +89,9 @@ type Footprint struct {
 
 	// Blind says that it does not look at their values. It is only a hint.
 	Blind bool
+
+	// Foreign says that it may name keys that its user may not write. That too is only a hint.
+	Foreign bool
 
 	Scope Scope
 

@@ -177,16 +177,63 @@ func TestAKeyWithAnothersHashHoldsUpNoOtherKeys(t *testing.T) {
 	deleteSlowly(t, banTwin, func(n *Node) { n.send("SET", banKey, "cheating") })
 }
 
+// readSlowly has the offender read the other user's key in a transaction that takes seconds. Then it calls meanwhile.
+func readSlowly(t *testing.T, meanwhile func(leader *Node)) {
+	var keys []string
+	underAttack(t, func(a *attack) { keys = storeKeysOnDisk(a) }, func(a *attack) {
+		leader, _ := heat(a.World, "met")
+		a.send(leader, 1, transaction("GET "+banKey, "DEL "+strings.Join(keys, " "))...)
+		a.Run(50 * ms)
+		meanwhile(leader)
+		a.expect("ok")
+	})
+}
+
 // The transaction must see the key as of its own slot, so the next write to that key waits for it.
 func TestASlowTransactionThatReadsAnothersKeyHoldsUpNoOtherKeys(t *testing.T) {
-	knownbug.Shows(t, "slow-transaction-holds-a-key-it-reads", "the other user's slowest write", func(t *testing.T) {
-		var keys []string
-		underAttack(t, func(a *attack) { keys = storeKeysOnDisk(a) }, func(a *attack) {
-			leader, _ := heat(a.World, "met")
-			a.send(leader, 1, transaction("GET "+banKey, "DEL "+strings.Join(keys, " "))...)
-			a.Run(50 * ms)
-			leader.send("SET", banKey, "cheating")
-			a.expect("ok")
+	readSlowly(t, func(leader *Node) { leader.send("SET", banKey, "cheating") })
+}
+
+func TestWritesBehindOneThatIsHeldUpHoldUpNoOtherKeys(t *testing.T) {
+	readSlowly(t, func(leader *Node) {
+		ignore := func([]byte, error) {}
+		leader.SendAs(offender+1, 2, []string{"SET", banKey, "cheating"}, ignore)
+		leader.SendAs(offender+1, 2, []string{"SET", "second", "on its connection"}, ignore)
+		leader.SendAs(offender+1, 3, []string{"SET", "second", "on that one's key"}, ignore)
+	})
+}
+
+// XADD waits for every earlier write.
+func TestAnXaddBehindASlowWriteHoldsUpNoKeys(t *testing.T) {
+	readSlowly(t, func(leader *Node) {
+		leader.SendAs(offender+1, 2, []string{"XADD", kv.StreamKey, "*", "field", "value"}, func([]byte, error) {})
+	})
+}
+
+func TestASlowTransactionThatWatchesAnothersKeyHoldsUpNoOtherKeys(t *testing.T) {
+	var keys []string
+	underAttack(t, func(a *attack) { keys = storeKeysOnDisk(a) }, func(a *attack) {
+		leader, _ := heat(a.World, "met")
+		var list *kv.WatchList
+		leader.Watch([]string{banKey}, func(l *kv.WatchList) { list = l })
+		a.Await("the key is watched", time.Second, func() bool { return list != nil })
+		args := transaction("DEL " + strings.Join(keys, " "))
+		leader.onLoop(fromWrites, func(p *process) {
+			p.offer(offender.Meter(list.Guard(p.encode(args, 1))), 0, func([]byte, error) {})
+		})
+		a.Run(50 * ms)
+		leader.send("SET", banKey, "cheating")
+		a.Run(4 * time.Second)
+	})
+}
+
+func TestASlowTransactionHoldsUpNoWriteToAKeyThatItOnlyReads(t *testing.T) {
+	knownbug.Shows(t, "slow-transaction-holds-a-key-it-reads", "the write to the key", func(t *testing.T) {
+		readSlowly(t, func(leader *Node) {
+			w := leader.world
+			sent := w.Now()
+			leader.send("SET", banKey, "cheating").Wait()
+			w.atMost("the write to the key", w.Now()-sent, 1500*ms)
 		})
 	})
 }

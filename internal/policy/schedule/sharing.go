@@ -51,6 +51,9 @@ func (s *Sharing) Order(now time.Duration, user uint32, keys int, chain uint32) 
 	return (chain ^ user<<1 ^ apartBit) | 1 // never zero
 }
 
+// IsApart reports whether a user's commands could delay the others.
+func (s *Sharing) IsApart(now time.Duration, user uint32) bool { return now < s.of(user).apartUntil }
+
 // Charge takes the time that a user's command took to run.
 func (s *Sharing) Charge(now time.Duration, user uint32, took time.Duration) {
 	s.of(user).add(now, took*loopShare)

@@ -12,6 +12,18 @@ func init() {
 		{"work/other_users_share_a_chain", "sim.TestR20WaitsForTwoUsersWritesOverlap", timing, []patch{
 			{"replica.Replica.stamp", `len(f.Keys), e.Chain`, `1000, e.Chain`},
 		}},
+		{"work/a_write_that_is_held_up_leaves_the_chain", "sim.TestASlowTransactionThatReadsAnothersKeyHoldsUpNoOtherKeys", timing, []patch{
+			{"replica.Replica.stamp", `e.Chain == schedule.SharedChain`, `false`},
+		}},
+		{"work/so_do_the_writes_behind_it", "sim.TestWritesBehindOneThatIsHeldUpHoldUpNoOtherKeys", timing, []patch{
+			{"replica.Replica.noteHoldups", `st.holdups.Add(some, slow)`, `if slow == number { st.holdups.Add(some, slow) }`},
+		}},
+		{"work/so_does_an_xadd", "sim.TestAnXaddBehindASlowWriteHoldsUpNoKeys", timing, []patch{
+			{"replica.Replica.noteHoldups", `f.Scope != Keyed`, `false`},
+		}},
+		{"work/so_does_a_write_to_a_watched_key", "sim.TestASlowTransactionThatWatchesAnothersKeyHoldsUpNoOtherKeys", timing, []patch{
+			{"kv.guardedOp.LateTies", `o.slot == 0`, `false`},
+		}},
 		{"work/line_outlasts_a_change_of_user", "sim.TestAWriteKeepsItsPlaceWhenItsConnectionChangesUser", wrongAnswer, []patch{
 			{"replica.intake.lineWith", `connection != 0`, `false`},
 		}},

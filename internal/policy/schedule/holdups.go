@@ -1,0 +1,48 @@
+package schedule
+
+import "github.com/perchdb/perch/internal/wire"
+
+// Holdups knows which commands may have to wait for a slow one.
+//
+// A chain of its own does not keep a slow user's command from holding up the next write to a key that it
+// reads. That write would hold up the shared chain, and so would any write behind it on its key or
+// its connection. So all of those must leave the shared chain too, until the slow command is settled.
+type Holdups struct {
+	// New names go into newer. The two change places once nothing in older counts any more.
+	newer, older holdupSet
+}
+
+type holdupSet struct {
+	slots map[uint64]wire.Slot // for each name of a key or tie, the last slow command that holds it up
+	last  wire.Slot            // the highest of those
+}
+
+// Add notes that a slot is slow, and that some keys or ties are held up until it is settled.
+func (h *Holdups) Add(names []uint64, slow wire.Slot) {
+	if h.newer.slots == nil {
+		h.newer.slots = map[uint64]wire.Slot{}
+	}
+	for _, name := range names {
+		h.newer.slots[name] = slow
+	}
+	h.newer.last = max(h.newer.last, slow)
+}
+
+// Behind returns the last slow command that holds up any of some keys or ties. It may be settled, or zero.
+func (h *Holdups) Behind(names []uint64) (slow wire.Slot) {
+	for _, name := range names {
+		slow = max(slow, h.newer.slots[name], h.older.slots[name])
+	}
+	return slow
+}
+
+// Last returns the last slow command. It may be settled, or zero.
+func (h *Holdups) Last() wire.Slot { return max(h.newer.last, h.older.last) }
+
+// Forget frees some of what is held up only by settled commands.
+func (h *Holdups) Forget(settled wire.Slot) {
+	if h.older.last <= settled {
+		h.older = h.newer
+		h.newer = holdupSet{}
+	}
+}
