@@ -47,9 +47,12 @@ func (c *conn) accept(p *pending) {
 	if p.tagged {
 		c.sendReply(p)
 		c.discard(p)
-	} else {
-		c.order.Finish(p)
+		return
 	}
+	if p.is(kv.Write) && errors.Is(p.failure, replica.ErrUnknown) && c.mustWait() {
+		c.order.RefuseUnread()
+	}
+	c.order.Finish(p)
 }
 
 func (c *conn) sendReply(p *pending) {

@@ -110,20 +110,56 @@ func TestASlowReadKeepsNoWriteWaitingBeyondThePromise(t *testing.T) {
 	}
 }
 
+// answerLate ends each write that reaches the backend after a delay, until the function that it returns is called.
+func (n *node) answerLate(delay time.Duration, reply []byte, err error) (stop func()) {
+	n.manual.Store(true)
+	ctx, cancel := context.WithCancel(n.t.Context())
+	go func() {
+		for {
+			select {
+			case write := <-n.calls:
+				time.AfterFunc(delay, func() { write.done(reply, err) })
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return cancel
+}
+
 // No write is released, so each gets UNKNOWN after 3 s. The last is not even read until then.
 func TestEveryWriteOfALongPipelineIsAnsweredAsPromised(t *testing.T) {
-	knownbug.Shows(t, "late-answers", "the last write was answered after", func(t *testing.T) {
+	for _, writes := range []int{maxPending + 1, 3 * maxPending} {
 		synctest.Test(t, func(t *testing.T) {
-			const writes = maxPending + 1
 			n := newNode(t, Options{})
 			defer n.followTime()()
-			n.manual.Store(true)
-			go func() {
-				for range writes {
-					write := n.nextCall()
-					time.AfterFunc(3*time.Second, func() { write.done(nil, replica.ErrUnknown) })
+			defer n.answerLate(3*time.Second, nil, replica.ErrUnknown)()
+			sent := time.Now()
+			c := n.dialPipe()
+			replies := c.exchange(writes, 0, bytes.Repeat(packet("INCR n"), writes))
+			if took := time.Since(sent); took >= promised {
+				t.Fatalf("the last write was answered after %v", took)
+			}
+			for i, reply := range replies {
+				if started := i < maxPending; started != strings.HasPrefix(reply, "-UNKNOWN") {
+					t.Fatalf("reply %d is %q", i, reply)
 				}
-			}()
+			}
+			if next := c.exchange(1, 0, packet("INCR n")); !strings.HasPrefix(next[0], "-UNKNOWN") {
+				t.Errorf("the next write was not started: %q", next[0])
+			}
+		})
+	}
+}
+
+// Each write is released in time, but the last is read only after two others have been, one after the other.
+func TestEveryWriteOfALongPipelineIsAnsweredAsPromisedByASlowCluster(t *testing.T) {
+	knownbug.Shows(t, "late-answers", "the last write was answered after", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			const writes = 2*maxPending + 1
+			n := newNode(t, Options{})
+			defer n.followTime()()
+			defer n.answerLate(1500*time.Millisecond, []byte(":1\r\n"), nil)()
 			sent := time.Now()
 			n.dialPipe().exchange(writes, 0, bytes.Repeat(packet("INCR n"), writes))
 			if took := time.Since(sent); took >= promised {

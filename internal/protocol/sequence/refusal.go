@@ -90,6 +90,14 @@ func (q *Queue[C]) Refuse() {
 	q.beginRefusing(p.pipeline)
 }
 
+// RefuseUnread is for a host that had no room to read on while a write timed out. The writes in its
+// input have waited as long, so it is too late to start them. The first of them begins a refusal.
+func (q *Queue[C]) RefuseUnread() {
+	if _, more := q.connection.Input(); more {
+		q.refusal.current().refuseFrom(q.added)
+	}
+}
+
 func (q *Queue[C]) beginRefusing(refused *pipeline) {
 	r := &q.refusal
 	if r.standing || refused != r.pipeline {
