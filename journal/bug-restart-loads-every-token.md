@@ -20,8 +20,12 @@ In the simulator, every other node now has room for only a few tokens.
 A clean stop has up to two write buffers more to write. A node that cannot read its scratch file, or finds it damaged, exits.
 
 **Still open.** If the node crashed, or stopped on a nearly full disk, the next start still reads its write buffers. After a kill at `--memory 12GiB`, a start with 128 MiB took 178 MiB.
-`node.TestACrashLeavesNoWriteBuffersForASmallerNode` is expected to fail. Pebble holds the whole of its write-ahead log in memory before it writes any of it out. The way round that is small buffers
-on every node, which would slow all writes, and we did not try it. Stop a node cleanly before you lower its memory.
+`node.TestACrashLeavesNoWriteBuffersForASmallerNode` is expected to fail. Pebble holds the whole of its write-ahead log in memory before it writes any of it out. Stop a node cleanly before you lower its memory.
+We tried two ways round that, and kept neither.
+- Giving memory back to the system after each of the two databases has opened. The start still took 162 to 178 MiB in three runs.
+- Write buffers of at most 16 MiB, in place of 64. The start then took 91 to 110 MiB, and `BenchmarkStore` with 5 million keys was no slower, in two runs of each on a busy machine.
+  But a crash under load can leave four full buffers in each database. And the buffers are what carries a node through a stall of its disk, and they set the sizes of all levels.
+  We could not repeat the runs with 200 million keys or 100,000 writes a second, in which [full buffers stalled writes](write-path.md).
 
 **Second reading.** The scratch files had no checksums, unlike all else on the disk. With one of them zeroed, as a failed write may leave it, the node missed a live token and applied its write twice.
 Each block of 256 bytes now has a checksum in memory (`kv.TestADamagedIndexAppliesNoWriteTwice`). By reading, we found no other way to miss a live token or to find a dead one.

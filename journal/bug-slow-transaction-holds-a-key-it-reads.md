@@ -1,13 +1,25 @@
 # A slow transaction holds up writes to another user's key that it reads
 
-Status: open.
+Status: partly fixed.
 
 **How it showed.** In the simulator, a user sent a transaction that read another user's key and deleted 2,000 keys of its own that were only on disk.
 The other user's writes, to that key and to others, stalled for 2.1 s. None failed, and no answer was wrong. It was found while fixing [the same stall by a crafted key](bug-collision-stalls-writes.md).
 
 **The cause.** The transaction must see the key as of its own slot, and a node keeps one value for each key. So the next write to the key waits until the transaction has read the disk.
-If that write is on the shared chain, the writes behind it wait too. By the code, a `WATCH` of the key does the same. Both need the right to read the key.
+If that write is on the shared chain, the writes behind it wait too. A `WATCH` of the key did the same. So did another user's `XADD`, which waits for every earlier write.
 
-**The test.** `sim.TestASlowTransactionThatReadsAnothersKeyHoldsUpNoOtherKeys` is expected to fail.
+**The fix, for other keys.** The leader already knows which users may be slow, since it gives them chains of their own. It now also notes the keys that such a user's transactions, reads and watches name,
+until those are settled (`policy/schedule/holdups.go`). A write that would wait for one of them gets no chain. Nor does a write behind that one on its key or its connection, or an `XADD`.
+The other user's slowest write to other keys fell from 2,117 ms to 201.
 
-**No fix was tried.** It would take a copy of each key that a waiting command only reads, made before the next write to it. That write would then be carried out ahead of an earlier one that marks the same key, which the argument in `gate/many.go` does not allow for. Until then, let users who do not trust each other read only their own prefixes.
+**Why it is safe.** A chain is written in the log entry, and every node's tracker and gate take it from there. A write may have any chain or none, and the gate lets a read pass a write only if they do share one.
+The order of the writes to one key is untouched.
+
+**The tests** are in `internal/sim`: `TestASlowTransactionThatReadsAnothersKeyHoldsUpNoOtherKeys`, `TestASlowTransactionThatWatchesAnothersKeyHoldsUpNoOtherKeys`,
+`TestWritesBehindOneThatIsHeldUpHoldUpNoOtherKeys` and `TestAnXaddBehindASlowWriteHoldsUpNoKeys`. Each fails under its mutant in `mutants/chains_test.go`.
+
+**The cost.** The leader keeps a map of the keys in busy users' unsettled transactions, which was not measured. A connection that reads a key whose write has no chain may wait for that write and for the chain's in turn.
+
+**Still open.** The write to the key itself still waits, for 2,080 ms, and so do the writes behind it on its connection. `sim.TestASlowTransactionHoldsUpNoWriteToAKeyThatItOnlyReads` is expected to fail.
+That would take a copy of each key that a waiting command only reads, made before the next write to it, and an account for the memory of those copies. The command would also have to leave such keys unmarked,
+since the argument in `gate/many.go` needs the marks on one key to go in log order. We did not build that. Until then, let users who do not trust each other read only their own prefixes.
