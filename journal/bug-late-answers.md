@@ -14,12 +14,37 @@ Three promises had gained exceptions: a write is answered within 4 s (P52), a ke
 
 **Cost.** A scan that takes over 3.2 s fails if a write waits behind it on its connection.
 
+## Fixed: a long pipeline while no write is released
+
+**How it showed.** A node reads no more of a connection that has 16,384 commands or 16 MiB unanswered. With no write released, those timed out after 3 s. The next were then read and started, and timed out after 6 s, and so on.
+
+**Fix.** If a write times out while its connection is not being read, the writes that wait in the input have waited as long. They now get `TRYAGAIN` at once (`RefuseUnread` in `protocol/sequence`).
+The first of them begins an ordinary refusal, which takes the rest of the pipeline with it. None of them was started, so each reply is true.
+
+**Test.** `server.TestEveryWriteOfALongPipelineIsAnsweredAsPromised`, which failed before. It now also tries 49,152 writes, and checks each reply and that the next pipeline is taken.
+
+**Cost.** A bulk load by pipeline that meets a stall of 3 s has more of its writes refused. It already had thousands that failed.
+
 ## Open
 
-Each has a test that is expected to fail. We tried no fix, for the reasons given.
+Each has a test that is expected to fail.
 
 | what is late | why | why it stays | test |
 |---|---|---|---|
-| The writes of a pipeline beyond its first 16,384 commands or 16 MiB. With no write released, the next was answered after 6 s. | The node does not read them until earlier ones are answered, which bounds its memory. Their 4 s count from then. | To answer them in time it would have to refuse them, and that would also fail every bulk load that takes over 4 s. | `server.TestEveryWriteOfALongPipelineIsAnsweredAsPromised` |
+| The writes of a pipeline beyond its first 16,384 commands or 16 MiB, while writes succeed but slowly. At 1.5 s a write, the 32,769th was answered after 4.5 s. | The node does not read them until earlier ones are answered, which bounds its memory. Their 4 s count from then. | To answer them in time it would have to refuse them, and that would also fail every bulk load that takes over 4 s. | `server.TestEveryWriteOfALongPipelineIsAnsweredAsPromisedByASlowCluster` |
 | Another user's `DBSIZE`, by 2 s, behind one `DEL` of 2,000 keys that are only on disk. Other scans and reads of the log wait in the same way. | A scan shows a prefix of the log, and passes through the log to find it. Every earlier write must have run, and the deletion reads each key from disk. | An earlier prefix would miss other users' writes, which are acknowledged past the deletion. | `sim.TestAMassDeleteHoldsUpNoOtherUsersScan` |
 | The last of 100,000 keys that fall due together, by 1.8 s. | The leader ends at most 16,384 keys or 1 MiB of them every 250 ms. | That pace keeps a mass expiry from holding up writes, and any pace is too slow for some number of keys. | `sim.TestManyKeysThatFallDueTogetherEndWithinASecond`, with 8,000 long keys |
+
+**A faster expiry was tried, and taken out.** The leader went on after 50 ms, and not 250, whenever it had left keys that were due. The test then passed, with 0.6 to 0.7 s.
+But on real processes it cost leases. These are two runs of each, with five nodes on four cores of a busy machine:
+
+| keys that fall due together | pace | the last key was late by | other keys' slowest write | leases that lapsed |
+|---|---|---|---|---|
+| 100,000 | as it is | 1.9 s | 0.3 s | not counted |
+| 100,000 | faster | 0.8 to 0.9 s | 0.4 s | 0 and 1 |
+| 400,000 | as it is | 6.5 s | 0.4 s | none |
+| 400,000 | faster | 4.3 to 4.6 s | 0.9 s, and some were refused | 10 and 16 |
+
+Any user who may set a lifetime could then have stopped everyone's local reads, which is worse than a key that ends late.
+
+**Nothing was built for the scan.** It could pass the deletion only if a deletion needed no read. But its reply, its work and the changes that nodes compare all depend on which keys existed, so that would be a new form of command.
