@@ -27,3 +27,12 @@ A voter that hears no majority says that it suspects the leader after 10 s, and 
 
 **Second reading.** `TestAStepInAllDelaysFailsNoWrite` plays what it played while it was expected to fail. A voter that hears most others only through a detour might pass for deaf, so we cut all links but those of one or two hubs,
 with five and seven voters. The lead settled as it does without the rule for deaf voters, no write failed, and no stall was over 0.8 s. Nothing was found.
+
+## A cut of all links still cost a takeover
+`TestACutOfAllLinksCostsNoTakeover` passed without the exception for voters that have just been deaf, since that matters only for a few milliseconds.
+`TestReportsOfDeafnessAfterACutCostNoTakeover` makes the reports 60 ms late, and fails without it.
+
+Trying other cuts showed a fault. The excuse for a general delay ends when the nearest majority answers, and the leader's echo may come later. The whole cut then counted against the leader.
+With three voters on `kestrel`, a cut of 2 s cost a takeover in four trials of four, and with five on `far` in one of four.
+A voter that has heard no majority for about 0.3 s now counts the leader's lateness and silence from the end of that (`watchLeader`, `TestACutOfAllLinksUnseatsNoFarLeader`).
+It only delays a suspicion. If the leader has really stopped during the cut, the voter suspects it about one patience later than before.

@@ -73,19 +73,43 @@ We paused a follower for 3 s, three times in each run and 15 s apart, on real pr
 |---|---|---|---|---|
 | before | 18 | 8 | 9 | 5.7 s |
 | before, with no ballast | 9 | 2 | 3 | 2.5 s |
-| **now** | 33 | 4 | 5 | 5.9 s |
-| now, with no ballast | 33 | 0 | 0 | 1.0 s |
+| after | 33 | 4 | 5 | 5.9 s |
+| after, with no ballast | 33 | 0 | 0 | 1.0 s |
 
-So the ballast probably causes the takeovers that remain. We kept it, since without it a leader whose busy log is 1.2 s late is never replaced.
+So we blamed the ballast for the takeovers that remained, though the next section finds a larger cause. We kept it, since without it a leader whose busy log is 1.2 s late is never replaced.
 Sending none for 5 s after a burst still gave two takeovers in 18 pauses, and was taken out. So was an excuse for silence as soon as any link seemed full, with two in nine.
 
 The cost: a leader that stops while a burst is queued is replaced later. In the simulator on narrow links, writes then resumed after 1.75 s in place of 1.3.
 On wide links with a burst every 450 ms, the cost was at most 170 ms, and writes still resumed within 1 s of a leader's pause.
 
+## Why a pause still cost a takeover
+We logged each change of way and each ballast on real processes. The ballast never found a wider link there, so it ended no excuse. Three things added to the burst that follows a pause:
+
+| cause | fix | test |
+|---|---|---|
+| The burst overflows a link, which is silent for a moment. The burst is not yet overdue, so the log took a detour at once, and came back 20 to 200 ms later. Each move sent about 1 MB again, the first ahead of a healthy voter's log. That happened at five pauses of six. | With 512 KiB in flight, the log waits at least 0.4 s before it takes a detour (`backlogTo`). | `TestABurstThatSilencesALinkIsNotSentRound` |
+| Followers sent up to 768 KiB of ballast each. It overflowed the links between them, and they went round each other by way of the leader. | None is sent for 10 s after a node comes back from an absence of over 1 s (`noteAbsence`). | `TestAPauseOnNarrowLinksSetsOffNoBallast` |
+| A leader handed over in the midst of the burst, probably since the queues had lengthened its round trips. Its successor waited behind them, and was replaced. | A leader does not move for a better place while over 512 KiB is overdue to be chosen (`hasBacklog`). | `TestABurstOnNarrowLinksMovesNoLeader` |
+
+Each test fails without its fix. We paused a follower six times in each run, 14 s apart, on two cores of a busy machine:
+
+| code | pauses | with a takeover | longest stall | slowest write |
+|---|---|---|---|---|
+| 5f1066c | 36 | 1 | 1.7 s | 3.0 s, and many were refused |
+| the last two fixes alone | 42 | 2 | 6.9 s | 3.1 s, and many were refused |
+| **all three** | 30 | 0 | 0.9 s | 1.2 s, and none was refused |
+
+Takeovers are too rare for these counts to prove much. The better evidence is that the leader's log no longer takes those detours, and that no write is refused.
+The fixes choose only ways, tests of links and the leader's place, so no answer rests on them.
+
+The cost: if a link is cut with 512 KiB in flight, its log takes the detour up to 0.4 s later. For 10 s after a node returns, a leader whose own links are too narrow keeps its excuse.
+A leader that always has a large backlog is not moved to a better place.
+
+No ballast follows a pause now, so the mutant for shared uplinks uses the new `TestABurstOnNarrowUplinksCostsNoTakeover`. The test with a pause is kept as it was.
+
 ## What is still open
-- On real processes, the pause of a follower on links that are 60% full still costs a takeover about one time in eight. See the table above.
 - A takeover on such links is slow, whatever began it: promises and the new leader's log queue behind the writes that are sent again. On real processes it stalled writes for 1 to 6 s.
-  `TestLeaderPausesBehindABurstOnNarrowLinks` shows 1.8 s, and is expected to fail. The simulator's full links lose no packets, so it does not show the needless takeover itself.
+  `TestLeaderPausesBehindABurstOnNarrowLinks` shows 1.8 s, and is expected to fail.
 - On real processes, with links 80% full, writes resumed 1.9 and 2.1 s after a cut of 3 s, against 3.2 s before. Each run still had one takeover. On links of 200 Mbit/s it took 1.4 s,
   so most of it is probably TCP's wait before it sends again, which the simulator lacks.
 - An entry shows no progress until all of it has come. If all links of one voter carry 700 KiB a second, a write of 3 MiB sends it on a detour that is no better. Its own writes then stall for 8.8 s, where the link needs 4.4.

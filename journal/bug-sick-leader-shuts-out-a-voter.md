@@ -59,3 +59,6 @@ The last two rows are mostly the 2 s that it takes to blame a link, once or twic
 
 Each scenario fails without its fix. These rules only choose routes and the moment of a suspicion, so no answer rests on them. A change of the leader's way sends what was in flight once more.
 With one voter of five down, two that suspect a new leader for half a second now cost a takeover.
+
+**Third reading.** Those three fixes were read, and no fault was found. But the mutant for a node whose disk is full had come to remove two guards at once, so that no test held the first alone.
+`TestNoDetourLeadsThroughAReaderWhoseDiskIsFull` now does.

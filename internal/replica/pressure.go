@@ -100,6 +100,7 @@ type pressure struct {
 	refusingUntil          time.Duration // there has lately been no room for a write
 	linkFullUntil          time.Duration // see watchLeaderLink
 	linkFullFor            time.Duration // for how long it has been seen so, since it last was not
+	returnUntil            time.Duration // see noteAbsence
 	floodUntil             time.Duration // writes have lately outrun a disk: see feedsFlood
 	wideUntil              time.Duration // see expectWide
 	seemingSince, seemedAt time.Duration // the first and last signs of the latest overload

@@ -246,6 +246,21 @@ func TestAPauseOnNarrowUplinksCostsNoTakeover(t *testing.T) {
 	})
 }
 
+// After a pause no ballast is sent at all, so only a burst from clients shows how it is judged.
+func TestABurstOnNarrowUplinksCostsNoTakeover(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newTrial(w, 0)
+		c.lighten(100 * ms)
+		c.queueUplinks(4 * narrowRate)
+		c.fillLinks(70)
+		c.sendBurst()
+		c.keepsWriting(c.Nodes(), 4*time.Second, time.Second)
+		if c.Counters().Ballots > c.before.Ballots {
+			c.Failf("too slow: a healthy leader was replaced")
+		}
+	})
+}
+
 // sendBurst has the leader order as many small writes at once as a node has waiting after a pause of 3 s.
 func (c *trial) sendBurst() {
 	value := strings.Repeat("v", 2<<10)
@@ -269,6 +284,71 @@ func TestABurstThatOverflowsTheLinksCostsNoTakeover(t *testing.T) {
 		c.keepsWriting(c.Nodes(), 3*time.Second, 1500*ms)
 		if c.Counters().Ballots > c.before.Ballots {
 			c.Failf("too slow: a healthy leader was replaced")
+		}
+	})
+}
+
+// On real links the ballast overflowed the queues between the followers, who then went round each other by
+// way of the leader. The simulator's queues never overflow, so this demands that none is sent.
+func TestAPauseOnNarrowLinksSetsOffNoBallast(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		soundings := 0
+		w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
+			if is[*wire.Sounding](m) {
+				soundings++
+			}
+			return false, 0
+		})
+		c := newNarrowTrial(w, 70)
+		paused := c.Node("sae-1")
+		paused.Pause()
+		c.Run(3 * time.Second)
+		paused.Wake()
+		c.sendBurst()
+		c.keepsWriting(c.Others(paused), 5*time.Second, time.Second)
+		if soundings > 0 {
+			c.Failf("too soon: ballast was sent %d times", soundings)
+		}
+	})
+}
+
+// A real link has one queue for all lanes, so a burst lengthens every round trip of the leader while it lasts.
+func TestABurstOnNarrowLinksMovesNoLeader(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newNarrowTrial(w, 70)
+		c.Run(8 * time.Second) // A leader that was handed its turn keeps it for a while anyway.
+		for range 48 {
+			c.leader.send("SET", "burst", strings.Repeat("v", 32<<10))
+		}
+		c.leader.Outbound().Slow(100*ms, wire.ControlLane)
+		c.After(2500*ms, c.leader.Outbound().Mend)
+		c.keepsWriting(c.Nodes(), 4*time.Second, 2*time.Second)
+		if c.leaderChanges() > 0 {
+			c.Failf("too slow: a well placed leader was moved")
+		}
+	})
+}
+
+// The burst overflows one link, whose lanes stop until the lost packets are sent again. A detour
+// would put the whole burst ahead of another voter's log, and the way back would send it a third time.
+func TestABurstThatSilencesALinkIsNotSentRound(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		detoured := 0
+		w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
+			if a, ok := m.Body.(*wire.Append); ok && m.Via != "" {
+				detoured += len(a.Entries)
+			}
+			return false, 0
+		})
+		c := newNarrowTrial(w, 60)
+		detoured = 0
+		c.sendBurst()
+		link := Links{c.leader.Link(c.Node("usw-1"))}
+		link.Cut(Hold)
+		c.After(300*ms, link.Mend)
+		c.keepsWriting(c.Nodes(), 2*time.Second, time.Second)
+		if detoured > 0 {
+			c.Failf("too soon: %d entries took a detour", detoured)
 		}
 	})
 }

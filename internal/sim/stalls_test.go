@@ -540,36 +540,92 @@ func TestALeaderDoesNotHandOverToADeafVoter(t *testing.T) {
 	})
 }
 
-// When the cut ends, every voter's first reports say that it is deaf.
 func TestACutOfAllLinksCostsNoTakeover(t *testing.T) {
+	runTrials(t, Options{Geography: "far"}, (*trial).keepsLeaderThroughCut)
+}
+
+// When the cut ends, every voter's first reports say that it is deaf. Here they are
+// still the latest when the first answers come, which end the excuse for a general delay.
+func TestReportsOfDeafnessAfterACutCostNoTakeover(t *testing.T) {
 	runTrials(t, Options{Geography: "far"}, func(c *trial) Figures {
-		c.Links().Cut(Hold)
-		c.Run(2 * time.Second)
-		c.Links().Mend()
-		if c.Until(3*time.Second, func() bool { return c.Counters().Ballots > c.before.Ballots }) {
-			c.Failf("too slow: a healthy leader was replaced")
-		}
-		return c.finish(c.Nodes())
+		c.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
+			if is[*wire.Report](m) && c.Now() >= c.start+2*time.Second {
+				return false, 60 * ms
+			}
+			return false, 0
+		})
+		return c.keepsLeaderThroughCut()
 	})
+}
+
+// The two followers are nearer to each other than to the leader, so each has a majority again before it hears the leader.
+func TestACutOfAllLinksUnseatsNoFarLeader(t *testing.T) {
+	runTrials(t, Options{Geography: "kestrel", Voters: 3}, func(c *trial) Figures {
+		far := c.Node("euw-1")
+		if c.leader != far {
+			c.leader.MoveLeader(far).Must()
+			c.Run(500 * ms)
+			c.mark()
+		}
+		return c.keepsLeaderThroughCut()
+	})
+}
+
+func (c *trial) keepsLeaderThroughCut() Figures {
+	c.Links().Cut(Hold)
+	c.Run(2 * time.Second)
+	c.Links().Mend()
+	if c.Until(3*time.Second, func() bool { return c.Counters().Ballots > c.before.Ballots }) {
+		c.Failf("too slow: a healthy leader was replaced")
+	}
+	return c.finish(c.Nodes())
 }
 
 // The voter's writes are overdue by the time that it gives up the detour, which is no reason to stay on it.
 func TestADetourThatTricklesIsLeftAtOnce(t *testing.T) {
+	runTrials(t, Options{Geography: "kestrel"}, func(c *trial) Figures { return c.leavesBadDetour(0) })
+}
+
+// Small writes never wait to change their way. These are enough to count as a backlog.
+func TestADetourThatTricklesIsLeftWithABacklog(t *testing.T) {
 	runTrials(t, Options{Geography: "kestrel"}, func(c *trial) Figures {
-		c.lighten(100 * ms)
-		voter, nearest := c.Node("apn-1"), c.Node("usw-1")
-		c.dropLog(Links{voter.Link(nearest)})
-		Links{voter.Link(c.leader)}.Cut(Drop)
-		c.Run(8 * time.Second)
-		f := c.finish([]*Node{voter})
-		c.atMost("write stall", f.Stall, 3500*ms)
-		return f
+		return c.leavesBadDetour(16)
 	})
+}
+
+func (c *trial) leavesBadDetour(largeWrites int) Figures {
+	c.lighten(100 * ms)
+	voter, nearest := c.Node("apn-1"), c.Node("usw-1")
+	c.dropLog(Links{voter.Link(nearest)})
+	Links{voter.Link(c.leader)}.Cut(Drop)
+	for range largeWrites {
+		c.After(time.Second, func() { voter.send("SET", "bulk", strings.Repeat("v", 16<<10)) })
+	}
+	c.Run(8 * time.Second)
+	f := c.finish([]*Node{voter})
+	c.atMost("write stall", f.Stall, 3500*ms)
+	return f
 }
 
 func TestNoDetourLeadsThroughANodeWhoseDiskIsFull(t *testing.T) {
 	runTrials(t, Options{Geography: "kestrel"}, func(c *trial) Figures {
 		voter, nearest := c.Node("apn-1"), c.Node("usw-1")
+		nearest.DiskHangs = true
+		nearest.MaxBacklog = 4 << 10
+		c.Run(2 * time.Second)
+		c.mark()
+		Links{voter.Link(c.leader)}.Cut(Drop)
+		c.Run(5 * time.Second)
+		f := c.finish([]*Node{voter})
+		c.atMost("write stall", f.Stall, time.Second)
+		return f
+	})
+}
+
+// A reader never says that it suspects the leader, so only its word about its disk keeps the detour away from it.
+func TestNoDetourLeadsThroughAReaderWhoseDiskIsFull(t *testing.T) {
+	runTrials(t, Options{Geography: "kestrel", Readers: 1}, func(c *trial) Figures {
+		voter, nearest := c.Node("euw-1"), c.Node("use-2")
 		nearest.DiskHangs = true
 		nearest.MaxBacklog = 4 << 10
 		c.Run(2 * time.Second)

@@ -62,7 +62,7 @@ func init() {
 		{"stalls/narrow_rival_keeps_the_excuse", "sim.TestABurstOnLinksThatAreAllNarrowCostsNoTakeover", stall, []patch{
 			{"replica.Replica.onRivalSounding", `clearlyWider*r.rateToBeat()`, `0*r.rateToBeat()`},
 		}},
-		{"stalls/rival_must_feed_all_voters", "sim.TestAPauseOnNarrowUplinksCostsNoTakeover", timing, []patch{
+		{"stalls/rival_must_feed_all_voters", "sim.TestABurstOnNarrowUplinksCostsNoTakeover", timing, []patch{
 			{"replica.Replica.onRivalSounding", `len(r.chosen.view.Voters) - 1`, `1`},
 		}},
 		{"stalls/burst_shows_a_full_link", "sim.TestABurstThatOverflowsTheLinksCostsNoTakeover", timing, []patch{
@@ -110,7 +110,7 @@ func init() {
 		{"stalls/deaf_voter_gets_no_turn", "sim.TestALeaderDoesNotHandOverToADeafVoter", timing, []patch{
 			{"replica.Replica.fitToLead", `!r.hearsMajority(p)`, `false`},
 		}},
-		{"stalls/bad_detour_is_left_at_once", "sim.TestADetourThatTricklesIsLeftAtOnce", timing, []patch{
+		{"stalls/bad_detour_is_left_at_once", "sim.TestADetourThatTricklesIsLeftWithABacklog", timing, []patch{
 			{"replica.Replica.routeLog", `hop.trickles`, `false`},
 		}},
 		{"stalls/full_disk_is_no_way", "sim.TestNoDetourLeadsThroughANodeWhoseDiskIsFull", timing, []patch{
@@ -130,6 +130,24 @@ func init() {
 		}},
 		{"stalls/light_log_is_no_backlog", "sim.TestALightLogTakesADetourAtOnce", timing, []patch{
 			{"replica.Replica.backlogTo", `hopelessLag, toCarry`, `hopelessLag, toCarry+time.Hour`},
+		}},
+		{"stalls/return_sets_off_no_ballast", "sim.TestAPauseOnNarrowLinksSetsOffNoBallast", timing, []patch{
+			{"replica.Replica.compareWithRival", `r.awake < r.pressure.returnUntil`, `false`},
+		}},
+		{"stalls/backlog_moves_no_leader", "sim.TestABurstOnNarrowLinksMovesNoLeader", timing, []patch{
+			{"replica.Replica.place", `r.hasBacklog()`, `false`},
+		}},
+		{"stalls/shared_deafness_is_excused", "sim.TestReportsOfDeafnessAfterACutCostNoTakeover", timing, []patch{
+			{"replica.Replica.leaderLacksMajority", `r.awake < r.life.deafAt+calmSpell`, `false`},
+		}},
+		{"stalls/cut_makes_no_leader_late", "sim.TestACutOfAllLinksUnseatsNoFarLeader", timing, []patch{
+			{"replica.Replica.watchLeader", `max(t.progressAt, r.life.deafAt)`, `t.progressAt`},
+		}},
+		{"stalls/reader_with_a_full_disk_is_no_way", "sim.TestNoDetourLeadsThroughAReaderWhoseDiskIsFull", timing, []patch{
+			{"replica.peer.isDoubtfulWayTo", `p.is(wire.Burdened)`, `false`},
+		}},
+		{"stalls/burst_waits_for_a_detour", "sim.TestABurstThatSilencesALinkIsNotSentRound", timing, []patch{
+			{"replica.Replica.backlogTo", `bytes >= leastCarried`, `false`},
 		}},
 		{"stalls/long_grants_keep_a_margin", "sim.TestTwoSpikesAtOnceCostNoLease", timing, []patch{
 			{"lease.Holder.Request", `length-maxUnused`, `length-2*maxUnused`},
