@@ -73,4 +73,4 @@ See `TestSmallWritesPassPacedRewrites`, and the mutant `room/plain_writes_have_t
 That includes entries of `XADD`, which have no other copy. An outage must not be ended by losing data that nobody asked to lose, so the rule was deleted, with its two mutants.
 `TestAStreamThatCouldFitGivesWayOnlyAfterAFlush` demanded the loss. `TestAFlushOnFullDisksCostsTheStreamNothing` replaces it: it keeps the first check, demands the opposite of the last, and failed before the change.
 The cost falls on disks that other programs have nearly filled, or that are smaller than the leader's. If the stream fills those, writes are refused until the operator frees space or lowers
-`log_max_size` (`TestALowerLimitTrimsTheStreamOnFullDisks`).
+`log_max_size` (`TestALowerLimitTrimsTheStreamOnFullDisks`). With five real nodes on such a disk, the stream outlasted a `FLUSHALL`, and writes resumed once they were restarted in turn with a lower limit.
