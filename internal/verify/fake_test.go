@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,6 +50,19 @@ type fake struct {
 	kept    [][]string // for lateCopies
 	down    map[string]bool
 	cut     map[string]bool
+
+	struck atomic.Bool // see awaitRareBug
+}
+
+// awaitRareBug waits until a bug that only sessions can meet has struck. Unlike the other clients, they
+// send less on a starved machine. It gives up after a minute, and the test then fails on the report.
+func (f *fake) awaitRareBug() {
+	if f.bug != passedRefusal && f.bug != phantomKeys {
+		return
+	}
+	for end := time.Now().Add(time.Minute); !f.struck.Load() && time.Now().Before(end); {
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 func startFake(t *testing.T, bug bug) *fake {
@@ -92,15 +106,19 @@ func (f *fake) serve(node string, c net.Conn) {
 	in := bufio.NewReader(c)
 	refusing := false // the rest of a packet
 	for {
-		refusing = refusing && in.Buffered() > 0 && f.bug != passedRefusal
+		refusing = refusing && in.Buffered() > 0
 		request, err := readReply(in)
 		if err != nil {
 			return
 		}
 		args := request.texts()
 		refusing = refusing || f.doubtsTime(args)
+		passes := refusing && f.bug == passedRefusal && !f.doubtsTime(args)
+		if passes && !isRead(history.Op{Args: args}) {
+			f.struck.Store(true)
+		}
 		var answer string
-		if refusing {
+		if refusing && !passes {
 			answer = "-TRYAGAIN\r\n"
 		} else if args[0] != "TAGGED" {
 			answer = f.do(node, args)
@@ -174,6 +192,7 @@ func (f *fake) list(args []string) string {
 	}
 	if f.bug == phantomKeys {
 		keys = append(keys, prefix+"phantom")
+		f.struck.Store(true)
 	}
 	switch args[0] {
 	case "DBSIZE":

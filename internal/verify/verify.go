@@ -50,6 +50,7 @@ type Options struct {
 	Progress io.Writer
 
 	second time.Duration // shortened by tests
+	linger func()        // if a test sets it, the load goes on until it returns
 }
 
 type run struct {
@@ -198,6 +199,9 @@ func (r *run) exercise(ctx context.Context) (windows int, events []Event) {
 	})
 	events = r.harm(ctx)
 	r.outlastLeaderPauses(ctx, events)
+	if r.linger != nil {
+		r.linger()
+	}
 	stop()
 	senders.Wait()
 

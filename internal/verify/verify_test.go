@@ -26,6 +26,7 @@ func runFake(ctx context.Context, t *testing.T, bug bug, faults ...string) *Repo
 	report, err := Run(ctx, Options{
 		Nodes: f.nodes, Duration: time.Second, Seed: 1, Rate: 2000, Load: 200, Dir: t.TempDir(), Progress: io.Discard,
 		Faults: faults, Cluster: f, Perch: func(...string) error { return nil }, second: 5 * time.Millisecond,
+		linger: f.awaitRareBug,
 	})
 	if err != nil {
 		t.Fatal(err)
