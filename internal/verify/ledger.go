@@ -73,13 +73,13 @@ func (l *ledger) newest() (position uint64, seen bool) {
 	return l.first + uint64(max(0, len(l.sights)-1)), len(l.sights) > 0
 }
 
-// tail follows one voter's log. It returns nil once a read that began after last
+// tail follows one voter's log from a position on. It returns nil once a read that began after last
 // was closed has reached the log's end.
-func (l *ledger) tail(ctx context.Context, voter *config.Node, last <-chan struct{}) error {
+func (l *ledger) tail(ctx context.Context, voter *config.Node, from uint64, last <-chan struct{}) error {
 	c := caller{address: voter.Client, login: l.login}
 	defer c.close()
 	// Each read repeats an entry already seen, so none can go missing in between.
-	for from := l.first; ; {
+	for {
 		final := closed(last)
 		newest, seen := l.newest()
 		entries, err := readLog(ctx, &c, strconv.FormatUint(from, 10), entriesPerRead)

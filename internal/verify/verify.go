@@ -135,20 +135,23 @@ func (r *run) drive(ctx context.Context) (windows int, events []Event, logIsWhol
 	last := make(chan struct{})
 	var tails sync.WaitGroup
 	var whole sync.Once
-	for i := range r.Nodes {
-		if voter := &r.Nodes[i]; voter.Voter {
-			tails.Go(func() {
-				switch err := r.ledger.tail(ctx, voter, last); {
-				case err == nil:
-					whole.Do(func() { logIsWhole = true })
-				case errors.Is(err, errBrokenLog):
-					r.judge.find(oneOrder, Violated, err.Error())
-				default:
-					r.judge.find(oneOrder, Unfinished, err.Error())
-				}
-			})
+	follow := func(from uint64) {
+		for i := range r.Nodes {
+			if voter := &r.Nodes[i]; voter.Voter {
+				tails.Go(func() {
+					switch err := r.ledger.tail(ctx, voter, from, last); {
+					case err == nil:
+						whole.Do(func() { logIsWhole = true })
+					case errors.Is(err, errBrokenLog):
+						r.judge.find(oneOrder, Violated, err.Error())
+					default:
+						r.judge.find(oneOrder, Unfinished, err.Error())
+					}
+				})
+			}
 		}
 	}
+	follow(r.ledger.first)
 	windows, events = r.exercise(ctx)
 
 	r.say("reading everything back")
@@ -158,6 +161,12 @@ func (r *run) drive(ctx context.Context) (windows int, events []Event, logIsWhol
 	}
 	close(last)
 	tails.Wait()
+	if ctx.Err() == nil {
+		// A voter's last read may have come before another showed its last entries.
+		newest, _ := r.ledger.newest()
+		follow(newest)
+		tails.Wait()
+	}
 	return windows, events, logIsWhole
 }
 

@@ -80,6 +80,25 @@ func TestEachBugBreaksItsPromise(t *testing.T) {
 	})
 }
 
+// The last entries come so late that the other voters may show them only after c's last read.
+func TestALogThatLacksOnlyTheLastEntriesBreaksPromise2(t *testing.T) {
+	t.Parallel()
+	for range 5 {
+		f := startFake(t, shortLog)
+		report, err := Run(t.Context(), Options{
+			Nodes: f.nodes, Duration: 10 * time.Millisecond, Seed: 1, Rate: 200, Dir: t.TempDir(), Progress: io.Discard,
+			linger: func() {
+				for range 6 {
+					f.do("a", []string{"SET", "other", "v"})
+				}
+			},
+		})
+		if err != nil || report.Promises[oneOrder].Status != Violated {
+			t.Fatal(report, err)
+		}
+	}
+}
+
 // Each key by itself is linearizable here.
 func TestWritesThatBecomeVisibleOutOfLogOrderBreakPromise2(t *testing.T) {
 	wide := []string{"SET", "wide", "1"}
