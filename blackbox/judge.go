@@ -53,7 +53,7 @@ func judge(h *History) *verdict {
 	t.checkFates()
 	refused := map[int64]bool{} // by pipeline
 	for _, op := range h.Ops {
-		if op.Together && op.refused() {
+		if op.Together && (op.refused() || t.mayHaveBeenRefused(op)) {
 			refused[op.Pipeline] = true
 		}
 	}
@@ -84,6 +84,12 @@ func judge(h *History) *verdict {
 	t.checkEnds()
 	t.measure()
 	return t.verdict
+}
+
+// mayHaveBeenRefused reports whether a write had no effect, and its reply was lost. A node holds
+// back the last reply of a refused pipeline for 250 ms, and may be killed meanwhile.
+func (t *trial) mayHaveBeenRefused(op *Op) bool {
+	return op.Kind == write && op.failedWith(broken) && t.writes[identity(op.Token, op.Args)].position == 0
 }
 
 func sameEntry(a, b Entry) bool {

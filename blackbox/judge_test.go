@@ -312,6 +312,10 @@ var doctorings = []struct {
 		s.Logs["b"][13].Token = "u"
 	}},
 	{"a watch that is lost though nothing was refused", remembered, func(s *sample) { s.nullWatch().Err = "UNKNOWN" }},
+	{"a watch that is lost though the write behind it ran", remembered, func(s *sample) {
+		s.nullWatch().Err = broken
+		s.append("SET p:x 17")
+	}},
 	{"a first copy that is called too old", smoothMove, func(s *sample) {
 		s.fail("young", write, 5100, 5200, "SET p:x 10", "UNKNOWN too old 31").Tick = "1"
 	}},
@@ -405,6 +409,10 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		},
 		"a repeat that is too old":  func(s *sample) { s.repeatTooOld("31") },
 		"null in place of TRYAGAIN": func(s *sample) { s.nullWatch() },
+		"the same, as the node is killed": func(s *sample) {
+			s.nullWatch().Err = broken
+			s.Faults = append(s.Faults, Fault{Name: "kill", Start: 23_005 * ms, End: 23_020 * ms, Stopped: []string{"a"}})
+		},
 		"a resend that runs": func(s *sample) {
 			s.together(5,
 				s.add("again 1", write, 21_000, 21_010, "SET p:x 13", "OK"),
