@@ -32,6 +32,8 @@ type job struct {
 
 	Ping  string // an address for a plain connection
 	Pings bool   // send PING there too
+
+	env []string // more for the driver's process
 }
 
 // A driver is a process that uses one stock client, set up by the very text of docs/clients.md.
@@ -53,7 +55,7 @@ type driver struct {
 
 // A request is one line of a driver's output.
 type request struct {
-	kind    string // read, write or ping; or resent, for a further attempt at a read by node-redis
+	kind    string // read, write or ping; or resent, for a further attempt at a read by node-redis, or by go-redis after an EOF
 	key     int
 	began   time.Time
 	took    time.Duration
@@ -159,6 +161,7 @@ func startDriver(t *testing.T, j job, command []string) *driver {
 	argument, err := json.Marshal(j)
 	check(t, err)
 	cmd := exec.CommandContext(t.Context(), command[0], append(command[1:], string(argument))...)
+	cmd.Env = append(os.Environ(), j.env...)
 	var complaints strings.Builder
 	cmd.Stderr = &complaints
 	d := &driver{job: j, t: t, exited: make(chan struct{})}

@@ -444,3 +444,43 @@ func TestNodeRedisDropsNoReadWhenItsNodeIsSlowToWake(t *testing.T) {
 	s.noReadGivenUp(from, "in a stutter", nil)
 	s.finish()
 }
+
+// Over TLS, go-redis learns that a node has closed an idle connection only by using it, and tries just four.
+func TestGoRedisReadsThroughAPoolOfClosedConnections(t *testing.T) {
+	skipIfShort(t)
+	cluster := startSecureCluster(t)
+	j := lightJob()
+	j.User = secureUser
+	j.Password = securePassword
+	j.CA = cluster.authority()
+	j.env = []string{"GOMAXPROCS=28"} // Its pool has ten connections for each.
+	s := newStage(t, cluster, cluster.file, j)
+	s.drivers = startDrivers(t, s.job, "go-redis")
+	s.awaitClientsAt(s.home()...)
+	useWholePool := func() {
+		for _, node := range s.home() {
+			check(t, cluster.Pause(node))
+		}
+		time.Sleep(time.Second)
+		for _, node := range s.home() {
+			check(t, cluster.Resume(node))
+		}
+		s.awaitClientsAt(s.home()...)
+	}
+	useWholePool()
+	for _, node := range s.home() {
+		if node != s.master() { // A new master would make it close its connections itself.
+			check(t, cluster.Terminate(node))
+			check(t, cluster.Restart(node))
+			await(t, node+" takes writes", func() bool {
+				n, err := s.file.Node(node)
+				return err == nil && !s.ask(n.Client, "SET", "a", "1").failed()
+			})
+		}
+	}
+	useWholePool()
+	if _, failed := s.drivers[0].since(time.Time{}, "read"); strings.Contains(describe(failed), "EOF") {
+		t.Errorf("reads: %s", describe(failed))
+	}
+	s.finish()
+}

@@ -42,9 +42,13 @@ func goRedis(pingAddress string) operations {
 	return operations{
 		get: func(key string) (string, error) {
 			var value string
-			err := reading(func() (err error) {
-				value, err = reader.Get(ctx, key).Result()
-				return err
+			var last error
+			err := reading(func() error {
+				if last == io.EOF {
+					fmt.Println("resent 0", time.Now().UnixMicro(), "0 ok")
+				}
+				value, last = reader.Get(ctx, key).Result()
+				return last
 			})
 			if err == redis.Nil {
 				err = nil
