@@ -48,6 +48,21 @@ The cost above grows a little: the command must be run again for as long as the 
 
 With good disks, 300 seeds of three and five voters crashed under traffic, interrupted a recovery, and brought stragglers back for another. None lost a write, set data aside or stranded a node.
 
+**Fourth reading.** We killed the old disk at random steps of its recovery, and then ran up to four more on good disks, striking their nodes too. That and a reading of the code found three more ways to lose the write. Each is mended, and has a mutant.
+- A rescue of over 256 KiB went in several messages. C voided its writes on the first, and the leader could die before it had saved the rest. A rescue now goes in one message, which its receiver saves in one step.
+  See `TestR14RescueThatFailsLosesNoWrite`. The cost is a message of up to 32 MiB, and only until an era has written.
+- Voters that had never restarted could be a majority as soon as the second recovery had brought them into one era. They then took over under an ordinary ballot, which rescued nothing. Six seeds of 500 lost the write so.
+  Every phase 1 now rescues until its era has written. That is safe for the reason above, which does not depend on the kind of ballot. See `TestR14OrdinaryTakeoverRescuesToo`.
+- `perch backup folder` on A and C took the no-op, and left the write out without a word. It now rescues too, and has no limit of size. See `TestSalvageRescuesWhatAFailedRecoveryMissed`.
+
+After those mends 1,200 more seeds lost nothing. In one, a voter had learned from a reader that the write was chosen in its first slot, while the others rescued it. Their logs then really differ, so that voter could not help a later recovery, and said so.
+
+Two suspicions about stuck recoveries proved true, on good disks.
+- The leader of a stuck attempt left the next one to a follower with an earlier name, which cannot see that it is stuck. It now starts that itself. Any consenting voter may start an attempt, and the names only break ties.
+  See `TestR14StuckRecoveryGivesWayWhoeverLeads`.
+- A voter whose disk hangs holds up a recovery until it is stopped, and nothing said which voter that was. We kept the wait, since the operator named that disk and it may have the last copy of a write.
+  The command and `perch status` now name it after 3 s. See `TestR14RecoveryNamesTheDiskThatHangs`.
+
 ## What no system can avoid
 
 A recovery on an old disk may take effect although its command fails, and it then loses what it would have lost by succeeding. Take any system that lets two voters of three go on.
@@ -58,6 +73,9 @@ A recovery on an old disk may take effect although its command fails, and it the
 A and B cannot tell the two apart, so they answer 1 in both. In Y two increments have then both returned 1, and no later recovery can put them in one order. To avoid Y, A and B would have to refuse in X too,
 and so never go on without C. That is what the cluster does until an operator runs the command. [guarantees.md](../docs/guarantees.md) lists this as an assumption.
 
+Nor does it help if no client has had an answer. In X, a later recovery with A and C must keep the second `INCR`. So A must have saved something that makes them prefer it, before the reply leaves.
+Let B die and A restart just then. Nothing was acknowledged and the command has failed, and yet in Y the first `INCR` is lost. A fix can only move that moment.
+
 Perch takes that step when the recovery's first slot is chosen. That is a few round trips, and up to 2 s, before it can answer a client.
 
 The same holds for a fresh copy of the disk of a voter that still runs. Say that B and C run behind a cut, and that A is recovered with a copy of B's disk. The two see exactly what they would if B had restarted and C were dead,
@@ -65,10 +83,16 @@ so they must go on. B and C are a majority that never stopped, so they go on too
 
 ## What remains
 
-In these cases a recovery that had not taken effect still loses the write. It is then in C's file.
+In two cases the write is lost one round trip sooner than that, when the failed recovery's leader has saved its proposals. The write is then in C's file. Both tests are expected to fail.
 
 - The first recovery found another write for that slot, which a deposed leader had left with A. That one may be chosen, and the acknowledged write would then find another state than it did. A `SET NX` could fail,
-  and the writes that its client made on the strength of it still apply. So we rescue none. `TestR14FailedRecoveryWithAWriteOfItsOwnLosesNoWrite` shows this, and is expected to fail.
-- By reasoning: C's promise carries 16 MiB at a time, and only that much is rescued. The rest is also lost if the second recovery fails too, just when C has saved the no-ops and no disk has the rescued writes.
+  and the writes that its client made on the strength of it still apply. So we rescue none, and a backup from both folders lacks it too. See `TestR14FailedRecoveryWithAWriteOfItsOwnLosesNoWrite`.
+- C's promise carries 16 MiB at a time, and only that much is rescued. A backup from the folders has it all, if it is made before the second recovery. See `TestR14FailedRecoveryThatMissedMuchLosesNoWrite`.
+  C cannot simply send everything: a link queues only 64 MiB, and its tail may be longer.
 
-To close the first, a recovery would have to take back slots that are chosen but not released. That would break the rule that all logs on good disks are prefixes of one, on which every later recovery rests. We did not build it.
+**An attempt that failed.** We made phase 1 refuse in both cases, if it would drop a client's write in favour of a forced ballot's proposal. Neither test then lost its write, and 600 seeds on good disks still recovered.
+But A and C can hold just the same when every disk is good and neither write was acknowledged. The refusal then stranded them, in 4 seeds of 4, against the promise that any majority of good disks goes on.
+We took it out, and kept that history as `TestR14RecoveryGoesOnPastTwoUnacknowledgedWrites`. A flag to override it would only ask the operator again whether a disk was old.
+
+So the first case can be closed only by preferring C's write in both histories. A recovery would then take back a slot that B may have seen chosen. That would break the rule that all logs on good disks are prefixes of one,
+on which every later recovery rests, and would gain one round trip. We did not build it.

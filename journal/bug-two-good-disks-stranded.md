@@ -45,3 +45,7 @@ The guide did not say that running voters need the new file when the others come
 The changed tests are right, and none is less strict. The check of lossy runs still excuses every answer between the copy and the rollback, even one that a good disk of the recovery held.
 
 Seed 1090356 has nothing to do with recovery. It had [a reader in the wrong region](bug-reader-in-the-wrong-region.md).
+
+**The guide again, at 5f1066c.** We followed it on real processes, with TLS, a user and two readers, once with three voters and once with five, under writes from eight clients. We lost a region, got it back, lost it again and replaced its voter.
+We then restarted the majority, recovered from a bare one, and recovered from the voters that had missed that. Six more recoveries each followed one that we had interrupted, on another random majority. Last, we restored a backup
+from a bare majority's folders. After each step every running node had every acknowledged `INCR` exactly once, of 22,724 and 19,982 in all, and no node set its data aside. We killed processes, and cut no power.

@@ -30,6 +30,3 @@ Four later runs, on four cores at a load average of 130 to 210, lost no lease.
 Five nodes on one file system of 520 MiB do fill it under a bulk load, but that is not new. They exited in all four runs of 9c4e987, and in three of five of 5f1066c.
 Each node counts the whole headroom of 128 MiB as its own, and to it the other four are [other programs](../docs/operations.md#when-disks-fill-up). Their reserves and empty write-ahead logs take 250 MiB before any write.
 We then filled a shared file system seven times under load. Each time all five started again on the full disk. None of the acknowledged writes that we sampled was missing, and no `ONCE` write ran twice.
-
-These came up in the reading of later fixes, and have not been shown:
-- A stuck recovery might not give way if its starved follower comes before the leader by name. A consenting voter whose disk hangs might hold one up until it is stopped.

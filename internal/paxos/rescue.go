@@ -28,6 +28,11 @@ func (r *Recovery) Displaced(log lineage.Lineage, chosen wire.Slot, tail []wire.
 			promises = append(promises, p.Promise)
 		}
 	}
+	return Displaced(promises, log, chosen, tail)
+}
+
+// Displaced returns the writes that should follow the merge of some promises, which is the given tail.
+func Displaced(promises []*wire.Promise, log lineage.Lineage, chosen wire.Slot, tail []wire.Entry) []wire.Write {
 	found := writesOf(tail)
 	writes := found
 	// Several recoveries may have failed, so the losers of one merge may hide others.
@@ -58,12 +63,15 @@ func losers(promises []*wire.Promise, log lineage.Lineage, chosen wire.Slot) (lo
 // writesOf leaves out the no-ops.
 func writesOf(entries []wire.Entry) (writes []wire.Write) {
 	for i := range entries {
-		if w := entries[i].Write; w.Origin != 0 || w.Join != nil {
-			writes = append(writes, w)
+		if e := &entries[i]; !IsNoOp(e) {
+			writes = append(writes, e.Write)
 		}
 	}
 	return writes
 }
+
+// IsNoOp reports whether an entry was ordered only to fill its slot.
+func IsNoOp(e *wire.Entry) bool { return e.Origin == 0 && e.Join == nil }
 
 func startsWith(writes, prefix []wire.Write) bool {
 	return len(writes) >= len(prefix) && slices.EqualFunc(writes[:len(prefix)], prefix, isSameWrite)

@@ -20,6 +20,9 @@ const (
 	slowSave = 300 * time.Millisecond
 	sickDisk = 1200 * time.Millisecond
 
+	// The operator is told of a save that holds up a restart or a recovery for this long.
+	hungSave = 3 * time.Second
+
 	// A node stops receiving while its disk is this far behind.
 	mostUnsavedBytes = 128 << 20
 
@@ -124,6 +127,11 @@ func (d *disk) expected() time.Duration {
 		return d.pending[i].issuedAt + quickSave
 	}
 	return 0
+}
+
+// hangs reports whether a save is overdue, and none has been done for as long.
+func (d *disk) hangs(now time.Duration) bool {
+	return len(d.pending) > 0 && now > max(d.pending[0].issuedAt, d.doneAt)+hungSave
 }
 
 // sick reports whether the disk has been slow for too long to be merely busy.

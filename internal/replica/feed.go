@@ -138,6 +138,7 @@ func (r *Replica) entriesAfter(slot wire.Slot) []wire.Entry {
 	if slot >= r.log.Base() {
 		if len(r.lastFed) == 0 || r.lastFed[0].Slot != slot+1 {
 			r.lastFed = r.log.Slice(slot, r.log.Received(), batchBytes)
+			r.lastFed = append(r.lastFed, r.restOfRescue(slot+wire.Slot(len(r.lastFed)))...)
 		}
 		return r.lastFed
 	}

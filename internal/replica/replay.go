@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/perchdb/perch/internal/paxos"
+	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -16,7 +17,7 @@ const replayBytes = 4 << 20
 //
 // No one node need have the best log. The longest may be that of a leader which was cut off, and
 // went on taking writes that nobody acknowledged. So each slot goes to the highest ballot,
-// unless a disk knows it to be chosen.
+// unless a disk knows it to be chosen. Writes that only no-ops have pushed out follow at the end.
 //
 // The nodes may be of different eras, as long as their chosen logs are prefixes of one. They always
 // are if every recovery had good disks. Otherwise the error is a [SidesError].
@@ -43,7 +44,12 @@ func Merge(boots []Boot) (latest int, merged Boot, err error) {
 		paxos.Vouch(boot.Entries, max(boot.Vote.Released, boot.Vote.Chosen))
 		promises = append(promises, &wire.Promise{Ballot: ballot, After: boot.Checkpoint.Slot, Entries: boot.Entries})
 	}
-	merged.Entries = paxos.Merge(promises, merged.Checkpoint.Lineage, merged.Checkpoint.Slot)
+	saved := merged.Checkpoint
+	merged.Entries = paxos.Merge(promises, saved.Lineage, saved.Slot)
+	for _, w := range paxos.Displaced(promises, saved.Lineage, saved.Slot, merged.Entries) {
+		slot := saved.Slot + wire.Slot(len(merged.Entries)) + 1
+		merged.Entries = append(merged.Entries, wire.Entry{Slot: slot, Author: lineage.AuthorOf(ballot), Write: w})
+	}
 	return latest, merged, nil
 }
 

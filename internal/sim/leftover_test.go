@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -645,5 +646,242 @@ func TestR14RescuedWritesApplyOnce(t *testing.T) {
 				w.Failf("wrong answer: after five increments, %v", r)
 			}
 		}
+	})
+}
+
+// One folder holds a write, and the other the no-op of a recovery that failed on an old disk.
+func TestSalvageRescuesWhatAFailedRecoveryMissed(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		starter, forgetful, holder := failOnAnOldDisk(w)
+		forgetful.Crash()
+		if !w.salvage(starter.CopyDisk(), holder.CopyDisk())["k"] {
+			w.Failf("wrong answer: the backup lacks an acknowledged write that one of its disks has")
+		}
+		mustRecoverTheWrite(holder)
+	})
+}
+
+const largeValueBytes = 200 << 10
+
+// missLargeWrites is like failOnAnOldDisk, but the recovery misses large writes to several keys. It returns the last key.
+func missLargeWrites(w *World, count int) (starter, holder *Node, key string) {
+	starter, forgetful, holder, old, crashHolder := writeWithoutTheFirstVoter(w)
+	for i := range count {
+		key = fmt.Sprint("large", i)
+		holder.set(key, strings.Repeat("v", largeValueBytes))
+	}
+	crashHolder()
+	forgetful.restartOn(old)
+	starter.Start()
+	w.Run(2 * time.Second)
+	starve(forgetful)
+	starter.Recover().Must()
+	w.Run(11 * time.Second)
+	forgetful.Crash()
+	return starter, holder, key
+}
+
+func mustRecoverTheKey(holder *Node, key string) {
+	w := holder.world
+	w.recoverFrom(holder)
+	if r := holder.send("EXISTS", key).Wait(); r.Reply != ":1\r\n" {
+		w.Failf("wrong answer: the write from before the failed recovery is lost: %v", r)
+	}
+}
+
+// The leader that orders the writes again dies before it has saved them. The holder has had only its first message.
+func TestR14RescueThatFailsLosesNoWrite(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		starter, holder, key := missLargeWrites(w, 4)
+		alter(holder, func(r *wire.Report) { r.Flags &^= wire.Consents }) // The holder then starts no attempt of its own.
+		var unsaved *Disk
+		withhold(holder, func(m *wire.Message) bool {
+			a, ok := m.Body.(*wire.Append)
+			if !ok || len(a.Entries) == 0 {
+				return false
+			}
+			if unsaved != nil {
+				return true
+			}
+			unsaved = starter.CopyDisk()
+			return false
+		})
+		starter.SyncTime = 200 * ms
+		holder.Start()
+		w.Run(2 * time.Second)
+		starter.Recover().Must()
+		w.Await("the log is sent", 5*time.Second, func() bool { return unsaved != nil })
+		w.Run(50 * ms)
+		if holder.Status().Accepted <= holder.Status().Chosen || starter.disk.last() != unsaved.last() {
+			w.Failf("the script has missed its case")
+		}
+		starter.SyncTime = healthySync
+		starter.restartOn(unsaved)
+		w.filters = nil
+		mustRecoverTheKey(holder, key)
+	})
+}
+
+// Three voters of five never restart, so as soon as they are in one era they need no forced ballot. The leader of the
+// second recovery dies in its phase 1, and they take over as usual.
+func TestR14OrdinaryTakeoverRescuesToo(t *testing.T) {
+	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
+		nodes := w.Nodes()
+		starter, behind, forgetful, holders := nodes[0], nodes[1], nodes[2], nodes[3:]
+		if leader, _ := w.cast(); leader != forgetful {
+			leader.MoveLeader(forgetful).Must()
+		}
+		w.acceptLosses()
+		w.Run(time.Second)
+		cut := split(nodes[:2], nodes[2:])
+		w.Run(2 * time.Second)
+		old := forgetful.CopyDisk()
+		for _, n := range holders {
+			alter(n, func(a *wire.Append) { a.Chosen = 0 })
+			alter(n, func(r *wire.Report) { r.Chosen, r.Accepted, r.Released = 0, 0, 0 })
+		}
+		forgetful.set("k", "v")
+		forgetful.SwapDisk(old)
+		w.Run(200 * ms) // for what is on its way to arrive
+		w.filters = nil
+
+		cut.Mend()
+		cut = split(nodes[:3], holders)
+		forgetful.Start()
+		w.Run(3 * time.Second)
+		starve(forgetful)
+		starter.Recover().Must()
+		w.Run(11 * time.Second)
+		forgetful.Crash()
+
+		for _, n := range holders { // They then start no attempt of their own.
+			alter(n, func(r *wire.Report) { r.Flags &^= wire.Consents })
+		}
+		withhold(starter, is[*wire.Promise])
+		cut.Mend()
+		w.Run(2 * time.Second)
+		starter.Recover().Must()
+		w.awaitFollowing(holders[0], starter)
+		starter.Crash()
+		w.filters = nil
+		w.awaitServing(behind, holders[0], holders[1])
+		mustHaveTheWrite(behind)
+	})
+}
+
+// All disks are good. The leader of an attempt comes second by name, and the first voter receives its tail and then
+// nothing. Only the leader can see that the attempt is stuck, so it must not leave the next one to that voter.
+func TestR14StuckRecoveryGivesWayWhoeverLeads(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		starved, leader, late := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
+		w.cast()
+		w.Run(time.Second)
+		steps := map[*Node]int{}
+		for _, n := range w.Nodes() {
+			steps[n] = len(n.disk.steps)
+		}
+		late.set("k", "v")
+		w.Run(100 * ms)
+		for _, n := range w.Nodes() {
+			n.Crash()
+			n.disk.steps = n.disk.steps[:steps[n]]
+			n.disk.firm = 0
+		}
+		w.Run(200 * ms) // for what is on its way to arrive
+		tail := leader.disk.last()
+		alter(starved, func(a *wire.Append) {
+			a.Entries = where(a.Entries, func(e wire.Entry) bool { return e.Slot <= tail })
+		})
+		starved.Start()
+		leader.Start()
+		w.Run(2 * time.Second)
+
+		// Each sees a reason why the first voter cannot start the attempt.
+		showConsent := alter(starved, func(r *wire.Report) { r.Flags &^= wire.Consents })
+		showHearing := alter(leader, func(r *wire.Report) { r.Silent = []wire.NodeID{leader.Name, late.Name} })
+		w.PerchRecover()
+		w.Await("the tail is chosen", 3*time.Second, func() bool { return leader.Status().Chosen == tail })
+		showConsent()
+		showHearing()
+
+		late.Start()
+		w.Run(2 * time.Second)
+		w.PerchRecover()
+		w.awaitServing(leader, late)
+		mustHaveTheWrite(late)
+		w.filters = nil
+	})
+}
+
+// A recovery waits for every disk that it hears, since that one may have the last copy of a write.
+func TestR14RecoveryNamesTheDiskThatHangs(t *testing.T) {
+	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
+		w.cast()
+		nodes := w.Nodes()
+		healthy, hung := nodes[:3], nodes[3]
+		hung.set("k", "v")
+		for _, n := range nodes {
+			n.Crash()
+		}
+		for _, n := range nodes[:4] {
+			n.Start()
+		}
+		w.Run(2 * time.Second)
+		hung.SyncTime = time.Hour
+		w.PerchRecover()
+		w.Await("it says that its disk hangs", 10*time.Second, func() bool { return strings.Contains(hung.Status().Waiting, "its disk") })
+		hung.Crash()
+		hung.SyncTime = healthySync
+		w.awaitServing(healthy...)
+		mustHaveTheWrite(healthy[0])
+	})
+}
+
+// The holder's promise carries only the first 16 MiB. A backup from the folders has no such limit.
+func TestR14FailedRecoveryThatMissedMuchLosesNoWrite(t *testing.T) {
+	knownbug.Shows(t, "failed-recovery-on-an-old-disk", "the write from before the failed recovery is lost", func(t *testing.T) {
+		playSeeds(t, 1, even(3, 1, replica.Tuning{}), func(w *World) {
+			starter, holder, key := missLargeWrites(w, 17<<20/largeValueBytes)
+			if !w.salvage(starter.CopyDisk(), holder.CopyDisk())[key] {
+				w.Failf("wrong answer: the backup lacks an acknowledged write that one of its disks has")
+			}
+			mustRecoverTheKey(holder, key)
+		})
+	})
+}
+
+// All disks are good. Two leaders in turn were cut off with a write, and a recovery that found the first has failed. The
+// two voters that are left hold just what they do after failWithAWriteOfItsOwn, so they cannot refuse to go on there alone.
+func TestR14RecoveryGoesOnPastTwoUnacknowledgedWrites(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		starter, lost, holder := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
+		if leader, _ := w.cast(); leader != starter {
+			leader.MoveLeader(starter).Must()
+		}
+		w.Run(time.Second)
+		starter.Links().Cut(Drop)
+		starter.send("SET", "k", "first")
+		w.Run(50 * ms)
+		starter.Crash()
+		if leader := w.awaitNewLeader(starter); leader != holder {
+			leader.MoveLeader(holder).Must()
+		}
+		w.Run(200 * ms)
+		starve(lost)
+		holder.send("SET", "k", "second")
+		w.Run(50 * ms)
+		holder.Crash()
+
+		starter.Links().Mend()
+		starter.Start()
+		w.Run(2 * time.Second)
+		starter.Recover().Must()
+		w.Run(11 * time.Second)
+		lost.Crash()
+		w.recoverFrom(starter, holder)
+		if len(holder.disk.displaced) == 0 {
+			w.Failf("the script has missed its case")
+		}
+		w.filters = nil
 	})
 }

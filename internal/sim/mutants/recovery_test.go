@@ -15,7 +15,7 @@ var withoutBranches = patch{"replica.Replica.branches", `r.highestApart(anyApart
 var withoutAuthors = patch{"paxos.differ", `a != b`, `false`}
 
 // withoutRescue gives up the writes that no-ops of another era displace.
-var withoutRescue = patch{"replica.Replica.takeOver", `r.eraIsOnTrial()`, `false`}
+var withoutRescue = patch{"replica.Replica.takeOver", `!r.eraHasWritten(r.log.Chosen())`, `false`}
 
 // keepsLeftovers sets a node aside rather than void its unchosen entries.
 var keepsLeftovers = patch{"replica.Replica.meet", `r.mayGiveUpLeftovers(&own, report)`, `false`}
@@ -70,19 +70,31 @@ var recoveryMutants = []mutant{
 		{"replica.Replica.wouldOverwrite", `!r.stalled(from.apart)`, `true`},
 	}},
 	{"R14/slow_attempt_is_not_stuck", "sim.TestR14SlowRecoveryIsLeftAlone/750ms", noProgress, []patch{
-		{"replica.Replica.forcedBallotFailed", `r.trialIsStuck()`, `r.eraIsOnTrial()`},
+		{"replica.Replica.mustGiveWay", `r.trialIsStuck()`, `r.eraIsOnTrial()`},
 	}},
 	{"R14/slow_leader_keeps_its_attempt", "sim.TestR14SlowRecoveryIsLeftAlone/530ms", noProgress, []patch{
 		{"replica.Replica.forcedBallotFailed", ` && r.leader == nil`, ``},
 	}},
 	{"R14/late_voter_ends_an_attempt", "sim.TestR14RecoveryThatChoseOnlyItsTailLosesNoWrite/both_run_on", noProgress, []patch{
-		{"replica.Replica.forcedBallotFailed", `r.countVoters(r.awaitsAnotherAttempt) > 0`, `false`},
+		{"replica.Replica.mustGiveWay", `r.countVoters(r.awaitsAnotherAttempt) > 0`, `false`},
 	}},
 	{"R14/rescued_writes_find_their_state", "paxos.TestDisplaced", unitTest, []patch{
-		{"paxos.Recovery.Displaced", `startsWith(theirs, writes)`, `len(theirs) >= len(writes)`},
+		{"paxos.Displaced", `startsWith(theirs, writes)`, `len(theirs) >= len(writes)`},
 	}},
 	{"R14/lost_log_is_not_rescued", "paxos.TestDisplaced", unitTest, []patch{
-		{"paxos.Recovery.Displaced", `Merge(promises, log, chosen)`, `Merge(promises, nil, chosen)`},
+		{"paxos.Displaced", `Merge(promises, log, chosen)`, `Merge(promises, nil, chosen)`},
+	}},
+	{"R14/rescue_is_one_message", "sim.TestR14RescueThatFailsLosesNoWrite", wrongAnswer, []patch{
+		{"replica.Replica.restOfRescue", `e.Branch == nil`, `true`},
+	}},
+	{"R14/ordinary_takeover_rescues", "sim.TestR14OrdinaryTakeoverRescuesToo", wrongAnswer, []patch{
+		{"replica.Replica.takeOver", `!r.eraHasWritten(r.log.Chosen())`, `r.eraIsOnTrial()`},
+	}},
+	{"R14/stuck_leader_starts_the_next_attempt", "sim.TestR14StuckRecoveryGivesWayWhoeverLeads", noProgress, []patch{
+		{"replica.Replica.force", `r.mustGiveWay()`, `false`},
+	}},
+	{"R14/salvage_rescues", "sim.TestSalvageRescuesWhatAFailedRecoveryMissed", wrongAnswer, []patch{
+		{"replica.Merge", `paxos.Displaced(promises,`, `paxos.Displaced(nil,`},
 	}},
 	{"R14/displaced_writes_are_kept", "sim.TestR14DisplacedWritesAreKept", wrongAnswer, []patch{
 		{"paxos.Log.noteDisplaced", `!IsVoid(e)`, `false`},
