@@ -8,6 +8,7 @@ Four of its 343 watched transactions got `READONLY the node has ended this conne
 **The cause.** This is a cost of [the farewell](bug-clean-stop-repeats-pipeline.md#the-farewell), which keeps writes from applying twice. Once any user has called a sentinel port, a stand-in must treat as a Sentinel client's every connection
 that names no region and was opened since 5 s before it stood in. Those that have written get a farewell. Over TLS go-redis does not notice that on an idle connection, and takes it as the reply to its next command.
 That command has no effect. A client that retries loses nothing, except inside `Watch` or a transaction.
+The fix for [late news](bug-late-news-repeats-go-redis-writes.md) adds to this, also without TLS: it closes such a client's connections in place of running their held writes.
 
 **Why we changed nothing.** The node cannot tell a plain client from a Sentinel client that gives no name, nor an idle connection from one whose pipeline is late. We considered sparing the users who have never called a sentinel port.
 But a client may log in there as another user than at the client port, and its writes could then apply twice again. A refused command is the lesser harm.

@@ -19,9 +19,6 @@ const (
 	settleSlack = 200 * time.Millisecond
 	maxSettle   = 700 * time.Millisecond
 
-	// lossSlack and a round trip are time for a lost packet to be sent again.
-	lossSlack = 300 * time.Millisecond
-
 	// maxFirstWait is under the 0.5 s that docs/clients.md has redis-py wait for a sentinel.
 	maxFirstWait = 400 * time.Millisecond
 )
@@ -104,9 +101,6 @@ func newDirectory(v *view, self *candidate, regions []string, last *directory, n
 
 // settleTime allows for a round trip between any two nodes.
 func (d *directory) settleTime() time.Duration { return min(d.diameter+settleSlack, maxSettle) }
-
-// lateness is how long an answer may take to reach a client, if its packet is lost once. It is shorter than a handover's notice.
-func (d *directory) lateness() time.Duration { return min(d.diameter+lossSlack, maxSettle) }
 
 // service returns nil if there is none of that name, or no directory.
 func (d *directory) service(name string) *service {

@@ -17,6 +17,14 @@ const (
 	minNotice = settleSlack + 200*time.Millisecond
 	maxNotice = 2 * time.Second
 
+	// An answer arrives within lateAnswer if its packet is lost twice nearby, or once on its way across
+	// the world. go-redis hears of a new master only that much later, so it is held for longer still.
+	lateAnswer    = 700 * time.Millisecond
+	goRedisNotice = lateAnswer + settleSlack
+
+	// A connection opens within lateDial if its first packet is lost twice.
+	lateDial = 3500 * time.Millisecond
+
 	// A connection that names its region is known to be a Sentinel client's. It is held until
 	// this long after the hold began, which leaves a write time to run within its promised 4 s.
 	namedHold = 2500 * time.Millisecond
@@ -50,6 +58,8 @@ func (s *Sentinel) handOver(affected func(server.Client) bool, announce func()) 
 	named := s.server.HoldWrites(isNamed)
 	isFollower := func(c server.Client) bool { return c.Follows && isNamed(c) }
 	defer s.server.HoldWrites(isFollower).Release()
+	mayFollow := func(c server.Client) bool { return c.GoRedis && affected(c) && !isFollower(c) }
+	unsure := s.server.HoldWrites(mayFollow)
 	ctx, cancel := context.WithTimeout(s.life, drainTime)
 	defer cancel()
 	all.Drain(ctx)
@@ -57,11 +67,12 @@ func (s *Sentinel) handOver(affected func(server.Client) bool, announce func()) 
 	s.change(announce)
 	announced := time.Now()
 	s.waitForClients(s.notice(), affected)
+	all.Release()
+	s.waitForClients(goRedisNotice-time.Since(announced), mayFollow)
 	if s.hasAlternative() {
-		mayFollow := func(c server.Client) bool { return c.GoRedis && affected(c) && !isFollower(c) }
 		s.server.BarWrites(mayFollow, followerNotice-time.Since(announced))
 	}
-	all.Release()
+	unsure.Release()
 	s.waitForClients(namedHold-time.Since(began), isNamed)
 	named.Release()
 	s.waitForClients(followerNotice-time.Since(announced), isFollower)
@@ -117,7 +128,20 @@ func (s *Sentinel) yield(region string, claimed time.Time) {
 			return c.Region == region
 		}
 		return c.Opened.After(claimed.Add(-masterPatience))
-	}, drop)
+	}, func() {
+		drop()
+		s.expectLatecomers(time.Now())
+	})
+}
+
+// expectLatecomers comes with an announcement. go-redis keeps a connection to the old master that opens only after it
+// has heard the news. It would close that at the next switch, for which this node holds nothing, and resend its write in flight.
+// One with no name cannot be told from a plain client's, so all that open in this time are later closed once, as strays are.
+func (s *Sentinel) expectLatecomers(now time.Time) {
+	if s.latecomers.isDealtWith(now) {
+		s.latecomers.from = now
+	}
+	s.latecomers.to = now.Add(lateDial)
 }
 
 // Withdraw sends all clients elsewhere before the node stops, and serves those that are slow
@@ -159,13 +183,18 @@ type period struct{ from, to time.Time }
 
 func (p period) contains(t time.Time) bool { return t.After(p.from) && !t.After(p.to) }
 
+// isDealtWith reports whether the strays that came in the period have been dismissed.
+func (p period) isDealtWith(now time.Time) bool {
+	return now.Sub(p.to) > straySweeps*sweepInterval+time.Second
+}
+
 // dismissStrays closes the connections that belong at another node. Some clients ask a
 // sentinel only when they connect, and would otherwise never come home.
 func (s *Sentinel) dismissStrays(now time.Time) {
 	d := s.directory.Load()
 	hosting := d.hasGuestReaders()
 	if hosting {
-		if now.Sub(s.guests.to) > straySweeps*sweepInterval+time.Second { // the last guests have been dealt with
+		if s.guests.isDealtWith(now) {
 			s.guests.from = now.Add(-replicaPatience)
 		}
 		s.guests.to = now
@@ -174,7 +203,14 @@ func (s *Sentinel) dismissStrays(now time.Time) {
 		return
 	}
 	s.sweptAt = now
-	s.server.DismissStrays(func(c server.Client) bool { return d.isStray(c, !hosting && s.guests.contains(c.Opened)) }, straySweeps)
+	s.server.DismissStrays(func(c server.Client) bool {
+		return d.isStray(c, !hosting && s.guests.contains(c.Opened)) || s.isLatecomer(c, now)
+	}, straySweeps)
+}
+
+func (s *Sentinel) isLatecomer(c server.Client, now time.Time) bool {
+	unnamed := c.GoRedis && c.Port == server.ClientPort && c.Region == ""
+	return unnamed && s.latecomers.contains(c.Opened) && now.After(s.latecomers.to)
 }
 
 // isStray never holds for an unnamed connection to the client port, which may be a plain

@@ -17,6 +17,7 @@ import (
 	"github.com/perchdb/perch/internal/gate"
 	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/kv/kvtest"
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/server"
@@ -64,6 +65,7 @@ func (pipeListener) Close() error { return nil }
 // A handoverStage is a sentinel with a server, on simulated time.
 type handoverStage struct {
 	*Sentinel
+	t       *testing.T
 	backend *countingBackend
 }
 
@@ -76,7 +78,7 @@ func newHandoverStage(t *testing.T) handoverStage {
 	s.Start(t.Context(), clients, func() *replica.Status { return &replica.Status{} })
 	s.directory.Store(&directory{alternative: true})
 	t.Cleanup(func() { _ = clients.Shutdown(context.Background()) })
-	return handoverStage{s, backend}
+	return handoverStage{s, t, backend}
 }
 
 // dial sends a greeting. It returns the connection and the lines that arrive on it, until it ends.
@@ -127,11 +129,15 @@ func TestGoRedisWithoutANameThatIsSlowToFollowHasNoWriteRun(t *testing.T) {
 			s := newHandoverStage(t)
 			near, lines := s.dial(server.ClientPort, goRedisGreeting)
 			<-lines
+			began := time.Now()
 			go s.handOver(everyClient, func() {})
 			time.Sleep(delay)
 			_, _ = fmt.Fprint(near, "INCR n\r\nONCE token INCR n\r\n")
 			if line, open := <-lines; open || s.backend.writes.Load() > 0 {
 				t.Errorf("after %v: a write ran, or got the reply %q", delay, line)
+			}
+			if held := time.Since(began); held <= lateAnswer {
+				t.Errorf("after %v: it was held for only %v", delay, held)
 			}
 			s.dial(server.ClientPort, goRedisGreeting+"INCR n\r\n")
 			if writes := s.backend.writes.Load(); writes != 1 {
@@ -142,38 +148,85 @@ func TestGoRedisWithoutANameThatIsSlowToFollowHasNoWriteRun(t *testing.T) {
 	}
 }
 
-// An answer that names the old master is lost just before the switch, and sent again. If go-redis
-// had heard of the new master by then, it would hang up on that, and resend its writes in flight.
-func TestGoRedisHearsOfANewMasterOnlyAfterALostAnswerHasArrived(t *testing.T) {
-	const question = "SENTINEL GET-MASTER-ADDR-BY-NAME use\r\n"
-	for _, greeting := range []string{goRedisGreeting, "PING\r\n"} {
-		for _, way := range []string{question, "SUBSCRIBE +switch-master\r\n"} {
-			synctest.Test(t, func(t *testing.T) {
-				s := newHandoverStage(t)
-				before := directoryOf(t, "usw-1 usw, euw-1 euw, use-1 use", nil)
-				s.setDirectory(before)
-				s.noteUse()
-				time.Sleep(time.Minute)
-				near, lines := s.dial(server.SentinelPort, greeting+way)
-				s.setDirectory(directoryOf(t, "usw-1 usw, euw-1 euw, use-1 stopping", before))
-				switched := time.Now()
-				if way == question {
-					_, _ = fmt.Fprint(near, question)
-				}
-				for line := range lines {
-					if strings.Contains(line, "usw-1") {
-						break
-					}
-				}
-				waited := time.Since(switched)
-				resending := 210*time.Millisecond + before.diameter
-				if greeting == goRedisGreeting && (waited < resending || waited >= s.notice()) {
-					t.Errorf("%q: go-redis heard after %v", way, waited)
-				}
-				if greeting != goRedisGreeting && waited > 0 {
-					t.Errorf("%q: another client waited %v", way, waited)
-				}
-			})
+const (
+	askForMaster = "SENTINEL GET-MASTER-ADDR-BY-NAME use\r\n"
+
+	// resending is how long a packet takes if it is lost twice.
+	resending = (210 + 420) * time.Millisecond
+)
+
+// timeToHear returns how long after a switch a client learns of it, by asking again or by its subscription.
+func (s handoverStage) timeToHear(greeting, way string) time.Duration {
+	before := directoryOf(s.t, "usw-1 usw, euw-1 euw, use-1 use", nil)
+	s.setDirectory(before)
+	s.noteUse()
+	time.Sleep(time.Minute)
+	near, lines := s.dial(server.SentinelPort, greeting+way)
+	s.setDirectory(directoryOf(s.t, "usw-1 usw, euw-1 euw, use-1 stopping", before))
+	switched := time.Now()
+	if way == askForMaster {
+		_, _ = fmt.Fprint(near, way)
+	}
+	for line := range lines {
+		if strings.Contains(line, "usw-1") {
+			break
 		}
 	}
+	return time.Since(switched)
+}
+
+// An answer that names the old master is lost just before the switch. If go-redis had heard of the new
+// master by the time it arrives, it would hang up on that, and resend its writes in flight.
+func TestGoRedisHearsOfANewMasterOnlyAfterALostAnswerHasArrived(t *testing.T) {
+	for _, way := range []string{askForMaster, "SUBSCRIBE +switch-master\r\n"} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newHandoverStage(t)
+			if waited := s.timeToHear(goRedisGreeting, way); waited < resending || waited >= goRedisNotice {
+				t.Errorf("%q: go-redis heard after %v", way, waited)
+			}
+			if waited := newHandoverStage(t).timeToHear("", way); waited > 0 {
+				t.Errorf("%q: another client waited %v", way, waited)
+			}
+		})
+	}
+}
+
+// go-redis 8 gives no name, and asks as ioredis does.
+func TestOldGoRedisHearsOfANewMasterOnlyAfterALostAnswerHasArrived(t *testing.T) {
+	knownbug.Shows(t, "late-news-repeats-go-redis-writes", "it heard after 0s", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			if waited := newHandoverStage(t).timeToHear("", "subscribe +switch-master\r\n"); waited < resending {
+				t.Errorf("it heard after %v", waited)
+			}
+		})
+	})
+}
+
+// The first packet of a connection is lost, so it opens when its client has already left for the new master.
+func TestAGoRedisConnectionThatOpensJustAfterAHandoverIsEndedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newHandoverStage(t)
+		s.directory.Store(directoryOf(t, "usw-1 usw, use-1 use, euw-1 euw", nil))
+		s.noteUse()
+		go s.yield("use", time.Now())
+		time.Sleep(time.Second)
+		for _, isLate := range []bool{true, false} {
+			_, lines := s.dial(server.ClientPort, goRedisGreeting)
+			<-lines
+			for range 20 {
+				time.Sleep(sweepInterval)
+				s.dismissStrays(time.Now())
+			}
+			select {
+			case <-lines:
+				if !isLate {
+					t.Error("the next connection was ended too")
+				}
+			default:
+				if isLate {
+					t.Error("the late connection is still open")
+				}
+			}
+		}
+	})
 }

@@ -74,6 +74,8 @@ type Sentinel struct {
 	claims   map[string]*claim // by region
 	guests   period            // the last in which it had other regions' readers
 	sweptAt  time.Time
+
+	latecomers period // see expectLatecomers
 }
 
 // A claim makes this node a region's master.

@@ -107,6 +107,9 @@ func init() {
 		{"handover/news_waits_for_late_answers", "sentinel.TestGoRedisHearsOfANewMasterOnlyAfterALostAnswerHasArrived", unitTest, []patch{
 			{"sentinel.session.awaitLateAnswers", `!s.goRedis`, `true`},
 		}},
+		{"handover/latecomers_are_dismissed", "sentinel.TestAGoRedisConnectionThatOpensJustAfterAHandoverIsEndedOnce", unitTest, []patch{
+			{"sentinel.Sentinel.dismissStrays", `s.isLatecomer(c, now)`, `false`},
+		}},
 		{"pipeline/scan_gives_way_to_a_write", "server.TestASlowReadKeepsNoWriteWaitingBeyondThePromise", unitTest, []patch{
 			{"server.conn.limitBarrierRead", `r == nil`, `true`},
 		}},
