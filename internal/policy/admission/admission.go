@@ -40,6 +40,10 @@ const (
 	lightFactor = 4
 	loadMemory  = 5 * time.Second
 
+	// loadPerByte is the work of storing a byte. A write that stores nothing counts as much
+	// toward its user's load, since it takes as much of the links and the log.
+	loadPerByte = 6
+
 	// minHeavyLoad is a few hundred small writes.
 	minHeavyLoad = 1 << 20
 )
@@ -149,7 +153,7 @@ func (s *Accounts) Charge(user User, work, size int) {
 	if work > LongWork {
 		a.debt += Excess(work, size)
 	}
-	a.recent += float64(work)
+	a.recent += float64(max(work, loadPerByte*size))
 }
 
 // ChargeWide goes with Charge, and raises the debt for a wide command to what it really cost.

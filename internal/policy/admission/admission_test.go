@@ -51,3 +51,16 @@ func TestOnlyAUserWithFarLessLoadIsLight(t *testing.T) {
 		t.Error("idle users are not forgotten")
 	}
 }
+
+// A SETNX of a key that exists is a third of the work of a SET, but fills the log and the disks as fast.
+func TestWritesThatStoreNothingCountByTheirSize(t *testing.T) {
+	const flooder, modest, size = 1, 2, 100_000
+	s := NewAccounts(1 << 20)
+	s.Charge(modest, 6*size, size)
+	for range 9 {
+		s.Charge(flooder, 2*size, size)
+	}
+	if !s.IsLight(modest) || s.IsLight(flooder) {
+		t.Errorf("the heavy users are %v", s.Heavy())
+	}
+}
