@@ -83,12 +83,11 @@ The cost: a leader that stops while a burst is queued is replaced later. In the 
 On wide links with a burst every 450 ms, the cost was at most 170 ms, and writes still resumed within 1 s of a leader's pause.
 
 ## Why a pause still cost a takeover
-We logged each change of way and each ballast on real processes. The ballast never found a wider link there, so it ended no excuse. Three things added to the burst that follows a pause:
+We logged each change of way and each ballast on real processes. The ballast never found a wider link there, so it ended no excuse. Two other things added to the burst that follows a pause:
 
 | cause | fix | test |
 |---|---|---|
 | The burst overflows a link, which is silent for a moment. The burst is not yet overdue, so the log took a detour at once, and came back 20 to 200 ms later. Each move sent about 1 MB again, the first ahead of a healthy voter's log. That happened at five pauses of six. | With 512 KiB in flight, the log waits at least 0.4 s before it takes a detour (`backlogTo`). | `TestABurstThatSilencesALinkIsNotSentRound` |
-| Followers sent up to 768 KiB of ballast each. It overflowed the links between them, and they went round each other by way of the leader. | None is sent for 10 s after a node comes back from an absence of over 1 s (`noteAbsence`). | `TestAPauseOnNarrowLinksSetsOffNoBallast` |
 | A leader handed over in the midst of the burst, probably since the queues had lengthened its round trips. Its successor waited behind them, and was replaced. | A leader does not move for a better place while over 512 KiB is overdue to be chosen (`hasBacklog`). | `TestABurstOnNarrowLinksMovesNoLeader` |
 
 Each test fails without its fix. We paused a follower six times in each run, 14 s apart, on two cores of a busy machine:
@@ -96,16 +95,19 @@ Each test fails without its fix. We paused a follower six times in each run, 14 
 | code | pauses | with a takeover | longest stall | slowest write |
 |---|---|---|---|---|
 | 5f1066c | 36 | 1 | 1.7 s | 3.0 s, and many were refused |
-| the last two fixes alone | 42 | 2 | 6.9 s | 3.1 s, and many were refused |
-| **all three** | 30 | 0 | 0.9 s | 1.2 s, and none was refused |
+| the second fix, and no ballast after a pause | 42 | 2 | 6.9 s | 3.1 s, and many were refused |
+| both fixes, and no ballast after a pause | 36 | 1 | 0.9 s | 1.2 s, and none was refused |
+| **both fixes** | 24 | 0 | 0.8 s | 1.1 s, and none was refused |
 
+The takeover in the third row came over 10 s after its pause, when other work had begun on the same cores.
 Takeovers are too rare for these counts to prove much. The better evidence is that the leader's log no longer takes those detours, and that no write is refused.
-The fixes choose only ways, tests of links and the leader's place, so no answer rests on them.
+Sending no ballast for 10 s after a node's return made no difference, so it was taken out again.
 
-The cost: if a link is cut with 512 KiB in flight, its log takes the detour up to 0.4 s later. For 10 s after a node returns, a leader whose own links are too narrow keeps its excuse.
-A leader that always has a large backlog is not moved to a better place.
+The fixes choose only ways and the leader's place, so no answer rests on them.
+The cost: if a link is cut with 512 KiB in flight, its log takes the detour up to 0.4 s later. A leader that always has a large backlog is not moved to a better place.
 
-No ballast follows a pause now, so the mutant for shared uplinks uses the new `TestABurstOnNarrowUplinksCostsNoTakeover`. The test with a pause is kept as it was.
+**A burst brought back an excuse that had ended.** Once a wider link was known, a queued burst still excused the leader 0.3 s for lost packets. So `TestOnlyTheLeadersLinksAreTooNarrow` broke its limit of 1 s
+in two seeds of 14. That excuse now ends with the others (`freezeExcuse`, `TestABurstExcusesNoLeaderWhoseLinksAreNarrowest`), and the worst of 32 seeds is 877 ms.
 
 ## What is still open
 - A takeover on such links is slow, whatever began it: promises and the new leader's log queue behind the writes that are sent again. On real processes it stalled writes for 1 to 6 s.

@@ -22,7 +22,7 @@ The first four are from seed 27020938, and the last is from the other.
 | The log waits before it takes a detour, for four times as long as its peer is late. That spares narrow links a second copy of a backlog, but here it held back a few small writes for 3 s. | The lateness counts for no longer than a link of 256 KiB a second needs to carry what is in flight (`backlogTo`). | `TestALightLogTakesADetourAtOnce` |
 
 Each test failed before, and each fix has a mutant. Both seeds are now in `TestProgressWhileFaultsLastWithSeedsThatFailed`, with their limits unchanged. That replaces
-`TestProgressBesideTwoVotersThatAreVeryLateOrMute`, which played them as expected failures. 2,000 new seeds passed, from 31000000 on.
+`TestProgressBesideTwoVotersThatAreVeryLateOrMute`, which played them as expected failures. 4,000 new seeds passed: 2,000 each from 31000000 and from 32000000.
 
 A light log now leaves a bad detour at once anyway, so the mutant for that guard uses the new `TestADetourThatTricklesIsLeftWithABacklog`. The older test is kept as it was.
 

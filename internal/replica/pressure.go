@@ -100,7 +100,6 @@ type pressure struct {
 	refusingUntil          time.Duration // there has lately been no room for a write
 	linkFullUntil          time.Duration // see watchLeaderLink
 	linkFullFor            time.Duration // for how long it has been seen so, since it last was not
-	returnUntil            time.Duration // see noteAbsence
 	floodUntil             time.Duration // writes have lately outrun a disk: see feedsFlood
 	wideUntil              time.Duration // see expectWide
 	seemingSince, seemedAt time.Duration // the first and last signs of the latest overload
@@ -290,7 +289,7 @@ func (r *Replica) drainExcuse() time.Duration {
 // any of them stops now and then, for its collector or its compactions. A full link loses
 // packets, and each loss stops a lane until it is repaired.
 func (r *Replica) freezeExcuse() time.Duration {
-	if r.overloaded() || r.pressure.linkFullFor > lossRepair {
+	if r.overloaded() || (r.leaderLinkIsFull() && r.pressure.linkFullFor > lossRepair) {
 		return longestStretch
 	}
 	return 0

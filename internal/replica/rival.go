@@ -49,19 +49,9 @@ func (r *Replica) rivalIsWider() bool { return r.rivalIsKnown() && r.rival.wider
 // is known. A voter that is catching up has a full link too, but it gains on the leader.
 func (r *Replica) logOutrunsLink() bool { return r.rivalIsWider() && r.rival.losing }
 
-// noteAbsence is told for how long a node was away that is now back, this one included.
-//
-// Such a node sends the writes that waited for it and fetches the log that it missed, which fills narrow links
-// for some seconds. That says nothing of the leader, and ballast would only fill the other links too.
-func (r *Replica) noteAbsence(away time.Duration) {
-	if away > hopelessLag {
-		r.pressure.returnUntil = r.awake + rivalMemory
-	}
-}
-
 // compareWithRival begins a comparison, if one is due. The first backup itself takes the second.
 func (r *Replica) compareWithRival(leader *peer) {
-	if r.rivalIsKnown() || r.awake < r.pressure.returnUntil {
+	if r.rivalIsKnown() {
 		return
 	}
 	last := r.rival

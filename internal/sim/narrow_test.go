@@ -246,21 +246,6 @@ func TestAPauseOnNarrowUplinksCostsNoTakeover(t *testing.T) {
 	})
 }
 
-// After a pause no ballast is sent at all, so only a burst from clients shows how it is judged.
-func TestABurstOnNarrowUplinksCostsNoTakeover(t *testing.T) {
-	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
-		c := newTrial(w, 0)
-		c.lighten(100 * ms)
-		c.queueUplinks(4 * narrowRate)
-		c.fillLinks(70)
-		c.sendBurst()
-		c.keepsWriting(c.Nodes(), 4*time.Second, time.Second)
-		if c.Counters().Ballots > c.before.Ballots {
-			c.Failf("too slow: a healthy leader was replaced")
-		}
-	})
-}
-
 // sendBurst has the leader order as many small writes at once as a node has waiting after a pause of 3 s.
 func (c *trial) sendBurst() {
 	value := strings.Repeat("v", 2<<10)
@@ -284,30 +269,6 @@ func TestABurstThatOverflowsTheLinksCostsNoTakeover(t *testing.T) {
 		c.keepsWriting(c.Nodes(), 3*time.Second, 1500*ms)
 		if c.Counters().Ballots > c.before.Ballots {
 			c.Failf("too slow: a healthy leader was replaced")
-		}
-	})
-}
-
-// On real links the ballast overflowed the queues between the followers, who then went round each other by
-// way of the leader. The simulator's queues never overflow, so this demands that none is sent.
-func TestAPauseOnNarrowLinksSetsOffNoBallast(t *testing.T) {
-	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
-		soundings := 0
-		w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
-			if is[*wire.Sounding](m) {
-				soundings++
-			}
-			return false, 0
-		})
-		c := newNarrowTrial(w, 70)
-		paused := c.Node("sae-1")
-		paused.Pause()
-		c.Run(3 * time.Second)
-		paused.Wake()
-		c.sendBurst()
-		c.keepsWriting(c.Others(paused), 5*time.Second, time.Second)
-		if soundings > 0 {
-			c.Failf("too soon: ballast was sent %d times", soundings)
 		}
 	})
 }
@@ -350,5 +311,17 @@ func TestABurstThatSilencesALinkIsNotSentRound(t *testing.T) {
 		if detoured > 0 {
 			c.Failf("too soon: %d entries took a detour", detoured)
 		}
+	})
+}
+
+// Once a wider link is known, a burst must not bring back the excuse for lost packets.
+func TestABurstExcusesNoLeaderWhoseLinksAreNarrowest(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newBulkTrial(w)
+		c.queueLinks(c.leader.Outbound(), 512<<10)
+		c.sendBurst()
+		c.Await("the leader is replaced", 3*time.Second, func() bool { return c.Counters().Ballots > c.before.Ballots })
+		c.atMost("the wait for a takeover", c.Now()-c.start, 460*ms)
+		c.load.Stop()
 	})
 }

@@ -62,7 +62,7 @@ func init() {
 		{"stalls/narrow_rival_keeps_the_excuse", "sim.TestABurstOnLinksThatAreAllNarrowCostsNoTakeover", stall, []patch{
 			{"replica.Replica.onRivalSounding", `clearlyWider*r.rateToBeat()`, `0*r.rateToBeat()`},
 		}},
-		{"stalls/rival_must_feed_all_voters", "sim.TestABurstOnNarrowUplinksCostsNoTakeover", timing, []patch{
+		{"stalls/rival_must_feed_all_voters", "sim.TestAPauseOnNarrowUplinksCostsNoTakeover", timing, []patch{
 			{"replica.Replica.onRivalSounding", `len(r.chosen.view.Voters) - 1`, `1`},
 		}},
 		{"stalls/burst_shows_a_full_link", "sim.TestABurstThatOverflowsTheLinksCostsNoTakeover", timing, []patch{
@@ -131,8 +131,8 @@ func init() {
 		{"stalls/light_log_is_no_backlog", "sim.TestALightLogTakesADetourAtOnce", timing, []patch{
 			{"replica.Replica.backlogTo", `hopelessLag, toCarry`, `hopelessLag, toCarry+time.Hour`},
 		}},
-		{"stalls/return_sets_off_no_ballast", "sim.TestAPauseOnNarrowLinksSetsOffNoBallast", timing, []patch{
-			{"replica.Replica.compareWithRival", `r.awake < r.pressure.returnUntil`, `false`},
+		{"stalls/wider_link_ends_the_excuse_for_losses", "sim.TestABurstExcusesNoLeaderWhoseLinksAreNarrowest", timing, []patch{
+			{"replica.Replica.freezeExcuse", `r.leaderLinkIsFull()`, `true`},
 		}},
 		{"stalls/backlog_moves_no_leader", "sim.TestABurstOnNarrowLinksMovesNoLeader", timing, []patch{
 			{"replica.Replica.place", `r.hasBacklog()`, `false`},
