@@ -9,9 +9,7 @@ Four of its 343 watched transactions got `READONLY the node has ended this conne
 that names no region and was opened since 5 s before it stood in. Those that have written get a farewell. Over TLS go-redis does not notice that on an idle connection, and takes it as the reply to its next command.
 That command has no effect. A client that retries loses nothing, except inside `Watch` or a transaction.
 The fix for [late news](bug-late-news-repeats-go-redis-writes.md) adds to this, also without TLS: it closes such a client's connections in place of running their held writes.
-
-Since [the fix for late news](bug-late-news-repeats-go-redis-writes.md), the node also closes an unnamed go-redis connection in place of its first write, for some seconds after a handover.
-With that the row failed four runs of four: 32 of about 1,730 `SET`s ended with EOF, and so did 8 to 10 each of about 345 watched transactions and large writes. Such a write has had no effect, but its client cannot know that.
+With its first version the row failed four runs of four: 32 of about 1,730 `SET`s ended with EOF, and so did 8 to 10 each of about 345 watched transactions and large writes. Such a write has had no effect, but its client cannot know that.
 
 **Why we changed nothing.** The node cannot tell a plain client from a Sentinel client that gives no name, nor an idle connection from one whose pipeline is late. We considered sparing the users who have never called a sentinel port.
 But a client may log in there as another user than at the client port, and its writes could then apply twice again. A refused command is the lesser harm.

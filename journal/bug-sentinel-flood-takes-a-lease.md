@@ -4,7 +4,9 @@ Status: fixed.
 
 **How it showed.** In the row `sentinel-flood` of `TestAbuse`, 300 connections send pipelines of `SENTINEL MASTERS`. About a second after they began, their node lost its lease for 0.4 s.
 
-**The cause.** A cluster's first questions about a master [wait until one moment](bug-first-sentinel-client-is-not-handed-over.md). They had passed the turnstile before that, so all of them
+Six more runs of the row did not show it, so we know the cause only from the code and the timing.
+
+**The likely cause.** A cluster's first questions about a master [wait until one moment](bug-first-sentinel-client-is-not-handed-over.md). They had passed the turnstile before that, so all of them
 then went on with their pipelines at once, ahead of the protocol. They also waited on the poller's workers, which must never wait: to those, `SENTINEL` looked like an unknown command, which is quick to refuse.
 Each such worker held up the port's other connections until it was replaced.
 

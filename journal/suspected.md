@@ -30,3 +30,22 @@ Four later runs, on four cores at a load average of 130 to 210, lost no lease.
 Five nodes on one file system of 520 MiB do fill it under a bulk load, but that is not new. They exited in all four runs of 9c4e987, and in three of five of 5f1066c.
 Each node counts the whole headroom of 128 MiB as its own, and to it the other four are [other programs](../docs/operations.md#when-disks-fill-up). Their reserves and empty write-ahead logs take 250 MiB before any write.
 We then filled a shared file system seven times under load. Each time all five started again on the full disk. None of the acknowledged writes that we sampled was missing, and no `ONCE` write ran twice.
+
+## The whole of TestAbuse
+
+We ran all 65 rows on 5f1066c, for 10 s each. The three nodes, the offender and the victim shared four cores. The machine's load average was 20 to 416 on 32 cores, and the nodes waited 1.3 to 5.0 s for a processor
+for each second on one. No node passed 412 MiB of its 512. 61 rows passed, among them `mass-expiry` and `many-keys`.
+
+| row that failed | why | later runs |
+|---|---|---|
+| `token-flood` | In 10 s the offender did not fill its share, and so was never refused. No request of the victim failed. | It passed with the documented 20 s. |
+| `futile-writes` | [A fault in admission](bug-futile-writes-crowd-out-a-light-user.md), now fixed. | It failed 2 of 6 before the fix, and none of 7 after it. |
+| `sentinel-flood` | [A lease lapsed](bug-sentinel-flood-takes-a-lease.md). The likely cause is fixed. | It failed none of 6 before the fix, and none of 7 after it. |
+| `every-subscriber` | [A handover fails plain clients' commands](bug-handover-fails-plain-clients.md). That is open. | It failed 4 of 4. |
+
+After those fixes we ran 31 rows once more, without `every-subscriber`, at a load average of about 250 to 320. All passed but `costly-surprises`.
+There a third of the victim's writes were refused because a node's disk was too far behind, and 86% of its `SCAN`s failed. No lease lapsed. The disk was shared with much other work, but we did not
+find out why the victim was not spared as a light user. Three more runs of that row passed.
+
+Each of seven fuzz targets for input ran for 45 s, and 13 million random commands with extreme arguments went through a connection and the state machine. Nothing crashed or hung.
+A node that got SIGTERM with two backups, a status page, two profiles and four clients stalled on it exited cleanly after 9 s.
