@@ -97,7 +97,7 @@ Each test fails without its fix. We paused a follower six times in each run, 14 
 | 5f1066c | 36 | 1 | 1.7 s | 3.0 s, and many were refused |
 | the second fix, and no ballast after a pause | 42 | 2 | 6.9 s | 3.1 s, and many were refused |
 | both fixes, and no ballast after a pause | 36 | 1 | 0.9 s | 1.2 s, and none was refused |
-| **both fixes** | 24 | 0 | 0.8 s | 1.1 s, and none was refused |
+| **both fixes** | 42 | 0 | 0.8 s | 1.1 s, and none was refused |
 
 The takeover in the third row came over 10 s after its pause, when other work had begun on the same cores.
 Takeovers are too rare for these counts to prove much. The better evidence is that the leader's log no longer takes those detours, and that no write is refused.
