@@ -8,6 +8,9 @@ The wait ends when the files are corrected and those nodes restarted.
 
 **Cause.** It is the price of [another fix](bug-one-voter-disk-forks-cluster.md). The file is a node's only sign that the cluster may have grown since its disk was copied.
 
+**Warnings.** `perch member remove` says to correct every file. Until that is done, `perch status` names the voters whose files are wrong (`node.TestStatusWarnsOfARemovedVoterUntilTheFileIsCorrected`).
+A running node reads its file again for that, so the mend needs no restart. A file that was right and is then given a spare is noticed only if some node has been removed.
+
 **Tests.** `TestR14RestartGoesOnBesideARemovedVoter`, `TestR14RestartGoesOnBesideRemovedVoters` and `TestR14RestartGoesOnBesideOneSpareVoter` in internal/sim are expected to fail.
 In each, the nodes see exactly what they would in one of the forks below. We kept the wait, since lost writes are worse.
 

@@ -17,7 +17,7 @@ it. The running nodes learn its address from the log, and need no restart.`
 		memberCommand("promote", "Make a reader a voter, once it has caught up", (*admin.Client).Promote,
 			"%s is a voter. See that every node's cluster file calls it one."),
 		memberCommand("remove", "Take a node out of the cluster; it then stops", (*admin.Client).Remove,
-			"%s has been removed. Take it out of the cluster file too."))
+			"%s has been removed. Take it out of every node's cluster file now, or the next restart of the majority may wait for it. No node needs a restart for that."))
 }
 
 // memberCommand is nodeCommand for a change of members, which may put too many voters in one region.

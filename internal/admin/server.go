@@ -77,6 +77,7 @@ type View struct {
 	Expires         time.Time // its certificate, if it has one
 	Traffic         map[wire.NodeID]transport.Traffic
 	SetAside        []store.SetAside
+	StrayVoters     []string // see NodeStatus
 }
 
 // Usage is the work that a node has done, and the room that it takes.

@@ -56,6 +56,9 @@ type NodeStatus struct {
 	// Caution says why it must not be stopped now, if the cluster would not come back with it.
 	Caution string `json:"caution,omitempty"`
 
+	// StrayVoters are voters in its cluster file and not in its log. A restart of the majority may wait for them (R14).
+	StrayVoters []string `json:"stray_voters,omitempty"`
+
 	// DiskFull says that its disk has no room for writes that add data.
 	DiskFull bool `json:"disk_full,omitempty"`
 
@@ -137,6 +140,7 @@ func describe(v View) NodeStatus {
 	s.Moment = r.Moment
 	s.Started = r.Started
 	s.Caution = r.Caution
+	s.StrayVoters = v.StrayVoters
 	s.DiskFull = r.Flags.Has(wire.DiskScarce)
 	s.Era = r.Lead.Ballot.Era
 	s.Kept = r.Lead.Ballot.Kept

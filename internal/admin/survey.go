@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -172,11 +173,31 @@ func (s *Survey) Print(w io.Writer) error {
 	if s.Warning != "" {
 		rows = append(rows, nil, []string{"Warning: " + s.Warning + "."})
 	}
+	rows = append(rows, s.strayVoterRows()...)
 	if s.foremost != nil {
 		rows = append(append(rows, nil), s.rosterRows()...)
 	}
 	rows = append(rows, s.clockRows()...)
 	return printTable(w, append(rows, s.setAsideRows()...))
+}
+
+// strayVoterRows warns of each node that a voter's cluster file wrongly calls a voter.
+func (s *Survey) strayVoterRows() (rows [][]string) {
+	voters := s.voters()
+	owners := map[string][]string{}
+	for _, voter := range voters {
+		for _, stray := range s.node(voter).StrayVoters {
+			if !slices.Contains(voters, stray) { // Otherwise the file is right, and the node is behind.
+				owners[stray] = append(owners[stray], voter)
+			}
+		}
+	}
+	for _, stray := range slices.Sorted(maps.Keys(owners)) {
+		warning := fmt.Sprintf("Warning: %s is not a voter, but the cluster file at %s calls it one, so a restart of the majority may wait for it. Correct the file there, unless you are about to add or promote it.",
+			stray, strings.Join(owners[stray], ", "))
+		rows = append(rows, nil, []string{warning})
+	}
+	return rows
 }
 
 func (s *Survey) row(n NodeStatus) []string {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,5 +69,26 @@ func TestARemovedNodesKeyGetsNoData(t *testing.T) {
 			_, err = loot.FetchSnapshot(t.Context(), conn)
 		}
 		return err == nil
+	})
+}
+
+// A removed voter in the nodes' files would hold up the next restart of the majority.
+func TestStatusWarnsOfARemovedVoterUntilTheFileIsCorrected(t *testing.T) {
+	c := formed(t, "a", "b", "c")
+	if said := c.must("member", "remove", "c"); !strings.Contains(said, "every node's cluster file") {
+		t.Errorf("the removal said only: %s", said)
+	}
+	status := func() string {
+		text, _ := c.run("status") // It fails while a node is not ready.
+		return text
+	}
+	c.eventually("the status warns", func() bool {
+		return strings.Contains(status(), "c is not a voter, but the cluster file at a, b calls it one")
+	})
+	c.file.Nodes = c.file.Nodes[:2]
+	c.writeFile()
+	c.eventually("the warning ends", func() bool {
+		text := status()
+		return strings.Contains(text, "leader") && !strings.Contains(text, "calls it one")
 	})
 }

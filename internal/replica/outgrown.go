@@ -158,7 +158,8 @@ func (r *Replica) newcomersToAsk() []wire.NodeID {
 // whyOutgrown says why a voter keeps a restart waiting, or nothing if none does.
 func (r *Replica) whyOutgrown() string {
 	if awaited := r.awaitedNewcomers(); len(awaited) > 0 {
-		return fmt.Sprintf("its data may be an old copy, since its cluster file has voters that its data does not, so it waits for %s: start what is missing, or correct the file and restart this node, or see `perch recover`",
+		return fmt.Sprintf("its data may be an old copy, since its cluster file has voters that its data does not, so it waits for %s: "+
+			"if those were removed or never added, correct the file by taking them out, and restart this node; if they are voters, start them, or see `perch recover`",
 			strings.Join(awaited, ", "))
 	}
 	if r.lacksChosenSlots() {
