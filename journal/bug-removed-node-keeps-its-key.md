@@ -57,7 +57,8 @@ A voter that merely lagged behind the return of two names was silenced by forged
 
 **Fifth reading.** One key could still silence two or three voters, if a second name had ever been removed. The thief spoke once as a relay, and once under its own name with the other as its relay.
 Nothing checked that a message came from the relay that it named. The transport now closes such a connection (`transport.TestPeerSpeaksOnlyForItselfOrAsTheRelay`).
-By reading, a removed node that still runs passes the thief's word on all the same, and so counts as a second key.
+A removed node that still runs passes the thief's word on all the same, and so counts as a second key. `TestR15OneRemovedKeySilencesNoMajorityThroughARemovedRelay` shows that, and is expected to fail.
+We left it, since an old disk hears the same from two names that have truly returned, and to ignore them would let it go on with stale answers.
 
 Two voters that both shut out a relay answered each other's answers through it, 90 times a second, for as long as it ran. A relayed report is now answered only if it is of another log or era
 (`TestR15AReportDoesNotBounceThroughARemovedRelay`, with a mutant).

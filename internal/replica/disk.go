@@ -36,7 +36,7 @@ type disk struct {
 	whole bool      // see wire.Vote.Whole
 	vote  wire.Vote // as of the last save issued
 
-	// The last membership change settled, and the last that the disk knows to be.
+	// The last membership change settled, and the last that the disk knows to be. One that came in a snapshot has that slot.
 	membersAt, membersSaved wire.Slot
 
 	// The last slot that a restart must know to be chosen, and the last that it would: see wire.Vote.Chosen.

@@ -49,8 +49,9 @@ type removals struct {
 	claimed  wire.Slot
 	claimant wire.NodeID
 
-	laterVoters  map[wire.NodeID]laterVoter // the last that each name that is shut out has spoken for
-	supersededBy uint64                     // a version of the members: see isSuperseded
+	laterVoters   map[wire.NodeID]laterVoter // the last that each name that is shut out has spoken for
+	supersededBy  uint64                     // a version of the members: see isSuperseded
+	whySuperseded string
 }
 
 // laterVoter is a claim that a node serves as a voter of later members.
@@ -216,10 +217,16 @@ func (r *Replica) noteLaterVoter(m *wire.Message, report *wire.Report) {
 	if r.countLaterVoters() < r.chosen.view.Majority() {
 		return
 	}
-	s.supersededBy = report.MembersVersion
+	r.supersede(report.MembersVersion, whyNamesReturned, "peer", speaker)
+}
+
+// supersede silences this node until it has a version of the members. The details are for the log.
+func (r *Replica) supersede(version uint64, why string, details ...any) {
+	r.removals.supersededBy = version
+	r.removals.whySuperseded = why
 	r.life.compared = false
 	r.updatePermit()
-	r.cfg.Log.Error("this node has stopped serving: "+whySuperseded, "peer", speaker)
+	r.cfg.Log.Error("this node has stopped serving: "+why, details...)
 }
 
 // countLaterVoters counts each voter once, by however many ways it is heard.
@@ -251,7 +258,7 @@ func (r *Replica) isSuperseded() bool {
 	return !r.empty() && r.removals.supersededBy > r.chosen.view.Version
 }
 
-const whySuperseded = "its data may be an old copy, since names that its data says were removed claim to be voters again: " +
+const whyNamesReturned = "its data may be an old copy, since names that its data says were removed claim to be voters again: " +
 	"if they are, put them in this node's cluster file, and if not, keep them away; then restart this node"
 
 // tellOfRemoval answers a report by the way that it came.

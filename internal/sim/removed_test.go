@@ -543,36 +543,151 @@ func TestR15TwoOldDisksYieldToOneReturnedName(t *testing.T) {
 	})
 }
 
-// The old disk has an old file, goes on alone, and is given two new voters. Its members have then changed more often than the cluster's.
-func TestR21ASideThatGrewFromAnOldDiskStopsNoTrueVoter(t *testing.T) {
-	knownbug.Shows(t, "old-disks-go-on-alone", "was stopped for nothing", func(t *testing.T) {
+// growBothSides promotes the readers of a sole voter. That voter then goes on alone from an old disk and an
+// old file, and is given two new voters. It returns both sides, which are still cut apart.
+func growBothSides(w *World) (old, promoted []*Node) {
+	first, promoted := w.cast()
+	w.Run(3 * time.Second)
+	disk := first.CopyDisk()
+	grow(w, promoted)
+	w.Run(3 * time.Second)
+	promoted[1].restartOn(&Disk{})
+	w.awaitServing(promoted...)
+	w.Run(3 * time.Second)
+	spares := []*Node{w.NewNode(first.Region), w.NewNode(first.Region)}
+	old = w.Others(promoted...)
+	for _, n := range old {
+		n.Crash()
+	}
+	split(old, promoted)
+	w.Run(200 * ms) // for what is on its way to arrive
+	w.expectFork()
+	first.File = FileOf([]*Node{first}, nil)
+	first.restartOn(disk)
+	w.awaitServing(first, promoted[0], promoted[1])
+	for _, n := range spares {
+		n.File = FileOf([]*Node{first}, spares)
+		n.restartOn(&Disk{})
+		first.AddMember(n).Must()
+		w.awaitServing(n)
+		w.Run(3 * time.Second)
+		first.Promote(n).Must()
+	}
+	return old, promoted
+}
+
+// mustKeepDataAndWait checks that nodes refuse clients, and send the operator to the guide.
+func mustKeepDataAndWait(nodes []*Node) {
+	for _, n := range nodes {
+		n.mustRefuse("k")
+		n.mustSay("keeps its data", "When nodes differ")
+	}
+}
+
+// The old side has changed its members more often than the true one. One true voter has its own changes only
+// from a snapshot, and both are restarted. Neither may forget that its side has changed.
+func TestR21ASideThatGrewFromAnOldDiskCostsNoTrueVoterItsData(t *testing.T) {
+	scenario(t, even(1, 2, replica.Tuning{}), func(w *World) {
+		old, promoted := growBothSides(w)
+		w.Links().Mend()
+		w.Run(6 * time.Second)
+		mustKeepDataAndWait(promoted)
+		for _, n := range promoted {
+			n.restart()
+		}
+		w.Run(6 * time.Second)
+		mustKeepDataAndWait(promoted)
+
+		for _, n := range w.Nodes() { // The operator keeps the true side.
+			n.Crash()
+		}
+		w.Run(200 * ms) // for what is on its way to arrive
+		for _, n := range old {
+			n.SwapDisk(&Disk{})
+			n.halted = n != old[0]
+		}
+		old[0].File = promoted[0].File
+		for _, n := range append(promoted, old[0]) {
+			n.Start()
+		}
+		w.Run(3 * time.Second)
+		w.PerchRecover().Must()
+		w.awaitServing(promoted...)
+		if r := promoted[0].send("GET", "k").Wait(); !strings.Contains(r.Reply, "new") {
+			w.Failf("wrong answer: %v", r)
+		}
+	})
+}
+
+// Both logs would read the same if the other side were the true one.
+func TestR21ASideThatGrewFromAnOldDiskStopsServing(t *testing.T) {
+	knownbug.Shows(t, "old-disks-go-on-alone", "still serves its own log", func(t *testing.T) {
+		scenario(t, even(1, 2, replica.Tuning{}), func(w *World) {
+			old, _ := growBothSides(w)
+			w.Links().Mend()
+			w.Run(6 * time.Second)
+			if old[0].Serving() {
+				w.Failf("wrong answer: %s still serves its own log", old[0])
+			}
+		})
+	})
+}
+
+// The old disk has a true file and waits. The operator overrules that, and then changes its members more often than the cluster has.
+func TestR14ARecoveredOldDiskCostsNoTrueVoterItsData(t *testing.T) {
+	knownbug.Shows(t, "old-disks-go-on-alone", "has lost its data", func(t *testing.T) {
 		scenario(t, even(1, 2, replica.Tuning{}), func(w *World) {
 			first, promoted := w.cast()
 			w.Run(3 * time.Second)
 			disk := first.CopyDisk()
 			grow(w, promoted)
-			spares := []*Node{w.NewNode(first.Region), w.NewNode(first.Region)}
-			side := w.Others(promoted...)
-			for _, n := range side {
-				n.Crash()
-			}
-			links := split(side, promoted)
+			w.expectFork()
+			first.File = w.File()
+			split([]*Node{first}, promoted)
 			w.Run(200 * ms) // for what is on its way to arrive
-			w.expectFork(side...)
-			first.File = FileOf([]*Node{first}, nil)
 			first.restartOn(disk)
-			w.awaitServing(first, promoted[0], promoted[1])
-			for _, n := range spares {
-				n.File = FileOf([]*Node{first}, spares)
-				n.restartOn(&Disk{})
-				first.AddMember(n).Must()
-				w.awaitServing(n)
-				w.Run(3 * time.Second)
-				first.Promote(n).Must()
+			w.Run(3 * time.Second)
+			first.Recover().Must()
+			w.awaitServing(w.Nodes()...)
+			for _, unheard := range promoted {
+				first.RemoveMember(unheard).Must()
+				w.Run(time.Second)
 			}
-			links.Mend()
-			w.Run(6 * time.Second)
+			first.AddMember(promoted[0]).Must()
+			w.Run(time.Second)
+			w.Links().Mend()
+			for range 200 {
+				w.Run(50 * ms)
+				for _, n := range promoted {
+					if len(n.Status().Members) < len(w.Nodes()) {
+						w.Failf("wrong answer: %s has lost its data", n)
+					}
+				}
+			}
 		})
+	})
+}
+
+// The old side has changed its members too, but less often than the true one.
+func TestR21AnOldDiskThatChangedItsMembersStopsServing(t *testing.T) {
+	scenario(t, even(1, 3, replica.Tuning{}), func(w *World) {
+		first, others := w.cast()
+		w.Run(3 * time.Second)
+		disk := first.CopyDisk()
+		grow(w, others[:2])
+		w.expectFork()
+		first.File = FileOf([]*Node{first}, others) // as old as the disk
+		first.Links().Cut(Drop)
+		w.Run(200 * ms) // for what is on its way to arrive
+		first.restartOn(disk)
+		w.Await("it serves alone", 20*time.Second, first.Serving)
+		w.Run(time.Second)
+		first.RemoveMember(others[2]).Must()
+		first.Links().Mend()
+		w.Run(3 * time.Second)
+		mustKeepDataAndWait([]*Node{first})
+		others[0].set("k", "newer")
+		first.restartOn(&Disk{})
 	})
 }
 
@@ -627,12 +742,17 @@ func TestR15OneOldDiskHeardTwiceSilencesNoMajority(t *testing.T) {
 	})
 }
 
-// claimToVote has a thief say, under a name, that it serves as a voter of later members.
-func claimToVote(thief *Node, name wire.NodeID, to *Node) {
+// claimOf returns a report that says, under a name, that it serves as a voter of later members.
+func claimOf(name wire.NodeID, to *Node) *wire.Message {
 	s := to.Status()
 	from := wire.Peer{Node: name, Incarnation: 1}
 	report := &wire.Report{Seq: 1, Lead: s.Lead, Flags: wire.Leased, Owes: []wire.Peer{from}, MembersVersion: 1 << 60}
-	m := &wire.Message{Cluster: s.Cluster, From: from, To: to.Name, Body: report}
+	return &wire.Message{Cluster: s.Cluster, From: from, To: to.Name, Body: report}
+}
+
+// claimToVote has a thief send such a report.
+func claimToVote(thief *Node, name wire.NodeID, to *Node) {
+	m := claimOf(name, to)
 	if name != thief.Name {
 		m.Via = thief.Name
 	}
@@ -710,5 +830,28 @@ func TestR15AReportDoesNotBounceThroughARemovedRelay(t *testing.T) {
 		report := &wire.Report{Seq: 1, Lead: s.Lead}
 		leader.Link(relay).send(&wire.Message{Cluster: s.Cluster, From: from, To: others[0].Name, Via: relay.Name, Body: report})
 		w.Run(time.Second)
+	})
+}
+
+// The thief speaks for a voter as its relay, and for itself through a removed node that has been started again.
+func TestR15OneRemovedKeySilencesNoMajorityThroughARemovedRelay(t *testing.T) {
+	knownbug.Shows(t, "removed-node-keeps-its-key", "one key has silenced", func(t *testing.T) {
+		scenario(t, even(3, 2, replica.Tuning{}), func(w *World) {
+			leader, others := w.cast()
+			thief, relay := others[2], others[3]
+			expel(leader, relay)
+			expel(leader, thief)
+			relay.halted = false
+			relay.Empty()
+			w.Run(time.Second)
+			claimToVote(thief, others[0].Name, leader)
+			m := claimOf(thief.Name, leader)
+			m.Via = relay.Name
+			thief.Link(relay).send(m)
+			w.Run(200 * ms)
+			if !leader.Serving() {
+				w.Failf("no progress: one key has silenced %s", leader)
+			}
+		})
 	})
 }
