@@ -45,3 +45,6 @@ At first that stalled a restart for good if the change removed a voter, which th
 That is enough, since any majority that has forgotten a change has a whole disk among it, and that voter judges.
 
 It costs such a restart another round of promises, and may make it wait for a stale file that it would have ignored. No format changed. Voters of 5f1066c keep the fault until they are upgraded.
+
+A reader's promise is not judged, and may count past several promotions. That does no harm. The file is ignored only if the voters are even in number, and it has all of them and just one more.
+So after the first change of voters, one of them is still a voter, and must hear every voter of its file.

@@ -63,6 +63,9 @@ We left it, since an old disk hears the same from two names that have truly retu
 Two voters that both shut out a relay answered each other's answers through it, 90 times a second, for as long as it ran. A relayed report is now answered only if it is of another log or era
 (`TestR15AReportDoesNotBounceThroughARemovedRelay`, with a mutant).
 
+**Sixth reading.** That mend forked the log, in 4 seeds of 4. An old disk with an old file reached today's voters only through a reader that they had removed. Its log did not differ yet, so it got no answer, and restarted alone.
+A sender that has not joined and is behind is now answered too (`TestR14AnOldDiskWaitsForVotersBehindARemovedRelay`, with a mutant).
+
 **Still open.** A node that has been cut off for 5 s gives all data to a removed name that is still in its file. `TestR15ANodeThatIsCutOffStillShutsOutARemovedName` is expected to fail. A node that has not yet learned of the removal does so too.
 
 All this comes from shutting out a name and not a key. If each addition had a key of its own, and the log named it, a returned node could be told from a thief. We did not try that.

@@ -162,14 +162,15 @@ func (r *Replica) turnsAway(m *wire.Message) bool {
 }
 
 // answerRelayed takes a report that a name that is shut out has passed on as that name's own word.
-// The answer lets the sender notice another log, and so name its members.
+// The answer lets the sender notice another log, and so name its members. It also keeps an old disk out of a restart.
 func (r *Replica) answerRelayed(m *wire.Message) {
 	report, isReport := m.Body.(*wire.Report)
 	if !isReport || m.Cluster != r.cluster || report.Flags.Has(wire.ShutsOut) {
 		return
 	}
 	r.noteLaterVoter(m, report)
-	if r.inEraOf(report.Lead.Ballot) && !r.logsDiffer(m.Log, r.chosenLog()) {
+	mayBeOld := !report.Flags.Has(wire.HasJoined) && report.Chosen < r.log.Chosen()
+	if !mayBeOld && r.inEraOf(report.Lead.Ballot) && !r.logsDiffer(m.Log, r.chosenLog()) {
 		return // There is nothing to notice, and the sender might answer the answer.
 	}
 	answer := r.reports.toInner.report

@@ -855,3 +855,30 @@ func TestR15OneRemovedKeySilencesNoMajorityThroughARemovedRelay(t *testing.T) {
 		})
 	})
 }
+
+// The old disk has an old file, and reaches today's voters only through a reader that they have removed.
+// Their answers must hold it back before its log has forked.
+func TestR14AnOldDiskWaitsForVotersBehindARemovedRelay(t *testing.T) {
+	scenario(t, even(1, 3, replica.Tuning{}), func(w *World) {
+		first, others := w.cast()
+		relay, promoted := others[0], others[1:]
+		w.Run(3 * time.Second)
+		disk := first.CopyDisk()
+		relaysDisk := relay.CopyDisk()
+		grow(w, promoted)
+		expel(first, relay)
+		w.Run(time.Second)
+		first.File = FileOf([]*Node{first}, others)
+		relay.File = first.File
+		links := split([]*Node{first}, promoted)
+		first.Crash()
+		w.awaitServing(promoted...)
+		relay.halted = false
+		relay.restartOn(relaysDisk)
+		w.Run(time.Second)
+		first.restartOn(disk)
+		w.Run(5 * time.Second)
+		first.mustRefuse("k")
+		links.Mend()
+	})
+}

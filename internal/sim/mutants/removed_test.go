@@ -69,6 +69,9 @@ func init() {
 		{"removed/answers_do_not_bounce", "sim.TestR15AReportDoesNotBounceThroughARemovedRelay", noProgress, []patch{
 			{"replica.Replica.answerRelayed", `!r.logsDiffer(m.Log, r.chosenLog())`, `false`},
 		}},
+		{"removed/an_old_disk_is_answered", "sim.TestR14AnOldDiskWaitsForVotersBehindARemovedRelay", fork, []patch{
+			{"replica.Replica.answerRelayed", `!mayBeOld`, `(!mayBeOld || true)`},
+		}},
 		{"removed/a_lost_era_has_no_say", "sim.TestR15ARemovalThatARecoveryUndidUnsettlesNobody", noProgress, []patch{
 			{"replica.Replica.noteShutOut", `!r.inEraOf(report.Lead.Ballot)`, `false`},
 		}},
