@@ -25,6 +25,9 @@ The first of them begins an ordinary refusal, which takes the rest of the pipeli
 
 **Cost.** A bulk load by pipeline that meets a stall of 3 s has more of its writes refused. It already had thousands that failed.
 
+**A second reading** found that the fix could refuse a write on a healthy cluster. If the unread input had no write, the refusal waited for one, and took the connection's next pipeline however much later that came.
+It now lapses once the input has run out. See `server.TestALongPipelineThatTimedOutCostsNoLaterWrite`, in which a write a minute later got `TRYAGAIN`.
+
 ## Open
 
 Each has a test that is expected to fail.

@@ -152,6 +152,21 @@ func TestEveryWriteOfALongPipelineIsAnsweredAsPromised(t *testing.T) {
 	}
 }
 
+// Only a read is left unread when the writes time out, so no later pipeline has anything to be refused for.
+func TestALongPipelineThatTimedOutCostsNoLaterWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNode(t, Options{})
+		defer n.followTime()()
+		defer n.answerLate(3*time.Second, nil, replica.ErrUnknown)()
+		c := n.dialPipe()
+		c.exchange(maxPending+1, 0, append(bytes.Repeat(packet("INCR n"), maxPending), packet("PING")...))
+		time.Sleep(time.Minute)
+		if next := c.exchange(1, 0, packet("INCR n")); !strings.HasPrefix(next[0], "-UNKNOWN") {
+			t.Errorf("a minute later, a write was not started: %q", next[0])
+		}
+	})
+}
+
 // Each write is released in time, but the last is read only after two others have been, one after the other.
 func TestEveryWriteOfALongPipelineIsAnsweredAsPromisedByASlowCluster(t *testing.T) {
 	knownbug.Shows(t, "late-answers", "the last write was answered after", func(t *testing.T) {

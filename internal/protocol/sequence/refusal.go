@@ -93,8 +93,18 @@ func (q *Queue[C]) Refuse() {
 // RefuseUnread is for a host that had no room to read on while a write timed out. The writes in its
 // input have waited as long, so it is too late to start them. The first of them begins a refusal.
 func (q *Queue[C]) RefuseUnread() {
-	if _, more := q.connection.Input(); more {
-		q.refusal.current().refuseFrom(q.added)
+	if !q.overdue && !q.refusal.standing {
+		q.overdue = true
+		q.lookForOverdue()
+	}
+}
+
+// lookForOverdue ends RefuseUnread once the input has run out without a write. The next may be hours away.
+func (q *Queue[C]) lookForOverdue() {
+	_, more := q.connection.Input()
+	q.overdue = q.overdue && more && q.connection.Alive()
+	if q.overdue {
+		q.connection.After(pauseInterval, q.lookForOverdue)
 	}
 }
 

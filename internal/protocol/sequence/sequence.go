@@ -148,9 +148,10 @@ type Queue[C Command] struct {
 
 	commands []C
 	added    uint64
-	started  int // how many of commands
-	writes   int // in commands, and not started
-	doomed   int // how many of the next to start were waiting behind one that failed
+	started  int  // how many of commands
+	writes   int  // in commands, and not started
+	doomed   int  // how many of the next to start were waiting behind one that failed
+	overdue  bool // the next write to be added is refused: see RefuseUnread
 
 	reads   reads
 	refusal refusal
@@ -169,6 +170,10 @@ func (q *Queue[C]) Idle() bool { return len(q.commands) == 0 }
 func (q *Queue[C]) Add(c C) {
 	tried := q.Idle()
 	p := c.place()
+	if q.overdue && p.Kind == Write {
+		q.overdue = false
+		q.refusal.current().refuseFrom(q.added)
+	}
 	q.added++
 	p.number = q.added
 	p.pipeline = q.refusal.current()
