@@ -20,6 +20,12 @@ The order of the writes to one key is untouched.
 
 **The cost.** The leader keeps a map of the keys in busy users' unsettled transactions, which was not measured. A connection that reads a key whose write has no chain may wait for that write and for the chain's in turn.
 
+**A second reading** found that the fix slowed reads when nothing was slow. One user sent a `DEL` of 600 absent keys, and then twenty `INCR`s a second. Another sent ten `XADD`s a second on the connection that wrote its two hot keys.
+Those keys then never returned to the shared chain. In the simulator, the median `MGET` of them went from 47 to 398 ms, and the median `GET` on a shared connection from 44 ms to 1.9 s.
+A busy user's commands now count as slow only while those that need the leader's disk are over 125 ms behind, at a guess of 1 ms a key (`Holdups.Load`).
+See `TestABusyUserBesideAnXaddKeepsNoReadsWaiting` and the mutant `work/a_user_who_is_only_busy_holds_up_nothing`. While they are that far behind, such reads still pay.
+The guess misses a command whose keys the leader has in memory and another node has not. At that node, it would hold up the shared chain as before the fix. We did not try that case.
+
 **Still open.** The write to the key itself still waits, for 2,080 ms, and so do the writes behind it on its connection. `sim.TestASlowTransactionHoldsUpNoWriteToAKeyThatItOnlyReads` is expected to fail.
 That would take a copy of each key that a waiting command only reads, made before the next write to it, and an account for the memory of those copies. The command would also have to leave such keys unmarked,
 since the argument in `gate/many.go` needs the marks on one key to go in log order. We did not build that. Until then, let users who do not trust each other read only their own prefixes.

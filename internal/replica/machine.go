@@ -51,7 +51,7 @@ type Op interface {
 	LateTies() []uint64
 
 	// NeedsDisk is asked once the command is released. For as long as it says yes, Load is
-	// called to read one key from the disk, so that Run need not.
+	// called to read one key from the disk, so that Run need not. Before Order it is a guess, and changes nothing.
 	NeedsDisk(wantReply bool) bool
 	Load()
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/replica"
 )
 
@@ -105,6 +106,48 @@ func TestR20WaitsForTwoUsersWritesOverlap(t *testing.T) {
 		}
 		slices.Sort(waits)
 		w.atMost("the p99 of reads in order", waits[len(waits)*99/100], bound+10*ms)
+	})
+}
+
+// An XADD waits for the busy user's writes, and the writes on its connection wait for it. But nothing is slow,
+// so they must stay on the shared chain.
+func TestABusyUserBesideAnXaddKeepsNoReadsWaiting(t *testing.T) {
+	const bound = 50 * ms
+	scenario(t, Options{Geography: "kestrel", MaxClockOffset: bound, Buckets: 1 << 16}, func(w *World) {
+		leader, _ := w.cast()
+		leader.set("hot:1", "v") // the users' writes are off the record, so they change nothing
+		leader.set("hot:2", "v")
+		ignore := func([]byte, error) {}
+		many := []string{"DEL"}
+		for i := range 600 {
+			many = append(many, fmt.Sprint("own:", i))
+		}
+		leader.SendAs(offender, 0, many, ignore)
+		warm := w.Now() + 3*time.Second
+		load := &traffic{World: w}
+		load.every(50*ms, func() { leader.SendAs(offender, 0, []string{"INCR", "own:1"}, ignore) })
+		load.every(100*ms, func() { leader.SendAs(offender+1, 1, []string{"XADD", kv.StreamKey, "*", "field", "value"}, ignore) })
+		var reads []*Request
+		for _, n := range w.Nodes() {
+			connection := n.Connect()
+			load.every(25*ms, func() { n.SendAs(offender+1, 1, []string{"SET", pick(w, "hot:1", "hot:2"), "v"}, ignore) })
+			load.every(10*ms, func() {
+				if key := pick(w, "hot:1", "hot:2"); w.Now() < warm {
+					n.send("GET", key)
+				} else {
+					reads = append(reads, connection.Send("GET "+key)...)
+				}
+			})
+		}
+		w.Run(6 * time.Second)
+		load.stopped = true
+		w.Run(5 * time.Second)
+		var waits []time.Duration
+		for _, r := range reads {
+			waits = append(waits, time.Duration(r.Return-r.Call))
+		}
+		slices.Sort(waits)
+		w.atMost("the median of reads in order", waits[len(waits)/2], 2*bound)
 	})
 }
 

@@ -1,6 +1,13 @@
 package schedule
 
-import "github.com/perchdb/perch/internal/wire"
+import (
+	"time"
+
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// diskTime is the guess at what it costs to read a key from the disk.
+const diskTime = 4 * keyTime
 
 // Holdups knows which commands may have to wait for a slow one.
 //
@@ -10,12 +17,28 @@ import "github.com/perchdb/perch/internal/wire"
 type Holdups struct {
 	// New names go into newer. The two change places once nothing in older counts any more.
 	newer, older holdupSet
+
+	diskUntil time.Duration // when the keys given to Load should have been read
+	backlog   wire.Slot     // the last command that put that over maxBacklog away
 }
 
 type holdupSet struct {
 	slots map[uint64]wire.Slot // for each name of a key or tie, the last slow command that holds it up
 	last  wire.Slot            // the highest of those
 }
+
+// Load notes that a busy user's command must read some keys from the disk.
+func (h *Holdups) Load(now time.Duration, slot wire.Slot, keys int) {
+	h.diskUntil = max(h.diskUntil, now) + diskTime*time.Duration(keys)
+	if h.diskUntil > now+maxBacklog {
+		h.diskUntil = now + maxBacklog
+		h.backlog = slot
+	}
+}
+
+// Backlogged reports whether the busy users' commands may be slow just now. Most of the time they are not, and
+// writes must then stay on the shared chain, or the waits of everyone's reads would add up (R20).
+func (h *Holdups) Backlogged(settled wire.Slot) bool { return h.backlog > settled }
 
 // Add notes that a slot is slow, and that some keys or ties are held up until it is settled.
 func (h *Holdups) Add(names []uint64, slow wire.Slot) {

@@ -15,6 +15,9 @@ func init() {
 		{"work/a_write_that_is_held_up_leaves_the_chain", "sim.TestASlowTransactionThatReadsAnothersKeyHoldsUpNoOtherKeys", timing, []patch{
 			{"replica.Replica.stamp", `e.Chain == schedule.SharedChain`, `false`},
 		}},
+		{"work/a_user_who_is_only_busy_holds_up_nothing", "sim.TestABusyUserBesideAnXaddKeepsNoReadsWaiting", timing, []patch{
+			{"replica.Replica.noteHoldups", `isBusy && st.holdups.Backlogged(r.settled.slot)`, `isBusy`},
+		}},
 		{"work/so_do_the_writes_behind_it", "sim.TestWritesBehindOneThatIsHeldUpHoldUpNoOtherKeys", timing, []patch{
 			{"replica.Replica.noteHoldups", `st.holdups.Add(some, slow)`, `if slow == number { st.holdups.Add(some, slow) }`},
 		}},
