@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"net"
@@ -126,4 +127,43 @@ func TestExamples(t *testing.T) {
 	wantAll(t, out, "no shield", "40 coins and the items [sword]", "a ban of 2s ended", "true and false, and the match has moved to server-3")
 	out = run(t, filepath.Join(programs, "logconsumer"), "-nodes", "127.0.0.1:1,"+nodes[1], "-after", "1-0", "-count", "3")
 	wantAll(t, out, "going on after 1-0", `2-0 ["EXEC" "3" "DECRBY"`, `4-0 ["EXPIRED" "ban:`)
+}
+
+// The second cluster stands for the first after a restore or a forced recovery: it has other writes under the same ids.
+func TestTheLogConsumerStopsAtAnotherLog(t *testing.T) {
+	t.Parallel()
+	before, first := startCluster(t, 0, "use")
+	_, second := startCluster(t, 0, "use")
+	fill := func(address string, writes int) (logID string) {
+		db := redis.NewClient(&redis.Options{Addr: address, ReadTimeout: patience})
+		defer db.Close()
+		for range writes {
+			check(t, db.Set(t.Context(), "node", address, 0).Err())
+		}
+		await(t, "the node names its log", func() bool {
+			logID, _ = db.Do(t.Context(), "LOGID").Text() // It is empty without a lease.
+			return logID != ""
+		})
+		return logID
+	}
+	logID := fill(first[0], 1)
+	fill(second[0], 2)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	consumer := exec.CommandContext(ctx, filepath.Join(programs, "logconsumer"), "-nodes", first[0]+","+second[0], "-log", logID, "-count", "2")
+	var complaints strings.Builder
+	consumer.Stderr = &complaints
+	output, err := consumer.StdoutPipe()
+	check(t, err)
+	check(t, consumer.Start())
+	entries := bufio.NewScanner(output)
+	entries.Scan()
+	check(t, before.Kill("all"))
+	if entries.Scan() {
+		t.Errorf("it went on with %s", entries.Text())
+	}
+	if consumer.Wait() == nil {
+		t.Error("it reported success")
+	}
+	wantAll(t, complaints.String(), "restored or recovered")
 }
