@@ -86,7 +86,9 @@ It says nothing of itself, so it got no farewell. With the real go-redis 8.11.5 
 ioredis and `redis-cli` are told apart by the `INFO` or `COMMAND DOCS` with which they open, since ioredis throws at a reply that it did not ask for.
 The tests of `server/farewell_test.go` now play this client too, and fail without the fix.
 
-**Cost.** Each connection of go-redis 8 that has written is ended by a handover, and fails its next pipeline or transaction, with no effect. A single command is retried. Other clients that write in lower case may fail one command.
+**Second reading.** That farewell [crashed five other clients](bug-farewell-crashes-other-clients.md), and is now an unfinished line. With it the real go-redis 8 still counted once, and ended with an error, in two runs of two.
+
+**Cost.** Each connection of go-redis 8 that has written is ended by a handover or a stop, and fails its next command or pipeline, with no effect. A handover also disconnects other clients that have written in lower case, which may fail one command.
 
 ## What is left
 

@@ -32,6 +32,9 @@ It costs a plain go-redis up to two retries for each connection that writes. A t
 **Attempts that failed.** A wait of 0.3 s and a round trip was too short: in one handover, 33 writes counted twice. We think that an answer was lost twice, but did not trace it.
 Holding all clients for 0.9 s made rueidis fail some writes, where it had failed none. We did not hold unnamed connections for seconds, since go-redis 9.17 times out after 3 s and resends.
 
-**What is left.** The sentinel port cannot tell go-redis 8 from ioredis, so that gets the news at once. `TestOldGoRedisHearsOfANewMasterOnlyAfterALostAnswerHasArrived` shows that, and is expected to fail.
+**Second reading.** Parts 2 and 3 also took in every connection that wrote in lower case, as go-redis 8 does. So `redis-cli incr n` during a SIGTERM got no reply, where 5f1066c had answered it.
+They now apply only to go-redis 9: see `TestAHeldWriteInLowerCaseIsAnswered`. Part 2 also [fails writes of a plain go-redis with the default retries](bug-handover-fails-plain-clients.md).
+
+**What is left.** The sentinel port cannot tell go-redis 8 from ioredis, so that gets the news at once, and is held only as other clients are. `TestOldGoRedisHearsOfANewMasterOnlyAfterALostAnswerHasArrived` shows that, and is expected to fail.
 A late connection is closed only 5.5 s after the announcement, or after 2 s if it has a name, and a second switch before then can still cut its write.
 Like the rest of a handover, all this goes by time. Other clients with no name are held for only 0.4 s and two round trips. docs/guarantees.md has that assumption, which used to speak of "seconds".

@@ -46,6 +46,11 @@ const (
 // pipeline and loses the replies, those commands keep them, although they may then have run.
 var goRedisFarewell = farewellRefusal + strings.Repeat("-"+farewellReason, farewellErrors-1) + farewellReason
 
+// unfinishedFarewell is for a client that may not be go-redis after all. Several others crash at a reply that they
+// did not ask for, but they wait for the carriage return that this line lacks, and so see only that the connection ends.
+// go-redis takes the line as a protocol error, and retries nothing.
+var unfinishedFarewell = "-" + strings.ReplaceAll(farewellReason, "\r", "")
+
 // A library is the kind of client at the other end, as far as that is known.
 type library uint8
 
@@ -56,7 +61,6 @@ const (
 	redisPy
 	nodeRedis
 	ioRedis
-	otherLibrary // see noteInquiry
 )
 
 var libraries = map[string]library{"go-redis": goRedis, "redis-py": redisPy, "node-redis": nodeRedis, "ioredis": ioRedis}
@@ -73,23 +77,23 @@ func (c *conn) noteLibrary(args [][]byte) {
 	for prefix, l := range libraries {
 		if bytes.HasPrefix(args[3], []byte(prefix)) {
 			c.library.Store(uint32(l))
+			c.identified = true
 		}
 	}
+	c.noteUnlikeGoRedis()
 }
 
 // noteSpelling takes the name of a write. Before version 9, go-redis says nothing of itself, but it spells
 // commands in lower case, which few clients do. One that is taken for it gets a farewell where it needed none.
 func (c *conn) noteSpelling(name []byte) {
-	if c.uses(unknownLibrary) && !bytes.ContainsFunc(name, unicode.IsUpper) {
+	if c.uses(unknownLibrary) && !c.unlikeGoRedis && !bytes.ContainsFunc(name, unicode.IsUpper) {
 		c.library.Store(uint32(oldGoRedis))
 	}
 }
 
-// noteInquiry takes an INFO or a COMMAND DOCS. Two other clients write in lower case and may give no name,
-// but they ask one of these first: ioredis, which throws if it gets a reply that it did not ask for, and redis-cli at its prompt.
-func (c *conn) noteInquiry() {
-	c.library.CompareAndSwap(uint32(unknownLibrary), uint32(otherLibrary))
-}
+// noteUnlikeGoRedis takes an INFO, a COMMAND DOCS or a library's name that is not known. Other clients
+// that spell in lower case mostly open with one of these, as ioredis does, and redis-cli at its prompt.
+func (c *conn) noteUnlikeGoRedis() { c.unlikeGoRedis = !c.identified }
 
 func (c *conn) uses(l library) bool { return library(c.library.Load()) == l }
 
@@ -108,11 +112,10 @@ type farewell struct {
 // is about to close the connection, or else to announce a new master.
 func (c *conn) farewellWords() string {
 	switch {
-	case c.uses(goRedis):
+	case c.uses(goRedis) && !c.unlikeGoRedis:
 		return goRedisFarewell
-	case c.uses(oldGoRedis):
-		// It retries a single command after the refusal. It resends no pipeline for either line.
-		return farewellRefusal + farewellReason
+	case c.uses(goRedis), c.uses(oldGoRedis):
+		return unfinishedFarewell
 	case c.uses(nodeRedis):
 		// Its Sentinel client resends after a protocol error too, but stops at the first error reply.
 		return "-" + farewellReason

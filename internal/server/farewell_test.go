@@ -22,7 +22,7 @@ import (
 // resenders has what each client that resends whole pipelines says first, and how its farewell begins.
 var resenders = map[string]struct{ greeting, farewell string }{
 	"go-redis":   {"CLIENT SETINFO LIB-NAME go-redis(,go1.26)", "-READONLY"},
-	"go-redis 8": {"set greeted 1", "-READONLY"},
+	"go-redis 8": {"set greeted 1", "-UNKNOWN"},
 	"node-redis": {"CLIENT SETINFO LIB-NAME node-redis", "-UNKNOWN"},
 	"redis-py":   {"CLIENT SETINFO LIB-NAME redis-py", "UNKNOWN"},
 }
@@ -116,6 +116,42 @@ func TestAClientThatOpensWithAnInquiryIsNotTakenForGoRedis(t *testing.T) {
 	}
 }
 
+// wantNoUnaskedReply stops the node of an idle client. Its last reply must be its last complete line.
+func wantNoUnaskedReply(t *testing.T, opening string) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNode(t, Options{})
+		near, far := net.Pipe()
+		n.admit(far, ClientPort)
+		received := make(chan []byte)
+		go func() {
+			all, _ := io.ReadAll(near)
+			received <- all
+		}()
+		_, err := near.Write(packet(opening + "incr coins"))
+		check(t, err)
+		synctest.Wait()
+		check(t, n.Shutdown(t.Context()))
+		all := string(<-received)
+		if complete := all[:strings.LastIndex(all, "\r")+1]; !strings.HasSuffix(complete, ":1\r") {
+			t.Errorf("after %q, the client got a reply that it did not ask for: %.80q", opening, all[strings.LastIndex(all, ":1\r"):])
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+// These are the openings of ioredis 5 and node_redis 3 with no ready check, of ioredis 6
+// with no name, and of a library that is not known. Such a reply would end a Node.js process.
+func TestAClientThatOnlyLooksLikeGoRedisGetsNoReplyThatItDidNotAskFor(t *testing.T) {
+	for _, opening := range []string{"", "hello 3; info nothing; ", "hello 3; client setinfo lib-name other; "} {
+		wantNoUnaskedReply(t, opening)
+	}
+}
+
+// ioredis 6 with neither a name nor a ready check opens just as go-redis does with no name.
+func TestAClientThatOnlySaysHelloGetsNoReplyThatItDidNotAskFor(t *testing.T) {
+	knownbug.Shows(t, "farewell-crashes-other-clients", "did not ask for", func(t *testing.T) { wantNoUnaskedReply(t, "hello 3; ") })
+}
+
 // A cutOffLender is a socket whose output does not reach its client until it is healed.
 type cutOffLender struct {
 	poll.Lender
@@ -167,9 +203,9 @@ func (s lossySocket) Write(p []byte) (int, error) {
 }
 
 // dialInTurn returns a go-redis client with the default retries. Its first connection goes to one node, and all later ones to another.
-func dialInTurn(t *testing.T, first, second *node, wrap func(net.Conn) net.Conn) *redis.Client {
+func dialInTurn(t *testing.T, first, second *node, wrap func(net.Conn) net.Conn, edits ...func(*redis.Options)) *redis.Client {
 	var dials atomic.Int32
-	c := redis.NewClient(&redis.Options{
+	options := &redis.Options{
 		Addr: first.address, ReadTimeout: patience, WriteTimeout: patience,
 		Dialer: func(_ context.Context, network, address string) (net.Conn, error) {
 			if dials.Add(1) > 1 {
@@ -178,7 +214,11 @@ func dialInTurn(t *testing.T, first, second *node, wrap func(net.Conn) net.Conn)
 			socket, err := net.Dial(network, address)
 			return wrap(socket), err
 		},
-	})
+	}
+	for _, edit := range edits {
+		edit(options)
+	}
+	c := redis.NewClient(options)
 	t.Cleanup(func() { check(t, c.Close()) })
 	return c
 }
@@ -212,6 +252,29 @@ func TestGoRedisResendsNoPipelineThatAStopCuts(t *testing.T) {
 			other.dial().send("GET coins").expect("$-1")
 		})
 	}
+}
+
+// This go-redis opens as ioredis 6 does, so it gets the unfinished farewell.
+func TestGoRedisResendsNoPipelineAfterAnUnfinishedFarewell(t *testing.T) {
+	n := startNode(t, Options{})
+	other := startNode(t, Options{})
+	pipeline := dialInTurn(t, n, other, func(c net.Conn) net.Conn { return lossySocket{c} }, func(o *redis.Options) {
+		o.DisableIdentity = true
+		o.OnConnect = func(ctx context.Context, c *redis.Conn) error { return c.Info(ctx).Err() }
+	}).Pipeline()
+	pipeline.Incr(t.Context(), "coins")
+	pipeline.Set(t.Context(), "seen", "x", 0)
+	result := make(chan error)
+	go func() {
+		_, err := pipeline.Exec(t.Context())
+		result <- err
+	}()
+	n.eventually("the increment ran", func() bool { return n.Stats().Writes > 0 })
+	check(t, n.Shutdown(t.Context()))
+	if err := <-result; !strings.Contains(fmt.Sprint(err), "UNKNOWN") {
+		t.Errorf("the application got %v", err)
+	}
+	other.dial().send("GET coins").expect("$-1")
 }
 
 // An opaqueSocket keeps go-redis from looking for input on an idle connection, as TLS does.
@@ -259,6 +322,26 @@ func TestAHandoverFailsNoCommandOfAPlainGoRedisThatNeverRetries(t *testing.T) {
 		hold := n.HoldWrites(everyClient)
 		hold.Drain(t.Context())
 		hold.Release()
+		check(t, c.Incr(t.Context(), "coins").Err())
+	})
+}
+
+// Each try meets another connection of the pool, which has only read so far.
+func TestAHandoverFailsNoWriteOfAPlainGoRedisWithAnIdlePool(t *testing.T) {
+	knownbug.Shows(t, "handover-fails-plain-clients", "EOF", func(t *testing.T) {
+		n := startNode(t, Options{})
+		c := redis.NewClient(&redis.Options{Addr: n.address, ReadTimeout: patience, WriteTimeout: patience})
+		defer c.Close()
+		var pool []*redis.Conn
+		for range c.Options().MaxRetries + 1 {
+			one := c.Conn()
+			check(t, one.Ping(t.Context()).Err())
+			pool = append(pool, one)
+		}
+		for _, one := range pool {
+			check(t, one.Close())
+		}
+		n.BarWrites(everyClient, time.Hour)
 		check(t, c.Incr(t.Context(), "coins").Err())
 	})
 }

@@ -32,7 +32,8 @@ type Client struct {
 	// Follows is set if its library is one that hangs up when it hears of a new master.
 	Follows bool
 
-	// GoRedis is set for any version of go-redis, which asks a sentinel again for each new connection.
+	// GoRedis is set for go-redis 9, which asks a sentinel again for each new connection. A client that only spells
+	// as go-redis 8 does may be redis-cli in a script, which would not send a dropped write again.
 	GoRedis bool
 }
 
@@ -60,6 +61,9 @@ type mobility struct {
 	lull       *sequence.Lull // nil unless one is being looked for
 	leaving    bool           // it is to close at the next
 	repliesDue time.Duration  // when the replies that it withholds must go out; zero if none is a write's
+
+	identified    bool // it has given the name of a known library
+	unlikeGoRedis bool // see noteUnlikeGoRedis
 }
 
 type parkedCommand struct {
@@ -80,7 +84,7 @@ func (c *conn) setName(name string) {
 func (c *conn) client() Client {
 	client := Client{Port: c.port, Opened: c.opened}
 	client.Follows = c.uses(goRedis) || c.uses(nodeRedis) || c.uses(ioRedis)
-	client.GoRedis = c.uses(goRedis) || c.uses(oldGoRedis)
+	client.GoRedis = c.uses(goRedis)
 	if region := c.region.Load(); region != nil {
 		client.Region = *region
 	}

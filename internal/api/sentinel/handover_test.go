@@ -148,6 +148,20 @@ func TestGoRedisWithoutANameThatIsSlowToFollowHasNoWriteRun(t *testing.T) {
 	}
 }
 
+// A script's redis-cli spells as go-redis 8 does, but would not send a dropped write again.
+func TestAHeldWriteInLowerCaseIsAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newHandoverStage(t)
+		go s.handOver(everyClient, func() {})
+		time.Sleep(100 * time.Millisecond)
+		_, lines := s.dial(server.ClientPort, "incr n\r\n")
+		if line := <-lines; line != ":1" {
+			t.Errorf("the reply is %q", line)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
 const (
 	askForMaster = "SENTINEL GET-MASTER-ADDR-BY-NAME use\r\n"
 

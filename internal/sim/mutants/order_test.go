@@ -86,6 +86,9 @@ func init() {
 		{"pipeline/farewell_for_go-redis_8", "server.TestAPipelineWhoseEndNeverArrivesEndsInAFarewell", unitTest, []patch{
 			{"server.conn.noteSpelling", `c.uses(unknownLibrary)`, `false`},
 		}},
+		{"pipeline/farewell_spares_other_libraries", "server.TestAClientThatOnlyLooksLikeGoRedisGetsNoReplyThatItDidNotAskFor", unitTest, []patch{
+			{"server.conn.farewellWords", `return unfinishedFarewell`, `return goRedisFarewell`},
+		}},
 		{"pipeline/farewell_spares_an_idle_client", "server.TestAFarewellFailsNoReadOfAnIdleGoRedisOverTLS", unitTest, []patch{
 			{"server.conn.farewellWords", `return goRedisFarewell`, `return farewellReason`},
 		}},
