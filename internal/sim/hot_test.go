@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -116,30 +117,47 @@ func TestHotKeys(t *testing.T) {
 				if geography == "wide" && bound == 50*ms { // Its later skews are harder.
 					trials = 8
 				}
-				playHot(t, Options{Geography: geography, MaxClockOffset: bound}, trials, func(c *trial) Figures {
-					c.skew()
-					hot, others := c.measureHot(usualLoad, 12*time.Second)
-					forSkew := (bound * 2 / 5).Truncate(ms) // 20 ms, or none
-					switch geography {
-					case "kestrel":
-						c.atMost("read p99", hot.ReadP99, bound+5*ms)
-						c.atMost("write p99", max(hot.WriteP99, others.WriteP99), 300*ms+forSkew)
-					case "wide": // Both cannot be quick, so reads may lose what writes gain.
-						gain := max(c.stampedFloor()-hot.WriteP99, 0)
-						if c.number <= 4 { // With these skews they lose little, however much writes gain.
-							gain = min(gain, 24*ms)
-						}
-						c.atMost("read p99", hot.ReadP99, bound+5*ms+gain)
-					default:
-						c.atMost("read p99", hot.ReadP99, bound+5*ms)
-					}
-					c.atMost("write p99", max(hot.WriteP99, others.WriteP99), min(c.stampedFloor()+20*ms, c.Floor(c.nodes)+35*ms+forSkew))
-					c.readsStayedLocal(others)
-					return hot
-				})
+				playHot(t, Options{Geography: geography, MaxClockOffset: bound}, trials, (*trial).judgeHotKeys)
 			})
 		}
 	}
+}
+
+// Of the 32 skews on wide, this is the only one that misses a limit.
+func TestHotKeysWithASkewThatFailed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it makes 300,000 requests")
+	}
+	t.Parallel()
+	knownbug.MayShow(t, "weakened-tests", "too slow: write p99", func(t *testing.T) {
+		playAll(t, 32, 1, func(seed uint64, trace io.Writer) Result {
+			options := Options{Geography: "wide", MaxClockOffset: 50 * ms, Buckets: 1 << 16, Seed: seed, Trace: trace}
+			return Play(options, func(w *World) { newTrial(w, int(seed)).judgeHotKeys() })
+		})
+	})
+}
+
+func (c *trial) judgeHotKeys() Figures {
+	bound := c.options.MaxClockOffset
+	c.skew()
+	hot, others := c.measureHot(usualLoad, 12*time.Second)
+	forSkew := (bound * 2 / 5).Truncate(ms) // 20 ms, or none
+	switch c.options.Geography {
+	case "kestrel":
+		c.atMost("read p99", hot.ReadP99, bound+5*ms)
+		c.atMost("write p99", max(hot.WriteP99, others.WriteP99), 300*ms+forSkew)
+	case "wide": // Both cannot be quick, so reads may lose what writes gain.
+		gain := max(c.stampedFloor()-hot.WriteP99, 0)
+		if c.number <= 4 { // With these skews they lose little, however much writes gain.
+			gain = min(gain, 24*ms)
+		}
+		c.atMost("read p99", hot.ReadP99, bound+5*ms+gain)
+	default:
+		c.atMost("read p99", hot.ReadP99, bound+5*ms)
+	}
+	c.atMost("write p99", max(hot.WriteP99, others.WriteP99), min(c.stampedFloor()+20*ms, c.Floor(c.nodes)+35*ms+forSkew))
+	c.readsStayedLocal(others)
+	return hot
 }
 
 // A key that is written this often always holds its reads for the whole of a stamp's wait.
