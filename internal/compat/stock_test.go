@@ -110,7 +110,7 @@ func (s *stage) logIn(address string) session {
 // nodes were taken off their own region's list meanwhile, apart from that one once, as when a busy machine costs them their leases.
 // It names none unless this process was starved too, since the fault itself must cost no other node its lease.
 //
-// That is a second fault, for which docs/clients.md allows reads to fail. The limits for the first alone are then
+// That is a second fault, for which docs/clients.md allows reads to be refused. The limits for the first alone are then
 // left to sim.TestNoReadFailsWhileANodeStopsAndReturns and sim.TestNoReadFailsInAShortFreeze. Answers are judged in any case.
 func (s *stage) watchBystanders(faulty string) (lapsed func() []string) {
 	c := s.logIn(s.file.Nodes[len(s.file.Nodes)-1].Sentinel)
@@ -168,13 +168,17 @@ func watchMachine() (longestStall func() time.Duration) {
 	}
 }
 
-// complainer returns Errorf, unless the machine has added a fault of its own.
-func (s *stage) complainer(lapsed []string) func(format string, args ...any) {
-	if len(lapsed) == 0 {
-		return s.Errorf
+// judgeFailedReads fails the test for any of them, but for refusals if the machine has cost other nodes their leases.
+func (s *stage) judgeFailedReads(d *driver, failed []request, when string, lapsed []string) {
+	if len(failed) == 0 {
+		return
 	}
-	s.Logf("%v could not serve either, so reads may have failed", lapsed)
-	return s.Logf
+	complain := s.Errorf
+	isNoRefusal := func(r request) bool { return !strings.Contains(r.failure, "NOLEASE") }
+	if len(lapsed) > 0 && !slices.ContainsFunc(failed, isNoRefusal) {
+		complain = s.Logf
+	}
+	complain("%s: %s, reads: %s", d.Client, when, describe(failed))
 }
 
 func (s *stage) master() string {
@@ -270,17 +274,20 @@ func (s *stage) stopAndReturn(standIns ...string) {
 	from := time.Now()
 	s.down = s.master()
 	stopped := s.down
-	lapsed := s.watchBystanders(stopped)
+	endWatch := s.watchBystanders(stopped)
 	check(s, s.faults.Terminate(stopped))
 	s.awaitClientsAt(standIns...)
 	check(s, s.faults.Restart(stopped))
 	s.down = ""
 	s.awaitClientsAt(s.home()...)
-	complain := s.complainer(lapsed())
+	lapsed := endWatch()
+	complain := s.Errorf
+	if len(lapsed) > 0 {
+		complain = s.Logf // A client drops its reads when it leaves such a node.
+	}
 	for _, d := range s.drivers {
-		if _, failed := d.since(from, "read"); len(failed) > 0 {
-			complain("%s: at SIGTERM, reads: %s", d.Client, describe(failed))
-		}
+		_, failed := d.since(from, "read")
+		s.judgeFailedReads(d, failed, "at SIGTERM", lapsed)
 		if resent, _ := d.since(from, "resent"); len(resent) > 0 {
 			complain("%s: at SIGTERM, it dropped %d reads and had to send them again", d.Client, len(resent))
 		}
@@ -289,15 +296,12 @@ func (s *stage) stopAndReturn(standIns ...string) {
 
 // noReadGivenUp allows only the refusals of a node whose peers do not answer in time, as on a starved machine. No read may be shed.
 func (s *stage) noReadGivenUp(since time.Time, when string, lapsed []string) {
-	complain := s.complainer(lapsed)
 	for _, d := range s.drivers {
 		_, failed := d.since(since, "read")
 		failed = slices.DeleteFunc(failed, func(r request) bool {
 			return strings.Contains(r.failure, "NOLEASE") && !strings.Contains(r.failure, "too much work waiting")
 		})
-		if len(failed) > 0 {
-			complain("%s: %s, reads: %s", d.Client, when, describe(failed))
-		}
+		s.judgeFailedReads(d, failed, when, lapsed)
 	}
 }
 
