@@ -55,12 +55,16 @@ type fake struct {
 }
 
 // awaitRareBug waits until a bug that only sessions can meet has struck. Unlike the other clients, they
-// send less on a starved machine. It gives up after a minute, and the test then fails on the report.
+// send less on a starved machine.
 func (f *fake) awaitRareBug() {
-	if f.bug != passedRefusal && f.bug != phantomKeys {
-		return
+	if f.bug == passedRefusal || f.bug == phantomKeys {
+		waitUntil(f.struck.Load)
 	}
-	for end := time.Now().Add(time.Minute); !f.struck.Load() && time.Now().Before(end); {
+}
+
+// waitUntil gives up after a minute, and the test then fails on its report.
+func waitUntil(holds func() bool) {
+	for end := time.Now().Add(time.Minute); !holds() && time.Now().Before(end); {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
@@ -247,9 +251,24 @@ func (f *fake) set(states map[string]bool, target string, value bool) error {
 	return nil
 }
 
-func (f *fake) Leader() (string, error)                            { return "a", nil }
-func (f *fake) DataDir(node string) string                         { return filepath.Join(f.dir, node) }
-func (f *fake) Pause(target string) error                          { return f.set(f.down, target, true) }
+func (f *fake) Leader() (string, error)    { return "a", nil }
+func (f *fake) DataDir(node string) string { return filepath.Join(f.dir, node) }
+
+// Pause lasts at least until lateCopies has a write to run twice, however few a starved machine sends.
+func (f *fake) Pause(target string) error {
+	err := f.set(f.down, target, true)
+	if f.bug == lateCopies {
+		waitUntil(f.keepsACopyThatRan)
+	}
+	return err
+}
+
+func (f *fake) keepsACopyThatRan() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.ContainsFunc(f.kept, func(args []string) bool { return f.replies[args[1]] != "" })
+}
+
 func (f *fake) Resume(target string) error                         { return f.set(f.down, target, false) }
 func (f *fake) Kill(target string) error                           { return f.Pause(target) }
 func (f *fake) Terminate(target string) error                      { return f.Pause(target) }
