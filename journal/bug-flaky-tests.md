@@ -27,13 +27,29 @@ None of those tests was skipped, retried or loosened, and no fewer seeds are pla
 and the Go client [ran out of hedges](bug-go-client-runs-out-of-hedges.md). The driver of ioredis also counted its connecting against its first command's time-out, and now waits until it is connected.
 
 In other failures the machine had cost a second node its lease, for which docs/clients.md allows reads to fail. So one assertion was replaced, in `stopAndReturn` and `freeze` of `stock_test.go`.
-Failed and resent reads still fail those tests, unless a sentinel has taken a further node off its own region's list meanwhile, and the test's own process was also woken 50 ms late. Then they are only logged. Stale reads, lost writes and writes that apply twice fail them in any case.
-`sim.TestNoReadFailsWhileANodeStopsAndReturns` and `sim.TestNoReadFailsInAShortFreeze` demand on simulated time that no read fails, with no exception. They have no stock client and no sentinel.
+Refused and resent reads still fail those tests, unless a sentinel has taken a further node off its own region's list meanwhile, and the test's own process was also woken 50 ms late. Then they are only logged. Reads that fail in another way, stale reads, lost writes and writes that apply twice fail them in any case.
+`sim.TestNoReadFailsWhileANodeStopsAndReturns` and `sim.TestNoReadFailsInAShortFreeze` demand on simulated time that no read fails, with no exception. They have no stock client and no sentinel. At first they had only five voters and froze no leader. They now freeze the leader too, and also run with three voters.
 
-On the final code, each of the six tests of stock clients passed 12 runs of 12, beside eight busy loops on four cores. None of those runs needed that exception. We had no time for 20.
+## Twenty runs beside load
 
-**What is left.** Before the last two fixes we ran them beside twelve busy loops, two more clusters and other work, on the same four cores. Then 5 of 66 runs failed: one with a write that applied twice, and four with failed or resent reads.
-`TestGoClient` failed one run of 20 there, before its fix. We did not repeat that load, so a machine that is as busy may still fail these tests.
+At 5f1066c we ran each of the 27 packages that use real time 20 times plainly, and 20 times under the race detector with `-short`, as CI does. That leaves out the longest tests, those of stock clients and blackbox's real processes among them.
+Ten ran at once, each in its own network, on 28 cores that other work shared. The median load average was 275. Of the 1,080 runs, 11 failed. None showed a wrong answer from a node.
+
+| package | failed, plain | failed, race | cause | fix |
+|---|---|---|---|---|
+| `internal/node` | 3 | 1 | A node found its port in use. The test had listened there, and a child process that was just starting still had a copy of the socket. | `devcluster.CheckPort` shuts the socket down. `TestAPortIsFreeAfterItsCheckWhileProcessesStart` failed 10 times of 10 without that. `TestServeRefusesMistakes` leaves its squatter's port. |
+| `internal/verify` | 0 | 1 | `TestDiskFaultsLeaveADifferentDisk` wrote to a folder while a fault emptied it. | It writes first. |
+| | | 1 | A starved run of 1 s sent nothing that met its planted bug. | The load goes on until the bug has struck. Trying that showed [a hole in `perch verify`](bug-verify-passes-a-short-log.md). |
+| `blackbox` | 2 | 0 | The judge took a null `EXEC` for a lost watch. Both came at once, from a node that was cut off and about to be killed. So, we infer, it was a refusal, and the reply that would have said so died with the node. | A null also passes if the write behind it lost its reply and is not in the log. If that write ran, the check still fails. Each case has a test. |
+| `internal/compat` | 3 | 0 | The documented settings of three clients had [faults](bug-stock-readers-after-lapses.md). | They are mended. |
+| the other 22 | 0 | 0 | | |
+
+The exception for starved machines applied in 35 of the first series' 79 stops and freezes. In five runs that passed, it hid the faults of go-redis and node-redis, so it now covers only refusals and resent reads.
+
+**What is left.** The tests of stock clients still fail if the machine starves the nodes and spares the test's own process, or keeps the clients from settling for 2 minutes. `TestAStarvedNodeFailsNoTestOfStockClients` shows the first, and is expected to fail.
+A few tests also skip in CI if the kernel denies them a mount, a network namespace, a tun device, a socket filter or seccomp. None did here.
+
+## Earlier readings
 
 **Second reading.** No changed test asserts less than it did, and `perch verify` now judges pauses that it used to pass over. `internal/compat` passed twice on four cores.
 With more work on those cores, stock clients got `NOLEASE` at SIGTERM in one run of six, so what is left above is real.
@@ -45,7 +61,7 @@ We also tried them with no exception. Beside other clusters or the race detector
 - Three nodes lost their leases, and node-redis resent reads. That is what the exception is for.
 - go-redis failed one read with `redis: client is closed`. It closes its own connections when it hears of a new master, and by its source does not retry a read that had just taken one.
   No server can prevent that, so its settings in docs/clients.md, which the tests run, now make that read again.
-- go-redis over TLS failed one read with `EOF` in a freeze, after many lapsed leases. We think that each of its retries met an idle connection that had been closed as a stray, but did not trace that.
+- go-redis over TLS failed one read with `EOF` in a freeze, after many lapsed leases. That has since been [traced and mended](bug-stock-readers-after-lapses.md).
 
 With two copies of these tests and other clusters on four cores, the clients did not settle within the tests' 2 minutes. With less load, the final tests passed nine runs of nine.
 

@@ -1,6 +1,6 @@
 # Tests had been eased after they failed
 
-Status: fixed.
+Status: partly fixed.
 
 **How it showed.** A reading of the history up to 580e070 found tests that had been eased, moved out of CI or given excuses after a failure, and failures that nobody had explained.
 
@@ -25,10 +25,23 @@ Status: fixed.
 | No test held the way round Pebble's panic on closing. | `TestAStoreThatStopsSeesOutItsCompaction` failed 20 times of 20 without it. |
 
 **What is not a test's fault.** Some misses of speed were never explained: [write p99 under illness](fault-runs.md), [a lapse under large writes](overload.md) and [stalls at 100,000 writes a second](../docs/performance.md).
-We did not trace them. Nor did we trace trial 32 of `TestHotKeys/wide/50ms`, beyond CI, in which writes take 409 ms against 375.
+We did not trace them.
+
+**What is left.** Trial 32 of `TestHotKeys/wide/50ms` fails, at 580e070 too, and lay beyond what CI played. Its lead moves to `syd`, and writes take 409 ms against 375. The other 31 skews pass.
+That is a miss of speed, which we did not try to mend. `TestHotKeysWithASkewThatFailed` now plays it in CI, and is expected to fail.
 
 **The cost.** CI takes about two minutes longer.
 
 **Second reading.** In the trials of `TestHotKeys` that CI had played, the new limit on `wide` came to + 5 to + 22 ms, so it was stricter than + 29. But it would have risen if writes got quicker, so those trials now have both limits.
 It is not as strict as the first + 5, which trials 3 to 8 miss, and so do both trials with a bound of 1 ms. We corrected one row, and added the two on blackbox's excuses and `chases`. We did not repeat the runs behind the other rows.
 The test of real processes passed four runs of four on one core, three of them partly or wholly beside four busy loops. It judges no time but its patience of 90 s.
+
+**Third reading.** We read every line that was changed in a test or a checker since 580e070, apart from the mutants. Each test that went has a successor, or went with its code. But some now allow more than they did:
+
+| what allows more | why |
+|---|---|
+| Four tests of narrow ranges allow for the writes ahead in the log, and seven of the planner have another policy or load. | [Writes are released in log order](bug-log-order-release.md). That page lists them. |
+| The simulated operator corrects a cluster file if a node asks for that. It has since a seed failed. | [A restart waits for the voters that a stale file lists](bug-stale-file-holds-up-a-restart.md). Random seeds cannot find that wait, and scenarios show it. |
+| `TestRecoverySeeds` no longer demands that a seed sets a disk aside. | [That is now rare](bug-two-good-disks-stranded.md), and a scenario reaches it. |
+| `TestNoisyNodeSitsOut`, the stock clients' tests on a starved machine, and blackbox's check of watches. | See [the tests that failed by chance](bug-flaky-tests.md). |
+| `TestOverwritesLeaveNoDiskFullForGood` waits a minute, for 3 s. | The old test was marked as expected to fail, so its limit held nothing. [Two tests on simulated time](bug-one-user-fills-every-disk.md) hold the 3 s. On a real node beside load, writes resumed within 0.6 s in ten runs of ten. |

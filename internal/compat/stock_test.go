@@ -3,6 +3,7 @@ package compat
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/perchdb/perch/internal/certs"
 	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
 var hardFaults = flag.Bool("hard-faults", false, "also run the stock clients through a crash and a freeze that does not end")
@@ -359,6 +361,36 @@ func TestStockClientsWithOneNodeInTheirRegion(t *testing.T) {
 		c.expect("PING", "+PONG") // A stand-in closes only its guests' connections.
 	}
 	s.finish()
+}
+
+// starvingFaults stops the other nodes in turn too, as a busy machine may.
+type starvingFaults struct {
+	faults
+	starved []string
+}
+
+func (f starvingFaults) Terminate(node string) error {
+	err := f.faults.Terminate(node)
+	for _, other := range f.starved {
+		err = errors.Join(err, f.Pause(other))
+		time.Sleep(3 * time.Second)
+		err = errors.Join(err, f.Resume(other))
+		time.Sleep(2 * time.Second)
+	}
+	return err
+}
+
+// The stock clients' tests take it for Perch's fault if the machine starves a node and spares their own process.
+func TestAStarvedNodeFailsNoTestOfStockClients(t *testing.T) {
+	skipIfShort(t)
+	knownbug.MayShow(t, "flaky-tests", "at SIGTERM|gave up waiting", func(t *testing.T) {
+		cluster, _ := startCluster(t, 80, "use", "usw", "euw")
+		standIns := []string{"usw-1", "euw-1"}
+		s := newStage(t, starvingFaults{cluster, standIns}, cluster.Config(), lightJob())
+		s.drivers = startDrivers(t, s.job, "go-redis")
+		s.awaitClientsAt("use-1")
+		s.stopAndReturn(standIns...)
+	})
 }
 
 func TestStockClientsWithThreeNodesTLSAndPasswords(t *testing.T) {

@@ -42,7 +42,6 @@ func TestEachOpenBugHasItsTestItsPageAndItsLineInTheReadme(t *testing.T) {
 	_, issues, _ := strings.Cut(read(t, root+"/README.md"), "\n## Known issues\n")
 	issues, _, _ = strings.Cut(issues, "\n## ")
 	marked := markedBugs(t)
-	marked["flaky-tests"] = true // The tests that it names are its tests.
 
 	pages, _ := filepath.Glob(root + "/journal/bug-*.md") // the pattern is well formed
 	for _, page := range pages {
