@@ -202,6 +202,11 @@ func (im *Import) load(ctx context.Context, st *stretch) error {
 
 // send skips the lines that are done.
 func (im *Import) send(ctx context.Context, st *stretch, done int) error {
+	if im.PlaceFile != "" && done == 0 && len(st.pairs) > 0 {
+		if err := im.enter(ctx, st); err != nil {
+			return err
+		}
+	}
 	for i := done; i < len(st.pairs); i++ {
 		if st.overwritten(i) {
 			continue
@@ -225,6 +230,21 @@ func (im *Import) send(ctx context.Context, st *stretch, done int) error {
 	return nil
 }
 
+// enter moves the place to the start of a stretch, before any of that is sent. So the place's hash covers every
+// line that may take effect. Otherwise such a line could leave the input unnoticed, and the next run
+// would skip the earlier line that is then its key's last.
+func (im *Import) enter(ctx context.Context, st *stretch) error {
+	if err := im.loader.Flush(ctx); err != nil {
+		return err
+	}
+	im.advance()
+	im.done = place{From: st.from, To: st.to, Hash: st.hash, Key: im.done.Key}
+	if err := im.save(); err != nil {
+		return err
+	}
+	return im.Files.SyncFolderOf(im.PlaceFile)
+}
+
 // advance moves done to the last noted place that has been acknowledged.
 func (im *Import) advance() {
 	for len(im.noted) > 0 && im.noted[0].sets <= im.loader.Done() {
@@ -233,8 +253,8 @@ func (im *Import) advance() {
 	im.Progress(im.done.bytes())
 }
 
-// save needs no sync: an older place is as right as a newer one, and a damaged one
-// is refused.
+// save needs no sync: an older place in the same stretch is as right as a newer one, and a
+// damaged one is refused.
 func (im *Import) save() error {
 	im.savedAt = im.Link.Now()
 	if im.PlaceFile == "" {
@@ -273,7 +293,7 @@ func (im *Import) resume(ctx context.Context) (*stretch, error) {
 // reread checks that the cluster, the fence and the input are those of the saved place.
 func (im *Import) reread(ctx context.Context, text []byte) (*stretch, error) {
 	var saved savedPlace
-	if err := json.Unmarshal(text, &saved); err != nil || saved.Done == 0 {
+	if err := json.Unmarshal(text, &saved); err != nil || saved.lines() == 0 {
 		return &stretch{}, err
 	}
 	if reply, err := do(ctx, im.Link, "GET", string(saved.Key)); err != nil {

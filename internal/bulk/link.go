@@ -2,8 +2,11 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/perchdb/perch/client"
@@ -95,12 +98,15 @@ func (o *outcome) Handle(reply client.Reply, err error) {
 	o.known <- struct{}{}
 }
 
-// Files holds the place file. Its methods are those of package os.
+// Files holds the place file. Most of its methods are those of package os.
 type Files interface {
 	ReadFile(name string) ([]byte, error)
 	WriteFile(name string, data []byte) error
 	Rename(from, to string) error
 	Remove(name string) error
+
+	// SyncFolderOf keeps a power cut from bringing back a file that Rename has replaced.
+	SyncFolderOf(name string) error
 }
 
 type osFiles struct{}
@@ -109,3 +115,15 @@ func (osFiles) ReadFile(name string) ([]byte, error)     { return os.ReadFile(na
 func (osFiles) WriteFile(name string, data []byte) error { return os.WriteFile(name, data, 0o600) }
 func (osFiles) Rename(from, to string) error             { return os.Rename(from, to) }
 func (osFiles) Remove(name string) error                 { return os.Remove(name) }
+
+func (osFiles) SyncFolderOf(name string) error {
+	folder, err := os.Open(filepath.Dir(name))
+	if err != nil {
+		return err
+	}
+	err = folder.Sync()
+	if errors.Is(err, syscall.EINVAL) { // Some file systems cannot sync a folder.
+		err = nil
+	}
+	return errors.Join(err, folder.Close())
+}

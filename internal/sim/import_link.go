@@ -213,3 +213,5 @@ func (f memoryFiles) Remove(name string) error {
 	delete(f, name)
 	return nil
 }
+
+func (memoryFiles) SyncFolderOf(string) error { return nil }

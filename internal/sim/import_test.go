@@ -164,3 +164,105 @@ func TestAnImportFromBeforeALossyRecoveryCannotWriteIntoTheNext(t *testing.T) {
 		w.ledger.newest = w.AwaitLeader().disk.checkpoint() // The lost log may have been longer.
 	})
 }
+
+// The first run is killed just after it has set a key from a late line. The operator takes that line out, and runs
+// the command again. If that run went on from a place before the line, it would skip what is now the key's last.
+func TestAnImportDistrustsAPlaceBeforeLinesThatHaveChanged(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		kept := "k\tright\n" + strings.Repeat("j\tv\n", 3)
+		im := &importer{
+			nemesis: &nemesis{World: w, stopped: true}, files: memoryFiles{}, placed: 1,
+			input: kept + "k\twrong\n", keys: []string{"k"}, last: map[string]string{"k": "right"},
+			sizes: bulk.Sizes{Batch: 1, FirstStretch: 1, LargestStretch: 1, PlaceSpacing: 1},
+		}
+		im.start()
+		first := im.runs[0]
+		writes := 0
+		first.Filter = func(_ *Node, verb string, isAnswer bool) (drop bool, delay time.Duration) {
+			if verb == "MSETFENCED" && !isAnswer {
+				writes++
+			}
+			if writes == strings.Count(im.input, "\n") {
+				first.Interrupt()
+			}
+			return false, 0
+		}
+		_ = first.Command.Wait(recoverWithin) // It is killed.
+		w.Run(time.Second)
+		if w.AwaitLeader().get("k").Reply != "$5\r\nwrong\r\n" {
+			w.Failf("the script has missed its case")
+		}
+
+		run := func() error {
+			im.start()
+			return im.runs[len(im.runs)-1].Command.Wait(recoverWithin)
+		}
+		im.input = kept
+		if run() != nil {
+			delete(im.files, "place") // as the error advises
+			if err := run(); err != nil {
+				w.Failf("no progress: the last run ended with %v", err)
+			}
+		}
+		w.Run(time.Second)
+		im.audit()
+	})
+}
+
+// The first run's writes are lost, and it is killed while it waits for them. The keys exist, so only the place can tell.
+func TestAnImportSavesNoPlaceBeyondAWriteThatIsLost(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		im := &importer{
+			nemesis: &nemesis{World: w, stopped: true}, files: memoryFiles{}, placed: 1,
+			input: "j\tnew\nk\tnew\n", keys: []string{"j", "k"}, last: map[string]string{"j": "new", "k": "new"},
+			sizes: bulk.Sizes{Batch: 1, FirstStretch: 150, LargestStretch: 150, PlaceSpacing: 1},
+		}
+		leader, _ := w.cast()
+		for _, key := range im.keys {
+			leader.set(key, "old")
+		}
+		im.start()
+		im.runs[0].Filter = func(_ *Node, verb string, _ bool) (drop bool, delay time.Duration) {
+			return verb == "MSETFENCED", 0
+		}
+		w.Run(time.Second)
+		im.runs[0].Interrupt()
+		im.start()
+		im.runs[1].Must()
+		w.Run(time.Second)
+		im.audit()
+	})
+}
+
+// The write of a key's first line is late. Its run either waits for it, or is killed and followed by another.
+func TestAnImportIsNotUndoneByALateWrite(t *testing.T) {
+	for _, fate := range []string{"waits", "killed"} {
+		t.Run(fate, func(t *testing.T) {
+			scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+				im := &importer{
+					nemesis: &nemesis{World: w, stopped: true}, files: memoryFiles{},
+					input: "k\tfirst\nk\tlast\n", keys: []string{"k"}, last: map[string]string{"k": "last"},
+					sizes: bulk.Sizes{Batch: 1, FirstStretch: 1, LargestStretch: 1, PlaceSpacing: 1},
+				}
+				w.cast()
+				im.start()
+				isHeld := false
+				im.runs[0].Filter = func(_ *Node, verb string, _ bool) (drop bool, delay time.Duration) {
+					if isHeld || !strings.HasPrefix(verb, "MSET") {
+						return false, 0
+					}
+					isHeld = true
+					return false, 3 * time.Second
+				}
+				w.Await("the first write is sent", time.Second, func() bool { return isHeld })
+				if fate == "killed" {
+					im.runs[0].Interrupt()
+					im.start()
+				}
+				im.runs[len(im.runs)-1].Must()
+				w.Run(4 * time.Second)
+				im.audit()
+			})
+		})
+	}
+}

@@ -885,3 +885,62 @@ func TestR14RecoveryGoesOnPastTwoUnacknowledgedWrites(t *testing.T) {
 		w.filters = nil
 	})
 }
+
+// All disks are good, and one holds 2 MiB that are not chosen. A link takes 6 s to carry its promise.
+func TestR14RecoveryOutwaitsALongPromise(t *testing.T) {
+	knownbug.Shows(t, "recovery-on-a-narrow-link", "one command was not enough", func(t *testing.T) {
+		playSeeds(t, 1, even(3, 0, replica.Tuning{}), func(w *World) {
+			starter, holder := w.Nodes()[0], w.Nodes()[2]
+			leaveALongTail(holder)
+			starter.Start()
+			recoverOverNarrowLinks(holder, holder.Outbound())
+		})
+	})
+}
+
+// The same for a rescue, after a recovery has failed without the holder. About one seed in 16 gets through.
+func TestR14RecoveryOutwaitsALongRescue(t *testing.T) {
+	knownbug.MayShow(t, "recovery-on-a-narrow-link", "one command was not enough", func(t *testing.T) {
+		playSeeds(t, 1, even(3, 0, replica.Tuning{}), func(w *World) {
+			holder, starter, lost := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
+			leaveALongTail(holder)
+			starter.Start()
+			lost.Start()
+			w.Run(2 * time.Second)
+			starve(lost)
+			starter.Recover().Must()
+			w.Run(11 * time.Second)
+			lost.Crash()
+			recoverOverNarrowLinks(holder, starter.Outbound())
+		})
+	})
+}
+
+func recoverOverNarrowLinks(holder *Node, narrow Links) {
+	w := holder.world
+	w.narrowLinks(narrow, 2<<20/6)
+	holder.Start()
+	w.Run(3 * time.Second)
+	if err := w.PerchRecover().Wait(time.Minute); err != nil {
+		w.Failf("no progress: one command was not enough: %v", err)
+	}
+	w.filters = nil
+}
+
+// leaveALongTail crashes all nodes, while one holds 2 MiB of writes that it has ordered and no other has.
+func leaveALongTail(holder *Node) {
+	w := holder.world
+	if leader, _ := w.cast(); leader != holder {
+		leader.MoveLeader(holder).Must()
+	}
+	w.Run(time.Second)
+	holder.Outbound().Cut(Drop)
+	for i := range 40 {
+		holder.send("SET", fmt.Sprint("large", i), strings.Repeat("v", 50<<10))
+	}
+	w.Run(80 * ms)
+	for _, n := range w.Nodes() {
+		n.Crash()
+	}
+	holder.Outbound().Mend()
+}

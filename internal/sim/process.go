@@ -24,6 +24,7 @@ type process struct {
 	node  *Node
 
 	incarnation wire.Incarnation
+	startedAt   time.Duration
 	origin      time.Duration // what Mono would have read when the run began
 	fileVoters  []wire.NodeID // as it read them at its start
 	replica     *replica.Replica
@@ -89,7 +90,7 @@ const (
 func newProcess(n *Node) *process {
 	w := n.world
 	p := &process{
-		world: w, node: n, flushAt: never,
+		world: w, node: n, startedAt: w.now, flushAt: never,
 		incarnation: wire.Incarnation(w.rand.Uint64() | 1<<63),
 		origin:      w.scale(time.Millisecond, 1000*time.Hour) - n.elapsed(),
 	}

@@ -230,6 +230,22 @@ func writeWithoutTheFirstVoter(w *World) (first, forgetful, holder *Node, old *D
 	}
 }
 
+// A voter that cannot hand over stops just as the simulated operator looks, and is started again. Seed 132 of the imports met that.
+func TestTheOperatorWaitsForAVoterThatHasJustStarted(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		w.cast()
+		for _, n := range w.Nodes() {
+			n.Crash()
+		}
+		w.Nodes()[2].SwapDisk(&Disk{})
+		w.After(operatorWaits, func() {
+			w.Nodes()[0].Crash()
+			w.Nodes()[1].Crash()
+		})
+		w.demandProgress()
+	})
+}
+
 // A recovery on an old disk proposes a slot that was chosen already, and gets no further. If
 // the old era took that proposal for its own, it would fork from the reader unnoticed.
 func TestR14ProposalOfAFailedRecoveryStaysInItsEra(t *testing.T) {

@@ -3,7 +3,7 @@ package mutants
 // The guards of watches and imports.
 func init() {
 	table = append(table, []mutant{
-		{"import/writes_are_fenced", "sim.TestImportSeeds", wrongAnswer, []patch{
+		{"import/writes_are_fenced", "sim.TestAnImportIsNotUndoneByALateWrite/killed", wrongAnswer, []patch{
 			{"bulk.Import.begin", `im.loader.fence = &im.fence`, ``},
 		}},
 		{"import/fence_is_advanced_first", "sim.TestImportSeeds", wrongAnswer, []patch{
@@ -18,10 +18,13 @@ func init() {
 		{"import/place_holds_only_under_its_fence", "sim.TestAnImportDistrustsAPlaceThatAnotherRunHasPassed", wrongAnswer, []patch{
 			{"bulk.Import.reread", `saved.Fence != im.fence.number`, `false`},
 		}},
-		{"import/one_key_at_a_time", "sim.TestImportSeeds", wrongAnswer, []patch{
+		{"import/place_covers_all_that_was_sent", "sim.TestAnImportDistrustsAPlaceBeforeLinesThatHaveChanged", wrongAnswer, []patch{
+			{"bulk.Import.send", `im.enter(ctx, st)`, `ctx.Err()`},
+		}},
+		{"import/one_key_at_a_time", "sim.TestAnImportIsNotUndoneByALateWrite/waits", wrongAnswer, []patch{
 			{"bulk.Loader.add", `b.behind = append(b.behind, earlier)`, ``},
 		}},
-		{"import/place_is_acknowledged", "sim.TestImportSeeds", wrongAnswer, []patch{
+		{"import/place_is_acknowledged", "sim.TestAnImportSavesNoPlaceBeyondAWriteThatIsLost", wrongAnswer, []patch{
 			{"bulk.Import.advance", ` && im.noted[0].sets <= im.loader.Done()`, ``},
 		}},
 		{"import/place_holds_only_in_its_log", "bulk.TestImportKeepsToOneLog", unitTest, []patch{
