@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -33,6 +34,9 @@ side each need a --lane of their own. See docs/import.md.`,
 	queue := cmd.Flags().Duration("queue", bulk.DefaultQueue, "how long the import may make writes wait; more is faster, and may cost a node its lease")
 	lane := cmd.Flags().Uint8("lane", 0, "a `number` up to 255; an import stops any earlier one of the same user in the same lane")
 	return withCluster(cmd, func(cluster *config.Cluster, args []string) error {
+		if *region != "" && !slices.Contains(cluster.Regions(), *region) {
+			return fmt.Errorf("the cluster has no region %q: choose among %v", *region, cluster.Regions())
+		}
 		input := os.Stdin
 		if len(args) == 1 && args[0] != "-" {
 			var err error
