@@ -70,7 +70,7 @@ These were only read, and not run:
 - **Good disks can still end in two eras that cannot meet.** A recovery finds a change of voters in the log, and then needs a voter that it went on without. If that one had seen
   more chosen, it cannot follow, and `perch recover` does not help. No write is lost, and the way on is a backup from a folder. `TestR14RecoveryThatChangesTheVotersMayStrandThem`
   shows it, and does so without this review's changes too. Of 1,000 recovery seeds, 374 and 709 end in this way; without the era's memory none of 1,500 did, so that may have made it likelier.
-  Mending it takes a way to compare the logs themselves.
+  Mending it takes a way to compare the logs themselves. That [has since been done](bug-two-good-disks-stranded.md), and the test replaced.
 - We first had every node remember its era. That stranded a voter that had not joined (seed 511), so now only those that may be witnesses do.
 - Disks of the first release do not record that their era has chosen anything. The guide says to stop nodes cleanly for the upgrade, and to deal first with any that missed a recovery.
 - `perch backup --salvage` goes by the commonest cluster id and the highest saved slot, whatever the era. It could prefer a node that a recovery left out. This was not shown.

@@ -31,6 +31,9 @@ Five nodes on one file system of 520 MiB do fill it under a bulk load, but that 
 Each node counts the whole headroom of 128 MiB as its own, and to it the other four are [other programs](../docs/operations.md#when-disks-fill-up). Their reserves and empty write-ahead logs take 250 MiB before any write.
 We then filled a shared file system seven times under load. Each time all five started again on the full disk. None of the acknowledged writes that we sampled was missing, and no `ONCE` write ran twice.
 
+A leader whose cluster waits for a restart still proposes its next tick four times a second, if it hears a majority. We saw 61 such slots after 16 s, and `perch backup --salvage` counts them as slots that its backup lacks.
+They stop at 65,536, which takes over four hours. With a build that got there in seconds, the cluster went on both by `perch recover` and by the third voter's return, and that node refused writes for about 2 s more. We changed nothing.
+
 ## The whole of TestAbuse
 
 We ran all 65 rows on 5f1066c, for 10 s each. The three nodes, the offender and the victim shared four cores. The machine's load average was 20 to 416 on 32 cores, and the nodes waited 1.3 to 5.0 s for a processor
