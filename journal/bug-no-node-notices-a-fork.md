@@ -72,6 +72,13 @@ On real processes, a copy among nodes of 5f1066c served, and was confirmed under
 **The cost.** After a voter has taken a snapshot, or a reader that has taken one is promoted, every voter reads all its data once, on at most half a processor. Its disk keeps overwritten values meanwhile, so it gives up if that is full.
 Grants then carry about 23 bytes more. Until the audit has ended, a cluster of three can report its third voter, but not stop it. If that voter's data is altered already, that lasts until an operator acts: two disks of three were bad, and nothing says which state is right.
 
+**Second reading.** A third voter that forked *during* an audit was never stopped, where the release before stopped it at once. The copy needed its latest outcome to agree as well as its hash, and so stayed unconfirmed for good.
+The hash now covers the outcome at the audit's slot, and later outcomes play no part. So that voter stops when the audit ends. `TestR21VoterThatForksDuringAnAuditStopsAfterIt` and
+`TestR21AuditConfirmsNoCopyWithAnotherOutcome` show it, each with a mutant. It still goes on, with the alert raised, if it had forked before that slot, or if a restart or a full disk cuts that audit short.
+
+With 4 million keys on real processes, an audit took under 5 s. Nodes stayed within `--memory 400MiB`, no lease lapsed, and the median write went from 2 ms to 3 ms.
+All voters keep overwritten values at the same time. So heavy overwrites on disks that are nearly full may be refused sooner than they would have been, until the audits have given up and the room is won back.
+
 ## Limits
 
 - A running node that forks gives wrong answers for the few round trips that a comparison takes. To prevent that, every answer would have to wait for a majority.

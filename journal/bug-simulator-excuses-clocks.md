@@ -38,3 +38,6 @@ The nodes did not meet that demand. Each went by the median of the voters that *
 | One voter of three hears only one other, and drifts 120 ms ahead of it. It took its own clock for the median of the two. | A node goes on only if a majority of all voters is nearer to it than to the other clock. Two majorities share a voter. | `TestR9VotersThatHearOtherVotersDoNotBothGoOn` |
 
 **Cost.** While one clock is outside the bound and the good ones that are heard are no majority, those give way too, and say that their clocks are bad. Reads of hot keys then wait as if no bound were set.
+
+**Fourth reading.** Readers with right clocks can now give way too, and say that they are bad. One did beside a voter that was 40 ms ahead and a reader that was 80 ms ahead, with a bound of 50 ms.
+Two did when their links to one voter were 80 ms longer one way, in opposite directions. No read or write failed in either case. In the second, the slowest read of a hot key went from 85 ms to 140 ms.

@@ -21,7 +21,8 @@ const auditPatience = 10 * time.Second
 
 // audits is what a node knows of the audits since its start, or its last snapshot.
 type audits struct {
-	slot wire.Slot // of the latest
+	slot   wire.Slot // of the latest
+	result uint64    // of the log through that slot: see noteOutcome
 
 	asked    int           // how many this node has asked for
 	repeatAt time.Duration // on the awake clock
@@ -45,11 +46,13 @@ func (r *Replica) askForAudit() {
 
 // beginAudit follows the settling of an audit's slot. No other may be settled before the next save.
 func (r *Replica) beginAudit() {
-	r.results.audits.slot = r.settled.slot
+	a := &r.results.audits
+	a.slot = r.settled.slot
+	a.result, _ = r.results.at(a.slot)
 	r.disk.audit = true
 }
 
-// audited returns the result of the latest audit, or zero while there is none.
+// audited returns the result of the latest audit, or zero while there is none. It covers the outcome at that slot too.
 func (r *Replica) audited() wire.Outcome {
 	if r.empty() || r.results.audits.slot == 0 {
 		return wire.Outcome{}
@@ -59,10 +62,11 @@ func (r *Replica) audited() wire.Outcome {
 	if slot != r.results.audits.slot || digest == 0 {
 		return wire.Outcome{}
 	}
-	return wire.Outcome{Slot: slot, Log: digest, Result: hash}
+	return wire.Outcome{Slot: slot, Log: digest, Result: mix(hash, r.results.audits.result)}
 }
 
-// compareAudits takes the result that a voter has stated.
+// compareAudits takes the result that a voter has stated. Later outcomes play no part. Otherwise a voter
+// that forked while the hashes were being worked out would keep the copy unconfirmed, and so never be outvoted.
 func (r *Replica) compareAudits(from *peer, theirs wire.Outcome) {
 	own := r.audited()
 	if own.Slot == 0 || own.Slot != theirs.Slot || own.Log != theirs.Log {
@@ -74,7 +78,7 @@ func (r *Replica) compareAudits(from *peer, theirs wire.Outcome) {
 		v.hasDiffered = true
 		r.noteDifference(from, "the data has forked: a peer stores other keys or values after the same log")
 	}
-	if r.isCopy() && r.confirms(func(p *peer) bool { return r.agrees(p) && p.verdict.audit == own }) {
+	if r.isCopy() && r.confirms(func(p *peer) bool { return p.verdict.audit == own }) {
 		r.settled.source = r.self.Node
 		r.cfg.Log.Info("an audit has confirmed the data that this node took by a snapshot", "slot", own.Slot)
 	}

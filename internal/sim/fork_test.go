@@ -771,6 +771,63 @@ func TestR21CopyIsConfirmedUnderLoadByALaterAudit(t *testing.T) {
 	})
 }
 
+// The third voter is right at the audit's slot, and forks while the hashes are being worked out.
+func TestR21VoterThatForksDuringAnAuditStopsAfterIt(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		source, others := w.cast()
+		rebuilt, victim := others[0], others[1]
+		endAudit := alter(rebuilt, func(g *wire.Grant) { g.Audit = wire.Outcome{} })
+		rebuilt.rebuildFrom(source)
+		w.Await("the audit begins", 5*time.Second, func() bool { return victim.process.store.audit.slot != 0 })
+		w.expectFork(victim)
+		stop := misread(victim)
+		source.Send("SET k right").Wait()
+		w.Await("the difference shows", time.Second, func() bool { return differsFromAny(rebuilt) })
+		stop()
+		endAudit()
+		if !w.Until(time.Second, func() bool { return !victim.forked }) {
+			w.Failf("wrong answer: %s still goes on from data that has forked", victim)
+		}
+	})
+}
+
+// A copy and its source go wrong alike just before the audit's slot. By then their keys are the healthy voter's again.
+func TestR21AuditConfirmsNoCopyWithAnotherOutcome(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		healthy, others := w.cast()
+		source, rebuilt := others[0], others[1]
+		asked := false
+		beginAudit := alter(healthy, func(s *wire.Submit) {
+			if slices.ContainsFunc(s.Writes, func(write wire.Write) bool { return write.Origin != 0 && write.Command == nil }) {
+				asked = true
+				s.Writes = nil
+			}
+		})
+		w.Run(3 * time.Second) // for the source to become a witness
+		rebuilt.rebuildFrom(source)
+		w.Await("the copy asks for an audit", 5*time.Second, func() bool { return asked })
+		w.expectFork()
+		misread(source)
+		misread(rebuilt)
+		healthy.Send("SET k right").Wait()
+		healthy.Send("DEL k").Wait()
+		beginAudit()
+		w.Await("the audit begins", 5*time.Second, func() bool { return rebuilt.process.store.audit.slot != 0 })
+		w.Run(2 * time.Second)
+		sideWith(healthy)
+	})
+}
+
+// misread has a node take "wrong" for "right" in the entries that it receives. Its log still seems to be the others'.
+func misread(n *Node) (stop func()) {
+	return alter(n, func(a *wire.Append) {
+		a.Entries = slices.Clone(a.Entries)
+		for i, e := range a.Entries {
+			a.Entries[i].Command = bytes.Replace(e.Command, []byte("right"), []byte("wrong"), 1)
+		}
+	})
+}
+
 func alterWithoutATrace(n *Node) {
 	n.world.expectFork()
 	n.tamper("SET gold 500", replica.Data)

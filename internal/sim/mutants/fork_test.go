@@ -91,6 +91,12 @@ func init() {
 		{"R21/copies_are_audited", "sim.TestR21CopyOfAValueAlteredWithoutATraceStopsNoHealthyVoter", fork, []patch{
 			{"replica.Replica.compareAudits", `p.verdict.audit == own`, `true`},
 		}},
+		{"R21/audit_covers_the_outcome", "sim.TestR21AuditConfirmsNoCopyWithAnotherOutcome", fork, []patch{
+			{"replica.Replica.audited", `mix(hash, r.results.audits.result)`, `hash`},
+		}},
+		{"R21/later_fork_spoils_no_audit", "sim.TestR21VoterThatForksDuringAnAuditStopsAfterIt", wrongAnswer, []patch{
+			{"replica.Replica.compareAudits", `p.verdict.audit == own`, `r.agrees(p) && p.verdict.audit == own`},
+		}},
 		{"R21/audit_reports_a_difference", "sim.TestR21CopyOfAValueAlteredWithoutATraceStopsNoHealthyVoter", wrongAnswer, []patch{
 			{"replica.Replica.compareAudits", `theirs != own`, `false`},
 		}},
