@@ -44,7 +44,11 @@ Ten ran at once, each in its own network, on 28 cores that other work shared. Th
 | `internal/compat` | 3 | 0 | The documented settings of three clients had [faults](bug-stock-readers-after-lapses.md). | They are mended. |
 | the other 22 | 0 | 0 | | |
 
+With those fixes, at db2fd41, we repeated the series for `blackbox` (plainly) and for `compat`, `devcluster`, `node`, `sentinel`, `server`, `transport` and `verify` (both ways). The median load average was 250.
+One run of 300 failed: under the race detector, `TestLongFaultsFindALateCopy` sent too little during its pause to meet its planted bug. That pause now lasts until it has. `internal/verify` then passed 20 runs each way, on four of those cores.
+
 The exception for starved machines applied in 35 of the first series' 79 stops and freezes. In five runs that passed, it hid the faults of go-redis and node-redis, so it now covers only refusals and resent reads.
+The second series still had the wider exception, but needed it just once, for 54 resent reads.
 
 **What is left.** The tests of stock clients still fail if the machine starves the nodes and spares the test's own process, or keeps the clients from settling for 2 minutes. `TestAStarvedNodeFailsNoTestOfStockClients` shows the first, and is expected to fail.
 A few tests also skip in CI if the kernel denies them a mount, a network namespace, a tun device, a socket filter or seccomp. None did here.
