@@ -19,7 +19,18 @@ A disk already recorded the slot of its last change of members. A snapshot that 
 `TestR21AnOldDiskThatChangedItsMembersStopsServing` has the old side with fewer changes. There are three mutants.
 
 **Cost.** An old disk that changed its members while it was alone no longer rejoins by itself, and nor does a node that took a snapshot from that side.
-The silence is not saved. If such a disk is restarted with its old file, it serves its own log again until it has heard the other side for 2 s. No format changed.
+A side that has stopped in this way needs `perch recover` after a restart, even if it is the true one.
+
+**Second reading.** The old disk now stayed in the cluster, where 5f1066c had emptied it, and that did harm in four ways. Each showed in 4 seeds of 4, and has a test in contested_test.go.
+
+- When the true voters later ran `perch recover`, the old disk outbid their era. If they then lacked a running majority, they set their data aside (`TestR21ASilencedOldDiskReplacesNoTrueVoter`).
+- If its log was shorter, it followed their era instead. That ended its silence, and it served its own log again (`TestR21ASilencedOldDiskStaysSilentInANewEra`).
+- So it did after a restart (`TestR21ASilencedOldDiskStaysSilentAfterARestart`).
+- An empty node that heard it first copied its log (`TestR21ASilencedOldDiskGivesNoSnapshot`).
+
+The silence now lasts as long as the process, and is noted on the disk. A node with that note takes no part in a restart, replaces no other era, and gives a snapshot only for `perch recover`.
+The note goes when the node joins again. There are three more mutants. The note is a new field of the saved vote, which 5f1066c ignores, so the format keeps its number.
+By reading, an old side of three or more voters that is restarted one node at a time still loses its notes, and serves until it has heard the other side again.
 
 **What is left.** The old side still serves if it has changed its members at least as often as the true one, and `perch status` only marks the nodes as `FORKED`. `TestR21ASideThatGrewFromAnOldDiskStopsServing` is expected to fail.
 No rule can always pick the right side: had the two periods of growth come in the other order, each after a restart, both logs would read the same.

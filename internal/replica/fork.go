@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -162,9 +161,17 @@ func (r *Replica) stopIfOutgrown(by *fork) {
 	}
 	if r.chosen.lineage.Shares(by.log.Lineage, r.disk.membersAt) {
 		r.stopForFork("it has gone on with voters that the cluster has since changed")
-	} else if r.removals.whySuperseded != whyBothChanged {
-		r.supersede(math.MaxUint64, whyBothChanged) // It can never learn of the other side's members.
+	} else if !r.life.contested {
+		r.life.contested = true
+		r.stopServing(whyBothChanged)
 	}
+}
+
+// wasContested reports whether this node, or an earlier process on its disk, has stopped serving because both sides
+// of a fork changed their members. A later process takes no part in a restart, so only `perch recover` or a
+// running majority with its log lets it join.
+func (r *Replica) wasContested() bool {
+	return r.life.contested || (r.disk.contested && !r.life.joined && !r.empty())
 }
 
 const whyBothChanged = "its log has forked, both sides may have changed their members since, and either may have begun on an old disk; it keeps its data: " +

@@ -49,9 +49,8 @@ type removals struct {
 	claimed  wire.Slot
 	claimant wire.NodeID
 
-	laterVoters   map[wire.NodeID]laterVoter // the last that each name that is shut out has spoken for
-	supersededBy  uint64                     // a version of the members: see isSuperseded
-	whySuperseded string
+	laterVoters  map[wire.NodeID]laterVoter // the last that each name that is shut out has spoken for
+	supersededBy uint64                     // a version of the members: see isSuperseded
 }
 
 // laterVoter is a claim that a node serves as a voter of later members.
@@ -218,13 +217,12 @@ func (r *Replica) noteLaterVoter(m *wire.Message, report *wire.Report) {
 	if r.countLaterVoters() < r.chosen.view.Majority() {
 		return
 	}
-	r.supersede(report.MembersVersion, whyNamesReturned, "peer", speaker)
+	s.supersededBy = report.MembersVersion
+	r.stopServing(whyNamesReturned, "peer", speaker)
 }
 
-// supersede silences this node until it has a version of the members. The details are for the log.
-func (r *Replica) supersede(version uint64, why string, details ...any) {
-	r.removals.supersededBy = version
-	r.removals.whySuperseded = why
+// stopServing is called when isSuperseded has come to hold. The details are for the log.
+func (r *Replica) stopServing(why string, details ...any) {
 	r.life.compared = false
 	r.updatePermit()
 	r.cfg.Log.Error("this node has stopped serving: "+why, details...)
@@ -255,8 +253,9 @@ func (r *Replica) countLaterVoters() int {
 
 // isSuperseded reports whether the cluster seems to have gone on without this node's log. The node then answers no
 // client, grants no lease and is no witness. That outlasts the contact, and ends only if it learns of those members.
+// A node whose log is known to have forked never does.
 func (r *Replica) isSuperseded() bool {
-	return !r.empty() && r.removals.supersededBy > r.chosen.view.Version
+	return r.life.contested || (!r.empty() && r.removals.supersededBy > r.chosen.view.Version)
 }
 
 const whyNamesReturned = "its data may be an old copy, since names that its data says were removed claim to be voters again: " +

@@ -68,7 +68,17 @@ func init() {
 			{"replica.Replica.restore", `max(r.disk.membersAt, c.Slot)`, `r.disk.membersAt + 0`},
 		}},
 		{"R21/a_side_that_changed_stops_serving", "sim.TestR21AnOldDiskThatChangedItsMembersStopsServing", wrongAnswer, []patch{
-			{"replica.Replica.stopIfOutgrown", `r.removals.whySuperseded != whyBothChanged`, `false`},
+			{"replica.Replica.stopIfOutgrown", `!r.life.contested`, `false`},
+		}},
+		{"R21/silence_outlasts_a_restart", "sim.TestR21ASilencedOldDiskStaysSilentAfterARestart", wrongAnswer, []patch{
+			{"replica.Replica.mayBeOutgrown", `r.wasContested()`, `false`},
+		}},
+		{"R21/a_silenced_side_gives_no_snapshot", "sim.TestR21ASilencedOldDiskGivesNoSnapshot", wrongAnswer, []patch{
+			{"replica.Replica.flags", `r.wasContested()`, `false`},
+		}},
+		{"R21/a_silenced_side_replaces_nobody", "sim.TestR21ASilencedOldDiskReplacesNoTrueVoter", wrongAnswer, []patch{
+			{"replica.Replica.overtake", `r.wasContested()`, `false`},
+			{"replica.Replica.prevailsOver", `r.wasContested()`, `false`}, // a second guard
 		}},
 		{"R21/copies_break_no_tie", "sim.TestR21SnapshotBreaksNoTie", wrongAnswer, []patch{
 			{"replica.Replica.flags", `r.isDisputed()`, `false`},
