@@ -36,3 +36,10 @@ Trying other cuts showed a fault. The excuse for a general delay ends when the n
 With three voters on `kestrel`, a cut of 2 s cost a takeover in four trials of four, and with five on `far` in one of four.
 A voter that has heard no majority for about 0.3 s now counts the leader's lateness and silence from the end of that (`watchLeader`, `TestACutOfAllLinksUnseatsNoFarLeader`).
 It only delays a suspicion. If the leader has really stopped during the cut, the voter suspects it about one patience later than before.
+
+**Second reading.** That excuse had two faults, which showed beside 5f1066c in the simulator, with voters 300 ms apart.
+- If the leader paused within 0.2 s after a cut of all links, writes took over 1 s in 26 trials of 320, against none before. The lateness was counted from when a majority was heard, though the cut had ended half a round trip earlier.
+  It now counts from three quarters of a round trip earlier, and none of the 320 is over 1 s. With only a half, two were. Cuts without a pause still cost 6 takeovers in 240 trials, against 46 without any excuse.
+  The test is `TestACutOfAllLinksHardlyDelaysAFarTakeover`. The worst moment for the pause, about 170 ms after the cut, still takes up to 1,007 ms in one trial of 80, as it did at 5f1066c.
+- Each cut renewed the excuse, so links that worked for only 0.1 s in every 0.5 s kept a paused leader for as long as we watched. Now a leader that has not been heard since the last cut gets no new excuse
+  (`noteCut`, `TestLinksThatKeepStoppingKeepNoPausedLeader`).

@@ -30,6 +30,10 @@ A light log now leaves a bad detour at once anyway, so the mutant for that guard
 The fixes only choose when a voter begins a ballot, whom it names, and which way a message takes. Any voter may begin any ballot at any time without harm, and the rules for promises, choice and release are as they were.
 Nor can they stop a takeover: the wait ends after 1 s, and a majority of voters is never late by its own measure. No message or format changed.
 
+**Second reading.** The wait did not always end. It began afresh whenever a majority fell silent for a moment. With round trips of 1.3 s, on links that stopped for 0.2 s in every 0.9 s,
+a paused leader was not replaced in 9 s, where 5f1066c needed under 4 s with three voters. A loss of 5% of packets did the same to three voters in most trials.
+A voter now waits at most once in 10 s for each leader, and writes resume after 4.5 s. The test is `TestLinksThatKeepStoppingKeepNoPausedLeader`.
+
 ## The cost
 If every voter's answers are over 1 s old, as just after a cut of all links, a takeover begins up to 1 s later.
 

@@ -571,6 +571,62 @@ func TestACutOfAllLinksUnseatsNoFarLeader(t *testing.T) {
 	})
 }
 
+// A leader that pauses just after a cut is heard for a while longer, by detours, so only its overdue probes give it
+// away in time. Here it is heard throughout. The takeover itself needs 400 ms more of promise 5.
+func TestACutOfAllLinksHardlyDelaysAFarTakeover(t *testing.T) {
+	runTrials(t, Options{RoundTrip: 300 * ms}, func(c *trial) Figures {
+		c.Links().Cut(Drop)
+		c.Run(2 * time.Second)
+		c.Links().Mend()
+		c.leader.Outbound().Slow(5*time.Second, wire.LogLane)
+		mended := c.Now()
+		c.Await("the leader is replaced", 3*time.Second, func() bool { return c.Counters().Ballots > c.before.Ballots })
+		c.atMost("the wait for a takeover", c.Now()-mended, 600*ms)
+		c.load.Stop()
+		return Figures{}
+	})
+}
+
+// All links stop again and again, as under heavy loss. No stop may start the wait for a takeover afresh.
+func TestLinksThatKeepStoppingKeepNoPausedLeader(t *testing.T) {
+	for name, links := range map[string]struct{ delay, stop, work time.Duration }{
+		"long_stops": {0, 400 * ms, 100 * ms},
+		"late_links": {500 * ms, 200 * ms, 700 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runTrials(t, Options{Voters: 3, RoundTrip: 300 * ms}, func(c *trial) Figures {
+				c.lighten(200 * ms)
+				c.Links().Slow(links.delay)
+				c.Run(6 * time.Second)
+				c.mark()
+				c.leader.Pause()
+				for c.Now() < c.start+8*time.Second {
+					c.Links().Cut(Hold)
+					c.Run(links.stop)
+					c.Links().resume()
+					c.Run(links.work)
+				}
+				if c.Counters().Ballots == c.before.Ballots {
+					c.Failf("no progress: the paused leader was not replaced")
+				}
+				c.load.Stop()
+				return Figures{}
+			})
+		})
+	}
+}
+
+// resume ends a cut that holds, and leaves the links' other faults.
+func (ls Links) resume() {
+	ls.Set("resume", func(l *Link) {
+		for _, m := range l.held {
+			l.carry(m, 0)
+		}
+		l.cut = 0
+		l.held = nil
+	})
+}
+
 func (c *trial) keepsLeaderThroughCut() Figures {
 	c.Links().Cut(Hold)
 	c.Run(2 * time.Second)

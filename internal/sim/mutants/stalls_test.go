@@ -117,7 +117,13 @@ func init() {
 			{"replica.peer.isDoubtfulWayTo", `p.is(wire.Burdened) || p.is(wire.Suspects)`, `false`}, // and a second guard
 		}},
 		{"stalls/old_suspicions_wait", "sim.TestOldSuspicionsUnseatNoNewLeader", timing, []patch{
-			{"replica.Replica.awaitsFresherNews", `r.nearestMajority(r.answerAge) > oldNews`, `false`},
+			{"replica.Replica.awaitsFresherNews", `r.nearestMajority(r.answerAge) <= oldNews`, `true`},
+		}},
+		{"stalls/only_one_cut_excuses_silence", "sim.TestLinksThatKeepStoppingKeepNoPausedLeader", stall, []patch{
+			{"replica.Replica.noteCut", `leader.heard >= t.cutAt`, `true`},
+		}},
+		{"stalls/wait_for_news_ends", "sim.TestLinksThatKeepStoppingKeepNoPausedLeader", stall, []patch{
+			{"replica.Replica.replaceLeader", `if quorum, fit = r.restartQuorum()`, `r.takeover.waitUntil = 0; if quorum, fit = r.restartQuorum()`},
 		}},
 		{"stalls/late_voter_gets_no_turn", "sim.TestAVoterThatIsSecondsLateGetsNoTurn", timing, []patch{
 			{"replica.Replica.wantedLeader", `r.answersLate(p)`, `false`},
@@ -141,7 +147,10 @@ func init() {
 			{"replica.Replica.leaderLacksMajority", `r.awake < r.life.deafAt+calmSpell`, `false`},
 		}},
 		{"stalls/cut_makes_no_leader_late", "sim.TestACutOfAllLinksUnseatsNoFarLeader", timing, []patch{
-			{"replica.Replica.watchLeader", `max(t.progressAt, r.life.deafAt)`, `t.progressAt`},
+			{"replica.Replica.watchLeader", `max(t.progressAt, cutUntil)`, `max(t.progressAt, 0*cutUntil)`},
+		}},
+		{"stalls/cut_ends_before_voters_are_heard", "sim.TestACutOfAllLinksHardlyDelaysAFarTakeover", timing, []patch{
+			{"replica.Replica.watchLeader", `r.majorityRoundTrip()*3/4`, `0`},
 		}},
 		{"stalls/reader_with_a_full_disk_is_no_way", "sim.TestNoDetourLeadsThroughAReaderWhoseDiskIsFull", timing, []patch{
 			{"replica.peer.isDoubtfulWayTo", `p.is(wire.Burdened)`, `false`},
