@@ -19,3 +19,7 @@ The simulator's stretches are tiny, so with the new wait its random seeds reach 
 
 **A fault of the simulator.** The fix moved the draws of `TestImportSeeds`, and seed 132 then failed. Its operator told a voter to recover in the very instant that it had started, and the voter rightly refused,
 having heard nobody. The operator now looks again later, within the same limit of time. See `TestTheOperatorWaitsForAVoterThatHasJustStarted`.
+
+**Second reading.** The simulated operator was wrong, and the test is as strict as it was. In seed 132, a voter that had been told to leave gave up after 5 s, and was started again in the instant of the operator's first look.
+Its refusal changed nothing, and a real operator would have repeated the command. The wait for the next look comes out of the same 30 s, the conditions for a recovery are the same, and a refused order still fails the run.
+Without the change, that seed and the new scenario both fail with that refusal. With it, the seed recovers at the next look.

@@ -1,6 +1,6 @@
 # A node that got another result from the same log went on answering
 
-Status: fixed.
+Status: partly fixed.
 
 **How it showed.** A stopped node's state was given one write more than the others'. After its start it was ready, answered from that state, and could lead.
 A cluster that the first release had forked stayed forked in the same way.
@@ -78,6 +78,19 @@ The hash now covers the outcome at the audit's slot, and later outcomes play no 
 
 With 4 million keys on real processes, an audit took under 5 s. Nodes stayed within `--memory 400MiB`, no lease lapsed, and the median write went from 2 ms to 3 ms.
 All voters keep overwritten values at the same time. So heavy overwrites on disks that are nearly full may be refused sooner than they would have been, until the audits have given up and the room is won back.
+
+**Third reading.** That change let a copy of an altered voter be confirmed, and the two then stopped the healthy one. A voter's source was noted only with an outcome that could be compared, and its audit was noted in any case.
+So if the first grant from the copy's source had only an audit, as after a restart behind a cut link, it counted as a second source. An audit is now taken only from a grant whose outcome and source are taken too.
+`TestR21AuditKnowsTheSourceOfEachResult` shows it, with the mutant `R21/audit_has_a_source`.
+
+## What is still open
+
+After one of three voters has taken a snapshot, the third is not stopped if it forked before the audit's slot, or forks before a later audit can replace one that was cut short.
+All three raise the alert, and it goes on answering until an operator acts. 5f1066c stopped it. `TestR21VoterThatForkedBeforeAnAuditStops` shows the first case, and is expected to fail.
+
+No rule can mend this from what the nodes know. Say that the third voter has a key which the copy and its source lack. Either the key was added to the third's disk, or it was taken from the source's before the snapshot.
+Every disk and every message is the same in both cases, so a rule that stops the wrong voter in the first stops the only right one in the second. That is what 5f1066c did.
+Without a finished audit from before the fork, nothing shows that the source was right when it was copied. We chose to keep the data and tell the operator.
 
 ## Limits
 

@@ -13,13 +13,17 @@ Each of these was admitted, suspected or never attacked. We tried each briefly, 
 | `costly-surprises` takes leases | That row of `TestAbuse`, for 10 s, once on four cores and twice on three. | It passed each time. |
 | A voter without a lease behind two bad links | In the simulator, one of five voters had bad links for the log to the leader and to each other voter in turn. They carried 1 KiB a second, or were 3 s or an hour late. | In all nine runs it went round them, and held its lease from 30 s to 60 s. We tried no readers, and no links that go bad at different times. |
 
+`LOGID` takes its answer from a status that may be 10 ms old, so a node that has just got its lease might name the era before a recovery. In the simulator, on links of 0.3 ms, we timed how long a node
+takes from entering the era to holding a lease, with 32 seeds for each case. That was at least 95 ms for the recovering voters, 49 ms for a voter or reader that restarted later, and 328 ms for one that had been cut off.
+No rule ensures those times. An empty voter had its lease 9 ms after its snapshot, so it might just state a cluster id of zero. That names no real log, and would make an import fail or start again. We changed nothing.
+
 We ran `BenchmarkOverload/crowd` once, with three nodes on four cores: 2,000 connections of small reads, at three times the node's peak for 13 s. It missed its limit again, as latency was not normal after 20 s.
 The node answered at 110% of its peak, refused nothing, stayed at 248 MiB and kept its lease. The wait was in the sockets: their receive queues held up to 540 MiB, and their send queues 1,750 MiB, which drained at a steady rate.
 So the connections wait behind their own requests, most of which their sender's kernel still holds. The node could shorten that only by closing them. We changed nothing.
 
 These suspicions proved true: [a low limit on open files](bug-low-limit-on-open-files.md), [writes behind which a user hangs up](bug-hung-up-writes-flood-a-node.md),
-[writes of many keys](bug-many-keys-take-leases.md), [a restart with less memory](bug-restart-loads-every-token.md), [a flood on one slow disk](bug-flood-outruns-one-slow-disk.md)
-and [a flood of hellos](bug-hellos-evict-a-caller.md).
+[writes of many keys](bug-many-keys-take-leases.md), [a restart with less memory](bug-restart-loads-every-token.md), [a flood on one slow disk](bug-flood-outruns-one-slow-disk.md),
+[a snapshot that keeps a disk full](bug-snapshot-keeps-deleted-data.md) and [a flood of hellos](bug-hellos-evict-a-caller.md).
 
 One more was seen once, in [the check from outside](outside-check-4.md): another user's new connections were closed in the row `every-subscriber` of `TestAbuse`. It has since been [traced and fixed](bug-one-user-leaves-too-few-connections.md).
 

@@ -68,12 +68,12 @@ func (r *Replica) audited() wire.Outcome {
 // compareAudits takes the result that a voter has stated. Later outcomes play no part. Otherwise a voter
 // that forked while the hashes were being worked out would keep the copy unconfirmed, and so never be outvoted.
 func (r *Replica) compareAudits(from *peer, theirs wire.Outcome) {
+	v := &from.verdict
+	v.audit = theirs
 	own := r.audited()
 	if own.Slot == 0 || own.Slot != theirs.Slot || own.Log != theirs.Log {
 		return
 	}
-	v := &from.verdict
-	v.audit = theirs
 	if theirs != own && !v.hasDiffered {
 		v.hasDiffered = true
 		r.noteDifference(from, "the data has forked: a peer stores other keys or values after the same log")

@@ -47,7 +47,7 @@ type verdict struct {
 	source  wire.NodeID  // of the state that it came of
 	agrees  bool
 
-	audit wire.Outcome // the latest that could be compared
+	audit wire.Outcome // from the same grant, so that source is its source too
 
 	hasDiffered bool // in any outcome or audit
 }
@@ -257,6 +257,7 @@ func (r *Replica) compareOutcomes(from *peer, g *wire.Grant) {
 		r.doubt(from)
 	}
 	r.admitClients()
+	r.compareAudits(from, g.Audit)
 }
 
 // agrees reports whether a voter has this node's result. An outcome from before a known difference shows nothing.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -815,6 +816,49 @@ func TestR21AuditConfirmsNoCopyWithAnotherOutcome(t *testing.T) {
 		w.Await("the audit begins", 5*time.Second, func() bool { return rebuilt.process.store.audit.slot != 0 })
 		w.Run(2 * time.Second)
 		sideWith(healthy)
+	})
+}
+
+// The copy restarts while it is cut off from its source. The first grant that it then gets from there has an audit's
+// result, and no outcome that it can compare.
+func TestR21AuditKnowsTheSourceOfEachResult(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		healthy, others := w.cast()
+		altered, rebuilt := others[0], others[1]
+		alterWithoutATrace(altered)
+		rebuilt.rebuildFrom(altered)
+		w.Run(time.Second)
+		stop := withhold(rebuilt, sentBy(anything, altered))
+		rebuilt.crashAfterSync()
+		rebuilt.Start()
+		w.Await("an audit begins", 5*time.Second, func() bool { return rebuilt.process.store.audit.slot != 0 })
+		for range 10 { // so that it knows no outcome from before the audit
+			healthy.set("k", w.unique())
+		}
+		w.Run(2 * time.Second)
+		stop()
+		w.Run(time.Second)
+		healthy.Send("INCR gold").Wait()
+		w.Run(2 * tickTime)
+		sideWith(healthy)
+	})
+}
+
+// The copy and its source are right. To all three nodes this looks just like a copy of an altered voter beside a healthy one.
+func TestR21VoterThatForkedBeforeAnAuditStops(t *testing.T) {
+	knownbug.Shows(t, "no-node-notices-a-fork", "still goes on from data that has forked", func(t *testing.T) {
+		scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+			source, others := w.cast()
+			victim, rebuilt := others[0], others[1]
+			alterWithoutATrace(victim)
+			rebuilt.rebuildFrom(source)
+			w.Run(tickTime)
+			w.expectFork(victim)
+			source.Send("INCR gold").Wait()
+			if !w.Until(2*tickTime, func() bool { return !victim.forked }) {
+				w.Failf("wrong answer: %s still goes on from data that has forked", victim)
+			}
+		})
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
 )
 
@@ -64,6 +65,39 @@ func TestDeletingKeysGivesBackRoom(t *testing.T) {
 	}
 	d.save()
 	d.awaitRoom(replica.Ample)
+}
+
+// Large values lie among many small ones, so their deletion does not make Pebble rewrite their files by itself.
+func TestKeysDeletedDuringASnapshotGiveBackRoomAfterIt(t *testing.T) {
+	knownbug.Shows(t, "snapshot-keeps-deleted-data", "the files still take", func(t *testing.T) {
+		const keys, size = 200, 40 << 10
+		d, disk := startOnSmallDisk(t)
+		for i := range keys {
+			for j := range 30 {
+				d.put(keyOf(i)+keyOf(j), []byte("small"))
+			}
+		}
+		d.settleDown(keys, size)
+		eventually(t, "the disk to be nearly full", func() bool {
+			free, _ := d.diskUsage()
+			disk.foreign.Add(free - d.Stats().Headroom + 2<<20)
+			return d.Room() == replica.Scarce
+		})
+		offer, err := d.takeOffer(0)
+		must(t, err)
+		for i := range keys {
+			d.put(keyOf(i), nil)
+		}
+		d.save()
+		db := d.view.Load().state.db
+		must(t, d.compact(db, []byte{0}, checkpointKey)) // as a sweep does
+		d.offers.putBack(offer)
+		must(t, d.offers.expire(time.Now().Add(resumeWindow)))
+		time.Sleep(6 * choreInterval)
+		if bytes := db.Metrics().Total().TablesSize; bytes > keys*size/2 {
+			t.Errorf("the files still take %d bytes, and the room is %v", bytes, d.Room())
+		}
+	})
 }
 
 func TestACompactionWithoutRoomGivesUpAndHarmsNothing(t *testing.T) {

@@ -107,6 +107,9 @@ func init() {
 		{"R21/later_fork_spoils_no_audit", "sim.TestR21VoterThatForksDuringAnAuditStopsAfterIt", wrongAnswer, []patch{
 			{"replica.Replica.compareAudits", `p.verdict.audit == own`, `r.agrees(p) && p.verdict.audit == own`},
 		}},
+		{"R21/audit_has_a_source", "sim.TestR21AuditKnowsTheSourceOfEachResult", fork, []patch{
+			{"replica.Replica.compareOutcomes", `own := r.outcomeAt(g.Outcome.Slot)`, `r.compareAudits(from, g.Audit); own := r.outcomeAt(g.Outcome.Slot)`},
+		}},
 		{"R21/audit_reports_a_difference", "sim.TestR21CopyOfAValueAlteredWithoutATraceStopsNoHealthyVoter", wrongAnswer, []patch{
 			{"replica.Replica.compareAudits", `theirs != own`, `false`},
 		}},
