@@ -29,13 +29,14 @@ Real processes over delayed packets, `kestrel` distances, 0.1% loss, 5,000 write
 ## What is still open
 - **At 1% loss,** four pauses of four took 1.0 to 1.4 s, with or without the copies. The log's lanes have no copy, and a write waits for several of them in a row.
   A second copy of the log would hide that, but would double the load on a link that loses packets because it is full. It was not tried.
+- **With voters 300 ms apart,** a takeover has little time to spare, and one lost packet uses it up. At 0.3% loss, about half of the simulated takeovers take 1 to 1.6 s. 5f1066c does the same.
 - **Without BBR** in the kernel, or on a link of under 3 MB a second, a lane's window is as it was. That was not measured again.
 - Single voters still suspect a healthy leader when an echo waits for a lost packet, so needless takeovers still happen. A later run of eight pauses, which took 786 ms at worst, had at least two.
 
 ## The tests
 `TestWhilePacketsAreLost` in `internal/lab/wan` is the case above, and runs with `-idle`. `TestAFarLaneHasBBRFromItsFirstWrite`, `TestBBRStartsAfreshBeforeItWouldStopUnlessTheLaneIsBehind` and
 `TestAReportArrivesTwiceOnceAFarLaneHasLostAPacket` in `internal/transport` fail without their fixes.
-`TestLeaderPausesWhilePacketsAreLost` in `internal/sim` has 2% loss, and is expected to fail.
+`TestLeaderPausesWhilePacketsAreLost` in `internal/sim` has 2% loss, and `TestFarLeaderPausesWhileFewPacketsAreLost` 0.3%. Both are expected to fail.
 
 `FuzzPeerInput` demanded that each message arrive on its own lane. It now also allows a control message on the read lane, and nothing else.
 

@@ -20,6 +20,9 @@ A backup that stops about when it begins to lead costs a second takeover, and th
 We moved the backup's pause in steps of 50 ms, with one simulated trial each. Writes resume at most 590 ms after that pause on `kestrel`, 885 on `wide` and 860 on `far`, which is about what any leader's pause costs.
 Counted from the first pause, the worst is 886, 1,384 and 1,369 ms. `TestWritesResumeWithinASecondOfTheBackupPausing` holds the second pause to promise 5.
 
+A relative shows on `far`. If the leader pauses just after a cut of its backup has ended, writes take up to 1,052 ms in about one trial of four, much as at 5f1066c. No fix was tried.
+`TestFarLeaderPausesJustAfterItsBackupWasCutOff` shows it. After [a cut of all links](bug-delay-step-costs-a-takeover.md), one trial in 80 took 1,007 ms.
+
 **Tried, and taken out.** With a lease margin of 80 ms in place of 180, and a patience of 25 ms in place of 100, the worst on `wide` was still 1,262 ms. Such a margin [loses leases to every small hiccup](lease-length.md).
 
 No setting is likely to do it. On `wide` the backup can stop 500 ms after the leader, before any of its writes is released. The others must then miss it, tell each other, gather promises and send the log again.

@@ -38,6 +38,12 @@ We then filled a shared file system seven times under load. Each time all five s
 A leader whose cluster waits for a restart still proposes its next tick four times a second, if it hears a majority. We saw 61 such slots after 16 s, and `perch backup --salvage` counts them as slots that its backup lacks.
 They stop at 65,536, which takes over four hours. With a build that got there in seconds, the cluster went on both by `perch recover` and by the third voter's return, and that node refused writes for about 2 s more. We changed nothing.
 
+A reading of the everyday path of a write found no fault. With it came four runs on real processes, with 1.7 million checked writes and about 150 faults, on a starved machine.
+After some of those faults it took 15 to 38 s until every node took writes again. The logs that we read show stalled disks, but we did not rule out another cause.
+
+Some refusals are worded badly, and we have not changed them. During an ordinary restart, a node may briefly point to `perch recover`, or say that "only 3 of 3 voters are running and caught up".
+A scan that waits too long for the disk gets `NOLEASE context deadline exceeded`, and an interrupted import says "context canceled". Errors of `perch backup folder` name a scratch folder that is gone by then.
+
 ## The whole of TestAbuse
 
 We ran all 65 rows on 5f1066c, for 10 s each. The three nodes, the offender and the victim shared four cores. The machine's load average was 20 to 416 on 32 cores, and the nodes waited 1.3 to 5.0 s for a processor

@@ -30,19 +30,45 @@ func TestLeaderPausesBehindALargeValue(t *testing.T) {
 func TestLeaderPausesWhilePacketsAreLost(t *testing.T) {
 	knownbug.Shows(t, "packet-loss-breaks-promise-5", "too slow: resume", func(t *testing.T) {
 		playAll(t, 1, 12, func(seed uint64, trace io.Writer) Result {
-			return Play(Options{Geography: "kestrel", Seed: seed, Trace: trace}, pauseLeadersAmidLosses)
+			return Play(Options{Geography: "kestrel", Seed: seed, Trace: trace}, func(w *World) { pauseLeadersAmidLosses(w, 0.02) })
 		})
 	})
 }
 
-func pauseLeadersAmidLosses(w *World) {
+func TestFarLeaderPausesWhileFewPacketsAreLost(t *testing.T) {
+	knownbug.Shows(t, "packet-loss-breaks-promise-5", "too slow: resume", func(t *testing.T) {
+		playAll(t, 1, 12, func(seed uint64, trace io.Writer) Result {
+			return Play(Options{Geography: "far", Seed: seed, Trace: trace}, func(w *World) { pauseLeadersAmidLosses(w, 0.003) })
+		})
+	})
+}
+
+func pauseLeadersAmidLosses(w *World, share float64) {
 	c := newTrial(w, 0)
-	c.Links().Set("2% packet loss", func(l *Link) { l.PacketLoss = 0.02 })
+	c.Links().Set("packet loss", func(l *Link) { l.PacketLoss = share })
 	for range 8 {
 		c.Run(time.Second)
 		c.atMost("resume", c.pauseLeader(), time.Second)
 	}
 	c.load.Stop()
+}
+
+func TestFarLeaderPausesJustAfterItsBackupWasCutOff(t *testing.T) {
+	knownbug.MayShow(t, "takeover-with-a-second-sick-voter", "too slow: resume", func(t *testing.T) {
+		playAll(t, 1, 20, func(seed uint64, trace io.Writer) Result {
+			return Play(Options{Geography: "far", Seed: seed, Trace: trace}, func(w *World) {
+				c := newTrial(w, 0)
+				links := c.backup(0).Links()
+				links.Cut(Drop)
+				c.Run(2 * time.Second)
+				links.Mend()
+				c.Run(time.Duration(seed) * 15 * ms)
+				c.mark()
+				c.leader.Pause()
+				c.mustResume(c.leader)
+			})
+		})
+	})
 }
 
 func TestBackupPausesAsItTakesOverFarAway(t *testing.T) {
