@@ -1,6 +1,6 @@
 # Old disks that have gone on alone are not always the side that stops
 
-Status: partly fixed.
+Status: open.
 
 Old disks with cluster files as old as they are go on alone if they hear no later voter. That breaks [an assumption](../docs/guarantees.md#an-old-disk-from-a-smaller-cluster), and no node can notice it in time.
 When the two sides meet, the old one normally stops. The simulator showed two cases in which it does not, each in 4 seeds of 4. All tests are in internal/sim.
@@ -9,35 +9,32 @@ When the two sides meet, the old one normally stops. The simulator showed two ca
 
 **How it showed.** One voter grew to three. It then came back alone on a copy from before, and the operator gave it two new voters. When the sides met, the true voters took the other for a later cluster, and set their data aside.
 
-**Cause.** The side that had changed its members less often gave up its data, as if that proved it to be the old one.
+**Cause.** The side that has changed its members less often gives up its data, as if that proved it to be the old one.
 
-**Fix.** A minority of old disks can go on alone only if they have missed a change of members. So the true side has always changed its members since the logs parted, and only a side that has not done so now sets its data aside.
-Any other stops serving where it would have done that, keeps its data in place, and sends the operator to [the guide](../docs/operations.md#when-nodes-differ).
-A disk already recorded the slot of its last change of members. A snapshot that brings such a change now counts as one at its own slot, which errs towards keeping the data.
+The true data is not deleted, but stays in the folders that were set aside. `TestR21ASideThatGrewFromAnOldDiskStopsNoTrueVoter` is expected to fail.
+The same happens if the old side went on by `perch recover`, and then changed its members more often (`TestR14ARecoveredOldDiskCostsNoTrueVoterItsData`).
+If both sides have made as many changes, the old one goes on serving (`TestR21AnOldDiskWithAsManyChangesStopsServing`).
+No rule can always pick the right side: had the two periods of change come in the other order, each after a restart, both logs would read the same.
 
-**Tests.** `TestR21ASideThatGrewFromAnOldDiskCostsNoTrueVoterItsData` fails without the fix, and follows the guide to the end. It replaces a test with the same history that was expected to fail.
-`TestR21AnOldDiskThatChangedItsMembersStopsServing` has the old side with fewer changes. There are three mutants.
+**An attempt that was undone.** The true side has always changed its members since the logs parted. So we let only a side that had not done so set its data aside.
+Any other fell silent, and kept its data in place. But an old side with fewer changes then stayed in the cluster, where 5f1066c empties it, and its log came back in six ways.
+Each has a test in contested_test.go, which passes now that the old side is emptied again.
 
-**Cost.** An old disk that changed its members while it was alone no longer rejoins by itself, and nor does a node that took a snapshot from that side.
-A side that has stopped in this way needs `perch recover` after a restart, even if it is the true one.
+- It served again after a restart (`TestR21AnOldLogDoesNotReturnAfterARestart`).
+- It served again when it followed the true voters into a new era (`TestR21AnOldLogDoesNotReturnInANewEra`).
+- If its log was longer it outbid that era, and the true voters set their data aside (`TestR21AnOldLogReplacesNoTrueVoter`).
+- An empty node copied it (`TestR21AnOldLogDoesNotReturnInASnapshot`).
 
-**Second reading.** The old disk now stayed in the cluster, where 5f1066c had emptied it, and that did harm in four ways. Each showed in 4 seeds of 4, and has a test in contested_test.go.
+We closed those four by noting the silence in the saved vote, until the node had joined again. A further reading showed two more. In each, a read was stale and a write was acknowledged on the old log.
 
-- When the true voters later ran `perch recover`, the old disk outbid their era. If they then lacked a running majority, they set their data aside (`TestR21ASilencedOldDiskReplacesNoTrueVoter`).
-- If its log was shorter, it followed their era instead. That ended its silence, and it served its own log again (`TestR21ASilencedOldDiskStaysSilentInANewEra`).
-- So it did after a restart (`TestR21ASilencedOldDiskStaysSilentAfterARestart`).
-- An empty node that heard it first copied its log (`TestR21ASilencedOldDiskGivesNoSnapshot`).
+- After all voters had restarted, the true ones waited for the old disk, and needed `perch recover`. The command gave its order to that disk too, which recovered alone, in 6 seeds of 8 (`TestR21AnOldLogDoesNotReturnByARecovery`).
+  If only the true voters had restarted, the command refused, since the silent disk seemed to lead a majority.
+- An old side of three voters was cut off again, and restarted one node at a time. Each node joined through the other two and lost its note, in 4 seeds of 4 (`TestR21AnOldLogDoesNotReturnByARollingRestart`).
 
-The silence now lasts as long as the process, and is noted on the disk. A node with that note takes no part in a restart, replaces no other era, and gives a snapshot only for `perch recover`.
-The note goes when the node joins again. There are three more mutants. The note is a new field of the saved vote, which 5f1066c ignores, so the format keeps its number.
-By reading, an old side of three or more voters that is restarted one node at a time still loses its notes, and serves until it has heard the other side again.
-
-**What is left.** The old side still serves if it has changed its members at least as often as the true one, and `perch status` only marks the nodes as `FORKED`. `TestR21ASideThatGrewFromAnOldDiskStopsServing` is expected to fail.
-No rule can always pick the right side: had the two periods of growth come in the other order, each after a restart, both logs would read the same.
-By reading, a true voter can still set its data aside if it runs 5f1066c, or got its last change of members in a snapshot under that release.
-
-The true voters also still set their data aside if the old side went on by `perch recover`, and then changed its members more often. `TestR14ARecoveredOldDiskCostsNoTrueVoterItsData` is expected to fail.
-We weighed the same fix there, and did not build it. A silenced old side would go on raising its era above the true one, and could then replace any true node that lacked a majority for a moment.
+A silent true side needs `perch recover` to go on, and cannot be told from a silent old one, so the first of these has no small mend.
+We undid both changes, since the old bug is not the worse one. It takes more changes on the old side than on the true one, while the new faults took a single change.
+And the attempt did not stop the wrong answers of the old bug, since the old side went on serving. It only kept the true data in place rather than in a folder beside it, and kept the true voters from copying the old log.
+No release has written the note.
 
 ## Neither side stops
 

@@ -36,9 +36,7 @@ type disk struct {
 	whole bool      // see wire.Vote.Whole
 	vote  wire.Vote // as of the last save issued
 
-	contested bool // wire.Vote.Contested, when this process started
-
-	// The last membership change settled, and the last that the disk knows to be. One that came in a snapshot has that slot.
+	// The last membership change settled, and the last that the disk knows to be.
 	membersAt, membersSaved wire.Slot
 
 	// The last slot that a restart must know to be chosen, and the last that it would: see wire.Vote.Chosen.
@@ -78,8 +76,7 @@ func (r *Replica) save() {
 	save.Entries, progress = r.log.Unsaved()
 	save.Displaced = r.displacedWrites()
 	d.chosenAt = max(d.chosenAt, r.chosenToRemember(save.Entries))
-	vote := wire.Vote{Promised: r.lead.Ballot, Whole: d.whole, Released: d.membersAt, Chosen: d.chosenAt, Contested: r.wasContested()}
-	if vote != d.vote {
+	if vote := (wire.Vote{Promised: r.lead.Ballot, Whole: d.whole, Released: d.membersAt, Chosen: d.chosenAt}); vote != d.vote {
 		d.vote, save.Vote = vote, &vote
 	}
 	if d.founded || d.audit || (r.settled.slot > d.issued && d.checkpoints.due(r.awake, checkpointInterval)) {

@@ -142,9 +142,6 @@ func (r *Replica) isOutgrownBy(f *fork) bool {
 // stopIfOutgrown halts this node if the voters that have outgrown it with one log are as many as a majority of its
 // own voters. The later membership alone would not do, since an old disk that went on alone can change its members too.
 // Nor do readers count, since that one disk can give any number of them its log and a lease.
-//
-// A minority of old disks can go on alone only if they have missed a change of members. So the true side has changed
-// its members since the logs parted. If this side has done so, it may be the true one, and it only stops serving.
 func (r *Replica) stopIfOutgrown(by *fork) {
 	peers := 0
 	for _, p := range r.peers {
@@ -156,26 +153,10 @@ func (r *Replica) stopIfOutgrown(by *fork) {
 			peers++
 		}
 	}
-	if peers < r.chosen.view.Majority() {
-		return
-	}
-	if r.chosen.lineage.Shares(by.log.Lineage, r.disk.membersAt) {
+	if peers >= r.chosen.view.Majority() {
 		r.stopForFork("it has gone on with voters that the cluster has since changed")
-	} else if !r.life.contested {
-		r.life.contested = true
-		r.stopServing(whyBothChanged)
 	}
 }
-
-// wasContested reports whether this node, or an earlier process on its disk, has stopped serving because both sides
-// of a fork changed their members. A later process takes no part in a restart, so only `perch recover` or a
-// running majority with its log lets it join.
-func (r *Replica) wasContested() bool {
-	return r.life.contested || (r.disk.contested && !r.life.joined && !r.empty())
-}
-
-const whyBothChanged = "its log has forked, both sides may have changed their members since, and either may have begun on an old disk; it keeps its data: " +
-	"stop all nodes, and see \"When nodes differ\" in the operator's guide"
 
 // noteOutcome takes a slot that has just been settled, and its changes for the disk.
 func (r *Replica) noteOutcome(e *wire.Entry, mutations []Mutation) {

@@ -27,7 +27,7 @@ func (r *Replica) mayBeOutgrown() bool {
 	if !r.isVoter() {
 		return false
 	}
-	return r.wasContested() || r.lacksChosenSlots() || r.lacksClaimedSlots() || len(r.awaitedNewcomers()) > 0
+	return r.lacksChosenSlots() || r.lacksClaimedSlots() || len(r.awaitedNewcomers()) > 0
 }
 
 // lacksChosenSlots reports whether some peer has called a slot chosen that no node in reach holds.

@@ -218,14 +218,9 @@ func (r *Replica) noteLaterVoter(m *wire.Message, report *wire.Report) {
 		return
 	}
 	s.supersededBy = report.MembersVersion
-	r.stopServing(whyNamesReturned, "peer", speaker)
-}
-
-// stopServing is called when isSuperseded has come to hold. The details are for the log.
-func (r *Replica) stopServing(why string, details ...any) {
 	r.life.compared = false
 	r.updatePermit()
-	r.cfg.Log.Error("this node has stopped serving: "+why, details...)
+	r.cfg.Log.Error("this node has stopped serving: "+whySuperseded, "peer", speaker)
 }
 
 // countLaterVoters counts each voter once, by however many ways it is heard.
@@ -253,12 +248,11 @@ func (r *Replica) countLaterVoters() int {
 
 // isSuperseded reports whether the cluster seems to have gone on without this node's log. The node then answers no
 // client, grants no lease and is no witness. That outlasts the contact, and ends only if it learns of those members.
-// A node whose log is known to have forked never does.
 func (r *Replica) isSuperseded() bool {
-	return r.life.contested || (!r.empty() && r.removals.supersededBy > r.chosen.view.Version)
+	return !r.empty() && r.removals.supersededBy > r.chosen.view.Version
 }
 
-const whyNamesReturned = "its data may be an old copy, since names that its data says were removed claim to be voters again: " +
+const whySuperseded = "its data may be an old copy, since names that its data says were removed claim to be voters again: " +
 	"if they are, put them in this node's cluster file, and if not, keep them away; then restart this node"
 
 // tellOfRemoval answers a report by the way that it came.

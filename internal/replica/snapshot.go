@@ -86,9 +86,6 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 	r.catchUp.sequel, _ = r.cfg.Fetched()
 	r.catchUp.resumable = false
 
-	if c.Version > 0 && (r.empty() || c.Version != r.settled.view.Version) {
-		r.disk.membersAt = max(r.disk.membersAt, c.Slot) // The snapshot does not say when they changed.
-	}
 	overtaken := r.slots
 	r.startFrom(c)
 	r.settled.source = cmp.Or(c.Source, r.catchUp.sequel, r.self.Node)

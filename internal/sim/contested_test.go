@@ -1,24 +1,27 @@
 package sim
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/admin"
 	"github.com/perchdb/perch/internal/replica"
 )
 
-// These scenarios follow an old disk that has stopped serving, but keeps its data and goes on running (R21).
+// In these scenarios both sides of a fork have changed their members, and the old side has done so less often (R21).
+// It must set its data aside. Each shows harm that came of letting it fall silent, and keep its data in place.
 
-// silenceOldDisk has a sole voter promote two readers. It then goes on alone from an old disk and an
+// meetOldDisk has a sole voter promote two readers. It then goes on alone from an old disk and an
 // old file, removes a reader, takes some writes, and meets the cluster again.
-func silenceOldDisk(w *World, writes int) (first *Node, promoted, readers []*Node) {
+func meetOldDisk(w *World, writes int) (first *Node, promoted, readers []*Node) {
 	first, others := w.cast()
 	promoted, readers = others[:2], others[2:]
 	w.Run(3 * time.Second)
 	disk := first.CopyDisk()
 	grow(w, promoted)
-	w.expectFork()
+	w.expectFork(first)
 	first.File = FileOf([]*Node{first}, others)
 	first.Links().Cut(Drop)
 	w.Run(200 * ms) // for what is on its way to arrive
@@ -29,95 +32,146 @@ func silenceOldDisk(w *World, writes int) (first *Node, promoted, readers []*Nod
 	for range writes {
 		first.set("other", w.unique())
 	}
+	w.Run(time.Second)
+	w.ledger.newest = promoted[0].disk.checkpoint() // The old log may be longer.
 	first.Links().Mend()
-	w.Run(4 * time.Second)
-	mustKeepDataAndWait([]*Node{first})
+	w.Run(6 * time.Second)
 	return first, promoted, readers
 }
 
-func mustNeverServe(n *Node, span time.Duration) {
-	if n.world.Until(span, n.Serving) {
-		n.world.Failf("wrong answer: %s serves its own log again: %v", n, n.get("k"))
+// mustNotServeOldLog watches some nodes for a while. Any that answers must have the write that grow made.
+func mustNotServeOldLog(span time.Duration, nodes ...*Node) {
+	w := nodes[0].world
+	for end := w.Now() + span; w.Now() < end; w.Run(50 * ms) {
+		for _, n := range where(nodes, (*Node).Serving) {
+			if r := n.get("k"); r.OK() && !strings.Contains(r.Reply, "new") {
+				w.Failf("wrong answer: %s serves the old log: %v", n, r)
+			}
+		}
 	}
 }
 
-func TestR21ASilencedOldDiskStaysSilentAfterARestart(t *testing.T) {
+func TestR21AnOldDiskThatChangedItsMembersGivesWay(t *testing.T) {
 	scenario(t, even(1, 3, replica.Tuning{}), func(w *World) {
-		first, _, _ := silenceOldDisk(w, 0)
-		first.restart()
-		mustNeverServe(first, 6*time.Second)
-		first.Links().Cut(Drop)
-		for range 2 {
-			first.restart()
-			mustNeverServe(first, 6*time.Second)
-			mustKeepDataAndWait([]*Node{first})
-		}
-		first.Links().Mend()
-		first.restartOn(&Disk{})
+		first, _, _ := meetOldDisk(w, 0)
+		w.awaitServing(first)
+		mustNotServeOldLog(time.Second, first)
 	})
 }
 
-// The empty reader hears the old disk first.
-func TestR21ASilencedOldDiskGivesNoSnapshot(t *testing.T) {
+func TestR21AnOldLogDoesNotReturnAfterARestart(t *testing.T) {
+	scenario(t, even(1, 3, replica.Tuning{}), func(w *World) {
+		first, _, _ := meetOldDisk(w, 0)
+		first.restart()
+		mustNotServeOldLog(6*time.Second, first)
+		first.Links().Cut(Drop)
+		for range 2 {
+			first.restart()
+			mustNotServeOldLog(6*time.Second, first)
+		}
+		first.Links().Mend()
+	})
+}
+
+// The empty reader hears only the node that had the old disk.
+func TestR21AnOldLogDoesNotReturnInASnapshot(t *testing.T) {
 	scenario(t, even(1, 4, replica.Tuning{}), func(w *World) {
-		first, promoted, readers := silenceOldDisk(w, 0)
+		first, promoted, readers := meetOldDisk(w, 0)
 		empty := readers[1]
 		links := split([]*Node{empty}, []*Node{promoted[0], promoted[1], readers[0]})
 		empty.restartOn(&Disk{})
 		w.Run(5 * time.Second)
-		if len(empty.Status().Members) > 0 {
-			w.Failf("wrong answer: %s has copied the log of %s", empty, first)
+		if members := len(empty.Status().Members); members > 0 && members < len(w.Nodes()) {
+			w.Failf("wrong answer: %s has copied the old log of %s", empty, first)
 		}
 		links.Mend()
 		w.awaitServing(empty)
-		first.restartOn(&Disk{})
 	})
 }
 
-// recoverBesideOldDisk restarts the true voters, which then need a recovery, since the old disk is of
-// no use to them. They hear that disk again only after another restart, when they have no running majority.
+// recoverBesideOldDisk has the true voters restart and recover, while the node that had the old disk is cut off.
+// They hear it again only after another restart, when they have no running majority.
 func recoverBesideOldDisk(w *World, writes int) {
-	first, promoted, _ := silenceOldDisk(w, writes)
+	first, promoted, _ := meetOldDisk(w, writes)
 	restartPromoted := func() {
 		for _, n := range promoted {
 			n.restart()
 		}
 		w.Run(3 * time.Second)
 	}
-	recoverPromoted := func() {
-		for _, n := range promoted {
-			n.Recover().Must()
-		}
-		w.awaitServing(promoted...)
-	}
 	first.Links().Cut(Drop)
 	restartPromoted()
-	recoverPromoted()
+	for _, n := range promoted {
+		n.Recover().Must()
+	}
+	w.awaitServing(promoted...)
 	w.Run(time.Second)
 	restartPromoted()
 	first.Links().Mend()
-	mustNeverServe(first, 10*time.Second)
-	for _, n := range promoted {
-		if len(n.Status().Members) < len(w.Nodes()) {
-			w.Failf("wrong answer: %s has lost its data", n)
+	for range 100 {
+		mustNotServeOldLog(100*ms, w.Nodes()...)
+		for _, n := range promoted {
+			if len(n.Status().Members) < len(w.Nodes()) {
+				w.Failf("wrong answer: %s has lost its data", n)
+			}
 		}
 	}
-	first.restartOn(&Disk{})
-	recoverPromoted()
-	for range writes { // The final check waits for the highest slot that any node has saved.
-		promoted[0].set("other", w.unique())
-	}
-	if r := promoted[0].get("k"); !strings.Contains(r.Reply, "new") {
-		w.Failf("wrong answer: %v", r)
-	}
+	w.awaitServing(w.Nodes()...)
 }
 
-// The old log is shorter than what the recovery kept, so the old disk follows the new era.
-func TestR21ASilencedOldDiskStaysSilentInANewEra(t *testing.T) {
+// The old log is shorter than what the recovery kept, so a node that still had it would follow the new era.
+func TestR21AnOldLogDoesNotReturnInANewEra(t *testing.T) {
 	scenario(t, even(1, 3, replica.Tuning{}), func(w *World) { recoverBesideOldDisk(w, 0) })
 }
 
-// The old log is longer, so the old disk cannot follow, and it is a running majority by its own count.
-func TestR21ASilencedOldDiskReplacesNoTrueVoter(t *testing.T) {
+// The old log is longer, so a node that still had it could not follow, and would be a majority by its own count.
+func TestR21AnOldLogReplacesNoTrueVoter(t *testing.T) {
 	scenario(t, even(1, 3, replica.Tuning{}), func(w *World) { recoverBesideOldDisk(w, 30) })
+}
+
+// All voters restart, and the operator runs `perch recover`. That would give its order to an old disk too.
+func TestR21AnOldLogDoesNotReturnByARecovery(t *testing.T) {
+	scenario(t, even(1, 3, replica.Tuning{}), func(w *World) {
+		first, promoted, _ := meetOldDisk(w, 30)
+		voters := append([]*Node{first}, promoted...)
+		for _, n := range voters {
+			n.restart()
+		}
+		w.Run(5 * time.Second)
+		w.Perch(FileOf(voters, nil), "recover", func(ctx context.Context, c *admin.Client) error {
+			return c.Recover(ctx, func(_, _ []string) error { return nil })
+		})
+		mustNotServeOldLog(10*time.Second, voters...)
+		w.awaitServing(voters...)
+	})
+}
+
+// The old side has grown to three voters. After it has met the cluster, it is cut off again and restarted node by node.
+func TestR21AnOldLogDoesNotReturnByARollingRestart(t *testing.T) {
+	scenario(t, even(1, 3, replica.Tuning{}), func(w *World) {
+		first, others := w.cast()
+		w.Run(3 * time.Second)
+		disk := first.CopyDisk()
+		grow(w, others[:2])
+		for range 2 { // so that the true side has the most changes
+			expel(others[0], others[2])
+			bringBack(others[0], others[2])
+		}
+		old := growFromOldDisk(first, disk, others)
+		w.expectFork(old...)
+		w.Links().Mend()
+		w.Run(6 * time.Second)
+		split(old, others)
+		for _, n := range old {
+			n.restart()
+			mustNotServeOldLog(3*time.Second, old...)
+		}
+		for _, n := range old { // The operator keeps the true side.
+			n.SwapDisk(&Disk{})
+			n.halted = n != first
+		}
+		w.Links().Mend()
+		first.File = others[0].File
+		first.Start()
+	})
 }

@@ -543,28 +543,21 @@ func TestR15TwoOldDisksYieldToOneReturnedName(t *testing.T) {
 	})
 }
 
-// growBothSides promotes the readers of a sole voter. That voter then goes on alone from an old disk and an
-// old file, and is given two new voters. It returns both sides, which are still cut apart.
-func growBothSides(w *World) (old, promoted []*Node) {
-	first, promoted := w.cast()
-	w.Run(3 * time.Second)
-	disk := first.CopyDisk()
-	grow(w, promoted)
-	w.Run(3 * time.Second)
-	promoted[1].restartOn(&Disk{})
-	w.awaitServing(promoted...)
-	w.Run(3 * time.Second)
+// growFromOldDisk has a node go on alone from an old disk and an old file, cut off from the other members, and
+// gives it two new voters. It returns the voters of that side.
+func growFromOldDisk(first *Node, disk *Disk, others []*Node) (old []*Node) {
+	w := first.world
 	spares := []*Node{w.NewNode(first.Region), w.NewNode(first.Region)}
-	old = w.Others(promoted...)
+	old = append([]*Node{first}, spares...)
 	for _, n := range old {
 		n.Crash()
 	}
-	split(old, promoted)
+	split(old, others)
 	w.Run(200 * ms) // for what is on its way to arrive
 	w.expectFork()
 	first.File = FileOf([]*Node{first}, nil)
 	first.restartOn(disk)
-	w.awaitServing(first, promoted[0], promoted[1])
+	w.awaitServing(first, others[0], others[1])
 	for _, n := range spares {
 		n.File = FileOf([]*Node{first}, spares)
 		n.restartOn(&Disk{})
@@ -573,62 +566,46 @@ func growBothSides(w *World) (old, promoted []*Node) {
 		w.Run(3 * time.Second)
 		first.Promote(n).Must()
 	}
-	return old, promoted
+	return old
 }
 
-// mustKeepDataAndWait checks that nodes refuse clients, and send the operator to the guide.
-func mustKeepDataAndWait(nodes []*Node) {
-	for _, n := range nodes {
-		n.mustRefuse("k")
-		n.mustSay("keeps its data", "When nodes differ")
-	}
-}
-
-// The old side has changed its members more often than the true one. One true voter has its own changes only
-// from a snapshot, and both are restarted. Neither may forget that its side has changed.
-func TestR21ASideThatGrewFromAnOldDiskCostsNoTrueVoterItsData(t *testing.T) {
-	scenario(t, even(1, 2, replica.Tuning{}), func(w *World) {
-		old, promoted := growBothSides(w)
-		w.Links().Mend()
-		w.Run(6 * time.Second)
-		mustKeepDataAndWait(promoted)
-		for _, n := range promoted {
-			n.restart()
-		}
-		w.Run(6 * time.Second)
-		mustKeepDataAndWait(promoted)
-
-		for _, n := range w.Nodes() { // The operator keeps the true side.
-			n.Crash()
-		}
-		w.Run(200 * ms) // for what is on its way to arrive
-		for _, n := range old {
-			n.SwapDisk(&Disk{})
-			n.halted = n != old[0]
-		}
-		old[0].File = promoted[0].File
-		for _, n := range append(promoted, old[0]) {
-			n.Start()
-		}
-		w.Run(3 * time.Second)
-		w.PerchRecover().Must()
-		w.awaitServing(promoted...)
-		if r := promoted[0].send("GET", "k").Wait(); !strings.Contains(r.Reply, "new") {
-			w.Failf("wrong answer: %v", r)
-		}
+// The old side has changed its members more often than the true one.
+func TestR21ASideThatGrewFromAnOldDiskStopsNoTrueVoter(t *testing.T) {
+	knownbug.Shows(t, "old-disks-go-on-alone", "was stopped for nothing", func(t *testing.T) {
+		scenario(t, even(1, 2, replica.Tuning{}), func(w *World) {
+			first, promoted := w.cast()
+			w.Run(3 * time.Second)
+			disk := first.CopyDisk()
+			grow(w, promoted)
+			old := growFromOldDisk(first, disk, promoted)
+			w.expectFork(old...)
+			w.Links().Mend()
+			w.Run(6 * time.Second)
+		})
 	})
 }
 
-// Both logs would read the same if the other side were the true one.
-func TestR21ASideThatGrewFromAnOldDiskStopsServing(t *testing.T) {
-	knownbug.Shows(t, "old-disks-go-on-alone", "still serves its own log", func(t *testing.T) {
+// Each side has changed its members twice. Both logs would read the same if the other side were the true one.
+func TestR21AnOldDiskWithAsManyChangesStopsServing(t *testing.T) {
+	knownbug.Shows(t, "old-disks-go-on-alone", "serves the old log", func(t *testing.T) {
 		scenario(t, even(1, 2, replica.Tuning{}), func(w *World) {
-			old, _ := growBothSides(w)
-			w.Links().Mend()
-			w.Run(6 * time.Second)
-			if old[0].Serving() {
-				w.Failf("wrong answer: %s still serves its own log", old[0])
+			first, promoted := w.cast()
+			w.Run(3 * time.Second)
+			disk := first.CopyDisk()
+			grow(w, promoted)
+			w.expectFork(first)
+			first.File = FileOf([]*Node{first}, promoted)
+			first.Links().Cut(Drop)
+			w.Run(200 * ms) // for what is on its way to arrive
+			first.restartOn(disk)
+			w.Await("it serves alone", 20*time.Second, first.Serving)
+			for _, unheard := range promoted {
+				w.Run(time.Second)
+				first.RemoveMember(unheard).Must()
 			}
+			first.Links().Mend()
+			w.Run(6 * time.Second)
+			mustNotServeOldLog(time.Second, first)
 		})
 	})
 }
@@ -665,29 +642,6 @@ func TestR14ARecoveredOldDiskCostsNoTrueVoterItsData(t *testing.T) {
 				}
 			}
 		})
-	})
-}
-
-// The old side has changed its members too, but less often than the true one.
-func TestR21AnOldDiskThatChangedItsMembersStopsServing(t *testing.T) {
-	scenario(t, even(1, 3, replica.Tuning{}), func(w *World) {
-		first, others := w.cast()
-		w.Run(3 * time.Second)
-		disk := first.CopyDisk()
-		grow(w, others[:2])
-		w.expectFork()
-		first.File = FileOf([]*Node{first}, others) // as old as the disk
-		first.Links().Cut(Drop)
-		w.Run(200 * ms) // for what is on its way to arrive
-		first.restartOn(disk)
-		w.Await("it serves alone", 20*time.Second, first.Serving)
-		w.Run(time.Second)
-		first.RemoveMember(others[2]).Must()
-		first.Links().Mend()
-		w.Run(3 * time.Second)
-		mustKeepDataAndWait([]*Node{first})
-		others[0].set("k", "newer")
-		first.restartOn(&Disk{})
 	})
 }
 

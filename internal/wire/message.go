@@ -186,7 +186,7 @@ const (
 	LargeWrite                      // it leads, and has ordered a large write that is not yet chosen
 	DiskScarce                      // its disk has room only for writes that remove data
 	DiskExhausted                   // its disk has none for those either
-	Disputed                        // a voter's data differs from its own, and no majority sides with it, or its log is contested (R21)
+	Disputed                        // a voter's data differs from its own, and no majority sides with it (R21)
 	ShutsOut                        // it has seen the receiver's removal released, and takes nothing from it (R15)
 	Dismisses                       // a running majority has that removal on disk, so the receiver may stop
 )

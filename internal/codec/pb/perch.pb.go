@@ -756,7 +756,6 @@ type Vote struct {
 	Whole         bool                   `protobuf:"varint,2,opt,name=whole,proto3" json:"whole,omitempty"`
 	Released      uint64                 `protobuf:"varint,3,opt,name=released,proto3" json:"released,omitempty"`
 	Chosen        uint64                 `protobuf:"varint,4,opt,name=chosen,proto3" json:"chosen,omitempty"`
-	Contested     bool                   `protobuf:"varint,6,opt,name=contested,proto3" json:"contested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -817,13 +816,6 @@ func (x *Vote) GetChosen() uint64 {
 		return x.Chosen
 	}
 	return 0
-}
-
-func (x *Vote) GetContested() bool {
-	if x != nil {
-		return x.Contested
-	}
-	return false
 }
 
 type Checkpoint struct {
@@ -3246,13 +3238,12 @@ const file_perch_proto_rawDesc = "" +
 	"\x04Join\x12\x1f\n" +
 	"\x04peer\x18\x01 \x01(\v2\v.perch.PeerR\x04peer\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x06R\breplaces\x12\x16\n" +
-	"\x06before\x18\x03 \x01(\x04R\x06before\"\x9f\x01\n" +
+	"\x06before\x18\x03 \x01(\x04R\x06before\"\x81\x01\n" +
 	"\x04Vote\x12)\n" +
 	"\bpromised\x18\x01 \x01(\v2\r.perch.BallotR\bpromised\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x1a\n" +
 	"\breleased\x18\x03 \x01(\x04R\breleased\x12\x16\n" +
-	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\x12\x1c\n" +
-	"\tcontested\x18\x06 \x01(\bR\tcontestedJ\x04\b\x05\x10\x06\"\xf8\x03\n" +
+	"\x06chosen\x18\x04 \x01(\x04R\x06chosenJ\x04\b\x05\x10\x06\"\xf8\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +

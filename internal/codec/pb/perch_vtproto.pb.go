@@ -715,16 +715,6 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Contested {
-		i--
-		if m.Contested {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.Chosen != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Chosen))
 		i--
@@ -3308,9 +3298,6 @@ func (m *Vote) SizeVT() (n int) {
 	}
 	if m.Chosen != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Chosen))
-	}
-	if m.Contested {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6046,26 +6033,6 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Contested", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Contested = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

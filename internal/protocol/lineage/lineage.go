@@ -62,16 +62,6 @@ func (l Lineage) Differs(other Lineage, through wire.Slot) bool {
 	return l.runOf(through).Digest != other.runOf(through).Digest
 }
 
-// Shares reports whether two logs are proven to be the same through a slot.
-func (l Lineage) Shares(other Lineage, through wire.Slot) bool {
-	for _, either := range []Lineage{l, other} {
-		if either.hasDropped(through) {
-			through = either[0].First // Its digest covers the runs that were dropped.
-		}
-	}
-	return !l.Differs(other, through)
-}
-
 // hasDropped reports whether a slot's run may have been dropped.
 func (l Lineage) hasDropped(slot wire.Slot) bool { return len(l) >= maxRuns && slot < l[0].First }
 

@@ -107,27 +107,3 @@ func TestDiffers(t *testing.T) {
 		}
 	}
 }
-
-func TestSharesNeedsProofWhereRunsWereDropped(t *testing.T) {
-	extend := func(l Lineage, author wire.Author) Lineage {
-		for i := range maxRuns {
-			l = l.Extend(wire.Slot(30+i), author+wire.Author(i))
-		}
-		return l
-	}
-	short := Lineage{}.Extend(10, 1)
-	long := extend(short, 100)
-	for name, c := range map[string]struct {
-		a, b Lineage
-		want bool
-	}{
-		"nothing is dropped":         {short, short.Extend(20, 2), true},
-		"a later run is shared":      {long, long.Extend(200, 2), true},
-		"one has dropped the fork":   {long, short.Extend(20, 2), false},
-		"both have dropped the fork": {long, extend(short, 300), false},
-	} {
-		if c.a.Shares(c.b, 15) != c.want || c.b.Shares(c.a, 15) != c.want {
-			t.Errorf("%s: Shares is not %t both ways", name, c.want)
-		}
-	}
-}

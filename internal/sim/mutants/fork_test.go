@@ -3,9 +3,6 @@ package mutants
 // leaseBeforeComparing lets a node that has started use its grants at once.
 var leaseBeforeComparing = patch{"replica.Replica.updatePermit", `!r.life.compared`, `false`}
 
-// givesUpChangedSide sets aside the data of a side that has changed its members, which would otherwise only stop serving.
-var givesUpChangedSide = patch{"replica.Replica.stopIfOutgrown", `r.disk.membersAt`, `0`}
-
 // These are the guards that notice a fork, and those that keep the check from doing harm.
 func init() {
 	table = append(table, []mutant{
@@ -55,30 +52,9 @@ func init() {
 		{"R21/earlier_voters_do_not", "sim.TestR21OldDiskOfAReplacedVoterGivesWay", fork, []patch{
 			{"replica.Replica.isOutgrownBy", `f.report.MembersVersion > r.chosen.view.Version`, `true`},
 			{"replica.Replica.shutsOut", `len(removed) == 0`, `true`}, // a second guard
-			givesUpChangedSide,
 		}},
 		{"R21/one_old_disk_stops_no_majority", "sim.TestR21OldDiskThatChangedItsMembersStopsNoMajority", fork, []patch{
 			{"replica.Replica.stopIfOutgrown", `r.chosen.view.Majority()`, `1`},
-			givesUpChangedSide,
-		}},
-		{"R21/a_side_that_changed_keeps_its_data", "sim.TestR21ASideThatGrewFromAnOldDiskCostsNoTrueVoterItsData", fork, []patch{
-			givesUpChangedSide,
-		}},
-		{"R21/a_snapshot_dates_its_members", "sim.TestR21ASideThatGrewFromAnOldDiskCostsNoTrueVoterItsData", fork, []patch{
-			{"replica.Replica.restore", `max(r.disk.membersAt, c.Slot)`, `r.disk.membersAt + 0`},
-		}},
-		{"R21/a_side_that_changed_stops_serving", "sim.TestR21AnOldDiskThatChangedItsMembersStopsServing", wrongAnswer, []patch{
-			{"replica.Replica.stopIfOutgrown", `!r.life.contested`, `false`},
-		}},
-		{"R21/silence_outlasts_a_restart", "sim.TestR21ASilencedOldDiskStaysSilentAfterARestart", wrongAnswer, []patch{
-			{"replica.Replica.mayBeOutgrown", `r.wasContested()`, `false`},
-		}},
-		{"R21/a_silenced_side_gives_no_snapshot", "sim.TestR21ASilencedOldDiskGivesNoSnapshot", wrongAnswer, []patch{
-			{"replica.Replica.flags", `r.wasContested()`, `false`},
-		}},
-		{"R21/a_silenced_side_replaces_nobody", "sim.TestR21ASilencedOldDiskReplacesNoTrueVoter", wrongAnswer, []patch{
-			{"replica.Replica.overtake", `r.wasContested()`, `false`},
-			{"replica.Replica.prevailsOver", `r.wasContested()`, `false`}, // a second guard
 		}},
 		{"R21/copies_break_no_tie", "sim.TestR21SnapshotBreaksNoTie", wrongAnswer, []patch{
 			{"replica.Replica.flags", `r.isDisputed()`, `false`},
@@ -137,7 +113,6 @@ func init() {
 		}},
 		{"R21/readers_outvote_nobody", "sim.TestR21ReadersOfAnOldDiskStopNoVoter", fork, []patch{
 			{"replica.Replica.stopIfOutgrown", `len(p.fork.report.Owes) > 0`, `true`},
-			givesUpChangedSide,
 		}},
 		{"R21/eras_may_differ", "sim.TestR14VoterReturnsAfterAForcedRecovery", fork, []patch{
 			{"replica.Replica.isForked", `!r.lead.Ballot.Era.SameLog(m.Log.Era)`, `false`},
