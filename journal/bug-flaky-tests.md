@@ -50,6 +50,9 @@ One run of 300 failed: under the race detector, `TestLongFaultsFindALateCopy` se
 The exception for starved machines applied in 35 of the first series' 79 stops and freezes. In five runs that passed, it hid the faults of go-redis and node-redis, so it now covers only refusals and resent reads.
 The second series still had the wider exception, but needed it just once, for 54 resent reads.
 
+Three mutants failed on a busy machine before they had run. Each first plays the 1,000 seeds of `TestSeeds` unbroken, on one core, under a guard against hangs of 5 minutes. Those seeds now take about 250 s on an idle core.
+That guard judges nothing about Perch, and is 30 minutes for the two searches of seeds.
+
 **What is left.** The tests of stock clients still fail if the machine starves the nodes and spares the test's own process, or keeps the clients from settling for 2 minutes. `TestAStarvedNodeFailsNoTestOfStockClients` shows the first, and is expected to fail.
 A few tests also skip in CI if the kernel denies them a mount, a network namespace, a tun device, a socket filter or seccomp. None did here.
 

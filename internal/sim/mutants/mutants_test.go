@@ -108,7 +108,8 @@ func run(binaries, test, mutant string) (output string, err error) {
 	pkg, name, _ := strings.Cut(test, ".")
 	command := exec.Command(filepath.Join(binaries, pkg+".test"), "-test.timeout=5m", "-test.run=^"+strings.ReplaceAll(name, "/", "$/^")+"$")
 	if name == "TestSeeds" || name == "TestDaemonSeeds" {
-		command.Args = append(command.Args, "-test.failfast") // One seed is enough.
+		// One seed that fails is enough. Without a mutant all of them play, which takes minutes even on an idle core.
+		command.Args = append(command.Args, "-test.failfast", "-test.timeout=30m")
 	}
 	command.Dir = folderOf(pkg)
 	command.Env = append(os.Environ(), chosenMutant+"="+mutant, "GOMAXPROCS=1")
