@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// A stage is how far the owner of a forced ballot gets before it is cut off.
+type stage string
+
+const (
+	inPhase1      stage = "in_phase_1"
+	nothingChosen stage = "nothing_chosen"
+	joinsChosen   stage = "joins_chosen"
+)
+
+// holdAt keeps the owner of the next forced ballot from passing a stage. The last of its
+// majority is the pivot. It returns a test of whether the stage is reached.
+func holdAt(s stage, owner, pivot *Node) (reached func() bool, release func()) {
+	follows := func() bool { return pivot.disk.vote.Promised.Quorum == wire.Forced }
+	switch s {
+	case inPhase1:
+		return follows, withhold(owner, is[*wire.Promise])
+	case nothingChosen:
+		return func() bool { return follows() && owner.Status().Flags.Has(wire.Leading) }, starve(pivot)
+	default:
+		hideJoins := alter(owner, func(r *wire.Report) { r.Flags &^= wire.HasJoined })
+		return func() bool { return follows() && owner.Status().Flags.Has(wire.HasJoined) }, hideJoins
+	}
+}
+
+func hideConsents(_, _ *Node, m *wire.Message) (bool, time.Duration) {
+	if r, ok := m.Body.(*wire.Report); ok {
+		changed := *r
+		changed.Flags &^= wire.Consents
+		m.Body = &changed
+	}
+	return false, 0
+}
+
+// The owner of a forced ballot is cut off, and a joined majority goes on in its era under an ordinary
+// ballot. One of that majority then comes back on an old disk, meets the owner, and gets a new consent.
+// The recovery may lose what the majority wrote, but only in a new era. Seed 27031758 of the episodes met that.
+func TestR14LateConsentBeginsANewEra(t *testing.T) {
+	knownbug.Shows(t, "late-consent-forks-an-era", "one era has two logs", func(t *testing.T) {
+		for _, voters := range []int{3, 5} {
+			for _, s := range []stage{inPhase1, nothingChosen, joinsChosen} {
+				for _, copied := range []string{"before", "during"} {
+					t.Run(fmt.Sprintf("%d_voters/%s/copied_%s", voters, s, copied), func(t *testing.T) {
+						scenario(t, even(voters, 0, replica.Tuning{}), func(w *World) { consentLate(w, s, copied == "during") })
+					})
+				}
+			}
+		}
+	})
+}
+
+func consentLate(w *World, s stage, copyHasPromised bool) {
+	leader, _ := w.cast()
+	w.acceptLosses()
+	nodes := w.Nodes()
+	half := len(nodes) / 2
+	stale, pivot, rest := nodes[:half], nodes[half], nodes[half+1:]
+	owner := stale[0]
+	if leader != owner {
+		leader.MoveLeader(owner).Must() // No other voter then has unchosen slots, which would keep it out of the era.
+	}
+	owner.set("k", "old")
+	w.Run(time.Second)
+	old := pivot.CopyDisk()
+
+	split(nodes[:half+1], rest)
+	for _, n := range stale {
+		n.restart()
+	}
+	w.Run(2 * time.Second)
+	reached, release := holdAt(s, owner, pivot)
+	owner.Recover().Must()
+	w.Await("the recovery gets that far", 3*time.Second, reached)
+	forced := owner.Status().Lead.Ballot
+	if copyHasPromised {
+		old = pivot.CopyDisk()
+	}
+
+	toPivot := split(stale, []*Node{pivot})
+	w.Run(100 * ms)
+	chosen := max(owner.Status().Chosen, pivot.Status().Chosen)
+	release()
+	showConsents := w.Intercept(hideConsents) // They then start no attempt of their own.
+	for _, n := range rest {
+		Between(pivot, n).Mend()
+	}
+	w.Run(300 * ms)
+	for _, n := range rest {
+		n.consent()
+	}
+	w.awaitServing(nodes[half:]...)
+	pivot.set("k", "lost")
+	w.Run(time.Second)
+	ordinary := pivot.Status().Lead.Ballot
+	if !ordinary.Era.SameLog(forced.Era) || owner.Status().Lead.Ballot != forced {
+		w.Failf("the script has missed its case")
+	}
+
+	for _, n := range rest {
+		n.Crash()
+	}
+	w.Run(100 * ms) // Their last messages would tell of their ballot.
+	showConsents()
+	w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
+		r, ok := m.Body.(*wire.Report)
+		if ok && r.Lead.Ballot == forced && r.Chosen > chosen {
+			w.Failf("wrong answer: one era has two logs, under %v and %v", ordinary, forced)
+		}
+		return false, 0
+	})
+	pivot.restartOn(old)
+	toPivot.Mend()
+	w.Run(500 * ms)
+	w.PerchRecover().Must()
+	owner.set("other", "v")
+	if ballot := owner.Status().Lead.Ballot; ballot.Era.SameLog(ordinary.Era) {
+		w.Failf("wrong answer: one era has two logs, under %v and %v", ordinary, ballot)
+	}
+	w.Heal()
+	w.awaitServing(nodes...)
+	rest[0].mustHaveKeptItsEra("old")
+}
