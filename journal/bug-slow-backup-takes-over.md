@@ -2,7 +2,7 @@
 
 Status: open.
 
-**How it showed.** In run T1 of the sixth check from outside, the links of one voter of five became 400 ms slower each way, and the leader paused about half a second later.
+**How it showed.** In run T1 of [the sixth check from outside](outside-check-6.md), the links of one voter of five became 400 ms slower each way, and the leader paused about half a second later.
 Writes resumed at the three healthy voters after 1,170, 1,196 and 2,151 ms. Promise 5 allows 1 s.
 
 **The cause, as far as the nodes' logs show it.** The slow voter was the next leader. Every other voter had just found it silent, and was no longer renewing its lease.
