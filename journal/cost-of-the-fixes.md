@@ -40,6 +40,26 @@ That is also why `regional`'s reads are quick: readers that move find that their
 No change shows, though half of the runs are void. In the one pair on a quiet host, a whole run took 504 s of processor time before and 536 s after.
 These runs hide distance from TCP, so they say nothing of [BBR on far lanes](bug-large-value-breaks-promise-5.md).
 
+## After the third batch of fixes
+
+580e070 and a5cb3f8 ran in the same way, for 12 s after a warm-up of 8 s, and also with `--max-clock-offset 50ms`. No request failed, and no answer was wrong.
+
+| | 580e070 | a5cb3f8 |
+|---|---|---|
+| `steady`, reads | 1.44, 1.56, (2.46) | 1.54, 1.72, 1.47 |
+| `steady`, `PING` | 1.47, 1.56, (2.46) | 1.56, 1.78, 1.49 |
+| `steady`, writes | 299, 299, (301) | 299, 300, 300 |
+| `hot`, reads | 2.16, 2.10, 2.35 | 2.35, 2.30, 2.15 |
+| `hot`, `PING` | 1.70, 1.60, 1.89 | 1.89, 1.88, 1.65 |
+| `hot`, writes | 300, 299, 300 | 301, 300, 300 |
+| `steady`, clocks 50 ms apart, reads | 38.2, 37.5, 37.7 | 37.9, 38.7, 39.5 |
+| the same, writes | 302, 302, 302 | 302, 302, 302 |
+| `hot`, clocks 50 ms apart, reads | 51.1, 51.1, 51.3 | 51.2, 51.0, 51.1 |
+| the same, writes | 313, 314, 314 | 314, 313, 313 |
+| the worst stall of writes when the leader pauses | 664, 664, 666 | 655, 642, 653 |
+
+Only `steady` reads with clocks 50 ms apart may be slower, by about 1 ms. The median processor time of a whole run was 801 s before and 812 s after, which is within the spread of the runs.
+
 ## What was not measured
 
-Clocks 50 ms apart, a time daemon on a quiet machine, the highest rate of writes, and the full size. Each bug's page has its other costs, such as those to availability.
+A time daemon on a quiet machine, the highest rate of writes, and the full size. Each bug's page has its other costs, such as those to availability.
