@@ -45,3 +45,8 @@ The test of real processes passed four runs of four on one core, three of them p
 | `TestRecoverySeeds` no longer demands that a seed sets a disk aside. | [That is now rare](bug-two-good-disks-stranded.md), and a scenario reaches it. |
 | `TestNoisyNodeSitsOut`, the stock clients' tests on a starved machine, and blackbox's check of watches. | See [the tests that failed by chance](bug-flaky-tests.md). |
 | `TestOverwritesLeaveNoDiskFullForGood` waits a minute, for 3 s. | The old test was marked as expected to fail, so its limit held nothing. [Two tests on simulated time](bug-one-user-fills-every-disk.md) hold the 3 s. On a real node beside load, writes resumed within 0.6 s in ten runs of ten. |
+
+**A test that was wrong.** Seed 27044947 of `TestEpisodes/old_disk_and_members` waited for `c-1` to serve, although the log that survived had removed it. The simulator took the members from the checkpoint with the highest slot,
+and that was of a longer log which a recovery on an old disk had lost. The episodes corrected for that only after they had demanded progress. They now do so before as well, if a leader serves.
+No limit, fault or draw has changed. Progress is now also demanded of a node that only the lost log had removed, such as `a-2` in that seed.
+CI plays the seed, and `TestProgressIsDemandedOfTheSurvivingMembers` is its scenario. Both fail without the correction. The change has had no second reader yet.

@@ -64,11 +64,55 @@ func (e episodes) play(seed uint64, trace io.Writer, messages bool) Result {
 		}
 		w.Heal()
 		w.finishRecovery()
+		if lossy {
+			w.takeMembersFromServingLog()
+		}
 		w.demandProgress()
 		e.check()
 		w.Run(200 * ms)
 		if lossy {
 			w.ledger.newest = w.AwaitLeader().disk.checkpoint() // A lost log may have been longer.
+		}
+	})
+}
+
+// takeMembersFromServingLog makes the members those of the log that serves, if one does.
+// Otherwise they are those of the longest log, which a recovery may have lost.
+func (w *World) takeMembersFromServingLog() {
+	if leader := w.Leader(); leader != nil && leader.Serving() {
+		w.ledger.newest = leader.disk.checkpoint()
+	}
+}
+
+// A recovery on an old disk loses a long log, and the shorter one removes the only voter that has it.
+// Progress must be demanded of the members that are left. Seed 27044947 of the episodes met that.
+func TestProgressIsDemandedOfTheSurvivingMembers(t *testing.T) {
+	scenario(t, even(3, 1, lenient), func(w *World) {
+		w.cast()
+		w.acceptLosses()
+		removed, forgetful, absent, reader := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2], w.Nodes()[3]
+		old := forgetful.CopyDisk()
+		absent.Crash()
+		reader.Crash()
+		w.Run(2 * time.Second)
+		for range 50 {
+			removed.set("k", w.unique())
+		}
+		removed.RemoveMember(reader).Must()
+		w.Run(time.Second)
+		removed.Crash()
+		forgetful.Crash()
+		w.Run(time.Second) // for what they sent to be gone
+		forgetful.SwapDisk(old)
+		reader.Start()
+		w.recoverFrom(forgetful, absent)
+		absent.RemoveMember(removed).Must()
+		removed.Start()
+		w.Run(time.Second)
+		w.takeMembersFromServingLog()
+		w.demandProgress()
+		if members := w.Members(); !slices.Contains(members, reader) || slices.Contains(members, removed) {
+			w.Failf("wrong answer: progress was demanded of %v", members)
 		}
 	})
 }

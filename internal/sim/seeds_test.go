@@ -118,7 +118,7 @@ var pastFailures = map[string][]uint64{
 	"TestSeedsThatRecoverFromAnyMajority":             {160},
 	"TestSeedsThatRecoverFromAnyMajorityAfterChanges": {1080142},
 	"TestEpisodes/old_disk":                           {103918},
-	"TestEpisodes/old_disk_and_members":               {1802},
+	"TestEpisodes/old_disk_and_members":               {1802, 27044947},
 	"TestOperatorSeeds":                               {80, 162, 1090356},
 }
 
