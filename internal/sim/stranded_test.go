@@ -49,30 +49,32 @@ func TestSeedsThatRecoverFromAnyMajority(t *testing.T) {
 // The same with changes of members. All nodes stop, so that the disks show every set of voters that may still
 // have a say. As few of them start again as leave a majority of each.
 func TestSeedsThatRecoverFromAnyMajorityAfterChanges(t *testing.T) {
-	playRecoverySeeds(t, func(seed uint64, trace io.Writer, messages bool) Result {
-		return Play(recoveryOptions(seed, trace, messages), func(w *World) {
-			w.playOutages(recoveryFaults(w), (*nemesis).outage, (*nemesis).outageDuringChange).traffic.stopped = true
-			w.interruptCommands()
-			left := where(w.Nodes(), func(n *Node) bool { return !n.halted })
-			for _, n := range left {
-				n.Crash()
+	playRecoverySeeds(t, recoverAfterChanges, "forced ballot", "a voter stayed down", "member change in a promised tail")
+}
+
+func recoverAfterChanges(seed uint64, trace io.Writer, messages bool) Result {
+	return Play(recoveryOptions(seed, trace, messages), func(w *World) {
+		w.playOutages(recoveryFaults(w), (*nemesis).outage, (*nemesis).outageDuringChange).traffic.stopped = true
+		w.interruptCommands()
+		left := where(w.Nodes(), func(n *Node) bool { return !n.halted })
+		for _, n := range left {
+			n.Crash()
+		}
+		w.Run(3 * time.Second)
+		for _, lost := range shuffled(w, w.Voters()) {
+			if rest := where(left, func(n *Node) bool { return n != lost }); w.hasEveryMajority(rest) {
+				left = rest
+				w.probes["a voter stayed down"]++
 			}
-			w.Run(3 * time.Second)
-			for _, lost := range shuffled(w, w.Voters()) {
-				if rest := where(left, func(n *Node) bool { return n != lost }); w.hasEveryMajority(rest) {
-					left = rest
-					w.probes["a voter stayed down"]++
-				}
-			}
-			for _, n := range left {
-				n.Start()
-			}
-			w.Run(3 * time.Second)
-			_ = w.recoverWithFile(w.Nodes()).Wait(recoverWithin) // It refuses if they need no help.
-			serves := func(n *Node) bool { return n.Serving() || !slices.Contains(left, n) }
-			w.Await("the majority serves", recoverWithin, func() bool { return all(w.Voters(), serves) })
-		})
-	}, "forced ballot", "a voter stayed down", "member change in a promised tail")
+		}
+		for _, n := range left {
+			n.Start()
+		}
+		w.Run(3 * time.Second)
+		_ = w.recoverWithFile(w.Nodes()).Wait(recoverWithin) // It refuses if they need no help.
+		serves := func(n *Node) bool { return n.Serving() || !slices.Contains(left, n) }
+		w.Await("the majority serves", recoverWithin, func() bool { return all(w.Voters(), serves) })
+	})
 }
 
 // recoverWithFile is PerchRecover with a cluster file that names the given nodes. An operator adds a node to
