@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -47,17 +46,15 @@ func hideConsents(_, _ *Node, m *wire.Message) (bool, time.Duration) {
 // ballot. One of that majority then comes back on an old disk, meets the owner, and gets a new consent.
 // The recovery may lose what the majority wrote, but only in a new era. Seed 27031758 of the episodes met that.
 func TestR14LateConsentBeginsANewEra(t *testing.T) {
-	knownbug.Shows(t, "late-consent-forks-an-era", "one era has two logs", func(t *testing.T) {
-		for _, voters := range []int{3, 5} {
-			for _, s := range []stage{inPhase1, nothingChosen, joinsChosen} {
-				for _, copied := range []string{"before", "during"} {
-					t.Run(fmt.Sprintf("%d_voters/%s/copied_%s", voters, s, copied), func(t *testing.T) {
-						scenario(t, even(voters, 0, replica.Tuning{}), func(w *World) { consentLate(w, s, copied == "during") })
-					})
-				}
+	for _, voters := range []int{3, 5} {
+		for _, s := range []stage{inPhase1, nothingChosen, joinsChosen} {
+			for _, copied := range []string{"before", "during"} {
+				t.Run(fmt.Sprintf("%d_voters/%s/copied_%s", voters, s, copied), func(t *testing.T) {
+					scenario(t, even(voters, 0, replica.Tuning{}), func(w *World) { consentLate(w, s, copied == "during") })
+				})
 			}
 		}
-	})
+	}
 }
 
 func consentLate(w *World, s stage, copyHasPromised bool) {
@@ -130,4 +127,55 @@ func consentLate(w *World, s stage, copyHasPromised bool) {
 	w.Heal()
 	w.awaitServing(nodes...)
 	rest[0].mustHaveKeptItsEra("old")
+}
+
+// With good disks, voters restart in the middle of a recovery. The same command must still finish it.
+func TestR14RecoveryGoesOnAfterItsVotersRestart(t *testing.T) {
+	for _, s := range []stage{inPhase1, nothingChosen} {
+		for _, third := range []string{"stays_down", "returns"} {
+			t.Run(fmt.Sprintf("%s/third_%s", s, third), func(t *testing.T) {
+				scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+					w.cast()
+					owner, pivot, absent := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
+					owner.set("k", "v")
+					absent.Crash()
+					owner.restart()
+					w.Run(2 * time.Second)
+					reached, release := holdAt(s, owner, pivot)
+					command := w.PerchRecover()
+					w.Await("the recovery gets that far", 3*time.Second, reached)
+					pivot.restart()
+					if third == "returns" {
+						absent.Start()
+						w.Run(200 * ms)
+						owner.Recover().Must()
+					}
+					release()
+					if err := command.Wait(8 * time.Second); err != nil {
+						w.Failf("no progress: %v", err)
+					}
+					pivot.get("k")
+					w.nothingWasSetAside()
+				})
+			})
+		}
+	}
+}
+
+// A recovery is held up until its consents have lapsed. It must not then finish by itself.
+func TestR14ElderWhoseConsentHasLapsedDoesNotCount(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		w.cast()
+		owner, pivot := w.Nodes()[0], w.Nodes()[1]
+		w.Nodes()[2].Crash()
+		owner.restart()
+		w.Run(2 * time.Second)
+		feed := starve(pivot)
+		owner.Recover().Must()
+		w.Run(11 * time.Second)
+		feed()
+		w.Run(5 * time.Second)
+		owner.mustRefuse("k")
+		w.PerchRecover().Must()
+	})
 }

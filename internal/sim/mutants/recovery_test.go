@@ -23,6 +23,12 @@ var keepsLeftovers = patch{"replica.Replica.meet", `r.mayGiveUpLeftovers(&own, r
 // onlyVotersConsent goes by what a node itself knows of the membership.
 var onlyVotersConsent = patch{"replica.Replica.Recover", `r.empty() ||`, `r.empty() || !r.isVoter() ||`}
 
+// withoutConsent counts disks that no operator has named.
+var withoutConsent = patch{"replica.Replica.diskCounts", ` | wire.Consents`, ``}
+
+// everyoneIsAnElder lets every node count every consenting disk under a forced ballot.
+var everyoneIsAnElder = patch{"replica.Replica.isElder", `slices.Contains(r.takeover.elders, p.Peer)`, `slices.Contains(r.takeover.elders, p.Peer) || true`}
+
 // forkBesideLosses is a fork in a run that accepts lost writes, and so compares no slots.
 var forkBesideLosses = failure{"fork", `s: (violation|the saved states of|the log forks)`}
 
@@ -42,7 +48,16 @@ var recoveryMutants = []mutant{
 		{"replica.Replica.hasKept", `r.log.Chosen() >= r.lead.Ballot.Kept`, `true`},
 	}},
 	{"R14/named_incarnations", "sim.TestR14OnlyTheNamedIncarnationsCount", wrongAnswer, []patch{
-		{"replica.Replica.diskCounts", ` | wire.Consents`, ``},
+		withoutConsent,
+		everyoneIsAnElder,
+	}},
+	{"R14/an_elder_must_consent", "sim.TestR14ElderWhoseConsentHasLapsedDoesNotCount", wrongAnswer, []patch{withoutConsent}},
+	{"R14/only_elders_choose", "sim.TestR14LateConsentBeginsANewEra", wrongAnswer, []patch{everyoneIsAnElder}},
+	{"R14/latecomer_gets_a_new_attempt", "sim.TestR14RecoveryGoesOnAfterItsVotersRestart/nothing_chosen/third_stays_down", noProgress, []patch{
+		{"replica.Replica.mustGiveWay", `r.hasLatecomer()`, `false`},
+	}},
+	{"R14/latecomers_beside_all_disks", "sim.TestR14RecoveryGoesOnAfterItsVotersRestart/nothing_chosen/third_returns", noProgress, []patch{
+		{"replica.Replica.force", ` && !r.hasLatecomer()`, ``},
 	}},
 	{"R14/attempt_takes_consent", "sim.TestR14FailedRecoveryDrawsNoVoterAway", wrongAnswer, []patch{
 		{"replica.Replica.meet", `r.consents()`, `true`},
