@@ -22,7 +22,8 @@ promise to a higher ballot of the same era.
 
 The owner of a forced ballot notes the incarnations that it knows of as the ballot begins: its *elders*. Only their disks help to choose a slot.
 No other node has that list, so the others count only joined voters, and learn the rest from the owner's reports, as in a restart from disks.
-If a voter that is no elder consents, and no joined majority is heard, the leader starts a new attempt, and so a new era.
+If a voter that is no elder consents, and no joined majority is heard, the leader starts a new attempt, and so a new era. A leader that has been
+removed, or no longer consents, cannot do that, so the others then start one. The first version of the fix lacked this, and stalled in `TestR14RecoveryGoesOnAfterItsOwnerIsRemoved`.
 
 Take a voter that is in a quorum of the forced ballot, and in the joined majority that promised a higher ballot of the era. The incarnation that
 promised ran after the era began, so it is the elder or a later one. The elder accepts nothing after its own promise. A later one counts only for the slots

@@ -179,3 +179,44 @@ func TestR14ElderWhoseConsentHasLapsedDoesNotCount(t *testing.T) {
 		w.PerchRecover().Must()
 	})
 }
+
+// A recovery finds its owner's removal in the log, and another voter then restarts. The
+// owner can no longer start the attempt that would count that voter, so the others must.
+func TestR14RecoveryGoesOnAfterItsOwnerIsRemoved(t *testing.T) {
+	scenario(t, even(4, 0, replica.Tuning{}), func(w *World) {
+		leader, _ := w.cast()
+		owner, pivot, absent := w.Nodes()[0], w.Nodes()[2], w.Nodes()[3]
+		if leader != absent {
+			leader.MoveLeader(absent).Must()
+		}
+		absent.set("k", "v")
+		w.Run(time.Second)
+		removal := absent.Status().Chosen + 1
+		hideVotes := w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
+			r, ok := m.Body.(*wire.Report)
+			return ok && r.Accepted >= removal, 0
+		})
+		absent.RemoveMember(owner)
+		w.Run(50 * ms)
+		absent.Crash()
+		for _, n := range w.Others(absent) {
+			n.restart()
+		}
+		hideVotes()
+		w.Run(2 * time.Second)
+
+		admitJoins := withhold(owner, is[*wire.Submit])
+		command := w.PerchRecover()
+		w.Await("the removal is chosen", 3*time.Second, func() bool { return pivot.Status().Chosen >= removal })
+		if pivot.Status().Lead.Leader.Node != owner.Name {
+			w.Failf("the script has missed its case")
+		}
+		pivot.restart()
+		w.Run(100 * ms)
+		admitJoins()
+		if err := command.Wait(8 * time.Second); err != nil {
+			w.Failf("no progress: %v", err)
+		}
+		pivot.get("k")
+	})
+}

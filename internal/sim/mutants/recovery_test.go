@@ -59,6 +59,9 @@ var recoveryMutants = []mutant{
 	{"R14/latecomers_beside_all_disks", "sim.TestR14RecoveryGoesOnAfterItsVotersRestart/nothing_chosen/third_returns", noProgress, []patch{
 		{"replica.Replica.force", ` && !r.hasLatecomer()`, ``},
 	}},
+	{"R14/removed_owner_is_replaced", "sim.TestR14RecoveryGoesOnAfterItsOwnerIsRemoved", noProgress, []patch{
+		{"replica.Replica.forcedBallotFailed", ` || !r.leaderMayForce()`, ``},
+	}},
 	{"R14/attempt_takes_consent", "sim.TestR14FailedRecoveryDrawsNoVoterAway", wrongAnswer, []patch{
 		{"replica.Replica.meet", `r.consents()`, `true`},
 	}},
