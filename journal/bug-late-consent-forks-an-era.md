@@ -23,12 +23,17 @@ promise to a higher ballot of the same era.
 The owner of a forced ballot notes the incarnations that it knows of as the ballot begins: its *elders*. Only their disks help to choose a slot.
 No other node has that list, so the others count only joined voters, and learn the rest from the owner's reports, as in a restart from disks.
 If a voter that is no elder consents, and no joined majority is heard, the leader starts a new attempt, and so a new era. A leader that has been
-removed, or no longer consents, cannot do that, so the others then start one. The first version of the fix lacked this, and stalled in `TestR14RecoveryGoesOnAfterItsOwnerIsRemoved`.
+removed, or no longer consents, cannot do that, so the others then suspect it. They start an attempt, or a restart if they hear all disks. The first version of the fix stalled in
+`TestR14RecoveryGoesOnAfterItsOwnerIsRemoved`, and the second in `TestR14RestartFollowsARecoveryWhoseOwnerIsRemoved`.
 
 Take a voter that is in a quorum of the forced ballot, and in the joined majority that promised a higher ballot of the era. The incarnation that
 promised ran after the era began, so it is the elder or a later one. The elder accepts nothing after its own promise. A later one counts only for the slots
-after its `Join`. If the forced ballot ordered that `Join`, the elder had ended before it could accept any such slot. If a higher ballot did, the same
+after its `Join`. If the forced ballot ordered that `Join`, the owner counts the elder for no such slot. If a higher ballot did, the same
 argument holds for the slot of the `Join`, and slots are chosen in order.
+
+At first the argument took the elder to have ended by then. A second reading replaced one under its name while it still ran, and one era again had two logs
+(`TestR14ReplacedElderThatStillRunsDoesNotCount`). The argument still assumes that the elder's predecessors had ended, and a
+[replaced process that consents](bug-replaced-voter-still-consents.md) can still fork the log in a new era.
 
 Phase 1 is unchanged. It still hears a later incarnation, since a promise can only add to what the owner finds.
 
@@ -47,5 +52,7 @@ catches the loss of the older guard alone.
 ## What it cost
 
 A voter that starts in the middle of a recovery, and consents, costs another attempt, which begins at least a second after the last. So does a handover under a forced ballot, unless
-a majority joins first. Followers learn what disks have chosen only from the owner. No format or message has changed.
+a majority joins first. A voter that restarts every second or two can therefore hold up a recovery on slow disks until it is stopped. With five voters, 20 ms round trips and syncs of 600 ms,
+one that restarted every second made a simulated recovery take 17 s instead of 8. With syncs of 1.2 s and a restart every 3 s, the command gave up, where it used to take 18 s.
+Followers learn what disks have chosen only from the owner. No format or message has changed.
 A node of 5f1066c still counts disks in the old way, so the fix holds only once every node has it.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -183,40 +184,122 @@ func TestR14ElderWhoseConsentHasLapsedDoesNotCount(t *testing.T) {
 // A recovery finds its owner's removal in the log, and another voter then restarts. The
 // owner can no longer start the attempt that would count that voter, so the others must.
 func TestR14RecoveryGoesOnAfterItsOwnerIsRemoved(t *testing.T) {
-	scenario(t, even(4, 0, replica.Tuning{}), func(w *World) {
-		leader, _ := w.cast()
-		owner, pivot, absent := w.Nodes()[0], w.Nodes()[2], w.Nodes()[3]
-		if leader != absent {
-			leader.MoveLeader(absent).Must()
-		}
-		absent.set("k", "v")
-		w.Run(time.Second)
-		removal := absent.Status().Chosen + 1
-		hideVotes := w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
-			r, ok := m.Body.(*wire.Report)
-			return ok && r.Accepted >= removal, 0
-		})
-		absent.RemoveMember(owner)
-		w.Run(50 * ms)
-		absent.Crash()
-		for _, n := range w.Others(absent) {
-			n.restart()
-		}
-		hideVotes()
-		w.Run(2 * time.Second)
+	scenario(t, even(4, 0, replica.Tuning{}), func(w *World) { removeTheOwner(w, false) })
+}
 
-		admitJoins := withhold(owner, is[*wire.Submit])
-		command := w.PerchRecover()
-		w.Await("the removal is chosen", 3*time.Second, func() bool { return pivot.Status().Chosen >= removal })
-		if pivot.Status().Lead.Leader.Node != owner.Name {
-			w.Failf("the script has missed its case")
-		}
-		pivot.restart()
-		w.Run(100 * ms)
-		admitJoins()
-		if err := command.Wait(8 * time.Second); err != nil {
-			w.Failf("no progress: %v", err)
-		}
-		pivot.get("k")
+// The same, but the absent voter returns. All disks are then heard, so a restart must take over.
+func TestR14RestartFollowsARecoveryWhoseOwnerIsRemoved(t *testing.T) {
+	scenario(t, even(4, 0, replica.Tuning{}), func(w *World) { removeTheOwner(w, true) })
+}
+
+func removeTheOwner(w *World, absentReturns bool) {
+	leader, _ := w.cast()
+	owner, pivot, absent := w.Nodes()[0], w.Nodes()[2], w.Nodes()[3]
+	if leader != absent {
+		leader.MoveLeader(absent).Must()
+	}
+	absent.set("k", "v")
+	w.Run(time.Second)
+	removal := absent.Status().Chosen + 1
+	hideVotes := w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
+		r, ok := m.Body.(*wire.Report)
+		return ok && r.Accepted >= removal, 0
 	})
+	absent.RemoveMember(owner)
+	w.Run(50 * ms)
+	absent.Crash()
+	for _, n := range w.Others(absent) {
+		n.restart()
+	}
+	hideVotes()
+	w.Run(2 * time.Second)
+
+	admitJoins := withhold(owner, is[*wire.Submit])
+	command := w.PerchRecover()
+	w.Await("the removal is chosen", 3*time.Second, func() bool { return pivot.Status().Chosen >= removal })
+	if pivot.Status().Lead.Leader.Node != owner.Name {
+		w.Failf("the script has missed its case")
+	}
+	pivot.restart()
+	if absentReturns {
+		absent.Start()
+	} else {
+		w.Run(100 * ms)
+	}
+	admitJoins()
+	if err := command.Wait(8 * time.Second); err != nil {
+		w.Failf("no progress: %v", err)
+	}
+	pivot.get("k")
+}
+
+// A process that was replaced under its name is like an old disk. It may cost writes, but only in a new era.
+func TestR14ReplacedElderThatStillRunsDoesNotCount(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		w.acceptLosses()
+		replaceAnElder(w)
+	})
+}
+
+// No disk was swapped, so it should cost nothing at all.
+func TestR14ReplacedVoterThatStillConsentsLosesNothing(t *testing.T) {
+	knownbug.MayShow(t, "replaced-voter-still-consents", "the log forks", func(t *testing.T) {
+		scenario(t, even(3, 0, replica.Tuning{}), replaceAnElder)
+	})
+}
+
+// replaceAnElder cuts off an elder before it has joined, and replaces it under its name while it still runs. The
+// replacement and the third voter go on in the era without the owner, which then meets the elder again.
+func replaceAnElder(w *World) {
+	leader, _ := w.cast()
+	owner, elder, third := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
+	if leader != owner {
+		leader.MoveLeader(owner).Must()
+	}
+	owner.set("k", "v")
+	w.Run(time.Second)
+	third.Crash()
+	owner.restart()
+	elder.restart()
+	w.Run(2 * time.Second)
+	w.Intercept(func(from, _ *Node, m *wire.Message) (bool, time.Duration) {
+		submit, ok := m.Body.(*wire.Submit)
+		return ok && from == elder && len(submit.Writes) > 0, 0
+	})
+	reached, _ := holdAt(joinsChosen, owner, elder)
+	owner.Recover().Must()
+	w.Await("the owner joins", 3*time.Second, reached)
+	third.Start()
+	w.Await("the third voter joins", 3*time.Second, func() bool { return third.Status().Flags.Has(wire.HasJoined) })
+
+	split([]*Node{elder}, []*Node{third})
+	toElder := split([]*Node{elder}, []*Node{owner})
+	replacement := elder.replace()
+	split([]*Node{elder}, []*Node{replacement})
+	forced, before := owner.Status().Lead.Ballot, owner.Status().Chosen
+	w.Intercept(func(from, to *Node, _ *wire.Message) (bool, time.Duration) {
+		return to == owner && from != elder && from.Up() && from.Status().Lead.Ballot.Compare(forced) > 0, 0
+	})
+	w.Await("the replacement's Join is chosen", 3*time.Second, func() bool { return owner.Status().Chosen > before })
+	split([]*Node{owner}, []*Node{third, replacement})
+	owner.send("SET", "k", "stranded")
+	w.awaitServing(third, replacement)
+	third.set("k", "acknowledged")
+	if owner.Status().Lead.Ballot != forced {
+		w.Failf("the script has missed its case")
+	}
+
+	chosen := owner.Status().Chosen
+	w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
+		r, ok := m.Body.(*wire.Report)
+		if ok && r.Lead.Ballot == forced && r.Chosen > chosen {
+			w.Failf("wrong answer: one era has two logs")
+		}
+		return false, 0
+	})
+	keepOldAddress(elder, owner)
+	toElder.Mend()
+	w.Run(2 * time.Second)
+	w.filters = nil
+	elder.Crash()
 }

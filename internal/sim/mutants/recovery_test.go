@@ -60,7 +60,10 @@ var recoveryMutants = []mutant{
 		{"replica.Replica.force", ` && !r.hasLatecomer()`, ``},
 	}},
 	{"R14/removed_owner_is_replaced", "sim.TestR14RecoveryGoesOnAfterItsOwnerIsRemoved", noProgress, []patch{
-		{"replica.Replica.forcedBallotFailed", ` || !r.leaderMayForce()`, ``},
+		{"replica.Replica.watchLeader", `!r.leaderMayForce()`, `false`},
+	}},
+	{"R14/replaced_elder_does_not_count", "sim.TestR14ReplacedElderThatStillRunsDoesNotCount", wrongAnswer, []patch{
+		{"replica.Replica.apply", `r.retireElder(e)`, ``},
 	}},
 	{"R14/attempt_takes_consent", "sim.TestR14FailedRecoveryDrawsNoVoterAway", wrongAnswer, []patch{
 		{"replica.Replica.meet", `r.consents()`, `true`},
