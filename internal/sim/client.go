@@ -25,6 +25,8 @@ type Request struct {
 	then  func(*Request)
 	era   wire.Tag // of its node, when that answered
 	ahead *Request // the one before it in its pipeline
+
+	withdrawn bool // If it still lies unread on its connection (see sendCopy), it is never read.
 }
 
 // Path is the way that a request took.

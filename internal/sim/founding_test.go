@@ -2,10 +2,13 @@ package sim
 
 import (
 	"errors"
+	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -326,5 +329,58 @@ func TestInitDoesNotTakeANodeThatARunningClusterCalls(t *testing.T) {
 		w.Restore(emptied.File, "monday").mustFail("running cluster")
 		emptied.File = nil
 		emptied.restart()
+	})
+}
+
+// The voters have restarted and have a leader, but grant no leases yet. The emptied reader hears them all.
+func TestRestoreDoesNotTakeANodeThatAClusterWithoutLeasesCalls(t *testing.T) {
+	knownbug.Shows(t, "restore-beside-a-cluster-without-leases", "the log forks", func(t *testing.T) {
+		scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+			leader, others := w.cast()
+			leader.set("k", "v")
+			w.Run(100 * ms)
+			leader.Backup("monday")
+			leader.set("k", "later")
+			emptied := others[2]
+			emptied.Crash()
+			for _, n := range w.Voters() {
+				n.restart()
+			}
+			w.Run(100 * ms)
+			emptied.Empty()
+			w.Await("there is a leader", recoverWithin, func() bool { return w.Leader() != nil })
+			w.Run(200 * ms)
+			if slices.ContainsFunc(w.nodes, (*Node).Leased) {
+				w.Failf("the script is too late: a node holds a lease")
+			}
+			w.Restore(FileOf([]*Node{emptied}, nil), "monday").mustFail("running cluster")
+		})
+	})
+}
+
+func TestSeedThatRestoresBesideAClusterWithoutLeases(t *testing.T) {
+	knownbug.MayShow(t, "restore-beside-a-cluster-without-leases", "the log forks", func(t *testing.T) {
+		playAll(t, 27051434, 1, func(seed uint64, trace io.Writer) Result { return Operations(seed, trace, false) })
+	})
+}
+
+// The operators' runs demand every acknowledged write of either backup, so none may run after the first.
+func TestOperatorsLetNoUnreadWriteRunAfterABackup(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, _ := w.cast()
+		w.awaitServing(w.nodes...)
+		for unreadFor := 50 * ms; unreadFor < 3*time.Second; unreadFor += 50 * ms {
+			write := &onceWrite{args: []string{"ONCE", w.unique(), "SET", "late", w.unique()}}
+			leader.sendCopy(write, unreadFor)
+		}
+		o := &operations{World: w}
+		o.loseCluster()
+		taken := time.Duration(w.operators.backups["monday"].header.Taken.UnixNano()) - epoch
+		for _, r := range w.requests {
+			if r.OK() && time.Duration(r.Return) > taken {
+				w.Failf("the first backup was taken at %v, before %v", taken, r)
+			}
+		}
+		o.formCluster()
 	})
 }

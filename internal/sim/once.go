@@ -89,7 +89,11 @@ func (n *Node) sendCopy(write *onceWrite, unreadFor time.Duration) *Request {
 	if unreadFor == 0 {
 		p.run(read)
 	} else {
-		p.after(unreadFor, func() { p.run(read) })
+		p.after(unreadFor, func() {
+			if !r.withdrawn {
+				p.run(read)
+			}
+		})
 	}
 	return r
 }

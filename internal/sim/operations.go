@@ -69,6 +69,9 @@ func (o *operations) loseCluster() {
 	t := w.startTraffic()
 	w.Run(w.between(0, time.Second))
 	t.stopped = true
+	for _, r := range w.requests { // A write that ran after a backup would be missing from it.
+		r.withdrawn = true
+	}
 	atRest := func(n *Node) bool { return n.Status().Highest == w.ledger.newest.Slot }
 	for _, path := range []string{"monday", "tuesday"} {
 		pick(w, w.nodes...).Pin(path, wire.Everyone).Must()
