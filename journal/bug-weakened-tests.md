@@ -49,9 +49,9 @@ The test of real processes passed four runs of four on one core, three of them p
 **A test that was wrong.** Seed 27044947 of `TestEpisodes/old_disk_and_members` waited for `c-1` to serve, although the log that survived had removed it. The simulator took the members from the checkpoint with the highest slot,
 and that was of a longer log which a recovery on an old disk had lost. The episodes corrected for that only after they had demanded progress. They now do so before as well, if a leader serves.
 No limit, fault or draw has changed. Progress is now also demanded of a node that only the lost log had removed, such as `a-2` in that seed.
-CI plays the seed, and `TestProgressIsDemandedOfTheSurvivingMembers` is its scenario. Both fail without the correction. The change has had no second reader yet.
+CI plays the seed, and `TestProgressIsDemandedOfTheSurvivingMembers` is its scenario. Both fail without the correction. Somebody else has read the change, and agrees that the test was wrong and is as strict now.
 
 **Another that was wrong.** Seed 27051992 of `TestOperatorSeeds` missed an acknowledged write after a restore. That write lay unread on its connection when the backup was taken, at 3.19 s, and was acknowledged at 3.41 s,
 so the backup did not have to hold it. The test demands every acknowledged write of either backup, and assumed that none runs once the clients have stopped and the nodes are idle. A write that is still unread when the clients stop is now never read.
 No check has changed, and draws move only in a run in which such a write was read before the old cluster was destroyed. CI plays the seed, and `TestOperatorsLetNoUnreadWriteRunAfterABackup` is its scenario.
-Both fail without the correction. The change has had no second reader yet.
+Both fail without the correction. Somebody else has read the change, and agrees that the test was wrong and is as strict now.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -49,11 +50,23 @@ func (r *Replica) mayFound() error {
 		return errors.New("this node already belongs to a cluster")
 	}
 	for _, p := range r.peers {
-		if !p.silent && p.is(wire.Leased) {
+		if !p.silent && (p.is(wire.Leased) || r.awake < p.busyUntil) {
 			return fmt.Errorf("this node is called by %s, of a running cluster with the same name: stop that cluster, or give this node its file so that it rejoins", p.Node)
 		}
 	}
 	return nil
+}
+
+// choosingMemory outlasts the wait for a restarted cluster's first leases.
+const choosingMemory = 3 * time.Second
+
+// noteChoosing remembers that a peer's cluster runs, since it has chosen more than at its last report. That takes a
+// majority, as a lease does, but comes a second sooner after a restart. A founder's backup does not count: it has had no ballot.
+func (r *Replica) noteChoosing(from *peer, next *wire.Report) {
+	hadBallot := from.report.Lead.Ballot != wire.Ballot{}
+	if hadBallot && next.Chosen > from.report.Chosen {
+		from.busyUntil = r.awake + choosingMemory
+	}
 }
 
 // inFile reports whether this node's cluster file names a peer.

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -332,35 +331,44 @@ func TestInitDoesNotTakeANodeThatARunningClusterCalls(t *testing.T) {
 	})
 }
 
+// restartBesideAnEmptiedReader takes the backup "monday", and restarts all the voters.
+func restartBesideAnEmptiedReader(w *World) (emptied *Node) {
+	leader, others := w.cast()
+	leader.set("k", "v")
+	w.Run(100 * ms)
+	leader.Backup("monday")
+	leader.set("k", "later")
+	emptied = others[2]
+	emptied.Crash()
+	for _, n := range w.Voters() {
+		n.restart()
+	}
+	w.Run(100 * ms)
+	emptied.Empty()
+	return emptied
+}
+
 // The voters have restarted and have a leader, but grant no leases yet. The emptied reader hears them all.
 func TestRestoreDoesNotTakeANodeThatAClusterWithoutLeasesCalls(t *testing.T) {
-	knownbug.Shows(t, "restore-beside-a-cluster-without-leases", "the log forks", func(t *testing.T) {
-		scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
-			leader, others := w.cast()
-			leader.set("k", "v")
-			w.Run(100 * ms)
-			leader.Backup("monday")
-			leader.set("k", "later")
-			emptied := others[2]
-			emptied.Crash()
-			for _, n := range w.Voters() {
-				n.restart()
-			}
-			w.Run(100 * ms)
-			emptied.Empty()
-			w.Await("there is a leader", recoverWithin, func() bool { return w.Leader() != nil })
-			w.Run(200 * ms)
-			if slices.ContainsFunc(w.nodes, (*Node).Leased) {
-				w.Failf("the script is too late: a node holds a lease")
-			}
-			w.Restore(FileOf([]*Node{emptied}, nil), "monday").mustFail("running cluster")
-		})
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		emptied := restartBesideAnEmptiedReader(w)
+		w.Await("there is a leader", recoverWithin, func() bool { return w.Leader() != nil })
+		w.Run(200 * ms)
+		if slices.ContainsFunc(w.nodes, (*Node).Leased) {
+			w.Failf("the script is too late: a node holds a lease")
+		}
+		w.Restore(FileOf([]*Node{emptied}, nil), "monday").mustFail("running cluster")
 	})
 }
 
-func TestSeedThatRestoresBesideAClusterWithoutLeases(t *testing.T) {
-	knownbug.MayShow(t, "restore-beside-a-cluster-without-leases", "the log forks", func(t *testing.T) {
-		playAll(t, 27051434, 1, func(seed uint64, trace io.Writer) Result { return Operations(seed, trace, false) })
+// The restore comes before the restarted voters have chosen anything.
+func TestRestoreDoesNotTakeANodeThatARestartingClusterCalls(t *testing.T) {
+	knownbug.Shows(t, "restore-beside-a-cluster-without-leases", "the log forks", func(t *testing.T) {
+		scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+			emptied := restartBesideAnEmptiedReader(w)
+			w.Run(200 * ms)
+			w.Restore(FileOf([]*Node{emptied}, nil), "monday").mustFail("running cluster")
+		})
 	})
 }
 

@@ -24,6 +24,9 @@ var founding = []mutant{
 	{"founding/not_from_a_running_cluster", "sim.TestInitDoesNotTakeANodeThatARunningClusterCalls", fork, []patch{
 		{"replica.Replica.mayFound", `p.is(wire.Leased)`, `false`},
 	}},
+	{"founding/not_from_a_cluster_without_leases", "sim.TestRestoreDoesNotTakeANodeThatAClusterWithoutLeasesCalls", fork, []patch{
+		{"replica.Replica.mayFound", ` || r.awake < p.busyUntil`, ``},
+	}},
 	{"founding/on_disk", "sim.TestAClusterWaitsUntilItsFoundersHaveSavedIt", timing, []patch{
 		{"replica.Replica.diskFlags", ` && !r.disk.founding`, ``},
 	}},
