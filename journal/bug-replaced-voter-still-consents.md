@@ -17,6 +17,8 @@ The old process knows nothing of what its replacement has accepted, so it is as 
 The fork used to be within one era. The owner now [stops counting the old process](bug-late-consent-forks-an-era.md) under the ballot that chose
 the replacement's `Join`. But it then starts a new attempt, which counts it. So the fork remains, in a new era, as after a recovery on an old disk.
 
+Two relatives are suspected, and not shown, of forking within one era. The replacement may have joined before the ballot began, or the owner may pass its `Join` by a snapshot.
+
 Nothing else was tried. Stop the old process before running `perch recover`, or give the new machine a new name.
 
 ## Which test shows it

@@ -37,4 +37,4 @@ To avoid it, stop the old cluster before you restore, and do not run either comm
 
 ## What it cost
 
-An `init` or a `restore` may be refused for up to 3 s after the old cluster has lost its majority, and must then be repeated.
+An `init` or a `restore` may be refused for 3 s after the old cluster has lost its majority, or after a leftover node has caught up from another. It must then be repeated.

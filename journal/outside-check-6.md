@@ -80,3 +80,13 @@ In W1 and W3 there were more ballots than pauses, as [the open bug on lost packe
 | a1e4063 | It excuses one case more: a null `EXEC` whose witness lost its reply and is not in the log. No client can tell that from a refusal. With the look at the log taken out, `TestEveryCheckCanFail` fails. |
 
 C has new flags for the runs above: `-chronyd`, `-old`, `-mixed`, `-narrow`, `-sick` and `-calm`. It now also fails if an audit reports a difference. None of its checks was eased.
+
+## New seeds, afterwards
+
+The simulator's searches were run on new seeds while the last mends arrived. The fixes that they led to have not been checked from outside.
+
+| commit | first seed | passed | failed |
+|---|---|---|---|
+| d435cbd | 27030001 | 3,000 each of `TestSeeds`, `TestMinoritySeeds` and `TestProgressWhileFaultsLast`; 2,000 each of `TestRecoverySeeds` and `TestLossyRecoverySeeds`; 1,000 `TestSeedsAfterALossyRecovery` | one of 2,000 `TestEpisodes`: [a fork](bug-late-consent-forks-an-era.md) |
+| a5cb3f8 | 27040001 | 5,000 each of `TestRecoverySeeds` and `TestLossyRecoverySeeds`; 3,000 each of `TestSeedsAfterALossyRecovery` and `TestSeedsThatRecoverAChangeOfVoters`; 2,000 `TestSeedsThatSalvageAfterALossyRecovery` | one of 5,000 `TestEpisodes`: [a wrong test](bug-weakened-tests.md). One of 3,000 `TestSeedsThatRecoverFromAnyMajorityAfterChanges`: [a stranded recovery](bug-removed-voter-strands-a-recovery.md) |
+| with the first fix of that fork | 27050001 | 10,000 `TestMinoritySeeds`; 3,000 each of `TestEpisodes`, `TestRecoverySeeds`, `TestLossyRecoverySeeds` and the two searches of recoveries after changes; 2,000 each of `TestTwinSeeds` and the two after a lossy recovery | two of 2,000 `TestOperatorSeeds`: [a second cluster](bug-restore-beside-a-cluster-without-leases.md), and a wrong test |
