@@ -1,18 +1,43 @@
 # A backup that has just turned slow still takes over
 
-Status: open.
+Status: partly fixed.
 
-**How it showed.** In run T1 of [the sixth check from outside](outside-check-6.md), the links of one voter of five became 400 ms slower each way, and the leader paused about half a second later.
-Writes resumed at the three healthy voters after 1,170, 1,196 and 2,151 ms. Promise 5 allows 1 s.
+## How it showed
+In run T1 of [the sixth check from outside](outside-check-6.md), the links of one voter of five became 400 ms slower each way, and the leader paused about half a second later.
+Writes resumed at the three healthy voters after 1,170, 1,196 and 2,151 ms. Promise 5 allows 1 s. No answer was wrong.
+In the simulator they took up to 2.1 s on `kestrel` and 2.4 s on `wide`, if the pause came 200 to 400 ms after the change. 5f1066c does the same.
 
-**The cause, as far as the nodes' logs show it.** The slow voter was the next leader. Every other voter had just found it silent, and was no longer renewing its lease.
-The healthy voters followed its ballot all the same, 0.2 s after the pause. They replaced it only a second later, when their probes were overdue.
-`backupHasStopped` passes over a backup only while it is silent, and we think that its first late messages had ended that.
+## The cause
+The slow voter was the first backup. It fell silent while its messages were on their longer way, and every other voter stopped renewing its lease.
+Then it was heard again. Its answers were not yet 500 ms older than a majority's, and the leader had paused before it could rank it lower.
+So the healthy voters followed its ballot, and had to replace it too.
 
-**When it happens.** In the simulator we slowed the first backup at 13 times, from 0 to 3 s before the pause, with one trial each.
-With 200 or 300 ms between the two, writes resumed after 2.1 s on `kestrel`, and after 2.4 and 1.6 s on `wide`. The other trials took at most 816 ms.
-5f1066c does the same, so the bug is not new. It is a relative of [the backup that stops as it takes over](bug-takeover-with-a-second-sick-voter.md). No answer was wrong.
+## The fix
+A voter passes over a backup that it has barred, if that backup's answers are also 100 ms more overdue than a majority's (`hasTurnedSlow`).
+Neither holds in an ordinary takeover. The rule only chooses whose ballot to promise to, and any choice is safe. It changes no quorum, lease or format.
+A voter never passes over itself by this rule, and it stops applying once the longer round trip has been measured.
 
-**The test.** `TestLeaderPausesJustAfterItsBackupTurnedSlow` in `internal/sim` is expected to fail. It does so in four seeds of six.
+`TestLeaderPausesJustAfterItsBackupTurnedSlow` in `internal/sim` failed before, in four seeds of six. `TestABackupThatOnlySeemsSlowKeepsItsTurn` shows that one sign alone is not enough.
+Each of the three conditions has a mutant. The fix has not been run on real processes.
 
-**No fix was tried.** Voters might pass over a backup whose lease they have just stopped renewing. That changes who leads after every cut, so it needs the long searches and a second reading.
+We paused the leader at 16 times, from 0 to 2 s after the change, with one simulated trial each. These are the longest waits for writes to resume, in ms.
+
+| slower each way by | `kestrel`, before | after | `wide`, before | after |
+|---|---|---|---|---|
+| 150 ms | 922 | 922 | 1,058 | 1,055 |
+| 250 ms | 1,821 | 1,077 | 1,380 | 1,210 |
+| 400 ms | 2,126 | 700 | 2,447 | 782 |
+| 800 ms | 685 | 685 | 781 | 781 |
+
+## The cost
+With no second fault, 48 trials on four layouts took the same time as before, to the millisecond.
+If the backup comes back from a cut or a pause of about 400 ms just as the leader is missed, the rule can pass over a healthy backup.
+Of 96 such trials, six were slower, by at most 173 ms, and four were quicker. None of the six took over 883 ms.
+
+## What is still open
+A backup that is only 150 ms slower may not be barred in time, so it takes over, and on `wide` that takes just over 1 s.
+`TestFarLeaderPausesJustAfterItsBackupTurnedALittleSlow` shows it, and is expected to fail.
+
+The two figures for 250 ms are from the pause at 2 s, and are as they were before. In the trial on `kestrel`, another voter took over, but the slow one had just won its lease back as a distant holder.
+
+**Tried, and taken out.** Passing over every backup whose answers are overdue, barred or not, still left 1,017 ms on `wide`. It also let one voter's lost answers take the turn from a healthy backup.

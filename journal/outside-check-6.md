@@ -10,7 +10,7 @@ No run showed a fork, a stale read or a write that applied twice. Writes were lo
 
 | promise | what was seen | state |
 |---|---|---|
-| P49 | In T1 the next leader turned slow just before the leader paused, and still took over. Writes resumed after up to 2,151 ms. | [Newly found, reduced, and open](bug-slow-backup-takes-over.md). |
+| P49 | In T1 the next leader turned slow just before the leader paused, and still took over. Writes resumed after up to 2,151 ms. | [Newly found, reduced, and since partly fixed](bug-slow-backup-takes-over.md). |
 | P49 | In N4, on narrow links, a reader had no write answered in a pause of 2.5 s. It had lost its lease for lagging before the pause. | We take it for [the open bug on full links](bug-one-pause-stops-writes-for-minutes.md), but did not reduce it. |
 | P54 | In N1 the cluster changed leaders without end, and its nodes were never all ready. | The links carried 100 kB a second, and the load needs up to 134 (N3). It did the same with no fault (N2). Its answers were right. |
 | P76 | In A1 the row `every-subscriber` failed up to 9% of some of the victim's requests. | This is [an open bug](bug-handover-fails-plain-clients.md). |

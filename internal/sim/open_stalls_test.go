@@ -83,15 +83,15 @@ func TestBackupPausesAsItTakesOverFarAway(t *testing.T) {
 	})
 }
 
-// The backup falls silent while its messages are on their longer way, and is heard again just as the leader is missed.
-func TestLeaderPausesJustAfterItsBackupTurnedSlow(t *testing.T) {
+// The backup is not late enough to be barred in time, so it takes over, and every trip of that is longer.
+func TestFarLeaderPausesJustAfterItsBackupTurnedALittleSlow(t *testing.T) {
 	knownbug.Shows(t, "slow-backup-takes-over", "too slow: resume", func(t *testing.T) {
-		playAll(t, 1, 6, func(seed uint64, trace io.Writer) Result {
-			return Play(Options{Geography: "kestrel", Seed: seed, Trace: trace}, func(w *World) {
+		playAll(t, 1, 3, func(seed uint64, trace io.Writer) Result {
+			return Play(Options{Geography: "wide", Seed: seed, Trace: trace}, func(w *World) {
 				c := newTrial(w, 0)
 				backup := c.backup(0)
-				backup.Links().Slow(400 * ms) // each way
-				c.Run(100*ms + time.Duration(seed)*50*ms)
+				backup.Links().Slow(150 * ms) // each way
+				c.Run(time.Duration(seed) * 50 * ms)
 				c.mark()
 				c.leader.Pause()
 				c.mustResume(c.leader, backup)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -74,6 +75,53 @@ func TestAVoterThatIsSecondsLateGetsNoTurn(t *testing.T) {
 				c.mark()
 				c.leader.Pause()
 				c.mustResume(c.leader, late)
+				return Figures{}
+			})
+		})
+	}
+}
+
+// The backup falls silent while its messages are on their longer way, and is heard again just as the leader is missed.
+func TestLeaderPausesJustAfterItsBackupTurnedSlow(t *testing.T) {
+	playAll(t, 1, 6, func(seed uint64, trace io.Writer) Result {
+		return Play(Options{Geography: "kestrel", Seed: seed, Trace: trace}, func(w *World) {
+			c := newTrial(w, 0)
+			backup := c.backup(0)
+			backup.Links().Slow(400 * ms) // each way
+			c.Run(100*ms + time.Duration(seed)*50*ms)
+			c.mark()
+			c.leader.Pause()
+			c.mustResume(c.leader, backup)
+		})
+	})
+}
+
+// Voters would split their promises if each passed over a backup on one sign of slowness alone.
+func TestABackupThatOnlySeemsSlowKeepsItsTurn(t *testing.T) {
+	for name, trouble := range map[string]func(c *trial, backup *Node){
+		"barred_but_prompt": func(c *trial, backup *Node) {
+			backup.Pause()
+			c.Run(time.Second)
+			backup.Wake()
+		},
+		"late_but_admitted": func(c *trial, backup *Node) {
+			voter := c.Others(c.leader, backup)[0]
+			c.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
+				return from == backup && to == voter && is[*wire.Grant](m), 0
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runTrials(t, Options{Geography: "kestrel"}, func(c *trial) Figures {
+				backup := c.backup(0)
+				healthy := c.Others(c.leader, backup)
+				c.rankAs(c.Voters(), append([]*Node{backup}, healthy...)...)
+				trouble(c, backup)
+				c.leader.Pause()
+				if next := c.awaitNewLeader(c.leader); next != backup {
+					c.Failf("too slow: %s was passed over for %s", backup, next)
+				}
+				c.load.Stop()
 				return Figures{}
 			})
 		})

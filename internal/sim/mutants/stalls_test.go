@@ -99,7 +99,7 @@ func init() {
 			{"replica.Replica.onGrant", `g.Sent >= r.life.wokeAt`, `true`},
 		}},
 		{"stalls/own_pause_is_no_general_delay", "sim.TestAWokenVoterSuspectsAStoppedLeaderPromptly", timing, []patch{
-			{"replica.Replica.generalDelay", `max(p.answered, r.life.wokeAt)`, `p.answered`},
+			{"replica.Replica.answerDelay", `max(voter.answered, r.life.wokeAt)`, `voter.answered`},
 		}},
 		{"stalls/deaf_leader_is_no_feed", "sim.TestReadersLeaveADeafLeader", stall, []patch{
 			{"replica.Replica.current", `r.hearsVoters()`, `true`},
@@ -127,6 +127,15 @@ func init() {
 		}},
 		{"stalls/late_voter_gets_no_turn", "sim.TestAVoterThatIsSecondsLateGetsNoTurn", timing, []patch{
 			{"replica.Replica.wantedLeader", `r.answersLate(p)`, `false`},
+		}},
+		{"stalls/slow_backup_is_passed", "sim.TestLeaderPausesJustAfterItsBackupTurnedSlow", timing, []patch{
+			{"replica.Replica.wantedLeader", `r.hasTurnedSlow(p)`, `false`},
+		}},
+		{"stalls/prompt_backup_keeps_its_turn", "sim.TestABackupThatOnlySeemsSlowKeepsItsTurn/barred_but_prompt", timing, []patch{
+			{"replica.Replica.hasTurnedSlow", `r.answerDelay(voter) > r.generalDelay()+basePatience`, `voter != r.self`},
+		}},
+		{"stalls/admitted_backup_keeps_its_turn", "sim.TestABackupThatOnlySeemsSlowKeepsItsTurn/late_but_admitted", timing, []patch{
+			{"replica.Replica.hasTurnedSlow", `!voter.standing.Admitted()`, `true`},
 		}},
 		{"stalls/failed_backups_come_last", "sim.TestTwoRankingsDoNotKeepTheLeadBetweenSickVoters", stall, []patch{
 			{"replica.Replica.candidates", `r.takeover.failed`, `r.takeover.failed[:0]`},
