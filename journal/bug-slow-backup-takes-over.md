@@ -34,6 +34,12 @@ With no second fault, 48 trials on four layouts took the same time as before, to
 If the backup comes back from a cut or a pause of about 400 ms just as the leader is missed, the rule can pass over a healthy backup.
 Of 96 such trials, six were slower, by at most 173 ms, and four were quicker. None of the six took over 883 ms.
 
+A second reading compared about 6,000 simulated trials with and without the rule, on three and five voters, and found no duel and no new lasting stall.
+Lost packets can give both signs, so the rule changed a voter's choice in one such takeover of nine. That helps as often as it hurts.
+Of 2,054 takeovers with 0.3% or 1% of packets lost, 23 passed 1 s only with the rule, and 21 only without it. The worst of the 23 went from 968 to 1,881 ms, with voters 300 ms apart.
+At that distance, one takeover just after the backup had woken from a pause went from 885 to 1,035 ms. It was the only new miss in 1,419 trials in which the backup had been paused or cut off.
+If only one of the backup's links turned slow, voters can disagree. Of 142 such trials, two passed 1 s only with the rule, and 16 only without it.
+
 ## What is still open
 A backup that is only 150 ms slower may not be barred in time, so it takes over, and on `wide` that takes just over 1 s.
 `TestFarLeaderPausesJustAfterItsBackupTurnedALittleSlow` shows it, and is expected to fail.
