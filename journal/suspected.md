@@ -41,8 +41,8 @@ They stop at 65,536, which takes over four hours. With a build that got there in
 A reading of the everyday path of a write found no fault. With it came four runs on real processes, with 1.7 million checked writes and about 150 faults, on a starved machine.
 After some of those faults it took 15 to 38 s until every node took writes again. The logs that we read show stalled disks, but we did not rule out another cause.
 
-Some refusals are worded badly, and we have not changed them. During an ordinary restart, a node may briefly point to `perch recover`, or say that "only 3 of 3 voters are running and caught up".
-A scan that waits too long for the disk gets `NOLEASE context deadline exceeded`, and an interrupted import says "context canceled". Errors of `perch backup folder` name a scratch folder that is gone by then.
+Two messages may mislead, and we have not changed them. During an ordinary restart, a node points to `perch recover` until it has heard the last voter, since it cannot know that this one will come.
+Errors of `perch backup folder` name a scratch folder that is gone by then. [Three others are mended](bug-unclear-refusals.md).
 
 ## The whole of TestAbuse
 

@@ -20,9 +20,18 @@ func main() {
 	// The first signal asks for an orderly stop; a second one ends the process.
 	context.AfterFunc(ctx, stop)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "perch:", strings.TrimPrefix(err.Error(), "perch: ")) // The client's errors begin so too.
+		fmt.Fprintln(os.Stderr, complaint(ctx, err))
 		os.Exit(1)
 	}
+}
+
+// complaint is the last line of a command that has failed. ctx has ended if a signal came.
+func complaint(ctx context.Context, err error) string {
+	text := strings.TrimPrefix(err.Error(), "perch: ") // The client's errors begin so too.
+	if ctx.Err() != nil {
+		text = strings.ReplaceAll(text, context.Canceled.Error(), "interrupted")
+	}
+	return "perch: " + text
 }
 
 func newRootCommand() *cobra.Command {

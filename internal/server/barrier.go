@@ -24,7 +24,10 @@ const (
 	goroutineSize = 8 << 10
 )
 
-var errGaveWay = errors.New("the read was given up, since a write behind it on its connection had to be answered")
+var (
+	errGaveWay  = errors.New("the read was given up, since a write behind it on its connection had to be answered")
+	errNotSaved = errors.New("this node's disk is too far behind for a scan or a read of the log; try again, or ask another node")
+)
 
 // A barrierRead is an untagged read of this kind while it runs. A connection has one at most.
 // Replies keep their order, so it has only as long as the first write behind it.
@@ -82,9 +85,13 @@ func (p *pending) passBarrier() ([]byte, error) {
 }
 
 func (p *pending) awaitSaved(slot wire.Slot) error {
-	ctx, cancel := context.WithTimeout(p.wanted, saveTimeout)
+	ctx, cancel := context.WithTimeoutCause(p.wanted, saveTimeout, errNotSaved)
 	defer cancel()
-	return p.conn.server.options.Backend.WaitSaved(ctx, slot)
+	err := p.conn.server.options.Backend.WaitSaved(ctx, slot)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
 }
 
 // awaitStream returns no reply if the query is ready to give its pages.

@@ -49,6 +49,8 @@ type node struct {
 	inDoubt atomic.Bool
 	calls   chan call
 
+	savesNothing atomic.Bool
+
 	mu   sync.Mutex
 	slot wire.Slot
 }
@@ -170,7 +172,11 @@ func (n *node) Read(command []byte, done replica.Done) {
 }
 
 // WaitSaved waits for carryOut, which tells of an entry before it has saved it.
-func (n *node) WaitSaved(context.Context, wire.Slot) error {
+func (n *node) WaitSaved(ctx context.Context, _ wire.Slot) error {
+	if n.savesNothing.Load() {
+		<-ctx.Done()
+		return ctx.Err()
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return nil

@@ -183,3 +183,17 @@ func TestEveryWriteOfALongPipelineIsAnsweredAsPromisedByASlowCluster(t *testing.
 		})
 	})
 }
+
+func TestAReadThatWaitsTooLongForTheDiskSaysSo(t *testing.T) {
+	for _, read := range []string{"SCAN 0", "DBSIZE", "XRANGE perch:log - +"} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newNode(t, Options{})
+			defer n.followTime()()
+			n.gate.Open(time.Hour, roster.Keys{{}})
+			n.savesNothing.Store(true)
+			if reply := n.dialPipe().exchange(1, 0, packet(read))[0]; !strings.HasPrefix(reply, "-NOLEASE this node's disk is too far behind") {
+				t.Errorf("%s got %q", read, reply)
+			}
+		})
+	}
+}
