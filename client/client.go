@@ -33,7 +33,9 @@ type Options struct {
 
 	// Username is "default" if only a Password is given.
 	Username, Password string
-	// TLS needs RootCAs, with the cluster's ca.crt in them.
+	// TLS needs RootCAs, with the cluster's ca.crt in them. It is off because a cluster has no TLS unless its file has
+	// certs; set it if it does. It gains privacy, and costs a node 6 or 7 µs of CPU a packet (journal/security.md).
+	// The cost to the client was not measured.
 	TLS *tls.Config
 
 	// ConnsPerNode is the number of connections to each node; 1 by default.
@@ -47,15 +49,23 @@ type Options struct {
 	// trip, before its commands are also sent to another; 20 ms by default.
 	HedgeAfter time.Duration
 
-	// DisableRetries hands the first failure of a command to the caller.
+	// DisableRetries hands the first failure of a command to the caller, and so sooner (not measured). It is off
+	// because a retry hides a node's failure. Set it to retry in your own way, or to measure the server alone. No
+	// journal entry covers the option; journal/once.md says why retries are safe.
 	DisableRetries bool
-	// DisableHedging leaves commands waiting at a node that has gone silent or
-	// lost its lease.
+	// DisableHedging leaves commands waiting at a node that has gone silent or lost its lease, which saves their
+	// second copies (not measured). It is off because hedging ends that wait: with its node cut off, the slowest of 16
+	// clients' writes took 470 ms (one run; journal/client-hedging.md). Set it to measure the server alone.
 	DisableHedging bool
-	// DisableFallback never uses a node of another region.
+	// DisableFallback never uses a node of another region, so no command pays for that trip (not measured). It is off
+	// because commands then fail while the region's nodes are down. Set it if you prefer a failure to a far answer. No
+	// journal entry covers the option.
 	DisableFallback bool
-	// DisableOnce sends writes without a ONCE token. A write is then never
-	// hedged, and is retried only when it certainly had no effect.
+	// DisableOnce sends writes without a ONCE token. A write is then never hedged, and is retried only when it
+	// certainly had no effect, which is why this is off. It saves nodes keeping each token for 150 s. At 100,000
+	// writes a second, write p99 was 292 ms in one run without tokens, and 302 / 294 / 292 in void runs with them
+	// (journal/write-path.md). Set it if you can handle a write whose outcome is unknown, and nodes are short of
+	// memory for tokens.
 	DisableOnce bool
 }
 

@@ -61,6 +61,7 @@ func run(ctx context.Context) (err error) {
 	cores := flag.String("cores", "0 0-3", "the sets of cores on which to measure a server's peak")
 	only := flag.String("systems", "perch etcd redis", "the systems to run")
 	out := flag.String("out", "charts", "the `folder` for results.json and the charts")
+	// Output only: pass it after a change to the charts, to save a run (not measured). No journal entry covers it.
 	redraw := flag.Bool("redraw", false, "run nothing, and draw the results.json that is there")
 	flag.Parse()
 	if *redraw {

@@ -14,6 +14,8 @@ import (
 	"github.com/perchdb/perch/internal/lab/tool"
 )
 
+// -long searches scopes of up to 22,451,954 states. It is off because that takes eight minutes and several GB
+// (spec/README.md). Pass it after a change to a model or to a rule that one checks. See journal/formal-model.md.
 var long = flag.Bool("long", false, "also search the large scopes, which takes minutes and up to 8 GB")
 
 // scope bounds a search. Within it, the search is exhaustive.

@@ -20,6 +20,7 @@ is as of one released position, and has every write acknowledged before it began
 		Args:    cobra.ExactArgs(1),
 	}
 	cmd.Flags().StringVar(&opts.Node, "node", "", "the `name` of the node to copy (default: a voter that does not lead)")
+	// For when to use it, see admin.BackupOptions.Salvage.
 	cmd.Flags().BoolVar(&opts.Salvage, "salvage", false, "copy the voter or reader that has the most, although it reaches no majority; the latest writes may be missing")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("node", completeNode))
 	cmd.AddCommand(newBackupFolderCommand(), &cobra.Command{

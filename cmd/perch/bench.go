@@ -70,6 +70,7 @@ func (b *benchFlags) declare(cmd *cobra.Command) {
 	f.Float64Var(&b.load.Writes, "writes", 0, "writes a second, in all regions together (default: one to 80 reads)")
 	f.StringVar(&b.load.RegionalPrefix, "regional-prefix", "match:REGION:", "in regional, the `pattern` of each region's own prefix")
 	f.Float64Var(&b.load.RegionalReads, "regional-reads", 0.1, "in regional, the `share` of a region's reads that go to that prefix")
+	// bench.Options says when to use --mixed-pipelines, --hot-regions, --skew, --skip-load and --regions.
 	f.Float64Var(&b.load.MixedPipelines, "mixed-pipelines", 0, "in regional, how often in a second another client in each region pipelines a write to a global key and one to a regional key")
 	f.StringSliceVar(&b.load.HotRegions, "hot-regions", nil, "in hot, add a second range of hot keys, ent:near:, which only these `regions` read")
 	f.StringVar(&b.load.Skew, "skew", "", "the `region` that brings 60% of the reads")
@@ -77,14 +78,18 @@ func (b *benchFlags) declare(cmd *cobra.Command) {
 	f.DurationVar(&b.load.WarmUp, "warm-up", 5*time.Second, "how long the load runs before that")
 	f.Uint64Var(&b.load.Seed, "seed", 0, "repeat the requests of an earlier run (default: a new one)")
 	f.BoolVar(&b.load.SkipLoad, "skip-load", false, "use the keys that an earlier run loaded")
+	// --load-only lets several generators share one loading, by --skip-load. It is off because it measures nothing.
+	// Pass it once before such runs, as in journal/full-load.md. For the time saved, see bench.Options.SkipLoad.
 	f.BoolVar(&b.loadOnly, "load-only", false, "load the keys and stop")
 	f.DurationVar(&b.load.LoadQueue, "load-queue", bulk.DefaultQueue, "how long loading may make writes wait; more is faster, and may cost a node its lease")
 	f.StringSliceVar(&b.load.Regions, "regions", nil, "drive only these `regions`, while other generators drive the rest")
+	// Output only: off for people, on for scripts. Nothing was measured, and no journal entry covers it.
 	f.BoolVar(&b.json, "json", false, "print JSON, and the last line to standard error")
 	f.DurationVar(&b.load.MaxLateness, "max-lateness", 0, "the generator's own p99 delay that voids a run (default 1ms; 10ms with --fault)")
 
 	f.StringVar(&b.config, "config", "", "the cluster `file` of a running cluster")
 	f.StringVar(&b.geography, "geography", "kestrel", "kestrel, wide, far, local or a TOML `file`; with --config, it only gives the floors")
+	// devcluster.Options says when to use --readers, --clocks and --clock-daemon.
 	f.IntVar(&b.dev.ReadersPerRegion, "readers", 0, "readers in each region, besides its voter")
 	f.DurationVar(&b.dev.MaxClockOffset, "max-clock-offset", 50*time.Millisecond, "the cluster file's promise about clocks (0: none)")
 	f.StringSliceVar(&b.dev.Clocks, "clocks", nil, clocksUsage)
@@ -92,12 +97,18 @@ func (b *benchFlags) declare(cmd *cobra.Command) {
 	f.StringVar(&b.dev.Dir, "dir", "", "keep the cluster's data and logs in this `folder` (default: a temporary one)")
 	f.StringArrayVar(&b.dev.ServeArgs, "serve-arg", nil, "an `argument` for each node's perch serve; may be repeated")
 
+	// --fault measures how long writes stall, and gains no speed. It is off so that a plain run measures a healthy
+	// cluster. Pass it after a change to takeovers or leases, and compare with journal/fault-runs.md.
 	f.StringVar(&b.fault, "fault", "", "run trials of `KIND[:TARGET][:DURATION]`; kinds: "+strings.Join(bench.FaultKinds(), ", "))
 	f.IntVar(&b.trials.Count, "trials", 5, "how often to inject the fault")
 	f.DurationVar(&b.trials.Calm, "calm", 3*time.Second, "how long the cluster must be undisturbed between trials")
 
 	f.IntVar(&b.load.Client.ConnsPerNode, "connections", 0, "connections to each node for reads (default: 1 if tagged, 4 if in-order or shared; a pool has 80 for 20,000 reads a second)")
 	f.DurationVar(&b.load.Client.Timeout, "timeout", 5*time.Second, "when a request counts as failed")
+	// --once shows what tokens cost, and --resilient what an application sees in a fault. Both are off so that the
+	// figures are the server's own (docs/benchmarking.md). Pass them to predict what the Go client gets.
+	// journal/write-path.md has runs with --once, and journal/full-load.md with --resilient; the gain of --resilient
+	// over a plain run was not measured.
 	f.BoolVar(&b.once, "once", false, "send writes under ONCE")
 	f.BoolVar(&b.resilient, "resilient", false, "retry, hedge and use other regions, as the Go client does by default")
 }

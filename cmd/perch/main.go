@@ -45,6 +45,9 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see %s --help", err, cmd.CommandPath())
 	})
+	// --insecure saves setting up certificates and users, and the 6 or 7 µs of CPU that TLS costs a node for each
+	// packet (GETs on loopback; journal/security.md). It is off because anyone on the network could then read and
+	// change the data. Pass it only on a network that you trust.
 	root.PersistentFlags().Bool("insecure", false, "allow addresses other than loopback without TLS and a password")
 	declareLogin(root)
 	root.AddCommand(

@@ -34,6 +34,7 @@ func memberCommand(verb, short string, change func(*admin.Client, context.Contex
 		}
 		return nil
 	}, done)
+	// For when to use it, see admin.Client.AllowRegionMajority.
 	cmd.Flags().BoolVar(&allow, "allow-region-majority", false, "go on although one region would hold most of the voters, and could take acknowledged writes with it")
 	return cmd
 }

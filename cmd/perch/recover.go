@@ -26,6 +26,9 @@ func newRecoverCommand() *cobra.Command {
 		Long:  recoveryRisk + "\n\nThe command is safe to interrupt, to repeat, and to run twice at once.",
 		Args:  cobra.NoArgs,
 	}
+	// --yes lets a script recover with nobody to answer; there is no gain to measure. It is off because a recovery on
+	// an old disk can lose acknowledged writes. Pass it only once you have accepted recoveryRisk. No journal entry
+	// covers the flag; journal/forced-recovery.md covers the risk.
 	yes := cmd.Flags().Bool("yes", false, "accept the risk without being asked")
 	confirm := func(present, absent []string) error {
 		cmd.PrintErrf("%s\n\nGoing on with: %s\nWithout:       %s\n\n", recoveryRisk, strings.Join(present, ", "), cmp.Or(strings.Join(absent, ", "), "-"))

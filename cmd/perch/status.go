@@ -16,6 +16,7 @@ func newStatusCommand() *cobra.Command {
 command fails only if no node answers.`,
 		Args: cobra.NoArgs,
 	}
+	// Output only: off for people, on for scripts. Nothing was measured, and no journal entry covers it.
 	asJSON := cmd.Flags().Bool("json", false, "print JSON, with more detail")
 	return withAdmin(cmd, func(c *admin.Client, _ []string) error {
 		survey := c.Survey(cmd.Context())

@@ -30,7 +30,10 @@ the lesser ones, and the empty prefix stands for all keys.`,
 	flags.StringArrayVar(&user.Read, "read", nil, "a key `prefix` that the user may read; may be repeated")
 	flags.StringArrayVar(&user.Write, "write", nil, "a key `prefix` that the user may write; may be repeated")
 	flags.StringArrayVar(&user.Admin, "admin", nil, "a key `prefix` that the user may administer; may be repeated")
+	// For when to use it, see access.User.Monitor.
 	flags.BoolVar(&user.Monitor, "monitor", false, "let the user see the status and the metrics")
+	// --password-stdin lets you choose the password; there is no gain to measure. It is off because guesses are cheap,
+	// so passwords are drawn at random (journal/security.md). Pass it if you already have a random one.
 	own := flags.Bool("password-stdin", false, "read the password from standard input instead")
 	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
 		user.Name = args[0]

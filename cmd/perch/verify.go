@@ -67,11 +67,13 @@ Faults: ` + strings.Join(verify.FaultNames(), ", ") + ".",
 	flags.IntVar(&opts.Load, "load", 5000, "further requests a second, not recorded")
 	flags.StringVar(&opts.Dir, "out", "perch-verify", "`folder` for the timeline and, after a failure, the history and the nodes' logs and data")
 	flags.StringSliceVar(&opts.Faults, "faults", []string{"all"}, "`kinds` of fault, or all, or none")
+	// For when to use it, see verify.Options.LongFaults.
 	flags.DurationVar(&opts.LongFaults, "long-faults", 0,
 		"after --duration, pause a node for this long and then cut one off for as long; 3m outlasts every ONCE token (default: 3m to 10m in a run of 30m or more with all faults)")
 	flags.StringVar(&geography, "geography", "kestrel", "a geography's name or `file`, as for perch dev")
 	flags.IntVar(&dev.ReadersPerRegion, "readers", 1, "readers in each region")
 	flags.DurationVar(&dev.MaxClockOffset, "max-clock-offset", 50*time.Millisecond, "as for perch dev")
+	// For when to use it, see devcluster.Options.ClockDaemons.
 	flags.StringSliceVar(&dev.ClockDaemons, "clock-daemon", nil, "in place of that promise, use the running chronyd whose command port has this `address`")
 	for _, name := range []string{"faults", "long-faults", "geography", "readers", "max-clock-offset", "clock-daemon"} {
 		cmd.MarkFlagsMutuallyExclusive("config", name)

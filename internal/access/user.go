@@ -33,7 +33,9 @@ type User struct {
 	Write        []string `toml:"write,omitempty"`
 	Admin        []string `toml:"admin,omitempty"`
 
-	// Monitor allows the status and the metrics, as any Admin prefix does.
+	// Monitor allows the status and the metrics, as any Admin prefix does, but gives no right over keys. There is no
+	// gain to measure. Like every right it is off until granted; the status can show parts of keys. Set it for a user
+	// such as Prometheus. No journal entry covers this right: see docs/security.md.
 	Monitor bool `toml:"monitor,omitempty"`
 }
 

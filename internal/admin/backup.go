@@ -22,8 +22,11 @@ type BackupOptions struct {
 	// Node is the node to ask. By default it is a voter that does not lead.
 	Node string
 
-	// Salvage takes what the node has, without a majority's word that this is
-	// everything. By default it asks the node that has the most.
+	// Salvage takes what the node has, without a majority's word that this is everything. By default it asks the node
+	// that has the most. It gains a backup where there would be none (nothing was measured), and is off because
+	// acknowledged writes may be missing. Use it when the majority is lost for good and the survivors cannot be
+	// stopped for perch backup folder. See docs/operations.md, and journal/bug-salvage-ignores-eras.md for the choice
+	// of node.
 	Salvage bool
 }
 

@@ -25,7 +25,9 @@ const (
 	maxWander = 25 * time.Millisecond
 )
 
-// Skew makes a clock wrong on purpose, for tests. Either part may be negative.
+// Skew makes a clock wrong on purpose, for tests. Either part may be negative. It lets one machine show how nodes
+// treat bad clocks, and gains no speed. It is off because a wrong clock can break the bounds that reads rely on,
+// so never set it in production. journal/hot-keys.md ("Wrong clocks") has a run with offsets of an hour.
 type Skew struct {
 	Offset   time.Duration // of the wall clock
 	DriftPPM float64       // of both clocks

@@ -17,7 +17,7 @@ import (
 	"github.com/perchdb/perch/internal/access"
 )
 
-// clusterFile is a Cluster as TOML spells it.
+// clusterFile is a Cluster as TOML spells it. Cluster and Node say when to use each optional setting.
 type clusterFile struct {
 	Cluster        string        `toml:"cluster"`
 	MaxClockOffset string        `toml:"max_clock_offset,omitempty"`

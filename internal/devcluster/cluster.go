@@ -30,31 +30,38 @@ type Options struct {
 	// seven, the last regions get a reader instead.
 	Geography *geo.Geography
 
-	// ReadersPerRegion is how many more nodes each region has.
+	// ReadersPerRegion is how many more nodes each region has. Readers add read capacity (not measured on one
+	// machine). There are none by default, and each is one more process on this machine. Add them to try a region with
+	// several nodes. journal/many-nodes.md has their cost.
 	ReadersPerRegion int
 
-	// MaxClockOffset goes into the cluster file unless it is zero. The nodes'
+	// MaxClockOffset goes into the cluster file unless it is zero: see config.Cluster for what it gains. The nodes'
 	// clocks are skewed either way, but never by more than this.
 	MaxClockOffset time.Duration
 
-	// ClockDaemons, if any, take the place of that promise. They are the command ports of
-	// running chronyds, which the nodes take in turn. No clock is then skewed.
+	// ClockDaemons, if any, take the place of that promise. They are the command ports of running chronyds, which the
+	// nodes take in turn. No clock is then skewed. They are off because you must start the chronyds. Give them to test
+	// clock_source = "daemon", whose gain is at config.Cluster.UsesDaemon and in journal/time-daemon.md.
 	ClockDaemons []string
 
-	// Clocks, if set, places the wall clocks by settings of the form TARGET=OFFSET, of which a
-	// later one overrides an earlier. TARGET is a node, a region or "all". OFFSET is a duration,
-	// or "ahead" or "behind" for half the bound. Other clocks are true, and none drifts.
+	// Clocks, if set, places the wall clocks by settings of the form TARGET=OFFSET, of which a later one overrides an
+	// earlier. TARGET is a node, a region or "all". OFFSET is a duration, or "ahead" or "behind" for half the bound.
+	// Other clocks are true, and none drifts. It gains no speed, and is off because no one placing is the worst for
+	// everything. Set it to measure a chosen skew, as in journal/reads-runs.md.
 	Clocks []string
 
 	// BasePort is the first node's client port. Peer ports start 1000 higher,
 	// admin ports 2000, replica ports 100 and sentinel ports 200. Zero picks free ports, or keeps those of a used Dir.
 	BasePort int
 
-	// NoSentinel leaves out the replica and sentinel ports, which an older Binary does not know.
+	// NoSentinel leaves out the replica and sentinel ports, which an older Binary does not know. Set it only for such
+	// a Binary, since Sentinel clients need the ports. There is no gain to measure, and no journal entry covers it:
+	// see docs/benchmarking.md.
 	NoSentinel bool
 
-	// NoSlowSync gives up SlowSync. Being ready for it adds a few thread wake-ups
-	// to every fsync, which a benchmark without distance may notice.
+	// NoSlowSync gives up SlowSync, and so saves about 0.2 ms on every fsync. It is off because that is little against
+	// a write of 265 ms, and SlowSync cannot be added to a running node (journal/emulated-distance.md). Set it for a
+	// benchmark without distance, or a test that slows no disk.
 	NoSlowSync bool
 
 	// ServeArgs are added to each node's command line.

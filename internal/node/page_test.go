@@ -19,6 +19,8 @@ import (
 	"github.com/perchdb/perch/internal/lab/tool"
 )
 
+// Output only, and slower: pass it to renew docs/status-page.png. Nothing was measured, and no journal entry
+// covers it.
 var picture = flag.String("picture", "", "have TestStatusPageShowsATakeover take its time, and save a picture to this `file`")
 
 // A tab is a page in a real browser. Any exception in it fails the test.

@@ -31,7 +31,8 @@ var (
 	cores     = flag.Int("cores", 1, "cores for each node")
 	memory    = flag.Int("memory", 512, "each node's --memory, in MiB")
 	hostDir   = flag.String("host", "", "internal: host a cluster in this folder")
-	showLogs  = flag.Bool("logs", false, "print the nodes' logs")
+	// Output only: pass it to look into a failure. Nothing was measured, and no journal entry covers it.
+	showLogs = flag.Bool("logs", false, "print the nodes' logs")
 )
 
 // A scenario's rate is well within what one core for each node can carry.

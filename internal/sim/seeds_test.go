@@ -20,9 +20,10 @@ import (
 )
 
 var (
-	seedFlag     = flag.Uint64("seed", 0, "run only this seed or trial, and print its faults, logs and final status")
-	seedsFlag    = flag.Int("seeds", 0, "how many seeds to run (default 300; 1000 if CI is set; 40 with -short, or on under four cores without -timeout)")
-	firstFlag    = flag.Uint64("first", 1, "the first seed")
+	seedFlag  = flag.Uint64("seed", 0, "run only this seed or trial, and print its faults, logs and final status")
+	seedsFlag = flag.Int("seeds", 0, "how many seeds to run (default 300; 1000 if CI is set; 40 with -short, or on under four cores without -timeout)")
+	firstFlag = flag.Uint64("first", 1, "the first seed")
+	// Output only, and long: pass it to trace one failing seed. Nothing was measured, and no journal entry covers it.
 	messagesFlag = flag.Bool("messages", false, "with -seed, also print every message and client request")
 )
 

@@ -18,6 +18,9 @@ import (
 
 var trialsFlag = flag.Int("trials", 0, "trials of each timing test (default 4; 20 if CI is set; 2 with -short)")
 
+// -stamped shows whether the limits on stalls hold under stop times, as all did. It is off because seven cases
+// then missed a limit of the floor plus 15 or 20 ms for ordinary writes, by the cost of the stop time
+// (journal/stop-times.md). Pass it after a change to stop times.
 var stampedFlag = flag.Bool("stamped", false, "have reads meet writes in every timing test, so that all their writes get stop times")
 
 const (

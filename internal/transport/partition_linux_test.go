@@ -16,6 +16,9 @@ import (
 	"github.com/perchdb/perch/internal/wire"
 )
 
+// -partition shows whether healing stays quick after TCP has backed off. After about 9.1 s apart, the first report
+// took 50 / 61 / 7 ms (journal/running-a-node.md). It is off because it makes the test that much longer. Set it
+// after a change to how lanes reconnect.
 var partitionLength = flag.Duration("partition", 0, "how much longer TestPartitionHeals keeps its nodes apart")
 
 // deafListener makes the kernel drop what is sent to it, as a partition would:

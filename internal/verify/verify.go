@@ -42,7 +42,9 @@ type Options struct {
 	Faults  []string
 	Cluster Cluster
 	Perch   func(args ...string) error
-	// LongFaults, unless it is 0, adds a pause and a cut of that length after Duration.
+	// LongFaults, unless it is 0, adds a pause and a cut of that length after Duration. At 3m it found a ONCE write
+	// twice in the log of b12bfda (journal/outside-check-2.md). It is off in short runs because it adds twice its
+	// length. Set it after a change to ONCE or to anything that expires.
 	LongFaults time.Duration
 
 	// Dir gets timeline.svg and, unless the run passes, a folder with its history.

@@ -9,11 +9,15 @@ import (
 )
 
 var (
+	// -abuse attacks real nodes, and found most of the faults in journal/strangers.md. It gains no speed, and is off
+	// because it would starve other tests. Pass it, with nothing else running, after a change to admission or to the
+	// limits on clients.
 	duration   = flag.Duration("abuse", 0, "how long each offence lasts; without it, the test is skipped")
 	binaryPath = flag.String("binary", "", "the perch executable to test; by default, one built from this tree")
 	memoryMiB  = flag.Int("memory", 512, "each node's --memory, in MiB")
 	nodeCores  = flag.Int("cores", 2, "each node's GOMAXPROCS")
-	showLogs   = flag.Bool("logs", false, "print the nodes' logs")
+	// Output only: pass it to look into a failure. Nothing was measured, and no journal entry covers it.
+	showLogs = flag.Bool("logs", false, "print the nodes' logs")
 )
 
 const (

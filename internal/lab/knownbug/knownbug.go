@@ -24,6 +24,8 @@ import (
 	"time"
 )
 
+// Set this variable to "fail" while you work on an open bug, to see its test fail in the ordinary way. It is unset
+// so that CI passes. There is no gain to measure, and no journal entry covers it.
 const variable = "PERCH_KNOWN_BUGS"
 
 // Shows passes only if body fails with output that matches the regular expression symptom.

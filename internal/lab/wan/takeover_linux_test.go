@@ -18,15 +18,22 @@ import (
 )
 
 var (
-	idle       = flag.Bool("idle", false, "the machine is otherwise idle, so that writes must resume within 1 s")
-	pauses     = flag.Int("pauses", 2, "how many leaders are paused, one after another")
-	writeRate  = flag.Float64("writes", 200, "writes a second, at all nodes together")
-	loss       = flag.Float64("loss", 0, "the share of packets that each link loses")
-	megabits   = flag.Int("megabits", 1000, "what each link carries in a second")
+	// -idle demands the 1 s of promise 5, and runs TestWhilePacketsAreLost. One run had 12 pauses, 682 ms at worst
+	// (journal/outside-check-5.md, W1). It is off because a busy machine can miss the limit by itself. Pass it with
+	// four idle cores, after a change to takeovers or the transport.
+	idle      = flag.Bool("idle", false, "the machine is otherwise idle, so that writes must resume within 1 s")
+	pauses    = flag.Int("pauses", 2, "how many leaders are paused, one after another")
+	writeRate = flag.Float64("writes", 200, "writes a second, at all nodes together")
+	// -loss and -large gain no speed. They are off so that TestLeaderPauses plays the plain case. Set them to vary the
+	// cases of journal/bug-packet-loss-breaks-promise-5.md and journal/bug-large-value-breaks-promise-5.md.
+	loss     = flag.Float64("loss", 0, "the share of packets that each link loses")
+	megabits = flag.Int("megabits", 1000, "what each link carries in a second")
+	// See -loss.
 	largeSize  = flag.Int("large", 0, "the size of a value that the last region is sent just before each pause")
 	geography  = flag.String("geography", "kestrel", "the regions and their distances, as for perch dev")
 	binaryPath = flag.String("perch", "", "the program to test, in place of one built from this source")
-	showLogs   = flag.Bool("logs", false, "print the nodes' logs")
+	// Output only: pass it to look into a failure. Nothing was measured, and no journal entry covers it.
+	showLogs = flag.Bool("logs", false, "print the nodes' logs")
 )
 
 const (

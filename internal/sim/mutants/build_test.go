@@ -17,7 +17,9 @@ import (
 const (
 	internal = "../.."
 
-	// chosenMutant is the variable of the environment that turns one mutant on.
+	// chosenMutant is the variable of the environment that turns one mutant on, to show that some test notices the
+	// broken rule. Only the patched build reads it, and only this package's tests should set it. There is no gain to
+	// measure. See journal/simulator.md.
 	chosenMutant = "PERCH_MUTANT"
 )
 
