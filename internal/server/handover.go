@@ -62,6 +62,8 @@ type mobility struct {
 	leaving    bool           // it is to close at the next
 	repliesDue time.Duration  // when the replies that it withholds must go out; zero if none is a write's
 
+	urgentSince time.Time // when the lull became urgent
+
 	identified    bool // it has given the name of a known library
 	unlikeGoRedis bool // see noteUnlikeGoRedis
 }
@@ -74,7 +76,11 @@ type parkedCommand struct {
 func (c *conn) setName(name string) {
 	c.name = name
 	c.region.Store(nil)
+	c.mustWatch = false
 	for part := range strings.SplitSeq(name, ",") {
+		if part == onlyWatched {
+			c.mustWatch = true
+		}
 		if region, ok := strings.CutPrefix(part, "region="); ok {
 			c.region.Store(&region)
 		}
@@ -100,6 +106,8 @@ func (c *conn) client() Client {
 //
 // Some clients resend a whole pipeline, with the writes that were answered. So a hold stops only
 // pipelines that have not begun. One that has runs to its end, which Drain looks for.
+//
+// A hold also keeps a transaction from opening, and lets one that has opened run to its EXEC: see parting.go.
 //
 // Stock clients send neither TAGGED nor ONCE, so such writes are never held. Nor is a read,
 // unless it is behind a held write on its connection.
@@ -159,7 +167,8 @@ func (c *conn) isDrained() (drained, known bool) {
 	if c.farewell != nil {
 		return c.farewell.settled.Load(), true
 	}
-	return !c.seekLull(true) && c.unanswered == 0, true
+	c.keepMulti(true)
+	return !c.seekLull(true) && c.unanswered == 0 && !c.isWatchRunning(), true
 }
 
 // Release ends the hold.
@@ -212,18 +221,26 @@ func (c *conn) isStopped(p *pending) bool {
 	})
 }
 
-// park reports whether a command that is about to be submitted has to wait for a hold, or is dropped.
+// park reports whether a command that is about to be submitted has to wait for a hold, or is dropped or refused.
 func (c *conn) park(p *pending, command []byte) bool {
 	if p.tagged {
 		return false
 	}
 	resendable := p.isResendable()
-	if resendable && c.isBarred() {
+	stoppable := resendable || p.opensTransaction()
+	if stoppable && c.isBarred() {
 		c.die()
 		c.dismiss()
 		return true
 	}
-	if len(c.parked) > 0 || resendable && c.isStopped(p) {
+	stopped := stoppable && c.isStopped(p)
+	lateExec := stopped && resendable && p.watches != nil // If it waited, it might be sent again without its watch.
+	lateWatch := p.is(kv.Watch) && c.leaving && c.ending  // The connection would close behind its reply.
+	if lateExec || lateWatch {
+		p.done(nil, errLateTransaction)
+		return true
+	}
+	if len(c.parked) > 0 || stopped {
 		c.parked = append(c.parked, parkedCommand{p, command})
 		if len(c.parked) == 1 {
 			c.awaitOverdue()
@@ -232,6 +249,9 @@ func (c *conn) park(p *pending, command []byte) bool {
 	}
 	if resendable {
 		c.beginPipeline(p.pipeline)
+	}
+	if p.is(kv.Watch) {
+		c.watcher.running = p
 	}
 	return false
 }
@@ -265,12 +285,12 @@ func (c *conn) hasResendableInQueue() bool {
 	return false
 }
 
-// unpark follows the end of a hold. It may have covered writes that were never parked, because
+// unpark follows the end of a hold. It may have covered writes or a WATCH that were never parked, because
 // they still await their turn behind a slow command. Those are dropped on the same terms.
 func (c *conn) unpark(covered bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	waiting := len(c.parked) > 0 || covered && c.hasResendableInQueue()
+	waiting := len(c.parked) > 0 || covered && (c.hasResendableInQueue() || len(c.watcher.unreleased) > 0)
 	if !waiting || c.isHeld() {
 		return
 	}
@@ -291,7 +311,7 @@ func (c *conn) unpark(covered bool) {
 }
 
 // DismissStrays closes each connection that has been a stray in so many calls in a row. It waits
-// for the end of a pipeline, and answers all of it. So a pipeline with no reply has had no effect.
+// for the end of a pipeline or a transaction, and answers all of it. So a pipeline with no reply has had no effect.
 func (s *Server) DismissStrays(isStray func(Client) bool, calls int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

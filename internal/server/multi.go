@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/perchdb/perch/internal/kv"
 )
@@ -40,6 +41,7 @@ type multi struct {
 
 	once    [][]byte   // the prefix of "ONCE token MULTI", which is kept for the EXEC
 	watches *watchList // nil if no WATCH has come
+	renewed time.Time  // by the last MULTI, or WATCH that succeeded
 }
 
 // transact turns a request into what it means at this point of a transaction.
@@ -76,6 +78,8 @@ func (c *conn) control(r *request, name string) error {
 		return errNestedMulti
 	case name == "MULTI":
 		m.open = true
+		m.renewed = time.Now()
+		r.heldMulti = c.isLoneMultiHeld()
 		for _, word := range r.oncePrefix() {
 			m.once = append(m.once, bytes.Clone(word))
 		}
@@ -131,6 +135,9 @@ func (c *conn) exec(r *request) error {
 	}
 	if r.once {
 		c.guardRepeat(once[1])
+	}
+	if c.mustWatch && m.watches == nil {
+		return errUnwatched
 	}
 	r.command, r.args = m.steps.Command(m.watches != nil)
 	r.all = slices.Concat(once, r.args)

@@ -18,6 +18,8 @@ var ErrBehindRefusal = fmt.Errorf("not started, because a command before it in i
 
 func (r *request) kind() sequence.Kind {
 	switch {
+	case r.heldMulti:
+		return sequence.Barrier
 	case r.status != "" && r.err == nil:
 		return sequence.Known
 	case r.err != nil, r.command == nil:
@@ -75,8 +77,9 @@ func (p *pending) Abort(cause sequence.Cause) {
 
 // Reply implements sequence.Command.
 func (p *pending) Reply() {
-	if p.Kind == sequence.Known {
+	if p.Kind == sequence.Known || p.heldMulti { // The transaction is open, however the wait has ended.
 		p.reply = []byte(p.status)
+		p.failure = nil
 	}
 	p.conn.sendReply(p)
 	p.conn.discard(p)

@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/protocol/sequence"
@@ -18,6 +19,7 @@ var errLongPipeline = fmt.Errorf("%w: this node is sending its clients elsewhere
 // for a lull until there is a need, so it may be many of the client's own pipelines.
 type pipeline struct {
 	// begun is set once one of its writes has started, which would apply twice if it were sent again.
+	// An open transaction sets it too: see parting.go.
 	// From then on, all of it must be answered before the client is made to leave.
 	begun bool
 
@@ -33,6 +35,9 @@ func (c *conn) joinPipeline(p *pending) {
 	}
 	if c.lull != nil && c.lull.Refuses() && p.isResendable() {
 		p.refusal = errLongPipeline
+	}
+	if p.is(kv.Watch) && c.hasUrgedFor(lastWatch) {
+		p.refusal = errLateTransaction
 	}
 }
 
@@ -63,15 +68,17 @@ func (c *conn) seekLull(urgent bool) bool {
 		c.lull = &sequence.Lull{}
 		c.lookForLull()
 	}
-	if urgent {
+	if urgent && !c.lull.Urgent {
 		c.lull.Urgent = true
+		c.urgentSince = time.Now()
 	}
 	return true
 }
 
 func (c *conn) lookForLull() {
 	received, more := c.Input()
-	if !c.lull.Look(received, more, c.owesReplies()) && !c.ending {
+	found := c.lull.Look(received, more, c.owesReplies()) && !c.isInTransaction(c.lull.Urgent)
+	if !found && !c.ending {
 		if c.repliesDue != 0 && c.now().Mono >= c.repliesDue {
 			c.repliesDue = 0
 			c.lull.LetOut()
@@ -97,7 +104,7 @@ func (c *conn) withholdsReplies() bool {
 	if c.farewell != nil {
 		return c.pending == 0 // Only the last reply waits: see sendFarewell.
 	}
-	return c.lull != nil && c.lull.Withholds() && !c.ending
+	return c.lull != nil && c.lull.Withholds() && !c.ending && !c.isInTransaction(c.lull.Urgent)
 }
 
 // limitWithholding sees that a lull does not keep a write's reply for longer than is promised.
@@ -119,6 +126,10 @@ func (c *conn) leave(urgent bool) {
 	if c.hasResendableInQueue() { // those will run
 		c.beginPipeline(c.pipeline)
 	}
+	if c.isWatchRunning() {
+		c.beginPipeline(c.pipeline)
+	}
+	c.keepMulti(urgent)
 	if c.hasWritten && len(c.parked) == 0 { // An earlier lull may have been inside a pipeline.
 		c.beginPipeline(c.pipeline)
 	}

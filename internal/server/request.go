@@ -48,7 +48,8 @@ type request struct {
 	// watches is what a WATCH adds to, and what its EXEC depends on.
 	watches *watchList
 
-	last bool // the connection ends after it
+	last      bool // the connection ends after it
+	heldMulti bool // its status has to wait for a hold
 
 	// For a Read command.
 	keys    [][]byte

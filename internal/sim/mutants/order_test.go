@@ -113,6 +113,54 @@ func init() {
 		{"handover/latecomers_are_dismissed", "sentinel.TestAGoRedisConnectionThatOpensJustAfterAHandoverIsEndedOnce", unitTest, []patch{
 			{"sentinel.Sentinel.dismissStrays", `s.isLatecomer(c, now)`, `false`},
 		}},
+		{"transaction/lull_awaits_the_exec", "server.TestNoPartingComesBetweenAWatchAndItsExec", unitTest, []patch{
+			{"server.conn.lookForLull", `!c.isInTransaction(c.lull.Urgent)`, `true`},
+		}},
+		{"transaction/replies_flow_meanwhile", "server.TestNoPartingComesBetweenAWatchAndItsExec", unitTest, []patch{
+			{"server.conn.withholdsReplies", `!c.isInTransaction(c.lull.Urgent)`, `true`},
+		}},
+		{"transaction/watch_begins_a_pipeline", "server.TestNoPartingComesBetweenAWatchAndItsExec/handover", unitTest, []patch{
+			{"server.conn.endRunningWatch", `c.isWatchRunning()`, `false`},
+		}},
+		{"transaction/watch_is_held", "server.TestNoPartingComesBetweenAWatchAndItsExec/handover", unitTest, []patch{
+			{"server.conn.park", `p.opensTransaction()`, `false`},
+		}},
+		{"transaction/drain_awaits_a_running_watch", "server.TestAHandoverAnswersAnExecThatIsQueuedBehindItsWatch", unitTest, []patch{
+			{"server.conn.isDrained", `!c.isWatchRunning()`, `true`},
+		}},
+		{"transaction/close_awaits_a_running_watch", "server.TestNoPartingComesBetweenAWatchAndItsExec/stray", unitTest, []patch{
+			{"server.conn.leave", `c.isWatchRunning()`, `false`},
+		}},
+		{"transaction/multi_begins_a_pipeline", "server.TestNoPartingComesBetweenAMultiAndItsExec", unitTest, []patch{
+			{"server.conn.keepMulti", `c.multi.open`, `false`},
+		}},
+		{"transaction/multi_is_held", "server.TestNoPartingComesBetweenAMultiAndItsExec/handover", unitTest, []patch{
+			{"server.conn.control", `c.isLoneMultiHeld()`, `false`},
+		}},
+		{"transaction/held_multi_never_fails", "server.TestAHeldMultiIsAnsweredWithOK", unitTest, []patch{
+			{"server.pending.Reply", `p.failure = nil`, ``},
+		}},
+		{"transaction/stray_waits_without_limit", "server.TestAStrayIsNeverClosedInsideATransaction", unitTest, []patch{
+			{"server.conn.lookForLull", `c.isInTransaction(c.lull.Urgent)`, `c.isInTransaction(true)`},
+		}},
+		{"transaction/last_watch", "server.TestAHandoverEndsAlthoughAWatchDoesNot", unitTest, []patch{
+			{"server.conn.joinPipeline", `c.hasUrgedFor(lastWatch)`, `false`},
+		}},
+		{"transaction/late_exec_is_null", "server.TestAWatchedExecThatMissesAHandoverRepliesNullAtOnce", unitTest, []patch{
+			{"server.conn.park", `p.watches != nil`, `false`},
+		}},
+		{"transaction/late_watch_fails", "server.TestAWatchThatIsQueuedWhenItsConnectionIsClosedFails", unitTest, []patch{
+			{"server.conn.park", `c.leaving && c.ending`, `false`},
+		}},
+		{"transaction/queued_watch_is_dropped", "server.TestAQueuedWatchIsDroppedIfItsClientHangsUpInAHold", unitTest, []patch{
+			{"server.conn.unpark", `len(c.watcher.unreleased) > 0`, `false`},
+		}},
+		{"transaction/only_watched_exec", "server.TestAConnectionNamedOnlyWatchedRunsNothingUnwatched", unitTest, []patch{
+			{"server.conn.exec", `c.mustWatch`, `false`},
+		}},
+		{"transaction/only_watched_step", "server.TestAConnectionNamedOnlyWatchedRunsNothingUnwatched", unitTest, []patch{
+			{"server.conn.take", `c.mustWatch`, `false`},
+		}},
 		{"pipeline/scan_gives_way_to_a_write", "server.TestASlowReadKeepsNoWriteWaitingBeyondThePromise", unitTest, []patch{
 			{"server.conn.limitBarrierRead", `r == nil`, `true`},
 		}},

@@ -1,0 +1,77 @@
+package compat
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"github.com/perchdb/perch/internal/lab/tool"
+)
+
+// A client watches a count of 0, and its node freezes and dies. Meanwhile the count becomes 100.
+// The client then adds one until that succeeds, which gives 2 if its first try has run unwatched.
+func TestNoCrashMakesATransactionRunWithoutItsWatch(t *testing.T) {
+	skipIfShort(t)
+	for _, client := range []string{"ioredis", "node-redis"} {
+		t.Run(client, func(t *testing.T) {
+			command := scriptCommand(t, client, "watch.mjs")
+			if command == nil {
+				tool.Missing(t, client)
+				return
+			}
+			script := command[1]
+			fillIn(t, filepath.Dir(script), "watch.mjs", "// PAGE", settingsOf(t, client), "// WATCHING", settingsOf(t, "Watching with "+client))
+			cluster, addresses := startCluster(t, 0, "use", "usw", "euw")
+			s := newStage(t, cluster, cluster.Config(), lightJob())
+			elsewhere := connect(t, "tcp", addresses[1])
+
+			ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+			defer cancel()
+			cmd := exec.CommandContext(ctx, command[0], append([]string{script, client}, s.job.Sentinels...)...)
+			input, err := cmd.StdinPipe()
+			check(t, err)
+			output, err := cmd.StdoutPipe()
+			check(t, err)
+			check(t, cmd.Start())
+			lines := bufio.NewReader(output)
+			_, err = lines.ReadString('\n')
+			check(t, err)
+
+			check(t, cluster.Pause("use-1"))
+			await(t, "the count has changed", func() bool { return !elsewhere.do("SET", client, "100").failed() })
+			if client == "ioredis" { // It loses a watch before its MULTI, and node-redis behind its EXEC.
+				check(t, cluster.Kill("use-1"))
+				s.awaitNewMaster("use-1")
+			}
+			_, err = fmt.Fprintln(input)
+			check(t, err)
+			_, err = lines.ReadString('\n')
+			check(t, err)
+			if client == "node-redis" {
+				check(t, cluster.Kill("use-1"))
+			}
+
+			rest, err := io.ReadAll(lines)
+			check(t, err)
+			check(t, cmd.Wait())
+			t.Logf("%s", rest)
+			var count reply
+			await(t, "the count can be read", func() bool {
+				count = elsewhere.do("GET", client)
+				return !count.failed()
+			})
+			if n, err := strconv.Atoi(count.text); err != nil || n <= 100 { // A try that got an error may have counted too.
+				t.Errorf("the count is %s: the transaction ran without its watch", count.text)
+			}
+		})
+	}
+}
+
+func (s *stage) awaitNewMaster(old string) {
+	await(s.T, "another node is the master", func() bool { return s.master() != old })
+}
