@@ -50,7 +50,7 @@ With good disks, 300 seeds of three and five voters crashed under traffic, inter
 
 **Fourth reading.** We killed the old disk at random steps of its recovery, and then ran up to four more on good disks, striking their nodes too. That and a reading of the code found three more ways to lose the write. Each is mended, and has a mutant.
 - A rescue of over 256 KiB went in several messages. C voided its writes on the first, and the leader could die before it had saved the rest. A rescue now goes in one message, which its receiver saves in one step.
-  See `TestR14RescueThatFailsLosesNoWrite`. The cost is a message of up to 32 MiB, and only until an era has written. [On a narrow link that slows a recovery](bug-recovery-on-a-narrow-link.md).
+  See `TestR14RescueThatFailsLosesNoWrite`. The cost is a message of up to 32 MiB, and only until an era has written. [On a narrow link that used to slow a recovery](bug-recovery-on-a-narrow-link.md).
 - Voters that had never restarted could be a majority as soon as the second recovery had brought them into one era. They then took over under an ordinary ballot, which rescued nothing. Six seeds of 500 lost the write so.
   Every phase 1 now rescues until its era has written. That is safe for the reason above, which does not depend on the kind of ballot. See `TestR14OrdinaryTakeoverRescuesToo`.
 - `perch backup folder` on A and C took the no-op, and left the write out without a word. It now rescues too, and has no limit of size. See `TestSalvageRescuesWhatAFailedRecoveryMissed`.

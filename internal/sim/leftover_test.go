@@ -888,31 +888,27 @@ func TestR14RecoveryGoesOnPastTwoUnacknowledgedWrites(t *testing.T) {
 
 // All disks are good, and one holds 2 MiB that are not chosen. A link takes 6 s to carry its promise.
 func TestR14RecoveryOutwaitsALongPromise(t *testing.T) {
-	knownbug.Shows(t, "recovery-on-a-narrow-link", "one command was not enough", func(t *testing.T) {
-		playSeeds(t, 1, even(3, 0, replica.Tuning{}), func(w *World) {
-			starter, holder := w.Nodes()[0], w.Nodes()[2]
-			leaveALongTail(holder)
-			starter.Start()
-			recoverOverNarrowLinks(holder, holder.Outbound())
-		})
+	playSeeds(t, 1, even(3, 0, replica.Tuning{}), func(w *World) {
+		starter, holder := w.Nodes()[0], w.Nodes()[2]
+		leaveALongTail(holder)
+		starter.Start()
+		recoverOverNarrowLinks(holder, holder.Outbound())
 	})
 }
 
-// The same for a rescue, after a recovery has failed without the holder. About one seed in 16 gets through.
+// The same for a rescue, after a recovery has failed without the holder.
 func TestR14RecoveryOutwaitsALongRescue(t *testing.T) {
-	knownbug.MayShow(t, "recovery-on-a-narrow-link", "one command was not enough", func(t *testing.T) {
-		playSeeds(t, 1, even(3, 0, replica.Tuning{}), func(w *World) {
-			holder, starter, lost := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
-			leaveALongTail(holder)
-			starter.Start()
-			lost.Start()
-			w.Run(2 * time.Second)
-			starve(lost)
-			starter.Recover().Must()
-			w.Run(11 * time.Second)
-			lost.Crash()
-			recoverOverNarrowLinks(holder, starter.Outbound())
-		})
+	playSeeds(t, 1, even(3, 0, replica.Tuning{}), func(w *World) {
+		holder, starter, lost := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
+		leaveALongTail(holder)
+		starter.Start()
+		lost.Start()
+		w.Run(2 * time.Second)
+		starve(lost)
+		starter.Recover().Must()
+		w.Run(11 * time.Second)
+		lost.Crash()
+		recoverOverNarrowLinks(holder, starter.Outbound())
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -85,20 +84,16 @@ func hideProgress(n *Node) {
 
 // Three good disks of four run, and two of them are a majority of the three voters that remain.
 func TestR14RecoveryGoesOnBesideAVoterThatAloneSawItsRemoval(t *testing.T) {
-	knownbug.Shows(t, "removed-voter-strands-a-recovery", "no progress: perch recover.* it is not a member", func(t *testing.T) {
-		scenario(t, even(4, 0, replica.Tuning{}), func(w *World) {
-			_, _, left := strandBesideARemovedVoter(w)
-			w.recoverFrom(left...)
-			left[0].get("k")
-		})
+	scenario(t, even(4, 0, replica.Tuning{}), func(w *World) {
+		_, _, left := strandBesideARemovedVoter(w)
+		w.recoverFrom(left...)
+		left[0].get("k")
 	})
 }
 
 // The seed that first showed it. Any change to the protocol may move its draws.
 func TestSeedThatStrandsARecoveryBesideARemovedVoter(t *testing.T) {
-	knownbug.MayShow(t, "removed-voter-strands-a-recovery", "no progress: .* until the majority serves.* it is not a member", func(t *testing.T) {
-		playAll(t, 27040421, 1, func(seed uint64, trace io.Writer) Result { return recoverAfterChanges(seed, trace, *messagesFlag) })
-	})
+	playAll(t, 27040421, 1, func(seed uint64, trace io.Writer) Result { return recoverAfterChanges(seed, trace, *messagesFlag) })
 }
 
 // There are two ways on: a backup from the folders that are left, and a recovery with the third voter.
@@ -112,5 +107,55 @@ func TestR14WaysOnBesideAVoterThatAloneSawItsRemoval(t *testing.T) {
 		w.recoverFrom(lost, left[0], left[1])
 		w.nothingWasSetAside()
 		lost.get("k")
+	})
+}
+
+// The removed node offers its log only to voters that an operator has named, and that have had time to go on alone.
+func TestR14RemovedVoterWaitsForConsentAndForTheVoters(t *testing.T) {
+	scenario(t, even(4, 0, replica.Tuning{}), func(w *World) {
+		removed, _, left := strandBesideARemovedVoter(w)
+		w.Run(30 * time.Second)
+		w.PerchRecover()
+		w.Run(9 * time.Second)
+		if removed.disk.vote.Promised.Compare(left[0].disk.vote.Promised) >= 0 {
+			w.Failf("too soon: the removed voter has started an era")
+		}
+		w.awaitServing(left...)
+		w.nothingWasSetAside()
+		mustHaveTheWrite(left[0])
+	})
+}
+
+// Nodes restart, return or are cut off at any moment around the removed node's offer of its log.
+func TestSeedsThatRecoverBesideARemovedVoter(t *testing.T) {
+	playRecoverySeeds(t, func(seed uint64, trace io.Writer, messages bool) Result {
+		options := even(4, 0, replica.Tuning{})
+		options.Seed, options.Trace, options.Messages = seed, trace, messages
+		return Play(options, func(w *World) {
+			_, lost, left := strandBesideARemovedVoter(w)
+			w.PerchRecover()
+			w.Run(w.between(6*time.Second, 14*time.Second))
+			for range 4 {
+				switch n := pick(w, w.Nodes()...); {
+				case n.halted:
+				case w.chance(0.3):
+					n.Links().Cut(pick(w, Drop, Hold))
+				case n == lost && n.process == nil:
+					n.Start()
+				default:
+					n.restart()
+				}
+				w.Run(w.scale(10*ms, 3*time.Second))
+			}
+			w.interruptCommands()
+			w.Links().Mend()
+			w.Run(3 * time.Second)
+			_ = w.recoverWithFile(w.Nodes()).Wait(recoverWithin) // It refuses if they need no help.
+			w.awaitServing(left...)
+			if lost.process == nil { // Otherwise it may return with a proposal that predates the removal: see mayGiveUpLeftovers.
+				w.nothingWasSetAside()
+			}
+			mustHaveTheWrite(left[0])
+		})
 	})
 }

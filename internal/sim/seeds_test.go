@@ -117,7 +117,7 @@ var pastFailures = map[string][]uint64{
 	"TestLossyRecoverySeeds":                          {467},
 	"TestSeedsThatRecoverAChangeOfVoters":             {166, 214, 259},
 	"TestSeedsThatRecoverFromAnyMajority":             {160},
-	"TestSeedsThatRecoverFromAnyMajorityAfterChanges": {1080142},
+	"TestSeedsThatRecoverFromAnyMajorityAfterChanges": {1080142, 27040421},
 	"TestEpisodes/old_disk_and_members":               {1802, 27044947},
 	"TestEpisodes/old_disk":                           {103918, 27031758},
 	"TestOperatorSeeds":                               {80, 162, 1090356, 27051434, 27051992},

@@ -189,6 +189,7 @@ const (
 	Disputed                        // a voter's data differs from its own, and no majority sides with it (R21)
 	ShutsOut                        // it has seen the receiver's removal released, and takes nothing from it (R15)
 	Dismisses                       // a running majority has that removal on disk, so the receiver may stop
+	LongTail                        // a long promise or proposal may still be on its way, while disks decide (R14)
 )
 
 // Has reports whether all of the flags in want are set.

@@ -293,6 +293,30 @@ var recoveryMutants = []mutant{
 	{"R14/recovery_beside_a_deaf_voter", "sim.TestR14RecoveryGoesOnBesideADeafVoter", noProgress, []patch{
 		{"replica.Replica.force", ` && !r.hasDeafVoter()`, ``},
 	}},
+	{"R14/long_promise_is_awaited", "sim.TestR14RecoveryOutwaitsALongPromise", noProgress, []patch{
+		{"replica.Replica.promise", `r.allowFor(t.ballotAt, p.Entries)`, ``},
+	}},
+	{"R14/long_rescue_is_awaited", "sim.TestR14RecoveryOutwaitsALongRescue", noProgress, []patch{
+		{"replica.Replica.watchLeader", `r.excuseTail(leader)`, ``},
+	}},
+	{"R14/long_proposal_is_awaited", "sim.TestR14LongTailCrossesEachLinkOnce/3_run_and_number_1_holds_it", noProgress, []patch{
+		{"replica.Replica.steer", `r.allowForProposals()`, ``},
+	}},
+	{"R14/restart_awaits_a_long_tail", "sim.TestR14LongTailCrossesEachLinkOnce/3_run_and_number_2_holds_it", noProgress, []patch{
+		{"replica.Replica.excuseTail", `leader.is(wire.LongTail)`, `false`},
+	}},
+	{"R14/wait_for_a_tail_ends", "sim.TestR14RestartGivesUpOnATailThatNeverComes", noProgress, []patch{
+		{"replica.Replica.hasTailInTransit", `r.awake < t.transit.until`, `t.transit.until != 0`},
+	}},
+	{"R14/removed_voter_shares_its_log", "sim.TestR14RecoveryGoesOnBesideAVoterThatAloneSawItsRemoval", noProgress, []patch{
+		{"replica.Replica.onBeat", `r.shareLog()`, ``},
+	}},
+	{"R14/log_is_shared_on_consent", "sim.TestR14RemovedVoterWaitsForConsentAndForTheVoters", timing, []patch{
+		{"replica.Replica.ballotForStranded", `|wire.Consents`, ``},
+	}},
+	{"R14/log_is_shared_last", "sim.TestR14RemovedVoterWaitsForConsentAndForTheVoters", timing, []patch{
+		{"replica.Replica.shareLog", `+strandedPatience`, ``},
+	}},
 	// Any one of these three guards is enough.
 	{"R14/recover_during_a_snapshot", "sim.TestR14RecoverWaitsForASnapshot", noProgress, []patch{
 		{"replica.Replica.force", `p.report.Chosen == r.log.Chosen()`, `true`},
