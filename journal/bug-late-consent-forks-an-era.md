@@ -32,8 +32,8 @@ after its `Join`. If the forced ballot ordered that `Join`, the owner counts the
 argument holds for the slot of the `Join`, and slots are chosen in order.
 
 At first the argument took the elder to have ended by then. A second reading replaced one under its name while it still ran, and one era again had two logs
-(`TestR14ReplacedElderThatStillRunsDoesNotCount`). The argument still assumes that the elder's predecessors had ended, and a
-[replaced process that consents](bug-replaced-voter-still-consents.md) can still fork the log in a new era.
+(`TestR14ReplacedElderThatStillRunsDoesNotCount`). The argument still assumes that the elder's predecessors had ended. A
+[replaced process](bug-replaced-voter-still-consents.md) now also withdraws its consent, so `TestR14ReplacedElderThatConsentsAnewBeginsANewEra` has the operator give it again.
 
 Phase 1 is unchanged. It still hears a later incarnation, since a promise can only add to what the owner finds.
 

@@ -38,6 +38,7 @@ func newRecoverCommand() *cobra.Command {
 		return errors.New("nothing was changed; answer yes, or pass --yes, to recover")
 	}
 	return withAdmin(cmd, func(c *admin.Client, _ []string) error {
+		c.Unattended = *yes
 		return announce(cmd, c.Recover(cmd.Context(), confirm), "The cluster has recovered, and takes writes.")
 	})
 }

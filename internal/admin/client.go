@@ -32,6 +32,9 @@ type Client struct {
 	// voter in a cluster of two regions.
 	AllowRegionMajority bool
 
+	// Unattended says that Recover's confirm asks nobody. Recover then fails where it needs a new decision.
+	Unattended bool
+
 	cluster *config.Cluster
 	login   access.Login
 	http    *http.Client

@@ -27,6 +27,11 @@ type NodeStatus struct {
 	// Moment is when the node gave this account. An order to recover quotes it.
 	Moment replica.Moment `json:"moment"`
 
+	// Namesakes are the other processes under its name that it has seen in the log. Joiners are the latest
+	// under any voter's name. Each is written as in Moment. See checkNamesakes.
+	Namesakes []string `json:"namesakes,omitempty"`
+	Joiners   []string `json:"joiners,omitempty"`
+
 	// Started says that its cluster has had a ballot. Until then it is only half formed.
 	Started bool `json:"started"`
 
@@ -138,6 +143,8 @@ func describe(v View) NodeStatus {
 		Received: r.Received, Accepted: r.Accepted, Chosen: r.Chosen, Highest: r.Highest, Released: r.Released, Saved: r.Saved,
 	}
 	s.Moment = r.Moment
+	s.Namesakes = processNames(r.Namesakes...)
+	s.Joiners = processNames(r.Joiners...)
 	s.Started = r.Started
 	s.Caution = r.Caution
 	s.StrayVoters = v.StrayVoters

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -243,14 +242,26 @@ func TestR14ReplacedElderThatStillRunsDoesNotCount(t *testing.T) {
 
 // No disk was swapped, so it should cost nothing at all.
 func TestR14ReplacedVoterThatStillConsentsLosesNothing(t *testing.T) {
-	knownbug.MayShow(t, "replaced-voter-still-consents", "the log forks", func(t *testing.T) {
-		scenario(t, even(3, 0, replica.Tuning{}), replaceAnElder)
+	scenario(t, even(3, 0, replica.Tuning{}), replaceAnElder)
+}
+
+// The operator lets the replaced process count after all. That is a recovery on an old disk, so it needs a new era.
+func TestR14ReplacedElderThatConsentsAnewBeginsANewEra(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		w.acceptLosses()
+		replaceAnElderAnd(w, func(elder *Node) {
+			w.Run(300 * ms)
+			elder.consent() // It has halted instead, if it had joined.
+		})
 	})
 }
 
 // replaceAnElder cuts off an elder before it has joined, and replaces it under its name while it still runs. The
 // replacement and the third voter go on in the era without the owner, which then meets the elder again.
-func replaceAnElder(w *World) {
+func replaceAnElder(w *World) { replaceAnElderAnd(w, func(*Node) {}) }
+
+// replaceAnElderAnd calls onMeeting when the owner can reach the elder again.
+func replaceAnElderAnd(w *World, onMeeting func(elder *Node)) {
 	leader, _ := w.cast()
 	owner, elder, third := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
 	if leader != owner {
@@ -299,6 +310,7 @@ func replaceAnElder(w *World) {
 	})
 	keepOldAddress(elder, owner)
 	toElder.Mend()
+	onMeeting(elder)
 	w.Run(2 * time.Second)
 	w.filters = nil
 	elder.Crash()

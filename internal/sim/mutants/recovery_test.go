@@ -62,8 +62,35 @@ var recoveryMutants = []mutant{
 	{"R14/removed_owner_is_replaced", "sim.TestR14RecoveryGoesOnAfterItsOwnerIsRemoved", noProgress, []patch{
 		{"replica.Replica.watchLeader", `!r.leaderMayForce()`, `false`},
 	}},
-	{"R14/replaced_elder_does_not_count", "sim.TestR14ReplacedElderThatStillRunsDoesNotCount", wrongAnswer, []patch{
+	{"R14/replaced_elder_does_not_count", "sim.TestR14ReplacedElderThatConsentsAnewBeginsANewEra", wrongAnswer, []patch{
 		{"replica.Replica.apply", `r.retireElder(e)`, ``},
+	}},
+	{"R14/namesake_ends_a_consent", "sim.TestR14VoterThatIsReplacedBeforeTheBallotDoesNotCount", fork, []patch{
+		{"replica.Replica.noteNamesake", `r.life.consentUntil = 0`, ``},
+	}},
+	{"R14/namesake_on_receipt", "sim.TestR14ReplacedVoterIsOutBeforeItSeesTheJoinChosen", fork, []patch{
+		{"replica.Replica.mark", `r.noteJoin(e.Join.Peer)`, ``},
+	}},
+	{"R14/namesake_in_a_snapshot", "sim.TestR14VoterThatLearnsOfItsReplacementByASnapshotDoesNotCount", fork, []patch{
+		{"replica.Replica.checkMembership", `r.noteNamesake(wire.Peer{Node: self.Node, Incarnation: self.Incarnation})`, ``},
+	}},
+	{"R14/order_is_younger_than_a_namesake", "sim.TestR14OrderFromBeforeAReplacementGivesNoConsent", fork, []patch{
+		{"replica.Replica.Recover", `seen.Mono <= r.life.namesakes.latestAt`, `false`},
+	}},
+	{"R14/command_notices_a_namesake", "sim.TestR14RecoverDoesNotRenewTheConsentOfAReplacedVoter/operator_says_no", fork, []patch{
+		{"admin.Survey.checkNamesakes", `len(doubtful) == 0`, `true`},
+	}},
+	{"R14/unattended_command_stops", "sim.TestR14RecoverDoesNotRenewTheConsentOfAReplacedVoter/unattended", fork, []patch{
+		{"admin.Client.Recover", `c.Unattended`, `false`},
+	}},
+	{"R14/known_namesake_costs_no_question", "sim.TestR14RecoveryGoesOnPastAPredecessorsJoin/known", noProgress, []patch{
+		{"replica.Replica.noteJoin", `m.Voter &&`, `!m.Voter &&`},
+	}},
+	{"R14/promise_ends_at_a_join_in_the_tail", "sim.TestR14PromiseOfAReplacedVoterEndsAtTheJoin/in_the_tail", forkOrLoss, []patch{
+		{"paxos.Recovery.Tail", `quorum == wire.Forced`, `false`},
+	}},
+	{"R14/promise_ends_at_a_chosen_join", "sim.TestR14PromiseOfAReplacedVoterEndsAtTheJoin/chosen", forkOrLoss, []patch{
+		{"replica.Replica.takeOver", `r.discountUnaware()`, ``},
 	}},
 	{"R14/attempt_takes_consent", "sim.TestR14FailedRecoveryDrawsNoVoterAway", wrongAnswer, []patch{
 		{"replica.Replica.meet", `r.consents()`, `true`},
@@ -267,6 +294,7 @@ var recoveryMutants = []mutant{
 	}},
 	{"R14/order_names_its_process", "sim.TestR14LateOrderToRecoverGivesNoConsent/later_process", wrongAnswer, []patch{
 		{"replica.Replica.Recover", `seen.Incarnation != r.self.Incarnation`, `false`},
+		{"replica.Replica.Recover", `seen.Mono <= r.life.namesakes.latestAt`, `false`},
 		{"replica.Replica.Recover", `min(seen.Mono, r.now.Mono)`, `r.now.Mono`},
 	}},
 	{"R14/order_is_dated", "sim.TestR14LateOrderToRecoverGivesNoConsent/same_process", wrongAnswer, []patch{
