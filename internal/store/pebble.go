@@ -147,6 +147,11 @@ func (s *Store) openPebble(name string, o *pebble.Options) (*pebble.DB, error) {
 	if err := f.checkManifest(name); err != nil {
 		return nil, err
 	}
+	if name == logName {
+		if err := f.checkLogWAL(); err != nil {
+			return nil, err
+		}
+	}
 	note := name + openingSuffix
 	if _, err := f.fs.Stat(f.path(note)); err != nil {
 		if err := f.checkHasWAL(name); err != nil {

@@ -12,6 +12,12 @@ func init() {
 		{"result/older_releases_are_locked_out", "store.TestOpeningAnOlderFolderLocksOlderReleasesOut", unitTest, []patch{
 			{"store.Store.load", `format != Format`, `!exists`},
 		}},
+		{"disk/damaged_log_is_not_a_torn_one", "store.TestOpenReportsDamageThatLaterWritesFollow", unitTest, []patch{
+			{"store.Store.openPebble", `name == logName`, `false`},
+		}},
+		{"disk/a_value_is_not_a_later_batch", "store.TestAValueThatLooksLikeABatchMakesNoTornWriteDamage", unitTest, []patch{
+			{"store.walWalk.searchRest", `w.sequence == 0`, `true`},
+		}},
 		{"result/oversized_step_stops_its_transaction", "kv.TestAStepWithTooLargeAReplyStopsItsTransaction", unitTest, []patch{
 			{"kv.runSteps", `!c.op.lax`, `false`},
 		}},

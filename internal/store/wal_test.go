@@ -1,0 +1,133 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// A crashedLog is the folder of a node that crashed with entries only in its write-ahead log.
+type crashedLog struct {
+	folder
+	t      *testing.T
+	wal    []byte // writing to it changes the file
+	starts []int  // the offset of each entry's batch
+}
+
+// crashWithEntries saves entries one at a time. command is given the number of the write-ahead log.
+// A restart ends the database's first one, whose headers are shorter.
+func crashWithEntries(t *testing.T, restarted bool, count int, command func(number uint32) []byte) crashedLog {
+	disk := vfs.NewCrashableMem()
+	d := start(t, testOptions(disk))
+	d.fill(1, 10)
+	if restarted {
+		d = d.restart()
+	}
+	name, number, err := d.folder.newestWAL(logName)
+	must(t, err)
+	c := crashedLog{folder: d.folder, t: t}
+	for i := range count {
+		info, err := disk.Stat(c.path(name))
+		must(t, err)
+		c.starts = append(c.starts, int(info.Size()))
+		d.queued.Entries = []wire.Entry{entryAt(wire.Slot(2+i), command(uint32(number)))}
+		d.save()
+	}
+	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+	d.stop()
+	c.fs = crashed
+	c.wal, err = crashed.UnsafeGetFileDataBuffer(c.path(name))
+	must(t, err)
+	return c
+}
+
+func ofSize(size int) func(uint32) []byte {
+	return func(uint32) []byte { return slices.Repeat([]byte{'v'}, size) }
+}
+
+// checkWith returns the verdict on the file with some of its bytes replaced.
+func (c crashedLog) checkWith(at int, replacement ...byte) error {
+	good := slices.Clone(c.wal[at:min(at+len(replacement), len(c.wal))])
+	copy(c.wal[at:], replacement)
+	defer copy(c.wal[at:], good)
+	return c.checkLogWAL()
+}
+
+// crashes has both kinds of header, with batches that share a block, cross into the next, or fill one.
+var crashes = []struct {
+	restarted    bool
+	size, stride int
+}{{false, 200, 1}, {true, 200, 1}, {false, 7 << 10, 37}, {true, 7 << 10, 37}, {false, 33 << 10, 499}, {true, 33 << 10, 499}}
+
+func TestOpenReportsDamageThatLaterWritesFollow(t *testing.T) {
+	for _, kind := range crashes {
+		c := crashWithEntries(t, kind.restarted, 6, ofSize(kind.size))
+		c.wal[c.starts[2]+longWALHeader+30] ^= 1
+		s, err := Open(testDir, testOptions(c.fs))
+		if err == nil {
+			t.Errorf("%+v: it opened, with %d entries of 6", kind, len(s.Boot().Entries))
+			must(t, s.Close())
+		} else if !errors.Is(err, ErrDamaged) {
+			t.Error(err)
+		}
+	}
+}
+
+func TestADamagedWALIsNotTakenForATornOne(t *testing.T) {
+	for _, kind := range crashes {
+		c := crashWithEntries(t, kind.restarted, 6, ofSize(kind.size))
+		must(t, c.checkLogWAL())
+		last := c.starts[len(c.starts)-1]
+		for at := 0; at < last; at += kind.stride {
+			mayBePadding := manifestBlock-at%manifestBlock < longWALHeader
+			if c.checkWith(at, c.wal[at]^1<<(at%8)) == nil && !mayBePadding {
+				t.Errorf("%+v: a flip at byte %d of %d went unnoticed", kind, at, len(c.wal))
+			}
+		}
+		for at := 0; at+sectorSize <= last; at += sectorSize {
+			if c.checkWith(at, make([]byte, sectorSize)...) == nil {
+				t.Errorf("%+v: a lost sector at byte %d of %d went unnoticed", kind, at, len(c.wal))
+			}
+		}
+		// A crash may keep any parts of the last batch.
+		for at := last; at < len(c.wal); at += kind.stride {
+			must(t, c.checkWith(at, make([]byte, sectorSize)...))
+			must(t, c.checkWith(at, make([]byte, len(c.wal)-at)...))
+		}
+	}
+}
+
+// lookAlike is a user's value that holds a good chunk of a file with the given number.
+func lookAlike(number uint32, sequence uint64) []byte {
+	chunk := make([]byte, longWALHeader+sequenceSize)
+	binary.LittleEndian.PutUint16(chunk[4:], sequenceSize)
+	chunk[chunkHeader-1] = 9 // a whole batch
+	binary.LittleEndian.PutUint32(chunk[chunkHeader:], number)
+	binary.LittleEndian.PutUint64(chunk[longWALHeader:], sequence)
+	sum := crc32.Checksum(chunk[chunkHeader-1:], crc32.MakeTable(crc32.Castagnoli))
+	binary.LittleEndian.PutUint32(chunk, (sum>>15|sum<<17)+0xa282ead8)
+	return chunk
+}
+
+func TestAValueThatLooksLikeABatchMakesNoTornWriteDamage(t *testing.T) {
+	c := crashWithEntries(t, true, 3, func(number uint32) []byte {
+		return slices.Concat(lookAlike(number, 1), lookAlike(number, 1<<20))
+	})
+	must(t, c.checkWith(c.starts[2], make([]byte, longWALHeader)...))
+}
+
+// A reused file has whole batches of its former life behind its end.
+func TestTheRestOfAReusedWALIsNoDamage(t *testing.T) {
+	c := crashWithEntries(t, true, 3, ofSize(20<<10))
+	name, number, err := c.newestWAL(logName)
+	must(t, err)
+	must(t, c.fs.Rename(c.path(name), c.path(logName, "999999.log")))
+	must(t, c.checkLogWAL())
+	must(t, c.checkWith(0, lookAlike(999999, number)...))
+}

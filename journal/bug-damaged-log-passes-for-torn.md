@@ -1,0 +1,27 @@
+# Damage to a crashed node's newest writes passed for a torn write
+
+Status: fixed.
+
+Found by a tester of the operator's tools, on real processes.
+
+**How it showed.** A node acknowledged 40 writes, each with its own sync, and was killed. One bit of the tenth was then flipped in its write-ahead log.
+As a sole voter it started with no warning, and answered nil for 30 of the keys. `perch backup folder`, on that folder and a stale one, exited with 0 and lacked the same 30. Each showed in five runs of five.
+Where other voters had the writes, the node caught up from them, and nothing was lost.
+
+**Cause.** Pebble drops a bad chunk and all that follows, unless a chunk in a later block of 32 KiB says that the file had been synced past it. That missed three kinds of damage:
+
+- any in the last block;
+- any in a database's first file, whose chunks carry no synced offset;
+- much of it among large writes, since Pebble 2.1.7 leaves the bytes of full blocks out of that offset.
+
+**Fix.** The store syncs each batch of the log before it writes the next. So a bad chunk that another batch follows is damage, whatever the offsets say. `checkLogWAL` in `store/wal.go` looks for that before Pebble opens the log.
+The node then does as with any damage: it sets its data aside, or stops if it is the only voter. `perch backup folder` refuses without `--skip-log`.
+
+A user's value can look like a chunk. So where the search has to read values, which is only in the rest of the bad chunk's block, a batch counts only if it has this file's number and goes on from the last sequence number.
+
+**Tests.** In `store`: `TestOpenReportsDamageThatLaterWritesFollow` fails without the fix, in five of its six cases. `TestADamagedWALIsNotTakenForATornOne` flips bits and zeroes sectors throughout a file, and tears its last batch.
+`TestAValueThatLooksLikeABatchMakesNoTornWriteDamage` and `TestTheRestOfAReusedWALIsNoDamage` hold the other side. The tester's two cases now refuse, and their controls keep all 40 writes.
+
+**Cost.** A start reads the log's newest write-ahead file twice; we did not time that. A voter with such damage now starts empty, where it used to pass for one with an old disk. So if all of three voters have crashed, the restart waits for `perch recover`.
+
+**What cannot be noticed.** Damage that reaches the beginning of the last batch, or lies within it, leaves what a crash in that write could have left.
