@@ -3,6 +3,7 @@ package sentinel
 import (
 	"errors"
 	"net"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -15,6 +16,9 @@ const (
 	// An absent peer counts as back after this long. One that has woken from a freeze
 	// has by then said whether it still holds a lease.
 	returnTime = 300 * time.Millisecond
+
+	// When this node is cut off, all its peers fall silent within this time of each other.
+	cutSpread = 150 * time.Millisecond
 
 	probeTimeout = time.Second
 
@@ -31,13 +35,21 @@ type peer struct {
 }
 
 // observe takes the peer's state over the time that has passed.
-func (p *peer) observe(status *replica.PeerStatus, elapsed time.Duration) *candidate {
+//
+// If this node is cut off, neither a peer's silence nor a refusal at its port shows that the peer has
+// failed. Its clients may still be writing to it, and would resend their writes if it were replaced.
+func (p *peer) observe(status *replica.PeerStatus, elapsed time.Duration, cutOff bool) *candidate {
 	if status.Silent {
-		p.silentFor += elapsed
+		if !cutOff || p.silentFor < replicaPatience {
+			p.silentFor += elapsed
+		}
 		p.heardFor = 0
 	} else {
 		p.heardFor += elapsed
 		p.silentFor = 0
+	}
+	suspect := p.silentFor >= cutSpread && !cutOff
+	if !suspect {
 		p.probe.refused.Store(false)
 	}
 	if p.silentFor >= replicaPatience {
@@ -47,12 +59,28 @@ func (p *peer) observe(status *replica.PeerStatus, elapsed time.Duration) *candi
 		p.absent = false
 	}
 	if len(status.Listing.Masters) > 0 {
-		p.probe.tend(status.Listing.Client, status.Silent)
+		p.probe.tend(status.Listing.Client, suspect)
 	}
 	return &candidate{
 		Listing: status.Listing, node: status.Node,
-		silentFor: p.silentFor, absent: p.absent, gone: p.probe.refused.Load(),
+		silentFor: p.silentFor, absent: p.absent, gone: suspect && p.probe.refused.Load(),
 	}
+}
+
+// hearsMajority reports whether most of the voters are heard, counting this node if it is one.
+func hearsMajority(status *replica.Status) bool {
+	voters, heard := 0, 0
+	for _, m := range status.Members {
+		if !m.Voter {
+			continue
+		}
+		voters++
+		isHeard := func(p replica.PeerStatus) bool { return p.Node == m.Node && !p.Silent }
+		if m.Node == status.Node || slices.ContainsFunc(status.Peers, isHeard) {
+			heard++
+		}
+	}
+	return 2*heard > voters
 }
 
 // A probe tells a dead process from a frozen one, whose kernel still accepts connections.
@@ -63,10 +91,10 @@ type probe struct {
 	running, reached, refused atomic.Bool
 }
 
-func (p *probe) tend(address string, silent bool) {
+func (p *probe) tend(address string, suspect bool) {
 	due := time.Since(p.last) >= firstProbeInterval
 	if p.reached.Load() {
-		due = silent && !p.refused.Load() && time.Since(p.last) >= silentProbeInterval
+		due = suspect && !p.refused.Load() && time.Since(p.last) >= silentProbeInterval
 	}
 	if !due || !p.running.CompareAndSwap(false, true) {
 		return

@@ -75,7 +75,8 @@ type Sentinel struct {
 	guests   period            // the last in which it had other regions' readers
 	sweptAt  time.Time
 
-	latecomers period // see expectLatecomers
+	latecomers period        // see expectLatecomers
+	cutOffFor  time.Duration // how much longer this node counts as cut off: see peer.observe
 }
 
 // A claim makes this node a region's master.
@@ -221,6 +222,10 @@ func (s *Sentinel) claimed() (regions []string) {
 }
 
 func (s *Sentinel) observePeers(status *replica.Status, elapsed time.Duration) (others []*candidate) {
+	s.cutOffFor = max(s.cutOffFor-elapsed, 0)
+	if !hearsMajority(status) {
+		s.cutOffFor = returnTime // Links do not come back in one instant.
+	}
 	peers := map[wire.NodeID]*peer{}
 	for i := range status.Peers {
 		p := &status.Peers[i]
@@ -234,7 +239,7 @@ func (s *Sentinel) observePeers(status *replica.Status, elapsed time.Duration) (
 		if peers[p.Node] == nil {
 			peers[p.Node] = &peer{}
 		}
-		others = append(others, peers[p.Node].observe(p, elapsed))
+		others = append(others, peers[p.Node].observe(p, elapsed, s.cutOffFor > 0))
 	}
 	s.peers = peers
 	return others

@@ -110,6 +110,15 @@ func init() {
 		{"handover/news_waits_for_late_answers", "sentinel.TestGoRedisHearsOfANewMasterOnlyAfterALostAnswerHasArrived", unitTest, []patch{
 			{"sentinel.session.awaitLateAnswers", `!s.goRedis`, `true`},
 		}},
+		{"handover/silence_in_a_cut_moves_no_master", "sentinel.TestASentinelThatIsCutOffMovesNoOtherRegionsMaster", unitTest, []patch{
+			{"sentinel.peer.observe", `!cutOff || p.silentFor < replicaPatience`, `true`},
+		}},
+		{"handover/refusal_in_a_cut_moves_no_master", "sentinel.TestASentinelThatIsCutOffMovesNoOtherRegionsMaster", unitTest, []patch{
+			{"sentinel.peer.observe", `p.silentFor >= cutSpread && !cutOff`, `p.silentFor >= cutSpread`},
+		}},
+		{"handover/refusal_as_a_cut_begins_moves_no_master", "sentinel.TestASentinelThatIsCutOffMovesNoOtherRegionsMaster", unitTest, []patch{
+			{"sentinel.peer.observe", `p.silentFor >= cutSpread`, `status.Silent`},
+		}},
 		{"handover/latecomers_are_dismissed", "sentinel.TestAGoRedisConnectionThatOpensJustAfterAHandoverIsEndedOnce", unitTest, []patch{
 			{"sentinel.Sentinel.dismissStrays", `s.isLatecomer(c, now)`, `false`},
 		}},

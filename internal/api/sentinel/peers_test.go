@@ -1,0 +1,99 @@
+package sentinel
+
+import (
+	"log/slog"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+// An onlooker is the sentinel of usw-1, in a cluster of five voters. It watches the master of use.
+type onlooker struct {
+	*Sentinel
+	t      *testing.T
+	now    time.Time
+	state  *replica.Status
+	socket net.Listener // the client port of use-1
+}
+
+func newOnlooker(t *testing.T) *onlooker {
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = socket.Close() })
+	o := &onlooker{t: t, now: time.Now(), socket: socket, state: &replica.Status{Node: "usw-1", Started: true}}
+	o.Sentinel = New(config.Node{Region: "usw", Client: "usw-1:6401"}, slog.New(slog.DiscardHandler))
+	for _, c := range parseCluster(t, "usw-1 usw, use-1 use, euw-1 euw, euw-2, usw-2") {
+		o.state.Members = append(o.state.Members, wire.Member{Node: c.node, Region: c.Region, Voter: true})
+		c.Client = "127.0.0.1:0" // Nothing answers there.
+		if c.node == "use-1" {
+			c.Client = socket.Addr().String()
+		}
+		o.state.Peers = append(o.state.Peers, replica.PeerStatus{Node: c.node, Listing: c.Listing})
+	}
+	o.status = func() *replica.Status { return o.state }
+	o.pass(time.Second, true)
+	return o
+}
+
+// pass lets time go by in which the given peers are silent. Each probe ends before the next look.
+func (o *onlooker) pass(length time.Duration, leased bool, silent ...wire.NodeID) {
+	o.state.Ready = leased
+	for i := range o.state.Peers {
+		p := &o.state.Peers[i]
+		p.Silent = slices.Contains(silent, p.Node)
+	}
+	for range length / lookInterval {
+		o.now = o.now.Add(lookInterval)
+		o.look(o.now)
+		probe := &o.peers["use-1"].probe
+		for probe.running.Load() {
+			time.Sleep(time.Millisecond)
+		}
+		probe.last = time.Time{}
+	}
+}
+
+func (o *onlooker) hasSwitched() bool { return !o.directory.Load().service("use").switched.IsZero() }
+
+// The master is healthy. Clients that left it would resend their writes in flight.
+// A firewall may make the cut by dropping packets, or by refusing connections.
+func TestASentinelThatIsCutOffMovesNoOtherRegionsMaster(t *testing.T) {
+	for _, refuses := range []bool{false, true} {
+		o := newOnlooker(t)
+		if refuses {
+			_ = o.socket.Close()
+		}
+		o.pass(100*time.Millisecond, true, "use-1")
+		o.pass(500*time.Millisecond, true, "use-1", "euw-1", "euw-2", "usw-2")
+		o.pass(2*time.Second, false, "use-1", "euw-1", "euw-2", "usw-2")
+		o.claims = map[string]*claim{} // It has no server to hand its own region over with.
+		o.pass(time.Minute, false, "use-1", "euw-1", "euw-2", "usw-2")
+		o.pass(time.Second, false, "use-1", "euw-2", "usw-2")
+		o.pass(200*time.Millisecond, false, "use-1")
+		if !refuses {
+			o.pass(3*time.Second, true, "use-1")
+		}
+		o.pass(time.Second, true)
+		if o.hasSwitched() {
+			t.Errorf("it named another master; the firewall refuses: %v", refuses)
+		}
+	}
+}
+
+func TestASentinelStillReplacesAMasterThatHasFailed(t *testing.T) {
+	frozen := newOnlooker(t)
+	frozen.pass(masterPatience, true, "use-1")
+	crashed := newOnlooker(t)
+	_ = crashed.socket.Close()
+	crashed.pass(200*time.Millisecond, true, "use-1")
+	if !frozen.hasSwitched() || !crashed.hasSwitched() {
+		t.Errorf("replaced after a freeze: %v; after a crash: %v", frozen.hasSwitched(), crashed.hasSwitched())
+	}
+}
