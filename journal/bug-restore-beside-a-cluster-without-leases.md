@@ -1,6 +1,6 @@
-# A restore can take emptied members of a cluster that holds no leases just then
+# A restore could take emptied members of a cluster that holds no leases just then
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -8,7 +8,7 @@ In seed 27051434 of `TestOperatorSeeds`, two readers of a running cluster were e
 Both obeyed, and formed a second cluster from the backup, at the addresses to which clients of the first still come. The simulator stopped the run as a fork.
 
 The new voter had been up for 0.66 s. It was getting reports from a voter and a reader of the first cluster, which showed a ballot and a chosen log that was growing.
-[The guarantees](../docs/guarantees.md) say that an empty node refuses `init` and `restore` while it hears from a running cluster. They excuse only one that is cut off or has only just started, so that it cannot know.
+[The guarantees](../docs/guarantees.md) said that an empty node refuses `init` and `restore` while it hears from a running cluster. They excused only one that is cut off or has only just started, so that it cannot know.
 
 ## What caused it
 
@@ -19,22 +19,40 @@ In the seed, voters had been emptied and paused in turn, and no node had held a 
 
 ## How it was fixed
 
-An empty node now also refuses for 3 s after a peer that it hears has chosen more slots (`noteChoosing`). That takes a majority, so a node that is left over from a lost cluster does not block a restore for long.
+An empty node refuses for 3 s after a report from any peer that has had a ballot (`noteCaller`). It no longer judges whether that peer's cluster runs.
+The refusal names the callers, and says to stop them or to let the node rejoin. No message or format has changed.
 
-## What is left
+A node that has heard nobody for 3 s still obeys, as the guarantees say. It has nothing to go by.
 
-Voters that have restarted choose nothing for about a second, and for longer if they wait for one that is down. An empty node that hears them in that time still obeys.
-Refusing whenever a peer has had a ballot would close that, but then one leftover node would block a restore for good. To tell the two apart, a peer would have to report that it hears a majority of its voters. We have not built that.
+## Attempts that fell short
 
-To avoid it, stop the old cluster before you restore, and do not run either command with a file that names only some of a cluster's nodes.
+The first fix refused only after a peer had chosen more slots, so that a node left over from a lost cluster would not block a restore. But voters that have restarted choose nothing for a second,
+and for longer if they wait for one that is down. An empty node that heard them in that time still obeyed.
+
+We then considered counting the callers, or having each report whether it hears a majority. Neither is enough. After a power cut, the first voter that is back is alone, and has no majority, just like a leftover node.
+Only the operator knows which it is.
 
 ## Which tests show it
 
-`TestRestoreDoesNotTakeANodeThatAClusterWithoutLeasesCalls` in `internal/sim` forks without the fix, and has a mutant. In it, the restore comes between the voters' election and their first leases. CI also plays the seed.
-`TestRestoreDoesNotTakeANodeThatARestartingClusterCalls` shows what is left, and is expected to fail.
+These four in `internal/sim` fork without the fix. Three mutants weaken it: to callers with a lease, to two callers or more, and to callers that are heard at that moment.
 
-`emptyAMember` in the simulator may reach that case or the excused one, since it counts the members in a file and not whether they can have heard anyone.
+| `TestRestoreDoesNotTakeANodeThat…` | the restore comes |
+|---|---|
+| `AClusterWithoutLeasesCalls` | between the voters' election and their first leases |
+| `ARestartingClusterCalls` | before their election |
+| `TheFirstVoterBackCalls` | when one voter has waited a minute for the others |
+| `AClusterHasJustCalled` | a second after all the voters have crashed |
+
+`TestRestoreGoesOnOnceALeftoverNodeIsStopped` does what the refusal says. So does `TestRestoreNamesTheSurvivorThatIsInTheWay` in `internal/node`, on real processes.
+
+Two tests restored beside a running leftover node, which is now refused. `TestAnInterruptedRestoreIsFinishedOnlyByItself` stops it first. So does the operator of `TestOperatorSeeds`, but faults and healing start it again.
+If the last attempt is then told to stop that node, the operator does so, and one of the next two must work. In seed 31000830 a delayed report outlived the leftover, and refused the first.
+The leftover runs again before any client or change of members.
+
+`emptyAMember` could also fail on the excused case, since it only counted the members in a file. It now loses an order if every node of the file has told the command that it has no log,
+and the node that gets it has had no report from the cluster for 2.5 s. The simulator records those reports by itself. Every other order arrives, and files with only one member, which it used to skip, are now tried too.
 
 ## What it cost
 
-An `init` or a `restore` may be refused for 3 s after the old cluster has lost its majority, or after a leftover node has caught up from another. It must then be repeated.
+A node that is left over from a lost cluster blocks an `init` or a `restore` of the nodes that it calls, until 3 s after it is stopped or cut off. That takes the same cluster name, and their old peer addresses.
+The refusal comes after the backup has been sent to the voters, so the repeated command sends it again.

@@ -25,7 +25,7 @@ The simulator does not run HTTP, logins, the transport's choice of addresses, or
 
 `TestOperatorSeeds` plays `sim.Operations`.
 
-1. Half of the runs begin with a working cluster, take two backups and destroy it. One node may be left over.
+1. Half of the runs begin with a working cluster, take two backups and destroy it. One node may be left over. It is stopped for step 2 unless a fault starts it, and for step 3 only if a refusal says so.
 2. Operators run `init` or `restore` two to five times while nodes crash, pause and are cut off. Runs race or are interrupted. Between them the file changes in nodes, voters, regions or
    order, some nodes restart with it, and the backup changes. All files share one node.
 3. The faults end. Following the last command's advice must then give a cluster, and each command that reported success must have named that cluster's members and backup.

@@ -145,3 +145,28 @@ func TestInitAndRestoreRefuseAnEmptiedMemberOfARunningCluster(t *testing.T) {
 	c.refuses("running cluster", "init")
 	c.refuses("running cluster", "restore", c.path("monday"))
 }
+
+// This follows step 3 of "Lose the majority" in docs/operations.md, with the new nodes at the old addresses.
+func TestRestoreNamesTheSurvivorThatIsInTheWay(t *testing.T) {
+	c := formed(t, "a", "b", "c")
+	c.agree("ban", "a", "b", "c")
+	c.must("backup", "--node", "c", c.path("first")) // so c has saved the write
+	c.kill("a", "b")
+	c.await(func(n admin.NodeStatus) bool { return !n.Ready }, "c")
+	c.must("backup", "--salvage", c.path("last"))
+	c.check(os.RemoveAll(c.path("a")))
+	all := c.file.Nodes
+	defer func() { c.file.Nodes = all }() // so that all are stopped
+	c.file.Nodes = all[:1]
+	c.writeFile()
+	c.start("a")
+	c.await(func(n admin.NodeStatus) bool { return slices.ContainsFunc(n.Peers, isHeard) }, "a")
+	c.refuses("stop c, keep the data", "restore", c.path("last"))
+
+	c.terminate("c")
+	c.eventually("the restore is accepted", func() bool {
+		_, err := c.run("restore", c.path("last"))
+		return err == nil
+	})
+	c.recall("ban", "a")
+}

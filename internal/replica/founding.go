@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/perchdb/perch/internal/wire"
@@ -43,29 +44,36 @@ func (r *Replica) isFounded(p *peer) bool {
 	return p == r.self || p.cluster == r.cluster
 }
 
-// mayFound returns an error unless this node is free to found a cluster. An empty node that a running
+// mayFound returns an error unless this node is free to found a cluster. An empty node that another
 // cluster calls has probably lost its disk, and that cluster's clients still come to its address.
+//
+// The caller need not show that its cluster runs. The last node of a lost cluster looks just
+// like the first one that is back after a power cut, and only the operator knows which it is.
 func (r *Replica) mayFound() error {
 	if !r.empty() {
 		return errors.New("this node already belongs to a cluster")
 	}
+	var callers []string
 	for _, p := range r.peers {
-		if !p.silent && (p.is(wire.Leased) || r.awake < p.busyUntil) {
-			return fmt.Errorf("this node is called by %s, of a running cluster with the same name: stop that cluster, or give this node its file so that it rejoins", p.Node)
+		if r.awake < p.callsUntil {
+			callers = append(callers, string(p.Node))
 		}
 	}
-	return nil
+	if len(callers) == 0 {
+		return nil
+	}
+	return fmt.Errorf("this node is called by %[1]s, of what may be a running cluster with the same name. "+
+		"If that cluster is to go on, give this node its file so that it rejoins. "+
+		"Otherwise stop %[1]s, keep the data, and wait %[2]v", strings.Join(callers, ", "), callMemory)
 }
 
-// choosingMemory outlasts the wait for a restarted cluster's first leases.
-const choosingMemory = 3 * time.Second
+// callMemory outlasts a caller's quick restart, or a few lost packets.
+const callMemory = 3 * time.Second
 
-// noteChoosing remembers that a peer's cluster runs, since it has chosen more than at its last report. That takes a
-// majority, as a lease does, but comes a second sooner after a restart. A founder's backup does not count: it has had no ballot.
-func (r *Replica) noteChoosing(from *peer, next *wire.Report) {
-	hadBallot := from.report.Lead.Ballot != wire.Ballot{}
-	if hadBallot && next.Chosen > from.report.Chosen {
-		from.busyUntil = r.awake + choosingMemory
+// noteCaller remembers a peer whose cluster has started. The other founders of a new cluster have had no ballot.
+func (r *Replica) noteCaller(from *peer, report *wire.Report) {
+	if report.Lead.Ballot.Round > 0 {
+		from.callsUntil = r.awake + callMemory
 	}
 }
 

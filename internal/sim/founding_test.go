@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
@@ -93,6 +92,7 @@ func TestAnInterruptedRestoreIsFinishedOnlyByItself(t *testing.T) {
 		w.AwaitLeader().set("k", "v")
 		o := &operations{World: w}
 		o.loseCluster()
+		o.stopLeftover()
 		file := FileOf(o.machines[:3], o.machines[3:])
 		first := w.Restore(file, "monday")
 		first.Filter = func(to *Node, verb string, isAnswer bool) (bool, time.Duration) {
@@ -363,12 +363,59 @@ func TestRestoreDoesNotTakeANodeThatAClusterWithoutLeasesCalls(t *testing.T) {
 
 // The restore comes before the restarted voters have chosen anything.
 func TestRestoreDoesNotTakeANodeThatARestartingClusterCalls(t *testing.T) {
-	knownbug.Shows(t, "restore-beside-a-cluster-without-leases", "the log forks", func(t *testing.T) {
-		scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
-			emptied := restartBesideAnEmptiedReader(w)
-			w.Run(200 * ms)
-			w.Restore(FileOf([]*Node{emptied}, nil), "monday").mustFail("running cluster")
-		})
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		emptied := restartBesideAnEmptiedReader(w)
+		w.Run(200 * ms)
+		w.Restore(FileOf([]*Node{emptied}, nil), "monday").mustFail("running cluster")
+	})
+}
+
+// After a power cut, one voter is back long before the others. It looks like the last node of a lost cluster.
+func TestRestoreDoesNotTakeANodeThatTheFirstVoterBackCalls(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		emptied := restartBesideAnEmptiedReader(w)
+		first := w.Voters()[0]
+		for _, n := range w.Others(first, emptied) {
+			n.Crash()
+		}
+		w.Run(time.Minute)
+		file := FileOf([]*Node{emptied}, nil)
+		w.Restore(file, "monday").mustFail("stop " + first.String() + ",")
+		w.Init(file).mustFail("stop " + first.String() + ",")
+	})
+}
+
+// The voters are all down for a moment, as in a quick restart.
+func TestRestoreDoesNotTakeANodeThatAClusterHasJustCalled(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		emptied := restartBesideAnEmptiedReader(w)
+		w.Run(200 * ms)
+		for _, n := range w.Voters() {
+			n.Crash()
+		}
+		w.Run(time.Second)
+		w.Restore(FileOf([]*Node{emptied}, nil), "monday").mustFail("running cluster")
+	})
+}
+
+// The operator does what the refusal says. The leftover node may then come back.
+func TestRestoreGoesOnOnceALeftoverNodeIsStopped(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		leader, _ := w.cast()
+		leader.set("k", "v")
+		w.Run(100 * ms)
+		leader.Backup("monday")
+		o := &operations{World: w, machines: w.Others(leader)}
+		o.startAfresh()
+		w.ledger = newLedger()
+		w.Run(time.Second)
+		file := FileOf(o.machines, nil)
+		w.Restore(file, "monday").mustFail("stop " + leader.String() + ", keep the data, and wait 3s")
+		leader.Crash()
+		w.Run(3 * time.Second)
+		w.Restore(file, "monday").Must()
+		leader.Start()
+		o.machines[0].get("k")
 	})
 }
 

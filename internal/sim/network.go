@@ -249,5 +249,8 @@ func (p *process) receive(from *Node, m *wire.Message) {
 		m = &passed
 	}
 	p.world.clockRecord.hear(p, m)
+	if report, ok := m.Body.(*wire.Report); ok && m.To == p.node.Name && report.Lead.Ballot.Round > 0 {
+		p.calledAt = p.world.now
+	}
 	p.replica.Step(m)
 }

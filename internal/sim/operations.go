@@ -39,6 +39,7 @@ type operations struct {
 	*World
 
 	machines []*Node // those that may be in a file: all but the leftover
+	leftover *Node   // of the lost cluster, if any
 	anchor   *Node   // is in every file, since files that share no node make separate clusters
 	backups  []string
 	attempts []*attempt
@@ -79,12 +80,11 @@ func (o *operations) loseCluster() {
 		pick(w, w.Voters()...).Backup(path)
 		o.backups = append(o.backups, path)
 	}
-	var leftover *Node
 	if len(w.Voters()) > 1 && w.chance(0.7) {
-		leftover = pick(w, w.nodes...)
-		leftover.TrimLog()
+		o.leftover = pick(w, w.nodes...)
+		o.leftover.TrimLog()
 	}
-	o.machines = w.Others(leftover)
+	o.machines = w.Others(o.leftover)
 	o.startAfresh()
 	w.ledger = newLedger()
 }
@@ -117,6 +117,7 @@ func (o *operations) formCluster() {
 		o.machines = append(o.machines, w.NewNode(w.regions[len(w.nodes)%len(w.regions)]))
 	}
 	o.anchor = pick(w, o.machines...)
+	o.stopLeftover() // Faults may start it again, and so will the healing.
 	faults := o.startFaults(&traffic{World: w, stopped: true}, harmless...)
 	file := o.drawFile()
 	backup := o.drawBackup()
@@ -157,6 +158,14 @@ func (o *operations) formCluster() {
 	formed = true
 }
 
+// stopLeftover does what a node asks for when the leftover is in the way.
+func (o *operations) stopLeftover() {
+	if o.leftover != nil {
+		o.leftover.Crash()
+		o.Run(4 * time.Second)
+	}
+}
+
 // runUnsteadily waits for an attempt, which it often interrupts between two orders.
 func (o *operations) runUnsteadily(a *attempt) {
 	w := o.World
@@ -181,7 +190,7 @@ func (o *operations) runUnsteadily(a *attempt) {
 func (o *operations) finishForming(file *config.Cluster, backup string) {
 	w := o.World
 	if !o.started() {
-		err := o.attempt(file, backup).Wait(recoverWithin)
+		err := o.attemptBesideLeftover(file, backup)
 		w.probeIf(err == nil, "finished by a repeat")
 		if err != nil && !o.started() {
 			if !strings.Contains(err.Error(), "empty their data folders") {
@@ -189,10 +198,34 @@ func (o *operations) finishForming(file *config.Cluster, backup string) {
 			}
 			w.probes["refused to go on from another attempt"]++
 			o.startAfresh()
-			o.attempt(file, backup).Must()
+			if err := o.attemptBesideLeftover(file, backup); err != nil {
+				w.Failf("no progress: an attempt to form a cluster of empty nodes failed: %v%s", err, w.excuses())
+			}
 		}
 	}
 	w.Await("the new cluster has saved a slot", recoverWithin, func() bool { return w.ledger.newest != nil })
+}
+
+// attemptBesideLeftover waits for an attempt. If that is told to stop the leftover, it does so, and tries again.
+// A second refusal is allowed, since a fault may have delayed the leftover's last reports by seconds.
+func (o *operations) attemptBesideLeftover(file *config.Cluster, backup string) error {
+	err := o.attempt(file, backup).Wait(recoverWithin)
+	if !o.blamesLeftover(err) {
+		return err
+	}
+	o.probes["refused beside a leftover node"]++
+	defer o.leftover.Start()
+	for range 2 {
+		o.stopLeftover()
+		if err = o.attempt(file, backup).Wait(recoverWithin); !o.blamesLeftover(err) {
+			break
+		}
+	}
+	return err
+}
+
+func (o *operations) blamesLeftover(err error) bool {
+	return err != nil && o.leftover != nil && strings.Contains(err.Error(), "stop "+o.leftover.String()+", keep")
 }
 
 func (o *operations) started() bool {
@@ -367,15 +400,33 @@ func (o *operations) repeat(faults *nemesis, do func()) {
 func (o *operations) emptyAMember(faults *nemesis) {
 	faults.emptyDisk(faults.anyMember())
 	old := pick(o.World, o.attempts...)
-	isMember := func(n config.Node) bool { return slices.Contains(o.Members(), o.Node(wire.NodeID(n.Name))) }
-	if len(where(old.file.Nodes, isMember)) < 2 {
-		return // All the nodes of its file may be empty, and then nobody can know better.
-	}
 	again := o.attempt(old.file, old.backup).Unsteady()
+	again.Ignores = o.nobodyCanKnow(old.file)
 	again.OnEnd = func() {
 		if again.Err == nil {
 			o.Failf("wrong answer: perch %s succeeded on a cluster that exists", again.what)
 		}
+	}
+}
+
+// nobodyCanKnow selects the orders that docs/guarantees.md excuses: every node of the file has told
+// the command that it has no log, and the one that gets the order has not heard the cluster of late.
+func (o *operations) nobodyCanKnow(file *config.Cluster) func(*process, string) bool {
+	const ofLate = 2500 * time.Millisecond // The promised 3 s, less what a fast clock takes off.
+	hadNoLog := map[*Node]bool{}
+	return func(p *process, verb string) bool {
+		if verb == verbStatus && !p.replica.Status().Started {
+			hadNoLog[p.node] = true
+		}
+		if verb == verbStatus || verb == verbStage || len(hadNoLog) < len(file.Nodes) {
+			return false
+		}
+		if p.replica.Status().Cluster != 0 {
+			return false
+		}
+		isCalled := p.calledAt != 0 && o.now < p.calledAt+ofLate
+		o.probeIf(isCalled, "an emptied member was ordered to found a cluster")
+		return !isCalled
 	}
 }
 

@@ -34,6 +34,9 @@ type Command struct {
 	// delay it, or interrupt the command. The verb is "status", "stage" or an order's.
 	Filter func(to *Node, verb string, isAnswer bool) (drop bool, delay time.Duration)
 
+	// Ignores, if set, sees each request as a process is about to serve it. If it returns true, the request is lost.
+	Ignores func(p *process, verb string) bool
+
 	// OnEnd, if set, is called an instant after the command has ended in any way.
 	OnEnd func()
 

@@ -95,6 +95,9 @@ func (l operatorLink) call(to config.Node, verb string, timeout time.Duration, s
 			l.carry(n, verb, true, func() { finish(admin.NoAnswer(to)) })
 		}
 		n.onLoop(fromOperator, func(p *process) {
+			if l.Ignores != nil && l.Ignores(p, verb) {
+				return
+			}
 			serve(p, func(err error) {
 				l.carry(n, verb, true, func() { finish(admin.AnswerTo(err)) })
 			})

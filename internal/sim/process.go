@@ -25,6 +25,7 @@ type process struct {
 
 	incarnation wire.Incarnation
 	startedAt   time.Duration
+	calledAt    time.Duration // when it last had a report from a cluster that has started; zero if never
 	origin      time.Duration // what Mono would have read when the run began
 	fileVoters  []wire.NodeID // as it read them at its start
 	replica     *replica.Replica

@@ -22,10 +22,16 @@ var founding = []mutant{
 		{"admin.charter.id", `random, c.Backup)`, `random, "")`},
 	}},
 	{"founding/not_from_a_running_cluster", "sim.TestInitDoesNotTakeANodeThatARunningClusterCalls", fork, []patch{
-		{"replica.Replica.mayFound", `p.is(wire.Leased)`, `false`},
+		{"replica.Replica.mayFound", `r.awake < p.callsUntil`, `false`},
 	}},
 	{"founding/not_from_a_cluster_without_leases", "sim.TestRestoreDoesNotTakeANodeThatAClusterWithoutLeasesCalls", fork, []patch{
-		{"replica.Replica.mayFound", ` || r.awake < p.busyUntil`, ``},
+		{"replica.Replica.noteCaller", `report.Lead.Ballot.Round > 0`, `report.Flags.Has(wire.Leased)`},
+	}},
+	{"founding/not_from_one_caller", "sim.TestRestoreDoesNotTakeANodeThatTheFirstVoterBackCalls", fork, []patch{
+		{"replica.Replica.mayFound", `len(callers) == 0`, `len(callers) < 2`},
+	}},
+	{"founding/callers_are_remembered", "sim.TestRestoreDoesNotTakeANodeThatAClusterHasJustCalled", fork, []patch{
+		{"replica.Replica.mayFound", `r.awake < p.callsUntil`, `!p.silent && r.awake < p.callsUntil`},
 	}},
 	{"founding/on_disk", "sim.TestAClusterWaitsUntilItsFoundersHaveSavedIt", timing, []patch{
 		{"replica.Replica.diskFlags", ` && !r.disk.founding`, ``},
