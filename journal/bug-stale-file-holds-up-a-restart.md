@@ -11,6 +11,9 @@ The wait ends when the files are corrected and those nodes restarted.
 **Warnings.** `perch member remove` says to correct every file. Until that is done, `perch status` names the voters whose files are wrong (`node.TestStatusWarnsOfARemovedVoterUntilTheFileIsCorrected`).
 A running node reads its file again for that, so the mend needs no restart. A file that was right and is then given a spare is noticed only if some node has been removed.
 
+In seed 31000316 of `TestOperatorSeeds`, the restart waited and no node said why. The removed voter still ran, and only one voter's file had it. That voter heard it, and asked for its promise, but the ballot's owner shut it out.
+The wait stays, and that voter now says to correct its file (`TestR14ARestartThatWaitsForARunningRemovedVoterSaysSo`).
+
 **Tests.** `TestR14RestartGoesOnBesideARemovedVoter`, `TestR14RestartGoesOnBesideRemovedVoters` and `TestR14RestartGoesOnBesideOneSpareVoter` in internal/sim are expected to fail.
 In each, the nodes see exactly what they would in one of the forks below. We kept the wait, since lost writes are worse.
 

@@ -169,8 +169,23 @@ func (r *Replica) whyOutgrown() string {
 		return fmt.Sprintf("its data may be an old copy, since %s, which its data says was removed, claims more of the log: if that was added again, put it in this node's cluster file; if not, keep it away and restart this node, or see `perch recover`",
 			r.removals.claimant)
 	}
+	if why := r.whyRemovedNewcomer(); why != "" {
+		return why
+	}
 	if doubters := r.voterNames(saying(wire.Outgrown)); len(doubters) > 0 {
 		return fmt.Sprintf("it waits for %s, whose data may be an old copy: see the reason there", strings.Join(doubters, ", "))
+	}
+	return ""
+}
+
+// whyRemovedNewcomer names a newcomer that this node's data says was removed. Even if it is heard here, a restart needs
+// its promise at the ballot's owner, who shuts it out unless its own file has the name too.
+func (r *Replica) whyRemovedNewcomer() string {
+	for _, node := range r.newcomers() {
+		if slices.Contains(r.releasedRemovals(), node) {
+			return fmt.Sprintf("its cluster file has the voter %s, which its data says was removed, and a restart may wait for that: "+
+				"if it was not added again, correct the file by taking it out, and restart this node; if it was, put it in every node's file", node)
+		}
 	}
 	return ""
 }

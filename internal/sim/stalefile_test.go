@@ -88,6 +88,27 @@ func TestR14RestartGoesOnBesideRemovedVoters(t *testing.T) {
 	}
 }
 
+// The removed voter still runs, and only one voter's file has it. That voter hears it, but the owner of the ballot does not.
+func TestR14ARestartThatWaitsForARunningRemovedVoterSaysSo(t *testing.T) {
+	scenario(t, even(4, 0, lenient), func(w *World) {
+		voters, removed := shrinkToThree(w)
+		stale := voters[2]
+		stale.File = FileOf(w.Nodes(), nil)
+		for _, n := range voters {
+			n.restart()
+		}
+		removed.halted = false
+		removed.Start()
+		if w.Until(20*time.Second, stale.Serving) {
+			return // It has owned a ballot itself.
+		}
+		if why := stale.Status().Waiting; !strings.Contains(why, removed.String()) || !w.correctFiles() {
+			w.Failf("no progress: %s waits, and says only that %s", stale, why)
+		}
+		w.awaitServing(voters...)
+	})
+}
+
 // The new voter can be promoted first, and the dead one removed afterwards.
 func TestR15VoterIsAddedBesideADeadOne(t *testing.T) {
 	scenario(t, even(3, 0, lenient), func(w *World) {
