@@ -35,6 +35,34 @@ Holding all clients for 0.9 s made rueidis fail some writes, where it had failed
 **Second reading.** Parts 2 and 3 also took in every connection that wrote in lower case, as go-redis 8 does. So `redis-cli incr n` during a SIGTERM got no reply, where 5f1066c had answered it.
 They now apply only to go-redis 9: see `TestAHeldWriteInLowerCaseIsAnswered`. Part 2 also [fails writes of a plain go-redis with the default retries](bug-handover-fails-plain-clients.md).
 
-**What is left.** The sentinel port cannot tell go-redis 8 from ioredis, so that gets the news at once, and is held only as other clients are. `TestOldGoRedisHearsOfANewMasterOnlyAfterALostAnswerHasArrived` shows that, and is expected to fail.
-A late connection is closed only 5.5 s after the announcement, or after 2 s if it has a name, and a second switch before then can still cut its write.
+**go-redis 8.** It names no library, so a sentinel cannot tell it from ioredis 5.4, and at first it had none of this. But it too asks before it opens each connection.
+So a sentinel now delays only its *answers* to a client that spells in lower case and names no library. No write of that client can then start at the new master for 0.7 s.
+A late answer may send it back to the old master until then. So that node holds such a client's writes 0.7 s longer than others', even if none is connected, and then runs them.
+
+We did not delay events too. Whoever hears late must be held for longer, and on the client port such a client may look like any other. Holding all would make more writes too late to run.
+
+Real nodes, 80 ms apart, took 100 `INCR`s a second from each go-redis 8.11.5, with its default retries, while their master stopped and returned.
+
+| writes that counted twice | before: 4 stops and returns | after: 6 |
+|---|---|---|
+| one answer in five is 210 ms late | 441 of 13,195 | 2 of 58,392, from three clients |
+| the same, at half the rate and with `INCR` in upper case | 56 of 6,662 | 1 of 9,826 |
+| one answer in five is 620 ms late | 265 of 13,141 | 102 of 19,375, all in one handover |
+| none is late | 0 of 13,237 | 1 of 19,590 |
+
+In that one handover the client acted on an old answer 0.74 s after the switch. We think that the single writes used a connection that was left from an earlier handover, as in cause 3, but did not trace them.
+ioredis 5.4 had no write fail or count twice in either run. The five clients of docs/clients.md had none count twice, and about as many fail in each handover as before.
+
+A first form of this ended the longer hold 2.5 s after the handover began. After a long drain that was too soon, and 35 and 38 writes counted twice in two runs. Connections that open late are now held in full.
+
+`TestOldGoRedisIsSentToANewMasterOnlyAfterALostAnswerHasArrived`, `TestOldGoRedisThatALateAnswerBringsBackHasNoWriteRun` and `TestAHeldWriteInLowerCaseIsAnsweredAfterALongDrain` each fail under their mutant.
+So does `TestAWatchInLowerCaseWaitsOutTheLongerHold`: a held `EXEC` is refused, so the wait must come at its `WATCH`.
+
+That costs go-redis 8, ioredis 5.4 and `redis-cli` in lower case 0.7 s on their way to a new master, also after a crash. The slowest write of ioredis 5.4 took 2.6 s, against 2.0 s.
+A plain client that writes in lower case may wait 0.7 s longer in a handover, and a node that hands over may take that much longer to stop.
+
+**What is left.** go-redis 8 gets events at once. If it has no other question open, a late answer leaves it at the old master, and it resends a write in flight when it next asks.
+`TestOldGoRedisHearsOfANewMasterOnlyAfterALostAnswerHasArrived` shows the early event, and is expected to fail. Nor are its late connections closed (cause 3), since that would fail a command of whatever only looks like it.
+If it has missed the event, it learns of the switch 0.7 s later than it did, and the longer hold does not cover a write in upper case.
+A late connection of go-redis 9 is closed only 5.5 s after the announcement, or after 2 s if it has a name, and a second switch before then can still cut its write.
 Like the rest of a handover, all this goes by time. Other clients with no name are held for only 0.4 s and two round trips. docs/guarantees.md has that assumption, which used to speak of "seconds".

@@ -83,12 +83,16 @@ func (c *conn) noteLibrary(args [][]byte) {
 	c.noteUnlikeGoRedis()
 }
 
-// noteSpelling takes the name of a write. Before version 9, go-redis says nothing of itself, but it spells
+// noteSpelling takes the name of a write or a WATCH. Before version 9, go-redis says nothing of itself, but it spells
 // commands in lower case, which few clients do. One that is taken for it gets a farewell where it needed none.
 func (c *conn) noteSpelling(name []byte) {
-	if c.uses(unknownLibrary) && !c.unlikeGoRedis && !bytes.ContainsFunc(name, unicode.IsUpper) {
+	if c.spellsAsOldGoRedis(name) {
 		c.library.Store(uint32(oldGoRedis))
 	}
+}
+
+func (c *conn) spellsAsOldGoRedis(name []byte) bool {
+	return c.uses(unknownLibrary) && !c.unlikeGoRedis && !bytes.ContainsFunc(name, unicode.IsUpper)
 }
 
 // noteUnlikeGoRedis takes an INFO, a COMMAND DOCS or a library's name that is not known. Other clients

@@ -35,6 +35,9 @@ type Client struct {
 	// GoRedis is set for go-redis 9, which asks a sentinel again for each new connection. A client that only spells
 	// as go-redis 8 does may be redis-cli in a script, which would not send a dropped write again.
 	GoRedis bool
+
+	// OldGoRedis is set once it has written as go-redis 8 does. That is a guess, for which it may only be made to wait.
+	OldGoRedis bool
 }
 
 // mobility is the part of a connection that handovers use.
@@ -91,6 +94,7 @@ func (c *conn) client() Client {
 	client := Client{Port: c.port, Opened: c.opened}
 	client.Follows = c.uses(goRedis) || c.uses(nodeRedis) || c.uses(ioRedis)
 	client.GoRedis = c.uses(goRedis)
+	client.OldGoRedis = c.uses(oldGoRedis)
 	if region := c.region.Load(); region != nil {
 		client.Region = *region
 	}

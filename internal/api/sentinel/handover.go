@@ -51,6 +51,10 @@ const (
 //
 // go-redis without a name may be a plain client, or one that has yet to act on the announcement. So in step 4
 // its connections are closed in place of writing. The first kind comes back, and the second asks a sentinel.
+//
+// go-redis 8 hangs up at once, but a late answer may bring it back until the next one sends it away. So its hold
+// lasts even if none is connected. It may be any client that spells in lower case, so the hold must make no write too
+// late to run. After a long drain it therefore lasts in full only for the connections that opened late.
 func (s *Sentinel) handOver(affected func(server.Client) bool, announce func()) {
 	began := time.Now()
 	all := s.server.HoldWrites(affected)
@@ -60,12 +64,16 @@ func (s *Sentinel) handOver(affected func(server.Client) bool, announce func()) 
 	defer s.server.HoldWrites(isFollower).Release()
 	mayFollow := func(c server.Client) bool { return c.GoRedis && affected(c) && !isFollower(c) }
 	unsure := s.server.HoldWrites(mayFollow)
+	mayReturn := func(c server.Client) bool { return c.OldGoRedis && affected(c) }
+	old := s.server.HoldWrites(mayReturn)
 	ctx, cancel := context.WithTimeout(s.life, drainTime)
 	defer cancel()
 	all.Drain(ctx)
 
 	s.change(announce)
 	announced := time.Now()
+	gone := announced.Add(min(lateAnswer+s.notice(), namedHold))
+	returned := s.server.HoldWrites(func(c server.Client) bool { return mayReturn(c) && c.Opened.After(gone.Add(-namedHold)) })
 	s.waitForClients(s.notice(), affected)
 	all.Release()
 	s.waitForClients(goRedisNotice-time.Since(announced), mayFollow)
@@ -73,8 +81,12 @@ func (s *Sentinel) handOver(affected func(server.Client) bool, announce func()) 
 		s.server.BarWrites(mayFollow, followerNotice-time.Since(announced))
 	}
 	unsure.Release()
+	s.wait(min(time.Until(gone), namedHold-time.Since(began)))
+	old.Release()
 	s.waitForClients(namedHold-time.Since(began), isNamed)
 	named.Release()
+	s.wait(time.Until(gone))
+	returned.Release()
 	s.waitForClients(followerNotice-time.Since(announced), isFollower)
 }
 
@@ -93,6 +105,15 @@ func (s *Sentinel) waitForClients(limit time.Duration, selected func(server.Clie
 		if time.Since(began) >= minNotice && s.server.CountClients(selected) == 0 {
 			return
 		}
+		if !clock.Sleep(s.life, lookInterval) {
+			return
+		}
+	}
+}
+
+// wait is waitForClients without the early end.
+func (s *Sentinel) wait(limit time.Duration) {
+	for began := time.Now(); time.Since(began) < limit && s.hasAlternative(); {
 		if !clock.Sleep(s.life, lookInterval) {
 			return
 		}

@@ -178,7 +178,7 @@ func (s handoverStage) timeToHear(greeting, way string) time.Duration {
 	near, lines := s.dial(server.SentinelPort, greeting+way)
 	s.setDirectory(directoryOf(s.t, "usw-1 usw, euw-1 euw, use-1 stopping", before))
 	switched := time.Now()
-	if way == askForMaster {
+	if strings.EqualFold(way, askForMaster) {
 		_, _ = fmt.Fprint(near, way)
 	}
 	for line := range lines {
@@ -205,7 +205,68 @@ func TestGoRedisHearsOfANewMasterOnlyAfterALostAnswerHasArrived(t *testing.T) {
 	}
 }
 
-// go-redis 8 gives no name, and asks as ioredis does.
+// go-redis 8 gives no name, and spells in lower case. It opens no connection without asking.
+func TestOldGoRedisIsSentToANewMasterOnlyAfterALostAnswerHasArrived(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ask := strings.ToLower(askForMaster)
+		if waited := newHandoverStage(t).timeToHear("", ask); waited < resending || waited >= goRedisNotice {
+			t.Errorf("go-redis 8 heard after %v", waited)
+		}
+		if waited := newHandoverStage(t).timeToHear("hello 2\r\nclient setinfo lib-name ioredis\r\n", ask); waited > 0 {
+			t.Errorf("ioredis 6 waited %v", waited)
+		}
+	})
+}
+
+// It has hung up, and connects again when a late answer names the old master. It hangs up for good at the next
+// answer, which may be a lost packet late as well, and would resend a write that had run by then.
+func TestOldGoRedisThatALateAnswerBringsBackHasNoWriteRun(t *testing.T) {
+	for _, drain := range []time.Duration{0, 2 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newHandoverStage(t)
+			go s.handOver(everyClient, func() { time.Sleep(drain) })
+			time.Sleep(drain + resending)
+			near, _ := s.dial(server.ClientPort, "incr n\r\n")
+			time.Sleep(lateAnswer - resending + 210*time.Millisecond)
+			_ = near.Close()
+			time.Sleep(time.Minute)
+			if writes := s.backend.writes.Load(); writes > 0 {
+				t.Errorf("after a drain of %v, %d writes ran", drain, writes)
+			}
+		})
+	}
+}
+
+// The announcement comes 2 s late, as after a long drain. The longer hold must not make the write too late to run.
+func TestAHeldWriteInLowerCaseIsAnsweredAfterALongDrain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newHandoverStage(t)
+		go s.handOver(everyClient, func() { time.Sleep(2 * time.Second) })
+		time.Sleep(time.Millisecond)
+		_, lines := s.dial(server.ClientPort, "incr n\r\n")
+		if line := <-lines; line != ":1" {
+			t.Errorf("the reply is %q", line)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+// If the WATCH ran during the longer hold, its EXEC would be refused.
+func TestAWatchInLowerCaseWaitsOutTheLongerHold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newHandoverStage(t)
+		go s.handOver(everyClient, func() {})
+		time.Sleep(lateAnswer)
+		_, lines := s.dial(server.ClientPort, "watch n\r\n")
+		sent := time.Now()
+		if line := <-lines; strings.HasPrefix(line, "-") || time.Since(sent) < minNotice {
+			t.Errorf("after %v, the reply is %q", time.Since(sent), line)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+// go-redis 8 subscribes as ioredis 5 does. If it has no other question open, a late answer is the last that it hears.
 func TestOldGoRedisHearsOfANewMasterOnlyAfterALostAnswerHasArrived(t *testing.T) {
 	knownbug.Shows(t, "late-news-repeats-go-redis-writes", "it heard after 0s", func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {

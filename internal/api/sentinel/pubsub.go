@@ -183,7 +183,7 @@ func (s *session) AppendMessages(out []byte, version resp.Version) (_ []byte, co
 		s.bell.Ring()
 	}
 	e := news[0]
-	if e.channel == switchMaster {
+	if e.channel == switchMaster && s.goRedis {
 		s.awaitLateAnswers(e.at)
 	}
 	r := reply{out, version}

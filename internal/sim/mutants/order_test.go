@@ -84,7 +84,7 @@ func init() {
 			{"server.conn.bidFarewell", `words == ""`, `true`},
 		}},
 		{"pipeline/farewell_for_go-redis_8", "server.TestAPipelineWhoseEndNeverArrivesEndsInAFarewell", unitTest, []patch{
-			{"server.conn.noteSpelling", `c.uses(unknownLibrary)`, `false`},
+			{"server.conn.noteSpelling", `c.spellsAsOldGoRedis(name)`, `false`},
 		}},
 		{"pipeline/farewell_spares_other_libraries", "server.TestAClientThatOnlyLooksLikeGoRedisGetsNoReplyThatItDidNotAskFor", unitTest, []patch{
 			{"server.conn.farewellWords", `return unfinishedFarewell`, `return goRedisFarewell`},
@@ -118,6 +118,18 @@ func init() {
 		}},
 		{"handover/refusal_as_a_cut_begins_moves_no_master", "sentinel.TestASentinelThatIsCutOffMovesNoOtherRegionsMaster", unitTest, []patch{
 			{"sentinel.peer.observe", `p.silentFor >= cutSpread`, `status.Silent`},
+		}},
+		{"handover/old_go-redis_waits_for_late_answers", "sentinel.TestOldGoRedisIsSentToANewMasterOnlyAfterALostAnswerHasArrived", unitTest, []patch{
+			{"sentinel.session.awaitLateAnswers", ` && !s.oldGoRedis`, ``},
+		}},
+		{"handover/old_go-redis_is_held", "sentinel.TestOldGoRedisThatALateAnswerBringsBackHasNoWriteRun", unitTest, []patch{
+			{"sentinel.Sentinel.handOver", `c.Opened.After(gone.Add(-namedHold))`, `false`},
+		}},
+		{"handover/old_go-redis_is_held_within_its_time", "sentinel.TestAHeldWriteInLowerCaseIsAnsweredAfterALongDrain", unitTest, []patch{
+			{"sentinel.Sentinel.handOver", `min(time.Until(gone), namedHold-time.Since(began))`, `time.Until(gone)`},
+		}},
+		{"handover/old_go-redis_is_held_at_its_watch", "sentinel.TestAWatchInLowerCaseWaitsOutTheLongerHold", unitTest, []patch{
+			{"server.conn.postpone", ` || p.is(kv.Watch)`, ``},
 		}},
 		{"handover/latecomers_are_dismissed", "sentinel.TestAGoRedisConnectionThatOpensJustAfterAHandoverIsEndedOnce", unitTest, []patch{
 			{"sentinel.Sentinel.dismissStrays", `s.isLatecomer(c, now)`, `false`},
