@@ -64,10 +64,57 @@ func (r *replyReader) next() (Reply, error) {
 		if err := r.parse(&reply, 0); err != errIncomplete {
 			return reply, err
 		}
-		if err := r.fill(start); err != nil {
+		if err := r.awaitWhole(start); err != nil {
 			return Reply{}, err
 		}
 	}
+}
+
+// awaitWhole reads until all of the reply at start has come, and rewinds to there. It keeps its place
+// between reads. To parse the reply again after each would take minutes for a long one.
+func (r *replyReader) awaitWhole(start int) error {
+	seen := 0 // bytes of the reply; it may be beyond those that have come
+	owed := 1 // elements
+	for ; owed > 0 || seen > len(r.buf); start = 0 {
+		if err := r.fill(start); err != nil {
+			return err
+		}
+		for owed > 0 && seen < len(r.buf) {
+			end := bytes.IndexByte(r.buf[seen:], '\n')
+			if end < 0 {
+				break
+			}
+			bulk, elements, err := announced(r.buf[seen:][:end])
+			if err != nil {
+				return err
+			}
+			seen += end + 1 + bulk
+			owed += elements - 1
+		}
+	}
+	return nil
+}
+
+// announced returns how many bytes or elements follow a line.
+func announced(line []byte) (bulk, elements int, _ error) {
+	if len(line) < 2 {
+		return 0, 0, malformed(line)
+	}
+	if line[0] == '+' || line[0] == '-' {
+		return 0, 0, nil
+	}
+	n, err := strconv.ParseInt(string(line[1:len(line)-1]), 10, 64)
+	switch {
+	case err != nil:
+	case line[0] == ':' || n == -1:
+		return 0, 0, nil
+	case n < 0 || n > maxReplySize:
+	case line[0] == '$':
+		return int(n) + 2, 0, nil
+	case line[0] == '*':
+		return 0, int(n), nil
+	}
+	return 0, 0, malformed(line)
 }
 
 // fill drops the bytes before start, rewinds to there and reads more.
