@@ -54,6 +54,9 @@ var (
 	// A client cannot know that its read went through the log, so it gets a read's usual refusal.
 	errReadOutgrown = errors.New("NOLEASE the read went through the log, and its values grew on the way: send it again")
 
+	// A local read pays nothing to enter the log, and so may well succeed.
+	errReadTooWide = errors.New("NOLEASE the read names too many keys to go to another node or through the log: split it, or send it by itself to a node that responds for its keys")
+
 	errTooManyKeys = fmt.Errorf("ERR a write may name at most %d keys: split it", MaxWrittenKeys)
 	errLegacyLimit = fmt.Errorf("ERR the command handles over %d bytes of values, and had no effect: split it", legacyLimit)
 )
@@ -96,10 +99,13 @@ func (c *call) afford(work int) bool {
 }
 
 func (c *call) overdraft() error {
+	isLoggedRead := c.op != nil && c.op.command.Kind == Read
 	switch {
+	case c.allowance >= maxWork && isLoggedRead && c.spent()-c.op.entryWork() <= maxWork:
+		return errReadTooWide
 	case c.allowance >= maxWork:
 		return errTooMuchWork
-	case c.op != nil && c.op.command.Kind == Read:
+	case isLoggedRead:
 		return errReadOutgrown
 	}
 	return errOutgrown

@@ -41,6 +41,18 @@ func TestAReadThatOutgrowsItsAllowanceIsRefusedAsAnyRead(t *testing.T) {
 	}
 }
 
+// A node that responds for its keys would answer it, so the error must not be one that clients take for final.
+func TestAReadWithTooManyKeysForTheLogIsRefusedAsAnyRead(t *testing.T) {
+	n := newNode(t)
+	if reply := string(n.apply(n.admit("MGET"+strings.Repeat(" k", 60_000), 1))); !strings.HasPrefix(reply, "-NOLEASE ") {
+		t.Errorf("with many keys it got %.80q", reply)
+	}
+	n.script("SET big " + strings.Repeat("v", MaxValueSize) + " => +OK")
+	if reply := string(n.apply(n.admit("EXEC"+strings.Repeat(" 2 STRLEN big", 70), 1))); !strings.HasPrefix(reply, "-ERR ") {
+		t.Errorf("a read that is too much work anywhere got %.80q", reply)
+	}
+}
+
 // Its client is told that it had no effect, and not to send it again. So no late copy may run.
 func TestACommandThatIsTooMuchWorkUsesItsToken(t *testing.T) {
 	n := newNode(t)
