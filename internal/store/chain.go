@@ -35,6 +35,7 @@ func linkKey(number uint64) []byte {
 type chain struct {
 	db      *pebble.DB
 	indexed bool          // its batches can be read while they are filled
+	mark    []byte        // if set, it begins each batch: see markName
 	last    atomic.Uint64 // the number of the last batch, from 1
 }
 
@@ -66,7 +67,10 @@ func (c *chain) load() (note uint64, err error) {
 // must not overlap.
 func (c *chain) commit(durability *pebble.WriteOptions, note uint64, fill func(*pebble.Batch) error) error {
 	batch := c.newBatch()
-	if err := fill(batch); err != nil || batch.Empty() {
+	if c.mark != nil {
+		_ = batch.LogData(c.mark, nil) // It only appends.
+	}
+	if err := fill(batch); err != nil || batch.Count() == 0 {
 		return errors.Join(err, batch.Close())
 	}
 	last := c.last.Load()

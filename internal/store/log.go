@@ -65,8 +65,12 @@ func (s *Store) openLog(mustExist bool) (*logDB, error) {
 	if err != nil {
 		return nil, err
 	}
+	mark, err := s.folder.drawMark()
+	if err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
 	// Until a save has looked, any slot may be taken.
-	return &logDB{chain: chain{db: db, indexed: true}, highest: math.MaxUint64}, nil
+	return &logDB{chain: chain{db: db, indexed: true, mark: mark}, highest: math.MaxUint64}, nil
 }
 
 func (l *logDB) vote() (wire.Vote, error) {

@@ -89,6 +89,11 @@ func openCopy(source, scratch string, skipLog bool, generations []uint64, option
 			}
 		}
 	}
+	if mark, err := os.ReadFile(filepath.Join(source, markName)); err == nil && !skipLog {
+		if err := f.write(markName, mark); err != nil {
+			return nil, err
+		}
+	}
 	if skipLog {
 		if err := startLog(f, generations, options); err != nil {
 			return nil, err

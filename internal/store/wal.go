@@ -2,10 +2,12 @@ package store
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"strconv"
 	"strings"
 )
@@ -14,12 +16,26 @@ import (
 //
 //	checksum (4) | length (2) | kind (1) | the file's number (4) | synced offset (8)
 //
-// A database's first file has no synced offsets. A record is one batch, which begins with its sequence number.
+// A database's first file has no synced offsets. A record is one batch.
 const (
 	shortWALHeader = 11
 	longWALHeader  = 19
-	sequenceSize   = 8
 )
+
+// Each batch of the log begins with a mark: random bytes that are drawn at each start, and kept in a file of their
+// own. No user sees them. So they tell a batch from a user's value that was made to look like one.
+const (
+	markName   = logName + ".mark"
+	markSize   = 16
+	markOffset = 14 // in its batch: behind Pebble's header, a kind and a length
+)
+
+// drawMark is for a log that has just been opened, and so has an empty write-ahead log.
+func (f folder) drawMark() ([]byte, error) {
+	mark := make([]byte, markSize)
+	_, _ = rand.Read(mark) // It never fails.
+	return mark, f.write(markName, mark)
+}
 
 // walChunks describes each kind of chunk.
 var walChunks = [256]struct {
@@ -40,13 +56,17 @@ func (f folder) checkLogWAL() error {
 	if name == "" {
 		return err // checkHasWAL judges a database that has none.
 	}
+	mark, err := f.read(markName)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // Earlier releases wrote none.
+		return err
+	}
 	file, err := f.fs.Open(f.path(name))
 	if err != nil {
 		return err
 	}
 	defer func() { _ = file.Close() }() // It was only read.
 
-	walk := walWalk{number: uint32(number), bad: -1}
+	walk := walWalk{number: uint32(number), mark: mark, bad: -1}
 	block := make([]byte, manifestBlock)
 	for start := 0; ; start += len(block) {
 		n, err := io.ReadFull(file, block)
@@ -80,30 +100,24 @@ func (f folder) newestWAL(database string) (name string, number uint64, _ error)
 // follows the last batch may be the chunks of a file with a lower number.
 type walWalk struct {
 	number uint32
+	mark   []byte
 	bad    int // the offset of the first bad chunk, or -1
-
-	// The last batch before that: its sequence number, or zero, and its offset.
-	sequence   uint64
-	sequenceAt int
 }
 
 // findsLaterBatch reports whether a batch begins in this block, behind a bad chunk. start is the block's offset.
 func (w *walWalk) findsLaterBatch(block []byte, start int) bool {
 	for at := 0; !isPadding(block[at:]); {
-		c, ok := w.chunkAt(block, at)
-		switch {
-		case !ok && w.bad >= 0:
-			return false
-		case !ok:
-			w.bad = start + at
-			return w.searchRest(block, start, at+1)
-		case c.beginsBatch && w.bad >= 0:
-			return true
-		case c.sequence != 0:
-			w.sequence = c.sequence
-			w.sequenceAt = start + at
+		end, beginsBatch := w.chunkAt(block, at)
+		if end == 0 {
+			if w.bad < 0 {
+				w.bad = start + at
+			}
+			return w.hasMarkedBatch(block[at+1:])
 		}
-		at = c.end
+		if beginsBatch && w.bad >= 0 {
+			return true
+		}
+		at = end
 	}
 	return false
 }
@@ -113,40 +127,34 @@ func isPadding(rest []byte) bool {
 	return len(rest) < shortWALHeader || len(rest) < longWALHeader && len(bytes.TrimLeft(rest, "\x00")) == 0
 }
 
-// searchRest tries every offset, since the bad chunk's length cannot be trusted. So it also reads
-// users' values, which may look like chunks. A true batch must go on from the last sequence number,
-// and that grows by less than one for each byte.
-func (w *walWalk) searchRest(block []byte, start, from int) bool {
-	for at := from; at < len(block); at++ {
-		c, ok := w.chunkAt(block, at)
-		if !ok || c.sequence == 0 {
-			continue
+// hasMarkedBatch searches the rest of a block behind a bad chunk, whose length cannot be trusted. That may hold users' values.
+func (w *walWalk) hasMarkedBatch(rest []byte) bool {
+	if len(w.mark) != markSize {
+		return false
+	}
+	for from := 0; ; from++ {
+		found := bytes.Index(rest[from:], w.mark)
+		if found < 0 {
+			return false
 		}
-		if w.sequence == 0 || c.sequence-w.sequence <= uint64(start+at-w.sequenceAt) {
-			return true
+		from += found
+		for _, header := range []int{shortWALHeader, longWALHeader} {
+			if _, beginsBatch := w.chunkAt(rest, from-markOffset-header); beginsBatch {
+				return true
+			}
 		}
 	}
-	return false
 }
 
-type walChunk struct {
-	end         int
-	beginsBatch bool
-	sequence    uint64 // zero unless it begins a batch, and is long enough to hold this
-}
-
-// chunkAt finds only a good chunk of this file.
-func (w *walWalk) chunkAt(block []byte, at int) (c walChunk, ok bool) {
-	if at+shortWALHeader > len(block) || binary.LittleEndian.Uint32(block[at+chunkHeader:]) != w.number {
-		return c, false
+// chunkAt returns an end of zero, unless there is a good chunk of this file.
+func (w *walWalk) chunkAt(block []byte, at int) (end int, beginsBatch bool) {
+	if at < 0 || at+shortWALHeader > len(block) || binary.LittleEndian.Uint32(block[at+chunkHeader:]) != w.number {
+		return 0, false
 	}
 	kind := walChunks[block[at+chunkHeader-1]]
-	c = walChunk{end: chunkEnd(block, at) + kind.header - chunkHeader, beginsBatch: kind.beginsBatch}
-	if kind.header == 0 || !checksOut(block, at, c.end) {
-		return c, false
+	end = chunkEnd(block, at) + kind.header - chunkHeader
+	if kind.header == 0 || !checksOut(block, at, end) {
+		return 0, false
 	}
-	if payload := block[at+kind.header : c.end]; c.beginsBatch && len(payload) >= sequenceSize {
-		c.sequence = binary.LittleEndian.Uint64(payload)
-	}
-	return c, true
+	return end, kind.beginsBatch
 }

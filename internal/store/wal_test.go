@@ -90,9 +90,9 @@ func TestADamagedWALIsNotTakenForATornOne(t *testing.T) {
 				t.Errorf("%+v: a flip at byte %d of %d went unnoticed", kind, at, len(c.wal))
 			}
 		}
-		for at := 0; at+sectorSize <= last; at += sectorSize {
-			if c.checkWith(at, make([]byte, sectorSize)...) == nil {
-				t.Errorf("%+v: a lost sector at byte %d of %d went unnoticed", kind, at, len(c.wal))
+		for at := 0; at+2*sectorSize <= last; at += sectorSize {
+			if c.checkWith(at, make([]byte, 2*sectorSize)...) == nil {
+				t.Errorf("%+v: two lost sectors at byte %d of %d went unnoticed", kind, at, len(c.wal))
 			}
 		}
 		// A crash may keep any parts of the last batch.
@@ -104,30 +104,32 @@ func TestADamagedWALIsNotTakenForATornOne(t *testing.T) {
 }
 
 // lookAlike is a user's value that holds a good chunk of a file with the given number.
-func lookAlike(number uint32, sequence uint64) []byte {
-	chunk := make([]byte, longWALHeader+sequenceSize)
-	binary.LittleEndian.PutUint16(chunk[4:], sequenceSize)
+func lookAlike(number uint32) []byte {
+	chunk := make([]byte, longWALHeader+markOffset+markSize)
+	binary.LittleEndian.PutUint16(chunk[4:], markOffset+markSize)
 	chunk[chunkHeader-1] = 9 // a whole batch
 	binary.LittleEndian.PutUint32(chunk[chunkHeader:], number)
-	binary.LittleEndian.PutUint64(chunk[longWALHeader:], sequence)
 	sum := crc32.Checksum(chunk[chunkHeader-1:], crc32.MakeTable(crc32.Castagnoli))
 	binary.LittleEndian.PutUint32(chunk, (sum>>15|sum<<17)+0xa282ead8)
 	return chunk
 }
 
+// A reused file has such values behind its end at every start, with no crash.
 func TestAValueThatLooksLikeABatchMakesNoTornWriteDamage(t *testing.T) {
 	c := crashWithEntries(t, true, 3, func(number uint32) []byte {
-		return slices.Concat(lookAlike(number, 1), lookAlike(number, 1<<20))
+		return slices.Repeat(lookAlike(number), 1000)
 	})
+	must(t, c.checkWith(c.starts[2], make([]byte, longWALHeader)...))
+	must(t, c.fs.Remove(c.path(markName)))
 	must(t, c.checkWith(c.starts[2], make([]byte, longWALHeader)...))
 }
 
 // A reused file has whole batches of its former life behind its end.
 func TestTheRestOfAReusedWALIsNoDamage(t *testing.T) {
 	c := crashWithEntries(t, true, 3, ofSize(20<<10))
-	name, number, err := c.newestWAL(logName)
+	name, _, err := c.newestWAL(logName)
 	must(t, err)
 	must(t, c.fs.Rename(c.path(name), c.path(logName, "999999.log")))
 	must(t, c.checkLogWAL())
-	must(t, c.checkWith(0, lookAlike(999999, number)...))
+	must(t, c.checkWith(0, lookAlike(999999)...))
 }

@@ -16,7 +16,7 @@ func init() {
 			{"store.Store.openPebble", `name == logName`, `false`},
 		}},
 		{"disk/a_value_is_not_a_later_batch", "store.TestAValueThatLooksLikeABatchMakesNoTornWriteDamage", unitTest, []patch{
-			{"store.walWalk.searchRest", `w.sequence == 0`, `true`},
+			{"store.walWalk.hasMarkedBatch", `len(w.mark) != markSize`, `false`},
 		}},
 		{"result/oversized_step_stops_its_transaction", "kv.TestAStepWithTooLargeAReplyStopsItsTransaction", unitTest, []patch{
 			{"kv.runSteps", `!c.op.lax`, `false`},
