@@ -32,6 +32,9 @@ and for longer if they wait for one that is down. An empty node that heard them 
 We then considered counting the callers, or having each report whether it hears a majority. Neither is enough. After a power cut, the first voter that is back is alone, and has no majority, just like a leftover node.
 Only the operator knows which it is.
 
+A tester of the second fix got past it on real processes, in ten runs of ten. The new file gave old names to new machines, while the old nodes still ran. The emptied node heard the new ones answer,
+and so took the old ones' reports for those of dead processes. Those reports now count too (`TestRestoreDoesNotTakeANodeThatTheNamesakeOfAFounderCalls`, with a mutant).
+
 ## Which tests show it
 
 These four in `internal/sim` fork without the fix. Three mutants weaken it: to callers with a lease, to two callers or more, and to callers that are heard at that moment.

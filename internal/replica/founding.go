@@ -64,15 +64,17 @@ func (r *Replica) mayFound() error {
 	}
 	return fmt.Errorf("this node is called by %[1]s, of what may be a running cluster with the same name. "+
 		"If that cluster is to go on, give this node its file so that it rejoins. "+
-		"Otherwise stop %[1]s, keep the data, and wait %[2]v", strings.Join(callers, ", "), callMemory)
+		"Otherwise stop %[1]s, keep the data, and wait %[2]v. If a new node has such a name, the old one is meant", strings.Join(callers, ", "), callMemory)
 }
 
 // callMemory outlasts a caller's quick restart, or a few lost packets.
 const callMemory = 3 * time.Second
 
 // noteCaller remembers a peer whose cluster has started. The other founders of a new cluster have had no ballot.
-func (r *Replica) noteCaller(from *peer, report *wire.Report) {
-	if report.Lead.Ballot.Round > 0 {
+// It also takes messages that hear ignores: a new founder may have the name of an old node that still calls.
+func (r *Replica) noteCaller(m *wire.Message) {
+	report, isReport := m.Body.(*wire.Report)
+	if from := r.byName[m.From.Node]; isReport && from != nil && report.Lead.Ballot.Round > 0 {
 		from.callsUntil = r.awake + callMemory
 	}
 }

@@ -385,6 +385,21 @@ func TestRestoreDoesNotTakeANodeThatTheFirstVoterBackCalls(t *testing.T) {
 	})
 }
 
+// A new, empty machine has the name of the old voter that calls, and answers in its place.
+func TestRestoreDoesNotTakeANodeThatTheNamesakeOfAFounderCalls(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		emptied := restartBesideAnEmptiedReader(w)
+		old := w.Voters()[0]
+		for _, n := range w.Others(old, emptied) {
+			n.Crash()
+		}
+		w.Run(time.Second)
+		old.replace()
+		w.Run(10 * time.Second)
+		w.Restore(FileOf([]*Node{emptied}, nil), "monday").mustFail("stop " + old.String() + ",")
+	})
+}
+
 // The voters are all down for a moment, as in a quick restart.
 func TestRestoreDoesNotTakeANodeThatAClusterHasJustCalled(t *testing.T) {
 	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {

@@ -30,6 +30,9 @@ var founding = []mutant{
 	{"founding/not_from_one_caller", "sim.TestRestoreDoesNotTakeANodeThatTheFirstVoterBackCalls", fork, []patch{
 		{"replica.Replica.mayFound", `len(callers) == 0`, `len(callers) < 2`},
 	}},
+	{"founding/not_from_a_namesake", "sim.TestRestoreDoesNotTakeANodeThatTheNamesakeOfAFounderCalls", fork, []patch{
+		{"replica.Replica.noteCaller", `from != nil`, `from != nil && from.Peer == m.From`},
+	}},
 	{"founding/callers_are_remembered", "sim.TestRestoreDoesNotTakeANodeThatAClusterHasJustCalled", fork, []patch{
 		{"replica.Replica.mayFound", `r.awake < p.callsUntil`, `!p.silent && r.awake < p.callsUntil`},
 	}},
