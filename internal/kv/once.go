@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"math"
 
 	"github.com/perchdb/perch/internal/protocol/once"
@@ -42,7 +43,7 @@ var (
 // changes no data: a repeat still has no effect, and is told so.
 //
 // A retry that was charged or ran is saved under its slot. The token is empty if it was
-// a repeat, and the reply is empty if it was dropped:
+// a repeat, and the reply is empty if it was dropped, or only the start of an error:
 //
 //	+----------+-----------+-------------------+--------------+-------+-------+
 //	| owner:64 | charge:16 | reply is long?:8  | token size:8 | token | reply |
@@ -186,10 +187,24 @@ func (o *op) callOnce() []byte {
 		return reply
 	}
 	r.reply = bytes.Clone(reply)
-	tokens.known.add(o.slot, o.token, r.hash, nil, tokens.settled)
+	tokens.known.add(o.slot, o.token, r.hash, gistOf(reply), tokens.settled)
 	tokens.unsettled[o.slot] = r.reply
 	return reply
 }
+
+// gistEnd ends an error that has been cut down to a short reply.
+const gistEnd = "...\r\n"
+
+// gistOf returns what is kept of a long reply if there is no room for it. That is nothing, unless it is an
+// error: a repeat would then get REPLYLOST, and its client would conclude that the write had taken effect.
+func gistOf(reply []byte) []byte {
+	if reply[0] != '-' {
+		return nil
+	}
+	return slices.Concat(reply[:shortReply-len(gistEnd)], []byte(gistEnd))
+}
+
+func isGist(reply []byte) bool { return bytes.HasSuffix(reply, []byte(gistEnd)) && reply[0] == '-' }
 
 func (o *op) settleOnce(changes []replica.Mutation) []replica.Mutation {
 	m, r := o.machine, &o.retry
@@ -208,7 +223,7 @@ func (o *op) settleOnce(changes []replica.Mutation) []replica.Mutation {
 			long = 1
 			m.keepLongReply(o.slot, r.owner, token, reply, m.ticks.settled)
 		} else {
-			reply = nil
+			reply = gistOf(reply)
 		}
 	}
 	m.tokens.shed(m.tokens.limit())

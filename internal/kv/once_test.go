@@ -110,6 +110,32 @@ func TestSavedRepliesOfTheFirstReleaseAreBounded(t *testing.T) {
 	}
 }
 
+// REPLYLOST would tell the client that its transaction had taken effect.
+func TestARepeatOfAWriteThatFailedGetsItsErrorEvenIfNoLongReplyFits(t *testing.T) {
+	n := newNode(t)
+	n.limitTokens(1 << 20)
+	user := OwnerNamed("user")
+	n.do("SADD set member")
+	whole := n.as(user, "ONCE early INCR set")
+	for i, size := 0, 64<<10; size > shortReply; i++ {
+		n.do("SET blob " + strings.Repeat("b", size))
+		line := fmt.Sprintf("ONCE t%d GETEX blob", i)
+		if n.as(user, line); strings.HasPrefix(n.as(user, line), "-REPLYLOST") {
+			size /= 2
+		}
+	}
+	n.as(user, "ONCE late INCR set")
+	for range 2 {
+		if reply := n.as(user, "ONCE late INCR set"); !strings.HasPrefix(reply, "-WRONGTYPE") || reply == whole {
+			t.Errorf("with no room, the repeat got %q", reply)
+		}
+		if reply := n.as(user, "ONCE early INCR set"); reply != whole {
+			t.Errorf("with room, the repeat got %q", reply)
+		}
+		n.restart()
+	}
+}
+
 func TestLongRepliesAreBounded(t *testing.T) {
 	const memory = 32 << 20
 	n := newNode(t)

@@ -98,7 +98,7 @@ func (t *tokens) find(token []byte, hash uint64, horizon wire.Slot) (reply []byt
 	if first.slot <= horizon {
 		return t.findOnDisk(token, hash, horizon)
 	}
-	if len(first.reply) > 0 {
+	if len(first.reply) > 0 && !isGist(first.reply) {
 		return first.reply, true
 	}
 	if reply, ok := t.unsettled[first.slot]; ok {
@@ -111,6 +111,9 @@ func (t *tokens) find(token []byte, hash uint64, horizon wire.Slot) (reply []byt
 		if reply, ok := t.savedReply(first.slot, token); ok {
 			return reply, true
 		}
+	}
+	if len(first.reply) > 0 {
+		return first.reply, true
 	}
 	return replyNotKept, true
 }
