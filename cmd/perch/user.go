@@ -3,8 +3,11 @@ package main
 import (
 	"cmp"
 	"crypto/rand"
+	"fmt"
 	"io"
+	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
@@ -43,6 +46,11 @@ the lesser ones, and the empty prefix stands for all keys.`,
 		}
 		if err := cmp.Or(err, config.CheckName("name", user.Name)); err != nil {
 			return err
+		}
+		for _, prefix := range slices.Concat(user.Read, user.Write, user.Admin) {
+			if !utf8.ValidString(prefix) {
+				return fmt.Errorf("the cluster file cannot hold the prefix %q, which is not UTF-8", prefix)
+			}
 		}
 		if user.PasswordHash, err = access.HashPassword(password); err != nil {
 			return err

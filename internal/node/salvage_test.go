@@ -53,6 +53,25 @@ func TestBackupFromAFolderRefusesALogThatIsCutShort(t *testing.T) {
 	}
 }
 
+// It cannot get the lost writes back, and must not answer as if they had never been made.
+func TestASoleVoterWhoseLogIsCutShortDoesNotServe(t *testing.T) {
+	c := formed(t, "a")
+	for i := range 20 {
+		c.agree(fmt.Sprint("key", i), "a")
+	}
+	c.terminate("a")
+	files, err := filepath.Glob(filepath.Join(c.path("a"), "data", "log", "*.log"))
+	c.check(err)
+	last := files[len(files)-1]
+	info, err := os.Stat(last)
+	c.check(err)
+	c.check(os.Truncate(last, info.Size()/2))
+	for range 2 {
+		c.refuses("lost writes that were synced; a is the only voter", c.serveArgs("a")...)
+	}
+	c.restoredFrom(c.path("a"), "--skip-log").recall("key19", "solo")
+}
+
 // Voter a has more of the log than b, but b has what was written after a recovery on an old disk.
 func TestBackupsOfAForkedClusterTakeTheSideThatWentOn(t *testing.T) {
 	c := formed(t, "a", "b", "c")

@@ -175,7 +175,7 @@ func (s *Store) latestState(generations []uint64) (latest uint64, err error) {
 	var best *wire.Checkpoint
 	for _, generation := range slices.Backward(generations) {
 		checkpoint, err := s.peekCheckpoint(generation)
-		if err != nil && best == nil {
+		if err != nil && best == nil && !s.isJustBegun(generation, generations[0]) {
 			return 0, fmt.Errorf("%s: %w", stateName(generation), err)
 		}
 		if err != nil || checkpoint == nil {
@@ -187,6 +187,13 @@ func (s *Store) latestState(generations []uint64) (latest uint64, err error) {
 		}
 	}
 	return latest, nil
+}
+
+// isJustBegun reports whether a state is a snapshot of which nothing had arrived. The node may have stopped while it created that.
+func (s *Store) isJustBegun(generation, first uint64) bool {
+	names, err := s.folder.fs.List(s.folder.path(stateName(generation)))
+	isTable := func(name string) bool { return filepath.Ext(name) == ".sst" }
+	return generation != first && err == nil && !slices.ContainsFunc(names, isTable)
 }
 
 // peekCheckpoint returns the checkpoint of a state that is not open, or nil if it has none.

@@ -41,6 +41,12 @@ func TestACopyWithoutTheLogTakesTheLatestWholeState(t *testing.T) {
 		must(t, copied.Close())
 	}
 	expect("while the snapshot arrives", arriving, 1)
+	begun, err := filepath.Glob(filepath.Join(arriving, dataName, stateName(1), "*.[ls][os][gt]"))
+	must(t, err)
+	for _, file := range begun {
+		must(t, os.Remove(file))
+	}
+	expect("while the snapshot's database is created", arriving, 1)
 	expect("before the old state is removed", dir, 3000)
 	manifests, err := filepath.Glob(filepath.Join(dir, first, "MANIFEST*"))
 	must(t, err)

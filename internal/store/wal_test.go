@@ -133,3 +133,33 @@ func TestTheRestOfAReusedWALIsNoDamage(t *testing.T) {
 	must(t, c.checkLogWAL())
 	must(t, c.checkWith(0, lookAlike(999999)...))
 }
+
+func TestACutLogIsDamageIfNoOtherVoterHasIt(t *testing.T) {
+	d := start(t, testOptions(vfs.NewMem()))
+	for i := range 20 {
+		d.put(keyOf(i), []byte("v"))
+		d.save()
+	}
+	f := d.folder
+	d.stop()
+	name, _, err := f.newestWAL(logName)
+	must(t, err)
+	content, err := f.read(name)
+	must(t, err)
+	must(t, f.write(name, content[:len(content)/2]))
+
+	options := testOptions(f.fs)
+	options.Irreplaceable = true
+	for range 2 {
+		s, err := Open(testDir, options)
+		if err == nil {
+			must(t, s.Close())
+		}
+		if !errors.Is(err, ErrDamaged) {
+			t.Fatalf("got %v", err)
+		}
+	}
+	if !start(t, testOptions(f.fs)).LogIsCut() {
+		t.Error("the refused starts have hidden the loss")
+	}
+}

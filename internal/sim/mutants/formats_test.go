@@ -12,6 +12,12 @@ func init() {
 		{"result/older_releases_are_locked_out", "store.TestOpeningAnOlderFolderLocksOlderReleasesOut", unitTest, []patch{
 			{"store.Store.load", `format != Format`, `!exists`},
 		}},
+		{"result/a_lost_reply_is_no_error", "kv.TestARepeatOfAWriteThatFailedGetsItsErrorEvenIfNoLongReplyFits", unitTest, []patch{
+			{"kv.gistOf", `reply[0] != '-'`, `true`},
+		}},
+		{"disk/sole_voter_stops_at_a_cut_log", "store.TestACutLogIsDamageIfNoOtherVoterHasIt", unitTest, []patch{
+			{"store.Store.checkChains", `s.options.Irreplaceable`, `false`},
+		}},
 		{"disk/damaged_log_is_not_a_torn_one", "store.TestOpenReportsDamageThatLaterWritesFollow", unitTest, []patch{
 			{"store.Store.openPebble", `name == logName`, `false`},
 		}},
