@@ -72,6 +72,26 @@ func TestNoCrashMakesATransactionRunWithoutItsWatch(t *testing.T) {
 	}
 }
 
+// The first EXEC takes effect, but its reply is lost. redis-py reports that as a WatchError.
+func TestRedisPyRepeatsNoWatchedTransactionWhoseReplyIsLost(t *testing.T) {
+	skipIfShort(t)
+	command := scriptCommand(t, "redis-py", "watch.py")
+	if command == nil {
+		tool.Missing(t, "redis-py")
+		return
+	}
+	script := command[1]
+	fillIn(t, filepath.Dir(script), "watch.py", "# PAGE", settingsOf(t, "redis-py"), "# WATCHING", settingsOf(t, "Watching with redis-py"))
+	cluster, _ := startCluster(t, 0, "use", "usw", "euw")
+	s := newStage(t, cluster, cluster.Config(), lightJob())
+	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, command[0], append([]string{script}, s.job.Sentinels...)...).CombinedOutput()
+	if want := "lost reply: unknown, paid 60\nconflict: [61]\n"; err != nil || string(output) != want {
+		t.Errorf("got %q and the error %v, want %q", output, err, want)
+	}
+}
+
 func (s *stage) awaitNewMaster(old string) {
 	await(s.T, "another node is the master", func() bool { return s.master() != old })
 }

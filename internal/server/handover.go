@@ -214,6 +214,15 @@ func (c *conn) isBarred() bool {
 	return until != nil && !c.hasWritten && time.Now().Before(*until)
 }
 
+// RefuseWrites gives TRYAGAIN to each write that a stock client would resend, if refuses selects its connection as the
+// write is about to start. Unlike a hold, that also stops a pipeline that has begun. refuses must not block.
+func (s *Server) RefuseWrites(refuses func(Client) bool) { s.refuses.Store(&refuses) }
+
+func (c *conn) isRefused() bool {
+	refuses := c.server.refuses.Load()
+	return refuses != nil && (*refuses)(c.client())
+}
+
 func (c *conn) isHeld() bool {
 	return slices.ContainsFunc(*c.server.holds.Load(), func(h *Hold) bool { return h.covers(c.client()) })
 }
@@ -249,6 +258,10 @@ func (c *conn) park(p *pending, command []byte) bool {
 		if len(c.parked) == 1 {
 			c.awaitOverdue()
 		}
+		return true
+	}
+	if resendable && c.isRefused() {
+		p.done(nil, errLateTransaction)
 		return true
 	}
 	if resendable {

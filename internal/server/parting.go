@@ -27,6 +27,10 @@ const (
 	// an idle connection's lull, so only a client that keeps a watch open is refused.
 	lastWatch = 1500 * time.Millisecond
 
+	// With this part in its name, a connection runs no transaction that has lost its watch, even in a crash. Without it,
+	// ioredis and node-redis each ran one in a test that kills their node; with it, neither did. Its cost in speed was not
+	// measured. It is off because such a connection can make no other write. Give it to each ioredis or node-redis
+	// client that uses WATCH, and keep that client for nothing else. See journal/bug-handover-drops-a-watch.md.
 	onlyWatched = "only-watched"
 )
 

@@ -131,7 +131,8 @@ type Server struct {
 	shares       map[string]*share // of the users who have logged in
 	commonPlaces int               // their connections, beyond the places that are kept for each
 
-	holds atomic.Pointer[[]*Hold] // replaced under mu, and never changed
+	holds   atomic.Pointer[[]*Hold]           // replaced under mu, and never changed
+	refuses atomic.Pointer[func(Client) bool] // see RefuseWrites
 
 	turnedAway atomic.Int32 // and still open
 

@@ -31,6 +31,11 @@ type directory struct {
 	alternative bool // some other node can take clients
 
 	diameter time.Duration // the longest round trip between nodes
+
+	// These are for mayLeaveUnannounced.
+	firmClaims  []string  // the regions whose clients stay until this node hands them over
+	mute        bool      // no majority hears this node
+	steadyUntil time.Time // zero unless this node has been serving for claimTime; a freeze outlasts it
 }
 
 // A service is where one region's clients go.

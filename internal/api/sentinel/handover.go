@@ -2,6 +2,7 @@ package sentinel
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/clock"
@@ -88,6 +89,24 @@ func (s *Sentinel) handOver(affected func(server.Client) bool, announce func()) 
 	s.wait(time.Until(gone))
 	returned.Release()
 	s.waitForClients(followerNotice-time.Since(announced), isFollower)
+}
+
+// mayLeaveUnannounced reports whether a sentinel may soon send a client elsewhere with no handover by this node.
+// The client would resend its writes in flight, so none may start. A handover needs a claim that the others hear:
+//
+//   - They replace a node that they do not hear after masterPatience, although its clients may still reach it.
+//   - While a region has no claimant, each sentinel names its best guess, and changes that as nodes come back.
+//     Once things are steady, a client that comes without a claim is only a stray, or just ahead of the claim.
+func (s *Sentinel) mayLeaveUnannounced(c server.Client) bool {
+	d := s.directory.Load()
+	if d == nil || !s.inUse.Load() {
+		return false
+	}
+	if d.mute {
+		return true
+	}
+	unclaimed := c.Follows && d.service(c.Region) != nil && !slices.Contains(d.firmClaims, c.Region)
+	return unclaimed && time.Now().After(d.steadyUntil)
 }
 
 // change publishes the result of an edit at once.

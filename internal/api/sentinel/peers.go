@@ -83,6 +83,30 @@ func hearsMajority(status *replica.Status) bool {
 	return 2*heard > voters
 }
 
+// isHeardByMajority reports whether most of the voters say that they hear this node, or a node that can pass its words on.
+func isHeardByMajority(status *replica.Status) bool {
+	reached := []wire.NodeID{status.Node}
+	for next := 0; next < len(reached); next++ {
+		for i := range status.Peers {
+			p := &status.Peers[i]
+			if !p.Silent && p.Report.Hears(reached[next]) && !slices.Contains(reached, p.Node) {
+				reached = append(reached, p.Node)
+			}
+		}
+	}
+	voters, hearing := 0, 0
+	for _, m := range status.Members {
+		if !m.Voter {
+			continue
+		}
+		voters++
+		if slices.Contains(reached, m.Node) {
+			hearing++
+		}
+	}
+	return 2*hearing > voters
+}
+
 // A probe tells a dead process from a frozen one, whose kernel still accepts connections.
 // A firewall may refuse them too, so a refusal counts only at a port that has accepted one.
 type probe struct {

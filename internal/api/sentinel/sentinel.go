@@ -38,6 +38,13 @@ const (
 	// A node gives up its writers once it has been unable to serve for this long.
 	yieldTime = 3 * time.Second
 
+	// A node refuses writes once no majority has heard it for this long. That outlasts the old reports which it finds
+	// after a freeze, and leaves its last write time to be answered before masterPatience ends.
+	muteTime = 700 * time.Millisecond
+
+	// Within this time, sentinels hear of a claim, and go-redis has acted on whatever they said before that.
+	claimTime = lateAnswer + 800*time.Millisecond
+
 	// A node that has started says nothing until it has heard every member's listing, or for
 	// this long. Otherwise it would send other regions' clients to itself.
 	listenTime = time.Second
@@ -77,12 +84,16 @@ type Sentinel struct {
 
 	latecomers period        // see expectLatecomers
 	cutOffFor  time.Duration // how much longer this node counts as cut off: see peer.observe
+	unheardFor time.Duration // for which no majority has heard this node
 }
 
 // A claim makes this node a region's master.
 type claim struct {
 	since    time.Time
 	yielding bool
+
+	// doubtful is set if this node was not serving when it made the claim. As an outage ends, many nodes may claim one region.
+	doubtful bool
 }
 
 // fitness is whether this node should have clients, smoothed so that a brief lapse moves none.
@@ -92,12 +103,18 @@ type fitness struct {
 	readyFor time.Duration
 	readyAt  time.Time
 	unfitFor time.Duration // for which it has been out of the pool
+
+	servingFor time.Duration
 }
 
 func (f *fitness) observe(ready bool, now time.Time, elapsed time.Duration) {
 	if now.Sub(f.readyAt) > replicaPatience { // also after a freeze, when the status is an old one
 		f.serving = false
 		f.readyFor = 0
+		f.servingFor = 0
+	}
+	if f.serving {
+		f.servingFor += elapsed
 	}
 	if !ready {
 		f.readyFor = 0
@@ -133,6 +150,7 @@ func (s *Sentinel) Start(ctx context.Context, clients *server.Server, status fun
 	s.life = ctx
 	s.server = clients
 	s.status = status
+	clients.RefuseWrites(s.mayLeaveUnannounced)
 	if s.self.Replica == "" && s.self.Sentinel == "" {
 		return
 	}
@@ -164,11 +182,21 @@ func (s *Sentinel) look(now time.Time) {
 	self := &candidate{Listing: s.describeSelf(status, regions), node: status.Node}
 	others := s.observePeers(status, elapsed)
 	s.listened += elapsed
+	s.unheardFor += elapsed
+	if status.Ready || isHeardByMajority(status) {
+		s.unheardFor = 0
+	}
 	if s.isInformed(status, others) {
 		v := newView(append(others, self))
 		s.reviewClaims(v, self, regions, now, elapsed)
 		self.Masters = s.claimed()
-		s.setDirectory(newDirectory(v, self, regions, s.directory.Load(), now))
+		d := newDirectory(v, self, regions, s.directory.Load(), now)
+		d.firmClaims = s.firmClaims(now)
+		d.mute = s.unheardFor >= muteTime
+		if s.fitness.servingFor >= claimTime {
+			d.steadyUntil = now.Add(replicaPatience)
+		}
+		s.setDirectory(d)
 		s.dismissStrays(now)
 	}
 	s.setListing(self.Listing)
@@ -221,6 +249,15 @@ func (s *Sentinel) claimed() (regions []string) {
 	return regions
 }
 
+func (s *Sentinel) firmClaims(now time.Time) (regions []string) {
+	for region, c := range s.claims {
+		if !c.doubtful || now.Sub(c.since) >= claimTime {
+			regions = append(regions, region)
+		}
+	}
+	return regions
+}
+
 func (s *Sentinel) observePeers(status *replica.Status, elapsed time.Duration) (others []*candidate) {
 	s.cutOffFor = max(s.cutOffFor-elapsed, 0)
 	if !hearsMajority(status) {
@@ -259,7 +296,7 @@ func (s *Sentinel) reviewClaims(v *view, self *candidate, regions []string, now 
 	}
 	for _, region := range regions {
 		if s.claims[region] == nil && v.shouldClaim(self, region) {
-			s.claims[region] = &claim{since: now}
+			s.claims[region] = &claim{since: now, doubtful: !self.Serving}
 		}
 	}
 }

@@ -131,6 +131,21 @@ func init() {
 		{"handover/old_go-redis_is_held_at_its_watch", "sentinel.TestAWatchInLowerCaseWaitsOutTheLongerHold", unitTest, []patch{
 			{"server.conn.postpone", ` || p.is(kv.Watch)`, ``},
 		}},
+		{"handover/mute_master_starts_no_write", "sentinel.TestAMuteMasterStartsNoWriteThatOutlastsItsPeersPatience", unitTest, []patch{
+			{"sentinel.Sentinel.mayLeaveUnannounced", `d.mute`, `false`},
+		}},
+		{"handover/no_write_without_a_claim", "sentinel.TestANodeThatIsNamedOnAGuessStartsNoWrite", unitTest, []patch{
+			{"server.conn.park", `c.isRefused()`, `false`},
+		}},
+		{"handover/a_freeze_ends_steadiness", "sentinel.TestANodeThatIsNamedOnAGuessStartsNoWrite", unitTest, []patch{
+			{"sentinel.Sentinel.mayLeaveUnannounced", `time.Now().After(d.steadyUntil)`, `d.steadyUntil.IsZero()`},
+		}},
+		{"handover/claims_take_time_to_be_heard", "sentinel.TestANodeThatIsNamedOnAGuessStartsNoWrite", unitTest, []patch{
+			{"sentinel.Sentinel.look", `s.fitness.servingFor >= claimTime`, `s.fitness.serving`},
+		}},
+		{"handover/a_doubtful_claim_waits", "sentinel.TestAClaimWithoutALeaseStartsNoWriteUntilGoRedisHasHeardTheNews", unitTest, []patch{
+			{"sentinel.Sentinel.firmClaims", `!c.doubtful`, `c != nil`},
+		}},
 		{"handover/latecomers_are_dismissed", "sentinel.TestAGoRedisConnectionThatOpensJustAfterAHandoverIsEndedOnce", unitTest, []patch{
 			{"sentinel.Sentinel.dismissStrays", `s.isLatecomer(c, now)`, `false`},
 		}},
