@@ -18,6 +18,7 @@ func TestNodeRedisResendsNoPipelineThatAStopCuts(t *testing.T) {
 		tool.Missing(t, "node-redis")
 		return
 	}
+	allowResending(t, command[1])
 	cluster, addresses := startCluster(t, 0, "use", "usw", "euw")
 	s := newStage(t, cluster, cluster.Config(), lightJob())
 	elsewhere := connect(t, "tcp", addresses[1])

@@ -33,7 +33,10 @@ type job struct {
 	Ping  string // an address for a plain connection
 	Pings bool   // send PING there too
 
-	env []string // more for the driver's process
+	Watches bool // node-redis also makes watched transactions, and watches that it abandons
+
+	resends bool     // node-redis sends a write again if its reply is lost, as it does by default
+	env     []string // more for the driver's process
 }
 
 // A driver is a process that uses one stock client, set up by the very text of docs/clients.md.
@@ -55,7 +58,7 @@ type driver struct {
 
 // A request is one line of a driver's output.
 type request struct {
-	kind    string // read, write or ping; or resent, for a further attempt at a read by node-redis, or by go-redis after an EOF
+	kind    string // read, write, watched, abandoned or ping; or resent, for a further attempt at a read by node-redis, or by go-redis after an EOF
 	key     int
 	began   time.Time
 	took    time.Duration
@@ -129,18 +132,49 @@ func scriptCommand(t *testing.T, client, script string) []string {
 	return []string{"node", fillIn(t, dir, script, "// PAGE", settingsOf(t, client))}
 }
 
+// rewrite changes a script that has been filled in.
+func rewrite(t *testing.T, script, from, to string) {
+	source, err := os.ReadFile(script)
+	check(t, err)
+	if !strings.Contains(string(source), from) {
+		t.Fatalf("%s has no %q", script, from)
+	}
+	check(t, os.WriteFile(script, []byte(strings.ReplaceAll(string(source), from, to)), 0o644))
+}
+
+// allowResending takes the page's sendOnce out of a script for node-redis. Only Perch then keeps a write from applying twice.
+func allowResending(t *testing.T, script string) {
+	rewrite(t, script, "sendOnce(createSentinel(", "(createSentinel(")
+}
+
 // startDrivers returns once each client that is installed has shown that MULTI and MGET work.
-func startDrivers(t *testing.T, j job, clients ...string) (drivers []*driver) {
+func startDrivers(t *testing.T, j job, clients ...string) []*driver {
+	drivers := launchDrivers(t, j, clients...)
+	awaitGreetings(t, drivers)
+	return drivers
+}
+
+func launchDrivers(t *testing.T, j job, clients ...string) (drivers []*driver) {
 	for _, client := range clients {
 		command := driverCommand(t, client)
 		if command == nil {
 			t.Run(client, func(t *testing.T) { tool.Missing(t, client) })
 			continue
 		}
+		if client == "node-redis" && j.Watches {
+			rewrite(t, command[1], "// WATCHING", settingsOf(t, "Watching with node-redis"))
+		}
+		if client == "node-redis" && j.resends {
+			allowResending(t, command[1])
+		}
 		j.Client = client
 		j.Prefix = fmt.Sprintf("%s:%d:", client, time.Now().UnixNano())
 		drivers = append(drivers, startDriver(t, j, command))
 	}
+	return drivers
+}
+
+func awaitGreetings(t *testing.T, drivers []*driver) {
 	for _, d := range drivers {
 		var greeting string
 		await(t, d.Client+" is ready", func() bool {
@@ -154,7 +188,6 @@ func startDrivers(t *testing.T, j job, clients ...string) (drivers []*driver) {
 			t.Fatalf("%s: after MULTI, MGET gave %s", d.Client, greeting)
 		}
 	}
-	return drivers
 }
 
 func startDriver(t *testing.T, j job, command []string) *driver {

@@ -322,8 +322,8 @@ func (s *stage) freeze() {
 	s.noReadGivenUp(from, "in a freeze", lapsed())
 }
 
-// finish stops the clients. Those that are named may have had writes applied twice.
-func (s *stage) finish(resenders ...string) {
+// finish stops the clients. None may have had a write applied twice.
+func (s *stage) finish() {
 	for _, d := range s.drivers {
 		d.stop()
 	}
@@ -332,13 +332,21 @@ func (s *stage) finish(resenders ...string) {
 		reads, failedReads := d.since(time.Time{}, "read")
 		writes, failedWrites := d.since(time.Time{}, "write")
 		s.Logf("%s: %d reads, %s; %d writes, %d twice, %s", d.Client, len(reads), describe(failedReads), len(writes), twice, describe(failedWrites))
-		if twice > 0 && !slices.Contains(resenders, d.Client) {
+		if twice > 0 {
 			s.Errorf("%s: %d writes applied twice", d.Client, twice)
 		}
 	}
 }
 
-func lightJob() job { return job{Region: "use", Rate: 220, Recent: 200} }
+// lightJob lets node-redis resend, since no stop, handover or short freeze may make even such a client apply a write twice.
+func lightJob() job { return job{Region: "use", Rate: 220, Recent: 200, resends: true} }
+
+// crashJob is for faults that give a node no chance to answer its writes in flight. It leaves the page's settings as they stand.
+func crashJob() job {
+	j := lightJob()
+	j.resends = false
+	return j
+}
 
 func (s *stage) startClients() {
 	s.drivers = startDrivers(s.T, s.job, stockClients...)
@@ -442,11 +450,10 @@ func TestStockClientsOfARegionWhoseOnlyNodeIsRemoved(t *testing.T) {
 	s.finish()
 }
 
-// These faults give a node no chance to answer its writes in flight, so node-redis may resend some.
 func TestStockClientsLeaveANodeThatCannotServe(t *testing.T) {
 	skipIfShort(t)
 	cluster, _ := startCluster(t, 80, "use", "usw", "euw")
-	s := newStage(t, cluster, cluster.Config(), lightJob())
+	s := newStage(t, cluster, cluster.Config(), crashJob())
 	s.startClients()
 	suffer := func(begin func(string) error, end func(string) error) {
 		check(t, begin("use-1"))
@@ -461,7 +468,7 @@ func TestStockClientsLeaveANodeThatCannotServe(t *testing.T) {
 		suffer(cluster.Kill, cluster.Restart)
 		suffer(cluster.Pause, cluster.Resume)
 	}
-	s.finish("node-redis")
+	s.finish()
 }
 
 // A node that wakes has no lease, and takes itself off the list of replicas. On a busy machine it

@@ -26,6 +26,9 @@ func TestNoCrashMakesATransactionRunWithoutItsWatch(t *testing.T) {
 			}
 			script := command[1]
 			fillIn(t, filepath.Dir(script), "watch.mjs", "// PAGE", settingsOf(t, client), "// WATCHING", settingsOf(t, "Watching with "+client))
+			if client == "node-redis" {
+				allowResending(t, script) // so that the node must refuse the copy
+			}
 			cluster, addresses := startCluster(t, 0, "use", "usw", "euw")
 			s := newStage(t, cluster, cluster.Config(), lightJob())
 			elsewhere := connect(t, "tcp", addresses[1])

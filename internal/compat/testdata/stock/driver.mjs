@@ -76,6 +76,21 @@ async function read(key) {
   if ((await ops.get(key)) === null && written) throw new Error('stale');
 }
 
+async function keepWatching(kind, finish) {
+  // WATCHING
+  const transact = (key) =>
+    watcher.use(async (connection) => {
+      await connection.watch(key);
+      await connection.get(key);
+      await finish(connection, key);
+    });
+  for (let n = 0; !stopped; await sleep(1)) await issue(kind, n++, (key) => transact(`${key}:${kind}`));
+}
+if (job.Watches) {
+  keepWatching('watched', (connection, key) => connection.multi().incr(key).exec());
+  keepWatching('abandoned', () => sleep(200));
+}
+
 setInterval(() => {
   process.stdout.write(lines);
   lines = '';
