@@ -234,7 +234,7 @@ func (c *client) scan() {
 		c.hangUp()
 		return
 	}
-	op := &Op{Kind: scan, Args: []string{"SCAN", roll}}
+	op := &Op{Kind: scan, Args: []string{"SCAN", roll}, Idle: time.Since(conn.heard)}
 	c.begin(at.Name, op)
 	for cursor := "0"; ; {
 		r := conn.ask("SCAN", cursor, "MATCH", roll+"*", "COUNT", "50")
@@ -244,6 +244,7 @@ func (c *client) scan() {
 			return
 		}
 		op.Count++
+		op.Idle = 0 // The connection has answered, so its age excuses no later step.
 		op.Keys = append(op.Keys, r.items[1].strings()...)
 		if cursor = r.items[0].text; cursor == "0" {
 			c.end(op, reply{})

@@ -13,7 +13,7 @@ No run of B, V or C showed a fork, a lost write or a stale read. Scripts that ai
 | P58, and so P4 and P12 | Three voters restarted, one of them empty, so the cluster waited. Ten seconds later `perch init`, with a file that named only the empty one, formed a second cluster. There an acknowledged key read as absent (S2, K1). | [A known issue](bug-restore-beside-a-cluster-without-leases.md), now shown on real processes. The same case passes at aa6ffee (S4). |
 | P4, P12, P14 | A voter came back with the disk and the cluster file of its one-voter days, out of the others' reach, and gave a stale read (D3). With today's file it refused. | [A known issue](bug-old-disks-go-on-alone.md). |
 | P3 | Two recoveries on an old disk failed, and an acknowledged write was gone at all nodes. The reader that had it set its data aside (`failed-recoveries-fork-the-log` in D2). | The script passes, since nothing forked. We take it for [a recovery that took effect](bug-failed-recovery-on-an-old-disk.md#what-no-system-can-avoid), and did not trace it. |
-| P35 | With the settings of clients.md, node-redis applied writes twice when its node was killed: 7 in C7, and 15 of 2,236 in N1. | That page admits it. With `maxCommandRediscovers: 0` none applied twice (C9, N1), and writes in flight failed instead. |
+| P35 | With the settings of clients.md, node-redis applied writes twice when its node was killed: 7 in C7, and 15 of 2,236 in N1. | That page admits it. With `maxCommandRediscovers: 0` none applied twice (C9, N1), and writes in flight failed instead. [Since fixed](bug-node-redis-resends-writes.md). |
 | P49 | The next leader paused 300 to 400 ms after the first. Writes resumed after up to 1,079 ms in T2, and 1,107 in D4. | [A known issue](bug-takeover-with-a-second-sick-voter.md). |
 | P49 | With lost packets, one takeover took 1,147 ms, at a load of 143 (D5). | [A known issue](bug-packet-loss-breaks-promise-5.md). |
 | P54 | In C1 a restart of the majority waited for a removed voter that the files still listed. | [A known issue](bug-stale-file-holds-up-a-restart.md). |
@@ -23,6 +23,11 @@ No run of B, V or C showed a fork, a lost write or a stale read. Scripts that ai
 
 **In doubt: P56.** In B3, one `SCAN` of 1,558 requests at a node that sat out met a closed connection, within 0.1 ms. That node had been killed in the fault before.
 B excuses a connection from before the fault, but its `scan` does not record how long one has been idle. So this is probably the checker's mistake, but the record cannot prove it.
+
+*Added later.* The checker had that mistake. It counted every `SCAN` on a connection to a killed process, however old the connection. B3 was likely to meet one: each of its twenty scanning clients
+asks a given node less than once in 20 s, and the `SCAN` came 23 s after the fault with the kill had ended. B3's record was not kept, so the age of that one connection stays unknown.
+`scan` now records how long its connection has been idle, as other requests do, and only until its first step is answered. `TestASCANMayFindOnlyAnOldConnectionClosed` fails without that.
+It also shows that the check still fails if a connection from within the fault is closed, or an old one that has just answered.
 
 ## The runs
 
