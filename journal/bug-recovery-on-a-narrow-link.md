@@ -24,6 +24,7 @@ It holds only while disks decide and no joined majority is heard. What is sent, 
 
 **Cost.**
 - A leader that falls silent is replaced as soon as before. But if reports pass and the log's lane is dead, the next ballot comes later: by 32 s for a tail of 2 MiB, and by over four minutes for 16 MiB.
+  If only one link is dead, a voter [now goes round it](bug-restart-stalls-on-one-bad-link.md) without that wait.
 - Reports have one more flag. Earlier releases ignore it, and behave as before, so the peer version stays.
 
 **Limits.** A link that carries less than 64 KiB a second still costs extra ballots. That is a quarter of the rate below which R11 gives a link up. With 2 MiB in 40 s, a recovery took 313 s and a restart 120 s.

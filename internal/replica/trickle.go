@@ -54,6 +54,9 @@ func (r *Replica) watchFlows() {
 	if r.mayBlameLinks() && r.awake > r.takeover.ballotAt+ballotDrain {
 		feed, leader = r.directSource(r.reports.feed), r.directSource(r.lead.Leader.Node)
 	}
+	if r.awaitsRestart() && r.mayBlameLinks() {
+		feed = r.directVoter(r.reports.feed) // A recovery does not begin until its voters have caught up.
+	}
 	if r.inflow.stuckFor(r.awake, feed, uint64(r.log.Received()), uint64(r.takeover.knownChosen)) > tricklePatience {
 		r.goRound(feed)
 	}
@@ -75,7 +78,11 @@ func (r *Replica) watchFlows() {
 func (r *Replica) stuckHop() *peer {
 	t := &r.takeover
 	leader := r.byName[r.lead.Leader.Node]
-	if !t.suspects || r.lead.Ballot.Quorum != wire.Joined || leader == nil || leader == r.self || leader.silent {
+	if leader == nil || leader == r.self || leader.silent {
+		return nil
+	}
+	// A restart does not wait for suspicion, which a long tail may hold off for minutes.
+	if (!t.suspects || r.lead.Ballot.Quorum != wire.Joined) && !r.awaitsRestart() {
 		return nil
 	}
 	if r.awake <= max(t.progressAt, leader.logMovedAt)+tricklePatience {
@@ -95,7 +102,13 @@ func (r *Replica) stuckHop() *peer {
 func (r *Replica) mayBlameLinks() bool {
 	slow := r.lacksSnapshot() || r.self.is(wire.Strained) || r.disk.bytes > mostUnsavedBytes || r.isBacklogged()
 	settled := r.countVoters(saying(wire.Current)) >= r.chosen.view.Majority()
-	return !slow && settled && !r.overloaded()
+	return !slow && (settled || r.awaitsRestart()) && !r.overloaded()
+}
+
+// awaitsRestart reports whether this node is a voter that hears no joined majority. A restart or a recovery (R14)
+// may then need every voter that runs, so one bad link stops all, and too few suspect the leader to replace it.
+func (r *Replica) awaitsRestart() bool {
+	return r.isVoter() && r.countVoters(saying(wire.HasJoined)) < r.chosen.view.Majority()
 }
 
 // directSource returns a peer if it has the log, and is reached without a detour.
@@ -119,6 +132,11 @@ func (r *Replica) goRound(p *peer) {
 	}
 	if r.awake > q.sounding.passedAt+soundingInterval {
 		r.sound(q)
+		return
+	}
+	// In a restart, p may itself be waiting for a third voter. So its link must fail the test too.
+	if r.awaitsRestart() && !p.sounding.isOverdue(r.awake) {
+		r.sound(p)
 		return
 	}
 	// A link that has failed the test which this one passed is no better, and must not become the detour.
