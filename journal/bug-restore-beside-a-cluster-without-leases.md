@@ -48,12 +48,22 @@ These four in `internal/sim` fork without the fix. Three mutants weaken it: to c
 
 `TestRestoreGoesOnOnceALeftoverNodeIsStopped` does what the refusal says. So does `TestRestoreNamesTheSurvivorThatIsInTheWay` in `internal/node`, on real processes.
 
-Two tests restored beside a running leftover node, which is now refused. `TestAnInterruptedRestoreIsFinishedOnlyByItself` stops it first. So does the operator of `TestOperatorSeeds`, but faults and healing start it again.
-If the last attempt is then told to stop that node, the operator does so, and one of the next two must work. In seed 31000830 a delayed report outlived the leftover, and refused the first.
+Two tests restored beside a running leftover node, which is now refused. `TestAnInterruptedRestoreIsFinishedOnlyByItself` stops it for each restore that must work, and demands the refusal while it runs.
+In `TestOperatorSeeds` it runs as before. If the last attempt is told to stop that node, the operator does so, and one of the next two must work. In seed 31000830 a delayed report outlived the leftover, and refused the first.
 The leftover runs again before any client or change of members.
 
-`emptyAMember` could also fail on the excused case, since it only counted the members in a file. It now loses an order if every node of the file has told the command that it has no log,
-and the node that gets it has had no report from the cluster for 2.5 s. The simulator records those reports by itself. Every other order arrives, and files with only one member, which it used to skip, are now tried too.
+`emptyAMember` could also fail on the excused case, since it only counted the members in a file. It now loses an order if every node of the file last told the command that it is empty,
+and the node that gets it has had time to listen, but has had no message from the cluster for 2.5 s. The simulator records those messages by itself. Every other order arrives, and files with only one member, which it used to skip, are now tried too.
+
+## A review of those tests
+
+A tester who had not written the changed tests found them weaker than they needed to be, and prescribed what they now do.
+
+- The interrupted restore had stopped the leftover for good, and the operator of `TestOperatorSeeds` had stopped it before any refusal. Both met it less often than before the fix.
+- `emptyAMember` excused more than the guarantees do. It took a half-formed node for an empty one, kept a node's old answer, and counted only the reports that the fix itself counts.
+- Any refusal that named the leftover was accepted. The run now fails unless the leftover has called the refusing node within 3.5 s.
+
+The tester also found three more bugs: [a race with a node's start](bug-init-races-an-emptied-node.md), [a staged backup that held up a rejoin](bug-staged-backup-holds-up-a-rejoin.md) and [a repeat that found a node busy](bug-repeated-restore-finds-a-node-busy.md).
 
 ## What it cost
 

@@ -13,6 +13,7 @@ A running node reads its file again for that, so the mend needs no restart. A fi
 
 In seed 31000316 of `TestOperatorSeeds`, the restart waited and no node said why. The removed voter still ran, and only one voter's file had it. That voter heard it, and asked for its promise, but the ballot's owner shut it out.
 The wait stays, and that voter now says to correct its file (`TestR14ARestartThatWaitsForARunningRemovedVoterSaysSo`).
+A review found that this test could pass without reaching the wait, as three of its four seeds did. It now restarts the voters until it does, and fails if it never does.
 
 **Tests.** `TestR14RestartGoesOnBesideARemovedVoter`, `TestR14RestartGoesOnBesideRemovedVoters` and `TestR14RestartGoesOnBesideOneSpareVoter` in internal/sim are expected to fail.
 In each, the nodes see exactly what they would in one of the forks below. We kept the wait, since lost writes are worse.

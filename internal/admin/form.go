@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -116,7 +117,7 @@ func (c *Client) form(ctx context.Context, found order) error {
 		started := false
 		for _, n := range s.Nodes {
 			if n.ClusterID != 0 && n.ClusterID != found.ID {
-				return fmt.Errorf("another perch init or restore has just taken %s", n.Name)
+				return fmt.Errorf("another perch init or restore has just taken %s, or it has rejoined its old cluster", n.Name)
 			}
 			started = started || n.Started
 		}
@@ -161,7 +162,12 @@ func (c *Client) foundEmpty(ctx context.Context, s *Survey, found order) error {
 	rest := empty[1:]
 	errs := make([]error, len(rest))
 	c.link.Together(len(rest), func(i int) { errs[i] = c.found(ctx, rest[i], found) })
-	return errors.Join(errs...)
+	// A refusal must end the command even if another node says to try again: a node that refuses drops its backup.
+	refusals := slices.DeleteFunc(slices.Clone(errs), func(err error) bool {
+		_, again := errors.AsType[notYet](err)
+		return again
+	})
+	return cmp.Or(errors.Join(refusals...), errors.Join(errs...))
 }
 
 func (c *Client) found(ctx context.Context, name string, found order) error {

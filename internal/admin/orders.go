@@ -65,9 +65,9 @@ func (o order) operation(v verb, n Node) (Operation, error) {
 		if err == nil && o.needsBackup(string(n.View().Replica.Node)) {
 			err = errors.New("a voter of a restored cluster must start from the backup")
 		}
-		return func(r *replica.Replica, done replica.Done) { done(nil, r.Found(o.ID, members)) }, err
+		return afterListening(func(r *replica.Replica) error { return r.Found(o.ID, members) }), err
 	case verbRestore:
-		return func(r *replica.Replica, done replica.Done) { done(nil, n.StartFromBackup(r, o.ID)) }, nil
+		return afterListening(func(r *replica.Replica) error { return n.StartFromBackup(r, o.ID) }), nil
 	case verbRecover:
 		return func(r *replica.Replica, done replica.Done) { done(nil, r.Recover(o.Seen)) }, nil
 	case verbLead:
@@ -84,6 +84,18 @@ func (o order) operation(v verb, n Node) (Operation, error) {
 		return o.ifCurrent(func(r *replica.Replica, done replica.Done) { r.RemoveMember(node, done) }), nil
 	}
 	return nil, fmt.Errorf("this node knows no order %q: upgrade it", v)
+}
+
+// afterListening puts off an order to found a cluster while the node has only just started.
+// The command then repeats the order, and a staged backup stays.
+func afterListening(found func(*replica.Replica) error) Operation {
+	return func(r *replica.Replica, done replica.Done) {
+		if err := r.CheckListened(); err != nil {
+			done(nil, err)
+			return
+		}
+		done(nil, found(r))
+	}
 }
 
 // ifCurrent voids a change of members that was meant for an earlier membership. An order

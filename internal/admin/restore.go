@@ -3,11 +3,13 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,10 +35,32 @@ func (c *Client) Restore(ctx context.Context, path string) (*backup.Reader, erro
 		return nil, err
 	}
 	empty := slices.DeleteFunc(c.voters(), func(n config.Node) bool { return survey.node(n.Name).ClusterID != 0 })
-	if err := c.link.Stage(ctx, path, empty, founding); err != nil {
+	if err := c.stageWhenFree(ctx, path, empty, founding); err != nil {
 		return nil, fmt.Errorf("%w\nthis run restored nothing", err)
 	}
 	return r, c.form(ctx, found)
+}
+
+// ErrBusy is a node's refusal of a backup while another transfer is under way. Only its text reaches the command.
+var ErrBusy = errors.New("this node is already taking a snapshot or a backup")
+
+// stageWhenFree waits for nodes that are still taking the backup of an interrupted run. If that
+// run's machine has vanished, they notice only when the transfer has stalled.
+func (c *Client) stageWhenFree(ctx context.Context, path string, nodes []config.Node, founding []byte) error {
+	const pause = time.Second // in which the other nodes drop what the refused try has sent them
+	deadline := c.link.Now().Add(stallTimeout + patience)
+	for first := true; ; first = false {
+		err := c.link.Stage(ctx, path, nodes, founding)
+		if err == nil || !strings.Contains(err.Error(), ErrBusy.Error()) || c.link.Now().After(deadline) {
+			return err
+		}
+		if first {
+			c.note("Waiting: %v", err)
+		}
+		if !c.link.Sleep(ctx, pause) {
+			return err
+		}
+	}
 }
 
 // stageAll sends one stream to all voters, so that they finish together.

@@ -7,14 +7,14 @@ import (
 	"io"
 	"time"
 
+	"github.com/perchdb/perch/internal/admin"
 	"github.com/perchdb/perch/internal/kv"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/store"
 	"github.com/perchdb/perch/internal/wire"
 )
 
-// stagedPatience is how long a staged backup waits for the order to start from
-// it. Until then the node fetches no snapshot, as that would take its place.
+// stagedPatience is how long a staged backup waits for the order to start from it.
 const stagedPatience = 2 * time.Minute
 
 // AwaitAcknowledged implements admin.Node.
@@ -39,7 +39,7 @@ func (n *node) StageBackup(ctx context.Context, conn io.ReadWriteCloser, first w
 	s := n.snapshots
 	s.dropBackup(s.backup.Load()) // of an earlier attempt
 	if !s.fetching.CompareAndSwap(false, true) {
-		return errors.New("this node is already taking a snapshot or a backup")
+		return admin.ErrBusy
 	}
 	staged, err := n.store.StageBackup(ctx, conn, first)
 	if err != nil {

@@ -11,13 +11,17 @@ import (
 	"github.com/perchdb/perch/internal/admin"
 )
 
-// request does one step of an operator's command at one node.
+// request does one step of an operator's command at one node. Like the command, it repeats one that had no effect.
 func (c *cluster) request(method, name, path string, body []byte) {
-	request, err := http.NewRequest(method, "http://"+c.node(name).Admin+path, bytes.NewReader(body))
-	c.check(err)
-	response, err := http.DefaultClient.Do(request)
-	c.check(err)
-	c.check(response.Body.Close())
+	var response *http.Response
+	c.eventually("the node takes up the request", func() bool {
+		request, err := http.NewRequest(method, "http://"+c.node(name).Admin+path, bytes.NewReader(body))
+		c.check(err)
+		response, err = http.DefaultClient.Do(request)
+		c.check(err)
+		c.check(response.Body.Close())
+		return response.StatusCode != http.StatusServiceUnavailable
+	})
 	if response.StatusCode != http.StatusOK {
 		c.Fatalf("%s %s at %s: %s", method, path, name, response.Status)
 	}

@@ -1,8 +1,12 @@
 package node_test
 
 import (
+	"bufio"
 	"fmt"
+	"net"
+	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -169,4 +173,65 @@ func TestRestoreNamesTheSurvivorThatIsInTheWay(t *testing.T) {
 		return err == nil
 	})
 	c.recall("ban", "a")
+}
+
+// staging returns what perch restore sends to each voter.
+func (c *cluster) staging(backup string) []byte {
+	content, err := os.ReadFile(backup)
+	c.check(err)
+	return append([]byte(c.stagingOrder(backup)+"\n"), content...)
+}
+
+// Another node has refused the restore, so this one never gets the order. The operator lets the old cluster go on.
+func TestAStagedBackupDoesNotKeepANodeFromRejoining(t *testing.T) {
+	c := formed(t, "a", "b", "c")
+	c.must("backup", c.path("monday"))
+	c.agree("later", "a", "b", "c")
+	c.kill("c")
+	c.check(os.RemoveAll(c.path("c")))
+	c.pause("a")
+	c.pause("b")
+	c.start("c")
+	c.await(running, "c")
+	c.request(http.MethodPut, "c", "/restore", c.staging(c.path("monday")))
+	c.signal(syscall.SIGCONT, "a")
+	c.signal(syscall.SIGCONT, "b")
+	c.await(func(n admin.NodeStatus) bool { return n.Ready }, "c")
+	c.recall("later", "c")
+}
+
+func TestARepeatedRestoreWaitsForTheTransferOfAnInterruptedOne(t *testing.T) {
+	old := formed(t, "solo")
+	old.agree("first", "solo")
+	old.must("backup", old.path("monday"))
+	c := emptyCluster(t, "a", "b", "c")
+	c.start(c.names()...)
+	c.await(running, c.names()...)
+
+	staging := c.staging(old.path("monday"))
+	interrupted, err := net.Dial("tcp", c.node("b").Admin)
+	c.check(err)
+	defer func() { _ = interrupted.Close() }()
+	_, err = fmt.Fprintf(interrupted, "PUT /restore HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n\r\n%s", c.node("b").Admin, len(staging), staging[:len(staging)-1])
+	c.check(err)
+	c.eventually("the transfer has begun", func() bool {
+		states, err := filepath.Glob(filepath.Join(c.path("b"), "data", "state-*"))
+		return err == nil && len(states) > 1
+	})
+
+	repeat := c.command(t.Context(), "restore", old.path("monday"))
+	notes, err := repeat.StderrPipe()
+	c.check(err)
+	c.check(repeat.Start())
+	var said []string
+	for lines := bufio.NewScanner(notes); lines.Scan(); {
+		said = append(said, lines.Text())
+		if strings.Contains(lines.Text(), "already taking") {
+			_ = interrupted.Close()
+		}
+	}
+	if err := repeat.Wait(); err != nil {
+		t.Fatalf("%v: %q", err, said)
+	}
+	c.recall("first", c.names()...)
 }

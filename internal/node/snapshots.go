@@ -83,7 +83,11 @@ func (s *snapshots) serve(ctx context.Context, to wire.NodeID, conn net.Conn) {
 }
 
 // fetch starts a transfer in the background, unless one is under way.
+//
+// A staged backup gives way. A node asks for a snapshot only if it is in a cluster or a running
+// one calls it, and then it would refuse to start from the backup.
 func (s *snapshots) fetch(ctx context.Context, peers *transport.Transport, from wire.NodeID) {
+	s.dropBackup(s.backup.Load())
 	if !s.fetching.CompareAndSwap(false, true) {
 		return
 	}

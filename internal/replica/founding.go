@@ -67,6 +67,18 @@ func (r *Replica) mayFound() error {
 		"Otherwise stop %[1]s, keep the data, and wait %[2]v. If a new node has such a name, the old one is meant", strings.Join(callers, ", "), callMemory)
 }
 
+// CheckListened returns ErrTryAgain while an empty node is too new to know whether a cluster calls it.
+// An operator's order to found one must pass this first.
+func (r *Replica) CheckListened() error {
+	if r.awake < r.life.started+leastListening && r.mayFound() == nil {
+		return fmt.Errorf("%w: this node has only just started, and listens for a cluster that it may have belonged to", ErrTryAgain)
+	}
+	return nil
+}
+
+// leastListening covers a peer's next dial, and the handshakes of TCP, TLS and Perch from across the world.
+const leastListening = 1500 * time.Millisecond
+
 // callMemory outlasts a caller's quick restart, or a few lost packets.
 const callMemory = 3 * time.Second
 

@@ -96,17 +96,23 @@ func TestAnInterruptedRestoreIsFinishedOnlyByItself(t *testing.T) {
 		file := FileOf(o.machines[:3], o.machines[3:])
 		first := w.Restore(file, "monday")
 		first.Filter = func(to *Node, verb string, isAnswer bool) (bool, time.Duration) {
-			if verb == "restore" && isAnswer { // The data is installed, and nothing else is saved.
+			if verb == "restore" && isAnswer && to.process.replica.Status().Cluster != 0 { // The data is installed, and nothing else is saved.
 				first.Interrupt()
 				to.restart()
 			}
 			return false, 0
 		}
 		first.mustFail("interrupted")
+		w.Heal() // The leftover runs again.
 		w.Run(2 * time.Second)
 		w.Restore(file, "tuesday").mustFail("another cluster file or backup")
 		w.Init(file).mustFail("another cluster file or backup")
+		if o.leftover != nil {
+			w.Restore(file, "monday").mustFail("stop " + o.leftover.String() + ",")
+		}
+		o.stopLeftover()
 		w.Restore(file, "monday").Must()
+		w.Heal()
 		w.Restore(file, "monday").mustFail("already exists")
 		o.machines[3].get("k")
 	})
@@ -331,6 +337,31 @@ func TestInitDoesNotTakeANodeThatARunningClusterCalls(t *testing.T) {
 	})
 }
 
+// A script empties a voter, starts it and runs the command at once. The peers take a second to reach it again.
+func TestFoundingDoesNotTakeANodeThatHasOnlyJustStarted(t *testing.T) {
+	for name, backup := range map[string]string{"init": "", "restore": "monday"} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+				leader, others := w.cast()
+				leader.set("k", "v")
+				w.Run(100 * ms)
+				leader.Backup("monday")
+				emptied := others[0]
+				emptied.File = FileOf([]*Node{emptied}, nil)
+				stop := w.Intercept(func(_, to *Node, _ *wire.Message) (bool, time.Duration) { return to == emptied, 0 })
+				emptied.Crash()
+				w.Run(time.Second)
+				emptied.Empty()
+				w.After(time.Second, stop)
+				o := &operations{World: w}
+				o.attempt(emptied.File, backup).mustFail("running cluster")
+				emptied.File = nil
+				emptied.restart()
+			})
+		})
+	}
+}
+
 // restartBesideAnEmptiedReader takes the backup "monday", and restarts all the voters.
 func restartBesideAnEmptiedReader(w *World) (emptied *Node) {
 	leader, others := w.cast()
@@ -431,6 +462,29 @@ func TestRestoreGoesOnOnceALeftoverNodeIsStopped(t *testing.T) {
 		w.Restore(file, "monday").Must()
 		leader.Start()
 		o.machines[0].get("k")
+	})
+}
+
+// Of the nodes that get their orders together, the leftover calls one, and another has only just started.
+func TestARefusalIsNotHiddenByANodeThatHasOnlyJustStarted(t *testing.T) {
+	scenario(t, even(4, 0, replica.Tuning{}), func(w *World) {
+		w.cast()
+		leftover, machines := w.Nodes()[0], w.Nodes()[1:]
+		w.Run(100 * ms)
+		leftover.Backup("monday")
+		o := &operations{World: w, machines: machines}
+		o.startAfresh()
+		w.ledger = newLedger()
+		w.Intercept(func(_, to *Node, m *wire.Message) (bool, time.Duration) {
+			return m.From.Node == leftover.Name && to != machines[1], 0
+		})
+		w.Run(2 * time.Second)
+		machines[2].restart()
+		file := FileOf(machines, nil)
+		w.Restore(file, "monday").mustFail("stop " + leftover.String() + ",")
+		leftover.Crash()
+		w.Run(4 * time.Second)
+		w.Restore(file, "monday").Must()
 	})
 }
 

@@ -249,8 +249,11 @@ func (p *process) receive(from *Node, m *wire.Message) {
 		m = &passed
 	}
 	p.world.clockRecord.hear(p, m)
-	if report, ok := m.Body.(*wire.Report); ok && m.To == p.node.Name && report.Lead.Ballot.Round > 0 {
+	if newest := p.world.ledger.newest; newest != nil && m.Cluster == newest.Cluster && m.To == p.node.Name {
 		p.calledAt = p.world.now
+	}
+	if m.From.Node == p.world.operators.leftover && m.To == p.node.Name {
+		p.leftoverCalledAt = p.world.now
 	}
 	p.replica.Step(m)
 }

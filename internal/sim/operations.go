@@ -83,6 +83,7 @@ func (o *operations) loseCluster() {
 	if len(w.Voters()) > 1 && w.chance(0.7) {
 		o.leftover = pick(w, w.nodes...)
 		o.leftover.TrimLog()
+		w.operators.leftover = o.leftover.Name
 	}
 	o.machines = w.Others(o.leftover)
 	o.startAfresh()
@@ -117,7 +118,6 @@ func (o *operations) formCluster() {
 		o.machines = append(o.machines, w.NewNode(w.regions[len(w.nodes)%len(w.regions)]))
 	}
 	o.anchor = pick(w, o.machines...)
-	o.stopLeftover() // Faults may start it again, and so will the healing.
 	faults := o.startFaults(&traffic{World: w, stopped: true}, harmless...)
 	file := o.drawFile()
 	backup := o.drawBackup()
@@ -209,7 +209,7 @@ func (o *operations) finishForming(file *config.Cluster, backup string) {
 // attemptBesideLeftover waits for an attempt. If that is told to stop the leftover, it does so, and tries again.
 // A second refusal is allowed, since a fault may have delayed the leftover's last reports by seconds.
 func (o *operations) attemptBesideLeftover(file *config.Cluster, backup string) error {
-	err := o.attempt(file, backup).Wait(recoverWithin)
+	err := o.attemptWithFairRefusals(file, backup)
 	if !o.blamesLeftover(err) {
 		return err
 	}
@@ -217,11 +217,23 @@ func (o *operations) attemptBesideLeftover(file *config.Cluster, backup string) 
 	defer o.leftover.Start()
 	for range 2 {
 		o.stopLeftover()
-		if err = o.attempt(file, backup).Wait(recoverWithin); !o.blamesLeftover(err) {
+		if err = o.attemptWithFairRefusals(file, backup); !o.blamesLeftover(err) {
 			break
 		}
 	}
 	return err
+}
+
+// attemptWithFairRefusals waits for an attempt. A node may blame the leftover only if that has just called it.
+func (o *operations) attemptWithFairRefusals(file *config.Cluster, backup string) error {
+	const ofLate = 3500 * time.Millisecond // The promised 3 s, and what a slow clock adds.
+	a := o.attempt(file, backup)
+	a.OnRefusal = func(p *process, err error) {
+		if o.blamesLeftover(err) && (p.leftoverCalledAt == 0 || o.now > p.leftoverCalledAt+ofLate) {
+			o.Failf("no progress: %s was last called by %s at %v, and says that %v", p.node, o.leftover, p.leftoverCalledAt, err)
+		}
+	}
+	return a.Wait(recoverWithin)
 }
 
 func (o *operations) blamesLeftover(err error) bool {
@@ -410,18 +422,23 @@ func (o *operations) emptyAMember(faults *nemesis) {
 }
 
 // nobodyCanKnow selects the orders that docs/guarantees.md excuses: every node of the file has told
-// the command that it has no log, and the one that gets the order has not heard the cluster of late.
+// the command that it has no log, and the one that gets the order has had time to listen, but has not
+// heard the cluster of late.
 func (o *operations) nobodyCanKnow(file *config.Cluster) func(*process, string) bool {
-	const ofLate = 2500 * time.Millisecond // The promised 3 s, less what a fast clock takes off.
+	const ofLate = 2500 * time.Millisecond  // The promised 3 s, less what a fast clock takes off.
+	const listens = 1250 * time.Millisecond // Likewise, of 1.5 s.
 	hadNoLog := map[*Node]bool{}
 	return func(p *process, verb string) bool {
-		if verb == verbStatus && !p.replica.Status().Started {
-			hadNoLog[p.node] = true
+		if verb == verbStatus {
+			delete(hadNoLog, p.node)
+			if p.replica.Status().Cluster == 0 {
+				hadNoLog[p.node] = true
+			}
 		}
 		if verb == verbStatus || verb == verbStage || len(hadNoLog) < len(file.Nodes) {
 			return false
 		}
-		if p.replica.Status().Cluster != 0 {
+		if p.replica.Status().Cluster != 0 || o.now < p.startedAt+listens {
 			return false
 		}
 		isCalled := p.calledAt != 0 && o.now < p.calledAt+ofLate

@@ -37,6 +37,9 @@ type Command struct {
 	// Ignores, if set, sees each request as a process is about to serve it. If it returns true, the request is lost.
 	Ignores func(p *process, verb string) bool
 
+	// OnRefusal, if set, sees each order that fails, as the process answers it.
+	OnRefusal func(p *process, err error)
+
 	// OnEnd, if set, is called an instant after the command has ended in any way.
 	OnEnd func()
 
@@ -52,6 +55,7 @@ type operators struct {
 	commands []*Command
 	backups  map[string]*backupFile // by path
 	quietAt  time.Duration          // when the last request so far arrives
+	leftover wire.NodeID            // the node of a lost cluster that still has its data, if any
 }
 
 // Perch starts a command with a cluster file, such as:

@@ -70,6 +70,9 @@ func (l operatorLink) Send(_ context.Context, n config.Node, verb string, order 
 		}
 		operation(p.replica, p.once(verb, func(_ []byte, err error) {
 			p.node.logf("order %s: error %v", verb, err)
+			if err != nil && l.OnRefusal != nil {
+				l.OnRefusal(p, err)
+			}
 			answer(err)
 		}))
 	})

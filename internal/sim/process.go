@@ -25,17 +25,19 @@ type process struct {
 
 	incarnation wire.Incarnation
 	startedAt   time.Duration
-	calledAt    time.Duration // when it last had a report from a cluster that has started; zero if never
+	calledAt    time.Duration // when it last had a message from the cluster that the ledger follows; zero if never
 	origin      time.Duration // what Mono would have read when the run began
 	fileVoters  []wire.NodeID // as it read them at its start
 	replica     *replica.Replica
 	gate        *gate.Gate
 	machine     *kv.Machine
 	store       *store
-	reader      *kv.Reader
-	reads       sample.Reads
-	dice        sample.Dice
-	socket      socket
+
+	leftoverCalledAt time.Duration // like calledAt, of the node that is left over from a lost cluster
+	reader           *kv.Reader
+	reads            sample.Reads
+	dice             sample.Dice
+	socket           socket
 
 	loopTime
 

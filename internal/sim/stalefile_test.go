@@ -94,13 +94,18 @@ func TestR14ARestartThatWaitsForARunningRemovedVoterSaysSo(t *testing.T) {
 		voters, removed := shrinkToThree(w)
 		stale := voters[2]
 		stale.File = FileOf(w.Nodes(), nil)
-		for _, n := range voters {
-			n.restart()
-		}
-		removed.halted = false
-		removed.Start()
-		if w.Until(20*time.Second, stale.Serving) {
-			return // It has owned a ballot itself.
+		w.awaitServing(voters...)
+		for restarts := 0; stale.Serving(); restarts++ { // It does not wait if it gets to own a ballot itself.
+			if restarts == 100 {
+				w.Failf("the script has missed the wait: %s serves after every restart", stale)
+			}
+			removed.Crash()
+			for _, n := range voters {
+				n.restart()
+			}
+			removed.halted = false
+			removed.Start()
+			w.Until(20*time.Second, stale.Serving)
 		}
 		if why := stale.Status().Waiting; !strings.Contains(why, removed.String()) || !w.correctFiles() {
 			w.Failf("no progress: %s waits, and says only that %s", stale, why)

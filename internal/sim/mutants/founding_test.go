@@ -36,6 +36,12 @@ var founding = []mutant{
 	{"founding/callers_are_remembered", "sim.TestRestoreDoesNotTakeANodeThatAClusterHasJustCalled", fork, []patch{
 		{"replica.Replica.mayFound", `r.awake < p.callsUntil`, `!p.silent && r.awake < p.callsUntil`},
 	}},
+	{"founding/listens_first", "sim.TestFoundingDoesNotTakeANodeThatHasOnlyJustStarted", fork, []patch{
+		{"replica.Replica.CheckListened", `r.awake < r.life.started+leastListening`, `false`},
+	}},
+	{"founding/refusal_is_not_hidden", "sim.TestARefusalIsNotHiddenByANodeThatHasOnlyJustStarted", wrongAnswer, []patch{
+		{"admin.Client.foundEmpty", `return again`, `return again || err != nil`},
+	}},
 	{"founding/on_disk", "sim.TestAClusterWaitsUntilItsFoundersHaveSavedIt", timing, []patch{
 		{"replica.Replica.diskFlags", ` && !r.disk.founding`, ``},
 	}},
