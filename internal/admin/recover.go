@@ -13,7 +13,7 @@ import (
 
 // Recover lets a bare majority of voters go on from their disks (R14). It first
 // calls confirm with the voters that will take part, and those that will not, and again if it finds a further voter,
-// or one that may have been replaced.
+// or one that may have been replaced. It names such a voter in a note before it calls confirm.
 // It is safe to interrupt, to repeat, and to run twice at once.
 func (c *Client) Recover(ctx context.Context, confirm func(present, absent []string) error) error {
 	s := c.Survey(ctx)
@@ -27,27 +27,40 @@ func (c *Client) Recover(ctx context.Context, confirm func(present, absent []str
 	if len(present) <= len(absent) {
 		return fmt.Errorf("recovery needs a majority of the voters running with their data, and these are not: %s; start some of them, or restore a backup", s.explainAbsence(absent))
 	}
-	if err := confirm(present, absent); err != nil {
+	confirmed := s
+	var accepted []string // the processes that the operator has been told of
+	ask := func(s *Survey, doubts []doubt) error {
+		warning := describeDoubts(doubts)
+		if warning != nil {
+			if c.Unattended {
+				return fmt.Errorf("%w. To answer, run the command without --yes", warning)
+			}
+			c.note("WARNING: %v.\n", warning)
+		}
+		if err := confirm(present, absent); err != nil {
+			return cmp.Or(warning, err)
+		}
+		confirmed = s
+		for _, d := range doubts {
+			accepted = append(accepted, d.process)
+		}
+		return nil
+	}
+	if err := ask(s, s.doubts(s, present)); err != nil {
 		return err
 	}
-	confirmed := s
 	return c.pursue(ctx, patience, func(s *Survey) error {
 		if s.Leader == "" {
-			if doubt := s.checkNamesakes(confirmed, present); doubt != nil {
-				if c.Unattended {
-					return doubt
-				}
-				c.note("%v", doubt)
-				if confirm(present, absent) != nil {
-					return doubt
-				}
-				confirmed = s
-			}
 			// The recovery may have found a promotion in the log, and then needs the new voter too.
 			isNew := func(voter string) bool { return !slices.Contains(present, voter) && !slices.Contains(absent, voter) }
-			if running, rest := s.disks(); slices.ContainsFunc(running, isNew) {
+			running, rest := s.disks()
+			hasGrown := slices.ContainsFunc(running, isNew)
+			if hasGrown {
 				present, absent = running, rest
-				if err := confirm(present, absent); err != nil {
+			}
+			doubts := slices.DeleteFunc(s.doubts(confirmed, present), func(d doubt) bool { return slices.Contains(accepted, d.process) })
+			if hasGrown || len(doubts) > 0 {
+				if err := ask(s, doubts); err != nil {
 					return err
 				}
 			}
@@ -60,29 +73,78 @@ func (c *Client) Recover(ctx context.Context, confirm func(present, absent []str
 	})
 }
 
-// checkNamesakes fails if a voter has learned of another process under its name, which may have started since the operator
-// confirmed. It may be a replacement, which has made the voter's disk an old one. Only the operator can know.
-func (s *Survey) checkNamesakes(confirmed *Survey, voters []string) error {
-	var known, doubtful []string
-	for _, n := range confirmed.Nodes {
-		known = append(known, slices.Concat(processNames(n.Moment.Incarnation), n.Namesakes, n.Joiners)...)
-	}
-	isNew := func(process string) bool { return !slices.Contains(known, process) }
+// A doubt is a process that ran under a voter's name, and that the voter's disk does not remember.
+// It may have made that disk an old one. Only the operator can know whether it is gone, and what went with it.
+type doubt struct{ voter, process string }
+
+// doubts finds the processes that may have taken the place of some voters.
+func (s *Survey) doubts(confirmed *Survey, voters []string) (doubts []doubt) {
 	for _, voter := range voters {
-		if slices.ContainsFunc(s.node(voter).Namesakes, isNew) {
-			doubtful = append(doubtful, voter)
+		n := s.node(voter)
+		if !n.WholeDisk {
+			continue // It refuses to consent.
+		}
+		suspects := s.successors(n)
+		// This much holds even for a disk whose past is unknown.
+		for _, namesake := range n.Namesakes {
+			if !confirmed.knowsOf(namesake) {
+				suspects = append(suspects, namesake)
+			}
+		}
+		for _, process := range suspects {
+			if !slices.Contains(n.Processes, process) {
+				doubts = append(doubts, doubt{voter, process})
+			}
 		}
 	}
-	if len(doubtful) == 0 {
-		return nil
-	}
-	return fmt.Errorf("another process has run under the name of %s. If that was only a restart on the same data folder, it is safe to recover again. "+
-		"If it had another folder, the present one is an old copy: stop this node, and go on with the other", strings.Join(doubtful, ", "))
+	return doubts
 }
 
-func processNames(incarnations ...wire.Incarnation) (names []string) {
+// successors lists the processes that any node has seen under a voter's name, but for those that the voter has got past.
+func (s *Survey) successors(voter NodeStatus) (processes []string) {
+	if voter.ProcessesSince == 0 {
+		return nil
+	}
+	from := max(voter.Chosen, voter.ProcessesSince)
+	for _, n := range s.Nodes {
+		for _, seen := range n.Sightings {
+			if seen.Name == voter.Name && seen.Slot >= from && !s.isForeign(n) {
+				processes = append(processes, seen.Process)
+			}
+		}
+	}
+	return processes
+}
+
+// knowsOf reports whether the survey shows that a process had started.
+func (s *Survey) knowsOf(process string) bool {
+	return slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool {
+		sighted := slices.ContainsFunc(n.Sightings, func(seen Sighting) bool { return seen.Process == process })
+		return sighted || processName(n.Moment.Incarnation) == process || slices.Contains(n.Namesakes, process)
+	})
+}
+
+// describeDoubts returns nil if there are none.
+func describeDoubts(doubts []doubt) error {
+	if len(doubts) == 0 {
+		return nil
+	}
+	var voters []string
+	for _, d := range doubts {
+		voters = append(voters, d.voter)
+	}
+	return fmt.Errorf("another process has run under the name of %s, and that node's data folder does not remember it. "+
+		"If it had another folder, the present one is an old copy: stop this node, and go on with the other. "+
+		"Otherwise answer yes only once that process has ended for good, and if you accept the loss of writes that it saved", strings.Join(slices.Compact(voters), ", "))
+}
+
+func processName(incarnation wire.Incarnation) string {
+	return strconv.FormatUint(uint64(incarnation), 10)
+}
+
+func processNames(incarnations []wire.Incarnation) (names []string) {
 	for _, incarnation := range incarnations {
-		names = append(names, strconv.FormatUint(uint64(incarnation), 10))
+		names = append(names, processName(incarnation))
 	}
 	return names
 }

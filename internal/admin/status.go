@@ -27,10 +27,13 @@ type NodeStatus struct {
 	// Moment is when the node gave this account. An order to recover quotes it.
 	Moment replica.Moment `json:"moment"`
 
-	// Namesakes are the other processes under its name that it has seen in the log. Joiners are the latest
-	// under any voter's name. Each is written as in Moment. See checkNamesakes.
-	Namesakes []string `json:"namesakes,omitempty"`
-	Joiners   []string `json:"joiners,omitempty"`
+	// Namesakes are the other processes under its name that it has seen in the log. Sightings are the latest under
+	// any name. Processes are those that its disk remembers, and ProcessesSince is as in replica.History.
+	// Each process is written as in Moment. See doubts.
+	Namesakes      []string   `json:"namesakes,omitempty"`
+	Sightings      []Sighting `json:"sightings,omitempty"`
+	Processes      []string   `json:"processes,omitempty"`
+	ProcessesSince wire.Slot  `json:"processes_since,omitempty"`
 
 	// Started says that its cluster has had a ballot. Until then it is only half formed.
 	Started bool `json:"started"`
@@ -92,6 +95,13 @@ type Member struct {
 	Voter   bool   `json:"voter"`
 }
 
+// Sighting is a replica.Sighting.
+type Sighting struct {
+	Name    string    `json:"name"`
+	Process string    `json:"process"`
+	Slot    wire.Slot `json:"slot"`
+}
+
 // Range gives the responders for the keys from Start up to End, or without end
 // if End is empty.
 type Range struct {
@@ -143,8 +153,12 @@ func describe(v View) NodeStatus {
 		Received: r.Received, Accepted: r.Accepted, Chosen: r.Chosen, Highest: r.Highest, Released: r.Released, Saved: r.Saved,
 	}
 	s.Moment = r.Moment
-	s.Namesakes = processNames(r.Namesakes...)
-	s.Joiners = processNames(r.Joiners...)
+	s.Namesakes = processNames(r.Namesakes)
+	for _, seen := range r.Sightings {
+		s.Sightings = append(s.Sightings, Sighting{Name: string(seen.Node), Process: processName(seen.Incarnation), Slot: seen.Slot})
+	}
+	s.Processes = processNames(r.History.Processes)
+	s.ProcessesSince = r.History.Since
 	s.Started = r.Started
 	s.Caution = r.Caution
 	s.StrayVoters = v.StrayVoters

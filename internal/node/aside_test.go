@@ -84,7 +84,7 @@ func TestWriteThatARecoveryLostIsRescuedFromTheDataSetAside(t *testing.T) {
 	c.check(os.Rename(c.path("old"), c.path("b")))
 	c.start("b", "c")
 	c.await(running, "b", "c")
-	c.must("recover", "--yes")
+	c.recoverOnOldDisk("b")
 
 	c.start("a")
 	c.await(setAside(1), "a")

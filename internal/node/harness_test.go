@@ -261,6 +261,21 @@ func (c *cluster) refuses(why string, args ...string) {
 	}
 }
 
+// recoverOnOldDisk checks that the command names the voter and that --yes is not enough. It then answers yes.
+func (c *cluster) recoverOnOldDisk(voter string) {
+	c.Helper()
+	warning := "another process has run under the name of " + voter + ","
+	c.refuses(warning, "recover", "--yes")
+	ctx, cancel := context.WithTimeout(c.Context(), patience)
+	defer cancel()
+	command := c.command(ctx, "recover")
+	command.Stdin = strings.NewReader("yes\n")
+	out, err := command.CombinedOutput()
+	if before, _, _ := strings.Cut(string(out), "Type yes"); err != nil || !strings.Contains(before, warning) {
+		c.Fatalf("perch recover: %v\n%s", err, out)
+	}
+}
+
 func (c *cluster) survey() (s admin.Survey) {
 	out, _ := c.command(c.Context(), "status", "--json").Output() // it fails while no node is up
 	c.check(json.Unmarshal(out, &s))

@@ -91,7 +91,7 @@ func TestBackupsOfAForkedClusterTakeTheSideThatWentOn(t *testing.T) {
 	c.check(os.Rename(c.path("old"), c.path("b")))
 	c.start("b", "c")
 	c.await(running, "b", "c")
-	c.must("recover", "--yes")
+	c.recoverOnOldDisk("b")
 	c.agree("later", "b")
 	c.must("backup", "--node", "b", c.path("unused too"))
 	c.kill("c")

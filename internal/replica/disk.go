@@ -89,6 +89,7 @@ func (r *Replica) save() {
 	if save.Vote == nil && save.Entries == nil && save.Checkpoint == nil {
 		return
 	}
+	save.History = r.unsavedHistory() // It needs no save of its own, as the Join brings a checkpoint.
 	d.lastID++
 	pending := pendingSave{id: d.lastID, progress: progress, checkpoint: d.issued, membersAt: d.membersAt, chosenAt: d.chosenAt, issuedAt: r.awake}
 	for i := range save.Entries {

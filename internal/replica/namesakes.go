@@ -7,46 +7,103 @@ import (
 	"github.com/perchdb/perch/internal/wire"
 )
 
-// A status lists this many of the voters' latest Joins.
-const maxRecentJoins = 16
+// A History keeps this many processes up to the last that joined, and this many in all.
+const (
+	pastProcesses = 32
+	maxProcesses  = 64
+)
 
 // A namesake is another process under this node's name, which the log has a Join of. Usually it is
-// a predecessor, and has ended. But it may be a replacement that runs elsewhere, and this disk then lacks
-// its votes. No node can tell which, so the operator must say (R14). `perch recover` does that only for
-// the processes that had started before the operator confirmed:
+// a predecessor on the same disk, and has ended. But it may be a replacement that runs elsewhere, and this disk
+// then lacks its votes. No node can tell whether it still runs, so the operator must say (R14):
 //
 //   - A node withdraws its consent when it learns of a new namesake: see noteNamesake. It receives
 //     slots in order, so it has done that before it votes for any slot after the Join.
 //   - A disk's promise to a forced ballot counts only up to a namesake's Join that the promise lacks:
 //     see discountUnaware, and paxos.Recovery.Tail.
-//   - The command asks again before it renews the consent of a voter that lists a namesake which no node
-//     knew of when the operator confirmed: see joiners.
+//   - `perch recover` asks before it gives or renews the consent of a voter whose namesake
+//     is not in the History of its disk.
 type namesakes struct {
 	known    []wire.Incarnation // only appended to, as statuses share it
 	latestAt time.Duration      // when the last was added, on the monotonic clock
 
-	recentJoins []wire.Incarnation // under any voter's name, oldest first
+	received []Sighting // the Joins under any name that may not be chosen yet
+
+	history        History
+	historyChanged bool // since the last save
+}
+
+// History is what a disk remembers of the processes that ran on it. Only `perch recover` goes by it.
+// A process that is missing costs the operator a question.
+type History struct {
+	Processes []wire.Incarnation `json:"processes"` // oldest first; never changed in place
+
+	// Since is the slot from which Processes is complete. The disk has caught up past any other disk's
+	// Join before it. It is zero if the disk's past is unknown, as with a folder of an earlier release.
+	Since wire.Slot `json:"since"`
+}
+
+// NextHistory returns the History for a process that starts on this disk. The host
+// must sync it, and put it in the Boot, before it calls New.
+func (b Boot) NextHistory(self wire.Incarnation) History {
+	h := History{Processes: append(slices.Clone(b.History.Processes), self), Since: b.History.Since}
+	if len(h.Processes) > maxProcesses {
+		h.Processes = slices.Delete(h.Processes, pastProcesses, pastProcesses+1)
+	}
+	if b.Checkpoint == nil {
+		h.Since = max(h.Since, 1) // It has no past.
+	}
+	return h
+}
+
+// noteJoined records that this disk has caught up past its process's Join. The saved checkpoint
+// may trail, and after a restart still name a process of the disk that this one has replaced.
+func (r *Replica) noteJoined() {
+	n := &r.life.namesakes
+	all := n.history.Processes
+	n.history = History{Processes: all[max(0, len(all)-pastProcesses):], Since: r.life.joinedAt}
+	n.historyChanged = true
+}
+
+// unsavedHistory returns the History for a Save, or nil.
+func (r *Replica) unsavedHistory() *History {
+	n := &r.life.namesakes
+	if !n.historyChanged {
+		return nil
+	}
+	n.historyChanged = false
+	return new(n.history)
+}
+
+// A Sighting says that a process holds its name just after a slot, or asks for it in that slot.
+type Sighting struct {
+	wire.Peer
+	Slot wire.Slot
 }
 
 // noteJoin takes a Join that this node is about to accept.
-func (r *Replica) noteJoin(joiner wire.Peer) {
-	r.noteNamesake(joiner)
+func (r *Replica) noteJoin(e *wire.Entry) {
+	r.noteNamesake(e.Join.Peer)
 	n := &r.life.namesakes
-	if m, _ := r.chosen.view.Member(joiner.Node); m.Voter && !slices.Contains(n.recentJoins, joiner.Incarnation) {
-		kept := n.recentJoins[max(0, len(n.recentJoins)+1-maxRecentJoins):]
-		n.recentJoins = append(kept, joiner.Incarnation)
-	}
+	n.received = slices.DeleteFunc(n.received, func(s Sighting) bool {
+		return s.Slot <= r.chosen.slot || s.Peer == e.Join.Peer && s.Slot <= e.Slot
+	})
+	n.received = append(n.received, Sighting{e.Join.Peer, e.Slot})
 }
 
-// joiners lists the voters' processes that the log shows to have started. To omit one costs only a question.
-func (r *Replica) joiners() []wire.Incarnation {
-	joiners := slices.Clone(r.life.namesakes.recentJoins)
-	for _, v := range r.chosen.view.Voters {
-		if v.Incarnation != 0 && !slices.Contains(joiners, v.Incarnation) {
-			joiners = append(joiners, v.Incarnation)
+// sightings lists the members' processes as of the last chosen slot, and the Joins beyond it.
+func (r *Replica) sightings() (all []Sighting) {
+	for _, m := range r.chosen.view.Members {
+		if m.Incarnation != 0 {
+			all = append(all, Sighting{wire.Peer{Node: m.Node, Incarnation: m.Incarnation}, r.chosen.slot})
 		}
 	}
-	return joiners
+	for _, s := range r.life.namesakes.received {
+		if s.Slot > r.chosen.slot {
+			all = append(all, s)
+		}
+	}
+	return all
 }
 
 // noteNamesake takes a process that a Join or a view names.

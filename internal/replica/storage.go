@@ -6,6 +6,8 @@ import "github.com/perchdb/perch/internal/wire"
 type Boot struct {
 	Vote wire.Vote
 
+	History History // see NextHistory
+
 	// Checkpoint is nil on an empty disk. The state machine's data is exactly
 	// as of its slot.
 	Checkpoint *wire.Checkpoint
@@ -30,6 +32,9 @@ type Save struct {
 
 	// Vote is nil if it has not changed.
 	Vote *wire.Vote
+
+	// History is nil if it has not changed. It is synced no later than Vote.
+	History *History
 
 	// Entries overwrite what their slots held, in order, so a slot may appear
 	// twice. They never remove later slots (R7).

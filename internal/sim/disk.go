@@ -19,6 +19,7 @@ import (
 // checkpoint that trails is a shorter list, and a snapshot is a copy of a peer's.
 type Disk struct {
 	vote    wire.Vote
+	history replica.History
 	trimmed wire.Slot    // the slot before the first entry
 	entries []wire.Entry // without gaps
 
@@ -65,7 +66,7 @@ func (d *Disk) wasAlone(n *Node) bool {
 
 func (d *Disk) boot() replica.Boot {
 	beyond := d.entries[d.checkpointSlot()-d.trimmed:]
-	return replica.Boot{Vote: d.vote, Checkpoint: d.checkpoint(), Entries: slices.Clone(beyond)}
+	return replica.Boot{Vote: d.vote, History: d.history, Checkpoint: d.checkpoint(), Entries: slices.Clone(beyond)}
 }
 
 // Entries implements [replica.Archive].
@@ -197,6 +198,9 @@ func (s *store) write(save *replica.Save) {
 			w.Failf("%s took back its promise of %v for %v", n, d.vote.Promised, save.Vote.Promised)
 		}
 		d.vote = *save.Vote
+	}
+	if save.History != nil {
+		d.history = *save.History
 	}
 	d.displaced = append(slices.Clip(d.displaced), save.Displaced...)
 	for _, e := range save.Entries {

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -346,9 +347,9 @@ func TestR14PromiseOfAReplacedVoterEndsAtTheJoin(t *testing.T) {
 }
 
 // The Join is that of the voter's own predecessor, which crashed before it could save it. All disks are good, so the
-// recovery must go on. If the command has not heard of that process, it might be a replacement, and the operator must say.
+// recovery must go on. If neither the disk nor the command knows of that process, it might be a replacement, and the operator must say.
 func TestR14RecoveryGoesOnPastAPredecessorsJoin(t *testing.T) {
-	for how, decisions := range map[string]int{"known": 1, "asked_again": 2, "run_again": 2} {
+	for how, decisions := range map[string]int{"remembered": 1, "known": 1, "asked_again": 2, "run_again": 2} {
 		t.Run(how, func(t *testing.T) {
 			scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
 				leader, others := w.cast()
@@ -363,6 +364,9 @@ func TestR14RecoveryGoesOnPastAPredecessorsJoin(t *testing.T) {
 				showConsents := w.Intercept(hideConsents)
 				voter.restart()
 				w.Run(time.Second) // The leader alone now holds its Join.
+				if how != "remembered" {
+					voter.leaveAnEarlierReleasesFolder()
+				}
 				voter.restart()
 				for _, n := range rest {
 					n.Start()
@@ -393,5 +397,122 @@ func TestR14RecoveryGoesOnPastAPredecessorsJoin(t *testing.T) {
 				w.nothingWasSetAside()
 			})
 		})
+	}
+}
+
+// leaveAnEarlierReleasesFolder crashes the node, and takes away what its disk remembers of its processes.
+func (n *Node) leaveAnEarlierReleasesFolder() {
+	n.Crash()
+	n.disk.history = replica.History{}
+}
+
+// recoverUnattended is `perch recover --yes`.
+func (w *World) recoverUnattended() *Command {
+	return w.Perch(w.File(), "recover", func(ctx context.Context, c *admin.Client) error {
+		c.Unattended = true
+		return c.Recover(ctx, func(_, _ []string) error { return nil })
+	})
+}
+
+// The replacement has joined before the command starts. One of the nodes that the command asks knows of that.
+func TestR14RecoverNamesAVoterThatWasReplacedEarlier(t *testing.T) {
+	for _, how := range []string{"chosen", "in_the_tail", "old_process_lags", "old_process_restarts", "upgraded"} {
+		t.Run(how, func(t *testing.T) {
+			scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+				if how == "upgraded" {
+					w.cast()
+					n := w.Nodes()[1]
+					n.leaveAnEarlierReleasesFolder()
+					n.Start()
+					w.awaitServing(n)
+				}
+				r := loseTheMajority(w)
+				r.regainTheMajority()
+				if how == "in_the_tail" {
+					r.keepTheOwnerInDoubt()
+				}
+				r.replace()
+				if how != "in_the_tail" {
+					w.Run(200 * ms)
+				}
+				r.cutOffTheOwner()
+				r.writeWithoutTheOwner()
+				r.showConsents()
+				if how != "old_process_lags" {
+					Between(r.owner, r.old).Mend()
+				}
+				w.Run(2 * time.Second)
+				if how == "old_process_restarts" {
+					r.old.restart()
+					w.Run(time.Second)
+				}
+				chosen := r.owner.Status().Chosen
+				command := w.recoverUnattended()
+				command.Filter = func(n *Node, _ string, _ bool) (bool, time.Duration) { return n == r.third, 0 }
+				err := command.Wait(10 * time.Second)
+				named := err != nil && strings.Contains(err.Error(), "under the name of "+string(r.old.Name)+",")
+				if !named || r.old.Status().Flags.Has(wire.Consents) || r.owner.Status().Chosen > chosen {
+					w.Failf("wrong answer: the command went on with a process that was replaced, and ended with: %v", err)
+				}
+				Between(r.owner, r.old).Mend()
+				r.mustChooseNothing()
+			})
+		})
+	}
+}
+
+// All disks are good, whatever other disks the voter has had, so nobody needs to be asked.
+func TestR14RecoverTrustsADiskThatHasRejoined(t *testing.T) {
+	for _, how := range []string{"emptied", "old_copy", "checkpoint_trails", "earlier_release", "crash_loop"} {
+		t.Run(how, func(t *testing.T) {
+			scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+				leader, others := w.cast()
+				voter, laggard := others[0], others[1]
+				disk := &Disk{}
+				if how == "old_copy" {
+					disk = voter.CopyDisk()
+				}
+				voter.restart()
+				w.awaitServing(voter)
+				w.Run(time.Second)
+				voter.SwapDisk(disk)
+				voter.Start()
+				w.awaitServing(voter)
+				leader.set("k", "acknowledged")
+				w.Run(time.Second)
+				for _, n := range w.Nodes() {
+					n.Crash()
+				}
+				// The laggard's checkpoint still names a process of the voter's former disk.
+				laggard.forgetCheckpointsSince(voter.disk.history.Processes)
+				switch how {
+				case "checkpoint_trails":
+					voter.forgetCheckpointsSince(voter.disk.history.Processes)
+				case "earlier_release":
+					voter.leaveAnEarlierReleasesFolder()
+				case "crash_loop":
+					for range 100 {
+						voter.Start()
+						voter.Crash()
+					}
+				}
+				voter.Start()
+				laggard.Start()
+				w.Run(2 * time.Second)
+				if err := w.recoverUnattended().Wait(recoverWithin); err != nil {
+					w.Failf("no progress: %v", err)
+				}
+				w.mustKeepWhatWasAcknowledged([]*Node{voter, laggard})
+			})
+		})
+	}
+}
+
+// forgetCheckpointsSince takes a stopped node's state back, as a power cut may, to before the last of some processes joined.
+func (n *Node) forgetCheckpointsSince(processes []wire.Incarnation) {
+	d := n.disk
+	isLast := func(m wire.Member) bool { return m.Incarnation == processes[len(processes)-1] }
+	for len(d.steps) > max(d.firm, 1) && slices.ContainsFunc(d.checkpoint().Members, isLast) {
+		d.steps = d.steps[:len(d.steps)-1]
 	}
 }

@@ -97,6 +97,7 @@ func newProcess(n *Node) *process {
 		incarnation: wire.Incarnation(w.rand.Uint64() | 1<<63),
 		origin:      w.scale(time.Millisecond, 1000*time.Hour) - n.elapsed(),
 	}
+	n.disk.history = n.disk.boot().NextHistory(p.incarnation)
 	boot := n.disk.boot()
 	n.logf("start as %04x with checkpoint %d, slots through %d, vote %+v",
 		uint16(p.incarnation), n.disk.checkpointSlot(), n.disk.last(), boot.Vote)

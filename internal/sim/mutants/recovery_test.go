@@ -69,7 +69,7 @@ var recoveryMutants = []mutant{
 		{"replica.Replica.noteNamesake", `r.life.consentUntil = 0`, ``},
 	}},
 	{"R14/namesake_on_receipt", "sim.TestR14ReplacedVoterIsOutBeforeItSeesTheJoinChosen", fork, []patch{
-		{"replica.Replica.mark", `r.noteJoin(e.Join.Peer)`, ``},
+		{"replica.Replica.mark", `r.noteJoin(e)`, ``},
 	}},
 	{"R14/namesake_in_a_snapshot", "sim.TestR14VoterThatLearnsOfItsReplacementByASnapshotDoesNotCount", fork, []patch{
 		{"replica.Replica.checkMembership", `r.noteNamesake(wire.Peer{Node: self.Node, Incarnation: self.Incarnation})`, ``},
@@ -78,13 +78,37 @@ var recoveryMutants = []mutant{
 		{"replica.Replica.Recover", `seen.Mono <= r.life.namesakes.latestAt`, `false`},
 	}},
 	{"R14/command_notices_a_namesake", "sim.TestR14RecoverDoesNotRenewTheConsentOfAReplacedVoter/operator_says_no", fork, []patch{
-		{"admin.Survey.checkNamesakes", `len(doubtful) == 0`, `true`},
+		{"admin.Client.Recover", `len(doubts) > 0`, `false`},
 	}},
 	{"R14/unattended_command_stops", "sim.TestR14RecoverDoesNotRenewTheConsentOfAReplacedVoter/unattended", fork, []patch{
 		{"admin.Client.Recover", `c.Unattended`, `false`},
 	}},
 	{"R14/known_namesake_costs_no_question", "sim.TestR14RecoveryGoesOnPastAPredecessorsJoin/known", noProgress, []patch{
-		{"replica.Replica.noteJoin", `m.Voter &&`, `!m.Voter &&`},
+		{"admin.Survey.knowsOf", `seen.Process == process`, `false`},
+	}},
+	{"R14/new_namesake_of_an_unknown_disk", "sim.TestR14RecoveryGoesOnPastAPredecessorsJoin/asked_again", noProgress, []patch{
+		{"admin.Survey.doubts", `!confirmed.knowsOf(namesake)`, `false`},
+	}},
+	{"R14/own_process_costs_no_question", "sim.TestR14RecoveryGoesOnPastAPredecessorsJoin/remembered", noProgress, []patch{
+		{"admin.Survey.doubts", `!slices.Contains(n.Processes, process)`, `true`},
+	}},
+	{"R14/command_names_a_replaced_voter", "sim.TestR14RecoverNamesAVoterThatWasReplacedEarlier/chosen", fork, []patch{
+		{"admin.Survey.successors", `voter.ProcessesSince == 0`, `true`},
+	}},
+	{"R14/unchosen_join_is_a_sighting", "sim.TestR14RecoverNamesAVoterThatWasReplacedEarlier/in_the_tail", wrongAnswer, []patch{
+		{"replica.Replica.sightings", `s.Slot > r.chosen.slot`, `false`},
+	}},
+	{"R14/history_is_saved", "sim.TestR14RecoverNamesAVoterThatWasReplacedEarlier/upgraded", fork, []patch{
+		{"replica.Replica.join", `r.noteJoined()`, ``},
+	}},
+	{"R14/unknown_past_raises_no_alarm", "sim.TestR14RecoverTrustsADiskThatHasRejoined/earlier_release", noProgress, []patch{
+		{"admin.Survey.successors", `voter.ProcessesSince == 0`, `false`},
+	}},
+	{"R14/former_disk_raises_no_alarm", "sim.TestR14RecoverTrustsADiskThatHasRejoined/checkpoint_trails", noProgress, []patch{
+		{"admin.Survey.successors", `max(voter.Chosen, voter.ProcessesSince)`, `voter.Chosen`},
+	}},
+	{"R14/history_keeps_the_last_to_join", "sim.TestR14RecoverTrustsADiskThatHasRejoined/crash_loop", noProgress, []patch{
+		{"replica.Boot.NextHistory", `pastProcesses, pastProcesses+1`, `0, 1`},
 	}},
 	{"R14/promise_ends_at_a_join_in_the_tail", "sim.TestR14PromiseOfAReplacedVoterEndsAtTheJoin/in_the_tail", forkOrLoss, []patch{
 		{"paxos.Recovery.Tail", `quorum == wire.Forced`, `false`},

@@ -1,0 +1,30 @@
+package store
+
+import (
+	"bytes"
+	"encoding/json"
+
+	"github.com/perchdb/perch/internal/replica"
+)
+
+// history returns the zero History if the folder has none that can be read. Earlier releases kept none, and pass over the file.
+func (f folder) history() (h replica.History) {
+	text, _ := f.read(historyName)
+	line, _, _ := bytes.Cut(text, []byte("\n"))
+	if !bytes.Equal(text, withChecksum(line)) || json.Unmarshal(line, &h) != nil {
+		return replica.History{}
+	}
+	return h
+}
+
+// SaveHistory syncs a History. It must not run beside SaveLog. A failure is no reason
+// to stop the node, as no vote and no answer rests on it.
+func (s *Store) SaveHistory(h replica.History) {
+	line, err := json.Marshal(h)
+	if err == nil {
+		err = s.folder.write(historyName, withChecksum(line))
+	}
+	if err != nil {
+		s.options.Log.Warn("the data folder could not note this process, so `perch recover` may take it for an old copy", "error", err)
+	}
+}

@@ -1,0 +1,26 @@
+package store
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/wire"
+)
+
+func TestHistoryOutlivesARestartUnlessItIsDamaged(t *testing.T) {
+	d := start(t, testOptions(vfs.NewMem()))
+	want := replica.History{Processes: []wire.Incarnation{1, 1<<64 - 1}, Since: 7}
+	must(t, d.Save([]*replica.Save{{History: &want}}))
+	d = d.restart()
+	if got := d.Boot().History; !reflect.DeepEqual(got, want) {
+		t.Errorf("booted with %+v", got)
+	}
+	must(t, d.folder.write(historyName, []byte("{\"processes\":[2],\"since\":7}\n00000000\n")))
+	d = d.restart()
+	if got := d.Boot().History; !reflect.DeepEqual(got, replica.History{}) {
+		t.Errorf("a damaged file was read as %+v", got)
+	}
+}
