@@ -30,7 +30,8 @@ const (
 // A peer is what this node remembers of another between two looks at the status.
 type peer struct {
 	silentFor, heardFor time.Duration
-	absent              bool
+	missedFor           time.Duration // the part of silentFor in which this node was not cut off
+	absent, gone        bool
 	probe               probe
 }
 
@@ -38,19 +39,28 @@ type peer struct {
 //
 // If this node is cut off, neither a peer's silence nor a refusal at its port shows that the peer has
 // failed. Its clients may still be writing to it, and would resend their writes if it were replaced.
+// What this node had found out before the cut still counts.
 func (p *peer) observe(status *replica.PeerStatus, elapsed time.Duration, cutOff bool) *candidate {
 	if status.Silent {
-		if !cutOff || p.silentFor < replicaPatience {
+		if !cutOff {
+			p.missedFor += elapsed
+		}
+		if !cutOff || p.silentFor < replicaPatience || p.missedFor >= replicaPatience {
 			p.silentFor += elapsed
 		}
 		p.heardFor = 0
 	} else {
 		p.heardFor += elapsed
 		p.silentFor = 0
+		p.missedFor = 0
+		p.gone = false
 	}
 	suspect := p.silentFor >= cutSpread && !cutOff
 	if !suspect {
 		p.probe.refused.Store(false)
+	}
+	if suspect && p.probe.refused.Load() {
+		p.gone = true
 	}
 	if p.silentFor >= replicaPatience {
 		p.absent = true
@@ -63,7 +73,7 @@ func (p *peer) observe(status *replica.PeerStatus, elapsed time.Duration, cutOff
 	}
 	return &candidate{
 		Listing: status.Listing, node: status.Node,
-		silentFor: p.silentFor, absent: p.absent, gone: suspect && p.probe.refused.Load(),
+		silentFor: p.silentFor, absent: p.absent, gone: p.gone,
 	}
 }
 

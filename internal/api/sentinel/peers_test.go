@@ -97,3 +97,19 @@ func TestASentinelStillReplacesAMasterThatHasFailed(t *testing.T) {
 		t.Errorf("replaced after a freeze: %v; after a crash: %v", frozen.hasSwitched(), crashed.hasSwitched())
 	}
 }
+
+func TestASentinelThatIsCutOffRevivesNoMasterThatHadFailedBefore(t *testing.T) {
+	for crashed, before := range map[bool]time.Duration{true: 250 * time.Millisecond, false: 3 * time.Second} {
+		o := newOnlooker(t)
+		if crashed {
+			_ = o.socket.Close()
+		}
+		o.pass(before, true, "use-1")
+		o.pass(time.Second, false, "use-1", "euw-1", "euw-2", "usw-2")
+		o.claims = map[string]*claim{} // It has no server to hand a region over with.
+		o.pass(10*time.Second, false, "use-1", "euw-1", "euw-2", "usw-2")
+		if o.directory.Load().service("use").master.node == "use-1" {
+			t.Errorf("it names the old master; that had crashed: %v", crashed)
+		}
+	}
+}

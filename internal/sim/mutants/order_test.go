@@ -113,6 +113,9 @@ func init() {
 		{"handover/silence_in_a_cut_moves_no_master", "sentinel.TestASentinelThatIsCutOffMovesNoOtherRegionsMaster", unitTest, []patch{
 			{"sentinel.peer.observe", `!cutOff || p.silentFor < replicaPatience`, `true`},
 		}},
+		{"handover/a_cut_revives_no_master", "sentinel.TestASentinelThatIsCutOffRevivesNoMasterThatHadFailedBefore", unitTest, []patch{
+			{"sentinel.peer.observe", `p.missedFor >= replicaPatience`, `false`},
+		}},
 		{"handover/refusal_in_a_cut_moves_no_master", "sentinel.TestASentinelThatIsCutOffMovesNoOtherRegionsMaster", unitTest, []patch{
 			{"sentinel.peer.observe", `p.silentFor >= cutSpread && !cutOff`, `p.silentFor >= cutSpread`},
 		}},
