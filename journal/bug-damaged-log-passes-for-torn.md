@@ -22,8 +22,9 @@ Behind a bad chunk the search has to read users' values, and one of those can be
 **Tests.** In `store`: `TestOpenReportsDamageThatLaterWritesFollow` fails without the fix, in five of its six cases. `TestADamagedWALIsNotTakenForATornOne` flips bits and zeroes sectors throughout a file, and tears its last batch.
 `TestAValueThatLooksLikeABatchMakesNoTornWriteDamage` and `TestTheRestOfAReusedWALIsNoDamage` hold the other side. The tester's two cases now refuse, and their controls keep all 40 writes.
 
-**An attempt that failed.** At first a batch counted if it had the file's number and a likely sequence number. A second tester guessed both, in a value of 1 MB. Files are reused, so every later start read that value behind the log's end,
+**An attempt that failed.** At first a batch counted if it had the file's number and a likely sequence number. A second tester guessed both, in a value of 1 MB. Files were then reused, so every later start read that value behind the log's end,
 and all three voters set good data aside after a clean stop. That version also searched only one block, and so missed two lost sectors on either side of the last block's start. Both cases now pass.
+A third tester found that a mark which crosses the end of a block was missed. That is mended too (`TestDamageIsFoundWhereverTheLastBatchBegins`).
 
 **Cost.** Each batch is 18 bytes longer. Earlier releases pass over the mark, so the format's number stays. A start writes one more small file, and reads the log's newest write-ahead file twice; we did not time that.
 A voter with such damage now starts empty, where it used to pass for one with an old disk. So if all of three voters have crashed, the restart waits for `perch recover`.

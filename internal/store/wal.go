@@ -9,7 +9,10 @@ import (
 	"io"
 	"io/fs"
 	"strconv"
+	"slices"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A write-ahead log has the manifest's blocks, and a longer header for each chunk:
@@ -29,6 +32,19 @@ const (
 	markSize   = 16
 	markOffset = 14 // in its batch: behind Pebble's header, a kind and a length
 )
+
+// freshFS gives each write-ahead log a new file. Pebble would write over an old one, whose syncs are cheaper. But after
+// a crash it reads on past the true end, into users' old values, and replays any that looks like a batch.
+type freshFS struct{ vfs.FS }
+
+func (f freshFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := f.Remove(old); err != nil {
+		return nil, err
+	}
+	return f.Create(name, category)
+}
+
+func (f freshFS) Unwrap() vfs.FS { return f.FS }
 
 // drawMark is for a log that has just been opened, and so has an empty write-ahead log.
 func (f folder) drawMark() ([]byte, error) {
@@ -96,23 +112,31 @@ func (f folder) newestWAL(database string) (name string, number uint64, _ error)
 	return name, number, nil
 }
 
-// A walWalk goes through one file, a block at a time. Files are reused, so what
-// follows the last batch may be the chunks of a file with a lower number.
+// A walWalk goes through one file, a block at a time. Earlier releases reused files,
+// so what follows the last batch may be the chunks of a file with a lower number.
 type walWalk struct {
 	number uint32
 	mark   []byte
 	bad    int // the offset of the first bad chunk, or -1
+
+	// rest is what the last block had behind its first bad chunk. A batch may begin there whose mark ends in the next.
+	rest []byte
 }
 
 // findsLaterBatch reports whether a batch begins in this block, behind a bad chunk. start is the block's offset.
 func (w *walWalk) findsLaterBatch(block []byte, start int) bool {
+	if w.hasSplitMark(block) {
+		return true
+	}
+	w.rest = nil
 	for at := 0; !isPadding(block[at:]); {
 		end, beginsBatch := w.chunkAt(block, at)
 		if end == 0 {
 			if w.bad < 0 {
 				w.bad = start + at
 			}
-			return w.hasMarkedBatch(block[at+1:])
+			w.rest = slices.Clone(block[at+1:])
+			return w.hasMarkedBatch(w.rest)
 		}
 		if beginsBatch && w.bad >= 0 {
 			return true
@@ -144,6 +168,26 @@ func (w *walWalk) hasMarkedBatch(rest []byte) bool {
 			}
 		}
 	}
+}
+
+// hasSplitMark looks for a batch that begins in the last bytes of rest, and goes on at the start of this block.
+func (w *walWalk) hasSplitMark(block []byte) bool {
+	end, _ := w.chunkAt(block, 0)
+	if end == 0 || len(w.mark) != markSize {
+		return false
+	}
+	header := walChunks[block[chunkHeader-1]].header
+	for before := range markOffset + markSize {
+		firstEnd, beginsBatch := w.chunkAt(w.rest, len(w.rest)-before-header)
+		if !beginsBatch || firstEnd != len(w.rest) {
+			continue
+		}
+		batch := slices.Concat(w.rest[firstEnd-before:], block[header:end])
+		if len(batch) > markOffset && bytes.HasPrefix(batch[markOffset:], w.mark) {
+			return true
+		}
+	}
+	return false
 }
 
 // chunkAt returns an end of zero, unless there is a good chunk of this file.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/perchdb/perch/internal/wire"
@@ -114,7 +115,6 @@ func lookAlike(number uint32) []byte {
 	return chunk
 }
 
-// A reused file has such values behind its end at every start, with no crash.
 func TestAValueThatLooksLikeABatchMakesNoTornWriteDamage(t *testing.T) {
 	c := crashWithEntries(t, true, 3, func(number uint32) []byte {
 		return slices.Repeat(lookAlike(number), 1000)
@@ -124,7 +124,7 @@ func TestAValueThatLooksLikeABatchMakesNoTornWriteDamage(t *testing.T) {
 	must(t, c.checkWith(c.starts[2], make([]byte, longWALHeader)...))
 }
 
-// A reused file has whole batches of its former life behind its end.
+// A file that an earlier release reused has whole batches of its former life behind its end.
 func TestTheRestOfAReusedWALIsNoDamage(t *testing.T) {
 	c := crashWithEntries(t, true, 3, ofSize(20<<10))
 	name, _, err := c.newestWAL(logName)
@@ -161,5 +161,68 @@ func TestACutLogIsDamageIfNoOtherVoterHasIt(t *testing.T) {
 	}
 	if !start(t, testOptions(f.fs)).LogIsCut() {
 		t.Error("the refused starts have hidden the loss")
+	}
+}
+
+// The last batch begins a few bytes before the end of a block, so its mark is in two chunks.
+func TestDamageIsFoundWhereverTheLastBatchBegins(t *testing.T) {
+	split := 0
+	for size := manifestBlock - 400; size < manifestBlock; size += 7 {
+		sizes := []int{size, 10, 100}
+		c := crashWithEntries(t, true, len(sizes), func(uint32) []byte {
+			command := make([]byte, sizes[0])
+			sizes = sizes[1:]
+			return command
+		})
+		if left := manifestBlock - c.starts[2]; left >= longWALHeader && left < longWALHeader+markOffset+markSize {
+			split++
+		}
+		at := c.starts[1] + longWALHeader + markOffset
+		if c.checkWith(at, c.wal[at]^1) == nil {
+			t.Errorf("damage went unnoticed before a last batch at byte %d", c.starts[2])
+		}
+	}
+	if split == 0 {
+		t.Error("no mark was split")
+	}
+}
+
+// forgedBatch is a value that Pebble replays as a batch which sets a key, if it begins to read at any of
+// its chunks. They are of the oldest kind, which has no file number. Pebble passes over the empty ones.
+func forgedBatch(key string) []byte {
+	chunk := func(kind byte, payload ...byte) []byte {
+		body := append([]byte{kind}, payload...)
+		sum := crc32.Checksum(body, crc32.MakeTable(crc32.Castagnoli))
+		header := binary.LittleEndian.AppendUint32(nil, (sum>>15|sum<<17)+0xa282ead8)
+		return append(binary.LittleEndian.AppendUint16(header, uint16(len(payload))), body...)
+	}
+	const middleChunk, set = 3, 1
+	batch := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, 1<<40), 1)
+	batch = slices.Concat(batch, []byte{set, byte(len(key))}, []byte(key), []byte{1, 'x'})
+	return append(slices.Repeat(chunk(middleChunk), 100), chunk(wholeChunk, batch...)...)
+}
+
+func TestNoCrashReplaysAUsersOldValueAsABatch(t *testing.T) {
+	const key = "forged"
+	disk := vfs.NewCrashableMem()
+	d := start(t, testOptions(disk))
+	for i := range 4 {
+		d.put(keyOf(i), slices.Repeat(forgedBatch(key), 40))
+		d.save()
+		must(t, errors.Join(d.log.db.Flush(), d.view.Load().state.db.Flush()))
+	}
+	for size := range 40 {
+		d.put("small", make([]byte, size))
+		d.save()
+		must(t, d.view.Load().state.db.LogData(nil, pebble.Sync))
+		s, err := Open(testDir, testOptions(disk.CrashClone(vfs.CrashCloneCfg{})))
+		must(t, err)
+		for name, db := range map[string]*pebble.DB{"log": s.log.db, "state": s.view.Load().state.db} {
+			found, err := readRecord(db, []byte(key), func([]byte) (bool, error) { return true, nil })
+			if found || err != nil {
+				t.Errorf("after a crash the %s has the forged key: %v", name, err)
+			}
+		}
+		must(t, s.Close())
 	}
 }

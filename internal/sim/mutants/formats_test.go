@@ -18,6 +18,12 @@ func init() {
 		{"disk/sole_voter_stops_at_a_cut_log", "store.TestACutLogIsDamageIfNoOtherVoterHasIt", unitTest, []patch{
 			{"store.Store.checkChains", `s.options.Irreplaceable`, `false`},
 		}},
+		{"disk/no_file_is_reused", "store.TestNoCrashReplaysAUsersOldValueAsABatch", unitTest, []patch{
+			{"store.freshFS.ReuseForWrite", `if err := f.Remove(old); err != nil {`, `if true { return f.FS.ReuseForWrite(old, name, category) } else if err := f.Remove(old); err != nil {`},
+		}},
+		{"disk/a_split_mark_counts", "store.TestDamageIsFoundWhereverTheLastBatchBegins", unitTest, []patch{
+			{"store.walWalk.findsLaterBatch", `w.hasSplitMark(block)`, `false`},
+		}},
 		{"disk/damaged_log_is_not_a_torn_one", "store.TestOpenReportsDamageThatLaterWritesFollow", unitTest, []patch{
 			{"store.Store.openPebble", `name == logName`, `false`},
 		}},
