@@ -35,6 +35,8 @@ The buyers sold tickets twice with both clients in a further run without the fix
 A connection that has watched is treated as one that has written, so it may get a farewell. A stray whose application leaves a watch open does not come home until that watch ends.
 A lull's 2 s run on during a transaction, so after a long one a client that gets no farewell is more exposed to [a cut pipeline](bug-clean-stop-repeats-pipeline.md).
 
+**A fault of the first fix.** A second tester's connection opened one `MULTI` after another, and so held a handover for its whole 8 s. The 4.5 s now count from the start of the handover (`TestAHandoverEndsAlthoughOneMultiFollowsAnother`).
+
 **Not chosen.** We read two guards in the clients, and ran neither. An ioredis application could check for a `close` event before its `MULTI`, but ioredis queues a transaction that is sent while it is hanging up, before that event.
 `maxCommandRediscovers: 0` stops node-redis from resending, but also makes it give up at its first failed look for a master. [A wrapper](bug-node-redis-resends-writes.md) now does the first without the second.
 A new master could refuse unwatched transactions for a while after a switch. That would fail sound ones, and still go by time.

@@ -139,13 +139,14 @@ func (s *Server) changeHolds(change func([]*Hold) []*Hold) {
 // Drain returns once the pipelines that began before the hold have ended and been answered, and every farewell is settled.
 func (h *Hold) Drain(ctx context.Context) {
 	defer h.drained.Store(true)
+	began := time.Now()
 	lastSeen := map[*conn]time.Time{}
 	for _, c := range h.server.connections(h.covers) {
 		lastSeen[c] = time.Now()
 	}
 	for {
 		for c, seen := range lastSeen {
-			drained, known := c.isDrained()
+			drained, known := c.isDrained(began)
 			switch {
 			case drained, !known && time.Since(seen) > drainPatience:
 				delete(lastSeen, c)
@@ -160,7 +161,7 @@ func (h *Hold) Drain(ctx context.Context) {
 }
 
 // isDrained does not wait for the lock. Replies are written out before that is released.
-func (c *conn) isDrained() (drained, known bool) {
+func (c *conn) isDrained(began time.Time) (drained, known bool) {
 	if !c.mu.TryLock() {
 		return false, false
 	}
@@ -171,8 +172,14 @@ func (c *conn) isDrained() (drained, known bool) {
 	if c.farewell != nil {
 		return c.farewell.settled.Load(), true
 	}
-	c.keepMulti(true)
-	return !c.seekLull(true) && c.unanswered == 0 && !c.isWatchRunning(), true
+	if time.Since(began) < lastWatch+transactionPatience {
+		c.keepMulti(true)
+	}
+	seeking := c.seekLull(true)
+	if seeking && began.Before(c.urgentSince) {
+		c.urgentSince = began // A client that opens one MULTI after another gets no more time.
+	}
+	return !seeking && c.unanswered == 0 && !c.isWatchRunning(), true
 }
 
 // Release ends the hold.

@@ -136,6 +136,27 @@ func TestAHandoverEndsAlthoughAWatchDoesNot(t *testing.T) {
 	}
 }
 
+func TestAHandoverEndsAlthoughOneMultiFollowsAnother(t *testing.T) {
+	onSimulatedTime(t, 0, func(t *testing.T, n *node, c *pipedClient) {
+		c.ask("MULTI; GET n")
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			for i := 0; i < 15 && c.ask("DISCARD; MULTI; GET n") != nil; i++ {
+				time.Sleep(700 * time.Millisecond)
+			}
+		}()
+		began := time.Now()
+		hold := n.HoldWrites(everyClient)
+		hold.Drain(t.Context())
+		if took := time.Since(began); took > lastWatch+transactionPatience+100*time.Millisecond {
+			t.Errorf("it drained after %v", took)
+		}
+		hold.Release()
+		<-done
+	})
+}
+
 func TestAWatchedExecThatMissesAHandoverRepliesNullAtOnce(t *testing.T) {
 	onSimulatedTime(t, 0, func(t *testing.T, n *node, c *pipedClient) {
 		c.ask("WATCH n")
