@@ -26,7 +26,7 @@ Nor could anyone tell a replacement from a restart, since a disk did not know it
 
 See `replica/namesakes.go`. A *namesake* is another process under a node's name.
 
-1. A node withdraws its consent when it first receives a namesake's `Join`, or installs a snapshot that names one. It refuses every order that quotes an earlier moment.
+1. A node withdraws its consent when it first receives a namesake's `Join`, or installs a snapshot that names one, unless that process ran on its disk. It refuses every order that quotes an earlier moment.
 2. In the phase 1 of a forced ballot, a promise that lacks such a `Join` counts as a disk's only through the `Join`'s slot.
 3. A disk remembers its processes, in `data/PROCESSES`. A process syncs that before it sends anything, and later adds the slot at which it joined. `perch recover` looks at the processes that any node shows
    under a voter's name, in its view or in its unchosen slots, from the voter's own position on. If the voter's disk does not remember one, the command names the voter and asks, before it gives or renews a consent. With `--yes` it fails.
@@ -69,6 +69,8 @@ The fix holds only once the voters and the command have it.
 
 ## Attempts that failed
 
+- At first a voter also withdrew its consent at the `Join` of its own predecessor. The command renews it, but a single order then recovered nothing, in seeds 321 and 402 of `TestSeeds` and two of `TestMinoritySeeds`.
+  A process that ran on the same disk now leaves the consent alone (`TestR14AVoterKeepsItsConsentAtItsOwnPredecessorsJoin`).
 - The owner [stopped counting the old process](bug-late-consent-forks-an-era.md) under the ballot that chose the `Join`. It then started a new attempt, which counted it. That guard stays, for a consent that is given anew.
 - At first the command failed at any namesake that was new to the voter itself. That stopped 4 recoveries on good disks in 300 seeds of `TestSeedsThatRecoverFromAnyMajority`.
 - It then took for approved every process that any node knew of at the first question, which never showed them. This page argued that a record of each disk's processes would not help, since it is the same in X and Y.

@@ -17,8 +17,8 @@ const (
 // a predecessor on the same disk, and has ended. But it may be a replacement that runs elsewhere, and this disk
 // then lacks its votes. No node can tell whether it still runs, so the operator must say (R14):
 //
-//   - A node withdraws its consent when it learns of a new namesake: see noteNamesake. It receives
-//     slots in order, so it has done that before it votes for any slot after the Join.
+//   - A node withdraws its consent when it learns of a new namesake from another disk: see noteNamesake. It
+//     receives slots in order, so it has done that before it votes for any slot after the Join.
 //   - A disk's promise to a forced ballot counts only up to a namesake's Join that the promise lacks:
 //     see discountUnaware, and paxos.Recovery.Tail.
 //   - `perch recover` asks before it gives or renews the consent of a voter whose namesake
@@ -33,7 +33,7 @@ type namesakes struct {
 	historyChanged bool // since the last save
 }
 
-// History is what a disk remembers of the processes that ran on it. Only `perch recover` goes by it.
+// History is what a disk remembers of the processes that ran on it. Only a forced recovery goes by it.
 // A process that is missing costs the operator a question.
 type History struct {
 	Processes []wire.Incarnation `json:"processes"` // oldest first; never changed in place
@@ -113,6 +113,9 @@ func (r *Replica) noteNamesake(p wire.Peer) {
 		return
 	}
 	n.known = append(n.known, p.Incarnation)
+	if slices.Contains(n.history.Processes, p.Incarnation) {
+		return // It ran on this disk before this process did, so the operator's word covers it.
+	}
 	n.latestAt = r.now.Mono
 	if r.consents() {
 		r.cfg.Log.Warn("another process has asked to join under this name, so this disk no longer counts in the forced recovery")

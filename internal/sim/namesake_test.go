@@ -400,6 +400,37 @@ func TestR14RecoveryGoesOnPastAPredecessorsJoin(t *testing.T) {
 	}
 }
 
+// The same with one order, which no command renews. Seeds 321 and 402 of TestSeeds found this.
+func TestR14AVoterKeepsItsConsentAtItsOwnPredecessorsJoin(t *testing.T) {
+	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
+		leader, others := w.cast()
+		voter, lost, rest := others[0], others[1], others[2:]
+		leader.set("k", "acknowledged")
+		w.Run(time.Second)
+		for _, n := range others[1:] {
+			n.Crash()
+		}
+		feed := w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) { return is[*wire.Append](m), 0 })
+		showConsents := w.Intercept(hideConsents)
+		voter.restart()
+		w.Run(time.Second) // The leader alone now holds its Join.
+		voter.restart()
+		for _, n := range rest {
+			n.Start()
+		}
+		w.Run(2 * time.Second)
+		voter.Recover().Must()
+		feed()
+		w.Run(time.Second)
+		if !voter.Status().Flags.Has(wire.Consents) {
+			w.Failf("no progress: it has withdrawn its consent")
+		}
+		showConsents()
+		w.awaitServing(w.Others(lost)...)
+		leader.get("k")
+	})
+}
+
 // leaveAnEarlierReleasesFolder crashes the node, and takes away what its disk remembers of its processes.
 func (n *Node) leaveAnEarlierReleasesFolder() {
 	n.Crash()

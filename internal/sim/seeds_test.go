@@ -113,11 +113,13 @@ func TestSeeds(t *testing.T) {
 // pastFailures has, by test, the seeds that have ever failed. sweepSeeds always plays them. A change to the
 // protocol moves a seed's draws, so each cause has a scenario too.
 var pastFailures = map[string][]uint64{
+	"TestSeeds":                                       {321, 402},
+	"TestMinoritySeeds":                               {27081299, 27082742},
 	"TestRecoverySeeds":                               {374, 709, 11778, 16140},
 	"TestLossyRecoverySeeds":                          {467},
 	"TestSeedsThatRecoverAChangeOfVoters":             {166, 214, 259},
 	"TestSeedsThatRecoverFromAnyMajority":             {160},
-	"TestSeedsThatRecoverFromAnyMajorityAfterChanges": {1080142, 27040421},
+	"TestSeedsThatRecoverFromAnyMajorityAfterChanges": {1080142, 27040421, 27060756},
 	"TestEpisodes/old_disk_and_members":               {1802, 27044947},
 	"TestEpisodes/old_disk":                           {103918, 27031758},
 	"TestOperatorSeeds":                               {54, 80, 158, 162, 398, 412, 1090356, 27051434, 27051992, 31000316, 31000830},

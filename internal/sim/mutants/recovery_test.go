@@ -71,6 +71,9 @@ var recoveryMutants = []mutant{
 	{"R14/namesake_on_receipt", "sim.TestR14ReplacedVoterIsOutBeforeItSeesTheJoinChosen", fork, []patch{
 		{"replica.Replica.mark", `r.noteJoin(e)`, ``},
 	}},
+	{"R14/predecessor_ends_no_consent", "sim.TestR14AVoterKeepsItsConsentAtItsOwnPredecessorsJoin", noProgress, []patch{
+		{"replica.Replica.noteNamesake", `slices.Contains(n.history.Processes, p.Incarnation)`, `false`},
+	}},
 	{"R14/namesake_in_a_snapshot", "sim.TestR14VoterThatLearnsOfItsReplacementByASnapshotDoesNotCount", fork, []patch{
 		{"replica.Replica.checkMembership", `r.noteNamesake(wire.Peer{Node: self.Node, Incarnation: self.Incarnation})`, ``},
 	}},
