@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, while they mended or reread related code.
+
 **How it showed.** Two voters recovered without a third. One of the two was then lost. The command refused the two good folders that were left, and told the operator to make
 a backup from each. The one at position 220 had 20 of 40 acknowledged writes. The one at position 40 had all.
 

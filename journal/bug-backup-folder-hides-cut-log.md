@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** A crashed node's write-ahead log was cut to half its length. The backup had 1,000 of 1,020 acknowledged writes, with status 0 and no message.
 
 **Cause.** The state notes how many batches the log had, so the store noticed the loss. It only logged it, which is right for a node that has peers to catch up from.

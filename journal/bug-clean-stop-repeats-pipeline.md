@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Noted by the developers, and shown by the review that listed the bugs of 580e070.
+
 **How it showed.** One SIGTERM made five or six `INCR`s count twice through go-redis with its defaults, and no pipeline reported an error.
 
 **Cause.** A handover's hold could begin between two writes of one pipeline. The node then announced the new master, and go-redis hung up and sent all of the pipeline there.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** With `max_clock_offset = "50ms"`, one reader's clock was 45 ms ahead and another's 45 ms behind. Nearly every read at the second missed a write that the first had just acknowledged.
 Every node called its clock good.
 

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Noted by the developers, and shown by the review that listed the bugs of 580e070.
+
 **How it showed.** A user read a key of its own that had the same XXH3 as `ban:42`. From the time that its reads took, it told whether `ban:42` had been written in 40 trials of 40.
 
 **Cause.** The gate kept its marks by `gate.Hash`, which has no seed. So a read of the twin was held while the other key's write was in flight.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, while they mended or reread related code.
+
 **How it showed.** In the simulator, a user deleted 2,000 keys that were only on disk, together with one crafted key of its own prefix. Another user's writes, to other keys, stalled for 2.1 s. Without that key the longest took 0.2 s.
 No answer was wrong.
 

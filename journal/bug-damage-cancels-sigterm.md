@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** The scrub met a flipped bit during a clean stop. The node started again to repair itself, and 30 s after the SIGTERM it held a lease.
 
 **Cause.** On damage a node replaces its process with a new one. It did not look whether a signal had come, and the new process knows nothing of it.

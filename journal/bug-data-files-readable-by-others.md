@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Suspected by the review that listed the bugs of 580e070, and then shown by the developers.
+
 **How it showed.** A node was started on a folder with mode 0755, as `mkdir` makes one. `data/` inside it got that mode too.
 
 **Cause.** Only the outer folder kept others out, and it got the mode 0700 only if the node created it.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, who had noted it before this list of bugs was begun.
+
 **How it showed.** A relay went on delivering what a voter had sent before it restarted. Each such message wiped out the new process's report and its standing. In the simulator
 `perch recover` gave up, or the node never got a lease, for as long as the messages came (4 seeds of 4).
 

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, with the simulator's random seeds.
+
 ## How it showed
 In the simulator on `far`, every round trip grew from 300 to 900 ms in one instant. In seed 100 of `TestDelaysTriple`, six writes at one node failed. No answer was wrong.
 

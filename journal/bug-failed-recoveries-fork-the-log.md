@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** In three ways, each after a recovery on an old disk:
 
 - Two recoveries failed, and the voters then restarted by themselves. A reader answered `cheating` where its voters answered nil, for good.

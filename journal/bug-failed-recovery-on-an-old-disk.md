@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by the developers, who had noted it before this list of bugs was begun.
+
 **How it showed.** Two voters of three, B and C, acknowledge a write, and crash before C's disk knows that it is chosen. B comes back on an old disk. `perch recover` with A and B proposes another value for that slot, and fails.
 A second recovery uses A and C, whose disks are good, and the write was lost without a word.
 

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by the developers, while they mended or reread related code.
+
 **How it showed.** Real clients each sent one `incr` in lower case and then idled, and their node got SIGTERM. No sentinel had been called. These ended with an uncaught exception:
 
 | client | with 5f1066c | with the first farewell for go-redis 8 | now |

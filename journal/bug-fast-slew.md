@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, who had noted it before this list of bugs was begun.
+
 This is the fast slew of `removed-tests`.
 
 **How it showed.** In the simulator, a node's clocks began to run 2% slow without warning, and the history was not linearizable in 4 seeds of 4. By default

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** With no fault, `FENCE` replied, a key was absent, and then it had the value of an `MSETFENCED` from before the fence. So `perch import` could report success while an earlier run's keys still changed.
 
 **Cause.** A fence is judged in log order, but `FENCE` names no key, so it waited for no responder and was released ahead of those writes.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by a tester who wrote none of the code, in a check from outside.
+
 **How it showed.** In run L2 of [the fifth check from outside](outside-check-5.md), one pipeline of 30 `INCR`s counted twice, and go-redis reported no error. It was in Sentinel mode with its default settings, which resend.
 That was within a second of the cluster's start, when a stand-in gave a region back to its own node. Starting clusters and such clients again, with 1% of packets lost, showed it twice in 28 starts.
 The settings of docs/clients.md turn resending off, so they were not affected.

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 At 580e070, `.ci/run` and the README's test command each failed on their one run from a fresh clone. No failure showed a wrong answer.
 
 | how it showed | cause | fix |

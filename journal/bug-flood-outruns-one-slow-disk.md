@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, who had noted it before this list of bugs was begun.
+
 **How it showed.** In the simulator, one voter of three has a disk that takes 4 MiB a second, and room for a backlog of 8 MiB. One user offers 7.5 MB of writes a second, for 8 s.
 Another user, who writes at every node, had 48 writes fail. With a disk of 6 MiB a second none failed, and the slowest took 2.8 s. No read was refused.
 

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** After voters restarted on old disks without it, a voter with the lost writes came back, got a lease, and gave other answers than
 the rest for as long as it ran. A reader that returned to a rolled-back majority served the lost writes from its stream. No log mentioned it.
 

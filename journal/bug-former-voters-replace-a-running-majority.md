@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, who had noted it before this list of bugs was begun.
+
 **How it showed.** One voter was replaced while it was down, and another started on a disk from before that. Cut off from the rest, they passed for a majority, and were recovered.
 When the network healed, the voters that had run all along began to set their data aside (4 seeds of 4).
 

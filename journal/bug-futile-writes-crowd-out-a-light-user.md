@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, with `TestAbuse`.
+
 **How it showed.** In the row `futile-writes` of `TestAbuse`, one user floods the nodes with `SETNX`s of 256 kB, whose keys exist. On four cores of a busy machine the row failed in three runs of seven.
 Between 1% and 39% of the victim's `SET`s failed, nearly all with `TRYAGAIN`.
 

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** With 50,000 keys, every scan failed within 32 steps with `ERR invalid cursor`.
 
 **Cause.** A cursor works only at the node that gave it. The client moved to the region's next node after every 32 commands, after a refusal, and when it hedged.

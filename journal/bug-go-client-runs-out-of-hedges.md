@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, when they repeated the tests beside load.
+
 **How it showed.** Beside heavy CPU load, `compat.TestGoClient` paused both nodes of the client's region. Seven of its 16 counters then waited for the whole minute of their time-out, although the majority was running. It showed once in 20 runs.
 
 **Cause.** We found this by reading, and did not trace that run. A call could be hedged only twice. A node is found to be silent only after an attempt has gone there, and a starved node can seem silent too.

@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by the developers, with `TestAbuse`.
+
 **How it showed.** In the row `every-subscriber` of `TestAbuse`, a node restarts, and the node that stood in for its region hands that back. The victim is a plain go-redis client, with TLS and no retries.
 Four of its 343 watched transactions got `READONLY the node has ended this connection`. That is 98.8%, where the row demands 99%. Its other requests all but always succeeded.
 

@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by the developers, who had noted it before this list of bugs was begun.
+
 **How it showed.** A port's lobby tells callers apart only by their address, and by whether a whole hello has come. If a flood shares both with a caller, as behind a load balancer, the caller is closed
 once as many hellos have followed its own as the lobby has places. Connections that have logged in are not touched.
 

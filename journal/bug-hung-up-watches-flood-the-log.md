@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** A user who could only read pipelined 8,000 pairs of `WATCH` and `UNWATCH`, and hung up, about 200 times. The node grew to three times its `--memory`, and acknowledged no write for minutes.
 
 **Cause.** Each `WATCH` opens a list as it is parsed. When the connection died, the server submitted two `UNWATCH`es for every list, although only the first had left the connection's queue.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Suspected by the review that listed the bugs of 580e070, and then shown by the developers.
+
 **How it showed.** Three nodes had `--memory 512MiB`, and shared four cores with their clients. Two processes of one user connected to one node, sent 8,000 `SET`s, hung up, and began again.
 In 6 s that node grew to 1,070 MiB, and 6 s of the same with `FENCE` took it to 1,980 MiB. Another user, writing one key at a time, got 13 and 4 writes through, and `TRYAGAIN` 5 and 6 times. With no flood it got 3,016 through.
 

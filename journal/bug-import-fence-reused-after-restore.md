@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** An import was still alive when the operator restored a backup from before it, and began another. The second ended with status 0, and 14,040 of its
 40,000 keys held the first one's values. In the simulator, a forced recovery that lost the fence's advance did the same.
 

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, while they mended or reread related code.
+
 **How it showed.** An input set a key twice, and the second line was wrong. The import was stopped just after it had sent that line. The operator took the line out, and ran the command again.
 That run went on from the saved place, which lay between the two lines. It reported success, and the key kept the wrong value. The guide promises that every key then has its last line, whatever input earlier runs had.
 We saw it in the simulator, and on real processes with 208,000 lines and `kill -9`.

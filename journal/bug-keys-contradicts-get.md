@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Noted by the developers, and shown by the review that listed the bugs of 580e070.
+
 **How it showed.** With no fault, `GET` found a write to a narrow range and missed an earlier one to a wide range, while an overlapping `KEYS` gave the wide key alone. That was 27 rounds of 30 on real processes.
 
 **Cause.** `KEYS`, `SCAN` and `DBSIZE` read the saved state, which is a prefix of the log. `GET` reads the table, which got writes in the order of release, and that was not the log's.

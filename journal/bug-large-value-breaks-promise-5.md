@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 ## How it showed
 One `SET` of 1 MB was sent to a lightly loaded cluster at real distances, and the leader paused 50 ms later. That node's writes resumed after 2.7 s. With no fault at all, the value cost two takeovers.
 

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** A client waited for tick n + 30, found its key absent, and could conclude that its `ONCE` write would never happen. The key then appeared. The window was one write's latency.
 
 **Cause.** A node published a tick when it was chosen. Writes in earlier slots had been admitted under the old tick, and might not be released yet. Releasing in log order does not mend that by itself.

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by the developers, who had noted it before this list of bugs was begun.
+
 Three promises had gained exceptions: a write is answered within 4 s (P52), a key ends within 1 s of its time (P43), and no one user can take all of a node's time (P76). We reproduced each on simulated time. None gives a wrong answer.
 
 ## Fixed: a write behind a scan or a read of the log

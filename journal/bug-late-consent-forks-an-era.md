@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, with the simulator's random seeds.
+
 ## How it showed
 
 Seed 27031758 of `TestEpisodes/old_disk` ended with a fork. The owner of a forced ballot was cut off, and the other two voters, which had joined, went on

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by a tester who wrote none of the code, in a check from outside.
+
 **How it showed.** Real nodes, 80 ms apart, took 100 `INCR`s a second from go-redis 9.24 in Sentinel mode, with its default retries. The master then got SIGTERM. The client's own sockets delayed what it read from its sentinel.
 If one answer in five came 210 ms late, as a lost packet does, 44 writes counted twice, with no error. If the news came 620 ms late and the client had no name, one did.
 With 1% of all packets really dropped, 41 of 11,092 writes counted twice in ten stops and returns. The settings of docs/clients.md turn resending off, so with them such writes would fail instead.

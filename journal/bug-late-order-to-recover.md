@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, who had noted it before this list of bugs was begun.
+
 **How it showed.** In the simulator, `perch recover` was interrupted while its orders were held up for some seconds. They then started a recovery that nobody was watching, also
 at processes that had started since, perhaps on other disks. That happened in 4 seeds of 4.
 

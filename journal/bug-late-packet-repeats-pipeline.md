@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Noted by the developers, and shown by the review that listed the bugs of 580e070.
+
 **How it showed.** The first write of a pipeline got `TRYAGAIN`. The packet with the second came 200 ms late, and that write ran. A client with go-redis's rule
 sent both again, so the `INCR` counted twice, with no error.
 

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** In the simulator, with messages only delayed or dropped. Two voters of three promised a restart's ballot, and each then lost its disk and was rebuilt, one after the other.
 They acknowledged a write. Their promises arrived seconds later, and the ballot's owner ordered another write in the same slot.
 

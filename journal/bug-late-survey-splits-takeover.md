@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 ## How it showed
 At 580e070, `go test ./internal/sim -run PauseInTurn/far/3 -seed 358` took 1,075 ms to resume after its 17th pause.
 

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 ## How it showed
 One voter of five was down, and the leader's log did not reach two of the other three. Nothing was chosen, and there was no takeover. The simulator showed the same with four voters and none down.
 

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, while they mended or reread related code.
+
 **How it showed.** `examples/logconsumer` followed three real nodes. `perch recover` then went on from an old disk, which lost two writes, and three more were made.
 The consumer had printed the two lost writes. It passed over the two new ones that had their ids, printed the third, and gave no warning.
 

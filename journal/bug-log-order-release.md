@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Noted by the developers, and shown by the review that listed the bugs of 580e070.
+
 **How it showed.** With no fault, a client read a write to a narrow range, and then missed a write to a wide range that the log has before it.
 On real processes that happened in 38 rounds of 40. Promise 2 had been reworded to allow it.
 

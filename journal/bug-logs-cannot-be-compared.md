@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by the developers, who had noted it before this list of bugs was begun.
+
 **How it showed.** In three scenarios:
 
 - A voter with a good disk missed a recovery and more than 64 changes of leader. When the next recovery needed it, `perch recover` never finished.

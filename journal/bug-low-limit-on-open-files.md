@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, in a case that the review of 580e070 had left untried.
+
 **How it showed.** We filled the client, peer and admin ports of three nodes with idle connections, and wrote 300 values of 500 kB. With limits of 64, 128, 256 and 512 open files, at least one node
 exited, because its store could not open a file. With 256, two did, and writes stopped. With 1,024, none did.
 

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by the developers, who had noted it before this list of bugs was begun.
+
 **How it showed.** In the row `many-keys` of `TestAbuse`, one user sends legal writes of 10,000 keys each. With three nodes, the offender and the victim on three cores, it failed in every one of seven runs.
 Up to three nodes lost their leases, up to 2.4% of the victim's `SET`s got `TRYAGAIN`, and up to 11% of its `SCAN`s timed out. The nodes waited almost 4 s for a processor for each second that they had one.
 

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** One of three regions was lost. The operator followed the guide, and replaced its voter "elsewhere", in a region that had one already. That region then
 acknowledged 100 writes by itself, and was destroyed. None of the 100 was on the remaining disk.
 

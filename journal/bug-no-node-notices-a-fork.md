@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** A stopped node's state was given one write more than the others'. After its start it was ready, answered from that state, and could lead.
 A cluster that the first release had forked stayed forked in the same way.
 

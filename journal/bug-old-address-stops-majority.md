@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Noted by the developers, and shown by the review that listed the bugs of 580e070.
+
 **How it showed.** A voter was removed and added again at a new address. Another crashed, and restarted with the old cluster file. All seemed well until the third voter died.
 The two that were left then refused reads and writes, on a whole network.
 

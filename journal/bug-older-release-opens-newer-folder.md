@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** The first release, started on the folders of 580e070, served reads that lacked a third of the acknowledged keys at one node.
 
 **Cause.** 580e070 added forms of log entry and left the disk format at 3. The first release took each such entry for unreadable, and skipped it.

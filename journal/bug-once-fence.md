@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 This is the first of the three faults of `small-admitted`.
 
 **How it showed.** `ONCE t FENCE 0 0` and then `ONCE t FENCE 0 1` both replied 1, and left the lane at 2.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 ## How it showed
 All that one node sent was 3.5 s late. It was barred, readmitted 8 s later, and from then on every write at every node ended in `UNKNOWN`. A reader was enough.
 

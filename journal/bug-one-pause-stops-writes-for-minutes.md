@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 ## How it showed
 Links of 15 Mbit/s were 60% full. One node that did not lead was paused for 3 s. Takeover followed takeover, and in one run no write succeeded for 194 s. A cut of all links for 3 s did the same.
 

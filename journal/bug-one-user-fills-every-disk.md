@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Noted by the developers, and shown by the review that listed the bugs of 580e070.
+
 **How it showed.** With disks of 300 MB, a user who could write one prefix stored about 240 MB. All three nodes exited, and each start failed
 with "no space left on device". So nothing could be read, and nothing could be deleted.
 

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by a tester who wrote none of the code, in a check from outside.
+
 **How it showed.** In the row `every-subscriber` of `TestAbuse`, one user takes every connection that it may. In [the check from outside](outside-check-4.md), 8 of another user's 194 new connections then ended with EOF.
 With all processes on three cores, the row failed in seven runs of eight, with up to 21% of the new connections closed.
 

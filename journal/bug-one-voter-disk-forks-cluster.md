@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Noted by the developers, and shown by the review that listed the bugs of 580e070.
+
 **How it showed.** A cluster grew from one voter to three. The first then started on a copy of its disk from before, and heard no peer for a second. It served stale reads and took writes of its own, and the fork outlived the cut.
 If it had first heard the others' ballot, it also took the lead from them. In the simulator, two old disks of five did the same beside a third voter that had been down since there were three.
 

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** `MULTI`, an `MGET` of over 16 MiB, `DEL`, `EXEC` deleted the key without returning it. The documents say that such a transaction has no effect at all.
 
 **Cause.** `MGET`, `HMGET`, `SUNION` and the like check the limit themselves. `runSteps` took their error for the step's own failure and cut the long reply off, and its own check then found nothing wrong.

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 ## How it showed
 One packet in a thousand was lost between regions, under 5,000 writes a second. Up to one pause of the leader in three took over 1 s. Leaders were also replaced with no fault, and leases lapsed.
 

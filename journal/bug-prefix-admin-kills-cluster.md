@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** A user with `admin` over `game:` pinned prefixes of 700 kB. Seven pins broke `perch status`, and about a hundred took
 every node to four times its `--memory`, also after a restart.
 

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, who had noted it before this list of bugs was begun.
+
 **How it showed.** In two fault runs of `blackbox` on 4f822e3's predecessors, 15 plain `GET`s got `ERR the command's values grew while it was on its way`.
 No answer was wrong. But clients retry a read on `NOLEASE`, and give up on `ERR`.
 

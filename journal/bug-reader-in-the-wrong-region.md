@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, with the simulator's random seeds.
+
 **How it showed.** In seed 1090356 of `TestOperatorSeeds`, in work that did not land, a reader stayed on probation for over 30 s after the last fault. It forwarded its reads, and no answer was wrong.
 The simulated operator had given it the region of two readers that were 300 ms away.
 

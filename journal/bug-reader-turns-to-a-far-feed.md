@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by a tester who wrote none of the code, in a check from outside.
+
 **How it showed.** In `blackbox`'s `leaders-in-turn`, writes at two nodes resumed 1,058 ms after one pause. The cores were half idle, and nothing else was wrong.
 Two voters were side by side in different regions, and the third was 260 ms away. The far one took over, and the paused leader had a reader beside it. See run B2 of [the fourth outside check](outside-check-4.md).
 

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, who had noted it before this list of bugs was begun.
+
 ## How it showed
 In the simulator, with two readers in each region, all links into the leader were cut. The other voters replaced it at once. But no write of the readers beside it was answered for the 3 s of the test.
 

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, while they mended or reread related code.
+
 **How it showed.** In the simulator, all disks were good and one voter held 2 MiB of unchosen writes. `perch recover` gives up after 30 s, and we ran it again each time.
 While fixing that, we found the same in a restart of all voters, which needs no command.
 

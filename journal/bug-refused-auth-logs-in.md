@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** `AUTH` inside `MULTI`, and `HELLO` with a right password but a bad version, name or option, got an error. The connection then went on as the new user.
 
 **Cause.** `authorize` logs in on a command's arrival, and the other checks came afterwards.

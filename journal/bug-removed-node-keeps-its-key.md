@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by the developers, who had noted it before this list of bugs was begun.
+
 **How it showed.** A cluster with TLS and users removed `c`. A program with `c`'s certificate then asked `a` for a snapshot, and got it.
 In the simulator, the same name could also have the log, forward reads, raise the ballot, and displace a voter, under its own name or as another's relay.
 

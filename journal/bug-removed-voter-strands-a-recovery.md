@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, with the simulator's random seeds.
+
 ## How it showed
 
 In seed 27040421 of `TestSeedsThatRecoverFromAnyMajorityAfterChanges`, every disk was good, and `perch recover` waited until it was interrupted.

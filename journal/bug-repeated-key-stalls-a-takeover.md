@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Suspected by the review that listed the bugs of 580e070, and then shown by the developers.
+
 **How it showed.** Only in a microbenchmark: 1.24 s for 20 slots that each named one key 10,000 times, when a new ballot overwrote them.
 
 **Cause.** The gate put one mark on the key for each mention. Each old one was then taken out from under all the new ones.

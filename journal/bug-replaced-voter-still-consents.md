@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, while they mended or reread related code.
+
 ## How it showed
 
 A second reader found it, in the simulator. Two voters of three recover, and one is cut off in the middle of that. An empty machine is started under its name and joins, as does the third voter.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** In the simulator, in 14 of 32 seeds. An empty machine took the name of one voter of five. The network split just after its `Join` had reached one voter of the smaller side, where the log then stalled while leases got through.
 A holder on that side answered with a value that the larger side had overwritten.
 

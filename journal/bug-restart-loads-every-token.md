@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by the developers, who had noted it before this list of bugs was begun.
+
 **How it showed.** A node with `--memory 12GiB` kept 130 replies of 1 MiB under `ONCE` tokens. Restarted at once with `--memory 128MiB`, it took 198 MiB. With three million short tokens it took 405 MiB.
 
 **The cause.** Every node must know every live token, or a repeated write would apply twice there. Tokens were looked up only in memory. A lower limit holds only for new tokens, and the old ones stay for about 160 s.

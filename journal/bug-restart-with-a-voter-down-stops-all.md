@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** On real processes. One voter was dead, or up with an empty disk. A second was stopped cleanly and started again. Nothing was served until the third came back with its data, or an operator ran `perch recover`. No answer was wrong.
 
 **Cause.** A restart from disks must hear every voter (R14). The two would see exactly the same if the third were only cut off, had acknowledged a write with the second alone, and the second had then been rolled back.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, with the simulator's random seeds.
+
 ## How it showed
 
 In seed 27051434 of `TestOperatorSeeds`, two readers of a running cluster were emptied. The operator then repeated an old `perch restore`, whose file named only those two.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** With one voter and 250 readers in the file, the voter answered `431 Request Header Fields Too Large`.
 
 **Cause.** The order that founds the cluster lists all its members. It went in an HTTP header, and the admin port takes 8 KiB of those.

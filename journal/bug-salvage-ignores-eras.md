@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, who had noted it before this list of bugs was begun.
+
 **How it showed.** A voter had 100 writes that a recovery on an old disk went on without. With that voter and one of the recovered ones running, the command copied the first,
 and so lacked every write since the recovery.
 

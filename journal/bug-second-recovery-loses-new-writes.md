@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** A recovery failed, and left its proposals with one voter. A second one succeeded on an old disk, and the cluster acknowledged new writes. A third, with that voter and good disks, lost all 20 of them.
 `perch backup folder` lost them too. By the same route a lost change of members came back, and a removed node was a member again.
 

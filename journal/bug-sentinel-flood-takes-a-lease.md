@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, with `TestAbuse`.
+
 **How it showed.** In the row `sentinel-flood` of `TestAbuse`, 300 connections send pipelines of `SENTINEL MASTERS`. About a second after they began, their node lost its lease for 0.4 s.
 
 Six more runs of the row did not show it, so we know the cause only from the code and the timing.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** After `perch member remove` of a region's only node, that region's Sentinel clients could open no connection. go-redis's error wrapped
 `redis.Nil`, so an application that tested for an absent key was told that `ban:42` did not exist.
 

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by an earlier review of the code.
+
 This was a fault of a test. Two stale reads were found behind it, both with clocks that break their bound, and are fixed.
 
 **How it showed.** [A review](connection-review.md) found that the excuse for clocks that break their bound unnoticed was too wide in three ways.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** Three voters crashed, and one folder's log was damaged. The command refused and suggested `--skip-log`. With the flag it reported success,
 and the restored cluster had none of the last 20 acknowledged writes, though two of the folders had them in good logs.
 

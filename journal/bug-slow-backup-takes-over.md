@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by a tester who wrote none of the code, in a check from outside.
+
 ## How it showed
 In run T1 of [the sixth check from outside](outside-check-6.md), the links of one voter of five became 400 ms slower each way, and the leader paused about half a second later.
 Writes resumed at the three healthy voters after 1,170, 1,196 and 2,151 ms. Promise 5 allows 1 s. No answer was wrong.

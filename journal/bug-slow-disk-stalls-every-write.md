@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 ## How it showed
 One node's disk hung under 25,000 writes a second. About 9 s later, all other nodes' writes stalled: for 4 s if it led, and for 1.4 s if not.
 

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by the developers, while they mended or reread related code.
+
 **How it showed.** In the simulator, a user sent a transaction that read another user's key and deleted 2,000 keys of its own that were only on disk.
 The other user's writes, to that key and to others, stalled for 2.1 s. None failed, and no answer was wrong. It was found while fixing [the same stall by a crafted key](bug-collision-stalls-writes.md).
 

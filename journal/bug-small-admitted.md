@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Noted by the developers, and shown by the review that listed the bugs of 580e070.
+
 The fault of `ONCE` before `FENCE`, which was found with these, has [its own page](bug-once-fence.md).
 
 **How it showed.** A user who could only monitor opened all 16 status pages of a node, and the operator got 503. Two users held all of a node's connections, and the administrator could not log in.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** Three voters of 128 MiB, 256 MiB and 1 GiB took about 1,000 mixed writes a second, a few of them on values of 900 kB. After a clean restart the smallest
 stayed 10,000 or more slots behind, without a lease, until the load stopped. No answer was wrong.
 

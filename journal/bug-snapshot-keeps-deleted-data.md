@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by the developers, while they mended or reread related code.
+
 **How it showed.** A store on a nearly full disk offered a snapshot, and 200 values of 40 KiB were then deleted. The room stayed scarce while the offer was held, as it must, since the peer needs those values.
 If they were the only keys, or all keys were flushed, the room came back once the offer had ended. If they lay among 6,000 small keys, it did not, and another sweep changed nothing.
 A node goes on refusing writes that add data while its room is scarce. No data is lost. We tried this on the store alone. A backup holds the same kind of view.

@@ -2,6 +2,8 @@
 
 Status: open.
 
+Found by a tester who wrote none of the code, in a check from outside.
+
 **How it showed.** In three runs of [the check from outside](outside-check-4.md), a cluster with good disks did not come back after its majority had restarted.
 The nodes' files listed voters that had been removed, or were spares that had never been added. 580e070 came back. No answer was wrong, and each node named the voters that it waited for.
 The wait ends when the files are corrected and those nodes restarted.

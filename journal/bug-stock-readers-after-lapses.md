@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, when they repeated the tests beside load.
+
 Each showed in [20 runs of their tests beside load](bug-flaky-tests.md#twenty-runs-beside-load), with the settings of docs/clients.md. No answer was wrong. Each fix is a change to those settings, so applications must copy it.
 
 | how it showed | cause | fix | test |

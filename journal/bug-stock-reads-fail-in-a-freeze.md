@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, who had noted it before this list of bugs was begun.
+
 The first part of this fix, and its measurements, come from the work after 580e070 that did not land.
 
 **How it showed.** At 2,000 reads a second, a freeze of 3 s of a region's only node failed up to 508 reads in go-redis, and over 2,000 in node-redis. None was answered wrongly.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 ## How it showed
 Under 25,000 writes a second at real distances, the leader paused while its first backup was down, or together with it. Writes resumed after about 2 s.
 

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 ## How it showed
 The leader of five voters paused. Writes resumed after 1.1 to 1.2 s if its first backup paused 300 ms later, and after 1.4 s if another voter's round trips were 800 ms longer than usual.
 

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** After one ordinary recovery, one of its two voters was lost. The third had a good disk, but `perch recover` never finished with it. Seeds 374 and 709 of `TestRecoverySeeds`, and 166, 214 and 259
 of `TestSeedsThatRecoverAChangeOfVoters`, also ended with good disks that waited for each other.
 

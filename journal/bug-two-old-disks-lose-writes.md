@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Noted by the developers, and shown by the review that listed the bugs of 580e070.
+
 **How it showed.** Three of five voters acknowledged a write, and two of those then started on older copies of their disks. If the third was cut off, late or merely far away,
 the four others restarted without it, and the write was gone. It was seen on real processes, in all three forms.
 

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Noted by the developers, and shown by the review that listed the bugs of 580e070.
+
 **How it showed.** On real processes, with three voters. The old process reached one of the other voters, and its empty replacement reached the other. The old one gave up to 89 stale reads in a row before it learned of the `Join` and halted.
 
 **Cause.** The old process held a lease from itself and one voter. The new process and the third voter were a majority of witnesses that owed it nothing. R4's wait counted from the new process's start, which assumes that the old one is dead by then.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 ## How it showed
 The log's lane from the leader and from its first backup was dead, while their reports passed. No write succeeded, and the three healthy voters of five never got a turn.
 

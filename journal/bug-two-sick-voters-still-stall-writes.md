@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, with the simulator's random seeds.
+
 ## How it showed
 Two of 2,000 new seeds of `TestProgressWhileFaultsLast` failed at bddf8a6. In both, five voters are 300 ms apart and three of them are healthy. No answer was wrong.
 

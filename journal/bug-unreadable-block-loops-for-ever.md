@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** Every read of one old log file failed with EIO, as on a bad sector. The node exited at each of five starts, and set nothing aside.
 
 **Cause.** The store never took an error of the system for damage. That is right for one that passes, but nothing noticed one that lasts.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** The first release refused a transaction as over its limit of 32 MiB. A node that had not run it yet was upgraded, and carried it out.
 The transaction had an `MSET` that named a key twice, and then another key with the same hash.
 

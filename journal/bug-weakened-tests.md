@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** A reading of the history up to 580e070 found tests that had been eased, moved out of CI or given excuses after a failure, and failures that nobody had explained.
 
 **The cause.** When a test failed, it was too often the test that changed.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 ## How it showed
 A leader paused for 3 s under heavy writes. When it woke, all writes stalled a second time, for up to 2.5 s.
 

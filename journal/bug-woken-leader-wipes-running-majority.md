@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** Two voters of three had recovered, and their leader froze. The other came back on an old disk, and recovered with the third voter. They acknowledged writes.
 When the leader woke, both set their data aside, and no node served again. In the simulator that happened in 4 seeds of 4.
 

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the review that listed the bugs of 580e070.
+
 **How it showed.** After one clean restart of a node, a transaction near the limit on work succeeded there and was dropped at the other two.
 The replicas differed for good. The transaction gave keys a lifetime and then overwrote them with a plain `SET`.
 

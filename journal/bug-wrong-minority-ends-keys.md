@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+Found by the developers, who had noted it before this list of bugs was begun.
+
 **How it showed.** [The journal on commands](commands.md#expiry) admitted three cases, and each showed in the simulator.
 
 | case | cause | fix |
