@@ -117,10 +117,18 @@ func noteHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	return nil, nil
 }
 
-// Client secures a connection that must lead to the given node.
+// Client secures a connection that must lead to the given node. If it leads to another node of this
+// cluster, that is an error too, but it comes with the connection, so that the dialler can say who it is.
 func (n *Node) Client(ctx context.Context, conn net.Conn, to wire.NodeID) (net.Conn, error) {
-	secured := tls.Client(conn, n.peerConfig(func(s tls.ConnectionState) error { return n.expect(s.PeerCertificates, to) }))
-	return secured, secured.HandshakeContext(ctx)
+	var reached wire.NodeID
+	secured := tls.Client(conn, n.peerConfig(func(s tls.ConnectionState) (err error) {
+		reached, err = n.identify(s.PeerCertificates)
+		return err
+	}))
+	if err := secured.HandshakeContext(ctx); err != nil {
+		return nil, err
+	}
+	return secured, checkName(reached, to)
 }
 
 // Server secures an accepted connection, and says which node dialled it.
@@ -146,10 +154,17 @@ func (n *Node) peerConfig(verify func(tls.ConnectionState) error) *tls.Config {
 
 func (n *Node) expect(chain []*x509.Certificate, want wire.NodeID) error {
 	got, err := n.identify(chain)
-	if err == nil && got != want {
+	if err != nil {
+		return err
+	}
+	return checkName(got, want)
+}
+
+func checkName(got, want wire.NodeID) error {
+	if got != want {
 		return fmt.Errorf("the certificate is that of %s, not %s", got, want)
 	}
-	return err
+	return nil
 }
 
 // identify returns the node of this cluster that a chain vouches for.

@@ -359,6 +359,19 @@ func (l *loop) publish() {
 	l.afterPublish = nil
 }
 
+// isUnstarted is a transport.Options' Unstarted. Peers may be dialled before the first status.
+func (l *loop) isUnstarted() bool {
+	s := l.status.Load()
+	return s == nil || !s.Started
+}
+
+// noteRefused is a transport.Options' Refused. If the loop has no room, the caller will dial again.
+func (l *loop) noteRefused(from wire.NodeID) {
+	if l.isUnstarted() {
+		l.tasks.Offer(func() { l.replica.NoteRefused(from) }, 1)
+	}
+}
+
 // shut releases whoever is waiting to give the loop something.
 func (l *loop) shut() {
 	for _, inbox := range l.lanes {

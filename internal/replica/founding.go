@@ -59,6 +59,11 @@ func (r *Replica) mayFound() error {
 			callers = append(callers, string(p.Node))
 		}
 	}
+	for _, c := range r.refused {
+		if r.awake < c.until && !slices.Contains(callers, string(c.node)) {
+			callers = append(callers, string(c.node))
+		}
+	}
 	if len(callers) == 0 {
 		return nil
 	}
@@ -89,6 +94,24 @@ func (r *Replica) noteCaller(m *wire.Message) {
 	if from := r.byName[m.From.Node]; isReport && from != nil && report.Lead.Ballot.Round > 0 {
 		from.callsUntil = r.awake + callMemory
 	}
+}
+
+// A refusedCaller is not a peer, since none of its messages arrive.
+type refusedCaller struct {
+	node  wire.NodeID
+	until time.Duration
+}
+
+// maxRefused bounds the names that are remembered. One is enough to refuse an order.
+const maxRefused = 16
+
+// NoteRefused is noteCaller for a node of a started cluster whose connection was turned away,
+// as when it knows this address by another name.
+func (r *Replica) NoteRefused(node wire.NodeID) {
+	r.readClock()
+	r.refused = slices.DeleteFunc(r.refused, func(c refusedCaller) bool { return c.node == node })
+	r.refused = append(r.refused, refusedCaller{node, r.awake + callMemory})
+	r.refused = r.refused[max(0, len(r.refused)-maxRefused):]
 }
 
 // inFile reports whether this node's cluster file names a peer.

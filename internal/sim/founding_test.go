@@ -431,6 +431,21 @@ func TestRestoreDoesNotTakeANodeThatTheNamesakeOfAFounderCalls(t *testing.T) {
 	})
 }
 
+// The emptied machine has a new name, so the handshake lets no message through. The simulator
+// has no handshake: the script cuts the links, and reports each dial as the transport does.
+func TestRestoreDoesNotTakeANodeThatTurnsItsCallersAway(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		emptied := restartBesideAnEmptiedReader(w)
+		emptied.Links().Cut(Drop)
+		caller := w.Voters()[0]
+		for range 10 {
+			emptied.onLoop(fromOperator, func(p *process) { p.replica.NoteRefused(caller.Name) })
+			w.Run(time.Second)
+		}
+		w.Restore(FileOf([]*Node{emptied}, nil), "monday").mustFail("stop " + caller.String() + ",")
+	})
+}
+
 // The voters are all down for a moment, as in a quick restart.
 func TestRestoreDoesNotTakeANodeThatAClusterHasJustCalled(t *testing.T) {
 	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {

@@ -119,6 +119,9 @@ func (t *Transport) welcome(ctx context.Context, conn net.Conn) (_ net.Conn, h h
 	if t.opts.Security != nil && proven != h.From {
 		v.Refusal = refusal(fmt.Sprintf("%q has the credentials of %q: give it its own", h.From, proven))
 	}
+	if v.Refusal != "" && h.Cluster == t.opts.Cluster && !h.Unstarted && t.opts.Refused != nil {
+		t.opts.Refused(cmp.Or(proven, h.From))
+	}
 	if writeJSON(conn, v) != nil {
 		return nil, h, nil
 	}

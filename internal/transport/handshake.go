@@ -29,6 +29,9 @@ type hello struct {
 
 	// Address lets a node be answered by peers that know nothing of it.
 	Address string `json:"address"`
+
+	// Unstarted is for Options.Refused. Earlier releases neither send nor read it.
+	Unstarted bool `json:"unstarted,omitempty"`
 }
 
 // verdict answers a hello. On a lane it is all that the acceptor ever sends.
@@ -42,7 +45,8 @@ type refusal string
 func (r refusal) Error() string { return string(r) }
 
 func (t *Transport) hello(to wire.NodeID, lane wire.Lane) hello {
-	return hello{Version, t.opts.Cluster, t.opts.Self, to, lane, t.opts.Addresses[t.opts.Self]}
+	unstarted := t.opts.Unstarted != nil && t.opts.Unstarted()
+	return hello{Version, t.opts.Cluster, t.opts.Self, to, lane, t.opts.Addresses[t.opts.Self], unstarted}
 }
 
 // judge returns "" if h is welcome.

@@ -71,6 +71,9 @@ func (p *peer) greet(ctx context.Context, raw net.Conn, lane wire.Lane) (net.Con
 		defer cancel()
 		var err error
 		if conn, err = security.Client(ctx, conn, p.name); err != nil {
+			if conn != nil { // see Options.Refused
+				_ = writeJSON(conn, p.t.hello(p.name, lane))
+			}
 			return nil, err
 		}
 	}

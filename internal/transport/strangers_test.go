@@ -80,3 +80,36 @@ func TestAStrangersHandshakeIsBounded(t *testing.T) {
 		t.Errorf("%d bytes were read", n)
 	}
 }
+
+// A Security that lets nobody in.
+type closed struct{ Security }
+
+func (closed) Server(context.Context, net.Conn) (net.Conn, wire.NodeID, error) {
+	return nil, "", io.ErrUnexpectedEOF
+}
+
+func TestOnlyAStartedNodeOfTheClusterCountsAsRefused(t *testing.T) {
+	for name, c := range map[string]struct {
+		security Security
+		hello    hello
+		want     int
+	}{
+		"another name":    {nil, hello{Version: Version, Cluster: "test", From: "a", To: "c"}, 1},
+		"another version": {nil, hello{Version: Version - 1, Cluster: "test", From: "a", To: "b"}, 1},
+		"welcome":         {nil, hello{Version: Version, Cluster: "test", From: "a", To: "b"}, 0},
+		"another cluster": {nil, hello{Version: Version, Cluster: "other", From: "a", To: "c"}, 0},
+		"unstarted":       {nil, hello{Version: Version, Cluster: "test", From: "a", To: "c", Unstarted: true}, 0},
+		"no certificate":  {closed{}, hello{Version: Version, Cluster: "test", From: "a", To: "c"}, 0},
+	} {
+		l, refused := listen(t, "127.0.0.1:0"), make(chan wire.NodeID, 1)
+		b := Start(l, Options{
+			Cluster: "test", Self: "b", Security: c.security, Log: slog.New(slog.DiscardHandler), Refused: func(from wire.NodeID) { refused <- from },
+		})
+		conn := dialAsStranger(t, l.Addr().String())
+		_, _ = writeJSON(conn, c.hello), readVerdict(conn) // either may fail
+		b.Close()
+		if len(refused) != c.want {
+			t.Errorf("%s: Refused was called %d times", name, len(refused))
+		}
+	}
+}

@@ -41,6 +41,13 @@ type Options struct {
 	// connection is closed when it returns, or when ctx ends.
 	ServeSnapshot func(ctx context.Context, from wire.NodeID, conn net.Conn)
 
+	// Unstarted reports whether this node has yet to know of a ballot. It may be nil.
+	Unstarted func() bool
+
+	// Refused is told of each node that is turned away although it has this cluster's name, has proved
+	// that to Security, and does not say that it is Unstarted. It may be nil, and must not block.
+	Refused func(from wire.NodeID)
+
 	// Security is nil for plain TCP.
 	Security Security
 
@@ -57,7 +64,8 @@ type Options struct {
 
 // Security authenticates and encrypts connections, beneath the handshake.
 type Security interface {
-	// Client secures a connection that must lead to the given node.
+	// Client secures a connection that must lead to the given node. If it leads to another
+	// node of the cluster, the error may come with a connection, which gets a hello and no more.
 	Client(ctx context.Context, conn net.Conn, to wire.NodeID) (net.Conn, error)
 
 	// Server secures an accepted connection, and says which node dialled it.

@@ -224,11 +224,11 @@ func (impostor) Server(_ context.Context, conn net.Conn) (net.Conn, wire.NodeID,
 func TestRefusals(t *testing.T) {
 	b := start(t, "b", book{}, impostor{})
 	for want, h := range map[string]hello{
-		"upgrade the older node": {Version + 1, "test", "a", "b", 0, ""},
-		`cluster "other"`:        {Version, "other", "a", "b", 0, ""},
-		`reached "b"`:            {Version, "test", "a", "c", 0, ""},
-		"no lane 9":              {Version, "test", "a", "b", 9, ""},
-		"credentials":            {Version, "test", "c", "b", 0, ""},
+		"upgrade the older node": {Version + 1, "test", "a", "b", 0, "", false},
+		`cluster "other"`:        {Version, "other", "a", "b", 0, "", false},
+		`reached "b"`:            {Version, "test", "a", "c", 0, "", false},
+		"no lane 9":              {Version, "test", "a", "b", 9, "", false},
+		"credentials":            {Version, "test", "c", "b", 0, "", false},
 	} {
 		conn, err := net.Dial("tcp", b.address())
 		if err != nil {
@@ -266,7 +266,7 @@ func sendInPieces(t *testing.T, b *testNode) {
 		all, _ = appendMessage(all, &stream, bulk(i, size(i)))
 	}
 	go func() {
-		err := writeJSON(conn, hello{Version, "test", "a", "b", wire.LogLane, ""})
+		err := writeJSON(conn, hello{Version, "test", "a", "b", wire.LogLane, "", false})
 		for n := 0; len(all) > 0 && err == nil; all = all[n:] {
 			n, err = conn.Write(all[:min(len(all), 1+rand.N(1<<rand.N(19)))])
 			time.Sleep(50 * time.Microsecond)
@@ -322,7 +322,7 @@ func TestPeerSpeaksOnlyForItselfOrAsTheRelay(t *testing.T) {
 	b := start(t, "b", book{}, impostor{})
 	send := func(from, via, to wire.NodeID) net.Conn {
 		conn, err := net.Dial("tcp", b.address())
-		if err != nil || writeJSON(conn, hello{Version, "test", "a", "b", wire.ControlLane, ""}) != nil || readVerdict(conn) != nil {
+		if err != nil || writeJSON(conn, hello{Version, "test", "a", "b", wire.ControlLane, "", false}) != nil || readVerdict(conn) != nil {
 			t.Fatal("not welcome", err)
 		}
 		t.Cleanup(func() { _ = conn.Close() })

@@ -42,6 +42,15 @@ var founding = []mutant{
 	{"founding/refusal_is_not_hidden", "sim.TestARefusalIsNotHiddenByANodeThatHasOnlyJustStarted", wrongAnswer, []patch{
 		{"admin.Client.foundEmpty", `return again`, `return again || err != nil`},
 	}},
+	{"founding/not_from_a_refused_caller", "sim.TestRestoreDoesNotTakeANodeThatTurnsItsCallersAway", fork, []patch{
+		{"replica.Replica.mayFound", `r.awake < c.until`, `false`},
+	}},
+	{"founding/refused_stranger", "transport.TestOnlyAStartedNodeOfTheClusterCountsAsRefused", unitTest, []patch{
+		{"transport.Transport.welcome", ` && h.Cluster == t.opts.Cluster`, ``},
+	}},
+	{"founding/refused_unstarted", "transport.TestOnlyAStartedNodeOfTheClusterCountsAsRefused", unitTest, []patch{
+		{"transport.Transport.welcome", ` && !h.Unstarted`, ``},
+	}},
 	{"founding/on_disk", "sim.TestAClusterWaitsUntilItsFoundersHaveSavedIt", timing, []patch{
 		{"replica.Replica.diskFlags", ` && !r.disk.founding`, ``},
 	}},
