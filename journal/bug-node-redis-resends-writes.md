@@ -21,7 +21,8 @@ The tests of stops, short freezes, cut pipelines and lost watches take `sendOnce
 
 **Cost.** A write that waits through a handover now fails, with no effect, as it does in go-redis and ioredis. Before, node-redis sent it to the new master.
 The wrapper rests on `_execute` and `resetIfDirty`, which node-redis does not document. Commands from the first 20 s of an outage wait until it ends.
-A connection from `acquire` can still be lost to a failed `RESET`, and so can one from `use` if the next master fails just as the client reaches it.
+A second tester showed that a crash just before a `release()` lost the connection to a failed `RESET`, and so stopped all of that client's writes. `sendOnce` now refuses `acquire`, in favour of `use`.
+A connection from `use` can still be lost so, if the next master fails just as the client reaches it.
 
 **Not chosen.** `maxCommandRediscovers: 0` also stops the resending, and the tester saw no write apply twice with it. But by the client's source, one failed search then leaves it listening to no sentinel, so it would not leave a node that later freezes.
 `scanInterval` would start a new search, but all commands wait during each, for 5 s if the first sentinel is frozen. We ran neither.

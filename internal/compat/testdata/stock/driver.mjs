@@ -78,6 +78,7 @@ async function read(key) {
 
 async function keepWatching(kind, finish) {
   // WATCHING
+  if (await watcher.acquire().then(() => true, () => false)) throw new Error('acquire() lends a connection that a crash can lose');
   const transact = (key) =>
     watcher.use(async (connection) => {
       await connection.watch(key);
