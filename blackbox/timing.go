@@ -117,7 +117,8 @@ func (t *trial) measure() {
 func (t *trial) checkSittingOut(f Fault) {
 	t.expect(sitsOut, f.Out > 0, "%s, in the %s at %v", f.Noisy, f.Name, f.Start)
 	for _, op := range t.Ops {
-		oldConnection := op.failedWith(broken) && op.Call-op.Idle < f.Start
+		lastHeard := op.Call - op.Idle
+		oldConnection := op.failedWith(broken) && lastHeard < f.Start && t.disturbed(lastHeard, f.Start-1, op.Node)
 		if op.Node == f.Noisy && op.Call > f.Out && op.Return < f.OutUntil && !oldConnection {
 			t.expect(servesOut, op.answered() || op.outlivedItsTick(), "%v", op)
 		}

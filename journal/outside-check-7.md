@@ -29,6 +29,8 @@ asks a given node less than once in 20 s, and the `SCAN` came 23 s after the fau
 `scan` now records how long its connection has been idle, as other requests do, and only until its first step is answered. `TestASCANMayFindOnlyAnOldConnectionClosed` fails without that.
 It also shows that the check still fails if a connection from within the fault is closed, or an old one that has just answered.
 
+A second reader agreed that the checker was wrong, but found its correction too wide. It now excuses only a connection that has been unused since an earlier fault stopped its node, as that reader proposed.
+
 B3 was then run once more, with the same seed, six cores and a load of about 65. It passed that check in 1,236 of 1,236 requests, and every check of safety. Eleven `SCAN`s met a closed connection, all after 13 to 193 s of idleness, at nodes whose region had had a fault.
 But the run **failed** in its ninth fault, `wake-cut-off` of cpt-18: 90 s after it, dxb-4 was sitting out, so the cluster did not count as recovered. Whether the shared machine kept freezing dxb-4 was not traced.
 
