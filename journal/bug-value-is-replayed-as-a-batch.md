@@ -14,7 +14,9 @@ Pebble stops at a chunk with another file's number, but its oldest kind of chunk
 
 **Test.** `store.TestNoCrashReplaysAUsersOldValueAsABatch` fails without the fix, for both databases, and has a mutant. The tester's script then showed no harm in 60 kills of a sole voter, and 25 among three.
 
-**Cost.** Each sync of the log now also saves the file's length. COST
+**Cost.** Each sync of the log now also saves the file's length. [Three runs against 580e070](cost-of-the-fixes.md#with-no-write-ahead-file-reused) showed no change in write p99 on `kestrel`, at up to 25,000 writes a second. A disk that is slow to save metadata may show one.
+
+**A fault of the first fix.** If the old file could not be removed, the node panicked. A second tester found that, and it now stops as for any failed write (`TestAFailedRemovalOfAnOldWALIsFatal`).
 
 **What the fix does not reach.** A file that an earlier release reused still has its old contents. So stop a node cleanly to upgrade it: the first start after a crash of that release has the same risk as any of its own.
 

@@ -60,6 +60,21 @@ These runs hide distance from TCP, so they say nothing of [BBR on far lanes](bug
 
 Only `steady` reads with clocks 50 ms apart may be slower, by about 1 ms. The median processor time of a whole run was 801 s before and 812 s after, which is within the spread of the runs.
 
+## With no write-ahead file reused
+
+580e070 and a02926d ran in the same way on ext4, with clocks within 1 ms. `local` has no distance, so a sync's time shows most there. It ran for 8 s, after 3 s. No request failed, and no answer was wrong.
+
+| | 580e070 | a02926d |
+|---|---|---|
+| `steady`, reads | 1.60, (2.94), 1.85 | 1.83, 2.08, (2.17) |
+| `steady`, `PING` | 1.60, (3.02), 1.78 | 1.86, 2.10, (2.14) |
+| `steady`, writes | 300, (302), 300 | 300, 300, (301) |
+| the same with 25,000 writes a second | (301), (301), (305) | (300), (303), (301) |
+| `local`, writes | 24.1, 10.1, 9.6 | 10.6, 11.3, (15.1) |
+| the same, their median | 8.3, 7.2, 5.2 | 6.3, 6.6, (9.9) |
+
+Reads still take what a `PING` does. Both were about 0.2 ms slower in the runs that count, which are too few to tell that from the host's noise. Ten of the 18 runs count.
+
 ## What was not measured
 
 A time daemon on a quiet machine, the highest rate of writes, and the full size. Each bug's page has its other costs, such as those to availability.

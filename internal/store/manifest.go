@@ -16,6 +16,7 @@ const (
 	chunkHeader   = 7
 	wholeChunk    = 1
 	firstChunk    = 2
+	lastChunk     = 4
 	sectorSize    = 512
 )
 
@@ -54,7 +55,8 @@ func (f folder) checkManifest(database string) error {
 func isTorn(content []byte, at int) bool {
 	for next := at + 1; next+chunkHeader <= len(content); next++ {
 		kind := content[next+chunkHeader-1]
-		if (kind == wholeChunk || kind == firstChunk) && checksOut(content, next, chunkEnd(content, next)) {
+		isRecord := (kind == wholeChunk || kind == firstChunk) && checksOut(content, next, chunkEnd(content, next))
+		if isRecord && !isWithin(content, at, next) {
 			return false
 		}
 	}
@@ -69,6 +71,15 @@ func isTorn(content []byte, at int) bool {
 		from = to
 	}
 	return false
+}
+
+// isWithin reports whether an offset lies in the payload of the bad chunk. That holds
+// users' keys, which may look like records. The checksum does not cover the length.
+func isWithin(content []byte, at, offset int) bool {
+	end := chunkEnd(content, at)
+	kind := content[at+chunkHeader-1]
+	hasHeader := kind >= wholeChunk && kind <= lastChunk && end-at <= manifestBlock-at%manifestBlock
+	return hasHeader && offset < end && !checksOut(content, at, offset)
 }
 
 // chunkEnd is where a chunk claims to end, which may be beyond the content.

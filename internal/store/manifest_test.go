@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -38,5 +39,25 @@ func TestADamagedManifestIsNotTakenForATornOne(t *testing.T) {
 			must(t, check(good[:at]))
 		}
 		must(t, check(slices.Concat(good, make([]byte, 100))))
+	}
+}
+
+// A record names its tables' smallest and largest keys. A full disk may cut it short anywhere.
+func TestAKeyThatLooksLikeARecordMakesNoTornManifestDamage(t *testing.T) {
+	d := start(t, testOptions(vfs.NewMem()))
+	d.put("key"+string(forgedBatch("k")), []byte("v"))
+	d.save()
+	must(t, d.view.Load().state.db.Flush())
+	f := d.folder
+	d.stop()
+	name := f.fs.PathJoin(stateName(0), f.fs.PathBase(f.manifest(t, stateName(0))))
+	good, err := f.read(name)
+	must(t, err)
+	if !bytes.Contains(good, forgedBatch("k")) {
+		t.Fatal("the manifest lacks the key")
+	}
+	for at := range good {
+		must(t, f.write(name, good[:at]))
+		must(t, f.checkManifest(stateName(0)))
 	}
 }

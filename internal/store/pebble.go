@@ -47,7 +47,7 @@ func (o Options) tableSize() int64 { return o.Memory - o.cacheSize() }
 
 func (s *Store) pebbleOptions(mustExist bool) *pebble.Options {
 	o := &pebble.Options{
-		FS:                          freshFS{orderedFS{bufferedFS{sparingFS{failFastFS{s.options.FS, s}, s}}}},
+		FS:                          orderedFS{bufferedFS{sparingFS{failFastFS{freshFS{s.options.FS}, s}, s}}},
 		Cache:                       s.cache,
 		ErrorIfNotExists:            mustExist,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,

@@ -226,3 +226,16 @@ func TestNoCrashReplaysAUsersOldValueAsABatch(t *testing.T) {
 		must(t, s.Close())
 	}
 }
+
+// Pebble panics if it is told that it has no next write-ahead file.
+func TestAFailedRemovalOfAnOldWALIsFatal(t *testing.T) {
+	s := &Store{options: testOptions(vfs.NewMem()).withDefaults()}
+	s.folder = folder{s.options.FS, testDir}
+	failures := trap(&s.options)
+	apart(func() {
+		_, _ = s.pebbleOptions(false).FS.ReuseForWrite("absent.log", "next.log", vfs.WriteCategoryUnspecified)
+	})
+	if len(failures) == 0 {
+		t.Error("the store went on")
+	}
+}

@@ -24,6 +24,9 @@ func init() {
 		{"disk/a_split_mark_counts", "store.TestDamageIsFoundWhereverTheLastBatchBegins", unitTest, []patch{
 			{"store.walWalk.findsLaterBatch", `w.hasSplitMark(block)`, `false`},
 		}},
+		{"disk/a_key_is_not_a_later_record", "store.TestAKeyThatLooksLikeARecordMakesNoTornManifestDamage", unitTest, []patch{
+			{"store.isTorn", `!isWithin(content, at, next)`, `true`},
+		}},
 		{"disk/damaged_log_is_not_a_torn_one", "store.TestOpenReportsDamageThatLaterWritesFollow", unitTest, []patch{
 			{"store.Store.openPebble", `name == logName`, `false`},
 		}},
