@@ -15,4 +15,4 @@ Nothing was really lost. It showed for three torn manifests of three, and for no
 
 **Cost.** Damage to both a record's length and its other bytes can now pass for a tear, if the header stays plausible. The [chain of batches](store.md) still notices writes that are missing from the middle.
 
-**What the fix does not reach.** A loss of power that keeps a later sector of the last record, but not the one with its header, would still expose such a key. We have not seen a file system do that to a file that grows.
+**What the fix does not reach.** A loss of power that keeps a later sector of the last record, but not the one with its header, would still expose such a key. So would any hole in the first chunk of a record that spans two blocks. We have not seen a file system leave such a hole in a file that grows.

@@ -71,3 +71,5 @@ The tester also found three more bugs: [a race with a node's start](bug-init-rac
 
 A node that is left over from a lost cluster blocks an `init` or a `restore` of the nodes that it calls, until 3 s after it is stopped or cut off. That takes the same cluster name, and their old peer addresses.
 The refusal comes after the backup has been sent to the voters, so the repeated command sends it again.
+
+A later reader checked the changed tests again. They were as strict or stricter, but for orders to a node that only a leftover calls, which the simulator had begun to drop. It delivers those again.

@@ -423,7 +423,7 @@ func (o *operations) emptyAMember(faults *nemesis) {
 
 // nobodyCanKnow selects the orders that docs/guarantees.md excuses: every node of the file has told
 // the command that it has no log, and the one that gets the order has had time to listen, but has not
-// heard the cluster of late.
+// heard the cluster, or a leftover node, of late.
 func (o *operations) nobodyCanKnow(file *config.Cluster) func(*process, string) bool {
 	const ofLate = 2500 * time.Millisecond  // The promised 3 s, less what a fast clock takes off.
 	const listens = 1250 * time.Millisecond // Likewise, of 1.5 s.
@@ -441,7 +441,8 @@ func (o *operations) nobodyCanKnow(file *config.Cluster) func(*process, string) 
 		if p.replica.Status().Cluster != 0 || o.now < p.startedAt+listens {
 			return false
 		}
-		isCalled := p.calledAt != 0 && o.now < p.calledAt+ofLate
+		calledAt := max(p.calledAt, p.leftoverCalledAt)
+		isCalled := calledAt != 0 && o.now < calledAt+ofLate
 		o.probeIf(isCalled, "an emptied member was ordered to found a cluster")
 		return !isCalled
 	}
