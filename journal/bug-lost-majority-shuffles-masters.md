@@ -12,12 +12,13 @@ That is only a guess, and changes as each node is heard again. The nodes that it
 A node may also claim the region in that moment, when its sentinel has already moved on. go-redis hears the news 0.7 s late, so it is still writing there.
 
 **Fix.** It shares a rule with [another bug](bug-mute-master-loses-its-writers.md): a node starts no write whose client may be sent elsewhere without a handover (`mayLeaveUnannounced` in `api/sentinel`).
-If go-redis, node-redis or ioredis names a region that the node does not claim, its writes get `TRYAGAIN`, unless the node has been serving for 1.5 s. By then sentinels go by claims again.
+If go-redis, node-redis or ioredis names a region that the node does not claim, its writes get `TRYAGAIN`, unless the node has been serving for 1.5 s. By then the sentinels that hear it go by claims again.
 A claim that a node makes while it is not serving counts only after the same time.
 That permission lapses by the clock, so a node that wakes from a freeze refuses the writes that it finds in its sockets. Sentinels still change their guesses, which now costs only time.
 
 **What is left.** A connection with no name, or of another library, is not protected. Without a name, a node cannot tell it from a plain client's, whose writes must resume as soon as the majority is back.
 The settings of docs/clients.md give the name, or resend no write.
+This fix also left named clients exposed to a sentinel that stays cut off, and so goes on guessing at a node that is steady. That is [another bug](bug-healed-sentinel-corrects-its-guess.md).
 
 **Tests.** `sentinel.TestANodeThatIsNamedOnAGuessStartsNoWrite` runs a sentinel and its server on simulated time, and fails under each of three mutants. `TestAClaimWithoutALeaseStartsNoWriteUntilGoRedisHasHeardTheNews` fails under a fourth.
 The simulator of the protocol has no sentinels, so it does not run this.

@@ -1,6 +1,7 @@
 package sentinel
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"slices"
@@ -35,6 +36,7 @@ type directory struct {
 	// These are for mayLeaveUnannounced.
 	firmClaims  []string  // the regions whose clients stay until this node hands them over
 	mute        bool      // no majority hears this node
+	rejoined    bool      // some peer has just come back
 	steadyUntil time.Time // zero unless this node has been serving for claimTime; a freeze outlasts it
 }
 
@@ -50,6 +52,10 @@ type service struct {
 
 	// switched is when this node last named another master. It is zero if it never has.
 	switched time.Time
+
+	// guessed is set if this node named the master while it was cut off, and has not heard it claim the region since.
+	guessed bool
+	doubted time.Time // since when it would name another; zero if it would not
 }
 
 // An instance is one port of one node.
@@ -84,7 +90,17 @@ func newDirectory(v *view, self *candidate, regions []string, last *directory, n
 			old = &service{settles: settled}
 		}
 		master := v.master(region, old.master.node)
+		var doubted time.Time
+		if guess := v.unwarned(old.master.node); old.guessed && guess != nil && guess != master {
+			if since := cmp.Or(old.doubted, now); now.Sub(since) < masterPatience {
+				master = guess
+				doubted = since
+			}
+		}
 		next := &service{name: region, master: instance{parseAddress(master.Client), master.node}, settles: old.settles}
+		next.doubted = doubted
+		unconfirmed := old.guessed && master.node == old.master.node && (master.absent || !master.claims(region))
+		next.guessed = v.blind && master.absent || unconfirmed
 		next.switched = old.switched
 		if old.master.node != "" && old.master != next.master {
 			next.switched = now

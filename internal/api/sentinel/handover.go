@@ -97,6 +97,7 @@ func (s *Sentinel) handOver(affected func(server.Client) bool, announce func()) 
 //   - They replace a node that they do not hear after masterPatience, although its clients may still reach it.
 //   - While a region has no claimant, each sentinel names its best guess, and changes that as nodes come back.
 //     Once things are steady, a client that comes without a claim is only a stray, or just ahead of the claim.
+//   - A sentinel that is cut off may name this node for as long as the cut lasts, and corrects that guessTime after its return.
 func (s *Sentinel) mayLeaveUnannounced(c server.Client) bool {
 	d := s.directory.Load()
 	if d == nil || !s.inUse.Load() {
@@ -106,6 +107,9 @@ func (s *Sentinel) mayLeaveUnannounced(c server.Client) bool {
 		return true
 	}
 	unclaimed := c.Follows && d.service(c.Region) != nil && !slices.Contains(d.firmClaims, c.Region)
+	if unclaimed && d.rejoined {
+		return true
+	}
 	return unclaimed && time.Now().After(d.steadyUntil)
 }
 

@@ -33,6 +33,26 @@ type peer struct {
 	missedFor           time.Duration // the part of silentFor in which this node was not cut off
 	absent, gone        bool
 	probe               probe
+	link                link
+}
+
+// A link is up while this node and a peer hear each other. So both ends see it return at about the same time.
+type link struct{ upFor, downFor time.Duration }
+
+// observe does not count the time for which a peer is away after a clean stop, since it comes back with no guesses.
+func (l *link) observe(status *replica.PeerStatus, self wire.NodeID, elapsed time.Duration) (upFor time.Duration, rejoined bool) {
+	if status.Silent || !status.Report.Hears(self) {
+		if l.upFor >= rejoinTime || l.downFor < replicaPatience && l.upFor > 0 {
+			l.downFor = 0
+		}
+		if !status.Listing.Stopping && status.Listing.Sentinel != "" {
+			l.downFor += elapsed
+		}
+		l.upFor = 0
+		return 0, false
+	}
+	l.upFor += elapsed
+	return l.upFor, l.downFor >= replicaPatience && l.upFor < rejoinTime
 }
 
 // observe takes the peer's state over the time that has passed.

@@ -45,6 +45,11 @@ const (
 	// Within this time, sentinels hear of a claim, and go-redis has acted on whatever they said before that.
 	claimTime = lateAnswer + 800*time.Millisecond
 
+	// A sentinel that was cut off keeps a guess until it and that node have heard each other for guessTime. The node
+	// answers its guests' writes meanwhile, and starts no more of them for rejoinTime, by when they have left.
+	guessTime  = 1500 * time.Millisecond
+	rejoinTime = guessTime + claimTime
+
 	// A node that has started says nothing until it has heard every member's listing, or for
 	// this long. Otherwise it would send other regions' clients to itself.
 	listenTime = time.Second
@@ -193,6 +198,7 @@ func (s *Sentinel) look(now time.Time) {
 		d := newDirectory(v, self, regions, s.directory.Load(), now)
 		d.firmClaims = s.firmClaims(now)
 		d.mute = s.unheardFor >= muteTime
+		d.rejoined = slices.ContainsFunc(others, func(c *candidate) bool { return c.rejoined })
 		if s.fitness.servingFor >= claimTime {
 			d.steadyUntil = now.Add(replicaPatience)
 		}
@@ -276,7 +282,9 @@ func (s *Sentinel) observePeers(status *replica.Status, elapsed time.Duration) (
 		if peers[p.Node] == nil {
 			peers[p.Node] = &peer{}
 		}
-		others = append(others, peers[p.Node].observe(p, elapsed, s.cutOffFor > 0))
+		c := peers[p.Node].observe(p, elapsed, s.cutOffFor > 0)
+		c.linkedFor, c.rejoined = peers[p.Node].link.observe(p, status.Node, elapsed)
+		others = append(others, c)
 	}
 	s.peers = peers
 	return others

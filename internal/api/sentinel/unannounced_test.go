@@ -151,6 +151,125 @@ func TestAClaimWithoutALeaseStartsNoWriteUntilGoRedisHasHeardTheNews(t *testing.
 	}
 }
 
+// silence makes these peers the only silent ones.
+func (h host) silence(nodes ...wire.NodeID) {
+	for i := range h.state.Peers {
+		p := &h.state.Peers[i]
+		p.Silent = slices.Contains(nodes, p.Node)
+	}
+}
+
+func (h host) listingOf(node wire.NodeID) *wire.Listing {
+	return h.state.Peers[slices.IndexFunc(h.state.Peers, func(p replica.PeerStatus) bool { return p.Node == node })].Listing
+}
+
+func (h host) expectMaster(when, region string, want wire.NodeID) {
+	h.t.Helper()
+	if got := h.directory.Load().service(region).master.node; got != want {
+		h.t.Errorf("%s: the master of %s is %s, want %s", when, region, got, want)
+	}
+}
+
+// guess cuts usw-1 off until it has handed over its region, and names use-1. It returns as the cut ends.
+func (h host) guess(standIns ...wire.NodeID) {
+	h.silence("euw-1", "euw-2", "use-1", "use-2")
+	h.pass(10*time.Second, false)
+	h.expectMaster("in the cut", "usw", "use-1")
+	for _, node := range standIns {
+		l := h.listingOf(node)
+		l.Masters = append(l.Masters, "usw")
+	}
+	h.silence()
+}
+
+// A write takes up to a second if the leader pauses.
+const toAnswer = time.Second
+
+// The sentinel of use-2 is cut off, and sends the clients of use to usw-1, although use-1 is their master.
+func TestAGuessedNodeStartsNoWriteAsTheSentinelReturns(t *testing.T) {
+	for name, c := range map[string]struct {
+		cut  func(host)
+		want string
+	}{
+		"a cut":        {func(h host) { h.silence("use-2") }, refused},
+		"it was deaf":  {func(h host) { h.deafen([]wire.NodeID{"use-2"}, "usw-1") }, refused},
+		"a clean stop": {func(h host) { h.listingOf("use-2").Stopping = true; h.silence("use-2") }, runs},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			h := newHost(t)
+			c.cut(h)
+			h.pass(10*time.Second, true)
+			h.expect(name+", while it lasts", goRedisOf("use"), runs)
+			h.silence()
+			h.deafen([]wire.NodeID{"use-2"})
+			h.listingOf("use-2").Stopping = false
+			h.pass(lookInterval, true)
+			h.expect(name+", as it ends", goRedisOf("use"), c.want)
+			h.expect(name+", its own region's client", goRedisOf("usw"), runs)
+			h.expect(name+", a plain client", "PING\r\n", runs)
+			h.pass(guessTime+lateAnswer+300*time.Millisecond, true)
+			h.expect(name+", as go-redis hears", goRedisOf("use"), c.want)
+			h.pass(time.Second, true)
+			h.expect(name+", a later stray", goRedisOf("use"), runs)
+			h.silence("use-2")
+			h.pass(replicaPatience/2, true)
+			h.silence()
+			h.pass(lookInterval, true)
+			h.expect(name+", after a brief silence", goRedisOf("use"), runs)
+		})
+	}
+}
+
+func TestAHealedSentinelKeepsItsGuessUntilThatNodeHasAnsweredItsWrites(t *testing.T) {
+	for _, unheard := range []time.Duration{0, 2 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			h := newHost(t)
+			h.guess("euw-1")
+			h.deafen([]wire.NodeID{"use-1"}, "usw-1")
+			h.pass(unheard, false)
+			h.deafen([]wire.NodeID{"use-1"})
+			h.pass(toAnswer+300*time.Millisecond, false)
+			h.expectMaster("as writes are answered", "usw", "use-1")
+			h.pass(300*time.Millisecond, false)
+			h.expectMaster("afterwards", "usw", "euw-1")
+		})
+	}
+}
+
+func TestAHealedSentinelKeepsNoGuessInVain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHost(t)
+		h.guess("euw-1")
+		h.deafen([]wire.NodeID{"use-1"}, "usw-1")
+		h.pass(masterPatience+2*lookInterval, false)
+		h.expectMaster("it is never heard", "usw", "euw-1")
+
+		h = newHost(t)
+		h.guess("use-1")
+		h.pass(2*returnTime, false)
+		h.listingOf("use-1").Masters = []string{"use"}
+		h.listingOf("euw-1").Masters = []string{"euw", "usw"}
+		h.pass(lookInterval, false)
+		h.expectMaster("the guess was right, and hands over", "usw", "euw-1")
+	})
+}
+
+// By the time usw-1 hears of the true stand-in, use-1 takes its guests' writes again.
+func TestASentinelWhoseLinksReturnFarApartWarnsTheNodeThatItGuessed(t *testing.T) {
+	knownbug.Shows(t, "healed-sentinel-corrects-its-guess", "is euw-1, want use-1", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			h := newHost(t)
+			h.guess()
+			h.silence("euw-1", "euw-2", "use-2")
+			h.pass(rejoinTime, false)
+			h.listingOf("euw-1").Masters = []string{"euw", "usw"}
+			h.silence()
+			h.pass(lookInterval, false)
+			h.expectMaster("at the news", "usw", "use-1")
+		})
+	})
+}
+
 func TestANodeThatIsNamedOnAGuessStartsNoWriteOfAClientWithoutAName(t *testing.T) {
 	knownbug.Shows(t, "lost-majority-shuffles-masters", `the write got ":1"`, func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {

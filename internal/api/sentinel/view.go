@@ -31,6 +31,9 @@ type candidate struct {
 	silentFor time.Duration
 	absent    bool // it has been silent for replicaPatience, and is not yet steadily heard again
 	gone      bool // it is silent, and nothing listens on its client port
+
+	linkedFor time.Duration // for which it and this node have heard each other
+	rejoined  bool          // they lately did not, so its sentinel may be about to correct a guess
 }
 
 func (c *candidate) claims(region string) bool { return slices.Contains(c.Masters, region) }
@@ -130,6 +133,16 @@ func (v *view) master(region string, named wire.NodeID) *candidate {
 	}
 	// Of two claimants, the worse has the clients and has yet to let them go.
 	return slices.MaxFunc(claimants, rank(region))
+}
+
+// unwarned returns a node that may still be running the writes of clients that were sent there on a guess, or nil.
+func (v *view) unwarned(guess wire.NodeID) *candidate {
+	for _, c := range v.all {
+		if c.node == guess && c.Serving && !c.gone && c.silentFor < masterPatience && c.linkedFor < guessTime {
+			return c
+		}
+	}
+	return nil
 }
 
 // replicas returns the nodes for a region's readers: its own, or else those of the nearest region.

@@ -149,6 +149,24 @@ func init() {
 		{"handover/a_doubtful_claim_waits", "sentinel.TestAClaimWithoutALeaseStartsNoWriteUntilGoRedisHasHeardTheNews", unitTest, []patch{
 			{"sentinel.Sentinel.firmClaims", `!c.doubtful`, `c != nil`},
 		}},
+		{"handover/guess_no_write_at_a_return", "sentinel.TestAGuessedNodeStartsNoWriteAsTheSentinelReturns", unitTest, []patch{
+			{"sentinel.Sentinel.mayLeaveUnannounced", `d.rejoined`, `false`},
+		}},
+		{"handover/guess_none_after_a_clean_stop", "sentinel.TestAGuessedNodeStartsNoWriteAsTheSentinelReturns", unitTest, []patch{
+			{"sentinel.link.observe", `!status.Listing.Stopping`, `true`},
+		}},
+		{"handover/guess_is_kept", "sentinel.TestAHealedSentinelKeepsItsGuessUntilThatNodeHasAnsweredItsWrites", unitTest, []patch{
+			{"sentinel.newDirectory", `v.blind && master.absent`, `false`},
+		}},
+		{"handover/guess_waits_to_be_heard", "sentinel.TestAHealedSentinelKeepsItsGuessUntilThatNodeHasAnsweredItsWrites", unitTest, []patch{
+			{"sentinel.link.observe", `!status.Report.Hears(self)`, `false`},
+		}},
+		{"handover/guess_is_not_kept_for_ever", "sentinel.TestAHealedSentinelKeepsNoGuessInVain", unitTest, []patch{
+			{"sentinel.newDirectory", `now.Sub(since) < masterPatience`, `true`},
+		}},
+		{"handover/guess_ends_at_a_claim", "sentinel.TestAHealedSentinelKeepsNoGuessInVain", unitTest, []patch{
+			{"sentinel.newDirectory", `!master.claims(region)`, `true`},
+		}},
 		{"handover/latecomers_are_dismissed", "sentinel.TestAGoRedisConnectionThatOpensJustAfterAHandoverIsEndedOnce", unitTest, []patch{
 			{"sentinel.Sentinel.dismissStrays", `s.isLatecomer(c, now)`, `false`},
 		}},
