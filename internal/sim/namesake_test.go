@@ -349,7 +349,7 @@ func TestR14PromiseOfAReplacedVoterEndsAtTheJoin(t *testing.T) {
 // The Join is that of the voter's own predecessor, which crashed before it could save it. All disks are good, so the
 // recovery must go on. If neither the disk nor the command knows of that process, it might be a replacement, and the operator must say.
 func TestR14RecoveryGoesOnPastAPredecessorsJoin(t *testing.T) {
-	for how, decisions := range map[string]int{"remembered": 1, "known": 1, "asked_again": 2, "run_again": 2} {
+	for how, decisions := range map[string]int{"remembered": 1, "remembered_and_known": 1, "known": 1, "asked_again": 2, "run_again": 2} {
 		t.Run(how, func(t *testing.T) {
 			scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
 				leader, others := w.cast()
@@ -364,7 +364,7 @@ func TestR14RecoveryGoesOnPastAPredecessorsJoin(t *testing.T) {
 				showConsents := w.Intercept(hideConsents)
 				voter.restart()
 				w.Run(time.Second) // The leader alone now holds its Join.
-				if how != "remembered" {
+				if !strings.HasPrefix(how, "remembered") {
 					voter.leaveAnEarlierReleasesFolder()
 				}
 				voter.restart()
@@ -379,7 +379,7 @@ func TestR14RecoveryGoesOnPastAPredecessorsJoin(t *testing.T) {
 					return c.Recover(ctx, func(_, _ []string) error { asked++; return nil })
 				})
 				command.Filter = func(n *Node, _ string, _ bool) (bool, time.Duration) {
-					return n == leader && how != "known" && asked == 0, 0
+					return n == leader && !strings.HasSuffix(how, "known") && asked == 0, 0
 				}
 				w.Await("it consents", 5*time.Second, func() bool { return voter.Status().Flags.Has(wire.Consents) })
 				feed()

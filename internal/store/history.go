@@ -3,16 +3,22 @@ package store
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"io/fs"
 
 	"github.com/perchdb/perch/internal/replica"
 )
 
-// history returns the zero History if the folder has none that can be read. Earlier releases kept none, and pass over the file.
+// history returns the zero History if the folder has none. Earlier releases kept none, and pass over the file.
+// A damaged one remembers no process, so that `perch recover` asks about each.
 func (f folder) history() (h replica.History) {
-	text, _ := f.read(historyName)
+	text, err := f.read(historyName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return h
+	}
 	line, _, _ := bytes.Cut(text, []byte("\n"))
 	if !bytes.Equal(text, withChecksum(line)) || json.Unmarshal(line, &h) != nil {
-		return replica.History{}
+		return replica.History{Since: 1}
 	}
 	return h
 }

@@ -20,7 +20,11 @@ func TestHistoryOutlivesARestartUnlessItIsDamaged(t *testing.T) {
 	}
 	must(t, d.folder.write(historyName, []byte("{\"processes\":[2],\"since\":7}\n00000000\n")))
 	d = d.restart()
-	if got := d.Boot().History; !reflect.DeepEqual(got, replica.History{}) {
+	if got := d.Boot().History; !reflect.DeepEqual(got, replica.History{Since: 1}) {
 		t.Errorf("a damaged file was read as %+v", got)
+	}
+	must(t, d.folder.fs.Remove(d.folder.path(historyName)))
+	if got := d.restart().Boot().History; !reflect.DeepEqual(got, replica.History{}) {
+		t.Errorf("an earlier release's folder was read as %+v", got)
 	}
 }
