@@ -57,3 +57,11 @@ CI plays the seed, and `TestProgressIsDemandedOfTheSurvivingMembers` is its scen
 so the backup did not have to hold it. The test demands every acknowledged write of either backup, and assumed that none runs once the clients have stopped and the nodes are idle. A write that is still unread when the clients stop is now never read.
 No check has changed, and draws move only in a run in which such a write was read before the old cluster was destroyed. CI plays the seed, and `TestOperatorsLetNoUnreadWriteRunAfterABackup` is its scenario.
 Both fail without the correction. Somebody else has read the change, and agrees that the test was wrong and is as strict now.
+
+**A check that counted the wrong voters.** Seed 27091080 of `TestEpisodes/old_disk_and_members` said that `b-1` had set its data aside although only one of its two voters had replaced it. A recovery on an old disk had lost the removal of `a-1`,
+which only `b-1` still had. Two of the three voters went on, and their leader told `b-1` so, as R14 requires. It stopped leading 9 ms before that report arrived, because `a-1` began another recovery.
+The check took the voters from the highest leader of that instant, and that was `b-1` itself. Had the report come 9 ms sooner, the check would have passed. No acknowledged write was lost, and the removal had not been confirmed.
+
+Where a log may have been lost, and no leader serves or leads a later era, the check now takes the voters that the reporting leader had when it sent the report. A majority of them must still show the later era on their disks.
+Everywhere else it is unchanged, and so is every limit, fault and draw. CI plays the seed, and `TestSettingAsideIsJudgedAlikeIfTheLeaderHasStopped` is its scenario. Both fail without the correction.
+The scenario fails at fd36bc2 too, where the seed passes only because its draws differ.

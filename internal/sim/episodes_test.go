@@ -117,6 +117,71 @@ func TestProgressIsDemandedOfTheSurvivingMembers(t *testing.T) {
 	})
 }
 
+// A recovery on an old disk loses a change of voters. Its leader tells the only voter that has the change that it
+// has been replaced, and stops leading before that arrives. The voter is right to set its data aside, and must not
+// be judged by the voters of the lost log. Seed 27091080 of the episodes met the first case.
+func TestSettingAsideIsJudgedAlikeIfTheLeaderHasStopped(t *testing.T) {
+	for name, lose := range map[string]func(loser, forgetful, absent, reader *Node){
+		"loser_still_leads": func(loser, forgetful, absent, _ *Node) {
+			w := loser.world
+			absent.Crash()
+			loser.RemoveMember(forgetful)
+			w.Await("the removal is chosen", time.Second, func() bool { return len(loser.knownVoters()) == 2 })
+		},
+		"nobody_leads": func(loser, _, absent, reader *Node) {
+			absent.Crash()
+			loser.Promote(reader).Must()
+			for range 100 { // so that the lost log is the longer
+				loser.set("k", loser.world.unique())
+			}
+			loser.world.Run(2 * time.Second)
+			loser.Crash()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, even(3, 1, lenient), func(w *World) {
+				loser, _ := w.cast()
+				w.boundLosses()
+				reader := w.Nodes()[3]
+				others := w.Others(loser, reader)
+				forgetful, absent := others[0], others[1]
+				old := forgetful.CopyDisk()
+				lose(loser, forgetful, absent, reader)
+				links := split([]*Node{loser}, others)
+				reader.Crash()
+				forgetful.Crash()
+				w.Run(time.Second) // for what they sent to be gone
+				forgetful.restartOn(old)
+				absent.Start()
+				w.Run(3 * time.Second)
+				absent.Recover().Must()
+				w.awaitServing(others...)
+				absent.set("k", "acknowledged")
+
+				leader := w.AwaitLeader()
+				stop := w.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
+					if r, ok := m.Body.(*wire.Report); ok && from == leader && to == loser && len(r.Replaced) > 0 {
+						w.After(0, leader.Crash)
+					}
+					return false, 0
+				})
+				loser.Start()
+				links.Mend()
+				w.Await("the loser sets its data aside", 5*time.Second, func() bool { return w.probes[setAsideProbe] > 0 })
+				if leader.Up() {
+					w.Failf("the scenario missed its case: %s still runs", leader)
+				}
+				stop()
+				w.Heal()
+				w.mustKeepWhatWasAcknowledged(others)
+				w.takeMembersFromServingLog()
+				w.demandProgress()
+				w.ledger.newest = w.AwaitLeader().disk.checkpoint()
+			})
+		})
+	}
+}
+
 func (e *episodes) playOne(number int) {
 	for _, n := range e.Voters() {
 		if e.chance(0.4) {

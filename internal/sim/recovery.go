@@ -37,6 +37,7 @@ func LossyRecoveryChaos(seed uint64, trace io.Writer, messages bool) Result {
 func (w *World) acceptLosses() {
 	w.ledger = ledger{newest: w.ledger.newest}
 	w.acknowledged = math.MinInt
+	w.replacers = map[wire.Ballot][]*Node{}
 }
 
 func (w *World) acceptsLosses() bool { return w.ledger.entries == nil }
@@ -230,14 +231,42 @@ func (n *Node) setAside() {
 	own := n.Status().Lead.Ballot
 	replaces := func(voter *Node) bool {
 		vote := voter.disk.vote
-		return vote.Whole && vote.Promised.Compare(own) > 0 && !vote.Promised.Era.SameLog(own.Era)
+		return vote.Whole && isLaterEra(vote.Promised, own)
 	}
-	if voters := w.chosenVoters(); len(where(voters, replaces)) <= len(voters)/2 {
+	if voters := w.votersAgainst(own); len(where(voters, replaces)) <= len(voters)/2 {
 		w.Failf("wrong answer: %s set its data aside, though only %v of %v have replaced it", n, where(voters, replaces), voters)
 	}
 	w.probes["set its data aside after a forced recovery"]++
 	n.SwapDisk(&Disk{})
 	n.Start()
+}
+
+func isLaterEra(b, than wire.Ballot) bool { return b.Compare(than) > 0 && !b.Era.SameLog(than.Era) }
+
+// votersAgainst returns the voters of whom a majority must have replaced a ballot. The leader that said so may
+// have stopped leading while its report was on the way. If no other has taken its place, chosenVoters may then go by
+// the very log that was lost, so the voters are those that this leader had.
+func (w *World) votersAgainst(replaced wire.Ballot) []*Node {
+	leader := w.Leader()
+	goesOn := leader != nil && (leader.Serving() || isLaterEra(leader.Status().Lead.Ballot, replaced))
+	if voters := w.replacers[replaced]; voters != nil && !goesOn {
+		return voters
+	}
+	return w.chosenVoters()
+}
+
+// noteProof remembers the voters of a leader that claims to have replaced ballots, where a log may have been lost.
+func (w *World) noteProof(from wire.NodeID, report *wire.Report) {
+	if len(report.Replaced) == 0 || !w.acceptsLosses() {
+		return
+	}
+	leader := w.Node(from)
+	if leader.Status().Lead != report.Lead {
+		return // A relay passes on an old report.
+	}
+	for _, ballot := range report.Replaced {
+		w.replacers[ballot] = leader.knownVoters()
+	}
 }
 
 // chosenVoters returns the voters as of the leader's last chosen slot, if no checkpoint is that new.
@@ -251,9 +280,13 @@ func (w *World) chosenVoters() []*Node {
 	if !w.acceptsLosses() && leader.Status().Chosen <= w.ledger.newest.Slot {
 		return w.Voters()
 	}
-	var voters []*Node
-	for _, name := range roster.VotersOf(leader.Status().Members) {
-		voters = append(voters, w.Node(name))
+	return leader.knownVoters()
+}
+
+// knownVoters returns the voters as of a node's last chosen slot.
+func (n *Node) knownVoters() (voters []*Node) {
+	for _, name := range roster.VotersOf(n.Status().Members) {
+		voters = append(voters, n.world.Node(name))
 	}
 	return voters
 }
