@@ -18,6 +18,8 @@ At the heal `use-1` heard of the claim, and announced it at once. The clients hu
 
 So the writes in flight have 1.5 s to be answered, and no more start until go-redis has heard the news. While the cut lasts, the clients write at the guessed node as before.
 
+A second tester let the cut heal for a second and return. The 5 s then ran out inside the second cut, and the same clients repeated 29 to 60 writes. They now start again whenever the sentinel is cut off (`TestASentinelKeepsItsGuessIfTheCutHealsOnlyForAMoment`).
+
 **What is left.** We reasoned about these cases, and saw none on real processes.
 
 - If the link to the guessed node returns over 1.5 s before the news of the true stand-in, the sentinel announces that at once, and the node may be taking writes again.
@@ -30,6 +32,7 @@ We ran the tester's case again, with three cuts in each run. Without the fix, go
 
 **Cost.** The clients of a wrong guess cannot write for 1.5 s after the heal, or 2.2 s for go-redis. Those writes fail with no effect. With its default retries, go-redis failed 520 and 578 writes in a run, against 239 without the fix.
 If the guess was right, it failed 225 against 219. A node cannot tell such clients from a stray, or from one just ahead of a claim, so those fail too if they come within the 3 s. At other times they write as before.
+Any peer that keeps coming and going renews those 3 s. Beside one that froze for 0.6 s in every 2 s, node-redis failed 1,213 writes in a cut, against 238.
 If the guessed node has itself fallen silent, the sentinel names it for up to 5 s longer.
 
 **Not chosen.** We reasoned about these, and ran neither.

@@ -92,7 +92,9 @@ func newDirectory(v *view, self *candidate, regions []string, last *directory, n
 		master := v.master(region, old.master.node)
 		var doubted time.Time
 		if guess := v.unwarned(old.master.node); old.guessed && guess != nil && guess != master {
-			if since := cmp.Or(old.doubted, now); now.Sub(since) < masterPatience {
+			if v.blind && guess.silentFor > 0 { // It is cut off again, so that node may be taking writes again.
+				master = guess
+			} else if since := cmp.Or(old.doubted, now); now.Sub(since) < masterPatience {
 				master = guess
 				doubted = since
 			}

@@ -236,6 +236,22 @@ func TestAHealedSentinelKeepsItsGuessUntilThatNodeHasAnsweredItsWrites(t *testin
 	}
 }
 
+func TestASentinelKeepsItsGuessIfTheCutHealsOnlyForAMoment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHost(t)
+		h.guess("euw-1")
+		h.pass(time.Second, false)
+		h.silence("euw-1", "euw-2", "use-1", "use-2")
+		h.pass(10*time.Second, false)
+		h.expectMaster("in the second cut", "usw", "use-1")
+		h.silence()
+		h.pass(toAnswer+300*time.Millisecond, false)
+		h.expectMaster("as writes are answered", "usw", "use-1")
+		h.pass(300*time.Millisecond, false)
+		h.expectMaster("afterwards", "usw", "euw-1")
+	})
+}
+
 func TestAHealedSentinelKeepsNoGuessInVain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newHost(t)

@@ -161,6 +161,9 @@ func init() {
 		{"handover/guess_waits_to_be_heard", "sentinel.TestAHealedSentinelKeepsItsGuessUntilThatNodeHasAnsweredItsWrites", unitTest, []patch{
 			{"sentinel.link.observe", `!status.Report.Hears(self)`, `false`},
 		}},
+		{"handover/guess_outlasts_a_short_heal", "sentinel.TestASentinelKeepsItsGuessIfTheCutHealsOnlyForAMoment", unitTest, []patch{
+			{"sentinel.newDirectory", `v.blind && guess.silentFor > 0`, `false`},
+		}},
 		{"handover/guess_is_not_kept_for_ever", "sentinel.TestAHealedSentinelKeepsNoGuessInVain", unitTest, []patch{
 			{"sentinel.newDirectory", `now.Sub(since) < masterPatience`, `true`},
 		}},
