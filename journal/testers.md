@@ -1,0 +1,45 @@
+# What the testers tried
+
+Testers who wrote none of the code tried to break fd36bc2, and then each fix that followed. They used the unchanged programs, as separate processes, on one busy machine.
+Each find has a page of its own, which says who found it. This page has what passed, and the leads that nobody has followed. The check of every promise is [apart](outside-check-7.md).
+
+## At fd36bc2
+
+| part | what passed | with no verdict | finds |
+|---|---|---|---|
+| the core | 15 runs against an exact model, with 800 losses of power, full and frozen disks, 93 spoiled files, drifting clocks and 21 nodes. 74 pauses of the leader just after another fault, with 496 ms at worst. `blackbox` and `perch verify`. | Three, by the harness's faults. Nobody planted a bug to prove that checker. | none |
+| the clients | 526,709 replies compared with Redis's, most under faults. Size limits. The examples. | One, repeated. | [A dropped watch](bug-handover-drops-a-watch.md), four ways to apply a write twice, and three smaller ones. |
+| the operator's tools | 33 runs of 809 random commands under faults, with upgrades from each earlier release. 48 runs of changes, recoveries and partitions at once. 613 folders with one damaged file, but for five. | Five, by the harness's faults or a rightful refusal. | [Damage that passed for a tear](bug-damaged-log-passes-for-torn.md), and smaller ones. |
+
+## After the fixes
+
+Every tester of a fix found something, and the last of them still did. These fixes had brought a fault of their own, which their pages describe:
+[the check of the write-ahead log](bug-damaged-log-passes-for-torn.md), [fresh files for it](bug-value-is-replayed-as-a-batch.md), [the cut-off sentinel](bug-cut-off-sentinel-moves-a-healthy-master.md),
+[the check of the manifest](bug-key-makes-a-torn-manifest-damage.md), [the wait for transactions](bug-handover-drops-a-watch.md) and [the detour in a restart](bug-restart-stalls-on-one-bad-link.md).
+
+## New seeds of the simulator
+
+| commit | first seeds | seeds, over the random tests | failed |
+|---|---|---|---|
+| fd36bc2 | 27060001, 27070001 | 45,000 | One: [a removed voter strands a recovery](bug-removed-voter-strands-a-recovery.md). |
+| 5f56eee | 27080001 | 25,000 | Two: [a voter withdrew its consent needlessly](bug-replaced-voter-still-consents.md#attempts-that-failed). |
+| a02926d | 27090001 | 35,000 | One: [a wrong check](bug-weakened-tests.md). |
+
+## Seen once, and not traced
+
+- With twenty nodes on six busy cores, a node had no lease for 54 s after a fault, and was sitting out when the run's patience ended ([B3](outside-check-7.md)).
+- After a pause of the leader alone, one reader's writes resumed after 1,247 ms, on shared cores ([J1](outside-check-8.md)). The logs show the takeover ending after about 0.2 s, and say nothing of the delay.
+- A node took 27 s to become ready after a stutter and a pause of the leader.
+- With twenty clients in one starved process, node-redis ran two transactions without their watch, on connections without the name `only-watched`. They probably took over the [3 s](../docs/clients.md#watched-transactions) that a node waits.
+- A bare majority with one disk that syncs in 0.5 to 1 s went through 35 to 55 ballots in a recovery, while `perch recover` said that there was nothing to recover.
+
+## Leads from reading, not tried
+
+- After a restart, a leader rebuilds the ages for `log_max_age` from the times at which writes were taken. One that was ordered much later could make it trim about 1/64 of the stream early. Consumers would be told.
+- `perch backup folder` does not say if a folder is that of an emptied voter which had not yet rejoined.
+- A node that moves back to a former address under its name may have that address dropped from its peers' files, in favour of the log's.
+- A node that restarts inside a cut-off region names a cut-off master for every region. A master that restarts while a sentinel is cut off may lose that sentinel's clients at the heal with no handover.
+- `only-watched` may not apply to a command that arrives in one pipeline with the `CLIENT SETNAME`. A watched `EXEC` that only reads 60,000 keys gets `NOLEASE` at every node.
+- A refused peer dials again after 1 s. With TLS and 300 ms of distance, that could outlast the 1.5 s for which [a new node listens](bug-init-races-an-emptied-node.md).
+- Promises of over 16 MiB, on a narrow link or from a voter that lacks a `Join` under its name.
+- Sectors that are reordered within one write, and loss of power on another file system than ext4.
