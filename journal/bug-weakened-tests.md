@@ -65,3 +65,6 @@ The check took the voters from the highest leader of that instant, and that was 
 Where a log may have been lost, and no leader serves or leads a later era, the check now takes the voters that the reporting leader had when it sent the report. A majority of them must still show the later era on their disks.
 Everywhere else it is unchanged, and so is every limit, fault and draw. CI plays the seed, and `TestSettingAsideIsJudgedAlikeIfTheLeaderHasStopped` is its scenario. Both fail without the correction.
 The scenario fails at fd36bc2 too, where the seed passes only because its draws differ.
+
+A second reader agreed that the old check was wrong, but planted two bugs that only the old one caught. The new rule now applies only if no joined majority of the node's own voters runs in its era, and only on the word of a joined ballot's leader.
+With those conditions, which are that reader's, it catches both.

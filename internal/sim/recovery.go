@@ -233,7 +233,7 @@ func (n *Node) setAside() {
 		vote := voter.disk.vote
 		return vote.Whole && isLaterEra(vote.Promised, own)
 	}
-	if voters := w.votersAgainst(own); len(where(voters, replaces)) <= len(voters)/2 {
+	if voters := n.votersAgainst(own); len(where(voters, replaces)) <= len(voters)/2 {
 		w.Failf("wrong answer: %s set its data aside, though only %v of %v have replaced it", n, where(voters, replaces), voters)
 	}
 	w.probes["set its data aside after a forced recovery"]++
@@ -246,7 +246,17 @@ func isLaterEra(b, than wire.Ballot) bool { return b.Compare(than) > 0 && !b.Era
 // votersAgainst returns the voters of whom a majority must have replaced a ballot. The leader that said so may
 // have stopped leading while its report was on the way. If no other has taken its place, chosenVoters may then go by
 // the very log that was lost, so the voters are those that this leader had.
-func (w *World) votersAgainst(replaced wire.Ballot) []*Node {
+// That is no excuse while a majority of the node's own voters runs in its era.
+func (n *Node) votersAgainst(replaced wire.Ballot) []*Node {
+	w := n.world
+	own := n.knownVoters()
+	runs := func(voter *Node) bool {
+		s := voter.Status()
+		return s.Flags.Has(wire.HasJoined) && s.Lead.Ballot.Era.SameLog(replaced.Era)
+	}
+	if len(where(own, runs)) > len(own)/2 {
+		return w.chosenVoters()
+	}
 	leader := w.Leader()
 	goesOn := leader != nil && (leader.Serving() || isLaterEra(leader.Status().Lead.Ballot, replaced))
 	if voters := w.replacers[replaced]; voters != nil && !goesOn {
@@ -259,6 +269,9 @@ func (w *World) votersAgainst(replaced wire.Ballot) []*Node {
 func (w *World) noteProof(from wire.NodeID, report *wire.Report) {
 	if len(report.Replaced) == 0 || !w.acceptsLosses() {
 		return
+	}
+	if !report.Flags.Has(wire.Leading) || report.Lead.Ballot.Quorum != wire.Joined {
+		return // Only the leader of a joined majority can vouch.
 	}
 	leader := w.Node(from)
 	if leader.Status().Lead != report.Lead {
