@@ -81,6 +81,10 @@ func (r *Replica) stuckHop() *peer {
 	if leader == nil || leader == r.self || leader.silent {
 		return nil
 	}
+	// No probe comes back from a process that has ended, however good the link to the one that replaced it.
+	if r.awaitsRestart() && leader.Peer != r.lead.Leader {
+		return nil
+	}
 	// A restart does not wait for suspicion, which a long tail may hold off for minutes.
 	if (!t.suspects || r.lead.Ballot.Quorum != wire.Joined) && !r.awaitsRestart() {
 		return nil
@@ -91,7 +95,11 @@ func (r *Replica) stuckHop() *peer {
 	onlyBusy := r.leaderLinkIsBusy() && !r.logOutrunsLink()
 	busy := onlyBusy || leader.is(wire.LargeWrite) || r.origin.bytes >= leastCarried
 	// After a busy log, this node's own old copies may be ahead of its probes.
-	draining := r.awake <= t.ballotAt+ballotDrain && r.pressure.best*leastWindow.bytes >= leastCarried
+	drainedAt := t.ballotAt + ballotDrain
+	if r.awaitsRestart() {
+		drainedAt -= tricklePatience // The link's own test takes that long: see goRound.
+	}
+	draining := r.awake <= drainedAt && r.pressure.best*leastWindow.bytes >= leastCarried
 	if busy || draining || !r.mayBlameLinks() {
 		return nil
 	}
