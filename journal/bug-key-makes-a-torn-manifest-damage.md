@@ -11,10 +11,12 @@ Nothing was really lost. It showed for three torn manifests of three, and for no
 
 **Fix.** If the bad record's header is plausible, nothing within its length counts, unless its checksum shows that it really ends there (`isWithin` in `store/manifest.go`).
 
-**Test.** `store.TestAKeyThatLooksLikeARecordMakesNoTornManifestDamage` cuts such a manifest at every byte, and has a mutant. `TestADamagedManifestIsNotTakenForATornOne` is unchanged. With the fix, the tester's script tore three manifests, and the node started with its data each time.
+**Test.** `store.TestAKeyThatLooksLikeARecordMakesNoTornManifestDamage` tears such a manifest, and has mutants. `TestADamagedManifestIsNotTakenForATornOne` is unchanged. With the fix, the tester's script tore three manifests, and the node started with its data each time.
 
-**Cost.** Damage to both a record's length and its other bytes can now pass for a tear, if the header stays plausible. The [chain of batches](store.md) still notices writes that are missing from the middle, but only after Pebble has deleted the tables that the dropped records named.
-A second tester showed that with three bad bytes. The node refused to start, with and without the fix, and no tool reads such a folder. But without the fix, a repair of those bytes by hand still worked.
-We kept the fix, since the old bug took no damage at all. That tester proposed to count a record within the bad one if good chunks run from it to the file's end. A key could arrange that too, and we did not try it.
+**A fault of the first fix.** A second tester spoiled both the checksum and the length of a record in the middle. That passed for a tear, and Pebble deleted 14 of the log's 18 tables before the [chain of batches](store.md) made the node refuse to start.
+As that tester proposed, a record within the bad one now counts if good chunks run from it to the end of the file, and that end is not between two sectors (`endsWhole`). See `TestDamageToAChecksumAndALengthIsNoTornManifest`.
+The first test used to cut at every byte, which no full disk does. It now cuts between sectors, with the key at every alignment.
+
+**Cost.** Such damage still passes for a tear if the manifest's length is a multiple of 512, as one in 512 is, or if its last record is torn too.
 
 **What the fix does not reach.** A loss of power that keeps a later sector of the last record, but not the one with its header, would still expose such a key. So would any hole in the first chunk of a record that spans two blocks. We have not seen a file system leave such a hole in a file that grows.

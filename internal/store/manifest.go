@@ -56,7 +56,7 @@ func isTorn(content []byte, at int) bool {
 	for next := at + 1; next+chunkHeader <= len(content); next++ {
 		kind := content[next+chunkHeader-1]
 		isRecord := (kind == wholeChunk || kind == firstChunk) && checksOut(content, next, chunkEnd(content, next))
-		if isRecord && !isWithin(content, at, next) {
+		if isRecord && (!isWithin(content, at, next) || endsWhole(content, next)) {
 			return false
 		}
 	}
@@ -80,6 +80,15 @@ func isWithin(content []byte, at, offset int) bool {
 	kind := content[at+chunkHeader-1]
 	hasHeader := kind >= wholeChunk && kind <= lastChunk && end-at <= manifestBlock-at%manifestBlock
 	return hasHeader && offset < end && !checksOut(content, at, offset)
+}
+
+// endsWhole reports whether good chunks run from an offset to the end of the file, and no tear explains that
+// end. A full disk or a crash cuts a write short only between sectors, so a key cannot arrange this.
+func endsWhole(content []byte, at int) bool {
+	for at < len(content) && checksOut(content, at, chunkEnd(content, at)) {
+		at = chunkEnd(content, at)
+	}
+	return at == len(content) && at%sectorSize != 0
 }
 
 // chunkEnd is where a chunk claims to end, which may be beyond the content.

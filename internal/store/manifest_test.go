@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -42,22 +43,52 @@ func TestADamagedManifestIsNotTakenForATornOne(t *testing.T) {
 	}
 }
 
-// A record names its tables' smallest and largest keys. A full disk may cut it short anywhere.
-func TestAKeyThatLooksLikeARecordMakesNoTornManifestDamage(t *testing.T) {
+// flushedManifest returns the state's manifest, with a record for each key.
+func flushedManifest(t *testing.T, keys ...string) (f folder, name string, content []byte) {
 	d := start(t, testOptions(vfs.NewMem()))
-	d.put("key"+string(forgedBatch("k")), []byte("v"))
-	d.save()
-	must(t, d.view.Load().state.db.Flush())
-	f := d.folder
-	d.stop()
-	name := f.fs.PathJoin(stateName(0), f.fs.PathBase(f.manifest(t, stateName(0))))
-	good, err := f.read(name)
-	must(t, err)
-	if !bytes.Contains(good, forgedBatch("k")) {
-		t.Fatal("the manifest lacks the key")
+	for _, key := range keys {
+		d.put(key, []byte("v"))
+		d.save()
+		must(t, d.view.Load().state.db.Flush())
 	}
-	for at := range good {
-		must(t, f.write(name, good[:at]))
-		must(t, f.checkManifest(stateName(0)))
+	f = d.folder
+	d.stop()
+	name = f.fs.PathJoin(stateName(0), f.fs.PathBase(f.manifest(t, stateName(0))))
+	content, err := f.read(name)
+	must(t, err)
+	return f, name, content
+}
+
+// A record names its tables' smallest and largest keys. A full disk may cut it short between any two sectors.
+// The padding moves the key across all places in a sector.
+func TestAKeyThatLooksLikeARecordMakesNoTornManifestDamage(t *testing.T) {
+	lookAlike := string(forgedBatch("k")[100*chunkHeader:])
+	for padding := range len(lookAlike) {
+		key := strings.Repeat("k", 1+padding) + strings.Repeat(lookAlike, 40)
+		f, name, good := flushedManifest(t, key)
+		if !bytes.Contains(good, []byte(key)) {
+			t.Fatal("the manifest lacks the key")
+		}
+		for at := 0; at < len(good); at += sectorSize {
+			must(t, f.write(name, good[:at]))
+			must(t, f.checkManifest(stateName(0)))
+		}
+	}
+}
+
+// The length then covers the later records. If they were dropped, Pebble would delete their tables.
+func TestDamageToAChecksumAndALengthIsNoTornManifest(t *testing.T) {
+	keys := []string{"a", "b", "c"}
+	f, name, content := flushedManifest(t, keys...)
+	for len(content)%sectorSize == 0 {
+		keys = append(keys, "d")
+		f, name, content = flushedManifest(t, keys...)
+	}
+	second := chunkEnd(content, 0)
+	content[second+3] ^= 1
+	content[second+5] = 0x40
+	must(t, f.write(name, content))
+	if f.checkManifest(stateName(0)) == nil {
+		t.Error("it went unnoticed")
 	}
 }

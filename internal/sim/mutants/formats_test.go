@@ -27,6 +27,12 @@ func init() {
 		{"disk/a_key_is_not_a_later_record", "store.TestAKeyThatLooksLikeARecordMakesNoTornManifestDamage", unitTest, []patch{
 			{"store.isTorn", `!isWithin(content, at, next)`, `true`},
 		}},
+		{"disk/a_key_cannot_end_a_manifest", "store.TestAKeyThatLooksLikeARecordMakesNoTornManifestDamage", unitTest, []patch{
+			{"store.endsWhole", `at%sectorSize != 0`, `true`},
+		}},
+		{"disk/a_false_length_hides_no_record", "store.TestDamageToAChecksumAndALengthIsNoTornManifest", unitTest, []patch{
+			{"store.isTorn", `endsWhole(content, next)`, `false`},
+		}},
 		{"disk/damaged_log_is_not_a_torn_one", "store.TestOpenReportsDamageThatLaterWritesFollow", unitTest, []patch{
 			{"store.Store.openPebble", `name == logName`, `false`},
 		}},
