@@ -17,6 +17,6 @@ In a bare majority, neither end of a bad link does. This suspicion comes after a
 **Cost.** A voter that goes round one link and then turns deaf counts as served until it suspects the leader itself. If the leader needs that voter for its majority, the takeover may come later. That was not measured.
 
 **Limits.** The choice of a backup, and of who begins a restart, still counts only direct links.
-Six of the tester's 1,493 simulated restarts, recoveries and heals did not end within 280 s before either fix, and still do not. All six are forced recoveries with narrow links and a disk that takes 0.5 to 1.5 s to sync. Their cause was not traced.
+Six of the tester's 1,493 simulated restarts, recoveries and heals did not end within 280 s before either fix, and still do not. All six are forced recoveries with narrow links and a disk that takes 0.5 to 1.5 s to sync. That is [an open bug](bug-recovery-never-ends-on-a-narrow-link-and-a-slow-disk.md).
 
 **Tests.** `TestR11BareMajorityWithADetourSettles` and `TestR11BareMajorityOnNarrowLinksSettles` in `internal/sim`. Each fails without its half of the fix.
