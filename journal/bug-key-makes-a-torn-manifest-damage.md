@@ -17,6 +17,9 @@ Nothing was really lost. It showed for three torn manifests of three, and for no
 As that tester proposed, a record within the bad one now counts if good chunks run from it to the end of the file, and that end is not between two sectors (`endsWhole`). See `TestDamageToAChecksumAndALengthIsNoTornManifest`.
 The first test used to cut at every byte, which no full disk does. It now cuts between sectors, with the key at every alignment.
 
+A third tester then cut the power on ext4, which left a manifest at its full length with zeros at its end. A key could forge a chunk that covered those zeros, so the old bug was back for that tear.
+As that tester proposed, an end whose last sector is all zeros now counts as torn too (`TestAKeyMakesNoZeroedEndOfAManifestDamage`). With that, two such tears of two did no harm.
+
 **Cost.** Such damage still passes for a tear if the manifest's length is a multiple of 512, as one in 512 is, or if its last record is torn too.
 
 **What the fix does not reach.** A loss of power that keeps a later sector of the last record, but not the one with its header, would still expose such a key. So would any hole in the first chunk of a record that spans two blocks. We have not seen a file system leave such a hole in a file that grows.

@@ -83,12 +83,12 @@ func isWithin(content []byte, at, offset int) bool {
 }
 
 // endsWhole reports whether good chunks run from an offset to the end of the file, and no tear explains that
-// end. A full disk or a crash cuts a write short only between sectors, so a key cannot arrange this.
+// end. A full disk cuts a write short between two sectors, and a loss of power may leave zeros from there on.
 func endsWhole(content []byte, at int) bool {
 	for at < len(content) && checksOut(content, at, chunkEnd(content, at)) {
 		at = chunkEnd(content, at)
 	}
-	return at == len(content) && at%sectorSize != 0
+	return at == len(content) && len(bytes.TrimLeft(content[at-at%sectorSize:], "\x00")) > 0
 }
 
 // chunkEnd is where a chunk claims to end, which may be beyond the content.

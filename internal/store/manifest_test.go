@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
+	"hash/crc32"
 	"slices"
 	"strings"
 	"testing"
@@ -74,6 +76,21 @@ func TestAKeyThatLooksLikeARecordMakesNoTornManifestDamage(t *testing.T) {
 			must(t, f.checkManifest(stateName(0)))
 		}
 	}
+}
+
+// A loss of power has left the file at its full length, with zeros from a sector on. The key
+// holds the header of a chunk that covers those zeros, and so ends where the file does.
+func TestAKeyMakesNoZeroedEndOfAManifestDamage(t *testing.T) {
+	key := strings.Repeat("k", 2*sectorSize)
+	f, name, content := flushedManifest(t, key)
+	at := bytes.LastIndex(content, []byte(key))
+	clear(content[at:])
+	content[at+chunkHeader-1] = wholeChunk
+	binary.LittleEndian.PutUint16(content[at+4:], uint16(len(content)-at-chunkHeader))
+	sum := crc32.Checksum(content[at+chunkHeader-1:], crc32.MakeTable(crc32.Castagnoli))
+	binary.LittleEndian.PutUint32(content[at:], (sum>>15|sum<<17)+0xa282ead8)
+	must(t, f.write(name, content))
+	must(t, f.checkManifest(stateName(0)))
 }
 
 // The length then covers the later records. If they were dropped, Pebble would delete their tables.

@@ -28,7 +28,7 @@ func init() {
 			{"store.isTorn", `!isWithin(content, at, next)`, `true`},
 		}},
 		{"disk/a_key_cannot_end_a_manifest", "store.TestAKeyThatLooksLikeARecordMakesNoTornManifestDamage", unitTest, []patch{
-			{"store.endsWhole", `at%sectorSize != 0`, `true`},
+			{"store.endsWhole", `len(bytes.TrimLeft(content[at-at%sectorSize:], "\x00")) > 0`, `true`},
 		}},
 		{"disk/a_false_length_hides_no_record", "store.TestDamageToAChecksumAndALengthIsNoTornManifest", unitTest, []patch{
 			{"store.isTorn", `endsWhole(content, next)`, `false`},
