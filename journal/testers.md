@@ -15,7 +15,7 @@ Each find has a page of its own, which says who found it. This page has what pas
 
 Every tester of a fix found something, and the last of them still did. These fixes had brought a fault of their own, which their pages describe:
 [the check of the write-ahead log](bug-damaged-log-passes-for-torn.md), [fresh files for it](bug-value-is-replayed-as-a-batch.md), [the cut-off sentinel](bug-cut-off-sentinel-moves-a-healthy-master.md),
-[the check of the manifest](bug-key-makes-a-torn-manifest-damage.md), [the wait for transactions](bug-handover-drops-a-watch.md) and [the detour in a restart](bug-restart-stalls-on-one-bad-link.md).
+[the check of the manifest](bug-key-makes-a-torn-manifest-damage.md), [the wait for transactions](bug-handover-drops-a-watch.md), [the detour in a restart](bug-restart-stalls-on-one-bad-link.md) and [the bare majority with a detour](bug-deaf-voter-on-a-detour-keeps-the-leader.md).
 
 ## New seeds of the simulator
 
@@ -29,6 +29,7 @@ Every tester of a fix found something, and the last of them still did. These fix
 
 - With twenty nodes on six busy cores, a node had no lease for 54 s after a fault, and was sitting out when the run's patience ended ([B3](outside-check-7.md)).
 - After a pause of the leader alone, one reader's writes resumed after 1,247 ms, on shared cores ([J1](outside-check-8.md)). The logs show the takeover ending after about 0.2 s, and say nothing of the delay.
+- A recovered bare majority with one disk that syncs in 300 ms changed its leader about every 1.3 s, though writes succeeded.
 - A node took 27 s to become ready after a stutter and a pause of the leader.
 - With twenty clients in one starved process, node-redis ran two transactions without their watch, on connections without the name `only-watched`. They probably took over the [3 s](../docs/clients.md#watched-transactions) that a node waits.
 - A bare majority with one disk that syncs in 0.5 to 1 s went through 35 to 55 ballots in a recovery, while `perch recover` said that there was nothing to recover.
