@@ -1,6 +1,6 @@
 # A deaf voter that goes round a link keeps a leader that has no majority
 
-Status: open.
+Status: fixed.
 
 Found by a tester of the fixes to takeovers, on real processes.
 
