@@ -66,8 +66,8 @@ A script can no longer recover with `--yes` on a folder that is known to be repl
 A recovery on good disks can take a needless warning, or with `--yes` a second run, if a voter restarts and joins between two answers of one survey. In the simulator that was about 1 question in 2,000.
 The warning is also needless, and `--yes` fails until the node has rejoined, if a folder has been back to an earlier release, or could not save its list.
 Each start syncs one more small file, and so does each join. Earlier releases pass over that file. A damaged one remembers no process, so the command asks about that voter until it has rejoined.
-A file that has been deleted passes for an earlier release's folder, which is [an open bug](bug-missing-processes-file-hides-a-replacement.md).
-At first a damaged one also counted as such a folder, and a tester forked the log by flipping one of its bits (`store.TestHistoryOutlivesARestartUnlessItIsDamaged`).
+The same holds for [a file that has been deleted](bug-missing-processes-file-hides-a-replacement.md).
+At first a damaged one counted as an earlier release's folder, and a tester forked the log by flipping one of its bits (`store.TestHistoryOutlivesARestartUnlessItIsDamaged`).
 A voter that lags behind a `Join` under its name must receive that before its promise counts. A node's status has four more fields: `namesakes`, `sightings`, `processes` and `processes_since`. The disk format and the peer version are unchanged.
 The fix holds only once the voters and the command have it.
 

@@ -50,8 +50,9 @@ func (b Boot) NextHistory(self wire.Incarnation) History {
 	if len(h.Processes) > maxProcesses {
 		h.Processes = slices.Delete(h.Processes, pastProcesses, pastProcesses+1)
 	}
-	if b.Checkpoint == nil {
-		h.Since = max(h.Since, 1) // It has no past.
+	// An empty disk has no past. One that has lost its History vouches for no earlier process.
+	if b.Checkpoint == nil || b.SavedHistory {
+		h.Since = max(h.Since, 1)
 	}
 	return h
 }

@@ -8,6 +8,10 @@ type Boot struct {
 
 	History History // see NextHistory
 
+	// SavedHistory is whether any Save has had a History. The disk keeps this with its
+	// log, so that a History that is lost does not pass for one that was never kept.
+	SavedHistory bool
+
 	// Checkpoint is nil on an empty disk. The state machine's data is exactly
 	// as of its slot.
 	Checkpoint *wire.Checkpoint

@@ -20,6 +20,7 @@ import (
 type Disk struct {
 	vote    wire.Vote
 	history replica.History
+	noted   bool         // that a save has had a history
 	trimmed wire.Slot    // the slot before the first entry
 	entries []wire.Entry // without gaps
 
@@ -66,7 +67,7 @@ func (d *Disk) wasAlone(n *Node) bool {
 
 func (d *Disk) boot() replica.Boot {
 	beyond := d.entries[d.checkpointSlot()-d.trimmed:]
-	return replica.Boot{Vote: d.vote, History: d.history, Checkpoint: d.checkpoint(), Entries: slices.Clone(beyond)}
+	return replica.Boot{Vote: d.vote, History: d.history, SavedHistory: d.noted, Checkpoint: d.checkpoint(), Entries: slices.Clone(beyond)}
 }
 
 // Entries implements [replica.Archive].
@@ -200,7 +201,7 @@ func (s *store) write(save *replica.Save) {
 		d.vote = *save.Vote
 	}
 	if save.History != nil {
-		d.history = *save.History
+		d.history, d.noted = *save.History, true
 	}
 	d.displaced = append(slices.Clip(d.displaced), save.Displaced...)
 	for _, e := range save.Entries {

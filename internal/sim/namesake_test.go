@@ -434,7 +434,7 @@ func TestR14AVoterKeepsItsConsentAtItsOwnPredecessorsJoin(t *testing.T) {
 // leaveAnEarlierReleasesFolder crashes the node, and takes away what its disk remembers of its processes.
 func (n *Node) leaveAnEarlierReleasesFolder() {
 	n.Crash()
-	n.disk.history = replica.History{}
+	n.disk.history, n.disk.noted = replica.History{}, false
 }
 
 // recoverUnattended is `perch recover --yes`.

@@ -28,3 +28,18 @@ func TestHistoryOutlivesARestartUnlessItIsDamaged(t *testing.T) {
 		t.Errorf("an earlier release's folder was read as %+v", got)
 	}
 }
+
+func TestALostHistoryIsToldFromOneThatWasNeverKept(t *testing.T) {
+	d := start(t, testOptions(vfs.NewMem()))
+	must(t, d.Save([]*replica.Save{{Checkpoint: &wire.Checkpoint{Cluster: 1}}}))
+	d = d.restart()
+	if got := d.Boot().NextHistory(1); got.Since != 0 {
+		t.Errorf("an earlier release's folder goes on with %+v", got)
+	}
+	must(t, d.Save([]*replica.Save{{History: &replica.History{Processes: []wire.Incarnation{1}, Since: 7}}}))
+	must(t, d.folder.fs.Remove(d.folder.path(historyName)))
+	want := replica.History{Processes: []wire.Incarnation{2}, Since: 1}
+	if got := d.restart().Boot().NextHistory(2); !reflect.DeepEqual(got, want) {
+		t.Errorf("a folder that has lost the file goes on with %+v", got)
+	}
+}

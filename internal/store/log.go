@@ -31,6 +31,7 @@ var (
 	entriesEnd    = []byte{entryPrefix + 1}
 	generationKey = []byte("generation")
 	voteKey       = []byte("vote")
+	historyKey    = []byte("history") // with no value: see replica.Boot.SavedHistory
 )
 
 func entryKey(slot wire.Slot) []byte {
@@ -85,6 +86,10 @@ func (l *logDB) generation() (uint64, error) {
 	return readRecord(l.db, generationKey, func(b []byte) (uint64, error) { return strconv.ParseUint(string(b), 10, 64) })
 }
 
+func (l *logDB) savedHistory() (bool, error) {
+	return readRecord(l.db, historyKey, func([]byte) (bool, error) { return true, nil })
+}
+
 func (l *logDB) write(fill func(*pebble.Batch) error) error {
 	return l.commit(pebble.Sync, l.note, fill)
 }
@@ -95,6 +100,9 @@ func (l *logDB) save(saves []*replica.Save) error {
 		for _, save := range saves {
 			if save.Vote != nil {
 				err = errors.Join(err, batch.Set(voteKey, codec.AppendVote(nil, save.Vote), nil))
+			}
+			if save.History != nil {
+				err = errors.Join(err, batch.Set(historyKey, nil, nil))
 			}
 			for i := range save.Entries {
 				e := &save.Entries[i]

@@ -18,6 +18,9 @@ func init() {
 		{"disk/sole_voter_stops_at_a_cut_log", "store.TestACutLogIsDamageIfNoOtherVoterHasIt", unitTest, []patch{
 			{"store.Store.checkChains", `s.options.Irreplaceable`, `false`},
 		}},
+		{"disk/log_notes_a_saved_history", "store.TestALostHistoryIsToldFromOneThatWasNeverKept", unitTest, []patch{
+			{"store.logDB.save", `save.History != nil`, `false`},
+		}},
 		{"disk/no_file_is_reused", "store.TestNoCrashReplaysAUsersOldValueAsABatch", unitTest, []patch{
 			{"store.freshFS.ReuseForWrite", `if err := f.Remove(old); err != nil {`, `if true { return f.FS.ReuseForWrite(old, name, category) } else if err := f.Remove(old); err != nil {`},
 		}},

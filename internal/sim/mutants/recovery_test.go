@@ -104,6 +104,9 @@ var recoveryMutants = []mutant{
 	{"R14/history_is_saved", "sim.TestR14RecoverNamesAVoterThatWasReplacedEarlier/upgraded", fork, []patch{
 		{"replica.Replica.join", `r.noteJoined()`, ``},
 	}},
+	{"R14/lost_history_is_no_unknown_past", "sim.TestR14RecoverNamesAReplacedVoterThatHasLostItsHistory", fork, []patch{
+		{"replica.Boot.NextHistory", `b.SavedHistory`, `false`},
+	}},
 	{"R14/unknown_past_raises_no_alarm", "sim.TestR14RecoverTrustsADiskThatHasRejoined/earlier_release", noProgress, []patch{
 		{"admin.Survey.successors", `voter.ProcessesSince == 0`, `false`},
 	}},
