@@ -13,6 +13,6 @@ We kept that fix, since its bug stopped all service for as long as it lasted.
 **Fix.** As the tester proposed, such a voter counts only if it has answered lately (`goesRound` in `leaderLacksMajority`). In the tester's run the stall was then 0.3 s. Only the timing of takeovers changes.
 
 **Relatives.** Of 799 random cuts in the simulator, 12 stalled clearly longer than before 47e4e4e, and 4 less long. None of the 12 had a paused leader. The fix ends nine of them.
-The other three involve no detour that was set up beforehand: their stalls grew from 0.7 to 1.1 s, from 1.9 to 13 s, and from 2.6 to over 16 s. They have no test.
+The other three involve no detour that was set up beforehand, and are [an open bug](bug-relay-keeps-a-leader-without-a-majority.md).
 
 **The test** is `sim.TestADeafVoterOnADetourMakesNoMajorityForTheLeader`, with the mutant `R11/deaf_voter_on_a_detour_is_not_served`.
