@@ -17,6 +17,6 @@ In a bare majority, neither end of a bad link does. This suspicion comes after a
 **Cost.** At first, a voter that went round one link and then turned deaf counted as served until it suspected the leader itself. That held up a takeover for over 9 s, and [is fixed](bug-deaf-voter-on-a-detour-keeps-the-leader.md). [Three longer stalls remain](bug-relay-keeps-a-leader-without-a-majority.md).
 
 **Limits.** The choice of a backup, and of who begins a restart, still counts only direct links.
-Six of the tester's 1,493 simulated restarts, recoveries and heals did not end within 280 s before either fix, and still do not. All six are forced recoveries with narrow links and a disk that takes 0.5 to 1.5 s to sync. That is [an open bug](bug-recovery-never-ends-on-a-narrow-link-and-a-slow-disk.md).
+Six of the tester's 1,493 simulated restarts, recoveries and heals did not end within 280 s before either fix, or after. All six are forced recoveries with narrow links and a disk that takes 0.5 to 1.5 s to sync. That is [another bug, partly fixed](bug-recovery-never-ends-on-a-narrow-link-and-a-slow-disk.md).
 
 **Tests.** `TestR11BareMajorityWithADetourSettles` and `TestR11BareMajorityOnNarrowLinksSettles` in `internal/sim`. Each fails without its half of the fix.

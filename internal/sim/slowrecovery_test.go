@@ -1,37 +1,73 @@
 package sim
 
 import (
+	"fmt"
+	"io"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/replica"
 )
 
 // Two voters of three are left, with good disks. Their link is narrow, and one of the disks is slow.
 func TestR14RecoveryEndsOnANarrowLinkWithASlowDisk(t *testing.T) {
+	playSeeds(t, 8, Options{Voters: 3, RoundTrip: 20 * ms}, func(w *World) {
+		left := w.Nodes()[:2]
+		if leader, _ := w.cast(); leader != left[0] {
+			leader.MoveLeader(left[0]).Must()
+		}
+		w.Run(time.Second)
+		for _, n := range w.Nodes() {
+			n.Crash()
+		}
+		w.narrowLinks(left[0].Links(), 70<<10)
+		left[0].SyncTime = 1500 * ms
+		for _, n := range left {
+			n.Start()
+		}
+		recoverEightTimes(w, left)
+	})
+}
+
+func recoverEightTimes(w *World, left []*Node) {
+	for range 8 {
+		w.Run(3 * time.Second)
+		w.PerchRecover()
+		if w.Until(32*time.Second, allServe(left)) {
+			return
+		}
+	}
+	w.Failf("no progress: eight recoveries have failed")
+}
+
+// A voter must catch up before the recovery, and two others are equally near. It turns from one to the other,
+// and each turn queues the missing slots again. The recovery's first slot then waits behind all those copies.
+func TestR14RecoveryEndsAfterALaggardCatchesUpOnNarrowLinks(t *testing.T) {
 	knownbug.Shows(t, "recovery-never-ends-on-a-narrow-link-and-a-slow-disk", "eight recoveries have failed", func(t *testing.T) {
-		playSeeds(t, 8, Options{Voters: 3, RoundTrip: 20 * ms}, func(w *World) {
-			left := w.Nodes()[:2]
-			if leader, _ := w.cast(); leader != left[0] {
-				leader.MoveLeader(left[0]).Must()
-			}
-			w.Run(time.Second)
-			for _, n := range w.Nodes() {
-				n.Crash()
-			}
-			w.narrowLinks(left[0].Links(), 70<<10)
-			left[0].SyncTime = 1500 * ms
-			for _, n := range left {
-				n.Start()
-			}
-			for range 8 {
-				w.Run(3 * time.Second)
-				w.PerchRecover()
-				if w.Until(32*time.Second, func() bool { return all(left, (*Node).Serving) }) {
-					return
-				}
-			}
-			w.Failf("no progress: eight recoveries have failed")
+		playAll(t, 1, 8, func(seed uint64, trace io.Writer) Result { // Half of the seeds show it, so -short plays all.
+			options := even(5, 0, replica.Tuning{})
+			options.Seed, options.Trace, options.Messages = seed, trace, *messagesFlag
+			return Play(options, recoverWithALaggard)
 		})
 	})
+}
+
+func recoverWithALaggard(w *World) {
+	left := bareMajority(w)
+	left[1].Crash()
+	w.Run(2 * time.Second)
+	for i := range 100 {
+		left[0].send("SET", fmt.Sprint("missed", i), strings.Repeat("v", 50<<10))
+	}
+	w.Run(3 * time.Second)
+	for _, n := range w.Others(left[1]) {
+		n.Crash()
+	}
+	w.narrowLinks(w.Links(), 70<<10)
+	for _, n := range left {
+		n.Start()
+	}
+	recoverEightTimes(w, left)
 }
