@@ -38,7 +38,6 @@ Every tester of a fix found something, and the last of them still did. These fix
 
 - After a restart, a leader rebuilds the ages for `log_max_age` from the times at which writes were taken. One that was ordered much later could make it trim about 1/64 of the stream early. Consumers would be told.
 - `perch backup folder` does not say if a folder is that of an emptied voter which had not yet rejoined.
-- A node that moves back to a former address under its name may have that address dropped from its peers' files, in favour of the log's.
 - A node that restarts inside a cut-off region names a cut-off master for every region. A master that restarts while a sentinel is cut off may lose that sentinel's clients at the heal with no handover.
 - `only-watched` may not apply to a command that arrives in one pipeline with the `CLIENT SETNAME`. A watched `EXEC` that only reads 60,000 keys gets `NOLEASE` at every node.
 - A refused peer dials again after 1 s. With TLS and 300 ms of distance, that could outlast the 1.5 s for which [a new node listens](bug-init-races-an-emptied-node.md).

@@ -15,6 +15,7 @@ func newCertsCommand() *cobra.Command {
 		Short: "Make the cluster's certificates",
 		Long: `Make an authority, and a certificate for each node, in the folder that the cluster
 file names as certs. Run it again after adding a node: what exists is kept.
+A certificate names its node's hosts, so pass --renew if you have changed one.
 
 Each machine needs ca.crt, and its own node-NAME.crt and node-NAME.key. Clients
 need ca.crt. Keep ca.key away from them all.`,

@@ -90,4 +90,10 @@ var founding = []mutant{
 	{"founding/readded_name", "transport.TestANameThatIsAddedAgainIsReachedAtItsNewAddress", unitTest, []patch{
 		{"transport.Transport.noteAddress", `delete(t.file, m.Node)`, ``},
 	}},
+	{"founding/name_moves_back", "transport.TestANameThatMovesBackIsReachedAtItsFormerAddress", unitTest, []patch{
+		{"transport.Transport.reconcile", `c.address == t.opts.Addresses[key.node]`, `false`},
+	}},
+	{"founding/leftover_does_not_move_back", "transport.TestANameThatMovesBackIsReachedAtItsFormerAddress", unitTest, []patch{
+		{"transport.Transport.reconcile", `!t.proven[key.node]`, `true`},
+	}},
 }
