@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -28,7 +29,7 @@ func (c *Client) Recover(ctx context.Context, confirm func(present, absent []str
 		return fmt.Errorf("recovery needs a majority of the voters running with their data, and these are not: %s; start some of them, or restore a backup", s.explainAbsence(absent))
 	}
 	confirmed := s
-	var accepted []string // the processes that the operator has been told of
+	var accepted []doubt // those that the operator has been told of
 	ask := func(s *Survey, doubts []doubt) error {
 		warning := describeDoubts(doubts)
 		if warning != nil {
@@ -41,9 +42,7 @@ func (c *Client) Recover(ctx context.Context, confirm func(present, absent []str
 			return cmp.Or(warning, err)
 		}
 		confirmed = s
-		for _, d := range doubts {
-			accepted = append(accepted, d.process)
-		}
+		accepted = append(accepted, doubts...)
 		return nil
 	}
 	if err := ask(s, s.doubts(s, present)); err != nil {
@@ -58,7 +57,7 @@ func (c *Client) Recover(ctx context.Context, confirm func(present, absent []str
 			if hasGrown {
 				present, absent = running, rest
 			}
-			doubts := slices.DeleteFunc(s.doubts(confirmed, present), func(d doubt) bool { return slices.Contains(accepted, d.process) })
+			doubts := slices.DeleteFunc(s.doubts(confirmed, present), func(d doubt) bool { return slices.Contains(accepted, d) })
 			if hasGrown || len(doubts) > 0 {
 				if err := ask(s, doubts); err != nil {
 					return err
@@ -75,14 +74,18 @@ func (c *Client) Recover(ctx context.Context, confirm func(present, absent []str
 
 // A doubt is a process that ran under a voter's name, and that the voter's disk does not remember.
 // It may have made that disk an old one. Only the operator can know whether it is gone, and what went with it.
+// With no process, the voter itself has found that its log lost writes.
 type doubt struct{ voter, process string }
 
-// doubts finds the processes that may have taken the place of some voters.
+// doubts finds the signs that the disks of some voters are old.
 func (s *Survey) doubts(confirmed *Survey, voters []string) (doubts []doubt) {
 	for _, voter := range voters {
 		n := s.node(voter)
 		if !n.WholeDisk {
 			continue // It refuses to consent.
+		}
+		if n.LogIsCut {
+			doubts = append(doubts, doubt{voter: voter})
 		}
 		suspects := s.successors(n)
 		// This much holds even for a disk whose past is unknown.
@@ -126,16 +129,27 @@ func (s *Survey) knowsOf(process string) bool {
 
 // describeDoubts returns nil if there are none.
 func describeDoubts(doubts []doubt) error {
-	if len(doubts) == 0 {
+	var cut, replaced, warnings []string
+	for _, d := range doubts {
+		if d.process == "" {
+			cut = append(cut, d.voter)
+		} else {
+			replaced = append(replaced, d.voter)
+		}
+	}
+	if len(cut) > 0 {
+		warnings = append(warnings, "the log of "+strings.Join(cut, ", ")+" has lost writes that were synced. "+
+			"Start the other voters with their data if you can. Otherwise answer yes only if you accept that acknowledged writes may be lost")
+	}
+	if len(replaced) > 0 {
+		warnings = append(warnings, "another process has run under the name of "+strings.Join(slices.Compact(replaced), ", ")+", and that node's data folder does not remember it. "+
+			"If it had another folder, the present one is an old copy: stop this node, and go on with the other. "+
+			"Otherwise answer yes only once that process has ended for good, and if you accept the loss of writes that it saved")
+	}
+	if len(warnings) == 0 {
 		return nil
 	}
-	var voters []string
-	for _, d := range doubts {
-		voters = append(voters, d.voter)
-	}
-	return fmt.Errorf("another process has run under the name of %s, and that node's data folder does not remember it. "+
-		"If it had another folder, the present one is an old copy: stop this node, and go on with the other. "+
-		"Otherwise answer yes only once that process has ended for good, and if you accept the loss of writes that it saved", strings.Join(slices.Compact(voters), ", "))
+	return errors.New(strings.Join(warnings, ". Also, "))
 }
 
 func processName(incarnation wire.Incarnation) string {

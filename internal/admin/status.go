@@ -35,6 +35,9 @@ type NodeStatus struct {
 	Processes      []string   `json:"processes,omitempty"`
 	ProcessesSince wire.Slot  `json:"processes_since,omitempty"`
 
+	// LogIsCut says that its log has lost writes that were synced, and that it has not joined since.
+	LogIsCut bool `json:"log_is_cut,omitempty"`
+
 	// Started says that its cluster has had a ballot. Until then it is only half formed.
 	Started bool `json:"started"`
 
@@ -159,6 +162,7 @@ func describe(v View) NodeStatus {
 	}
 	s.Processes = processNames(r.History.Processes)
 	s.ProcessesSince = r.History.Since
+	s.LogIsCut = r.History.LogIsCut
 	s.Started = r.Started
 	s.Caution = r.Caution
 	s.StrayVoters = v.StrayVoters

@@ -41,12 +41,17 @@ type History struct {
 	// Since is the slot from which Processes is complete. The disk has caught up past any other disk's
 	// Join before it. It is zero if the disk's past is unknown, as with a folder of an earlier release.
 	Since wire.Slot `json:"since"`
+
+	// LogIsCut says that the log has lost writes that were synced, and that no process has
+	// joined since. The disk keeps this with its log.
+	LogIsCut bool `json:"-"`
 }
 
 // NextHistory returns the History for a process that starts on this disk. The host
 // must sync it, and put it in the Boot, before it calls New.
 func (b Boot) NextHistory(self wire.Incarnation) History {
-	h := History{Processes: append(slices.Clone(b.History.Processes), self), Since: b.History.Since}
+	h := b.History
+	h.Processes = append(slices.Clone(h.Processes), self)
 	if len(h.Processes) > maxProcesses {
 		h.Processes = slices.Delete(h.Processes, pastProcesses, pastProcesses+1)
 	}

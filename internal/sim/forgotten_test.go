@@ -32,3 +32,44 @@ func TestR14RecoverNamesAReplacedVoterThatHasLostItsHistory(t *testing.T) {
 		r.mustChooseNothing()
 	})
 }
+
+// A voter's store has found that its log lost the only copy of a write that is left.
+func TestR14RecoverNamesAVoterWhoseLogIsCut(t *testing.T) {
+	for _, how := range []string{"at_once", "after_it_has_rejoined"} {
+		t.Run(how, func(t *testing.T) {
+			scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+				leader, others := w.cast()
+				voter, laggard := others[0], others[1]
+				laggard.Crash()
+				w.Run(5 * time.Second)
+				cut := voter.CopyDisk()
+				cut.history.LogIsCut = true
+				leader.set("k", "acknowledged")
+				voter.SwapDisk(cut)
+				if how == "after_it_has_rejoined" {
+					voter.Start()
+					laggard.Start()
+					w.awaitServing(w.Nodes()...)
+					w.Run(time.Second)
+					voter.Crash()
+					laggard.Crash()
+				}
+				leader.Crash()
+				voter.Start()
+				laggard.Start()
+				w.Run(2 * time.Second)
+				err := w.recoverUnattended().Wait(recoverWithin)
+				if how == "at_once" {
+					if err == nil || !strings.Contains(err.Error(), "the log of "+string(voter.Name)+" has lost writes") {
+						w.Failf("wrong answer: the command went on with a log that is cut, and ended with: %v", err)
+					}
+					leader.Start()
+				} else if err != nil {
+					w.Failf("no progress: %v", err)
+				}
+				w.awaitServing(voter, laggard)
+				w.mustKeepWhatWasAcknowledged([]*Node{voter, laggard})
+			})
+		})
+	}
+}

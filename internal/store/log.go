@@ -32,6 +32,7 @@ var (
 	generationKey = []byte("generation")
 	voteKey       = []byte("vote")
 	historyKey    = []byte("history") // with no value: see replica.Boot.SavedHistory
+	lossKey       = []byte("loss")    // with no value: see replica.History.LogIsCut
 )
 
 func entryKey(slot wire.Slot) []byte {
@@ -86,8 +87,8 @@ func (l *logDB) generation() (uint64, error) {
 	return readRecord(l.db, generationKey, func(b []byte) (uint64, error) { return strconv.ParseUint(string(b), 10, 64) })
 }
 
-func (l *logDB) savedHistory() (bool, error) {
-	return readRecord(l.db, historyKey, func([]byte) (bool, error) { return true, nil })
+func (l *logDB) has(key []byte) (bool, error) {
+	return readRecord(l.db, key, func([]byte) (bool, error) { return true, nil })
 }
 
 func (l *logDB) write(fill func(*pebble.Batch) error) error {
@@ -102,7 +103,7 @@ func (l *logDB) save(saves []*replica.Save) error {
 				err = errors.Join(err, batch.Set(voteKey, codec.AppendVote(nil, save.Vote), nil))
 			}
 			if save.History != nil {
-				err = errors.Join(err, batch.Set(historyKey, nil, nil))
+				err = errors.Join(err, batch.Set(historyKey, nil, nil), batch.Delete(lossKey, nil))
 			}
 			for i := range save.Entries {
 				e := &save.Entries[i]
@@ -177,6 +178,13 @@ func (l *logDB) adopt(generation uint64, slot wire.Slot) error {
 // forget drops the entries through a slot.
 func (l *logDB) forget(through wire.Slot) error {
 	return l.write(func(batch *pebble.Batch) error { return l.drop(batch, through) })
+}
+
+// noteLoss is forget for a log that has lost its end. Later batches will hide that loss, so it leaves a note.
+func (l *logDB) noteLoss(through wire.Slot) error {
+	return l.write(func(batch *pebble.Batch) error {
+		return errors.Join(batch.Set(lossKey, nil, nil), l.drop(batch, through))
+	})
 }
 
 // scanRuns visits the runs that end at or after a slot, until visit returns false.

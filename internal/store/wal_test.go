@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -135,19 +136,7 @@ func TestTheRestOfAReusedWALIsNoDamage(t *testing.T) {
 }
 
 func TestACutLogIsDamageIfNoOtherVoterHasIt(t *testing.T) {
-	d := start(t, testOptions(vfs.NewMem()))
-	for i := range 20 {
-		d.put(keyOf(i), []byte("v"))
-		d.save()
-	}
-	f := d.folder
-	d.stop()
-	name, _, err := f.newestWAL(logName)
-	must(t, err)
-	content, err := f.read(name)
-	must(t, err)
-	must(t, f.write(name, content[:len(content)/2]))
-
+	f := folderWithACutLog(t)
 	options := testOptions(f.fs)
 	options.Irreplaceable = true
 	for range 2 {
@@ -162,6 +151,36 @@ func TestACutLogIsDamageIfNoOtherVoterHasIt(t *testing.T) {
 	if !start(t, testOptions(f.fs)).LogIsCut() {
 		t.Error("the refused starts have hidden the loss")
 	}
+}
+
+func TestACutLogIsRememberedUntilTheNodeJoins(t *testing.T) {
+	d := start(t, testOptions(folderWithACutLog(t).fs))
+	for range 30 {
+		must(t, d.Save([]*replica.Save{{Vote: &wire.Vote{Whole: true}}}))
+	}
+	if d = d.restart(); !d.LogIsCut() || !d.Boot().History.LogIsCut {
+		t.Error("later batches have hidden the loss")
+	}
+	must(t, d.Save([]*replica.Save{{History: &replica.History{Since: 30}}}))
+	if d = d.restart(); d.LogIsCut() || d.Boot().History.LogIsCut {
+		t.Error("the log still counts as cut")
+	}
+}
+
+func folderWithACutLog(t *testing.T) folder {
+	d := start(t, testOptions(vfs.NewMem()))
+	for i := range 20 {
+		d.put(keyOf(i), []byte("v"))
+		d.save()
+	}
+	f := d.folder
+	d.stop()
+	name, _, err := f.newestWAL(logName)
+	must(t, err)
+	content, err := f.read(name)
+	must(t, err)
+	must(t, f.write(name, content[:len(content)/2]))
+	return f
 }
 
 // The last batch begins a few bytes before the end of a block, so its mark is in two chunks.

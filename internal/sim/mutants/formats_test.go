@@ -21,6 +21,9 @@ func init() {
 		{"disk/log_notes_a_saved_history", "store.TestALostHistoryIsToldFromOneThatWasNeverKept", unitTest, []patch{
 			{"store.logDB.save", `save.History != nil`, `false`},
 		}},
+		{"disk/a_cut_log_is_remembered", "store.TestACutLogIsRememberedUntilTheNodeJoins", unitTest, []patch{
+			{"store.Store.checkChains", `s.log.noteLoss`, `s.log.forget`},
+		}},
 		{"disk/no_file_is_reused", "store.TestNoCrashReplaysAUsersOldValueAsABatch", unitTest, []patch{
 			{"store.freshFS.ReuseForWrite", `if err := f.Remove(old); err != nil {`, `if true { return f.FS.ReuseForWrite(old, name, category) } else if err := f.Remove(old); err != nil {`},
 		}},

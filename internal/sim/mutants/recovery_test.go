@@ -107,6 +107,9 @@ var recoveryMutants = []mutant{
 	{"R14/lost_history_is_no_unknown_past", "sim.TestR14RecoverNamesAReplacedVoterThatHasLostItsHistory", fork, []patch{
 		{"replica.Boot.NextHistory", `b.SavedHistory`, `false`},
 	}},
+	{"R14/cut_log_is_a_doubt", "sim.TestR14RecoverNamesAVoterWhoseLogIsCut/at_once", forkOrLoss, []patch{
+		{"admin.Survey.doubts", `n.LogIsCut`, `false`},
+	}},
 	{"R14/unknown_past_raises_no_alarm", "sim.TestR14RecoverTrustsADiskThatHasRejoined/earlier_release", noProgress, []patch{
 		{"admin.Survey.successors", `voter.ProcessesSince == 0`, `false`},
 	}},
