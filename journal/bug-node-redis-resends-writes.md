@@ -11,7 +11,7 @@ That breaks [P35](promises.md). docs/clients.md admitted it, and the tests exemp
 Perch itself is unchanged. Two other faults of the old blocks kept the client from recovering:
 
 - It gave up looking for a sentinel after 17 tries, so a start during an outage ended the process. The limit is now `Infinity`. So that commands do not pile up meanwhile, the wrapper refuses new ones after 20 s.
-- If `use` ends with a watch open, node-redis sends `RESET`. If the node then fails, it never lends that connection again, and every later `use` hangs. The wrapper now sends that `RESET` first, and waits out its failure.
+- If `use` ends with a watch open, node-redis sends `RESET`. If the node then fails, it never lends that connection again, and every later `use` hangs. The wrapper now sends that `RESET` first, and repeats it until it succeeds.
 
 **Tests.** `compat.TestNodeRedisResendsNoWriteWhenItsNodeFails` runs both blocks through a crash, a long freeze and a stop. With the old blocks, or without the early `RESET`, a watcher hangs. If the wrapper lets the second try send, 110 writes apply twice.
 `TestNodeRedisOutlastsTheLossOfAllNodes` kills all nodes for 20 s, and starts a second client meanwhile. With the old blocks, that one exits.
@@ -21,8 +21,8 @@ The tests of stops, short freezes, cut pipelines and lost watches take `sendOnce
 
 **Cost.** A write that waits through a handover now fails, with no effect, as it does in go-redis and ioredis. Before, node-redis sent it to the new master.
 The wrapper rests on `_execute` and `resetIfDirty`, which node-redis does not document. Commands from the first 20 s of an outage wait until it ends.
-A second tester showed that a crash just before a `release()` lost the connection to a failed `RESET`, and so stopped all of that client's writes. `sendOnce` now refuses `acquire`, in favour of `use`.
-A connection from `use` can still be lost so, if the next master fails just as the client reaches it.
+A second tester showed that a crash just before a `release()` lost the connection to a failed `RESET`, and so stopped all of that client's writes. `sendOnce` now refuses `acquire`, in favour of `use`. Without that refusal, `TestNodeRedisResendsNoWriteWhenItsNodeFails` fails.
+At first the wrapper sent its `RESET` only once, and we thought that `use` could then lose a connection only if the next master failed too. [One clean stop was enough](bug-node-redis-use-hangs-after-a-stop.md).
 
 **Not chosen.** `maxCommandRediscovers: 0` also stops the resending, and the tester saw no write apply twice with it. But by the client's source, one failed search then leaves it listening to no sentinel, so it would not leave a node that later freezes.
 `scanInterval` would start a new search, but all commands wait during each, for 5 s if the first sentinel is frozen. We ran neither.

@@ -11,6 +11,7 @@ Its `retry` setting does not reach that loop. The second try is a sound transact
 
 **Fix.** That page now has [a function, `watching`](../docs/clients.md#watching-with-redis-py-43), to use in place of `transaction()`. It starts again only after a conflict, and reports any other `WatchError` as an unknown outcome.
 An application that goes on using `transaction()` is as exposed as before, as it would be with Redis.
+The first version of `watching` [left a failed `WATCH` on its pooled connection](bug-failed-watch-stays-in-a-pool.md).
 
 **Tests.** `compat.TestRedisPyRepeatsNoWatchedTransactionWhoseReplyIsLost` runs the page's text on the real client, and drops the reply to one `EXEC`. It fails if `watching` retries every `WatchError`, as `transaction()` does. It also checks that a conflict is retried.
 With it, the tester's freeze repeated none of 1,062 purchases, while `transaction()` repeated 25 of 1,035.

@@ -43,6 +43,7 @@ After some of those faults it took 15 to 38 s until every node took writes again
 
 A tester of the clients showed a cost of the rule that a failed `WATCH` makes the next `EXEC` reply null. redis-py and go-redis put such a connection back in their pool, and a later caller's unwatched transaction gets the null.
 That transaction has had no effect, so the reply is true. We kept the rule: a node cannot tell that caller from one that ignored the error, whose transaction would run without its watch.
+The documented blocks for redis-py and node-redis [now end such a watch](bug-failed-watch-stays-in-a-pool.md).
 
 Two messages may mislead, and we have not changed them. During an ordinary restart, a node points to `perch recover` until it has heard the last voter, since it cannot know that this one will come.
 Errors of `perch backup folder` name a scratch folder that is gone by then. [Three others are mended](bug-unclear-refusals.md).

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/perchdb/perch/internal/lab/tool"
@@ -92,6 +93,45 @@ func TestRedisPyRepeatsNoWatchedTransactionWhoseReplyIsLost(t *testing.T) {
 	output, err := exec.CommandContext(ctx, command[0], append([]string{script}, s.job.Sentinels...)...).CombinedOutput()
 	if want := "lost reply: unknown, paid 60\nconflict: [61]\n"; err != nil || string(output) != want {
 		t.Errorf("got %q and the error %v, want %q", output, err, want)
+	}
+}
+
+// node-redis never lends a connection again if its own RESET fails, so the page's wrapper must leave it none to send.
+func TestNodeRedisKeepsAConnectionWhoseResetFails(t *testing.T) {
+	skipIfShort(t)
+	command := scriptCommand(t, "node-redis", "reset.mjs")
+	if command == nil {
+		tool.Missing(t, "node-redis")
+		return
+	}
+	expectScriptToPrint(t, command, "it writes again, with 0 faults left\n")
+}
+
+// A node refuses WATCH perch:log. That must not fail the transaction of the connection's next borrower.
+func TestAFailedWatchDoesNotOutlastItsBorrower(t *testing.T) {
+	skipIfShort(t)
+	for client, script := range map[string]string{"node-redis": "refused.mjs", "redis-py": "refused.py"} {
+		t.Run(client, func(t *testing.T) {
+			command := scriptCommand(t, client, script)
+			if command == nil {
+				tool.Missing(t, client)
+				return
+			}
+			if client == "redis-py" {
+				rewrite(t, command[1], "# WATCHING", settingsOf(t, "Watching with redis-py"))
+			}
+			expectScriptToPrint(t, command, "it ran\n")
+		})
+	}
+}
+
+// expectScriptToPrint starts a cluster, and gives the script the addresses of its sentinels.
+func expectScriptToPrint(t *testing.T, command []string, want string) {
+	t.Helper()
+	cluster, _ := startCluster(t, 0, "use", "usw", "euw")
+	s := newStage(t, cluster, cluster.Config(), lightJob())
+	if output := run(t, command[0], append(command[1:], s.job.Sentinels...)...); !strings.Contains(output, want) {
+		t.Errorf("it printed %q, want %q", output, want)
 	}
 }
 
