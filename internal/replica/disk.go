@@ -86,10 +86,10 @@ func (r *Replica) save() {
 		d.audit = false
 		d.mutations = make([]Mutation, 0, len(d.mutations)*5/4) // the next will be about as large
 	}
-	if save.Vote == nil && save.Entries == nil && save.Checkpoint == nil {
+	if save.Vote == nil && save.Entries == nil && save.Checkpoint == nil && !r.life.namesakes.historyIsUrgent {
 		return
 	}
-	save.History = r.unsavedHistory() // It needs no save of its own, as the Join brings a checkpoint.
+	save.History = r.unsavedHistory()
 	d.lastID++
 	pending := pendingSave{id: d.lastID, progress: progress, checkpoint: d.issued, membersAt: d.membersAt, chosenAt: d.chosenAt, issuedAt: r.awake}
 	for i := range save.Entries {

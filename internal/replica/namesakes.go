@@ -31,6 +31,9 @@ type namesakes struct {
 
 	history        History
 	historyChanged bool // since the last save
+
+	// A change can wait for the checkpoint that the Join brings, unless the disk's past was unknown.
+	historyIsUrgent bool
 }
 
 // History is what a disk remembers of the processes that ran on it. Only a forced recovery goes by it.
@@ -67,6 +70,7 @@ func (b Boot) NextHistory(self wire.Incarnation) History {
 func (r *Replica) noteJoined() {
 	n := &r.life.namesakes
 	all := n.history.Processes
+	n.historyIsUrgent = n.history.Since == 0
 	n.history = History{Processes: all[max(0, len(all)-pastProcesses):], Since: r.life.joinedAt}
 	n.historyChanged = true
 }
@@ -77,7 +81,7 @@ func (r *Replica) unsavedHistory() *History {
 	if !n.historyChanged {
 		return nil
 	}
-	n.historyChanged = false
+	n.historyChanged, n.historyIsUrgent = false, false
 	return new(n.history)
 }
 

@@ -73,3 +73,18 @@ func TestR14RecoverNamesAVoterWhoseLogIsCut(t *testing.T) {
 		})
 	}
 }
+
+// Nothing else is saved for seconds after a join, if nobody writes.
+func TestR14AnUpgradedFolderSavesItsHistoryAsItJoins(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		_, others := w.cast()
+		voter := others[0]
+		voter.leaveAnEarlierReleasesFolder()
+		voter.Start()
+		w.Await("it joins", 10*time.Second, func() bool { return voter.Status().History.Since > 0 })
+		w.Run(50 * ms)
+		if voter.disk.history.Since == 0 {
+			w.Failf("wrong answer: %s has joined, and its folder still passes for an earlier release's", voter)
+		}
+	})
+}

@@ -110,6 +110,9 @@ var recoveryMutants = []mutant{
 	{"R14/cut_log_is_a_doubt", "sim.TestR14RecoverNamesAVoterWhoseLogIsCut/at_once", forkOrLoss, []patch{
 		{"admin.Survey.doubts", `n.LogIsCut`, `false`},
 	}},
+	{"R14/first_history_is_saved_at_once", "sim.TestR14AnUpgradedFolderSavesItsHistoryAsItJoins", wrongAnswer, []patch{
+		{"replica.Replica.noteJoined", `n.history.Since == 0`, `false`},
+	}},
 	{"R14/unknown_past_raises_no_alarm", "sim.TestR14RecoverTrustsADiskThatHasRejoined/earlier_release", noProgress, []patch{
 		{"admin.Survey.successors", `voter.ProcessesSince == 0`, `false`},
 	}},
