@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/wire"
 )
 
 // These tests hold promise 5 to cases in which it is not yet kept.
@@ -134,4 +135,34 @@ func TestOneHugeWriteCostsNoDetour(t *testing.T) {
 func (c *trial) mustResume(stopped ...*Node) {
 	c.Run(3 * time.Second)
 	c.atMost("resume", c.finish(c.Others(stopped...)).Resume, time.Second)
+}
+
+// The links are between voters that do not lead. On wide, their detours run through the leader and stop with it.
+// On far, the detour survives, but its length is enough.
+func TestLeaderPausesWhileOtherLinksAreCut(t *testing.T) {
+	for _, cut := range []struct {
+		name, geography string
+		links           [][2]wire.NodeID
+	}{
+		{"two_links_of_euw", "wide", [][2]wire.NodeID{{"euw-1", "aps-1"}, {"euw-1", "syd-1"}}},
+		{"two_links_of_aps", "wide", [][2]wire.NodeID{{"aps-1", "euw-1"}, {"aps-1", "syd-1"}}},
+		{"one_far_link", "far", [][2]wire.NodeID{{"euw-1", "sae-1"}}},
+	} {
+		t.Run(cut.name, func(t *testing.T) {
+			knownbug.Shows(t, "detour-through-the-paused-leader", "too slow: resume", func(t *testing.T) {
+				playAll(t, 1, 3, func(seed uint64, trace io.Writer) Result {
+					return Play(Options{Geography: cut.geography, Seed: seed, Trace: trace}, func(w *World) {
+						c := newTrial(w, 0)
+						for _, link := range cut.links {
+							Between(c.Node(link[0]), c.Node(link[1])).Cut(Drop)
+						}
+						c.Run(3 * time.Second)
+						c.mark()
+						c.leader.Pause()
+						c.mustResume(c.leader)
+					})
+				})
+			})
+		})
+	}
 }
