@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/lab/tool"
 )
 
 // startNodeRedis runs both of the page's blocks for node-redis as they stand. It does not wait until they have connected.
@@ -80,4 +82,16 @@ func TestNodeRedisOutlastsTheLossOfAllNodes(t *testing.T) {
 	}
 	early.finish()
 	late.finish()
+}
+
+// A frozen node's kernel accepts a connection. node-redis has no time-out for the greeting, and all its commands wait for that.
+func TestNodeRedisLeavesANodeThatIgnoresItsGreeting(t *testing.T) {
+	skipIfShort(t)
+	command := scriptCommand(t, "node-redis", "frozen.mjs")
+	if command == nil {
+		tool.Missing(t, "node-redis")
+		return
+	}
+	rewrite(t, command[1], "// WATCHING", settingsOf(t, "Watching with node-redis"))
+	expectScriptToPrint(t, command, "it works, and has left the master and the replica that froze: true\n")
 }
