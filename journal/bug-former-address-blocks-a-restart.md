@@ -1,20 +1,20 @@
-# A voter that moved back to a former address was never reached
+# A voter that moves back to a former address is never reached
 
-Status: fixed.
+Status: open.
 
 Found by a tester of the operator's tools, on real processes.
 
 **How it showed.** A voter was removed, and added again elsewhere. Later the majority stopped, and that voter's folder was started at its first address, with the right cluster file on every node.
 All three voters ran with their data, and nothing served. With one voter gone, `perch recover` failed too. Nothing was lost.
 
-**Cause.** It was a fault of [the fix for an old file](bug-old-address-stops-majority.md). A node ignores an address in its file that the log has dropped, and only a majority can give the log another.
+**Cause.** It is the price of [the fix for an old file](bug-old-address-stops-majority.md). A node ignores an address in its file that the log has dropped, and only a majority can give the log another.
 
-**Fix.** A node dials the file's address while a caller under that name says that it listens there. It does not once a caller or the file has agreed with the log in this run, since the log is then newer than the file (`reconcile` in `internal/transport`).
+**What was tried.** In e48fb2c a node dialled the file's address again if a caller under that name said that it listened there. That ended this case, and **lost acknowledged writes**, so we undid it.
+A second tester brought back the machines of two removed voters, beside a member with an old file. They looked just like members that had moved back, so the three restarted the cluster by themselves and served an old value.
+`transport.TestALeftoverAtAFormerAddressIsNotDialled` now guards against that. The attempt also did nothing for two voters that both move back, since each waited for the other to call.
 
-**Test.** `transport.TestANameThatMovesBackIsReachedAtItsFormerAddress`, with a mutant for each half.
+A safe fix would have to tell the two apart by their disks, and so change who counts in a restart. We have not tried that.
 
-**Cost.** Suppose that a removed process still runs, and a node starts with an old file while the present member is down. That node dials the leftover until the member calls. The leftover counts as an old disk.
-A node whose files lead through proxies may say that it listens at another address than its peers' files have. It then needs an address that its name never had.
-A node whose saved state is from before the first move may have to be restarted once more.
+**The way on** is to give that voter a peer address that its name never had, such as another port. The guide and the nodes' logs now say so, and the tester's runs then got back every write.
 
-**An attempt that failed.** At first any open connection from the former address counted, even one from before the log dropped it. `TestANameThatIsAddedAgainIsReachedAtItsNewAddress` then failed in a third of its runs. Going by callers alone, it still failed once in 300.
+**The test** is `node.TestAVoterThatMovesBackToAFormerAddressIsReached`, which is expected to fail.

@@ -49,7 +49,7 @@ To wait costs nothing: a disk that began empty counts toward no restart.
 membership that its command saw. A name's first join names that version too. Joins in old logs do not, and replay as they did.
 
 **The file's address for a name is dropped when the log gives the name a new one.** We did not let the transport try both addresses. A file may lead through a proxy on purpose,
-and our fault tests cut links in that way. The file's address [counts again](bug-former-address-blocks-a-restart.md) if that node calls from it.
+and our fault tests cut links in that way.
 
 ## Can a node skip a write that its origin acknowledges?
 

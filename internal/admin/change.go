@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -124,22 +125,29 @@ func (c *Client) Promote(ctx context.Context, name string) error {
 	})
 }
 
-// Remove takes a node out of the cluster. Its process then stops by itself.
+// Remove takes a node out of the cluster, and returns once the voters could restart without it.
+// Its process then stops by itself.
 func (c *Client) Remove(ctx context.Context, name string) error {
-	asked := false
+	asked, removed := false, false
+	unsaved := pending("%s is removed, but keep its data until the voters have saved that", name)
 	return c.change(ctx, patience, func(s *Survey) error {
-		if _, isMember := s.member(name); !isMember {
-			if asked {
-				return nil
+		if _, isMember := s.member(name); removed || !isMember {
+			if !asked {
+				return fmt.Errorf("%s is not a member: see perch status", name)
 			}
-			return fmt.Errorf("%s is not a member: see perch status", name)
+			if leader := s.node(s.Leader); leader.MembersUnsaved || leader.MembersVersion < s.foremost.MembersVersion {
+				return unsaved
+			}
+			return nil
 		}
 		if err := c.checkSpread(s.Members, s.without(name)); err != nil {
 			return err
 		}
 		asked = true
 		if s.Leader != name {
-			return c.send(ctx, s.Leader, verbRemove, s.orderAbout(Member{Name: name}))
+			err := c.send(ctx, s.Leader, verbRemove, s.orderAbout(Member{Name: name}))
+			removed = err == nil
+			return cmp.Or(err, unsaved)
 		}
 		// A leader that removed itself would leave the others to notice that it had gone.
 		return c.handOver(ctx, s.node(name))

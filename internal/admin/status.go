@@ -44,6 +44,9 @@ type NodeStatus struct {
 	// MembersVersion counts the changes that led to Members.
 	MembersVersion uint64 `json:"members_version"`
 
+	// MembersUnsaved says that a majority of the voters is not yet known to have the last change on disk.
+	MembersUnsaved bool `json:"members_unsaved,omitempty"`
+
 	Leader  string        `json:"leader"` // empty if none is ordering writes
 	Ballot  string        `json:"ballot"`
 	Backups []wire.NodeID `json:"backups"`
@@ -171,6 +174,7 @@ func describe(v View) NodeStatus {
 	s.Kept = r.Lead.Ballot.Kept
 	s.Clock = describeClock(r.Clock)
 	s.MembersVersion = r.MembersVersion
+	s.MembersUnsaved = r.MembersUnsaved
 	for _, m := range r.Members {
 		s.Members = append(s.Members, Member{string(m.Node), m.Region, m.Address, m.Voter})
 	}

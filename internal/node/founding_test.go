@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/perchdb/perch/internal/admin"
+	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
 // request does one step of an operator's command at one node. Like the command, it repeats one that had no effect.
@@ -67,6 +68,39 @@ func TestARemovedNameIsAddedAgainAtAnotherAddress(t *testing.T) {
 	c.kill("a")
 	c.recall("kept", "c")
 	c.agree("new", "b", "c")
+}
+
+func TestAVoterThatMovesBackToAFormerAddressIsReached(t *testing.T) {
+	knownbug.Shows(t, "former-address-blocks-a-restart", "dials c at", func(t *testing.T) {
+		c := formed(t, "a", "b", "c")
+		first := c.file.Nodes[2]
+		c.must("member", "remove", "c")
+		c.kill("c")
+		c.check(os.RemoveAll(c.path("c")))
+		c.file.Nodes = c.file.Nodes[:2]
+		c.describe("c")
+		c.start("c")
+		c.must("member", "add", "c")
+		c.must("backup", "--node", "a", c.path("unused")) // so a has saved the change
+		for _, name := range c.names() {
+			c.kill(name)
+		}
+		c.file.Nodes[2].Peer = first.Peer
+		c.writeFile()
+		c.start("c")
+		c.start("a")
+		var dialled string
+		c.await(func(n admin.NodeStatus) bool {
+			i := slices.IndexFunc(n.Peers, func(p admin.Peer) bool { return p.Name == "c" && p.Address != "" })
+			if n.Name == "a" && i >= 0 {
+				dialled = n.Peers[i].Address
+			}
+			return i >= 0
+		}, "a")
+		if dialled != first.Peer {
+			t.Errorf("a dials c at %s, and it listens at %s", dialled, first.Peer)
+		}
+	})
 }
 
 func TestARestartWithAnOldFileDialsTheAddressInTheLog(t *testing.T) {

@@ -97,7 +97,6 @@ type Transport struct {
 	voters  map[wire.NodeID]bool   // has every member
 	logged  map[wire.NodeID]string // the last that the log gave to each name in file
 	file    map[wire.NodeID]string // what is left of Addresses
-	proven  map[wire.NodeID]bool   // names in Addresses whose address in members the file or a caller has agreed with
 	callers map[laneKey]*caller    // the newest accepted connection of each lane
 
 	// peers has each other node that Addresses, members or callers names.
@@ -118,7 +117,7 @@ func Start(l net.Listener, opts Options) *Transport {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.redials = semaphore.NewWeighted(int64(cmp.Or(opts.MaxRedials, 4096)))
 	t.file = maps.Clone(opts.Addresses)
-	t.logged, t.proven = map[wire.NodeID]string{}, map[wire.NodeID]bool{}
+	t.logged = map[wire.NodeID]string{}
 	t.SetMembers(nil)
 	t.running.Go(func() { t.accept(l) })
 	return t
@@ -146,9 +145,6 @@ func (t *Transport) SetMembers(members []wire.Member) {
 		t.voters[m.Node] = m.Voter
 		if m.Address != "" {
 			t.members[m.Node] = m.Address
-			if m.Address == t.opts.Addresses[m.Node] {
-				t.proven[m.Node] = true
-			}
 			t.noteAddress(m)
 		}
 	}
@@ -174,7 +170,7 @@ func (t *Transport) noteAddress(m wire.Member) {
 	}
 	if last, known := t.logged[m.Node]; known && last != m.Address {
 		if t.file[m.Node] != m.Address {
-			t.opts.Log.Warn("the cluster has a newer address for a node than the cluster file: update the file, unless that node has moved back", "peer", m.Node, "address", m.Address, "in_file", t.file[m.Node])
+			t.opts.Log.Warn("the cluster has a newer address for a node than the cluster file: update the file or, if that node has moved back, give it a peer port that it never had", "peer", m.Node, "address", m.Address, "in_file", t.file[m.Node])
 		}
 		delete(t.file, m.Node)
 	}
@@ -261,18 +257,8 @@ func (t *Transport) reconcile() {
 	addresses := map[wire.NodeID]string{}
 	for key, c := range t.callers {
 		addresses[key.node] = c.address
-		if _, inFile := t.opts.Addresses[key.node]; inFile && c.address != "" && c.address == t.members[key.node] {
-			t.proven[key.node] = true
-		}
 	}
 	maps.Copy(addresses, t.members)
-	// A node may move back to an address that the log has dropped, and only a majority can tell the log.
-	// So the file counts again if a caller agrees with it, unless the log has been proven right since the file was read.
-	for key, c := range t.callers {
-		if c.address != "" && c.address == t.opts.Addresses[key.node] && !t.proven[key.node] {
-			addresses[key.node] = c.address
-		}
-	}
 	maps.Copy(addresses, t.file)
 	delete(addresses, t.opts.Self)
 	for name, p := range t.peers {

@@ -199,34 +199,15 @@ func TestANameThatIsAddedAgainIsReachedAtItsNewAddress(t *testing.T) {
 	reach(t, a, b)
 }
 
-func TestANameThatMovesBackIsReachedAtItsFormerAddress(t *testing.T) {
-	a, back := pair(t)
-	back.SetMembers([]wire.Member{{Node: "a", Address: a.address()}})
-	elsewhere := listen(t, "127.0.0.1:0")
-	a.NoteFormer([]wire.Member{{Node: "b", Address: back.address()}})
-	a.SetMembers([]wire.Member{{Node: "b", Address: elsewhere.Addr().String()}})
-	reach(t, back, a)
-	if got := a.peer("b").address; got != back.address() {
-		t.Fatalf("b is dialled at %s, and calls from %s", got, back.address())
-	}
-	reach(t, a, back)
-
-	// It was only a leftover. Once the member has called, the log's address stands, also while that member is down.
-	b := startOn(t, elsewhere, "b", book{"a": a.address()}, nil)
-	await(t, "the member is dialled", func() bool { return a.peer("b").address == b.address() })
-	b.stop()
-	await(t, "only the leftover calls", func() bool {
-		a.mu.RLock()
-		defer a.mu.RUnlock()
-		for _, c := range a.callers {
-			if c.address != back.address() {
-				return false
-			}
-		}
-		return len(a.callers) > 0
-	})
-	if got := a.peer("b").address; got != b.address() {
-		t.Fatalf("b is dialled at %s, and the member is at %s", got, b.address())
+// The caller may be a removed node whose machine has come back. If it were answered, its disk would count in a restart.
+func TestALeftoverAtAFormerAddressIsNotDialled(t *testing.T) {
+	a, b := pair(t)
+	b.SetMembers([]wire.Member{{Node: "a", Address: a.address()}})
+	a.NoteFormer([]wire.Member{{Node: "b", Address: b.address()}})
+	a.SetMembers([]wire.Member{{Node: "b", Address: "127.0.0.1:1"}})
+	reach(t, b, a)
+	if a.peer("b").address == b.address() {
+		t.Error("the leftover is dialled")
 	}
 }
 

@@ -90,10 +90,10 @@ var founding = []mutant{
 	{"founding/readded_name", "transport.TestANameThatIsAddedAgainIsReachedAtItsNewAddress", unitTest, []patch{
 		{"transport.Transport.noteAddress", `delete(t.file, m.Node)`, ``},
 	}},
-	{"founding/name_moves_back", "transport.TestANameThatMovesBackIsReachedAtItsFormerAddress", unitTest, []patch{
-		{"transport.Transport.reconcile", `c.address == t.opts.Addresses[key.node]`, `false`},
+	{"founding/removal_is_saved_first", "sim.TestARemovalIsOnDiskWhenItsCommandReturns", noProgress, []patch{
+		{"admin.Client.Remove", `leader.MembersUnsaved`, `false`},
 	}},
-	{"founding/leftover_does_not_move_back", "transport.TestANameThatMovesBackIsReachedAtItsFormerAddress", unitTest, []patch{
-		{"transport.Transport.reconcile", `!t.proven[key.node]`, `true`},
+	{"founding/leftover_is_not_dialled", "transport.TestALeftoverAtAFormerAddressIsNotDialled", unitTest, []patch{
+		{"transport.Transport.NoteFormer", `t.file[m.Node] == m.Address`, `false`},
 	}},
 }
