@@ -15,5 +15,9 @@ Until then `perch backup folder` refuses the folder unless it has `--skip-log`. 
 
 **Tests.** `store.TestACutLogIsRememberedUntilTheNodeJoins` and `sim.TestR14RecoverNamesAVoterWhoseLogIsCut`. Each has a mutant.
 
-**Cost.** Somebody must answer that question, even if another voter has all the writes. A node's status has the field `log_is_cut`. Earlier releases pass over the note, so the format is unchanged.
+**Cost.** Somebody must answer that question, even if another voter has all the writes. `perch status` says so too, and its JSON has the field `log_is_cut`. Earlier releases pass over the note, so the format is unchanged.
 A loss that [no node can notice](bug-backup-folder-hides-cut-log.md) still leaves no note.
+A folder that rejoins under an earlier release keeps the note, and is refused needlessly until it has joined under this one.
+
+**What a second tester found.** If every voter runs, the cluster restarts without a question, even if a majority knows that its logs are cut. Five writes were lost that way, and the nodes' logs were the only sign afterwards.
+No voter had those writes any more, and a restart [takes the best of all their disks](../docs/guarantees.md), so waiting would have saved none. We left that as it is.

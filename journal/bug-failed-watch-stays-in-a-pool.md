@@ -16,6 +16,8 @@ With any other client, or without those blocks, the application must still end t
 **Tests.** `compat.TestAFailedWatchDoesNotOutlastItsBorrower` runs the page's text on both real clients. It watches `perch:log`, which always fails, and then makes a transaction that watches nothing. With the old blocks, both report a conflict.
 In the tester's case, all ten pipelines now succeed.
 
+A second tester found a relative: a `use` that ended before its `WATCH` had a reply also left that watch behind. `sendOnce` now resets that connection too (`compat.TestAnUnansweredWatchDoesNotOutlastItsBorrower`).
+
 **Cost.** After a failed `WATCH`, redis-py opens a new connection, and node-redis makes one more round trip.
 
 **What failed.** The tester tried `pipe.unwatch()` in `watching`. redis-py sends nothing for it after a failed `WATCH`.

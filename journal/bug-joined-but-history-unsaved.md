@@ -13,4 +13,4 @@ Found by a tester of the fixes to recovery, on real processes.
 
 **Test.** `sim.TestR14AnUpgradedFolderSavesItsHistoryAsItJoins`, with a mutant.
 
-**Cost.** One more sync, once after an upgrade. Until that sync ends, the folder is still one that `perch recover` cannot judge.
+**Cost.** One more sync, once after an upgrade. Until that sync ends, the folder is still [one that `perch recover` cannot judge](bug-earlier-folder-hides-a-replacement.md).

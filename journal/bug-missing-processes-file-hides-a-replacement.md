@@ -14,7 +14,4 @@ So the command names that voter and asks, and with `--yes` it fails.
 **Tests.** `sim.TestR14RecoverNamesAReplacedVoterThatHasLostItsHistory` and `store.TestALostHistoryIsToldFromOneThatWasNeverKept`. Each has a mutant.
 
 **Cost.** One more key, in a batch that is synced anyway. Earlier releases pass over it, so the format is unchanged. If the file is deleted from a good folder, the question is needless until the node has rejoined.
-A folder that last joined under an earlier release has no note, so the limit for such folders remains.
-
-**An attempt that we did not keep.** The command could ask about every folder whose past is unknown. The mutant `R14/unknown_past_raises_no_alarm` does that.
-It then fails with `--yes` on good folders that have just been upgraded, with a warning that cannot tell them from a replaced one.
+A folder that last joined under an earlier release has no note. That is [an open bug](bug-earlier-folder-hides-a-replacement.md).

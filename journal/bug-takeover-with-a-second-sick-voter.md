@@ -30,6 +30,10 @@ A relative shows on `far`. If the leader pauses just after a cut of its backup h
 No setting is likely to do it. On `wide` the backup can stop 500 ms after the leader, before any of its writes is released. The others must then miss it, tell each other, gather promises and send the log again.
 That is four trips of up to 150 ms, on top of the patience, and 500 ms are left. Nor may they release a write before the backup's lease has ended, or it could serve a stale read.
 
+**A leader with narrow links.** Seed 28021646 of `TestProgressWhileFaultsLast` stalls two healthy voters for 4.17 s, against that test's 4 s, and did so at fd36bc2 too. On `far`, the leader's links from those two turn narrow, and a third voter pauses 1.3 s later.
+Two suspicions are too few, the others join them only 1 s after the pause, and writes then wait for the old leader's lease. `TestProgressWhenTheLeadersLinksNarrowAndAVoterPauses` plays that seed, and is expected to fail.
+We tried joining after 0.5 s, which made the stall 2.6 s. Of 800 random cuts of links it shortened nine stalls, but turned one of 2.9 s into no service at all, so we did not keep it.
+
 ## The cost
 A voter that loses sight of a backup in the midst of a takeover may start one ballot more.
 

@@ -28,7 +28,6 @@ Every tester of a fix found something, and the last of them still did. These fix
 ## Seen once, and not traced
 
 - With twenty nodes on six busy cores, a node had no lease for 54 s after a fault, and was sitting out when the run's patience ended ([B3](outside-check-7.md)).
-- After a pause of the leader alone, one reader's writes resumed after 1,247 ms, on shared cores ([J1](outside-check-8.md)). The logs show the takeover ending after about 0.2 s, and say nothing of the delay.
 - A recovered bare majority with one disk that syncs in 300 ms changed its leader about every 1.3 s, though writes succeeded.
 - A node took 27 s to become ready after a stutter and a pause of the leader.
 - With twenty clients in one starved process, node-redis ran two transactions without their watch, on connections without the name `only-watched`. They probably took over the [3 s](../docs/clients.md#watched-transactions) that a node waits.

@@ -221,6 +221,9 @@ func (s *Survey) row(n NodeStatus) []string {
 	if note := n.clockNote(); note != "" {
 		notes = append(notes, note)
 	}
+	if n.LogIsCut {
+		notes = append(notes, "its log has lost writes that were synced")
+	}
 	if n.DiskFull {
 		notes = append(notes, "its disk is nearly full")
 	}

@@ -125,6 +125,16 @@ func TestAFailedWatchDoesNotOutlastItsBorrower(t *testing.T) {
 	}
 }
 
+func TestAnUnansweredWatchDoesNotOutlastItsBorrower(t *testing.T) {
+	skipIfShort(t)
+	command := scriptCommand(t, "node-redis", "unanswered.mjs")
+	if command == nil {
+		tool.Missing(t, "node-redis")
+		return
+	}
+	expectScriptToPrint(t, command, "it ran\n")
+}
+
 // expectScriptToPrint starts a cluster, and gives the script the addresses of its sentinels.
 func expectScriptToPrint(t *testing.T, command []string, want string) {
 	t.Helper()

@@ -5,11 +5,25 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
 )
 
 // As in TestR14RecoverNamesAVoterThatWasReplacedEarlier, but the old process restarts without its record of its processes.
 func TestR14RecoverNamesAReplacedVoterThatHasLostItsHistory(t *testing.T) {
+	recoverWithAReplacedVoter(t, func(old *Node) {
+		old.Crash()
+		old.disk.history = replica.History{}
+	})
+}
+
+func TestR14RecoverNamesAReplacedVoterOfAnEarlierRelease(t *testing.T) {
+	knownbug.Shows(t, "earlier-folder-hides-a-replacement", "the log forks|wrong answer", func(t *testing.T) {
+		recoverWithAReplacedVoter(t, (*Node).leaveAnEarlierReleasesFolder)
+	})
+}
+
+func recoverWithAReplacedVoter(t *testing.T, crashAndForget func(old *Node)) {
 	playSeeds(t, 4, even(3, 0, replica.Tuning{}), func(w *World) {
 		r := loseTheMajority(w)
 		r.regainTheMajority()
@@ -20,8 +34,7 @@ func TestR14RecoverNamesAReplacedVoterThatHasLostItsHistory(t *testing.T) {
 		r.showConsents()
 		Between(r.owner, r.old).Mend()
 		w.Run(2 * time.Second)
-		r.old.Crash()
-		r.old.disk.history = replica.History{}
+		crashAndForget(r.old)
 		r.old.Start()
 		w.Run(time.Second)
 		command := w.recoverUnattended()

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -29,6 +30,13 @@ func TestProgressWhileFaultsLastWithSeedsThatFailed(t *testing.T) {
 			playAll(t, seed, 1, playLastingFaults)
 		})
 	}
+}
+
+// The leader's links from two of five voters turn narrow, and a third voter pauses 1.3 s later. They are 300 ms apart.
+func TestProgressWhenTheLeadersLinksNarrowAndAVoterPauses(t *testing.T) {
+	knownbug.Shows(t, "takeover-with-a-second-sick-voter", "write stall of the healthy voters", func(t *testing.T) {
+		playAll(t, 28021646, 1, playLastingFaults)
+	})
 }
 
 const (
