@@ -17,7 +17,7 @@ In seed 31000316 of `TestOperatorSeeds`, the restart waited and no node said why
 The wait stays, and that voter now says to correct its file (`TestR14ARestartThatWaitsForARunningRemovedVoterSaysSo`).
 A review found that this test could pass without reaching the wait, as three of its four seeds did. It now restarts the voters until it does, and fails if it never does.
 
-Seed 28027482 of `TestSeeds` meets this bug too. A removal is chosen only after the simulated operator has looked at the files, which it does once. With a second look, that seed passes. We left the test as it is.
+Seed 28027482 of `TestSeeds` meets this bug too. A removal is chosen only after the simulated operator has looked at the files, which it does once. With a second look, that seed passes. We left the test as it is, and `TestR14RestartGoesOnAfterALateRemoval` plays that seed, expected to fail.
 
 **Tests.** `TestR14RestartGoesOnBesideARemovedVoter`, `TestR14RestartGoesOnBesideRemovedVoters` and `TestR14RestartGoesOnBesideOneSpareVoter` in internal/sim are expected to fail.
 In each, the nodes see exactly what they would in one of the forks below. We kept the wait, since lost writes are worse.

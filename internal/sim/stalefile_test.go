@@ -222,3 +222,12 @@ func TestR14OldDisksWaitAfterGrowthUnderAnEarlierRelease(t *testing.T) {
 		mustNotRestart(w, first)
 	})
 }
+
+// A removal is chosen only after the operator has corrected the files, and then the majority restarts.
+func TestR14RestartGoesOnAfterALateRemoval(t *testing.T) {
+	knownbug.Shows(t, "stale-file-holds-up-a-restart", "correct the file", func(t *testing.T) {
+		if err := Chaos(28027482, nil, false).Err; err != nil {
+			t.Fatal(err)
+		}
+	})
+}
