@@ -12,7 +12,9 @@ The removed node waited for that before it stopped (`removalIsSaved`), but the c
 
 **Fix.** The command waits for the same thing, which the leader's status shows as `members_unsaved`.
 
-**Test.** `sim.TestARemovalIsOnDiskWhenItsCommandReturns`, with a mutant.
+A tester of this fix found that a second command, after the first was interrupted or had given up, said "not a member" at once. The operator could take that for leave to delete the folder. It now waits for the save before it says so.
 
-**Cost.** The command takes about one sync and one round trip longer. If a majority cannot save the removal within its 30 s, it fails, and says that the node is removed but its data is still needed.
+**Tests.** `sim.TestARemovalIsOnDiskWhenItsCommandReturns` and `TestARemovalIsOnDiskWhenARepeatFindsNoMember`, each with a mutant.
+
+**Cost.** The command takes about one sync and one round trip longer. If a majority cannot save the removal within its 30 s, it fails, and says that the node's data is still needed.
 It does not wait for a leader of an earlier release.

@@ -111,17 +111,30 @@ func (c *Client) Add(ctx context.Context, name string) error {
 	return c.Promote(ctx, name)
 }
 
-// Promote makes a reader a voter, waiting until it has caught up.
+// membersAreSaved reports whether a majority of the voters has the last change of members on disk.
+func (s *Survey) membersAreSaved() bool {
+	leader := s.node(s.Leader)
+	return !leader.MembersUnsaved && leader.MembersVersion >= s.foremost.MembersVersion
+}
+
+// Promote makes a reader a voter. It waits until that has caught up, and then until the voters have saved the change.
 func (c *Client) Promote(ctx context.Context, name string) error {
+	promoted := false
+	unsaved := pending("%s votes, but the voters have yet to save that", name)
 	return c.change(ctx, catchUpPatience, func(s *Survey) error {
 		m, isMember := s.member(name)
-		if m.Voter {
+		if promoted || m.Voter {
+			if !s.membersAreSaved() {
+				return unsaved
+			}
 			return nil
 		}
 		if err := c.checkSpread(s.Members, s.withVoter(m)); isMember && err != nil {
 			return err
 		}
-		return c.send(ctx, s.Leader, verbPromote, s.orderAbout(Member{Name: name}))
+		err := c.send(ctx, s.Leader, verbPromote, s.orderAbout(Member{Name: name}))
+		promoted = err == nil
+		return cmp.Or(err, unsaved)
 	})
 }
 
@@ -129,14 +142,14 @@ func (c *Client) Promote(ctx context.Context, name string) error {
 // Its process then stops by itself.
 func (c *Client) Remove(ctx context.Context, name string) error {
 	asked, removed := false, false
-	unsaved := pending("%s is removed, but keep its data until the voters have saved that", name)
+	unsaved := pending("%s is not among the members, but keep its data until the voters have saved that", name)
 	return c.change(ctx, patience, func(s *Survey) error {
 		if _, isMember := s.member(name); removed || !isMember {
+			if !s.membersAreSaved() { // even if an earlier command removed it
+				return unsaved
+			}
 			if !asked {
 				return fmt.Errorf("%s is not a member: see perch status", name)
-			}
-			if leader := s.node(s.Leader); leader.MembersUnsaved || leader.MembersVersion < s.foremost.MembersVersion {
-				return unsaved
 			}
 			return nil
 		}

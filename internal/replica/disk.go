@@ -36,6 +36,8 @@ type disk struct {
 	whole bool      // see wire.Vote.Whole
 	vote  wire.Vote // as of the last save issued
 
+	wholeSaved bool // a restart would find the disk whole
+
 	// The last membership change settled, and the last that the disk knows to be.
 	membersAt, membersSaved wire.Slot
 
@@ -65,6 +67,7 @@ type pendingSave struct {
 	checkpoint wire.Slot
 	membersAt  wire.Slot
 	chosenAt   wire.Slot
+	whole      bool
 	bytes      int
 	issuedAt   time.Duration
 }
@@ -91,7 +94,7 @@ func (r *Replica) save() {
 	}
 	save.History = r.unsavedHistory()
 	d.lastID++
-	pending := pendingSave{id: d.lastID, progress: progress, checkpoint: d.issued, membersAt: d.membersAt, chosenAt: d.chosenAt, issuedAt: r.awake}
+	pending := pendingSave{id: d.lastID, progress: progress, checkpoint: d.issued, membersAt: d.membersAt, chosenAt: d.chosenAt, whole: d.whole, issuedAt: r.awake}
 	for i := range save.Entries {
 		pending.bytes += save.Entries[i].Size()
 	}
@@ -116,7 +119,7 @@ func (r *Replica) Saved(id uint64) {
 			d.quick = r.awake <= done.issuedAt+quickSave
 		}
 		d.saved, d.membersSaved = max(d.saved, done.checkpoint), done.membersAt
-		d.chosenSaved = done.chosenAt
+		d.chosenSaved, d.wholeSaved = done.chosenAt, done.whole
 		d.pending, d.bytes = d.pending[1:], d.bytes-done.bytes
 	}
 	r.log.Forget(d.saved, r.cfg.Tuning.KeepEntries, r.cfg.Tuning.KeepBytes)

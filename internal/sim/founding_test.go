@@ -74,17 +74,21 @@ func TestOfTwoInitsThatShareANodeOneFormsACluster(t *testing.T) {
 }
 
 func TestAClusterWaitsUntilItsFoundersHaveSavedIt(t *testing.T) {
-	scenario(t, unformed(4), func(w *World) {
-		nodes := w.Nodes()
-		reader := nodes[3]
-		reader.SyncTime = 3 * time.Second
-		init := w.Init(FileOf(nodes[:3], nodes[3:]))
-		w.Await("the cluster starts", recoverWithin, func() bool { return nodes[0].Status().Started })
-		if reader.disk.checkpoint() == nil {
-			w.Failf("too soon: the cluster has started, and a crash would let %s found another", reader)
-		}
-		init.Must()
-	})
+	for name, index := range map[string]int{"voter": 2, "reader": 3} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, unformed(4), func(w *World) {
+				nodes := w.Nodes()
+				slow := nodes[index]
+				slow.SyncTime = 3 * time.Second
+				init := w.Init(FileOf(nodes[:3], nodes[3:]))
+				w.Await("the cluster starts", recoverWithin, func() bool { return nodes[0].Status().Started })
+				if slow.disk.checkpoint() == nil {
+					w.Failf("too soon: the cluster has started, and a crash would let %s found another", slow)
+				}
+				init.Must()
+			})
+		})
+	}
 }
 
 func TestAnInterruptedRestoreIsFinishedOnlyByItself(t *testing.T) {

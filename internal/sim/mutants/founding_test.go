@@ -91,7 +91,19 @@ var founding = []mutant{
 		{"transport.Transport.noteAddress", `delete(t.file, m.Node)`, ``},
 	}},
 	{"founding/removal_is_saved_first", "sim.TestARemovalIsOnDiskWhenItsCommandReturns", noProgress, []patch{
-		{"admin.Client.Remove", `leader.MembersUnsaved`, `false`},
+		{"admin.Survey.membersAreSaved", `!leader.MembersUnsaved`, `true`},
+	}},
+	{"founding/repeated_removal_waits", "sim.TestARemovalIsOnDiskWhenARepeatFindsNoMember", noProgress, []patch{
+		{"admin.Client.Remove", `!s.membersAreSaved()`, `asked && !s.membersAreSaved()`},
+	}},
+	{"founding/promotion_is_saved_first", "sim.TestAPromotionIsOnDiskWhenItsCommandReturns", noProgress, []patch{
+		{"admin.Client.Promote", `!s.membersAreSaved()`, `false`},
+	}},
+	{"founding/new_voter_has_a_whole_disk", "sim.TestANewVotersDiskCountsInARestart", noProgress, []patch{
+		{"replica.Replica.Promote", `|wire.WholeDisk`, ``},
+	}},
+	{"founding/reader_saves_that_it_is_whole", "sim.TestANewVotersDiskCountsInARestart", noProgress, []patch{
+		{"replica.Replica.diskFlags", `r.disk.wholeSaved`, `true`},
 	}},
 	{"founding/leftover_is_not_dialled", "transport.TestALeftoverAtAFormerAddressIsNotDialled", unitTest, []patch{
 		{"transport.Transport.NoteFormer", `t.file[m.Node] == m.Address`, `false`},
