@@ -104,3 +104,25 @@ func TestAPromotionIsOnDiskWhenItsCommandReturns(t *testing.T) {
 		w.mustKeepWhatWasAcknowledged(left)
 	})
 }
+
+// All lose power just as an emptied voter with a slow disk says that it is ready.
+func TestAReadyVotersDiskCountsInARestart(t *testing.T) {
+	raceScenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		leader, others := w.cast()
+		leader.set("k", "acknowledged")
+		emptied := others[1]
+		emptied.Crash()
+		emptied.restartOn(&Disk{})
+		emptied.SyncTime = 900 * ms
+		w.awaitServing(emptied)
+		for _, n := range w.Nodes() {
+			n.Crash()
+		}
+		emptied.SyncTime = healthySync
+		for _, n := range w.Nodes() {
+			n.Start()
+		}
+		w.awaitServing(w.Nodes()...)
+		w.mustKeepWhatWasAcknowledged(w.Nodes())
+	})
+}

@@ -102,6 +102,9 @@ var founding = []mutant{
 	{"founding/new_voter_has_a_whole_disk", "sim.TestANewVotersDiskCountsInARestart", noProgress, []patch{
 		{"replica.Replica.Promote", `|wire.WholeDisk`, ``},
 	}},
+	{"founding/ready_once_whole_on_disk", "sim.TestAReadyVotersDiskCountsInARestart", noProgress, []patch{
+		{"replica.Replica.unready", `!r.disk.wholeSaved`, `false`},
+	}},
 	{"founding/reader_saves_that_it_is_whole", "sim.TestANewVotersDiskCountsInARestart", noProgress, []patch{
 		{"replica.Replica.diskFlags", `r.disk.wholeSaved`, `true`},
 	}},
