@@ -162,6 +162,9 @@ func (c *Client) Remove(ctx context.Context, name string) error {
 			removed = err == nil
 			return cmp.Or(err, unsaved)
 		}
+		if len(s.voters()) == 1 {
+			return fmt.Errorf("%s leads and no voter can take its place: add one first", name)
+		}
 		// A leader that removed itself would leave the others to notice that it had gone.
 		return c.handOver(ctx, s.node(name))
 	})
@@ -174,7 +177,7 @@ func (c *Client) handOver(ctx context.Context, leader NodeStatus) (err error) {
 		return pending("%s leads, and is %s", leader.Name, leader.trouble())
 	}
 	if len(leader.Backups) == 0 {
-		return fmt.Errorf("%s leads and no voter can take its place: add or start one first", leader.Name)
+		return pending("%s leads, and knows of no voter that can take its place yet: see perch status", leader.Name)
 	}
 	for _, backup := range leader.Backups { // they are ranked by distance, and some may be down
 		if err = c.send(ctx, leader.Name, verbLead, order{Member: Member{Name: string(backup)}}); err == nil {

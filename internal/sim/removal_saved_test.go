@@ -7,6 +7,7 @@ import (
 
 	"github.com/perchdb/perch/internal/admin"
 	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/wire"
 )
 
 // The operator throws the removed voter away as soon as the command returns, and the other crashes just then.
@@ -124,5 +125,21 @@ func TestAReadyVotersDiskCountsInARestart(t *testing.T) {
 		}
 		w.awaitServing(w.Nodes()...)
 		w.mustKeepWhatWasAcknowledged(w.Nodes())
+	})
+}
+
+// A leader that has only just begun has not yet said who should follow it.
+func TestALeaderIsRemovedJustAfterARestart(t *testing.T) {
+	raceScenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
+		w.cast()
+		for _, n := range w.Nodes() {
+			n.Crash()
+		}
+		for _, n := range w.Nodes() {
+			n.Start()
+		}
+		w.Await("a voter leads", recoverWithin, func() bool { return w.Leader() != nil && w.Leader().Status().Flags.Has(wire.HasJoined) })
+		leader := string(w.Leader().Name)
+		w.Perch(w.File(), "member remove", func(ctx context.Context, c *admin.Client) error { return c.Remove(ctx, leader) }).Must()
 	})
 }

@@ -96,6 +96,9 @@ var founding = []mutant{
 	{"founding/repeated_removal_waits", "sim.TestARemovalIsOnDiskWhenARepeatFindsNoMember", noProgress, []patch{
 		{"admin.Client.Remove", `!s.membersAreSaved()`, `asked && !s.membersAreSaved()`},
 	}},
+	{"founding/removal_waits_for_a_backup", "sim.TestALeaderIsRemovedJustAfterARestart", noProgress, []patch{
+		{"admin.Client.handOver", `pending("%s leads, and knows`, `fmt.Errorf("%s leads, and knows`},
+	}},
 	{"founding/promotion_is_saved_first", "sim.TestAPromotionIsOnDiskWhenItsCommandReturns", noProgress, []patch{
 		{"admin.Client.Promote", `!s.membersAreSaved()`, `false`},
 	}},
