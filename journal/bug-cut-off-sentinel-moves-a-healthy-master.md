@@ -20,4 +20,4 @@ With the fix, the tester's six cuts brought no announcement, and none of about 5
 **A fault of the first fix.** A second tester crashed a master, and cut its stand-in off within 5 s. The stand-in forgot the refusal, and named the dead master again for as long as the cut lasted.
 A sentinel now keeps what it had found out before the cut: see `TestASentinelThatIsCutOffRevivesNoMasterThatHadFailedBefore`.
 
-**Cost.** After a master's crash, its clients hear of the next one about 150 ms later. A sentinel that is cut off goes on naming a master that fails meanwhile, and if that one is frozen, for up to 5 s after the cut.
+**Cost.** After a master's crash, its clients hear of the next one about 150 ms later. A sentinel that is cut off goes on naming a master that fails meanwhile, and if that one is frozen, for up to 5 s after the cut. That is [an open bug](bug-cut-off-sentinel-names-a-dead-master.md).

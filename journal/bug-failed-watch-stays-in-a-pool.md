@@ -18,6 +18,8 @@ In the tester's case, all ten pipelines now succeed.
 
 A second tester found a relative: a `use` that ended before its `WATCH` had a reply also left that watch behind. `sendOnce` now resets that connection too (`compat.TestAnUnansweredWatchDoesNotOutlastItsBorrower`).
 
+That reset could still [overtake its `WATCH`](bug-reset-overtakes-a-watch.md), and [go-redis had the first bug too](bug-go-redis-keeps-a-failed-watch.md). Both are fixed.
+
 **Cost.** After a failed `WATCH`, redis-py opens a new connection, and node-redis makes one more round trip.
 
 **What failed.** The tester tried `pipe.unwatch()` in `watching`. redis-py sends nothing for it after a failed `WATCH`.

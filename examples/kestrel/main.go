@@ -63,7 +63,7 @@ func entitlements(ctx context.Context, here, there *redis.Client, player string)
 // buy pays and grants in one step, unless the balance has changed since it was checked.
 func buy(ctx context.Context, db *redis.Client, player, item string, price int64) error {
 	for {
-		err := db.Watch(ctx, func(tx *redis.Tx) error {
+		err := watching(ctx, db, func(tx *redis.Tx) error {
 			coins, err := tx.Get(ctx, "coins:"+player).Int64()
 			if err != nil && !errors.Is(err, redis.Nil) {
 				return err
@@ -82,6 +82,20 @@ func buy(ctx context.Context, db *redis.Client, player, item string, price int64
 			return err
 		}
 	}
+}
+
+// watching is db.Watch, but it also ends a WATCH that was refused. go-redis would return that connection
+// to its pool as it is, and the next transaction on it would fail as if it had met a conflict.
+func watching(ctx context.Context, db *redis.Client, fn func(*redis.Tx) error, keys ...string) error {
+	return db.Watch(ctx, func(tx *redis.Tx) error {
+		if err := tx.Watch(ctx, keys...).Err(); err != nil {
+			if _, refused := errors.AsType[redis.Error](err); refused { // Any other error ends the connection, or sent nothing.
+				tx.Unwatch(context.WithoutCancel(ctx))
+			}
+			return err
+		}
+		return fn(tx)
+	})
 }
 
 // A ban starts and ends everywhere at once, whatever a reader's clock says.

@@ -125,9 +125,31 @@ func TestAFailedWatchDoesNotOutlastItsBorrower(t *testing.T) {
 	}
 }
 
+func TestAFailedWatchOfGoRedisDoesNotOutlastItsBorrower(t *testing.T) {
+	skipIfShort(t)
+	dir := t.TempDir()
+	fillIn(t, dir, "go.mod")
+	fillIn(t, dir, "go.sum")
+	fillIn(t, dir, "refused.go", "// PAGE", settingsOf(t, "go-redis"), "// WATCHING", settingsOf(t, "Watching with go-redis"))
+	binary := filepath.Join(dir, "refused")
+	run(t, "go", "-C", dir, "build", "-o", binary, ".")
+	expectScriptToPrint(t, []string{binary}, "it ran\n")
+}
+
 func TestAnUnansweredWatchDoesNotOutlastItsBorrower(t *testing.T) {
 	skipIfShort(t)
 	command := scriptCommand(t, "node-redis", "unanswered.mjs")
+	if command == nil {
+		tool.Missing(t, "node-redis")
+		return
+	}
+	expectScriptToPrint(t, command, "it ran\n")
+}
+
+// Two calls that wait for the search for a master can resume in either order.
+func TestNodeRedisResetsAConnectionOnlyBehindItsWatch(t *testing.T) {
+	skipIfShort(t)
+	command := scriptCommand(t, "node-redis", "overtaken.mjs")
 	if command == nil {
 		tool.Missing(t, "node-redis")
 		return

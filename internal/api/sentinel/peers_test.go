@@ -4,11 +4,15 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/resp"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -112,4 +116,24 @@ func TestASentinelThatIsCutOffRevivesNoMasterThatHadFailedBefore(t *testing.T) {
 			t.Errorf("it names the old master; that had crashed: %v", crashed)
 		}
 	}
+}
+
+// A client asks another sentinel only if this one fails to answer.
+func TestASentinelThatStaysCutOffStopsNamingAMasterThatHasCrashed(t *testing.T) {
+	knownbug.Shows(t, "cut-off-sentinel-names-a-dead-master", "it still names the dead master", func(t *testing.T) {
+		o := newOnlooker(t)
+		s := o.Open()
+		ask := func() string {
+			return brief(s.Answer(nil, resp.V2, [][]byte{[]byte("SENTINEL"), []byte("GET-MASTER-ADDR-BY-NAME"), []byte("use")}))
+		}
+		port := " " + strconv.Itoa(o.directory.Load().service("use").master.port)
+		o.pass(time.Second, false, "use-1", "euw-1", "euw-2", "usw-2")
+		o.claims = map[string]*claim{} // It has no server to hand a region over with.
+		o.pass(10*time.Second, false, "use-1", "euw-1", "euw-2", "usw-2")
+		_ = o.socket.Close()
+		o.pass(time.Minute, false, "use-1", "euw-1", "euw-2", "usw-2")
+		if answer := ask(); strings.HasSuffix(answer, port) {
+			t.Errorf("it still names the dead master: %s", answer)
+		}
+	})
 }

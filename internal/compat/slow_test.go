@@ -1,0 +1,39 @@
+package compat
+
+import (
+	"testing"
+
+	"github.com/perchdb/perch/internal/lab/tool"
+)
+
+// The readers of ioredis and redis-py give a node 0.5 s to answer. An XREAD on a quiet log takes longer.
+func TestAReadMayOutlastTheReadersTimeOut(t *testing.T) {
+	skipIfShort(t)
+	for _, c := range []struct{ client, script, want string }{
+		{"ioredis", "slow.mjs", "entries null; coins 60 60 60; keys 1 coins; xread may be slow: use waiter.pipeline()\n"},
+		{"redis-py", "slow.py", "entries []\n"},
+	} {
+		t.Run(c.client, func(t *testing.T) {
+			command := scriptCommand(t, c.client, c.script)
+			if command == nil {
+				tool.Missing(t, c.client)
+				return
+			}
+			expectScriptToPrint(t, command, c.want)
+		})
+	}
+}
+
+// A frozen node's kernel accepts a connection to its sentinel port, and nothing answers.
+func TestGoRedisLeavesAFrozenSentinel(t *testing.T) {
+	skipIfShort(t)
+	cluster, _ := startCluster(t, 0, "use", "usw", "euw")
+	s := newStage(t, cluster, cluster.Config(), crashJob())
+	s.job.Sentinels = s.job.Sentinels[:1] // So it must begin with that of use-1, which tells it of the others.
+	s.drivers = startDrivers(t, s.job, "go-redis")
+	s.awaitClientsAt("use-1")
+	check(t, cluster.Pause("use-1"))
+	s.down = "use-1"
+	s.awaitClientsAt("usw-1", "euw-1")
+	s.finish()
+}
