@@ -16,5 +16,19 @@ That has no limit in time. And since the sentinel goes on answering, no client a
 
 **Test.** `sentinel.TestASentinelThatStaysCutOffStopsNamingAMasterThatHasCrashed` is expected to fail.
 
-**A fix that we have not tried.** After some seconds without a majority, a sentinel could answer `LOADING` for a region whose master it cannot reach, so that clients ask another. That announces no new master.
-node-redis would also need its subscription closed. If no majority is left anywhere, all sentinels would refuse, and we have not tested how the clients come back from that.
+**An attempt that we did not keep.** A sentinel that was cut off went on probing the ports of silent masters. If one accepted a connection during the cut and later refused one, the cut could not explain that.
+The sentinel then answered `LOADING` to questions about that region, and left it out of `SENTINEL MASTERS`, which redis-py asks. It announced no new master.
+
+In the tester's cases that worked. All four clients wrote again within 2.7 s of a crash, and within 7.4 s of the start of a clean stop. In three runs that went on to heal the cut, ioredis and node-redis with resending on
+repeated writes only at the crash, as they do without the change.
+
+But a sentinel cannot tell its own cut from a lost majority. We paused three voters of five, and then killed one of them, the master. The sentinels that were left answered `LOADING`, so clients had none to turn to.
+Without the change, go-redis's calls fail at once: 597 did in 12 s. With it, only the 7 in flight failed, and no later call returned in that time. redis-py's reads hung too.
+
+We also saw two risks, and ran neither. The change sends clients from one sentinel to another just when their guesses may differ, and such a move has no handover.
+That is how [a returning majority](bug-lost-majority-shuffles-masters.md) and [a healed sentinel](bug-healed-sentinel-corrects-its-guess.md) make clients apply writes twice, which is worse than this bug.
+And a firewall that closes the peer ports first and the client ports later would make a healthy master look dead.
+The change would also miss a master that freezes, whose machine vanishes, or that dies as the cut begins.
+
+**Not tried.** The sentinel could name the likely stand-in, but that is one more guess to correct without a handover. Or it could ask the other nodes' sentinel ports, and send clients away only if one of them has a lease.
+That would tell a cut from a lost majority, but nodes would have to log in to each other's client side.
