@@ -143,3 +143,25 @@ func TestALeaderIsRemovedJustAfterARestart(t *testing.T) {
 		w.Perch(w.File(), "member remove", func(ctx context.Context, c *admin.Client) error { return c.Remove(ctx, leader) }).Must()
 	})
 }
+
+// Its sentinel rests on that. A node that was down at its removal has only its peers' word for it.
+func TestARemovedNodeKnowsThatItIsNoMember(t *testing.T) {
+	for name, wasDown := range map[string]bool{"running": false, "down": true} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+				leader, others := w.cast()
+				removed := others[1]
+				if wasDown {
+					removed.Crash()
+				}
+				leader.RemoveMember(removed).Must()
+				w.Await("it stops", recoverWithin, func() bool { return !removed.Up() })
+				removed.Start()
+				w.Await("it knows", 5*time.Second, func() bool { return removed.Status().Outsider })
+				if w.Until(10*time.Second, func() bool { return leader.Status().Outsider || removed.Up() && !removed.Status().Outsider }) {
+					w.Failf("wrong answer: a node is wrong about being a member")
+				}
+			})
+		})
+	}
+}

@@ -137,3 +137,27 @@ func TestASentinelThatStaysCutOffStopsNamingAMasterThatHasCrashed(t *testing.T) 
 		}
 	})
 }
+
+// It has restarted on its disk after its removal, and hears nobody. Its clients must be sent to another sentinel.
+func TestARemovedNodeNamesNoMaster(t *testing.T) {
+	status := &replica.Status{Node: "use-1", Started: true, Outsider: true}
+	status.Members = []wire.Member{{Node: "usw-1", Region: "usw", Voter: true}}
+	s := New(config.Node{Region: "use", Client: "use-1:6401"}, slog.New(slog.DiscardHandler))
+	s.status = func() *replica.Status { return status }
+	now := time.Now()
+	isInformedAfter := func(length time.Duration) bool {
+		for range length / lookInterval {
+			now = now.Add(lookInterval)
+			s.look(now)
+		}
+		return s.directory.Load() != nil
+	}
+	if isInformedAfter(3 * masterPatience) {
+		t.Fatal("it names masters, although it is no member")
+	}
+	status.Outsider = false
+	status.Members = append(status.Members, wire.Member{Node: "use-1", Region: "use"})
+	if !isInformedAfter(masterPatience) {
+		t.Fatal("it names no master, although it has been added again")
+	}
+}

@@ -187,6 +187,9 @@ func (s *Sentinel) look(now time.Time) {
 	self := &candidate{Listing: s.describeSelf(status, regions), node: status.Node}
 	others := s.observePeers(status, elapsed)
 	s.listened += elapsed
+	if status.Outsider { // It hears no member, and would name itself for every region.
+		s.listened = 0
+	}
 	s.unheardFor += elapsed
 	if status.Ready || isHeardByMajority(status) {
 		s.unheardFor = 0

@@ -110,6 +110,9 @@ func init() {
 		{"handover/news_waits_for_late_answers", "sentinel.TestGoRedisHearsOfANewMasterOnlyAfterALostAnswerHasArrived", unitTest, []patch{
 			{"sentinel.session.awaitLateAnswers", `!s.goRedis`, `true`},
 		}},
+		{"handover/removed_node_names_no_master", "sentinel.TestARemovedNodeNamesNoMaster", unitTest, []patch{
+			{"sentinel.Sentinel.look", `status.Outsider`, `false`},
+		}},
 		{"handover/silence_in_a_cut_moves_no_master", "sentinel.TestASentinelThatIsCutOffMovesNoOtherRegionsMaster", unitTest, []patch{
 			{"sentinel.peer.observe", `!cutOff || p.silentFor < replicaPatience`, `true`},
 		}},
