@@ -37,3 +37,20 @@ func TestGoRedisLeavesAFrozenSentinel(t *testing.T) {
 	s.awaitClientsAt("usw-1", "euw-1")
 	s.finish()
 }
+
+// Each client loses the end of a transaction of reads once, as it may in a freeze or a handover.
+func TestATransactionOfReadsIsSentAgain(t *testing.T) {
+	skipIfShort(t)
+	const want = "lost once, then read 60\n"
+	t.Run("go-redis", func(t *testing.T) { expectScriptToPrint(t, goRedisCommand(t, "reread.go"), want) })
+	for client, script := range map[string]string{"ioredis": "reread.mjs", "redis-py": "reread.py"} {
+		t.Run(client, func(t *testing.T) {
+			command := scriptCommand(t, client, script)
+			if command == nil {
+				tool.Missing(t, client)
+				return
+			}
+			expectScriptToPrint(t, command, want)
+		})
+	}
+}

@@ -132,6 +132,17 @@ func scriptCommand(t *testing.T, client, script string) []string {
 	return []string{"node", fillIn(t, dir, script, "// PAGE", settingsOf(t, client))}
 }
 
+// goRedisCommand builds a program with the settings of go-redis.
+func goRedisCommand(t *testing.T, source string) []string {
+	dir := t.TempDir()
+	fillIn(t, dir, "go.mod")
+	fillIn(t, dir, "go.sum")
+	fillIn(t, dir, source, "// PAGE", settingsOf(t, "go-redis"), "// WATCHING", settingsOf(t, "Watching with go-redis"))
+	binary := filepath.Join(dir, "program")
+	run(t, "go", "-C", dir, "build", "-o", binary, ".")
+	return []string{binary}
+}
+
 // rewrite changes a script that has been filled in.
 func rewrite(t *testing.T, script, from, to string) {
 	source, err := os.ReadFile(script)

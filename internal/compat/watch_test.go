@@ -127,13 +127,7 @@ func TestAFailedWatchDoesNotOutlastItsBorrower(t *testing.T) {
 
 func TestAFailedWatchOfGoRedisDoesNotOutlastItsBorrower(t *testing.T) {
 	skipIfShort(t)
-	dir := t.TempDir()
-	fillIn(t, dir, "go.mod")
-	fillIn(t, dir, "go.sum")
-	fillIn(t, dir, "refused.go", "// PAGE", settingsOf(t, "go-redis"), "// WATCHING", settingsOf(t, "Watching with go-redis"))
-	binary := filepath.Join(dir, "refused")
-	run(t, "go", "-C", dir, "build", "-o", binary, ".")
-	expectScriptToPrint(t, []string{binary}, "it ran\n")
+	expectScriptToPrint(t, goRedisCommand(t, "refused.go"), "it ran\n")
 }
 
 func TestAnUnansweredWatchDoesNotOutlastItsBorrower(t *testing.T) {
