@@ -9,8 +9,11 @@ Every write at that voter got `UNKNOWN` for as long as this lasted, while it kep
 
 **Cause.** While a peer is silent, a node goes round by whoever hears that peer. Only the peer's own reports say whether it hears that relay in turn. If both ends chose badly, no report arrived, and both kept their choice.
 
-**Fix.** Once a peer that others hear has been silent for 2 s, a copy of the node's report takes each other detour in turn. One that arrives lets the peer choose a way that works. The choice of ways itself is unchanged.
+**Fix.** Between the leader and any other node, once one that others hear has been silent for 2 s, a copy of the node's report takes each other detour in turn. One that arrives lets the peer choose a way that works. The choice of ways itself is unchanged.
 
-**Test.** `sim.TestR11BothEndsLeaveADetourThatLeadsNowhere`, with a mutant. With the tester's script, 88 writes of 88 are now answered in each of three runs, where none was.
+**An attempt that failed.** At first any two nodes did this. A tester found that a reader then heard the voter of its region again, and left a working feed for that voter, over a detour that carried no log. It lost its lease and took no write.
+A reader can still choose such a feed if its detour works for reports from the start, but not for the log. We have not run that case.
+
+**Tests.** `sim.TestR11BothEndsLeaveADetourThatLeadsNowhere` and `TestR11AReaderKeepsItsFeedBesideABlindDetour`, each with a mutant. With the tester's script, 88 writes of 88 are now answered in each of three runs, where none was.
 
 **Cost.** Twenty more small messages a second for each such peer. A peer that nobody hears costs nothing. No format has changed.

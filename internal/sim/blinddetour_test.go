@@ -22,3 +22,27 @@ func TestR11BothEndsLeaveADetourThatLeadsNowhere(t *testing.T) {
 		}
 	})
 }
+
+// A reader and the voter of its region are in the same state, and the one detour between them carries no log.
+// The reader must stay with the feed that it has found elsewhere.
+func TestR11AReaderKeepsItsFeedBesideABlindDetour(t *testing.T) {
+	playSeeds(t, 4, Options{Voters: 5, Readers: 1, RoundTrip: 20 * ms}, func(w *World) {
+		w.cast()
+		n := w.Nodes()
+		voter, x, y, reader := n[0], n[1], n[2], n[5]
+		for _, far := range n[3:5] {
+			From([]*Node{far}, []*Node{voter, reader}).Slow(30 * ms)
+		}
+		w.AwaitLeader().MoveLeader(n[4]).Must()
+		w.Run(4 * time.Second)
+		w.StartLoad("k:", 100*ms, n[1:5])
+		Between(voter, reader).Cut(Drop)
+		From([]*Node{x}, []*Node{voter}).Cut(Drop)
+		From([]*Node{y}, []*Node{reader}).Cut(Drop)
+		w.dropLog(From([]*Node{voter}, []*Node{x}))
+		w.Run(6 * time.Second)
+		for range 5 {
+			reader.set("k", "v")
+		}
+	})
+}

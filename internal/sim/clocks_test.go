@@ -200,3 +200,20 @@ func TestR9RestartWithABadClock(t *testing.T) {
 		})
 	}
 }
+
+// A clock is found 200 ms behind. Then all that comes to its node takes 350 ms longer, which makes it seem right.
+func TestR9SlowerLinksDoNotClearABadClock(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel", MaxClockOffset: 50 * ms}, func(w *World) {
+		agreeClocks(w)
+		n := w.Node("apn-1")
+		isBad := func() bool { return n.Status().Flags.Has(wire.BadClock) }
+		w.Run(2 * time.Second)
+		n.SetWallError(-200 * ms)
+		w.Await("it finds its clock bad", 5*time.Second, isBad)
+		w.Run(2 * time.Second)
+		n.Inbound().Slow(350 * ms)
+		if w.Until(10*time.Second, func() bool { return n.Status().Clock.Error != 0 }) {
+			w.Failf("wrong answer: %s trusts its clock again", n)
+		}
+	})
+}

@@ -31,6 +31,9 @@ type comparison struct {
 	close bool
 	apart bool
 
+	// evidence is the exchange that they are apart by. Slower ones that agree with it do not overrule it.
+	evidence sample
+
 	// lastClose is the best exchange as of when the clocks were last close, and wasSteady says
 	// whether the link was then. readerGap is from the voter's last answer: see readers.go.
 	lastClose sample
@@ -53,6 +56,16 @@ type sample struct {
 // margin is by how much an exchange may mislead on an ordinary link.
 func (s sample) margin() time.Duration { return measurementNoise + s.roundTrip/20 }
 
+func (s sample) seemsWithin(bound time.Duration) bool {
+	return s.offset.Abs() <= bound+s.errors+s.margin()
+}
+
+// explains reports whether a slower exchange could be of the same clocks, with its extra time spent on one way.
+func (s sample) explains(later sample) bool {
+	extra := later.roundTrip - s.roundTrip
+	return extra > quickWithin && (later.offset-s.offset).Abs() <= extra/2+s.margin()
+}
+
 // measure takes the time in an answer that arrived now.
 func measure(now wire.Time, sent, theirs time.Duration) sample {
 	roundTrip := now.Mono - sent
@@ -69,7 +82,11 @@ func (c *comparison) observe(latest sample, bound time.Duration) {
 	c.count++
 
 	best := c.best()
-	within := best.offset.Abs() <= bound+best.errors+best.margin()
+	stands := c.apart && !c.evidence.seemsWithin(bound) && c.evidence.explains(best)
+	within := best.seemsWithin(bound) && !stands
+	if !within && !stands {
+		c.evidence = best
+	}
 	steady := c.steady()
 	c.close = false
 	switch {

@@ -233,3 +233,26 @@ func TestOneExchangeNeverBlamesAGoodClockAndFindsABadOne(t *testing.T) {
 		}
 	})
 }
+
+// The clock is 200 ms behind. Then every answer takes 400 ms longer, which makes it seem right.
+func TestSlowerLinksDoNotClearAClockThatWasFoundOut(t *testing.T) {
+	for _, voting := range []bool{true, false} {
+		r := trustedRig(t, voting)
+		r.step(-200 * ms)
+		r.run(3 * time.Second)
+		r.expect(t, "after its step", bad)
+		for _, v := range r.others {
+			v.back += 400 * ms
+		}
+		r.run(3 * time.Second)
+		r.expect(t, "behind slow answers", bad)
+
+		for _, v := range r.others {
+			v.back = 100 * ms
+			v.out = 100 * ms
+		}
+		r.step(200 * ms)
+		r.run(3 * time.Second)
+		r.expect(t, "once it is set right, on links that stay slower", trusted)
+	}
+}

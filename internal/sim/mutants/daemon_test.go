@@ -63,6 +63,9 @@ func init() {
 		{"R17/room_for_a_daemon_that_changes_its_mind", "sim.TestR17DaemonThatIsWrongIsCaught/behind", wrongAnswer, []patch{
 			{"clocktrust.daemon.interval", `i.Error += d.slew`, ``},
 		}},
+		{"R9/slower_links_clear_no_clock", "sim.TestR9SlowerLinksDoNotClearABadClock", wrongAnswer, []patch{
+			{"clocktrust.comparison.observe", `c.evidence.explains(best)`, `false`},
+		}},
 		{"R9/readers_are_compared", "sim.TestR9ReadersAreComparedWithEachOther/both_off_centre", wrongAnswer, []patch{
 			{"replica.Replica.renewFrom", `request.Clock = r.wall.Sighting(voter.Node)`, ``},
 		}},
