@@ -10,13 +10,15 @@ redis-py's `reader` failed every such `XREAD` with a time-out, but its other rea
 **Cause.** Both readers give a node 0.5 s, so that they soon leave one that is frozen. ioredis then connects again, and first resends the read that was too slow. Its count of retries starts afresh on each connection, so that never ends.
 
 **Fix.** Both blocks in [docs/clients.md](../docs/clients.md#scans-and-reads-of-the-log) have a third client, `waiter`, which goes to the master and has no short time-out.
-ioredis's `reader` passes `SCAN`, `KEYS`, `DBSIZE`, `XLEN`, `XRANGE` and `XREAD` on to it, so they hold up no other read. In a pipeline it throws for them, since ioredis cannot split one. With redis-py the application calls `waiter` itself. Perch itself is unchanged.
+The application calls it for `SCAN`, `KEYS`, `DBSIZE`, `XLEN`, `XRANGE` and `XREAD`, so they hold up no other read. Perch itself is unchanged.
 
 The tester also saw node-redis's `scan` fail with `invalid cursor` in a region of two nodes, because it takes turns over them. A cursor works only at the node that gave it, so the page now says how each client keeps a scan at the master.
 
 **Tests.** `compat.TestAReadMayOutlastTheReadersTimeOut` runs both blocks, with an `XREAD` that blocks for 2 s. With the old blocks, neither client ever gets its answer.
-In the tester's case, each slow read is answered at the first try, and the `GET` behind it within 10 ms.
+With `waiter`, each slow read of the tester's case is answered at the first try, and the `GET` behind it within 10 ms.
 
-**Cost.** These reads all go to the region's master, on one more connection. redis-py's `waiter` waits 60 s for a frozen node. The ioredis block replaces two methods of `reader`, so check it again when you upgrade.
+**Cost.** These reads all go to the region's master, on one more connection. redis-py's `waiter` waits 60 s for a frozen node. Nothing stops an application from giving ioredis's `reader` a slow read against the page's advice, and its reads then stop as before.
+
+**What failed.** At first the block replaced two methods of ioredis's `reader`, to pass such reads on to `waiter` by itself. A tester of the fix found that this [gave wrong answers](bug-ioredis-multi-shifts-replies.md), so we took it out.
 
 **Not taken.** `commandTimeout` fails the caller's promise, but ioredis keeps the command and goes on resending it. A longer `socketTimeout` would make every read wait longer for a frozen node.

@@ -10,7 +10,7 @@ import (
 func TestAReadMayOutlastTheReadersTimeOut(t *testing.T) {
 	skipIfShort(t)
 	for _, c := range []struct{ client, script, want string }{
-		{"ioredis", "slow.mjs", "entries null; coins 60 60 60; keys 1 coins; xread may be slow: use waiter.pipeline()\n"},
+		{"ioredis", "slow.mjs", "entries null; coins 60 60 60; keys 1 coins\n"},
 		{"redis-py", "slow.py", "entries []\n"},
 	} {
 		t.Run(c.client, func(t *testing.T) {
@@ -22,6 +22,17 @@ func TestAReadMayOutlastTheReadersTimeOut(t *testing.T) {
 			expectScriptToPrint(t, command, c.want)
 		})
 	}
+}
+
+// ioredis matches replies to commands by their order alone, so a command must wait on the connection that sent it.
+func TestARefusedTransactionShiftsNoReplyOfIoredis(t *testing.T) {
+	skipIfShort(t)
+	command := scriptCommand(t, "ioredis", "shifted.mjs")
+	if command == nil {
+		tool.Missing(t, "ioredis")
+		return
+	}
+	expectScriptToPrint(t, command, "read ann,bob,cy\n")
 }
 
 // A frozen node's kernel accepts a connection to its sentinel port, and nothing answers.

@@ -1,4 +1,4 @@
-// This gives the reader of ioredis a read that outlasts its socketTimeout, and another read behind that. See slow_test.go.
+// This gives ioredis a read that outlasts its reader's socketTimeout, and another read behind that. See slow_test.go.
 import { setTimeout as sleep } from 'node:timers/promises';
 
 const region = 'use';
@@ -20,15 +20,8 @@ async function persist(send) {
 const follow = (client) => client.xread('BLOCK', 2000, 'STREAMS', 'perch:log', '$');
 await persist(() => writer.set('coins', 60));
 let entries, coins;
-do [entries, coins] = await persist(() => Promise.all([follow(reader), reader.get('coins')]));
+do [entries, coins] = await persist(() => Promise.all([follow(waiter), reader.get('coins')]));
 while (entries); // A SET that had timed out has ended the wait.
-
-let refusal;
-try {
-  await follow(reader.pipeline()).exec();
-} catch (e) {
-  refusal = e.message;
-}
 
 async function batch(commands) {
   const [[error, reply]] = await commands.exec();
@@ -38,9 +31,6 @@ async function batch(commands) {
 const size = await persist(() => batch(waiter.pipeline().dbsize()));
 const piped = await persist(() => batch(reader.pipeline([['get', 'coins']])));
 const atomic = await persist(() => batch(reader.multi().get('coins')));
-const keys = await persist(() => reader.scanStream().toArray());
+const keys = await persist(() => waiter.scanStream().toArray());
 
-// The process ends only if waiter ends with reader.
-await persist(() => reader.get('coins'));
-for (const client of [writer, reader]) client.disconnect();
-console.log(`entries ${entries}; coins ${coins} ${piped} ${atomic}; keys ${size} ${keys.flat()}; ${refusal}`);
+process.stdout.write(`entries ${entries}; coins ${coins} ${piped} ${atomic}; keys ${size} ${keys.flat()}\n`, () => process.exit(0));
