@@ -10,7 +10,7 @@ No run showed a fork or a lost write. Three showed stale reads, each with a cloc
 
 | promise | what was seen | state |
 |---|---|---|
-| P12, P13 | A node's clock was 200 ms slow, under a bound of 50 ms, and the node had noticed. When links turned slow one way it trusted that clock again for a moment, and reads there were stale (C13, K2, K5). | [Since addressed](bug-slow-links-clear-a-bad-clock.md). The operator's promise was broken, and [lopsided links are a stated limit](../docs/hot-keys.md#what-cannot-be-noticed). But slow exchanges overruled quick ones that had shown the clock wrong, which can be avoided. It passes with a right clock (K4), and with no bound (K6). |
+| P12, P13 | A node's clock was 200 ms slow, under a bound of 50 ms, and the node had noticed. When links turned slow one way it trusted that clock again for a moment, and reads there were stale (C13, K2, K5). | [Since addressed](bug-slow-links-clear-a-bad-clock.md): in two shorter runs at 7fc04fc the clock was never trusted again (K7, K8). The operator's promise was broken, and [lopsided links are a stated limit](../docs/hot-keys.md#what-cannot-be-noticed). But slow exchanges overruled quick ones that had shown the clock wrong, which can be avoided. It passes with a right clock (K4), and with no bound (K6). |
 | P77 | A removed node was started again, and its sentinel named it as master. Stock clients got no service, and four reads of ioredis hung for 180 s (C7, G1). | [Since fixed](bug-removed-node-names-itself-master.md). The same script passes at ef4f23d (R12). |
 | P54, as the brief has it | A restart beside voters that had lost their data stopped the cluster (C1, C10, R4, R5, R7, R11). So did one with removed voters in the cluster files (C0). | Known issues: [the first](bug-restart-with-a-voter-down-stops-all.md), [the second](bug-stale-file-holds-up-a-restart.md). After the first, `perch recover` lost nothing. C counts it as a failure only if the command was not yet due, as in C1. |
 | P49 | With seven voters, one node's writes resumed after 1,065 ms (C14). | Not traced. The run shared its cores with five others. Alone, at ef4f23d, its seed took 456 ms at worst (C15). |
@@ -69,6 +69,8 @@ Seeds are given without their first digits, 8300. The load is the machine's, at 
 | B4 | 15: **twenty nodes**: `pause-leader`, `noise`, `desert`, `kill-region` | 596,014; 53,834 | 118, 135 | **failed**: P56 |
 | B5 | 15: as B4, alone but for its first minute | 1,244,966; 111,560 | 96, 99 | passed: 19 resumes, 704 ms |
 | C15 | 12: as C14, alone | 92,573; 33,084 | 99, 77 | passed: 456 ms |
+| | **At 7fc04fc** | | | |
+| K7, K8 | 14: as K2, for half as long | 108,886; 23,749 | 73, 89 | passed |
 
 In each failed run but C0 and G1, every check that is not named passed. The stock clients ran the blocks of [clients.md](../docs/clients.md) as they stood at each commit.
 
@@ -90,5 +92,5 @@ In each failed run but C0 and G1, every check that is not named passed. The stoc
 | P69 to P75 | held | S |
 | P77 | **broke** before ef4f23d | C7, G1; R10, R12 |
 
-**Not checked:** P19, P76 but for a few scripts of D1, and the rest of P68. Commits after ef4f23d, and V and S at that commit. Lettuce, StackExchange.Redis, and stock clients over TLS.
+**Not checked:** P19, P76 but for a few scripts of D1, and the rest of P68. Commits after ef4f23d, but for K7 and K8, and V and S at that commit. Lettuce, StackExchange.Redis, and stock clients over TLS.
 Takeovers beside a second fault. A disk that ignores flushes. The scripts of 580e070's bugs, which were run apart from this check. The README's other known issues, which break their promises whatever is said here.
