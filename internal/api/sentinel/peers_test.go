@@ -13,6 +13,7 @@ import (
 	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/resp"
+	"github.com/perchdb/perch/internal/server"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -159,5 +160,39 @@ func TestARemovedNodeNamesNoMaster(t *testing.T) {
 	status.Members = append(status.Members, wire.Member{Node: "use-1", Region: "use"})
 	if !isInformedAfter(masterPatience) {
 		t.Fatal("it names no master, although it has been added again")
+	}
+}
+
+// Its network came up late, so it had begun to answer when it heard of its removal.
+// One that has served is about to stop, and goes on answering while it hands its clients over.
+func TestANodeThatHearsLateOfItsRemovalStopsNamingItself(t *testing.T) {
+	for _, hasServed := range []bool{false, true} {
+		status := &replica.Status{Node: "use-1", Started: true, Ready: hasServed}
+		status.Members = []wire.Member{{Node: "use-1", Region: "use", Voter: true}, {Node: "usw-1", Region: "usw", Voter: true}}
+		s := New(config.Node{Region: "use", Client: "use-1:6401"}, slog.New(slog.DiscardHandler))
+		s.status = func() *replica.Status { return status }
+		s.server = &server.Server{}
+		now := time.Now()
+		answersAfter := func(length time.Duration) bool {
+			for range length / lookInterval {
+				now = now.Add(lookInterval)
+				s.look(now)
+			}
+			answer := s.Open().Answer(nil, resp.V2, [][]byte{[]byte("SENTINEL"), []byte("SENTINELS"), []byte("use")})
+			return !strings.HasPrefix(string(answer), "-LOADING")
+		}
+		answersAfter(lookInterval)
+		status.Ready = false
+		if !answersAfter(2 * masterPatience) {
+			t.Fatalf("it does not answer without a majority; it has served: %v", hasServed)
+		}
+		status.Outsider = true
+		if answers := answersAfter(lookInterval); answers != hasServed {
+			t.Errorf("it answers after its removal: %v; it has served: %v", answers, hasServed)
+		}
+		status.Outsider = false
+		if !answersAfter(masterPatience) {
+			t.Errorf("it does not answer, although it has been added again; it has served: %v", hasServed)
+		}
 	}
 }

@@ -73,6 +73,10 @@ type Sentinel struct {
 	directory atomic.Pointer[directory] // nil until this node knows enough
 	events    events
 
+	// disowned is set while this node knows that it is no member, and has not served since it started.
+	// Its directory is then a guess from before it knew, which no client may be told.
+	disowned atomic.Bool
+
 	// inUse is set once any node has had a Sentinel client. Until then no write is ever held.
 	inUse     atomic.Bool
 	usedSince atomic.Pointer[time.Time] // when this node learned that
@@ -190,6 +194,7 @@ func (s *Sentinel) look(now time.Time) {
 	if status.Outsider { // It hears no member, and would name itself for every region.
 		s.listened = 0
 	}
+	s.noteRemoval(status)
 	s.unheardFor += elapsed
 	if status.Ready || isHeardByMajority(status) {
 		s.unheardFor = 0
@@ -209,6 +214,11 @@ func (s *Sentinel) look(now time.Time) {
 		s.dismissStrays(now)
 	}
 	s.setListing(self.Listing)
+}
+
+// noteRemoval spares a node that has served: it goes on answering while it hands its clients over, and then stops.
+func (s *Sentinel) noteRemoval(status *replica.Status) {
+	s.disowned.Store(status.Outsider && !s.fitness.served)
 }
 
 func (s *Sentinel) isInformed(status *replica.Status, others []*candidate) bool {

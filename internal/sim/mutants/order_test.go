@@ -113,6 +113,12 @@ func init() {
 		{"handover/removed_node_names_no_master", "sentinel.TestARemovedNodeNamesNoMaster", unitTest, []patch{
 			{"sentinel.Sentinel.look", `status.Outsider`, `false`},
 		}},
+		{"handover/removed_node_drops_its_guess", "sentinel.TestANodeThatHearsLateOfItsRemovalStopsNamingItself", unitTest, []patch{
+			{"sentinel.session.inquire", `s.sentinel.disowned.Load()`, `false`},
+		}},
+		{"handover/removed_node_answers_during_its_handover", "sentinel.TestANodeThatHearsLateOfItsRemovalStopsNamingItself", unitTest, []patch{
+			{"sentinel.Sentinel.noteRemoval", `!s.fitness.served`, `true`},
+		}},
 		{"handover/silence_in_a_cut_moves_no_master", "sentinel.TestASentinelThatIsCutOffMovesNoOtherRegionsMaster", unitTest, []patch{
 			{"sentinel.peer.observe", `!cutOff || p.silentFor < replicaPatience`, `true`},
 		}},
