@@ -21,4 +21,7 @@ With `waiter`, each slow read of the tester's case is answered at the first try,
 
 **What failed.** At first the block replaced two methods of ioredis's `reader`, to pass such reads on to `waiter` by itself. A tester of the fix found that this [gave wrong answers](bug-ioredis-multi-shifts-replies.md), so we took it out.
 
+The same tester found that ioredis's `waiter` could wait for ever. Two nodes restarted in turn, the master then froze, and none of six clients had its `DBSIZE` after 90 s. `waiter` had no time-out, and missed the sentinels' event, since ioredis waits a minute before it subscribes again.
+It now subscribes again after 0.5 s, and gives a silent node 60 s, as redis-py's does. So a read that takes over a minute needs a client with a longer time-out. `compat.TestTheWaiterOfIoredisDoesNotWaitForEver` fails without either setting. In the tester's case all six clients now get their answer.
+
 **Not taken.** `commandTimeout` fails the caller's promise, but ioredis keeps the command and goes on resending it. A longer `socketTimeout` would make every read wait longer for a frozen node.

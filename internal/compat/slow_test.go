@@ -35,6 +35,17 @@ func TestARefusedTransactionShiftsNoReplyOfIoredis(t *testing.T) {
 	expectScriptToPrint(t, command, "read ann,bob,cy\n")
 }
 
+// Only a sentinel's event or its own time-out takes it from a frozen master.
+func TestTheWaiterOfIoredisDoesNotWaitForEver(t *testing.T) {
+	skipIfShort(t)
+	command := scriptCommand(t, "ioredis", "stuck.mjs")
+	if command == nil {
+		tool.Missing(t, "ioredis")
+		return
+	}
+	expectScriptToPrint(t, command, "subscribed again; lost true; keys 0\n")
+}
+
 // A frozen node's kernel accepts a connection to its sentinel port, and nothing answers.
 func TestGoRedisLeavesAFrozenSentinel(t *testing.T) {
 	skipIfShort(t)
