@@ -11,7 +11,7 @@ It logged that the clock was back within the bound, and gave 4 stale reads in on
 
 **Fix.** A comparison keeps the exchange by which the clocks are apart. A slower one does not clear them if its extra time alone could explain the difference.
 
-**Tests.** `clocktrust.TestSlowerLinksDoNotClearAClockThatWasFoundOut`, and `sim.TestR9SlowerLinksDoNotClearABadClock` with a mutant.
+**Tests.** `clocktrust.TestSlowerLinksDoNotClearAClockThatWasFoundOut`, and `sim.TestR9SlowerLinksDoNotClearABadClock` with a mutant. The tester's case passed in two runs of two.
 
 **Cost.** If a clock is set right by less than half of what its links have slowed since, it stays untrusted until they are quick again or its node restarts. Reads there then wait for all of a write to their key.
 Links that are lopsided before the clock goes bad, or at a node's start, can [still hide it](../docs/hot-keys.md#what-cannot-be-noticed).

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
 // The leader and a voter lose their link. Each has a near peer that hears the other, but that the other does not hear.
@@ -44,5 +46,19 @@ func TestR11AReaderKeepsItsFeedBesideABlindDetour(t *testing.T) {
 		for range 5 {
 			reader.set("k", "v")
 		}
+	})
+}
+
+// All of a voter's ways to the leader need two relays. Another leader would be within one relay of everyone.
+func TestR11AVoterTwoRelaysFromTheLeaderTakesWrites(t *testing.T) {
+	knownbug.Shows(t, "voter-two-relays-from-the-leader", "SET k v -> unknown", func(t *testing.T) {
+		playSeeds(t, 4, Options{Voters: 5, RoundTrip: 20 * ms}, func(w *World) {
+			leader, others := w.cast()
+			voter := others[0]
+			From(others[:2], []*Node{leader}).Cut(Drop)
+			From([]*Node{voter}, others[2:]).Cut(Drop)
+			w.Run(20 * time.Second)
+			voter.set("k", "v")
+		})
 	})
 }

@@ -219,6 +219,9 @@ var recoveryMutants = []mutant{
 		{"replica.Replica.meet", `compared && `, `(compared || true) && `},
 	}},
 	{"R14/consent_before_promotion", "sim.TestR14VoterThatMissedItsPromotionConsents", noProgress, []patch{onlyVotersConsent}},
+	{"R14/promise_waits_for_the_owners_report", "sim.TestR14ARecoveryThatAVoterHearsOfAtSecondHand", timing, []patch{
+		{"replica.Replica.promise", `owner.report.Lead.Ballot != r.lead.Ballot`, `false`},
+	}},
 	{"R14/consent_without_a_feed", "sim.TestR14PromotedReaderWhoseFeedIsOfAnotherEra", noProgress, []patch{onlyVotersConsent}},
 	{"R14/era_has_written", "sim.TestR14EraThatBeginsLikeItsParentIsNotPassedOver", wrongAnswer, []patch{
 		{"replica.Replica.chosenToRemember", `r.chosen.lineage.LastRunOf(r.lead.Ballot.Era.Tag(), chosen)`, `min(chosen, r.lead.Ballot.Kept+1)`},
