@@ -20,6 +20,6 @@ A second tester found a relative: a `use` that ended before its `WATCH` had a re
 
 That reset could still [overtake its `WATCH`](bug-reset-overtakes-a-watch.md), and [go-redis had the first bug too](bug-go-redis-keeps-a-failed-watch.md). Both are fixed.
 
-**Cost.** After a failed `WATCH`, redis-py opens a new connection, and node-redis makes one more round trip.
+**Cost.** After a failed `WATCH`, redis-py opens a new connection, and node-redis makes one more round trip. A `use` that gives up on its `WATCH` at a silent master returns after 15 s, where it took 10.
 
 **What failed.** The tester tried `pipe.unwatch()` in `watching`. redis-py sends nothing for it after a failed `WATCH`.
