@@ -9,9 +9,12 @@ It logged that the clock was back within the bound, and gave 4 stale reads in on
 
 **Cause.** A delay on one way shifts the measured offset by half of it. A comparison remembers only ten exchanges, so ten slow ones overruled the quick ones, although they did not contradict them.
 
-**Fix.** A comparison keeps the exchange by which the clocks are apart. A slower one does not clear them if its extra time alone could explain the difference.
+**Fix.** A comparison keeps an exchange that has proved the clocks apart, by more than the bound and half its round trip. A slower one does not clear them if its extra time alone could explain the difference. The proof's offset then decides which node gives way.
 
-**Tests.** `clocktrust.TestSlowerLinksDoNotClearAClockThatWasFoundOut`, and `sim.TestR9SlowerLinksDoNotClearABadClock` with a mutant. The tester's case passed in two runs of two.
+**An attempt that failed.** At first any exchange that set the clocks apart was kept. A tester found two faults in that. A link that slowed by degrees moved the evidence along with it, and reads were stale again.
+And a lopsided link left healthy nodes calling their clocks bad for as long as it stayed slower. Right clocks can never give a proof, so the present rule mends both.
 
-**Cost.** If a clock is set right by less than half of what its links have slowed since, it stays untrusted until they are quick again or its node restarts. Reads there then wait for all of a write to their key.
-Links that are lopsided before the clock goes bad, or at a node's start, can [still hide it](../docs/hot-keys.md#what-cannot-be-noticed).
+**Tests.** `sim.TestR9SlowerLinksDoNotClearABadClock`, and in `clocktrust`, `TestSlowerLinksDoNotClearAClockThatWasFoundOut` and the three after it, with three mutants. The tester's case passed in two runs of two.
+
+**Cost.** If a clock is set right by less than half of what its links have slowed since, it can go on counting as bad until they are quick again. Reads there then wait for all of a write to their key.
+Links that are lopsided before a proof, as at a node's start or when the excess is under half the round trip, can [still hide a bad clock](../docs/hot-keys.md#what-cannot-be-noticed).

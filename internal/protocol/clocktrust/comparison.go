@@ -31,8 +31,9 @@ type comparison struct {
 	close bool
 	apart bool
 
-	// evidence is the exchange that they are apart by. Slower ones that agree with it do not overrule it.
+	// evidence is an exchange that has proved them apart. It stands while the recent ones are slower, and agree with it.
 	evidence sample
+	stands   bool
 
 	// lastClose is the best exchange as of when the clocks were last close, and wasSteady says
 	// whether the link was then. readerGap is from the voter's last answer: see readers.go.
@@ -60,6 +61,11 @@ func (s sample) seemsWithin(bound time.Duration) bool {
 	return s.offset.Abs() <= bound+s.errors+s.margin()
 }
 
+// proves reports whether the clocks break the bound, however lopsided the link.
+func (s sample) proves(bound time.Duration) bool {
+	return s.offset.Abs()-s.roundTrip/2 > bound+s.errors
+}
+
 // explains reports whether a slower exchange could be of the same clocks, with its extra time spent on one way.
 func (s sample) explains(later sample) bool {
 	extra := later.roundTrip - s.roundTrip
@@ -74,7 +80,7 @@ func measure(now wire.Time, sent, theirs time.Duration) sample {
 
 // observe takes a sample of two clocks that are promised to be within a bound.
 func (c *comparison) observe(latest sample, bound time.Duration) {
-	proved := latest.offset.Abs()-latest.roundTrip/2 > bound+latest.errors
+	proved := latest.proves(bound)
 	if proved && !c.apart {
 		c.count = 0 // The voter's clock has stepped, so the earlier samples mislead.
 	}
@@ -82,9 +88,9 @@ func (c *comparison) observe(latest sample, bound time.Duration) {
 	c.count++
 
 	best := c.best()
-	stands := c.apart && !c.evidence.seemsWithin(bound) && c.evidence.explains(best)
-	within := best.seemsWithin(bound) && !stands
-	if !within && !stands {
+	c.stands = c.apart && c.evidence.proves(bound) && c.evidence.explains(best)
+	within := best.seemsWithin(bound) && !c.stands
+	if best.proves(bound) && !c.stands {
 		c.evidence = best
 	}
 	steady := c.steady()
@@ -100,9 +106,18 @@ func (c *comparison) observe(latest sample, bound time.Duration) {
 		c.apart = false
 	}
 	if c.close {
+		c.evidence = sample{}
 		c.lastClose = best
 		c.wasSteady = steady
 	}
+}
+
+// offset returns how far the voter's clock is taken to be ahead.
+func (c *comparison) offset() time.Duration {
+	if c.stands {
+		return c.evidence.offset
+	}
+	return c.best().offset
 }
 
 func (c *comparison) recent() []sample { return c.samples[:min(c.count, window)] }

@@ -256,3 +256,45 @@ func TestSlowerLinksDoNotClearAClockThatWasFoundOut(t *testing.T) {
 		r.expect(t, "once it is set right, on links that stay slower", trusted)
 	}
 }
+
+// As above, but a queue fills over seven seconds.
+func TestLinksThatSlowByDegreesDoNotClearAClock(t *testing.T) {
+	r := trustedRig(t, true)
+	r.step(-200 * ms)
+	r.run(3 * time.Second)
+	for range 140 {
+		for _, v := range r.others {
+			v.back += 3 * ms
+		}
+		r.run(beat)
+		if r.Bound() != 0 {
+			t.Fatalf("the clock is trusted once answers take %v", r.others[0].back)
+		}
+	}
+}
+
+// All clocks are right. Links turn slow one way, and then the other way too.
+func TestALopsidedLinkLeavesNoLastingBlame(t *testing.T) {
+	r := trustedRig(t, true)
+	for _, v := range r.others {
+		v.back += 150 * ms
+	}
+	r.run(3 * time.Second)
+	for _, v := range r.others {
+		v.out += 150 * ms
+	}
+	r.run(3 * time.Second)
+	r.expect(t, "once both ways are alike", trusted)
+}
+
+// A stray voter's link turns slow, which makes it seem right. This node is still with the majority.
+func TestAStrayVoterBehindASlowLinkBlamesNobodyElse(t *testing.T) {
+	r := trustedRig(t, true)
+	stray := r.others[0]
+	stray.ahead = 200 * ms
+	stray.relied = 0
+	r.run(3 * time.Second)
+	stray.back += 400 * ms
+	r.run(3 * time.Second)
+	r.expect(t, "beside it", trusted)
+}

@@ -66,6 +66,12 @@ func init() {
 		{"R9/slower_links_clear_no_clock", "sim.TestR9SlowerLinksDoNotClearABadClock", wrongAnswer, []patch{
 			{"clocktrust.comparison.observe", `c.evidence.explains(best)`, `false`},
 		}},
+		{"R9/only_a_proof_is_evidence", "clocktrust.TestLinksThatSlowByDegreesDoNotClearAClock", unitTest, []patch{
+			{"clocktrust.comparison.observe", `best.proves(bound)`, `!within`},
+		}},
+		{"R9/evidence_gives_the_offset", "clocktrust.TestAStrayVoterBehindASlowLinkBlamesNobodyElse", unitTest, []patch{
+			{"clocktrust.comparison.offset", `c.stands`, `false`},
+		}},
 		{"R9/readers_are_compared", "sim.TestR9ReadersAreComparedWithEachOther/both_off_centre", wrongAnswer, []patch{
 			{"replica.Replica.renewFrom", `request.Clock = r.wall.Sighting(voter.Node)`, ``},
 		}},
