@@ -43,3 +43,24 @@ func TestR14ARecoveryThatAVoterHearsOfAtSecondHand(t *testing.T) {
 func TestR14ARecoveryThatASeedHeardOfAtSecondHand(t *testing.T) {
 	playAll(t, 28302934, 1, func(seed uint64, trace io.Writer) Result { return Chaos(seed, trace, false) })
 }
+
+// One voter hears of the recovery from another, and never hears its owner. The owner hears it, and waits for its promise.
+func TestR14ARecoveryBesideAVoterThatCannotHearItsOwner(t *testing.T) {
+	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
+		w.cast()
+		n := w.Nodes()
+		n[0].set("k", "acknowledged")
+		w.Run(time.Second)
+		for _, node := range n {
+			node.Crash()
+		}
+		From(n[:1], n[2:4]).Cut(Drop)
+		From(n[1:2], n[3:4]).Cut(Drop)
+		for _, node := range n[:4] {
+			node.Start()
+		}
+		w.Run(5 * time.Second)
+		n[0].Recover().Must()
+		w.Await("the recovery ends", 8*time.Second, n[1].Serving)
+	})
+}

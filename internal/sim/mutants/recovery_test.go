@@ -222,6 +222,9 @@ var recoveryMutants = []mutant{
 	{"R14/promise_waits_for_the_owners_report", "sim.TestR14ARecoveryThatAVoterHearsOfAtSecondHand", timing, []patch{
 		{"replica.Replica.promise", `owner.report.Lead.Ballot != r.lead.Ballot`, `false`},
 	}},
+	{"R14/promise_goes_to_a_silent_owner", "sim.TestR14ARecoveryBesideAVoterThatCannotHearItsOwner", noProgress, []patch{
+		{"replica.Replica.promise", `!owner.silent`, `true`},
+	}},
 	{"R14/consent_without_a_feed", "sim.TestR14PromotedReaderWhoseFeedIsOfAnotherEra", noProgress, []patch{onlyVotersConsent}},
 	{"R14/era_has_written", "sim.TestR14EraThatBeginsLikeItsParentIsNotPassedOver", wrongAnswer, []patch{
 		{"replica.Replica.chosenToRemember", `r.chosen.lineage.LastRunOf(r.lead.Ballot.Era.Tag(), chosen)`, `min(chosen, r.lead.Ballot.Kept+1)`},
