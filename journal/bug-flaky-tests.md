@@ -83,3 +83,5 @@ But a node whose injected freezes have not added up to a bad record by then must
 A second reader agreed that the old test was wrong, and found that our first replacement, which only counted freezes, excused too much. This rule is that reader's.
 
 A change that moves the simulator's draws can still fail that test in another way. In a trial that we dropped, seed 1 of `voter` had a write p99 of 316 ms against 300, because the node's rest ended just before its next burst.
+
+**Seen again.** At 6da85fc, four tests of stock clients failed in one run, beside other clusters and a load average of 290 on 32 cores. Nodes lost their leases with no fault, and clients did not settle in time. No test was changed for that.

@@ -66,3 +66,6 @@ Most testers of a fix found something. These fixes had brought a fault of their 
 - `perch member add` or `remove` might succeed before the change is saved, if the leader dies before any other node knows that it is chosen. A repeated `add` waits for ever if it cannot reach the leader's admin port.
 - A late `Trimmed` from a snapshot's source could cost a second snapshot.
 - A folder whose `log` and `state` are from two lives of one node might pass for whole.
+- The owner of a recovery waits without limit for a voter that follows its ballot, even if that voter's promise cannot arrive.
+- With ioredis's `waiter`, an `XREAD` that blocks for over 60 s is sent again, against the recipe's advice. From `$`, it could then skip an entry.
+- Peers keep their proof against a node's clock after that node restarts. Its effect with `clock_source = "daemon"` was not run.
