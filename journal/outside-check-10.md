@@ -22,7 +22,7 @@ No run showed a fork or a lost write. Three showed stale reads, each with a cloc
 The ninth check's additions to C no longer exist, so most were written again. No limit changed, and every `MISS` is now a failure. All writes must now become visible in the log's order.
 
 C accepts four things that it did not, each as the documents say: `OOM` while a disk is full and for 3 s more, go-redis's forms of `TRYAGAIN` and of the farewell,
-the exit of a node whose disk is full, and that of a process which another has displaced. Its cluster files follow the members. Nobody else has checked these changes.
+the exit of a node whose disk is full, and that of a process which another has displaced. Its cluster files follow the members. [The eleventh check](outside-check-11.md) read these changes, made five stricter, and found that such files hide a known issue.
 
 Its own faults failed five runs. It did not expect the displaced process to exit (X1), timed writes at removed nodes (C1 to C3, C5), and in C2 misread two documented errors.
 In C1 it also waited 90 s before it saw that a spoiled disk had been set aside. C7 to C10 repeat the seeds of the last four.
