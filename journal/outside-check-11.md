@@ -10,7 +10,7 @@ No run showed a fork, a lost write or a stale read. C0 and C7 could not be judge
 
 | promise | what was seen | state |
 |---|---|---|
-| P54, as the brief has it | A restart beside voters without data stopped the cluster until `perch recover`, which lost nothing (C3, C4, C6, U3, R3). In C4, five voters lost power, and two then lost their disks. | [A known issue](bug-restart-with-a-voter-down-stops-all.md), though its page speaks only of three voters. C counts it as a failure only after 90 s, as in C4, where it did not see that the command was due. |
+| P54, as the brief has it | A restart beside voters without data stopped the cluster until `perch recover`, which lost nothing (C3, C4, C6, U3, R3). In C4, five voters lost power, and two then lost their disks. | [A known issue](bug-restart-with-a-voter-down-stops-all.md), which five voters can meet too. C counts it as a failure only after 90 s, as in C4, where it did not see that the command was due. |
 | P54, as the brief has it | A restart waited for removed voters that the cluster files still listed (C7). | [A known issue](bug-stale-file-holds-up-a-restart.md). |
 
 ## A second reading of the tenth check's changes to C
@@ -41,7 +41,7 @@ Seeds are given without their first digits, 8400. The load is the machine's, at 
 | run | seed, and what it did | reads; writes answered | load | verdict |
 |---|---|---|---|---|
 | | **At c076bd4** | | | |
-| B1 | 01: `five`, `flushes`, every short fault | | 40, 114 | passed: 55 resumes, 745 ms at worst |
+| B1 | 01: `five`, `flushes`, every short fault | 1,201,498; 296,310 | 40, 114 | passed: 55 resumes, 745 ms at worst |
 | V1 | 08: 17 faults | 56,812; 19,102 | 216, 226 | passed: 1 pause, 633 ms |
 | C0 | 10: C as it was before the tenth check | 112,311; 28,874 | 120, 219 | **failed** by its own fault: it killed a voter whose removal was rightly refused. **No verdict** on safety |
 | C7 | 10: the same, with `--allow-region-majority` | 32,903; 8,776 | 292, 114 | **failed**: P54. **No verdict** on safety |
