@@ -66,10 +66,10 @@ func (s sample) proves(bound time.Duration) bool {
 	return s.offset.Abs()-s.roundTrip/2 > bound+s.errors
 }
 
-// explains reports whether a slower exchange could be of the same clocks, with its extra time spent on one way.
+// explains reports whether a slower exchange could be of the same clocks. Each may be wrong by half its round trip.
 func (s sample) explains(later sample) bool {
-	extra := later.roundTrip - s.roundTrip
-	return extra > quickWithin && (later.offset-s.offset).Abs() <= extra/2+s.margin()
+	isSlower := later.roundTrip > s.roundTrip+quickWithin
+	return isSlower && (later.offset-s.offset).Abs() <= (later.roundTrip+s.roundTrip)/2
 }
 
 // measure takes the time in an answer that arrived now.

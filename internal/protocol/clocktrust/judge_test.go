@@ -298,3 +298,16 @@ func TestAStrayVoterBehindASlowLinkBlamesNobodyElse(t *testing.T) {
 	r.run(3 * time.Second)
 	r.expect(t, "beside it", trusted)
 }
+
+// A route changes: answers take 400 ms longer, and questions 30 ms less.
+func TestANewRouteDoesNotClearAClock(t *testing.T) {
+	r := trustedRig(t, true)
+	r.step(-200 * ms)
+	r.run(3 * time.Second)
+	for _, v := range r.others {
+		v.back += 400 * ms
+		v.out -= 30 * ms
+	}
+	r.run(3 * time.Second)
+	r.expect(t, "on the new route", bad)
+}

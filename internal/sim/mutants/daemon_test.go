@@ -69,6 +69,9 @@ func init() {
 		{"R9/only_a_proof_is_evidence", "clocktrust.TestLinksThatSlowByDegreesDoNotClearAClock", unitTest, []patch{
 			{"clocktrust.comparison.observe", `best.proves(bound)`, `!within`},
 		}},
+		{"R9/either_way_may_change", "clocktrust.TestANewRouteDoesNotClearAClock", unitTest, []patch{
+			{"clocktrust.sample.explains", `later.roundTrip+s.roundTrip`, `later.roundTrip-s.roundTrip`},
+		}},
 		{"R9/evidence_gives_the_offset", "clocktrust.TestAStrayVoterBehindASlowLinkBlamesNobodyElse", unitTest, []patch{
 			{"clocktrust.comparison.offset", `c.stands`, `false`},
 		}},
