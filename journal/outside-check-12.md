@@ -1,0 +1,60 @@
+# The twelfth check from outside
+
+This checks 8d29dfe against [the list of promises](promises.md), and tries to break the fixes 6da85fc and 8d29dfe. Its author wrote none of Perch.
+It repeats the main runs of [the tenth check](outside-check-10.md), with its programs unchanged and new seeds. Every node was its own process, and each run had its own network namespace.
+All runs shared 14 cores, on a machine with a load average of 58 to 126.
+
+No run showed a fork or a lost write. Three showed stale reads, each with a clock outside its bound. Every run had a verdict.
+
+## What broke
+
+| promise | what was seen | state |
+|---|---|---|
+| P12, P13 | A node's clock was 200 ms slow, under a bound of 50 ms, and the node had proved it. Its links turned much slower one way and quicker the other. It trusted that clock again, and reads there were stale (K1, K2). | [Since fixed](bug-slow-links-clear-a-bad-clock.md), as this check's author proposed. The same scripts pass at e896267 (K7). |
+| P54, as the brief has it | The cluster stopped six times until `perch recover` was run (C2, C3, C6). | [A known issue](bug-restart-with-a-voter-down-stops-all.md), which C does not count as a failure. Nothing was lost. |
+
+Two other runs failed:
+
+- **D1.** The judge noticed 16 of 17 planted faults. The other moves a read 15 s later, but no write to its key was answered in that time, so the read was still right. In two other records it noticed all 17 (D2).
+- **One layout of E2** had no service in 15 s. One of its two running voters could hear nobody, so no majority was in touch. It does the same at 1d65c85 (E4).
+
+## The runs
+
+Seeds are given without their first digits, 8500. Each K run has three voters and a bound of 50 ms. Delays are those of the ways to and from one node, which in K1 to K5 begin at 20 ms each.
+
+| run | seed, and what it did | reads; writes answered | verdict |
+|---|---|---|---|
+| | **At 8d29dfe** | | |
+| B1 | 01: `five`, `flushes`, every short fault | 1,194,889; 291,303 | passed: 55 resumes, 577 ms at worst |
+| V1 | 08: `perch verify`, 23 faults | 54,925; 18,427 | passed: 8 pauses, 698 ms |
+| C1 | 02: five stock clients, 15 SIGTERMs, lost packets, 3 replacements | 120,298; 34,269 | passed: 565 ms |
+| C2 | 03: five voters, 7facdf9 in 24 starts, 11 bad disks, 3 twins, a clock that steps | 71,889; 24,061 | passed: 477 ms |
+| C3 | 04: three voters, 9 bad, 7 full and 8 frozen disks, 6 twins, no bound | 106,335; 33,263 | passed: 665 ms |
+| C4 | 05: five voters, 15 losses of power, 11 bad disks, 7 twins | 89,482; 22,500 | passed: 627 ms |
+| C5 | 06: five voters, 13 attempts to recover, 30 losses of power, narrow links | 32,912; 10,989 | passed: 563 ms |
+| C6 | 07: 128 MiB, 1 MB values, 16 empty and 9 full disks, 15 attempts to recover | 124,803; 24,445 | passed: 590 ms |
+| G1, S1 | a removed node runs again; the ten cases | | passed |
+| D1 | faults planted in C5's record | | **failed** by its own fault |
+| D2 | the same in C1's and C3's | | passed |
+| K1 | **a clock 200 ms slow**; delays turn to 370 and 10 ms. Two runs | 10,984 reads | **failed** in 10 rounds of 10: 1,449 stale |
+| K2 | the way from the node slows to 120 ms by degrees; then 370 and 20 | 8,348 reads | **failed** in 5 of 5: 790 stale |
+| K3, K4 | 370 and 20, at once and by degrees | 10,810 reads | passed |
+| K5 | as K1, with a right clock | 3,545 reads | passed |
+| K6 | right clocks on links that slow one way and then both; a bad clock set right behind slow links | | passed: all trusted in the end |
+| E1 | nine **recoveries** of five voters, eight beside a voter that cannot hear the owner; up to 120 MB written first | | passed: service within 7 s |
+| E2 | 01 to 12: recoveries with random dead and slow links, readers and empty disks | | 11 passed. Seed 02 **failed**, as above |
+| E3 | 21 to 32: as E1, with random further dead and slow links | | passed: within 4 s |
+| | **At 1d65c85** | | |
+| E4 | three cases of E1, and seed 02 of E2 | | the three passed. Seed 02 **failed** |
+| | **At e896267** | | |
+| K7 | as K1 and K2. Both had also passed on a trial build with the same rule | 10,748 reads | passed: 0 stale |
+| K8 | as K6; and a node restarts with a right clock across a round trip of 260 ms that has grown to 270 | | passed |
+
+No E run showed an acknowledged key missing.
+
+## The promises
+
+But for the two rows above, these runs showed no breach of the promises that they cover.
+
+**Not checked:** P19, P56, P76, and P68 beyond folders that passed between 7facdf9 and 8d29dfe. Commits after 8d29dfe, but for K7 and K8. Long outages, seven voters, twenty nodes, and whatever else the tenth check left out.
+`clock_source = "daemon"` was only read. It uses the same comparison, and a slew clears no measurements, so the cost in [the fix's page](bug-slow-links-clear-a-bad-clock.md) should apply to a daemon that corrects its time.
