@@ -58,3 +58,18 @@ But for the two rows above, these runs showed no breach of the promises that the
 
 **Not checked:** P19, P56, P76, and P68 beyond folders that passed between 7facdf9 and 8d29dfe. Commits after 8d29dfe, but for K7 and K8. Long outages, seven voters, twenty nodes, and whatever else the tenth check left out.
 `clock_source = "daemon"` was only read. It uses the same comparison, and a slew clears no measurements, so the cost in [the fix's page](bug-slow-links-clear-a-bad-clock.md) should apply to a daemon that corrects its time.
+
+## At e896267
+
+Another tester repeated five runs, with the stricter judge of [the eleventh check](outside-check-11.md). C1, C2 and C4 had only four or five rounds. All passed.
+
+| run | seed | reads; writes answered |
+|---|---|---|
+| `perch verify` | 860008 | 53,919; 18,456 |
+| C1: stock clients | 860002 | 116,527; 21,340 |
+| C2: mixed releases | 860003 | 72,299; 16,557 |
+| C4: faults of processes, links and disks, and changes of members | 860005 | 130,693; 16,773 |
+| a clock 200 ms slow, and delays | 860014 | 165,540; 24,020 |
+
+A script of that tester's still showed stale reads with a clock outside its bound. [The mend for that](bug-slow-links-clear-a-bad-clock.md) is the only change to the code that no check from outside has covered.
+It also found [a good clock that is blamed](bug-old-proof-blames-a-good-clock.md), which is open.

@@ -29,7 +29,7 @@ The tester of the clients saw no wrong answer, and found three faults in the rec
 Most testers of a fix found something. These fixes had brought a fault of their own, which their pages describe:
 [the check of the write-ahead log](bug-damaged-log-passes-for-torn.md), [fresh files for it](bug-value-is-replayed-as-a-batch.md), [the cut-off sentinel](bug-cut-off-sentinel-moves-a-healthy-master.md),
 [the check of the manifest](bug-key-makes-a-torn-manifest-damage.md), [the wait for transactions](bug-handover-drops-a-watch.md), [the detour in a restart](bug-restart-stalls-on-one-bad-link.md), [the bare majority with a detour](bug-deaf-voter-on-a-detour-keeps-the-leader.md),
-[the dialling of a former address](bug-former-address-blocks-a-restart.md), which was undone, [the other detours](bug-blind-detours.md) and [the patch of ioredis's reader](bug-ioredis-multi-shifts-replies.md), which was taken out.
+[the dialling of a former address](bug-former-address-blocks-a-restart.md), which was undone, [the other detours](bug-blind-detours.md), [the proof against a clock](bug-slow-links-clear-a-bad-clock.md), [the promise to a recovery](bug-recovery-heard-at-second-hand.md) and [the patch of ioredis's reader](bug-ioredis-multi-shifts-replies.md), which was taken out.
 
 ## New seeds of the simulator
 
@@ -42,6 +42,7 @@ Most testers of a fix found something. These fixes had brought a fault of their 
 | 804eed9 | 28020001 | about 39,000 | Two: [a leader with narrow links](bug-takeover-with-a-second-sick-voter.md), and [a stale cluster file](bug-stale-file-holds-up-a-restart.md). Both are open. |
 | 48e1154, d881e67, ef4f23d | 28040001, 28100001, 28200001 | 29,500 | None. |
 | 25f9ef6 | 28300001 | 13,000 | One: [a recovery heard of at second hand](bug-recovery-heard-at-second-hand.md). |
+| 8d29dfe, e896267 | 28500001, 28600001 | 31,600 | None. |
 
 ## Seen once, and not traced
 
@@ -68,4 +69,4 @@ Most testers of a fix found something. These fixes had brought a fault of their 
 - A folder whose `log` and `state` are from two lives of one node might pass for whole.
 - The owner of a recovery waits without limit for a voter that follows its ballot, even if that voter's promise cannot arrive.
 - With ioredis's `waiter`, an `XREAD` that blocks for over 60 s is sent again, against the recipe's advice. From `$`, it could then skip an entry.
-- Peers keep their proof against a node's clock after that node restarts. Its effect with `clock_source = "daemon"` was not run.
+- With `clock_source = "daemon"`, a daemon that has slewed back to the right time may [stay blamed](bug-old-proof-blames-a-good-clock.md) on links that have slowed.

@@ -31,7 +31,7 @@ type comparison struct {
 	close bool
 	apart bool
 
-	// evidence is an exchange that has proved them apart. It stands while the recent ones are slower, and agree with it.
+	// evidence is the quickest exchange that has proved them apart. It stands while the recent ones are slower, and agree with it.
 	evidence sample
 	stands   bool
 
@@ -66,10 +66,9 @@ func (s sample) proves(bound time.Duration) bool {
 	return s.offset.Abs()-s.roundTrip/2 > bound+s.errors
 }
 
-// explains reports whether a slower exchange could be of the same clocks. Each may be wrong by half its round trip.
-func (s sample) explains(later sample) bool {
-	isSlower := later.roundTrip > s.roundTrip+quickWithin
-	return isSlower && (later.offset-s.offset).Abs() <= (later.roundTrip+s.roundTrip)/2
+// agrees reports whether two exchanges could be of the same clocks. Each may be wrong by half its round trip.
+func (s sample) agrees(other sample) bool {
+	return (other.offset - s.offset).Abs() <= (other.roundTrip+s.roundTrip)/2
 }
 
 // measure takes the time in an answer that arrived now.
@@ -88,9 +87,10 @@ func (c *comparison) observe(latest sample, bound time.Duration) {
 	c.count++
 
 	best := c.best()
-	c.stands = c.apart && c.evidence.proves(bound) && c.evidence.explains(best)
+	holds := c.apart && c.evidence.proves(bound) && c.evidence.agrees(best)
+	c.stands = holds && best.roundTrip > c.evidence.roundTrip+quickWithin
 	within := best.seemsWithin(bound) && !c.stands
-	if best.proves(bound) && !c.stands {
+	if best.proves(bound) && (!holds || best.roundTrip < c.evidence.roundTrip) {
 		c.evidence = best
 	}
 	steady := c.steady()

@@ -6,6 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/wire"
 )
 
@@ -310,4 +311,46 @@ func TestANewRouteDoesNotClearAClock(t *testing.T) {
 	}
 	r.run(3 * time.Second)
 	r.expect(t, "on the new route", bad)
+}
+
+// A queue fills slowly one way, which only adds to the proofs. Then it is the other way that is slow, but a little less so.
+func TestSlowerProofsDoNotReplaceAQuickOne(t *testing.T) {
+	r := trustedRig(t, true)
+	r.step(-200 * ms)
+	r.run(3 * time.Second)
+	for range 150 {
+		for _, v := range r.others {
+			v.out += 3 * ms
+		}
+		r.run(beat)
+	}
+	for _, v := range r.others {
+		v.out = 50 * ms
+		v.back = 450 * ms
+	}
+	r.run(3 * time.Second)
+	r.expect(t, "once the queue has changed ways", bad)
+}
+
+// A far voter's clock is proved bad, its link turns a little slower, and the clock is set right. Then most voters fall silent for a moment.
+func TestAProofAgainstAMendedVoterBlamesNobodyElse(t *testing.T) {
+	knownbug.Shows(t, "old-proof-blames-a-good-clock", "the clock is bad, want trusted", func(t *testing.T) {
+		r := trustedRig(t, true)
+		far := r.others[0]
+		far.out, far.back = 110*ms, 110*ms
+		far.ahead = 200 * ms
+		far.relied = 0
+		r.run(3 * time.Second)
+		far.out, far.back = 116*ms, 116*ms
+		r.run(time.Second)
+		far.ahead = 0
+		far.relied = bound
+		for _, silent := range []bool{true, false} {
+			for _, v := range r.others[1:] {
+				v.Silent = silent
+			}
+			r.run(3 * time.Second)
+		}
+		r.expect(t, "with all clocks right again", trusted)
+	})
 }

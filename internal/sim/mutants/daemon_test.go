@@ -64,13 +64,17 @@ func init() {
 			{"clocktrust.daemon.interval", `i.Error += d.slew`, ``},
 		}},
 		{"R9/slower_links_clear_no_clock", "sim.TestR9SlowerLinksDoNotClearABadClock", wrongAnswer, []patch{
-			{"clocktrust.comparison.observe", `c.evidence.explains(best)`, `false`},
+			{"clocktrust.comparison.observe", `c.evidence.agrees(best)`, `false`},
 		}},
-		{"R9/only_a_proof_is_evidence", "clocktrust.TestLinksThatSlowByDegreesDoNotClearAClock", unitTest, []patch{
+		{"R9/only_a_proof_is_evidence", "clocktrust.TestALopsidedLinkLeavesNoLastingBlame", unitTest, []patch{
 			{"clocktrust.comparison.observe", `best.proves(bound)`, `!within`},
+			{"clocktrust.comparison.observe", `c.evidence.proves(bound)`, `!c.evidence.seemsWithin(bound)`},
+		}},
+		{"R9/quickest_proof_is_kept", "clocktrust.TestSlowerProofsDoNotReplaceAQuickOne", unitTest, []patch{
+			{"clocktrust.comparison.observe", `best.roundTrip < c.evidence.roundTrip`, `!c.stands`},
 		}},
 		{"R9/either_way_may_change", "clocktrust.TestANewRouteDoesNotClearAClock", unitTest, []patch{
-			{"clocktrust.sample.explains", `later.roundTrip+s.roundTrip`, `later.roundTrip-s.roundTrip`},
+			{"clocktrust.sample.agrees", `other.roundTrip+s.roundTrip`, `other.roundTrip-s.roundTrip`},
 		}},
 		{"R9/evidence_gives_the_offset", "clocktrust.TestAStrayVoterBehindASlowLinkBlamesNobodyElse", unitTest, []patch{
 			{"clocktrust.comparison.offset", `c.stands`, `false`},
