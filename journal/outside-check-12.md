@@ -71,5 +71,25 @@ Another tester repeated five runs, with the stricter judge of [the eleventh chec
 | C4: faults of processes, links and disks, and changes of members | 860005 | 130,693; 16,773 |
 | a clock 200 ms slow, and delays | 860014 | 165,540; 24,020 |
 
-A script of that tester's still showed stale reads with a clock outside its bound. [The mend for that](bug-slow-links-clear-a-bad-clock.md) is the only change to the code that no check from outside has covered.
+A script of that tester's still showed stale reads with a clock outside its bound. [The mend for that](bug-slow-links-clear-a-bad-clock.md) is de5bc06.
 It also found [a good clock that is blamed](bug-old-proof-blames-a-good-clock.md), which is open.
+
+## At de5bc06
+
+One more tester checked the last change to the code. No run showed a fork, a lost write or a stale read. `blackbox` was not run.
+
+| run | seed | reads; writes answered | verdict |
+|---|---|---|---|
+| `perch verify` | 870008 | 56,095; 19,151 | passed |
+| C1 | 870002 | 79,992; 21,247 | passed |
+| C2 | 870003 | 53,776; 18,258 | passed |
+| C3 | 870004 | 66,197; 22,103 | passed |
+| C4 | 870005 | 85,235; 21,204 | **failed**: P54, by [a stale cluster file](bug-stale-file-holds-up-a-restart.md). Its checks of safety passed |
+| C5 | 870006 | 53,646; 16,574 | passed |
+| C6 | 870007 | 116,099; 26,142 | passed |
+| a clock 200 ms slow, and delays | 870014 | 125,760; 27,506 | passed |
+
+C3, C4 and C6 also had [a stop until `perch recover`](bug-restart-with-a-voter-down-stops-all.md). The ten cases of S passed, and the judge noticed 17 planted faults.
+Scripts aimed at the clocks still showed [stale reads with a clock outside its bound](bug-slow-links-clear-a-bad-clock.md) (P12, P13).
+
+The seven scripts of 580e070's bugs that judge time ran five times each, on four cores of their own. Six were quiet each time. [`takeover-with-a-second-sick-voter`](bug-takeover-with-a-second-sick-voter.md) showed each time.

@@ -43,6 +43,7 @@ Most testers of a fix found something. These fixes had brought a fault of their 
 | 48e1154, d881e67, ef4f23d | 28040001, 28100001, 28200001 | 29,500 | None. |
 | 25f9ef6 | 28300001 | 13,000 | One: [a recovery heard of at second hand](bug-recovery-heard-at-second-hand.md). |
 | 8d29dfe, e896267 | 28500001, 28600001 | 31,600 | None. |
+| de5bc06 | 28700001 | 10,000 | None. |
 
 ## Seen once, and not traced
 

@@ -354,3 +354,25 @@ func TestAProofAgainstAMendedVoterBlamesNobodyElse(t *testing.T) {
 		r.expect(t, "with all clocks right again", trusted)
 	})
 }
+
+// The clock is 186 ms behind, which links of 130 ms each way prove. Then nearly all of that round trip is spent on the way back.
+func TestALinkThatTurnsLopsidedDoesNotClearAClock(t *testing.T) {
+	knownbug.Shows(t, "slow-links-clear-a-bad-clock", "the clock is trusted, want bad", func(t *testing.T) {
+		r := trustedRig(t, true)
+		r.Judge = New(50*ms, r.now)
+		for _, v := range r.others {
+			v.out, v.back = 130*ms, 130*ms
+			v.relied = 50 * ms
+		}
+		r.step(-186 * ms)
+		r.run(3 * time.Second)
+		r.expect(t, "on even links", bad)
+		for _, v := range r.others {
+			v.out, v.back = ms, 261*ms
+		}
+		r.run(3 * time.Second)
+		if r.Bound() != 0 {
+			t.Error("on lopsided links, the clock is trusted, want bad")
+		}
+	})
+}
