@@ -140,6 +140,7 @@ func newStore(p *process) *store {
 }
 
 func (s *store) save(save *replica.Save) {
+	s.process.node.world.mixSave(s.process.node, save)
 	s.queue = append(s.queue, save)
 	s.startSync()
 }

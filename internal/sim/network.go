@@ -138,7 +138,7 @@ func (w *World) Intercept(filter Filter) (remove func()) {
 
 func (l *Link) send(m *wire.Message) {
 	w := l.from.world
-	w.mix(uint64(l.from.index)<<16 | uint64(l.to.index)<<8 | uint64(m.Body.Lane()))
+	w.mixMessage(l, m)
 	w.traceMessage(l.from, "->", l.to, m)
 	w.probeMessage(m)
 	var late time.Duration

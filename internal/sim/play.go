@@ -14,7 +14,7 @@ type Result struct {
 	// Err is nil if the run passed. Its first line gives the reason.
 	Err error
 
-	// Digest covers every message and reply, with its time. Two runs with the
+	// Digest covers every message, save and reply, with its time. Two runs with the
 	// same digest were the same run.
 	Digest uint64
 
@@ -31,7 +31,8 @@ func Play(options Options, script func(*World)) (result Result) {
 		if cause := recover(); cause != nil {
 			result.Err = w.explain(cause)
 		}
-		result.Digest, result.Elapsed, result.Probes = w.digest, w.now, w.probes
+		result.Digest, result.Elapsed, result.Probes = w.digest.sum, w.now, w.probes
+		afterPlay(options, result)
 		w.traceEnd(result.Err)
 		w.interruptCommands()
 		w.hangUp()

@@ -32,6 +32,10 @@ var (
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(800)
 	debug.SetMemoryLimit(4 << 30) // Runs with many readers are larger.
+	flag.Parse()
+	if *digestsFlag != "" {
+		defer listDigests(*digestsFlag)()
+	}
 	m.Run()
 }
 

@@ -25,12 +25,6 @@ func (w *World) trace(node wire.NodeID, format string, args ...any) {
 	}
 }
 
-// mix adds a fact and the time to the run's digest.
-func (w *World) mix(fact uint64) {
-	const prime = 1099511628211
-	w.digest = ((w.digest^uint64(w.now))*prime ^ fact) * prime
-}
-
 // logger returns a replica's log, which is part of the trace.
 func (n *Node) logger() *slog.Logger {
 	if n.world.options.Trace == nil {

@@ -90,7 +90,7 @@ type World struct {
 	rand    *rand.Rand
 	now     time.Duration
 	events  eventQueue
-	digest  uint64 // of every message and reply so far, with its time
+	digest  digest
 
 	// See losses.go.
 	boundsLosses bool

@@ -6,10 +6,10 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 )
@@ -41,7 +41,8 @@ type patch struct{ in, old, new string }
 //	}
 type tree struct {
 	functions map[string]*function
-	files     map[string]*file // by path
+	files     map[string]*file  // by path
+	folders   map[string]string // by the package's name
 }
 
 type file struct {
@@ -59,22 +60,20 @@ type function struct {
 // load reads all of internal, tests included. Having read them also makes `go test` run
 // this test again when one changes.
 func load(t *testing.T) *tree {
-	tr := &tree{functions: map[string]*function{}, files: map[string]*file{}}
+	tr := &tree{functions: map[string]*function{}, files: map[string]*file{}, folders: map[string]string{}}
 	root, err := filepath.Abs(internal)
 	must(t, err)
-	paths, err := filepath.Glob(filepath.Join(root, "*", "*.go"))
-	must(t, err)
-	nested, err := filepath.Glob(filepath.Join(root, "protocol", "*", "*.go"))
-	must(t, err)
-	apis, err := filepath.Glob(filepath.Join(root, "api", "*", "*.go"))
-	must(t, err)
-	for _, path := range slices.Concat(paths, nested, apis) {
+	for _, path := range sources(t, root) {
 		text, err := os.ReadFile(path)
 		must(t, err)
 		syntax, err := parser.ParseFile(token.NewFileSet(), path, text, parser.SkipObjectResolution)
 		must(t, err)
 		f := &file{pkg: filepath.Base(filepath.Dir(path)), text: string(text)}
 		tr.files[path] = f
+		if other := tr.folders[f.pkg]; other != "" && other != filepath.Dir(path) {
+			t.Fatalf("a patch could not tell %s from %s", other, filepath.Dir(path))
+		}
+		tr.folders[f.pkg] = filepath.Dir(path)
 		for _, decl := range syntax.Decls {
 			if d, ok := decl.(*ast.FuncDecl); ok && d.Body != nil {
 				fn := &function{open: int(d.Body.Lbrace-syntax.FileStart) + 1, end: int(d.Body.Rbrace - syntax.FileStart)}
@@ -84,6 +83,22 @@ func load(t *testing.T) *tree {
 		}
 	}
 	return tr
+}
+
+// sources lists the Go files of every package under a folder.
+func sources(t *testing.T, root string) (paths []string) {
+	must(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.Name() == "testdata":
+			return filepath.SkipDir
+		case filepath.Ext(path) == ".go":
+			paths = append(paths, path)
+		}
+		return nil
+	}))
+	return paths
 }
 
 func nameOf(d *ast.FuncDecl) string {
@@ -151,22 +166,12 @@ func (f *file) patched() string {
 	return text.String() + f.text[done:]
 }
 
-// folderOf finds a package, which may be among those of the protocol or the APIs.
-func folderOf(pkg string) string {
-	for _, group := range []string{"/", "/api/"} {
-		if _, err := os.Stat(internal + group + pkg); err == nil {
-			return internal + group + pkg
-		}
-	}
-	return internal + "/protocol/" + pkg
-}
-
 // build compiles the tests of some packages, and returns the folder that has them.
 func (tr *tree) build(t *testing.T, packages []string) string {
 	dir := t.TempDir()
 	command := exec.Command("go", "test", "-c", "-vet=off", "-overlay", tr.overlay(t), "-o", dir+string(filepath.Separator))
 	for _, pkg := range packages {
-		command.Args = append(command.Args, folderOf(pkg))
+		command.Args = append(command.Args, tr.folders[pkg])
 	}
 	if out, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("a patch in table_test.go no longer compiles: %v\n%s", err, out)

@@ -72,12 +72,13 @@ func TestMutants(t *testing.T) {
 			packages = append(packages, pkg)
 		}
 	}
-	binaries := mutate(t).build(t, packages)
+	tr := mutate(t)
+	binaries := tr.build(t, packages)
 
 	unbroken := map[string]func() (string, error){}
 	for _, m := range table {
 		if unbroken[m.test] == nil {
-			unbroken[m.test] = sync.OnceValues(func() (string, error) { return run(binaries, m.test, "") })
+			unbroken[m.test] = sync.OnceValues(func() (string, error) { return tr.run(binaries, m.test, "") })
 		}
 		passes := unbroken[m.test]
 		t.Run(m.name, func(t *testing.T) {
@@ -85,7 +86,7 @@ func TestMutants(t *testing.T) {
 			if out, err := passes(); err != nil {
 				t.Fatalf("%s fails even with the guard: %v\n%s", m.test, err, out)
 			}
-			out, err := run(binaries, m.test, m.name)
+			out, err := tr.run(binaries, m.test, m.name)
 			m.judge(t, out, err)
 		})
 	}
@@ -104,14 +105,14 @@ func (m mutant) judge(t *testing.T, out string, err error) {
 }
 
 // run runs one test with one mutant, or with none.
-func run(binaries, test, mutant string) (output string, err error) {
+func (tr *tree) run(binaries, test, mutant string) (output string, err error) {
 	pkg, name, _ := strings.Cut(test, ".")
 	command := exec.Command(filepath.Join(binaries, pkg+".test"), "-test.timeout=5m", "-test.run=^"+strings.ReplaceAll(name, "/", "$/^")+"$")
 	if name == "TestSeeds" || name == "TestDaemonSeeds" {
 		// One seed that fails is enough. Without a mutant all of them play, which takes minutes even on an idle core.
 		command.Args = append(command.Args, "-test.failfast", "-test.timeout=30m")
 	}
-	command.Dir = folderOf(pkg)
+	command.Dir = tr.folders[pkg]
 	command.Env = append(os.Environ(), chosenMutant+"="+mutant, "GOMAXPROCS=1")
 	out, err := command.CombinedOutput()
 	return string(out), err

@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// Output only: run the same tests before and after a change that should alter nothing, and compare the files.
+// See journal/layout.md.
+var digestsFlag = flag.String("digests", "", "write the digest of every run to this file, sorted")
+
+// listDigests collects the digests of all runs, until write is called.
+func listDigests(path string) (write func()) {
+	var mu sync.Mutex
+	var lines []string
+	afterPlay = func(options Options, result Result) {
+		mu.Lock()
+		defer mu.Unlock()
+		lines = append(lines, fmt.Sprintf("seed %d, %v: %016x\n", options.Seed, result.Elapsed, result.Digest))
+	}
+	return func() {
+		slices.Sort(lines)
+		if err := os.WriteFile(path, []byte(strings.Join(lines, "")), 0o644); err != nil {
+			log.Fatal(err)
+		}
+	}
+}
