@@ -3,7 +3,7 @@ package client
 import (
 	"testing"
 
-	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/data/kv"
 )
 
 // The client shares no code with the server, so its own list could fall behind.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/fakeserver"
+	"github.com/perchdb/perch/internal/lab/fakeserver"
 )
 
 func TestAScanStaysAtTheNodeThatGaveItsCursor(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/fakeserver"
+	"github.com/perchdb/perch/internal/lab/fakeserver"
 	"github.com/perchdb/perch/internal/protocol/once"
 )
 

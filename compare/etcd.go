@@ -20,9 +20,9 @@ import (
 	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/perchdb/perch/internal/config"
-	"github.com/perchdb/perch/internal/devcluster"
-	"github.com/perchdb/perch/internal/geo"
+	"github.com/perchdb/perch/internal/lab/devcluster"
+	"github.com/perchdb/perch/internal/lab/geo"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 // etcd has a member in each region, and clients use their own region's. It is tuned

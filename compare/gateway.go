@@ -6,8 +6,8 @@ import (
 	"net"
 	"sync"
 
-	"github.com/perchdb/perch/internal/config"
-	"github.com/perchdb/perch/internal/resp"
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 // A store is another system as the clients of one region reach it. Each method is one

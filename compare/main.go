@@ -23,8 +23,8 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdmain"
 
-	"github.com/perchdb/perch/internal/bench"
-	"github.com/perchdb/perch/internal/geo"
+	"github.com/perchdb/perch/internal/lab/bench"
+	"github.com/perchdb/perch/internal/lab/geo"
 )
 
 // A setting is what all systems have in common.

@@ -13,12 +13,12 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/client"
-	"github.com/perchdb/perch/internal/bench"
+	"github.com/perchdb/perch/internal/lab/bench"
 )
 
 // The peak reads the workload's entitlements, which are peakPercent of its keys. Each is
 // spelt as peakPrefix and the twelve digits that redis-benchmark puts for __rand_int__.
-// Both must agree with internal/bench/keys.go, or absent keys would be read.
+// Both must agree with internal/lab/bench/keys.go, or absent keys would be read.
 const (
 	peakPrefix  = "ent:0000"
 	peakPercent = 89

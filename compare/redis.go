@@ -10,8 +10,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/perchdb/perch/internal/config"
-	"github.com/perchdb/perch/internal/devcluster"
+	"github.com/perchdb/perch/internal/lab/devcluster"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 // startRedis runs one primary in the central region, which is the only way in which

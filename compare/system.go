@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/client"
-	"github.com/perchdb/perch/internal/config"
-	"github.com/perchdb/perch/internal/devcluster"
-	"github.com/perchdb/perch/internal/geo"
+	"github.com/perchdb/perch/internal/lab/devcluster"
+	"github.com/perchdb/perch/internal/lab/geo"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 // A kind is a system that can be started. It runs until its context ends.

@@ -49,4 +49,4 @@ It makes ordinary writes slower for as long as the links are cut: with euw's two
 It can also slow a takeover: with only euw–aps cut on `wide`, the longest wait went from 812 to 858 ms.
 
 ## The test
-`TestLeaderPausesWhileOtherLinksAreCut` in `internal/sim` shows both causes, and is expected to fail.
+`TestLeaderPausesWhileOtherLinksAreCut` in `internal/lab/sim` shows both causes, and is expected to fail.

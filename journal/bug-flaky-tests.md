@@ -13,10 +13,10 @@ At 580e070, `.ci/run` and the README's test command each failed on their one run
 | `TestBackupUnderLoadRestoresTheLogAtItsPosition` was told "garbled" for "damaged". | This was Perch's fault. A node stages each chunk before it reaches the file's checksum, and reported a malformed chunk as a broken snapshot. | It says that the backup is damaged. `TestEveryFlippedBitInABackupIsReportedAsDamage` fails without that. |
 | The same test found an admin port closed. | It did not wait for the nodes to start. | It waits. |
 | `go test ./...` passed Go's limit of 10 minutes on four cores. | The simulator needs longer. | The README's command has a `-timeout` that holds on two cores. |
-| Four tests of `internal/compat` failed when starved. | They ran beside the simulator, which takes every core. Stock clients then time out, and nodes shed load. | The README's command and `.ci/run` run one package at a time. A failure now prints the nodes' logs. |
-| The race detector fired in `internal/verify`, in one of 20 runs beside load. | A fault that replaces a member wrote its description in the background, while the run read it. | It leaves the description alone. |
+| Four tests of `internal/lab/compat` failed when starved. | They ran beside the simulator, which takes every core. Stock clients then time out, and nodes shed load. | The README's command and `.ci/run` run one package at a time. A failure now prints the nodes' logs. |
+| The race detector fired in `internal/lab/verify`, in one of 20 runs beside load. | A fault that replaces a member wrote its description in the background, while the run read it. | It leaves the description alone. |
 | `TestStockKindsDoNotBlameLostOrLateReplies` saw no failed read, in one of 20 runs under the race detector. | The load starts before the timing does, and the test's one late reply fell in between. | Every 40th `MGET` is late, from the same one on. The assertions are unchanged. |
-| The race detector fired in two tests of `internal/server`. | Their harness changed the rule for ticks while connections ran, and connections had begun to read that rule. | The harness sets it before the node starts. |
+| The race detector fired in two tests of `internal/api/server`. | Their harness changed the rule for ticks while connections ran, and connections had begun to read that rule. | The harness sets it before the node starts. |
 | Two tests of unreadable files failed under the race detector. | Pebble's files may change the buffer that they are given, and do so there. The store then counted failures in that buffer. | The store writes a copy. |
 
 A missing tool used to skip its tests silently, and `TestAlertsFire` never ran. With `CI` set, a missing tool now fails the test (internal/lab/tool), and `.ci/run` brings `promtool`.
@@ -40,14 +40,14 @@ Ten ran at once, each in its own network, on 28 cores that other work shared. Th
 | package | failed, plain | failed, race | cause | fix |
 |---|---|---|---|---|
 | `internal/node` | 3 | 1 | A node found its port in use. The test had listened there, and a child process that was just starting still had a copy of the socket. | `devcluster.CheckPort` shuts the socket down. `TestAPortIsFreeAfterItsCheckWhileProcessesStart` failed 10 times of 10 without that. `TestServeRefusesMistakes` leaves its squatter's port. |
-| `internal/verify` | 0 | 1 | `TestDiskFaultsLeaveADifferentDisk` wrote to a folder while a fault emptied it. | It writes first. |
+| `internal/lab/verify` | 0 | 1 | `TestDiskFaultsLeaveADifferentDisk` wrote to a folder while a fault emptied it. | It writes first. |
 | | | 1 | A starved run of 1 s sent nothing that met its planted bug. | The load goes on until the bug has struck. Trying that showed [a hole in `perch verify`](bug-verify-passes-a-short-log.md). |
 | `blackbox` | 2 | 0 | The judge took a null `EXEC` for a lost watch. Both came at once, from a node that was cut off and about to be killed. So, we infer, it was a refusal, and the reply that would have said so died with the node. | A null also passes if the write behind it lost its reply and is not in the log. If that write ran, the check still fails. Each case has a test. |
-| `internal/compat` | 3 | 0 | The documented settings of three clients had [faults](bug-stock-readers-after-lapses.md). | They are mended. |
+| `internal/lab/compat` | 3 | 0 | The documented settings of three clients had [faults](bug-stock-readers-after-lapses.md). | They are mended. |
 | the other 22 | 0 | 0 | | |
 
 With those fixes, at db2fd41, we repeated the series for `blackbox` (plainly) and for `compat`, `devcluster`, `node`, `sentinel`, `server`, `transport` and `verify` (both ways). The median load average was 250.
-One run of 300 failed: under the race detector, `TestLongFaultsFindALateCopy` sent too little during its pause to meet its planted bug. That pause now lasts until it has. `internal/verify` then passed 20 runs each way, on four of those cores.
+One run of 300 failed: under the race detector, `TestLongFaultsFindALateCopy` sent too little during its pause to meet its planted bug. That pause now lasts until it has. `internal/lab/verify` then passed 20 runs each way, on four of those cores.
 
 The exception for starved machines applied in 35 of the first series' 79 stops and freezes. In five runs that passed, it hid the faults of go-redis and node-redis, so it now covers only refusals and resent reads.
 The second series still had the wider exception, but needed it just once, for 54 resent reads.
@@ -60,7 +60,7 @@ A few tests also skip in CI if the kernel denies them a mount, a network namespa
 
 ## Earlier readings
 
-**Second reading.** No changed test asserts less than it did, and `perch verify` now judges pauses that it used to pass over. `internal/compat` passed twice on four cores.
+**Second reading.** No changed test asserts less than it did, and `perch verify` now judges pauses that it used to pass over. `internal/lab/compat` passed twice on four cores.
 With more work on those cores, stock clients got `NOLEASE` at SIGTERM in one run of six, so what is left above is real.
 
 **Second reading of the stock clients' tests.** The exception at first needed only a second node off its list, so it would also have passed a stop that itself cost that node its lease.

@@ -19,7 +19,7 @@ See [strangers.md](strangers.md#two-rows-on-quiet-machines). Writes of under 4 K
 A first version took ticks for the commands of a second user, and so held back a user who was alone. The row `mass-expiry` of `TestAbuse` then could not store its values in time.
 `TestAUserWhoIsAloneIsNotHeldBackForASlowDisk` holds that.
 
-**The tests** are in `internal/sim`: `TestASmallerFloodDoesNotOutrunAVerySlowDisk`, `TestAFloodOfSmallWritesDoesNotOutrunAVerySlowDisk`, `TestLargeWritesOneAtATimeDoNotOutrunAVerySlowDisk`
+**The tests** are in `internal/lab/sim`: `TestASmallerFloodDoesNotOutrunAVerySlowDisk`, `TestAFloodOfSmallWritesDoesNotOutrunAVerySlowDisk`, `TestLargeWritesOneAtATimeDoNotOutrunAVerySlowDisk`
 and `TestAHungDiskHoldsBackAHeavyUserOnlyBriefly`. Each fails under a mutant `work/*`. In the first, the other user's slowest write now takes 151 ms.
 The mutant `work/floods_resume_slowly` now names that test, since the larger flood passes without its guard. No real slow disk was tried.
 

@@ -16,7 +16,7 @@ the rest for as long as it ran. A reader that returned to a rolled-back majority
 - Once a majority of joined voters agree with each other and differ from it, the node sets its data aside and refills from a snapshot, as it does after a forced recovery.
 - An old disk from a smaller cluster is a majority by its own count. It gives way to a peer with a later membership that goes on holding a lease.
 
-**The tests** are `TestR21*` in `internal/sim`, with the mutants `R21/*`. They force a fork by rolling all voters back, or by forging an entry.
+**The tests** are `TestR21*` in `internal/lab/sim`, with the mutants `R21/*`. They force a fork by rolling all voters back, or by forging an entry.
 Every other simulated run fails if any node reports a difference.
 
 **The cost.** About 6 bytes and one comparison for each message. A connection spells out the lineage only when it changes. There is no cost for each write.

@@ -28,7 +28,7 @@ Seeds 54, 158, 398 and 412 of `TestOperatorSeeds` showed that. A refusal now end
 
 ## Which tests show it
 
-`TestFoundingDoesNotTakeANodeThatHasOnlyJustStarted` in `internal/sim` forks without the fix, by either command, and has a mutant. `TestOperatorSeeds` no longer excuses an order to a node that has just started.
+`TestFoundingDoesNotTakeANodeThatHasOnlyJustStarted` in `internal/lab/sim` forks without the fix, by either command, and has a mutant. `TestOperatorSeeds` no longer excuses an order to a node that has just started.
 
 Two tests took the first answer to an order for final. `TestAnInterruptedRestoreIsFinishedOnlyByItself` now interrupts at the answer that follows the installation, as it meant to.
 `TestARestoreOntoOneNodeIsFinishedOnlyByTheSameRestore` repeats its hand-made order while that has no effect.

@@ -12,7 +12,7 @@ A megabyte takes a quiet TCP connection about seven round trips, on each of its 
 
 ## The fix
 The leader's reports say when a write of over 42 KiB is not yet chosen. Voters then allow its probes eight round trips more (`largeWriteExcuse`).
-`TestOneLargeValueUnseatsNoLeader` in `internal/sim` failed before. On real processes the pause now costs one takeover. The other nodes resumed after 0.54 s, and the value's own node after 1.6 s.
+`TestOneLargeValueUnseatsNoLeader` in `internal/lab/sim` failed before. On real processes the pause now costs one takeover. The other nodes resumed after 0.54 s, and the value's own node after 1.6 s.
 
 ## The second fix: windows that are open
 The rest was slow start, behind which a node's small writes waited too. CUBIC forgets a window that is not used, but BBR keeps it. So far lanes now have BBR, and each new log lane to or from a voter
@@ -24,7 +24,7 @@ sends fillers until its window holds the largest value (`transport/opening.go`).
 | 100 Mbit/s | | 727, 750 |
 | 50 Mbit/s | 1,710 | **1,488, 1,414** |
 
-`TestBehindALargeValue` in `internal/lab/wan` is that case, and demands the 1 s with `-idle`. `TestALaneToAVoterIsOpenedWithFillers` and the tests beside it in `internal/transport` run always.
+`TestBehindALargeValue` in `internal/lab/wan` is that case, and demands the 1 s with `-idle`. `TestALaneToAVoterIsOpenedWithFillers` and the tests beside it in `internal/peer/transport` run always.
 
 ## What is still open
 The value's node still takes over 1 s:
@@ -34,7 +34,7 @@ The value's node still takes over 1 s:
 - until a lane is opened. That is 3 to 7 s after it connects. A lane with a reader first waits for up to a second for each member. A lane whose link seemed full is tried again after ten minutes,
   and delays of over 20 ms from any cause make it seem so.
 
-`TestLeaderPausesBehindALargeValue` in `internal/sim` has small windows, shows 2.2 s, and is expected to fail. To mend those cases, a value's bytes would have to reach every node by a lane of their own, and be ordered only then. That was not tried.
+`TestLeaderPausesBehindALargeValue` in `internal/lab/sim` has small windows, shows 2.2 s, and is expected to fail. To mend those cases, a value's bytes would have to reach every node by a lane of their own, and be ordered only then. That was not tried.
 
 ## The cost
 A leader whose log is stuck, but whose reports pass, is replaced at least 1.5 s later if a large write is waiting. One that has stopped is not.

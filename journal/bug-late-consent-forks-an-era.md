@@ -44,7 +44,7 @@ and the scenario forks that way too.
 
 ## Which tests show it
 
-All are in `internal/sim`. `TestR14LateConsentBeginsANewEra` has three and five voters, and an old disk from before or during the first recovery. The owner is
+All are in `internal/lab/sim`. `TestR14LateConsentBeginsANewEra` has three and five voters, and an old disk from before or during the first recovery. The owner is
 cut off in phase 1, before anything is chosen, or after the joins. Without the fix, 42 of its 48 runs fork. The seed is in `pastFailures`.
 `TestR14RecoveryGoesOnAfterItsVotersRestart` shows that one command still finishes a recovery whose voters restart. Each new guard has a mutant.
 

@@ -5,7 +5,7 @@ Status: fixed.
 Found by the review that listed the bugs of 580e070.
 
 ## How it showed
-At 580e070, `go test ./internal/sim -run PauseInTurn/far/3 -seed 358` took 1,075 ms to resume after its 17th pause.
+At 580e070, `go test ./internal/lab/sim -run PauseInTurn/far/3 -seed 358` took 1,075 ms to resume after its 17th pause.
 
 ## The cause
 The trace shows it. At 19.713 s `euw-1` wakes, and reads the leader's survey with the backups `[usw-1 euw-1]`. It then reads an older one that came by way of `usw-1`, with `[euw-1 usw-1]`.
@@ -18,7 +18,7 @@ Two relatives were mended with it. A node takes no sample of a round trip that s
 Nor does it take its own pause for a delay of the whole network, which excused a stopped leader. `TestANodeDoesNotTakeItsOwnPauseForDistance` and `TestAWokenVoterSuspectsAStoppedLeaderPromptly` each fail without theirs.
 
 ## The tests
-`TestAnOvertakenSurveyChangesNoRanking` in `internal/sim` is the scenario, and failed before. `TestLeadersPauseInTurnWithASeedThatFailed` keeps seed 358 in CI.
+`TestAnOvertakenSurveyChangesNoRanking` in `internal/lab/sim` is the scenario, and failed before. `TestLeadersPauseInTurnWithASeedThatFailed` keeps seed 358 in CI.
 
 ## The cost
 One more field in each survey.

@@ -15,7 +15,7 @@ A voter also suspects the leader if the voters that do not are no majority (`lea
 or once that state has lasted for 1 s. The second rule is for a leader that still chooses its own writes, but hears none of half the voters.
 
 ## The tests
-`TestALeaderThatReachesNoMajorityIsReplaced` in `internal/sim` failed before. `TestAHealthyVoterGetsPastASickLeader/half_are_unheard` holds the second rule.
+`TestALeaderThatReachesNoMajorityIsReplaced` in `internal/lab/sim` failed before. `TestAHealthyVoterGetsPastASickLeader/half_are_unheard` holds the second rule.
 On real processes 200 of 200 writes now succeed, and the longest gap was 0.3 s.
 
 ## The cost

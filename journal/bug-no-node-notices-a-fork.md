@@ -16,7 +16,7 @@ A cluster that the first release had forked stayed forked in the same way.
 - A node that differs from a majority of joined voters that agree sets its data aside, and refills from a snapshot. Its log and `perch status` give the reason, and `PerchFork` fires until the folder is removed.
   With no such majority nobody stops, and the same three say that nodes differ.
 
-**The tests** are `TestR21*` in `internal/sim`, with the mutants `R21/*`, and `TestNodeThatHadForkedSetsItsDataAside` in `internal/node`, which upgrades folders of the first release.
+**The tests** are `TestR21*` in `internal/lab/sim`, with the mutants `R21/*`, and `TestNodeThatHadForkedSetsItsDataAside` in `internal/node`, which upgrades folders of the first release.
 Every other simulated run compares the running hash in every checkpoint, and fails if any node reports a difference.
 
 **The cost.** Two hashes for each key written, 9 bytes in each checkpoint and about 23 in each answer to a renewal. A node that forks needs room for a second copy of its data.

@@ -5,7 +5,7 @@ Status: open.
 Found by the developers, while they mended or reread related code.
 
 Old disks with cluster files as old as they are go on alone if they hear no later voter. That breaks [an assumption](../docs/guarantees.md#an-old-disk-from-a-smaller-cluster), and no node can notice it in time.
-When the two sides meet, the old one normally stops. The simulator showed two cases in which it does not, each in 4 seeds of 4. All tests are in internal/sim.
+When the two sides meet, the old one normally stops. The simulator showed two cases in which it does not, each in 4 seeds of 4. All tests are in internal/lab/sim.
 
 ## The wrong side stops
 

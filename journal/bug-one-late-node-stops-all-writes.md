@@ -20,7 +20,7 @@ A round trip counts as distance only up to 500 ms beyond that to the nearest maj
 Distance also excuses a lag of 1 s at most.
 
 ## The tests
-`TestALateNodeStopsNoWrites`, `TestALateNodeIsNotOwedInAnIdleCluster` and `TestLeaderPausesWhileAVoterIsLate` in `internal/sim` failed before.
+`TestALateNodeStopsNoWrites`, `TestALateNodeIsNotOwedInAnIdleCluster` and `TestLeaderPausesWhileAVoterIsLate` in `internal/lab/sim` failed before.
 On real processes 200 of 200 writes now succeed, with a late voter and with a late reader. The longest gap was 0.4 s.
 
 ## The cost

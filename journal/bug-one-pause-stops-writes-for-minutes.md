@@ -24,7 +24,7 @@ Three things sent data again without regard to what was still queued, and each s
 | all links are cut for 3 s, 80% full: from their mending until every node writes | over 88 s | 2.3 and 4.0 s, with two takeovers |
 
 ## The tests
-`TestAPauseOnNarrowLinksCostsNoTakeover` in `internal/sim` failed before. `TestNarrowLinksRecoverFromACutOfAll` and `TestLeaderPausesOnNarrowLinks` each failed in two seeds of four.
+`TestAPauseOnNarrowLinksCostsNoTakeover` in `internal/lab/sim` failed before. `TestNarrowLinksRecoverFromACutOfAll` and `TestLeaderPausesOnNarrowLinks` each failed in two seeds of four.
 The simulator's links lose no packets when they are full, so only real processes showed the need to excuse silence.
 
 ## The cost

@@ -24,8 +24,8 @@ filled to the last byte. All three started, answered reads and took a `FLUSHALL`
 
 A first version refused deletions only when a majority had used up three quarters of its headroom. A flood of deletions of absent keys then filled the fullest of three disks. Now one voter is enough.
 
-**The tests.** `TestFullDisksRefuseOnlyWhatAddsData` and `TestAFullDiskStopsWritesOnlyIfItsVoterIsNeeded` in `internal/sim`, with the mutants `room/*`. `space_test.go` in `internal/store`
-has the compactions and the reserve, and each of its tests was seen to fail with its guard removed by hand, and `TestFullDisksAreToldAsOOMUnlessAnEarlierCopyMayHaveRun` in `internal/server` the replies.
+**The tests.** `TestFullDisksRefuseOnlyWhatAddsData` and `TestAFullDiskStopsWritesOnlyIfItsVoterIsNeeded` in `internal/lab/sim`, with the mutants `room/*`. `space_test.go` in `internal/data/store`
+has the compactions and the reserve, and each of its tests was seen to fail with its guard removed by hand, and `TestFullDisksAreToldAsOOMUnlessAnEarlierCopyMayHaveRun` in `internal/api/server` the replies.
 
 **The cost.** The headroom and the reserve, of up to 144 MiB, hold no data. Reports have two more flags.
 
@@ -41,8 +41,8 @@ with `DELIFEQ` and long arguments, with `WATCH` from a user who may only read, a
 - Write buffers are at most a 64th of the disk.
 - An empty cluster on a large disk with 300 MiB free answered `OOM` to every write. The headroom now goes by the space that other programs leave.
 
-None of the five then stopped a node, though one run came within 7 MB. The tests are `TestRewritesSlowDownOnFullDisks` and `TestWatchesAreRefusedWithDeletions` in `internal/sim`, with more mutants `room/*`,
-`TestALargeDiskWithLittleFreeCountsAsASmallOne` in `internal/store`, and `TestFullDiskRefusesWritesUntilKeysAreDeleted`, which runs a real node where a user may mount a file system.
+None of the five then stopped a node, though one run came within 7 MB. The tests are `TestRewritesSlowDownOnFullDisks` and `TestWatchesAreRefusedWithDeletions` in `internal/lab/sim`, with more mutants `room/*`,
+`TestALargeDiskWithLittleFreeCountsAsASmallOne` in `internal/data/store`, and `TestFullDiskRefusesWritesUntilKeysAreDeleted`, which runs a real node where a user may mount a file system.
 
 **Overwrites.** With the default `log_max_size` and `--log-retention` on such a disk, overwrites of one key filled it with stream and log, and neither `DEL` nor `FLUSHALL` ended the `OOM`. Both now give way.
 - With under twice its headroom free, a node keeps its log to an eighth of the space that other programs leave. A peer that needs more takes a snapshot.
@@ -52,8 +52,8 @@ None of the five then stopped a node, though one run came within 7 MB. The tests
 
 Each trim is an ordinary entry that the leader proposes, so replicas cannot differ. The cost is that on such a disk a consumer can be told sooner that its position has been trimmed.
 
-The tests are `TestOverwritesLeaveNoDiskFullForGood` and `TestWritesResumeByThemselvesAfterOverwrites` in `internal/node`, and `TestALogThatIsTooLongForItsDiskGivesBackRoom` in `internal/store`.
-The first used to look once, 3 s after its `FLUSHALL`. It now waits as the other tests of real nodes do, and the times are asserted in `internal/sim`, by `TestAStreamThat*` and four mutants `room/*`.
+The tests are `TestOverwritesLeaveNoDiskFullForGood` and `TestWritesResumeByThemselvesAfterOverwrites` in `internal/node`, and `TestALogThatIsTooLongForItsDiskGivesBackRoom` in `internal/data/store`.
+The first used to look once, 3 s after its `FLUSHALL`. It now waits as the other tests of real nodes do, and the times are asserted in `internal/lab/sim`, by `TestAStreamThat*` and four mutants `room/*`.
 Those did not assert the 3 s: the simulator sets the room by hand, and no test timed the store. Two tests now do, on simulated time. `sim.TestWritesResumeSoonAfterOverwritesHaveFilledTheDisks` allows 1 s for the stream to give way
 and for writes to resume, and `store.TestADiskFullOfOverwritesHasRoomSoonAfterTheStreamGivesWay` allows a real store 2 s to give back the room. Each fails without the code that it times. Neither counts the time that a real disk takes.
 

@@ -18,7 +18,7 @@ The file is ignored by a node that has joined, and where the old disks would hav
 
 **What no fix can reach.** If the file is as old as the disk and no newer voter is heard, the node sees exactly what it would in a cluster that never grew. [docs/guarantees.md](../docs/guarantees.md#an-old-disk-from-a-smaller-cluster) has that as an assumption.
 
-**Tests.** internal/sim/outgrown_test.go, starting with `TestR14OldDisksOfASmallerClusterWait`; five mutants; and `TestMinoritySeeds`, which puts back disks from before random changes of members.
+**Tests.** internal/lab/sim/outgrown_test.go, starting with `TestR14OldDisksOfASmallerClusterWait`; five mutants; and `TestMinoritySeeds`, which puts back disks from before random changes of members.
 `TestR14OldDiskOfAClusterOfOneListensFirst` now gives the node its old file too, so that it still tests the listening alone.
 
 **Cost.** Reports have a new flag, and promises a new field. After a restart of the majority, a file that lists silent voters which were removed, or not yet added, can keep the cluster waiting until they are started or the file corrected ([its own page](bug-stale-file-holds-up-a-restart.md)).

@@ -37,8 +37,8 @@ Real processes over delayed packets, `kestrel` distances, 0.1% loss, 5,000 write
 
 ## The tests
 `TestWhilePacketsAreLost` in `internal/lab/wan` is the case above, and runs with `-idle`. `TestAFarLaneHasBBRFromItsFirstWrite`, `TestBBRStartsAfreshBeforeItWouldStopUnlessTheLaneIsBehind` and
-`TestAReportArrivesTwiceOnceAFarLaneHasLostAPacket` in `internal/transport` fail without their fixes.
-`TestLeaderPausesWhilePacketsAreLost` in `internal/sim` has 2% loss, and `TestFarLeaderPausesWhileFewPacketsAreLost` 0.3%. Both are expected to fail.
+`TestAReportArrivesTwiceOnceAFarLaneHasLostAPacket` in `internal/peer/transport` fail without their fixes.
+`TestLeaderPausesWhilePacketsAreLost` in `internal/lab/sim` has 2% loss, and `TestFarLeaderPausesWhileFewPacketsAreLost` 0.3%. Both are expected to fail.
 
 `FuzzPeerInput` demanded that each message arrive on its own lane. It now also allows a control message on the read lane, and nothing else.
 

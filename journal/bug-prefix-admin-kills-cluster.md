@@ -17,7 +17,7 @@ every node to four times its `--memory`, also after a restart.
 - Only entries that say `Bounded` are held to this, so those of earlier releases replay as they first ran. A change that does not enlarge
   the roster always passes, so a roster that is too large already can be cut down.
 
-**The tests.** `TestOrdersKeepTheRosterSmall` in `internal/sim`, with the mutants `orders/*`; `TestOversizedOrdersAreRefused` in `internal/admin`;
+**The tests.** `TestOrdersKeepTheRosterSmall` in `internal/lab/sim`, with the mutants `orders/*`; `TestOversizedOrdersAreRefused` in `internal/api/admin`;
 and the rows `huge-pins`, `long-pins` and `many-pins` of `TestAbuse`.
 All three rows fail on 580e070. In 10 s, `huge-pins` took a node to 1,173 MiB of 512, and `long-pins` cost two nodes their leases. `many-pins` did no harm in that time, and failed only because no pin was refused.
 

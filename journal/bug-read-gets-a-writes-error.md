@@ -9,9 +9,9 @@ No answer was wrong. But clients retry a read on `NOLEASE`, and give up on `ERR`
 
 **Cause.** A node without a lease sends reads through the log, with an allowance of work. A write at another node had meanwhile made the value too large for that allowance.
 
-**Fix.** Such a read now gets `NOLEASE` (`overdraft` in internal/kv/account.go). A read's reply is kept nowhere, so no log replays differently.
+**Fix.** Such a read now gets `NOLEASE` (`overdraft` in internal/data/kv/account.go). A read's reply is kept nowhere, so no log replays differently.
 
-**Test.** `TestAReadThatOutgrowsItsAllowanceIsRefusedAsAnyRead` in internal/kv fails without the fix.
+**Test.** `TestAReadThatOutgrowsItsAllowanceIsRefusedAsAnyRead` in internal/data/kv fails without the fix.
 
 **Cost.** None.
 

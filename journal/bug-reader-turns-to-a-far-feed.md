@@ -13,7 +13,7 @@ A feed already went on for a round trip in such a case, but only within its own 
 
 **Fix.** In a ballot's first 2 s, any feed goes on for a round trip if its reader has turned to one that is over 100 ms farther away (`replica/feed.go`).
 
-**Test.** `TestAReaderTurnsToAFarFeedInATakeover` in `internal/sim`. Without the fix, one of its 12 seeds took 1,004 ms. It does not force the race, so a change that moves the simulator's draws could blunt it.
+**Test.** `TestAReaderTurnsToAFarFeedInATakeover` in `internal/lab/sim`. Without the fix, one of its 12 seeds took 1,004 ms. It does not force the race, so a change that moves the simulator's draws could blunt it.
 `TestANearFeedGoesOnUntilAFarOneCanBegin` forces the turn, and has the mutant `stalls/near_feed_goes_on`.
 
 **Cost.** Such a reader may get the log twice for one round trip.

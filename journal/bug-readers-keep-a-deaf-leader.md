@@ -14,7 +14,7 @@ A leader always said that the log was reaching it. A deaf one never learns that 
 A leader says so only while it hears a majority of voters (`current` in `replica/reports.go`). That flag only chooses feeds and detours, so no answer rests on it. The fix comes from [the work that did not land](unlanded-work.md).
 
 ## The test
-`TestReadersLeaveADeafLeader` in `internal/sim` failed in every seed before. The mutant is `stalls/deaf_leader_is_no_feed`.
+`TestReadersLeaveADeafLeader` in `internal/lab/sim` failed in every seed before. The mutant is `stalls/deaf_leader_is_no_feed`.
 
 ## The cost
 None was seen.

@@ -35,5 +35,5 @@ With 2 MiB in 60 s, a recovery had not ended after 400 s. And the command still 
 **Attempts.** A rescue in many messages was quicker, but could lose an acknowledged write. With an excuse that did not double, a recovery with 2 MiB in 40 s had not ended after 400 s. Nor had it while the promise
 was repeated before the excuse had ended.
 
-**Tests.** `TestR14RecoveryOutwaitsALongPromise`, `TestR14RecoveryOutwaitsALongRescue` and `TestR14LongTailCrossesEachLinkOnce` in `internal/sim` fail without the fix.
+**Tests.** `TestR14RecoveryOutwaitsALongPromise`, `TestR14RecoveryOutwaitsALongRescue` and `TestR14LongTailCrossesEachLinkOnce` in `internal/lab/sim` fail without the fix.
 `TestR14RestartGivesUpOnATailThatNeverComes` and `TestR14RecoveryReplacesALeaderThatIsCutOffWithALongTail` hold its bounds.

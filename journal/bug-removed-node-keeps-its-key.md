@@ -23,7 +23,7 @@ from an old disk. And no restart begins while a name in the cluster file is call
 
 **What it does not cover.** [security.md](../docs/security.md#a-removed-nodes-key) has the list. The chief case is a name that is left in the cluster file of a node that has lost its majority.
 
-**Tests.** `node.TestARemovedNodesKeyGetsNoData`, `TestARemovalEndsATransferOfASnapshot`, `TestARemovedNodeCannotFloodTheInbox`, `admin.TestARestoredClusterKeepsTheRemovedNames`, and those in internal/sim/removed_test.go, with the mutants `removed/*`.
+**Tests.** `node.TestARemovedNodesKeyGetsNoData`, `TestARemovalEndsATransferOfASnapshot`, `TestARemovedNodeCannotFloodTheInbox`, `admin.TestARestoredClusterKeepsTheRemovedNames`, and those in internal/lab/sim/removed_test.go, with the mutants `removed/*`.
 
 **Cost.** A restart from a disk that missed a name's return takes 5 s more. So does any restart of the majority while a removed node runs and is still in the file.
 A removed node that is started again no longer follows the log or forwards reads, so it has more to catch up on if it is added again.

@@ -42,7 +42,7 @@ and the [argument for those](../docs/protocol.md#forced-recovery) does not depen
 
 ## Which tests show it
 
-`TestR14RecoveryGoesOnBesideAVoterThatAloneSawItsRemoval` in `internal/sim` fails without the fix. `TestSeedThatStrandsARecoveryBesideARemovedVoter` plays the seed, whose draws have since moved.
+`TestR14RecoveryGoesOnBesideAVoterThatAloneSawItsRemoval` in `internal/lab/sim` fails without the fix. `TestSeedThatStrandsARecoveryBesideARemovedVoter` plays the seed, whose draws have since moved.
 At a5cb3f8, where it was found, the seed fails, and passes with this fix alone.
 `TestR14RemovedVoterWaitsForConsentAndForTheVoters` holds the consent and the wait. `TestSeedsThatRecoverBesideARemovedVoter` restarts nodes and cuts them off around the new step.
 `TestR14WaysOnBesideAVoterThatAloneSawItsRemoval` holds the two other ways on: a backup from the folders, and a recovery with the third voter.

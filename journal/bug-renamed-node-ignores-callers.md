@@ -27,7 +27,7 @@ Earlier releases ignore the field, so the peer version is still 8.
 ## Which tests show it
 
 `TestRestoreDoesNotTakeARenamedMachine` in `internal/node` runs real processes, with and without TLS. Both fail without the fix.
-`TestRestoreDoesNotTakeANodeThatTurnsItsCallersAway` in `internal/sim` has a mutant that forks. The simulator has no handshake, so its script reports the refused calls.
+`TestRestoreDoesNotTakeANodeThatTurnsItsCallersAway` in `internal/lab/sim` has a mutant that forks. The simulator has no handshake, so its script reports the refused calls.
 
 `TestAnEmptyNodeWithAnOldFileDoesNotHoldUpAnInit` and `TestOnlyAStartedNodeOfTheClusterCountsAsRefused`, with two mutants, show who must not count.
 

@@ -15,7 +15,7 @@ The new command took its refusal for final.
 
 ## How it was fixed
 
-The command says that it waits, and tries again every second, for up to 90 s (`stageWhenFree` in `internal/admin/restore.go`).
+The command says that it waits, and tries again every second, for up to 90 s (`stageWhenFree` in `internal/api/admin/restore.go`).
 We did not have the node wait instead: two commands at once could each hold one voter, and wait for the other's.
 
 ## Which test shows it

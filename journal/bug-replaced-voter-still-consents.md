@@ -55,7 +55,7 @@ In Y, B1's disk lacks the votes of a voter that goes on voting elsewhere. So thi
 
 ## Which tests show it
 
-All are in `internal/sim`. `TestR14ReplacedVoterThatStillConsentsLosesNothing` is the first case, and forked in 83 seeds of 100. The relatives are in `namesake_test.go`.
+All are in `internal/lab/sim`. `TestR14ReplacedVoterThatStillConsentsLosesNothing` is the first case, and forked in 83 seeds of 100. The relatives are in `namesake_test.go`.
 `TestR14RecoverNamesAVoterThatWasReplacedEarlier` is the tester's case.
 `TestR14RecoveryGoesOnPastAPredecessorsJoin` and `TestR14RecoverTrustsADiskThatHasRejoined` show that good disks still recover. Each guard has a mutant.
 Two tests in `internal/node` recover on an old copy on purpose. They now check that `--yes` fails and names the voter, and then answer yes.

@@ -45,4 +45,4 @@ All that are still slower have narrow links or a slow disk. The worst went from 
 
 **Not tried.** Voters could join a lone voter's suspicion, until the ballot falls to one with good links. That would not help a voter that must catch up before any ballot begins.
 
-**Tests.** `TestR11RestartGoesRoundALinkWithoutTheLog` and `TestR11LaggardGoesRoundALinkBeforeARecovery` in `internal/sim` fail without the fix. `TestR11WaitForARecoveryKeepsANarrowLink` fails with only the first fix.
+**Tests.** `TestR11RestartGoesRoundALinkWithoutTheLog` and `TestR11LaggardGoesRoundALinkBeforeARecovery` in `internal/lab/sim` fail without the fix. `TestR11WaitForARecoveryKeepsANarrowLink` fails with only the first fix.

@@ -37,6 +37,6 @@ Every recovery and every restart after a crash could wait out a seal, but that a
 **Meanwhile.** `perch status` says `do not restart it` beside each voter whose stop would strand the cluster, and such a voter logs an error if it is stopped anyway.
 [The guide](../docs/operations.md#before-you-restart-another-voter) says what to do first. A cluster that waits names the voter, and `perch recover` loses nothing from good disks.
 
-**Tests.** `TestCleanRestartBesideADeadVoterGoesOn` in internal/sim is expected to fail. `TestVoterWhoseStopWouldStrandTheClusterSaysSo` holds the warning, and follows its advice.
+**Tests.** `TestCleanRestartBesideADeadVoterGoesOn` in internal/lab/sim is expected to fail. `TestVoterWhoseStopWouldStrandTheClusterSaysSo` holds the warning, and follows its advice.
 `TestR13StoppedVoterDoesNotUndoARecovery` and `TestR13StoppedVoterDoesNotUndoARestart` play the two histories, and any new attempt must pass them.
-The attempt's own scenarios and mutants went with it, and so did the simulated operator's wait for seals. Its random faults stay, in `internal/sim/clean_stop_test.go`, with the seeds that once failed.
+The attempt's own scenarios and mutants went with it, and so did the simulated operator's wait for seals. Its random faults stay, in `internal/lab/sim/clean_stop_test.go`, with the seeds that once failed.

@@ -39,7 +39,7 @@ and so took the old ones' reports for those of dead processes. Those reports now
 
 ## Which tests show it
 
-These four in `internal/sim` fork without the fix. Three mutants weaken it: to callers with a lease, to two callers or more, and to callers that are heard at that moment.
+These four in `internal/lab/sim` fork without the fix. Three mutants weaken it: to callers with a lease, to two callers or more, and to callers that are heard at that moment.
 
 | `TestRestoreDoesNotTakeANodeThat…` | the restore comes |
 |---|---|

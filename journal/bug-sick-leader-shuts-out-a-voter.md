@@ -5,7 +5,7 @@ Status: fixed.
 Found by the developers, with the simulator's random seeds.
 
 ## How it showed
-`TestProgressWhileFaultsLast` in `internal/sim` makes a minority ill and demands that every other voter goes on writing meanwhile. It was written after the three hangs beside this one were fixed.
+`TestProgressWhileFaultsLast` in `internal/lab/sim` makes a minority ill and demands that every other voter goes on writing meanwhile. It was written after the three hangs beside this one were fixed.
 Of its first 3,500 seeds, 20 failed at some stage of this work. In each, the leader still served enough voters to stay, and some healthy voter could not get its writes through: for 5 to 12 s, or for good.
 
 ## The causes, and their fixes

@@ -19,7 +19,7 @@ A voter passes over a backup that it has barred, if that backup's answers are al
 Neither holds in an ordinary takeover. The rule only chooses whose ballot to promise to, and any choice is safe. It changes no quorum, lease or format.
 A voter never passes over itself by this rule, and it stops applying once the longer round trip has been measured.
 
-`TestLeaderPausesJustAfterItsBackupTurnedSlow` in `internal/sim` failed before, in four seeds of six. `TestABackupThatOnlySeemsSlowKeepsItsTurn` shows that one sign alone is not enough.
+`TestLeaderPausesJustAfterItsBackupTurnedSlow` in `internal/lab/sim` failed before, in four seeds of six. `TestABackupThatOnlySeemsSlowKeepsItsTurn` shows that one sign alone is not enough.
 Each of the three conditions has a mutant. The fix has not been run on real processes.
 
 We paused the leader at 16 times, from 0 to 2 s after the change, with one simulated trial each. These are the longest waits for writes to resume, in ms.

@@ -17,7 +17,7 @@ It does not while most voters' disks are behind, or were in the last 2 s: the or
 A feed also goes on for a round trip after a neighbour has turned to a far one. Without that, the reader had no log meanwhile, and writes stalled for up to 421 ms.
 
 ## The tests
-`TestADiskFallsBehindTheLog` in `internal/sim` failed in all eight cases before, with stalls of 1.2 to 1.6 s. `TestALeaseOutlastsAFullDiskIfMostAreBehind` holds the exception.
+`TestADiskFallsBehindTheLog` in `internal/lab/sim` failed in all eight cases before, with stalls of 1.2 to 1.6 s. `TestALeaseOutlastsAFullDiskIfMostAreBehind` holds the exception.
 On real processes, with the leader's disk slow, the others' longest stall was 117 ms in one run, and none of their writes failed.
 
 ## The cost

@@ -17,7 +17,7 @@ The other user's slowest write to other keys fell from 2,117 ms to 201.
 **Why it is safe.** A chain is written in the log entry, and every node's tracker and gate take it from there. A write may have any chain or none, and the gate lets a read pass a write only if they do share one.
 The order of the writes to one key is untouched.
 
-**The tests** are in `internal/sim`: `TestASlowTransactionThatReadsAnothersKeyHoldsUpNoOtherKeys`, `TestASlowTransactionThatWatchesAnothersKeyHoldsUpNoOtherKeys`,
+**The tests** are in `internal/lab/sim`: `TestASlowTransactionThatReadsAnothersKeyHoldsUpNoOtherKeys`, `TestASlowTransactionThatWatchesAnothersKeyHoldsUpNoOtherKeys`,
 `TestWritesBehindOneThatIsHeldUpHoldUpNoOtherKeys` and `TestAnXaddBehindASlowWriteHoldsUpNoKeys`. Each fails under its mutant in `mutants/chains_test.go`.
 
 **The cost.** The leader keeps a map of the keys in busy users' unsettled transactions, which was not measured. A connection that reads a key whose write has no chain may wait for that write and for the chain's in turn.

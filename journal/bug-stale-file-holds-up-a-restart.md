@@ -19,7 +19,7 @@ A review found that this test could pass without reaching the wait, as three of 
 
 Seed 28027482 of `TestSeeds` meets this bug too. A removal is chosen only after the simulated operator has looked at the files, which it does once. With a second look, that seed passes. We left the test as it is, and `TestR14RestartGoesOnAfterALateRemoval` plays that seed, expected to fail.
 
-**Tests.** `TestR14RestartGoesOnBesideARemovedVoter`, `TestR14RestartGoesOnBesideRemovedVoters` and `TestR14RestartGoesOnBesideOneSpareVoter` in internal/sim are expected to fail.
+**Tests.** `TestR14RestartGoesOnBesideARemovedVoter`, `TestR14RestartGoesOnBesideRemovedVoters` and `TestR14RestartGoesOnBesideOneSpareVoter` in internal/lab/sim are expected to fail.
 In each, the nodes see exactly what they would in one of the forks below. We kept the wait, since lost writes are worse.
 
 ## Three attempts that forked the log

@@ -14,7 +14,7 @@ Only the connections to and from the first backup were kept ready, even if it wa
 The ways between all voters are kept ready (`standBy`). For the ways to and from readers, the first backup that is not silent counts.
 
 ## The test
-`TestWaysAreReadyWhenTheFirstBackupIsDown` in `internal/sim` took 1,645 ms before. On real processes, on a busy machine, writes resumed after 904 ms in one run.
+`TestWaysAreReadyWhenTheFirstBackupIsDown` in `internal/lab/sim` took 1,645 ms before. On real processes, on a busy machine, writes resumed after 904 ms in one run.
 
 ## The cost
 While the log brings over 28 KiB a second, each quiet way between two voters carries up to 1,000 tiny packets a second.

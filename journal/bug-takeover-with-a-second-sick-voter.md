@@ -11,7 +11,7 @@ The leader of five voters paused. Writes resumed after 1.1 to 1.2 s if its first
 Voters that had moved to the backup's ballot each had to hear that a majority suspected it too. The late voter's delay counted as distance, so it kept its lease and every write waited for it.
 
 ## The fix
-A voter that named a backup, and finds it silent before it has led, names the next by itself (`backupHasStopped`). `TestBackupPausesJustAfterTheLeader` in `internal/sim` failed before, at 280 and 320 ms.
+A voter that named a backup, and finds it silent before it has led, names the next by itself (`backupHasStopped`). `TestBackupPausesJustAfterTheLeader` in `internal/lab/sim` failed before, at 280 and 320 ms.
 
 The late voter [now loses its lease](bug-one-late-node-stops-all-writes.md). `TestLeaderPausesWhileAVoterIsLate` took 1,369 ms before.
 

@@ -23,7 +23,7 @@ Two more were mended later:
   since it may have the last copy of a write. The command then names it, and the operator mends its network or stops it.
 - The command did not say why a voter was missing. It now does, for example that the cluster file lacks it (`TestR14RecoverNamesAVoterThatTheFileLacks`).
 
-**The tests.** `TestR14VoterThatWasAheadStandsIn` is the first case, and the rest of `internal/sim/stranded_test.go` has the others. `pastFailures` in `seeds_test.go` keeps the seeds.
+**The tests.** `TestR14VoterThatWasAheadStandsIn` is the first case, and the rest of `internal/lab/sim/stranded_test.go` has the others. `pastFailures` in `seeds_test.go` keeps the seeds.
 The backups of such disks have [their own entry](bug-backup-folder-across-eras.md).
 
 **Changes to tests.**
@@ -31,7 +31,7 @@ The backups of such disks have [their own entry](bug-backup-folder-across-eras.m
 - `TestR14RecoveryThatChangesTheVotersMayStrandThem` passed only while the bug was there. `TestR14RecoveryThatChangesTheVotersStrandsNobody` plays the same faults, and demands that the voters serve.
 - `TestSeedsThatRecoverAChangeOfVoters` had been removed with an earlier fix, and is back.
 - `TestRecoverySeeds` no longer demands that some seed sets a good disk aside, since that is now rare. `TestR14ProposerOfAFailedRecoveryIsSetAsideWithProof` reaches that case for certain.
-- `TestLossyRecoverySeeds` did not look at what the clients saw. It now checks their record, and excuses only answers that the old disk can have undone (`internal/sim/losses.go`). In 500 seeds it checked 163,990 answers and excused 16,311.
+- `TestLossyRecoverySeeds` did not look at what the clients saw. It now checks their record, and excuses only answers that the old disk can have undone (`internal/lab/sim/losses.go`). In 500 seeds it checked 163,990 answers and excused 16,311.
   Its first form overlooked an era that every disk had left before the rollback, and so blamed Perch for seed 103918 of `TestEpisodes/old_disk`. `TestOnlyWhatAnOldDiskLostIsExcused` has that case, and forged answers.
 - The simulated operator ran the command again unless all voters served, which gave a straggler 15 s more and perhaps help. It now stops waiting, and does nothing, as soon as a majority serves.
 - In seed 1080142 of `TestSeedsThatRecoverFromAnyMajorityAfterChanges`, the operator's file lacked a voter that had been added. That test now gives the command a file with every node.

@@ -13,7 +13,7 @@ the four others restarted without it, and the write was gone. It was seen on rea
 and [late promises](bug-late-promises-undo-a-write.md) explains why it also fixes their incarnations. A node that waits names the voters, and the way on.
 Since `perch recover` is now also run with four good voters of five, its phase 1 waits for every whole disk that it hears, and not only for the nearest majority.
 
-**Tests.** `TestR14TwoOldDisksOfFive` shows the bug, and the rest of internal/sim/minority_test.go its relatives. The `R14` mutants take out each guard.
+**Tests.** `TestR14TwoOldDisksOfFive` shows the bug, and the rest of internal/lab/sim/minority_test.go its relatives. The `R14` mutants take out each guard.
 The random faults used to allow one bad disk at a time, never during a change of members, and never a disk from a cluster of one. They now allow any minority at any time, and `TestMinoritySeeds` aims at that.
 
 Existing tests that changed:

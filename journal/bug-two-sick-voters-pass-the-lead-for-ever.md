@@ -15,7 +15,7 @@ Until its ballot has settled, a leader ranks last the voters that have lately ha
 When a backup fails before it has sent a ranking, voters go on down the old list (`candidates`).
 
 ## The tests
-`TestTwoSickVotersDoNotKeepTheLead`, `TestTwoVotersThatHearOnlyEachOtherDoNotKeepTheLead` and `TestTwoBackupsThatCannotTakeOverArePassed` in `internal/sim` failed before.
+`TestTwoSickVotersDoNotKeepTheLead`, `TestTwoVotersThatHearOnlyEachOtherDoNotKeepTheLead` and `TestTwoBackupsThatCannotTakeOverArePassed` in `internal/lab/sim` failed before.
 On real processes 300 of 300 writes now succeed, and the longest gap was 0.5 s.
 
 ## The cost

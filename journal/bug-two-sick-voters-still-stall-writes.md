@@ -15,7 +15,7 @@ Two of 2,000 new seeds of `TestProgressWhileFaultsLast` failed at bddf8a6. In bo
 ## The causes, and their fixes
 The first four are from seed 27020938, and the last is from the other.
 
-| cause | fix | test in `internal/sim` |
+| cause | fix | test in `internal/lab/sim` |
 |---|---|---|
 | The old leader heard 6.8 s late that a majority suspected it. It began a ballot of its own, which was higher than the healthy leader's. | A voter whose answers from a majority are over 1 s old waits 1 s before it begins a ballot. The reports that tell of the new leader come meanwhile (`awaitsFresherNews`). | `TestOldSuspicionsUnseatNoNewLeader`, `TestAVeryLateLeaderAndAVoterWithoutTheLog` |
 | The late voter was heard without a break, so it was given turns. | A backup is passed over if its answers are 500 ms older than a majority's (`answersLate`). | `TestAVoterThatIsSecondsLateGetsNoTurn` |

@@ -15,7 +15,7 @@ A new ballot also starts the measure of lag afresh, which hid the lag of any nod
 Only a holder that is admitted gets that excuse. One that is barred stays so while it lacks slots that were chosen before the present leader began (`lags` in `replica/watch.go`).
 
 ## The tests
-`TestAWokenLeaderIsNotOwedUntilItHasCaughtUp` and `TestATakeoverReadmitsNoHolderThatIsFarBehind` in `internal/sim` failed before.
+`TestAWokenLeaderIsNotOwedUntilItHasCaughtUp` and `TestATakeoverReadmitsNoHolderThatIsFarBehind` in `internal/lab/sim` failed before.
 On real processes the node was readmitted 0.06 s behind, and the others' longest stall was 139 ms, in one run.
 
 ## The cost

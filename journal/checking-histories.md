@@ -6,7 +6,7 @@ write is in flight for a quarter of a second, reads of its key wait for it, and 
 open at once. `MGET`, `MSET` and pipelines tie keys together, so splitting by key helps little. A check that does not
 finish is not a pass, so the checker has to finish on exactly the histories that faults produce.
 
-The measure was correct random histories (`generate` in `internal/history/random_test.go`), checked with their log.
+The measure was correct random histories (`generate` in `internal/lab/history/random_test.go`), checked with their log.
 "Overlap" is about how many operations begin while one write is open. All figures are from a shared 32-core machine.
 
 ## What was tried

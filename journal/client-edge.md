@@ -10,7 +10,7 @@ taking turns, three runs each. The measure is the server's CPU time per request,
 
 ## Why not redcon's parser (v1.6.4)
 
-| | redcon | `internal/resp` |
+| | redcon | `internal/api/resp` |
 |---|---|---|
 | a `GET` from a buffer | 39 ns, no allocation (`ReadNextCommand`) | 39 ns, no allocation |
 | a `GET` from its `Reader` | 966 ns, 2 allocations | |
@@ -86,7 +86,7 @@ So on one core an event loop gains nothing in itself, which we had not expected.
 each goroutine yield before its write might have done the same, but its two runs were lost in the noise, and it would not have helped idle cores.
 
 There is no loop for each core either, since each would sleep and wake for its own few packets. All workers share one set of sockets, and another
-is hired only when one finds a full round (`internal/poll`). A worker does only what cannot wait for anything. All else goes back to the connection's
+is hired only when one finds a full round (`internal/sys/poll`). A worker does only what cannot wait for anything. All else goes back to the connection's
 goroutine, which keeps its plain, blocking code, and is all that other systems than Linux have. A list of what is quick is safer than a
 list of what blocks: to forget something then costs a wake-up, and not a stall of every connection.
 

@@ -15,7 +15,7 @@ a stall with the others does, and nothing is doubled. One that does not is hedge
 A first version avoided a node for all commands after any refusal. But `TRYAGAIN` to a write would then send a region's reads across an ocean while its node could
 still answer them, so refusals of reads and of writes are remembered apart.
 
-The slowest of 16 clients' writes, on six real nodes in three regions 20 ms apart, in one run on a busy machine (`go test ./internal/compat -run GoClient -v`).
+The slowest of 16 clients' writes, on six real nodes in three regions 20 ms apart, in one run on a busy machine (`go test ./internal/lab/compat -run GoClient -v`).
 A write to any key must wait for a stopped node's lease, whatever the client does.
 
 | the client's node or region is | by `PING` alone | asking about the lease too |

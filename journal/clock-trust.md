@@ -44,7 +44,7 @@ Trust is harder to gain than to keep, on purpose. If every spoiled measurement e
 A third of the seeds draw each node's bound apart, unset included. One fault rolls a new bound through the cluster. Another steps a clock out of bounds, mostly by under 100 ms, at once or in steps of 0.9 ms.
 A quarter of the seeds have a hot key and such steps throughout.
 
-Some of those errors cannot be noticed, so the audit must excuse some reads. `internal/sim/unnoticed.go` works out from the true clocks and the messages whether both nodes had the reason for trust that
+Some of those errors cannot be noticed, so the audit must excuse some reads. `internal/lab/sim/unnoticed.go` works out from the true clocks and the messages whether both nodes had the reason for trust that
 [the documents](../docs/hot-keys.md#what-cannot-be-noticed) state. If so, it lets a `GET` be stale by the excess and no more, and leaves out a pipelined read or one of several keys. About 2% of reads get some allowance.
 Its first version failed a correct run, since it gave a sole voter no credit.
 

@@ -50,7 +50,7 @@ A review then found four ways past the rule. One is mended: plain writes in doub
 | One voter of three is an hour fast and stops, and 5 s later the leader steps to the same time. It counts the old reading, and ends every key. | Readings must outlast a restart, and no node can know that a silent peer was mended. |
 | A reader lacks the log in which one voter became three, and that one is now slow. It dates keys by that voter alone. | To refuse lifetimes at any node that lags would refuse them under every heavy load. |
 
-How long after its time a ban was still seen, in the simulator, worst of 20 trials (`go test ./internal/sim -run Ban -v`):
+How long after its time a ban was still seen, in the simulator, worst of 20 trials (`go test ./internal/lab/sim -run Ban -v`):
 
 | `kestrel` | `wide` | `far` | `kestrel`, the leader's or the origin's clock an hour out |
 |---|---|---|---|
@@ -60,7 +60,7 @@ With real processes on `kestrel`, six bans of 2 s ended in another region after 
 ended 3.0 s late, since each round of chores proposed the keys still in flight again. Going on from where the last round stopped made it 1.9 s.
 
 ## GET got slower, and then did not
-`BenchmarkPacketOf16` in `internal/server`: parsing, the gate, the command and the reply, without the socket or the real table. The
+`BenchmarkPacketOf16` in `internal/api/server`: parsing, the gate, the command and the reply, without the socket or the real table. The
 machine was busy, so times are the process's CPU, as minimum / median / maximum of nine alternating runs, and each pair is one sitting.
 Instructions are by cachegrind.
 

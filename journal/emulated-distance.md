@@ -7,7 +7,7 @@ would spend a good part of it. And what is measured must be the binary that ship
 distance or faults.
 
 All figures are from a shared 32-core Linux virtual machine with other builds running (load average 2 to 6). Each cell
-lists three runs. `BenchmarkProxy` and `BenchmarkSync` in `internal/devcluster` repeat them.
+lists three runs. `BenchmarkProxy` and `BenchmarkSync` in `internal/lab/devcluster` repeat them.
 
 ## A proxy for each ordered pair of nodes
 Each node has its own copy of the cluster file, in which its peers' addresses are TCP proxies. Two alternatives were ruled

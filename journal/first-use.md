@@ -45,7 +45,7 @@ No answer was wrong, and every procedure worked as written, except as below. The
 
 | what a newcomer met | what we did |
 |---|---|
-| **`go test ./...` passed, but took 510 s**, from empty caches and beside the commands above. `internal/sim` took 369 s of the 600 that Go allows a package, and 454 s on two cores, beside the packages that follow it. | The README gives the time. On two cores `-short` takes 359 s with the libraries built. On under four, the simulator plays as few seeds as with `-short`, unless it is given another `-timeout`. A profile shows the time spread over many tests and functions. |
+| **`go test ./...` passed, but took 510 s**, from empty caches and beside the commands above. `internal/lab/sim` took 369 s of the 600 that Go allows a package, and 454 s on two cores, beside the packages that follow it. | The README gives the time. On two cores `-short` takes 359 s with the libraries built. On under four, the simulator plays as few seeds as with `-short`, unless it is given another `-timeout`. A profile shows the time spread over many tests and functions. |
 | With a wrong password or `ca.crt`, `perch status` said "no node that answers has data" of a healthy cluster, and advised starting its nodes. | It says "no node gave its status", and why. |
 | After the three steps that replace the authority, `perch certs` failed: "private key does not match public key". | The guide had left the old `ca.key` in place. It has a last step now. |
 | `perch status` showed a removed, stopped node as "on probation for being slow". | It says that only of a node that the leader hears. |

@@ -18,7 +18,7 @@ cut can fail without harm: readers still report to every voter on each beat. Thr
 The lowest receipt is that of the slowest reader, which may not even respond for the key. So a speaker leaves out a reader that is silent, barred, far away or without a lease, and that one reports for itself.
 
 ## Measured
-Simulated on `kestrel`, 2,000 writes a second, one seed: `go test ./internal/sim -run ExperimentScale -experiments -v`.
+Simulated on `kestrel`, 2,000 writes a second, one seed: `go test ./internal/lab/sim -run ExperimentScale -experiments -v`.
 
 | nodes | write p99, ms | before | reports and leases between regions, MB/s | before | messages a second from a reader | before | from the leader | before |
 |---|---|---|---|---|---|---|---|---|

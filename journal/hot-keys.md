@@ -5,7 +5,7 @@ Figures are p99 in the worst region and the worst trial, in ms, on simulated tim
 
 ## Holding, forwarding or scheduling
 A million keys, 20,000 reads and 625 writes a second, three trials. To repeat it, check out commit 6179844 and run
-`go test ./internal/sim -run TestAlternatives -v`; its two `stated_110` cases fail, as they should.
+`go test ./internal/lab/sim -run TestAlternatives -v`; its two `stated_110` cases fail, as they should.
 
 | | `kestrel` read | write | `far` read | write |
 |---|---|---|---|---|
@@ -47,7 +47,7 @@ hears of it. That is the farthest writer's way to the leader, plus the longest w
   helps. A leader in `usw` does, and is 3 ms worse for other keys. So a leader whose stamps are over budget now hands over.
 - On `wide` it is 370 ms under the best leader, against a floor of 320. **The target of 35 ms over the floor is missed there**, and on `far` when clocks differ.
 
-| `go test ./internal/sim -v -run …` | bound | read | write |
+| `go test ./internal/lab/sim -v -run …` | bound | read | write |
 |---|---|---|---|
 | `AnySkew -trials 48`: one key, 500 writes a second, `kestrel`; every way of putting five clocks at the bound's two ends, and 16 drawn | 50 / 1 | 52 / 1.9 | 318 / 293 |
 | `TestHotKeys`, `wide`, two trials | 50 / 1 | 47 / 0 | 377 / 377 |
@@ -88,7 +88,7 @@ A round of the loop resumes 2,048 reads at most, so the crowd that a stall leave
 ## Reads of several hot keys
 They used to look for an instant with no write in flight, give up after three waits, and go through the log: 438 ms for `MGET`s of 4 among 20 keys.
 The first idea was to make stop times grow with the slot. That is not enough, since a write may be released long after its stop time. What is needed is an order of
-*release*, so stamped writes with the same responders form a chain. Those reads now take 51 ms, and none leaves its node. The argument is in `internal/gate/many.go`.
+*release*, so stamped writes with the same responders form a chain. Those reads now take 51 ms, and none leaves its node. The argument is in `internal/protocol/gate/many.go`.
 
 | rule broken | `TestSeeds`, of 300 | `TestReadsOfSeveralKeysAcrossChains`, of 18 |
 |---|---|---|

@@ -8,7 +8,7 @@ grant has left, it loses local reads until the next arrives. One number sets bot
 Simulated, `kestrel`. The margin is what a grant has left on arrival. Stall is the worst of 20 pauses of a responder. Lapses are
 counted over ten minutes in which, about once a second, one node's links stall for a random time.
 
-    go test ./internal/sim -run ExperimentLeaseMargin -experiments -v
+    go test ./internal/lab/sim -run ExperimentLeaseMargin -experiments -v
 
 | margin, ms | write stall, ms | | lapses, stalls to 50 ms | to 200 ms | |
 |---:|---:|---|---:|---:|---|

@@ -68,7 +68,7 @@ in flight for each key would give one, but would also remove what `hot` is meant
 fit two million reads a second.
 
 So the checker uses the zone test for registers with unique values, keeping two timestamps for each key and one for each write
-(`internal/bench/checker.go`). One timestamp for each key is not enough: a slow read that rightly returns the old value would hide the
+(`internal/lab/bench/checker.go`). One timestamp for each key is not enough: a slow read that rightly returns the old value would hide the
 evidence against a later one that wrongly does.
 
 On 1,200 random histories of a true register, with writes in doubt, refusals and tied clock readings, it raised no alarm. When one read in ten

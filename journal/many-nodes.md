@@ -4,7 +4,7 @@ Readers are meant to add read capacity and cost nothing else. Every node reports
 Until the last section, all figures are from the simulator: five voters on `kestrel`, readers spread evenly, every node a responder for every key, 2,000
 writes a second in all, one seed.
 
-    go test ./internal/sim -run ExperimentScale -experiments -v
+    go test ./internal/lab/sim -run ExperimentScale -experiments -v
 
 | nodes | write p99, worst node | stall when the leader's region dies | the leader sends, a second | a reader sends | log between regions | all else between regions | CPU a node |
 |---|---|---|---|---|---|---|---|
@@ -57,7 +57,7 @@ phase still came to just over 750 ms, as the grant of the nearest majority was a
 
 Worst of 20 trials, at any node that was not stopped; every read stayed local:
 
-    go test ./internal/sim -run 'OfARegion|WholeRegion|ReadersJoin' -trials 20 -v
+    go test ./internal/lab/sim -run 'OfARegion|WholeRegion|ReadersJoin' -trials 20 -v
 
 | stopped | stall on `kestrel` (at most 750 ms) | stall on `wide` (1 s) | resume on `far` (1 s) |
 |---|---|---|---|

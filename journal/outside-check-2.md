@@ -60,7 +60,7 @@ The new `perch verify`, built with b12bfda's server, each with `--readers 0 --lo
 | flags | verdict |
 |---|---|
 | `--seed 311 --rate 500 --faults none --duration 5s --long-faults 3m` | A `ONCE` write is in the log twice, and two repeats got different replies. |
-| `--seed 313 --geography internal/verify/testdata/near.toml --faults long-pipelines --duration 25s` | The new `second`, and then the old `first`. |
+| `--seed 313 --geography internal/lab/verify/testdata/near.toml --faults long-pipelines --duration 25s` | The new `second`, and then the old `first`. |
 | `--seed 312 --faults leaders-in-turn --duration 5s` | Writes resumed after 1.344 s, and a write took effect behind a refusal. |
 
 ## The promises

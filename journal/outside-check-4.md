@@ -29,7 +29,7 @@ No run showed a lost write, a fork or a wrong answer.
 | V1 | 8e803e2 | `--seed 410002 --duration 4m --load 300 --rate 400` | 112,017; 39,184 | passed, before the judge was tightened: 43 faults, 747 ms |
 | V0 | 0095dd1 | `--seed 410008 --duration 40s --load 300 --rate 600 --faults pin --readers 0` | 22,186; 7,535 | passed |
 | V2 | 13ea28b | `--seed 410015 --geography wide --readers 0 --duration 3m --load 300 --rate 400` | 62,857; 21,517 | passed: 32 faults, 672 ms |
-| V3 | 58329cb | `--seed 410018 --geography internal/verify/testdata/near.toml --readers 0 --faults long-pipelines,pin,pause-leader --duration 70s --load 300 --rate 600` | 46,532; 16,053 | passed: 7 faults, 440 ms |
+| V3 | 58329cb | `--seed 410018 --geography internal/lab/verify/testdata/near.toml --readers 0 --faults long-pipelines,pin,pause-leader --duration 70s --load 300 --rate 600` | 46,532; 16,053 | passed: 7 faults, 440 ms |
 | V4 | 58329cb | `--seed 410020 --duration 2m --load 300 --rate 400` | 45,234; 15,596 | passed: 21 faults, 571 ms |
 | C1 | cfbc26b | `-seed 410003 -voters 5 -rounds 8 -bound 1ms -rate 80` | 163,544; 36,979 | **failed** on go-redis's `TRYAGAIN` with a tab. The same record passes the adapted judge: 19 old and 17 empty disks |
 | C2 | adb5d9d | `-seed 410004 -voters 3 -rounds 8 -bound none -flush` | 31,374; 7,276 | **failed** (P54), with no log to judge |

@@ -45,7 +45,7 @@ A client that resends could apply a write twice that way too.
 | R | | L2's first two seconds, again and again | | **2 of 28 failed** without the fix, and 0 of 32 with it. That is too few to confirm it |
 | S1 | b448d59 | four new cases (below) | | passed |
 | F1 | e535327 | P68, as in the last check: from 9c4e987 after a stop and a crash, and from 580e070 and b12bfda after a crash | 2,000 keys, four times | passed |
-| K1 | c7274d2 | `go test ./internal/compat -run Stock -hard-faults`, with all five clients | | passed: none stale, none twice. Its tests ran at once and starved the nodes, so some failed reads were excused |
+| K1 | c7274d2 | `go test ./internal/lab/compat -run Stock -hard-faults`, with all five clients | | passed: none stale, none twice. Its tests ran at once and starved the nodes, so some failed reads were excused |
 | W1 | a581a4a | `go test ./internal/lab/wan -idle` | | passed: 12 pauses, 682 ms at worst |
 | W2 | e535327 | the same with `-run TestLeaderPauses -pauses 6 -geography wide -loss 0.001 -writes 500` | | passed: 753 ms |
 | B6 | e104332 | `-geography seven -rate 60 -seed 510018 -real-time -faults leaders-in-turn,grow,recover,leaders-in-turn,leaders-in-turn` | 188,220; 25,287 | passed: 168 resumes, 710 ms at worst |

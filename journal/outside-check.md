@@ -330,7 +330,7 @@ Judged again with `-timeline FAULTS -real-time`, the slowest write reply took 3.
 | A minority of wrong clocks moves a key's end only by the margins | Every record, against 500 ms; `TestAQueueMovesNoBan` |
 | A reply within 4 s, also in a flood and behind slow untagged reads | Every record; `TestSlowReadsGiveWayToTheWriteBehindThem` |
 | Tagged commands are refused when the memory for connections is spent | `TestTaggedCommandsAreRefusedNotLeftUnreadWhenMemoryIsSpent` |
-| A node goes round a link that trickles, and comes back to it | `drip-leader`; `internal/sim/trickle_test.go` |
+| A node goes round a link that trickles, and comes back to it | `drip-leader`; `internal/lab/sim/trickle_test.go` |
 | A rest lasts 70 s at most, so that the node is back in 75 | `TestNodeIsBackWithin75SecondsOfItsLastFreeze`. The records' longest was 21 s. |
 | The alert `PerchTimeInDoubt`; `PerchLinkDown` for a trickle | Not checked here, but for the first one's metric |
 | The 1.5 s behind a slow link; the 256 KiB a second; others' writes stalling once, for about 1 s; the cost of reads that miss the table | Not checked here. They are bounds from the design, or measurements. |
@@ -413,7 +413,7 @@ What follows has since been mended too.
 From a fresh clone of 7091115 with empty caches, `go run ./cmd/perch dev` was ready in 52 s. The README's other commands did what it says, and the data survived Ctrl-C.
 So did those of operations.md, security.md, import.md and roster.md, on three nodes with TLS and users, except:
 
-- **`go test ./...` fails**, in `internal/sim/mutants`, also on b561372. On 7091115 three patches no longer matched the code, and six scenarios passed without their guards.
+- **`go test ./...` fails**, in `internal/lab/sim/mutants`, also on b561372. On 7091115 three patches no longer matched the code, and six scenarios passed without their guards.
 - The README's "Measured" section is still a placeholder.
 - `perch certs --renew` needs `--config`, and `perch backup --salvage` needs a file and `--config`. The guides give both without.
 - Deploy runs `install perch …`, but no page says how to build it.

@@ -4,7 +4,7 @@ The aim, at three times the load that a cluster can carry: 80% of its peak rate 
 lapsed lease, and normal latency within 5 s of the load falling. It is now met for memory, for recovery except with
 thousands of connections of small reads, and for leases in all runs but one. **The rate is kept in most runs, but not in all.**
 
-`go test ./internal/overload -run '^$' -bench . -benchtime 1x` runs five voters on `kestrel`, each with one core and 512 MiB.
+`go test ./internal/lab/overload -run '^$' -bench . -benchtime 1x` runs five voters on `kestrel`, each with one core and 512 MiB.
 The peak is the best two seconds of a rising load. Ballots are summed over the five nodes, so one takeover counts five or more.
 
 ## Where it stands

@@ -59,7 +59,7 @@ The first sampler allocated each key that it kept, which the read path's test fo
 sorting new samples into the window, until that was moved to their arrival.
 
 ## When is a prefix not read?
-Each test below was switched off in turn, to see which workloads of `internal/planner`'s tests then went wrong.
+Each test below was switched off in turn, to see which workloads of `internal/policy/planner`'s tests then went wrong.
 
 | test | without it |
 |---|---|

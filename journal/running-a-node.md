@@ -5,7 +5,7 @@ They are good for comparing options that ran alternately, and say little about a
 
 ## A clock that runs through suspend, cheaply
 R1 needs `CLOCK_BOOTTIME`, and every packet of reads needs a reading. Go reaches that clock only by a system call.
-Three runs of the benchmarks in `internal/clock`, in ns for both clocks:
+Three runs of the benchmarks in `internal/sys/clock`, in ns for both clocks:
 
 | | |
 |---|---|
@@ -59,7 +59,7 @@ traffic should grow with the square of the cluster's size. That is reasoned, not
 Over long distances rounds are now up to 3 ms apart: see [the client edge](client-edge.md#the-rest-of-the-node).
 
 ## Encoding entries
-The protocol keeps its own plain structs, and `internal/codec` converts them to generated ones. An entry leaves out the
+The protocol keeps its own plain structs, and `internal/peer/codec` converts them to generated ones. An entry leaves out the
 slot and ballot that follow from the one before. For 100 entries with commands of 120 bytes, three runs: 21 bytes of
 overhead an entry; 34 / 23 / 17 µs and 4 allocations to encode; 64 / 52 / 55 µs and 310 allocations to parse. At 100,000
 entries a second that is about 6% of a core to parse, on the connections' goroutines and not the loop's, so nothing

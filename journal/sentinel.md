@@ -64,7 +64,7 @@ The simulator does not run any of this. No answer's correctness rests on it, and
 
 ## Measurements
 
-`go test ./internal/compat -run TestMeasureStockClients -measure 15s -v`, at 758fbab, on a shared machine. Read p99 and `PING` p99, in ms:
+`go test ./internal/lab/compat -run TestMeasureStockClients -measure 15s -v`, at 758fbab, on a shared machine. Read p99 and `PING` p99, in ms:
 
 | run | load average | go-redis | rueidis | ioredis | node-redis | redis-py |
 |---|---|---|---|---|---|---|

@@ -3,7 +3,7 @@
 ## The problem
 A stale read needs several rare things within a few milliseconds: a lease that is still live, a
 write released without its holder, and a read of that key there. Real processes meet that too
-seldom, and never twice. `internal/sim` runs the real replica, gate and state machine on one
+seldom, and never twice. `internal/lab/sim` runs the real replica, gate and state machine on one
 goroutine, with time, network and disks drawn from one seed.
 
 ## Choices
@@ -36,7 +36,7 @@ One rule was broken at a time in a copy of commit 8c0759a. The unbroken code pas
 | R15, a lease from the applied voters only | 0 | 4 |
 
 The wrong guess was that aimed faults would find them all. Five breaks got through 500 seeds, so
-each guard now has a scripted scenario, and `internal/sim/mutants` holds it to that: 96 patches, each
+each guard now has a scripted scenario, and `internal/lab/sim/mutants` holds it to that: 96 patches, each
 with the test that must fail and the way in which it must. Unit tests hold 10 of them instead.
 
 - **One build for all.** A patched function gets a patched copy of its body, chosen by a variable of

@@ -42,7 +42,7 @@ Two exceptions came from fault tests, which kept their limits:
 - With stop times, a takeover on `far` with 15 nodes resumed writes after 1,017 to 1,058 ms. Stop times that cost the slowest writer nothing still gave 1,001, since they delay the others. So a leader that takes over sets none for 500 ms.
 - With the best leader paused, reads of hot keys waited 64 to 89 ms under the next one, against a limit of 55. While a voter is missing, contended ranges now turn the dial fully towards reads.
 
-Every timing scenario now has a clock bound, but most of their loads never read what they write, and so get no stop times. `go test ./internal/sim -stamped` forces them on in all trials. Seven cases then miss a limit
+Every timing scenario now has a clock bound, but most of their loads never read what they write, and so get no stop times. `go test ./internal/lab/sim -stamped` forces them on in all trials. Seven cases then miss a limit
 of the floor plus 15 or 20 ms for ordinary writes, by the cost of the stop time. In one more, `TestOneLinkTricklesAfterAnother`, no detour started within 10 s. The test was at fault: the lead had moved, and it slowed the old leader's link. It now looks up the leader again. All limits on stalls hold.
 
 ## One rule for the leader

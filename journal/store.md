@@ -14,7 +14,7 @@ answer within 10 s of a restart, and must be replaceable by a snapshot in one st
 - **Unsaved changes are pinned in the table**, not kept in a map beside it, so a read looks in one place.
 
 ## Measured
-`go test ./internal/store -run xxx -bench . -v -cpu 8 -keys 20000000`: one run on a busy virtual machine. One goroutine
+`go test ./internal/data/store -run xxx -bench . -v -cpu 8 -keys 20000000`: one run on a busy virtual machine. One goroutine
 makes the writes and saves them, 200 to a sync. Keys are 20 bytes and values 33 to 100.
 
 | | writes a second | a save: p50 / p99 / worst |

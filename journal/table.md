@@ -5,7 +5,7 @@
 sight. The budget is 25 bytes a key beyond key and value, also after every value has changed size. Neither growth nor
 reclaiming may pause the protocol's loop.
 
-All figures are from `go test ./internal/table -run xxx -bench . -v -keys N`, single runs on a 32-core AMD EPYC virtual
+All figures are from `go test ./internal/data/table -run xxx -bench . -v -keys N`, single runs on a 32-core AMD EPYC virtual
 machine that was busy with other work. The benchmark writes every key three times: values of 33 to 100 bytes, then 8
 to 40, then 33 to 100 again.
 

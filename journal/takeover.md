@@ -7,7 +7,7 @@ Writes must resume within a second of the leader freezing, on round trips of up 
 Simulated; the leader is paused for 5 s; worst region and worst of 20 trials; write stall / resume in ms. The other rows force the
 patience, and keep the rest of the takeover, so a real election would cost them another round trip.
 
-    go test ./internal/sim -run ExperimentPatience -experiments -v
+    go test ./internal/lab/sim -run ExperimentPatience -experiments -v
 
 | patience | `kestrel` | `wide` | `far` |
 |---|---|---|---|
@@ -83,7 +83,7 @@ What we tried on the way:
   did not, and the second ballot cost one more trip. That judgement is deleted. The leader ranks the backups without a lease last, and every voter follows its list. A lease is the majority's opinion, and a deaf leader keeps
   the last that it heard, so the fault under "Asking the patient" does not return.
 
-Simulated, the worst of 40 trials of twenty pauses each, with gaps of up to 1.5 s (`go test ./internal/sim -run PauseInTurn -trials 40 -v`):
+Simulated, the worst of 40 trials of twenty pauses each, with gaps of up to 1.5 s (`go test ./internal/lab/sim -run PauseInTurn -trials 40 -v`):
 
 | voters | `local` | `kestrel` | `wide` | `far` |
 |---|---|---|---|---|

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/perchdb/perch/internal/admin"
-	"github.com/perchdb/perch/internal/backup"
+	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/data/backup"
 )
 
 func newBackupCommand() *cobra.Command {

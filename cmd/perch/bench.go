@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/perchdb/perch/internal/bench"
-	"github.com/perchdb/perch/internal/bulk"
-	"github.com/perchdb/perch/internal/devcluster"
-	"github.com/perchdb/perch/internal/geo"
+	"github.com/perchdb/perch/internal/api/bulk"
+	"github.com/perchdb/perch/internal/lab/bench"
+	"github.com/perchdb/perch/internal/lab/devcluster"
+	"github.com/perchdb/perch/internal/lab/geo"
 )
 
 // benchFlags holds the command line of perch bench.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/perchdb/perch/internal/certs"
-	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/sys/certs"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 func newCertsCommand() *cobra.Command {

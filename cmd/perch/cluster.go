@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/perchdb/perch/internal/access"
-	"github.com/perchdb/perch/internal/admin"
-	"github.com/perchdb/perch/internal/certs"
-	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/sys/access"
+	"github.com/perchdb/perch/internal/sys/certs"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 // withCluster makes cmd take --config, and run with that file's content.

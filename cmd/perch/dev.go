@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/perchdb/perch/internal/devcluster"
-	"github.com/perchdb/perch/internal/geo"
+	"github.com/perchdb/perch/internal/lab/devcluster"
+	"github.com/perchdb/perch/internal/lab/geo"
 )
 
 const clocksUsage = "set the wall clocks by `TARGET=OFFSET`, as in all=behind,use=ahead,apn=-10ms; " +

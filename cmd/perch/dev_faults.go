@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/perchdb/perch/internal/clock"
-	"github.com/perchdb/perch/internal/devcluster"
+	"github.com/perchdb/perch/internal/lab/devcluster"
+	"github.com/perchdb/perch/internal/sys/clock"
 )
 
 // A devFault is one command that acts on a running `perch dev`.

@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/perchdb/perch/client"
-	"github.com/perchdb/perch/internal/bulk"
-	"github.com/perchdb/perch/internal/config"
-	"github.com/perchdb/perch/internal/progress"
+	"github.com/perchdb/perch/internal/api/bulk"
+	"github.com/perchdb/perch/internal/sys/config"
+	"github.com/perchdb/perch/internal/sys/progress"
 )
 
 func newImportCommand() *cobra.Command {

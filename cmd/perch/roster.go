@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/perchdb/perch/internal/admin"
-	"github.com/perchdb/perch/internal/planner"
+	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/policy/planner"
 )
 
 func newRosterCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 	"log/slog"
 	"testing"
 
-	"github.com/perchdb/perch/internal/store"
+	"github.com/perchdb/perch/internal/data/store"
 )
 
 func TestDamageStartsANodeAgainUnlessItWasToldToStop(t *testing.T) {

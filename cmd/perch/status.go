@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/perchdb/perch/internal/admin"
+	"github.com/perchdb/perch/internal/api/admin"
 )
 
 func newStatusCommand() *cobra.Command {

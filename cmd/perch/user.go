@@ -12,8 +12,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 
-	"github.com/perchdb/perch/internal/access"
-	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/sys/access"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 func newUserCommand() *cobra.Command {

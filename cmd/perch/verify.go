@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/perchdb/perch/internal/devcluster"
-	"github.com/perchdb/perch/internal/geo"
-	"github.com/perchdb/perch/internal/verify"
+	"github.com/perchdb/perch/internal/lab/devcluster"
+	"github.com/perchdb/perch/internal/lab/geo"
+	"github.com/perchdb/perch/internal/lab/verify"
 )
 
 func newVerifyCommand() *cobra.Command {

@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/perchdb/perch/internal/admin"
-	"github.com/perchdb/perch/internal/backup"
-	"github.com/perchdb/perch/internal/store"
-	"github.com/perchdb/perch/internal/transport"
+	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/data/backup"
+	"github.com/perchdb/perch/internal/data/store"
+	"github.com/perchdb/perch/internal/peer/transport"
 )
 
 func newVersionCommand() *cobra.Command {

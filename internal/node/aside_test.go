@@ -12,7 +12,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/perchdb/perch/internal/admin"
+	"github.com/perchdb/perch/internal/api/admin"
 )
 
 // offline runs a command that takes no cluster file.

@@ -4,24 +4,25 @@ import (
 	"context"
 	"time"
 
-	"github.com/perchdb/perch/internal/admin"
-	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/protocol/sequence"
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
-	"github.com/perchdb/perch/internal/wire"
 )
 
 // Now implements server.Backend.
 func (l *loop) Now() wire.Time { return l.now() }
 
 // Submit implements server.Backend.
-func (l *loop) Submit(command []byte, place *sequence.Place, done replica.Done) {
+func (l *loop) Submit(command []byte, place *sequence.Place, done machine.Done) {
 	l.offer(request{command: command, place: place, done: done})
 }
 
 // Read implements server.Backend.
-func (n *node) Read(command []byte, done replica.Done) {
+func (n *node) Read(command []byte, done machine.Done) {
 	if n.seemsOverloaded() && !n.allowance.take(command, n.now().Mono) {
 		done(nil, errOverloaded)
 		return
@@ -76,7 +77,7 @@ func (l *loop) Operate(ctx context.Context, operation admin.Operation) error {
 	case err := <-result:
 		return err
 	case <-ctx.Done():
-		return replica.ErrUnknown
+		return machine.ErrUnknown
 	}
 }
 

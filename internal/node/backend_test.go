@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/gate"
-	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/sequence"
-	"github.com/perchdb/perch/internal/queue"
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/sys/queue"
 )
 
 func TestAThrongedNodePassesReadsOnOnlyIfItSitsOut(t *testing.T) {

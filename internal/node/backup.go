@@ -7,11 +7,12 @@ import (
 	"io"
 	"time"
 
-	"github.com/perchdb/perch/internal/admin"
-	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/data/store"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
-	"github.com/perchdb/perch/internal/store"
-	"github.com/perchdb/perch/internal/wire"
 )
 
 // stagedPatience is how long a staged backup waits for the order to start from it.
@@ -19,7 +20,7 @@ const stagedPatience = 2 * time.Minute
 
 // AwaitAcknowledged implements admin.Node.
 func (n *node) AwaitAcknowledged(ctx context.Context) error {
-	err := n.Operate(ctx, func(r *replica.Replica, done replica.Done) { r.Submit(kv.Barrier(), 0, done) })
+	err := n.Operate(ctx, func(r *replica.Replica, done machine.Done) { r.Submit(kv.Barrier(), 0, done) })
 	if err != nil {
 		return err
 	}

@@ -18,9 +18,9 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/perchdb/perch/internal/admin"
-	"github.com/perchdb/perch/internal/backup"
-	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/data/backup"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 func (c *cluster) redis(name string) *redis.Client {

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/perchdb/perch/internal/admin"
+	"github.com/perchdb/perch/internal/api/admin"
 )
 
 func (c *cluster) get(name, path string) (code int, body string) {

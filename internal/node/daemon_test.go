@@ -17,9 +17,9 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/perchdb/perch/internal/admin"
-	"github.com/perchdb/perch/internal/devcluster"
+	"github.com/perchdb/perch/internal/api/admin"
 	"github.com/perchdb/perch/internal/lab/chronytest"
+	"github.com/perchdb/perch/internal/lab/devcluster"
 )
 
 // victim is the node whose clock goes wrong. It has a chronyd to itself.

@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/perchdb/perch/internal/queue"
-	"github.com/perchdb/perch/internal/replica"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/queue"
 )
 
 const (
@@ -23,8 +23,8 @@ const (
 
 // A saver is a store.Store.
 type saver interface {
-	SaveLog([]*replica.Save) error
-	SaveState([]*replica.Save) error
+	SaveLog([]*machine.Save) error
+	SaveState([]*machine.Save) error
 }
 
 // disk carries out the replica's saves, in two stages with a goroutine each.
@@ -54,7 +54,7 @@ type disk struct {
 }
 
 type stage struct {
-	saves   *queue.Queue[*replica.Save] // bounded by the loop: see behind
+	saves   *queue.Queue[*machine.Save] // bounded by the loop: see behind
 	queued  queue.Bell
 	pending sync.WaitGroup // counts saves
 }
@@ -66,9 +66,9 @@ func startDisk(store saver, checkpoint wire.Slot, maxBacklog int64, notify queue
 	return d
 }
 
-func (d *disk) start(s *stage, batchSize int, save func([]*replica.Save) error) {
+func (d *disk) start(s *stage, batchSize int, save func([]*machine.Save) error) {
 	s.queued = queue.NewBell()
-	s.saves = queue.New[*replica.Save](math.MaxInt, s.queued)
+	s.saves = queue.New[*machine.Save](math.MaxInt, s.queued)
 	go func() {
 		for range s.queued {
 			batch := s.saves.Take(nil, batchSize)
@@ -85,14 +85,14 @@ func (d *disk) start(s *stage, batchSize int, save func([]*replica.Save) error) 
 	}()
 }
 
-func (s *stage) add(save *replica.Save, size int) {
+func (s *stage) add(save *machine.Save, size int) {
 	s.pending.Add(1)
 	s.saves.Put(save, size)
 }
 
 // enqueue, behind, lagging, filling, drain and close are for the loop.
 
-func (d *disk) enqueue(s *replica.Save) {
+func (d *disk) enqueue(s *machine.Save) {
 	size := weighLog(s)
 	d.volume.Add(int64(size - perSave))
 	d.backlog.Add(int64(size + weighState(s)))
@@ -121,7 +121,7 @@ func (d *disk) close() {
 	close(d.state.queued)
 }
 
-func (d *disk) saveLog(batch []*replica.Save) error {
+func (d *disk) saveLog(batch []*machine.Save) error {
 	start := time.Now()
 	if err := d.store.SaveLog(batch); err != nil {
 		return err
@@ -133,7 +133,7 @@ func (d *disk) saveLog(batch []*replica.Save) error {
 		if s.Checkpoint == nil {
 			continue
 		}
-		d.state.add(&replica.Save{Checkpoint: s.Checkpoint, Mutations: s.Mutations, Audit: s.Audit}, weighState(s))
+		d.state.add(&machine.Save{Checkpoint: s.Checkpoint, Mutations: s.Mutations, Audit: s.Audit}, weighState(s))
 		if !d.hasState { // it may be the one that founds the cluster
 			d.state.pending.Wait()
 			d.hasState = true
@@ -145,7 +145,7 @@ func (d *disk) saveLog(batch []*replica.Save) error {
 	return nil
 }
 
-func (d *disk) saveState(batch []*replica.Save) error {
+func (d *disk) saveState(batch []*machine.Save) error {
 	if err := d.store.SaveState(batch); err != nil {
 		return err
 	}
@@ -203,7 +203,7 @@ func (d *disk) nextCheckpoint(slot wire.Slot) <-chan struct{} {
 
 const perSave = 512
 
-func weighLog(s *replica.Save) int {
+func weighLog(s *machine.Save) int {
 	size := perSave
 	for i := range s.Entries {
 		size += s.Entries[i].Size()
@@ -211,7 +211,7 @@ func weighLog(s *replica.Save) int {
 	return size
 }
 
-func weighState(s *replica.Save) int {
+func weighState(s *machine.Save) int {
 	if s.Checkpoint == nil {
 		return 0
 	}

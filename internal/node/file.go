@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/perchdb/perch/internal/clock"
-	"github.com/perchdb/perch/internal/config"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/clock"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 func names(file *config.Cluster, name wire.NodeID) bool {

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/perchdb/perch/internal/admin"
+	"github.com/perchdb/perch/internal/api/admin"
 )
 
 // The files here were written by the first release, and are never made again. They hold

@@ -8,16 +8,17 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/data/store"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
-	"github.com/perchdb/perch/internal/store"
-	"github.com/perchdb/perch/internal/wire"
 )
 
 // applyAlone stands for any fault that gives one node another result from the same log. The
 // stopped node's state gets one write more than the others', and its log is not touched. Only the
 // changes to the given spaces are kept.
-func (c *cluster) applyAlone(name, command string, spaces ...replica.Space) {
+func (c *cluster) applyAlone(name, command string, spaces ...machine.Space) {
 	s, err := store.Open(c.path(name), store.Options{Cluster: c.file.Name, Node: name, Memory: 64 << 20})
 	c.check(err)
 	checkpoint := s.Boot().Checkpoint
@@ -26,15 +27,15 @@ func (c *cluster) applyAlone(name, command string, spaces ...replica.Space) {
 	op := kv.NewMachine(s).Parse(encoded)
 	op.Order(checkpoint.Slot)
 	op.Run(false)
-	kept := slices.DeleteFunc(op.Settle(nil), func(m replica.Mutation) bool { return !slices.Contains(spaces, m.Space) })
-	c.check(s.SaveState([]*replica.Save{{Checkpoint: checkpoint, Mutations: kept}}))
+	kept := slices.DeleteFunc(op.Settle(nil), func(m machine.Mutation) bool { return !slices.Contains(spaces, m.Space) })
+	c.check(s.SaveState([]*machine.Save{{Checkpoint: checkpoint, Mutations: kept}}))
 	c.check(s.Close())
 }
 
 // The first release could fork a cluster for good. The upgrade must find that.
 func TestNodeThatHadForkedSetsItsDataAside(t *testing.T) {
 	c := firstReleaseCluster(t)
-	c.applyAlone("c", "SET gold stolen", replica.Data, replica.Records)
+	c.applyAlone("c", "SET gold stolen", machine.Data, machine.Records)
 	c.start(c.names()...)
 	c.await(setAside(1), "c")
 	c.await(setAside(0), "a", "b")
@@ -53,7 +54,7 @@ func TestNodeThatHadForkedSetsItsDataAside(t *testing.T) {
 // Whichever voter the empty one copies, its audit shows the difference before any write meets the value.
 func TestAuditFindsAValueAlteredWithoutATrace(t *testing.T) {
 	c := firstReleaseCluster(t)
-	c.applyAlone("c", "SET gold 500", replica.Data)
+	c.applyAlone("c", "SET gold 500", machine.Data)
 	c.start(c.names()...)
 	c.await(ready, c.names()...)
 	c.kill("b")

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/perchdb/perch/internal/admin"
+	"github.com/perchdb/perch/internal/api/admin"
 	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 

@@ -17,9 +17,9 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/perchdb/perch/internal/admin"
-	"github.com/perchdb/perch/internal/config"
-	"github.com/perchdb/perch/internal/devcluster"
+	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/lab/devcluster"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 // patience is only there to end a test that hangs.

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/perchdb/perch/internal/clock"
+	"github.com/perchdb/perch/internal/sys/clock"
 )
 
 // An inlet stands before a node's peer port, and so carries all that the node is told,

@@ -12,15 +12,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/server"
+	"github.com/perchdb/perch/internal/data/store"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/peer/transport"
 	"github.com/perchdb/perch/internal/policy/admission"
-	"github.com/perchdb/perch/internal/poll"
 	"github.com/perchdb/perch/internal/protocol/sequence"
-	"github.com/perchdb/perch/internal/queue"
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
-	"github.com/perchdb/perch/internal/server"
-	"github.com/perchdb/perch/internal/store"
-	"github.com/perchdb/perch/internal/transport"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/sys/poll"
+	"github.com/perchdb/perch/internal/sys/queue"
 )
 
 // A share says how many bytes may wait in an inbox, and how many of them one
@@ -50,8 +51,8 @@ const (
 )
 
 var (
-	errOverloaded = fmt.Errorf("%w: this node has too much work waiting", replica.ErrTryAgain)
-	errSlowDisk   = fmt.Errorf("%w: this node's disk is too far behind", replica.ErrTryAgain)
+	errOverloaded = fmt.Errorf("%w: this node has too much work waiting", machine.ErrTryAgain)
+	errSlowDisk   = fmt.Errorf("%w: this node's disk is too far behind", machine.ErrTryAgain)
 )
 
 // loop is the one goroutine that touches the replica.
@@ -101,7 +102,7 @@ type loop struct {
 type request struct {
 	command []byte
 	place   *sequence.Place // on its connection; may be nil
-	done    replica.Done
+	done    machine.Done
 	read    bool
 	arrived time.Duration
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
-	"github.com/perchdb/perch/internal/clock"
+	"github.com/perchdb/perch/internal/sys/clock"
 )
 
 // MinMemory is the least in which a node can run.

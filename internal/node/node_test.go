@@ -8,10 +8,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/perchdb/perch/internal/poll"
-	"github.com/perchdb/perch/internal/queue"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/sys/poll"
+	"github.com/perchdb/perch/internal/sys/queue"
 )
 
 func TestPacer(t *testing.T) {
@@ -119,12 +120,12 @@ type slowDisk struct {
 
 func newSlowDisk() *slowDisk { return &slowDisk{log: make(chan error), state: make(chan error)} }
 
-func (s *slowDisk) SaveLog(saves []*replica.Save) error {
+func (s *slowDisk) SaveLog(saves []*machine.Save) error {
 	s.syncs = append(s.syncs, len(saves))
 	return <-s.log
 }
 
-func (s *slowDisk) SaveState([]*replica.Save) error { return <-s.state }
+func (s *slowDisk) SaveState([]*machine.Save) error { return <-s.state }
 
 func TestSavesShareASyncAndWaitOnlyForTheFirstCheckpoint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -134,10 +135,10 @@ func TestSavesShareASyncAndWaitOnlyForTheFirstCheckpoint(t *testing.T) {
 		seen := make(chan error, 1)
 		go func() { seen <- d.awaitCheckpoint(context.Background(), 7) }()
 
-		d.enqueue(&replica.Save{ID: 1, Checkpoint: &wire.Checkpoint{Slot: 6}})
+		d.enqueue(&machine.Save{ID: 1, Checkpoint: &wire.Checkpoint{Slot: 6}})
 		synctest.Wait()
-		d.enqueue(&replica.Save{ID: 2})
-		d.enqueue(&replica.Save{ID: 3, Checkpoint: &wire.Checkpoint{Slot: 7}, Mutations: []replica.Mutation{{Value: make([]byte, 1<<20)}}})
+		d.enqueue(&machine.Save{ID: 2})
+		d.enqueue(&machine.Save{ID: 3, Checkpoint: &wire.Checkpoint{Slot: 7}, Mutations: []machine.Mutation{{Value: make([]byte, 1<<20)}}})
 		for i, step := range []struct {
 			finish chan error
 			done   uint64
@@ -165,7 +166,7 @@ func TestSpacedSyncsDelayOnlyTheSavesThatFollow(t *testing.T) {
 		defer d.close()
 		d.spacing.Store(int64(5 * time.Millisecond))
 		for id, done := range []uint64{1, 1, 1, 3} {
-			d.enqueue(&replica.Save{ID: uint64(id + 1)})
+			d.enqueue(&machine.Save{ID: uint64(id + 1)})
 			if synctest.Wait(); d.done.Load() != done {
 				t.Errorf("after %d ms, save %d is done, not %d", 2*id, d.done.Load(), done)
 			}
@@ -178,7 +179,7 @@ func TestFailedSaveIsFatalAndNeverReported(t *testing.T) {
 	for _, inState := range []bool{false, true} {
 		slow, full, fatal := newSlowDisk(), errors.New("no space"), make(chan error)
 		d := startDisk(slow, 0, 1<<20, queue.NewBell(), func(err error) { fatal <- err })
-		d.enqueue(&replica.Save{ID: 1, Checkpoint: &wire.Checkpoint{}})
+		d.enqueue(&machine.Save{ID: 1, Checkpoint: &wire.Checkpoint{}})
 		if inState {
 			slow.log <- nil
 			slow.state <- full

@@ -15,7 +15,7 @@ import (
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
 
-	"github.com/perchdb/perch/internal/devcluster"
+	"github.com/perchdb/perch/internal/lab/devcluster"
 	"github.com/perchdb/perch/internal/lab/tool"
 )
 

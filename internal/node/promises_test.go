@@ -16,8 +16,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/perchdb/perch/internal/admin"
-	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/lab/tool"
 )
 

@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/certs"
-	"github.com/perchdb/perch/internal/config"
-	"github.com/perchdb/perch/internal/store"
-	"github.com/perchdb/perch/internal/transport"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/data/store"
+	"github.com/perchdb/perch/internal/peer/transport"
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/certs"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 // Whoever ends up with a retired machine has its key, and need not run the stock binary.

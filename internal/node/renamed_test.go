@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/perchdb/perch/internal/access"
-	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/sys/access"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 // renamed returns a cluster of one empty node, z, at the addresses of the old cluster's c. It has been dialled.

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/client"
-	"github.com/perchdb/perch/internal/admin"
+	"github.com/perchdb/perch/internal/api/admin"
 )
 
 // restoreAlone empties a node, and restores a backup onto it as a cluster of one.

@@ -13,9 +13,9 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/perchdb/perch/internal/admin"
-	"github.com/perchdb/perch/internal/certs"
-	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/sys/certs"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 // secured is a cluster with certificates and users, made by the real commands.

@@ -7,11 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/perchdb/perch/internal/clock"
-	"github.com/perchdb/perch/internal/queue"
-	"github.com/perchdb/perch/internal/store"
-	"github.com/perchdb/perch/internal/transport"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/data/store"
+	"github.com/perchdb/perch/internal/peer/transport"
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/clock"
+	"github.com/perchdb/perch/internal/sys/queue"
 )
 
 // refetchDelay follows a failed fetch.

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 const (

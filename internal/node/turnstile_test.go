@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 func TestTurnstileHoldsClientsOnlyWhileTheCanaryIsLate(t *testing.T) {

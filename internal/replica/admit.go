@@ -6,8 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 const (
@@ -36,7 +37,7 @@ const (
 	resumeShare = 8
 )
 
-var errCostly = fmt.Errorf("%w: this user has too much work in flight, on large values or many keys", ErrTryAgain)
+var errCostly = fmt.Errorf("%w: this user has too much work in flight, on large values or many keys", machine.ErrTryAgain)
 
 // intake stands between clients' commands and the rest of the cluster.
 //
@@ -75,13 +76,13 @@ type line struct {
 
 // A ticket follows a client's command from its arrival until it has run.
 type ticket struct {
-	quote      Quote
+	quote      machine.Quote
 	account    *admission.Account
 	connection uint64
 	size       int
 
 	read     bool // the gate refused it; otherwise it goes through the log
-	done     Done
+	done     machine.Done
 	arrived  time.Duration
 	deadline time.Duration // of a write
 
@@ -106,7 +107,7 @@ func (r *Replica) noticePause() {
 // take starts a command at once, or puts it in its user's line.
 func (r *Replica) take(t *ticket) {
 	in, user := &r.intake, t.quote.User()
-	estimate := t.quote.Estimate(Glance)
+	estimate := t.quote.Estimate(machine.Glance)
 	t.connection = estimate.Connection
 	t.keys = estimate.Keys
 	r.expectWide(user, t.keys, wideMemory)
@@ -183,8 +184,8 @@ func (r *Replica) outrunsADisk() bool {
 }
 
 // noteUser is told of each command that has run. Chores have no user: a tick names no key, and an expiry is unmetered.
-func (r *Replica) noteUser(f *Footprint) {
-	if f.User != Unmetered && len(f.Keys) > 0 {
+func (r *Replica) noteUser(f *machine.Footprint) {
+	if f.User != machine.Unmetered && len(f.Keys) > 0 {
 		r.intake.writers[f.User] = r.awake
 	}
 }
@@ -232,7 +233,7 @@ func (r *Replica) hasRoom(t *ticket, excess int) bool {
 }
 
 // start sends a command on its way, with an allowance.
-func (r *Replica) start(t *ticket, estimate Estimate) {
+func (r *Replica) start(t *ticket, estimate machine.Estimate) {
 	t.reserved = admission.Excess(estimate.Work, t.size)
 	r.pace(t)
 	command := t.quote.Commit(t.account.Reserve(t.reserved))
@@ -283,7 +284,7 @@ func (r *Replica) advanceLine(l *line) {
 		case !fits(t): // by its last estimate, which is not worth repeating yet
 			return
 		}
-		estimate := t.quote.Estimate(Thorough)
+		estimate := t.quote.Estimate(machine.Thorough)
 		effort += estimate.Effort
 		if t.excess = admission.Excess(estimate.Work, t.size); !fits(t) {
 			t.quote.Shelve()

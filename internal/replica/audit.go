@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // This file decides when a state that came by a snapshot counts as a voter's own (R21).

@@ -2,11 +2,10 @@ package replica
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
-	"github.com/perchdb/perch/internal/health"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/calendar"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 const (
@@ -16,44 +15,24 @@ const (
 	sureFor = 2 * time.Second
 )
 
-// ErrClocksInDoubt is for a write that would give a key a deadline: see Dating.
-var ErrClocksInDoubt = fmt.Errorf("%w: too few of the voters' clocks are seen to agree to give a key a lifetime", ErrTryAgain)
-
-// Dating is what a node knows of the time of day.
-type Dating struct {
-	health.TimeOfDay               // what commands take their time from
-	SureUntil        time.Duration // on the monotonic clock; zero if it was in doubt when set
-}
-
-// InDoubt reports whether the calendar is only a guess. No key is then given a deadline, or ended.
-func (d Dating) InDoubt(now wire.Time) bool { return now.Mono >= d.SureUntil }
-
-// Due returns the time by which keys end. The wall time is zero while it is in doubt.
-func (d Dating) Due(now wire.Time) wire.Time {
-	if d.InDoubt(now) {
-		return wire.Time{Mono: now.Mono}
-	}
-	return d.Passed(now)
-}
-
 // Dating returns the part of the status that each command needs.
-func (r *Replica) Dating() Dating { return r.dating }
+func (r *Replica) Dating() calendar.Dating { return r.dating }
 
 // setCalendar takes the time of day from the voters' clocks.
 func (r *Replica) setCalendar() {
-	var links []*health.Link
+	var links []*calendar.Link
 	for _, p := range r.peers {
 		if p.member.Voter {
 			links = append(links, &p.link)
 		}
 	}
-	read, sure := health.NewCalendar(r.now, links, r.isVoter(), 0)
+	read, sure := calendar.NewCalendar(r.now, links, r.isVoter(), 0)
 	switch {
 	case !sure:
 		r.confirmer.Forget()
-		r.dating = Dating{TimeOfDay: cmp.Or(read, r.dating.TimeOfDay)}
+		r.dating = calendar.Dating{TimeOfDay: cmp.Or(read, r.dating.TimeOfDay)}
 	case r.knowsTheVoters() && r.confirmer.Confirms(read.Calendar, r.now, links, r.isVoter()):
-		r.dating = Dating{TimeOfDay: read, SureUntil: r.now.Mono + sureFor}
+		r.dating = calendar.Dating{TimeOfDay: read, SureUntil: r.now.Mono + sureFor}
 	case r.dating.InDoubt(r.now):
 		r.dating.TimeOfDay = read // as a guess
 	default:

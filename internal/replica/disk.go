@@ -4,8 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/perchdb/perch/internal/paxos"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/paxos"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 const (
@@ -52,12 +53,12 @@ type disk struct {
 	pending []pendingSave // issued and not done, oldest first
 	bytes   int           // of entries in those
 
-	mutations   []Mutation // settled since the last checkpoint issued
-	issued      wire.Slot  // of that checkpoint
-	saved       wire.Slot  // of the last one done
-	founded     bool       // the first checkpoint of a cluster, or of an era, is yet to be issued
-	founding    bool       // that of a cluster is not yet on disk
-	audit       bool       // one is due at the last slot settled: see beginAudit
+	mutations   []machine.Mutation // settled since the last checkpoint issued
+	issued      wire.Slot          // of that checkpoint
+	saved       wire.Slot          // of the last one done
+	founded     bool               // the first checkpoint of a cluster, or of an era, is yet to be issued
+	founding    bool               // that of a cluster is not yet on disk
+	audit       bool               // one is due at the last slot settled: see beginAudit
 	checkpoints timer
 }
 
@@ -74,7 +75,7 @@ type pendingSave struct {
 
 func (r *Replica) save() {
 	d := &r.disk
-	var save Save
+	var save machine.Save
 	var progress paxos.Progress
 	save.Entries, progress = r.log.Unsaved()
 	save.Displaced = r.displacedWrites()
@@ -87,7 +88,7 @@ func (r *Replica) save() {
 		d.issued, d.founded = r.settled.slot, false
 		save.Audit = d.audit
 		d.audit = false
-		d.mutations = make([]Mutation, 0, len(d.mutations)*5/4) // the next will be about as large
+		d.mutations = make([]machine.Mutation, 0, len(d.mutations)*5/4) // the next will be about as large
 	}
 	if save.Vote == nil && save.Entries == nil && save.Checkpoint == nil && !r.life.namesakes.historyIsUrgent {
 		return

@@ -3,7 +3,7 @@ package replica
 import (
 	"testing"
 
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 func TestLogsAgreeAsFarAsTheirErasKeptThem(t *testing.T) {

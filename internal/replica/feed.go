@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 const (

@@ -9,9 +9,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/perchdb/perch/internal/lease"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/lease"
 	"github.com/perchdb/perch/internal/protocol/lineage"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // This file notices a fork that no forced recovery made (R21). It is a second line of defence, for
@@ -159,7 +160,7 @@ func (r *Replica) stopIfOutgrown(by *fork) {
 }
 
 // noteOutcome takes a slot that has just been settled, and its changes for the disk.
-func (r *Replica) noteOutcome(e *wire.Entry, mutations []Mutation) {
+func (r *Replica) noteOutcome(e *wire.Entry, mutations []machine.Mutation) {
 	// Earlier releases wrote entries without authors, and kept no hash. Each node was upgraded
 	// at a checkpoint of its own, so the hash can cover only the entries that follow theirs.
 	if e.Author == 0 {
@@ -167,7 +168,7 @@ func (r *Replica) noteOutcome(e *wire.Entry, mutations []Mutation) {
 	}
 	l := &r.settled
 	for i := range mutations {
-		if m := &mutations[i]; m.Space == Data {
+		if m := &mutations[i]; m.Space == machine.Data {
 			l.changes = mix(mix(l.changes, xxh3.Hash(m.Key)), xxh3.Hash(m.Value))
 		}
 	}

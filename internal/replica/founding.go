@@ -7,7 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // A node enters a cluster in one of two ways, and stays in it until its disk is emptied.
@@ -76,7 +77,7 @@ func (r *Replica) mayFound() error {
 // An operator's order to found one must pass this first.
 func (r *Replica) CheckListened() error {
 	if r.awake < r.life.started+leastListening && r.mayFound() == nil {
-		return fmt.Errorf("%w: this node has only just started, and listens for a cluster that it may have belonged to", ErrTryAgain)
+		return fmt.Errorf("%w: this node has only just started, and listens for a cluster that it may have belonged to", machine.ErrTryAgain)
 	}
 	return nil
 }

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/perchdb/perch/internal/planner"
+	"github.com/perchdb/perch/internal/policy/planner"
 	"github.com/perchdb/perch/internal/protocol/lineage"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 const (

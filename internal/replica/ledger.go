@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/perchdb/perch/internal/protocol/lineage"
-	"github.com/perchdb/perch/internal/roster"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // These bound what changes of members can put into a checkpoint.

@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // listingSpacing, times the number of peers, is how often an unchanged listing is repeated.

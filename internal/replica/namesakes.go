@@ -4,13 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/perchdb/perch/internal/wire"
-)
-
-// A History keeps this many processes up to the last that joined, and this many in all.
-const (
-	pastProcesses = 32
-	maxProcesses  = 64
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // A namesake is another process under this node's name, which the log has a Join of. Usually it is
@@ -29,40 +24,11 @@ type namesakes struct {
 
 	received []Sighting // the Joins under any name that may not be chosen yet
 
-	history        History
+	history        machine.History
 	historyChanged bool // since the last save
 
 	// A change can wait for the checkpoint that the Join brings, unless the disk's past was unknown.
 	historyIsUrgent bool
-}
-
-// History is what a disk remembers of the processes that ran on it. Only a forced recovery goes by it.
-// A process that is missing costs the operator a question.
-type History struct {
-	Processes []wire.Incarnation `json:"processes"` // oldest first; never changed in place
-
-	// Since is the slot from which Processes is complete. The disk has caught up past any other disk's
-	// Join before it. It is zero if the disk's past is unknown, as with a folder of an earlier release.
-	Since wire.Slot `json:"since"`
-
-	// LogIsCut says that the log has lost writes that were synced, and that no process has
-	// joined since. The disk keeps this with its log.
-	LogIsCut bool `json:"-"`
-}
-
-// NextHistory returns the History for a process that starts on this disk. The host
-// must sync it, and put it in the Boot, before it calls New.
-func (b Boot) NextHistory(self wire.Incarnation) History {
-	h := b.History
-	h.Processes = append(slices.Clone(h.Processes), self)
-	if len(h.Processes) > maxProcesses {
-		h.Processes = slices.Delete(h.Processes, pastProcesses, pastProcesses+1)
-	}
-	// An empty disk has no past. One that has lost its History vouches for no earlier process.
-	if b.Checkpoint == nil || b.SavedHistory {
-		h.Since = max(h.Since, 1)
-	}
-	return h
 }
 
 // noteJoined records that this disk has caught up past its process's Join. The saved checkpoint
@@ -71,12 +37,12 @@ func (r *Replica) noteJoined() {
 	n := &r.life.namesakes
 	all := n.history.Processes
 	n.historyIsUrgent = n.history.Since == 0
-	n.history = History{Processes: all[max(0, len(all)-pastProcesses):], Since: r.life.joinedAt}
+	n.history = machine.History{Processes: all[max(0, len(all)-machine.PastProcesses):], Since: r.life.joinedAt}
 	n.historyChanged = true
 }
 
 // unsavedHistory returns the History for a Save, or nil.
-func (r *Replica) unsavedHistory() *History {
+func (r *Replica) unsavedHistory() *machine.History {
 	n := &r.life.namesakes
 	if !n.historyChanged {
 		return nil

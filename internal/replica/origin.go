@@ -5,7 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 const (
@@ -36,11 +37,11 @@ const (
 )
 
 var (
-	errOverloaded = fmt.Errorf("%w: too many writes are in flight", ErrTryAgain)
-	errCutOff     = fmt.Errorf("%w: this node cannot reach a majority of voters", ErrTryAgain)
-	errLeaving    = fmt.Errorf("%w: this node is shutting down", ErrTryAgain)
-	errTimedOut   = fmt.Errorf("%w: it was not released in time", ErrUnknown)
-	errOvertaken  = fmt.Errorf("%w: this node caught up by a snapshot", ErrUnknown)
+	errOverloaded = fmt.Errorf("%w: too many writes are in flight", machine.ErrTryAgain)
+	errCutOff     = fmt.Errorf("%w: this node cannot reach a majority of voters", machine.ErrTryAgain)
+	errLeaving    = fmt.Errorf("%w: this node is shutting down", machine.ErrTryAgain)
+	errTimedOut   = fmt.Errorf("%w: it was not released in time", machine.ErrUnknown)
+	errOvertaken  = fmt.Errorf("%w: this node caught up by a snapshot", machine.ErrUnknown)
 )
 
 // origin sees this node's own writes into the log.
@@ -65,7 +66,7 @@ type origin struct {
 
 type proposal struct {
 	write           wire.Write
-	done            Done // nil once called
+	done            machine.Done // nil once called
 	since, deadline time.Duration
 	finished        bool
 	chore           bool
@@ -74,7 +75,7 @@ type proposal struct {
 
 // Submit puts a command through the log. A connection's commands take effect in the order
 // in which they are submitted. The time that one has already waited counts against it.
-func (r *Replica) Submit(command []byte, waited time.Duration, done Done) {
+func (r *Replica) Submit(command []byte, waited time.Duration, done machine.Done) {
 	r.noticePause()
 	r.sampleWrite(command)
 	quote := r.cfg.Machine.Quote(command)
@@ -83,11 +84,11 @@ func (r *Replica) Submit(command []byte, waited time.Duration, done Done) {
 		return
 	}
 	if !r.life.compared { // R21
-		done(nil, fmt.Errorf("%w: %s", ErrLoading, r.waitingFor()))
+		done(nil, fmt.Errorf("%w: %s", machine.ErrLoading, r.waitingFor()))
 		return
 	}
-	if r.life.room != Ample && r.life.room > quote.NeedsRoom() {
-		done(nil, ErrDisksFull)
+	if r.life.room != machine.Ample && r.life.room > quote.NeedsRoom() {
+		done(nil, machine.ErrDisksFull)
 		return
 	}
 	if r.isFull() && !r.intake.accounts.IsLight(quote.User()) {
@@ -106,7 +107,7 @@ func (r *Replica) Spares(command []byte) bool {
 	return r.intake.accounts.IsLight(r.cfg.Machine.Quote(command).User())
 }
 
-func (r *Replica) propose(w wire.Write, timeout time.Duration, done Done) *proposal {
+func (r *Replica) propose(w wire.Write, timeout time.Duration, done machine.Done) *proposal {
 	o := &r.origin
 	if err := r.refusal(); err != nil {
 		done(nil, err)
@@ -124,7 +125,7 @@ func (r *Replica) propose(w wire.Write, timeout time.Duration, done Done) *propo
 func (r *Replica) refusal() error {
 	switch {
 	case r.life.joinedAt == 0:
-		return fmt.Errorf("%w: %s", ErrLoading, r.waitingFor())
+		return fmt.Errorf("%w: %s", machine.ErrLoading, r.waitingFor())
 	case r.life.leaving || r.life.removedAt != 0 || r.life.haltAt != 0:
 		return errLeaving
 	case r.life.cutOff:

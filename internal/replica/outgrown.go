@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // A restart hears every voter that its disks name (R14). But old disks name the voters of their

@@ -3,9 +3,9 @@ package replica
 import (
 	"time"
 
-	"github.com/perchdb/perch/internal/planner"
-	"github.com/perchdb/perch/internal/sample"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/policy/planner"
+	"github.com/perchdb/perch/internal/policy/sample"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // sampling is a node's part in planning the roster: it tells the leader which keys

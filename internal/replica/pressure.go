@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/policy/admission"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 const (

@@ -5,8 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 	maxQueryDiskReads = 16
 )
 
-var errTooManyReads = fmt.Errorf("%w: too many reads are waiting for other nodes", ErrNoLease)
+var errTooManyReads = fmt.Errorf("%w: too many reads are waiting for other nodes", machine.ErrNoLease)
 
 // reads are those that this node's gate refused. Each goes one hop to the nearest
 // responder, and failing that through the log.
@@ -40,16 +41,16 @@ type reads struct {
 type read struct {
 	id      uint64
 	command []byte
-	done    Done
+	done    machine.Done
 	to      *peer
 	since   time.Duration
 }
 
 // Read answers a read that the gate refused, or fails with ErrNoLease.
-func (r *Replica) Read(command []byte, done Done) {
+func (r *Replica) Read(command []byte, done machine.Done) {
 	r.noticePause()
 	if r.life.leftAt != 0 && r.awake >= r.life.leftAt {
-		done(nil, fmt.Errorf("%w: it is shutting down", ErrNoLease))
+		done(nil, fmt.Errorf("%w: it is shutting down", machine.ErrNoLease))
 		return
 	}
 	quote := r.cfg.Machine.Quote(command)
@@ -76,7 +77,7 @@ func (r *Replica) readsAreFull(times int) bool {
 }
 
 // forward sends a read that has been admitted to a responder, or through the log.
-func (r *Replica) forward(command []byte, since time.Duration, done Done) {
+func (r *Replica) forward(command []byte, since time.Duration, done machine.Done) {
 	s := &r.reads
 	rd := &read{command: command, done: done, since: since}
 	if rd.to = r.responder(command); rd.to == nil {
@@ -119,12 +120,12 @@ func (r *Replica) readThroughLog(rd *read) {
 	}
 	done := func(reply []byte, err error) {
 		if err != nil {
-			err = fmt.Errorf("%w, and reached no node that can: %s", ErrNoLease, r.waitingFor())
+			err = fmt.Errorf("%w, and reached no node that can: %s", machine.ErrNoLease, r.waitingFor())
 		}
 		r.reads.finish(rd, reply, err)
 	}
 	if !r.life.compared { // R21: the reply would come from this node's own state
-		done(nil, ErrLoading)
+		done(nil, machine.ErrLoading)
 		return
 	}
 	p := r.propose(wire.Write{Command: rd.command}, rd.since+readTimeout-r.now.Mono, done)
@@ -140,7 +141,7 @@ func (r *Replica) onQuery(from *peer, q *wire.Query) {
 	answer := &wire.Answer{Asker: from.Incarnation, ID: q.ID, Refused: true}
 	op := r.cfg.Machine.Parse(q.Command)
 	f := op.Footprint()
-	if f.Writes || f.Scope != Keyed || len(f.Keys) == 0 || from.cluster != r.cluster {
+	if f.Writes || f.Scope != machine.Keyed || len(f.Keys) == 0 || from.cluster != r.cluster {
 		r.send(from, answer)
 		return
 	}

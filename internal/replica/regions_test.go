@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/perchdb/perch/internal/codec"
-	"github.com/perchdb/perch/internal/roster"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/peer/codec"
+	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // votersIn takes names such as "use-1", which begin with their region.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/perchdb/perch/internal/roster"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // A removed node keeps its key, and need not run this code. So once a node has seen a removal

@@ -4,9 +4,10 @@ import (
 	"errors"
 	"math"
 
-	"github.com/perchdb/perch/internal/paxos"
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/lineage"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/paxos"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // replayBytes is about how much Replay carries out between two saves.
@@ -21,20 +22,20 @@ const replayBytes = 4 << 20
 //
 // The nodes may be of different eras, as long as their chosen logs are prefixes of one. They always
 // are if every recovery had good disks. Otherwise the error is a [SidesError].
-func Merge(boots []Boot) (latest int, merged Boot, err error) {
+func Merge(boots []machine.Boot) (latest int, merged machine.Boot, err error) {
 	var sides []Side
 	for i := range boots {
-		boots[i] = boots[i].upgraded()
+		boots[i] = upgradedBoot(boots[i])
 		if boots[i].Checkpoint.Cluster != boots[0].Checkpoint.Cluster {
-			return 0, Boot{}, errors.New("the folders are of different clusters")
+			return 0, machine.Boot{}, errors.New("the folders are of different clusters")
 		}
 		if boots[i].Checkpoint.Slot > boots[latest].Checkpoint.Slot {
 			latest = i
 		}
-		sides = append(sides, boots[i].side())
+		sides = append(sides, sideOf(boots[i]))
 	}
 	if err := checkSides(sides); err != nil {
-		return 0, Boot{}, err
+		return 0, machine.Boot{}, err
 	}
 	merged.Checkpoint = boots[latest].Checkpoint
 	// Under an era of its own, all entries are leftovers. They count only until their log parts from the merged one.
@@ -58,14 +59,14 @@ func Merge(boots []Boot) (latest int, merged Boot, err error) {
 // A disk does not record which of its last entries were chosen. Replay takes them all, as a
 // new leader would that heard from this node alone. So it finds every chosen write that the
 // node held, and perhaps some whose clients never got an answer.
-func Replay(boot Boot, machine Machine, save func(*Save) error) error {
+func Replay(boot machine.Boot, m machine.Machine, save func(*machine.Save) error) error {
 	state := newLedger(boot.Checkpoint)
-	var mutations []Mutation
+	var mutations []machine.Mutation
 	unsaved := 0
 	for i := range boot.Entries {
 		e := &boot.Entries[i]
 		if state.apply(e) && e.Command != nil {
-			op := machine.Parse(e.Command)
+			op := m.Parse(e.Command)
 			op.Order(e.Slot)
 			for op.NeedsDisk(false) {
 				op.Load()
@@ -77,7 +78,7 @@ func Replay(boot Boot, machine Machine, save func(*Save) error) error {
 		if unsaved < replayBytes && i < len(boot.Entries)-1 {
 			continue
 		}
-		if err := save(&Save{Checkpoint: state.checkpoint(boot.Checkpoint.Cluster, wire.Ballot{}), Mutations: mutations}); err != nil {
+		if err := save(&machine.Save{Checkpoint: state.checkpoint(boot.Checkpoint.Cluster, wire.Ballot{}), Mutations: mutations}); err != nil {
 			return err
 		}
 		mutations = nil

@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // A full link excuses a late leader only if the next leader would do no better. Nothing on the

@@ -1,19 +1,16 @@
 package replica
 
 import (
-	"fmt"
 	"time"
 
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // Every node keeps all the data, so disks of one size fill together. Each voter says in its reports
 // when its disk is nearly full, and origins refuse writes before those reach the log. What is in the
 // log runs everywhere, however full a disk is, so replicas cannot come to differ.
-
-// ErrDisksFull refuses a write for want of room on the voters' disks.
-var ErrDisksFull = fmt.Errorf("%w: the cluster's disks are nearly full; delete keys, or give the nodes more space", ErrTryAgain)
 
 // pacedWork is the work that an origin starts in a second while room is short. That is
 // 2 MiB of commands, or about twice as much of values that are rewritten.
@@ -22,26 +19,14 @@ const pacedWork = 32 << 20
 // tightSpeedup is how many times faster than that plain writes may go, while a small disk still has room.
 const tightSpeedup = 8
 
-// Room says how full a disk is.
-type Room uint8
-
-// The degrees, from the emptiest disk to the fullest.
-const (
-	Ample     Room = iota
-	Scarce         // there is room only for writes that remove data
-	Exhausted      // there is none for those either, since each adds to the stream
-)
-
-func (r Room) String() string { return [...]string{"ample", "scarce", "exhausted"}[r] }
-
 func (r *Replica) roomFlags() wire.Flags {
 	if r.cfg.DiskRoom == nil {
 		return 0
 	}
 	switch r.cfg.DiskRoom() {
-	case Scarce:
+	case machine.Scarce:
 		return wire.DiskScarce
-	case Exhausted:
+	case machine.Exhausted:
 		return wire.DiskScarce | wire.DiskExhausted
 	default:
 		return 0
@@ -51,21 +36,21 @@ func (r *Replica) roomFlags() wire.Flags {
 // clusterRoom returns the room that the voters have, as far as they are heard. While a majority has
 // enough, a minority with small disks runs out and stops, as it would after any other failure.
 // Once the disks are filling together, the fullest decides, so that deletions take no voter out.
-func (r *Replica) clusterRoom() Room {
+func (r *Replica) clusterRoom() machine.Room {
 	scarce := r.countVoters(saying(wire.DiskScarce))
 	switch {
 	case scarce == 0 || r.countVoters(saying(0))-scarce >= r.chosen.view.Majority():
-		return Ample
+		return machine.Ample
 	case r.countVoters(saying(wire.DiskExhausted)) == 0:
-		return Scarce
+		return machine.Scarce
 	}
-	return Exhausted
+	return machine.Exhausted
 }
 
 // DisksAreFull reports whether writes are refused for want of space, and would be even if every voter
 // that is silent came back with room. The stream gives way to nothing less, or a pause could cost its entries.
 func (r *Replica) DisksAreFull() bool {
-	if r.life.room == Ample {
+	if r.life.room == machine.Ample {
 		return false
 	}
 	view := r.chosen.view
@@ -98,13 +83,13 @@ func (r *Replica) isPaced(t *ticket, excess int) bool {
 
 // hasPlainPace reports whether a write takes its turns apart from the rewrites of large values.
 // A few of those use up a whole second, and would fail small writes although the disks have room.
-func (r *Replica) hasPlainPace(excess int) bool { return r.life.room == Ample && excess == 0 }
+func (r *Replica) hasPlainPace(excess int) bool { return r.life.room == machine.Ample && excess == 0 }
 
 // keepsToPace spares light users, so that a flood cannot keep an operator from deleting. On a small
 // disk, writes never go at full speed: each byte is saved several times, and those in flight could outweigh its headroom.
 func (r *Replica) keepsToPace(t *ticket) bool {
 	tight := r.cfg.DiskTight != nil && r.cfg.DiskTight()
-	if r.life.room == Ample && !tight {
+	if r.life.room == machine.Ample && !tight {
 		return false
 	}
 	return !t.read && !r.intake.accounts.IsLight(t.quote.User())

@@ -3,9 +3,10 @@ package replica
 import (
 	"slices"
 
-	"github.com/perchdb/perch/internal/paxos"
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/lineage"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/paxos"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // A Side says whose log a node holds, for the tools that make a backup from what is left of a
@@ -17,7 +18,7 @@ type Side struct {
 }
 
 // side returns what a disk is sure of, or what it cannot rule out if an earlier release wrote it.
-func (b Boot) side() Side {
+func sideOf(b machine.Boot) Side {
 	s := Side{Ballot: b.Checkpoint.Ballot, Chosen: b.Checkpoint.Slot, Lineage: b.Checkpoint.Lineage}
 	if b.Vote.Promised.Compare(s.Ballot) > 0 {
 		s.Ballot = b.Vote.Promised
@@ -29,7 +30,7 @@ func (b Boot) side() Side {
 		s.Chosen = e.Slot
 		s.Lineage = s.Lineage.Extend(e.Slot, e.Author)
 	}
-	if len(s.Lineage) > 0 || (s.Ballot.Quorum == wire.Forced && !b.hasServed(s.Ballot)) {
+	if len(s.Lineage) > 0 || (s.Ballot.Quorum == wire.Forced && !hasServed(b, s.Ballot)) {
 		return s
 	}
 	// A release that kept no authors did not record what was chosen either, and nothing shows where
@@ -44,7 +45,7 @@ func (b Boot) side() Side {
 
 // hasServed reports whether a disk shows that a recovery's own ballot was more than an attempt. It does if the
 // checkpoint is beyond what was kept, or a node has written after its join, which it does only once that is chosen.
-func (b Boot) hasServed(forced wire.Ballot) bool {
+func hasServed(b machine.Boot, forced wire.Ballot) bool {
 	joined := map[wire.Incarnation]bool{}
 	for _, e := range b.Entries {
 		if e.Ballot != forced {

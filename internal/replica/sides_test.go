@@ -5,8 +5,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/lineage"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // The ballots of the letters in a test's logs. Those of r and s begin two eras that keep two slots.
@@ -17,8 +18,8 @@ var letters = map[rune]wire.Ballot{
 }
 
 // diskOf returns a disk that has promised a letter's ballot, and has a slot for each letter of its logs.
-func diskOf(promised rune, saved, unsaved string) Boot {
-	boot := Boot{Vote: wire.Vote{Promised: letters[promised]}, Checkpoint: &wire.Checkpoint{Cluster: 1, Slot: wire.Slot(len(saved))}}
+func diskOf(promised rune, saved, unsaved string) machine.Boot {
+	boot := machine.Boot{Vote: wire.Vote{Promised: letters[promised]}, Checkpoint: &wire.Checkpoint{Cluster: 1, Slot: wire.Slot(len(saved))}}
 	for i, letter := range saved + unsaved {
 		e := wire.Entry{Slot: wire.Slot(i + 1), Ballot: letters[letter], Author: lineage.AuthorOf(letters[letter])}
 		if i < len(saved) {
@@ -31,7 +32,7 @@ func diskOf(promised rune, saved, unsaved string) Boot {
 }
 
 // withoutAuthors returns a disk as a release that kept no authors left it.
-func withoutAuthors(boot Boot) Boot {
+func withoutAuthors(boot machine.Boot) machine.Boot {
 	boot.Checkpoint.Lineage = nil
 	for i := range boot.Entries {
 		boot.Entries[i].Author = 0
@@ -40,7 +41,7 @@ func withoutAuthors(boot Boot) Boot {
 }
 
 func TestMergeTakesNoLeftoversOfALostLog(t *testing.T) {
-	_, merged, err := Merge([]Boot{diskOf('a', "aa", "aaaaa"), diskOf('r', "aar", "r")})
+	_, merged, err := Merge([]machine.Boot{diskOf('a', "aa", "aaaaa"), diskOf('r', "aar", "r")})
 	if err != nil || merged.Checkpoint.Slot != 3 || len(merged.Entries) != 1 {
 		t.Errorf("got %+v, %v", merged, err)
 	}
@@ -52,18 +53,18 @@ func TestMergeNamesTheLatestSide(t *testing.T) {
 	logged := diskOf('r', "aa", "r")
 	logged.Vote.Chosen = 3
 	for name, c := range map[string]struct {
-		disks  []Boot
+		disks  []machine.Boot
 		latest []int
 	}{
-		"the shorter log is later":     {[]Boot{diskOf('a', "aaaaa", ""), diskOf('r', "aar", ""), diskOf('a', "a", "")}, []int{1, 2}},
-		"only the log shows the era":   {[]Boot{diskOf('a', "aaaaa", ""), logged}, []int{1}},
-		"a failed recovery is no side": {[]Boot{diskOf('r', "aar", ""), tried}, []int{0}},
-		"two recoveries have written":  {[]Boot{diskOf('r', "aarrr", ""), diskOf('s', "aas", "")}, nil},
-		"the same, without authors":    {[]Boot{withoutAuthors(diskOf('r', "aarrr", "")), withoutAuthors(diskOf('s', "aas", ""))}, nil},
-		"its new era is only logged":   {[]Boot{withoutAuthors(diskOf('a', "aaaaa", "")), withoutAuthors(diskOf('r', "aa", "rr"))}, []int{1}},
-		"its lost log is only logged":  {[]Boot{withoutAuthors(diskOf('a', "aa", "aaa")), withoutAuthors(diskOf('r', "aar", ""))}, []int{1}},
-		"both are only logged":         {[]Boot{withoutAuthors(diskOf('a', "aa", "aaa")), withoutAuthors(diskOf('r', "aa", "r"))}, []int{1}},
-		"an earlier release":           {[]Boot{withoutAuthors(diskOf('a', "aaaaa", "")), withoutAuthors(diskOf('r', "aaar", ""))}, []int{1}},
+		"the shorter log is later":     {[]machine.Boot{diskOf('a', "aaaaa", ""), diskOf('r', "aar", ""), diskOf('a', "a", "")}, []int{1, 2}},
+		"only the log shows the era":   {[]machine.Boot{diskOf('a', "aaaaa", ""), logged}, []int{1}},
+		"a failed recovery is no side": {[]machine.Boot{diskOf('r', "aar", ""), tried}, []int{0}},
+		"two recoveries have written":  {[]machine.Boot{diskOf('r', "aarrr", ""), diskOf('s', "aas", "")}, nil},
+		"the same, without authors":    {[]machine.Boot{withoutAuthors(diskOf('r', "aarrr", "")), withoutAuthors(diskOf('s', "aas", ""))}, nil},
+		"its new era is only logged":   {[]machine.Boot{withoutAuthors(diskOf('a', "aaaaa", "")), withoutAuthors(diskOf('r', "aa", "rr"))}, []int{1}},
+		"its lost log is only logged":  {[]machine.Boot{withoutAuthors(diskOf('a', "aa", "aaa")), withoutAuthors(diskOf('r', "aar", ""))}, []int{1}},
+		"both are only logged":         {[]machine.Boot{withoutAuthors(diskOf('a', "aa", "aaa")), withoutAuthors(diskOf('r', "aa", "r"))}, []int{1}},
+		"an earlier release":           {[]machine.Boot{withoutAuthors(diskOf('a', "aaaaa", "")), withoutAuthors(diskOf('r', "aaar", ""))}, []int{1}},
 	} {
 		_, _, err := Merge(c.disks)
 		if sides, ok := errors.AsType[*SidesError](err); !ok || !slices.Equal(sides.Latest, c.latest) {
@@ -76,7 +77,7 @@ func TestMergeNamesTheLatestSide(t *testing.T) {
 func TestMergeSeesWritesUnderAForcedBallot(t *testing.T) {
 	forced := letters['r']
 	forced.Quorum = wire.Forced
-	recovered := func(writes ...wire.Write) Boot {
+	recovered := func(writes ...wire.Write) machine.Boot {
 		boot := withoutAuthors(diskOf('r', "aa", ""))
 		boot.Vote.Promised = forced
 		for i, w := range writes {
@@ -87,11 +88,11 @@ func TestMergeSeesWritesUnderAForcedBallot(t *testing.T) {
 	join := wire.Write{Join: &wire.Join{Peer: wire.Peer{Node: "a", Incarnation: 7}}}
 	write := wire.Write{Origin: 7, Seq: 1, Command: []byte("acknowledged")}
 
-	_, _, err := Merge([]Boot{withoutAuthors(diskOf('a', "aaaaa", "")), recovered(join, write)})
+	_, _, err := Merge([]machine.Boot{withoutAuthors(diskOf('a', "aaaaa", "")), recovered(join, write)})
 	if sides, ok := errors.AsType[*SidesError](err); !ok || !slices.Equal(sides.Latest, []int{1}) {
 		t.Errorf("a recovery that took a write: got %#v", err)
 	}
-	if _, _, err := Merge([]Boot{withoutAuthors(diskOf('a', "aaaaa", "")), recovered(join)}); err != nil {
+	if _, _, err := Merge([]machine.Boot{withoutAuthors(diskOf('a', "aaaaa", "")), recovered(join)}); err != nil {
 		t.Errorf("a recovery that failed: %v", err)
 	}
 }

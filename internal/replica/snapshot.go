@@ -4,9 +4,10 @@ import (
 	"cmp"
 	"errors"
 
-	"github.com/perchdb/perch/internal/release"
-	"github.com/perchdb/perch/internal/roster"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/release"
+	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // Found makes an empty node one of the founders of a new cluster. Every founder
@@ -43,7 +44,7 @@ func (r *Replica) FoundFrom(c *wire.Checkpoint, install func() error) error {
 
 // PrepareRestore returns what must be saved before a snapshot is installed, or nil. The snapshot may
 // cover the only slots that show this node's later ones to be of a lost log. Call it right after Flush.
-func (r *Replica) PrepareRestore(c *wire.Checkpoint) (save *Save) {
+func (r *Replica) PrepareRestore(c *wire.Checkpoint) (save *machine.Save) {
 	if r.empty() || !r.expects(c) || !r.mayInstall(upgradedCheckpoint(c)) {
 		return nil
 	}

@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // Voters that can go on by themselves start another attempt well within this time.

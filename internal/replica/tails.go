@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // When disks decide (R14), a ballot waits for the promise of every voter that is heard. A promise travels in one

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // A link can be of no use without being silent: reports are small, and pass where the log

@@ -3,8 +3,8 @@ package replica
 import (
 	"time"
 
-	"github.com/perchdb/perch/internal/lease"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/lease"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // The incarnation that a Join replaces may still be running, if somebody took it for dead and

@@ -1,23 +1,9 @@
 package replica
 
-import "github.com/perchdb/perch/internal/wire"
+import "github.com/perchdb/perch/internal/protocol/wire"
 
 // warmKeys is about how many keys have their memory fetched together.
 const warmKeys = 48
-
-// Hints is told of keys before they are needed. Nothing that it does or leaves
-// undone can change an answer.
-type Hints interface {
-	// Expect says that a command which reads the keys will run in a round trip or so.
-	// If they are only on disk, that is time enough to load them away from the loop.
-	Expect(keys [][]byte, hashes []uint64)
-
-	// InMemory guesses that reading the keys will not wait for the disk.
-	InMemory(keys [][]byte, hashes []uint64) bool
-
-	// Prefetch says that the keys are about to be used.
-	Prefetch(keys [][]byte, hashes []uint64)
-}
 
 // warmth gathers the keys of slots that are about to be worked on.
 //

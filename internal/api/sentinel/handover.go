@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/perchdb/perch/internal/clock"
-	"github.com/perchdb/perch/internal/server"
+	"github.com/perchdb/perch/internal/api/server"
+	"github.com/perchdb/perch/internal/sys/clock"
 )
 
 const (

@@ -13,15 +13,16 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/perchdb/perch/internal/config"
-	"github.com/perchdb/perch/internal/gate"
-	"github.com/perchdb/perch/internal/kv"
-	"github.com/perchdb/perch/internal/kv/kvtest"
+	"github.com/perchdb/perch/internal/api/server"
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/data/kv/kvtest"
 	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/sequence"
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
-	"github.com/perchdb/perch/internal/server"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 // A countingBackend counts the writes that reach it. It has no other use.
@@ -38,7 +39,7 @@ func (*countingBackend) Status() *replica.Status {
 	return status
 }
 
-func (b *countingBackend) Submit(_ []byte, _ *sequence.Place, done replica.Done) {
+func (b *countingBackend) Submit(_ []byte, _ *sequence.Place, done machine.Done) {
 	b.writes.Add(1)
 	done([]byte(":1\r\n"), nil)
 }

@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
-	"github.com/perchdb/perch/internal/wire"
 )
 
 const (

@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/api/server"
 	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
-	"github.com/perchdb/perch/internal/resp"
-	"github.com/perchdb/perch/internal/server"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 // An onlooker is the sentinel of usw-1, in a cluster of five voters. It watches the master of use.

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/perchdb/perch/internal/kv"
-	"github.com/perchdb/perch/internal/queue"
-	"github.com/perchdb/perch/internal/resp"
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/sys/queue"
 )
 
 const (

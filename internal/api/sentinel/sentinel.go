@@ -23,10 +23,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/api/server"
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
-	"github.com/perchdb/perch/internal/server"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/perchdb/perch/internal/config"
-	"github.com/perchdb/perch/internal/resp"
-	"github.com/perchdb/perch/internal/server"
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/api/server"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 func newSentinel() *Sentinel { return New(config.Node{}, slog.New(slog.DiscardHandler)) }

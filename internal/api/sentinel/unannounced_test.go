@@ -8,11 +8,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/perchdb/perch/internal/config"
+	"github.com/perchdb/perch/internal/api/server"
 	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
-	"github.com/perchdb/perch/internal/server"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 // A host is usw-1, the master of usw in a cluster of five voters, with its server and on simulated time.

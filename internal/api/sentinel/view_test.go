@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
-	"github.com/perchdb/perch/internal/wire"
 )
 
 // line puts regions on a line, so many milliseconds from its start.

@@ -21,10 +21,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/certs"
-	"github.com/perchdb/perch/internal/clock"
-	"github.com/perchdb/perch/internal/config"
-	"github.com/perchdb/perch/internal/resp"
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/sys/certs"
+	"github.com/perchdb/perch/internal/sys/clock"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 // An offender has the tools that offences are written with. When its context ends, all

@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/data/kv"
 )
 
 // These offences are orders from a user who administers one prefix.

@@ -16,7 +16,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/go-redis/v9/logging"
 
-	"github.com/perchdb/perch/internal/clock"
+	"github.com/perchdb/perch/internal/sys/clock"
 )
 
 // A request that takes longer than requestTimeout has failed.

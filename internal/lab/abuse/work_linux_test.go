@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/perchdb/perch/internal/kv"
+	"github.com/perchdb/perch/internal/data/kv"
 )
 
 // These offences send small commands that are much work.

@@ -13,8 +13,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/perchdb/perch/internal/config"
-	"github.com/perchdb/perch/internal/geo"
+	"github.com/perchdb/perch/internal/lab/geo"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 const (

@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/perchdb/perch/internal/geo"
+	"github.com/perchdb/perch/internal/lab/geo"
 )
 
 // Every node listens for its peers at host. Node i dials node j at 10.1.i.j, which the kernel

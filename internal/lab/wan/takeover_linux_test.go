@@ -14,7 +14,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/perchdb/perch/internal/geo"
+	"github.com/perchdb/perch/internal/lab/geo"
 )
 
 var (

@@ -3,7 +3,7 @@ package schedule
 import (
 	"time"
 
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // diskTime is the guess at what it costs to read a key from the disk.

@@ -3,7 +3,7 @@ package schedule
 import (
 	"time"
 
-	"github.com/perchdb/perch/internal/roster"
+	"github.com/perchdb/perch/internal/protocol/roster"
 )
 
 // meetingMemory is how long a range keeps its stop times after one of its writes last met a read.

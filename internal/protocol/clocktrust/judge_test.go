@@ -7,7 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/perchdb/perch/internal/lab/knownbug"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 const (

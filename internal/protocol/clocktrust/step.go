@@ -3,7 +3,7 @@ package clocktrust
 import (
 	"time"
 
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // stepTolerance is the error of reading two clocks one after the other.

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // This file is R17: what a Judge says when the clock's error comes from a time daemon.

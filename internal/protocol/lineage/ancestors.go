@@ -3,7 +3,7 @@ package lineage
 import (
 	"slices"
 
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // maxAncestors bounds what each checkpoint carries. A node that has missed more forced

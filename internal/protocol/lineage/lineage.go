@@ -20,7 +20,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // maxRuns bounds what each checkpoint carries. A node that has missed more changes of

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 func of(authors []wire.Author) (l Lineage) {

@@ -1,8 +1,8 @@
 package sequence
 
 import (
-	"github.com/perchdb/perch/internal/gate"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // reads keeps each read of a connection from taking effect before the command ahead of it.

@@ -14,8 +14,8 @@ import (
 	"iter"
 	"time"
 
-	"github.com/perchdb/perch/internal/gate"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // Kind is what a Queue needs to know of a command.

@@ -15,7 +15,7 @@ import (
 	chronyc "github.com/facebook/time/ntp/chrony"
 
 	"github.com/perchdb/perch/internal/protocol/clocktrust"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 const (

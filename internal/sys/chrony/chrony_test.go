@@ -7,10 +7,10 @@ import (
 
 	chronyc "github.com/facebook/time/ntp/chrony"
 
-	"github.com/perchdb/perch/internal/clock"
 	"github.com/perchdb/perch/internal/lab/chronytest"
 	"github.com/perchdb/perch/internal/protocol/clocktrust"
-	"github.com/perchdb/perch/internal/wire"
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/clock"
 )
 
 const ms = time.Millisecond

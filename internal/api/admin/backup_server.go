@@ -1,0 +1,67 @@
+package admin
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/perchdb/perch/internal/data/backup"
+)
+
+func (h handlers) backup(w http.ResponseWriter, r *http.Request) {
+	if !r.URL.Query().Has("salvage") {
+		ctx, cancel := context.WithTimeout(r.Context(), orderTimeout)
+		defer cancel()
+		if err := h.node.AwaitAcknowledged(ctx); err != nil {
+			answer(w, statusNoEffect, "cannot make sure of having every acknowledged write: "+err.Error())
+			return
+		}
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	if err := h.node.WriteBackup(r.Context(), newTransfer(w, r)); err != nil {
+		h.log.Warn("could not send a backup", "to", r.RemoteAddr, "error", err)
+		panic(http.ErrAbortHandler) // so that what was sent cannot pass for all
+	}
+	h.log.Info("sent a backup", "user", h.userOf(r), "to", r.RemoteAddr)
+}
+
+func (h handlers) stage(w http.ResponseWriter, r *http.Request) {
+	err := h.stageFrom(r, newTransfer(w, r))
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(stallTimeout)) // if it is closed, nobody waits for the answer
+	if err != nil {
+		answer(w, http.StatusConflict, err.Error())
+		return
+	}
+	answer(w, http.StatusOK, "staged")
+}
+
+// stageFrom takes a line with the order that the cluster is founded on, and then the backup.
+// The order lists all members, and so may be too long for a header.
+func (h handlers) stageFrom(r *http.Request, conn *transfer) error {
+	body := bufio.NewReaderSize(conn.in, maxOrderSize)
+	conn.in = body
+	if err := conn.extend(conn.control.SetReadDeadline); err != nil {
+		return err
+	}
+	line, err := body.ReadSlice('\n')
+	if err != nil {
+		return fmt.Errorf("malformed order: %w", err)
+	}
+	founding := bytes.Clone(line)
+
+	var start bytes.Buffer
+	file, err := backup.NewReader(io.TeeReader(conn, &start))
+	if err != nil {
+		return err
+	}
+	first, err := ParseStaging(h.node, founding, file.Header)
+	if err != nil {
+		return err
+	}
+	conn.in = io.MultiReader(&start, conn.in) // The store reads the header again.
+	return h.node.StageBackup(r.Context(), conn, first)
+}

@@ -1,0 +1,188 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// catchUpPatience has no bound, since catching up takes as long as the data needs.
+const catchUpPatience = time.Duration(math.MaxInt64)
+
+// change pursues a step that needs a cluster with a leader.
+func (c *Client) change(ctx context.Context, patience time.Duration, step func(*Survey) error) error {
+	return c.pursue(ctx, patience, func(s *Survey) error {
+		if err := s.Formed(); err != nil {
+			return err
+		}
+		if s.Leader == "" {
+			return pending("the cluster has no leader: see perch status")
+		}
+		return step(s)
+	})
+}
+
+// MoveLeader returns when a majority follows the given voter.
+func (c *Client) MoveLeader(ctx context.Context, to string) error {
+	asked := "" // the leader that has taken the order
+	return c.change(ctx, patience, func(s *Survey) error {
+		if !slices.Contains(s.voters(), to) {
+			return fmt.Errorf("%s is not a voter: choose one of %v", to, s.voters())
+		}
+		if s.Leader == to {
+			return nil
+		}
+		if s.Leader != asked {
+			if err := c.send(ctx, s.Leader, verbLead, order{Member: Member{Name: to}}); err != nil {
+				return notYet{err} // the voter may be catching up, or the leader have changed
+			}
+			asked = s.Leader
+		}
+		return pending("%s still leads", s.Leader)
+	})
+}
+
+// Pin sets the responders, nodes or regions, for the keys with a prefix.
+func (c *Client) Pin(ctx context.Context, prefix string, responders []string) error {
+	responders = slices.Compact(slices.Sorted(slices.Values(responders)))
+	if slices.Contains(responders, wire.Everyone) {
+		responders = []string{wire.Everyone}
+	}
+	return c.change(ctx, patience, func(s *Survey) error {
+		for _, name := range responders {
+			if name != wire.Everyone && !slices.ContainsFunc(s.Members, func(m Member) bool { return m.Name == name || m.Region == name }) {
+				return fmt.Errorf("%q is neither a member of the cluster nor a member's region: see perch status", name)
+			}
+		}
+		return c.send(ctx, s.Leader, verbPin, order{Prefix: []byte(prefix), Responders: responders})
+	})
+}
+
+// Strict has the planner keep a prefix's responders within a write budget, whatever that
+// costs its reads.
+func (c *Client) Strict(ctx context.Context, prefix string, budget time.Duration) error {
+	return c.change(ctx, patience, func(s *Survey) error {
+		return c.send(ctx, s.Leader, verbStrict, order{Prefix: []byte(prefix), Budget: budget})
+	})
+}
+
+// Unpin ends any pin or strict budget of a prefix. Every node then responds for it
+// until the planner knows better.
+func (c *Client) Unpin(ctx context.Context, prefix string) error {
+	return c.change(ctx, patience, func(s *Survey) error {
+		return c.send(ctx, s.Leader, verbUnpin, order{Prefix: []byte(prefix)})
+	})
+}
+
+// orderAbout returns an order that holds only for the membership that was surveyed.
+func (s *Survey) orderAbout(m Member) order {
+	return order{ID: s.foremost.ClusterID, Base: s.foremost.MembersVersion, Member: m}
+}
+
+// Add makes a node of the file a reader and, if the file calls it a voter,
+// promotes it once it has caught up.
+func (c *Client) Add(ctx context.Context, name string) error {
+	n, err := c.cluster.Node(name)
+	if err != nil {
+		return fmt.Errorf("%w; give it a [[node]] table in the cluster file first", err)
+	}
+	err = c.change(ctx, patience, func(s *Survey) error {
+		m, isMember := s.member(name)
+		if !isMember {
+			if err := c.checkSpread(s.Members, s.withVoter(memberOf(n))); n.Voter && err != nil {
+				return err
+			}
+			return c.send(ctx, s.Leader, verbAdd, s.orderAbout(memberOf(n)))
+		}
+		if m.Region != n.Region {
+			return fmt.Errorf("%s is already a member, in region %s and not %s: correct the cluster file, or remove the node first", name, m.Region, n.Region)
+		}
+		return nil
+	})
+	if err != nil || !n.Voter {
+		return err
+	}
+	c.note("%s is a member. It will vote once it is running and has caught up.", name)
+	return c.Promote(ctx, name)
+}
+
+// membersAreSaved reports whether a majority of the voters has the last change of members on disk.
+func (s *Survey) membersAreSaved() bool {
+	leader := s.node(s.Leader)
+	return !leader.MembersUnsaved && leader.MembersVersion >= s.foremost.MembersVersion
+}
+
+// Promote makes a reader a voter. It waits until that has caught up, and then until the voters have saved the change.
+func (c *Client) Promote(ctx context.Context, name string) error {
+	promoted := false
+	unsaved := pending("%s votes, but the voters have yet to save that", name)
+	return c.change(ctx, catchUpPatience, func(s *Survey) error {
+		m, isMember := s.member(name)
+		if promoted || m.Voter {
+			if !s.membersAreSaved() {
+				return unsaved
+			}
+			return nil
+		}
+		if err := c.checkSpread(s.Members, s.withVoter(m)); isMember && err != nil {
+			return err
+		}
+		err := c.send(ctx, s.Leader, verbPromote, s.orderAbout(Member{Name: name}))
+		promoted = err == nil
+		return cmp.Or(err, unsaved)
+	})
+}
+
+// Remove takes a node out of the cluster, and returns once the voters could restart without it.
+// Its process then stops by itself.
+func (c *Client) Remove(ctx context.Context, name string) error {
+	asked, removed := false, false
+	unsaved := pending("%s is not among the members, but keep its data until the voters have saved that", name)
+	return c.change(ctx, patience, func(s *Survey) error {
+		if _, isMember := s.member(name); removed || !isMember {
+			if !s.membersAreSaved() { // even if an earlier command removed it
+				return unsaved
+			}
+			if !asked {
+				return fmt.Errorf("%s is not a member: see perch status", name)
+			}
+			return nil
+		}
+		if err := c.checkSpread(s.Members, s.without(name)); err != nil {
+			return err
+		}
+		asked = true
+		if s.Leader != name {
+			err := c.send(ctx, s.Leader, verbRemove, s.orderAbout(Member{Name: name}))
+			removed = err == nil
+			return cmp.Or(err, unsaved)
+		}
+		if len(s.voters()) == 1 {
+			return fmt.Errorf("%s leads and no voter can take its place: add one first", name)
+		}
+		// A leader that removed itself would leave the others to notice that it had gone.
+		return c.handOver(ctx, s.node(name))
+	})
+}
+
+// handOver asks a leader to give way to any of its backups. If one takes over, the
+// answer is still a notYet, since the caller must go on from a new survey.
+func (c *Client) handOver(ctx context.Context, leader NodeStatus) (err error) {
+	if leader.Error != "" { // if it has gone, the others are about to replace it
+		return pending("%s leads, and is %s", leader.Name, leader.trouble())
+	}
+	if len(leader.Backups) == 0 {
+		return pending("%s leads, and knows of no voter that can take its place yet: see perch status", leader.Name)
+	}
+	for _, backup := range leader.Backups { // they are ranked by distance, and some may be down
+		if err = c.send(ctx, leader.Name, verbLead, order{Member: Member{Name: string(backup)}}); err == nil {
+			return pending("%s has only just handed over", leader.Name)
+		}
+	}
+	return notYet{err}
+}

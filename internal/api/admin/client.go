@@ -1,0 +1,182 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/perchdb/perch/internal/sys/access"
+	"github.com/perchdb/perch/internal/sys/config"
+)
+
+const (
+	// surveyTimeout allows two of the longest round trips, and little else.
+	surveyTimeout = time.Second
+
+	pollInterval  = 50 * time.Millisecond
+	maxAnswerSize = 16 << 20
+)
+
+// Client operates the cluster that a file describes, through its admin ports.
+type Client struct {
+	// AllowRegionMajority lets a change of members leave most voters in one of several regions. No other gain was
+	// measured. It is off because that region can take acknowledged writes with it: 100 of 100 in
+	// journal/bug-member-puts-majority-in-one-region.md. Use it for a step that cannot be avoided, such as replacing a
+	// voter in a cluster of two regions.
+	AllowRegionMajority bool
+
+	// Unattended says that Recover's confirm asks nobody. Recover then fails where it needs a new decision.
+	Unattended bool
+
+	cluster *config.Cluster
+	login   access.Login
+	http    *http.Client
+	notes   io.Writer
+	link    Link
+}
+
+// NewClient returns a client that writes its progress and warnings to notes.
+func NewClient(cluster *config.Cluster, login access.Login, notes io.Writer) *Client {
+	// Unlike the default transport, this one takes no proxy from the environment.
+	transport := &http.Transport{IdleConnTimeout: time.Second, TLSClientConfig: login.TLS}
+	c := &Client{cluster: cluster, login: login, http: &http.Client{Transport: transport}, notes: notes}
+	c.link = httpLink{c}
+	return c
+}
+
+// Cluster returns the cluster file.
+func (c *Client) Cluster() *config.Cluster { return c.cluster }
+
+func (c *Client) note(format string, args ...any) {
+	_, _ = fmt.Fprintf(c.notes, format+"\n", args...) // a lost note is no reason to abandon an operation
+}
+
+// Survey asks every node in the file for its status, all at once.
+func (c *Client) Survey(ctx context.Context) *Survey {
+	nodes := make([]NodeStatus, len(c.cluster.Nodes))
+	c.link.Together(len(nodes), func(i int) { nodes[i] = c.link.Status(ctx, c.cluster.Nodes[i]) })
+	return summarize(c.cluster.Name, nodes)
+}
+
+// ask decodes a node's answer, of which status is all or part. A failure ends up there.
+func (c *Client) ask(ctx context.Context, n config.Node, path string, answer any, status *NodeStatus) {
+	timeout := surveyTimeout
+	if c.login.TLS != nil || c.login.Password != "" {
+		timeout *= 2 // for a handshake, and a first look at the password
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	body, err := c.call(ctx, http.MethodGet, n, path, nil)
+	switch {
+	case err != nil:
+	case json.Unmarshal(body, answer) != nil:
+		err = fmt.Errorf("%s is not a Perch admin port", n.Admin)
+	case status.Cluster != c.cluster.Name || status.Name != n.Name:
+		err = fmt.Errorf("%s is node %s of cluster %s", n.Admin, status.Name, status.Cluster)
+	}
+	if err != nil {
+		*status = NodeStatus{Name: n.Name, Region: n.Region, Error: err.Error()}
+	}
+}
+
+// send gives one node an order.
+func (c *Client) send(ctx context.Context, to string, v verb, o order) error {
+	n, err := c.cluster.Node(to)
+	if err != nil {
+		return err
+	}
+	o.Cluster = c.cluster.Name
+	body, err := json.Marshal(o)
+	if err != nil {
+		return err
+	}
+	if err := c.link.Send(ctx, n, string(v), body); err != nil {
+		return fmt.Errorf("%s: %w", to, err)
+	}
+	return nil
+}
+
+func (c *Client) call(ctx context.Context, method string, n config.Node, path string, body []byte) ([]byte, error) {
+	answer, err := c.open(ctx, method, n, path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	return readAnswer(answer)
+}
+
+// open returns the body of an answer that is a success, and any other as an error.
+func (c *Client) open(ctx context.Context, method string, n config.Node, path string, body io.Reader) (io.ReadCloser, error) {
+	scheme := "http://"
+	if c.login.TLS != nil {
+		scheme = "https://"
+	}
+	request, err := http.NewRequestWithContext(ctx, method, scheme+n.Admin+path, body)
+	if err != nil {
+		return nil, err
+	}
+	if c.login.Password != "" {
+		request.SetBasicAuth(c.login.User, c.login.Password)
+	}
+	response, err := c.http.Do(request)
+	switch {
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return nil, pending("nothing listens on %s", n.Admin)
+	case errors.Is(err, context.DeadlineExceeded):
+		return nil, NoAnswer(n)
+	case err != nil:
+		return nil, pending("%v", errors.Unwrap(err))
+	case response.StatusCode == http.StatusOK:
+		return response.Body, nil
+	}
+	answer, err := readAnswer(response.Body)
+	if err != nil {
+		return nil, err
+	}
+	return nil, failureOf(response.StatusCode, strings.TrimSpace(string(answer)))
+}
+
+func readAnswer(body io.ReadCloser) ([]byte, error) {
+	defer func() { _ = body.Close() }()
+	answer, err := io.ReadAll(io.LimitReader(body, maxAnswerSize))
+	if err != nil {
+		return nil, pending("%v", err)
+	}
+	return answer, nil
+}
+
+// notYet is a failure that time may mend.
+type notYet struct{ error }
+
+func pending(format string, args ...any) error { return notYet{fmt.Errorf(format, args...)} }
+
+// pursue calls step with one survey after another for as long as it returns a
+// notYet, but no longer than patience. Every command is built on it: a step
+// looks at how things stand and gives the order that is still needed, so an
+// order whose fate is unknown, or a command that is run again, does no harm.
+func (c *Client) pursue(ctx context.Context, patience time.Duration, step func(*Survey) error) error {
+	const noteInterval = 3 * time.Second
+	start := c.link.Now()
+	for noted := start; ; {
+		err := step(c.Survey(ctx))
+		if _, again := errors.AsType[notYet](err); !again {
+			return err
+		}
+		if c.link.Now().Sub(start) >= patience {
+			return fmt.Errorf("gave up after %v: %w", patience, err)
+		}
+		if c.link.Now().Sub(noted) >= noteInterval {
+			c.note("Waiting: %v", err)
+			noted = c.link.Now()
+		}
+		if !c.link.Sleep(ctx, pollInterval) {
+			return errors.New("interrupted; see how things stand with perch status, or run the command again")
+		}
+	}
+}

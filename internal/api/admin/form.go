@@ -1,0 +1,182 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/perchdb/perch/internal/sys/config"
+)
+
+const (
+	// listenPatience is how long a command waits for nodes that were just started.
+	listenPatience = 10 * time.Second
+
+	// patience is how long any other step may take, unless it moves data.
+	patience = 30 * time.Second
+)
+
+// Init forms a new cluster out of all the nodes in the file, and returns when it
+// takes writes. It finishes an earlier Init with the same nodes that was interrupted.
+func (c *Client) Init(ctx context.Context) error {
+	found, _, err := c.founding(ctx, "")
+	if err != nil {
+		return err
+	}
+	return c.form(ctx, found)
+}
+
+// founding returns the order that forms the cluster, and the survey that allowed it.
+func (c *Client) founding(ctx context.Context, backup string) (found order, survey *Survey, err error) {
+	found.Backup = backup
+	for _, n := range c.cluster.Nodes {
+		found.Members = append(found.Members, memberOf(n))
+	}
+	err = c.pursue(ctx, listenPatience, func(s *Survey) (err error) {
+		survey = s
+		found.ID, err = s.foundingID(found.charter)
+		return err
+	})
+	if err != nil {
+		return found, nil, err
+	}
+	if found.ID == 0 {
+		found.ID = found.id(c.link.Random())
+	}
+	warning, err := c.cluster.CheckPlacement()
+	if warning != "" {
+		c.note("Warning: %s.", warning)
+	}
+	return found, survey, err
+}
+
+// foundingID returns the id of an unfinished attempt with the same charter, or zero if
+// all nodes are empty. It needs to hear from every node: one that is silent may hold
+// the only copy of an earlier cluster's writes.
+func (s *Survey) foundingID(want charter) (uint64, error) {
+	for _, n := range s.Nodes {
+		if n.Started {
+			return 0, fmt.Errorf("cluster %s already exists: %s has its log. An empty node rejoins by itself, and a new one needs perch member add", s.Cluster, n.Name)
+		}
+	}
+	if err := s.allAnswered(); err != nil {
+		return 0, err
+	}
+	var id uint64
+	for _, n := range s.Nodes {
+		if n.ClusterID == 0 {
+			continue
+		}
+		if !want.isNamedBy(n.ClusterID) {
+			return 0, fmt.Errorf("an unfinished perch init or restore, with another cluster file or backup, has taken %s for a cluster of %s. "+
+				"Run that command again as it was. If that cluster is not wanted, stop its nodes, empty their data folders and start again", n.Name, describeMembers(n.Members))
+		}
+		if id != 0 && n.ClusterID != id {
+			return 0, errors.New("two attempts to form the cluster have divided its nodes: stop them all, empty their data folders and start again")
+		}
+		id = n.ClusterID
+	}
+	return id, nil
+}
+
+func (s *Survey) allAnswered() error {
+	var missing []string
+	for _, n := range s.Nodes {
+		if n.Error != "" {
+			missing = append(missing, fmt.Sprintf("%s (%s)", n.Name, n.Error))
+		}
+	}
+	if len(missing) > 0 {
+		return pending("every node must be running (perch serve), and these are not: %s", strings.Join(missing, ", "))
+	}
+	return nil
+}
+
+func describeMembers(members []Member) string {
+	var descriptions []string
+	for _, m := range members {
+		role := "reader"
+		if m.Voter {
+			role = "voter"
+		}
+		descriptions = append(descriptions, fmt.Sprintf("%s (%s in %s at %s)", m.Name, role, m.Region, m.Address))
+	}
+	return strings.Join(descriptions, ", ")
+}
+
+// form founds the nodes that are still empty, and waits until the voters are ready.
+//
+// It can stop anywhere. The nodes do not start a cluster until all its founders have its
+// id on their disks, so one that is half formed has taken no write.
+func (c *Client) form(ctx context.Context, found order) error {
+	err := c.pursue(ctx, patience, func(s *Survey) error {
+		started := false
+		for _, n := range s.Nodes {
+			if n.ClusterID != 0 && n.ClusterID != found.ID {
+				return fmt.Errorf("another perch init or restore has just taken %s, or it has rejoined its old cluster", n.Name)
+			}
+			started = started || n.Started
+		}
+		// Once the cluster has started, an empty node may have voted and lost its disk.
+		if !started {
+			if err := c.foundEmpty(ctx, s, found); err != nil {
+				return err
+			}
+		}
+		for _, n := range c.voters() {
+			if status := s.node(n.Name); !status.Ready {
+				return pending("%s is not ready: %s", n.Name, status.trouble())
+			}
+		}
+		return nil
+	})
+	if err != nil && ctx.Err() == nil {
+		return fmt.Errorf("%w\nsee perch status, and run the same command again to finish", err)
+	}
+	return err
+}
+
+// foundEmpty founds the first empty node by name before the others. Of two commands that
+// race for the same nodes, only one gets past it, so they do not divide the rest.
+func (c *Client) foundEmpty(ctx context.Context, s *Survey, found order) error {
+	if err := s.allAnswered(); err != nil {
+		return err
+	}
+	var empty []string
+	for _, n := range s.Nodes {
+		if n.ClusterID == 0 {
+			empty = append(empty, n.Name)
+		}
+	}
+	if len(empty) == 0 {
+		return nil
+	}
+	slices.Sort(empty)
+	if err := c.found(ctx, empty[0], found); err != nil {
+		return err
+	}
+	rest := empty[1:]
+	errs := make([]error, len(rest))
+	c.link.Together(len(rest), func(i int) { errs[i] = c.found(ctx, rest[i], found) })
+	// A refusal must end the command even if another node says to try again: a node that refuses drops its backup.
+	refusals := slices.DeleteFunc(slices.Clone(errs), func(err error) bool {
+		_, again := errors.AsType[notYet](err)
+		return again
+	})
+	return cmp.Or(errors.Join(refusals...), errors.Join(errs...))
+}
+
+func (c *Client) found(ctx context.Context, name string, found order) error {
+	if found.needsBackup(name) {
+		return c.send(ctx, name, verbRestore, order{ID: found.ID})
+	}
+	return c.send(ctx, name, verbFound, found)
+}
+
+func (c *Client) voters() []config.Node {
+	return slices.DeleteFunc(slices.Clone(c.cluster.Nodes), func(n config.Node) bool { return !n.Voter })
+}

@@ -1,0 +1,153 @@
+package admin
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/perchdb/perch/internal/api/server"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+func metricsHandler(n Node) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		collector{n},
+	)
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+// collector reads the node's own counters at each scrape, so that no hot path
+// pays for metrics.
+type collector struct{ node Node }
+
+// Describe says nothing, which leaves the collector free to vary with the peers.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	view, s := c.node.View(), scrape(out)
+	s.protocol(view)
+	s.peers(view)
+	s.setAside(view)
+	s.usage(c.node.Usage())
+}
+
+type scrape chan<- prometheus.Metric
+
+func (s scrape) protocol(v View) {
+	r := v.Replica
+	s.gauge("build_info", "Always 1.", 1, "version", Version())
+	s.gauge("ready", "Whether /readyz answers 200.", bit(v.waiting() == ""))
+	s.gauge("lease_held", "Whether this node holds a lease.", bit(v.Leased))
+	s.gauge("is_leader", "Whether this node orders writes.", bit(r.Leader == r.Node))
+	voters := roster.VotersOf(r.Members)
+	s.gauge("voters", "Voters in the cluster.", float64(len(voters)))
+	s.gauge("is_voter", "Whether this node is one of them.", bit(slices.Contains(voters, r.Node)))
+	s.gauge("has_leader", "Whether this node knows of a leader that orders writes.", bit(r.Leader != ""))
+	s.gauge("bad_clock", "Whether this node's wall clock seems to be outside its bound.", bit(r.Flags.Has(wire.BadClock)))
+	s.clock(r.Clock)
+	s.gauge("time_in_doubt", "Whether too few of the voters' clocks are seen to agree for this node to set deadlines.", bit(r.SureUntil == 0))
+	if !v.Expires.IsZero() {
+		s.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate expires.", float64(v.Expires.Unix()))
+	}
+	s.gauge("disks_full", "Whether this node refuses writes that add data, because too few voters have room for them.", bit(r.Room != machine.Ample))
+	s.gauge("roster_ranges", "Ranges in the roster.", float64(len(r.Roster)))
+	for stage, slot := range map[string]wire.Slot{
+		"received": r.Received, "accepted": r.Accepted, "chosen": r.Chosen, "released": r.Released, "saved": r.Saved,
+	} {
+		s.gauge("log_slot", "The slot through which the log has passed each stage.", float64(slot), "stage", stage)
+	}
+	s.counter("ballots_total", "Ballots seen.", r.Counters.Ballots)
+	s.counter("handovers_total", "Changes of leader within a ballot.", r.Counters.Handovers)
+	s.counter("lease_lapses_total", "Times that this node's lease ran out.", r.Counters.LeaseLapses)
+	s.counter("stamped_writes_total", "Writes given a stop time.", r.Counters.Stamped)
+	s.counter("queries_forwarded_total", "Read commands sent to another responder.", r.Counters.Forwarded)
+	s.counter("queries_logged_total", "Read commands sent through the log.", r.Counters.ReadsLogged)
+}
+
+func (s scrape) peers(v View) {
+	for _, p := range v.Replica.Peers {
+		peer := []string{"peer", string(p.Node)}
+		s.gauge("peer_silent", "Whether the peer has not been heard of late, by any way.", bit(p.Silent), peer...)
+		s.gauge("peer_detoured", "Whether messages to the peer go through another node.", bit(p.Via != ""), peer...)
+		s.gauge("peer_round_trip_seconds", "The round trip to the peer.", p.RoundTrip.Seconds(), peer...)
+		s.gauge("peer_lag_seconds", "How far the peer is behind in the log.", p.Lag.Seconds(), peer...)
+		s.gauge("peer_probation", "Whether the peer is refused grants for being slow.", bit(p.Probation), peer...)
+		s.gauge("peer_differs", "Whether the peer has chosen another log than this node, or has another result from the same.", bit(p.Differs), peer...)
+	}
+	for name, t := range v.Traffic {
+		peer := []string{"peer", printable(string(name))}
+		s.gauge("peer_connected", "Whether every lane to the peer is up.", bit(t.Connected), peer...)
+		s.counter("peer_sent_bytes_total", "Bytes sent to the peer.", t.Sent, peer...)
+		s.counter("peer_received_bytes_total", "Bytes received from the peer.", t.Received, peer...)
+		s.counter("peer_dropped_messages_total", "Messages dropped because the peer was unreachable or slow.", t.Dropped, peer...)
+	}
+}
+
+func (s scrape) usage(u Usage) {
+	c := u.Server
+	for path, n := range map[string]uint64{"local": c.ReadsLocal, "held": c.ReadsHeld, "forwarded": c.ReadsForwarded, "refused": c.ReadsRefused} {
+		s.counter("reads_total", "Keys read, by the path that the read took.", n, "path", path)
+	}
+	for outcome, n := range map[string]uint64{"acknowledged": c.Writes, "refused": c.WritesRefused, "unknown": c.WritesUnknown} {
+		s.counter("writes_total", "Write commands, by outcome.", n, "outcome", outcome)
+	}
+	s.histogram("read_seconds", "How long this node took over each key read. One answered at once counts as zero.", c.ReadTimes)
+	s.histogram("write_seconds", "How long this node took over each acknowledged write.", c.WriteTimes)
+	s.gauge("clients", "Open client connections.", float64(c.Connections))
+	s.counter("clients_rejected_total", "Client connections over the limit.", c.Rejected)
+	s.counter("failed_logins_total", "Wrong passwords at the client port.", c.FailedLogins)
+	s.gauge("client_buffer_bytes", "Bytes buffered for clients.", float64(c.Buffered))
+	s.counter("loop_rounds_total", "Rounds of the protocol's loop.", u.Rounds)
+	s.counter("disk_saves_total", "Batches written to the disk.", uint64(u.Saves))
+	s.add(prometheus.CounterValue, "disk_save_seconds_total", "Time spent writing and syncing them.", u.SaveTime.Seconds())
+	s.gauge("disk_backlog_bytes", "Bytes waiting for the disk.", float64(u.SaveBacklog))
+	s.gauge("disk_bytes", "The size of the log and the state on disk.", float64(u.Store.DiskBytes))
+	s.gauge("disk_free_bytes", "The free space on the disk.", float64(u.Store.FreeBytes))
+	s.gauge("disk_headroom_bytes", "The free space below which the disk counts as full.", float64(u.Store.Headroom))
+	s.counter("disk_scrubs_total", "Times that every block on the disk has been checked since the start.", u.Store.Scrubs)
+	s.gauge("table_keys", "Keys in memory.", float64(u.Store.Entries))
+	s.gauge("table_bytes", "The memory that they take.", float64(u.Store.TableBytes))
+	s.gauge("table_complete", "Whether all data is in memory, so that no read goes to the disk.", bit(u.Store.Complete))
+}
+
+func (s scrape) gauge(name, help string, value float64, label ...string) {
+	s.add(prometheus.GaugeValue, name, help, value, label...)
+}
+
+func (s scrape) counter(name, help string, value uint64, label ...string) {
+	s.add(prometheus.CounterValue, name, help, float64(value), label...)
+}
+
+// histogram keeps two of the server's buckets in each doubling.
+func (s scrape) histogram(name, help string, l server.Latencies) {
+	var count uint64
+	buckets := map[float64]uint64{}
+	for i, n := range l.Counts {
+		count += n
+		if i%(server.BucketsPerDoubling/2) == 0 && i < len(server.LatencyBounds) {
+			buckets[server.LatencyBounds[i].Seconds()] = count
+		}
+	}
+	s <- prometheus.MustNewConstHistogram(prometheus.NewDesc("perch_"+name, help, nil, nil), count, l.Sum.Seconds(), buckets)
+}
+
+// add takes no label, or one as its name and its value.
+func (s scrape) add(kind prometheus.ValueType, name, help string, value float64, label ...string) {
+	half := len(label) / 2
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("perch_"+name, help, label[:half], nil), kind, value, label[half:]...)
+}
+
+func bit(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

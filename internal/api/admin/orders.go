@@ -1,0 +1,148 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica"
+)
+
+// A verb is the last part of an order's path.
+type verb string
+
+const (
+	verbFound   verb = "found"
+	verbRestore verb = "restore"
+	verbRecover verb = "recover"
+	verbLead    verb = "lead"
+	verbPin     verb = "pin"
+	verbUnpin   verb = "unpin"
+	verbStrict  verb = "strict"
+	verbAdd     verb = "add"
+	verbPromote verb = "promote"
+	verbRemove  verb = "remove"
+)
+
+// These answers say what became of an order that did not succeed. Any other
+// failure is a refusal, which it is useless to repeat.
+const (
+	statusNoEffect = http.StatusServiceUnavailable
+	statusUnknown  = http.StatusGatewayTimeout
+)
+
+// order is the body of a POST. Each verb uses Cluster and some of the rest.
+type order struct {
+	charter
+
+	// Base, with ID, is the version of the membership that a change of it was meant for.
+	Base uint64 `json:"base,omitempty"`
+
+	// Seen is when the command last saw the node that it tells to recover.
+	Seen replica.Moment `json:"seen,omitzero"`
+
+	Cluster    string        `json:"cluster"`
+	ID         uint64        `json:"id,omitempty,string"`
+	Member     Member        `json:"member,omitzero"`
+	Prefix     []byte        `json:"prefix,omitempty"`
+	Responders []string      `json:"responders,omitempty"`
+	Budget     time.Duration `json:"budget,omitempty"`
+
+	// share is the prefix that the order's user administers. The node sets it.
+	share string
+}
+
+func (o order) operation(v verb, n Node) (Operation, error) {
+	node := wire.NodeID(o.Member.Name)
+	switch v {
+	case verbFound:
+		members, err := o.founders()
+		if err == nil && o.needsBackup(string(n.View().Replica.Node)) {
+			err = errors.New("a voter of a restored cluster must start from the backup")
+		}
+		return afterListening(func(r *replica.Replica) error { return r.Found(o.ID, members) }), err
+	case verbRestore:
+		return afterListening(func(r *replica.Replica) error { return n.StartFromBackup(r, o.ID) }), nil
+	case verbRecover:
+		return func(r *replica.Replica, done machine.Done) { done(nil, r.Recover(o.Seen)) }, nil
+	case verbLead:
+		return func(r *replica.Replica, done machine.Done) { done(nil, r.MoveLeader(node)) }, nil
+	case verbPin:
+		return o.changeRoster(o.Responders, true)
+	case verbUnpin, verbStrict:
+		return o.changeRoster([]string{wire.Everyone}, false)
+	case verbAdd:
+		return o.ifCurrent(func(r *replica.Replica, done machine.Done) { r.AddMember(o.Member.wire(), done) }), o.Member.check()
+	case verbPromote:
+		return o.ifCurrent(func(r *replica.Replica, done machine.Done) { r.Promote(node, done) }), nil
+	case verbRemove:
+		return o.ifCurrent(func(r *replica.Replica, done machine.Done) { r.RemoveMember(node, done) }), nil
+	}
+	return nil, fmt.Errorf("this node knows no order %q: upgrade it", v)
+}
+
+// afterListening puts off an order to found a cluster while the node has only just started.
+// The command then repeats the order, and a staged backup stays.
+func afterListening(found func(*replica.Replica) error) Operation {
+	return func(r *replica.Replica, done machine.Done) {
+		if err := r.CheckListened(); err != nil {
+			done(nil, err)
+			return
+		}
+		done(nil, found(r))
+	}
+}
+
+// ifCurrent voids a change of members that was meant for an earlier membership. An order
+// can wait in a paused node's socket long after its command has ended, and must not
+// then remove a node that has since been added again.
+func (o order) ifCurrent(change Operation) Operation {
+	return func(r *replica.Replica, done machine.Done) {
+		s := r.Status()
+		current := s.Cluster == o.ID && s.MembersVersion == o.Base
+		if o.ID != 0 && !current {
+			done(nil, fmt.Errorf("%w: the membership has changed since the order was given", machine.ErrTryAgain))
+			return
+		}
+		change(r, done)
+	}
+}
+
+func (o order) founders() ([]wire.Member, error) {
+	if o.ID == 0 || len(o.Members) == 0 {
+		return nil, errors.New("a new cluster needs an id and members")
+	}
+	if len(o.Members) > replica.MaxMembers {
+		return nil, fmt.Errorf("a cluster may have at most %d members", replica.MaxMembers)
+	}
+	if !o.isNamedBy(o.ID) {
+		return nil, errors.New("that id belongs to a cluster with other members or another backup")
+	}
+	var members []wire.Member
+	for _, m := range o.Members {
+		if err := m.check(); err != nil {
+			return nil, err
+		}
+		members = append(members, m.wire())
+	}
+	return members, nil
+}
+
+func (o order) changeRoster(responders []string, pinned bool) (Operation, error) {
+	if len(responders) == 0 {
+		return nil, errors.New("a range needs a responder: name a node or a region")
+	}
+	if len(o.Prefix) > kv.MaxKeySize {
+		return nil, fmt.Errorf("a prefix may have at most %d bytes, as a key may", kv.MaxKeySize)
+	}
+	responders = slices.Compact(slices.Sorted(slices.Values(responders)))
+	change := wire.RosterChange{Responders: responders, Pinned: pinned, Budget: o.Budget, Share: o.share}
+	change.Start, change.End = roster.Interval(string(o.Prefix))
+	return func(r *replica.Replica, done machine.Done) { r.ChangeRoster(change, done) }, nil
+}

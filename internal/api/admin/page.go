@@ -1,0 +1,149 @@
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"embed"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/perchdb/perch/internal/api/server"
+	"github.com/perchdb/perch/internal/sys/access"
+	"github.com/perchdb/perch/internal/sys/config"
+)
+
+//go:embed page
+var pageFiles embed.FS
+
+const (
+	pulseInterval = 200 * time.Millisecond
+
+	// maxViewers bounds the pages that are open at one node. Each has a connection to every node.
+	maxViewers = 16
+)
+
+// A Page is the status page. Its server asks each node for its pulse a few times a
+// second, with the viewer's own password, and passes the answers on as they come.
+// So the browser needs a way to only one node, a silent node delays no other, and
+// a page that nobody has open costs nothing.
+type Page struct {
+	Cluster *config.Cluster
+	TLS     *tls.Config // for the nodes' admin ports, if they have it
+
+	// Act, if set, gives the page buttons that harm nodes, and is what they do.
+	Act func(action, node string) error
+}
+
+// pulse is a node's status, and what its clients have seen so far.
+type pulse struct {
+	NodeStatus
+	Reads  []uint64 `json:"reads"` // by bucket
+	Writes []uint64 `json:"writes"`
+	Failed uint64   `json:"failed"` // of both; these are in no bucket
+}
+
+func (h handlers) pulse(w http.ResponseWriter, _ *http.Request) {
+	s := h.node.Usage().Server
+	p := pulse{describe(h.node.View()), s.ReadTimes.Counts[:], s.WriteTimes.Counts[:], s.ReadsRefused + s.WritesRefused + s.WritesUnknown}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(p) // it fails only if the caller has gone
+}
+
+// Handler serves the page at /, and what it needs under /page/.
+func (p Page) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, pageFiles, "page/index.html") })
+	mux.Handle("GET /page/", http.FileServerFS(pageFiles))
+	var open viewers
+	mux.HandleFunc("GET /page/events", func(w http.ResponseWriter, r *http.Request) {
+		ctx, end := context.WithCancel(r.Context())
+		defer end()
+		user, _, _ := r.BasicAuth()
+		v := &viewer{user: user, end: end}
+		if !open.enter(v) {
+			answer(w, http.StatusServiceUnavailable, "too many status pages are open at this node")
+			return
+		}
+		defer open.leave(v)
+		p.events(w, r.WithContext(ctx))
+	})
+	if p.Act != nil {
+		mux.HandleFunc("POST /page/act/{action}/{node}", func(w http.ResponseWriter, r *http.Request) {
+			if err := p.Act(r.PathValue("action"), r.PathValue("node")); err != nil {
+				answer(w, http.StatusConflict, err.Error())
+			}
+		})
+	}
+	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
+		mux.ServeHTTP(w, r)
+	}))
+}
+
+// events sends a description of the cluster, and then pulses without end.
+func (p Page) events(w http.ResponseWriter, r *http.Request) {
+	login := access.Login{TLS: p.TLS}
+	login.User, login.Password, _ = r.BasicAuth()
+	client := NewClient(p.Cluster, login, io.Discard)
+	defer client.http.CloseIdleConnections()
+	ctx, stop := context.WithCancel(r.Context())
+	pulses := make(chan pulse)
+	var askers sync.WaitGroup
+	defer askers.Wait()
+	defer stop()
+	for _, n := range p.Cluster.Nodes {
+		askers.Go(func() { client.followPulse(ctx, n, pulses) })
+	}
+	w.Header().Set("Content-Type", "text/event-stream")
+	out := newTransfer(w, r)
+	for err := out.sendEvent("cluster", p.describe()); err == nil; {
+		select {
+		case next := <-pulses:
+			err = out.sendEvent("pulse", next)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (p Page) describe() any {
+	var nodes []Member
+	for _, n := range p.Cluster.Nodes {
+		nodes = append(nodes, memberOf(n))
+	}
+	var bounds []float64
+	for _, bound := range server.LatencyBounds {
+		bounds = append(bounds, milliseconds(bound))
+	}
+	return map[string]any{"name": p.Cluster.Name, "nodes": nodes, "bounds_ms": bounds, "controls": p.Act != nil}
+}
+
+func (t *transfer) sendEvent(name string, value any) error {
+	text, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	if _, err := fmt.Fprintf(t, "event: %s\ndata: %s\n\n", name, text); err != nil {
+		return err
+	}
+	return t.control.Flush()
+}
+
+func (c *Client) followPulse(ctx context.Context, n config.Node, pulses chan<- pulse) {
+	ticker := time.NewTicker(pulseInterval)
+	defer ticker.Stop()
+	for {
+		var p pulse
+		c.ask(ctx, n, "/pulse", &p, &p.NodeStatus)
+		select {
+		case pulses <- p:
+			<-ticker.C
+		case <-ctx.Done():
+			return
+		}
+	}
+}

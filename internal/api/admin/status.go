@@ -1,0 +1,217 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/perchdb/perch/internal/data/store"
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/sys/config"
+)
+
+// NodeStatus is a node's account of itself. Scripts depend on its JSON names.
+type NodeStatus struct {
+	Name   string `json:"name"`
+	Region string `json:"region"`
+
+	// Error, set by the client, says why the node gave no account. Only the
+	// fields above it are then meaningful.
+	Error string `json:"error,omitempty"`
+
+	Cluster   string `json:"cluster"`
+	ClusterID uint64 `json:"cluster_id,string"` // zero while the node is empty
+	Version   string `json:"version"`
+
+	// Moment is when the node gave this account. An order to recover quotes it.
+	Moment replica.Moment `json:"moment"`
+
+	// Namesakes are the other processes under its name that it has seen in the log. Sightings are the latest under
+	// any name. Processes are those that its disk remembers, and ProcessesSince is as in machine.History.
+	// Each process is written as in Moment. See doubts.
+	Namesakes      []string   `json:"namesakes,omitempty"`
+	Sightings      []Sighting `json:"sightings,omitempty"`
+	Processes      []string   `json:"processes,omitempty"`
+	ProcessesSince wire.Slot  `json:"processes_since,omitempty"`
+
+	// LogIsCut says that its log has lost writes that were synced, and that it has not joined since.
+	LogIsCut bool `json:"log_is_cut,omitempty"`
+
+	// Started says that its cluster has had a ballot. Until then it is only half formed.
+	Started bool `json:"started"`
+
+	// MembersVersion counts the changes that led to Members.
+	MembersVersion uint64 `json:"members_version"`
+
+	// MembersUnsaved says that a majority of the voters is not yet known to have the last change on disk.
+	MembersUnsaved bool `json:"members_unsaved,omitempty"`
+
+	Leader  string        `json:"leader"` // empty if none is ordering writes
+	Ballot  string        `json:"ballot"`
+	Backups []wire.NodeID `json:"backups"`
+
+	// Era and Kept are those of its ballot. They tell the sides of a forced recovery apart.
+	Era  wire.Era  `json:"era,string"`
+	Kept wire.Slot `json:"kept"`
+
+	Lease    bool   `json:"lease"`
+	Ready    bool   `json:"ready"`
+	Waiting  string `json:"waiting,omitempty"` // why it is not ready
+	BadClock bool   `json:"bad_clock"`
+	Clock    Clock  `json:"clock"`
+
+	// Joined says that its start is in the log, so that its vote counts (R13).
+	Joined bool `json:"joined"`
+
+	// WholeDisk says that its disk would count in a restart (R14).
+	WholeDisk bool `json:"whole_disk"`
+
+	// Caution says why it must not be stopped now, if the cluster would not come back with it.
+	Caution string `json:"caution,omitempty"`
+
+	// StrayVoters are voters in its cluster file and not in its log. A restart of the majority may wait for them (R14).
+	StrayVoters []string `json:"stray_voters,omitempty"`
+
+	// DiskFull says that its disk has no room for writes that add data.
+	DiskFull bool `json:"disk_full,omitempty"`
+
+	// SetAside is the data that it no longer uses, and keeps for an operator.
+	SetAside []store.SetAside `json:"set_aside,omitempty"`
+
+	Received wire.Slot `json:"received"`
+	Accepted wire.Slot `json:"accepted"`
+	Chosen   wire.Slot `json:"chosen"`
+	Highest  wire.Slot `json:"highest"`
+	Released wire.Slot `json:"released"`
+	Saved    wire.Slot `json:"saved"`
+
+	Members []Member `json:"members"`
+	Roster  []Range  `json:"roster"`
+	Peers   []Peer   `json:"peers"`
+
+	Placement *Placement `json:"placement,omitempty"` // only at the leader
+}
+
+// Member is a node as the log knows it.
+type Member struct {
+	Name    string `json:"name"`
+	Region  string `json:"region"`
+	Address string `json:"address"`
+	Voter   bool   `json:"voter"`
+}
+
+// Sighting is a replica.Sighting.
+type Sighting struct {
+	Name    string    `json:"name"`
+	Process string    `json:"process"`
+	Slot    wire.Slot `json:"slot"`
+}
+
+// Range gives the responders for the keys from Start up to End, or without end
+// if End is empty.
+type Range struct {
+	Start      string   `json:"start"`
+	End        string   `json:"end"`
+	Responders []string `json:"responders"`
+	Pinned     bool     `json:"pinned"`
+
+	StrictBudgetMS float64 `json:"strict_budget_ms,omitempty"`
+
+	// Plan comes from the leader alone, and is missing just after a change.
+	Plan *Plan `json:"plan,omitempty"`
+}
+
+// Peer is what one node knows of another.
+type Peer struct {
+	Name        string  `json:"name"`
+	Address     string  `json:"address,omitempty"` // where the node dials it
+	Connected   bool    `json:"connected"`
+	Silent      bool    `json:"silent"`
+	Via         string  `json:"via,omitempty"`
+	RoundTripMS float64 `json:"round_trip_ms"`
+	LagMS       float64 `json:"lag_ms"`
+	Owed        bool    `json:"owed"`
+	Probation   bool    `json:"probation"`
+
+	// Differs says that the two have chosen different logs, or have different results from one (R21).
+	Differs bool `json:"differs,omitempty"`
+}
+
+// waiting says why the node is not ready, or is empty if it is.
+func (v View) waiting() string {
+	switch {
+	case !v.Replica.Ready:
+		return v.Replica.Waiting
+	case !v.Leased:
+		return "it holds no lease"
+	}
+	return ""
+}
+
+func describe(v View) NodeStatus {
+	r := v.Replica
+	s := NodeStatus{
+		Name: string(r.Node), Region: v.Region, Cluster: v.Cluster, ClusterID: r.Cluster, Version: Version(),
+		Leader: string(r.Leader), Ballot: r.Lead.Ballot.String(), Backups: r.Backups,
+		Lease: v.Leased, Ready: v.waiting() == "", Waiting: v.waiting(),
+		BadClock: r.Flags.Has(wire.BadClock), Joined: r.Flags.Has(wire.HasJoined), WholeDisk: r.Flags.Has(wire.WholeDisk),
+		Received: r.Received, Accepted: r.Accepted, Chosen: r.Chosen, Highest: r.Highest, Released: r.Released, Saved: r.Saved,
+	}
+	s.Moment = r.Moment
+	s.Namesakes = processNames(r.Namesakes)
+	for _, seen := range r.Sightings {
+		s.Sightings = append(s.Sightings, Sighting{Name: string(seen.Node), Process: processName(seen.Incarnation), Slot: seen.Slot})
+	}
+	s.Processes = processNames(r.History.Processes)
+	s.ProcessesSince = r.History.Since
+	s.LogIsCut = r.History.LogIsCut
+	s.Started = r.Started
+	s.Caution = r.Caution
+	s.StrayVoters = v.StrayVoters
+	s.DiskFull = r.Flags.Has(wire.DiskScarce)
+	s.Era = r.Lead.Ballot.Era
+	s.Kept = r.Lead.Ballot.Kept
+	s.Clock = describeClock(r.Clock)
+	s.MembersVersion = r.MembersVersion
+	s.MembersUnsaved = r.MembersUnsaved
+	for _, m := range r.Members {
+		s.Members = append(s.Members, Member{string(m.Node), m.Region, m.Address, m.Voter})
+	}
+	s.Roster = describeRoster(r)
+	s.Placement = describePlacement(r.Placement)
+	s.SetAside = v.SetAside
+	for _, p := range r.Peers {
+		s.Peers = append(s.Peers, Peer{
+			Name: string(p.Node), Connected: v.Traffic[p.Node].Connected, Silent: p.Silent, Via: string(p.Via),
+			RoundTripMS: milliseconds(p.RoundTrip), LagMS: milliseconds(p.Lag), Owed: p.Owed, Probation: p.Probation,
+			Address: v.Traffic[p.Node].Address,
+			Differs: p.Differs,
+		})
+	}
+	return s
+}
+
+// printable escapes a key as Go would, since JSON cannot carry arbitrary bytes.
+func printable(key string) string {
+	quoted := fmt.Sprintf("%q", key)
+	return quoted[1 : len(quoted)-1]
+}
+
+func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
+
+func memberOf(n config.Node) Member { return Member{n.Name, n.Region, n.Peer, n.Voter} }
+
+// maxAddress allows for the longest host name and a port.
+const maxAddress = 300
+
+func (m Member) check() error {
+	if len(m.Address) > maxAddress {
+		return fmt.Errorf("an address may have at most %d bytes", maxAddress)
+	}
+	return errors.Join(config.CheckName("name", m.Name), config.CheckName("region", m.Region))
+}
+
+func (m Member) wire() wire.Member {
+	return wire.Member{Node: wire.NodeID(m.Name), Region: m.Region, Address: m.Address, Voter: m.Voter}
+}

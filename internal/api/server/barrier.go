@@ -1,0 +1,175 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// This file serves the reads that come from the disk: those of the stream and of all
+// keys. Each first passes a barrier through the log, and waits until all that the
+// barrier saw is saved. Each has a goroutine of its own, and returns what done takes.
+
+const (
+	saveTimeout = 3 * time.Second
+
+	// A blocked read looks this often at whether its node is still current.
+	leaseCheck = 500 * time.Millisecond
+
+	// goroutineSize is charged for each of these reads, for its stack and its timers.
+	goroutineSize = 8 << 10
+)
+
+var (
+	errGaveWay  = errors.New("the read was given up, since a write behind it on its connection had to be answered")
+	errNotSaved = errors.New("this node's disk is too far behind for a scan or a read of the log; try again, or ask another node")
+)
+
+// A barrierRead is an untagged read of this kind while it runs. A connection has one at most.
+// Replies keep their order, so it has only as long as the first write behind it.
+type barrierRead struct {
+	giveUp context.CancelCauseFunc
+	timer  *time.Timer // nil until a write waits behind it
+}
+
+// launchBarrierRead is called under the connection's lock.
+func (c *conn) launchBarrierRead(p *pending, read func() ([]byte, error)) {
+	var giveUp context.CancelCauseFunc
+	p.wanted, giveUp = context.WithCancelCause(c.alive)
+	if !p.tagged {
+		c.barrierRead = &barrierRead{giveUp: giveUp}
+		c.limitBarrierRead()
+	}
+	c.server.running.Go(func() {
+		defer giveUp(nil)
+		p.done(read())
+	})
+}
+
+// limitBarrierRead is called whenever a barrier read starts, or a write joins the queue.
+func (c *conn) limitBarrierRead() {
+	r := c.barrierRead
+	if r == nil || r.timer != nil {
+		return
+	}
+	if limit, found := c.timeForNextWrite(); found {
+		r.timer = time.AfterFunc(limit, func() { r.giveUp(errGaveWay) })
+	}
+}
+
+func (c *conn) endBarrierRead() {
+	if c.barrierRead.timer != nil {
+		c.barrierRead.timer.Stop()
+	}
+	c.barrierRead = nil
+}
+
+// passBarrier returns the barrier's reply.
+func (p *pending) passBarrier() ([]byte, error) {
+	type outcome struct {
+		reply []byte
+		err   error
+	}
+	s, passed := p.conn.server, make(chan outcome, 1)
+	s.options.Backend.Submit(p.owner.Meter(p.encoded), nil, func(reply []byte, err error) { passed <- outcome{reply, err} })
+	select {
+	case o := <-passed:
+		return o.reply, o.err
+	case <-p.wanted.Done():
+		return nil, context.Cause(p.wanted)
+	}
+}
+
+func (p *pending) awaitSaved(slot wire.Slot) error {
+	ctx, cancel := context.WithTimeoutCause(p.wanted, saveTimeout, errNotSaved)
+	defer cancel()
+	err := p.conn.server.options.Backend.WaitSaved(ctx, slot)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// awaitStream returns no reply if the query is ready to give its pages.
+func (p *pending) awaitStream() (reply []byte, failure error) {
+	barrier, failure := p.passBarrier()
+	if failure != nil {
+		return nil, failure
+	}
+	slot, err := p.query.Bound(barrier)
+	if err != nil {
+		p.query = nil
+		return resp.AppendError(nil, err.Error()), nil
+	}
+	if timeout, blocks := p.query.Blocks(); blocks {
+		if slot, failure = p.follow(timeout); failure != nil {
+			return nil, failure
+		}
+	}
+	return nil, p.awaitSaved(slot)
+}
+
+// follow waits for the stream to grow. A node that is cut off would wait for ever, so
+// without a lease it needs new barriers, whose failure sends the client elsewhere.
+func (p *pending) follow(timeout time.Duration) (wire.Slot, error) {
+	o := &p.conn.server.options
+	var expired <-chan time.Time
+	if timeout > 0 {
+		expired = time.After(timeout)
+	}
+	var rest time.Duration
+	for checks := time.Tick(leaseCheck); ; {
+		slot, grown := p.query.Follow(o.Machine)
+		if _, blocks := p.query.Blocks(); !blocks {
+			return slot, nil
+		}
+		// A read that is still blocked after the stream grew waits for a later position. If every
+		// write woke thousands of those, they would take all processors. So they back off.
+		var rested <-chan time.Time
+		if rest > time.Millisecond {
+			grown = nil
+			rested = time.After(rest)
+		}
+		select {
+		case <-grown:
+			rest += time.Millisecond
+		case <-rested:
+			rest = min(2*rest, leaseCheck)
+		case <-expired:
+			return 0, nil
+		case <-p.conn.drained.Done():
+			return 0, nil
+		case <-p.wanted.Done():
+			return 0, nil
+		case <-checks:
+			if p.conn.isStalled() || p.holdsUpAHandover() {
+				return 0, nil
+			}
+			if o.Gate.Leased(o.Backend.Now()) {
+				continue
+			}
+			if _, failure := p.passBarrier(); failure != nil {
+				return 0, failure
+			}
+		}
+	}
+}
+
+func (p *pending) scanKeys() (reply []byte, failure error) {
+	barrier, failure := p.passBarrier()
+	if failure != nil {
+		return nil, failure
+	}
+	bounds, err := kv.ParseBounds(barrier)
+	if err != nil {
+		return resp.AppendError(nil, err.Error()), nil
+	}
+	if failure := p.awaitSaved(bounds.Slot); failure != nil {
+		return nil, failure
+	}
+	return p.runScan()
+}

@@ -1,0 +1,367 @@
+package server
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/policy/sample"
+	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/sequence"
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/lobby"
+	"github.com/perchdb/perch/internal/sys/poll"
+)
+
+// Replies are written out early once they come to flushSize.
+const flushSize = 32 << 10
+
+// A conn is one client's connection.
+//
+// Its own goroutine, the receiver, reads a packet, answers all that can be
+// answered at once, and writes those replies with one system call. A connection
+// that only makes local reads needs nothing else. Between packets the receiver lends
+// the socket to package poll, and sleeps for as long as one of that package's workers,
+// a guest, can do its work.
+//
+// A command that has to wait is copied and becomes pending. When it is done the
+// protocol's loop drops it in the mailbox, which is all that the loop ever does
+// for a client. A second goroutine, the finisher, started on first need, sends
+// those replies and starts the commands that were waiting their turn.
+//
+// The two take turns under mu, and hold it while they write to the socket. So a
+// client that does not read stops both, and is itself no longer read.
+type conn struct {
+	server *Server
+	socket net.Conn
+	lender poll.Lender // beneath the socket; may be nil
+	share  *share
+	id     int64
+	tie    uint64 // orders its untagged writes in the log; unique in the cluster
+
+	port     Port
+	screened bool            // its user or its port may forbid a command
+	sentinel SentinelSession // on that port only
+
+	// These belong to the receiver, or its guest.
+	input input
+	batch batch
+	multi multi
+	session
+	stay *lobby.Guest // nil if nobody has to log in
+
+	mu      sync.Mutex
+	roomy   sync.Cond // signalled when pending commands have gone
+	out     []byte    // replies not yet written, in order
+	hurried bool      // a guest is at work, so nothing may wait
+	version resp.Version
+	name    string
+	reader  localReader
+	dice    sample.Dice
+	lag     lag
+	ending  bool // no more commands are taken
+	dead    bool // no more replies are sent
+	backlog
+	watcher   watcher
+	mustWatch bool // its name has the part onlyWatched
+
+	// order has the untagged commands that wait, and the time that reads go by.
+	order *sequence.Queue[*pending]
+
+	// drained ends once no more commands will come. A blocked read then gives up.
+	drained context.Context
+
+	presence
+	mobility
+
+	mail     mailbox
+	finisher sync.WaitGroup
+	counters counters
+}
+
+func newConn(s *Server, socket net.Conn, id int64) *conn {
+	c := &conn{server: s, socket: socket, lender: lenderOf(socket), id: id, tie: rand.Uint64() | 1, version: resp.V2}
+	c.roomy.L = &c.mu
+	c.order = sequence.New[*pending](c, s.options.Gate, s.options.Backend.Now)
+	c.dice = sample.Dice(rand.Uint64())
+	c.input = input{buffer: make([]byte, inputSize), parser: resp.Parser{MaxArgs: keptArgs}}
+	c.reader.init(&s.options, ownRoom)
+	c.charge(s.anonymous)
+	c.alive, c.kill = context.WithCancel(s.abandoned)
+	c.taking, c.dismiss = context.WithCancel(s.abandoned)
+	c.opened = time.Now()
+	c.pipeline = &pipeline{}
+	return c
+}
+
+// run serves the connection from start to end.
+func (c *conn) run() {
+	// Closing ends a write that holds mu, and abandoning ends a wait that keeps
+	// the socket from closing. So neither can come after the other.
+	defer context.AfterFunc(c.server.abandoned, func() { _ = c.socket.Close() })()
+	defer context.AfterFunc(c.server.abandoned, c.abandon)()
+	defer c.kill()
+	defer c.dismiss()
+	var drain context.CancelFunc
+	c.drained, drain = context.WithCancel(c.server.abandoned)
+	defer context.AfterFunc(c.server.stopping, func() { c.leave(true) })()
+	if c.port == SentinelPort {
+		defer c.openSentinel()()
+	}
+	if c.greet() {
+		c.receive()
+	}
+	c.stopEviction()
+	drain()
+
+	c.mu.Lock()
+	c.stopTaking()
+	c.flush() // replies may have been withheld
+	c.endTransaction()
+	for c.pending > 0 && !c.dead {
+		c.roomy.Wait()
+	}
+	farewell := c.farewell
+	if farewell != nil {
+		c.sendFarewell()
+	}
+	saidFarewell := farewell != nil && !c.dead
+	c.mu.Unlock()
+
+	c.mail.close()
+	c.finisher.Wait()
+	c.releaseAllWatches()
+	c.share.buffered.add(-c.pendingBytes)
+	c.input.release()
+	c.input.releaseWide()
+	if saidFarewell {
+		c.awaitGoodbye(farewell)
+	} else {
+		hangUp(c.socket)
+	}
+}
+
+func (c *conn) abandon() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.die()
+}
+
+func (c *conn) die() {
+	c.dead, c.ending = true, true
+	c.kill()
+	c.roomy.Broadcast()
+}
+
+// serve handles what input there is and n bytes more, and reports whether to read again.
+func (c *conn) serve(n int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.arrived(n)
+	lastRefused := c.lag.refusing && c.unreadBytes() == 0
+	c.begin()
+	c.endReply() // A guest may not wait, so it may have left this and makeRoom undone.
+	c.makeRoom()
+	for r := c.next(); r != nil; r = c.next() {
+		c.take(r)
+		c.makeRoom()
+		if c.lag.large {
+			c.watchLag(c.batch.requests[c.batch.taken:])
+		}
+	}
+	c.flush()
+	if lastRefused || c.lag.outrun > 0 && c.unreadBytes() == 0 {
+		c.lag.caughtUp()
+	}
+	if c.input.tidy() {
+		c.forgetBatch()
+	}
+	if c.input.grown() && c.isStranger() {
+		return false // a stranger gets none of the server's memory
+	}
+	return !c.ending
+}
+
+func (c *conn) arrived(bytes int) {
+	c.input.end += bytes
+	c.input.received += bytes
+	c.lag.received += bytes
+}
+
+// isStranger reports whether the client has yet to log in.
+func (c *conn) isStranger() bool { return c.user == nil && c.server.options.Users != nil }
+
+// begin forgets the time, which may be older than a new request. It is for whoever has
+// just locked mu, or read the socket.
+func (c *conn) begin() {
+	c.order.ForgetTime()
+	c.yield()
+}
+
+// next returns the first request that is yet to be taken, or nil.
+func (c *conn) next() *request {
+	b := &c.batch
+	if b.taken == len(b.requests) && !c.ending {
+		c.refill()
+		b.prefetch(&c.server.options)
+	}
+	if b.taken == len(b.requests) || c.ending {
+		return nil
+	}
+	r := &b.requests[b.taken]
+	r.cold = r.is(kv.Read) && !c.server.options.State.InMemory(r.keys, r.hashes)
+	r.fetch = r.cold && r.tagged && c.server.fetchers.diskIsSlow()
+	return r
+}
+
+// take answers the next request or makes it pending. Only a guest can fail to.
+func (c *conn) take(r *request) (taken bool) {
+	c.ending = r.last
+	if c.screened {
+		c.screen(r)
+	}
+	if c.multi.open || r.local != nil || r.err != nil || r.is(kv.Watch) {
+		c.transact(r)
+	}
+	if c.mustWatch && r.is(kv.Write) && r.watches == nil { // It may be a step whose MULTI was lost.
+		r.err = errUnwatched
+	}
+	switch {
+	case r.fetch && r.is(kv.Read):
+		c.postponeOrRefuse(r)
+	case (r.tagged || c.order.Idle()) && c.answer(r):
+	case c.hurried && r.is(kv.Read) && r.verdict == gate.Answered: // its reply is large, or on disk after all
+		return false
+	default:
+		c.postponeOrRefuse(r)
+	}
+	c.batch.taken++
+	return true
+}
+
+func (c *conn) postponeOrRefuse(r *request) {
+	if !r.tagged || !c.congested() {
+		c.postpone(r)
+		return
+	}
+	if c.beginReply(r); r.is(kv.Write) {
+		c.counters.writesRefused.Add(1)
+		c.fail(errNoRoomToWrite)
+	} else {
+		c.counters.refused.Add(uint64(len(r.keys)))
+		c.fail(errNoRoomToRead)
+	}
+	c.endReply()
+}
+
+// mustWait is false if only the server's memory is short, and all that is pending is tagged.
+// The shortage may be others' doing, and a write left in the socket would be answered late. An
+// untagged command cannot be refused instead, as its reply would have to wait too.
+func (c *conn) mustWait() bool {
+	if !c.congested() {
+		return false
+	}
+	queued := !c.order.Idle() && !c.order.WithholdsReply()
+	return queued || c.pending >= maxPending || c.pendingBytes >= maxPendingBytes
+}
+
+// makeRoom waits until the connection may take another request.
+func (c *conn) makeRoom() {
+	for c.mustWait() && !c.dead {
+		c.flush()
+		if !c.dead {
+			c.awaitRoom()
+		}
+	}
+}
+
+// answer replies to a request whose turn has come, if that needs no waiting.
+func (c *conn) answer(r *request) bool {
+	if !r.tagged && (r.is(kv.Write) || invitesResend(r.err)) {
+		return false // A refusal must go through the queue, which refuses the writes behind it.
+	}
+	if r.heldMulti {
+		return false
+	}
+	start := len(c.out)
+	c.beginReply(r)
+	switch {
+	case r.err != nil:
+		c.fail(r.err)
+	case r.status != "":
+		c.out = append(c.out, r.status...)
+	case r.local != nil:
+		r.local.run(c, r.args)
+	case r.command.Kind == kv.Write && c.server.options.Full(c.owner.User()):
+		c.counters.writesRefused.Add(1)
+		c.fail(errFull)
+	case r.command.Kind != kv.Read || !c.readLocally(r, &c.reader):
+		c.out = c.out[:start]
+		return r.command.Kind == kv.Read && r.verdict == gate.Answered && !c.hurried && c.readLarge(r)
+	}
+	c.endReply()
+	return true
+}
+
+func (c *conn) beginReply(r *request) {
+	if r.tagged {
+		c.out = resp.AppendBulk(resp.AppendArray(c.out, 2), r.tag)
+	}
+}
+
+func (c *conn) endReply() {
+	if len(c.out) >= flushSize && !c.hurried {
+		c.flush()
+		c.yield()
+	}
+}
+
+// yield comes before each bounded piece of work.
+func (c *conn) yield() {
+	if c.server.options.Yield(c.now()) {
+		c.waitedForOthers()
+	}
+}
+
+func (c *conn) waitedForOthers() {
+	c.order.ForgetTime()
+	c.lag.crowded = true
+}
+
+func (c *conn) fail(err error) { c.out = resp.AppendError(c.out, c.wording(err.Error())) }
+
+// now returns a time after the arrival of every request in hand. It reads the
+// clock once for a packet, and again after anything that may have blocked.
+func (c *conn) now() wire.Time { return c.order.Now() }
+
+func (c *conn) flush() {
+	c.order.ForgetTime()
+	switch {
+	case len(c.out) < flushSize && c.withholdsReplies():
+	case len(c.out) > 2*flushSize && !c.dead: // such as the echo of a large command
+		large := c.server.outgoing.pack(c, c.out, time.Now())
+		c.out = nil
+		c.deliver(large)
+	case len(c.out) > 0:
+		c.write()
+		c.out = c.out[:0]
+	}
+}
+
+func (c *conn) write() {
+	if c.dead {
+		return
+	}
+	if _, err := c.socket.Write(c.out); err != nil {
+		c.failWrite()
+	}
+}
+
+func (c *conn) failWrite() {
+	c.die()
+	_ = c.socket.SetReadDeadline(past) // the receiver may be waiting for input
+}

@@ -1,0 +1,128 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/gate"
+)
+
+// done is a machine.Done.
+func (p *pending) done(reply []byte, err error) {
+	p.reply, p.failure = reply, err
+	p.End(p.outcome())
+	p.conn.mail.post(p)
+}
+
+// finish is the finisher's goroutine.
+func (c *conn) finish() {
+	var done []*pending
+	for range c.mail.wake {
+		c.mu.Lock()
+		c.begin()
+		done = c.mail.collect(done)
+		for _, p := range done {
+			c.accept(p)
+		}
+		c.order.Advance()
+		c.flush()
+		c.roomy.Signal()
+		c.mu.Unlock()
+	}
+}
+
+func (c *conn) accept(p *pending) {
+	if p.fetch {
+		c.resume(p)
+		return
+	}
+	if p.watches != nil {
+		c.noteWatchOutcome(p)
+	}
+	if p.wanted != nil && !p.tagged {
+		c.endBarrierRead()
+	}
+	if p.tagged {
+		c.sendReply(p)
+		c.discard(p)
+		return
+	}
+	if p.is(kv.Write) && errors.Is(p.failure, machine.ErrUnknown) && c.mustWait() {
+		c.order.RefuseUnread()
+	}
+	c.order.Finish(p)
+}
+
+func (c *conn) sendReply(p *pending) {
+	c.count(p)
+	c.limitWithholding(p)
+	c.beginReply(&p.request)
+	switch {
+	case p.err != nil:
+		c.fail(p.err)
+	case !p.is(kv.Write) && errors.Is(p.failure, machine.ErrUnknown):
+		c.fail(errReadTimedOut)
+	case p.isRefusedWatchedExec():
+		c.out = c.version.AppendNullArray(c.out)
+	case p.failure != nil:
+		c.fail(fmt.Errorf("%s %w", p.failureCode(), p.failure))
+	case p.query != nil:
+		for more := true; more && !c.dead; {
+			c.build(func(*builder) { c.out, more = p.query.Page(c.out, c.version, c.server.options.State) })
+		}
+	case len(p.reply) > ownRoom:
+		c.build(func(*builder) { c.out = c.version.AppendReply(c.out, p.reply) })
+	case string(p.reply) == "_\r\n" && p.command.IsTransaction():
+		c.out = c.version.AppendNullArray(c.out)
+	default:
+		c.out = c.version.AppendReply(c.out, p.reply)
+	}
+	c.endReply()
+}
+
+// failureCode says UNKNOWN of any write that is not known to have had no effect.
+func (p *pending) failureCode() string {
+	switch {
+	case !p.is(kv.Write):
+		return "NOLEASE"
+	case p.isOutOfSpace():
+		return "OOM"
+	case hadNoEffect(p.failure):
+		return p.refusalCode(errors.Is(p.failure, machine.ErrLoading))
+	default:
+		return "UNKNOWN"
+	}
+}
+
+// isOutOfSpace reports whether a write gets OOM, which clients do not retry by themselves. OOM also says
+// that no earlier copy of the write has run. That is not known here of one with a token, or of a repeated EXEC.
+func (p *pending) isOutOfSpace() bool {
+	mayBeRepeat := p.once || (p.watches != nil && p.watches.repeat)
+	return errors.Is(p.failure, machine.ErrDisksFull) && !mayBeRepeat
+}
+
+func (c *conn) count(p *pending) {
+	switch took := c.now().Mono - p.arrived; {
+	case p.failure != nil: // a quick refusal is not a quick answer
+	case p.is(kv.Write):
+		c.server.writeTimes.add(took, 1)
+	default:
+		c.server.readTimes.add(took, len(p.keys))
+	}
+	switch keys := uint64(len(p.keys)); {
+	case p.is(kv.Write) && p.failure == nil:
+		c.counters.writes.Add(1)
+	case p.is(kv.Write) && p.failureCode() == "UNKNOWN":
+		c.counters.writesUnknown.Add(1)
+	case p.is(kv.Write):
+		c.counters.writesRefused.Add(1)
+	case p.failure != nil:
+		c.counters.refused.Add(keys)
+	case p.verdict == gate.Held:
+		c.counters.held.Add(keys)
+	default:
+		c.counters.forwarded.Add(keys)
+	}
+}

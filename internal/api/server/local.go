@@ -1,0 +1,285 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/kv"
+)
+
+// redisVersion is the one whose behaviour clients should expect.
+const redisVersion = "7.0.0"
+
+const maxNameSize = 256
+
+// A localCommand is about the connection or the node, and never waits.
+type localCommand struct {
+	name  string
+	arity int // as in kv.Command
+	run   func(c *conn, args [][]byte)
+}
+
+var localCommands []localCommand
+
+// The table is filled here because COMMAND, which is in it, reads it.
+func init() {
+	localCommands = []localCommand{
+		{"PING", -1, ping},
+		{"ECHO", 2, echo},
+		{"HELLO", -1, hello},
+		{"AUTH", -2, auth},
+		{"QUIT", -1, replyOK},
+		{"RESET", 1, reset},
+		{"MULTI", 1, nil}, // these four are dealt with on arrival: see multi
+		{"EXEC", 1, nil},
+		{"DISCARD", 1, nil},
+		{"UNWATCH", 1, nil},
+		{"TIME", 1, tellTime},
+		{"LASTTICK", 1, lastTick},
+		{"LOGID", 1, logID},
+		{"SELECT", 2, selectDB},
+		{"INFO", -1, info},
+		{"ROLE", 1, tellRole},
+		{"READONLY", 1, replyOK}, // some clients say these two to any replica
+		{"READWRITE", 1, replyOK},
+		{"CLIENT", -2, subcommands([]localCommand{
+			{"ID", 2, func(c *conn, _ [][]byte) { c.out = resp.AppendInt(c.out, c.id) }},
+			{"GETNAME", 2, clientGetName},
+			{"SETNAME", 3, clientSetName},
+			{"SETINFO", 4, clientSetInfo},
+		})},
+		{"CONFIG", -2, subcommands([]localCommand{
+			{"GET", -3, inTurn(configGet)},
+		})},
+		{"COMMAND", -1, subcommands([]localCommand{
+			{"INFO", -2, inTurn(commandInfo)},
+			{"COUNT", 2, func(c *conn, _ [][]byte) { c.out = resp.AppendInt(c.out, int64(len(allCommands()))) }},
+			{"DOCS", -2, commandDocs},
+		})},
+	}
+}
+
+var errBadName = fmt.Errorf("ERR Client names cannot contain spaces, newlines or special characters, or be over %d bytes", maxNameSize)
+
+func lookup(table []localCommand, name []byte) *localCommand {
+	for i := range table {
+		if resp.Is(name, table[i].name) {
+			return &table[i]
+		}
+	}
+	return nil
+}
+
+// subcommands makes a command out of a table. Without an argument, if its own
+// arity allows that, it runs the first row.
+func subcommands(table []localCommand) func(*conn, [][]byte) {
+	return func(c *conn, args [][]byte) {
+		if len(args) == 1 {
+			table[0].run(c, args)
+		} else if sub := lookup(table, args[1]); sub == nil {
+			c.fail(fmt.Errorf("ERR unknown subcommand '%.128s' of %s", args[1], bytes.ToUpper(args[0])))
+		} else if err := kv.CheckArity(string(args[0])+"|"+sub.name, sub.arity, len(args)); err != nil {
+			c.fail(err)
+		} else {
+			sub.run(c, args)
+		}
+	}
+}
+
+func replyOK(c *conn, _ [][]byte) { c.out = resp.AppendStatus(c.out, "OK") }
+
+func echo(c *conn, args [][]byte) { c.out = resp.AppendBulk(c.out, args[1]) }
+
+func ping(c *conn, args [][]byte) {
+	switch len(args) {
+	case 1:
+		c.out = resp.AppendStatus(c.out, "PONG")
+	case 2:
+		echo(c, args)
+	default:
+		c.fail(kv.WrongArity("PING"))
+	}
+}
+
+func reset(c *conn, _ [][]byte) {
+	c.version = resp.V2
+	c.setName("")
+	c.out = resp.AppendStatus(c.out, "RESET")
+}
+
+func tellTime(c *conn, _ [][]byte) {
+	now := c.server.options.date(c.now()).Wall
+	c.out = resp.AppendCommand(c.out, fmt.Sprint(int64(now/time.Second)), fmt.Sprint((now % time.Second).Microseconds()))
+}
+
+func selectDB(c *conn, args [][]byte) {
+	if string(args[1]) != "0" {
+		c.fail(errors.New("ERR DB index is out of range"))
+		return
+	}
+	replyOK(c, args)
+}
+
+func hello(c *conn, args [][]byte) {
+	c.noteLibrary(args)
+	if err := c.negotiate(args[1:]); err != nil {
+		c.fail(err)
+		return
+	}
+	out := c.version.AppendMap(c.out, 7)
+	for _, text := range []string{"server", "perch", "version", redisVersion, "mode", c.port.mode(), "role", c.port.role()} {
+		out = resp.AppendBulk(out, text)
+	}
+	out = resp.AppendInt(resp.AppendBulk(out, "proto"), int64(c.version))
+	out = resp.AppendInt(resp.AppendBulk(out, "id"), c.id)
+	c.out = resp.AppendArray(resp.AppendBulk(out, "modules"), 0)
+}
+
+// negotiate carries out HELLO's arguments: all of them or none.
+func (c *conn) negotiate(args [][]byte) error {
+	if len(args) == 0 {
+		return nil
+	}
+	version, name, err := c.parseHello(args)
+	if err != nil {
+		return err
+	}
+	c.version = version
+	c.setName(name)
+	return nil
+}
+
+// parseHello returns what HELLO's arguments ask for, and changes nothing.
+func (c *conn) parseHello(args [][]byte) (_ resp.Version, name string, _ error) {
+	version, ok := resp.ParseInt(args[0])
+	if !ok {
+		return 0, "", errors.New("ERR Protocol version is not an integer or out of range")
+	}
+	if version != 2 && version != 3 {
+		return 0, "", errors.New("NOPROTO unsupported protocol version")
+	}
+	name = c.name
+	for options := args[1:]; len(options) > 0; options = options[2:] {
+		switch {
+		case resp.Is(options[0], "AUTH") && c.server.options.Users == nil:
+			return 0, "", errNoPassword
+		case resp.Is(options[0], "AUTH") && len(options) >= 3: // see authorize
+			options = options[1:]
+			continue
+		case !resp.Is(options[0], "SETNAME") || len(options) < 2:
+			return 0, "", fmt.Errorf("ERR Syntax error in HELLO option '%.128s'", options[0])
+		case !validName(options[1]):
+			return 0, "", errBadName
+		}
+		name = string(options[1])
+	}
+	return resp.Version(version), name, nil
+}
+
+func validName(name []byte) bool {
+	return len(name) <= maxNameSize && !slices.ContainsFunc(name, func(b byte) bool { return b <= ' ' || b > '~' })
+}
+
+func clientSetName(c *conn, args [][]byte) {
+	if !validName(args[2]) {
+		c.fail(errBadName)
+		return
+	}
+	c.setName(string(args[2]))
+	replyOK(c, args)
+}
+
+func clientSetInfo(c *conn, args [][]byte) {
+	c.noteLibrary(args)
+	replyOK(c, args)
+}
+
+func clientGetName(c *conn, _ [][]byte) {
+	if c.name == "" {
+		c.out = c.version.AppendNull(c.out)
+	} else {
+		c.out = resp.AppendBulk(c.out, c.name)
+	}
+}
+
+// configGet knows the settings that tools ask about, with the values that
+// describe Perch best. None can be changed.
+func configGet(c *conn, args [][]byte) {
+	settings := [][2]string{
+		{"appendfsync", "always"},
+		{"appendonly", "yes"},
+		{"databases", "1"},
+		{"maxclients", fmt.Sprint(c.server.options.MaxConnections)},
+		{"maxmemory-policy", "noeviction"},
+		{"save", ""},
+	}
+	settings = slices.DeleteFunc(settings, func(setting [2]string) bool {
+		return !slices.ContainsFunc(args[2:], func(pattern []byte) bool {
+			matched, _ := path.Match(strings.ToLower(string(pattern)), setting[0])
+			return matched
+		})
+	})
+	c.out = c.version.AppendMap(c.out, len(settings))
+	for _, setting := range settings {
+		c.out = resp.AppendBulk(resp.AppendBulk(c.out, setting[0]), setting[1])
+	}
+}
+
+// allCommands describes the local commands too, as reads without keys.
+func allCommands() []kv.Command {
+	all := slices.Clone(kv.Commands)
+	for _, local := range localCommands {
+		all = append(all, kv.Command{Name: local.name, Arity: local.arity})
+	}
+	return all
+}
+
+func commandDocs(c *conn, _ [][]byte) {
+	c.noteUnlikeGoRedis()
+	c.out = c.version.AppendMap(c.out, 0)
+}
+
+func commandInfo(c *conn, args [][]byte) {
+	all := allCommands()
+	if len(args) <= 2 {
+		c.out = resp.AppendArray(c.out, len(all))
+		for _, command := range all {
+			c.out = describe(c.out, command)
+		}
+		return
+	}
+	c.out = resp.AppendArray(c.out, len(args)-2)
+	for _, name := range args[2:] {
+		if i := slices.IndexFunc(all, func(command kv.Command) bool { return resp.Is(name, command.Name) }); i >= 0 {
+			c.out = describe(c.out, all[i])
+		} else {
+			c.out = c.version.AppendNull(c.out)
+		}
+	}
+}
+
+func describe(out []byte, command kv.Command) []byte {
+	flag := "readonly"
+	if command.Kind == kv.Write {
+		flag = "write"
+	}
+	const empty = 4 // ACL categories, tips, key specifications and subcommands
+	out = resp.AppendBulk(resp.AppendArray(out, 6+empty), strings.ToLower(command.Name))
+	out = resp.AppendStatus(resp.AppendArray(resp.AppendInt(out, int64(command.Arity)), 1), flag)
+	if command.Keys.First < 0 { // Redis has no words for that
+		command.Keys = kv.KeySpec{}
+	}
+	for _, n := range []int{command.Keys.First, command.Keys.Last, command.Keys.Step} {
+		out = resp.AppendInt(out, int64(n))
+	}
+	for range empty {
+		out = resp.AppendArray(out, 0)
+	}
+	return out
+}

@@ -1,0 +1,110 @@
+package server
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/sequence"
+)
+
+// This file joins a connection to package sequence, which decides when its untagged
+// commands start. All of it runs under the connection's lock.
+
+// ErrBehindRefusal is the failure of a write that follows a refused command in its pipeline.
+var ErrBehindRefusal = fmt.Errorf("not started, because a command before it in its pipeline was refused: %w", machine.ErrTryAgain)
+
+func (r *request) kind() sequence.Kind {
+	switch {
+	case r.heldMulti:
+		return sequence.Barrier
+	case r.status != "" && r.err == nil:
+		return sequence.Known
+	case r.err != nil, r.command == nil:
+		return sequence.Local
+	case r.is(kv.Read):
+		return sequence.Read
+	case r.is(kv.Write):
+		return sequence.Write
+	}
+	return sequence.Barrier
+}
+
+func (p *pending) outcome() sequence.Outcome {
+	switch {
+	case invitesResend(p.err):
+		return sequence.Refused
+	case p.failure == nil:
+		return sequence.Answered
+	case !p.is(kv.Write):
+		return sequence.Failed
+	case hadNoEffect(p.failure):
+		return sequence.Refused
+	}
+	return sequence.Failed
+}
+
+// invitesResend reports whether a request's own error is a refusal, which an application may retry.
+func invitesResend(err error) bool { return err != nil && strings.HasPrefix(err.Error(), "TRYAGAIN") }
+
+// Answer implements sequence.Command.
+func (p *pending) Answer() bool {
+	if !p.conn.answer(&p.request) {
+		return false
+	}
+	if p.watches != nil { // an EXEC that could not be encoded
+		p.conn.noteWatchOutcome(p)
+	}
+	p.conn.discard(p)
+	return true
+}
+
+// Start implements sequence.Command.
+func (p *pending) Start() { p.conn.launch(p) }
+
+// Abort implements sequence.Command.
+func (p *pending) Abort(cause sequence.Cause) {
+	p.failure = errBehindFailure
+	if cause == sequence.BehindRefusal {
+		p.failure = ErrBehindRefusal
+	}
+	if p.watches != nil {
+		p.conn.noteWatchOutcome(p)
+	}
+}
+
+// Reply implements sequence.Command.
+func (p *pending) Reply() {
+	if p.Kind == sequence.Known || p.heldMulti { // The transaction is open, however the wait has ended.
+		p.reply = []byte(p.status)
+		p.failure = nil
+	}
+	p.conn.sendReply(p)
+	p.conn.discard(p)
+}
+
+// Alive implements sequence.Connection.
+func (c *conn) Alive() bool { return !c.dead }
+
+// Input implements sequence.Connection.
+func (c *conn) Input() (received int, more bool) {
+	if c.ending {
+		return c.input.received, false
+	}
+	inHand := c.batch.taken < len(c.batch.requests) || c.input.start < c.input.end
+	return c.input.received, inHand || c.input.parser.Skipping() || c.unreadBytes() > 0
+}
+
+// After implements sequence.Connection.
+func (c *conn) After(d time.Duration, do func()) {
+	time.AfterFunc(d, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.begin()
+		do()
+		c.flush()
+		c.roomy.Signal()
+	})
+}

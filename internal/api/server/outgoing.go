@@ -1,0 +1,145 @@
+package server
+
+import (
+	"container/list"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/perchdb/perch/internal/sys/poll"
+	"github.com/perchdb/perch/internal/sys/queue"
+)
+
+const (
+	chunkSize = 32 << 10
+
+	// A large reply waits this long for room before another client is dropped to make it.
+	roomPatience = 250 * time.Millisecond
+)
+
+var spareChunks = sync.Pool{New: func() any { return new([chunkSize]byte) }}
+
+// outgoing holds the large replies that are being written.
+//
+// A reply gets its memory only once it is counted, and is counted until that memory is
+// free again. So the limit is passed by one reply at most, whatever the clients and the
+// scheduler do. All replies are made of like chunks, and leave the collector no garbage.
+//
+// Each pins its memory for as long as its client likes, so if room does not come, the
+// client that has pinned the most for the longest loses its connection. Refusing the new
+// reply instead would let clients that never read shut out those that do. It is always a
+// client of the user who holds the most.
+type outgoing struct {
+	limit int
+
+	door  sync.Mutex // held by the one reply that is looking for room
+	freed queue.Bell // rung when a parcel has gone
+
+	mu      sync.Mutex
+	bytes   int
+	parcels list.List // of *parcel
+}
+
+// A parcel is one large reply.
+type parcel struct {
+	socket net.Conn
+	share  *share
+	since  time.Time
+	bytes  int
+	place  *list.Element
+	chunks net.Buffers
+}
+
+// pack waits for room for a reply that was asked for at the given time, and copies it.
+func (o *outgoing) pack(c *conn, reply []byte, asked time.Time) *parcel {
+	count := (len(reply) + chunkSize - 1) / chunkSize
+	p := &parcel{socket: c.socket, share: c.share, bytes: count * chunkSize, chunks: make(net.Buffers, 0, count)}
+	o.enter(p, asked.Add(roomPatience))
+	for part := range slices.Chunk(reply, chunkSize) {
+		p.chunks = append(p.chunks, append(spareChunks.Get().(*[chunkSize]byte)[:0], part...))
+	}
+	return p
+}
+
+func (o *outgoing) enter(p *parcel, patientUntil time.Time) {
+	o.door.Lock()
+	defer o.door.Unlock()
+	for !o.tryAdd(p) {
+		select {
+		case <-o.freed:
+		case <-time.After(time.Until(patientUntil)):
+			if o.dropWorst() {
+				<-o.freed
+			}
+		}
+	}
+}
+
+func (o *outgoing) tryAdd(p *parcel) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.bytes >= o.limit {
+		return false
+	}
+	p.since, p.place = time.Now(), o.parcels.PushBack(p)
+	o.bytes += p.bytes
+	p.share.buffered.add(p.bytes)
+	return true
+}
+
+// dropWorst ends a write, unless there is room after all.
+func (o *outgoing) dropWorst() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.bytes < o.limit {
+		return false
+	}
+	var worst *parcel
+	greediest := o.greediest()
+	now, most := time.Now(), -1.0
+	for e := o.parcels.Front(); e != nil; e = e.Next() {
+		p := e.Value.(*parcel)
+		if cost := float64(p.bytes) * now.Sub(p.since).Seconds(); p.share == greediest && cost > most {
+			worst, most = p, cost
+		}
+	}
+	_ = worst.socket.SetWriteDeadline(past) // If it is closed, so much the better.
+	return true
+}
+
+// greediest returns the share with the most bytes in parcels.
+func (o *outgoing) greediest() (most *share) {
+	bytes := map[*share]int{}
+	for e := o.parcels.Front(); e != nil; e = e.Next() {
+		p := e.Value.(*parcel)
+		bytes[p.share] += p.bytes
+		if bytes[p.share] > bytes[most] {
+			most = p.share
+		}
+	}
+	return most
+}
+
+// deliver writes a parcel, and frees it.
+func (o *outgoing) deliver(p *parcel) error {
+	err := writeParts(p.socket, slices.Clone(p.chunks))
+	for _, chunk := range p.chunks {
+		spareChunks.Put((*[chunkSize]byte)(chunk[:chunkSize]))
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.parcels.Remove(p.place)
+	o.bytes -= p.bytes
+	p.share.buffered.add(-p.bytes)
+	o.freed.Ring()
+	return err
+}
+
+func writeParts(socket net.Conn, parts net.Buffers) error {
+	if lender, ok := socket.(poll.Lender); ok {
+		return lender.WriteParts(parts)
+	}
+	_, err := parts.WriteTo(socket)
+	return err
+}

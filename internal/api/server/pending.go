@@ -1,0 +1,268 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/sequence"
+)
+
+const (
+	// A connection is not read while this much is pending. That lets one carry
+	// 50,000 small writes a second over a round trip of 300 ms.
+	maxPending      = 16 << 10
+	maxPendingBytes = 16 << 20
+
+	// allowance is what a connection may have pending when the server's memory is
+	// spent, so that none can starve another.
+	allowance = 16 << 10
+
+	// Clients are promised an answer to a write within 4 s, some of which an overload can
+	// take in the sockets. The backend's own limit leaves room for a brief wait. After the
+	// longest, a write still has time to cross the world.
+	promised     = 4 * time.Second
+	answerWithin = 3200 * time.Millisecond
+	briefWait    = 100 * time.Millisecond
+	longestWait  = 2800 * time.Millisecond
+
+	// About what a pending command and each of its arguments take beyond their bytes.
+	pendingOverhead = 512
+	argOverhead     = 48
+)
+
+var (
+	errBehindFailure = fmt.Errorf("not started, because a command before it on this connection failed: %w", machine.ErrTryAgain)
+	errTooManyWrites = fmt.Errorf("%w: this node has too many writes waiting", machine.ErrTryAgain)
+	errWaitedTooLong = fmt.Errorf("not started, because the commands before it on this connection took too long: %w", machine.ErrTryAgain)
+	errTimeIsUp      = fmt.Errorf("%w: it was not released in time", machine.ErrUnknown)
+	errReadTimedOut  = errors.New("NOLEASE the read needed other nodes, which did not answer in time")
+)
+
+// A backlog counts a connection's pending commands. Tagged ones start at once, and
+// untagged ones when package sequence says so.
+type backlog struct {
+	pending      int
+	pendingBytes int
+
+	barrierRead *barrierRead // nil unless one is running
+}
+
+// A pending is a request that could not be answered at once. It owns its bytes.
+type pending struct {
+	request
+	sequence.Place // unless it is tagged
+
+	conn    *conn
+	owner   kv.Owner // as of its arrival
+	size    int
+	arrived time.Duration
+	encoded []byte    // for the backend
+	query   *kv.Query // for a StreamRead
+	scan    *kv.Scan  // for a KeyspaceRead
+	refusal error     // why it must not be started, if known on arrival
+
+	wanted context.Context // for a query or a scan; it ends when that is to give up
+
+	pipeline *pipeline // nil if it is tagged
+
+	// The outcome is set by whoever has the command, and read once it is back.
+	reply   []byte // in RESP3
+	failure error  // from the backend
+}
+
+func (c *conn) congested() bool {
+	return c.pending >= maxPending || c.pendingBytes >= maxPendingBytes || c.pendingBytes >= allowance && c.share.buffered.spent()
+}
+
+// postpone copies a request, and starts it or puts it in the queue.
+func (c *conn) postpone(r *request) {
+	p := c.keep(r)
+	c.pending, c.pendingBytes = c.pending+1, c.pendingBytes+p.size
+	c.share.buffered.add(p.size)
+	if c.mail.open() {
+		c.finisher.Go(c.finish)
+	}
+	if p.tagged {
+		c.launch(p)
+		return
+	}
+	if p.isResendable() || p.is(kv.Watch) {
+		c.noteSpelling(r.args[0])
+	}
+	c.joinPipeline(p)
+	p.Kind = p.kind()
+	p.Keys = p.keys
+	p.Hashes = p.hashes
+	if p.is(kv.Read) && !c.order.Idle() {
+		c.sampleQueued(p)
+	}
+	c.order.Add(p)
+	if p.is(kv.Write) {
+		c.limitBarrierRead()
+	}
+}
+
+func (c *conn) keep(r *request) *pending {
+	p := &pending{conn: c, owner: c.owner, request: request{
+		tagged: r.tagged, tag: bytes.Clone(r.tag), once: r.once, err: r.err, local: r.local, command: r.command, verdict: r.verdict,
+		status: r.status, watches: r.watches, heldMulti: r.heldMulti, fetch: r.fetch && r.is(kv.Read),
+	}}
+	p.Line = uint32(c.firstOwner.User())
+	p.size, p.arrived = pendingOverhead+len(p.tag), c.now().Mono
+	if p.err == nil && p.command != nil {
+		c.encode(p, r)
+	}
+	switch {
+	case p.is(kv.StreamRead):
+		p.query, p.err = kv.ParseQuery(r.args)
+		p.size += goroutineSize
+	case p.is(kv.KeyspaceRead):
+		p.scan, p.err = kv.ParseScan(r.args)
+		p.size += goroutineSize
+	case p.is(kv.Read), p.is(kv.Watch):
+		p.copyArgs(r.args)
+		p.keys, p.hashes = p.command.Keys.Of(p.args), slices.Clone(r.hashes)
+	case p.local != nil:
+		p.copyArgs(r.args)
+	}
+	return p
+}
+
+// encode dates a command, and puts it in the backend's form.
+func (c *conn) encode(p *pending, r *request) {
+	tie, dating, now := c.tie, c.server.options.Backend.Status().Dating, c.now()
+	if p.tagged {
+		tie = 0
+	}
+	date := dating.Calendar.Correct(now) // a read makes do with a guess
+	if p.is(kv.Write) {
+		var err error
+		if date, err = p.command.Date(r.args, dating, now); err != nil {
+			p.refusal = err
+		}
+	}
+	p.encoded, p.err = kv.Encode(r.all, tie, date)
+	if p.once && p.is(kv.Write) {
+		p.encoded = c.claimOnce(p.encoded)
+	}
+	if !p.once && p.is(kv.Write) && p.command.UsesFence() {
+		p.encoded = c.owner.Claim(p.encoded)
+	}
+	if p.is(kv.Watch) {
+		p.encoded = p.watches.Watch(c.owner, p.encoded)
+	}
+	p.size += len(p.encoded)
+}
+
+func (p *pending) copyArgs(args [][]byte) {
+	joined := slices.Concat(args...)
+	p.size += len(joined) + argOverhead*len(args)
+	p.args = make([][]byte, len(args))
+	for i, arg := range args {
+		p.args[i], joined = joined[:len(arg)], joined[len(arg):]
+	}
+}
+
+func (c *conn) discard(p *pending) {
+	if p.pipeline != nil {
+		c.leavePipeline(p)
+	}
+	c.pending, c.pendingBytes = c.pending-1, c.pendingBytes-p.size
+	c.share.buffered.add(-p.size)
+	c.mail.sent(p.reply)
+}
+
+// launch hands a command over, and returns at once. It comes back by done.
+func (c *conn) launch(p *pending) {
+	o := &c.server.options
+	switch {
+	case p.err != nil:
+		p.done(nil, nil)
+	case p.fetch:
+		c.server.fetch(p)
+	case p.refusal != nil:
+		p.done(nil, p.refusal)
+	case p.is(kv.Write) && o.Full(p.owner.User()):
+		p.done(nil, errTooManyWrites)
+	case p.query != nil:
+		c.launchBarrierRead(p, p.awaitStream)
+	case p.scan != nil:
+		c.launchBarrierRead(p, p.scanKeys)
+	case p.Between():
+		c.submit(p, p.encoded)
+	case p.is(kv.Read) && p.verdict == gate.Held:
+		c.hold(p, c.beforeNextWrite(p))
+	case p.is(kv.Read):
+		o.Backend.Read(p.owner.Meter(p.encoded), c.beforeNextWrite(p))
+	case p.watches != nil && p.is(kv.Write):
+		c.submit(p, p.watches.Guard(p.encoded))
+	case p.is(kv.Watch):
+		p.watches.sent = true
+		c.submit(p, p.encoded)
+	default:
+		c.submit(p, p.encoded)
+	}
+}
+
+// submit sees that a write is answered within answerWithin of its arrival, although the
+// backend counts from now and the write may have waited long for its turn.
+func (c *conn) submit(p *pending, command []byte) {
+	if c.park(p, command) {
+		return
+	}
+	if p.heldMulti {
+		p.done(nil, nil)
+		return
+	}
+	backend := c.server.options.Backend
+	command = p.owner.Meter(command)
+	switch waited := c.now().Mono - p.arrived; {
+	case waited < briefWait:
+		backend.Submit(command, &p.Place, p.done)
+	case waited > longestWait:
+		p.done(nil, errWaitedTooLong)
+	default:
+		backend.Submit(command, &p.Place, p.doneWithin(answerWithin-waited))
+	}
+}
+
+// beforeNextWrite returns a read's done. Replies keep their order, so an untagged read
+// has only as long as the first write behind it that can still be answered as promised.
+func (c *conn) beforeNextWrite(p *pending) machine.Done {
+	if p.tagged {
+		return p.done
+	}
+	if limit, found := c.timeForNextWrite(); found {
+		return p.doneWithin(limit)
+	}
+	return p.done
+}
+
+// timeForNextWrite returns how soon the first waiting write must be answered, of those that still can be as promised.
+func (c *conn) timeForNextWrite() (limit time.Duration, found bool) {
+	now := c.now().Mono
+	for q := range c.order.WaitingWrites() {
+		if now-q.arrived < promised {
+			return q.arrived + answerWithin - now, true
+		}
+	}
+	return 0, false
+}
+
+// doneWithin returns a done that calls itself with errTimeIsUp, unless it is called in time.
+func (p *pending) doneWithin(limit time.Duration) machine.Done {
+	var once sync.Once
+	timer := time.AfterFunc(limit, func() { once.Do(func() { p.done(nil, errTimeIsUp) }) })
+	return func(reply []byte, err error) {
+		timer.Stop()
+		once.Do(func() { p.done(reply, err) })
+	}
+}

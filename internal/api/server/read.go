@@ -1,0 +1,129 @@
+package server
+
+import (
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// readLocally is the read path. It appends the reply to a read that the gate lets
+// through and that the reader has room for. It leaves the verdict in the request.
+func (c *conn) readLocally(r *request, reader *localReader) bool {
+	if r.cold {
+		defer c.server.noteDiskRead(c.server.options.Backend.Now(), r.keys)
+	}
+	reader.request, reader.version, reader.out, reader.start = r, c.version, c.out, len(c.out)
+	if r.tagged {
+		r.verdict = c.server.options.Gate.Try(c.now(), r.keys, r.hashes, reader.look)
+	} else {
+		r.verdict = c.order.Try(r.keys, r.hashes, reader.look)
+	}
+	c.out, reader.out = reader.out, nil
+	if r.verdict == gate.Answered && reader.Cramped() {
+		return false
+	}
+	if !r.sampled {
+		c.server.options.Reads.Note(&c.dice, r.keys, r.verdict == gate.Refused)
+	}
+	if r.verdict != gate.Answered {
+		return false
+	}
+	c.counters.local.Add(uint64(len(r.keys)))
+	return true
+}
+
+// sampleQueued tells the planner of a read on its arrival. Forwarded reads go one at a time, so
+// by their turns it would see only a trickle of them, and be slow to make them local.
+func (c *conn) sampleQueued(p *pending) {
+	o := &c.server.options
+	o.Reads.Note(&c.dice, p.keys, !o.Gate.Allows(c.now(), p.keys))
+	p.sampled = true
+}
+
+// readLarge starts again with a read that the connection had no room for.
+func (c *conn) readLarge(r *request) (answered bool) {
+	if c.lag.refusing {
+		c.counters.refused.Add(uint64(len(r.keys)))
+		c.beginReply(r)
+		c.fail(errFallingBehind)
+		if !r.tagged {
+			c.order.Refuse()
+		}
+		c.endReply()
+		return true
+	}
+	c.lag.large = true
+	c.build(func(b *builder) {
+		start := len(c.out)
+		c.beginReply(r)
+		if answered = c.readLocally(r, &b.reader); !answered {
+			c.out = c.out[:start]
+		}
+	})
+	return answered || c.dead // or the protocol's loop would do the work, for nobody
+}
+
+// A localReader builds the reply to one read at a time, as often as the gate
+// asks it to look.
+type localReader struct {
+	*kv.Reader
+	look func() // made once, since making it allocates
+
+	request *request
+	version resp.Version
+
+	// The reply is out[start:].
+	out   []byte
+	start int
+}
+
+func (l *localReader) init(o *Options, room int) {
+	l.Reader = kv.NewReader(o.State, func() wire.Time { return o.date(o.Backend.Now()) })
+	l.Confine(room)
+	l.look = func() {
+		r := l.request
+		l.out = l.Read(l.out[:l.start], l.version, r.command, r.args, r.hashes)
+	}
+}
+
+// hold leaves a read with the gate until the write that it met is released.
+func (c *conn) hold(p *pending, done machine.Done) {
+	o, rate, now := &c.server.options, &c.share.held, c.now().Mono
+	if len(p.keys) > cheapHeldKeys && rate.exceeded(now) {
+		p.verdict = gate.Refused
+		o.Backend.Read(p.owner.Meter(p.encoded), done)
+		return
+	}
+	rate.charge(now, workPerHeldKey*len(p.keys))
+	reader := &localReader{request: &p.request, version: resp.V3}
+	reader.init(o, 0)
+	if len(p.keys) > cheapHeldKeys {
+		reader.KeepTo(o.State) // the loop must not wait for the disk so many times
+	}
+	look := func() {
+		now := o.Backend.Now().Mono
+		if rate.exceeded(now) {
+			reader.Confine(cheapHeldRoom)
+		}
+		reader.look()
+		rate.charge(now, reader.Work())
+	}
+	resumed := func(answered bool) {
+		if answered && !reader.Cramped() {
+			done(reader.out, nil)
+			return
+		}
+		p.verdict = gate.Refused
+		o.Backend.Read(p.owner.Meter(p.encoded), done)
+	}
+	if p.tagged {
+		o.Gate.Hold(p.keys, p.hashes, look, resumed)
+	} else {
+		c.order.Hold(func() bool {
+			look()
+			return !reader.Cramped()
+		}, resumed)
+	}
+}

@@ -1,0 +1,156 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"time"
+
+	"github.com/perchdb/perch/internal/sys/poll"
+)
+
+const (
+	// stallTime is how long a client may fall silent inside a large command.
+	stallTime = 30 * time.Second
+
+	// lingerTime is how long a closing connection's input is discarded.
+	lingerTime = 100 * time.Millisecond
+)
+
+var past = time.Unix(1, 0)
+
+// lenderOf returns nil if the socket has none.
+func lenderOf(socket net.Conn) poll.Lender {
+	if secured, ok := socket.(*tls.Conn); ok {
+		socket = secured.NetConn()
+	}
+	lender, _ := socket.(poll.Lender)
+	return lender
+}
+
+// receive is the receiver's loop. It returns when the connection is to take no more commands.
+func (c *conn) receive() {
+	defer context.AfterFunc(c.taking, func() { _ = c.socket.SetReadDeadline(past) })()
+	if c.lender != nil {
+		c.lender.HurryReads(true)
+		defer c.lender.HurryReads(false)
+	}
+	for timed := false; ; timed = c.input.grown() {
+		n, err := c.socket.Read(c.input.space())
+		switch {
+		case err != poll.ErrEmpty:
+		case n > 0: // TLS may give both, and a guest would read over these bytes
+			err = nil
+		default:
+			err = c.lender.Lend(guest{c})
+		}
+		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			c.hungUp.Store(true)
+		}
+		if !c.serve(n) || err != nil || c.taking.Err() != nil {
+			return
+		}
+		if grown := c.input.grown(); (grown != timed || grown && n > 0) && !c.limitStall() {
+			return
+		}
+	}
+}
+
+// limitStall reports false if it may have undone a deadline that was to end the receiver.
+func (c *conn) limitStall() bool {
+	var deadline time.Time
+	if c.input.grown() {
+		deadline = time.Now().Add(stallTime)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.socket.SetReadDeadline(deadline) == nil && c.taking.Err() == nil && !c.dead
+}
+
+// A guest stands in for the receiver, on one of the poller's workers. It must never wait
+// for the client, the disk or the protocol. At anything that might, it stops, and the
+// receiver's next call of serve goes on from there.
+type guest struct{ *conn }
+
+// Receive keeps mu if it returns true.
+func (g guest) Receive() bool {
+	if !g.mu.TryLock() {
+		return false
+	}
+	g.hurry(true)
+	if g.isOrdinary() && g.read() && g.takeQuickly() {
+		return true
+	}
+	g.hurry(false)
+	g.mu.Unlock()
+	return false
+}
+
+func (g guest) Send() {
+	g.flush()
+	g.hurry(false)
+	g.mu.Unlock()
+}
+
+func (g guest) hurry(on bool) {
+	g.hurried = on
+	g.lender.HurryWrites(on)
+	g.reader.KeepTo(nil)
+	if on { // a key may be evicted after InMemory has found it
+		g.reader.KeepTo(g.server.options.State)
+	}
+}
+
+// isOrdinary is false for a stranger, and for a client whose commands are large or who lags.
+func (g guest) isOrdinary() bool {
+	return !g.isStranger() && !g.input.grown() && g.lag.outrun == 0 && !g.lag.refusing && !g.ending
+}
+
+// read reports whether it has emptied the socket.
+func (g guest) read() bool {
+	for len(g.input.space()) > 0 {
+		n, err := g.socket.Read(g.input.space())
+		g.arrived(n)
+		if err != nil {
+			return err == poll.ErrEmpty
+		}
+	}
+	return false
+}
+
+// takeQuickly reports whether it has taken all the input.
+func (g guest) takeQuickly() bool {
+	g.begin()
+	for r := g.next(); r != nil; r = g.next() {
+		if !g.isQuick(r) || !g.take(r) || g.congested() || len(g.out) >= flushSize {
+			return false
+		}
+	}
+	g.input.tidy()
+	return !g.ending
+}
+
+func (g guest) isQuick(r *request) bool {
+	switch {
+	case g.multi.open, !r.tagged && !g.order.Idle():
+		return false
+	case g.port == SentinelPort: // its answers may wait
+		return false
+	case r.local != nil:
+		return r.local.name == "PING"
+	default:
+		return r.fetch || !r.cold
+	}
+}
+
+// hangUp closes a socket. With input unread that would reset the connection, and
+// could take the last replies with it.
+func hangUp(socket net.Conn) {
+	if half, ok := socket.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil && socket.SetReadDeadline(time.Now().Add(lingerTime)) == nil {
+		_, _ = io.Copy(io.Discard, socket)
+	}
+	_ = socket.Close()
+}

@@ -1,0 +1,189 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/gate"
+)
+
+const (
+	// A batch ends at so many requests or keys: enough to overlap their cache
+	// misses, and few enough that the first are still cached when they are read.
+	batchSize = 32
+
+	// A batch keeps room for so many arguments.
+	keptArgs = 1024
+)
+
+var (
+	errTooLarge = fmt.Errorf("ERR command is too large: send at most %d bytes at a time, with keys of at most %d and values of at most %d",
+		kv.MaxCommandSize, kv.MaxKeySize, kv.MaxValueSize)
+	errFull   = errors.New("TRYAGAIN the command had no effect: this node has too many writes waiting")
+	errNoRoom = errors.New("TRYAGAIN this node has no memory to spare for a large command")
+
+	errNoRoomToWrite = errors.New("TRYAGAIN the command had no effect: this node has no memory for more that wait")
+	errNoRoomToRead  = errors.New("NOLEASE the read would have to wait, and this node has no memory for more that do")
+)
+
+// A request is a command with its prefixes taken off. It points into the input,
+// until it is made pending.
+type request struct {
+	tagged bool
+	tag    []byte
+
+	once bool
+	all  [][]byte // with the ONCE prefix
+	args [][]byte // without it
+
+	// The first of these that is set says what to do.
+	err     error
+	status  string // a whole reply, known on arrival
+	local   *localCommand
+	command *kv.Command
+
+	// watches is what a WATCH adds to, and what its EXEC depends on.
+	watches *watchList
+
+	last      bool // the connection ends after it
+	heldMulti bool // its status has to wait for a hold
+
+	// For a Read command.
+	keys    [][]byte
+	hashes  []uint64
+	verdict gate.Verdict
+	sampled bool // for the planner, already
+	cold    bool // a key is only on the disk
+	fetch   bool // and a fetcher is to bring it in
+}
+
+func (r *request) is(kind kv.Kind) bool {
+	return r.err == nil && r.command != nil && r.command.Kind == kind
+}
+
+func (r *request) cutTag(args [][]byte) {
+	if r.all = args; len(args) >= 2 && resp.Is(args[0], "TAGGED") {
+		r.tagged, r.tag, r.all = true, args[1], args[2:]
+	}
+}
+
+func (r *request) resolve() error {
+	if len(r.all) == 0 || resp.Is(r.all[0], "TAGGED") && !r.tagged {
+		return kv.WrongArity("TAGGED")
+	}
+	token, args, err := kv.CutOnce(r.all)
+	if err != nil {
+		return err
+	}
+	r.once, r.args = token != nil, args
+	if r.command = kv.Lookup(args[0]); r.command != nil {
+		return r.command.Check(args)
+	}
+	if r.local = lookup(localCommands, args[0]); r.local != nil {
+		r.last = r.local.name == "QUIT"
+		return kv.CheckArity(r.local.name, r.local.arity, len(args))
+	}
+	return kv.UnknownCommand(args)
+}
+
+// A batch is the next few requests of the input. They are parsed together so
+// that the memory for all their reads can be fetched together.
+type batch struct {
+	requests []request
+	taken    int // how many of them
+
+	// The requests' slices are parts of these.
+	args   [][]byte
+	keys   [][]byte
+	hashes []uint64
+}
+
+// fill replaces the batch. It reports whether it stopped before a wide command.
+func (b *batch) fill(in *input) (wide bool) {
+	if max(cap(b.args), cap(b.keys)) > keptArgs {
+		*b = batch{}
+	}
+	b.requests, b.args, b.keys, b.hashes = b.requests[:0], b.args[:0], b.keys[:0], b.hashes[:0]
+	b.taken = 0
+	for len(b.requests) < batchSize && len(b.keys) < batchSize {
+		args, err := in.next(b.args)
+		if err == resp.ErrIncomplete {
+			return false
+		}
+		if err == resp.ErrWide {
+			return true
+		}
+		own := args[len(b.args):]
+		if b.args = args; len(own) > 0 || err != nil {
+			b.add(own, err)
+		}
+	}
+	return false
+}
+
+// refill replaces a connection's batch. A wide command gets one to itself.
+func (c *conn) refill() {
+	b := &c.batch
+	if c.input.wide > 0 {
+		c.input.releaseWide()
+		c.forgetBatch()
+	}
+	if !b.fill(&c.input) || len(b.requests) > 0 {
+		return
+	}
+	args, err := c.input.nextWide(nil, !c.isStranger())
+	switch {
+	case err == resp.ErrIncomplete: // the input could not grow a moment ago, and now it has
+		c.input.releaseWide()
+	case err == nil && len(args) == 0: // a line of blanks
+		c.refill()
+	default:
+		if c.input.wide > 0 { // growing by appends would leave four times as much garbage
+			b.keys = slices.Grow(b.keys, len(args))
+			b.hashes = slices.Grow(b.hashes, len(args))
+		}
+		b.add(args, err)
+	}
+}
+
+// forgetBatch drops all that points to a batch or its input.
+func (c *conn) forgetBatch() {
+	c.batch = batch{}
+	c.reader.request = nil
+	c.reader.init(&c.server.options, ownRoom)
+	if c.hurried {
+		c.reader.KeepTo(c.server.options.State)
+	}
+}
+
+func (b *batch) add(args [][]byte, err error) {
+	b.requests = append(b.requests, request{})
+	r := &b.requests[len(b.requests)-1]
+	r.cutTag(args)
+	if err != nil {
+		r.err = err
+		_, r.last = err.(resp.ProtocolError)
+		return
+	}
+	if r.err = r.resolve(); r.is(kv.Read) {
+		b.addKeys(r)
+	}
+}
+
+func (b *batch) addKeys(r *request) {
+	r.keys = r.command.Keys.Of(r.args)
+	for _, key := range r.keys {
+		b.keys, b.hashes = append(b.keys, key), append(b.hashes, gate.Hash(key))
+	}
+	r.hashes = b.hashes[len(b.hashes)-len(r.keys):]
+}
+
+func (b *batch) prefetch(o *Options) {
+	if n := min(len(b.keys), 2*batchSize); n > 2 {
+		o.Gate.Prefetch(b.hashes[:n])
+		o.State.Prefetch(b.keys[:n], b.hashes[:n])
+	}
+}

@@ -1,0 +1,110 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"time"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/sys/fair"
+)
+
+const (
+	// Each KEYS may collect kv.MaxReplySize before anything counts it, and each step of a
+	// SCAN a megabyte. These bound how many run at once.
+	maxLongScans = 2
+	maxScanSteps = 8
+
+	// A scan lets others have its processor this often. It looks at the clock after so many
+	// bytes of keys and values.
+	scanSlice     = 500 * time.Microsecond
+	scanCheckSize = 2 << 10
+
+	// A client that has closed its side may still be reading, or may be gone. Only a write
+	// can tell, and a scan has nothing to write until it ends. So it has this long to end.
+	scanAfterClose = 5 * time.Second
+)
+
+var errScanAbandoned = errors.New("the scan was given up, since the client has closed its side of the connection")
+
+// scanTurns bounds the scans that are running: KEYS and DBSIZE by long, and SCAN by steps.
+// The server has one, and each user has a smaller one.
+type scanTurns struct {
+	long, steps *fair.Turns
+}
+
+// newScanTurns returns one over divisor of the server's.
+func newScanTurns(divisor int) scanTurns {
+	return scanTurns{long: fair.NewTurns(maxLongScans / divisor), steps: fair.NewTurns(maxScanSteps / divisor)}
+}
+
+// runScan is for a scan that has passed its barrier.
+func (p *pending) runScan() (reply []byte, failure error) {
+	s, share := p.conn.server, p.conn.share
+	ctx, cancel := context.WithCancelCause(p.wanted)
+	defer cancel(nil)
+	defer context.AfterFunc(p.conn.drained, func() {
+		time.AfterFunc(scanAfterClose, func() { cancel(errScanAbandoned) })
+	})()
+
+	for _, bound := range []scanTurns{share.scans, s.scans} {
+		turns := bound.steps
+		if p.scan.Unbounded() {
+			turns = bound.long
+		}
+		turn, err := turns.Take(ctx, share.name)
+		if err != nil {
+			return nil, context.Cause(ctx)
+		}
+		defer turn.End()
+	}
+	reply = p.scan.Run(ctx, slicedState{s.options.State, s, share.name}, &share.cursors)
+	return reply, context.Cause(ctx)
+}
+
+// A slicedState scans in short turns, on at most a quarter of the processors. Go would let
+// each scan keep one for 10 ms at a time, and a few of those in a row starve all clients.
+type slicedState struct {
+	machine.State
+	server *Server
+	user   string
+}
+
+func newScanSlices() *fair.Turns { return fair.NewTurns(max(runtime.GOMAXPROCS(0)/4, 1)) }
+
+// Scan takes its first turn only at the first key. The state may have a lock that other scans
+// hold while they wait for a turn, so a scan that has a turn must not wait for that lock.
+func (s slicedState) Scan(space machine.Space, from, to []byte, visit func(key, value []byte) bool) {
+	var turn fair.Turn
+	var began time.Time // zero without a turn
+	unchecked := 0
+	s.State.Scan(space, from, to, func(key, value []byte) bool {
+		if began.IsZero() {
+			turn = s.takeSlice()
+			began = time.Now()
+		}
+		more := visit(key, value)
+		unchecked += len(key) + len(value)
+		if unchecked < scanCheckSize {
+			return more
+		}
+		unchecked = 0
+		if time.Since(began) >= scanSlice {
+			turn.End()
+			began = time.Time{}
+		}
+		return more
+	})
+	if !began.IsZero() {
+		turn.End()
+	}
+}
+
+func (s slicedState) takeSlice() fair.Turn {
+	o := &s.server.options
+	turn, _ := s.server.scanSlices.Take(context.Background(), s.user) // only its context could fail it
+	runtime.Gosched()
+	o.Yield(o.Backend.Now())
+	return turn
+}

@@ -1,0 +1,276 @@
+// Package server is a node's edge towards clients: it speaks the Redis protocol,
+// answers the reads that the gate allows, and hands the rest to the protocol.
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/policy/sample"
+	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/sequence"
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/sys/access"
+	"github.com/perchdb/perch/internal/sys/fair"
+	"github.com/perchdb/perch/internal/sys/lobby"
+	"github.com/perchdb/perch/internal/sys/queue"
+)
+
+// Backend is the node's way into the protocol's loop. Any goroutine may call it.
+type Backend interface {
+	Now() wire.Time
+
+	// Submit orders a command through the log, keeping the order of its calls whose places have one Line.
+	// Read serves a read that the gate has refused. Neither blocks, and each
+	// calls done exactly once. When its turn comes, a command whose place is Vetoed
+	// fails with ErrBehindRefusal. The place may be nil.
+	Submit(command []byte, place *sequence.Place, done machine.Done)
+	Read(command []byte, done machine.Done)
+
+	// WaitSaved returns once State.Scan sees the slot.
+	WaitSaved(ctx context.Context, slot wire.Slot) error
+
+	// Status returns a recent status, which nobody changes.
+	Status() *replica.Status
+}
+
+// State is a store.Store.
+type State interface {
+	machine.State
+	kv.Memory
+
+	// Prefetch overlaps the cache misses of the reads that are about to follow.
+	Prefetch(keys [][]byte, hashes []uint64)
+
+	// InMemory guesses that reading these keys will not wait for the disk.
+	InMemory(keys [][]byte, hashes []uint64) bool
+}
+
+// Options is what a Server needs.
+type Options struct {
+	Backend Backend
+	Gate    *gate.Gate
+	Machine *kv.Machine
+	Reads   *sample.Reads // gets a sample of the keys read
+
+	State State
+
+	// Warming, if set, reports whether the State is still being read into memory.
+	Warming func() bool
+
+	// Users is nil if nobody has to log in.
+	Users *access.Users
+
+	// Sentinel is needed for any port but the client port.
+	Sentinel Sentinel
+
+	Node, Region string
+	Log          *slog.Logger
+
+	// Yield, if set, is called before each bounded piece of a connection's work, and
+	// reports whether it held that back for the sake of other work.
+	Yield func(now wire.Time) (waited bool)
+
+	// Full, if set, says that the backend would refuse a user's write. Refusing it here costs a
+	// fraction of that, and in an overload most writes are refused.
+	Full func(admission.User) bool
+
+	// MaxConnections is 10,000 unless set. With Users, it counts only those that have
+	// logged in, and there may be MaxStrangers more. That is a quarter as many unless set.
+	MaxConnections, MaxStrangers int
+
+	// MaxBuffered bounds the bytes of commands and replies that connections hold
+	// beyond a small allowance each. It is 256 MiB unless set.
+	MaxBuffered int64
+
+	// MaxBuilders is how many large replies may be in the making at once, each of up to
+	// kv.MaxReplySize. It is one unless set.
+	MaxBuilders int
+}
+
+// date returns the time as deadlines count it, which may not be this node's own.
+func (o *Options) date(now wire.Time) wire.Time { return o.Backend.Status().Calendar.Correct(now) }
+
+// A Server serves clients' connections.
+type Server struct {
+	options Options
+	started wire.Time
+
+	// stopping ends the taking of commands, and abandon the wait for their replies.
+	stopping  context.Context
+	stop      context.CancelFunc
+	abandoned context.Context
+	abandon   context.CancelFunc
+
+	running sync.WaitGroup
+
+	fetchers fetchers
+
+	scans      scanTurns
+	scanSlices *fair.Turns
+	inquiries  *fair.Turns // for INFO
+
+	strangers *lobby.Lobby
+	anonymous *share
+
+	mu     sync.Mutex
+	conns  map[*conn]struct{}
+	closed Stats // the counts of connections that have ended
+	lastID int64
+
+	shares       map[string]*share // of the users who have logged in
+	commonPlaces int               // their connections, beyond the places that are kept for each
+
+	holds   atomic.Pointer[[]*Hold]           // replaced under mu, and never changed
+	refuses atomic.Pointer[func(Client) bool] // see RefuseWrites
+
+	turnedAway atomic.Int32 // and still open
+
+	// buffered is written only for commands that wait, and for large ones.
+	buffered *budget
+	outgoing outgoing // may take half of that
+
+	// commonMemory takes the place of buffered for several users. It lacks what is kept for each.
+	commonMemory *budget
+
+	building *fair.Turns // one for each builder
+	builders sync.Pool
+
+	readTimes, writeTimes histogram // of the commands that waited
+}
+
+// New returns a server that is not yet serving.
+func New(o Options) *Server {
+	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+	o.Reads = cmp.Or(o.Reads, new(sample.Reads))
+	o.MaxConnections = cmp.Or(o.MaxConnections, 10_000)
+	if o.Yield == nil {
+		o.Yield = func(wire.Time) bool { return false }
+	}
+	if o.Full == nil {
+		o.Full = func(admission.User) bool { return false }
+	}
+	s := &Server{options: o, started: o.Backend.Now(), conns: map[*conn]struct{}{}, buffered: &budget{limit: cmp.Or(o.MaxBuffered, 256<<20)}}
+	s.holds.Store(new([]*Hold))
+	s.scans = newScanTurns(1)
+	s.scanSlices = newScanSlices()
+	s.inquiries = fair.NewTurns(1)
+	s.strangers = lobby.New(cmp.Or(o.MaxStrangers, o.MaxConnections/4))
+	if o.Users != nil && o.Users.Count() > 1 {
+		s.commonMemory = &budget{limit: s.buffered.limit - s.keptMemory()*int64(o.Users.Count())}
+	}
+	s.anonymous = s.newShare("")
+	s.shares = map[string]*share{}
+	s.outgoing = outgoing{limit: int(s.buffered.limit+1) / 2, freed: queue.NewBell()}
+	s.building = fair.NewTurns(max(o.MaxBuilders, 1))
+	s.builders.New = s.newBuilder
+	s.stopping, s.stop = context.WithCancel(context.Background())
+	s.abandoned, s.abandon = context.WithCancel(context.Background())
+	return s
+}
+
+// Serve accepts connections until Shutdown, when it returns nil. It closes the
+// listener.
+func (s *Server) Serve(listener net.Listener) error { return s.ServePort(listener, ClientPort) }
+
+// ServePort is Serve for any kind of port.
+func (s *Server) ServePort(listener net.Listener, port Port) error {
+	defer context.AfterFunc(s.stopping, func() { _ = listener.Close() })()
+	defer func() { _ = listener.Close() }()
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.admit(socket, port)
+		case s.stopping.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			s.options.Log.Warn("cannot accept a client; if files have run out, raise their limit", "error", err)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+}
+
+func (s *Server) admit(socket net.Conn, port Port) {
+	var stay *lobby.Guest
+	if s.options.Users != nil {
+		stay = s.strangers.Enter(s.abandoned, socket)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stopping.Err() != nil {
+		_ = socket.Close()
+		if stay != nil {
+			stay.Close()
+		}
+		return
+	}
+	if stay == nil && len(s.conns) >= s.options.MaxConnections {
+		s.closed.Rejected++
+		s.turnAway(socket)
+		return
+	}
+	s.lastID++
+	c := newConn(s, socket, s.lastID)
+	c.stay = stay
+	c.port = port
+	c.screened = s.options.Users != nil || port != ClientPort
+	s.conns[c] = struct{}{}
+	s.running.Go(func() {
+		c.run()
+		s.retire(c)
+	})
+}
+
+// maxTurnedAway bounds the descriptors that go to telling clients that there is no room.
+const maxTurnedAway = 64
+
+func (s *Server) turnAway(socket net.Conn) {
+	if s.turnedAway.Load() >= maxTurnedAway {
+		_ = socket.Close()
+		return
+	}
+	s.turnedAway.Add(1)
+	s.running.Go(func() {
+		defer s.turnedAway.Add(-1)
+		_ = socket.SetDeadline(time.Now().Add(lingerTime))
+		_, _ = socket.Write(resp.AppendError(nil, errTooManyClients.Error()))
+		hangUp(socket)
+	})
+}
+
+func (s *Server) retire(c *conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.conns, c)
+	c.leavePlace()
+	c.counters.addTo(&s.closed)
+}
+
+// Shutdown stops taking connections, lets each finish its pipeline, sends
+// the replies, and closes every connection. If ctx ends first, the remaining
+// replies are dropped. Either way no connection is left when it returns.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.mu.Lock()
+	s.stop()
+	s.mu.Unlock()
+	cancel := context.AfterFunc(ctx, s.abandon)
+	s.running.Wait()
+	if !cancel() {
+		return ctx.Err()
+	}
+	return nil
+}

@@ -1,0 +1,213 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/machine"
+)
+
+const (
+	maxWatched = 4096
+
+	// keptWatchTokens is how many watched transactions a connection recognises if they are sent again.
+	keptWatchTokens = 16
+
+	// While the node refuses writes, the wait between tries to release a list doubles from
+	// firstUnwatchWait to lastUnwatchWait. After that the list is left to expire.
+	firstUnwatchWait = time.Second
+	lastUnwatchWait  = 128 * time.Second
+)
+
+var errTooManyWatched = fmt.Errorf("ERR a transaction can watch at most %d keys", maxWatched)
+
+// A watcher is a connection's WATCHes.
+//
+// From the moment that a client has sent WATCH, its next EXEC is conditional, whatever became
+// of that WATCH. If the WATCH failed, on arrival or later, the EXEC replies null.
+//
+// Every node holds the watched keys, at the user's expense, until a command in the log releases
+// them. Usually that is the EXEC. Otherwise the watcher sends an UNWATCH, once the client has left
+// the list and none of the list's commands is still to be answered.
+type watcher struct {
+	begun      uint64       // how many lists
+	unreleased []*watchList // oldest first
+	running    *pending     // the WATCH that the backend has, if any
+
+	// tokens are those of the last few watched transactions: see guardRepeat.
+	tokens []string
+}
+
+// A watchList is filled in as its WATCH commands finish. They join no run of writes,
+// so that is before their EXEC starts.
+type watchList struct {
+	*kv.WatchList
+	keys int // asked for
+
+	unanswered int  // of its WATCHes and its EXEC
+	left       bool // no more of those will come
+	sent       bool // one of its WATCHes has left the connection's queue; otherwise the log cannot hold it
+	held       bool // the log may hold it, by the outcomes so far
+	trusted    bool // its last WATCH was answered with OK
+	repeat     bool // its EXEC was sent before
+}
+
+// spellsWatch reports whether the request is a WATCH, even one that is too wrong to resolve.
+func (r *request) spellsWatch() bool {
+	if r.err == nil {
+		return r.is(kv.Watch)
+	}
+	words := r.all
+	if len(words) > 2 && resp.Is(words[0], "ONCE") {
+		words = words[2:]
+		if len(words) > 2 && resp.Is(words[0], "TICK") {
+			words = words[2:]
+		}
+	}
+	return len(words) > 0 && resp.Is(words[0], "WATCH")
+}
+
+// watchList returns the list for the next EXEC, and begins it if there is none.
+func (c *conn) watchList() *watchList {
+	if c.multi.watches == nil {
+		w := &c.watcher
+		id := c.tie + 2*w.begun // the tie is random and odd
+		w.begun++
+		c.multi.watches = &watchList{WatchList: kv.NewWatchList(id)}
+		w.unreleased = append(w.unreleased, c.multi.watches)
+	}
+	return c.multi.watches
+}
+
+// watch takes a WATCH on its arrival, and returns the error that it is refused with, if any.
+func (c *conn) watch(r *request) error {
+	list := c.watchList()
+	list.Expect()
+	switch {
+	case r.err != nil:
+		return r.err
+	case r.tagged:
+		return errTaggedMulti
+	case r.once:
+		return errOnceInMulti
+	case c.multi.open:
+		return errWatchInMulti
+	}
+	keys := r.command.Keys.Of(r.args)
+	if list.keys+len(keys) > maxWatched {
+		return errTooManyWatched
+	}
+	if err := kv.CheckWatch(keys); err != nil {
+		return err
+	}
+	list.keys += len(keys)
+	list.attach(r)
+	return nil
+}
+
+func (l *watchList) attach(r *request) {
+	l.unanswered++
+	r.watches = l
+}
+
+// guardRepeat is for an EXEC that has a token. EXEC ends a watch, so a client that sends a watched
+// transaction again from its MULTI would have it run unconditionally, if the first copy has not run. Here
+// such a copy gets a watch that has failed: its reply is that of the first copy, or else null.
+func (c *conn) guardRepeat(token []byte) {
+	w := &c.watcher
+	watched := c.multi.watches != nil
+	switch {
+	case slices.Contains(w.tokens, string(token)):
+		c.watchList().repeat = true
+	case watched:
+		w.tokens = append(w.tokens, string(token))
+		w.tokens = w.tokens[max(len(w.tokens)-keptWatchTokens, 0):]
+	}
+}
+
+// isRefusedWatchedExec reports whether to reply null in place of TRYAGAIN or LOADING. Every client
+// then starts again from WATCH. A repeat gets the error, since its first copy may have taken effect.
+func (p *pending) isRefusedWatchedExec() bool {
+	if errors.Is(p.failure, machine.ErrDisksFull) {
+		return false // The client would start again for ever, and never learn why.
+	}
+	return p.watches != nil && p.is(kv.Write) && !p.watches.repeat && hadNoEffect(p.failure)
+}
+
+func hadNoEffect(failure error) bool {
+	return errors.Is(failure, machine.ErrTryAgain) || errors.Is(failure, machine.ErrLoading)
+}
+
+// noteWatchOutcome takes a WATCH, or the EXEC after it, that has finished.
+func (c *conn) noteWatchOutcome(p *pending) {
+	list := p.watches
+	if p == c.watcher.running {
+		c.endRunningWatch()
+	}
+	list.unanswered--
+	list.trusted = false
+	switch {
+	case hadNoEffect(p.failure):
+	case p.failure != nil:
+		list.held = true
+	case p.is(kv.Write):
+		list.held = false
+	case list.Confirm(p.keys, p.reply):
+		list.held = true
+		list.trusted = true
+		c.multi.renewed = time.Now()
+	}
+	c.releaseIfIdle(list)
+}
+
+// unwatch leaves the present list, if there is one.
+func (c *conn) unwatch() {
+	if list := c.multi.watches; list != nil {
+		c.multi.watches = nil
+		list.left = true
+		c.releaseIfIdle(list)
+	}
+}
+
+func (c *conn) releaseIfIdle(list *watchList) {
+	if !list.left || list.unanswered > 0 {
+		return
+	}
+	w := &c.watcher
+	i := slices.Index(w.unreleased, list)
+	w.unreleased = slices.Delete(w.unreleased, i, i+1)
+	if list.sent && list.held {
+		c.server.submitUnwatch(list.Unwatch(), firstUnwatchWait)
+	}
+}
+
+// releaseAllWatches is for a connection that has ended, perhaps with commands unanswered. A WATCH that is
+// still waiting for admission may enter the log behind the UNWATCH, so that is sent again once the wait must be over.
+//
+// Nobody is charged for an UNWATCH, so one is sent only for a WATCH that was. A connection may have thousands more in its queue.
+func (c *conn) releaseAllWatches() {
+	server := c.server
+	for _, list := range c.watcher.unreleased {
+		if !list.sent {
+			continue
+		}
+		command := list.Unwatch()
+		server.submitUnwatch(command, firstUnwatchWait)
+		if list.unanswered > 0 {
+			time.AfterFunc(promised, func() { server.submitUnwatch(command, firstUnwatchWait) })
+		}
+	}
+}
+
+// submitUnwatch tries again after wait if the backend refuses the command. If it gives up, or the node stops, the list expires.
+func (s *Server) submitUnwatch(command []byte, wait time.Duration) {
+	s.options.Backend.Submit(command, nil, func(_ []byte, err error) {
+		if hadNoEffect(err) && wait <= lastUnwatchWait && s.stopping.Err() == nil {
+			time.AfterFunc(wait, func() { s.submitUnwatch(command, 2*wait) })
+		}
+	})
+}

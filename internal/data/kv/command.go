@@ -1,0 +1,231 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/machine"
+)
+
+// The limits on what a client may send and ask for.
+const (
+	MaxKeySize     = 4 << 10
+	MaxValueSize   = 1 << 20
+	MaxTokenSize   = 64
+	MaxCommandSize = 4 << 20 // all arguments together
+	MaxArgs        = 128 << 10
+	MaxReplySize   = 16 << 20
+)
+
+// StreamKey is the name under which clients read the log.
+const StreamKey = "perch:log"
+
+// Kind says how a command is served.
+type Kind uint8
+
+const (
+	// Read commands look at their keys and nothing else.
+	Read Kind = iota
+
+	// Write commands go through the log and appear in the stream.
+	Write
+
+	// StreamRead commands read the stream: see Query.
+	StreamRead
+
+	// KeyspaceRead commands list or count all keys: see Scan.
+	KeyspaceRead
+
+	// Watch commands go through the log, but change no key: see watchTable.
+	Watch
+)
+
+// A Command is a row of the command table.
+type Command struct {
+	Name string
+	Kind Kind
+
+	// Arity counts the name too. As in Redis, -n means at least n.
+	Arity int
+
+	Keys KeySpec
+
+	// run appends the reply to the call, or returns the error that takes its place
+	// and changes nothing. Check has passed.
+	run func(*call) error
+}
+
+// TouchesEverything reports whether the command reveals or changes keys that it
+// does not name. Its Kind says which of the two.
+func (c *Command) TouchesEverything() bool { return c.Keys == everything || c.Kind == StreamRead }
+
+// scope says what the command must wait for in the log besides its keys.
+func (c *Command) scope(keys [][]byte) machine.Scope {
+	switch {
+	case c.Keys == everything:
+		return machine.Total
+	case c.Kind == Write && slices.ContainsFunc(keys, isStreamKey):
+		return machine.Prefix // XADD replies with its position
+	}
+	return machine.Keyed
+}
+
+func isStreamKey(key []byte) bool { return string(key) == StreamKey }
+
+// KeySpec says which arguments are keys, as Redis's COMMAND does. A negative index
+// counts from the end.
+type KeySpec struct{ First, Last, Step int }
+
+var (
+	oneKey        = KeySpec{1, 1, 1}
+	twoKeys       = KeySpec{1, 2, 1}
+	allKeys       = KeySpec{1, -1, 1}
+	keyPairs      = KeySpec{1, -1, 2}
+	fencedPairs   = KeySpec{3, -1, 2}
+	keyBeforeLast = KeySpec{-2, -2, 1}
+
+	everything = KeySpec{}          // it names no key, and concerns all
+	noKeys     = KeySpec{-1, -1, 0} // it names no key, and concerns none
+	stepKeys   = KeySpec{1, -1, 0}  // those of a transaction's steps
+)
+
+// Redis's own error texts, which clients match on.
+var (
+	ErrSyntax     = errors.New("ERR syntax error")
+	errNotInteger = errors.New("ERR value is not an integer or out of range")
+	errWrongType  = errors.New("WRONGTYPE Operation against a key holding the wrong kind of value")
+)
+
+// Lookup finds a command by its name in any case, or returns nil.
+func Lookup(name []byte) *Command {
+	for i := range Commands {
+		if resp.Is(name, Commands[i].Name) {
+			return &Commands[i]
+		}
+	}
+	return nil
+}
+
+// UnknownCommand is Redis's error for a command that it does not have.
+func UnknownCommand(args [][]byte) error {
+	var quoted []byte
+	for _, arg := range args[1:] {
+		if room := 128 - len(quoted); room > 0 {
+			arg, _, _ = bytes.Cut(arg, []byte{0}) // as C would
+			quoted = fmt.Appendf(quoted, "'%.*s' ", room, arg)
+		}
+	}
+	return fmt.Errorf("ERR unknown command '%.128s', with args beginning with: %s", args[0], quoted)
+}
+
+// CheckArity returns Redis's error unless so many arguments suit the arity.
+func CheckArity(name string, arity, args int) error {
+	if args == arity || arity < 0 && args >= -arity {
+		return nil
+	}
+	return WrongArity(name)
+}
+
+// WrongArity is Redis's error for too many or too few arguments.
+func WrongArity(name string) error {
+	return fmt.Errorf("ERR wrong number of arguments for '%s' command", strings.ToLower(name))
+}
+
+// Check makes sure that the arguments have the right number and sizes. It leaves
+// their meaning to the command.
+func (c *Command) Check(args [][]byte) error {
+	if c.Kind == Read && c.Arity == 2 && len(args) == 2 && len(args[1]) <= MaxKeySize {
+		return nil // a GET, or as simple
+	}
+	if err := CheckArity(c.Name, c.Arity, len(args)); err != nil {
+		return err
+	}
+	if c.Keys.Step == 2 && len(args)%2 == 0 {
+		return WrongArity(c.Name)
+	}
+	if c.Name == "XADD" {
+		return cmp.Or(checkXadd(args), checkSizes(args))
+	}
+	for i, last := index(c.Keys.First, args), index(c.Keys.Last, args); i <= last && c.Keys.Step > 0; i += c.Keys.Step {
+		if size := len(args[i]); size > MaxKeySize {
+			return fmt.Errorf("ERR key of %d bytes is too large: use a key of at most %d bytes", size, MaxKeySize)
+		}
+		if c.Kind == Write && isStreamKey(args[i]) {
+			return errWrongType
+		}
+	}
+	return checkSizes(args)
+}
+
+func checkSizes(args [][]byte) error {
+	total := 0
+	for _, arg := range args {
+		if len(arg) > MaxValueSize {
+			return fmt.Errorf("ERR value of %d bytes is too large: split it into values of at most %d bytes", len(arg), MaxValueSize)
+		}
+		total += len(arg)
+	}
+	return checkTotals(len(args), total)
+}
+
+func checkTotals(args, total int) error {
+	if args > MaxArgs {
+		return fmt.Errorf("ERR command of %d arguments is too large: split it into commands of at most %d", args, MaxArgs)
+	}
+	if total > MaxCommandSize {
+		return fmt.Errorf("ERR command of %d bytes is too large: split it into commands of at most %d bytes", total, MaxCommandSize)
+	}
+	return nil
+}
+
+func index(i int, args [][]byte) int {
+	if i < 0 {
+		return len(args) + i
+	}
+	return i
+}
+
+// Of returns the keys among arguments that have passed Check. The result may be
+// part of args.
+func (k KeySpec) Of(args [][]byte) [][]byte {
+	if k.Last == 1 { // small enough to be inlined
+		return args[1:2:2]
+	}
+	return k.several(args)
+}
+
+func (k KeySpec) several(args [][]byte) [][]byte {
+	if k.Step == 0 {
+		if k == stepKeys {
+			return keysOfSteps(args)
+		}
+		return nil
+	}
+	span := args[index(k.First, args) : index(k.Last, args)+1]
+	if k.Step == 1 {
+		return slices.Clip(span)
+	}
+	keys := make([][]byte, 0, len(span)/k.Step)
+	for i := 0; i < len(span); i += k.Step {
+		keys = append(keys, span[i])
+	}
+	return keys
+}
+
+// Resolve finds and checks the command that args, which are not empty, spell. It may
+// be a whole transaction.
+func Resolve(args [][]byte) (*Command, error) {
+	command := Lookup(args[0])
+	if command == nil && resp.Is(args[0], writeTransaction.Name) {
+		return resolveTransaction(args)
+	}
+	if command == nil {
+		return nil, UnknownCommand(args)
+	}
+	return command, command.Check(args)
+}

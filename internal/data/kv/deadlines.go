@@ -1,0 +1,175 @@
+package kv
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/gate"
+)
+
+const (
+	// One round of chores ends at most so many keys, or bytes of them.
+	keysPerReap   = 256
+	mostReaped    = 16 << 10
+	mostReapBytes = 1 << 20
+
+	noDeadline = math.MaxInt64
+)
+
+// deadlines finds the keys whose time has come.
+//
+// A deadline does nothing by itself. The key stays, for reads and writes alike, until
+// the leader orders a chore that names the key and that deadline. So no clock decides
+// what a node answers, and a key's end is a write like any other: it is marked and
+// released, and has its place in the stream. The deadline serves as the key's version,
+// since a key that has been written meanwhile and has the same one is due all the same.
+//
+// The index is on disk, as records without a value under
+//
+//	+----------------+-------------+-----+
+//	| recordDeadline | deadline:64 | key |
+//	+----------------+-------------+-----+
+//
+// It has every key's deadline, and no other. The first release also left those that a
+// plain SET overwrote. The chore clears these away when they fall due.
+//
+// What is in memory differs between nodes. It only keeps a search from wading through
+// the tombstones of all the entries before it, and a plain SET from reading the disk.
+type deadlines struct {
+	keys keyFilter
+
+	// from is at or before every entry.
+	from int64
+
+	// A search cannot see the entries that are settled but not saved. older is the
+	// earliest of those that may be so through the stream's position olderAt, and newer
+	// the earliest since.
+	older, newer int64
+	olderAt      uint64
+
+	// resume is where the last search was cut short, or nil. Its chores are still on their
+	// way when the next begins, so that goes on from there rather than repeat them.
+	resume []byte
+}
+
+// A keyFilter is a Bloom filter of the keys that have had a deadline since the node started.
+// A key that is not in it has none, so overwriting it needs no look at the old value. The
+// filter fills up over some millions of keys, and then most overwrites do look.
+type keyFilter struct {
+	bits *[filterBits / 64]uint64 // nil while it is empty
+	full bool
+}
+
+const (
+	filterBits = 8 << 20
+
+	// maxFilterLoad bounds the time that a start spends on reading the index.
+	maxFilterLoad = 1 << 20
+)
+
+func (f *keyFilter) add(hash uint64) {
+	if f.bits == nil {
+		f.bits = new([filterBits / 64]uint64)
+	}
+	f.bits[hash%filterBits/64] |= 1 << (hash % 64)
+}
+
+func (f *keyFilter) mayHave(hash uint64) bool {
+	if f.bits == nil {
+		return false
+	}
+	return f.full || f.bits[hash%filterBits/64]&(1<<(hash%64)) != 0
+}
+
+func loadDeadlines(state machine.State) deadlines {
+	d := deadlines{from: noDeadline, older: noDeadline, newer: noDeadline}
+	count := 0
+	state.Scan(machine.Records, []byte{recordDeadline}, []byte{recordDeadline + 1}, func(entry, _ []byte) bool {
+		d.from = min(d.from, int64(numberOf(entry)))
+		d.keys.add(gate.Hash(entry[numberSize:]))
+		count++
+		d.keys.full = count > maxFilterLoad
+		return !d.keys.full
+	})
+	return d
+}
+
+func deadlineEntry(deadline int64, key, value []byte) machine.Mutation {
+	indexKey := appendNumber(make([]byte, 0, numberSize+len(key)), recordDeadline, uint64(deadline))
+	return machine.Mutation{Space: machine.Records, Key: append(indexKey, key...), Value: value}
+}
+
+// settle appends what a change does to the index.
+func (d *deadlines) settle(mutations []machine.Mutation, ch change) []machine.Mutation {
+	deadline := parseRecord(ch.record).deadline
+	if deadline == ch.oldDeadline {
+		return mutations
+	}
+	if ch.oldDeadline != 0 {
+		mutations = append(mutations, deadlineEntry(ch.oldDeadline, ch.key, nil))
+	}
+	if deadline != 0 {
+		d.from, d.newer = min(d.from, deadline), min(d.newer, deadline)
+		mutations = append(mutations, deadlineEntry(deadline, ch.key, []byte{}))
+	}
+	return mutations
+}
+
+// due returns chores for the keys whose deadline is at or before now. position is
+// the stream's last.
+func (d *deadlines) due(state machine.State, now int64, position uint64) (chores [][]byte) {
+	if d.from > now {
+		return nil
+	}
+	scanRecords(state, recordEntry, d.olderAt, func(uint64, []byte) bool {
+		d.older, d.olderAt, d.newer = d.newer, position, noDeadline
+		return false
+	})
+	from, to := d.resume, appendNumber(nil, recordDeadline, uint64(now)+1)
+	d.resume = nil
+	if from == nil {
+		from = appendNumber(nil, recordDeadline, uint64(d.from))
+		d.from = min(now+1, d.older, d.newer)
+	}
+	count, size := 0, 0
+	state.Scan(machine.Records, from, to, func(entry, _ []byte) bool {
+		if count == mostReaped || size >= mostReapBytes {
+			d.resume = bytes.Clone(entry)
+			return false
+		}
+		if count%keysPerReap == 0 {
+			chores = append(chores, appendBody([]byte{formReap}, nil, now, reapCommand.Name, nil))
+		}
+		last := &chores[len(chores)-1]
+		*last = appendField(appendField(*last, entry[numberSize:]), entry[:numberSize])
+		d.from, count, size = min(d.from, int64(numberOf(entry))), count+1, size+len(entry)
+		return true
+	})
+	return chores
+}
+
+// reapCommand is the chore that ends keys. Each of its keys is followed by the start
+// of its entry in the index. In the stream it has only the keys that it did end.
+var reapCommand = Command{"EXPIRED", Write, -3, keyPairs, reap}
+
+func reap(c *call) error {
+	var ended [][]byte
+	for i, key := range c.keys {
+		entry := c.args[2+2*i]
+		if len(entry) != numberSize {
+			continue
+		}
+		if deadline, old := int64(numberOf(entry)), c.head(i); old.deadline == deadline && deadline != 0 {
+			c.remove(i, old)
+			ended = append(ended, key)
+		} else {
+			c.op.others = append(c.op.others, deadlineEntry(deadline, key, nil))
+		}
+	}
+	c.op.entry = nil
+	if len(ended) > 0 {
+		c.op.entry = appendBody(nil, nil, c.now(), string(c.args[0]), ended)
+	}
+	return c.replyOK()
+}

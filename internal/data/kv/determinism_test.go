@@ -1,0 +1,402 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/data/kv/kvtest"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// Nothing that is a node's own may reach the result of a log entry. One machine runs a random log
+// in order. A second runs it in any order that the footprints allow, restarts often, has a cold
+// cache, and wants only some replies. The replies, the work and the saved state must agree.
+//
+// Comparing the work finds a charge that differs even where no command is near its limit.
+func TestOneLogHasOneResult(t *testing.T) {
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 1))
+			first := newLogWriter(t, random)
+			for len(first.log) < 500 {
+				first.step()
+			}
+			second := newLogReplayer(t, random, first.log)
+			for second.settled < len(first.log) {
+				second.step()
+			}
+			second.save()
+			want, got := savedLines(first.state), savedLines(second.state)
+			for i := range min(len(got), len(want)) {
+				if got[i] != want[i] {
+					t.Fatalf("the second machine saved %s, and the first %s", got[i], want[i])
+				}
+			}
+			if len(got) != len(want) {
+				t.Fatalf("the second machine saved %d records, and the first %d", len(got), len(want))
+			}
+		})
+	}
+}
+
+func TestEveryWriteIsInTheRandomLogs(t *testing.T) {
+	drawn := slices.Concat(randomSteps, randomLoners)
+	for _, command := range Commands {
+		hasName := func(line string) bool { return strings.Fields(line)[0] == command.Name }
+		if command.Kind == Write && !slices.ContainsFunc(drawn, hasName) {
+			t.Errorf("add %s to randomSteps", command.Name)
+		}
+	}
+}
+
+// A key that once had a deadline is in the filter of a node that has run since, and not in that
+// of one that has restarted.
+func TestARestartDoesNotChangeWhatATransactionCosts(t *testing.T) {
+	var work [2]int
+	for i := range work {
+		n := newNode(t)
+		n.script("SET k v PX 1000 => +OK\nPERSIST k => :1")
+		if i == 1 {
+			n.restart()
+		}
+		op := n.order(Owner(0).Meter(encode(t, "EXEC 5 SET k v PX 1000 3 SET k v")))
+		op.Run(true)
+		work[i] = op.Work()
+	}
+	if work[0] != work[1] {
+		t.Errorf("it costs %d, and after a restart %d", work[0], work[1])
+	}
+}
+
+// In these, K stands for a key, V for a value, T for a lifetime, A for a deadline, and N for a small number.
+var (
+	randomSteps = []string{
+		"SET K V", "SET K V", "SET K V", "SET K V PX T", "SET K V PX T", "SET K V KEEPTTL", "SET K V NX GET", "SET K V IFEQ V", "SET K V XX PXAT A",
+		"PSETEX K T V", "SETEX K T V", "SETNX K V", "GETSET K V", "GETDEL K", "GETEX K PX T", "GETEX K PERSIST",
+		"MSET K V K V K V", "MSETNX K V K V", "APPEND K V", "SETRANGE K 30 V", "DELIFEQ K V",
+		"INCR K", "DECR K", "INCRBY K N", "DECRBY K N", "INCRBYFLOAT K 1.5",
+		"DEL K", "DEL K K K", "UNLINK K K", "RENAME K K", "RENAMENX K K",
+		"EXPIRE K N", "EXPIREAT K A", "PEXPIRE K T", "PEXPIREAT K A", "PEXPIREAT K A GT", "PERSIST K",
+		"HSET K V V V V", "HMSET K V V", "HDEL K V", "HINCRBY K V 2", "HINCRBYFLOAT K V 0.5", "HSETNX K V V",
+		"SADD K V V", "SREM K V", "SMOVE K K V", "XADD perch:log * a V",
+		"GET K", "MGET K K", "EXISTS K K", "TYPE K", "PTTL K", "HGETALL K", "HMGET K V V", "SUNION K K", "SSCAN K 0 MATCH *1*",
+	}
+
+	// These cannot be steps of a transaction.
+	randomLoners = []string{
+		"FLUSHALL", "FLUSHDB", "FENCE 1", "FENCE 1 N", "FENCEBY 1 N 2", "FENCE 1 N",
+		"MSETFENCED 1 N K V", "MSETFENCED 1 N K V", "MSETFENCED 1 N K V K V",
+	}
+)
+
+// briefTokens lets tokens and watches be forgotten several times in one log.
+var briefTokens = once.Rule{Interval: 10 * time.Millisecond, Lifetime: 6, Backdate: 2}
+
+// A loggedResult is an entry, and what came of it on the first machine.
+type loggedResult struct {
+	command []byte
+	reply   []byte
+	work    int
+}
+
+// A logWriter makes up a log as clients and a leader would, and runs it in order.
+type logWriter struct {
+	*node
+	random *rand.Rand
+	log    []loggedResult
+
+	twin     string
+	millis   int64
+	due      [][]byte // chores that are on their way, and may arrive twice
+	watching [3]*WatchList
+	lists    uint64
+}
+
+func newLogWriter(t *testing.T, random *rand.Rand) *logWriter {
+	w := &logWriter{node: newNode(t), random: random, millis: 1_000_000}
+	w.twin = twinOfBan42(t)
+	w.Once = briefTokens
+	w.Retention.StreamBytes = 1 << 20
+	memory := 2000 + random.Int64N(30_000)
+	w.Retention.TokenMemory = func() int64 { return memory/2 + random.Int64N(memory) }
+	return w
+}
+
+func (w *logWriter) chance(oneIn int) bool { return w.random.IntN(oneIn) == 0 }
+
+func (w *logWriter) now() wire.Time {
+	now := time.Duration(w.millis) * time.Millisecond
+	return wire.Time{Mono: now, Wall: now}
+}
+
+func (w *logWriter) append(command []byte) []byte {
+	op := w.order(command)
+	reply := op.Run(true)
+	w.log = append(w.log, loggedResult{command, reply, op.Work()})
+	w.state.Apply(op.Settle(nil))
+	return reply
+}
+
+func (w *logWriter) step() {
+	w.millis += w.random.Int64N(4)
+	if w.chance(6) {
+		w.due = append(w.due, w.Chores(w.now())...)
+	}
+	if len(w.due) > 0 && w.chance(3) {
+		w.append(w.due[0])
+		if !w.chance(5) {
+			w.due = w.due[1:]
+		}
+		return
+	}
+	owner := Owner(w.random.IntN(3))
+	conn := w.random.IntN(len(w.watching))
+	switch n := w.random.IntN(100); {
+	case n < 8:
+		w.watch(owner, conn)
+	case n < 9 && w.watching[conn] != nil:
+		w.append(owner.Meter(w.watching[conn].Unwatch()))
+		w.watching[conn] = nil
+	case n < 18:
+		w.append(w.meter(owner, w.encode(owner, conn, w.draw(randomLoners...))))
+	case n < 48:
+		w.transact(owner, conn)
+	default:
+		w.append(w.meter(owner, w.encode(owner, conn, w.draw(randomSteps...))))
+	}
+}
+
+func (w *logWriter) watch(owner Owner, conn int) {
+	if w.watching[conn] == nil {
+		w.lists++
+		w.watching[conn] = NewWatchList(w.lists)
+	}
+	list := w.watching[conn]
+	args := w.draw("WATCH K K")
+	command, _ := Encode(args, uint64(conn+1), w.now())
+	list.Expect()
+	list.Confirm(args[1:], w.append(w.meter(owner, list.Watch(owner, command))))
+}
+
+func (w *logWriter) transact(owner Owner, conn int) {
+	var transaction Transaction
+	for range w.random.IntN(8) {
+		step := w.draw(randomSteps...)
+		if err := transaction.Add(Lookup(step[0]), step); err != nil {
+			w.t.Fatal(err)
+		}
+	}
+	_, args := transaction.Command(false)
+	command := w.encode(owner, conn, args)
+	if list := w.watching[conn]; list != nil {
+		command = list.Guard(command)
+		w.watching[conn] = nil
+	}
+	w.append(w.meter(owner, command))
+}
+
+// encode gives some commands a token, which is often one that has been used.
+func (w *logWriter) encode(owner Owner, conn int, args [][]byte) []byte {
+	if w.chance(3) {
+		prefix := fmt.Sprint("ONCE t", w.random.IntN(25))
+		if w.chance(2) {
+			prefix += fmt.Sprint(" TICK ", max(0, int(w.Tick())+1-w.random.IntN(8)))
+		}
+		args = append(words(prefix), args...)
+	}
+	command, err := Encode(args, uint64(w.random.IntN(2)*(conn+1)), w.now())
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	SetKnownTick(command, w.Tick())
+	return owner.Claim(command)
+}
+
+// meter gives some commands so small an allowance that they may run out, and
+// some the forms of earlier releases.
+func (w *logWriter) meter(owner Owner, command []byte) []byte {
+	if w.chance(10) {
+		return command
+	}
+	command = owner.Meter(command)
+	if w.chance(10) {
+		command[0] = formMeteredLax
+	}
+	if w.chance(3) {
+		binary.BigEndian.PutUint16(command[5:], uint16(w.random.IntN(24)))
+	}
+	return command
+}
+
+func (w *logWriter) draw(lines ...string) [][]byte {
+	args := words(lines[w.random.IntN(len(lines))])
+	for i, arg := range args {
+		switch string(arg) {
+		case "K":
+			args[i] = w.drawKey()
+		case "V":
+			args[i] = w.drawValue()
+		case "T":
+			args[i] = fmt.Append(nil, 1+w.random.IntN(60))
+		case "A":
+			args[i] = fmt.Append(nil, (w.millis/20+w.random.Int64N(4))*20)
+		case "N":
+			args[i] = fmt.Append(nil, w.random.IntN(3))
+		}
+	}
+	return args
+}
+
+// drawKey has two keys with one hash among its seven.
+func (w *logWriter) drawKey() []byte {
+	switch n := w.random.IntN(7); n {
+	case 0:
+		return []byte("ban:42")
+	case 1:
+		return []byte(w.twin)
+	default:
+		return fmt.Append(nil, "k", n)
+	}
+}
+
+func (w *logWriter) drawValue() []byte {
+	switch {
+	case w.chance(30):
+		return bytes.Repeat([]byte("x"), largeRecord+500)
+	case w.chance(10):
+		return bytes.Repeat([]byte("y"), w.random.IntN(600))
+	}
+	return []byte(strconv.Itoa(w.random.IntN(5)))
+}
+
+// A coldState says at random that keys are only on disk.
+type coldState struct {
+	*kvtest.State
+	random *rand.Rand
+}
+
+func (c coldState) InMemory([][]byte, []uint64) bool { return c.random.IntN(2) == 0 }
+
+// A logReplayer runs a log with all the freedom that a replica has.
+type logReplayer struct {
+	*Machine
+	t      *testing.T
+	random *rand.Rand
+	state  *kvtest.State
+	log    []loggedResult
+
+	saved, settled int
+	unsaved        []machine.Mutation
+	open           []*replayedOp // those after settled that are ordered
+}
+
+type replayedOp struct {
+	machine.Op
+	footprint  machine.Footprint
+	wantsReply bool
+	ran        bool
+}
+
+func newLogReplayer(t *testing.T, random *rand.Rand, log []loggedResult) *logReplayer {
+	state := kvtest.NewState()
+	r := &logReplayer{Machine: NewMachine(coldState{state, random}), t: t, random: random, state: state, log: log}
+	r.Once = briefTokens
+	return r
+}
+
+func (r *logReplayer) step() {
+	switch n := r.random.IntN(200); {
+	case n == 0:
+		r.state.Forget()
+		r.Reload()
+		r.open = nil
+		r.unsaved = nil
+		r.settled = r.saved
+	case n < 12:
+		r.save()
+	case n < 16:
+		r.Chores(wire.Time{Mono: time.Hour, Wall: time.Hour})
+	case n < 60:
+		r.orderNext()
+	case len(r.open) == 0:
+	case n >= 85:
+		r.tryToRun(r.random.IntN(len(r.open)))
+	case r.open[0].ran:
+		r.unsaved = r.open[0].Settle(r.unsaved)
+		r.open = r.open[1:]
+		r.settled++
+	}
+}
+
+func (r *logReplayer) save() {
+	r.state.Apply(r.unsaved)
+	r.unsaved = nil
+	r.saved = r.settled
+}
+
+func (r *logReplayer) orderNext() {
+	next := r.settled + len(r.open)
+	if next == len(r.log) || len(r.open) == 40 {
+		return
+	}
+	op := r.Parse(r.log[next].command)
+	footprint := op.Footprint()
+	op.Order(wire.Slot(next + 1))
+	footprint.Ties = slices.Concat(footprint.Ties, op.LateTies())
+	r.open = append(r.open, &replayedOp{Op: op, footprint: footprint, wantsReply: r.random.IntN(2) == 0})
+}
+
+func (r *logReplayer) tryToRun(i int) {
+	op := r.open[i]
+	if op.ran || op.footprint.Scope != machine.Keyed && i > 0 || slices.ContainsFunc(r.open[:i], op.waitsFor) {
+		return
+	}
+	if op.NeedsDisk(op.wantsReply) {
+		op.Load()
+		return
+	}
+	reply := op.Run(op.wantsReply)
+	op.ran = true
+
+	// A repeat gets a long reply that is about to be dropped only if it runs before the first copy settles.
+	lost := []byte("-REPLYLOST")
+	want := r.log[r.settled+i]
+	if op.wantsReply && !bytes.Equal(reply, want.reply) && !bytes.HasPrefix(want.reply, lost) {
+		r.t.Fatalf("slot %d, %.200q, replied %.200q, and at first %.200q", r.settled+i+1, want.command, reply, want.reply)
+	}
+	if (op.wantsReply || op.footprint.Writes) && op.Work() != want.work {
+		r.t.Fatalf("slot %d, %.300q, cost %d, and at first %d", r.settled+i+1, want.command, op.Work(), want.work)
+	}
+}
+
+func (o *replayedOp) waitsFor(earlier *replayedOp) bool {
+	if earlier.ran {
+		return false
+	}
+	if earlier.footprint.Scope == machine.Total {
+		return true
+	}
+	own := slices.Concat(o.footprint.IDs, o.footprint.Ties)
+	shared := func(hash uint64) bool { return slices.Contains(own, hash) }
+	return slices.ContainsFunc(earlier.footprint.IDs, shared) || slices.ContainsFunc(earlier.footprint.Ties, shared)
+}
+
+func savedLines(state *kvtest.State) (lines []string) {
+	for _, space := range []machine.Space{machine.Data, machine.Records} {
+		state.Scan(space, nil, nil, func(key, value []byte) bool {
+			lines = append(lines, fmt.Sprintf("%d %q = %.60q, with checksum %x", space, key, value, crc32.ChecksumIEEE(value)))
+			return true
+		})
+	}
+	return lines
+}

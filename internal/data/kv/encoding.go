@@ -1,0 +1,165 @@
+package kv
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// A command in the log starts with a byte that gives its form:
+//
+//	formClient   | body
+//	formTied     | connection:64 | body
+//	formBarrier
+//	formForget   | slot:64
+//	formTrim     | position:64
+//	formReap     | body
+//	formWatching | size | (hash:64 | slot:64)… | a command of the first two forms, or the next
+//	formOwned    | owner:64 | a command of the first two forms
+//
+// A ONCE write has its tick (R16) just before a command of the first two forms:
+//
+//	formOnceStated  | the tick that its client stated:64
+//	formOnceAssumed | the tick that its origin knew before it arrived:64
+//
+// and the ticks themselves are
+//
+//	formTick | number:64 | memory for tokens:64 | users:32, unless zero
+//
+// The body, which the stream keeps as it is, holds the time in milliseconds as a
+// varint, and then the ONCE token (empty if there is none), the name in upper case
+// and the arguments, each after its length as a varint.
+const (
+	formClient byte = iota + 1
+	formTied
+	formBarrier
+	formForget
+	formTrim
+	formReap
+	formWatching
+	formOwned
+)
+
+// These forms are for watches, and are described at WatchList.
+const (
+	formWatch byte = iota + 0x30
+	formGuarded
+	formUnwatch
+)
+
+// These forms are for R16.
+const (
+	formOnceStated byte = iota + 16
+	formOnceAssumed
+	formTick
+)
+
+var errUnreadable = errors.New("ERR unreadable command")
+
+// Encode checks a client's command, which may start with "ONCE token", and
+// returns it as the log holds it. Commands with the same non-zero conn take
+// effect in their order. The time of its arrival is written in, so that all nodes
+// work out the same deadlines from it. An error's text is the reply for the client.
+func Encode(args [][]byte, conn uint64, now wire.Time) ([]byte, error) {
+	all := args
+	token, args, err := CutOnce(all)
+	if err != nil {
+		return nil, err
+	}
+	command, err := Resolve(args)
+	switch {
+	case err != nil:
+		return nil, err
+	case command.run == nil:
+		return []byte{formBarrier}, nil
+	case command.Kind != Write:
+		token = nil
+	case len(args) > MaxWrittenKeys && len(command.Keys.Of(args)) > MaxWrittenKeys:
+		return nil, errTooManyKeys
+	}
+	size := 2*numberSize + binary.MaxVarintLen64 + 1 + len(token)
+	for _, arg := range args {
+		size += 3 + len(arg)
+	}
+	dst := make([]byte, 0, size)
+	if token != nil {
+		dst = appendTick(dst, all[:len(all)-len(args)])
+	}
+	if conn != 0 {
+		dst = appendNumber(dst, formTied, conn)
+	} else {
+		dst = append(dst, formClient)
+	}
+	return appendBody(dst, token, now.Wall.Milliseconds(), command.Name, args[1:]), nil
+}
+
+func appendBody(dst, token []byte, time int64, name string, operands [][]byte) []byte {
+	dst = binary.AppendUvarint(dst, uint64(max(time, 0)))
+	dst = appendField(appendField(dst, token), name)
+	for _, arg := range operands {
+		dst = appendField(dst, arg)
+	}
+	return dst
+}
+
+// RESP2 rewrites a reply of the machine, which is in RESP3.
+func RESP2(reply []byte) []byte { return resp.V2.AppendReply(nil, reply) }
+
+// appendNumber is big-endian, so that keys made by it sort by their number.
+func appendNumber(dst []byte, prefix byte, n uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(dst, prefix), n)
+}
+
+const numberSize = 1 + 8
+
+func numberOf(b []byte) uint64 { return binary.BigEndian.Uint64(b[1:]) }
+
+func appendField[T string | []byte](dst []byte, field T) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(field))), field...)
+}
+
+func cutField(b []byte) (field, rest []byte, ok bool) {
+	size, n := binary.Uvarint(b)
+	if n <= 0 || size > uint64(len(b)-n) {
+		return nil, nil, false
+	}
+	end := n + int(size)
+	return b[n:end:end], b[end:], true
+}
+
+func countFields(b []byte) (n int) {
+	for ; len(b) > 0; n++ {
+		_, b = cutPart(b)
+	}
+	return n
+}
+
+// A body is a command as a client gave it. It points into its encoding.
+type body struct {
+	time  int64  // in milliseconds since the Unix epoch, by its origin's clock; zero if that was in doubt
+	token []byte // empty without ONCE
+	args  [][]byte
+}
+
+// parse reuses the room in args.
+func (b *body) parse(encoded []byte) (ok bool) {
+	time, n := binary.Uvarint(encoded)
+	if n <= 0 || time > math.MaxInt64 {
+		return false
+	}
+	b.time, b.args = int64(time), b.args[:0]
+	b.token, encoded, ok = cutField(encoded[n:])
+	for ok && len(encoded) > 0 {
+		var arg []byte
+		arg, encoded, ok = cutField(encoded)
+		if len(b.args) == cap(b.args) {
+			b.args = slices.Grow(b.args, 1+countFields(encoded))
+		}
+		b.args = append(b.args, arg)
+	}
+	return ok && len(b.args) > 0 && len(b.token) <= MaxTokenSize
+}

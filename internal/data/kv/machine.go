@@ -1,0 +1,241 @@
+// Package kv is the replicated state machine: the commands and their effects,
+// ONCE tokens, and the log as a stream.
+package kv
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/flat"
+)
+
+// The first byte of a key in replica.Records.
+const (
+	recordDeadline byte = 'd' // by time: see deadlines
+	recordHorizon  byte = 'h' // the slot through which tokens and watches are forgotten
+	recordTick     byte = 'k' // by number: see ticks
+	recordRetry    byte = 'o' // by slot: see retry
+	recordEntry    byte = 's' // by position: see stream
+	recordToken    byte = 't' // by slot, from before ticks: see loadUnticked
+	recordWatch    byte = 'w' // by slot: see watches
+
+	recordWatchList byte = 'l' // by slot: see watchTable, also for the next two
+	recordChanged   byte = 'c' // by key
+	recordFlushed   byte = 'f'
+
+	recordFence byte = 'i' // by owner and lane: see fences
+)
+
+// Retention says how much of the past to keep. Only the leader's counts, since
+// it takes effect through the log.
+type Retention struct {
+	// TokenMemory returns the bytes that ONCE tokens and their replies may take on each node.
+	TokenMemory func() int64
+
+	// Users is how many users the cluster file has. Each gets a floor in that memory.
+	Users int
+
+	// StreamBytes is the size down to which the stream is trimmed.
+	StreamBytes uint64
+
+	// StreamAge, unless zero, is the age at which entries go whatever the size.
+	StreamAge time.Duration
+
+	// Disks, if set, reports whether so many disks are full that writes are refused, and the longest
+	// stream that this node's disk could ever hold, or zero. See squeeze.
+	Disks func() (full bool, streamRoom uint64)
+}
+
+// A Machine gives commands their meaning. It implements machine.Machine.
+//
+// Every node must reach the same result from the same log, although commands
+// that share nothing run in a different order on each. So state is of three
+// kinds, by when it may be touched:
+//
+//   - Keys, their watches, tokens and fences are read and changed in Run. The footprint
+//     names them, so the commands on any one of them run in log order.
+//   - What all commands depend on, the tick, the horizon and the quota of tokens, changes in Order,
+//     and each command takes its copy there.
+//   - What all commands contribute to, the stream and the index of deadlines,
+//     changes in Settle.
+//
+// Clocks and Retention only decide which chores to propose. The only time that a
+// result depends on is the one written into its command.
+type Machine struct {
+	// Retention and Once may be changed before the machine is first used.
+	Retention Retention
+	Once      once.Rule
+
+	state     machine.State
+	ticks     ticks
+	tokens    tokens
+	tokenRoom TokenRoom
+	watches   watches
+	deadlines deadlines
+	stream    stream
+	squeeze   squeeze
+
+	watchTable *watchTable
+	fences     fences
+
+	// The first changes in Order and the second in Settle: see retry.
+	tokenQuota, replyQuota quota
+
+	call  call
+	reply []byte // scratch
+	spare spare
+
+	// These serve quotes and loads.
+	largeHeaders largeHeaders
+	cache        cache         // the state, unless it has every key in memory
+	growth       flat.Map[int] // what this node's writes in flight may add to each key
+	spareOp      *op           // one that a quote has finished with
+	peeked       []byte        // scratch
+
+	// Copies for other goroutines.
+	tip        tip
+	tokenBytes atomic.Int64
+	knownTick  atomic.Uint64
+}
+
+// NewMachine returns a machine that goes on from what state has saved.
+func NewMachine(state machine.State) *Machine { return NewMachineWithin(state, TokenRoom{}) }
+
+// NewMachineWithin is NewMachine for a node whose memory is bounded.
+func NewMachineWithin(state machine.State, room TokenRoom) *Machine {
+	m := &Machine{
+		Retention: Retention{TokenMemory: func() int64 { return 2 << 30 }, StreamBytes: 1 << 30},
+		Once:      once.Standard,
+		state:     state,
+		tokenRoom: room,
+		call:      call{state: state, version: resp.V3},
+	}
+	m.cache, _ = state.(cache)
+	m.Reload()
+	return m
+}
+
+// Position returns the stream's last position. Any goroutine may call it.
+func (m *Machine) Position() uint64 { return m.tip.position.Load() }
+
+// Describe implements machine.Machine.
+func (m *Machine) Describe(command []byte) [][]byte {
+	o := opOf(m.Parse(command))
+	if o == nil || o.command == &reapCommand || !o.Footprint().Writes {
+		return nil
+	}
+	return slices.Clone(o.args)
+}
+
+// StreamHash implements machine.Machine.
+func (m *Machine) StreamHash() uint64 { return binary.BigEndian.Uint64(m.stream.hash[:]) }
+
+// TokenBytes returns about how much memory ONCE tokens and their replies take.
+// Any goroutine may call it.
+func (m *Machine) TokenBytes() int64 { return m.tokenBytes.Load() }
+
+// Reload implements machine.Machine.
+func (m *Machine) Reload() {
+	m.loadTicks()
+	m.loadRetries()
+	m.watches = loadWatches(m.state, m.tokens.settled)
+	m.watchTable = loadWatchTable(m.state)
+	m.fences = loadFences(m.state)
+	m.deadlines = loadDeadlines(m.state)
+	m.largeHeaders = largeHeaders{}
+	m.stream = loadStream(m.state)
+	m.tip.publish(&m.stream)
+	m.tokenBytes.Store(m.tokens.memory() + m.watches.memory())
+}
+
+// Parse implements machine.Machine.
+func (m *Machine) Parse(command []byte) machine.Op {
+	if len(command) == 0 {
+		return unreadable{err: errUnreadable}
+	}
+	switch form, size := command[0], len(command); {
+	case form == formClient, form == formTied, form == formWatching, form == formOwned, form == formReap,
+		form == formOnceStated, form == formOnceAssumed:
+		o, err := m.parseOp(command)
+		if err != nil {
+			return unreadable{err: err}
+		}
+		return o
+	case form == formWatch, form == formGuarded, form == formUnwatch:
+		return m.parseWatchOp(command)
+	case isMetered(command):
+		return m.parseMetered(command)
+	case form == formBarrier && size == 1:
+		return barrier{stream: &m.stream}
+	case form == formTick && (size == tickSize || size == tickSize+usersSize):
+		return m.parseTick(command)
+	case form == formForget && size == numberSize:
+		return &forget{tokens: &m.tokens, through: wire.Slot(numberOf(command))}
+	case form == formTrim && size == numberSize:
+		return trim{stream: &m.stream, before: numberOf(command)}
+	}
+	return unreadable{err: errUnreadable}
+}
+
+// Chores implements machine.Machine.
+func (m *Machine) Chores(now wire.Time) (chores [][]byte) {
+	m.tokens.sweep(sweptPerChores)
+	m.watches.sweep(m.tokens.settled, sweptPerChores)
+	m.tokenBytes.Store(m.tokens.memory() + m.watches.memory())
+	m.squeeze.review(&m.Retention)
+	trimTo := m.stream.excess(m.squeeze.limit(&m.Retention))
+	if now.Wall != 0 {
+		chores = m.deadlines.due(m.state, now.Wall.Milliseconds(), m.stream.last)
+		trimTo = max(trimTo, m.stream.aged(now.Wall, m.Retention.StreamAge))
+	}
+	if m.ticks.nextIsDue(now.Mono, m.Once.Interval) {
+		chores = append(chores, m.nextTick())
+	}
+	if m.watchTable.hasExpired(m.tokens.settled) {
+		chores = append(chores, appendNumber(nil, formUnwatch, 0))
+	}
+	if trimTo > m.stream.first {
+		chores = append(chores, appendNumber(nil, formTrim, trimTo))
+	}
+	return chores
+}
+
+// spare hands out the small buffers of mutations, many to an allocation. They
+// all live about as long: until they are saved.
+type spare []byte
+
+// take returns an empty buffer with room for size bytes.
+func (s *spare) take(size int) []byte {
+	const block = 16 << 10
+	if size > block/8 {
+		return make([]byte, 0, size)
+	}
+	if size > len(*s) {
+		*s = make([]byte, block)
+	}
+	taken := (*s)[:0:size]
+	*s = (*s)[size:]
+	return taken
+}
+
+// dropRecords deletes the records of one kind with numbers in [from, to).
+func dropRecords(kind byte, from, to uint64) machine.Mutation {
+	return machine.Mutation{Space: machine.Records, Ranged: true, Key: appendNumber(nil, kind, from), End: appendNumber(nil, kind, to)}
+}
+
+func dropAllRecords(kind byte) machine.Mutation {
+	return machine.Mutation{Space: machine.Records, Ranged: true, Key: []byte{kind}, End: []byte{kind + 1}}
+}
+
+// scanRecords visits the saved records of one kind, from a number on.
+func scanRecords(state machine.Scanner, kind byte, from uint64, visit func(n uint64, value []byte) bool) {
+	state.Scan(machine.Records, appendNumber(nil, kind, from), []byte{kind + 1}, func(key, value []byte) bool {
+		return visit(numberOf(key), value)
+	})
+}

@@ -1,0 +1,316 @@
+package kv
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// as sends a ONCE write for a user, through an origin that knows the latest tick.
+func (n *node) as(user Owner, line string) string {
+	command := encode(n.t, line)
+	SetKnownTick(command, n.Tick())
+	return strings.TrimSpace(string(n.apply(user.Claim(command))))
+}
+
+func (n *node) limitTokens(memory int64) {
+	n.Retention.TokenMemory = func() int64 { return memory }
+	n.tick(1)
+}
+
+func TestOnce(t *testing.T) {
+	n := newNode(t)
+	n.script("ONCE t INCR n => :1\nONCE t SET n 9 => :1\nONCE r GET n => $1 1\nONCE r INCR n => :2")
+	n.tick(1)
+	n.restart()
+	n.script("ONCE u TICK 1 INCR n => :3")
+	n.tick(28)
+	n.restart()
+	n.script("ONCE t INCR n => :1\nXLEN perch:log => :3")
+	n.tick(1)
+	n.script("ONCE t INCR n => -UNKNOWN too old...\nONCE t TICK 0 INCR n => -UNKNOWN too old...")
+	n.restart()
+	n.script("ONCE t TICK 31 INCR n => -UNKNOWN too old...\nONCE t TICK 1 INCR n => :4\nONCE u TICK 1 INCR n => :3")
+	n.tick(1)
+	n.script("ONCE u TICK 1 INCR n => -UNKNOWN too old...\nONCE t TICK 1 INCR n => :4\nXLEN perch:log => :4")
+	n.tick(29)
+	n.chores(1)
+	if n.TokenBytes() != 0 || n.tokenQuota.used != 0 || n.records(recordRetry) != 0 || n.records(recordTick) != 30 {
+		t.Errorf("left: %d bytes, a charge of %d, %d tokens and %d ticks", n.TokenBytes(), n.tokenQuota.used, n.records(recordRetry), n.records(recordTick))
+	}
+}
+
+func TestAWriteWithNoStatedTickHasFiveToReachTheLog(t *testing.T) {
+	n := newNode(t)
+	n.tick(100)
+	for known, want := range map[once.Tick]string{95: "-UNKNOWN", 96: "+OK", 100: "+OK"} {
+		command := encode(t, fmt.Sprintf("ONCE t%d SET a 1", known))
+		SetKnownTick(command, known)
+		if got := string(n.apply(command)); !strings.HasPrefix(got, want) {
+			t.Errorf("the origin knew tick %d: got %q, want %s", known, got, want)
+		}
+	}
+}
+
+func TestTicksAreAnIntervalApart(t *testing.T) {
+	n := newNode(t)
+	expect := func(now time.Duration, want once.Tick) {
+		t.Helper()
+		n.chores(now)
+		if n.Tick() != want {
+			t.Fatalf("at %v the tick is %d, want %d", now, n.Tick(), want)
+		}
+	}
+	first := n.nextTick()
+	expect(time.Second, 1)
+	expect(9*time.Second, 1) // it is seen chosen only now
+	n.apply(first)
+	expect(13*time.Second, 1)
+	n.restart()
+	expect(14*time.Second, 1)
+	expect(19*time.Second, 2)
+}
+
+func TestOnceOfTheFirstReleaseReplays(t *testing.T) {
+	n := newNode(t)
+	old := encode(t, "ONCE t INCR n")[numberSize:]
+	for i, step := range []struct {
+		command []byte
+		want    string
+	}{{old, ":1"}, {old, ":1"}, {appendNumber(nil, formForget, 2), "+OK"}, {old, ":2"}, {old, ":2"}} {
+		if got := strings.TrimSpace(string(n.apply(step.command))); got != step.want {
+			t.Errorf("step %d: got %s, want %s", i, got, step.want)
+		}
+		n.restart()
+	}
+}
+
+func TestSavedRepliesOfTheFirstReleaseAreBounded(t *testing.T) {
+	n := newNode(t)
+	reply := "+" + strings.Repeat("x", 1<<20) + "\r\n"
+	for i := range 64 {
+		n.slot++
+		record := append(appendField(nil, fmt.Sprint("t", i)), reply...)
+		n.state.Apply([]machine.Mutation{n.record(recordToken, uint64(n.slot), record)})
+	}
+	n.restart()
+	n.script("ONCE t0 INCR n => +xxx...\nONCE t63 INCR n => -REPLYLOST...\nGET n => _")
+	if n.TokenBytes() > 2*firstTokenMemory {
+		t.Errorf("the tokens take %d bytes", n.TokenBytes())
+	}
+}
+
+// REPLYLOST would tell the client that its transaction had taken effect.
+func TestARepeatOfAWriteThatFailedGetsItsErrorEvenIfNoLongReplyFits(t *testing.T) {
+	n := newNode(t)
+	n.limitTokens(1 << 20)
+	user := OwnerNamed("user")
+	n.do("SADD set member")
+	whole := n.as(user, "ONCE early INCR set")
+	for i, size := 0, 64<<10; size > shortReply; i++ {
+		n.do("SET blob " + strings.Repeat("b", size))
+		line := fmt.Sprintf("ONCE t%d GETEX blob", i)
+		if n.as(user, line); strings.HasPrefix(n.as(user, line), "-REPLYLOST") {
+			size /= 2
+		}
+	}
+	n.as(user, "ONCE late INCR set")
+	for range 2 {
+		if reply := n.as(user, "ONCE late INCR set"); !strings.HasPrefix(reply, "-WRONGTYPE") || reply == whole {
+			t.Errorf("with no room, the repeat got %q", reply)
+		}
+		if reply := n.as(user, "ONCE early INCR set"); reply != whole {
+			t.Errorf("with room, the repeat got %q", reply)
+		}
+		n.restart()
+	}
+}
+
+func TestLongRepliesAreBounded(t *testing.T) {
+	const memory = 32 << 20
+	n := newNode(t)
+	n.limitTokens(memory)
+	greedy, other := OwnerNamed("greedy"), OwnerNamed("other")
+	n.do("MSET small " + strings.Repeat("s", 1000) + " blob " + strings.Repeat("b", 600<<10))
+	for i := range 100 {
+		if reply := n.as(greedy, fmt.Sprintf("ONCE t%d GETEX blob", i)); len(reply) < 600<<10 {
+			t.Fatalf("the first copy got %.80q", reply)
+		}
+	}
+	n.as(other, "ONCE t GETDEL small")
+	for range 2 {
+		n.chores(1)
+		if n.TokenBytes() > replyShare(memory)+maxTokenChunk {
+			t.Errorf("the tokens take %d bytes", n.TokenBytes())
+		}
+		position := n.Position()
+		for reply, want := range map[string]string{
+			n.as(greedy, "ONCE t0 GETEX blob"):  "$614400",
+			n.as(greedy, "ONCE t99 GETEX blob"): "-REPLYLOST",
+			n.as(other, "ONCE t GETDEL small"):  "$1000",
+		} {
+			if !strings.HasPrefix(reply, want) || n.Position() != position {
+				t.Errorf("a repeat got %.80q, want %s; or it ran", reply, want)
+			}
+		}
+		n.restart()
+	}
+}
+
+func TestOneUserCannotFillTheMemoryForTokens(t *testing.T) {
+	const memory = 1 << 20
+	n := newNode(t)
+	n.limitTokens(memory)
+	greedy, other := OwnerNamed("greedy"), OwnerNamed("other")
+	for round := range 70 {
+		for i := 0; !strings.HasPrefix(n.as(greedy, fmt.Sprintf("ONCE g%d.%d SET g 1", round, i)), "-OOM"); i++ {
+			if i > memory {
+				t.Fatal("the greedy user is never refused")
+			}
+		}
+		for i := range 30 { // over a token's life, a tenth of the memory
+			if reply := n.as(other, fmt.Sprintf("ONCE o%d.%d SET o 1", round, i)); reply != "+OK" {
+				t.Fatalf("round %d: the other user got %s", round, reply)
+			}
+		}
+		if round%7 == 0 {
+			n.restart()
+		}
+		if reply := n.as(greedy, "ONCE g0.0 SET g 1"); round < 30 && reply != "+OK" {
+			t.Fatalf("round %d: a repeat got %s", round, reply)
+		}
+		if n.chores(1); n.tokenQuota.used > memory || n.TokenBytes() > 2*memory {
+			t.Fatalf("round %d: %d bytes are charged and %d taken", round, n.tokenQuota.used, n.TokenBytes())
+		}
+		n.tick(1)
+	}
+}
+
+// A machine of 16 GiB gives tokens 1.1 GiB by default. A tick takes up to 5.6 s across the world.
+func TestOneUsersLoadFitsTheDefaultMemory(t *testing.T) {
+	q, user := newQuota(tokenShare(1126<<20)), OwnerNamed("game")
+	each := keptSize(user.qualify(make([]byte, 24)), shortReply)
+	for tick := range once.Tick(100) {
+		perSecond := int64(25_000)
+		if tick >= 50 && tick < 54 {
+			perSecond = 100_000
+		}
+		size := each * perSecond * 56 / 10
+		q.renew(q.limit, once.Standard.Oldest(tick))
+		if !q.allows(user, size) {
+			t.Fatalf("refused at tick %d, with %d MiB held", tick, q.used>>20)
+		}
+		q.charge(user, size, tick)
+	}
+}
+
+func TestQuotasAreTheSameInAnyOrderAndAfterARestart(t *testing.T) {
+	seen := map[string]bool{}
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		inOrder, shuffled := newNode(t), newNode(t)
+		inOrder.Once.Lifetime = 3
+		shuffled.Once.Lifetime = 3
+		inOrder.Retention.TokenMemory = func() int64 { return 3000 + random.Int64N(3000) }
+		inOrder.Retention.Users = int(seed % 4)
+		for range 20 {
+			var ops []machine.Op
+			var want []string
+			for range 20 {
+				command := randomRetry(random, inOrder)
+				want = append(want, string(inOrder.apply(command)))
+				ops = append(ops, shuffled.order(command))
+			}
+			for i, got := range runShuffled(shuffled, ops, random) {
+				code, _, _ := strings.Cut(want[i], " ")
+				seen[code] = true
+				// A repeat may run before the first copy is settled, and then it still finds the reply.
+				if got != want[i] && code != "-REPLYLOST" {
+					t.Fatalf("seed %d: got %q, want %q", seed, got, want[i])
+				}
+			}
+			if random.IntN(3) == 0 {
+				shuffled.restart()
+			}
+		}
+		if !reflect.DeepEqual(inOrder.state.Clone(), shuffled.state.Clone()) {
+			t.Fatalf("seed %d: the saved states differ", seed)
+		}
+	}
+	if !seen["-OOM"] || !seen["-REPLYLOST"] || !seen["-UNKNOWN"] {
+		t.Error("one of the refusals never happened")
+	}
+}
+
+func randomRetry(random *rand.Rand, n *node) []byte {
+	if random.IntN(20) == 0 {
+		return n.nextTick()
+	}
+	tick := max(int(n.Tick())-random.IntN(4), 0)
+	line := fmt.Sprintf("ONCE %d TICK %d GETSET %d %s", random.IntN(20), tick, random.IntN(8), strings.Repeat("v", 1+random.IntN(60)))
+	return Owner(1 + random.IntN(2)).Claim(encode(n.t, line))
+}
+
+func TestTokensWithOneHash(t *testing.T) {
+	q := newTokenQueue()
+	q.add(1, []byte("a"), 7, []byte("first"), 0)
+	q.add(2, []byte("b"), 7, []byte("second"), 0)
+	for token, want := range map[string]string{"a": "first", "b": "second", "c": ""} {
+		if reply := q.find([]byte(token), 7).reply; string(reply) != want {
+			t.Errorf("%s: got %q, want %q", token, reply, want)
+		}
+	}
+}
+
+func TestTokensMadeToCollideShareNoChainOrTie(t *testing.T) {
+	n, user := newNode(t), OwnerNamed("game")
+	weak, ties := map[uint64]bool{}, map[uint64]bool{}
+	const count = 1000
+	for i := range uint64(count) {
+		// Where these eight bytes equal XXH3's public secret, the next are multiplied by zero.
+		token := binary.LittleEndian.AppendUint64([]byte("________"), 0xDB979083E96DD4DE)
+		token = binary.LittleEndian.AppendUint64(token, i)
+		weak[xxh3.Hash(user.qualify(token))] = true
+		command, _ := Encode(append([][]byte{[]byte("ONCE"), token}, words("SET k 1")...), 0, wire.Time{})
+		ties[n.Parse(user.Claim(command)).Footprint().Ties[0]] = true
+		n.apply(user.Claim(command))
+	}
+	chains := 0
+	for i := range n.tokens.known.index {
+		chains += n.tokens.known.index[i].Len()
+	}
+	if len(weak) != 1 || len(ties) != count || chains != count {
+		t.Errorf("%d tokens have %d weak hashes, %d ties and %d chains", count, len(weak), len(ties), chains)
+	}
+}
+
+// A time daemon may slew the leader's clock fast for as long as its correction takes. Chores
+// are asked for all the time here, so that ticks come as fast as the rule lets them.
+func TestOnceKeepsItsTwoMinutesUnderALeaderThatIsSlewedFast(t *testing.T) {
+	const command = "ONCE t INCR n"
+	n := newNode(t)
+	n.tick(40)
+	n.as(0, command)
+	ran := n.Tick()
+	n.tick(1)
+	for passed := time.Duration(0); passed <= 2*time.Minute; passed += time.Millisecond {
+		n.chores(time.Second + passed*12/11)
+	}
+
+	// The repeat arrives now, and is held up until its token has been forgotten.
+	repeat := encode(t, command)
+	SetKnownTick(repeat, n.Once.Understate(n.Tick()))
+	n.tick(int(ran + n.Once.Lifetime - n.Tick()))
+	n.apply(Owner(0).Claim(repeat))
+	n.script("GET n => $1 1")
+}

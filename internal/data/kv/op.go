@@ -1,0 +1,289 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"hash/maphash"
+	"slices"
+
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// An op is a command that has a function to run. The usual one, with a single key,
+// is a single allocation.
+type op struct {
+	machine *Machine
+	command *Command
+
+	body
+	watched []byte // the list of a command of formWatching
+	stopped bool   // by a watch: see guardedOp
+	listed  bool   // it is part of a watchOp
+	retry   retry  // if it is a ONCE write
+
+	keys   [][]byte
+	hashes []uint64
+	ids    []uint64 // see keyID
+	ties   []uint64 // the token's first, if there is a token
+
+	size       int // of its encoding
+	connection uint64
+
+	// From formMetered.
+	user      admission.User
+	allowance int
+
+	// lax marks an entry from before disk format 4, which keeps two faults of that time. A step
+	// that makes the reply too large does not stop its transaction, and a FENCE advances its
+	// lane although its token has been used.
+	lax bool
+
+	// Set by Load, if some key was not in memory.
+	headers             map[string][]byte // nil for an absent key
+	loaded, loadedBytes int
+	loadsValues         bool
+
+	// Set by Order.
+	slot    wire.Slot
+	horizon wire.Slot // tokens and watches through this slot are forgotten, as of ours
+
+	// entry is the encoded body for the stream. Run drops it if the op is to have none.
+	entry []byte
+
+	// Set by Run.
+	changes     []change
+	others      []machine.Mutation
+	watchRecord []byte
+	work        int
+	overdrawn   bool // it ran out of allowance, and had no effect
+
+	room struct {
+		args    [3][]byte
+		hashes  [1]uint64
+		ids     [1]uint64
+		ties    [2]uint64
+		changes [1]change
+	}
+}
+
+// A change is a key's new record. A nil one deletes.
+type change struct {
+	key, record []byte
+	hash        uint64
+	oldDeadline int64 // zero also if the write did not look
+}
+
+// parseOp reads a command of a form that has a body.
+func (m *Machine) parseOp(encoded []byte) (o *op, err error) {
+	o = m.spareOp
+	m.spareOp = nil
+	if o == nil {
+		o = new(op)
+	}
+	*o = op{machine: m, size: len(encoded), user: machine.Unmetered, allowance: unmetered, lax: true}
+	o.args, o.hashes, o.ties, o.changes = o.room.args[:0], o.room.hashes[:0], o.room.ties[:0], o.room.changes[:0]
+	o.ids = o.room.ids[:0]
+	if encoded[0] == formWatching {
+		if o.watched, encoded, _ = cutField(encoded[1:]); len(encoded) == 0 || len(o.watched)%watchedSize != 0 {
+			return nil, errUnreadable
+		}
+	}
+	owner, encoded := cutOwner(encoded)
+	o.retry.owner = owner
+	encoded = o.retry.cutTick(encoded)
+	form, conn := encoded[0], uint64(0)
+	o.entry = encoded[1:]
+	if form == formTied && len(encoded) >= numberSize {
+		conn, o.entry = numberOf(encoded), encoded[numberSize:]
+	}
+	if !o.parse(o.entry) {
+		return nil, errUnreadable
+	}
+	o.token = owner.qualify(o.token)
+	if form == formReap {
+		o.command, err = &reapCommand, reapCommand.Check(o.args)
+	} else {
+		o.command, err = Resolve(o.args)
+	}
+	if err != nil || o.command.run == nil {
+		return nil, cmp.Or(err, errUnreadable)
+	}
+	o.findFootprint(conn)
+	return o, nil
+}
+
+func (o *op) findFootprint(conn uint64) {
+	o.connection = conn
+	o.keys = o.command.Keys.Of(o.args)
+	o.hashes = slices.Grow(o.hashes, len(o.keys))
+	o.ids = slices.Grow(o.ids, len(o.keys))
+	for _, key := range o.keys {
+		o.hashes = append(o.hashes, gate.Hash(key))
+		o.ids = append(o.ids, keyID(key))
+	}
+	if len(o.token) > 0 {
+		o.ties = append(o.ties, tokenTie(o.token))
+	}
+	if conn != 0 {
+		o.ties = append(o.ties, conn)
+	}
+	if o.command.UsesFence() {
+		o.tieToLane()
+	}
+	eachWatched(o.watched, func(w hashWatch) { o.ties = append(o.ties, w.hash) })
+}
+
+var idSeed = maphash.MakeSeed()
+
+// keyID stands for a key in machine.Footprint.IDs. It decides only which commands wait for
+// each other, and never a result, so each process has a secret seed of its own.
+func keyID(key []byte) uint64 { return maphash.Bytes(idSeed, key) }
+
+func (o *op) Footprint() machine.Footprint {
+	scope := o.command.scope(o.keys)
+	if o.watchesByHash() {
+		scope = machine.Prefix
+	}
+	return machine.Footprint{
+		Keys: o.keys, Hashes: o.hashes, IDs: o.ids, Ties: o.ties,
+		Writes: o.command.Kind == Write && o.command.Keys != noKeys, Blind: o.needsNoRead(), Scope: scope, User: o.user,
+		Foreign: o.command.Kind != Write || o.command.IsTransaction() || o.command == &reapCommand,
+	}
+}
+
+func (o *op) blind() bool {
+	return o.command.Name == "MSET" || o.command.Keys == fencedPairs || o.command.Name == "SET" && len(o.args) == 3
+}
+
+func (o *op) once() bool { return o.command.Kind == Write && len(o.token) > 0 }
+
+func (o *op) Order(slot wire.Slot) {
+	tokens := &o.machine.tokens
+	o.slot, o.horizon = slot, tokens.ordered
+	if o.once() {
+		o.orderOnce()
+	}
+	if o.watchesByHash() {
+		o.machine.watches.newest = slot
+	}
+}
+
+// LateTies orders the command by its keys' hashes too, while a watch of the first release may be in force.
+func (o *op) LateTies() []uint64 {
+	if o.machine.watches.newest > o.horizon {
+		return o.hashes
+	}
+	return nil
+}
+
+func (o *op) Run(wantReply bool) []byte {
+	if o.command.Kind != Write {
+		o.entry = nil
+	}
+	var reply []byte
+	switch {
+	case o.once():
+		reply = o.callOnce()
+	case o.command.Kind != Read || wantReply:
+		reply = o.call()
+	}
+	o.headers = nil
+	if !wantReply {
+		return nil
+	}
+	return bytes.Clone(reply)
+}
+
+// Work is never less than the op's entry costs, even if its command did not run.
+func (o *op) Work() int { return max(o.work, o.entryWork()) }
+
+func (o *op) Memory() int {
+	memory := len(o.retry.reply)
+	for _, ch := range o.changes {
+		memory += len(ch.record)
+	}
+	return max(memory, o.size)
+}
+
+// call returns the command's reply, which is valid until the next op runs.
+func (o *op) call() []byte {
+	if o.stopped || len(o.watched) > 0 && !o.unchanged() {
+		o.entry = nil
+		return resp.V3.AppendNull(nil)
+	}
+	m, c := o.machine, &o.machine.call
+	c.op, c.args, c.keys, c.hashes = o, o.args, o.keys, o.hashes
+	c.account = account{work: o.entryWork(), allowance: o.allowance}
+	reply := c.run(m.reply[:0], o.command)
+	o.work = c.work
+	if o.overdrawn = c.work > o.allowance; o.overdrawn {
+		o.entry = nil
+		o.changes = nil
+	}
+	for _, ch := range o.changes {
+		o.change(ch)
+	}
+	if cap(reply) <= keptScratch {
+		m.reply = reply
+	}
+	return reply
+}
+
+// change makes a record visible.
+func (o *op) change(ch change) {
+	o.machine.state.Put(o.slot, ch.key, ch.hash, ch.record)
+	o.breakWatch(ch.hash)
+	o.machine.watchTable.noteChange(ch.key, o.slot)
+	o.machine.largeHeaders.note(ch)
+	if parseRecord(ch.record).deadline != 0 {
+		o.machine.deadlines.keys.add(ch.hash)
+	}
+}
+
+func (o *op) Settle(changes []machine.Mutation) []machine.Mutation {
+	m := o.machine
+	for _, ch := range o.changes {
+		changes = m.deadlines.settle(append(changes, machine.Mutation{Space: machine.Data, Key: ch.key, Value: ch.record}), ch)
+		changes = m.watchTable.saveChange(changes, ch.key, o.slot)
+	}
+	changes = append(changes, o.others...)
+	changes = o.settleOnce(changes)
+	if o.watchRecord != nil {
+		changes = append(changes, m.record(recordWatch, uint64(o.slot), o.watchRecord))
+	}
+	if o.entry == nil {
+		return changes
+	}
+	entry := m.stream.add(m.spare.take(entryHeaderSize+len(o.entry)), o.slot, o.entry, m.squeeze.least(&m.Retention))
+	m.tip.publish(&m.stream)
+	return append(changes, m.record(recordEntry, m.stream.last, entry))
+}
+
+func (m *Machine) record(kind byte, n uint64, value []byte) machine.Mutation {
+	return machine.Mutation{Space: machine.Records, Key: appendNumber(m.spare.take(numberSize), kind, n), Value: value}
+}
+
+// inert is an op that does nothing. The ops that do little start from it.
+type inert struct{}
+
+func (inert) Footprint() machine.Footprint                         { return machine.Footprint{} }
+func (inert) Order(wire.Slot)                                      {}
+func (inert) LateTies() []uint64                                   { return nil }
+func (inert) Run(bool) []byte                                      { return resp.AppendStatus(nil, "OK") }
+func (inert) Load()                                                {}
+func (inert) NeedsDisk(bool) bool                                  { return false }
+func (inert) Memory() int                                          { return 0 }
+func (inert) Work() int                                            { return 0 }
+func (inert) Settle(changes []machine.Mutation) []machine.Mutation { return changes }
+
+// unreadable stands for bytes that Encode would not have produced.
+type unreadable struct {
+	inert
+	err error
+}
+
+func (u unreadable) Run(bool) []byte { return resp.AppendError(nil, u.err.Error()) }

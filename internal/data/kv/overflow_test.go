@@ -1,0 +1,110 @@
+package kv
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/perchdb/perch/internal/machine"
+)
+
+func scratchIn(t *testing.T) func() (*os.File, error) {
+	dir := t.TempDir()
+	return func() (*os.File, error) { return os.CreateTemp(dir, "") }
+}
+
+func TestARestartWithLessMemoryKnowsEveryToken(t *testing.T) {
+	const tokens, memory = 20_000, 64 << 10
+	n := newNode(t)
+	n.tick(1)
+	repeatAll := func() {
+		for i := range tokens {
+			if got := n.as(1, fmt.Sprint("ONCE ", i, " INCR k")); got != fmt.Sprint(":", i+1) {
+				t.Fatalf("token %d got %q", i, got)
+			}
+		}
+	}
+	repeatAll()
+	n.tokenRoom = TokenRoom{Memory: memory, Scratch: scratchIn(t)}
+	n.restart()
+	if used := n.TokenBytes(); used > 3*memory { // chunks are large beside so small a bound
+		t.Errorf("the tokens take %d bytes", used)
+	}
+	indexes := n.tokens.overflow.indexes
+	if _, isFile := indexes[0].cells.(*os.File); !isFile {
+		t.Error("a full index is in memory")
+	}
+	repeatAll()
+
+	n.tick(int(n.Once.Lifetime))
+	if got := n.as(1, "ONCE 0 INCR k"); got != fmt.Sprint(":", tokens+1) || len(n.tokens.overflow.indexes) > 0 {
+		t.Errorf("once they have expired, a token gets %q, and %d indexes are left", got, len(n.tokens.overflow.indexes))
+	}
+}
+
+// The small node saves late, restarts, and now and then cannot make a scratch file.
+func TestNoReplyDependsOnANodesMemory(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		large, small := newNode(t), newNode(t)
+		large.Once.Lifetime = 3
+		small.Once.Lifetime = 3
+		large.Retention.TokenMemory = func() int64 { return 20_000 }
+		scratch := scratchIn(t)
+		small.tokenRoom = TokenRoom{Memory: 100 + random.Int64N(2000), Scratch: func() (*os.File, error) {
+			if random.IntN(2) == 0 {
+				return nil, errors.New("the disk is full")
+			}
+			return scratch()
+		}}
+		small.restart()
+		var unsaved []machine.Mutation
+		for step := range 1000 {
+			line := fmt.Sprintf("ONCE %d TICK %d GETSET k %s", random.IntN(60), large.Tick(), strings.Repeat("v", 1+random.IntN(60)))
+			command := Owner(1).Claim(encode(t, line))
+			if random.IntN(30) == 0 {
+				command = large.nextTick()
+			}
+			op := small.order(command)
+			if got, want := string(op.Run(true)), string(large.apply(command)); got != want {
+				t.Fatalf("seed %d: got %q, want %q", seed, got, want)
+			}
+			unsaved = op.Settle(unsaved)
+			if random.IntN(20) == 0 || step == 999 {
+				small.state.Apply(unsaved)
+				unsaved = nil
+				if random.IntN(5) == 0 {
+					small.restart()
+				}
+			}
+		}
+		if !reflect.DeepEqual(large.state.Clone(), small.state.Clone()) {
+			t.Fatalf("seed %d: the saved states differ", seed)
+		}
+	}
+}
+
+// A write that fails on its way from the kernel to the disk reports no error, and may leave zeros.
+func TestADamagedIndexAppliesNoWriteTwice(t *testing.T) {
+	n := newNode(t)
+	n.tick(1)
+	for i := range 2000 {
+		n.as(1, fmt.Sprint("ONCE ", i, " INCR k"))
+	}
+	n.tokenRoom = TokenRoom{Memory: 64 << 10, Scratch: scratchIn(t)}
+	n.restart()
+	file := n.tokens.overflow.indexes[0].cells.(*os.File)
+	if _, err := file.WriteAt(make([]byte, n.tokens.overflow.cellCount()*cellSize), 0); err != nil {
+		t.Fatal(err)
+	}
+	defer func() {
+		if reason := fmt.Sprint(recover()); !strings.Contains(reason, "index of ONCE tokens") {
+			t.Errorf("the node did not stop for the damage: %s", reason)
+		}
+	}()
+	t.Errorf("a repeat got %q", n.as(1, "ONCE 0 INCR k"))
+}

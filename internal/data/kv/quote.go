@@ -1,0 +1,453 @@
+package kv
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/sys/flat"
+)
+
+// A client's command in the log begins with
+//
+//	+-------------+---------+--------------+-----------------------------+
+//	| formMetered | user:32 | allowance:16 | a command of any other form |
+//	+-------------+---------+--------------+-----------------------------+
+//
+// Its allowance is one more than that number, in units of allowanceUnit.
+//
+// The first byte also says by which rules the command runs, since an entry must replay as it first
+// ran. So a change to what a command does needs a new value here, and a higher store.Format
+// and transport.Version.
+const (
+	formMetered byte = 0x21
+
+	// formMeteredLax is what 580e070 wrote: see op.lax.
+	formMeteredLax byte = 0x20
+
+	meterSize     = 1 + 4 + 2
+	allowanceUnit = maxWork >> 16
+)
+
+// User returns the name by which admission knows the owner. If two owners share one, they
+// only share their turns.
+func (o Owner) User() admission.User { return admission.User(o) }
+
+// Meter returns an encoded command as the owner's, with room for its allowance. It must be
+// the last thing done to a command before it goes to the replica.
+func (o Owner) Meter(command []byte) []byte {
+	metered := append(make([]byte, 0, meterSize+len(command)), formMetered)
+	metered = binary.BigEndian.AppendUint32(metered, uint32(o.User()))
+	metered = binary.BigEndian.AppendUint16(metered, math.MaxUint16)
+	return append(metered, command...)
+}
+
+func isMetered(command []byte) bool { return len(command) > meterSize && isMeter(command[0]) }
+
+func isMeter(form byte) bool { return form == formMetered || form == formMeteredLax }
+
+// UserOf returns the user of a command, which is zero unless it comes from Meter.
+func UserOf(command []byte) admission.User {
+	if !isMetered(command) {
+		return 0
+	}
+	return meteredUser(command)
+}
+
+func meteredUser(command []byte) admission.User {
+	return admission.User(binary.BigEndian.Uint32(command[1:]))
+}
+
+func (m *Machine) parseMetered(command []byte) machine.Op {
+	if isMeter(command[meterSize]) || command[meterSize] == formReap {
+		return unreadable{err: errUnreadable}
+	}
+	parsed := m.Parse(command[meterSize:])
+	if o := opOf(parsed); o != nil {
+		o.user = meteredUser(command)
+		o.lax = command[0] == formMeteredLax
+		o.allowance = (int(binary.BigEndian.Uint16(command[5:])) + 1) * allowanceUnit
+	}
+	return parsed
+}
+
+// opOf returns the op that a machine.Op is or wraps, or nil.
+func opOf(parsed machine.Op) *op {
+	if o, ok := parsed.(interface{ self() *op }); ok {
+		return o.self()
+	}
+	return nil
+}
+
+func (o *op) self() *op { return o }
+
+const (
+	// sizeMargin is added to the size of every value that an estimate looks at. So a write that
+	// adds no more than this to a key need not be counted as growth.
+	sizeMargin = 128
+
+	// A glance reads at most so many keys and bytes.
+	glanceKeys  = 16
+	glanceBytes = 4 << 10
+
+	// A thorough estimate reads at most so many keys from the disk, and takes any others to be
+	// of the largest size. Each read counts as workPerDiskRead of effort.
+	maxDiskReads    = 4
+	workPerDiskRead = 256 << 10
+
+	maxRecordSize = maxRecordHeader + MaxValueSize
+)
+
+// A quote estimates what a command will cost, before it is in the log. It implements machine.Quote.
+//
+// The estimate is an upper bound, provided that the command's keys grow only by the writes that
+// this node has in flight. It needs no knowledge of what a command does but its tariff.
+type quote struct {
+	machine.Op
+	machine *Machine
+	command []byte
+	op      *op // nil if the command costs nothing
+
+	// From the last estimate.
+	work     int
+	variable bool // it depends on the state
+	growth   []growth
+}
+
+// A growth is how many bytes a write in flight may add to a key.
+type growth struct {
+	hash  uint64
+	bytes int
+}
+
+// Quote implements machine.Machine. A command that has not been through Meter is user zero's.
+func (m *Machine) Quote(command []byte) machine.Quote {
+	if !isMetered(command) {
+		command = Owner(0).Meter(command)
+	}
+	return &quote{machine: m, command: command}
+}
+
+func (q *quote) User() admission.User { return meteredUser(q.command) }
+
+// parse is put off, since a command may be refused for its user alone.
+func (q *quote) parse() {
+	if q.Op == nil {
+		q.Op = q.machine.Parse(q.command)
+		q.op = opOf(q.Op)
+	}
+}
+
+func (q *quote) NeedsRoom() machine.Room {
+	if q.parse(); q.op == nil {
+		return machine.Exhausted
+	}
+	if !q.op.command.IsTransaction() {
+		return q.op.command.needsRoom()
+	}
+	room := q.op.command.needsRoom()
+	for command := range steps(q.op.args) {
+		room = min(room, command.needsRoom())
+	}
+	return room
+}
+
+// needsRoom takes any write that it does not know to add data.
+func (c *Command) needsRoom() machine.Room {
+	if c.Kind == Watch { // Its keys are saved.
+		return machine.Scarce
+	}
+	if c.Kind != Write {
+		return machine.Exhausted
+	}
+	switch c.Name {
+	case "FLUSHALL", "FLUSHDB":
+		return machine.Exhausted
+	case "DEL", "UNLINK", "GETDEL", "DELIFEQ", "HDEL", "SREM", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "EXEC":
+		return machine.Scarce
+	}
+	return machine.Ample
+}
+
+func (q *quote) Estimate(depth machine.Depth) machine.Estimate {
+	if q.parse(); q.op == nil {
+		return machine.Estimate{Known: true}
+	}
+	o := q.op
+	e := estimator{quote: q, depth: depth, Estimate: machine.Estimate{Known: true, Connection: o.connection}}
+	e.Work = o.entryWork()
+	e.Keys = len(o.keys)
+	e.Effort = workPerArgument*len(o.args) + workPerLookup*len(o.keys) // to parse it
+	q.variable = false
+	q.growth = q.growth[:0]
+	if o.command.IsTransaction() {
+		e.addTransaction()
+	} else {
+		e.addStep(o.command, o.args, o.keys, o.hashes)
+	}
+	e.Work = min(e.Work, maxWork)
+	q.work = e.Work
+	return e.Estimate
+}
+
+// Commit gives the k-th command that a user has in flight a k-th of maxWork to spare. So a
+// user with little in flight never meets its allowance, while all that is given to spare
+// adds up to about ten times maxWork at most.
+func (q *quote) Commit(inFlight int) []byte {
+	allowance := maxWork
+	if q.variable {
+		allowance = min(q.work+maxWork/inFlight, maxWork)
+	}
+	binary.BigEndian.PutUint16(q.command[5:], uint16((allowance-1)/allowanceUnit))
+	for _, g := range q.growth {
+		addGrowth(&q.machine.growth, g.hash, g.bytes)
+	}
+	q.Shelve() // the command is parsed again when it comes back in the log
+	return q.command
+}
+
+func (q *quote) Shelve() {
+	q.machine.spareOp = q.op
+	q.Op = nil
+	q.op = nil
+}
+
+func (q *quote) Close() {
+	for _, g := range q.growth {
+		addGrowth(&q.machine.growth, g.hash, -g.bytes)
+	}
+}
+
+func addGrowth(byHash *flat.Map[int], hash uint64, bytes int) {
+	old := byHash.Get(hash)
+	if old+bytes == 0 {
+		byHash.Remove(hash, old)
+	} else {
+		byHash.Put(hash, old+bytes)
+	}
+}
+
+// An estimator is one attempt at an estimate.
+type estimator struct {
+	machine.Estimate
+	quote *quote
+	depth machine.Depth
+
+	keysRead, bytesRead, diskReads int
+
+	// earlier is what the transaction's steps so far may have added to each key.
+	earlier *flat.Map[int]
+}
+
+func (e *estimator) addTransaction() {
+	e.earlier = new(flat.Map[int])
+	hashes := e.quote.op.hashes
+	for command, step := range steps(e.quote.op.args) {
+		keys := command.Keys.Of(step)
+		e.Work += workPerStep
+		e.Effort += workPerStep
+		e.addStep(command, step, keys, hashes[:len(keys)])
+		hashes = hashes[len(keys):]
+	}
+}
+
+func (e *estimator) addStep(command *Command, args, keys [][]byte, hashes []uint64) {
+	t := tariffOf(command, args)
+	argBytes := 0
+	for _, arg := range args[1:] {
+		argBytes += 3 + len(arg)
+	}
+	e.Work += t.fixed + workPerReplyByte*errorSize + (workPerLookup+maxRecordHeader)*len(keys)
+	if command.Kind == Write {
+		for _, key := range keys {
+			e.Work += storeWork(key, maxRecordHeader, 0, 1)
+		}
+	}
+	e.Work += t.perArgByte * argBytes
+	if t.sorts {
+		e.Work += sortWork(len(args), argBytes)
+	}
+
+	stored := 0 // in all its keys
+	if t.perByte > 0 {
+		e.quote.variable = true
+		for i := range keys {
+			stored += e.size(keys, hashes, i)
+		}
+		e.Work += t.perByte * (stored + t.reach)
+	}
+	for i, hash := range hashes {
+		switch t.grows {
+		case byValue:
+			if size := len(args[t.value+2*i]); size > sizeMargin-maxRecordHeader {
+				e.grow(hash, size)
+			}
+		case byArguments:
+			e.grow(hash, argBytes+t.reach)
+		case byOtherKey:
+			e.grow(hash, argBytes+stored)
+		}
+	}
+}
+
+// errorSize is room for a short reply, such as a number or an error.
+const errorSize = 160
+
+// size bounds the size that the i-th key's record will have.
+func (e *estimator) size(keys [][]byte, hashes []uint64, i int) int {
+	hash := hashes[i]
+	size := sizeMargin + e.read(keys, hashes, i) + e.quote.machine.growth.Get(hash)
+	if e.earlier != nil {
+		size += e.earlier.Get(hash)
+	}
+	return min(size, maxRecordSize)
+}
+
+// read returns the size of a key's record, or the largest if it would take too long to learn.
+func (e *estimator) read(keys [][]byte, hashes []uint64, i int) int {
+	m, limit := e.quote.machine, math.MaxInt
+	if e.Work+e.bytesRead > maxWork || !e.Known {
+		return maxRecordSize
+	}
+	onDisk := !m.inMemory(keys[i:i+1], hashes[i:i+1])
+	if e.depth == machine.Glance {
+		e.OnDisk = onDisk
+		limit = glanceBytes - e.bytesRead
+		if e.keysRead++; onDisk || e.keysRead > glanceKeys {
+			e.Known = false
+			return maxRecordSize
+		}
+	}
+	if onDisk {
+		if e.diskReads++; e.diskReads > maxDiskReads {
+			return maxRecordSize
+		}
+		e.Effort += workPerDiskRead
+	}
+	record, _ := m.state.Get(m.peeked[:0], keys[i], hashes[i], limit)
+	m.peeked = record
+	e.bytesRead += len(record)
+	e.Effort += workPerLookup + len(record)
+	if len(record) == limit {
+		e.Known = false
+	}
+	return len(record)
+}
+
+func (e *estimator) grow(hash uint64, bytes int) {
+	bytes = min(bytes, maxRecordSize)
+	e.quote.growth = append(e.quote.growth, growth{hash, bytes})
+	if e.earlier != nil {
+		addGrowth(e.earlier, hash, bytes)
+	}
+}
+
+// A tariff bounds what a command can cost, given the sizes of its arguments and values.
+type tariff struct {
+	fixed      int
+	perArgByte int
+	perByte    int // of the values that its keys hold; zero if it never reads a payload
+	sorts      bool
+	reach      int // how long a value it can make out of nothing
+	grows      growthRule
+	value      int // for byValue: the argument that is the first key's value
+}
+
+// A growthRule says by how much a command can enlarge each of its keys.
+type growthRule uint8
+
+const (
+	byOtherKey  growthRule = iota // its arguments, and the values of all its keys
+	byArguments                   // its arguments
+	byValue                       // it replaces the value with one of its arguments
+	byNothing                     // no more than sizeMargin, however often it is repeated
+)
+
+const (
+	// A string is read, copied, stored and replied, at worst.
+	workPerStringByte = 2 + workPerStoredByte + workPerReplyByte
+
+	// A collection is walked twice besides, and may have an item for each three bytes.
+	workPerCollectionByte = workPerStringByte + 2*workPerComparison/3
+
+	// A search among the most items that a value can hold takes 19 comparisons.
+	searchWork = 19*workPerComparison + workPerElement
+
+	maxPrintedFloat = 330
+
+	floatWork = 2 * (workPerFloat + workPerFloatDigit*(maxExponent+sizeMargin))
+)
+
+// tariffOf gives a command that it does not know the tariff of a write to a collection.
+// TestNoCommandEscapesTheAccount fails for a command that needs a higher one.
+func tariffOf(command *Command, args [][]byte) tariff {
+	t := tariff{perArgByte: workPerStringByte, perByte: workPerStringByte, grows: byNothing, value: 2}
+	switch command.Name {
+	case "SET":
+		if options, _ := parseSetOptions(args[3:]); !options.needPayload() {
+			t = tariff{perArgByte: workPerStoredByte, value: 2}
+		}
+		t.grows = byValue
+	case "MSET", "MSETNX", "SETNX":
+		t = tariff{perArgByte: workPerStoredByte, grows: byValue, value: 2}
+	case "MSETFENCED":
+		t = tariff{perArgByte: workPerStoredByte, grows: byValue, value: 4}
+	case "SETEX", "PSETEX":
+		t = tariff{perArgByte: workPerStoredByte, grows: byValue, value: 3}
+	case "DEL", "UNLINK", "EXISTS", "TYPE", "TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME", "WATCH", "XADD", "FENCE", "FENCEBY", "EXPIRED":
+		t = tariff{grows: byNothing}
+	case "FLUSHALL", "FLUSHDB":
+		t = tariff{fixed: workPerFlush, grows: byNothing}
+	case "GET", "MGET", "STRLEN", "GETRANGE":
+		t.perByte = 1 + workPerReplyByte
+	case "INCR", "INCRBY", "DECR", "DECRBY", "GETDEL", "GETEX", "DELIFEQ", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "PERSIST":
+	case "GETSET":
+		t.grows = byValue
+	case "APPEND":
+		t.grows = byArguments
+	case "RENAME", "RENAMENX":
+		t.grows = byOtherKey
+	case "SETRANGE":
+		offset, _ := resp.ParseInt(args[2])
+		t.reach = int(min(max(offset, 0), MaxValueSize))
+		t.grows = byArguments
+	case "INCRBYFLOAT":
+		t.fixed = floatWork
+		t.perArgByte += workPerFloatDigit
+		t.perByte += workPerFloatDigit
+		t.reach = maxPrintedFloat
+	default:
+		return collectionTariff(command, args)
+	}
+	return t
+}
+
+func collectionTariff(command *Command, args [][]byte) tariff {
+	t := tariff{perArgByte: workPerCollectionByte, perByte: workPerCollectionByte, sorts: true}
+	switch command.Name {
+	case "HSET", "HMSET", "HSETNX", "SADD", "SMOVE", "HINCRBY":
+		t.grows = byArguments
+	case "HINCRBYFLOAT":
+		t.fixed = floatWork + workPerFloatDigit*2*maxFloatSize
+		t.reach = maxPrintedFloat
+		t.grows = byArguments
+	case "HDEL", "SREM":
+		t.grows = byNothing
+	case "HMGET": // it may ask for one large field many times
+		t.perByte += workPerReplyByte * len(args)
+		t.fixed = searchWork * len(args)
+	case "SMISMEMBER":
+		t.fixed = searchWork * len(args)
+	case "SINTER", "SUNION", "SDIFF": // each merge walks the result so far
+		t.perByte *= len(args)
+	case "HSCAN", "SSCAN":
+		options, _ := parseScanOptions(args[3:], false)
+		t.perByte += 2 * workPerPatternByte * (1 + len(options.pattern))
+	}
+	if command.Kind != Write {
+		t.grows = byNothing
+	}
+	return t
+}

@@ -1,0 +1,206 @@
+package kv
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/perchdb/perch/internal/data/kv/kvtest"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// admit returns a command as its origin would log it, with so many in flight.
+func (n *node) admit(line string, inFlight int) []byte {
+	quote := n.Quote(encode(n.t, line))
+	quote.Estimate(machine.Thorough)
+	return quote.Commit(inFlight)
+}
+
+func TestACommandThatOutgrowsItsAllowanceHasNoEffect(t *testing.T) {
+	n := newNode(t)
+	tight, alone := n.admit("ONCE t APPEND k x", 10_000), n.admit("ONCE t APPEND k x", 1)
+	n.script("SET k " + strings.Repeat("v", 100_000) + " => +OK") // from another node
+	if reply := string(n.apply(tight)); reply != "-"+errOutgrown.Error()+"\r\n" {
+		t.Errorf("got %q", reply)
+	}
+	n.script("STRLEN k => :100000\nXLEN perch:log => :1")
+	if reply := string(n.apply(alone)); reply != ":100001\r\n" {
+		t.Errorf("sent again under its token, it got %q", reply)
+	}
+}
+
+func TestAReadThatOutgrowsItsAllowanceIsRefusedAsAnyRead(t *testing.T) {
+	for _, line := range []string{"GET k", "MGET j k", "EXEC 2 GET k"} {
+		n := newNode(t)
+		tight := n.admit(line, 10_000)
+		n.script("SET k " + strings.Repeat("v", 100_000) + " => +OK") // from another node
+		if reply := string(n.apply(tight)); !strings.HasPrefix(reply, "-NOLEASE ") {
+			t.Errorf("%s got %.80q", line, reply)
+		}
+	}
+}
+
+// A node that responds for its keys would answer it, so the error must not be one that clients take for final.
+func TestAReadWithTooManyKeysForTheLogIsRefusedAsAnyRead(t *testing.T) {
+	n := newNode(t)
+	if reply := string(n.apply(n.admit("MGET"+strings.Repeat(" k", 60_000), 1))); !strings.HasPrefix(reply, "-NOLEASE ") {
+		t.Errorf("with many keys it got %.80q", reply)
+	}
+	n.script("SET big " + strings.Repeat("v", MaxValueSize) + " => +OK")
+	if reply := string(n.apply(n.admit("EXEC"+strings.Repeat(" 2 STRLEN big", 70), 1))); !strings.HasPrefix(reply, "-ERR ") {
+		t.Errorf("a read that is too much work anywhere got %.80q", reply)
+	}
+}
+
+// Its client is told that it had no effect, and not to send it again. So no late copy may run.
+func TestACommandThatIsTooMuchWorkUsesItsToken(t *testing.T) {
+	n := newNode(t)
+	n.script("SET big " + strings.Repeat("v", MaxValueSize) + " => +OK")
+	line := "ONCE t EXEC 2 INCR n" + strings.Repeat(" 2 STRLEN big", 70)
+	for _, command := range [][]byte{n.admit(line, 1), n.admit(line, 1)} {
+		if reply := string(n.apply(command)); reply != "-"+errTooMuchWork.Error()+"\r\n" {
+			t.Errorf("got %.40q", reply)
+		}
+		n.script("SET big small => +OK")
+	}
+}
+
+// The error would say to send it again, but its watch has ended.
+func TestAWatchedExecThatOutgrowsItsAllowanceRepliesNull(t *testing.T) {
+	n, list := newNode(t), NewWatchList(1)
+	list.Expect()
+	list.Confirm([][]byte{[]byte("a")}, n.apply(list.Watch(0, encode(t, "WATCH a"))))
+	quote := n.Quote(list.Guard(encode(t, "EXEC 2 INCR a 3 APPEND k x")))
+	quote.Estimate(machine.Thorough)
+	exec := quote.Commit(10_000)
+	n.script("SET k " + strings.Repeat("v", 100_000) + " => +OK") // from another node
+	if reply := string(n.apply(exec)); reply != "_\r\n" {
+		t.Errorf("got %q", reply)
+	}
+}
+
+func TestAnEstimateAllowsForTheOriginsOwnWrites(t *testing.T) {
+	n, large := newNode(t), strings.Repeat("v", 50_000)
+	var pipeline [][]byte
+	for _, line := range []string{
+		"SET a " + large, "APPEND a x", "RENAME a b", "APPEND b x", "SETRANGE c 90000 x", "STRLEN c",
+		"EXEC 3 SET d " + large + " 3 RENAME d e 2 GETEX e", "GETDEL e",
+	} {
+		pipeline = append(pipeline, n.admit(line, maxWork))
+	}
+	for i := range 2000 {
+		pipeline = append(pipeline, n.admit(fmt.Sprint("SADD s ", i), maxWork))
+	}
+	for i, command := range pipeline {
+		if reply := n.apply(command); strings.Contains(string(reply), "-ERR") {
+			t.Fatalf("command %d got %q", i, reply)
+		}
+	}
+}
+
+func TestTheLimitsOnWork(t *testing.T) {
+	n := newNode(t)
+	n.script("SET big " + strings.Repeat("v", MaxValueSize) + " => +OK\nDEL" + strings.Repeat(" k", MaxWrittenKeys+1) + " => -ERR a write may name at most...")
+	for line, want := range map[string]string{
+		"EXEC 2 INCR n" + strings.Repeat(" 2 STRLEN big", 70):                   "-" + errTooMuchWork.Error(),
+		"EXEC 2 INCR m" + strings.Repeat(" 2 EXISTS big", 70):                   "*71",
+		"MGET" + strings.Repeat(" big", 15):                                     "*15",
+		"MSET" + strings.Repeat(" k "+strings.Repeat("v", 250), MaxWrittenKeys): "+OK",
+		"SADD s" + strings.Repeat(" member", MaxArgs-2):                         ":1",
+	} {
+		if reply := n.apply(n.admit(line, 1)); !strings.HasPrefix(string(reply), want) {
+			t.Errorf("%.40s: got %.100q, want %q", line, reply, want)
+		}
+	}
+	n.script("EXISTS n m => :1")
+}
+
+// onDisk is a state that has no key in memory, and counts what is read of it.
+type onDisk struct {
+	*kvtest.State
+	reads, bytes int
+}
+
+func (s *onDisk) InMemory([][]byte, []uint64) bool { return false }
+
+func (s *onDisk) Get(dst, key []byte, hash uint64, limit int) ([]byte, bool) {
+	value, found := s.State.Get(dst, key, hash, limit)
+	s.reads++
+	s.bytes += len(value)
+	return value, found
+}
+
+func newNodeOnDisk(t *testing.T) (*node, *onDisk) {
+	disk := &onDisk{State: kvtest.NewState()}
+	return &node{Machine: NewMachine(disk), t: t, state: disk.State}, disk
+}
+
+func TestAPlainSetLeavesNoDeadlineInTheIndex(t *testing.T) {
+	for _, overwrite := range []string{"SET k 2", "MSET j 1 k 2", "EXEC 3 SET k 2 3 SET k 3"} {
+		for _, restart := range []bool{false, true} {
+			n, disk := newNodeOnDisk(t)
+			n.do("SET k 1 EX 1000")
+			if restart {
+				n.restart()
+			}
+			n.do(overwrite)
+			if left := n.records(recordDeadline); left != 0 {
+				t.Errorf("%s left %d", overwrite, left)
+			}
+			disk.reads = 0
+			if n.do("MSET a 1 b 2"); disk.reads > 0 {
+				t.Error("the disk was read for keys that never had a deadline")
+			}
+		}
+	}
+}
+
+func TestKeysAreRemovedWithoutReadingTheirValues(t *testing.T) {
+	const count = 20
+	for _, expire := range []bool{false, true} {
+		n, disk := newNodeOnDisk(t)
+		line := "DEL"
+		for i := range count {
+			n.do(fmt.Sprintf("SET %d %s PX 1", i, strings.Repeat("v", 100_000)))
+			line += fmt.Sprint(" ", i)
+		}
+		n.restart() // or it would remember their headers
+		command := n.admit(line, 1)
+		if expire {
+			command = n.Chores(wire.Time{Mono: 1, Wall: 1 << 40})[0]
+		}
+		*disk = onDisk{State: disk.State}
+		op, loads := n.order(command), 0
+		for ; op.NeedsDisk(false); loads++ {
+			op.Load()
+		}
+		op.Run(false)
+		if loads != count || disk.reads != count || disk.bytes > count*maxRecordHeader {
+			t.Errorf("%d loads made %d reads of %d bytes", loads, disk.reads, disk.bytes)
+		}
+		if n.state.Apply(op.Settle(nil)); n.records(recordDeadline) != 0 {
+			t.Error("deadlines are left")
+		}
+		n.script("EXISTS 0 19 => :0")
+	}
+}
+
+func TestTheHeadersOfLargeValuesAreRememberedUntilTheyChange(t *testing.T) {
+	for between, want := range map[string]string{"GET k": ":1\r\n", "DEL k": ":0\r\n", "RENAME k j": ":0\r\n", "FLUSHALL": ":0\r\n", "snapshot": ":0\r\n"} {
+		n, disk := newNodeOnDisk(t)
+		n.do("SET k " + strings.Repeat("v", largeRecord))
+		if n.do(between); between == "snapshot" {
+			n.state.Install(kvtest.NewState())
+			n.Reload()
+		}
+		disk.reads = 0
+		op := n.order(n.admit("DEL k", 1))
+		for op.NeedsDisk(true) {
+			op.Load()
+		}
+		if reply := string(op.Run(true)); reply != want || reply == ":1\r\n" && disk.reads > 0 {
+			t.Errorf("after %s: got %q, with %d reads", between, reply, disk.reads)
+		}
+	}
+}

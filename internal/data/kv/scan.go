@@ -1,0 +1,185 @@
+package kv
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/machine"
+)
+
+const (
+	// Each step of a SCAN waits for a barrier, so it looks at more keys than Redis would.
+	leastScanned = 1000
+	mostScanned  = 100_000
+	scanBytes    = 1 << 20
+
+	// A node knows its last keptCursors cursors. Their numbers suit JavaScript.
+	keptCursors = 4096
+	cursorLimit = 1 << 53
+)
+
+var (
+	errCursor        = errors.New("ERR invalid cursor")
+	errUnknownCursor = errors.New("ERR invalid cursor: it is too old, or from another node; start again from 0")
+)
+
+type scanOptions struct {
+	pattern  glob
+	count    int64
+	typeName []byte // nil for any
+}
+
+func parseCursor(arg []byte) (uint64, error) {
+	cursor, err := strconv.ParseUint(string(arg), 10, 64)
+	if err != nil {
+		return 0, errCursor
+	}
+	return cursor, nil
+}
+
+func parseScanOptions(args [][]byte, typed bool) (o scanOptions, err error) {
+	for o.pattern = matchAll; len(args) > 0 && err == nil; args = args[2:] {
+		switch {
+		case len(args) < 2:
+			return o, ErrSyntax
+		case resp.Is(args[0], "MATCH"):
+			o.pattern, err = parseGlob(args[1])
+		case resp.Is(args[0], "TYPE") && typed:
+			o.typeName = append([]byte{}, args[1]...)
+		case resp.Is(args[0], "COUNT"):
+			var ok bool
+			if o.count, ok = resp.ParseInt(args[1]); !ok {
+				return o, errNotInteger
+			}
+			if o.count < 1 {
+				return o, ErrSyntax
+			}
+		default:
+			return o, ErrSyntax
+		}
+	}
+	return o, err
+}
+
+// A Scan is a KeyspaceRead command. It reads the saved keys in order, away from the
+// protocol's loop and after a barrier, as a Query reads the stream.
+type Scan struct {
+	scanOptions
+	stepwise bool // SCAN
+	counting bool // DBSIZE
+	cursor   uint64
+}
+
+// ParseScan reads a KeyspaceRead command that has passed Check.
+func ParseScan(args [][]byte) (s *Scan, err error) {
+	s = &Scan{scanOptions: scanOptions{count: math.MaxInt64}}
+	switch {
+	case resp.Is(args[0], "DBSIZE"):
+		s.counting = true
+	case resp.Is(args[0], "KEYS"):
+		s.pattern, err = parseGlob(args[1])
+	default:
+		if s.cursor, err = parseCursor(args[1]); err == nil {
+			s.scanOptions, err = parseScanOptions(args[2:], true)
+		}
+		s.stepwise, s.count = true, min(max(s.count, leastScanned), mostScanned)
+	}
+	return s, err
+}
+
+// Prefix is what every key begins with that the scan shows or counts.
+func (s *Scan) Prefix() []byte { return s.pattern.prefix() }
+
+// Unbounded reports whether the scan may visit every key.
+func (s *Scan) Unbounded() bool { return !s.stepwise }
+
+// Run returns the reply, which means nothing if ctx has ended.
+func (s *Scan) Run(ctx context.Context, state machine.State, cursors *Cursors) []byte {
+	if s.counting {
+		var n int64
+		state.Scan(machine.Data, nil, nil, func(_, _ []byte) bool {
+			n++
+			return ctx.Err() == nil
+		})
+		return resp.AppendInt(nil, n)
+	}
+	from, known := cursors.find(s.cursor)
+	if !known {
+		return resp.AppendError(nil, errUnknownCursor.Error())
+	}
+	var reply []byte
+	switch keys, count, next := s.collect(ctx, state, from); {
+	case s.stepwise:
+		reply = resp.AppendBulk(resp.AppendArray(nil, 2), strconv.FormatUint(cursors.add(next), 10))
+		fallthrough
+	case next == nil:
+		return append(resp.AppendArray(reply, count), keys...)
+	}
+	return resp.AppendError(nil, errReplySize.Error())
+}
+
+// collect returns the matching keys as bulk strings, and where to go on or nil.
+func (s *Scan) collect(ctx context.Context, state machine.State, from []byte) (keys []byte, count int, next []byte) {
+	prefix, left, limit := s.pattern.prefix(), s.count, MaxReplySize
+	if s.stepwise {
+		limit = scanBytes
+	}
+	if bytes.Compare(from, prefix) < 0 {
+		from = prefix
+	}
+	state.Scan(machine.Data, from, nil, func(key, record []byte) bool {
+		if !bytes.HasPrefix(key, prefix) || ctx.Err() != nil {
+			return false
+		}
+		if left--; left < 0 || len(keys) > limit {
+			next = bytes.Clone(key)
+			return false
+		}
+		budget := legacyLimit // more than any key needs
+		if s.pattern.matches(key, &budget) && (s.typeName == nil || bytes.EqualFold(s.typeName, []byte(parseRecord(record).typeName()))) {
+			keys, count = resp.AppendBulk(keys, key), count+1
+		}
+		return true
+	})
+	return keys, count, next
+}
+
+// Cursors remembers where a node's scans go on. Clients take a cursor for a number, and
+// a key does not fit in one. The zero value is ready, for any goroutine.
+type Cursors struct {
+	mu    sync.Mutex
+	keys  map[uint64][]byte
+	order []uint64 // oldest first
+}
+
+// add draws a number, so that no other node or incarnation takes it for one of its own.
+func (c *Cursors) add(key []byte) uint64 {
+	if key == nil {
+		return 0
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.keys == nil {
+		c.keys = map[uint64][]byte{}
+	}
+	if len(c.order) == keptCursors {
+		delete(c.keys, c.order[0])
+		c.order = c.order[1:]
+	}
+	cursor := 1 + rand.Uint64N(cursorLimit-1)
+	c.keys[cursor], c.order = key, append(c.order, cursor)
+	return cursor
+}
+
+func (c *Cursors) find(cursor uint64) (key []byte, known bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	key, known = c.keys[cursor]
+	return key, known || cursor == 0
+}

@@ -1,0 +1,312 @@
+package kv
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/sys/flat"
+)
+
+var errOffset = errors.New("ERR offset is out of range")
+
+// onString makes a command out of a function of its key's string.
+func onString(run func(*call, value) error) func(*call) error {
+	return func(c *call) error {
+		old, err := c.loadAs(0, typeString)
+		if err != nil {
+			return err
+		}
+		return run(c, old)
+	}
+}
+
+func text(payload []byte) value { return value{kind: typeString, payload: payload} }
+
+func (c *call) replyString(v value) error { return c.replyIf(v.payload, v.kind == typeString) }
+
+func get(c *call) error {
+	record := c.fetch(0)
+	if payload, ok := stringIn(record); ok {
+		return c.replyBulk(payload)
+	}
+	if record != nil {
+		return errWrongType
+	}
+	return c.replyNull()
+}
+
+func mget(c *call) error {
+	return c.replyEach(len(c.keys), func(i int) error { return c.replyIf(stringIn(c.fetch(i))) })
+}
+
+func strlen(c *call, v value) error { return c.replyCount(len(v.payload)) }
+
+func getRange(c *call) error {
+	start, ok1 := resp.ParseInt(c.args[2])
+	end, ok2 := resp.ParseInt(c.args[3])
+	if !ok1 || !ok2 {
+		return errNotInteger
+	}
+	v, err := c.loadAs(0, typeString)
+	if err != nil {
+		return err
+	}
+	size := int64(len(v.payload))
+	index := func(i int64) int64 {
+		if i < 0 {
+			return max(i+size, 0)
+		}
+		return i
+	}
+	first, last := index(start), min(index(end), size-1)
+	if first > last || start < 0 && end < start {
+		return c.replyBulk(nil)
+	}
+	return c.replyBulk(v.payload[first : last+1])
+}
+
+type condition uint8
+
+const (
+	always condition = iota
+	ifAbsent
+	ifPresent
+	ifEqual
+)
+
+type setOptions struct {
+	condition condition
+	expected  []byte // for ifEqual
+	get       bool
+	expiry    expiryOption
+}
+
+func parseSetOptions(args [][]byte) (o setOptions, err error) {
+	for ; len(args) > 0 && err == nil; args = args[1:] {
+		switch arg := args[0]; {
+		case resp.Is(arg, "GET"):
+			o.get = true
+		case resp.Is(arg, "NX") && (o.condition == always || o.condition == ifAbsent):
+			o.condition = ifAbsent
+		case resp.Is(arg, "XX") && (o.condition == always || o.condition == ifPresent):
+			o.condition = ifPresent
+		case resp.Is(arg, "IFEQ") && o.condition == always && len(args) > 1:
+			o.condition, o.expected, args = ifEqual, args[1], args[1:]
+		default:
+			args, err = o.expiry.parse(args, "KEEPTTL")
+		}
+	}
+	return o, err
+}
+
+func (o setOptions) needPayload() bool { return o.get || o.condition == ifEqual }
+
+func (o setOptions) allow(old value) bool {
+	switch o.condition {
+	case ifAbsent:
+		return !old.exists()
+	case ifPresent:
+		return old.exists()
+	case ifEqual:
+		return old.exists() && bytes.Equal(old.payload, o.expected)
+	default:
+		return true
+	}
+}
+
+func set(c *call) error {
+	if len(c.args) == 3 {
+		c.overwrite(0, text(c.args[2]))
+		return c.replyOK()
+	}
+	options, err := parseSetOptions(c.args[3:])
+	if err != nil {
+		return err
+	}
+	return c.set(c.args[2], options)
+}
+
+func (c *call) set(payload []byte, options setOptions) error {
+	deadline, err := options.expiry.deadline(c)
+	if err != nil {
+		return err
+	}
+	var old value
+	if options.needPayload() {
+		old = c.load(0)
+	} else {
+		old = c.head(0)
+	}
+	if old.exists() && old.kind != typeString && options.needPayload() {
+		return errWrongType
+	}
+	allowed := options.allow(old)
+	switch {
+	case allowed && options.expiry.other: // KEEPTTL
+		c.store(0, old, value{typeString, old.deadline, payload})
+	case allowed && deadline != 0:
+		c.storeUntil(old, text(payload), deadline)
+	case allowed:
+		c.store(0, old, text(payload))
+	}
+	switch {
+	case options.get:
+		return c.replyString(old)
+	case allowed:
+		return c.replyOK()
+	}
+	return c.replyNull()
+}
+
+func setExpiring(form *timeForm) func(*call) error {
+	return func(c *call) error {
+		return c.set(c.args[3], setOptions{expiry: expiryOption{form: form, amount: c.args[2]}})
+	}
+}
+
+func setNX(c *call) error {
+	absent := !c.head(0).exists()
+	if absent {
+		c.store(0, value{}, text(c.args[2]))
+	}
+	return c.replyBool(absent)
+}
+
+func getSet(c *call, old value) error {
+	c.store(0, old, text(c.args[2]))
+	return c.replyString(old)
+}
+
+func getDel(c *call, old value) error {
+	if old.exists() {
+		c.remove(0, old)
+	}
+	return c.replyString(old)
+}
+
+func parseGetExOption(args [][]byte) (option expiryOption, err error) {
+	for ; len(args) > 0 && err == nil; args = args[1:] {
+		args, err = option.parse(args, "PERSIST")
+	}
+	return option, err
+}
+
+func getEx(c *call) error {
+	option, err := parseGetExOption(c.args[2:])
+	if err != nil {
+		return err
+	}
+	old, err := c.loadAs(0, typeString)
+	if err != nil {
+		return err
+	}
+	if !old.exists() {
+		return c.replyNull()
+	}
+	switch deadline, err := option.deadline(c); {
+	case err != nil:
+		return err
+	case deadline != 0:
+		c.storeUntil(old, old, deadline)
+	case option.other && old.deadline != 0: // PERSIST
+		c.store(0, old, text(old.payload))
+	}
+	return c.replyString(old)
+}
+
+func mset(c *call) error {
+	c.setPairs()
+	return c.replyOK()
+}
+
+func msetNX(c *call) error {
+	for i := range c.keys {
+		if c.head(i).exists() {
+			return c.replyBool(false)
+		}
+	}
+	c.setPairs()
+	return c.replyBool(true)
+}
+
+// setPairs stores only the last value of a key that is named twice. A read that was
+// admitted before the write arrived, and then delayed, could see an earlier one.
+func (c *call) setPairs() {
+	var last flat.Map[int] // for each hash, one more than the last place that has it
+	for i, hash := range c.hashes {
+		last.Put(hash, i+1)
+	}
+	c.op.changes = slices.Grow(c.op.changes, len(c.keys))
+	var byKey map[string]int
+	for i, key := range c.keys {
+		j := last.Get(c.hashes[i]) - 1
+		collides := j != i && !bytes.Equal(c.keys[j], key) // two keys have one hash
+		if collides && c.inLegacyTransaction() {
+			j = i // The first release staged each of its values, and all count toward legacyLimit.
+		} else if collides {
+			if byKey == nil {
+				byKey = lastPlaces(c.keys)
+			}
+			j = byKey[string(key)]
+		}
+		if j == i {
+			c.overwrite(i, text(c.args[2+2*i]))
+		}
+	}
+}
+
+func lastPlaces(keys [][]byte) map[string]int {
+	last := make(map[string]int, len(keys))
+	for i, key := range keys {
+		last[string(key)] = i
+	}
+	return last
+}
+
+func delIfEq(c *call, old value) error {
+	equal := old.exists() && bytes.Equal(old.payload, c.args[2])
+	if equal {
+		c.remove(0, old)
+	}
+	return c.replyBool(equal)
+}
+
+func appendText(c *call, old value) error {
+	c.work += len(old.payload) + len(c.args[2])
+	return c.rewrite(old, slices.Concat(old.payload, c.args[2]))
+}
+
+func setRange(c *call) error {
+	offset, ok := resp.ParseInt(c.args[2])
+	if !ok {
+		return errNotInteger
+	}
+	if offset < 0 {
+		return errOffset
+	}
+	old, err := c.loadAs(0, typeString)
+	switch patch := c.args[3]; {
+	case err != nil:
+		return err
+	case len(patch) == 0:
+		return c.replyCount(len(old.payload))
+	case offset > MaxValueSize:
+		return errValueSize
+	default:
+		payload := make([]byte, max(len(old.payload), int(offset)+len(patch)))
+		c.work += len(payload)
+		copy(payload, old.payload)
+		copy(payload[offset:], patch)
+		return c.rewrite(old, payload)
+	}
+}
+
+// rewrite replaces a string, and replies with its new length.
+func (c *call) rewrite(old value, payload []byte) error {
+	if err := c.update(0, old, typeString, payload); err != nil {
+		return err
+	}
+	return c.replyCount(len(payload))
+}

@@ -1,0 +1,69 @@
+package store
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/sys/clock"
+)
+
+// garbage tracks the records that have been dropped but may still take space.
+//
+// The stream is trimmed from its old end, where nothing new is written. So nothing
+// brings a trim down to the files that it empties, and left to Pebble those came to
+// twice the size of the stream. Compacting just that range drops them.
+type garbage struct {
+	mu      sync.Mutex
+	written int64           // bytes of records since the last reclaiming
+	before  map[byte][]byte // for each kind of record, the end of the last range dropped
+}
+
+func (g *garbage) note(saves []*machine.Save) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, save := range saves {
+		for i := range save.Mutations {
+			switch m := &save.Mutations[i]; {
+			case m.Space != machine.Records:
+			case !m.Ranged:
+				g.written += int64(len(m.Value))
+			case len(m.Key) > 0 && len(m.End) > 0 && m.Key[0] == m.End[0]:
+				if g.before == nil {
+					g.before = map[byte][]byte{}
+				}
+				g.before[m.Key[0]] = m.End
+			}
+		}
+	}
+}
+
+// take returns what has been dropped, once so many bytes have been written.
+func (g *garbage) take(bytes int64) (before map[byte][]byte) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.written >= bytes {
+		before, g.before, g.written = g.before, nil, 0
+	}
+	return before
+}
+
+// reclaim has a goroutine of its own, as it may wait behind other compactions.
+func (s *Store) reclaim() {
+	for clock.Sleep(s.ctx, choreInterval) {
+		if err := s.reclaimOnce(); s.ctx.Err() == nil {
+			s.must(err)
+		}
+	}
+}
+
+func (s *Store) reclaimOnce() (err error) {
+	state := s.acquireView().state
+	defer state.release()
+	for kind, end := range state.garbage.take(s.logRetention() / 4) {
+		if lower, upper := bounds(machine.Records, []byte{kind}, end); len(upper) > len(lower) {
+			err = errors.Join(err, s.compact(state.db, lower, upper))
+		}
+	}
+	return err
+}

@@ -1,0 +1,238 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/sys/clock"
+)
+
+// A failed write ends the node, and even a deletion is a write. So the store keeps some of the
+// disk free, its headroom, and gives way in steps as that is used up:
+//
+//	free space below   what happens
+//	twice the headroom the log is kept to an eighth of the disk
+//	the headroom       writes that add data are refused, and deleted data is compacted away
+//	a quarter of it    deletions are refused too, and the log is cut short
+//	an eighth of it    compactions give up, and leave the rest to the log and the write buffers
+//
+// Another program may fill the disk all the same. A start needs room too, so the file RESERVE
+// holds some, and a start that needs it removes the file.
+const (
+	logShare        = 8
+	exhaustedShare  = 4
+	compactionShare = 8
+
+	// minHeadroom is kept free however little other programs leave.
+	minHeadroom = 128 << 20
+
+	// maxOvershoot is about the most that is written between a disk becoming full and the writes stopping.
+	maxOvershoot = 512 << 20
+
+	spaceInterval = 100 * time.Millisecond
+	reserveName   = "RESERVE"
+)
+
+// errNoRoom ends a compaction, which Pebble then tries again. It is no failure of the disk.
+var errNoRoom = errors.New("the disk has no room for this compaction")
+
+// space is what is known of the disk. It stays zero if the file system does not say.
+type space struct {
+	free, headroom atomic.Int64
+	room           atomic.Uint32 // a machine.Room
+	used           atomic.Int64  // by the state
+	logged         atomic.Int64  // by the log
+	tight          atomic.Bool
+	logRoom        atomic.Int64 // the most that the log may keep, or zero while there is plenty free
+	streamRoom     atomic.Int64
+}
+
+// Room says how full the disk is. Any goroutine may call it.
+func (s *Store) Room() machine.Room { return machine.Room(s.space.room.Load()) }
+
+// IsTight reports whether writes at full speed could use up the free space before they are
+// refused. Any goroutine may call it.
+func (s *Store) IsTight() bool { return s.space.tight.Load() }
+
+// StreamRoom returns about the longest stream that the disk could hold, if there were no keys and no other
+// programs. It is zero if that is not known. Any goroutine may call it.
+func (s *Store) StreamRoom() uint64 { return uint64(s.space.streamRoom.Load()) }
+
+// logRetention is Options.LogRetention, unless that is too much for a disk that is filling.
+// The log is kept only for peers that fall behind, and those can take a snapshot instead.
+func (s *Store) logRetention() int64 {
+	if room := s.space.logRoom.Load(); room > 0 {
+		return min(s.options.LogRetention, room)
+	}
+	return s.options.LogRetention
+}
+
+func (s *Store) diskUsage() (free, total int64) {
+	usage, err := s.folder.fs.GetDiskUsage(s.folder.dir)
+	if err != nil {
+		return 0, 0
+	}
+	return int64(usage.AvailBytes), int64(usage.TotalBytes)
+}
+
+// measureSpace returns the size of the disk, or zero.
+func (s *Store) measureSpace() (total int64) {
+	free, total := s.diskUsage()
+	// That is for the writes in flight, for the write buffers and their compaction, and for
+	// compactions further down, which grow with the data.
+	wanted := 256<<20 + 16*s.options.memtableSize() + s.space.used.Load()/10
+	// A large disk that other programs have nearly filled counts as a small one, of the size that they leave.
+	available := free + s.space.used.Load() + s.space.logged.Load()
+	headroom := min(wanted, max(available/3, minHeadroom), total/3)
+	was, room := s.Room(), machine.Ample
+	switch {
+	case free < headroom/exhaustedShare:
+		room = machine.Exhausted
+	case free < headroom:
+		room = machine.Scarce
+	case was != machine.Ample && free < headroom+headroom/16: // so that it does not flap
+		room = machine.Scarce
+	}
+	s.space.tight.Store(total > 0 && free < min(wanted, maxOvershoot))
+	var logRoom int64
+	if free < 2*headroom {
+		logRoom = available / logShare
+	}
+	s.space.logRoom.Store(logRoom)
+	buffers := 2 * queuedMemtables * s.options.memtableSize()
+	others := min(wanted, total/3) + s.reserveSize(total) + buffers + min(s.options.LogRetention, total/logShare)
+	s.space.streamRoom.Store(max(total-others, 0))
+	s.space.free.Store(free)
+	s.space.headroom.Store(headroom)
+	s.space.room.Store(uint32(room))
+	if room != was {
+		s.options.Log.Warn("the room on the disk changed", "room", room, "free", free, "wanted", headroom)
+	}
+	return total
+}
+
+func (s *Store) watchSpace() {
+	reserved := false
+	for clock.Sleep(s.ctx, spaceInterval) {
+		total := s.measureSpace()
+		size := s.reserveSize(total)
+		if !reserved && size > 0 && s.space.free.Load() > s.space.headroom.Load()+2*size {
+			reserved = true
+			if err := s.folder.makeReserve(size); err != nil {
+				s.options.Log.Warn("could not reserve room for a start on a full disk", "error", err)
+			}
+		}
+	}
+}
+
+// reserveSize allows for a start, which writes out what both databases had in their write buffers.
+func (s *Store) reserveSize(total int64) int64 {
+	return min(2*s.options.memtableSize()+16<<20, total/16)
+}
+
+// makeReserve takes blocks for the file but leaves its length zero, so a copy of the folder is no larger.
+func (f folder) makeReserve(size int64) error {
+	file, err := f.fs.OpenReadWrite(f.fs.PathJoin(f.dir, reserveName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Preallocate(0, size), file.Close())
+}
+
+// makeRoomToStart gives up the reserve if the disk is all but full.
+func (s *Store) makeRoomToStart() {
+	if free, total := s.diskUsage(); free < s.reserveSize(total) {
+		_ = s.folder.fs.Remove(s.folder.fs.PathJoin(s.folder.dir, reserveName)) // There may be none.
+	}
+	s.measureSpace()
+}
+
+// sweep gives back the space of deleted data while room is scarce. Left to Pebble that would never
+// happen, because only new writes bring compactions about, and those are being refused.
+func (s *Store) sweep() {
+	var rest time.Duration
+	for clock.Sleep(s.ctx, choreInterval+rest) {
+		start := time.Now()
+		if err := s.sweepOnce(); s.ctx.Err() == nil {
+			s.must(err)
+		}
+		rest = min(time.Since(start), time.Minute)
+	}
+}
+
+// sweepOnce goes one file of the last level at a time, since a compaction frees nothing until it ends.
+func (s *Store) sweepOnce() error {
+	state := s.acquireView().state
+	defer state.release()
+	if s.Room() == machine.Ample || state.swept.Swap(true) {
+		return nil
+	}
+	levels, err := state.db.SSTables()
+	if err != nil {
+		return err
+	}
+	from := []byte{}
+	for _, to := range append(lastKeys(levels[len(levels)-1]), checkpointKey) {
+		if string(to) <= string(from) {
+			continue
+		}
+		err := s.compact(state.db, from, to)
+		if err != nil || s.Room() == machine.Ample {
+			state.swept.Store(false)
+		}
+		if err != nil && !errors.Is(err, errNoRoom) { // A later part may free the room for this one.
+			return err
+		}
+		if s.Room() == machine.Ample {
+			return nil
+		}
+		from = successor(to)
+	}
+	return nil
+}
+
+func lastKeys(files []pebble.SSTableInfo) (keys [][]byte) {
+	for _, file := range files {
+		keys = append(keys, slices.Clone(file.Largest.UserKey))
+	}
+	return keys
+}
+
+// sparingFS keeps compactions from taking the last of the disk.
+type sparingFS struct {
+	vfs.FS
+	store *Store
+}
+
+// compactionWrites is what Pebble calls the output of a compaction, as opposed to that of a flush.
+const compactionWrites vfs.DiskWriteCategory = "pebble-compaction"
+
+func (f sparingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	if err != nil || category != compactionWrites || f.store.space.headroom.Load() == 0 {
+		return file, err
+	}
+	return sparingFile{file, f.store}, nil
+}
+
+func (f sparingFS) Unwrap() vfs.FS { return f.FS }
+
+type sparingFile struct {
+	vfs.File
+	store *Store
+}
+
+func (f sparingFile) Write(p []byte) (int, error) {
+	s := f.store
+	if free, total := s.diskUsage(); total > 0 && free-int64(len(p)) < s.space.headroom.Load()/compactionShare {
+		clock.Sleep(s.ctx, time.Second) // Pebble would try again at once.
+		return 0, errNoRoom
+	}
+	return f.File.Write(p)
+}

@@ -1,0 +1,413 @@
+// Package store keeps a node's log and state on disk, and its data in memory.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/queue"
+)
+
+// Options configure a Store. Only Cluster and Node are required.
+type Options struct {
+	// Cluster and Node name the owner of the data folder.
+	Cluster, Node string
+
+	// Irreplaceable says that no other voter has the log. Open then takes the loss of its last writes for damage.
+	Irreplaceable bool
+
+	// Memory bounds the table, caches and write buffers together. The rest of
+	// the process needs its own share. The default is 4 GiB.
+	Memory int64
+
+	// LogRetention is about how many bytes of log are kept for peers that fall
+	// behind. The default is 1 GiB.
+	LogRetention int64
+
+	// Fatal is called, from any goroutine and perhaps more than once, when the
+	// disk fails or proves damaged. It must end the process. If it returns, the
+	// store panics, because it has no right answer to give.
+	Fatal func(error)
+
+	FS  vfs.FS
+	Log *slog.Logger
+
+	isCopy   bool  // set by OpenCopy
+	diskSize int64 // what other programs had left at the start, or zero if that is not known
+}
+
+const minMemory = 16 << 20
+
+func (o Options) withDefaults() Options {
+	o.Memory = max(cmp.Or(o.Memory, 4<<30), minMemory)
+	o.LogRetention = cmp.Or(o.LogRetention, 1<<30)
+	o.FS = cmp.Or(o.FS, vfs.Default)
+	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+	return o
+}
+
+// A Store is a node's disk, and the memory in front of it.
+//
+// The log and the state are separate Pebble databases. The log is synced on
+// every save and is written in key order, so it has next to nothing to compact.
+// The state takes the random writes and is synced in the background: what it
+// loses in a crash is replayed from the log. Three orderings keep them
+// consistent. A checkpoint is written only after the entries that it covers are
+// synced; entries are trimmed only behind a synced checkpoint; and a snapshot is
+// whole on disk before one write to the log makes it the state.
+//
+// Reads of Data go through a view: a table in memory over the state.
+type Store struct {
+	options Options
+	folder  folder
+	lock    io.Closer
+	cache   *pebble.Cache
+	log     *logDB
+	boot    machine.Boot
+
+	logIsCut bool // see LogIsCut
+
+	condemning sync.Mutex
+	unreadable []string // the files that this run has failed to read; guarded by condemning
+
+	aside        atomic.Pointer[[]SetAside]
+	notedVoters  []wire.NodeID // belongs to runChores
+	unlockSource func() error  // set by OpenCopy
+
+	view     atomic.Pointer[view]
+	retiring chan struct{} // has a value for each replaced table that is still open
+	offers   offers
+	staging  staging
+
+	audited  atomic.Pointer[audit]
+	endAudit context.CancelFunc // belongs to SaveState
+
+	expected chan expectedKey
+	scrubs   atomic.Uint64 // passes finished
+	behind   atomic.Bool
+	space    space
+	flushed  queue.Bell // rung when the state has new files
+
+	// ctx ends when Close begins. Close then waits for the background
+	// goroutines, and for snapshot transfers, which hold a share of open.
+	ctx        context.Context
+	stop       context.CancelFunc
+	background sync.WaitGroup
+	open       sync.RWMutex
+}
+
+var (
+	_ machine.State   = (*Store)(nil)
+	_ machine.Archive = (*Store)(nil)
+)
+
+var errClosed = errors.New("the store is closed")
+
+// Open opens a data folder, or starts an empty one. It returns before the data
+// is in memory; until then reads go to the disk. If the error is ErrDamaged, see
+// Quarantine.
+func Open(dir string, options Options) (*Store, error) {
+	s, err := openIdle(dir, options)
+	if err != nil {
+		return nil, err
+	}
+	s.background.Go(s.runChores)
+	s.background.Go(s.reclaim)
+	s.background.Go(s.sink)
+	s.background.Go(s.watchBuffers)
+	s.background.Go(s.watchSpace)
+	s.background.Go(s.sweep)
+	for range loaders {
+		s.background.Go(s.loadExpected)
+	}
+	s.background.Go(s.scrub)
+	return s, nil
+}
+
+// openIdle is Open without the background work, which reads more than a caller may need.
+func openIdle(dir string, options Options) (*Store, error) {
+	options = options.withDefaults()
+	s := &Store{options: options, folder: folder{options.FS, dir}, expected: make(chan expectedKey, maxExpected)}
+	s.retiring, s.flushed = make(chan struct{}, maxRetiring), queue.NewBell()
+	var err error
+	if s.lock, err = s.folder.lock(); err != nil {
+		return nil, err
+	}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	if free, total := s.diskUsage(); total > 0 {
+		s.options.diskSize = free + sizeOf(s.folder.fs, s.folder.path())
+	}
+	s.cache = pebble.NewCache(s.options.cacheSize())
+	if !options.isCopy {
+		s.makeRoomToStart()
+	}
+	state, err := s.load()
+	if err == nil {
+		err = s.show(state, false)
+	}
+	if s.staysUnreadable(err) {
+		err = s.folder.damaged(err)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.release(state))
+	}
+	s.lookForAside(nil)
+	return s, nil
+}
+
+// load opens both databases and reads what Boot returns. It returns the state
+// even with an error, if that needs closing.
+func (s *Store) load() (*stateDB, error) {
+	owner := identity{Format, s.options.Cluster, s.options.Node}
+	format, err := s.folder.check(owner)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.retryUnreadable(); err != nil {
+		return nil, s.folder.diagnose(err)
+	}
+	if err := s.folder.keepPrivate(); err != nil {
+		s.options.Log.Warn("other users of this machine may be able to read the data", "error", err)
+	}
+	exists := format != 0
+	state, err := s.openDatabases(exists)
+	if err == nil {
+		err = s.readBoot(state)
+	}
+	if err != nil {
+		return state, s.folder.diagnose(err)
+	}
+	// The identity is written last, so only a first start can lack it.
+	if !exists && (s.boot.Checkpoint != nil || len(s.boot.Entries) > 0) {
+		return state, s.folder.damaged(errors.New("it holds data but does not say whose"))
+	}
+	// An older binary must be locked out before this one saves anything that it could misread.
+	if format != Format {
+		if err := s.folder.claim(owner); err != nil {
+			return state, err
+		}
+	}
+	if err := s.dropUnfounded(); err != nil {
+		return state, s.folder.diagnose(err)
+	}
+	s.staging.generation = state.generation
+	return state, s.folder.removeStatesBut(state.generation)
+}
+
+// dropUnfounded undoes a founding that crashed before its checkpoint. No peer has heard
+// that these entries were saved, and the node may next belong to another cluster.
+func (s *Store) dropUnfounded() error {
+	entries := s.boot.Entries
+	if s.boot.Checkpoint != nil || len(entries) == 0 {
+		return nil
+	}
+	s.boot.Entries = nil
+	return s.log.forget(entries[len(entries)-1].Slot)
+}
+
+func (s *Store) openDatabases(mustExist bool) (_ *stateDB, err error) {
+	if s.log, err = s.openLog(mustExist); err != nil {
+		return nil, err
+	}
+	generation, err := s.log.generation()
+	if err != nil {
+		return nil, err
+	}
+	return s.openState(generation, mustExist)
+}
+
+func (s *Store) readBoot(state *stateDB) (err error) {
+	if s.boot.Vote, err = s.log.vote(); err != nil {
+		return err
+	}
+	s.boot.History = s.folder.history()
+	if s.boot.SavedHistory, err = s.log.has(historyKey); err != nil {
+		return err
+	}
+	if s.boot.Checkpoint, err = state.loadCheckpoint(); err != nil {
+		return err
+	}
+	if s.boot.Checkpoint == nil && state.generation > 0 {
+		return errors.New("an installed snapshot has lost its checkpoint")
+	}
+	if err := s.checkChains(state); err != nil {
+		return err
+	}
+	if s.logIsCut, err = s.log.has(lossKey); err != nil {
+		return err
+	}
+	s.boot.History.LogIsCut = s.logIsCut
+	s.boot.Entries, err = s.log.tail(state.savedSlot() + 1)
+	return err
+}
+
+// checkChains makes sure that each database is whole, and that the two agree.
+func (s *Store) checkChains(state *stateDB) error {
+	note, err := s.log.load()
+	if err != nil {
+		return fmt.Errorf("%s: %w", logName, err)
+	}
+	if s.boot.Checkpoint != nil {
+		s.log.note = founded
+	} else if note == founded {
+		return errors.New("the state has lost its first checkpoint")
+	}
+	logBatches, err := state.load()
+	if err != nil {
+		return fmt.Errorf("%s: %w", stateName(state.generation), err)
+	}
+	if s.log.last.Load() >= logBatches {
+		return nil
+	}
+	if s.options.Irreplaceable {
+		return errors.New("the log has lost writes that were synced")
+	}
+	// The lost end may have replaced entries of an earlier ballot. Those are back, in
+	// slots that the checkpoint covers, and would be fed to peers as the chosen ones.
+	s.options.Log.Warn("the log has lost writes that were synced: check the disk", "batches", logBatches-s.log.last.Load())
+	return s.log.noteLoss(state.savedSlot())
+}
+
+// LogIsCut reports whether the log had lost writes that were synced, as of Open. A node
+// gets those back from its peers as it joins, but a backup from its folder would lack them.
+func (s *Store) LogIsCut() bool { return s.logIsCut }
+
+// Boot hands over what Open found. Call it once.
+func (s *Store) Boot() machine.Boot {
+	boot := s.boot
+	s.boot = machine.Boot{}
+	return boot
+}
+
+// SaveLog saves the votes and entries of saves, in order and with one sync for all.
+// Only one goroutine may call it. After an error the node must stop.
+func (s *Store) SaveLog(saves []*machine.Save) error {
+	if s.view.Load().state.saved.Load() != nil {
+		s.log.note = founded
+	}
+	if err := s.keepDisplaced(saves); err != nil {
+		return fmt.Errorf("keep the writes that a recovery displaced in %s: %w", s.folder.dir, err)
+	}
+	for _, save := range saves {
+		if save.History != nil {
+			s.SaveHistory(*save.History)
+		}
+	}
+	if err := s.log.save(saves); err != nil {
+		return fmt.Errorf("save the log in %s: %w", s.folder.dir, err)
+	}
+	return nil
+}
+
+// SaveState saves the mutations and checkpoints of saves that SaveLog is done with,
+// on the same terms. The two may run side by side.
+func (s *Store) SaveState(saves []*machine.Save) error {
+	first := 0
+	for i, save := range saves {
+		if !save.Audit {
+			continue
+		}
+		if err := s.saveState(saves[first : i+1]); err != nil {
+			return err
+		}
+		s.startAudit()
+		first = i + 1
+	}
+	return s.saveState(saves[first:])
+}
+
+func (s *Store) saveState(saves []*machine.Save) error {
+	state := s.view.Load().state
+	if err := state.save(saves, s.log.last.Load()); err != nil {
+		return fmt.Errorf("save the state in %s: %w", s.folder.dir, err)
+	}
+	s.view.Load().table.Unpin(uint64(state.savedSlot()))
+	return nil
+}
+
+// Stats describes a store at one moment.
+type Stats struct {
+	Entries    int   // in memory
+	TableBytes int64 // that they take
+	DiskBytes  int64
+	FreeBytes  int64  // on the disk
+	Headroom   int64  // the free bytes below which writes that add data are refused
+	Complete   bool   // all data is in memory, so no read goes to the disk
+	Scrubs     uint64 // times that the whole disk has been checked since Open
+}
+
+// Stats may be called from any goroutine.
+func (s *Store) Stats() Stats {
+	v := s.acquireView()
+	defer v.state.release()
+	return Stats{
+		Entries:    v.table.Len(),
+		TableBytes: v.table.Bytes(),
+		DiskBytes:  int64(s.log.db.Metrics().DiskSpaceUsage() + v.state.db.Metrics().DiskSpaceUsage()),
+		FreeBytes:  s.space.free.Load(),
+		Headroom:   s.space.headroom.Load(),
+		Complete:   v.complete(),
+		Scrubs:     s.scrubs.Load(),
+	}
+}
+
+// EmptyBuffers writes out large write buffers, unless the disk is short of room. Open reads all that
+// they held into memory, which may be too much if the node has less of that by then.
+func (s *Store) EmptyBuffers() error {
+	if s.Room() != machine.Ample || s.IsTight() {
+		return nil
+	}
+	state := s.acquireView().state
+	defer state.release()
+	const harmless = 4 << 20 // even for the smallest node
+	for _, db := range []*pebble.DB{s.log.db, state.db} {
+		if db.Metrics().WAL.Size <= harmless {
+			continue
+		}
+		if err := db.Flush(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close ends snapshot transfers, syncs the state and frees the folder. Stop all
+// other callers first: a read of a closed store panics.
+func (s *Store) Close() error {
+	s.stop()
+	s.open.Lock()
+	// The removal of a replaced state may be waiting for an offer.
+	err := s.offers.expire(time.Now().Add(resumeWindow))
+	s.background.Wait()
+	v := s.view.Load()
+	return errors.Join(err, s.staging.discard(), v.table.Close(), s.release(v.state))
+}
+
+// release undoes as much of Open as was done.
+func (s *Store) release(state *stateDB) error {
+	s.stop()
+	var errs []error
+	if state != nil {
+		errs = append(errs, state.close())
+	}
+	if s.log != nil {
+		errs = append(errs, s.log.db.Close())
+	}
+	if s.unlockSource != nil {
+		errs = append(errs, s.unlockSource())
+	}
+	s.cache.Unref()
+	return errors.Join(append(errs, s.lock.Close())...)
+}

@@ -1,0 +1,204 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/perchdb/perch/internal/sys/progress"
+)
+
+const maxWrongExamples = 10
+
+// A load is a running workload. It flows without a break from start to stop,
+// and every answer in that time is checked. Windows are opened on it for the
+// stretches to be timed, so each of those begins and ends under full load.
+type load struct {
+	opts     *Options
+	regions  []string
+	driven   []int   // indexes regions
+	lanes    []*lane // the first are one for each region, and also serve read-backs
+	workload *workload
+	checker  *checker
+	monitor  *monitor
+	pacers   []*pacer
+	window   atomic.Pointer[window] // nil while nothing is timed
+
+	ctx    context.Context // ends at stop, or with the cause of a pacer's failure
+	cancel context.CancelCauseFunc
+	tasks  sync.WaitGroup
+
+	mu    sync.Mutex
+	wrong Wrong
+}
+
+// A lane is a client of one region. No two pacers share one, nor its tally: at a million
+// requests a second, they would spend their time taking its locks from each other.
+type lane struct {
+	index  int // in load.lanes
+	region int
+	client sender
+	mixer  sender // for mixed pipelines; may be nil
+	// It is number nth, from zero, of its region's lanes.
+	nth, siblings int
+}
+
+// part returns the lane's share of its region's connections, which is at least one.
+func (ln *lane) part(conns int) int {
+	return max((conns+ln.siblings-1-ln.nth)/ln.siblings, 1)
+}
+
+// startLoad loads the keys, starts the requests and returns after the warm-up.
+func startLoad(ctx context.Context, opts *Options) (*load, error) {
+	if err := Preload(ctx, opts); err != nil {
+		return nil, err
+	}
+	regions, err := opts.regions()
+	if err != nil {
+		return nil, err
+	}
+	l := &load{
+		opts: opts, regions: regions,
+		workload: newWorkload(opts, regions),
+		checker:  newChecker(opts.provenance()),
+	}
+	l.ctx, l.cancel = context.WithCancelCause(ctx)
+	if err := l.start(); err != nil {
+		l.stop()
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *load) start() (err error) {
+	for i, region := range l.regions {
+		l.addLane(i)
+		if l.opts.drives(region) {
+			l.driven = append(l.driven, i)
+		}
+	}
+	l.pacers = newPacers(l, l.streams())
+	if err := l.connect(); err != nil {
+		return err
+	}
+	if l.monitor, err = startMonitor(l.ctx, l.opts, &l.tasks); err != nil {
+		return err
+	}
+	runtime.GC() // so that the garbage of loading is not collected while timing
+	for _, p := range l.pacers {
+		l.tasks.Go(func() { l.cancel(p.run(l.ctx)) })
+	}
+	return progress.Sleep(l.ctx, l.opts.Progress, "warming up", l.opts.WarmUp)
+}
+
+func (l *load) connect() error {
+	for _, ln := range l.lanes {
+		c, err := l.newSender(ln)
+		if err != nil {
+			return err
+		}
+		ln.client = c
+		if ln.mixer, err = l.newMixer(ln); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *load) addLane(region int) *lane {
+	ln := &lane{index: len(l.lanes), region: region, siblings: 1}
+	l.lanes = append(l.lanes, ln)
+	return ln
+}
+
+func (l *load) streams() (byRegion [][]stream) {
+	for _, i := range l.driven {
+		streams := []stream{
+			{l.lanes[i], l.keysRead(i) * l.workload.requestsPerKey(), (*pacer).read},
+			{l.lanes[i], l.writesPerRegion(), (*pacer).write},
+			{l.lanes[i], pingsPerSecond, (*pacer).ping},
+		}
+		if l.opts.MixedPipelines > 0 {
+			streams = append(streams, stream{l.lanes[i], l.opts.MixedPipelines, (*pacer).mixedPipeline})
+		}
+		byRegion = append(byRegion, streams)
+	}
+	return byRegion
+}
+
+// keysRead returns how many keys a region reads in a second.
+func (l *load) keysRead(region int) float64 {
+	return l.opts.Reads * l.opts.readShare(l.regions[region], len(l.regions))
+}
+
+func (l *load) writesPerRegion() float64 { return l.opts.Writes / float64(len(l.regions)) }
+
+// stop ends the load and returns the wrong answers of its whole life.
+func (l *load) stop() Wrong {
+	l.cancel(nil)
+	l.tasks.Wait()
+	for _, ln := range l.lanes {
+		if ln.client != nil {
+			ln.client.close()
+		}
+		if ln.mixer != nil {
+			ln.mixer.close()
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.wrong
+}
+
+func (l *load) noteWrong(region int, k key, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.wrong.Count++
+	if len(l.wrong.Examples) < maxWrongExamples {
+		name := l.workload.keys.appendName(nil, k)
+		l.wrong.Examples = append(l.wrong.Examples, fmt.Sprintf("%s in %s: %v", name, l.regions[region], err))
+	}
+}
+
+// timed returns the timings of all requests that fall due while during runs.
+func (l *load) timed(during func() error) (*window, error) {
+	w := newWindow(len(l.lanes))
+	w.from = now()
+	l.window.Store(w)
+	if err := during(); err != nil {
+		return nil, err
+	}
+	// A pacer that is behind must still send, and be seen to be late with,
+	// what was due in the window.
+	if err := l.awaitPacers(); err != nil {
+		return nil, err
+	}
+	l.window.Store(nil)
+	w.to = now()
+	if err := l.awaitPacers(); err != nil {
+		return nil, err
+	}
+	// An acknowledged write starts a read-back in another region, possibly
+	// one already found idle. That starts nothing, so two rounds are enough.
+	for _, t := range slices.Concat(w.lanes, w.lanes) {
+		if err := await(l.ctx, func() bool { return t.unanswered.Load() == 0 }); err != nil {
+			return nil, err
+		}
+	}
+	w.regions = w.lanes[:len(l.regions)]
+	for _, ln := range l.lanes[len(l.regions):] {
+		w.regions[ln.region].merge(w.lanes[ln.index])
+	}
+	return w, nil
+}
+
+// awaitPacers returns once everything that is due by now has been sent.
+func (l *load) awaitPacers() error {
+	called := int64(now())
+	return await(l.ctx, func() bool {
+		return !slices.ContainsFunc(l.pacers, func(p *pacer) bool { return p.next.Load() <= called })
+	})
+}

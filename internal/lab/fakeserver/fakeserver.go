@@ -1,0 +1,286 @@
+// Package fakeserver imitates a cluster's client side, for testing clients. Its
+// nodes share one map, so it is linearizable until a test makes it misbehave,
+// which a real cluster cannot be made to do on demand.
+package fakeserver
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/perchdb/perch/internal/sys/config"
+)
+
+// Replies with a special meaning to a Hook.
+const (
+	HangUp   = "hang up" // closes the connection
+	Withhold = ""        // sends nothing
+)
+
+// Null is the reply for an absent key or a failed condition.
+const Null = "$-1\r\n"
+
+// A Hook stands between a node and each command but an untagged INFO or HELLO, given
+// without its prefixes. It returns the encoded reply, and may call run to get the right one.
+type Hook func(args []string, run func() string) string
+
+// A Cluster is a set of fake nodes.
+type Cluster struct {
+	Config config.Cluster
+	Nodes  []*Node
+
+	// Tick is the log's. A write that states any other is refused as too old.
+	Tick atomic.Int64
+
+	mu      sync.Mutex
+	data    map[string]string
+	replies map[string]string // by ONCE token
+	fence   int
+}
+
+// A Node is one listener of a Cluster. The first is always the leader, and the
+// second its backup.
+type Node struct {
+	config.Node
+	Commands atomic.Int64 // counts tagged commands
+	Warming  atomic.Int64 // what INFO says of that
+	Unleased atomic.Bool  // and of this
+
+	cluster *Cluster
+	hook    atomic.Pointer[Hook]
+	reads   atomic.Int64
+	running sync.RWMutex // locked for writing while the node is paused
+}
+
+// Start runs a node in each of the given regions until the test ends.
+func Start(t testing.TB, regions ...string) *Cluster {
+	c := &Cluster{data: map[string]string{}, replies: map[string]string{}}
+	for i, region := range regions {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = listener.Close() })
+		n := &Node{cluster: c, Node: config.Node{
+			Name: fmt.Sprintf("%s-%d", region, i), Region: region, Client: listener.Addr().String(), Voter: true,
+		}}
+		c.Nodes = append(c.Nodes, n)
+		c.Config.Nodes = append(c.Config.Nodes, n.Node)
+		go n.accept(listener)
+	}
+	return c
+}
+
+// Addrs returns the nodes' addresses.
+func (c *Cluster) Addrs() (addrs []string) {
+	for _, n := range c.Nodes {
+		addrs = append(addrs, n.Client)
+	}
+	return addrs
+}
+
+// SetHook replaces the node's hook.
+func (n *Node) SetHook(h Hook) { n.hook.Store(&h) }
+
+// Pause freezes the node until Resume.
+func (n *Node) Pause() { n.running.Lock() }
+
+// Resume ends a Pause.
+func (n *Node) Resume() { n.running.Unlock() }
+
+func (n *Node) accept(listener net.Listener) {
+	for {
+		socket, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go n.serve(socket)
+	}
+}
+
+func (n *Node) serve(socket net.Conn) {
+	defer func() { _ = socket.Close() }()
+	in, out := bufio.NewReaderSize(socket, 64<<10), bufio.NewWriterSize(socket, 64<<10)
+	for {
+		args, err := readCommand(in)
+		if err != nil {
+			return
+		}
+		n.running.RLock()
+		reply := n.answer(args)
+		n.running.RUnlock()
+		if reply == HangUp {
+			return
+		}
+		_, _ = out.WriteString(reply) // an error stays until Flush
+		if in.Buffered() == 0 && out.Flush() != nil {
+			return
+		}
+	}
+}
+
+func readCommand(in *bufio.Reader) ([]string, error) {
+	argc, err := readLength(in)
+	args := make([]string, argc)
+	for i := 0; i < argc && err == nil; i++ {
+		var n int
+		if n, err = readLength(in); err == nil {
+			arg := make([]byte, n+2)
+			_, err = io.ReadFull(in, arg)
+			args[i] = string(arg[:n])
+		}
+	}
+	return args, err
+}
+
+func readLength(in *bufio.Reader) (int, error) {
+	line, err := in.ReadSlice('\n')
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(string(line[1 : len(line)-2]))
+}
+
+func (n *Node) answer(args []string) string {
+	if args[0] == "INFO" || args[0] == "HELLO" {
+		return n.once("", args)
+	}
+	if args[0] != "TAGGED" {
+		return n.throughHook(args, func() string { return n.once("", args) })
+	}
+	n.Commands.Add(1)
+	tag, token, args := args[1], "", args[2:]
+	if args[0] == "ONCE" {
+		token, args = args[1], args[2:]
+	}
+	run := func() string { return n.once(token, args) }
+	if args[0] == "TICK" {
+		tick := args[1]
+		args = args[2:]
+		run = func() string { return n.onceAt(token, tick, args) }
+	}
+	reply := n.throughHook(args, run)
+	if reply == HangUp || reply == Withhold {
+		return reply
+	}
+	return "*2\r\n" + bulk(tag) + reply
+}
+
+func (n *Node) throughHook(args []string, run func() string) string {
+	if hook := n.hook.Load(); hook != nil {
+		return (*hook)(args, run)
+	}
+	return run()
+}
+
+func (n *Node) onceAt(token, tick string, args []string) string {
+	if now := strconv.FormatInt(n.cluster.Tick.Load(), 10); tick != now {
+		return "-UNKNOWN too old: the log's tick is " + now + "\r\n"
+	}
+	return n.once(token, args)
+}
+
+func (n *Node) once(token string, args []string) string {
+	c := n.cluster
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if token == "" {
+		return n.execute(args[0], args[1:])
+	}
+	if _, ok := c.replies[token]; !ok {
+		c.replies[token] = n.execute(args[0], args[1:])
+	}
+	return c.replies[token]
+}
+
+func (n *Node) execute(name string, args []string) string {
+	data := n.cluster.data
+	switch name {
+	case "PING":
+		return "+PONG\r\n"
+	case "LOGID":
+		return bulk("log")
+	case "LASTTICK":
+		return fmt.Sprintf(":%d\r\n", n.cluster.Tick.Load())
+	case "INFO":
+		return bulk(n.info())
+	case "GET":
+		return n.get(args[0])
+	case "MGET":
+		var reply strings.Builder
+		for _, key := range args {
+			reply.WriteString(n.get(key))
+		}
+		return "*" + strconv.Itoa(len(args)) + "\r\n" + reply.String()
+	case "SET":
+		old, exists := data[args[0]]
+		if len(args) == 3 && exists || len(args) == 4 && (!exists || old != args[3]) { // NX, IFEQ
+			return Null
+		}
+		data[args[0]] = args[1]
+		return "+OK\r\n"
+	case "MSET":
+		for i := 0; i < len(args); i += 2 {
+			data[args[i]] = args[i+1]
+		}
+		return "+OK\r\n"
+	case "FENCE", "FENCEBY", "MSETFENCED":
+		return n.passFence(name, args)
+	case "DEL":
+		before := len(data)
+		for _, key := range args {
+			delete(data, key)
+		}
+		return fmt.Sprintf(":%d\r\n", before-len(data))
+	case "INCRBY":
+		old, _ := strconv.Atoi(data[args[0]])
+		delta, _ := strconv.Atoi(args[1])
+		data[args[0]] = strconv.Itoa(old + delta)
+		return ":" + data[args[0]] + "\r\n"
+	}
+	return "-ERR unknown command\r\n"
+}
+
+// passFence knows one lane.
+func (n *Node) passFence(name string, args []string) string {
+	c := n.cluster
+	switch {
+	case len(args) == 1:
+	case args[1] != strconv.Itoa(c.fence):
+		return "-FENCED the fence has been advanced\r\n"
+	case name == "MSETFENCED":
+		return n.execute("MSET", args[2:])
+	case name == "FENCEBY":
+		step, _ := strconv.Atoi(args[2])
+		c.fence += step
+	default:
+		c.fence++
+	}
+	return fmt.Sprintf(":%d\r\n", c.fence)
+}
+
+func (n *Node) get(key string) string {
+	n.reads.Add(1)
+	if value, ok := n.cluster.data[key]; ok {
+		return bulk(value)
+	}
+	return Null
+}
+
+func (n *Node) info() string {
+	nodes, lease := n.cluster.Nodes, "held"
+	if n.Unleased.Load() {
+		lease = "none"
+	}
+	return fmt.Sprintf("# Perch\r\nperch_node:%s\r\nperch_region:%s\r\nperch_leader:%s\r\nperch_backup:%s\r\n"+
+		"perch_lease:%s\r\nperch_ballot:1\r\nperch_reads_local:%d\r\nperch_warming:%d\r\nperch_tick:%d\r\n",
+		n.Name, n.Region, nodes[0].Name, nodes[1%len(nodes)].Name, lease, n.reads.Load(), n.Warming.Load(), n.cluster.Tick.Load())
+}
+
+func bulk(s string) string { return "$" + strconv.Itoa(len(s)) + "\r\n" + s + "\r\n" }

@@ -1,0 +1,151 @@
+// Package geo describes how far regions are from each other. The development
+// cluster, the simulator and the load generator use it; the server never does,
+// since it measures its own round trips.
+package geo
+
+import (
+	"embed"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/perchdb/perch/internal/sys/config"
+)
+
+//go:embed builtin/*.toml
+var builtin embed.FS
+
+// A Geography is a set of regions and the round trips between them. Its file
+// names each pair once, in either order:
+//
+//	regions = ["use", "usw", "euw"]
+//	jitter_ms = 2                 # optional
+//	default_round_trip_ms = 140   # optional: for pairs not named below
+//
+//	[round_trip_ms]
+//	use = { usw = 65, euw = 80 }
+type Geography struct {
+	Name    string
+	Regions []string
+
+	// Jitter is the most that chance adds to a trip between regions, each way.
+	Jitter time.Duration
+
+	roundTrips map[pair]time.Duration
+}
+
+// pair is two regions in sorted order.
+type pair [2]string
+
+func pairOf(a, b string) pair { return pair{min(a, b), max(a, b)} }
+
+// RoundTrip returns the round trip between two regions, without jitter. Within
+// a region it is zero.
+func (g *Geography) RoundTrip(a, b string) time.Duration {
+	return g.roundTrips[pairOf(a, b)]
+}
+
+// Load returns the geography "kestrel", "wide", "far" or "local", or else reads
+// one from the file of that name.
+func Load(nameOrFile string) (*Geography, error) {
+	text, err := builtin.ReadFile("builtin/" + nameOrFile + ".toml")
+	if err != nil {
+		text, err = os.ReadFile(nameOrFile)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("a geography is kestrel, wide, far, local or a TOML file: %w", err)
+	}
+	g, err := parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("geography %s: %w", nameOrFile, err)
+	}
+	g.Name = strings.TrimSuffix(filepath.Base(nameOrFile), ".toml")
+	return g, nil
+}
+
+type file struct {
+	Regions    []string                      `toml:"regions"`
+	Jitter     float64                       `toml:"jitter_ms"`
+	Default    *float64                      `toml:"default_round_trip_ms"`
+	RoundTrips map[string]map[string]float64 `toml:"round_trip_ms"`
+}
+
+func parse(text []byte) (*Geography, error) {
+	var f file
+	err := config.DecodeStrict(text, &f, "the fields are regions, jitter_ms, default_round_trip_ms and [round_trip_ms]")
+	if err != nil {
+		return nil, err
+	}
+	if err := checkRegions(f.Regions); err != nil {
+		return nil, err
+	}
+	g := &Geography{Regions: f.Regions, roundTrips: map[pair]time.Duration{}}
+	if g.Jitter, err = duration("jitter_ms", f.Jitter); err != nil {
+		return nil, err
+	}
+	for _, a := range slices.Sorted(maps.Keys(f.RoundTrips)) {
+		for _, b := range slices.Sorted(maps.Keys(f.RoundTrips[a])) {
+			if err := g.set(a, b, f.RoundTrips[a][b]); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return g, g.fill(f.Default)
+}
+
+func checkRegions(regions []string) error {
+	if len(regions) == 0 {
+		return errors.New(`there is no region: add regions = ["...", ...]`)
+	}
+	for i, r := range regions {
+		if err := config.CheckName("region", r); err != nil {
+			return err
+		}
+		if slices.Contains(regions[:i], r) {
+			return fmt.Errorf("region %s is listed twice: list it once", r)
+		}
+	}
+	return nil
+}
+
+func (g *Geography) set(a, b string, ms float64) (err error) {
+	field := fmt.Sprintf("round_trip_ms.%s.%s", a, b)
+	if a == b || !slices.Contains(g.Regions, a) || !slices.Contains(g.Regions, b) {
+		return fmt.Errorf("%s: name two different regions out of %s", field, strings.Join(g.Regions, ", "))
+	}
+	if _, twice := g.roundTrips[pairOf(a, b)]; twice {
+		return fmt.Errorf("%s is given in both directions: keep one", field)
+	}
+	g.roundTrips[pairOf(a, b)], err = duration(field, ms)
+	return err
+}
+
+// fill gives the default, if there is one, to every pair without a round trip.
+func (g *Geography) fill(defaultMS *float64) error {
+	for i, b := range g.Regions {
+		for _, a := range g.Regions[:i] {
+			if _, ok := g.roundTrips[pairOf(a, b)]; ok {
+				continue
+			}
+			if defaultMS == nil {
+				return fmt.Errorf("round_trip_ms.%s.%s is missing: add it, or set default_round_trip_ms", a, b)
+			}
+			if err := g.set(a, b, *defaultMS); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func duration(field string, ms float64) (time.Duration, error) {
+	if ms >= 0 && ms <= 60_000 { // false for NaN too
+		return time.Duration(ms * float64(time.Millisecond)), nil
+	}
+	return 0, fmt.Errorf("%s is %v: give milliseconds from 0 to 60000", field, ms)
+}

@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica"
+)
+
+// strandBesideARemovedVoter has a recovery of four voters choose the removal of one, which alone sees that.
+// The other three begin another attempt, and lose its owner. The two that are left are a majority
+// of the true voters, but believe that there are four.
+func strandBesideARemovedVoter(w *World) (removed, lost *Node, left []*Node) {
+	leader, _ := w.cast()
+	removed = w.Nodes()[0] // The first by name leads a recovery.
+	rest := w.Others(removed)
+	if leader == removed {
+		leader.MoveLeader(rest[0]).Must()
+		leader = rest[0]
+	}
+	leader.set("k", "v")
+	w.Run(time.Second)
+	for _, n := range w.Nodes() {
+		keepInDoubt(n)
+	}
+	leader.RemoveMember(removed)
+	w.Run(50 * ms)
+	for _, n := range w.Nodes() {
+		n.Crash()
+	}
+	w.Run(time.Second) // for what they sent to be gone
+	w.filters = nil
+
+	first, late := []*Node{rest[0], rest[1], removed}, rest[2]
+	for _, n := range first {
+		n.Start()
+	}
+	w.Run(3 * time.Second)
+	hideProgress(removed)
+	for _, n := range rest {
+		alter(n, func(a *wire.Append) { a.Chosen = min(a.Chosen, a.Lead.Ballot.Kept) })
+	}
+	w.PerchRecover()
+	w.Await("the removed voter sees its removal chosen", 10*time.Second, func() bool { return len(removed.Status().Members) == 3 })
+	w.Run(100 * ms)
+	split([]*Node{removed}, rest)
+	w.interruptCommands()
+
+	for _, n := range rest {
+		withhold(n, is[*wire.Promise]) // so that the second attempt chooses nothing
+	}
+	late.Start()
+	w.Run(3 * time.Second)
+	w.PerchRecover()
+	isInSecondAttempt := func(n *Node) bool {
+		ballot := n.disk.vote.Promised
+		return ballot.Compare(removed.disk.vote.Promised) > 0 && ballot == late.disk.vote.Promised
+	}
+	w.Await("the rest begin another attempt", 10*time.Second, func() bool { return all(rest, isInSecondAttempt) })
+	lost = where(rest, func(n *Node) bool { return n.process.incarnation == late.disk.vote.Promised.Owner })[0]
+	lost.Crash()
+	w.interruptCommands()
+	w.Run(time.Second)
+	w.filters = nil
+	w.Links().Mend()
+	w.Run(3 * time.Second)
+	return removed, lost, w.Others(removed, lost)
+}
+
+// hideProgress keeps a node's reports from telling of any slot beyond those that its era kept.
+func hideProgress(n *Node) {
+	n.world.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
+		if r, ok := m.Body.(*wire.Report); ok && m.From.Node == n.Name && r.Lead.Ballot.Quorum == wire.Forced {
+			changed := *r
+			changed.Accepted = min(r.Accepted, r.Lead.Ballot.Kept)
+			changed.Chosen = min(r.Chosen, r.Lead.Ballot.Kept)
+			m.Body = &changed
+		}
+		return false, 0
+	})
+}
+
+// Three good disks of four run, and two of them are a majority of the three voters that remain.
+func TestR14RecoveryGoesOnBesideAVoterThatAloneSawItsRemoval(t *testing.T) {
+	scenario(t, even(4, 0, replica.Tuning{}), func(w *World) {
+		_, _, left := strandBesideARemovedVoter(w)
+		w.recoverFrom(left...)
+		left[0].get("k")
+	})
+}
+
+// The seed that first showed it. Any change to the protocol may move its draws.
+func TestSeedThatStrandsARecoveryBesideARemovedVoter(t *testing.T) {
+	playAll(t, 27040421, 1, func(seed uint64, trace io.Writer) Result { return recoverAfterChanges(seed, trace, *messagesFlag) })
+}
+
+// There are two ways on: a backup from the folders that are left, and a recovery with the third voter.
+func TestR14WaysOnBesideAVoterThatAloneSawItsRemoval(t *testing.T) {
+	scenario(t, even(4, 0, replica.Tuning{}), func(w *World) {
+		removed, lost, left := strandBesideARemovedVoter(w)
+		disks := []*Disk{left[0].CopyDisk(), left[1].CopyDisk(), removed.CopyDisk()}
+		if !w.salvage(disks...)["k"] || !w.salvage(disks[:2]...)["k"] {
+			w.Failf("wrong answer: the backup lacks an acknowledged write")
+		}
+		w.recoverFrom(lost, left[0], left[1])
+		w.nothingWasSetAside()
+		lost.get("k")
+	})
+}
+
+// The removed node offers its log only to voters that an operator has named, and that have had time to go on alone.
+func TestR14RemovedVoterWaitsForConsentAndForTheVoters(t *testing.T) {
+	scenario(t, even(4, 0, replica.Tuning{}), func(w *World) {
+		removed, _, left := strandBesideARemovedVoter(w)
+		w.Run(30 * time.Second)
+		w.PerchRecover()
+		w.Run(9 * time.Second)
+		if removed.disk.vote.Promised.Compare(left[0].disk.vote.Promised) >= 0 {
+			w.Failf("too soon: the removed voter has started an era")
+		}
+		w.awaitServing(left...)
+		w.nothingWasSetAside()
+		mustHaveTheWrite(left[0])
+	})
+}
+
+// Nodes restart, return or are cut off at any moment around the removed node's offer of its log.
+func TestSeedsThatRecoverBesideARemovedVoter(t *testing.T) {
+	playRecoverySeeds(t, func(seed uint64, trace io.Writer, messages bool) Result {
+		options := even(4, 0, replica.Tuning{})
+		options.Seed, options.Trace, options.Messages = seed, trace, messages
+		return Play(options, func(w *World) {
+			_, lost, left := strandBesideARemovedVoter(w)
+			w.PerchRecover()
+			w.Run(w.between(6*time.Second, 14*time.Second))
+			for range 4 {
+				switch n := pick(w, w.Nodes()...); {
+				case n.halted:
+				case w.chance(0.3):
+					n.Links().Cut(pick(w, Drop, Hold))
+				case n == lost && n.process == nil:
+					n.Start()
+				default:
+					n.restart()
+				}
+				w.Run(w.scale(10*ms, 3*time.Second))
+			}
+			w.interruptCommands()
+			w.Links().Mend()
+			w.Run(3 * time.Second)
+			_ = w.recoverWithFile(w.Nodes()).Wait(recoverWithin) // It refuses if they need no help.
+			w.awaitServing(left...)
+			if lost.process == nil { // Otherwise it may return with a proposal that predates the removal: see mayGiveUpLeftovers.
+				w.nothingWasSetAside()
+			}
+			mustHaveTheWrite(left[0])
+		})
+	})
+}

@@ -1,0 +1,19 @@
+package sim
+
+import (
+	"cmp"
+	"flag"
+	"io"
+	"testing"
+	"time"
+)
+
+var longestFlag = flag.Duration("longest", longestTimer+time.Minute, "how long a fault of TestLongFaults may last")
+
+// go test ./internal/lab/sim -run TestLongFaults -seeds 500 -longest 70m -timeout 0
+func TestLongFaults(t *testing.T) {
+	t.Parallel()
+	playAll(t, *firstFlag, cmp.Or(*seedsFlag, effort(2, 8, 32)), func(seed uint64, trace io.Writer) Result {
+		return LongChaos(seed, *longestFlag, trace, *messagesFlag)
+	})
+}

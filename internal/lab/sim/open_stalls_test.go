@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// These tests hold promise 5 to cases in which it is not yet kept.
+
+// The lanes here start with small windows, as on a system without BBR. Package lab/wan tests them with it.
+func TestLeaderPausesBehindALargeValue(t *testing.T) {
+	knownbug.Shows(t, "large-value-breaks-promise-5", "too slow: resume", func(t *testing.T) {
+		scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+			c := newColdTrial(w)
+			c.Node("apn-1").send("SET", "large", strings.Repeat("v", 1_000_000))
+			c.Run(50 * ms)
+			c.mark()
+			c.leader.Pause()
+			c.mustResume(c.leader)
+		})
+	})
+}
+
+// The simulator's losses stop a lane for a round trip. They do not shrink its window, as real ones do without BBR.
+// Nor does it send copies of control messages, as the transport does. Real processes miss the limit at 1% even so.
+func TestLeaderPausesWhilePacketsAreLost(t *testing.T) {
+	knownbug.Shows(t, "packet-loss-breaks-promise-5", "too slow: resume", func(t *testing.T) {
+		playAll(t, 1, 12, func(seed uint64, trace io.Writer) Result {
+			return Play(Options{Geography: "kestrel", Seed: seed, Trace: trace}, func(w *World) { pauseLeadersAmidLosses(w, 0.02) })
+		})
+	})
+}
+
+func TestFarLeaderPausesWhileFewPacketsAreLost(t *testing.T) {
+	knownbug.Shows(t, "packet-loss-breaks-promise-5", "too slow: resume", func(t *testing.T) {
+		playAll(t, 1, 12, func(seed uint64, trace io.Writer) Result {
+			return Play(Options{Geography: "far", Seed: seed, Trace: trace}, func(w *World) { pauseLeadersAmidLosses(w, 0.003) })
+		})
+	})
+}
+
+func pauseLeadersAmidLosses(w *World, share float64) {
+	c := newTrial(w, 0)
+	c.Links().Set("packet loss", func(l *Link) { l.PacketLoss = share })
+	for range 8 {
+		c.Run(time.Second)
+		c.atMost("resume", c.pauseLeader(), time.Second)
+	}
+	c.load.Stop()
+}
+
+func TestFarLeaderPausesJustAfterItsBackupWasCutOff(t *testing.T) {
+	knownbug.MayShow(t, "takeover-with-a-second-sick-voter", "too slow: resume", func(t *testing.T) {
+		playAll(t, 1, 20, func(seed uint64, trace io.Writer) Result {
+			return Play(Options{Geography: "far", Seed: seed, Trace: trace}, func(w *World) {
+				c := newTrial(w, 0)
+				links := c.backup(0).Links()
+				links.Cut(Drop)
+				c.Run(2 * time.Second)
+				links.Mend()
+				c.Run(time.Duration(seed) * 15 * ms)
+				c.mark()
+				c.leader.Pause()
+				c.mustResume(c.leader)
+			})
+		})
+	})
+}
+
+func TestBackupPausesAsItTakesOverFarAway(t *testing.T) {
+	knownbug.Shows(t, "takeover-with-a-second-sick-voter", "too slow: resume", func(t *testing.T) {
+		scenario(t, Options{Geography: "wide"}, func(w *World) {
+			c := newTrial(w, 0)
+			backup := c.backup(0)
+			c.leader.Pause()
+			c.After(400*ms, backup.Pause)
+			c.mustResume(c.leader, backup)
+		})
+	})
+}
+
+// The backup is not late enough to be barred in time, so it takes over, and every trip of that is longer.
+func TestFarLeaderPausesJustAfterItsBackupTurnedALittleSlow(t *testing.T) {
+	knownbug.Shows(t, "slow-backup-takes-over", "too slow: resume", func(t *testing.T) {
+		playAll(t, 1, 3, func(seed uint64, trace io.Writer) Result {
+			return Play(Options{Geography: "wide", Seed: seed, Trace: trace}, func(w *World) {
+				c := newTrial(w, 0)
+				backup := c.backup(0)
+				backup.Links().Slow(150 * ms) // each way
+				c.Run(time.Duration(seed) * 50 * ms)
+				c.mark()
+				c.leader.Pause()
+				c.mustResume(c.leader, backup)
+			})
+		})
+	})
+}
+
+// Voters take the silence for lost packets at first, and the next leader must send the burst again.
+func TestLeaderPausesBehindABurstOnNarrowLinks(t *testing.T) {
+	knownbug.Shows(t, "one-pause-stops-writes-for-minutes", "too slow: resume", func(t *testing.T) {
+		scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+			c := newNarrowTrial(w, 60)
+			c.sendBurst()
+			c.Run(300 * ms)
+			c.mark()
+			c.leader.Pause()
+			c.mustResume(c.leader)
+		})
+	})
+}
+
+// The log shows no progress until a whole entry has come. The detour is as narrow, and carries the entry again.
+func TestOneHugeWriteCostsNoDetour(t *testing.T) {
+	knownbug.Shows(t, "one-pause-stops-writes-for-minutes", "took a link for one that trickles", func(t *testing.T) {
+		lightTrial(t, Options{Voters: 3}, func(c *trial) {
+			voter := c.anotherVoter()
+			c.narrowLinks(voter.Links(), 700<<10)
+			value := strings.Repeat("v", 1<<20)
+			c.leader.send("MSET", "a", value, "b", value, "c", value)
+			if c.Until(10*time.Second, func() bool { return goesRound(voter) }) {
+				c.Failf("too slow: %s took a link for one that trickles", voter)
+			}
+			c.load.Stop()
+		})
+	})
+}
+
+// mustResume holds the nodes that have not stopped to promise 5.
+func (c *trial) mustResume(stopped ...*Node) {
+	c.Run(3 * time.Second)
+	c.atMost("resume", c.finish(c.Others(stopped...)).Resume, time.Second)
+}
+
+// The links are between voters that do not lead. On wide, their detours run through the leader and stop with it.
+// On far, the detour survives, but its length is enough.
+func TestLeaderPausesWhileOtherLinksAreCut(t *testing.T) {
+	for _, cut := range []struct {
+		name, geography string
+		links           [][2]wire.NodeID
+	}{
+		{"two_links_of_euw", "wide", [][2]wire.NodeID{{"euw-1", "aps-1"}, {"euw-1", "syd-1"}}},
+		{"two_links_of_aps", "wide", [][2]wire.NodeID{{"aps-1", "euw-1"}, {"aps-1", "syd-1"}}},
+		{"one_far_link", "far", [][2]wire.NodeID{{"euw-1", "sae-1"}}},
+	} {
+		t.Run(cut.name, func(t *testing.T) {
+			knownbug.Shows(t, "detour-through-the-paused-leader", "too slow: resume", func(t *testing.T) {
+				playAll(t, 1, 3, func(seed uint64, trace io.Writer) Result {
+					return Play(Options{Geography: cut.geography, Seed: seed, Trace: trace}, func(w *World) {
+						c := newTrial(w, 0)
+						for _, link := range cut.links {
+							Between(c.Node(link[0]), c.Node(link[1])).Cut(Drop)
+						}
+						c.Run(3 * time.Second)
+						c.mark()
+						c.leader.Pause()
+						c.mustResume(c.leader)
+					})
+				})
+			})
+		})
+	}
+}

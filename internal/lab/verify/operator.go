@@ -1,0 +1,128 @@
+package verify
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/perchdb/perch/internal/sys/config"
+)
+
+// The faults here are an operator's commands.
+
+// moveLeader aims at the voter of the target's region, since a reader cannot lead.
+func (b *blow) moveLeader() error {
+	if i := slices.IndexFunc(b.nodes, func(n config.Node) bool { return n.Region == b.region && n.Voter }); i >= 0 {
+		b.target = b.nodes[i].Name
+	}
+	return b.operate("leader", "move", b.target)
+}
+
+func (b *blow) pin() error {
+	prefix := pick(b.random, prefixes)
+	responders := []string{b.target}
+	for _, node := range b.nodes {
+		if b.random.IntN(3) == 0 && node.Name != b.target {
+			responders = append(responders, node.Name)
+		}
+	}
+	b.detail = fmt.Sprint(prefix, " at ", responders)
+	return b.operate(append([]string{"roster", "pin", prefix}, responders...)...)
+}
+
+func (b *blow) unpin() error {
+	b.detail = pick(b.random, prefixes)
+	// Pinning first means that there is always something to undo.
+	return b.operateInTurn([]string{"roster", "pin", b.detail, b.target}, []string{"roster", "unpin", b.detail})
+}
+
+// anyRegion lets changes that overlap pass through a majority in one region.
+const anyRegion = "--allow-region-majority"
+
+// replaceMember takes the target out of the cluster, and adds it again with an
+// empty disk. The cluster file says whether it is then promoted.
+func (b *blow) replaceMember() error { return b.inBackground(b.replacement()) }
+
+// promoteReader makes a reader of the target's region a voter for a while. Where
+// there is none, the target is only replaced.
+func (b *blow) promoteReader() error {
+	if i := slices.IndexFunc(b.nodes, func(n config.Node) bool { return n.Region == b.region && !n.Voter }); i >= 0 {
+		b.target = b.nodes[i].Name
+	}
+	asVoter, replace := b.moment(), b.replacement()
+	return b.inBackground(func() error {
+		if err := b.insist("member", "promote", b.target, anyRegion); err != nil {
+			return err
+		}
+		time.Sleep(asVoter)
+		return replace()
+	})
+}
+
+// replacement sometimes lets the removed node stop by itself, and sometimes kills
+// it first.
+func (b *blow) replacement() func() error {
+	removed := b.moment()
+	return func() error {
+		// An earlier attempt may have taken effect after it had given up.
+		if err := b.insist("member", "remove", b.target, anyRegion); err != nil && (!b.shared || !isGone(err)) {
+			return err
+		}
+		time.Sleep(removed)
+		// This runs in the background, so unlike onDisk it must leave the blow's detail alone.
+		if err := b.kill(); err != nil {
+			return err
+		}
+		if _, err := emptyDisk(b.cluster.DataDir(b.target), nil); err != nil {
+			return err
+		}
+		return errors.Join(b.restart(), b.insist("member", "add", b.target, anyRegion))
+	}
+}
+
+func isGone(err error) bool { return strings.Contains(err.Error(), "is not a member") }
+
+func (b *blow) moment() time.Duration { return time.Duration(b.random.Int64N(int64(2 * b.second))) }
+
+// insist repeats an operator's command that another fault may have foiled. The
+// membership must end as it began, so no failure is excused for good.
+func (b *blow) insist(args ...string) error {
+	const attempts = 8
+	err := b.perch(args...)
+	for i := 1; i < attempts && err != nil && b.shared && !isGone(err); i++ {
+		time.Sleep(b.second)
+		err = b.perch(args...)
+	}
+	return err
+}
+
+func (b *blow) awaitOutcome() error { return <-b.outcome }
+
+func (b *blow) operate(args ...string) error { return b.operateInTurn(args) }
+
+func (b *blow) operateInTurn(commands ...[]string) error {
+	return b.inBackground(func() (err error) {
+		for i := 0; i < len(commands) && err == nil; i++ {
+			err = b.perch(commands[i]...)
+		}
+		return err
+	})
+}
+
+// inBackground lets the other blow of the episode land in the middle of an
+// operator's work.
+func (b *blow) inBackground(work func() error) error {
+	b.outcome = make(chan error, 1)
+	go func() { b.outcome <- work() }()
+	return nil
+}
+
+// awaitCommand excuses a failure only if another fault may have caused it.
+func (b *blow) awaitCommand() error {
+	if err := b.awaitOutcome(); !b.shared {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,23 @@
+package machine
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Done receives the outcome of a command, exactly once, on the protocol's loop.
+type Done func(reply []byte, err error)
+
+// The ways in which a command can fail. Errors wrap one of these with a reason.
+var (
+	ErrNoLease  = errors.New("this node cannot prove that it is current")
+	ErrTryAgain = errors.New("the command had no effect")
+	ErrLoading  = errors.New("this node is not ready")
+	ErrUnknown  = errors.New("the write may or may not take effect")
+)
+
+// ErrDisksFull refuses a write for want of room on the voters' disks.
+var ErrDisksFull = fmt.Errorf("%w: the cluster's disks are nearly full; delete keys, or give the nodes more space", ErrTryAgain)
+
+// ErrClocksInDoubt is for a write that would give a key a deadline: see calendar.Dating.
+var ErrClocksInDoubt = fmt.Errorf("%w: too few of the voters' clocks are seen to agree to give a key a lifetime", ErrTryAgain)

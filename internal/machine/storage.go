@@ -1,0 +1,142 @@
+package machine
+
+import "github.com/perchdb/perch/internal/protocol/wire"
+
+// Boot is what a replica finds on its disk when it starts.
+type Boot struct {
+	Vote wire.Vote
+
+	History History // see NextHistory
+
+	// SavedHistory is whether any Save has had a History. The disk keeps this with its
+	// log, so that a History that is lost does not pass for one that was never kept.
+	SavedHistory bool
+
+	// Checkpoint is nil on an empty disk. The state machine's data is exactly
+	// as of its slot.
+	Checkpoint *wire.Checkpoint
+
+	// Entries is all of the log beyond the checkpoint, without gaps.
+	Entries []wire.Entry
+}
+
+// Save is one step of work for the disk.
+//
+// Saves are carried out in order, away from the protocol's loop, and several may
+// share one sync. After a crash the disk must hold, for Vote and Entries, some
+// prefix of the saves that includes every one reported done; and for Checkpoint
+// and Mutations, which go together, a prefix that is no longer than that one.
+// So the saved state never runs ahead of the synced log, but it may trail it by
+// as much as can be replayed quickly.
+type Save struct {
+	// ID is passed to Replica.Saved once Vote and Entries are synced, for this save
+	// and all before it. Mutations may follow later, but the first Checkpoint, which
+	// no log could replay, must be synced too.
+	ID uint64
+
+	// Vote is nil if it has not changed.
+	Vote *wire.Vote
+
+	// History is nil if it has not changed. It is synced no later than Vote.
+	History *History
+
+	// Entries overwrite what their slots held, in order, so a slot may appear
+	// twice. They never remove later slots (R7).
+	Entries []wire.Entry
+
+	// Displaced must be kept for the operator, and synced before Entries destroy it.
+	Displaced []Displaced
+
+	// Mutations bring the data up to Checkpoint, which is nil if there are none.
+	Checkpoint *wire.Checkpoint
+	Mutations  []Mutation
+
+	// Audit asks for a hash of all of Data, as of exactly this Checkpoint: see Config.Audited.
+	Audit bool
+}
+
+// Displaced is a client's write that a forced recovery has pushed out of this node's log. It may
+// have been acknowledged, but only if some recovery was tried on an old disk (R14).
+type Displaced struct {
+	Slot  wire.Slot
+	Words [][]byte
+}
+
+// Mutation is one change to the state machine's saved data.
+type Mutation struct {
+	Space Space
+	Key   []byte
+	Value []byte // nil deletes
+
+	// Ranged makes it a deletion of all keys in [Key, End). A nil End means the
+	// end of the space.
+	Ranged bool
+	End    []byte
+}
+
+// Space is a part of the saved data with keys of its own.
+type Space uint8
+
+const (
+	// Data is the clients' keys and values.
+	Data Space = iota
+
+	// Records is everything else that the state machine keeps, such as the log
+	// stream. It is read rarely, and in order.
+	Records
+)
+
+// Archive reads back the part of the log that has left memory.
+type Archive interface {
+	// Entries returns saved entries from the given slot on, up to about limit
+	// bytes but at least one. It returns none if that slot has been trimmed.
+	// The log is only ever trimmed behind the synced checkpoint.
+	Entries(from wire.Slot, limit int) []wire.Entry
+}
+
+// State is where a state machine keeps its data.
+//
+// Data is visible before it is saved. A write calls Put when it is released,
+// which may be out of log order, though never for one key. The same change
+// reaches the disk later, as a Mutation, once every slot before it is released
+// too. So memory and disk only ever hold released values.
+//
+// Get and Scan may be called from any goroutine, the rest only from the
+// protocol's loop. A hash is always gate.Hash of its key. None of them returns
+// an error: a node whose disk fails must stop rather than answer.
+type State interface {
+	// Get appends the newest value put for a key in Data to dst, or its first limit bytes.
+	Get(dst, key []byte, hash uint64, limit int) (value []byte, found bool)
+
+	// Put sets a key in Data for the write in the given slot, or deletes it if
+	// value is nil. Get must go on seeing the change, whatever is evicted, until
+	// a checkpoint at or past that slot is saved.
+	Put(slot wire.Slot, key []byte, hash uint64, value []byte)
+
+	// Clear deletes all of Data, on the same terms.
+	Clear(slot wire.Slot)
+
+	Scanner
+}
+
+// Scanner reads saved data.
+type Scanner interface {
+	// Scan visits the saved keys of a space in [from, to) in order, all as of
+	// one checkpoint, until visit returns false. A nil to means the end of the
+	// space. The slices are valid only during the call.
+	Scan(space Space, from, to []byte, visit func(key, value []byte) bool)
+}
+
+// Hints is told of keys before they are needed. Nothing that it does or leaves
+// undone can change an answer.
+type Hints interface {
+	// Expect says that a command which reads the keys will run in a round trip or so.
+	// If they are only on disk, that is time enough to load them away from the loop.
+	Expect(keys [][]byte, hashes []uint64)
+
+	// InMemory guesses that reading the keys will not wait for the disk.
+	InMemory(keys [][]byte, hashes []uint64) bool
+
+	// Prefetch says that the keys are about to be used.
+	Prefetch(keys [][]byte, hashes []uint64)
+}

@@ -1,0 +1,303 @@
+package codec
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/peer/codec/pb"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+func (s *Stream) packMessage(m *wire.Message, room *entryRoom) *pb.Message {
+	p := &pb.Message{Cluster: m.Cluster, From: packPeer(m.From), To: string(m.To), Via: string(m.Via)}
+	s.packLog(p, m.Log)
+	switch b := m.Body.(type) {
+	case *wire.Report:
+		if repeats(b.Owes, s.owes) {
+			p.Body = &pb.Message_BriefReport{BriefReport: s.packReport(b, nil)}
+		} else {
+			p.Body = &pb.Message_Report{Report: s.packReport(b, b.Owes)}
+		}
+		s.remember(b)
+	case *wire.Survey:
+		p.Body = &pb.Message_Survey{Survey: packSurvey(b)}
+	case *wire.Renew:
+		p.Body = &pb.Message_Renew{Renew: packRenew(b)}
+	case *wire.Grant:
+		p.Body = &pb.Message_Grant{Grant: packGrant(b)}
+	case *wire.Promise:
+		p.Body = &pb.Message_Promise{Promise: packPromise(b, room)}
+	case *wire.Append:
+		p.Body = &pb.Message_Append{Append: packAppend(b, room)}
+	case *wire.Rewind:
+		p.Body = &pb.Message_Rewind{Rewind: packRewind(b)}
+	case *wire.Submit:
+		p.Body = &pb.Message_Submit{Submit: packSubmit(b)}
+	case *wire.Echo:
+		p.Body = &pb.Message_Echo{Echo: packEcho(b)}
+	case *wire.Sounding:
+		p.Body = &pb.Message_Sounding{Sounding: &pb.Sounding{Sent: int64(b.Sent), Ballast: b.Ballast, Returned: b.Returned}}
+	case *wire.Listing:
+		p.Body = &pb.Message_Listing{Listing: packListing(b)}
+	case *wire.Query:
+		p.Body = &pb.Message_Query{Query: &pb.Query{Id: b.ID, Command: b.Command}}
+	case *wire.Answer:
+		p.Body = &pb.Message_Answer{Answer: packAnswer(b)}
+	case *wire.Traffic:
+		p.Body = &pb.Message_Traffic{Traffic: packTraffic(b)}
+	default:
+		panic(fmt.Sprintf("codec: no encoding for a body of type %T", b))
+	}
+	return p
+}
+
+// unpackBody returns nil if the message has no body.
+func (s *Stream) unpackBody(p *pb.Message) wire.Body {
+	switch b := p.Body.(type) {
+	case *pb.Message_Report:
+		return s.remember(s.unpackReport(b.Report))
+	case *pb.Message_BriefReport:
+		if r := s.unpackReport(b.BriefReport); s.owes != nil {
+			r.Owes = s.owes
+			return s.remember(r)
+		}
+	case *pb.Message_Survey:
+		return unpackSurvey(b.Survey)
+	case *pb.Message_Renew:
+		return unpackRenew(b.Renew)
+	case *pb.Message_Grant:
+		return unpackGrant(b.Grant)
+	case *pb.Message_Promise:
+		return unpackPromise(b.Promise)
+	case *pb.Message_Append:
+		return unpackAppend(b.Append)
+	case *pb.Message_Rewind:
+		return unpackRewind(b.Rewind)
+	case *pb.Message_Submit:
+		return unpackSubmit(b.Submit)
+	case *pb.Message_Echo:
+		return unpackEcho(b.Echo)
+	case *pb.Message_Sounding:
+		return &wire.Sounding{Sent: time.Duration(b.Sounding.Sent), Ballast: orNil(b.Sounding.Ballast), Returned: b.Sounding.Returned}
+	case *pb.Message_Listing:
+		return unpackListing(b.Listing)
+	case *pb.Message_Query:
+		return &wire.Query{ID: b.Query.Id, Command: orNil(b.Query.Command)}
+	case *pb.Message_Answer:
+		return unpackAnswer(b.Answer)
+	case *pb.Message_Traffic:
+		return unpackTraffic(b.Traffic)
+	}
+	return nil
+}
+
+func (s *Stream) remember(r *wire.Report) *wire.Report {
+	if len(r.Owes) > 0 {
+		s.owes = r.Owes
+	}
+	if len(r.Gathered) > 0 {
+		s.gathered = r.Gathered
+	}
+	return r
+}
+
+func (s *Stream) packLog(p *pb.Message, log wire.ChosenLog) {
+	p.Era = uint64(log.Era)
+	p.Chosen = uint64(log.Through)
+	p.LineageAsBefore = repeats(log.Lineage, s.lineage)
+	if !p.LineageAsBefore {
+		p.Lineage = each(log.Lineage, packRun)
+		s.lineage = log.Lineage
+	}
+}
+
+func (s *Stream) unpackLog(p *pb.Message) wire.ChosenLog {
+	if !p.LineageAsBefore {
+		s.lineage = each(p.Lineage, unpackRun)
+	}
+	return wire.ChosenLog{Era: wire.Era(p.Era), Through: wire.Slot(p.Chosen), Lineage: s.lineage}
+}
+
+func repeats[T comparable](list, last []T) bool { return len(list) > 0 && slices.Equal(list, last) }
+
+func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
+	p := &pb.Report{
+		Prefixes: each(r.Prefixes, packPrefix), MembersVersion: r.MembersVersion,
+		Replaced: each(r.Replaced, packBallot), Branches: each(r.Branches, packBranch),
+		Seq: r.Seq, Lead: packLead(r.Lead),
+		Received: uint64(r.Received), Accepted: uint64(r.Accepted), Chosen: uint64(r.Chosen),
+		Highest: uint64(r.Highest), Released: uint64(r.Released),
+		Owes: each(owes, packPeer), Flags: uint32(r.Flags), Passed: int64(r.Passed),
+		Feed: string(r.Feed), Silent: names[string](r.Silent),
+		GatheredThrough: uint64(r.GatheredThrough), GatheredAsBefore: repeats(r.Gathered, s.gathered),
+	}
+	if !p.GatheredAsBefore {
+		p.Gathered = each(r.Gathered, packPeer)
+	}
+	return p
+}
+
+func (s *Stream) unpackReport(p *pb.Report) *wire.Report {
+	r := &wire.Report{
+		Prefixes: each(p.Prefixes, unpackPrefix), MembersVersion: p.MembersVersion,
+		Replaced: each(p.Replaced, unpackBallot), Branches: each(p.Branches, unpackBranch),
+		Seq: p.Seq, Lead: unpackLead(p.Lead),
+		Received: wire.Slot(p.Received), Accepted: wire.Slot(p.Accepted), Chosen: wire.Slot(p.Chosen),
+		Highest: wire.Slot(p.Highest), Released: wire.Slot(p.Released),
+		Owes: each(p.Owes, unpackPeer), Flags: wire.Flags(p.Flags), Passed: time.Duration(p.Passed),
+		Feed: wire.NodeID(p.Feed), Silent: names[wire.NodeID](p.Silent),
+		Gathered: each(p.Gathered, unpackPeer), GatheredThrough: wire.Slot(p.GatheredThrough),
+	}
+	if p.GatheredAsBefore {
+		r.Gathered = s.gathered
+	}
+	return r
+}
+
+func packSurvey(s *wire.Survey) *pb.Survey {
+	links := each(s.Links, func(l wire.Link) *pb.Link {
+		return &pb.Link{To: string(l.To), RoundTrip: int64(l.RoundTrip), Offset: int64(l.Offset)}
+	})
+	return &pb.Survey{Seq: s.Seq, Links: links, Backups: names[string](s.Backups), Met: each(s.Met, func(key string) []byte { return []byte(key) }), Lost: int64(s.Lost), SittingOut: s.SittingOut, TokenMemory: s.TokenMemory, ClockError: int64(s.ClockError)}
+}
+
+func unpackSurvey(p *pb.Survey) *wire.Survey {
+	links := each(p.Links, func(l *pb.Link) wire.Link {
+		return wire.Link{To: wire.NodeID(l.To), RoundTrip: time.Duration(l.RoundTrip), Offset: time.Duration(l.Offset)}
+	})
+	return &wire.Survey{Seq: p.Seq, Links: links, Backups: names[wire.NodeID](p.Backups), Met: each(p.Met, func(key []byte) string { return string(key) }), Lost: time.Duration(p.Lost), SittingOut: p.SittingOut, TokenMemory: p.TokenMemory, ClockError: time.Duration(p.ClockError)}
+}
+
+func packRenew(r *wire.Renew) *pb.Renew {
+	return &pb.Renew{
+		Sent: int64(r.Sent), Length: int64(r.Length), Disowned: int64(r.Disowned),
+		Compare:    uint64(r.Compare),
+		ClockAhead: int64(r.Clock.Ahead), ClockMargin: int64(r.Clock.Margin), ClockBound: int64(r.Clock.Bound),
+	}
+}
+
+func unpackRenew(p *pb.Renew) *wire.Renew {
+	return &wire.Renew{
+		Sent: time.Duration(p.Sent), Length: time.Duration(p.Length), Disowned: time.Duration(p.Disowned),
+		Compare: wire.Slot(p.Compare),
+		Clock:   wire.Sighting{Ahead: time.Duration(p.ClockAhead), Margin: time.Duration(p.ClockMargin), Bound: time.Duration(p.ClockBound)},
+	}
+}
+
+func packGrant(g *wire.Grant) *pb.Grant {
+	return &pb.Grant{
+		Holder: uint64(g.Holder), Sent: int64(g.Sent), Length: int64(g.Length),
+		Floor: uint64(g.Floor), Wall: int64(g.Wall), ClockBound: int64(g.ClockBound),
+		ClaimMiddle: int64(g.Claim.Middle), ClaimError: int64(g.Claim.Error), Relies: g.Relies,
+		OutcomeSlot: uint64(g.Outcome.Slot), OutcomeLog: g.Outcome.Log, OutcomeResult: g.Outcome.Result,
+		ReaderGap: int64(g.ReaderGap), Members: g.Members, Source: string(g.Source),
+		AuditSlot: uint64(g.Audit.Slot), AuditLog: g.Audit.Log, AuditResult: g.Audit.Result,
+	}
+}
+
+func unpackGrant(p *pb.Grant) *wire.Grant {
+	return &wire.Grant{
+		Holder: wire.Incarnation(p.Holder), Sent: time.Duration(p.Sent), Length: time.Duration(p.Length),
+		Floor: wire.Slot(p.Floor), Wall: time.Duration(p.Wall), ClockBound: time.Duration(p.ClockBound),
+		Claim: wire.Interval{Middle: time.Duration(p.ClaimMiddle), Error: time.Duration(p.ClaimError)}, Relies: p.Relies,
+		Outcome:   wire.Outcome{Slot: wire.Slot(p.OutcomeSlot), Log: p.OutcomeLog, Result: p.OutcomeResult},
+		ReaderGap: time.Duration(p.ReaderGap), Members: p.Members, Source: wire.NodeID(p.Source),
+		Audit: wire.Outcome{Slot: wire.Slot(p.AuditSlot), Log: p.AuditLog, Result: p.AuditResult},
+	}
+}
+
+func packPromise(p *wire.Promise, room *entryRoom) *pb.Promise {
+	return &pb.Promise{
+		Ballot: packBallot(p.Ballot), Flags: uint32(p.Flags),
+		After: uint64(p.After), Entries: room.packEntries(p.Entries), More: p.More,
+		Newcomers: names[string](p.Newcomers), Before: p.Before,
+	}
+}
+
+func unpackPromise(p *pb.Promise) *wire.Promise {
+	return &wire.Promise{
+		Ballot: unpackBallot(p.Ballot), Flags: wire.Flags(p.Flags),
+		After: wire.Slot(p.After), Entries: unpackEntries(p.Entries), More: p.More,
+		Newcomers: names[wire.NodeID](p.Newcomers), Before: p.Before,
+	}
+}
+
+func packAppend(a *wire.Append, room *entryRoom) *pb.Append {
+	return &pb.Append{
+		Lead: packLead(a.Lead), Epoch: a.Epoch, After: uint64(a.After),
+		Entries: room.packEntries(a.Entries), Chosen: uint64(a.Chosen), Trimmed: a.Trimmed,
+	}
+}
+
+func unpackAppend(p *pb.Append) *wire.Append {
+	return &wire.Append{
+		Lead: unpackLead(p.Lead), Epoch: p.Epoch, After: wire.Slot(p.After),
+		Entries: unpackEntries(p.Entries), Chosen: wire.Slot(p.Chosen), Trimmed: p.Trimmed,
+	}
+}
+
+func packRewind(r *wire.Rewind) *pb.Rewind {
+	return &pb.Rewind{Ballot: packBallot(r.Ballot), Epoch: r.Epoch, Received: uint64(r.Received)}
+}
+
+func unpackRewind(p *pb.Rewind) *wire.Rewind {
+	return &wire.Rewind{Ballot: unpackBallot(p.Ballot), Epoch: p.Epoch, Received: wire.Slot(p.Received)}
+}
+
+func packSubmit(s *wire.Submit) *pb.Submit {
+	p := &pb.Submit{Writes: packWrites(s.Writes), Passed: s.Passed}
+	if s.Probe != nil {
+		p.Probe = packProbe(*s.Probe)
+	}
+	return p
+}
+
+func unpackSubmit(p *pb.Submit) *wire.Submit {
+	s := &wire.Submit{Writes: each(p.Writes, unpackWrite), Passed: p.Passed}
+	if p.Probe != nil {
+		s.Probe = new(unpackProbe(p.Probe))
+	}
+	return s
+}
+
+func packProbe(p wire.Probe) *pb.Probe {
+	return &pb.Probe{At: int64(p.At), Sent: p.Sent}
+}
+
+func unpackProbe(p *pb.Probe) wire.Probe {
+	return wire.Probe{At: time.Duration(p.GetAt()), Sent: p.GetSent()}
+}
+
+func packEcho(e *wire.Echo) *pb.Echo {
+	return &pb.Echo{Lead: packLead(e.Lead), Origin: uint64(e.Origin), Probe: packProbe(e.Probe), Ordered: e.Ordered, Unpromised: e.Unpromised}
+}
+
+func unpackEcho(p *pb.Echo) *wire.Echo {
+	return &wire.Echo{
+		Lead: unpackLead(p.Lead), Origin: wire.Incarnation(p.Origin),
+		Probe: unpackProbe(p.Probe), Ordered: p.Ordered, Unpromised: p.Unpromised,
+	}
+}
+
+func packAnswer(a *wire.Answer) *pb.Answer {
+	return &pb.Answer{Asker: uint64(a.Asker), Id: a.ID, Reply: a.Reply, Refused: a.Refused}
+}
+
+func unpackAnswer(p *pb.Answer) *wire.Answer {
+	return &wire.Answer{Asker: wire.Incarnation(p.Asker), ID: p.Id, Reply: orNil(p.Reply), Refused: p.Refused}
+}
+
+func packTraffic(t *wire.Traffic) *pb.Traffic {
+	pack := func(s wire.Sample) *pb.Sample {
+		return &pb.Sample{Keys: each(s.Keys, func(key string) []byte { return []byte(key) }), Of: s.Of}
+	}
+	return &pb.Traffic{Period: int64(t.Period), Local: pack(t.Local), Forwarded: pack(t.Forwarded), Writes: pack(t.Writes)}
+}
+
+func unpackTraffic(p *pb.Traffic) *wire.Traffic {
+	unpack := func(p *pb.Sample) wire.Sample {
+		return wire.Sample{Keys: each(p.GetKeys(), func(key []byte) string { return string(key) }), Of: p.GetOf()}
+	}
+	return &wire.Traffic{Period: time.Duration(p.Period), Local: unpack(p.Local), Forwarded: unpack(p.Forwarded), Writes: unpack(p.Writes)}
+}

@@ -1,0 +1,236 @@
+package codec
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/perchdb/perch/internal/peer/codec/pb"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// The elements of a parsed list are never nil, but any other part may be. So an
+// unpack function that is given such a part reads it through its getters.
+
+func packPeer(p wire.Peer) *pb.Peer {
+	return &pb.Peer{Node: string(p.Node), Incarnation: uint64(p.Incarnation)}
+}
+
+func unpackPeer(p *pb.Peer) wire.Peer {
+	return wire.Peer{Node: wire.NodeID(p.GetNode()), Incarnation: wire.Incarnation(p.GetIncarnation())}
+}
+
+func packBallot(b wire.Ballot) *pb.Ballot {
+	return &pb.Ballot{Round: b.Round, Owner: uint64(b.Owner), Quorum: uint32(b.Quorum), Era: uint64(b.Era), Kept: uint64(b.Kept)}
+}
+
+func unpackBallot(p *pb.Ballot) wire.Ballot {
+	return wire.Ballot{
+		Round: p.GetRound(), Owner: wire.Incarnation(p.GetOwner()), Quorum: wire.Quorum(p.GetQuorum()),
+		Era: wire.Era(p.GetEra()), Kept: wire.Slot(p.GetKept()),
+	}
+}
+
+func packLead(l wire.Lead) *pb.Lead {
+	return &pb.Lead{Ballot: packBallot(l.Ballot), Turn: l.Turn, Leader: packPeer(l.Leader), After: uint64(l.After)}
+}
+
+func unpackLead(p *pb.Lead) wire.Lead {
+	return wire.Lead{
+		Ballot: unpackBallot(p.GetBallot()), Turn: p.GetTurn(),
+		Leader: unpackPeer(p.GetLeader()), After: wire.Slot(p.GetAfter()),
+	}
+}
+
+// entryRoom is memory for packing entries. That is on the path of every write, once
+// for each peer and once for the disk, so it is used again.
+type entryRoom struct {
+	list  []*pb.Entry
+	parts []entryParts
+}
+
+type entryParts struct {
+	entry pb.Entry
+	write pb.Write
+}
+
+var entryRooms = sync.Pool{New: func() any { return new(entryRoom) }}
+
+func takeRoom() *entryRoom { return entryRooms.Get().(*entryRoom) }
+
+// free must follow the last use of what was packed.
+func (r *entryRoom) free() {
+	clear(r.parts)
+	r.parts = r.parts[:0]
+	entryRooms.Put(r)
+}
+
+func (r *entryRoom) packEntries(entries []wire.Entry) []*pb.Entry {
+	r.list = slices.Grow(r.list[:0], len(entries))[:len(entries)]
+	r.parts = slices.Grow(r.parts, len(entries))[:len(entries)]
+	list, room := r.list, r.parts
+	previous := &wire.Entry{}
+	for i := range entries {
+		e, p := &entries[i], &room[i].entry
+		p.Gap = int64(e.Slot - previous.Slot - 1)
+		if e.Ballot != previous.Ballot {
+			p.Ballot = packBallot(e.Ballot)
+		}
+		p.StopTime, p.Chain = int64(e.StopTime), e.Chain
+		p.ClockBound = int64(e.ClockBound)
+		p.TrueTime = e.TrueTime
+		p.Author = uint64(e.Author ^ previous.Author)
+		if e.Branch != nil {
+			p.Branch = packBranch(*e.Branch)
+		}
+		p.Write = packWrite(&room[i].write, &e.Write)
+		list[i], previous = p, e
+	}
+	return list
+}
+
+func unpackEntries(list []*pb.Entry) []wire.Entry {
+	var slot wire.Slot
+	var ballot wire.Ballot
+	var author wire.Author
+	return each(list, func(p *pb.Entry) wire.Entry {
+		slot += 1 + wire.Slot(p.Gap)
+		if p.Ballot != nil {
+			ballot = unpackBallot(p.Ballot)
+		}
+		author ^= wire.Author(p.Author)
+		var branch *wire.Branch
+		if p.Branch != nil {
+			unpacked := unpackBranch(p.Branch)
+			branch = &unpacked
+		}
+		return wire.Entry{
+			Slot: slot, Ballot: ballot, Author: author, Branch: branch, Write: unpackWrite(p.Write),
+			StopTime: time.Duration(p.StopTime), ClockBound: time.Duration(p.ClockBound), Chain: p.Chain,
+			TrueTime: p.TrueTime,
+		}
+	})
+}
+
+func packWrites(writes []wire.Write) []*pb.Write {
+	list, room := make([]*pb.Write, len(writes)), make([]pb.Write, len(writes))
+	for i := range writes {
+		list[i] = packWrite(&room[i], &writes[i])
+	}
+	return list
+}
+
+// packWrite fills p and returns it.
+func packWrite(p *pb.Write, w *wire.Write) *pb.Write {
+	p.Origin, p.Seq, p.Command = uint64(w.Origin), w.Seq, w.Command
+	if c := w.Roster; c != nil {
+		p.Roster = &pb.RosterChange{
+			Start: []byte(c.Start), End: []byte(c.End),
+			Responders: c.Responders, Pinned: c.Pinned, Budget: int64(c.Budget), Planned: c.Planned,
+			Bounded: c.Bounded, Share: []byte(c.Share),
+		}
+	}
+	if c := w.Members; c != nil {
+		p.Members = &pb.MemberChange{Base: c.Base, Members: each(c.Members, packMember)}
+	}
+	if j := w.Join; j != nil {
+		p.Join = &pb.Join{Peer: packPeer(j.Peer), Replaces: uint64(j.Replaces), Before: j.Before}
+	}
+	return p
+}
+
+func unpackWrite(p *pb.Write) wire.Write {
+	w := wire.Write{Origin: wire.Incarnation(p.GetOrigin()), Seq: p.GetSeq(), Command: orNil(p.GetCommand())}
+	if c := p.GetRoster(); c != nil {
+		w.Roster = &wire.RosterChange{
+			Start: string(c.Start), End: string(c.End),
+			Responders: c.Responders, Pinned: c.Pinned, Budget: time.Duration(c.Budget), Planned: c.Planned,
+			Bounded: c.Bounded, Share: string(c.Share),
+		}
+	}
+	if c := p.GetMembers(); c != nil {
+		w.Members = &wire.MemberChange{Base: c.Base, Members: each(c.Members, unpackMember)}
+	}
+	if j := p.GetJoin(); j != nil {
+		w.Join = &wire.Join{Peer: unpackPeer(j.Peer), Replaces: wire.Incarnation(j.Replaces), Before: j.Before}
+	}
+	return w
+}
+
+func packMember(m wire.Member) *pb.Member {
+	return &pb.Member{
+		Node: string(m.Node), Region: m.Region, Address: m.Address,
+		Voter: m.Voter, Incarnation: uint64(m.Incarnation),
+	}
+}
+
+func unpackMember(p *pb.Member) wire.Member {
+	return wire.Member{
+		Node: wire.NodeID(p.Node), Region: p.Region, Address: p.Address,
+		Voter: p.Voter, Incarnation: wire.Incarnation(p.Incarnation),
+	}
+}
+
+func packCheckpoint(c *wire.Checkpoint) *pb.Checkpoint {
+	return &pb.Checkpoint{
+		Cluster: c.Cluster, Slot: uint64(c.Slot), Ballot: packBallot(c.Ballot), Version: c.Version,
+		Members: each(c.Members, packMember), FormerRegions: c.FormerRegions, FormerAddresses: each(c.FormerAddresses, packMember),
+		Roster: each(c.Roster, func(r wire.Range) *pb.Range {
+			return &pb.Range{Start: []byte(r.Start), Responders: r.Responders, Pinned: r.Pinned, Budget: int64(r.Budget)}
+		}),
+		Sessions: each(c.Sessions, func(s wire.Session) *pb.Session {
+			return &pb.Session{Origin: uint64(s.Origin), Seq: s.Seq}
+		}),
+		Ancestors: each(c.Ancestors, func(a wire.Ancestor) *pb.Ancestor {
+			return &pb.Ancestor{Branch: packBranch(a.Branch), Last: uint64(a.Last), Lineage: each(a.Lineage, packRun)}
+		}),
+		Lineage: each(c.Lineage, packRun),
+		Changes: c.Changes,
+		Removed: each(c.Removed, func(node wire.NodeID) string { return string(node) }),
+		Source:  string(c.Source),
+	}
+}
+
+func unpackCheckpoint(p *pb.Checkpoint) *wire.Checkpoint {
+	return &wire.Checkpoint{
+		Cluster: p.Cluster, Slot: wire.Slot(p.Slot), Ballot: unpackBallot(p.Ballot), Version: p.Version,
+		Members: each(p.Members, unpackMember), FormerRegions: p.FormerRegions, FormerAddresses: each(p.FormerAddresses, unpackMember),
+		Removed: each(p.Removed, func(node string) wire.NodeID { return wire.NodeID(node) }),
+		Roster: each(p.Roster, func(r *pb.Range) wire.Range {
+			return wire.Range{Start: string(r.Start), Responders: r.Responders, Pinned: r.Pinned, Budget: time.Duration(r.Budget)}
+		}),
+		Sessions: each(p.Sessions, func(s *pb.Session) wire.Session {
+			return wire.Session{Origin: wire.Incarnation(s.Origin), Seq: s.Seq}
+		}),
+		Ancestors: each(p.Ancestors, func(a *pb.Ancestor) wire.Ancestor {
+			return wire.Ancestor{Branch: unpackBranch(a.Branch), Last: wire.Slot(a.Last), Lineage: each(a.Lineage, unpackRun)}
+		}),
+		Lineage: each(p.Lineage, unpackRun),
+		Changes: p.Changes,
+		Source:  wire.NodeID(p.Source),
+	}
+}
+
+func packRun(r wire.Run) *pb.Run {
+	return &pb.Run{First: uint64(r.First), Author: uint64(r.Author), Digest: r.Digest}
+}
+
+func unpackRun(p *pb.Run) wire.Run {
+	return wire.Run{First: wire.Slot(p.First), Author: wire.Author(p.Author), Digest: p.Digest}
+}
+
+func packBranch(b wire.Branch) *pb.Branch {
+	return &pb.Branch{Parent: uint32(b.Parent), Kept: uint64(b.Kept)}
+}
+
+func unpackBranch(p *pb.Branch) wire.Branch {
+	return wire.Branch{Parent: wire.Tag(p.GetParent()), Kept: wire.Slot(p.GetKept())}
+}
+
+func packPrefix(p wire.Prefix) *pb.Prefix {
+	return &pb.Prefix{Through: uint64(p.Through), Digest: p.Digest}
+}
+
+func unpackPrefix(p *pb.Prefix) wire.Prefix {
+	return wire.Prefix{Through: wire.Slot(p.Through), Digest: p.Digest}
+}

@@ -1,0 +1,94 @@
+package transport
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// Version numbers the format of everything that follows the handshake, and the meaning of log
+// entries: nodes that could get different results from one log must refuse each other.
+// Version 6 was used by builds that were never released.
+const Version = 8
+
+// snapshotLane marks a connection that carries one snapshot and no messages.
+const snapshotLane wire.Lane = 255
+
+const maxHandshake = 4 << 10
+
+// hello is the first frame from the dialler. It and the verdict are JSON, and
+// will stay so, so that any two versions can at least tell each other no.
+type hello struct {
+	Version int         `json:"version"`
+	Cluster string      `json:"cluster"`
+	From    wire.NodeID `json:"from"`
+	To      wire.NodeID `json:"to"`
+	Lane    wire.Lane   `json:"lane"`
+
+	// Address lets a node be answered by peers that know nothing of it.
+	Address string `json:"address"`
+
+	// Unstarted is for Options.Refused. Earlier releases neither send nor read it.
+	Unstarted bool `json:"unstarted,omitempty"`
+}
+
+// verdict answers a hello. On a lane it is all that the acceptor ever sends.
+type verdict struct {
+	Refusal refusal `json:"refusal,omitempty"`
+}
+
+// refusal says why a connection is unwelcome, in words for either end's log.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+func (t *Transport) hello(to wire.NodeID, lane wire.Lane) hello {
+	unstarted := t.opts.Unstarted != nil && t.opts.Unstarted()
+	return hello{Version, t.opts.Cluster, t.opts.Self, to, lane, t.opts.Addresses[t.opts.Self], unstarted}
+}
+
+// judge returns "" if h is welcome.
+func (t *Transport) judge(h hello) refusal {
+	var why string
+	switch self := t.opts.Self; {
+	case h.Version != Version:
+		why = fmt.Sprintf("%q speaks version %d of the peer format and %q speaks version %d: upgrade the older node", h.From, h.Version, self, Version)
+	case h.Cluster != t.opts.Cluster:
+		why = fmt.Sprintf("%q is of cluster %q and %q is of cluster %q: correct the peer addresses in the cluster file", h.From, h.Cluster, self, t.opts.Cluster)
+	case h.To != self:
+		why = fmt.Sprintf("%q dialled %q and reached %q: correct the peer addresses in the cluster file", h.From, h.To, self)
+	case h.From == self || h.From == "":
+		why = fmt.Sprintf("%q was dialled by a node named %q: give each node its own name", self, h.From)
+	case h.Lane >= wire.Lanes && h.Lane != snapshotLane:
+		why = fmt.Sprintf("%q has no lane %d: upgrade it", self, h.Lane)
+	}
+	return refusal(why)
+}
+
+func writeJSON[T hello | verdict](w io.Writer, v T) error {
+	text, err := json.Marshal(v)
+	if err == nil {
+		_, err = w.Write(appendFrame(nil, func(b []byte) []byte { return append(b, text...) }))
+	}
+	return err
+}
+
+// readJSON reads not a byte beyond its frame.
+func readJSON[T hello | verdict](r io.Reader) (v T, err error) {
+	text, err := readFrame(r, maxHandshake)
+	if err == nil {
+		err = json.Unmarshal(text, &v)
+	}
+	return v, err
+}
+
+// readVerdict returns a refusal as an error.
+func readVerdict(r io.Reader) error {
+	v, err := readJSON[verdict](r)
+	if err == nil && v.Refusal != "" {
+		return v.Refusal
+	}
+	return err
+}

@@ -1,0 +1,59 @@
+package transport
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+const (
+	// standbyLapse is how long one call of KeepOpen lasts.
+	standbyLapse = 500 * time.Millisecond
+
+	shortestFillerGap = time.Millisecond
+	usualSegment      = 1400
+)
+
+// filler is the payload of a frame that carries no message. No message encodes as it.
+const filler = "\x00"
+
+var fillerFrame = appendFrame(nil, func(b []byte) []byte { return append(b, filler...) })
+
+// KeepOpen keeps the log lane to a peer ready to carry so many bytes a second.
+//
+// TCP shrinks the window of a quiet connection to ten packets. It counts packets and not
+// bytes, so the lane sends as many tiny ones as that rate would take full ones.
+func (t *Transport) KeepOpen(to wire.NodeID, rate float64) {
+	if p := t.peer(to); p != nil {
+		l := p.links[wire.LogLane]
+		if l.standby.set(rate) {
+			l.queued.Ring()
+		}
+	}
+}
+
+// standby is the rate for which a lane is being kept open.
+type standby struct {
+	rate  atomic.Int64 // bytes a second
+	until atomic.Int64 // Unix nanoseconds; a stepped clock costs only speed
+}
+
+// set reports whether the lane was not standing by before.
+func (s *standby) set(rate float64) (began bool) {
+	now := time.Now()
+	s.rate.Store(max(int64(rate), 1))
+	return s.until.Swap(now.Add(standbyLapse).UnixNano()) <= now.UnixNano()
+}
+
+func (s *standby) lasts(now time.Time) bool { return s.until.Load() > now.UnixNano() }
+
+// due returns when the next filler is, on a connection with the given size of packet.
+// The channel is nil if none is wanted.
+func (s *standby) due(timer *time.Timer, segment int) <-chan time.Time {
+	if !s.lasts(time.Now()) {
+		return nil
+	}
+	timer.Reset(max(time.Duration(segment)*time.Second/time.Duration(s.rate.Load()), shortestFillerGap))
+	return timer.C
+}

@@ -1,0 +1,24 @@
+package calendar
+
+import (
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// Dating is what a node knows of the time of day.
+type Dating struct {
+	TimeOfDay               // what commands take their time from
+	SureUntil time.Duration // on the monotonic clock; zero if it was in doubt when set
+}
+
+// InDoubt reports whether the calendar is only a guess. No key is then given a deadline, or ended.
+func (d Dating) InDoubt(now wire.Time) bool { return now.Mono >= d.SureUntil }
+
+// Due returns the time by which keys end. The wall time is zero while it is in doubt.
+func (d Dating) Due(now wire.Time) wire.Time {
+	if d.InDoubt(now) {
+		return wire.Time{Mono: now.Mono}
+	}
+	return d.Passed(now)
+}

@@ -1,0 +1,144 @@
+package paxos
+
+import (
+	"math"
+	"slices"
+
+	"github.com/perchdb/perch/internal/protocol/lineage"
+	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// Recovery is phase 1 at the owner of a ballot. It gathers promises until it
+// can tell what earlier ballots may have chosen.
+type Recovery struct {
+	promises []promise // the latest from each node
+
+	// Roll is blank unless the ballot restarts the cluster from its disks. It outlasts phase 1.
+	Roll Roll
+}
+
+type promise struct {
+	from wire.Peer
+	*wire.Promise
+}
+
+// Add records a promise to the ballot being recovered, unless it is malformed.
+func (r *Recovery) Add(from wire.Peer, p *wire.Promise) {
+	for i := range p.Entries {
+		if p.Entries[i].Slot != p.After+1+wire.Slot(i) {
+			return
+		}
+	}
+	r.promises = slices.DeleteFunc(r.promises, func(old promise) bool { return old.from.Node == from.Node })
+	r.promises = append(r.promises, promise{from, p})
+}
+
+// Has reports whether a node's promise tells of the slots after chosen.
+func (r *Recovery) Has(from wire.Peer, chosen wire.Slot) bool {
+	return slices.ContainsFunc(r.promises, func(p promise) bool { return p.from == from && p.speaksThrough() > chosen })
+}
+
+// Discount takes a process whose Join was chosen at or before a slot. A promise under its name that was
+// made in ignorance of that Join stops counting as a disk's.
+func (r *Recovery) Discount(joiner wire.Peer, slot wire.Slot) {
+	for i, p := range r.promises {
+		if p.After < slot && p.Flags.Has(wire.WholeDisk) && p.lacksJoin(joiner) {
+			discounted := *p.Promise
+			discounted.Flags &^= wire.WholeDisk
+			r.promises[i].Promise = &discounted
+		}
+	}
+}
+
+// lacksJoin reports whether the promise is from another process under a joiner's name, and its entries
+// lack that Join. The joiner may have voted on another disk, for slots of which the promise knows nothing (R14).
+func (p promise) lacksJoin(joiner wire.Peer) bool {
+	isJoin := func(e wire.Entry) bool { return e.Join != nil && e.Join.Peer == joiner }
+	return p.from.Node == joiner.Node && p.from != joiner && !slices.ContainsFunc(p.Entries, isJoin)
+}
+
+// Tail returns what the owner must propose after chosen, the last slot that it
+// knows to be chosen, given the view and the lineage as of that slot. If the tail is complete,
+// the slots after it are free. If not, the promises go no further yet: the owner
+// proposes this much, and asks again once it is chosen.
+//
+// Each slot needs the promises of a quorum of its own voters, and the tail
+// itself may change those. That is how the promise of a voter that has since
+// restarted, and forgotten it, stops counting (R13). The walk ends at the first
+// slot that nobody holds. Slots are chosen in order, so no earlier ballot can
+// choose anything from there on, whoever the voters then are.
+func (r *Recovery) Tail(view *roster.View, log lineage.Lineage, quorum wire.Quorum, chosen wire.Slot) (tail []wire.Entry, complete bool) {
+	var usable []*wire.Promise
+	var votes []Vote
+	for _, p := range r.promises {
+		if p.After <= chosen { // otherwise the owner must first catch up
+			usable = append(usable, p.Promise)
+			votes = append(votes, Vote{From: p.from, Whole: p.Flags.Has(wire.WholeDisk), Slot: p.speaksThrough()})
+		}
+	}
+	m := newMerger(usable, log, chosen)
+	promised := func(view *roster.View) wire.Slot {
+		restart := min(r.Roll.Decided(view, votes), newcomersPromised(usable, votes))
+		if isOutdated(r.promises, view) {
+			restart = 0
+		}
+		return max(Decided(view, quorum, votes), restart)
+	}
+	for slot, known := chosen+1, promised(view); slot <= known; slot++ {
+		e := m.pick(slot)
+		if e == nil {
+			return tail, true
+		}
+		tail = append(tail, *e)
+		if next := view.WithMembership(&e.Write); next != view {
+			if quorum == wire.Forced && e.Join != nil {
+				discountUnaware(e.Join.Peer, usable, votes)
+			}
+			view, known = next, promised(next)
+		}
+	}
+	return tail, false
+}
+
+// discountUnaware is Discount for a Join in the tail. The promises still count for its slot, and those before.
+func discountUnaware(joiner wire.Peer, promises []*wire.Promise, votes []Vote) {
+	for i, v := range votes {
+		if (promise{v.From, promises[i]}).lacksJoin(joiner) {
+			votes[i].Whole = false
+		}
+	}
+}
+
+// newcomersPromised returns the slot through which all the newcomers that the promises name have
+// told what they hold. One may hold its own promotion, without knowing that this was chosen (R14).
+func newcomersPromised(promises []*wire.Promise, votes []Vote) wire.Slot {
+	through := wire.Slot(math.MaxUint64)
+	for _, p := range promises {
+		for _, node := range p.Newcomers {
+			i := slices.IndexFunc(votes, func(v Vote) bool { return v.From.Node == node })
+			if i < 0 {
+				return 0
+			}
+			through = min(through, votes[i].Slot)
+		}
+	}
+	return through
+}
+
+// isOutdated reports whether a voter's promise holds only for an earlier membership. The voter promises
+// again once it has seen the change chosen, if it still can (R14). One that was removed may never do so.
+func isOutdated(promises []promise, view *roster.View) bool {
+	return slices.ContainsFunc(promises, func(p promise) bool {
+		m, _ := view.Member(p.from.Node)
+		return m.Voter && p.Before != 0 && view.Version >= p.Before
+	})
+}
+
+// speaksThrough returns the last slot of which the promise tells.
+func (p promise) speaksThrough() wire.Slot {
+	if p.More {
+		return p.After + wire.Slot(len(p.Entries))
+	}
+	return math.MaxUint64
+}

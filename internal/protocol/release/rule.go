@@ -1,0 +1,82 @@
+// Package release decides when a chosen slot may be revealed.
+//
+// This file is the rule itself, R5 and R6. The Tracker applies it to the slots
+// that are waiting, and releases them in log order.
+package release
+
+import (
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/paxos"
+	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// Evidence is what one node knows of all nodes, itself included.
+type Evidence struct {
+	// Ballot is this node's own, and so at least as high as any that chose a
+	// slot that it has seen chosen.
+	Ballot wire.Ballot
+
+	// Report returns the latest report of a node and the incarnation that sent
+	// it, or an empty report.
+	Report func(wire.NodeID) (wire.Incarnation, *wire.Report)
+
+	// Passed is a time that true time is known to have passed, or zero (R17).
+	Passed time.Duration
+}
+
+// Cleared returns the slot through which chosen writes to an audience satisfy
+// R5: a majority of voters have each said, in one report, that they hold the slot
+// and whom they owe, and every responder so named has reported receiving it.
+//
+// Take any responder with a lease. Its majority of grantors shares a voter with
+// this one. If that voter's run of grants began before the report, the report
+// names the responder, which has therefore marked the write. If it began after,
+// its floor is at or past the slot, and the responder has applied the write.
+// Either way, no read anywhere can miss it.
+//
+// It may return zero for an answer short of wanted, which spares it most holders.
+func (e *Evidence) Cleared(a *roster.Audience, wanted wire.Slot) wire.Slot {
+	var room [8]wire.Slot
+	slots := room[:0]
+	for _, voter := range a.Voters {
+		slots = append(slots, e.vouched(voter, a, wanted))
+	}
+	return paxos.Reached(slots, len(a.Voters)/2+1)
+}
+
+// vouched returns the slot through which one voter's report satisfies R5.
+func (e *Evidence) vouched(voter wire.Peer, a *roster.Audience, wanted wire.Slot) wire.Slot {
+	incarnation, report := e.Report(voter.Node)
+	if !report.Flags.Has(wire.Witness) { // R4
+		return 0
+	}
+	slot := report.Highest
+	if incarnation != voter.Incarnation {
+		// R13: it may have a successor already, with a lower floor than this. Any
+		// that starts after a slot is chosen, though, joins beyond it.
+		slot = report.Chosen
+	}
+	for _, holder := range report.Owes {
+		if slot < wanted {
+			return 0
+		}
+		if receipt := e.receipt(holder); receipt < slot && a.Includes(holder.Node) {
+			slot = receipt
+		}
+	}
+	return slot
+}
+
+// receipt returns the slot through which a holder has marked the chosen writes.
+func (e *Evidence) receipt(holder wire.Peer) wire.Slot {
+	incarnation, report := e.Report(holder.Node)
+	switch {
+	case incarnation != holder.Incarnation: // R3
+		return 0
+	case report.Lead.Ballot.Compare(e.Ballot) < 0: // R6: it may hold other writes in those slots
+		return report.Chosen
+	}
+	return report.Received
+}

@@ -1,0 +1,79 @@
+package roster
+
+import (
+	"slices"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// Old disks and old cluster files may be all that a restart has to go by:
+//
+//	a  b   are back on copies from when the voters were a, b and c
+//	c      has a good disk, but has been down since then
+//	d  e   were added and promoted meanwhile, and have the latest writes
+//
+// So the cluster is not allowed to grow that far while c is down (R15). It must be removed first.
+//
+// Nodes of 5f1066c, which are still peers, rely on that to restart beside a removed voter in their
+// files. The tests beside this file try their rule and this one on every history of a small cluster.
+
+// Tenure says since when a member has been one, and since when it has voted. Either slot may
+// be later than the truth. Both are zero for a founder.
+type Tenure struct {
+	Added    wire.Slot
+	Promoted wire.Slot
+}
+
+// Tenures has the tenure of each member of a view. It is replaced, and never changed.
+type Tenures map[wire.NodeID]Tenure
+
+// After returns the tenures after the change of members in a slot.
+func (t Tenures) After(slot wire.Slot, before, after *View) Tenures {
+	next := make(Tenures, len(after.Members))
+	for _, m := range after.Members {
+		tenure := t[m.Node]
+		old, wasMember := before.Member(m.Node)
+		if !wasMember {
+			tenure.Added = slot
+		}
+		if m.Voter && !old.Voter {
+			tenure.Promoted = slot
+		}
+		next[m.Node] = tenure
+	}
+	return next
+}
+
+// Uninformed returns the voters that hold up a change of voters, since their disks know too little
+// of the others. The function saved tells through which slot a voter's disk has the changes of members.
+//
+// A voter is uninformed if its disk lacks the addition of another. That is allowed while it has missed
+// only one promotion, and knows of more informed voters than could all have old disks.
+func (t Tenures) Uninformed(before, after []wire.NodeID, saved func(wire.NodeID) wire.Slot) []wire.NodeID {
+	if slices.Equal(before, after) {
+		return nil
+	}
+	var last Tenure
+	for _, node := range after {
+		last.Added = max(last.Added, t[node].Added)
+		last.Promoted = max(last.Promoted, t[node].Promoted)
+	}
+	promotes := len(after) > len(before)
+	var uninformed, behind []wire.NodeID
+	for _, node := range after {
+		if !slices.Contains(before, node) || saved(node) >= last.Added {
+			continue
+		}
+		uninformed = append(uninformed, node)
+		if promotes && saved(node) < last.Promoted {
+			behind = append(behind, node)
+		}
+	}
+	// The voter that was promoted last does not count, since the uninformed may not know it.
+	if informed := len(after) - len(uninformed) - 1; informed <= minority(len(after)) {
+		return uninformed
+	}
+	return behind
+}
+
+func minority(voters int) int { return (voters - 1) / 2 }

@@ -1,0 +1,188 @@
+// Package certs makes and uses a cluster's certificates. They lie in one folder:
+//
+//	ca.crt          the cluster's authority, which every node and client needs
+//	ca.key          its key, which only `perch certs` needs
+//	node-NAME.crt   a node's certificate, for all of its ports
+//	node-NAME.key   its key
+//
+// Clients know a node by the host that they dialled, as usual. Peers know it by
+// the URI perch://CLUSTER/NAME alone, so a node may move or stand behind a proxy,
+// and an authority that also signs for others lets none of them in.
+package certs
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/config"
+	"github.com/perchdb/perch/internal/sys/lobby"
+)
+
+const (
+	authorityName = "ca"
+	scheme        = "perch"
+)
+
+// pair names the two files of a certificate and its key.
+type pair struct{ certificate, key string }
+
+func pairOf(c *config.Cluster, name string) pair {
+	return pair{filepath.Join(c.Certs, name+".crt"), filepath.Join(c.Certs, name+".key")}
+}
+
+func nodePair(c *config.Cluster, node string) pair { return pairOf(c, "node-"+node) }
+
+func identity(cluster, node string) *url.URL {
+	return &url.URL{Scheme: scheme, Host: cluster, Path: "/" + node}
+}
+
+// ForClient returns what a client needs to trust the cluster's nodes, or nil if
+// the cluster does without TLS.
+func ForClient(c *config.Cluster) (*tls.Config, error) {
+	if c.Certs == "" {
+		return nil, nil
+	}
+	path := pairOf(c, authorityName).certificate
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the cluster's authority (make it with perch certs, or copy it here): %w", err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("%s holds no certificate", path)
+	}
+	return trusting(roots), nil
+}
+
+func trusting(roots *x509.CertPool) *tls.Config {
+	return &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}
+}
+
+// A Node is one node's credentials. It implements transport.Security.
+type Node struct {
+	cluster string
+	own     tls.Certificate
+	roots   *x509.CertPool
+}
+
+// Load returns a node's credentials, or nil if the cluster does without TLS. It
+// refuses any that its peers would.
+func Load(c *config.Cluster, name string) (*Node, error) {
+	client, err := ForClient(c)
+	if client == nil {
+		return nil, err
+	}
+	n, files := &Node{cluster: c.Name, roots: client.RootCAs}, nodePair(c, name)
+	if n.own, err = tls.LoadX509KeyPair(files.certificate, files.key); err != nil {
+		return nil, fmt.Errorf("cannot read the certificate of %s (make it with perch certs, and copy it here): %w", name, err)
+	}
+	var chain []*x509.Certificate
+	for _, der := range n.own.Certificate {
+		certificate, err := x509.ParseCertificate(der)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", files.certificate, err)
+		}
+		chain = append(chain, certificate)
+	}
+	if err := n.expect(chain, wire.NodeID(name)); err != nil {
+		return nil, fmt.Errorf("%s: %w; make a new one with perch certs --renew", files.certificate, err)
+	}
+	return n, nil
+}
+
+// Expires says when the node's certificate does.
+func (n *Node) Expires() time.Time { return n.own.Leaf.NotAfter }
+
+// AsClient is ForClient for the node itself.
+func (n *Node) AsClient() *tls.Config { return trusting(n.roots) }
+
+// Secure puts TLS on any port but the peers'.
+func (n *Node) Secure(l net.Listener) net.Listener {
+	return tls.NewListener(l, &tls.Config{Certificates: []tls.Certificate{n.own}, MinVersion: tls.VersionTLS12, GetConfigForClient: noteHello})
+}
+
+// noteHello tells a port's lobby that a caller has got this far. It keeps the configuration.
+func noteHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	lobby.Greeted(hello.Context())
+	return nil, nil
+}
+
+// Client secures a connection that must lead to the given node. If it leads to another node of this
+// cluster, that is an error too, but it comes with the connection, so that the dialler can say who it is.
+func (n *Node) Client(ctx context.Context, conn net.Conn, to wire.NodeID) (net.Conn, error) {
+	var reached wire.NodeID
+	secured := tls.Client(conn, n.peerConfig(func(s tls.ConnectionState) (err error) {
+		reached, err = n.identify(s.PeerCertificates)
+		return err
+	}))
+	if err := secured.HandshakeContext(ctx); err != nil {
+		return nil, err
+	}
+	return secured, checkName(reached, to)
+}
+
+// Server secures an accepted connection, and says which node dialled it.
+func (n *Node) Server(ctx context.Context, conn net.Conn) (_ net.Conn, from wire.NodeID, _ error) {
+	secured := tls.Server(conn, n.peerConfig(func(s tls.ConnectionState) (err error) {
+		from, err = n.identify(s.PeerCertificates)
+		return err
+	}))
+	if err := secured.HandshakeContext(ctx); err != nil {
+		return nil, "", fmt.Errorf("it did not prove to be a node of cluster %s: %w", n.cluster, err)
+	}
+	return secured, from, nil
+}
+
+func (n *Node) peerConfig(verify func(tls.ConnectionState) error) *tls.Config {
+	return &tls.Config{
+		Certificates: []tls.Certificate{n.own}, MinVersion: tls.VersionTLS13,
+		// The usual check is of a host name. This one takes its place at both ends.
+		InsecureSkipVerify: true, ClientAuth: tls.RequireAnyClientCert, VerifyConnection: verify,
+		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true, GetConfigForClient: noteHello,
+	}
+}
+
+func (n *Node) expect(chain []*x509.Certificate, want wire.NodeID) error {
+	got, err := n.identify(chain)
+	if err != nil {
+		return err
+	}
+	return checkName(got, want)
+}
+
+func checkName(got, want wire.NodeID) error {
+	if got != want {
+		return fmt.Errorf("the certificate is that of %s, not %s", got, want)
+	}
+	return nil
+}
+
+// identify returns the node of this cluster that a chain vouches for.
+func (n *Node) identify(chain []*x509.Certificate) (wire.NodeID, error) {
+	if len(chain) == 0 {
+		return "", errors.New("there is no certificate")
+	}
+	options := x509.VerifyOptions{Roots: n.roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	if _, err := chain[0].Verify(options); err != nil {
+		return "", err
+	}
+	for _, uri := range chain[0].URIs {
+		if name := strings.TrimPrefix(uri.Path, "/"); name != "" && uri.String() == identity(n.cluster, name).String() {
+			return wire.NodeID(name), nil
+		}
+	}
+	return "", fmt.Errorf("the certificate is not of cluster %s: it lacks the URI %s", n.cluster, identity(n.cluster, "NAME"))
+}

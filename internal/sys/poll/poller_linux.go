@@ -1,0 +1,249 @@
+package poll
+
+import (
+	"errors"
+	"maps"
+	"net"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/perchdb/perch/internal/sys/queue"
+)
+
+const (
+	// The cores share mostInRounds sockets among their rounds. A larger round costs less
+	// for each, but keeps work from the other cores.
+	mostInRounds = 256
+	leastRound   = 32
+
+	// A round may spend this long receiving, for each socket that it has room for. The sockets
+	// that it has not got to by then go to their owners, whom the scheduler spreads over all cores.
+	placeTime = 32 * time.Microsecond
+
+	// Go has no priorities, and looks at other sockets only when it has nothing to run.
+	// So after a shift a worker lets everyone else go first.
+	shift = time.Millisecond
+
+	// A guest cannot always know what will be quick. If it is wrong, it holds up the others
+	// for twice this long at most.
+	stuckAfter = 20 * time.Millisecond
+)
+
+// A poller has the sockets of one listener, and their workers.
+//
+// Each worker takes whatever sockets are ready, serves them, and comes back for more.
+// One that finds a whole round hires another, and one that finds none leaves. So the
+// workers that there are stay busy, and the busier they are, the less a packet costs.
+// The last does not leave but waits.
+type poller struct {
+	events *epoll
+
+	mu      sync.Mutex
+	sockets map[int32]*socket
+	users   int // the listener and the sockets; without any, the last worker leaves too
+	workers int
+	waiting bool // one of the workers is waiting for events
+
+	rounds  map[*round]struct{} // of the workers that are in a shift
+	watched bool                // a call of watch is due
+}
+
+// Listen returns a listener whose connections are Lenders. It owns l unless it fails.
+func Listen(l *net.TCPListener) (Listener, error) {
+	events, err := newEpoll()
+	if err != nil {
+		return nil, os.NewSyscallError("epoll", err)
+	}
+	p := &poller{events: events, sockets: map[int32]*socket{}, rounds: map[*round]struct{}{}, users: 1, workers: 1}
+	go p.work()
+	return &listener{TCPListener: l, poller: p, release: sync.OnceFunc(p.release)}, nil
+}
+
+type listener struct {
+	*net.TCPListener
+	poller  *poller
+	release func()
+
+	relieved bool
+	sweeping round
+}
+
+// Relieve counts its caller as a worker, so that the others leave when they next find no work.
+func (l *listener) Relieve(on bool) {
+	switch p := l.poller; {
+	case on && !l.relieved:
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.workers++
+	case !on && l.relieved:
+		go p.work()
+	}
+	l.relieved = on
+}
+
+func (l *listener) Sweep() { l.poller.workShift(&l.sweeping) }
+
+func (l *listener) Close() error {
+	defer l.release()
+	return l.TCPListener.Close()
+}
+
+// Accept moves each connection from Go's poller to this one, by way of a second descriptor.
+func (l *listener) Accept() (net.Conn, error) {
+	conn, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	s := &socket{poller: l.poller, local: conn.LocalAddr(), remote: conn.RemoteAddr()}
+	s.in.bell, s.out.bell = queue.NewBell(), queue.NewBell()
+	if err := errors.Join(raw.Control(func(fd uintptr) { s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }), err); err != nil {
+		return nil, err
+	}
+	if err := l.poller.add(s); err != nil {
+		return nil, errors.Join(err, unix.Close(s.fd))
+	}
+	return s, nil
+}
+
+func (p *poller) add(s *socket) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.users == 0 {
+		return net.ErrClosed
+	}
+	if err := p.events.add(s.fd); err != nil {
+		return err
+	}
+	p.sockets[int32(s.fd)] = s
+	p.users++
+	return nil
+}
+
+func (p *poller) remove(fd int) {
+	p.events.remove(fd)
+	p.mu.Lock()
+	delete(p.sockets, int32(fd))
+	p.mu.Unlock()
+	p.release()
+}
+
+func (p *poller) release() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.users--; p.users == 0 {
+		p.events.interrupt()
+	}
+}
+
+// work is a worker's goroutine.
+func (p *poller) work() {
+	r := new(round)
+	for more := true; more; {
+		p.clockIn(r)
+		idle := p.workShift(r)
+		p.clockOut(r)
+		more = !r.rescued && p.rest(idle)
+	}
+}
+
+// workShift reports whether it ran out of work.
+func (p *poller) workShift(r *round) (idle bool) {
+	var room [mostInRounds]unix.EpollEvent
+	cores := runtime.GOMAXPROCS(0)
+	places := max(mostInRounds/cores, leastRound)
+	for start := time.Now(); time.Since(start) < shift; {
+		events := p.events.take(room[:places])
+		if len(events) == 0 {
+			return true
+		}
+		if len(events) == places {
+			p.hire(cores)
+		}
+		if !r.serve(p.claim(r.room[:0], events), time.Duration(places)*placeTime) {
+			break
+		}
+	}
+	return false
+}
+
+func (p *poller) clockIn(r *round) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.rounds[r] = struct{}{}
+	if !p.watched {
+		p.watched = true
+		time.AfterFunc(stuckAfter, p.watch)
+	}
+}
+
+func (p *poller) clockOut(r *round) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.rounds, r)
+}
+
+// watch replaces the workers that are stuck. A timer for each round would wake a thread
+// for each.
+func (p *poller) watch() {
+	p.mu.Lock()
+	rounds := slices.Collect(maps.Keys(p.rounds))
+	if p.watched = len(rounds) > 0; p.watched {
+		time.AfterFunc(stuckAfter, p.watch)
+	}
+	p.mu.Unlock()
+	for _, r := range rounds {
+		if r.rescue() {
+			go p.work()
+		}
+	}
+}
+
+func (p *poller) hire(most int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.waiting && p.workers < most {
+		p.workers++
+		go p.work()
+	}
+}
+
+// rest waits for events and returns true, unless another worker will see to them.
+func (p *poller) rest(idle bool) (more bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.waiting && (p.workers == 1 || !idle) {
+		p.waiting = true
+		p.mu.Unlock()
+		err := p.events.wait()
+		p.mu.Lock()
+		if p.waiting = false; err == nil {
+			return true
+		}
+	}
+	if p.workers--; p.workers == 0 {
+		_ = p.events.close() // nothing is left to hear of a failure
+	}
+	return false
+}
+
+// claim appends the sockets whose turn the caller has taken.
+func (p *poller) claim(claimed []*socket, events []unix.EpollEvent) []*socket {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, event := range events {
+		if s := p.sockets[event.Fd]; s != nil && s.notice(event.Events) {
+			claimed = append(claimed, s)
+		}
+	}
+	return claimed
+}
