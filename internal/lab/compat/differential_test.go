@@ -4,9 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -191,20 +188,7 @@ func same(args []string, steps [][]string, got, want reply) bool {
 	return got.String() == want.String()
 }
 
-func startRedis(t *testing.T) (socket string) {
-	tool.Need(t, "redis-server")
-	dir, err := os.MkdirTemp("", "redis") // short enough for a socket's name
-	check(t, err)
-	socket = filepath.Join(dir, "socket")
-	server := exec.Command("redis-server", "--port", "0", "--unixsocket", socket, "--dir", dir, "--save", "", "--databases", "1")
-	check(t, server.Start())
-	t.Cleanup(func() {
-		_ = server.Process.Kill()
-		_ = server.Wait() // it says that it was killed
-		_ = os.RemoveAll(dir)
-	})
-	return socket
-}
+func startRedis(t *testing.T) (socket string) { return tool.Redis7.Start(t) }
 
 // A pair is one client, connected to both.
 type pair struct{ perch, redis session }
