@@ -207,8 +207,8 @@ func (r *Replica) reviewWriters() {
 
 // noteSaves keeps p.savedAt up to date.
 func (r *Replica) noteSaves(p *peer) {
-	if p.report.Accepted != p.saved {
-		p.saved = p.report.Accepted
+	if p.report().Accepted != p.saved {
+		p.saved = p.report().Accepted
 		p.savedAt = r.awake
 	}
 }

@@ -103,7 +103,7 @@ func (r *Replica) findSnapshot() {
 		if r.empty() && r.leftBehind(p) {
 			return false
 		}
-		return !p.silent && p.via == "" && p.report.Released > r.log.Received() && (measured || !r.empty())
+		return !p.silent && p.via == "" && p.report().Released > r.log.Received() && (measured || !r.empty())
 	}
 	c := &r.catchUp
 	fit := func(p *peer) bool {
@@ -133,7 +133,7 @@ func (r *Replica) onTrimmed(from *peer, slot wire.Slot) {
 // sequel returns the source of this node's snapshot, for as long as the log must come from
 // there. No other peer was told to keep it, and under load none may have.
 func (r *Replica) sequel() *peer {
-	if p := r.byName[r.catchUp.sequel]; p != nil && r.awake < p.heard+sequelPatience && p.report.Chosen > r.log.Received() {
+	if p := r.byName[r.catchUp.sequel]; p != nil && r.awake < p.heard+sequelPatience && p.report().Chosen > r.log.Received() {
 		return p
 	}
 	return nil

@@ -59,7 +59,7 @@ func (s *subscription) acknowledge(received wire.Slot) {
 func (r *Replica) feed() {
 	r.lastFed = nil
 	for _, p := range r.peers {
-		if p.report.Feed == r.self.Node {
+		if p.report().Feed == r.self.Node {
 			p.namedAt = r.awake
 		}
 		if r.feeds(p) {
@@ -75,7 +75,7 @@ func (r *Replica) feeds(p *peer) bool {
 	switch {
 	case p.cluster != r.cluster || p.apart != nil || p.fork != nil:
 		return false
-	case p.report.Feed == r.self.Node:
+	case p.report().Feed == r.self.Node:
 		return true
 	case r.leader != nil && p.member.Voter:
 		return true
@@ -90,7 +90,7 @@ func (r *Replica) feeds(p *peer) bool {
 // turnedAfarInTakeover reports whether a reader now names a feed that is clearly farther from it than this node,
 // while the ballot is new. The takeover has then used up most of the second that writes may stall for.
 func (r *Replica) turnedAfarInTakeover(p *peer) bool {
-	feed := r.byName[p.report.Feed]
+	feed := r.byName[p.report().Feed]
 	if feed == nil || p.member.Voter || r.awake > r.takeover.ballotAt+settledBallot {
 		return false
 	}
@@ -98,9 +98,9 @@ func (r *Replica) turnedAfarInTakeover(p *peer) bool {
 }
 
 func (r *Replica) feedPeer(p *peer) {
-	has := p.report.Chosen
-	if p.report.Lead.Ballot == r.lead.Ballot {
-		has = p.report.Received
+	has := p.report().Chosen
+	if p.report().Lead.Ballot == r.lead.Ballot {
+		has = p.report().Received
 	}
 	s := &p.feed
 	if !s.active {
@@ -225,12 +225,12 @@ func (r *Replica) pickFeed() wire.NodeID {
 
 // isBehind reports whether a peer that is heard has seen more chosen.
 func (r *Replica) isBehind() bool {
-	return r.nearest(func(p *peer) bool { return p.report.Chosen > r.log.Chosen() }) != nil
+	return r.nearest(func(p *peer) bool { return p.report().Chosen > r.log.Chosen() }) != nil
 }
 
 // isAhead reports whether a peer has slots that this node could take.
 func (r *Replica) isAhead(p *peer) bool {
-	return p.report.Chosen > r.log.Received() || (p.report.Lead.Ballot == r.lead.Ballot && p.report.Received > r.log.Received())
+	return p.report().Chosen > r.log.Received() || (p.report().Lead.Ballot == r.lead.Ballot && p.report().Received > r.log.Received())
 }
 
 // mayFeedReader allows voters, and readers of this region that sort earlier, so
@@ -245,7 +245,7 @@ func (r *Replica) mayFeedReader(p *peer) bool {
 // bringsLogFromAfar reports whether a reader is distant, or takes the log from another that is. It
 // may keep its own lease over that way, and so never find out.
 func (r *Replica) bringsLogFromAfar(p *peer) bool {
-	if feed := r.byName[p.report.Feed]; feed != nil && !feed.member.Voter && isDistant(feed) {
+	if feed := r.byName[p.report().Feed]; feed != nil && !feed.member.Voter && isDistant(feed) {
 		return true
 	}
 	return isDistant(p)
@@ -265,7 +265,7 @@ func (r *Replica) measureNeighbours() {
 	}
 	upstream := []wire.NodeID{r.reports.feed}
 	if feed := r.byName[r.reports.feed]; feed != nil {
-		upstream = append(upstream, feed.report.Feed)
+		upstream = append(upstream, feed.report().Feed)
 	}
 	for _, p := range r.peers {
 		if p.member.Voter || p.silent || !r.sameRegion(p) {
@@ -289,7 +289,7 @@ func (r *Replica) regionFetchesTwice() bool {
 		}
 		if p.member.Voter {
 			voter = true
-		} else if feed := r.byName[p.report.Feed]; feed != nil && !r.sameRegion(feed) {
+		} else if feed := r.byName[p.report().Feed]; feed != nil && !r.sameRegion(feed) {
 			reader = reader || (p.is(wire.HasJoined) && !p.survey.SittingOut) // or it is late by its own fault
 		}
 	}

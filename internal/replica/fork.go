@@ -118,7 +118,7 @@ func (r *Replica) isForked(from *peer, m *wire.Message) bool {
 		r.noteDifference(from, "the log has forked: a peer has chosen other writes than this node, and is ignored")
 		from.fork = &fork{log: m.Log, since: r.awake}
 		// What it said before the difference showed was of its own log too.
-		from.report = wire.Report{}
+		from.evidence.Forget()
 		r.takeover.knownChosen = 0
 	}
 	if report, ok := m.Body.(*wire.Report); ok && report.Seq > from.fork.report.Seq {
@@ -210,7 +210,7 @@ func (r *Replica) slotToCompare(voter *peer) wire.Slot {
 	if r.awake < r.results.doubtUntil {
 		return r.results.doubted
 	}
-	slot := min(r.settled.slot, voter.report.Released)
+	slot := min(r.settled.slot, voter.report().Released)
 	if r.settled.slot > voter.settledAtAsk+sparseStep {
 		slot -= slot % sparseStep // The log is moving fast.
 	}

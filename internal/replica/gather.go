@@ -51,7 +51,7 @@ func (r *Replica) large() bool {
 
 // speaks reports whether a member brings the log into its region.
 func (r *Replica) speaks(p *peer) bool {
-	feed := r.byName[p.report.Feed]
+	feed := r.byName[p.report().Feed]
 	return p.member.Voter || (p.member.Node != "" && feed != nil && feed.member.Region != p.member.Region)
 }
 
@@ -71,7 +71,7 @@ func (r *Replica) drawCircles() {
 			p.circle, g.readers = inner, append(g.readers, p.Peer)
 		case speaker && r.speaks(p) && !p.silent:
 			p.circle = inner
-		case p.Node == r.reports.feed && !p.silent && slices.Contains(p.report.Gathered, r.self.Peer):
+		case p.Node == r.reports.feed && !p.silent && slices.Contains(p.report().Gathered, r.self.Peer):
 			p.circle, g.spokenFor = inner, true
 		case r.isRemote(p):
 			p.circle = remote
@@ -85,14 +85,14 @@ func (r *Replica) drawCircles() {
 // mayGather leaves out a reader that would only hold back the receipts of the others. One
 // that stays late then reports for itself, and the other voters can judge it closely (R10).
 func (r *Replica) mayGather(p *peer) bool {
-	fed := !p.member.Voter && p.report.Feed == r.self.Node && p.report.Lead.Ballot == r.lead.Ballot
+	fed := !p.member.Voter && p.report().Feed == r.self.Node && p.report().Lead.Ballot == r.lead.Ballot
 	return fed && !p.silent && p.is(wire.Leased) && p.standing.Admitted() && r.roundTrip(r.self, p) < lateSlack
 }
 
 // isSecondHand reports whether another node brings p's receipts.
 func (r *Replica) isSecondHand(p *peer) bool {
-	feed := r.byName[p.report.Feed]
-	return feed != nil && feed != r.self && slices.Contains(feed.report.Gathered, p.Peer)
+	feed := r.byName[p.report().Feed]
+	return feed != nil && feed != r.self && slices.Contains(feed.report().Gathered, p.Peer)
 }
 
 // isRemote leaves out a peer that is still empty, as it cannot know that the cluster is large.
@@ -103,7 +103,7 @@ func (r *Replica) isRemote(p *peer) bool {
 // missedByVoters reports whether a majority of voters, who hear every reader on each beat,
 // call p silent.
 func (r *Replica) missedByVoters(p *peer) bool {
-	return r.countVoters(func(voter *peer) bool { return !voter.report.Hears(p.Node) }) >= r.chosen.view.Majority()
+	return r.countVoters(func(voter *peer) bool { return !voter.report().Hears(p.Node) }) >= r.chosen.view.Majority()
 }
 
 func (r *Replica) innerGap() time.Duration {
@@ -119,31 +119,23 @@ func (r *Replica) remoteGap() time.Duration {
 func (r *Replica) gatheredThrough() wire.Slot {
 	var through wire.Slot
 	for i, reader := range r.gathering.readers {
-		p := r.reporting(reader, r.lead.Ballot)
+		p := r.byName[reader.Node]
 		if p == nil {
 			return 0
 		}
-		if i == 0 || p.report.Received < through {
-			through = p.report.Received
+		received, _ := p.evidence.Receipt(reader.Incarnation, r.lead.Ballot)
+		if i == 0 || received < through {
+			through = received
 		}
 	}
 	return through
 }
 
-// creditGathered takes a speaker's word for its readers' receipts. It says no more than
-// each reader's own report did, so the rule of release need not know who brought it.
+// creditGathered takes a speaker's word for its readers' receipts.
 func (r *Replica) creditGathered(report *wire.Report) {
 	for _, reader := range report.Gathered {
-		if p := r.reporting(reader, report.Lead.Ballot); p != nil && p != r.self {
-			p.report.Received = max(p.report.Received, report.GatheredThrough)
+		if p := r.byName[reader.Node]; p != nil && p != r.self {
+			p.evidence.CreditReceipt(reader.Incarnation, report.Lead.Ballot, report.GatheredThrough)
 		}
 	}
-}
-
-// reporting returns a peer if its latest report is from that incarnation and at that ballot.
-func (r *Replica) reporting(who wire.Peer, ballot wire.Ballot) *peer {
-	if p := r.byName[who.Node]; p != nil && p.Incarnation == who.Incarnation && p.report.Lead.Ballot == ballot {
-		return p
-	}
-	return nil
 }

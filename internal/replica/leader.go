@@ -182,8 +182,8 @@ func (r *Replica) order(w wire.Write, s *slot) {
 func (r *Replica) fill() {
 	highest := r.log.Highest()
 	for _, p := range r.peers {
-		if p.report.Highest <= r.log.Chosen()+longestTail {
-			highest = max(highest, p.report.Highest)
+		if p.report().Highest <= r.log.Chosen()+longestTail {
+			highest = max(highest, p.report().Highest)
 		}
 	}
 	l := r.leader

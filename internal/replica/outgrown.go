@@ -37,7 +37,7 @@ func (r *Replica) isOutOfReach(known wire.Slot) bool {
 	if known <= r.log.Highest() {
 		return false
 	}
-	return r.nearest(func(p *peer) bool { return p.report.Highest >= known }) == nil
+	return r.nearest(func(p *peer) bool { return p.report().Highest >= known }) == nil
 }
 
 // newcomers returns the nodes that the cluster file calls voters and this node's log does not,
@@ -140,7 +140,7 @@ func (p *peer) isReporting(since time.Duration) bool {
 	if p.aliveAt <= since {
 		return false
 	}
-	return !p.silent && p.apart == nil && p.report.Seq > 0
+	return !p.silent && p.apart == nil && p.report().Seq > 0
 }
 
 // newcomersToAsk returns the newcomers that are heard and have data, if a restart is under way. This node's

@@ -234,7 +234,7 @@ func (r *Replica) leaderLinkIsBusy() bool {
 // ahead of their echoes, although it comes at about its best rate or because it holds a burst.
 func (r *Replica) watchLeaderLink(leader *peer, late, elapsed time.Duration) {
 	p := &r.pressure
-	queued := leader.report.Received > r.log.Received()
+	queued := leader.report().Received > r.log.Received()
 	rate := p.fromLeader.windows() / linkMemory.Seconds()
 	if !r.leaderLinkIsFull() {
 		p.linkFullFor = 0
@@ -262,7 +262,7 @@ func (r *Replica) burstIsQueued(leader *peer, late time.Duration) bool {
 		return false
 	}
 	bestSlots := p.received.writes * p.best / p.received.windows()
-	waiting := leader.report.Received - r.log.Received()
+	waiting := leader.report().Received - r.log.Received()
 	return float64(waiting) > clearBurst*bestSlots*late.Seconds()
 }
 

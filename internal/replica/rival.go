@@ -56,7 +56,7 @@ func (r *Replica) compareWithRival(leader *peer) {
 	}
 	last := r.rival
 	follows := last.lead == r.lead && r.awake < last.until+tricklePatience
-	gap := leader.report.Received - r.log.Received()
+	gap := leader.report().Received - r.log.Received()
 	for _, node := range r.candidates() {
 		if p := r.directVoter(node); p != nil {
 			r.rival = rival{peer: p, lead: r.lead, until: r.awake + rivalMemory, gap: gap, losing: follows && gap > last.gap}

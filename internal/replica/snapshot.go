@@ -109,8 +109,8 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 func (r *Replica) startFrom(c *wire.Checkpoint) {
 	r.cluster = c.Cluster
 	for _, p := range r.peers {
-		if p.cluster != c.Cluster || !r.inEraOf(p.report.Lead.Ballot) { // an empty node listens to anyone
-			p.report = wire.Report{}
+		if p.cluster != c.Cluster || !r.inEraOf(p.report().Lead.Ballot) { // an empty node listens to anyone
+			p.evidence.Forget()
 		}
 	}
 	r.chosen, r.settled = newLedger(c), newLedger(c)
@@ -127,7 +127,7 @@ func (r *Replica) startFrom(c *wire.Checkpoint) {
 	}
 	for _, p := range r.peers {
 		if r.shutsOut(p.Node) {
-			p.report = wire.Report{}
+			p.evidence.Forget()
 		}
 	}
 	r.viewChanged()

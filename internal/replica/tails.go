@@ -56,10 +56,10 @@ func (r *Replica) hasTailInTransit() bool {
 		return inTime
 	}
 	isAwaited := func(p *peer) bool {
-		if p == r.self || p.report.Lead.Ballot != r.lead.Ballot {
+		if p == r.self || p.report().Lead.Ballot != r.lead.Ballot {
 			return false
 		}
-		if inTime && p.report.Received < t.transit.through {
+		if inTime && p.report().Received < t.transit.through {
 			return true
 		}
 		return r.leader == nil && p.is(wire.LongTail) && !t.recovery.Has(p.Peer, r.log.Chosen())
@@ -69,7 +69,7 @@ func (r *Replica) hasTailInTransit() bool {
 
 // excuseTail keeps probes from counting as late while the leader waits for a tail, and for a round trip after.
 func (r *Replica) excuseTail(leader *peer) {
-	if leader.is(wire.LongTail) && leader.report.Lead == r.lead {
+	if leader.is(wire.LongTail) && leader.report().Lead == r.lead {
 		r.takeover.transit.excusedAt = r.awake + r.farthest()
 	}
 }

@@ -67,7 +67,7 @@ func (r *Replica) watchFlows() {
 	}
 	// Writes also wait for disks, and for the log's way back. Only a probe that is late while
 	// the log is not shows that they are still on their way.
-	if r.awake > r.takeover.progressAt+tricklePatience && r.log.Received() >= leader.report.Received {
+	if r.awake > r.takeover.progressAt+tricklePatience && r.log.Received() >= leader.report().Received {
 		r.goRound(leader)
 	}
 }
@@ -121,7 +121,7 @@ func (r *Replica) awaitsRestart() bool {
 
 // directSource returns a peer if it has the log, and is reached without a detour.
 func (r *Replica) directSource(node wire.NodeID) *peer {
-	if p := r.byName[node]; p != nil && p != r.self && !p.silent && p.via == "" && p.is(wire.Current) && p.report.Lead == r.lead {
+	if p := r.byName[node]; p != nil && p != r.self && !p.silent && p.via == "" && p.is(wire.Current) && p.report().Lead == r.lead {
 		return p
 	}
 	return nil

@@ -9,7 +9,7 @@ var founding = []mutant{
 		{"admin.charter.id", `slices.Values(c.Members)`, `slices.Values(c.Members[:0])`},
 	}},
 	{"founding/seeds/empty_node_is_choosy", "sim.TestOperatorSeeds", noProgress, []patch{
-		{"replica.Replica.isRunning", ` && p.is(wire.Leased)`, ` && p.report.Released > 0`},
+		{"replica.Replica.isRunning", ` && p.is(wire.Leased)`, ` && p.report().Released > 0`},
 	}},
 
 	{"founding/all_founders", "sim.TestOfTwoInitsThatShareANodeOneFormsACluster", fork, []patch{

@@ -220,7 +220,7 @@ var recoveryMutants = []mutant{
 	}},
 	{"R14/consent_before_promotion", "sim.TestR14VoterThatMissedItsPromotionConsents", noProgress, []patch{onlyVotersConsent}},
 	{"R14/promise_waits_for_the_owners_report", "sim.TestR14ARecoveryThatAVoterHearsOfAtSecondHand", timing, []patch{
-		{"replica.Replica.promise", `owner.report.Lead.Ballot != r.lead.Ballot`, `false`},
+		{"replica.Replica.promise", `owner.report().Lead.Ballot != r.lead.Ballot`, `false`},
 	}},
 	{"R14/promise_goes_to_a_silent_owner", "sim.TestR14ARecoveryBesideAVoterThatCannotHearItsOwner", noProgress, []patch{
 		{"replica.Replica.promise", `!owner.silent`, `true`},
@@ -389,7 +389,7 @@ var recoveryMutants = []mutant{
 	}},
 	// Any one of these three guards is enough.
 	{"R14/recover_during_a_snapshot", "sim.TestR14RecoverWaitsForASnapshot", noProgress, []patch{
-		{"replica.Replica.force", `p.report.Chosen == r.log.Chosen()`, `true`},
+		{"replica.Replica.force", `p.report().Chosen == r.log.Chosen()`, `true`},
 		{"replica.Replica.enterEra", `r.disk.founded = true`, ``},
 		{"replica.Replica.mayInstall", `keptAlike(c.Ballot, own, c.Slot)`, `false`},
 	}},

@@ -39,7 +39,7 @@ func init() {
 			{"replica.Replica.lags", `p.standing.Admitted()`, `true`},
 		}},
 		{"stalls/lag_from_before_the_ballot", "sim.TestATakeoverReadmitsNoPardonedHolderThatIsBehind", timing, []patch{
-			{"replica.Replica.lags", `p.report.Received < r.takeover.chosenBefore`, `false`},
+			{"replica.Replica.lags", `p.report().Received < r.takeover.chosenBefore`, `false`},
 		}},
 		{"stalls/near_feed_goes_on", "sim.TestANearFeedGoesOnUntilAFarOneCanBegin", timing, []patch{
 			{"replica.Replica.feeds", `r.turnedAfarInTakeover(p)`, `false`},

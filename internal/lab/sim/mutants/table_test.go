@@ -41,7 +41,7 @@ var table = []mutant{
 		{"release.Evidence.receipt", `incarnation != holder.Incarnation`, `incarnation == 0`},
 	}},
 	{"R3/gathered_receipts", "sim.TestGatheredReceiptsAreFromOneIncarnation", wrongAnswer, []patch{
-		{"replica.Replica.reporting", ` && p.Incarnation == who.Incarnation`, ``},
+		{"reports.Latest.Receipt", `l.from != process`, `false`},
 	}},
 	{"R4/owes_everyone", "sim.TestR4RestartedVotersHonourOldGrants", wrongAnswer, []patch{
 		{"replica.Replica.flags", ` && r.knowsItsDebts()`, ``},
@@ -105,7 +105,7 @@ var table = []mutant{
 		{"release.Evidence.receipt", `report.Lead.Ballot.Compare(e.Ballot) < 0`, `false`},
 	}},
 	{"R6/ballot_of_a_gathered_receipt", "sim.TestGatheredReceiptsAtAnOldBallotDoNotCount", wrongAnswer, []patch{
-		{"replica.Replica.reporting", ` && p.report.Lead.Ballot == ballot`, ``},
+		{"reports.Latest.Receipt", `l.report.Lead.Ballot != ballot`, `false`},
 	}},
 	{"R6/received_falls_back", "sim.TestR6LeftoversAreNotReceived", fork, []patch{
 		{"paxos.Log.Adopt", `l.received = l.chosen`, ``},
@@ -243,7 +243,7 @@ var table = []mutant{
 	}},
 	{"R11/reports", "sim.TestR11ReportsGoRoundADeadLink", noProgress, []patch{
 		{"replica.Replica.sendVia", `m := `, `if _, ok := body.(*wire.Report); ok { via = "" }; m := `},
-		{"replica.Replica.release", `p.report.Released`, `0*p.report.Released`},
+		{"replica.Replica.release", `p.report().Released`, `0*p.report().Released`},
 	}},
 	{"R11/trickle", "sim.TestOneLinkTricklesAfterAnother", noProgress, []patch{
 		{"replica.Replica.goRound", `q == nil ||`, `true ||`},
