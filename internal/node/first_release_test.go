@@ -24,14 +24,21 @@ const lastOfFormat3 = "testdata/580e070/"
 // And these by 9c4e987, the only release with disk format 4.
 const lastOfFormat4 = "testdata/9c4e987/"
 
+// And these by 4277865, the only release with disk format 5. It also left folders after a clean stop.
+const lastOfFormat5 = "testdata/4277865/"
+
 // firstReleaseCluster returns three stopped voters with the first release's data folders.
 func firstReleaseCluster(t *testing.T) *cluster { return clusterOfRelease(t, firstRelease) }
 
 func clusterOfRelease(t *testing.T, release string) *cluster {
+	return clusterOfArchive(t, release, "folders.tar.gz")
+}
+
+func clusterOfArchive(t *testing.T, release, archive string) *cluster {
 	c := newCluster(t, "a", "b", "c")
 	c.file.Name = filepath.Base(release)
 	c.writeFile()
-	if out, err := exec.Command("tar", "-xzf", release+"folders.tar.gz", "--no-same-owner", "-C", c.dir).CombinedOutput(); err != nil {
+	if out, err := exec.Command("tar", "-xzf", release+archive, "--no-same-owner", "-C", c.dir).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	return c
@@ -82,16 +89,20 @@ func TestDataFoldersOf580e070Open(t *testing.T) {
 }
 
 func TestBackupOf580e070RestoresAndCannotGoBack(t *testing.T) {
+	restoresAndCannotGoBack(t, lastOfFormat3, 3)
+}
+
+func restoresAndCannotGoBack(t *testing.T, release string, formatOfRelease int) {
 	c := newCluster(t, "solo")
 	c.start("solo")
-	c.must("restore", lastOfFormat3+"backup.perch")
-	c.answersAsRecorded("solo", lastOfFormat3+"backup.json")
+	c.must("restore", release+"backup.perch")
+	c.answersAsRecorded("solo", release+"backup.json")
 
 	c.must("backup", c.path("new.perch"))
 	file, err := admin.CheckBackup(t.Context(), c.path("new.perch"), io.Discard)
 	c.check(err)
-	if format := file.Header.DiskFormat; format <= 3 {
-		t.Errorf("a new backup has disk format %d, which older releases accept", format)
+	if format := file.Header.DiskFormat; format <= formatOfRelease {
+		t.Errorf("a new backup has disk format %d, which %s accepts", format, filepath.Base(release))
 	}
 }
 
@@ -104,15 +115,21 @@ func TestDataFoldersOf9c4e987Open(t *testing.T) {
 }
 
 func TestBackupOf9c4e987RestoresAndCannotGoBack(t *testing.T) {
-	c := newCluster(t, "solo")
-	c.start("solo")
-	c.must("restore", lastOfFormat4+"backup.perch")
-	c.answersAsRecorded("solo", lastOfFormat4+"backup.json")
+	restoresAndCannotGoBack(t, lastOfFormat4, 4)
+}
 
-	c.must("backup", c.path("new.perch"))
-	file, err := admin.CheckBackup(t.Context(), c.path("new.perch"), io.Discard)
-	c.check(err)
-	if format := file.Header.DiskFormat; format <= 4 {
-		t.Errorf("a new backup has disk format %d, which 9c4e987 accepts", format)
+func TestDataFoldersOf4277865Open(t *testing.T) {
+	for name, archive := range map[string]string{"crash": "folders.tar.gz", "clean stop": "stopped.tar.gz"} {
+		t.Run(name, func(t *testing.T) {
+			c := clusterOfArchive(t, lastOfFormat5, archive)
+			c.start(c.names()...)
+			c.await(ready, c.names()...)
+			c.agree("after", "b", "a", "c")
+			c.answersAsRecorded("b", lastOfFormat5+"folders.json")
+		})
 	}
+}
+
+func TestBackupOf4277865RestoresAndCannotGoBack(t *testing.T) {
+	restoresAndCannotGoBack(t, lastOfFormat5, 5)
 }

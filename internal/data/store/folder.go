@@ -26,7 +26,7 @@ var ErrCondemned = errors.New("the next start will set this data aside")
 
 // Format is raised whenever an older binary could misread a folder or a backup. That includes
 // every new form of log entry, which an older binary would skip without a word.
-const Format = 5
+const Format = 6
 
 // oldestFormat is the first release's. Opening such a folder raises it to Format.
 const oldestFormat = 3

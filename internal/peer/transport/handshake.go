@@ -11,7 +11,7 @@ import (
 // Version numbers the format of everything that follows the handshake, and the meaning of log
 // entries: nodes that could get different results from one log must refuse each other.
 // Version 6 was used by builds that were never released.
-const Version = 8
+const Version = 9
 
 // snapshotLane marks a connection that carries one snapshot and no messages.
 const snapshotLane wire.Lane = 255
