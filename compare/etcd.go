@@ -20,8 +20,8 @@ import (
 	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/perchdb/perch/internal/lab/devcluster"
 	"github.com/perchdb/perch/internal/lab/geo"
+	"github.com/perchdb/perch/internal/lab/wan"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -98,7 +98,7 @@ func (m *member) connect(ctx context.Context) (etcdStore, error) {
 func startPeerProxy(ctx context.Context, g *geo.Geography, from string, members []*member) (address string, err error) {
 	routes := map[string]string{}
 	for _, to := range members {
-		if routes[peerHost(to.region)], err = devcluster.Distant(ctx, g, from, to.region, to.peer); err != nil {
+		if routes[peerHost(to.region)], err = wan.Distant(ctx, g, from, to.region, to.peer); err != nil {
 			return "", err
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/perchdb/perch/internal/lab/devcluster"
+	"github.com/perchdb/perch/internal/lab/wan"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -28,7 +28,7 @@ func startRedis(ctx context.Context, s *setting, h *host) (*system, error) {
 		return nil, err
 	}
 	for _, region := range s.geography.Regions {
-		distant, err := devcluster.Distant(ctx, s.geography, region, central(s.geography), address)
+		distant, err := wan.Distant(ctx, s.geography, region, central(s.geography), address)
 		if err != nil {
 			return nil, err
 		}

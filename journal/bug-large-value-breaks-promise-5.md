@@ -24,7 +24,7 @@ sends fillers until its window holds the largest value (`transport/opening.go`).
 | 100 Mbit/s | | 727, 750 |
 | 50 Mbit/s | 1,710 | **1,488, 1,414** |
 
-`TestBehindALargeValue` in `internal/lab/wan` is that case, and demands the 1 s with `-idle`. `TestALaneToAVoterIsOpenedWithFillers` and the tests beside it in `internal/peer/transport` run always.
+`TestBehindALargeValue` in `internal/lab/takeover` is that case, and demands the 1 s with `-idle`. `TestALaneToAVoterIsOpenedWithFillers` and the tests beside it in `internal/peer/transport` run always.
 
 ## What is still open
 The value's node still takes over 1 s:

@@ -36,7 +36,7 @@ Real processes over delayed packets, `kestrel` distances, 0.1% loss, 5,000 write
 - Single voters still suspect a healthy leader when an echo waits for a lost packet, so needless takeovers still happen. A later run of eight pauses, which took 786 ms at worst, had at least two.
 
 ## The tests
-`TestWhilePacketsAreLost` in `internal/lab/wan` is the case above, and runs with `-idle`. `TestAFarLaneHasBBRFromItsFirstWrite`, `TestBBRStartsAfreshBeforeItWouldStopUnlessTheLaneIsBehind` and
+`TestWhilePacketsAreLost` in `internal/lab/takeover` is the case above, and runs with `-idle`. `TestAFarLaneHasBBRFromItsFirstWrite`, `TestBBRStartsAfreshBeforeItWouldStopUnlessTheLaneIsBehind` and
 `TestAReportArrivesTwiceOnceAFarLaneHasLostAPacket` in `internal/peer/transport` fail without their fixes.
 `TestLeaderPausesWhilePacketsAreLost` in `internal/lab/sim` has 2% loss, and `TestFarLeaderPausesWhileFewPacketsAreLost` 0.3%. Both are expected to fail.
 
@@ -44,7 +44,7 @@ Real processes over delayed packets, `kestrel` distances, 0.1% loss, 5,000 write
 
 **Second reading.** We read how reports, renewals, grants, promises and rewinds are taken twice or late, and found no fault. The simulator's random faults repeat up to 30% of messages.
 We also played 200 seeds in which every control message came a second time, up to 0.4 s late, and all passed. The changes to `FuzzPeerInput` and the two older tests of congestion take nothing else away.
-`internal/lab/wan` passed three runs on one core beside three busy loops. We ran no kernel without BBR and no narrow link.
+`internal/lab/takeover` passed three runs on one core beside three busy loops. We ran no kernel without BBR and no narrow link.
 
 ## The cost
 Copies are about a hundred small messages a second to each peer, while losses last. Forwarded reads share their connection, and so wait for a lost packet more often.

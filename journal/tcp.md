@@ -24,7 +24,7 @@ We first left the choice to a flag (b0cb035). Then an import on 15 machines made
 now turns to BBR for 30 s whenever losses keep bytes waiting for its window (`transport/congestion.go`), and snapshots always ask for it.
 
 That now holds only for near lanes and narrow links. Other lanes have BBR at all times, and [start it afresh before it would pause](bug-packet-loss-breaks-promise-5.md#the-fix).
-That was measured on one machine, by `internal/lab/wan`, and not on the five above. At 25,000 writes a second, the p99 of three spells was 383 to 468 ms, against 345 to 777 before, with both short of cores.
+That was measured on one machine, by `internal/lab/takeover`, and not on the five above. At 25,000 writes a second, the p99 of three spells was 383 to 468 ms, against 345 to 777 before, with both short of cores.
 
 ## The stall was slow start
 The connections to and from a backup are quiet until it leads, and must then carry 3 MB a second and a backlog. With CUBIC, which unlike BBR forgets the window of a quiet connection, it got worse.

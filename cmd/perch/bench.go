@@ -38,7 +38,9 @@ func newBenchCommand() *cobra.Command {
 region. Without --config, it starts a cluster on this machine for the run. With
 it, it overwrites keys that begin with ent:, ban: and match:.
 
-The last line has the worst region's figures. See docs/benchmarking.md.`,
+The last line has the worst region's figures. See docs/benchmarking.md.
+
+` + linksHelp,
 		Example: `  perch bench
   perch bench --workload hot --client in-order --config perch-dev/cluster.toml
   perch bench --fault pause:leader:5s --trials 20 --reads 8000 --writes 1000`,
@@ -51,7 +53,8 @@ The last line has the worst region's figures. See docs/benchmarking.md.`,
 		},
 	}
 	b.declare(cmd)
-	for _, ownClusterOnly := range []string{"fault", "readers", "max-clock-offset", "clocks", "clock-daemon", "dir", "serve-arg"} {
+	network := declareNetwork(cmd, &b.dev)
+	for _, ownClusterOnly := range append(network, "fault", "readers", "max-clock-offset", "clocks", "clock-daemon", "dir", "serve-arg") {
 		cmd.MarkFlagsMutuallyExclusive("config", ownClusterOnly)
 	}
 	cmd.MarkFlagsMutuallyExclusive("load-only", "skip-load")
@@ -88,7 +91,7 @@ func (b *benchFlags) declare(cmd *cobra.Command) {
 	f.DurationVar(&b.load.MaxLateness, "max-lateness", 0, "the generator's own p99 delay that voids a run (default 1ms; 10ms with --fault)")
 
 	f.StringVar(&b.config, "config", "", "the cluster `file` of a running cluster")
-	f.StringVar(&b.geography, "geography", "kestrel", "kestrel, wide, far, local or a TOML `file`; with --config, it only gives the floors")
+	f.StringVar(&b.geography, "geography", "kestrel", "kestrel, rough, wide, far, local or a TOML `file`; with --config, it only gives the floors")
 	// devcluster.Options says when to use --readers, --clocks and --clock-daemon.
 	f.IntVar(&b.dev.ReadersPerRegion, "readers", 0, "readers in each region, besides its voter")
 	f.DurationVar(&b.dev.MaxClockOffset, "max-clock-offset", 50*time.Millisecond, "the cluster file's promise about clocks (0: none)")
@@ -216,11 +219,12 @@ func (b *benchFlags) onCluster(cmd *cobra.Command, use func() error) (err error)
 		}()
 	}
 	b.dev.Geography = b.load.Geography
-	cluster, err := devcluster.Start(ctx, b.dev)
+	cluster, err := startCluster(cmd, b.dev)
 	if err != nil {
 		return err
 	}
 	b.load.Cluster, b.trials.Cluster = cluster.Config(), cluster
+	b.load.Traffic = cluster.Traffic
 	return errors.Join(use(), cluster.Stop())
 }
 

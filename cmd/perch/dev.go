@@ -30,7 +30,9 @@ func newDevCommand() *cobra.Command {
 sockets, emulated distance and skewed clocks. Ctrl-C stops it; its data survives.
 
 The commands below break and mend a running one, and show what happens. Their
-TARGET is a node (use-1), a region (use), "leader" or "all".`,
+TARGET is a node (use-1), a region (use), "leader" or "all".
+
+` + linksHelp,
 		Example: "  perch dev\n  perch dev pause leader --for 3s\n  perch dev cut apn\n  perch dev heal",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -42,7 +44,7 @@ TARGET is a node (use-1), a region (use), "leader" or "all".`,
 	}
 	cmd.PersistentFlags().StringVar(&opts.Dir, "dir", "perch-dev", "the cluster's `folder`")
 	flags := cmd.Flags()
-	flags.StringVar(&geography, "geography", "kestrel", "kestrel, wide, far, local (no distance) or a TOML `file`")
+	flags.StringVar(&geography, "geography", "kestrel", "kestrel, rough, wide, far, local (no distance) or a TOML `file`")
 	// devcluster.Options says when to use --readers, --clock-daemon, --clocks and --no-sentinel.
 	flags.IntVar(&opts.ReadersPerRegion, "readers", 0, "readers in each region, besides its voter")
 	flags.IntVar(&opts.BasePort, "port", 6401, "the first client port; replica ports are 100 higher, sentinel ports 200, peer ports 1000 and admin ports 2000 (0: free ports)")
@@ -51,6 +53,7 @@ TARGET is a node (use-1), a region (use), "leader" or "all".`,
 	flags.StringSliceVar(&opts.Clocks, "clocks", nil, clocksUsage)
 	flags.StringVar(&opts.Binary, "binary", "", "the perch `executable` that runs the nodes (default: this one)")
 	flags.BoolVar(&opts.NoSentinel, "no-sentinel", false, "give the nodes no replica or sentinel ports, as an older --binary needs")
+	declareNetwork(cmd, &opts)
 	for _, fault := range devFaults {
 		cmd.AddCommand(fault.command(&opts.Dir))
 	}
@@ -64,7 +67,7 @@ func runDev(cmd *cobra.Command, opts devcluster.Options) error {
 	if err != nil {
 		return err
 	}
-	cluster, err := devcluster.Start(ctx, opts)
+	cluster, err := startCluster(cmd, opts)
 	if err != nil {
 		if ctx.Err() != nil {
 			return errors.New("interrupted before the cluster was ready")

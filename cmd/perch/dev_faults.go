@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/perchdb/perch/internal/lab/devcluster"
@@ -19,7 +20,7 @@ import (
 // A devFault is one command that acts on a running `perch dev`.
 type devFault struct {
 	kind  devcluster.Kind
-	args  string          // each word is a case in setFaultArg
+	args  string          // each word is a case in setFaultArg, and may have a default after "="
 	undo  devcluster.Kind // what --for does when the time is up, if anything
 	short string
 }
@@ -33,14 +34,23 @@ var devFaults = []devFault{
 	{devcluster.Cut, "TARGET", devcluster.Heal, "Cut nodes off from the others; clients still reach them"},
 	{devcluster.CutLink, "FROM TO", devcluster.Heal, "Cut the way from one target to another, but not back"},
 	{devcluster.Deafen, "TARGET", devcluster.Heal, "Let nodes send but not receive"},
-	{devcluster.Delay, "TARGET DURATION", devcluster.Heal, "Lengthen nodes' round trips, as in: delay leader 200ms"},
+	{devcluster.Delay, "LINKS DURATION", devcluster.Heal, "Lengthen round trips, as in: delay leader 200ms"},
 	{devcluster.ScaleDelays, "FACTOR", devcluster.Heal, "Multiply all round trips, as in: scale-delays 3"},
-	{devcluster.Lose, "TARGET FRACTION", devcluster.Heal, "Lose some of nodes' packets, as in: lose apn 0.02"},
+	{devcluster.Jitter, "LINKS DURATION", devcluster.Heal, "Set the most that chance adds to a trip, as in: jitter all 10ms"},
+	{devcluster.Lose, "LINKS FRACTION", devcluster.Heal, "Lose packets at random, as in: lose apn 2%"},
+	{devcluster.LoseBursts, "LINKS FRACTION", devcluster.Heal, "Lose packets in outages of 2 ms on average, as in: lose-bursts all 1%"},
+	{devcluster.Blackout, "LINKS DURATION=50ms PERIOD=5s", devcluster.Heal, "Lose everything now and then, as in: blackout use/apn 50ms 5s"},
+	{devcluster.Reorder, "LINKS FRACTION DURATION=10ms", devcluster.Heal, "Hold some packets, so that others pass, as in: reorder all 5% 30ms"},
+	{devcluster.Duplicate, "LINKS FRACTION", devcluster.Heal, "Deliver some packets twice, as in: duplicate all 1%"},
+	{devcluster.Narrow, "LINKS RATE QUEUE=100ms", devcluster.Heal, "Limit the bandwidth, and drop what would queue for too long, as in: narrow all 15Mbit"},
+	{devcluster.BlockUDP, "LINKS", devcluster.Heal, "Let only TCP pass, as in: block-udp sae:all"},
+	{devcluster.MTU, "LINKS BYTES", devcluster.Heal, "Lower the path's MTU, and tell senders by ICMP, as in: mtu sae 1280"},
+	{devcluster.BlackHole, "LINKS BYTES", devcluster.Heal, "Lower it, and drop larger UDP packets without a word, as in: black-hole sae 1280"},
 	{devcluster.Spikes, "DURATION PERIOD", devcluster.Heal, "Stall every link now and then, as in: spikes 50ms 10s"},
 	{devcluster.SlowSync, "TARGET DURATION", devcluster.Heal, "Slow nodes' fsyncs, as in: slow-sync leader 500ms (Linux)"},
 	{devcluster.Stutter, "TARGET DURATION PERIOD", devcluster.Heal, "Freeze nodes again and again, as in: stutter leader 300ms 1s"},
 	{devcluster.Starve, "TARGET", devcluster.Heal, "Starve nodes of CPU (Linux)"},
-	{devcluster.Heal, "", "", "End every network and slowness fault"},
+	{devcluster.Heal, "", "", "End every network and slowness fault, but not those of the flags"},
 }
 
 func (d devFault) command(dir *string) *cobra.Command {
@@ -69,12 +79,18 @@ func (d devFault) command(dir *string) *cobra.Command {
 func (d devFault) parse(args []string) (devcluster.Fault, error) {
 	f := devcluster.Fault{Kind: d.kind}
 	names := strings.Fields(d.args)
-	if len(args) != len(names) {
-		return f, errors.New("wrong number of arguments")
+	if len(args) > len(names) {
+		return f, errors.New("too many arguments")
 	}
 	for i, name := range names {
-		if setFaultArg(&f, name, args[i]) != nil {
-			return f, fmt.Errorf("%q is not a %s", args[i], strings.ToLower(name))
+		name, value, optional := strings.Cut(name, "=")
+		if i < len(args) {
+			value = args[i]
+		} else if !optional {
+			return f, fmt.Errorf("%s is missing", name)
+		}
+		if setFaultArg(&f, name, value) != nil {
+			return f, fmt.Errorf("%q will not do as %s", value, name)
 		}
 	}
 	return f, nil
@@ -82,16 +98,28 @@ func (d devFault) parse(args []string) (devcluster.Fault, error) {
 
 func setFaultArg(f *devcluster.Fault, name, value string) (err error) {
 	switch name {
-	case "TARGET", "FROM":
+	case "TARGET", "FROM", "LINKS":
 		f.Target = value
 	case "TO":
 		f.To = value
-	case "DURATION":
+	case "DURATION", "QUEUE":
 		f.Length, err = time.ParseDuration(value)
 	case "PERIOD":
 		f.Period, err = time.ParseDuration(value)
-	case "FACTOR", "FRACTION":
+	case "FACTOR":
 		f.Factor, err = strconv.ParseFloat(value, 64)
+	case "FRACTION":
+		number, isPercent := strings.CutSuffix(value, "%")
+		if f.Factor, err = strconv.ParseFloat(number, 64); isPercent {
+			f.Factor /= 100
+		}
+	case "RATE":
+		var unit string
+		if f.Factor, unit, err = humanize.ParseSI(value); f.Factor != 0 && strings.TrimSuffix(unit, "/s") != "bit" {
+			return errors.New("not in bits")
+		}
+	case "BYTES":
+		f.Bytes, err = strconv.Atoi(value)
 	}
 	return err
 }
@@ -137,7 +165,11 @@ func (s *faultShow) run(ctx context.Context) error {
 func (s *faultShow) apply(f devcluster.Fault) ([]string, error) {
 	nodes, err := s.cluster.Apply(f)
 	if err == nil {
-		s.print(">", string(f.Kind), strings.Join(nodes, ", "), f.To)
+		target := strings.Join(nodes, ", ")
+		if strings.ContainsAny(f.Target, "/:") {
+			target = f.Target
+		}
+		s.print(">", string(f.Kind), target, f.To)
 	}
 	return nodes, err
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/lab/geo"
+	"github.com/perchdb/perch/internal/lab/wan"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -22,6 +23,8 @@ type Options struct {
 	Cluster *config.Cluster
 	// Geography gives the floors of write latency. It may be nil.
 	Geography *geo.Geography
+	// Traffic reads the counters of an emulated network. It may be nil.
+	Traffic func() (wan.Traffic, error)
 	// Kind is the kind of client; Tagged by default.
 	Kind string
 	// Client is the pattern for each region's client. Its Addrs and Region are ignored.

@@ -19,6 +19,8 @@ type Report struct {
 	LeaderChanges int64  `json:"leader_changes"`
 	// Collections counts the generator's garbage collections while timing.
 	Collections int64 `json:"generator_collections"`
+	// Wire is set if the network is emulated.
+	Wire *Wire `json:"wire,omitempty"`
 	// Move is set for the regional workload.
 	Move *Move `json:"move,omitempty"`
 }
@@ -70,6 +72,7 @@ func Run(ctx context.Context, opts *Options) (*Report, error) {
 	}
 	r := &Report{Keys: opts.Keys}
 	var movedAt instant
+	wireSince := meterWire(opts.Traffic)
 	w, err := l.timed(func() error {
 		defer func(before int64) { r.Collections = collections() - before }(collections())
 		if opts.Workload != Regional {
@@ -86,6 +89,7 @@ func Run(ctx context.Context, opts *Options) (*Report, error) {
 		l.stop()
 		return nil, err
 	}
+	r.Wire = wireSince()
 	r.Verdict = l.finish(l.lateness(w))
 	r.Seconds = time.Duration(w.to - w.from).Seconds()
 	r.Leader, _ = l.monitor.leadership()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/perchdb/perch/internal/lab/devcluster"
 	"github.com/perchdb/perch/internal/lab/geo"
+	"github.com/perchdb/perch/internal/lab/wan"
 	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/certs"
 	"github.com/perchdb/perch/internal/sys/config"
@@ -103,7 +104,7 @@ func (c *secureCluster) writeFiles() {
 		own.Nodes = slices.Clone(own.Nodes)
 		for i, to := range own.Nodes {
 			if to.Region != from.Region {
-				own.Nodes[i].Peer, err = devcluster.Distant(c.t.Context(), geography, from.Region, to.Region, to.Peer)
+				own.Nodes[i].Peer, err = wan.Distant(c.t.Context(), geography, from.Region, to.Region, to.Peer)
 				check(c.t, err)
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/geo"
+	"github.com/perchdb/perch/internal/lab/wan"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -64,6 +65,13 @@ type Options struct {
 	// benchmark without distance, or a test that slows no disk.
 	NoSlowSync bool
 
+	// Network is how traffic between the nodes is carried. By default that is as packets if the
+	// geography is rough or there are Impairments, and otherwise through proxies.
+	Network wan.Mode
+
+	// Impairments are faults of the network that hold from the start, and that Heal leaves.
+	Impairments []Fault
+
 	// ServeArgs are added to each node's command line.
 	ServeArgs []string
 
@@ -77,6 +85,9 @@ type Options struct {
 // A target is a node's name, a region's name, "leader" or "all". To Resume and
 // Restart, "leader" means the node that was last paused, killed or terminated
 // under that name, if it is still down, although another leads by now.
+//
+// A fault of the network strikes the links that join its target to other nodes. Its
+// target may also be A/B, for the links between two targets, or A:B, for those from A to B.
 type Cluster struct {
 	dir    folder
 	config *config.Cluster
@@ -86,6 +97,7 @@ type Cluster struct {
 // A driver is the host of the nodes, or a connection to it.
 type driver interface {
 	apply(Fault) (nodes []string, err error)
+	traffic() (wan.Traffic, error)
 	stop() error
 }
 
@@ -131,6 +143,9 @@ func (c *Cluster) ConfigPath() string { return c.dir.config() }
 // DataDir returns a node's data folder.
 func (c *Cluster) DataDir(node string) string { return c.dir.data(node) }
 
+// Traffic counts what has been sent between regions.
+func (c *Cluster) Traffic() (wan.Traffic, error) { return c.driver.traffic() }
+
 // Stop stops the nodes, and reports any that crashed or did not stop cleanly.
 // On an attached Cluster it only detaches.
 func (c *Cluster) Stop() error { return c.driver.stop() }
@@ -172,7 +187,7 @@ func (c *Cluster) CutLink(from, to string) error {
 // Deafen lets the target send to other nodes, but not receive from them.
 func (c *Cluster) Deafen(target string) error { return c.do(Fault{Kind: Deafen, Target: target}) }
 
-// Heal ends every network and slowness fault. It does not resume or restart.
+// Heal ends every network and slowness fault but the Impairments. It does not resume or restart.
 func (c *Cluster) Heal() error { return c.do(Fault{Kind: Heal}) }
 
 // Delay makes each round trip between the target and other nodes longer by
@@ -191,7 +206,45 @@ func (c *Cluster) Lose(target string, fraction float64) error {
 	return c.do(Fault{Kind: Lose, Target: target, Factor: fraction})
 }
 
-// Spikes stalls each link for size once in every period, each at its own moment.
+// LoseBursts drops a fraction of them too, but in outages of wan.MeanBurst on average.
+func (c *Cluster) LoseBursts(target string, fraction float64) error {
+	return c.do(Fault{Kind: LoseBursts, Target: target, Factor: fraction})
+}
+
+// Blackout drops all of them for part of every period.
+func (c *Cluster) Blackout(target string, length, period time.Duration) error {
+	return c.do(Fault{Kind: Blackout, Target: target, Length: length, Period: period})
+}
+
+// Reorder holds a fraction of them for a while, so that others pass.
+func (c *Cluster) Reorder(target string, fraction float64, by time.Duration) error {
+	return c.do(Fault{Kind: Reorder, Target: target, Factor: fraction, Length: by})
+}
+
+// Duplicate delivers a fraction of them twice.
+func (c *Cluster) Duplicate(target string, fraction float64) error {
+	return c.do(Fault{Kind: Duplicate, Target: target, Factor: fraction})
+}
+
+// Narrow limits the target's links to so many bits a second each way, behind a queue of the given
+// length. All nodes of a region share what it has to another.
+func (c *Cluster) Narrow(target string, rate float64, queue time.Duration) error {
+	return c.do(Fault{Kind: Narrow, Target: target, Factor: rate, Length: queue})
+}
+
+// BlockUDP lets only TCP pass on the target's links.
+func (c *Cluster) BlockUDP(target string) error { return c.do(Fault{Kind: BlockUDP, Target: target}) }
+
+// LowerMTU limits the size of their packets. See wan.Conditions for a black hole.
+func (c *Cluster) LowerMTU(target string, bytes int, blackHole bool) error {
+	f := Fault{Kind: MTU, Target: target, Bytes: bytes}
+	if blackHole {
+		f.Kind = BlackHole
+	}
+	return c.do(f)
+}
+
+// Spikes stalls the way between each two regions for size once in every period, each at its own moment.
 func (c *Cluster) Spikes(every, size time.Duration) error {
 	return c.do(Fault{Kind: Spikes, Length: size, Period: every})
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/geo"
+	"github.com/perchdb/perch/internal/lab/wan"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -190,8 +191,8 @@ func TestNetworkFaultsPickTheirLinks(t *testing.T) {
 
 	must(t, c.Deafen("use-1"))
 	must(t, c.CutLink("usw-1", "euw-2"))
-	for r, l := range c.driver.(*host).network.links {
-		if want := r.to == "use-1" || r == (route{"usw-1", "euw-2"}); want != (l.Load().healed != nil) {
+	for r, conditions := range c.driver.(*host).network.Conditions() {
+		if want := r.To == "use-1" || r == (wan.Route{From: "usw-1", To: "euw-2"}); want != conditions.Cut {
 			t.Errorf("%v: cut should be %v", r, want)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/perchdb/perch/internal/lab/wan"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -35,6 +36,11 @@ type remote struct{ client *rpc.Client }
 func (r remote) apply(f Fault) (nodes []string, err error) {
 	err = r.client.Call("Control.Apply", f, &nodes)
 	return nodes, err
+}
+
+func (r remote) traffic() (t wan.Traffic, err error) {
+	err = r.client.Call("Control.Traffic", true, &t)
+	return t, err
 }
 
 func (r remote) stop() error { return r.client.Close() }
@@ -91,7 +97,13 @@ func (s *controlServer) accept(ctx context.Context, server *rpc.Server) {
 	}
 }
 
-// Apply is the one call that the socket serves.
+// Traffic serves Cluster.Traffic.
+func (s *controlServer) Traffic(_ bool, t *wan.Traffic) (err error) {
+	*t, err = s.host.traffic()
+	return err
+}
+
+// Apply serves Cluster.Apply.
 func (s *controlServer) Apply(f Fault, nodes *[]string) (err error) {
 	*nodes, err = s.host.apply(f)
 	return err

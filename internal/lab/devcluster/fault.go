@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/perchdb/perch/internal/lab/wan"
 )
 
 // A Kind names a fault, or the end of one. Each is explained at the Cluster
@@ -27,6 +29,15 @@ const (
 	Delay       Kind = "delay"
 	ScaleDelays Kind = "scale-delays"
 	Lose        Kind = "lose"
+	LoseBursts  Kind = "lose-bursts"
+	Blackout    Kind = "blackout"
+	Jitter      Kind = "jitter"
+	Reorder     Kind = "reorder"
+	Duplicate   Kind = "duplicate"
+	Narrow      Kind = "narrow"
+	BlockUDP    Kind = "block-udp"
+	MTU         Kind = "mtu"
+	BlackHole   Kind = "black-hole"
 	Spikes      Kind = "spikes"
 	SlowSync    Kind = "slow-sync"
 	FailSync    Kind = "fail-sync"
@@ -40,21 +51,28 @@ type Fault struct {
 	Kind   Kind
 	Target string        // all kinds but Heal, ScaleDelays and Spikes
 	To     string        // CutLink
-	Length time.Duration // Delay, SlowSync, Spikes, Stutter
-	Period time.Duration // Spikes, Stutter
-	Factor float64       // Lose, ScaleDelays
+	Length time.Duration // Blackout, Delay, Jitter, Narrow, Reorder, SlowSync, Spikes, Stutter
+	Period time.Duration // Blackout, Spikes, Stutter
+	Factor float64       // Duplicate, Lose, LoseBursts, Narrow, Reorder, ScaleDelays
+	Bytes  int           // BlackHole, MTU
 }
+
+func (f Fault) is(kinds ...Kind) bool { return slices.Contains(kinds, f.Kind) }
 
 func (f Fault) check() error {
 	switch {
 	case f.Length < 0:
 		return errors.New("a duration cannot be negative")
-	case (f.Kind == Spikes || f.Kind == Stutter) && f.Length >= f.Period:
+	case f.is(Blackout, Spikes, Stutter) && f.Length >= f.Period:
 		return fmt.Errorf("%v in every %v leaves no time between: make the period longer", f.Length, f.Period)
-	case f.Kind == Lose && !(f.Factor >= 0 && f.Factor < 1):
-		return errors.New("give the fraction lost from 0 to below 1, such as 0.02; to lose everything, use cut")
+	case f.is(Lose, LoseBursts, Reorder, Duplicate) && !(f.Factor >= 0 && f.Factor < 1):
+		return errors.New("give the fraction from 0 to below 1, such as 0.02; to lose everything, use cut")
 	case f.Kind == ScaleDelays && !(f.Factor >= 0 && f.Factor <= 1000):
 		return errors.New("give a factor from 0 to 1000")
+	case f.Kind == Narrow && !(f.Factor == 0 || f.Factor >= 1000):
+		return errors.New("give a rate of 1kbit or more, such as 15Mbit, or 0 for no limit")
+	case f.is(MTU, BlackHole) && (f.Bytes < minMTU || f.Bytes > wan.MaxPacket):
+		return fmt.Errorf("give a size from %d to %d bytes", minMTU, wan.MaxPacket)
 	}
 	return nil
 }
@@ -63,41 +81,18 @@ func (h *host) apply(f Fault) ([]string, error) {
 	if err := f.check(); err != nil {
 		return nil, err
 	}
-	switch f.Kind {
-	case Heal:
+	if f.Kind == Heal {
 		h.heal()
-	case ScaleDelays:
-		h.network.change(everyLink, func(c *conditions) { c.scale = f.Factor })
-	case Spikes:
-		h.network.change(everyLink, func(c *conditions) { c.spike, c.spikePeriod = f.Length, f.Period })
-	default:
-		nodes, err := h.resolve(f.Kind, f.Target)
-		if err != nil {
-			return nil, err
-		}
-		return names(nodes), h.applyTo(nodes, f)
+		return nil, nil
 	}
-	return nil, nil
-}
-
-func (h *host) applyTo(nodes []*node, f Fault) error {
-	into, outOf := h.boundary(names(nodes))
-	across := func(r route) bool { return into(r) || outOf(r) }
-	switch f.Kind {
-	case Cut:
-		h.network.change(across, (*conditions).cut)
-	case Deafen:
-		h.network.change(into, (*conditions).cut)
-	case Delay:
-		h.network.change(across, func(c *conditions) { c.extra = f.Length / 2 })
-	case Lose:
-		h.network.change(across, func(c *conditions) { c.loss = f.Factor })
-	case CutLink:
-		return h.cutLink(nodes, f.To)
-	default:
-		return each(nodes, func(n *node) error { return n.apply(f) })
+	if linkFaults[f.Kind] != nil {
+		return h.applyToLinks(f)
 	}
-	return nil
+	nodes, err := h.resolve(f.Kind, f.Target)
+	if err != nil {
+		return nil, err
+	}
+	return names(nodes), each(nodes, func(n *node) error { return n.apply(f) })
 }
 
 func (n *node) apply(f Fault) error {
@@ -127,35 +122,11 @@ func (n *node) apply(f Fault) error {
 	return fmt.Errorf("there is no fault %q", f.Kind)
 }
 
-func (h *host) cutLink(from []*node, target string) error {
-	to, err := h.resolve(CutLink, target)
-	if err != nil {
-		return err
-	}
-	h.network.change(func(r route) bool {
-		return slices.Contains(names(from), r.from) && slices.Contains(names(to), r.to)
-	}, (*conditions).cut)
-	return nil
-}
-
 func (h *host) heal() {
-	h.network.change(everyLink, (*conditions).heal)
+	h.network.Heal()
 	for _, n := range h.nodes {
 		n.heal()
 	}
-}
-
-func everyLink(route) bool { return true }
-
-// boundary selects the links into and out of a group. The whole cluster has no
-// outside, so there each node is a group of its own.
-func (h *host) boundary(group []string) (into, outOf func(route) bool) {
-	if len(group) == len(h.nodes) {
-		return everyLink, everyLink
-	}
-	into = func(r route) bool { return slices.Contains(group, r.to) && !slices.Contains(group, r.from) }
-	outOf = func(r route) bool { return into(r.back()) }
-	return into, outOf
 }
 
 func (h *host) resolve(kind Kind, target string) ([]*node, error) {

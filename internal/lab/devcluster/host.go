@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/wan"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -27,7 +28,7 @@ type host struct {
 	lock    *os.File
 	ports   reservation
 	config  *config.Cluster
-	network *network
+	network *wan.Network
 	nodes   []*node // in the order of config.Nodes
 	control *controlServer
 
@@ -44,10 +45,13 @@ func (h *host) start(ctx context.Context) (err error) {
 	if h.config, err = layOut(h.dir, h.opts, &h.ports); err != nil {
 		return err
 	}
-	if h.network, err = newNetwork(h.config.Nodes, h.opts.Geography); err != nil {
+	if h.network, err = wan.New(h.config.Nodes, h.opts.Geography, h.opts.Mode()); err != nil {
 		return err
 	}
 	if err := h.prepareNodes(); err != nil {
+		return err
+	}
+	if err := h.impair(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
@@ -74,7 +78,7 @@ func (h *host) prepareNodes() error {
 	log := &sharedLog{w: h.opts.Log}
 	for i, n := range h.config.Nodes {
 		view := *h.config
-		view.Nodes = h.network.seenFrom(n.Name, h.config.Nodes)
+		view.Nodes = h.network.SeenFrom(n.Name, h.config.Nodes)
 		path := h.dir.nodeConfig(n.Name)
 		if err := os.WriteFile(path, view.Marshal(), 0o644); err != nil {
 			return err
@@ -89,6 +93,7 @@ func (h *host) prepareNodes() error {
 			logPath:    h.dir.log(n.Name),
 			log:        log,
 			noSlowSync: h.opts.NoSlowSync,
+			machine:    h.network.Machine(n.Name),
 		})
 	}
 	return os.WriteFile(h.dir.config(), h.config.Marshal(), 0o644)
@@ -136,7 +141,7 @@ func (h *host) release() {
 		n.retire()
 	}
 	if h.network != nil {
-		h.network.close()
+		h.network.Close()
 	}
 	h.ports.release()
 	if h.lock != nil {

@@ -20,7 +20,7 @@ import (
 // A folder is where a cluster lives:
 //
 //	cluster.toml   the cluster file, for clients and operators
-//	use-1.toml     use-1's copy, in which its peers' addresses are proxies
+//	use-1.toml     use-1's copy, with the peer addresses of the emulated network
 //	use-1.log      its output
 //	use-1/         its data
 //	formed         exists once `perch init` has succeeded

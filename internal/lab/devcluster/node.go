@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/wan"
 	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/config"
 )
@@ -25,6 +26,7 @@ type node struct {
 	logPath    string
 	log        *sharedLog
 	noSlowSync bool
+	machine    *wan.Machine // nil if it runs on the host
 
 	logStart  atomic.Int64 // where in the log the latest process began
 	syncDelay atomic.Int64 // nanoseconds; it is the disk's, so it outlives a process
@@ -68,7 +70,7 @@ func (n *node) replace() (*process, error) {
 	if n.noSlowSync {
 		syncDelay = nil
 	}
-	p, err := spawn(cmd, syncDelay)
+	p, err := spawn(cmd, syncDelay, n.machine)
 	if err != nil {
 		_ = file.Close()
 		return nil, fmt.Errorf("cannot start %s: %w", n.Name, err)

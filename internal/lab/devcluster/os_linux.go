@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"strconv"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,51 +17,6 @@ import (
 func startTethered(_ context.Context, cmd *exec.Cmd) error {
 	cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	return cmd.Start()
-}
-
-// An alarm wakes one goroutine at precise moments. Go's own timers will not do:
-// an idle Go process sleeps in epoll_wait, which counts whole milliseconds. A
-// timerfd ends that wait on time.
-type alarm struct {
-	file *os.File
-	conn syscall.RawConn
-}
-
-// newAlarm returns an alarm that works until ctx ends.
-func newAlarm(ctx context.Context) (*alarm, error) {
-	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
-	if err != nil {
-		return nil, err
-	}
-	file, conn, err := pollable(ctx, fd)
-	return &alarm{file, conn}, err
-}
-
-// sleepUntil reports false if the alarm's context ended first.
-func (a *alarm) sleepUntil(t time.Time) bool {
-	d := time.Until(t)
-	if d <= 0 {
-		return true
-	}
-	var setErr error
-	err := a.conn.Control(func(fd uintptr) {
-		setErr = unix.TimerfdSettime(int(fd), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil)
-	})
-	if err != nil || setErr != nil {
-		return false
-	}
-	var expirations [8]byte
-	_, err = a.file.Read(expirations[:])
-	return err == nil
-}
-
-// pollable hands a non-blocking descriptor to Go's poller, and closes it when
-// ctx ends.
-func pollable(ctx context.Context, fd int) (*os.File, syscall.RawConn, error) {
-	file := os.NewFile(uintptr(fd), "")
-	context.AfterFunc(ctx, func() { _ = file.Close() })
-	conn, err := file.SyscallConn()
-	return file, conn, err
 }
 
 // spinners is how many busy loops share a starved node's core.
@@ -85,7 +39,7 @@ func starve(ctx context.Context, p *process) (sustain func(), err error) {
 	}
 	for err == nil && len(crowd) < spinners {
 		var s *process
-		if s, err = spawn(exec.Command("sh", "-c", "while :; do :; done"), nil); err == nil {
+		if s, err = spawn(exec.Command("sh", "-c", "while :; do :; done"), nil, nil); err == nil {
 			crowd = append(crowd, s)
 			err = confine(s, &core)
 		}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/perchdb/perch/internal/lab/trap"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -91,7 +92,7 @@ func BenchmarkSync(b *testing.B) {
 			defer file.Close()
 			runtime.LockOSThread() // and never unlocked, as the trap requires
 			if name == "trapped" {
-				must(b, trapSyncs(b.Context(), new(atomic.Int64)))
+				must(b, trap.Install(b.Context(), syncTraps(new(atomic.Int64))))
 			}
 			for b.Loop() {
 				_, err := file.WriteAt([]byte{1}, 0)

@@ -9,9 +9,8 @@ import (
 	"strconv"
 	"sync/atomic"
 	"syscall"
-	"time"
 
-	"github.com/perchdb/perch/internal/sys/clock"
+	"github.com/perchdb/perch/internal/lab/trap"
 )
 
 var errNeedsLinux = errors.New("this fault needs Linux")
@@ -36,14 +35,7 @@ func startTethered(life context.Context, cmd *exec.Cmd) error {
 	return nil
 }
 
-// An alarm wakes one goroutine at precise moments. Here Go's own timers do
-// that, since kqueue counts nanoseconds.
-type alarm struct{ ctx context.Context }
-
-func newAlarm(ctx context.Context) (*alarm, error) { return &alarm{ctx}, nil }
-
-func (a *alarm) sleepUntil(t time.Time) bool { return clock.Sleep(a.ctx, time.Until(t)) }
-
-func trapSyncs(context.Context, *atomic.Int64) error { return errNeedsLinux }
+// syncTraps returns a stand-in, which fails to install.
+func syncTraps(*atomic.Int64) trap.Handlers { return trap.Handlers{0: nil} }
 
 func starve(context.Context, *process) (func(), error) { return nil, errNeedsLinux }

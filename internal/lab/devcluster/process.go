@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"context"
+	"maps"
 	"os/exec"
 	"runtime"
 	"sync"
@@ -9,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/trap"
+	"github.com/perchdb/perch/internal/lab/wan"
 	"github.com/perchdb/perch/internal/sys/clock"
 )
 
@@ -23,8 +26,8 @@ type process struct {
 }
 
 // spawn starts cmd. If syncDelay is not nil, each fsync of the process takes
-// that many nanoseconds longer.
-func spawn(cmd *exec.Cmd, syncDelay *atomic.Int64) (*process, error) {
+// that many nanoseconds longer. If machine is not nil, it runs there.
+func spawn(cmd *exec.Cmd, syncDelay *atomic.Int64, machine *wan.Machine) (*process, error) {
 	life, exited := context.WithCancel(context.Background())
 	p := &process{cmd: cmd, life: life, frozen: map[Kind]bool{}}
 	started := make(chan error)
@@ -32,20 +35,38 @@ func spawn(cmd *exec.Cmd, syncDelay *atomic.Int64) (*process, error) {
 		defer exited()
 		// The child gets a thread of its own, which is never unlocked and so ends
 		// with this goroutine. Linux kills the child when the thread that
-		// started it ends, and the child inherits that thread's fsync trap.
+		// started it ends, and the child inherits that thread's traps.
 		runtime.LockOSThread()
-		if syncDelay != nil {
-			p.syncErr = trapSyncs(life, syncDelay)
-		}
-		// In a group of its own, Ctrl-C reaches only us, and we stop it in order.
-		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-		err := startTethered(life, cmd)
+		err := p.start(syncDelay, machine)
 		started <- err
 		if err == nil {
 			_ = cmd.Wait() // the outcome is in cmd.ProcessState
 		}
 	}()
 	return p, <-started
+}
+
+func (p *process) start(syncDelay *atomic.Int64, machine *wan.Machine) error {
+	traps := trap.Handlers{}
+	if syncDelay != nil {
+		maps.Copy(traps, syncTraps(syncDelay))
+	}
+	if machine != nil {
+		maps.Copy(traps, machine.Traps())
+	}
+	if len(traps) > 0 {
+		p.syncErr = trap.Install(p.life, traps)
+	}
+	// In a group of its own, Ctrl-C reaches only us, and we stop it in order.
+	p.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	start := func() error { return startTethered(p.life, p.cmd) }
+	if machine == nil {
+		return start()
+	}
+	if p.syncErr != nil {
+		return p.syncErr
+	}
+	return machine.Start(p.cmd, start)
 }
 
 func (p *process) exited() bool { return p.life.Err() != nil }

@@ -26,6 +26,10 @@ var builtin embed.FS
 //	regions = ["use", "usw", "euw"]
 //	jitter_ms = 2                 # optional
 //	default_round_trip_ms = 140   # optional: for pairs not named below
+//	loss = 0.001                  # optional: the share of packets lost at random
+//	burst_loss = 0.01             # optional: and in outages of 2 ms on average
+//	late = 0.002                  # optional: the share that others pass,
+//	late_ms = 30                  #           and by how much each is late
 //
 //	[round_trip_ms]
 //	use = { usw = 65, euw = 80 }
@@ -36,8 +40,17 @@ type Geography struct {
 	// Jitter is the most that chance adds to a trip between regions, each way.
 	Jitter time.Duration
 
+	// These are shares of the packets between regions, each way.
+	Loss      float64 // lost at random
+	BurstLoss float64 // lost in short outages
+	Late      float64 // held for LateBy, while others pass
+	LateBy    time.Duration
+
 	roundTrips map[pair]time.Duration
 }
+
+// IsRough reports whether any packets are lost or passed.
+func (g *Geography) IsRough() bool { return g.Loss+g.BurstLoss+g.Late > 0 }
 
 // pair is two regions in sorted order.
 type pair [2]string
@@ -50,7 +63,7 @@ func (g *Geography) RoundTrip(a, b string) time.Duration {
 	return g.roundTrips[pairOf(a, b)]
 }
 
-// Load returns the geography "kestrel", "wide", "far" or "local", or else reads
+// Load returns the geography "kestrel", "rough", "wide", "far" or "local", or else reads
 // one from the file of that name.
 func Load(nameOrFile string) (*Geography, error) {
 	text, err := builtin.ReadFile("builtin/" + nameOrFile + ".toml")
@@ -58,7 +71,7 @@ func Load(nameOrFile string) (*Geography, error) {
 		text, err = os.ReadFile(nameOrFile)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("a geography is kestrel, wide, far, local or a TOML file: %w", err)
+		return nil, fmt.Errorf("a geography is kestrel, rough, wide, far, local or a TOML file: %w", err)
 	}
 	g, err := parse(text)
 	if err != nil {
@@ -71,13 +84,17 @@ func Load(nameOrFile string) (*Geography, error) {
 type file struct {
 	Regions    []string                      `toml:"regions"`
 	Jitter     float64                       `toml:"jitter_ms"`
+	Loss       float64                       `toml:"loss"`
+	BurstLoss  float64                       `toml:"burst_loss"`
+	Late       float64                       `toml:"late"`
+	LateBy     float64                       `toml:"late_ms"`
 	Default    *float64                      `toml:"default_round_trip_ms"`
 	RoundTrips map[string]map[string]float64 `toml:"round_trip_ms"`
 }
 
 func parse(text []byte) (*Geography, error) {
 	var f file
-	err := config.DecodeStrict(text, &f, "the fields are regions, jitter_ms, default_round_trip_ms and [round_trip_ms]")
+	err := config.DecodeStrict(text, &f, "the fields are regions, jitter_ms, loss, burst_loss, late, late_ms, default_round_trip_ms and [round_trip_ms]")
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +102,7 @@ func parse(text []byte) (*Geography, error) {
 		return nil, err
 	}
 	g := &Geography{Regions: f.Regions, roundTrips: map[pair]time.Duration{}}
-	if g.Jitter, err = duration("jitter_ms", f.Jitter); err != nil {
+	if err := g.roughen(&f); err != nil {
 		return nil, err
 	}
 	for _, a := range slices.Sorted(maps.Keys(f.RoundTrips)) {
@@ -96,6 +113,27 @@ func parse(text []byte) (*Geography, error) {
 		}
 	}
 	return g, g.fill(f.Default)
+}
+
+// roughen takes what a file says of single packets.
+func (g *Geography) roughen(f *file) error {
+	var errs [5]error
+	g.Jitter, errs[0] = duration("jitter_ms", f.Jitter)
+	g.Loss, errs[1] = share("loss", f.Loss)
+	g.BurstLoss, errs[2] = share("burst_loss", f.BurstLoss)
+	g.Late, errs[3] = share("late", f.Late)
+	g.LateBy, errs[4] = duration("late_ms", f.LateBy)
+	if (f.Late == 0) != (f.LateBy == 0) {
+		return errors.New("late and late_ms go together: give both, or neither")
+	}
+	return errors.Join(errs[:]...)
+}
+
+func share(field string, value float64) (float64, error) {
+	if value >= 0 && value < 1 { // false for NaN too
+		return value, nil
+	}
+	return 0, fmt.Errorf("%s is %v: give a share from 0 to below 1, such as 0.001 for 0.1%%", field, value)
 }
 
 func checkRegions(regions []string) error {

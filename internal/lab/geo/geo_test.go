@@ -19,6 +19,7 @@ func TestRoundTrips(t *testing.T) {
 		want       time.Duration
 	}{
 		{"kestrel", "apn", "sae", 260 * time.Millisecond},
+		{"rough", "apn", "sae", 260 * time.Millisecond},
 		{"wide", "aps", "syd", 95 * time.Millisecond},
 		{"far", "use", "usw", 300 * time.Millisecond},
 		{"far", "use", "use", 0},
@@ -43,6 +44,8 @@ func TestErrorsSayWhatToDo(t *testing.T) {
 		"regions = ['a', 'a']":         "twice",
 		two:                            "round_trip_ms.a.b is missing",
 		two + "jiter_ms = 1":           `line 2: unknown field "jiter_ms"`,
+		two + "loss = 1":               "0.001 for 0.1%",
+		two + "late = 0.1":             "give both",
 		two + "round_trip_ms.a.c = 1":  "out of a, b",
 		two + "round_trip_ms.a.b = -1": "from 0 to",
 		two + "round_trip_ms = {a.b = 1, b.a = 2}": "both directions",

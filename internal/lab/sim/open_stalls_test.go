@@ -12,7 +12,7 @@ import (
 
 // These tests hold promise 5 to cases in which it is not yet kept.
 
-// The lanes here start with small windows, as on a system without BBR. Package lab/wan tests them with it.
+// The lanes here start with small windows, as on a system without BBR. Package lab/takeover tests them with it.
 func TestLeaderPausesBehindALargeValue(t *testing.T) {
 	knownbug.Shows(t, "large-value-breaks-promise-5", "too slow: resume", func(t *testing.T) {
 		scenario(t, Options{Geography: "kestrel"}, func(w *World) {

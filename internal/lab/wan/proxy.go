@@ -1,14 +1,19 @@
-package devcluster
+package wan
 
 import (
 	"context"
 	"errors"
+	"math"
+	"math/rand/v2"
 	"net"
+	"net/netip"
 	"os"
 	"sync"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/geo"
 	"github.com/perchdb/perch/internal/sys/clock"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 const (
@@ -31,6 +36,56 @@ const (
 	// a node's attempts do not pile up behind a long cut.
 	abandonAfter = 30 * time.Second
 )
+
+// startProxies opens a port for each route. So the port tells who is calling whom, and the network
+// need not understand a byte of what they say.
+func (n *Network) startProxies(ctx context.Context, nodes []config.Node) error {
+	for _, node := range nodes {
+		n.addresses[Route{node.Name, node.Name}] = node.Peer
+	}
+	sockets := map[Route]*net.UDPConn{}
+	for r, out := range n.links {
+		l, socket, err := listenTwice()
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(ctx, func() { _ = socket.Close() })
+		sockets[r] = socket
+		n.addresses[r] = l.Addr().String()
+		p := proxy{target: n.addresses[Route{r.To, r.To}], out: out, back: n.links[r.Back()]}
+		n.running.Go(func() { p.serve(ctx, l) })
+	}
+	for r, out := range n.links {
+		target, _ := netip.ParseAddrPort(n.addresses[Route{r.To, r.To}]) // any other address gets no datagrams
+		n.running.Go(func() { relay{in: sockets[r], out: sockets[r.Back()], target: target, link: out}.serve(ctx) })
+	}
+	return nil
+}
+
+// listenTwice finds a port number that is free for both TCP and UDP.
+func listenTwice() (l net.Listener, socket *net.UDPConn, err error) {
+	for range 100 {
+		if l, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
+			break
+		}
+		if socket, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(l.Addr().(*net.TCPAddr).AddrPort())); err == nil {
+			break
+		}
+		_ = l.Close()
+	}
+	return l, socket, err
+}
+
+// Distant returns an address through which target seems to lie in one region, as seen from
+// another. It lasts until ctx ends. It puts other systems under the same distances as Proxies do.
+func Distant(ctx context.Context, g *geo.Geography, from, to, target string) (string, error) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	go proxy{target: target, out: newLink(g, from, to, new(trunk)), back: newLink(g, to, from, new(trunk))}.serve(ctx, l)
+	return l.Addr().String(), nil
+}
 
 // A proxy carries the connections that one node opens to another.
 type proxy struct {
@@ -128,10 +183,12 @@ func (s *stream) receive() {
 		}
 		n, err := s.src.Read(block)
 		var late time.Duration
-		if s.link.Load().loses(n) {
+		if s.link.losesAnyOf(n) {
 			n, late, err = s.retransmit(block, n)
 		}
-		due := s.link.Load().arrival(time.Now()).Add(late)
+		late = max(late, s.link.holdsAnyOf(n))
+		departure, wait := s.link.enqueue(n)
+		due := s.link.arrival(&s.link.Load().Conditions, departure).Add(late)
 		if n > 0 && !s.push(segment{block[:n], due}) {
 			return
 		}
@@ -140,6 +197,7 @@ func (s *stream) receive() {
 			return
 		}
 		block = block[n:]
+		time.Sleep(wait)
 	}
 }
 
@@ -161,7 +219,7 @@ func (s *stream) retransmit(block []byte, n int) (total int, late time.Duration,
 	c := s.link.Load()
 	roundTrip := c.oneWay() + s.back.Load().oneWay()
 	late = roundTrip
-	for c.loses(1) { // the second copy may be lost too
+	for chance(c.Loss) { // the second copy may be lost too
 		late += roundTrip + minRTO
 	}
 	return n, late, err
@@ -229,4 +287,56 @@ func (s *stream) close() {
 	defer s.mu.Unlock()
 	s.closed = true
 	s.changed.Broadcast()
+}
+
+func packetsIn(bytes int) int { return (bytes + packetSize - 1) / packetSize }
+
+// losesAnyOf draws whether any packet is lost, of so many bytes that are sent now.
+func (l *link) losesAnyOf(bytes int) bool {
+	c := &l.Load().Conditions
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if rand.Float64() < math.Pow(1-c.Loss, float64(packetsIn(bytes))) && !l.isOut(c, time.Now()) {
+		return false
+	}
+	l.sent.lost.Add(1)
+	return true
+}
+
+// holdsAnyOf draws for how long so many bytes wait for a packet of theirs that others have passed.
+func (l *link) holdsAnyOf(bytes int) time.Duration {
+	c := l.Load()
+	if chance(1 - math.Pow(1-c.Reorder, float64(packetsIn(bytes)))) {
+		return c.ReorderBy
+	}
+	return 0
+}
+
+// enqueue returns when bytes of a stream that are sent now will have left the trunk's queue. They
+// are never dropped. Instead their sender must wait, as TCP would learn to, until the queue is only
+// half full.
+func (l *link) enqueue(bytes int) (departure time.Time, wait time.Duration) {
+	c := &l.Load().Conditions
+	l.sent.add(packetsIn(bytes), bytes)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	departure = l.serialize(c, now, bytes)
+	return departure, departure.Sub(now) - c.Queue/2
+}
+
+// awaitOpen returns when the link is not cut, or false if ctx ends first. What
+// a cut has held up must still make the trip, so that time is included.
+func (l *link) awaitOpen(ctx context.Context) bool {
+	for c := l.Load(); c.Cut; c = l.Load() {
+		select {
+		case <-c.healed:
+		case <-ctx.Done():
+			return false
+		}
+		if !clock.Sleep(ctx, l.Load().oneWay()) {
+			return false
+		}
+	}
+	return true
 }

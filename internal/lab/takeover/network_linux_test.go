@@ -1,4 +1,4 @@
-package wan
+package takeover
 
 import (
 	"encoding/binary"

@@ -1,4 +1,4 @@
-package devcluster
+package wan
 
 import (
 	"bufio"
@@ -17,36 +17,52 @@ import (
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
+// A slow machine can only make things later. So what must happen is given a
+// long time, and what must not happen is watched for a short one.
+const (
+	patience = 30 * time.Second
+	glance   = 150 * time.Millisecond
+)
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func cut(c *Conditions) { c.Cut = true }
+
 // A wire is one connection from a to b, through a network of those two.
 type wire struct {
-	*network
+	*Network
 	listener net.Listener // b's
 	a, b     net.Conn
 }
 
-func newWire(t testing.TB, edit func(*conditions)) *wire {
+func newWire(t testing.TB, edit func(*Conditions)) *wire {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
-	n, err := newNetwork([]config.Node{{Name: "a"}, {Name: "b", Peer: l.Addr().String()}}, new(geo.Geography))
+	n, err := New([]config.Node{{Name: "a"}, {Name: "b", Peer: l.Addr().String()}}, new(geo.Geography), Proxies)
 	must(t, err)
-	t.Cleanup(func() { n.close(); l.Close() })
-	w := &wire{network: n, listener: l}
+	t.Cleanup(func() { n.Close(); l.Close() })
+	w := &wire{Network: n, listener: l}
 	w.a = w.dial(t)
 	w.b, err = l.Accept()
 	must(t, err)
 	t.Cleanup(func() { w.b.Close() })
-	n.change(everyLink, edit)
+	n.Change(Everywhere, edit)
 	return w
 }
 
 func (w *wire) dial(t testing.TB) net.Conn {
-	conn, err := net.Dial("tcp", w.proxies[route{"a", "b"}])
+	conn, err := net.Dial("tcp", w.addresses[Route{"a", "b"}])
 	must(t, err)
 	t.Cleanup(func() { conn.Close() })
 	return conn
 }
 
-func fromA(r route) bool { return r.from == "a" }
+func fromA(r Route) bool { return r.From == "a" }
 
 func send(t *testing.T, conn net.Conn, text string) {
 	t.Helper()
@@ -79,11 +95,11 @@ func expectSilence(t *testing.T, conn net.Conn) {
 func TestNothingArrivesEarly(t *testing.T) {
 	const d = 20 * time.Millisecond
 	for name, tc := range map[string]struct {
-		edit  func(*conditions)
+		edit  func(*Conditions)
 		least time.Duration
 	}{
-		"distance": {func(c *conditions) { c.distance, c.jitter = d, d }, d},
-		"scaled":   {func(c *conditions) { c.distance, c.scale, c.extra = d, 3, d }, 4 * d},
+		"distance": {func(c *Conditions) { c.Distance, c.Jitter = d, d }, d},
+		"scaled":   {func(c *Conditions) { c.Distance, c.Scale, c.Extra = d, 3, d }, 4 * d},
 	} {
 		w := newWire(t, tc.edit)
 		began := time.Now()
@@ -96,9 +112,10 @@ func TestNothingArrivesEarly(t *testing.T) {
 }
 
 func TestSpikeHoldsUntilItEnds(t *testing.T) {
-	c := conditions{epoch: time.Now(), spike: 50, spikePeriod: 1000}
+	c := &Conditions{Spike: Recurrence{50, 1000}}
+	way := &trunk{epoch: time.Now()}
 	for sent, want := range map[time.Duration]time.Duration{0: 50, 49: 50, 51: 51, 999: 999, 1020: 1050} {
-		if got := c.arrival(c.epoch.Add(sent)).Sub(c.epoch); got != want {
+		if got := way.arrival(c, way.epoch.Add(sent)).Sub(way.epoch); got != want {
 			t.Errorf("sent at %d, arrives at %d; want %d", sent, got, want)
 		}
 	}
@@ -106,8 +123,8 @@ func TestSpikeHoldsUntilItEnds(t *testing.T) {
 
 func TestLostPacketWaitsForMoreDataOrTimeout(t *testing.T) {
 	const oneWay = 10 * time.Millisecond
-	w := newWire(t, func(c *conditions) { c.distance = oneWay })
-	s := newStream(w.b.(*net.TCPConn), nil, w.links[route{"a", "b"}], w.links[route{"b", "a"}])
+	w := newWire(t, func(c *Conditions) { c.Distance = oneWay })
+	s := newStream(w.b.(*net.TCPConn), nil, w.links[Route{"a", "b"}], w.links[Route{"b", "a"}])
 	block, began := make([]byte, blockSize), time.Now()
 	if n, late, err := s.retransmit(block, 1); n != 1 || late != 2*oneWay || err != nil || time.Since(began) < minRTO {
 		t.Errorf("alone: %d bytes, %v late, %v, after %v", n, late, err, time.Since(began))
@@ -120,7 +137,7 @@ func TestLostPacketWaitsForMoreDataOrTimeout(t *testing.T) {
 }
 
 func TestJitterAndLossKeepTheStreamIntact(t *testing.T) {
-	w := newWire(t, func(c *conditions) { c.distance, c.jitter, c.loss = time.Millisecond, 5*time.Millisecond, 0.02 })
+	w := newWire(t, func(c *Conditions) { c.Distance, c.Jitter, c.Loss = time.Millisecond, 5*time.Millisecond, 0.02 })
 	sent := make([]byte, 2<<20)
 	_, _ = rand.Read(sent)
 	go func() {
@@ -136,8 +153,8 @@ func TestJitterAndLossKeepTheStreamIntact(t *testing.T) {
 }
 
 func TestCutIsSilentAndOneWay(t *testing.T) {
-	w := newWire(t, func(*conditions) {})
-	w.change(fromA, (*conditions).cut)
+	w := newWire(t, func(*Conditions) {})
+	w.Change(fromA, cut)
 	send(t, w.a, "held")
 	send(t, w.b, "back")
 	expect(t, w.a, "back")
@@ -148,14 +165,14 @@ func TestCutIsSilentAndOneWay(t *testing.T) {
 	refused := w.dial(t)
 	expectSilence(t, refused)
 
-	w.change(everyLink, (*conditions).heal)
+	w.Heal()
 	expect(t, w.b, "held")
 	expectError(t, w.b, patience, io.EOF)
 	expectError(t, refused, patience, io.EOF)
 }
 
 func TestFullWindowBlocksTheSender(t *testing.T) {
-	w := newWire(t, (*conditions).cut)
+	w := newWire(t, cut)
 	chunk, sent := make([]byte, 1<<20), 0
 	for err := error(nil); err == nil; {
 		must(t, w.a.SetWriteDeadline(time.Now().Add(glance)))
@@ -166,7 +183,7 @@ func TestFullWindowBlocksTheSender(t *testing.T) {
 		}
 	}
 	must(t, w.a.Close())
-	w.change(everyLink, (*conditions).heal)
+	w.Heal()
 	if got, err := io.Copy(io.Discard, w.b); err != nil || got != int64(sent) {
 		t.Errorf("got %d of %d bytes: %v", got, sent, err)
 	}
@@ -181,11 +198,11 @@ func BenchmarkProxy(b *testing.B) {
 		size, perSecond int
 	}{{"sparse", 100, 300}, {"small", 100, 100_000}, {"bulk", 50_000, 2000}} {
 		b.Run(load.name+"/proxied", func(b *testing.B) {
-			w := newWire(b, func(c *conditions) { c.distance = oneWay })
+			w := newWire(b, func(c *Conditions) { c.Distance = oneWay })
 			measureLateness(b, w.a, w.b, load.size, load.perSecond, oneWay)
 		})
 		b.Run(load.name+"/direct", func(b *testing.B) {
-			l := newWire(b, func(*conditions) {}).listener
+			l := newWire(b, func(*Conditions) {}).listener
 			from, err := net.Dial("tcp", l.Addr().String())
 			must(b, err)
 			defer from.Close()
