@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -18,7 +17,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/perchdb/perch/internal/api/admin"
-	"github.com/perchdb/perch/internal/lab/devcluster"
+	"github.com/perchdb/perch/internal/lab/harness"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -28,16 +27,8 @@ const patience = time.Minute
 var binary string
 
 func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "perch-node-test")
-	if err != nil {
-		panic(err)
-	}
-	defer func() { _ = os.RemoveAll(dir) }()
-	binary = filepath.Join(dir, "perch")
-	if out, err := exec.Command("go", "build", "-o", binary, "../../cmd/perch").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("%v: %s", err, out))
-	}
-	m.Run()
+	binary = harness.Perch()
+	harness.Main(m)
 }
 
 // cluster is real processes on loopback, which a test starts one by one and
@@ -46,15 +37,10 @@ type cluster struct {
 	*testing.T
 	dir       string
 	file      config.Cluster
-	processes map[string]*process
+	processes map[string]*harness.Process
 	env       []string            // more for the commands
 	flags     map[string][]string // for a node's serve, overriding the usual ones
 	prelude   string              // for a shell to run before it becomes a node
-}
-
-type process struct {
-	*exec.Cmd
-	exited chan struct{}
 }
 
 // newCluster writes a file of voters, each in a region of its own.
@@ -65,7 +51,7 @@ func newCluster(t *testing.T, names ...string) *cluster {
 
 // emptyCluster is newCluster for a test that already has one.
 func emptyCluster(t *testing.T, names ...string) *cluster {
-	c := &cluster{T: t, dir: t.TempDir(), processes: map[string]*process{}, flags: map[string][]string{}}
+	c := &cluster{T: t, dir: t.TempDir(), processes: map[string]*harness.Process{}, flags: map[string][]string{}}
 	c.file.Name = fmt.Sprint("test-", rand.Uint32())
 	for _, name := range names {
 		c.describe(name)
@@ -93,20 +79,7 @@ func (c *cluster) form() {
 	c.must("init")
 }
 
-var lastPort atomic.Int32
-
-// freeAddress stays below the ports that the system gives to outgoing
-// connections, one of which could otherwise take a stopped node's. It also stays
-// clear of those that devcluster gives to other packages' tests.
-func freeAddress() string {
-	lastPort.CompareAndSwap(0, 16_500+rand.Int32N(13_500))
-	for {
-		address := fmt.Sprint("127.0.0.1:", lastPort.Add(1))
-		if devcluster.CheckPort(address) == nil {
-			return address
-		}
-	}
-}
+func freeAddress() string { return harness.FreeAddress() }
 
 // describe adds a voter to the file. Nodes that are running do not notice.
 func (c *cluster) describe(name string) {
@@ -158,29 +131,20 @@ func (c *cluster) serveArgs(name string) []string {
 
 func (c *cluster) start(names ...string) {
 	for _, name := range names {
-		log, err := os.OpenFile(c.path(name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-		c.check(err)
-		p := &process{c.command(context.Background(), c.serveArgs(name)...), make(chan struct{})}
-		p.Args, p.Stderr = append(p.Args, c.flags[name]...), log
+		cmd := c.command(context.Background(), c.serveArgs(name)...)
+		cmd.Args = append(cmd.Args, c.flags[name]...)
 		if c.prelude != "" {
-			p.Path, p.Args = "/bin/sh", append([]string{"sh", "-c", c.prelude + `; exec "$@"`, "sh"}, p.Args...)
+			cmd.Path, cmd.Args = "/bin/sh", append([]string{"sh", "-c", c.prelude + `; exec "$@"`, "sh"}, cmd.Args...)
 		}
-		c.check(p.Start())
-		c.check(log.Close())
+		p, err := harness.Start(cmd, c.path(name+".log"))
+		c.check(err)
 		c.processes[name] = p
-		go func() {
-			_ = p.Wait() // exitCode looks at the outcome
-			close(p.exited)
-		}()
 	}
 }
 
 func (c *cluster) kill(names ...string) {
 	for _, name := range names {
-		if p := c.processes[name]; p != nil {
-			_ = p.Process.Kill() // it may have exited
-			<-p.exited
-		}
+		c.processes[name].Kill()
 	}
 }
 
@@ -221,7 +185,7 @@ func (c *cluster) terminate(name string) {
 func (c *cluster) exitCode(name string) int {
 	c.Helper()
 	select {
-	case <-c.processes[name].exited:
+	case <-c.processes[name].Exited:
 	case <-time.After(patience):
 		c.Fatalf("%s does not exit", name)
 	}

@@ -153,7 +153,7 @@ func TestClientsCannotTakeTheDisksDescriptors(t *testing.T) {
 	}
 	c.fill("b", 4, 8)
 	select {
-	case <-c.processes["a"].exited:
+	case <-c.processes["a"].Exited:
 		t.Fatal("a has stopped")
 	default:
 	}

@@ -2,10 +2,10 @@ package abuse
 
 import (
 	"flag"
-	"os/exec"
-	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/perchdb/perch/internal/lab/harness"
 )
 
 var (
@@ -117,22 +117,17 @@ func TestAbuse(t *testing.T) {
 	if *duration == 0 {
 		t.Skip("it runs only with a flag such as -abuse 20s")
 	}
-	binary := perchBinary(t)
+	binary := perchBinary()
 	for _, row := range offences {
 		t.Run(row.name, func(t *testing.T) { row.run(t, startCluster(t, binary, row.writesAll)) })
 	}
 }
 
-func perchBinary(t *testing.T) string {
+func perchBinary() string {
 	if *binaryPath != "" {
 		return *binaryPath
 	}
-	binary := filepath.Join(t.TempDir(), "perch")
-	out, err := exec.Command("go", "build", "-o", binary, "github.com/perchdb/perch/cmd/perch").CombinedOutput()
-	if err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	return binary
+	return harness.Perch()
 }
 
 func (row offence) run(t *testing.T, c *cluster) {

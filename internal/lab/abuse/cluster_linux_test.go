@@ -14,12 +14,12 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/perchdb/perch/internal/lab/harness"
 	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/certs"
 	"github.com/perchdb/perch/internal/sys/config"
@@ -52,8 +52,7 @@ type cluster struct {
 
 type node struct {
 	name, host string
-	process    *os.Process
-	exited     chan struct{}
+	process    *harness.Process
 
 	// excused is set while an offence restarts the node. The victim leaves it alone.
 	excused atomic.Bool
@@ -123,56 +122,37 @@ func (c *cluster) writeFiles(offenderWritesAll bool) {
 }
 
 func (c *cluster) start(n *node) error {
-	log, err := os.OpenFile(c.logPath(n), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
 	cmd := exec.Command("sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, maxFiles), "sh", c.binary, "serve",
 		"--config", c.configPath(), "--node", n.name, "--data", filepath.Join(c.dir, n.name), "--memory", fmt.Sprint(*memoryMiB, "MiB"))
 	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", *nodeCores))
-	cmd.Stderr = log
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := cmd.Start(); err != nil {
+	p, err := harness.Start(cmd, c.logPath(n))
+	if err != nil {
 		return err
 	}
-	exited := make(chan struct{})
-	n.process = cmd.Process
-	n.exited = exited
-	go func() {
-		_ = cmd.Wait()
-		close(exited)
-	}()
-	go c.killIfFarTooLarge(cmd.Process, exited)
+	n.process = p
+	go c.killIfFarTooLarge(p)
 	return nil
 }
 
 // killIfFarTooLarge keeps a node that fails the test from taking the machine with it.
-func (c *cluster) killIfFarTooLarge(p *os.Process, exited <-chan struct{}) {
+func (c *cluster) killIfFarTooLarge(p *harness.Process) {
 	for ticks := time.Tick(50 * time.Millisecond); ; {
 		select {
-		case <-exited:
+		case <-p.Exited:
 			return
 		case <-ticks:
 		}
 		if peak := peakMiB(p); peak > 4**memoryMiB {
 			c.t.Errorf("a node was killed at %d MiB", peak)
-			_ = p.Kill()
+			p.Kill()
 			return
 		}
 	}
 }
 
-func (n *node) kill() {
-	if n.process != nil {
-		_ = n.process.Kill() // it may have exited
-		<-n.exited
-	}
-}
-
 func (c *cluster) stop() {
 	for _, n := range c.nodes {
-		n.kill()
+		n.process.Kill()
 		if *showLogs {
 			log, _ := os.ReadFile(c.logPath(n))
 			c.t.Logf("%s:\n%s", n.name, log)
@@ -186,7 +166,7 @@ func (c *cluster) restart(n *node) {
 	n.excused.Store(true)
 	defer n.excused.Store(false)
 	time.Sleep(requestTimeout) // for the victim's requests to end
-	n.kill()
+	n.process.Kill()
 	start := time.Now()
 	err := c.start(n)
 	if err == nil {
@@ -317,7 +297,7 @@ func (c *cluster) checkNodes() {
 func (c *cluster) processorWait() float64 {
 	var ran, waited float64
 	for _, n := range c.nodes {
-		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", n.process.Pid))
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", n.process.Process.Pid))
 		for _, thread := range threads {
 			text, _ := os.ReadFile(thread) // it may have ended
 			var running, waiting float64
@@ -330,13 +310,13 @@ func (c *cluster) processorWait() float64 {
 }
 
 // peakMiB returns the most that a process has had resident.
-func peakMiB(p *os.Process) int {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.Pid)) // it may have exited
+func peakMiB(p *harness.Process) int {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.Process.Pid)) // it may have exited
 	return number(string(status), "VmHWM") >> 10
 }
 
-func countSockets(p *os.Process) (count int) {
-	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", p.Pid))
+func countSockets(p *harness.Process) (count int) {
+	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", p.Process.Pid))
 	for _, descriptor := range descriptors {
 		if target, _ := os.Readlink(descriptor); strings.HasPrefix(target, "socket:") {
 			count++

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/lab/harness"
 	"github.com/perchdb/perch/internal/sys/certs"
 	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/config"
@@ -65,7 +66,7 @@ var toCommit = flag.String("commit", "", "internal: be the offender of this row"
 func TestMain(m *testing.M) {
 	flag.Parse()
 	if *toCommit == "" {
-		m.Run()
+		harness.Main(m)
 	} else if err := commit(*toCommit, flag.Arg(0)); err != nil {
 		log.Fatal(err)
 	}

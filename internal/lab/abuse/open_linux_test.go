@@ -20,6 +20,6 @@ func TestWritesOfManyKeysTakeNoLease(t *testing.T) {
 			*duration = 10 * time.Second
 		}
 		row := slices.IndexFunc(offences, func(row offence) bool { return row.name == "many-keys" })
-		offences[row].run(t, startCluster(t, perchBinary(t), false))
+		offences[row].run(t, startCluster(t, perchBinary(), false))
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/lab/devcluster"
 	"github.com/perchdb/perch/internal/lab/geo"
+	"github.com/perchdb/perch/internal/lab/harness"
 )
 
 // patience is only there to end a test that hangs.
@@ -26,15 +27,8 @@ const patience = 2 * time.Minute
 var programs string
 
 func TestMain(m *testing.M) {
-	var err error
-	if programs, err = os.MkdirTemp("", "perch-compat"); err != nil {
-		panic(err)
-	}
-	defer func() { _ = os.RemoveAll(programs) }()
-	if out, err := exec.Command("go", "build", "-o", programs, "../../../cmd/perch", "../../../examples/...").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("%v: %s", err, out))
-	}
-	m.Run()
+	programs = harness.Programs()
+	harness.Main(m)
 }
 
 func check(t testing.TB, err error) {
@@ -60,7 +54,7 @@ func startReaders(t *testing.T, readers, roundTripMS int, regions ...string) (_ 
 	defer cancel()
 	dir := t.TempDir()
 	c, err := devcluster.Start(ctx, devcluster.Options{
-		Binary: filepath.Join(programs, "perch"), Dir: dir, Geography: geography, ReadersPerRegion: readers,
+		Binary: harness.Perch(), Dir: dir, Geography: geography, ReadersPerRegion: readers,
 		NoSlowSync: true, ServeArgs: []string{"--memory", "1GiB"},
 	})
 	check(t, err)

@@ -1,10 +1,6 @@
 package compat
 
 import (
-	"errors"
-	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,8 +8,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/perchdb/perch/internal/lab/devcluster"
 	"github.com/perchdb/perch/internal/lab/geo"
+	"github.com/perchdb/perch/internal/lab/harness"
 	"github.com/perchdb/perch/internal/lab/wan"
 	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/certs"
@@ -31,11 +27,11 @@ type secureCluster struct {
 	t         *testing.T
 	dir       string
 	file      *config.Cluster
-	processes map[string]*exec.Cmd
+	processes map[string]*harness.Process
 }
 
 func startSecureCluster(t *testing.T) *secureCluster {
-	c := &secureCluster{t: t, dir: t.TempDir(), processes: map[string]*exec.Cmd{}}
+	c := &secureCluster{t: t, dir: t.TempDir(), processes: map[string]*harness.Process{}}
 	hash, err := access.HashPassword(securePassword)
 	check(t, err)
 	c.file = &config.Cluster{Name: "secure", Certs: filepath.Join(c.dir, "certs"), Users: []access.User{
@@ -64,7 +60,7 @@ func (c *secureCluster) describe(name string, voter bool) {
 	t := c.t
 	c.file.Nodes = append(c.file.Nodes, config.Node{
 		Name: name, Region: name[:3], Voter: voter,
-		Client: freeAddress(t), Replica: freeAddress(t), Sentinel: freeAddress(t), Peer: freeAddress(t), Admin: freeAddress(t),
+		Client: harness.FreeAddress(), Replica: harness.FreeAddress(), Sentinel: harness.FreeAddress(), Peer: harness.FreeAddress(), Admin: harness.FreeAddress(),
 	})
 	_, err := certs.Make(c.file, false)
 	check(t, err)
@@ -73,25 +69,10 @@ func (c *secureCluster) describe(name string, voter bool) {
 // operate runs an operator's command.
 func (c *secureCluster) operate(args ...string) {
 	args = append(args, "--config", filepath.Join(c.dir, "cluster.toml"))
-	cmd := exec.CommandContext(c.t.Context(), filepath.Join(programs, "perch"), args...)
+	cmd := exec.CommandContext(c.t.Context(), harness.Perch(), args...)
 	cmd.Env = append(os.Environ(), "PERCH_USER=root", "PERCH_PASSWORD="+securePassword)
 	if out, err := cmd.CombinedOutput(); err != nil {
 		c.t.Fatalf("perch %s: %v: %s", args, err, out)
-	}
-}
-
-// freeAddress reserves a port as package devcluster does, by holding the UDP port of that number.
-func freeAddress(t *testing.T) string {
-	for {
-		address := fmt.Sprint("127.0.0.1:", 10_000+rand.N(6_000))
-		reservation, err := net.ListenPacket("udp", address)
-		if err != nil {
-			continue
-		}
-		t.Cleanup(func() { _ = reservation.Close() })
-		if devcluster.CheckPort(address) == nil {
-			return address
-		}
 	}
 }
 
@@ -121,14 +102,10 @@ func (c *secureCluster) Restart(name string) error {
 		return err
 	}
 	data := filepath.Join(c.dir, name)
-	p := exec.CommandContext(c.t.Context(), filepath.Join(programs, "perch"), "serve",
+	serve := exec.CommandContext(c.t.Context(), harness.Perch(), "serve",
 		"--config", data+".toml", "--node", name, "--data", data, "--memory", "1GiB")
-	log, err := os.OpenFile(data+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	p, err := harness.Start(serve, data+".log")
 	if err != nil {
-		return err
-	}
-	p.Stderr = log
-	if err := errors.Join(p.Start(), log.Close()); err != nil {
 		return err
 	}
 	c.processes[name] = p

@@ -91,7 +91,7 @@ var buildingGoDriver sync.Mutex
 func goDriver(t *testing.T) string {
 	buildingGoDriver.Lock()
 	defer buildingGoDriver.Unlock()
-	binary := filepath.Join(programs, "stock-driver")
+	binary := filepath.Join(programs, fmt.Sprint("stock-driver-", os.Getpid())) // other processes may share the folder
 	if _, err := os.Stat(binary); err != nil {
 		dir := t.TempDir()
 		fillIn(t, dir, "go.mod")

@@ -11,7 +11,6 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -23,6 +22,7 @@ import (
 
 	"github.com/perchdb/perch/internal/lab/devcluster"
 	"github.com/perchdb/perch/internal/lab/geo"
+	"github.com/perchdb/perch/internal/lab/harness"
 )
 
 var (
@@ -49,10 +49,6 @@ type scenario struct {
 }
 
 func BenchmarkOverload(b *testing.B) {
-	binary := filepath.Join(b.TempDir(), "perch")
-	if out, err := exec.Command("go", "build", "-o", binary, "../../../cmd/perch").CombinedOutput(); err != nil {
-		b.Fatalf("%v: %s", err, out)
-	}
 	for _, s := range []scenario{
 		{name: "reads", command: "GET", size: 64, keys: 10_000, connections: 64, rate: 1_500_000},
 		{name: "crowd", command: "GET", size: 64, keys: 10_000, connections: 2000, rate: 20_000, oneNode: true},
@@ -62,7 +58,7 @@ func BenchmarkOverload(b *testing.B) {
 		{name: "large-reads-alone", command: "GET", size: 256 << 10, keys: 100, connections: 32, rate: 2000},
 		{name: "large-writes", command: "SET", size: 256 << 10, keys: 2000, connections: 32, rate: 30},
 	} {
-		b.Run(s.name, func(b *testing.B) { s.run(b, startCluster(b, binary)) })
+		b.Run(s.name, func(b *testing.B) { s.run(b, startCluster(b, harness.Perch())) })
 	}
 }
 
@@ -164,7 +160,7 @@ type cluster struct {
 // emulated network would otherwise wait in line behind the generator's goroutines.
 func TestMain(m *testing.M) {
 	if flag.Parse(); *hostDir == "" {
-		m.Run()
+		harness.Main(m)
 	} else if err := host(*hostDir, flag.Arg(0)); err != nil {
 		log.Fatal(err)
 	}
@@ -182,7 +178,7 @@ func host(dir, binary string) error {
 		script += fmt.Sprintf("%s-1) exec taskset -c %d-%d %s \"$@\";;\n", region, first, first+*cores-1, binary)
 	}
 	opts := devcluster.Options{
-		Binary: binary + "-pinned", Dir: dir, Geography: g, NoSlowSync: true,
+		Binary: dir + "-pinned", Dir: dir, Geography: g, NoSlowSync: true,
 		ServeArgs: []string{"--memory", fmt.Sprint(*memory, "MiB")},
 	}
 	if *showLogs {

@@ -7,13 +7,13 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 
 	"github.com/perchdb/perch/internal/lab/geo"
+	"github.com/perchdb/perch/internal/lab/harness"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -51,15 +51,13 @@ func await(t *testing.T, what string, done func() bool) {
 	}
 }
 
-func perchBinary(t *testing.T) string {
+func TestMain(m *testing.M) { harness.Main(m) }
+
+func perchBinary() string {
 	if *binaryPath != "" {
 		return *binaryPath
 	}
-	binary := filepath.Join(t.TempDir(), "perch")
-	if out, err := exec.Command("go", "build", "-o", binary, "github.com/perchdb/perch/cmd/perch").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	return binary
+	return harness.Perch()
 }
 
 // startCluster returns one voter in each region, once all have leases.
@@ -96,24 +94,20 @@ func clusterFile(g *geo.Geography, seenBy int) *config.Cluster {
 }
 
 func (n *node) start(t *testing.T, cmd *exec.Cmd) {
-	log, err := os.Create(n.logPath)
+	p, err := harness.Start(cmd, n.logPath)
 	check(t, err)
-	defer log.Close()
-	cmd.Stderr = log
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	check(t, cmd.Start())
-	n.process = cmd.Process
+	n.process = p.Process
 	n.client = redis.NewClient(&redis.Options{Addr: n.address, Protocol: 2, DisableIdentity: true, MaxRetries: -1, ReadTimeout: 10 * time.Second})
 	exited := make(chan struct{})
 	go func() {
 		defer close(exited)
-		if err := cmd.Wait(); t.Context().Err() == nil {
+		if err := p.Wait(); t.Context().Err() == nil {
 			t.Errorf("%s exited by itself (%v):\n%s", n.name, err, n.log())
 		}
 	}()
 	t.Cleanup(func() {
 		_ = n.client.Close()
-		_ = cmd.Process.Kill() // it may have exited
+		p.Kill()
 		<-exited
 		if *showLogs {
 			t.Logf("%s:\n%s", n.name, n.log())

@@ -43,7 +43,7 @@ func inNamespace(t *testing.T, body func(binary string)) {
 		return
 	}
 	child := exec.Command(os.Args[0], slices.Concat(ownFlags(), []string{"-test.v", "-test.run=^" + t.Name() + "$"})...)
-	child.Env = append(os.Environ(), binaryVariable+"="+perchBinary(t))
+	child.Env = append(os.Environ(), binaryVariable+"="+perchBinary())
 	child.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}
 	if os.Geteuid() != 0 {
 		child.SysProcAttr.Cloneflags |= syscall.CLONE_NEWUSER

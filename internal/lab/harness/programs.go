@@ -1,0 +1,63 @@
+// Package harness is for tests that run Perch as real processes. It builds the programs, finds
+// ports for them, and starts them so that none outlives its test.
+//
+// A package that uses Programs needs this, or its own call of Main:
+//
+//	func TestMain(m *testing.M) { harness.Main(m) }
+//
+// A test that only wants a whole cluster passes Perch() to package devcluster.
+package harness
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+)
+
+// ProgramsVariable names a folder in which Build has already run. The CI sets it, so that all
+// packages share one build. So does Programs, for tests that run themselves again in a child.
+const ProgramsVariable = "PERCH_TEST_PROGRAMS"
+
+// Build puts perch and the examples in a folder.
+func Build(dir string) error {
+	const module = "github.com/perchdb/perch"
+	out, err := exec.Command("go", "build", "-o", dir+string(filepath.Separator), module+"/cmd/perch", module+"/examples/...").CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("cannot build the programs: %w\n%s", err, out)
+	}
+	return nil
+}
+
+// ownBuild is the folder that this process made, if any.
+var ownBuild string
+
+// Programs returns the folder that has perch and the examples. It builds them at most once.
+var Programs = sync.OnceValue(func() string {
+	if dir := os.Getenv(ProgramsVariable); dir != "" {
+		return dir
+	}
+	var err error
+	ownBuild, err = os.MkdirTemp("", "perch-programs")
+	must(err)
+	must(Build(ownBuild))
+	must(os.Setenv(ProgramsVariable, ownBuild))
+	return ownBuild
+})
+
+// Perch returns the path of the perch program.
+func Perch() string { return filepath.Join(Programs(), "perch") }
+
+// Main runs a package's tests, and then removes what Programs built for them.
+func Main(m *testing.M) {
+	m.Run()
+	must(os.RemoveAll(ownBuild))
+}
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
