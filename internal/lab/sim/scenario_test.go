@@ -106,7 +106,7 @@ func TestTheSimulatorNoticesDamage(t *testing.T) {
 				n.SwapDisk(&Disk{})
 			}
 		},
-		"panic in sim/scenario_test.go": func(w *World) { w.After(ms, func() { panic("oops") }); w.Run(time.Second) },
+		"panic in lab/sim/scenario_test.go": func(w *World) { w.After(ms, func() { panic("oops") }); w.Run(time.Second) },
 	} {
 		if err := Play(Options{Seed: 1, Voters: 3}, script).Err; err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("want a failure with %q, got: %v", want, err)
