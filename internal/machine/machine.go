@@ -147,6 +147,9 @@ type Estimate struct {
 
 	// Connection, unless zero, is shared by commands that must keep their order.
 	Connection uint64
+
+	// Refusal, unless nil, keeps a command that has just arrived out of the log. It wraps ErrTryAgain.
+	Refusal error
 }
 
 // Scope says what a command waits for besides its keys.

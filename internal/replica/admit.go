@@ -108,6 +108,10 @@ func (r *Replica) noticePause() {
 func (r *Replica) take(t *ticket) {
 	in, user := &r.intake, t.quote.User()
 	estimate := t.quote.Estimate(machine.Glance)
+	if estimate.Refusal != nil {
+		t.done(nil, estimate.Refusal)
+		return
+	}
 	t.connection = estimate.Connection
 	t.keys = estimate.Keys
 	r.expectWide(user, t.keys, wideMemory)

@@ -223,6 +223,7 @@ func (c *conn) take(r *request) (taken bool) {
 	c.ending = r.last
 	if c.screened {
 		c.screen(r)
+		c.noteScreened(r)
 	}
 	if c.multi.open || r.local != nil || r.err != nil || r.is(kv.Watch) {
 		c.transact(r)

@@ -47,7 +47,7 @@ func (s *Server) infoSections(port Port) []infoSection {
 	now, stats := s.options.Backend.Now(), s.Stats()
 	return []infoSection{
 		{"Server", []infoField{
-			{"redis_version", redisVersion},
+			{"redis_version", resp.RedisVersion},
 			{"redis_mode", port.mode()},
 			{"process_id", os.Getpid()},
 			{"uptime_in_seconds", int64((now.Mono - s.started.Mono) / time.Second)},

@@ -38,7 +38,7 @@ func (in *input) grown() bool { return len(in.buffer) > inputSize }
 // next appends the next command's arguments, which are valid until tidy. Any
 // error but resp.ErrIncomplete is the command's reply.
 func (in *input) next(args [][]byte) ([][]byte, error) {
-	all, err := in.parse(args, maxInput, errTooLarge)
+	all, err := in.parse(args, maxInput, kv.ErrTooLarge)
 	if err == resp.ErrIncomplete && in.end-in.start == len(in.buffer) && !in.grow() {
 		return in.parse(args, len(in.buffer), errNoRoom)
 	}

@@ -13,11 +13,6 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 )
 
-// redisVersion is the one whose behaviour clients should expect.
-const redisVersion = "7.0.0"
-
-const maxNameSize = 256
-
 // A localCommand is about the connection or the node, and never waits.
 type localCommand struct {
 	name  string
@@ -52,6 +47,7 @@ func init() {
 			{"ID", 2, func(c *conn, _ [][]byte) { c.out = resp.AppendInt(c.out, c.id) }},
 			{"GETNAME", 2, clientGetName},
 			{"SETNAME", 3, clientSetName},
+			{"STRICT", 2, clientStrict},
 			{"SETINFO", 4, clientSetInfo},
 		})},
 		{"CONFIG", -2, subcommands([]localCommand{
@@ -64,8 +60,6 @@ func init() {
 		})},
 	}
 }
-
-var errBadName = fmt.Errorf("ERR Client names cannot contain spaces, newlines or special characters, or be over %d bytes", maxNameSize)
 
 func lookup(table []localCommand, name []byte) *localCommand {
 	for i := range table {
@@ -132,13 +126,7 @@ func hello(c *conn, args [][]byte) {
 		c.fail(err)
 		return
 	}
-	out := c.version.AppendMap(c.out, 7)
-	for _, text := range []string{"server", "perch", "version", redisVersion, "mode", c.port.mode(), "role", c.port.role()} {
-		out = resp.AppendBulk(out, text)
-	}
-	out = resp.AppendInt(resp.AppendBulk(out, "proto"), int64(c.version))
-	out = resp.AppendInt(resp.AppendBulk(out, "id"), c.id)
-	c.out = resp.AppendArray(resp.AppendBulk(out, "modules"), 0)
+	c.out = c.version.AppendHello(c.out, c.port.mode(), c.port.role(), c.id)
 }
 
 // negotiate carries out HELLO's arguments: all of them or none.
@@ -157,38 +145,16 @@ func (c *conn) negotiate(args [][]byte) error {
 
 // parseHello returns what HELLO's arguments ask for, and changes nothing.
 func (c *conn) parseHello(args [][]byte) (_ resp.Version, name string, _ error) {
-	version, ok := resp.ParseInt(args[0])
-	if !ok {
-		return 0, "", errors.New("ERR Protocol version is not an integer or out of range")
+	asked, err := resp.Hello{Name: c.name}.With(args)
+	if err == nil && asked.LogsIn && c.server.options.Users == nil {
+		err = errNoPassword
 	}
-	if version != 2 && version != 3 {
-		return 0, "", errors.New("NOPROTO unsupported protocol version")
-	}
-	name = c.name
-	for options := args[1:]; len(options) > 0; options = options[2:] {
-		switch {
-		case resp.Is(options[0], "AUTH") && c.server.options.Users == nil:
-			return 0, "", errNoPassword
-		case resp.Is(options[0], "AUTH") && len(options) >= 3: // see authorize
-			options = options[1:]
-			continue
-		case !resp.Is(options[0], "SETNAME") || len(options) < 2:
-			return 0, "", fmt.Errorf("ERR Syntax error in HELLO option '%.128s'", options[0])
-		case !validName(options[1]):
-			return 0, "", errBadName
-		}
-		name = string(options[1])
-	}
-	return resp.Version(version), name, nil
-}
-
-func validName(name []byte) bool {
-	return len(name) <= maxNameSize && !slices.ContainsFunc(name, func(b byte) bool { return b <= ' ' || b > '~' })
+	return asked.Version, asked.Name, err // A login is for authorize.
 }
 
 func clientSetName(c *conn, args [][]byte) {
-	if !validName(args[2]) {
-		c.fail(errBadName)
+	if err := resp.CheckClientName(args[2]); err != nil {
+		c.fail(err)
 		return
 	}
 	c.setName(string(args[2]))

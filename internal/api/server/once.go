@@ -13,9 +13,12 @@ import (
 //
 // The tick is that of the socket's latest read. So the write must come here before the
 // connection is read again, and not later, when its turn comes.
-func (c *conn) claimOnce(command []byte) []byte {
+func (c *conn) claimOnce(command []byte, final bool) []byte {
 	rule := c.server.options.Machine.Once
 	kv.SetKnownTick(command, rule.Understate(poll.KnownBeforeRead(c.socket)))
+	if final {
+		command = kv.MakeFinal(command)
+	}
 	return c.owner.Claim(command)
 }
 

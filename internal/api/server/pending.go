@@ -151,7 +151,7 @@ func (c *conn) encode(p *pending, r *request) {
 	}
 	p.encoded, p.err = kv.Encode(r.all, tie, date)
 	if p.once && p.is(kv.Write) {
-		p.encoded = c.claimOnce(p.encoded)
+		p.encoded = c.claimOnce(p.encoded, p.isFinal())
 	}
 	if !p.once && p.is(kv.Write) && p.command.UsesFence() {
 		p.encoded = c.owner.Claim(p.encoded)

@@ -2,7 +2,6 @@ package server
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/perchdb/perch/internal/api/resp"
@@ -20,8 +19,6 @@ const (
 )
 
 var (
-	errTooLarge = fmt.Errorf("ERR command is too large: send at most %d bytes at a time, with keys of at most %d and values of at most %d",
-		kv.MaxCommandSize, kv.MaxKeySize, kv.MaxValueSize)
 	errFull   = errors.New("TRYAGAIN the command had no effect: this node has too many writes waiting")
 	errNoRoom = errors.New("TRYAGAIN this node has no memory to spare for a large command")
 

@@ -132,6 +132,9 @@ func (c *conn) guardRepeat(token []byte) {
 // isRefusedWatchedExec reports whether to reply null in place of TRYAGAIN or LOADING. Every client
 // then starts again from WATCH. A repeat gets the error, since its first copy may have taken effect.
 func (p *pending) isRefusedWatchedExec() bool {
+	if p.conn.order.IsStrict() {
+		return false // The client may have sent a copy to another node.
+	}
 	if errors.Is(p.failure, machine.ErrDisksFull) {
 		return false // The client would start again for ever, and never learn why.
 	}

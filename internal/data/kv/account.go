@@ -107,6 +107,8 @@ func (c *call) overdraft() error {
 		return errTooMuchWork
 	case isLoggedRead:
 		return errReadOutgrown
+	case c.op != nil && c.op.retry.final:
+		return errOutgrownForGood
 	}
 	return errOutgrown
 }

@@ -22,6 +22,10 @@ const (
 	MaxReplySize   = 16 << 20
 )
 
+// ErrTooLarge is the reply to a command that is too large to be read.
+var ErrTooLarge = fmt.Errorf("ERR command is too large: send at most %d bytes at a time, with keys of at most %d and values of at most %d",
+	MaxCommandSize, MaxKeySize, MaxValueSize)
+
 // StreamKey is the name under which clients read the log.
 const StreamKey = "perch:log"
 

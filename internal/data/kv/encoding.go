@@ -26,7 +26,7 @@ import (
 //	formOnceStated  | the tick that its client stated:64
 //	formOnceAssumed | the tick that its origin knew before it arrived:64
 //
-// and the ticks themselves are
+// The byte formFinal may come before that: see MakeFinal. The ticks themselves are
 //
 //	formTick | number:64 | memory for tokens:64 | users:32, unless zero
 //
@@ -56,6 +56,7 @@ const (
 	formOnceStated byte = iota + 16
 	formOnceAssumed
 	formTick
+	formFinal
 )
 
 var errUnreadable = errors.New("ERR unreadable command")

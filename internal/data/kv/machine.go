@@ -161,7 +161,7 @@ func (m *Machine) Parse(command []byte) machine.Op {
 	}
 	switch form, size := command[0], len(command); {
 	case form == formClient, form == formTied, form == formWatching, form == formOwned, form == formReap,
-		form == formOnceStated, form == formOnceAssumed:
+		form == formOnceStated, form == formOnceAssumed, form == formFinal:
 		o, err := m.parseOp(command)
 		if err != nil {
 			return unreadable{err: err}

@@ -53,6 +53,7 @@ type retry struct {
 	tick  once.Tick
 	owner Owner
 	hash  uint64 // for the index
+	final bool   // see MakeFinal
 
 	// Set by Order.
 	refusal []byte // the reply in place of running, if the token is unknown
@@ -149,7 +150,7 @@ func (o *op) orderOnce() {
 	switch now := m.ticks.ordered; {
 	case !m.Once.Admits(tick, now):
 		r.refusal = replyTooOld(tick, now)
-	case !m.tokenQuota.allows(r.owner, charge):
+	case !r.final && !m.tokenQuota.allows(r.owner, charge):
 		r.refusal = replyTokensFull
 	default:
 		r.charge = charge
@@ -178,9 +179,10 @@ func (o *op) callOnce() []byte {
 		return r.refusal
 	}
 	reply := o.call()
-	if o.outgrown() {
+	if o.outgrown() && !r.final {
 		return reply // the token stays unused, so that the write can be sent again
 	}
+	reply = o.finalReply(reply)
 	r.ran = true
 	if len(reply) <= o.replyRoom() {
 		r.reply = tokens.known.add(o.slot, o.token, r.hash, reply, tokens.settled)

@@ -94,6 +94,7 @@ func (m *Machine) parseOp(encoded []byte) (o *op, err error) {
 	}
 	owner, encoded := cutOwner(encoded)
 	o.retry.owner = owner
+	o.retry.final, encoded = cutFinal(encoded)
 	encoded = o.retry.cutTick(encoded)
 	form, conn := encoded[0], uint64(0)
 	o.entry = encoded[1:]

@@ -179,6 +179,7 @@ func (q *quote) Estimate(depth machine.Depth) machine.Estimate {
 	e := estimator{quote: q, depth: depth, Estimate: machine.Estimate{Known: true, Connection: o.connection}}
 	e.Work = o.entryWork()
 	e.Keys = len(o.keys)
+	e.Refusal = o.originRefusal()
 	e.Effort = workPerArgument*len(o.args) + workPerLookup*len(o.keys) // to parse it
 	q.variable = false
 	q.growth = q.growth[:0]

@@ -109,6 +109,9 @@ func (q *Queue[C]) lookForOverdue() {
 }
 
 func (q *Queue[C]) beginRefusing(refused *pipeline) {
+	if q.strict {
+		return // This one never ends, so there is no pause to look for.
+	}
 	r := &q.refusal
 	if r.standing || refused != r.pipeline {
 		return

@@ -4,6 +4,7 @@
 //	sequence.go  when each command may start
 //	reads.go     the time that a read goes by, and reads that wait together (R20)
 //	refusal.go   why a refused write takes the rest of its pipeline with it
+//	strict.go    connections on which a refusal never ends
 //	lull.go      when a connection may be held or closed without cutting a pipeline in two
 //
 // It has no goroutines, sockets or parser. The server runs it on real connections, and
@@ -36,6 +37,10 @@ const (
 
 	// Barrier commands, such as WATCH and SCAN, read by way of the log, and run alone.
 	Barrier
+
+	// Relayed commands change no data, and the host keeps them in order with the writes by
+	// its own means. So they start on arrival. Only the edge has them.
+	Relayed
 )
 
 // Outcome is how a command that was started has ended.
@@ -111,6 +116,7 @@ type Place struct {
 	ticket   gate.Ticket
 	held     *gate.Read // set once the gate has answered the read after a wait
 	between  bool
+	strict   bool // it came after MakeStrict
 	outcome  Outcome
 	finished bool
 }
@@ -125,7 +131,8 @@ func (p *Place) Between() bool { return p.between }
 // be called before the next write of the connection is checked with Vetoed.
 func (p *Place) End(outcome Outcome) {
 	p.outcome = outcome
-	if outcome == Refused && p.pipeline != nil {
+	refused := outcome == Refused || p.mayYetBeRefused()
+	if refused && p.pipeline != nil {
 		p.pipeline.refuseFrom(p.number)
 	}
 }
@@ -152,6 +159,7 @@ type Queue[C Command] struct {
 	writes   int  // in commands, and not started
 	doomed   int  // how many of the next to start were waiting behind one that failed
 	overdue  bool // the next write to be added is refused: see RefuseUnread
+	strict   bool
 
 	reads   reads
 	refusal refusal
@@ -177,6 +185,7 @@ func (q *Queue[C]) Add(c C) {
 	q.added++
 	p.number = q.added
 	p.pipeline = q.refusal.current()
+	p.strict = q.strict
 	q.commands = append(q.commands, c)
 	if p.Kind == Write {
 		q.writes++
@@ -235,11 +244,12 @@ func (q *Queue[C]) startNext() bool {
 
 // joinsRun reports whether the next command may start before those that have are done.
 func (q *Queue[C]) joinsRun(next *Place) bool {
-	if front := q.commands[0].place(); front.Kind != Write && !front.between {
+	front := q.commands[0].place()
+	if front.Kind != Write && front.Kind != Relayed && !front.between {
 		return false
 	}
 	switch next.Kind {
-	case Write, Known:
+	case Write, Known, Relayed:
 		return true
 	case Read:
 		return q.writes > 0

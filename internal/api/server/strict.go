@@ -1,0 +1,25 @@
+package server
+
+// This file is CLIENT STRICT, with which `perch edge` begins each of its ordered connections.
+// Once a write of such a connection has not taken effect, none of its later writes does.
+// sequence/strict.go has the reason, and kv/final.go has what the log does about it.
+
+func clientStrict(c *conn, args [][]byte) {
+	c.order.MakeStrict()
+	replyOK(c, args)
+}
+
+// noteScreened follows the check of a request's rights. Each node has its own file of users,
+// and they differ while an operator changes them. So a write that is forbidden here may run at
+// another node, as may a transaction with a forbidden step.
+func (c *conn) noteScreened(r *request) {
+	if r.err == nil || r.tagged || !c.order.IsStrict() {
+		return
+	}
+	if r.once || c.multi.open {
+		c.order.RefuseLaterWrites()
+	}
+}
+
+// isFinal reports whether a ONCE write must use its token, whatever else becomes of it in the log.
+func (p *pending) isFinal() bool { return !p.tagged && p.conn.order.IsStrict() }
