@@ -39,7 +39,7 @@ func cutFinal(command []byte) (final bool, rest []byte) {
 // finalReply returns the reply that a write's token is to keep. A watched transaction that has
 // outgrown its allowance replies null, and so must its repeats.
 func (o *op) finalReply(reply []byte) []byte {
-	if o.listed && o.outgrown() {
+	if o.guarded && o.outgrown() {
 		return resp.V3.AppendNull(nil)
 	}
 	return reply

@@ -22,6 +22,7 @@ type op struct {
 	body
 	watched []byte // the list of a command of formWatching
 	stopped bool   // by a watch: see guardedOp
+	guarded bool   // it is part of a guardedOp
 	listed  bool   // it is part of a watchOp
 	retry   retry  // if it is a ONCE write
 

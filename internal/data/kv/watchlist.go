@@ -173,6 +173,7 @@ func (o *guardedOp) LateTies() []uint64 {
 }
 
 func (o *guardedOp) Run(wantReply bool) []byte {
+	o.guarded = true
 	o.stopped = !o.machine.watchTable.unchanged(o.released, o.watchedKeys)
 	reply := o.op.Run(wantReply)
 	if o.outgrown() { // That error says to send it again, but the watch has ended.
