@@ -19,10 +19,19 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for an orderly stop; a second one ends the process.
 	context.AfterFunc(ctx, stop)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, complaint(ctx, err))
+	if err := execute(ctx, newRootCommand()); err != nil {
 		os.Exit(1)
 	}
+}
+
+// execute runs a command and reports its failure.
+func execute(ctx context.Context, root *cobra.Command) error {
+	defer flushLog(root) // on a panic too
+	err := root.ExecuteContext(ctx)
+	if err != nil {
+		root.PrintErrln(complaint(ctx, err))
+	}
+	return err
 }
 
 // complaint is the last line of a command that has failed. ctx has ended if a signal came.

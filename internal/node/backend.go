@@ -95,5 +95,6 @@ func (n *node) Usage() admin.Usage {
 	return admin.Usage{
 		Server: n.server.Stats(), Store: n.store.Stats(), Rounds: n.rounds.Load(),
 		Saves: n.disk.batches.Load(), SaveTime: time.Duration(n.disk.busy.Load()), SaveBacklog: n.disk.backlog.Load(),
+		DroppedLogLines: n.opts.DroppedLogLines(),
 	}
 }

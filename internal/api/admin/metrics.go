@@ -105,6 +105,7 @@ func (s scrape) usage(u Usage) {
 	s.counter("clients_rejected_total", "Client connections over the limit.", c.Rejected)
 	s.counter("failed_logins_total", "Wrong passwords at the client port.", c.FailedLogins)
 	s.gauge("client_buffer_bytes", "Bytes buffered for clients.", float64(c.Buffered))
+	s.counter("log_lines_dropped_total", "Lines for standard error that were lost, because it was blocked or failing.", u.DroppedLogLines)
 	s.counter("loop_rounds_total", "Rounds of the protocol's loop.", u.Rounds)
 	s.counter("disk_saves_total", "Batches written to the disk.", uint64(u.Saves))
 	s.add(prometheus.CounterValue, "disk_save_seconds_total", "Time spent writing and syncing them.", u.SaveTime.Seconds())

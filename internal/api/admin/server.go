@@ -89,6 +89,8 @@ type Usage struct {
 	Saves       int64         // batches
 	SaveTime    time.Duration // that they took
 	SaveBacklog int64         // bytes
+
+	DroppedLogLines uint64
 }
 
 // NewServer returns a node's admin server, ready for a listener.
