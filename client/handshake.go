@@ -3,11 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"strings"
 	"time"
+
+	"github.com/perchdb/perch/internal/sys/tcp"
 )
 
 type nodeInfo struct {
@@ -18,11 +19,9 @@ type nodeInfo struct {
 }
 
 func (cn *conn) dial(ctx context.Context) (net.Conn, error) {
-	dialer := &net.Dialer{Timeout: dialTimeout}
-	if config := cn.client.opts.TLS; config != nil {
-		return (&tls.Dialer{NetDialer: dialer, Config: config}).DialContext(ctx, "tcp", cn.addr)
-	}
-	return dialer.DialContext(ctx, "tcp", cn.addr)
+	opts := &cn.client.opts
+	tcp.SystemNames.Prepare(ctx, cn.addr, opts.Addrs)
+	return tcp.Dialer{Timeout: dialTimeout, TLS: opts.TLS}.Dial(ctx, cn.addr)
 }
 
 // handshake logs in, and learns where the node is and how far away.

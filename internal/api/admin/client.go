@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/config"
+	"github.com/perchdb/perch/internal/sys/tcp"
 )
 
 const (
@@ -46,6 +48,9 @@ type Client struct {
 func NewClient(cluster *config.Cluster, login access.Login, notes io.Writer) *Client {
 	// Unlike the default transport, this one takes no proxy from the environment.
 	transport := &http.Transport{IdleConnTimeout: time.Second, TLSClientConfig: login.TLS}
+	transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+		return tcp.Dialer{}.Dial(ctx, address)
+	}
 	c := &Client{cluster: cluster, login: login, http: &http.Client{Transport: transport}, notes: notes}
 	c.link = httpLink{c}
 	return c
@@ -67,6 +72,7 @@ func (c *Client) Survey(ctx context.Context) *Survey {
 
 // ask decodes a node's answer, of which status is all or part. A failure ends up there.
 func (c *Client) ask(ctx context.Context, n config.Node, path string, answer any, status *NodeStatus) {
+	c.lookUp(ctx, n)
 	timeout := surveyTimeout
 	if c.login.TLS != nil || c.login.Password != "" {
 		timeout *= 2 // for a handshake, and a first look at the password
@@ -84,6 +90,15 @@ func (c *Client) ask(ctx context.Context, n config.Node, path string, answer any
 	if err != nil {
 		*status = NodeStatus{Name: n.Name, Region: n.Region, Error: err.Error()}
 	}
+}
+
+// lookUp keeps slow DNS from using up the time that a node has for its answer.
+func (c *Client) lookUp(ctx context.Context, n config.Node) {
+	var all []string
+	for _, other := range c.cluster.Nodes {
+		all = append(all, other.Admin)
+	}
+	tcp.SystemNames.Prepare(ctx, n.Admin, all)
 }
 
 // send gives one node an order.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/client"
+	"github.com/perchdb/perch/internal/sys/tcp"
 )
 
 const (
@@ -87,15 +88,14 @@ func (c *conn) run(ctx context.Context, report func(error)) {
 
 // serve connects, calls ready, and hands out replies until the socket fails.
 func (c *conn) serve(ctx context.Context, ready func()) error {
-	dialer := net.Dialer{Timeout: dialTimeout}
-	tcp, err := dialer.DialContext(ctx, "tcp", c.addr)
+	raw, err := tcp.Dialer{Timeout: dialTimeout}.Dial(ctx, c.addr)
 	if err != nil {
 		return err
 	}
-	hangUp := func() { _ = tcp.Close() }
+	hangUp := func() { _ = raw.Close() }
 	defer hangUp()
 	defer context.AfterFunc(ctx, hangUp)()
-	socket, err := c.wrap(tcp.(*net.TCPConn))
+	socket, err := c.wrap(raw.(*net.TCPConn))
 	if err != nil {
 		return err
 	}

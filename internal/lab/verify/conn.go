@@ -3,7 +3,6 @@ package verify
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/sys/access"
+	"github.com/perchdb/perch/internal/sys/tcp"
 )
 
 const (
@@ -35,12 +35,7 @@ type conn struct {
 
 // dial connects and logs in. The connection closes when ctx ends.
 func dial(ctx context.Context, address string, login access.Login) (*conn, error) {
-	dialer := &net.Dialer{Timeout: replyTimeout}
-	connect := dialer.DialContext
-	if login.TLS != nil {
-		connect = (&tls.Dialer{NetDialer: dialer, Config: login.TLS}).DialContext
-	}
-	socket, err := connect(ctx, "tcp", address)
+	socket, err := tcp.Dialer{Timeout: replyTimeout, TLS: login.TLS}.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}

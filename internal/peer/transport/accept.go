@@ -82,6 +82,7 @@ func (t *Transport) serve(raw net.Conn, stay *lobby.Guest, order uint64) error {
 	if p == nil {
 		return nil
 	}
+	p.noteCaller(raw.RemoteAddr())
 	conn = metered{conn, p}
 	if h.Lane == snapshotLane {
 		pace(raw)

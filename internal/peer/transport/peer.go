@@ -10,6 +10,7 @@ import (
 
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/poll"
+	"github.com/perchdb/perch/internal/sys/tcp"
 )
 
 const (
@@ -55,10 +56,17 @@ func (t *Transport) startPeer(name wire.NodeID, address string) *peer {
 }
 
 func (p *peer) dial(ctx context.Context) (net.Conn, error) {
-	return (&net.Dialer{Timeout: dialTimeout, Control: func(_, _ string, raw syscall.RawConn) error {
+	return tcp.Dialer{Timeout: dialTimeout, Control: func(_, _ string, raw syscall.RawConn) error {
 		newCongestion(raw).use(byLoss)
 		return nil
-	}}).DialContext(ctx, "tcp", p.address)
+	}}.Dial(ctx, p.address)
+}
+
+// noteCaller lets a node that has started without DNS dial a peer where that peer called from.
+func (p *peer) noteCaller(from net.Addr) {
+	if ip, _, err := net.SplitHostPort(from.String()); err == nil {
+		tcp.SystemNames.Suggest(p.address, ip)
+	}
 }
 
 // greet secures a dialled connection and says hello. The connection is closed
