@@ -58,17 +58,48 @@ func (v Version) AppendPush(dst []byte, elements int) []byte {
 }
 
 // AppendText appends text that is meant to be shown as it is.
-func (v Version) AppendText(dst, text []byte) []byte {
+func (v Version) AppendText(dst, text []byte) []byte { return v.AppendVerbatim(dst, "txt", text) }
+
+// AppendVerbatim appends text with a format, which is cut or padded to three letters.
+func (v Version) AppendVerbatim(dst []byte, format string, text []byte) []byte {
 	if v == V2 {
 		return AppendBulk(dst, text)
 	}
-	const format = "txt:"
-	dst = append(appendHeader(dst, '=', int64(len(format)+len(text))), format...)
+	label := []byte("   :")
+	copy(label[:verbatimLabel-1], format)
+	dst = append(appendHeader(dst, '=', int64(verbatimLabel+len(text))), label...)
 	return append(append(dst, text...), '\r', '\n')
 }
 
-// AppendReply appends a whole reply that was written for V3 out of nulls, maps,
-// sets, and the types that both versions have.
+const verbatimLabel = len("txt:")
+
+// AppendBool appends true or false.
+func (v Version) AppendBool(dst []byte, yes bool) []byte {
+	switch {
+	case v == V2 && yes:
+		return AppendInt(dst, 1)
+	case v == V2:
+		return AppendInt(dst, 0)
+	case yes:
+		return append(dst, "#t\r\n"...)
+	}
+	return append(dst, "#f\r\n"...)
+}
+
+// AppendDouble appends a number that has been printed.
+func (v Version) AppendDouble(dst, digits []byte) []byte { return v.appendDigits(dst, ',', digits) }
+
+// AppendBigNumber appends an integer of any size that has been printed.
+func (v Version) AppendBigNumber(dst, digits []byte) []byte { return v.appendDigits(dst, '(', digits) }
+
+func (v Version) appendDigits(dst []byte, kind byte, digits []byte) []byte {
+	if v == V2 {
+		return AppendBulk(dst, digits)
+	}
+	return append(append(append(dst, kind), digits...), '\r', '\n')
+}
+
+// AppendReply appends a whole reply that was written for V3, and is no push.
 func (v Version) AppendReply(dst, reply []byte) []byte {
 	for v == V2 {
 		end := bytes.IndexByte(reply, '\n') + 1
@@ -83,6 +114,14 @@ func (v Version) AppendReply(dst, reply []byte) []byte {
 			dst = v.AppendMap(dst, int(n))
 		case '~':
 			dst = v.AppendSet(dst, int(n))
+		case '#':
+			dst = v.AppendBool(dst, reply[1] == 't')
+		case ',', '(':
+			dst = AppendBulk(dst, reply[1:end-2])
+		case '=':
+			text := reply[end:min(end+int(uint32(n)), len(reply))]
+			dst = AppendBulk(dst, text[min(verbatimLabel, len(text)):])
+			end = min(end+len(text)+2, len(reply))
 		case '$':
 			end = min(end+int(uint32(n))+2, len(reply))
 			fallthrough
@@ -92,6 +131,27 @@ func (v Version) AppendReply(dst, reply []byte) []byte {
 		reply = reply[end:]
 	}
 	return append(dst, reply...)
+}
+
+// CutReply takes the first reply off some that Perch has written.
+func CutReply(replies []byte) (reply, rest []byte) {
+	rest = replies
+	for left := 1; left > 0; left-- {
+		kind := rest[0]
+		end := bytes.IndexByte(rest, '\n') + 1
+		n, _ := ParseInt(rest[1 : end-2])
+		rest = rest[end:]
+		switch {
+		case n < 0:
+		case kind == '$', kind == '=':
+			rest = rest[n+2:]
+		case kind == '*', kind == '~':
+			left += int(n)
+		case kind == '%':
+			left += 2 * int(n)
+		}
+	}
+	return replies[:len(replies)-len(rest)], rest
 }
 
 // AppendStatus appends a word such as OK.
