@@ -1,6 +1,6 @@
 # An old proof against a peer's clock can make a good clock count as bad
 
-Status: open.
+Status: fixed.
 
 Found by a tester of [the fix that brought it](bug-slow-links-clear-a-bad-clock.md), on real processes.
 
@@ -9,8 +9,6 @@ The leader, whose clock had always been right, called it bad for the 24 s that w
 
 **Cause.** The leader keeps its proof against the peer, since no exchange over so long a link contradicts it. During the pause it has no majority on its side, and gives way. Afterwards it does not take its place back from a clock that is trusted.
 
-**No fix was tried.** A node could drop its proof when the peer restarts. We kept the fix that brought this bug, since the stale reads were worse.
+**Fix.** A node that has seen the other clock give way keeps no proof against it: see [proofs against a clock](clock-proofs.md).
 
-**What to do.** Restart the node that calls its clock bad.
-
-**The test** is `clocktrust.TestAProofAgainstAMendedVoterBlamesNobodyElse`, which is expected to fail.
+**Tests.** `clocktrust.TestAProofAgainstAMendedVoterBlamesNobodyElse` and `TestAVoterMendedWhileOthersAreSilentBlamesNobodyElse`.

@@ -1,6 +1,6 @@
 # A clock that was known to be bad was trusted again when its links turned slow
 
-Status: partly fixed.
+Status: fixed.
 
 Found by a tester who wrote none of the code, in [a check from outside](outside-check-10.md).
 
@@ -9,20 +9,14 @@ It logged that the clock was back within the bound, and gave 4 stale reads in on
 
 **Cause.** A delay on one way shifts the measured offset by half of it. A comparison remembers only ten exchanges, so ten slow ones overruled the quick ones, although they did not contradict them.
 
-**Fix.** A comparison keeps the quickest exchange that has proved the clocks apart, by more than the bound and half its round trip. A slower one clears them only if the two contradict each other, each being wrong by at most half its round trip. The proof's offset then decides which node gives way.
+**Fix.** No estimate overrules a proof any more: see [proofs against a clock](clock-proofs.md), which also has the tests and the cost.
 
 **Attempts that failed.** At first any exchange that set the clocks apart was kept. A tester found two faults in that. A link that slowed by degrees moved the evidence along with it, and reads were stale again.
 And a lopsided link left healthy nodes calling their clocks bad for as long as it stayed slower. Right clocks can never give a proof, so keeping only proofs mends both.
 The second rule allowed only for half of the extra time. The next tester made one way much slower and the other a little quicker, as a new route may, and reads were stale in five rounds of five.
-The third let each slightly slower proof replace the last. A queue that filled slowly, and then changed ways, cleared the clock in 10 rounds of 12. The tester who found that proposed the present rule.
+The third let each slightly slower proof replace the last. A queue that filled slowly, and then changed ways, cleared the clock in 10 rounds of 12. The fourth kept the quickest proof until a slower exchange contradicted it.
 
-**What is left.** The last tester got stale reads in two more ways, each with a clock outside its bound.
+The last tester got stale reads from that in two more ways, each with a clock outside its bound.
 - A link turns lopsided, and its round trip stays the same: from 130 ms each way to 261 and 1. Only a slower exchange is held against the proof.
-- A bad clock drifts closer, and its route then changes. The old proof no longer agrees with the new exchanges, though the clock is still far out. The third rule passed one such case that the present rule fails.
+- A bad clock drifts closer, and its route then changes. The old proof no longer agrees with the new exchanges, though the clock is still far out. The third rule passed one such case that the fourth failed.
   A trial that kept the latest proof's offset with the quickest proof's round trip mended that case, but not its relatives. It came too late to be tested in full.
-
-**Tests.** `sim.TestR9SlowerLinksDoNotClearABadClock`, and in `clocktrust`, `TestSlowerLinksDoNotClearAClockThatWasFoundOut` and the five after it, with five mutants. The tester's case passed in two runs of two.
-`clocktrust.TestALinkThatTurnsLopsidedDoesNotClearAClock` is expected to fail. The drifting clock has no test.
-
-**Cost.** If a clock is set right by less than about a round trip, and its links have turned over 5 ms slower since the proof, it can go on counting as bad until they are quick again, or the nodes restart. Reads there then wait for all of a write to their key. [A healthy peer can be the one that counts as bad](bug-old-proof-blames-a-good-clock.md).
-Links that are lopsided before a proof, as at a node's start or when the excess is under half the round trip, can [still hide a bad clock](../docs/hot-keys.md#what-cannot-be-noticed).

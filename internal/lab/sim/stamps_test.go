@@ -110,6 +110,8 @@ func TestR9ClockThatDriftsOutIsNoticed(t *testing.T) {
 // would show it. The clock is right again once stampAnHourAhead has had a write stamped.
 func misleadClock(leader *Node) {
 	w := leader.world
+	resume := withhold(leader, is[*wire.Grant]) // One that is on its way would prove the clock bad, for good.
+	w.Run(300 * ms)
 	leader.SetWallError(time.Hour)
 	for _, n := range w.Others(leader) {
 		withhold(n, func(m *wire.Message) bool {
@@ -122,6 +124,7 @@ func misleadClock(leader *Node) {
 		})
 	}
 	alter(leader, func(g *wire.Grant) { g.Wall += leader.wallError })
+	resume()
 	w.Run(2 * time.Second)
 }
 

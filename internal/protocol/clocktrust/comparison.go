@@ -31,9 +31,7 @@ type comparison struct {
 	close bool
 	apart bool
 
-	// evidence is the quickest exchange that has proved them apart. It stands while the recent ones are slower, and agree with it.
-	evidence sample
-	stands   bool
+	proof proof
 
 	// lastClose is the best exchange as of when the clocks were last close, and wasSteady says
 	// whether the link was then. readerGap is from the voter's last answer: see readers.go.
@@ -66,9 +64,9 @@ func (s sample) proves(bound time.Duration) bool {
 	return s.offset.Abs()-s.roundTrip/2 > bound+s.errors
 }
 
-// agrees reports whether two exchanges could be of the same clocks. Each may be wrong by half its round trip.
-func (s sample) agrees(other sample) bool {
-	return (other.offset - s.offset).Abs() <= (other.roundTrip+s.roundTrip)/2
+// acquits reports whether the clocks keep the bound, however lopsided the link.
+func (s sample) acquits(bound time.Duration) bool {
+	return s.offset.Abs()+s.roundTrip/2 <= bound+s.errors
 }
 
 // measure takes the time in an answer that arrived now.
@@ -87,16 +85,12 @@ func (c *comparison) observe(latest sample, bound time.Duration) {
 	c.count++
 
 	best := c.best()
-	holds := c.apart && c.evidence.proves(bound) && c.evidence.agrees(best)
-	c.stands = holds && best.roundTrip > c.evidence.roundTrip+quickWithin
-	within := best.seemsWithin(bound) && !c.stands
-	if best.proves(bound) && (!holds || best.roundTrip < c.evidence.roundTrip) {
-		c.evidence = best
-	}
+	c.proof.weigh(latest, best, bound)
+	within := best.seemsWithin(bound)
 	steady := c.steady()
 	c.close = false
 	switch {
-	case proved:
+	case proved, c.proof.stands():
 		c.apart = true
 	case steady:
 		c.close = within
@@ -106,16 +100,21 @@ func (c *comparison) observe(latest sample, bound time.Duration) {
 		c.apart = false
 	}
 	if c.close {
-		c.evidence = sample{}
+		c.proof = proof{}
 		c.lastClose = best
 		c.wasSteady = steady
 	}
 }
 
+// restart forgets all but the proof. Until the voter answers again, it may be relying on its clock.
+func (c *comparison) restart() {
+	*c = comparison{proof: c.proof, apart: true, relies: true}
+}
+
 // offset returns how far the voter's clock is taken to be ahead.
 func (c *comparison) offset() time.Duration {
-	if c.stands {
-		return c.evidence.offset
+	if c.proof.stands() {
+		return c.proof.exchange.offset
 	}
 	return c.best().offset
 }

@@ -13,6 +13,9 @@ const (
 	// slewWindow covers a reading's life and then the longest that a stamp is ignored.
 	slewWindow = time.Second
 
+	// minLeap is more than the fastest slew moves the daemon's time between two readings.
+	minLeap = ReadingLife / 11
+
 	// maxError is the error from which a bound is of no use, as no stamp is ignored for longer.
 	maxError = 500 * time.Millisecond
 
@@ -54,6 +57,8 @@ type daemon struct {
 	leads []lead
 	slew  time.Duration
 
+	leaps time.Duration // by which its time has jumped since takeLeaps
+
 	owed int // updates that the daemon has yet to make after a step
 }
 
@@ -79,6 +84,9 @@ func (d *daemon) take(r Reading) {
 		d.leads = append(d.leads, lead{at: r.At.Mono, by: uncorrected})
 	}
 	newest := lead{at: r.At.Mono, by: uncorrected + r.Correction}
+	if moved := newest.by - d.leads[len(d.leads)-1].by; moved.Abs() > minLeap {
+		d.leaps += moved
+	}
 	d.leads = append(d.leads, newest)
 	for d.leads[1].at < newest.at-slewWindow {
 		d.leads = d.leads[1:]
@@ -87,6 +95,14 @@ func (d *daemon) take(r Reading) {
 	for _, l := range d.leads {
 		d.slew = max(d.slew, (l.by - newest.by).Abs())
 	}
+}
+
+// takeLeaps returns how far the daemon's time has jumped since the last call. That is to
+// the daemon's time what a step is to the wall clock.
+func (d *daemon) takeLeaps() time.Duration {
+	leaps := d.leaps
+	d.leaps = 0
+	return leaps
 }
 
 // stepped owes one update more than it needs, since the next reading may bring one that was

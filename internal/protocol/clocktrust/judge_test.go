@@ -6,7 +6,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -334,45 +333,41 @@ func TestSlowerProofsDoNotReplaceAQuickOne(t *testing.T) {
 
 // A far voter's clock is proved bad, its link turns a little slower, and the clock is set right. Then most voters fall silent for a moment.
 func TestAProofAgainstAMendedVoterBlamesNobodyElse(t *testing.T) {
-	knownbug.Shows(t, "old-proof-blames-a-good-clock", "the clock is bad, want trusted", func(t *testing.T) {
-		r := trustedRig(t, true)
-		far := r.others[0]
-		far.out, far.back = 110*ms, 110*ms
-		far.ahead = 200 * ms
-		far.relied = 0
-		r.run(3 * time.Second)
-		far.out, far.back = 116*ms, 116*ms
-		r.run(time.Second)
-		far.ahead = 0
-		far.relied = bound
-		for _, silent := range []bool{true, false} {
-			for _, v := range r.others[1:] {
-				v.Silent = silent
-			}
-			r.run(3 * time.Second)
+	r := trustedRig(t, true)
+	far := r.others[0]
+	far.out, far.back = 110*ms, 110*ms
+	far.ahead = 200 * ms
+	far.relied = 0
+	r.run(3 * time.Second)
+	far.out, far.back = 116*ms, 116*ms
+	r.run(time.Second)
+	far.ahead = 0
+	far.relied = bound
+	for _, silent := range []bool{true, false} {
+		for _, v := range r.others[1:] {
+			v.Silent = silent
 		}
-		r.expect(t, "with all clocks right again", trusted)
-	})
+		r.run(3 * time.Second)
+	}
+	r.expect(t, "with all clocks right again", trusted)
 }
 
 // The clock is 186 ms behind, which links of 130 ms each way prove. Then nearly all of that round trip is spent on the way back.
 func TestALinkThatTurnsLopsidedDoesNotClearAClock(t *testing.T) {
-	knownbug.Shows(t, "slow-links-clear-a-bad-clock", "the clock is trusted, want bad", func(t *testing.T) {
-		r := trustedRig(t, true)
-		r.Judge = New(50*ms, r.now)
-		for _, v := range r.others {
-			v.out, v.back = 130*ms, 130*ms
-			v.relied = 50 * ms
-		}
-		r.step(-186 * ms)
-		r.run(3 * time.Second)
-		r.expect(t, "on even links", bad)
-		for _, v := range r.others {
-			v.out, v.back = ms, 261*ms
-		}
-		r.run(3 * time.Second)
-		if r.Bound() != 0 {
-			t.Error("on lopsided links, the clock is trusted, want bad")
-		}
-	})
+	r := trustedRig(t, true)
+	r.Judge = New(50*ms, r.now)
+	for _, v := range r.others {
+		v.out, v.back = 130*ms, 130*ms
+		v.relied = 50 * ms
+	}
+	r.step(-186 * ms)
+	r.run(3 * time.Second)
+	r.expect(t, "on even links", bad)
+	for _, v := range r.others {
+		v.out, v.back = ms, 261*ms
+	}
+	r.run(3 * time.Second)
+	if r.Bound() != 0 {
+		t.Error("on lopsided links, the clock is trusted, want bad")
+	}
 }

@@ -63,22 +63,6 @@ func init() {
 		{"R17/room_for_a_daemon_that_changes_its_mind", "sim.TestR17DaemonThatIsWrongIsCaught/behind", wrongAnswer, []patch{
 			{"clocktrust.daemon.interval", `i.Error += d.slew`, ``},
 		}},
-		{"R9/slower_links_clear_no_clock", "sim.TestR9SlowerLinksDoNotClearABadClock", wrongAnswer, []patch{
-			{"clocktrust.comparison.observe", `c.evidence.agrees(best)`, `false`},
-		}},
-		{"R9/only_a_proof_is_evidence", "clocktrust.TestALopsidedLinkLeavesNoLastingBlame", unitTest, []patch{
-			{"clocktrust.comparison.observe", `best.proves(bound)`, `!within`},
-			{"clocktrust.comparison.observe", `c.evidence.proves(bound)`, `!c.evidence.seemsWithin(bound)`},
-		}},
-		{"R9/quickest_proof_is_kept", "clocktrust.TestSlowerProofsDoNotReplaceAQuickOne", unitTest, []patch{
-			{"clocktrust.comparison.observe", `best.roundTrip < c.evidence.roundTrip`, `!c.stands`},
-		}},
-		{"R9/either_way_may_change", "clocktrust.TestANewRouteDoesNotClearAClock", unitTest, []patch{
-			{"clocktrust.sample.agrees", `other.roundTrip+s.roundTrip`, `other.roundTrip-s.roundTrip`},
-		}},
-		{"R9/evidence_gives_the_offset", "clocktrust.TestAStrayVoterBehindASlowLinkBlamesNobodyElse", unitTest, []patch{
-			{"clocktrust.comparison.offset", `c.stands`, `false`},
-		}},
 		{"R9/readers_are_compared", "sim.TestR9ReadersAreComparedWithEachOther/both_off_centre", wrongAnswer, []patch{
 			{"replica.Replica.renewFrom", `request.Clock = r.wall.Sighting(voter.Node)`, ``},
 		}},

@@ -202,7 +202,7 @@ var table = []mutant{
 	}},
 	{"R9/seeds/step_forgets_nothing", "sim.TestSeeds", wrongAnswer, []patch{
 		{"clocktrust.Judge.Read", `j.steppedAt = now.Mono`, ``},
-		{"clocktrust.Judge.Read", `clear(j.comparisons)`, ``},
+		{"clocktrust.Judge.Read", `j.forgetEstimates()`, ``},
 	}},
 	{"R9/write_below_the_floor", "sim.TestR9StampsBelowTheFloorAreSpent/floor_first", wrongAnswer, []patch{
 		{"replica.Replica.receive", ` && e.Slot > r.permit.floor`, ``},
