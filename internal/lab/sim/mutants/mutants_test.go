@@ -40,6 +40,7 @@ var (
 // mutate returns the tree with all mutants in it.
 func mutate(t *testing.T) *tree {
 	tr := load(t)
+	tr.muteAssertions()
 	for _, m := range table {
 		test, _, _ := strings.Cut(m.test, "/")
 		if tr.functions[test] == nil {

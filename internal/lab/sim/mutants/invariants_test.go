@@ -1,0 +1,31 @@
+package mutants
+
+import "fmt"
+
+// An assertion stops a node before a missing guard can give a wrong answer. That would hide whether
+// the tests can see that answer, so assertions are off for every mutant but those in this file.
+const assertedMutants = "invariant/"
+
+var brokenInvariant = failure{"broken invariant", `s: panic in .*broken invariant`}
+
+func (tr *tree) muteAssertions() {
+	tr.functions["replica.assert"].copies += fmt.Sprintf(
+		"\nif n := len(%[1]q); mutant != \"\" && mutant[:min(n, len(mutant))] != %[1]q {\nreturn\n}\n", assertedMutants)
+}
+
+func init() {
+	table = append(table, []mutant{
+		{"invariant/marks", "sim.TestR7ReceivedWriteHoldsReads", brokenInvariant, []patch{
+			{"replica.Replica.mark", `if s.footprint.Writes &&`, `if false &&`},
+		}},
+		{"invariant/no_mark_is_left", "sim.TestR7ReceivedWriteHoldsReads", brokenInvariant, []patch{
+			{"replica.Replica.run", `r.unmark(s)`, ``},
+		}},
+		{"invariant/votes", "sim.TestR6LeftoversAreNotVotes", brokenInvariant, []patch{
+			{"paxos.Log.Adopt", `min(l.accepted, l.chosen)`, `l.accepted`},
+		}},
+		{"invariant/permit_before_report", "sim.TestR7ReceivedWriteHoldsReads", brokenInvariant, []patch{
+			{"replica.Replica.Flush", `r.updatePermit()`, `defer r.updatePermit()`},
+		}},
+	}...)
+}
