@@ -45,6 +45,7 @@ func crashAfterCasting(w *World) {
 
 // Every link is tried, since chance decides who owns a restart's ballot.
 func TestR11RestartGoesRoundALinkWithoutTheLog(t *testing.T) {
+	t.Parallel()
 	crashes := map[string]func(*World){
 		"no_tail":     crashAfterCasting,
 		"first_tail":  func(w *World) { leaveALongTail(w.Nodes()[0]) },
@@ -71,6 +72,7 @@ func TestR11RestartGoesRoundALinkWithoutTheLog(t *testing.T) {
 
 // A recovery begins only when a majority has the same chosen slots.
 func TestR11LaggardGoesRoundALinkBeforeARecovery(t *testing.T) {
+	t.Parallel()
 	for source := range 2 {
 		t.Run(fmt.Sprint("from_", source), func(t *testing.T) {
 			playSeeds(t, 2, even(5, 0, replica.Tuning{}), func(w *World) {

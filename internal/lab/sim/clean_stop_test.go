@@ -65,6 +65,7 @@ func mustNotGoOn(leader *Node, followers []*Node) {
 
 // No disk is old or lost, and one name has a second process.
 func TestR13StoppedVoterDoesNotUndoARecovery(t *testing.T) {
+	t.Parallel()
 	eachKindOfStop(t, func(leader *Node, followers, rest []*Node, stop func(*Node)) {
 		w := leader.world
 		stop(followers[0])
@@ -84,6 +85,7 @@ func TestR13StoppedVoterDoesNotUndoARecovery(t *testing.T) {
 
 // Only the followers ever have old disks, and they are a minority. One name has a second process, and nobody forces a recovery.
 func TestR13StoppedVoterDoesNotUndoARestart(t *testing.T) {
+	t.Parallel()
 	eachKindOfStop(t, func(leader *Node, followers, rest []*Node, stop func(*Node)) {
 		w := leader.world
 		before := map[*Node]*Disk{}
@@ -157,6 +159,7 @@ func TestRecoveryThatLostADiskHalfwayCanBeFinished(t *testing.T) {
 
 // TestCleanStopSeeds adds clean stops in a bare majority to the usual faults.
 func TestCleanStopSeeds(t *testing.T) {
+	t.Parallel()
 	play := func(seed uint64, trace io.Writer) Result {
 		options := drawOptions(seed)
 		options.Trace, options.Messages = trace, *messagesFlag
@@ -184,6 +187,7 @@ func TestCleanStopSeeds(t *testing.T) {
 
 // TestCleanStopsAmidRecoveries is TestRecoverySeeds with outages in which voters stop cleanly.
 func TestCleanStopsAmidRecoveries(t *testing.T) {
+	t.Parallel()
 	const usual = 40
 	outage := func(n *nemesis) {
 		voters := shuffled(n.World, n.Voters())
@@ -205,6 +209,7 @@ func TestCleanStopsAmidRecoveries(t *testing.T) {
 
 // TestTwinsAfterACleanStopSeeds starts two machines from the disk of a clean stop, and lets each of the other nodes reach one of them.
 func TestTwinsAfterACleanStopSeeds(t *testing.T) {
+	t.Parallel()
 	names := []string{"pause", "stall", "cut", "partition", "delay", "late lane", "bad link", "leader move"}
 	play := func(seed uint64, trace io.Writer) Result {
 		options := drawOptions(seed)
@@ -248,6 +253,7 @@ func TestTwinsAfterACleanStopSeeds(t *testing.T) {
 // TestStoppedCopiesAfterAnOutage gets a cluster going by any means after a clean stop and the loss of another voter.
 // The disks of that stop are then put back, and meet only the voters that had stayed with them.
 func TestStoppedCopiesAfterAnOutage(t *testing.T) {
+	t.Parallel()
 	play := func(seed uint64, trace io.Writer) Result {
 		options := drawOptions(seed)
 		options.Voters = []int{3, 3, 4, 5, 7}[seed%5]

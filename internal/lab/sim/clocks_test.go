@@ -122,6 +122,7 @@ func stepWhileFrozen(by time.Duration, freeze func(*Node)) func(*Node) {
 }
 
 func TestR9ClockThatSteppedIsNotTrustedAgain(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		bound time.Duration
 		node  wire.NodeID
@@ -188,6 +189,7 @@ func TestR9SoleVoterSteps(t *testing.T) {
 }
 
 func TestR9RestartWithABadClock(t *testing.T) {
+	t.Parallel()
 	for _, ahead := range []time.Duration{40 * ms, -40 * ms} {
 		t.Run(fmt.Sprint(ahead), func(t *testing.T) {
 			scenario(t, Options{Geography: "kestrel", MaxClockOffset: ms}, func(w *World) {

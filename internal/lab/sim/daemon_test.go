@@ -13,6 +13,7 @@ import (
 // These scenarios are for R17. As with R9, the audit at the end of each run finds stale reads.
 
 func TestDaemonSeeds(t *testing.T) {
+	t.Parallel()
 	const usual = 100
 	count := cmp.Or(*seedsFlag, effort(12, usual, 300))
 	results := playAll(t, *firstFlag, count, func(seed uint64, trace io.Writer) Result { return DaemonChaos(seed, trace, *messagesFlag) })
@@ -76,6 +77,7 @@ func TestR17IntervalsThatOnlyJustHold(t *testing.T) {
 
 // The poor clock is slow, so the node releases by its peers' word.
 func TestR17PoorClockSlowsOnlyItsOwnReads(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(*Node){
 		"poor":           func(n *Node) { n.setDaemon(300*ms, -300*ms) },
 		"poor_and_fast":  func(n *Node) { n.setDaemon(300*ms, 300*ms) },
@@ -181,6 +183,7 @@ func TestR17SourceThatFailsMeansNoBound(t *testing.T) {
 
 // The daemon consults its sources once a second, and needs four updates to believe the step.
 func TestR17ClockStepsBehindItsDaemon(t *testing.T) {
+	t.Parallel()
 	for name, by := range map[string]time.Duration{"hour_ahead": time.Hour, "hour_back": -time.Hour, "ahead": 22 * ms, "back": -22 * ms} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, withDaemons, func(w *World) {
@@ -243,6 +246,7 @@ func TestR17DaemonSlewsTheClock(t *testing.T) {
 // Half way through a rolling change, three files have one kind of bound and two the other.
 // Wall clocks agree with each other, but are 60 ms from true time.
 func TestR17FilesOfBothKinds(t *testing.T) {
+	t.Parallel()
 	for _, lead := range []wire.NodeID{"use-1", "usw-1"} {
 		for name, ahead := range map[string]time.Duration{"walls_ahead": 60 * ms, "walls_behind": -60 * ms} {
 			t.Run(string(lead)+"_"+name, func(t *testing.T) {

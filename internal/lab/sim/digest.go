@@ -18,6 +18,11 @@ type digest struct {
 	scratch []byte
 }
 
+// fullDigests says whether digests cover the contents of messages and saves. Without it they cover only
+// who sent and saved when, and the replies. It is off because encoding everything takes an eighth of the
+// simulator's time. Whatever reads digests turns it on while no run is in progress. See journal/ci.md.
+var fullDigests bool
+
 // afterPlay is told of every run that ends. It may be called from many goroutines at once.
 var afterPlay = func(Options, Result) {}
 
@@ -29,11 +34,16 @@ func (w *World) mix(fact uint64) {
 
 func (w *World) mixMessage(l *Link, m *wire.Message) {
 	w.mix(uint64(l.from.index)<<16 | uint64(l.to.index)<<8 | uint64(m.Body.Lane()))
-	w.mixEncoded(codec.AppendMessage(w.digest.scratch, m))
+	if fullDigests {
+		w.mixEncoded(codec.AppendMessage(w.digest.scratch, m))
+	}
 }
 
 func (w *World) mixSave(n *Node, save *machine.Save) {
 	w.mix(uint64(n.index))
+	if !fullDigests {
+		return
+	}
 	b := codec.AppendEntries(w.digest.scratch, save.Entries)
 	if save.Vote != nil {
 		b = codec.AppendVote(b, save.Vote)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"testing"
 )
 
 // Output only: run the same tests before and after a change that should alter nothing, and compare the files.
@@ -18,6 +19,7 @@ var digestsFlag = flag.String("digests", "", "write the digest of every run to t
 func listDigests(path string) (write func()) {
 	var mu sync.Mutex
 	var lines []string
+	fullDigests = true
 	afterPlay = func(options Options, result Result) {
 		mu.Lock()
 		defer mu.Unlock()
@@ -29,4 +31,11 @@ func listDigests(path string) (write func()) {
 			log.Fatal(err)
 		}
 	}
+}
+
+// readsDigests is for a test that compares digests. Such a test cannot be parallel.
+func readsDigests(t *testing.T) {
+	before := fullDigests
+	fullDigests = true
+	t.Cleanup(func() { fullDigests = before })
 }

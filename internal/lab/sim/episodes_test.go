@@ -14,6 +14,7 @@ import (
 // Each episode keeps about a bare majority together, recovers it and cuts it short. One disk may be rolled
 // back. Writes that were sent after that must never be lost, and nodes of one era must have one log.
 func TestEpisodes(t *testing.T) {
+	t.Parallel()
 	for name, plan := range map[string]episodes{
 		"good_disks":           {},
 		"good_disks_members":   {changesMembers: true},

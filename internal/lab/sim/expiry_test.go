@@ -38,6 +38,7 @@ func banEnds(c *trial, at *Node) Figures {
 }
 
 func TestATimedBanEndsInTime(t *testing.T) {
+	t.Parallel()
 	for _, geography := range []string{"kestrel", "wide", "far"} {
 		t.Run(geography, func(t *testing.T) {
 			runTrials(t, Options{Voters: 5, Geography: geography}, func(c *trial) Figures { return banEnds(c, c.aResponder()) })
@@ -46,6 +47,7 @@ func TestATimedBanEndsInTime(t *testing.T) {
 }
 
 func TestOneWrongClockMovesNoBan(t *testing.T) {
+	t.Parallel()
 	for name, victim := range map[string]func(*trial) *Node{"leader": (*trial).theLeader, "origin": (*trial).aResponder} {
 		for _, wrong := range []time.Duration{time.Hour, -time.Hour} {
 			t.Run(fmt.Sprint(name, wrong), func(t *testing.T) {
@@ -96,6 +98,7 @@ func banAfterRestart(t *testing.T, withoutGrants time.Duration) {
 }
 
 func TestASlowClockDatesNoBanWhileItIsUncompared(t *testing.T) {
+	t.Parallel()
 	t.Run("late_grants", func(t *testing.T) {
 		scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 			slow := restartSlow(w)
@@ -113,6 +116,7 @@ func TestASlowClockDatesNoBanWhileItIsUncompared(t *testing.T) {
 
 // With one voter of three gone, two clocks that differ cannot tell which of them is right.
 func TestNoBanEndsEarlyWhileTheClocksCannotBeSettled(t *testing.T) {
+	t.Parallel()
 	for name, wrong := range map[string]time.Duration{"slow": -time.Minute, "fast": time.Hour} {
 		t.Run(name+"_origin", func(t *testing.T) {
 			scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {

@@ -21,6 +21,7 @@ func (w *World) readersBeside(voter *Node) []*Node {
 }
 
 func TestGatheredSeeds(t *testing.T) {
+	t.Parallel()
 	count := cmp.Or(*seedsFlag, effort(10, 60, 300))
 	results := playAll(t, *firstFlag, count, func(seed uint64, trace io.Writer) Result {
 		options := drawOptions(seed)
@@ -100,6 +101,7 @@ func TestGatheredReceiptsAtAnOldBallotDoNotCount(t *testing.T) {
 
 // The limits are those of a small cluster, and apply to the readers whose speaker stops.
 func TestANodeOfALargeClusterStops(t *testing.T) {
+	t.Parallel()
 	for role, choose := range map[string]func(*trial) *Node{"leader": (*trial).theLeader, "voter": (*trial).anotherVoter, "reader": (*trial).aReader} {
 		t.Run(role, func(t *testing.T) {
 			runTrials(t, Options{Geography: "kestrel", Readers: 15}, func(c *trial) Figures {
@@ -133,6 +135,7 @@ func TestGatheringKeepsALargeClusterQuick(t *testing.T) {
 // Voters allow for a slow neighbour in a gathered receipt. That must not shelter the slow one,
 // nor let one slow link hold back every write.
 func TestASlowReaderIsNotGathered(t *testing.T) {
+	t.Parallel()
 	for name, slow := range map[string]func(reader, speaker *Node){
 		"log":     func(reader, speaker *Node) { Links{speaker.Link(reader)}.Slow(70*ms, wire.LogLane) },
 		"reports": func(reader, speaker *Node) { Links{reader.Link(speaker)}.Slow(100 * ms) },

@@ -12,6 +12,7 @@ import (
 )
 
 func TestImportSeeds(t *testing.T) {
+	t.Parallel()
 	const usual = 200
 	count := cmp.Or(*seedsFlag, effort(15, usual, 600))
 	results := playAll(t, *firstFlag, count, func(seed uint64, trace io.Writer) Result { return ImportChaos(seed, trace, *messagesFlag) })
@@ -31,6 +32,7 @@ func TestImportSeeds(t *testing.T) {
 }
 
 func TestAnImportSeedReplaysExactly(t *testing.T) {
+	readsDigests(t)
 	playAll(t, 1, 4, func(seed uint64, _ io.Writer) Result {
 		if first, again := ImportChaos(seed, nil, false), ImportChaos(seed, nil, false); first.Digest != again.Digest {
 			t.Errorf("seed %d ran in two different ways", seed)

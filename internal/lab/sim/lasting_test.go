@@ -21,6 +21,7 @@ func TestProgressWhileFaultsLast(t *testing.T) {
 
 // Each of these seeds has shown a healthy voter whose writes failed for seconds, or for good.
 func TestProgressWhileFaultsLastWithSeedsThatFailed(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{
 		5, 20, 33, 45, 61, 80, 128, 132, 135, 137, 152, 190, 194, 699, 993, 1056, 1061, 1088, 1172, 1381, 1396, 1709, 1983, 2848, 3054, 4146, 4636, 5856,
 		20664, 21376, 21506, 27020858, 27020938,
@@ -34,6 +35,7 @@ func TestProgressWhileFaultsLastWithSeedsThatFailed(t *testing.T) {
 
 // The leader's links from two of five voters turn narrow, and a third voter pauses 1.3 s later. They are 300 ms apart.
 func TestProgressWhenTheLeadersLinksNarrowAndAVoterPauses(t *testing.T) {
+	t.Parallel()
 	knownbug.Shows(t, "takeover-with-a-second-sick-voter", "write stall of the healthy voters", func(t *testing.T) {
 		playAll(t, 28021646, 1, playLastingFaults)
 	})

@@ -24,6 +24,7 @@ func withThreeVotersToo(t *testing.T, name string, script func(*trial) Figures) 
 // The stock clients' tests demand this on real processes, where a busy machine can blur it.
 // A node's clients have gone before it leaves, so its own reads count only until then.
 func TestNoReadFailsWhileANodeStopsAndReturns(t *testing.T) {
+	t.Parallel()
 	withThreeVotersToo(t, "in_turn", func(c *trial) (worst Figures) {
 		for _, n := range []*Node{c.leader, c.aResponder()} {
 			from := c.Now()
@@ -46,6 +47,7 @@ func TestNoReadFailsWhileANodeStopsAndReturns(t *testing.T) {
 }
 
 func TestNoReadFailsInAShortFreeze(t *testing.T) {
+	t.Parallel()
 	withThreeVotersToo(t, "responder", func(c *trial) Figures { return c.freezeFailsNoRead(c.aResponder()) })
 	withThreeVotersToo(t, "leader", func(c *trial) Figures { return c.freezeFailsNoRead(c.leader) })
 }
@@ -91,6 +93,7 @@ func TestAFreezeDoesNotCountAgainstTheCommandsAfterIt(t *testing.T) {
 }
 
 func TestManyKeysThatFallDueTogetherEndWithinASecond(t *testing.T) {
+	t.Parallel()
 	knownbug.Shows(t, "late-answers", "too slow: the last key's overrun", func(t *testing.T) {
 		const keys, perWrite = 8000, 100
 		prefix := strings.Repeat("k", 1000) // These count as much as 100,000 short keys, and are quicker to play.

@@ -179,6 +179,7 @@ func TestABurstOnLinksThatAreAllNarrowCostsNoTakeover(t *testing.T) {
 
 // The link loses and reorders nothing, so it never looks like one that trickles.
 func TestAVoterGoesRoundALinkThatTheLogOutruns(t *testing.T) {
+	t.Parallel()
 	for rate, within := range map[int]time.Duration{512 << 10: 12 * time.Second, 720 << 10: 20 * time.Second} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
 			scenario(t, Options{Geography: "kestrel"}, func(w *World) {

@@ -148,6 +148,7 @@ func TestExperimentNoise(t *testing.T) {
 }
 
 func TestNoisyNodeSitsOut(t *testing.T) {
+	t.Parallel()
 	for role, how := range map[string]noise{"reader": mixedFreezes, "voter": bursts, "leader": shortFreezes, "three": rareLongFreezes} {
 		t.Run(role, func(t *testing.T) {
 			if testing.Short() && role != "voter" {
@@ -208,6 +209,7 @@ func (c *trial) neverSitOut(d time.Duration, nodes ...*Node) {
 }
 
 func TestNobodySitsOutInVain(t *testing.T) {
+	t.Parallel()
 	heavy := noise{shortest: 20 * ms, longest: 120 * ms, share: 0.15}
 	for name, begin := range map[string]func(*trial){
 		"one host for all": func(c *trial) { c.disturb(heavy, c.nodes...) },

@@ -29,6 +29,7 @@ func TestLeaderPausesBehindALargeValue(t *testing.T) {
 // The simulator's losses stop a lane for a round trip. They do not shrink its window, as real ones do without BBR.
 // Nor does it send copies of control messages, as the transport does. Real processes miss the limit at 1% even so.
 func TestLeaderPausesWhilePacketsAreLost(t *testing.T) {
+	t.Parallel()
 	knownbug.Shows(t, "packet-loss-breaks-promise-5", "too slow: resume", func(t *testing.T) {
 		playAll(t, 1, 12, func(seed uint64, trace io.Writer) Result {
 			return Play(Options{Geography: "kestrel", Seed: seed, Trace: trace}, func(w *World) { pauseLeadersAmidLosses(w, 0.02) })
@@ -55,6 +56,7 @@ func pauseLeadersAmidLosses(w *World, share float64) {
 }
 
 func TestFarLeaderPausesJustAfterItsBackupWasCutOff(t *testing.T) {
+	t.Parallel()
 	knownbug.MayShow(t, "takeover-with-a-second-sick-voter", "too slow: resume", func(t *testing.T) {
 		playAll(t, 1, 20, func(seed uint64, trace io.Writer) Result {
 			return Play(Options{Geography: "far", Seed: seed, Trace: trace}, func(w *World) {
@@ -140,6 +142,7 @@ func (c *trial) mustResume(stopped ...*Node) {
 // The links are between voters that do not lead. On wide, their detours run through the leader and stop with it.
 // On far, the detour survives, but its length is enough.
 func TestLeaderPausesWhileOtherLinksAreCut(t *testing.T) {
+	t.Parallel()
 	for _, cut := range []struct {
 		name, geography string
 		links           [][2]wire.NodeID

@@ -22,6 +22,7 @@ func addAndPromote(w *World) {
 }
 
 func TestAnOperatorsCommandReplaysExactly(t *testing.T) {
+	readsDigests(t)
 	playAll(t, 1, 8, func(seed uint64, trace io.Writer) Result {
 		first := Play(Options{Seed: seed, Voters: 3, Trace: trace}, addAndPromote)
 		if again := Play(Options{Seed: seed, Voters: 3}, addAndPromote); again.Digest != first.Digest {

@@ -14,8 +14,8 @@ type Result struct {
 	// Err is nil if the run passed. Its first line gives the reason.
 	Err error
 
-	// Digest covers every message, save and reply, with its time. Two runs with the
-	// same digest were the same run.
+	// Digest covers every message, save and reply, with its time. With fullDigests set,
+	// two runs with the same digest were the same run.
 	Digest uint64
 
 	Elapsed  time.Duration // simulated

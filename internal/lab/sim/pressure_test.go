@@ -70,6 +70,7 @@ func flood(n *Node) (stop func()) {
 }
 
 func TestFreezesAreExcusedOnlyWhenAllAreOverloaded(t *testing.T) {
+	t.Parallel()
 	for name, shared := range map[string]bool{"all are short of time": true, "one is": false} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, Options{Voters: 3, RoundTrip: 40 * ms, Tuning: replica.Tuning{FlightBytes: 512 << 10}}, func(w *World) {

@@ -22,6 +22,7 @@ func (w *World) regionOf(n *Node) []*Node {
 
 // The limits apply to every other node, so also to the readers that it fed (R12).
 func TestOneNodeOfARegionStops(t *testing.T) {
+	t.Parallel()
 	roles := map[string]func(*trial) *Node{"leader": (*trial).theLeader, "voter": (*trial).anotherVoter, "reader": (*trial).aReader}
 	for role, choose := range roles {
 		for how, stop := range map[string]func(*Node){"paused": (*Node).Pause, "killed": (*Node).Crash} {
@@ -38,6 +39,7 @@ func TestOneNodeOfARegionStops(t *testing.T) {
 }
 
 func TestWholeRegionIsLost(t *testing.T) {
+	t.Parallel()
 	for role, choose := range map[string]func(*trial) *Node{"leader": (*trial).theLeader, "voter": (*trial).anotherVoter} {
 		for how, lose := range map[string]func(region, rest []*Node){
 			"killed": func(region, _ []*Node) {
@@ -91,6 +93,7 @@ func TestReadersJoinAndLeave(t *testing.T) {
 
 // A region takes the log once, through a reader if its voter is gone.
 func TestTheLogCrossesEachOceanOnce(t *testing.T) {
+	t.Parallel()
 	for _, readers := range []int{0, 10, 25} {
 		t.Run(fmt.Sprint(readers, "_readers"), func(t *testing.T) {
 			runTrials(t, Options{Geography: "kestrel", Readers: readers}, func(c *trial) Figures {

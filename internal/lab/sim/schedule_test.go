@@ -76,6 +76,7 @@ func TestReadsInOrderWaitTogetherWithoutAClock(t *testing.T) {
 }
 
 func TestARangeThatIsHardlyReadPaysNothing(t *testing.T) {
+	t.Parallel()
 	for name, reads := range map[string]float64{"never": 0, "hardly": 0.5} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -197,6 +198,7 @@ func TestHotKeysOfTwoRangesOnOneConnection(t *testing.T) {
 
 // One region does all the writing, and nothing fails. The leader should find its place and stay.
 func TestTheLeaderSettlesUnderStopTimes(t *testing.T) {
+	t.Parallel()
 	for _, keys := range []int{100_000, 5} {
 		t.Run(fmt.Sprint(keys), func(t *testing.T) {
 			t.Parallel()
@@ -224,6 +226,7 @@ func TestTheLeaderSettlesUnderStopTimes(t *testing.T) {
 
 // Stop times must not use up the margin of promise 5.
 func TestNodesStopWhileWritesHaveStopTimes(t *testing.T) {
+	t.Parallel()
 	for role, choose := range map[string]func(*trial) *Node{"leader": (*trial).theLeader, "voter": (*trial).anotherVoter} {
 		withReaders(t, role, func(c *trial) Figures {
 			c.keepStamping()

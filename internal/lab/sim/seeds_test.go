@@ -9,7 +9,6 @@ import (
 	"maps"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -26,18 +25,6 @@ var (
 	// Output only, and long: pass it to trace one failing seed. Nothing was measured, and no journal entry covers it.
 	messagesFlag = flag.Bool("messages", false, "with -seed, also print every message and client request")
 )
-
-// A run's live heap is a few megabytes, so at the usual setting the collector
-// would never stop.
-func TestMain(m *testing.M) {
-	debug.SetGCPercent(800)
-	debug.SetMemoryLimit(4 << 30) // Runs with many readers are larger.
-	flag.Parse()
-	if *digestsFlag != "" {
-		defer listDigests(*digestsFlag)()
-	}
-	m.Run()
-}
 
 // effort chooses how many runs a test gets. The smaller numbers run the first of the
 // same seeds, against the same limits.
@@ -83,10 +70,12 @@ func playAll(t *testing.T, first uint64, count int, play func(seed uint64, trace
 	var group errgroup.Group
 	var failing atomic.Bool
 	for i := range results {
+		cores <- struct{}{}
 		if failing.Load() && flag.Lookup("test.failfast").Value.String() == "true" {
+			<-cores
 			break
 		}
-		cores <- struct{}{}
+		seedsPlayed.Add(1)
 		group.Go(func() error {
 			defer func() { <-cores }()
 			results[i] = play(first+uint64(i), nil)
@@ -110,6 +99,7 @@ func playAll(t *testing.T, first uint64, count int, play func(seed uint64, trace
 }
 
 func TestSeeds(t *testing.T) {
+	t.Parallel()
 	const usual = 300
 	sweepSeeds(t, effort(40, usual, 1000), usual, Chaos, rareSituations...)
 }
@@ -173,6 +163,7 @@ var rareSituations = []string{
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	readsDigests(t)
 	playAll(t, 1, 12, func(seed uint64, _ io.Writer) Result {
 		var first, second bytes.Buffer
 		quiet, traced := Chaos(seed, nil, false), Chaos(seed, &first, false)

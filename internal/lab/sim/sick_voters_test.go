@@ -63,6 +63,7 @@ func TestOldSuspicionsUnseatNoNewLeader(t *testing.T) {
 
 // The first backup is heard without a break, but all that it says and hears is seconds old.
 func TestAVoterThatIsSecondsLateGetsNoTurn(t *testing.T) {
+	t.Parallel()
 	for name, lateFor := range map[string]time.Duration{"before_it_is_measured": 7 * time.Second, "afterwards": 12 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			runTrials(t, Options{Geography: "far"}, func(c *trial) Figures {

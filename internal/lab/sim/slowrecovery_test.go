@@ -45,6 +45,7 @@ func recoverEightTimes(w *World, left []*Node) {
 // A voter must catch up before the recovery, and two others are equally near. It turns from one to the other,
 // and each turn queues the missing slots again. The recovery's first slot then waits behind all those copies.
 func TestR14RecoveryEndsAfterALaggardCatchesUpOnNarrowLinks(t *testing.T) {
+	t.Parallel()
 	knownbug.Shows(t, "recovery-never-ends-on-a-narrow-link-and-a-slow-disk", "eight recoveries have failed", func(t *testing.T) {
 		playAll(t, 1, 8, func(seed uint64, trace io.Writer) Result { // Half of the seeds show it, so -short plays all.
 			options := even(5, 0, replica.Tuning{})

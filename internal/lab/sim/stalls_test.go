@@ -44,6 +44,7 @@ func (c *trial) lighten(gap time.Duration) {
 }
 
 func TestALateNodeStopsNoWrites(t *testing.T) {
+	t.Parallel()
 	for role, choose := range map[string]func(*trial) *Node{
 		"leader": (*trial).theLeader,
 		"voter":  (*trial).anotherVoter,
@@ -86,6 +87,7 @@ func TestLeaderPausesWhileAVoterIsLate(t *testing.T) {
 
 // On this geography the leader and its first backup rank each other first.
 func TestTwoSickVotersDoNotKeepTheLead(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(*trial, *Node){
 		"their_log_is_lost": func(c *trial, n *Node) { c.dropLog(n.Outbound()) },
 		"their_log_is_late": func(_ *trial, n *Node) { n.Outbound().Slow(5*time.Second, wire.LogLane) },
@@ -143,6 +145,7 @@ func TestALeaderThatReachesNoMajorityIsReplaced(t *testing.T) {
 
 // The leader goes on choosing the writes of the rest, so only some voters' own writes are at stake.
 func TestAHealthyVoterGetsPastASickLeader(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(c *trial) (sick []*Node){
 		"in_a_new_ballot": func(c *trial) []*Node {
 			c.dropLog(Links{c.backup(3).Link(c.leader)})
@@ -202,6 +205,7 @@ func TestALinkThatIsSecondsLateIsNotGoneBackTo(t *testing.T) {
 }
 
 func TestWaysAreReadyWhenTheFirstBackupIsDown(t *testing.T) {
+	t.Parallel()
 	for name, earlier := range map[string]time.Duration{"long_before": 3 * time.Second, "together": 0} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, Options{Geography: "kestrel"}, func(w *World) {
@@ -405,6 +409,7 @@ func TestBackupPausesJustAfterTheLeader(t *testing.T) {
 
 // This is a trial of TestDelaysTriple that once failed. The next test is its scenario.
 func TestAStepInAllDelaysFailsNoWrite(t *testing.T) {
+	t.Parallel()
 	playAll(t, 100, 1, func(seed uint64, trace io.Writer) Result {
 		return Play(Options{Seed: seed, Geography: "far", Trace: trace}, func(w *World) { newTrial(w, int(seed)).tripleDelays() })
 	})

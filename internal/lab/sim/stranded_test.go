@@ -611,6 +611,7 @@ func outlastTheLineage(w *World, voters []*Node) {
 }
 
 func TestR14VoterStandsInAfterManyLeaders(t *testing.T) {
+	t.Parallel()
 	t.Run("ahead", func(t *testing.T) {
 		playSeeds(t, 1, even(5, 0, lenient), func(w *World) {
 			ahead, others := crashAheadOfTheRest(w)

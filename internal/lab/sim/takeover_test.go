@@ -127,6 +127,7 @@ func newBusyTrial(w *World) *trial {
 }
 
 func TestQuietWaysAreReadyForAFailure(t *testing.T) {
+	t.Parallel()
 	for name, victim := range map[string]func(*trial) *Node{
 		"leader": (*trial).theLeader,
 		"voter":  func(c *trial) *Node { return c.Node("apn-1") },

@@ -15,6 +15,7 @@ import (
 // jitter, clocks and phases, and each must pass by itself.
 
 func TestLeaderStops(t *testing.T) {
+	t.Parallel()
 	pause := func(n *Node) { n.Pause() }
 	for _, stop := range []struct {
 		name  string
@@ -51,6 +52,7 @@ func namesOf(nodes []*Node) (names []string) {
 }
 
 func TestResponderPauses(t *testing.T) {
+	t.Parallel()
 	onEachGeography(t, "3s", func(c *trial) Figures {
 		paused := c.aResponder()
 		others := c.Others(paused)
@@ -102,6 +104,7 @@ func TestANodePausesThatNoWriteNeeds(t *testing.T) {
 // Every write waits behind those to a range for which one sick node responds (R5). That must cost
 // the writes to other ranges no more than it would if that node responded for them too.
 func TestTheSickResponderOfOneRangeStallsOthersOnlyOnce(t *testing.T) {
+	t.Parallel()
 	const (
 		oneLease = 750 * ms // with a write, as in judgeStop
 		judging  = 600 * ms // how long R10 bears with a holder that is late, but goes on renewing
@@ -157,6 +160,7 @@ func TestALeaderStopsThatRespondsForOneRange(t *testing.T) {
 }
 
 func TestSlowNode(t *testing.T) {
+	t.Parallel()
 	for _, illness := range []struct {
 		name  string
 		begin func(*Node)

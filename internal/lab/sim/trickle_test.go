@@ -82,6 +82,7 @@ func lightTrial(t *testing.T, options Options, script func(*trial)) {
 }
 
 func TestVoterGoesRoundALinkThatTrickles(t *testing.T) {
+	t.Parallel()
 	for how, spoil := range trickles {
 		for way, pick := range map[string]func(Links) Links{
 			"in":   func(both Links) Links { return both[:1] },
@@ -133,6 +134,7 @@ func TestTwoVotersGoRoundWithoutEachOther(t *testing.T) {
 // TestSeeds ends each run before a link could be blamed. Here the same faults strike while
 // nodes go round links and come back to them, and what the old way held still arrives.
 func TestSeedsWhileLinksTrickle(t *testing.T) {
+	t.Parallel()
 	results := playAll(t, *firstFlag, cmp.Or(*seedsFlag, effort(10, 40, 200)), func(seed uint64, trace io.Writer) Result {
 		options := drawOptions(seed)
 		options.Voters, options.Trace, options.Messages = max(options.Voters, 3), trace, *messagesFlag
@@ -179,6 +181,7 @@ func trickleAmidFaults(w *World) {
 func goesRound(n *Node) bool { return n.Status().Flags.Has(wire.GoingRound) }
 
 func TestReaderGoesRoundALinkThatTrickles(t *testing.T) {
+	t.Parallel()
 	farReader := func(c *trial) *Node { return c.regionOf(c.anotherVoter())[1] }
 	for name, pick := range map[string]func(*trial) Links{
 		"from its feed": func(c *trial) Links { return Links{c.anotherVoter().Link(farReader(c))} },
@@ -197,6 +200,7 @@ func TestReaderGoesRoundALinkThatTrickles(t *testing.T) {
 
 // A detour sends again all that is in flight, and puts the log on another link twice.
 func TestNoDetourWhereItWouldNotHelp(t *testing.T) {
+	t.Parallel()
 	burst := func(bytes, size int, nodes ...*Node) {
 		for _, n := range nodes {
 			for i := range bytes / size {

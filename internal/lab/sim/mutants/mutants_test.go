@@ -84,7 +84,15 @@ func TestMutants(t *testing.T) {
 		passes := unbroken[m.test]
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			if out, err := passes(); err != nil {
+			if m.simulated() {
+				// The simulator's own tests play the same seeds with the guard, and a seed decides its run.
+				// One seed that fails in the named way is enough, and the first that fails usually does.
+				out, err := tr.run(binaries, m.test, m.name, "-test.failfast")
+				if len(m.reasons(out)) > 0 || err == nil || m.searches() {
+					m.judge(t, out, err)
+					return
+				}
+			} else if out, err := passes(); err != nil {
 				t.Fatalf("%s fails even with the guard: %v\n%s", m.test, err, out)
 			}
 			out, err := tr.run(binaries, m.test, m.name)
@@ -93,8 +101,18 @@ func TestMutants(t *testing.T) {
 	}
 }
 
+func (m mutant) simulated() bool { return strings.HasPrefix(m.test, "sim.") }
+
+// searches reports whether the mutant's test has so many seeds that it must end at the first that fails.
+func (m mutant) searches() bool { return m.test == "sim.TestSeeds" || m.test == "sim.TestDaemonSeeds" }
+
+// reasons returns the lines of a test's output that show the mutant's failure.
+func (m mutant) reasons(out string) []string {
+	return regexp.MustCompile(`.*`+m.failure.pattern+`.*`).FindAllString(out, -1)
+}
+
 func (m mutant) judge(t *testing.T, out string, err error) {
-	reasons := regexp.MustCompile(`.*`+m.failure.pattern+`.*`).FindAllString(out, -1)
+	reasons := m.reasons(out)
 	switch {
 	case err == nil:
 		t.Errorf("%s passes without the guard", m.test)
@@ -106,15 +124,16 @@ func (m mutant) judge(t *testing.T, out string, err error) {
 }
 
 // run runs one test with one mutant, or with none.
-func (tr *tree) run(binaries, test, mutant string) (output string, err error) {
+func (tr *tree) run(binaries, test, chosen string, flags ...string) (output string, err error) {
 	pkg, name, _ := strings.Cut(test, ".")
+	// The time-out only ends a test that hangs. A search of seeds takes minutes even on an idle core.
 	command := exec.Command(filepath.Join(binaries, pkg+".test"), "-test.timeout=5m", "-test.run=^"+strings.ReplaceAll(name, "/", "$/^")+"$")
-	if name == "TestSeeds" || name == "TestDaemonSeeds" {
-		// One seed that fails is enough. Without a mutant all of them play, which takes minutes even on an idle core.
-		command.Args = append(command.Args, "-test.failfast", "-test.timeout=30m")
+	command.Args = append(command.Args, flags...)
+	if (mutant{test: test}).searches() {
+		command.Args = append(command.Args, "-test.timeout=30m")
 	}
 	command.Dir = tr.folders[pkg]
-	command.Env = append(os.Environ(), chosenMutant+"="+mutant, "GOMAXPROCS=1")
+	command.Env = append(os.Environ(), chosenMutant+"="+chosen, "GOMAXPROCS=1")
 	out, err := command.CombinedOutput()
 	return string(out), err
 }
