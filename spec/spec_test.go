@@ -133,6 +133,9 @@ func refute(t *testing.T, s modeller, flaw, assertion string) {
 
 // search builds Spin's verifier, runs it, and returns what it printed.
 func search(t *testing.T, s modeller, flaw, optimise string) string {
+	if testing.Short() {
+		t.Skip("the searches take two minutes of CPU")
+	}
 	tool.Need(t, "spin")
 	tool.Need(t, "gcc")
 	// Reading the model here also tells go test when its cached result is stale.

@@ -134,6 +134,7 @@ func TestCutOffNodeRefuses(t *testing.T) {
 // Three voters acknowledge a write. Two of them pause and the third forgets it, so that
 // a majority is running in which nobody has it.
 func TestForgetfulVoterCannotUndoAWrite(t *testing.T) {
+	t.Parallel()
 	for _, disk := range []string{"old", "empty"} {
 		t.Run(disk, func(t *testing.T) {
 			c := newCluster(t, "a", "b", "c", "d", "e")

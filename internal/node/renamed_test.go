@@ -27,6 +27,7 @@ func renamed(old *cluster, users []access.User) *cluster {
 }
 
 func TestRestoreDoesNotTakeARenamedMachine(t *testing.T) {
+	t.Parallel()
 	for name, form := range map[string]func(*testing.T) *cluster{
 		"plain": func(t *testing.T) *cluster { return formed(t, "a", "b", "c") },
 		"TLS":   func(t *testing.T) *cluster { return newSecured(t).cluster },

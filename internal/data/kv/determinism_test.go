@@ -24,6 +24,7 @@ import (
 //
 // Comparing the work finds a charge that differs even where no command is near its limit.
 func TestOneLogHasOneResult(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 1))

@@ -161,6 +161,7 @@ func TestEachUserHasAnAccountForWatches(t *testing.T) {
 
 // Keys are large here, so that the accounts fill up.
 func TestWatchesGiveOneResultInAnyAllowedOrder(t *testing.T) {
+	t.Parallel()
 	seen := map[string]int{}
 	for seed := range uint64(10) {
 		random := rand.New(rand.NewPCG(seed, 0))

@@ -15,6 +15,7 @@ func (c *trial) secondOfLog() int {
 
 // A node whose backlog is full takes no more of the log, so by then nobody may depend on it.
 func TestADiskFallsBehindTheLog(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for _, victim := range []struct {
 		name    string

@@ -96,6 +96,7 @@ func TestWritesResumeSoonAfterALongPromiseWasLost(t *testing.T) {
 // A voter that falls behind is passed by. If the way to its region is what holds it up,
 // each further copy of the log makes that worse.
 func TestOnlyOneReaderPassesByAVoterOnANarrowWay(t *testing.T) {
+	takesLong(t)
 	runTrials(t, Options{Geography: "kestrel", Readers: 20}, func(c *trial) Figures {
 		voter := c.anotherVoter()
 		var freeAt time.Duration

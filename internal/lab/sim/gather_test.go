@@ -101,6 +101,7 @@ func TestGatheredReceiptsAtAnOldBallotDoNotCount(t *testing.T) {
 
 // The limits are those of a small cluster, and apply to the readers whose speaker stops.
 func TestANodeOfALargeClusterStops(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for role, choose := range map[string]func(*trial) *Node{"leader": (*trial).theLeader, "voter": (*trial).anotherVoter, "reader": (*trial).aReader} {
 		t.Run(role, func(t *testing.T) {
@@ -118,6 +119,7 @@ func TestANodeOfALargeClusterStops(t *testing.T) {
 
 // Without gathering, these 40 nodes send 9.5 MB a second between regions.
 func TestGatheringKeepsALargeClusterQuick(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
 		return Play(Options{Seed: seed, Geography: "kestrel", Readers: 35, Trace: trace}, func(w *World) {
@@ -135,6 +137,7 @@ func TestGatheringKeepsALargeClusterQuick(t *testing.T) {
 // Voters allow for a slow neighbour in a gathered receipt. That must not shelter the slow one,
 // nor let one slow link hold back every write.
 func TestASlowReaderIsNotGathered(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for name, slow := range map[string]func(reader, speaker *Node){
 		"log":     func(reader, speaker *Node) { Links{speaker.Link(reader)}.Slow(70*ms, wire.LogLane) },

@@ -109,6 +109,7 @@ func (c *trial) stampedFloor() time.Duration {
 }
 
 func TestHotKeys(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for _, geography := range []string{"kestrel", "wide", "far"} {
 		for _, bound := range []time.Duration{50 * ms, ms} {
@@ -224,6 +225,7 @@ func TestWallClocksDoNotMatterWithoutABound(t *testing.T) {
 
 // The audit at the end of each run also demands that no answer was wrong.
 func TestClockFarOutsideTheBound(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for role, choose := range map[string]func(*trial) *Node{"leader": (*trial).theLeader, "responder": (*trial).aResponder} {
 		for _, wrong := range []time.Duration{time.Hour, -time.Hour, 400 * ms, -400 * ms} {

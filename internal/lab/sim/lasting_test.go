@@ -21,6 +21,7 @@ func TestProgressWhileFaultsLast(t *testing.T) {
 
 // Each of these seeds has shown a healthy voter whose writes failed for seconds, or for good.
 func TestProgressWhileFaultsLastWithSeedsThatFailed(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for _, seed := range []uint64{
 		5, 20, 33, 45, 61, 80, 128, 132, 135, 137, 152, 190, 194, 699, 993, 1056, 1061, 1088, 1172, 1381, 1396, 1709, 1983, 2848, 3054, 4146, 4636, 5856,

@@ -148,6 +148,7 @@ func TestExperimentNoise(t *testing.T) {
 }
 
 func TestNoisyNodeSitsOut(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for role, how := range map[string]noise{"reader": mixedFreezes, "voter": bursts, "leader": shortFreezes, "three": rareLongFreezes} {
 		t.Run(role, func(t *testing.T) {
@@ -209,6 +210,7 @@ func (c *trial) neverSitOut(d time.Duration, nodes ...*Node) {
 }
 
 func TestNobodySitsOutInVain(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	heavy := noise{shortest: 20 * ms, longest: 120 * ms, share: 0.15}
 	for name, begin := range map[string]func(*trial){
@@ -304,6 +306,7 @@ func TestLeaderPausesWhileItsBackupSitsOut(t *testing.T) {
 }
 
 func TestNodeThatSitsOutComesBack(t *testing.T) {
+	takesLong(t)
 	playLong(t, effort(1, 1, 4), func(c *trial) {
 		noisy := c.anotherVoter()
 		spell := func() {
@@ -329,6 +332,7 @@ func TestNodeThatSitsOutComesBack(t *testing.T) {
 
 // The longest rest must leave time to get a lease again.
 func TestNodeIsBackWithin75SecondsOfItsLastFreeze(t *testing.T) {
+	takesLong(t)
 	lightTrial(t, Options{Voters: 3, Readers: 3}, func(c *trial) {
 		noisy := c.aReader()
 		for range 30 {

@@ -22,6 +22,7 @@ func (w *World) regionOf(n *Node) []*Node {
 
 // The limits apply to every other node, so also to the readers that it fed (R12).
 func TestOneNodeOfARegionStops(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	roles := map[string]func(*trial) *Node{"leader": (*trial).theLeader, "voter": (*trial).anotherVoter, "reader": (*trial).aReader}
 	for role, choose := range roles {
@@ -93,6 +94,7 @@ func TestReadersJoinAndLeave(t *testing.T) {
 
 // A region takes the log once, through a reader if its voter is gone.
 func TestTheLogCrossesEachOceanOnce(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for _, readers := range []int{0, 10, 25} {
 		t.Run(fmt.Sprint(readers, "_readers"), func(t *testing.T) {

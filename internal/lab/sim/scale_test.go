@@ -64,6 +64,7 @@ func loadCluster(w *World) *trial {
 }
 
 func TestReadersBarelySlowWrites(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	playAll(t, 1, 1, func(seed uint64, trace io.Writer) (result Result) {
 		var few time.Duration

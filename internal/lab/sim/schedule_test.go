@@ -226,6 +226,7 @@ func TestTheLeaderSettlesUnderStopTimes(t *testing.T) {
 
 // Stop times must not use up the margin of promise 5.
 func TestNodesStopWhileWritesHaveStopTimes(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for role, choose := range map[string]func(*trial) *Node{"leader": (*trial).theLeader, "voter": (*trial).anotherVoter} {
 		withReaders(t, role, func(c *trial) Figures {

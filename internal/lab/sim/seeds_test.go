@@ -40,6 +40,14 @@ func effort(short, usual, ci int) int {
 	return usual
 }
 
+// takesLong leaves a test out of -short. It is for one that costs over about 5 s of CPU even with its fewest seeds.
+func takesLong(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("it takes long")
+	}
+}
+
 // hurried reports whether a small machine has only Go's default limit, which the usual runs would come near.
 // With any other -timeout, such as that of .ci/run or of the mutants, it plays them all.
 func hurried() bool {

@@ -82,6 +82,7 @@ func lightTrial(t *testing.T, options Options, script func(*trial)) {
 }
 
 func TestVoterGoesRoundALinkThatTrickles(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	for how, spoil := range trickles {
 		for way, pick := range map[string]func(Links) Links{
@@ -181,6 +182,7 @@ func trickleAmidFaults(w *World) {
 func goesRound(n *Node) bool { return n.Status().Flags.Has(wire.GoingRound) }
 
 func TestReaderGoesRoundALinkThatTrickles(t *testing.T) {
+	takesLong(t)
 	t.Parallel()
 	farReader := func(c *trial) *Node { return c.regionOf(c.anotherVoter())[1] }
 	for name, pick := range map[string]func(*trial) Links{
