@@ -17,18 +17,14 @@ import (
 	"testing"
 )
 
-// ProgramsVariable names a folder in which Build has already run. The CI sets it, so that all
+// ProgramsVariable names a folder in which BuildCommand has already run. The CI sets it, so that all
 // packages share one build. So does Programs, for tests that run themselves again in a child.
 const ProgramsVariable = "PERCH_TEST_PROGRAMS"
 
-// Build puts perch and the examples in a folder.
-func Build(dir string) error {
+// BuildCommand returns the command that puts perch and the examples in a folder.
+func BuildCommand(dir string) []string {
 	const module = "github.com/perchdb/perch"
-	out, err := exec.Command("go", "build", "-o", dir+string(filepath.Separator), module+"/cmd/perch", module+"/examples/...").CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("cannot build the programs: %w\n%s", err, out)
-	}
-	return nil
+	return []string{"go", "build", "-o", dir + string(filepath.Separator), module + "/cmd/perch", module + "/examples/..."}
 }
 
 // ownBuild is the folder that this process made, if any.
@@ -42,7 +38,10 @@ var Programs = sync.OnceValue(func() string {
 	var err error
 	ownBuild, err = os.MkdirTemp("", "perch-programs")
 	must(err)
-	must(Build(ownBuild))
+	build := BuildCommand(ownBuild)
+	if out, err := exec.Command(build[0], build[1:]...).CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("cannot build the programs: %v\n%s", err, out))
+	}
 	must(os.Setenv(ProgramsVariable, ownBuild))
 	return ownBuild
 })
