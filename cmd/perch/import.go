@@ -1,9 +1,11 @@
 package main
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"time"
@@ -20,12 +22,19 @@ func newImportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import [FILE]",
 		Short: "Load keys and values from a file or standard input",
-		Long: `Load keys and values into a running cluster, from FILE or standard input. Each
-line is a key, a tab and a value, in which \t, \n, \r, \\ and \xHH stand for any
-other bytes. If it is interrupted, run it again and it goes on where it stopped.
+		Long: `Load keys and values into a running cluster, from FILE or standard input. The
+end of FILE's name gives its format:
+
+  .csv     key,value
+  .jsonl   {"key": "ban:42", "value": "cheating"}
+  other    a key, a tab and a value; \t, \n, \r, \\ and \xHH stand for other bytes
+
+The whole input is checked first, and nothing is written if it could be misread.
+If it is interrupted, run it again and it goes on where it stopped.
 A run stops all writes of earlier runs, so imports that are meant to run side by
 side each need a --lane of their own. See docs/import.md.`,
 		Example: `  perch import --config cluster.toml bans.tsv
+  perch import --config cluster.toml --header bans.csv
   zcat bans.tsv.gz | perch import --config cluster.toml --place bans.place`,
 		Args: cobra.MaximumNArgs(1),
 	}
@@ -33,6 +42,10 @@ side each need a --lane of their own. See docs/import.md.`,
 	region := cmd.Flags().String("region", "", "the `region` whose nodes to write to (default: the nearest)")
 	queue := cmd.Flags().Duration("queue", bulk.DefaultQueue, "how long the import may make writes wait; more is faster, and may cost a node its lease")
 	lane := cmd.Flags().Uint8("lane", 0, "a `number` up to 255; an import stops any earlier one of the same user in the same lane")
+	var check bulk.Check
+	cmd.Flags().StringVar((*string)(&check.Format), "format", "", "the input's `format`: tsv, csv or jsonl (default: by FILE's name, or else tsv)")
+	cmd.Flags().BoolVar(&check.Header, "header", false, "skip the first row, which names the columns")
+	cmd.Flags().BoolVar(&check.Literal, "literal", false, "load what looks like a header, a spreadsheet's quotes or raw bytes as data, and let a key's last line win")
 	return withCluster(cmd, func(cluster *config.Cluster, args []string) error {
 		if *region != "" && !slices.Contains(cluster.Regions(), *region) {
 			return fmt.Errorf("the cluster has no region %q: choose among %v", *region, cluster.Regions())
@@ -46,12 +59,20 @@ side each need a --lane of their own. See docs/import.md.`,
 			defer func() { _ = input.Close() }() // it was only read
 			*place = cmp.Or(*place, args[0]+".place")
 		}
+		check.Format = cmp.Or(check.Format, bulk.FormatOf(input.Name()))
+		if err := check.Validate(); err != nil {
+			return err
+		}
 		c, err := connectPatiently(cmd, cluster, *region)
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		return runImport(cmd, input, &bulk.Import{Link: bulk.Over(c), Lane: int(*lane), PlaceFile: *place, Queue: *queue})
+		size, err := checkInput(cmd, input, &check)
+		if err != nil {
+			return fmt.Errorf("nothing was imported: %w", err)
+		}
+		return runImport(cmd, size, &bulk.Import{Link: bulk.Over(c), Input: check.Open(), Layout: check.Layout, Lane: int(*lane), PlaceFile: *place, Queue: *queue})
 	})
 }
 
@@ -69,13 +90,33 @@ func connectPatiently(cmd *cobra.Command, cluster *config.Cluster, region string
 	return client.New(cmd.Context(), options)
 }
 
-func runImport(cmd *cobra.Command, input *os.File, im *bulk.Import) error {
+// checkInput sets check.Open, and returns the size of the input's text. A signal ends it even while a pipe is silent.
+func checkInput(cmd *cobra.Command, input *os.File, check *bulk.Check) (int64, error) {
+	bar := progress.NewBytes(cmd.ErrOrStderr(), "checking", 0)
+	defer bar.Finish()
 	var size int64
-	if info, err := input.Stat(); err == nil && info.Mode().IsRegular() {
-		size = info.Size()
+	done := make(chan error, 1)
+	go func() {
+		spool, err := bulk.NewSpool(input)
+		if err == nil {
+			check.Piped = spool.Piped
+			check.Open = func() io.Reader { return bufio.NewReaderSize(bar.Follow(spool.Open()), 1<<20) }
+			size, err = check.Run()
+			check.Open = spool.Open
+		}
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return size, err
+	case <-cmd.Context().Done():
+		return 0, cmd.Context().Err()
 	}
+}
+
+func runImport(cmd *cobra.Command, size int64, im *bulk.Import) error {
 	start, bar := time.Now(), progress.NewBytes(cmd.ErrOrStderr(), "importing", size)
-	im.Input, im.Progress = input, bar.Set
+	im.Progress = bar.Set
 	loaded, skipped, err := im.Run(cmd.Context())
 	bar.Finish()
 	if im.Restarted {

@@ -3,6 +3,7 @@ package node_test
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/api/bulk"
 )
 
 // restoreAlone empties a node, and restores a backup onto it as a cluster of one.
@@ -87,10 +89,17 @@ func TestImportDistrustsAPlaceThatARestoreHasLost(t *testing.T) {
 	}
 	importing(lines(0, keys, "old"))
 
-	first := c.command(t.Context(), "import", "--place", c.path("place"))
-	pipe, err := first.StdinPipe()
+	// The command reads all of a pipe before it writes, so this run is the importer without its check.
+	cluster, err := client.New(t.Context(), client.Options{Addrs: []string{c.node("a").Client}, Timeout: patience})
 	c.check(err)
-	c.check(first.Start())
+	input, pipe := io.Pipe()
+	first := make(chan error, 1)
+	go func() {
+		im := bulk.Import{Link: bulk.Over(cluster), Input: input, PlaceFile: c.path("place"), Progress: func(int64) {}}
+		_, _, err := im.Run(t.Context())
+		cluster.Close()
+		first <- err
+	}()
 	c.eventually("the import has advanced the fence", func() bool {
 		_, err := os.Stat(c.path("place"))
 		return err == nil
@@ -99,8 +108,8 @@ func TestImportDistrustsAPlaceThatARestoreHasLost(t *testing.T) {
 	_, err = pipe.Write([]byte(lines(0, keys/2, "new") + "a bad line\n"))
 	c.check(err)
 	c.check(pipe.Close())
-	if first.Wait() == nil {
-		t.Fatal("the import took a bad line")
+	if err := <-first; err == nil || !strings.Contains(err.Error(), "line 10001") {
+		t.Fatalf("the import met a bad line with %v", err)
 	}
 
 	c.restoreAlone("a", c.path("monday"))

@@ -18,31 +18,6 @@ import (
 	"github.com/perchdb/perch/internal/lab/fakeserver"
 )
 
-func TestParseLine(t *testing.T) {
-	for line, want := range map[string]string{
-		"k\tv\n":                                 `"k" "v"`,
-		"k\tv w\r\n":                             `"k" "v w"`,
-		"\t\n":                                   `"" ""`,
-		`a\tb` + "\t" + `\\n\x00\xfF\r\n` + "\n": `"a\tb" "\\n\x00\xff\r\n"`,
-		"k v\n":                                  errNoTab.Error(),
-		"k\tv\tw\n":                              errTwoTabs.Error(),
-		"k\tv":                                   errNoEnd.Error(),
-		"k\tv\\\n":                               errEscape.Error(),
-		"k\\x4\tv\n":                             errEscape.Error(),
-		"k\t\\xzz\n":                             errEscape.Error(),
-		"perch:log\tv\n":                         errStream.Error(),
-	} {
-		key, value, err := parseLine([]byte(line))
-		got := fmt.Sprintf("%q %q", key, value)
-		if err != nil {
-			got = err.Error()
-		}
-		if got != want {
-			t.Errorf("%q: got %s, want %s", line, got, want)
-		}
-	}
-}
-
 func connect(t *testing.T) (*fakeserver.Node, *client.Client) {
 	cluster := fakeserver.Start(t, "a")
 	c, err := client.New(t.Context(), client.Options{Addrs: cluster.Addrs(), Timeout: time.Minute, DisableHedging: true})

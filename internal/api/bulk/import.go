@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -51,9 +50,10 @@ var usualSizes = Sizes{
 // a key back to an early line, and been stopped before it came to the last. Nor does a place
 // hold in another log: a restore or a forced recovery may have kept the fence, and lost the lines.
 type Import struct {
-	Link  Link
-	Input io.Reader
-	Queue time.Duration // see NewLoader
+	Link   Link
+	Input  io.Reader // which should have passed a Check
+	Layout Layout
+	Queue  time.Duration // see NewLoader
 
 	// Lane chooses the fence. Imports in different lanes do not stop each other.
 	Lane int
@@ -130,7 +130,7 @@ func (im *Import) Run(ctx context.Context) (loaded, skipped int64, err error) {
 // begin returns the stretch to start in. It advances the fence last, so that a run that
 // is refused for its input leaves the place good.
 func (im *Import) begin(ctx context.Context) (*stretch, error) {
-	im.source.lines = bufio.NewReaderSize(im.Input, maxLine)
+	im.source.records = im.Layout.open(im.Input)
 	im.fence = fence{link: im.Link, lane: im.Lane}
 	var err error
 	if im.logID, err = im.Link.LogID(ctx); err != nil {
@@ -311,7 +311,7 @@ func (im *Import) reread(ctx context.Context, text []byte) (*stretch, error) {
 	if err := im.source.skip(saved.From); err != nil {
 		return nil, err
 	}
-	st := im.source.read(im.Sizes.LargestStretch, saved.To.Bytes)
+	st := im.source.read(im.Sizes.LargestStretch, saved.To.Lines)
 	if st.hash != saved.Hash {
 		return nil, fmt.Errorf("the first %d lines of the input are not those that were loaded", saved.To.Lines)
 	}

@@ -1,12 +1,9 @@
 package bulk
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"io"
 	"slices"
 
@@ -32,7 +29,7 @@ type stretch struct {
 	pairs []pair // one for each line; those of one key stay in their order
 }
 
-// A point lies between two lines.
+// A point lies between two records. Lines counts those, and so leaves out a header and blank lines.
 type point struct{ Lines, Bytes int64 }
 
 type pair struct {
@@ -52,15 +49,9 @@ func (st *stretch) overwritten(i int) bool {
 	return len(p) > 1 && p[0].head == p[1].head && bytes.Equal(st.key(p[0]), st.key(p[1]))
 }
 
-func (st *stretch) add(line []byte) error {
-	at := len(st.data)
-	st.data = append(st.data, line...)
-	key, value, err := parseLine(st.data[at:])
-	if err == nil {
-		st.data = append(append(st.data[:at], key...), value...)
-		st.pairs = append(st.pairs, pair{at: uint32(at), keySize: uint32(len(key)), valueSize: uint32(len(value))})
-	}
-	return err
+func (st *stretch) add(rec *record) {
+	st.pairs = append(st.pairs, pair{at: uint32(len(st.data)), keySize: uint32(len(rec.key)), valueSize: uint32(len(rec.value))})
+	st.data = append(append(st.data, rec.key...), rec.value...)
 }
 
 func (st *stretch) sort() {
@@ -89,48 +80,44 @@ func (st *stretch) sort() {
 
 // A source cuts the input into stretches.
 type source struct {
-	lines *bufio.Reader
-	hash  xxh3.Hasher
-	at    point
+	records *records
+	last    record
+	hash    uint64 // of the keys and values so far
+	at      point
 }
 
-// read returns the next stretch, which ends once it takes size bytes of memory or reaches
-// end in the input.
-func (s *source) read(size int, end int64) *stretch {
+// read returns the next stretch, which ends once it takes size bytes of memory or the
+// input has given so many lines.
+func (s *source) read(size int, lines int64) *stretch {
 	const lastLine = 64 << 10 // usually
 	st := &stretch{from: s.at, data: make([]byte, 0, size+lastLine)}
-	for st.err == nil && len(st.data)+pairSize*len(st.pairs) < size && s.at.Bytes < end {
-		if st.err = s.readLine(st); st.err != nil && st.err != io.EOF {
-			st.err = fmt.Errorf("line %d: %w", s.at.Lines+1, st.err)
+	for st.err == nil && len(st.data)+pairSize*len(st.pairs) < size && s.at.Lines < lines {
+		if st.err = s.next(); st.err == nil {
+			st.add(&s.last)
 		}
 	}
-	st.to, st.hash = s.at, s.hash.Sum64()
+	st.to, st.hash = s.at, s.hash
 	st.sort()
 	return st
 }
 
-func (s *source) readLine(st *stretch) error {
-	line, err := s.lines.ReadSlice('\n')
-	switch {
-	case errors.Is(err, bufio.ErrBufferFull):
-		return fmt.Errorf("it is over %d bytes long", maxLine)
-	case err != nil && (err != io.EOF || len(line) == 0):
+func (s *source) next() error {
+	if err := s.records.next(&s.last); err != nil {
 		return err
 	}
-	if err := st.add(line); err != nil {
-		return err
-	}
-	_, _ = s.hash.Write(line) // it cannot fail
-	s.at = point{s.at.Lines + 1, s.at.Bytes + int64(len(line))}
+	s.hash = xxh3.HashSeed(s.last.value, xxh3.HashSeed(s.last.key, s.hash))
+	s.at = point{s.at.Lines + 1, s.records.lines.bytes}
 	return nil
 }
 
-// skip goes to a point without parsing the lines before it. An input that ends sooner
-// will have another hash.
+// skip goes to a point. An input that ends sooner will have another hash.
 func (s *source) skip(to point) error {
-	s.at = to
-	if _, err := io.CopyN(&s.hash, s.lines, to.Bytes); err != io.EOF {
-		return err
+	for s.at.Lines < to.Lines {
+		if err := s.next(); err == io.EOF {
+			break
+		} else if err != nil {
+			return err
+		}
 	}
 	return nil
 }
