@@ -1,0 +1,94 @@
+package relay
+
+import (
+	"bytes"
+	"time"
+)
+
+// Kind is what a Relay needs to know of a command.
+type Kind uint8
+
+// The kinds. Whatever comes between MULTI and its end is a Step.
+const (
+	Keyless Kind = iota // such as PING
+	Read
+	Write // it must have a ONCE token that states a tick
+	Watch
+	Unwatch
+	Multi
+	Step
+	ExecRead  // of a transaction that only reads
+	ExecWrite // it must have a token, like a Write
+	Discard
+)
+
+// Writes reports whether commands of the kind change data.
+func (k Kind) Writes() bool { return k == Write || k == ExecWrite }
+
+func (k Kind) reads() bool { return k == Read || k == ExecRead }
+
+// A Caller waits for a command's reply.
+type Caller interface {
+	// Done is called once, with a reply that is valid until it returns. A write that
+	// is refused had no effect, and nor has any that the Relay had behind it.
+	Done(reply []byte, refused bool)
+}
+
+// A Command is one of the client's. The host sets the exported fields.
+type Command struct {
+	Kind   Kind
+	Wire   []byte // as a node gets it
+	Caller Caller
+
+	Taggable bool   // it can also go under TAGGED
+	Slow     bool   // it may rightly take any time, as a blocking XREAD does
+	Node     string // the address of the only node that can answer it, or empty
+
+	deadline time.Time
+	delayed  bool // it has gone alone, or waited for another line
+	inDoubt  bool // a copy of this write may take effect, or has
+	done     bool // Done has been called
+}
+
+func (c *Command) finish(reply []byte, refused bool) {
+	if !c.done {
+		c.done = true
+		c.Caller.Done(reply, refused)
+	}
+}
+
+// isSettled reports whether nobody needs a node's reply to the command.
+func (c *Command) isSettled() bool { return c.done && !c.inDoubt }
+
+// isQuickRead reports whether the command is a read that a node answers in a moment.
+func (c *Command) isQuickRead() bool { return c.Kind.reads() && !c.Slow }
+
+// disarm replaces a command that has been given up by one that neither reads nor writes, but
+// leaves the transaction as the client expects it. The command must not be on the line.
+func (c *Command) disarm() {
+	c.Slow = false
+	c.Node = ""
+	switch c.Kind {
+	case Watch:
+		c.Wire = wireFailedWatch
+	case ExecRead, ExecWrite:
+		c.Kind = Discard
+		c.Wire = wireDiscard
+	case Read, Write, Keyless:
+		c.Kind = Keyless
+		c.Wire = wirePing
+	}
+}
+
+// isError reports whether a reply is an error that begins in one of some ways.
+func isError(reply []byte, starts ...string) bool {
+	if len(reply) == 0 || reply[0] != '-' {
+		return false
+	}
+	for _, start := range starts {
+		if bytes.HasPrefix(reply[1:], []byte(start)) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,129 @@
+package relay
+
+import (
+	"slices"
+	"time"
+)
+
+// A read can be sent again only while no write behind it may have taken effect. Otherwise the
+// new node could show it that write, or something that came after. Such a read is trapped:
+// only the node that has it can answer it, and when the line moves it fails.
+//
+// A read that has no write ahead of it is never trapped, because the next write waits for its
+// reply (see mustWait). To do that for every read would cost each write a round trip for the
+// one before it.
+
+const (
+	// A line that has trapped reads or a watch waits this long for a suspect node.
+	patience = time.Second
+
+	// A node is suspect for this long after the host last said so.
+	suspicionLingers = 250 * time.Millisecond
+
+	maxRest = 200 * time.Millisecond
+)
+
+var replyTrapped = []byte("-NOLEASE the read's node was lost, and another might show a write that was sent after it\r\n")
+
+// trouble is what has gone wrong since a node last answered.
+type trouble struct {
+	failures    int
+	lastRefusal []byte
+	resting     bool // before the next line
+
+	suspectedAt    time.Time // last
+	suspectedSince time.Time // without a break
+
+	timerIsSet      bool // for the deadlines
+	hadOverdueWrite bool // false only if the queue has none
+}
+
+func (t *trouble) end() {
+	t.failures = 0
+	t.lastRefusal = nil
+	t.suspectedAt = time.Time{}
+}
+
+func (t *trouble) suspects(now time.Time) bool { return now.Sub(t.suspectedAt) < suspicionLingers }
+
+// Lost says that the line has broken, or could not be opened.
+func (r *Relay) Lost() {
+	if r.Idle() || r.alone {
+		r.closeLine()
+		return
+	}
+	r.move(true)
+	r.dispatch()
+}
+
+// Suspect says that the line's node is silent, or has no lease.
+func (r *Relay) Suspect(othersAreWell bool) {
+	t := &r.trouble
+	now := r.host.Now()
+	if !t.suspects(now) {
+		t.suspectedSince = now
+	}
+	t.suspectedAt = now
+	worthWaiting := now.Sub(t.suspectedSince) < patience && r.movingLosesSomething()
+	if othersAreWell && !worthWaiting {
+		r.Lost()
+	}
+	r.watchDeadlines()
+}
+
+func (r *Relay) movingLosesSomething() bool {
+	if r.line.state == open && r.transaction.watching {
+		return true
+	}
+	awaitsRead := false
+	for _, c := range r.queue[:r.line.sent] {
+		if awaitsRead && c.Kind.Writes() {
+			return true
+		}
+		if c.Kind.reads() && !c.done {
+			awaitsRead = true
+		}
+	}
+	return false
+}
+
+// move leaves the line, whose writes may yet take effect unless the node has refused them.
+func (r *Relay) move(writesMayRun bool) {
+	if writesMayRun {
+		for _, c := range r.queue[:r.line.sent] {
+			c.inDoubt = c.Kind.Writes()
+		}
+	}
+	r.closeLine()
+
+	trapped := false
+	for _, c := range slices.Backward(r.queue) {
+		if c.inDoubt {
+			trapped = true
+		}
+		if trapped && c.Kind.reads() {
+			c.finish(replyTrapped, false)
+		}
+		if c.isSettled() {
+			c.disarm()
+		}
+		if c.Slow && r.trouble.failures == 0 {
+			c.deadline = r.host.Now().Add(Timeout)
+		}
+	}
+	if r.trouble.failures == 0 {
+		r.trouble.failures++ // The first retry goes to another node at once.
+	} else {
+		r.rest()
+	}
+}
+
+func (r *Relay) rest() {
+	t := &r.trouble
+	t.failures++
+	t.resting = true
+	r.host.After(min(time.Millisecond<<min(t.failures, 10), maxRest), func() {
+		t.resting = false
+		r.dispatch()
+	})
+}

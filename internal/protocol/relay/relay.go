@@ -1,0 +1,295 @@
+// Package relay takes the commands of one client's connection to whichever node is well, so
+// that they take effect once, and in the order sent. It is the part of `perch edge` that a
+// right answer rests on.
+//
+//	command.go      what the relay knows of a command
+//	relay.go        when and where each command is sent
+//	reply.go        what a node's reply means
+//	move.go         leaving a node
+//	deadline.go     giving up on a command
+//	transaction.go  what a new node must be told of a transaction that is under way
+//
+// It has no goroutines, sockets or parser, so its tests run on simulated time.
+package relay
+
+import (
+	"slices"
+	"time"
+)
+
+// A Host has the sockets. It makes one call of its Relay at a time, and none from within these.
+type Host interface {
+	Now() time.Time
+	After(d time.Duration, do func())
+
+	// SendAlone sends a command under TAGGED, and tries other nodes as it sees fit. It
+	// ends in Relay.AloneAnswered or Relay.AloneFailed.
+	SendAlone(*Command)
+
+	// Open starts a line to a node, and returns its address, or "" if none is up. Relay.Opened
+	// follows, and Relay.Reply for each reply. Relay.Lost may come at any time.
+	//
+	// A line is a strict connection (CLIENT STRICT). Once its node has replied TRYAGAIN or
+	// LOADING on it, or has forbidden a write or a step, none of its later writes takes
+	// effect. Any of its writes that reaches the log uses its token.
+	Open(prefer, avoid string) string
+	Write([]byte)
+	Close() // nothing more is heard of the line
+
+	// Misplaced reports whether a new line would go to a better node, and Astray whether
+	// that is worth a wait.
+	Misplaced() bool
+	Astray() bool
+
+	// HangUp ends the client's connection. No write that is unanswered by then has been sent.
+	HangUp()
+}
+
+// A client that has pipelined is expected to do so again for this long.
+const pipeliningLingers = time.Second
+
+type lineState uint8
+
+const (
+	closed lineState = iota
+	opening
+	open
+)
+
+// A line is what a relay knows of its connection to a node. It is zero while there is none.
+type line struct {
+	state lineState
+	fresh bool // it has had no command yet
+
+	replayed int // replies that are to come before the first command's
+	sent     int // commands at the front of the queue that are on it
+
+	// These count among the commands that are on it.
+	writes     int
+	quickReads int
+}
+
+// owed returns how many replies are to come.
+func (l *line) owed() int { return l.replayed + l.sent }
+
+// count adds a command to the line, or takes it off if change is -1.
+func (l *line) count(c *Command, change int) {
+	l.sent += change
+	if c.Kind.Writes() {
+		l.writes += change
+	}
+	if c.isQuickRead() {
+		l.quickReads += change
+	}
+}
+
+// A Relay keeps the order of one connection's commands, wherever they go.
+//
+// A command that has nothing else in flight needs no ordering. It goes alone, under TAGGED,
+// and shares packets with other clients' commands. That is all that a pool's connection does.
+//
+// Any others go on a line, where the node keeps them in order (R20). They are never hedged,
+// since two nodes could answer two reads in the wrong order. Instead the whole line moves:
+// the old one is closed, and all that is unanswered is sent again on a new one.
+//
+// The old node may still act on what it was sent, at any time. But every line has the
+// unanswered writes in the same order, under the same tokens, and no node runs a write of a
+// line without those before it. So the first copies reach the log in order, and the others
+// have no effect. move.go has what this means for reads.
+type Relay struct {
+	host Host
+
+	// queue has the commands that no node has answered, oldest first. Some may be done.
+	queue       []*Command
+	alone       bool // the first is under TAGGED, and none is on the line
+	pipelinedAt time.Time
+
+	line    line
+	address string // of the line's node, or of the last one's
+	heardAt time.Time
+
+	transaction transaction
+	trouble     trouble
+}
+
+// New returns a relay that has no line yet.
+func New(host Host) *Relay { return &Relay{host: host} }
+
+// Idle reports whether no command is unanswered, or in doubt.
+func (r *Relay) Idle() bool { return len(r.queue) == 0 }
+
+// Add takes the client's next command.
+func (r *Relay) Add(c *Command) {
+	now := r.host.Now()
+	if r.Idle() {
+		r.heardAt = now
+	} else {
+		r.pipelinedAt = now
+	}
+	c.deadline = now.Add(Timeout)
+	r.queue = append(r.queue, c)
+
+	// Whatever comes behind a lone command has to wait for its reply.
+	if c.Taggable && now.Sub(r.pipelinedAt) > pipeliningLingers {
+		r.alone = true
+		c.delayed = true
+		r.host.SendAlone(c)
+		return
+	}
+	r.dispatch()
+}
+
+// AddRefused takes a write that the host has refused, and has replied to. If that is an
+// EXEC, the node must still hear of the transaction's end.
+func (r *Relay) AddRefused(kind Kind) {
+	if kind == ExecWrite {
+		r.Add(&Command{Kind: Discard, Wire: wireDiscard, done: true})
+	}
+}
+
+// Reconnect closes the line of a relay that is idle.
+func (r *Relay) Reconnect() { r.closeLine() }
+
+// WaitingSince returns when the line's node last showed progress, if it owes any. It may
+// rightly take long if the wait is patient.
+func (r *Relay) WaitingSince() (since time.Time, patient bool) {
+	if r.line.state != opening && r.line.owed() == 0 {
+		return time.Time{}, false
+	}
+	return r.heardAt, r.line.sent > 0 && r.queue[0].Slow
+}
+
+// dispatch sends what can be sent.
+func (r *Relay) dispatch() {
+	if !r.alone {
+		r.dropSettled()
+		for r.line.sent < len(r.queue) && r.send(r.queue[r.line.sent]) {
+		}
+	}
+	r.watchDeadlines()
+}
+
+// dropSettled saves opening a line for commands that have been given up.
+func (r *Relay) dropSettled() {
+	if r.line.state == open {
+		return
+	}
+	for !r.Idle() && r.queue[0].isSettled() {
+		r.dequeue(nil)
+	}
+}
+
+// send reports whether it has put the command on the line.
+func (r *Relay) send(c *Command) bool {
+	if r.mustWait(c) {
+		return false
+	}
+	if r.line.state == open && r.wantsAnotherNode(c) {
+		if r.line.owed() > 0 {
+			return false
+		}
+		r.closeLine()
+	}
+	if r.line.state == closed && !r.trouble.resting {
+		r.openLine(c)
+	}
+	if r.line.state != open {
+		return false
+	}
+	r.line.fresh = false
+	r.line.count(c, 1)
+	r.host.Write(c.Wire)
+	return true
+}
+
+// mustWait reports whether a command has to wait for replies to those that are on the line.
+func (r *Relay) mustWait(c *Command) bool {
+	onLine := r.queue[:r.line.sent]
+	switch {
+	case len(onLine) == 0:
+		return false
+	case onLine[len(onLine)-1].Kind == Watch:
+		return true // see transaction.go
+	case !c.Kind.Writes() || c.inDoubt:
+		return false
+	case r.line.writes == 0:
+		return r.line.quickReads > 0 // It would trap them, and the node would make it wait anyway.
+	}
+	return r.hasOverdueWrite()
+}
+
+// hasOverdueWrite reports whether the line has a write whose client has been told UNKNOWN.
+// deadline.go says why no new write may follow it.
+func (r *Relay) hasOverdueWrite() bool {
+	if !r.trouble.hadOverdueWrite {
+		return false // which saves the search
+	}
+	isOverdue := func(c *Command) bool { return c.done && c.Kind.Writes() }
+	r.trouble.hadOverdueWrite = slices.ContainsFunc(r.queue[:r.line.sent], isOverdue)
+	return r.trouble.hadOverdueWrite
+}
+
+func (r *Relay) wantsAnotherNode(c *Command) bool {
+	switch {
+	case c.Node != "":
+		return c.Node != r.address
+	case r.line.fresh, r.transaction.watching:
+		return false
+	case r.line.sent == 0 && r.host.Misplaced():
+		return true
+	}
+	return r.host.Astray()
+}
+
+func (r *Relay) openLine(first *Command) {
+	avoid := ""
+	if r.trouble.failures > 0 {
+		avoid = r.address
+	}
+	address := r.host.Open(first.Node, avoid)
+	first.Node = "" // If that node is not well, another will say that it cannot answer.
+	if address == "" {
+		r.rest()
+		return
+	}
+	r.address = address
+	r.line.state = opening
+	r.heardAt = r.host.Now()
+}
+
+func (r *Relay) closeLine() {
+	if r.line.state != closed {
+		r.host.Close()
+	}
+	r.line = line{}
+	r.trouble.suspectedAt = time.Time{}
+}
+
+// Opened says that the line is ready for commands.
+func (r *Relay) Opened() {
+	r.line.state = open
+	r.line.fresh = true
+	if r.trouble.failures > 0 {
+		for _, c := range r.queue {
+			c.delayed = true
+		}
+	}
+	for _, wire := range r.transaction.replay() {
+		r.line.replayed++
+		r.host.Write(wire)
+	}
+	r.dispatch()
+}
+
+// dequeue takes the first command off the queue, with its reply if a node gave one.
+func (r *Relay) dequeue(reply []byte) *Command {
+	c := r.queue[0]
+	r.queue[0] = nil
+	if len(r.queue) == 1 {
+		r.queue = r.queue[:0] // so that a pool's connection keeps its one cell
+	} else {
+		r.queue = r.queue[1:]
+	}
+	r.transaction.note(c, reply)
+	return c
+}

@@ -1,0 +1,68 @@
+package relay
+
+// maxStepBytes is more than a node takes in one transaction.
+const maxStepBytes = 8 << 20
+
+var (
+	wirePing    = []byte("*1\r\n$4\r\nPING\r\n") // a node refuses it inside MULTI, and then the EXEC
+	wireDiscard = []byte("*1\r\n$7\r\nDISCARD\r\n")
+
+	// After a WATCH that failed, as one without keys does, the next EXEC replies null. Under
+	// a token it replies as the first copy did, if that ran. Otherwise that never will.
+	wireFailedWatch = []byte("*1\r\n$5\r\nWATCH\r\n")
+)
+
+// transaction is the state of the client's connection, as of the commands that have left the
+// queue. A node keeps that state for each line, so every new line must be brought to it.
+//
+// A watch cannot be taken along: the new node would miss the changes in between.
+//
+// Nothing is sent behind a WATCH until that is answered. A node would hold it back anyway. And a
+// node that woke to the whole pipeline would start to watch after another had run a part of it.
+type transaction struct {
+	watching bool
+
+	steps   [][]byte // from MULTI on, or nil
+	bytes   int
+	spoiled bool
+}
+
+// note takes a command that leaves the queue, with its reply if a node gave one.
+func (t *transaction) note(c *Command, reply []byte) {
+	switch c.Kind {
+	case Watch:
+		t.watching = true
+	case Unwatch:
+		t.watching = false
+	case Multi:
+		t.steps = [][]byte{c.Wire}
+	case Step:
+		t.addStep(c.Wire, reply)
+	case ExecRead, ExecWrite, Discard:
+		*t = transaction{}
+	}
+}
+
+func (t *transaction) addStep(wire, reply []byte) {
+	if t.spoiled {
+		return
+	}
+	t.steps = append(t.steps, wire)
+	t.bytes += len(wire)
+	harmless := isError(reply, "ERR MULTI calls can not be nested", "ERR WATCH inside MULTI")
+	rejected := isError(reply, "") && !harmless
+	if rejected || t.bytes > maxStepBytes {
+		*t = transaction{watching: t.watching, steps: [][]byte{t.steps[0], wirePing}, spoiled: true}
+	}
+}
+
+// replay returns the commands that bring a new line to this state.
+func (t *transaction) replay() [][]byte {
+	if t.watching {
+		return append([][]byte{wireFailedWatch}, t.steps...)
+	}
+	return t.steps
+}
+
+// TransactionBytes returns the memory that is kept for an open transaction.
+func (r *Relay) TransactionBytes() int { return r.transaction.bytes }
