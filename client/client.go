@@ -38,6 +38,10 @@ type Options struct {
 	// The cost to the client was not measured.
 	TLS *tls.Config
 
+	// RESP3 has the nodes reply in that version of the protocol. It is off because only Reply.Raw
+	// shows the difference. Set it to pass replies on to a client that speaks RESP3 (journal/edge.md).
+	RESP3 bool
+
 	// ConnsPerNode is the number of connections to each node; 1 by default.
 	// One carries a few hundred thousand commands a second.
 	ConnsPerNode int
@@ -48,6 +52,8 @@ type Options struct {
 	// HedgeAfter is how long a node may ignore a PING, beyond its usual round
 	// trip, before its commands are also sent to another; 20 ms by default.
 	HedgeAfter time.Duration
+	// TickInterval is how often each node is asked for its Tick. It is 10 s by default, and at most that.
+	TickInterval time.Duration
 
 	// DisableRetries hands the first failure of a command to the caller, and so sooner (not measured). It is off
 	// because a retry hides a node's failure. Set it to retry in your own way, or to measure the server alone. No
@@ -107,7 +113,7 @@ type Client struct {
 
 	tokenPrefix string        // random, so that no other client shares it
 	tokens      atomic.Uint64 // counts the tokens made
-	tick        atomic.Uint64 // one more than knownTick
+	tick        atomic.Uint64 // one more than KnownTick
 
 	calls sync.Pool
 	life  context.Context // ends at Close
@@ -126,6 +132,9 @@ func New(ctx context.Context, opts Options) (*Client, error) {
 	}
 	if opts.Timeout < 0 || opts.Timeout > maxTimeout || opts.HedgeAfter < 0 || opts.ConnsPerNode < 0 {
 		return nil, fmt.Errorf("perch: no option may be negative, and Timeout may be at most %v", maxTimeout)
+	}
+	if opts.TickInterval <= 0 || opts.TickInterval > maxTickInterval {
+		opts.TickInterval = maxTickInterval
 	}
 	opts.ConnsPerNode = cmp.Or(opts.ConnsPerNode, 1)
 	opts.Timeout = cmp.Or(opts.Timeout, 10*time.Second)
@@ -206,6 +215,9 @@ func (c *Client) watch() {
 
 // Region returns the region whose nodes the client prefers.
 func (c *Client) Region() string { return c.region }
+
+// Connected reports whether any node has accepted the client's login, and is still connected.
+func (c *Client) Connected() bool { return c.pick(false, nil) != nil }
 
 // Close ends the connections. Commands in flight fail with ErrClosed. It must
 // not be called from a Handler.

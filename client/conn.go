@@ -35,7 +35,11 @@ type conn struct {
 	unflushed atomic.Bool   // something was queued since the writer was last woken
 	wake      chan struct{} // holds at most one signal for the writer
 
+	lineCount    atomic.Int64 // of lines
+	linesWaiting atomic.Int64 // of those whose callers wait for the node
+
 	mu          sync.Mutex
+	lines       map[*Line]struct{} // the callers' own connections to the same node
 	socket      net.Conn
 	unwritten   []byte
 	pending     pending // empty unless up
@@ -45,7 +49,7 @@ type conn struct {
 }
 
 func newConn(c *Client, addr string) *conn {
-	return &conn{client: c, addr: addr, wake: make(chan struct{}, 1), tickAskedAt: time.Now()}
+	return &conn{client: c, addr: addr, lines: map[*Line]struct{}{}, wake: make(chan struct{}, 1), tickAskedAt: time.Now()}
 }
 
 // run keeps the connection up until the client closes. It sends the outcome of
@@ -168,6 +172,7 @@ func (cn *conn) read(replies *replyReader) error {
 			return fmt.Errorf("a reply with a foreign tag: %w", err)
 		}
 		cn.noteHeard()
+		reply.Elems[1].Raw = replies.untagged()
 		cn.deliver(tag, reply.Elems[1])
 	}
 }
@@ -191,8 +196,8 @@ func (cn *conn) deliver(tag uint64, reply Reply) {
 		return // a probe, or an attempt that has expired
 	}
 	if reply.Kind != Error {
-		if k.isScan {
-			cn.client.cursors.note(reply, cn)
+		if k.isScan && len(reply.Elems) > 0 {
+			cn.client.cursors.note(reply.Elems[0].Bytes, cn)
 		}
 		k.settle(cn, answered, reply, nil)
 		return
@@ -240,6 +245,9 @@ func (cn *conn) expire(now time.Time) {
 	})
 	for _, k := range expired {
 		k.settle(cn, lost, Reply{}, k.ended(now))
+	}
+	if len(cn.linesWaitingSince(now.Add(-overdueAfter).UnixNano())) > 0 {
+		doubtful = true
 	}
 	if doubtful && !opts.DisableHedging || cn.spared.Load() || cn.checkIsDue(now) {
 		cn.askAboutLease(now)

@@ -16,12 +16,9 @@ type cursors struct {
 	order  []string // oldest first
 }
 
-// note takes the reply to a step of SCAN.
-func (c *cursors) note(reply Reply, giver *conn) {
-	if len(reply.Elems) == 0 {
-		return
-	}
-	cursor := string(reply.Elems[0].Bytes)
+// note takes the cursor in a reply to SCAN.
+func (c *cursors) note(text []byte, giver *conn) {
+	cursor := string(text)
 	if cursor == "0" {
 		return
 	}
@@ -39,14 +36,19 @@ func (c *cursors) note(reply Reply, giver *conn) {
 }
 
 // giverOf returns where a SCAN must go, or nil if it is a first step or its cursor is not known.
-func (c *cursors) giverOf(scan *Command) *conn {
+func (c *cursors) giverOf(cursor []byte) *conn {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.givers[string(cursor)]
+}
+
+// cursorOf returns the first argument of a SCAN, or nil.
+func cursorOf(scan *Command) []byte {
 	// The name and the cursor each have a line with their length, and one with their text.
 	const cursorLine = 3
 	lines := bytes.SplitN(scan.body, []byte("\r\n"), cursorLine+2)
 	if len(lines) <= cursorLine {
 		return nil
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.givers[string(lines[cursorLine])]
+	return lines[cursorLine]
 }

@@ -24,28 +24,48 @@ func (cn *conn) dial(ctx context.Context) (net.Conn, error) {
 	return tcp.Dialer{Timeout: dialTimeout, TLS: opts.TLS}.Dial(ctx, cn.addr)
 }
 
-// handshake logs in, and learns where the node is and how far away.
-func handshake(socket net.Conn, replies *replyReader, opts *Options) (*nodeInfo, error) {
-	ask := func(cmd *Command) (Reply, error) {
-		if _, err := socket.Write(append(appendHeader(nil, '*', cmd.argc), cmd.body...)); err != nil {
-			return Reply{}, err
-		}
-		reply, err := replies.next()
-		if err == nil && reply.Kind == Error {
-			err = ServerError(reply.Bytes)
-		}
-		return reply, err
+// A greeting is the first few commands on a connection, which go one at a time.
+type greeting struct {
+	socket  net.Conn
+	replies *replyReader
+}
+
+func (g greeting) ask(cmd *Command) (Reply, error) {
+	if _, err := g.socket.Write(cmd.AppendTo(nil)); err != nil {
+		return Reply{}, err
 	}
-	if err := socket.SetDeadline(time.Now().Add(dialTimeout)); err != nil {
-		return nil, err
+	reply, err := g.replies.next()
+	if err == nil && reply.Kind == Error {
+		err = ServerError(reply.Bytes)
+	}
+	return reply, err
+}
+
+// logIn leaves a deadline on the socket.
+func (g greeting) logIn(opts *Options) error {
+	err := g.socket.SetDeadline(time.Now().Add(dialTimeout))
+	if err != nil || opts.Password == "" && !opts.RESP3 {
+		return err
+	}
+	hello := newCommand("HELLO", "2")
+	if opts.RESP3 {
+		hello = newCommand("HELLO", "3")
 	}
 	if opts.Password != "" {
-		if _, err := ask(newCommand("HELLO", "2", "AUTH", cmp.Or(opts.Username, "default"), opts.Password)); err != nil {
-			return nil, err
-		}
+		hello.AddString("AUTH").AddString(cmp.Or(opts.Username, "default")).AddString(opts.Password)
+	}
+	_, err = g.ask(hello)
+	return err
+}
+
+// handshake logs in, and learns where the node is and how far away.
+func handshake(socket net.Conn, replies *replyReader, opts *Options) (*nodeInfo, error) {
+	g := greeting{socket, replies}
+	if err := g.logIn(opts); err != nil {
+		return nil, err
 	}
 	asked := time.Now()
-	reply, err := ask(info)
+	reply, err := g.ask(info)
 	if err != nil {
 		return nil, err
 	}

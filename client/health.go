@@ -79,12 +79,16 @@ func (h *health) shun(mutates bool) {
 // probe looks for signs of life. It is called several times per HedgeAfter.
 func (cn *conn) probe(now time.Time) {
 	switch {
-	case cn.heard.Swap(false) || !cn.up.Load():
+	case !cn.up.Load(): // a machine that has frozen or vanished leaves its lines open
+		cn.pingedAt = time.Time{}
+		cn.silent.Store(false)
+		cn.warnLines()
+	case cn.heard.Swap(false):
 		cn.pingedAt = time.Time{}
 		cn.silent.Store(false)
 	case cn.pingedAt.IsZero():
 		cn.mu.Lock()
-		if cn.pending.count > 0 {
+		if cn.pending.count > 0 || cn.linesWaiting.Load() > 0 {
 			cn.queue(ping, nil)
 			cn.pingedAt = now
 		}
@@ -96,6 +100,7 @@ func (cn *conn) probe(now time.Time) {
 		cn.mu.Unlock()
 	case now.Sub(cn.pingedAt) > cn.client.opts.HedgeAfter+cn.node.Load().roundTrip:
 		cn.silent.Store(true)
+		cn.spared.Store(true) // it may wake without a lease
 		cn.hedge()
 	}
 }
@@ -139,6 +144,7 @@ func (cn *conn) note(c condition) {
 // hedge sends a twin of each waiting attempt to another node. The originals
 // stay, since the node may wake before the twins are answered.
 func (cn *conn) hedge() {
+	cn.warnLines()
 	other := cn.client.pickHealthy(false, cn)
 	if other == nil {
 		return

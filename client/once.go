@@ -7,9 +7,9 @@ import (
 	"time"
 )
 
-// tickInterval is how often each node is asked for its tick. A write has some 145 s from
+// maxTickInterval is how often each node is asked for its tick, at least. A write has some 145 s from
 // the tick that it states, so this leaves plenty for the longest Timeout.
-const tickInterval = 10 * time.Second
+const maxTickInterval = 10 * time.Second
 
 var lastTick = newCommand("LASTTICK")
 
@@ -39,9 +39,9 @@ func (c *Command) Once(token string, tick Tick) *Command {
 	return c
 }
 
-// knownTick returns the highest of the nodes' latest answers. Some may be cut off, and
+// KnownTick returns the highest of the nodes' latest answers. Some may be cut off, and
 // behind. It is false if no node has given one.
-func (c *Client) knownTick() (tick Tick, ok bool) {
+func (c *Client) KnownTick() (tick Tick, ok bool) {
 	known := c.tick.Load()
 	return Tick(known - 1), known > 0
 }
@@ -92,7 +92,7 @@ func (cn *conn) noteLogsTick(text string) {
 // askForTick has noteTick called if that is due, unless the connection breaks first.
 func (cn *conn) askForTick(now time.Time) {
 	cn.mu.Lock()
-	due := cn.up.Load() && now.Sub(cn.tickAskedAt) >= tickInterval
+	due := cn.up.Load() && now.Sub(cn.tickAskedAt) >= cn.client.opts.TickInterval
 	if due {
 		cn.tickAskedAt = now
 		cn.tickTag = cn.queue(lastTick, nil)
@@ -122,7 +122,7 @@ func (k *call) addOwnOnce() {
 	c := k.client
 	var token [32]byte
 	k.cmd.AddString("ONCE").Add(strconv.AppendUint(append(token[:0], c.tokenPrefix...), c.tokens.Add(1), 36))
-	if tick, ok := c.knownTick(); ok {
+	if tick, ok := c.KnownTick(); ok {
 		k.cmd.addTick(tick)
 	}
 	k.prefixArgs = k.cmd.argc

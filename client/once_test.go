@@ -59,9 +59,9 @@ func TestIdleClientKeepsItsTickFresh(t *testing.T) {
 	cluster := fakeserver.Start(t, "a")
 	c := connect(t, cluster, Options{})
 	cluster.Tick.Store(5)
-	c.conns[0].askForTick(time.Now().Add(tickInterval))
+	c.conns[0].askForTick(time.Now().Add(maxTickInterval))
 	for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		if tick, _ := c.knownTick(); tick == 5 {
+		if tick, _ := c.KnownTick(); tick == 5 {
 			return
 		}
 	}

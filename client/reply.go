@@ -27,10 +27,14 @@ type Reply struct {
 	Int   int64
 	Bytes []byte
 	Elems []Reply
+
+	// Raw is the whole reply as the node spelled it. Only a Handler gets it.
+	Raw []byte
 }
 
 // Clone returns a copy that shares no memory with r.
 func (r Reply) Clone() Reply {
+	r.Raw = nil
 	r.Bytes = bytes.Clone(r.Bytes)
 	r.Elems = slices.Clone(r.Elems)
 	for i, e := range r.Elems {
@@ -47,27 +51,37 @@ const (
 
 var errIncomplete = errors.New("incomplete reply")
 
-// A replyReader parses RESP2 in place: a reply points into the reader's buffers
+// A replyReader parses replies in place: a reply points into the reader's buffers
 // and is valid until the next is read.
 type replyReader struct {
 	src   io.Reader
 	buf   []byte // received bytes; those before pos are parsed
 	pos   int
+	start int     // of the current reply
 	elems []Reply // backs the arrays of the current reply
 }
 
 func (r *replyReader) next() (Reply, error) {
 	for {
-		start := r.pos
+		r.start = r.pos
 		r.elems = r.elems[:0]
 		var reply Reply
 		if err := r.parse(&reply, 0); err != errIncomplete {
 			return reply, err
 		}
-		if err := r.awaitWhole(start); err != nil {
+		if err := r.awaitWhole(r.start); err != nil {
 			return Reply{}, err
 		}
 	}
+}
+
+// untagged returns the bytes of the current reply, which has a tag, from after that tag.
+func (r *replyReader) untagged() []byte {
+	raw := r.buf[r.start:r.pos:r.pos]
+	for range 3 { // the array's header, the tag's header, and its digits
+		raw = raw[bytes.IndexByte(raw, '\n')+1:]
+	}
+	return raw
 }
 
 // awaitWhole reads until all of the reply at start has come, and rewinds to there. It keeps its place
@@ -100,7 +114,7 @@ func announced(line []byte) (bulk, elements int, _ error) {
 	if len(line) < 2 {
 		return 0, 0, malformed(line)
 	}
-	if line[0] == '+' || line[0] == '-' {
+	if line[0] == '+' || line[0] == '-' || line[0] == '_' {
 		return 0, 0, nil
 	}
 	n, err := strconv.ParseInt(string(line[1:len(line)-1]), 10, 64)
@@ -109,10 +123,12 @@ func announced(line []byte) (bulk, elements int, _ error) {
 	case line[0] == ':' || n == -1:
 		return 0, 0, nil
 	case n < 0 || n > maxReplySize:
-	case line[0] == '$':
+	case line[0] == '$', line[0] == '=':
 		return int(n) + 2, 0, nil
-	case line[0] == '*':
+	case line[0] == '*', line[0] == '~':
 		return 0, int(n), nil
+	case line[0] == '%':
+		return 0, 2 * int(n), nil
 	}
 	return 0, 0, malformed(line)
 }
@@ -155,6 +171,9 @@ func (r *replyReader) parse(into *Reply, depth int) error {
 	case '-':
 		*into = Reply{Kind: Error, Bytes: text}
 		return nil
+	case '_':
+		*into = Reply{}
+		return nil
 	}
 	n, err := strconv.ParseInt(string(text), 10, 64)
 	switch {
@@ -168,8 +187,14 @@ func (r *replyReader) parse(into *Reply, depth int) error {
 	case n < 0 || n > maxReplySize:
 	case kind == '$':
 		return r.parseBulk(into, int(n))
-	case kind == '*':
+	case kind == '=':
+		err := r.parseBulk(into, int(n))
+		into.Bytes = bytes.TrimPrefix(into.Bytes, []byte("txt:"))
+		return err
+	case kind == '*', kind == '~':
 		return r.parseArray(into, int(n), depth)
+	case kind == '%':
+		return r.parseArray(into, 2*int(n), depth)
 	}
 	return malformed(rest[:end])
 }

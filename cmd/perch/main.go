@@ -62,6 +62,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newDevCommand(),
 		newServeCommand(),
+		newEdgeCommand(),
 		newInitCommand(),
 		newStatusCommand(),
 		newMemberCommand(),

@@ -84,7 +84,7 @@ type conn struct {
 }
 
 func newConn(s *Server, socket net.Conn, id int64) *conn {
-	c := &conn{server: s, socket: socket, lender: lenderOf(socket), id: id, tie: rand.Uint64() | 1, version: resp.V2}
+	c := &conn{server: s, socket: socket, lender: poll.LenderOf(socket), id: id, tie: rand.Uint64() | 1, version: resp.V2}
 	c.roomy.L = &c.mu
 	c.order = sequence.New[*pending](c, s.options.Gate, s.options.Backend.Now)
 	c.dice = sample.Dice(rand.Uint64())

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -21,15 +20,6 @@ const (
 )
 
 var past = time.Unix(1, 0)
-
-// lenderOf returns nil if the socket has none.
-func lenderOf(socket net.Conn) poll.Lender {
-	if secured, ok := socket.(*tls.Conn); ok {
-		socket = secured.NetConn()
-	}
-	lender, _ := socket.(poll.Lender)
-	return lender
-}
 
 // receive is the receiver's loop. It returns when the connection is to take no more commands.
 func (c *conn) receive() {

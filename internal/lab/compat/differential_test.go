@@ -221,11 +221,13 @@ func (p pair) compare(commands ...[]string) []reply {
 
 func inBothVersions(t *testing.T, test func(t *testing.T, client func() pair, g *generator)) {
 	t.Parallel()
-	for version := range uint64(2) {
-		t.Run(fmt.Sprint("RESP", 2+version), func(t *testing.T) {
-			redis, perch := startRedis(t), startPerch(t)
-			test(t, func() pair { return newPair(t, perch, redis, fmt.Sprint(2+version)) }, &generator{Rand: rand.New(rand.NewPCG(*seedFlag, version))})
-		})
+	for way, start := range map[string]func(*testing.T) string{"": startPerch, "-edge": startPerchWithEdge} {
+		for version := range uint64(2) {
+			t.Run(fmt.Sprint("RESP", 2+version, way), func(t *testing.T) {
+				redis, perch := startRedis(t), start(t)
+				test(t, func() pair { return newPair(t, perch, redis, fmt.Sprint(2+version)) }, &generator{Rand: rand.New(rand.NewPCG(*seedFlag, version))})
+			})
+		}
 	}
 }
 

@@ -36,6 +36,7 @@ func startSecureCluster(t *testing.T) *secureCluster {
 	check(t, err)
 	c.file = &config.Cluster{Name: "secure", Certs: filepath.Join(c.dir, "certs"), Users: []access.User{
 		{Name: secureUser, PasswordHash: hash, Write: []string{""}},
+		{Name: "viewer", PasswordHash: hash, Read: []string{"a"}},
 		{Name: "root", PasswordHash: hash, Admin: []string{""}},
 	}}
 	for _, name := range []string{"use-1", "use-2", "use-3", "usw-1", "euw-1"} {

@@ -202,6 +202,8 @@ func (n *Node) once(token string, args []string) string {
 func (n *Node) execute(name string, args []string) string {
 	data := n.cluster.data
 	switch name {
+	case "CLIENT", "HELLO":
+		return "+OK\r\n"
 	case "PING":
 		return "+PONG\r\n"
 	case "LOGID":

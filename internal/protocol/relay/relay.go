@@ -139,14 +139,6 @@ func (r *Relay) Add(c *Command) {
 	r.dispatch()
 }
 
-// AddRefused takes a write that the host has refused, and has replied to. If that is an
-// EXEC, the node must still hear of the transaction's end.
-func (r *Relay) AddRefused(kind Kind) {
-	if kind == ExecWrite {
-		r.Add(&Command{Kind: Discard, Wire: wireDiscard, done: true})
-	}
-}
-
 // Reconnect closes the line of a relay that is idle.
 func (r *Relay) Reconnect() { r.closeLine() }
 

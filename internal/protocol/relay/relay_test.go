@@ -176,6 +176,7 @@ func (w *world) serve(l *fakeLine, wire string) string {
 	inMulti := l.steps != nil
 	switch {
 	case wire == string(wirePing):
+	case wire == string(wireBadStep):
 		l.spoiled = inMulti
 	case wire == string(wireFailedWatch):
 		l.watching = true

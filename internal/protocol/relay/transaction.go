@@ -4,8 +4,14 @@ package relay
 const maxStepBytes = 8 << 20
 
 var (
-	wirePing    = []byte("*1\r\n$4\r\nPING\r\n") // a node refuses it inside MULTI, and then the EXEC
+	wirePing    = []byte("*1\r\n$4\r\nPING\r\n")
 	wireDiscard = []byte("*1\r\n$7\r\nDISCARD\r\n")
+
+	// A node rejects a GET without a key, and then the transaction that it is a step of.
+	wireBadStep = []byte("*1\r\n$3\r\nGET\r\n")
+
+	// Inside MULTI this counts as a WATCH that has failed, and does not spoil the transaction.
+	wireWatchStep = []byte("*2\r\n$5\r\nWATCH\r\n$1\r\nk\r\n")
 
 	// After a WATCH that failed, as one without keys does, the next EXEC replies null. Under
 	// a token it replies as the first copy did, if that ran. Otherwise that never will.
@@ -52,7 +58,7 @@ func (t *transaction) addStep(wire, reply []byte) {
 	harmless := isError(reply, "ERR MULTI calls can not be nested", "ERR WATCH inside MULTI")
 	rejected := isError(reply, "") && !harmless
 	if rejected || t.bytes > maxStepBytes {
-		*t = transaction{watching: t.watching, steps: [][]byte{t.steps[0], wirePing}, spoiled: true}
+		*t = transaction{watching: t.watching, steps: [][]byte{t.steps[0], wireBadStep}, spoiled: true}
 	}
 }
 
@@ -66,3 +72,21 @@ func (t *transaction) replay() [][]byte {
 
 // TransactionBytes returns the memory that is kept for an open transaction.
 func (r *Relay) TransactionBytes() int { return r.transaction.bytes }
+
+// The next three take the place of a command that the host has rejected, and has replied to.
+// They do to the transaction what a node's rejection would.
+
+// AddBadStep makes the open transaction's EXEC fail.
+func (r *Relay) AddBadStep() { r.Add(&Command{Kind: Step, Wire: wireBadStep, done: true}) }
+
+// AddFailedWatch makes the next EXEC reply null, unless its token has been used.
+func (r *Relay) AddFailedWatch(inMulti bool) {
+	if inMulti {
+		r.Add(&Command{Kind: Step, Wire: wireWatchStep, done: true})
+	} else {
+		r.Add(&Command{Kind: Watch, Wire: wireFailedWatch, done: true})
+	}
+}
+
+// AddDiscard ends the open transaction.
+func (r *Relay) AddDiscard() { r.Add(&Command{Kind: Discard, Wire: wireDiscard, done: true}) }

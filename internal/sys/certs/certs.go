@@ -52,7 +52,11 @@ func ForClient(c *config.Cluster) (*tls.Config, error) {
 	if c.Certs == "" {
 		return nil, nil
 	}
-	path := pairOf(c, authorityName).certificate
+	return Trust(pairOf(c, authorityName).certificate)
+}
+
+// Trust is ForClient for a client that has only the authority's certificate.
+func Trust(path string) (*tls.Config, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the cluster's authority (make it with perch certs, or copy it here): %w", err)

@@ -2,7 +2,6 @@ package poll
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"os"
@@ -215,10 +214,7 @@ func (m *meter) setTurn(on bool) {
 //
 // For a connection that did not come from Date it returns zero, which is always safe.
 func KnownBeforeRead(conn net.Conn) once.Tick {
-	if secured, ok := conn.(*tls.Conn); ok {
-		conn = secured.NetConn()
-	}
-	c, ok := conn.(metered)
+	c, ok := beneath(conn).(metered)
 	if !ok {
 		return 0
 	}

@@ -1,0 +1,171 @@
+package client
+
+import (
+	"context"
+	"math"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+var strict = newCommand("CLIENT", "STRICT")
+
+// A Line is a connection of the caller's own to one of the client's nodes, for commands that
+// must keep their order. `perch edge` uses lines for pipelines and transactions.
+//
+// The caller speaks the Redis protocol on it, and decides what to send again. The client
+// chooses the node, logs in, and says when that node is no longer worth waiting for. Once
+// the node has refused a command on a line, it refuses every later write there.
+type Line struct {
+	conn    *conn // the client's own, to the same node
+	suspect func(othersAreWell bool)
+
+	// waitingSince is in Unix nanoseconds, or zero while the caller waits for nothing.
+	waitingSince atomic.Int64
+}
+
+// NewLine chooses a node for a line, or returns nil if none is up. It takes the node with
+// the address prefer if that is well, and otherwise tries to avoid the other address.
+// Either may be empty.
+//
+// While the caller waits for a node that is silent or has lost its lease, suspect is
+// called again and again. It must not block.
+func (c *Client) NewLine(prefer, avoid string, suspect func(othersAreWell bool)) *Line {
+	cn := c.connTo(prefer)
+	if cn == nil || !cn.healthy(false) {
+		cn = c.fewestLines(avoid)
+	}
+	if cn == nil {
+		cn = c.pick(true, c.connTo(avoid))
+	}
+	if cn == nil {
+		return nil
+	}
+	l := &Line{conn: cn, suspect: suspect}
+	cn.mu.Lock()
+	defer cn.mu.Unlock()
+	cn.lines[l] = struct{}{}
+	cn.lineCount.Store(int64(len(cn.lines)))
+	return l
+}
+
+// CursorAddr returns the address of the only node that can go on from a cursor of SCAN, or "" if that is not known.
+func (c *Client) CursorAddr(cursor []byte) string {
+	if giver := c.cursors.giverOf(cursor); giver != nil {
+		return giver.addr
+	}
+	return ""
+}
+
+// fewestLines returns the least used of this region's nodes that are in full health, or nil.
+func (c *Client) fewestLines(avoid string) (best *conn) {
+	for _, cn := range c.routes.Load().local {
+		if !cn.healthy(true) || cn.spared.Load() || cn.addr == avoid {
+			continue
+		}
+		if best == nil || cn.lineCount.Load() < best.lineCount.Load() {
+			best = cn
+		}
+	}
+	return best
+}
+
+func (c *Client) connTo(addr string) *conn {
+	if i := slices.IndexFunc(c.conns, func(cn *conn) bool { return cn.addr == addr }); i >= 0 {
+		return c.conns[i]
+	}
+	return nil
+}
+
+// Addr returns the address of the line's node.
+func (l *Line) Addr() string { return l.conn.addr }
+
+// NoteCursor says that the line's node has replied to SCAN with a cursor.
+func (l *Line) NoteCursor(cursor []byte) { l.conn.client.cursors.note(cursor, l.conn) }
+
+// Dial connects and logs in. The connection is closed when ctx ends, which the caller must see to.
+func (l *Line) Dial(ctx context.Context) (net.Conn, error) {
+	socket, err := l.conn.dial(ctx)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	g := greeting{socket, &replyReader{src: socket, buf: make([]byte, 0, 512)}}
+	if err := g.logIn(&l.conn.client.opts); err != nil {
+		return nil, err
+	}
+	if _, err := g.ask(strict); err != nil {
+		return nil, err
+	}
+	return socket, socket.SetDeadline(time.Time{})
+}
+
+// Await says since when the caller has been waiting for the node. The zero time says that it
+// is not waiting. A time in the future says that it is, but expects the wait to be long.
+func (l *Line) Await(since time.Time) {
+	var nanoseconds int64
+	if !since.IsZero() {
+		nanoseconds = since.UnixNano()
+	}
+	switch before := l.waitingSince.Swap(nanoseconds); {
+	case before == 0 && nanoseconds != 0:
+		l.conn.linesWaiting.Add(1)
+	case before != 0 && nanoseconds == 0:
+		l.conn.linesWaiting.Add(-1)
+	}
+}
+
+// Misplaced reports whether a new line would go to a node that is in better health, or has
+// clearly fewer lines. So a node that comes back gets its share again.
+func (l *Line) Misplaced() bool {
+	cn := l.conn
+	if !cn.healthy(false) {
+		return cn.client.pickHealthy(true, cn) != nil
+	}
+	other := cn.client.fewestLines(cn.addr)
+	if other == nil {
+		return false
+	}
+	return cn.spared.Load() || other.lineCount.Load()+1 < cn.lineCount.Load()
+}
+
+// Astray reports whether the line leads to another region, although the client's own is well again.
+func (l *Line) Astray() bool {
+	if l.conn.isLocal() {
+		return false
+	}
+	other := l.conn.client.pickHealthy(true, nil)
+	return other != nil && other.isLocal()
+}
+
+// Release makes the client forget the line.
+func (l *Line) Release() {
+	l.Await(time.Time{})
+	l.conn.mu.Lock()
+	defer l.conn.mu.Unlock()
+	delete(l.conn.lines, l)
+	l.conn.lineCount.Store(int64(len(l.conn.lines)))
+}
+
+// warnLines tells the callers that wait on lines that their node is suspect.
+func (cn *conn) warnLines() {
+	for _, l := range cn.linesWaitingSince(math.MaxInt64) {
+		l.suspect(cn.client.pickHealthy(false, cn) != nil)
+	}
+}
+
+// linesWaitingSince returns the lines that have been waiting since a time, or longer.
+func (cn *conn) linesWaitingSince(nanoseconds int64) (lines []*Line) {
+	if cn.linesWaiting.Load() == 0 {
+		return nil
+	}
+	cn.mu.Lock()
+	defer cn.mu.Unlock()
+	for l := range cn.lines {
+		if since := l.waitingSince.Load(); since != 0 && since <= nanoseconds {
+			lines = append(lines, l)
+		}
+	}
+	return lines
+}

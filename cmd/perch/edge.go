@@ -1,0 +1,138 @@
+package main
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/perchdb/perch/internal/api/edge"
+	"github.com/perchdb/perch/internal/sys/certs"
+	"github.com/perchdb/perch/internal/sys/config"
+	"github.com/perchdb/perch/internal/sys/logs"
+	"github.com/perchdb/perch/internal/sys/poll"
+	"github.com/perchdb/perch/internal/sys/tcp"
+)
+
+// edgeFlags holds the command line of perch edge.
+type edgeFlags struct {
+	edge.Options
+	listen, buffers             string
+	authority, certificate, key string
+	log                         *logs.Log
+}
+
+func newEdgeCommand() *cobra.Command {
+	var e edgeFlags
+	cmd := &cobra.Command{
+		Use:   "edge",
+		Short: "Serve stock Redis clients on the application's machine, by way of some nodes",
+		Long: `Serve stock Redis clients on the application's machine. The edge shares packets
+among them, leaves a node that freezes within milliseconds, and retries writes so
+that each applies at most once. It needs no cluster file and no disk.
+Applications log in to it as they would to a node.
+
+Name all the nodes of the application's region, and a few of the nearest others.
+On SIGTERM it answers the commands in flight, and then exits.`,
+		Example: "  perch edge --nodes use-1:6401,use-2:6401,use-3:6401,usw-1:6401 --ca ca.crt",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return e.run(cmd) },
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringSliceVar(&e.Nodes, "nodes", nil, "the client `addresses` of nodes, with commas between them")
+	f.StringVar(&e.listen, "listen", "127.0.0.1:6379", "the `address` for applications")
+	f.StringVar(&e.Region, "region", "", "the `region` whose nodes to prefer (default: that of the nearest)")
+	// TLS is off on both sides because loopback needs none. Other addresses are refused without it. Its cost to the
+	// edge was not measured; journal/security.md has a node's.
+	f.StringVar(&e.authority, "ca", "", "the cluster's ca.crt `file`, if its nodes use TLS")
+	f.StringVar(&e.certificate, "cert", "", "a certificate `file`, with which applications reach the edge by TLS")
+	f.StringVar(&e.key, "key", "", "the `file` with that certificate's key")
+	f.IntVar(&e.MaxConnections, "max-connections", edge.DefaultMaxConnections, "how many applications' connections to take")
+	f.StringVar(&e.buffers, "buffers", "256MiB", "a bound on the `size` of the commands and replies that wait")
+	withLog(cmd, &e.log)
+	require(cmd, "nodes")
+	cmd.MarkFlagsRequiredTogether("cert", "key")
+	return cmd
+}
+
+func (e *edgeFlags) run(cmd *cobra.Command) error {
+	if err := e.check(); err != nil {
+		return err
+	}
+	if insecure, _ := cmd.Flags().GetBool("insecure"); !insecure {
+		if err := e.checkSecurity(); err != nil {
+			return err
+		}
+		e.RequirePassword = !config.IsLoopback(e.listen)
+	}
+	if err := e.load(); err != nil {
+		return err
+	}
+	// The port opens once the edge knows the tick, so that it can date its first clients' writes.
+	server := edge.New(e.Options)
+	port, err := tcp.ListenForClients(e.listen)
+	if err != nil {
+		return fmt.Errorf("%w; give another address with --listen", err)
+	}
+	listener, err := poll.Listen(port)
+	if err := announce(cmd, err, "listening on %s", port.Addr()); err != nil {
+		return err
+	}
+	return server.Serve(cmd.Context(), listener)
+}
+
+func (e *edgeFlags) check() error {
+	if len(e.Nodes) == 0 {
+		return errors.New("--nodes is empty: give the client addresses of some nodes")
+	}
+	for _, address := range append([]string{e.listen}, e.Nodes...) {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("%q is no address: give a host and a port, such as 127.0.0.1:6401", address)
+		}
+	}
+	if slices.Contains(e.Nodes, e.listen) {
+		return fmt.Errorf("%s is among --nodes: give another address with --listen", e.listen)
+	}
+	if e.MaxConnections < 1 {
+		return errors.New("--max-connections must be at least 1")
+	}
+	return nil
+}
+
+// checkSecurity keeps passwords and data off the network, unless they are encrypted.
+func (e *edgeFlags) checkSecurity() error {
+	if !config.IsLoopback(e.listen) && e.certificate == "" {
+		return fmt.Errorf("%s is not a loopback address: give --cert and --key, or pass --insecure if you trust that network", e.listen)
+	}
+	isDistant := func(address string) bool { return !config.IsLoopback(address) }
+	if slices.ContainsFunc(e.Nodes, isDistant) && e.authority == "" {
+		return errors.New("--nodes has addresses other than loopback: give the cluster's --ca, or pass --insecure if you trust that network")
+	}
+	return nil
+}
+
+// load completes the options.
+func (e *edgeFlags) load() (err error) {
+	e.Log = e.log.Logger
+	if e.MaxBuffered, err = parseSize("buffers", e.buffers, 64<<20); err != nil {
+		return err
+	}
+	if e.authority != "" {
+		if e.NodeTLS, err = certs.Trust(e.authority); err != nil {
+			return err
+		}
+	}
+	if e.certificate == "" {
+		return nil
+	}
+	pair, err := tls.LoadX509KeyPair(e.certificate, e.key)
+	if err != nil {
+		return fmt.Errorf("cannot read --cert and --key: %w", err)
+	}
+	e.TLS = &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12}
+	return nil
+}

@@ -1,0 +1,239 @@
+package edge
+
+import (
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/perchdb/perch/internal/sys/poll"
+)
+
+// allowance is what each of a connection's buffers may hold when the edge's memory is
+// spent, so that no connection can starve another.
+const allowance = 16 << 10
+
+// A budget counts bytes of memory against a limit. Any goroutine may use it.
+type budget struct {
+	limit int64
+	used  atomic.Int64
+	short atomic.Bool // somebody has found no room
+}
+
+// add counts bytes that are taken whatever the limit, or given back.
+func (b *budget) add(bytes int) { b.used.Add(int64(bytes)) }
+
+// take counts the bytes if they fit.
+func (b *budget) take(bytes int) bool {
+	if !b.hasRoom(bytes) {
+		return false
+	}
+	b.add(bytes)
+	return true
+}
+
+func (b *budget) hasRoom(bytes int) bool {
+	if b.used.Load()+int64(bytes) <= b.limit {
+		return true
+	}
+	b.short.Store(true)
+	return false
+}
+
+// An inbox is what has been read from a socket and not yet used. It grows for a large
+// command or reply, at the edge's expense, and shrinks after it.
+type inbox struct {
+	memory     *budget
+	buffer     []byte
+	start, end int
+}
+
+func newInbox(memory *budget) *inbox { return &inbox{memory: memory, buffer: make([]byte, allowance)} }
+
+func (in *inbox) unused() []byte { return in.buffer[in.start:in.end] }
+
+func (in *inbox) isFull() bool { return in.end-in.start == len(in.buffer) }
+
+func (in *inbox) isGrown() bool { return len(in.buffer) > allowance }
+
+// fill reads more. The inbox must not be full.
+func (in *inbox) fill(from io.Reader) (int, error) {
+	switch {
+	case in.isGrown() && len(in.unused()) < allowance:
+		in.release()
+		in.moveTo(make([]byte, allowance))
+	case in.start > 0:
+		in.moveTo(in.buffer)
+	}
+	n, err := from.Read(in.buffer[in.end:])
+	in.end += n
+	return n, err
+}
+
+// grow reports whether there was room for that, within a limit.
+func (in *inbox) grow(limit int) bool {
+	size := min(2*len(in.buffer), limit)
+	if size == len(in.buffer) || !in.memory.take(size-len(in.buffer)) {
+		return false
+	}
+	in.moveTo(make([]byte, size))
+	return true
+}
+
+func (in *inbox) moveTo(buffer []byte) {
+	in.end = copy(buffer, in.unused())
+	in.start = 0
+	in.buffer = buffer
+}
+
+func (in *inbox) release() { in.memory.add(allowance - len(in.buffer)) }
+
+// An outbox is what is yet to be written to a socket.
+//
+// It has no goroutine. Whoever has added to it flushes it, unless another is doing so
+// already. So a lone reply waits for nobody to wake, and batches grow with the load.
+type outbox struct {
+	memory *budget
+	socket net.Conn
+	fail   func()
+
+	mu           sync.Mutex
+	written      sync.Cond
+	data, spare  []byte
+	inFlight     int // bytes that are being written
+	writingSince time.Time
+}
+
+func newOutbox(memory *budget, socket net.Conn, fail func()) *outbox {
+	o := &outbox{memory: memory, socket: socket, fail: fail}
+	o.written.L = &o.mu
+	return o
+}
+
+// add never waits for the socket.
+func (o *outbox) add(parts ...[]byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, part := range parts {
+		o.data = append(o.data, part...)
+		o.memory.add(len(part))
+	}
+}
+
+func (o *outbox) size() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.data) + o.inFlight
+}
+
+// flush returns when all is written, or another caller is at it and little is left. So a
+// peer that does not read stops whoever would add more.
+func (o *outbox) flush() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for o.inFlight > 0 && len(o.data) > allowance {
+		o.written.Wait()
+	}
+	for o.inFlight == 0 && len(o.data) > 0 {
+		o.write()
+	}
+}
+
+// flushAside is flush for a caller that must not wait.
+func (o *outbox) flushAside() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.inFlight == 0 && len(o.data) > 0 {
+		go o.flush()
+	}
+}
+
+// drain returns when all is written, or has failed to be.
+func (o *outbox) drain() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for o.inFlight+len(o.data) > 0 {
+		if o.inFlight > 0 {
+			o.written.Wait()
+		} else {
+			o.write()
+		}
+	}
+}
+
+// flushAtOnce is flushAside for a reply that has no other to wait for. It writes what the socket
+// has room for, which saves waking a goroutine.
+func (o *outbox) flushAtOnce() {
+	lender := poll.LenderOf(o.socket)
+	if lender == nil {
+		o.flushAside()
+		return
+	}
+	o.mu.Lock()
+	if o.inFlight > 0 || len(o.data) == 0 {
+		o.mu.Unlock()
+		return
+	}
+	batch := o.beginWrite()
+	o.mu.Unlock()
+	whole, err := poll.WriteAtOnce(o.socket, batch)
+	if whole || err != nil {
+		o.endWriteAside(batch, err)
+		return
+	}
+	go func() {
+		_, err := lender.Write(nil)
+		o.endWriteAside(batch, err)
+	}()
+}
+
+// write lets go of the lock meanwhile.
+func (o *outbox) write() {
+	batch := o.beginWrite()
+	o.mu.Unlock()
+	_, err := o.socket.Write(batch)
+	o.mu.Lock()
+	o.endWrite(batch, err)
+}
+
+func (o *outbox) beginWrite() (batch []byte) {
+	batch = o.data
+	o.data = o.spare[:0]
+	o.spare = nil
+	o.inFlight = len(batch)
+	o.writingSince = time.Now()
+	return batch
+}
+
+func (o *outbox) endWrite(batch []byte, err error) {
+	if err != nil {
+		o.fail()
+	}
+	o.memory.add(-len(batch))
+	o.inFlight = 0
+	if cap(batch) <= allowance {
+		o.spare = batch
+	}
+	o.written.Broadcast()
+}
+
+// endWriteAside takes the lock itself. Others have left what they added meanwhile to this writer.
+func (o *outbox) endWriteAside(batch []byte, err error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.endWrite(batch, err)
+	if len(o.data) > 0 {
+		go o.flush()
+	}
+}
+
+// isStuck reports whether more than the allowance has been waiting for so long.
+func (o *outbox) isStuck(limit time.Duration) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.inFlight == 0 {
+		return false
+	}
+	return o.inFlight+len(o.data) > allowance && time.Since(o.writingSince) > limit
+}

@@ -1,0 +1,268 @@
+package edge
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/perchdb/perch/client"
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/protocol/sequence"
+	"github.com/perchdb/perch/internal/sys/poll"
+)
+
+const (
+	// drainTimeout is longer than any command but a blocking one waits for its reply.
+	drainTimeout = 5 * time.Second
+
+	// lingerTime is how long a closing connection's input is discarded.
+	lingerTime = 100 * time.Millisecond
+)
+
+// A conn is one application's connection.
+//
+// Its own goroutine, the receiver, reads commands. Between packets it lends the socket to
+// package poll, whose workers take the commands that need no waiting. Replies come on the
+// goroutines of the Go client and of the connection's lines.
+//
+// All of them take turns under mu, and none holds that while it waits for a socket or calls
+// the Go client. Whatever is to be sent is noted under the lock, and sent by whoever lets go.
+type conn struct {
+	edge   *Edge
+	socket net.Conn
+	lender poll.Lender // beneath the socket; may be nil
+	id     int64
+	out    *outbox
+
+	alive context.Context
+	kill  context.CancelFunc
+
+	// These belong to the receiver, or its guest.
+	in      *inbox
+	parser  resp.Parser
+	args    [][]byte
+	multi   multi
+	guestly departure // what a guest is yet to send
+
+	mu      sync.Mutex
+	changed sync.Cond // signalled when commands have ended, or the connection
+
+	pending      int // commands whose replies are not in the outbox yet
+	pendingBytes int
+	tagged       int // of those pending
+	unstarted    int // of those pending, the ones that have not reached their relay
+
+	ending   bool // no more commands are taken
+	received int  // bytes, ever
+	hasInput bool // some are yet to become a command
+
+	session
+	order *sequence.Queue[*request] // of the untagged replies
+	lane  *lane                     // of the untagged commands
+
+	// These wait for mu to be let go.
+	unqueued  *request  // for the Go client; a list, newest first
+	unflushed []*outbox // of lines
+}
+
+func newConn(e *Edge, socket net.Conn, id int64) *conn {
+	c := &conn{edge: e, socket: socket, lender: poll.LenderOf(socket), id: id, in: newInbox(&e.memory)}
+	c.changed.L = &c.mu
+	c.hello.Version = resp.V2
+	c.alive, c.kill = context.WithCancel(context.Background())
+	c.out = newOutbox(&e.memory, socket, c.kill)
+	c.order = sequence.New[*request](c, nil, nil)
+	c.lane = newLane(c)
+	return c
+}
+
+// run serves the connection from start to end. It takes no more commands once ctx ends.
+func (c *conn) run(ctx context.Context) {
+	context.AfterFunc(c.alive, c.abandon)
+	defer context.AfterFunc(ctx, func() {
+		_ = c.socket.SetReadDeadline(time.Now())
+		time.AfterFunc(drainTimeout, c.kill)
+	})()
+	if c.shakeHands() {
+		c.eviction = time.AfterFunc(loginTime, c.evictStranger)
+		c.receive()
+		c.eviction.Stop()
+	}
+
+	impatience := time.AfterFunc(drainTimeout, c.kill)
+	defer impatience.Stop()
+	c.mu.Lock()
+	c.ending = true
+	c.await(func() bool { return c.pending == 0 })
+	c.mu.Unlock()
+	c.out.drain()
+	c.hangUp()
+	c.release()
+}
+
+func (c *conn) shakeHands() bool {
+	secured, ok := c.socket.(*tls.Conn)
+	if !ok {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(c.alive, loginTime)
+	defer cancel()
+	return secured.HandshakeContext(ctx) == nil
+}
+
+// abandon ends every wait of a connection that has been killed.
+func (c *conn) abandon() {
+	_ = c.socket.Close()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.changed.Broadcast()
+}
+
+// await is for the receiver. It returns early if the connection ends.
+func (c *conn) await(ready func() bool) {
+	if ready() {
+		return
+	}
+	c.unlockAndFlush()
+	c.mu.Lock()
+	for !ready() && c.Alive() {
+		c.changed.Wait()
+	}
+}
+
+// visit does some work under the lock, unless the connection has ended. It waits for no socket.
+func (c *conn) visit(work func()) {
+	c.mu.Lock()
+	if c.Alive() {
+		work()
+	}
+	c.leave().sendAside()
+}
+
+// unlockAndFlush is for the receiver. It waits for the sockets, and so is not read while they are full.
+func (c *conn) unlockAndFlush() {
+	d := c.leave()
+	d.flushUpstreams()
+	for _, line := range d.lines {
+		line.flush()
+	}
+	c.out.flush()
+}
+
+// A departure is what has to be sent once the lock has been let go.
+type departure struct {
+	upstreams [2]*upstream // either may be nil
+	lines     []*outbox
+	out       *outbox
+	isLast    bool // no other reply is owed, so there is none to share a packet with
+}
+
+// leave lets go of the lock.
+func (c *conn) leave() departure {
+	if c.Alive() {
+		c.order.Advance()
+	}
+	c.lane.publish()
+	d := departure{lines: c.unflushed, out: c.out, isLast: c.pending == 0}
+	unqueued := c.unqueued
+	if unqueued != nil {
+		d.upstreams = [2]*upstream{c.upstream, c.tagging}
+	}
+	c.unqueued = nil
+	c.unflushed = nil
+	c.changed.Signal()
+	c.mu.Unlock()
+
+	for r := reverse(unqueued); r != nil; r = r.next {
+		command := client.Spelled(r.relayed.Wire, !r.writes)
+		r.upstream.Queue(c.alive, &command, r)
+	}
+	return d
+}
+
+// queue leaves a request to the Go client.
+func (c *conn) queue(r *request) {
+	r.next = c.unqueued
+	c.unqueued = r
+}
+
+func reverse(list *request) (reversed *request) {
+	for list != nil {
+		r := list
+		list = r.next
+		r.next = reversed
+		reversed = r
+	}
+	return reversed
+}
+
+func (d departure) flushUpstreams() {
+	for _, u := range d.upstreams {
+		if u != nil {
+			u.Flush()
+		}
+	}
+}
+
+// sendAside waits for no socket.
+func (d departure) sendAside() {
+	d.sendToNodesAside()
+	if d.isLast {
+		d.out.flushAtOnce()
+	} else {
+		d.out.flushAside()
+	}
+}
+
+func (d departure) sendToNodesAside() {
+	d.flushUpstreams()
+	for _, line := range d.lines {
+		line.flushAside()
+	}
+}
+
+// hangUp ends the connection. To close it with input unread would reset it, and could take
+// the last replies with it.
+func (c *conn) hangUp() {
+	defer c.kill()
+	half, ok := c.socket.(interface{ CloseWrite() error })
+	if !ok || half.CloseWrite() != nil {
+		return
+	}
+	if c.socket.SetReadDeadline(time.Now().Add(lingerTime)) == nil {
+		_, _ = io.Copy(io.Discard, c.socket)
+	}
+}
+
+// release gives back all that a connection held, once nothing more can reach it.
+func (c *conn) release() {
+	c.mu.Lock()
+	c.edge.memory.add(-c.pendingBytes)
+	c.lane.release()
+	c.logOut()
+	c.mu.Unlock()
+	c.out.drain()
+	c.in.release()
+}
+
+// Alive implements sequence.Connection.
+func (c *conn) Alive() bool { return c.alive.Err() == nil }
+
+// Input implements sequence.Connection.
+func (c *conn) Input() (received int, more bool) {
+	switch {
+	case c.ending:
+		return c.received, false
+	case c.hasInput:
+		return c.received, true
+	}
+	return c.received, c.lender != nil && c.lender.Unread() > 0
+}
+
+// After implements sequence.Connection.
+func (c *conn) After(d time.Duration, do func()) {
+	time.AfterFunc(d, func() { c.visit(do) })
+}

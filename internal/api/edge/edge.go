@@ -1,0 +1,166 @@
+// Package edge is `perch edge`. It speaks plain Redis to applications on its own machine,
+// and uses the Go client towards their region. So any Redis client gets shared packets,
+// hedged reads, and retried writes that apply at most once.
+//
+//	edge.go      accepting connections
+//	conn.go      one application's connection
+//	receive.go   reading its commands
+//	route.go     what each command is
+//	take.go      where it goes
+//	once.go      the token and the tick of each write
+//	multi.go     following a transaction
+//	session.go   logins, and the few other commands that the edge answers itself
+//	request.go   a command that waits for its reply
+//	lane.go      the sockets of a relay.Relay, which keeps commands in order
+//	upstream.go  a Go client for each login
+//	buffers.go   memory, and its bounds
+//
+// The edge keeps no data, and judges no password or right: nodes do that.
+package edge
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/perchdb/perch/internal/sys/clock"
+	"github.com/perchdb/perch/internal/sys/poll"
+)
+
+const (
+	// DefaultMaxConnections is how many connections an edge takes, unless Options say otherwise.
+	DefaultMaxConnections = 10_000
+
+	// While memory is short, a client is disconnected if it takes this long over its replies.
+	slowReader     = time.Second
+	evictionPeriod = 100 * time.Millisecond
+
+	acceptRest = 100 * time.Millisecond
+)
+
+// Options configure an Edge. Only Nodes is required.
+type Options struct {
+	Nodes   []string    // client addresses
+	Region  string      // by default that of the nearest node
+	NodeTLS *tls.Config // nil if the nodes have none
+
+	// TLS, unless nil, is for the applications' connections.
+	TLS *tls.Config
+
+	// RequirePassword turns away applications that have not logged in, even if the nodes would not.
+	RequirePassword bool
+
+	MaxConnections int
+
+	// MaxBuffered bounds the bytes of commands and replies that connections hold beyond
+	// a small allowance each. It is 256 MiB unless set.
+	MaxBuffered int64
+
+	Log *slog.Logger
+}
+
+// An Edge serves applications' connections.
+type Edge struct {
+	options   Options
+	upstreams *upstreams
+	tokens    *tokens
+	memory    budget
+
+	mu     sync.Mutex
+	conns  map[*conn]struct{}
+	lastID int64
+}
+
+// New returns an edge that has tried to reach its nodes. Serve must follow.
+func New(o Options) *Edge {
+	o.MaxConnections = cmp.Or(o.MaxConnections, DefaultMaxConnections)
+	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+	e := &Edge{options: o, tokens: newTokens(), conns: map[*conn]struct{}{}}
+	e.memory.limit = cmp.Or(o.MaxBuffered, 256<<20)
+	e.upstreams = newUpstreams(&e.options)
+	e.upstreams.warmUp()
+	return e
+}
+
+// Serve accepts connections until ctx ends. It then takes no more commands, sends the
+// replies to those that it has taken, and returns nil. It closes the listener.
+func (e *Edge) Serve(ctx context.Context, port poll.Listener) error {
+	now := clock.New(clock.Skew{}).Now
+	listener := poll.Date(port, poll.Clocks{
+		Tick: e.upstreams.knownTick,
+		Mono: func() time.Duration { return now().Mono },
+	})
+	ctx, stop := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	defer e.upstreams.close()
+	defer running.Wait()
+	defer stop()
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	running.Go(func() { e.evictSlowReaders(ctx) })
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			running.Go(func() { e.serve(ctx, socket) })
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			e.options.Log.Warn("cannot accept a client; if files have run out, raise their limit", "error", err)
+			clock.Sleep(ctx, acceptRest)
+		}
+	}
+}
+
+func (e *Edge) serve(ctx context.Context, socket net.Conn) {
+	if e.options.TLS != nil {
+		socket = tls.Server(socket, e.options.TLS)
+	}
+	c := e.admit(socket)
+	if c == nil {
+		_ = socket.SetDeadline(time.Now().Add(lingerTime))
+		_, _ = socket.Write([]byte("-ERR max number of clients reached\r\n"))
+		_ = socket.Close()
+		return
+	}
+	c.run(ctx)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	delete(e.conns, c)
+}
+
+// admit returns nil if there is no room.
+func (e *Edge) admit(socket net.Conn) *conn {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if len(e.conns) >= e.options.MaxConnections {
+		return nil
+	}
+	e.lastID++
+	c := newConn(e, socket, e.lastID)
+	e.conns[c] = struct{}{}
+	return c
+}
+
+// evictSlowReaders keeps clients that do not read from holding the memory of those that do.
+func (e *Edge) evictSlowReaders(ctx context.Context) {
+	for clock.Sleep(ctx, evictionPeriod) {
+		if !e.memory.short.Swap(false) {
+			continue
+		}
+		e.mu.Lock()
+		for c := range e.conns {
+			if c.out.isStuck(slowReader) {
+				e.options.Log.Warn("memory is short: disconnecting a client that does not read its replies", "client", c.socket.RemoteAddr())
+				c.kill()
+			}
+		}
+		e.mu.Unlock()
+	}
+}

@@ -1,0 +1,241 @@
+package edge
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/client"
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/protocol/relay"
+	"github.com/perchdb/perch/internal/sys/clock"
+	"github.com/perchdb/perch/internal/sys/poll"
+)
+
+const (
+	// maxReply is more than any reply but one from the log can be.
+	maxReply = 32 << 20
+
+	// longWait is what the Go client is told to expect of a blocking read.
+	longWait = 24 * time.Hour
+
+	// A large reply waits this long for memory, which is time for slow readers to be evicted.
+	memoryWait = 2 * slowReader
+)
+
+// A lane gives a relay its sockets and its clock. A connection has one for its untagged
+// commands, and one for each tagged command that needs a line. All of it is under the
+// connection's lock.
+type lane struct {
+	conn     *conn
+	relay    *relay.Relay
+	released bool
+
+	line    *line // nil if there is none
+	charged int   // for the relay's open transaction
+}
+
+// A line is one connection to a node. Its own goroutine opens it, and then reads it.
+type line struct {
+	*client.Line
+	close context.CancelFunc
+	out   *outbox // nil until it is open
+}
+
+func newLane(c *conn) *lane {
+	l := &lane{conn: c}
+	l.relay = relay.New(l)
+	return l
+}
+
+// unsentBytes returns how much waits for the line's socket.
+func (l *lane) unsentBytes() int {
+	if l.line == nil || l.line.out == nil {
+		return 0
+	}
+	return l.line.out.size()
+}
+
+// noteCursor looks at the reply to a SCAN, whose third line is the next cursor.
+func (l *lane) noteCursor(reply []byte) {
+	lines := bytes.SplitN(reply, []byte("\r\n"), 4)
+	if len(lines) == 4 && l.line != nil {
+		l.line.NoteCursor(lines[2])
+	}
+}
+
+// publish comes after any calls of the relay.
+func (l *lane) publish() {
+	if l.released {
+		return
+	}
+	if bytes := l.relay.TransactionBytes(); bytes != l.charged {
+		l.conn.edge.memory.add(bytes - l.charged)
+		l.charged = bytes
+	}
+	if l.line == nil {
+		return
+	}
+	since, patient := l.relay.WaitingSince()
+	if patient {
+		since = since.Add(longWait)
+	}
+	l.line.Await(since)
+}
+
+// release ends the lane. Its relay may still be in the middle of a call.
+func (l *lane) release() {
+	l.Close()
+	l.conn.edge.memory.add(-l.charged)
+	l.charged = 0
+	l.released = true
+}
+
+// visit calls the relay from another goroutine, unless the lane has ended.
+func (l *lane) visit(work func()) {
+	l.conn.visit(func() {
+		if !l.released {
+			work()
+			l.publish()
+		}
+	})
+}
+
+// visitFor is visit for news of a line, which the relay may have closed meanwhile.
+func (l *lane) visitFor(ln *line, work func()) {
+	l.visit(func() {
+		if l.line == ln {
+			work()
+		}
+	})
+}
+
+// Now implements relay.Host.
+func (*lane) Now() time.Time { return time.Now() }
+
+// After implements relay.Host.
+func (l *lane) After(d time.Duration, do func()) { time.AfterFunc(d, func() { l.visit(do) }) }
+
+// HangUp implements relay.Host.
+func (l *lane) HangUp() { l.conn.kill() }
+
+// Misplaced implements relay.Host.
+func (l *lane) Misplaced() bool { return l.line != nil && l.line.Misplaced() }
+
+// Astray implements relay.Host.
+func (l *lane) Astray() bool { return l.line != nil && l.line.Astray() }
+
+// SendAlone implements relay.Host.
+func (l *lane) SendAlone(c *relay.Command) { l.conn.queue(c.Caller.(*request)) }
+
+// Open implements relay.Host.
+func (l *lane) Open(prefer, avoid string) string {
+	if l.released {
+		return ""
+	}
+	ln := &line{}
+	ln.Line = l.conn.upstream.NewLine(prefer, avoid, func(othersAreWell bool) {
+		l.visitFor(ln, func() { l.relay.Suspect(othersAreWell) })
+	})
+	if ln.Line == nil {
+		return ""
+	}
+	var ctx context.Context
+	ctx, ln.close = context.WithCancel(l.conn.alive)
+	l.line = ln
+	go l.run(ctx, ln)
+	return ln.Addr()
+}
+
+// Write implements relay.Host.
+func (l *lane) Write(wire []byte) {
+	if l.line == nil {
+		return
+	}
+	l.line.out.add(wire)
+	if c := l.conn; !slices.Contains(c.unflushed, l.line.out) {
+		c.unflushed = append(c.unflushed, l.line.out)
+	}
+}
+
+// Close implements relay.Host.
+func (l *lane) Close() {
+	if l.line != nil {
+		l.line.close()
+		l.line.Release()
+		l.line = nil
+	}
+}
+
+// run is a line's goroutine.
+func (l *lane) run(ctx context.Context, ln *line) {
+	defer ln.Release()
+	defer l.visitFor(ln, l.relay.Lost)
+	socket, err := ln.Dial(ctx)
+	if err != nil {
+		return
+	}
+	socket = poll.Quiet(socket)
+	l.visitFor(ln, func() {
+		ln.out = newOutbox(&l.conn.edge.memory, socket, ln.close)
+		l.relay.Opened()
+	})
+	l.read(ctx, ln, socket)
+}
+
+// read passes on a line's replies. It stops reading while the client does, so that the node
+// holds back too.
+func (l *lane) read(ctx context.Context, ln *line, socket net.Conn) {
+	in := newInbox(&l.conn.edge.memory)
+	defer in.release()
+	var scanner resp.Scanner
+	for {
+		if _, err := in.fill(socket); err != nil {
+			return
+		}
+		if !l.pass(ln, in, &scanner) {
+			return
+		}
+		if !in.isFull() {
+			continue
+		}
+		if failure := makeRoom(ctx, in); failure != "" {
+			l.visitFor(ln, func() { l.relay.ReplyDropped(failure) })
+			return
+		}
+	}
+}
+
+// pass gives the relay the replies that have arrived, and reports whether to read on.
+func (l *lane) pass(ln *line, in *inbox, scanner *resp.Scanner) bool {
+	c := l.conn
+	c.mu.Lock()
+	var err error
+	for c.Alive() && l.line == ln {
+		var length int
+		if length, err = scanner.Scan(in.unused()); err != nil {
+			break
+		}
+		l.relay.Reply(in.unused()[:length])
+		in.start += length
+	}
+	l.publish()
+	c.leave().sendToNodesAside()
+	c.out.flush()
+	return err == resp.ErrIncomplete
+}
+
+// makeRoom grows an inbox for a large reply, or says why it cannot.
+func makeRoom(ctx context.Context, in *inbox) (failure string) {
+	if len(in.buffer) == maxReply {
+		return "the reply is too large to pass through the edge: ask for fewer entries with COUNT"
+	}
+	for end := time.Now().Add(memoryWait); !in.grow(maxReply); {
+		if time.Now().After(end) || !clock.Sleep(ctx, evictionPeriod/10) {
+			return "the edge has no memory to keep the reply"
+		}
+	}
+	return ""
+}

@@ -1,0 +1,107 @@
+package edge
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/perchdb/perch/internal/protocol/relay"
+)
+
+// keptWatchTokens is how many watched transactions a connection recognises if they are sent again.
+const keptWatchTokens = 16
+
+var errTwoTokens = errors.New("ERR a transaction has one token: put ONCE before its EXEC")
+
+// multi follows a connection's transaction as its commands arrive, just as a node will. The
+// node checks the steps. The edge only needs to know where they end, and whether any writes.
+type multi struct {
+	open     bool
+	writes   bool
+	watching bool
+	once     [][]byte // the prefix of "ONCE token MULTI", which is moved to the EXEC
+
+	// watchTokens are the application's own tokens for its last few watched transactions.
+	watchTokens []string
+}
+
+func (m *multi) end() { *m = multi{watchTokens: m.watchTokens} }
+
+// transact takes a command that is inside a transaction, or has to do with one.
+func (c *conn) transact(w *words) {
+	m := &c.multi
+	kind := relay.Keyless // The node will say what is wrong with it.
+	switch {
+	case m.open && w.isExactly("EXEC"):
+		c.exec(w)
+		return
+	case m.open && w.isExactly("DISCARD"):
+		kind = relay.Discard
+		m.end()
+	case m.open && !c.hasRoomForStep():
+		c.reject(w, errNoRoom)
+		return
+	case m.open:
+		kind = relay.Step
+		m.writes = m.writes || w.route.mayWrite()
+	case w.isExactly("MULTI"):
+		kind = relay.Multi
+		m.open = true
+		for _, word := range w.once {
+			m.once = append(m.once, bytes.Clone(word))
+		}
+		w.once = nil
+	case w.is("WATCH"):
+		kind = relay.Watch
+		m.watching = true
+	case w.isExactly("UNWATCH"):
+		kind = relay.Unwatch
+		m.watching = false
+	}
+	c.addInOrder(c.newRelayed(w, relay.Command{Kind: kind}))
+}
+
+// hasRoomForStep bounds the steps that relays keep after they are answered. To refuse one
+// spoils its transaction, which frees the others.
+func (c *conn) hasRoomForStep() bool {
+	return c.lane.charged <= allowance || c.edge.memory.hasRoom(1)
+}
+
+func (c *conn) exec(w *words) {
+	m := &c.multi
+	defer m.end()
+	if m.once != nil {
+		if len(w.once) > 0 && !slices.EqualFunc(w.once[1:], m.once[1:], bytes.Equal) {
+			m.open = false
+			c.reject(w, errTwoTokens)
+			c.lane.relay.AddDiscard()
+			return
+		}
+		w.once = m.once
+	}
+	isRepeat := len(w.once) > 0 && m.noteToken(string(w.once[1]))
+	if isRepeat {
+		// EXEC ends a watch, so this copy would run without one. The node that had the first
+		// copy prevents that, but the line may have moved since.
+		c.lane.relay.AddFailedWatch(true)
+	}
+	kind := relay.ExecRead
+	if m.writes {
+		kind = relay.ExecWrite
+	}
+	r := c.newRelayed(w, relay.Command{Kind: kind})
+	r.isWatched = m.watching && !isRepeat
+	c.addInOrder(r)
+}
+
+// noteToken takes the application's own token for an EXEC, and reports whether a watched transaction had it before.
+func (m *multi) noteToken(token string) bool {
+	if slices.Contains(m.watchTokens, token) {
+		return true
+	}
+	if m.watching {
+		m.watchTokens = append(m.watchTokens, token)
+		m.watchTokens = m.watchTokens[max(len(m.watchTokens)-keptWatchTokens, 0):]
+	}
+	return false
+}

@@ -1,0 +1,194 @@
+package edge
+
+import (
+	"errors"
+
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/sys/poll"
+)
+
+const (
+	// A connection is not read while this much is unanswered. These are a node's bounds.
+	maxPending      = 16 << 10
+	maxPendingBytes = 16 << 20
+
+	// maxInput leaves room for a command's prefixes and framing.
+	maxInput = kv.MaxCommandSize + 64<<10
+
+	// A connection keeps room for so many arguments.
+	keptArgs = 1024
+)
+
+var errNoRoom = errors.New("TRYAGAIN the edge has no memory to spare for a large command")
+
+// receive is the receiver's loop. It returns when the connection is to take no more commands.
+func (c *conn) receive() {
+	if c.lender != nil {
+		c.lender.HurryReads(true)
+		defer c.lender.HurryReads(false)
+	}
+	for {
+		n, err := c.in.fill(c.socket)
+		switch {
+		case err != poll.ErrEmpty:
+		case n > 0: // TLS may give both.
+			err = nil
+		default:
+			err = c.lender.Lend(guest{c})
+		}
+		if !c.serve(n) || err != nil {
+			return
+		}
+	}
+}
+
+// serve takes what input there is, n bytes of which are new. It reports whether to read again.
+func (c *conn) serve(n int) bool {
+	c.mu.Lock()
+	defer c.unlockAndFlush()
+	c.arrived(n)
+	for c.await(c.hasRoom); c.isTaking() && c.takeNext(); {
+		c.await(c.hasRoom)
+	}
+	c.noteLeftovers()
+	return c.isTaking()
+}
+
+func (c *conn) arrived(bytes int) {
+	c.received += bytes
+	c.hasInput = true
+}
+
+func (c *conn) noteLeftovers() { c.hasInput = len(c.in.unused()) > 0 || c.parser.Skipping() }
+
+func (c *conn) isTaking() bool { return !c.ending && c.Alive() }
+
+// takeNext reports whether the input had another command.
+func (c *conn) takeNext() bool {
+	args, err := c.parse(maxInput)
+	if err == resp.ErrTooLarge {
+		err = kv.ErrTooLarge
+	}
+	if err == resp.ErrIncomplete && c.in.isFull() {
+		args, err = c.makeRoomForCommand()
+	}
+	if err == resp.ErrIncomplete {
+		return false
+	}
+	if len(args) > 0 || err != nil {
+		w := split(args, err)
+		c.take(&w)
+	}
+	return true
+}
+
+// makeRoomForCommand is for a command that does not fit in the inbox. If the inbox cannot grow,
+// it returns the start of the command, and the rest is skipped.
+func (c *conn) makeRoomForCommand() ([][]byte, error) {
+	if c.connect() != nil {
+		c.kill() // A stranger gets none of the edge's memory.
+		return nil, resp.ErrIncomplete
+	}
+	if c.in.grow(maxInput) {
+		return nil, resp.ErrIncomplete
+	}
+	args, _ := c.parse(len(c.in.buffer))
+	return args, errNoRoom
+}
+
+func (c *conn) parse(limit int) ([][]byte, error) {
+	args, used, err := c.parser.Parse(c.in.unused(), c.args[:0], limit)
+	c.in.start += used
+	if cap(args) <= keptArgs {
+		c.args = args
+	}
+	return args, err
+}
+
+// hasRoom reports whether the connection may take another command.
+func (c *conn) hasRoom() bool {
+	switch {
+	case c.order.WithholdsReply() && c.tagged == 0:
+		return true
+	case c.pending >= maxPending, c.pendingBytes >= maxPendingBytes:
+		return false
+	}
+	return c.pendingBytes < allowance || c.edge.memory.hasRoom(1)
+}
+
+// A guest stands in for the receiver, on one of the poller's workers. So a packet wakes no
+// goroutine of its own, and the commands of a whole round leave for the nodes together.
+//
+// It must never wait. At any command that might, it stops, and the receiver goes on from there.
+type guest struct{ *conn }
+
+// Receive implements poll.Guest.
+func (g guest) Receive() bool {
+	if !g.mu.TryLock() {
+		return false
+	}
+	if !g.isOrdinary() || !g.read() || !g.takeQuickly() {
+		g.mu.Unlock() // The receiver sends what has been taken.
+		return false
+	}
+	g.noteLeftovers()
+	g.guestly = g.leave()
+	return true
+}
+
+// Send implements poll.Guest.
+func (g guest) Send() { g.guestly.sendAside() }
+
+// isOrdinary is false for a stranger, and for a client whose commands are large or who does not read.
+func (g guest) isOrdinary() bool {
+	switch {
+	case g.upstream == nil, !g.isTaking():
+		return false
+	case g.in.isGrown(), g.parser.Skipping():
+		return false
+	}
+	return g.out.size() <= allowance && g.lane.unsentBytes() <= allowance
+}
+
+// read reports whether it has emptied the socket.
+func (g guest) read() bool {
+	for !g.in.isFull() {
+		n, err := g.in.fill(g.socket)
+		g.arrived(n)
+		if err != nil {
+			return err == poll.ErrEmpty && !g.in.isFull()
+		}
+	}
+	return false
+}
+
+// takeQuickly reports whether it has taken all the whole commands of the input.
+func (g guest) takeQuickly() bool {
+	for len(g.in.unused()) > 0 {
+		// A command in words is parsed in place, so it cannot be put back.
+		if g.in.unused()[0] != '*' || !g.hasRoom() {
+			return false
+		}
+		parser, start := g.parser, g.in.start
+		args, err := g.parse(maxInput)
+		if err == resp.ErrIncomplete {
+			return true
+		}
+		w := split(args, err)
+		if !g.isQuick(&w) {
+			g.parser, g.in.start = parser, start
+			return false
+		}
+		g.take(&w)
+	}
+	return true
+}
+
+// isQuick is false for a command that may have to wait for a login.
+func (g guest) isQuick(w *words) bool {
+	if w.err != nil || w.route == ownCommand {
+		return false
+	}
+	return w.tag == nil || g.tagging != nil
+}

@@ -1,0 +1,231 @@
+package edge
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+
+	"github.com/perchdb/perch/client"
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/relay"
+	"github.com/perchdb/perch/internal/protocol/sequence"
+)
+
+const (
+	// requestOverhead is about what a request takes beyond its bytes, with a reply of smallReply.
+	requestOverhead = 1 << 10
+	smallReply      = 512
+
+	// maxUnsent bounds the replies that wait for one client.
+	maxUnsent = 64 << 20
+)
+
+var replyBehindRefusal = resp.AppendError(nil, "TRYAGAIN not started, because a command before it in its pipeline was refused")
+
+// A request is a command that has yet to be answered. It owns its bytes.
+//
+// An untagged one has two places. The relay keeps its effect in order, and may have to keep it
+// after the client has its reply. The connection's sequence.Queue keeps its reply in order with
+// those that the edge gives itself, and refuses the writes of a pipeline behind a refusal.
+type request struct {
+	sequence.Place
+	relayed relay.Command
+
+	conn     *conn
+	upstream *upstream
+	lane     *lane    // nil if it needs no relay
+	next     *request // see conn.unqueued
+	header   []byte   // of its reply, if it is tagged
+	size     int      // as charged
+
+	writes    bool
+	hasToken  bool // of the application's own, so it may have sent other copies
+	isScan    bool
+	isWatched bool // an EXEC that replies null in place of a refusal
+
+	reply []byte
+}
+
+func (c *conn) newRequest(w *words) *request {
+	r := &request{conn: c, upstream: c.upstream}
+	if w.tag != nil {
+		r.header = resp.AppendBulk(resp.AppendArray(nil, 2), w.tag)
+		c.tagged++
+	}
+	c.pending++
+	r.charge(requestOverhead + len(r.header))
+	return r
+}
+
+// newRelayed is for a command that goes to a node.
+func (c *conn) newRelayed(w *words, command relay.Command) *request {
+	r := c.newRequest(w)
+	r.writes = command.Kind.Writes()
+	r.hasToken = len(w.once) > 0
+	r.isScan = command.Slow && w.is("SCAN")
+	command.Caller = r
+	command.Wire = c.spell(make([]byte, 0, spelledSize(w, r.writes)), w, r.writes)
+	r.relayed = command
+	r.charge(2 * len(command.Wire)) // There is a copy on its way.
+	return r
+}
+
+func (r *request) charge(bytes int) {
+	r.size += bytes
+	r.conn.pendingBytes += bytes
+	r.conn.edge.memory.add(bytes)
+}
+
+// Answer implements sequence.Command. The edge has no data, so it answers no read itself.
+func (*request) Answer() bool { return false }
+
+// Start implements sequence.Command.
+func (r *request) Start() {
+	if r.lane == nil { // The edge has refused it.
+		r.Done(r.reply, true)
+		return
+	}
+	r.conn.unstarted--
+	r.lane.relay.Add(&r.relayed)
+}
+
+// Abort implements sequence.Command.
+func (r *request) Abort(sequence.Cause) {
+	r.conn.unstarted--
+	r.keep(replyBehindRefusal, true)
+	if r.relayed.Kind == relay.ExecWrite {
+		r.lane.relay.AddDiscard()
+	}
+}
+
+// Handle takes the Go client's outcome for a command that went alone, or is tagged.
+func (r *request) Handle(reply client.Reply, err error) {
+	r.conn.visit(func() {
+		o := r.outcomeOf(reply, err)
+		switch {
+		case r.lane != nil && o.reply != nil:
+			r.lane.relay.AloneAnswered(o.reply)
+		case r.lane != nil:
+			r.lane.relay.AloneFailed(o.inDoubt, o.refusal)
+		case o.reply != nil:
+			r.Done(o.reply, false)
+		case o.refusal != nil:
+			r.Done(o.refusal, true)
+		default:
+			r.Done(r.failure(o.inDoubt, "no node answered the edge in time"), false)
+		}
+	})
+}
+
+// An outcome is how the Go client has ended a command.
+type outcome struct {
+	reply []byte // nil if no node has given a final one
+
+	inDoubt bool   // the write may yet take effect
+	refusal []byte // the last node's, if it had no effect
+}
+
+func (r *request) outcomeOf(reply client.Reply, err error) outcome {
+	if err == nil && !r.mayKeep(len(reply.Raw)) {
+		return outcome{reply: r.failure(true, "the edge has no memory to keep the reply: read replies sooner")}
+	}
+	if err == nil {
+		return outcome{reply: reply.Raw}
+	}
+	inDoubt := errors.Is(err, client.ErrUnknown)
+	last, fromNode := errors.AsType[client.ServerError](err)
+	text := resp.AppendError(nil, string(last))
+	switch {
+	case last.Code() == "REPLYLOST", strings.HasPrefix(string(last), "UNKNOWN too old"):
+		return outcome{reply: text} // Every copy would get this.
+	case inDoubt, !fromNode:
+		return outcome{inDoubt: inDoubt}
+	case last.Code() == "TRYAGAIN", last.Code() == "LOADING":
+		return outcome{refusal: text}
+	}
+	return outcome{reply: text}
+}
+
+// mayKeep bounds the replies that the Go client brings. Unlike a line, it cannot be left unread.
+func (r *request) mayKeep(bytes int) bool {
+	c := r.conn
+	switch {
+	case bytes <= smallReply:
+		return true
+	case bytes <= allowance && r.header == nil: // A connection has one such command at a time.
+		return true
+	}
+	return c.out.size()+bytes <= maxUnsent && c.edge.memory.hasRoom(bytes)
+}
+
+func (r *request) failure(inDoubt bool, reason string) []byte {
+	switch {
+	case !r.writes:
+		return resp.AppendError(nil, "NOLEASE "+reason)
+	case inDoubt:
+		return resp.AppendError(nil, "UNKNOWN the write may or may not take effect: "+reason)
+	}
+	return resp.AppendError(nil, "TRYAGAIN the command had no effect: "+reason)
+}
+
+// Done implements relay.Caller.
+func (r *request) Done(reply []byte, refused bool) {
+	if r.isScan {
+		r.lane.noteCursor(reply)
+	}
+	r.keep(reply, refused)
+	switch {
+	case r.header != nil:
+		r.Reply()
+		return
+	case refused:
+		r.End(sequence.Refused)
+	default:
+		r.End(sequence.Answered)
+	}
+	r.conn.order.Finish(r)
+}
+
+// keep copies a reply until its turn.
+func (r *request) keep(reply []byte, refused bool) {
+	if refused {
+		r.reply = r.reword(reply)
+		return
+	}
+	r.reply = bytes.Clone(reply)
+	r.charge(max(len(reply)-smallReply, 0))
+}
+
+// reword makes a refusal, which begins with TRYAGAIN or LOADING, into what the client would get from a node.
+func (r *request) reword(refusal []byte) []byte {
+	reason := string(refusal[bytes.IndexAny(refusal, " \t")+1 : len(refusal)-2])
+	disksAreFull := strings.Contains(reason, machine.ErrDisksFull.Error())
+	switch {
+	case disksAreFull && !r.hasToken: // A node does not say this of a write with a token.
+		return resp.AppendError(nil, "OOM "+reason)
+	case r.isWatched && !disksAreFull: // Every client then starts again from WATCH.
+		return r.upstream.login.version.AppendNullArray(nil)
+	case r.header != nil:
+		return bytes.Clone(refusal)
+	}
+	// Some clients send a whole pipeline again if a reply begins with "TRYAGAIN " or "LOADING ".
+	// Other writes of that pipeline may have taken effect.
+	return resp.AppendError(nil, "TRYAGAIN\t"+reason)
+}
+
+// Reply implements sequence.Command.
+func (r *request) Reply() {
+	c := r.conn
+	c.out.add(r.header, r.reply)
+	r.reply = nil
+	r.charge(-r.size)
+	c.pending--
+	if r.header == nil {
+		return
+	}
+	c.tagged--
+	if r.lane != nil {
+		r.lane.release()
+	}
+}

@@ -1,0 +1,115 @@
+package edge
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/protocol/relay"
+	"github.com/perchdb/perch/internal/protocol/sequence"
+)
+
+// laneOverhead is charged for a tagged command that takes a connection to a node for itself.
+const laneOverhead = 1 << 20
+
+var errTaggedState = errors.New("ERR the edge needs this command in order with the others: send it without TAGGED")
+
+// take handles the connection's next command.
+func (c *conn) take(w *words) {
+	if _, malformed := w.err.(resp.ProtocolError); malformed {
+		c.ending = true
+	} else if c.upstream == nil && !w.isForStrangers() {
+		w.err = cmp.Or(c.connect(), w.err)
+	}
+	switch {
+	case w.err != nil:
+		c.reject(w, w.err)
+	case w.route == ownCommand:
+		c.answerItself(w)
+	case w.tag != nil:
+		c.takeTagged(w)
+	case c.multi.open, w.route == transaction:
+		c.transact(w)
+	default:
+		c.addInOrder(c.newRelayed(w, c.describe(w)))
+	}
+}
+
+// describe is for a command that is no part of a transaction.
+func (c *conn) describe(w *words) relay.Command {
+	switch w.route {
+	case read:
+		return relay.Command{Kind: relay.Read, Taggable: true}
+	case keyless:
+		return relay.Command{Kind: relay.Keyless, Taggable: true}
+	case longRead:
+		command := relay.Command{Kind: relay.Read, Slow: true}
+		if w.is("SCAN") && len(w.args) > 1 {
+			command.Node = c.upstream.CursorAddr(w.args[1])
+		}
+		return command
+	}
+	return relay.Command{Kind: relay.Write, Taggable: true}
+}
+
+// addInOrder is for an untagged command. It reaches the relay at once, unless it is a write that follows a refusal.
+func (c *conn) addInOrder(r *request) {
+	r.lane = c.lane
+	r.Kind = sequence.Relayed
+	if r.writes {
+		r.Kind = sequence.Write
+	}
+	c.unstarted++
+	c.order.Add(r)
+}
+
+// takeTagged leaves a command to the Go client, unless it needs a line.
+func (c *conn) takeTagged(w *words) {
+	if w.route == transaction {
+		c.reject(w, errTaggedState)
+		return
+	}
+	tagging := c.upstreamForTagged()
+	r := c.newRelayed(w, c.describe(w))
+	if r.relayed.Taggable {
+		r.upstream = tagging
+		c.queue(r)
+		return
+	}
+	r.charge(laneOverhead)
+	r.lane = newLane(c)
+	r.lane.relay.Add(&r.relayed)
+	r.lane.publish()
+}
+
+// reply answers a command that goes to no node.
+func (c *conn) reply(w *words, reply []byte) {
+	r := c.newRequest(w)
+	r.reply = reply
+	switch {
+	case w.tag != nil:
+		r.Reply()
+	case bytes.HasPrefix(reply, []byte("-TRYAGAIN")): // The writes behind it must be refused too.
+		r.Kind = sequence.Relayed
+		c.order.Add(r)
+	default:
+		r.Kind = sequence.Known
+		c.order.Add(r)
+	}
+}
+
+// reject answers a command with an error, which does to a transaction what it would on a node.
+func (c *conn) reject(w *words, err error) {
+	c.reply(w, resp.AppendError(nil, err.Error()))
+	if c.ending {
+		return
+	}
+	if w.spellsWatch() {
+		c.multi.watching = true
+		c.lane.relay.AddFailedWatch(c.multi.open)
+	}
+	if c.multi.open && w.tag == nil {
+		c.lane.relay.AddBadStep()
+	}
+}

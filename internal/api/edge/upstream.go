@@ -1,0 +1,241 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/perchdb/perch/client"
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/protocol/relay"
+	"github.com/perchdb/perch/internal/sys/clock"
+)
+
+const (
+	// hedgeAfter is how long a node may ignore a PING. With the Go client's probes and a new
+	// line, a read then leaves a frozen node in about 25 ms.
+	hedgeAfter = 12 * time.Millisecond
+
+	// upstreamLinger is how long a client is kept for an application that may connect again.
+	upstreamLinger = time.Minute
+
+	// A login that reaches no node is tried again after connectRest, for as long as a command would be.
+	connectRest = 50 * time.Millisecond
+
+	// For this long, the edge remembers that the nodes want a password.
+	refusalLinger = time.Second
+)
+
+const errNoAuth = client.ServerError("NOAUTH Authentication required.")
+
+// A login is what the connections that share a client have in common. Nodes spell their
+// replies in the application's own version of the protocol, so those pass through unchanged.
+type login struct {
+	user, password string // empty until AUTH
+	version        resp.Version
+
+	// The applications' own TAGGED commands have a client apart. One connection can have
+	// thousands in flight, whose replies would delay those of every pool.
+	tagged bool
+}
+
+var anonymous = login{version: resp.V2}
+
+// An upstream is the Go client of one login. Nodes give it that user's rights, tokens and
+// share of their resources, just as if the application had connected to them.
+type upstream struct {
+	*client.Client
+	login login
+
+	connected chan struct{} // closed once Client or err is set
+	err       error
+
+	// These are under the lock of upstreams.
+	users  int
+	linger *time.Timer
+	stop   func() bool // keeps the edge's end from closing it
+}
+
+// knownTick is zero if no node has given one.
+func (u *upstream) knownTick() once.Tick {
+	tick, known := u.KnownTick()
+	if !known {
+		return 0
+	}
+	return once.Tick(tick)
+}
+
+// upstreams shares the Go clients among connections. Any goroutine may use it.
+type upstreams struct {
+	options *Options
+	life    context.Context
+	close   context.CancelFunc
+
+	mu      sync.Mutex
+	byLogin map[login]*upstream
+	region  string
+}
+
+func newUpstreams(o *Options) *upstreams {
+	all := &upstreams{options: o, byLogin: map[login]*upstream{}, region: o.Region}
+	all.life, all.close = context.WithCancel(context.Background())
+	return all
+}
+
+// warmUp learns the region and the tick before the first client comes, if the nodes want no password.
+func (all *upstreams) warmUp() {
+	u, err := all.acquireOnce(anonymous)
+	switch {
+	case err == nil:
+		all.release(u)
+	case !isFromNode(err):
+		all.options.Log.Warn("cannot reach any node yet; check --nodes", "error", err)
+	}
+}
+
+func isFromNode(err error) bool {
+	_, is := errors.AsType[client.ServerError](err)
+	return is
+}
+
+// knownTick returns the latest tick that any client has been given.
+func (all *upstreams) knownTick() (latest once.Tick) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, u := range all.byLogin {
+		if u.Client != nil {
+			latest = max(latest, u.knownTick())
+		}
+	}
+	return latest
+}
+
+// acquire returns a client with which a running node has accepted a login. A node reads its
+// users only at its start, so it would accept the login again.
+func (all *upstreams) acquire(l login) (*upstream, error) {
+	if l.password == "" && all.options.RequirePassword {
+		return nil, errNoAuth
+	}
+	deadline := time.Now().Add(relay.Timeout)
+	for {
+		u, err := all.acquireOnce(l)
+		if err == nil || isFromNode(err) {
+			return u, err
+		}
+		if time.Now().After(deadline) || !clock.Sleep(all.life, connectRest) {
+			return nil, err
+		}
+	}
+}
+
+func (all *upstreams) acquireOnce(l login) (*upstream, error) {
+	u, isNew := all.join(l)
+	if isNew {
+		all.connect(u)
+	}
+	<-u.connected
+	if u.err != nil {
+		return nil, u.err
+	}
+	return u, nil
+}
+
+func (all *upstreams) join(l login) (_ *upstream, isNew bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	u := all.byLogin[l]
+	if u == nil || u.isCutOff() {
+		u = &upstream{login: l, connected: make(chan struct{})}
+		all.byLogin[l] = u
+		isNew = true
+	}
+	u.users++
+	return u, isNew
+}
+
+// isCutOff reports whether it has lost all its nodes. They may have come back with other users.
+func (u *upstream) isCutOff() bool { return u.Client != nil && !u.Connected() }
+
+func (all *upstreams) connect(u *upstream) {
+	defer close(u.connected)
+	c, err := client.New(all.life, all.optionsFor(u.login))
+
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if err != nil {
+		u.err = err
+		all.noteFailure(u)
+		return
+	}
+	u.Client = c
+	u.stop = context.AfterFunc(all.life, c.Close)
+	all.region = c.Region()
+	all.options.Log.Info("connected", "user", u.login.user, "protocol", u.login.version, "region", all.region)
+}
+
+func (all *upstreams) optionsFor(l login) client.Options {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return client.Options{
+		Addrs:        all.options.Nodes,
+		Region:       all.region,
+		TLS:          all.options.NodeTLS,
+		Username:     l.user,
+		Password:     l.password,
+		RESP3:        l.version == resp.V3,
+		Timeout:      relay.Timeout,
+		HedgeAfter:   hedgeAfter,
+		TickInterval: tickInterval,
+	}
+}
+
+// noteFailure remembers for a moment that a password is needed. Otherwise each command of a
+// stranger would cost a connection to every node.
+func (all *upstreams) noteFailure(u *upstream) {
+	if !isFromNode(u.err) || u.login.password != "" {
+		all.forget(u)
+		return
+	}
+	time.AfterFunc(refusalLinger, func() {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		all.forget(u)
+	})
+}
+
+func (all *upstreams) forget(u *upstream) {
+	if all.byLogin[u.login] == u {
+		delete(all.byLogin, u.login)
+	}
+}
+
+// release undoes an acquire that has succeeded.
+func (all *upstreams) release(u *upstream) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	u.users--
+	switch {
+	case u.users > 0:
+	case u.linger == nil:
+		u.linger = time.AfterFunc(upstreamLinger, func() { all.closeIfUnused(u) })
+	default:
+		u.linger.Reset(upstreamLinger)
+	}
+}
+
+// closeIfUnused keeps the last client that has a node, because the edge needs to know the tick.
+func (all *upstreams) closeIfUnused(u *upstream) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	switch {
+	case u.users > 0:
+	case len(all.byLogin) == 1 && all.byLogin[u.login] == u && u.Connected():
+		u.linger.Reset(upstreamLinger)
+	default:
+		all.forget(u)
+		u.stop()
+		go u.Close()
+	}
+}

@@ -1,0 +1,106 @@
+package compat
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/lab/tool"
+)
+
+// The drivers of this file (testdata/stock/edge.*) give their clients an address and nothing
+// else, but for rueidis's DisableCache. They print a line for each request, as other drivers do.
+//
+//   - write: eight workers share a client. Each adds to a counter of its own, by a command, a pipeline
+//     or a transaction, and checks the reply. So a write that applies twice or out of order is "wrong".
+//   - read: between two writes, a worker reads any counter. It is "wrong" if that is below what was acknowledged.
+//   - quiet: a second client only reads, and nobody writes its key.
+func startEdgeDrivers(t *testing.T, edge string) (drivers []*driver) {
+	goProgram := goRedisCommand(t, "edge.go")
+	for _, client := range stockClients {
+		command := goProgram
+		switch client {
+		case "redis-py":
+			command = scriptCommand(t, client, "edge.py")
+		case "ioredis", "node-redis":
+			command = scriptCommand(t, client, "edge.mjs")
+		}
+		if command == nil {
+			t.Run(client, func(t *testing.T) { tool.Missing(t, client) })
+			continue
+		}
+		drivers = append(drivers, startDriver(t, job{Client: client, Prefix: client + ":", Ping: edge}, command))
+	}
+	return drivers
+}
+
+// awaitWork returns once each driver has finished some requests of every kind that began from now on.
+func awaitWork(t *testing.T, drivers []*driver) {
+	const enough = 24
+	from := time.Now()
+	for _, d := range drivers {
+		for _, kind := range []string{"write", "read", "quiet"} {
+			await(t, d.Client+" goes on", func() bool {
+				d.mustRun()
+				succeeded, _ := d.since(from, kind)
+				return len(succeeded) >= enough
+			})
+		}
+	}
+}
+
+func TestStockClientsWithDefaultSettingsByWayOfAnEdge(t *testing.T) {
+	cluster, nodes := startReaders(t, 1, 20, "use", "usw", "euw")
+	drivers := startEdgeDrivers(t, startEdge(t, nodes, "--region", "use"))
+	awaitWork(t, drivers)
+	began := time.Now()
+	longestStall := watchMachine()
+	for _, fault := range []struct {
+		target     string
+		begin, end func(target string) error
+	}{
+		{"use-2", cluster.Pause, cluster.Resume},
+		{"use-1", cluster.Kill, cluster.Restart},
+		{"use-2", cluster.Terminate, cluster.Restart},
+		{"use", cluster.Pause, cluster.Resume},
+		{"use", cluster.Kill, cluster.Restart},
+	} {
+		check(t, fault.begin(fault.target))
+		awaitWork(t, drivers)
+		check(t, fault.end(fault.target))
+		check(t, cluster.WaitReady(t.Context()))
+		awaitWork(t, drivers) // A node that wakes still has the writes that it was sent.
+	}
+	stall := longestStall()
+	for _, d := range drivers {
+		d.stop()
+		judgeEdgeDriver(t, d, began, stall)
+	}
+}
+
+// judgeEdgeDriver holds a client to no wrong answer and no failure, with two exceptions.
+//
+// A client that shares one connection among its callers has reads between its writes. Those fail
+// if their node is lost. And a machine that stands still for long takes the leases of all the nodes at once.
+func judgeEdgeDriver(t *testing.T, d *driver, began time.Time, stall time.Duration) {
+	const ruinousStall = 500 * time.Millisecond
+	hasPool := d.Client == "go-redis" || d.Client == "redis-py"
+	for _, kind := range []string{"write", "read", "quiet"} {
+		succeeded, failed := d.since(time.Time{}, kind)
+		during, _ := d.since(began, kind)
+		t.Logf("%-10s %-5s %6d succeeded, the slowest in %v; %s", d.Client, kind, len(succeeded), percentile(during, 100), describe(failed))
+		failed = slices.DeleteFunc(failed, func(r request) bool {
+			switch {
+			case strings.Contains(r.failure, "wrong"):
+				return false
+			case strings.Contains(r.failure, "a write that was sent after it"):
+				return kind == "read" && !hasPool
+			}
+			return stall > ruinousStall && strings.Contains(r.failure, "the edge")
+		})
+		if len(failed) > 0 {
+			t.Errorf("%s, %s: %s; the machine stood still for %v at most", d.Client, kind, describe(failed), stall)
+		}
+	}
+}

@@ -1,0 +1,13 @@
+package mutants
+
+// These are the guards that keep a write from applying twice by way of the edge.
+func init() {
+	table = append(table, []mutant{
+		{"R16/the_edge_dates_a_token_by_its_arrival", "edge.TestATokenWithoutATickIsDatedByItsArrival", unitTest, []patch{
+			{"edge.conn.appendOnce", `min(poll.KnownBeforeRead(c.socket), tick)`, `max(poll.KnownBeforeRead(c.socket), tick)`},
+		}},
+		{"R16/the_edge_backdates_a_token", "edge.TestEveryWriteGetsATokenAndATick", unitTest, []patch{
+			{"edge.conn.appendOnce", `once.Standard.Assume(`, `(`},
+		}},
+	}...)
+}

@@ -1,0 +1,41 @@
+package poll
+
+import (
+	"crypto/tls"
+	"net"
+
+	"github.com/perchdb/perch/internal/protocol/once"
+)
+
+// These functions take a connection of this package's, with or without TLS around it.
+
+func beneath(conn net.Conn) net.Conn {
+	if secured, ok := conn.(*tls.Conn); ok {
+		return secured.NetConn()
+	}
+	return conn
+}
+
+// LenderOf returns nil if the connection has none.
+func LenderOf(conn net.Conn) Lender {
+	lender, _ := beneath(conn).(Lender)
+	return lender
+}
+
+// Redate applies a tick to a connection's future input at once. A dated listener would within lookInterval.
+func Redate(conn net.Conn, known once.Tick) {
+	if c, ok := beneath(conn).(metered); ok {
+		noteTick(c, known)
+	}
+}
+
+// WriteAtOnce writes to a connection that has a Lender, and never waits. If the socket had no
+// room for all of it, the caller must call the Lender's Write with no bytes, which waits until
+// the rest is sent. Nobody else may write meanwhile.
+func WriteAtOnce(conn net.Conn, b []byte) (whole bool, err error) {
+	lender := LenderOf(conn)
+	lender.HurryWrites(true)
+	defer lender.HurryWrites(false)
+	_, err = conn.Write(b)
+	return !lender.Behind(), err
+}
