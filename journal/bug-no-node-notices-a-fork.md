@@ -1,6 +1,6 @@
 # A node that got another result from the same log went on answering
 
-Status: partly fixed.
+Status: fixed.
 
 Found by the review that listed the bugs of 580e070.
 
@@ -85,17 +85,15 @@ All voters keep overwritten values at the same time. So heavy overwrites on disk
 So if the first grant from the copy's source had only an audit, as after a restart behind a cut link, it counted as a second source. An audit is now taken only from a grant whose outcome and source are taken too.
 `TestR21AuditKnowsTheSourceOfEachResult` shows it, with the mutant `R21/audit_has_a_source`.
 
-## What is still open
+## The fourth fix
 
-After one of three voters has taken a snapshot, the third is not stopped if it forked before the audit's slot, or forks before a later audit can replace one that was cut short.
-All three raise the alert, and it goes on answering until an operator acts. 5f1066c stopped it. `TestR21VoterThatForkedBeforeAnAuditStops` shows the first case, and is expected to fail.
+After one of three voters had taken a snapshot, the third was not stopped if it had forked before the audit's slot. All three raised the alert, and went on answering.
 
-No rule can mend this from what the nodes know. Say that the third voter has a key which the copy and its source lack. Either the key was added to the third's disk, or it was taken from the source's before the snapshot.
-Every disk and every message is the same in both cases, so a rule that stops the wrong voter in the first stops the only right one in the second. That is what 5f1066c did.
-Without a finished audit from before the fork, nothing shows that the source was right when it was copied. We chose to keep the data and tell the operator.
+No rule can say which side is right. Say that the third voter has a key which the copy and its source lack. Either the key was added to the third's disk, or it was taken from the source's before the snapshot.
+Every disk and every message is the same in both cases. So now neither side answers, and both go on voting, until an operator has removed or emptied one: see [disputes.md](disputes.md).
 
 ## Limits
 
 - A running node that forks gives wrong answers for the few round trips that a comparison takes. To prevent that, every answer would have to wait for a majority.
-- A node answers with a value that was altered together with its checksums until a write meets it, or an operator acts on an audit. The promises assume that checksums catch damage.
+- A node answers with a value that was altered together with its checksums until a write meets it, or an audit shows it. The promises assume that checksums catch damage.
 - An audit covers keys and values, and not the records beside them, such as `ONCE` tokens.

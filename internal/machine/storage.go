@@ -12,6 +12,8 @@ type Boot struct {
 	// log, so that a History that is lost does not pass for one that was never kept.
 	SavedHistory bool
 
+	Findings wire.Findings
+
 	// Checkpoint is nil on an empty disk. The state machine's data is exactly
 	// as of its slot.
 	Checkpoint *wire.Checkpoint
@@ -39,6 +41,9 @@ type Save struct {
 
 	// History is nil if it has not changed. It is synced no later than Vote.
 	History *History
+
+	// Findings is nil if they have not changed. They are synced no later than Vote.
+	Findings *wire.Findings
 
 	// Entries overwrite what their slots held, in order, so a slot may appear
 	// twice. They never remove later slots (R7).

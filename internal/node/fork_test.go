@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/perchdb/perch/internal/api/admin"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/data/store"
 	"github.com/perchdb/perch/internal/machine"
@@ -61,7 +62,19 @@ func TestAuditFindsAValueAlteredWithoutATrace(t *testing.T) {
 	c.check(os.RemoveAll(c.path("b")))
 	c.start("b")
 	c.eventually("a and c differ", func() bool { return strings.Contains(c.log("a"), "a peer stores other keys or values") })
-	c.await(setAside(0), c.names()...)
+	refuses := func(n admin.NodeStatus) bool { return strings.Contains(n.Waiting, "its data differs") && !n.Lease }
+	c.await(refuses, c.names()...)
+	for _, name := range c.names() {
+		c.kill(name)
+	}
+	c.start(c.names()...)
+	c.await(refuses, c.names()...)
+
+	// The operator sides with a. Whichever voter b has copied, it is safe to remove.
+	c.must("member", "remove", "c", "--allow-region-majority")
+	c.must("member", "remove", "b", "--allow-region-majority")
+	c.await(setAside(0), "a")
+	c.expect("a", "0", "EXISTS", "gold")
 }
 
 // The data is from the first release, and writes go on throughout.

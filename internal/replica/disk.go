@@ -58,7 +58,7 @@ type disk struct {
 	saved       wire.Slot          // of the last one done
 	founded     bool               // the first checkpoint of a cluster, or of an era, is yet to be issued
 	founding    bool               // that of a cluster is not yet on disk
-	audit       bool               // one is due at the last slot settled: see beginAudit
+	audit       bool               // one is due at the last slot settled, for an audit
 	checkpoints timer
 }
 
@@ -90,7 +90,8 @@ func (r *Replica) save() {
 		d.audit = false
 		d.mutations = make([]machine.Mutation, 0, len(d.mutations)*5/4) // the next will be about as large
 	}
-	if save.Vote == nil && save.Entries == nil && save.Checkpoint == nil && !r.life.namesakes.historyIsUrgent {
+	save.Findings = r.unsavedFindings()
+	if save.Vote == nil && save.Findings == nil && save.Entries == nil && save.Checkpoint == nil && !r.life.namesakes.historyIsUrgent {
 		return
 	}
 	save.History = r.unsavedHistory()

@@ -22,7 +22,7 @@ type ledger struct {
 	view    *roster.View
 	lineage lineage.Lineage
 	changes uint64      // see noteOutcome, which keeps it only in the ledger that is saved
-	source  wire.NodeID // see compareAudits, which does the same
+	source  wire.NodeID // see compareOutcomes, which does the same
 
 	ancestors lineage.Ancestors
 

@@ -83,7 +83,7 @@ func (r *Replica) Submit(command []byte, waited time.Duration, done machine.Done
 		done(nil, err)
 		return
 	}
-	if !r.life.compared { // R21
+	if !r.tally.Answers() || r.isSuperseded() { // R21
 		done(nil, fmt.Errorf("%w: %s", machine.ErrLoading, r.waitingFor()))
 		return
 	}

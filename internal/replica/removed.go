@@ -218,7 +218,6 @@ func (r *Replica) noteLaterVoter(m *wire.Message, report *wire.Report) {
 		return
 	}
 	s.supersededBy = report.MembersVersion
-	r.life.compared = false
 	r.updatePermit()
 	r.cfg.Log.Error("this node has stopped serving: "+whySuperseded, "peer", speaker)
 }

@@ -115,7 +115,8 @@ func (r *Replica) startFrom(c *wire.Checkpoint) {
 	}
 	r.chosen, r.settled = newLedger(c), newLedger(c)
 	r.settled.source = cmp.Or(c.Source, r.self.Node)
-	r.startResults()
+	r.tally.StartOver()
+	r.tally.Note(c.Slot, c.Changes, r.cfg.Machine.StreamHash())
 	r.tracker, r.slots, r.passed = release.NewTracker[*slot](), nil, 0
 	r.disk.mutations, r.disk.issued, r.disk.saved = nil, c.Slot, c.Slot
 	for number := c.Slot + 1; number <= r.log.Highest(); number++ {

@@ -232,6 +232,9 @@ func (s *Store) readBoot(state *stateDB) (err error) {
 	if s.boot.Vote, err = s.log.vote(); err != nil {
 		return err
 	}
+	if s.boot.Findings, err = s.folder.findings(); err != nil {
+		return err
+	}
 	s.boot.History = s.folder.history()
 	if s.boot.SavedHistory, err = s.log.has(historyKey); err != nil {
 		return err
@@ -304,6 +307,9 @@ func (s *Store) SaveLog(saves []*machine.Save) error {
 		if save.History != nil {
 			s.SaveHistory(*save.History)
 		}
+	}
+	if err := s.folder.saveFindings(saves); err != nil {
+		return err
 	}
 	if err := s.log.save(saves); err != nil {
 		return fmt.Errorf("save the log in %s: %w", s.folder.dir, err)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
@@ -352,8 +351,7 @@ func TestR21NoNodeStopsUnlessAMajorityAgrees(t *testing.T) {
 				n.Start()
 			}
 			mustOnlyWarn(w, w.Nodes()...)
-			w.awaitServing(w.Nodes()...)
-			leader.set("k", "v")
+			mustVoteButRefuse(w.Nodes()...)
 			for _, n := range others { // The operator sides with the leader.
 				n.restartOn(leader.CopyDisk())
 			}
@@ -483,7 +481,7 @@ func TestR21SnapshotBreaksNoTie(t *testing.T) {
 		laggard.Links().Cut(Drop)
 		healthy.Send("INCR gold").Wait()
 		for range 10 {
-			healthy.set("k", w.unique())
+			healthy.Pin("k", wire.Everyone).Must() // It takes no writes.
 		}
 		mustOnlyWarn(w, healthy, altered)
 		healthy.TrimLog()
@@ -569,9 +567,7 @@ func TestR21EarlySnapshotStopsNoHealthyVoter(t *testing.T) {
 				healthy.Start()
 				w.Run(tickTime)
 				mustOnlyWarn(w, w.Nodes()...)
-				if r := healthy.get("gold"); r.Path != Local || strings.Contains(r.Reply, "stolen") {
-					w.Failf("no progress: the healthy voter does not answer from its own data: %v", r)
-				}
+				mustVoteButRefuse(w.Nodes()...)
 				disk := healthy.CopyDisk() // The operator sides with the healthy voter.
 				altered.restartOn(disk.clone())
 				laggard.restartOn(disk.clone())
@@ -834,7 +830,7 @@ func TestR21AuditKnowsTheSourceOfEachResult(t *testing.T) {
 		rebuilt.Start()
 		w.Await("an audit begins", 5*time.Second, func() bool { return rebuilt.process.store.audit.slot != 0 })
 		for range 10 { // so that it knows no outcome from before the audit
-			healthy.set("k", w.unique())
+			healthy.Pin("k", wire.Everyone).Must() // It may take no writes.
 		}
 		w.Run(2 * time.Second)
 		stop()
@@ -842,24 +838,6 @@ func TestR21AuditKnowsTheSourceOfEachResult(t *testing.T) {
 		healthy.Send("INCR gold").Wait()
 		w.Run(2 * tickTime)
 		sideWith(healthy)
-	})
-}
-
-// The copy and its source are right. To all three nodes this looks just like a copy of an altered voter beside a healthy one.
-func TestR21VoterThatForkedBeforeAnAuditStops(t *testing.T) {
-	knownbug.Shows(t, "no-node-notices-a-fork", "still goes on from data that has forked", func(t *testing.T) {
-		scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
-			source, others := w.cast()
-			victim, rebuilt := others[0], others[1]
-			alterWithoutATrace(victim)
-			rebuilt.rebuildFrom(source)
-			w.Run(tickTime)
-			w.expectFork(victim)
-			source.Send("INCR gold").Wait()
-			if !w.Until(2*tickTime, func() bool { return !victim.forked }) {
-				w.Failf("wrong answer: %s still goes on from data that has forked", victim)
-			}
-		})
 	})
 }
 
@@ -891,12 +869,13 @@ func (n *Node) rebuildFrom(source *Node) {
 		w.Failf("the script has missed its case")
 	}
 	stop()
-	w.awaitServing(n)
+	w.Await("it has joined", recoverWithin, func() bool { return n.Status().Flags.Has(wire.HasJoined) })
 }
 
 // sideWith is the operator's choice in a tie.
 func sideWith(healthy *Node) {
 	disk := healthy.CopyDisk()
+	disk.findings = wire.Findings{} // They are the healthy voter's own.
 	for _, n := range healthy.world.Others(healthy) {
 		n.restartOn(disk.clone())
 	}

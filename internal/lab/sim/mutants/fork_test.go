@@ -1,7 +1,7 @@
 package mutants
 
 // leaseBeforeComparing lets a node that has started use its grants at once.
-var leaseBeforeComparing = patch{"replica.Replica.updatePermit", `!r.life.compared`, `false`}
+var leaseBeforeComparing = patch{"replica.Replica.updatePermit", `!r.tally.Answers()`, `false`}
 
 // These are the guards that notice a fork, and those that keep the check from doing harm.
 func init() {
@@ -17,19 +17,19 @@ func init() {
 			{"replica.Replica.absentVoters", `hasForked(p)`, `false`},
 		}},
 		{"R21/streams_are_compared", "sim.TestR21Upgrade/finds_an_old_fork", wrongAnswer, []patch{
-			{"replica.Replica.noteResult", `r.cfg.Machine.StreamHash()`, `0`},
+			{"agreement.Tally.Note", `mix(changes, stream)`, `changes`},
 		}},
 		{"R21/values_are_compared", "sim.TestR21NodeWithAnotherValueStops", wrongAnswer, []patch{
-			{"replica.Replica.noteOutcome", `xxh3.Hash(m.Value)`, `0`},
+			{"agreement.HashChanges", `xxh3.Hash(m.Value)`, `0`},
 		}},
 		{"R21/compared_under_load", "sim.TestR21NodeStopsSoonUnderLoad", wrongAnswer, []patch{
-			{"replica.Replica.slotToCompare", `slot % sparseStep`, `0`},
+			{"agreement.Tally.SlotToCompare", `slot % sparseStep`, `0`},
 		}},
 		{"R21/voters_are_asked_alike", "sim.TestR21NodeStopsSoonUnderLoad", wrongAnswer, []patch{
-			{"replica.Replica.slotToCompare", `r.awake < r.results.doubtUntil`, `false`},
+			{"agreement.Tally.SlotToCompare", `now < t.doubtUntil`, `false`},
 		}},
 		{"R21/doubt_moves_on", "sim.TestR21DoubtMovesOnToLaterSlots", wrongAnswer, []patch{
-			{"replica.Replica.doubt", `theirs.Slot != r.results.doubted`, `true`},
+			{"agreement.Tally.doubt", `theirs.Slot != t.doubted`, `true`},
 		}},
 		{"R21/lease_ends_at_once", "sim.TestR21VoterWithALeaseChoosesAnotherWrite", wrongAnswer, []patch{
 			{"replica.Replica.stopForFork", `r.holder.HandBack(r.now.Mono)`, ``},
@@ -38,12 +38,12 @@ func init() {
 			{"replica.Replica.isForked", `!r.logsDiffer(p.fork.log, from.fork.log)`, `true`},
 		}},
 		{"R21/majority_agrees_on_the_result", "sim.TestR21NoNodeStopsUnlessAMajorityAgrees/results", fork, []patch{
-			{"replica.Replica.doubt", `p.verdict.outcome == theirs`, `p.verdict.hasDiffered`},
+			{"agreement.Tally.doubt", `v.outcome == theirs`, `v.hasDiffered`},
 		}},
 		{"R21/majority_has_joined", "sim.TestR21ForkedVoterStaysUntilTheOthersHaveRestarted", noProgress, []patch{
-			{"replica.Replica.doubt", `p.is(wire.HasJoined)`, `true`},
+			{"agreement.Tally.isOutvotedBy", `!voter.Flags.Has(wire.HasJoined)`, `false`},
 		}},
-		{"R21/old_entries_are_not_hashed", "sim.TestR21Upgrade/stops_no_healthy_node", fork, []patch{
+		{"R21/old_entries_are_not_hashed", "sim.TestR21Upgrade/stops_no_healthy_node", noProgress, []patch{
 			{"replica.Replica.noteOutcome", `e.Author == 0`, `false`},
 		}},
 		{"R21/later_voters_outvote", "sim.TestR21OldDiskThatWentOnAloneStopsWhenItMeetsTheCluster", wrongAnswer, []patch{
@@ -57,10 +57,10 @@ func init() {
 			{"replica.Replica.stopIfOutgrown", `r.chosen.view.Majority()`, `1`},
 		}},
 		{"R21/copies_break_no_tie", "sim.TestR21SnapshotBreaksNoTie", wrongAnswer, []patch{
-			{"replica.Replica.flags", `r.isDisputed()`, `false`},
+			{"replica.Replica.flags", `r.tally.IsDisputed()`, `false`},
 		}},
 		{"R21/copies_count_once", "sim.TestR21EarlySnapshotStopsNoHealthyVoter/at_once", fork, []patch{
-			{"replica.Replica.countSources", `slices.Contains(sources, source)`, `slices.Contains(sources[:0], source)`},
+			{"agreement.Tally.hasMajority", `slices.Contains(sources, source)`, `slices.Contains(sources[:0], source)`},
 		}},
 		{"R21/source_is_saved", "sim.TestR21EarlySnapshotStopsNoHealthyVoter/after_a_restart", fork, []patch{
 			{"replica.Replica.startFrom", `cmp.Or(c.Source, r.self.Node)`, `r.self.Node`},
@@ -69,47 +69,41 @@ func init() {
 			{"replica.New", `c.Source == ""`, `false`},
 		}},
 		{"R21/majority_confirms_a_copy", "sim.TestR21ConfirmedCopyCounts", wrongAnswer, []patch{
-			{"replica.Replica.confirms", `r.countSources(sides) >= view.Majority()`, `false`},
+			{"agreement.Tally.confirms", `t.hasMajority(sides)`, `false`},
 		}},
 		{"R21/all_voters_confirm_a_copy", "sim.TestR21CopiesCountOnceAllVotersAgree", wrongAnswer, []patch{
-			{"replica.Replica.confirms", `r.countVoters(sides) == len(view.Voters)`, `false`},
+			{"agreement.Tally.confirms", `t.count(sides) == len(t.voters)`, `false`},
 		}},
 		{"R21/copies_are_audited", "sim.TestR21CopyOfAValueAlteredWithoutATraceStopsNoHealthyVoter", fork, []patch{
-			{"replica.Replica.compareAudits", `p.verdict.audit == own`, `true`},
+			{"agreement.Tally.compareAudits", `t.verdict(voter.Node).audit == own`, `true`},
 		}},
 		{"R21/audit_covers_the_outcome", "sim.TestR21AuditConfirmsNoCopyWithAnotherOutcome", fork, []patch{
-			{"replica.Replica.audited", `mix(hash, r.results.audits.result)`, `hash`},
+			{"agreement.Tally.Audited", `mix(hash, t.audits.result)`, `hash`},
 		}},
 		{"R21/later_fork_spoils_no_audit", "sim.TestR21VoterThatForksDuringAnAuditStopsAfterIt", wrongAnswer, []patch{
-			{"replica.Replica.compareAudits", `p.verdict.audit == own`, `r.agrees(p) && p.verdict.audit == own`},
+			{"agreement.Tally.compareAudits", `t.verdict(voter.Node).audit == own`, `t.agrees(voter) && t.verdict(voter.Node).audit == own`},
 		}},
 		{"R21/audit_has_a_source", "sim.TestR21AuditKnowsTheSourceOfEachResult", fork, []patch{
-			{"replica.Replica.compareOutcomes", `own := r.outcomeAt(g.Outcome.Slot)`, `r.compareAudits(from, g.Audit); own := r.outcomeAt(g.Outcome.Slot)`},
+			{"agreement.Tally.Compare", `own := t.OutcomeAt(g.Outcome.Slot)`, `t.verdict(from).audit = g.Audit; own := t.OutcomeAt(g.Outcome.Slot)`},
 		}},
 		{"R21/audit_reports_a_difference", "sim.TestR21CopyOfAValueAlteredWithoutATraceStopsNoHealthyVoter", wrongAnswer, []patch{
-			{"replica.Replica.compareAudits", `theirs != own`, `false`},
+			{"agreement.Tally.compareAudits", `theirs != own`, `false`},
 		}},
 		{"R21/audits_are_of_one_slot", "sim.TestR21CopyIsConfirmedUnderLoadByALaterAudit", noProgress, []patch{
 			{"replica.Replica.release", `!r.disk.audit`, `true`},
 		}},
 		{"R21/audit_is_repeated", "sim.TestR21CopyIsConfirmedUnderLoadByALaterAudit", noProgress, []patch{
-			{"replica.Replica.askForAudit", `r.awake < a.repeatAt`, `a.asked > 0`},
+			{"agreement.Tally.WantsAudit", `now < t.audits.repeatAt`, `t.audits.asked > 0`},
 		}},
 		{"R21/compared_before_a_lease", "sim.TestR21NodeAnswersNothingBeforeItIsCompared/read", wrongAnswer, []patch{leaseBeforeComparing}},
 		{"R21/compared_before_a_logged_read", "sim.TestR21NodeAnswersNothingBeforeItIsCompared/read_through_the_log", wrongAnswer, []patch{
-			{"replica.Replica.readThroughLog", `!r.life.compared`, `false`},
+			{"replica.Replica.readThroughLog", `!r.tally.Answers()`, `false`},
 		}},
 		{"R21/compared_before_a_write", "sim.TestR21NodeAnswersNothingBeforeItIsCompared/write", wrongAnswer, []patch{
-			{"replica.Replica.Submit", `!r.life.compared`, `false`},
-		}},
-		{"R21/compared_with_every_voter", "sim.TestR21NodeThatDiffersAwaitsEveryRunningVoter", wrongAnswer, []patch{
-			{"replica.Replica.isTied", `awaited > 0`, `awaited < 0`},
-		}},
-		{"R21/tie_admits_clients", "sim.TestR21EarlySnapshotStopsNoHealthyVoter/at_once", noProgress, []patch{
-			{"replica.Replica.admitClients", `r.isTied()`, `false`},
+			{"replica.Replica.Submit", `!r.tally.Answers()`, `false`},
 		}},
 		{"R21/old_agreement_is_void", "sim.TestR21SnapshotBreaksNoTie", wrongAnswer, []patch{
-			{"replica.Replica.agrees", `r.results.firstDoubted`, `0`},
+			{"agreement.Tally.sidesWithThisNode", `v.outcome.Slot >= d.Slot`, `true`},
 		}},
 		{"R21/readers_outvote_nobody", "sim.TestR21ReadersOfAnOldDiskStopNoVoter", fork, []patch{
 			{"replica.Replica.stopIfOutgrown", `len(p.fork.report.Owes) > 0`, `true`},

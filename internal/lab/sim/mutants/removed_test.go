@@ -37,7 +37,7 @@ func init() {
 			{"replica.Replica.turnsAway", `r.noteLaterVoter(m, report)`, ``},
 		}},
 		{"removed/silence_lasts", "sim.TestR15AnOldDiskThatWentOnAloneYieldsToReturnedNames", wrongAnswer, []patch{
-			{"replica.Replica.admitClients", ` && !r.isSuperseded()`, ``},
+			{"replica.Replica.Submit", ` || r.isSuperseded()`, ``},
 		}},
 		{"removed/silenced_voter_grants_nothing", "sim.TestR15ASilencedVoterKeepsItsDataAndServesNoReader", wrongAnswer, []patch{
 			{"replica.Replica.mayGrant", `r.isSuperseded()`, `false`},

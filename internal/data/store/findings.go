@@ -1,0 +1,45 @@
+package store
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+const findingsName = "FINDINGS"
+
+// findings returns none if the folder has no such file. One that is damaged may have said that the data is unfit to serve.
+func (f folder) findings() (found wire.Findings, err error) {
+	text, err := f.read(findingsName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return found, nil
+	} else if err != nil {
+		return found, err
+	}
+	line, _, _ := bytes.Cut(text, []byte("\n"))
+	if !bytes.Equal(text, withChecksum(line)) {
+		return found, errors.New(findingsName + " fails its checksum")
+	}
+	return found, json.Unmarshal(line, &found)
+}
+
+func (f folder) saveFindings(saves []*machine.Save) error {
+	for _, save := range saves {
+		if save.Findings == nil {
+			continue
+		}
+		line, err := json.Marshal(save.Findings)
+		if err == nil {
+			err = f.write(findingsName, withChecksum(line))
+		}
+		if err != nil {
+			return fmt.Errorf("save %s in %s: %w", findingsName, f.dir, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package agreement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// This file decides when a state that came by a snapshot counts as a source of its own.
+//
+// Outcomes cover only what writes have stored. A copy of a value that was altered on its source's disk would
+// agree with everyone until a write met that value, and the two would then outvote a healthy voter. So the
+// copy asks for an audit, by a write that has nothing in it. Every voter saves a checkpoint at exactly
+// that slot, and its host hashes all keys and values as of then. Grants carry the result.
+
+// auditPatience is how long a node waits before it asks again. That doubles each time, since
+// a new audit ends the last, and a large store may take hours.
+const auditPatience = 10 * time.Second
+
+// audits is what a node knows of the audits since its start, or its last snapshot.
+type audits struct {
+	slot   wire.Slot // of the latest
+	result uint64    // of the log through that slot
+
+	asked    int // how many this node has asked for
+	repeatAt time.Duration
+}
+
+func (a *audits) hurry() {
+	a.asked = 0
+	a.repeatAt = 0
+}
+
+// IsAudit reports whether a write asks the voters for an audit.
+func IsAudit(w *wire.Write) bool {
+	hasBody := w.Command != nil || w.Roster != nil || w.Members != nil
+	return w.Origin != 0 && !hasBody
+}
+
+// WantsAudit reports whether this node, which must be a voter, should ask for an audit now.
+func (t *Tally) WantsAudit(now time.Duration) bool {
+	if now < t.audits.repeatAt {
+		return false
+	}
+	if slices.ContainsFunc(t.disputes, t.lacksAudit) {
+		return true
+	}
+	return t.isCopy() && t.confirms(t.agrees) // No audit could confirm it before the outcomes agree.
+}
+
+// lacksAudit reports whether a dispute rests on an audit whose result one of its sides has lost in a restart.
+func (t *Tally) lacksAudit(d wire.Dispute) bool {
+	if !d.ByAudit {
+		return false
+	}
+	own := t.Audited()
+	return own.Slot == 0 || own.Slot != t.verdict(d.Voter).audit.Slot
+}
+
+// AskedForAudit notes that the write is on its way.
+func (t *Tally) AskedForAudit(now time.Duration) {
+	t.audits.repeatAt = now + auditPatience<<t.audits.asked
+	t.audits.asked++
+}
+
+// BeginAudit follows the Note of an audit's slot.
+func (t *Tally) BeginAudit(slot wire.Slot) {
+	t.audits.slot = slot
+	t.audits.result, _ = t.results.at(slot)
+}
+
+// Audited returns the result of the latest audit, or zero while there is none. It covers the outcome at that slot too.
+func (t *Tally) Audited() wire.Outcome {
+	if t.audits.slot == 0 {
+		return wire.Outcome{}
+	}
+	slot, hash := t.cfg.Audited()
+	digest := t.cfg.Digest(slot)
+	if slot != t.audits.slot || digest == 0 {
+		return wire.Outcome{}
+	}
+	return wire.Outcome{Slot: slot, Log: digest, Result: mix(hash, t.audits.result)}
+}
+
+// compareAudits judges the result that a voter has just stated. Later outcomes play no part. Otherwise a voter
+// that forked while the hashes were being worked out would keep the copy unconfirmed, and so never be outvoted.
+func (t *Tally) compareAudits(from wire.NodeID) Finding {
+	own := t.Audited()
+	theirs := t.verdict(from).audit
+	if own.Slot == 0 || own.Slot != theirs.Slot || own.Log != theirs.Log {
+		return Nothing
+	}
+	if theirs != own {
+		t.open(wire.Dispute{Voter: from, Slot: own.Slot, ByAudit: true}, "the data has forked: a peer stores other keys or values after the same log")
+		if t.isOutvotedBy(func(v *verdict) bool { return v.audit == theirs }) {
+			return Outvoted
+		}
+	}
+	if t.isCopy() && t.confirms(func(voter Voter) bool { return t.verdict(voter.Node).audit == own }) {
+		t.cfg.Log.Info("an audit has confirmed the data that this node took by a snapshot", "slot", own.Slot)
+		return Confirmed
+	}
+	return Nothing
+}
+
+func (t *Tally) isCopy() bool { return t.cfg.Source() != t.cfg.Self }
+
+// confirms reports whether the voters that side with a copy are a majority that got there by separate ways.
+// All voters will do too, since nobody is then outvoted. Otherwise a cluster whose voters were
+// replaced in quick turn would never again have such a majority.
+func (t *Tally) confirms(sides func(Voter) bool) bool {
+	return t.hasMajority(sides) || t.count(sides) == len(t.voters)
+}

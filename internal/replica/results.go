@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/agreement"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// This file joins package agreement to the replica (R21).
+
+func newTally(r *Replica, disputes []wire.Dispute) *agreement.Tally {
+	voters := func(voters []agreement.Voter) []agreement.Voter {
+		for _, v := range r.chosen.view.Voters {
+			p := r.byName[v.Node]
+			isEmpty := p.cluster == 0 && p.Incarnation != 0 && p != r.self
+			voters = append(voters, agreement.Voter{Node: p.Node, Heard: !p.silent, Empty: isEmpty, Flags: p.report().Flags})
+		}
+		return voters
+	}
+	return agreement.New(agreement.Config{
+		Self:    r.self.Node,
+		Voters:  voters,
+		Digest:  func(slot wire.Slot) uint64 { return r.settled.lineage.Digest(slot) },
+		Source:  func() wire.NodeID { return r.settled.source },
+		Audited: r.cfg.Audited,
+		Log:     r.cfg.Log,
+	}, disputes)
+}
+
+// noteOutcome takes a slot that has just been settled, and its changes for the disk.
+func (r *Replica) noteOutcome(e *wire.Entry, mutations []machine.Mutation) {
+	// Earlier releases wrote entries without authors, and kept no hash. Each node was upgraded
+	// at a checkpoint of its own, so the hash can cover only the entries that follow theirs.
+	if e.Author == 0 {
+		return
+	}
+	r.settled.changes = agreement.HashChanges(r.settled.changes, mutations)
+	r.tally.Note(r.settled.slot, r.settled.changes, r.cfg.Machine.StreamHash())
+}
+
+func (r *Replica) compareOutcomes(from *peer, g *wire.Grant) {
+	switch r.tally.Compare(from.Node, g, r.awake) {
+	case agreement.Outvoted:
+		if r.self.member.Node != "" { // One that was removed is about to stop, with its data in place.
+			r.stopForFork("they have another result from the same log")
+		}
+	case agreement.Confirmed:
+		r.settled.source = r.self.Node
+	case agreement.Nothing:
+	}
+}
+
+// reviewResults runs once a beat.
+func (r *Replica) reviewResults() {
+	r.tally.Review()
+	if r.isVoter() && r.tally.WantsAudit(r.awake) && r.proposeChore(nil) {
+		r.tally.AskedForAudit(r.awake)
+	}
+}
+
+// unsavedFindings returns the Findings for a Save, or nil.
+func (r *Replica) unsavedFindings() *wire.Findings {
+	if slices.Equal(r.findings.Disputes, r.tally.Disputes()) {
+		return nil
+	}
+	r.findings.Disputes = r.tally.Disputes()
+	return new(r.findings)
+}
