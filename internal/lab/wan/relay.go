@@ -29,14 +29,14 @@ type relay struct {
 	link    *link
 }
 
-type datagram struct {
+type relayed struct {
 	data []byte
 	fate
 }
 
 func (r relay) serve(ctx context.Context) {
 	_ = r.in.SetReadBuffer(relayBuffer) // the system's own limit will do
-	inOrder := make(chan datagram, maxRelayed)
+	inOrder := make(chan relayed, maxRelayed)
 	var delivering sync.WaitGroup
 	defer delivering.Wait()
 	defer close(inOrder)
@@ -55,7 +55,7 @@ func (r relay) serve(ctx context.Context) {
 			r.link.sent.addLost(n + udpHeaders)
 			continue
 		}
-		d := datagram{bytes.Clone(buffer[:n]), r.link.admit(time.Now(), n+udpHeaders, true)}
+		d := relayed{bytes.Clone(buffer[:n]), r.link.admit(time.Now(), n+udpHeaders, true)}
 		if d.overtaken {
 			time.AfterFunc(time.Until(d.due), func() { r.deliver(d) })
 		} else if d.copies > 0 {
@@ -68,7 +68,7 @@ func (r relay) serve(ctx context.Context) {
 	}
 }
 
-func (r relay) deliverInOrder(ctx context.Context, datagrams <-chan datagram) {
+func (r relay) deliverInOrder(ctx context.Context, datagrams <-chan relayed) {
 	alarm, err := newAlarm(ctx)
 	if err != nil {
 		return
@@ -81,7 +81,7 @@ func (r relay) deliverInOrder(ctx context.Context, datagrams <-chan datagram) {
 	}
 }
 
-func (r relay) deliver(d datagram) {
+func (r relay) deliver(d relayed) {
 	if r.link.Load().blocks(true) {
 		return
 	}

@@ -1,0 +1,147 @@
+package datagram
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// A packet's contents are the time at which it was sent, and then frames. Numbers are varints,
+// and times are microseconds on the clock of the node that took them. The first is doubled, and
+// is odd if the packet is part of a rush: see arrival.
+//
+//	padding   0 | zeros to the end of the packet
+//	probe     1
+//	chunk     2 | lane | sequence | passes | length | bytes
+//	shard     3 | block | index | a chunk, or a shard of a slower tier
+//	parity    4 | block | index | data shards | parity shards | length | bytes
+//	ack       5 | see report
+//
+// A shard wraps a frame that belongs to a block of parity. A block's number is doubled, and is odd
+// in the late tier. A packet has at most one shard or parity frame, or a block could lose two at once.
+const (
+	paddingFrame = iota
+	probeFrame
+	chunkFrame
+	shardFrame
+	parityFrame
+	ackFrame
+)
+
+const (
+	// MaxSize is the size of the largest datagram. It fits the least MTU that IPv6 allows, and
+	// so the tunnels of clouds and VPNs too. Larger ones would save only 1% of the bytes.
+	MaxSize = 1232
+
+	// ipOverhead is what IP and UDP add to a datagram.
+	ipOverhead = 28
+
+	// These are upper bounds. They allow 2^41 blocks and 2^49 chunks in a lane, which a session
+	// would reach after 70 years at 40 MB a second.
+	timeSize         = 8
+	parityHeaderSize = 1 + 6 + 3 + 2
+	shardHeaderSize  = 1 + 6 + 1
+	chunkHeaderSize  = 1 + 1 + 7 + 3 + 2
+
+	// chunkOverhead is what a chunk's bytes leave free in a packet, so that its parity fits in one too.
+	chunkOverhead = parityHeaderSize + shardHeaderSize + chunkHeaderSize
+
+	maxFrame = MaxSize - headerSize - tagSize - timeSize
+	maxShard = maxFrame - parityHeaderSize
+	maxChunk = maxFrame - chunkOverhead
+
+	// A packet that is this close to MaxSize is padded. The kernel sends a run of datagrams far
+	// more cheaply if they have one size.
+	maxPadding = timeSize + chunkOverhead
+)
+
+// A piece is a chunk as it travels.
+type piece struct {
+	lane     int
+	sequence uint64
+	passes   uint64 // how many of the chunks just before it need not be delivered first
+	data     []byte
+}
+
+// append appends a chunk frame.
+func (p piece) append(b []byte) []byte {
+	b = appendNumbers(b, chunkFrame, uint64(p.lane), p.sequence, p.passes, uint64(len(p.data)))
+	return append(b, p.data...)
+}
+
+func appendNumbers(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+func withFlag(n uint64, flag bool) uint64 {
+	if flag {
+		return 2*n + 1
+	}
+	return 2 * n
+}
+
+func micros(d time.Duration) uint64 { return uint64(max(d, 0) / time.Microsecond) }
+
+// A parser reads a packet's contents. After a fault it returns zeros, and failed is set.
+type parser struct {
+	rest   []byte
+	failed bool
+}
+
+// maxNumber leaves room to add any two numbers, and to turn microseconds into a Duration.
+const maxNumber = 1 << 52
+
+func (p *parser) number() uint64 { return p.below(maxNumber) }
+
+func (p *parser) below(limit uint64) uint64 {
+	n, size := binary.Uvarint(p.rest)
+	if size <= 0 || n >= limit {
+		p.fail()
+		return 0
+	}
+	p.rest = p.rest[size:]
+	return n
+}
+
+// flagged reads what withFlag made.
+func (p *parser) flagged(limit uint64) (n uint64, flag bool) {
+	n = p.below(2 * limit)
+	return n / 2, n%2 == 1
+}
+
+// block reads a block's number and tier.
+func (p *parser) block() (number uint64, t tier) {
+	label := p.number()
+	return label / uint64(tiers), tier(label) % tiers
+}
+
+func (p *parser) duration() time.Duration { return time.Duration(p.number()) * time.Microsecond }
+
+// bytes reads a length, and that many bytes.
+func (p *parser) bytes(most int) []byte {
+	size := int(p.below(uint64(most) + 1))
+	if size == 0 || size > len(p.rest) {
+		p.fail()
+		return nil
+	}
+	b := p.rest[:size]
+	p.rest = p.rest[size:]
+	return b
+}
+
+// piece reads what follows the kind of a chunk frame.
+func (p *parser) piece(lanes int) piece {
+	return piece{
+		lane:     int(p.below(uint64(lanes))),
+		sequence: p.number(),
+		passes:   p.number(),
+		data:     p.bytes(maxChunk),
+	}
+}
+
+func (p *parser) fail() {
+	p.rest = nil
+	p.failed = true
+}

@@ -1,0 +1,329 @@
+package datagram
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// FirstRate is what a link is assumed to carry until it is seen to be full. There is no slow
+	// start, because the links that a new leader needs are quiet until the moment it needs them.
+	FirstRate = 20 << 20 // bytes a second
+	minRate   = 64 << 10
+
+	// spareStep is what spare lanes may add to the rest before they have found the link's capacity.
+	spareStep = 512 << 10
+
+	// burstTime is how much of its rate a sender may spend at once.
+	burstTime = 4 * time.Millisecond
+
+	// Delay and delivery are measured over so much of the receiver's time.
+	sampleTime = 30 * time.Millisecond
+
+	// Loss is averaged over about so many packets. For parity it is also averaged over so much time,
+	// since at 40 MB a second those packets are 13 ms, and their share of losses is mostly luck.
+	lossPackets = 512
+	lossTime    = 100 * time.Millisecond
+
+	// With less than this in flight, a sender is not the cause of any queue. Nor is it the cause
+	// of any loss, unless it also sends more than reports alone take.
+	minQueuedBytes = 64 << 10
+	minLossyRate   = 256 << 10
+
+	// After congestion a sender goes on at this share of what the link delivered.
+	backOff = 0.9
+
+	// capacityMemory is how long that is remembered.
+	capacityMemory = time.Minute
+
+	// A round trip that stays longer for once or twice this time is put down to a new route.
+	routeMemory = 5 * time.Second
+
+	// Delay that grows more slowly than this is put down to clocks that drift.
+	drift = 1.0 / 1000
+)
+
+// A temper is how a limit answers congestion.
+type temper struct {
+	queue time.Duration // it backs off when delay has grown by this much
+	loss  float64       // or when this share of packets is lost
+
+	// While it holds packets back, its rate grows by these shares a second: the first near the
+	// last capacity that it found, and the second once it has gone on so for the given time.
+	creep, surge float64
+	creepTime    time.Duration
+
+	sharesWithTCP bool // see rivals
+}
+
+var (
+	// A firm limit must not take a busy host or a lossy link for a full one.
+	firmTemper = temper{queue: 30 * time.Millisecond, loss: 0.11, creep: 0.2, surge: 2, creepTime: 2 * time.Second, sharesWithTCP: true}
+
+	// A spare limit must make no queue that the other lanes would notice.
+	spareTemper = temper{queue: 6 * time.Millisecond, loss: 0.08, creep: 0.02, surge: 0.25, creepTime: 10 * time.Second}
+)
+
+// A pacer is the congestion control of a sender.
+//
+// It has two limits on the rate of all that is sent. Normal and low lanes wait for the firm one.
+// Spare lanes and late repairs wait for the spare one too, which backs off sooner. So they get
+// only what the others leave.
+type pacer struct {
+	firm, spare limit
+	refilledAt  time.Duration
+
+	loss     float64
+	shortest recentMax // of round trips, negated
+
+	sample    sample
+	lastDelay time.Duration
+	delivered [3]float64 // bytes a second, in the last samples
+	usage     float64    // the same, over about a second
+}
+
+// A sample is the reports of one sampleTime.
+type sample struct {
+	start report
+
+	// delay is the least one-way delay, plus the difference of the two clocks. Jitter and a
+	// host that stalls delay some packets, but a queue delays them all.
+	delay time.Duration
+}
+
+// A limit is a token bucket whose rate follows the link's capacity.
+//
+// It goes by how much the delay has grown, and never by how long it is. A longer route adds to
+// the delay once, and a host that was held up adds to it and takes it back. Only a queue makes it
+// grow in sample after sample. So each sample counts for at most a third of the threshold.
+type limit struct {
+	temper
+	rate   float64
+	tokens float64
+
+	capacity    float64 // what the link delivered when it was last full; zero once forgotten
+	backedOffAt time.Duration
+	drainUntil  time.Duration // nothing is sent before then, so that the queue empties
+
+	rivals  rivals
+	growth  time.Duration // of the delay
+	loss    float64       // since it backed off
+	held    bool          // a packet has waited for it in this sample
+	heldFor time.Duration // for how long that has been so, in all, since it backed off
+}
+
+func newPacer(now time.Duration) pacer {
+	return pacer{
+		firm:       limit{temper: firmTemper, rate: FirstRate},
+		spare:      limit{temper: spareTemper, rate: spareStep},
+		refilledAt: now - burstTime,
+	}
+}
+
+func (p *pacer) refill(now time.Duration) {
+	p.firm.refill(now - p.refilledAt)
+	p.spare.refill(now - p.refilledAt)
+	p.refilledAt = now
+}
+
+func (l *limit) refill(elapsed time.Duration) {
+	l.tokens = min(l.tokens+l.rate*elapsed.Seconds(), l.burst())
+}
+
+func (l *limit) burst() float64 { return max(l.rate*burstTime.Seconds(), MaxSize) }
+
+func (p *pacer) spend(bytes int) {
+	p.firm.spend(bytes)
+	p.spare.spend(bytes)
+}
+
+// spend may run into debt, for packets that did not wait. The debt is bounded, or a lane
+// would go on waiting long after the others had fallen quiet.
+func (l *limit) spend(bytes int) { l.tokens = max(l.tokens-float64(bytes), -l.rate/10) }
+
+// allowedAt returns when a packet may next be sent.
+func (p *pacer) allowedAt(spare bool, now time.Duration) time.Duration {
+	at := p.firm.allowedAt(p.refilledAt)
+	if spare {
+		at = max(at, p.spare.allowedAt(p.refilledAt))
+	}
+	return max(at, now)
+}
+
+func (l *limit) allowedAt(refilledAt time.Duration) time.Duration {
+	if l.tokens >= 0 {
+		return max(refilledAt, l.drainUntil)
+	}
+	const batching = time.Millisecond // a timer for each packet would cost more than the packet
+	debt := time.Duration(-l.tokens / l.rate * float64(time.Second))
+	return max(refilledAt+debt+batching, l.drainUntil)
+}
+
+// isDraining reports whether the firm limit waits for a queue to empty.
+func (p *pacer) isDraining(now time.Duration) bool { return now < p.firm.drainUntil }
+
+// noteWait is told when a packet has to wait. Only a limit that holds packets back has reason to grow.
+func (p *pacer) noteWait(spare bool) {
+	p.firm.held = p.firm.held || p.firm.tokens < 0
+	p.spare.held = p.spare.held || (spare && p.spare.tokens < 0)
+}
+
+// allowsLateRepair reports whether there is room for one. They wait for the spare limit only on a
+// link that has reached the firm one too. A busy host is enough to make the spare limit back off.
+func (p *pacer) allowsLateRepair(now time.Duration) bool {
+	spare := p.firm.capacity > 0
+	if p.allowedAt(spare, now) > now {
+		p.noteWait(spare)
+		return false
+	}
+	return true
+}
+
+// observe takes a report and the one before it.
+func (p *pacer) observe(last, r *report, roundTrip time.Duration, packetsInFlight uint64, now time.Duration) {
+	p.shortest.add(-roundTrip, now, routeMemory)
+	delay := r.arrived - r.sent
+	if p.sample.start.packets == 0 {
+		p.sample = sample{*r, delay}
+		p.lastDelay = delay
+		return
+	}
+	lost := float64(r.lost - last.lost)
+	packets := float64(r.packets-last.packets) + lost
+	weight := 1 - math.Exp(-packets/lossPackets)
+	elapsed := max(r.arrived-last.arrived, 0)
+	p.loss += min(weight, elapsed.Seconds()/lossTime.Seconds()) * (lost/packets - p.loss)
+	for _, l := range [...]*limit{&p.firm, &p.spare} {
+		if r.sent > l.backedOffAt {
+			l.drainUntil = 0 // The queue of that time has gone.
+			l.loss += weight * (lost/packets - l.loss)
+		}
+	}
+	p.sample.delay = min(p.sample.delay, delay)
+	if r.arrived >= p.sample.start.arrived+sampleTime {
+		p.endSample(r, roundTrip, packetsInFlight, now)
+	}
+}
+
+func (p *pacer) endSample(r *report, roundTrip time.Duration, packetsInFlight uint64, now time.Duration) {
+	start := &p.sample.start
+	elapsed := r.arrived - start.arrived
+	bytes := float64(r.bytes - start.bytes)
+	rate := bytes / elapsed.Seconds()
+	p.delivered = [...]float64{p.delivered[1], p.delivered[2], rate}
+	p.usage += (rate - p.usage) * min(elapsed.Seconds(), 1)
+
+	m := measurement{
+		now:       now,
+		sent:      start.sent,
+		elapsed:   min(elapsed, 2*sampleTime),
+		lost:      float64(r.lost - start.lost),
+		packets:   float64(r.packets - start.packets),
+		growth:    p.sample.delay - p.lastDelay - time.Duration(drift*float64(elapsed)),
+		delivered: max(p.deliveryRate(), p.usage/2), // A host that stalled makes a few samples far too low.
+		inFlight:  float64(packetsInFlight) * bytes / float64(r.packets-start.packets),
+		roundTrip: -p.shortest.value(),
+		lastTrip:  roundTrip,
+	}
+	p.firm.adjust(&m, FirstRate)
+	p.spare.adjust(&m, p.usage+spareStep)
+	p.lastDelay = p.sample.delay
+	p.sample = sample{*r, Never}
+}
+
+// deliveryRate returns the median of the last samples, unless the link has only just become busy.
+// The first then shows a quiet link and the second may in part, so the median would be far too low.
+func (p *pacer) deliveryRate() float64 {
+	d := p.delivered
+	median := max(min(d[0], d[1]), min(max(d[0], d[1]), d[2]))
+	if 2*d[0] < median {
+		return max(d[1], d[2])
+	}
+	return median
+}
+
+// A measurement is what one sample says of the link.
+type measurement struct {
+	now       time.Duration
+	sent      time.Duration // when its first packet left
+	elapsed   time.Duration
+	growth    time.Duration // of the delay, since the sample before
+	packets   float64       // that arrived
+	lost      float64
+	delivered float64       // bytes a second
+	inFlight  float64       // bytes
+	roundTrip time.Duration // without any queue
+	lastTrip  time.Duration // the round trip of its last packet
+}
+
+// adjust follows one measurement. The limit returns to a resting rate when the link is not full.
+func (l *limit) adjust(m *measurement, resting float64) {
+	held := l.held
+	l.held = false
+	if m.sent <= l.backedOffAt {
+		// Those packets show the congestion that has already been answered. But if it was answered
+		// as delay and they were lost, the queue is short enough for this sender to overflow it.
+		if l.rivals.overflowedBeforePause(m) {
+			l.rate = overflowBackOff * l.capacity
+			l.rivals.noteOverflow(m.now)
+		}
+		return
+	}
+	l.growth = max(l.growth+min(m.growth, l.queue/3), 0)
+	fillsQueue := m.inFlight >= minQueuedBytes
+	isBusy := fillsQueue || m.delivered >= minLossyRate*(1-l.loss)
+	overflows := l.sharesWithTCP && l.rivals.observe(m, !held && l.capacity == 0)
+	switch {
+	case l.growth >= l.queue && fillsQueue:
+		l.answerQueue(m)
+	case l.loss > l.temper.loss && isBusy:
+		l.backOff(m, backOff)
+		l.rivals.noteHeavyLoss()
+	case overflows && held:
+		l.backOff(m, overflowBackOff)
+		l.rivals.noteOverflow(m.now)
+	case held:
+		l.grow(m)
+	case l.rate > resting && l.capacity == 0:
+		l.rate -= (l.rate - resting) * m.elapsed.Seconds() / capacityMemory.Seconds()
+	}
+	if m.now > l.backedOffAt+capacityMemory {
+		l.capacity = 0
+	}
+	if l.capacity == 0 {
+		l.rate = max(l.rate, resting)
+	}
+}
+
+func (l *limit) answerQueue(m *measurement) {
+	before := l.rate
+	l.backOff(m, backOff)
+	isTheirs := l.sharesWithTCP && l.rivals.noteQueue(m)
+	if isTheirs && before < nearCapacity*l.capacity {
+		l.rate = max(l.rate, filledBackOff*before)
+		l.drainUntil = 0
+	}
+}
+
+func (l *limit) backOff(m *measurement, share float64) {
+	l.capacity = max(m.delivered, minRate)
+	l.rate = share * l.capacity
+	l.backedOffAt = m.now
+	l.drainUntil = m.now + time.Duration(m.inFlight/l.capacity*float64(time.Second)) - m.roundTrip
+	l.growth = 0
+	l.loss = 0
+	l.heldFor = 0
+}
+
+func (l *limit) grow(m *measurement) {
+	l.heldFor += m.elapsed
+	if l.rivals.isCrowded(m.now) {
+		l.rate = max(l.rate, cubicRate(l.capacity, l.heldFor, m.roundTrip))
+		return
+	}
+	share := l.surge
+	if l.capacity > 0 && l.heldFor-m.elapsed < l.creepTime {
+		share = l.creep
+	}
+	l.rate *= 1 + share*m.elapsed.Seconds()
+}

@@ -1,0 +1,137 @@
+package datagram
+
+import "time"
+
+const (
+	// A chunk up to this size is repeated. That costs more bytes than parity, but no packets.
+	smallChunk = 400
+
+	// A repair rides in any packet that leaves from its first time on. It gets a packet of its own
+	// at the second, so a busy link needs no timers. Each counts from when the chunk or block was sent.
+	repeatFrom, repeatBy = 1 * time.Millisecond, 7 * time.Millisecond
+	parityFrom, parityBy = 4 * time.Millisecond, 7 * time.Millisecond
+
+	// Behind a backlog nobody gains from prompt parity, so blocks stay open longer and cost less.
+	backlogParityBy = 25 * time.Millisecond
+)
+
+// A repair is a frame that is to be sent whether or not anything was lost.
+type repair struct {
+	frame    []byte
+	from, by time.Duration
+	more     int // repeats after this one
+}
+
+// A repairer sends chunks together with what will make up for their loss.
+//
+// How much it adds follows from the link's measured loss: see parityFor. No right answer rests on
+// it. A chunk that it fails to repair is sent again a round trip later.
+type repairer struct {
+	loss float64 // the share of packets lately lost
+
+	repeats []repair // in the order in which they are due
+
+	block    encoder
+	blocks   uint64        // that have been opened
+	blockDue time.Duration // when the open block must be closed; Never if there is none
+
+	late lateRepairs
+
+	// These are kept for their memory.
+	chunk, lateShard, shard [maxFrame]byte
+	parity                  [maxPromptShards * maxFrame]byte
+}
+
+// send sends a chunk, and returns when the last of its repairs will have left.
+func (r *repairer) send(p piece, isBacklog bool, out *packer) (repairedBy time.Duration) {
+	if len(p.data) <= smallChunk {
+		return r.sendSmall(p, out)
+	}
+	frame := p.append(r.chunk[:0])
+	repairedBy = out.now + parityBy
+	if isBacklog {
+		repairedBy = out.now + backlogParityBy
+	}
+	if r.late.isOn() {
+		frame = r.late.wrap(r.lateShard[:0], frame, out.now)
+		repairedBy = max(repairedBy, r.late.repairedBy())
+	}
+	if r.block.isEmpty() {
+		r.block.open(promptTier, r.blocks)
+		r.blocks++
+	}
+	out.add(r.block.wrap(r.shard[:0], frame, out.now))
+	if r.block.isFull() {
+		r.closeBlock(out)
+	}
+	return repairedBy
+}
+
+func (r *repairer) sendSmall(p piece, out *packer) (repairedBy time.Duration) {
+	frame := p.append(make([]byte, 0, chunkHeaderSize+len(p.data)))
+	repeats := parityFor(1, r.loss)
+	r.sendRepair(repair{frame: frame, more: repeats}, out)
+	repairedBy = out.now + time.Duration(repeats)*repeatBy
+	if r.late.isOn() {
+		repairedBy = max(repairedBy, r.late.copy(frame, out.now))
+	}
+	return repairedBy
+}
+
+func (r *repairer) sendRepeats(out *packer) {
+	for len(r.repeats) > 0 && r.repeats[0].from <= out.now {
+		first := r.repeats[0]
+		r.repeats = drop(r.repeats, 1)
+		r.sendRepair(first, out)
+	}
+}
+
+func (r *repairer) sendRepair(this repair, out *packer) {
+	out.add(this.frame)
+	if this.more > 0 {
+		next := repair{frame: this.frame, from: out.now + repeatFrom, by: out.now + repeatBy, more: this.more - 1}
+		r.repeats = append(r.repeats, next)
+	}
+}
+
+// reviewBlock closes the open block if it is old enough.
+func (r *repairer) reviewBlock(isBacklog bool, out *packer) {
+	if r.block.isEmpty() {
+		return
+	}
+	opened := r.block.sent[0]
+	from := opened + parityFrom
+	r.blockDue = opened + parityBy
+	if isBacklog {
+		from = opened + backlogParityBy
+		r.blockDue = from
+	}
+	if out.now >= from {
+		r.closeBlock(out)
+	}
+}
+
+func (r *repairer) closeBlock(out *packer) {
+	for _, frame := range r.block.close(parityFor(len(r.block.sent), r.loss), r.parity[:]) {
+		out.add(frame)
+	}
+	r.blockDue = Never
+}
+
+// sendLate drops the late repairs for which the link has no room. They would double a queue.
+func (r *repairer) sendLate(p *pacer, out *packer) {
+	for next, ok := r.late.take(out.now); ok; next, ok = r.late.take(out.now) {
+		if p.allowsLateRepair(out.now) {
+			out.add(next.frame)
+		}
+	}
+}
+
+// due returns when a repair must next be sent.
+func (r *repairer) due() time.Duration {
+	due := min(r.blockDue, r.late.due())
+	if len(r.repeats) > 0 {
+		due = min(due, r.repeats[0].by)
+	}
+	return due
+}

@@ -1,0 +1,280 @@
+package datagram
+
+import (
+	"time"
+)
+
+const (
+	// A peer is silent when its answer is this much later than a round trip.
+	silence = 100 * time.Millisecond
+
+	// A path is stuck when a chunk has been sent this often, as when only small packets get through.
+	stuckSends = 4
+
+	// A round trip that has stayed longer for once or twice this time is no longer news of a queue.
+	queueMemory = time.Second
+)
+
+// A sender is the sending half of a path.
+//
+// In each flush it asks the pacer which lanes may send, cuts their chunks, and hands those to the
+// repairer. Each report from the peer then tells the lanes what has arrived or is lost, and tells the
+// pacer and the repairer what the link is like.
+type sender struct {
+	sealer  sealer
+	health  health
+	pacer   pacer
+	repairs repairer
+	streams []outStream
+	turns   uint64 // counts the chunks sent
+	resent  uint64
+
+	lastReport report        // without its lanes
+	roundTrip  time.Duration // smoothed
+	shortest   recentMax     // of the last round trips, negated
+
+	sentAt     time.Duration // when a packet that wants an answer last left
+	unanswered time.Duration // when the first such left after the last report; Never if none has
+	rushUntil  time.Duration
+	isBacklog  bool // the last flush left work waiting, and not only in spare lanes
+
+	frame [maxFrame]byte // kept for its memory
+}
+
+func newSender(lanes []Lane, secret Secret, now time.Duration) *sender {
+	s := &sender{
+		sealer:     newSealer(secret, now),
+		health:     newHealth(now),
+		pacer:      newPacer(now),
+		repairs:    repairer{blockDue: Never},
+		unanswered: Never,
+	}
+	for _, lane := range lanes {
+		s.streams = append(s.streams, outStream{Lane: lane})
+	}
+	return s
+}
+
+func (s *sender) isSilent(now time.Duration) bool { return now-s.roundTrip-silence > s.unanswered }
+
+// showsQueue reports whether the round trip has just grown by more than the pacer lets it.
+func (s *sender) showsQueue() bool { return s.roundTrip+s.shortest.value() > firmTemper.queue }
+
+func (s *sender) isStuck() bool {
+	for i := range s.streams {
+		if chunks := s.streams[i].chunks; len(chunks) > 0 && chunks[0].sends >= stuckSends {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *sender) abandon(now time.Duration) {
+	s.health.abandon(now)
+	s.repairs.repeats = nil
+	s.repairs.late.queue = nil
+	for _, stream := range s.streams {
+		for i := range stream.chunks {
+			stream.chunks[i].sends = min(stream.chunks[i].sends, 2) // no longer stuck, but not new either
+		}
+	}
+}
+
+// due returns when flush next has something to send.
+func (s *sender) due(now time.Duration) time.Duration {
+	due := s.probeDue(now)
+	if !s.health.works {
+		return due
+	}
+	for i := range s.streams {
+		if s.streams[i].hasWork() {
+			due = min(due, s.allowedAt(&s.streams[i], now))
+		}
+	}
+	return min(due, s.repairs.due())
+}
+
+// allowedAt returns when a stream that has work may next send.
+func (s *sender) allowedAt(stream *outStream, now time.Duration) time.Duration {
+	switch {
+	case stream.Priority == Urgent:
+		return now
+	case s.isSilent(now):
+		return Never
+	case len(stream.toResend) > 0 && stream.toResend[0] == stream.first:
+		return now // All else waits for this chunk, and it is one packet in a round trip.
+	}
+	return s.pacer.allowedAt(stream.Priority == Spare, now)
+}
+
+// probeDue returns when a packet must be sent only to get a report. Otherwise the last chunks
+// before a pause could be lost unnoticed, and so could the news that a window has opened.
+func (s *sender) probeDue(now time.Duration) time.Duration {
+	if !s.health.works {
+		return s.health.probeDue(now)
+	}
+	due := Never
+	for i := range s.streams {
+		switch stream := &s.streams[i]; {
+		case !stream.hasWindow(), len(stream.toResend) > 0:
+			due = now
+		case stream.hasWork() && s.pacer.isDraining(now):
+			due = now // Only a report can say that the queue has gone.
+		case len(stream.chunks) > 0:
+			due = min(due, stream.chunks[0].repairedBy+s.roundTrip)
+		}
+	}
+	return max(due, s.sentAt+probeInterval)
+}
+
+// flush sends all that may go now, the most pressing first.
+func (s *sender) flush(now time.Duration, in *receiver, batch *Batch) {
+	s.pacer.refill(now)
+	wantsProbe := now >= s.probeDue(now)
+	out := packer{sealer: &s.sealer, batch: batch, now: now, isRush: s.isRushing(now), spend: s.pacer.spend}
+	if in != nil && in.hasNews {
+		out.add(in.appendReport(s.frame[:0], now))
+	}
+	if s.health.works {
+		s.repairs.sendRepeats(&out)
+		s.sendChunks(Low, now, &out)
+		s.isBacklog = s.hasBacklog()
+		s.repairs.reviewBlock(s.isBacklog, &out)
+		s.repairs.sendLate(&s.pacer, &out)
+		s.sendChunks(Spare, now, &out)
+	}
+	if wantsProbe {
+		out.add([]byte{probeFrame})
+		s.health.probedAt = now
+		s.noteSent(now)
+		if !s.health.works {
+			out.pad()
+		}
+	}
+	out.close()
+}
+
+// isRushing reports whether a backlog is being sent, new or lost, or lately was.
+func (s *sender) isRushing(now time.Duration) bool {
+	for i := range s.streams {
+		stream := &s.streams[i]
+		hasBacklog := float64(stream.uncutBytes) > s.pacer.firm.burst() || len(stream.toResend) > 0
+		if hasBacklog && stream.Priority != Spare {
+			s.rushUntil = now + sampleTime
+		}
+	}
+	return now < s.rushUntil
+}
+
+// sendChunks sends from the lanes of at least some priority, for as long as they are allowed.
+func (s *sender) sendChunks(lowest Priority, now time.Duration, out *packer) {
+	for lane, ok := s.pickLane(lowest, now); ok; lane, ok = s.pickLane(lowest, now) {
+		s.sendChunk(lane, now, out)
+	}
+}
+
+func (s *sender) pickLane(lowest Priority, now time.Duration) (lane int, ok bool) {
+	var best *outStream
+	for i := range s.streams {
+		stream := &s.streams[i]
+		switch {
+		case stream.Priority > lowest || !stream.hasWork():
+		case s.allowedAt(stream, now) > now:
+			s.pacer.noteWait(stream.Priority == Spare)
+		case best == nil || stream.goesBefore(best):
+			best = stream
+			lane = i
+		}
+	}
+	return lane, best != nil
+}
+
+// hasBacklog reports whether any lane but a spare one has work.
+func (s *sender) hasBacklog() bool {
+	for i := range s.streams {
+		if s.streams[i].Priority != Spare && s.streams[i].hasWork() {
+			return true
+		}
+	}
+	return false
+}
+
+// sendChunk sends a lane's next chunk. A new one is cut to fill the open packet.
+func (s *sender) sendChunk(lane int, now time.Duration, out *packer) {
+	stream := &s.streams[lane]
+	size := min(out.room(true)-chunkOverhead, maxChunk)
+	if size <= smallChunk {
+		size = maxChunk
+	}
+	sequence := stream.next(size)
+	c := stream.chunk(sequence)
+	if c.sends > 0 {
+		s.resent++
+	}
+	c.sends++
+	s.turns++
+	stream.servedAt = s.turns
+
+	p := piece{lane: lane, sequence: sequence, passes: c.passes, data: c.data}
+	repairedBy := now
+	if stream.Priority == Spare || s.isSilent(now) {
+		out.add(p.append(s.frame[:0]))
+	} else {
+		repairedBy = s.repairs.send(p, s.isBacklog, out)
+	}
+	c.repairedBy = repairedBy + reorderTime
+	s.noteSent(now)
+}
+
+// noteSent is told of each packet that wants an answer.
+func (s *sender) noteSent(now time.Duration) {
+	s.sentAt = now
+	s.unanswered = min(s.unanswered, now)
+}
+
+// acknowledge takes the peer's newest report.
+func (s *sender) acknowledge(r *report, now time.Duration) {
+	if !s.isPossible(r, now) {
+		return
+	}
+	s.sealer.renewKey(r.number, now)
+	for i := range s.streams {
+		s.streams[i].acknowledge(&r.lanes[i], r.sent)
+	}
+	s.unanswered = Never
+	s.repairs.late.delay = min(r.outage, maxLateDelay)
+	if s.health.noteProbes(r.probes, now) {
+		s.pacer = newPacer(now) // It may have taken a blockage for congestion.
+	}
+
+	roundTrip := max(now-r.sent-r.held, 0)
+	if s.lastReport.packets == 0 {
+		s.roundTrip = roundTrip
+	}
+	s.roundTrip += (roundTrip - s.roundTrip) / 8
+	s.shortest.add(-roundTrip, now, queueMemory)
+	s.pacer.observe(&s.lastReport, r, roundTrip, s.sealer.number-r.number, now)
+	s.repairs.loss = s.pacer.loss
+	s.lastReport = *r
+	s.lastReport.lanes = nil
+}
+
+// isPossible reports whether a report is of this session, is later than the last, and claims
+// nothing that was not sent.
+func (s *sender) isPossible(r *report, now time.Duration) bool {
+	last := &s.lastReport
+	switch {
+	case r.session != s.sealer.session:
+		return false
+	case r.number >= s.sealer.number, r.sent > now:
+		return false
+	case r.packets <= last.packets, r.bytes < last.bytes, r.lost < last.lost:
+		return false
+	}
+	for i := range s.streams {
+		if !s.streams[i].isPossible(&r.lanes[i]) {
+			return false
+		}
+	}
+	return true
+}

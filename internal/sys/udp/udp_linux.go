@@ -1,0 +1,213 @@
+package udp
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// batchSize is how many messages one system call takes.
+	batchSize = 64
+
+	// The kernel cuts a message into at most so many datagrams, of at most so many bytes in all.
+	maxSegments     = 64
+	maxSegmentBytes = 60 << 10
+)
+
+type batching struct {
+	raw  syscall.RawConn
+	isV6 bool // the socket is, and so IPv4 addresses must be mapped
+
+	// segments says that a run of datagrams of one size may be given to the kernel as one message.
+	segments bool
+
+	in, out  batch
+	received []Datagram
+}
+
+// A batch is the arguments of recvmmsg or sendmmsg.
+type batch struct {
+	headers [batchSize]struct {
+		unix.Msghdr
+		length uint32
+	}
+	parts [batchSize]struct {
+		segmented Run // if the message is several datagrams
+		vector    unix.Iovec
+		address   unix.RawSockaddrInet6 // or a RawSockaddrInet4
+		control   struct {
+			unix.Cmsghdr
+			time unix.Timespec // or the size of a segment
+		}
+	}
+
+	// These are of the call in progress. They and step are kept here to spare allocations.
+	trap        uintptr
+	first, end  int
+	transferred int
+	errno       syscall.Errno
+	step        func(fd uintptr) bool
+}
+
+func (s *Socket) prepare(maxSize int) (err error) {
+	if s.raw, err = s.conn.SyscallConn(); err != nil {
+		return err
+	}
+	s.in.trap = unix.SYS_RECVMMSG
+	s.in.step = s.in.call
+	s.out.trap = unix.SYS_SENDMMSG
+	s.out.step = s.out.call
+	for i := range batchSize {
+		s.in.point(i, make([]byte, maxSize))
+	}
+	return s.raw.Control(func(descriptor uintptr) {
+		fd := int(descriptor)
+		family, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
+		s.isV6 = family == unix.AF_INET6
+		s.segments = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_SEGMENT, 0) == nil
+		// The socket works without these. The last two need a privilege.
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, socketBuffer)
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, socketBuffer)
+	})
+}
+
+// point makes a message of a buffer.
+func (b *batch) point(i int, data []byte) {
+	part := &b.parts[i]
+	part.segmented = Run{}
+	part.vector.Base = unsafe.SliceData(data)
+	part.vector.SetLen(len(data))
+	b.headers[i].Msghdr = unix.Msghdr{Iov: &part.vector, Iovlen: 1}
+}
+
+// call never blocks, so the scheduler need not hear of it. Telling it would wake its monitor thread.
+func (b *batch) call(fd uintptr) (done bool) {
+	headers := b.headers[b.first:b.end]
+	n, _, errno := unix.RawSyscall6(b.trap, fd, uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), unix.MSG_DONTWAIT, 0, 0)
+	b.transferred, b.errno = int(n), errno
+	return errno != unix.EAGAIN
+}
+
+// Receive waits for datagrams. They are valid until the next call. There may be none, if all were too long.
+func (s *Socket) Receive() ([]Datagram, error) {
+	b := &s.in
+	for i := range batchSize {
+		control := &b.parts[i].control
+		b.headers[i].Control = (*byte)(unsafe.Pointer(control))
+		b.headers[i].SetControllen(int(unsafe.Sizeof(*control)))
+	}
+	b.first, b.end = 0, batchSize
+	if err := s.raw.Read(b.step); err != nil {
+		return nil, err
+	}
+	if b.errno != 0 {
+		return nil, os.NewSyscallError("recvmmsg", b.errno)
+	}
+	now := time.Now().UnixNano()
+	s.received = s.received[:0]
+	for i := range b.transferred {
+		header, part := &b.headers[i], &b.parts[i]
+		if header.Flags&unix.MSG_TRUNC != 0 {
+			continue
+		}
+		d := Datagram{Data: unsafe.Slice(part.vector.Base, header.length)}
+		if header.Controllen > 0 && part.control.Type == unix.SO_TIMESTAMPNS {
+			d.Age = time.Duration(max(now-part.control.time.Nano(), 0))
+		}
+		s.received = append(s.received, d)
+	}
+	return s.received, nil
+}
+
+// Send drops the datagrams that the system refuses, as the network might have.
+func (s *Socket) Send(runs []Run) {
+	count := 0
+	for _, run := range runs {
+		for len(run.Sizes) > 0 {
+			datagrams, bytes := s.nextMessage(run.Sizes)
+			s.out.point(count, run.Data[:bytes])
+			s.out.address(count, run.To, s.isV6)
+			if datagrams > 1 {
+				s.out.segment(count, Run{run.To, run.Data[:bytes], run.Sizes[:datagrams]})
+			}
+			run.Data, run.Sizes = run.Data[bytes:], run.Sizes[datagrams:]
+			if count++; count == batchSize {
+				s.flush(count)
+				count = 0
+			}
+		}
+	}
+	s.flush(count)
+}
+
+// nextMessage returns how many datagrams can go as one. Only the last may be shorter than the first.
+func (s *Socket) nextMessage(sizes []int) (datagrams, bytes int) {
+	first := sizes[0]
+	if !s.segments {
+		return 1, first
+	}
+	datagrams = 1
+	bytes = first
+	for _, size := range sizes[1:min(len(sizes), maxSegments)] {
+		isSegment := size > 0 && size <= first
+		if !isSegment || bytes+size > maxSegmentBytes {
+			break
+		}
+		datagrams++
+		bytes += size
+		if size < first {
+			break
+		}
+	}
+	return datagrams, bytes
+}
+
+func (b *batch) address(i int, to netip.AddrPort, isV6 bool) {
+	address, header := &b.parts[i].address, &b.headers[i]
+	header.Name = (*byte)(unsafe.Pointer(address))
+	if ip := to.Addr().Unmap(); ip.Is4() && !isV6 {
+		*(*unix.RawSockaddrInet4)(unsafe.Pointer(address)) = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: ip.As4()}
+		header.Namelen = unix.SizeofSockaddrInet4
+	} else {
+		*address = unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: ip.As16()}
+		header.Namelen = unix.SizeofSockaddrInet6
+	}
+	// Both kinds of address have the port in the same place.
+	binary.BigEndian.PutUint16(unsafe.Slice((*byte)(unsafe.Pointer(&address.Port)), 2), to.Port())
+}
+
+func (b *batch) segment(i int, run Run) {
+	b.parts[i].segmented = run
+	control := &b.parts[i].control
+	control.Level, control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
+	control.SetLen(unix.CmsgLen(2))
+	*(*uint16)(unsafe.Pointer(&control.time)) = uint16(run.Sizes[0])
+	b.headers[i].Control = (*byte)(unsafe.Pointer(control))
+	b.headers[i].SetControllen(unix.CmsgSpace(2))
+}
+
+func (s *Socket) flush(count int) {
+	b := &s.out
+	for b.first, b.end = 0, count; b.first < b.end; b.first += b.transferred {
+		if s.raw.Write(b.step) != nil {
+			return // It is closed.
+		}
+		if b.errno == 0 {
+			continue
+		}
+		if part := &b.parts[b.first]; part.segmented.Sizes != nil {
+			// A device may be unable to segment. Nor does the kernel fragment segments, if
+			// the path has turned out to be narrower than they are.
+			s.segments = s.segments && b.errno != unix.EIO
+			s.sendEach(part.segmented)
+		}
+		b.transferred = 1
+	}
+}

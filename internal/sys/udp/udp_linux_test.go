@@ -1,0 +1,50 @@
+package udp
+
+import (
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// The kernel refuses to segment on a socket without checksums, as it does on a path with a small MTU.
+func TestARunThatCannotBeSegmentedIsSentAllTheSame(t *testing.T) {
+	s, port := listen(t, "127.0.0.1:0")
+	_ = s.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_NO_CHECK, 1) })
+	s.Send([]Run{{To: port, Data: make([]byte, 3000), Sizes: []int{1000, 1000, 1000}}})
+	for left := 3; left > 0; {
+		got, err := s.Receive()
+		if err != nil {
+			t.Fatal(err)
+		}
+		left -= len(got)
+	}
+}
+
+// The kernel caps a buffer without a word, and reports twice what it granted.
+func TestTheOptionsTookEffect(t *testing.T) {
+	s, _ := listen(t, "127.0.0.1:0")
+	option := func(name int) (value int) {
+		_ = s.raw.Control(func(fd uintptr) { value, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, name) })
+		return value
+	}
+	if option(unix.SO_TIMESTAMPNS) != 1 || !s.segments {
+		t.Errorf("timing of arrivals is %d, and segmenting is %v", option(unix.SO_TIMESTAMPNS), s.segments)
+	}
+	for name, limit := range map[int]string{unix.SO_RCVBUF: "rmem_max", unix.SO_SNDBUF: "wmem_max"} {
+		text, err := os.ReadFile("/proc/sys/net/core/" + limit)
+		if err != nil {
+			t.Skip(err) // Older kernels hide it inside a network namespace.
+		}
+		allowed, _ := strconv.Atoi(strings.TrimSpace(string(text)))
+		if got := option(name) / 2; got < min(socketBuffer, allowed) {
+			t.Errorf("a buffer has %d bytes, though %s is %d", got, limit, allowed)
+		}
+	}
+	_ = s.conn.SetReadBuffer(200 << 10) // Linux's default
+	if !s.HasSmallBuffer() {
+		t.Error("a small buffer went unnoticed")
+	}
+}
