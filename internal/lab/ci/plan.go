@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -27,8 +28,10 @@ const (
 
 	usualCores = 4
 
-	// clusterCores is for a package whose tests start clusters of real processes.
-	clusterCores = 6
+	// clusterCores is for a package whose tests start clusters of real processes. Each such test
+	// keeps most of a core busy, and much more while its nodes start. So fewer run at once than there are cores.
+	clusterCores   = 6
+	clustersAtOnce = 4
 )
 
 // plan returns all jobs. Those that take longest come first, so that none of them is left for the end.
@@ -140,6 +143,7 @@ func (p goPackage) test(lane string, flags ...string) *job {
 	j := &job{lane: lane, name: p.path(), cores: usualCores, command: goTest(".", append(flags, p.ImportPath)...)}
 	if slices.Contains(slices.Concat(p.TestImports, p.XTestImports), module+harnessPackage) {
 		j.cores = clusterCores
+		j.command = append(j.command, fmt.Sprint("-parallel=", min(clustersAtOnce, runtime.GOMAXPROCS(0))))
 	}
 	return j
 }
