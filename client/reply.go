@@ -46,7 +46,7 @@ func (r Reply) Clone() Reply {
 const (
 	readBufferSize = 64 << 10
 	maxReplySize   = 512 << 20
-	maxReplyDepth  = 16
+	maxReplyDepth  = 256 // a script may nest 200 deep
 )
 
 var errIncomplete = errors.New("incomplete reply")
@@ -114,7 +114,8 @@ func announced(line []byte) (bulk, elements int, _ error) {
 	if len(line) < 2 {
 		return 0, 0, malformed(line)
 	}
-	if line[0] == '+' || line[0] == '-' || line[0] == '_' {
+	switch line[0] {
+	case '+', '-', '_', ',', '(', '#':
 		return 0, 0, nil
 	}
 	n, err := strconv.ParseInt(string(line[1:len(line)-1]), 10, 64)
@@ -165,7 +166,10 @@ func (r *replyReader) parse(into *Reply, depth int) error {
 	r.pos += end + 1
 	kind, text := rest[0], rest[1:end-1:end-1]
 	switch kind {
-	case '+':
+	case '#': // as RESP2 has it
+		*into = Reply{Kind: Integer, Int: int64(bytes.Count(text, []byte("t")))}
+		return nil
+	case '+', ',', '(':
 		*into = Reply{Kind: String, Bytes: text}
 		return nil
 	case '-':
@@ -189,7 +193,7 @@ func (r *replyReader) parse(into *Reply, depth int) error {
 		return r.parseBulk(into, int(n))
 	case kind == '=':
 		err := r.parseBulk(into, int(n))
-		into.Bytes = bytes.TrimPrefix(into.Bytes, []byte("txt:"))
+		into.Bytes = into.Bytes[min(len("txt:"), len(into.Bytes)):]
 		return err
 	case kind == '*', kind == '~':
 		return r.parseArray(into, int(n), depth)

@@ -56,7 +56,8 @@ type Op interface {
 	Load()
 
 	// Run carries the command out. It may skip building the reply if that is
-	// not wanted. A forwarded read is Run by itself, perhaps several times.
+	// not wanted. A forwarded read is Run by itself, perhaps several times,
+	// and has no reply if only the log can answer it.
 	Run(wantReply bool) (reply []byte)
 
 	// Work returns what Run cost, in units of about half a nanosecond. Memory returns the

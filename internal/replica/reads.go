@@ -151,7 +151,7 @@ func (r *Replica) onQuery(from *peer, q *wire.Query) {
 	}
 	var reply []byte
 	r.cfg.Gate.Hold(f.Keys, f.Hashes, func() { reply = op.Run(true) }, func(answered bool) {
-		if answered {
+		if answered && reply != nil { // Otherwise it needs a script that this node lacks.
 			answer.Reply, answer.Refused = reply, false
 		}
 		r.send(from, answer)

@@ -133,27 +133,6 @@ func (v Version) AppendReply(dst, reply []byte) []byte {
 	return append(dst, reply...)
 }
 
-// CutReply takes the first reply off some that Perch has written.
-func CutReply(replies []byte) (reply, rest []byte) {
-	rest = replies
-	for left := 1; left > 0; left-- {
-		kind := rest[0]
-		end := bytes.IndexByte(rest, '\n') + 1
-		n, _ := ParseInt(rest[1 : end-2])
-		rest = rest[end:]
-		switch {
-		case n < 0:
-		case kind == '$', kind == '=':
-			rest = rest[n+2:]
-		case kind == '*', kind == '~':
-			left += int(n)
-		case kind == '%':
-			left += 2 * int(n)
-		}
-	}
-	return replies[:len(replies)-len(rest)], rest
-}
-
 // AppendStatus appends a word such as OK.
 func AppendStatus(dst []byte, status string) []byte {
 	return append(append(append(dst, '+'), status...), '\r', '\n')

@@ -54,9 +54,18 @@ func (s *Scanner) pass(line []byte) error {
 		s.nested += int(count)
 	case '%':
 		s.nested += 2 * int(count)
-	case '+', '-', ':', '_':
+	case '+', '-', ':', '_', '#', ',', '(':
 	default:
 		return ErrNotAReply
 	}
 	return nil
+}
+
+// CutReply takes the first reply off some that Perch has written.
+func CutReply(replies []byte) (reply, rest []byte) {
+	length, err := new(Scanner).Scan(replies)
+	if err != nil {
+		panic(err)
+	}
+	return replies[:length], replies[length:]
 }

@@ -117,6 +117,9 @@ func (c *conn) authorize(r *request) error {
 // permit goes by the command table alone, so a new row is covered as it is written,
 // and a new kind needs the right to write. A transaction's steps come here one by one.
 func (c *conn) permit(command *kv.Command, args [][]byte) error {
+	if command.IsEvalOrScript() {
+		return c.permitScript(command, args)
+	}
 	right := access.Write
 	switch command.Kind {
 	case kv.Read, kv.Watch, kv.StreamRead:
@@ -134,6 +137,10 @@ func (c *conn) permit(command *kv.Command, args [][]byte) error {
 	if command.TouchesEverything() || len(keys) == 0 {
 		return c.permitEverywhere(right, command.Name)
 	}
+	return c.permitKeys(right, keys)
+}
+
+func (c *conn) permitKeys(right access.Right, keys [][]byte) error {
 	for _, key := range keys {
 		if !c.user.May(right, key) {
 			return fmt.Errorf("NOPERM User %s has no permissions to %v the '%.128s' key", c.user.Name, right, key)

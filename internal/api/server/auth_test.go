@@ -16,7 +16,7 @@ func startGuarded(t *testing.T) *node {
 	check(t, err)
 	return startNode(t, Options{Users: access.NewUsers([]access.User{
 		{Name: "default", PasswordHash: hash, Admin: []string{""}},
-		{Name: "game", PasswordHash: hash, Read: []string{"ban:"}, Write: []string{"ent:"}},
+		{Name: "game", PasswordHash: hash, Read: []string{"ban:"}, Write: []string{"ent:", "bull:game:"}},
 		{Name: "auditor", PasswordHash: hash, Read: []string{""}},
 	})})
 }
@@ -92,6 +92,12 @@ func TestEveryCommandKeepsToThePrefixes(t *testing.T) {
 			args[len(args)+keys.Last+1-keys.Step] = "secret" // only the last key is another's
 		} else if keys.First > 0 {
 			args[keys.Last] = "secret"
+		}
+		if command.IsEval() {
+			args = []string{command.Name, "return", "2", "ent:1", "secret"}
+		}
+		if command.IsScript() { // TestAScriptHasItsUsersRights has the subcommands that touch no key.
+			args[1] = "FLUSH"
 		}
 		if command.Name == "KEYS" {
 			args[1] = "en*"

@@ -225,6 +225,9 @@ func (c *conn) take(r *request) (taken bool) {
 		c.screen(r)
 		c.noteScreened(r)
 	}
+	if r.isForScripts() && !c.prepareScript(r) {
+		return false
+	}
 	if c.multi.open || r.local != nil || r.err != nil || r.is(kv.Watch) {
 		c.transact(r)
 	}
@@ -286,6 +289,10 @@ func (c *conn) answer(r *request) bool {
 		return false // A refusal must go through the queue, which refuses the writes behind it.
 	}
 	if r.heldMulti {
+		return false
+	}
+	if r.locals != nil && r.is(kv.Read) {
+		r.verdict = gate.Held // so that its reply comes back whole, to be sent among theirs
 		return false
 	}
 	start := len(c.out)

@@ -38,6 +38,9 @@ func (c *conn) accept(p *pending) {
 		c.resume(p)
 		return
 	}
+	if c.retryOutgrown(p) {
+		return
+	}
 	if p.watches != nil {
 		c.noteWatchOutcome(p)
 	}
@@ -72,14 +75,23 @@ func (c *conn) sendReply(p *pending) {
 		for more := true; more && !c.dead; {
 			c.build(func(*builder) { c.out, more = p.query.Page(c.out, c.version, c.server.options.State) })
 		}
-	case len(p.reply) > ownRoom:
-		c.build(func(*builder) { c.out = c.version.AppendReply(c.out, p.reply) })
+	case p.locals != nil && p.reply[0] == '*':
+		p.locals.replyAmong(c, p.reply)
 	case string(p.reply) == "_\r\n" && p.command.IsTransaction():
 		c.out = c.version.AppendNullArray(c.out)
 	default:
-		c.out = c.version.AppendReply(c.out, p.reply)
+		c.appendReply(p.reply)
 	}
 	c.endReply()
+}
+
+// appendReply takes a reply of the machine, which is in RESP3.
+func (c *conn) appendReply(reply []byte) {
+	if len(reply) > ownRoom {
+		c.build(func(*builder) { c.out = c.version.AppendReply(c.out, reply) })
+	} else {
+		c.out = c.version.AppendReply(c.out, reply)
+	}
 }
 
 // failureCode says UNKNOWN of any write that is not known to have had no effect.

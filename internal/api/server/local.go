@@ -2,7 +2,6 @@ package server
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -114,7 +113,7 @@ func tellTime(c *conn, _ [][]byte) {
 
 func selectDB(c *conn, args [][]byte) {
 	if string(args[1]) != "0" {
-		c.fail(errors.New("ERR DB index is out of range"))
+		c.fail(kv.ErrNoSuchDB)
 		return
 	}
 	replyOK(c, args)

@@ -37,6 +37,7 @@ type multi struct {
 	open    bool
 	spoiled bool // a command was refused, so EXEC will be
 	steps   kv.Transaction
+	locals  localSteps
 	charged int // to the server's budget
 
 	once    [][]byte   // the prefix of "ONCE token MULTI", which is kept for the EXEC
@@ -59,17 +60,27 @@ func (c *conn) transact(r *request) {
 	case r.tagged || r.last:
 	case r.local != nil && r.local.name == "RESET":
 		c.endTransaction()
+	case r.local != nil && r.local.name == "UNWATCH" && m.open:
+		r.local = &queuedUnwatch
+		c.queue(r)
 	case r.local != nil && r.local.run == nil:
 		name := r.local.name
 		r.local = nil
 		r.err = c.control(r, name)
 	case m.open:
-		if r.err = c.enqueue(r); r.err != nil {
-			m.spoiled = true
-		} else {
-			r.command, r.status = nil, statusQueued
-		}
+		c.queue(r)
 	}
+}
+
+func (c *conn) queue(r *request) {
+	r.err = c.enqueue(r)
+	if r.err != nil {
+		c.multi.spoiled = true
+		return
+	}
+	r.command = nil
+	r.local = nil
+	r.status = statusQueued
 }
 
 func (c *conn) control(r *request, name string) error {
@@ -83,9 +94,6 @@ func (c *conn) control(r *request, name string) error {
 		for _, word := range r.oncePrefix() {
 			m.once = append(m.once, bytes.Clone(word))
 		}
-	case name == "UNWATCH" && m.open:
-		m.spoiled = true
-		return kv.ErrNotQueueable
 	case name == "UNWATCH":
 		c.unwatch()
 	case name == "EXEC" && !m.open:
@@ -104,16 +112,23 @@ func (c *conn) control(r *request, name string) error {
 func (c *conn) enqueue(r *request) error {
 	m := &c.multi
 	switch {
-	case r.command == nil || !r.command.Queueable():
+	case r.command != nil && !r.command.Queueable():
 		return kv.ErrNotQueueable
 	case r.once:
 		return errOnceInMulti
 	case m.spoiled:
 		return nil
 	}
-	err := m.steps.Add(r.command, r.args)
-	c.share.buffered.add(m.steps.Memory() - m.charged)
-	if m.charged = m.steps.Memory(); m.charged > allowance && c.share.buffered.spent() {
+	var err error
+	if r.command != nil {
+		err = m.steps.Add(r.command, r.args)
+	} else {
+		err = m.locals.add(m.steps.Len(), r)
+	}
+	memory := m.steps.Memory() + m.locals.memory
+	c.share.buffered.add(memory - m.charged)
+	m.charged = memory
+	if memory > allowance && c.share.buffered.spent() {
 		return errNoRoom
 	}
 	return err
@@ -144,11 +159,20 @@ func (c *conn) exec(r *request) error {
 	if m.watches != nil {
 		m.watches.attach(r)
 	}
-	if r.is(kv.Read) {
+	r.user = c.user
+	if len(m.locals.steps) > 0 {
+		r.locals = new(m.locals)
+	}
+	switch locals := r.locals; {
+	case !r.is(kv.Read):
+	case m.steps.Len() > 0:
 		c.batch.addKeys(r)
-		if len(r.keys) == 0 {
-			r.command, r.status = nil, noReplies
-		}
+	case locals == nil:
+		r.command = nil
+		r.status = noReplies
+	default:
+		r.command = nil
+		r.local = &localCommand{name: "EXEC", run: func(c *conn, _ [][]byte) { locals.replyAmong(c, []byte(noReplies)) }}
 	}
 	return nil
 }

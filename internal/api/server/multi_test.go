@@ -50,7 +50,7 @@ func TestWhatATransactionRefuses(t *testing.T) {
 	c := startNode(t, Options{}).dial()
 	c.send("TAGGED t MULTI; TAGGED u WATCH a").expect("[t -ERR a transaction needs...", "[u -ERR a transaction needs...")
 	big := strings.Repeat("; SET a "+strings.Repeat("v", 1<<20), 4)[2:]
-	for _, steps := range []string{"FLUSHALL", "SCAN 0", "PING", "UNWATCH", "ONCE t INCR a", "MSET a 1 b", big} {
+	for _, steps := range []string{"FLUSHALL", "SCAN 0", "ONCE t PING", "ONCE t INCR a", "MSET a 1 b", big} {
 		c.send("MULTI; " + steps + "; INCR a; EXEC; EXISTS a").expect("+OK")
 		for range strings.Count(steps, ";") {
 			c.expect("+QUEUED")

@@ -67,6 +67,7 @@ type pending struct {
 	encoded []byte    // for the backend
 	query   *kv.Query // for a StreamRead
 	scan    *kv.Scan  // for a KeyspaceRead
+	inFull  bool      // see retryOutgrown
 	refusal error     // why it must not be started, if known on arrival
 
 	wanted context.Context // for a query or a scan; it ends when that is to give up
@@ -115,8 +116,13 @@ func (c *conn) keep(r *request) *pending {
 		tagged: r.tagged, tag: bytes.Clone(r.tag), once: r.once, err: r.err, local: r.local, command: r.command, verdict: r.verdict,
 		status: r.status, watches: r.watches, heldMulti: r.heldMulti, fetch: r.fetch && r.is(kv.Read),
 	}}
+	p.user = r.user
+	p.locals = r.locals
 	p.Line = uint32(c.firstOwner.User())
 	p.size, p.arrived = pendingOverhead+len(p.tag), c.now().Mono
+	if p.locals != nil {
+		p.size += p.locals.memory
+	}
 	if p.err == nil && p.command != nil {
 		c.encode(p, r)
 	}
@@ -155,6 +161,9 @@ func (c *conn) encode(p *pending, r *request) {
 	}
 	if !p.once && p.is(kv.Write) && p.command.UsesFence() {
 		p.encoded = c.owner.Claim(p.encoded)
+	}
+	if p.err == nil && p.command.RunsScript(r.args) {
+		p.encoded = kv.ForScripts(p.encoded, p.user, date.Wall-dating.NotTooLate(now).Wall)
 	}
 	if p.is(kv.Watch) {
 		p.encoded = p.watches.Watch(c.owner, p.encoded)
@@ -223,7 +232,7 @@ func (c *conn) submit(p *pending, command []byte) {
 		return
 	}
 	backend := c.server.options.Backend
-	command = p.owner.Meter(command)
+	command = p.meter(command)
 	switch waited := c.now().Mono - p.arrived; {
 	case waited < briefWait:
 		backend.Submit(command, &p.Place, p.done)

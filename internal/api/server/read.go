@@ -80,10 +80,11 @@ type localReader struct {
 }
 
 func (l *localReader) init(o *Options, room int) {
-	l.Reader = kv.NewReader(o.State, func() wire.Time { return o.date(o.Backend.Now()) })
+	l.Reader = o.Machine.NewReader(o.State, func() wire.Time { return o.date(o.Backend.Now()) })
 	l.Confine(room)
 	l.look = func() {
 		r := l.request
+		l.ActFor(r.user)
 		l.out = l.Read(l.out[:l.start], l.version, r.command, r.args, r.hashes)
 	}
 }

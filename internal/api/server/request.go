@@ -7,6 +7,7 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/sys/access"
 )
 
 const (
@@ -44,6 +45,9 @@ type request struct {
 
 	// watches is what a WATCH adds to, and what its EXEC depends on.
 	watches *watchList
+
+	user   *access.User // whose rights its scripts have
+	locals *localSteps  // of an EXEC, if it has any
 
 	last      bool // the connection ends after it
 	heldMulti bool // its status has to wait for a hold
@@ -84,6 +88,10 @@ func (r *request) resolve() error {
 		return kv.CheckArity(r.local.name, r.local.arity, len(args))
 	}
 	return kv.UnknownCommand(args)
+}
+
+func (r *request) isForScripts() bool {
+	return r.err == nil && r.command != nil && r.command.IsEvalOrScript()
 }
 
 // A batch is the next few requests of the input. They are parsed together so

@@ -80,6 +80,9 @@ type account struct {
 
 	// handled is the bytes of values that were read and written.
 	handled int
+	stores  int // how many changes were made
+
+	scriptState
 }
 
 // unmetered is the allowance of a log entry that states none. Such an entry is a chore,
@@ -103,12 +106,16 @@ func (c *call) overdraft() error {
 	switch {
 	case c.allowance >= maxWork && isLoggedRead && c.spent()-c.op.entryWork() <= maxWork:
 		return errReadTooWide
+	case c.allowance >= maxWork && c.ranScript:
+		return errScriptTooLong
 	case c.allowance >= maxWork:
 		return errTooMuchWork
 	case isLoggedRead:
 		return errReadOutgrown
 	case c.op != nil && c.op.retry.final:
 		return errOutgrownForGood
+	case c.ranScript:
+		return errScriptOutgrown
 	}
 	return errOutgrown
 }

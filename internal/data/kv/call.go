@@ -8,6 +8,7 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/access"
 )
 
 // keptScratch is the most that the machine's buffers keep between commands.
@@ -49,6 +50,8 @@ type call struct {
 
 	scratch []byte
 	starts  []uint32 // for an index of a collection
+
+	scriptRoom
 }
 
 // run appends the command's reply to dst. The account must be open. If it ends overdrawn,
@@ -82,6 +85,9 @@ func (c *call) fail(start int, err error) {
 // now is the command's time in milliseconds. In the log, that is the time at which
 // its origin took it, and so the same on every node.
 func (c *call) now() int64 {
+	if c.scriptTime != 0 {
+		return c.scriptTime
+	}
 	if c.op != nil {
 		return c.op.time
 	}
@@ -179,6 +185,7 @@ func (c *call) store(i int, old, v value) {
 	}
 	ch := change{key: c.keys[i], hash: c.hashes[i], record: v.record(&c.op.machine.spare), oldDeadline: old.deadline}
 	c.handled += len(ch.record)
+	c.stores++
 	if c.staged == nil {
 		c.op.changes = append(c.op.changes, ch)
 		return
@@ -225,13 +232,20 @@ func (c *call) stage(run func(*call) error) error {
 	if err := run(c); err != nil {
 		return err
 	}
+	c.unstage(keys)
+	if c.ranScript {
+		c.unstage(c.op.undeclared)
+	}
+	return nil
+}
+
+func (c *call) unstage(keys [][]byte) {
 	for _, key := range keys {
 		if ch, ok := c.staged[string(key)]; ok {
 			c.op.changes = append(c.op.changes, ch)
 			delete(c.staged, string(key))
 		}
 	}
-	return nil
 }
 
 // update changes a key's content and keeps its deadline.
@@ -301,9 +315,12 @@ type Reader struct {
 
 // NewReader returns a Reader for one goroutine at a time. The clock serves only to
 // say how long a key has left, never whether it exists.
-func NewReader(state machine.State, clock func() wire.Time) *Reader {
-	return &Reader{call{state: state, clock: clock}, maxWork}
+func (m *Machine) NewReader(state machine.State, clock func() wire.Time) *Reader {
+	return &Reader{call{state: state, clock: clock, scriptRoom: scriptRoom{scripts: &m.scripts}}, maxWork}
 }
+
+// ActFor gives the next reads' scripts a user's rights. Nil gives them all rights.
+func (r *Reader) ActFor(user *access.User) { r.call.user = user }
 
 // Confine bounds the bytes of values that one read may take, and so the buffers that the
 // Reader keeps. It bounds the read's work in proportion. Zero is no bound.
@@ -324,11 +341,11 @@ type Memory interface {
 // KeepTo confines reads to the state's memory. Nil lets them use the disk again.
 func (r *Reader) KeepTo(memory Memory) { r.call.memory = memory }
 
-// Cramped reports whether the last read needed more than it was confined to. Its reply then means nothing.
+// Cramped reports whether the last read needed more than it was confined to, or a script that this node lacks. Its reply then means nothing.
 func (r *Reader) Cramped() bool { return r.call.cramped }
 
 // Work returns what the last read cost.
-func (r *Reader) Work() int { return r.call.work }
+func (r *Reader) Work() int { return r.call.work + r.call.compiling }
 
 // Read appends the reply to a Read command that has passed Check. There is a
 // hash for each of its keys.

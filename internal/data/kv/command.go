@@ -96,6 +96,9 @@ var (
 	everything = KeySpec{}          // it names no key, and concerns all
 	noKeys     = KeySpec{-1, -1, 0} // it names no key, and concerns none
 	stepKeys   = KeySpec{1, -1, 0}  // those of a transaction's steps
+
+	countedKeys = KeySpec{-2, -1, 0} // a script's, which follow their number
+	cacheKeys   = KeySpec{-3, -1, 0} // it names no key, and concerns the cache of scripts
 )
 
 // Redis's own error texts, which clients match on.
@@ -155,15 +158,30 @@ func (c *Command) Check(args [][]byte) error {
 	if c.Name == "XADD" {
 		return cmp.Or(checkXadd(args), checkSizes(args))
 	}
+	if c.IsScript() {
+		return cmp.Or(checkScript(args), checkSizes(args))
+	}
+	if c.IsEval() {
+		return cmp.Or(checkKeySizes(DeclaredKeys(args)...), checkSizes(args))
+	}
 	for i, last := index(c.Keys.First, args), index(c.Keys.Last, args); i <= last && c.Keys.Step > 0; i += c.Keys.Step {
-		if size := len(args[i]); size > MaxKeySize {
-			return fmt.Errorf("ERR key of %d bytes is too large: use a key of at most %d bytes", size, MaxKeySize)
+		if len(args[i]) > MaxKeySize {
+			return checkKeySizes(args[i])
 		}
 		if c.Kind == Write && isStreamKey(args[i]) {
 			return errWrongType
 		}
 	}
 	return checkSizes(args)
+}
+
+func checkKeySizes(keys ...[]byte) error {
+	for _, key := range keys {
+		if len(key) > MaxKeySize {
+			return fmt.Errorf("ERR key of %d bytes is too large: use a key of at most %d bytes", len(key), MaxKeySize)
+		}
+	}
+	return nil
 }
 
 func checkSizes(args [][]byte) error {
@@ -205,8 +223,11 @@ func (k KeySpec) Of(args [][]byte) [][]byte {
 
 func (k KeySpec) several(args [][]byte) [][]byte {
 	if k.Step == 0 {
-		if k == stepKeys {
+		switch k {
+		case stepKeys:
 			return keysOfSteps(args)
+		case countedKeys:
+			return keysOfEval(args)
 		}
 		return nil
 	}

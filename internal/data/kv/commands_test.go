@@ -49,7 +49,7 @@ func TestOnlyTheLogEndsAKey(t *testing.T) {
 		t.Error("a chore before any deadline")
 	}
 	chores := n.choresAt(5 * time.Second)
-	late := NewReader(n.state, func() wire.Time { return wire.Time{Wall: time.Hour} })
+	late := n.NewReader(n.state, func() wire.Time { return wire.Time{Wall: time.Hour} })
 	if got := late.Read(nil, resp.V3, Lookup([]byte("TTL")), words("TTL due"), []uint64{0}); string(got) != ":0\r\n" {
 		t.Errorf("to a reader whose clock is ahead, the key has %q left", got)
 	}
@@ -197,7 +197,7 @@ func BenchmarkSet(b *testing.B) {
 		}
 		n.do("SADD s" + members.String())
 		b.Run(fmt.Sprint("SISMEMBER of ", size), func(b *testing.B) {
-			reader, args, reply := NewReader(n.state, nil), words(fmt.Sprintf("SISMEMBER s entitlement:%08d", size/2)), []byte{}
+			reader, args, reply := n.NewReader(n.state, nil), words(fmt.Sprintf("SISMEMBER s entitlement:%08d", size/2)), []byte{}
 			for command, hashes := Lookup(args[0]), []uint64{0}; b.Loop(); {
 				reply = reader.Read(reply[:0], resp.V3, command, args, hashes)
 			}

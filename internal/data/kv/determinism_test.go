@@ -80,6 +80,7 @@ func TestARestartDoesNotChangeWhatATransactionCosts(t *testing.T) {
 }
 
 // In these, K stands for a key, V for a value, T for a lifetime, A for a deadline, and N for a small number.
+// G is a key of a group, S the source of a script, and H its SHA.
 var (
 	randomSteps = []string{
 		"SET K V", "SET K V", "SET K V", "SET K V PX T", "SET K V PX T", "SET K V KEEPTTL", "SET K V NX GET", "SET K V IFEQ V", "SET K V XX PXAT A",
@@ -91,6 +92,8 @@ var (
 		"HSET K V V V V", "HMSET K V V", "HDEL K V", "HINCRBY K V 2", "HINCRBYFLOAT K V 0.5", "HSETNX K V V",
 		"SADD K V V", "SREM K V", "SMOVE K K V", "XADD perch:log * a V",
 		"GET K", "MGET K K", "EXISTS K K", "TYPE K", "PTTL K", "HGETALL K", "HMGET K V V", "SUNION K K", "SSCAN K 0 MATCH *1*",
+		"EVAL S 2 K K V", "EVAL S 2 K K V", "EVALSHA H 2 K K V", "EVALSHA H 2 K K V", "EVALSHA H 2 G K V", "EVAL S 2 G G V",
+		"EVAL_RO S 2 K K V", "EVALSHA_RO H 2 G K V", "SCRIPT LOAD S", "SCRIPT EXISTS H H", "SCRIPT FLUSH", "APPEND G V", "GET G",
 	}
 
 	// These cannot be steps of a transaction.
@@ -100,6 +103,15 @@ var (
 	}
 )
 
+// randomScripts store what they can see: keys, keys of a group, the time and chance.
+var randomScripts = []string{
+	"redis.call('SET', KEYS[1], redis.call('TIME')[2] .. math.random(1000), 'PX', 30) return redis.call('GET', KEYS[2])",
+	"redis.call('APPEND', KEYS[1], ARGV[1]) redis.call('SET', KEYS[1], 1) return redis.call('INCR', KEYS[2])",
+	"redis.call('DEL', KEYS[1]) local key = 'bull:' .. #ARGV[1] % 3 redis.call('SET', key, (redis.call('GET', key) or '') .. 1)",
+	"local t = {} for _, key in pairs(KEYS) do t[key] = redis.pcall('GET', key) end return redis.sha1hex(cjson.encode(t))",
+	"return redis.call('MGET', 'bull:0', 'bull:1', 'bull:2')",
+}
+
 // briefTokens lets tokens and watches be forgotten several times in one log.
 var briefTokens = once.Rule{Interval: 10 * time.Millisecond, Lifetime: 6, Backdate: 2}
 
@@ -108,6 +120,14 @@ type loggedResult struct {
 	command []byte
 	reply   []byte
 	work    int
+}
+
+// chargedWork leaves out compiling, which depends on the node and counts against no allowance.
+func chargedWork(parsed machine.Op) int {
+	if o := opOf(parsed); o != nil && o.opScripts != nil {
+		return parsed.Work() - o.compiling
+	}
+	return parsed.Work()
 }
 
 // A logWriter makes up a log as clients and a leader would, and runs it in order.
@@ -143,7 +163,7 @@ func (w *logWriter) now() wire.Time {
 func (w *logWriter) append(command []byte) []byte {
 	op := w.order(command)
 	reply := op.Run(true)
-	w.log = append(w.log, loggedResult{command, reply, op.Work()})
+	w.log = append(w.log, loggedResult{command, reply, chargedWork(op.(orderedOp).Op)})
 	w.state.Apply(op.Settle(nil))
 	return reply
 }
@@ -183,7 +203,7 @@ func (w *logWriter) watch(owner Owner, conn int) {
 		w.watching[conn] = NewWatchList(w.lists)
 	}
 	list := w.watching[conn]
-	args := w.draw("WATCH K K")
+	args := w.draw("WATCH K K", "WATCH K K", "WATCH K G")
 	command, _ := Encode(args, uint64(conn+1), w.now())
 	list.Expect()
 	list.Confirm(args[1:], w.append(w.meter(owner, list.Watch(owner, command))))
@@ -251,6 +271,12 @@ func (w *logWriter) draw(lines ...string) [][]byte {
 			args[i] = fmt.Append(nil, 1+w.random.IntN(60))
 		case "A":
 			args[i] = fmt.Append(nil, (w.millis/20+w.random.Int64N(4))*20)
+		case "G":
+			args[i] = fmt.Append(nil, "bull:", w.random.IntN(3))
+		case "S":
+			args[i] = []byte(randomScripts[w.random.IntN(len(randomScripts))])
+		case "H":
+			args[i] = []byte(shaOf(randomScripts[w.random.IntN(len(randomScripts))]))
 		case "N":
 			args[i] = fmt.Append(nil, w.random.IntN(3))
 		}
@@ -375,8 +401,8 @@ func (r *logReplayer) tryToRun(i int) {
 	if op.wantsReply && !bytes.Equal(reply, want.reply) && !bytes.HasPrefix(want.reply, lost) {
 		r.t.Fatalf("slot %d, %.200q, replied %.200q, and at first %.200q", r.settled+i+1, want.command, reply, want.reply)
 	}
-	if (op.wantsReply || op.footprint.Writes) && op.Work() != want.work {
-		r.t.Fatalf("slot %d, %.300q, cost %d, and at first %d", r.settled+i+1, want.command, op.Work(), want.work)
+	if (op.wantsReply || op.footprint.Writes) && chargedWork(op.Op) != want.work {
+		r.t.Fatalf("slot %d, %.300q, cost %d, and at first %d", r.settled+i+1, want.command, chargedWork(op.Op), want.work)
 	}
 }
 

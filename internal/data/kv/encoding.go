@@ -59,6 +59,9 @@ const (
 	formFinal
 )
 
+// formScripting is described at scripting.
+const formScripting byte = 0x50
+
 var errUnreadable = errors.New("ERR unreadable command")
 
 // Encode checks a client's command, which may start with "ONCE token", and
@@ -163,4 +166,11 @@ func (b *body) parse(encoded []byte) (ok bool) {
 		b.args = append(b.args, arg)
 	}
 	return ok && len(b.args) > 0 && len(b.token) <= MaxTokenSize
+}
+
+// cutTimeAndToken splits an encoded body before the command's name.
+func cutTimeAndToken(encoded []byte) (timeAndToken, rest []byte) {
+	_, timeSize := binary.Uvarint(encoded)
+	_, rest, _ = cutField(encoded[timeSize:])
+	return encoded[:len(encoded)-len(rest)], rest
 }

@@ -18,7 +18,12 @@ type entryWriter struct {
 
 func (w *entryWriter) append(dst []byte, position uint64, entry []byte) []byte {
 	w.parse(entry[entryHeaderSize:])
+	effects, command, hasEffects := cutEffects(w.args)
+	w.args = command
 	w.findOwnFields()
+	if hasEffects {
+		w.own = append(w.own, []byte("effects"), effects)
+	}
 	fields := 6 + len(w.own)
 	if len(w.token) > 0 {
 		fields += 2
@@ -59,6 +64,7 @@ type Entry struct {
 	Position uint64
 	Hash     string
 	Args     []string
+	Effects  string // of its scripts
 	Token    string
 	Time     int64
 }
@@ -70,7 +76,9 @@ func Entries(state machine.State) (entries []Entry) {
 	scanRecords(state, recordEntry, 0, func(position uint64, value []byte) bool {
 		b.parse(value[entryHeaderSize:])
 		entry := Entry{Position: position, Hash: hex.EncodeToString(value[8:entryHeaderSize]), Token: string(b.token), Time: b.time}
-		for _, arg := range b.args {
+		effects, command, _ := cutEffects(b.args)
+		entry.Effects = string(effects)
+		for _, arg := range command {
 			entry.Args = append(entry.Args, string(arg))
 		}
 		entries = append(entries, entry)

@@ -151,6 +151,8 @@ func (c *Command) Date(args [][]byte, dating calendar.Dating, now wire.Time) (wi
 		return undated, nil
 	case inDoubt, use == countsFromNow|statesDeadline|nearDeadline:
 		return undated, machine.ErrClocksInDoubt
+	case use&nearDeadline != 0 && c.RunsScript(args): // A script may count a lifetime from now.
+		return undated, machine.ErrClocksInDoubt
 	case use&nearDeadline != 0:
 		return early, nil
 	}

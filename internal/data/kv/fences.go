@@ -145,9 +145,7 @@ func msetFenced(c *call) error {
 
 // renameEntry returns a copy of an encoded body with a name in place of its first few arguments.
 func renameEntry(entry []byte, arguments int, name string) []byte {
-	_, timeSize := binary.Uvarint(entry)
-	_, rest, _ := cutField(entry[timeSize:])
-	timeAndToken := entry[:len(entry)-len(rest)]
+	timeAndToken, rest := cutTimeAndToken(entry)
 	for range arguments {
 		_, rest, _ = cutField(rest)
 	}

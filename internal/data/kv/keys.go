@@ -100,7 +100,7 @@ func (c *call) move(overwrite bool) (moved bool, err error) {
 
 // flushAll has the scope replica.Total, so it alone may touch everything.
 func flushAll(c *call) error {
-	if args := c.args[1:]; len(args) > 1 || len(args) == 1 && !resp.Is(args[0], "SYNC") && !resp.Is(args[0], "ASYNC") {
+	if !isFlushMode(c.args[1:]) {
 		return ErrSyntax
 	}
 	if !c.afford(workPerFlush) {
@@ -114,4 +114,11 @@ func flushAll(c *call) error {
 	o.others = o.machine.watchTable.noteFlush(o.others, o.slot)
 	o.others = append(o.others, machine.Mutation{Space: machine.Data, Ranged: true}, dropAllRecords(recordDeadline), dropAllRecords(recordWatch))
 	return c.replyOK()
+}
+
+func isFlushMode(options [][]byte) bool {
+	if len(options) != 1 {
+		return len(options) == 0
+	}
+	return resp.Is(options[0], "SYNC") || resp.Is(options[0], "ASYNC")
 }

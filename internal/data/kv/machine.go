@@ -29,7 +29,8 @@ const (
 	recordChanged   byte = 'c' // by key
 	recordFlushed   byte = 'f'
 
-	recordFence byte = 'i' // by owner and lane: see fences
+	recordScript byte = 'x' // by SHA: see scriptCache
+	recordFence  byte = 'i' // by owner and lane: see fences
 )
 
 // Retention says how much of the past to keep. Only the leader's counts, since
@@ -60,7 +61,7 @@ type Retention struct {
 //
 //   - Keys, their watches, tokens and fences are read and changed in Run. The footprint
 //     names them, so the commands on any one of them run in log order.
-//   - What all commands depend on, the tick, the horizon and the quota of tokens, changes in Order,
+//   - What all commands depend on, the tick, the horizon, the quota of tokens and the scripts, changes in Order,
 //     and each command takes its copy there.
 //   - What all commands contribute to, the stream and the index of deadlines,
 //     changes in Settle.
@@ -83,6 +84,7 @@ type Machine struct {
 
 	watchTable *watchTable
 	fences     fences
+	scripts    scripts
 
 	// The first changes in Order and the second in Settle: see retry.
 	tokenQuota, replyQuota quota
@@ -96,7 +98,8 @@ type Machine struct {
 	cache        cache         // the state, unless it has every key in memory
 	growth       flat.Map[int] // what this node's writes in flight may add to each key
 	spareOp      *op           // one that a quote has finished with
-	peeked       []byte        // scratch
+	forecasts    forecasts
+	peeked       []byte // scratch
 
 	// Copies for other goroutines.
 	tip        tip
@@ -116,6 +119,8 @@ func NewMachineWithin(state machine.State, room TokenRoom) *Machine {
 		tokenRoom: room,
 		call:      call{state: state, version: resp.V3},
 	}
+	m.call.scripts = &m.scripts
+	m.forecasts = forecasts{}
 	m.cache, _ = state.(cache)
 	m.Reload()
 	return m
@@ -147,6 +152,7 @@ func (m *Machine) Reload() {
 	m.watches = loadWatches(m.state, m.tokens.settled)
 	m.watchTable = loadWatchTable(m.state)
 	m.fences = loadFences(m.state)
+	m.scripts.cache.load(m.state)
 	m.deadlines = loadDeadlines(m.state)
 	m.largeHeaders = largeHeaders{}
 	m.stream = loadStream(m.state)
@@ -161,7 +167,7 @@ func (m *Machine) Parse(command []byte) machine.Op {
 	}
 	switch form, size := command[0], len(command); {
 	case form == formClient, form == formTied, form == formWatching, form == formOwned, form == formReap,
-		form == formOnceStated, form == formOnceAssumed, form == formFinal:
+		form == formOnceStated, form == formOnceAssumed, form == formFinal, form == formScripting:
 		o, err := m.parseOp(command)
 		if err != nil {
 			return unreadable{err: err}

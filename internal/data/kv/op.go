@@ -10,6 +10,7 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -62,6 +63,9 @@ type op struct {
 	work        int
 	overdrawn   bool // it ran out of allowance, and had no effect
 
+	runsScripts, flushesScripts bool
+	*opScripts                  // nil unless it has an EVAL or a SCRIPT
+
 	room struct {
 		args    [3][]byte
 		hashes  [1]uint64
@@ -93,6 +97,10 @@ func (m *Machine) parseOp(encoded []byte) (o *op, err error) {
 			return nil, errUnreadable
 		}
 	}
+	var forScripts scripting
+	if encoded = forScripts.cut(encoded); len(encoded) == 0 {
+		return nil, errUnreadable
+	}
 	owner, encoded := cutOwner(encoded)
 	o.retry.owner = owner
 	o.retry.final, encoded = cutFinal(encoded)
@@ -115,6 +123,7 @@ func (m *Machine) parseOp(encoded []byte) (o *op, err error) {
 		return nil, cmp.Or(err, errUnreadable)
 	}
 	o.findFootprint(conn)
+	o.findScripts(forScripts)
 	return o, nil
 }
 
@@ -143,12 +152,18 @@ var idSeed = maphash.MakeSeed()
 
 // keyID stands for a key in machine.Footprint.IDs. It decides only which commands wait for
 // each other, and never a result, so each process has a secret seed of its own.
-func keyID(key []byte) uint64 { return maphash.Bytes(idSeed, key) }
+func keyID(key []byte) uint64 {
+	key = roster.Unit(key) // R23
+	return maphash.Bytes(idSeed, key)
+}
 
 func (o *op) Footprint() machine.Footprint {
 	scope := o.command.scope(o.keys)
 	if o.watchesByHash() {
 		scope = machine.Prefix
+	}
+	if o.flushesScripts {
+		scope = machine.Total
 	}
 	return machine.Footprint{
 		Keys: o.keys, Hashes: o.hashes, IDs: o.ids, Ties: o.ties,
@@ -168,6 +183,9 @@ func (o *op) Order(slot wire.Slot) {
 	o.slot, o.horizon = slot, tokens.ordered
 	if o.once() {
 		o.orderOnce()
+	}
+	if o.opScripts != nil {
+		o.orderScripts()
 	}
 	if o.watchesByHash() {
 		o.machine.watches.newest = slot
@@ -201,10 +219,19 @@ func (o *op) Run(wantReply bool) []byte {
 }
 
 // Work is never less than the op's entry costs, even if its command did not run.
-func (o *op) Work() int { return max(o.work, o.entryWork()) }
+func (o *op) Work() int {
+	work := max(o.work, o.entryWork())
+	if o.opScripts != nil {
+		work += o.compiling
+	}
+	return work
+}
 
 func (o *op) Memory() int {
 	memory := len(o.retry.reply)
+	if o.runsScripts {
+		memory += len(o.entry)
+	}
 	for _, ch := range o.changes {
 		memory += len(ch.record)
 	}
@@ -225,6 +252,9 @@ func (o *op) call() []byte {
 	if o.overdrawn = c.work > o.allowance; o.overdrawn {
 		o.entry = nil
 		o.changes = nil
+	}
+	if o.runsScripts && !o.finishScripts() {
+		return nil
 	}
 	for _, ch := range o.changes {
 		o.change(ch)

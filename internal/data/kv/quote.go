@@ -110,9 +110,12 @@ type quote struct {
 	command []byte
 	op      *op // nil if the command costs nothing
 
+	wantsAll bool // see MeterInFull
+
 	// From the last estimate.
 	work     int
 	variable bool // it depends on the state
+	scripted bool // it is only a forecast
 	growth   []growth
 }
 
@@ -127,7 +130,7 @@ func (m *Machine) Quote(command []byte) machine.Quote {
 	if !isMetered(command) {
 		command = Owner(0).Meter(command)
 	}
-	return &quote{machine: m, command: command}
+	return &quote{machine: m, command: command, wantsAll: binary.BigEndian.Uint16(command[5:]) == 0}
 }
 
 func (q *quote) User() admission.User { return meteredUser(q.command) }
@@ -198,7 +201,10 @@ func (q *quote) Estimate(depth machine.Depth) machine.Estimate {
 // adds up to about ten times maxWork at most.
 func (q *quote) Commit(inFlight int) []byte {
 	allowance := maxWork
-	if q.variable {
+	switch {
+	case q.scripted:
+		allowance = min(q.work+scriptSpare*maxWork/inFlight, maxWork)
+	case q.variable:
 		allowance = min(q.work+maxWork/inFlight, maxWork)
 	}
 	binary.BigEndian.PutUint16(q.command[5:], uint16((allowance-1)/allowanceUnit))
@@ -267,6 +273,9 @@ func (e *estimator) addStep(command *Command, args, keys [][]byte, hashes []uint
 		}
 	}
 	e.Work += t.perArgByte * argBytes
+	if command.IsEval() {
+		e.addScript(args)
+	}
 	if t.sorts {
 		e.Work += sortWork(len(args), argBytes)
 	}
@@ -404,6 +413,13 @@ func tariffOf(command *Command, args [][]byte) tariff {
 	case "GET", "MGET", "STRLEN", "GETRANGE":
 		t.perByte = 1 + workPerReplyByte
 	case "INCR", "INCRBY", "DECR", "DECRBY", "GETDEL", "GETEX", "DELIFEQ", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "PERSIST":
+	case "EVAL", "EVALSHA", "EVAL_RO", "EVALSHA_RO": // see addScript for the rest
+		t.perByte = 2 * workPerCollectionByte
+	case "SCRIPT":
+		t = tariff{perArgByte: workPerStringByte + workPerElement, grows: byNothing}
+		if resp.Is(args[1], "SHOW") {
+			t.fixed = workPerReplyByte * MaxValueSize
+		}
 	case "GETSET":
 		t.grows = byValue
 	case "APPEND":

@@ -34,6 +34,7 @@ func (c *Command) Queueable() bool {
 type Transaction struct {
 	args   [][]byte
 	size   int
+	count  int
 	writes bool
 }
 
@@ -50,9 +51,13 @@ func (t *Transaction) Add(command *Command, args [][]byte) error {
 	for _, arg := range t.args[start:] {
 		t.size += len(arg)
 	}
+	t.count++
 	t.writes = t.writes || command.Kind == Write
 	return checkTotals(len(t.args), t.size)
 }
+
+// Len returns the number of steps.
+func (t *Transaction) Len() int { return t.count }
 
 // Memory is about what the steps take.
 func (t *Transaction) Memory() int {
@@ -138,6 +143,7 @@ func exec(c *call) error {
 
 func runSteps(c *call) error {
 	args, hashes := c.args, c.hashes
+	notesEffects := c.op != nil && c.op.runsScripts
 	count := 0
 	for range steps(args) {
 		count++
@@ -150,7 +156,15 @@ func runSteps(c *call) error {
 		c.hashes = hashes[:len(c.keys)]
 		hashes = hashes[len(c.keys):]
 		start := len(c.out)
-		err := command.run(c)
+		var err error
+		if notesEffects && !command.IsEval() {
+			err = c.runNoting(command)
+		} else {
+			err = command.run(c)
+		}
+		if isUndone(err) {
+			return err
+		}
 		if errors.Is(err, errReplySize) && (c.op == nil || !c.op.lax) {
 			return err // fail would take the long reply away, and withinLimits would then find nothing wrong
 		}

@@ -55,7 +55,7 @@ func TestAStepWithTooLargeAReplyStopsALocalTransaction(t *testing.T) {
 	for _, key := range keysOfSteps(args) {
 		hashes = append(hashes, gate.Hash(key))
 	}
-	reply := NewReader(n.state, nil).Read(nil, resp.V3, &readTransaction, args, hashes)
+	reply := n.NewReader(n.state, nil).Read(nil, resp.V3, &readTransaction, args, hashes)
 	if !strings.HasPrefix(string(reply), "-ERR reply is over") {
 		t.Errorf("the reply is %.60q", reply)
 	}

@@ -188,8 +188,6 @@ func same(args []string, steps [][]string, got, want reply) bool {
 	return got.String() == want.String()
 }
 
-func startRedis(t *testing.T) (socket string) { return tool.Redis7.Start(t) }
-
 // A pair is one client, connected to both.
 type pair struct{ perch, redis session }
 
@@ -220,11 +218,15 @@ func (p pair) compare(commands ...[]string) []reply {
 }
 
 func inBothVersions(t *testing.T, test func(t *testing.T, client func() pair, g *generator)) {
+	inBothVersionsOf(t, tool.Redis7, test)
+}
+
+func inBothVersionsOf(t *testing.T, reference tool.Reference, test func(t *testing.T, client func() pair, g *generator)) {
 	t.Parallel()
 	for way, start := range map[string]func(*testing.T) string{"": startPerch, "-edge": startPerchWithEdge} {
 		for version := range uint64(2) {
 			t.Run(fmt.Sprint("RESP", 2+version, way), func(t *testing.T) {
-				redis, perch := startRedis(t), start(t)
+				redis, perch := reference.Start(t), start(t)
 				test(t, func() pair { return newPair(t, perch, redis, fmt.Sprint(2+version)) }, &generator{Rand: rand.New(rand.NewPCG(*seedFlag, version))})
 			})
 		}
@@ -278,7 +280,7 @@ func TestEveryCommandIsCompared(t *testing.T) {
 	// Redis 7.0 has no DELIFEQ, and XADD's ids are times there. Fences are Perch's own.
 	others := []string{"DELIFEQ", "FENCE", "FENCEBY", "MSETFENCED", "XADD", "XLEN", "XRANGE", "XREAD"}
 	for _, command := range kv.Commands {
-		if !slices.ContainsFunc(slices.Concat(shapes, loneShapes, flushShapes, others), func(shape string) bool { return strings.Fields(shape)[0] == command.Name }) {
+		if !slices.ContainsFunc(slices.Concat(shapes, loneShapes, flushShapes, scriptShapes, others), func(shape string) bool { return strings.Fields(shape)[0] == command.Name }) {
 			t.Errorf("add %s to the differential test", command.Name)
 		}
 	}

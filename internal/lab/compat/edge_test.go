@@ -96,7 +96,8 @@ func TestAnEdgeFollowsTransactionsAsANodeDoes(t *testing.T) {
 	_, behind := startCluster(t, 0, "use")
 	node, relayed := connect(t, "tcp", alone[0]), connect(t, "tcp", startEdge(t, behind))
 	for _, script := range []string{
-		"MULTI; INCR n; CLIENT GETNAME; EXEC; GET n",
+		"MULTI; INCR n; TIME now; EXEC; GET n",
+		"MULTI; PING; GET n; ECHO x; UNWATCH; EXEC",
 		"MULTI; INCR n; ONCE; EXEC; GET n",
 		"MULTI; INCR n; TAGGED; EXEC; GET n",
 		"ONCE a TICK x WATCH n; MULTI; INCR n; EXEC; GET n",

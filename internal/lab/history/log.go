@@ -13,6 +13,7 @@ type Entry struct {
 	Position uint64
 	Hash     string
 	Args     []string // without the ONCE prefix
+	Effects  string   // the writes of its scripts, as a client would send them
 	Token    string
 	Time     int64 // in milliseconds, by the clock of the node that took it
 }

@@ -104,7 +104,7 @@ func newProcess(n *Node) *process {
 		uint16(p.incarnation), n.disk.checkpointSlot(), n.disk.last(), boot.Vote)
 	p.gate, p.store = gate.New(p.clock, w.options.Buckets, w.options.GateSecret), newStore(p)
 	p.machine = kv.NewMachineWithin(p.store, n.tokenRoom())
-	p.reader, p.onTimer = kv.NewReader(p.store, p.clock), p.flushIfDue
+	p.reader, p.onTimer = p.machine.NewReader(p.store, p.clock), p.flushIfDue
 	p.machine.Once = w.options.Once
 	p.dice = sample.Dice(^p.incarnation)
 	p.fileVoters = n.fileVoters()

@@ -25,7 +25,10 @@ func Hash(key []byte) uint64 { return xxh3.Hash(key) }
 
 // id stands for a key among the marks. Its seed is secret, so nobody can make a key whose reads are
 // held by the writes to another, and so learn when that is written.
-func (g *Gate) id(key []byte) uint64 { return maphash.Bytes(g.seed, key) }
+func (g *Gate) id(key []byte) uint64 {
+	key = roster.Unit(key) // R23
+	return maphash.Bytes(g.seed, key)
+}
 
 const cacheLine = 64
 
@@ -124,6 +127,9 @@ func (p *permit) allows(now wire.Time, key []byte) bool {
 }
 
 func (p *permit) allowsAll(now wire.Time, keys [][]byte) bool {
+	if len(keys) == 0 { // A script without keys still reads the cache of scripts, and the time.
+		return now.Mono < p.until && len(p.keys) > 0
+	}
 	for _, key := range keys {
 		if !p.allows(now, key) {
 			return false
@@ -210,7 +216,16 @@ func (g *Gate) sum(keys [][]byte) (sum uint32) {
 
 func (g *Gate) word(hash uint64) *atomic.Uint32 { return &g.words[hash&uint64(len(g.words)-1)] }
 
+// wordOf gives all the keys of a group one word (R23).
+func (g *Gate) wordOf(key []byte, hash uint64) *atomic.Uint32 {
+	if group := roster.GroupOf(key); group != nil {
+		hash = Hash(group)
+	}
+	return g.word(hash)
+}
+
 func (g *Gate) bucket(key []byte) *bucket {
+	key = roster.Unit(key) // R23
 	return &g.buckets[xxh3.HashSeed(key, g.secret)&uint64(len(g.buckets)-1)]
 }
 
@@ -221,7 +236,7 @@ func (g *Gate) blocked(now wire.Time, key []byte, hash uint64) bool {
 
 // inEffect returns the slot of a key's newest mark in effect, or zero.
 func (g *Gate) inEffect(now wire.Time, key []byte, hash uint64) wire.Slot {
-	if g.word(hash).Load() == 0 {
+	if g.wordOf(key, hash).Load() == 0 {
 		return 0
 	}
 	id := g.id(key)

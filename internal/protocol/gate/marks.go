@@ -164,7 +164,7 @@ func (g *Gate) Mark(slot wire.Slot, keys [][]byte, hashes []uint64, stamp Stamp)
 	for i, hash := range hashes {
 		id := g.id(keys[i])
 		if g.shard(id).add(id, m) {
-			k := markedKey{id, g.word(hash), g.bucket(keys[i])}
+			k := markedKey{id, g.wordOf(keys[i], hash), g.bucket(keys[i])}
 			m.keys = append(m.keys, k)
 			k.word.Add(1)
 			k.bucket.touch()

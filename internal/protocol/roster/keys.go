@@ -43,6 +43,9 @@ type Keys []Span
 
 // Contains reports whether key is in the set. It is on the read path.
 func (k Keys) Contains(key []byte) bool {
+	if isWholeGroup(key) { // R23
+		return k.coversGroup(string(key))
+	}
 	if len(k) == 1 {
 		return k[0].Contains(key)
 	}

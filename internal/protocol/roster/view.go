@@ -21,7 +21,8 @@ type View struct {
 	Ranges  []wire.Range  // sorted; the first starts at ""; neighbours differ
 	Voters  []wire.Peer   // sorted by name
 
-	audiences []*Audience // one for each range; equal ones are shared
+	audiences []*Audience          // one for each range; equal ones are shared
+	groups    map[string]*Audience // by prefix
 	everyone  *Audience
 	nobody    *Audience
 }
@@ -67,6 +68,7 @@ func New(version uint64, members []wire.Member, ranges []wire.Range) *View {
 		}
 		v.audiences = append(v.audiences, shared[name])
 	}
+	v.groups = v.groupAudiences()
 	return v
 }
 
@@ -106,7 +108,12 @@ func (v *View) index(node wire.NodeID) (int, bool) {
 func (v *View) Majority() int { return len(v.Voters)/2 + 1 }
 
 // Audience returns the audience of a write to key.
-func (v *View) Audience(key []byte) *Audience { return v.audiences[v.RangeOf(key)] }
+func (v *View) Audience(key []byte) *Audience {
+	if isWholeGroup(key) { // R23
+		return v.groups[string(key)]
+	}
+	return v.audiences[v.RangeOf(key)]
+}
 
 // AudienceOf returns the audience of the i-th range.
 func (v *View) AudienceOf(i int) *Audience { return v.audiences[i] }

@@ -65,6 +65,9 @@ func (u *User) AdminPrefix(key []byte) string {
 	return shortest
 }
 
+// MaySome reports whether there is any key over which the user has a right to read, or to write.
+func (u *User) MaySome(right Right) bool { return u.MayWriteSome() || right == Read && len(u.Read) > 0 }
+
 // MayWriteSome reports whether there is any key that the user may write.
 func (u *User) MayWriteSome() bool { return len(u.Write) > 0 || len(u.Admin) > 0 }
 

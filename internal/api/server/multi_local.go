@@ -1,0 +1,61 @@
+package server
+
+import (
+	"bytes"
+
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/kv"
+)
+
+// localSteps are the commands of a transaction that the connection answers itself, such as PING.
+//
+// They touch no key, so they stay out of the log. They run when the transaction's reply is sent, and
+// their replies go between those of its other steps. If the transaction does not run, neither do they.
+type localSteps struct {
+	steps  []localStep
+	memory int
+}
+
+type localStep struct {
+	after int // so many of the other steps
+	run   func(*conn, [][]byte)
+	args  [][]byte
+}
+
+func (l *localSteps) add(after int, r *request) error {
+	step := localStep{after: after, run: r.local.run}
+	for _, arg := range r.args {
+		step.args = append(step.args, bytes.Clone(arg))
+		l.memory += argOverhead + len(arg)
+	}
+	l.steps = append(l.steps, step)
+	if l.memory > kv.MaxCommandSize {
+		return kv.ErrTooLarge
+	}
+	return nil
+}
+
+// queuedUnwatch does nothing, since the EXEC ends the watches anyway.
+var queuedUnwatch = localCommand{"UNWATCH", 1, replyOK}
+
+// replyAmong sends the array with which a transaction's other steps have replied, and runs the local ones in their places.
+func (l *localSteps) replyAmong(c *conn, array []byte) {
+	header, replies, _ := bytes.Cut(array, []byte("\r\n"))
+	others, _ := resp.ParseInt(header[1:])
+	c.out = resp.AppendArray(c.out, int(others)+len(l.steps))
+	steps := l.steps
+	for sent := 0; !c.dead; sent++ {
+		for len(steps) > 0 && steps[0].after == sent {
+			steps[0].run(c, steps[0].args)
+			steps = steps[1:]
+			c.endReply()
+		}
+		if len(replies) == 0 {
+			return
+		}
+		var reply []byte
+		reply, replies = resp.CutReply(replies)
+		c.appendReply(reply)
+		c.endReply()
+	}
+}

@@ -1,0 +1,85 @@
+package server
+
+import (
+	"fmt"
+
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/sys/access"
+)
+
+// A source of up to quickSource bytes is compiled in well under a millisecond, and waits for no turn.
+const quickSource = 1 << 10
+
+// prepareScript does an origin's part for an EVAL or a SCRIPT that its user may give. Only a guest can fail to.
+func (c *conn) prepareScript(r *request) (prepared bool) {
+	machine := c.server.options.Machine
+	if source, isNew := machine.NewSource(r.command, r.args); isNew {
+		if len(source) > quickSource && c.hurried {
+			return false
+		}
+		if err := c.compile(source); err != nil {
+			// This does not spoil a transaction, since Redis finds it only at the EXEC.
+			r.local = &localCommand{name: r.command.Name, run: func(c *conn, _ [][]byte) { c.fail(err) }}
+			r.command = nil
+			return true
+		}
+	}
+	r.user = c.user
+	if form := machine.ReadOnlyForm(r.command, r.args); form != nil && !r.once {
+		r.command = form
+		r.args[0] = []byte(form.Name)
+		c.batch.addKeys(r)
+	}
+	return true
+}
+
+func (c *conn) compile(source string) error {
+	if len(source) > quickSource {
+		turn := c.takeTurn(c.server.building)
+		defer turn.End()
+	}
+	defer c.order.ForgetTime()
+	return c.server.options.Machine.Compile(source)
+}
+
+// permitScript asks what Redis does: EVAL needs the right to write all its declared keys, and EVAL_RO to read them.
+// Any other key is checked when the script touches it.
+func (c *conn) permitScript(command *kv.Command, args [][]byte) error {
+	right := access.Read
+	switch {
+	case command.FlushesScripts(args):
+		return c.permitEverywhere(access.Write, "script|flush")
+	case command.IsEval() && command.Kind == kv.Write:
+		right = access.Write
+	}
+	if command.IsEval() {
+		if err := c.permitKeys(right, kv.DeclaredKeys(args)); err != nil {
+			return err
+		}
+	}
+	if !c.user.MaySome(right) {
+		return fmt.Errorf("NOPERM User %s has no permissions to %v any key, and so none to use scripts", c.user.Name, right)
+	}
+	return nil
+}
+
+// retryOutgrown sends a script to the log again, with the largest allowance, if that changes no order.
+// Its first copy had no effect, and has left its token unused.
+func (c *conn) retryOutgrown(p *pending) (retried bool) {
+	alone := p.tagged || c.pending == 1
+	if p.inFull || !alone || !kv.Outgrown(p.reply) {
+		return false
+	}
+	p.reply = nil
+	p.inFull = true
+	c.submit(p, p.encoded)
+	return true
+}
+
+// meter is the last thing done to a command that goes through the log.
+func (p *pending) meter(command []byte) []byte {
+	if p.inFull {
+		return p.owner.MeterInFull(command)
+	}
+	return p.owner.Meter(command)
+}

@@ -1,0 +1,200 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/script"
+	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/sys/access"
+)
+
+// NewSource returns the source in an EVAL or a SCRIPT LOAD, unless this node has compiled it. The
+// caller must pass it to Compile, since the log keeps any source that it is given. Any goroutine may call it.
+func (m *Machine) NewSource(command *Command, args [][]byte) (source string, isNew bool) {
+	switch {
+	case command.IsEval() && !command.takesSHA():
+		if _, _, err := splitEval(args); err != nil {
+			return "", false
+		}
+		source = string(args[1])
+	case command.IsScript() && isScriptLoad(args):
+		source = string(args[2])
+	default:
+		return "", false
+	}
+	return source, m.scripts.compiled.Find(source) == nil
+}
+
+// Compile returns the reply for a source that is not valid. It may take tens of milliseconds. Any goroutine may call it.
+func (m *Machine) Compile(source string) error {
+	_, err := m.scripts.compiled.Compile(source)
+	return err
+}
+
+// ReadOnlyForm returns the _RO form of an EVAL or EVALSHA whose script is known to have the flag no-writes, and otherwise
+// nil. Any goroutine may call it.
+func (m *Machine) ReadOnlyForm(command *Command, args [][]byte) *Command {
+	var source string
+	switch {
+	case !command.IsEval(), command.Kind != Write:
+	case command.takesSHA():
+		source, _ = m.scripts.cache.sourceOf(args[1])
+	case bytes.HasPrefix(args[1], []byte("#!")):
+		source = string(args[1])
+	}
+	if shebang, _, _ := script.CutShebang(source); !shebang.NoWrites {
+		return nil
+	}
+	return Lookup([]byte(command.Name + "_RO"))
+}
+
+// scripting is what only a script's origin knows, and every node needs. It comes before the owner:
+//
+//	formScripting | doubt | size | (right:8 | size | prefix)… | a command
+//
+// The rights are the user's within the groups. Each node has its own file of users, and those may differ
+// for a while. Where there are no users, the size of the rights is zero.
+type scripting struct {
+	doubt int64        // by how many milliseconds true time may be before the command's
+	user  *access.User // nil may do anything
+}
+
+// ForScripts adds to an encoded command that RunsScript. user is nil where there are none. doubt is the
+// difference between the late and the early estimate of the time: see Date.
+func ForScripts(command []byte, user *access.User, doubt time.Duration) []byte {
+	if user == nil && doubt <= 0 {
+		return command
+	}
+	millis := (max(doubt, 0) + time.Millisecond - 1).Milliseconds()
+	longer := append(make([]byte, 0, 32+len(command)), formScripting)
+	longer = binary.AppendUvarint(longer, uint64(millis))
+	return append(appendField(longer, encodeRights(user)), command...)
+}
+
+// encodeRights begins with a right that no key can use, so that a user's rights are never empty.
+func encodeRights(user *access.User) (rights []byte) {
+	if user == nil {
+		return nil
+	}
+	rights = appendField(append(rights, byte(access.Read)), StreamKey)
+	for right, prefixes := range [...][]string{access.Read: user.Read, access.Write: user.Write, access.Administer: user.Admin} {
+		for _, prefix := range prefixes {
+			if reachesAGroup(prefix) {
+				rights = appendField(append(rights, byte(right)), prefix)
+			}
+		}
+	}
+	return rights
+}
+
+func reachesAGroup(prefix string) bool {
+	for _, group := range roster.Groups {
+		if strings.HasPrefix(group, prefix) || strings.HasPrefix(prefix, group) {
+			return true
+		}
+	}
+	return false
+}
+
+// cut undoes ForScripts. The command is not empty, and what is left of it is empty only if it is unreadable.
+func (s *scripting) cut(command []byte) (rest []byte) {
+	if command[0] != formScripting {
+		return command
+	}
+	doubt, n := binary.Uvarint(command[1:])
+	if n <= 0 || doubt > math.MaxInt32 {
+		return nil
+	}
+	s.doubt = int64(doubt)
+	rights, rest, _ := cutField(command[1+n:])
+	if len(rights) > 0 {
+		s.user = new(access.User)
+	}
+	for len(rights) > 0 {
+		prefix, more, ok := cutField(rights[1:])
+		if !ok {
+			return nil
+		}
+		if access.Right(rights[0]) == access.Read {
+			s.user.Read = append(s.user.Read, string(prefix))
+		} else {
+			s.user.Write = append(s.user.Write, string(prefix))
+		}
+		rights = more
+	}
+	return rest
+}
+
+const (
+	// A script that a node has not seen its user run is taken to need half a millisecond.
+	unknownScriptWork = 1 << 20
+
+	// A script's estimate is forecastMargin times its usual work. It also gets scriptSpare times as much
+	// to spare as other commands do, whose estimates are true bounds.
+	forecastMargin = 4
+	scriptSpare    = 4
+
+	maxForecasts = 16 << 10
+)
+
+// forecasts has the usual work of each user's scripts, since no look at a script can bound that. It is
+// this node's own, and decides only the allowances that this node writes into entries.
+type forecasts map[forecastKey]int
+
+type forecastKey struct {
+	user   admission.User
+	script uint64 // a hash of its source or its SHA, whichever the client sends
+}
+
+// noteScriptWork keeps a moving average. A peak would hold back a script that is costly once in a hundred runs.
+func (c *call) noteScriptWork(name []byte, work int) {
+	if c.op == nil {
+		return
+	}
+	if c.overdrawn() { // Nobody knows how much more it needed.
+		work = min(forecastMargin*work, maxWork)
+	}
+	f := c.op.machine.forecasts
+	key := forecastKey{c.op.user, xxh3.Hash(name)}
+	if usual, known := f[key]; known {
+		work = usual + (work-usual)/8
+	} else if len(f) == maxForecasts {
+		clear(f)
+	}
+	f[key] = work
+}
+
+// addScript adds what a script may cost besides its tariff.
+func (e *estimator) addScript(args [][]byte) {
+	q := e.quote
+	q.scripted = true
+	if q.wantsAll {
+		e.Work += maxWork
+	}
+	if usual, known := q.machine.forecasts[forecastKey{q.User(), xxh3.Hash(args[1])}]; known {
+		e.Work += forecastMargin * usual
+	} else {
+		e.Work += unknownScriptWork + compileWork(len(args[1]))
+	}
+	e.Effort += len(args[1]) / 8
+}
+
+// MeterInFull is Meter for a script that has been Outgrown. It gets the largest allowance, and waits for room for that.
+func (o Owner) MeterInFull(command []byte) []byte {
+	metered := o.Meter(command)
+	binary.BigEndian.PutUint16(metered[5:], 0)
+	return metered
+}
+
+var replyScriptOutgrown = resp.AppendError(nil, errScriptOutgrown.Error())
+
+// Outgrown reports whether a reply says that a script passed its allowance, and may succeed with a larger one.
+func Outgrown(reply []byte) bool { return bytes.Equal(reply, replyScriptOutgrown) }

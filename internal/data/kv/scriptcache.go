@@ -1,0 +1,330 @@
+package kv
+
+import (
+	"cmp"
+	"container/list"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/script"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/policy/admission"
+)
+
+// These decide which EVALSHA runs, so they are part of the log's format.
+const (
+	maxScriptBytes = 16 << 20
+	scriptOverhead = 2 << 10 // so there are 8,192 at most
+
+	// A script that is used moves to the back of its shelf, once this many bytes have been added behind it.
+	staleScriptBytes = maxScriptBytes / 8
+)
+
+// scripts is what a machine shares with the readers beside it.
+type scripts struct {
+	cache     scriptCache
+	compiled  script.Cache
+	localRuns atomic.Uint64
+}
+
+// A scriptCache has the sources that EVALSHA can name. It is replicated state, like the keys.
+//
+// Whether an EVALSHA runs must be the same on every node, although commands on different keys run in different
+// orders. So the cache changes only in Order, where each command also takes what it will need. It is not known
+// by then whether a command is a repeat, or is stopped by a watch. Such a command loads or flushes all the same.
+//
+// Each user has two shelves, for SCRIPT LOAD and for EVAL. When the cache is full, the fullest shelf loses the
+// script at its front. So a program that makes a new source for each call pushes out only its own. On disk:
+//
+//	recordScript | sha  ->  stamp:64 | user:32 | loaded?:8 | source
+type scriptCache struct {
+	sources sync.Map // by scriptName; any goroutine may read it
+
+	byName  map[scriptName]*list.Element // of a *cachedScript
+	shelves []*shelf                     // by user, and then EVAL's first; none is empty
+	bytes   int
+	clock   uint64 // counts the bytes put on shelves; it is the newest script's stamp
+}
+
+type scriptName = [40]byte
+
+type cachedScript struct {
+	name   scriptName
+	source string
+	stamp  uint64
+	shelf  shelfName
+}
+
+type shelfName struct {
+	user   admission.User
+	loaded byte // 1 for SCRIPT LOAD
+}
+
+type shelf struct {
+	shelfName
+	scripts list.List // by stamp
+	bytes   int
+}
+
+const scriptHeaderSize = 8 + 4 + 1
+
+func (s *cachedScript) size() int { return scriptOverhead + len(s.source) }
+
+func scriptRecordKey(name scriptName) []byte { return append([]byte{recordScript}, name[:]...) }
+
+func (c *scriptCache) load(state machine.Scanner) {
+	c.sources.Clear()
+	c.byName = map[scriptName]*list.Element{}
+	c.shelves = nil
+	c.bytes = 0
+	c.clock = 0
+	var saved []*cachedScript
+	state.Scan(machine.Records, []byte{recordScript}, []byte{recordScript + 1}, func(key, record []byte) bool {
+		saved = append(saved, &cachedScript{
+			name:   scriptName(key[1:]),
+			source: string(record[scriptHeaderSize:]),
+			stamp:  binary.BigEndian.Uint64(record),
+			shelf:  shelfName{admission.User(binary.BigEndian.Uint32(record[8:])), record[12]},
+		})
+		return true
+	})
+	slices.SortFunc(saved, func(a, b *cachedScript) int { return cmp.Compare(a.stamp, b.stamp) })
+	for _, s := range saved {
+		c.shelve(s)
+	}
+}
+
+// parseScriptName takes a SHA in either case.
+func parseScriptName(sha []byte) (name scriptName, ok bool) {
+	if len(sha) != len(name) {
+		return name, false
+	}
+	for i, b := range sha {
+		if b >= 'A' && b <= 'F' {
+			b += 'a' - 'A'
+		}
+		name[i] = b
+	}
+	return name, true
+}
+
+// sourceOf is for reads. The cache may be ahead of the keys, since a slot is ordered before it is released.
+func (c *scriptCache) sourceOf(sha []byte) (source string, found bool) {
+	name, _ := parseScriptName(sha)
+	stored, _ := c.sources.Load(name)
+	source, found = stored.(string)
+	return source, found
+}
+
+func (c *scriptCache) find(sha []byte) *cachedScript {
+	name, _ := parseScriptName(sha)
+	if element := c.byName[name]; element != nil {
+		return element.Value.(*cachedScript)
+	}
+	return nil
+}
+
+func (c *scriptCache) findShelf(name shelfName) (i int, found bool) {
+	return slices.BinarySearchFunc(c.shelves, name, func(s *shelf, name shelfName) int {
+		return cmp.Or(cmp.Compare(s.user, name.user), cmp.Compare(s.loaded, name.loaded))
+	})
+}
+
+func (c *scriptCache) shelve(s *cachedScript) {
+	i, found := c.findShelf(s.shelf)
+	if !found {
+		c.shelves = slices.Insert(c.shelves, i, &shelf{shelfName: s.shelf})
+	}
+	c.byName[s.name] = c.shelves[i].scripts.PushBack(s)
+	c.shelves[i].bytes += s.size()
+	c.bytes += s.size()
+	c.clock = s.stamp
+	c.sources.Store(s.name, s.source)
+}
+
+// unshelve leaves the source for readers.
+func (c *scriptCache) unshelve(s *cachedScript) {
+	i, _ := c.findShelf(s.shelf)
+	c.shelves[i].scripts.Remove(c.byName[s.name])
+	c.shelves[i].bytes -= s.size()
+	if c.shelves[i].bytes == 0 {
+		c.shelves = slices.Delete(c.shelves, i, i+1)
+	}
+	c.bytes -= s.size()
+	delete(c.byName, s.name)
+}
+
+// put adds a script at the back of its shelf, and appends the changes for the disk.
+func (c *scriptCache) put(changes []machine.Mutation, s *cachedScript) []machine.Mutation {
+	for c.bytes+s.size() > maxScriptBytes {
+		changes = c.evict(changes)
+	}
+	s.stamp = c.clock + uint64(s.size())
+	c.shelve(s)
+	record := binary.BigEndian.AppendUint64(make([]byte, 0, scriptHeaderSize+len(s.source)), s.stamp)
+	record = append(binary.BigEndian.AppendUint32(record, uint32(s.shelf.user)), s.shelf.loaded)
+	return append(changes, machine.Mutation{Space: machine.Records, Key: scriptRecordKey(s.name), Value: append(record, s.source...)})
+}
+
+func (c *scriptCache) evict(changes []machine.Mutation) []machine.Mutation {
+	fullest := slices.MaxFunc(c.shelves, func(a, b *shelf) int { return cmp.Compare(a.bytes, b.bytes) })
+	oldest := fullest.scripts.Front().Value.(*cachedScript)
+	c.unshelve(oldest)
+	c.sources.Delete(oldest.name)
+	return append(changes, machine.Mutation{Space: machine.Records, Key: scriptRecordKey(oldest.name)})
+}
+
+func (c *scriptCache) flush(changes []machine.Mutation) []machine.Mutation {
+	for c.bytes > 0 {
+		changes = c.evict(changes)
+	}
+	c.clock = 0 // as it would be after a restart
+	return changes
+}
+
+// use keeps a script from being the next to go. It seldom changes anything.
+func (c *scriptCache) use(changes []machine.Mutation, s *cachedScript) []machine.Mutation {
+	if c.clock-s.stamp < staleScriptBytes {
+		return changes
+	}
+	c.unshelve(s)
+	return c.put(changes, s)
+}
+
+// A cacheResult is what one EVAL or SCRIPT of an op took from the cache in Order.
+type cacheResult struct {
+	source string
+	found  bool
+	exist  []bool // for SCRIPT EXISTS
+}
+
+// orderScripts is Order for an op that has an EVAL or a SCRIPT.
+func (o *op) orderScripts() {
+	for command, step := range o.steps() {
+		if command.IsEvalOrScript() {
+			o.cacheResults = append(o.cacheResults, o.orderStep(command, step))
+		}
+	}
+}
+
+func (o *op) nextCacheResult() cacheResult {
+	o.cacheResultsUsed++
+	return o.cacheResults[o.cacheResultsUsed-1]
+}
+
+func (o *op) orderStep(command *Command, args [][]byte) (result cacheResult) {
+	cache := &o.machine.scripts.cache
+	switch {
+	case command.takesSHA():
+		return o.useScript(args[1])
+	case command.IsEval():
+		if _, _, err := splitEval(args); err == nil {
+			return o.addScript(args[1], shelfName{user: o.user})
+		}
+	case isScriptLoad(args):
+		return o.addScript(args[2], shelfName{user: o.user, loaded: 1})
+	case isScriptFlush(args):
+		o.others = cache.flush(o.others)
+	case resp.Is(args[1], "SHOW") && len(args) == 3:
+		return o.useScript(args[2])
+	case resp.Is(args[1], "EXISTS"):
+		for _, sha := range args[2:] {
+			result.exist = append(result.exist, cache.find(sha) != nil)
+		}
+	}
+	return result
+}
+
+func (o *op) useScript(sha []byte) cacheResult {
+	cache := &o.machine.scripts.cache
+	s := cache.find(sha)
+	if s == nil {
+		return cacheResult{}
+	}
+	o.others = cache.use(o.others, s)
+	return cacheResult{source: s.source, found: true}
+}
+
+func (o *op) addScript(source []byte, shelf shelfName) cacheResult {
+	cache := &o.machine.scripts.cache
+	name := script.SHA(source)
+	s := cache.find(name[:])
+	switch {
+	case s == nil:
+		s = &cachedScript{name: name, source: string(source), shelf: shelf}
+		o.others = cache.put(o.others, s)
+		o.compiling += compileWork(len(source)) // Its origin has compiled it already, and must count it too.
+	case s.source != string(source): // two sources with one SHA
+		return cacheResult{source: string(source), found: true}
+	case shelf.loaded > s.shelf.loaded:
+		cache.unshelve(s)
+		s.shelf = shelf
+		o.others = cache.put(o.others, s)
+	default:
+		o.others = cache.use(o.others, s)
+	}
+	return cacheResult{source: s.source, found: true}
+}
+
+func isScriptLoad(args [][]byte) bool { return len(args) == 3 && resp.Is(args[1], "LOAD") }
+
+func isScriptFlush(args [][]byte) bool { return resp.Is(args[1], "FLUSH") && isFlushMode(args[2:]) }
+
+// FlushesScripts reports whether the command is SCRIPT FLUSH. A local read must not run a script
+// after that has been acknowledged, so it is released like a write to all keys.
+func (c *Command) FlushesScripts(args [][]byte) bool { return c.IsScript() && isScriptFlush(args) }
+
+// scriptArities has the subcommands of SCRIPT.
+var scriptArities = map[string]int{"LOAD": 3, "EXISTS": -3, "SHOW": 3, "FLUSH": -2, "KILL": 2, "DEBUG": -3, "HELP": 2}
+
+func checkScript(args [][]byte) error {
+	name := strings.ToUpper(string(args[1][:min(len(args[1]), 128)]))
+	arity, known := scriptArities[name]
+	if !known {
+		return fmt.Errorf("ERR unknown subcommand '%.128s'. Try SCRIPT HELP.", args[1]) //nolint:staticcheck // Valkey's text
+	}
+	return CheckArity("SCRIPT|"+name, arity, len(args))
+}
+
+var scriptHelp = []string{
+	"SCRIPT <subcommand> [<arg> ...]. Subcommands are:",
+	"LOAD <script>: keep a script on every node, and return its SHA1.",
+	"EXISTS <sha1> [<sha1> ...]: say which of these scripts are kept.",
+	"SHOW <sha1>: return the source of a script.",
+	"FLUSH [ASYNC|SYNC]: forget all scripts.",
+	"KILL: does nothing, since a script that runs too long is stopped and undone.",
+}
+
+// scriptCommand only replies. The cache has changed in Order.
+func scriptCommand(c *call) error {
+	result := c.op.nextCacheResult()
+	if c.op.command.IsScript() {
+		c.op.entry = nil // It changes no key.
+	}
+	switch name, args := c.args[1], c.args[2:]; {
+	case resp.Is(name, "LOAD"):
+		sha := script.SHA(args[0])
+		return c.replyBulk(sha[:])
+	case resp.Is(name, "EXISTS"):
+		return c.replyEach(len(args), func(i int) error { return c.replyBool(result.exist[i]) })
+	case resp.Is(name, "SHOW") && !result.found:
+		return errNoScript
+	case resp.Is(name, "SHOW"):
+		return c.reply(resp.AppendBulk(c.out, result.source))
+	case resp.Is(name, "FLUSH") && !isFlushMode(args):
+		return errors.New("ERR SCRIPT FLUSH only support SYNC|ASYNC option")
+	case resp.Is(name, "KILL"):
+		return errors.New("NOTBUSY No scripts in execution right now.") //nolint:staticcheck // Valkey's text
+	case resp.Is(name, "DEBUG") && !resp.Is(args[0], "NO"):
+		return errors.New("ERR Perch has no debugger for scripts")
+	case resp.Is(name, "HELP"):
+		return c.replyEach(len(scriptHelp), func(i int) error { return c.reply(resp.AppendStatus(c.out, scriptHelp[i])) })
+	}
+	return c.replyOK()
+}
