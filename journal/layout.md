@@ -7,7 +7,7 @@
 ## Proving that a move changes nothing
 
 The simulator's digest hashed only each message's sender, receiver, lane and time. A deliberate change to the fork hash left 40 seeds' digests the same. It now covers every encoded message and save.
-That cost about 15% more processor time in 64 seeds of `TestSeeds` (24.1 s against 20.8, one run each).
+The same change to the fork hash now alters all 40. Encoding cost about 15% more processor time in 64 seeds of `TestSeeds` (24.1 s against 20.8, one run each).
 
 ```sh
 go test ./internal/lab/sim -timeout 1h -digests /tmp/before    # and again after the change

@@ -100,7 +100,7 @@ func (c *comparison) observe(latest sample, bound time.Duration) {
 		c.apart = false
 	}
 	if c.close {
-		c.proof = proof{}
+		c.proof = proof{culprit: eitherClock}
 		c.lastClose = best
 		c.wasSteady = steady
 	}
