@@ -20,6 +20,9 @@ type Machine interface {
 	// of most voters, or zero while that is in doubt.
 	Chores(now wire.Time) [][]byte
 
+	// MoreChores goes on with what the last Chores left undone. The leader calls it when there is time to spare.
+	MoreChores(now wire.Time) [][]byte
+
 	// Describe returns the words of a client's write, and nil for any other command.
 	Describe(command []byte) [][]byte
 
@@ -112,6 +115,10 @@ type Quote interface {
 
 	// Estimate bounds the work of the command by the present state. It may be repeated.
 	Estimate(Depth) Estimate
+
+	// AwaitsExpiry reports whether the command should wait, by its last estimate, because it sets
+	// lifetimes and keys are ending late. hasJustCome says that it is not yet waiting for anything.
+	AwaitsExpiry(hasJustCome bool) bool
 
 	// Footprint may be called right after Estimate.
 	Footprint() Footprint

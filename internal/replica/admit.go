@@ -39,6 +39,8 @@ const (
 
 var errCostly = fmt.Errorf("%w: this user has too much work in flight, on large values or many keys", machine.ErrTryAgain)
 
+var errExpiryIsLate = fmt.Errorf("%w: keys are expiring late, so writes that set a TTL are slowed", machine.ErrTryAgain)
+
 // intake stands between clients' commands and the rest of the cluster.
 //
 // A write cannot be taken back once it is in the log: every node must run it, and runs it
@@ -119,7 +121,7 @@ func (r *Replica) take(t *ticket) {
 	t.account = in.accounts.Open(user, t.size)
 
 	l := cmp.Or(in.lineWith(t.connection), in.lineOf(user))
-	if estimate.Known && r.mayPass(t, l, admission.Excess(estimate.Work, t.size)) {
+	if estimate.Known && !in.awaitsExpiry(t, true) && r.mayPass(t, l, admission.Excess(estimate.Work, t.size)) {
 		r.start(t, estimate)
 		return
 	}
@@ -273,7 +275,7 @@ func (r *Replica) advanceLines() {
 
 func (r *Replica) advanceLine(l *line) {
 	in := &r.intake
-	fits := func(t *ticket) bool { return r.hasRoom(t, t.excess) }
+	fits := func(t *ticket) bool { return !in.awaitsExpiry(t, false) && r.hasRoom(t, t.excess) }
 	for effort := 0; len(l.tickets) > 0; {
 		t := l.tickets[0]
 		switch {
@@ -307,6 +309,10 @@ func (r *Replica) expireLine(l *line) {
 	if len(l.tickets) == 0 || r.now.Mono < l.tickets[0].arrived+lineTimeout {
 		return
 	}
+	cause := errCostly
+	if r.intake.awaitsExpiry(l.tickets[0], false) {
+		cause = errExpiryIsLate
+	}
 	var refused []*ticket
 	broken := map[uint64]bool{}
 	l.tickets = slices.DeleteFunc(l.tickets, func(t *ticket) bool {
@@ -321,8 +327,13 @@ func (r *Replica) expireLine(l *line) {
 	for _, t := range refused {
 		r.intake.leave(l, t)
 		t.account.Close(t.size)
-		t.done(nil, cmp.Or(r.refusal(), errCostly))
+		t.done(nil, cmp.Or(r.refusal(), cause))
 	}
+}
+
+// awaitsExpiry spares light users, as every brake on writes does.
+func (in *intake) awaitsExpiry(t *ticket, hasJustCome bool) bool {
+	return t.quote.AwaitsExpiry(hasJustCome) && !in.accounts.IsLight(t.quote.User())
 }
 
 func (in *intake) lineOf(user admission.User) *line {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/calendar"
@@ -64,18 +65,28 @@ func (r *Replica) newestMembers() uint64 {
 
 // doChores has the leader order what the passing of time calls for, such as expiry.
 func (r *Replica) doChores() {
-	if !r.life.chores.due(r.awake, cmp.Or(r.cfg.Tuning.ChoreInterval, choreInterval)) {
-		return
-	}
 	date := r.dating.Due(r.now)
-	if r.origin.choreBytes > maxChoreBytes {
-		date.Wall = 0 // so no more keys fall due until these have expired
+	isFull := r.origin.choreBytes > maxChoreBytes // no more keys fall due until these have expired
+	var commands [][]byte
+	switch {
+	case r.life.chores.due(r.awake, cmp.Or(r.cfg.Tuning.ChoreInterval, choreInterval)):
+		if isFull {
+			date.Wall = 0
+		}
+		commands = r.cfg.Machine.Chores(date)
+	case r.leader != nil && !isFull && !isPressed(r.self) && !slices.ContainsFunc(r.peers, isPressed):
+		commands = r.cfg.Machine.MoreChores(date)
 	}
-	for _, command := range r.cfg.Machine.Chores(date) {
+	for _, command := range commands {
 		if r.leader != nil {
 			r.proposeChore(command)
 		}
 	}
+}
+
+// isPressed reports whether more work could cost a node its lease.
+func isPressed(p *peer) bool {
+	return !p.silent && p.is(wire.Leased) && (p.is(wire.Strained) || p.is(wire.DiskFilling))
 }
 
 // proposeChore awaits no answer. Otherwise a tick that met a takeover would count as an

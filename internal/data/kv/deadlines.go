@@ -3,18 +3,27 @@ package kv
 import (
 	"bytes"
 	"math"
+	"time"
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
 )
 
 const (
-	// One round of chores ends at most so many keys, or bytes of them.
-	keysPerReap   = 256
-	mostReaped    = 16 << 10
-	mostReapBytes = 1 << 20
+	keysPerReap = 256
 
 	noDeadline = math.MaxInt64
+)
+
+// A reapLimit bounds one search for keys that are due.
+type reapLimit struct{ keys, bytes int }
+
+var (
+	// A round of chores ends at most so many keys, or bytes of them.
+	roundLimit = reapLimit{keys: 16 << 10, bytes: 1 << 20}
+
+	// Between rounds, a search goes on in smaller steps. Short keys cost the most for their bytes.
+	stepLimit = reapLimit{keys: 8 << 10, bytes: 1 << 20}
 )
 
 // deadlines finds the keys whose time has come.
@@ -116,25 +125,39 @@ func (d *deadlines) settle(mutations []machine.Mutation, ch change) []machine.Mu
 	return mutations
 }
 
-// due returns chores for the keys whose deadline is at or before now. position is
-// the stream's last.
-func (d *deadlines) due(state machine.State, now int64, position uint64) (chores [][]byte) {
+// review returns how long the oldest saved deadline has been due. position is the stream's last.
+func (d *deadlines) review(state machine.State, now int64, position uint64) (late time.Duration) {
 	if d.from > now {
-		return nil
+		return 0
 	}
 	scanRecords(state, recordEntry, d.olderAt, func(uint64, []byte) bool {
 		d.older, d.olderAt, d.newer = d.newer, position, noDeadline
 		return false
 	})
-	from, to := d.resume, appendNumber(nil, recordDeadline, uint64(now)+1)
+	oldest := now + 1
+	state.Scan(machine.Records, indexAt(d.from), indexAt(now+1), func(entry, _ []byte) bool {
+		oldest = int64(numberOf(entry))
+		return false
+	})
+	d.from = min(oldest, d.older, d.newer)
+	return time.Duration(min(now-oldest, math.MaxInt32)) * time.Millisecond
+}
+
+func indexAt(deadline int64) []byte { return appendNumber(nil, recordDeadline, uint64(deadline)) }
+
+// due returns chores for the keys whose deadline is at or before now.
+func (d *deadlines) due(state machine.State, now int64, limit reapLimit) (chores [][]byte) {
+	from := d.resume
 	d.resume = nil
+	if d.from > now {
+		return nil
+	}
 	if from == nil {
-		from = appendNumber(nil, recordDeadline, uint64(d.from))
-		d.from = min(now+1, d.older, d.newer)
+		from = indexAt(d.from)
 	}
 	count, size := 0, 0
-	state.Scan(machine.Records, from, to, func(entry, _ []byte) bool {
-		if count == mostReaped || size >= mostReapBytes {
+	state.Scan(machine.Records, from, indexAt(now+1), func(entry, _ []byte) bool {
+		if count == limit.keys || size >= limit.bytes {
 			d.resume = bytes.Clone(entry)
 			return false
 		}
@@ -143,7 +166,8 @@ func (d *deadlines) due(state machine.State, now int64, position uint64) (chores
 		}
 		last := &chores[len(chores)-1]
 		*last = appendField(appendField(*last, entry[numberSize:]), entry[:numberSize])
-		d.from, count, size = min(d.from, int64(numberOf(entry))), count+1, size+len(entry)
+		count++
+		size += len(entry)
 		return true
 	})
 	return chores

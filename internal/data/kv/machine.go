@@ -10,6 +10,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/policy/expiry"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/flat"
@@ -79,6 +80,7 @@ type Machine struct {
 	tokenRoom TokenRoom
 	watches   watches
 	deadlines deadlines
+	brake     expiry.Brake
 	stream    stream
 	squeeze   squeeze
 
@@ -196,8 +198,8 @@ func (m *Machine) Chores(now wire.Time) (chores [][]byte) {
 	m.tokenBytes.Store(m.tokens.memory() + m.watches.memory())
 	m.squeeze.review(&m.Retention)
 	trimTo := m.stream.excess(m.squeeze.limit(&m.Retention))
+	chores = m.expiryChores(now)
 	if now.Wall != 0 {
-		chores = m.deadlines.due(m.state, now.Wall.Milliseconds(), m.stream.last)
 		trimTo = max(trimTo, m.stream.aged(now.Wall, m.Retention.StreamAge))
 	}
 	if m.ticks.nextIsDue(now.Mono, m.Once.Interval) {

@@ -280,6 +280,7 @@ func (o *op) Settle(changes []machine.Mutation) []machine.Mutation {
 	m := o.machine
 	for _, ch := range o.changes {
 		changes = m.deadlines.settle(append(changes, machine.Mutation{Space: machine.Data, Key: ch.key, Value: ch.record}), ch)
+		m.noteLifetime(ch)
 		changes = m.watchTable.saveChange(changes, ch.key, o.slot)
 	}
 	changes = append(changes, o.others...)

@@ -117,6 +117,8 @@ type quote struct {
 	variable bool // it depends on the state
 	scripted bool // it is only a forecast
 	growth   []growth
+
+	lifetimes lifetimes
 }
 
 // A growth is how many bytes a write in flight may add to a key.
@@ -186,6 +188,7 @@ func (q *quote) Estimate(depth machine.Depth) machine.Estimate {
 	e.Effort = workPerArgument*len(o.args) + workPerLookup*len(o.keys) // to parse it
 	q.variable = false
 	q.growth = q.growth[:0]
+	q.lifetimes = lifetimes{}
 	if o.command.IsTransaction() {
 		e.addTransaction()
 	} else {
@@ -211,6 +214,7 @@ func (q *quote) Commit(inFlight int) []byte {
 	for _, g := range q.growth {
 		addGrowth(&q.machine.growth, g.hash, g.bytes)
 	}
+	q.machine.brake.Start(q.lifetimes.weight)
 	q.Shelve() // the command is parsed again when it comes back in the log
 	return q.command
 }
@@ -222,6 +226,7 @@ func (q *quote) Shelve() {
 }
 
 func (q *quote) Close() {
+	q.machine.brake.Finish(q.lifetimes.weight)
 	for _, g := range q.growth {
 		addGrowth(&q.machine.growth, g.hash, -g.bytes)
 	}
@@ -261,6 +266,9 @@ func (e *estimator) addTransaction() {
 }
 
 func (e *estimator) addStep(command *Command, args, keys [][]byte, hashes []uint64) {
+	if e.quote.machine.brake.IsOn() {
+		e.quote.lifetimes.add(command, args, keys)
+	}
 	t := tariffOf(command, args)
 	argBytes := 0
 	for _, arg := range args[1:] {

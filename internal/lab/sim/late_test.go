@@ -92,33 +92,41 @@ func TestAFreezeDoesNotCountAgainstTheCommandsAfterIt(t *testing.T) {
 	}
 }
 
+// These count as much as 100,000 short keys, and are quicker to play.
 func TestManyKeysThatFallDueTogetherEndWithinASecond(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "late-answers", "too slow: the last key's overrun", func(t *testing.T) {
-		const keys, perWrite = 8000, 100
-		prefix := strings.Repeat("k", 1000) // These count as much as 100,000 short keys, and are quicker to play.
-		playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
-			return Play(Options{Seed: seed, Voters: 3, Geography: "kestrel", Trace: trace}, func(w *World) {
-				a := &attack{World: w, answers: map[string]int{}}
-				w.cast()
-				n := w.Nodes()[0]
-				const lead = 6 * time.Second
-				due := w.Now() + lead
-				for first := 0; first < keys; first += perWrite {
-					var steps []string
-					for i := range perWrite {
-						steps = append(steps, fmt.Sprintf("SET %s%06d x PX %d", prefix, first+i, (due-w.Now()).Milliseconds()))
-					}
-					a.send(n, 1, transaction(steps...)...)
-					w.Run(40 * ms)
+	endTogether(t, 1000)
+}
+
+func TestFourTimesAsManyKeysThatFallDueTogetherEndWithinASecond(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, "late-answers", "too slow: the last key's overrun", func(t *testing.T) { endTogether(t, 4000) })
+}
+
+func endTogether(t *testing.T, keySize int) {
+	const keys, perWrite = 8000, 100
+	prefix := strings.Repeat("k", keySize)
+	playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
+		return Play(Options{Seed: seed, Voters: 3, Geography: "kestrel", Trace: trace}, func(w *World) {
+			a := &attack{World: w, answers: map[string]int{}}
+			w.cast()
+			n := w.Nodes()[0]
+			const lead = 6 * time.Second
+			due := w.Now() + lead
+			for first := 0; first < keys; first += perWrite {
+				var steps []string
+				for i := range perWrite {
+					steps = append(steps, fmt.Sprintf("SET %s%06d x PX %d", prefix, first+i, (due-w.Now()).Milliseconds()))
 				}
-				a.expect("ok")
-				w.Run(due - w.Now())
-				w.Await("the last key ends", 10*time.Second, func() bool {
-					return n.process.peek("EXISTS", fmt.Sprintf("%s%06d", prefix, keys-1)) == ":0\r\n"
-				})
-				w.atMost("the last key's overrun", w.Now()-due, time.Second)
+				a.send(n, 1, transaction(steps...)...)
+				w.Run(40 * ms)
+			}
+			a.expect("ok")
+			w.Run(due - w.Now())
+			w.Await("the last key ends", 10*time.Second, func() bool {
+				return n.process.peek("EXISTS", fmt.Sprintf("%s%06d", prefix, keys-1)) == ":0\r\n"
 			})
+			w.atMost("the last key's overrun", w.Now()-due, time.Second)
 		})
 	})
 }

@@ -1,0 +1,58 @@
+package kv
+
+import (
+	"github.com/perchdb/perch/internal/policy/expiry"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// This file keeps expiry abreast of writes. The leader ends keys faster while it is behind
+// and the cluster can bear that. If keys are late all the same, an expiry.Brake slows the writers.
+
+// expiryChores begins a round. Without the time it ends no key, and leaves the brake as it is.
+func (m *Machine) expiryChores(now wire.Time) [][]byte {
+	m.brake.Earn(now.Mono)
+	if now.Wall == 0 {
+		return nil
+	}
+	m.brake.Review(m.deadlines.review(m.state, now.Wall.Milliseconds(), m.stream.last))
+	return m.deadlines.due(m.state, now.Wall.Milliseconds(), roundLimit)
+}
+
+// MoreChores implements machine.Machine.
+func (m *Machine) MoreChores(now wire.Time) [][]byte {
+	if now.Wall == 0 || m.deadlines.resume == nil {
+		return nil
+	}
+	return m.deadlines.due(m.state, now.Wall.Milliseconds(), stepLimit)
+}
+
+// noteLifetime tells the brake of a change that is settled.
+func (m *Machine) noteLifetime(ch change) {
+	if !m.brake.IsOn() {
+		return
+	}
+	switch had, has := ch.oldDeadline != 0, parseRecord(ch.record).deadline != 0; {
+	case has && !had:
+		m.brake.Added(ch.key)
+	case had && !has:
+		m.brake.Removed(ch.key)
+	}
+}
+
+// lifetimes are the keys to which a command may give a lifetime. They are counted only while the brake is on.
+type lifetimes struct{ keys, weight int }
+
+func (l *lifetimes) add(command *Command, args, keys [][]byte) {
+	maySet := command.IsEval() || command.timeUse(args, estimates{}) != 0
+	if command.Kind != Write || !maySet {
+		return
+	}
+	for _, key := range keys {
+		l.keys++
+		l.weight += expiry.Weight(key)
+	}
+}
+
+func (q *quote) AwaitsExpiry(hasJustCome bool) bool {
+	return q.lifetimes.keys > 0 && q.machine.brake.Holds(hasJustCome && q.lifetimes.keys == 1)
+}

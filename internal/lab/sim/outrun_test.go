@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// An expiryRace has a cache write keys that last a second, while locks of a second are taken.
+type expiryRace struct {
+	*attack
+	writers []*Node
+
+	keys   int
+	locks  map[string]time.Duration // when each that is still held is due
+	lateBy []time.Duration          // of those that have ended, in order
+}
+
+func playExpiryRace(t *testing.T, writers int, script func(*expiryRace)) {
+	t.Parallel()
+	playAll(t, 1, 1, func(seed uint64, trace io.Writer) Result {
+		return Play(Options{Seed: seed, Voters: 3, Geography: "kestrel", Trace: trace}, func(w *World) {
+			w.cast()
+			race := &expiryRace{attack: &attack{World: w, answers: map[string]int{}}, writers: w.Nodes()[:writers], locks: map[string]time.Duration{}}
+			before := w.Counters()
+			script(race)
+			t.Logf("%d keys were offered, with the answers %v; locks were late by %v", race.keys, race.answers, race.lateBy)
+			if lapses := w.Counters().LeaseLapses - before.LeaseLapses; lapses > 0 {
+				w.Failf("too slow: %d leases lapsed", lapses)
+			}
+		})
+	})
+}
+
+// run has each writer offer so many bytes of keys a second. Long keys count as much as many short ones, and are quicker to play.
+func (r *expiryRace) run(bytesPerSecond int, length time.Duration) {
+	const step, keySize = 50 * ms, 4000
+	prefix := strings.Repeat("k", keySize-8)
+	for i := range int(length / step) {
+		for _, n := range r.writers {
+			var steps []string
+			for range bytesPerSecond / keySize / int(time.Second/step) {
+				steps = append(steps, fmt.Sprintf("SET %08d%s x EX 1", r.keys, prefix))
+				r.keys++
+			}
+			r.send(n, 1, transaction(steps...)...)
+		}
+		if i%int(time.Second/step) == 0 {
+			r.lock(fmt.Sprint("lock:", r.keys))
+		}
+		r.Run(step)
+		r.noteEndedLocks()
+	}
+}
+
+// lock is by the same user and at the same node as the flood, which must not keep it waiting.
+func (r *expiryRace) lock(key string) {
+	asked := r.Now()
+	r.writers[0].SendAs(offender, 2, []string{"SET", key, "me", "PX", "1000"}, func(_ []byte, err error) {
+		if err != nil {
+			r.Failf("no progress: a lock was refused: %v", err)
+		}
+		r.atMost("taking a lock", r.Now()-asked, 450*ms)
+		r.locks[key] = asked + time.Second
+	})
+}
+
+func (r *expiryRace) noteEndedLocks() {
+	for _, key := range slices.Sorted(maps.Keys(r.locks)) {
+		if r.writers[0].process.peek("EXISTS", key) == ":0\r\n" {
+			r.lateBy = append(r.lateBy, r.Now()-r.locks[key])
+			delete(r.locks, key)
+		}
+	}
+}
+
+// worst counts the locks that are still held too.
+func (r *expiryRace) worst() time.Duration {
+	worst := slices.Max(append(r.lateBy, 0))
+	for _, due := range r.locks {
+		worst = max(worst, r.Now()-due)
+	}
+	return worst
+}
+
+// That is half as much again as rounds of chores alone can end.
+func TestExpiryKeepsUpWithSteadyWrites(t *testing.T) {
+	playExpiryRace(t, 1, func(r *expiryRace) {
+		r.run(6<<20, 8*time.Second)
+		r.atMost("a lock's overrun", r.worst(), time.Second)
+		if r.await(); r.answers["TRYAGAIN"] > 0 {
+			r.Failf("no progress: writes were refused: %v", r.answers)
+		}
+	})
+}
+
+// That is more than the leader's window of chores can end between regions.
+func TestWritersThatOutrunExpiryAreSlowed(t *testing.T) {
+	playExpiryRace(t, 3, func(r *expiryRace) {
+		r.run(9<<20, 8*time.Second)
+		for range 3 * time.Second / (50 * ms) {
+			r.Run(50 * ms)
+			r.noteEndedLocks()
+		}
+		r.atMost("a lock's overrun", r.worst(), 2400*ms)
+		r.expect("TRYAGAIN")
+		clear(r.answers)
+		r.run(1<<20, time.Second)
+		if r.await(); r.answers["TRYAGAIN"] > 0 {
+			r.Failf("no progress: writes are still refused: %v", r.answers)
+		}
+	})
+}
