@@ -1,6 +1,6 @@
 # A voter that moves back to a former address is never reached
 
-Status: open.
+Status: fixed.
 
 Found by a tester of the operator's tools, on real processes.
 

@@ -1,6 +1,6 @@
 # Old disks that have gone on alone are not always the side that stops
 
-Status: open.
+Status: fixed.
 
 Found by the developers, while they mended or reread related code.
 

@@ -1,6 +1,6 @@
 # A removed node's key still got all data
 
-Status: partly fixed.
+Status: fixed.
 
 Found by the developers, who had noted it before this list of bugs was begun.
 

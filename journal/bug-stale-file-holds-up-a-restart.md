@@ -1,6 +1,6 @@
 # A cluster file with voters that do not run holds up a restart
 
-Status: open.
+Status: fixed.
 
 Found by a tester who wrote none of the code, in a check from outside.
 

@@ -12,12 +12,14 @@ func newMemberCommand() *cobra.Command {
 	add := memberCommand("add", "Add a node that the cluster file describes", (*admin.Client).Add, "%s has been added.")
 	add.Long = `Add a node that the cluster file describes. It joins as a reader. If the file calls
 it a voter, the command waits until it is running and has caught up, and promotes
-it. The running nodes learn its address from the log, and need no restart.`
+it. The running nodes learn its address from the log, and need no restart.
+
+The name must be new: one that was removed never returns.`
 	return group("member", "Add, promote and remove nodes", add,
 		memberCommand("promote", "Make a reader a voter, once it has caught up", (*admin.Client).Promote,
 			"%s is a voter. See that every node's cluster file calls it one."),
 		memberCommand("remove", "Take a node out of the cluster; it then stops", (*admin.Client).Remove,
-			"%s has been removed. Take it out of every node's cluster file now, or the next restart of the majority may wait for it. No node needs a restart for that."))
+			"%s has been removed. Take it out of every node's cluster file, which needs no restart. Its name cannot be added again."))
 }
 
 // memberCommand is nodeCommand for a change of members, which may put too many voters in one region.

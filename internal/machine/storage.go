@@ -12,6 +12,7 @@ type Boot struct {
 	// log, so that a History that is lost does not pass for one that was never kept.
 	SavedHistory bool
 
+	Secret   wire.Secret
 	Findings wire.Findings
 
 	// Checkpoint is nil on an empty disk. The state machine's data is exactly

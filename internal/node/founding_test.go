@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/perchdb/perch/internal/api/admin"
-	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
 // request does one step of an operator's command at one node. Like the command, it repeats one that had no effect.
@@ -55,88 +54,51 @@ func TestARestoreOntoOneNodeIsFinishedOnlyByTheSameRestore(t *testing.T) {
 	c.refuses("already exists", "restore", old.path("monday"))
 }
 
-func TestARemovedNameIsAddedAgainAtAnotherAddress(t *testing.T) {
+func TestARemovedNameIsRefusedAndItsMachineReturnsUnderAnother(t *testing.T) {
 	c := formed(t, "a", "b", "c")
 	c.agree("kept", c.names()...)
 	c.must("member", "remove", "c")
 	c.kill("c")
 	c.check(os.RemoveAll(c.path("c")))
-	c.file.Nodes = c.file.Nodes[:2]
-	c.describe("c")
 	c.start("c")
-	c.must("member", "add", "c")
-	c.kill("a")
-	c.recall("kept", "c")
-	c.agree("new", "b", "c")
-}
-
-func TestAVoterThatMovesBackToAFormerAddressIsReached(t *testing.T) {
-	knownbug.Shows(t, "former-address-blocks-a-restart", "dials c at", func(t *testing.T) {
-		c := formed(t, "a", "b", "c")
-		first := c.file.Nodes[2]
-		c.must("member", "remove", "c")
-		c.kill("c")
-		c.check(os.RemoveAll(c.path("c")))
-		c.file.Nodes = c.file.Nodes[:2]
-		c.describe("c")
-		c.start("c")
-		c.must("member", "add", "c")
-		c.must("backup", "--node", "a", c.path("unused")) // so a has saved the change
-		for _, name := range c.names() {
-			c.kill(name)
-		}
-		c.file.Nodes[2].Peer = first.Peer
-		c.writeFile()
-		c.start("c")
-		c.start("a")
-		var dialled string
-		c.await(func(n admin.NodeStatus) bool {
-			i := slices.IndexFunc(n.Peers, func(p admin.Peer) bool { return p.Name == "c" && p.Address != "" })
-			if n.Name == "a" && i >= 0 {
-				dialled = n.Peers[i].Address
-			}
-			return i >= 0
-		}, "a")
-		if dialled != first.Peer {
-			t.Errorf("a dials c at %s, and it listens at %s", dialled, first.Peer)
-		}
-	})
-}
-
-func TestARestartWithAnOldFileDialsTheAddressInTheLog(t *testing.T) {
-	c := formed(t, "a", "b", "c")
-	c.check(os.WriteFile(c.path("old.toml"), c.file.Marshal(), 0o644))
-	c.flags["a"] = []string{"--config", c.path("old.toml")}
-	c.must("member", "remove", "c")
+	c.refuses("give the node a new name", "member", "add", "c")
 	c.kill("c")
-	c.check(os.RemoveAll(c.path("c")))
-	c.file.Nodes = c.file.Nodes[:2]
-	c.describe("c")
-	c.start("c")
-	c.must("member", "add", "c")
-	c.must("backup", "--node", "a", c.path("unused")) // so a has saved the change
-	c.terminate("a")
-	c.start("a")
-	reachesC := func(n admin.NodeStatus) bool {
-		return n.Ready && slices.ContainsFunc(n.Peers, func(p admin.Peer) bool { return p.Name == "c" && p.Connected })
-	}
-	c.await(reachesC, "a")
-	c.contains(c.log("a"), "update the file")
 
-	// On an empty folder it learns that from its snapshot.
+	c.file.Nodes[2].Name = "d" // at the same addresses
+	c.writeFile()
+	c.start("d")
+	c.must("member", "add", "d")
 	c.kill("a")
-	c.check(os.RemoveAll(c.path("a")))
-	c.start("a")
-	c.await(reachesC, "a")
+	c.recall("kept", "d")
+	c.agree("new", "b", "d")
+}
 
-	// An address that the log never had may be a proxy's. So it is believed, and the operator is told.
+// The voter keeps its name and its folder, and every file follows it. No majority is running to tell the log.
+func TestAVoterThatMovesBackToAFormerAddressIsReached(t *testing.T) {
+	c := formed(t, "a", "b", "c")
+	c.agree("kept", c.names()...)
+	for _, address := range []string{freeAddress(), c.node("c").Peer} {
+		c.kill(c.names()...)
+		c.file.Nodes[2].Peer = address
+		c.writeFile()
+		c.start(c.names()...)
+		c.await(ready, c.names()...)
+		c.recall("kept", c.names()...)
+	}
+}
+
+// An address that the log never had may be a proxy's. So it is believed, and the operator is told.
+func TestStatusNamesAWrongAddressInAFile(t *testing.T) {
+	c := formed(t, "a", "b", "c")
 	wrong := c.file
 	wrong.Nodes = slices.Clone(wrong.Nodes)
 	wrong.Nodes[2].Peer = freeAddress()
-	c.check(os.WriteFile(c.path("old.toml"), wrong.Marshal(), 0o644))
+	c.check(os.WriteFile(c.path("wrong.toml"), wrong.Marshal(), 0o644))
+	c.flags["a"] = []string{"--config", c.path("wrong.toml")}
 	c.terminate("a")
 	c.start("a")
 	c.eventually("the status names the wrong address", func() bool {
-		return strings.Contains(c.must("status"), "and the cluster has it at "+c.node("c").Peer)
+		text, _ := c.run("status") // It fails while a node is not ready.
+		return strings.Contains(text, "and the cluster has it at "+c.node("c").Peer)
 	})
 }

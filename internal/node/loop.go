@@ -351,7 +351,6 @@ func (l *loop) publish() {
 	l.published, l.pace.distance = l.now().Mono, toMajority(&status)
 	if !slices.Equal(status.Members, l.members) {
 		l.members = slices.Clone(status.Members)
-		l.peers.NoteFormer(status.FormerAddresses)
 		l.peers.SetMembers(l.members)
 	}
 	for _, answer := range l.afterPublish {
@@ -387,7 +386,9 @@ func (l *loop) deliver(m *wire.Message) {
 	if l.isFromRemoved(m) {
 		// The replica ignores it, but a flood would still crowd real peers out of the inbox.
 		time.Sleep(removedPause)
-		if _, mayAnswer := m.Body.(*wire.Report); !mayAnswer {
+		switch m.Body.(type) {
+		case *wire.Report, *wire.Proof: // The one gets an answer, and the other counts whoever sends it.
+		default:
 			return
 		}
 	}

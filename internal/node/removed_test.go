@@ -1,10 +1,8 @@
 package node_test
 
 import (
-	"bytes"
 	"log/slog"
 	"net"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -50,10 +48,7 @@ func TestARemovedNodesKeyGetsNoData(t *testing.T) {
 	}
 	steal("after its removal")
 
-	// Without a majority, a node goes by its cluster file as that is now.
-	text, err := os.ReadFile(c.path("cluster.toml"))
-	c.check(err)
-	c.check(os.WriteFile(c.path("cluster.toml"), bytes.ReplaceAll(text, []byte(`name = 'c'`), []byte(`name = 'd'`)), 0o644))
+	// The name is still in the cluster file.
 	c.kill("b")
 	time.Sleep(7 * time.Second)
 	steal("with no majority running")
@@ -61,34 +56,63 @@ func TestARemovedNodesKeyGetsNoData(t *testing.T) {
 	c.start("a")
 	c.await(running, "a")
 	steal("after a restart")
-
-	c.check(os.WriteFile(c.path("cluster.toml"), text, 0o644))
-	c.eventually("a node without a majority believes a file that has the name again", func() bool {
-		conn, err := thief.DialSnapshot(t.Context(), "a")
-		if err == nil {
-			_, err = loot.FetchSnapshot(t.Context(), conn)
-		}
-		return err == nil
-	})
 }
 
-// A removed voter in the nodes' files would hold up the next restart of the majority.
-func TestStatusWarnsOfARemovedVoterUntilTheFileIsCorrected(t *testing.T) {
+// The files still call the removed node a voter.
+func TestARestartGoesOnBesideARemovedVoter(t *testing.T) {
 	c := formed(t, "a", "b", "c")
-	if said := c.must("member", "remove", "c"); !strings.Contains(said, "every node's cluster file") {
-		t.Errorf("the removal said only: %s", said)
+	c.describe("d")
+	c.start("d")
+	c.must("member", "add", "d")
+	c.agree("kept", c.names()...)
+	c.must("member", "remove", "d")
+	voters := c.names()[:3]
+	c.kill(c.names()...)
+	c.start(voters...)
+	c.await(ready, voters...)
+	c.recall("kept", voters...)
+	if text, _ := c.run("status"); strings.Contains(text, "calls it one") {
+		t.Errorf("the status warns of a name that no restart waits for:\n%s", text)
 	}
+}
+
+// A spare voter in the nodes' files would hold up the next restart of the majority.
+func TestStatusWarnsOfASpareVoterUntilTheFileIsCorrected(t *testing.T) {
+	c := formed(t, "a", "b", "c")
+	c.describe("d")
+	c.terminate("b")
+	c.start("b")
 	status := func() string {
 		text, _ := c.run("status") // It fails while a node is not ready.
 		return text
 	}
 	c.eventually("the status warns", func() bool {
-		return strings.Contains(status(), "c is not a voter, but the cluster file at a, b calls it one")
+		return strings.Contains(status(), "d is not a voter, but the cluster file at b calls it one")
 	})
-	c.file.Nodes = c.file.Nodes[:2]
+	c.file.Nodes = c.file.Nodes[:3]
 	c.writeFile()
 	c.eventually("the warning ends", func() bool {
 		text := status()
-		return strings.Contains(text, "leader") && !strings.Contains(text, "calls it one")
+		return strings.Contains(text, "Cluster") && !strings.Contains(text, "calls it one")
 	})
+}
+
+// Release 4277865 removed c from four voters, and added it again at another address. Voter d was down
+// by then, and its folder still takes c for removed.
+func TestAClusterWhoseEarlierReleaseAddedANameAgainStillRuns(t *testing.T) {
+	c := clusterOfArchive(t, "testdata/4277865/", "returned.tar.gz")
+	c.describe("d")
+	c.start(c.names()...)
+	c.await(ready, c.names()...)
+	for _, name := range c.names() {
+		c.expect(name, "1", "GET", "before")
+		c.expect(name, "2", "GET", "after")
+	}
+	c.kill("a")
+	c.agree("new", "b", "c", "d")
+
+	c.start("a")
+	c.await(ready, "a")
+	c.must("member", "remove", "c")
+	c.refuses("never returns", "member", "add", "c")
 }

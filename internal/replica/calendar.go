@@ -79,7 +79,7 @@ func (r *Replica) doChores() {
 	}
 	for _, command := range commands {
 		if r.leader != nil {
-			r.proposeChore(command)
+			r.proposeQuietly(wire.Write{Command: command})
 		}
 	}
 }
@@ -89,10 +89,10 @@ func isPressed(p *peer) bool {
 	return !p.silent && p.is(wire.Leased) && (p.is(wire.Strained) || p.is(wire.DiskFilling))
 }
 
-// proposeChore awaits no answer. Otherwise a tick that met a takeover would count as an
+// proposeQuietly awaits no answer. Otherwise a tick that met a takeover would count as an
 // overdue write, and an idle node would refuse the next burst from its clients.
-func (r *Replica) proposeChore(command []byte) (isTaken bool) {
-	p := r.propose(wire.Write{Command: command}, writeTimeout, func([]byte, error) {})
+func (r *Replica) proposeQuietly(w wire.Write) (isTaken bool) {
+	p := r.propose(w, writeTimeout, func([]byte, error) {})
 	if p == nil {
 		return false
 	}

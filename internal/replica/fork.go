@@ -3,106 +3,55 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"time"
 
-	"github.com/perchdb/perch/internal/protocol/lease"
-	"github.com/perchdb/perch/internal/protocol/lineage"
+	"github.com/perchdb/perch/internal/protocol/fork"
+	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-// This file notices a fork of the log that no forced recovery made (R21). It is a second line of defence, for
-// when a majority of disks was rolled back, a folder was altered, or Perch itself has a bug.
-//
-// Every message names its sender's chosen log. A node drops all that comes from a peer of its era whose
-// log differs, so neither gets a vote, a grant or a slot from the other. It stops only if a running majority
-// of voters agree with each other and differ from it. Package agreement compares what came of the log.
+// This file joins packages fork and signature to the replica (R21).
 
 // ErrForked halts a node that differs from a running majority. It must set its data aside and start empty.
 var ErrForked = errors.New("this node's data has forked from that of a majority of voters")
-
-// fork is what a node knows of a peer of its own era that has chosen another log.
-type fork struct {
-	log    wire.ChosenLog // the first that was seen to differ
-	since  time.Duration  // when that was, on the awake clock
-	report wire.Report    // its latest
-
-	outgrows bool // see isOutgrownBy, as of that report
-}
 
 func (r *Replica) chosenLog() wire.ChosenLog {
 	return wire.ChosenLog{Era: r.lead.Ballot.Era, Through: r.chosen.slot, Lineage: r.chosen.lineage}
 }
 
-// logsDiffer compares two logs through the last slot that both, and this node, have seen chosen.
-func (r *Replica) logsDiffer(a, b wire.ChosenLog) bool {
-	return lineage.Lineage(a.Lineage).Differs(b.Lineage, min(a.Through, b.Through, r.chosen.slot))
+func (r *Replica) ownLog() fork.Log {
+	return fork.Log{ChosenLog: r.chosenLog(), View: r.chosen.view, MembersAt: r.chosen.membersAt}
 }
+
+func hasForked(p *peer) bool { return p.fork != nil }
 
 // isForked reports whether a message must be dropped, because its sender has chosen another log.
 func (r *Replica) isForked(from *peer, m *wire.Message) bool {
-	if !r.lead.Ballot.Era.SameLog(m.Log.Era) {
+	if !r.inEraOf(wire.Ballot{Era: m.Log.Era}) {
 		from.fork = nil // Eras may differ, and era.go keeps them apart.
 		return false
 	}
-	if from.fork == nil && !r.logsDiffer(m.Log, r.chosenLog()) {
+	own := r.ownLog()
+	if from.fork == nil && !own.Differ(m.Log, own.ChosenLog) {
 		return false
 	}
 	if from.fork == nil {
-		r.noteDifference(from, "the log has forked: a peer has chosen other writes than this node, and is ignored")
-		from.fork = &fork{log: m.Log, since: r.awake}
+		r.counters.Differences++
+		r.cfg.Log.Error("the log has forked: a peer has chosen other writes than this node, and is ignored", "peer", from.Node)
+		from.fork = fork.NewRival(m.Log, r.awake)
 		// What it said before the difference showed was of its own log too.
 		from.evidence.Forget()
 		r.takeover.knownChosen = 0
 	}
-	if report, ok := m.Body.(*wire.Report); ok && report.Seq > from.fork.report.Seq {
-		from.fork.report = *report
-		from.fork.outgrows = r.isOutgrownBy(from.fork)
-		r.stopIfOutgrown(from.fork)
+	if report, ok := m.Body.(*wire.Report); !ok || !from.fork.Hear(report) {
+		return true
 	}
-	r.stopIfOutvoted("they have chosen other writes", func(p *peer) bool {
-		return p.fork != nil && p.fork.report.Flags.Has(wire.HasJoined) && !r.logsDiffer(p.fork.log, from.fork.log)
-	})
+	against := func(p *peer) bool { return hasForked(p) && p.fork.RunsWith(from.fork, own) }
+	if r.countVoters(against) >= own.View.Majority() {
+		r.stopForFork("they have chosen other writes")
+	} else {
+		r.stopForGood(from.fork.Supersedes(own, r.awake))
+	}
 	return true
-}
-
-// isOutgrownBy reports whether a majority of a later membership has the peer's log. An old disk from a smaller
-// cluster may be a majority by its own count. A peer that has a lease for longer than any grant lasts is getting
-// new grants, and only voters with its own log give those.
-func (r *Replica) isOutgrownBy(f *fork) bool {
-	renewed := f.report.Flags.Has(wire.Leased) && r.awake > f.since+lease.Longest
-	return renewed && f.report.MembersVersion > r.chosen.view.Version
-}
-
-// stopIfOutgrown halts this node if the voters that have outgrown it with one log are as many as a majority of its
-// own voters. The later membership alone would not do, since an old disk that went on alone can change its members too.
-// Nor do readers count, since that one disk can give any number of them its log and a lease.
-func (r *Replica) stopIfOutgrown(by *fork) {
-	peers := 0
-	for _, p := range r.peers {
-		if p.silent || p.fork == nil {
-			continue
-		}
-		votes := len(p.fork.report.Owes) > 0 // Only a voter grants leases.
-		if votes && p.fork.outgrows && !r.logsDiffer(p.fork.log, by.log) {
-			peers++
-		}
-	}
-	if peers >= r.chosen.view.Majority() {
-		r.stopForFork("it has gone on with voters that the cluster has since changed")
-	}
-}
-
-func (r *Replica) noteDifference(from *peer, what string) {
-	r.counters.Differences++
-	r.cfg.Log.Error(what, "peer", from.Node)
-}
-
-// stopIfOutvoted halts this node if a majority of voters is against it. They must have joined, since
-// this node will come back empty, and a restart from disks would then lack it (R14).
-func (r *Replica) stopIfOutvoted(why string, against func(*peer) bool) {
-	if r.countVoters(against) >= r.chosen.view.Majority() {
-		r.stopForFork(why)
-	}
 }
 
 func (r *Replica) stopForFork(why string) {
@@ -111,4 +60,66 @@ func (r *Replica) stopForFork(why string) {
 	r.updatePermit()
 }
 
-func hasForked(p *peer) bool { return p.fork != nil }
+// sign runs once a beat.
+func (r *Replica) sign() {
+	if r.isVoter() && r.life.joined {
+		r.signer.Sign(r.cluster, r.ownLog(), r.chosen.signatures, r.proposeQuietly)
+	}
+}
+
+// checkSignatures takes the messages that count whatever their sender's log or era. A Proof does so even if
+// its sender is shut out. It reports whether nothing else is to be done with the message.
+func (r *Replica) checkSignatures(m *wire.Message) (isDone bool) {
+	if r.empty() || m.Cluster != r.cluster || m.To != r.self.Node {
+		return false
+	}
+	switch b := m.Body.(type) {
+	case *wire.Report:
+		shown := r.chosen.signatures.ToShow(m.From.Node, m.Log, r.ownLog())
+		if len(shown) > 0 && r.signer.MayShow(m.From.Node, r.awake) {
+			serves := r.permit.held && b.Flags.Has(wire.HasJoined)
+			r.answer(m, &wire.Proof{Signatures: shown, Serves: serves, Voters: roster.VotersOf(r.chosen.view.Members)})
+		}
+	case *wire.Proof:
+		r.stopForGood(r.signer.Judge(m, b, r.ownLog(), r.life.joinedAt))
+		return true
+	case *wire.Stop:
+		_, isMember := r.chosen.view.Member(m.From.Node)
+		if isMember && !r.shutsOut(m.Via) && r.ownLog().IsStoppedBy(b) {
+			r.stopForGood(b)
+		}
+		return true
+	}
+	return false
+}
+
+// stopForGood does nothing if there is no Stop.
+func (r *Replica) stopForGood(stop *wire.Stop) {
+	if stop == nil {
+		return
+	}
+	r.cfg.Log.Error("this node serves no more: " + fork.WhyStopped(stop))
+	r.stop = stop
+	r.updatePermit()
+}
+
+// stopped reports whether this node's log must never serve again. The node then hears nothing, changes
+// nothing and answers no client. It stays up to say why, to its operator and to the other members.
+func (r *Replica) stopped() bool { return r.stop != nil }
+
+// answers reports whether this node may answer clients from its own data.
+func (r *Replica) answers() bool { return r.tally.Answers() && !r.stopped() }
+
+// keepStopped is all that Flush does for the log of such a node.
+func (r *Replica) keepStopped() {
+	r.updatePermit()
+	r.save()
+}
+
+func (r *Replica) tellOfStop() {
+	for _, m := range r.chosen.view.Members {
+		if m.Node != r.self.Node {
+			r.out.Messages = append(r.out.Messages, r.message(m.Node, "", r.stop))
+		}
+	}
+}

@@ -1,18 +1,18 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/perchdb/perch/internal/protocol/lineage"
+	"github.com/perchdb/perch/internal/protocol/removal"
 	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/signature"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-// These bound what changes of members can put into a checkpoint.
-const (
-	maxFormerRegions   = 64
-	maxFormerAddresses = 64
-)
+// maxFormerRegions bounds what changes of members can put into a checkpoint.
+const maxFormerRegions = 64
 
 // ledger is the protocol's own state after a prefix of the log. A replica keeps
 // two: one as of the last slot chosen, which it acts on, and one as of the last
@@ -33,11 +33,9 @@ type ledger struct {
 	// formerRegions have had a member and have none now. The slice is replaced, and never changed.
 	formerRegions []string
 
-	// formerAddresses are as in wire.Checkpoint. This slice too is never changed.
-	formerAddresses []wire.Member
-
-	// removed is as in wire.Checkpoint, and is never changed either.
-	removed []wire.NodeID
+	removed    removal.List
+	signatures signature.Book
+	membersAt  wire.Slot // as in wire.Checkpoint
 
 	// tenures are not saved. Unless the members have never changed, all begin at the checkpoint.
 	tenures roster.Tenures
@@ -51,13 +49,11 @@ func newLedger(c *wire.Checkpoint) ledger {
 	l.source = c.Source
 	l.ancestors = c.Ancestors
 	l.formerRegions = c.FormerRegions
-	l.formerAddresses = c.FormerAddresses
 	l.setView(roster.New(c.Version, c.Members, c.Roster))
-	l.removed = c.Removed
-	if len(c.Removed) == 0 { // An earlier release kept only the addresses.
-		l.removed = removedNames(nil, c.FormerAddresses, l.view)
-	}
+	l.removed = removal.List{Names: c.Removed, Final: c.RemovedForGood}
+	l.signatures = c.Signatures
 	if c.Version > 0 {
+		l.membersAt = cmp.Or(c.MembersAt, c.Slot)
 		l.tenures = l.tenures.After(c.Slot, &roster.View{}, l.view)
 	}
 	return l
@@ -77,12 +73,16 @@ func (l *ledger) apply(e *wire.Entry) bool {
 	}
 	if view := l.view.WithMembership(w); view != l.view {
 		l.formerRegions = formerRegions(l.formerRegions, l.view, view)
-		l.formerAddresses = formerAddresses(l.formerAddresses, l.view, view)
-		l.removed = removedNames(l.removed, l.view.Members, view)
+		l.removed = l.removed.After(w, l.view, view)
+		if w.Members != nil {
+			l.membersAt = l.slot
+		}
 		l.tenures = l.tenures.After(l.slot, l.view, view)
 		l.setView(view)
 	} else if inSequence && w.Roster != nil {
 		l.view = l.view.WithRoster(w.Roster)
+	} else if inSequence && w.Signature != nil {
+		l.signatures = l.signatures.With(w.Signature)
 	}
 	return inSequence
 }
@@ -104,27 +104,6 @@ func formerRegions(former []string, before, after *roster.View) []string {
 	return former[max(len(former)-maxFormerRegions, 0):]
 }
 
-// formerAddresses brings a list of the addresses that names have lost up to date with a change of view.
-func formerAddresses(former []wire.Member, before, after *roster.View) []wire.Member {
-	addresses := make(map[wire.NodeID]string, len(after.Members))
-	for _, m := range after.Members {
-		addresses[m.Node] = m.Address
-	}
-	former = slices.Clone(former)
-	for _, m := range before.Members {
-		if m.Address != "" {
-			former = append(former, wire.Member{Node: m.Node, Address: m.Address})
-		}
-	}
-	former = slices.DeleteFunc(former, func(m wire.Member) bool { return addresses[m.Node] == m.Address })
-	if len(former) == 0 {
-		return nil
-	}
-	return slices.Clone(former[max(len(former)-maxFormerAddresses, 0):])
-}
-
-func (l *ledger) hasRemoved(node wire.NodeID) bool { return slices.Contains(l.removed, node) }
-
 func (l *ledger) setView(view *roster.View) {
 	sessions := make(map[wire.Incarnation]uint64, len(view.Members))
 	for _, m := range view.Members {
@@ -139,7 +118,8 @@ func (l *ledger) checkpoint(cluster uint64, ballot wire.Ballot) *wire.Checkpoint
 	c := &wire.Checkpoint{
 		Cluster: cluster, Slot: l.slot, Ballot: ballot, Lineage: l.lineage, Ancestors: l.ancestors, Changes: l.changes,
 		Version: l.view.Version, Members: l.view.Members, Roster: l.view.Ranges,
-		FormerRegions: l.formerRegions, FormerAddresses: l.formerAddresses, Removed: l.removed,
+		FormerRegions: l.formerRegions, Removed: l.removed.Names, RemovedForGood: l.removed.Final,
+		MembersAt: l.membersAt, Signatures: l.signatures,
 		Source: l.source,
 	}
 	for _, m := range l.view.Members {

@@ -83,7 +83,7 @@ func (r *Replica) Submit(command []byte, waited time.Duration, done machine.Done
 		done(nil, err)
 		return
 	}
-	if !r.tally.Answers() || r.isSuperseded() { // R21
+	if !r.answers() { // R21
 		done(nil, fmt.Errorf("%w: %s", machine.ErrLoading, r.waitingFor()))
 		return
 	}
@@ -124,7 +124,7 @@ func (r *Replica) propose(w wire.Write, timeout time.Duration, done machine.Done
 // refusal says why this node takes no write now, or is nil.
 func (r *Replica) refusal() error {
 	switch {
-	case r.life.joinedAt == 0:
+	case r.life.joinedAt == 0 || r.stopped():
 		return fmt.Errorf("%w: %s", machine.ErrLoading, r.waitingFor())
 	case r.life.leaving || r.life.removedAt != 0 || r.life.haltAt != 0:
 		return errLeaving

@@ -15,23 +15,31 @@ import (
 //	on the old disk   a
 //	today             a  b  c      b and c have gone on, and a would restart alone
 //
-// Nothing on the disk shows that. Two things outside it can: what a peer has said is chosen, and
-// the cluster file. While either gives a voter cause for doubt, it takes no part in a restart, and
+// Nothing on the disk shows that. Three things outside it can: what a peer has said is chosen, the voter's own
+// signature, and the cluster file. While any gives a voter cause for doubt, it takes no part in a restart, and
 // says so in its reports. `perch recover` can still go on, in a new era.
 //
-// That holds for a name that the disk knows to have been removed, too. Mostly the file is just stale,
-// but it looks the same if the name has returned and the cluster has grown further.
+// A name that the disk knows to be retired gives no cause for doubt: see package removal.
 
 // mayBeOutgrown reports whether the cluster may have voters that this node does not know of.
 func (r *Replica) mayBeOutgrown() bool {
 	if !r.isVoter() {
 		return false
 	}
-	return r.lacksChosenSlots() || r.lacksClaimedSlots() || len(r.awaitedNewcomers()) > 0
+	return r.lacksChosenSlots() || r.lacksClaimedSlots() || r.lacksSignedSlots() || len(r.awaitedNewcomers()) > 0
 }
 
 // lacksChosenSlots reports whether some peer has called a slot chosen that no node in reach holds.
 func (r *Replica) lacksChosenSlots() bool { return r.isOutOfReach(r.takeover.knownChosen) }
+
+// lacksClaimedSlots is lacksChosenSlots for the word of the names that are shut out.
+func (r *Replica) lacksClaimedSlots() bool {
+	return !r.life.joined && r.isOutOfReach(r.door.Claim(r.lead.Ballot.Era).Chosen)
+}
+
+func (r *Replica) lacksSignedSlots() bool {
+	return !r.life.joined && r.signer.IsOld(r.ownLog(), r.isOutOfReach)
+}
 
 func (r *Replica) isOutOfReach(known wire.Slot) bool {
 	if known <= r.log.Highest() {
@@ -70,7 +78,7 @@ func (r *Replica) unknownVoters() (nodes []wire.NodeID) {
 		return nil
 	}
 	for _, node := range r.cfg.FileVoters {
-		if m, _ := r.chosen.view.Member(node); !m.Voter {
+		if m, _ := r.chosen.view.Member(node); !m.Voter && !r.chosen.removed.IsRetired(node) {
 			nodes = append(nodes, node)
 		}
 	}
@@ -166,8 +174,11 @@ func (r *Replica) whyOutgrown() string {
 		return "its data is old, since a node that is now silent had more of the log: bring that node back or, if it is gone for good, see `perch recover`"
 	}
 	if r.lacksClaimedSlots() {
-		return fmt.Sprintf("its data may be an old copy, since %s, which its data says was removed, claims more of the log: if that was added again, put it in this node's cluster file; if not, keep it away and restart this node, or see `perch recover`",
-			r.removals.claimant)
+		return fmt.Sprintf("its data may be an old copy, since %s, which its data says was removed, claims more of the log: if an earlier release added that again, put it in this node's cluster file and restart this node; if not, keep it away and restart this node, or see `perch recover`",
+			r.door.Claim(r.lead.Ballot.Era).By)
+	}
+	if r.lacksSignedSlots() {
+		return "its data is an old copy, since a peer has shown it a change of members that it once signed and now lacks: start it with an empty data folder and today's cluster file or, if that cluster is gone for good, see `perch recover`"
 	}
 	if why := r.whyRemovedNewcomer(); why != "" {
 		return why
@@ -178,11 +189,11 @@ func (r *Replica) whyOutgrown() string {
 	return ""
 }
 
-// whyRemovedNewcomer names a newcomer that this node's data says was removed. Even if it is heard here, a restart needs
+// whyRemovedNewcomer names a newcomer that an earlier release removed, as far as this node knows. Even if it is heard here, a restart needs
 // its promise at the ballot's owner, who shuts it out unless its own file has the name too.
 func (r *Replica) whyRemovedNewcomer() string {
 	for _, node := range r.newcomers() {
-		if slices.Contains(r.releasedRemovals(), node) {
+		if r.chosen.removed.Has(node) {
 			return fmt.Sprintf("its cluster file has the voter %s, which its data says was removed, and a restart may wait for that: "+
 				"if it was not added again, correct the file by taking it out, and restart this node; if it was, put it in every node's file", node)
 		}

@@ -124,7 +124,7 @@ func (r *Replica) readThroughLog(rd *read) {
 		}
 		r.reads.finish(rd, reply, err)
 	}
-	if !r.tally.Answers() || r.isSuperseded() { // R21: the reply would come from this node's own state
+	if !r.answers() { // R21: the reply would come from this node's own state
 		done(nil, machine.ErrLoading)
 		return
 	}

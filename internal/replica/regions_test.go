@@ -49,32 +49,3 @@ func TestCheckpointsRememberTheRegionsThatHadAMember(t *testing.T) {
 		t.Errorf("after many changes: %v", l.formerRegions)
 	}
 }
-
-func TestCheckpointsRememberTheAddressesThatANameHasLost(t *testing.T) {
-	stays := wire.Member{Node: "a", Address: "a:1", Voter: true}
-	l := newLedger(&wire.Checkpoint{Members: []wire.Member{stays}, Roster: roster.Default()})
-	moveAndRestart := func(address string) (former []string) {
-		for _, members := range [][]wire.Member{{stays}, {stays, {Node: "b", Address: address}}} {
-			l.apply(&wire.Entry{Write: wire.Write{Members: &wire.MemberChange{Base: l.view.Version, Members: members}}})
-		}
-		saved, err := codec.ParseCheckpoint(codec.AppendCheckpoint(nil, l.checkpoint(1, wire.Ballot{})))
-		if err != nil {
-			t.Fatal(err)
-		}
-		l = newLedger(saved)
-		for _, m := range l.formerAddresses {
-			former = append(former, m.Address)
-		}
-		return former
-	}
-	for _, step := range []struct{ address, former string }{{"b:1", ""}, {"b:1", ""}, {"b:2", "b:1"}, {"b:3", "b:1 b:2"}, {"b:1", "b:2 b:3"}} {
-		if got := strings.Join(moveAndRestart(step.address), " "); got != step.former {
-			t.Errorf("at %s, the former addresses are %q, want %q", step.address, got, step.former)
-		}
-	}
-	for i := range 2 * maxFormerAddresses {
-		if former := moveAndRestart(fmt.Sprint("c:", i)); len(former) > maxFormerAddresses {
-			t.Fatalf("it keeps %d addresses", len(former))
-		}
-	}
-}

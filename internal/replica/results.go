@@ -55,16 +55,16 @@ func (r *Replica) compareOutcomes(from *peer, g *wire.Grant) {
 // reviewResults runs once a beat.
 func (r *Replica) reviewResults() {
 	r.tally.Review()
-	if r.isVoter() && r.tally.WantsAudit(r.awake) && r.proposeChore(nil) {
+	if r.isVoter() && r.tally.WantsAudit(r.awake) && r.proposeQuietly(wire.Write{}) {
 		r.tally.AskedForAudit(r.awake)
 	}
 }
 
 // unsavedFindings returns the Findings for a Save, or nil.
 func (r *Replica) unsavedFindings() *wire.Findings {
-	if slices.Equal(r.findings.Disputes, r.tally.Disputes()) {
+	if r.findings.Stop == r.stop && slices.Equal(r.findings.Disputes, r.tally.Disputes()) {
 		return nil
 	}
-	r.findings.Disputes = r.tally.Disputes()
+	r.findings = wire.Findings{Disputes: r.tally.Disputes(), Stop: r.stop}
 	return new(r.findings)
 }

@@ -115,6 +115,7 @@ func (r *Replica) startFrom(c *wire.Checkpoint) {
 	}
 	r.chosen, r.settled = newLedger(c), newLedger(c)
 	r.settled.source = cmp.Or(c.Source, r.self.Node)
+	r.updateDoor()
 	r.tally.StartOver()
 	r.tally.Note(c.Slot, c.Changes, r.cfg.Machine.StreamHash())
 	r.tracker, r.slots, r.passed = release.NewTracker[*slot](), nil, 0

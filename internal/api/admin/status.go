@@ -73,6 +73,9 @@ type NodeStatus struct {
 	// StrayVoters are voters in its cluster file and not in its log. A restart of the majority may wait for them (R14).
 	StrayVoters []string `json:"stray_voters,omitempty"`
 
+	// Stopped says that its log has forked and will never serve again. Waiting says why.
+	Stopped bool `json:"stopped,omitempty"`
+
 	// DiskFull says that its disk has no room for writes that add data.
 	DiskFull bool `json:"disk_full,omitempty"`
 
@@ -168,6 +171,7 @@ func describe(v View) NodeStatus {
 	s.LogIsCut = r.History.LogIsCut
 	s.Started = r.Started
 	s.Caution = r.Caution
+	s.Stopped = r.Stopped
 	s.StrayVoters = v.StrayVoters
 	s.DiskFull = r.Flags.Has(wire.DiskScarce)
 	s.Era = r.Lead.Ballot.Era

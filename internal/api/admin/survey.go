@@ -40,6 +40,11 @@ type Survey struct {
 }
 
 func summarize(cluster string, nodes []NodeStatus) *Survey {
+	for i, n := range nodes {
+		if n.Stopped { // No command may go by its log, or count on it.
+			nodes[i] = NodeStatus{Name: n.Name, Region: n.Region, Stopped: true, Error: n.Waiting}
+		}
+	}
 	s := &Survey{Cluster: cluster, Nodes: nodes}
 	s.id, s.tied = commonestID(nodes)
 	for i, n := range nodes {
@@ -143,6 +148,9 @@ func (s *Survey) Formed() error {
 
 // trouble says why a node is not ready, or is empty.
 func (n NodeStatus) trouble() string {
+	if n.Stopped {
+		return n.Error
+	}
 	if n.Error != "" {
 		return "unreachable: " + n.Error
 	}

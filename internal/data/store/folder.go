@@ -54,6 +54,7 @@ const (
 //	data/UNREADABLE a line for each run that failed to read a file, since the last whole scrub
 //	data/VOTERS     their names, then a line with their checksum
 //	data/PROCESSES  a machine.History, then a line with its checksum
+//	data/SECRET     a wire.Secret in hex, then a line with its checksum
 //	data/FINDINGS   a wire.Findings, then a line with its checksum
 //	data/DISPLACED  writes that a forced recovery pushed out of the log; only operators read it
 //	data/log/       the vote, the entries, and which N is the state

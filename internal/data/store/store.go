@@ -232,6 +232,9 @@ func (s *Store) readBoot(state *stateDB) (err error) {
 	if s.boot.Vote, err = s.log.vote(); err != nil {
 		return err
 	}
+	if s.boot.Secret, err = s.secret(); err != nil {
+		return err
+	}
 	if s.boot.Findings, err = s.folder.findings(); err != nil {
 		return err
 	}

@@ -23,10 +23,13 @@ import (
 
 func TestBootReturnsWhatWasSaved(t *testing.T) {
 	d := start(t, testOptions(vfs.NewMem()))
-	if boot := d.Boot(); !reflect.DeepEqual(boot, machine.Boot{}) {
-		t.Fatalf("an empty disk boots as %+v", boot)
+	first := d.Boot()
+	if first.Secret == (wire.Secret{}) || !reflect.DeepEqual(first, machine.Boot{Secret: first.Secret}) {
+		t.Fatalf("an empty disk boots as %+v", first)
 	}
 	want := machine.Boot{
+		Secret:     first.Secret,
+		Findings:   wire.Findings{Disputes: []wire.Dispute{{Voter: "b", Slot: 1, ByAudit: true}}, Stop: &wire.Stop{Slot: 1, Digest: 1<<64 - 1}},
 		Vote:       wire.Vote{Promised: wire.Ballot{Round: 2, Owner: 9}, Whole: true},
 		Checkpoint: &wire.Checkpoint{Cluster: 1, Slot: 1},
 		Entries:    []wire.Entry{entryAt(2, []byte("new")), entryAt(3, randomValue(1<<20))},
@@ -36,7 +39,7 @@ func TestBootReturnsWhatWasSaved(t *testing.T) {
 	}
 	must(t, d.Save([]*machine.Save{
 		{Vote: &wire.Vote{}, Entries: []wire.Entry{entryAt(1, nil), entryAt(2, []byte("old")), want.Entries[1]}},
-		{Vote: &want.Vote, Entries: want.Entries[:1]},
+		{Vote: &want.Vote, Findings: &want.Findings, Entries: want.Entries[:1]},
 		{Checkpoint: want.Checkpoint, Mutations: []machine.Mutation{
 			record("a"), record("b"), record("c"),
 			{Space: machine.Records, Ranged: true, Key: []byte("b"), End: []byte("c")},

@@ -69,7 +69,7 @@ func (h *host) start(ctx context.Context) (err error) {
 	return err
 }
 
-// prepareNodes writes the cluster file, and each node's own copy of it.
+// prepareNodes works out each node's command, and writes the files.
 func (h *host) prepareNodes() error {
 	clocks, err := assignClocks(h.opts.Clocks, h.config)
 	if err != nil {
@@ -77,13 +77,7 @@ func (h *host) prepareNodes() error {
 	}
 	log := &sharedLog{w: h.opts.Log}
 	for i, n := range h.config.Nodes {
-		view := *h.config
-		view.Nodes = h.network.SeenFrom(n.Name, h.config.Nodes)
-		path := h.dir.nodeConfig(n.Name)
-		if err := os.WriteFile(path, view.Marshal(), 0o644); err != nil {
-			return err
-		}
-		serve := []string{h.opts.Binary, "serve", "--config", path, "--node", n.Name, "--data", h.dir.data(n.Name)}
+		serve := []string{h.opts.Binary, "serve", "--config", h.dir.nodeConfig(n.Name), "--data", h.dir.data(n.Name)}
 		if !h.config.UsesDaemon {
 			serve = append(serve, clocks[i]...)
 		}
@@ -96,7 +90,7 @@ func (h *host) prepareNodes() error {
 			machine:    h.network.Machine(n.Name),
 		})
 	}
-	return os.WriteFile(h.dir.config(), h.config.Marshal(), 0o644)
+	return h.writeFiles()
 }
 
 // form runs `perch init`, unless it has succeeded before. An earlier start may

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -28,6 +29,7 @@ type node struct {
 	noSlowSync bool
 	machine    *wan.Machine // nil if it runs on the host
 
+	renames   atomic.Int64 // see Cluster.Rename
 	logStart  atomic.Int64 // where in the log the latest process began
 	syncDelay atomic.Int64 // nanoseconds; it is the disk's, so it outlives a process
 
@@ -63,7 +65,7 @@ func (n *node) replace() (*process, error) {
 	if info, err := file.Stat(); err == nil {
 		n.logStart.Store(info.Size())
 	}
-	cmd := exec.Command(n.command[0], n.command[1:]...)
+	cmd := exec.Command(n.command[0], slices.Concat(n.command[1:], []string{"--node", n.memberName()})...)
 	cmd.Stdout = n.log.tee(file, n.Name)
 	cmd.Stderr = cmd.Stdout
 	syncDelay := &n.syncDelay

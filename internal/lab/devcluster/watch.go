@@ -160,7 +160,7 @@ func (p *prober) probe(ctx context.Context) state {
 	for line := range strings.Lines(info) {
 		switch key, value, _ := strings.Cut(strings.TrimSpace(line), ":"); {
 		case key == "perch_leader":
-			s.leader = value
+			s.leader = machineOf(value)
 		case key == "perch_lease" && value == "held":
 			s.condition = leased
 		}

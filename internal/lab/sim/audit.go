@@ -30,6 +30,7 @@ func (w *World) demandProgress() {
 		}
 		return all(w.Members(), (*Node).Serving)
 	}
+	w.emptyStopped()
 	left := recoverWithin
 	if !w.Until(operatorWaits, serving) {
 		if w.correctFiles() {

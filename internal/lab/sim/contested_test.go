@@ -11,7 +11,7 @@ import (
 )
 
 // In these scenarios both sides of a fork have changed their members, and the old side has done so less often (R21).
-// It must set its data aside. Each shows harm that came of letting it fall silent, and keep its data in place.
+// It stops for good, with its data in place. Each shows a way in which that log once came back.
 
 // meetOldDisk has a sole voter promote two readers. It then goes on alone from an old disk and an
 // old file, removes a reader, takes some writes, and meets the cluster again.
@@ -54,6 +54,8 @@ func mustNotServeOldLog(span time.Duration, nodes ...*Node) {
 func TestR21AnOldDiskThatChangedItsMembersGivesWay(t *testing.T) {
 	scenario(t, even(1, 3, replica.Tuning{}), func(w *World) {
 		first, _, _ := meetOldDisk(w, 0)
+		mustBeStopped(first)
+		w.emptyStopped()
 		w.awaitServing(first)
 		mustNotServeOldLog(time.Second, first)
 	})
@@ -116,7 +118,7 @@ func recoverBesideOldDisk(w *World, writes int) {
 			}
 		}
 	}
-	w.awaitServing(w.Nodes()...)
+	mustBeStopped(first)
 }
 
 // The old log is shorter than what the recovery kept, so a node that still had it would follow the new era.
@@ -142,6 +144,7 @@ func TestR21AnOldLogDoesNotReturnByARecovery(t *testing.T) {
 			return c.Recover(ctx, func(_, _ []string) error { return nil })
 		})
 		mustNotServeOldLog(10*time.Second, voters...)
+		w.emptyStopped()
 		w.awaitServing(voters...)
 	})
 }
@@ -154,8 +157,7 @@ func TestR21AnOldLogDoesNotReturnByARollingRestart(t *testing.T) {
 		disk := first.CopyDisk()
 		grow(w, others[:2])
 		for range 2 { // so that the true side has the most changes
-			expel(others[0], others[2])
-			bringBack(others[0], others[2])
+			expel(others[0], others[0].enlist())
 		}
 		old := growFromOldDisk(first, disk, others)
 		w.expectFork(old...)
@@ -166,12 +168,6 @@ func TestR21AnOldLogDoesNotReturnByARollingRestart(t *testing.T) {
 			n.restart()
 			mustNotServeOldLog(3*time.Second, old...)
 		}
-		for _, n := range old { // The operator keeps the true side.
-			n.SwapDisk(&Disk{})
-			n.halted = n != first
-		}
 		w.Links().Mend()
-		first.File = others[0].File
-		first.Start()
 	})
 }

@@ -28,6 +28,7 @@ type Disk struct {
 	firm  int             // how many steps would survive a crash; they cover trimmed
 
 	displaced []machine.Displaced
+	secret    wire.Secret
 	findings  wire.Findings
 
 	copiedAt time.Duration // if it came from CopyDisk
@@ -68,7 +69,7 @@ func (d *Disk) wasAlone(n *Node) bool {
 
 func (d *Disk) boot() machine.Boot {
 	beyond := d.entries[d.checkpointSlot()-d.trimmed:]
-	return machine.Boot{Findings: d.findings, Vote: d.vote, History: d.history, SavedHistory: d.noted, Checkpoint: d.checkpoint(), Entries: slices.Clone(beyond)}
+	return machine.Boot{Secret: d.secret, Findings: d.findings, Vote: d.vote, History: d.history, SavedHistory: d.noted, Checkpoint: d.checkpoint(), Entries: slices.Clone(beyond)}
 }
 
 // Entries implements [machine.Archive].
@@ -206,6 +207,7 @@ func (s *store) write(save *machine.Save) {
 		d.history, d.noted = *save.History, true
 	}
 	if save.Findings != nil {
+		n.checkStop(save.Findings)
 		d.findings = *save.Findings
 	}
 	d.displaced = append(slices.Clip(d.displaced), save.Displaced...)

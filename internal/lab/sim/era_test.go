@@ -319,8 +319,10 @@ func TestR14EraThatBeginsLikeItsParentIsNotPassedOver(t *testing.T) {
 func TestR14RecoveryOfFormerVotersYieldsToARunningMajority(t *testing.T) {
 	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
 		forgetful, replaced, running, links := recoverFormerVoters(w)
+		w.expectFork(forgetful, replaced)
 		links.Mend()
 		w.Run(10 * time.Second)
+		w.emptyStopped()
 		replaced.Crash()
 		w.mustKeepWhatWasAcknowledged(append([]*Node{forgetful}, running...))
 	})

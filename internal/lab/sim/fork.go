@@ -1,6 +1,12 @@
 package sim
 
-import "github.com/perchdb/perch/internal/protocol/wire"
+import (
+	"slices"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/fork"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
 
 // Every run holds R21 to its limits: no node reports a difference unless the script has forced a
 // fork, and no node stops for one unless the script has put it on the losing side.
@@ -35,5 +41,63 @@ func (n *Node) setForkAside(reason error) {
 func (w *World) checkNoFalseAlarm() {
 	if differences := w.Counters().Differences; differences > 0 && !w.forked {
 		w.Failf("the log forks, or else nodes reported %d differences for nothing", differences)
+	}
+}
+
+// checkStop fails if a node stops for good, and the script has not put it on the losing side.
+func (n *Node) checkStop(findings *wire.Findings) {
+	if findings.Stop == nil {
+		return
+	}
+	n.world.probes["stopped for good"]++
+	if !n.forked && !n.world.boundsLosses {
+		n.world.Failf("the log forks, or else %s was stopped for nothing: %s", n, fork.WhyStopped(findings.Stop))
+	}
+}
+
+func (n *Node) hasStopped() bool { return n.disk.findings.Stop != nil }
+
+// emptyStopped plays the operator of the nodes that have stopped for good. Those that are no members of the cluster stay down.
+func (w *World) emptyStopped() {
+	stopped := where(w.nodes, (*Node).hasStopped)
+	if len(stopped) == 0 {
+		return
+	}
+	w.ledger.newest = nil // The log that has stopped may be the longer.
+	for _, n := range where(w.Others(stopped...), func(n *Node) bool { return !n.forked }) {
+		if c := n.disk.checkpoint(); c != nil && (w.ledger.newest == nil || c.Slot > w.ledger.newest.Slot) {
+			w.ledger.newest = c
+		}
+	}
+	for _, n := range stopped {
+		n.SwapDisk(&Disk{})
+		n.File = nil
+		n.forked = false
+		n.halted = !slices.Contains(w.Members(), n)
+		if !n.halted {
+			n.Start()
+		}
+	}
+}
+
+// beforeUpgrade makes a copy of a disk one that an earlier release left. That had no secret, and let removed names return.
+func (d *Disk) beforeUpgrade() {
+	d.secret = wire.Secret{}
+	if c := d.checkpoint(); c != nil {
+		earlier := *c
+		earlier.RemovedForGood = false
+		d.steps = append(d.steps, &machine.Save{Checkpoint: &earlier})
+		d.firm = len(d.steps)
+	}
+}
+
+func (w *World) checkNoNameReturns(before, after *wire.Checkpoint) {
+	if before == nil || w.earlierRelease || w.acceptsLosses() {
+		return
+	}
+	for _, m := range after.Members {
+		if slices.Contains(before.Removed, m.Node) {
+			w.Failf("wrong answer: %s was removed, and is a member again", m.Node)
+		}
 	}
 }

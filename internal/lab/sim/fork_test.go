@@ -140,8 +140,10 @@ func TestR21ForkedNodeThatHearsNoMajorityAnswersNothing(t *testing.T) {
 	})
 }
 
+// The copy has no secret, so no signature can show that it is old. But only the other side has changed its members.
 func TestR21OldDiskThatWentOnAloneStopsWhenItMeetsTheCluster(t *testing.T) {
 	scenario(t, even(1, 2, replica.Tuning{}), func(w *World) {
+		w.earlierRelease = true
 		first, others := w.cast()
 		disk := first.CopyDisk()
 		for _, reader := range others {
@@ -160,7 +162,7 @@ func TestR21OldDiskThatWentOnAloneStopsWhenItMeetsTheCluster(t *testing.T) {
 		first.Links().Mend()
 		w.Run(3 * time.Second)
 		stop()
-		if !w.Until(3*time.Second, func() bool { return !first.forked }) {
+		if !w.Until(3*time.Second, first.hasStopped) {
 			w.Failf("wrong answer: %s still goes on from a log that has forked", first)
 		}
 	})
@@ -444,6 +446,7 @@ func TestR21Upgrade(t *testing.T) {
 // The old disk's side has changed its members more often, which does not make it the cluster.
 func TestR21OldDiskThatChangedItsMembersStopsNoMajority(t *testing.T) {
 	scenario(t, even(1, 3, replica.Tuning{}), func(w *World) {
+		w.earlierRelease = true
 		first, others := w.cast()
 		disk := first.CopyDisk()
 		for _, reader := range others[:2] {
@@ -521,7 +524,7 @@ func TestR21OldDiskOfAReplacedVoterGivesWay(t *testing.T) {
 		first.Links().Mend()
 		w.Run(3 * time.Second)
 		stop()
-		if !w.Until(5*time.Second, func() bool { return !first.forked }) {
+		if !w.Until(5*time.Second, first.hasStopped) {
 			w.Failf("wrong answer: %s still goes on from a log that has forked", first)
 		}
 	})
@@ -669,6 +672,7 @@ func TestR21NodeThatDiffersAwaitsEveryRunningVoter(t *testing.T) {
 // An old disk goes on alone, gives two empty readers its log, and changes its members more often than the cluster has.
 func TestR21ReadersOfAnOldDiskStopNoVoter(t *testing.T) {
 	scenario(t, even(1, 5, replica.Tuning{}), func(w *World) {
+		w.earlierRelease = true
 		first, others := w.cast()
 		disk := first.CopyDisk()
 		voters, readers := others[:2], others[2:4]

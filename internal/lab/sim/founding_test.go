@@ -192,6 +192,7 @@ func TestASnapshotOfAnUnexpectedClusterIsDiscarded(t *testing.T) {
 
 func TestANameThatIsAddedAgainIsNotPromotedForItsLastProcess(t *testing.T) {
 	scenario(t, even(3, 1, longLeases), func(w *World) {
+		w.earlierRelease = true
 		leader, others := w.cast()
 		reader := others[2]
 		// Its last report from before the removal says this, and is believed until it falls silent.
@@ -204,7 +205,7 @@ func TestANameThatIsAddedAgainIsNotPromotedForItsLastProcess(t *testing.T) {
 			return false, 0
 		})
 		leader.RemoveMember(reader).Must()
-		leader.AddMember(reader).Must()
+		addAgain(leader, reader)
 		w.Run(40 * ms) // Until the voters say that they have saved the addition, any promotion is refused.
 		if err := leader.Promote(reader).Wait(); !errors.Is(err, machine.ErrTryAgain) || !strings.Contains(err.Error(), "has not joined") {
 			w.Failf("wrong answer: the promotion of a member that has never joined ended with %v", err)
@@ -216,6 +217,7 @@ func TestANameThatIsAddedAgainIsNotPromotedForItsLastProcess(t *testing.T) {
 
 func TestALateRemovalSparesANodeThatWasAddedAgain(t *testing.T) {
 	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		w.earlierRelease = true
 		_, others := w.cast()
 		reader, file := others[2], w.File()
 		late := w.Member(file, "remove", reader)
@@ -228,8 +230,7 @@ func TestALateRemovalSparesANodeThatWasAddedAgain(t *testing.T) {
 		}
 		late.mustFail("interrupted")
 		w.Member(file, "remove", reader).Must()
-		reader.Empty()
-		w.Member(file, "add", reader).Must()
+		bringBack(others[0], reader)
 		w.awaitQuietOperators()
 		w.Run(time.Second)
 		if len(w.Members()) != 4 {
@@ -241,6 +242,7 @@ func TestALateRemovalSparesANodeThatWasAddedAgain(t *testing.T) {
 // Copies of a process's join and of its first write may be held up anywhere.
 func TestALateJoinDoesNotReviveARemovedProcess(t *testing.T) {
 	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+		w.earlierRelease = true
 		leader, _ := w.cast()
 		reader := w.NewNode(leader.Region)
 		var copies []*wire.Message
@@ -259,7 +261,7 @@ func TestALateJoinDoesNotReviveARemovedProcess(t *testing.T) {
 		leader.MoveLeader(w.Others(leader, reader)[0]).Must() // A new leader has forgotten the process.
 		w.Run(time.Second)
 		leader = w.AwaitLeader()
-		leader.AddMember(reader).Must()
+		addAgain(leader, reader)
 		for _, m := range copies {
 			late := *m
 			late.To = leader.Name

@@ -43,6 +43,7 @@ func TestR14OldDisksWaitWithAFileThatIsTwoVotersBehind(t *testing.T) {
 	})
 	t.Run("a_dead_voter_was_replaced_under_an_earlier_name", func(t *testing.T) {
 		scenario(t, even(4, 0, lenient), func(w *World) {
+			w.earlierRelease = true
 			w.cast()
 			first, returned := w.Voters()[:3], w.Voters()[3]
 			first[0].bury(returned)
@@ -67,6 +68,7 @@ func TestR14OldDisksOfRemovedVotersWait(t *testing.T) {
 	for name, founders := range map[string]int{"new_names": 5, "earlier_names": 7} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, even(founders, 0, lenient), func(w *World) {
+				w.earlierRelease = name == "earlier_names"
 				w.cast()
 				first, earlier := w.Voters()[:5], w.Voters()[5:]
 				asked := first[0]
@@ -97,7 +99,7 @@ func TestR14OldDisksOfRemovedVotersWait(t *testing.T) {
 	}
 }
 
-// The files have the three voters of the old disks, and one that those know to have been removed. That looks
+// The files have the three voters of the old disks, and one that an earlier release removed. That looks
 // like a file that is merely stale, but the cluster has grown to five, and two disks of those are old.
 func TestR14OldDisksWaitForANameThatTheyTakeForRemoved(t *testing.T) {
 	for name, replace := range map[string]func(asked, dead, removed *Node){
@@ -111,6 +113,7 @@ func TestR14OldDisksWaitForANameThatTheyTakeForRemoved(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, even(4, 0, lenient), func(w *World) {
+				w.earlierRelease = true
 				first, removed := shrinkToThree(w)
 				listed := w.Nodes()
 				first[2].Crash()

@@ -69,12 +69,14 @@ func (w *World) checkFate(n *Node, slot wire.Slot, carriedOut bool) {
 
 func sameValue(a, b *wire.Entry) bool {
 	return a.Author == b.Author && a.StopTime == b.StopTime && a.ClockBound == b.ClockBound && a.TrueTime == b.TrueTime && a.Chain == b.Chain && a.Origin == b.Origin && a.Seq == b.Seq && bytes.Equal(a.Command, b.Command) &&
-		reflect.DeepEqual(a.Branch, b.Branch) && reflect.DeepEqual(a.Roster, b.Roster) && reflect.DeepEqual(a.Members, b.Members) && reflect.DeepEqual(a.Join, b.Join)
+		reflect.DeepEqual(a.Branch, b.Branch) && reflect.DeepEqual(a.Roster, b.Roster) && reflect.DeepEqual(a.Members, b.Members) && reflect.DeepEqual(a.Join, b.Join) &&
+		reflect.DeepEqual(a.Signature, b.Signature)
 }
 
 func (w *World) checkCheckpoint(n *Node, c *wire.Checkpoint) {
 	shared := *c
 	shared.Source = "" // Each node has its own.
+	shared.RemovedForGood = c.RemovedForGood && !w.earlierRelease
 	if c.Ballot.Round == 0 {
 		w.checkFounding(n, &shared)
 		return
@@ -86,6 +88,7 @@ func (w *World) checkCheckpoint(n *Node, c *wire.Checkpoint) {
 	}
 	if w.ledger.newest == nil || c.Slot > w.ledger.newest.Slot {
 		w.probeVoters(w.ledger.newest, c)
+		w.checkNoNameReturns(w.ledger.newest, c)
 		w.ledger.newest = c
 	}
 }

@@ -217,6 +217,9 @@ func (n *Node) SetDrift(drift float64) {
 func (n *Node) CopyDisk() *Disk {
 	d := n.disk.clone()
 	d.copiedAt = n.world.now
+	if n.world.earlierRelease {
+		d.beforeUpgrade()
+	}
 	return d
 }
 

@@ -457,11 +457,14 @@ func (o *operations) changeAMember() {
 	if isMember {
 		verb = pick(w, "add", "promote", "remove", "remove")
 	}
-	// A node that was removed comes back under its name, and one of a failed attempt is emptied.
+	// A node that was removed asks for its name again, and another machine takes its place. One of a failed attempt is emptied.
+	wasRemoved := subject.halted && slices.Contains(w.ledger.newest.Removed, subject.Name)
 	if subject.halted || o.isStranger(subject) {
-		w.probeIf(subject.halted, "a removed name was used again")
 		subject.File = nil
 		subject.Empty()
+	}
+	if wasRemoved {
+		o.machines[slices.Index(o.machines, subject)] = w.NewNode(subject.Region)
 	}
 	for range pick(w, 1, 1, 2) {
 		nodes := shuffled(w, w.nodes) // with any leftover, which has another cluster's id
@@ -470,7 +473,10 @@ func (o *operations) changeAMember() {
 		}
 		voters := w.rand.IntN(len(nodes) + 1)
 		c := w.Member(FileOf(nodes[:voters], nodes[voters:]), verb, subject).Unsteady()
-		c.OnEnd = func() { w.probeIf(c.Err == nil, "perch member "+verb+" succeeded") }
+		c.OnEnd = func() {
+			w.probeIf(c.Err == nil, "perch member "+verb+" succeeded")
+			w.probeIf(c.Err != nil && strings.Contains(c.Err.Error(), "never returns"), "a removed name was refused")
+		}
 	}
 }
 

@@ -10,7 +10,7 @@ func TestOperatorSeeds(t *testing.T) {
 	const usual = 200
 	sweepSeeds(t, effort(20, usual, 600), usual, Operations,
 		"finished by a repeat", "refused to go on from another attempt", "formed by a restore", "an init won against a restore",
-		"perch member add succeeded", "perch member promote succeeded", "perch member remove succeeded", "a removed name was used again",
+		"perch member add succeeded", "perch member promote succeeded", "perch member remove succeeded", "a removed name was refused",
 		"refused beside a leftover node",
 	)
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -271,31 +270,27 @@ func TestR14RestartGoesOnBesideAHarmlessFile(t *testing.T) {
 	})
 }
 
-// restartAllBesideSpares restarts all voters with a file that also lists voters which never run.
-func restartAllBesideSpares(w *World, spares int) {
-	w.cast()
-	voters := w.Voters()
-	listed := slices.Clone(voters)
-	for range spares {
+// The file has one name too many, of a voter that is yet to be added. The nodes would see just the same if
+// their disks were old, and that voter had the last copy of a write.
+func TestR14RestartWaitsForASpareVoterAndSaysWhy(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		w.cast()
+		voters := w.Voters()
 		spare := w.NewNode(voters[0].Region)
 		spare.Crash()
 		spare.halted = true
-		listed = append(listed, spare)
-	}
-	for _, n := range voters {
-		n.Crash()
-		n.File = FileOf(listed, nil)
-	}
-	for _, n := range voters {
-		n.Start()
-	}
-	w.awaitServing(voters...)
-}
-
-// The file has one name too many, of a voter that is yet to be added.
-func TestR14RestartGoesOnBesideOneSpareVoter(t *testing.T) {
-	knownbug.Shows(t, "stale-file-holds-up-a-restart", "correct the file", func(t *testing.T) {
-		scenario(t, even(3, 0, lenient), func(w *World) { restartAllBesideSpares(w, 1) })
+		for _, n := range voters {
+			n.Crash()
+			n.File = FileOf(w.Nodes(), nil)
+		}
+		w.Heal()
+		w.Run(10 * time.Second)
+		for _, n := range voters {
+			n.mustRefuse("k")
+			n.mustSay("waits for "+spare.String(), "correct the file")
+		}
+		spare.Start() // An empty one has no write.
+		w.awaitServing(voters...)
 	})
 }
 

@@ -205,16 +205,6 @@ func inFile(file *config.Cluster) func(wire.NodeID) bool {
 	}
 }
 
-// inFileNow is a replica.Config's InFileNow. Unless the node was given a file, it has that of an
-// operator who keeps it true to the log.
-func (n *Node) inFileNow(name wire.NodeID) bool {
-	if n.File != nil {
-		return inFile(n.File)(name)
-	}
-	newest := n.world.ledger.newest
-	return newest != nil && slices.ContainsFunc(newest.Members, func(m wire.Member) bool { return m.Node == name })
-}
-
 // fileVoters is a replica.Config's FileVoters. Unless the node was given a file, it has that of an
 // operator who calls a node a voter before promoting it, and takes it out once it is removed.
 func (n *Node) fileVoters() (voters []wire.NodeID) {

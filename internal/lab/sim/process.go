@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -99,6 +100,9 @@ func newProcess(n *Node) *process {
 		origin:      w.scale(time.Millisecond, 1000*time.Hour) - n.elapsed(),
 	}
 	n.disk.history = n.disk.boot().NextHistory(p.incarnation)
+	if n.disk.secret == (wire.Secret{}) {
+		binary.BigEndian.PutUint64(n.disk.secret[:], uint64(p.incarnation))
+	}
 	boot := n.disk.boot()
 	n.logf("start as %04x with checkpoint %d, slots through %d, vote %+v",
 		uint16(p.incarnation), n.disk.checkpointSlot(), n.disk.last(), boot.Vote)
@@ -113,7 +117,6 @@ func newProcess(n *Node) *process {
 		MaxClockOffset: n.MaxClockOffset,
 		TimeDaemon:     p.timeDaemon(),
 		InFile:         inFile(n.File),
-		InFileNow:      n.inFileNow,
 		FileVoters:     p.fileVoters,
 		TokenMemory:    n.tokenMemory(),
 		Clock:          p.clock,

@@ -124,6 +124,7 @@ func TestSalvageNamesTheSideThatARecoveryWentOnWith(t *testing.T) {
 // to restore that recovery's side, although its era is the younger.
 func TestSalvageNamesNoSideThatWasOverruled(t *testing.T) {
 	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		w.earlierRelease = true
 		_, replaced, running, links := recoverFormerVoters(w)
 		overruled := replaced.CopyDisk()
 		links.Mend()

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/machine"
 )
 
@@ -52,19 +51,16 @@ func restartAllWithFile(w *World, listed []*Node) {
 func TestR14RestartGoesOnBesideARemovedVoter(t *testing.T) {
 	for name, voters := range map[string]int{"three": 3, "five": 5} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Shows(t, "stale-file-holds-up-a-restart", "correct the file", func(t *testing.T) {
-				scenario(t, even(voters, 0, lenient), func(w *World) {
-					w.cast()
-					first := w.Voters()
-					first[0].replaceDead(first[2])
-					restartAllWithFile(w, w.Nodes())
-				})
+			scenario(t, even(voters, 0, lenient), func(w *World) {
+				w.cast()
+				first := w.Voters()
+				first[0].replaceDead(first[2])
+				restartAllWithFile(w, w.Nodes())
 			})
 		})
 	}
 }
 
-// Each of these files is also that of a cluster which has grown behind the disks' backs: see laggingfile_test.go.
 func TestR14RestartGoesOnBesideRemovedVoters(t *testing.T) {
 	for name, change := range map[string]func(w *World, first []*Node) (listed []*Node){
 		"replaced_and_the_file_left_alone": func(_ *World, first []*Node) []*Node {
@@ -78,20 +74,23 @@ func TestR14RestartGoesOnBesideRemovedVoters(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Shows(t, "stale-file-holds-up-a-restart", "correct the file", func(t *testing.T) {
-				scenario(t, even(3, 0, lenient), func(w *World) {
-					w.cast()
-					restartAllWithFile(w, change(w, w.Voters()))
-				})
+			scenario(t, even(3, 0, lenient), func(w *World) {
+				w.cast()
+				restartAllWithFile(w, change(w, w.Voters()))
 			})
 		})
 	}
 }
 
-// The removed voter still runs, and only one voter's file has it. That voter hears it, but the owner of the ballot does not.
+// The removed voter still runs, and only one voter's file has it. If an earlier release removed it,
+// that voter hears it, but the owner of the ballot does not.
 func TestR14ARestartThatWaitsForARunningRemovedVoterSaysSo(t *testing.T) {
 	scenario(t, even(4, 0, lenient), func(w *World) {
+		w.earlierRelease = true
 		voters, removed := shrinkToThree(w)
+		for _, n := range voters {
+			n.File = FileOf(voters, nil)
+		}
 		stale := voters[2]
 		stale.File = FileOf(w.Nodes(), nil)
 		w.awaitServing(voters...)
@@ -99,9 +98,10 @@ func TestR14ARestartThatWaitsForARunningRemovedVoterSaysSo(t *testing.T) {
 			if restarts == 100 {
 				w.Failf("the script has missed the wait: %s serves after every restart", stale)
 			}
+			w.Run(time.Second)
 			removed.Crash()
 			for _, n := range voters {
-				n.restart()
+				n.restartOn(n.CopyDisk())
 			}
 			removed.halted = false
 			removed.Start()
@@ -196,6 +196,7 @@ func TestR15ClusterDoesNotGrowBehindAVotersBack(t *testing.T) {
 // The one good disk has the new members only in the tail of its log, and its own file is too old to cause any doubt.
 func TestR14OldDisksWaitBesideATailWithNewMembers(t *testing.T) {
 	scenario(t, even(4, 0, lenient), func(w *World) {
+		w.earlierRelease = true
 		first, returned := shrinkToThree(w)
 		down := first[2]
 		checkpoints := down.CopyDisk()
@@ -214,6 +215,7 @@ func TestR14OldDisksWaitBesideATailWithNewMembers(t *testing.T) {
 // An earlier release let a cluster grow while a voter was down. This one does not, so the third old disk stands for that voter's.
 func TestR14OldDisksWaitAfterGrowthUnderAnEarlierRelease(t *testing.T) {
 	scenario(t, even(4, 0, lenient), func(w *World) {
+		w.earlierRelease = true
 		first, returned := shrinkToThree(w)
 		putBack := copyDisks(w, first, first)
 		bringBack(first[0], returned)
@@ -225,9 +227,7 @@ func TestR14OldDisksWaitAfterGrowthUnderAnEarlierRelease(t *testing.T) {
 
 // A removal is chosen only after the operator has corrected the files, and then the majority restarts.
 func TestR14RestartGoesOnAfterALateRemoval(t *testing.T) {
-	knownbug.Shows(t, "stale-file-holds-up-a-restart", "correct the file", func(t *testing.T) {
-		if err := Chaos(28027482, nil, false).Err; err != nil {
-			t.Fatal(err)
-		}
-	})
+	if err := Chaos(28027482, nil, false).Err; err != nil {
+		t.Fatal(err)
+	}
 }

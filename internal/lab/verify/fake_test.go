@@ -275,6 +275,8 @@ func (f *fake) Terminate(target string) error                      { return f.Pa
 func (f *fake) FailSync(target string) error                       { return f.Pause(target) }
 func (f *fake) Cut(target string) error                            { return f.set(f.cut, target, true) }
 func (f *fake) Deafen(target string) error                         { return f.Cut(target) }
+func (f *fake) Rename(string) error                                { return nil }
+func (f *fake) MemberName(node string) string                      { return node }
 func (f *fake) CutLink(_, _ string) error                          { return nil }
 func (f *fake) Delay(string, time.Duration) error                  { return nil }
 func (f *fake) Lose(string, float64) error                         { return nil }

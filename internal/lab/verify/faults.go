@@ -17,6 +17,11 @@ type Cluster interface {
 	WaitSound(ctx context.Context) error
 	DataDir(node string) string
 
+	// Rename gives a node that is down another name in the cluster, since a removed one never returns.
+	// MemberName returns its present one. To all other methods the node keeps its first.
+	Rename(node string) error
+	MemberName(node string) string
+
 	Pause(target string) error
 	Resume(target string) error
 	Kill(target string) error

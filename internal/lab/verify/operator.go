@@ -41,7 +41,7 @@ func (b *blow) unpin() error {
 // anyRegion lets changes that overlap pass through a majority in one region.
 const anyRegion = "--allow-region-majority"
 
-// replaceMember takes the target out of the cluster, and adds it again with an
+// replaceMember takes the target out of the cluster, and adds it again with a new name and an
 // empty disk. The cluster file says whether it is then promoted.
 func (b *blow) replaceMember() error { return b.inBackground(b.replacement()) }
 
@@ -78,6 +78,10 @@ func (b *blow) replacement() func() error {
 		if _, err := emptyDisk(b.cluster.DataDir(b.target), nil); err != nil {
 			return err
 		}
+		if err := b.cluster.Rename(b.target); err != nil {
+			return err
+		}
+		time.Sleep(b.second * 5 / 4) // The nodes read their files again each second, and find the emulated way to it there.
 		return errors.Join(b.restart(), b.insist("member", "add", b.target, anyRegion))
 	}
 }
@@ -90,12 +94,21 @@ func (b *blow) moment() time.Duration { return time.Duration(b.random.Int64N(int
 // membership must end as it began, so no failure is excused for good.
 func (b *blow) insist(args ...string) error {
 	const attempts = 8
-	err := b.perch(args...)
+	err := b.command(args)
 	for i := 1; i < attempts && err != nil && b.shared && !isGone(err); i++ {
 		time.Sleep(b.second)
-		err = b.perch(args...)
+		err = b.command(args)
 	}
 	return err
+}
+
+// command runs an operator's command, with the names that the nodes have now.
+func (b *blow) command(args []string) error {
+	args = slices.Clone(args)
+	for i, word := range args {
+		args[i] = b.cluster.MemberName(word)
+	}
+	return b.perch(args...)
 }
 
 func (b *blow) awaitOutcome() error { return <-b.outcome }
@@ -105,7 +118,7 @@ func (b *blow) operate(args ...string) error { return b.operateInTurn(args) }
 func (b *blow) operateInTurn(commands ...[]string) error {
 	return b.inBackground(func() (err error) {
 		for i := 0; i < len(commands) && err == nil; i++ {
-			err = b.perch(commands[i]...)
+			err = b.command(commands[i])
 		}
 		return err
 	})

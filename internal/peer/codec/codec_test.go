@@ -17,7 +17,7 @@ func bodies() []wire.Body {
 	return []wire.Body{
 		&wire.Report{}, &wire.Survey{}, &wire.Renew{}, &wire.Grant{}, &wire.Promise{}, &wire.Append{},
 		&wire.Rewind{}, &wire.Submit{}, &wire.Echo{}, &wire.Sounding{}, &wire.Query{}, &wire.Answer{}, &wire.Traffic{},
-		&wire.Listing{},
+		&wire.Listing{}, &wire.Proof{}, &wire.Stop{},
 	}
 }
 
@@ -39,6 +39,10 @@ func fill(v reflect.Value, rng *rand.Rand, zero float64) {
 		fill(v.Elem().Elem(), rng, zero)
 	case kind == reflect.Slice:
 		v.Set(reflect.MakeSlice(v.Type(), 3, 3))
+		for i := range v.Len() {
+			fill(v.Index(i), rng, zero)
+		}
+	case kind == reflect.Array:
 		for i := range v.Len() {
 			fill(v.Index(i), rng, zero)
 		}

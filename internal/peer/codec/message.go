@@ -40,6 +40,10 @@ func (s *Stream) packMessage(m *wire.Message, room *entryRoom) *pb.Message {
 		p.Body = &pb.Message_Sounding{Sounding: &pb.Sounding{Sent: int64(b.Sent), Ballast: b.Ballast, Returned: b.Returned}}
 	case *wire.Listing:
 		p.Body = &pb.Message_Listing{Listing: packListing(b)}
+	case *wire.Proof:
+		p.Body = &pb.Message_Proof{Proof: packProof(b)}
+	case *wire.Stop:
+		p.Body = &pb.Message_Stop{Stop: packStop(b)}
 	case *wire.Query:
 		p.Body = &pb.Message_Query{Query: &pb.Query{Id: b.ID, Command: b.Command}}
 	case *wire.Answer:
@@ -82,6 +86,10 @@ func (s *Stream) unpackBody(p *pb.Message) wire.Body {
 		return &wire.Sounding{Sent: time.Duration(b.Sounding.Sent), Ballast: orNil(b.Sounding.Ballast), Returned: b.Sounding.Returned}
 	case *pb.Message_Listing:
 		return unpackListing(b.Listing)
+	case *pb.Message_Proof:
+		return unpackProof(b.Proof)
+	case *pb.Message_Stop:
+		return unpackStop(b.Stop)
 	case *pb.Message_Query:
 		return &wire.Query{ID: b.Query.Id, Command: orNil(b.Query.Command)}
 	case *pb.Message_Answer:

@@ -134,7 +134,10 @@ func packWrite(p *pb.Write, w *wire.Write) *pb.Write {
 		p.Members = &pb.MemberChange{Base: c.Base, Members: each(c.Members, packMember)}
 	}
 	if j := w.Join; j != nil {
-		p.Join = &pb.Join{Peer: packPeer(j.Peer), Replaces: uint64(j.Replaces), Before: j.Before}
+		p.Join = &pb.Join{Peer: packPeer(j.Peer), Replaces: uint64(j.Replaces), Before: j.Before, RetiresNames: j.RetiresNames}
+	}
+	if w.Signature != nil {
+		p.Signature = packSignature(*w.Signature)
 	}
 	return p
 }
@@ -152,7 +155,10 @@ func unpackWrite(p *pb.Write) wire.Write {
 		w.Members = &wire.MemberChange{Base: c.Base, Members: each(c.Members, unpackMember)}
 	}
 	if j := p.GetJoin(); j != nil {
-		w.Join = &wire.Join{Peer: unpackPeer(j.Peer), Replaces: wire.Incarnation(j.Replaces), Before: j.Before}
+		w.Join = &wire.Join{Peer: unpackPeer(j.Peer), Replaces: wire.Incarnation(j.Replaces), Before: j.Before, RetiresNames: j.RetiresNames}
+	}
+	if s := p.GetSignature(); s != nil {
+		w.Signature = new(unpackSignature(s))
 	}
 	return w
 }
@@ -174,7 +180,8 @@ func unpackMember(p *pb.Member) wire.Member {
 func packCheckpoint(c *wire.Checkpoint) *pb.Checkpoint {
 	return &pb.Checkpoint{
 		Cluster: c.Cluster, Slot: uint64(c.Slot), Ballot: packBallot(c.Ballot), Version: c.Version,
-		Members: each(c.Members, packMember), FormerRegions: c.FormerRegions, FormerAddresses: each(c.FormerAddresses, packMember),
+		Members: each(c.Members, packMember), FormerRegions: c.FormerRegions,
+		RemovedForGood: c.RemovedForGood, MembersAt: uint64(c.MembersAt), Signatures: each(c.Signatures, packSignature),
 		Roster: each(c.Roster, func(r wire.Range) *pb.Range {
 			return &pb.Range{Start: []byte(r.Start), Responders: r.Responders, Pinned: r.Pinned, Budget: int64(r.Budget)}
 		}),
@@ -194,8 +201,9 @@ func packCheckpoint(c *wire.Checkpoint) *pb.Checkpoint {
 func unpackCheckpoint(p *pb.Checkpoint) *wire.Checkpoint {
 	return &wire.Checkpoint{
 		Cluster: p.Cluster, Slot: wire.Slot(p.Slot), Ballot: unpackBallot(p.Ballot), Version: p.Version,
-		Members: each(p.Members, unpackMember), FormerRegions: p.FormerRegions, FormerAddresses: each(p.FormerAddresses, unpackMember),
-		Removed: each(p.Removed, func(node string) wire.NodeID { return wire.NodeID(node) }),
+		Members: each(p.Members, unpackMember), FormerRegions: p.FormerRegions,
+		RemovedForGood: p.RemovedForGood, MembersAt: wire.Slot(p.MembersAt), Signatures: each(p.Signatures, unpackSignature),
+		Removed: unpackRemoved(p),
 		Roster: each(p.Roster, func(r *pb.Range) wire.Range {
 			return wire.Range{Start: string(r.Start), Responders: r.Responders, Pinned: r.Pinned, Budget: time.Duration(r.Budget)}
 		}),

@@ -95,7 +95,7 @@ type Transport struct {
 	mu      sync.RWMutex
 	members map[wire.NodeID]string // addresses in the log
 	voters  map[wire.NodeID]bool   // has every member
-	logged  map[wire.NodeID]string // the last that the log gave to each name in file
+
 	file    map[wire.NodeID]string // what is left of Addresses
 	callers map[laneKey]*caller    // the newest accepted connection of each lane
 
@@ -117,7 +117,6 @@ func Start(l net.Listener, opts Options) *Transport {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.redials = semaphore.NewWeighted(int64(cmp.Or(opts.MaxRedials, 4096)))
 	t.file = maps.Clone(opts.Addresses)
-	t.logged = map[wire.NodeID]string{}
 	t.SetMembers(nil)
 	t.running.Go(func() { t.accept(l) })
 	return t
@@ -145,36 +144,25 @@ func (t *Transport) SetMembers(members []wire.Member) {
 		t.voters[m.Node] = m.Voter
 		if m.Address != "" {
 			t.members[m.Node] = m.Address
-			t.noteAddress(m)
 		}
 	}
 	t.reconcile()
 }
 
-// NoteFormer gives addresses that the log once had for these names, perhaps before this run. If the
-// cluster file still has one, it is dropped as soon as SetMembers gives that name another.
-func (t *Transport) NoteFormer(former []wire.Member) {
+// SetNames takes the addresses in the cluster file as it is now. New names count at once, and those that are gone
+// from both the file and the members are dialled no more. Any other keeps its address until the next start,
+// so that an operator can edit the files before moving a node.
+func (t *Transport) SetNames(addresses map[wire.NodeID]string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, m := range former {
-		if t.file[m.Node] == m.Address {
-			t.logged[m.Node] = m.Address
+	file := maps.Clone(addresses)
+	for name, address := range t.file {
+		if file[name] != "" || t.members[name] != "" {
+			file[name] = address
 		}
 	}
-}
-
-// noteAddress drops the file's address for a name that was removed and added again elsewhere.
-func (t *Transport) noteAddress(m wire.Member) {
-	if _, inFile := t.file[m.Node]; !inFile {
-		return
-	}
-	if last, known := t.logged[m.Node]; known && last != m.Address {
-		if t.file[m.Node] != m.Address {
-			t.opts.Log.Warn("the cluster has a newer address for a node than the cluster file: update the file or, if that node has moved back, give it a peer port that it never had", "peer", m.Node, "address", m.Address, "in_file", t.file[m.Node])
-		}
-		delete(t.file, m.Node)
-	}
-	t.logged[m.Node] = m.Address
+	t.file = file
+	t.reconcile()
 }
 
 // DialSnapshot opens a connection to the given node's Options.ServeSnapshot.

@@ -186,28 +186,17 @@ func TestFileOverrulesMembers(t *testing.T) {
 	reach(t, a, c)
 }
 
-func TestANameThatIsAddedAgainIsReachedAtItsNewAddress(t *testing.T) {
-	a, old := pair(t)
-	a.SetMembers([]wire.Member{{Node: "b", Address: old.address()}})
-	a.SetMembers(nil)
-	old.stop()
-	b := start(t, "b", book{}, nil)
-	a.SetMembers([]wire.Member{{Node: "b", Address: b.address()}})
-	if got := a.peer("b").address; got != b.address() {
-		t.Fatalf("b is dialled at %s, and listens at %s", got, b.address())
-	}
-	reach(t, a, b)
-}
-
-// The caller may be a removed node whose machine has come back. If it were answered, its disk would count in a restart.
-func TestALeftoverAtAFormerAddressIsNotDialled(t *testing.T) {
+func TestNamesComeAndGoWithTheFile(t *testing.T) {
 	a, b := pair(t)
-	b.SetMembers([]wire.Member{{Node: "a", Address: a.address()}})
-	a.NoteFormer([]wire.Member{{Node: "b", Address: b.address()}})
-	a.SetMembers([]wire.Member{{Node: "b", Address: "127.0.0.1:1"}})
-	reach(t, b, a)
-	if a.peer("b").address == b.address() {
-		t.Error("the leftover is dialled")
+	c := start(t, "c", book{}, nil)
+	a.SetMembers([]wire.Member{{Node: "c", Address: "127.0.0.1:1"}})
+	a.SetNames(book{"b": "127.0.0.1:1", "c": c.address(), "spare": "127.0.0.1:1"})
+	reach(t, a, b)
+	reach(t, a, c)
+
+	a.SetNames(book{})
+	if got := a.Traffic(); got["spare"].Address != "" || got["c"].Address != c.address() {
+		t.Errorf("with an empty file and the member c, a dials %v", got)
 	}
 }
 

@@ -34,7 +34,7 @@ func (a *audits) hurry() {
 
 // IsAudit reports whether a write asks the voters for an audit.
 func IsAudit(w *wire.Write) bool {
-	hasBody := w.Command != nil || w.Roster != nil || w.Members != nil
+	hasBody := w.Command != nil || w.Roster != nil || w.Members != nil || w.Signature != nil
 	return w.Origin != 0 && !hasBody
 }
 

@@ -14,8 +14,8 @@ import (
 //
 // So the cluster is not allowed to grow that far while c is down (R15). It must be removed first.
 //
-// Nodes of 5f1066c, which are still peers, rely on that to restart beside a removed voter in their
-// files. The tests beside this file try their rule and this one on every history of a small cluster.
+// Without the limit, two old disks of five would be enough to go on alone. The tests beside this file
+// try it on every history of a small cluster.
 
 // Tenure says since when a member has been one, and since when it has voted. Either slot may
 // be later than the truth. Both are zero for a founder.

@@ -13,7 +13,7 @@ import (
 var growthSteps = flag.Int("growth-steps", 4, "how many changes of members each history of the growth model has")
 
 // history is a cluster's changes of members, and how much of them each disk holds. A node that goes down stays
-// down until it is added again. That loses no case, since it may as well have been up until it last learned anything.
+// down. That loses no case, since it may as well have been up until it last learned anything.
 type history struct {
 	views   []*View // the change in slot i made views[i]
 	tenures Tenures
@@ -79,12 +79,7 @@ func (h history) change(what string, node wire.NodeID, members []wire.Member) (_
 
 func (h history) add(node wire.NodeID) (_ history, ok bool) {
 	h, ok = h.change("add", node, append(slices.Clone(h.view().Members), wire.Member{Node: node}))
-	if slices.Contains(h.names, node) {
-		h.downAt = maps.Clone(h.downAt)
-		delete(h.downAt, node)
-	} else {
-		h.names = append(slices.Clip(h.names), node)
-	}
+	h.names = append(slices.Clip(h.names), node)
 	return h, ok
 }
 
@@ -128,7 +123,7 @@ func (h history) exploreStops(voters []wire.NodeID, steps int, visit func(histor
 			goOn(h.remove(node))
 		case isMember:
 			goOn(h.promote(node))
-		default:
+		case !slices.Contains(h.names, node): // A removed name never returns.
 			if added, ok := h.add(node); ok {
 				goOn(added, true)
 				goOn(added.promote(node))
@@ -137,25 +132,20 @@ func (h history) exploreStops(voters []wire.NodeID, steps int, visit func(histor
 	}
 }
 
-// passesOver reports whether a node of 5f1066c that hears all of the view's voters restarts without the
-// rest of the cluster file's. That holds for one kind of file: it has all of those voters, and one
-// more that wasRemoved. Any other file may show a change that the disks have missed:
-//
-//	a new name         may have become a voter
-//	a missing voter    may have been removed while it was down, and so knows of nothing
-//	two removed names  may both have returned, and outnumber the old disks that are left
+// passesOver reports whether a node that hears all of the view's voters restarts, because the only other voters
+// in its cluster file are names that it knows to have been removed.
 func passesOver(v *View, file []wire.NodeID, wasRemoved func(wire.NodeID) bool) bool {
 	others := slices.DeleteFunc(slices.Clone(file), func(node wire.NodeID) bool {
 		m, _ := v.Member(node)
 		return m.Voter
 	})
 	if known := len(file) - len(others); known < len(v.Voters) {
-		return false
+		return false // Such a file is no old copy of a true one.
 	}
 	if minority(len(v.Voters)) == 0 {
-		return false // All of so few disks can be a minority of today's.
+		return false // All of so few disks can be a minority of today's, and no limit on growth helps.
 	}
-	return len(others) == 1 && wasRemoved(others[0])
+	return len(others) > 0 && !slices.ContainsFunc(others, func(node wire.NodeID) bool { return !wasRemoved(node) })
 }
 
 // checkRestart has the voters of an earlier view restart, with no disk that holds a later change, and with

@@ -4,6 +4,7 @@ package wire
 // They are saved with its folder, so that a restart does not make it trust that data again.
 type Findings struct {
 	Disputes []Dispute `json:"disputes,omitempty"`
+	Stop     *Stop     `json:"stop,omitempty"`
 }
 
 // A Dispute says that a voter's result differed from this node's at a slot, and that no majority

@@ -264,10 +264,11 @@ type Write struct {
 	Seq    uint64
 
 	// A write with an origin and none of these asks the voters for an audit (R21).
-	Command []byte // for the state machine
-	Roster  *RosterChange
-	Members *MemberChange
-	Join    *Join
+	Command   []byte // for the state machine
+	Roster    *RosterChange
+	Members   *MemberChange
+	Join      *Join
+	Signature *Signature
 }
 
 // Size is roughly the memory and the bytes on the wire that w takes.
@@ -286,9 +287,12 @@ type Join struct {
 	Replaces Incarnation
 
 	// Before, unless zero, voids the join once the membership has reached that version.
-	// A name's first join needs it: if the name is removed and added again, it once more
-	// replaces nothing, and a late copy would let the old process's writes apply again.
+	// A name's first join has it, since earlier releases could remove a name and add it again. It then
+	// replaced nothing once more, and a late copy would have let the old process's writes apply again.
 	Before uint64
+
+	// RetiresNames says that no later slot adds a removed name again. Joins of earlier releases lack it (R15).
+	RetiresNames bool
 }
 
 // Member is a node of the cluster.
@@ -382,13 +386,17 @@ type Checkpoint struct {
 	// Nodes may differ on those that were lost before checkpoints recorded them.
 	FormerRegions []string
 
-	// FormerAddresses are names with an address that they no longer have, the latest last. They only
-	// tell a node that its cluster file is out of date. Nodes may differ on them in the same way.
-	FormerAddresses []Member
-
 	// Removed are the names that were members and are not now, the latest last. Nodes shut them out (R15).
 	// They too may differ on those that were removed before checkpoints recorded them.
 	Removed []NodeID
+
+	// RemovedForGood says that the log has a Join with RetiresNames.
+	RemovedForGood bool
+
+	// MembersAt is the slot of the last change of members, or a later one if an earlier release made that change.
+	MembersAt Slot
+
+	Signatures []Signature // see signature.Book
 }
 
 // Vote is what an acceptor must remember besides its log.

@@ -1,13 +1,13 @@
 package mutants
 
 // leaseBeforeComparing lets a node that has started use its grants at once.
-var leaseBeforeComparing = patch{"replica.Replica.updatePermit", `!r.tally.Answers()`, `false`}
+var leaseBeforeComparing = patch{"replica.Replica.updatePermit", `!r.answers()`, `false`}
 
 // These are the guards that notice a fork, and those that keep the check from doing harm.
 func init() {
 	table = append(table, []mutant{
 		{"R21/logs_are_compared", "sim.TestR21NodeReturnsAfterAMajorityWasRolledBack", wrongAnswer, []patch{
-			{"replica.Replica.logsDiffer", `return `, `return false && `},
+			{"fork.Log.Differ", `return `, `return false && `},
 		}},
 		{"R21/forked_peers_are_ignored", "sim.TestR21ForkedNodeThatHearsNoMajorityAnswersNothing", wrongAnswer, []patch{
 			{"replica.Replica.Step", `!r.isForked(p, m)`, `(!r.isForked(p, m) || true)`},
@@ -35,7 +35,7 @@ func init() {
 			{"replica.Replica.stopForFork", `r.holder.HandBack(r.now.Mono)`, ``},
 		}},
 		{"R21/majority_agrees_on_the_log", "sim.TestR21NoNodeStopsUnlessAMajorityAgrees/logs", fork, []patch{
-			{"replica.Replica.isForked", `!r.logsDiffer(p.fork.log, from.fork.log)`, `true`},
+			{"fork.Rival.RunsWith", `!own.Differ(r.log, other.log)`, `true`},
 		}},
 		{"R21/majority_agrees_on_the_result", "sim.TestR21NoNodeStopsUnlessAMajorityAgrees/results", fork, []patch{
 			{"agreement.Tally.doubt", `v.outcome == theirs`, `v.hasDiffered`},
@@ -45,16 +45,6 @@ func init() {
 		}},
 		{"R21/old_entries_are_not_hashed", "sim.TestR21Upgrade/stops_no_healthy_node", noProgress, []patch{
 			{"replica.Replica.noteOutcome", `e.Author == 0`, `false`},
-		}},
-		{"R21/later_voters_outvote", "sim.TestR21OldDiskThatWentOnAloneStopsWhenItMeetsTheCluster", wrongAnswer, []patch{
-			{"replica.Replica.isOutgrownBy", `return renewed`, `return false && renewed`},
-		}},
-		{"R21/earlier_voters_do_not", "sim.TestR21OldDiskOfAReplacedVoterGivesWay", fork, []patch{
-			{"replica.Replica.isOutgrownBy", `f.report.MembersVersion > r.chosen.view.Version`, `true`},
-			{"replica.Replica.shutsOut", `len(removed) == 0`, `true`}, // a second guard
-		}},
-		{"R21/one_old_disk_stops_no_majority", "sim.TestR21OldDiskThatChangedItsMembersStopsNoMajority", fork, []patch{
-			{"replica.Replica.stopIfOutgrown", `r.chosen.view.Majority()`, `1`},
 		}},
 		{"R21/copies_break_no_tie", "sim.TestR21SnapshotBreaksNoTie", wrongAnswer, []patch{
 			{"replica.Replica.flags", `r.tally.IsDisputed()`, `false`},
@@ -97,19 +87,16 @@ func init() {
 		}},
 		{"R21/compared_before_a_lease", "sim.TestR21NodeAnswersNothingBeforeItIsCompared/read", wrongAnswer, []patch{leaseBeforeComparing}},
 		{"R21/compared_before_a_logged_read", "sim.TestR21NodeAnswersNothingBeforeItIsCompared/read_through_the_log", wrongAnswer, []patch{
-			{"replica.Replica.readThroughLog", `!r.tally.Answers()`, `false`},
+			{"replica.Replica.readThroughLog", `!r.answers()`, `false`},
 		}},
 		{"R21/compared_before_a_write", "sim.TestR21NodeAnswersNothingBeforeItIsCompared/write", wrongAnswer, []patch{
-			{"replica.Replica.Submit", `!r.tally.Answers()`, `false`},
+			{"replica.Replica.Submit", `!r.answers()`, `false`},
 		}},
 		{"R21/old_agreement_is_void", "sim.TestR21SnapshotBreaksNoTie", wrongAnswer, []patch{
 			{"agreement.Tally.sidesWithThisNode", `v.outcome.Slot >= d.Slot`, `true`},
 		}},
-		{"R21/readers_outvote_nobody", "sim.TestR21ReadersOfAnOldDiskStopNoVoter", fork, []patch{
-			{"replica.Replica.stopIfOutgrown", `len(p.fork.report.Owes) > 0`, `true`},
-		}},
 		{"R21/eras_may_differ", "sim.TestR14VoterReturnsAfterAForcedRecovery", fork, []patch{
-			{"replica.Replica.isForked", `!r.lead.Ballot.Era.SameLog(m.Log.Era)`, `false`},
+			{"replica.Replica.isForked", `!r.inEraOf(wire.Ballot{Era: m.Log.Era})`, `false`},
 		}},
 	}...)
 }

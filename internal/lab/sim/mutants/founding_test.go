@@ -87,9 +87,6 @@ var founding = []mutant{
 	{"founding/survey_keeps_to_one_cluster", "admin.TestASurveyKeepsToOneCluster", unitTest, []patch{
 		{"admin.Survey.isForeign", `n.ClusterID != s.id`, `false`},
 	}},
-	{"founding/readded_name", "transport.TestANameThatIsAddedAgainIsReachedAtItsNewAddress", unitTest, []patch{
-		{"transport.Transport.noteAddress", `delete(t.file, m.Node)`, ``},
-	}},
 	{"founding/removal_is_saved_first", "sim.TestARemovalIsOnDiskWhenItsCommandReturns", noProgress, []patch{
 		{"admin.Survey.membersAreSaved", `!leader.MembersUnsaved`, `true`},
 	}},
@@ -110,8 +107,5 @@ var founding = []mutant{
 	}},
 	{"founding/reader_saves_that_it_is_whole", "sim.TestANewVotersDiskCountsInARestart", noProgress, []patch{
 		{"replica.Replica.diskFlags", `r.disk.wholeSaved`, `true`},
-	}},
-	{"founding/leftover_is_not_dialled", "transport.TestALeftoverAtAFormerAddressIsNotDialled", unitTest, []patch{
-		{"transport.Transport.NoteFormer", `t.file[m.Node] == m.Address`, `false`},
 	}},
 }

@@ -9,8 +9,8 @@ func init() {
 		{"removed/passes_nothing_on", "sim.TestR15ARemovedNameGetsNothingAndChangesNothing", noProgress, []patch{
 			{"replica.Replica.turnsAway", `r.shutsOut(m.Via)`, `false`},
 		}},
-		{"removed/file_counts_only_in_doubt", "sim.TestR15ARemovedNameGetsNothingAndChangesNothing", wrongAnswer, []patch{
-			{"replica.Replica.mayHaveReturned", `inDoubt && r.isInFileNow(node)`, `inDoubt || r.isInFileNow(node)`},
+		{"removed/file_opens_no_door", "sim.TestR15ANodeThatIsCutOffStillShutsOutARemovedName", wrongAnswer, []patch{
+			{"removal.Door.Update", `!d.final && `, ``},
 		}},
 		{"removed/is_sent_nothing", "sim.TestR15TheLogStopsFlowingToARemovedNode", wrongAnswer, []patch{
 			{"replica.Replica.sendVia", `r.shutsOut(to.Node)`, `false`},
@@ -18,62 +18,29 @@ func init() {
 		{"removed/is_told", "sim.TestR15ANodeThatWasAwayLearnsOfItsRemoval", noProgress, []patch{
 			{"replica.Replica.onReport", `report.Flags.Has(wire.ShutsOut)`, `false`},
 		}},
-		{"removed/may_have_returned", "sim.TestR15AnOldDiskHearsANameThatWasAddedAgain", noProgress, []patch{
-			{"replica.Replica.mayHaveReturned", `inDoubt && r.isInFileNow(node)`, `inDoubt && false`},
+		{"removed/never_returns", "sim.TestR15ANodeThatWasAwayLearnsOfItsRemoval", wrongAnswer, []patch{
+			{"removal.List.CheckNew", `l.Has(node)`, `false`},
 		}},
-		{"R15/doubt_outlasts_a_relayed_majority", "sim.TestR15ACorrectedFileEndsALockOutIfTheLogComesLate", noProgress, []patch{
-			{"replica.Replica.noteQuorum", `r.awake > p.heardAlone+silence`, `false`},
+		{"removed/is_not_awaited", "sim.TestR14RestartGoesOnBesideARemovedVoter", noProgress, []patch{
+			{"replica.Replica.unknownVoters", `r.chosen.removed.IsRetired(node)`, `false`},
 		}},
-		{"removed/recovery_waits_for_a_caller", "sim.TestR15ARecoveryWaitsForAListedCaller", fork, []patch{
-			{"replica.Replica.mayRestart", `r.awaitsListedCaller()`, `false`},
+		{"removed/claim_holds_up_nothing", "sim.TestR15AFalseClaimHoldsUpNothing", noProgress, []patch{
+			{"removal.Door.Claim", `d.final || `, ``},
+		}},
+		{"removed/may_have_returned_before_the_upgrade", "sim.TestR15AnOldDiskHearsANameThatWasAddedAgain", noProgress, []patch{
+			{"removal.Door.Update", `d.inFile(node)`, `false`},
 		}},
 		{"removed/restart_heeds_a_claim", "sim.TestR15AnOldDiskDoesNotGoOnAloneWhileReturnedNamesCall", fork, []patch{
 			{"replica.Replica.mayBeOutgrown", `r.lacksClaimedSlots()`, `false`},
 		}},
-		{"removed/later_voters_silence_an_old_disk", "sim.TestR15AnOldDiskThatWentOnAloneYieldsToReturnedNames", wrongAnswer, []patch{
-			{"replica.Replica.turnsAway", `r.noteLaterVoter(m, report)`, ``},
-		}},
-		{"removed/later_voters_silence_a_recovered_disk", "sim.TestR15AnOldDiskThatWasRecoveredYieldsToReturnedNames", wrongAnswer, []patch{
-			{"replica.Replica.turnsAway", `r.noteLaterVoter(m, report)`, ``},
-		}},
-		{"removed/silence_lasts", "sim.TestR15AnOldDiskThatWentOnAloneYieldsToReturnedNames", wrongAnswer, []patch{
-			{"replica.Replica.Submit", ` || r.isSuperseded()`, ``},
-		}},
-		{"removed/silenced_voter_grants_nothing", "sim.TestR15ASilencedVoterKeepsItsDataAndServesNoReader", wrongAnswer, []patch{
-			{"replica.Replica.mayGrant", `r.isSuperseded()`, `false`},
-		}},
-		{"removed/silenced_voter_is_no_witness", "sim.TestR15ASilencedVoterKeepsItsDataAndServesNoReader", wrongAnswer, []patch{
-			{"replica.Replica.flags", ` && !r.isSuperseded()`, ``},
-		}},
-		{"removed/other_voters_count_too", "sim.TestR15AReturnedNameAndANewVoterCountTogether", wrongAnswer, []patch{
-			{"replica.Replica.countLaterVoters", `r.servesLaterMembers(report)`, `r.servesLaterMembers(report) && false`},
-		}},
-		{"removed/silencing_takes_a_majority", "sim.TestR15OneRemovedKeySilencesNoMajority", noProgress, []patch{
-			{"replica.Replica.noteLaterVoter", `r.chosen.view.Majority()`, `1`},
-		}},
-		{"removed/one_key_counts_once", "sim.TestR15OneRemovedKeySilencesNoMajority", noProgress, []patch{
-			{"replica.Replica.noteLaterVoter", `r.shutsOut(m.Via)`, `false`},
-		}},
-		{"removed/one_voter_counts_once", "sim.TestR15OneOldDiskHeardTwiceSilencesNoMajority", noProgress, []patch{
-			{"replica.Replica.noteLaterVoter", `laterVoter{node: m.From.Node, heard: r.awake}`, `laterVoter{node: speaker, heard: r.awake}`},
-		}},
-		{"removed/relayed_word_counts", "sim.TestR15AnOldDiskYieldsToVotersBehindAReturnedName", wrongAnswer, []patch{
-			{"replica.Replica.turnsAway", `r.answerRelayed(m)`, ``},
-		}},
-		{"removed/members_are_told_to_a_silent_fork", "sim.TestR15AnOldDiskYieldsToVotersBehindAReturnedName", wrongAnswer, []patch{
-			{"replica.Replica.membersVersion", `!slices.ContainsFunc(r.peers, hasParted)`, `r.nearest(hasParted) == nil`},
-		}},
-		{"removed/answer_takes_the_detour", "sim.TestR15AnOldDiskYieldsToReturnedNamesBehindAReader", wrongAnswer, []patch{
-			{"replica.Replica.tellOfRemoval", `via == r.self.Node`, `true`},
-		}},
 		{"removed/answers_do_not_bounce", "sim.TestR15AReportDoesNotBounceThroughARemovedRelay", noProgress, []patch{
-			{"replica.Replica.answerRelayed", `!r.logsDiffer(m.Log, r.chosenLog())`, `false`},
+			{"replica.Replica.answerRelayed", `!own.Differ(m.Log, own.ChosenLog)`, `own.View == nil`},
 		}},
-		{"removed/an_old_disk_is_answered", "sim.TestR14AnOldDiskWaitsForVotersBehindARemovedRelay", fork, []patch{
+		{"removed/an_old_disk_is_answered", "sim.TestR14AnOldDiskWaitsForVotersBehindARemovedRelay/no_secret", fork, []patch{
 			{"replica.Replica.answerRelayed", `!mayBeOld`, `(!mayBeOld || true)`},
 		}},
 		{"removed/a_lost_era_has_no_say", "sim.TestR15ARemovalThatARecoveryUndidUnsettlesNobody", noProgress, []patch{
-			{"replica.Replica.noteShutOut", `!r.inEraOf(report.Lead.Ballot)`, `false`},
+			{"replica.Replica.noteShutOut", `!report.Flags.Has(wire.Dismisses) || r.permit.held`, `false`},
 		}},
 		{"removed/dismissal_needs_later_members", "sim.TestR15ALateDismissalSparesANameThatWasAddedAgain", noProgress, []patch{
 			{"replica.Replica.noteShutOut", `report.MembersVersion <= r.chosen.view.Version`, `false`},

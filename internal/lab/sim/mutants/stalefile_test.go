@@ -5,7 +5,7 @@ func init() {
 	const model = "roster.TestNoRestartPassesOverAVoterOfToday"
 	table = append(table, []mutant{
 		{"R14/removed_name_is_awaited", "sim.TestR14OldDisksWaitForANameThatTheyTakeForRemoved", fork, []patch{
-			{"replica.Replica.unknownVoters", `!m.Voter`, `!m.Voter && !r.chosen.hasRemoved(node)`},
+			{"replica.Replica.unknownVoters", `IsRetired`, `Has`},
 		}},
 		{"R14/passing_over_is_for_one_view", "sim.TestR14AFileIsJudgedAgainAfterAChangeInTheTail", fork, []patch{
 			{"paxos.Recovery.Tail", `isOutdated(r.promises, view)`, `false`},

@@ -386,6 +386,7 @@ type Write struct {
 	Roster        *RosterChange          `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
 	Members       *MemberChange          `protobuf:"bytes,5,opt,name=members,proto3" json:"members,omitempty"`
 	Join          *Join                  `protobuf:"bytes,6,opt,name=join,proto3" json:"join,omitempty"`
+	Signature     *Signature             `protobuf:"bytes,70,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +459,13 @@ func (x *Write) GetMembers() *MemberChange {
 func (x *Write) GetJoin() *Join {
 	if x != nil {
 		return x.Join
+	}
+	return nil
+}
+
+func (x *Write) GetSignature() *Signature {
+	if x != nil {
+		return x.Signature
 	}
 	return nil
 }
@@ -695,6 +703,7 @@ type Join struct {
 	Peer          *Peer                  `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
 	Replaces      uint64                 `protobuf:"fixed64,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	Before        uint64                 `protobuf:"varint,3,opt,name=before,proto3" json:"before,omitempty"`
+	RetiresNames  bool                   `protobuf:"varint,70,opt,name=retires_names,json=retiresNames,proto3" json:"retires_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -750,6 +759,105 @@ func (x *Join) GetBefore() uint64 {
 	return 0
 }
 
+func (x *Join) GetRetiresNames() bool {
+	if x != nil {
+		return x.RetiresNames
+	}
+	return false
+}
+
+type Signature struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Key           uint64                 `protobuf:"fixed64,2,opt,name=key,proto3" json:"key,omitempty"`
+	Era           uint64                 `protobuf:"varint,3,opt,name=era,proto3" json:"era,omitempty"`
+	Version       uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Slot          uint64                 `protobuf:"varint,5,opt,name=slot,proto3" json:"slot,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,6,opt,name=digest,proto3" json:"digest,omitempty"`
+	Mac           []byte                 `protobuf:"bytes,7,opt,name=mac,proto3" json:"mac,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Signature) Reset() {
+	*x = Signature{}
+	mi := &file_perch_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Signature) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Signature) ProtoMessage() {}
+
+func (x *Signature) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Signature.ProtoReflect.Descriptor instead.
+func (*Signature) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Signature) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Signature) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *Signature) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Signature) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Signature) GetSlot() uint64 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *Signature) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Signature) GetMac() []byte {
+	if x != nil {
+		return x.Mac
+	}
+	return nil
+}
+
 type Vote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Promised      *Ballot                `protobuf:"bytes,1,opt,name=promised,proto3" json:"promised,omitempty"`
@@ -762,7 +870,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_perch_proto_msgTypes[10]
+	mi := &file_perch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +882,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[10]
+	mi := &file_perch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +895,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{10}
+	return file_perch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Vote) GetPromised() *Ballot {
@@ -830,17 +938,20 @@ type Checkpoint struct {
 	Lineage         []*Run                 `protobuf:"bytes,8,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	Ancestors       []*Ancestor            `protobuf:"bytes,20,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	FormerRegions   []string               `protobuf:"bytes,15,rep,name=former_regions,json=formerRegions,proto3" json:"former_regions,omitempty"`
-	FormerAddresses []*Member              `protobuf:"bytes,16,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
+	FormerAddresses []*Member              `protobuf:"bytes,16,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"` // only read, from disk format 4
 	Removed         []string               `protobuf:"bytes,24,rep,name=removed,proto3" json:"removed,omitempty"`
 	Changes         uint64                 `protobuf:"fixed64,12,opt,name=changes,proto3" json:"changes,omitempty"`
 	Source          string                 `protobuf:"bytes,27,opt,name=source,proto3" json:"source,omitempty"`
+	RemovedForGood  bool                   `protobuf:"varint,70,opt,name=removed_for_good,json=removedForGood,proto3" json:"removed_for_good,omitempty"`
+	MembersAt       uint64                 `protobuf:"varint,71,opt,name=members_at,json=membersAt,proto3" json:"members_at,omitempty"`
+	Signatures      []*Signature           `protobuf:"bytes,72,rep,name=signatures,proto3" json:"signatures,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_perch_proto_msgTypes[11]
+	mi := &file_perch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +963,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[11]
+	mi := &file_perch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +976,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{11}
+	return file_perch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Checkpoint) GetCluster() uint64 {
@@ -966,6 +1077,27 @@ func (x *Checkpoint) GetSource() string {
 	return ""
 }
 
+func (x *Checkpoint) GetRemovedForGood() bool {
+	if x != nil {
+		return x.RemovedForGood
+	}
+	return false
+}
+
+func (x *Checkpoint) GetMembersAt() uint64 {
+	if x != nil {
+		return x.MembersAt
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetSignatures() []*Signature {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
 type Branch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Parent        uint32                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
@@ -976,7 +1108,7 @@ type Branch struct {
 
 func (x *Branch) Reset() {
 	*x = Branch{}
-	mi := &file_perch_proto_msgTypes[12]
+	mi := &file_perch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1120,7 @@ func (x *Branch) String() string {
 func (*Branch) ProtoMessage() {}
 
 func (x *Branch) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[12]
+	mi := &file_perch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1133,7 @@ func (x *Branch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Branch.ProtoReflect.Descriptor instead.
 func (*Branch) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{12}
+	return file_perch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Branch) GetParent() uint32 {
@@ -1029,7 +1161,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_perch_proto_msgTypes[13]
+	mi := &file_perch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1173,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[13]
+	mi := &file_perch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1186,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{13}
+	return file_perch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Ancestor) GetBranch() *Branch {
@@ -1089,7 +1221,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_perch_proto_msgTypes[14]
+	mi := &file_perch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1233,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[14]
+	mi := &file_perch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1246,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{14}
+	return file_perch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Run) GetFirst() uint64 {
@@ -1150,7 +1282,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_perch_proto_msgTypes[15]
+	mi := &file_perch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1294,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[15]
+	mi := &file_perch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1307,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{15}
+	return file_perch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Range) GetStart() []byte {
@@ -1216,7 +1348,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_perch_proto_msgTypes[16]
+	mi := &file_perch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1360,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[16]
+	mi := &file_perch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1373,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{16}
+	return file_perch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Session) GetOrigin() uint64 {
@@ -1284,6 +1416,8 @@ type Message struct {
 	//	*Message_Traffic
 	//	*Message_BriefReport
 	//	*Message_Sounding
+	//	*Message_Proof
+	//	*Message_Stop
 	//	*Message_Listing
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -1292,7 +1426,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_perch_proto_msgTypes[17]
+	mi := &file_perch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1438,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[17]
+	mi := &file_perch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1451,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{17}
+	return file_perch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Message) GetCluster() uint64 {
@@ -1509,6 +1643,24 @@ func (x *Message) GetSounding() *Sounding {
 	return nil
 }
 
+func (x *Message) GetProof() *Proof {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Proof); ok {
+			return x.Proof
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetStop() *Stop {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Stop); ok {
+			return x.Stop
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetListing() *Listing {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Listing); ok {
@@ -1578,6 +1730,14 @@ type Message_Sounding struct {
 	Sounding *Sounding `protobuf:"bytes,22,opt,name=sounding,proto3,oneof"`
 }
 
+type Message_Proof struct {
+	Proof *Proof `protobuf:"bytes,70,opt,name=proof,proto3,oneof"`
+}
+
+type Message_Stop struct {
+	Stop *Stop `protobuf:"bytes,71,opt,name=stop,proto3,oneof"`
+}
+
 type Message_Listing struct {
 	Listing *Listing `protobuf:"bytes,26,opt,name=listing,proto3,oneof"`
 }
@@ -1610,6 +1770,10 @@ func (*Message_BriefReport) isMessage_Body() {}
 
 func (*Message_Sounding) isMessage_Body() {}
 
+func (*Message_Proof) isMessage_Body() {}
+
+func (*Message_Stop) isMessage_Body() {}
+
 func (*Message_Listing) isMessage_Body() {}
 
 type Report struct {
@@ -1639,7 +1803,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_perch_proto_msgTypes[18]
+	mi := &file_perch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1815,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[18]
+	mi := &file_perch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1828,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{18}
+	return file_perch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Report) GetSeq() uint64 {
@@ -1810,7 +1974,7 @@ type Prefix struct {
 
 func (x *Prefix) Reset() {
 	*x = Prefix{}
-	mi := &file_perch_proto_msgTypes[19]
+	mi := &file_perch_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1986,7 @@ func (x *Prefix) String() string {
 func (*Prefix) ProtoMessage() {}
 
 func (x *Prefix) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[19]
+	mi := &file_perch_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1999,7 @@ func (x *Prefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prefix.ProtoReflect.Descriptor instead.
 func (*Prefix) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{19}
+	return file_perch_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Prefix) GetThrough() uint64 {
@@ -1868,7 +2032,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_perch_proto_msgTypes[20]
+	mi := &file_perch_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +2044,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[20]
+	mi := &file_perch_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +2057,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{20}
+	return file_perch_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Survey) GetLinks() []*Link {
@@ -1963,7 +2127,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_perch_proto_msgTypes[21]
+	mi := &file_perch_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2139,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[21]
+	mi := &file_perch_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2152,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{21}
+	return file_perch_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Link) GetTo() string {
@@ -2027,7 +2191,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_perch_proto_msgTypes[22]
+	mi := &file_perch_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2203,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[22]
+	mi := &file_perch_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2216,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{22}
+	return file_perch_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Renew) GetSent() int64 {
@@ -2130,7 +2294,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_perch_proto_msgTypes[23]
+	mi := &file_perch_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2306,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[23]
+	mi := &file_perch_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2319,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{23}
+	return file_perch_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Grant) GetHolder() uint64 {
@@ -2299,7 +2463,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_perch_proto_msgTypes[24]
+	mi := &file_perch_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2475,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[24]
+	mi := &file_perch_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2488,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{24}
+	return file_perch_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Promise) GetBallot() *Ballot {
@@ -2390,7 +2554,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_perch_proto_msgTypes[25]
+	mi := &file_perch_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2566,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[25]
+	mi := &file_perch_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2579,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{25}
+	return file_perch_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Append) GetLead() *Lead {
@@ -2471,7 +2635,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2647,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2660,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{26}
+	return file_perch_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Rewind) GetBallot() *Ballot {
@@ -2531,7 +2695,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2707,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2720,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{27}
+	return file_perch_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Submit) GetWrites() []*Write {
@@ -2590,7 +2754,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_perch_proto_msgTypes[28]
+	mi := &file_perch_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2766,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[28]
+	mi := &file_perch_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2779,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{28}
+	return file_perch_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Probe) GetAt() int64 {
@@ -2645,7 +2809,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2821,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2834,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{29}
+	return file_perch_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Echo) GetLead() *Lead {
@@ -2726,7 +2890,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_perch_proto_msgTypes[30]
+	mi := &file_perch_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2902,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[30]
+	mi := &file_perch_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2915,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{30}
+	return file_perch_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Listing) GetVersion() uint64 {
@@ -2834,7 +2998,7 @@ type Distance struct {
 
 func (x *Distance) Reset() {
 	*x = Distance{}
-	mi := &file_perch_proto_msgTypes[31]
+	mi := &file_perch_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +3010,7 @@ func (x *Distance) String() string {
 func (*Distance) ProtoMessage() {}
 
 func (x *Distance) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[31]
+	mi := &file_perch_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +3023,7 @@ func (x *Distance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Distance.ProtoReflect.Descriptor instead.
 func (*Distance) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{31}
+	return file_perch_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Distance) GetRegion() string {
@@ -2876,6 +3040,126 @@ func (x *Distance) GetRoundTrip() int64 {
 	return 0
 }
 
+type Proof struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Signatures    []*Signature           `protobuf:"bytes,1,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	Serves        bool                   `protobuf:"varint,2,opt,name=serves,proto3" json:"serves,omitempty"`
+	Voters        []string               `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Proof) Reset() {
+	*x = Proof{}
+	mi := &file_perch_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Proof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Proof) ProtoMessage() {}
+
+func (x *Proof) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Proof.ProtoReflect.Descriptor instead.
+func (*Proof) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Proof) GetSignatures() []*Signature {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
+func (x *Proof) GetServes() bool {
+	if x != nil {
+		return x.Serves
+	}
+	return false
+}
+
+func (x *Proof) GetVoters() []string {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+type Stop struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Slot          uint64                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Signature     *Signature             `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stop) Reset() {
+	*x = Stop{}
+	mi := &file_perch_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stop) ProtoMessage() {}
+
+func (x *Stop) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stop.ProtoReflect.Descriptor instead.
+func (*Stop) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Stop) GetSlot() uint64 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *Stop) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Stop) GetSignature() *Signature {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 type Sounding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sent          int64                  `protobuf:"varint,1,opt,name=sent,proto3" json:"sent,omitempty"`
@@ -2887,7 +3171,7 @@ type Sounding struct {
 
 func (x *Sounding) Reset() {
 	*x = Sounding{}
-	mi := &file_perch_proto_msgTypes[32]
+	mi := &file_perch_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +3183,7 @@ func (x *Sounding) String() string {
 func (*Sounding) ProtoMessage() {}
 
 func (x *Sounding) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[32]
+	mi := &file_perch_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +3196,7 @@ func (x *Sounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sounding.ProtoReflect.Descriptor instead.
 func (*Sounding) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{32}
+	return file_perch_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Sounding) GetSent() int64 {
@@ -2946,7 +3230,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_perch_proto_msgTypes[33]
+	mi := &file_perch_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3242,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[33]
+	mi := &file_perch_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3255,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{33}
+	return file_perch_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Query) GetId() uint64 {
@@ -3000,7 +3284,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_perch_proto_msgTypes[34]
+	mi := &file_perch_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3296,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[34]
+	mi := &file_perch_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3309,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{34}
+	return file_perch_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Answer) GetAsker() uint64 {
@@ -3068,7 +3352,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_perch_proto_msgTypes[35]
+	mi := &file_perch_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3080,7 +3364,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[35]
+	mi := &file_perch_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3093,7 +3377,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{35}
+	return file_perch_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Traffic) GetPeriod() int64 {
@@ -3134,7 +3418,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_perch_proto_msgTypes[36]
+	mi := &file_perch_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3146,7 +3430,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[36]
+	mi := &file_perch_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3159,7 +3443,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{36}
+	return file_perch_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Sample) GetKeys() [][]byte {
@@ -3207,14 +3491,15 @@ const file_perch_proto_rawDesc = "" +
 	"clockBound\x12\x1b\n" +
 	"\ttrue_time\x18\a \x01(\bR\btrueTime\x12\x16\n" +
 	"\x06author\x18\b \x01(\x06R\x06author\x12%\n" +
-	"\x06branch\x18\f \x01(\v2\r.perch.BranchR\x06branch\"\xc8\x01\n" +
+	"\x06branch\x18\f \x01(\v2\r.perch.BranchR\x06branch\"\xf8\x01\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\fR\acommand\x12+\n" +
 	"\x06roster\x18\x04 \x01(\v2\x13.perch.RosterChangeR\x06roster\x12-\n" +
 	"\amembers\x18\x05 \x01(\v2\x13.perch.MemberChangeR\amembers\x12\x1f\n" +
-	"\x04join\x18\x06 \x01(\v2\v.perch.JoinR\x04join\"\xd0\x01\n" +
+	"\x04join\x18\x06 \x01(\v2\v.perch.JoinR\x04join\x12.\n" +
+	"\tsignature\x18F \x01(\v2\x10.perch.SignatureR\tsignature\"\xd0\x01\n" +
 	"\fRosterChange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1e\n" +
@@ -3234,16 +3519,25 @@ const file_perch_proto_rawDesc = "" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05voter\x18\x04 \x01(\bR\x05voter\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\"[\n" +
+	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\"\x80\x01\n" +
 	"\x04Join\x12\x1f\n" +
 	"\x04peer\x18\x01 \x01(\v2\v.perch.PeerR\x04peer\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x06R\breplaces\x12\x16\n" +
-	"\x06before\x18\x03 \x01(\x04R\x06before\"\x81\x01\n" +
+	"\x06before\x18\x03 \x01(\x04R\x06before\x12#\n" +
+	"\rretires_names\x18F \x01(\bR\fretiresNames\"\x9b\x01\n" +
+	"\tSignature\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x10\n" +
+	"\x03era\x18\x03 \x01(\x04R\x03era\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04slot\x18\x05 \x01(\x04R\x04slot\x12\x16\n" +
+	"\x06digest\x18\x06 \x01(\x06R\x06digest\x12\x10\n" +
+	"\x03mac\x18\a \x01(\fR\x03mac\"\x81\x01\n" +
 	"\x04Vote\x12)\n" +
 	"\bpromised\x18\x01 \x01(\v2\r.perch.BallotR\bpromised\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x1a\n" +
 	"\breleased\x18\x03 \x01(\x04R\breleased\x12\x16\n" +
-	"\x06chosen\x18\x04 \x01(\x04R\x06chosenJ\x04\b\x05\x10\x06\"\xf8\x03\n" +
+	"\x06chosen\x18\x04 \x01(\x04R\x06chosenJ\x04\b\x05\x10\x06\"\xf3\x04\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
@@ -3260,7 +3554,13 @@ const file_perch_proto_rawDesc = "" +
 	"\x10former_addresses\x18\x10 \x03(\v2\r.perch.MemberR\x0fformerAddresses\x12\x18\n" +
 	"\aremoved\x18\x18 \x03(\tR\aremoved\x12\x18\n" +
 	"\achanges\x18\f \x01(\x06R\achanges\x12\x16\n" +
-	"\x06source\x18\x1b \x01(\tR\x06source\"4\n" +
+	"\x06source\x18\x1b \x01(\tR\x06source\x12(\n" +
+	"\x10removed_for_good\x18F \x01(\bR\x0eremovedForGood\x12\x1d\n" +
+	"\n" +
+	"members_at\x18G \x01(\x04R\tmembersAt\x120\n" +
+	"\n" +
+	"signatures\x18H \x03(\v2\x10.perch.SignatureR\n" +
+	"signatures\"4\n" +
 	"\x06Branch\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x12\n" +
 	"\x04kept\x18\x02 \x01(\x04R\x04kept\"k\n" +
@@ -3282,7 +3582,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06budget\x18\x04 \x01(\x03R\x06budget\"3\n" +
 	"\aSession\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xdc\x06\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xa5\a\n" +
 	"\aMessage\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1f\n" +
 	"\x04from\x18\x02 \x01(\v2\v.perch.PeerR\x04from\x12\x0e\n" +
@@ -3307,7 +3607,9 @@ const file_perch_proto_rawDesc = "" +
 	"\x06answer\x18\x0f \x01(\v2\r.perch.AnswerH\x00R\x06answer\x12*\n" +
 	"\atraffic\x18\x14 \x01(\v2\x0e.perch.TrafficH\x00R\atraffic\x122\n" +
 	"\fbrief_report\x18\x15 \x01(\v2\r.perch.ReportH\x00R\vbriefReport\x12-\n" +
-	"\bsounding\x18\x16 \x01(\v2\x0f.perch.SoundingH\x00R\bsounding\x12*\n" +
+	"\bsounding\x18\x16 \x01(\v2\x0f.perch.SoundingH\x00R\bsounding\x12$\n" +
+	"\x05proof\x18F \x01(\v2\f.perch.ProofH\x00R\x05proof\x12!\n" +
+	"\x04stop\x18G \x01(\v2\v.perch.StopH\x00R\x04stop\x12*\n" +
 	"\alisting\x18\x1a \x01(\v2\x0e.perch.ListingH\x00R\alistingB\x06\n" +
 	"\x04body\"\xee\x04\n" +
 	"\x06Report\x12\x10\n" +
@@ -3434,7 +3736,17 @@ const file_perch_proto_rawDesc = "" +
 	"\bDistance\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1d\n" +
 	"\n" +
-	"round_trip\x18\x02 \x01(\x03R\troundTrip\"T\n" +
+	"round_trip\x18\x02 \x01(\x03R\troundTrip\"i\n" +
+	"\x05Proof\x120\n" +
+	"\n" +
+	"signatures\x18\x01 \x03(\v2\x10.perch.SignatureR\n" +
+	"signatures\x12\x16\n" +
+	"\x06serves\x18\x02 \x01(\bR\x06serves\x12\x16\n" +
+	"\x06voters\x18\x03 \x03(\tR\x06voters\"b\n" +
+	"\x04Stop\x12\x12\n" +
+	"\x04slot\x18\x01 \x01(\x04R\x04slot\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12.\n" +
+	"\tsignature\x18\x03 \x01(\v2\x10.perch.SignatureR\tsignature\"T\n" +
 	"\bSounding\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
 	"\aballast\x18\x02 \x01(\fR\aballast\x12\x1a\n" +
@@ -3454,7 +3766,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06writes\x18\x04 \x01(\v2\r.perch.SampleR\x06writes\",\n" +
 	"\x06Sample\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x0e\n" +
-	"\x02of\x18\x02 \x01(\x04R\x02ofB,Z*github.com/perchdb/perch/internal/codec/pbb\x06proto3"
+	"\x02of\x18\x02 \x01(\x04R\x02ofB1Z/github.com/perchdb/perch/internal/peer/codec/pbb\x06proto3"
 
 var (
 	file_perch_proto_rawDescOnce sync.Once
@@ -3468,7 +3780,7 @@ func file_perch_proto_rawDescGZIP() []byte {
 	return file_perch_proto_rawDescData
 }
 
-var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_perch_proto_goTypes = []any{
 	(*Peer)(nil),         // 0: perch.Peer
 	(*Ballot)(nil),       // 1: perch.Ballot
@@ -3480,33 +3792,36 @@ var file_perch_proto_goTypes = []any{
 	(*MemberChange)(nil), // 7: perch.MemberChange
 	(*Member)(nil),       // 8: perch.Member
 	(*Join)(nil),         // 9: perch.Join
-	(*Vote)(nil),         // 10: perch.Vote
-	(*Checkpoint)(nil),   // 11: perch.Checkpoint
-	(*Branch)(nil),       // 12: perch.Branch
-	(*Ancestor)(nil),     // 13: perch.Ancestor
-	(*Run)(nil),          // 14: perch.Run
-	(*Range)(nil),        // 15: perch.Range
-	(*Session)(nil),      // 16: perch.Session
-	(*Message)(nil),      // 17: perch.Message
-	(*Report)(nil),       // 18: perch.Report
-	(*Prefix)(nil),       // 19: perch.Prefix
-	(*Survey)(nil),       // 20: perch.Survey
-	(*Link)(nil),         // 21: perch.Link
-	(*Renew)(nil),        // 22: perch.Renew
-	(*Grant)(nil),        // 23: perch.Grant
-	(*Promise)(nil),      // 24: perch.Promise
-	(*Append)(nil),       // 25: perch.Append
-	(*Rewind)(nil),       // 26: perch.Rewind
-	(*Submit)(nil),       // 27: perch.Submit
-	(*Probe)(nil),        // 28: perch.Probe
-	(*Echo)(nil),         // 29: perch.Echo
-	(*Listing)(nil),      // 30: perch.Listing
-	(*Distance)(nil),     // 31: perch.Distance
-	(*Sounding)(nil),     // 32: perch.Sounding
-	(*Query)(nil),        // 33: perch.Query
-	(*Answer)(nil),       // 34: perch.Answer
-	(*Traffic)(nil),      // 35: perch.Traffic
-	(*Sample)(nil),       // 36: perch.Sample
+	(*Signature)(nil),    // 10: perch.Signature
+	(*Vote)(nil),         // 11: perch.Vote
+	(*Checkpoint)(nil),   // 12: perch.Checkpoint
+	(*Branch)(nil),       // 13: perch.Branch
+	(*Ancestor)(nil),     // 14: perch.Ancestor
+	(*Run)(nil),          // 15: perch.Run
+	(*Range)(nil),        // 16: perch.Range
+	(*Session)(nil),      // 17: perch.Session
+	(*Message)(nil),      // 18: perch.Message
+	(*Report)(nil),       // 19: perch.Report
+	(*Prefix)(nil),       // 20: perch.Prefix
+	(*Survey)(nil),       // 21: perch.Survey
+	(*Link)(nil),         // 22: perch.Link
+	(*Renew)(nil),        // 23: perch.Renew
+	(*Grant)(nil),        // 24: perch.Grant
+	(*Promise)(nil),      // 25: perch.Promise
+	(*Append)(nil),       // 26: perch.Append
+	(*Rewind)(nil),       // 27: perch.Rewind
+	(*Submit)(nil),       // 28: perch.Submit
+	(*Probe)(nil),        // 29: perch.Probe
+	(*Echo)(nil),         // 30: perch.Echo
+	(*Listing)(nil),      // 31: perch.Listing
+	(*Distance)(nil),     // 32: perch.Distance
+	(*Proof)(nil),        // 33: perch.Proof
+	(*Stop)(nil),         // 34: perch.Stop
+	(*Sounding)(nil),     // 35: perch.Sounding
+	(*Query)(nil),        // 36: perch.Query
+	(*Answer)(nil),       // 37: perch.Answer
+	(*Traffic)(nil),      // 38: perch.Traffic
+	(*Sample)(nil),       // 39: perch.Sample
 }
 var file_perch_proto_depIdxs = []int32{
 	1,  // 0: perch.Lead.ballot:type_name -> perch.Ballot
@@ -3514,64 +3829,70 @@ var file_perch_proto_depIdxs = []int32{
 	4,  // 2: perch.Entries.entries:type_name -> perch.Entry
 	1,  // 3: perch.Entry.ballot:type_name -> perch.Ballot
 	5,  // 4: perch.Entry.write:type_name -> perch.Write
-	12, // 5: perch.Entry.branch:type_name -> perch.Branch
+	13, // 5: perch.Entry.branch:type_name -> perch.Branch
 	6,  // 6: perch.Write.roster:type_name -> perch.RosterChange
 	7,  // 7: perch.Write.members:type_name -> perch.MemberChange
 	9,  // 8: perch.Write.join:type_name -> perch.Join
-	8,  // 9: perch.MemberChange.members:type_name -> perch.Member
-	0,  // 10: perch.Join.peer:type_name -> perch.Peer
-	1,  // 11: perch.Vote.promised:type_name -> perch.Ballot
-	8,  // 12: perch.Checkpoint.members:type_name -> perch.Member
-	15, // 13: perch.Checkpoint.roster:type_name -> perch.Range
-	16, // 14: perch.Checkpoint.sessions:type_name -> perch.Session
-	1,  // 15: perch.Checkpoint.ballot:type_name -> perch.Ballot
-	14, // 16: perch.Checkpoint.lineage:type_name -> perch.Run
-	13, // 17: perch.Checkpoint.ancestors:type_name -> perch.Ancestor
-	8,  // 18: perch.Checkpoint.former_addresses:type_name -> perch.Member
-	12, // 19: perch.Ancestor.branch:type_name -> perch.Branch
-	14, // 20: perch.Ancestor.lineage:type_name -> perch.Run
-	0,  // 21: perch.Message.from:type_name -> perch.Peer
-	14, // 22: perch.Message.lineage:type_name -> perch.Run
-	18, // 23: perch.Message.report:type_name -> perch.Report
-	20, // 24: perch.Message.survey:type_name -> perch.Survey
-	22, // 25: perch.Message.renew:type_name -> perch.Renew
-	23, // 26: perch.Message.grant:type_name -> perch.Grant
-	24, // 27: perch.Message.promise:type_name -> perch.Promise
-	25, // 28: perch.Message.append:type_name -> perch.Append
-	26, // 29: perch.Message.rewind:type_name -> perch.Rewind
-	27, // 30: perch.Message.submit:type_name -> perch.Submit
-	29, // 31: perch.Message.echo:type_name -> perch.Echo
-	33, // 32: perch.Message.query:type_name -> perch.Query
-	34, // 33: perch.Message.answer:type_name -> perch.Answer
-	35, // 34: perch.Message.traffic:type_name -> perch.Traffic
-	18, // 35: perch.Message.brief_report:type_name -> perch.Report
-	32, // 36: perch.Message.sounding:type_name -> perch.Sounding
-	30, // 37: perch.Message.listing:type_name -> perch.Listing
-	2,  // 38: perch.Report.lead:type_name -> perch.Lead
-	0,  // 39: perch.Report.owes:type_name -> perch.Peer
-	0,  // 40: perch.Report.gathered:type_name -> perch.Peer
-	19, // 41: perch.Report.prefixes:type_name -> perch.Prefix
-	1,  // 42: perch.Report.replaced:type_name -> perch.Ballot
-	12, // 43: perch.Report.branches:type_name -> perch.Branch
-	21, // 44: perch.Survey.links:type_name -> perch.Link
-	1,  // 45: perch.Promise.ballot:type_name -> perch.Ballot
-	4,  // 46: perch.Promise.entries:type_name -> perch.Entry
-	2,  // 47: perch.Append.lead:type_name -> perch.Lead
-	4,  // 48: perch.Append.entries:type_name -> perch.Entry
-	1,  // 49: perch.Rewind.ballot:type_name -> perch.Ballot
-	5,  // 50: perch.Submit.writes:type_name -> perch.Write
-	28, // 51: perch.Submit.probe:type_name -> perch.Probe
-	2,  // 52: perch.Echo.lead:type_name -> perch.Lead
-	28, // 53: perch.Echo.probe:type_name -> perch.Probe
-	31, // 54: perch.Listing.distances:type_name -> perch.Distance
-	36, // 55: perch.Traffic.local:type_name -> perch.Sample
-	36, // 56: perch.Traffic.forwarded:type_name -> perch.Sample
-	36, // 57: perch.Traffic.writes:type_name -> perch.Sample
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	10, // 9: perch.Write.signature:type_name -> perch.Signature
+	8,  // 10: perch.MemberChange.members:type_name -> perch.Member
+	0,  // 11: perch.Join.peer:type_name -> perch.Peer
+	1,  // 12: perch.Vote.promised:type_name -> perch.Ballot
+	8,  // 13: perch.Checkpoint.members:type_name -> perch.Member
+	16, // 14: perch.Checkpoint.roster:type_name -> perch.Range
+	17, // 15: perch.Checkpoint.sessions:type_name -> perch.Session
+	1,  // 16: perch.Checkpoint.ballot:type_name -> perch.Ballot
+	15, // 17: perch.Checkpoint.lineage:type_name -> perch.Run
+	14, // 18: perch.Checkpoint.ancestors:type_name -> perch.Ancestor
+	8,  // 19: perch.Checkpoint.former_addresses:type_name -> perch.Member
+	10, // 20: perch.Checkpoint.signatures:type_name -> perch.Signature
+	13, // 21: perch.Ancestor.branch:type_name -> perch.Branch
+	15, // 22: perch.Ancestor.lineage:type_name -> perch.Run
+	0,  // 23: perch.Message.from:type_name -> perch.Peer
+	15, // 24: perch.Message.lineage:type_name -> perch.Run
+	19, // 25: perch.Message.report:type_name -> perch.Report
+	21, // 26: perch.Message.survey:type_name -> perch.Survey
+	23, // 27: perch.Message.renew:type_name -> perch.Renew
+	24, // 28: perch.Message.grant:type_name -> perch.Grant
+	25, // 29: perch.Message.promise:type_name -> perch.Promise
+	26, // 30: perch.Message.append:type_name -> perch.Append
+	27, // 31: perch.Message.rewind:type_name -> perch.Rewind
+	28, // 32: perch.Message.submit:type_name -> perch.Submit
+	30, // 33: perch.Message.echo:type_name -> perch.Echo
+	36, // 34: perch.Message.query:type_name -> perch.Query
+	37, // 35: perch.Message.answer:type_name -> perch.Answer
+	38, // 36: perch.Message.traffic:type_name -> perch.Traffic
+	19, // 37: perch.Message.brief_report:type_name -> perch.Report
+	35, // 38: perch.Message.sounding:type_name -> perch.Sounding
+	33, // 39: perch.Message.proof:type_name -> perch.Proof
+	34, // 40: perch.Message.stop:type_name -> perch.Stop
+	31, // 41: perch.Message.listing:type_name -> perch.Listing
+	2,  // 42: perch.Report.lead:type_name -> perch.Lead
+	0,  // 43: perch.Report.owes:type_name -> perch.Peer
+	0,  // 44: perch.Report.gathered:type_name -> perch.Peer
+	20, // 45: perch.Report.prefixes:type_name -> perch.Prefix
+	1,  // 46: perch.Report.replaced:type_name -> perch.Ballot
+	13, // 47: perch.Report.branches:type_name -> perch.Branch
+	22, // 48: perch.Survey.links:type_name -> perch.Link
+	1,  // 49: perch.Promise.ballot:type_name -> perch.Ballot
+	4,  // 50: perch.Promise.entries:type_name -> perch.Entry
+	2,  // 51: perch.Append.lead:type_name -> perch.Lead
+	4,  // 52: perch.Append.entries:type_name -> perch.Entry
+	1,  // 53: perch.Rewind.ballot:type_name -> perch.Ballot
+	5,  // 54: perch.Submit.writes:type_name -> perch.Write
+	29, // 55: perch.Submit.probe:type_name -> perch.Probe
+	2,  // 56: perch.Echo.lead:type_name -> perch.Lead
+	29, // 57: perch.Echo.probe:type_name -> perch.Probe
+	32, // 58: perch.Listing.distances:type_name -> perch.Distance
+	10, // 59: perch.Proof.signatures:type_name -> perch.Signature
+	10, // 60: perch.Stop.signature:type_name -> perch.Signature
+	39, // 61: perch.Traffic.local:type_name -> perch.Sample
+	39, // 62: perch.Traffic.forwarded:type_name -> perch.Sample
+	39, // 63: perch.Traffic.writes:type_name -> perch.Sample
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_perch_proto_init() }
@@ -3579,7 +3900,7 @@ func file_perch_proto_init() {
 	if File_perch_proto != nil {
 		return
 	}
-	file_perch_proto_msgTypes[17].OneofWrappers = []any{
+	file_perch_proto_msgTypes[18].OneofWrappers = []any{
 		(*Message_Report)(nil),
 		(*Message_Survey)(nil),
 		(*Message_Renew)(nil),
@@ -3594,6 +3915,8 @@ func file_perch_proto_init() {
 		(*Message_Traffic)(nil),
 		(*Message_BriefReport)(nil),
 		(*Message_Sounding)(nil),
+		(*Message_Proof)(nil),
+		(*Message_Stop)(nil),
 		(*Message_Listing)(nil),
 	}
 	type x struct{}
@@ -3602,7 +3925,7 @@ func file_perch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_proto_rawDesc), len(file_perch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

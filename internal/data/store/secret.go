@@ -1,0 +1,32 @@
+package store
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"io/fs"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+const secretName = "SECRET"
+
+// secret returns the folder's secret, and draws one if there is none. A damaged one is replaced too. No answer rests
+// on it, and the voter signs again. Only the copies of the folder that have the damage too then go unrecognised.
+func (s *Store) secret() (secret wire.Secret, err error) {
+	if s.options.isCopy {
+		return secret, nil
+	}
+	text, err := s.folder.read(secretName)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return secret, err
+	}
+	line, _, _ := bytes.Cut(text, []byte("\n"))
+	saved, err := hex.AppendDecode(nil, line)
+	if err == nil && len(saved) == len(secret) && bytes.Equal(text, withChecksum(line)) {
+		return wire.Secret(saved), nil
+	}
+	_, _ = rand.Read(secret[:]) // It never fails.
+	return secret, s.folder.write(secretName, withChecksum(hex.AppendEncode(nil, secret[:])))
+}

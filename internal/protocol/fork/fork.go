@@ -1,0 +1,100 @@
+// Package fork says what a node does about a peer of its own era that has chosen another log (R21).
+//
+// That takes old disks which have gone on by themselves, an altered folder, or a bug. Every message names
+// its sender's chosen log, and a node drops all that comes from a rival. So neither gets a vote, a grant
+// or a slot from the other. Nothing in two logs says which is the true one, so a node gives way in only three cases:
+//
+//	a majority of its own voters runs the other log          it sets its data aside, and copies theirs
+//	the other side runs, and only that has changed members   it stops for good, and keeps its data
+//	a node of its log has proof that its disk was old        the same: see package signature
+//
+// The first cannot happen to a majority, since any two majorities share a voter. The second cannot happen to
+// a cluster that old disks have split off from. Those can go on only because they have missed a change of members.
+package fork
+
+import (
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/lease"
+	"github.com/perchdb/perch/internal/protocol/lineage"
+	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// Log is a node's own chosen log.
+type Log struct {
+	wire.ChosenLog
+
+	View      *roster.View
+	MembersAt wire.Slot // at or after the last change of members; zero if there has been none
+}
+
+func digest(l wire.ChosenLog, through wire.Slot) uint64 {
+	if through > l.Through {
+		return 0
+	}
+	return lineage.Lineage(l.Lineage).Digest(through)
+}
+
+// Digest names the log through a slot. It returns zero if the log is shorter, or cannot tell any more.
+func (l Log) Digest(through wire.Slot) uint64 { return digest(l.ChosenLog, through) }
+
+// Shares reports whether another log is proven to equal this one through a slot.
+func (l Log) Shares(other wire.ChosenLog, through wire.Slot) bool {
+	own := l.Digest(through)
+	return own != 0 && own == digest(other, through)
+}
+
+// Differ reports whether two logs are proven to differ, through the last slot that both, and this one, have chosen.
+func (l Log) Differ(a, b wire.ChosenLog) bool {
+	return lineage.Lineage(a.Lineage).Differs(b.Lineage, min(a.Through, b.Through, l.Through))
+}
+
+// Lacks reports whether the log has gone past a signed slot, and is proven not to have what was signed.
+func (l Log) Lacks(s *wire.Signature) bool {
+	if l.Through < s.Slot {
+		return false
+	}
+	own := l.Digest(s.Slot)
+	isOther := own != 0 && own != s.Digest
+	return isOther || l.View.Version < s.Version
+}
+
+// A Rival is a process that has chosen another log.
+type Rival struct {
+	log    wire.ChosenLog // the first that was seen to differ
+	since  time.Duration  // when that was
+	report wire.Report    // its latest
+}
+
+// NewRival returns the Rival whose message has just shown another log.
+func NewRival(log wire.ChosenLog, now time.Duration) *Rival { return &Rival{log: log, since: now} }
+
+// Hear takes a report, and says whether it is news.
+func (r *Rival) Hear(report *wire.Report) bool {
+	if report.Seq <= r.report.Seq {
+		return false
+	}
+	r.report = *report
+	return true
+}
+
+// RunsWith reports whether a rival runs the same log as another. It must have joined, since a node that it
+// outvotes will come back empty, and a restart from disks would then lack that node (R14).
+func (r *Rival) RunsWith(other *Rival, own Log) bool {
+	return r.report.Flags.Has(wire.HasJoined) && !own.Differ(r.log, other.log)
+}
+
+// Supersedes returns why this node must stop, if the rival's side runs and has changed its members since the logs
+// parted, and this side has not. Call it right after a report that was news. A rival that has a lease for longer than
+// any grant lasts is getting new grants, and only a majority with its own log gives those.
+func (r *Rival) Supersedes(own Log, now time.Duration) *wire.Stop {
+	isRenewed := r.report.Flags.Has(wire.Leased) && now > r.since+lease.Longest
+	hasLaterMembers := r.report.MembersVersion > own.View.Version
+	hasNotChanged := own.MembersAt == 0 || own.Shares(r.log, own.MembersAt)
+	if !isRenewed || !hasLaterMembers || !hasNotChanged {
+		return nil
+	}
+	parted := min(own.Through, r.log.Through)
+	return &wire.Stop{Slot: parted, Digest: own.Digest(parted)}
+}
