@@ -1,8 +1,6 @@
 package roster
 
 import (
-	"slices"
-
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -14,8 +12,7 @@ import (
 //
 // So the cluster is not allowed to grow that far while c is down (R15). It must be removed first.
 //
-// Without the limit, two old disks of five would be enough to go on alone. The tests beside this file
-// try it on every history of a small cluster.
+// Without the limit, two old disks of five would be enough to go on alone.
 
 // Tenure says since when a member has been one, and since when it has voted. Either slot may
 // be later than the truth. Both are zero for a founder.
@@ -44,13 +41,10 @@ func (t Tenures) After(slot wire.Slot, before, after *View) Tenures {
 	return next
 }
 
-// Uninformed returns the voters that hold up a change of voters, since their disks know too little
-// of the others. The function saved tells through which slot a voter's disk has the changes of members.
-//
-// A voter is uninformed if its disk lacks the addition of another. That is allowed while it has missed
-// only one promotion, and knows of more informed voters than could all have old disks.
-func (t Tenures) Uninformed(before, after []wire.NodeID, saved func(wire.NodeID) wire.Slot) []wire.NodeID {
-	if slices.Equal(before, after) {
+// Uninformed returns the voters that hold up a promotion, since their disks lack both the addition of another voter
+// and an earlier promotion. The function saved tells through which slot a voter's disk has the changes of members.
+func (t Tenures) Uninformed(before, after []wire.NodeID, saved func(wire.NodeID) wire.Slot) (uninformed []wire.NodeID) {
+	if len(after) <= len(before) {
 		return nil
 	}
 	var last Tenure
@@ -58,22 +52,10 @@ func (t Tenures) Uninformed(before, after []wire.NodeID, saved func(wire.NodeID)
 		last.Added = max(last.Added, t[node].Added)
 		last.Promoted = max(last.Promoted, t[node].Promoted)
 	}
-	promotes := len(after) > len(before)
-	var uninformed, behind []wire.NodeID
-	for _, node := range after {
-		if !slices.Contains(before, node) || saved(node) >= last.Added {
-			continue
-		}
-		uninformed = append(uninformed, node)
-		if promotes && saved(node) < last.Promoted {
-			behind = append(behind, node)
+	for _, node := range before {
+		if saved(node) < min(last.Added, last.Promoted) {
+			uninformed = append(uninformed, node)
 		}
 	}
-	// The voter that was promoted last does not count, since the uninformed may not know it.
-	if informed := len(after) - len(uninformed) - 1; informed <= minority(len(after)) {
-		return uninformed
-	}
-	return behind
+	return uninformed
 }
-
-func minority(voters int) int { return (voters - 1) / 2 }

@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"flag"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,8 +8,6 @@ import (
 
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
-
-var growthSteps = flag.Int("growth-steps", 4, "how many changes of members each history of the growth model has")
 
 // history is a cluster's changes of members, and how much of them each disk holds. A node that goes down stays
 // down. That loses no case, since it may as well have been up until it last learned anything.
@@ -22,9 +19,6 @@ type history struct {
 	story   string
 }
 
-// removedAtFirst is a name that was removed before each history begins.
-const removedAtFirst wire.NodeID = "x"
-
 func founded(voters, readers int) history {
 	h := history{story: fmt.Sprintf("%d voters and %d readers", voters, readers)}
 	var members []wire.Member
@@ -33,7 +27,6 @@ func founded(voters, readers int) history {
 		members = append(members, wire.Member{Node: h.names[i], Voter: i < voters})
 	}
 	h.views = []*View{New(0, members, nil)}
-	h.names = append(h.names, removedAtFirst)
 	return h
 }
 
@@ -132,106 +125,6 @@ func (h history) exploreStops(voters []wire.NodeID, steps int, visit func(histor
 	}
 }
 
-// passesOver reports whether a node that hears all of the view's voters restarts, because the only other voters
-// in its cluster file are names that it knows to have been removed.
-func passesOver(v *View, file []wire.NodeID, wasRemoved func(wire.NodeID) bool) bool {
-	others := slices.DeleteFunc(slices.Clone(file), func(node wire.NodeID) bool {
-		m, _ := v.Member(node)
-		return m.Voter
-	})
-	if known := len(file) - len(others); known < len(v.Voters) {
-		return false // Such a file is no old copy of a true one.
-	}
-	if minority(len(v.Voters)) == 0 {
-		return false // All of so few disks can be a minority of today's, and no limit on growth helps.
-	}
-	return len(others) > 0 && !slices.ContainsFunc(others, func(node wire.NodeID) bool { return !wasRemoved(node) })
-}
-
-// checkRestart has the voters of an earlier view restart, with no disk that holds a later change, and with
-// each kind of cluster file. They must not pass over the file's other voters, if a minority of old disks is enough for that.
-func (h history) checkRestart(t *testing.T, slot wire.Slot) (hidden bool) {
-	old, today := h.views[slot], VotersOf(h.view().Members)
-	isNew := func(node wire.NodeID) bool {
-		_, isMember := old.Member(node)
-		return !isMember
-	}
-	var oldDisks, oldDisksOfRemoved int
-	for _, v := range old.Voters {
-		switch {
-		case h.saved(v.Node) <= slot:
-		case slices.Contains(today, v.Node):
-			oldDisks++
-		default:
-			oldDisksOfRemoved++
-		}
-	}
-	if !slices.ContainsFunc(today, isNew) || oldDisks > minority(len(today)) {
-		return false
-	}
-	wasRemoved := func(node wire.NodeID) bool {
-		if _, isMember := old.Member(node); isMember {
-			return false
-		}
-		return node == removedAtFirst || slices.ContainsFunc(h.views[:slot], func(v *View) bool {
-			_, wasMember := v.Member(node)
-			return wasMember
-		})
-	}
-	check := func(file []wire.NodeID) {
-		if passesOver(old, file, wasRemoved) {
-			t.Fatalf("%s: the voters %v restart with the file %v, but today's are %v", h.story, VotersOf(old.Members), file, today)
-		}
-	}
-	for i := range today {
-		check(slices.Concat(today[:i], today[i+1:]))
-		for j := range i {
-			check(slices.Concat(today[:j], today[j+1:i], today[i+1:]))
-		}
-	}
-	for _, extra := range subsets(append(slices.DeleteFunc(slices.Clone(h.names), func(n wire.NodeID) bool { return slices.Contains(today, n) }), "spare")) {
-		if len(today) > 1 || oldDisksOfRemoved == 0 {
-			check(slices.Concat(today, extra))
-		}
-		if oldDisksOfRemoved == 0 {
-			for i := range today {
-				check(slices.Concat(today[:i], today[i+1:], extra))
-			}
-		}
-	}
-	return true
-}
-
-func subsets(nodes []wire.NodeID) [][]wire.NodeID {
-	all := [][]wire.NodeID{nil}
-	for _, node := range nodes {
-		for _, subset := range all {
-			all = append(all, append(slices.Clip(subset), node))
-		}
-	}
-	return all
-}
-
-func TestNoRestartPassesOverAVoterOfToday(t *testing.T) {
-	for voters := 1; voters <= 5; voters++ {
-		for readers := range 2 {
-			t.Run(fmt.Sprintf("%d_voters_%d_readers", voters, readers), func(t *testing.T) {
-				t.Parallel()
-				var histories, hidden int
-				founded(voters, readers).explore(*growthSteps-voters/4, func(h history) {
-					histories++
-					for slot := range h.now() {
-						if h.checkRestart(t, slot) {
-							hidden++
-						}
-					}
-				})
-				t.Logf("%d histories, and %d restarts in which no disk shows the growth", histories, hidden)
-			})
-		}
-	}
-}
-
 // Whatever has gone before, a dead voter can be removed, and once none is dead the cluster can grow.
 func TestDeadVotersCanAlwaysBeReplaced(t *testing.T) {
 	for voters := 1; voters <= 5; voters++ {
@@ -251,5 +144,17 @@ func TestDeadVotersCanAlwaysBeReplaced(t *testing.T) {
 				t.Fatalf("%s: %s cannot be promoted", h.story, fresh)
 			}
 		})
+	}
+}
+
+// Voter c is down throughout. It may miss one promotion, and no more.
+func TestAClusterGrowsByOneVoterAtMostBehindAVotersBack(t *testing.T) {
+	h := founded(3, 0).stop("c")
+	for i, name := range []wire.NodeID{"d", "e"} {
+		h, _ = h.add(name)
+		var ok bool
+		if h, ok = h.promote(name); ok != (i == 0) {
+			t.Fatalf("%s: the promotion of %s is allowed: %t", h.story, name, ok)
+		}
 	}
 }

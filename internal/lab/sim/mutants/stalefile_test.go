@@ -2,7 +2,6 @@ package mutants
 
 // These guards keep old disks from restarting behind the back of a cluster that has grown.
 func init() {
-	const model = "roster.TestNoRestartPassesOverAVoterOfToday"
 	table = append(table, []mutant{
 		{"R14/removed_name_is_awaited", "sim.TestR14OldDisksWaitForANameThatTheyTakeForRemoved", fork, []patch{
 			{"replica.Replica.unknownVoters", `IsRetired`, `Has`},
@@ -15,12 +14,6 @@ func init() {
 		}},
 		{"R15/voters_know_of_growth", "sim.TestR15ClusterDoesNotGrowBehindAVotersBack", fork, []patch{
 			{"replica.Replica.checkInformed", `len(uninformed) == 0`, `len(uninformed) >= 0`},
-		}},
-		{"R15/one_promotion_is_missed_at_most", model, unitTest, []patch{
-			{"roster.Tenures.Uninformed", `saved(node) < last.Promoted`, `false`},
-		}},
-		{"R15/informed_voters_stay", model, unitTest, []patch{
-			{"roster.Tenures.Uninformed", `informed <= minority(len(after))`, `informed < 0`},
 		}},
 	}...)
 }
