@@ -1,9 +1,6 @@
 package machine
 
-import (
-	"github.com/perchdb/perch/internal/policy/admission"
-	"github.com/perchdb/perch/internal/protocol/wire"
-)
+import "github.com/perchdb/perch/internal/protocol/wire"
 
 // Machine is the replicated state machine. The replica calls it from its loop.
 type Machine interface {
@@ -100,15 +97,18 @@ type Footprint struct {
 	Scope Scope
 
 	// User says whose turn on the loop the command takes, and who is charged for it.
-	User admission.User
+	User User
 }
 
+// A User is whoever sent a command. Without authentication, every client is user zero.
+type User uint32
+
 // Unmetered is the User of chores, and of entries that the first release wrote.
-const Unmetered = ^admission.User(0)
+const Unmetered = ^User(0)
 
 // A Quote is a client's command before it is in the log: see intake.
 type Quote interface {
-	User() admission.User
+	User() User
 
 	// NeedsRoom returns how full the disks may be for the command to be taken.
 	NeedsRoom() Room

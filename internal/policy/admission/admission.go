@@ -5,10 +5,12 @@ package admission
 import (
 	"slices"
 	"time"
+
+	"github.com/perchdb/perch/internal/machine"
 )
 
-// A User is whoever sent a command. Without authentication, every client is user zero.
-type User uint32
+// A User has an account here.
+type User = machine.User
 
 const (
 	// WorkPerByte is the work that one byte of a command explains. A plain write costs no
