@@ -29,7 +29,8 @@ func report(w io.Writer, jobs []*job, took time.Duration) (passed bool) {
 	}
 	for _, j := range jobs {
 		// A warning about an install explains why a test then misses its tool.
-		if j.err != nil || len(failed) > 0 && j.name == "install" {
+		explains := j.name == "install" && len(failed) > 0 && len(j.transcript.unexplained) > 0
+		if j.err != nil || explains {
 			fmt.Fprintf(w, "\n======== %s (%s)\n", j, j.logPath())
 			printEnds(w, j.transcript.unexplained)
 		}
