@@ -2,12 +2,9 @@ package edge
 
 import (
 	"io"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/perchdb/perch/internal/sys/poll"
 )
 
 // allowance is what each of a connection's buffers may hold when the edge's memory is
@@ -95,7 +92,7 @@ func (in *inbox) release() { in.memory.add(allowance - len(in.buffer)) }
 // already. So a lone reply waits for nobody to wake, and batches grow with the load.
 type outbox struct {
 	memory *budget
-	socket net.Conn
+	socket io.Writer
 	fail   func()
 
 	mu           sync.Mutex
@@ -105,7 +102,7 @@ type outbox struct {
 	writingSince time.Time
 }
 
-func newOutbox(memory *budget, socket net.Conn, fail func()) *outbox {
+func newOutbox(memory *budget, socket io.Writer, fail func()) *outbox {
 	o := &outbox{memory: memory, socket: socket, fail: fail}
 	o.written.L = &o.mu
 	return o
@@ -162,70 +159,24 @@ func (o *outbox) drain() {
 	}
 }
 
-// flushAtOnce is flushAside for a reply that has no other to wait for. It writes what the socket
-// has room for, which saves waking a goroutine.
-func (o *outbox) flushAtOnce() {
-	lender := poll.LenderOf(o.socket)
-	if lender == nil {
-		o.flushAside()
-		return
-	}
-	o.mu.Lock()
-	if o.inFlight > 0 || len(o.data) == 0 {
-		o.mu.Unlock()
-		return
-	}
-	batch := o.beginWrite()
-	o.mu.Unlock()
-	whole, err := poll.WriteAtOnce(o.socket, batch)
-	if whole || err != nil {
-		o.endWriteAside(batch, err)
-		return
-	}
-	go func() {
-		_, err := lender.Write(nil)
-		o.endWriteAside(batch, err)
-	}()
-}
-
 // write lets go of the lock meanwhile.
 func (o *outbox) write() {
-	batch := o.beginWrite()
-	o.mu.Unlock()
-	_, err := o.socket.Write(batch)
-	o.mu.Lock()
-	o.endWrite(batch, err)
-}
-
-func (o *outbox) beginWrite() (batch []byte) {
-	batch = o.data
+	batch := o.data
 	o.data = o.spare[:0]
 	o.spare = nil
 	o.inFlight = len(batch)
 	o.writingSince = time.Now()
-	return batch
-}
-
-func (o *outbox) endWrite(batch []byte, err error) {
-	if err != nil {
+	o.mu.Unlock()
+	if _, err := o.socket.Write(batch); err != nil {
 		o.fail()
 	}
+	o.mu.Lock()
 	o.memory.add(-len(batch))
 	o.inFlight = 0
 	if cap(batch) <= allowance {
 		o.spare = batch
 	}
 	o.written.Broadcast()
-}
-
-// endWriteAside takes the lock itself. Others have left what they added meanwhile to this writer.
-func (o *outbox) endWriteAside(batch []byte, err error) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.endWrite(batch, err)
-	if len(o.data) > 0 {
-		go o.flush()
-	}
 }
 
 // isStuck reports whether more than the allowance has been waiting for so long.

@@ -11,12 +11,17 @@ import (
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/protocol/sequence"
+	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
 
 const (
 	// drainTimeout is longer than any command but a blocking one waits for its reply.
 	drainTimeout = 5 * time.Second
+
+	// A stopping edge looks so often for a pause in each connection's input, and for so long.
+	pauseInterval = 10 * time.Millisecond
+	pauseTimeout  = 2 * time.Second
 
 	// lingerTime is how long a closing connection's input is discarded.
 	lingerTime = 100 * time.Millisecond
@@ -44,7 +49,6 @@ type conn struct {
 	in      *inbox
 	parser  resp.Parser
 	args    [][]byte
-	multi   multi
 	guestly departure // what a guest is yet to send
 
 	mu      sync.Mutex
@@ -59,6 +63,9 @@ type conn struct {
 	received int  // bytes, ever
 	hasInput bool // some are yet to become a command
 
+	now time.Time // zero until somebody asks, each time that mu is taken
+
+	multi multi
 	session
 	order *sequence.Queue[*request] // of the untagged replies
 	lane  *lane                     // of the untagged commands
@@ -79,13 +86,10 @@ func newConn(e *Edge, socket net.Conn, id int64) *conn {
 	return c
 }
 
-// run serves the connection from start to end. It takes no more commands once ctx ends.
+// run serves the connection from start to end. It stops soon after ctx ends.
 func (c *conn) run(ctx context.Context) {
 	context.AfterFunc(c.alive, c.abandon)
-	defer context.AfterFunc(ctx, func() {
-		_ = c.socket.SetReadDeadline(time.Now())
-		time.AfterFunc(drainTimeout, c.kill)
-	})()
+	defer context.AfterFunc(ctx, c.stopBetweenPipelines)()
 	if c.shakeHands() {
 		c.eviction = time.AfterFunc(loginTime, c.evictStranger)
 		c.receive()
@@ -101,6 +105,30 @@ func (c *conn) run(ctx context.Context) {
 	c.out.drain()
 	c.hangUp()
 	c.release()
+}
+
+// stopBetweenPipelines takes no more commands from the client's next pause. Some clients send a
+// whole pipeline again if a part of it has no reply, and others send the rest of a transaction
+// without its start.
+func (c *conn) stopBetweenPipelines() {
+	deadline := time.Now().Add(pauseTimeout)
+	for seen, stopped := -1, false; !stopped; {
+		c.mu.Lock()
+		received, more := c.Input()
+		paused := received == seen && !more
+		seen = received
+		inTransaction := c.multi.open || c.multi.watching
+		if paused && !inTransaction || time.Now().After(deadline) {
+			c.ending = true
+		}
+		stopped = c.ending
+		c.mu.Unlock()
+		if !stopped && !clock.Sleep(c.alive, pauseInterval) {
+			return
+		}
+	}
+	_ = c.socket.SetReadDeadline(time.Now())
+	time.AfterFunc(drainTimeout, c.kill)
 }
 
 func (c *conn) shakeHands() bool {
@@ -157,7 +185,6 @@ type departure struct {
 	upstreams [2]*upstream // either may be nil
 	lines     []*outbox
 	out       *outbox
-	isLast    bool // no other reply is owed, so there is none to share a packet with
 }
 
 // leave lets go of the lock.
@@ -166,13 +193,14 @@ func (c *conn) leave() departure {
 		c.order.Advance()
 	}
 	c.lane.publish()
-	d := departure{lines: c.unflushed, out: c.out, isLast: c.pending == 0}
+	d := departure{lines: c.unflushed, out: c.out}
 	unqueued := c.unqueued
 	if unqueued != nil {
 		d.upstreams = [2]*upstream{c.upstream, c.tagging}
 	}
 	c.unqueued = nil
 	c.unflushed = nil
+	c.now = time.Time{}
 	c.changed.Signal()
 	c.mu.Unlock()
 
@@ -210,11 +238,7 @@ func (d departure) flushUpstreams() {
 // sendAside waits for no socket.
 func (d departure) sendAside() {
 	d.sendToNodesAside()
-	if d.isLast {
-		d.out.flushAtOnce()
-	} else {
-		d.out.flushAside()
-	}
+	d.out.flushAside()
 }
 
 func (d departure) sendToNodesAside() {

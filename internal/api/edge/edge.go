@@ -87,8 +87,8 @@ func New(o Options) *Edge {
 	return e
 }
 
-// Serve accepts connections until ctx ends. It then takes no more commands, sends the
-// replies to those that it has taken, and returns nil. It closes the listener.
+// Serve accepts connections until ctx ends. It then ends each between two pipelines, sends the
+// replies that it owes, and returns nil. It closes the listener.
 func (e *Edge) Serve(ctx context.Context, port poll.Listener) error {
 	now := clock.New(clock.Skew{}).Now
 	listener := poll.Date(port, poll.Clocks{

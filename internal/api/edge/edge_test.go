@@ -31,6 +31,7 @@ type harness struct {
 	t       *testing.T
 	cluster *fakeserver.Cluster
 	address string
+	stop    context.CancelFunc
 }
 
 func start(t *testing.T, o Options) *harness {
@@ -41,8 +42,8 @@ func start(t *testing.T, o Options) *harness {
 	check(t, err)
 	listener, err := poll.Listen(port)
 	check(t, err)
-	h := &harness{New(o), t, cluster, listener.Addr().String()}
 	ctx, stop := context.WithCancel(context.Background())
+	h := &harness{New(o), t, cluster, listener.Addr().String(), stop}
 	served := make(chan error)
 	go func() { served <- h.Serve(ctx, listener) }()
 	t.Cleanup(func() {
@@ -243,7 +244,7 @@ func TestEveryKindOfCommandHasARoute(t *testing.T) {
 	}
 }
 
-// A reply can be larger than the socket's buffers, and its writer may not wait.
+// The reply is larger than the socket's buffers.
 func TestALargeReplyToALoneCommandArrivesWhole(t *testing.T) {
 	h := start(t, Options{})
 	value := strings.Repeat("v", kv.MaxValueSize)
@@ -275,4 +276,46 @@ func TestARefusalIsWordedSoThatNoClientResendsItsPipeline(t *testing.T) {
 			h.dial().say("SET a 1").expect(want)
 		})
 	}
+}
+
+func TestAStopWaitsForTheRestOfAPipeline(t *testing.T) {
+	for name, parts := range map[string][2]string{
+		"inside a command":     {"SET a 1\r\nSET b", " 2\r\n"},
+		"inside a transaction": {"MULTI\r\n", "EXEC\r\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := start(t, Options{})
+			h.hook(func(args []string, run func() string) string {
+				if args[0] == "LASTTICK" {
+					return run()
+				}
+				return "+OK\r\n"
+			})
+			a := h.dial()
+			_, err := io.WriteString(a, parts[0])
+			check(t, err)
+			a.expect("+OK")
+			h.stop()
+			time.Sleep(5 * pauseInterval)
+			_, err = io.WriteString(a, parts[1])
+			check(t, err)
+			a.expect("+OK")
+			if _, err := a.in.ReadByte(); err != io.EOF {
+				t.Errorf("after the pipeline: %v", err)
+			}
+		})
+	}
+}
+
+func TestALoginThatTheNodesNoLongerAcceptEndsItsConnections(t *testing.T) {
+	t.Parallel()
+	h := start(t, Options{})
+	a := h.dial()
+	a.say("AUTH game old; PING").expect("+OK", "+PONG")
+	h.cluster.RefusesLogins.Store(true)
+	h.hook(func([]string, func() string) string { return fakeserver.HangUp })
+	if _, err := a.in.ReadByte(); err != io.EOF {
+		t.Errorf("the connection is not closed: %v", err)
+	}
+	h.dial().say("AUTH game old").expect("-WRONGPASS")
 }

@@ -112,8 +112,13 @@ func (l *lane) visitFor(ln *line, work func()) {
 	})
 }
 
-// Now implements relay.Host.
-func (*lane) Now() time.Time { return time.Now() }
+// Now implements relay.Host. It reads the clock once for a packet. No answer rests on it.
+func (l *lane) Now() time.Time {
+	if l.conn.now.IsZero() {
+		l.conn.now = time.Now()
+	}
+	return l.conn.now
+}
 
 // After implements relay.Host.
 func (l *lane) After(d time.Duration, do func()) { time.AfterFunc(d, func() { l.visit(do) }) }

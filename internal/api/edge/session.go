@@ -2,6 +2,7 @@ package edge
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -30,8 +31,9 @@ var replyOK = resp.AppendStatus(nil, "OK")
 // connection's commands go to any.
 type session struct {
 	hello    resp.Hello
-	upstream *upstream // nil until a node has accepted the login, or the lack of one
-	tagging  *upstream // nil until the first TAGGED command
+	upstream *upstream   // nil until a node has accepted the login, or the lack of one
+	tagging  *upstream   // nil until the first TAGGED command
+	unwatch  func() bool // keeps the end of upstream's login from ending the connection
 	guesses  int
 	eviction *time.Timer
 }
@@ -87,6 +89,7 @@ func (c *conn) become(hello resp.Hello) error {
 	c.logOut()
 	c.hello = hello
 	c.upstream = u
+	c.unwatch = context.AfterFunc(u.revoked, c.kill)
 	c.lane.relay.Reconnect()
 	poll.Redate(c.socket, u.knownTick()) // Before the first login the edge may have known none.
 	return nil
@@ -131,6 +134,9 @@ func (c *conn) failToLogIn(err error) error {
 }
 
 func (c *conn) logOut() {
+	if c.upstream != nil {
+		c.unwatch()
+	}
 	for _, u := range []*upstream{c.upstream, c.tagging} {
 		if u != nil {
 			c.edge.upstreams.release(u)

@@ -24,6 +24,9 @@ const (
 	// A login that reaches no node is tried again after connectRest, for as long as a command would be.
 	connectRest = 50 * time.Millisecond
 
+	// A client that has lost all its nodes is checked so often for a login that they no longer accept.
+	loginCheckInterval = time.Second
+
 	// For this long, the edge remembers that the nodes want a password.
 	refusalLinger = time.Second
 )
@@ -51,6 +54,10 @@ type upstream struct {
 
 	connected chan struct{} // closed once Client or err is set
 	err       error
+
+	// revoked ends once no node has the login any more, and a node has refused it. It also ends with the client.
+	revoked context.Context
+	revoke  context.CancelFunc
 
 	// These are under the lock of upstreams.
 	users  int
@@ -148,6 +155,7 @@ func (all *upstreams) join(l login) (_ *upstream, isNew bool) {
 	u := all.byLogin[l]
 	if u == nil || u.isCutOff() {
 		u = &upstream{login: l, connected: make(chan struct{})}
+		u.revoked, u.revoke = context.WithCancel(context.Background())
 		all.byLogin[l] = u
 		isNew = true
 	}
@@ -172,7 +180,29 @@ func (all *upstreams) connect(u *upstream) {
 	u.Client = c
 	u.stop = context.AfterFunc(all.life, c.Close)
 	all.region = c.Region()
+	go all.watchLogin(u)
 	all.options.Log.Info("connected", "user", u.login.user, "protocol", u.login.version, "region", all.region)
+}
+
+// watchLogin ends the connections of a login whose user or password the nodes have lost in a
+// restart. A node's own clients would connect again by then, and be told why they cannot.
+func (all *upstreams) watchLogin(u *upstream) {
+	defer context.AfterFunc(all.life, u.revoke)()
+	for clock.Sleep(u.revoked, loginCheckInterval) {
+		if u.Connected() {
+			continue
+		}
+		c, err := client.New(u.revoked, all.optionsFor(u.login))
+		if err == nil {
+			c.Close()
+		}
+		refusal, _ := errors.AsType[client.ServerError](err)
+		if code := refusal.Code(); code == "WRONGPASS" || code == "NOAUTH" {
+			all.options.Log.Warn("the nodes no longer accept a login: disconnecting its clients", "user", u.login.user)
+			all.forgetNow(u)
+			u.revoke()
+		}
+	}
 }
 
 func (all *upstreams) optionsFor(l login) client.Options {
@@ -198,11 +228,14 @@ func (all *upstreams) noteFailure(u *upstream) {
 		all.forget(u)
 		return
 	}
-	time.AfterFunc(refusalLinger, func() {
-		all.mu.Lock()
-		defer all.mu.Unlock()
-		all.forget(u)
-	})
+	time.AfterFunc(refusalLinger, func() { all.forgetNow(u) })
+}
+
+// forgetNow takes the lock itself.
+func (all *upstreams) forgetNow(u *upstream) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.forget(u)
 }
 
 func (all *upstreams) forget(u *upstream) {
@@ -236,6 +269,7 @@ func (all *upstreams) closeIfUnused(u *upstream) {
 	default:
 		all.forget(u)
 		u.stop()
+		u.revoke()
 		go u.Close()
 	}
 }

@@ -51,6 +51,9 @@ func awaitWork(t *testing.T, drivers []*driver) {
 }
 
 func TestStockClientsWithDefaultSettingsByWayOfAnEdge(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes half a minute")
+	}
 	cluster, nodes := startReaders(t, 1, 20, "use", "usw", "euw")
 	drivers := startEdgeDrivers(t, startEdge(t, nodes, "--region", "use"))
 	awaitWork(t, drivers)
@@ -63,6 +66,7 @@ func TestStockClientsWithDefaultSettingsByWayOfAnEdge(t *testing.T) {
 		{"use-2", cluster.Pause, cluster.Resume},
 		{"use-1", cluster.Kill, cluster.Restart},
 		{"use-2", cluster.Terminate, cluster.Restart},
+		{"use-2", cluster.Cut, func(string) error { return cluster.Heal() }},
 		{"use", cluster.Pause, cluster.Resume},
 		{"use", cluster.Kill, cluster.Restart},
 	} {

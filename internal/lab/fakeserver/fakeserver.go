@@ -38,6 +38,9 @@ type Cluster struct {
 	// Tick is the log's. A write that states any other is refused as too old.
 	Tick atomic.Int64
 
+	// RefusesLogins makes every password wrong.
+	RefusesLogins atomic.Bool
+
 	mu      sync.Mutex
 	data    map[string]string
 	replies map[string]string // by ONCE token
@@ -202,7 +205,12 @@ func (n *Node) once(token string, args []string) string {
 func (n *Node) execute(name string, args []string) string {
 	data := n.cluster.data
 	switch name {
-	case "CLIENT", "HELLO":
+	case "HELLO":
+		if n.cluster.RefusesLogins.Load() {
+			return "-WRONGPASS invalid username-password pair\r\n"
+		}
+		return "+OK\r\n"
+	case "CLIENT":
 		return "+OK\r\n"
 	case "PING":
 		return "+PONG\r\n"

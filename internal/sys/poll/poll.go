@@ -57,9 +57,6 @@ type Lender interface {
 	// HurryWrites says whether Write keeps what does not fit in the socket, where it
 	// would have waited. It is for a guest: Lend sends those bytes, and returns.
 	HurryWrites(bool)
-
-	// Behind reports whether such bytes are being kept.
-	Behind() bool
 }
 
 // A Guest does a connection's work on a worker's time. Other connections are waiting, so

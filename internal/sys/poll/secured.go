@@ -28,14 +28,3 @@ func Redate(conn net.Conn, known once.Tick) {
 		noteTick(c, known)
 	}
 }
-
-// WriteAtOnce writes to a connection that has a Lender, and never waits. If the socket had no
-// room for all of it, the caller must call the Lender's Write with no bytes, which waits until
-// the rest is sent. Nobody else may write meanwhile.
-func WriteAtOnce(conn net.Conn, b []byte) (whole bool, err error) {
-	lender := LenderOf(conn)
-	lender.HurryWrites(true)
-	defer lender.HurryWrites(false)
-	_, err = conn.Write(b)
-	return !lender.Behind(), err
-}

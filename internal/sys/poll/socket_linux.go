@@ -43,7 +43,6 @@ func (s *socket) LocalAddr() net.Addr  { return s.local }
 func (s *socket) RemoteAddr() net.Addr { return s.remote }
 func (s *socket) HurryReads(on bool)   { s.in.hurried.Store(on) }
 func (s *socket) HurryWrites(on bool)  { s.out.hurried.Store(on) }
-func (s *socket) Behind() bool         { return s.behind.Load() }
 
 func (s *socket) Read(b []byte) (int, error) {
 	for {

@@ -9,5 +9,11 @@ func init() {
 		{"R16/the_edge_backdates_a_token", "edge.TestEveryWriteGetsATokenAndATick", unitTest, []patch{
 			{"edge.conn.appendOnce", `once.Standard.Assume(`, `(`},
 		}},
+		{"edge/a_stop_waits_for_a_pause", "edge.TestAStopWaitsForTheRestOfAPipeline", unitTest, []patch{
+			{"edge.conn.stopBetweenPipelines", `received == seen && !more`, `received == seen || more`},
+		}},
+		{"edge/a_stop_waits_for_a_transaction", "edge.TestAStopWaitsForTheRestOfAPipeline", unitTest, []patch{
+			{"edge.conn.stopBetweenPipelines", `c.multi.open || `, ``},
+		}},
 	}...)
 }
