@@ -99,7 +99,7 @@ Go client's reader could write short replies itself, and the proxy could use pac
 
 ## The port
 
-The code was read afresh as it was ported. Each of these has a test, and all but the last two a mutant.
+The code was read afresh as it was ported. Each of these has a test, and the first five have mutants.
 
 **`NOPERM` reordered writes.** Each node has its own file of users. Node A forbids `SET k first` and runs `SET k last`, and its replies are lost. Node B allows the first, which then runs second.
 The reverse goes wrong too: A has both and is frozen, B forbids the first and runs the second, and A wakes.
@@ -128,6 +128,9 @@ Left: an edge knows no tick until some login has succeeded. Such a write, in the
 **Refusals had the words that make clients resend a pipeline.** A node avoids them for the libraries that it recognises. The edge avoids them for all: it has been retrying for 3.5 s by then.
 
 **A login that the nodes had lost was never reported.** After a restart with a new password, the old connections failed for ever with `NOLEASE`. They are now closed, and the next `AUTH` says why.
+
+**A script could pass for a refusal.** One that wrote and then returned `TRYAGAIN` made the edge say that neither it nor the writes behind it had an effect. Both had.
+The state machine now puts `ERR the script replied:` before any such code, which also keeps a node's own promise about `TRYAGAIN`. Redis passes them on.
 
 A wrong guess: that a watched transaction which outgrows its estimate keeps its reply, null, under its token. Today's code turned the error into null only afterwards, so a repeat got the error.
 

@@ -6,7 +6,6 @@ import (
 	"context"
 	"io"
 	"net"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -258,23 +257,23 @@ func TestALargeReplyToALoneCommandArrivesWhole(t *testing.T) {
 	}
 }
 
-func TestARefusalIsWordedSoThatNoClientResendsItsPipeline(t *testing.T) {
-	t.Parallel()
-	for refusal, want := range map[string]string{
-		"LOADING the node is catching up":          "-TRYAGAIN\tthe node is catching up",
-		"TRYAGAIN " + machine.ErrDisksFull.Error(): "-OOM ",
+func TestARefusalIsWordedAsANodeWouldWordIt(t *testing.T) {
+	const loading = "-LOADING catching up\r\n"
+	full := "-TRYAGAIN " + machine.ErrDisksFull.Error() + "\r\n"
+	for _, test := range []struct {
+		request       *request
+		refusal, want string
+	}{
+		{&request{}, loading, "-TRYAGAIN\tcatching up\r\n"},
+		{&request{header: []byte("tag")}, loading, loading},
+		{&request{isWatched: true}, loading, "*-1\r\n"},
+		{&request{isWatched: true}, full, "-OOM "},
+		{&request{isWatched: true, hasToken: true}, full, "-TRYAGAIN\t"},
 	} {
-		t.Run(want, func(t *testing.T) {
-			t.Parallel()
-			h := start(t, Options{})
-			h.hook(func(args []string, run func() string) string {
-				if slices.Contains(args, "SET") {
-					return "-" + refusal + "\r\n"
-				}
-				return run()
-			})
-			h.dial().say("SET a 1").expect(want)
-		})
+		test.request.upstream = &upstream{login: anonymous}
+		if got := test.request.reword([]byte(test.refusal)); !strings.HasPrefix(string(got), test.want) {
+			t.Errorf("%q became %q, not %q", test.refusal, got, test.want)
+		}
 	}
 }
 

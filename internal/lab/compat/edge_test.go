@@ -2,6 +2,7 @@ package compat
 
 import (
 	"bufio"
+	"crypto/sha1"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -218,13 +219,21 @@ func TestAnEdgeCarriesAConnectionToAnotherNode(t *testing.T) {
 	freezing(func(session) {},
 		func(s session) { s.expectAll("INCR n; INCR n; INCR n; GET n", ":3", ":4", ":5", "$1 5") })
 
+	// The frozen node wakes to an EVALSHA whose script has been loaded meanwhile.
+	script := "return(redis.call('INCR',KEYS[1]))"
+	freezing(func(session) {},
+		func(s session) {
+			s.expectAll(fmt.Sprintf("UNWATCH; EVALSHA %x 1 runs", sha1.Sum([]byte(script))), "+OK", "-NOSCRIPT No matching script.")
+			s.expectAll("EVAL "+script+" 1 runs", ":1")
+		})
+
 	last := strings.TrimPrefix(other.do("XLEN", "perch:log").head, ":")
 	freezing(func(s session) { s.send("XREAD BLOCK 0 STREAMS perch:log " + last) },
 		func(s session) {
 			other.expectAll("SET awaited 1", "+OK")
 			wantAll(t, s.receive().String(), "awaited")
 		})
-	other.expectAll("GET n", "$1 5") // although each node has woken to the writes that it was sent
+	other.expectAll("GET n; GET runs", "$1 5", "$1 1") // although each node has woken to the writes that it was sent
 
 	t.Run("a scan goes on from any connection", func(t *testing.T) {
 		const keys = 5000
@@ -253,6 +262,13 @@ func TestAnEdgeCarriesAConnectionToAnotherNode(t *testing.T) {
 		wantAll(t, s.receive().String(), "quick")
 		check(t, s.Conn.(*net.TCPConn).SetLinger(0))
 	})
+}
+
+// The edge would take such a reply for a node's, and say that neither write had an effect.
+func TestAScriptCannotPassForARefusalAtAnEdge(t *testing.T) {
+	s := connect(t, "tcp", startPerchWithEdge(t))
+	s.expectAll("UNWATCH; EVAL redis.call('INCR',KEYS[1])return{err='TRYAGAIN'} 1 n; INCR n",
+		"+OK", "-ERR the script replied: TRYAGAIN", ":2")
 }
 
 func TestAnEdgeRefusesAPipelineAsAWhole(t *testing.T) {
