@@ -25,7 +25,10 @@ func (c *conn) prepareScript(r *request) (prepared bool) {
 		}
 	}
 	r.user = c.user
-	if form := machine.ReadOnlyForm(r.command, r.args); form != nil && !r.once {
+	if r.once && !r.tagged { // Its client may count on its being refused along with the writes before it.
+		return true
+	}
+	if form := machine.ReadOnlyForm(r.command, r.args); form != nil {
 		r.command = form
 		r.args[0] = []byte(form.Name)
 		c.batch.addKeys(r)

@@ -18,7 +18,7 @@ func TestAScriptThatOnlyReadsIsALocalRead(t *testing.T) {
 	c.send("SET a 1; EVAL_RO "+relay+" 1 a GET a; EVAL "+flagged+" 1 a GET a").expect("+OK", "1", "1")
 	n.manual.Store(true)
 	c.send("EVAL_RO "+relay+" 1 a GET a; EVALSHA_RO "+shaOf(relay)+" 0 PING").expect("1", "+PONG")
-	c.send("EVAL "+flagged+" 1 a GET a; TAGGED t EVALSHA "+shaOf(flagged)+" 1 a GET a").expect("1", "[t 1]")
+	c.send("EVAL "+flagged+" 1 a GET a; TAGGED t ONCE o EVALSHA "+shaOf(flagged)+" 1 a GET a").expect("1", "[t 1]")
 	c.send("MULTI; EVALSHA_RO "+shaOf(relay)+" 1 a GET a; PING; EXEC").expect("+OK", "+QUEUED", "+QUEUED", "[1 +PONG]")
 
 	n.gate.Close()

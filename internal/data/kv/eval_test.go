@@ -2,6 +2,7 @@ package kv
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -194,6 +195,33 @@ func TestTheCacheIsBoundedAndKeepsWhatIsWanted(t *testing.T) {
 	n.script("FLUSHALL => +OK\nSCRIPT EXISTS " + names[0] + " => *1 :1\nSCRIPT FLUSH => +OK")
 	n.restart()
 	n.script("SCRIPT EXISTS " + strings.Join(names, " ") + " => *4 :0 :0 :0 :0")
+}
+
+func TestARestartDoesNotChangeWhichScriptsGo(t *testing.T) {
+	var saved [2][]string
+	for restarts := range saved {
+		n := newNode(t)
+		random := rand.New(rand.NewPCG(1, 1))
+		for i := range 300 {
+			source := fmt.Sprint("return\t", random.IntN(40), "--", strings.Repeat("x", 600<<10))
+			line := []string{"SCRIPT LOAD " + source, "EVAL " + source + " 0", "SCRIPT SHOW " + shaOf(source)}[random.IntN(3)]
+			op := n.order(Owner(random.IntN(2)).Meter(encode(t, line)))
+			opOf(op.(orderedOp).Op).entry = nil // It need not run.
+			n.state.Apply(op.Settle(nil))
+			if restarts == 1 && i%20 == 0 {
+				n.restart()
+			}
+		}
+		saved[restarts] = savedLines(n.state)
+	}
+	if !slices.Equal(saved[0], saved[1]) || len(saved[0]) < 20 {
+		t.Errorf("without restarts: %.100q\nwith them: %.100q", saved[0], saved[1])
+	}
+}
+
+func TestAScriptTouchesOnlySoManyUndeclaredKeys(t *testing.T) {
+	eval := "EVAL " + lua("for i = 1, ARGV[1] do redis.call('EXISTS', 'bull:' .. i) end return 1") + " 1 bull:q "
+	newNode(t).script(eval + "1200 => :1\n" + eval + "1400 => -ERR the script is too much work...")
 }
 
 func TestATransactionCompilesOnlySoMuch(t *testing.T) {

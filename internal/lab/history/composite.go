@@ -39,6 +39,8 @@ func parseComposite(name string, operands []string) *command {
 	switch n := len(rest); {
 	case name == "EXEC":
 		return parseTransaction(operands)
+	case isEval(name):
+		return parseEval(name, operands)
 	case name == "APPEND" && n == 1:
 		return write(1, func(s Store) string {
 			text := unbulk(s[key]) + rest[0]

@@ -38,6 +38,9 @@ func (c *Consumer) Apply(e Entry) error {
 			}
 		}
 	}
+	if runsScript(e.Args) {
+		steps = stepsOfEffects(e.Effects)
+	}
 	for _, args := range steps {
 		if err := c.step(args, e.Time); err != nil {
 			return fmt.Errorf("position %d: %w", e.Position, err)

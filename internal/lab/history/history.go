@@ -61,6 +61,8 @@ func OutcomeOf(reply string) Outcome {
 		return Unknown
 	case has("-NOLEASE") || has("-TRYAGAIN") || has("-LOADING") || has("-OOM"):
 		return Refused
+	case has("-NOSCRIPT") || has("-ERR the script "): // It did not run, or was undone.
+		return Refused
 	}
 	return Done
 }

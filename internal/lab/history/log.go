@@ -31,7 +31,8 @@ func (e Entry) String() string {
 
 // Equal reports whether two replicas may both hold these entries.
 func (e Entry) Equal(other Entry) bool {
-	return e.Position == other.Position && e.Hash == other.Hash && e.Token == other.Token && e.Time == other.Time && slices.Equal(e.Args, other.Args)
+	return e.Position == other.Position && e.Hash == other.Hash && e.Token == other.Token && e.Time == other.Time &&
+		e.Effects == other.Effects && slices.Equal(e.Args, other.Args)
 }
 
 // MergeLogs checks that each replica's entries are consecutive and that the

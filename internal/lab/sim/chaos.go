@@ -28,6 +28,9 @@ func chaos(options Options, trace io.Writer, messages bool) Result {
 		if options.Seed%2 == 0 {
 			n.traffic.addCommands()
 		}
+		if options.Scripts {
+			n.traffic.addScripts()
+		}
 		if w.chance(0.5) {
 			n.traffic.addPipelines()
 		}

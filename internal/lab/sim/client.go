@@ -145,6 +145,10 @@ func (p *process) encode(args []string, connection uint64) []byte {
 		p.world.Failf("the script sent %q: %v", args, err)
 	}
 	kv.SetKnownTick(command, p.machine.Once.Understate(p.knownBeforeRead()))
+	_, words, _ := kv.CutOnce(toBytes(args))
+	if row, err := kv.Resolve(words); err == nil && row.RunsScript(words) {
+		command = kv.ForScripts(command, nil, date.Wall-p.replica.Dating().NotTooLate(p.clock()).Wall)
+	}
 	return command
 }
 
@@ -197,12 +201,19 @@ func (p *process) read(r *Request, command *kv.Command) {
 	keys := command.Keys.Of(args)
 	hashes := hashesOf(keys)
 	var reply []byte
-	look := func() { reply = p.reader.Read(reply[:0], resp.V3, command, args, hashes) }
+	var lacksScript bool
+	look := func() {
+		reply = p.reader.Read(reply[:0], resp.V3, command, args, hashes)
+		lacksScript = p.reader.Cramped()
+	}
 	forward := func() {
 		p.run(task{fromWrites, func(*process) { p.replica.Read(p.encode(r.Args, 0), p.once(r, r.answer)) }})
 	}
 	verdict := p.gate.Try(p.clock(), keys, hashes, look)
 	p.reads.Note(&p.dice, keys, verdict == gate.Refused)
+	if verdict == gate.Answered && lacksScript {
+		verdict = gate.Refused
+	}
 	switch verdict {
 	case gate.Answered:
 		r.Path = Local
@@ -213,7 +224,7 @@ func (p *process) read(r *Request, command *kv.Command) {
 		answered := p.expect(r)
 		p.gate.Hold(keys, hashes, look, func(ok bool) {
 			answered()
-			if ok {
+			if ok && !lacksScript {
 				r.Path = Held
 				r.answer(reply, nil)
 			} else {

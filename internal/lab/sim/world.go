@@ -70,6 +70,8 @@ type Options struct {
 
 	GateSecret uint64 // puts keys in those buckets
 
+	Scripts bool // a chaotic run has the traffic of addScripts
+
 	TokenMemory int64 // about what each node has for tokens; plenty unless given
 
 	// Trace, if set, gets faults and the replicas' logs. It does not change the run.

@@ -1,0 +1,47 @@
+package gate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+func TestAReadStartsAfreshIfAnyKeyOfItsGroupChanges(t *testing.T) {
+	g := New(func() wire.Time { return wire.Time{Mono: 1} }, 1<<16, 1)
+	g.Open(time.Hour, roster.Keys{{}})
+	declared := [][]byte{[]byte("bull:q"), []byte("bull:")}
+	undeclared := []byte("bull:job")
+	looks := 0
+	verdict := g.Try(g.clock(), declared, []uint64{Hash(declared[0]), Hash(declared[1])}, func() {
+		looks++
+		if looks == 1 {
+			mark := g.Mark(1, [][]byte{undeclared}, []uint64{Hash(undeclared)}, Stamp{})
+			g.Reveal(mark)
+			g.Unmark(mark)
+		}
+	})
+	if verdict != Answered || looks != 2 {
+		t.Errorf("the verdict is %v after %d looks", verdict, looks)
+	}
+}
+
+func TestAReadOfNoKeysNeedsAPermit(t *testing.T) {
+	now := wire.Time{Mono: time.Second}
+	g := New(func() wire.Time { return now }, 16, 1)
+	for _, c := range []struct {
+		until time.Duration
+		keys  roster.Keys
+		want  Verdict
+	}{
+		{time.Hour, roster.Keys{{Start: "a"}}, Answered},
+		{time.Second, roster.Keys{{}}, Refused},
+		{time.Hour, nil, Refused}, // as while a flush is in flight
+	} {
+		g.Open(c.until, c.keys)
+		if got := g.Try(now, nil, nil, func() {}); got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
