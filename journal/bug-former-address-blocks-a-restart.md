@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**The fix.** [A removed name never returns](removed-names.md), so a name has one machine, and nodes dial whatever address the file gives it. Former addresses are gone. The rest of this page is from before.
+
 Found by a tester of the operator's tools, on real processes.
 
 **How it showed.** A voter was removed, and added again elsewhere. Later the majority stopped, and that voter's folder was started at its first address, with the right cluster file on every node.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**The fix.** Voters now [sign each change of members](signatures.md), and the old side stops for good at its first contact. That it serves until then is an assumption, which no system can avoid. The rest of this page is from before.
+
 Found by the developers, while they mended or reread related code.
 
 Old disks with cluster files as old as they are go on alone if they hear no later voter. That breaks [an assumption](../docs/guarantees.md#an-old-disk-from-a-smaller-cluster), and no node can notice it in time.

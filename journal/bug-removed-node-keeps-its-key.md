@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**The fix.** [A removed name never returns](removed-names.md), so nothing that it says is believed, and it gets no data from any node that knows of its removal. Old disks are found out by [signatures](signatures.md), which no key can forge. The rest of this page is from before.
+
 Found by the developers, who had noted it before this list of bugs was begun.
 
 **How it showed.** A cluster with TLS and users removed `c`. A program with `c`'s certificate then asked `a` for a snapshot, and got it.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+**The fix.** [A removed name never returns](removed-names.md), so a restart passes over it. A restart still waits for a spare that the file calls a voter, and says why. No system can avoid that: the nodes would see the same if that voter had the last copy of a write. The rest of this page is from before.
+
 Found by a tester who wrote none of the code, in a check from outside.
 
 **How it showed.** In three runs of [the check from outside](outside-check-4.md), a cluster with good disks did not come back after its majority had restarted.

@@ -1,12 +1,16 @@
 package sim
 
 import (
+	"bytes"
+	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/history"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/agreement"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 )
@@ -225,4 +229,100 @@ func TestR21ADisputeEndsByAnAuditThatNoCopyAsksFor(t *testing.T) {
 		leader.Start()
 		w.awaitServing(leader)
 	})
+}
+
+// TestDisputeSeeds alters one voter, and then rebuilds, restarts and cuts off nodes at random. No node with
+// right data may set it aside. Once a write has met the altered value, the nodes that answer must all have the same.
+func TestDisputeSeeds(t *testing.T) {
+	t.Parallel()
+	const usual = 40
+	sweepSeeds(t, effort(6, usual, 120), usual, playDispute, "ended in a dispute", "the altered data was outvoted")
+}
+
+func playDispute(seed uint64, trace io.Writer, messages bool) Result {
+	options := even([]int{3, 3, 4, 5}[seed%4], int(seed/4%2), replica.Tuning{KeepEntries: 4})
+	options.Seed, options.Trace, options.Messages = seed, trace, messages
+	return Play(options, func(w *World) {
+		w.cast()
+		voters := shuffled(w, w.Voters())
+		anchor, altered := voters[0], voters[1] // The first keeps its folder.
+		run := func(span time.Duration) {
+			for end := w.Now() + span; w.Now() < end; w.Run(20 * ms) {
+				for _, n := range w.nodes {
+					n.forked = hasStolenGold(n)
+				}
+			}
+		}
+		w.expectFork()
+		altered.tamper("SET gold stolen", pick(w, []machine.Space{machine.Data}, []machine.Space{machine.Data, machine.Records})...)
+		altered.forked = true
+		pick(w, altered.Start, func() {})()
+		for range 1 + w.rand.IntN(4) {
+			disturbDispute(w, anchor, run)
+		}
+		w.Heal()
+		run(tickTime)
+		for _, n := range w.nodes {
+			n.send("APPEND", "gold", "!")
+		}
+		run(tickTime)
+		answering := where(w.nodes, (*Node).Leased)
+		wrong := where(w.nodes, hasStolenGold)
+		if slices.ContainsFunc(answering, hasStolenGold) {
+			w.Failf("wrong answer: %v answer, and %v have altered data", answering, wrong)
+		}
+		w.probeIf(len(answering) == 0, "ended in a dispute")
+		w.probeIf(len(wrong) == 0, "the altered data was outvoted")
+		for _, n := range where(w.Voters(), func(n *Node) bool { return n.Status().Waiting == agreement.WhyNoSnapshot }) {
+			anchor.bury(n)
+		}
+		removeInTurn(anchor, wrong, run)
+	})
+}
+
+func disturbDispute(w *World, anchor *Node, run func(time.Duration)) {
+	n := pick(w, w.Others(anchor)...)
+	others := w.Others(n)
+	switch w.rand.IntN(4) {
+	case 0:
+		links := split([]*Node{pick(w, w.nodes...)}, some(w, w.nodes))
+		run(w.between(0, 3*time.Second))
+		links.Mend()
+	case 1:
+		for _, n := range some(w, w.nodes) {
+			n.crashAfterSync()
+		}
+	default:
+		if all(others, func(other *Node) bool { return other.Status().Flags.Has(wire.HasJoined) }) {
+			stop := withhold(n, sentBy(anything, w.Others(pick(w, others...))...))
+			n.Empty()
+			run(2 * time.Second)
+			stop()
+		}
+	}
+	w.Heal()
+	run(w.between(0, 5*time.Second))
+}
+
+// removeInTurn plays the operator, who repeats an order that is refused for now. A node that is outvoted meanwhile mends itself.
+func removeInTurn(asked *Node, nodes []*Node, run func(time.Duration)) {
+	w := asked.world
+	for round := 0; len(nodes) > 0; round++ {
+		if round == 40 {
+			w.Failf("no progress: %v cannot be removed%s", nodes, w.excuses())
+		}
+		n := nodes[round%len(nodes)]
+		if !n.forked || asked.RemoveMember(n).Wait() == nil {
+			nodes = where(nodes, func(other *Node) bool { return other != n })
+		}
+		run(2 * time.Second)
+	}
+}
+
+func hasStolenGold(n *Node) (found bool) {
+	n.disk.state().Scan(machine.Data, nil, nil, func(_, value []byte) bool {
+		found = bytes.Contains(value, []byte("stolen"))
+		return !found
+	})
+	return found
 }

@@ -65,9 +65,12 @@ func (t *Tally) IsDisputed() bool { return len(t.disputes) > 0 }
 // Disputes returns what the node must save.
 func (t *Tally) Disputes() []wire.Dispute { return t.disputes }
 
+// WhyNoSnapshot is the reason of an empty node whose peers are in a dispute.
+const WhyNoSnapshot = "it has no data, and can copy none while the voters' data differs: see the reason at a voter"
+
 // WhyRefusing says why Answers is false, and what an operator can do.
 func (t *Tally) WhyRefusing() string {
-	const remedy = "choose the side whose data you trust, run `perch member remove` on each node of the other, and add new nodes in their place"
+	const remedy = "choose the side whose data you trust, run `perch member remove` on any voter that is empty and then on each node of the other side, and add new nodes in their place"
 	if t.IsDisputed() {
 		var names []string
 		for _, d := range t.disputes {

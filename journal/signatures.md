@@ -1,0 +1,55 @@
+# Voters sign each change of members, so that an old disk finds itself out
+
+**The problem.** If all voters of an earlier day come back on that day's disks and files, and hear no later voter, they go on alone. No system can prevent that: it is exactly what the old cluster sees after a power cut.
+When the sides met, Perch stopped the one with fewer changes of members. That was a guess. An old side with as many changes went on serving, and one with more made the true voters set their data aside
+([the bug](bug-old-disks-go-on-alone.md)). The count also had to believe removed names, so a few stolen keys could stop a healthy cluster.
+
+**What can be known.** The two logs are symmetrical, but one folder is not. The forgetful voter was on the true side first, and on the other afterwards. If it can be shown something that it made and has forgotten, it knows which side it is on.
+
+**The rule.** Each folder has a secret, which its copies have too. After each change of members a voter logs an HMAC of the cluster's id, the era, the version of the members and the log's digest.
+Peers show a node its signature whenever its log may lack that. A node that has not joined then stays out of a restart until it has caught up. One that has joined stops for good, and tells the other nodes of its log.
+The code is packages `signature` and `fork`.
+
+Inodes, birth times and machine ids were rejected before, since they survive a volume's rollback.
+
+## Attacks on the first draft
+
+The draft had only been argued. These are the faults that we found in it, and each has a test in `sim/signature_test.go` and a mutant.
+
+| attack | what the draft did | mend |
+|---|---|---|
+| A voter is cut off, and the operator starts a copy of its folder elsewhere. That signs a change. The first process is shown the signature. | It has joined and lacks the change, so it stops every node of its log. That log is a start of the true one, so this is **the whole cluster**. | A node whose log is a start of the sender's is only behind. A stop names its log by a digest at a slot after the Join, and a node that has the signed slots ignores it. |
+| The true voters restart while the old disk is away. They wait for it, so they hold no lease. | The old side went on serving in full view of them, since it stopped only for a side with leases. | It also stops for a voter of the other log, if its own voters are no majority of that log's. |
+| The operator has lost the later voters, and puts an old disk back on purpose. Months later a reader of the lost days starts. | Without the condition on leases, that would stop the only cluster there is. | A reader without a lease stops nobody. Nor does a voter that the old side can outvote. |
+| The forgetful voter was given an empty folder after the copy was taken. | The new folder's signature replaced the old one's, and the copy could check nothing. | The log keeps the latest signature of each folder, 32 in all. |
+| An old disk is recovered by force while the true voters run behind a partition. | Signatures of lower eras were ignored, so it went on, and told the true voters that they had been removed. | A lower era counts if it holds leases after this node has joined. A node with a lease ignores another era's dismissal. |
+| After a power cut one voter has an old disk, and sees its signature. | It joined no restart, and a restart needs every voter. | It abstains only while no node in reach holds the signed slot. |
+| A recovery has lost a signed change. | The signature barred its voter for ever. | A lower era bars nobody, and stops nobody without leases. |
+| A thief sends the notice that the log has stopped. | | Only a member's counts, and not through a removed relay. |
+
+**A wrong guess.** We first put the voters' names into the signature, so that "no majority of that log's voters" could not be forged. Seeds 187 and 231 of `TestOldSideSeeds` failed: a folder that has been replaced signed
+only the voters of its own time, and three old disks were a majority of those, though not of today's seven. The sender now states its voters. That may be forged, like its lease, but only to a node whose own signature proves that it has forgotten.
+
+**Signing does not wait for the disk.** The draft signed a change once it was saved. But a signature says only that a slot was chosen, and a restart finds that slot on some disk. So it is enough to abstain while the slot is out of reach.
+
+## Who sets data aside
+
+Only a node that a majority of its own voters outvotes. Every other loser stops with its data in place, and the operator empties it.
+
+An [earlier attempt](bug-old-disks-go-on-alone.md) at stopping in place failed, since the old log came back in six ways. The stop is now saved in `data/FINDINGS`, and nothing clears it.
+The node hears nothing, reports nothing, and shows no data to the operator's commands. The six tests pass with it.
+
+One count of changes stays. A side with none since the logs parted stops for a running side that has some. That is no guess, since a true side has always changed its members. It serves copies from before the upgrade, which have no secret.
+
+## The cost
+
+One entry for each voter after each change of members, and about 60 bytes for each signature in a checkpoint. A cluster that never changes its members signs nothing.
+An old side with fewer changes used to empty itself, and now waits for an operator. If the true voters restart meanwhile, they need `perch recover`, or that node's empty folder and enough others.
+
+## What stays
+
+- The old side serves until its first contact. Its writes are then in its folders only.
+- It is found out only while a forgetful voter is still in it. If the operator has replaced them all, both sides go on, and say that they differ.
+- If the forgetful voter is moved back to a later disk of the true side while the old side still runs and has changed its members, it has forgotten that side too. The true side then stops, with its data in place.
+  The evidence is the same as in the first case, with the sides swapped.
+- A copy from before the upgrade has no secret. If its side changes its members, both sides go on, and say that they differ.
