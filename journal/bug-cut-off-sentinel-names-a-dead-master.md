@@ -1,6 +1,10 @@
 # A sentinel that is cut off keeps its clients at a master that then fails
 
-Status: open.
+Status: fixed.
+
+**How it was closed.** A sentinel now [answers only by a read of the log](naming-masters.md) that is under 1 s old. After that it answers `LOADING`, and after 5 s it drops its subscribers, so that every client asks another.
+Without a majority all sentinels do so. Clients then get no writes either way. `sentinel.TestASentinelThatIsCutOffNamesNoMaster` holds that.
+The rest of this page describes the code of 4277865, and the patches before it.
 
 Found by a tester of the clients, on real processes.
 

@@ -1,6 +1,9 @@
 # A farewell that was meant for go-redis crashed other clients
 
-Status: partly fixed.
+Status: fixed.
+
+**How it was closed.** There is no farewell any more: see [closing a connection](closing-a-connection.md). `server.TestNoClientGetsAReplyThatItDidNotAskFor` tries each of these openings under each way of parting.
+The rest of this page describes the code of 4277865, and the patches before it.
 
 Found by the developers, while they mended or reread related code.
 

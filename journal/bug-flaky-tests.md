@@ -1,6 +1,6 @@
 # Tests failed by chance
 
-Status: partly fixed.
+Status: fixed.
 
 Found by the review that listed the bugs of 580e070.
 
@@ -85,3 +85,9 @@ A second reader agreed that the old test was wrong, and found that our first rep
 A change that moves the simulator's draws can still fail that test in another way. In a trial that we dropped, seed 1 of `voter` had a write p99 of 316 ms against 300, because the node's rest ended just before its next burst.
 
 **Seen again.** At 6da85fc, four tests of stock clients failed in one run, beside other clusters and a load average of 290 on 32 cores. Nodes lost their leases with no fault, and clients did not settle in time. No test was changed for that.
+
+## A starved node
+
+The stock clients' tests excused refused reads only if their own process had stood still. They now also `PING` each node that is not under the fault, every 10 ms. That waits for no lease, peer or disk,
+so a reply that is 50 ms late shows a starved node. The excuse is otherwise as it was: a further node must have left its list, and only refusals and resent reads count.
+`TestAStarvedNodeFailsNoTestOfStockClients` is now an ordinary test. This replaces "What is left" above, but for one limit that any test of real processes has: it gives up if its clients cannot settle in 2 minutes.

@@ -1,6 +1,10 @@
 # A handover fails commands of plain go-redis clients
 
-Status: open.
+Status: fixed.
+
+**How it was closed.** A hand-back [closes no connection that lacks a name](closing-a-connection.md), and refuses none that sends one command at a time. If such a connection has written, it [waits for `perch master home`](naming-masters.md).
+`server.TestAHandoverFailsNoCommandOfAPlainGoRedisThatNeverRetries` and `TestAHandoverFailsNoWriteOfAPlainGoRedisWithAnIdlePool` now pass, and write throughout the hand-back.
+The rest of this page describes the code of 4277865, and the patches before it.
 
 Found by the developers, with `TestAbuse`.
 

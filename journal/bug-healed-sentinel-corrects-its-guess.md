@@ -1,6 +1,10 @@
 # A sentinel that had been cut off corrected its guess with no handover
 
-Status: partly fixed.
+Status: fixed.
+
+**How it was closed.** [The log now names the masters](naming-masters.md), and a sentinel that cannot read it names none. So it has no guess to correct.
+`sim.TestR22NoCutsRepeatAWrite`, `sentinel.TestLateNewsGoesOnlyToThoseWhoCannotHaveHeardIt` and `compat.TestNoPartitionMakesAClientWithDefaultsWriteTwice` hold that.
+The rest of this page describes the code of 4277865, and the patches before it.
 
 Found by a tester of the fixes to handovers, on real processes.
 

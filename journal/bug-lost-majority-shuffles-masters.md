@@ -1,6 +1,10 @@
 # When a lost majority returned, sentinels sent clients from node to node with no handover
 
-Status: partly fixed.
+Status: fixed.
+
+**How it was closed.** [The log now names the masters](naming-masters.md), so without a majority none changes, and no sentinel guesses. A connection's name plays no part.
+`sim.TestR22ALostMajorityMovesNoMaster`, `TestR22NoCutsRepeatAWrite` and `compat.TestNoLostMajorityMakesAClientWithDefaultsWriteTwice` hold that.
+The rest of this page describes the code of 4277865, and the patches before it.
 
 Found by a tester of the clients, on real processes.
 

@@ -68,6 +68,7 @@ func newRootCommand() *cobra.Command {
 		newMemberCommand(),
 		newRosterCommand(),
 		newLeaderCommand(),
+		newMasterCommand(),
 		newCertsCommand(),
 		newUserCommand(),
 		newRecoverCommand(),

@@ -90,6 +90,9 @@ func (n *node) View() admin.View {
 	}
 }
 
+// Masters implements admin.Node.
+func (n *node) Masters() admin.Masters { return n.sentinel }
+
 // Usage implements admin.Node.
 func (n *node) Usage() admin.Usage {
 	return admin.Usage{

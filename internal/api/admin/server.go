@@ -9,6 +9,8 @@
 //	GET  /debug/pprof/  Go's profiles
 //	GET  /backup        a backup file
 //	PUT  /restore       one to stage, for the order "restore"
+//	GET  /masters       each region's master, as JSON
+//	POST /masters/home  the same, after asking the node to hand back the regions of others
 //	POST /do/ORDER      see orders.go
 //
 // If the cluster has users, all but the first two need one's password.
@@ -51,6 +53,7 @@ const (
 type Node interface {
 	View() View
 	Usage() Usage
+	Masters() Masters
 
 	// Operate runs an operation on the protocol's loop, and waits for its result.
 	Operate(context.Context, Operation) error
@@ -111,6 +114,8 @@ func NewServer(n Node, users *access.Users, page Page, log *slog.Logger) *http.S
 	mux.Handle("GET /debug/pprof/trace", h.guard(toAdminister, pprof.Trace))
 	mux.Handle("GET /backup", h.guard(toAdminister, h.backup))
 	mux.Handle("PUT /restore", h.guard(toAdminister, h.stage))
+	mux.Handle("GET /masters", h.guard(toMonitor, h.inTurn(h.masters)))
+	mux.Handle("POST /masters/home", h.guard(toAdminister, h.sendHome))
 	mux.HandleFunc("POST /do/{order}", h.obey)
 	return &http.Server{
 		// A web page must not be able to send orders through an operator's browser.

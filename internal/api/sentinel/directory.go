@@ -1,13 +1,13 @@
 package sentinel
 
 import (
-	"cmp"
 	"fmt"
 	"net"
 	"slices"
 	"strconv"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/master"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -19,9 +19,6 @@ const (
 	// Reads get that and settleSlack to finish, but never so long that a question times out.
 	settleSlack = 200 * time.Millisecond
 	maxSettle   = 700 * time.Millisecond
-
-	// maxFirstWait is under the 0.5 s that docs/clients.md has redis-py wait for a sentinel.
-	maxFirstWait = 400 * time.Millisecond
 )
 
 // A directory is all that this node tells clients at one moment. It is never changed.
@@ -33,29 +30,18 @@ type directory struct {
 
 	diameter time.Duration // the longest round trip between nodes
 
-	// These are for mayLeaveUnannounced.
-	firmClaims  []string  // the regions whose clients stay until this node hands them over
-	mute        bool      // no majority hears this node
-	rejoined    bool      // some peer has just come back
-	steadyUntil time.Time // zero unless this node has been serving for claimTime; a freeze outlasts it
+	reading master.Reading // of the record, from which the masters come
 }
 
 // A service is where one region's clients go.
 type service struct {
 	name      string
-	master    instance
+	master    instance // of the seat, whatever its state; zero if there is none
 	replicas  []instance
 	sentinels []instance // besides this node, nearest to the region first
 
 	// settles is when the replicas that were taken off the list will have answered their reads.
 	settles time.Time
-
-	// switched is when this node last named another master. It is zero if it never has.
-	switched time.Time
-
-	// guessed is set if this node named the master while it was cut off, and has not heard it claim the region since.
-	guessed bool
-	doubted time.Time // since when it would name another; zero if it would not
 }
 
 // An instance is one port of one node.
@@ -78,8 +64,8 @@ func parseAddress(text string) address {
 func (a address) String() string { return net.JoinHostPort(a.host, strconv.Itoa(a.port)) }
 
 // newDirectory follows on from the last one, which may be nil.
-func newDirectory(v *view, self *candidate, regions []string, last *directory, now time.Time) *directory {
-	d := &directory{self: self, diameter: v.diameter()}
+func newDirectory(v *view, self *candidate, regions []string, reading master.Reading, last *directory, now time.Time) *directory {
+	d := &directory{self: self, diameter: v.diameter(), reading: reading}
 	d.alternative = slices.ContainsFunc(v.pool, func(c *candidate) bool { return c != self && c.Serving })
 	sentinels := filter(v.pool, func(c *candidate) bool { return c != self && c.Sentinel != "" })
 	settled := now.Add(d.settleTime())
@@ -89,23 +75,9 @@ func newDirectory(v *view, self *candidate, regions []string, last *directory, n
 			// This node has just come back, which may have taken a stand-in off the others' lists.
 			old = &service{settles: settled}
 		}
-		master := v.master(region, old.master.node)
-		var doubted time.Time
-		if guess := v.unwarned(old.master.node); old.guessed && guess != nil && guess != master {
-			if v.blind && guess.silentFor > 0 { // It is cut off again, so that node may be taking writes again.
-				master = guess
-			} else if since := cmp.Or(old.doubted, now); now.Sub(since) < masterPatience {
-				master = guess
-				doubted = since
-			}
-		}
-		next := &service{name: region, master: instance{parseAddress(master.Client), master.node}, settles: old.settles}
-		next.doubted = doubted
-		unconfirmed := old.guessed && master.node == old.master.node && (master.absent || !master.claims(region))
-		next.guessed = v.blind && master.absent || unconfirmed
-		next.switched = old.switched
-		if old.master.node != "" && old.master != next.master {
-			next.switched = now
+		next := &service{name: region, settles: old.settles}
+		if seat := reading.Record.Seat(region); seat.Node != "" {
+			next.master = instance{parseAddress(seat.Address), seat.Node}
 		}
 		for _, c := range v.replicas(region) {
 			next.replicas = append(next.replicas, instance{parseAddress(c.Replica), c.node})
@@ -120,6 +92,24 @@ func newDirectory(v *view, self *candidate, regions []string, last *directory, n
 		d.services = append(d.services, next)
 	}
 	return d
+}
+
+// isCutOff reports whether the node has long been unable to read the record. Its lists are then guesses, and clients should ask another.
+func (d *directory) isCutOff(now time.Duration) bool {
+	return now >= d.reading.Until && d.reading.UnsureFor >= master.Validity
+}
+
+// isOfMember is false until the node has had a lease or read the record. It may have been removed while it was down.
+func (d *directory) isOfMember() bool { return d.self.Serving || d.reading.Until > 0 }
+
+// isAbandoned reports whether the others may be naming new masters, of which this node would not hear.
+func (d *directory) isAbandoned() bool { return d.reading.UnsureFor >= master.AbandonAfter }
+
+func (s *service) masterOr(other address) address {
+	if s.master.node == "" {
+		return other
+	}
+	return s.master.address
 }
 
 // settleTime allows for a round trip between any two nodes.
@@ -157,23 +147,24 @@ func missing(some, others []instance) []instance {
 func (d *directory) changesTo(next *directory) (changes []event) {
 	for _, s := range next.services {
 		if old := d.service(s.name); old != nil {
-			changes = append(changes, old.changesTo(s)...)
+			changes = append(changes, old.changesTo(s, d.reading.Began)...)
 		}
 	}
 	return changes
 }
 
-func (s *service) changesTo(next *service) (changes []event) {
+// changesTo takes a time at which no client had heard of the next master.
+func (s *service) changesTo(next *service, unheard time.Duration) (changes []event) {
 	master := next.master
 	tell := func(c channel, replica instance) {
 		text := fmt.Sprintf("slave %v %s %d @ %s %s %d", replica.address, replica.host, replica.port, s.name, master.host, master.port)
-		changes = append(changes, event{c, text})
+		changes = append(changes, event{channel: c, text: text})
 	}
 	added := missing(next.replicas, s.replicas)
 	announced := added
-	if s.master.address != master.address {
+	if s.master.node != "" && s.master.address != master.address {
 		text := fmt.Sprintf("%s %s %d %s %d", s.name, s.master.host, s.master.port, master.host, master.port)
-		changes = append(changes, event{switchMaster, text})
+		changes = append(changes, event{channel: switchMaster, text: text, unheard: unheard})
 		// As in Redis, the new master's replicas are announced. node-redis hears only that.
 		announced = next.replicas
 	}

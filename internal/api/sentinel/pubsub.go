@@ -8,6 +8,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/master"
 	"github.com/perchdb/perch/internal/sys/queue"
 )
 
@@ -37,6 +38,10 @@ var channels = []channel{switchMaster, wentDown, cameUp, newReplica}
 type event struct {
 	channel channel
 	text    string
+
+	// unheard is set for a new master, and is a time at which no client had heard of it. A client that has subscribed since may
+	// be writing there already. ioredis would hang up at the news all the same, and send those writes again.
+	unheard time.Duration
 }
 
 type publishedEvent struct {
@@ -64,6 +69,17 @@ func (e *events) publish(news []event) {
 		e.recent = append(e.recent, publishedEvent{item, time.Now()})
 	}
 	e.recent = e.recent[max(len(e.recent)-keptEvents, 0):]
+	for bell := range e.listeners {
+		bell.Ring()
+	}
+}
+
+// dropSubscribers makes every subscriber lose its connection.
+func (e *events) dropSubscribers() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.count++
+	e.recent = nil // Each has now missed an event.
 	for bell := range e.listeners {
 		bell.Ring()
 	}
@@ -123,9 +139,10 @@ func (s *session) subscribe(r *reply, verb string, names [][]byte, pattern bool)
 		r.fail(errTooManySubscriptions)
 		return
 	}
-	s.sentinel.noteUse()
+	s.sentinel.asked.Store(true)
 	if !s.listening {
 		s.listening = true
+		s.listeningSince = s.sentinel.record.Now()
 		s.position = s.sentinel.events.listen(s.bell)
 	}
 	for _, name := range names {
@@ -183,8 +200,11 @@ func (s *session) AppendMessages(out []byte, version resp.Version) (_ []byte, co
 		s.bell.Ring()
 	}
 	e := news[0]
-	if e.channel == switchMaster && s.goRedis {
-		s.awaitLateAnswers(e.at)
+	if e.channel == switchMaster && s.listeningSince > e.unheard {
+		return out, true
+	}
+	if e.channel == switchMaster && time.Since(e.at) > master.Validity {
+		return out, false // The node was frozen, or the client does not read. There may be yet another master by now.
 	}
 	r := reply{out, version}
 	for _, sub := range s.subscriptions {

@@ -1,22 +1,26 @@
 // Package sentinel speaks Redis Sentinel's protocol, so that stock clients find their region's
 // nodes, keep their reads off the connections that carry writes, and leave a node in time.
 //
-//	view.go       the rules: which nodes serve a region, and when a node claims or drops one
-//	peers.go      who is silent, who is gone, and how far away
-//	sentinel.go   applies the rules many times a second
-//	handover.go   the order in which a node lets its clients go
-//	directory.go  the result, and the events that a change of it publishes
+//	sentinel.go   looks at the cluster many times a second
+//	peers.go      who is silent, and how far away
+//	view.go       which nodes serve a region's readers, and which would be its best master
+//	record.go     reads and changes the log's record of the masters
+//	advice.go     what package master needs to know of the cluster, and when a region is handed back
+//	vigil.go      whether a master's process has died
+//	clients.go    what a change of master does to this node's connections
+//	stop.go       the order in which a node that stops lets its clients go
+//	directory.go  what clients are told, and the events that a change of it publishes
 //	session.go    the commands of the sentinel port
 //	pubsub.go     subscriptions
 //
-// All of it is advice. Any node takes any write and answers any read correctly, so sentinels
-// need no quorum, and two that disagree cost only time. What good advice prevents is a client
-// that gives up on a write in flight, and sends it again.
+// The log names each region's master, by the rule in package master (R22). The lists of replicas are
+// each sentinel's own guess. Any node answers any read correctly, so a wrong guess costs only time.
 package sentinel
 
 import (
 	"context"
 	"log/slog"
+	"net"
 	"reflect"
 	"slices"
 	"sync"
@@ -24,9 +28,12 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/server"
+	"github.com/perchdb/perch/internal/protocol/master"
+	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/sys/config"
+	"github.com/perchdb/perch/internal/sys/tcp"
 )
 
 const (
@@ -35,102 +42,78 @@ const (
 	// A node that has lost its lease asks for readers again once it has held a new one this long.
 	steadyTime = time.Second
 
-	// A node gives up its writers once it has been unable to serve for this long.
-	yieldTime = 3 * time.Second
-
-	// A node refuses writes once no majority has heard it for this long. That outlasts the old reports which it finds
-	// after a freeze, and leaves its last write time to be answered before masterPatience ends.
-	muteTime = 700 * time.Millisecond
-
-	// Within this time, sentinels hear of a claim, and go-redis has acted on whatever they said before that.
-	claimTime = lateAnswer + 800*time.Millisecond
-
-	// A sentinel that was cut off keeps a guess until it and that node have heard each other for guessTime. The node
-	// answers its guests' writes meanwhile, and starts no more of them for rejoinTime, by when they have left.
-	guessTime  = 1500 * time.Millisecond
-	rejoinTime = guessTime + claimTime
-
-	// A node that has started says nothing until it has heard every member's listing, or for
-	// this long. Otherwise it would send other regions' clients to itself.
-	listenTime = time.Second
+	// A node that has started says nothing until it has heard every member's listing, or for listenTime.
+	// Otherwise it would send other regions' readers to itself. If it cannot serve, it waits for maxListenTime.
+	listenTime    = time.Second
+	maxListenTime = 5 * time.Second
 )
 
 // A Sentinel is one node's part in directing clients. Each node publishes a listing of
-// itself, which its replica carries to all others. From those, each works out the same
-// directory: a service for each region, with a master and replicas.
+// itself, which its replica carries to all others. From those and the log's record, each works
+// out a directory: a service for each region, with a master and replicas.
 //
-// A node with neither a replica nor a sentinel port takes no part, and is in no directory.
+// A node with neither a replica nor a sentinel port is in no directory. It only watches the masters while it leads.
 type Sentinel struct {
 	self config.Node
 	log  *slog.Logger
 
 	// These are set by Start.
 	life   context.Context
+	open   context.Context // ends when the node is about to close its ports
+	close  context.CancelFunc
 	server *server.Server
-	status func() *replica.Status
+	record Record
 
 	listing   atomic.Pointer[wire.Listing]
 	directory atomic.Pointer[directory] // nil until this node knows enough
+	reading   atomic.Pointer[master.Reading]
 	events    events
-
-	// disowned is set while this node knows that it is no member, and has not served since it started.
-	// Its directory is then a guess from before it knew, which no client may be told.
-	disowned atomic.Bool
-
-	// inUse is set once any node has had a Sentinel client. Until then no write is ever held.
-	inUse     atomic.Bool
-	usedSince atomic.Pointer[time.Time] // when this node learned that
+	reads     chan read   // of the record, which have ended
+	asked     atomic.Bool // it has had a client
 
 	mu       sync.Mutex
+	keeper   *master.Keeper
 	lookedAt time.Time
 	peers    map[wire.NodeID]*peer
+	vigils   vigils
 	fitness  fitness
+	unfitFor time.Duration // see yieldTime
 	listened time.Duration // since the node has known the members
-	stopping bool
-	claims   map[string]*claim // by region
-	guests   period            // the last in which it had other regions' readers
+
+	stopping  bool // it wants no writers
+	withdrawn bool // and no readers
+
+	guests   period // the last in which it had other regions' readers
 	sweptAt  time.Time
+	gaveUpAt time.Duration
 
-	latecomers period        // see expectLatecomers
-	cutOffFor  time.Duration // how much longer this node counts as cut off: see peer.observe
-	unheardFor time.Duration // for which no majority has heard this node
-}
-
-// A claim makes this node a region's master.
-type claim struct {
-	since    time.Time
-	yielding bool
-
-	// doubtful is set if this node was not serving when it made the claim. As an outage ends, many nodes may claim one region.
-	doubtful bool
+	standings       []Standing
+	censuses        map[string]census // by region
+	homeRequestEnds time.Time
 }
 
 // fitness is whether this node should have clients, smoothed so that a brief lapse moves none.
 type fitness struct {
-	serving  bool
-	served   bool // ever
-	readyFor time.Duration
-	readyAt  time.Time
-	unfitFor time.Duration // for which it has been out of the pool
-
-	servingFor time.Duration
+	serving    bool
+	served     bool // ever
+	readyFor   time.Duration
+	readyAt    time.Time
+	unreadyFor time.Duration
 }
 
 func (f *fitness) observe(ready bool, now time.Time, elapsed time.Duration) {
 	if now.Sub(f.readyAt) > replicaPatience { // also after a freeze, when the status is an old one
 		f.serving = false
 		f.readyFor = 0
-		f.servingFor = 0
-	}
-	if f.serving {
-		f.servingFor += elapsed
 	}
 	if !ready {
 		f.readyFor = 0
+		f.unreadyFor += elapsed
 		return
 	}
 	f.readyAt = now
 	f.readyFor += elapsed
+	f.unreadyFor = 0
 	if f.readyFor >= steadyTime || !f.served {
 		f.serving = true
 		f.served = true
@@ -139,30 +122,35 @@ func (f *fitness) observe(ready bool, now time.Time, elapsed time.Duration) {
 
 // New returns a sentinel that knows nothing yet.
 func New(self config.Node, log *slog.Logger) *Sentinel {
-	return &Sentinel{self: self, log: log, peers: map[wire.NodeID]*peer{}, claims: map[string]*claim{}}
+	s := &Sentinel{self: self, log: log, reads: make(chan read, maxReads), censuses: map[string]census{}}
+	s.vigils.dial = func(ctx context.Context, address string) (net.Conn, error) {
+		return tcp.Dialer{Timeout: idleDialInterval}.Dial(ctx, address)
+	}
+	candidate := master.Candidate{Node: wire.NodeID(self.Name)}
+	if s.isListed() {
+		candidate.Address = self.Client
+	}
+	s.keeper = master.NewKeeper(candidate, &clients{sentinel: s})
+	s.reading.Store(new(s.keeper.Reading()))
+	return s
 }
 
-// noteUse records that some node has a Sentinel client, and returns since when this one has known it.
-func (s *Sentinel) noteUse() time.Time {
-	if s.usedSince.Load() == nil {
-		s.usedSince.CompareAndSwap(nil, new(time.Now()))
-		s.inUse.Store(true)
-	}
-	return *s.usedSince.Load()
-}
+func (s *Sentinel) isListed() bool { return s.self.Replica != "" || s.self.Sentinel != "" }
 
 // Listing returns what peers should know of this node, or nil. Any goroutine may call it.
 func (s *Sentinel) Listing() *wire.Listing { return s.listing.Load() }
 
-// Start follows the cluster until ctx ends.
-func (s *Sentinel) Start(ctx context.Context, clients *server.Server, status func() *replica.Status) {
+// Permit is for server.Options.
+func (s *Sentinel) Permit(now time.Duration) sequence.Verdict {
+	return s.reading.Load().Permit(now)
+}
+
+// Start follows the cluster until ctx ends. It comes before the server serves.
+func (s *Sentinel) Start(ctx context.Context, clients *server.Server, record Record) {
 	s.life = ctx
+	s.open, s.close = context.WithCancel(ctx)
 	s.server = clients
-	s.status = status
-	clients.RefuseWrites(s.mayLeaveUnannounced)
-	if s.self.Replica == "" && s.self.Sentinel == "" {
-		return
-	}
+	s.record = record
 	go func() {
 		for looks := time.Tick(lookInterval); ; {
 			select {
@@ -175,54 +163,88 @@ func (s *Sentinel) Start(ctx context.Context, clients *server.Server, status fun
 	}()
 }
 
-// look brings the listing and the directory up to date.
+// look brings the seats, the listing and the directory up to date.
 func (s *Sentinel) look(now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// Time in which this node was frozen says nothing about its peers.
 	elapsed := min(now.Sub(s.lookedAt), 4*lookInterval)
 	s.lookedAt = now
-	status := s.status()
+	status := s.record.Status()
 	if !status.Started {
 		return
 	}
 	s.fitness.observe(status.Ready, now, elapsed)
-	regions := regionsOf(status)
-	self := &candidate{Listing: s.describeSelf(status, regions), node: status.Node}
-	others := s.observePeers(status, elapsed)
 	s.listened += elapsed
-	if status.Outsider { // It hears no member, and would name itself for every region.
+	if status.Outsider { // It hears no member, and would list itself for every region.
 		s.listened = 0
 	}
-	s.noteRemoval(status)
-	s.unheardFor += elapsed
-	if status.Ready || isHeardByMajority(status) {
-		s.unheardFor = 0
+	s.readRecord()
+	s.unfitFor += elapsed
+	if status.Ready || s.record.Now() >= s.keeper.Reading().Until {
+		s.unfitFor = 0
 	}
-	if s.isInformed(status, others) {
-		v := newView(append(others, self))
-		s.reviewClaims(v, self, regions, now, elapsed)
-		self.Masters = s.claimed()
-		d := newDirectory(v, self, regions, s.directory.Load(), now)
-		d.firmClaims = s.firmClaims(now)
-		d.mute = s.unheardFor >= muteTime
-		d.rejoined = slices.ContainsFunc(others, func(c *candidate) bool { return c.rejoined })
-		if s.fitness.servingFor >= claimTime {
-			d.steadyUntil = now.Add(replicaPatience)
-		}
+	if !s.isListed() && !s.keeper.IsActive() {
+		s.answerLateWrites(s.keeper.Reading(), s.record.Now())
+		return
+	}
+	a := advice{sentinel: s, status: status, regions: regionsOf(status), now: now}
+	all := s.observePeers(status, elapsed)
+	informed := s.isInformed(status, all)
+	var self *candidate
+	if s.isListed() {
+		self = &candidate{Listing: s.describeSelf(status, a.regions), node: status.Node}
+		all = append(all, self)
+	}
+	a.view = newView(all)
+	reading := s.tendSeats(a, informed)
+	if self == nil {
+		return
+	}
+	if informed {
+		d := newDirectory(a.view, self, a.regions, reading, s.directory.Load(), now)
 		s.setDirectory(d)
-		s.dismissStrays(now)
+		s.dismissStrays(d, now)
 	}
 	s.setListing(self.Listing)
 }
 
-// noteRemoval spares a node that has served: it goes on answering while it hands its clients over, and then stops.
-func (s *Sentinel) noteRemoval(status *replica.Status) {
-	s.disowned.Store(status.Outsider && !s.fitness.served)
+// tendSeats runs the keeper. A node that has yet to hear its peers would choose the wrong masters.
+func (s *Sentinel) tendSeats(a advice, informed bool) master.Reading {
+	if !informed {
+		a.regions = nil
+	}
+	now := s.record.Now()
+	if changes := s.keeper.Step(now, a); len(changes) > 0 {
+		s.record.Propose(changes)
+	}
+	reading := s.keeper.Reading()
+	s.reading.Store(&reading)
+	s.answerLateWrites(reading, now)
+
+	var succeeded []string
+	for _, seat := range reading.Record.Seats {
+		if successor, _ := a.Successor(seat); successor.Node == a.status.Node {
+			succeeded = append(succeeded, seat.Address)
+		}
+	}
+	s.vigils.keepOnly(s.life, succeeded)
+	s.setStandings(a.standings(reading.Record))
+	return reading
+}
+
+func (s *Sentinel) setStandings(next []Standing) {
+	for _, standing := range next {
+		hadObstacle := func(old Standing) bool { return old.Region == standing.Region && old.NeedsOperator }
+		if standing.NeedsOperator && !slices.ContainsFunc(s.standings, hadObstacle) {
+			s.log.Warn("this node still stands in for a region whose own node is back", "region", standing.Region, "reason", standing.Obstacle)
+		}
+	}
+	s.standings = next
 }
 
 func (s *Sentinel) isInformed(status *replica.Status, others []*candidate) bool {
-	if s.directory.Load() != nil || s.listened >= masterPatience {
+	if s.directory.Load() != nil || s.listened >= maxListenTime {
 		return true
 	}
 	return s.fitness.serving && (len(others) >= len(status.Members)-1 || s.fitness.readyFor >= listenTime)
@@ -241,17 +263,15 @@ func regionsOf(status *replica.Status) []string {
 // describeSelf takes the addresses from this node's own file, which is the one that it
 // listens by, and the region from the cluster's record of its members.
 func (s *Sentinel) describeSelf(status *replica.Status, regions []string) *wire.Listing {
-	l := &wire.Listing{
-		Region: s.self.Region, Client: s.self.Client, Replica: s.self.Replica, Sentinel: s.self.Sentinel,
-		Stopping: true, InUse: s.inUse.Load(), Masters: s.claimed(),
-	}
+	l := &wire.Listing{Region: s.self.Region, Client: s.self.Client, Replica: s.self.Replica, Sentinel: s.self.Sentinel, Stopping: true}
 	for _, m := range status.Members {
 		if m.Node == status.Node {
 			l.Region = m.Region
 			l.Stopping = s.stopping
+			l.Serving = s.fitness.serving && !s.withdrawn
 		}
 	}
-	l.Serving = s.fitness.serving && !l.Stopping
+	l.Masters = s.keeper.Kept(s.record.Now())
 	var known []wire.Distance
 	if last := s.listing.Load(); last != nil {
 		known = last.Distances
@@ -260,66 +280,21 @@ func (s *Sentinel) describeSelf(status *replica.Status, regions []string) *wire.
 	return l
 }
 
-func (s *Sentinel) claimed() (regions []string) {
-	for region := range s.claims {
-		regions = append(regions, region)
-	}
-	slices.Sort(regions)
-	return regions
-}
-
-func (s *Sentinel) firmClaims(now time.Time) (regions []string) {
-	for region, c := range s.claims {
-		if !c.doubtful || now.Sub(c.since) >= claimTime {
-			regions = append(regions, region)
-		}
-	}
-	return regions
-}
-
 func (s *Sentinel) observePeers(status *replica.Status, elapsed time.Duration) (others []*candidate) {
-	s.cutOffFor = max(s.cutOffFor-elapsed, 0)
-	if !hearsMajority(status) {
-		s.cutOffFor = returnTime // Links do not come back in one instant.
-	}
 	peers := map[wire.NodeID]*peer{}
 	for i := range status.Peers {
 		p := &status.Peers[i]
 		if p.Listing == nil || p.Node == status.Node {
 			continue
 		}
-		if p.Listing.InUse {
-			s.noteUse()
-		}
 		peers[p.Node] = s.peers[p.Node]
 		if peers[p.Node] == nil {
 			peers[p.Node] = &peer{}
 		}
-		c := peers[p.Node].observe(p, elapsed, s.cutOffFor > 0)
-		c.linkedFor, c.rejoined = peers[p.Node].link.observe(p, status.Node, elapsed)
-		others = append(others, c)
+		others = append(others, peers[p.Node].observe(p, elapsed))
 	}
 	s.peers = peers
 	return others
-}
-
-func (s *Sentinel) reviewClaims(v *view, self *candidate, regions []string, now time.Time, elapsed time.Duration) {
-	s.fitness.unfitFor += elapsed
-	if v.inPool(self) {
-		s.fitness.unfitFor = 0
-	}
-	for region, c := range s.claims {
-		unwanted := self.Stopping || s.fitness.unfitFor >= yieldTime || v.isOutranked(self, region)
-		if unwanted && !c.yielding {
-			c.yielding = true
-			go s.yield(region, c.since)
-		}
-	}
-	for _, region := range regions {
-		if s.claims[region] == nil && v.shouldClaim(self, region) {
-			s.claims[region] = &claim{since: now, doubtful: !self.Serving}
-		}
-	}
 }
 
 func (s *Sentinel) setListing(l *wire.Listing) {
@@ -340,11 +315,14 @@ func (s *Sentinel) setDirectory(next *directory) {
 	}
 	changes := last.changesTo(next)
 	for _, e := range changes {
-		if e.channel == switchMaster && s.inUse.Load() {
+		if e.channel == switchMaster {
 			s.log.Info("a region's master changed", "change", e.text)
 		}
 	}
 	s.events.publish(changes)
+	if next.isAbandoned() && !last.isAbandoned() {
+		s.events.dropSubscribers() // node-redis asks another sentinel only once it has lost this one.
+	}
 }
 
 // Master implements server.Sentinel.
@@ -352,7 +330,7 @@ func (s *Sentinel) Master() (host string, port int) {
 	master := parseAddress(s.self.Client)
 	if d := s.directory.Load(); d != nil {
 		if own := d.service(d.self.Region); own != nil {
-			master = own.master.address
+			master = own.masterOr(master)
 		}
 	}
 	return master.host, master.port

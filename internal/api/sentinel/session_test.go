@@ -14,7 +14,16 @@ import (
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
-func newSentinel() *Sentinel { return New(config.Node{}, slog.New(slog.DiscardHandler)) }
+// newSentinel returns one that looks at no cluster, and whose clock stands still.
+func newSentinel() *Sentinel {
+	s := New(config.Node{}, slog.New(slog.DiscardHandler))
+	s.record = stoppedClock{}
+	return s
+}
+
+type stoppedClock struct{ Record }
+
+func (stoppedClock) Now() time.Duration { return 0 }
 
 // brief shows a reply on one line, without the lengths of its strings.
 func brief(reply []byte) string {
@@ -39,13 +48,13 @@ func TestQuestions(t *testing.T) {
 	sentinel := newSentinel()
 	s := sentinel.Open()
 	expect(t, s, resp.V2, "SENTINEL masters", "-LOADING...")
-	sentinel.setDirectory(directoryOf(t, "use-1 use, usw-1 usw", nil))
+	sentinel.setDirectory(directoryOf(t, "use-1, usw-1", "use-1", nil))
 	for command, want := range map[string]string{
-		"SENTINEL get-master-addr-by-name euw":  "*2 use-1 6401",
+		"SENTINEL get-master-addr-by-name use":  "*2 use-1 6401",
 		"SENTINEL get-master-addr-by-name mars": "-ERR No such master...",
-		"SENTINEL MASTER usw":                   "*22 name usw ip usw-1 port 6401...",
+		"SENTINEL MASTER use":                   "*22 name use ip use-1 port 6401...",
 		"SENTINEL MASTER mars":                  "-ERR No such master...",
-		"SENTINEL MASTERS":                      "*3 *22 name euw...",
+		"SENTINEL MASTERS":                      "*1 *22 name use...",
 		"SENTINEL SLAVES use":                   "*1 *22 name use-1:6501 ip use-1 port 6501...",
 		"SENTINEL SENTINELS use":                "*1 *14 name...",
 		"SENTINEL REPLICAS":                     "-ERR wrong number...",
@@ -57,7 +66,7 @@ func TestQuestions(t *testing.T) {
 	} {
 		expect(t, s, resp.V2, command, want)
 	}
-	expect(t, s, resp.V3, "SENTINEL MASTER usw", "%11 name usw...")
+	expect(t, s, resp.V3, "SENTINEL MASTER use", "%11 name use...")
 }
 
 // received takes messages for as long as the session's bell rings.
@@ -72,14 +81,14 @@ func received(s server.SentinelSession, version resp.Version) (text string, comp
 
 func TestSubscriptions(t *testing.T) {
 	sentinel := newSentinel()
-	sentinel.events.publish([]event{{wentDown, "old"}})
+	sentinel.events.publish([]event{{channel: wentDown, text: "old"}})
 	s := sentinel.Open()
 	defer s.Close()
 	expect(t, s, resp.V2, "UNSUBSCRIBE", "*3 unsubscribe $-1 :0")
 	expect(t, s, resp.V2, "SUBSCRIBE +switch-master other other", "*3 subscribe +switch-master :1 *3 subscribe other :2 *3 subscribe other :2")
 	expect(t, s, resp.V3, "PSUBSCRIBE [-+]sdown", ">3 psubscribe [-+]sdown :3")
 	expect(t, s, resp.V2, "PING", "*2 pong ")
-	sentinel.events.publish([]event{{switchMaster, "a"}, {newReplica, "b"}, {cameUp, "c"}})
+	sentinel.events.publish([]event{{channel: switchMaster, text: "a"}, {channel: newReplica, text: "b"}, {channel: cameUp, text: "c"}})
 	if got, _ := received(s, resp.V3); got != ">3 message +switch-master a >4 pmessage [-+]sdown -sdown c" {
 		t.Error(got)
 	}
@@ -95,7 +104,7 @@ func TestASubscriberCostsLittle(t *testing.T) {
 	}
 	expect(t, s, resp.V2, "PSUBSCRIBE *", "-ERR...")
 	for range 2 * keptEvents {
-		sentinel.events.publish([]event{{wentDown, "a"}})
+		sentinel.events.publish([]event{{channel: wentDown, text: "a"}})
 	}
 	if _, complete := received(s, resp.V2); complete || len(sentinel.events.recent) > keptEvents {
 		t.Errorf("%d events are kept, and a subscriber that missed some is told that it did not: %v", len(sentinel.events.recent), complete)
@@ -109,10 +118,9 @@ func TestNodeRedisLearnsOfALostReplicaOnceItsReadsHaveFinished(t *testing.T) {
 	for fault, want := range map[string]time.Duration{"stopping": 140*time.Millisecond + settleSlack, "silent=1s": 0} {
 		synctest.Test(t, func(t *testing.T) {
 			sentinel := newSentinel()
-			sentinel.noteUse()
-			before := directoryOf(t, "usw-1 usw, euw-1 euw, use-1 use", nil)
+			before := directoryOf(t, "usw-1, euw-1, use-1", "use-1", nil)
 			time.Sleep(time.Minute)
-			sentinel.setDirectory(directoryOf(t, "usw-1 usw, euw-1 euw, use-1 "+fault, before))
+			sentinel.setDirectory(directoryOf(t, "usw-1, euw-1, use-1 "+fault, "usw-1", before))
 			began := time.Now()
 			expect(t, sentinel.Open(), resp.V2, "SENTINEL REPLICAS use", "*1 *22 name usw-1:6501...")
 			if waited := time.Since(began); waited > 0 {
@@ -131,7 +139,7 @@ func TestNodeRedisLearnsOfALostReplicaOnceItsReadsHaveFinished(t *testing.T) {
 func TestASentinelThatHasJustStartedLetsReadsFinishToo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sentinel := newSentinel()
-		sentinel.setDirectory(directoryOf(t, "use-1 use, usw-1 usw use, euw-1 euw", nil))
+		sentinel.setDirectory(directoryOf(t, "use-1, usw-1, euw-1", "usw-1", nil))
 		began := time.Now()
 		s := sentinel.Open()
 		expect(t, s, resp.V2, "SENTINEL MASTER use", "*22 name use ip usw-1...")
@@ -140,29 +148,4 @@ func TestASentinelThatHasJustStartedLetsReadsFinishToo(t *testing.T) {
 			t.Errorf("it waited %v", waited)
 		}
 	})
-}
-
-// The stand-in has not heard of the client, and drops its claim with no handover. A client that
-// was sent to it would hang up on the news, and resend its writes in flight.
-func TestTheFirstClientIsNotSentToAMasterThatLeavesWithoutAHandover(t *testing.T) {
-	for question, want := range map[string]string{
-		"GET-MASTER-ADDR-BY-NAME euw": "*2 euw-1 6401",
-		"MASTER euw":                  "*22 name euw ip euw-1...",
-		"MASTERS":                     "*3 *22 name euw ip euw-1...",
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			sentinel := newSentinel()
-			before := directoryOf(t, "usw-1 usw, use-1 use euw, euw-1 euw", nil)
-			sentinel.setDirectory(before)
-			after := directoryOf(t, "usw-1 usw, use-1 use, euw-1 euw", before)
-			time.AfterFunc(before.diameter, func() { sentinel.setDirectory(after) })
-			expect(t, sentinel.Open(), resp.V2, "SENTINEL "+question, want)
-
-			began := time.Now()
-			expect(t, sentinel.Open(), resp.V2, "SENTINEL "+question, want)
-			if waited := time.Since(began); waited > 0 {
-				t.Errorf("a later client waited %v", waited)
-			}
-		})
-	}
 }

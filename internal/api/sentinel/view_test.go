@@ -2,11 +2,13 @@ package sentinel
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/master"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 )
@@ -16,7 +18,7 @@ var line = map[string]time.Duration{"use": 0, "usw": 60, "euw": -80}
 
 var regions = []string{"euw", "use", "usw"}
 
-// parseCluster reads nodes such as "use-1 use silent=3s", which claims use and is silent.
+// parseCluster reads nodes such as "use-1 silent=3s, usw-1 stopping".
 func parseCluster(t *testing.T, text string) (all []*candidate) {
 	for description := range strings.SplitSeq(text, ", ") {
 		words := strings.Fields(description)
@@ -44,8 +46,6 @@ func (c *candidate) apply(t *testing.T, word string) {
 			t.Fatal(err)
 		}
 		c.absent = c.silentFor >= replicaPatience
-	case "gone":
-		c.gone = true
 	case "leaseless":
 		c.Serving = false
 	case "stopping":
@@ -54,7 +54,7 @@ func (c *candidate) apply(t *testing.T, word string) {
 	case "no-replica":
 		c.Replica = ""
 	default:
-		c.Masters = append(c.Masters, word)
+		t.Fatal("unknown word", word)
 	}
 }
 
@@ -67,54 +67,47 @@ func namesOf(candidates []*candidate) string {
 }
 
 func TestWhereARegionsClientsGo(t *testing.T) {
-	for _, c := range []struct{ name, cluster, named, master, replicas, claims, yields string }{
-		{"a new cluster", "use-1, use-2, usw-1", "", "use-1", "use-1 use-2", "use-1", ""},
-		{"no move within a region", "use-1, use-2 use, usw-1", "", "use-2", "use-1 use-2", "", ""},
-		{"a stop", "use-1 stopping, use-2, usw-1", "use-1", "use-2", "use-2", "use-2", ""},
-		{"the last node stops", "use-1 stopping, euw-1, usw-1, usw-2", "use-1", "usw-1", "usw-1 usw-2", "usw-1", ""},
-		{"a freeze moves only readers", "use-1 use silent=3s, euw-1, usw-1", "use-1", "use-1", "usw-1", "", ""},
-		{"a long freeze", "use-1 use silent=5s, euw-1, usw-1", "use-1", "usw-1", "usw-1", "usw-1", ""},
-		{"a crash", "use-1 use silent=50ms gone, usw-1", "use-1", "usw-1", "usw-1", "usw-1", ""},
-		{"a master without a lease lets go by itself", "use-1 use leaseless, usw-1", "use-1", "use-1", "usw-1", "", ""},
-		{"home claims the region back", "use-1, usw-1 use", "usw-1", "usw-1", "use-1", "use-1", ""},
-		{"the stand-in is named until it has drained", "use-1 use, usw-1 use", "usw-1", "usw-1", "use-1", "", "usw-1"},
-		{"and by a sentinel that has just started", "use-1 use, usw-1 use", "", "usw-1", "use-1", "", "usw-1"},
-		{"an old claim that wakes up moves nobody", "use-1 use, use-2 use", "use-1", "use-1", "use-1 use-2", "", "use-2"},
-		{"nobody yields to a node without a lease", "use-1 use leaseless, usw-1 use", "usw-1", "usw-1", "usw-1", "", ""},
-		{"cut off", "use-1 leaseless, usw-1 silent=1h, euw-1 silent=4s", "use-1", "euw-1", "euw-1", "euw-1", ""},
-		{"cut off, it keeps the masters it knew", "usw-1 leaseless, use-1 silent=9s, use-2 use silent=9s", "use-2", "use-2", "use-1 use-2", "", ""},
-		{"no leases anywhere", "use-1 leaseless, usw-1 leaseless", "", "use-1", "use-1", "use-1", ""},
-		{"the only node stops", "use-1 stopping", "use-1", "use-1", "use-1", "", ""},
-		{"no replica ports", "use-1 use no-replica", "", "use-1", "", "", ""},
+	for _, c := range []struct{ name, cluster, master, successor, replicas string }{
+		{"a new cluster", "use-1, use-2, usw-1", "", "use-1", "use-1 use-2"},
+		{"one that has only just started", "use-1 leaseless, usw-1", "", "use-1", "usw-1"},
+		{"a stop", "use-1 stopping, use-2, usw-1", "use-1", "use-2", "use-2"},
+		{"the last node stops", "use-1 stopping, euw-1, usw-1, usw-2", "use-1", "usw-1", "usw-1 usw-2"},
+		{"a freeze", "use-1 silent=3s, euw-1, usw-1", "use-1", "usw-1", "usw-1"},
+		{"home again", "use-1, usw-1", "usw-1", "use-1", "use-1"},
+		{"no successor lacks a lease", "use-1 leaseless, usw-1, euw-1", "usw-1", "euw-1", "usw-1"},
+		{"cut off", "use-1 leaseless, usw-1 silent=1h, euw-1 silent=4s", "use-1", "", "euw-1"},
+		{"no leases anywhere", "use-1 leaseless, usw-1 leaseless", "use-1", "", "use-1"},
+		{"the only node stops", "use-1 stopping", "use-1", "", "use-1"},
+		{"no replica ports", "use-1 no-replica", "", "use-1", ""},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			v := newView(parseCluster(t, c.cluster))
-			claims := filter(v.all, func(n *candidate) bool { return !n.claims("use") && v.shouldClaim(n, "use") })
-			yields := filter(v.all, func(n *candidate) bool { return n.claims("use") && v.isOutranked(n, "use") })
-			got := []string{string(v.master("use", wire.NodeID(c.named)).node), namesOf(v.replicas("use")), namesOf(claims), namesOf(yields)}
-			if want := []string{c.master, c.replicas, c.claims, c.yields}; !slices.Equal(got, want) {
-				t.Errorf("master, replicas, claims and yields are %q, want %q", got, want)
+			successor, _ := advice{view: v}.Successor(master.Seat{Region: "use", Node: wire.NodeID(c.master)})
+			if replicas := namesOf(v.replicas("use")); string(successor.Node) != c.successor || replicas != c.replicas {
+				t.Errorf("the successor is %q, and the replicas are %q", successor.Node, replicas)
 			}
 		})
 	}
 }
 
-func directoryOf(t *testing.T, cluster string, last *directory) *directory {
+// directoryOf takes the master of use.
+func directoryOf(t *testing.T, cluster string, node wire.NodeID, last *directory) *directory {
 	all := parseCluster(t, cluster)
-	return newDirectory(newView(all), all[0], regions, last, time.Now())
+	record := new(master.Record).Apply([]master.Seat{{Region: "use", Node: node, Address: string(node) + ":6401", State: master.Seated}})
+	return newDirectory(newView(all), all[0], regions, master.Reading{Record: record, Until: math.MaxInt64}, last, time.Now())
 }
 
 func TestEventsOfAStop(t *testing.T) {
-	before := directoryOf(t, "use-1 use, usw-1 usw, euw-1 euw", nil)
-	after := directoryOf(t, "use-1 stopping, usw-1 usw, euw-1 euw", before)
+	before := directoryOf(t, "use-1, usw-1, euw-1", "use-1", nil)
+	after := directoryOf(t, "use-1 stopping, usw-1, euw-1", "usw-1", before)
 	want := []event{
-		{switchMaster, "use use-1 6401 usw-1 6401"},
-		{wentDown, "slave use-1:6501 use-1 6501 @ use usw-1 6401"},
-		{cameUp, "slave usw-1:6501 usw-1 6501 @ use usw-1 6401"},
-		{newReplica, "slave usw-1:6501 usw-1 6501 @ use usw-1 6401"},
+		{channel: switchMaster, text: "use use-1 6401 usw-1 6401"},
+		{channel: wentDown, text: "slave use-1:6501 use-1 6501 @ use usw-1 6401"},
+		{channel: cameUp, text: "slave usw-1:6501 usw-1 6501 @ use usw-1 6401"},
+		{channel: newReplica, text: "slave usw-1:6501 usw-1 6501 @ use usw-1 6401"},
 	}
 	if got := before.changesTo(after); !slices.Equal(got, want) {
-		t.Errorf("got %q, want %q", got, want)
+		t.Errorf("got %v, want %v", got, want)
 	}
 }
 

@@ -69,6 +69,8 @@ type conn struct {
 	watcher   watcher
 	mustWatch bool // its name has the part onlyWatched
 
+	mayBeGoRedis bool // see wording
+
 	// order has the untagged commands that wait, and the time that reads go by.
 	order *sequence.Queue[*pending]
 
@@ -94,7 +96,6 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 	c.alive, c.kill = context.WithCancel(s.abandoned)
 	c.taking, c.dismiss = context.WithCancel(s.abandoned)
 	c.opened = time.Now()
-	c.pipeline = &pipeline{}
 	return c
 }
 
@@ -120,16 +121,10 @@ func (c *conn) run() {
 
 	c.mu.Lock()
 	c.stopTaking()
-	c.flush() // replies may have been withheld
 	c.endTransaction()
 	for c.pending > 0 && !c.dead {
 		c.roomy.Wait()
 	}
-	farewell := c.farewell
-	if farewell != nil {
-		c.sendFarewell()
-	}
-	saidFarewell := farewell != nil && !c.dead
 	c.mu.Unlock()
 
 	c.mail.close()
@@ -138,11 +133,7 @@ func (c *conn) run() {
 	c.share.buffered.add(-c.pendingBytes)
 	c.input.release()
 	c.input.releaseWide()
-	if saidFarewell {
-		c.awaitGoodbye(farewell)
-	} else {
-		hangUp(c.socket)
-	}
+	hangUp(c.socket)
 }
 
 func (c *conn) abandon() {
@@ -349,7 +340,6 @@ func (c *conn) now() wire.Time { return c.order.Now() }
 func (c *conn) flush() {
 	c.order.ForgetTime()
 	switch {
-	case len(c.out) < flushSize && c.withholdsReplies():
 	case len(c.out) > 2*flushSize && !c.dead: // such as the echo of a large command
 		large := c.server.outgoing.pack(c, c.out, time.Now())
 		c.out = nil
@@ -364,6 +354,7 @@ func (c *conn) write() {
 	if c.dead {
 		return
 	}
+	c.written += len(c.out)
 	if _, err := c.socket.Write(c.out); err != nil {
 		c.failWrite()
 	}

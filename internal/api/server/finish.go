@@ -16,6 +16,13 @@ func (p *pending) done(reply []byte, err error) {
 	p.conn.mail.post(p)
 }
 
+// doneOnce is done for a command that the server may give up on before the backend does.
+func (p *pending) doneOnce(reply []byte, err error) {
+	if p.ended.CompareAndSwap(false, true) {
+		p.done(reply, err)
+	}
+}
+
 // finish is the finisher's goroutine.
 func (c *conn) finish() {
 	var done []*pending
@@ -60,7 +67,6 @@ func (c *conn) accept(p *pending) {
 
 func (c *conn) sendReply(p *pending) {
 	c.count(p)
-	c.limitWithholding(p)
 	c.beginReply(&p.request)
 	switch {
 	case p.err != nil:

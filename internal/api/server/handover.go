@@ -1,25 +1,13 @@
 package server
 
 import (
-	"context"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"github.com/perchdb/perch/internal/data/kv"
-	"github.com/perchdb/perch/internal/protocol/sequence"
-	"github.com/perchdb/perch/internal/sys/clock"
 )
 
-// This file lets package sentinel move clients to another node without losing a reply.
-
-const (
-	drainPoll = 5 * time.Millisecond
-
-	// A connection whose lock is not free once in this time has a client that does not read.
-	drainPatience = 500 * time.Millisecond
-)
+// This file lets package sentinel move clients to another node, so that none of them resends a write that has run (R22).
+// Its calls wait for no connection's lock, which a client that does not read can keep. pipeline.go is each connection's side.
 
 // A Client is what is known of the other end of a connection.
 type Client struct {
@@ -29,51 +17,8 @@ type Client struct {
 	// Region is set if the connection's name has a part such as "region=use", between commas.
 	Region string
 
-	// Follows is set if its library is one that hangs up when it hears of a new master.
-	Follows bool
-
-	// GoRedis is set for go-redis 9, which asks a sentinel again for each new connection. A client that only spells
-	// as go-redis 8 does may be redis-cli in a script, which would not send a dropped write again.
-	GoRedis bool
-
-	// OldGoRedis is set once it has written as go-redis 8 does. That is a guess, for which it may only be made to wait.
-	OldGoRedis bool
-}
-
-// mobility is the part of a connection that handovers use.
-type mobility struct {
-	opened  time.Time
-	region  atomic.Pointer[string]
-	library atomic.Uint32
-
-	// taking ends when no more input is to be read. The commands that have been taken are still answered.
-	taking  context.Context
-	dismiss context.CancelFunc
-
-	barredUntil atomic.Pointer[time.Time] // see BarWrites
-
-	hungUp  atomic.Bool // the receiver has read the end of the stream
-	strikes int         // under the server's mutex: see DismissStrays
-
-	// These are under the connection's mutex.
-	parked     []parkedCommand
-	pipeline   *pipeline      // the one that commands join
-	hasWritten bool           // one of its pipelines has begun
-	farewell   *farewell      // nil unless one is due or has been sent
-	unanswered int            // pending commands of pipelines that have begun
-	lull       *sequence.Lull // nil unless one is being looked for
-	leaving    bool           // it is to close at the next
-	repliesDue time.Duration  // when the replies that it withholds must go out; zero if none is a write's
-
-	urgentSince time.Time // when the lull became urgent
-
-	identified    bool // it has given the name of a known library
-	unlikeGoRedis bool // see noteUnlikeGoRedis
-}
-
-type parkedCommand struct {
-	*pending
-	command []byte
+	// Wrote is set once it has started a write that a stock client would resend, or a WATCH.
+	Wrote bool
 }
 
 func (c *conn) setName(name string) {
@@ -91,106 +36,11 @@ func (c *conn) setName(name string) {
 }
 
 func (c *conn) client() Client {
-	client := Client{Port: c.port, Opened: c.opened}
-	client.Follows = c.uses(goRedis) || c.uses(nodeRedis) || c.uses(ioRedis)
-	client.GoRedis = c.uses(goRedis)
-	client.OldGoRedis = c.uses(oldGoRedis)
+	client := Client{Port: c.port, Opened: c.opened, Wrote: c.wrote.Load()}
 	if region := c.region.Load(); region != nil {
 		client.Region = *region
 	}
 	return client
-}
-
-// A Hold keeps the writes of some connections from starting.
-//
-// A stock client that hears of a new master closes its connection at once, and sends the
-// writes that had no reply to the new one. If they had started here too, they would apply
-// twice. So a node holds new writes and drains the others before it lets the news out. When
-// the hold ends, the writes of clients that have hung up are dropped, and the rest run.
-//
-// Some clients resend a whole pipeline, with the writes that were answered. So a hold stops only
-// pipelines that have not begun. One that has runs to its end, which Drain looks for.
-//
-// A hold also keeps a transaction from opening, and lets one that has opened run to its EXEC: see parting.go.
-//
-// Stock clients send neither TAGGED nor ONCE, so such writes are never held. Nor is a read,
-// unless it is behind a held write on its connection.
-type Hold struct {
-	server *Server
-	covers func(Client) bool
-
-	// drained is set when Drain returns, even in failure. Clients may then hang up at any moment, so no write starts.
-	drained atomic.Bool
-}
-
-// HoldWrites starts a hold on the connections, present and future, that covers selects.
-func (s *Server) HoldWrites(covers func(Client) bool) *Hold {
-	h := &Hold{server: s, covers: covers}
-	s.changeHolds(func(holds []*Hold) []*Hold { return append(holds, h) })
-	return h
-}
-
-func (s *Server) changeHolds(change func([]*Hold) []*Hold) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.holds.Store(new(change(slices.Clone(*s.holds.Load()))))
-}
-
-// Drain returns once the pipelines that began before the hold have ended and been answered, and every farewell is settled.
-func (h *Hold) Drain(ctx context.Context) {
-	defer h.drained.Store(true)
-	began := time.Now()
-	lastSeen := map[*conn]time.Time{}
-	for _, c := range h.server.connections(h.covers) {
-		lastSeen[c] = time.Now()
-	}
-	for {
-		for c, seen := range lastSeen {
-			drained, known := c.isDrained(began)
-			switch {
-			case drained, !known && time.Since(seen) > drainPatience:
-				delete(lastSeen, c)
-			case known:
-				lastSeen[c] = time.Now()
-			}
-		}
-		if len(lastSeen) == 0 || !clock.Sleep(ctx, drainPoll) {
-			return
-		}
-	}
-}
-
-// isDrained does not wait for the lock. Replies are written out before that is released.
-func (c *conn) isDrained(began time.Time) (drained, known bool) {
-	if !c.mu.TryLock() {
-		return false, false
-	}
-	defer c.mu.Unlock()
-	if c.dead {
-		return true, true
-	}
-	if c.farewell != nil {
-		return c.farewell.settled.Load(), true
-	}
-	if time.Since(began) < lastWatch+transactionPatience {
-		c.keepMulti(true)
-	}
-	seeking := c.seekLull(true)
-	if seeking && began.Before(c.urgentSince) {
-		c.urgentSince = began // A client that opens one MULTI after another gets no more time.
-	}
-	return !seeking && c.unanswered == 0 && !c.isWatchRunning(), true
-}
-
-// Release ends the hold.
-func (h *Hold) Release() {
-	s := h.server
-	s.changeHolds(func(holds []*Hold) []*Hold {
-		return slices.DeleteFunc(holds, func(other *Hold) bool { return other == h })
-	})
-	for _, c := range s.connections(func(client Client) bool { return client.Port == ClientPort }) {
-		go c.unpark(h.covers(c.client())) // A client that does not read must not delay the others.
-	}
 }
 
 func (s *Server) connections(selected func(Client) bool) (conns []*conn) {
@@ -207,129 +57,116 @@ func (s *Server) connections(selected func(Client) bool) (conns []*conn) {
 // CountClients returns how many connections are selected.
 func (s *Server) CountClients(selected func(Client) bool) int { return len(s.connections(selected)) }
 
-// BarWrites makes the selected connections close, for some time, in place of starting their first write. That includes
-// a write that is now held. None of such a connection's writes has run, so its client can safely send them all again.
-func (s *Server) BarWrites(selected func(Client) bool, d time.Duration) {
-	until := time.Now().Add(d)
-	for _, c := range s.connections(selected) {
-		c.barredUntil.Store(&until)
-	}
+func onClientPort(c Client) bool { return c.Port == ClientPort }
+
+// A Fate is what a Hold means for one connection.
+type Fate uint8
+
+const (
+	// Spared connections cannot be those of the clients that are moving.
+	Spared Fate = iota
+
+	// Paused connections may be plain clients', so they stay open. Their writes run when the hold ends.
+	Paused
+
+	// Closed connections end. Their writes that were waiting are dropped.
+	Closed
+)
+
+// A Hold brings connections to the end of their pipelines, and keeps their next writes from starting.
+//
+// Stock clients send neither TAGGED nor ONCE, so such writes are never held. Nor is a read,
+// unless it is behind a held write on its connection.
+type Hold struct {
+	server *Server
+	fate   func(Client) Fate
+
+	sealed  atomic.Bool // clients may be sent away at any moment
+	closing atomic.Bool
 }
 
-func (c *conn) isBarred() bool {
-	until := c.barredUntil.Load()
-	return until != nil && !c.hasWritten && time.Now().Before(*until)
+// HoldWrites starts a hold on the client port's connections, present and future. It takes the place of any earlier one.
+func (s *Server) HoldWrites(fate func(Client) Fate) *Hold {
+	h := &Hold{server: s, fate: fate}
+	s.hold.Store(h)
+	for _, c := range h.connections() {
+		c.progress.Store(unseen)
+		go c.lookNow()
+	}
+	return h
 }
 
-// RefuseWrites gives TRYAGAIN to each write that a stock client would resend, if refuses selects its connection as the
-// write is about to start. Unlike a hold, that also stops a pipeline that has begun. refuses must not block.
-func (s *Server) RefuseWrites(refuses func(Client) bool) { s.refuses.Store(&refuses) }
-
-func (c *conn) isRefused() bool {
-	refuses := c.server.refuses.Load()
-	return refuses != nil && (*refuses)(c.client())
+func (h *Hold) fateOf(c Client) Fate {
+	if h == nil || c.Port != ClientPort {
+		return Spared
+	}
+	return h.fate(c)
 }
 
-func (c *conn) isHeld() bool {
-	return slices.ContainsFunc(*c.server.holds.Load(), func(h *Hold) bool { return h.covers(c.client()) })
+func (h *Hold) connections() []*conn {
+	return h.server.connections(func(c Client) bool { return h.fateOf(c) != Spared })
 }
 
-// isStopped reports whether a hold keeps a write from starting.
-func (c *conn) isStopped(p *pending) bool {
-	return slices.ContainsFunc(*c.server.holds.Load(), func(h *Hold) bool {
-		return h.covers(c.client()) && (!p.pipeline.begun || h.drained.Load())
-	})
-}
+// How far a held connection has come.
+const (
+	unseen  int32 = iota
+	open          // see sequence.Lull
+	drained       // its pipeline has arrived
+	quiet         // and has been answered
+)
 
-// park reports whether a command that is about to be submitted has to wait for a hold, or is dropped or refused.
-func (c *conn) park(p *pending, command []byte) bool {
-	if p.tagged {
-		return false
-	}
-	resendable := p.isResendable()
-	stoppable := resendable || p.opensTransaction()
-	if stoppable && c.isBarred() {
-		c.die()
-		c.dismiss()
-		return true
-	}
-	stopped := stoppable && c.isStopped(p)
-	lateExec := stopped && resendable && p.watches != nil // If it waited, it might be sent again without its watch.
-	lateWatch := p.is(kv.Watch) && c.leaving && c.ending  // The connection would close behind its reply.
-	if lateExec || lateWatch {
-		p.done(nil, errLateTransaction)
-		return true
-	}
-	if len(c.parked) > 0 || stopped {
-		c.parked = append(c.parked, parkedCommand{p, command})
-		if len(c.parked) == 1 {
-			c.awaitOverdue()
-		}
-		return true
-	}
-	if resendable && c.isRefused() {
-		p.done(nil, errLateTransaction)
-		return true
-	}
-	if resendable {
-		c.beginPipeline(p.pipeline)
-	}
-	if p.is(kv.Watch) {
-		c.watcher.running = p
-	}
-	return false
-}
-
-// awaitOverdue refuses each parked command once it is too late to start it. A hold
-// waits for its slowest connection, and can outlast the time in which a write must be answered.
-func (c *conn) awaitOverdue() {
-	c.After(c.parked[0].arrived+longestWait-c.now().Mono, func() {
-		if c.dead || c.hungUp.Load() {
-			return // see unpark
-		}
-		for len(c.parked) > 0 && c.now().Mono-c.parked[0].arrived >= longestWait {
-			c.parked[0].done(nil, errWaitedTooLong)
-			c.parked = c.parked[1:]
-		}
-		if len(c.parked) > 0 {
-			c.awaitOverdue()
-		}
-	})
-}
-
-// isResendable reports whether an untagged command would apply twice if it were sent again.
-func (p *pending) isResendable() bool { return p.is(kv.Write) && !p.once }
-
-func (c *conn) hasResendableInQueue() bool {
-	for p := range c.order.WaitingWrites() {
-		if p.isResendable() {
-			return true
+func (h *Hold) hasReached(goal int32) bool {
+	for _, c := range h.connections() {
+		progress := c.progress.Load()
+		hasNothingAtStake := progress == unseen && !c.wrote.Load()
+		if progress < goal && !hasNothingAtStake {
+			return false
 		}
 	}
-	return false
+	return true
 }
 
-// unpark follows the end of a hold. It may have covered writes or a WATCH that were never parked, because
-// they still await their turn behind a slow command. Those are dropped on the same terms.
-func (c *conn) unpark(covered bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	waiting := len(c.parked) > 0 || covered && (c.hasResendableInQueue() || len(c.watcher.unreleased) > 0)
-	if !waiting || c.isHeld() {
-		return
+// Drained reports whether the pipelines and transactions that had begun have all arrived.
+func (h *Hold) Drained() bool { return h.hasReached(drained) }
+
+// Seal lets no new pipeline start, and reports whether the others have all been answered.
+func (h *Hold) Seal() (answered bool) {
+	h.sealed.Store(true)
+	return h.hasReached(quiet)
+}
+
+// Close ends the connections whose fate that is, present and future.
+func (h *Hold) Close() {
+	h.sealed.Store(true)
+	h.closing.Store(true)
+	for _, c := range h.connections() {
+		if h.fateOf(c.client()) == Closed {
+			c.barred.Store(true)
+			go c.leave(true)
+		}
 	}
-	parked := c.parked
-	c.parked = nil
-	if c.dead || c.hungUp.Load() || c.isReset() {
-		// No error is sent: a client that has only half closed would pass it to its caller.
-		c.die()
-		c.dismiss()
-		return
+}
+
+// Release ends the hold.
+func (h *Hold) Release() { h.server.hold.CompareAndSwap(h, nil) }
+
+// Evict is for a node whose clients have been sent elsewhere without a hold. No connection that is open now starts another
+// write that a stock client would resend. One that has written is closed, and any other when it tries to write.
+func (s *Server) Evict() {
+	for _, c := range s.connections(onClientPort) {
+		c.barred.Store(true)
+		if c.wrote.Load() {
+			go c.leave(true)
+		}
 	}
-	c.order.ForgetTime()
-	for _, p := range parked {
-		if !c.dead {
-			c.submit(p.pending, p.command)
+}
+
+// GiveUpWrites answers UNKNOWN to the writes that a stock client would resend, and that arrived at least so long ago.
+func (s *Server) GiveUpWrites(after time.Duration) {
+	for _, c := range s.connections(func(c Client) bool { return c.Wrote }) {
+		if c.mu.TryLock() {
+			c.giveUpWrites(after)
+			c.mu.Unlock()
 		}
 	}
 }
@@ -340,8 +177,7 @@ func (s *Server) DismissStrays(isStray func(Client) bool, calls int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for c := range s.conns {
-		// A held connection must be read on, or nobody would see its client hang up.
-		if !isStray(c.client()) || c.isHeld() {
+		if !isStray(c.client()) {
 			c.strikes = 0
 			continue
 		}

@@ -2,12 +2,35 @@ package server
 
 import (
 	"context"
-	"slices"
+	"net"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/perchdb/perch/internal/protocol/master"
+	"github.com/perchdb/perch/internal/protocol/sequence"
 )
 
 func everyClient(Client) bool { return true }
+
+func allPaused(Client) Fate { return Paused }
+
+func allClosed(Client) Fate { return Closed }
+
+// drain does as a master.Keeper does before it names a successor. It reports false if it gave up.
+func (h *Hold) drain() bool {
+	for began := time.Now(); time.Since(began) < 8*time.Second; {
+		time.Sleep(25 * time.Millisecond)
+		if h.Drained() && h.Seal() {
+			return true
+		}
+	}
+	return false
+}
 
 func (n *node) noCall() {
 	n.t.Helper()
@@ -16,79 +39,107 @@ func (n *node) noCall() {
 	}
 }
 
-func TestAHoldStopsNewWritesAndDrainsTheRest(t *testing.T) {
-	n := startNode(t, Options{})
-	n.manual.Store(true)
-	c := n.dial().send("INCR a")
-	inFlight := n.nextCall()
-
-	hold := n.HoldWrites(everyClient)
-	late := n.dial().send("INCR b")
-	late.sync()
-	n.noCall()
-	n.dial().send("GET a").expect("$-1")
-
-	brief, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-	defer cancel()
-	if hold.Drain(brief); brief.Err() == nil {
-		t.Fatal("it drained with a write in flight")
-	}
-	n.eventually("its pipeline has ended", func() bool {
-		return !slices.ContainsFunc(n.connections(everyClient), func(c *conn) bool {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			return c.seekLull(true)
-		})
-	})
-	c.send("INCR a; GET a; ONCE token INCR a").sync()
-	n.noCall()
-	n.manual.Store(false)
-	n.carryOut(inFlight)
-	hold.Drain(t.Context())
-	c.expect(":1")
-	c.sync()
-
-	hold.Release()
-	c.expect(":2", "2", ":3")
-	late.expect(":1")
+// sealedHold is one that no write gets past.
+func (n *node) sealedHold(fate func(Client) Fate) *Hold {
+	hold := n.HoldWrites(fate)
+	hold.Seal()
+	return hold
 }
 
-func TestAHoldSparesWritesThatNoStockClientSends(t *testing.T) {
+func (n *node) has(key string) bool {
+	_, found := n.state.Get(nil, []byte(key), 0, 100)
+	return found
+}
+
+func TestAHoldStopsNewWritesAndDrainsTheRest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNode(t, Options{})
+		defer n.followTime()()
+		n.manual.Store(true)
+		c := n.dialPipe()
+		mustSend(t, c, packet("INCR a"))
+		inFlight := n.nextCall()
+		hold := n.HoldWrites(allClosed)
+		time.Sleep(sequence.Silence + 100*time.Millisecond)
+		if !hold.Drained() || hold.Seal() {
+			t.Fatal("the pipeline should have ended, and not be answered")
+		}
+		late := n.dialPipe()
+		mustSend(t, late, packet("INCR b"))
+		mustSend(t, c, packet("INCR a; ONCE token INCR a"))
+		time.Sleep(100 * time.Millisecond)
+		n.noCall()
+		n.manual.Store(false)
+		n.carryOut(inFlight)
+		if !hold.drain() || len(c.replies) != 1 || len(late.replies) != 0 {
+			t.Fatalf("the clients have %d and %d replies", len(c.replies), len(late.replies))
+		}
+		hold.Release()
+		if replies := append(c.exchange(3, 0), late.exchange(1, 0)...); strings.Join(replies, " ") != ":1 :2 :3 :1" {
+			t.Errorf("the replies are %q", replies)
+		}
+	})
+}
+
+func TestAHoldSparesReadsAndWritesThatNoStockClientSends(t *testing.T) {
 	n := startNode(t, Options{})
-	defer n.HoldWrites(everyClient).Release()
+	defer n.sealedHold(allClosed).Release()
+	n.dial().send("GET a").expect("$-1")
 	n.dial().send("ONCE token INCR a").expect(":1")
 	n.dial().send("TAGGED 7 INCR a").expect("[7 :2]")
 }
 
 func TestAHeldWriteIsDroppedIfItsClientHangsUp(t *testing.T) {
-	n := startNode(t, Options{})
-	hold := n.HoldWrites(everyClient)
-	leaver := n.dial().send("INCR a")
-	leaver.sync()
-	check(t, leaver.CloseWrite())
-	n.eventually("the server saw the end of the stream", func() bool { return n.connections(everyClient)[0].hungUp.Load() })
-	quitter := n.dial().send("INCR b")
-	quitter.sync()
-	quitter.send("QUIT")
-
-	hold.Release()
-	leaver.expect("EOF")
-	quitter.expect(":1", "+OK", "EOF")
-	n.dial().send("MGET a b").expect("[$-1 1]")
+	onSimulatedTime(t, 0, func(t *testing.T, n *node, leaver *pipedClient) {
+		hold := n.sealedHold(allPaused)
+		mustSend(t, leaver, packet("INCR a"))
+		check(t, leaver.Close())
+		quitter := n.dialPipe()
+		mustSend(t, quitter, packet("INCR b; QUIT"))
+		time.Sleep(time.Second)
+		hold.Release()
+		time.Sleep(time.Second)
+		if replies := quitter.exchange(2, 0); replies == nil || replies[0] != ":1" || n.has("a") {
+			t.Errorf("the client that stayed got %q, and the other's write ran: %t", replies, n.has("a"))
+		}
+	})
 }
 
-func TestAWriteWaitsForEveryHoldThatCoversIt(t *testing.T) {
-	n := startNode(t, Options{})
-	all := n.HoldWrites(everyClient)
-	named := n.HoldWrites(func(c Client) bool { return c.Region == "usw" })
-	guest := n.dial().send("CLIENT SETNAME shop,region=usw; INCR a")
-	guest.expect("+OK")
-	plain := n.dial().send("INCR a")
-	all.Release()
-	plain.expect(":1")
-	guest.sync()
-	named.Release()
-	guest.expect(":2")
+// The write reaches the hold late, since it is behind a slow command.
+func TestAWriteThatAwaitsItsTurnIsDroppedIfItsClientHangsUpInAHold(t *testing.T) {
+	for _, commands := range []string{"ONCE token INCR b; PING; INCR a", "ONCE token INCR b; WATCH b; MULTI; INCR a; EXEC"} {
+		onSimulatedTime(t, 2*time.Second, func(t *testing.T, n *node, leaver *pipedClient) {
+			hold := n.sealedHold(allPaused)
+			mustSend(t, leaver, packet(commands))
+			check(t, leaver.Close())
+			time.Sleep(master.Notice)
+			hold.Release()
+			time.Sleep(time.Minute)
+			if n.has("a") {
+				t.Errorf("%s: the write ran", commands)
+			}
+		})
+	}
+}
+
+func TestAHoldTreatsEachConnectionByItsName(t *testing.T) {
+	onSimulatedTime(t, 0, func(t *testing.T, n *node, plain *pipedClient) {
+		guest, own := n.dialPipe(), n.dialPipe()
+		guest.ask("CLIENT SETNAME shop,region=usw")
+		own.ask("CLIENT SETNAME region=use")
+		hold := n.sealedHold(func(c Client) Fate { return map[string]Fate{"usw": Closed, "": Paused}[c.Region] })
+		mustSend(t, guest, packet("INCR guest"))
+		mustSend(t, plain, packet("INCR plain"))
+		if own.ask("INCR own") == nil || n.has("plain") {
+			t.Error("the wrong connection is held")
+		}
+		hold.Close()
+		time.Sleep(master.Notice)
+		hold.Release()
+		if guest.exchange(1, 0) != nil || n.has("guest") || plain.exchange(1, 0) == nil {
+			t.Error("the wrong connection is closed")
+		}
+	})
 }
 
 func TestAStrayGetsItsRepliesBeforeItIsClosed(t *testing.T) {
@@ -107,23 +158,137 @@ func TestAStrayGetsItsRepliesBeforeItIsClosed(t *testing.T) {
 	plain.sync()
 }
 
-// The write never reaches the hold: it is behind a command that ends only afterwards.
-func TestAWriteThatAwaitsItsTurnIsDroppedIfItsClientHangsUpInAHold(t *testing.T) {
-	n := startNode(t, Options{})
-	n.manual.Store(true)
-	leaver := n.dial().send("WATCH a; UNWATCH; INCR a")
-	slow := n.nextCall()
-	n.manual.Store(false)
+// The client may have gone elsewhere, and left its writes in the socket or its connections in a pool.
+func TestAnEvictedConnectionStartsNoWrite(t *testing.T) {
+	onSimulatedTime(t, 0, func(t *testing.T, n *node, writer *pipedClient) {
+		reader, idle := n.dialPipe(), n.dialPipe()
+		idle.ask("INCR earlier")
+		time.Sleep(time.Minute)
+		writer.ask("INCR earlier")
+		n.Evict()
+		if replies := writer.exchange(1, 0, packet("INCR a")); replies == nil || !strings.HasPrefix(replies[0], "-TRYAGAIN") {
+			t.Errorf("what may be the end of a pipeline got %q", replies)
+		}
+		time.Sleep(time.Minute)
+		if reader.ask("EXISTS a") == nil || reader.ask("ONCE token INCR b") == nil {
+			t.Error("a connection was closed for nothing")
+		}
+		if reader.exchange(1, 0, packet("INCR a")) != nil || writer.exchange(1, 0) != nil || idle.exchange(1, 0) != nil || n.has("a") {
+			t.Error("a connection from before is left, or has written")
+		}
+		if n.dialPipe().ask("INCR a") == nil {
+			t.Error("a new connection cannot write")
+		}
+	})
+}
 
-	hold := n.HoldWrites(everyClient)
-	hold.Drain(t.Context())
-	check(t, leaver.CloseWrite())
-	n.eventually("the server saw the end of the stream", func() bool { return n.connections(everyClient)[0].hungUp.Load() })
+func TestAWriteStartsOnlyWithAPermit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var permit atomic.Int32
+		n := newNode(t, Options{Permit: func(time.Duration) sequence.Verdict { return sequence.Verdict(permit.Load()) }})
+		defer n.followTime()()
+		c := n.dialPipe()
+		for then, want := range map[sequence.Verdict]string{sequence.Run: ":1", sequence.Wait: "-TRYAGAIN", sequence.Refuse: "-TRYAGAIN"} {
+			permit.Store(int32(sequence.Wait))
+			time.AfterFunc(time.Second, func() { permit.Store(int32(then)) })
+			sent := time.Now()
+			reply := c.exchange(1, 0, packet("INCR a"))[0]
+			if took := time.Since(sent); !strings.HasPrefix(reply, want) || took < time.Second || took >= 3*time.Second {
+				t.Errorf("after %v, the reply is %q, and should be %s", took, reply, want)
+			}
+		}
+		permit.Store(int32(sequence.Refuse))
+		if c.ask("ONCE token INCR b") == nil {
+			t.Error("a write with a token needs a permit")
+		}
+	})
+}
+
+// go-redis 8 sends a write again after 3 s.
+func TestANodeInDoubtAnswersItsWritesBeforeTheyAreSentAgain(t *testing.T) {
+	onSimulatedTime(t, 3*time.Second, func(t *testing.T, n *node, c *pipedClient) {
+		sent := time.Now()
+		mustSend(t, c, packet("INCR a"))
+		for len(c.replies) == 0 {
+			time.Sleep(100 * time.Millisecond)
+			n.GiveUpWrites(master.AnswerWithin)
+			synctest.Wait()
+		}
+		if reply, took := <-c.replies, time.Since(sent); !strings.HasPrefix(reply, "-UNKNOWN") || took > master.AnswerWithin || took < 2*time.Second {
+			t.Errorf("after %v, the reply is %q", took, reply)
+		}
+		time.Sleep(time.Second)
+		if replies := c.ask("PING"); replies == nil || replies[0] != "+PONG" {
+			t.Errorf("the next reply is %q", replies)
+		}
+	})
+}
+
+// An opaqueSocket keeps go-redis from looking for input on an idle connection, as TLS does.
+type opaqueSocket struct{ net.Conn }
+
+func (n *node) handBack() {
+	hold := n.HoldWrites(allPaused)
+	if !hold.drain() {
+		n.t.Error("the hand-back did not drain")
+	}
+	hold.Close()
+	time.Sleep(master.Notice)
 	hold.Release()
-	n.dial().send("INCR a").expect(":1") // as the client would at its new master
+}
 
-	time.Sleep(100 * time.Millisecond) // Release works in the background
-	n.carryOut(slow)
-	n.eventually("the old connection ended", func() bool { return n.CountClients(everyClient) == 1 })
-	n.dial().send("GET a").expect("1")
+// dialPiped returns a real go-redis on simulated time, which cannot see that an idle connection has been closed.
+func (n *node) dialPiped(options redis.Options) *redis.Client {
+	options.Addr = "127.0.0.1:1" // It would look a name up.
+	options.Dialer = func(context.Context, string, string) (net.Conn, error) {
+		near, far := net.Pipe()
+		n.admit(far, ClientPort)
+		return opaqueSocket{near}, nil
+	}
+	return redis.NewClient(&options)
+}
+
+// Callers begin all the time, so that some write meets each moment of the hand-back.
+func TestAHandoverFailsNoCommandOfAPlainGoRedisThatNeverRetries(t *testing.T) {
+	onSimulatedTime(t, 150*time.Millisecond, func(t *testing.T, n *node, _ *pipedClient) {
+		c := n.dialPiped(redis.Options{MaxRetries: -1, PoolSize: 100, ReadTimeout: 3 * time.Second})
+		defer c.Close()
+		time.AfterFunc(time.Second, n.handBack)
+		const writes = 200
+		failures := make(chan error)
+		for range writes {
+			go func() { failures <- c.Incr(t.Context(), "coins").Err() }()
+			time.Sleep(47 * time.Millisecond)
+		}
+		for range writes {
+			if err := <-failures; err != nil {
+				t.Error(err)
+			}
+		}
+		if count := c.Get(t.Context(), "coins").Val(); count != "200" {
+			t.Errorf("the count is %s", count)
+		}
+	})
+}
+
+// Each try would meet another connection of the pool, which has only read so far.
+func TestAHandoverFailsNoWriteOfAPlainGoRedisWithAnIdlePool(t *testing.T) {
+	onSimulatedTime(t, 0, func(t *testing.T, n *node, _ *pipedClient) {
+		c := n.dialPiped(redis.Options{})
+		defer c.Close()
+		var pool []*redis.Conn
+		for range c.Options().MaxRetries + 1 {
+			one := c.Conn()
+			check(t, one.Ping(t.Context()).Err())
+			pool = append(pool, one)
+		}
+		for _, one := range pool {
+			check(t, one.Close())
+		}
+		go n.handBack()
+		for range 20 {
+			time.Sleep(100 * time.Millisecond)
+			check(t, c.Incr(t.Context(), "coins").Err())
+		}
+	})
 }

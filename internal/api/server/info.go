@@ -22,7 +22,6 @@ type infoField struct {
 }
 
 func info(c *conn, args [][]byte) {
-	c.noteUnlikeGoRedis()
 	defer c.takeTurn(c.server.inquiries).End() // it visits every connection, and delays new ones meanwhile
 	var text []byte
 	for _, section := range c.server.infoSections(c.port) {

@@ -206,7 +206,6 @@ func allCommands() []kv.Command {
 }
 
 func commandDocs(c *conn, _ [][]byte) {
-	c.noteUnlikeGoRedis()
 	c.out = c.version.AppendMap(c.out, 0)
 }
 

@@ -2,18 +2,17 @@ package server
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
-	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/sequence"
 )
 
 // A WATCH or a MULTI ends with its connection. But ioredis and node-redis send the rest of the transaction on their next
 // connection, where it runs unwatched, or step by step. So a node does not part from a client inside a transaction:
 //
-//   - A transaction that has been opened counts as a pipeline that has begun, and no lull ends that before the EXEC.
-//   - A hold keeps new transactions from opening.
+//   - A transaction that has been opened keeps its connection open until the EXEC: see sequence.Lull.
+//   - Once a connection has come to a lull, a hold keeps new transactions from opening.
 //
 // That goes by time, and cannot help in a crash. A connection whose name has the part onlyWatched needs neither.
 // All of this file runs under the connection's lock.
@@ -23,9 +22,9 @@ const (
 	// So a watch that the application has long abandoned delays nothing.
 	transactionPatience = 3 * time.Second
 
-	// Such a node refuses a WATCH once it has been looking for a lull for lastWatch. That outlasts
-	// an idle connection's lull, so only a client that keeps a watch open is refused.
-	lastWatch = 1500 * time.Millisecond
+	// Such a node refuses a WATCH once it has been looking for a lull for lastWatch. Any other connection
+	// has come to one by then, so only a client that keeps a watch open is refused.
+	lastWatch = sequence.Silence
 
 	// With this part in its name, a connection runs no transaction that has lost its watch, even in a crash. Without it,
 	// ioredis and node-redis each ran one in a test that kills their node; with it, neither did. Its cost in speed was not
@@ -34,56 +33,58 @@ const (
 	onlyWatched = "only-watched"
 )
 
-var (
-	errLateTransaction = fmt.Errorf("%w: this node is sending its clients elsewhere", machine.ErrTryAgain)
-
-	// Null or TRYAGAIN would be wrong here. The client may have sent a first copy on its last connection.
-	errUnwatched = errors.New("UNKNOWN this connection is named " + onlyWatched + ", and has no watch: this copy did not run, but one on an earlier connection may have")
-)
+// Null or TRYAGAIN would be wrong here. The client may have sent a first copy on its last connection.
+var errUnwatched = errors.New("UNKNOWN this connection is named " + onlyWatched + ", and has no watch: this copy did not run, but one on an earlier connection may have")
 
 // isInTransaction reports whether the client counts on a WATCH or a MULTI of this connection, and is to be waited for.
-func (c *conn) isInTransaction(urgent bool) bool {
+func (c *conn) isInTransaction() bool {
 	m := &c.multi
 	switch {
-	case urgent && c.hasUrgedFor(lastWatch+transactionPatience):
+	case c.port != ClientPort || c.ending || c.hasUrgedFor(lastWatch+transactionPatience):
 		return false
 	case m.watches != nil && m.watches.unanswered > 0:
 		return true
-	case urgent && time.Since(m.renewed) > transactionPatience:
+	case !c.urgentSince.IsZero() && time.Since(m.renewed) > transactionPatience:
 		return false
 	}
 	return m.open || m.watches != nil && m.watches.trusted
 }
 
+// noteUrgency starts the time for transactions afresh in each hold.
+func (c *conn) noteUrgency(h *Hold) {
+	if h != nil && h != c.urgentHold && !c.leaving {
+		c.urgentHold = h
+		c.urgentSince = time.Now()
+	}
+}
+
 func (c *conn) hasUrgedFor(d time.Duration) bool {
-	return c.lull != nil && c.lull.Urgent && time.Since(c.urgentSince) > d
+	return !c.urgentSince.IsZero() && time.Since(c.urgentSince) > d
 }
 
-// isWatchRunning reports whether the backend has a WATCH whose EXEC has arrived, or still may.
-func (c *conn) isWatchRunning() bool {
-	p := c.watcher.running
-	return p != nil && (!p.watches.left || p.watches.unanswered > 1)
-}
-
-// endRunningWatch takes a WATCH that is back from the backend. No hold may stop the rest of its transaction.
-func (c *conn) endRunningWatch() {
-	if c.isWatchRunning() {
-		c.beginPipeline(c.watcher.running.pipeline)
+// judgeTransaction takes a WATCH, a held MULTI or a watched EXEC that would otherwise wait.
+func (c *conn) judgeTransaction(p *pending) sequence.Verdict {
+	switch {
+	case !c.lull.IsOpen() && p.opensTransaction():
+		return sequence.Wait
+	case !c.lull.IsOpen(): // If the EXEC waited, it might be sent again without its watch.
+		return sequence.Refuse
+	case !p.opensTransaction():
+		return sequence.Wait
+	case c.hasUrgedFor(lastWatch):
+		return sequence.Refuse
 	}
-	c.watcher.running = nil
-}
-
-// keepMulti does the same for a MULTI whose steps are still coming.
-func (c *conn) keepMulti(urgent bool) {
-	if c.multi.open && c.port == ClientPort && len(c.parked) == 0 && c.isInTransaction(urgent) {
-		c.beginPipeline(c.pipeline)
-	}
+	return sequence.Run
 }
 
 // isLoneMultiHeld is for a MULTI that is being taken. If nothing follows it, the client may be waiting for
 // its reply. Any other is answered at once, since its transaction may be one of reads, which no hold stops.
 func (c *conn) isLoneMultiHeld() bool {
-	return c.batch.taken+1 == len(c.batch.requests) && c.input.start == c.input.end && c.isHeld()
+	if _, fate := c.fate(); fate == Spared {
+		return false
+	}
+	c.keepLooking()
+	return c.batch.taken+1 == len(c.batch.requests) && c.input.start == c.input.end && !c.lull.IsOpen()
 }
 
 func (r *request) opensTransaction() bool { return r.is(kv.Watch) || r.heldMulti }

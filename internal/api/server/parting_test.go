@@ -24,6 +24,7 @@ func onSimulatedTime(t *testing.T, logTime time.Duration, play func(*testing.T, 
 			}
 		}()
 		c := n.dialPipe()
+		defer time.Sleep(time.Minute)                                         // A parting may still be at work when the test fails.
 		defer time.AfterFunc(10*time.Minute, func() { _ = c.Close() }).Stop() // in case a reply never comes
 		play(t, n, c)
 		_ = c.Close()
@@ -126,9 +127,9 @@ func TestAHandoverEndsAlthoughAWatchDoesNot(t *testing.T) {
 				watching <- false
 			}()
 			began := time.Now()
-			hold := n.HoldWrites(everyClient)
+			hold := n.HoldWrites(allPaused)
 			defer hold.Release()
-			hold.Drain(t.Context())
+			hold.drain()
 			if took := time.Since(began); took > limit+100*time.Millisecond || len(watching) == 0 {
 				t.Errorf("it drained after %v; the client knows that it has no new watch: %t", took, len(watching) > 0)
 			}
@@ -147,8 +148,8 @@ func TestAHandoverEndsAlthoughOneMultiFollowsAnother(t *testing.T) {
 			}
 		}()
 		began := time.Now()
-		hold := n.HoldWrites(everyClient)
-		hold.Drain(t.Context())
+		hold := n.HoldWrites(allPaused)
+		hold.drain()
 		if took := time.Since(began); took > lastWatch+transactionPatience+100*time.Millisecond {
 			t.Errorf("it drained after %v", took)
 		}
@@ -160,9 +161,9 @@ func TestAHandoverEndsAlthoughOneMultiFollowsAnother(t *testing.T) {
 func TestAWatchedExecThatMissesAHandoverRepliesNullAtOnce(t *testing.T) {
 	onSimulatedTime(t, 0, func(t *testing.T, n *node, c *pipedClient) {
 		c.ask("WATCH n")
-		hold := n.HoldWrites(everyClient)
+		hold := n.HoldWrites(allPaused)
 		defer hold.Release()
-		hold.Drain(t.Context())
+		hold.drain()
 		began := time.Now()
 		if replies := c.ask("MULTI; INCR n; EXEC"); replies == nil || replies[2] != "*-1" || time.Since(began) > time.Second {
 			t.Errorf("after %v, the replies are %q", time.Since(began), replies)
@@ -170,13 +171,14 @@ func TestAWatchedExecThatMissesAHandoverRepliesNullAtOnce(t *testing.T) {
 	})
 }
 
-func TestAWatchThatIsQueuedWhenItsConnectionIsClosedFails(t *testing.T) {
-	onSimulatedTime(t, time.Second, func(t *testing.T, n *node, c *pipedClient) {
+// The connection must not close behind the OK.
+func TestAWatchThatIsQueuedWhenItsConnectionIsToCloseIsKept(t *testing.T) {
+	onSimulatedTime(t, 150*time.Millisecond, func(t *testing.T, n *node, c *pipedClient) {
 		mustSend(t, c, packet("ONCE token INCR n; WATCH n"))
 		synctest.Wait()
 		partings["stray"](n, c)
-		if replies := c.exchange(2, 0); replies == nil || !strings.HasPrefix(replies[1], "-NOLEASE") {
-			t.Errorf("the replies are %q", replies)
+		if replies := c.exchange(2, 0); replies == nil || replies[1] == "+OK" && !hasCommitted(c, "MULTI; INCR n; EXEC") {
+			t.Errorf("the transaction was cut after %q", replies)
 		}
 	})
 }
@@ -188,12 +190,12 @@ func TestAQueuedWatchIsDroppedIfItsClientHangsUpInAHold(t *testing.T) {
 	leaver := n.dial().send("ONCE token INCR a; WATCH a")
 	slow := n.nextCall()
 	n.manual.Store(false)
-	hold := n.HoldWrites(everyClient)
+	hold := n.HoldWrites(allPaused)
 	check(t, leaver.CloseWrite())
-	n.eventually("the server saw the end of the stream", func() bool { return n.connections(everyClient)[0].hungUp.Load() })
 	c := n.connections(everyClient)[0]
+	n.eventually("the server saw the end of the stream", c.hungUp.Load)
+	c.lookNow() // as the hold does in the background
 	hold.Release()
-	c.unpark(true) // as Release does in the background
 	n.carryOut(slow)
 	leaver.expect("EOF")
 }
@@ -201,7 +203,7 @@ func TestAQueuedWatchIsDroppedIfItsClientHangsUpInAHold(t *testing.T) {
 // The transaction is open from its arrival, so an error would leave the client and the node at odds.
 func TestAHeldMultiIsAnsweredWithOK(t *testing.T) {
 	onSimulatedTime(t, 0, func(t *testing.T, n *node, c *pipedClient) {
-		hold := n.HoldWrites(everyClient)
+		hold := n.HoldWrites(allPaused)
 		if replies := c.ask("MULTI; EXISTS n; EXEC"); replies == nil || c.exchange(1, 0) == nil {
 			t.Error("a transaction of reads was held")
 		}

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
@@ -72,7 +72,11 @@ type pending struct {
 
 	wanted context.Context // for a query or a scan; it ends when that is to give up
 
-	pipeline *pipeline // nil if it is tagged
+	// These are for the lull, and are not set if it is tagged.
+	number uint64
+	taken  time.Duration // the connection's age at its arrival
+	sent   bool          // the backend has it, and a stock client would resend it
+	ended  atomic.Bool   // see doneOnce
 
 	// The outcome is set by whoever has the command, and read once it is back.
 	reply   []byte // in RESP3
@@ -95,10 +99,8 @@ func (c *conn) postpone(r *request) {
 		c.launch(p)
 		return
 	}
-	if p.isResendable() || p.is(kv.Watch) {
-		c.noteSpelling(r.args[0])
-	}
-	c.joinPipeline(p)
+	p.taken = c.age()
+	p.number = c.lull.Take(p.taken)
 	p.Kind = p.kind()
 	p.Keys = p.keys
 	p.Hashes = p.hashes
@@ -106,6 +108,9 @@ func (c *conn) postpone(r *request) {
 		c.sampleQueued(p)
 	}
 	c.order.Add(p)
+	if c.server.hold.Load() != nil {
+		c.keepLooking()
+	}
 	if p.is(kv.Write) {
 		c.limitBarrierRead()
 	}
@@ -181,8 +186,8 @@ func (p *pending) copyArgs(args [][]byte) {
 }
 
 func (c *conn) discard(p *pending) {
-	if p.pipeline != nil {
-		c.leavePipeline(p)
+	if !p.tagged {
+		c.lull.Answer()
 	}
 	c.pending, c.pendingBytes = c.pending-1, c.pendingBytes-p.size
 	c.share.buffered.add(-p.size)
@@ -221,25 +226,32 @@ func (c *conn) launch(p *pending) {
 	}
 }
 
-// submit sees that a write is answered within answerWithin of its arrival, although the
-// backend counts from now and the write may have waited long for its turn.
 func (c *conn) submit(p *pending, command []byte) {
-	if c.park(p, command) {
-		return
+	if p.tagged || !c.park(p, command) {
+		c.send(p, command, answerWithin)
 	}
+}
+
+// send sees that a write is answered within a limit from its arrival, although the
+// backend counts from now and the write may have waited long for its turn.
+func (c *conn) send(p *pending, command []byte, limit time.Duration) {
 	if p.heldMulti {
 		p.done(nil, nil)
 		return
 	}
 	backend := c.server.options.Backend
 	command = p.meter(command)
-	switch waited := c.now().Mono - p.arrived; {
-	case waited < briefWait:
-		backend.Submit(command, &p.Place, p.done)
-	case waited > longestWait:
+	waited := c.now().Mono - p.arrived
+	if waited > longestWait {
 		p.done(nil, errWaitedTooLong)
-	default:
-		backend.Submit(command, &p.Place, p.doneWithin(answerWithin-waited))
+		return
+	}
+	p.sent = p.isResendable()
+	p.ended.Store(false) // A script that has outgrown its allowance is sent again.
+	if waited < briefWait {
+		backend.Submit(command, &p.Place, p.doneOnce)
+	} else {
+		backend.Submit(command, &p.Place, p.doneWithin(limit-waited))
 	}
 }
 
@@ -268,10 +280,9 @@ func (c *conn) timeForNextWrite() (limit time.Duration, found bool) {
 
 // doneWithin returns a done that calls itself with errTimeIsUp, unless it is called in time.
 func (p *pending) doneWithin(limit time.Duration) machine.Done {
-	var once sync.Once
-	timer := time.AfterFunc(limit, func() { once.Do(func() { p.done(nil, errTimeIsUp) }) })
+	timer := time.AfterFunc(limit, func() { p.doneOnce(nil, errTimeIsUp) })
 	return func(reply []byte, err error) {
 		timer.Stop()
-		once.Do(func() { p.done(reply, err) })
+		p.doneOnce(reply, err)
 	}
 }

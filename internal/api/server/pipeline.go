@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -10,135 +11,303 @@ import (
 	"github.com/perchdb/perch/internal/protocol/sequence"
 )
 
-// This file keeps a hold or a close from cutting a pipeline in two: sequence.Lull has the reason.
+// This file keeps a hold or a close from cutting a pipeline in two: sequence.Lull has the rule.
 // Except where it says otherwise, it runs under the connection's lock.
 
-var errLongPipeline = fmt.Errorf("%w: this node is sending its clients elsewhere, and cannot wait for the rest of this pipeline", machine.ErrTryAgain)
+// A write that has waited for a lull is answered within this long of its arrival, which is before a time-out of 3 s.
+const answerHeldWithin = 2900 * time.Millisecond
 
-// A pipeline is the untagged commands that arrive between two lulls. Nobody looks
-// for a lull until there is a need, so it may be many of the client's own pipelines.
-type pipeline struct {
-	// begun is set once one of its writes has started, which would apply twice if it were sent again.
-	// An open transaction sets it too: see parting.go.
-	// From then on, all of it must be answered before the client is made to leave.
-	begun bool
+// A client whose machine acknowledges nothing for this long is taken to have gone.
+const deliveryPatience = 5 * time.Second
 
-	pending int
-	ended   atomic.Bool // a lull has followed it
+var (
+	errMoving   = fmt.Errorf("%w: this node is sending its clients elsewhere", machine.ErrTryAgain)
+	errNoPermit = fmt.Errorf("%w: this node cannot reach a majority of voters to confirm that it may keep its clients", machine.ErrTryAgain)
+)
+
+// mobility is the part of a connection that lets its client be moved.
+type mobility struct {
+	opened time.Time
+	region atomic.Pointer[string]
+	wrote  atomic.Bool // see Client
+
+	// taking ends when no more input is to be read. The commands that have been taken are still answered.
+	taking  context.Context
+	dismiss context.CancelFunc
+
+	hungUp   atomic.Bool  // the receiver has read the end of the stream
+	barred   atomic.Bool  // it starts no write that its client would resend
+	progress atomic.Int32 // in a hold
+	owing    atomic.Bool  // a hold or a close waits for its replies
+	strikes  int          // under the server's mutex: see DismissStrays
+
+	// These are under the connection's mutex.
+	lull        sequence.Lull
+	parked      []parkedCommand
+	looking     bool      // a look is due
+	leaving     bool      // it is to close as soon as it is quiet
+	urgentSince time.Time // zero unless the node cannot wait for ever
+	written     int       // bytes of replies
+	delivery    *delivery // nil unless the lull is quiet
+	urgentHold  *Hold     // the last that has set that
 }
 
-func (c *conn) joinPipeline(p *pending) {
-	p.pipeline = c.pipeline
-	p.pipeline.pending++
-	if p.pipeline.begun {
-		c.unanswered++
-	}
-	if c.lull != nil && c.lull.Refuses() && p.isResendable() {
-		p.refusal = errLongPipeline
-	}
-	if p.is(kv.Watch) && c.hasUrgedFor(lastWatch) {
-		p.refusal = errLateTransaction
-	}
+// A parkedCommand has not started. The first of a connection is one that must wait, and the rest keep their order.
+type parkedCommand struct {
+	*pending
+	command []byte
 }
 
-func (c *conn) leavePipeline(p *pending) {
-	p.pipeline.pending--
-	if p.pipeline.begun {
-		c.unanswered--
-	}
-}
+// age is the lull's clock.
+func (c *conn) age() time.Duration { return time.Since(c.opened) }
 
-func (c *conn) beginPipeline(pl *pipeline) {
-	if !pl.begun {
-		pl.begun = true
-		c.hasWritten = true
-		c.unanswered += pl.pending
-	}
-}
+// isResendable reports whether an untagged command would apply twice if it were sent again.
+func (p *pending) isResendable() bool { return p.is(kv.Write) && !p.once }
 
 // holdsUpAHandover tells a blocked read to give up, as if it had timed out. It needs no lock.
-func (p *pending) holdsUpAHandover() bool { return p.pipeline != nil && p.pipeline.ended.Load() }
+func (p *pending) holdsUpAHandover() bool { return !p.tagged && p.conn.owing.Load() }
 
-// seekLull ends the present pipeline at the next lull, if it has begun. It reports whether it has.
-func (c *conn) seekLull(urgent bool) bool {
-	if !c.pipeline.begun || c.ending {
-		return false
+// fate returns the present hold, and what it or a close means for the connection.
+func (c *conn) fate() (*Hold, Fate) {
+	h := c.server.hold.Load()
+	switch {
+	case c.leaving || c.barred.Load():
+		return h, Closed
+	case h == nil:
+		return nil, Spared
 	}
-	if c.lull == nil {
-		c.lull = &sequence.Lull{}
-		c.lookForLull()
+	return h, h.fateOf(c.client())
+}
+
+// park reports whether an untagged command that is about to be submitted has to wait, or is refused.
+func (c *conn) park(p *pending, command []byte) bool {
+	if len(c.parked) == 0 {
+		switch verdict, refusal := c.judge(p); verdict {
+		case sequence.Run:
+			c.noteStart(p)
+			return false
+		case sequence.Refuse:
+			p.done(nil, refusal)
+			return true
+		}
 	}
-	if urgent && !c.lull.Urgent {
-		c.lull.Urgent = true
-		c.urgentSince = time.Now()
-	}
+	c.parked = append(c.parked, parkedCommand{p, command})
+	c.keepLooking()
 	return true
 }
 
-func (c *conn) lookForLull() {
-	received, more := c.Input()
-	found := c.lull.Look(received, more, c.owesReplies()) && !c.isInTransaction(c.lull.Urgent)
-	if !found && !c.ending {
-		if c.repliesDue != 0 && c.now().Mono >= c.repliesDue {
-			c.repliesDue = 0
-			c.lull.LetOut()
+// judge decides on a command when none before it waits. The error is for a refusal.
+func (c *conn) judge(p *pending) (sequence.Verdict, error) {
+	if !p.isResendable() && !p.opensTransaction() {
+		return sequence.Run, nil
+	}
+	if _, fate := c.fate(); fate != Spared {
+		if verdict := c.judgeInParting(p); verdict != sequence.Run {
+			return verdict, errMoving
 		}
-		c.After(sequence.LookInterval, c.lookForLull)
+	}
+	return c.server.options.Permit(c.now().Mono), errNoPermit
+}
+
+func (c *conn) judgeInParting(p *pending) sequence.Verdict {
+	verdict := c.lull.Judge(p.number)
+	switch {
+	case c.barred.Load() && (c.lull.IsOpen() || verdict == sequence.Run):
+		return sequence.Refuse
+	case verdict == sequence.Wait && (p.watches != nil || p.opensTransaction()):
+		return c.judgeTransaction(p)
+	}
+	return verdict
+}
+
+func (c *conn) noteStart(p *pending) {
+	if !p.isResendable() && !p.is(kv.Watch) {
 		return
 	}
-	c.lull = nil
-	c.repliesDue = 0
-	c.pipeline.ended.Store(true)
-	c.pipeline = &pipeline{}
-	if len(c.parked) == 0 { // A held connection must be read on, or nobody would see its client hang up.
-		c.bidFarewell()
+	if !c.wrote.Load() {
+		c.wrote.Store(true)
 	}
-	if c.leaving {
-		c.stopTaking()
-	}
+	c.lull.Start(p.number, c.age())
 }
 
-func (c *conn) owesReplies() bool { return c.pending > 0 || len(c.out) > 0 }
-
-func (c *conn) withholdsReplies() bool {
-	if c.farewell != nil {
-		return c.pending == 0 // Only the last reply waits: see sendFarewell.
-	}
-	return c.lull != nil && c.lull.Withholds() && !c.ending && !c.isInTransaction(c.lull.Urgent)
+// lookNow takes the lock itself.
+func (c *conn) lookNow() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.begin()
+	c.look()
 }
 
-// limitWithholding sees that a lull does not keep a write's reply for longer than is promised.
-func (c *conn) limitWithholding(p *pending) {
-	if c.lull == nil || !p.is(kv.Write) {
+func (c *conn) keepLooking() {
+	if c.looking {
 		return
 	}
-	if due := p.arrived + answerWithin; c.repliesDue == 0 || due < c.repliesDue {
-		c.repliesDue = due
+	c.looking = true
+	c.After(sequence.LookInterval, func() {
+		c.looking = false
+		c.look()
+	})
+}
+
+// look decides on the commands that wait, and on the end of the connection.
+func (c *conn) look() {
+	if c.isDeserted() {
+		c.drop() // A client that has only half closed would pass an error to its caller.
+	}
+	if c.dead {
+		c.progress.Store(quiet)
+		return
+	}
+	h, fate := c.fate()
+	if fate != Spared {
+		c.progress.Store(min(c.progress.Load(), drained)) // A hold that is sealed from now on waits for this look.
+		c.noteUrgency(h)
+		c.lull.Look(c.sight(fate == Paused && !h.sealed.Load()))
+	}
+	c.unpark(fate)
+	if c.barred.Load() || fate == Closed && h != nil && h.closing.Load() {
+		c.leaving = true
+	}
+	c.owing.Store(fate != Spared && !c.lull.IsOpen() && !c.lull.IsQuiet())
+	isQuiet := c.hasDelivered(fate != Spared && c.lull.IsQuiet())
+	switch {
+	case fate == Spared:
+		c.progress.Store(unseen)
+	case isQuiet:
+		c.progress.Store(quiet)
+	case c.lull.IsOpen():
+		c.progress.Store(open)
+	default:
+		c.progress.Store(drained)
+	}
+	if c.leaving && isQuiet {
+		c.closeInLull()
+	}
+	if len(c.parked) > 0 || fate != Spared && (!isQuiet || !c.order.Idle()) {
+		c.keepLooking()
 	}
 }
 
-// leave closes the connection between two pipelines, once all that it has taken is answered.
+// A delivery is the wait for a client's machine to acknowledge the replies that it was owed.
+type delivery struct {
+	through int // in written
+	began   time.Time
+}
+
+// hasDelivered takes whether those replies have all been made. If one is lost, and the news of a master overtakes it, the client resends.
+func (c *conn) hasDelivered(answered bool) bool {
+	if !answered {
+		c.delivery = nil
+		return false
+	}
+	if c.lender == nil || !c.wrote.Load() {
+		return true
+	}
+	if c.delivery == nil {
+		c.flush()
+		c.delivery = &delivery{through: c.written, began: time.Now()}
+	}
+	return c.written-c.lender.Unacknowledged() >= c.delivery.through || time.Since(c.delivery.began) >= deliveryPatience
+}
+
+// isDeserted reports whether the client has hung up on commands that were held. It may have sent them elsewhere.
+func (c *conn) isDeserted() bool {
+	if len(c.parked) > 0 {
+		return c.hungUp.Load() || c.isReset()
+	}
+	_, fate := c.fate()
+	return fate != Spared && c.hungUp.Load() && c.hasQueuedWhatWouldBeHeld()
+}
+
+// hasQueuedWhatWouldBeHeld looks behind a slow command. The hold may be over when that ends.
+func (c *conn) hasQueuedWhatWouldBeHeld() bool {
+	for p := range c.order.Waiting() {
+		if p.isResendable() || p.opensTransaction() {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *conn) sight(stays bool) sequence.Sight {
+	s := sequence.Sight{Now: c.age(), Stays: stays}
+	_, s.More = c.Input()
+	if len(c.parked) == 0 {
+		s.InTransaction = c.isInTransaction()
+		return s
+	}
+	first := c.parked[0]
+	s.Waiting = true
+	s.WaitingSince = first.taken
+	s.Stays = stays && !first.opensTransaction() // The hold would have to wait for its EXEC.
+	return s
+}
+
+// unpark starts or refuses the commands whose wait is over.
+func (c *conn) unpark(fate Fate) {
+	for len(c.parked) > 0 {
+		p := c.parked[0]
+		verdict, refusal := c.judge(p.pending)
+		if p.Vetoed() {
+			verdict, refusal = sequence.Refuse, ErrBehindRefusal
+		}
+		overdue := c.age()-p.taken >= sequence.MaxWait
+		switch {
+		case verdict == sequence.Run:
+			c.noteStart(p.pending)
+			c.send(p.pending, p.command, answerHeldWithin)
+		case verdict == sequence.Refuse:
+			p.done(nil, refusal)
+		case !overdue:
+			return
+		case fate == Closed && c.lull.IsQuiet():
+			c.leaving = true // A stock client takes a closed connection to another node, and passes a refusal to its caller.
+			return
+		default:
+			p.done(nil, refusal)
+		}
+		c.parked = c.parked[1:]
+	}
+}
+
+// closeInLull ends a quiet connection once the commands before those that wait have been answered.
+func (c *conn) closeInLull() {
+	c.stopTaking()
+	if len(c.parked) > 0 && c.lull.IsNext(c.parked[0].number) {
+		c.flush()
+		c.drop()
+	}
+}
+
+func (c *conn) drop() {
+	c.parked = nil
+	c.die()
+	c.dismiss()
+}
+
+// leave closes the connection between two pipelines, once all that it has started is answered.
 // It takes the lock itself, which a client that does not read can keep from it.
 func (c *conn) leave(urgent bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.leaving = true
-	if c.hasResendableInQueue() { // those will run
-		c.beginPipeline(c.pipeline)
+	if urgent && c.urgentSince.IsZero() {
+		c.urgentSince = time.Now()
 	}
-	if c.isWatchRunning() {
-		c.beginPipeline(c.pipeline)
-	}
-	c.keepMulti(urgent)
-	if c.hasWritten && len(c.parked) == 0 { // An earlier lull may have been inside a pipeline.
-		c.beginPipeline(c.pipeline)
-	}
-	if !c.seekLull(urgent) {
-		c.stopTaking()
-	}
+	c.begin()
+	c.look()
 }
 
 func (c *conn) stopTaking() {
 	c.ending = true
 	c.dismiss()
+}
+
+func (c *conn) giveUpWrites(after time.Duration) {
+	now := c.age()
+	for p := range c.order.StartedWrites() {
+		if p.sent && now-p.taken >= after {
+			p.doneOnce(nil, errTimeIsUp)
+		}
+	}
 }

@@ -2,15 +2,18 @@ package server
 
 import (
 	"bufio"
-	"context"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/protocol/master"
+	"github.com/perchdb/perch/internal/protocol/sequence"
+	"github.com/perchdb/perch/internal/sys/poll"
 )
 
 // A pipedClient runs on simulated time. Its replies must each be one line.
@@ -56,14 +59,19 @@ func (c *pipedClient) exchange(commands int, gap time.Duration, packets ...[]byt
 // partings are the ways in which a node ends a connection, or makes its client do so.
 var partings = map[string]func(*node, *pipedClient){
 	"handover": func(n *node, c *pipedClient) {
-		hold := n.HoldWrites(everyClient)
-		ctx, cancel := context.WithTimeout(n.t.Context(), 8*time.Second) // as package sentinel does
-		defer cancel()
-		hold.Drain(ctx)
+		hold := n.HoldWrites(allPaused)
+		defer hold.Release()
+		if !hold.drain() { // The hand-back is called off, so something else must end the test.
+			check(n.t, n.Shutdown(n.t.Context()))
+		}
 		synctest.Wait()
 		check(n.t, c.Close()) // at the announcement
-		time.Sleep(400 * time.Millisecond)
-		hold.Release()
+		time.Sleep(master.Notice)
+	},
+	"withdrawal": func(n *node, _ *pipedClient) {
+		hold := n.HoldWrites(allClosed)
+		hold.drain()
+		hold.Close()
 	},
 	"stray":    func(n *node, _ *pipedClient) { n.DismissStrays(everyClient, 1) },
 	"shutdown": func(n *node, _ *pipedClient) { check(n.t, n.Shutdown(n.t.Context())) },
@@ -115,37 +123,115 @@ func TestNoPartingCutsAPipelineWithALatePacket(t *testing.T) {
 	}
 }
 
-// To the server, this client looks exactly like one that is idle.
-func TestAHandoverCutsNoPipelineThatStallsForLong(t *testing.T) {
-	partAfter(t, 50*time.Millisecond, partings["handover"], func(c *pipedClient, key string) []string {
-		return c.exchange(2, time.Second, packet("INCR "+key), packet("SET seen 1"))
-	})
-}
-
-// Nothing tells what this client is, so it gets no farewell. It is owed a reply, so with one it would be waited for.
-func TestAHandoverCutsNoPipelineOfAnUnknownClientAtWork(t *testing.T) {
-	knownbug.Shows(t, "clean-stop-repeats-pipeline", "took effect, and would be sent again", func(t *testing.T) {
-		partAfter(t, 50*time.Millisecond, partings["handover"], func(c *pipedClient, key string) []string {
-			if key == "coins:0" { // The next pipeline is to begin just after the handover has.
-				defer time.Sleep(60 * time.Millisecond)
-				return c.exchange(1, 0, packet("INCR "+key))
+// To the server, this client looks exactly like one that is idle. It has had its reply.
+func TestNoPartingCutsAStalledPipeline(t *testing.T) {
+	for name, part := range partings {
+		t.Run(name, func(t *testing.T) {
+			for _, stall := range []time.Duration{time.Second, 2 * time.Second} {
+				partAfter(t, 50*time.Millisecond, part, func(c *pipedClient, key string) []string {
+					return c.exchange(2, stall, packet("INCR "+key), packet("SET seen 1"))
+				})
 			}
-			return c.exchange(2, 2*time.Second, packet("INCR "+key), packet("SET seen 1"))
 		})
-	})
+	}
 }
 
-// A farewell would not help this one. It has had its reply, and looks idle for longer than a handover waits.
-func TestAHandoverCutsNoStalledPipelineOfAnUnknownClient(t *testing.T) {
-	knownbug.Shows(t, "clean-stop-repeats-pipeline", "took effect, and would be sent again", func(t *testing.T) {
-		partAfter(t, 50*time.Millisecond, partings["handover"], func(c *pipedClient, key string) []string {
-			return c.exchange(2, 2*time.Second, packet("INCR "+key), packet("SET seen 1"))
+func TestNoPartingCutsAPipelineThatBeginsInItAndStalls(t *testing.T) {
+	for name, part := range partings {
+		t.Run(name, func(t *testing.T) {
+			partAfter(t, 50*time.Millisecond, part, func(c *pipedClient, key string) []string {
+				if key == "coins:0" { // The next pipeline is to begin just after the parting has.
+					defer time.Sleep(60 * time.Millisecond)
+					return c.exchange(1, 0, packet("INCR "+key))
+				}
+				return c.exchange(2, 2*time.Second, packet("INCR "+key), packet("SET seen 1"))
+			})
 		})
-	})
+	}
+}
+
+func TestAPartingWaitsForAClientThatStallsInsideACommand(t *testing.T) {
+	for name, part := range partings {
+		t.Run(name, func(t *testing.T) {
+			partAfter(t, 50*time.Millisecond, part, func(c *pipedClient, key string) []string {
+				last := packet("SET seen 1")
+				return c.exchange(2, 6*time.Second, append(packet("INCR "+key), last[:9]...), last[9:])
+			})
+		})
+	}
+}
+
+// Such a client is a connection of a pool. Behind a balancer, it takes a closed connection to another node.
+func TestNoPartingRefusesAClientThatSendsOneCommandAtATime(t *testing.T) {
+	for name, part := range partings {
+		t.Run(name, func(t *testing.T) {
+			for _, pause := range []time.Duration{0, 300 * time.Millisecond, 2 * time.Second, 2200 * time.Millisecond} {
+				for delay := time.Millisecond; delay < 2500*time.Millisecond; delay += 193 * time.Millisecond {
+					onSimulatedTime(t, 150*time.Millisecond, func(t *testing.T, n *node, c *pipedClient) {
+						time.AfterFunc(delay, func() { part(n, c) })
+						for sent := time.Now(); ; sent = time.Now() {
+							replies := c.exchange(1, 0, packet("INCR n"))
+							if replies == nil {
+								return
+							}
+							if took := time.Since(sent); replies[0][0] != ':' || took >= 3*time.Second {
+								t.Fatalf("pausing for %v, after %v: the reply is %q, and took %v", pause, delay, replies, took)
+							}
+							time.Sleep(pause)
+						}
+					})
+				}
+			}
+		})
+	}
+}
+
+// Keeping the reply back instead would make a client with a short time-out send a write again that has run.
+func TestAClientThatGivesUpOnAWriteInAPartingMaySendItAgain(t *testing.T) {
+	for name, part := range partings {
+		onSimulatedTime(t, 0, func(t *testing.T, n *node, c *pipedClient) {
+			c.ask("INCR earlier")
+			go part(n, c)
+			synctest.Wait()
+			mustSend(t, c, packet("INCR n"))
+			time.Sleep(2 * time.Second)
+			check(t, c.Close())
+			time.Sleep(time.Minute)
+			if len(c.replies) == 0 && n.has("n") {
+				t.Errorf("%s: the write ran, and had no reply", name)
+			}
+		})
+	}
+}
+
+func mustSend(t *testing.T, c *pipedClient, p []byte) {
+	if _, err := c.Write(p); err != nil {
+		t.Errorf("the pipeline could not be sent, so it would be sent again: %v", err)
+	}
+}
+
+// Many Node.js clients end their process at a reply that they did not ask for. These open as such clients do.
+func TestNoClientGetsAReplyThatItDidNotAskFor(t *testing.T) {
+	openings := []string{"", "hello 3; ", "hello 3; info nothing; ", "hello 3; client setinfo lib-name other; ", "client setinfo lib-name go-redis; "}
+	for name, part := range partings {
+		for _, opening := range openings {
+			onSimulatedTime(t, 0, func(t *testing.T, n *node, c *pipedClient) {
+				mustSend(t, c, packet(opening+"incr coins"))
+				time.Sleep(time.Millisecond)
+				part(n, c)
+				var last string
+				for last = range c.replies {
+				}
+				if last != ":1" {
+					t.Errorf("%s: after %q, the last line is %q", name, opening, last)
+				}
+			})
+		}
+	}
 }
 
 func TestNoPartingCutsALongPipeline(t *testing.T) {
-	const commands = 150
+	const commands = 400
 	for name, part := range partings {
 		t.Run(name, func(t *testing.T) {
 			partAfter(t, 50*time.Millisecond, part, func(c *pipedClient, key string) []string {
@@ -156,50 +242,28 @@ func TestNoPartingCutsALongPipeline(t *testing.T) {
 					packets = append(packets, stream[:cut])
 					stream = stream[cut:]
 				}
-				replies := c.exchange(commands, 9*time.Millisecond, append(packets, stream)...)
-				refused := replies != nil && strings.HasPrefix(replies[commands-1], "-TRYAGAIN")
-				if replies != nil && refused != (name != "stray") {
-					t.Errorf("the last reply is %s", replies[commands-1])
-				}
-				return replies
+				return c.exchange(commands, 9*time.Millisecond, append(packets, stream)...)
 			})
 		})
 	}
 }
 
-// A connection that many callers share never falls silent.
-func TestAHandoverHoldsASharedConnectionSoonAndRefusesNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const writes = 200
-		n := newNode(t, Options{})
-		c := n.dialPipe()
-		replies := make(chan []string)
-		go func() {
-			var packets [][]byte
-			for range writes {
-				packets = append(packets, packet("INCR n"))
+// A connection that many callers share is never silent, so only refusals can bring it to a lull.
+func TestAHandoverRefusesASharedConnectionOnlyUntilItsLull(t *testing.T) {
+	onSimulatedTime(t, 0, func(t *testing.T, n *node, c *pipedClient) {
+		const writes, gap = 800, 7 * time.Millisecond
+		time.AfterFunc(50*time.Millisecond, n.handBack)
+		var ran, refused int
+		for _, reply := range c.exchange(writes, gap, slices.Repeat([][]byte{packet("INCR n")}, writes)...) {
+			if strings.HasPrefix(reply, "-TRYAGAIN") {
+				refused++
+			} else if reply[0] == ':' {
+				ran++
 			}
-			replies <- c.exchange(writes, 7*time.Millisecond, packets...)
-		}()
-		time.Sleep(50 * time.Millisecond)
-		began := time.Now()
-		hold := n.HoldWrites(everyClient)
-		hold.Drain(t.Context())
-		if took := time.Since(began); took > 500*time.Millisecond {
-			t.Errorf("it drained after %v", took)
 		}
-		synctest.Wait()
-		answered := len(c.replies)
-		time.Sleep(300 * time.Millisecond)
-		if len(c.replies) != answered {
-			t.Error("writes ran in the hold")
+		if ran+refused != writes || time.Duration(refused)*gap > sequence.Silence+300*time.Millisecond {
+			t.Errorf("%d writes ran, and %d were refused", ran, refused)
 		}
-		hold.Release()
-		if last := (<-replies)[writes-1]; last != fmt.Sprint(":", writes) {
-			t.Errorf("the last reply is %s", last)
-		}
-		check(t, n.Shutdown(t.Context()))
-		time.Sleep(time.Minute)
 	})
 }
 
@@ -208,14 +272,47 @@ func TestAHandoverAnswersABlockedReadBehindAWrite(t *testing.T) {
 		n := newNode(t, Options{})
 		c := n.dialPipe()
 		replies := make(chan []string, 1)
-		go func() { replies <- c.exchange(2, 0, packet("INCR n; XREAD BLOCK 3000 STREAMS perch:log $")) }()
+		go func() { replies <- c.exchange(2, 0, packet("INCR n; XREAD BLOCK 30000 STREAMS perch:log $")) }()
 		synctest.Wait()
 		began := time.Now()
 		partings["handover"](n, c)
-		if got := <-replies; len(got) != 2 || time.Since(began) > 2*time.Second {
+		if got := <-replies; len(got) != 2 || time.Since(began) > sequence.Silence+master.Notice+time.Second {
 			t.Errorf("after %v, the replies are %v", time.Since(began), got)
 		}
 		check(t, n.Shutdown(t.Context()))
 		time.Sleep(time.Minute)
+	})
+}
+
+// A cutOffLender is a socket whose output does not reach its client until it is healed.
+type cutOffLender struct {
+	poll.Lender
+	healed atomic.Bool
+}
+
+func (*cutOffLender) Unread() int { return 0 }
+
+func (l *cutOffLender) Unacknowledged() int {
+	if l.healed.Load() {
+		return 0
+	}
+	return 1
+}
+
+func TestAHandoverWaitsUntilItsRepliesAreAcknowledged(t *testing.T) {
+	onSimulatedTime(t, 0, func(t *testing.T, n *node, c *pipedClient) {
+		c.ask("INCR coins")
+		synctest.Wait()
+		link := &cutOffLender{}
+		served := n.connections(everyClient)[0]
+		served.mu.Lock()
+		served.lender = link
+		served.mu.Unlock()
+		time.AfterFunc(6*time.Second, func() { link.healed.Store(true) })
+		hold := n.HoldWrites(allPaused)
+		defer hold.Release()
+		if !hold.drain() || !link.healed.Load() {
+			t.Error("it drained before the client could have had its reply, or not at all")
+		}
 	})
 }

@@ -38,12 +38,6 @@ type SentinelSession interface {
 	// Answer appends the reply to a command, which may be an unknown one. It may wait.
 	Answer(out []byte, version resp.Version, args [][]byte) []byte
 
-	// NoteGoRedis says that the client is go-redis, of version 9 or later.
-	NoteGoRedis()
-
-	// NoteOldGoRedis says that the client spells as an earlier go-redis does, and has not said what it is.
-	NoteOldGoRedis()
-
 	// Published is rung when AppendMessages may have something.
 	Published() queue.Bell
 
@@ -61,12 +55,6 @@ var sharedWithSentinel = []string{"HELLO", "AUTH", "QUIT", "CLIENT", "INFO"}
 
 // sentinelCommand stands for all the others.
 var sentinelCommand = localCommand{"SENTINEL", -1, func(c *conn, args [][]byte) {
-	if c.uses(goRedis) {
-		c.sentinel.NoteGoRedis()
-	}
-	if c.spellsAsOldGoRedis(args[0]) {
-		c.sentinel.NoteOldGoRedis()
-	}
 	c.out = c.sentinel.Answer(c.out, c.version, args)
 	c.begin() // Answers that have waited all end together, however short of processors the node is.
 }}

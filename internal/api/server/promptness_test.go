@@ -64,7 +64,7 @@ func TestAHoldKeepsNoWriteWaitingBeyondThePromise(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newNode(t, Options{})
 		defer n.followTime()()
-		hold := n.HoldWrites(everyClient)
+		hold := n.sealedHold(allPaused)
 		time.AfterFunc(6*time.Second, hold.Release)
 		c := n.dialPipe()
 		sent := time.Now()

@@ -1,6 +1,11 @@
 package server
 
-import "strings"
+import (
+	"bytes"
+	"strings"
+
+	"github.com/perchdb/perch/internal/api/resp"
+)
 
 // Two stock clients send a whole pipeline again, by themselves, when one of its replies is a refusal:
 //
@@ -19,11 +24,22 @@ func (r *request) refusalCode(loading bool) string {
 	return "TRYAGAIN"
 }
 
+// noteLibrary takes a HELLO or a CLIENT SETINFO. go-redis can be told to keep its name to itself, but it always opens with
+// a HELLO in lower case. Only the wording depends on this, so another client that is taken for it just gets a tab.
+func (c *conn) noteLibrary(args [][]byte) {
+	if string(args[0]) == "hello" {
+		c.mayBeGoRedis = true
+	}
+	if len(args) == 4 && resp.Is(args[2], "LIB-NAME") {
+		c.mayBeGoRedis = bytes.HasPrefix(args[3], []byte("go-redis"))
+	}
+}
+
 // wording gives go-redis a tab after TRYAGAIN, in place of the space. It then passes the error to the
 // application, whose test for the prefix still holds. Only the client port has writes to protect.
 func (c *conn) wording(failure string) string {
 	reason, refused := strings.CutPrefix(failure, "TRYAGAIN ")
-	if refused && c.uses(goRedis) && c.port == ClientPort {
+	if refused && c.mayBeGoRedis && c.port == ClientPort {
 		return "TRYAGAIN\t" + reason
 	}
 	return failure

@@ -75,6 +75,9 @@ type Options struct {
 	// Sentinel is needed for any port but the client port.
 	Sentinel Sentinel
 
+	// Permit, if set, says whether a write that a stock client would resend may start now (R22). It must not block.
+	Permit func(now time.Duration) sequence.Verdict
+
 	Node, Region string
 	Log          *slog.Logger
 
@@ -132,8 +135,7 @@ type Server struct {
 	shares       map[string]*share // of the users who have logged in
 	commonPlaces int               // their connections, beyond the places that are kept for each
 
-	holds   atomic.Pointer[[]*Hold]           // replaced under mu, and never changed
-	refuses atomic.Pointer[func(Client) bool] // see RefuseWrites
+	hold atomic.Pointer[Hold] // nil unless there is one
 
 	turnedAway atomic.Int32 // and still open
 
@@ -158,11 +160,13 @@ func New(o Options) *Server {
 	if o.Yield == nil {
 		o.Yield = func(wire.Time) bool { return false }
 	}
+	if o.Permit == nil {
+		o.Permit = func(time.Duration) sequence.Verdict { return sequence.Run }
+	}
 	if o.Full == nil {
 		o.Full = func(admission.User) bool { return false }
 	}
 	s := &Server{options: o, started: o.Backend.Now(), conns: map[*conn]struct{}{}, buffered: &budget{limit: cmp.Or(o.MaxBuffered, 256<<20)}}
-	s.holds.Store(new([]*Hold))
 	s.scans = newScanTurns(1)
 	s.scanSlices = newScanSlices()
 	s.inquiries = fair.NewTurns(1)

@@ -36,7 +36,6 @@ var errTooManyWatched = fmt.Errorf("ERR a transaction can watch at most %d keys"
 type watcher struct {
 	begun      uint64       // how many lists
 	unreleased []*watchList // oldest first
-	running    *pending     // the WATCH that the backend has, if any
 
 	// tokens are those of the last few watched transactions: see guardRepeat.
 	tokens []string
@@ -148,9 +147,6 @@ func hadNoEffect(failure error) bool {
 // noteWatchOutcome takes a WATCH, or the EXEC after it, that has finished.
 func (c *conn) noteWatchOutcome(p *pending) {
 	list := p.watches
-	if p == c.watcher.running {
-		c.endRunningWatch()
-	}
 	list.unanswered--
 	list.trusted = false
 	switch {

@@ -87,6 +87,7 @@ type Machine struct {
 	watchTable *watchTable
 	fences     fences
 	scripts    scripts
+	masters    masters
 
 	// The first changes in Order and the second in Settle: see retry.
 	tokenQuota, replyQuota quota
@@ -155,6 +156,7 @@ func (m *Machine) Reload() {
 	m.watchTable = loadWatchTable(m.state)
 	m.fences = loadFences(m.state)
 	m.scripts.cache.load(m.state)
+	m.masters.load(m.state)
 	m.deadlines = loadDeadlines(m.state)
 	m.largeHeaders = largeHeaders{}
 	m.stream = loadStream(m.state)
@@ -179,6 +181,8 @@ func (m *Machine) Parse(command []byte) machine.Op {
 		return m.parseWatchOp(command)
 	case isMetered(command):
 		return m.parseMetered(command)
+	case form == formReadMasters, form == formChangeMasters:
+		return m.masters.parse(command)
 	case form == formBarrier && size == 1:
 		return barrier{stream: &m.stream}
 	case form == formTick && (size == tickSize || size == tickSize+usersSize):

@@ -9,8 +9,8 @@ import (
 	"github.com/perchdb/perch/internal/lab/tool"
 )
 
-// The end of a pipeline is lost, and its node then stops. node-redis would send all of it
-// to the next master, were it not for the farewell. Package server tries go-redis.
+// The end of a pipeline is late, and its node stops meanwhile. If the connection closed,
+// node-redis would send all of the pipeline to the next master.
 func TestNodeRedisResendsNoPipelineThatAStopCuts(t *testing.T) {
 	skipIfShort(t)
 	command := scriptCommand(t, "node-redis", "cut.mjs")
@@ -29,7 +29,7 @@ func TestNodeRedisResendsNoPipelineThatAStopCuts(t *testing.T) {
 	}()
 	await(t, "the pipeline has begun", func() bool { return elsewhere.do("GET", "node-redis").text == "1" })
 	check(t, cluster.Terminate("use-1"))
-	if text := <-output; !strings.Contains(text, "the pipeline failed") {
+	if text := <-output; !strings.Contains(text, "the pipeline has ended") {
 		t.Errorf("it printed: %s", text)
 	}
 	var count reply

@@ -63,6 +63,7 @@ func TestRueidisComesHomeAfterItHasMissedAnEvent(t *testing.T) {
 	spoiler.on.Store(true)
 	check(t, cluster.Heal())
 	s.down = ""
+	s.sendHome()
 	s.awaitClientsAt("use-1")
 	s.finish()
 }

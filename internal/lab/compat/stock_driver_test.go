@@ -35,6 +35,9 @@ type job struct {
 
 	Watches bool // node-redis also makes watched transactions, and watches that it abandons
 
+	// Defaults replaces the page's settings by those of testdata/stock/defaults.md. Every other write is then a pipeline.
+	Defaults bool
+
 	resends bool     // node-redis sends a write again if its reply is lost, as it does by default
 	env     []string // more for the driver's process
 }
@@ -66,12 +69,26 @@ type request struct {
 }
 
 // settingsOf returns the block of code under a client's heading.
-func settingsOf(t *testing.T, client string) string {
-	page, err := os.ReadFile("../../../docs/clients.md")
+func settingsOf(t *testing.T, client string) string { return blockOf(t, settingsPage, client) }
+
+const (
+	settingsPage = "../../../docs/clients.md"
+	defaultsPage = "testdata/stock/defaults.md"
+)
+
+func (j job) page() string {
+	if j.Defaults {
+		return defaultsPage
+	}
+	return settingsPage
+}
+
+func blockOf(t *testing.T, path, client string) string {
+	page, err := os.ReadFile(path)
 	check(t, err)
 	found := regexp.MustCompile("(?s)\n### " + client + " .*?```\\w+\n(.*?)```").FindSubmatch(page)
 	if found == nil {
-		t.Fatalf("docs/clients.md has no settings for %s", client)
+		t.Fatalf("%s has no settings for %s", path, client)
 	}
 	return string(found[1])
 }
@@ -88,40 +105,45 @@ func fillIn(t *testing.T, dir, name string, replacements ...string) string {
 var buildingGoDriver sync.Mutex
 
 // goDriver is a module of its own, so that its clients are none of the server's dependencies.
-func goDriver(t *testing.T) string {
+func goDriver(t *testing.T, page string) string {
 	buildingGoDriver.Lock()
 	defer buildingGoDriver.Unlock()
-	binary := filepath.Join(programs, fmt.Sprint("stock-driver-", os.Getpid())) // other processes may share the folder
+	binary := filepath.Join(programs, fmt.Sprint("stock-driver-", os.Getpid(), "-", filepath.Base(page))) // other processes may share the folder
 	if _, err := os.Stat(binary); err != nil {
 		dir := t.TempDir()
 		fillIn(t, dir, "go.mod")
 		fillIn(t, dir, "go.sum")
-		fillIn(t, dir, "driver.go", "// PAGE go-redis", settingsOf(t, "go-redis"), "// PAGE rueidis", settingsOf(t, "rueidis"))
+		fillIn(t, dir, "driver.go", "// PAGE go-redis", blockOf(t, page, "go-redis"), "// PAGE rueidis", blockOf(t, page, "rueidis"))
+		fillIn(t, dir, "unruly.go")
 		run(t, "go", "-C", dir, "build", "-o", binary, ".")
 	}
 	return binary
 }
 
 // driverCommand returns nil if the client is not installed.
-func driverCommand(t *testing.T, client string) []string {
+func driverCommand(t *testing.T, client, page string) []string {
 	switch client {
 	case "redis-py":
-		return scriptCommand(t, client, "driver.py")
+		return scriptWith(t, page, client, "driver.py")
 	case "ioredis", "node-redis":
-		return scriptCommand(t, client, "driver.mjs")
+		return scriptWith(t, page, client, "driver.mjs")
 	}
-	return []string{goDriver(t)}
+	return []string{goDriver(t, page)}
 }
 
 // scriptCommand runs a script with a client's settings. It returns nil if the client is not installed.
 func scriptCommand(t *testing.T, client, script string) []string {
+	return scriptWith(t, settingsPage, client, script)
+}
+
+func scriptWith(t *testing.T, page, client, script string) []string {
 	dir := t.TempDir()
 	if client == "redis-py" {
 		const python = "/usr/bin/python3"
 		if exec.Command(python, "-c", "import redis").Run() != nil {
 			return nil
 		}
-		return []string{python, fillIn(t, dir, script, "# PAGE", settingsOf(t, client))}
+		return []string{python, fillIn(t, dir, script, "# PAGE", blockOf(t, page, client))}
 	}
 	modules, err := filepath.Abs("testdata/node/node_modules")
 	check(t, err)
@@ -129,7 +151,7 @@ func scriptCommand(t *testing.T, client, script string) []string {
 		return nil
 	}
 	check(t, os.Symlink(modules, filepath.Join(dir, "node_modules")))
-	return []string{"node", fillIn(t, dir, script, "// PAGE", settingsOf(t, client))}
+	return []string{"node", fillIn(t, dir, script, "// PAGE", blockOf(t, page, client))}
 }
 
 // goRedisCommand builds a program with the settings of go-redis.
@@ -167,7 +189,7 @@ func startDrivers(t *testing.T, j job, clients ...string) []*driver {
 
 func launchDrivers(t *testing.T, j job, clients ...string) (drivers []*driver) {
 	for _, client := range clients {
-		command := driverCommand(t, client)
+		command := driverCommand(t, client, j.page())
 		if command == nil {
 			t.Run(client, func(t *testing.T) { tool.Missing(t, client) })
 			continue

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"net"
 	"path/filepath"
@@ -17,7 +18,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/certs"
 	"github.com/perchdb/perch/internal/sys/config"
 )
@@ -113,7 +115,7 @@ func (s *stage) logIn(address string) session {
 
 // watchBystanders follows a sentinel while one node suffers a fault. The function that it returns says which
 // nodes were taken off their own region's list meanwhile, apart from that one once, as when a busy machine costs them their leases.
-// It names none unless this process was starved too, since the fault itself must cost no other node its lease.
+// It names none unless this process or another node was starved too, since the fault itself must cost no other node its lease.
 //
 // That is a second fault, for which docs/clients.md allows reads to be refused. The limits for the first alone are then
 // left to sim.TestNoReadFailsWhileANodeStopsAndReturns and sim.TestNoReadFailsInAShortFreeze. Answers are judged in any case.
@@ -137,12 +139,20 @@ func (s *stage) watchBystanders(faulty string) (lapsed func() []string) {
 		}
 		found <- names
 	}()
-	longestStall := watchMachine()
+	watches := []func() time.Duration{watchStalls(func() {})}
+	for _, n := range s.file.Nodes {
+		if n.Name != faulty {
+			watches = append(watches, s.watchNode(n))
+		}
+	}
 	return func() []string {
 		_ = c.Close() // which ends the reading
 		names := <-found
-		stall := longestStall()
-		s.Logf("the test itself stood still for up to %v, and these nodes left their lists: %v", stall, names)
+		var stall time.Duration
+		for _, longestStall := range watches {
+			stall = max(stall, longestStall())
+		}
+		s.Logf("the test or another node stood still for up to %v, and these nodes left their lists: %v", stall, names)
 		if stall < starved {
 			return nil
 		}
@@ -150,18 +160,26 @@ func (s *stage) watchBystanders(faulty string) (lapsed func() []string) {
 	}
 }
 
-// A process that only sleeps is not woken this late unless the machine is short of processors.
+// A process that only sleeps, or answers a PING, is not this late unless the machine is short of processors.
 const starved = 50 * time.Millisecond
 
-// watchMachine sleeps in short steps until the function that it returns is called. That says how late it woke at worst.
-func watchMachine() (longestStall func() time.Duration) {
-	const step = 2 * time.Millisecond
+// watchNode goes by PING, which waits for no lease, peer or disk.
+func (s *stage) watchNode(n config.Node) (longestStall func() time.Duration) {
+	c := s.logIn(n.Client)
+	s.Cleanup(func() { _ = c.Close() })
+	return watchStalls(func() { _, _ = c.pipeline(patience, []string{"PING"}) }) // A connection that is closed shows no stall.
+}
+
+// watchStalls probes and sleeps in short steps until the function that it returns is called. That says how late a step ended at worst.
+func watchStalls(probe func()) (longestStall func() time.Duration) {
+	const step = 10 * time.Millisecond
 	result := make(chan time.Duration)
 	var stop atomic.Bool
 	go func() {
 		var worst time.Duration
 		for !stop.Load() {
 			began := time.Now()
+			probe()
 			time.Sleep(step)
 			worst = max(worst, time.Since(began)-step)
 		}
@@ -189,6 +207,19 @@ func (s *stage) judgeFailedReads(d *driver, failed []request, when string, lapse
 func (s *stage) master() string {
 	last := s.file.Nodes[len(s.file.Nodes)-1]
 	return s.nodeAt(strings.Join(s.ask(last.Sentinel, "SENTINEL", "GET-MASTER-ADDR-BY-NAME", s.job.Region).texts(), ":"))
+}
+
+// sendHome does as `perch master home` does, once the region's nodes are back. rueidis gives its connections no name, and so needs that.
+func (s *stage) sendHome() {
+	trust, err := certs.ForClient(s.file)
+	check(s, err)
+	operator := admin.NewClient(s.file, access.Login{User: s.job.User, Password: s.job.Password, TLS: trust}, io.Discard)
+	await(s.T, "the region is handed back", func() bool {
+		if _, err := operator.SendMastersHome(s.Context()); err != nil {
+			s.Log(err)
+		}
+		return slices.Contains(s.home(), s.master())
+	})
 }
 
 var counters = regexp.MustCompile(`perch_(writes|reads_\w+):\d+`)
@@ -284,6 +315,7 @@ func (s *stage) stopAndReturn(standIns ...string) {
 	s.awaitClientsAt(standIns...)
 	check(s, s.faults.Restart(stopped))
 	s.down = ""
+	s.sendHome()
 	s.awaitClientsAt(s.home()...)
 	lapsed := endWatch()
 	complain := s.Errorf
@@ -391,17 +423,15 @@ func (f starvingFaults) Terminate(node string) error {
 	return err
 }
 
-// The stock clients' tests take it for Perch's fault if the machine starves a node and spares their own process.
+// The stock clients' tests must not take it for Perch's fault if the machine starves a node and spares their own process.
 func TestAStarvedNodeFailsNoTestOfStockClients(t *testing.T) {
 	skipIfShort(t)
-	knownbug.MayShow(t, "flaky-tests", "at SIGTERM|gave up waiting", func(t *testing.T) {
-		cluster, _ := startCluster(t, 80, "use", "usw", "euw")
-		standIns := []string{"usw-1", "euw-1"}
-		s := newStage(t, starvingFaults{cluster, standIns}, cluster.Config(), lightJob())
-		s.drivers = startDrivers(t, s.job, "go-redis")
-		s.awaitClientsAt("use-1")
-		s.stopAndReturn(standIns...)
-	})
+	cluster, _ := startCluster(t, 80, "use", "usw", "euw")
+	standIns := []string{"usw-1", "euw-1"}
+	s := newStage(t, starvingFaults{cluster, standIns}, cluster.Config(), lightJob())
+	s.drivers = startDrivers(t, s.job, "go-redis")
+	s.awaitClientsAt("use-1")
+	s.stopAndReturn(standIns...)
 }
 
 func TestStockClientsWithThreeNodesTLSAndPasswords(t *testing.T) {
@@ -461,6 +491,7 @@ func TestStockClientsLeaveANodeThatCannotServe(t *testing.T) {
 		s.awaitClientsAt("usw-1", "euw-1")
 		check(t, end("use-1"))
 		s.down = ""
+		s.sendHome()
 		s.awaitClientsAt("use-1")
 	}
 	suffer(cluster.Cut, func(string) error { return cluster.Heal() })

@@ -6,103 +6,160 @@ const (
 	// LookInterval is the time between two calls of Lull.Look.
 	LookInterval = 20 * time.Millisecond
 
-	// A client has sent all of its pipeline once nothing has arrived for so many looks.
-	// That outlasts a packet that was lost and sent again.
-	silentLooks = 20
+	// Silence is how long a client may stall inside a pipeline. That outlasts a packet that is lost three times. It
+	// cannot be much longer, since a write waits for it, and must then be answered before a time-out of 3 s.
+	Silence = 2100 * time.Millisecond
 
-	// While the client is owed no reply, waiting delays nothing on its connection. So the silence must then be
-	// longer. It cannot be much longer, since the writes of other connections are held meanwhile.
-	idleLooks = 60
+	// briefSilence takes the place of Silence on a connection that stays open, for a pipeline of which nothing has run.
+	// Such a write may also have to wait until the other clients have left, and the two waits add up.
+	briefSilence = 700 * time.Millisecond
 
-	// A connection that many callers share may never be silent. Once it has been sending for
-	// silentLooks, it is enough that its input has ended with a whole command at so many looks
-	// in a row. The packets of one long pipeline hardly ever do.
+	// MaxWait is the longest that a write waits to start.
+	MaxWait = 2500 * time.Millisecond
+
+	// Input that keeps coming has stopped between two commands if it has at so many looks in a row.
+	// The packets of one long pipeline hardly ever do that.
 	wholeLooks = 3
 
-	// While input keeps coming, the replies are let out after so many looks. That is time for
-	// a pipeline to begin, for one of its packets to be late, and for the silence after it.
-	withholdingLooks = 3 * silentLooks
-
-	// A host that cannot wait refuses the rest of a long pipeline after
-	// refusingLooks, so that it ends sooner, and gives up after maxLooks.
-	// Both count from the first sign of a pipeline.
-	refusingLooks = 50
-	maxLooks      = 100
+	// A pipeline that is still arriving this long after its last write that ran is given up.
+	maxOpen = 6500 * time.Millisecond
 )
 
-// A Lull finds a moment between two pipelines of one connection.
+// A Lull finds a moment at which a connection can end without cutting a pipeline in two (R22).
 //
 // Some clients send a whole pipeline again if its connection ends before the last reply, whichever
-// side ends it. So once a write has started, the host may neither close the connection nor make the
-// client leave until the rest of that pipeline has arrived and been answered.
+// side ends it. So once a write has started, the rest of its pipeline must arrive and be answered.
+// The Redis protocol does not mark a pipeline's end, and no rule can do without a time here:
+// a client that stalls between two commands looks exactly like one that is idle.
 //
-// The Redis protocol does not mark a pipeline's end. But a client that waits for its replies sends
-// nothing meanwhile. So the host withholds them, and the pipeline has ended when the client has fallen silent.
-// No rule can do without a time here: a client that stalls between two commands looks exactly like an idle one.
+// So a connection is open for Silence after a write has started. A write that arrives meanwhile may end that
+// pipeline, so it must be answered. It may also begin another, so running it would keep the connection open.
+// It therefore waits, and the client shows which it is:
 //
-// The zero Lull is ready for its first look.
+//   - A client that awaits its replies sends nothing more. After Silence its pipeline is whole. It runs, and is answered.
+//   - Any other client's writes are refused, until the connection is no longer open.
+//
+// Writes that arrive after that begin a new pipeline. They wait, and are dropped if the connection ends.
+// A write that waits has had no effect, so a client that gives up on it early may send it again.
+//
+// The host numbers every untagged command with Take, and reports each start of a write. It calls Look and
+// Judge only while it means to end the connection, or to make its client leave.
 type Lull struct {
-	// Urgent says that the host cannot wait for ever. It may be set at any time.
-	Urgent bool
+	taken, answered uint64
 
-	looks, urgentLooks int
+	// The commands through owed must be answered before the connection ends. The writes through cleared may start.
+	owed, cleared uint64
 
-	received int  // the connection's count at the last look
-	more     bool // input was then waiting, or a command was incomplete
-	active   bool // some look has found input, or a reply that was owed
+	open     bool
+	refusing bool // until it is no longer open
 
-	silent     int // looks in a row without input
-	firstInput int // the look that first saw any, or zero
-	whole      int // see wholeLooks
-	withheld   int // looks since the replies were last let out
+	lastWrite, lastInput time.Duration
+	whole                int // see wholeLooks
 }
 
-// Look takes what Connection.Input returns, and whether the client is owed a reply.
-// It reports whether the next command is to count as the first of a pipeline.
-func (l *Lull) Look(received int, more, owed bool) bool {
-	arrived := l.looks > 0 && received != l.received
-	l.looks++
-	l.received = received
-	l.more = more
-	if arrived || more || owed {
-		l.active = true
+// Take returns the number of a command that has arrived, and could not be answered at once.
+func (l *Lull) Take(now time.Duration) uint64 {
+	l.taken++
+	l.lastInput = now
+	return l.taken
+}
+
+// Answer follows the reply to the oldest of those.
+func (l *Lull) Answer() { l.answered++ }
+
+// IsNext reports whether all commands before one have been answered.
+func (l *Lull) IsNext(number uint64) bool { return l.answered+1 >= number }
+
+// Start is for a write that a client would resend, and for a WATCH.
+func (l *Lull) Start(number uint64, now time.Duration) {
+	if number > l.cleared {
+		l.open = true
+		l.lastWrite = now
 	}
-	if l.Urgent && l.active {
-		l.urgentLooks++
+}
+
+// A Sight is a connection at one look.
+type Sight struct {
+	Now time.Duration
+
+	// More says that input is waiting, or that a command is incomplete.
+	More bool
+
+	// InTransaction says that the client counts on a WATCH or a MULTI of this connection.
+	InTransaction bool
+
+	// Waiting says that a write waits to start. The oldest arrived at WaitingSince.
+	Waiting      bool
+	WaitingSince time.Duration
+
+	// Stays says that the connection will not be closed, and that its client is not about to be sent away.
+	Stays bool
+}
+
+// Look brings the verdicts up to date.
+func (l *Lull) Look(s Sight) {
+	l.whole++
+	if s.More {
+		l.whole = 0
 	}
-	if arrived && l.firstInput == 0 {
-		l.firstInput = l.looks
+	silentFor := s.Now - l.lastInput
+	if s.More {
+		silentFor = 0
 	}
 	switch {
-	case more:
-		l.silent = 0
-		l.whole = 0
-	case arrived:
-		l.silent = 0
-		l.whole++
-	default:
-		l.silent++
+	case s.InTransaction:
+		l.open = true
+	case !l.open:
+		if s.Waiting && s.Stays && silentFor >= briefSilence {
+			l.clear()
+		}
+	case s.Waiting && silentFor >= Silence:
+		l.clear()
+	case s.Waiting:
+		l.refusing = s.Now-silentFor+Silence > s.WaitingSince+MaxWait
+	case s.Now-l.lastWrite >= maxOpen:
+		l.close()
+	case s.Now-l.lastWrite >= Silence && (l.whole >= wholeLooks || silentFor >= Silence):
+		l.close()
 	}
-	l.withheld++
-	if !l.active {
-		l.withheld = 1
-	}
-	if l.withheld > withholdingLooks && l.silent == 0 {
-		l.withheld = 0
-	}
-	shared := arrived && l.whole >= wholeLooks && l.looks-l.firstInput >= silentLooks
-	silence := idleLooks
-	if owed {
-		silence = silentLooks
-	}
-	return l.silent > silence || shared || l.urgentLooks > maxLooks
 }
 
-// Withholds reports whether the host is to keep its replies back.
-func (l *Lull) Withholds() bool { return l.withheld > 0 }
+// clear lets the commands that have arrived run, as one whole pipeline.
+func (l *Lull) clear() {
+	l.cleared = l.taken
+	l.close()
+}
 
-// LetOut stops the withholding until the next look. That can delay the lull, but never makes a false one.
-func (l *Lull) LetOut() { l.withheld = 0 }
+// close makes the next command the first of a pipeline.
+func (l *Lull) close() {
+	l.owed = l.taken
+	l.open = false
+	l.refusing = false
+}
 
-// Refuses reports whether the host is to refuse the writes that arrive.
-func (l *Lull) Refuses() bool { return l.more && l.urgentLooks > refusingLooks }
+// A Verdict says what becomes of a write that is about to start.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Run Verdict = iota
+	Wait
+	Refuse
+)
+
+// Judge returns the verdict on a write, for now.
+func (l *Lull) Judge(number uint64) Verdict {
+	switch {
+	case number <= l.cleared:
+		return Run
+	case l.refusing, number <= l.owed:
+		return Refuse
+	}
+	return Wait
+}
+
+// IsOpen reports whether more of a pipeline that has written may arrive.
+func (l *Lull) IsOpen() bool { return l.open }
+
+// IsQuiet reports whether the connection may end now. Its client would resend no write that has started.
+func (l *Lull) IsQuiet() bool { return !l.open && l.answered >= l.owed }

@@ -1,4 +1,4 @@
-// This sends one pipeline through node-redis, and loses its last two commands once. See cut_test.go.
+// This sends one pipeline through node-redis, whose last two commands are as late as a packet that is lost three times. See cut_test.go.
 import { Socket } from 'node:net';
 
 const region = 'use';
@@ -10,9 +10,10 @@ let user, password, tls;
 let losses = 2;
 const write = Socket.prototype.write;
 Socket.prototype.write = function (data, ...rest) {
-  return (String(data).includes('lost') && losses-- > 0) || write.call(this, data, ...rest);
+  if (!String(data).includes('lost') || losses-- <= 0) return write.call(this, data, ...rest);
+  setTimeout(() => write.call(this, data, ...rest), 1400);
+  return true;
 };
-await client.multi().incr('node-redis').set('lost', 'x').set('lost', 'y').execAsPipeline().catch((e) => {
-  console.log('the pipeline failed:', e.message);
-});
+await client.multi().incr('node-redis').set('lost', 'x').set('lost', 'y').execAsPipeline().catch(console.log);
+console.log('the pipeline has ended');
 process.exit(0);

@@ -15,6 +15,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -29,9 +30,13 @@ var (
 	tlsConfig              *tls.Config
 )
 
+// tail is the key of a pipeline's last write.
+const tail = "tail"
+
 type operations struct {
 	get   func(key string) (string, error)
 	incr  func(key string) error
+	pipe  func(key string) error // an increment, and then another write
 	multi func(a, b string) error
 	mget  func(a, b string) (string, error)
 	ping  func() error
@@ -39,6 +44,10 @@ type operations struct {
 
 func goRedis(pingAddress string) operations {
 	// PAGE go-redis
+	return operationsOf(writer, reader, reading, pingAddress)
+}
+
+func operationsOf(writer, reader *redis.Client, reading func(func() error) error, pingAddress string) operations {
 	own := redis.NewClient(&redis.Options{Addr: pingAddress, Username: user, Password: password, TLSConfig: tlsConfig})
 	return operations{
 		get: func(key string) (string, error) {
@@ -57,6 +66,13 @@ func goRedis(pingAddress string) operations {
 			return value, err
 		},
 		incr: func(key string) error { return writer.Incr(ctx, key).Err() },
+		pipe: func(key string) error {
+			p := writer.Pipeline()
+			p.Incr(ctx, key)
+			p.Set(ctx, tail, 1, 0)
+			_, err := p.Exec(ctx)
+			return err
+		},
 		multi: func(a, b string) error {
 			p := writer.TxPipeline()
 			p.Incr(ctx, a)
@@ -89,6 +105,10 @@ func ruei(pingAddress string) operations {
 			return value, err
 		},
 		incr: func(key string) error { return client.Do(ctx, client.B().Incr().Key(key).Build()).Error() },
+		pipe: func(key string) error {
+			results := client.DoMulti(ctx, client.B().Incr().Key(key).Build(), client.B().Set().Key(tail).Value("1").Build())
+			return errors.Join(results[0].Error(), results[1].Error())
+		},
 		multi: func(a, b string) (err error) {
 			for _, result := range client.DoMulti(ctx, client.B().Multi().Build(), client.B().Incr().Key(a).Build(),
 				client.B().Incrby().Key(b).Increment(2).Build(), client.B().Exec().Build()) {
@@ -115,7 +135,7 @@ func main() {
 		Client, Prefix, Region, User, Password, CA, Ping string
 		Sentinels                                        []string
 		Rate, Recent                                     int
-		Pings                                            bool
+		Pings, Defaults                                  bool
 	}
 	must(json.Unmarshal([]byte(os.Args[1]), &job))
 	region, user, password, sentinels = job.Region, job.User, job.Password, job.Sentinels
@@ -125,7 +145,10 @@ func main() {
 		tlsConfig = &tls.Config{RootCAs: x509.NewCertPool()}
 		tlsConfig.RootCAs.AppendCertsFromPEM(text)
 	}
-	ops := map[string]func(string) operations{"go-redis": goRedis, "rueidis": ruei}[job.Client](job.Ping)
+	ops := map[string]func(string) operations{
+		"go-redis": goRedis, "rueidis": ruei, "go-redis-8": goRedis8, "go-redis-lossy": lossyGoRedis,
+		"go-redis-plain": plainGoRedis, "go-redis-8-plain": plainGoRedis8,
+	}[job.Client](job.Ping)
 	must(ops.multi(job.Prefix+"a", job.Prefix+"b"))
 	both, err := ops.mget(job.Prefix+"a", job.Prefix+"b")
 	must(err)
@@ -148,8 +171,13 @@ func main() {
 			fmt.Println(kind, n, began.UnixMicro(), time.Since(began).Microseconds(), outcome)
 		})
 	}
+	var writes atomic.Int64
 	write := func(key string) error {
-		err := ops.incr(key)
+		send := ops.incr
+		if job.Defaults && writes.Add(1)%2 == 0 {
+			send = ops.pipe
+		}
+		err := send(key)
 		if err == nil {
 			acknowledged.Store(key, true)
 		}

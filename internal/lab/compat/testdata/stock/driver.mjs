@@ -20,6 +20,9 @@ async function ioredis() {
   return {
     get: (key) => reader.get(key),
     incr: (key) => writer.incr(key),
+    pipe: async (key) => {
+      for (const [e] of await writer.pipeline().incr(key).set('tail', 1).exec()) if (e) throw e;
+    },
     multi: (a, b) => writer.multi().incr(a).incrby(b, 2).exec(),
     mget: (a, b) => reader.mget(a, b),
     ping: () => own.ping(),
@@ -36,6 +39,7 @@ async function nodeRedis() {
   return {
     get: (key, attempts = 0) => reading(() => get(key, attempts++)),
     incr: (key) => client.incr(key),
+    pipe: (key) => client.multi().incr(key).set('tail', '1').execAsPipeline(),
     multi: (a, b) => client.multi().incr(a).incrBy(b, 2).exec(),
     mget: (a, b) => client.mGet([a, b]),
     ping: () => own.ping(),
@@ -66,8 +70,9 @@ async function issue(kind, n, run) {
   lines += `${kind} ${n} ${date} ${Math.round((performance.now() - began) * 1000)} ${outcome}\n`;
 }
 
+let writes = 0;
 async function write(key) {
-  await ops.incr(key);
+  await (job.Defaults && writes++ % 2 ? ops.pipe : ops.incr)(key);
   acknowledged.add(key);
 }
 

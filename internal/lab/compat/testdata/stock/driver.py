@@ -32,11 +32,15 @@ print("ready [%s]" % b" ".join(reader.mget(prefix + "a", prefix + "b")).decode()
 stopped = threading.Event()
 threading.Thread(target=lambda: (sys.stdin.read(), stopped.set())).start()
 acknowledged = set()
+turns = itertools.count()
 printing = threading.Lock()
 
 
 def write(key):
-    writer.incr(key)
+    if job["Defaults"] and next(turns) % 2:
+        writer.pipeline(transaction=False).incr(key).set("tail", 1).execute()
+    else:
+        writer.incr(key)
     acknowledged.add(key)
 
 

@@ -1,0 +1,101 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/api/sentinel"
+	"github.com/perchdb/perch/internal/protocol/master"
+)
+
+// homeTimeout allows for a node that has only just returned, and for a hand-back that has to be tried again.
+const homeTimeout = 45 * time.Second
+
+// Masters is a node's sentinel.
+type Masters interface {
+	Standings() (_ []sentinel.Standing, current bool)
+	RequestHome()
+}
+
+func (h handlers) masters(w http.ResponseWriter, _ *http.Request) {
+	standings, current := h.node.Masters().Standings()
+	if !current {
+		answer(w, http.StatusServiceUnavailable, "this node cannot reach a majority of voters")
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(standings) // It fails only if the caller has gone.
+}
+
+func (h handlers) sendHome(w http.ResponseWriter, r *http.Request) {
+	if want := h.node.View().Cluster; r.URL.Query().Get("cluster") != want {
+		answer(w, http.StatusBadRequest, "this node is of cluster "+want)
+		return
+	}
+	h.node.Masters().RequestHome()
+	h.masters(w, r)
+}
+
+// Masters returns each region's master. There are none until some client has asked a sentinel.
+func (c *Client) Masters(ctx context.Context) ([]sentinel.Standing, error) {
+	return c.askForMasters(ctx, http.MethodGet, "/masters")
+}
+
+// SendMastersHome has each stand-in hand its region back, if the region has a node that can serve.
+func (c *Client) SendMastersHome(ctx context.Context) (standings []sentinel.Standing, err error) {
+	path := "/masters/home?" + url.Values{"cluster": {c.cluster.Name}}.Encode()
+	err = c.pursue(ctx, homeTimeout, func(*Survey) error {
+		if standings, err = c.askForMasters(ctx, http.MethodPost, path); err != nil {
+			return err
+		}
+		for _, s := range standings {
+			switch {
+			case s.Obstacle != "":
+				return pending("%s keeps %s: %s", s.Node, s.Region, s.Obstacle)
+			case s.Away || s.State != master.Seated:
+				return pending("%s is handing %s over", s.Node, s.Region)
+			}
+		}
+		return nil
+	})
+	return standings, err
+}
+
+// askForMasters asks all nodes, and keeps the latest word on each region. Among equals, the master's own counts.
+func (c *Client) askForMasters(ctx context.Context, method, path string) ([]sentinel.Standing, error) {
+	nodes := c.cluster.Nodes
+	answers := make([][]sentinel.Standing, len(nodes))
+	failures := make([]error, len(nodes))
+	c.link.Together(len(nodes), func(i int) {
+		c.lookUp(ctx, nodes[i])
+		ctx, cancel := context.WithTimeout(ctx, 2*surveyTimeout)
+		defer cancel()
+		body, err := c.call(ctx, method, nodes[i], path, nil)
+		if err == nil {
+			err = json.Unmarshal(body, &answers[i])
+		}
+		if err != nil {
+			failures[i] = fmt.Errorf("%s: %w", nodes[i].Name, err)
+		}
+	})
+	if !slices.Contains(failures, nil) {
+		return nil, failures[0]
+	}
+	latest := map[string]sentinel.Standing{}
+	for i, standings := range answers {
+		for _, s := range standings {
+			known := latest[s.Region].Term
+			if s.Term > known || s.Term == known && string(s.Node) == nodes[i].Name {
+				latest[s.Region] = s
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(latest), func(a, b sentinel.Standing) int { return cmp.Compare(a.Region, b.Region) }), nil
+}

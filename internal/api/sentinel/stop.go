@@ -1,0 +1,89 @@
+package sentinel
+
+import (
+	"time"
+
+	"github.com/perchdb/perch/internal/api/server"
+	"github.com/perchdb/perch/internal/protocol/master"
+	"github.com/perchdb/perch/internal/sys/clock"
+)
+
+const (
+	// withdrawTime outlasts a move whose clients never drain.
+	withdrawTime = 10 * time.Second
+
+	// Readers get at least minNotice to act on the news, since some may just have been told to come here.
+	minNotice = settleSlack + 200*time.Millisecond
+
+	// lingerTime outlasts the 5 s by which Lettuce delays its reaction to an event.
+	lingerTime = 6500 * time.Millisecond
+)
+
+// Withdraw sends all clients elsewhere before the node stops, and serves the readers that are slow
+// to go. If there are no Sentinel clients, it returns at once.
+func (s *Sentinel) Withdraw() {
+	defer s.close()
+	if !s.beginStopping() {
+		return
+	}
+	s.log.Info("stopping: sending Sentinel's clients to other nodes")
+	s.waitWhile(withdrawTime, s.isMoving)
+
+	// Only now, because node-redis holds back its reads from such news until a sentinel names a master.
+	s.change(func() { s.withdrawn = true })
+	told := time.Now()
+	s.waitWhile(lingerTime, func() bool {
+		d := s.directory.Load()
+		readers := s.server.CountClients(func(c server.Client) bool { return c.Port == server.ReplicaPort })
+		return d != nil && d.alternative && (readers > 0 || time.Since(told) < minNotice)
+	})
+}
+
+// Dismiss is Withdraw for a node that is no longer a member, and so can change nothing in the log. It closes the
+// clients' connections while its port is still open. Otherwise its successor would take it for dead, and not wait.
+func (s *Sentinel) Dismiss() {
+	defer s.close()
+	if !s.beginStopping() {
+		return
+	}
+	s.change(func() { s.withdrawn = true })
+	s.server.HoldWrites(func(server.Client) server.Fate { return server.Closed }).Close()
+	s.waitWhile(withdrawTime, func() bool {
+		return s.server.CountClients(func(c server.Client) bool { return c.Wrote }) > 0
+	})
+}
+
+// beginStopping reports whether the node may have Sentinel clients.
+func (s *Sentinel) beginStopping() (hasClients bool) {
+	s.change(func() {
+		hasClients = s.isListed() && s.keeper.IsActive()
+		s.stopping = true
+		s.withdrawn = !hasClients
+	})
+	return hasClients
+}
+
+// isMoving is false for a node that cannot reach the log. Its clients will be sent elsewhere as if it had failed.
+func (s *Sentinel) isMoving() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	reading := s.keeper.Reading()
+	mayYetMove := s.record.Now() >= reading.Until
+	return (s.keeper.IsMoving() || mayYetMove) && reading.UnsureFor < master.Validity
+}
+
+// change publishes the result of an edit at once.
+func (s *Sentinel) change(edit func()) {
+	s.mu.Lock()
+	edit()
+	s.mu.Unlock()
+	s.look(time.Now())
+}
+
+func (s *Sentinel) waitWhile(limit time.Duration, holds func() bool) {
+	for began := time.Now(); time.Since(began) < limit && holds(); {
+		if !clock.Sleep(s.life, lookInterval) {
+			return
+		}
+	}
+}
