@@ -168,10 +168,14 @@ func (p *pacer) noteWait(spare bool) {
 	p.spare.held = p.spare.held || (spare && p.spare.tokens < 0)
 }
 
-// allowsLateRepair reports whether there is room for one. They wait for the spare limit only on a
-// link that has reached the firm one too. A busy host is enough to make the spare limit back off.
-func (p *pacer) allowsLateRepair(now time.Duration) bool {
+// allowsLateRepair reports whether there is room for one. There is, unless the link has been full or
+// a backlog is being sent. They wait for the spare limit only on a link that has reached the firm
+// one too. A busy host is enough to make the spare limit back off.
+func (p *pacer) allowsLateRepair(isRush bool, now time.Duration) bool {
 	spare := p.firm.capacity > 0
+	if !spare && !isRush {
+		return true // The limit is only a guess, and grows if this makes the log wait.
+	}
 	if p.allowedAt(spare, now) > now {
 		p.noteWait(spare)
 		return false

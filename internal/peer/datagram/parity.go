@@ -17,9 +17,11 @@ const (
 	// An outage may take a whole block. Its late parity can then still lose this many shards.
 	lateMargin = 1
 
-	// A block gets enough parity to be lost no more often than this. One that is lost
-	// holds up its lanes for a round trip, and a link has 1,000 blocks a second at 40 MB.
-	blockFailure = 1e-5
+	// A block gets enough parity to be lost no more often than this. One that is lost holds up its
+	// lanes for a round trip. The clock closes up to 250 blocks a second. Full blocks come more
+	// often, 1,000 a second at 40 MB, so they get more on a link that is seen to lose packets.
+	blockFailure     = 1e-5
+	fullBlockFailure = 1e-6
 
 	// Parity is chosen for at least this much loss, since a link gives no warning. Beyond the
 	// most, loss is a sign of congestion, which more parity would only worsen.
@@ -44,9 +46,13 @@ const (
 // is lost independently. With one data shard that is a number of plain repeats.
 func parityFor(data int, loss float64) (parity int) {
 	loss = min(max(loss, minLoss), maxLoss)
+	failure := blockFailure
+	if data == maxDataShards && loss > minLoss {
+		failure = fullBlockFailure
+	}
 	// The block is rebuilt if its last needed shard comes after at most `parity` lost ones.
 	term := math.Pow(1-loss, float64(data))
-	for rebuilt := term; 1-rebuilt > blockFailure && parity < maxPromptShards; rebuilt += term {
+	for rebuilt := term; 1-rebuilt > failure && parity < maxPromptShards; rebuilt += term {
 		parity++
 		term *= loss * float64(data+parity-1) / float64(parity)
 	}

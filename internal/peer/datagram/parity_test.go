@@ -2,6 +2,8 @@ package datagram
 
 import (
 	"bytes"
+	"math"
+	"math/big"
 	"testing"
 	"time"
 )
@@ -24,6 +26,23 @@ func TestLateParityRebuildsALostBlockWithoutOneOfItsOwnShards(t *testing.T) {
 		}
 		if got := tap.receiver.Take(log, nil); !bytes.Equal(got, want) {
 			t.Errorf("a block of %d chunks: %d bytes were rebuilt, of %d", data, len(got), len(want))
+		}
+	}
+}
+
+// The sum here is binomial, where parityFor's is not.
+func TestTheFullLogLosesABlockLessThanOnceInTenMinutes(t *testing.T) {
+	const blocks = 10 * 60 * fullLog / (maxDataShards * maxChunk)
+	for _, loss := range []float64{0.001, 0.003, 0.006, 0.008, 0.01, 0.02} {
+		parity := parityFor(maxDataShards, loss)
+		packets := maxDataShards + parity
+		var failure float64
+		for lost := parity + 1; lost <= packets; lost++ {
+			ways, _ := new(big.Int).Binomial(int64(packets), int64(lost)).Float64()
+			failure += ways * math.Pow(loss, float64(lost)) * math.Pow(1-loss, float64(packets-lost))
+		}
+		if failure*blocks > 1 {
+			t.Errorf("at a loss of %v, %d shards of parity let %.1f blocks fail", loss, parity, failure*blocks)
 		}
 	}
 }

@@ -121,7 +121,7 @@ func (r *repairer) closeBlock(out *packer) {
 // sendLate drops the late repairs for which the link has no room. They would double a queue.
 func (r *repairer) sendLate(p *pacer, out *packer) {
 	for next, ok := r.late.take(out.now); ok; next, ok = r.late.take(out.now) {
-		if p.allowsLateRepair(out.now) {
+		if p.allowsLateRepair(out.isRush, out.now) {
 			out.add(next.frame)
 		}
 	}

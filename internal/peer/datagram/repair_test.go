@@ -136,3 +136,20 @@ func TestAPauseForAQueueEndsThoughNothingIsInFlight(t *testing.T) {
 	w.a.send(log, 1000)
 	w.atMost("the time until it arrives", w.until(time.Minute, func() bool { return w.a.flows[log].bytes > 0 }), 300*ms)
 }
+
+// A limit sinks to what the log needs, so a batch often empties it for a moment.
+func TestLateParityIsNotDroppedOnALinkThatWasNeverFull(t *testing.T) {
+	w := newWorld(t, 1, 150*ms)
+	w.a.stream(log, feedRate, ms)
+	w.run(time.Second)
+	w.a.darken(6 * ms)
+	w.run(time.Second)
+	before := w.a.View().Resent
+	w.a.darken(12 * ms)
+	for range 20 {
+		w.a.out.pacer.firm.tokens = -FirstRate / 100
+		w.run(ms)
+	}
+	w.run(time.Second)
+	w.between("chunks sent again", float64(w.a.View().Resent-before), 0, 0)
+}

@@ -12,12 +12,13 @@ const (
 	laterSwell = 3 * time.Millisecond
 
 	// The loss that is usual for a link is averaged over about this long. A sample's is unusual if
-	// its chance is below this.
-	usualMemory   = 10 * time.Second
-	unusualChance = 0.001
+	// its chance is below the first of these or, on a link that is known to overflow, the second.
+	usualMemory = 10 * time.Second
+	firstChance = 1e-5
+	laterChance = 1e-3
 
-	// A queue that is longer than this has shown as delay, and has been answered.
-	longQueue = 50 * time.Millisecond
+	// A queue that is longer than this has shown as delay several times, and each was answered.
+	longQueue = 80 * time.Millisecond
 
 	// If a pause leaves this much of a queue, it is put down to others for filledTime.
 	standingQueue = 10 * time.Millisecond
@@ -100,7 +101,10 @@ func (r *rivals) hasUnusualLoss(m *measurement) bool {
 	expected := r.usualLost / max(r.usualPackets, 1) * m.packets
 	logFactorial, _ := math.Lgamma(m.lost + 1)
 	poisson := math.Exp(m.lost*math.Log(expected) - expected - logFactorial)
-	return m.lost > expected && poisson < unusualChance
+	if r.isCrowded(m.now) {
+		return m.lost > expected && poisson < laterChance
+	}
+	return m.lost > expected && poisson < firstChance
 }
 
 func (r *rivals) noteOverflow(now time.Duration) {
