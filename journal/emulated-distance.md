@@ -1,5 +1,7 @@
 # Emulating distance and faults on one machine
 
+These proxies are the default. Where packets must be lost, [they are emulated](emulated-packets.md).
+
 ## The problem
 `perch dev`, `perch bench` and `perch verify` need five regions on a laptop, with no root. The write target leaves 35 ms
 above the floor for three one-way trips and everything else, so an emulator that is a few milliseconds late on each trip
@@ -7,7 +9,7 @@ would spend a good part of it. And what is measured must be the binary that ship
 distance or faults.
 
 All figures are from a shared 32-core Linux virtual machine with other builds running (load average 2 to 6). Each cell
-lists three runs. `BenchmarkProxy` and `BenchmarkSync` in `internal/lab/devcluster` repeat them.
+lists three runs. `BenchmarkProxy` in `internal/lab/wan` and `BenchmarkSync` in `internal/lab/devcluster` repeat them.
 
 ## A proxy for each ordered pair of nodes
 Each node has its own copy of the cluster file, in which its peers' addresses are TCP proxies. Two alternatives were ruled

@@ -23,7 +23,7 @@ Its separate commits were lost. **Its last tree is commit 4f822e3**, which is in
 | Promise 5 behind a large value, with lost packets, and on narrow links | Its fix was the transport, which is left out. See [large values](bug-large-value-breaks-promise-5.md), [lost packets](bug-packet-loss-breaks-promise-5.md) and [narrow links](bug-one-pause-stops-writes-for-minutes.md). |
 | Readers kept a deaf leader as their feed; one entry of 3 MiB made a node go round a link that was wide enough; a key ended 1.2 s late after heavy loss | The first is [brought over](bug-readers-keep-a-deaf-leader.md). The second [shows here too](bug-one-pause-stops-writes-for-minutes.md#what-is-still-open). The third was a `SET` that itself took 1.9 s on that transport, just after 10% loss, and was not tried here. |
 | A node that woke refused reads that a neighbour could have answered; a rebuilt region took several far snapshots; a hiccup at 100,000 writes a second was taken for an overload; a crowd of small reads took 20 s to drain; `TestARangeThatIsHardlyReadPaysNothing` missed by 10 ms in seed 16 | Left out, as speed work. |
-| A voter with one neighbour went without a lease for 54 s; seeds 1236678 and 1226686 of its fencing test; `NOPERM` reordered through the proxy; six defects of the transport, its slow fallback to TCP, and the test that failed in CI | They left with fencing, the proxy and the transport. |
+| A voter with one neighbour went without a lease for 54 s; seeds 1236678 and 1226686 of its fencing test; `NOPERM` reordered through the proxy; six defects of the transport, its slow fallback to TCP, and the test that failed in CI | They left with fencing, the proxy and the transport. The transport's packages have since [come back, reviewed](transport.md#the-review). |
 
 ## The known bugs, on that tree
 
