@@ -129,6 +129,8 @@ Left: an edge knows no tick until some login has succeeded. Such a write, in the
 
 **A login that the nodes had lost was never reported.** After a restart with a new password, the old connections failed for ever with `NOLEASE`. They are now closed, and the next `AUTH` says why.
 
+**A blocking read survived only one lost node.** Its time began again at the first move alone, so a second fault, however much later, failed it. A test on a starved machine showed this.
+
 **A script could pass for a refusal.** One that wrote and then returned `TRYAGAIN` made the edge say that neither it nor the writes behind it had an effect. Both had.
 The state machine now puts `ERR the script replied:` before any such code, which also keeps a node's own promise about `TRYAGAIN`. Redis passes them on.
 
@@ -150,6 +152,9 @@ Each client has eight callers that write and read, and a second client that read
 No read was stale. The failed ones were all between two writes of a shared connection, and the writes of 1.1 s waited with them. With the log made to forget tokens, each client saw 14 to 33 wrong writes.
 In two runs with the cut, still no write or quiet read failed, but the slowest quiet reads took 147 to 190 ms. A node that is cut off answers `PING`, so it is left only once it has no lease.
 That is about 150 writes a second for each client, far from a peak.
+
+One run had more load, from a plain client: 20 connections with pipelines of 40 `INCR`, 110 with one each, and 10 that read a quiet key. The faults lasted 3 s each, and a frozen leader took the place of the cut.
+In 47 s there were 718,844 writes and 109,121 reads. None failed, and every reply had the right count.
 
 ## What a read costs
 

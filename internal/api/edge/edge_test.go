@@ -184,10 +184,14 @@ func TestAConnectionIsNotReadWhileTooMuchIsUnanswered(t *testing.T) {
 		t.Errorf("%d bytes are in use", used)
 	}
 	close(answer)
-	a.expect(":0")
-	for range commands {
-		a.expect("$-1")
+	for range 1 + commands {
+		// On a busy machine, some will have waited longer than the edge tries a command.
+		got, err := a.in.ReadString('\n')
+		if got != ":0\r\n" && got != fakeserver.Null && !strings.HasPrefix(got, "-NOLEASE") {
+			t.Fatalf("got %q, %v", got, err)
+		}
 	}
+	a.say("PING").expect("+PONG")
 }
 
 func TestBadInput(t *testing.T) {

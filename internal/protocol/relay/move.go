@@ -94,6 +94,9 @@ func (r *Relay) move(writesMayRun bool) {
 			c.inDoubt = c.Kind.Writes()
 		}
 	}
+	// A slow command gets its time again, unless one node after another fails at once.
+	now := r.host.Now()
+	isNewTrouble := r.trouble.failures == 0 || r.line.state == open && now.Sub(r.heardAt) > patience
 	r.closeLine()
 
 	trapped := false
@@ -107,8 +110,8 @@ func (r *Relay) move(writesMayRun bool) {
 		if c.isSettled() {
 			c.disarm()
 		}
-		if c.Slow && r.trouble.failures == 0 {
-			c.deadline = r.host.Now().Add(Timeout)
+		if c.Slow && isNewTrouble {
+			c.deadline = now.Add(Timeout)
 		}
 	}
 	if r.trouble.failures == 0 {

@@ -26,6 +26,7 @@ type world struct {
 	relay  *Relay
 	faulty bool
 	hungUp bool
+	stuck  bool // no node answers
 	outage bool // no node learns the outcome of any write
 
 	line *fakeLine // the relay's
@@ -145,6 +146,9 @@ func (w *world) Open(_, _ string) string {
 
 func (w *world) Write(wire []byte) {
 	w.copied[string(wire)] = true
+	if w.stuck {
+		return
+	}
 	l := w.line
 	l.busyUntil = slices.MaxFunc([]time.Time{l.busyUntil, w.now}, time.Time.Compare).Add(w.delay())
 	w.After(l.busyUntil.Sub(w.now), func() {
@@ -432,5 +436,23 @@ func TestALongOutageEndsTheConnectionWithNoWriteInFlight(t *testing.T) {
 			t.Fatal("the connection is still open")
 		}
 		w.send(Write, "SET")
+	}
+}
+
+func TestABlockingReadOutlivesOneNodeAfterAnother(t *testing.T) {
+	w := newWorld(t, 1)
+	w.stuck = true
+	read := &sent{world: w}
+	read.Command = Command{Kind: Read, Slow: true, Caller: read}
+	w.relay.Add(&read.Command)
+	for range 3 {
+		w.run(time.Minute)
+		w.relay.Lost()
+		w.run(10 * ms)
+		w.relay.Suspect(false)
+		w.run(time.Second)
+	}
+	if read.reply != "" {
+		t.Errorf("it got %q", read.reply)
 	}
 }
