@@ -178,7 +178,7 @@ The journal's other idea, that the reader write replies itself, is in commit fea
 The shared figures vary by a third between runs. That hid any gain from a ballast of 32 MiB (not kept), and from reading the clock once a packet (kept: it was 9% of the profile).
 A fifth of that profile is allocation, and a tenth the collector.
 
-Latency at 20,000 reads a second, in µs. Each cell has the range over five or more runs:
+Latency at 20,000 reads a second, at feaefd6, in µs. Each cell has the range over five or more runs:
 
 | | median, direct | by the edge | p99, direct | by the edge |
 |---|---|---|---|---|
