@@ -23,7 +23,7 @@ Until its log has such a Join, a node hears the removed names that its file list
 
 ## What went, and what stayed
 
-The doubt after 5 s without a majority, the count of later voters, the wait for a listed caller and the former addresses are gone. `replica/removed.go` went from 305 lines to 110.
+The doubt after 5 s without a majority, the count of later voters, the wait for a listed caller and the former addresses are gone. `replica/removed.go` went from 305 lines to 106.
 
 We meant to delete the limit on growth (`roster/growth.go`), which nodes of 5f1066c relied on. With names that never return, its model passed without either of its two clauses, so neither served that purpose any more.
 But `TestR15ClusterDoesNotGrowBehindAVotersBack` forks without it: three voters grow to five while one is down, and two old disks and that voter's good one go on alone.
@@ -34,13 +34,13 @@ A running node now picks up new names from its cluster file. `perch verify` need
 ## The cost
 
 - Operators give each added node a new name. With TLS that is a new certificate too.
+- Checkpoints used to keep the last 1,024 removed names, and a forgotten name's key was heard again. They now keep all. Once those take 256 KiB, some 20,000 removals, no node can be added.
 - A file that has the old address of a name which an earlier release added again elsewhere is believed now. That release warned of such a file at each start. Correct it before the upgrade.
 - Two old disks of five, whose files are as old and still list a removed voter, used to wait for that voter. That was luck, since without the stale name they went on. Now they go on in both cases, until [their signatures](signatures.md) stop them.
 
 ## What stays
 
 - A node that has not yet learned of a removal treats the name as a member. Nothing that it can read or hear says otherwise.
-- A checkpoint keeps the last 1,024 removed names. An older one can be added again, and its key is heard again.
 - A forced recovery on old disks can undo a removal, like any other write.
 - A copy of a folder from before the upgrade, taken between a name's removal and its return, may go on alone with a file as old. It then shuts that name out, and has no secret. If the name is the only voter that it meets, nothing stops it.
   The last release silenced it, by believing what a thief could say too.

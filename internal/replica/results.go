@@ -55,7 +55,7 @@ func (r *Replica) compareOutcomes(from *peer, g *wire.Grant) {
 // reviewResults runs once a beat.
 func (r *Replica) reviewResults() {
 	r.tally.Review()
-	if r.isVoter() && r.tally.WantsAudit(r.awake) && r.proposeQuietly(wire.Write{}) {
+	if r.tally.WantsAudit(r.isVoter(), r.awake) && r.proposeQuietly(wire.Write{}) {
 		r.tally.AskedForAudit(r.awake)
 	}
 }

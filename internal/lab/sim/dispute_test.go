@@ -163,17 +163,33 @@ func TestR21CopiesAwaitTheVoterThatMayDiffer(t *testing.T) {
 	})
 }
 
-// Only the voters' audit shows the difference.
+// Only the voters' audit shows the difference, and the reader misses their results.
 func TestR21AReaderThatCopiedADisputedVoterAnswersNothing(t *testing.T) {
 	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
 		healthy, others := w.cast()
 		altered, rebuilt, reader := others[0], others[1], others[2]
 		alterWithoutATrace(altered)
 		reader.rebuildFrom(altered)
+		alter(reader, func(g *wire.Grant) { g.Audit = wire.Outcome{} })
 		rebuilt.rebuildFrom(altered)
 		w.Run(tickTime)
 		mustRefuseClients(reader)
 		sideWith(healthy)
+	})
+}
+
+// The operator empties the altered voter, and forgets the reader that had copied it. No write meets the value.
+func TestR21AReaderThatCopiedAnAlteredVoterIsMendedWithIt(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		healthy, others := w.cast()
+		altered, rebuilt, reader := others[0], others[1], others[2]
+		alterWithoutATrace(altered)
+		reader.rebuildFrom(altered)
+		rebuilt.rebuildFrom(healthy)
+		w.Run(tickTime)
+		w.expectFork(reader)
+		altered.Empty()
+		reader.mustLoseFork(3*tickTime, "gold", "500")
 	})
 }
 
@@ -262,6 +278,9 @@ func playDispute(seed uint64, trace io.Writer, messages bool) Result {
 		}
 		w.Heal()
 		run(tickTime)
+		if w.recoverIfShortOfDisks() { // A voter was emptied during a dispute, and the others have restarted.
+			run(tickTime)
+		}
 		for _, n := range w.nodes {
 			n.send("APPEND", "gold", "!")
 		}

@@ -728,7 +728,7 @@ func TestR21CopyOfAValueAlteredWithoutATraceStopsNoHealthyVoter(t *testing.T) {
 	})
 }
 
-// The altered value reaches the voter by way of a reader, which takes part in no audit.
+// The altered value reaches the voter by way of a reader, which asks for no audit.
 func TestR21CopyOfAReadersCopyStopsNoHealthyVoter(t *testing.T) {
 	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
 		healthy, others := w.cast()

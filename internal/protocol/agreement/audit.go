@@ -13,6 +13,8 @@ import (
 // agree with everyone until a write met that value, and the two would then outvote a healthy voter. So the
 // copy asks for an audit, by a write that has nothing in it. Every voter saves a checkpoint at exactly
 // that slot, and its host hashes all keys and values as of then. Grants carry the result.
+//
+// A reader asks for none unless it is in a dispute. But it takes part in the voters' audits until its own copy is confirmed.
 
 // auditPatience is how long a node waits before it asks again. That doubles each time, since
 // a new audit ends the last, and a large store may take hours.
@@ -38,15 +40,15 @@ func IsAudit(w *wire.Write) bool {
 	return w.Origin != 0 && !hasBody
 }
 
-// WantsAudit reports whether this node, which must be a voter, should ask for an audit now.
-func (t *Tally) WantsAudit(now time.Duration) bool {
+// WantsAudit reports whether this node should ask for an audit now.
+func (t *Tally) WantsAudit(isVoter bool, now time.Duration) bool {
 	if now < t.audits.repeatAt {
 		return false
 	}
 	if slices.ContainsFunc(t.disputes, t.lacksAudit) {
 		return true
 	}
-	return t.isCopy() && t.confirms(t.agrees) // No audit could confirm it before the outcomes agree.
+	return isVoter && t.isCopy() && t.confirms(t.agrees) // No audit could confirm it before the outcomes agree.
 }
 
 // lacksAudit reports whether a dispute rests on an audit whose result one of its sides has lost in a restart.
@@ -64,10 +66,14 @@ func (t *Tally) AskedForAudit(now time.Duration) {
 	t.audits.asked++
 }
 
-// BeginAudit follows the Note of an audit's slot.
-func (t *Tally) BeginAudit(slot wire.Slot) {
+// BeginAudit follows the Note of an audit's slot, and reports whether this node takes part.
+func (t *Tally) BeginAudit(isVoter bool, slot wire.Slot) bool {
+	if !isVoter && !t.isCopy() && !t.IsDisputed() {
+		return false
+	}
 	t.audits.slot = slot
 	t.audits.result, _ = t.results.at(slot)
+	return true
 }
 
 // Audited returns the result of the latest audit, or zero while there is none. It covers the outcome at that slot too.

@@ -272,8 +272,8 @@ func (t *Tally) hasCompared() bool {
 	return awaited == 0 && agreeing > len(t.voters)/2
 }
 
-// copiesDisputed reports whether this node's state came from a voter that is in a dispute. A reader takes part
-// in no audit, and would not see the difference for itself.
+// copiesDisputed reports whether this node's state came from a voter that is in a dispute. A reader that has missed
+// the audit would not see the difference for itself.
 func (t *Tally) copiesDisputed() bool {
 	return t.isCopy() && slices.ContainsFunc(t.voters, func(voter Voter) bool {
 		return voter.Node == t.cfg.Source() && voter.Heard && voter.Flags.Has(wire.Disputed)

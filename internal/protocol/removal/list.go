@@ -20,8 +20,9 @@ import (
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-// maxNames bounds the names that every checkpoint carries. The oldest is forgotten first.
-const maxNames = 1024
+// Every checkpoint carries the names, and none may be forgotten. So no node is added once they take this much.
+// That is some 20,000 removals.
+const maxBytes = 256 << 10
 
 // A List has the names that a log has removed. It is replaced, and never changed, so checkpoints may share it.
 type List struct {
@@ -47,7 +48,7 @@ func (l List) After(w *wire.Write, before, after *roster.View) List {
 	})
 	l.Names = nil
 	if len(names) > 0 {
-		l.Names = names[max(len(names)-maxNames, 0):]
+		l.Names = names
 	}
 	return l
 }
@@ -62,6 +63,13 @@ func (l List) IsRetired(node wire.NodeID) bool { return l.Final && l.Has(node) }
 func (l List) CheckNew(node wire.NodeID) error {
 	if l.Has(node) {
 		return fmt.Errorf("%s was removed from the cluster, and %s", node, Advice)
+	}
+	bytes := 0
+	for _, name := range l.Names {
+		bytes += len(name)
+	}
+	if bytes >= maxBytes {
+		return fmt.Errorf("the cluster has removed %d names, and could remember no more: to replace a machine, start it empty under a member's name; to go on adding, restore a backup as a new cluster", len(l.Names))
 	}
 	return nil
 }

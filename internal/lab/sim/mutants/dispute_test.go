@@ -45,5 +45,8 @@ func init() {
 		{"R21/audit_outvotes", "sim.TestR21AnAuditOutvotesAnAlteredVoter", wrongAnswer, []patch{
 			{"agreement.Tally.compareAudits", `v.audit == theirs`, `false`},
 		}},
+		{"R21/reader_audits_its_copy", "sim.TestR21AReaderThatCopiedAnAlteredVoterIsMendedWithIt", wrongAnswer, []patch{
+			{"agreement.Tally.BeginAudit", ` && !t.isCopy()`, ``},
+		}},
 	}...)
 }
