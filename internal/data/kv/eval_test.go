@@ -10,6 +10,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/script"
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/access"
@@ -288,4 +289,33 @@ func FuzzEntry(f *testing.F) {
 		n.restart()
 		n.do("XRANGE perch:log - +")
 	})
+}
+
+func BenchmarkScript(b *testing.B) {
+	limiter := lua("local n = redis.call('INCR', KEYS[1]) if n == 1 then redis.call('PEXPIRE', KEYS[1], ARGV[1]) end return {n, redis.call('PTTL', KEYS[1])}")
+	var large string
+	for i := range 190 {
+		large += lua(fmt.Sprintf("local function f%d(a) return redis.call('GET', a .. '%s') end\n", i, strings.Repeat("x", 160)))
+	}
+	large += limiter
+	for name, line := range map[string]string{
+		"SET":           "SET k v",
+		"EVAL":          "EVAL " + limiter + " 1 k 1000",
+		"EVALSHA":       "EVALSHA " + shaOf(limiter) + " 1 k 1000",
+		"EVALSHA large": "EVALSHA " + shaOf(large) + " 1 k 1000",
+	} {
+		b.Run(name, func(b *testing.B) {
+			n := newNode(b)
+			n.do("SCRIPT LOAD " + limiter)
+			n.do("SCRIPT LOAD " + large)
+			command, _ := Encode(words(line), 0, wire.Time{Wall: time.Hour})
+			command = Owner(0).Meter(command)
+			var changes []machine.Mutation
+			for b.Loop() {
+				op := n.order(command)
+				op.Run(true)
+				changes = op.Settle(changes[:0])
+			}
+		})
+	}
 }

@@ -7,8 +7,8 @@ import (
 
 // The iterators that pairs and ipairs return.
 var (
-	nextPair    = &function{id: -1, name: "next", native: baseNext}
-	nextElement = &function{id: -2, name: "ipairs", native: baseNextElement}
+	nextPair    = &function{id: -1, native: &native{name: "next", several: baseNext}}
+	nextElement = &function{id: -2, native: &native{name: "ipairs", several: baseNextElement}}
 )
 
 func baseMembers() members {
@@ -162,7 +162,7 @@ func baseLoadString(a arguments) []value {
 	if err != nil {
 		return []value{nil, err.Error()}
 	}
-	return []value{&function{id: a.serial(), proto: compiled.main}}
+	return []value{&function{id: a.serial(), proto: compiled.main.proto}}
 }
 
 func getMetatable(a arguments) value {

@@ -9,7 +9,7 @@ import (
 func (a arguments) word(i int) int32 { return int32(toInt(math.RoundToEven(a.number(i)))) }
 
 func bitMembers() members {
-	fold := func(f func(x, y int32) int32) one {
+	fold := func(f func(x, y int32) int32) func(arguments) value {
 		return func(a arguments) value {
 			x := a.word(0)
 			for i := 1; i < len(a.values); i++ {

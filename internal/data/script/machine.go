@@ -31,13 +31,13 @@ type machine struct {
 	budget  int // the steps that the run began with
 	steps   int // that are left
 	memory  int // that is left
-	depth   int
 	objects int // how many tables and functions have been made
 	random  uint64
 
-	line       int  // of the statement that is running; zero if pcall has called a library itself
-	callerLine int  // of the call to the function that is running
-	catchable  bool // a thrown is unwinding the stack
+	frame
+	result    operand // see flow
+	results   []value
+	catchable bool // a thrown is unwinding the stack
 
 	keys, args *table
 	json       jsonOptions
@@ -46,7 +46,17 @@ type machine struct {
 	inHost  bool
 	version resp.Version // of the replies that the script sees
 
-	commandBuffers
+	room
+}
+
+// room is what a machine keeps from one run to the next.
+type room struct {
+	stack stack[operand] // the slots of all calls
+	lists stack[value]   // the arguments of libraries
+
+	// The command that is being called.
+	spelling []byte
+	words    [][]byte
 }
 
 type (
@@ -70,7 +80,9 @@ func newMachine(request Request) *machine {
 
 // release keeps nothing for the next run but room.
 func (m *machine) release() {
-	*m = machine{commandBuffers: m.commandBuffers}
+	m.stack.reset()
+	m.lists.reset()
+	*m = machine{room: m.room}
 	if cap(m.spelling) <= keptBytes && cap(m.words) <= keptBytes/valueBytes {
 		machines.Put(m)
 	}
@@ -130,58 +142,6 @@ func (m *machine) failAt(line int, text string) {
 	}
 	m.alloc(len(text))
 	m.throw(text)
-}
-
-// call takes ownership of args.
-func (m *machine) call(callee value, args []value) []value { return m.callNamed(callee, args, "") }
-
-// callNamed is call for a callee whose origin an error can name, as in "field 'x'".
-func (m *machine) callNamed(callee value, args []value, origin string) (results []value) {
-	f, ok := callee.(*function)
-	if !ok {
-		f, ok = metamethod(callee, "__call").(*function)
-		if !ok {
-			m.failOn("call", callee, origin)
-		}
-		m.list(len(args) + 1)
-		args = append([]value{callee}, args...)
-	}
-	weight := nativeWeight
-	if f.proto != nil {
-		weight = 2 + f.proto.nesting
-	}
-	m.depth += weight
-	if m.depth > maxDepth {
-		m.fail("stack overflow")
-	}
-	m.step(weight)
-	line, callerLine := m.line, m.callerLine
-	if f.proto != nil {
-		m.callerLine = line
-		results = f.proto.run(m, f.upvalues, args)
-	} else {
-		results = f.native(arguments{m, f.name, args})
-	}
-	m.depth -= weight
-	m.line, m.callerLine = line, callerLine
-	return results
-}
-
-// protect calls f and catches a thrown.
-func (m *machine) protect(f value, args []value) (results []value, ok bool) {
-	depth, line, callerLine := m.depth, m.line, m.callerLine
-	defer func() {
-		if m.catchable {
-			m.catchable = false
-			results = []value{recover().(thrown).value}
-			m.depth = depth
-			m.line, m.callerLine = line, callerLine
-		}
-	}()
-	m.line = 0
-	results = m.call(f, args)
-	m.line = line
-	return results, true
 }
 
 // A buffer builds a string, and pays as it grows.

@@ -23,7 +23,7 @@ func (m *machine) binaryMetamethod(name string, a, b value) (result value, found
 	if handler == nil {
 		return nil, false
 	}
-	return first(m.call(handler, []value{a, b})), true
+	return m.callForOne(handler, a, b), true
 }
 
 // failOn reports an operand of the wrong type. origin is where it came from, such as "local 'x'", or empty.
@@ -52,7 +52,7 @@ func (m *machine) index(object, key value, origin string) value {
 		}
 		m.step(2)
 		if _, isFunction := object.(*function); isFunction {
-			return first(m.call(object, []value{t, key}))
+			return m.callForOne(object, t, key)
 		}
 		origin = ""
 	}
@@ -149,7 +149,7 @@ func (m *machine) equal(a, b value) bool {
 	if handler == nil || !m.rawEqual(handler, metamethod(b, "__eq")) {
 		return false
 	}
-	return truthy(first(m.call(handler, []value{a, b})))
+	return truthy(m.callForOne(handler, a, b))
 }
 
 func (m *machine) less(a, b value, orEqual bool) bool {
@@ -181,13 +181,13 @@ func (m *machine) less(a, b value, orEqual bool) bool {
 	return truthy(v)
 }
 
-func (m *machine) length(v value, origin string) value {
-	if s, ok := v.(string); ok {
-		return box(float64(len(s)))
+func (m *machine) length(v value, origin string) int {
+	switch v := v.(type) {
+	case string:
+		return len(v)
+	case *table:
+		return len(v.array)
 	}
-	t, ok := v.(*table)
-	if !ok {
-		m.failOn("get length of", v, origin)
-	}
-	return box(float64(len(t.array)))
+	m.failOn("get length of", v, origin)
+	return 0
 }

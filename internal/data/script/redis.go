@@ -12,12 +12,6 @@ const callSteps = 12
 // The texts of this file are Valkey's.
 const errReplyArguments = "ERR wrong number or type of arguments"
 
-// commandBuffers hold the words of the command that is being called.
-type commandBuffers struct {
-	spelling []byte
-	words    [][]byte
-}
-
 func redisMembers() members {
 	nothing := func(arguments) []value { return nil }
 	return members{

@@ -9,7 +9,7 @@
 //
 //	script.go, shebang.go, cache.go          what the rest of Perch sees
 //	compile.go, statement.go, expression.go  from the syntax tree to Go closures
-//	machine.go                               the state of a run: its budget, calls and errors
+//	machine.go, frame.go                     the state of a run: its budget, errors, variables and calls
 //	value.go, operator.go, table.go          what values do
 //	number.go, wide.go                       arithmetic that is the same on every processor
 //	redis.go, reply.go                       commands, and replies in both directions
@@ -40,7 +40,7 @@ var (
 
 // A Script is compiled code. It never changes, so goroutines may share it.
 type Script struct {
-	main *prototype
+	main *function
 	size int // about the bytes that it takes
 }
 
@@ -81,8 +81,7 @@ func (s *Script) Run(dst []byte, request Request) (reply []byte, left int, err e
 	}()
 	m.keys = m.stringTable(request.Keys)
 	m.args = m.stringTable(request.Args)
-	results := m.call(&function{proto: s.main}, nil)
-	return m.appendReply(dst, first(results), 0), 0, nil
+	return m.appendReply(dst, m.callForOne(s.main), 0), 0, nil
 }
 
 // failure returns the outcome of a run that a panic has ended.

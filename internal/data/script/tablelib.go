@@ -4,7 +4,7 @@ import "slices"
 
 func tableMembers() members {
 	return members{
-		"getn":     func(a arguments) value { return a.length(a.table(0), "") },
+		"getn":     func(a arguments) value { return float64(len(a.table(0).array)) },
 		"maxn":     tableMaxN,
 		"insert":   tableInsert,
 		"remove":   tableRemove,
@@ -97,7 +97,7 @@ func tableSort(a arguments) []value {
 		compare := a.function(1)
 		less = func(x, y value) bool {
 			a.step(2)
-			return truthy(first(a.call(compare, []value{x, y})))
+			return truthy(a.callForOne(compare, x, y))
 		}
 	}
 	a.alloc(len(t.array) * valueBytes)
@@ -133,7 +133,7 @@ func mergeSort(values, spare []value, less func(a, b value) bool) {
 func tableForEach(a arguments) []value {
 	t, visit := a.table(0), a.function(1)
 	for key, v := range a.all(t) {
-		if result := first(a.call(visit, []value{key, v})); result != nil {
+		if result := a.callForOne(visit, key, v); result != nil {
 			return []value{result}
 		}
 	}
@@ -143,7 +143,7 @@ func tableForEach(a arguments) []value {
 func tableForEachI(a arguments) []value {
 	t, visit := a.table(0), a.function(1)
 	for i := range len(t.array) {
-		if result := first(a.call(visit, []value{float64(i + 1), a.element(t, i+1)})); result != nil {
+		if result := a.callForOne(visit, float64(i+1), a.element(t, i+1)); result != nil {
 			return []value{result}
 		}
 	}
