@@ -94,29 +94,33 @@ func (s *Signer) MayShow(node wire.NodeID, now time.Duration) bool {
 // Judge takes a message with a Proof. It returns a Stop if this node's log must never serve again.
 // The slot is at or after this process's Join, or zero if it has not seen that chosen.
 func (s *Signer) Judge(m *wire.Message, proof *wire.Proof, own fork.Log, joinedAt wire.Slot) *wire.Stop {
-	for i := range proof.Signatures {
-		signed := &proof.Signatures[i]
-		mac := s.mac(m.Cluster, signed)
-		if !hmac.Equal(mac[:], signed.MAC[:]) {
-			continue
-		}
-		if own.Through >= signed.Slot && !own.Lacks(signed) {
-			continue
-		}
-		if joinedAt == 0 {
-			s.noteMissing(signed)
-			continue
-		}
-		// Another process may have taken this one's place, on a copy of its folder. This one is then merely behind.
-		if own.Shares(m.Log, own.Through) {
-			continue
-		}
-		// A recovery has given up the voters of an earlier era, unless they turn out to be running.
-		if proof.Serves || signed.Era >= own.Era && isOutnumbered(own, proof.Voters, m.From.Node) {
-			return stopAfter(joinedAt, own, signed)
-		}
+	// A log has one signature for each folder. To check no more keeps a thief from wasting this node's time.
+	i := slices.IndexFunc(proof.Signatures, func(signed wire.Signature) bool { return signed.Key == s.key })
+	if i < 0 {
+		return nil
 	}
-	return nil
+	signed := new(proof.Signatures[i])
+	mac := s.mac(m.Cluster, signed)
+	if !hmac.Equal(mac[:], signed.MAC[:]) {
+		return nil
+	}
+	if own.Through >= signed.Slot && !own.Lacks(signed) {
+		return nil
+	}
+	if joinedAt == 0 {
+		s.noteMissing(signed)
+		return nil
+	}
+	// Another process may have taken this one's place, on a copy of its folder. This one is then merely behind.
+	if own.Shares(m.Log, own.Through) {
+		return nil
+	}
+	// A recovery has given up the voters of an earlier era, unless they turn out to be running.
+	mayPrevail := signed.Era >= own.Era && isOutnumbered(own, proof.Voters, m.From.Node)
+	if !proof.Serves && !mayPrevail {
+		return nil
+	}
+	return stopAfter(joinedAt, own, signed)
 }
 
 func (s *Signer) noteMissing(signed *wire.Signature) {

@@ -87,5 +87,23 @@ func init() {
 		{"removed/a_running_side_is_not_dismissed", "sim.TestR14ARecoveredOldDiskCostsNoTrueVoterItsData", noProgress, []patch{
 			{"replica.Replica.noteShutOut", ` || r.permit.held`, ``},
 		}},
+		{"R21/stop_spares_the_signed_log", "fork.TestAStopSparesALogThatHasWhatWasSigned", unitTest, []patch{
+			{"fork.Log.IsStoppedBy", `l.Lacks(s)`, `true`},
+		}},
+		{"R21/version_shows_a_lack", "fork.TestTheVersionShowsALackOnceTheDigestIsForgotten", unitTest, []patch{
+			{"fork.Log.Lacks", `l.View.Version < s.Version`, `false`},
+		}},
+		{"R21/only_later_members_supersede", "fork.TestOnlyLaterMembersWithARenewedLeaseSupersede", unitTest, []patch{
+			{"fork.Rival.Supersedes", `> own.View.Version`, `>= own.View.Version`},
+		}},
+		{"R21/leftover_lease_supersedes_nobody", "fork.TestOnlyLaterMembersWithARenewedLeaseSupersede", unitTest, []patch{
+			{"fork.Rival.Supersedes", `now > r.since+lease.Longest`, `true`},
+		}},
+		{"removed/list_is_bounded", "removal.TestNoNameIsForgottenAndTheListIsBounded", unitTest, []patch{
+			{"removal.List.CheckNew", `bytes >= maxBytes`, `bytes >= maxBytes/2`},
+		}},
+		{"R21/majority_of_own_voters", "sim.TestR21OldDiskThatChangedItsMembersStopsNoMajority", fork, []patch{
+			{"replica.Replica.isForked", `own.View.Majority()`, `1`},
+		}},
 	}...)
 }
