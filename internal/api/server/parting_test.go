@@ -130,6 +130,7 @@ func TestAHandoverEndsAlthoughAWatchDoesNot(t *testing.T) {
 			hold := n.HoldWrites(allPaused)
 			defer hold.Release()
 			hold.drain()
+			synctest.Wait() // The client may get its refusal at this very instant.
 			if took := time.Since(began); took > limit+100*time.Millisecond || len(watching) == 0 {
 				t.Errorf("it drained after %v; the client knows that it has no new watch: %t", took, len(watching) > 0)
 			}
