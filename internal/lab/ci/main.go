@@ -11,7 +11,7 @@
 //
 // Many tests go by real time, and fail if they wait long for a core. So each job gets cores of its
 // own, and a network of its own. The simulator, which could use any number of cores, starts with
-// three eighths of them, and gets the others as the last jobs end. A machine with under eight cores
+// a quarter of them, and gets the others as the last jobs end. A machine with under eight cores
 // runs one job at a time. See journal/ci.md.
 package main
 
@@ -103,7 +103,7 @@ func runAll(cores []int, setup, jobs []*job) {
 	var itsCores []int
 	if i := slices.IndexFunc(jobs, func(j *job) bool { return j.lane == "simulator" }); i >= 0 {
 		simulator = jobs[i]
-		share := len(cores) * 3 / 8
+		share := len(cores) / 4
 		simulator.env = []string{fmt.Sprint("GOMAXPROCS=", len(cores))}
 		itsCores, cores = slices.Clone(cores[:share]), cores[share:]
 		running.Go(simulator.start(itsCores, false))
