@@ -1,6 +1,12 @@
 # `perch recover` cannot warn of a replaced voter whose folder is an earlier release's
 
-Status: open.
+Status: fixed.
+
+**The fix.** A process that has put itself in `data/PROCESSES` now takes an even number. All earlier releases took odd ones. So any log shows which processes would be on their folder's list, and the command warns of a folder, however old, that lacks one.
+A cluster that has just been upgraded has only odd numbers in its log, and gets no warning. `TestR14RecoverNamesAReplacedVoterOfAnEarlierRelease` is an ordinary test, with the mutant `R14/listed_process_is_a_stranger_to_any_folder`.
+If the folder has no list and the replacement also ran under an earlier release, nothing on any disk tells the two apart. That is a recovery on an old disk.
+
+The rest of this page is about the recovery that was replaced. Its tests and mutants may have gone with it.
 
 Found by testers of the fixes to recovery, on real processes.
 

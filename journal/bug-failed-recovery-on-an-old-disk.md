@@ -1,6 +1,12 @@
 # A recovery on an old disk could lose a write even if it failed
 
-Status: partly fixed.
+Status: fixed.
+
+**The last fix** removed the cause. A recovery now [seals, stages and commits](recovery-by-seal-and-commit.md), and no log changes until every founder has the whole plan. There is nothing left to rescue, so the rescue and its limit of 16 MiB are gone.
+`TestR14FailedRecoveryWithAWriteOfItsOwnLosesNoWrite` and `TestR14FailedRecoveryThatMissedMuchLosesNoWrite` are ordinary tests. A recovery that *commits* on an old disk still loses what that disk lacks, even if its command then dies:
+see [what no system can avoid](#what-no-system-can-avoid).
+
+The rest of this page is about the recovery that was replaced. Its tests and mutants may have gone with it.
 
 Found by the developers, who had noted it before this list of bugs was begun.
 

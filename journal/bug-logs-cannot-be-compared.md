@@ -1,6 +1,11 @@
 # Logs could not be compared after 64 changes of leader, or across an upgrade
 
-Status: partly fixed.
+Status: fixed.
+
+**The last fix.** A node whose log cannot be compared no longer waits for ever. As a founder of a [recovery](recovery-by-seal-and-commit.md), it keeps a copy of its data in `damaged/`, takes a snapshot, and counts as a whole disk throughout.
+Beside a cluster that serves, it sets its data aside and starts empty. The branches and ancestors are gone. `TestR14VoterThatWasAheadBeforeAnUpgradeStandsIn` is an ordinary test.
+
+The rest of this page is about the recovery that was replaced. Its tests and mutants may have gone with it.
 
 Found by the developers, who had noted it before this list of bugs was begun.
 

@@ -1,6 +1,12 @@
 # A forced recovery may not bring service back on narrow links
 
-Status: partly fixed.
+Status: fixed.
+
+**The last fix** has two parts. A founder of a [recovery](recovery-by-seal-and-commit.md) fetches from one source, with no deadline, and never has two copies on their way. That alone left 2 seeds of 8 without service after 280 s:
+the laggard had turned from feed to feed in the 3 s before the command began. So a voter without a leader now keeps its feed unless another is 100 ms nearer. If that link carries no log, R11 goes round it.
+`TestR14RecoveryEndsAfterALaggardCatchesUpOnNarrowLinks` is an ordinary test, with the mutants `R14/repeat_brings_no_entries` and `R14/laggard_keeps_its_feed`.
+
+The rest of this page is about the recovery that was replaced. Its tests and mutants may have gone with it.
 
 Found by a tester of the fixes to recovery, in the simulator. All the figures here are the simulator's.
 

@@ -1,5 +1,7 @@
 # A forced recovery needs a majority's consent, and data is set aside only on proof
 
+This design has been replaced: see [recovery-by-seal-and-commit.md](recovery-by-seal-and-commit.md).
+
 ## The problem
 In the first release, `perch recover` told one node to save a ballot of a new era. Nothing could withdraw it, and any node that had
 seen more chosen set its data aside as soon as it heard of that era. Reviewers showed three results, all with good disks:

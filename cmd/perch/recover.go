@@ -23,8 +23,11 @@ func newRecoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "recover",
 		Short: "Let a bare majority go on from its disks after a wider failure",
-		Long:  recoveryRisk + "\n\nThe command is safe to interrupt, to repeat, and to run twice at once.",
-		Args:  cobra.NoArgs,
+		Long: recoveryRisk + `
+
+The command is safe to interrupt, to repeat, and to run twice at once. Once it has
+sealed the voters, run it again until it succeeds, even if the absent ones return.`,
+		Args: cobra.NoArgs,
 	}
 	// --yes lets a script recover with nobody to answer; there is no gain to measure. It is off because a recovery on
 	// an old disk can lose acknowledged writes. Pass it only once you have accepted recoveryRisk. No journal entry

@@ -83,6 +83,10 @@ func (r *Replica) watchSource() {
 // findSnapshot names a peer that has what this node lacks, if the log cannot supply it:
 // the nearest of those that have failed it least.
 func (r *Replica) findSnapshot() {
+	if r.seal.IsFrozen() {
+		r.out.Snapshot = r.seal.SnapshotSource()
+		return
+	}
 	r.watchSource()
 	if !r.lacksSnapshot() {
 		return

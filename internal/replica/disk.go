@@ -42,9 +42,6 @@ type disk struct {
 	// The last membership change settled, and the last that the disk knows to be.
 	membersAt, membersSaved wire.Slot
 
-	// The last slot that a restart must know to be chosen, and the last that it would: see wire.Vote.Chosen.
-	chosenAt, chosenSaved wire.Slot
-
 	doneAt    time.Duration // of the last save
 	quick     bool          // the last save of entries was
 	slowSince time.Duration // when a save was first slow, if none has been quick since
@@ -66,9 +63,7 @@ type pendingSave struct {
 	id         uint64
 	progress   paxos.Progress
 	checkpoint wire.Slot
-	membersAt  wire.Slot
-	chosenAt   wire.Slot
-	whole      bool
+	vote       wire.Vote
 	bytes      int
 	issuedAt   time.Duration
 }
@@ -79,9 +74,10 @@ func (r *Replica) save() {
 	var progress paxos.Progress
 	save.Entries, progress = r.log.Unsaved()
 	save.Displaced = r.displacedWrites()
-	d.chosenAt = max(d.chosenAt, r.chosenToRemember(save.Entries))
-	if vote := (wire.Vote{Promised: r.lead.Ballot, Whole: d.whole, Released: d.membersAt, Chosen: d.chosenAt}); vote != d.vote {
-		d.vote, save.Vote = vote, &vote
+	vote := wire.Vote{Promised: r.lead.Ballot, Whole: d.whole, Released: d.membersAt}
+	r.seal.Record(&vote)
+	if vote != d.vote {
+		d.vote, save.Vote = vote, new(vote)
 	}
 	if d.founded || d.audit || (r.settled.slot > d.issued && d.checkpoints.due(r.awake, checkpointInterval)) {
 		save.Checkpoint, save.Mutations = r.settled.checkpoint(r.cluster, r.lead.Ballot), d.mutations
@@ -91,12 +87,12 @@ func (r *Replica) save() {
 		d.mutations = make([]machine.Mutation, 0, len(d.mutations)*5/4) // the next will be about as large
 	}
 	save.Findings = r.unsavedFindings()
-	if save.Vote == nil && save.Findings == nil && save.Entries == nil && save.Checkpoint == nil && !r.life.namesakes.historyIsUrgent {
+	if save.Vote == nil && save.Findings == nil && save.Entries == nil && save.Checkpoint == nil && !r.life.processes.IsUrgent() {
 		return
 	}
-	save.History = r.unsavedHistory()
+	save.History = r.life.processes.TakeUnsaved()
 	d.lastID++
-	pending := pendingSave{id: d.lastID, progress: progress, checkpoint: d.issued, membersAt: d.membersAt, chosenAt: d.chosenAt, whole: d.whole, issuedAt: r.awake}
+	pending := pendingSave{id: d.lastID, progress: progress, checkpoint: d.issued, vote: vote, issuedAt: r.awake}
 	for i := range save.Entries {
 		pending.bytes += save.Entries[i].Size()
 	}
@@ -120,8 +116,9 @@ func (r *Replica) Saved(id uint64) {
 		if done.bytes > 0 {
 			d.quick = r.awake <= done.issuedAt+quickSave
 		}
-		d.saved, d.membersSaved = max(d.saved, done.checkpoint), done.membersAt
-		d.chosenSaved, d.wholeSaved = done.chosenAt, done.whole
+		d.saved, d.membersSaved = max(d.saved, done.checkpoint), done.vote.Released
+		d.wholeSaved = done.vote.Whole
+		r.seal.Saved(done.vote)
 		d.pending, d.bytes = d.pending[1:], d.bytes-done.bytes
 	}
 	r.log.Forget(d.saved, r.cfg.Tuning.KeepEntries, r.cfg.Tuning.KeepBytes)

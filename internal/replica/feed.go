@@ -138,7 +138,6 @@ func (r *Replica) entriesAfter(slot wire.Slot) []wire.Entry {
 	if slot >= r.log.Base() {
 		if len(r.lastFed) == 0 || r.lastFed[0].Slot != slot+1 {
 			r.lastFed = r.log.Slice(slot, r.log.Received(), batchBytes)
-			r.lastFed = append(r.lastFed, r.restOfRescue(slot+wire.Slot(len(r.lastFed)))...)
 		}
 		return r.lastFed
 	}
@@ -169,7 +168,7 @@ func (r *Replica) onAppend(from *peer, a *wire.Append) {
 		}
 	case a.Trimmed:
 		r.onTrimmed(from, a.After+1)
-	case r.disk.bytes > mostUnsavedBytes || (r.busy && len(r.slots) > mostBacklog):
+	case !r.hasRoomForLog():
 		// Dropped: the next one will show the gap.
 	default:
 		fresh := a.Entries[min(int(received-a.After), len(a.Entries)):]
@@ -179,12 +178,11 @@ func (r *Replica) onAppend(from *peer, a *wire.Append) {
 			}
 		}
 		r.timeline.Note(r.awake, r.log.Received())
-		if a.Chosen > received && r.lead.Ballot.Era != 0 {
-			// Chosen slots must never pass for proposals: see chosenToRemember. The very
-			// next message may invite this node into another era.
-			r.choose()
-		}
 	}
+}
+
+func (r *Replica) hasRoomForLog() bool {
+	return r.disk.bytes <= mostUnsavedBytes && (!r.busy || len(r.slots) <= mostBacklog)
 }
 
 func (r *Replica) onRewind(from *peer, w *wire.Rewind) {
@@ -195,7 +193,7 @@ func (r *Replica) onRewind(from *peer, w *wire.Rewind) {
 
 // pickFeed returns the peer from which this node wants the log.
 func (r *Replica) pickFeed() wire.NodeID {
-	if r.empty() || r.leader != nil {
+	if r.empty() || r.leader != nil || r.seal.IsFrozen() {
 		return ""
 	}
 	if p := r.sequel(); p != nil {
@@ -208,7 +206,7 @@ func (r *Replica) pickFeed() wire.NodeID {
 			return p.Node
 		}
 		// With nobody ordering writes, a voter may still have some to catch up on.
-		best = r.nearest(r.isAhead)
+		best = r.nearestAhead()
 	} else {
 		source, mayLookAfar := r.addressee(), !r.regionFetchesTwice()
 		for _, p := range r.peers {
@@ -221,6 +219,19 @@ func (r *Replica) pickFeed() wire.NodeID {
 		return ""
 	}
 	return best.Node
+}
+
+// nearestAhead keeps the present feed unless another is clearly nearer. Each turn would queue another copy of the log.
+func (r *Replica) nearestAhead() *peer {
+	best := r.nearest(r.isAhead)
+	feed := r.byName[r.reports.feed]
+	if feed == nil || feed.silent || !r.isAhead(feed) {
+		return best
+	}
+	if r.roundTrip(r.self, best)+clearlyFarther < r.roundTrip(r.self, feed) {
+		return best
+	}
+	return feed
 }
 
 // isBehind reports whether a peer that is heard has seen more chosen.

@@ -50,8 +50,6 @@ type leader struct {
 
 	nextFill time.Duration // when the next no-op is due, on the awake clock
 
-	held []wire.Join // that came while the era was on trial; one for each node at most
-
 	placement placement
 	planning  planning
 	stamping  stamping
@@ -124,10 +122,6 @@ func (r *Replica) orderAll(from *peer, s *wire.Submit) {
 		return // and with no echo, so that another node takes over
 	}
 	for i, parsed := range r.parseAll(len(s.Writes), func(i int) []byte { return s.Writes[i].Command }) {
-		if r.eraIsOnTrial() {
-			r.leader.hold(s.Writes[i].Join) // Other writes are sent again after the next echo.
-			continue
-		}
 		// Joins are exempt from the bound, as it may take one to choose the rest.
 		if w := &s.Writes[i]; r.isNewJoin(w) || (r.leader.isNext(w) && r.leader.unchosen < mostUnchosenBytes) {
 			r.order(*w, parsed)
@@ -136,28 +130,6 @@ func (r *Replica) orderAll(from *peer, s *wire.Submit) {
 	if s.Probe != nil {
 		r.send(from, &wire.Echo{Lead: r.lead, Origin: from.Incarnation, Probe: *s.Probe, Ordered: r.leader.ordered[from.Incarnation]})
 	}
-}
-
-func (l *leader) hold(join *wire.Join) {
-	if join == nil {
-		return
-	}
-	l.held = slices.DeleteFunc(l.held, func(old wire.Join) bool { return old.Peer.Node == join.Peer.Node })
-	l.held = append(l.held, *join)
-}
-
-// orderHeld orders the joins as soon as the era's trial is over. Their senders might repeat them
-// only after the voters had given up on the attempt.
-func (r *Replica) orderHeld() {
-	if r.eraIsOnTrial() {
-		return
-	}
-	for _, join := range r.leader.held {
-		if w := (wire.Write{Join: &join}); r.isNewJoin(&w) {
-			r.order(w, &slot{})
-		}
-	}
-	r.leader.held = nil
 }
 
 func (r *Replica) isNewJoin(w *wire.Write) bool {
@@ -170,7 +142,6 @@ func (r *Replica) isNewJoin(w *wire.Write) bool {
 // order gives a write the next slot.
 func (r *Replica) order(w wire.Write, s *slot) {
 	e := wire.Entry{Slot: r.log.Received() + 1, Author: r.leader.author, Write: w}
-	e.Branch = r.branchToRecord()
 	s.orderedAt = r.now.Mono
 	r.stamp(&e, s)
 	r.noteOrdered(&e)
@@ -187,9 +158,6 @@ func (r *Replica) fill() {
 		}
 	}
 	l := r.leader
-	if !r.eraHasWritten(r.log.Chosen()) {
-		highest = max(highest, l.after+1) // Nothing is released until it has: see eraIsSaved.
-	}
 	l.nextFill = max(l.nextFill, r.awake-fillBurst*fillPace)
 	for n := 0; r.log.Received() < highest && n < fillsPerFlush && l.nextFill <= r.awake && l.unchosen < mostUnchosenBytes; n++ {
 		l.nextFill += fillPace

@@ -24,8 +24,6 @@ type ledger struct {
 	changes uint64      // see noteOutcome, which keeps it only in the ledger that is saved
 	source  wire.NodeID // see compareOutcomes, which does the same
 
-	ancestors lineage.Ancestors
-
 	// sessions has the last Seq that took effect from each member's present
 	// incarnation, and no other keys.
 	sessions map[wire.Incarnation]uint64
@@ -47,7 +45,6 @@ func newLedger(c *wire.Checkpoint) ledger {
 		l.sessions[s.Origin] = s.Seq
 	}
 	l.source = c.Source
-	l.ancestors = c.Ancestors
 	l.formerRegions = c.FormerRegions
 	l.setView(roster.New(c.Version, c.Members, c.Roster))
 	l.removed = removal.List{Names: c.Removed, Final: c.RemovedForGood}
@@ -63,7 +60,6 @@ func newLedger(c *wire.Checkpoint) ledger {
 // One that is not, a repeat or one that follows a loss, has no effect.
 func (l *ledger) apply(e *wire.Entry) bool {
 	l.slot++
-	l.ancestors = l.ancestors.Extend(l.lineage, e)
 	l.lineage = l.lineage.Extend(l.slot, e.Author)
 	w := &e.Write
 	last, known := l.sessions[w.Origin]
@@ -116,7 +112,7 @@ func (l *ledger) setView(view *roster.View) {
 
 func (l *ledger) checkpoint(cluster uint64, ballot wire.Ballot) *wire.Checkpoint {
 	c := &wire.Checkpoint{
-		Cluster: cluster, Slot: l.slot, Ballot: ballot, Lineage: l.lineage, Ancestors: l.ancestors, Changes: l.changes,
+		Cluster: cluster, Slot: l.slot, Ballot: ballot, Lineage: l.lineage, Changes: l.changes,
 		Version: l.view.Version, Members: l.view.Members, Roster: l.view.Ranges,
 		FormerRegions: l.formerRegions, Removed: l.removed.Names, RemovedForGood: l.removed.Final,
 		MembersAt: l.membersAt, Signatures: l.signatures,

@@ -126,6 +126,8 @@ func (r *Replica) refusal() error {
 	switch {
 	case r.life.joinedAt == 0 || r.stopped():
 		return fmt.Errorf("%w: %s", machine.ErrLoading, r.waitingFor())
+	case r.seal.IsFrozen():
+		return errFrozen
 	case r.life.leaving || r.life.removedAt != 0 || r.life.haltAt != 0:
 		return errLeaving
 	case r.life.cutOff:

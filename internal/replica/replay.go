@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 
+	"github.com/perchdb/perch/internal/data/migrate"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/protocol/paxos"
@@ -18,14 +19,14 @@ const replayBytes = 4 << 20
 //
 // No one node need have the best log. The longest may be that of a leader which was cut off, and
 // went on taking writes that nobody acknowledged. So each slot goes to the highest ballot,
-// unless a disk knows it to be chosen. Writes that only no-ops have pushed out follow at the end.
+// unless a disk knows it to be chosen. Writes that only an earlier release's no-ops have pushed out follow at the end.
 //
 // The nodes may be of different eras, as long as their chosen logs are prefixes of one. They always
 // are if every recovery had good disks. Otherwise the error is a [SidesError].
 func Merge(boots []machine.Boot) (latest int, merged machine.Boot, err error) {
 	var sides []Side
 	for i := range boots {
-		boots[i] = upgradedBoot(boots[i])
+		boots[i] = migrate.Boot(boots[i])
 		if boots[i].Checkpoint.Cluster != boots[0].Checkpoint.Cluster {
 			return 0, machine.Boot{}, errors.New("the folders are of different clusters")
 		}
@@ -47,7 +48,7 @@ func Merge(boots []machine.Boot) (latest int, merged machine.Boot, err error) {
 	}
 	saved := merged.Checkpoint
 	merged.Entries = paxos.Merge(promises, saved.Lineage, saved.Slot)
-	for _, w := range paxos.Displaced(promises, saved.Lineage, saved.Slot, merged.Entries) {
+	for _, w := range migrate.Rescued(promises, saved.Lineage, saved.Slot, merged.Entries) {
 		slot := saved.Slot + wire.Slot(len(merged.Entries)) + 1
 		merged.Entries = append(merged.Entries, wire.Entry{Slot: slot, Author: lineage.AuthorOf(ballot), Write: w})
 	}

@@ -3,61 +3,42 @@ package replica
 import (
 	"slices"
 
+	"github.com/perchdb/perch/internal/data/migrate"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/lineage"
-	"github.com/perchdb/perch/internal/protocol/paxos"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // A Side says whose log a node holds, for the tools that make a backup from what is left of a
-// cluster. A forced recovery on an old disk may have forked that log: see era.go.
+// cluster. A forced recovery on an old disk may have forked that log: see package recovery.
 type Side struct {
 	Ballot  wire.Ballot     // only its Era and Kept count
+	Stopped bool            // the node has found that its log went on from an old disk (R21)
+	Version uint64          // of the membership
 	Chosen  wire.Slot       // the last slot that the node knows to be chosen
 	Lineage lineage.Lineage // through Chosen, or nil if it is not known
 }
 
-// side returns what a disk is sure of, or what it cannot rule out if an earlier release wrote it.
+// sideOf returns what a disk is sure of, or what it cannot rule out if an earlier release wrote it.
 func sideOf(b machine.Boot) Side {
-	s := Side{Ballot: b.Checkpoint.Ballot, Chosen: b.Checkpoint.Slot, Lineage: b.Checkpoint.Lineage}
+	s := Side{Ballot: b.Checkpoint.Ballot, Version: b.Checkpoint.Version}
+	s.Stopped = b.Findings.Stop != nil
 	if b.Vote.Promised.Compare(s.Ballot) > 0 {
 		s.Ballot = b.Vote.Promised
 	}
-	for _, e := range b.Entries {
-		if e.Slot > max(b.Vote.Released, b.Vote.Chosen) {
-			break
-		}
-		s.Chosen = e.Slot
-		s.Lineage = s.Lineage.Extend(e.Slot, e.Author)
-	}
-	if len(s.Lineage) > 0 || (s.Ballot.Quorum == wire.Forced && !hasServed(b, s.Ballot)) {
-		return s
-	}
-	// A release that kept no authors did not record what was chosen either, and nothing shows where
-	// its log parts from another. So all that the disk took in its era may have been acknowledged.
-	for _, e := range b.Entries {
-		if e.Author == 0 && e.Ballot.Era.SameLog(s.Ballot.Era) && !paxos.IsVoid(&e) {
-			s.Chosen = max(s.Chosen, e.Slot)
-		}
+	s.Chosen, s.Lineage = migrate.KnownChosen(b)
+	if len(s.Lineage) == 0 {
+		s.Chosen = max(s.Chosen, migrate.MayHaveChosen(b, s.Ballot))
 	}
 	return s
 }
 
-// hasServed reports whether a disk shows that a recovery's own ballot was more than an attempt. It does if the
-// checkpoint is beyond what was kept, or a node has written after its join, which it does only once that is chosen.
-func hasServed(b machine.Boot, forced wire.Ballot) bool {
-	joined := map[wire.Incarnation]bool{}
-	for _, e := range b.Entries {
-		if e.Ballot != forced {
-			continue
-		}
-		if e.Join != nil {
-			joined[e.Join.Peer.Incarnation] = true
-		} else if joined[e.Origin] {
-			return true
-		}
+// writer returns the era that wrote the last chosen slot. The node may have gone on to one that has chosen nothing.
+func (s Side) writer() wire.Tag {
+	if migrate.IsEarlier(s.Ballot.Era) {
+		return migrate.Source(s.Ballot, s.Chosen)
 	}
-	return b.Checkpoint.Slot > forced.Kept
+	return s.Lineage.Author(s.Chosen).Era()
 }
 
 // Agrees reports whether one side's chosen log is proven to be a prefix of the other's.
@@ -68,21 +49,29 @@ func (s Side) Agrees(o Side) bool {
 	if own != 0 && other != 0 {
 		return own == other
 	}
-	return through == 0 || s.Ballot.Era.SameLog(o.Ballot.Era) || keptAlike(s.Ballot, o.Ballot, through)
+	if through == 0 || s.Ballot.Era == o.Ballot.Era || s.writer() == o.writer() {
+		return true
+	}
+	return migrate.KeptAlike(s.Ballot, o.Ballot, through)
 }
 
 // Replaces reports whether a forced recovery went on from the other side's era, and
 // has chosen slots that this side holds. A recovery that chose nothing replaces nothing, however
 // high its ballot is. Nor does one above which the other era has risen: that era may have overruled it.
+// Nor does one that has missed changes of members: the other side may have had its own majority all along.
 func (s Side) Replaces(o Side) bool {
-	own := source(s.Ballot, s.Chosen)
-	other := source(o.Ballot, o.Chosen)
+	own := s.writer()
+	other := o.writer()
 	switch {
-	case own == other, own == 0:
+	case s.Stopped:
+		return false
+	case o.Stopped:
+		return true
+	case own == other, own == 0, s.Version < o.Version:
 		return false
 	case other == o.Ballot.Era.Tag() && o.Ballot.Era > s.Ballot.Era:
 		return false
-	case other == 0, other == s.Ballot.Era.Parent():
+	case other == 0, other == migrate.Parent(s.Ballot.Era):
 		return true
 	}
 	// Ranks say nothing here, since an old disk forgets them.

@@ -10,11 +10,11 @@ import (
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-// The ballots of the letters in a test's logs. Those of r and s begin two eras that keep two slots.
+// The ballots of the letters in a test's logs. Those of r and s begin two eras of earlier releases that keep two slots.
 var letters = map[rune]wire.Ballot{
 	'a': {Round: 1},
-	'r': {Round: 2, Era: wire.NewEra(0, 10).Above(0), Kept: 2},
-	's': {Round: 2, Era: wire.NewEra(0, 20).Above(wire.Era(0).Above(0)), Kept: 2},
+	'r': {Round: 2, Era: 1<<48 | 12, Kept: 2},
+	's': {Round: 2, Era: 2<<48 | 22, Kept: 2},
 }
 
 // diskOf returns a disk that has promised a letter's ballot, and has a slot for each letter of its logs.
@@ -52,11 +52,14 @@ func TestMergeNamesTheLatestSide(t *testing.T) {
 	tried.Vote.Promised.Kept = 4
 	logged := diskOf('r', "aa", "r")
 	logged.Vote.Chosen = 3
+	stopped := diskOf('r', "aar", "")
+	stopped.Findings.Stop = &wire.Stop{}
 	for name, c := range map[string]struct {
 		disks  []machine.Boot
 		latest []int
 	}{
 		"the shorter log is later":     {[]machine.Boot{diskOf('a', "aaaaa", ""), diskOf('r', "aar", ""), diskOf('a', "a", "")}, []int{1, 2}},
+		"a side that has stopped":      {[]machine.Boot{diskOf('a', "aaaaa", ""), stopped}, []int{0}},
 		"only the log shows the era":   {[]machine.Boot{diskOf('a', "aaaaa", ""), logged}, []int{1}},
 		"a failed recovery is no side": {[]machine.Boot{diskOf('r', "aar", ""), tried}, []int{0}},
 		"two recoveries have written":  {[]machine.Boot{diskOf('r', "aarrr", ""), diskOf('s', "aas", "")}, nil},
@@ -76,7 +79,7 @@ func TestMergeNamesTheLatestSide(t *testing.T) {
 // The first release was stopped just after a recovery, before it had left the recovery's own ballot.
 func TestMergeSeesWritesUnderAForcedBallot(t *testing.T) {
 	forced := letters['r']
-	forced.Quorum = wire.Forced
+	forced.Quorum = wire.Disks + 1 // as a recovery's ballot had
 	recovered := func(writes ...wire.Write) machine.Boot {
 		boot := withoutAuthors(diskOf('r', "aa", ""))
 		boot.Vote.Promised = forced
@@ -94,5 +97,15 @@ func TestMergeSeesWritesUnderAForcedBallot(t *testing.T) {
 	}
 	if _, _, err := Merge([]machine.Boot{withoutAuthors(diskOf('a', "aaaaa", "")), recovered(join)}); err != nil {
 		t.Errorf("a recovery that failed: %v", err)
+	}
+}
+
+// The recovery had an old disk, put a no-op in the slot of an acknowledged write, and failed.
+func TestMergeRescuesWhatAnEarlierReleasesRecoveryMissed(t *testing.T) {
+	holder := diskOf('a', "aa", "a")
+	holder.Entries[0].Write = wire.Write{Origin: 7, Seq: 1, Command: []byte("acknowledged")}
+	_, merged, err := Merge([]machine.Boot{holder, diskOf('r', "aa", "r")})
+	if err != nil || len(merged.Entries) != 2 || string(merged.Entries[1].Command) != "acknowledged" {
+		t.Errorf("got %+v, %v", merged.Entries, err)
 	}
 }

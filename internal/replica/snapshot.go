@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	"github.com/perchdb/perch/internal/data/migrate"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/release"
 	"github.com/perchdb/perch/internal/protocol/roster"
@@ -45,8 +46,11 @@ func (r *Replica) FoundFrom(c *wire.Checkpoint, install func() error) error {
 // PrepareRestore returns what must be saved before a snapshot is installed, or nil. The snapshot may
 // cover the only slots that show this node's later ones to be of a lost log. Call it right after Flush.
 func (r *Replica) PrepareRestore(c *wire.Checkpoint) (save *machine.Save) {
-	if r.empty() || !r.expects(c) || !r.mayInstall(upgradedCheckpoint(c)) {
+	if r.empty() || !r.expects(c) || !r.mayInstall(migrate.Checkpoint(c)) {
 		return nil
+	}
+	if r.seal.IsFrozen() {
+		r.log.Doubt()
 	}
 	r.log.Compare(c.Lineage, c.Slot)
 	r.save()
@@ -61,7 +65,7 @@ func (r *Replica) Restore(c *wire.Checkpoint, install func() error) (bool, error
 	if !r.expects(c) {
 		return false, nil
 	}
-	return r.restore(upgradedCheckpoint(c), install)
+	return r.restore(migrate.Checkpoint(c), install)
 }
 
 func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error) {
@@ -75,7 +79,16 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 	if !r.mayInstall(c) {
 		return false, nil
 	}
-	r.follow(wire.Lead{Ballot: c.Ballot})
+	if r.seal.MustKeepData() {
+		if err := r.cfg.KeepData(errIncomparable); err != nil {
+			return false, err
+		}
+	}
+	if r.seal.IsFrozen() {
+		r.seal.Installing(c)
+	} else {
+		r.follow(wire.Lead{Ballot: c.Ballot})
+	}
 	r.cfg.Gate.Close()
 	if err := install(); err != nil {
 		return false, err
@@ -101,6 +114,17 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 		r.startLeading() // its accounts were of the old log
 	}
 	return true, nil
+}
+
+var errIncomparable = errors.New("a recovery could not compare this data with the cluster's, and replaced it by a snapshot")
+
+// mayInstall reports whether a snapshot is a start of the log that this node goes on with.
+func (r *Replica) mayInstall(c *wire.Checkpoint) bool {
+	if r.seal.IsFrozen() {
+		source, _ := r.cfg.Fetched()
+		return r.seal.MayInstall(c, source)
+	}
+	return r.inEraOf(c.Ballot)
 }
 
 // startFrom sets up everything that follows from a checkpoint and the log beyond

@@ -7,7 +7,7 @@ import (
 )
 
 // When disks decide (R14), a ballot waits for the promise of every voter that is heard. A promise travels in one
-// message, and so does a rescue. On a narrow link nothing shows for seconds, and probes wait behind. Another ballot
+// message. On a narrow link nothing shows for seconds, and probes wait behind. Another ballot
 // would only queue another copy. So the sender, which alone knows the size, says that a long tail is on its
 // way, and the ballot's owner repeats that while it waits.
 //
@@ -40,7 +40,7 @@ func (r *Replica) allowForProposals() {
 	after := max(t.through, r.log.Chosen())
 	if r.lead.Ballot.Quorum != wire.Joined && r.log.Received() > after {
 		t.through = r.log.Received()
-		r.allowFor(r.awake, r.log.Slice(after, t.through, maxRescueBytes))
+		r.allowFor(r.awake, r.log.Slice(after, t.through, 2*promiseBytes))
 	}
 }
 

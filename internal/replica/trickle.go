@@ -54,9 +54,6 @@ func (r *Replica) watchFlows() {
 	if r.mayBlameLinks() && r.awake > r.takeover.ballotAt+ballotDrain {
 		feed, leader = r.directSource(r.reports.feed), r.directSource(r.lead.Leader.Node)
 	}
-	if r.awaitsRestart() && r.mayBlameLinks() {
-		feed = r.directVoter(r.reports.feed) // A recovery does not begin until its voters have caught up.
-	}
 	if r.inflow.stuckFor(r.awake, feed, uint64(r.log.Received()), uint64(r.takeover.knownChosen)) > tricklePatience {
 		r.goRound(feed)
 	}
@@ -95,11 +92,7 @@ func (r *Replica) stuckHop() *peer {
 	onlyBusy := r.leaderLinkIsBusy() && !r.logOutrunsLink()
 	busy := onlyBusy || leader.is(wire.LargeWrite) || r.origin.bytes >= leastCarried
 	// After a busy log, this node's own old copies may be ahead of its probes.
-	drainedAt := t.ballotAt + ballotDrain
-	if r.awaitsRestart() {
-		drainedAt -= tricklePatience // The link's own test takes that long: see goRound.
-	}
-	draining := r.awake <= drainedAt && r.pressure.best*leastWindow.bytes >= leastCarried
+	draining := r.awake <= t.ballotAt+ballotDrain && r.pressure.best*leastWindow.bytes >= leastCarried
 	if busy || draining || !r.mayBlameLinks() {
 		return nil
 	}

@@ -151,7 +151,7 @@ func (c *Client) salvageSource(s *Survey) (config.Node, error) {
 		switch {
 		case n.Error != "":
 			c.note("%s does not answer, and may have more: if its disk is left, see perch backup folder.", n.Name)
-		case n.ClusterID == best.ClusterID && !n.Era.SameLog(best.Era):
+		case n.ClusterID == best.ClusterID && n.Era != best.Era:
 			c.note("A forced recovery has separated %s from %s, and it may have other writes: to get them, stop the nodes and run perch backup folder on all their folders together.", n.Name, best.Name)
 		case n.ClusterID == best.ClusterID && n.Highest > best.Saved:
 			c.note("The log of %s goes on for %d slots beyond this backup: to get them, stop the nodes and run perch backup folder on all their folders together.", n.Name, n.Highest-best.Saved)
@@ -171,7 +171,7 @@ func (s *Survey) isReplaced(n NodeStatus) bool {
 }
 
 func (n NodeStatus) side() replica.Side {
-	return replica.Side{Ballot: wire.Ballot{Era: n.Era, Kept: n.Kept}, Chosen: n.Chosen}
+	return replica.Side{Ballot: wire.Ballot{Era: n.Era, Kept: n.Kept}, Version: n.MembersVersion, Chosen: n.Chosen, Lineage: n.Lineage}
 }
 
 // CheckBackup reads all of a file, and returns an error unless it is a whole backup.

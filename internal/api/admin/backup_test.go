@@ -23,8 +23,8 @@ func TestSalvagePrefersACurrentReaderToAStaleVoter(t *testing.T) {
 }
 
 func TestSalvagePassesOverTheSideThatARecoveryLeftOut(t *testing.T) {
-	first := wire.NewEra(0, 10).Above(0)
-	failed := wire.NewEra(0, 20).Above(first)
+	first := wire.Era(1<<48 | 12)
+	failed := wire.Era(2<<48 | 22)
 	for want, nodes := range map[string][]NodeStatus{
 		"recovered": {
 			{Name: "left-out", Chosen: 220, Saved: 220},
@@ -53,10 +53,10 @@ func TestSalvagePassesOverTheSideThatARecoveryLeftOut(t *testing.T) {
 
 // In each case either node may hold the latest writes, and their statuses would be the same.
 func TestSalvageDoesNotGuessWhichSideServedLast(t *testing.T) {
-	first := wire.NewEra(0, 10).Above(0)
+	first := wire.Era(1<<48 | 12)
 	for name, era := range map[string]wire.Era{
-		"two recoveries have written": wire.NewEra(0, 20).Above(first),
-		"the old era has risen":       wire.Era(0).Above(first),
+		"two recoveries have written": wire.Era(2<<48 | 22),
+		"the old era has risen":       2 << 48,
 	} {
 		s := summarize("c", []NodeStatus{
 			{Name: "a", ClusterID: 7, Era: first, Kept: 20, Chosen: 40, Saved: 40},

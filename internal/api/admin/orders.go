@@ -9,6 +9,7 @@ import (
 
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/recovery"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
@@ -45,7 +46,8 @@ type order struct {
 	Base uint64 `json:"base,omitempty"`
 
 	// Seen is when the command last saw the node that it tells to recover.
-	Seen replica.Moment `json:"seen,omitzero"`
+	Seen     replica.Moment `json:"seen,omitzero"`
+	Recovery recovery.Order `json:"recovery,omitzero"`
 
 	Cluster    string        `json:"cluster"`
 	ID         uint64        `json:"id,omitempty,string"`
@@ -70,7 +72,7 @@ func (o order) operation(v verb, n Node) (Operation, error) {
 	case verbRestore:
 		return afterListening(func(r *replica.Replica) error { return n.StartFromBackup(r, o.ID) }), nil
 	case verbRecover:
-		return func(r *replica.Replica, done machine.Done) { done(nil, r.Recover(o.Seen)) }, nil
+		return func(r *replica.Replica, done machine.Done) { done(nil, r.Recover(o.Seen, o.Recovery)) }, nil
 	case verbLead:
 		return func(r *replica.Replica, done machine.Done) { done(nil, r.MoveLeader(node)) }, nil
 	case verbPin:

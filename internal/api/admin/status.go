@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/data/store"
+	"github.com/perchdb/perch/internal/protocol/recovery"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/sys/config"
@@ -27,13 +28,14 @@ type NodeStatus struct {
 	// Moment is when the node gave this account. An order to recover quotes it.
 	Moment replica.Moment `json:"moment"`
 
-	// Namesakes are the other processes under its name that it has seen in the log. Sightings are the latest under
-	// any name. Processes are those that its disk remembers, and ProcessesSince is as in machine.History.
-	// Each process is written as in Moment. See doubts.
-	Namesakes      []string   `json:"namesakes,omitempty"`
-	Sightings      []Sighting `json:"sightings,omitempty"`
-	Processes      []string   `json:"processes,omitempty"`
-	ProcessesSince wire.Slot  `json:"processes_since,omitempty"`
+	// Recovery is its part in `perch recover`. Lineage is of its chosen log, and left out while no recovery has had
+	// a part in that and a majority runs.
+	Recovery recovery.Status `json:"recovery,omitzero"`
+	Lineage  []wire.Run      `json:"lineage,omitempty"`
+
+	// Processes are those that its disk remembers, each written as in Moment. ProcessesSince is as in machine.History.
+	Processes      []string  `json:"processes,omitempty"`
+	ProcessesSince wire.Slot `json:"processes_since,omitempty"`
 
 	// LogIsCut says that its log has lost writes that were synced, and that it has not joined since.
 	LogIsCut bool `json:"log_is_cut,omitempty"`
@@ -104,13 +106,6 @@ type Member struct {
 	Voter   bool   `json:"voter"`
 }
 
-// Sighting is a replica.Sighting.
-type Sighting struct {
-	Name    string    `json:"name"`
-	Process string    `json:"process"`
-	Slot    wire.Slot `json:"slot"`
-}
-
 // Range gives the responders for the keys from Start up to End, or without end
 // if End is empty.
 type Range struct {
@@ -162,9 +157,9 @@ func describe(v View) NodeStatus {
 		Received: r.Received, Accepted: r.Accepted, Chosen: r.Chosen, Highest: r.Highest, Released: r.Released, Saved: r.Saved,
 	}
 	s.Moment = r.Moment
-	s.Namesakes = processNames(r.Namesakes)
-	for _, seen := range r.Sightings {
-		s.Sightings = append(s.Sightings, Sighting{Name: string(seen.Node), Process: processName(seen.Incarnation), Slot: seen.Slot})
+	s.Recovery = r.Recovery
+	if r.Lead.Ballot.Era != 0 || r.Recovery.Tail != nil {
+		s.Lineage = r.Lineage
 	}
 	s.Processes = processNames(r.History.Processes)
 	s.ProcessesSince = r.History.Since

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 
@@ -48,18 +49,54 @@ func (f folder) quarantine() (err error) {
 	if _, err := f.fs.Stat(f.path()); err != nil {
 		return fmt.Errorf("find the data to set aside: %w", err)
 	}
-	taken, err := f.asideNames()
+	name, err := f.nextAsideName()
 	if err != nil {
 		return err
-	}
-	name := quarantineName
-	if len(taken) > 0 {
-		name += "." + strconv.Itoa(asideNumber(taken[len(taken)-1])+1)
 	}
 	if err := f.fs.Rename(f.path(), f.fs.PathJoin(f.dir, name)); err != nil {
 		return fmt.Errorf("set the data aside: %w", err)
 	}
 	return syncDir(f.fs, f.dir)
+}
+
+func (f folder) nextAsideName() (string, error) {
+	taken, err := f.asideNames()
+	if len(taken) == 0 {
+		return quarantineName, err
+	}
+	return quarantineName + "." + strconv.Itoa(asideNumber(taken[len(taken)-1])+1), err
+}
+
+// KeepCopy sets aside a copy of the saved state and the log, while the node goes on with its own. Table
+// files are linked, so the copy takes room only as the node replaces them. No save may be in progress.
+func (s *Store) KeepCopy(reason error) error {
+	f := s.folder
+	scratch := folder{f.fs, f.path(copyName)} // It gets its name only when it is whole.
+	state := s.view.Load().state
+	name, err := f.nextAsideName()
+	for _, step := range []func() error{
+		func() error { return f.fs.RemoveAll(scratch.dir) },
+		func() error { return f.fs.MkdirAll(scratch.path(), 0o700) },
+		func() error {
+			return state.db.Checkpoint(scratch.path(stateName(state.generation)), pebble.WithFlushedWAL())
+		},
+		func() error { return s.log.db.Checkpoint(scratch.path(logName), pebble.WithFlushedWAL()) },
+		func() error { return scratch.claim(identity{Format, s.options.Cluster, s.options.Node}) },
+		func() error { return scratch.noteDamage(reason) },
+		func() error { return f.fs.Rename(scratch.path(), f.fs.PathJoin(f.dir, name)) },
+		func() error { return f.fs.RemoveAll(scratch.dir) },
+		func() error { return syncDir(f.fs, f.dir) },
+	} {
+		if err == nil {
+			err = step()
+		}
+	}
+	if err != nil {
+		return f.withAsideHint(fmt.Errorf("keep a copy of the data in %s: %w", f.dir, err))
+	}
+	s.options.Log.Warn("a copy of the data is set aside, until an operator removes it", "folder", f.fs.PathJoin(f.dir, name), "reason", reason)
+	s.lookForAside(s.SetAside())
+	return nil
 }
 
 // asideNumber returns which set-aside folder a name is, from 1, or zero if it is none.

@@ -40,6 +40,7 @@ const (
 	displacedName  = "DISPLACED"
 	historyName    = "PROCESSES"
 	votersName     = "VOTERS"
+	copyName       = "copy"
 	logName        = "log"
 	openingSuffix  = ".opening"
 	statePrefix    = "state-"
@@ -60,6 +61,7 @@ const (
 //	data/log/       the vote, the entries, and which N is the state
 //	data/log.mark   random bytes that begin each batch of the log since the last start
 //	data/state-N/   the state; any other N is a snapshot being staged, or litter
+//	data/copy/      while KeepCopy is at work
 //	data/*.opening  while that database is being opened
 //	damaged/        a data/ that was set aside; later ones are damaged.2/ and so on
 type folder struct {

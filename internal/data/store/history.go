@@ -23,9 +23,9 @@ func (f folder) history() (h machine.History) {
 	return h
 }
 
-// SaveHistory syncs a History. It must not run beside SaveLog. A failure is no reason
+// SaveHistory syncs a History, and reports whether it could. It must not run beside SaveLog. A failure is no reason
 // to stop the node, as no vote and no answer rests on it.
-func (s *Store) SaveHistory(h machine.History) {
+func (s *Store) SaveHistory(h machine.History) bool {
 	line, err := json.Marshal(h)
 	if err == nil {
 		err = s.folder.write(historyName, withChecksum(line))
@@ -33,4 +33,5 @@ func (s *Store) SaveHistory(h machine.History) {
 	if err != nil {
 		s.options.Log.Warn("the data folder could not note this process, so `perch recover` may take it for an old copy", "error", err)
 	}
+	return err == nil
 }

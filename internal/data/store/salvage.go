@@ -94,6 +94,11 @@ func openCopy(source, scratch string, skipLog bool, generations []uint64, option
 			return nil, err
 		}
 	}
+	if found, err := os.ReadFile(filepath.Join(source, findingsName)); err == nil && !skipLog {
+		if err := f.write(findingsName, found); err != nil {
+			return nil, err
+		}
+	}
 	if skipLog {
 		if err := startLog(f, generations, options); err != nil {
 			return nil, err

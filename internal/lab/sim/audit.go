@@ -72,7 +72,8 @@ func (w *World) correctFiles() (corrected bool) {
 	return corrected
 }
 
-// recoverIfShortOfDisks plays the operator in the one case where R14 needs one.
+// recoverIfShortOfDisks plays the operator in the two cases where R14 needs one: too few disks are
+// whole for a restart, or a recovery has sealed some and not finished.
 func (w *World) recoverIfShortOfDisks() (recovered bool) {
 	voters := w.latestVoters()
 	whole := where(voters, func(n *Node) bool { return n.disk.vote.Whole })
@@ -80,7 +81,10 @@ func (w *World) recoverIfShortOfDisks() (recovered bool) {
 		return false // That voter may have heard no other yet, and would rightly refuse the order.
 	}
 	joined := where(whole, func(n *Node) bool { return n.Status().Flags.Has(wire.HasJoined) })
-	if majority := len(voters)/2 + 1; len(joined) < majority && len(whole) == majority && len(whole) < len(voters) {
+	majority := len(voters)/2 + 1
+	isShort := len(whole) == majority && len(whole) < len(voters)
+	isSealed := slices.ContainsFunc(whole, func(n *Node) bool { return n.disk.vote.Sealed })
+	if len(joined) < majority && (isShort || isSealed) {
 		w.probes["recovered by the operator"]++
 		pick(w, whole...).Recover().Must()
 		return true

@@ -70,7 +70,25 @@ func TestR11RestartGoesRoundALinkWithoutTheLog(t *testing.T) {
 	}
 }
 
-// A recovery begins only when a majority has the same chosen slots.
+// A restart begins only when its voters have the same chosen slots.
+func TestR11LaggardGoesRoundALinkBeforeARestart(t *testing.T) {
+	playSeeds(t, 2, even(3, 0, replica.Tuning{}), func(w *World) {
+		source, other, laggard := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
+		w.cast()
+		laggard.Crash()
+		w.awaitServing(source, other)
+		source.set("missed", "v")
+		w.Run(time.Second)
+		for _, n := range w.Others(laggard) {
+			n.disk.firm = len(n.disk.steps)
+			n.Crash()
+		}
+		Between(laggard, other).Slow(20 * ms) // A laggard asks the nearest voter.
+		resumeWithABadLink(laggard, source, 2)
+	})
+}
+
+// A founder of a recovery fetches what it lacks from one source.
 func TestR11LaggardGoesRoundALinkBeforeARecovery(t *testing.T) {
 	t.Parallel()
 	for source := range 2 {

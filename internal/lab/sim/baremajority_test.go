@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -94,5 +95,30 @@ func TestR11BareMajorityOnNarrowLinksSettles(t *testing.T) {
 		w.Run(14 * time.Second)
 		w.PerchRecover()
 		w.Await("all three serve", time.Minute, allServe(voters))
+	})
+}
+
+// Both followers have given up their links with the leader, and reach it through each other. None of the
+// three then hears a majority directly, but all answer, and another leader would do no better.
+func TestR11BareMajorityThatGoesRoundKeepsItsLeader(t *testing.T) {
+	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
+		voters := bareMajority(w)
+		for _, n := range w.Others(voters...) {
+			n.Crash()
+		}
+		w.Run(2 * time.Second)
+		w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
+			if r, ok := m.Body.(*wire.Report); ok && m.From.Node != voters[0].Name {
+				changed := *r
+				changed.Flags = r.Flags&^wire.Leased | wire.GoingRound
+				changed.Silent = slices.Sorted(slices.Values(append([]wire.NodeID{voters[0].Name}, r.Silent...)))
+				m.Body = &changed
+			}
+			return false, 0
+		})
+		suspects := func(n *Node) bool { return n.Status().Flags.Has(wire.Suspects) }
+		if w.Until(5*time.Second, func() bool { return slices.ContainsFunc(voters, suspects) }) {
+			w.Failf("too soon: a voter wants another leader")
+		}
 	})
 }

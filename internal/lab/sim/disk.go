@@ -285,6 +285,13 @@ func (s *store) fetchSnapshot(from *Node) {
 	p.after(w.RoundTrip(p.node, from)+w.scale(time.Millisecond, 500*time.Millisecond), proceed)
 }
 
+// keepCopy is a replica.Config's KeepData.
+func (s *store) keepCopy(reason error) error {
+	s.process.node.logf("keeps a copy: %v", reason)
+	s.process.world.probes["kept a copy of its data"]++
+	return nil
+}
+
 // progress is a replica.Config's Fetched.
 func (s *store) progress() (wire.NodeID, int64) {
 	if s.source == nil {

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/protocol/recovery"
 	"github.com/perchdb/perch/internal/replica"
 )
 
@@ -118,8 +118,8 @@ func TestProgressIsDemandedOfTheSurvivingMembers(t *testing.T) {
 	})
 }
 
-// A recovery on an old disk loses a change of voters. Its leader tells the only voter that has the change that it
-// has been replaced, and stops leading before that arrives. The voter is right to set its data aside, and must not
+// A recovery on an old disk loses a change of voters. Its leader shows the only voter that has the change that it
+// has been replaced, and stops just then. The voter is right to set its data aside, and must not
 // be judged by the voters of the lost log. Seed 27091080 of the episodes met the first case.
 func TestSettingAsideIsJudgedAlikeIfTheLeaderHasStopped(t *testing.T) {
 	for name, lose := range map[string]func(loser, forgetful, absent, reader *Node){
@@ -160,19 +160,10 @@ func TestSettingAsideIsJudgedAlikeIfTheLeaderHasStopped(t *testing.T) {
 				absent.set("k", "acknowledged")
 
 				leader := w.AwaitLeader()
-				stop := w.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
-					if r, ok := m.Body.(*wire.Report); ok && from == leader && to == loser && len(r.Replaced) > 0 {
-						w.After(0, leader.Crash)
-					}
-					return false, 0
-				})
 				loser.Start()
 				links.Mend()
 				w.Await("the loser sets its data aside", 5*time.Second, func() bool { return w.probes[setAsideProbe] > 0 })
-				if leader.Up() {
-					w.Failf("the scenario missed its case: %s still runs", leader)
-				}
-				stop()
+				leader.Crash()
 				w.Heal()
 				w.mustKeepWhatWasAcknowledged(others)
 				w.takeMembersFromServingLog()
@@ -263,27 +254,31 @@ func (e *episodes) rollBack(cast []*Node) {
 	}
 }
 
-// recover goes on until the cast serves, or perhaps only until an era has begun.
+// recover goes on until the cast serves, or perhaps only until a founder has reached some step.
 func (e *episodes) recover(cast []*Node) {
-	consents := e.chance(0.8)
 	stopsEarly := e.chance(0.5)
-	before := map[*Node]wire.Era{}
+	last := pick(e.World, recovery.Sealing, recovery.Staging, recovery.Staged, recovery.Committing, recovery.Committed)
+	before := map[*Node]recovery.Status{}
 	for _, n := range cast {
-		before[n] = n.Status().Lead.Ballot.Era
+		before[n] = n.Status().Recovery
 	}
 	isOver := func() bool {
 		return slices.ContainsFunc(cast, func(n *Node) bool {
-			moved := n.Up() && n.Status().Lead.Ballot.Era != before[n]
+			now := n.Status().Recovery
+			moved := (now.Attempt != before[n].Attempt || now.Step != before[n].Step) && now.Step >= last
 			return n.Serving() || stopsEarly && moved
 		})
 	}
 	e.Run(pick(e.World, 0, 300*ms))
-	for i := 0; i < 12 && !isOver(); i++ {
-		if consents {
-			for _, n := range cast {
-				n.consent()
-			}
-		}
+	if !e.chance(0.8) {
+		e.Until(6*time.Second, isOver)
+		return
+	}
+	for i := 0; i < 4 && !isOver(); i++ {
+		command := e.recoverWithFile(cast)
+		command.Filter = func(to *Node, _ string, _ bool) (bool, time.Duration) { return !slices.Contains(cast, to), 0 }
+		e.Until(8*time.Second, func() bool { return isOver() || command.Ended })
+		e.After(pick(e.World, 0, 0, e.between(0, 200*ms)), command.Interrupt)
 		e.Until(500*ms, isOver)
 	}
 }
@@ -363,7 +358,7 @@ func (e *episodes) check() {
 }
 
 func (e *episodes) checkOneLog(a, b *Node) {
-	if !a.Status().Lead.Ballot.Era.SameLog(b.Status().Lead.Ballot.Era) {
+	if a.Status().Lead.Ballot.Era != b.Status().Lead.Ballot.Era {
 		return
 	}
 	ofA, ofB := a.stream(), b.stream()

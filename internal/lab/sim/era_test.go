@@ -7,17 +7,20 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/data/migrate"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/recovery"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 )
 
 // asFirstRelease gives a disk the eras that the first release saved when one process began
 // two recoveries in a row. It took the tag from the process, so both have the same.
-func (d *Disk) asFirstRelease() {
+func (d *Disk) asFirstRelease(first wire.Era) {
 	const tag = 0x14c84f
+	d.vote.Attempt = 0
 	rewrite := func(b *wire.Ballot) {
-		if b.Era.Parent() != 0 {
+		if b.Era > first {
 			b.Era = 2<<48 | tag<<24 | tag
 		} else if b.Era.Tag() != 0 {
 			b.Era = 1<<48 | tag
@@ -47,10 +50,11 @@ func TestR14ErasOfTheFirstReleaseStayApart(t *testing.T) {
 		others[0].Start()
 		w.awaitServing(w.Nodes()...)
 
+		first := others[0].Status().Lead.Ballot.Era
 		absent, _ := loseAWrite(w)
 		for _, n := range w.Nodes() {
 			n.Crash()
-			n.disk.asFirstRelease()
+			n.disk.asFirstRelease(first)
 		}
 		w.Heal()
 		absent.poll("k", 5*time.Second)
@@ -93,6 +97,11 @@ func (n *Node) mustHaveKeptItsEra(kept string) {
 	}
 }
 
+func hasStarted(d *Disk) bool {
+	through, log := migrate.KnownChosen(d.boot())
+	return recovery.HasStarted(wire.ChosenLog{Era: d.vote.Promised.Era, Through: through, Lineage: log}) && d.vote.Promised.Era != 0
+}
+
 // A voter that has not yet saved that its era has begun could forget it, and so vouches for no write.
 func TestR14NoWriteIsAcknowledgedBeforeItsEraIsSaved(t *testing.T) {
 	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
@@ -105,7 +114,7 @@ func TestR14NoWriteIsAcknowledgedBeforeItsEraIsSaved(t *testing.T) {
 		}
 		w.Intercept(func(from, _ *Node, m *wire.Message) (bool, time.Duration) {
 			r, ok := m.Body.(*wire.Report)
-			if ok && r.Flags.Has(wire.Witness) && r.Lead.Ballot.Era != 0 && from.disk.vote.Chosen <= r.Lead.Ballot.Kept {
+			if ok && r.Flags.Has(wire.Witness) && r.Lead.Ballot.Era != 0 && !hasStarted(from.disk) {
 				w.Failf("too soon: %s is a witness in an era that a power cut would make it forget", from)
 			}
 			return false, 0
@@ -144,7 +153,7 @@ func TestSeedsAfterALossyRecovery(t *testing.T) {
 				w.Failf("wrong answer: the write that the first recovery lost is back")
 			}
 		})
-	}, "forced ballot", setAsideProbe)
+	}, sealedProbe, setAsideProbe)
 }
 
 // everWrote reports whether the saved state has ever had a key with a value, which FLUSHALL may since have removed.
@@ -155,10 +164,10 @@ func (d *Disk) everWrote(key, value string) bool {
 	return slices.ContainsFunc(d.steps, func(s *machine.Save) bool { return slices.ContainsFunc(s.Mutations, writes) })
 }
 
-// drawIntoARival has three voters of five lose some writes in a recovery, and acknowledge another. The
-// voter that has the lost writes then starts a rival recovery, and draws the fifth into it. That one can
-// catch up on them once feed is called.
-func drawIntoARival(w *World) (rival, drawn *Node, survivors []*Node, feed func()) {
+// wakeARival has three voters of five lose some writes in a recovery, and acknowledge another. The
+// voter that has the lost writes then wakes, and an operator tries to recover it. The fifth voter can
+// catch up once feed is called.
+func wakeARival(w *World) (rival, drawn *Node, survivors []*Node, feed func()) {
 	rival, others := w.cast()
 	drawn, survivors = others[0], others[1:4]
 	w.acceptLosses()
@@ -185,11 +194,11 @@ func drawIntoARival(w *World) (rival, drawn *Node, survivors []*Node, feed func(
 	survivors[0].set("k", "first")
 	survivors[0].set("k", "acknowledged") // Only the checkpoint knows this to be chosen.
 
-	seemStalled(rival)
+	alter(rival, func(r *wire.Report) { r.Flags &^= wire.Leased }) // It then keeps its data.
 	rival.Wake()
 	w.Run(time.Second)
 	rival.Recover().Must()
-	w.Await("the rival has drawn a voter", 5*time.Second, func() bool { return drawn.disk.vote.Promised.Owner == rival.process.incarnation })
+	w.Run(3 * time.Second)
 	return rival, drawn, survivors, feed
 }
 
@@ -201,12 +210,11 @@ func (w *World) mustKeepWhatWasAcknowledged(survivors []*Node) {
 	}
 }
 
-// A voter catches up from a rival recovery, on writes that the cluster has lost, and so holds them under
-// the rival's high ballot. If a power cut made it forget that they are chosen, it could join the cluster,
-// and in the next phase 1 they would outrank what the cluster has acknowledged in their place.
-func TestR14CatchingUpInARivalRecoveryIsRemembered(t *testing.T) {
+// A voter that holds writes which the cluster has lost is needed for its next phase 1. They must not
+// outrank what the cluster has acknowledged in their place.
+func TestR14RivalWithALostLogOutranksNothing(t *testing.T) {
 	scenario(t, even(5, 1, replica.Tuning{}), func(w *World) {
-		rival, drawn, survivors, feed := drawIntoARival(w)
+		rival, drawn, survivors, feed := wakeARival(w)
 		reader := w.Nodes()[5]
 		feed()
 		w.Run(time.Second)
@@ -226,59 +234,6 @@ func TestR14CatchingUpInARivalRecoveryIsRemembered(t *testing.T) {
 		survivors[2].Start()
 		reader.Wake()
 		w.mustKeepWhatWasAcknowledged(survivors)
-	})
-}
-
-// The same, with no power cut at the drawn voter. It pauses, and wakes to find both the lost writes and the
-// cluster's next recovery waiting. It must see that they are chosen before it decides whether it may follow.
-func TestR14CatchingUpInARivalRecoveryCountsAtOnce(t *testing.T) {
-	raceScenario(t, even(5, 1, replica.Tuning{}), func(w *World) {
-		rival, drawn, survivors, _ := drawIntoARival(w)
-		reader := w.Nodes()[5]
-		reader.Pause()
-		w.filters = nil
-		var late *wire.Message
-		stop := withhold(drawn, func(m *wire.Message) bool {
-			if a, ok := m.Body.(*wire.Append); ok && len(a.Entries) > 0 {
-				late = m
-			}
-			return m == late
-		})
-		split([]*Node{rival}, survivors)
-		withhold(drawn, func(m *wire.Message) bool { // so that only a forced ballot draws it back
-			r, ok := m.Body.(*wire.Report)
-			return ok && r.Lead.Ballot.Quorum != wire.Forced && r.Lead.Ballot.Compare(drawn.disk.vote.Promised) > 0
-		})
-		for _, n := range survivors {
-			n.cutPower()
-		}
-		survivors[0].Start()
-		survivors[1].Start()
-		w.Run(500 * ms)
-		survivors[0].Recover().Must()
-		forced := func(n *Node) bool { return n.Status().Lead.Ballot.Quorum == wire.Forced }
-		w.Await("the next recovery begins", 5*time.Second, func() bool { return slices.ContainsFunc(survivors, forced) })
-
-		drawn.Pause()
-		stop()
-		rival.Link(drawn).carry(late, 0)
-		w.Run(50 * ms)
-		rival.Crash()
-		drawn.Wake()
-		w.Run(3 * time.Second)
-		w.filters = nil
-		survivors[2].Start()
-		reader.Wake()
-		w.mustKeepWhatWasAcknowledged(survivors)
-	})
-}
-
-// seemStalled keeps a node from hearing that the era of another has chosen anything.
-func seemStalled(to *Node) {
-	alter(to, func(r *wire.Report) {
-		r.Chosen = min(r.Chosen, r.Lead.Ballot.Kept)
-		r.Replaced = nil
-		r.Prefixes = nil
 	})
 }
 
@@ -320,11 +275,34 @@ func TestR14RecoveryOfFormerVotersYieldsToARunningMajority(t *testing.T) {
 	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
 		forgetful, replaced, running, links := recoverFormerVoters(w)
 		w.expectFork(forgetful, replaced)
+		hear := withhold(replaced, sentBy(anything, running...)) // It would hear of its removal, and stop.
 		links.Mend()
+		w.Run(5 * time.Second)
+		hear()
 		w.Run(10 * time.Second)
 		w.emptyStopped()
 		replaced.Crash()
+		w.mustKeepWhatWasAcknowledged(running)
+		w.nothingWasSetAside()
 		w.mustKeepWhatWasAcknowledged(append([]*Node{forgetful}, running...))
+	})
+}
+
+// The same with a folder of an earlier release, which has no signature to stop it. The running voters
+// must keep their data by themselves, and the other is told what to do.
+func TestR14RunningMajorityOutlivesARecoveryOfFormerVoters(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		w.earlierRelease = true
+		forgetful, replaced, running, links := recoverFormerVoters(w)
+		withhold(replaced, sentBy(anything, running...))
+		links.Mend()
+		w.Run(5 * time.Second)
+		replaced.Crash()
+		w.nothingWasSetAside()
+		w.mustKeepWhatWasAcknowledged(running)
+		w.Run(time.Second)
+		forgetful.mustSay("empty data folder")
+		forgetful.restartOn(&Disk{})
 	})
 }
 
@@ -363,10 +341,11 @@ func TestR14MajorityRecoversBesideAHigherEraThatDiffers(t *testing.T) {
 			n.Crash()
 		}
 		w.awaitServing(first...)
-		recoverTwice(w, first)
+		w.withAFastClock(func() { recoverTwice(w, first) })
 		for _, n := range first {
 			n.Crash()
 		}
+		w.Run(200 * ms) // for what is on its way to arrive
 		forgetful.SwapDisk(old)
 		for _, n := range second {
 			n.Start()
@@ -378,6 +357,10 @@ func TestR14MajorityRecoversBesideAHigherEraThatDiffers(t *testing.T) {
 			n.Crash()
 		}
 		w.Heal()
+		w.Run(2 * time.Second)
+		if err := w.recoverUnattended().Wait(recoverWithin); err == nil || !strings.Contains(err.Error(), "is from another recovery") {
+			w.Failf("wrong answer: nobody was asked about the other side, and the command ended with %v", err)
+		}
 		w.mustKeepWhatWasAcknowledged(w.Nodes())
 	})
 }

@@ -188,6 +188,9 @@ func recoverBesideAForkedVoter(w *World) {
 	w.Heal()
 	w.Run(5 * time.Second)
 	voter.mustRefuse("k")
+	if why := w.Voters()[1].Status().Waiting; !strings.Contains(why, "has forked from that of "+voter.String()) {
+		w.Failf("wrong answer: a voter says %q", why)
+	}
 	if err := w.PerchRecover().Wait(recoverWithin); err != nil {
 		w.Failf("no progress: %v", err)
 	}
@@ -399,13 +402,11 @@ func TestR21ForkedVoterStaysUntilTheOthersHaveRestarted(t *testing.T) {
 func (d *Disk) downgrade() {
 	for i := range d.entries {
 		d.entries[i].Author = 0
-		d.entries[i].Branch = nil
 	}
 	d.steps = slices.Clone(d.steps)
 	for i, step := range d.steps {
 		checkpoint := *step.Checkpoint
 		checkpoint.Lineage = nil
-		checkpoint.Ancestors = nil
 		checkpoint.Changes = 0
 		checkpoint.Source = ""
 		d.steps[i] = &machine.Save{Checkpoint: &checkpoint, Mutations: step.Mutations}

@@ -7,9 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/machine"
-	"github.com/perchdb/perch/internal/protocol/paxos"
+	"github.com/perchdb/perch/internal/protocol/recovery"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 )
@@ -18,7 +17,7 @@ import (
 // not seen them chosen, so it may join the cluster again.
 
 // leaveProposals has two recoveries fail, and leave their proposals with one voter. An old disk then forgets
-// its promise to them, so the recovery that succeeds has a lower ballot than those proposals.
+// them. Their operator's clock was ahead, so the recovery that succeeds has a lower era than those proposals.
 func leaveProposals(w *World) (holder *Node, survivors []*Node) {
 	return leaveProposalsAnd(w, func() {})
 }
@@ -35,18 +34,15 @@ func leaveProposalsAnd(w *World, meanwhile func()) (holder *Node, survivors []*N
 	for range 20 {
 		holder.set("k", w.unique())
 	}
-	feed := starve(forgetful)
 	for range 2 {
 		for _, n := range []*Node{holder, forgetful} {
 			n.cutPower()
 			n.Start()
 		}
 		w.Run(2 * time.Second)
-		holder.Recover().Must()
-		w.Run(3 * time.Second)
+		w.withAFastClock(func() { w.failRecovery(recovery.Committed, holder, forgetful) })
 	}
 	holder.Crash()
-	feed()
 	forgetful.SwapDisk(old)
 	meanwhile()
 	forgetful.Start()
@@ -72,18 +68,11 @@ func recoverWith(holder *Node, survivors []*Node) *Command {
 	return holder.world.PerchRecover()
 }
 
-func (w *World) awaitFollowing(n, guide *Node) {
-	w.Await("it follows", 10*time.Second, func() bool { return n.disk.vote.Promised.Owner == guide.process.incarnation })
-}
-
-// The holder promises before it has caught up, so the leader can see that its log went another way.
-func TestR14LeftoversInAPromiseOutrankNothing(t *testing.T) {
+// The holder is sealed before it has caught up, so the plan can see that its log went another way.
+func TestR14LeftoversInATailOutrankNothing(t *testing.T) {
 	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
 		holder, survivors := leaveProposals(w)
-		feed := starve(holder)
-		recoverWith(holder, survivors)
-		w.Await("phase 1 is over", 10*time.Second, func() bool { return survivors[0].Status().Flags.Has(wire.Leading) })
-		feed()
+		recoverWith(holder, survivors).Must()
 		w.mustKeepWhatWasAcknowledged([]*Node{survivors[0], holder})
 	})
 }
@@ -110,67 +99,6 @@ func TestR14LeftoversOfAnOlderReleaseOutrankNothing(t *testing.T) {
 	})
 }
 
-// The same, if the holder had voided a long tail of its own, and the recoveries that failed got their proposals
-// only into the first of those slots. So its log ends in void slots, and has leftovers before them.
-func TestR14LeftoversBeforeVoidSlotsOutrankNothing(t *testing.T) {
-	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
-		holder := w.Nodes()[2] // Being last by name, it starts no recovery.
-		if leader, _ := w.cast(); leader != holder {
-			leader.MoveLeader(holder).Must()
-		}
-		w.acceptLosses()
-		w.Run(time.Second)
-		holder.Links().Cut(Drop)
-		for _, n := range w.Others(holder) {
-			starve(n)
-		}
-		for range 60 {
-			holder.send("SET", "unchosen", w.unique())
-		}
-		forgetful := w.awaitNewLeader(holder)
-		absent := w.Others(holder, forgetful)[0]
-		forgetful.send("SET", "k", "unchosen")
-		w.Run(50 * ms)
-		old := forgetful.CopyDisk()
-		for _, n := range w.Nodes() {
-			n.Crash()
-		}
-		w.filters = nil
-		holder.Links().Mend()
-
-		reached := holder.disk.last() - 10
-		alter(holder, func(a *wire.Append) {
-			a.Entries = where(a.Entries, func(e wire.Entry) bool { return e.Slot <= reached })
-		})
-		for _, n := range []*Node{holder, forgetful} {
-			alter(n, func(r *wire.Report) { r.Accepted = 0 })
-		}
-		for range 2 {
-			holder.Start()
-			forgetful.Start()
-			w.Run(2 * time.Second)
-			forgetful.Recover().Must()
-			w.Run(3 * time.Second)
-			holder.Crash()
-			forgetful.Crash()
-		}
-		w.filters = nil
-
-		survivors := []*Node{forgetful, absent}
-		forgetful.SwapDisk(old)
-		w.recoverFrom(survivors...)
-		forgetful.set("k", "first")
-		forgetful.set("k", "acknowledged")
-		left := holder.disk.entries[forgetful.disk.last()-1]
-		last := holder.disk.entries[len(holder.disk.entries)-1]
-		if left.Ballot.Compare(forgetful.disk.vote.Promised) < 0 || !paxos.IsVoid(&last) {
-			w.Failf("the script has missed its case")
-		}
-		catchUpAndRestart(holder, survivors)
-		w.mustKeepWhatWasAcknowledged([]*Node{forgetful, holder})
-	})
-}
-
 // The same, by a snapshot.
 func TestR14LeftoversOutrankNothingAfterASnapshot(t *testing.T) {
 	scenario(t, even(3, 0, replica.Tuning{KeepEntries: 1}), func(w *World) {
@@ -189,26 +117,19 @@ func TestR14LeftoversOutrankNothingAfterASnapshot(t *testing.T) {
 }
 
 func catchUpAndRestart(holder *Node, survivors []*Node) {
-	w := holder.world
-	stop := withhold(survivors[0], sentBy(is[*wire.Promise], holder))
-	recoverWith(holder, survivors)
-	w.awaitFollowing(holder, survivors[0])
-	w.Await("the holder catches up", 10*time.Second, func() bool { return holder.Status().Chosen == survivors[0].Status().Chosen })
-	w.Run(100 * ms)
+	recoverWith(holder, survivors).failAt(recovery.Staged, holder, survivors[0])
+	if holder.Status().Chosen != survivors[0].Status().Chosen {
+		holder.world.Failf("the script has missed its case")
+	}
 	holder.restart()
-	w.Run(100 * ms)
-	stop()
+	holder.world.Run(100 * ms)
 }
 
 func TestSalvagePrefersNoLeftoverToAnAcknowledgedWrite(t *testing.T) {
 	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
 		holder, survivors := leaveProposals(w)
 		survivors[0].set("acknowledged", "v")
-		starve(holder)
-		withhold(survivors[0], is[*wire.Promise])
-		recoverWith(holder, survivors)
-		w.awaitFollowing(holder, survivors[0])
-		w.Run(100 * ms)
+		recoverWith(holder, survivors).failAt(recovery.Sealed, holder, survivors[0])
 		left, kept := holder.CopyDisk(), survivors[0].CopyDisk()
 		if !w.salvage(left, kept)["acknowledged"] || !w.salvage(kept, left)["acknowledged"] {
 			w.Failf("wrong answer: the backup lacks an acknowledged write that one of its disks has")
@@ -258,34 +179,23 @@ func TestR14LostChangeOfMembersStaysLost(t *testing.T) {
 	})
 }
 
-// The old era overrules a failed recovery, so its ballots rise, and an old disk forgets that. A voter brings
-// proposals of those ballots into the era that lost them, and is the one to lead its next phase 1.
-func TestR14LeftoversOfAnEraThatRoseOutrankNothing(t *testing.T) {
+// A voter brings proposals that a recovery lost into its era, and is the one to lead its next phase 1.
+func TestR14LeftoversOfAVoterThatCrossesOutrankNothing(t *testing.T) {
 	scenario(t, even(5, 0, lenient), func(w *World) {
-		w.cast()
+		leader, others := w.cast()
 		w.acceptLosses()
-		nodes := w.Nodes()
-		starter, holder, unaware, forgetful, absent := nodes[0], nodes[1], nodes[2], nodes[3], nodes[4]
+		starter, holder, unaware, forgetful, absent := leader, others[0], others[1], others[2], others[3]
 		absent.Crash()
 		old := forgetful.CopyDisk()
-		forgetful.Pause()
-		unaware.restart()
-		w.Run(2 * time.Second)
-		w.onForcedBallot(func(n *Node) {
-			unaware.Crash()
-			n.Links().Cut(Drop)
-		})
-		starter.Recover().Must()
-		w.Run(11 * time.Second)
+		unaware.Crash()
+		w.awaitServing(starter, holder, forgetful)
 		alter(holder, func(a *wire.Append) { a.Chosen = 0 })
 		alter(holder, func(r *wire.Report) { r.Chosen, r.Accepted, r.Released = 0, 0, 0 })
-		withhold(holder, sentBy(is[*wire.Promise], starter, forgetful))
-		starter.Links().Mend()
-		forgetful.Wake()
-		w.awaitServing(starter, forgetful)
 		for range 30 {
-			starter.set("k", w.unique())
+			starter.set("k", "lost"+w.unique())
 		}
+		holder.send("SET", "k", "lost") // No earlier write of this origin is lost, so it would take effect.
+		w.Run(100 * ms)
 		starter.Crash()
 		holder.Crash()
 		w.filters = nil
@@ -319,16 +229,51 @@ func TestR14LeftoversOfAnEraThatRoseOutrankNothing(t *testing.T) {
 	})
 }
 
-// failOnAnOldDisk has a recovery on an old disk propose another value for an acknowledged write's slot, and fail.
-func failOnAnOldDisk(w *World) (starter, forgetful, holder *Node) {
+// A recovery on an old disk is committed, and the next one goes on with the write that it would have lost. A founder
+// of the first then crosses, and leads a phase 1. Its plan has a higher ballot than that write, which is chosen.
+func TestR14PlanOfAFailedRecoveryOutranksNothingChosen(t *testing.T) {
+	scenario(t, even(3, 1, lenient), func(w *World) {
+		first, forgetful, holder, old, _ := writeWithoutTheFirstVoter(w)
+		holder.set("k", "acknowledged")
+		holder.Pause()
+		forgetful.restartOn(old)
+		first.Start()
+		w.Run(2 * time.Second)
+		command := w.PerchRecover()
+		release := command.holdAt(recovery.Staged)
+		w.awaitStep(recovery.Staged, first, forgetful)
+		command.keepOrdersFrom(forgetful)
+		release()
+		command.failAt(recovery.Committed, first)
+		first.Crash()
+		holder.Wake()
+		w.Run(2 * time.Second)
+		w.PerchRecover().Must()
+
+		feed := starve(first)
+		first.Start()
+		w.Await("it crosses", 5*time.Second, func() bool { return first.disk.vote.Promised.Era == holder.disk.vote.Promised.Era })
+		alter(first, func(r *wire.Report) { r.Chosen = 0 })
+		for _, n := range []*Node{forgetful, holder} {
+			withhold(n, is[*wire.Promise])
+			n.cutPower()
+			n.Start()
+		}
+		w.Until(20*time.Second, func() bool { return first.Status().Flags.Has(wire.Leading) })
+		feed()
+		w.filters = nil
+		w.mustKeepWhatWasAcknowledged([]*Node{first, forgetful, holder})
+	})
+}
+
+// failOnAnOldDisk has a recovery on an old disk plan another value for an acknowledged write's slot, and fail at a step.
+func failOnAnOldDisk(w *World, step recovery.Step) (starter, forgetful, holder *Node) {
 	starter, forgetful, holder, old, crashHolder := writeWithoutTheFirstVoter(w)
 	crashHolder()
 	forgetful.restartOn(old)
 	starter.Start()
 	w.Run(2 * time.Second)
-	starve(forgetful)
-	starter.Recover().Must()
-	w.Run(11 * time.Second)
+	w.failRecovery(step, starter, forgetful)
 	return starter, forgetful, holder
 }
 
@@ -346,62 +291,58 @@ func mustHaveTheWrite(holder *Node) {
 	}
 }
 
-// The next recovery has good disks. It cannot tell that the first chose nothing, and so must take the higher ballot.
+// The next recovery has good disks, and the first has overwritten nothing.
 func TestR14FailedRecoveryOnAnOldDiskLosesNoWrite(t *testing.T) {
-	for name, between := range map[string]func(starter, forgetful *Node){
-		"its_leader_runs_on": func(_, forgetful *Node) { forgetful.Crash() },
-		"its_leader_restarts": func(starter, forgetful *Node) {
+	for name, between := range map[string]func(starter, forgetful *Node, step recovery.Step){
+		"its_founder_runs_on": func(_, forgetful *Node, _ recovery.Step) { forgetful.Crash() },
+		"both_run_on":         func(_, _ *Node, _ recovery.Step) {},
+		"its_founder_restarts": func(starter, forgetful *Node, _ recovery.Step) {
 			forgetful.Crash()
 			starter.restart()
 		},
-		"it_fails_twice": func(starter, forgetful *Node) {
+		"it_fails_twice": func(starter, forgetful *Node, step recovery.Step) {
 			starter.restart()
 			starter.world.Run(2 * time.Second)
-			starter.Recover().Must()
-			starter.world.Run(11 * time.Second)
+			starter.world.failRecovery(step, starter, forgetful)
 			forgetful.Crash()
 		},
-		"all_take_part": func(starter, forgetful *Node) {
+		"all_restart": func(starter, forgetful *Node, _ recovery.Step) {
 			starter.restart()
 			forgetful.restart()
-			starter.world.Run(time.Second)
-			starter.world.filters = nil
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
-				starter, forgetful, holder := failOnAnOldDisk(w)
-				between(starter, forgetful)
+			atEach(t, stepsBeforeCommit, even(3, 1, replica.Tuning{}), func(w *World, step recovery.Step) {
+				starter, forgetful, holder := failOnAnOldDisk(w, step)
+				between(starter, forgetful, step)
 				mustRecoverTheWrite(holder)
 			})
 		})
 	}
 }
 
-// The holder comes while the command still runs. The other voter has received nothing, so by its report
-// alone the attempt might still be in its phase 1.
-func TestR14OnlyItsLeaderInvitesToAnAttempt(t *testing.T) {
-	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+// The holder comes while the command still runs, and is held up. The command must take it in.
+func TestR14VoterThatReturnsDuringAnAttemptIsTakenIn(t *testing.T) {
+	atEach(t, stepsBeforeCommit, even(3, 1, replica.Tuning{}), func(w *World, step recovery.Step) {
 		starter, forgetful, holder, old, crashHolder := writeWithoutTheFirstVoter(w)
 		crashHolder()
 		forgetful.restartOn(old)
 		starter.Start()
 		w.Run(2 * time.Second)
-		starve(forgetful)
-		starter.Recover().Must()
-		w.Run(time.Second)
+		command := w.PerchRecover()
+		release := command.holdAt(step)
+		w.awaitStep(step, starter, forgetful)
 		holder.Start()
-		w.Run(200 * ms)
-		holder.Recover().Must()
-		w.awaitServing(holder)
+		w.Run(time.Second)
+		release()
+		command.Must()
 		mustHaveTheWrite(holder)
 	})
 }
 
-// The leader of a failed attempt restarts, and hears from a follower that it leads. Its report then looks like one
-// from phase 1. If the holder believed that, it would take the follower's no-op, and so complete a majority for it.
-func TestR14RestartedLeaderInvitesNobody(t *testing.T) {
-	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
+// Five voters. One founder of the failed recovery restarts, and one goes on running.
+func TestR14FailedRecoveryOfThreeLosesNoWrite(t *testing.T) {
+	atEach(t, stepsBeforeCommit, even(5, 0, replica.Tuning{}), func(w *World, step recovery.Step) {
 		w.cast()
 		w.acceptLosses()
 		nodes := w.Nodes()
@@ -411,125 +352,39 @@ func TestR14RestartedLeaderInvitesNobody(t *testing.T) {
 		w.awaitServing(forgetful, holder, absent)
 		w.Run(time.Second)
 		old := forgetful.CopyDisk()
-		steps := len(holder.disk.steps)
 		holder.set("k", "v")
-		w.Run(100 * ms)
 		absent.Crash()
-		holder.Crash()
-		holder.disk.steps = holder.disk.steps[:steps]
-		holder.disk.firm = 0
+		holder.cutPower()
 
 		forgetful.restartOn(old)
 		starter.Start()
 		follower.Start()
 		w.Run(2 * time.Second)
-		starve(forgetful)
-		starter.Recover().Must()
-		w.Run(time.Second)
+		w.failRecovery(step, starter, follower, forgetful)
 		forgetful.Crash()
 		starter.restart()
-		w.Run(500 * ms)
+		mustRecoverTheWrite(holder)
+	})
+}
+
+// All voters return after a recovery has failed. They wait, say why, and lose nothing once the command is run again.
+func TestR14RestartAfterAFailedRecoveryWaitsAndLosesNoWrite(t *testing.T) {
+	atEach(t, stepsBeforeCommit, even(3, 1, replica.Tuning{}), func(w *World, step recovery.Step) {
+		starter, forgetful, holder := failOnAnOldDisk(w, step)
+		starter.restart()
+		forgetful.restart()
 		holder.Start()
-		w.Run(200 * ms)
-		w.PerchRecover().Must()
-		mustHaveTheWrite(holder)
+		w.Run(5 * time.Second)
+		for _, n := range w.Voters() {
+			if why := n.Status().Waiting; !strings.Contains(why, "run `perch recover` again") {
+				w.Failf("wrong answer: %s says %q", n, why)
+			}
+		}
+		mustRecoverTheWrite(holder)
 	})
 }
 
-// failAfterTheTail is like failOnAnOldDisk, but the recovery first gets an earlier write chosen that its phase 1 found.
-// So its era is more than an attempt, although it has not written.
-func failAfterTheTail(w *World) (starter, forgetful, holder *Node) {
-	starter, forgetful, holder = w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
-	w.cast()
-	w.acceptLosses()
-	w.Run(time.Second)
-	steps := map[*Node]int{}
-	for _, n := range w.Nodes() {
-		steps[n] = len(n.disk.steps)
-	}
-	forgetChosen := func(n *Node, d *Disk) {
-		d.steps = d.steps[:steps[n]]
-		d.firm = 0
-	}
-	holder.set("earlier", "u")
-	w.Run(100 * ms)
-	starter.Crash()
-	forgetChosen(starter, starter.disk)
-	old := forgetful.CopyDisk()
-	forgetChosen(forgetful, old)
-	w.awaitServing(forgetful, holder)
-	w.Run(time.Second)
-	holder.set("k", "v")
-	w.Run(100 * ms)
-	holder.Crash()
-	forgetChosen(holder, holder.disk)
-
-	forgetful.restartOn(old)
-	tail := starter.disk.last()
-	starter.Start()
-	w.Run(2 * time.Second)
-	alter(forgetful, func(a *wire.Append) {
-		a.Entries = where(a.Entries, func(e wire.Entry) bool { return e.Slot <= tail })
-	})
-	starter.Recover().Must()
-	w.Run(time.Second)
-	if s := starter.Status(); s.Chosen <= s.Lead.Ballot.Kept || s.Chosen != tail {
-		w.Failf("the script has missed its case")
-	}
-	return starter, forgetful, holder
-}
-
-// crashKnowingWhatIsChosen leaves the disk as it would be if the node had had to catch up on its chosen slots.
-func crashKnowingWhatIsChosen(n *Node) {
-	chosen := n.Status().Chosen
-	n.Crash()
-	n.disk.vote.Chosen = chosen
-}
-
-func TestR14RecoveryThatChoseOnlyItsTailLosesNoWrite(t *testing.T) {
-	for name, between := range map[string]func(starter, forgetful, holder *Node){
-		"its_leader_runs_on": func(starter, forgetful, _ *Node) {
-			forgetful.Crash()
-			starter.world.Run(11 * time.Second)
-		},
-		"both_run_on": func(_, _, _ *Node) {},
-		"the_other_voter_restarts": func(starter, forgetful, holder *Node) {
-			withhold(forgetful, sentBy(anything, starter))
-			withhold(starter, sentBy(anything, forgetful))
-			crashKnowingWhatIsChosen(forgetful)
-			forgetful.Start()
-			starter.world.Run(time.Second)
-			holder.Start()
-			starter.world.Run(500 * ms)
-			forgetful.Crash()
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
-				starter, forgetful, holder := failAfterTheTail(w)
-				between(starter, forgetful, holder)
-				mustRecoverTheWrite(holder)
-				w.filters = nil
-			})
-		})
-	}
-}
-
-// No node leads the failed recovery any more, so the voters need no operator.
-func TestR14RestartAfterAFailedRecoveryLosesNoWrite(t *testing.T) {
-	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
-		starter, forgetful, holder := failAfterTheTail(w)
-		crashKnowingWhatIsChosen(starter)
-		forgetful.Crash()
-		w.Run(200 * ms) // for what is on its way to arrive
-		w.filters = nil
-		w.Heal()
-		w.awaitServing(w.Nodes()...)
-		mustHaveTheWrite(holder)
-	})
-}
-
-// Each attempt takes longer than usual, and one voter always hears of it too late for its phase 1.
+// Each attempt takes longer than usual, and one voter hears its peers late.
 func TestR14SlowRecoveryIsLeftAlone(t *testing.T) {
 	for _, sync := range []time.Duration{530 * ms, 750 * ms} {
 		t.Run(sync.String(), func(t *testing.T) {
@@ -564,8 +419,15 @@ func TestR14SlowRecoveryIsLeftAlone(t *testing.T) {
 }
 
 // failWithAWriteOfItsOwn is like failOnAnOldDisk, but the failed recovery finds an unacknowledged write for the slot.
-func failWithAWriteOfItsOwn(w *World) (holder *Node) {
-	starter, forgetful, holder := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
+func failWithAWriteOfItsOwn(w *World, step recovery.Step) (holder *Node) {
+	starter, forgetful, holder := leaveAWriteOfItsOwn(w)
+	w.failRecovery(step, starter, forgetful)
+	forgetful.Crash()
+	return holder
+}
+
+func leaveAWriteOfItsOwn(w *World) (starter, forgetful, holder *Node) {
+	starter, forgetful, holder = w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
 	if leader, _ := w.cast(); leader != starter {
 		leader.MoveLeader(starter).Must()
 	}
@@ -586,23 +448,19 @@ func failWithAWriteOfItsOwn(w *World) (holder *Node) {
 	starter.Links().Mend()
 	starter.Start()
 	w.Run(2 * time.Second)
-	starve(forgetful)
-	starter.Recover().Must()
-	w.Run(11 * time.Second)
-	forgetful.Crash()
-	return holder
+	return starter, forgetful, holder
 }
 
-// The other write may be chosen in that slot, and the acknowledged one would then find another state than it did.
 func TestR14FailedRecoveryWithAWriteOfItsOwnLosesNoWrite(t *testing.T) {
-	knownbug.Shows(t, "failed-recovery-on-an-old-disk", "the write from before the failed recovery is lost", func(t *testing.T) {
-		scenario(t, even(3, 0, replica.Tuning{}), func(w *World) { mustRecoverTheWrite(failWithAWriteOfItsOwn(w)) })
+	atEach(t, stepsBeforeCommit, even(3, 0, replica.Tuning{}), func(w *World, step recovery.Step) {
+		mustRecoverTheWrite(failWithAWriteOfItsOwn(w, step))
 	})
 }
 
+// Once a recovery on an old disk has committed, the write is lost. It must leave a trace.
 func TestR14DisplacedWritesAreKept(t *testing.T) {
 	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
-		holder := failWithAWriteOfItsOwn(w)
+		holder := failWithAWriteOfItsOwn(w, recovery.Committed)
 		holder.Start()
 		w.Run(2 * time.Second)
 		w.PerchRecover().Must()
@@ -615,8 +473,8 @@ func TestR14DisplacedWritesAreKept(t *testing.T) {
 }
 
 // All disks are good, and only a leader that crashed holds some writes. The reader that sent them is still running
-// and sends them again, so the rescue makes a second copy of each.
-func TestR14RescuedWritesApplyOnce(t *testing.T) {
+// and sends them again, so the recovery may find a second copy of each.
+func TestR14RecoveredWritesApplyOnce(t *testing.T) {
 	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
 		starter, lost, holder, reader := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2], w.Nodes()[3]
 		if leader, _ := w.cast(); leader != holder {
@@ -635,8 +493,7 @@ func TestR14RescuedWritesApplyOnce(t *testing.T) {
 		lost.restart()
 		w.Run(2 * time.Second)
 		feedStarter()
-		starter.Recover().Must()
-		w.Run(11 * time.Second)
+		w.failRecovery(recovery.Staged, starter, lost)
 
 		lost.Crash()
 		w.filters = nil
@@ -650,10 +507,10 @@ func TestR14RescuedWritesApplyOnce(t *testing.T) {
 	})
 }
 
-// One folder holds a write, and the other the no-op of a recovery that failed on an old disk.
-func TestSalvageRescuesWhatAFailedRecoveryMissed(t *testing.T) {
+// One folder holds a write, and the other has been in a recovery that failed on an old disk.
+func TestSalvageKeepsWhatAFailedRecoveryMissed(t *testing.T) {
 	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
-		starter, forgetful, holder := failOnAnOldDisk(w)
+		starter, forgetful, holder := failOnAnOldDisk(w, recovery.Staged)
 		forgetful.Crash()
 		if !w.salvage(starter.CopyDisk(), holder.CopyDisk())["k"] {
 			w.Failf("wrong answer: the backup lacks an acknowledged write that one of its disks has")
@@ -675,9 +532,7 @@ func missLargeWrites(w *World, count int) (starter, holder *Node, key string) {
 	forgetful.restartOn(old)
 	starter.Start()
 	w.Run(2 * time.Second)
-	starve(forgetful)
-	starter.Recover().Must()
-	w.Run(11 * time.Second)
+	w.failRecovery(recovery.Staged, starter, forgetful)
 	forgetful.Crash()
 	return starter, holder, key
 }
@@ -690,125 +545,49 @@ func mustRecoverTheKey(holder *Node, key string) {
 	}
 }
 
-// The leader that orders the writes again dies before it has saved them. The holder has had only its first message.
-func TestR14RescueThatFailsLosesNoWrite(t *testing.T) {
-	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+// The second recovery fails too, at any step, and one founder loses what it had not synced.
+func TestR14SecondFailedRecoveryLosesNoWrite(t *testing.T) {
+	atEach(t, allSteps, even(3, 1, replica.Tuning{}), func(w *World, step recovery.Step) {
 		starter, holder, key := missLargeWrites(w, 4)
-		alter(holder, func(r *wire.Report) { r.Flags &^= wire.Consents }) // The holder then starts no attempt of its own.
-		var unsaved *Disk
-		withhold(holder, func(m *wire.Message) bool {
-			a, ok := m.Body.(*wire.Append)
-			if !ok || len(a.Entries) == 0 {
-				return false
-			}
-			if unsaved != nil {
-				return true
-			}
-			unsaved = starter.CopyDisk()
-			return false
-		})
-		starter.SyncTime = 200 * ms
 		holder.Start()
 		w.Run(2 * time.Second)
-		starter.Recover().Must()
-		w.Await("the log is sent", 5*time.Second, func() bool { return unsaved != nil })
-		w.Run(50 * ms)
-		if holder.Status().Accepted <= holder.Status().Chosen || starter.disk.last() != unsaved.last() {
-			w.Failf("the script has missed its case")
-		}
+		command := w.PerchRecover()
+		command.holdAt(step)
+		starter.SyncTime = 200 * ms
+		w.Await("the holder gets that far", 15*time.Second, func() bool { return holder.Status().Recovery.Step == step })
+		command.Interrupt()
+		starter.cutPower()
 		starter.SyncTime = healthySync
-		starter.restartOn(unsaved)
-		w.filters = nil
+		starter.Start()
 		mustRecoverTheKey(holder, key)
 	})
 }
 
-// Three voters of five never restart, so as soon as they are in one era they need no forced ballot. The leader of the
-// second recovery dies in its phase 1, and they take over as usual.
-func TestR14OrdinaryTakeoverRescuesToo(t *testing.T) {
-	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
-		nodes := w.Nodes()
-		starter, behind, forgetful, holders := nodes[0], nodes[1], nodes[2], nodes[3:]
-		if leader, _ := w.cast(); leader != forgetful {
-			leader.MoveLeader(forgetful).Must()
-		}
-		w.acceptLosses()
-		w.Run(time.Second)
-		cut := split(nodes[:2], nodes[2:])
-		w.Run(2 * time.Second)
-		old := forgetful.CopyDisk()
-		for _, n := range holders {
-			alter(n, func(a *wire.Append) { a.Chosen = 0 })
-			alter(n, func(r *wire.Report) { r.Chosen, r.Accepted, r.Released = 0, 0, 0 })
-		}
-		forgetful.set("k", "v")
-		forgetful.SwapDisk(old)
-		w.Run(200 * ms) // for what is on its way to arrive
-		w.filters = nil
-
-		cut.Mend()
-		cut = split(nodes[:3], holders)
-		forgetful.Start()
-		w.Run(3 * time.Second)
-		starve(forgetful)
-		starter.Recover().Must()
-		w.Run(11 * time.Second)
-		forgetful.Crash()
-
-		for _, n := range holders { // They then start no attempt of their own.
-			alter(n, func(r *wire.Report) { r.Flags &^= wire.Consents })
-		}
-		withhold(starter, is[*wire.Promise])
-		cut.Mend()
-		w.Run(2 * time.Second)
-		starter.Recover().Must()
-		w.awaitFollowing(holders[0], starter)
-		starter.Crash()
-		w.filters = nil
-		w.awaitServing(behind, holders[0], holders[1])
-		mustHaveTheWrite(behind)
-	})
-}
-
-// All disks are good. The leader of an attempt comes second by name, and the first voter receives its tail and then
-// nothing. Only the leader can see that the attempt is stuck, so it must not leave the next one to that voter.
-func TestR14StuckRecoveryGivesWayWhoeverLeads(t *testing.T) {
+// All disks are good. One founder lacks a part of the log, and no page reaches it. A third voter returns,
+// and the same command must then go on without that founder.
+func TestR14StuckRecoveryGoesOnWhenItsFounderIsStopped(t *testing.T) {
 	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
-		starved, leader, late := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
+		starved, source, late := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
 		w.cast()
-		w.Run(time.Second)
-		steps := map[*Node]int{}
-		for _, n := range w.Nodes() {
-			steps[n] = len(n.disk.steps)
-		}
+		starved.Crash()
+		w.awaitServing(source, late)
 		late.set("k", "v")
-		w.Run(100 * ms)
-		for _, n := range w.Nodes() {
-			n.Crash()
-			n.disk.steps = n.disk.steps[:steps[n]]
-			n.disk.firm = 0
-		}
-		w.Run(200 * ms) // for what is on its way to arrive
-		tail := leader.disk.last()
-		alter(starved, func(a *wire.Append) {
-			a.Entries = where(a.Entries, func(e wire.Entry) bool { return e.Slot <= tail })
-		})
+		source.cutPower()
+		late.cutPower()
+		starve(starved)
+		withhold(starved, is[*wire.Page])
 		starved.Start()
-		leader.Start()
+		source.Start()
 		w.Run(2 * time.Second)
-
-		// Each sees a reason why the first voter cannot start the attempt.
-		showConsent := alter(starved, func(r *wire.Report) { r.Flags &^= wire.Consents })
-		showHearing := alter(leader, func(r *wire.Report) { r.Silent = []wire.NodeID{leader.Name, late.Name} })
-		w.PerchRecover()
-		w.Await("the tail is chosen", 3*time.Second, func() bool { return leader.Status().Chosen == tail })
-		showConsent()
-		showHearing()
-
+		command := w.PerchRecover()
+		w.awaitStep(recovery.Staging, starved)
+		w.Run(3 * time.Second)
+		if why := starved.Status().Waiting; !strings.Contains(why, "fetching") {
+			w.Failf("wrong answer: %s says %q", starved, why)
+		}
 		late.Start()
-		w.Run(2 * time.Second)
-		w.PerchRecover()
-		w.awaitServing(leader, late)
+		starved.Crash()
+		command.Must()
 		mustHaveTheWrite(late)
 		w.filters = nil
 	})
@@ -838,16 +617,14 @@ func TestR14RecoveryNamesTheDiskThatHangs(t *testing.T) {
 	})
 }
 
-// The holder's promise carries only the first 16 MiB. A backup from the folders has no such limit.
+// The holder has more than one promise could carry.
 func TestR14FailedRecoveryThatMissedMuchLosesNoWrite(t *testing.T) {
-	knownbug.Shows(t, "failed-recovery-on-an-old-disk", "the write from before the failed recovery is lost", func(t *testing.T) {
-		playSeeds(t, 1, even(3, 1, replica.Tuning{}), func(w *World) {
-			starter, holder, key := missLargeWrites(w, 17<<20/largeValueBytes)
-			if !w.salvage(starter.CopyDisk(), holder.CopyDisk())[key] {
-				w.Failf("wrong answer: the backup lacks an acknowledged write that one of its disks has")
-			}
-			mustRecoverTheKey(holder, key)
-		})
+	playSeeds(t, 1, even(3, 1, replica.Tuning{}), func(w *World) {
+		starter, holder, key := missLargeWrites(w, 17<<20/largeValueBytes)
+		if !w.salvage(starter.CopyDisk(), holder.CopyDisk())[key] {
+			w.Failf("wrong answer: the backup lacks an acknowledged write that one of its disks has")
+		}
+		mustRecoverTheKey(holder, key)
 	})
 }
 
@@ -876,8 +653,7 @@ func TestR14RecoveryGoesOnPastTwoUnacknowledgedWrites(t *testing.T) {
 		starter.Links().Mend()
 		starter.Start()
 		w.Run(2 * time.Second)
-		starter.Recover().Must()
-		w.Run(11 * time.Second)
+		w.failRecovery(recovery.Committed, starter, lost)
 		lost.Crash()
 		w.recoverFrom(starter, holder)
 		if len(holder.disk.displaced) == 0 {
@@ -887,8 +663,8 @@ func TestR14RecoveryGoesOnPastTwoUnacknowledgedWrites(t *testing.T) {
 	})
 }
 
-// All disks are good, and one holds 2 MiB that are not chosen. A link takes 6 s to carry its promise.
-func TestR14RecoveryOutwaitsALongPromise(t *testing.T) {
+// All disks are good, and one holds 2 MiB that are not chosen. A link takes 6 s to carry them.
+func TestR14RecoveryOutwaitsALongTail(t *testing.T) {
 	playSeeds(t, 1, even(3, 0, replica.Tuning{}), func(w *World) {
 		starter, holder := w.Nodes()[0], w.Nodes()[2]
 		leaveALongTail(holder)
@@ -897,19 +673,17 @@ func TestR14RecoveryOutwaitsALongPromise(t *testing.T) {
 	})
 }
 
-// The same for a rescue, after a recovery has failed without the holder.
-func TestR14RecoveryOutwaitsALongRescue(t *testing.T) {
+// The same, after a recovery has failed without the holder.
+func TestR14RecoveryOutwaitsALongTailAfterAFailure(t *testing.T) {
 	playSeeds(t, 1, even(3, 0, replica.Tuning{}), func(w *World) {
 		holder, starter, lost := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
 		leaveALongTail(holder)
 		starter.Start()
 		lost.Start()
 		w.Run(2 * time.Second)
-		starve(lost)
-		starter.Recover().Must()
-		w.Run(11 * time.Second)
+		w.failRecovery(recovery.Staged, starter, lost)
 		lost.Crash()
-		recoverOverNarrowLinks(holder, starter.Outbound())
+		recoverOverNarrowLinks(holder, holder.Outbound())
 	})
 }
 

@@ -5,16 +5,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/protocol/recovery"
 	"github.com/perchdb/perch/internal/replica"
 )
 
-// strandBesideARemovedVoter has a recovery of four voters choose the removal of one, which alone sees that.
-// The other three begin another attempt, and lose its owner. The two that are left are a majority
+// strandBesideARemovedVoter has a recovery of four voters choose the removal of one, which alone starts and so sees that.
+// The other three begin another attempt, and lose one of them. The two that are left are a majority
 // of the true voters, but believe that there are four.
 func strandBesideARemovedVoter(w *World) (removed, lost *Node, left []*Node) {
 	leader, _ := w.cast()
-	removed = w.Nodes()[0] // The first by name leads a recovery.
+	removed = w.Nodes()[0]
 	rest := w.Others(removed)
 	if leader == removed {
 		leader.MoveLeader(rest[0]).Must()
@@ -38,48 +38,28 @@ func strandBesideARemovedVoter(w *World) (removed, lost *Node, left []*Node) {
 		n.Start()
 	}
 	w.Run(3 * time.Second)
-	hideProgress(removed)
-	for _, n := range rest {
-		alter(n, func(a *wire.Append) { a.Chosen = min(a.Chosen, a.Lead.Ballot.Kept) })
-	}
-	w.PerchRecover()
-	w.Await("the removed voter sees its removal chosen", 10*time.Second, func() bool { return len(removed.Status().Members) == 3 })
+	command := w.PerchRecover()
+	release := command.holdAt(recovery.Committed)
+	w.awaitStep(recovery.Committed, first...)
+	command.keepOrdersFrom(rest...)
 	w.Run(100 * ms)
 	split([]*Node{removed}, rest)
+	release()
+	w.Await("the removed voter sees its removal chosen", 10*time.Second, func() bool { return len(removed.Status().Members) == 3 })
 	w.interruptCommands()
 
-	for _, n := range rest {
-		withhold(n, is[*wire.Promise]) // so that the second attempt chooses nothing
-	}
 	late.Start()
 	w.Run(3 * time.Second)
-	w.PerchRecover()
-	isInSecondAttempt := func(n *Node) bool {
-		ballot := n.disk.vote.Promised
-		return ballot.Compare(removed.disk.vote.Promised) > 0 && ballot == late.disk.vote.Promised
-	}
-	w.Await("the rest begin another attempt", 10*time.Second, func() bool { return all(rest, isInSecondAttempt) })
-	lost = where(rest, func(n *Node) bool { return n.process.incarnation == late.disk.vote.Promised.Owner })[0]
+	command = w.PerchRecover()
+	command.Filter = func(to *Node, _ string, _ bool) (bool, time.Duration) { return to == removed, 0 }
+	command.failAt(pick(w, recovery.Sealed, recovery.Staged), rest...)
+	lost = pick(w, rest...)
 	lost.Crash()
-	w.interruptCommands()
 	w.Run(time.Second)
 	w.filters = nil
 	w.Links().Mend()
 	w.Run(3 * time.Second)
 	return removed, lost, w.Others(removed, lost)
-}
-
-// hideProgress keeps a node's reports from telling of any slot beyond those that its era kept.
-func hideProgress(n *Node) {
-	n.world.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
-		if r, ok := m.Body.(*wire.Report); ok && m.From.Node == n.Name && r.Lead.Ballot.Quorum == wire.Forced {
-			changed := *r
-			changed.Accepted = min(r.Accepted, r.Lead.Ballot.Kept)
-			changed.Chosen = min(r.Chosen, r.Lead.Ballot.Kept)
-			m.Body = &changed
-		}
-		return false, 0
-	})
 }
 
 // Three good disks of four run, and two of them are a majority of the three voters that remain.
@@ -110,23 +90,7 @@ func TestR14WaysOnBesideAVoterThatAloneSawItsRemoval(t *testing.T) {
 	})
 }
 
-// The removed node offers its log only to voters that an operator has named, and that have had time to go on alone.
-func TestR14RemovedVoterWaitsForConsentAndForTheVoters(t *testing.T) {
-	scenario(t, even(4, 0, replica.Tuning{}), func(w *World) {
-		removed, _, left := strandBesideARemovedVoter(w)
-		w.Run(30 * time.Second)
-		w.PerchRecover()
-		w.Run(9 * time.Second)
-		if removed.disk.vote.Promised.Compare(left[0].disk.vote.Promised) >= 0 {
-			w.Failf("too soon: the removed voter has started an era")
-		}
-		w.awaitServing(left...)
-		w.nothingWasSetAside()
-		mustHaveTheWrite(left[0])
-	})
-}
-
-// Nodes restart, return or are cut off at any moment around the removed node's offer of its log.
+// Nodes restart, return or are cut off at any moment around the recovery.
 func TestSeedsThatRecoverBesideARemovedVoter(t *testing.T) {
 	playRecoverySeeds(t, func(seed uint64, trace io.Writer, messages bool) Result {
 		options := even(4, 0, replica.Tuning{})
@@ -134,7 +98,7 @@ func TestSeedsThatRecoverBesideARemovedVoter(t *testing.T) {
 		return Play(options, func(w *World) {
 			_, lost, left := strandBesideARemovedVoter(w)
 			w.PerchRecover()
-			w.Run(w.between(6*time.Second, 14*time.Second))
+			w.Run(w.between(0, 2*time.Second))
 			for range 4 {
 				switch n := pick(w, w.Nodes()...); {
 				case n.halted:
@@ -152,9 +116,7 @@ func TestSeedsThatRecoverBesideARemovedVoter(t *testing.T) {
 			w.Run(3 * time.Second)
 			_ = w.recoverWithFile(w.Nodes()).Wait(recoverWithin) // It refuses if they need no help.
 			w.awaitServing(left...)
-			if lost.process == nil { // Otherwise it may return with a proposal that predates the removal: see mayGiveUpLeftovers.
-				w.nothingWasSetAside()
-			}
+			w.nothingWasSetAside()
 			mustHaveTheWrite(left[0])
 		})
 	})

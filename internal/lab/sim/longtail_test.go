@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/recovery"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 )
@@ -54,8 +55,8 @@ func TestR14RestartGivesUpOnATailThatNeverComes(t *testing.T) {
 	})
 }
 
-// A long tail does not excuse a leader that has fallen silent.
-func TestR14RecoveryReplacesALeaderThatIsCutOffWithALongTail(t *testing.T) {
+// A long tail does not keep the command waiting for a source that is cut off.
+func TestR14RecoveryLeavesOutASourceThatIsCutOffWithALongTail(t *testing.T) {
 	playSeeds(t, 1, even(5, 0, replica.Tuning{}), func(w *World) {
 		owner, rest := w.Nodes()[0], w.Nodes()[1:4]
 		leaveALongTail(owner)
@@ -66,7 +67,7 @@ func TestR14RecoveryReplacesALeaderThatIsCutOffWithALongTail(t *testing.T) {
 		}
 		w.Run(3 * time.Second)
 		w.PerchRecover()
-		w.Await("it sends its tail", 5*time.Second, func() bool { return owner.Status().Flags.Has(wire.Leading | wire.LongTail) })
+		w.Await("it sends its tail", 5*time.Second, func() bool { return rest[0].Status().Recovery.Step == recovery.Staging })
 		w.Run(time.Second)
 		owner.Links().Cut(Drop)
 		w.Await("the rest serve", 6*time.Second, func() bool { return all(rest, (*Node).Serving) })

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/roster"
@@ -70,17 +71,27 @@ func (n *Node) MoveLeader(to *Node) *Order {
 	return n.order("move leader to "+to.String(), func(r *replica.Replica, done machine.Done) { done(nil, r.MoveLeader(to.Name)) })
 }
 
-// Recover tells every node to go on with a bare majority of disks, and returns n's order.
+// Recover starts perch recover on a machine that reaches only n, and the nodes that n hears. The
+// operator ends it once n serves, or after 10 s. The order is answered at once: a script judges the outcome itself.
 func (n *Node) Recover() *Order {
-	for _, other := range n.world.Others(n) {
-		other.consent()
+	w := n.world
+	voters := n.knownVoters()
+	rest := where(w.nodes, func(other *Node) bool { return w.byName[other.Name] == other && !slices.Contains(voters, other) })
+	command := w.perchRecover(FileOf(voters, rest))
+	command.region = n.region
+	era := n.Status().Lead.Ballot.Era
+	command.Filter = func(to *Node, _ string, _ bool) (bool, time.Duration) {
+		if n.Serving() && n.Status().Lead.Ballot.Era != era {
+			command.Interrupt()
+		}
+		return to != n && !n.hears(to), 0
 	}
-	return n.consent()
+	w.After(10*time.Second, command.Interrupt)
+	return &Order{world: w, what: "recover"}
 }
 
-// consent tells n alone that its disk may count in a forced recovery.
-func (n *Node) consent() *Order {
-	return n.order("recover", func(r *replica.Replica, done machine.Done) { done(nil, r.Recover(r.Status().Moment)) })
+func (n *Node) hears(other *Node) bool {
+	return slices.ContainsFunc(n.Status().Peers, func(p replica.PeerStatus) bool { return p.Node == other.Name && !p.Silent })
 }
 
 // AddMember asks n to add a node as a reader.

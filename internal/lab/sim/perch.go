@@ -43,26 +43,30 @@ type Command struct {
 	// OnEnd, if set, is called an instant after the command has ended in any way.
 	OnEnd func()
 
-	world   *World
-	what    string
-	region  int      // of the operator's machine
-	fibers  []*fiber // those that have not ended
-	running *fiber
+	holds []*func(*Node) bool // an order to a node for which one holds is answered "try again"
+
+	world      *World
+	what       string
+	clockError time.Duration // as the operators' was when it began
+	region     int           // of the operator's machine
+	fibers     []*fiber      // those that have not ended
+	running    *fiber
 }
 
 // operators is the world's record of the operators' machines.
 type operators struct {
-	commands []*Command
-	backups  map[string]*backupFile // by path
-	quietAt  time.Duration          // when the last request so far arrives
-	leftover wire.NodeID            // the node of a lost cluster that still has its data, if any
+	commands   []*Command
+	backups    map[string]*backupFile // by path
+	quietAt    time.Duration          // when the last request so far arrives
+	clockError time.Duration          // how far their clocks are ahead
+	leftover   wire.NodeID            // the node of a lost cluster that still has its data, if any
 }
 
 // Perch starts a command with a cluster file, such as:
 //
 //	w.Perch(w.File(), "init", func(ctx context.Context, c *admin.Client) error { return c.Init(ctx) })
 func (w *World) Perch(file *config.Cluster, what string, run func(context.Context, *admin.Client) error) *Command {
-	c := &Command{world: w, what: what, region: w.rand.IntN(len(w.regions))}
+	c := &Command{world: w, what: what, clockError: w.operators.clockError, region: w.rand.IntN(len(w.regions))}
 	w.operators.commands = append(w.operators.commands, c)
 	c.logf("starts, with %s", describeFile(file))
 	client := admin.NewLinkedClient(file, operatorLink{c}, commandNotes{c})

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/sys/config"
@@ -22,7 +24,7 @@ const (
 // operatorLink is a command's [admin.Link]. Its methods run on the command's fibers.
 type operatorLink struct{ *Command }
 
-func (l operatorLink) Now() time.Time { return time.Unix(0, int64(epoch+l.world.now)) }
+func (l operatorLink) Now() time.Time { return time.Unix(0, int64(epoch+l.world.now+l.clockError)) }
 func (l operatorLink) Random() uint64 { return l.world.rand.Uint64() }
 
 func (l operatorLink) Sleep(_ context.Context, d time.Duration) bool {
@@ -62,6 +64,10 @@ func (l operatorLink) Status(_ context.Context, n config.Node) admin.NodeStatus 
 
 func (l operatorLink) Send(_ context.Context, n config.Node, verb string, order []byte) error {
 	return l.call(n, verb, orderTimeout, func(p *process, answer func(error)) {
+		if slices.ContainsFunc(l.holds, func(holds *func(*Node) bool) bool { return (*holds)(p.node) }) {
+			answer(machine.ErrTryAgain)
+			return
+		}
 		p.node.logf("order %s %s", verb, order)
 		operation, err := admin.ParseOrder(adminNode{process: p}, verb, order)
 		if err != nil {

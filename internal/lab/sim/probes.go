@@ -46,7 +46,6 @@ func (w *World) probeMessage(m *wire.Message) {
 	case *wire.Submit:
 		w.probeIf(b.Passed, "writes passed on after a handover")
 	case *wire.Report:
-		w.noteProof(m.From.Node, b)
 		w.probeIf(b.GatheredThrough > 0 && len(b.Gathered) > 1, "receipts gathered")
 		w.probeIf(b.Flags.Has(wire.GoingRound), "went round a trickle")
 	case *wire.Rewind:

@@ -96,8 +96,11 @@ func newProcess(n *Node) *process {
 	w := n.world
 	p := &process{
 		world: w, node: n, startedAt: w.now, flushAt: never,
-		incarnation: wire.Incarnation(w.rand.Uint64() | 1<<63),
+		incarnation: wire.Incarnation(w.rand.Uint64()|1<<63) &^ 1,
 		origin:      w.scale(time.Millisecond, 1000*time.Hour) - n.elapsed(),
+	}
+	if n.unlisted {
+		p.incarnation++
 	}
 	n.disk.history = n.disk.boot().NextHistory(p.incarnation)
 	if n.disk.secret == (wire.Secret{}) {
@@ -128,6 +131,7 @@ func newProcess(n *Node) *process {
 		DiskTight:      func() bool { return n.DiskTight },
 		Warming:        func() bool { return n.Warming },
 		Fetched:        p.store.progress,
+		KeepData:       p.store.keepCopy,
 		Audited:        p.store.audited,
 		Gate:           p.gate,
 		Reads:          &p.reads,
@@ -285,6 +289,12 @@ func (p *process) flush() {
 }
 
 func (p *process) halt(reason error) {
+	if errors.Is(reason, replica.ErrStartOver) {
+		p.world.probes["started over after a failed recovery"]++
+		p.node.Crash()
+		p.node.Start()
+		return
+	}
 	if errors.Is(reason, replica.ErrDiverged) {
 		p.node.setAside()
 		return

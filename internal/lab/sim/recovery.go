@@ -8,8 +8,11 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/data/migrate"
+	"github.com/perchdb/perch/internal/protocol/recovery"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/config"
 )
 
 // RecoveryChaos is [Chaos] for a cluster that keeps losing its majority, and whose operators
@@ -37,7 +40,6 @@ func LossyRecoveryChaos(seed uint64, trace io.Writer, messages bool) Result {
 func (w *World) acceptLosses() {
 	w.ledger = ledger{newest: w.ledger.newest}
 	w.acknowledged = math.MinInt
-	w.replacers = map[wire.Ballot][]*Node{}
 }
 
 func (w *World) acceptsLosses() bool { return w.ledger.entries == nil }
@@ -164,35 +166,58 @@ func (n *nemesis) operate() {
 	running := where(w.operators.commands, func(c *Command) bool { return !c.Ended })
 	if len(running) < 2 && !slices.ContainsFunc(w.nodes, (*Node).Serving) {
 		w.probeIf(len(running) > 0, "two recoveries at once")
-		c := w.PerchRecover().Unsteady()
+		if !w.acceptsLosses() {
+			w.operators.clockError = pick(w, 0, 0, time.Hour, -time.Hour)
+		}
+		c := w.PerchRecover()
+		if w.chance(0.5) { // An unsteady command seldom gets through all of its steps.
+			c.Unsteady()
+		}
 		c.OnEnd = func() { w.probeIf(c.Err == nil, "perch recover succeeded") }
 	}
 	n.later(w.scale(50*time.Millisecond, time.Second), n.operate)
 }
 
-// strikeRecoveries lets a fault hit a node of a forced ballot, at any step of that ballot.
+// strikeRecoveries lets a fault hit a founder, at any step of an attempt.
 func (n *nemesis) strikeRecoveries(chance float64) {
 	w := n.World
-	var last wire.Ballot
-	w.Intercept(func(from, _ *Node, m *wire.Message) (drop bool, delay time.Duration) {
-		r, ok := m.Body.(*wire.Report)
-		if !ok || r.Lead.Ballot.Quorum != wire.Forced || r.Lead.Ballot.Compare(last) <= 0 {
-			return false, 0
+	var last wire.Era
+	var target recovery.Step // None once the attempt has been struck, or if it is spared
+	var watch func()
+	watch = func() {
+		n.later(5*time.Millisecond, watch)
+		for _, founder := range w.nodes {
+			if founder.disk.vote.Attempt > last {
+				last = founder.disk.vote.Attempt
+				w.probes["sealed for a recovery"]++
+				target = pick(w, recovery.Sealed, recovery.Staging, recovery.Committing, recovery.Started)
+				if !w.chance(chance) {
+					target = recovery.None
+				}
+			}
+			if target != recovery.None && founder.hasReached(last, target) {
+				target = recovery.None
+				other := pick(w, w.Voters()...)
+				step := w.RoundTrip(founder, other) + healthySync
+				n.later(w.between(0, pick(w, healthySync, step)), func() { n.spoil(pick(w, founder, other)) })
+			}
 		}
-		last = r.Lead.Ballot
-		w.probes["forced ballot"]++
-		if w.chance(chance) {
-			other := pick(w, w.Voters()...)
-			step := w.RoundTrip(from, other)/2 + healthySync
-			n.later(w.between(0, pick(w, step, 6*step)), func() { n.spoil(pick(w, from, from, other)) })
-		}
-		return false, 0
-	})
+	}
+	watch()
+}
+
+func (n *Node) hasReached(attempt wire.Era, step recovery.Step) bool {
+	vote := n.disk.vote
+	if vote.Attempt != attempt || !n.Up() {
+		return false
+	}
+	return !vote.Sealed || n.Status().Recovery.Step >= step
 }
 
 // spoil strikes a node, and may bring all absent ones back in its place.
 func (n *nemesis) spoil(victim *Node) {
 	w := n.World
+	w.probes["struck a founder that is "+victim.Status().Recovery.Step.String()]++
 	if w.chance(0.5) {
 		w.Links().Mend()
 		for _, node := range w.Others(victim) {
@@ -207,8 +232,10 @@ func (n *nemesis) spoil(victim *Node) {
 }
 
 // PerchRecover starts the real command, and answers yes.
-func (w *World) PerchRecover() *Command {
-	return w.Perch(w.File(), "recover", func(ctx context.Context, c *admin.Client) error {
+func (w *World) PerchRecover() *Command { return w.perchRecover(w.File()) }
+
+func (w *World) perchRecover(file *config.Cluster) *Command {
+	return w.Perch(file, "recover", func(ctx context.Context, c *admin.Client) error {
 		return c.Recover(ctx, func(_, _ []string) error { return nil })
 	})
 }
@@ -224,76 +251,55 @@ func (w *World) finishRecovery() {
 	}
 }
 
-// setAside empties a node that says that it has diverged. It fails the run unless the disks
-// bear that out: a majority of the voters must be in a later ballot of another era.
+// setAside empties a node that says that it has diverged. It fails the run unless the disks bear that out.
+// Some other era must have started, and a majority of its voters or the node's own must be in it.
+// Unless a recovery may have lost writes, the node's log must not be known to agree with that era's.
 func (n *Node) setAside() {
 	w := n.world
-	own := n.Status().Lead.Ballot
-	replaces := func(voter *Node) bool {
-		vote := voter.disk.vote
-		return vote.Whole && isLaterEra(vote.Promised, own)
+	own := n.chosenLog()
+	replaces := func(guide *Node) bool {
+		log := guide.chosenLog()
+		if log.Era == own.Era || !recovery.HasStarted(log) {
+			return false
+		}
+		if !w.acceptsLosses() && recovery.Compare(own, log) == recovery.Agree {
+			return false
+		}
+		isMajority := func(voters []*Node) bool {
+			there := where(voters, func(v *Node) bool { return v.disk.vote.Promised.Era >= log.Era && v != n })
+			return len(there) > len(voters)/2
+		}
+		return isMajority(n.knownVoters()) || (log.Era > own.Era && isMajority(guide.savedVoters()))
 	}
-	if voters := n.votersAgainst(own); len(where(voters, replaces)) <= len(voters)/2 {
-		w.Failf("wrong answer: %s set its data aside, though only %v of %v have replaced it", n, where(voters, replaces), voters)
+	if !slices.ContainsFunc(w.nodes, replaces) {
+		w.Failf("wrong answer: %s set its data aside, though no majority has replaced it", n)
 	}
 	w.probes["set its data aside after a forced recovery"]++
 	n.SwapDisk(&Disk{})
 	n.Start()
 }
 
-func isLaterEra(b, than wire.Ballot) bool { return b.Compare(than) > 0 && !b.Era.SameLog(than.Era) }
-
-// votersAgainst returns the voters of whom a majority must have replaced a ballot. The leader that said so may
-// have stopped leading while its report was on the way. If no other has taken its place, chosenVoters may then go by
-// the very log that was lost, so the voters are those that this leader had.
-// That is no excuse while a majority of the node's own voters runs in its era.
-func (n *Node) votersAgainst(replaced wire.Ballot) []*Node {
-	w := n.world
-	own := n.knownVoters()
-	runs := func(voter *Node) bool {
-		s := voter.Status()
-		return s.Flags.Has(wire.HasJoined) && s.Lead.Ballot.Era.SameLog(replaced.Era)
+// chosenLog returns what a node knows to be chosen, or would know if it started now.
+func (n *Node) chosenLog() wire.ChosenLog {
+	if s := n.Status(); n.Up() {
+		return wire.ChosenLog{Era: s.Lead.Ballot.Era, Through: s.Chosen, Lineage: s.Lineage}
 	}
-	if len(where(own, runs)) > len(own)/2 {
-		return w.chosenVoters()
+	if n.disk.checkpoint() == nil {
+		return wire.ChosenLog{}
 	}
-	leader := w.Leader()
-	goesOn := leader != nil && (leader.Serving() || isLaterEra(leader.Status().Lead.Ballot, replaced))
-	if voters := w.replacers[replaced]; voters != nil && !goesOn {
-		return voters
-	}
-	return w.chosenVoters()
+	through, log := migrate.KnownChosen(n.disk.boot())
+	return wire.ChosenLog{Era: n.disk.vote.Promised.Era, Through: through, Lineage: log}
 }
 
-// noteProof remembers the voters of a leader that claims to have replaced ballots, where a log may have been lost.
-func (w *World) noteProof(from wire.NodeID, report *wire.Report) {
-	if len(report.Replaced) == 0 || !w.acceptsLosses() {
-		return
+// savedVoters is knownVoters for a node that may be down.
+func (n *Node) savedVoters() (voters []*Node) {
+	if n.Up() {
+		return n.knownVoters()
 	}
-	if !report.Flags.Has(wire.Leading) || report.Lead.Ballot.Quorum != wire.Joined {
-		return // Only the leader of a joined majority can vouch.
+	for _, name := range roster.VotersOf(n.disk.checkpoint().Members) {
+		voters = append(voters, n.world.Node(name))
 	}
-	leader := w.Node(from)
-	if leader.Status().Lead != report.Lead {
-		return // A relay passes on an old report.
-	}
-	for _, ballot := range report.Replaced {
-		w.replacers[ballot] = leader.knownVoters()
-	}
-}
-
-// chosenVoters returns the voters as of the leader's last chosen slot, if no checkpoint is that new.
-// A change of voters holds from when it is chosen, and is saved only once it is released. Where
-// a log may have been lost, the newest checkpoint may be of that log, so only the leader can tell.
-func (w *World) chosenVoters() []*Node {
-	leader := w.Leader()
-	if leader == nil {
-		return w.Voters()
-	}
-	if !w.acceptsLosses() && leader.Status().Chosen <= w.ledger.newest.Slot {
-		return w.Voters()
-	}
-	return leader.knownVoters()
+	return voters
 }
 
 // knownVoters returns the voters as of a node's last chosen slot.

@@ -2,22 +2,27 @@ package sim
 
 import (
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/recovery"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 )
 
-const setAsideProbe = "set its data aside after a forced recovery"
+const (
+	setAsideProbe = "set its data aside after a forced recovery"
+	sealedProbe   = "sealed for a recovery"
+)
 
 func TestRecoverySeeds(t *testing.T) {
-	playRecoverySeeds(t, RecoveryChaos, "forced ballot", "two recoveries at once", "perch recover succeeded", "snapshot installed")
+	playRecoverySeeds(t, RecoveryChaos, sealedProbe, "two recoveries at once", "perch recover succeeded", "snapshot installed")
 }
 
 func TestLossyRecoverySeeds(t *testing.T) {
-	playRecoverySeeds(t, LossyRecoveryChaos, "forced ballot", "disk damaged", setAsideProbe,
+	playRecoverySeeds(t, LossyRecoveryChaos, sealedProbe, "disk damaged", setAsideProbe,
 		"answer excused for an old disk", "answer checked beside an old disk")
 }
 
@@ -73,17 +78,76 @@ func (w *World) nothingWasSetAside() {
 	}
 }
 
-// onForcedBallot calls do once, as the first message of a forced ballot leaves, and drops that message.
-func (w *World) onForcedBallot(do func(starter *Node)) {
-	done := false
-	w.Intercept(func(from, _ *Node, _ *wire.Message) (bool, time.Duration) {
-		if done || from.Status().Lead.Ballot.Quorum != wire.Forced {
-			return false, 0
-		}
-		done = true
-		do(from)
-		return true, 0
+// holdAt keeps a command's orders from the founders that have reached a step, until release is called.
+func (c *Command) holdAt(step recovery.Step) (release func()) {
+	return c.hold(func(n *Node) bool { return n.stepInLatestAttempt() >= step })
+}
+
+func (c *Command) hold(holds func(*Node) bool) (release func()) {
+	c.holds = append(c.holds, &holds)
+	return func() { c.holds = where(c.holds, func(other *func(*Node) bool) bool { return other != &holds }) }
+}
+
+func (w *World) awaitStep(step recovery.Step, founders ...*Node) {
+	w.Await("they are "+step.String(), 15*time.Second, func() bool {
+		return all(founders, func(n *Node) bool { return n.stepInLatestAttempt() == step })
 	})
+}
+
+// stepInLatestAttempt is None if some running node knows of a later attempt than n's.
+func (n *Node) stepInLatestAttempt() recovery.Step {
+	own := n.Status().Recovery
+	if slices.ContainsFunc(n.world.nodes, func(other *Node) bool { return other.Status().Recovery.Attempt > own.Attempt }) {
+		return recovery.None
+	}
+	return own.Step
+}
+
+// failRecovery runs the command, and kills it once some founders have reached a step.
+func (w *World) failRecovery(step recovery.Step, founders ...*Node) {
+	w.PerchRecover().failAt(step, founders...)
+}
+
+func (c *Command) failAt(step recovery.Step, founders ...*Node) {
+	w := c.world
+	c.holdAt(step)
+	w.awaitStep(step, founders...)
+	c.Interrupt()
+	w.Run(500 * ms) // for its last orders to be ignored
+}
+
+// keepOrdersFrom has a command reach some nodes only for their status.
+func (c *Command) keepOrdersFrom(nodes ...*Node) {
+	c.hold(func(n *Node) bool { return slices.Contains(nodes, n) })
+}
+
+// sealAlone has a recovery seal one founder, and fail before it has reached the others.
+func sealAlone(founder *Node) {
+	w := founder.world
+	command := w.PerchRecover()
+	command.keepOrdersFrom(w.Others(founder)...)
+	command.failAt(recovery.Sealed, founder)
+}
+
+// withAFastClock has the operators' clocks an hour ahead for a while. A later recovery that
+// hears nothing of those that they make then has a lower era.
+func (w *World) withAFastClock(do func()) {
+	w.operators.clockError = time.Hour
+	do()
+	w.operators.clockError = 0
+}
+
+// The steps at which an attempt can fail, and those of them at which it has committed nothing.
+var (
+	allSteps          = []recovery.Step{recovery.Sealed, recovery.Staged, recovery.Committed}
+	stepsBeforeCommit = allSteps[:2]
+)
+
+// atEach plays a scenario for each of some steps.
+func atEach(t *testing.T, steps []recovery.Step, options Options, script func(*World, recovery.Step)) {
+	for _, step := range steps {
+		t.Run(step.String(), func(t *testing.T) { scenario(t, options, func(w *World) { script(w, step) }) })
+	}
 }
 
 // One voter is frozen, and another restarts and cannot send. The third and the first go on.
@@ -98,6 +162,9 @@ func TestR14RecoverThatFailedLeavesNothingBehind(t *testing.T) {
 		if w.PerchRecover().Wait(5*time.Second) == nil {
 			w.Failf("wrong answer: a recovery succeeded though one of its two voters cannot send")
 		}
+		if survivor.disk.vote.Attempt != 0 {
+			w.Failf("wrong answer: %s was sealed for a recovery that could bring no service", survivor)
+		}
 		frozen.Wake()
 		w.awaitServing(survivor, frozen)
 		survivor.set("k", "v")
@@ -107,20 +174,16 @@ func TestR14RecoverThatFailedLeavesNothingBehind(t *testing.T) {
 	})
 }
 
-// A majority consents, and one of it saves a forced ballot and is cut off. The others go on in the old era.
-func TestR14ForcedBallotThatNobodyHeardIsUndone(t *testing.T) {
+// A recovery seals one voter, and fails. The others go on in the old era, and that voter rejoins by itself.
+func TestR14SealThatNobodyElseGotIsUndone(t *testing.T) {
 	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
 		w.cast()
 		starter, survivor, frozen := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
 		frozen.Pause()
 		starter.restart()
 		w.Run(2 * time.Second)
-		command := w.PerchRecover()
-		w.onForcedBallot(func(n *Node) {
-			n.Links().Cut(Drop)
-			command.Interrupt()
-		})
-		_ = command.Wait(5 * time.Second)
+		sealAlone(starter)
+		starter.Links().Cut(Drop)
 		frozen.Wake()
 		w.awaitServing(survivor, frozen)
 		survivor.set("k", "v")
@@ -162,9 +225,11 @@ func TestR14RecoverWhoseAnswersAreLost(t *testing.T) {
 		command.Filter = func(_ *Node, verb string, isAnswer bool) (bool, time.Duration) {
 			return isAnswer && verb == "recover", 0
 		}
+		w.Await("a voter is sealed", 5*time.Second, func() bool { return survivors[0].disk.vote.Attempt != 0 })
+		first := survivors[0].disk.vote.Attempt
 		command.Must()
-		if era := survivors[0].Status().Lead.Ballot.Era; era.Count() != 1 {
-			w.Failf("wrong answer: one command started %d eras", era.Count())
+		if survivors[0].Status().Lead.Ballot.Era != first {
+			w.Failf("wrong answer: one command made several attempts")
 		}
 	})
 }
@@ -182,9 +247,16 @@ func TestR14RecoverWaitsForASnapshot(t *testing.T) {
 		source.TrimLog()
 		lost.Crash()
 		source.SnapshotRate = slowSnapshot / 8
+		feed := func() {}
+		if w.options.Seed%2 == 1 {
+			feed = starve(laggard) // It then learns of the need only once it is sealed.
+		}
 		laggard.Start()
 		w.Run(2 * time.Second)
-		w.PerchRecover().Must()
+		command := w.PerchRecover()
+		w.awaitStep(recovery.Staging, laggard)
+		feed()
+		command.Must()
 		w.awaitServing(source, laggard)
 	})
 }
@@ -197,12 +269,11 @@ func TestR14OnlyTheNamedIncarnationsCount(t *testing.T) {
 		w.Nodes()[2].Crash()
 		other.restart()
 		w.Run(2 * time.Second)
-		stop := withhold(starter, is[*wire.Promise])
-		starter.Recover().Must()
-		w.Await("both have promised", time.Second, func() bool { return other.disk.vote.Promised.Quorum == wire.Forced })
+		command := w.PerchRecover()
+		command.holdAt(recovery.Sealed)
+		w.awaitStep(recovery.Sealed, starter, other)
+		command.Interrupt()
 		other.restart()
-		w.Run(100 * ms)
-		stop()
 		w.Run(5 * time.Second)
 		starter.mustRefuse("k")
 		w.PerchRecover().Must()
@@ -246,41 +317,38 @@ func TestTheOperatorWaitsForAVoterThatHasJustStarted(t *testing.T) {
 	})
 }
 
-// A recovery on an old disk proposes a slot that was chosen already, and gets no further. If
-// the old era took that proposal for its own, it would fork from the reader unnoticed.
+// A recovery on an old disk plans another value for a slot that was chosen already, and fails. If
+// the old era took that value for its own, it would fork from the reader unnoticed.
 func TestR14ProposalOfAFailedRecoveryStaysInItsEra(t *testing.T) {
-	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
-		starter, forgetful, holder, old, crashHolder := writeWithoutTheFirstVoter(w)
-		crashHolder()
-		forgetful.restartOn(old)
-		starter.Start()
-		w.Run(2 * time.Second)
-
-		feed := starve(forgetful)
-		starter.Recover().Must()
-		w.Run(11 * time.Second)
+	atEach(t, allSteps, even(3, 1, replica.Tuning{}), func(w *World, step recovery.Step) {
+		starter, forgetful, holder := failOnAnOldDisk(w, step)
 		holder.Start()
 		w.Run(2 * time.Second)
-		feed()
 		w.finishRecovery()
 		w.awaitServing(starter, forgetful)
 	})
 }
 
-// An order that was given long ago must not start a recovery when a second disk turns up.
-func TestR14ConsentLapses(t *testing.T) {
-	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
+// A command dies just after it has sent the orders for a step, and they arrive much later.
+func TestR14OrdersLapse(t *testing.T) {
+	atEach(t, allSteps, even(3, 0, replica.Tuning{}), func(w *World, step recovery.Step) {
 		leader, survivors := w.cast()
 		leader.Crash()
 		survivors[0].restart()
 		w.Run(500 * ms)
-		order := survivors[0].Recover()
-		links := split(survivors[:1], survivors[1:])
-		order.Must()
-		w.Run(11 * time.Second)
-		links.Mend()
-		w.Run(5 * time.Second)
+		command := w.PerchRecover()
+		command.Filter = func(to *Node, verb string, isAnswer bool) (bool, time.Duration) {
+			if verb != verbStatus && !isAnswer && to.Status().Recovery.Step == step {
+				w.After(0, command.Interrupt)
+				return false, 11 * time.Second
+			}
+			return false, 0
+		}
+		w.Run(16 * time.Second)
 		survivors[0].mustRefuse("k")
+		if reached := survivors[0].Status().Recovery.Step; reached != step {
+			w.Failf("wrong answer: long after its command ended, %s is %v", survivors[0], reached)
+		}
 	})
 }
 
@@ -288,7 +356,7 @@ func TestR14ConsentLapses(t *testing.T) {
 func TestR14NodeOfAnotherEraGetsNoLease(t *testing.T) {
 	scenario(t, even(3, 0, lenient), func(w *World) {
 		absent, survivors := loseAWrite(w)
-		alter(absent, func(r *wire.Report) { r.Replaced = nil })
+		alter(absent, func(r *wire.Report) { r.Flags &^= wire.Leased })
 		withhold(absent, func(m *wire.Message) bool {
 			if g, ok := m.Body.(*wire.Grant); ok && g.Length > 0 {
 				w.probes["granted"]++
@@ -323,7 +391,7 @@ func TestR14MajorityRolledBackBesideAGoodDisk(t *testing.T) {
 	})
 }
 
-// The starter of a forced ballot is heard again only after the other voter's consent has lapsed.
+// A recovery is committed at one founder, and fails. No other node may take that for an era that has started.
 func TestR14FailedRecoveryDrawsNoVoterAway(t *testing.T) {
 	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
 		w.cast()
@@ -331,14 +399,20 @@ func TestR14FailedRecoveryDrawsNoVoterAway(t *testing.T) {
 		w.Nodes()[2].Pause()
 		starter.restart()
 		w.Run(2 * time.Second)
-		w.onForcedBallot(func(n *Node) { n.Links().Cut(Drop) })
-		starter.Recover().Must()
-		w.Run(11 * time.Second)
-		starter.Links().Mend()
+		command := w.PerchRecover()
+		release := command.holdAt(recovery.Staged)
+		w.awaitStep(recovery.Staged, starter, survivor)
+		command.keepOrdersFrom(survivor)
+		w.Run(100 * ms)
+		release()
+		command.failAt(recovery.Committed, starter)
+		survivor.restart()
+		w.Nodes()[2].Wake()
 		w.Run(3 * time.Second)
 		if ballot := survivor.Status().Lead.Ballot; ballot.Era.Tag() != 0 {
 			w.Failf("wrong answer: %s followed %v, which had been given up", survivor, ballot)
 		}
+		survivor.mustRefuse("k")
 	})
 }
 
@@ -350,22 +424,18 @@ func TestR14EraHasWhatItKept(t *testing.T) {
 		holder.Pause()
 		forgetful.restartOn(old)
 		first.Start()
-		feedFirst, feedForgetful := starve(first), starve(forgetful)
 		w.Run(2 * time.Second)
-		first.Recover().Must()
-		w.Run(time.Second)
+		w.failRecovery(recovery.Committed, first, forgetful)
 
 		holder.Wake()
 		w.Run(500 * ms)
-		holder.Recover().Must()
-		w.Await("the holder's era is heard", 5*time.Second, func() bool { return first.disk.vote.Promised.Owner == holder.process.incarnation })
+		w.failRecovery(recovery.Committed, first, forgetful, holder)
 		crashHolder()
 		holder.Start()
-		w.Run(11 * time.Second)
-		feedFirst()
-		feedForgetful()
+		w.Run(time.Second)
 		w.finishRecovery()
 		w.awaitServing(first, forgetful)
+		mustHaveTheWrite(first)
 	})
 }
 
@@ -445,7 +515,6 @@ func TestSettingAsideIsJudgedByTheLogThatWentOn(t *testing.T) {
 		}
 		w.Run(3 * time.Second)
 		forgetful.Recover().Must()
-		absent.Recover().Must()
 		w.awaitServing(forgetful, absent)
 		holder.Start()
 		w.Await("it has set its data aside", 10*time.Second, func() bool { return w.probes[setAsideProbe] > 0 })

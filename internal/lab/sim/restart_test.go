@@ -1,9 +1,13 @@
 package sim
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/recovery"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 )
@@ -171,7 +175,7 @@ func loseAWrite(w *World) (absent *Node, survivors []*Node) {
 	absent.TrimLog()
 	absent.Crash()
 	b.restartOn(disk)
-	if b.Recover().Wait() == nil {
+	if err := w.PerchRecover().Wait(2 * time.Second); err == nil || errors.Is(err, ErrInterrupted) {
 		w.Failf("wrong answer: one voter of three was let recover")
 	}
 	c.Start()
@@ -201,9 +205,16 @@ func TestR14VoterReturnsAfterAForcedRecovery(t *testing.T) {
 func TestR14RecoverIsRefusedWhileAMajorityRuns(t *testing.T) {
 	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
 		for _, n := range w.Nodes() {
-			if n.Recover().Wait() == nil {
-				w.Failf("wrong answer: %s recovered a cluster that was well", n)
+			seal := n.order("seal", func(r *replica.Replica, done machine.Done) {
+				self := wire.Peer{Node: n.Name, Incarnation: n.process.incarnation}
+				done(nil, r.Recover(r.Status().Moment, recovery.Order{Step: recovery.Sealed, Attempt: wire.FirstNumberedEra, Founders: []wire.Peer{self}}))
+			})
+			if seal.Wait() == nil {
+				w.Failf("wrong answer: %s was sealed in a cluster that was well", n)
 			}
+		}
+		if err := w.PerchRecover().Wait(5 * time.Second); err == nil || !strings.Contains(err.Error(), "nothing to recover") {
+			w.Failf("wrong answer: the command ended with %v", err)
 		}
 	})
 }

@@ -89,7 +89,7 @@ func (w *World) checkSalvage() {
 	var boots []machine.Boot
 	for _, n := range nodes {
 		boots = append(boots, n.disk.boot())
-		w.probeIf(!n.disk.vote.Promised.Era.SameLog(nodes[0].disk.vote.Promised.Era), "folders of different eras were merged")
+		w.probeIf(n.disk.vote.Promised.Era != nodes[0].disk.vote.Promised.Era, "folders of different eras were merged")
 	}
 	_, merged, err := replica.Merge(boots)
 	if err != nil {
@@ -125,7 +125,7 @@ func TestSalvageNamesTheSideThatARecoveryWentOnWith(t *testing.T) {
 func TestSalvageNamesNoSideThatWasOverruled(t *testing.T) {
 	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
 		w.earlierRelease = true
-		_, replaced, running, links := recoverFormerVoters(w)
+		forgetful, replaced, running, links := recoverFormerVoters(w)
 		overruled := replaced.CopyDisk()
 		links.Mend()
 		w.Run(10 * time.Second)
@@ -134,6 +134,7 @@ func TestSalvageNamesNoSideThatWasOverruled(t *testing.T) {
 		if sides, ok := errors.AsType[*replica.SidesError](err); !ok || slices.Contains(sides.Latest, 0) {
 			w.Failf("wrong answer: the folders of an overruled recovery and of the cluster gave %#v", err)
 		}
+		forgetful.restartOn(&Disk{})
 	})
 }
 
@@ -146,7 +147,7 @@ func TestSalvageDoesNotGuessByRank(t *testing.T) {
 		absent.Crash()
 		old := forgetful.CopyDisk()
 		w.awaitServing(lost, forgetful)
-		recoverTwice(w, []*Node{lost, forgetful})
+		w.withAFastClock(func() { recoverTwice(w, []*Node{lost, forgetful}) })
 		lost.set("k", "lost")
 		lost.Crash()
 		forgetful.SwapDisk(old)

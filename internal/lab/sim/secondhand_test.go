@@ -9,8 +9,8 @@ import (
 	"github.com/perchdb/perch/internal/replica"
 )
 
-// The two good disks are far apart, and both are near a reader. So the second hears of the recovery
-// from the reader, before it hears the first. Its promise must not bring the log that both have.
+// The two good disks are far apart, and both are near a reader. The recovery must not
+// carry the log that both have.
 func TestR14ARecoveryThatAVoterHearsOfAtSecondHand(t *testing.T) {
 	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
 		w.cast()
@@ -25,16 +25,16 @@ func TestR14ARecoveryThatAVoterHearsOfAtSecondHand(t *testing.T) {
 		emptied.restartOn(&Disk{})
 		w.Run(5 * time.Second)
 		brought := 0
-		withhold(owner, func(m *wire.Message) bool {
-			if p, ok := m.Body.(*wire.Promise); ok && m.From.Node == far.Name && p.After < p.Ballot.Kept {
+		w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
+			if p, ok := m.Body.(*wire.Page); ok && len(p.Entries) > 0 && p.Entries[0].Slot <= w.Node(m.To).Status().Chosen {
 				brought = len(p.Entries)
 			}
-			return false
+			return false, 0
 		})
 		owner.Recover().Must()
 		w.awaitServing(n...)
 		if brought > 0 {
-			w.Failf("too slow: a promise brought %d entries that the owner had", brought)
+			w.Failf("too slow: a page brought %d entries that its receiver had", brought)
 		}
 	})
 }

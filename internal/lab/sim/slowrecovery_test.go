@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
 )
 
@@ -28,6 +27,14 @@ func TestR14RecoveryEndsOnANarrowLinkWithASlowDisk(t *testing.T) {
 			n.Start()
 		}
 		recoverEightTimes(w, left)
+
+		// Patience then comes down again, which must not unseat a leader that has got over its slow start.
+		w.Run(20 * time.Second)
+		ballots := w.Counters().Ballots
+		w.Run(40 * time.Second)
+		if more := w.Counters().Ballots - ballots; more > 0 {
+			w.Failf("no progress: the voters have gone on to %d more ballots", more)
+		}
 	})
 }
 
@@ -42,16 +49,13 @@ func recoverEightTimes(w *World, left []*Node) {
 	w.Failf("no progress: eight recoveries have failed")
 }
 
-// A voter must catch up before the recovery, and two others are equally near. It turns from one to the other,
-// and each turn queues the missing slots again. The recovery's first slot then waits behind all those copies.
+// A voter must catch up on 5 MB for the recovery, and two others are equally near. It must take one copy, from one of them.
 func TestR14RecoveryEndsAfterALaggardCatchesUpOnNarrowLinks(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "recovery-never-ends-on-a-narrow-link-and-a-slow-disk", "eight recoveries have failed", func(t *testing.T) {
-		playAll(t, 1, 8, func(seed uint64, trace io.Writer) Result { // Half of the seeds show it, so -short plays all.
-			options := even(5, 0, replica.Tuning{})
-			options.Seed, options.Trace, options.Messages = seed, trace, *messagesFlag
-			return Play(options, recoverWithALaggard)
-		})
+	playAll(t, 1, 8, func(seed uint64, trace io.Writer) Result { // Half of the seeds showed a fault, so -short plays all.
+		options := even(5, 0, replica.Tuning{})
+		options.Seed, options.Trace, options.Messages = seed, trace, *messagesFlag
+		return Play(options, recoverWithALaggard)
 	})
 }
 

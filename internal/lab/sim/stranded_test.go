@@ -9,8 +9,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/admin"
-	"github.com/perchdb/perch/internal/lab/knownbug"
-	"github.com/perchdb/perch/internal/protocol/paxos"
+	"github.com/perchdb/perch/internal/protocol/recovery"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
@@ -24,7 +23,7 @@ func TestSeedsThatRecoverAChangeOfVoters(t *testing.T) {
 		return Play(recoveryOptions(seed, trace, messages), func(w *World) {
 			w.playRecoveries(recoveryFaults(w), (*nemesis).outageDuringChange)
 		})
-	}, "forced ballot", "member change in a promised tail")
+	}, sealedProbe, "member change in a promised tail")
 }
 
 // Wherever the recoveries have got to, a minority of the voters then stays down. One more run of the
@@ -43,13 +42,13 @@ func TestSeedsThatRecoverFromAnyMajority(t *testing.T) {
 			_ = w.PerchRecover().Wait(recoverWithin) // It refuses if they need no help.
 			w.Await("the majority serves", recoverWithin, func() bool { return all(left, (*Node).Serving) })
 		})
-	}, "forced ballot")
+	}, sealedProbe)
 }
 
 // The same with changes of members. All nodes stop, so that the disks show every set of voters that may still
 // have a say. As few of them start again as leave a majority of each.
 func TestSeedsThatRecoverFromAnyMajorityAfterChanges(t *testing.T) {
-	playRecoverySeeds(t, recoverAfterChanges, "forced ballot", "a voter stayed down", "member change in a promised tail")
+	playRecoverySeeds(t, recoverAfterChanges, sealedProbe, "a voter stayed down", "member change in a promised tail")
 }
 
 func recoverAfterChanges(seed uint64, trace io.Writer, messages bool) Result {
@@ -182,8 +181,8 @@ func TestR14LateRemovalLeavesTheEraItsMajority(t *testing.T) {
 	})
 }
 
-// Three voters of four choose slots in one recovery. The fourth, which had seen more chosen, has not heard
-// that and starts another. It draws away one of the three, which leaves two in each era.
+// Three voters of four choose slots in one recovery. The fourth, which had seen more chosen, returns
+// just as they start, and an operator begins another. One of the three has restarted, and not started.
 func TestR14RivalRecoveriesDoNotSplitTheVotersInHalf(t *testing.T) {
 	scenario(t, even(4, 0, replica.Tuning{}), func(w *World) {
 		ahead, others := w.cast()
@@ -195,20 +194,19 @@ func TestR14RivalRecoveriesDoNotSplitTheVotersInHalf(t *testing.T) {
 		loseMajority(ahead, others)
 
 		drawn := others[2]
-		seemStalled(ahead)
-		alter(drawn, func(a *wire.Append) { a.Chosen = min(a.Chosen, a.Lead.Ballot.Kept) })
-		alter(drawn, func(r *wire.Report) {
-			if kept := r.Lead.Ballot.Kept; kept > 0 {
-				r.Chosen = min(r.Chosen, kept)
-				r.Accepted = min(r.Accepted, kept)
-			}
-		})
-		others[0].Recover().Must()
-		w.Run(time.Second)
+		first := w.PerchRecover()
+		release := first.holdAt(recovery.Committed)
+		w.awaitStep(recovery.Committed, others...)
 		ahead.Wake()
-		w.Run(500 * ms)
+		first.keepOrdersFrom(drawn)
+		w.Run(100 * ms)
+		withhold(drawn, sentBy(anything, others...)) // so that it does not hear of the start
+		release()
+		w.awaitStep(recovery.None, others[:2]...)
+		first.Interrupt()
+		w.filters = nil
+		drawn.restart()
 		ahead.Recover().Must()
-		w.Await("the rival has drawn a voter", 5*time.Second, func() bool { return drawn.disk.vote.Promised.Owner == ahead.process.incarnation })
 		w.filters = nil
 		w.Run(time.Second)
 		w.finishRecovery()
@@ -320,7 +318,7 @@ func TestR14VoterThatWasAheadKeepsItsData(t *testing.T) {
 
 // A recovery loses one of its three voters before it has chosen anything. The fourth voter slept
 // through its own promotion, and can learn of that only by joining a recovery.
-func TestR14VoterThatMissedItsPromotionConsents(t *testing.T) {
+func TestR14VoterThatMissedItsPromotionIsAFounder(t *testing.T) {
 	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
 		leader, _ := w.cast()
 		voters, promoted := w.Nodes()[:3], w.Nodes()[3]
@@ -331,9 +329,8 @@ func TestR14VoterThatMissedItsPromotionConsents(t *testing.T) {
 		w.filters = nil
 		voters[0].restart()
 		w.Run(3 * time.Second)
-		w.onForcedBallot(func(*Node) { voters[2].Crash() })
-		voters[0].Recover().Must()
-		w.Run(11 * time.Second)
+		w.failRecovery(recovery.Staged, voters...)
+		voters[2].Crash()
 		promoted.Start()
 		w.Run(2 * time.Second)
 		w.finishRecovery()
@@ -343,8 +340,8 @@ func TestR14VoterThatMissedItsPromotionConsents(t *testing.T) {
 }
 
 // A voter has slept through the replacement of another. By what it knows, it is the only voter that runs.
-// The one that could teach it better is in a recovery that failed, and it takes consent to follow that.
-func TestR14VoterThatMissedAReplacementConsents(t *testing.T) {
+// The one that could teach it better is in a recovery that failed, in an era that it cannot cross to.
+func TestR14VoterThatMissedAReplacementIsAFounder(t *testing.T) {
 	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
 		w.cast()
 		lost, replaced, sleeper, added := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2], w.Nodes()[3]
@@ -357,13 +354,8 @@ func TestR14VoterThatMissedAReplacementConsents(t *testing.T) {
 		w.Await("the replaced voter halts", 10*time.Second, func() bool { return replaced.halted })
 		lost.restart()
 		w.Run(3 * time.Second)
-		stop := withhold(lost, is[*wire.Promise]) // so that the recovery chooses nothing
-		w.PerchRecover()
-		w.Await("a recovery has both voters", 10*time.Second, func() bool { return added.Status().Lead.Ballot.Quorum == wire.Forced })
+		w.failRecovery(recovery.Committed, lost, added)
 		lost.Crash()
-		w.interruptCommands()
-		w.Run(11 * time.Second)
-		stop()
 		sleeper.Start()
 		w.Run(2 * time.Second)
 		w.finishRecovery()
@@ -424,61 +416,45 @@ func TestR14RecoverAsksAVoterThatItFindsPromoted(t *testing.T) {
 	})
 }
 
-// outliveAProposer has a recovery propose slots and fail. The old era goes on, while its starter is down.
-func outliveAProposer(w *World) (starter, survivor *Node) {
+// outliveAFounder has a recovery seal one voter and fail. The old era goes on, while that voter is down.
+func outliveAFounder(w *World) (founder, survivor *Node) {
 	w.cast()
-	starter, survivor, frozen := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
+	founder, survivor, frozen := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
 	survivor.set("k", "v")
 	w.Run(100 * ms)
 	frozen.Pause()
-	starter.restart()
+	founder.restart()
 	w.Run(2 * time.Second)
-	feed := starve(survivor)
-	w.PerchRecover()
-	w.Await("the starter has saved a proposal", 5*time.Second, func() bool {
-		return starter.disk.entries[len(starter.disk.entries)-1].Ballot.Quorum == wire.Forced
-	})
-	starter.Crash()
-	w.interruptCommands()
-	w.Run(11 * time.Second)
-	feed()
+	sealAlone(founder)
+	founder.Crash()
 	frozen.Wake()
 	w.awaitServing(survivor, frozen)
 	survivor.set("k", "later")
-	return starter, survivor
+	return founder, survivor
 }
 
-// If the starter were emptied, the loss of another voter before it is rebuilt would leave too few disks.
-func TestR14ProposerOfAFailedRecoveryKeepsItsData(t *testing.T) {
-	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
-		starter, _ := outliveAProposer(w)
-		feed := starve(starter)
-		starter.Start()
-		w.Run(5 * time.Second)
-		w.nothingWasSetAside()
-		if last := starter.disk.entries[len(starter.disk.entries)-1]; !paxos.IsVoid(&last) {
-			w.Failf("wrong answer: %s could still put forward %s", starter, describeEntry(last))
-		}
-		feed()
-		w.awaitServing(w.Nodes()...)
-		w.nothingWasSetAside()
-		starter.get("k")
-	})
-}
+// If the founder were emptied, the loss of another voter before it is rebuilt would leave too few disks.
+func TestR14FounderOfAFailedRecoveryKeepsItsData(t *testing.T) {
+	for name, changesMembers := range map[string]bool{"same_members": false, "members_change": true} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+				founder, survivor := outliveAFounder(w)
+				if changesMembers {
+					survivor.RemoveMember(w.Nodes()[3]).Must()
+				}
+				founder.Start()
+				w.awaitServing(w.Voters()...)
+				w.nothingWasSetAside()
+				founder.get("k")
 
-// The members have changed meanwhile, so the starter's good disk is set aside. The simulator checks
-// that a majority had replaced it by then.
-func TestR14ProposerOfAFailedRecoveryIsSetAsideWithProof(t *testing.T) {
-	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
-		starter, survivor := outliveAProposer(w)
-		survivor.RemoveMember(w.Nodes()[3]).Must()
-		starter.Start()
-		w.awaitServing(w.Voters()...)
-		if w.probes[setAsideProbe] == 0 {
-			w.Failf("the script has missed its case")
-		}
-		starter.get("k")
-	})
+				// Its Join has lifted the seal, so the next restart needs no operator.
+				for _, n := range w.Voters() {
+					n.restart()
+				}
+				w.awaitServing(w.Voters()...)
+			})
+		})
+	}
 }
 
 // crashAheadOfTheRest stops all voters. Only the leader's disk knows that its last write was chosen.
@@ -534,13 +510,14 @@ func TestR14VoterThatWasAheadStandsIn(t *testing.T) {
 
 // The same, if the cluster was upgraded while all were down. Nothing then names the slots in question.
 func TestR14VoterThatWasAheadBeforeAnUpgradeStandsIn(t *testing.T) {
-	knownbug.Shows(t, "logs-cannot-be-compared", "no progress: perch recover", func(t *testing.T) {
-		scenario(t, even(3, 0, lenient), func(w *World) {
-			ahead, others := crashAheadOfTheRest(w)
-			w.upgradeAll()
-			w.recoverFrom(others...)
-			swapIn(ahead, others)
-		})
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		ahead, others := crashAheadOfTheRest(w)
+		w.upgradeAll()
+		w.recoverFrom(others...)
+		swapIn(ahead, others)
+		if w.probes["kept a copy of its data"] == 0 {
+			w.Failf("wrong answer: data that nobody could compare is gone")
+		}
 	})
 }
 

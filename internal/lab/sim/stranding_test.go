@@ -4,22 +4,32 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/perchdb/perch/internal/lab/knownbug"
 )
 
-// One voter of three is dead, and another is stopped cleanly and started again.
-func TestCleanRestartBesideADeadVoterGoesOn(t *testing.T) {
-	knownbug.Shows(t, "restart-with-a-voter-down-stops-all", "a restart must hear every voter", func(t *testing.T) {
-		scenario(t, even(3, 0, lenient), func(w *World) {
-			leader, others := w.cast()
-			others[1].Crash()
-			w.Run(20 * time.Second)
-			others[0].Leave()
-			w.Run(leaveWithin + time.Second)
-			others[0].Start()
-			w.awaitServing(leader, others[0])
-		})
+// One voter of three is dead, and another is stopped cleanly and started again. The dead one may hold a
+// write's last copy, so the two must wait, and say for whom and how to go on. That way loses nothing.
+func TestCleanRestartBesideADeadVoterWaitsAndSaysWhy(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		leader, others := w.cast()
+		restarted, dead := others[0], others[1]
+		dead.Crash()
+		w.Run(20 * time.Second)
+		leader.set("k", "v")
+		restarted.Leave()
+		w.Run(leaveWithin + time.Second)
+		restarted.Start()
+		w.Run(20 * time.Second)
+		for _, n := range []*Node{leader, restarted} {
+			n.mustRefuse("k")
+			why := n.Status().Waiting
+			for _, want := range []string{"a restart must hear every voter", "waits for " + dead.String(), "perch recover"} {
+				if !strings.Contains(why, want) {
+					w.Failf("wrong answer: %s says %q", n, why)
+				}
+			}
+		}
+		w.PerchRecover().Must()
+		mustHaveTheWrite(restarted)
 	})
 }
 

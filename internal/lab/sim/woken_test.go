@@ -19,7 +19,7 @@ func leadAHigherEra(w *World) (leader, forgetful, absent *Node, old *Disk) {
 	absent.Crash()
 	w.awaitServing(forgetful, leader)
 	old = forgetful.CopyDisk()
-	recoverTwice(w, []*Node{forgetful, leader})
+	w.withAFastClock(func() { recoverTwice(w, []*Node{forgetful, leader}) })
 	if w.AwaitLeader() != leader {
 		forgetful.MoveLeader(leader).Must()
 	}
@@ -101,7 +101,7 @@ func TestR14LateProofSetsNobodyAside(t *testing.T) {
 
 // The orders of a command that was given up arrive much later. They must start no recovery, neither at the
 // processes that the command saw nor at later ones.
-func TestR14LateOrderToRecoverGivesNoConsent(t *testing.T) {
+func TestR14LateOrderToRecoverSealsNobody(t *testing.T) {
 	for name, c := range map[string]struct {
 		delay    time.Duration
 		restarts bool
@@ -127,6 +127,9 @@ func TestR14LateOrderToRecoverGivesNoConsent(t *testing.T) {
 				}
 				w.Run(c.delay + 5*time.Second)
 				survivors[0].mustRefuse("k")
+				if survivors[0].disk.vote.Sealed {
+					w.Failf("wrong answer: a late order has sealed %s", survivors[0])
+				}
 			})
 		})
 	}

@@ -99,8 +99,6 @@ type World struct {
 	rollbacks    []*rollback
 	servingEra   wire.Tag // of the last answer
 
-	replacers map[wire.Ballot][]*Node // see noteProof
-
 	regions    []string
 	roundTrips [][]time.Duration // by index in regions
 	jitter     time.Duration

@@ -92,7 +92,10 @@ func ParseCheckpoint(data []byte) (*wire.Checkpoint, error) {
 
 // AppendVote appends the encoding of v to dst.
 func AppendVote(dst []byte, v *wire.Vote) []byte {
-	return marshal(dst, &pb.Vote{Promised: packBallot(v.Promised), Whole: v.Whole, Released: uint64(v.Released), Chosen: uint64(v.Chosen)})
+	return marshal(dst, &pb.Vote{
+		Promised: packBallot(v.Promised), Whole: v.Whole, Released: uint64(v.Released), Chosen: uint64(v.Chosen),
+		Attempt: uint64(v.Attempt), Sealed: v.Sealed,
+	})
 }
 
 // ParseVote decodes a vote.
@@ -101,7 +104,10 @@ func ParseVote(data []byte) (*wire.Vote, error) {
 	if err := p.UnmarshalVT(data); err != nil {
 		return nil, fmt.Errorf("malformed vote: %w", err)
 	}
-	return &wire.Vote{Promised: unpackBallot(p.Promised), Whole: p.Whole, Released: wire.Slot(p.Released), Chosen: wire.Slot(p.Chosen)}, nil
+	return &wire.Vote{
+		Promised: unpackBallot(p.Promised), Whole: p.Whole, Released: wire.Slot(p.Released), Chosen: wire.Slot(p.Chosen),
+		Attempt: wire.Era(p.Attempt), Sealed: p.Sealed,
+	}, nil
 }
 
 type generated interface {

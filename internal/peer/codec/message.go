@@ -30,6 +30,10 @@ func (s *Stream) packMessage(m *wire.Message, room *entryRoom) *pb.Message {
 		p.Body = &pb.Message_Promise{Promise: packPromise(b, room)}
 	case *wire.Append:
 		p.Body = &pb.Message_Append{Append: packAppend(b, room)}
+	case *wire.Fetch:
+		p.Body = &pb.Message_Fetch{Fetch: packFetch(b)}
+	case *wire.Page:
+		p.Body = &pb.Message_Page{Page: packPage(b, room)}
 	case *wire.Rewind:
 		p.Body = &pb.Message_Rewind{Rewind: packRewind(b)}
 	case *wire.Submit:
@@ -76,6 +80,10 @@ func (s *Stream) unpackBody(p *pb.Message) wire.Body {
 		return unpackPromise(b.Promise)
 	case *pb.Message_Append:
 		return unpackAppend(b.Append)
+	case *pb.Message_Fetch:
+		return unpackFetch(b.Fetch)
+	case *pb.Message_Page:
+		return unpackPage(b.Page)
 	case *pb.Message_Rewind:
 		return unpackRewind(b.Rewind)
 	case *pb.Message_Submit:
@@ -131,9 +139,8 @@ func repeats[T comparable](list, last []T) bool { return len(list) > 0 && slices
 
 func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
 	p := &pb.Report{
-		Prefixes: each(r.Prefixes, packPrefix), MembersVersion: r.MembersVersion,
-		Replaced: each(r.Replaced, packBallot), Branches: each(r.Branches, packBranch),
-		Seq: r.Seq, Lead: packLead(r.Lead),
+		MembersVersion: r.MembersVersion,
+		Seq:            r.Seq, Lead: packLead(r.Lead),
 		Received: uint64(r.Received), Accepted: uint64(r.Accepted), Chosen: uint64(r.Chosen),
 		Highest: uint64(r.Highest), Released: uint64(r.Released),
 		Owes: each(owes, packPeer), Flags: uint32(r.Flags), Passed: int64(r.Passed),
@@ -148,9 +155,8 @@ func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
 
 func (s *Stream) unpackReport(p *pb.Report) *wire.Report {
 	r := &wire.Report{
-		Prefixes: each(p.Prefixes, unpackPrefix), MembersVersion: p.MembersVersion,
-		Replaced: each(p.Replaced, unpackBallot), Branches: each(p.Branches, unpackBranch),
-		Seq: p.Seq, Lead: unpackLead(p.Lead),
+		MembersVersion: p.MembersVersion,
+		Seq:            p.Seq, Lead: unpackLead(p.Lead),
 		Received: wire.Slot(p.Received), Accepted: wire.Slot(p.Accepted), Chosen: wire.Slot(p.Chosen),
 		Highest: wire.Slot(p.Highest), Released: wire.Slot(p.Released),
 		Owes: each(p.Owes, unpackPeer), Flags: wire.Flags(p.Flags), Passed: time.Duration(p.Passed),

@@ -80,9 +80,6 @@ func (r *entryRoom) packEntries(entries []wire.Entry) []*pb.Entry {
 		p.ClockBound = int64(e.ClockBound)
 		p.TrueTime = e.TrueTime
 		p.Author = uint64(e.Author ^ previous.Author)
-		if e.Branch != nil {
-			p.Branch = packBranch(*e.Branch)
-		}
 		p.Write = packWrite(&room[i].write, &e.Write)
 		list[i], previous = p, e
 	}
@@ -99,13 +96,8 @@ func unpackEntries(list []*pb.Entry) []wire.Entry {
 			ballot = unpackBallot(p.Ballot)
 		}
 		author ^= wire.Author(p.Author)
-		var branch *wire.Branch
-		if p.Branch != nil {
-			unpacked := unpackBranch(p.Branch)
-			branch = &unpacked
-		}
 		return wire.Entry{
-			Slot: slot, Ballot: ballot, Author: author, Branch: branch, Write: unpackWrite(p.Write),
+			Slot: slot, Ballot: ballot, Author: author, Write: unpackWrite(p.Write),
 			StopTime: time.Duration(p.StopTime), ClockBound: time.Duration(p.ClockBound), Chain: p.Chain,
 			TrueTime: p.TrueTime,
 		}
@@ -188,9 +180,6 @@ func packCheckpoint(c *wire.Checkpoint) *pb.Checkpoint {
 		Sessions: each(c.Sessions, func(s wire.Session) *pb.Session {
 			return &pb.Session{Origin: uint64(s.Origin), Seq: s.Seq}
 		}),
-		Ancestors: each(c.Ancestors, func(a wire.Ancestor) *pb.Ancestor {
-			return &pb.Ancestor{Branch: packBranch(a.Branch), Last: uint64(a.Last), Lineage: each(a.Lineage, packRun)}
-		}),
 		Lineage: each(c.Lineage, packRun),
 		Changes: c.Changes,
 		Removed: each(c.Removed, func(node wire.NodeID) string { return string(node) }),
@@ -210,9 +199,6 @@ func unpackCheckpoint(p *pb.Checkpoint) *wire.Checkpoint {
 		Sessions: each(p.Sessions, func(s *pb.Session) wire.Session {
 			return wire.Session{Origin: wire.Incarnation(s.Origin), Seq: s.Seq}
 		}),
-		Ancestors: each(p.Ancestors, func(a *pb.Ancestor) wire.Ancestor {
-			return wire.Ancestor{Branch: unpackBranch(a.Branch), Last: wire.Slot(a.Last), Lineage: each(a.Lineage, unpackRun)}
-		}),
 		Lineage: each(p.Lineage, unpackRun),
 		Changes: p.Changes,
 		Source:  wire.NodeID(p.Source),
@@ -225,20 +211,4 @@ func packRun(r wire.Run) *pb.Run {
 
 func unpackRun(p *pb.Run) wire.Run {
 	return wire.Run{First: wire.Slot(p.First), Author: wire.Author(p.Author), Digest: p.Digest}
-}
-
-func packBranch(b wire.Branch) *pb.Branch {
-	return &pb.Branch{Parent: uint32(b.Parent), Kept: uint64(b.Kept)}
-}
-
-func unpackBranch(p *pb.Branch) wire.Branch {
-	return wire.Branch{Parent: wire.Tag(p.GetParent()), Kept: wire.Slot(p.GetKept())}
-}
-
-func packPrefix(p wire.Prefix) *pb.Prefix {
-	return &pb.Prefix{Through: uint64(p.Through), Digest: p.Digest}
-}
-
-func unpackPrefix(p *pb.Prefix) wire.Prefix {
-	return wire.Prefix{Through: wire.Slot(p.Through), Digest: p.Digest}
 }

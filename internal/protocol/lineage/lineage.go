@@ -24,7 +24,7 @@ import (
 )
 
 // maxRuns bounds what each checkpoint carries. A node that has missed more changes of
-// leader than this can be compared only by its era: see Ancestors.
+// leader than this cannot be compared with a node of another era.
 const maxRuns = 64
 
 // Lineage is the latest runs of a chosen log, oldest first. It is never changed in place,

@@ -71,9 +71,9 @@ func TestExtendChangesNothingShared(t *testing.T) {
 }
 
 func TestAuthorNamesItsBallotAndEra(t *testing.T) {
-	era := wire.NewEra(0, 0xfffff1)
+	const era = wire.FirstNumberedEra + 0xfffff1
 	seen := map[wire.Author]bool{0: true}
-	for _, b := range []wire.Ballot{{}, {Round: 1}, {Owner: 1}, {Quorum: wire.Disks}, {Era: era}, {Era: era.Above(era)}} {
+	for _, b := range []wire.Ballot{{}, {Round: 1}, {Owner: 1}, {Quorum: wire.Disks}, {Era: era}, {Era: era + 1<<wire.TagBits}} {
 		author := AuthorOf(b)
 		if seen[author] || author.Era() != b.Era.Tag() {
 			t.Errorf("%v has author %x", b, author)

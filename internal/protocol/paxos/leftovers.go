@@ -7,10 +7,8 @@ import (
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-// Within an era, ballots alone say which of two entries to believe. Across eras they may not
-// (R14). An old disk forgets its promises, so a recovery that failed can have a higher ballot than
-// the one that then chose writes. And what a lost log left behind was made for that log: a change of
-// members, say, that builds on one which the cluster never saw.
+// A recovery on an old disk may go on without slots that another node holds (R14). What that lost log
+// left behind was made for it: a change of members, say, that builds on one which the cluster never saw.
 //
 // So a leftover of another era counts only as long as its log agrees with the cluster's:
 //
@@ -25,7 +23,7 @@ import (
 // own leftovers when that happens, and phase 1 looks for the differences that it can still see.
 
 // void is the ballot of an entry that no phase 1 takes. The entry stays, for its marks (R7).
-var void = wire.Ballot{Quorum: wire.Forced}
+var void = wire.Ballot{Quorum: wire.Disks + 1}
 
 // certain is the ballot that a promise gives to an entry that is known to be chosen.
 var certain = wire.Ballot{Era: ^wire.Era(0)}
@@ -50,14 +48,18 @@ func hasParted(chosen lineage.Lineage, e *wire.Entry) bool {
 	return author != 0 && differ(e.Author, author)
 }
 
-// voidFrom voids the leftovers of other eras, from a slot on. Ballots only fall along the leftovers,
+// voidLeftovers voids the leftovers of other eras, from a slot on. Ballots only fall along the leftovers,
 // so those lie between the ones of this era and the ones that are void already.
-func (l *Log) voidFrom(first wire.Slot) {
+func (l *Log) voidLeftovers(first wire.Slot) {
 	ofThisEra := sort.Search(int(l.highest+1-first), func(i int) bool {
 		e := l.At(first + wire.Slot(i))
 		return e.Ballot.Era != l.ballot.Era || IsVoid(e)
 	})
-	for slot := first + wire.Slot(ofThisEra); slot <= l.highest && !IsVoid(l.At(slot)); slot++ {
+	l.voidFrom(first + wire.Slot(ofThisEra))
+}
+
+func (l *Log) voidFrom(first wire.Slot) {
+	for slot := first; slot <= l.highest && !IsVoid(l.At(slot)); slot++ {
 		e := l.At(slot)
 		l.noteDisplaced(e)
 		e.Ballot = void
@@ -66,7 +68,7 @@ func (l *Log) voidFrom(first wire.Slot) {
 }
 
 func (l *Log) noteDisplaced(e *wire.Entry) {
-	if !IsVoid(e) && !e.Ballot.Era.SameLog(l.ballot.Era) {
+	if !IsVoid(e) && e.Ballot.Era != l.ballot.Era {
 		l.displaced = append(l.displaced, *e)
 	}
 }
@@ -79,8 +81,21 @@ func (l *Log) TakeDisplaced() []wire.Entry {
 	return displaced
 }
 
-// VoidLeftovers voids all that is left over from other eras.
-func (l *Log) VoidLeftovers() { l.voidFrom(l.received + 1) }
+// Doubt makes what was received, and not seen chosen, count as left over. Within a ballot, only a node that
+// has stopped voting may call it.
+func (l *Log) Doubt() {
+	l.received = l.chosen
+	l.accepted = min(l.accepted, l.chosen)
+}
+
+// Overrule makes way for the chosen value of the slot after Chosen, whatever was proposed for it. If the
+// log holds another, none of its later slots can have been chosen. It is called as Doubt is.
+func (l *Log) Overrule(e *wire.Entry) {
+	l.Doubt()
+	if e.Slot <= l.highest && differ(l.At(e.Slot).Author, e.Author) {
+		l.voidFrom(e.Slot)
+	}
+}
 
 // Compare voids the leftovers that a chosen log, which ends at the given slot, has parted from.
 func (l *Log) Compare(chosen lineage.Lineage, through wire.Slot) {
@@ -145,4 +160,19 @@ func Merge(promises []*wire.Promise, log lineage.Lineage, chosen wire.Slot) (tai
 		tail = append(tail, *e)
 	}
 	return tail
+}
+
+// Losers returns the promises that part from their own merge.
+func Losers(promises []*wire.Promise, log lineage.Lineage, chosen wire.Slot) (lost []*wire.Promise) {
+	m := newMerger(promises, log, chosen)
+	slot := chosen + 1
+	for m.pick(slot) != nil {
+		slot++
+	}
+	for i, p := range promises {
+		if m.parted[i] {
+			lost = append(lost, p)
+		}
+	}
+	return lost
 }

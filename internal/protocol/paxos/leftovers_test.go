@@ -30,7 +30,7 @@ func TestVoidingKeepsWhatWasChosen(t *testing.T) {
 					r.Add(voter, &wire.Promise{Ballot: ballot, Entries: l.Slice(0, l.Highest(), 1<<20)})
 				}
 			}
-			tail, ok := r.Tail(view, nil, wire.Joined, 0)
+			tail, ok := r.Tail(view, nil, 0)
 			if got := seqs(tail); !ok || len(got) < len(chosen) || !slices.Equal(got[:len(chosen)], chosen) {
 				t.Fatalf("%v recovered %v, %v; but %v was chosen", ballot, got, ok, chosen)
 			}
@@ -47,7 +47,7 @@ func TestVoidingKeepsWhatWasChosen(t *testing.T) {
 				save(l)
 				votes = append(votes, Vote{From: voter, Slot: l.Accepted()})
 			}
-			if decided := int(Decided(view, wire.Joined, votes)); decided > len(chosen) {
+			if decided := int(Decided(view, votes)); decided > len(chosen) {
 				chosen = seqs(tail[:decided])
 			}
 		}

@@ -107,8 +107,7 @@ func (l *Log) Adopt(ballot wire.Ballot) {
 		panic(fmt.Sprintf("paxos: ballot %v does not follow %v", ballot, l.ballot))
 	}
 	l.ballot, l.promised = ballot, false
-	l.received = l.chosen
-	l.accepted = min(l.accepted, l.chosen)
+	l.Doubt()
 }
 
 // Receive takes the slot after Received, as proposed at the present ballot.
@@ -128,7 +127,7 @@ func (l *Log) Receive(e wire.Entry) {
 	}
 	l.unsaved = append(l.unsaved, e)
 	if parts {
-		l.voidFrom(e.Slot + 1)
+		l.voidLeftovers(e.Slot + 1)
 	}
 }
 

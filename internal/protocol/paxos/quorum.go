@@ -9,34 +9,25 @@ import (
 
 // Vote is one node's word that it has accepted a ballot's slots through Slot.
 type Vote struct {
-	From  wire.Peer
-	Whole bool // see wire.Vote.Whole
-	Slot  wire.Slot
+	From wire.Peer
+	Slot wire.Slot
 }
 
 // Decided returns the highest slot that a quorum of the view's voters has
-// reached, or zero. Each node may have one vote at most. Disks count here only
-// under a forced ballot. Under any other restart's, the owner's Roll counts them.
+// reached, or zero. Each node may have one vote at most. In a restart, the owner's Roll counts the disks.
 //
 // The answer holds only as far as the view does: the caller must ask again
 // after each slot that changes it.
-func Decided(view *roster.View, quorum wire.Quorum, votes []Vote) wire.Slot {
-	var joinedRoom, diskRoom [8]wire.Slot
-	joined, disks := joinedRoom[:0], diskRoom[:0]
+func Decided(view *roster.View, votes []Vote) wire.Slot {
+	var room [8]wire.Slot
+	joined := room[:0]
 	for _, v := range votes {
 		m, _ := view.Member(v.From.Node)
 		if m.Voter && m.Incarnation == v.From.Incarnation { // R13
 			joined = append(joined, v.Slot)
 		}
-		if m.Voter && v.Whole {
-			disks = append(disks, v.Slot)
-		}
 	}
-	decided := Reached(joined, view.Majority())
-	if quorum == wire.Forced {
-		decided = max(decided, Reached(disks, DisksNeeded(view, quorum)))
-	}
-	return decided
+	return Reached(joined, view.Majority())
 }
 
 // DisksNeeded returns the fewest whole disks from which a cluster restarts, however
@@ -44,10 +35,7 @@ func Decided(view *roster.View, quorum wire.Quorum, votes []Vote) wire.Slot {
 //
 // One more than a majority shares two voters with every majority, so what was
 // chosen is found even if one of those disks is an old copy as well (R14).
-func DisksNeeded(view *roster.View, quorum wire.Quorum) int {
-	if quorum == wire.Forced {
-		return view.Majority()
-	}
+func DisksNeeded(view *roster.View) int {
 	return min(view.Majority()+1, len(view.Voters))
 }
 

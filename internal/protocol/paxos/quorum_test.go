@@ -27,37 +27,48 @@ func viewOf(voters int) *roster.View {
 	return roster.New(0, members, roster.Default())
 }
 
+// A diskVote also says whether the voter's disk is whole.
+type diskVote struct {
+	From  wire.Peer
+	Whole bool
+	Slot  wire.Slot
+}
+
 // decided is what a ballot's owner concludes, if all that voted were there at one instant.
-func decided(view *roster.View, quorum wire.Quorum, votes []Vote) wire.Slot {
+func decided(view *roster.View, quorum wire.Quorum, votes []diskVote) wire.Slot {
 	var roll Roll
 	if quorum == wire.Disks {
 		roll = rollOf(votes...)
 	}
-	return max(Decided(view, quorum, votes), roll.Decided(view, votes))
+	var plain []Vote
+	for _, v := range votes {
+		plain = append(plain, Vote{v.From, v.Slot})
+	}
+	return max(Decided(view, plain), roll.Decided(view, plain))
 }
 
 func TestDecided(t *testing.T) {
-	vote := func(from wire.Peer, slot wire.Slot) Vote { return Vote{From: from, Whole: true, Slot: slot} }
+	vote := func(from wire.Peer, slot wire.Slot) diskVote { return diskVote{From: from, Whole: true, Slot: slot} }
 	for _, c := range []struct {
-		name                  string
-		voters                int
-		votes                 []Vote
-		joined, disks, forced wire.Slot
+		name          string
+		voters        int
+		votes         []diskVote
+		joined, disks wire.Slot
 	}{
-		{"no votes", 3, nil, 0, 0, 0},
-		{"a minority", 3, []Vote{vote(first(0), 9)}, 0, 0, 0},
-		{"a majority", 3, []Vote{vote(first(0), 9), vote(first(2), 7)}, 7, 7, 7},
-		{"the best majority", 3, []Vote{vote(first(0), 5), vote(first(1), 9), vote(first(2), 7)}, 7, 7, 7},
-		{"half of four", 4, []Vote{vote(first(0), 9), vote(first(1), 9)}, 0, 0, 0},
-		{"a reader and a stranger", 3, []Vote{vote(first(0), 9), vote(first(3), 9), vote(first(8), 9)}, 0, 0, 0},
-		{"R13: one has not joined", 3, []Vote{vote(first(0), 9), vote(reborn(1), 7)}, 0, 0, 7},
-		{"R14: all disks", 3, []Vote{vote(reborn(0), 9), vote(reborn(1), 7), vote(reborn(2), 5)}, 0, 5, 7},
-		{"R14: an empty disk", 3, []Vote{vote(reborn(0), 9), vote(reborn(1), 7), {From: reborn(2), Slot: 9}}, 0, 0, 7},
-		{"R14: four disks of five", 5, []Vote{vote(reborn(0), 9), vote(reborn(1), 8), vote(reborn(2), 7), vote(reborn(3), 6)}, 0, 0, 7},
-		{"R14: the fifth has no data", 5, []Vote{vote(reborn(0), 9), vote(reborn(1), 8), vote(reborn(2), 7), vote(reborn(3), 6), {From: reborn(4), Slot: 9}}, 0, 6, 7},
-		{"R14: a cluster of one", 1, []Vote{vote(reborn(0), 9)}, 0, 9, 9},
+		{"no votes", 3, nil, 0, 0},
+		{"a minority", 3, []diskVote{vote(first(0), 9)}, 0, 0},
+		{"a majority", 3, []diskVote{vote(first(0), 9), vote(first(2), 7)}, 7, 7},
+		{"the best majority", 3, []diskVote{vote(first(0), 5), vote(first(1), 9), vote(first(2), 7)}, 7, 7},
+		{"half of four", 4, []diskVote{vote(first(0), 9), vote(first(1), 9)}, 0, 0},
+		{"a reader and a stranger", 3, []diskVote{vote(first(0), 9), vote(first(3), 9), vote(first(8), 9)}, 0, 0},
+		{"R13: one has not joined", 3, []diskVote{vote(first(0), 9), vote(reborn(1), 7)}, 0, 0},
+		{"R14: all disks", 3, []diskVote{vote(reborn(0), 9), vote(reborn(1), 7), vote(reborn(2), 5)}, 0, 5},
+		{"R14: an empty disk", 3, []diskVote{vote(reborn(0), 9), vote(reborn(1), 7), {From: reborn(2), Slot: 9}}, 0, 0},
+		{"R14: four disks of five", 5, []diskVote{vote(reborn(0), 9), vote(reborn(1), 8), vote(reborn(2), 7), vote(reborn(3), 6)}, 0, 0},
+		{"R14: the fifth has no data", 5, []diskVote{vote(reborn(0), 9), vote(reborn(1), 8), vote(reborn(2), 7), vote(reborn(3), 6), {From: reborn(4), Slot: 9}}, 0, 6},
+		{"R14: a cluster of one", 1, []diskVote{vote(reborn(0), 9)}, 0, 9},
 	} {
-		for quorum, want := range map[wire.Quorum]wire.Slot{wire.Joined: c.joined, wire.Disks: c.disks, wire.Forced: c.forced} {
+		for quorum, want := range map[wire.Quorum]wire.Slot{wire.Joined: c.joined, wire.Disks: c.disks} {
 			if got := decided(viewOf(c.voters), quorum, c.votes); got != want {
 				t.Errorf("%s, quorum %d: decided %d, want %d", c.name, quorum, got, want)
 			}
@@ -69,10 +80,10 @@ func TestDecided(t *testing.T) {
 func quorums(voters int, quorum wire.Quorum, as func(int) wire.Peer) (sets []uint) {
 	view := viewOf(voters)
 	for set := range uint(1) << voters {
-		var votes []Vote
+		var votes []diskVote
 		for n := range voters {
 			if set>>n&1 == 1 {
-				votes = append(votes, Vote{From: as(n), Whole: true, Slot: 1})
+				votes = append(votes, diskVote{From: as(n), Whole: true, Slot: 1})
 			}
 		}
 		if decided(view, quorum, votes) == 1 {
@@ -91,7 +102,6 @@ func TestQuorumsIntersect(t *testing.T) {
 		}{
 			{"another majority", quorums(voters, wire.Joined, first), 1},
 			{"a restart, which must outvote any minority of old disks", quorums(voters, wire.Disks, reborn), voters/2 + 1},
-			{"a forced restart", quorums(voters, wire.Forced, reborn), 1},
 			{"a majority with one more voter", quorums(voters+1, wire.Joined, first), 1},
 		} {
 			least := voters + 1

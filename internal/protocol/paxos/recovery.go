@@ -39,25 +39,6 @@ func (r *Recovery) Has(from wire.Peer, chosen wire.Slot) bool {
 	return slices.ContainsFunc(r.promises, func(p promise) bool { return p.from == from && p.speaksThrough() > chosen })
 }
 
-// Discount takes a process whose Join was chosen at or before a slot. A promise under its name that was
-// made in ignorance of that Join stops counting as a disk's.
-func (r *Recovery) Discount(joiner wire.Peer, slot wire.Slot) {
-	for i, p := range r.promises {
-		if p.After < slot && p.Flags.Has(wire.WholeDisk) && p.lacksJoin(joiner) {
-			discounted := *p.Promise
-			discounted.Flags &^= wire.WholeDisk
-			r.promises[i].Promise = &discounted
-		}
-	}
-}
-
-// lacksJoin reports whether the promise is from another process under a joiner's name, and its entries
-// lack that Join. The joiner may have voted on another disk, for slots of which the promise knows nothing (R14).
-func (p promise) lacksJoin(joiner wire.Peer) bool {
-	isJoin := func(e wire.Entry) bool { return e.Join != nil && e.Join.Peer == joiner }
-	return p.from.Node == joiner.Node && p.from != joiner && !slices.ContainsFunc(p.Entries, isJoin)
-}
-
 // Tail returns what the owner must propose after chosen, the last slot that it
 // knows to be chosen, given the view and the lineage as of that slot. If the tail is complete,
 // the slots after it are free. If not, the promises go no further yet: the owner
@@ -68,13 +49,13 @@ func (p promise) lacksJoin(joiner wire.Peer) bool {
 // restarted, and forgotten it, stops counting (R13). The walk ends at the first
 // slot that nobody holds. Slots are chosen in order, so no earlier ballot can
 // choose anything from there on, whoever the voters then are.
-func (r *Recovery) Tail(view *roster.View, log lineage.Lineage, quorum wire.Quorum, chosen wire.Slot) (tail []wire.Entry, complete bool) {
+func (r *Recovery) Tail(view *roster.View, log lineage.Lineage, chosen wire.Slot) (tail []wire.Entry, complete bool) {
 	var usable []*wire.Promise
 	var votes []Vote
 	for _, p := range r.promises {
 		if p.After <= chosen { // otherwise the owner must first catch up
 			usable = append(usable, p.Promise)
-			votes = append(votes, Vote{From: p.from, Whole: p.Flags.Has(wire.WholeDisk), Slot: p.speaksThrough()})
+			votes = append(votes, Vote{From: p.from, Slot: p.speaksThrough()})
 		}
 	}
 	m := newMerger(usable, log, chosen)
@@ -83,7 +64,7 @@ func (r *Recovery) Tail(view *roster.View, log lineage.Lineage, quorum wire.Quor
 		if isOutdated(r.promises, view) {
 			restart = 0
 		}
-		return max(Decided(view, quorum, votes), restart)
+		return max(Decided(view, votes), restart)
 	}
 	for slot, known := chosen+1, promised(view); slot <= known; slot++ {
 		e := m.pick(slot)
@@ -92,22 +73,10 @@ func (r *Recovery) Tail(view *roster.View, log lineage.Lineage, quorum wire.Quor
 		}
 		tail = append(tail, *e)
 		if next := view.WithMembership(&e.Write); next != view {
-			if quorum == wire.Forced && e.Join != nil {
-				discountUnaware(e.Join.Peer, usable, votes)
-			}
 			view, known = next, promised(next)
 		}
 	}
 	return tail, false
-}
-
-// discountUnaware is Discount for a Join in the tail. The promises still count for its slot, and those before.
-func discountUnaware(joiner wire.Peer, promises []*wire.Promise, votes []Vote) {
-	for i, v := range votes {
-		if (promise{v.From, promises[i]}).lacksJoin(joiner) {
-			votes[i].Whole = false
-		}
-	}
 }
 
 // newcomersPromised returns the slot through which all the newcomers that the promises name have

@@ -93,10 +93,6 @@ func TestTail(t *testing.T) {
 		{"R14: an old disk is outvoted", wire.Disks, []promise{
 			promised(reborn(0), 2), promised(reborn(1), 10), promised(reborn(2), 10, at(1, 1)),
 		}, []uint64{1}, true},
-		{"R14: an operator's command", wire.Forced, []promise{
-			promised(reborn(0), 10), promised(reborn(1), 10, at(1, 1)),
-		}, []uint64{1}, true},
-
 		{"R15: a new voter raises the majority", wire.Joined, []promise{
 			promised(first(0), 10, promote, at(1, 9)), promised(first(1), 10),
 		}, []uint64{60}, false},
@@ -105,15 +101,15 @@ func TestTail(t *testing.T) {
 		}, []uint64{60, 1}, true},
 	} {
 		var r Recovery
-		var present []Vote
+		var present []diskVote
 		for _, p := range c.promises {
 			r.Add(p.from, p.Promise)
-			present = append(present, Vote{From: p.from, Whole: p.Flags.Has(wire.WholeDisk)})
+			present = append(present, diskVote{From: p.from, Whole: p.Flags.Has(wire.WholeDisk)})
 		}
 		if c.quorum == wire.Disks {
 			r.Roll = rollOf(present...)
 		}
-		tail, complete := r.Tail(viewOf(3), nil, c.quorum, chosen)
+		tail, complete := r.Tail(viewOf(3), nil, chosen)
 		if complete != c.complete || !slices.Equal(seqs(tail), c.want) {
 			t.Errorf("%s: got %v, %v; want %v, %v", c.name, seqs(tail), complete, c.want, c.complete)
 		}
@@ -138,7 +134,7 @@ func TestLaterBallotsKeepWhatWasChosen(t *testing.T) {
 				l.Adopt(wire.Ballot{Round: round})
 				r.Add(voter, &wire.Promise{Entries: l.Slice(0, l.Highest(), 1<<20)})
 			}
-			tail, ok := r.Tail(view, nil, wire.Joined, 0)
+			tail, ok := r.Tail(view, nil, 0)
 			if got := seqs(tail); !ok || len(got) < len(chosen) || !slices.Equal(got[:len(chosen)], chosen) {
 				t.Fatalf("round %d recovered %v, %v; but %v was chosen", round, got, ok, chosen)
 			}
@@ -153,7 +149,7 @@ func TestLaterBallotsKeepWhatWasChosen(t *testing.T) {
 				save(l)
 				votes = append(votes, Vote{From: voter, Slot: l.Accepted()})
 			}
-			if decided := int(Decided(view, wire.Joined, votes)); decided > len(chosen) {
+			if decided := int(Decided(view, votes)); decided > len(chosen) {
 				chosen = seqs(tail[:decided])
 			}
 		}
@@ -167,9 +163,9 @@ func TestAPromiseThatPassesOverANodeEndsAtAChangeOfMembers(t *testing.T) {
 	add.Members = &wire.MemberChange{Base: view.Version, Members: append(slices.Clone(view.Members), wire.Member{Node: "new"})}
 	for _, before := range []uint64{0, view.Version + 1} {
 		var r Recovery
-		var votes []Vote
+		var votes []diskVote
 		for n := range 3 {
-			votes = append(votes, Vote{From: reborn(n), Whole: true})
+			votes = append(votes, diskVote{From: reborn(n), Whole: true})
 		}
 		r.Roll = rollOf(votes...)
 		doubting := promised(reborn(0), 10)
@@ -177,7 +173,7 @@ func TestAPromiseThatPassesOverANodeEndsAtAChangeOfMembers(t *testing.T) {
 		for _, p := range []promise{doubting, promised(reborn(1), 10), promised(reborn(2), 10, add)} {
 			r.Add(p.from, p.Promise)
 		}
-		tail, complete := r.Tail(view, nil, wire.Disks, 10)
+		tail, complete := r.Tail(view, nil, 10)
 		if len(tail) != 1 || complete != (before == 0) {
 			t.Errorf("with Before at %d, the tail has %d entries, and complete is %t", before, len(tail), complete)
 		}

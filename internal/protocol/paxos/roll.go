@@ -98,7 +98,7 @@ func (r *Roll) Complete(view *roster.View) bool {
 			whole++
 		}
 	}
-	return whole >= DisksNeeded(view, wire.Disks)
+	return whole >= DisksNeeded(view)
 }
 
 // Decided is like the function Decided, for the incarnations on the roll.

@@ -3,7 +3,7 @@ package paxos
 import "testing"
 
 // rollOf returns a roll on which all of the voters were there at one instant.
-func rollOf(votes ...Vote) (roll Roll) {
+func rollOf(votes ...diskVote) (roll Roll) {
 	for _, v := range votes {
 		disk := Empty
 		if v.Whole {

@@ -54,6 +54,8 @@ func (m *Message) Weight() int {
 		entries = b.Entries
 	case *Promise:
 		entries = b.Entries
+	case *Page:
+		entries = b.Entries
 	case *Submit:
 		for i := range b.Writes {
 			weight += b.Writes[i].Size()
@@ -120,37 +122,8 @@ type Report struct {
 	Feed   NodeID   // the node it wants the log from
 	Silent []NodeID // peers that it has not heard directly of late, sorted (R11)
 
-	// Prefixes is empty unless the sender hears a peer of another era. It then describes the
-	// sender's log through Chosen, and through the last slot that each such peer has seen
-	// chosen, if that is less (R14).
-	Prefixes []Prefix
-
-	// Branches says where the sender's chosen log left earlier eras. It is sent
-	// with Prefixes, and while the sender hears a peer whose log has forked (R21).
-	Branches []Branch
-
-	// MembersVersion counts the changes of members that the sender has seen chosen. It is sent with Prefixes, and with ShutsOut.
+	// MembersVersion counts the changes of members that the sender has seen chosen. It is sent while a peer has another log, and with ShutsOut.
 	MembersVersion uint64
-
-	// Replaced lists ballots of other eras that the sender, as leader, has heard of. Since then, a joined
-	// majority has shown that it has on disk all that lower ballots chose (R14).
-	Replaced []Ballot
-}
-
-// Prefix names the start of a chosen log: see package lineage.
-type Prefix struct {
-	Through Slot
-	Digest  uint64 // zero if the sender cannot tell
-}
-
-// Digest returns what the report says of the log through a slot, and whether it says anything.
-func (r *Report) Digest(through Slot) (digest uint64, ok bool) {
-	for _, prefix := range r.Prefixes {
-		if prefix.Through == through {
-			return prefix.Digest, true
-		}
-	}
-	return 0, false
 }
 
 // Hears reports whether the reporter hears a node directly.
@@ -179,9 +152,7 @@ const (
 	Burdened                        // its disk is so far behind that it would take no more writes
 	DiskFilling                     // its disk takes less than the log brings, so bulk loads should wait
 	GoingRound                      // some peer is in Silent because the link with it only trickles
-	Consents                        // an operator lets its disk count in a forced recovery (R14)
-	Unbound                         // it has promised to a forced recovery, but accepted nothing from it
-	EraWritten                      // its chosen log has a slot whose author is of its era (R14)
+	Sealed                          // a recovery has sealed its disk, which counts in no restart (R14)
 	Outgrown                        // the cluster may have voters that it does not know of, so it joins no restart (R14)
 	LargeWrite                      // it leads, and has ordered a large write that is not yet chosen
 	DiskScarce                      // its disk has room only for writes that remove data

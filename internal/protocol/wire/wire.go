@@ -21,6 +21,10 @@ type NodeID string
 // another's (R3, R13).
 type Incarnation uint64
 
+// IsListed reports whether a process had put itself on its folder's list before it sent anything (R14).
+// Such a process takes an even number. Those of earlier releases are all odd.
+func (i Incarnation) IsListed() bool { return i%2 == 0 }
+
 // Peer is one run of one node.
 type Peer struct {
 	Node        NodeID
@@ -84,9 +88,10 @@ type Ballot struct {
 	Owner  Incarnation
 	Quorum Quorum
 
-	// A forced recovery may lose chosen slots, so it starts a new Era, whose log is
-	// known to agree with the last one's only through Kept.
-	Era  Era
+	// A recovery may lose chosen slots, so it starts a new Era.
+	Era Era
+
+	// Kept is zero, except in an era that an earlier release began: see package migrate.
 	Kept Slot
 }
 
@@ -99,65 +104,26 @@ func (b Ballot) Compare(o Ballot) int {
 func (b Ballot) String() string {
 	text := fmt.Sprintf("%d.%04x", b.Round, uint16(b.Owner))
 	if b.Era != 0 {
-		text += fmt.Sprintf("/era%d:%06x-%06x@%d", b.Era.Count(), b.Era.Parent(), b.Era.Tag(), b.Kept)
+		text += fmt.Sprintf("/era%x", uint64(b.Era))
 	}
 	return text
 }
 
-// Era names a lineage of the log, and ranks its ballots against those of other lineages.
-// A cluster starts in era zero.
-//
-//	|  count: 16 bits  |  parent's tag: 24 bits  |  own random tag: 24 bits  |
-//
-// The tags say which log it is. The count only orders ballots, and an era may raise it.
+// Era numbers the log from one recovery on (R14). A cluster starts in era zero, and each recovery
+// takes a higher number than any that it knows of.
 type Era uint64
 
-const (
-	tagBits = 24
-	tagMask = 1<<tagBits - 1
-	logMask = 1<<(2*tagBits) - 1
-)
+// FirstNumberedEra is above the eras of earlier releases, whose numbers also said where they came from.
+const FirstNumberedEra Era = 1 << 60
 
-// Tag names an era's log. Only era zero's is zero.
+// TagBits is the size of a Tag.
+const TagBits = 24
+
+// Tag is the random end of an era's number. It marks the slots that the era was the first to propose.
 type Tag uint32
 
-// NewEra returns the era that a forced recovery starts from parent. It has no count yet.
-func NewEra(parent Tag, random uint64) Era {
-	even := Era(random|1) + 1
-	return Era(parent)<<tagBits | cmp.Or(even&tagMask, 2)
-}
-
-// Upgraded gives an era of the first release tags that name it alone.
-//
-// That release took the tag from the process that began the era, so two recoveries by one
-// process have the same tag, and only their counts differ. Its tags are odd, and a parent's
-// count is one less than its child's. So every node can work out the same even tags for them.
-func (e Era) Upgraded() Era {
-	if e.Tag()%2 == 0 {
-		return e
-	}
-	retag := func(tag Tag, count Era) uint64 { return uint64(tag) + 2*uint64(count) }
-	var parent Tag
-	if e.Parent() != 0 {
-		parent = NewEra(0, retag(e.Parent(), e.Count()-1)).Tag()
-	}
-	return e&^logMask | NewEra(parent, retag(e.Tag(), e.Count()))
-}
-
-// Tag returns the era's own tag.
-func (e Era) Tag() Tag { return Tag(e & tagMask) }
-
-// Parent returns the tag of the era that e went on from.
-func (e Era) Parent() Tag { return (e >> tagBits).Tag() }
-
-// Above returns e with a count that ranks it above o.
-func (e Era) Above(o Era) Era { return (o.Count()+1)<<(2*tagBits) | e&logMask }
-
-// Count returns the era's rank.
-func (e Era) Count() Era { return e >> (2 * tagBits) }
-
-// SameLog reports whether two eras differ at most in their counts.
-func (e Era) SameLog(o Era) bool { return e&logMask == o&logMask }
+// Tag returns the era's tag. It is zero only if no recovery has had a part in the log.
+func (e Era) Tag() Tag { return Tag(e % (1 << TagBits)) }
 
 // Quorum says whose votes decide under a ballot.
 type Quorum uint8
@@ -170,10 +136,6 @@ const (
 	// Disks also accepts all the voters together, in the incarnations that the ballot's owner
 	// has enrolled. It restarts a cluster that has lost its majority (R14).
 	Disks
-
-	// Forced also accepts a bare majority of disks, in incarnations that an operator has
-	// named. Each such ballot is the first of an era.
-	Forced
 )
 
 // Lead says who orders writes. A ballot starts at turn 0, led by its owner
@@ -200,11 +162,11 @@ type Author uint64
 
 // NewAuthor returns an author that is not zero.
 func NewAuthor(era Tag, hash uint64) Author {
-	return Author(era)<<(64-tagBits) | Author(max(hash>>tagBits, 1))
+	return Author(era)<<(64-TagBits) | Author(max(hash>>TagBits, 1))
 }
 
 // Era returns the tag of the author's era.
-func (a Author) Era() Tag { return Tag(a >> (64 - tagBits)) }
+func (a Author) Era() Tag { return Tag(a >> (64 - TagBits)) }
 
 // Run is a stretch of the chosen log whose slots all have one author.
 type Run struct {
@@ -213,27 +175,11 @@ type Run struct {
 	Digest uint64 // of this run and all before it
 }
 
-// Branch says where a log left an earlier era: it has that era's log through Kept.
-type Branch struct {
-	Parent Tag
-	Kept   Slot
-}
-
-// Ancestor is what a log remembers of an era that it left: see package lineage.
-type Ancestor struct {
-	Branch
-	Last    Slot  // the last slot before the next era's first
-	Lineage []Run // through Last
-}
-
 // Entry is one slot of the log.
 type Entry struct {
 	Slot   Slot
 	Ballot Ballot // at which this node accepted it; not part of the slot's value
 	Author Author // part of the slot's value
-
-	// Branch is set on the first entries that an era's leaders order.
-	Branch *Branch
 
 	// StopTime, if not zero, is the wall time until which reads ignore the
 	// write (R9).
@@ -374,8 +320,6 @@ type Checkpoint struct {
 	Sessions []Session
 	Lineage  []Run // the latest runs through Slot, oldest first
 
-	Ancestors []Ancestor // oldest first
-
 	Changes uint64 // a running hash of the changes to keys (R21)
 
 	// Source names the node that worked this state out. A node that takes it as a snapshot keeps that
@@ -414,8 +358,12 @@ type Vote struct {
 	// wait for voters that have been thrown away.
 	Released Slot
 
-	// Chosen is a slot through which the saved entries are chosen. It moves only after a forced
-	// recovery. The saved checkpoint may be older, and a restart that went by that alone would
-	// take the era for a recovery that had failed, or chosen slots for proposals (R14).
+	// Chosen is a slot through which the saved entries are chosen. Only a recovery moves it. The saved
+	// checkpoint may be older, and a restart that went by that alone would take the era for an
+	// attempt that had failed, or chosen slots for proposals (R14).
 	Chosen Slot
+
+	// Attempt is the highest recovery that has sealed this disk. While it is Sealed, it counts in no restart (R14).
+	Attempt Era
+	Sealed  bool
 }

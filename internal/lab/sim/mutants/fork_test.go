@@ -13,7 +13,7 @@ func init() {
 			{"replica.Replica.Step", `!r.isForked(p, m)`, `(!r.isForked(p, m) || true)`},
 			{"replica.Replica.feeds", `p.fork != nil`, `false`},
 		}},
-		{"R21/forked_voter_is_absent", "sim.TestR21RecoveryGoesOnWithoutAForkedVoter/five", noProgress, []patch{
+		{"R21/forked_voter_is_absent", "sim.TestR21RecoveryGoesOnWithoutAForkedVoter/five", wrongAnswer, []patch{
 			{"replica.Replica.absentVoters", `hasForked(p)`, `false`},
 		}},
 		{"R21/streams_are_compared", "sim.TestR21Upgrade/finds_an_old_fork", wrongAnswer, []patch{

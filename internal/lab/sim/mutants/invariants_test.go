@@ -22,7 +22,7 @@ func init() {
 			{"replica.Replica.run", `r.unmark(s)`, ``},
 		}},
 		{"invariant/votes", "sim.TestR6LeftoversAreNotVotes", brokenInvariant, []patch{
-			{"paxos.Log.Adopt", `min(l.accepted, l.chosen)`, `l.accepted`},
+			{"paxos.Log.Doubt", `min(l.accepted, l.chosen)`, `l.accepted`},
 		}},
 		{"invariant/permit_before_report", "sim.TestR7ReceivedWriteHoldsReads", brokenInvariant, []patch{
 			{"replica.Replica.Flush", `r.updatePermit()`, `defer r.updatePermit()`},

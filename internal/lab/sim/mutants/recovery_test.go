@@ -2,33 +2,6 @@ package mutants
 
 func init() { table = append(table, recoveryMutants...) }
 
-// withoutProof sets data aside on hearing of any era that may lack it, as the first release did.
-var withoutProof = patch{"replica.Replica.meet", `compared && isReplaced`, `(compared || true) && !mayFollow(&own, report)`}
-
-// withoutDigests compares logs by their eras alone.
-var withoutDigests = patch{"replica.contains", `ofNode != 0`, `false`}
-
-// withoutBranches forgets where a log left its earlier eras.
-var withoutBranches = patch{"replica.Replica.branches", `r.highestApart(anyApart) == nil`, `true`}
-
-// withoutAuthors is a log of the first release, whose leftovers nothing can void.
-var withoutAuthors = patch{"paxos.differ", `a != b`, `false`}
-
-// withoutRescue gives up the writes that no-ops of another era displace.
-var withoutRescue = patch{"replica.Replica.takeOver", `!r.eraHasWritten(r.log.Chosen())`, `false`}
-
-// keepsLeftovers sets a node aside rather than void its unchosen entries.
-var keepsLeftovers = patch{"replica.Replica.meet", `r.mayGiveUpLeftovers(&own, report)`, `false`}
-
-// onlyVotersConsent goes by what a node itself knows of the membership.
-var onlyVotersConsent = patch{"replica.Replica.Recover", `r.empty() ||`, `r.empty() || !r.isVoter() ||`}
-
-// withoutConsent counts disks that no operator has named.
-var withoutConsent = patch{"replica.Replica.diskCounts", ` | wire.Consents`, ``}
-
-// everyoneIsAnElder lets every node count every consenting disk under a forced ballot.
-var everyoneIsAnElder = patch{"replica.Replica.isElder", `slices.Contains(r.takeover.elders, p.Peer)`, `slices.Contains(r.takeover.elders, p.Peer) || true`}
-
 // forkBesideLosses is a fork in a run that accepts lost writes, and so compares no slots.
 var forkBesideLosses = failure{"fork", `s: (violation|the saved states of|the log forks)`}
 
@@ -36,208 +9,143 @@ var forkBesideLosses = failure{"fork", `s: (violation|the saved states of|the lo
 var forkOrLoss = failure{"fork or lost write", forkBesideLosses.pattern + `|` + wrongAnswer.pattern}
 
 var recoveryMutants = []mutant{
-	{"R14/failed_recovery_by_seeds", "sim.TestRecoverySeeds", wrongAnswer, []patch{withoutProof}},
-	{"R14/set_aside_takes_proof", "sim.TestR14ForcedBallotThatNobodyHeardIsUndone", wrongAnswer, []patch{withoutProof}},
-	{"R14/failed_recovery_is_undone", "sim.TestR14ForcedBallotThatNobodyHeardIsUndone", noProgress, []patch{
-		{"replica.Replica.onBeat", `r.overtake()`, ``},
+	// Seal.
+	{"R14/frozen_process_takes_no_log", "sim.TestR14FrozenProcessTakesNoPartInItsEra/follower", wrongAnswer, []patch{
+		{"replica.Replica.dispatch", `r.seal.IsFrozen()`, `false`},
 	}},
-	{"R14/proposal_binds", "sim.TestR14ProposalOfAFailedRecoveryStaysInItsEra", forkBesideLosses, []patch{
-		{"replica.Replica.unbound", `e.Ballot.Era.Tag() != parent`, `parent != parent`},
+	{"R14/frozen_process_sends_no_writes", "sim.TestR14FrozenProcessTakesNoPartInItsEra", wrongAnswer, []patch{
+		{"replica.Replica.Flush", `if r.seal.IsFrozen()`, `if false`},
 	}},
-	{"R14/era_has_what_it_kept", "sim.TestR14EraHasWhatItKept", forkBesideLosses, []patch{
-		{"replica.Replica.hasKept", `r.log.Chosen() >= r.lead.Ballot.Kept`, `true`},
+	{"R14/frozen_process_has_not_joined", "sim.TestR14FrozenProcessTakesNoPartInItsEra", wrongAnswer, []patch{
+		{"replica.Replica.flags", ` && !r.seal.IsFrozen()`, ``},
 	}},
-	{"R14/named_incarnations", "sim.TestR14OnlyTheNamedIncarnationsCount", wrongAnswer, []patch{
-		withoutConsent,
-		everyoneIsAnElder,
+	{"R14/frozen_process_is_no_witness", "sim.TestR14FrozenProcessTakesNoPartInItsEra", wrongAnswer, []patch{
+		{"recovery.Seal.MayWitness", `!s.IsFrozen() && `, ``},
 	}},
-	{"R14/an_elder_must_consent", "sim.TestR14ElderWhoseConsentHasLapsedDoesNotCount", wrongAnswer, []patch{withoutConsent}},
-	{"R14/only_elders_choose", "sim.TestR14LateConsentBeginsANewEra", wrongAnswer, []patch{everyoneIsAnElder}},
-	{"R14/latecomer_gets_a_new_attempt", "sim.TestR14RecoveryGoesOnAfterItsVotersRestart/nothing_chosen/third_stays_down", noProgress, []patch{
-		{"replica.Replica.mustGiveWay", `r.hasLatecomer()`, `false`},
+	{"R14/frozen_process_does_not_lead", "sim.TestR14FrozenProcessTakesNoPartInItsEra/leader", wrongAnswer, []patch{
+		{"replica.recoveryHost.Freeze", `h.leader = nil`, ``},
 	}},
-	{"R14/latecomers_beside_all_disks", "sim.TestR14RecoveryGoesOnAfterItsVotersRestart/nothing_chosen/third_returns", noProgress, []patch{
-		{"replica.Replica.force", ` && !r.hasLatecomer()`, ``},
+	{"R14/frozen_process_grants_nothing", "sim.TestR14FrozenProcessTakesNoPartInItsEra", wrongAnswer, []patch{
+		{"replica.Replica.mayGrant", `r.seal.IsFrozen()`, `false`},
 	}},
-	{"R14/removed_owner_is_replaced", "sim.TestR14RecoveryGoesOnAfterItsOwnerIsRemoved", noProgress, []patch{
-		{"replica.Replica.watchLeader", `!r.leaderMayForce()`, `false`},
+	{"R14/frozen_process_wants_no_lease", "sim.TestR14FrozenProcessTakesNoPartInItsEra", wrongAnswer, []patch{
+		{"replica.Replica.renewLease", ` && !r.seal.IsFrozen()`, ``},
 	}},
-	{"R14/replaced_elder_does_not_count", "sim.TestR14ReplacedElderThatConsentsAnewBeginsANewEra", wrongAnswer, []patch{
-		{"replica.Replica.apply", `r.retireElder(e)`, ``},
+	{"R14/frozen_process_takes_no_writes", "sim.TestR14FrozenProcessTakesNoPartInItsEra/leader", wrongAnswer, []patch{
+		{"replica.Replica.refusal", `r.seal.IsFrozen()`, `false`},
 	}},
-	{"R14/namesake_ends_a_consent", "sim.TestR14VoterThatIsReplacedBeforeTheBallotDoesNotCount", fork, []patch{
-		{"replica.Replica.noteNamesake", `r.life.consentUntil = 0`, ``},
+	{"R14/frozen_process_starts_over", "sim.TestR14SealThatNobodyElseGotIsUndone", noProgress, []patch{
+		{"recovery.Seal.IsBypassed", `s.part.bypassed.outlastsALease()`, `false`},
 	}},
-	{"R14/namesake_on_receipt", "sim.TestR14ReplacedVoterIsOutBeforeItSeesTheJoinChosen", fork, []patch{
-		{"replica.Replica.mark", `r.noteJoin(e)`, ``},
+	{"R14/earlier_join_lifts_no_seal", "sim.TestR14SealOutlastsAJoinThatWasChosenBeforeIt", wrongAnswer, []patch{
+		{"replica.Replica.join", `r.seal.IsFrozen()`, `false`},
 	}},
-	{"R14/predecessor_ends_no_consent", "sim.TestR14AVoterKeepsItsConsentAtItsOwnPredecessorsJoin", noProgress, []patch{
-		{"replica.Replica.noteNamesake", `slices.Contains(n.history.Processes, p.Incarnation)`, `false`},
+	{"R14/later_join_lifts_a_seal", "sim.TestR14FounderOfAFailedRecoveryKeepsItsData", noProgress, []patch{
+		{"replica.Replica.join", `r.seal.Joined()`, ``},
 	}},
-	{"R14/namesake_in_a_snapshot", "sim.TestR14VoterThatLearnsOfItsReplacementByASnapshotDoesNotCount", fork, []patch{
-		{"replica.Replica.checkMembership", `r.noteNamesake(wire.Peer{Node: self.Node, Incarnation: self.Incarnation})`, ``},
+	{"R14/seal_is_synced", "sim.TestR14SealIsSyncedBeforeItCounts", wrongAnswer, []patch{
+		{"recovery.Seal.step", `s.saved.Attempt == s.attempt`, `true`},
 	}},
-	{"R14/order_is_younger_than_a_namesake", "sim.TestR14OrderFromBeforeAReplacementGivesNoConsent", fork, []patch{
-		{"replica.Replica.Recover", `seen.Mono <= r.life.namesakes.latestAt`, `false`},
+	{"R14/seal_is_remembered", "sim.TestR14RestartAfterAFailedRecoveryWaitsAndLosesNoWrite", wrongAnswer, []patch{
+		{"recovery.NewSeal", `vote.Sealed`, `false`},
 	}},
-	{"R14/command_notices_a_namesake", "sim.TestR14RecoverDoesNotRenewTheConsentOfAReplacedVoter/operator_says_no", fork, []patch{
-		{"admin.Client.Recover", `len(doubts) > 0`, `false`},
+	{"R14/sealed_folder_is_in_no_restart", "sim.TestR14RestartAfterAFailedRecoveryWaitsAndLosesNoWrite", wrongAnswer, []patch{
+		{"replica.Replica.hearsEnoughDisks", `r.countVoters(saying(wire.Sealed)) > 0`, `false`},
 	}},
-	{"R14/unattended_command_stops", "sim.TestR14RecoverDoesNotRenewTheConsentOfAReplacedVoter/unattended", fork, []patch{
-		{"admin.Client.Recover", `c.Unattended`, `false`},
+	{"R14/sealed_folder_promises_to_no_restart", "sim.TestR14SealedFolderKeepsOutOfARestartThatOthersBegin", wrongAnswer, []patch{
+		{"replica.Replica.promise", `r.seal.IsSealed()`, `false`},
 	}},
-	{"R14/known_namesake_costs_no_question", "sim.TestR14RecoveryGoesOnPastAPredecessorsJoin/known", noProgress, []patch{
-		{"admin.Survey.knowsOf", `seen.Process == process`, `false`},
+	{"R14/attempt_is_the_highest", "recovery.TestASealTakesOrdersOnlyInTurn", unitTest, []patch{
+		{"recovery.Seal.seal", `max(s.attempt, s.log.Ballot().Era)`, `s.log.Ballot().Era`},
 	}},
-	{"R14/new_namesake_of_an_unknown_disk", "sim.TestR14RecoveryGoesOnPastAPredecessorsJoin/asked_again", noProgress, []patch{
-		{"admin.Survey.doubts", `!confirmed.knowsOf(namesake)`, `false`},
+	{"R14/order_names_its_attempt", "recovery.TestASealTakesOrdersOnlyInTurn", unitTest, []patch{
+		{"recovery.Seal.Obey", ` && o.Attempt == s.attempt`, ``},
 	}},
-	{"R14/own_process_costs_no_question", "sim.TestR14RecoveryGoesOnPastAPredecessorsJoin/remembered", noProgress, []patch{
-		{"admin.Survey.doubts", `!slices.Contains(n.Processes, process)`, `true`},
+	{"R14/order_names_its_process", "sim.TestR14LateOrderToRecoverSealsNobody/later_process", wrongAnswer, []patch{
+		{"replica.Replica.Recover", `seen.Incarnation != r.self.Incarnation || seen.Mono+orderSpan <= r.now.Mono`, `false`},
+		{"recovery.Seal.seal", `!slices.Contains(o.Founders, s.self)`, `slices.Contains(o.Founders, wire.Peer{})`},
 	}},
-	{"R14/command_names_a_replaced_voter", "sim.TestR14RecoverNamesAVoterThatWasReplacedEarlier/chosen", fork, []patch{
-		{"admin.Survey.successors", `voter.ProcessesSince == 0`, `true`},
+	{"R14/order_is_dated", "sim.TestR14OrdersLapse", wrongAnswer, []patch{
+		{"replica.Replica.Recover", `orderSpan`, `time.Hour`},
 	}},
-	{"R14/unchosen_join_is_a_sighting", "sim.TestR14RecoverNamesAVoterThatWasReplacedEarlier/in_the_tail", wrongAnswer, []patch{
-		{"replica.Replica.sightings", `s.Slot > r.chosen.slot`, `false`},
+	{"R14/running_majority_is_not_sealed", "sim.TestR14RecoverIsRefusedWhileAMajorityRuns", wrongAnswer, []patch{
+		{"replica.Replica.Recover", `r.hearsJoinedMajority()`, `false`},
 	}},
-	{"R14/history_is_saved", "sim.TestR14RecoverNamesAVoterThatWasReplacedEarlier/upgraded", fork, []patch{
-		{"replica.Replica.join", `r.noteJoined()`, ``},
+	{"R14/voters_out_of_touch_are_not_sealed", "sim.TestR14RecoverThatFailedLeavesNothingBehind", wrongAnswer, []patch{
+		{"admin.areInTouch", `a.hears(b) && b.hears(a)`, `true`},
 	}},
-	{"R14/lost_history_is_no_unknown_past", "sim.TestR14RecoverNamesAReplacedVoterThatHasLostItsHistory", fork, []patch{
-		{"machine.Boot.NextHistory", `b.SavedHistory`, `false`},
+
+	// Plan.
+	{"R14/plan_takes_the_highest_ballot", "sim.TestR14FailedRecoveryWithAWriteOfItsOwnLosesNoWrite", wrongAnswer, []patch{
+		{"recovery.highestAt", `run.Ballot.Compare(highest) > 0`, `run.Ballot.Compare(highest) < 0`},
 	}},
-	{"R14/cut_log_is_a_doubt", "sim.TestR14RecoverNamesAVoterWhoseLogIsCut/at_once", forkOrLoss, []patch{
-		{"admin.Survey.doubts", `n.LogIsCut`, `false`},
+	{"R14/plan_takes_the_longest_chosen_log", "recovery.TestNewPlan", unitTest, []patch{
+		{"recovery.compareKeepers", `cmp.Compare(a.Log.Through, b.Log.Through)`, `0`},
 	}},
-	{"R14/first_history_is_saved_at_once", "sim.TestR14AnUpgradedFolderSavesItsHistoryAsItJoins", wrongAnswer, []patch{
-		{"replica.Replica.noteJoined", `n.history.Since == 0`, `false`},
+	{"R14/plan_by_seeds", "sim.TestEpisodes/good_disks", forkOrLoss, []patch{
+		{"recovery.highestAt", `best == nil || run.Ballot.Compare(highest) > 0`, `best == nil || run.Ballot.Compare(highest) < 0`},
 	}},
-	{"R14/unknown_past_raises_no_alarm", "sim.TestR14RecoverTrustsADiskThatHasRejoined/earlier_release", noProgress, []patch{
-		{"admin.Survey.successors", `voter.ProcessesSince == 0`, `false`},
+	{"R14/plan_needs_every_majority", "recovery.TestNewPlan", unitTest, []patch{
+		{"recovery.Plan.findTail", `next == view`, `next == view || func() bool { view = next; return true }()`},
 	}},
-	{"R14/former_disk_raises_no_alarm", "sim.TestR14RecoverTrustsADiskThatHasRejoined/checkpoint_trails", noProgress, []patch{
-		{"admin.Survey.successors", `max(voter.Chosen, voter.ProcessesSince)`, `voter.Chosen`},
+	{"R14/tail_that_contradicts_is_dropped", "sim.TestR14LeftoversInATailOutrankNothing", wrongAnswer, []patch{
+		{"recovery.NewPlan", `!log.Differs(keeper.Log.Lineage, p.Base)`, `(true || log != nil)`},
 	}},
-	{"R14/history_keeps_the_last_to_join", "sim.TestR14RecoverTrustsADiskThatHasRejoined/crash_loop", noProgress, []patch{
-		{"machine.Boot.NextHistory", `PastProcesses, PastProcesses+1`, `0, 1`},
+	{"R14/tail_counts_until_it_differs", "recovery.TestNewPlan", unitTest, []patch{
+		{"recovery.Plan.findTail", `run.Value != value`, `run.Value != value && false`},
 	}},
-	{"R14/promise_ends_at_a_join_in_the_tail", "sim.TestR14PromiseOfAReplacedVoterEndsAtTheJoin/in_the_tail", forkOrLoss, []patch{
-		{"paxos.Recovery.Tail", `quorum == wire.Forced`, `false`},
+	{"R14/values_without_authors_are_told_apart", "recovery.TestNewPlan", unitTest, []patch{
+		{"recovery.valueOf", `e.Author != 0`, `true`},
 	}},
-	{"R14/promise_ends_at_a_chosen_join", "sim.TestR14PromiseOfAReplacedVoterEndsAtTheJoin/chosen", forkOrLoss, []patch{
-		{"replica.Replica.takeOver", `r.discountUnaware()`, ``},
+	{"R14/logs_that_differ_are_refused", "recovery.TestNewPlan", unitTest, []patch{
+		{"recovery.NewPlan", `Compare(t.Log, keeper.Log) == Differ`, `false`},
 	}},
-	{"R14/attempt_takes_consent", "sim.TestR14FailedRecoveryDrawsNoVoterAway", wrongAnswer, []patch{
-		{"replica.Replica.meet", `r.consents()`, `true`},
+	{"R14/majority_beside_a_fork", "sim.TestR14MajorityRecoversBesideAHigherEraThatDiffers", wrongAnswer, []patch{
+		{"recovery.PlanOneSide", `!differ`, `differ || true`},
 	}},
-	{"R14/displaced_writes_are_rescued", "sim.TestR14FailedRecoveryOnAnOldDiskLosesNoWrite", wrongAnswer, []patch{withoutRescue}},
-	{"R14/only_no_ops_on_trial", "sim.TestR14FailedRecoveryOnAnOldDiskLosesNoWrite", wrongAnswer, []patch{
-		{"replica.Replica.orderAll", `r.eraIsOnTrial()`, `false`},
+	{"R14/rival_side_is_a_doubt", "sim.TestR14MajorityRecoversBesideAHigherEraThatDiffers", wrongAnswer, []patch{
+		{"admin.Survey.doubts", `log.Log.Era > latest`, `log.Log.Era > latest && false`},
 	}},
-	{"R14/late_voter_gets_a_phase_1", "sim.TestR14FailedRecoveryOnAnOldDiskLosesNoWrite/its_leader_runs_on", wrongAnswer, []patch{
-		{"replica.Replica.wouldOverwrite", `attempt.Flags.Has(wire.Leading)`, `false`},
+	{"R14/latest_side_goes_on", "recovery.TestPlanOneSide", unitTest, []patch{
+		{"recovery.PlanOneSide", `WentOnFrom(other.Log, t.Log)`, `false`},
 	}},
-	{"R14/trial_outlasts_the_tail", "sim.TestR14RecoveryThatChoseOnlyItsTailLosesNoWrite/its_leader_runs_on", wrongAnswer, []patch{
-		{"replica.Replica.wouldOverwrite", `attempt.Flags.Has(wire.EraWritten)`, `exists(lead.Ballot, attempt.Chosen)`},
+	{"R14/void_is_not_planned", "sim.TestR14LeftoversOutrankNothingAfterCatchingUp", wrongAnswer, []patch{
+		{"recovery.describe", `paxos.IsVoid(e)`, `false`},
+		{"paxos.Log.voidFrom", `e.Ballot = void`, ``},
 	}},
-	{"R14/only_the_leader_invites", "sim.TestR14RestartedLeaderInvitesNobody", wrongAnswer, []patch{
-		{"replica.Replica.wouldOverwrite", `lead.Leader != from.Peer`, `false`},
+	{"R14/empty_disk_is_no_founder", "sim.TestR14RecoverCountsNoDiskThatBeganEmpty", wrongAnswer, []patch{
+		{"admin.describe", `r.Flags.Has(wire.WholeDisk)`, `r.Cluster != 0`},
+		{"replica.Replica.Recover", ` || !r.flags().Has(wire.WholeDisk)`, ``},
 	}},
-	{"R14/restarted_leader_invites_nobody", "sim.TestR14RestartedLeaderInvitesNobody", wrongAnswer, []patch{
-		{"replica.Replica.wouldOverwrite", `lead.Leader != from.Peer`, `lead.Leader.Node != from.Node`},
+	{"R14/voter_that_returns_is_taken_in", "sim.TestR14VoterThatReturnsDuringAnAttemptIsTakenIn", wrongAnswer, []patch{
+		{"admin.recovering.mayGoOn", `slices.ContainsFunc(draft.Peers(), isNew)`, `isNew == nil`},
 	}},
-	{"R14/restarted_voter_invites_late", "sim.TestR14RecoveryThatChoseOnlyItsTailLosesNoWrite/the_other_voter_restarts", wrongAnswer, []patch{
-		{"replica.Replica.wouldOverwrite", `!r.stalled(from.apart)`, `false`},
+	{"R14/voter_out_of_touch_is_heeded", "sim.TestR14RecoverHeedsAVoterThatOnlyItCanReach", wrongAnswer, []patch{
+		{"admin.Survey.draftPlan", `s.checkLeftOut(plan)`, `nil`},
 	}},
-	{"R14/restarted_voter_invites", "sim.TestR14RestartAfterAFailedRecoveryLosesNoWrite", noProgress, []patch{
-		{"replica.Replica.wouldOverwrite", `!r.stalled(from.apart)`, `true`},
+
+	// Stage, commit and start.
+	{"R14/all_stage_before_any_commits", "sim.TestR14NoFounderCommitsUntilAllHaveStaged", wrongAnswer, []patch{
+		{"admin.recovering.advance", `case recovery.Sealed, recovery.Staging:`, `case recovery.Sealed:`},
+		{"admin.recovering.advance", `case recovery.Staged,`, `case recovery.Staging, recovery.Staged,`},
 	}},
-	{"R14/slow_attempt_is_not_stuck", "sim.TestR14SlowRecoveryIsLeftAlone/750ms", noProgress, []patch{
-		{"replica.Replica.mustGiveWay", `r.trialIsStuck()`, `r.eraIsOnTrial()`},
+	{"R14/all_commit_before_any_starts", "sim.TestR14NoFounderStartsUntilAllHaveCommitted", forkOrLoss, []patch{
+		{"admin.recovering.advance", `recovery.Staged, recovery.Committing:`, `recovery.Staged:`},
 	}},
-	{"R14/slow_leader_keeps_its_attempt", "sim.TestR14SlowRecoveryIsLeftAlone/530ms", noProgress, []patch{
-		{"replica.Replica.forcedBallotFailed", ` && r.leader == nil`, ``},
+	{"R14/commit_is_synced", "sim.TestR14NoFounderStartsUntilAllHaveCommitted", forkOrLoss, []patch{
+		{"recovery.Seal.step", ` && s.saved.Promised.Era == s.attempt`, ``},
 	}},
-	{"R14/late_voter_ends_an_attempt", "sim.TestR14RecoveryThatChoseOnlyItsTailLosesNoWrite/both_run_on", noProgress, []patch{
-		{"replica.Replica.mustGiveWay", `r.countVoters(r.awaitsAnotherAttempt) > 0`, `false`},
+	{"R14/start_is_learned", "sim.TestR14FounderLearnsOfTheStartFromAnother", noProgress, []patch{
+		{"replica.Replica.onReport", `r.seal.HearOf(from.log)`, ``},
 	}},
-	{"R14/rescued_writes_find_their_state", "paxos.TestDisplaced", unitTest, []patch{
-		{"paxos.Displaced", `startsWith(theirs, writes)`, `len(theirs) >= len(writes)`},
+	{"R14/commit_is_no_start", "sim.TestR14NoFounderStartsUntilAllHaveCommitted", forkOrLoss, []patch{
+		{"recovery.Seal.HearOf", ` || !HasStarted(log)`, ``},
 	}},
-	{"R14/lost_log_is_not_rescued", "paxos.TestDisplaced", unitTest, []patch{
-		{"paxos.Displaced", `Merge(promises, log, chosen)`, `Merge(promises, nil, chosen)`},
+	{"R14/founder_waits_for_old_leases", "sim.TestR14FounderWaitsForItsPredecessorsLeases", timing, []patch{
+		{"replica.recoveryHost.Resume", `h.life.join = join`, ``},
 	}},
-	{"R14/rescue_is_one_message", "sim.TestR14RescueThatFailsLosesNoWrite", wrongAnswer, []patch{
-		{"replica.Replica.restOfRescue", `e.Branch == nil`, `true`},
-	}},
-	{"R14/ordinary_takeover_rescues", "sim.TestR14OrdinaryTakeoverRescuesToo", wrongAnswer, []patch{
-		{"replica.Replica.takeOver", `!r.eraHasWritten(r.log.Chosen())`, `r.eraIsOnTrial()`},
-	}},
-	{"R14/stuck_leader_starts_the_next_attempt", "sim.TestR14StuckRecoveryGivesWayWhoeverLeads", noProgress, []patch{
-		{"replica.Replica.force", `r.mustGiveWay()`, `false`},
-	}},
-	{"R14/salvage_rescues", "sim.TestSalvageRescuesWhatAFailedRecoveryMissed", wrongAnswer, []patch{
-		{"replica.Merge", `paxos.Displaced(promises,`, `paxos.Displaced(nil,`},
-	}},
-	{"R14/displaced_writes_are_kept", "sim.TestR14DisplacedWritesAreKept", wrongAnswer, []patch{
-		{"paxos.Log.noteDisplaced", `!IsVoid(e)`, `false`},
-	}},
-	{"R14/slots_without_authors_prove_nothing", "sim.TestR14VoterWithALostWriteOfAnOlderReleaseStaysApart", forkBesideLosses, []patch{
-		{"replica.keptFrom", `node.Chosen > b.Kept`, `false`},
-	}},
-	{"salvage/forced_ballot_may_have_served", "replica.TestMergeSeesWritesUnderAForcedBallot", unitTest, []patch{
-		{"replica.hasServed", `joined[e.Origin]`, `false`},
-	}},
-	{"R14/kept_by_a_child", "replica.TestLogsAgreeAsFarAsTheirErasKeptThem", unitTest, []patch{
-		{"replica.keptAlike", ` || ofB == a.Era.Tag()`, ``},
-	}},
-	{"R14/kept_by_the_guide", "replica.TestLogsAgreeAsFarAsTheirErasKeptThem", unitTest, []patch{
-		{"replica.keptAlike", ` || ofA == b.Era.Tag()`, ``},
-	}},
-	{"R14/digests_after_a_removal", "sim.TestR14RecoveryThatChangesTheVotersStrandsNobody", noProgress, []patch{withoutDigests}},
-	{"R14/digests_after_a_promotion", "sim.TestR14RecoveryThatFindsAPromotionStrandsNobody", noProgress, []patch{withoutDigests}},
-	{"R14/digests_after_a_late_removal", "sim.TestR14LateRemovalLeavesTheEraItsMajority", noProgress, []patch{withoutDigests}},
-	{"R14/digests_after_a_rival", "sim.TestR14RivalRecoveriesDoNotSplitTheVotersInHalf", noProgress, []patch{withoutDigests}},
-	{"R14/digests_after_a_sleep", "sim.TestR14VoterThatSleptThroughTwoRecoveriesFollows", noProgress, []patch{withoutDigests, withoutBranches}},
-	{"R14/entries_of_an_ancestor", "sim.TestR14SleeperWithUnchosenEntriesKeepsItsData", wrongAnswer, []patch{
-		{"replica.Replica.eraFlags", `r.eraHasWritten(r.log.Chosen())`, `false`}, keepsLeftovers,
-	}},
-	{"R14/attempt_is_no_ancestor", "sim.TestR14ProposalOfAFailedRecoveryStaysInItsEra", forkBesideLosses, []patch{
-		{"replica.Replica.eraFlags", `r.eraHasWritten(r.log.Chosen())`, `true`},
-	}},
-	{"R14/lineage_is_saved", "sim.TestR14VoterThatWasAheadStandsIn", noProgress, []patch{
-		{"replica.ledger.checkpoint", `Lineage: l.lineage`, `Lineage: nil`},
-	}},
-	{"R14/digests_must_match", "sim.TestR14VoterReturnsAfterAForcedRecovery", fork, []patch{
-		{"replica.contains", `ofNode == ofGuide`, `ofGuide != 0`},
-	}},
-	{"R14/no_digest_is_no_match", "replica.TestLogsWithoutAuthorsNeverMatch", unitTest, []patch{
-		{"replica.contains", `ofNode != 0 && `, ``},
-	}},
-	{"R14/compare_before_setting_aside", "sim.TestR14VoterThatWasAheadKeepsItsData", wrongAnswer, []patch{
-		{"replica.Replica.meet", `compared && `, `(compared || true) && `},
-	}},
-	{"R14/consent_before_promotion", "sim.TestR14VoterThatMissedItsPromotionConsents", noProgress, []patch{onlyVotersConsent}},
-	{"R14/promise_waits_for_the_owners_report", "sim.TestR14ARecoveryThatAVoterHearsOfAtSecondHand", timing, []patch{
-		{"replica.Replica.promise", `owner.report().Lead.Ballot != r.lead.Ballot`, `false`},
-	}},
-	{"R14/promise_goes_to_a_silent_owner", "sim.TestR14ARecoveryBesideAVoterThatCannotHearItsOwner", noProgress, []patch{
-		{"replica.Replica.promise", `!owner.silent`, `true`},
-	}},
-	{"R14/consent_without_a_feed", "sim.TestR14PromotedReaderWhoseFeedIsOfAnotherEra", noProgress, []patch{onlyVotersConsent}},
-	{"R14/era_has_written", "sim.TestR14EraThatBeginsLikeItsParentIsNotPassedOver", wrongAnswer, []patch{
-		{"replica.Replica.chosenToRemember", `r.chosen.lineage.LastRunOf(r.lead.Ballot.Era.Tag(), chosen)`, `min(chosen, r.lead.Ballot.Kept+1)`},
-		{"replica.Replica.eraIsSaved", `r.eraHasWritten(r.disk.chosenSaved)`, `r.lead.Ballot.Era.Tag() == 0 || r.disk.chosenSaved > r.lead.Ballot.Kept`},
-	}},
-	{"R14/consent_lapses", "sim.TestR14ConsentLapses", wrongAnswer, []patch{
-		{"replica.Replica.Recover", `+ consentSpan`, `+ time.Hour`},
-	}},
-	{"R14/no_grant_across_eras", "sim.TestR14NodeOfAnotherEraGetsNoLease", wrongAnswer, []patch{
-		{"replica.Replica.mayGrant", `!r.inEraOf(holder.latest().Lead.Ballot)`, `false`},
-	}},
-	{"R14/eras_of_the_first_release", "sim.TestR14ErasOfTheFirstReleaseStayApart", fork, []patch{
-		{"wire.Era.Upgraded", `e.Tag()%2 == 0`, `true`},
+	{"R14/start_is_remembered", "sim.TestR14EraThatBeginsLikeItsParentIsNotPassedOver", forkOrLoss, []patch{
+		{"recovery.Seal.start", `s.chosen = plan.end()`, ``},
 	}},
 	{"R14/era_is_remembered", "sim.TestR14EraIsRememberedThroughAPowerCut", wrongAnswer, []patch{
 		{"replica.New", `max(boot.Vote.Released, boot.Vote.Chosen)`, `boot.Vote.Released`},
@@ -245,21 +153,187 @@ var recoveryMutants = []mutant{
 	{"R14/era_is_remembered_by_seeds", "sim.TestSeedsAfterALossyRecovery", wrongAnswer, []patch{
 		{"replica.New", `max(boot.Vote.Released, boot.Vote.Chosen)`, `boot.Vote.Released`},
 	}},
-	{"R14/catching_up_is_remembered", "sim.TestR14CatchingUpInARivalRecoveryIsRemembered", wrongAnswer, []patch{
-		{"replica.Replica.chosenToRemember", `e.Slot <= chosen`, `false`}, withoutAuthors,
+	{"R14/witness_has_saved_its_era", "sim.TestR14NoWriteIsAcknowledgedBeforeItsEraIsSaved", timing, []patch{
+		{"recovery.Seal.MayWitness", ` && s.saved.Chosen >= s.chosen`, ``},
 	}},
-	{"R14/catching_up_counts_at_once", "sim.TestR14CatchingUpInARivalRecoveryCountsAtOnce", wrongAnswer, []patch{
-		{"replica.Replica.onAppend", `a.Chosen > received &&`, `false &&`}, withoutAuthors,
+	{"R14/leftovers_after_catching_up", "sim.TestR14LeftoversOutrankNothingAfterCatchingUp", wrongAnswer, []patch{
+		{"paxos.Log.Overrule", `l.voidFrom(e.Slot)`, ``},
 	}},
-	{"R14/consent_before_a_replacement", "sim.TestR14VoterThatMissedAReplacementConsents", noProgress, []patch{
-		{"replica.Replica.Recover", ` && !r.isBehindAnotherEra()`, ``},
+	{"R14/void_is_saved", "sim.TestR14LeftoversOutrankNothingAfterCatchingUp", wrongAnswer, []patch{
+		{"paxos.Log.voidFrom", `l.unsaved = append(l.unsaved, *e)`, ``},
+	}},
+	{"R14/leftovers_after_a_snapshot", "sim.TestR14LeftoversOutrankNothingAfterASnapshot", wrongAnswer, []patch{
+		{"replica.Replica.PrepareRestore", `r.log.Compare(c.Lineage, c.Slot)`, ``},
+	}},
+	{"R14/only_the_keepers_snapshot", "recovery.TestAFrozenProcessTakesOnlyTheKeepersSnapshot", unitTest, []patch{
+		{"recovery.Seal.MayInstall", `from == st.plan.Keeper && `, ``},
+	}},
+	{"R14/incomparable_data_is_kept", "sim.TestR14VoterThatWasAheadBeforeAnUpgradeStandsIn", wrongAnswer, []patch{
+		{"replica.Replica.restore", `r.seal.MustKeepData()`, `false`},
+	}},
+	{"R14/incomparable_data_is_replaced", "sim.TestR14VoterThatWasAheadBeforeAnUpgradeStandsIn", wrongAnswer, []patch{
+		{"recovery.lackOf", `Compare(t.Log, keeper.Log) == Unknown`, `false`},
+	}},
+	{"R14/recover_during_a_snapshot", "sim.TestR14RecoverWaitsForASnapshot", noProgress, []patch{
+		{"recovery.Seal.OnPage", `st.trimmed = true`, ``},
+	}},
+	{"R14/no_deadline_while_data_moves", "sim.TestR14RecoveryHasNoDeadlineWhileDataMoves", noProgress, []patch{
+		{"admin.recovering.order", `r.hasMoved = true`, ``},
+	}},
+	{"R14/repeat_brings_no_entries", "sim.TestR14RecoveryEndsAfterALaggardCatchesUpOnNarrowLinks", noProgress, []patch{
+		{"recovery.server.answer", `request.Burst <= (*s)[to]`, `false`},
+	}},
+	{"R14/laggard_keeps_its_feed", "sim.TestR14RecoveryEndsAfterALaggardCatchesUpOnNarrowLinks", noProgress, []patch{
+		{"replica.Replica.nearestAhead", `feed == nil ||`, `true ||`},
+	}},
+	{"R14/founder_goes_round_a_bad_link", "sim.TestR11LaggardGoesRoundALinkBeforeARecovery", noProgress, []patch{
+		{"replica.recoveryHost.flushFrozen", `waited > tricklePatience`, `waited < 0`},
+	}},
+	{"R14/one_command_one_outage", "sim.TestR14OneCommandRecoversFromOneOutage", wrongAnswer, []patch{
+		{"admin.recovering.step", `r.hadLeader = true`, ``},
+	}},
+	{"R14/attempt_is_taken_up", "sim.TestR14RepeatedCommandTakesUpItsAttempt", timing, []patch{
+		{"admin.recovering.step", `r.takeUpAttempt(s)`, ``},
+	}},
+	{"R14/displaced_writes_are_kept", "sim.TestR14DisplacedWritesAreKept", wrongAnswer, []patch{
+		{"paxos.Log.noteDisplaced", `!IsVoid(e)`, `false`},
+	}},
+
+	// Replaced voters.
+	{"R14/command_names_a_replaced_voter", "sim.TestR14RecoverNamesAVoterThatWasReplacedEarlier/chosen", forkOrLoss, []patch{
+		{"recovery.Strangers", `wouldBeListed &&`, `wouldBeListed && false &&`},
+	}},
+	{"R14/command_notices_a_replacement", "sim.TestR14RecoverDoesNotGoOnWithAVoterThatIsReplacedMeanwhile", forkOrLoss, []patch{
+		{"admin.recovering.ask", `len(doubts) == 0 && `, ``},
+	}},
+	{"R14/unattended_command_stops", "sim.TestR14RecoverNamesAVoterThatWasReplacedEarlier/chosen", forkOrLoss, []patch{
+		{"admin.recovering.ask", `r.Unattended`, `false`},
+	}},
+	{"R14/unchosen_join_is_a_sighting", "sim.TestR14RecoverNamesAVoterThatWasReplacedEarlier/in_the_tail", forkOrLoss, []patch{
+		{"recovery.Tail.Sightings", `c.Join != nil`, `false`},
+	}},
+	{"R14/own_process_costs_no_question", "sim.TestR14RecoveryGoesOnPastAPredecessorsJoin/remembered", noProgress, []patch{
+		{"recovery.Strangers", `!slices.Contains(h.Processes, seen.Incarnation)`, `!slices.Contains(h.Processes, 0)`},
+	}},
+	{"R14/listed_process_is_a_stranger_to_any_folder", "sim.TestR14RecoverNamesAReplacedVoterOfAnEarlierRelease", forkOrLoss, []patch{
+		{"recovery.Strangers", `seen.Incarnation.IsListed()`, `false`},
+	}},
+	{"R14/unknown_past_raises_no_alarm", "sim.TestR14RecoverTrustsADiskThatHasRejoined/earlier_release", noProgress, []patch{
+		{"recovery.Strangers", `seen.Incarnation.IsListed()`, `true`},
+	}},
+	{"R14/former_disk_raises_no_alarm", "sim.TestR14RecoverTrustsADiskThatHasRejoined/checkpoint_trails", noProgress, []patch{
+		{"recovery.Strangers", `max(node.Log.Through, h.Since)`, `node.Log.Through`},
+	}},
+	{"R14/history_is_saved", "sim.TestR14AnUpgradedFolderSavesItsHistoryAsItJoins", noProgress, []patch{
+		{"replica.Replica.join", `l.processes.Joined(l.joinedAt)`, ``},
+	}},
+	{"R14/first_history_is_saved_at_once", "sim.TestR14AnUpgradedFolderSavesItsHistoryAsItJoins", wrongAnswer, []patch{
+		{"recovery.Processes.Joined", `p.history.Since == 0`, `false`},
+	}},
+	{"R14/lost_history_is_no_unknown_past", "sim.TestR14RecoverNamesAReplacedVoterThatHasLostItsHistory", forkOrLoss, []patch{
+		{"machine.Boot.NextHistory", `b.SavedHistory`, `false`},
+		{"recovery.Strangers", `seen.Incarnation.IsListed()`, `false`},
+	}},
+	{"R14/cut_log_is_a_doubt", "sim.TestR14RecoverNamesAVoterWhoseLogIsCut/at_once", forkOrLoss, []patch{
+		{"admin.Survey.doubts", `n.LogIsCut`, `false`},
+	}},
+	{"R14/history_keeps_the_last_to_join", "sim.TestR14RecoverTrustsADiskThatHasRejoined/crash_loop", noProgress, []patch{
+		{"machine.Boot.NextHistory", `PastProcesses, PastProcesses+1`, `0, 1`},
+	}},
+
+	// Crossing.
+	{"R14/attempt_draws_nobody", "sim.TestR14FailedRecoveryDrawsNoVoterAway", wrongAnswer, []patch{
+		{"recovery.MayCross", ` || !HasStarted(other)`, ``},
+	}},
+	{"R14/slots_without_authors_prove_nothing", "sim.TestR14VoterWithALostWriteOfAnOlderReleaseStaysApart", forkBesideLosses, []patch{
+		{"recovery.MayCross", `== Agree`, `!= Differ`},
+	}},
+	{"R14/longer_log_does_not_cross", "recovery.TestMayCross", unitTest, []patch{
+		{"recovery.MayCross", `own.Through <= other.Through && `, ``},
+	}},
+	{"R14/digests_after_a_sleep", "sim.TestR14SleeperWithUnchosenEntriesKeepsItsData", wrongAnswer, []patch{
+		{"recovery.Compare", `longer.Digest(a.Through) != 0`, `false`},
+		{"recovery.Compare", `a.Through == 0, `, ``},
+	}},
+	{"R14/set_aside_takes_a_lease", "sim.TestR14WokenLeaderSetsNobodyAside", wrongAnswer, []patch{
+		{"recovery.Apart.Serves", `a.leased.outlastsALease()`, `true`},
+	}},
+	{"R14/set_aside_by_seeds", "sim.TestRecoverySeeds", wrongAnswer, []patch{
+		{"recovery.Apart.Serves", `a.leased.outlastsALease()`, `true`},
+	}},
+	{"R14/lost_era_yields_to_its_voters", "sim.TestSalvageDoesNotGuessByRank", noProgress, []patch{
+		{"replica.Replica.isReplacedBy", `r.countVoters(servesNow) >=`, `r.countVoters(servesNow) > 100+`},
+	}},
+	{"R14/running_majority_outlives", "sim.TestR14RunningMajorityOutlivesARecoveryOfFormerVoters", wrongAnswer, []patch{
+		{"replica.Replica.meet", `r.hearsJoinedMajority()`, `false`},
+		{"replica.Replica.isReplacedBy", ` && r.lacksVoters()`, ``},
+	}},
+	{"R14/no_grant_across_eras", "sim.TestR14NodeOfAnotherEraGetsNoLease", wrongAnswer, []patch{
+		{"replica.Replica.mayGrant", `!r.inEraOf(holder.latest().Lead.Ballot)`, `false`},
+	}},
+	{"R14/leftovers_after_crossing", "sim.TestR14LostChangeOfMembersStaysLost", wrongAnswer, []patch{
+		{"paxos.Log.voidFrom", `slot <= l.highest`, `false`},
+	}},
+	{"R14/leftovers_in_the_tail", "sim.TestR14LeftoversOfAVoterThatCrossesOutrankNothing", wrongAnswer, []patch{
+		{"paxos.merger.pick", `m.parted[i] = true`, ``},
+	}},
+	{"R14/promise_vouches", "sim.TestR14PlanOfAFailedRecoveryOutranksNothingChosen", forkOrLoss, []patch{
+		{"replica.Replica.promise", `p.Ballot.Era != 0`, `false`},
+	}},
+	{"R14/leftovers_without_authors", "sim.TestR14LeftoversOfAnOlderReleaseOutrankNothing", wrongAnswer, []patch{
+		{"paxos.differ", `return `, `return a != 0 && b != 0 && `},
 	}},
 	{"R14/checkpoint_follows_the_era", "sim.TestR14SnapshotFromBeforeTwoRecoveries", noProgress, []patch{
 		{"replica.New", `!r.inEraOf(c.Ballot)`, `false`},
 	}},
-	{"R14/witness_has_saved_its_era", "sim.TestR14NoWriteIsAcknowledgedBeforeItsEraIsSaved", timing, []patch{
-		{"replica.Replica.flags", ` && r.eraIsSaved()`, ``},
+	{"R14/dead_process_is_not_heard", "sim.TestR14LateReportsOfADeadProcessDoNotHideItsSuccessor", noProgress, []patch{
+		{"replica.Replica.hear", `p.hasOutlived(m.From.Incarnation)`, `false`},
 	}},
+
+	// Long tails in a restart.
+	{"R14/long_promise_is_awaited", "sim.TestR14LongTailCrossesEachLinkOnce/3_run_and_number_2_holds_it", noProgress, []patch{
+		{"replica.Replica.promise", `r.allowFor(t.ballotAt, p.Entries)`, ``},
+	}},
+	{"R14/long_proposal_is_awaited", "sim.TestR14LongTailCrossesEachLinkOnce/3_run_and_number_1_holds_it", noProgress, []patch{
+		{"replica.Replica.steer", `r.allowForProposals()`, ``},
+	}},
+	{"R14/restart_awaits_a_long_tail", "sim.TestR14LongTailCrossesEachLinkOnce/3_run_and_number_2_holds_it", noProgress, []patch{
+		{"replica.Replica.excuseTail", `leader.is(wire.LongTail)`, `false`},
+	}},
+	{"R14/wait_for_a_tail_ends", "sim.TestR14RestartGivesUpOnATailThatNeverComes", noProgress, []patch{
+		{"replica.Replica.hasTailInTransit", `r.awake < t.transit.until`, `t.transit.until != 0`},
+	}},
+
+	// Folders of earlier releases.
+	{"R14/eras_of_the_first_release", "migrate.TestErasOfTheFirstReleaseKeepTheirOrderAndTheirParents", unitTest, []patch{
+		{"migrate.upgraded", `e.Tag()%2 == 0`, `true`},
+	}},
+	{"R14/unfinished_recovery_opens_sealed", "migrate.TestAnUnfinishedRecoveryOpensSealed", unitTest, []patch{
+		{"migrate.Boot", `b.Vote.Sealed = true`, ``},
+	}},
+	{"R14/rescued_writes_find_their_state", "migrate.TestRescued", unitTest, []patch{
+		{"migrate.Rescued", `startsWith(theirs, writes)`, `len(theirs) >= len(writes)`},
+	}},
+	{"R14/lost_log_is_not_rescued", "migrate.TestRescued", unitTest, []patch{
+		{"migrate.Rescued", `Merge(promises, log, chosen)`, `Merge(promises, nil, chosen)`},
+	}},
+	{"R14/salvage_rescues", "replica.TestMergeRescuesWhatAnEarlierReleasesRecoveryMissed", unitTest, []patch{
+		{"replica.Merge", `migrate.Rescued(promises,`, `migrate.Rescued(nil,`},
+	}},
+	{"R14/kept_by_a_child", "migrate.TestLogsAgreeAsFarAsTheirErasKeptThem", unitTest, []patch{
+		{"migrate.KeptAlike", ` || ofB == a.Era.Tag()`, ``},
+	}},
+	{"R14/kept_by_the_guide", "migrate.TestLogsAgreeAsFarAsTheirErasKeptThem", unitTest, []patch{
+		{"migrate.KeptAlike", ` || ofA == b.Era.Tag()`, ``},
+	}},
+	{"salvage/forced_ballot_may_have_served", "replica.TestMergeSeesWritesUnderAForcedBallot", unitTest, []patch{
+		{"migrate.hasServed", `joined[e.Origin]`, `false`},
+	}},
+	{"salvage/logs_without_authors_count", "replica.TestMergeNamesTheLatestSide", unitTest, []patch{
+		{"migrate.MayHaveChosen", `e.Author == 0`, `false`},
+	}},
+
+	// Backups from folders.
 	{"salvage/highest_ballot", "sim.TestSalvageKeepsWhatTheShorterLogAcknowledged", wrongAnswer, []patch{
 		{"paxos.merger.pick", `e.Ballot.Compare(best.Ballot) > 0`, `false`},
 	}},
@@ -275,122 +349,16 @@ var recoveryMutants = []mutant{
 	{"salvage/replaced_side_is_passed_over", "admin.TestSalvagePassesOverTheSideThatARecoveryLeftOut", unitTest, []patch{
 		{"admin.Survey.isReplaced", `other.side().Replaces(n.side())`, `false`},
 	}},
-	{"salvage/overruled_side_is_not_named", "sim.TestSalvageNamesNoSideThatWasOverruled", wrongAnswer, []patch{
-		{"replica.Side.Replaces", `o.Ballot.Era > s.Ballot.Era`, `false`},
-	}},
 	{"salvage/rank_is_no_evidence", "sim.TestSalvageDoesNotGuessByRank", wrongAnswer, []patch{
 		{"replica.Side.Replaces", `s.Lineage.LastRunOf(other, s.Chosen) != 0`, `s.Ballot.Era > o.Ballot.Era`},
 	}},
 	{"salvage/no_guess_from_statuses", "admin.TestSalvageDoesNotGuessWhichSideServedLast", unitTest, []patch{
 		{"admin.Client.salvageSource", `!n.side().Agrees(best.side())`, `false`},
 	}},
-	{"salvage/logs_without_authors_count", "replica.TestMergeNamesTheLatestSide", unitTest, []patch{
-		{"replica.sideOf", `e.Author == 0`, `false`},
-	}},
 	{"salvage/chosen_outranks", "sim.TestSalvagePrefersNoLeftoverToAnAcknowledgedWrite", wrongAnswer, []patch{
 		{"replica.Merge", `max(boot.Vote.Released, boot.Vote.Chosen)`, `0`},
 	}},
-	{"R14/leftovers_in_a_promise", "sim.TestR14LeftoversInAPromiseOutrankNothing", wrongAnswer, []patch{
-		{"paxos.newMerger", `p.Entries[j].Slot <= chosen`, `false`},
-	}},
-	{"R14/leftovers_after_catching_up", "sim.TestR14LeftoversOutrankNothingAfterCatchingUp", wrongAnswer, []patch{
-		{"paxos.Log.Receive", `l.voidFrom(e.Slot + 1)`, ``},
-	}},
-	{"R14/leftovers_before_void_slots", "sim.TestR14LeftoversBeforeVoidSlotsOutrankNothing", wrongAnswer, []patch{
-		withoutRescue,
-		{"paxos.Log.voidFrom", `!IsVoid(l.At(slot))`, `!IsVoid(l.At(l.highest))`},
-	}},
-	{"R14/void_is_saved", "sim.TestR14LeftoversOutrankNothingAfterCatchingUp", wrongAnswer, []patch{
-		{"paxos.Log.voidFrom", `l.unsaved = append(l.unsaved, *e)`, ``},
-	}},
-	{"R14/leftovers_after_a_snapshot", "sim.TestR14LeftoversOutrankNothingAfterASnapshot", wrongAnswer, []patch{
-		{"replica.Replica.PrepareRestore", `r.log.Compare(c.Lineage, c.Slot)`, ``},
-	}},
-	{"R14/leftovers_in_the_tail", "sim.TestR14LeftoversOfAnEraThatRoseOutrankNothing", wrongAnswer, []patch{
-		{"paxos.merger.pick", `m.parted[i] = true`, ``},
-	}},
-	{"R14/promise_vouches", "sim.TestR14LeftoversOfAnEraThatRoseOutrankNothing", forkOrLoss, []patch{
-		{"replica.Replica.promise", `p.Ballot.Era != 0`, `false`},
-	}},
-	{"R14/void_is_not_revived", "sim.TestR14LostChangeOfMembersStaysLost", wrongAnswer, []patch{
-		{"paxos.merger.entry", `IsVoid(e) || (m.parted[promise] && e.Ballot.Era != p.Ballot.Era)`, `false`},
-	}},
-	{"R14/majority_beside_a_fork", "sim.TestR14MajorityRecoversBesideAHigherEraThatDiffers", noProgress, []patch{
-		{"replica.Replica.forcedBallot", ` || differ(&rival.apart.report, guide)`, ``},
-	}},
-	{"R14/promoted_voter_is_asked", "sim.TestR14RecoverAsksAVoterThatItFindsPromoted", noProgress, []patch{
-		{"admin.Client.Recover", `slices.ContainsFunc(running, isNew)`, `slices.ContainsFunc(running, isNew) && false`},
-	}},
-	{"R14/proposer_keeps_its_data", "sim.TestR14ProposerOfAFailedRecoveryKeepsItsData", wrongAnswer, []patch{keepsLeftovers}},
-	{"R14/proposer_voids_its_leftovers", "sim.TestR14ProposerOfAFailedRecoveryKeepsItsData", wrongAnswer, []patch{
-		{"replica.Replica.meet", `r.log.VoidLeftovers()`, ``},
-	}},
-	{"R14/running_majority_outlives", "sim.TestR14RecoveryOfFormerVotersYieldsToARunningMajority", wrongAnswer, []patch{
-		{"replica.Replica.meet", ` && !r.outlives(report)`, ``},
-	}},
-	{"R14/proof_is_fresh", "sim.TestR14WokenLeaderSetsNobodyAside", wrongAnswer, []patch{
-		{"replica.Replica.prevailsOver", `p.aliveAt <= other.heardAt`, `false`},
-	}},
-	{"R14/proof_names_its_ballot", "sim.TestR14LateProofSetsNobodyAside", wrongAnswer, []patch{
-		{"replica.Replica.meet", `slices.Contains(report.Replaced, r.lead.Ballot)`, `len(report.Replaced) > 0`},
-	}},
-	{"R14/order_names_its_process", "sim.TestR14LateOrderToRecoverGivesNoConsent/later_process", wrongAnswer, []patch{
-		{"replica.Replica.Recover", `seen.Incarnation != r.self.Incarnation`, `false`},
-		{"replica.Replica.Recover", `seen.Mono <= r.life.namesakes.latestAt`, `false`},
-		{"replica.Replica.Recover", `min(seen.Mono, r.now.Mono)`, `r.now.Mono`},
-	}},
-	{"R14/order_is_dated", "sim.TestR14LateOrderToRecoverGivesNoConsent/same_process", wrongAnswer, []patch{
-		{"replica.Replica.Recover", `min(seen.Mono, r.now.Mono)`, `r.now.Mono`},
-	}},
-	{"R14/dead_process_is_not_heard", "sim.TestR14LateReportsOfADeadProcessDoNotHideItsSuccessor", noProgress, []patch{
-		{"replica.Replica.hear", `p.hasOutlived(m.From.Incarnation)`, `false`},
-	}},
-	{"R14/digests_when_a_voter_is_lost", "sim.TestR14VoterThatWasAheadStandsIn", noProgress, []patch{withoutDigests}},
-	{"R14/branches_after_many_leaders", "sim.TestR14VoterStandsInAfterManyLeaders/behind", noProgress, []patch{withoutBranches}},
-	{"R14/branches_after_an_upgrade", "sim.TestR14VoterThatSleptThroughAnUpgradeStandsIn", noProgress, []patch{withoutBranches}},
-	{"R14/digests_of_ancestors", "sim.TestR14VoterStandsInAfterManyLeaders/ahead", noProgress, []patch{
-		{"lineage.Ancestors.Digest", `through <= ancestor.Last`, `false`},
-	}},
-	{"R14/branch_ends_at_kept", "sim.TestR14VoterReturnsAfterAForcedRecovery", fork, []patch{
-		{"replica.keptFrom", `node.Chosen > b.Kept`, `false`},
-	}},
-	{"R14/branch_names_its_parent", "replica.TestABranchVouchesOnlyForItsParent", unitTest, []patch{
-		{"replica.keptFrom", `b.Parent == ballot.Era.Tag()`, `true`},
-	}},
-	{"R14/leftovers_without_authors", "sim.TestR14LeftoversOfAnOlderReleaseOutrankNothing", wrongAnswer, []patch{
-		{"paxos.differ", `return `, `return a != 0 && b != 0 && `},
-	}},
-	{"R14/recovery_beside_a_deaf_voter", "sim.TestR14RecoveryGoesOnBesideADeafVoter", noProgress, []patch{
-		{"replica.Replica.force", ` && !r.hasDeafVoter()`, ``},
-	}},
-	{"R14/long_promise_is_awaited", "sim.TestR14RecoveryOutwaitsALongPromise", noProgress, []patch{
-		{"replica.Replica.promise", `r.allowFor(t.ballotAt, p.Entries)`, ``},
-	}},
-	{"R14/long_rescue_is_awaited", "sim.TestR14RecoveryOutwaitsALongRescue", noProgress, []patch{
-		{"replica.Replica.watchLeader", `r.excuseTail(leader)`, ``},
-	}},
-	{"R14/long_proposal_is_awaited", "sim.TestR14LongTailCrossesEachLinkOnce/3_run_and_number_1_holds_it", noProgress, []patch{
-		{"replica.Replica.steer", `r.allowForProposals()`, ``},
-	}},
-	{"R14/restart_awaits_a_long_tail", "sim.TestR14LongTailCrossesEachLinkOnce/3_run_and_number_2_holds_it", noProgress, []patch{
-		{"replica.Replica.excuseTail", `leader.is(wire.LongTail)`, `false`},
-	}},
-	{"R14/wait_for_a_tail_ends", "sim.TestR14RestartGivesUpOnATailThatNeverComes", noProgress, []patch{
-		{"replica.Replica.hasTailInTransit", `r.awake < t.transit.until`, `t.transit.until != 0`},
-	}},
-	{"R14/removed_voter_shares_its_log", "sim.TestR14RecoveryGoesOnBesideAVoterThatAloneSawItsRemoval", noProgress, []patch{
-		{"replica.Replica.onBeat", `r.shareLog()`, ``},
-	}},
-	{"R14/log_is_shared_on_consent", "sim.TestR14RemovedVoterWaitsForConsentAndForTheVoters", timing, []patch{
-		{"replica.Replica.ballotForStranded", `|wire.Consents`, ``},
-	}},
-	{"R14/log_is_shared_last", "sim.TestR14RemovedVoterWaitsForConsentAndForTheVoters", timing, []patch{
-		{"replica.Replica.shareLog", `+strandedPatience`, ``},
-	}},
-	// Any one of these three guards is enough.
-	{"R14/recover_during_a_snapshot", "sim.TestR14RecoverWaitsForASnapshot", noProgress, []patch{
-		{"replica.Replica.force", `p.report().Chosen == r.log.Chosen()`, `true`},
-		{"replica.Replica.enterEra", `r.disk.founded = true`, ``},
-		{"replica.Replica.mayInstall", `keptAlike(c.Ballot, own, c.Slot)`, `false`},
+	{"salvage/overruled_side_is_not_named", "sim.TestSalvageNamesNoSideThatWasOverruled", wrongAnswer, []patch{
+		{"replica.Side.Replaces", `s.Version < o.Version`, `false`},
 	}},
 }

@@ -108,10 +108,10 @@ var table = []mutant{
 		{"reports.Latest.Receipt", `l.report.Lead.Ballot != ballot`, `false`},
 	}},
 	{"R6/received_falls_back", "sim.TestR6LeftoversAreNotReceived", fork, []patch{
-		{"paxos.Log.Adopt", `l.received = l.chosen`, ``},
+		{"paxos.Log.Doubt", `l.received = l.chosen`, ``},
 	}},
 	{"R6/accepted_falls_back", "sim.TestR6LeftoversAreNotVotes", fork, []patch{
-		{"paxos.Log.Adopt", `min(l.accepted, l.chosen)`, `l.accepted`},
+		{"paxos.Log.Doubt", `min(l.accepted, l.chosen)`, `l.accepted`},
 	}},
 	{"R6/receipt_needs_no_fsync", "sim.TestR6SlowDiskOfAResponderDelaysNobody", timing, []patch{
 		{"release.Evidence.receipt", `report.Received`, `report.Accepted`},
@@ -259,29 +259,23 @@ var table = []mutant{
 	{"R11/restart_goes_round", "sim.TestR11RestartGoesRoundALinkWithoutTheLog/3_of_3/no_tail", noProgress, []patch{
 		{"replica.Replica.stuckHop", `!r.awaitsRestart()`, `true`},
 	}},
-	{"R11/restart_needs_no_current_majority", "sim.TestR11RestartGoesRoundALinkWithoutTheLog/3_of_5/no_tail", noProgress, []patch{
+	{"R11/restart_needs_no_current_majority", "sim.TestR11RestartGoesRoundALinkWithoutTheLog/3_of_3/first_tail", noProgress, []patch{
 		{"replica.Replica.mayBlameLinks", `r.awaitsRestart()`, `false`},
 	}},
-	{"R11/restart_tests_the_link", "sim.TestR11RestartGoesRoundALinkWithoutTheLog/3_of_5/second_tail", timing, []patch{
+	{"R11/restart_tests_the_link", "sim.TestR11RestartGoesRoundALinkWithoutTheLog/3_of_3/second_tail", timing, []patch{
 		{"replica.Replica.goRound", `!p.sounding.isOverdue(r.awake)`, `false`},
 	}},
 	{"R11/ended_leader_blames_no_link", "sim.TestR11WaitForARecoveryKeepsANarrowLink", timing, []patch{
 		{"replica.Replica.stuckHop", `leader.Peer != r.lead.Leader`, `false`},
 	}},
-	{"R11/restart_tests_the_link_early", "sim.TestR11RestartGoesRoundALinkWithoutTheLog/3_of_5/first_tail", noProgress, []patch{
-		{"replica.Replica.stuckHop", `drainedAt -= tricklePatience`, `drainedAt -= 0`},
-	}},
 	{"R11/voter_on_a_detour_is_served", "sim.TestR11BareMajorityWithADetourSettles", noProgress, []patch{
 		{"replica.Replica.leaderLacksMajority", `r.hearsRelay(p)`, `false`},
 	}},
-	{"R11/voter_going_round_is_served", "sim.TestR11BareMajorityOnNarrowLinksSettles", noProgress, []patch{
+	{"R11/voter_going_round_is_served", "sim.TestR11BareMajorityThatGoesRoundKeepsItsLeader", timing, []patch{
 		{"replica.Replica.leaderLacksMajority", `p.is(wire.GoingRound)`, `false`},
 	}},
 	{"R11/deaf_voter_on_a_detour_is_not_served", "sim.TestADeafVoterOnADetourMakesNoMajorityForTheLeader", timing, []patch{
 		{"replica.Replica.leaderLacksMajority", `r.answerDelay(p) <= r.generalDelay()+silence`, `true`},
-	}},
-	{"R11/laggard_goes_round", "sim.TestR11LaggardGoesRoundALinkBeforeARecovery", noProgress, []patch{
-		{"replica.Replica.watchFlows", `r.awaitsRestart()`, `false`},
 	}},
 	{"R12/another_feed", "sim.TestR12ReadersOfAPausedLeaderFindAnotherFeed", timing, []patch{
 		{"replica.Replica.mayFeedReader", `p.silent || `, ``},
@@ -366,13 +360,10 @@ var table = []mutant{
 		{"replica.Replica.promise", `r.mayBeOutgrown()`, `false`},
 	}},
 	{"R14/recovery_hears_every_disk", "sim.TestR14RecoveryWaitsForEveryDiskThatIsHeard", fork, []patch{
-		{"replica.Replica.takeOver", ` || r.awaitsMoreDisks()`, ``},
+		{"admin.Survey.planGroup", `PlanOneSide(tails)`, `PlanOneSide(tails[:min(len(tails), 3)])`},
 	}},
 	{"R14/empty_disk", "sim.TestR14EmptyAndOldDiskOfThreeWait", fork, []patch{
 		{"replica.New", `boot.Vote.Whole`, `true`},
-	}},
-	{"R14/fewer_takes_an_operator", "sim.TestR14ForgetfulVotersCannotUndoAWrite/old", fork, []patch{
-		{"replica.Replica.consents", `r.now.Mono < r.life.consentUntil`, `true`},
 	}},
 	{"R14/cluster_of_one", "sim.TestR14ClusterOfOneRestartsByItself", noProgress, []patch{
 		{"paxos.DisksNeeded", `min(view.Majority()+1, len(view.Voters))`, `view.Majority() + 1`},
@@ -381,7 +372,7 @@ var table = []mutant{
 		{"replica.Replica.mayRestart", `+restartGrace`, ``},
 	}},
 	{"R14/return_after_force", "sim.TestR14VoterReturnsAfterAForcedRecovery", fork, []patch{
-		{"replica.source", `through <= b.Kept`, `b.Kept != 0`},
+		{"recovery.MayCross", `Compare(own, other) == Agree`, `true`},
 	}},
 	{"R15/one_at_a_time", "sim.TestR15OfTwoChangesAtOnceOneFails", wrongAnswer, []patch{
 		{"roster.View.WithMembership", ` && w.Members.Base == v.Version`, ``},

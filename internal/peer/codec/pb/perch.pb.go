@@ -280,7 +280,6 @@ type Entry struct {
 	ClockBound    int64                  `protobuf:"varint,6,opt,name=clock_bound,json=clockBound,proto3" json:"clock_bound,omitempty"`
 	TrueTime      bool                   `protobuf:"varint,7,opt,name=true_time,json=trueTime,proto3" json:"true_time,omitempty"`
 	Author        uint64                 `protobuf:"fixed64,8,opt,name=author,proto3" json:"author,omitempty"` // exclusive-or the previous entry's
-	Branch        *Branch                `protobuf:"bytes,12,opt,name=branch,proto3" json:"branch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,13 +368,6 @@ func (x *Entry) GetAuthor() uint64 {
 		return x.Author
 	}
 	return 0
-}
-
-func (x *Entry) GetBranch() *Branch {
-	if x != nil {
-		return x.Branch
-	}
-	return nil
 }
 
 type Write struct {
@@ -864,6 +856,8 @@ type Vote struct {
 	Whole         bool                   `protobuf:"varint,2,opt,name=whole,proto3" json:"whole,omitempty"`
 	Released      uint64                 `protobuf:"varint,3,opt,name=released,proto3" json:"released,omitempty"`
 	Chosen        uint64                 `protobuf:"varint,4,opt,name=chosen,proto3" json:"chosen,omitempty"`
+	Attempt       uint64                 `protobuf:"varint,10,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Sealed        bool                   `protobuf:"varint,11,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -926,6 +920,20 @@ func (x *Vote) GetChosen() uint64 {
 	return 0
 }
 
+func (x *Vote) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Vote) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
+	}
+	return false
+}
+
 type Checkpoint struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Cluster         uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -936,7 +944,6 @@ type Checkpoint struct {
 	Sessions        []*Session             `protobuf:"bytes,6,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	Ballot          *Ballot                `protobuf:"bytes,7,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	Lineage         []*Run                 `protobuf:"bytes,8,rep,name=lineage,proto3" json:"lineage,omitempty"`
-	Ancestors       []*Ancestor            `protobuf:"bytes,20,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	FormerRegions   []string               `protobuf:"bytes,15,rep,name=former_regions,json=formerRegions,proto3" json:"former_regions,omitempty"`
 	FormerAddresses []*Member              `protobuf:"bytes,16,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"` // only read, from disk format 4
 	Removed         []string               `protobuf:"bytes,24,rep,name=removed,proto3" json:"removed,omitempty"`
@@ -1035,13 +1042,6 @@ func (x *Checkpoint) GetLineage() []*Run {
 	return nil
 }
 
-func (x *Checkpoint) GetAncestors() []*Ancestor {
-	if x != nil {
-		return x.Ancestors
-	}
-	return nil
-}
-
 func (x *Checkpoint) GetFormerRegions() []string {
 	if x != nil {
 		return x.FormerRegions
@@ -1098,118 +1098,6 @@ func (x *Checkpoint) GetSignatures() []*Signature {
 	return nil
 }
 
-type Branch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Parent        uint32                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
-	Kept          uint64                 `protobuf:"varint,2,opt,name=kept,proto3" json:"kept,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Branch) Reset() {
-	*x = Branch{}
-	mi := &file_perch_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Branch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Branch) ProtoMessage() {}
-
-func (x *Branch) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Branch.ProtoReflect.Descriptor instead.
-func (*Branch) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *Branch) GetParent() uint32 {
-	if x != nil {
-		return x.Parent
-	}
-	return 0
-}
-
-func (x *Branch) GetKept() uint64 {
-	if x != nil {
-		return x.Kept
-	}
-	return 0
-}
-
-type Ancestor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Branch        *Branch                `protobuf:"bytes,1,opt,name=branch,proto3" json:"branch,omitempty"`
-	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
-	Lineage       []*Run                 `protobuf:"bytes,3,rep,name=lineage,proto3" json:"lineage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Ancestor) Reset() {
-	*x = Ancestor{}
-	mi := &file_perch_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Ancestor) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Ancestor) ProtoMessage() {}
-
-func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
-func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *Ancestor) GetBranch() *Branch {
-	if x != nil {
-		return x.Branch
-	}
-	return nil
-}
-
-func (x *Ancestor) GetLast() uint64 {
-	if x != nil {
-		return x.Last
-	}
-	return 0
-}
-
-func (x *Ancestor) GetLineage() []*Run {
-	if x != nil {
-		return x.Lineage
-	}
-	return nil
-}
-
 type Run struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
@@ -1221,7 +1109,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_perch_proto_msgTypes[15]
+	mi := &file_perch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1121,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[15]
+	mi := &file_perch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1134,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{15}
+	return file_perch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Run) GetFirst() uint64 {
@@ -1282,7 +1170,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_perch_proto_msgTypes[16]
+	mi := &file_perch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1182,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[16]
+	mi := &file_perch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1195,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{16}
+	return file_perch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Range) GetStart() []byte {
@@ -1348,7 +1236,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_perch_proto_msgTypes[17]
+	mi := &file_perch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1248,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[17]
+	mi := &file_perch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1261,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{17}
+	return file_perch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Session) GetOrigin() uint64 {
@@ -1419,6 +1307,8 @@ type Message struct {
 	//	*Message_Proof
 	//	*Message_Stop
 	//	*Message_Listing
+	//	*Message_Fetch
+	//	*Message_Page
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1426,7 +1316,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_perch_proto_msgTypes[18]
+	mi := &file_perch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1328,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[18]
+	mi := &file_perch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1341,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{18}
+	return file_perch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Message) GetCluster() uint64 {
@@ -1670,6 +1560,24 @@ func (x *Message) GetListing() *Listing {
 	return nil
 }
 
+func (x *Message) GetFetch() *Fetch {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Fetch); ok {
+			return x.Fetch
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetPage() *Page {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Page); ok {
+			return x.Page
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -1742,6 +1650,14 @@ type Message_Listing struct {
 	Listing *Listing `protobuf:"bytes,26,opt,name=listing,proto3,oneof"`
 }
 
+type Message_Fetch struct {
+	Fetch *Fetch `protobuf:"bytes,50,opt,name=fetch,proto3,oneof"`
+}
+
+type Message_Page struct {
+	Page *Page `protobuf:"bytes,51,opt,name=page,proto3,oneof"`
+}
+
 func (*Message_Report) isMessage_Body() {}
 
 func (*Message_Survey) isMessage_Body() {}
@@ -1776,6 +1692,10 @@ func (*Message_Stop) isMessage_Body() {}
 
 func (*Message_Listing) isMessage_Body() {}
 
+func (*Message_Fetch) isMessage_Body() {}
+
+func (*Message_Page) isMessage_Body() {}
+
 type Report struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Seq              uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
@@ -1793,17 +1713,14 @@ type Report struct {
 	GatheredThrough  uint64                 `protobuf:"varint,13,opt,name=gathered_through,json=gatheredThrough,proto3" json:"gathered_through,omitempty"`
 	GatheredAsBefore bool                   `protobuf:"varint,14,opt,name=gathered_as_before,json=gatheredAsBefore,proto3" json:"gathered_as_before,omitempty"` // on this connection
 	Passed           int64                  `protobuf:"fixed64,15,opt,name=passed,proto3" json:"passed,omitempty"`
-	Prefixes         []*Prefix              `protobuf:"bytes,31,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	MembersVersion   uint64                 `protobuf:"varint,32,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"`
-	Replaced         []*Ballot              `protobuf:"bytes,33,rep,name=replaced,proto3" json:"replaced,omitempty"`
-	Branches         []*Branch              `protobuf:"bytes,34,rep,name=branches,proto3" json:"branches,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_perch_proto_msgTypes[19]
+	mi := &file_perch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1732,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[19]
+	mi := &file_perch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1745,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{19}
+	return file_perch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Report) GetSeq() uint64 {
@@ -1936,82 +1853,9 @@ func (x *Report) GetPassed() int64 {
 	return 0
 }
 
-func (x *Report) GetPrefixes() []*Prefix {
-	if x != nil {
-		return x.Prefixes
-	}
-	return nil
-}
-
 func (x *Report) GetMembersVersion() uint64 {
 	if x != nil {
 		return x.MembersVersion
-	}
-	return 0
-}
-
-func (x *Report) GetReplaced() []*Ballot {
-	if x != nil {
-		return x.Replaced
-	}
-	return nil
-}
-
-func (x *Report) GetBranches() []*Branch {
-	if x != nil {
-		return x.Branches
-	}
-	return nil
-}
-
-type Prefix struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Through       uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
-	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Prefix) Reset() {
-	*x = Prefix{}
-	mi := &file_perch_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Prefix) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Prefix) ProtoMessage() {}
-
-func (x *Prefix) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Prefix.ProtoReflect.Descriptor instead.
-func (*Prefix) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *Prefix) GetThrough() uint64 {
-	if x != nil {
-		return x.Through
-	}
-	return 0
-}
-
-func (x *Prefix) GetDigest() uint64 {
-	if x != nil {
-		return x.Digest
 	}
 	return 0
 }
@@ -2032,7 +1876,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_perch_proto_msgTypes[21]
+	mi := &file_perch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +1888,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[21]
+	mi := &file_perch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +1901,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{21}
+	return file_perch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Survey) GetLinks() []*Link {
@@ -2127,7 +1971,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_perch_proto_msgTypes[22]
+	mi := &file_perch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +1983,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[22]
+	mi := &file_perch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +1996,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{22}
+	return file_perch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Link) GetTo() string {
@@ -2191,7 +2035,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_perch_proto_msgTypes[23]
+	mi := &file_perch_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2047,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[23]
+	mi := &file_perch_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2060,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{23}
+	return file_perch_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Renew) GetSent() int64 {
@@ -2294,7 +2138,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_perch_proto_msgTypes[24]
+	mi := &file_perch_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2150,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[24]
+	mi := &file_perch_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2163,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{24}
+	return file_perch_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Grant) GetHolder() uint64 {
@@ -2463,7 +2307,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_perch_proto_msgTypes[25]
+	mi := &file_perch_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2319,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[25]
+	mi := &file_perch_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2332,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{25}
+	return file_perch_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Promise) GetBallot() *Ballot {
@@ -2554,7 +2398,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2410,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2423,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{26}
+	return file_perch_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Append) GetLead() *Lead {
@@ -2624,6 +2468,150 @@ func (x *Append) GetTrimmed() bool {
 	return false
 }
 
+type Fetch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Burst         uint64                 `protobuf:"varint,2,opt,name=burst,proto3" json:"burst,omitempty"`
+	After         uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	Through       uint64                 `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
+	Bytes         uint32                 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fetch) Reset() {
+	*x = Fetch{}
+	mi := &file_perch_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fetch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fetch) ProtoMessage() {}
+
+func (x *Fetch) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
+func (*Fetch) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Fetch) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Fetch) GetBurst() uint64 {
+	if x != nil {
+		return x.Burst
+	}
+	return 0
+}
+
+func (x *Fetch) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Fetch) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Fetch) GetBytes() uint32 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+type Page struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Entries       []*Entry               `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	Ends          uint64                 `protobuf:"varint,3,opt,name=ends,proto3" json:"ends,omitempty"`
+	Trimmed       bool                   `protobuf:"varint,4,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Page) Reset() {
+	*x = Page{}
+	mi := &file_perch_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Page) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Page) ProtoMessage() {}
+
+func (x *Page) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Page.ProtoReflect.Descriptor instead.
+func (*Page) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Page) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Page) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *Page) GetEnds() uint64 {
+	if x != nil {
+		return x.Ends
+	}
+	return 0
+}
+
+func (x *Page) GetTrimmed() bool {
+	if x != nil {
+		return x.Trimmed
+	}
+	return false
+}
+
 type Rewind struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ballot        *Ballot                `protobuf:"bytes,1,opt,name=ballot,proto3" json:"ballot,omitempty"`
@@ -2635,7 +2623,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2635,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2648,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{27}
+	return file_perch_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Rewind) GetBallot() *Ballot {
@@ -2695,7 +2683,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_perch_proto_msgTypes[28]
+	mi := &file_perch_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2695,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[28]
+	mi := &file_perch_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2708,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{28}
+	return file_perch_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Submit) GetWrites() []*Write {
@@ -2754,7 +2742,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2754,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2767,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{29}
+	return file_perch_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Probe) GetAt() int64 {
@@ -2809,7 +2797,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_perch_proto_msgTypes[30]
+	mi := &file_perch_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +2809,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[30]
+	mi := &file_perch_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +2822,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{30}
+	return file_perch_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Echo) GetLead() *Lead {
@@ -2890,7 +2878,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_perch_proto_msgTypes[31]
+	mi := &file_perch_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +2890,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[31]
+	mi := &file_perch_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +2903,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{31}
+	return file_perch_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Listing) GetVersion() uint64 {
@@ -2998,7 +2986,7 @@ type Distance struct {
 
 func (x *Distance) Reset() {
 	*x = Distance{}
-	mi := &file_perch_proto_msgTypes[32]
+	mi := &file_perch_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +2998,7 @@ func (x *Distance) String() string {
 func (*Distance) ProtoMessage() {}
 
 func (x *Distance) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[32]
+	mi := &file_perch_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3011,7 @@ func (x *Distance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Distance.ProtoReflect.Descriptor instead.
 func (*Distance) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{32}
+	return file_perch_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Distance) GetRegion() string {
@@ -3051,7 +3039,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_perch_proto_msgTypes[33]
+	mi := &file_perch_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3063,7 +3051,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[33]
+	mi := &file_perch_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3076,7 +3064,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{33}
+	return file_perch_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Proof) GetSignatures() []*Signature {
@@ -3111,7 +3099,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_perch_proto_msgTypes[34]
+	mi := &file_perch_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3111,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[34]
+	mi := &file_perch_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3124,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{34}
+	return file_perch_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Stop) GetSlot() uint64 {
@@ -3171,7 +3159,7 @@ type Sounding struct {
 
 func (x *Sounding) Reset() {
 	*x = Sounding{}
-	mi := &file_perch_proto_msgTypes[35]
+	mi := &file_perch_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3183,7 +3171,7 @@ func (x *Sounding) String() string {
 func (*Sounding) ProtoMessage() {}
 
 func (x *Sounding) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[35]
+	mi := &file_perch_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3196,7 +3184,7 @@ func (x *Sounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sounding.ProtoReflect.Descriptor instead.
 func (*Sounding) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{35}
+	return file_perch_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Sounding) GetSent() int64 {
@@ -3230,7 +3218,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_perch_proto_msgTypes[36]
+	mi := &file_perch_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +3230,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[36]
+	mi := &file_perch_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,7 +3243,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{36}
+	return file_perch_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Query) GetId() uint64 {
@@ -3284,7 +3272,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_perch_proto_msgTypes[37]
+	mi := &file_perch_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3296,7 +3284,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[37]
+	mi := &file_perch_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3309,7 +3297,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{37}
+	return file_perch_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Answer) GetAsker() uint64 {
@@ -3352,7 +3340,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_perch_proto_msgTypes[38]
+	mi := &file_perch_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3364,7 +3352,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[38]
+	mi := &file_perch_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3377,7 +3365,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{38}
+	return file_perch_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Traffic) GetPeriod() int64 {
@@ -3418,7 +3406,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_perch_proto_msgTypes[39]
+	mi := &file_perch_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3430,7 +3418,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[39]
+	mi := &file_perch_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3443,7 +3431,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{39}
+	return file_perch_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Sample) GetKeys() [][]byte {
@@ -3480,7 +3468,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06leader\x18\x03 \x01(\v2\v.perch.PeerR\x06leader\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\"1\n" +
 	"\aEntries\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.perch.EntryR\aentries\"\x94\x02\n" +
+	"\aentries\x18\x01 \x03(\v2\f.perch.EntryR\aentries\"\xf3\x01\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03gap\x18\x01 \x01(\x12R\x03gap\x12%\n" +
 	"\x06ballot\x18\x02 \x01(\v2\r.perch.BallotR\x06ballot\x12\x1b\n" +
@@ -3490,8 +3478,7 @@ const file_perch_proto_rawDesc = "" +
 	"\vclock_bound\x18\x06 \x01(\x03R\n" +
 	"clockBound\x12\x1b\n" +
 	"\ttrue_time\x18\a \x01(\bR\btrueTime\x12\x16\n" +
-	"\x06author\x18\b \x01(\x06R\x06author\x12%\n" +
-	"\x06branch\x18\f \x01(\v2\r.perch.BranchR\x06branch\"\xf8\x01\n" +
+	"\x06author\x18\b \x01(\x06R\x06authorJ\x04\b\f\x10\r\"\xf8\x01\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -3532,12 +3519,15 @@ const file_perch_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04slot\x18\x05 \x01(\x04R\x04slot\x12\x16\n" +
 	"\x06digest\x18\x06 \x01(\x06R\x06digest\x12\x10\n" +
-	"\x03mac\x18\a \x01(\fR\x03mac\"\x81\x01\n" +
+	"\x03mac\x18\a \x01(\fR\x03mac\"\xb3\x01\n" +
 	"\x04Vote\x12)\n" +
 	"\bpromised\x18\x01 \x01(\v2\r.perch.BallotR\bpromised\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x1a\n" +
 	"\breleased\x18\x03 \x01(\x04R\breleased\x12\x16\n" +
-	"\x06chosen\x18\x04 \x01(\x04R\x06chosenJ\x04\b\x05\x10\x06\"\xf3\x04\n" +
+	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\x12\x18\n" +
+	"\aattempt\x18\n" +
+	" \x01(\x04R\aattempt\x12\x16\n" +
+	"\x06sealed\x18\v \x01(\bR\x06sealedJ\x04\b\x05\x10\x06\"\xca\x04\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
@@ -3548,8 +3538,7 @@ const file_perch_proto_rawDesc = "" +
 	"\bsessions\x18\x06 \x03(\v2\x0e.perch.SessionR\bsessions\x12%\n" +
 	"\x06ballot\x18\a \x01(\v2\r.perch.BallotR\x06ballot\x12$\n" +
 	"\alineage\x18\b \x03(\v2\n" +
-	".perch.RunR\alineage\x12-\n" +
-	"\tancestors\x18\x14 \x03(\v2\x0f.perch.AncestorR\tancestors\x12%\n" +
+	".perch.RunR\alineage\x12%\n" +
 	"\x0eformer_regions\x18\x0f \x03(\tR\rformerRegions\x128\n" +
 	"\x10former_addresses\x18\x10 \x03(\v2\r.perch.MemberR\x0fformerAddresses\x12\x18\n" +
 	"\aremoved\x18\x18 \x03(\tR\aremoved\x12\x18\n" +
@@ -3560,15 +3549,7 @@ const file_perch_proto_rawDesc = "" +
 	"members_at\x18G \x01(\x04R\tmembersAt\x120\n" +
 	"\n" +
 	"signatures\x18H \x03(\v2\x10.perch.SignatureR\n" +
-	"signatures\"4\n" +
-	"\x06Branch\x12\x16\n" +
-	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x12\n" +
-	"\x04kept\x18\x02 \x01(\x04R\x04kept\"k\n" +
-	"\bAncestor\x12%\n" +
-	"\x06branch\x18\x01 \x01(\v2\r.perch.BranchR\x06branch\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\x12$\n" +
-	"\alineage\x18\x03 \x03(\v2\n" +
-	".perch.RunR\alineage\"K\n" +
+	"signaturesJ\x04\b\x14\x10\x15\"K\n" +
 	"\x03Run\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\x06R\x06author\x12\x16\n" +
@@ -3582,7 +3563,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06budget\x18\x04 \x01(\x03R\x06budget\"3\n" +
 	"\aSession\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xa5\a\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xee\a\n" +
 	"\aMessage\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1f\n" +
 	"\x04from\x18\x02 \x01(\v2\v.perch.PeerR\x04from\x12\x0e\n" +
@@ -3610,8 +3591,10 @@ const file_perch_proto_rawDesc = "" +
 	"\bsounding\x18\x16 \x01(\v2\x0f.perch.SoundingH\x00R\bsounding\x12$\n" +
 	"\x05proof\x18F \x01(\v2\f.perch.ProofH\x00R\x05proof\x12!\n" +
 	"\x04stop\x18G \x01(\v2\v.perch.StopH\x00R\x04stop\x12*\n" +
-	"\alisting\x18\x1a \x01(\v2\x0e.perch.ListingH\x00R\alistingB\x06\n" +
-	"\x04body\"\xee\x04\n" +
+	"\alisting\x18\x1a \x01(\v2\x0e.perch.ListingH\x00R\alisting\x12$\n" +
+	"\x05fetch\x182 \x01(\v2\f.perch.FetchH\x00R\x05fetch\x12!\n" +
+	"\x04page\x183 \x01(\v2\v.perch.PageH\x00R\x04pageB\x06\n" +
+	"\x04body\"\xff\x03\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1f\n" +
 	"\x04lead\x18\x02 \x01(\v2\v.perch.LeadR\x04lead\x12\x1a\n" +
@@ -3628,14 +3611,8 @@ const file_perch_proto_rawDesc = "" +
 	"\bgathered\x18\f \x03(\v2\v.perch.PeerR\bgathered\x12)\n" +
 	"\x10gathered_through\x18\r \x01(\x04R\x0fgatheredThrough\x12,\n" +
 	"\x12gathered_as_before\x18\x0e \x01(\bR\x10gatheredAsBefore\x12\x16\n" +
-	"\x06passed\x18\x0f \x01(\x10R\x06passed\x12)\n" +
-	"\bprefixes\x18\x1f \x03(\v2\r.perch.PrefixR\bprefixes\x12'\n" +
-	"\x0fmembers_version\x18  \x01(\x04R\x0emembersVersion\x12)\n" +
-	"\breplaced\x18! \x03(\v2\r.perch.BallotR\breplaced\x12)\n" +
-	"\bbranches\x18\" \x03(\v2\r.perch.BranchR\bbranchesJ\x04\b\x1e\x10\x1f\":\n" +
-	"\x06Prefix\x12\x18\n" +
-	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xe8\x01\n" +
+	"\x06passed\x18\x0f \x01(\x10R\x06passed\x12'\n" +
+	"\x0fmembers_version\x18  \x01(\x04R\x0emembersVersionJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b!\x10\"J\x04\b\"\x10#\"\xe8\x01\n" +
 	"\x06Survey\x12!\n" +
 	"\x05links\x18\x01 \x03(\v2\v.perch.LinkR\x05links\x12\x18\n" +
 	"\abackups\x18\x02 \x03(\tR\abackups\x12\x12\n" +
@@ -3701,7 +3678,18 @@ const file_perch_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12&\n" +
 	"\aentries\x18\x04 \x03(\v2\f.perch.EntryR\aentries\x12\x16\n" +
 	"\x06chosen\x18\x05 \x01(\x04R\x06chosen\x12\x18\n" +
-	"\atrimmed\x18\x06 \x01(\bR\atrimmed\"a\n" +
+	"\atrimmed\x18\x06 \x01(\bR\atrimmed\"}\n" +
+	"\x05Fetch\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x14\n" +
+	"\x05burst\x18\x02 \x01(\x04R\x05burst\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x18\n" +
+	"\athrough\x18\x04 \x01(\x04R\athrough\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\rR\x05bytes\"v\n" +
+	"\x04Page\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12&\n" +
+	"\aentries\x18\x02 \x03(\v2\f.perch.EntryR\aentries\x12\x12\n" +
+	"\x04ends\x18\x03 \x01(\x04R\x04ends\x12\x18\n" +
+	"\atrimmed\x18\x04 \x01(\bR\atrimmed\"a\n" +
 	"\x06Rewind\x12%\n" +
 	"\x06ballot\x18\x01 \x01(\v2\r.perch.BallotR\x06ballot\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -3780,7 +3768,7 @@ func file_perch_proto_rawDescGZIP() []byte {
 	return file_perch_proto_rawDescData
 }
 
-var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_perch_proto_goTypes = []any{
 	(*Peer)(nil),         // 0: perch.Peer
 	(*Ballot)(nil),       // 1: perch.Ballot
@@ -3795,33 +3783,32 @@ var file_perch_proto_goTypes = []any{
 	(*Signature)(nil),    // 10: perch.Signature
 	(*Vote)(nil),         // 11: perch.Vote
 	(*Checkpoint)(nil),   // 12: perch.Checkpoint
-	(*Branch)(nil),       // 13: perch.Branch
-	(*Ancestor)(nil),     // 14: perch.Ancestor
-	(*Run)(nil),          // 15: perch.Run
-	(*Range)(nil),        // 16: perch.Range
-	(*Session)(nil),      // 17: perch.Session
-	(*Message)(nil),      // 18: perch.Message
-	(*Report)(nil),       // 19: perch.Report
-	(*Prefix)(nil),       // 20: perch.Prefix
-	(*Survey)(nil),       // 21: perch.Survey
-	(*Link)(nil),         // 22: perch.Link
-	(*Renew)(nil),        // 23: perch.Renew
-	(*Grant)(nil),        // 24: perch.Grant
-	(*Promise)(nil),      // 25: perch.Promise
-	(*Append)(nil),       // 26: perch.Append
-	(*Rewind)(nil),       // 27: perch.Rewind
-	(*Submit)(nil),       // 28: perch.Submit
-	(*Probe)(nil),        // 29: perch.Probe
-	(*Echo)(nil),         // 30: perch.Echo
-	(*Listing)(nil),      // 31: perch.Listing
-	(*Distance)(nil),     // 32: perch.Distance
-	(*Proof)(nil),        // 33: perch.Proof
-	(*Stop)(nil),         // 34: perch.Stop
-	(*Sounding)(nil),     // 35: perch.Sounding
-	(*Query)(nil),        // 36: perch.Query
-	(*Answer)(nil),       // 37: perch.Answer
-	(*Traffic)(nil),      // 38: perch.Traffic
-	(*Sample)(nil),       // 39: perch.Sample
+	(*Run)(nil),          // 13: perch.Run
+	(*Range)(nil),        // 14: perch.Range
+	(*Session)(nil),      // 15: perch.Session
+	(*Message)(nil),      // 16: perch.Message
+	(*Report)(nil),       // 17: perch.Report
+	(*Survey)(nil),       // 18: perch.Survey
+	(*Link)(nil),         // 19: perch.Link
+	(*Renew)(nil),        // 20: perch.Renew
+	(*Grant)(nil),        // 21: perch.Grant
+	(*Promise)(nil),      // 22: perch.Promise
+	(*Append)(nil),       // 23: perch.Append
+	(*Fetch)(nil),        // 24: perch.Fetch
+	(*Page)(nil),         // 25: perch.Page
+	(*Rewind)(nil),       // 26: perch.Rewind
+	(*Submit)(nil),       // 27: perch.Submit
+	(*Probe)(nil),        // 28: perch.Probe
+	(*Echo)(nil),         // 29: perch.Echo
+	(*Listing)(nil),      // 30: perch.Listing
+	(*Distance)(nil),     // 31: perch.Distance
+	(*Proof)(nil),        // 32: perch.Proof
+	(*Stop)(nil),         // 33: perch.Stop
+	(*Sounding)(nil),     // 34: perch.Sounding
+	(*Query)(nil),        // 35: perch.Query
+	(*Answer)(nil),       // 36: perch.Answer
+	(*Traffic)(nil),      // 37: perch.Traffic
+	(*Sample)(nil),       // 38: perch.Sample
 }
 var file_perch_proto_depIdxs = []int32{
 	1,  // 0: perch.Lead.ballot:type_name -> perch.Ballot
@@ -3829,70 +3816,66 @@ var file_perch_proto_depIdxs = []int32{
 	4,  // 2: perch.Entries.entries:type_name -> perch.Entry
 	1,  // 3: perch.Entry.ballot:type_name -> perch.Ballot
 	5,  // 4: perch.Entry.write:type_name -> perch.Write
-	13, // 5: perch.Entry.branch:type_name -> perch.Branch
-	6,  // 6: perch.Write.roster:type_name -> perch.RosterChange
-	7,  // 7: perch.Write.members:type_name -> perch.MemberChange
-	9,  // 8: perch.Write.join:type_name -> perch.Join
-	10, // 9: perch.Write.signature:type_name -> perch.Signature
-	8,  // 10: perch.MemberChange.members:type_name -> perch.Member
-	0,  // 11: perch.Join.peer:type_name -> perch.Peer
-	1,  // 12: perch.Vote.promised:type_name -> perch.Ballot
-	8,  // 13: perch.Checkpoint.members:type_name -> perch.Member
-	16, // 14: perch.Checkpoint.roster:type_name -> perch.Range
-	17, // 15: perch.Checkpoint.sessions:type_name -> perch.Session
-	1,  // 16: perch.Checkpoint.ballot:type_name -> perch.Ballot
-	15, // 17: perch.Checkpoint.lineage:type_name -> perch.Run
-	14, // 18: perch.Checkpoint.ancestors:type_name -> perch.Ancestor
-	8,  // 19: perch.Checkpoint.former_addresses:type_name -> perch.Member
-	10, // 20: perch.Checkpoint.signatures:type_name -> perch.Signature
-	13, // 21: perch.Ancestor.branch:type_name -> perch.Branch
-	15, // 22: perch.Ancestor.lineage:type_name -> perch.Run
-	0,  // 23: perch.Message.from:type_name -> perch.Peer
-	15, // 24: perch.Message.lineage:type_name -> perch.Run
-	19, // 25: perch.Message.report:type_name -> perch.Report
-	21, // 26: perch.Message.survey:type_name -> perch.Survey
-	23, // 27: perch.Message.renew:type_name -> perch.Renew
-	24, // 28: perch.Message.grant:type_name -> perch.Grant
-	25, // 29: perch.Message.promise:type_name -> perch.Promise
-	26, // 30: perch.Message.append:type_name -> perch.Append
-	27, // 31: perch.Message.rewind:type_name -> perch.Rewind
-	28, // 32: perch.Message.submit:type_name -> perch.Submit
-	30, // 33: perch.Message.echo:type_name -> perch.Echo
-	36, // 34: perch.Message.query:type_name -> perch.Query
-	37, // 35: perch.Message.answer:type_name -> perch.Answer
-	38, // 36: perch.Message.traffic:type_name -> perch.Traffic
-	19, // 37: perch.Message.brief_report:type_name -> perch.Report
-	35, // 38: perch.Message.sounding:type_name -> perch.Sounding
-	33, // 39: perch.Message.proof:type_name -> perch.Proof
-	34, // 40: perch.Message.stop:type_name -> perch.Stop
-	31, // 41: perch.Message.listing:type_name -> perch.Listing
-	2,  // 42: perch.Report.lead:type_name -> perch.Lead
-	0,  // 43: perch.Report.owes:type_name -> perch.Peer
-	0,  // 44: perch.Report.gathered:type_name -> perch.Peer
-	20, // 45: perch.Report.prefixes:type_name -> perch.Prefix
-	1,  // 46: perch.Report.replaced:type_name -> perch.Ballot
-	13, // 47: perch.Report.branches:type_name -> perch.Branch
-	22, // 48: perch.Survey.links:type_name -> perch.Link
-	1,  // 49: perch.Promise.ballot:type_name -> perch.Ballot
-	4,  // 50: perch.Promise.entries:type_name -> perch.Entry
-	2,  // 51: perch.Append.lead:type_name -> perch.Lead
-	4,  // 52: perch.Append.entries:type_name -> perch.Entry
-	1,  // 53: perch.Rewind.ballot:type_name -> perch.Ballot
-	5,  // 54: perch.Submit.writes:type_name -> perch.Write
-	29, // 55: perch.Submit.probe:type_name -> perch.Probe
-	2,  // 56: perch.Echo.lead:type_name -> perch.Lead
-	29, // 57: perch.Echo.probe:type_name -> perch.Probe
-	32, // 58: perch.Listing.distances:type_name -> perch.Distance
-	10, // 59: perch.Proof.signatures:type_name -> perch.Signature
-	10, // 60: perch.Stop.signature:type_name -> perch.Signature
-	39, // 61: perch.Traffic.local:type_name -> perch.Sample
-	39, // 62: perch.Traffic.forwarded:type_name -> perch.Sample
-	39, // 63: perch.Traffic.writes:type_name -> perch.Sample
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	6,  // 5: perch.Write.roster:type_name -> perch.RosterChange
+	7,  // 6: perch.Write.members:type_name -> perch.MemberChange
+	9,  // 7: perch.Write.join:type_name -> perch.Join
+	10, // 8: perch.Write.signature:type_name -> perch.Signature
+	8,  // 9: perch.MemberChange.members:type_name -> perch.Member
+	0,  // 10: perch.Join.peer:type_name -> perch.Peer
+	1,  // 11: perch.Vote.promised:type_name -> perch.Ballot
+	8,  // 12: perch.Checkpoint.members:type_name -> perch.Member
+	14, // 13: perch.Checkpoint.roster:type_name -> perch.Range
+	15, // 14: perch.Checkpoint.sessions:type_name -> perch.Session
+	1,  // 15: perch.Checkpoint.ballot:type_name -> perch.Ballot
+	13, // 16: perch.Checkpoint.lineage:type_name -> perch.Run
+	8,  // 17: perch.Checkpoint.former_addresses:type_name -> perch.Member
+	10, // 18: perch.Checkpoint.signatures:type_name -> perch.Signature
+	0,  // 19: perch.Message.from:type_name -> perch.Peer
+	13, // 20: perch.Message.lineage:type_name -> perch.Run
+	17, // 21: perch.Message.report:type_name -> perch.Report
+	18, // 22: perch.Message.survey:type_name -> perch.Survey
+	20, // 23: perch.Message.renew:type_name -> perch.Renew
+	21, // 24: perch.Message.grant:type_name -> perch.Grant
+	22, // 25: perch.Message.promise:type_name -> perch.Promise
+	23, // 26: perch.Message.append:type_name -> perch.Append
+	26, // 27: perch.Message.rewind:type_name -> perch.Rewind
+	27, // 28: perch.Message.submit:type_name -> perch.Submit
+	29, // 29: perch.Message.echo:type_name -> perch.Echo
+	35, // 30: perch.Message.query:type_name -> perch.Query
+	36, // 31: perch.Message.answer:type_name -> perch.Answer
+	37, // 32: perch.Message.traffic:type_name -> perch.Traffic
+	17, // 33: perch.Message.brief_report:type_name -> perch.Report
+	34, // 34: perch.Message.sounding:type_name -> perch.Sounding
+	32, // 35: perch.Message.proof:type_name -> perch.Proof
+	33, // 36: perch.Message.stop:type_name -> perch.Stop
+	30, // 37: perch.Message.listing:type_name -> perch.Listing
+	24, // 38: perch.Message.fetch:type_name -> perch.Fetch
+	25, // 39: perch.Message.page:type_name -> perch.Page
+	2,  // 40: perch.Report.lead:type_name -> perch.Lead
+	0,  // 41: perch.Report.owes:type_name -> perch.Peer
+	0,  // 42: perch.Report.gathered:type_name -> perch.Peer
+	19, // 43: perch.Survey.links:type_name -> perch.Link
+	1,  // 44: perch.Promise.ballot:type_name -> perch.Ballot
+	4,  // 45: perch.Promise.entries:type_name -> perch.Entry
+	2,  // 46: perch.Append.lead:type_name -> perch.Lead
+	4,  // 47: perch.Append.entries:type_name -> perch.Entry
+	4,  // 48: perch.Page.entries:type_name -> perch.Entry
+	1,  // 49: perch.Rewind.ballot:type_name -> perch.Ballot
+	5,  // 50: perch.Submit.writes:type_name -> perch.Write
+	28, // 51: perch.Submit.probe:type_name -> perch.Probe
+	2,  // 52: perch.Echo.lead:type_name -> perch.Lead
+	28, // 53: perch.Echo.probe:type_name -> perch.Probe
+	31, // 54: perch.Listing.distances:type_name -> perch.Distance
+	10, // 55: perch.Proof.signatures:type_name -> perch.Signature
+	10, // 56: perch.Stop.signature:type_name -> perch.Signature
+	38, // 57: perch.Traffic.local:type_name -> perch.Sample
+	38, // 58: perch.Traffic.forwarded:type_name -> perch.Sample
+	38, // 59: perch.Traffic.writes:type_name -> perch.Sample
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_perch_proto_init() }
@@ -3900,7 +3883,7 @@ func file_perch_proto_init() {
 	if File_perch_proto != nil {
 		return
 	}
-	file_perch_proto_msgTypes[18].OneofWrappers = []any{
+	file_perch_proto_msgTypes[16].OneofWrappers = []any{
 		(*Message_Report)(nil),
 		(*Message_Survey)(nil),
 		(*Message_Renew)(nil),
@@ -3918,6 +3901,8 @@ func file_perch_proto_init() {
 		(*Message_Proof)(nil),
 		(*Message_Stop)(nil),
 		(*Message_Listing)(nil),
+		(*Message_Fetch)(nil),
+		(*Message_Page)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3925,7 +3910,7 @@ func file_perch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_proto_rawDesc), len(file_perch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,10 +1,11 @@
-package paxos
+package migrate
 
 import (
 	"strings"
 	"testing"
 
 	"github.com/perchdb/perch/internal/protocol/lineage"
+	"github.com/perchdb/perch/internal/protocol/paxos"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -24,7 +25,7 @@ func promiseOf(log string) *wire.Promise {
 	return p
 }
 
-func TestDisplaced(t *testing.T) {
+func TestRescued(t *testing.T) {
 	chosenLog := lineage.Lineage{}.Extend(1, '0')
 	for _, c := range []struct {
 		name string
@@ -40,14 +41,12 @@ func TestDisplaced(t *testing.T) {
 		{"the higher ballot of two losers", []string{"0a 0x 0y 0z", "0a 1b", "0a 2-"}, "b"},
 		{"a log that parted among the chosen slots", []string{"1x 1b 1c", "0a 2-"}, ""},
 	} {
-		var r Recovery
 		var promises []*wire.Promise
-		for i, log := range c.logs {
+		for _, log := range c.logs {
 			promises = append(promises, promiseOf(log))
-			r.Add(first(i), promises[i])
 		}
 		var got []byte
-		for _, w := range r.Displaced(chosenLog, 1, Merge(promises, chosenLog, 1)) {
+		for _, w := range Rescued(promises, chosenLog, 1, paxos.Merge(promises, chosenLog, 1)) {
 			got = append(got, byte(w.Seq))
 		}
 		if string(got) != c.want {

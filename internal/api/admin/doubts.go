@@ -1,0 +1,103 @@
+package admin
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/recovery"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// A doubt is a sign that a voter's disk is old. Only the operator can know what went with the disk that it has replaced.
+type doubt struct {
+	kind    doubtKind
+	node    string
+	process wire.Incarnation // of a stranger
+}
+
+type doubtKind uint8
+
+const (
+	cutLog   doubtKind = iota // the voter has found that its log lost writes
+	stranger                  // a process ran under the voter's name, and its disk does not remember it
+	rival                     // the node has another log, from a recovery with a higher number than any of the voters knows
+)
+
+// doubts finds the signs that the disks of some voters are old.
+func (s *Survey) doubts(voters []string) (doubts []doubt) {
+	var logs []*recovery.Tail
+	for _, n := range s.Nodes {
+		if tail := s.node(n.Name).Recovery.Tail; tail != nil {
+			logs = append(logs, tail)
+		}
+	}
+	latest := s.latestEra(voters)
+	for _, log := range logs {
+		differs := func(voter string) bool {
+			tail := s.node(voter).Recovery.Tail
+			return tail != nil && recovery.Compare(tail.Log, log.Log) == recovery.Differ
+		}
+		if log.Log.Era > latest && slices.ContainsFunc(voters, differs) {
+			doubts = append(doubts, doubt{kind: rival, node: string(log.Of.Node)})
+		}
+	}
+	for _, voter := range voters {
+		n := s.node(voter)
+		if n.Recovery.Tail == nil {
+			continue
+		}
+		if n.LogIsCut {
+			doubts = append(doubts, doubt{kind: cutLog, node: voter})
+		}
+		for _, process := range recovery.Strangers(n.Recovery.Tail, n.history(), logs) {
+			doubts = append(doubts, doubt{stranger, voter, process})
+		}
+	}
+	return doubts
+}
+
+func (n NodeStatus) history() machine.History {
+	h := machine.History{Since: n.ProcessesSince}
+	for _, name := range n.Processes {
+		if number, err := strconv.ParseUint(name, 10, 64); err == nil {
+			h.Processes = append(h.Processes, wire.Incarnation(number))
+		}
+	}
+	return h
+}
+
+// describeDoubts returns nil if there are none.
+func describeDoubts(doubts []doubt) error {
+	nodes := map[doubtKind][]string{}
+	for _, d := range doubts {
+		nodes[d.kind] = append(nodes[d.kind], d.node)
+	}
+	var warnings []string
+	if rivals := nodes[rival]; len(rivals) > 0 {
+		warnings = append(warnings, "the log of "+strings.Join(rivals, ", ")+" is from another recovery, which may be the later one. "+
+			"Answer yes only if you accept the loss of what that side wrote. Otherwise see perch backup folder")
+	}
+	if cut := nodes[cutLog]; len(cut) > 0 {
+		warnings = append(warnings, "the log of "+strings.Join(cut, ", ")+" has lost writes that were synced. "+
+			"Start the other voters with their data if you can. Otherwise answer yes only if you accept that acknowledged writes may be lost")
+	}
+	if replaced := nodes[stranger]; len(replaced) > 0 {
+		warnings = append(warnings, "another process has run under the name of "+strings.Join(slices.Compact(replaced), ", ")+", and that node's data folder does not remember it. "+
+			"If it had another folder, the present one is an old copy: stop this node, and go on with the other. "+
+			"Otherwise answer yes only once that process has ended for good, and if you accept the loss of writes that it saved")
+	}
+	if len(warnings) == 0 {
+		return nil
+	}
+	return errors.New(strings.Join(warnings, ". Also, "))
+}
+
+func processNames(incarnations []wire.Incarnation) (names []string) {
+	for _, incarnation := range incarnations {
+		names = append(names, strconv.FormatUint(uint64(incarnation), 10))
+	}
+	return names
+}

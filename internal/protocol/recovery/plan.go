@@ -1,0 +1,270 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/perchdb/perch/internal/protocol/lineage"
+	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// A Plan is the log with which an era begins:
+//
+//	|  chosen already   |  found by phase 1   |  a no-op, and the founders' Joins  |
+//	                  Base                  Last
+//	   Keeper has this     Source has this
+//
+// The first part is the longest chosen log. The second is an ordinary phase 1 over the founders' tails,
+// except that a tail counts only until it differs from the plan. So one founder holds all of that part.
+//
+// That drops nothing which was chosen. Slots are chosen in order, so a ballot that holds a chosen value has
+// also proposed the chosen values of all the slots before it. What it drops was made for another log,
+// such as a change of members that builds on one which the cluster never saw.
+//
+// The same tails always give the same plan, so two commands can lead one attempt together.
+type Plan struct {
+	Base   wire.Slot
+	Keeper wire.NodeID
+	Ballot wire.Ballot // at least as high as any that chose a slot through Base
+
+	Last   wire.Slot
+	Source wire.NodeID
+
+	Joins []wire.Join
+
+	Voters   []wire.NodeID // of any slot from Base on, sorted
+	Founders []Founder     // sorted by name
+}
+
+// A Founder says what one node lacks of a plan.
+type Founder struct {
+	wire.Peer
+	Lacks Lack
+	Holds wire.Slot // beyond Base, its own log has the plan's values through this slot
+}
+
+// Lack is what a founder needs before it has the plan's log through Base.
+type Lack uint8
+
+const (
+	// Nothing means that its own log is known to have those values, chosen or not.
+	Nothing Lack = iota
+
+	// Slots means that it must fetch them. It takes a snapshot if the keeper has trimmed them.
+	Slots
+
+	// Snapshot means that its chosen log cannot be compared with the keeper's. It keeps a copy of its data.
+	Snapshot
+)
+
+// A ShortError says that the founders are no majority of the voters of some slot.
+type ShortError struct{ Absent []wire.NodeID }
+
+func (e *ShortError) Error() string { return fmt.Sprintf("a majority needs some of %v", e.Absent) }
+
+// A DifferError says that two nodes have chosen different logs.
+type DifferError struct{ A, B wire.NodeID }
+
+func (e *DifferError) Error() string {
+	return fmt.Sprintf("%s and %s have chosen different logs", e.A, e.B)
+}
+
+// NewPlan returns the plan for founders with the given tails. There must be at least one.
+func NewPlan(tails []*Tail) (*Plan, error) {
+	tails = slices.SortedFunc(slices.Values(tails), func(a, b *Tail) int { return cmp.Compare(a.Of.Node, b.Of.Node) })
+	keeper := slices.MaxFunc(tails, compareKeepers)
+	p := &Plan{Base: keeper.Log.Through, Keeper: keeper.Of.Node, Ballot: keeper.Ballot}
+	p.Last = p.Base
+	p.Source = p.Keeper
+
+	var counting []*Tail // those that agree with the plan so far
+	for _, t := range tails {
+		if Compare(t.Log, keeper.Log) == Differ {
+			return nil, &DifferError{t.Of.Node, keeper.Of.Node}
+		}
+		p.Founders = append(p.Founders, Founder{Peer: t.Of, Lacks: lackOf(t, keeper), Holds: p.Base})
+		if log, ok := t.through(p.Base); ok && !log.Differs(keeper.Log.Lineage, p.Base) {
+			counting = append(counting, t)
+		}
+	}
+	view, err := p.findTail(counting, roster.New(keeper.Version, keeper.Members, nil))
+	if err != nil {
+		return nil, err
+	}
+	p.addJoins(view)
+	return p, nil
+}
+
+// PlanOneSide is NewPlan for nodes whose chosen logs may differ, as after a recovery on an old disk. It takes the one
+// side that has a majority, and that no other has gone on from. It fails if there is none, or more than one.
+func PlanOneSide(tails []*Tail) (*Plan, error) {
+	plan, failure := NewPlan(tails)
+	if _, differ := errors.AsType[*DifferError](failure); !differ {
+		return plan, failure
+	}
+	var first *Tail // whose side has a plan
+	for _, t := range tails {
+		differs := func(other *Tail) bool { return Compare(t.Log, other.Log) == Differ }
+		replaces := func(other *Tail) bool { return differs(other) && WentOnFrom(other.Log, t.Log) }
+		if slices.ContainsFunc(tails, replaces) {
+			continue
+		}
+		ofSide, err := NewPlan(slices.DeleteFunc(slices.Clone(tails), differs))
+		switch {
+		case err != nil:
+		case first == nil:
+			first = t
+			plan = ofSide
+		case differs(first):
+			return nil, failure
+		}
+	}
+	if plan == nil {
+		return nil, failure
+	}
+	return plan, nil
+}
+
+// compareKeepers prefers the longer chosen log, and then a voter, which takes part in any case.
+func compareKeepers(a, b *Tail) int {
+	votes := func(t *Tail) int {
+		if slices.Contains(roster.VotersOf(t.Members), t.Of.Node) {
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(cmp.Compare(a.Log.Through, b.Log.Through), cmp.Compare(votes(a), votes(b)))
+}
+
+func lackOf(t, keeper *Tail) Lack {
+	base := keeper.Log.Through
+	wanted := lineage.Lineage(keeper.Log.Lineage).Digest(base)
+	if log, ok := t.through(base); ok && wanted != 0 && log.Digest(base) == wanted {
+		return Nothing
+	}
+	// Only a later state can replace a node's own. Without one it goes on as a good disk may, and R21 checks its results.
+	if Compare(t.Log, keeper.Log) == Unknown && keeper.Saved > t.Log.Through {
+		return Snapshot
+	}
+	return Slots
+}
+
+// findTail is phase 1. It returns the view at the end of what it has found.
+func (p *Plan) findTail(counting []*Tail, view *roster.View) (*roster.View, error) {
+	if err := p.admit(view); err != nil {
+		return nil, err
+	}
+	for {
+		slot := p.Last + 1
+		source := highestAt(counting, slot)
+		if source == nil {
+			return view, nil
+		}
+		value := source.at(slot).Value
+		counting = slices.DeleteFunc(counting, func(t *Tail) bool {
+			run := t.at(slot)
+			return run == nil || run.Value != value
+		})
+		for _, t := range counting {
+			p.founder(t.Of.Node).Holds = slot
+		}
+		p.Last = slot
+		p.Source = source.Of.Node
+
+		next := view.WithMembership(source.changeAt(slot))
+		if next == view {
+			continue
+		}
+		view = next
+		if err := p.admit(view); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// highestAt returns the tail that has accepted a slot at the highest ballot, or nil if none has the slot.
+func highestAt(tails []*Tail, slot wire.Slot) (best *Tail) {
+	var highest wire.Ballot
+	for _, t := range tails {
+		run := t.at(slot)
+		if run == nil {
+			continue
+		}
+		if best == nil || run.Ballot.Compare(highest) > 0 {
+			best = t
+			highest = run.Ballot
+		}
+	}
+	return best
+}
+
+// admit returns an error unless the founders are a majority of a view's voters.
+func (p *Plan) admit(view *roster.View) error {
+	var absent []wire.NodeID
+	for _, v := range view.Voters {
+		if p.founder(v.Node) == nil {
+			absent = append(absent, v.Node)
+		}
+		p.Voters = append(p.Voters, v.Node)
+	}
+	p.Voters = slices.Compact(slices.Sorted(slices.Values(p.Voters)))
+	if len(view.Voters)-len(absent) < view.Majority() {
+		return &ShortError{absent}
+	}
+	return nil
+}
+
+// addJoins makes the founders' processes the members that the log names (R13).
+func (p *Plan) addJoins(view *roster.View) {
+	for _, f := range p.Founders {
+		m, isMember := view.Member(f.Node)
+		if isMember && m.Incarnation != f.Incarnation {
+			p.Joins = append(p.Joins, wire.Join{Peer: f.Peer, Replaces: m.Incarnation, Before: view.Version + 1, RetiresNames: true})
+		}
+	}
+}
+
+func (p *Plan) founder(node wire.NodeID) *Founder {
+	i := slices.IndexFunc(p.Founders, func(f Founder) bool { return f.Node == node })
+	if i < 0 {
+		return nil
+	}
+	return &p.Founders[i]
+}
+
+// Peers lists the founders.
+func (p *Plan) Peers() (peers []wire.Peer) {
+	for _, f := range p.Founders {
+		peers = append(peers, f.Peer)
+	}
+	return peers
+}
+
+// Attendance divides the voters into the founders and the rest.
+func (p *Plan) Attendance() (present, absent []wire.NodeID) {
+	for _, voter := range p.Voters {
+		if p.founder(voter) != nil {
+			present = append(present, voter)
+		} else {
+			absent = append(absent, voter)
+		}
+	}
+	return present, absent
+}
+
+// ownEntries returns the entries that follow Last. The no-op marks the era, even if nobody needs a Join.
+func (p *Plan) ownEntries(ballot wire.Ballot) []wire.Entry {
+	author := lineage.AuthorOf(ballot)
+	entries := []wire.Entry{{Slot: p.Last + 1, Author: author}}
+	for _, join := range p.Joins {
+		slot := p.Last + 1 + wire.Slot(len(entries))
+		entries = append(entries, wire.Entry{Slot: slot, Author: author, Write: wire.Write{Join: &join}})
+	}
+	return entries
+}
+
+// end returns the plan's last slot.
+func (p *Plan) end() wire.Slot { return p.Last + 1 + wire.Slot(len(p.Joins)) }

@@ -1,0 +1,156 @@
+package recovery
+
+import (
+	"encoding/binary"
+	"sort"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/perchdb/perch/internal/protocol/lineage"
+	"github.com/perchdb/perch/internal/protocol/paxos"
+	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// A Tail describes a node's log well enough to plan a recovery. It holds no keys and no values,
+// and is small however long the log is. It is never changed.
+type Tail struct {
+	Of     wire.Peer
+	Ballot wire.Ballot    // at least as high as any that chose a slot of Log
+	Log    wire.ChosenLog // what the node knows to be chosen
+	Saved  wire.Slot      // a snapshot from the node would reach this far
+
+	// The membership as of the last chosen slot.
+	Version uint64
+	Members []wire.Member
+
+	// Runs cover the slots that follow the chosen ones. Changes are the joins and changes of members among them.
+	Runs    []Run
+	Changes []Change
+}
+
+// A Run is a stretch of slots that were accepted at one ballot, and have one Value.
+type Run struct {
+	Last   wire.Slot
+	Ballot wire.Ballot
+	Value
+}
+
+// A Value tells what a slot holds from whatever else that slot might hold.
+type Value struct {
+	Author wire.Author
+	Hash   uint64 // only of an entry without an author, which the earliest releases wrote
+}
+
+// A Change is an entry that may change who votes.
+type Change struct {
+	Slot    wire.Slot
+	Join    *wire.Join         `json:",omitempty"`
+	Members *wire.MemberChange `json:",omitempty"`
+}
+
+// Chosen is what a node's chosen slots have led to.
+type Chosen struct {
+	Log   wire.ChosenLog
+	View  *roster.View
+	Saved wire.Slot
+}
+
+// describe returns the tail of a log.
+func describe(self wire.Peer, log *paxos.Log, chosen Chosen) *Tail {
+	t := &Tail{
+		Of: self, Ballot: log.Ballot(), Log: chosen.Log, Saved: chosen.Saved,
+		Version: chosen.View.Version, Members: chosen.View.Members,
+	}
+	for slot := log.Chosen() + 1; slot <= log.Highest(); slot++ {
+		e := log.At(slot)
+		if paxos.IsVoid(e) {
+			break
+		}
+		t.add(e)
+	}
+	return t
+}
+
+func (t *Tail) add(e *wire.Entry) {
+	if e.Join != nil || e.Members != nil {
+		t.Changes = append(t.Changes, Change{Slot: e.Slot, Join: e.Join, Members: e.Members})
+	}
+	value := valueOf(e)
+	if n := len(t.Runs); n > 0 {
+		last := &t.Runs[n-1]
+		if last.Ballot == e.Ballot && last.Value == value {
+			last.Last = e.Slot
+			return
+		}
+	}
+	t.Runs = append(t.Runs, Run{Last: e.Slot, Ballot: e.Ballot, Value: value})
+}
+
+func valueOf(e *wire.Entry) Value {
+	if e.Author != 0 {
+		return Value{Author: e.Author}
+	}
+	words := []uint64{uint64(e.Origin), e.Seq, uint64(e.StopTime)}
+	if j := e.Join; j != nil {
+		words = append(words, uint64(j.Peer.Incarnation), uint64(j.Replaces), j.Before)
+	}
+	var text []byte
+	for _, word := range words {
+		text = binary.BigEndian.AppendUint64(text, word)
+	}
+	return Value{Hash: xxh3.Hash(text)}
+}
+
+// at returns the run that has a slot beyond the chosen ones, or nil.
+func (t *Tail) at(slot wire.Slot) *Run {
+	i := sort.Search(len(t.Runs), func(i int) bool { return t.Runs[i].Last >= slot })
+	if i == len(t.Runs) {
+		return nil
+	}
+	return &t.Runs[i]
+}
+
+// changeAt returns what a slot does to the membership. For most slots that is a no-op.
+func (t *Tail) changeAt(slot wire.Slot) *wire.Write {
+	i := sort.Search(len(t.Changes), func(i int) bool { return t.Changes[i].Slot >= slot })
+	if i == len(t.Changes) || t.Changes[i].Slot != slot {
+		return &wire.Write{}
+	}
+	return &wire.Write{Join: t.Changes[i].Join, Members: t.Changes[i].Members}
+}
+
+// through returns the lineage of the log through a slot, chosen or not. It returns false if the log is shorter.
+func (t *Tail) through(slot wire.Slot) (lineage.Lineage, bool) {
+	log := lineage.Lineage(t.Log.Lineage)
+	last := t.Log.Through
+	for _, run := range t.Runs {
+		if last >= slot {
+			break
+		}
+		log = log.Extend(last+1, run.Author)
+		last = run.Last
+	}
+	return log, last >= slot
+}
+
+// A Sighting says that a process holds its name just after a slot, or asks for it in that slot.
+type Sighting struct {
+	wire.Peer
+	Slot wire.Slot
+}
+
+// Sightings lists the members' processes as of the last chosen slot, and the joins beyond it.
+func (t *Tail) Sightings() (all []Sighting) {
+	for _, m := range t.Members {
+		if m.Incarnation != 0 {
+			all = append(all, Sighting{wire.Peer{Node: m.Node, Incarnation: m.Incarnation}, t.Log.Through})
+		}
+	}
+	for _, c := range t.Changes {
+		if c.Join != nil {
+			all = append(all, Sighting{c.Join.Peer, c.Slot})
+		}
+	}
+	return all
+}

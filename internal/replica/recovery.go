@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/recovery"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// This file joins package recovery to the rest of a replica.
+
+// ErrStartOver halts a process that a recovery froze, once the cluster has gone on without that recovery.
+// Its data is good. The host must start a new incarnation on it.
+var ErrStartOver = errors.New("a recovery sealed this node and failed, and the cluster has gone on")
+
+// An order to recover holds for this long after the command saw the node. So a command that was
+// interrupted, or gave up, cannot take a step much later.
+const orderSpan = 10 * time.Second
+
+// Moment is an instant in the life of one process. An order that quotes it can be dated by that
+// process, however long the order was on its way.
+type Moment struct {
+	Incarnation wire.Incarnation `json:"incarnation,string"`
+	Mono        time.Duration    `json:"mono,string"`
+}
+
+// Recover carries out one of the orders of `perch recover` (R14). The order quotes the Moment of the
+// status on which it was based. The status shows when its step is done.
+func (r *Replica) Recover(seen Moment, order recovery.Order) error {
+	r.readClock()
+	if seen.Incarnation != r.self.Incarnation || seen.Mono+orderSpan <= r.now.Mono {
+		return errors.New("the order to recover came too late, or was meant for an earlier process")
+	}
+	if r.stopped() {
+		return errors.New(r.unready())
+	}
+	if r.empty() || !r.flags().Has(wire.WholeDisk) {
+		return errors.New("this node is not a member with data")
+	}
+	if !r.started() {
+		return errors.New("the cluster has never started, so there is nothing to recover: repeat perch init or perch restore")
+	}
+	if order.Step == recovery.Sealed && r.hearsJoinedMajority() {
+		return errors.New("a majority of voters is running; there is nothing to recover")
+	}
+	r.beats = timer{}
+	return r.seal.Obey(order)
+}
+
+func (r *Replica) hearsJoinedMajority() bool {
+	return r.countVoters(saying(wire.HasJoined)) >= r.chosen.view.Majority()
+}
+
+// recoveryHost is a replica as its recovery.Seal sees it.
+type recoveryHost struct{ *Replica }
+
+func (h recoveryHost) Chosen() recovery.Chosen {
+	return recovery.Chosen{Log: h.chosenLog(), View: h.chosen.view, Saved: h.disk.saved}
+}
+
+func (h recoveryHost) Freeze() {
+	h.cfg.Log.Warn("sealed for a recovery, on an operator's command", "chosen", h.log.Chosen(), "highest", h.log.Highest())
+	h.leader = nil
+	h.life.needsSnapshot = 0
+	h.self.evidence.RestateRole(h.lead, h.flags())
+}
+
+func (h recoveryHost) Adopt(ballot wire.Ballot) {
+	if h.inEraOf(ballot) {
+		h.moveTo(wire.Lead{Ballot: ballot})
+	} else {
+		h.enterEra(wire.Lead{Ballot: ballot})
+	}
+}
+
+func (h recoveryHost) Accept(e *wire.Entry) { h.receive(e, h.parse(e.Command)) }
+
+func (h recoveryHost) Choose(through wire.Slot) {
+	h.takeover.knownChosen = max(h.takeover.knownChosen, through)
+	h.choose()
+}
+
+func (h recoveryHost) Resume(joins []wire.Join, through wire.Slot) {
+	h.cfg.Log.Warn("a recovery has started its era", "ballot", h.lead.Ballot)
+	for _, join := range joins {
+		if join.Peer == h.self.Peer {
+			h.life.join = join // See checkMembership.
+		}
+	}
+	h.Choose(through)
+	h.join()
+}
+
+func (h recoveryHost) Send(to wire.NodeID, body wire.Body) { h.send(h.peer(to), body) }
+
+func (h recoveryHost) Archived(from wire.Slot, bytes int) []wire.Entry {
+	return h.cfg.Archive.Entries(from, bytes)
+}
+
+// flushFrozen takes the place of all voting and leading.
+func (h recoveryHost) flushFrozen() {
+	if h.hasRoomForLog() {
+		if source, waited := h.seal.Fetch(h.awake); waited > tricklePatience {
+			h.goRound(h.peer(source)) // R11
+		}
+	}
+	if h.seal.IsBypassed(h.nearest(saying(wire.HasJoined|wire.Leased)) != nil, h.awake) && h.out.Halt == nil {
+		h.out.Halt = ErrStartOver
+	}
+}
+
+func (h recoveryHost) status() recovery.Status {
+	status := h.seal.Status(h.started() && !h.hearsJoinedMajority())
+	if h.seal.SnapshotSource() != "" {
+		_, bytes := h.cfg.Fetched()
+		status.Fetched += bytes
+	}
+	return status
+}
+
+// whyFrozen says what a frozen process waits for.
+func (h recoveryHost) whyFrozen() string {
+	status := h.seal.Status(false)
+	state := status.Step.String()
+	switch {
+	case h.disk.hangs(h.awake):
+		return whyDiskHangs
+	case h.seal.SnapshotSource() != "":
+		state = fmt.Sprintf("fetching a snapshot from %s", h.seal.SnapshotSource())
+	case status.Step == recovery.Staging:
+		state = fmt.Sprintf("fetching %d slots of the log", status.Lacks)
+	}
+	return fmt.Sprintf("a recovery has sealed it (%s): let `perch recover` finish or, if that has ended, run it again", state)
+}
+
+var errFrozen = fmt.Errorf("%w: a recovery has sealed this node", machine.ErrTryAgain)

@@ -1,0 +1,69 @@
+# Recovery by seal, stage and commit
+
+This replaces the design in [forced-recovery.md](forced-recovery.md). The code is in `internal/protocol/recovery`, and the command in `internal/api/admin/recover.go`.
+
+## The problem
+
+`perch recover` used to give the voters a consent, and they then ran a forced ballot among themselves. Four batches of patches had not closed its bugs, since three things were wrong in the design:
+
+- An attempt overwrote logs before it took effect. So one that failed on an old disk could lose a write. The rescue of such writes took four readings, and [still had two holes](bug-failed-recovery-on-an-old-disk.md).
+- The nodes had to agree among themselves who starts an attempt, when it has failed, and whose disk counts in it. That was consents, elders, latecomers, namesakes, trials, stranded voters and overtaking, each with a timer.
+- Eras formed a tree, and a node could move up or down it. Comparing two took branches, ancestors and prefixes in every report, and [sometimes could not be done](bug-logs-cannot-be-compared.md).
+
+## The design
+
+The command does the coordinating, since there is exactly one operator's decision to carry out. It seals a majority, plans from what they say, has them fetch the plan, has them commit, and starts them.
+An era is a number, and nodes only move up. CockroachDB's tool also collects, plans and applies, and etcd's restore also begins a new identity. Consul recovers offline, and TigerBeetle only beside a healthy cluster.
+
+A model came first. It has seven nodes, interrupted and concurrent commands, changes of voters in tails, and a minority of old or empty disks. It has no leases, snapshots or old formats.
+
+| variant of the model | runs | lost a chosen slot |
+|---|---|---|
+| the design | 1,000,000 | 0 |
+| start before all have committed | 100,000 | 1,183 |
+| a disk that began empty counts | 100,000 | 201 |
+| the longest log wins | 100,000 | 45 |
+| any attempt's number is taken | 100,000 | 23 |
+| a sealed process's own Join lifts its seal | 100,000 | 15 |
+| no stage | 100,000 | 4 |
+| tails of lower eras count | 100,000 | 0 |
+| orders name no process | 100,000 | 0 |
+
+The million runs made 14.9 million commands, 308,472 plans with a change of voters in the tail, and 83,829 crossings. In 120,000 more, nodes forgot recent chosen slots at restarts, with no violation.
+
+## Where the code differs from that design, and why
+
+- **No tail passes through the command.** A tail counts only until it differs from the plan, so the founder that holds the plan's last slot holds all of it. The command then needs only runs of ballots and authors, and the changes of members.
+  Those fit in a status. Orders stay small, and no keys reach the operator's machine.
+- **Two sources, not one.** The chosen part comes from the longest chosen log, and the rest from the last tail. With one source, a deposed leader's tail from a release without authors could not be told from the chosen log, and would have replaced it.
+- **The command keeps no state that matters.** The seal names all founders, so the plan follows from the attempt. A second command, or the same one run again, takes up the attempt that it finds. Two at once help each other.
+- **The staged part is in memory.** An order names a process, so a staged plan is of no use after a restart, and saving it would buy nothing. Chosen slots go straight into the log, so a laggard's progress is kept and its memory is bounded.
+- **No filter for the highest era.** Ballots already compare by era first, and the model finds no fault without it.
+- **A crossing keeps its tail until it has caught up.** The model swaps the log in one step, which a real node cannot. We first meant to void the tail on crossing. But two former voters could then cross, forget a change of members, and be a majority that finds nothing.
+  Keeping the tail makes crossing a plain promise to a higher ballot. So `paxos/leftovers.go` stays, and not only for old folders.
+- **An era has started if a chosen log has one of its slots.** Our first rule was "if some unsealed node is in it". An empty node could break that, by taking a snapshot from a founder that had only committed.
+- **An even number stands for "listed in PROCESSES".** The design had a flag in the Join. It would also have had to be in each member of each checkpoint. Earlier releases drew only odd numbers, so the number can say it.
+- **The time is part of an era's number.** An old disk forgets attempts, so "above all that I see" can be below an era that was lost. Only convenience rests on the clock: tests run with it an hour fast.
+- **A frozen process starts over by itself** if its era goes on without it. It replaces itself, as after damage, and its next Join lifts the seal. Otherwise a command that sealed one voter just as the majority came back would leave that voter out until someone restarted it.
+
+## What the command checks before it seals
+
+A seal binds: the cluster then waits until some recovery finishes. So the command first makes a draft plan from unsealed nodes, and seals nobody if that fails. It also leaves out voters that the others cannot hear, and refuses if a node that it leaves out has more than the plan.
+
+We considered letting a founder that has not yet staged lift its own seal, as a participant in a two-phase commit may abort before it votes. It is safe by that argument. But staging follows the seal within a round trip for most founders, so it would gain little, and the model does not cover it.
+
+## Wrong guesses
+
+- The command first went straight to the start once all had committed. A voter that had returned meanwhile, with a write that an old disk lacked, was then passed over. Until one founder has started, a further disk now means a new attempt.
+- A changed set of founders was first given 2 s to settle, against lost answers. The commit happened within those 2 s, without the voter that had just returned. Only a *smaller* set waits now.
+- Where logs differ, we first went on only with the highest era. With a wrong clock that refused the side which had the majority and the latest writes. A side is now barred only by one that provably went on from it, and otherwise the operator is asked.
+- A command that was still waiting for its new leader to be ready went on to recover from the next outage too, on a disk that had been swapped. It now stops once it has seen a leader and lost it.
+- A survey waits a second for each node that does not answer, and a recovery needs about eight. The command now asks only those that answered, except before the commit.
+- Fetching from one source did not by itself end the [stall on narrow links](bug-recovery-never-ends-on-a-narrow-link-and-a-slow-disk.md).
+
+## Costs
+
+- A recovery that fails after its seal must be run again, even if the absent voter returns. The nodes say so.
+- A voter that missed both a recovery and 64 changes of leader sets its data aside and takes a snapshot. The ancestors used to spare it that.
+- If former voters with old disks were recovered beside a running majority, the operator empties them. They used to yield by themselves, by counting changes of members, which could also make the true side yield.
+- A folder that an earlier release left in an unfinished recovery opens sealed. The plan does not rescue writes behind that recovery's no-ops. `perch backup folder` still does.
