@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"time"
 
@@ -100,7 +101,11 @@ func (c lateTails) Write(p []byte) (int, error) {
 	if n, err := c.Conn.Write(p[:cut]); err != nil {
 		return n, err
 	}
-	time.Sleep(620 * time.Millisecond)
+	stall := 620 * time.Millisecond
+	if os.Getenv("THIRD_LOSS") != "" && rand.N(2) == 0 { // That is more than a hand-back allows for.
+		stall = 1440 * time.Millisecond
+	}
+	time.Sleep(stall)
 	n, err := c.Conn.Write(p[cut:])
 	return cut + n, err
 }
