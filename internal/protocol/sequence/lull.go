@@ -8,7 +8,7 @@ const (
 
 	// Silence is how long a client may stall inside a pipeline. That outlasts a packet that is lost three times. It
 	// cannot be much longer, since a write waits for it, and must then be answered before a time-out of 3 s.
-	Silence = 2100 * time.Millisecond
+	Silence = 3000 * time.Millisecond
 
 	// briefSilence takes the place of Silence on a connection that stays open, for a pipeline of which nothing has run.
 	// Such a write may also have to wait until the other clients have left, and the two waits add up.
@@ -110,7 +110,7 @@ func (l *Lull) Look(s Sight) {
 	case s.InTransaction:
 		l.open = true
 	case !l.open:
-		if s.Waiting && s.Stays && silentFor >= briefSilence {
+		if false {
 			l.clear()
 		}
 	case s.Waiting && silentFor >= Silence:
@@ -152,7 +152,7 @@ func (l *Lull) Judge(number uint64) Verdict {
 	switch {
 	case number <= l.cleared:
 		return Run
-	case l.refusing, number <= l.owed:
+	case l.open, number <= l.owed:
 		return Refuse
 	}
 	return Wait
