@@ -8,11 +8,11 @@ const (
 
 	// Silence is how long a client may stall inside a pipeline. That outlasts a packet that is lost three times. It
 	// cannot be much longer, since a write waits for it, and must then be answered before a time-out of 3 s.
-	Silence = 3000 * time.Millisecond
+	Silence = 1200 * time.Millisecond
 
 	// briefSilence takes the place of Silence on a connection that stays open, for a pipeline of which nothing has run.
 	// Such a write may also have to wait until the other clients have left, and the two waits add up.
-	briefSilence = 700 * time.Millisecond
+	briefSilence = 400 * time.Millisecond
 
 	// MaxWait is the longest that a write waits to start.
 	MaxWait = 2500 * time.Millisecond
@@ -110,13 +110,13 @@ func (l *Lull) Look(s Sight) {
 	case s.InTransaction:
 		l.open = true
 	case !l.open:
-		if false {
+		if s.Waiting && s.Stays && silentFor >= briefSilence {
 			l.clear()
 		}
-	case s.Waiting && silentFor >= Silence:
+	case s.Waiting && (silentFor >= briefSilence || s.Now-s.WaitingSince >= briefSilence && l.whole >= wholeLooks):
 		l.clear()
 	case s.Waiting:
-		l.refusing = s.Now-silentFor+Silence > s.WaitingSince+MaxWait
+		l.refusing = s.More && s.Now-s.WaitingSince > time.Second
 	case s.Now-l.lastWrite >= maxOpen:
 		l.close()
 	case s.Now-l.lastWrite >= Silence && (l.whole >= wholeLooks || silentFor >= Silence):
@@ -152,7 +152,7 @@ func (l *Lull) Judge(number uint64) Verdict {
 	switch {
 	case number <= l.cleared:
 		return Run
-	case l.open, number <= l.owed:
+	case l.refusing, number <= l.owed:
 		return Refuse
 	}
 	return Wait
