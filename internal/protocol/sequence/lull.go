@@ -8,11 +8,11 @@ const (
 
 	// Silence is how long a client may stall inside a pipeline. That outlasts a packet that is lost three times. It
 	// cannot be much longer, since a write waits for it, and must then be answered before a time-out of 3 s.
-	Silence = 1200 * time.Millisecond
+	Silence = 2100 * time.Millisecond
 
 	// briefSilence takes the place of Silence on a connection that stays open, for a pipeline of which nothing has run.
 	// Such a write may also have to wait until the other clients have left, and the two waits add up.
-	briefSilence = 400 * time.Millisecond
+	briefSilence = 700 * time.Millisecond
 
 	// MaxWait is the longest that a write waits to start.
 	MaxWait = 2500 * time.Millisecond
@@ -113,10 +113,10 @@ func (l *Lull) Look(s Sight) {
 		if s.Waiting && s.Stays && silentFor >= briefSilence {
 			l.clear()
 		}
-	case s.Waiting && (silentFor >= briefSilence || s.Now-s.WaitingSince >= briefSilence && l.whole >= wholeLooks):
+	case s.Waiting && silentFor >= Silence:
 		l.clear()
 	case s.Waiting:
-		l.refusing = s.More && s.Now-s.WaitingSince > time.Second
+		l.refusing = s.Now-silentFor+Silence > s.WaitingSince+MaxWait
 	case s.Now-l.lastWrite >= maxOpen:
 		l.close()
 	case s.Now-l.lastWrite >= Silence && (l.whole >= wholeLooks || silentFor >= Silence):
