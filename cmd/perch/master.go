@@ -18,7 +18,7 @@ func newMasterCommand() *cobra.Command {
 
 A stand-in does that by itself, unless a connection that has no region=NAME in its
 name has written there. Run this when such a region's node is back. It delays the
-writes of those connections by up to 2.5 s. One that many callers share gets
+writes of those connections by up to 3.5 s. One that many callers share gets
 TRYAGAIN for a few seconds instead. Every node with a sentinel port must be serving.`
 	return group("master", "See and move the nodes that Sentinel's clients write to", show, home)
 }

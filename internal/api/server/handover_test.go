@@ -2,8 +2,10 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -248,10 +250,11 @@ func (n *node) dialPiped(options redis.Options) *redis.Client {
 	return redis.NewClient(&options)
 }
 
-// Callers begin all the time, so that some write meets each moment of the hand-back.
+// Callers begin all the time, so that some write meets each moment of the hand-back. An open watch draws that out.
 func TestAHandoverFailsNoCommandOfAPlainGoRedisThatNeverRetries(t *testing.T) {
-	onSimulatedTime(t, 150*time.Millisecond, func(t *testing.T, n *node, _ *pipedClient) {
-		c := n.dialPiped(redis.Options{MaxRetries: -1, PoolSize: 100, ReadTimeout: 3 * time.Second})
+	onSimulatedTime(t, 150*time.Millisecond, func(t *testing.T, n *node, slow *pipedClient) {
+		time.AfterFunc(800*time.Millisecond, func() { slow.ask("WATCH other") })
+		c := n.dialPiped(redis.Options{MaxRetries: -1, PoolSize: 100, ReadTimeout: promised})
 		defer c.Close()
 		time.AfterFunc(time.Second, n.handBack)
 		const writes = 200
@@ -269,6 +272,40 @@ func TestAHandoverFailsNoCommandOfAPlainGoRedisThatNeverRetries(t *testing.T) {
 			t.Errorf("the count is %s", count)
 		}
 	})
+}
+
+// Such a write must run in time, or only when its client has given up on it.
+func TestAHandoverMakesNoPlainClientRepeatAWriteAtItsTimeOut(t *testing.T) {
+	onSimulatedTime(t, 300*time.Millisecond, func(t *testing.T, n *node, _ *pipedClient) {
+		c := n.dialPiped(redis.Options{PoolSize: 100, ReadTimeout: 3 * time.Second})
+		defer c.Close()
+		time.AfterFunc(time.Second, n.handBack)
+		var callers sync.WaitGroup
+		for i := range 200 {
+			callers.Go(func() {
+				if count, err := c.Incr(t.Context(), fmt.Sprint("coins:", i)).Result(); count != 1 {
+					t.Errorf("one increment gave %d, %v", count, err)
+				}
+			})
+			time.Sleep(47 * time.Millisecond)
+		}
+		callers.Wait()
+	})
+}
+
+// A slow connection draws the hand-back out, so the others begin pipelines in it.
+func TestAHandoverCutsNoStalledPipelineOfAConnectionThatStays(t *testing.T) {
+	for delay := time.Duration(0); delay < 3*time.Second; delay += 97 * time.Millisecond {
+		onSimulatedTime(t, 0, func(t *testing.T, n *node, slow *pipedClient) {
+			slow.ask("WATCH other")
+			c := n.dialPipe()
+			go partings["handover"](n, c)
+			time.Sleep(delay)
+			if c.exchange(2, 2*time.Second, packet("INCR coins"), packet("SET seen 1")) == nil && n.has("coins") {
+				t.Errorf("after %v: the pipeline took effect, and would be sent again", delay)
+			}
+		})
+	}
 }
 
 // Each try would meet another connection of the pool, which has only read so far.

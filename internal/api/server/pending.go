@@ -31,7 +31,8 @@ const (
 	promised     = 4 * time.Second
 	answerWithin = 3200 * time.Millisecond
 	briefWait    = 100 * time.Millisecond
-	longestWait  = 2800 * time.Millisecond
+	timeToRun    = 400 * time.Millisecond
+	longestWait  = answerWithin - timeToRun
 
 	// About what a pending command and each of its arguments take beyond their bytes.
 	pendingOverhead = 512
@@ -242,7 +243,7 @@ func (c *conn) send(p *pending, command []byte, limit time.Duration) {
 	backend := c.server.options.Backend
 	command = p.meter(command)
 	waited := c.now().Mono - p.arrived
-	if waited > longestWait {
+	if waited > limit-timeToRun {
 		p.done(nil, errWaitedTooLong)
 		return
 	}

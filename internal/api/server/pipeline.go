@@ -14,8 +14,14 @@ import (
 // This file keeps a hold or a close from cutting a pipeline in two: sequence.Lull has the rule.
 // Except where it says otherwise, it runs under the connection's lock.
 
-// A write that has waited for a lull is answered within this long of its arrival, which is before a time-out of 3 s.
-const answerHeldWithin = 2900 * time.Millisecond
+// A write that has waited is answered before a client with a time-out of 3 s would send it again. Or else it
+// starts only after that, when such a client has hung up. A hand-back can need that long: the write may wait almost
+// for its lull, and then for the news to reach the other clients.
+const (
+	beforeTimeOut = sequence.MaxWait + timeToRun
+	afterTimeOut  = 3100 * time.Millisecond
+	maxPause      = 3500 * time.Millisecond
+)
 
 // A client whose machine acknowledges nothing for this long is taken to have gone.
 const deliveryPatience = 5 * time.Second
@@ -251,11 +257,17 @@ func (c *conn) unpark(fate Fate) {
 		if p.Vetoed() {
 			verdict, refusal = sequence.Refuse, ErrBehindRefusal
 		}
-		overdue := c.age()-p.taken >= sequence.MaxWait
+		waited := c.age() - p.taken
+		overdue := waited >= maxPause || waited >= sequence.MaxWait && fate != Paused
 		switch {
+		case verdict == sequence.Run && waited <= sequence.MaxWait:
+			c.noteStart(p.pending)
+			c.send(p.pending, p.command, beforeTimeOut)
+		case verdict == sequence.Run && waited < afterTimeOut && c.awaitsReplies():
+			return
 		case verdict == sequence.Run:
 			c.noteStart(p.pending)
-			c.send(p.pending, p.command, answerHeldWithin)
+			c.send(p.pending, p.command, maxPause+timeToRun)
 		case verdict == sequence.Refuse:
 			p.done(nil, refusal)
 		case !overdue:
@@ -268,6 +280,11 @@ func (c *conn) unpark(fate Fate) {
 		}
 		c.parked = c.parked[1:]
 	}
+}
+
+// awaitsReplies is false for a connection that many callers share. Each of its writes would delay the next for ever.
+func (c *conn) awaitsReplies() bool {
+	return c.age()-c.parked[len(c.parked)-1].taken >= sequence.Silence
 }
 
 // closeInLull ends a quiet connection once the commands before those that wait have been answered.

@@ -2,7 +2,6 @@ package compat
 
 import (
 	"flag"
-	"slices"
 	"testing"
 	"time"
 )
@@ -16,7 +15,7 @@ func TestMeasureMoves(t *testing.T) {
 		t.Skip("give -moves")
 	}
 	cluster, _ := startCluster(t, 80, "use", "usw", "euw")
-	j := job{Region: "use", Rate: 220, Recent: 50, Defaults: true, env: []string{"THIRD_LOSS=1"}}
+	j := job{Region: "use", Rate: 220, Recent: 50, Defaults: true}
 	s := newStage(t, cluster, cluster.Config(), j)
 	s.drivers = startDrivers(t, s.job, append(resendingClients, plainClients...)...)
 	s.awaitWrites("the start")
@@ -28,7 +27,7 @@ func TestMeasureMoves(t *testing.T) {
 		for _, d := range s.drivers {
 			succeeded, failed := d.since(from.Add(-2*time.Second), "write")
 			t.Logf("%s took %.1f s; %s: %d writes, %d failed, %d twice, longest gap %.1f s", what, took.Seconds(), d.Client,
-				len(succeeded), len(failed), s.audit(d, from.Add(-2*time.Second)), longestGap(succeeded).Seconds())
+				len(succeeded), len(failed), s.audit(d, from.Add(-2*time.Second)), longestGap(succeeded, request.ended).Seconds())
 		}
 		time.Sleep(2 * time.Second)
 	}
@@ -48,17 +47,4 @@ func TestMeasureMoves(t *testing.T) {
 	s.sendHome()
 	time.Sleep(5 * time.Second)
 	measure("crash", suffer(cluster.Kill))
-}
-
-// longestGap is the longest time between the ends of two requests.
-func longestGap(requests []request) (longest time.Duration) {
-	var ends []time.Time
-	for _, r := range requests {
-		ends = append(ends, r.began.Add(r.took))
-	}
-	slices.SortFunc(ends, time.Time.Compare)
-	for i := 1; i < len(ends); i++ {
-		longest = max(longest, ends[i].Sub(ends[i-1]))
-	}
-	return longest
 }

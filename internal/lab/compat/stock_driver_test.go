@@ -326,3 +326,25 @@ func await(t *testing.T, what string, holds func() bool) {
 		}
 	}
 }
+
+func (r request) ended() time.Time { return r.began.Add(r.took) }
+
+// longestGap returns the longest time between one moment of a request and the same of the next.
+func longestGap(requests []request, moment func(request) time.Time) (longest time.Duration) {
+	var moments []time.Time
+	for _, r := range requests {
+		moments = append(moments, moment(r))
+	}
+	slices.SortFunc(moments, time.Time.Compare)
+	for i := 1; i < len(moments); i++ {
+		longest = max(longest, moments[i].Sub(moments[i-1]))
+	}
+	return longest
+}
+
+// longestStall returns how long the process stood still at worst. It begins requests on a schedule, whatever Perch does.
+func (d *driver) longestStall() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return longestGap(d.requests, func(r request) time.Time { return r.began })
+}

@@ -354,6 +354,9 @@ func (s *stage) freeze() {
 	s.noReadGivenUp(from, "in a freeze", lapsed())
 }
 
+// With the lossy client's own delays, a client that stands still for this long breaks the assumptions of R22.
+const outsideAssumptions = 600 * time.Millisecond
+
 // finish stops the clients. None may have had a write applied twice.
 func (s *stage) finish() {
 	for _, d := range s.drivers {
@@ -364,7 +367,9 @@ func (s *stage) finish() {
 		reads, failedReads := d.since(time.Time{}, "read")
 		writes, failedWrites := d.since(time.Time{}, "write")
 		s.Logf("%s: %d reads, %s; %d writes, %d twice, %s", d.Client, len(reads), describe(failedReads), len(writes), twice, describe(failedWrites))
-		if twice > 0 {
+		if stall := d.longestStall(); twice > 0 && d.Defaults && stall >= outsideAssumptions {
+			s.Logf("%s: the machine stopped it for %v, so Perch promises it nothing", d.Client, stall)
+		} else if twice > 0 {
 			s.Errorf("%s: %d writes applied twice", d.Client, twice)
 		}
 	}

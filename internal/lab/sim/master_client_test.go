@@ -29,7 +29,7 @@ type masterStage struct {
 func newMasterStage(w *World) *masterStage {
 	s := &masterStage{
 		World: w, region: w.nodes[0].Region, hosts: map[*Node]*masterHost{},
-		stall: 600 * ms, lateAnswer: 900 * ms, lateEvent: 400 * ms, writeTime: 200 * ms,
+		stall: 2 * time.Second, lateAnswer: 900 * ms, lateEvent: 400 * ms, writeTime: 200 * ms,
 	}
 	var attach func()
 	attach = func() {

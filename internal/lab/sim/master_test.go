@@ -55,10 +55,9 @@ func TestR22AStopAndAHandBackRepeatNoWrite(t *testing.T) {
 	})
 }
 
-// Connections that close are safe whatever their client hears, and however long its pipelines stall, up to 2 s.
+// Connections that close are safe whatever their client hears.
 func TestR22AStopRepeatsNoWriteOfAClientThatStallsAndHearsNothing(t *testing.T) {
 	withMasters(t, func(s *masterStage, home *Node) {
-		s.stall = 2 * time.Second
 		s.writeTime = 600 * ms
 		s.addClient(false, true)
 		s.awaitWritesAt(home)

@@ -10,11 +10,7 @@ const (
 	// cannot be much longer, since a write waits for it, and must then be answered before a time-out of 3 s.
 	Silence = 2100 * time.Millisecond
 
-	// briefSilence takes the place of Silence on a connection that stays open, for a pipeline of which nothing has run.
-	// Such a write may also have to wait until the other clients have left, and the two waits add up.
-	briefSilence = 700 * time.Millisecond
-
-	// MaxWait is the longest that a write waits to start.
+	// MaxWait is the longest that a write waits to start, if it is to be answered before that time-out.
 	MaxWait = 2500 * time.Millisecond
 
 	// Input that keeps coming has stopped between two commands if it has at so many looks in a row.
@@ -40,6 +36,7 @@ const (
 //   - Any other client's writes are refused, until the connection is no longer open.
 //
 // Writes that arrive after that begin a new pipeline. They wait, and are dropped if the connection ends.
+// If it is to stay open, they too run after Silence.
 // A write that waits has had no effect, so a client that gives up on it early may send it again.
 //
 // The host numbers every untagged command with Take, and reports each start of a write. It calls Look and
@@ -109,12 +106,9 @@ func (l *Lull) Look(s Sight) {
 	switch {
 	case s.InTransaction:
 		l.open = true
-	case !l.open:
-		if s.Waiting && s.Stays && silentFor >= briefSilence {
-			l.clear()
-		}
-	case s.Waiting && silentFor >= Silence:
+	case s.Waiting && silentFor >= Silence && (l.open || s.Stays):
 		l.clear()
+	case !l.open:
 	case s.Waiting:
 		l.refusing = s.Now-silentFor+Silence > s.WaitingSince+MaxWait
 	case s.Now-l.lastWrite >= maxOpen:

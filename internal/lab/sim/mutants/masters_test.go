@@ -64,16 +64,22 @@ func init() {
 			{"kv.mastersOp.Footprint", `Writes: o.writes`, `Writes: false`},
 		}},
 		{"R22/lull_outlasts_a_stall", "sim.TestR22AStopRepeatsNoWriteOfAClientThatStallsAndHearsNothing", wrongAnswer, []patch{
-			{"sequence.Lull.Look", `s.Now-l.lastWrite >= Silence && (l.whole >= wholeLooks || silentFor >= Silence)`, `silentFor >= briefSilence`},
+			{"sequence.Lull.Look", `s.Now-l.lastWrite >= Silence && (l.whole >= wholeLooks || silentFor >= Silence)`, `silentFor >= time.Second`},
 		}},
 		{"R22/lone_write_awaits_silence", "server.TestNoPartingCutsAPipelineThatBeginsInItAndStalls", unitTest, []patch{
-			{"sequence.Lull.Look", `s.Waiting && silentFor >= Silence`, `s.Waiting && silentFor >= briefSilence`},
+			{"sequence.Lull.Look", `s.Waiting && silentFor >= Silence`, `s.Waiting && silentFor >= time.Second`},
 		}},
 		{"R22/lull_is_answered", "server.TestAHoldStopsNewWritesAndDrainsTheRest", unitTest, []patch{
 			{"sequence.Lull.IsQuiet", `l.answered >= l.owed`, `true`},
 		}},
 		{"R22/replies_are_acknowledged", "server.TestAHandoverWaitsUntilItsRepliesAreAcknowledged", unitTest, []patch{
 			{"server.conn.hasDelivered", `c.lender == nil`, `true`},
+		}},
+		{"R22/no_write_starts_just_before_a_time-out", "server.TestAHandoverMakesNoPlainClientRepeatAWriteAtItsTimeOut", unitTest, []patch{
+			{"server.conn.unpark", `waited < afterTimeOut`, `false`},
+		}},
+		{"R22/staying_write_awaits_silence", "server.TestAHandoverCutsNoStalledPipelineOfAConnectionThatStays", unitTest, []patch{
+			{"sequence.Lull.Look", `s.Waiting && silentFor >= Silence`, `s.Waiting && (silentFor >= Silence || !l.open && silentFor >= time.Second)`},
 		}},
 		{"R22/no_lull_inside_a_command", "server.TestAPartingWaitsForAClientThatStallsInsideACommand", unitTest, []patch{
 			{"server.conn.sight", `_, s.More = c.Input()`, ``},
@@ -82,7 +88,7 @@ func init() {
 			{"sequence.Lull.Look", `s.Now-silentFor+Silence > s.WaitingSince+MaxWait`, `true`},
 		}},
 		{"R22/plain_client_writes_in_a_hand-back", "server.TestAHandoverFailsNoCommandOfAPlainGoRedisThatNeverRetries", unitTest, []patch{
-			{"sequence.Lull.Look", `s.Waiting && s.Stays`, `false`},
+			{"sequence.Lull.Look", `|| s.Stays`, ``},
 		}},
 		{"R22/held_write_is_dropped", "server.TestAHeldWriteIsDroppedIfItsClientHangsUp", unitTest, []patch{
 			{"server.conn.look", `c.isDeserted()`, `false`},
@@ -91,7 +97,7 @@ func init() {
 			{"server.conn.isDeserted", `c.hasQueuedWhatWouldBeHeld()`, `false`},
 		}},
 		{"R22/held_write_keeps_the_promise", "server.TestAHoldKeepsNoWriteWaitingBeyondThePromise", unitTest, []patch{
-			{"server.conn.unpark", `c.age()-p.taken >= sequence.MaxWait`, `false`},
+			{"server.conn.unpark", `waited >= maxPause`, `false`},
 		}},
 		{"R22/evicted_connection_is_barred", "server.TestAnEvictedConnectionStartsNoWrite", unitTest, []patch{
 			{"server.Server.Evict", `c.barred.Store(true)`, ``},

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"os"
 	"slices"
 	"time"
 
@@ -61,7 +60,7 @@ func operationsOf8(client *redis8.Client) operations {
 	}
 }
 
-// lossyGoRedis is on a network that loses packets, some of them twice.
+// lossyGoRedis is on a network that loses packets, some of them again and again.
 func lossyGoRedis(address string) operations {
 	client := redis.NewFailoverClient(&redis.FailoverOptions{
 		MasterName: region, SentinelAddrs: sentinels,
@@ -101,11 +100,8 @@ func (c lateTails) Write(p []byte) (int, error) {
 	if n, err := c.Conn.Write(p[:cut]); err != nil {
 		return n, err
 	}
-	stall := 620 * time.Millisecond
-	if os.Getenv("THIRD_LOSS") != "" && rand.N(2) == 0 { // That is more than a hand-back allows for.
-		stall = 1440 * time.Millisecond
-	}
-	time.Sleep(stall)
+	stalls := []time.Duration{620 * time.Millisecond, 1440 * time.Millisecond} // It is lost twice, or three times.
+	time.Sleep(stalls[rand.N(len(stalls))])
 	n, err := c.Conn.Write(p[cut:])
 	return cut + n, err
 }
