@@ -70,6 +70,8 @@ func (c *cluster) replay(name string, position int64) (state map[string]string, 
 func TestBackupUnderLoadRestoresTheLogAtItsPosition(t *testing.T) {
 	old := formed(t, "a", "b", "c")
 	old.expect("a", "5", "ONCE", "gift", "INCRBY", "coins", "5")
+	script := redis.NewScript("return redis.call('GET', KEYS[1])")
+	old.expect("b", script.Hash(), "SCRIPT", "LOAD", "return redis.call('GET', KEYS[1])")
 	var acknowledged atomic.Int64
 	stop := old.churn(&acknowledged)
 	for acknowledged.Load() < 500 {
@@ -112,6 +114,7 @@ func TestBackupUnderLoadRestoresTheLogAtItsPosition(t *testing.T) {
 		t.Fatalf("the restored log has hash %s, not %s", got, hash)
 	}
 	c.expect("x", "5", "ONCE", "gift", "INCRBY", "coins", "5")
+	c.expect("z", "5", "EVALSHA_RO", script.Hash(), "1", "coins")
 	c.agree("after", c.names()...)
 	c.expect("y", fmt.Sprint(position+1), "XLEN", "perch:log")
 }

@@ -67,7 +67,7 @@ func (c *conn) screen(r *request) {
 	if c.server.options.Users != nil {
 		r.err = c.authorize(r)
 	}
-	if c.port == ReplicaPort && r.is(kv.Write) {
+	if c.port == ReplicaPort && r.is(kv.Write) && !c.takesAtReplica(r) {
 		r.err = errReadOnly
 	}
 }

@@ -28,12 +28,25 @@ func (c *conn) prepareScript(r *request) (prepared bool) {
 	if r.once && !r.tagged { // Its client may count on its being refused along with the writes before it.
 		return true
 	}
-	if form := machine.ReadOnlyForm(r.command, r.args); form != nil {
-		r.command = form
-		r.args[0] = []byte(form.Name)
-		c.batch.addKeys(r)
+	if machine.HasNoWrites(r.command, r.args) {
+		c.makeReadOnly(r)
 	}
 	return true
+}
+
+func (c *conn) makeReadOnly(r *request) {
+	r.command = r.command.ReadOnlyForm()
+	r.args[0] = []byte(r.command.Name)
+	c.batch.addKeys(r)
+}
+
+// takesAtReplica reports whether the replica port takes a command whose kind is Write. As at
+// a replica of Redis, scripts may be loaded there, and may run for as long as they do not write.
+func (c *conn) takesAtReplica(r *request) bool {
+	if r.command.IsEval() {
+		c.makeReadOnly(r)
+	}
+	return r.command.IsEvalOrScript() && !r.command.FlushesScripts(r.args)
 }
 
 func (c *conn) compile(source string) error {

@@ -96,3 +96,14 @@ func TestATransactionTakesTheConnectionsOwnCommands(t *testing.T) {
 	queued("CLIENT SETNAME other", 1).expect("*-1")
 	c.send("MULTI; CLIENT SETNAME other; DISCARD; CLIENT GETNAME").expect("+OK", "+QUEUED", "+OK", "me")
 }
+
+func TestTheReplicaPortRunsScriptsThatDoNotWrite(t *testing.T) {
+	n := startNode(t, Options{})
+	n.dial().send("SET a 1").expect("+OK")
+	listener := listenPolled(t)
+	n.address = listener.Addr().String()
+	go func() { _ = n.ServePort(listener, ReplicaPort) }()
+	c := n.dial()
+	c.send("SCRIPT LOAD "+relay+"; EVALSHA "+shaOf(relay)+" 1 a GET a; EVAL "+relay+" 1 a DEL a; SCRIPT FLUSH; GET a").
+		expect(shaOf(relay), "1", "-ERR Write commands are not allowed...", "-READONLY ...", "1")
+}

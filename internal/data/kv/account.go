@@ -104,10 +104,10 @@ func (c *call) afford(work int) bool {
 func (c *call) overdraft() error {
 	isLoggedRead := c.op != nil && c.op.command.Kind == Read
 	switch {
-	case c.allowance >= maxWork && isLoggedRead && c.spent()-c.op.entryWork() <= maxWork:
-		return errReadTooWide
 	case c.allowance >= maxWork && c.ranScript:
 		return errScriptTooLong
+	case c.allowance >= maxWork && isLoggedRead && c.spent()-c.op.entryWork() <= maxWork:
+		return errReadTooWide
 	case c.allowance >= maxWork:
 		return errTooMuchWork
 	case isLoggedRead:

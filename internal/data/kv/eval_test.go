@@ -80,6 +80,10 @@ func TestAScriptThatIsStoppedHasNoEffect(t *testing.T) {
 	}
 }
 
+func TestAnEndlessReadIsNotToldToTryAgain(t *testing.T) {
+	expectStart(t, newNode(t).evalAt(1, 0, nil, "EVAL_RO "+lua("while true do end")+" 0"), "-ERR the script is too much work")
+}
+
 func TestAScriptCallsOnlyWhatDependsOnItsKeys(t *testing.T) {
 	n := newNode(t)
 	for _, command := range []string{

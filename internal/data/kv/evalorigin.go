@@ -39,9 +39,9 @@ func (m *Machine) Compile(source string) error {
 	return err
 }
 
-// ReadOnlyForm returns the _RO form of an EVAL or EVALSHA whose script is known to have the flag no-writes, and otherwise
-// nil. Any goroutine may call it.
-func (m *Machine) ReadOnlyForm(command *Command, args [][]byte) *Command {
+// HasNoWrites reports whether the command is an EVAL or EVALSHA whose script is known to have the flag no-writes.
+// Any goroutine may call it.
+func (m *Machine) HasNoWrites(command *Command, args [][]byte) bool {
 	var source string
 	switch {
 	case !command.IsEval(), command.Kind != Write:
@@ -50,11 +50,12 @@ func (m *Machine) ReadOnlyForm(command *Command, args [][]byte) *Command {
 	case bytes.HasPrefix(args[1], []byte("#!")):
 		source = string(args[1])
 	}
-	if shebang, _, _ := script.CutShebang(source); !shebang.NoWrites {
-		return nil
-	}
-	return Lookup([]byte(command.Name + "_RO"))
+	shebang, _, _ := script.CutShebang(source)
+	return shebang.NoWrites
 }
+
+// ReadOnlyForm is for EVAL and EVALSHA.
+func (c *Command) ReadOnlyForm() *Command { return Lookup([]byte(c.Name + "_RO")) }
 
 // scripting is what only a script's origin knows, and every node needs. It comes before the owner:
 //

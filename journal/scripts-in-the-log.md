@@ -1,0 +1,70 @@
+# Scripts in a replicated log
+
+Decided: a script is one metered command, whose keys are known before it runs (R23). [scripts.md](scripts.md) has the choice of Lua.
+
+## Keys that a script does not declare
+Marks, audiences and the order of commands all need a write's keys when it is received. BullMQ and asynq make keys out of the ids of jobs, inside their scripts.
+
+| option | outcome |
+|---|---|
+| Refuse every undeclared key. | No job queue runs. |
+| Treat a script as a write to all keys. | Each would close every node's gate for a round trip. |
+| Keys that share a `{tag}`. | Default BullMQ has none. |
+| A prefix for each queue. | BullMQ's flows cross queues. |
+| **Groups: `bull:` and `asynq:` each count as one key.** | All 120 recorded runs with undeclared keys fitted. Only reads under the prefix wait. |
+
+The list is fixed. A list that changes in the log needs entries that state their prefixes, and reads that check both kinds of mark while it changes. Otherwise a script that was received
+under the old list has writes that reads miss. A fixed list has none of that, and costs two comparisons on the read path.
+
+The first thought was to send all of a group's keys to one range of the roster. But the planner and `perch roster pin` would then make ranges inside the prefix that did nothing, and readers there would be
+forwarded for ever. So plain keys keep their own ranges, and only a script names the extra key that stands for the whole group.
+
+Nothing loads an undeclared key ahead of its script. Each is charged as a read of the disk, and by its whole size: a `DEL` of 2,000 cold values of 1 MiB would otherwise be little work, and read 2 GiB on the loop.
+
+## The cache
+Commands on different keys run in different orders on different nodes, so an `EVALSHA` that looked at the cache as it ran would fork the data. A tie for each script would put all users of redsync in one line,
+and would not order evictions. So the cache changes in `Order`, as the ticks do. That needs no ties, and stays right if commands come to run strictly in log order.
+
+The price: `Order` cannot know that a command is a repeat under `ONCE`, or that its watch has failed. Such a `SCRIPT FLUSH` empties the cache all the same. That costs clients a `NOSCRIPT`, and no data.
+
+One list by age would let a program that makes a new source for each call push out everyone's scripts. Redis keeps what `SCRIPT LOAD` gave for ever, which is no bound. Here each user has a shelf for each of the two, and the fullest loses.
+To save each use would write 40 KB for each of BullMQ's calls, so a script is saved again only after an eighth of the cache has been added behind it.
+
+A node that lacks a script may merely lag, and a client that is told `NOSCRIPT` sends `EVAL`: a write whose first reply was lost would run twice. So only the log says it. A local read that lacks its script is given up, as a read too large for its buffer is.
+`SCRIPT FLUSH` is released like `FLUSHALL`, or a lagging node would run a script after the flush was acknowledged.
+
+## A read-only script is a local read
+Two things in the gate assumed that a read looks at each of its keys once, and has some:
+- A read of one key is not checked for standing still, since one look is atomic. A script can look twice, and saw two values. It now pins the first.
+- A read of no keys passed without a lease.
+
+## Allowances
+Other commands get an allowance that is a true bound. No look at a script can give one.
+
+| option | why not |
+|---|---|
+| Estimate each script at the most that a command may cost. | A user's window holds four of those, so a node would take four scripts in a round trip. |
+| Estimate low, and always allow the most. | 10,000 scripts that turn endless once they are in the log are five minutes of every node's loop. The mutant `R23/allowance` shows it with 90. |
+| Estimate by the recent peak. | A script that is costly once in a hundred runs would have the first option's speed. Reasoned, not run. |
+| **Four times the moving average for that user and script, and a share of four commands' worth to spare.** | A spike under load can outgrow it. |
+
+A script that outgrows its allowance has no effect. Its origin sends it again with the largest allowance, if it is tagged or alone on its connection. In a pipeline, or on an edge's ordered connection, that would
+change the order, so the client gets an error that says to send it again. With pipelines of 2,000 in which one run in 100 was endless, 614,889 cheap runs passed, and the 6,130 errors were about as many as the endless runs.
+
+Compiling takes up to 43 ms, and nodes differ in what they have compiled. So it cannot count against the allowance. It counts toward the user's turns and debt, and a transaction is bounded by what it would cost a node that has compiled nothing.
+The test of accounts found a hole there: a source that does not compile was tried again for each of 4,000 steps. Origins refuse such a source, but the log must not rely on that.
+
+## Time, rights and the stream
+- With the clocks in doubt, an origin dates a command zero unless it is known to need the time. A script's `SET lock x PX 30000` would have ended in 1970. It is undone when it uses the time.
+- Behind a slow link a lifetime must count from a late estimate, and a deadline be compared with an early one. A script may do both, so its entry carries the difference.
+- Each node has its own file of users. So the entry carries the user's rights within the groups, and the origin checks the declared keys.
+- An entry with only `EVALSHA` would leave consumers of `perch:log` unable to follow the data. With only the effects, as Redis replicates, they could not match entries to what clients sent. It has both.
+
+## Evidence
+- `TestScriptSeeds` passed 1,000 seeds, with 26 mutants for the guards. `TestOneLogHasOneResult` draws scripts that store the time, chance and undeclared keys.
+- Eight offences of `lab/abuse`, for 10 s each on four busy cores: no lease lapsed, no request of the other user failed, and nodes peaked at 271 of 512 MiB.
+- One item across the five regions of `perch dev`, from 300 connections in each: 75,000 attempts in 14.7 s, and exactly the 60,000 in stock were sold. With `WATCH` it had been 3.5 a second.
+
+## `PING` inside `MULTI`
+To make such commands steps in the log would put `CLIENT SETNAME` in the state machine, and `PING` in the stream. They stay at the connection, and their replies are put between the others.
+`SCAN`, `KEYS`, `DBSIZE` and reads of the log run off the loop on saved state, and `FLUSHALL` cannot be undone, so those are still refused there.
