@@ -25,6 +25,7 @@ The draft had only been argued. These are the faults that we found in it, and ea
 | An old disk is recovered by force while the true voters run behind a partition. | Signatures of lower eras were ignored, so it went on, and told the true voters that they had been removed. | A lower era counts if it holds leases after this node has joined. A node with a lease ignores another era's dismissal. |
 | After a power cut one voter has an old disk, and sees its signature. | It joined no restart, and a restart needs every voter. | It abstains only while no node in reach holds the signed slot. |
 | A recovery has lost a signed change. | The signature barred its voter for ever. | A lower era bars nobody, and stops nobody without leases. |
+| All nodes lose power before the sides meet, one true voter stays down, and the operator runs `perch recover`. | The old disk was a majority by its own count, so the command recovered it alone, in view of a true voter. | The command waits if a node that it leaves out has another log, and the founders are no majority of that node's voters. |
 | A thief sends the notice that the log has stopped. | | Only a member's counts, and not through a removed relay. |
 
 **A wrong guess.** We first put the voters' names into the signature, so that "no majority of that log's voters" could not be forged. Seeds 187 and 231 of `TestOldSideSeeds` failed: a folder that has been replaced signed

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/perchdb/perch/internal/protocol/recovery"
+	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -124,6 +125,9 @@ func (s *Survey) checkLeftOut(plan *recovery.Plan) error {
 		if tail == nil {
 			continue
 		}
+		if tail.Log.Era == latest && recovery.Compare(tail.Log, kept) == recovery.Differ && !outvotes(plan, tail) {
+			return s.explain(&recovery.DifferError{A: tail.Of.Node, B: plan.Keeper})
+		}
 		isLonger := tail.Log.Through > plan.Last && recovery.Compare(tail.Log, kept) != recovery.Differ
 		isLater := tail.Log.Era > latest && recovery.WentOnFrom(tail.Log, kept)
 		if isLater || (isLonger && tail.Log.Era == latest) {
@@ -131,6 +135,14 @@ func (s *Survey) checkLeftOut(plan *recovery.Plan) error {
 		}
 	}
 	return nil
+}
+
+// outvotes reports whether the founders are a majority of the voters that a node knows. Otherwise they may be old disks
+// that went on without it (R21).
+func outvotes(plan *recovery.Plan, tail *recovery.Tail) bool {
+	voters := roster.VotersOf(tail.Members)
+	shared := slices.DeleteFunc(plan.Peers(), func(founder wire.Peer) bool { return !slices.Contains(voters, founder.Node) })
+	return len(shared) > len(voters)/2
 }
 
 func (s *Survey) latestEra(nodes []string) (latest wire.Era) {

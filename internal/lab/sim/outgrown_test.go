@@ -96,6 +96,7 @@ func TestR14OneVotersDoubtStopsARestart(t *testing.T) {
 // The file is as old as the disk, but the node hears the others before it is cut off.
 func TestR14OldDiskRemembersThatOthersWereAhead(t *testing.T) {
 	scenario(t, even(1, 2, lenient), func(w *World) {
+		w.earlierRelease = true // Otherwise its signature would hold it back too.
 		first, added := outgrow(w)
 		old := first[0]
 		old.File = FileOf(first, added)
@@ -407,6 +408,10 @@ func TestR14RestartGoesOnPastARemovalInTheTail(t *testing.T) {
 				for _, n := range members {
 					n.Start()
 				}
+				first := asked.Status().Lead.Ballot.Round + 1
+				w.Await("the first ballot has a leader", 5*time.Second, func() bool {
+					return w.Leader() != nil && w.Leader().Status().Lead.Ballot.Round == first
+				})
 				w.awaitServing(members[:3]...)
 				asked.get("k")
 			})

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/admin"
 	"github.com/perchdb/perch/internal/lab/history"
 	"github.com/perchdb/perch/internal/protocol/fork"
 	"github.com/perchdb/perch/internal/protocol/roster"
@@ -434,4 +436,45 @@ func signatureBy(n *Node, c *wire.Checkpoint) (signed wire.Signature) {
 		return true
 	})
 	return signed
+}
+
+// All nodes lose power before the sides meet. The old one has the longer log, and is a majority by its own count.
+func TestR21ARecoveryDoesNotSideWithADiskThatKnowsItIsOld(t *testing.T) {
+	for name, c := range map[string]struct{ disowns, oneIsDown bool }{
+		"beside_readers":          {},
+		"beside_removed_names":    {disowns: true},
+		"beside_one_reader":       {oneIsDown: true},
+		"beside_one_removed_name": {disowns: true, oneIsDown: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, even(1, 2, replica.Tuning{}), func(w *World) {
+				first, disk, promoted := outgrowACopy(w)
+				file := w.File()
+				links := first.goOnAlone(disk)
+				if c.disowns {
+					first.disown(promoted)
+				}
+				for range 30 {
+					first.set("other", w.unique())
+				}
+				for _, n := range w.Nodes() {
+					n.crashAfterSync()
+				}
+				links.Mend()
+				w.Heal()
+				if c.oneIsDown {
+					promoted[1].Crash()
+				}
+				w.Run(5 * time.Second)
+				_ = w.Perch(file, "recover", func(ctx context.Context, c *admin.Client) error {
+					return c.Recover(ctx, func(_, _ []string) error { return nil })
+				}).Wait(recoverWithin) // It may refuse.
+				mustNotServeOldLog(5*time.Second, w.Nodes()...)
+				first.forked = false
+				first.File = file
+				first.Empty()
+				w.ledger.newest = promoted[0].disk.checkpoint()
+			})
+		})
+	}
 }

@@ -105,5 +105,8 @@ func init() {
 		{"R21/majority_of_own_voters", "sim.TestR21OldDiskThatChangedItsMembersStopsNoMajority", fork, []patch{
 			{"replica.Replica.isForked", `own.View.Majority()`, `1`},
 		}},
+		{"R21/recovery_outvotes_whom_it_leaves_out", "sim.TestR21ARecoveryDoesNotSideWithADiskThatKnowsItIsOld", wrongAnswer, []patch{
+			{"admin.Survey.checkLeftOut", `!outvotes(plan, tail)`, `false`},
+		}},
 	}...)
 }
