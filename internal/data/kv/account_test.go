@@ -242,7 +242,7 @@ func TestNoCommandEscapesTheAccount(t *testing.T) {
 	}
 	slices.SortFunc(bills, func(a, b bill) int { return int(b.took - a.took) })
 	t.Logf("%d commands", len(bills))
-	if !testing.Verbose() {
+	if !testing.Verbose() || testing.Short() {
 		return
 	}
 	bills = bills[:60]

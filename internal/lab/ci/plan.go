@@ -71,8 +71,21 @@ func plan(modules []string) ([]*job, error) {
 			&job{lane: "lint", name: "vet " + dir, cores: usualCores, command: []string{"go", "-C", dir, "vet", "./..."}},
 		)
 	}
-	slices.SortStableFunc(jobs[1:], func(a, b *job) int { return cmp.Compare(b.cores, a.cores) })
+	slices.SortStableFunc(jobs, func(a, b *job) int { return cmp.Compare(rank(a), rank(b)) })
 	return jobs, nil
+}
+
+// slowJobs take three minutes or more. The list affects only the order.
+var slowJobs = []string{"race: internal/data/kv", "race: internal/lab/sim", "race: internal/peer/datagram"}
+
+func rank(j *job) int {
+	switch {
+	case j.lane == "readme" || slices.Contains(slowJobs, j.String()):
+		return 0
+	case j.cores == clusterCores:
+		return 1
+	}
+	return 2
 }
 
 // preparations fetch and compile what the jobs need. The jobs themselves have no network, and few cores.

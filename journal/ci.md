@@ -1,0 +1,109 @@
+# A CI of lanes, side by side
+
+## The problem
+
+At 4277865, `.ci/run` took 38 minutes on 32 cores, and the README's test command 28. Both ran one package at a time, because the simulator takes every core and
+[stock clients time out](bug-flaky-tests.md) unless they get one at once. So most cores were idle most of the time. The aim was 15 minutes, with every test, seed and mutant still run at the same limits.
+
+All figures below come from a 32-core virtual machine that other work kept at a load of 20 to 80. Each is from one run unless it says otherwise.
+
+## What runs
+
+`internal/lab/ci` makes a list of jobs from `go list` and the `go.mod` files, so a new package or module needs no edit. `.ci/run race` runs one lane, and `.ci/run -only api/server` one package.
+
+- Each job has four cores and a network namespace to itself. A package that starts clusters has six, for four tests at a time. On four cores `compat` kept 64% of them busy, which leaves little for a burst.
+- The simulator starts on a quarter of the cores, before anything is installed. Once the last job has started, each core that comes free goes to it.
+- The programs are built once (`internal/lab/harness`), and the tests are compiled before any job starts.
+- With under eight cores, the jobs run one after another on all of them.
+
+| | at 4277865 | with the lanes, at 8e40d0b |
+|---|---|---|
+| tests outside the simulator, with `blackbox` | 878 | 949 |
+| tests of the simulator | 707 | 708 |
+| seeds and trials | 15,659 | 15,663 |
+| mutants | 727 | 773, at 63b717a |
+
+The first column counts what `go test -list` prints, the rows of the mutants' table, and the seeds that `playAll` is asked for with `CI` set. The second is what the lanes reported, with the ten tests that skip unless a flag asks for them.
+
+## Where the time goes
+
+Each lane was timed by itself. The sum is an estimate.
+
+| work | cores | time | core-seconds |
+|---|---|---|---|
+| install and compile, with empty caches | any | | 2,150: 1,050 of CPU, in about 90 s of 24 cores |
+| the README's command | 4 | 394 s with an empty build cache | 1,350 with a full one |
+| tests | 4 or 6 | 762 s in a row | 4,050 |
+| the race detector | 4 or 6 | about 1,700 s in a row, of which `kv` has 400 and the simulator 229 | 7,200 |
+| mutants | 4 | 186 s at idle priority | 750 |
+| vet and the linter | 4 | 90 s | 360 |
+| the simulator | any | 517 s on about 16 | 8,550 |
+
+That is about 24,400 core-seconds, or 13 minutes of 32 cores if none is left idle. It leaves out tests that were added after their lane was timed.
+The machine's load made each figure somewhat too high. A whole run on an idle machine had not been made when this was written.
+
+Much of what remains is cores that a job holds and does not use: `api/server` sleeps, and `kv` under the race detector has one goroutine for four minutes.
+Two cores for packages without sockets would save an estimated 50 s. We kept four, since nobody had run those tests on fewer beside a full machine.
+
+## The mutants
+
+They took 8 minutes or more, mostly on one core. Each first played its test without the mutant, and three searches thus played all 1,000 seeds of `TestSeeds`.
+
+- A mutant of a simulated test no longer does. The simulator's own run plays the same seeds with the guard, and a seed decides its run. A mutant of any other test still does, since that test goes by real time.
+- It also stops at the first seed that fails. If that seed fails in another way than the one named, all seeds play, as before. So the same mutants are accepted.
+
+Together: 34 s with 16 at a time, and 305 s of CPU. We did not time the two changes apart.
+
+## The simulator
+
+CPU seconds, user and kernel, for five tests with their usual seeds at `GOMAXPROCS=32`:
+
+| | user | kernel |
+|---|---|---|
+| before | 559 | 50 |
+| messages are encoded only for digests that something reads | 384 | 22 |
+| and a ballast of 64 MiB a core, with `GOGC=100` in place of 800 and a limit of 4 GiB | 348 | 22 |
+| a ballast of 128 MiB a core (chosen) | 313 | 21 |
+
+The second row also has the tests made parallel. By the profile, encoding itself was 13% of the time. The rest of that row's gain is probably its garbage, which pressed the heap against the limit,
+so that pages went to the kernel and back. At `GOMAXPROCS=4` the same step gained 17%, and the ballast nothing. The whole run's peak is now 16 GB on 32 cores.
+
+189 tests were not parallel. With `-short` they ran for 224 s, one after another, before any other began. With about 70 of them parallel, that is 25 s, and the run takes 81 s in place of 267.
+The digests of all 1,713 runs of `-short` are the same before and after.
+
+What is left is flat: the replica's own work, and allocation.
+
+**What did not help.** Huge pages for the heap moved 5 s of 66 from user to kernel time, and saved nothing.
+We also expected the kernel to hold a third of the time, as an earlier sample had said. In our runs it held 8 to 12%.
+
+## Ways to share the cores
+
+| way | verdict |
+|---|---|
+| The simulator on all cores at idle priority | It would use the time in which other tests sleep. But a collection waits for every thread, those on busy cores too, and the tests would share their caches with it. Not tried. |
+| The simulator in shards, as ordinary jobs | The simplest. But a test checks what all its seeds reached, so it cannot be split, and a heavy one that starts late is a tail of minutes. Not tried. |
+| One process whose cores grow (chosen) | It balances seed by seed. It has 32 threads from the start, and 32 threads on 12 cores cost 6% more CPU than 12 do (two runs each). |
+
+The first split gave the simulator three eighths of the cores. By the table above, the other jobs would then end last, with most cores idle. The simulator is the better one to end last, since it can use them all.
+
+## The README's command
+
+`go test -short -timeout 30m ./...` took 6 min 34 s on four cores, from a fresh clone with an empty build cache.
+
+`-p 1` cannot meet 10 minutes, since it also compiles and links one package at a time. So packages run side by side again, and the simulator takes the lowest priority, so that it cannot starve them.
+`-short` also leaves out the model checker (118 s of CPU) and the simulator's 18 longest tests (280 s). The CI runs those in full.
+
+## Redis or Valkey
+
+Valkey installs itself as `redis-server` too, and the differential test then failed. We had guessed that only the wording of errors differs, and meant to compare with either.
+But Valkey 9.1 also discards a transaction that has a nested `MULTI` or a `WATCH`, and checks the options of `GETEX` in another order. 219 replies differed.
+So `tool.Redis7` and `tool.Valkey9` each look through the whole `PATH` for their own version. A test skips without its reference, and in the CI it fails.
+
+## What the lanes found
+
+- [The move](layout.md) had broken eleven tests. `goimports` had removed imports from the stock clients' programs, which only the settings pasted in from the manual use. And one test names its own path.
+- `protocol` reached `policy` by way of `machine`, for the type `User`. `TestLayersImportOnlyWhatTheyMay` follows indirect imports, and failed until `User` moved.
+- `TestAHandoverEndsAlthoughAWatchDoesNot` failed in 93 of 1,500 runs under the race detector, beside load. The drain and the client's refusal fall on one simulated instant, and the test looked before the client's goroutine had run.
+  With `synctest.Wait`, which lets no time pass, it failed in none of 1,500.
+- `go test -json` turns on `testing.Verbose`, under which `TestNoCommandEscapesTheAccount` also times its costliest commands, only to log them. With `-short` it no longer does.
+- A test that uses `knownbug` must not call `t.Parallel` if its body does. And `TestNoCommandEscapesTheAccount` stays serial, since it counts the whole process's allocations.
