@@ -121,15 +121,29 @@ func (h recoveryHost) status() recovery.Status {
 	return status
 }
 
+// whyKeepData says why the snapshot that a founder is about to take may destroy something of value, or is nil.
+// A founder cannot wait for a better source, as other nodes do while results differ (R21).
+func (h recoveryHost) whyKeepData() error {
+	switch {
+	case !h.seal.IsFrozen():
+		return nil
+	case h.seal.MustKeepData():
+		return errors.New("a recovery could not compare this data with the cluster's, and replaced it by a snapshot")
+	case h.tally.IsDisputed() || h.nearest(saying(wire.Disputed)) != nil:
+		return errors.New("a recovery replaced this data by a snapshot while the voters' results differed")
+	}
+	return nil
+}
+
 // whyFrozen says what a frozen process waits for.
 func (h recoveryHost) whyFrozen() string {
-	status := h.seal.Status(false)
+	status := h.status()
 	state := status.Step.String()
 	switch {
 	case h.disk.hangs(h.awake):
 		return whyDiskHangs
 	case h.seal.SnapshotSource() != "":
-		state = fmt.Sprintf("fetching a snapshot from %s", h.seal.SnapshotSource())
+		state = fmt.Sprintf("fetching a snapshot from %s, %d MiB so far", h.seal.SnapshotSource(), status.Fetched>>20)
 	case status.Step == recovery.Staging:
 		state = fmt.Sprintf("fetching %d slots of the log", status.Lacks)
 	}

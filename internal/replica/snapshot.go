@@ -79,8 +79,8 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 	if !r.mayInstall(c) {
 		return false, nil
 	}
-	if r.seal.MustKeepData() {
-		if err := r.cfg.KeepData(errIncomparable); err != nil {
+	if reason := (recoveryHost{r}).whyKeepData(); reason != nil {
+		if err := r.cfg.KeepData(reason); err != nil {
 			return false, err
 		}
 	}
@@ -115,8 +115,6 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 	}
 	return true, nil
 }
-
-var errIncomparable = errors.New("a recovery could not compare this data with the cluster's, and replaced it by a snapshot")
 
 // mayInstall reports whether a snapshot is a start of the log that this node goes on with.
 func (r *Replica) mayInstall(c *wire.Checkpoint) bool {

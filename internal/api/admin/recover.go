@@ -345,8 +345,8 @@ func (r *recovering) order(ctx context.Context, s *Survey, o recovery.Order) err
 		}
 	})
 	for _, name := range names {
-		if fetched := s.node(name).Recovery.Fetched; fetched > r.fetched[name] {
-			r.fetched[name] = fetched
+		if status := s.node(name).Recovery; status.Step == recovery.Staging && status.Fetched != r.fetched[name] {
+			r.fetched[name] = status.Fetched
 			r.hasMoved = true
 		}
 	}

@@ -106,10 +106,10 @@ func hasStarted(d *Disk) bool {
 func TestR14NoWriteIsAcknowledgedBeforeItsEraIsSaved(t *testing.T) {
 	scenario(t, even(3, 0, replica.Tuning{}), func(w *World) {
 		leader, survivors := w.cast()
-		leader.Crash()
+		leader.Pause()
 		survivors[0].restart()
 		w.Run(3 * time.Second)
-		for _, n := range survivors {
+		for _, n := range w.Nodes() {
 			n.SyncTime = 50 * ms
 		}
 		w.Intercept(func(from, _ *Node, m *wire.Message) (bool, time.Duration) {
@@ -121,6 +121,8 @@ func TestR14NoWriteIsAcknowledgedBeforeItsEraIsSaved(t *testing.T) {
 		})
 		w.PerchRecover().Must()
 		survivors[0].set("k", "v")
+		leader.Wake() // Its process is still a voter, and crosses.
+		w.awaitServing(leader)
 	})
 }
 

@@ -236,16 +236,7 @@ func TestR14RepeatedCommandTakesUpItsAttempt(t *testing.T) {
 // A snapshot takes several times the command's patience. One run must do, and the disk must stay whole throughout.
 func TestR14RecoveryHasNoDeadlineWhileDataMoves(t *testing.T) {
 	playSeeds(t, 1, even(3, 0, replica.Tuning{KeepEntries: 1}), func(w *World) {
-		w.cast()
-		source, laggard, lost := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
-		laggard.Crash()
-		w.awaitServing(source, lost)
-		for range 10 {
-			source.set("k", "v")
-		}
-		w.Run(100 * ms)
-		source.TrimLog()
-		lost.Crash()
+		source, laggard := outrunALaggard(w)
 		source.SnapshotRate = slowSnapshot / 100
 		laggard.Start()
 		w.Run(2 * time.Second)
@@ -324,6 +315,35 @@ func TestR14OneCommandRecoversFromOneOutage(t *testing.T) {
 		left[0].restart()
 		if err := command.Wait(recoverWithin); err == nil || !strings.Contains(err.Error(), "lost its majority again") {
 			w.Failf("wrong answer: the command ended with %v", err)
+		}
+	})
+}
+
+// outrunALaggard leaves one voter of three running, and one down that needs a snapshot.
+func outrunALaggard(w *World) (source, laggard *Node) {
+	w.cast()
+	source, laggard, lost := w.Nodes()[0], w.Nodes()[1], w.Nodes()[2]
+	laggard.Crash()
+	w.awaitServing(source, lost)
+	for range 10 {
+		source.set("k", "v")
+	}
+	w.Run(100 * ms)
+	source.TrimLog()
+	lost.Crash()
+	return source, laggard
+}
+
+// The source says that its results differ from another voter's. The laggard's older state may be the only good one.
+func TestR14FounderKeepsItsDataIfItsSourceIsInADispute(t *testing.T) {
+	scenario(t, even(3, 0, replica.Tuning{KeepEntries: 1}), func(w *World) {
+		_, laggard := outrunALaggard(w)
+		alter(laggard, func(r *wire.Report) { r.Flags |= wire.Disputed })
+		laggard.Start()
+		w.Run(2 * time.Second)
+		w.PerchRecover().Must()
+		if w.probes["kept a copy of its data"] == 0 {
+			w.Failf("wrong answer: a state that may have been the good one is gone")
 		}
 	})
 }

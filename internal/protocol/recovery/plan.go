@@ -163,10 +163,10 @@ func (p *Plan) findTail(counting []*Tail, view *roster.View) (*roster.View, erro
 		if source == nil {
 			return view, nil
 		}
-		value := source.at(slot).Value
+		planned, _ := source.valueAt(slot)
 		counting = slices.DeleteFunc(counting, func(t *Tail) bool {
-			run := t.at(slot)
-			return run == nil || run.Value != value
+			held, ok := t.valueAt(slot)
+			return !ok || held != planned
 		})
 		for _, t := range counting {
 			p.founder(t.Of.Node).Holds = slot

@@ -90,6 +90,7 @@ type Seal struct {
 	attempt wire.Era  // the highest that has sealed this folder
 	sealed  bool      // the folder still is
 	chosen  wire.Slot // see wire.Vote.Chosen
+	started wire.Era  // the era whose start that slot shows
 	saved   wire.Vote // what a restart would find
 
 	part *part // nil unless this process is frozen
@@ -132,6 +133,10 @@ func (s *Seal) IsSealed() bool { return s.sealed }
 
 // Record adds to a vote what the disk must remember of recoveries.
 func (s *Seal) Record(v *wire.Vote) {
+	if era := s.log.Ballot().Era; era != s.started && HasStarted(s.host.Chosen().Log) {
+		s.started = era
+		s.chosen = s.log.Chosen()
+	}
 	v.Attempt = s.attempt
 	v.Sealed = s.sealed
 	v.Chosen = s.chosen
@@ -140,10 +145,12 @@ func (s *Seal) Record(v *wire.Vote) {
 // Saved notes that a vote is on disk, with the entries that were received before it.
 func (s *Seal) Saved(v wire.Vote) { s.saved = v }
 
-// MayWitness reports whether this process's reports may count toward a release. A founder's count only once
-// it would know, after a power cut, that its era has started. Otherwise a later recovery could prefer a longer
-// log that this one has lost.
-func (s *Seal) MayWitness() bool { return !s.IsFrozen() && s.saved.Chosen >= s.chosen }
+// MayWitness reports whether this process's reports may count toward a release. After a recovery they do only once
+// the node would know, after a power cut, that its era has started. Every later majority then has such a node.
+// Otherwise the next recovery could prefer a longer log that this one has lost.
+func (s *Seal) MayWitness() bool {
+	return !s.IsFrozen() && s.started == s.log.Ballot().Era && s.saved.Chosen >= s.chosen
+}
 
 func (s *Seal) step() Step {
 	p := s.part
@@ -224,7 +231,6 @@ func (s *Seal) start() {
 	plan := s.part.stage.plan
 	s.sealed = false
 	s.part = nil
-	s.chosen = plan.end()
 	s.host.Resume(plan.Joins, plan.end())
 }
 

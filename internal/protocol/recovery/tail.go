@@ -27,19 +27,22 @@ type Tail struct {
 	// Runs cover the slots that follow the chosen ones. Changes are the joins and changes of members among them.
 	Runs    []Run
 	Changes []Change
+
+	// Hashes has eight bytes for each of those slots, as far as the last without an author. Only the earliest releases wrote such.
+	Hashes []byte `json:",omitempty"`
 }
 
-// A Run is a stretch of slots that were accepted at one ballot, and have one Value.
+// A Run is a stretch of slots that were accepted at one ballot, and have one author.
 type Run struct {
 	Last   wire.Slot
 	Ballot wire.Ballot
-	Value
+	Author wire.Author
 }
 
-// A Value tells what a slot holds from whatever else that slot might hold.
-type Value struct {
-	Author wire.Author
-	Hash   uint64 // only of an entry without an author, which the earliest releases wrote
+// A value tells what a slot holds from whatever else that slot might hold.
+type value struct {
+	author wire.Author
+	hash   uint64 // only without an author
 }
 
 // A Change is an entry that may change who votes.
@@ -76,21 +79,23 @@ func (t *Tail) add(e *wire.Entry) {
 	if e.Join != nil || e.Members != nil {
 		t.Changes = append(t.Changes, Change{Slot: e.Slot, Join: e.Join, Members: e.Members})
 	}
-	value := valueOf(e)
+	if e.Author == 0 {
+		skipped := hashSize*int(e.Slot-t.Log.Through-1) - len(t.Hashes)
+		t.Hashes = binary.BigEndian.AppendUint64(append(t.Hashes, make([]byte, skipped)...), hashOf(e))
+	}
 	if n := len(t.Runs); n > 0 {
 		last := &t.Runs[n-1]
-		if last.Ballot == e.Ballot && last.Value == value {
+		if last.Ballot == e.Ballot && last.Author == e.Author {
 			last.Last = e.Slot
 			return
 		}
 	}
-	t.Runs = append(t.Runs, Run{Last: e.Slot, Ballot: e.Ballot, Value: value})
+	t.Runs = append(t.Runs, Run{Last: e.Slot, Ballot: e.Ballot, Author: e.Author})
 }
 
-func valueOf(e *wire.Entry) Value {
-	if e.Author != 0 {
-		return Value{Author: e.Author}
-	}
+const hashSize = 8
+
+func hashOf(e *wire.Entry) uint64 {
 	words := []uint64{uint64(e.Origin), e.Seq, uint64(e.StopTime)}
 	if j := e.Join; j != nil {
 		words = append(words, uint64(j.Peer.Incarnation), uint64(j.Replaces), j.Before)
@@ -99,7 +104,20 @@ func valueOf(e *wire.Entry) Value {
 	for _, word := range words {
 		text = binary.BigEndian.AppendUint64(text, word)
 	}
-	return Value{Hash: xxh3.Hash(text)}
+	return xxh3.Hash(text)
+}
+
+// valueAt returns what a slot beyond the chosen ones holds, or false if the log is shorter.
+func (t *Tail) valueAt(slot wire.Slot) (v value, ok bool) {
+	run := t.at(slot)
+	if run == nil {
+		return v, false
+	}
+	v.author = run.Author
+	if end := hashSize * int(slot-t.Log.Through); run.Author == 0 && end <= len(t.Hashes) {
+		v.hash = binary.BigEndian.Uint64(t.Hashes[end-hashSize:])
+	}
+	return v, true
 }
 
 // at returns the run that has a slot beyond the chosen ones, or nil.

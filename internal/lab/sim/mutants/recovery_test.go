@@ -92,10 +92,10 @@ var recoveryMutants = []mutant{
 		{"recovery.NewPlan", `!log.Differs(keeper.Log.Lineage, p.Base)`, `(true || log != nil)`},
 	}},
 	{"R14/tail_counts_until_it_differs", "recovery.TestNewPlan", unitTest, []patch{
-		{"recovery.Plan.findTail", `run.Value != value`, `run.Value != value && false`},
+		{"recovery.Plan.findTail", `held != planned`, `held != planned && false`},
 	}},
 	{"R14/values_without_authors_are_told_apart", "recovery.TestNewPlan", unitTest, []patch{
-		{"recovery.valueOf", `e.Author != 0`, `true`},
+		{"recovery.Tail.add", `e.Author == 0`, `false`},
 	}},
 	{"R14/logs_that_differ_are_refused", "recovery.TestNewPlan", unitTest, []patch{
 		{"recovery.NewPlan", `Compare(t.Log, keeper.Log) == Differ`, `false`},
@@ -145,7 +145,7 @@ var recoveryMutants = []mutant{
 		{"replica.recoveryHost.Resume", `h.life.join = join`, ``},
 	}},
 	{"R14/start_is_remembered", "sim.TestR14EraThatBeginsLikeItsParentIsNotPassedOver", forkOrLoss, []patch{
-		{"recovery.Seal.start", `s.chosen = plan.end()`, ``},
+		{"recovery.Seal.Record", `s.chosen = s.log.Chosen()`, ``},
 	}},
 	{"R14/era_is_remembered", "sim.TestR14EraIsRememberedThroughAPowerCut", wrongAnswer, []patch{
 		{"replica.New", `max(boot.Vote.Released, boot.Vote.Chosen)`, `boot.Vote.Released`},
@@ -155,6 +155,9 @@ var recoveryMutants = []mutant{
 	}},
 	{"R14/witness_has_saved_its_era", "sim.TestR14NoWriteIsAcknowledgedBeforeItsEraIsSaved", timing, []patch{
 		{"recovery.Seal.MayWitness", ` && s.saved.Chosen >= s.chosen`, ``},
+	}},
+	{"R14/witness_has_caught_up_with_its_era", "sim.TestR14NoWriteIsAcknowledgedBeforeItsEraIsSaved", timing, []patch{
+		{"recovery.Seal.MayWitness", ` && s.started == s.log.Ballot().Era`, ``},
 	}},
 	{"R14/leftovers_after_catching_up", "sim.TestR14LeftoversOutrankNothingAfterCatchingUp", wrongAnswer, []patch{
 		{"paxos.Log.Overrule", `l.voidFrom(e.Slot)`, ``},
@@ -169,7 +172,10 @@ var recoveryMutants = []mutant{
 		{"recovery.Seal.MayInstall", `from == st.plan.Keeper && `, ``},
 	}},
 	{"R14/incomparable_data_is_kept", "sim.TestR14VoterThatWasAheadBeforeAnUpgradeStandsIn", wrongAnswer, []patch{
-		{"replica.Replica.restore", `r.seal.MustKeepData()`, `false`},
+		{"replica.recoveryHost.whyKeepData", `h.seal.MustKeepData()`, `false`},
+	}},
+	{"R14/disputed_data_is_kept", "sim.TestR14FounderKeepsItsDataIfItsSourceIsInADispute", wrongAnswer, []patch{
+		{"replica.recoveryHost.whyKeepData", `h.nearest(saying(wire.Disputed)) != nil`, `false`},
 	}},
 	{"R14/incomparable_data_is_replaced", "sim.TestR14VoterThatWasAheadBeforeAnUpgradeStandsIn", wrongAnswer, []patch{
 		{"recovery.lackOf", `Compare(t.Log, keeper.Log) == Unknown`, `false`},
