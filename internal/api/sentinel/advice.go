@@ -91,12 +91,23 @@ func (a advice) obstacle(seat master.Seat) (why string, needsOperator bool) {
 	if a.now.After(s.homeRequestEnds) {
 		return fmt.Sprintf("%d connections that name no region have written here: run `perch master home`", unnamed), true
 	}
+	if node, found := a.findSentinel(func(c *candidate) bool { return c.silentFor > 0 || !c.Serving }); found {
+		return fmt.Sprintf("%s is not serving, so clients that listen to its sentinel would miss the news: mend it or remove it", node), true
+	}
+	return "", false
+}
+
+func (a advice) HaveTold(version uint64) bool {
+	_, found := a.findSentinel(func(c *candidate) bool { return c.Told < version })
+	return !found
+}
+
+// findSentinel returns a member whose sentinel is selected, or of which nothing is known.
+func (a advice) findSentinel(selected func(*candidate) bool) (_ wire.NodeID, found bool) {
 	for _, m := range a.status.Members {
-		isHeard := func(c *candidate) bool {
-			return c.node == m.Node && c.silentFor == 0 && (c.Serving || c.Sentinel == "")
-		}
-		if !slices.ContainsFunc(a.view.all, isHeard) && !a.listsNothing(m.Node) {
-			return fmt.Sprintf("%s is not serving, so clients that listen to its sentinel would miss the news: mend it or remove it", m.Node), true
+		isCleared := func(c *candidate) bool { return c.node == m.Node && (c.Sentinel == "" || !selected(c)) }
+		if !slices.ContainsFunc(a.view.all, isCleared) && !a.listsNothing(m.Node) {
+			return m.Node, true
 		}
 	}
 	return "", false

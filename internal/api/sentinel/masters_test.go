@@ -212,6 +212,38 @@ func TestAStandInWithUnnamedWritersWaitsForTheOperatorAndEverySentinel(t *testin
 	})
 }
 
+// A client that listens to that sentinel would hear when it wakes, and hang up on its writes.
+func TestAHandBackClosesItsConnectionsIfASentinelFreezesInIt(t *testing.T) {
+	onStage(t, "usw-1", func(t *testing.T, s *stage) {
+		s.standIn()
+		unnamed, _ := s.dial(server.ClientPort, "INCR n\r\n")
+		s.silence("use-1", false)
+		time.Sleep(time.Minute)
+		s.RequestHome()
+		time.Sleep(time.Second)
+		s.silence("euw-1", true)
+		time.Sleep(5 * time.Second)
+		if s.masterOf("use") != "use-1" || s.writes(unnamed) {
+			t.Errorf("the master is %s, or a write has started", s.masterOf("use"))
+		}
+	})
+}
+
+// The port closes next, and the successor then takes the node for dead.
+func TestAMasterThatStopsWhileItIsCutOffFirstAnswersItsWrites(t *testing.T) {
+	onStage(t, "use-1", func(t *testing.T, s *stage) {
+		s.expect("GET-MASTER-ADDR-BY-NAME use", "*2 use-1 6401")
+		s.cut(true)
+		time.Sleep(800 * time.Millisecond)
+		s.backend.hangs.Store(true)
+		_, replies := s.dial(server.ClientPort, "INCR n\r\n")
+		s.Withdraw()
+		if text, _ := drain(replies); !strings.HasPrefix(text, "-UNKNOWN") {
+			t.Errorf("the client has %q", text)
+		}
+	})
+}
+
 func TestAMasterThatCannotServeLeaves(t *testing.T) {
 	for _, sittingOut := range []bool{false, true} {
 		onStage(t, "use-1", func(t *testing.T, s *stage) {

@@ -272,6 +272,9 @@ func (s *Sentinel) describeSelf(status *replica.Status, regions []string) *wire.
 		}
 	}
 	l.Masters = s.keeper.Kept(s.record.Now())
+	if d := s.directory.Load(); d != nil {
+		l.Told = d.reading.Record.Version
+	}
 	var known []wire.Distance
 	if last := s.listing.Load(); last != nil {
 		known = last.Distances

@@ -118,6 +118,13 @@ func (s *stage) Status() *replica.Status {
 	defer s.mu.Unlock()
 	status := s.status
 	status.Peers = slices.Clone(status.Peers)
+	for i, p := range status.Peers {
+		listing := *p.Listing
+		if !p.Silent {
+			listing.Told = s.logged.Version
+		}
+		status.Peers[i].Listing = &listing
+	}
 	return &status
 }
 

@@ -28,6 +28,9 @@ func (s *Sentinel) Withdraw() {
 	}
 	s.log.Info("stopping: sending Sentinel's clients to other nodes")
 	s.waitWhile(withdrawTime, s.isMoving)
+	if s.mayBeMaster() {
+		s.closeWriters()
+	}
 
 	// Only now, because node-redis holds back its reads from such news until a sentinel names a master.
 	s.change(func() { s.withdrawn = true })
@@ -39,18 +42,21 @@ func (s *Sentinel) Withdraw() {
 	})
 }
 
-// Dismiss is Withdraw for a node that is no longer a member, and so can change nothing in the log. It closes the
-// clients' connections while its port is still open. Otherwise its successor would take it for dead, and not wait.
+// Dismiss is Withdraw for a node that is no longer a member, and so can change nothing in the log.
 func (s *Sentinel) Dismiss() {
 	defer s.close()
-	if !s.beginStopping() {
-		return
+	if s.beginStopping() {
+		s.change(func() { s.withdrawn = true })
+		s.closeWriters()
 	}
-	s.change(func() { s.withdrawn = true })
-	s.server.HoldWrites(func(server.Client) server.Fate { return server.Closed }).Close()
-	s.waitWhile(withdrawTime, func() bool {
-		return s.server.CountClients(func(c server.Client) bool { return c.Wrote }) > 0
-	})
+}
+
+// closeWriters answers and closes every connection that has written, while the client port is still open. If this
+// node is a master after all, its successor takes it for dead once that port closes, and does not wait.
+func (s *Sentinel) closeWriters() {
+	hold := s.server.HoldWrites(func(server.Client) server.Fate { return server.Closed })
+	s.waitWhile(withdrawTime, func() bool { return !hold.Drained() || !hold.Seal() })
+	hold.Close()
 }
 
 // beginStopping reports whether the node may have Sentinel clients.
@@ -70,6 +76,12 @@ func (s *Sentinel) isMoving() bool {
 	reading := s.keeper.Reading()
 	mayYetMove := s.record.Now() >= reading.Until
 	return (s.keeper.IsMoving() || mayYetMove) && reading.UnsureFor < master.Validity
+}
+
+func (s *Sentinel) mayBeMaster() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.record.Now() >= s.keeper.Reading().Until || s.keeper.MayHaveSeat()
 }
 
 // change publishes the result of an edit at once.

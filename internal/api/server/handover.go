@@ -147,13 +147,18 @@ func (h *Hold) Close() {
 	}
 }
 
+// Abandon is Evict for the connections that are held.
+func (h *Hold) Abandon() { evict(h.connections()) }
+
 // Release ends the hold.
 func (h *Hold) Release() { h.server.hold.CompareAndSwap(h, nil) }
 
 // Evict is for a node whose clients have been sent elsewhere without a hold. No connection that is open now starts another
 // write that a stock client would resend. One that has written is closed, and any other when it tries to write.
-func (s *Server) Evict() {
-	for _, c := range s.connections(onClientPort) {
+func (s *Server) Evict() { evict(s.connections(onClientPort)) }
+
+func evict(conns []*conn) {
+	for _, c := range conns {
 		c.barred.Store(true)
 		if c.wrote.Load() {
 			go c.leave(true)

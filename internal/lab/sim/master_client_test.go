@@ -85,8 +85,9 @@ func (s *masterStage) master() *Node {
 // on all other nodes when that changes, and sends every pipeline again whose connection has ended.
 type stockClient struct {
 	*masterStage
-	named bool
-	deaf  bool // it misses every event
+	named   bool
+	deaf    bool // it misses every event
+	settled bool // it opens no more connections than it has
 
 	believed     *Node
 	sentinel     *masterHost
@@ -117,7 +118,9 @@ func (s *masterStage) addClient(named, deaf bool) {
 	}
 	var redial func() // as a pool does that grows
 	redial = func() {
-		c.ask(func(*Node) {})
+		if !c.settled {
+			c.ask(func(*Node) {})
+		}
 		s.After(s.between(0, 400*ms), redial)
 	}
 	redial()

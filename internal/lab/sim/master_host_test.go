@@ -107,6 +107,15 @@ func (h *masterHost) HasDied(seat master.Seat) bool {
 	return seat.Node != "" && !h.world.Node(seat.Node).Up()
 }
 
+func (h *masterHost) HaveTold(version uint64) bool {
+	return all(h.world.nodes, func(n *Node) bool {
+		other := h.hears(n.Name)
+		return other != nil && other.reading.Record.Version >= version
+	})
+}
+
+func (h *masterHost) Abandon() { h.Evict() }
+
 func (h *masterHost) Wish(master.Seat) master.Wish {
 	switch {
 	case h.stopping:

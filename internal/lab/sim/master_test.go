@@ -200,6 +200,25 @@ func TestR22AHandBackThatIsCalledOffRepeatsNoWrite(t *testing.T) {
 	})
 }
 
+func TestR22ASentinelThatFreezesInAHandBackRepeatsNoWrite(t *testing.T) {
+	withMasters(t, func(s *masterStage, home *Node) {
+		s.stop(home)
+		standIn, listenedTo := s.host(s.nodes[1]), s.host(s.nodes[2])
+		s.awaitWritesAt(standIn.node)
+		s.addClient(false, false)
+		listener := s.clients[len(s.clients)-1]
+		s.awaitWritesAt(standIn.node)
+		listener.sentinel, listener.subscribedAt, listener.settled = listenedTo, listenedTo.now(), true
+		s.host(home).stopping = false
+		s.sendingHome = true
+		s.Await("the successor is proposed", time.Minute, func() bool { return standIn.closing })
+		listenedTo.node.Pause()
+		s.Run(2800 * ms)
+		listenedTo.node.Wake()
+		s.awaitWritesAt(home)
+	})
+}
+
 // Cuts of any shape come and go, and so do stops. The leader's advice may be wrong meanwhile.
 func TestR22NoCutsRepeatAWrite(t *testing.T) {
 	playSeeds(t, effort(4, 30, 100), Options{Voters: 5}, func(w *World) {

@@ -29,13 +29,15 @@ func (k *Keeper) notePermit(permitted bool, elapsed time.Duration) {
 	}
 	reached := k.unsureFor < AbandonAfter && k.unsureFor+elapsed >= AbandonAfter
 	k.unsureFor += elapsed
-	if reached && slices.ContainsFunc(k.record.Seats, k.mayBeOwn) {
+	if reached && k.MayHaveSeat() {
 		k.clients.Evict()
 	}
 }
 
-// mayBeOwn allows for a seat that has been given to this node since its last read.
-func (k *Keeper) mayBeOwn(seat Seat) bool { return seat.Node == k.self.Node || seat.State != Seated }
+// MayHaveSeat allows for a seat that has been given to this node since its last read.
+func (k *Keeper) MayHaveSeat() bool {
+	return slices.ContainsFunc(k.record.Seats, func(s Seat) bool { return s.Node == k.self.Node || s.State != Seated })
+}
 
 // tendOthersSeat fills a seat that nobody has, and replaces a master that has failed.
 func (k *Keeper) tendOthersSeat(seat Seat, now, elapsed time.Duration, advice Advice) (change Seat, due bool) {

@@ -36,7 +36,7 @@ type Candidate struct {
 }
 
 // Advice is what the host believes about the cluster. It decides only when a seat changes and who gets
-// it. But for HasDied, wrong advice costs time, and makes no client apply a write twice.
+// it. But for HasDied and HaveTold, wrong advice costs time, and makes no client apply a write twice.
 type Advice interface {
 	// Regions returns those that should have a master.
 	Regions() []string
@@ -52,6 +52,9 @@ type Advice interface {
 
 	// HasDied reports that no process of the seat's node is running. It must be certain.
 	HasDied(Seat) bool
+
+	// HaveTold reports that every sentinel has published the news of this version of the record. It must be certain.
+	HaveTold(version uint64) bool
 
 	// Wish says what this node would do with a seat of its own.
 	Wish(Seat) Wish
@@ -71,6 +74,9 @@ type Clients interface {
 
 	// Close ends the connections that are not to stay. None of them starts another write.
 	Close()
+
+	// Abandon does the same to those that were to stay.
+	Abandon()
 
 	// Resume ends the Pause.
 	Resume()

@@ -14,8 +14,10 @@ const (
 	// drainTime is how long a move waits for its clients' pipelines and transactions.
 	drainTime = 8 * time.Second
 
-	// Notice is how long the connections that stay are held after a hand-back. A Sentinel client among them hangs up meanwhile.
-	Notice = time.Second
+	// Notice is how long the connections that stay are held once every sentinel has published a hand-back. A
+	// Sentinel client among them hangs up meanwhile. If some sentinel has not within tellingTime, they are closed.
+	Notice      = 900 * time.Millisecond
+	tellingTime = time.Second
 
 	// A hand-back that could not drain is not tried again for this long, since it delays writes.
 	handBackRest = 15 * time.Second
@@ -40,7 +42,7 @@ const (
 //  1. It makes them Closing, so that sentinels send no more clients, and pauses those that it has.
 //  2. It waits until their pipelines have ended and been answered, and for closingTime.
 //  3. It closes the connections that are not to stay, and then names the successors.
-//  4. After a hand-back it holds the other connections for Notice more.
+//  4. After a hand-back it holds the other connections until Notice after every sentinel has told its clients.
 type Move struct {
 	Wish Wish
 
@@ -54,6 +56,8 @@ type move struct {
 	closed    bool          // step 3 has begun
 	calledOff bool          // the seats are to be Seated here again
 	namedAt   time.Duration // when no seat was left; zero until then
+	namedIn   uint64        // the record's Version then
+	toldAt    time.Duration // when every sentinel had published that; zero until then
 }
 
 // IsMoving reports whether the node is giving seats up.
@@ -121,10 +125,10 @@ func (k *Keeper) considerMove(now time.Duration, advice Advice) {
 // advance takes the seats of the move that this node still has.
 func (k *Keeper) advance(m *move, seats []Seat, now time.Duration, advice Advice) (changes []Seat) {
 	if len(seats) == 0 {
-		k.finish(m, now)
+		k.finish(m, now, advice)
 		return nil
 	}
-	m.namedAt = 0
+	m.namedAt, m.toldAt = 0, 0 // A seat may have come back meanwhile.
 	overdue := now-m.began >= drainTime
 	lacksSuccessor := func(seat Seat) bool {
 		_, found := advice.Successor(seat)
@@ -176,11 +180,19 @@ func (k *Keeper) callOff(seats []Seat, now time.Duration) (changes []Seat) {
 	return changes
 }
 
-func (k *Keeper) finish(m *move, now time.Duration) {
+func (k *Keeper) finish(m *move, now time.Duration, advice Advice) {
 	if m.namedAt == 0 {
 		m.namedAt = now
+		m.namedIn = k.record.Version
 	}
-	if m.Wish == Leave || now-m.namedAt >= Notice {
+	if m.toldAt == 0 && advice.HaveTold(m.namedIn) {
+		m.toldAt = now
+	}
+	switch {
+	case m.Wish == Leave, m.toldAt != 0 && now-m.toldAt >= Notice:
+		k.endMove()
+	case m.toldAt == 0 && now-m.namedAt >= tellingTime:
+		k.clients.Abandon()
 		k.endMove()
 	}
 }

@@ -3,18 +3,20 @@ package wire
 import "time"
 
 // Listing is what a node tells all others so that they can direct clients to it: see
-// package sentinel. No answer's correctness rests on it.
+// package sentinel.
 type Listing struct {
 	Version uint64 // orders one incarnation's listings
 
 	Region                    string
 	Client, Replica, Sentinel string // addresses; the last two may be empty
 
-	Serving  bool // it holds a lease, and wants clients
+	Serving  bool // it holds a lease, and wants readers
 	Stopping bool
-	InUse    bool // some client of this cluster has asked a sentinel
 
-	Masters   []string   // the regions whose writers it hosts, sorted
+	// Told is the version of the masters' record whose news its sentinel has published.
+	Told uint64
+
+	Masters   []string   // the regions whose seats it keeps, sorted
 	Distances []Distance // sorted by region
 }
 

@@ -40,7 +40,19 @@ func init() {
 			{"master.Keeper.advance", `k.clients.Seal()`, `true`},
 		}},
 		{"R22/hand-back_gives_notice", "sim.TestR22AStopAndAHandBackRepeatNoWrite", wrongAnswer, []patch{
-			{"master.Keeper.finish", `now-m.namedAt >= Notice`, `true`},
+			{"master.Keeper.finish", `now-m.toldAt >= Notice`, `true`},
+		}},
+		{"R22/hand-back_awaits_every_sentinel", "sim.TestR22ASentinelThatFreezesInAHandBackRepeatsNoWrite", wrongAnswer, []patch{
+			{"master.Keeper.finish", `advice.HaveTold(m.namedIn)`, `true`},
+		}},
+		{"R22/untold_hand-back_closes", "sim.TestR22ASentinelThatFreezesInAHandBackRepeatsNoWrite", wrongAnswer, []patch{
+			{"master.Keeper.finish", `k.clients.Abandon()`, ``},
+		}},
+		{"R22/sentinels_say_what_they_told", "sentinel.TestAHandBackClosesItsConnectionsIfASentinelFreezesInIt", unitTest, []patch{
+			{"sentinel.advice.HaveTold", `c.Told < version`, `false`},
+		}},
+		{"R22/port_closes_after_the_last_answer", "sentinel.TestAMasterThatStopsWhileItIsCutOffFirstAnswersItsWrites", unitTest, []patch{
+			{"sentinel.Sentinel.Withdraw", `s.mayBeMaster()`, `false`},
 		}},
 		{"R22/calling_off_awaits_the_log", "sim.TestR22AHandBackThatIsCalledOffRepeatsNoWrite", wrongAnswer, []patch{
 			{"master.Keeper.callOff", `len(changes) == 0`, `true`},
@@ -100,7 +112,7 @@ func init() {
 			{"server.conn.unpark", `waited >= maxPause`, `false`},
 		}},
 		{"R22/evicted_connection_is_barred", "server.TestAnEvictedConnectionStartsNoWrite", unitTest, []patch{
-			{"server.Server.Evict", `c.barred.Store(true)`, ``},
+			{"server.evict", `c.barred.Store(true)`, ``},
 		}},
 		{"R22/server_asks_for_the_permit", "server.TestAWriteStartsOnlyWithAPermit", unitTest, []patch{
 			{"server.conn.judge", `c.server.options.Permit(c.now().Mono)`, `sequence.Run`},
@@ -124,7 +136,7 @@ func init() {
 			{"sentinel.advice.obstacle", `a.now.After(s.homeRequestEnds)`, `false`},
 		}},
 		{"R22/hand-back_needs_every_sentinel", "sentinel.TestAStandInWithUnnamedWritersWaitsForTheOperatorAndEverySentinel", unitTest, []patch{
-			{"sentinel.advice.obstacle", `!a.listsNothing(m.Node)`, `false`},
+			{"sentinel.advice.obstacle", `c.silentFor > 0 || !c.Serving`, `false`},
 		}},
 		{"R22/refusal_alone_is_no_death", "sentinel.TestAVigilTakesOnlyACloseAndThenARefusalForDeath", unitTest, []patch{
 			{"sentinel.vigil.keep", `(dying || v.died.Load())`, `true`},

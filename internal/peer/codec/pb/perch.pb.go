@@ -2869,9 +2869,9 @@ type Listing struct {
 	Sentinel      string                 `protobuf:"bytes,5,opt,name=sentinel,proto3" json:"sentinel,omitempty"`
 	Serving       bool                   `protobuf:"varint,6,opt,name=serving,proto3" json:"serving,omitempty"`
 	Stopping      bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
-	InUse         bool                   `protobuf:"varint,8,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
 	Masters       []string               `protobuf:"bytes,9,rep,name=masters,proto3" json:"masters,omitempty"`
 	Distances     []*Distance            `protobuf:"bytes,10,rep,name=distances,proto3" json:"distances,omitempty"`
+	Told          uint64                 `protobuf:"varint,11,opt,name=told,proto3" json:"told,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2955,13 +2955,6 @@ func (x *Listing) GetStopping() bool {
 	return false
 }
 
-func (x *Listing) GetInUse() bool {
-	if x != nil {
-		return x.InUse
-	}
-	return false
-}
-
 func (x *Listing) GetMasters() []string {
 	if x != nil {
 		return x.Masters
@@ -2974,6 +2967,13 @@ func (x *Listing) GetDistances() []*Distance {
 		return x.Distances
 	}
 	return nil
+}
+
+func (x *Listing) GetTold() uint64 {
+	if x != nil {
+		return x.Told
+	}
+	return 0
 }
 
 type Distance struct {
@@ -3708,7 +3708,7 @@ const file_perch_proto_rawDesc = "" +
 	"\aordered\x18\x04 \x01(\x04R\aordered\x12\x1e\n" +
 	"\n" +
 	"unpromised\x18\x05 \x01(\bR\n" +
-	"unpromised\"\x9f\x02\n" +
+	"unpromised\"\xa2\x02\n" +
 	"\aListing\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
@@ -3716,11 +3716,11 @@ const file_perch_proto_rawDesc = "" +
 	"\areplica\x18\x04 \x01(\tR\areplica\x12\x1a\n" +
 	"\bsentinel\x18\x05 \x01(\tR\bsentinel\x12\x18\n" +
 	"\aserving\x18\x06 \x01(\bR\aserving\x12\x1a\n" +
-	"\bstopping\x18\a \x01(\bR\bstopping\x12\x15\n" +
-	"\x06in_use\x18\b \x01(\bR\x05inUse\x12\x18\n" +
+	"\bstopping\x18\a \x01(\bR\bstopping\x12\x18\n" +
 	"\amasters\x18\t \x03(\tR\amasters\x12-\n" +
 	"\tdistances\x18\n" +
-	" \x03(\v2\x0f.perch.DistanceR\tdistances\"A\n" +
+	" \x03(\v2\x0f.perch.DistanceR\tdistances\x12\x12\n" +
+	"\x04told\x18\v \x01(\x04R\x04toldJ\x04\b\b\x10\t\"A\n" +
 	"\bDistance\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1d\n" +
 	"\n" +
