@@ -16,6 +16,8 @@ The input is read twice. The first pass (`bulk.Check`) writes nothing, and names
 |---|---|---|
 | invalid UTF-8, or a zero byte | all | It may be any of many encodings, or no text at all. |
 | a first row that looks like a header or a title | tabs, CSV | It may be data. `--header` skips it. |
+| with `--header`, a first key that differs from the second only in its digits | tabs, CSV | The file may have no header, and its first key would be lost. |
+| with `--header`, a later row that repeats the header | tabs, CSV | Files may have been joined. |
 | a field in a spreadsheet's quotes | tabs | The format says that a quote stands for itself, and a spreadsheet says otherwise. |
 | a line with only a tab | tabs | It is an empty row, or the empty key. |
 | semicolons, a space after every comma, spaces around a key | CSV | `k;1,5` is valid CSV with the key `k;1`. |
@@ -45,7 +47,8 @@ The check costs about 0.15 µs a line. A pipe's writer no longer overlaps with t
 **Variants.** We ran about 150 variants of four samples, as editors and spreadsheets save them. That found two faults in the first draft: spaces after commas passed if one value was quoted, and a first key
 of letters was still taken for a header after `--header`.
 
-**What remains.** Nothing can tell swapped columns in a file with no header. Nor can it tell a header such as `player,reason` from data if the keys below are plain words too. Lines that end in `\r` alone are refused.
+**What remains.** Nothing can tell swapped columns in a file with no header. Nor can it tell a header such as `player,reason` from data if any key below has no digit, or one with digits or punctuation, such as `Column1` or `player-id`.
+Such a header becomes one stray key, unless `--header` is passed. Lines that end in `\r` alone are refused.
 A lone surrogate in a tab-separated UTF-16 file becomes U+FFFD.
 
 **Tests.** `bulk.TestFilesAsPeopleSaveThemGiveTheSameKeys`, `TestWhatEachFormatMeans`, `TestAnInputThatCouldBeMisreadIsRefusedWithItsLineAndCause` and `node.TestImportReadsSavedFilesAndWritesNothingOfOneThatItRefuses`.

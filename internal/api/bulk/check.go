@@ -45,7 +45,7 @@ type Check struct {
 func (c *Check) Run() (size int64, err error) {
 	input := c.open(c.Open())
 	input.lines.vet = c.vetLine
-	doubts := doubts{format: c.Format, headerIsGone: c.Header}
+	doubts := doubts{format: c.Format, headerIsGone: c.Header, header: &input.skipped}
 	repeats := newRepeats()
 	// In tab-separated text, a key's last line is defined to win.
 	findsRepeats := !c.Literal && (c.Format == CSV || c.Format == JSONLines)
@@ -99,6 +99,7 @@ func (c *Check) vetLine(line []byte) error {
 type doubts struct {
 	format       Format
 	headerIsGone bool
+	header       *record // what was skipped as the header
 
 	count int
 	first record // a copy
@@ -113,7 +114,7 @@ type doubts struct {
 func (d *doubts) add(rec *record) error {
 	d.count++
 	if d.count == 1 {
-		d.first = record{key: bytes.Clone(rec.key), value: bytes.Clone(rec.value), line: rec.line}
+		d.first = rec.clone()
 	} else if d.numberedKeys >= d.count-3 && bytes.ContainsAny(rec.key, "0123456789") {
 		d.numberedKeys++
 	}
@@ -122,6 +123,11 @@ func (d *doubts) add(rec *record) error {
 		return doubtReplacement(rec)
 	case d.count <= headerRows && namesColumns(rec, d.count == 1):
 		return doubtHeader(rec, d.count == 1 && !d.headerIsGone)
+	case d.headerIsGone && bytes.Equal(rec.key, d.header.key) && bytes.Equal(rec.value, d.header.value):
+		return errors.New("it repeats the header, as when files are joined: remove it" + orLiteral)
+	case d.headerIsGone && d.count == 1 && differOnlyInDigits(d.header.key, rec.key):
+		return fmt.Errorf("the key %.60q is like %.60q in the row that --header skips, so that row may be data: "+
+			"leave out --header, or add --literal to skip the row all the same", rec.key, d.header.key)
 	case bytes.HasPrefix(rec.bareKey, byteOrderMark):
 		return errors.New("it begins with a byte order mark, as when files are joined: import them one by one" + orLiteral)
 	case bytes.HasSuffix(rec.bareValue, []byte("\r")):
@@ -204,6 +210,12 @@ func namesColumns(rec *record, isFirstRow bool) bool {
 
 func isWord(field []byte, words ...string) bool {
 	return slices.ContainsFunc(words, func(word string) bool { return bytes.EqualFold(bytes.TrimSpace(field), []byte(word)) })
+}
+
+// differOnlyInDigits reports whether two keys both have digits, and are the same without them.
+func differOnlyInDigits(a, b []byte) bool {
+	stem := func(key []byte) []byte { return bytes.Join(bytes.FieldsFunc(key, unicode.IsDigit), nil) }
+	return bytes.ContainsFunc(a, unicode.IsDigit) && bytes.ContainsFunc(b, unicode.IsDigit) && bytes.Equal(stem(a), stem(b))
 }
 
 // isLabel reports whether a field could name a column, or be the empty cell beside a title.

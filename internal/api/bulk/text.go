@@ -71,6 +71,11 @@ type record struct {
 	bareKey, bareValue []byte
 }
 
+// clone returns a record that lasts, without its bare fields.
+func (r *record) clone() record {
+	return record{key: bytes.Clone(r.key), value: bytes.Clone(r.value), line: r.line}
+}
+
 // A decoder reads one format. It skips blank lines, and ends with io.EOF.
 type decoder interface{ decode(*record) error }
 
@@ -78,7 +83,8 @@ type decoder interface{ decode(*record) error }
 type records struct {
 	lines   *lines
 	decoder decoder
-	header  bool // is still to be skipped
+	header  bool   // is still to be skipped
+	skipped record // a copy of the header
 }
 
 func (l Layout) open(input io.Reader) *records {
@@ -110,6 +116,7 @@ func (r *records) next(rec *record) error {
 	case err != nil:
 	case r.header:
 		r.header = false
+		r.skipped = rec.clone()
 		if !isWord(rec.key, "value") || !isWord(rec.value, "key") {
 			return r.next(rec)
 		}
