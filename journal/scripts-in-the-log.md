@@ -28,6 +28,7 @@ and would not order evictions. So the cache changes in `Order`, as the ticks do.
 The price: `Order` cannot know that a command is a repeat under `ONCE`, or that its watch has failed. Such a `SCRIPT FLUSH` empties the cache all the same. That costs clients a `NOSCRIPT`, and no data.
 
 One list by age would let a program that makes a new source for each call push out everyone's scripts. Redis keeps what `SCRIPT LOAD` gave for ever, which is no bound. Here each user has a shelf for each of the two, and the fullest loses.
+At first a source had one place, on the shelf of whoever sent it first. Libraries' sources are public, so a user could claim another's script and then push it out. Each user now has a copy.
 To save each use would write 40 KB for each of BullMQ's calls, so a script is saved again only after an eighth of the cache has been added behind it.
 
 A node that lacks a script may merely lag, and a client that is told `NOSCRIPT` sends `EVAL`: a write whose first reply was lost would run twice. So only the log says it. A local read that lacks its script is given up, as a read too large for its buffer is.
@@ -46,22 +47,27 @@ Other commands get an allowance that is a true bound. No look at a script can gi
 | Estimate each script at the most that a command may cost. | A user's window holds four of those, so a node would take four scripts in a round trip. |
 | Estimate low, and always allow the most. | 10,000 scripts that turn endless once they are in the log are five minutes of every node's loop. The mutant `R23/allowance` shows it with 90. |
 | Estimate by the recent peak. | A script that is costly once in a hundred runs would have the first option's speed. Reasoned, not run. |
-| **Four times the moving average for that user and script, and a share of four commands' worth to spare.** | A spike under load can outgrow it. |
+| Estimate by four times the moving average, and allow that and a share of four commands' worth. | Built first. On an idle cluster, in pipelines of which one run in 50 made 500 `INCR`s, 14 to 19 of 20 such runs failed, every time. An average never learns them, and some clients pipeline by themselves. |
+| **Allow 16 times the estimate, and estimate at least an eighth of the peak.** | None of those runs fails. A first spike of over about a millisecond, deep in a pipeline, still can. |
+
+So what a user has in flight from one node can turn out 16 times its window, which is two seconds of the loop at most. A peak starts at half a millisecond. It is forgotten the sooner the higher it is, since only a high one holds anybody back.
 
 A script that outgrows its allowance has no effect. Its origin sends it again with the largest allowance, if it is tagged or alone on its connection. In a pipeline, or on an edge's ordered connection, that would
-change the order, so the client gets an error that says to send it again. With pipelines of 2,000 in which one run in 100 was endless, 614,889 cheap runs passed, and the 6,130 errors were about as many as the endless runs.
+change the order, so the client gets an error that says to send it again.
 
 Compiling takes up to 43 ms, and nodes differ in what they have compiled. So it cannot count against the allowance. It counts toward the user's turns and debt, and a transaction is bounded by what it would cost a node that has compiled nothing.
 The test of accounts found a hole there: a source that does not compile was tried again for each of 4,000 steps. Origins refuse such a source, but the log must not rely on that.
 
 ## Time, rights and the stream
 - With the clocks in doubt, an origin dates a command zero unless it is known to need the time. A script's `SET lock x PX 30000` would have ended in 1970. It is undone when it uses the time.
+- `TIME` was at first the entry's date, on the guess that it could go back only by the clocks' difference. It went back by the distance to the leader: in 144 of 1,357 runs, by up to 98 ms. The usual token bucket refills twice for each
+  step back, and from five regions admitted 145 where at most 92 is right. `TIME` is now the newest date of any script so far, and the same run admitted 90.
 - Behind a slow link a lifetime must count from a late estimate, and a deadline be compared with an early one. A script may do both, so its entry carries the difference.
 - Each node has its own file of users. So the entry carries the user's rights within the groups, and the origin checks the declared keys.
 - An entry with only `EVALSHA` would leave consumers of `perch:log` unable to follow the data. With only the effects, as Redis replicates, they could not match entries to what clients sent. It has both.
 
 ## Evidence
-- `TestScriptSeeds` passed 1,000 seeds, with 26 mutants for the guards. `TestOneLogHasOneResult` draws scripts that store the time, chance and undeclared keys.
+- `TestScriptSeeds` passed 1,000 seeds, with 28 mutants for the guards. `TestOneLogHasOneResult` draws scripts that store the time, chance and undeclared keys.
 - Eight offences of `lab/abuse`, for 10 s each on four busy cores: no lease lapsed, no request of the other user failed, and nodes peaked at 271 of 512 MiB.
 - One item across the five regions of `perch dev`, from 300 connections in each: 75,000 attempts in 14.7 s, and exactly the 60,000 in stock were sold. With `WATCH` it had been 3.5 a second.
 

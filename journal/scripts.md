@@ -33,11 +33,11 @@ Redis's Lua, 350 gave the same commands and results. The other 13 differed in th
 - **Compiled code goes by the source, not by its SHA-1.** Two sources with one SHA-1 can be made, and nodes would run whichever each had compiled.
 - **Line breaks in `{ok=…}` and `{big_number=…}`** would have let a script forge the next reply of its connection, which at an edge is another client's.
 - `loadstring` of 190 literals such as `4.9e-324` took 121 ms within the budget, since each takes strconv's slow path. A source may now have 50, and pays for them.
-- A 16 MiB string that grew by `append` took 116 ms, in five copies. Buffers now double: 48 ms, which is the worst of 102 hostile scripts (`BenchmarkHostile`).
+- A 16 MiB string that grew by `append` took 116 ms, in five copies. Buffers now double: 48 ms, which is the worst of 93 hostile scripts (`BenchmarkHostile`).
 - Added: `struct`, `setresp` and the RESP3 replies, shebangs, `loadstring`, `_G`, trigonometry, `os.clock` (it counts steps), the rest of `cmsgpack`, and Lua's wording of errors.
   Numbers reach commands as in Valkey 9 (`0.1`, not `0.10000000000000001`).
 
-`testdata/language.txt` has the scripts whose replies are Valkey 9.1's to the byte, in both versions of the protocol. `testdata/own.txt` has the 14 that differ: the order of `pairs`,
+`testdata/language.txt` has the scripts whose replies are Valkey 9.1's to the byte, in both versions of the protocol. `testdata/own.txt` has the 15 that differ: the order of `pairs`,
 `#` of a table with holes, `-nan`, the last digit of some powers, addresses, random numbers, `goto` as a name, deep tail calls, and two texts of `struct`'s errors.
 There are no coroutines, `string.dump`, hyperbolic functions or `redis.acl_check_cmd`. The prototype's run on arm64 was not repeated, and real arm64 hardware is untested.
 

@@ -58,7 +58,7 @@ func TestAScriptHasItsUsersRights(t *testing.T) {
 }
 
 func TestAnOutgrownScriptIsSentAgainUnlessThatWouldChangeTheOrder(t *testing.T) {
-	const costly = "EVAL for\ti=1,100000\tdo\tend\treturn\t1 0"
+	const costly = "EVAL for\ti=1,400000\tdo\tend\treturn\t1 0"
 	n := startNode(t, Options{})
 	n.manual.Store(true)
 	starve := func(c call) call {

@@ -235,7 +235,9 @@ func (w *logWriter) encode(owner Owner, conn int, args [][]byte) []byte {
 		}
 		args = append(words(prefix), args...)
 	}
-	command, err := Encode(args, uint64(w.random.IntN(2)*(conn+1)), w.now())
+	date := w.now()
+	date.Wall -= time.Duration(conn) * 10 * time.Millisecond // Some come from far away.
+	command, err := Encode(args, uint64(w.random.IntN(2)*(conn+1)), date)
 	if err != nil {
 		w.t.Fatal(err)
 	}

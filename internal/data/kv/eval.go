@@ -18,6 +18,7 @@ import (
 //	eval.go         finds the script, and runs it on the command's account
 //	evalhost.go     the commands that it calls, and the keys that they may touch
 //	evalorigin.go   what its origin checks, estimates, and writes into its entry
+//	scriptclock.go  the TIME that it sees
 //	scriptcache.go  the sources that every node keeps, and SCRIPT
 
 const (
@@ -32,6 +33,7 @@ const (
 type scriptState struct {
 	ranScript  bool
 	scriptTime int64 // unless zero, what a script's command takes for now
+	localTime  int64 // see toldTime
 	compiling  int   // the work that this node has done to compile them
 
 	// See mayCompile.
@@ -57,7 +59,8 @@ type opScripts struct {
 
 	cacheResults     []cacheResult // set by Order, for each EVAL and SCRIPT in turn
 	cacheResultsUsed int
-	compiling        int // work that is not in its account
+	toldTime         int64 // set by Order: see scriptClock
+	compiling        int   // work that is not in its account
 
 	effects    []byte   // the commands that have changed keys, as a client would send them
 	undeclared [][]byte // the keys that are not in its footprint

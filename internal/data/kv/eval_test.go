@@ -106,6 +106,23 @@ func TestAScriptsTimeIsItsEntrys(t *testing.T) {
 	n.script("PEXPIRETIME a => :5010\nPEXPIRETIME b => :4950\nEXISTS c => :0")
 }
 
+func TestTheTimeOfScriptsDoesNotGoBack(t *testing.T) {
+	n := newNode(t)
+	const line = "EVAL " + relay + " 0 TIME"
+	n.evalAt(500_100, 0, nil, line)
+	n.evalAt(0, 0, nil, line)
+	n.evalAt(900_000, 0, nil, "EVAL_RO "+relay+" 0 TIME")
+	n.restart()
+	expectStart(t, n.evalAt(500_000, 0, nil, line), "*2 $3 500 $6 100000")
+	reader := n.NewReader(n.state, func() wire.Time { return wire.Time{Wall: 500 * time.Second} })
+	reply, _ := readLocally(reader, "EVAL_RO "+relay+" 0 TIME")
+	expectStart(t, reply, "*2 $3 500 $6 100000")
+
+	// The clocks were wrong, and have been set back.
+	expectStart(t, n.evalAt(100_000, 0, nil, line), "*2 $3 100 ")
+	expectStart(t, n.evalAt(101_000, 0, nil, line), "*2 $3 101 ")
+}
+
 func TestTheStreamHasAScriptAndItsEffects(t *testing.T) {
 	n := newNode(t)
 	source := lua("redis.call('GET', 'a') redis.call('SET', 'a', 1, 'NX') redis.call('SET', 'a', 2, 'NX') redis.call('sadd', 'bull:x', 'm')")
@@ -183,6 +200,7 @@ func TestTheCacheIsBoundedAndKeepsWhatIsWanted(t *testing.T) {
 	as := func(owner Owner, line string) string { return oneLine(n.apply(owner.Meter(encode(t, line)))) }
 	filler := func(i int) string { return fmt.Sprint("return\t", i, "--", strings.Repeat("x", 200<<10)) }
 	as(1, "SCRIPT LOAD return\t1")
+	as(1, "EVAL return\t2 0") // Another user has it too.
 	as(2, "EVAL return\t2 0")
 	as(1, "EVAL return\t3 0")
 	for i := range 200 {
@@ -238,7 +256,7 @@ func TestATransactionCompilesOnlySoMuch(t *testing.T) {
 
 func TestAnOutgrownScriptSucceedsInFull(t *testing.T) {
 	n := newNode(t)
-	line := "ONCE t EVAL " + lua("for i = 1, 200000 do end return redis.call('INCR', 'a')") + " 1 a"
+	line := "ONCE t EVAL " + lua("for i = 1, 400000 do end return redis.call('INCR', 'a')") + " 1 a"
 	submit := func(metered []byte) []byte {
 		quote := n.Quote(metered)
 		quote.Estimate(0)
@@ -254,6 +272,24 @@ func TestAnOutgrownScriptSucceedsInFull(t *testing.T) {
 	// By now the node knows what the script needs.
 	line = strings.Replace(line, "ONCE t", "ONCE u", 1)
 	expectStart(t, oneLine(submit(Owner(0).Meter(encode(t, line)))), ":2")
+}
+
+func TestAScriptThatIsSeldomCostlyPassesInADeepPipeline(t *testing.T) {
+	n := newNode(t)
+	source := lua("for i = 1, ARGV[1] do redis.call('INCR', 'a') end return 1")
+	n.do("SCRIPT LOAD " + source)
+	for i := range 2000 {
+		turns := 1
+		if i%500 == 499 {
+			turns = 500
+		}
+		quote := n.Quote(encode(t, fmt.Sprint("EVALSHA ", shaOf(source), " 1 a ", turns)))
+		if estimate := quote.Estimate(machine.Thorough); i%500 == 400 && estimate.Work > 300<<10 {
+			t.Errorf("run %d is estimated at %d, so few would be in flight", i, estimate.Work)
+		}
+		expectStart(t, oneLine(n.apply(quote.Commit(10_000))), ":1")
+		quote.Close()
+	}
 }
 
 // The bills of TestNoCommandEscapesTheAccount, for scripts that spend their allowance on commands.

@@ -306,7 +306,7 @@ func (c *Command) usesTime(words [][]byte, now estimates) timeUse {
 }
 
 func calledTime(c *call) error {
-	now := c.now()
+	now := c.toldTime()
 	return c.reply(resp.AppendCommand(c.out, strconv.FormatInt(now/1000, 10), strconv.FormatInt(now%1000*1000, 10)))
 }
 

@@ -138,24 +138,36 @@ const (
 	// A script that a node has not seen its user run is taken to need half a millisecond.
 	unknownScriptWork = 1 << 20
 
-	// A script's estimate is forecastMargin times its usual work. It also gets scriptSpare times as much
-	// to spare as other commands do, whose estimates are true bounds.
+	// A script's estimate is forecastMargin times its usual work. Its allowance is scriptLeeway times its estimate,
+	// and scriptSpare times as much to spare as other commands get, whose estimates are true bounds.
 	forecastMargin = 4
+	scriptLeeway   = 16
 	scriptSpare    = 4
+
+	// A peak falls by half in peakMemory/peak runs. That is 65,000 for a peak of 1 ms, which holds nobody
+	// back, and 4,000 for one of 16 ms, which lets only 60 be in flight.
+	peakMemory = 1 << 37
 
 	maxForecasts = 16 << 10
 )
 
-// forecasts has the usual work of each user's scripts, since no look at a script can bound that. It is
+// forecasts has the work of each user's scripts, since no look at a script can bound that. It is
 // this node's own, and decides only the allowances that this node writes into entries.
-type forecasts map[forecastKey]int
+type forecasts map[forecastKey]forecast
 
 type forecastKey struct {
 	user   admission.User
 	script uint64 // a hash of its source or its SHA, whichever the client sends
 }
 
-// noteScriptWork keeps a moving average. A peak would hold back a script that is costly once in a hundred runs.
+type forecast struct {
+	usual int // a moving average
+	peak  int
+}
+
+// estimate is high enough for its allowance to be twice the peak.
+func (f forecast) estimate() int { return max(forecastMargin*f.usual, 2*f.peak/scriptLeeway) }
+
 func (c *call) noteScriptWork(name []byte, work int) {
 	if c.op == nil {
 		return
@@ -163,14 +175,21 @@ func (c *call) noteScriptWork(name []byte, work int) {
 	if c.overdrawn() { // Nobody knows how much more it needed.
 		work = min(forecastMargin*work, maxWork)
 	}
-	f := c.op.machine.forecasts
+	all := c.op.machine.forecasts
 	key := forecastKey{c.op.user, xxh3.Hash(name)}
-	if usual, known := f[key]; known {
-		work = usual + (work-usual)/8
-	} else if len(f) == maxForecasts {
-		clear(f)
+	f, known := all[key]
+	if !known {
+		f = forecast{usual: work, peak: unknownScriptWork}
+		if len(all) == maxForecasts {
+			clear(all)
+		}
 	}
-	f[key] = work
+	f.usual += (work - f.usual) / 8
+	f.peak -= f.peak * f.peak / peakMemory
+	if hopeless := c.overdrawn() && c.allowance >= maxWork; !hopeless {
+		f.peak = max(f.peak, work)
+	}
+	all[key] = f
 }
 
 // addScript adds what a script may cost besides its tariff.
@@ -180,8 +199,8 @@ func (e *estimator) addScript(args [][]byte) {
 	if q.wantsAll {
 		e.Work += maxWork
 	}
-	if usual, known := q.machine.forecasts[forecastKey{q.User(), xxh3.Hash(args[1])}]; known {
-		e.Work += forecastMargin * usual
+	if f, known := q.machine.forecasts[forecastKey{q.User(), xxh3.Hash(args[1])}]; known {
+		e.Work += f.estimate()
 	} else {
 		e.Work += unknownScriptWork + compileWork(len(args[1]))
 	}

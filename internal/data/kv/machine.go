@@ -30,8 +30,9 @@ const (
 	recordChanged   byte = 'c' // by key
 	recordFlushed   byte = 'f'
 
-	recordScript byte = 'x' // by SHA: see scriptCache
-	recordFence  byte = 'i' // by owner and lane: see fences
+	recordScriptTime byte = 'y' // see scriptClock
+	recordScript     byte = 'x' // by SHA: see scriptCache
+	recordFence      byte = 'i' // by owner and lane: see fences
 )
 
 // Retention says how much of the past to keep. Only the leader's counts, since
@@ -156,6 +157,7 @@ func (m *Machine) Reload() {
 	m.watchTable = loadWatchTable(m.state)
 	m.fences = loadFences(m.state)
 	m.scripts.cache.load(m.state)
+	m.scripts.clock.load(m.state)
 	m.masters.load(m.state)
 	m.deadlines = loadDeadlines(m.state)
 	m.largeHeaders = largeHeaders{}

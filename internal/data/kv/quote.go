@@ -206,7 +206,7 @@ func (q *quote) Commit(inFlight int) []byte {
 	allowance := maxWork
 	switch {
 	case q.scripted:
-		allowance = min(q.work+scriptSpare*maxWork/inFlight, maxWork)
+		allowance = min(scriptLeeway*q.work+scriptSpare*maxWork/inFlight, maxWork)
 	case q.variable:
 		allowance = min(q.work+maxWork/inFlight, maxWork)
 	}

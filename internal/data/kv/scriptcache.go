@@ -29,6 +29,7 @@ const (
 // scripts is what a machine shares with the readers beside it.
 type scripts struct {
 	cache     scriptCache
+	clock     scriptClock
 	compiled  script.Cache
 	localRuns atomic.Uint64
 }
@@ -40,14 +41,15 @@ type scripts struct {
 // by then whether a command is a repeat, or is stopped by a watch. Such a command loads or flushes all the same.
 //
 // Each user has two shelves, for SCRIPT LOAD and for EVAL. When the cache is full, the fullest shelf loses the
-// script at its front. So a program that makes a new source for each call pushes out only its own. On disk:
+// script at its front. So a program that makes a new source for each call pushes out only its own. A source
+// that several users send has a copy on the shelf of each, and stays for as long as any of those. On disk:
 //
-//	recordScript | sha  ->  stamp:64 | user:32 | loaded?:8 | source
+//	recordScript | sha | user:32 | loaded?:8  ->  stamp:64 | source
 type scriptCache struct {
 	sources sync.Map // by scriptName; any goroutine may read it
 
-	byName  map[scriptName]*list.Element // of a *cachedScript
-	shelves []*shelf                     // by user, and then EVAL's first; none is empty
+	copies  map[scriptName][]*cachedScript // by stamp; all have one source
+	shelves []*shelf                       // by user, and then EVAL's first; none is empty
 	bytes   int
 	clock   uint64 // counts the bytes put on shelves; it is the newest script's stamp
 }
@@ -59,6 +61,7 @@ type cachedScript struct {
 	source string
 	stamp  uint64
 	shelf  shelfName
+	place  *list.Element // on that shelf
 }
 
 type shelfName struct {
@@ -72,25 +75,27 @@ type shelf struct {
 	bytes   int
 }
 
-const scriptHeaderSize = 8 + 4 + 1
-
 func (s *cachedScript) size() int { return scriptOverhead + len(s.source) }
 
-func scriptRecordKey(name scriptName) []byte { return append([]byte{recordScript}, name[:]...) }
+func (s *cachedScript) recordKey() []byte {
+	key := append([]byte{recordScript}, s.name[:]...)
+	return append(binary.BigEndian.AppendUint32(key, uint32(s.shelf.user)), s.shelf.loaded)
+}
 
 func (c *scriptCache) load(state machine.Scanner) {
 	c.sources.Clear()
-	c.byName = map[scriptName]*list.Element{}
+	c.copies = map[scriptName][]*cachedScript{}
 	c.shelves = nil
 	c.bytes = 0
 	c.clock = 0
 	var saved []*cachedScript
 	state.Scan(machine.Records, []byte{recordScript}, []byte{recordScript + 1}, func(key, record []byte) bool {
+		shelf := key[1+len(scriptName{}):]
 		saved = append(saved, &cachedScript{
 			name:   scriptName(key[1:]),
-			source: string(record[scriptHeaderSize:]),
+			source: string(record[8:]),
 			stamp:  binary.BigEndian.Uint64(record),
-			shelf:  shelfName{admission.User(binary.BigEndian.Uint32(record[8:])), record[12]},
+			shelf:  shelfName{admission.User(binary.BigEndian.Uint32(shelf)), shelf[4]},
 		})
 		return true
 	})
@@ -122,12 +127,9 @@ func (c *scriptCache) sourceOf(sha []byte) (source string, found bool) {
 	return source, found
 }
 
-func (c *scriptCache) find(sha []byte) *cachedScript {
+func (c *scriptCache) copiesOf(sha []byte) []*cachedScript {
 	name, _ := parseScriptName(sha)
-	if element := c.byName[name]; element != nil {
-		return element.Value.(*cachedScript)
-	}
-	return nil
+	return c.copies[name]
 }
 
 func (c *scriptCache) findShelf(name shelfName) (i int, found bool) {
@@ -141,7 +143,8 @@ func (c *scriptCache) shelve(s *cachedScript) {
 	if !found {
 		c.shelves = slices.Insert(c.shelves, i, &shelf{shelfName: s.shelf})
 	}
-	c.byName[s.name] = c.shelves[i].scripts.PushBack(s)
+	s.place = c.shelves[i].scripts.PushBack(s)
+	c.copies[s.name] = append(c.copies[s.name], s)
 	c.shelves[i].bytes += s.size()
 	c.bytes += s.size()
 	c.clock = s.stamp
@@ -151,13 +154,13 @@ func (c *scriptCache) shelve(s *cachedScript) {
 // unshelve leaves the source for readers.
 func (c *scriptCache) unshelve(s *cachedScript) {
 	i, _ := c.findShelf(s.shelf)
-	c.shelves[i].scripts.Remove(c.byName[s.name])
+	c.shelves[i].scripts.Remove(s.place)
 	c.shelves[i].bytes -= s.size()
 	if c.shelves[i].bytes == 0 {
 		c.shelves = slices.Delete(c.shelves, i, i+1)
 	}
 	c.bytes -= s.size()
-	delete(c.byName, s.name)
+	c.copies[s.name] = slices.DeleteFunc(c.copies[s.name], func(other *cachedScript) bool { return other == s })
 }
 
 // put adds a script at the back of its shelf, and appends the changes for the disk.
@@ -167,17 +170,19 @@ func (c *scriptCache) put(changes []machine.Mutation, s *cachedScript) []machine
 	}
 	s.stamp = c.clock + uint64(s.size())
 	c.shelve(s)
-	record := binary.BigEndian.AppendUint64(make([]byte, 0, scriptHeaderSize+len(s.source)), s.stamp)
-	record = append(binary.BigEndian.AppendUint32(record, uint32(s.shelf.user)), s.shelf.loaded)
-	return append(changes, machine.Mutation{Space: machine.Records, Key: scriptRecordKey(s.name), Value: append(record, s.source...)})
+	record := binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(s.source)), s.stamp)
+	return append(changes, machine.Mutation{Space: machine.Records, Key: s.recordKey(), Value: append(record, s.source...)})
 }
 
 func (c *scriptCache) evict(changes []machine.Mutation) []machine.Mutation {
 	fullest := slices.MaxFunc(c.shelves, func(a, b *shelf) int { return cmp.Compare(a.bytes, b.bytes) })
 	oldest := fullest.scripts.Front().Value.(*cachedScript)
 	c.unshelve(oldest)
-	c.sources.Delete(oldest.name)
-	return append(changes, machine.Mutation{Space: machine.Records, Key: scriptRecordKey(oldest.name)})
+	if len(c.copies[oldest.name]) == 0 {
+		delete(c.copies, oldest.name)
+		c.sources.Delete(oldest.name)
+	}
+	return append(changes, machine.Mutation{Space: machine.Records, Key: oldest.recordKey()})
 }
 
 func (c *scriptCache) flush(changes []machine.Mutation) []machine.Mutation {
@@ -188,13 +193,14 @@ func (c *scriptCache) flush(changes []machine.Mutation) []machine.Mutation {
 	return changes
 }
 
-// use keeps a script from being the next to go. It seldom changes anything.
-func (c *scriptCache) use(changes []machine.Mutation, s *cachedScript) []machine.Mutation {
-	if c.clock-s.stamp < staleScriptBytes {
+// use keeps the oldest copy of a script from being the next to go. It seldom changes anything.
+func (c *scriptCache) use(changes []machine.Mutation, copies []*cachedScript) []machine.Mutation {
+	oldest := copies[0]
+	if c.clock-oldest.stamp < staleScriptBytes {
 		return changes
 	}
-	c.unshelve(s)
-	return c.put(changes, s)
+	c.unshelve(oldest)
+	return c.put(changes, oldest)
 }
 
 // A cacheResult is what one EVAL or SCRIPT of an op took from the cache in Order.
@@ -206,6 +212,9 @@ type cacheResult struct {
 
 // orderScripts is Order for an op that has an EVAL or a SCRIPT.
 func (o *op) orderScripts() {
+	if o.runsScripts {
+		o.orderTime()
+	}
 	for command, step := range o.steps() {
 		if command.IsEvalOrScript() {
 			o.cacheResults = append(o.cacheResults, o.orderStep(command, step))
@@ -235,7 +244,7 @@ func (o *op) orderStep(command *Command, args [][]byte) (result cacheResult) {
 		return o.useScript(args[2])
 	case resp.Is(args[1], "EXISTS"):
 		for _, sha := range args[2:] {
-			result.exist = append(result.exist, cache.find(sha) != nil)
+			result.exist = append(result.exist, len(cache.copiesOf(sha)) > 0)
 		}
 	}
 	return result
@@ -243,33 +252,34 @@ func (o *op) orderStep(command *Command, args [][]byte) (result cacheResult) {
 
 func (o *op) useScript(sha []byte) cacheResult {
 	cache := &o.machine.scripts.cache
-	s := cache.find(sha)
-	if s == nil {
+	copies := cache.copiesOf(sha)
+	if len(copies) == 0 {
 		return cacheResult{}
 	}
-	o.others = cache.use(o.others, s)
-	return cacheResult{source: s.source, found: true}
+	result := cacheResult{source: copies[0].source, found: true}
+	o.others = cache.use(o.others, copies)
+	return result
 }
 
 func (o *op) addScript(source []byte, shelf shelfName) cacheResult {
 	cache := &o.machine.scripts.cache
 	name := script.SHA(source)
-	s := cache.find(name[:])
+	copies := cache.copies[name]
+	suffices := func(s *cachedScript) bool { return s.shelf.user == shelf.user && s.shelf.loaded >= shelf.loaded }
+	var text string
 	switch {
-	case s == nil:
-		s = &cachedScript{name: name, source: string(source), shelf: shelf}
-		o.others = cache.put(o.others, s)
+	case len(copies) == 0:
+		text = string(source)
 		o.compiling += compileWork(len(source)) // Its origin has compiled it already, and must count it too.
-	case s.source != string(source): // two sources with one SHA
+	case copies[0].source != string(source): // two sources with one SHA
 		return cacheResult{source: string(source), found: true}
-	case shelf.loaded > s.shelf.loaded:
-		cache.unshelve(s)
-		s.shelf = shelf
-		o.others = cache.put(o.others, s)
+	case slices.ContainsFunc(copies, suffices):
+		return o.useScript(name[:])
 	default:
-		o.others = cache.use(o.others, s)
+		text = copies[0].source
 	}
-	return cacheResult{source: s.source, found: true}
+	o.others = cache.put(o.others, &cachedScript{name: name, source: text, shelf: shelf})
+	return cacheResult{source: text, found: true}
 }
 
 func isScriptLoad(args [][]byte) bool { return len(args) == 3 && resp.Is(args[1], "LOAD") }

@@ -166,7 +166,10 @@ func baseLoadString(a arguments) []value {
 }
 
 func getMetatable(a arguments) value {
-	t, ok := a.any(0).(*table)
+	if _, isString := a.any(0).(string); isString {
+		return stringMetatable
+	}
+	t, ok := a.at(0).(*table)
 	if !ok || t.meta == nil {
 		return nil
 	}

@@ -221,7 +221,7 @@ func (r *jsonReader) value(depth int) value {
 	case r.skip("null"):
 		return null{}
 	}
-	after := strings.TrimLeft(r.rest, "+-.0123456789eE")
+	after := strings.TrimLeft(r.rest, "+-.0123456789eEIinftyNa") // As cjson does, it takes what Python writes for those.
 	f, ok := r.parseNumber(r.rest[:len(r.rest)-len(after)])
 	r.expect(ok, "value")
 	r.rest = after

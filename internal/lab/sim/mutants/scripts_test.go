@@ -54,6 +54,12 @@ func init() {
 		{"R23/no_key_ends_early", "kv.TestAScriptsTimeIsItsEntrys", unitTest, []patch{
 			{"kv.scriptHost.setTime", `c.scriptTime = now.early`, `c.scriptTime = now.late`},
 		}},
+		{"R23/time_does_not_go_back", "kv.TestTheTimeOfScriptsDoesNotGoBack", unitTest, []patch{
+			{"kv.scriptClock.raise", `date < newest`, `false`},
+		}},
+		{"R23/time_is_saved", "kv.TestOneLogHasOneResult", unitTest, []patch{
+			{"kv.scriptClock.load", `int64(binary.BigEndian.Uint64(record))`, `0`},
+		}},
 		{"R23/chance_comes_from_the_entry", "kv.TestOneLogHasOneResult", unitTest, []patch{
 			{"kv.call.seed", `!c.isLogged()`, `true`},
 		}},
@@ -80,7 +86,7 @@ func init() {
 
 		// Work.
 		{"R23/allowance", "sim.TestScriptsThatTurnOutEndlessTakeNoLease", noProgress, []patch{
-			{"kv.quote.Commit", `q.work+scriptSpare*maxWork/inFlight`, `maxWork`},
+			{"kv.quote.Commit", `scriptLeeway*q.work+scriptSpare*maxWork/inFlight`, `maxWork`},
 		}},
 		{"R23/compiling_is_bounded", "kv.TestATransactionCompilesOnlySoMuch", unitTest, []patch{
 			{"kv.call.mayCompile", `c.sourcesWork <= maxCompileWork`, `true`},
