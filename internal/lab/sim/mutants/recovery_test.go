@@ -129,6 +129,9 @@ var recoveryMutants = []mutant{
 		{"admin.recovering.advance", `case recovery.Sealed, recovery.Staging:`, `case recovery.Sealed:`},
 		{"admin.recovering.advance", `case recovery.Staged,`, `case recovery.Staging, recovery.Staged,`},
 	}},
+	{"R14/stage_overwrites_nothing", "sim.TestSeedsThatFailOnOldDisks", forkOrLoss, []patch{
+		{"recovery.Seal.Obey", `return s.beginStage(o.Plan)`, `if err := s.beginStage(o.Plan); err != nil || s.step() != Staged { return err }; return s.commit()`},
+	}},
 	{"R14/all_commit_before_any_starts", "sim.TestR14NoFounderStartsUntilAllHaveCommitted", forkOrLoss, []patch{
 		{"admin.recovering.advance", `recovery.Staged, recovery.Committing:`, `recovery.Staged:`},
 	}},
