@@ -4,7 +4,7 @@ Status: fixed.
 
 **How it was closed.** [The log now names the masters](naming-masters.md). No sentinel names the old master in the last second or more before the new one, whichever client asks. At a stop or a failure the old master closes its connections first, so it does not matter when a client hears.
 `sim.TestR22NoAnswerWithTheOldMasterArrivesBehindTheNews` and `TestR22AStopRepeatsNoWriteOfAClientThatStallsAndHearsNothing` hold that, and `compat.TestNoStopOrHandBackMakesAClientWithDefaultsWriteTwice` runs the real go-redis 8 and 9.
-In `perch master home`, a connection with no name stays open, so its client must hear within 1 s. That page says why no server can do without such a time.
+In `perch master home`, a connection with no name stays open, so its client must act on the news within 0.9 s. That page says why no server can do without such a time.
 The rest of this page describes the code of 4277865, and the patches before it.
 
 Found by a tester who wrote none of the code, in a check from outside.

@@ -20,8 +20,35 @@ The connection ends once the client's machine has acknowledged those replies. `s
 Waiting *before* the write runs matters. If the reply were kept back for 2.1 s instead, a client with a time-out of 1 or 2 s would resend a write that had run.
 The 2.1 s cannot be 3 s, since the write must still run and be answered before go-redis 8 times out.
 
-In a hand-back, connections with no name stay open. After its first lull, such a connection's writes run after 0.7 s of silence, until the successor is about to be named, and then wait until 1 s after that.
-The two waits add up, and the sum must stay under 2.5 s. So the time that a pipeline may stall and the time that news may be late share one budget, if no plain client is to fail.
+In a hand-back, connections with no name stay open. Their writes go on running after 2.1 s of silence each, until the successor is about to be named. They then wait until 0.9 s after every sentinel has told its clients.
+The two waits add up, to at most 3.5 s. A write that has waited over 2.5 s starts only after 3.1 s, so that none is in flight as a time-out of 3 s ends.
+
+## Options
+
+Three real nodes, 80 ms apart, on four cores of a busy machine. Nine real clients with their default retries and no names each made 20 writes a second, half of them in pipelines.
+One was a go-redis 9 whose pipelines stalled for 0.62 or 1.44 s, as if a packet were lost two or three times. Each rule met three stops and three hand-backs, in one run, with about 12,000 writes.
+
+```sh
+go test ./internal/lab/compat -run TestMeasureMoves -moves 3 -v
+```
+
+| rule | commit | applied twice | failed in a move: go-redis 8 and 9 | ioredis, node-redis | longest gap between two writes: pools; shared connections |
+|---|---|---|---|---|---|
+| short lull and farewell | 4277865 | 0 | 0 | 0 | 2.0 s; 2.1 s |
+| refuse every write until 3 s after the last that ran | 07953a0 | 0 | 22 to 47 | 60 to 62 | 3.5 s; 4.1 s |
+| short lull for all, no farewell | d0b6ab1 | **57** | 0 | 0 | 1.8 s; 2.5 s |
+| this rule, with 0.7 s of silence for connections that stay | c8c3192 | **21**, all in hand-backs | 0 | 44 | 2.2 s; 4.5 s |
+| **this rule** | 1d4e5f6 | 0 | 0 | 43 to 44 | 2.2 s; 4.5 s |
+
+All the repeated writes were the stalling client's. The short lull of d0b6ab1 has the old times, 0.4 and 1.2 s, but delays the write and not its reply. The first row is only as good as its list of libraries.
+
+Refusing for 3 s is the simplest safe rule. It fails a pool at every stop, which `node.TestAPlainClientIsClosedAtSIGTERMAndGetsNoRefusal` is there to prevent.
+
+The 0.7 s were a wrong guess. We took 2.5 s for the longest that a write may wait, and shared that between a stall and late news. The promise is 4 s, and only the moment of a time-out needs avoiding.
+
+**The cost.** A connection that many callers share is never silent, so it gets 2.1 s of `TRYAGAIN` at each move, where it got none. rueidis failed 51 to 73 writes a move, against none.
+redis-py failed 34 at a stop and 3 at a hand-back, against none, mostly because it does not wait for a sentinel's answer. A stop took 4.0 to 4.5 s here, against 9.3 to 9.7 s, since the node no longer lingers for writers.
+A stall of over 2.1 s is no longer covered for any library. The farewell covered that for three, if the client read it before the news.
 
 ## What no server can avoid
 

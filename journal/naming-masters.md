@@ -43,8 +43,24 @@ and believes a refusal only after that was closed in order, which no firewall do
 
 **The record is empty until a client asks a sentinel.** So other clusters make no reads, and their nodes need no permit. The first question costs one write.
 
+## Times
+
+The same runs as for [closing a connection](closing-a-connection.md#options). The gap is the longest between two successful writes of one Sentinel client.
+
+| fault | successor named, 4277865 | now | gap, 4277865 | now |
+|---|---|---|---|---|
+| SIGTERM | not measured | under 4.5 s | 1.1 to 2.0 s | 2.2 to 4.5 s |
+| cut off from its peers | 5.2 s | 5.7 s | 5.3 to 6.0 s | 5.7 to 5.9 s |
+| killed | 0.4 s | 0.9 s | 0.5 to 1.4 s | 0.9 to 1.5 s |
+
+A kill made about 20 writes apply twice, before and now.
+
 ## What went wrong on the way
 
+- A tester stopped a master that was cut off. It gave up on the log and closed its port with writes unanswered, so its successor took it for dead: 17 writes applied twice. It now answers them first.
+- The same tester froze a third node's sentinel during a hand-back. It told its clients when it woke, after their writes had resumed: 7 applied twice. Each sentinel now lists the version that it has told.
+  The hold lasts until all have, and closes its connections if one has not within 1 s.
+- go-redis 8 stayed at a master that was cut off, in two runs of about twelve. Its connections had only read, so each was to close at its first write. But the node refused those writes before they reached that check.
 - A cut of 3.1 s moved the master. At the healing it could read before it had a lease, and counted the cut as time in which it had been unfit. Only time in which it can read counts now.
 - A node gave up on writes after 2.4 s whenever it was not ready. That failed the first write after the restart of a sole voter, which rightly takes longer. Without Sentinel clients, the limit is now 2.85 s, and only for a node that has served.
   It exists because go-redis 8 times out after 3 s, just as the replica's own `UNKNOWN` is made.
@@ -53,6 +69,6 @@ and believes a refusal only after that was closed in order, which no firewall do
 ## What no server can avoid
 
 - **A crash, or a freeze that outlasts the client's time-out or 5 s.** The write in flight has no answer, and its second copy looks like a new write. Only a token escapes that.
-- **News that is over 1 s late, in `perch master home`, for a connection with no name.** Until it hangs up, it sends the same bytes as a plain client's. Closing it fails a plain client that never retries, and holding it for ever does too.
+- **News that is over 0.9 s late, in a hand-back, for a connection with no name.** Until it hangs up, it sends the same bytes as a plain client's. Closing it fails a plain client that never retries, and holding it for ever does too.
   So its writes must run at some time, and a Sentinel client may hear just after that. The name `region=NAME` removes the assumption. The command needs every sentinel to be serving, so that none misses the news.
 - **An answer that is over 1 s late.** go-redis believes what it heard last, and hangs up on the new master. No server sees when a client reads.

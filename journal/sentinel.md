@@ -1,5 +1,7 @@
 # Sentinel for stock clients
 
+The log has since come to [name the masters](naming-masters.md), and [connections end in another way](closing-a-connection.md). The claims and holds below are those of 4277865.
+
 ## The problem
 
 A read behind a write on one connection must wait for it, whatever the server does. One ioredis connection with one write to ten reads

@@ -13,6 +13,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/protocol/master"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 )
@@ -326,6 +327,22 @@ func TestAHandoverFailsNoWriteOfAPlainGoRedisWithAnIdlePool(t *testing.T) {
 		for range 20 {
 			time.Sleep(100 * time.Millisecond)
 			check(t, c.Incr(t.Context(), "coins").Err())
+		}
+	})
+}
+
+// A node that is cut off refuses writes before they reach the hold. Only a close makes go-redis ask a sentinel again.
+func TestAnEvictedConnectionIsClosedEvenIfItsWritesAreRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNode(t, Options{Full: func(admission.User) bool { return true }})
+		defer n.followTime()()
+		c := n.dialPipe()
+		c.ask("PING")
+		n.Evict()
+		c.exchange(1, 0, packet("INCR a"))
+		time.Sleep(time.Second)
+		if c.ask("PING") != nil {
+			t.Error("it is still open")
 		}
 	})
 }

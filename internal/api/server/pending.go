@@ -109,8 +109,8 @@ func (c *conn) postpone(r *request) {
 		c.sampleQueued(p)
 	}
 	c.order.Add(p)
-	if c.server.hold.Load() != nil {
-		c.keepLooking()
+	if c.server.hold.Load() != nil || c.barred.Load() && p.isResendable() {
+		c.keepLooking() // The command may wait, or be refused, before it reaches park.
 	}
 	if p.is(kv.Write) {
 		c.limitBarrierRead()

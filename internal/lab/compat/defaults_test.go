@@ -30,6 +30,13 @@ func withDefaults(t *testing.T, play func(*stage, *devcluster.Cluster)) {
 func (s *stage) awaitWrites(after string, spared ...string) {
 	s.Helper()
 	from := time.Now()
+	defer func() {
+		for _, d := range s.drivers {
+			if succeeded, failed := d.since(from, "write"); s.Failed() {
+				s.Logf("%s has made %d writes since %s, and %s", d.Client, len(succeeded), after, describe(failed))
+			}
+		}
+	}()
 	for _, d := range s.drivers {
 		await(s.T, d.Client+" writes after "+after, func() bool {
 			d.mustRun()

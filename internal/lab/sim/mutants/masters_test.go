@@ -114,6 +114,9 @@ func init() {
 		{"R22/evicted_connection_is_barred", "server.TestAnEvictedConnectionStartsNoWrite", unitTest, []patch{
 			{"server.evict", `c.barred.Store(true)`, ``},
 		}},
+		{"R22/refused_writer_is_sent_away", "server.TestAnEvictedConnectionIsClosedEvenIfItsWritesAreRefused", unitTest, []patch{
+			{"server.conn.postpone", `c.barred.Load()`, `false`},
+		}},
 		{"R22/server_asks_for_the_permit", "server.TestAWriteStartsOnlyWithAPermit", unitTest, []patch{
 			{"server.conn.judge", `c.server.options.Permit(c.now().Mono)`, `sequence.Run`},
 		}},
