@@ -24,6 +24,14 @@ That the old side serves until it is heard cannot be avoided. That it then destr
 
 The first three runs passed, and only a `RELEASED` of 5,109 on a side that had taken two writes gave the fault away.
 
+### An old side that hears the cluster only through its own reader goes on
+
+On 58f6fde, a sole voter and its reader come back on old disks and files, go on alone, and add another reader. Then only the first reader's links to the true voters heal.
+The old voter hears both of those through it, and logs the fork. Yet all three old nodes still gave the old value 8 s later. The true voters logged nothing of the old voter, so it seems that no report of its reaches them, and it is shown no signature.
+If the old side has not changed its members, it stops after 2 s, by the rule for copies that have no secret.
+
+This passed at first, since the script healed all links and then cut some again, and a signature got through in between.
+
 ### A clock that was proved wrong is trusted, and reads are stale
 
 Two voters are 4 ms apart each way, so their exchanges are proofs. The third is far away, and only its link to the wrong clock is lopsided. The bound is 15 ms.
@@ -50,8 +58,8 @@ In the first, a proof that has not convicted counts only while its voter is hear
 | A backup of either release, restored onto a name that its cluster had removed. | It serves, and restarts. |
 | An old sole voter with its old file and no cut, after 0, 12 and 20 s away. | It catches up, and gives no old value. |
 | An old side of three voters and a reader meets the cluster. | All four refuse within 0.2 s. |
-| The sides meet only through a reader of either one. | The old side stops, and the true one serves. |
-| A copy with no secret, from before the upgrade or from a folder's first second, meets the cluster. | It stops after 2 s. |
+| The sides meet only through a reader of the true one, which the old side has removed. | The old side stops, and the true one serves. |
+| A copy from before the upgrade, which has no secret, meets the cluster. | It stops after 2 s. |
 | 27 kinds of request and `perch backup`, at a stopped node and at each node of a dispute. | All refused but `ROLE`. `--salvage` works in a dispute. |
 | A dispute with an empty voter, a restart of all, a recovery, and the removals that the message names. | It lasts until the removals, and then the right value is served. |
 | An altered voter and its copy among five, under load. A reader that has copied an altered voter. | Each ends with the right value. |
@@ -69,7 +77,7 @@ Of those for removed names, signatures and disputes, the scenarios and the tests
 | The five tests in which an old disk yields to returned names | The same of a copy from before the upgrade. |
 | `TestR14OldDisksWaitForANameThatTheyTakeForRemoved` | The wait, if this release removed the name. |
 | `TestR15ACorrectedFileEndsALockOut`, `TestR15AnOldDiskDoesNotGoOnAloneWhileReturnedNamesCall` | That a corrected file works without a restart. |
-| `TestR21AnOldDiskStopsBehindARelay` | That the nodes find the relay themselves, since the script sends the report. On real processes they do. |
+| `TestR21AnOldDiskStopsBehindARelay` | That the nodes find the relay themselves, since the script sends the report. That hides the second fault above. |
 | `TestR15AReportDoesNotBounceThroughARemovedRelay` | A bound on messages other than reports. |
 
 `perch verify` now waits 1.25 s longer when it replaces a member, so that the nodes read the new name. No other change of a limit or a seed was seen.
