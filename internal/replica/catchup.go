@@ -84,7 +84,9 @@ func (r *Replica) watchSource() {
 // the nearest of those that have failed it least.
 func (r *Replica) findSnapshot() {
 	if r.seal.IsFrozen() {
+		source, _ := r.cfg.Fetched()
 		r.out.Snapshot = r.seal.SnapshotSource()
+		r.out.HangUp = r.out.Snapshot != "" && !r.seal.MayCopy(source)
 		return
 	}
 	r.watchSource()

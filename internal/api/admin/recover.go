@@ -35,6 +35,9 @@ func (c *Client) Recover(ctx context.Context, confirm func(present, absent []str
 	if s.Leader != "" {
 		return fmt.Errorf("there is nothing to recover: %s leads a majority", s.Leader)
 	}
+	if !slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return s.node(n.Name).Started }) {
+		return errors.New("the cluster has never started, so there is nothing to recover: repeat perch init or perch restore")
+	}
 	if present, absent := s.disks(); len(present) <= len(absent) {
 		return s.errShort(absent)
 	}
@@ -161,6 +164,7 @@ func (r *recovering) takeUpAttempt(s *Survey) {
 
 func (r *recovering) turnTo(a attempt) {
 	r.attempt = a
+	r.fitAt = r.link.Now()
 	r.agreed = false
 	r.announced = recovery.None
 	clear(r.fetched)
@@ -225,6 +229,9 @@ func (r *recovering) chooseFounders(s *Survey) error {
 		return err
 	}
 	if !isFit {
+		if r.mayWaitFor(draft) { // or two commands that reach different voters would undo each other for ever
+			return pending("another command has begun a recovery with more voters")
+		}
 		if len(absent) == 0 && s.mayRestart() && now.Sub(r.began) < restartPatience {
 			return pending("all voters are up, and may restart by themselves")
 		}
@@ -242,11 +249,13 @@ func (r *recovering) mayGoOn(s *Survey, draft *recovery.Plan, failure error) boo
 		reached, _ := r.attempt.reached(s)
 		return reached == recovery.Committed
 	}
+	return failure == nil && r.mayWaitFor(draft)
+}
+
+// mayWaitFor reports whether the attempt has all of a draft's founders, and has only lately had more.
+func (r *recovering) mayWaitFor(draft *recovery.Plan) bool {
 	isNew := func(p wire.Peer) bool { return !slices.Contains(r.attempt.founders, p) }
-	if failure != nil || slices.ContainsFunc(draft.Peers(), isNew) {
-		return false
-	}
-	return r.link.Now().Sub(r.fitAt) < attemptPatience
+	return !slices.ContainsFunc(draft.Peers(), isNew) && r.link.Now().Sub(r.fitAt) < attemptPatience
 }
 
 func (s *Survey) mayRestart() bool {

@@ -338,12 +338,54 @@ func outrunALaggard(w *World) (source, laggard *Node) {
 func TestR14FounderKeepsItsDataIfItsSourceIsInADispute(t *testing.T) {
 	scenario(t, even(3, 0, replica.Tuning{KeepEntries: 1}), func(w *World) {
 		_, laggard := outrunALaggard(w)
-		alter(laggard, func(r *wire.Report) { r.Flags |= wire.Disputed })
+		endDispute := alter(laggard, func(r *wire.Report) { r.Flags |= wire.Disputed })
 		laggard.Start()
 		w.Run(2 * time.Second)
-		w.PerchRecover().Must()
+		command := w.PerchRecover()
+		w.Await("it has the snapshot", 5*time.Second, func() bool { return w.probes["snapshot installed"] > 0 })
+		endDispute()
+		command.Must()
 		if w.probes["kept a copy of its data"] == 0 {
 			w.Failf("wrong answer: a state that may have been the good one is gone")
 		}
+	})
+}
+
+// One operator reaches three of the four voters that run, and the other reaches all.
+func TestR14TwoCommandsThatReachDifferentVoters(t *testing.T) {
+	scenario(t, even(5, 0, replica.Tuning{}), func(w *World) {
+		w.cast()
+		up := w.Nodes()[:4]
+		up[0].set("k", "v")
+		for _, n := range w.Nodes() {
+			n.Crash()
+		}
+		for _, n := range up {
+			n.SyncTime = 100 * ms
+			n.Start()
+		}
+		w.Run(2 * time.Second)
+		w.perchRecover(FileOf(up[:3], nil))
+		w.PerchRecover()
+		w.Await("they serve", 8*time.Second, allServe(up))
+		mustHaveTheWrite(up[3])
+	})
+}
+
+// A laggard has begun to fetch a snapshot from a reader that sends next to nothing. The recovery must turn it to another.
+func TestR14FounderHangsUpOnASourceThatIsNoFounder(t *testing.T) {
+	scenario(t, even(3, 1, replica.Tuning{KeepEntries: 1}), func(w *World) {
+		source, laggard := outrunALaggard(w)
+		reader := w.Nodes()[3]
+		reader.TrimLog()
+		reader.SnapshotRate = 1
+		links := split([]*Node{laggard}, []*Node{source})
+		withhold(laggard, func(m *wire.Message) bool { return m.From.Node == source.Name && m.Via != "" })
+		laggard.Start()
+		w.Await("it fetches", 5*time.Second, func() bool { return laggard.process.store.source == reader })
+		links.Mend()
+		w.Run(time.Second)
+		w.PerchRecover()
+		w.Await("it serves", 10*time.Second, laggard.Serving)
 	})
 }

@@ -137,11 +137,11 @@ func TestASealTakesOrdersOnlyInTurn(t *testing.T) {
 	expect("a late seal", Order{Step: Sealed, Attempt: attempt, Founders: plan.Peers()}, Staged)
 }
 
-func TestAFrozenProcessTakesOnlyTheKeepersSnapshot(t *testing.T) {
+func TestAFrozenProcessTakesOnlyAFoundersSnapshot(t *testing.T) {
 	const attempt = wire.FirstNumberedEra
 	log, chosen := logOf("1 |")
 	s := NewSeal(peer("a"), log, wire.Vote{}, still{chosen: chosen})
-	plan, _ := NewPlan(tailsOf("1 |", "1 1 1 |"))
+	plan, _ := NewPlan(tailsOf("1 |", "1 1 1 |", "1 1 |"))
 	_ = s.Obey(Order{Step: Sealed, Attempt: attempt, Founders: plan.Peers()})
 	s.Saved(wire.Vote{Attempt: attempt})
 	if s.MayInstall(&wire.Checkpoint{Slot: 3}, "b") {
@@ -153,10 +153,11 @@ func TestAFrozenProcessTakesOnlyTheKeepersSnapshot(t *testing.T) {
 		from       wire.NodeID
 		want       bool
 	}{
-		"the keeper's":   {wire.Checkpoint{Slot: 3}, "b", true},
-		"another node's": {wire.Checkpoint{Slot: 3}, "c", false},
-		"a longer log's": {wire.Checkpoint{Slot: 4}, "b", false},
-		"a later era's":  {wire.Checkpoint{Slot: 3, Ballot: wire.Ballot{Era: attempt + 1}}, "b", false},
+		"the keeper's":      {wire.Checkpoint{Slot: 3}, "b", true},
+		"another founder's": {wire.Checkpoint{Slot: 2}, "c", true},
+		"another node's":    {wire.Checkpoint{Slot: 3}, "d", false},
+		"a longer log's":    {wire.Checkpoint{Slot: 4}, "b", false},
+		"a later era's":     {wire.Checkpoint{Slot: 3, Ballot: wire.Ballot{Era: attempt + 1}}, "b", false},
 	} {
 		if s.MayInstall(&c.checkpoint, c.from) != c.want {
 			t.Errorf("%s: MayInstall is not %t", name, c.want)

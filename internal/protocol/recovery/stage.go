@@ -95,14 +95,23 @@ func (s *Seal) SnapshotSource() wire.NodeID {
 	return ""
 }
 
-// MayInstall reports whether a frozen process may take a snapshot that has come from a peer.
-// Any but the keeper's might not be a start of the plan's log.
-func (s *Seal) MayInstall(c *wire.Checkpoint, from wire.NodeID) bool {
+// MayCopy reports whether a frozen process could use a snapshot from a peer. It may have begun to fetch
+// one before the seal. Only a founder's chosen log is known to be a start of the plan's.
+func (s *Seal) MayCopy(from wire.NodeID) bool {
 	st := s.staging()
 	if st == nil || !st.isBehind() {
 		return false
 	}
-	return from == st.plan.Keeper && c.Slot <= st.plan.Base && c.Ballot.Era < s.attempt
+	if st.Lacks == Snapshot {
+		return from == st.plan.Keeper
+	}
+	source := st.plan.founder(from)
+	return source != nil && source.Lacks != Snapshot
+}
+
+// MayInstall reports whether a frozen process may take a snapshot that has come from a peer.
+func (s *Seal) MayInstall(c *wire.Checkpoint, from wire.NodeID) bool {
+	return s.MayCopy(from) && c.Slot <= s.part.stage.plan.Base && c.Ballot.Era < s.attempt
 }
 
 // MustKeepData reports whether the node's data may have writes that a snapshot would destroy.

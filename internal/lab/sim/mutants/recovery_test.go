@@ -118,7 +118,7 @@ var recoveryMutants = []mutant{
 		{"replica.Replica.Recover", ` || !r.flags().Has(wire.WholeDisk)`, ``},
 	}},
 	{"R14/voter_that_returns_is_taken_in", "sim.TestR14VoterThatReturnsDuringAnAttemptIsTakenIn", wrongAnswer, []patch{
-		{"admin.recovering.mayGoOn", `slices.ContainsFunc(draft.Peers(), isNew)`, `isNew == nil`},
+		{"admin.recovering.mayWaitFor", `slices.ContainsFunc(draft.Peers(), isNew)`, `(isNew == nil)`},
 	}},
 	{"R14/voter_out_of_touch_is_heeded", "sim.TestR14RecoverHeedsAVoterThatOnlyItCanReach", wrongAnswer, []patch{
 		{"admin.Survey.draftPlan", `s.checkLeftOut(plan)`, `nil`},
@@ -171,8 +171,8 @@ var recoveryMutants = []mutant{
 	{"R14/leftovers_after_a_snapshot", "sim.TestR14LeftoversOutrankNothingAfterASnapshot", wrongAnswer, []patch{
 		{"replica.Replica.PrepareRestore", `r.log.Compare(c.Lineage, c.Slot)`, ``},
 	}},
-	{"R14/only_the_keepers_snapshot", "recovery.TestAFrozenProcessTakesOnlyTheKeepersSnapshot", unitTest, []patch{
-		{"recovery.Seal.MayInstall", `from == st.plan.Keeper && `, ``},
+	{"R14/only_a_founders_snapshot", "recovery.TestAFrozenProcessTakesOnlyAFoundersSnapshot", unitTest, []patch{
+		{"recovery.Seal.MayCopy", `source != nil && `, `source == nil || `},
 	}},
 	{"R14/incomparable_data_is_kept", "sim.TestR14VoterThatWasAheadBeforeAnUpgradeStandsIn", wrongAnswer, []patch{
 		{"replica.recoveryHost.whyKeepData", `h.seal.MustKeepData()`, `false`},
@@ -200,6 +200,12 @@ var recoveryMutants = []mutant{
 	}},
 	{"R14/one_command_one_outage", "sim.TestR14OneCommandRecoversFromOneOutage", wrongAnswer, []patch{
 		{"admin.recovering.step", `r.hadLeader = true`, ``},
+	}},
+	{"R14/command_waits_for_a_larger_attempt", "sim.TestR14TwoCommandsThatReachDifferentVoters", noProgress, []patch{
+		{"admin.recovering.chooseFounders", `r.mayWaitFor(draft)`, `false`},
+	}},
+	{"R14/founder_hangs_up", "sim.TestR14FounderHangsUpOnASourceThatIsNoFounder", noProgress, []patch{
+		{"replica.Replica.findSnapshot", `!r.seal.MayCopy(source)`, `source == "none"`},
 	}},
 	{"R14/attempt_is_taken_up", "sim.TestR14RepeatedCommandTakesUpItsAttempt", timing, []patch{
 		{"admin.recovering.step", `r.takeUpAttempt(s)`, ``},
