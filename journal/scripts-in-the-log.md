@@ -39,6 +39,10 @@ Two things in the gate assumed that a read looks at each of its keys once, and h
 - A read of one key is not checked for standing still, since one look is atomic. A script can look twice, and saw two values. It now pins the first.
 - A read of no keys passed without a lease.
 
+A script that is too long for its connection's reader at first took only a builder, as large reads do. But builders bound memory, and there are more of them than cores. On a node with two cores, 64 connections of
+endless scripts took another user's `GET` to a median of 289 ms, and its `SET` to 580. Such scripts now take fair turns on half the cores: 0.3 and 1.8 ms. The price is for read-only scripts of over 6,000 steps:
+on two cores, a loop of 10,000 sums fell from 8,350 to 3,390 a second, and its processor time rose from 225 to 342 µs. The table in [scripts.md](scripts.md#speed) is from before that.
+
 ## Allowances
 Other commands get an allowance that is a true bound. No look at a script can give one.
 

@@ -66,4 +66,4 @@ In `BenchmarkRun` the loop went from 700 to 174 µs, `fib` from 596 to 139, and 
 What is left of the writes' gap is mostly the log's: a `SET` costs 16 of the limiter's 27 µs. Each `HSET` rewrites its whole hash. `EVAL` puts its source in the log and in the stream.
 
 Plain commands, before and after scripts landed, in 20 alternating runs: a packet of 16 reads took 2,082 and 2,074 ns at best, and a `SET` in the state machine 464 and 516 ns (medians 782 and 850).
-That is at most 70 ns of a write's 14 to 16 µs. Three runs of whole nodes gave 0.71 to 0.74 and 0.68 to 0.78 µs for `GET`. For `SET` they gave 13.2 to 14.6 and 15.0 to 15.4, which the state machine does not explain.
+That is at most 70 ns of a write's 14 to 16 µs. Three runs of whole nodes gave 0.71 to 0.74 and 0.68 to 0.78 µs for `GET`. For `SET` they seemed to show a loss of a tenth, but the newer build always ran second. Eight runs of each in mixed order gave medians of 14.4 and 14.6 µs.

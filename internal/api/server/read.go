@@ -55,7 +55,13 @@ func (c *conn) readLarge(r *request) (answered bool) {
 		return true
 	}
 	c.lag.large = true
+	endScriptTurn := func() {}
+	if r.command.RunsScript(r.args) {
+		endScriptTurn = c.scriptTurn()
+		defer endScriptTurn()
+	}
 	c.build(func(b *builder) {
+		defer endScriptTurn() // before the reply is sent, which may wait for the client
 		start := len(c.out)
 		c.beginReply(r)
 		if answered = c.readLocally(r, &b.reader); !answered {

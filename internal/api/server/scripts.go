@@ -2,6 +2,8 @@ package server
 
 import (
 	"fmt"
+	"runtime"
+	"sync"
 
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/sys/access"
@@ -49,10 +51,19 @@ func (c *conn) takesAtReplica(r *request) bool {
 	return r.command.IsEvalOrScript() && !r.command.FlushesScripts(r.args)
 }
 
+// scriptTurns leaves half the processors to other work.
+func scriptTurns() int { return max(runtime.GOMAXPROCS(0)/2, 1) }
+
+// scriptTurn waits for a turn at compiling a source, or at a read-only script that is too long for
+// a connection's own reader. end may be called twice.
+//
+// There are as many builders as memory allows. If each ran a script for ten milliseconds, any other
+// client would wait for a processor behind all of them.
+func (c *conn) scriptTurn() (end func()) { return sync.OnceFunc(c.takeTurn(c.server.scripting).End) }
+
 func (c *conn) compile(source string) error {
 	if len(source) > quickSource {
-		turn := c.takeTurn(c.server.building)
-		defer turn.End()
+		defer c.scriptTurn()()
 	}
 	defer c.order.ForgetTime()
 	return c.server.options.Machine.Compile(source)

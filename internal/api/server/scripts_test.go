@@ -4,6 +4,9 @@ import (
 	"crypto/sha1"
 	"fmt"
 	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/sys/fair"
 )
 
 // relay calls the command that its arguments spell. A space would part the words of a test's command.
@@ -106,4 +109,27 @@ func TestTheReplicaPortRunsScriptsThatDoNotWrite(t *testing.T) {
 	c := n.dial()
 	c.send("SCRIPT LOAD "+relay+"; EVALSHA "+shaOf(relay)+" 1 a GET a; EVAL "+relay+" 1 a DEL a; SCRIPT FLUSH; GET a").
 		expect(shaOf(relay), "1", "-ERR Write commands are not allowed...", "-READONLY ...", "1")
+}
+
+func TestOnlyLongScriptsWaitForATurn(t *testing.T) {
+	const count = "EVAL_RO for\ti=1,ARGV[1]\tdo\tend\treturn\t1 0 "
+	n := startNode(t, Options{})
+	c := n.dial()
+	c.send(count + "1").expect(":1")
+	var turns []fair.Turn
+	for range scriptTurns() {
+		turn, _ := n.scripting.Take(t.Context(), "another user")
+		turns = append(turns, turn)
+	}
+	c.send(count + "100").expect(":1")
+	c.send(count + "10000")
+	check(t, c.SetReadDeadline(time.Now().Add(100*time.Millisecond)))
+	if _, err := c.Read(make([]byte, 1)); err == nil {
+		t.Fatal("a long script ran without a turn")
+	}
+	check(t, c.SetReadDeadline(time.Now().Add(patience)))
+	for _, turn := range turns {
+		turn.End()
+	}
+	c.expect(":1")
 }

@@ -146,8 +146,9 @@ type Server struct {
 	// commonMemory takes the place of buffered for several users. It lacks what is kept for each.
 	commonMemory *budget
 
-	building *fair.Turns // one for each builder
-	builders sync.Pool
+	building  *fair.Turns // one for each builder
+	scripting *fair.Turns // see scriptTurn
+	builders  sync.Pool
 
 	readTimes, writeTimes histogram // of the commands that waited
 }
@@ -177,6 +178,7 @@ func New(o Options) *Server {
 	s.anonymous = s.newShare("")
 	s.shares = map[string]*share{}
 	s.outgoing = outgoing{limit: int(s.buffered.limit+1) / 2, freed: queue.NewBell()}
+	s.scripting = fair.NewTurns(scriptTurns())
 	s.building = fair.NewTurns(max(o.MaxBuilders, 1))
 	s.builders.New = s.newBuilder
 	s.stopping, s.stop = context.WithCancel(context.Background())
