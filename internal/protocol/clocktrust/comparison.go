@@ -33,6 +33,10 @@ type comparison struct {
 
 	proof proof
 
+	// disputed counts the exchanges in a row at which the clocks were proved apart, and the voter defended its own.
+	disputed int
+	defends  bool
+
 	// lastClose is the best exchange as of when the clocks were last close, and wasSteady says
 	// whether the link was then. readerGap is from the voter's last answer: see readers.go.
 	lastClose sample
@@ -47,6 +51,7 @@ type comparison struct {
 }
 
 type sample struct {
+	at        time.Duration // when it ended, on the monotonic clock
 	roundTrip time.Duration
 	offset    time.Duration // how far the voter's clock seemed ahead
 	errors    time.Duration // the two daemons' own, which excuse as much of the offset
@@ -72,13 +77,17 @@ func (s sample) acquits(bound time.Duration) bool {
 // measure takes the time in an answer that arrived now.
 func measure(now wire.Time, sent, theirs time.Duration) sample {
 	roundTrip := now.Mono - sent
-	return sample{roundTrip: roundTrip, offset: theirs - (now.Wall - roundTrip/2)}
+	return sample{at: now.Mono, roundTrip: roundTrip, offset: theirs - (now.Wall - roundTrip/2)}
 }
 
 // observe takes a sample of two clocks that are promised to be within a bound.
 func (c *comparison) observe(latest sample, bound time.Duration) {
 	proved := latest.proves(bound)
-	if proved && !c.apart {
+	stepped := c.proof.showsOtherStepped(latest)
+	if stepped {
+		c.proof.excuse()
+	}
+	if stepped || (proved && !c.apart) {
 		c.count = 0 // The voter's clock has stepped, so the earlier samples mislead.
 	}
 	c.samples[c.count%window] = latest
@@ -86,6 +95,11 @@ func (c *comparison) observe(latest sample, bound time.Duration) {
 
 	best := c.best()
 	c.proof.weigh(latest, best, bound)
+	if c.defends && best.proves(bound) {
+		c.disputed++
+	} else {
+		c.disputed = 0
+	}
 	within := best.seemsWithin(bound)
 	steady := c.steady()
 	c.close = false
@@ -100,15 +114,15 @@ func (c *comparison) observe(latest sample, bound time.Duration) {
 		c.apart = false
 	}
 	if c.close {
-		c.proof = proof{culprit: eitherClock}
+		c.proof = proof{}
 		c.lastClose = best
 		c.wasSteady = steady
 	}
 }
 
-// restart forgets all but the proof. Until the voter answers again, it may be relying on its clock.
+// restart forgets all but the proof. The voter has conceded nothing until it answers again.
 func (c *comparison) restart() {
-	*c = comparison{proof: c.proof, apart: true, relies: true}
+	*c = comparison{proof: c.proof, apart: true, defends: true}
 }
 
 // offset returns how far the voter's clock is taken to be ahead.

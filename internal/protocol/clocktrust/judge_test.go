@@ -28,6 +28,7 @@ type remote struct {
 	ahead     time.Duration
 	out, back time.Duration
 	relied    time.Duration
+	undecided bool // it does not rely on its clock, but no majority is against that
 }
 
 // newRig has five voters in all, 100 ms apart, and all clocks right.
@@ -63,7 +64,7 @@ func (r *rig) run(d time.Duration) {
 		for _, v := range r.others {
 			voters = append(voters, v.Voter)
 			if !v.Silent {
-				r.Compare(v.Node, &wire.Grant{Sent: r.now.Mono - v.out - v.back, Wall: r.now.Mono - v.back + v.ahead, ClockBound: v.relied})
+				r.Compare(v.Node, &wire.Grant{Sent: r.now.Mono - v.out - v.back, Wall: r.now.Mono - v.back + v.ahead, ClockBound: v.relied, Defends: v.relied > 0 || v.undecided})
 			}
 		}
 		r.Review(voters)

@@ -182,7 +182,7 @@ func TestAProofAgainstADaemonEndsWhenItCorrectsItself(t *testing.T) {
 			}
 			j.Read(now)
 			for _, v := range voters[1:] {
-				j.Compare(v.Node, &wire.Grant{Sent: now.Mono - 50*ms - back, Relies: true, Claim: wire.Interval{Middle: now.Wall - back, Error: ms}})
+				j.Compare(v.Node, &wire.Grant{Sent: now.Mono - 50*ms - back, Relies: true, Defends: true, Claim: wire.Interval{Middle: now.Wall - back, Error: ms}})
 			}
 			j.Review(voters)
 		}
@@ -197,22 +197,95 @@ func TestAProofAgainstADaemonEndsWhenItCorrectsItself(t *testing.T) {
 	}
 }
 
-// Two voters of five are heard, and both have proved this clock 200 ms behind. Their links hide that before the others return.
-func TestAProofDecidesWhoGivesWay(t *testing.T) {
+// threeVoters has a neighbour whose clock is 45 ms behind, and a far voter whose lopsided link takes this node's side.
+func threeVoters(t *testing.T) (r *rig, near, far *remote) {
+	r = newRig(true)
+	r.others = r.others[:2]
+	near, far = r.others[0], r.others[1]
+	near.out, near.back = 4*ms, 4*ms
+	r.run(2 * time.Second)
+	r.expect(t, "with all clocks right", trusted)
+	near.ahead = -45 * ms
+	return r, near, far
+}
+
+func TestAProofBarsTrustUntilTheOtherClockConcedes(t *testing.T) {
+	r, near, far := threeVoters(t)
+	far.Silent = true
+	near.relied = 0
+	near.undecided = true
+	r.run(time.Second)
+	r.expect(t, "one against one", bad)
+
+	far.Silent = false
+	r.run(3 * time.Second)
+	r.expect(t, "while the other is undecided", bad)
+	near.Silent = true
+	r.run(3 * time.Second)
+	r.expect(t, "while the other is silent", bad)
+
+	near.Silent = false
+	near.undecided = false
+	r.run(time.Second)
+	r.expect(t, "once it has conceded", trusted)
+}
+
+func TestTwoClocksThatEachHaveAMajorityDoNotBothGoOn(t *testing.T) {
+	r, _, _ := threeVoters(t)
+	r.run(maxDispute * beat)
+	r.expect(t, "while the other may yet concede", trusted)
+	r.run(beat)
+	r.expect(t, "after that", bad)
+	if !r.Defends() {
+		t.Error("it concedes, though no majority is against it")
+	}
+}
+
+// The other clock is wrong for too short a time to be found out, and is right again by less than its link can show.
+func TestAPassingFaultOfAnotherClockCostsNothing(t *testing.T) {
 	r := trustedRig(t, true)
-	for i, v := range r.others {
-		v.ahead = 200 * ms
-		v.relied = 0
-		v.Silent = i >= 2
-	}
+	stray := r.others[0]
+	stray.ahead = 70 * ms
+	r.run(4 * beat)
+	stray.ahead = 0
 	r.run(3 * time.Second)
-	for _, v := range r.others[:2] {
-		v.hide()
-	}
+	r.step(2 * ms)
 	r.run(3 * time.Second)
-	r.others[2].Silent = false
+	r.expect(t, "afterwards, and after a small step of its own", trusted)
+}
+
+func TestAStepOfTheOtherClockEndsAnUndecidedProof(t *testing.T) {
+	r, near, far := threeVoters(t)
+	near.out, near.back = 60*ms, 60*ms
+	near.ahead = time.Second
+	far.Silent = true
+	r.run(2 * time.Second)
+	r.expect(t, "one against one", bad)
+	near.ahead = 0
+	far.Silent = false
+	r.run(2 * time.Second)
+	r.expect(t, "once the other is mended", trusted)
+}
+
+// This node's clock is slewed as fast as can be while the other is silent, and is still wrong.
+func TestASlewOfTheOwnClockIsNoStepOfTheOther(t *testing.T) {
+	r, near, far := threeVoters(t)
+	near.ahead = 200 * ms
+	far.Silent = true
+	r.run(time.Second)
+	near.Silent = true
+	r.run(2 * time.Second)
+	near.ahead = 40 * ms
+	near.hide()
+	near.Silent, far.Silent = false, false
 	r.run(3 * time.Second)
-	if _, ahead := r.Bad(); ahead != -200*ms {
-		t.Errorf("the clock is said to be %v ahead, want -200ms", ahead)
+	r.expect(t, "afterwards", bad)
+}
+
+func TestAConvictedClockConcedes(t *testing.T) {
+	r, _ := convictedByOne(t)
+	r.run(3 * time.Second)
+	if r.Defends() {
+		t.Error("it defends its clock")
 	}
 }

@@ -228,6 +228,9 @@ type Grant struct {
 	Claim  Interval
 	Relies bool
 
+	// Defends says that the grantor promises something of its clock, and has not been outvoted (R9).
+	Defends bool
+
 	// Outcome is the one that was asked for, or zero. Source is that of its state: see Checkpoint.
 	Outcome Outcome
 	Source  NodeID

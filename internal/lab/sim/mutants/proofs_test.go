@@ -18,26 +18,38 @@ func init() {
 		{"R9/short_links_acquit", "clocktrust.TestAShortLinkAcquitsAClockThatWasSlewedBack", unitTest, []patch{
 			{"clocktrust.proof.weigh", `latest.acquits(bound)`, `false`},
 		}},
-		{"R9/proof_gives_the_offset", "clocktrust.TestAProofDecidesWhoGivesWay", unitTest, []patch{
-			{"clocktrust.comparison.offset", `c.proof.stands()`, `false`},
-		}},
 		{"R9/proof_outlasts_a_step", "clocktrust.TestOnlyTheRightStepEndsAProof", unitTest, []patch{
 			{"clocktrust.Judge.forgetEstimates", `c.proof.stands()`, `false`},
 		}},
 		{"R9/step_cancels_a_proof", "clocktrust.TestAStepEndsTheProofOfAVoterThatIsGone", unitTest, []patch{
 			{"clocktrust.proof.shift", `p.endIfCancelled()`, ``},
 		}},
-		{"R9/proof_outlasts_its_voter", "clocktrust.TestAProofOutlastsTheVoterThatGaveIt", unitTest, []patch{
-			{"clocktrust.Judge.rival", `c.proof.convicts()`, `false`},
-		}},
-		{"R9/innocent_keeps_no_proof", "clocktrust.TestAVoterMendedWhileOthersAreSilentBlamesNobodyElse", unitTest, []patch{
-			{"clocktrust.proof.weigh", `p.culprit == otherClock`, `false`},
-		}},
-		{"R9/blame_can_move", "clocktrust.TestBlameThatHasMovedIsNotAnExcuse", unitTest, []patch{
-			{"clocktrust.poll.convict", `>= majority`, `>= majority && c.proof.culprit == eitherClock`},
-		}},
 		{"R9/leap_cancels_a_proof", "clocktrust.TestAProofAgainstADaemonEndsWhenItCorrectsItself", unitTest, []patch{
 			{"clocktrust.daemon.take", `d.leaps += moved`, ``},
+		}},
+		{"R9/conviction_outlasts_a_concession", "clocktrust.TestAProofOutlastsTheVoterThatGaveIt", unitTest, []patch{
+			{"clocktrust.proof.excuse", `!p.convicted`, `true`},
+		}},
+		{"R9/proof_bars_trust", "clocktrust.TestAProofBarsTrustUntilTheOtherClockConcedes", unitTest, []patch{
+			{"clocktrust.Judge.rival", `c.proof.stands() && !j.trusted`, `c.proof.convicted`},
+		}},
+		{"R9/concession_ends_a_proof", "clocktrust.TestAVoterMendedWhileOthersAreSilentBlamesNobodyElse", unitTest, []patch{
+			{"clocktrust.poll.findCulprits", `!c.defends`, `false`},
+		}},
+		{"R9/dispute_ends_trust", "clocktrust.TestTwoClocksThatEachHaveAMajorityDoNotBothGoOn", unitTest, []patch{
+			{"clocktrust.Judge.rival", `c.disputed > maxDispute`, `false`},
+		}},
+		{"R9/trusted_node_keeps_no_proof", "clocktrust.TestAPassingFaultOfAnotherClockCostsNothing", unitTest, []patch{
+			{"clocktrust.Judge.Review", `c.proof = proof{}`, `_ = c`},
+		}},
+		{"R9/other_step_ends_a_proof", "clocktrust.TestAStepOfTheOtherClockEndsAnUndecidedProof", unitTest, []patch{
+			{"clocktrust.proof.showsOtherStepped", `!p.stands()`, `true`},
+		}},
+		{"R9/slew_is_no_step", "clocktrust.TestASlewOfTheOwnClockIsNoStepOfTheOther", unitTest, []patch{
+			{"clocktrust.proof.showsOtherStepped", `links+slew`, `links+0*slew`},
+		}},
+		{"R9/convicted_node_concedes", "clocktrust.TestAConvictedClockConcedes", unitTest, []patch{
+			{"clocktrust.Judge.Defends", ` && !j.convicted`, ``},
 		}},
 	}...)
 }

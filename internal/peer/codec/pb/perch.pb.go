@@ -2132,6 +2132,7 @@ type Grant struct {
 	AuditSlot     uint64                 `protobuf:"varint,28,opt,name=audit_slot,json=auditSlot,proto3" json:"audit_slot,omitempty"`
 	AuditLog      uint64                 `protobuf:"fixed64,29,opt,name=audit_log,json=auditLog,proto3" json:"audit_log,omitempty"`
 	AuditResult   uint64                 `protobuf:"fixed64,30,opt,name=audit_result,json=auditResult,proto3" json:"audit_result,omitempty"`
+	Defends       bool                   `protobuf:"varint,10,opt,name=defends,proto3" json:"defends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2290,6 +2291,13 @@ func (x *Grant) GetAuditResult() uint64 {
 		return x.AuditResult
 	}
 	return 0
+}
+
+func (x *Grant) GetDefends() bool {
+	if x != nil {
+		return x.Defends
+	}
+	return false
 }
 
 type Promise struct {
@@ -3639,7 +3647,7 @@ const file_perch_proto_rawDesc = "" +
 	"\vclock_bound\x18\n" +
 	" \x01(\x03R\n" +
 	"clockBound\x12\x18\n" +
-	"\acompare\x18\x0e \x01(\x04R\acompare\"\x8d\x04\n" +
+	"\acompare\x18\x0e \x01(\x04R\acompare\"\xa7\x04\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x16\n" +
@@ -3663,7 +3671,9 @@ const file_perch_proto_rawDesc = "" +
 	"\n" +
 	"audit_slot\x18\x1c \x01(\x04R\tauditSlot\x12\x1b\n" +
 	"\taudit_log\x18\x1d \x01(\x06R\bauditLog\x12!\n" +
-	"\faudit_result\x18\x1e \x01(\x06R\vauditResult\"\xce\x01\n" +
+	"\faudit_result\x18\x1e \x01(\x06R\vauditResult\x12\x18\n" +
+	"\adefends\x18\n" +
+	" \x01(\bR\adefends\"\xce\x01\n" +
 	"\aPromise\x12%\n" +
 	"\x06ballot\x18\x01 \x01(\v2\r.perch.BallotR\x06ballot\x12\x14\n" +
 	"\x05flags\x18\x02 \x01(\rR\x05flags\x12\x14\n" +

@@ -2139,6 +2139,16 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x68
 	}
+	if m.Defends {
+		i--
+		if m.Defends {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Relies {
 		i--
 		if m.Relies {
@@ -4208,6 +4218,9 @@ func (m *Grant) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClaimError))
 	}
 	if m.Relies {
+		n += 2
+	}
+	if m.Defends {
 		n += 2
 	}
 	if m.OutcomeSlot != 0 {
@@ -9678,6 +9691,26 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Relies = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Defends", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Defends = bool(v != 0)
 		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeSlot", wireType)
