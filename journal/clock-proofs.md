@@ -27,7 +27,8 @@ A tester then got lasting stale reads from that version on real processes, with 
 | No fault. One neighbour drifts, and the lopsided link gives each of the two a majority. | Each waits for the other to give way, for ever. We had seen this case and dismissed it, thinking that both would only flap. | A trusted node gives way after a second of proofs against a clock that is still defended. Neither returns, since neither concedes. |
 | One neighbour steps by 1 s and is mended, all while the third is paused. | The good one says that its clock is bad until it restarts. | An exchange that is further from the proof than links and slewing explain shows that the other clock has stepped. That ends a proof which has convicted nobody. |
 
-Our first draft of that mend let a trusted node keep its proofs too. A clock that was wrong for 200 ms would then have cost every other node its trust for good.
+The tester's first history still failed once after that: the third voter's late answers, as it woke, convicted the good clock. Only proofs and steady links convict now.
+Another draft let a trusted node keep its proofs too. A clock that was wrong for 200 ms would then have cost every other node its trust for good.
 
 Not built:
 

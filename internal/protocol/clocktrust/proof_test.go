@@ -289,3 +289,19 @@ func TestAConvictedClockConcedes(t *testing.T) {
 		t.Error("it defends its clock")
 	}
 }
+
+// A voter wakes and answers the renewals that waited for it, which makes its clock seem far ahead.
+func TestLateAnswersConvictNobody(t *testing.T) {
+	r, near, far := threeVoters(t)
+	near.ahead = 45 * ms
+	far.Silent = true
+	r.run(time.Second)
+	far.Silent = false
+	for far.out = 2 * time.Second; far.out > 50*ms; far.out -= beat {
+		r.run(beat)
+	}
+	r.run(time.Second)
+	if !r.Defends() {
+		t.Error("a right clock is convicted")
+	}
+}

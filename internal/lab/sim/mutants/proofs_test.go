@@ -33,7 +33,7 @@ func init() {
 		{"R9/proof_bars_trust", "clocktrust.TestAProofBarsTrustUntilTheOtherClockConcedes", unitTest, []patch{
 			{"clocktrust.Judge.rival", `c.proof.stands() && !j.trusted`, `c.proof.convicted`},
 		}},
-		{"R9/concession_ends_a_proof", "clocktrust.TestAVoterMendedWhileOthersAreSilentBlamesNobodyElse", unitTest, []patch{
+		{"R9/concession_ends_a_proof", "clocktrust.TestAProofBarsTrustUntilTheOtherClockConcedes", unitTest, []patch{
 			{"clocktrust.poll.findCulprits", `!c.defends`, `false`},
 		}},
 		{"R9/dispute_ends_trust", "clocktrust.TestTwoClocksThatEachHaveAMajorityDoNotBothGoOn", unitTest, []patch{
@@ -50,6 +50,9 @@ func init() {
 		}},
 		{"R9/convicted_node_concedes", "clocktrust.TestAConvictedClockConcedes", unitTest, []patch{
 			{"clocktrust.Judge.Defends", ` && !j.convicted`, ``},
+		}},
+		{"R9/only_firm_offsets_convict", "clocktrust.TestLateAnswersConvictNobody", unitTest, []patch{
+			{"clocktrust.poll.findCulprits", `p.firm`, `p.offsets`},
 		}},
 	}...)
 }
