@@ -44,7 +44,7 @@ func (c *conn) describe(w *words) relay.Command {
 	case keyless:
 		return relay.Command{Kind: relay.Keyless, Taggable: true}
 	case longRead:
-		command := relay.Command{Kind: relay.Read, Slow: true}
+		command := relay.Command{Kind: relay.Read, Slow: true, Shorten: shortener(w)}
 		if w.is("SCAN") && len(w.args) > 1 {
 			command.Node = c.upstream.CursorAddr(w.args[1])
 		}

@@ -44,6 +44,9 @@ type Command struct {
 	Slow     bool   // it may rightly take any time, as a blocking XREAD does
 	Node     string // the address of the only node that can answer it, or empty
 
+	// Shorten is set for a command that waits for a limited time. It returns the Wire for another node, after one has waited.
+	Shorten func(waited time.Duration) []byte
+
 	deadline time.Time
 	delayed  bool // it has gone alone, or waited for another line
 	inDoubt  bool // a copy of this write may take effect, or has
@@ -68,6 +71,7 @@ func (c *Command) isQuickRead() bool { return c.Kind.reads() && !c.Slow }
 func (c *Command) disarm() {
 	c.Slow = false
 	c.Node = ""
+	c.Shorten = nil
 	switch c.Kind {
 	case Watch:
 		c.Wire = wireFailedWatch

@@ -97,6 +97,7 @@ func (r *Relay) move(writesMayRun bool) {
 	// A slow command gets its time again, unless one node after another fails at once.
 	now := r.host.Now()
 	isNewTrouble := r.trouble.failures == 0 || r.line.state == open && now.Sub(r.heardAt) > patience
+	r.countWait()
 	r.closeLine()
 
 	trapped := false
@@ -118,6 +119,13 @@ func (r *Relay) move(writesMayRun bool) {
 		r.trouble.failures++ // The first retry goes to another node at once.
 	} else {
 		r.rest()
+	}
+}
+
+// countWait takes the time since the node was last heard off the wait of the command that it is at.
+func (r *Relay) countWait() {
+	if r.line.sent > 0 && r.queue[0].Shorten != nil {
+		r.queue[0].Wire = r.queue[0].Shorten(r.host.Now().Sub(r.heardAt))
 	}
 }
 

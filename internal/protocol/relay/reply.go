@@ -4,6 +4,7 @@ import "bytes"
 
 // Reply takes the line's next reply.
 func (r *Relay) Reply(reply []byte) {
+	r.countWait()
 	r.heardAt = r.host.Now()
 	switch {
 	case r.line.owed() == 0: // The node is about to hang up.
