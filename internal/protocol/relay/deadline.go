@@ -11,8 +11,8 @@ import "time"
 // tokens. So no new write is sent while one is overdue.
 
 const (
-	// Timeout is how long a command is tried. Clients are promised an answer within 4 s.
-	Timeout = 3500 * time.Millisecond
+	// Timeout is how long a command is tried. go-redis 8 sends a write again after 3 s, and that copy gets another token.
+	Timeout = 2750 * time.Millisecond
 
 	// The client's connection is ended if a write is overdue for this long. It must be well over Timeout.
 	maxOverdue = 15 * time.Second

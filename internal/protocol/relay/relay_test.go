@@ -456,3 +456,19 @@ func TestABlockingReadOutlivesOneNodeAfterAnother(t *testing.T) {
 		t.Errorf("it got %q", read.reply)
 	}
 }
+
+// go-redis 8 gives up after 3 s, and sends the write again. That copy would get a token of its own.
+func TestAWriteIsAnsweredBeforeAStockClientSendsItAgain(t *testing.T) {
+	w := newWorld(t, 1)
+	w.send(Unwatch, "UNWATCH")
+	w.send(Unwatch, "UNWATCH")
+	w.run(100 * ms)
+	w.stuck = true
+	write := w.send(Write, "SET")
+	for end := w.now.Add(2900 * ms); w.now.Before(end); w.run(10 * ms) {
+		w.relay.Suspect(false)
+	}
+	if write.reply != string(replyUnknown) {
+		t.Errorf("it got %q", write.reply)
+	}
+}
