@@ -6,7 +6,7 @@ When the sides met, Perch stopped the one with fewer changes of members. That wa
 
 **What can be known.** The two logs are symmetrical, but one folder is not. The forgetful voter was on the true side first, and on the other afterwards. If it can be shown something that it made and has forgotten, it knows which side it is on.
 
-**The rule.** Each folder has a secret, which its copies have too. After each change of members a voter logs an HMAC of the cluster's id, the era, the version of the members and the log's digest.
+**The rule.** Each folder has a secret, which its copies have too. After each change of members a voter logs an HMAC of the cluster's id, the era, the version of the members and the log's digest at that change.
 Peers show a node its signature whenever its log may lack that. A node that has not joined then stays out of a restart until it has caught up. One that has joined stops for good, and tells the other nodes of its log.
 The code is packages `signature` and `fork`.
 
@@ -33,6 +33,24 @@ only the voters of its own time, and three old disks were a majority of those, t
 
 **Signing does not wait for the disk.** The draft signed a change once it was saved. But a signature says only that a slot was chosen, and a restart finds that slot on some disk. So it is enough to abstain while the slot is out of reach.
 
+## What a tester found on real processes
+
+**Lost writes on the true side.** The old disk went on alone, and restarted 34 times. That is 68 runs of its lineage, which keeps 64, so it no longer reached back to the cluster's last slot.
+The logs could not be compared, and "cannot tell" counted as "agree". No signature was shown. The true voters took the old disk for a peer that was ahead, installed its snapshot over their good disks, and left as removed.
+All 125 writes since the copy were gone from every disk. We had known of the 64, and had argued only the case in which the true side has the longer log.
+
+| option | result |
+|---|---|
+| Show the signature whenever the log is not proven to have it. | The old side stops a round trip later. By then the true voters have believed its report of what is chosen. |
+| Call a peer forked if it has chosen more, with a lower version of the members. | It misses an old side with as many changes. |
+| List each log's latest 64 changes of members, with digests, in every message. | Taken: `lineage.Milestones`. Old disks have always missed a change, and restarts add none. Signatures now sign that milestone. |
+
+The list begins at the first Join of this release, since nodes were upgraded at different checkpoints and would disagree on earlier changes. That Join is a milestone too, so it also tells apart two sides that were upgraded separately.
+It is sent once on each connection, like the lineage. The test is `TestR21AnOldSideThatHasRestartedOftenIsNotFollowed`.
+
+**Stale reads after contact.** The old voter heard the true ones only through its own reader. It logged the fork, but knew no way back to them, so they never had a report of its to answer with its signature.
+Our test had sent that report by hand, and so hid the fault. A node now answers a relayed report of another log or era by the way that it came, and the test sends nothing.
+
 ## Who sets data aside
 
 Only a node that a majority of its own voters outvotes. Every other loser stops with its data in place, and the operator empties it.
@@ -53,4 +71,5 @@ An old side with fewer changes used to empty itself, and now waits for an operat
 - It is found out only while a forgetful voter is still in it. If the operator has replaced them all, both sides go on, and say that they differ.
 - If the forgetful voter is moved back to a later disk of the true side while the old side still runs and has changed its members, it has forgotten that side too. The true side then stops, with its data in place.
   The evidence is the same as in the first case, with the sides swapped.
+- An old side that makes 64 changes of members, and has 64 leaders, before its first contact can no longer be compared with a shorter log.
 - A copy from before the upgrade has no secret. If its side changes its members, both sides go on, and say that they differ.

@@ -15,7 +15,7 @@ import (
 var ErrForked = errors.New("this node's data has forked from that of a majority of voters")
 
 func (r *Replica) chosenLog() wire.ChosenLog {
-	return wire.ChosenLog{Era: r.lead.Ballot.Era, Through: r.chosen.slot, Lineage: r.chosen.lineage}
+	return wire.ChosenLog{Era: r.lead.Ballot.Era, Through: r.chosen.slot, Lineage: r.chosen.lineage, Milestones: r.chosen.milestones}
 }
 
 func (r *Replica) ownLog() fork.Log {
@@ -52,6 +52,15 @@ func (r *Replica) isForked(from *peer, m *wire.Message) bool {
 		r.stopForGood(from.fork.Supersedes(own, r.awake))
 	}
 	return true
+}
+
+// answerDetour returns a report to a peer of another log or era that is heard through a relay. This node may know no way
+// to it. But only a report of its own brings it its signature.
+func (r *Replica) answerDetour(from *peer, m *wire.Message) {
+	_, isReport := m.Body.(*wire.Report)
+	if isReport && m.Via != "" && hasParted(from) && from.answers.due(r.awake, beat) {
+		r.answer(m, new(r.reports.toInner.report))
+	}
 }
 
 func (r *Replica) stopForFork(why string) {

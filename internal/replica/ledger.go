@@ -32,6 +32,7 @@ type ledger struct {
 	formerRegions []string
 
 	removed    removal.List
+	milestones lineage.Milestones
 	signatures signature.Book
 	membersAt  wire.Slot // as in wire.Checkpoint
 
@@ -48,6 +49,7 @@ func newLedger(c *wire.Checkpoint) ledger {
 	l.formerRegions = c.FormerRegions
 	l.setView(roster.New(c.Version, c.Members, c.Roster))
 	l.removed = removal.List{Names: c.Removed, Final: c.RemovedForGood}
+	l.milestones = c.Milestones
 	l.signatures = c.Signatures
 	if c.Version > 0 {
 		l.membersAt = cmp.Or(c.MembersAt, c.Slot)
@@ -70,6 +72,7 @@ func (l *ledger) apply(e *wire.Entry) bool {
 	if view := l.view.WithMembership(w); view != l.view {
 		l.formerRegions = formerRegions(l.formerRegions, l.view, view)
 		l.removed = l.removed.After(w, l.view, view)
+		l.milestones = l.milestones.After(l.slot, w, l.lineage)
 		if w.Members != nil {
 			l.membersAt = l.slot
 		}
@@ -115,7 +118,7 @@ func (l *ledger) checkpoint(cluster uint64, ballot wire.Ballot) *wire.Checkpoint
 		Cluster: cluster, Slot: l.slot, Ballot: ballot, Lineage: l.lineage, Changes: l.changes,
 		Version: l.view.Version, Members: l.view.Members, Roster: l.view.Ranges,
 		FormerRegions: l.formerRegions, Removed: l.removed.Names, RemovedForGood: l.removed.Final,
-		MembersAt: l.membersAt, Signatures: l.signatures,
+		MembersAt: l.membersAt, Milestones: l.milestones, Signatures: l.signatures,
 		Source: l.source,
 	}
 	for _, m := range l.view.Members {

@@ -121,6 +121,10 @@ func countAnswers(nodes []NodeStatus) (count int) {
 func (r *recovering) step(ctx context.Context, s *Survey) error {
 	if s.Leader != "" {
 		r.hadLeader = true
+		if leader := s.node(s.Leader); leader.Disputed { // It would never be ready.
+			r.note("The voters run again, but %s serves no client: %s.", leader.Name, leader.Waiting)
+			return nil
+		}
 		return s.awaitService()
 	}
 	r.takeUpAttempt(s)

@@ -78,6 +78,9 @@ type NodeStatus struct {
 	// Stopped says that its log has forked and will never serve again. Waiting says why.
 	Stopped bool `json:"stopped,omitempty"`
 
+	// Disputed says that its data differs from a voter's, so that it refuses clients until an operator chooses a side.
+	Disputed bool `json:"disputed,omitempty"`
+
 	// DiskFull says that its disk has no room for writes that add data.
 	DiskFull bool `json:"disk_full,omitempty"`
 
@@ -167,6 +170,7 @@ func describe(v View) NodeStatus {
 	s.Started = r.Started
 	s.Caution = r.Caution
 	s.Stopped = r.Stopped
+	s.Disputed = r.Flags.Has(wire.Disputed)
 	s.StrayVoters = v.StrayVoters
 	s.DiskFull = r.Flags.Has(wire.DiskScarce)
 	s.Era = r.Lead.Ballot.Era

@@ -28,7 +28,10 @@ func (n *Node) setForkAside(reason error) {
 	if n.Leased() {
 		n.world.Failf("wrong answer: %s kept its lease after it found that %v", n, reason)
 	}
-	joined := where(n.world.Voters(), func(v *Node) bool { return v != n && v.Status().Flags.Has(wire.HasJoined) })
+	joined := where(n.world.Voters(), func(v *Node) bool {
+		isStillHeard := v.joinedUntil != 0 && n.world.now < v.joinedUntil+n.world.RoundTrip(v, n) // Its last word is on its way.
+		return v != n && (isStillHeard || v.Status().Flags.Has(wire.HasJoined))
+	})
 	if len(joined) <= len(n.world.Voters())/2 {
 		n.world.Failf("no progress: %s stopped for a fork while only %v had joined", n, joined)
 	}

@@ -402,11 +402,15 @@ func TestR21ForkedVoterStaysUntilTheOthersHaveRestarted(t *testing.T) {
 func (d *Disk) downgrade() {
 	for i := range d.entries {
 		d.entries[i].Author = 0
+		if join := d.entries[i].Join; join != nil {
+			d.entries[i].Join = &wire.Join{Peer: join.Peer, Replaces: join.Replaces, Before: join.Before}
+		}
 	}
 	d.steps = slices.Clone(d.steps)
 	for i, step := range d.steps {
 		checkpoint := *step.Checkpoint
 		checkpoint.Lineage = nil
+		checkpoint.Milestones = nil
 		checkpoint.Changes = 0
 		checkpoint.Source = ""
 		d.steps[i] = &machine.Save{Checkpoint: &checkpoint, Mutations: step.Mutations}

@@ -65,7 +65,9 @@ type Node struct {
 
 	ordered map[wire.Slot]bool // the slots whose commands this process carries out, until they are saved
 
-	unlisted  bool // its processes take their numbers as an earlier release did: see wire.Incarnation.IsListed
+	unlisted    bool          // its processes take their numbers as an earlier release did: see wire.Incarnation.IsListed
+	joinedUntil time.Duration // when its last process that had joined ended
+
 	nominated bool // somebody has asked for its promotion
 	dismissed bool // somebody has asked for its removal
 	forked    bool // the script has made its data differ from that of a majority

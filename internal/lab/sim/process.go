@@ -232,7 +232,11 @@ func (p *process) runTime() time.Duration {
 }
 
 func (p *process) end() {
-	addCounters(&p.world.retired, p.replica.Status().Counters)
+	status := p.replica.Status()
+	addCounters(&p.world.retired, status.Counters)
+	if status.Flags.Has(wire.HasJoined) {
+		p.node.joinedUntil = p.world.now
+	}
 	p.state, p.node.process = ended, nil
 	p.world.clockRecord.forget(p.node)
 	p.store.losePower()

@@ -429,10 +429,10 @@ func TestR15AReportDoesNotBounceThroughARemovedRelay(t *testing.T) {
 		passedOn := 0
 		stop := w.Intercept(func(from, _ *Node, m *wire.Message) (bool, time.Duration) {
 			isBetweenVoters := m.From.Node != relay.Name && m.To != relay.Name
-			if from == relay && isBetweenVoters && is[*wire.Report](m) {
+			if from == relay && isBetweenVoters {
 				passedOn++
 			}
-			if passedOn > 2 {
+			if passedOn > 3 { // the report, its answer, and the sender's signature
 				w.Failf("no progress: two voters answer each other through %s", relay)
 			}
 			return false, 0

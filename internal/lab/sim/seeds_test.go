@@ -116,7 +116,7 @@ func TestSeeds(t *testing.T) {
 // protocol moves a seed's draws, so each cause has a scenario too.
 var pastFailures = map[string][]uint64{
 	"TestOldSideSeeds":                                {187, 231},
-	"TestDisputeSeeds":                                {80, 5100137},
+	"TestDisputeSeeds":                                {80, 5100137, 5309613},
 	"TestSeeds":                                       {321, 402},
 	"TestMinoritySeeds":                               {27081299, 27082742},
 	"TestRecoverySeeds":                               {374, 709, 11778, 16140},

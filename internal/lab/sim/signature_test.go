@@ -187,21 +187,64 @@ func TestR21TwoOldDisksYieldToOneVoter(t *testing.T) {
 	})
 }
 
-// The old disk reaches the cluster only through a reader. It has changed its members too.
+// The old side reaches the cluster only through one reader, and has changed its members too. That is either its own
+// reader, on an old disk, or the cluster's. The true voters were added after the copies, so the old side knows no way to them.
 func TestR21AnOldDiskStopsBehindARelay(t *testing.T) {
-	scenario(t, even(1, 4, replica.Tuning{}), func(w *World) {
-		first, disk, promoted := outgrowACopy(w)
-		relay, other := w.Nodes()[3], w.Nodes()[4]
-		first.goOnAlone(disk)
-		first.disown([]*Node{other})
-		withhold(first, sentBy(is[*wire.Proof], relay))
-		Between(first, relay).Mend()
-		s := first.Status()
-		from := wire.Peer{Node: first.Name, Incarnation: first.process.incarnation}
-		report := &wire.Report{Seq: 1, Lead: s.Lead, Flags: s.Flags}
-		first.Link(relay).send(&wire.Message{Cluster: s.Cluster, From: from, To: promoted[0].Name, Via: relay.Name, Body: report})
-		mustStopForGood(first)
-	})
+	for name, isOld := range map[string]bool{"of_its_own": true, "of_the_cluster": false} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, even(1, 2, replica.Tuning{}), func(w *World) {
+				first, others := w.cast()
+				relay, spare := others[0], others[1]
+				old := []*Node{first}
+				if isOld {
+					old = append(old, relay)
+				}
+				file := w.File()
+				putBack := copyDisks(w, old, old)
+				promoted := []*Node{first.enlist(), first.enlist()}
+				grow(w, promoted)
+				w.expectFork(old...)
+				putBack()
+				for _, n := range old {
+					n.File = file
+					n.Start()
+				}
+				w.awaitServing(old...)
+				first.disown([]*Node{spare})
+				append(From([]*Node{relay}, w.Others(relay)), From(w.Others(relay), []*Node{relay})...).Mend()
+				mustStopForGood(old...)
+			})
+		})
+	}
+}
+
+// The old side has had so many leaders that its lineage no longer reaches back to the cluster's last slot. Its log is the
+// longer, its ballot the higher, and only a snapshot could bring the true voters up to it.
+func TestR21AnOldSideThatHasRestartedOftenIsNotFollowed(t *testing.T) {
+	for name, changes := range map[string]int{"with_no_change": 0, "with_more_changes": 3} {
+		t.Run(name, func(t *testing.T) {
+			playSeeds(t, 2, even(1, 5, replica.Tuning{KeepEntries: 4}), func(w *World) {
+				first, disk, promoted := outgrowACopy(w)
+				links := first.goOnAlone(disk)
+				first.disown(w.Nodes()[3:][:changes])
+				for first.Status().Lineage[0].First <= promoted[0].Status().Chosen+10 {
+					first.restart()
+					w.awaitServing(first)
+					for range 5 {
+						first.set("other", w.unique())
+					}
+				}
+				first.TrimLog()
+				links.Mend()
+				mustStopForGood(first)
+				for _, n := range promoted {
+					if r := n.get("k"); !strings.Contains(r.Reply, "new") {
+						w.Failf("wrong answer: %s has lost its data: %v", n, r)
+					}
+				}
+			})
+		})
+	}
 }
 
 // The true voters have restarted meanwhile. They hold no lease, since they wait for the very node that has gone on alone.
@@ -327,7 +370,7 @@ func TestR21AProcessThatACopyHasReplacedStopsNobody(t *testing.T) {
 		c := leader.disk.checkpoint()
 		signed := signatureBy(twin, c)
 		m := &wire.Message{Cluster: c.Cluster, From: wire.Peer{Node: leader.Name}, To: twin.Name}
-		m.Log = wire.ChosenLog{Through: c.Slot, Lineage: c.Lineage}
+		m.Log = wire.ChosenLog{Through: c.Slot, Lineage: c.Lineage, Milestones: c.Milestones}
 		m.Body = &wire.Proof{Signatures: []wire.Signature{signed}, Serves: true}
 		leader.Link(twin).send(m)
 		w.Run(time.Second)
@@ -430,7 +473,7 @@ func TestR21RemovedKeysStopNobody(t *testing.T) {
 
 // signatureBy returns what a process on a copy of a node's folder would sign, once it had a checkpoint.
 func signatureBy(n *Node, c *wire.Checkpoint) (signed wire.Signature) {
-	log := fork.Log{ChosenLog: wire.ChosenLog{Through: c.Slot, Lineage: c.Lineage}, View: roster.New(c.Version, c.Members, c.Roster)}
+	log := fork.Log{ChosenLog: wire.ChosenLog{Through: c.Slot, Lineage: c.Lineage, Milestones: c.Milestones}, View: roster.New(c.Version, c.Members, c.Roster)}
 	signature.NewSigner(n.Name, n.disk.secret).Sign(c.Cluster, log, nil, func(write wire.Write) bool {
 		signed = *write.Signature
 		return true

@@ -30,6 +30,7 @@ func AppendMessage(dst []byte, m *wire.Message) []byte { return new(Stream).Appe
 type Stream struct {
 	owes, gathered []wire.Peer // the last lists that were spelt out and not empty
 	lineage        []wire.Run  // of the last message
+	milestones     []wire.Run
 }
 
 // Append is AppendMessage for the next message of a stream.

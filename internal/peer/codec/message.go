@@ -126,13 +126,21 @@ func (s *Stream) packLog(p *pb.Message, log wire.ChosenLog) {
 		p.Lineage = each(log.Lineage, packRun)
 		s.lineage = log.Lineage
 	}
+	p.MilestonesAsBefore = repeats(log.Milestones, s.milestones)
+	if !p.MilestonesAsBefore {
+		p.Milestones = each(log.Milestones, packRun)
+		s.milestones = log.Milestones
+	}
 }
 
 func (s *Stream) unpackLog(p *pb.Message) wire.ChosenLog {
 	if !p.LineageAsBefore {
 		s.lineage = each(p.Lineage, unpackRun)
 	}
-	return wire.ChosenLog{Era: wire.Era(p.Era), Through: wire.Slot(p.Chosen), Lineage: s.lineage}
+	if !p.MilestonesAsBefore {
+		s.milestones = each(p.Milestones, unpackRun)
+	}
+	return wire.ChosenLog{Era: wire.Era(p.Era), Through: wire.Slot(p.Chosen), Lineage: s.lineage, Milestones: s.milestones}
 }
 
 func repeats[T comparable](list, last []T) bool { return len(list) > 0 && slices.Equal(list, last) }

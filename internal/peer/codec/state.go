@@ -180,10 +180,11 @@ func packCheckpoint(c *wire.Checkpoint) *pb.Checkpoint {
 		Sessions: each(c.Sessions, func(s wire.Session) *pb.Session {
 			return &pb.Session{Origin: uint64(s.Origin), Seq: s.Seq}
 		}),
-		Lineage: each(c.Lineage, packRun),
-		Changes: c.Changes,
-		Removed: each(c.Removed, func(node wire.NodeID) string { return string(node) }),
-		Source:  string(c.Source),
+		Lineage:    each(c.Lineage, packRun),
+		Milestones: each(c.Milestones, packRun),
+		Changes:    c.Changes,
+		Removed:    each(c.Removed, func(node wire.NodeID) string { return string(node) }),
+		Source:     string(c.Source),
 	}
 }
 
@@ -199,9 +200,10 @@ func unpackCheckpoint(p *pb.Checkpoint) *wire.Checkpoint {
 		Sessions: each(p.Sessions, func(s *pb.Session) wire.Session {
 			return wire.Session{Origin: wire.Incarnation(s.Origin), Seq: s.Seq}
 		}),
-		Lineage: each(p.Lineage, unpackRun),
-		Changes: p.Changes,
-		Source:  wire.NodeID(p.Source),
+		Lineage:    each(p.Lineage, unpackRun),
+		Milestones: each(p.Milestones, unpackRun),
+		Changes:    p.Changes,
+		Source:     wire.NodeID(p.Source),
 	}
 }
 

@@ -47,7 +47,7 @@ func (l Log) Shares(other wire.ChosenLog, through wire.Slot) bool {
 
 // Differ reports whether two logs are proven to differ, through the last slot that both, and this one, have chosen.
 func (l Log) Differ(a, b wire.ChosenLog) bool {
-	return lineage.Lineage(a.Lineage).Differs(b.Lineage, min(a.Through, b.Through, l.Through))
+	return lineage.Differ(a, b, min(a.Through, b.Through, l.Through))
 }
 
 // Lacks reports whether the log has gone past a signed slot, and is proven not to have what was signed.
@@ -55,7 +55,7 @@ func (l Log) Lacks(s *wire.Signature) bool {
 	if l.Through < s.Slot {
 		return false
 	}
-	own := l.Digest(s.Slot)
+	own := lineage.Milestones(l.Milestones).Digest(s.Slot)
 	isOther := own != 0 && own != s.Digest
 	return isOther || l.View.Version < s.Version
 }

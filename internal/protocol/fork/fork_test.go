@@ -16,7 +16,7 @@ func logOf(version uint64, authors ...wire.Author) Log {
 	for i, author := range authors {
 		runs = runs.Extend(wire.Slot(i+1), author)
 	}
-	chosen := wire.ChosenLog{Through: wire.Slot(len(authors)), Lineage: runs}
+	chosen := wire.ChosenLog{Through: wire.Slot(len(authors)), Lineage: runs, Milestones: runs}
 	return Log{ChosenLog: chosen, View: roster.New(version, nil, nil)}
 }
 

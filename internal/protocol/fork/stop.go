@@ -22,5 +22,5 @@ func WhyStopped(stop *wire.Stop) string {
 	if s := stop.Signature; s != nil {
 		cause = fmt.Sprintf("its log went on from an old copy of the data of %s, and lacks a change of members which that node had signed", s.Node)
 	}
-	return fmt.Sprintf("it has stopped for good, and keeps its data: %s; stop it, save what you need with `perch backup folder`, and start it with an empty data folder and today's cluster file", cause)
+	return fmt.Sprintf("it has stopped for good, and keeps its data: %s; stop it, save what you need with `perch backup folder`, and, if the cluster has it as a member, start it with an empty data folder and today's cluster file", cause)
 }

@@ -63,14 +63,12 @@ func Compare(a, b wire.ChosenLog) Relation {
 	if a.Through > b.Through {
 		a, b = b, a
 	}
-	shorter := lineage.Lineage(a.Lineage)
-	longer := lineage.Lineage(b.Lineage)
 	switch {
-	case shorter.Differs(longer, a.Through):
+	case lineage.Differ(a, b, a.Through):
 		return Differ
 	case a.Through == 0, a.Era == b.Era:
 		return Agree
-	case longer.Digest(a.Through) != 0:
+	case lineage.Lineage(b.Lineage).Digest(a.Through) != 0:
 		return Agree
 	case a.Era > b.Era && a.Era >= wire.FirstNumberedEra && HasStarted(a):
 		return Differ // No node of a lower era has that era's slots.

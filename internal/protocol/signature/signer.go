@@ -7,7 +7,7 @@
 //	   └─ add d, e ─── a d e       a again, on a copy of its folder from before b and c
 //
 // But a was on both sides, and on the first before the second. So each folder has a secret, which its copies have too.
-// After each change of members, a voter puts into the log an HMAC of the log so far. Peers show a node its signature whenever
+// After each change of members, a voter puts into the log an HMAC of the log through it. Peers show a node its signature whenever
 // its log may lack what it signed. Only that folder can have made it, so it counts even from a name that is shut out,
 // and nobody with a stolen key can make one up. A node that is shown one which its log lacks knows that it has forgotten:
 //
@@ -66,15 +66,16 @@ func (s *Signer) mac(cluster uint64, signed *wire.Signature) wire.MAC {
 // The function reports whether the write was taken. If so, it will be chosen or the process will end.
 func (s *Signer) Sign(cluster uint64, own fork.Log, book Book, propose func(wire.Write) bool) {
 	version := own.View.Version
-	if version == 0 || version == s.proposed {
+	if version == 0 || version == s.proposed || len(own.Milestones) == 0 {
 		return
 	}
 	if slices.ContainsFunc(book, func(old wire.Signature) bool { return old.Key == s.key && old.Version == version }) {
 		return
 	}
+	change := own.Milestones[len(own.Milestones)-1]
 	signed := &wire.Signature{
 		Node: s.self, Key: s.key, Era: own.Era, Version: version,
-		Slot: own.Through, Digest: own.Digest(own.Through),
+		Slot: change.First, Digest: change.Digest,
 	}
 	signed.MAC = s.mac(cluster, signed)
 	if propose(wire.Write{Signature: signed}) {

@@ -28,6 +28,8 @@ type ChosenLog struct {
 	Era     Era
 	Through Slot
 	Lineage []Run
+
+	Milestones []Run // see lineage.Milestones
 }
 
 // Outcome is what came of a log, through a slot (R21).

@@ -13,8 +13,8 @@ type Signature struct {
 
 	Era     Era    `json:"era"`
 	Version uint64 `json:"version"` // of the members
-	Slot    Slot   `json:"slot"`    // the last that it had seen chosen
-	Digest  uint64 `json:"digest"`  // of the log through Slot
+	Slot    Slot   `json:"slot"`    // of the change
+	Digest  uint64 `json:"digest"`  // of that milestone
 
 	MAC MAC `json:"mac"`
 }

@@ -340,6 +340,7 @@ type Checkpoint struct {
 	// MembersAt is the slot of the last change of members, or a later one if an earlier release made that change.
 	MembersAt Slot
 
+	Milestones []Run       // see lineage.Milestones
 	Signatures []Signature // see signature.Book
 }
 

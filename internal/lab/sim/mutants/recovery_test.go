@@ -267,7 +267,7 @@ var recoveryMutants = []mutant{
 		{"recovery.MayCross", `own.Through <= other.Through && `, ``},
 	}},
 	{"R14/digests_after_a_sleep", "sim.TestR14SleeperWithUnchosenEntriesKeepsItsData", wrongAnswer, []patch{
-		{"recovery.Compare", `longer.Digest(a.Through) != 0`, `false`},
+		{"recovery.Compare", `lineage.Lineage(b.Lineage).Digest(a.Through) != 0`, `false`},
 		{"recovery.Compare", `a.Through == 0, `, ``},
 	}},
 	{"R14/set_aside_takes_a_lease", "sim.TestR14WokenLeaderSetsNobodyAside", wrongAnswer, []patch{

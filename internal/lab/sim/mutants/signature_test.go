@@ -108,5 +108,12 @@ func init() {
 		{"R21/recovery_outvotes_whom_it_leaves_out", "sim.TestR21ARecoveryDoesNotSideWithADiskThatKnowsItIsOld", wrongAnswer, []patch{
 			{"admin.Survey.checkLeftOut", `!outvotes(plan, tail)`, `false`},
 		}},
+		{"R21/milestones_are_compared", "sim.TestR21AnOldSideThatHasRestartedOftenIsNotFollowed", wrongAnswer, []patch{
+			{"lineage.Differ", `Lineage(a.Milestones).Differs(b.Milestones, through)`, `false`},
+			{"fork.Log.Lacks", `lineage.Milestones(l.Milestones).Digest(s.Slot)`, `l.Digest(s.Slot)&0`},
+		}},
+		{"R21/detour_is_answered", "sim.TestR21AnOldDiskStopsBehindARelay", wrongAnswer, []patch{
+			{"replica.Replica.answerDetour", `hasParted(from)`, `false`},
+		}},
 	}...)
 }

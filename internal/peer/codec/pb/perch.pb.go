@@ -952,6 +952,7 @@ type Checkpoint struct {
 	RemovedForGood  bool                   `protobuf:"varint,70,opt,name=removed_for_good,json=removedForGood,proto3" json:"removed_for_good,omitempty"`
 	MembersAt       uint64                 `protobuf:"varint,71,opt,name=members_at,json=membersAt,proto3" json:"members_at,omitempty"`
 	Signatures      []*Signature           `protobuf:"bytes,72,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	Milestones      []*Run                 `protobuf:"bytes,73,rep,name=milestones,proto3" json:"milestones,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1094,6 +1095,13 @@ func (x *Checkpoint) GetMembersAt() uint64 {
 func (x *Checkpoint) GetSignatures() []*Signature {
 	if x != nil {
 		return x.Signatures
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetMilestones() []*Run {
+	if x != nil {
+		return x.Milestones
 	}
 	return nil
 }
@@ -1279,15 +1287,17 @@ func (x *Session) GetSeq() uint64 {
 }
 
 type Message struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Cluster         uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	From            *Peer                  `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
-	To              string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
-	Via             string                 `protobuf:"bytes,4,opt,name=via,proto3" json:"via,omitempty"`
-	Era             uint64                 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
-	Chosen          uint64                 `protobuf:"varint,41,opt,name=chosen,proto3" json:"chosen,omitempty"`
-	Lineage         []*Run                 `protobuf:"bytes,42,rep,name=lineage,proto3" json:"lineage,omitempty"`
-	LineageAsBefore bool                   `protobuf:"varint,43,opt,name=lineage_as_before,json=lineageAsBefore,proto3" json:"lineage_as_before,omitempty"` // on this connection
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Cluster            uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	From               *Peer                  `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	To                 string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	Via                string                 `protobuf:"bytes,4,opt,name=via,proto3" json:"via,omitempty"`
+	Era                uint64                 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
+	Chosen             uint64                 `protobuf:"varint,41,opt,name=chosen,proto3" json:"chosen,omitempty"`
+	Lineage            []*Run                 `protobuf:"bytes,42,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	LineageAsBefore    bool                   `protobuf:"varint,43,opt,name=lineage_as_before,json=lineageAsBefore,proto3" json:"lineage_as_before,omitempty"` // on this connection
+	Milestones         []*Run                 `protobuf:"bytes,72,rep,name=milestones,proto3" json:"milestones,omitempty"`
+	MilestonesAsBefore bool                   `protobuf:"varint,73,opt,name=milestones_as_before,json=milestonesAsBefore,proto3" json:"milestones_as_before,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Report
@@ -1396,6 +1406,20 @@ func (x *Message) GetLineage() []*Run {
 func (x *Message) GetLineageAsBefore() bool {
 	if x != nil {
 		return x.LineageAsBefore
+	}
+	return false
+}
+
+func (x *Message) GetMilestones() []*Run {
+	if x != nil {
+		return x.Milestones
+	}
+	return nil
+}
+
+func (x *Message) GetMilestonesAsBefore() bool {
+	if x != nil {
+		return x.MilestonesAsBefore
 	}
 	return false
 }
@@ -3535,7 +3559,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\x12\x18\n" +
 	"\aattempt\x18\n" +
 	" \x01(\x04R\aattempt\x12\x16\n" +
-	"\x06sealed\x18\v \x01(\bR\x06sealedJ\x04\b\x05\x10\x06\"\xca\x04\n" +
+	"\x06sealed\x18\v \x01(\bR\x06sealedJ\x04\b\x05\x10\x06\"\xf6\x04\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
@@ -3557,7 +3581,11 @@ const file_perch_proto_rawDesc = "" +
 	"members_at\x18G \x01(\x04R\tmembersAt\x120\n" +
 	"\n" +
 	"signatures\x18H \x03(\v2\x10.perch.SignatureR\n" +
-	"signaturesJ\x04\b\x14\x10\x15\"K\n" +
+	"signatures\x12*\n" +
+	"\n" +
+	"milestones\x18I \x03(\v2\n" +
+	".perch.RunR\n" +
+	"milestonesJ\x04\b\x14\x10\x15\"K\n" +
 	"\x03Run\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\x06R\x06author\x12\x16\n" +
@@ -3571,7 +3599,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06budget\x18\x04 \x01(\x03R\x06budget\"3\n" +
 	"\aSession\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xee\a\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xcc\b\n" +
 	"\aMessage\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1f\n" +
 	"\x04from\x18\x02 \x01(\v2\v.perch.PeerR\x04from\x12\x0e\n" +
@@ -3581,7 +3609,12 @@ const file_perch_proto_rawDesc = "" +
 	"\x06chosen\x18) \x01(\x04R\x06chosen\x12$\n" +
 	"\alineage\x18* \x03(\v2\n" +
 	".perch.RunR\alineage\x12*\n" +
-	"\x11lineage_as_before\x18+ \x01(\bR\x0flineageAsBefore\x12'\n" +
+	"\x11lineage_as_before\x18+ \x01(\bR\x0flineageAsBefore\x12*\n" +
+	"\n" +
+	"milestones\x18H \x03(\v2\n" +
+	".perch.RunR\n" +
+	"milestones\x120\n" +
+	"\x14milestones_as_before\x18I \x01(\bR\x12milestonesAsBefore\x12'\n" +
 	"\x06report\x18\x05 \x01(\v2\r.perch.ReportH\x00R\x06report\x12'\n" +
 	"\x06survey\x18\x06 \x01(\v2\r.perch.SurveyH\x00R\x06survey\x12$\n" +
 	"\x05renew\x18\a \x01(\v2\f.perch.RenewH\x00R\x05renew\x12$\n" +
@@ -3840,52 +3873,54 @@ var file_perch_proto_depIdxs = []int32{
 	13, // 16: perch.Checkpoint.lineage:type_name -> perch.Run
 	8,  // 17: perch.Checkpoint.former_addresses:type_name -> perch.Member
 	10, // 18: perch.Checkpoint.signatures:type_name -> perch.Signature
-	0,  // 19: perch.Message.from:type_name -> perch.Peer
-	13, // 20: perch.Message.lineage:type_name -> perch.Run
-	17, // 21: perch.Message.report:type_name -> perch.Report
-	18, // 22: perch.Message.survey:type_name -> perch.Survey
-	20, // 23: perch.Message.renew:type_name -> perch.Renew
-	21, // 24: perch.Message.grant:type_name -> perch.Grant
-	22, // 25: perch.Message.promise:type_name -> perch.Promise
-	23, // 26: perch.Message.append:type_name -> perch.Append
-	26, // 27: perch.Message.rewind:type_name -> perch.Rewind
-	27, // 28: perch.Message.submit:type_name -> perch.Submit
-	29, // 29: perch.Message.echo:type_name -> perch.Echo
-	35, // 30: perch.Message.query:type_name -> perch.Query
-	36, // 31: perch.Message.answer:type_name -> perch.Answer
-	37, // 32: perch.Message.traffic:type_name -> perch.Traffic
-	17, // 33: perch.Message.brief_report:type_name -> perch.Report
-	34, // 34: perch.Message.sounding:type_name -> perch.Sounding
-	32, // 35: perch.Message.proof:type_name -> perch.Proof
-	33, // 36: perch.Message.stop:type_name -> perch.Stop
-	30, // 37: perch.Message.listing:type_name -> perch.Listing
-	24, // 38: perch.Message.fetch:type_name -> perch.Fetch
-	25, // 39: perch.Message.page:type_name -> perch.Page
-	2,  // 40: perch.Report.lead:type_name -> perch.Lead
-	0,  // 41: perch.Report.owes:type_name -> perch.Peer
-	0,  // 42: perch.Report.gathered:type_name -> perch.Peer
-	19, // 43: perch.Survey.links:type_name -> perch.Link
-	1,  // 44: perch.Promise.ballot:type_name -> perch.Ballot
-	4,  // 45: perch.Promise.entries:type_name -> perch.Entry
-	2,  // 46: perch.Append.lead:type_name -> perch.Lead
-	4,  // 47: perch.Append.entries:type_name -> perch.Entry
-	4,  // 48: perch.Page.entries:type_name -> perch.Entry
-	1,  // 49: perch.Rewind.ballot:type_name -> perch.Ballot
-	5,  // 50: perch.Submit.writes:type_name -> perch.Write
-	28, // 51: perch.Submit.probe:type_name -> perch.Probe
-	2,  // 52: perch.Echo.lead:type_name -> perch.Lead
-	28, // 53: perch.Echo.probe:type_name -> perch.Probe
-	31, // 54: perch.Listing.distances:type_name -> perch.Distance
-	10, // 55: perch.Proof.signatures:type_name -> perch.Signature
-	10, // 56: perch.Stop.signature:type_name -> perch.Signature
-	38, // 57: perch.Traffic.local:type_name -> perch.Sample
-	38, // 58: perch.Traffic.forwarded:type_name -> perch.Sample
-	38, // 59: perch.Traffic.writes:type_name -> perch.Sample
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	13, // 19: perch.Checkpoint.milestones:type_name -> perch.Run
+	0,  // 20: perch.Message.from:type_name -> perch.Peer
+	13, // 21: perch.Message.lineage:type_name -> perch.Run
+	13, // 22: perch.Message.milestones:type_name -> perch.Run
+	17, // 23: perch.Message.report:type_name -> perch.Report
+	18, // 24: perch.Message.survey:type_name -> perch.Survey
+	20, // 25: perch.Message.renew:type_name -> perch.Renew
+	21, // 26: perch.Message.grant:type_name -> perch.Grant
+	22, // 27: perch.Message.promise:type_name -> perch.Promise
+	23, // 28: perch.Message.append:type_name -> perch.Append
+	26, // 29: perch.Message.rewind:type_name -> perch.Rewind
+	27, // 30: perch.Message.submit:type_name -> perch.Submit
+	29, // 31: perch.Message.echo:type_name -> perch.Echo
+	35, // 32: perch.Message.query:type_name -> perch.Query
+	36, // 33: perch.Message.answer:type_name -> perch.Answer
+	37, // 34: perch.Message.traffic:type_name -> perch.Traffic
+	17, // 35: perch.Message.brief_report:type_name -> perch.Report
+	34, // 36: perch.Message.sounding:type_name -> perch.Sounding
+	32, // 37: perch.Message.proof:type_name -> perch.Proof
+	33, // 38: perch.Message.stop:type_name -> perch.Stop
+	30, // 39: perch.Message.listing:type_name -> perch.Listing
+	24, // 40: perch.Message.fetch:type_name -> perch.Fetch
+	25, // 41: perch.Message.page:type_name -> perch.Page
+	2,  // 42: perch.Report.lead:type_name -> perch.Lead
+	0,  // 43: perch.Report.owes:type_name -> perch.Peer
+	0,  // 44: perch.Report.gathered:type_name -> perch.Peer
+	19, // 45: perch.Survey.links:type_name -> perch.Link
+	1,  // 46: perch.Promise.ballot:type_name -> perch.Ballot
+	4,  // 47: perch.Promise.entries:type_name -> perch.Entry
+	2,  // 48: perch.Append.lead:type_name -> perch.Lead
+	4,  // 49: perch.Append.entries:type_name -> perch.Entry
+	4,  // 50: perch.Page.entries:type_name -> perch.Entry
+	1,  // 51: perch.Rewind.ballot:type_name -> perch.Ballot
+	5,  // 52: perch.Submit.writes:type_name -> perch.Write
+	28, // 53: perch.Submit.probe:type_name -> perch.Probe
+	2,  // 54: perch.Echo.lead:type_name -> perch.Lead
+	28, // 55: perch.Echo.probe:type_name -> perch.Probe
+	31, // 56: perch.Listing.distances:type_name -> perch.Distance
+	10, // 57: perch.Proof.signatures:type_name -> perch.Signature
+	10, // 58: perch.Stop.signature:type_name -> perch.Signature
+	38, // 59: perch.Traffic.local:type_name -> perch.Sample
+	38, // 60: perch.Traffic.forwarded:type_name -> perch.Sample
+	38, // 61: perch.Traffic.writes:type_name -> perch.Sample
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_perch_proto_init() }
