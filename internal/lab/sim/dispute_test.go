@@ -278,6 +278,12 @@ func playDispute(seed uint64, trace io.Writer, messages bool) Result {
 		}
 		w.Heal()
 		run(tickTime)
+		if whole := where(voters, func(n *Node) bool { return n.disk.vote.Whole }); len(whole) <= len(voters)/2 {
+			// One voter was emptied just as the altered one set its data aside. That is beyond any promise, and takes a restore.
+			w.probes["too few disks were left"]++
+			sideWith(anchor)
+			run(tickTime)
+		}
 		if w.recoverIfShortOfDisks() { // A voter was emptied during a dispute, and the others have restarted.
 			run(tickTime)
 		}
