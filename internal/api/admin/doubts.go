@@ -23,7 +23,7 @@ type doubtKind uint8
 const (
 	cutLog   doubtKind = iota // the voter has found that its log lost writes
 	stranger                  // a process ran under the voter's name, and its disk does not remember it
-	rival                     // the node has another log, from a recovery with a higher number than any of the voters knows
+	rival                     // the node has another log, from a recovery that has a higher number than any of the voters knows, or went on from theirs
 )
 
 // doubts finds the signs that the disks of some voters are old.
@@ -40,7 +40,11 @@ func (s *Survey) doubts(voters []string) (doubts []doubt) {
 			tail := s.node(voter).Recovery.Tail
 			return tail != nil && recovery.Compare(tail.Log, log.Log) == recovery.Differ
 		}
-		if log.Log.Era > latest && slices.ContainsFunc(voters, differs) {
+		replaces := func(voter string) bool {
+			tail := s.node(voter).Recovery.Tail
+			return tail != nil && tail.IsReplacedBy(log)
+		}
+		if (log.Log.Era > latest && slices.ContainsFunc(voters, differs)) || slices.ContainsFunc(voters, replaces) {
 			doubts = append(doubts, doubt{kind: rival, node: string(log.Of.Node)})
 		}
 	}

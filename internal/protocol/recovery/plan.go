@@ -44,6 +44,10 @@ type Founder struct {
 	wire.Peer
 	Lacks Lack
 	Holds wire.Slot // beyond Base, its own log has the plan's values through this slot
+
+	// LeavesEra means that it has committed another attempt, whose plan lacks slots that the keeper has seen chosen.
+	// That takes an old disk. It may not learn them in that attempt's era, which may have started elsewhere.
+	LeavesEra bool `json:",omitempty"`
 }
 
 // Lack is what a founder needs before it has the plan's log through Base.
@@ -85,7 +89,7 @@ func NewPlan(tails []*Tail) (*Plan, error) {
 		if Compare(t.Log, keeper.Log) == Differ {
 			return nil, &DifferError{t.Of.Node, keeper.Of.Node}
 		}
-		p.Founders = append(p.Founders, Founder{Peer: t.Of, Lacks: lackOf(t, keeper), Holds: p.Base})
+		p.Founders = append(p.Founders, Founder{Peer: t.Of, Lacks: lackOf(t, keeper), Holds: p.Base, LeavesEra: t.hasCommittedAgainst(keeper)})
 		if log, ok := t.through(p.Base); ok && !log.Differs(keeper.Log.Lineage, p.Base) {
 			counting = append(counting, t)
 		}
@@ -105,27 +109,43 @@ func PlanOneSide(tails []*Tail) (*Plan, error) {
 	if _, differ := errors.AsType[*DifferError](failure); !differ {
 		return plan, failure
 	}
+	plan, sides := planSides(tails, isReplaced)
+	if sides == 0 {
+		plan, sides = planSides(tails, isReplacedInLaterEra)
+	}
+	if sides != 1 {
+		return nil, failure
+	}
+	return plan, nil
+}
+
+// planSides returns the plan of a side that has a majority and is not barred. It counts such sides up to two.
+func planSides(tails []*Tail, isBarred func(t *Tail, all []*Tail) bool) (plan *Plan, sides int) {
 	var first *Tail // whose side has a plan
 	for _, t := range tails {
-		differs := func(other *Tail) bool { return Compare(t.Log, other.Log) == Differ }
-		replaces := func(other *Tail) bool { return differs(other) && WentOnFrom(other.Log, t.Log) }
-		if slices.ContainsFunc(tails, replaces) {
+		if isBarred(t, tails) {
 			continue
 		}
-		ofSide, err := NewPlan(slices.DeleteFunc(slices.Clone(tails), differs))
+		ofSide, err := NewPlan(slices.DeleteFunc(slices.Clone(tails), t.differs))
 		switch {
 		case err != nil:
 		case first == nil:
 			first = t
 			plan = ofSide
-		case differs(first):
-			return nil, failure
+			sides = 1
+		case t.differs(first):
+			return nil, 2
 		}
 	}
-	if plan == nil {
-		return nil, failure
-	}
-	return plan, nil
+	return plan, sides
+}
+
+func isReplaced(t *Tail, all []*Tail) bool { return slices.ContainsFunc(all, t.IsReplacedBy) }
+
+// isReplacedInLaterEra excuses a log whose node has been in the other's era. An era may start at one founder,
+// while the rest go on to another attempt and learn there of the slots that its plan had lost.
+func isReplacedInLaterEra(t *Tail, all []*Tail) bool {
+	return slices.ContainsFunc(all, func(other *Tail) bool { return t.IsReplacedBy(other) && other.Log.Era > t.Log.Era })
 }
 
 // compareKeepers prefers the longer chosen log, and then a voter, which takes part in any case.

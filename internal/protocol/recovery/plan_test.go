@@ -100,6 +100,37 @@ func TestPlanOneSide(t *testing.T) {
 	}
 }
 
+func TestFoundersThatLeftAnEraUnstartedMayGoOnWithoutIt(t *testing.T) {
+	const era = wire.FirstNumberedEra + 7
+	tails := tailsOf("1 1 |", "1 1 |", "1 2 |")
+	tails[2].Log.Era = era
+	tails[2].Log.Lineage[1].Author = lineage.AuthorOf(firstBallot(era))
+	if _, err := PlanOneSide(tails); !errors.As(err, new(*DifferError)) {
+		t.Errorf("with a majority that never knew the era, got %v", err)
+	}
+	tails[1].Log.Era = era
+	plan, err := PlanOneSide(tails)
+	if err != nil || plan.Keeper != "a" || len(plan.Founders) != 2 {
+		t.Errorf("with one of the era's founders, got %+v, %v", plan, err)
+	}
+}
+
+func TestALateTrimmedAsksForNoSecondSnapshot(t *testing.T) {
+	plan, _ := NewPlan(tailsOf("1 |", "1 1 1 1 |"))
+	for _, snapshotCame := range []bool{false, true} {
+		log, _ := logOf("1 |")
+		st := &stage{plan: plan, Founder: plan.Founders[0], log: log}
+		request := st.fetcher.request(0, 1, plan.Base)
+		if snapshotCame {
+			st.log, _ = logOf("1 1 1 |")
+		}
+		st.hearEnd(&wire.Page{Ends: request.Burst, Trimmed: true}, 0)
+		if st.trimmed == snapshotCame {
+			t.Errorf("a snapshot came: %t, and it wants one: %t", snapshotCame, st.trimmed)
+		}
+	}
+}
+
 // still is a host whose log never changes.
 type still struct {
 	Host
@@ -108,6 +139,33 @@ type still struct {
 
 func (s still) Chosen() Chosen { return s.chosen }
 func (still) Freeze()          {}
+
+// adopter is a host that notes the last ballot.
+type adopter struct {
+	still
+	ballot *wire.Ballot
+}
+
+func (a adopter) Adopt(b wire.Ballot) { *a.ballot = b }
+
+func TestAFounderLearnsNothingAgainstItsErasPlanWithinThatEra(t *testing.T) {
+	const earlier, attempt = wire.FirstNumberedEra + 7, wire.FirstNumberedEra + 9
+	for kept, want := range map[string]wire.Era{"1 1 |": earlier, "1 1 1 |": attempt, "1 2 |": attempt} {
+		_, chosen := logOf("1 |")
+		chosen.Log.Era = earlier
+		ballot := firstBallot(earlier)
+		log := paxos.NewLog(ballot, 1, 0, []wire.Entry{{Slot: 2, Author: 1, Ballot: ballot}, {Slot: 3, Author: lineage.AuthorOf(ballot), Ballot: ballot}})
+		s := NewSeal(peer("b"), log, wire.Vote{}, adopter{still{chosen: chosen}, &ballot})
+		_ = s.Obey(Order{Step: Sealed, Attempt: attempt, Founders: []wire.Peer{peer("a"), peer("b")}})
+		s.Saved(wire.Vote{Attempt: attempt})
+		plan, _ := NewPlan(append(tailsOf(kept), s.Status(false).Tail))
+		_ = s.Obey(Order{Step: Staged, Attempt: attempt, Plan: plan})
+		s.Installing(&wire.Checkpoint{Slot: plan.Base})
+		if ballot.Era != want || ballot.Compare(firstBallot(attempt)) >= 0 {
+			t.Errorf("beside %q it has ballot %v", kept, ballot)
+		}
+	}
+}
 
 func TestASealTakesOrdersOnlyInTurn(t *testing.T) {
 	const attempt = wire.FirstNumberedEra + 5

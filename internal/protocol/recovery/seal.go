@@ -157,7 +157,7 @@ func (s *Seal) step() Step {
 	switch {
 	case p == nil:
 		return None
-	case p.committed && s.saved.Promised.Era == s.attempt:
+	case p.committed && s.saved.Promised.Compare(firstBallot(s.attempt)) >= 0:
 		return Committed
 	case p.committed:
 		return Committing
@@ -208,7 +208,8 @@ func (s *Seal) seal(o Order) error {
 }
 
 // firstBallot is the ballot at which all founders accept the plan. It has no owner, so they go on to name a leader.
-func firstBallot(era wire.Era) wire.Ballot { return wire.Ballot{Era: era, Round: 1} }
+// The round below it is for Founder.LeavesEra.
+func firstBallot(era wire.Era) wire.Ballot { return wire.Ballot{Era: era, Round: 2} }
 
 // commit changes the log within one call, so one save holds the new era and all of its entries.
 func (s *Seal) commit() error {

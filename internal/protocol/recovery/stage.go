@@ -130,6 +130,9 @@ func (s *Seal) Installing(c *wire.Checkpoint) {
 
 // raiseBallot keeps a node's ballot as high as any that chose its slots: see paxos.Log.
 func (s *Seal) raiseBallot(ballot wire.Ballot) {
+	if s.part.stage.LeavesEra {
+		ballot = wire.Ballot{Era: s.attempt, Round: 1}
+	}
 	if ballot.Compare(s.log.Ballot()) > 0 {
 		s.host.Adopt(ballot)
 	}
@@ -169,7 +172,13 @@ func (s *Seal) OnPage(from wire.Peer, page *wire.Page, awake time.Duration) {
 			st.fetched = append(st.fetched, *e)
 		}
 	}
-	if st.fetcher.hear(page, awake) && page.Trimmed {
+	st.hearEnd(page, awake)
+}
+
+// hearEnd notes whether a burst has ended for want of a slot. A snapshot may have brought that slot meanwhile.
+func (st *stage) hearEnd(page *wire.Page, awake time.Duration) {
+	_, after, _ := st.next()
+	if st.fetcher.hear(page, awake) && page.Trimmed && st.fetcher.after == after {
 		st.trimmed = true
 	}
 }

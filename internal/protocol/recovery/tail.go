@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"encoding/binary"
+	"slices"
 	"sort"
 
 	"github.com/zeebo/xxh3"
@@ -150,6 +151,24 @@ func (t *Tail) through(slot wire.Slot) (lineage.Lineage, bool) {
 		last = run.Last
 	}
 	return log, last >= slot
+}
+
+// hasCommittedAgainst reports whether a node holds the plan of an era above a keeper's, which contradicts the keeper's chosen log.
+func (t *Tail) hasCommittedAgainst(keeper *Tail) bool {
+	author := lineage.AuthorOf(firstBallot(t.Log.Era))
+	if t.Log.Era <= keeper.Log.Era || !slices.ContainsFunc(t.Runs, func(run Run) bool { return run.Author == author }) {
+		return false
+	}
+	last := min(keeper.Log.Through, t.Runs[len(t.Runs)-1].Last)
+	log, _ := t.through(last)
+	return log.Differs(keeper.Log.Lineage, last)
+}
+
+func (t *Tail) differs(other *Tail) bool { return Compare(t.Log, other.Log) == Differ }
+
+// IsReplacedBy reports whether another log differs from this one, and is of a recovery that went on from it.
+func (t *Tail) IsReplacedBy(other *Tail) bool {
+	return t.differs(other) && WentOnFrom(other.Log, t.Log)
 }
 
 // A Sighting says that a process holds its name just after a slot, or asks for it in that slot.

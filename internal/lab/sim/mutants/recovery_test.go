@@ -107,7 +107,16 @@ var recoveryMutants = []mutant{
 		{"admin.Survey.doubts", `log.Log.Era > latest`, `log.Log.Era > latest && false`},
 	}},
 	{"R14/latest_side_goes_on", "recovery.TestPlanOneSide", unitTest, []patch{
-		{"recovery.PlanOneSide", `WentOnFrom(other.Log, t.Log)`, `false`},
+		{"recovery.Tail.IsReplacedBy", `WentOnFrom(other.Log, t.Log)`, `false`},
+	}},
+	{"R14/unstarted_founders_may_go_on", "recovery.TestFoundersThatLeftAnEraUnstartedMayGoOnWithoutIt", unitTest, []patch{
+		{"recovery.PlanOneSide", `sides == 0`, `false`},
+	}},
+	{"R14/one_log_in_an_era", "recovery.TestAFounderLearnsNothingAgainstItsErasPlanWithinThatEra", unitTest, []patch{
+		{"recovery.Seal.raiseBallot", `s.part.stage.LeavesEra`, `false`},
+	}},
+	{"R14/late_trimmed_is_ignored", "recovery.TestALateTrimmedAsksForNoSecondSnapshot", unitTest, []patch{
+		{"recovery.stage.hearEnd", `st.fetcher.after == after`, `after > 0`},
 	}},
 	{"R14/void_is_not_planned", "sim.TestR14LeftoversOutrankNothingAfterCatchingUp", wrongAnswer, []patch{
 		{"recovery.describe", `paxos.IsVoid(e)`, `false`},
@@ -136,7 +145,7 @@ var recoveryMutants = []mutant{
 		{"admin.recovering.advance", `recovery.Staged, recovery.Committing:`, `recovery.Staged:`},
 	}},
 	{"R14/commit_is_synced", "sim.TestR14NoFounderStartsUntilAllHaveCommitted", forkOrLoss, []patch{
-		{"recovery.Seal.step", ` && s.saved.Promised.Era == s.attempt`, ``},
+		{"recovery.Seal.step", ` && s.saved.Promised.Compare(firstBallot(s.attempt)) >= 0`, ``},
 	}},
 	{"R14/start_is_learned", "sim.TestR14FounderLearnsOfTheStartFromAnother", noProgress, []patch{
 		{"replica.Replica.onReport", `r.seal.HearOf(from.log)`, ``},
@@ -184,7 +193,7 @@ var recoveryMutants = []mutant{
 		{"recovery.lackOf", `Compare(t.Log, keeper.Log) == Unknown`, `false`},
 	}},
 	{"R14/recover_during_a_snapshot", "sim.TestR14RecoverWaitsForASnapshot", noProgress, []patch{
-		{"recovery.Seal.OnPage", `st.trimmed = true`, ``},
+		{"recovery.stage.hearEnd", `st.trimmed = true`, ``},
 	}},
 	{"R14/no_deadline_while_data_moves", "sim.TestR14RecoveryHasNoDeadlineWhileDataMoves", noProgress, []patch{
 		{"admin.recovering.order", `r.hasMoved = true`, ``},
