@@ -85,7 +85,7 @@ func (r *Replica) watchSource() {
 func (r *Replica) findSnapshot() {
 	if r.seal.IsFrozen() {
 		source, _ := r.cfg.Fetched()
-		r.out.Snapshot = r.seal.SnapshotSource()
+		r.out.Snapshot = recoveryHost{r}.snapshotSource()
 		r.out.HangUp = r.out.Snapshot != "" && !r.seal.MayCopy(source)
 		return
 	}

@@ -112,9 +112,23 @@ func (h recoveryHost) flushFrozen() {
 	}
 }
 
+func (h recoveryHost) snapshotSource() wire.NodeID {
+	present, _ := h.cfg.Fetched()
+	return h.seal.SnapshotSource(present, func(node wire.NodeID) bool {
+		p := h.byName[node]
+		if p == nil || p.silent || p.via != "" {
+			return false
+		}
+		if p.apart != nil {
+			return p.apart.Report.Released > h.log.Chosen()
+		}
+		return p.report().Released > h.log.Chosen()
+	})
+}
+
 func (h recoveryHost) status() recovery.Status {
 	status := h.seal.Status(h.started() && !h.hearsJoinedMajority())
-	if h.seal.SnapshotSource() != "" {
+	if h.seal.NeedsSnapshot() {
 		_, bytes := h.cfg.Fetched()
 		status.Fetched += bytes
 	}
@@ -142,8 +156,8 @@ func (h recoveryHost) whyFrozen() string {
 	switch {
 	case h.disk.hangs(h.awake):
 		return whyDiskHangs
-	case h.seal.SnapshotSource() != "":
-		state = fmt.Sprintf("fetching a snapshot from %s, %d MiB so far", h.seal.SnapshotSource(), status.Fetched>>20)
+	case h.seal.NeedsSnapshot():
+		state = fmt.Sprintf("fetching a snapshot from %s, %d MiB so far", h.snapshotSource(), status.Fetched>>20)
 	case status.Step == recovery.Staging:
 		state = fmt.Sprintf("fetching %d slots of the log", status.Lacks)
 	}

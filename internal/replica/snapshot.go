@@ -85,7 +85,8 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 		}
 	}
 	if r.seal.IsFrozen() {
-		r.seal.Installing(c)
+		source, _ := r.cfg.Fetched()
+		r.seal.Installing(c, source)
 	} else {
 		r.follow(wire.Lead{Ballot: c.Ballot})
 	}

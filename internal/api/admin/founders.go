@@ -165,15 +165,17 @@ func (s *Survey) explain(err error) error {
 
 func (s *Survey) errShort(absent []string) error {
 	described := slices.Clone(absent)
+	advice := "start some of them, or restore a backup"
 	for i, voter := range absent {
 		switch n := s.node(voter); {
 		case n.Error != "":
 			described[i] += " (" + n.Error + ")"
 		case n.WholeDisk:
 			described[i] += " (it is out of touch with the others, or has another log: " + n.Waiting + ")"
+			advice = "data is there, so do not restore a backup: mend the network, and check the addresses in each node's cluster file"
 		}
 	}
-	return fmt.Errorf("recovery needs a majority of the voters running with their data, and these are not: %s; start some of them, or restore a backup", strings.Join(described, ", "))
+	return fmt.Errorf("recovery needs a majority of the voters running with their data, and these are not: %s; %s", strings.Join(described, ", "), advice)
 }
 
 // disks divides the voters into those that run with a whole disk and the rest.

@@ -389,3 +389,34 @@ func TestR14FounderHangsUpOnASourceThatIsNoFounder(t *testing.T) {
 		w.Await("it serves", 10*time.Second, laggard.Serving)
 	})
 }
+
+// Snapshots are not relayed, and the laggard has a direct link to only one of the other founders.
+func TestR14FounderTakesASnapshotFromWhomItCanReach(t *testing.T) {
+	scenario(t, even(5, 0, replica.Tuning{KeepEntries: 1}), func(w *World) {
+		w.cast()
+		sources, laggard, lost := w.Nodes()[:2], w.Nodes()[2], w.Nodes()[3:]
+		laggard.Crash()
+		w.awaitServing(sources...)
+		for range 10 {
+			sources[0].set("k", w.unique())
+		}
+		sources[0].set("k", "last")
+		w.Run(100 * ms)
+		for _, n := range lost {
+			n.Crash()
+		}
+		for _, n := range sources {
+			n.TrimLog()
+			n.SnapshotRate = slowSnapshot / 8
+		}
+		split([]*Node{laggard}, []*Node{sources[w.options.Seed%2]})
+		feed := starve(laggard)
+		laggard.Start()
+		w.Run(2 * time.Second)
+		command := w.PerchRecover()
+		w.awaitStep(recovery.Staging, laggard)
+		feed()
+		command.Must()
+		w.awaitServing(laggard)
+	})
+}

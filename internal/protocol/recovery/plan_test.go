@@ -160,7 +160,7 @@ func TestAFounderLearnsNothingAgainstItsErasPlanWithinThatEra(t *testing.T) {
 		s.Saved(wire.Vote{Attempt: attempt})
 		plan, _ := NewPlan(append(tailsOf(kept), s.Status(false).Tail))
 		_ = s.Obey(Order{Step: Staged, Attempt: attempt, Plan: plan})
-		s.Installing(&wire.Checkpoint{Slot: plan.Base})
+		s.Installing(&wire.Checkpoint{Slot: plan.Base}, "a")
 		if ballot.Era != want || ballot.Compare(firstBallot(attempt)) >= 0 {
 			t.Errorf("beside %q it has ballot %v", kept, ballot)
 		}

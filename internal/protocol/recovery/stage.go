@@ -22,14 +22,15 @@ type stage struct {
 	bytes   int64
 	fetcher fetcher
 
-	trimmed bool // the keeper no longer has the next slot
+	supplier wire.NodeID // of the slots through Base
+	trimmed  bool        // it no longer has the next one
 }
 
 func (s *Seal) beginStage(plan *Plan) error {
 	if plan == nil || !s.fits(plan) {
 		return errors.New("the plan was not made for this node's log")
 	}
-	s.part.stage = &stage{plan: plan, Founder: *plan.founder(s.self.Node), log: s.log}
+	s.part.stage = &stage{plan: plan, Founder: *plan.founder(s.self.Node), log: s.log, supplier: plan.Keeper}
 	return nil
 }
 
@@ -51,7 +52,7 @@ func (st *stage) isBehind() bool { return st.Lacks != Nothing && st.log.Chosen()
 // next returns from whom the founder needs which slots now.
 func (st *stage) next() (from wire.NodeID, after, through wire.Slot) {
 	if st.isBehind() {
-		return st.plan.Keeper, st.log.Chosen(), st.plan.Base
+		return st.supplier, st.log.Chosen(), st.plan.Base
 	}
 	return st.plan.Source, st.Holds + wire.Slot(len(st.fetched)), st.plan.Last
 }
@@ -83,16 +84,29 @@ func (s *Seal) staging() *stage {
 	return s.part.stage
 }
 
-// SnapshotSource returns the peer from which this founder needs a snapshot, if any.
-func (s *Seal) SnapshotSource() wire.NodeID {
+// NeedsSnapshot reports whether the log alone cannot bring this founder to the plan's Base.
+func (s *Seal) NeedsSnapshot() bool {
 	st := s.staging()
-	if st == nil || !st.isBehind() {
+	return st != nil && st.isBehind() && (st.trimmed || st.Lacks == Snapshot)
+}
+
+// SnapshotSource returns the peer from which this founder should fetch a snapshot, if it needs one. It keeps to the
+// source that it has, if that offers one. Snapshots are not relayed, so the keeper's may be out of reach.
+func (s *Seal) SnapshotSource(present wire.NodeID, offers func(wire.NodeID) bool) wire.NodeID {
+	if !s.NeedsSnapshot() {
 		return ""
 	}
-	if st.trimmed || st.Lacks == Snapshot {
-		return st.plan.Keeper
+	plan := s.part.stage.plan
+	candidates := []wire.NodeID{present, plan.Keeper}
+	for _, f := range plan.Founders {
+		candidates = append(candidates, f.Node)
 	}
-	return ""
+	for _, node := range candidates {
+		if s.MayCopy(node) && offers(node) {
+			return node
+		}
+	}
+	return plan.Keeper
 }
 
 // MayCopy reports whether a frozen process could use a snapshot from a peer. It may have begun to fetch
@@ -101,9 +115,6 @@ func (s *Seal) MayCopy(from wire.NodeID) bool {
 	st := s.staging()
 	if st == nil || !st.isBehind() {
 		return false
-	}
-	if st.Lacks == Snapshot {
-		return from == st.plan.Keeper
 	}
 	source := st.plan.founder(from)
 	return source != nil && source.Lacks != Snapshot
@@ -121,8 +132,12 @@ func (s *Seal) MustKeepData() bool {
 }
 
 // Installing takes a snapshot for which MayInstall holds. The rest of the log follows it.
-func (s *Seal) Installing(c *wire.Checkpoint) {
+func (s *Seal) Installing(c *wire.Checkpoint, from wire.NodeID) {
 	st := s.part.stage
+	st.supplier = st.plan.Keeper
+	if st.plan.founder(from).Lacks == Nothing {
+		st.supplier = from // It has kept the log after its snapshot, which the keeper may have trimmed.
+	}
 	st.Lacks = Slots
 	st.trimmed = false
 	s.raiseBallot(c.Ballot)
@@ -142,7 +157,7 @@ func (s *Seal) raiseBallot(ballot wire.Ballot) {
 // It returns the peer that this founder waits for, if any, and for how long that has sent nothing.
 func (s *Seal) Fetch(awake time.Duration) (source wire.NodeID, waited time.Duration) {
 	st := s.staging()
-	if st == nil || s.SnapshotSource() != "" {
+	if st == nil || s.NeedsSnapshot() {
 		return "", 0
 	}
 	from, after, through := st.next()
@@ -183,7 +198,7 @@ func (st *stage) hearEnd(page *wire.Page, awake time.Duration) {
 	}
 }
 
-// learn takes the slot after the chosen ones, which the keeper has seen chosen.
+// learn takes the slot after the chosen ones, which is known to be chosen.
 func (s *Seal) learn(e *wire.Entry) {
 	s.raiseBallot(s.part.stage.plan.Ballot)
 	s.log.Overrule(e)

@@ -115,6 +115,9 @@ var recoveryMutants = []mutant{
 	{"R14/one_log_in_an_era", "recovery.TestAFounderLearnsNothingAgainstItsErasPlanWithinThatEra", unitTest, []patch{
 		{"recovery.Seal.raiseBallot", `s.part.stage.LeavesEra`, `false`},
 	}},
+	{"R14/snapshot_from_any_founder", "sim.TestR14FounderTakesASnapshotFromWhomItCanReach", noProgress, []patch{
+		{"recovery.Seal.SnapshotSource", `offers(node)`, `node == plan.Keeper`},
+	}},
 	{"R14/late_trimmed_is_ignored", "recovery.TestALateTrimmedAsksForNoSecondSnapshot", unitTest, []patch{
 		{"recovery.stage.hearEnd", `st.fetcher.after == after`, `after > 0`},
 	}},
