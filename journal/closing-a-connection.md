@@ -20,7 +20,7 @@ The connection ends once the client's machine has acknowledged those replies. `s
 Waiting *before* the write runs matters. If the reply were kept back for 2.1 s instead, a client with a time-out of 1 or 2 s would resend a write that had run.
 The 2.1 s cannot be 3 s, since the write must still run and be answered before go-redis 8 times out.
 
-In a hand-back, connections with no name stay open. Their writes go on running after 2.1 s of silence each, until the successor is about to be named. They then wait until 0.9 s after every sentinel has told its clients.
+In a move, writes go on running after 2.1 s of silence each, until the successor is about to be named. In a hand-back, connections with no name stay open, and their writes then wait until 0.9 s after every sentinel has told its clients.
 The two waits add up, to at most 3.5 s. A write that has waited over 2.5 s starts only after 3.1 s, so that none is in flight as a time-out of 3 s ends.
 
 ## Options
@@ -47,7 +47,8 @@ Refusing for 3 s is the simplest safe rule. It fails a pool at every stop, which
 The 0.7 s were a wrong guess. We took 2.5 s for the longest that a write may wait, and shared that between a stall and late news. The promise is 4 s, and only the moment of a time-out needs avoiding.
 
 **The cost.** A connection that many callers share is never silent, so it gets 2.1 s of `TRYAGAIN` at each move, where it got none. rueidis failed 51 to 73 writes a move, against none.
-redis-py failed 34 at a stop and 3 at a hand-back, against none, mostly because it does not wait for a sentinel's answer. A stop took 4.0 to 4.5 s here, against 9.3 to 9.7 s, since the node no longer lingers for writers.
+redis-py failed 34 at a stop and 3 at a hand-back, against none, because it does not wait for a sentinel's answer, or retry a closed connection. A stop took 4.0 to 4.5 s here, against 9.3 to 9.7 s, since the node no longer lingers for writers.
+A write that has waited has 0.8 s left to run. With three times the world's round trips, 16 of 16 such writes got `UNKNOWN` at a stop. The wait also counts against a client's time-out if the stopping node then freezes.
 A stall of over 2.1 s is no longer covered for any library. The farewell covered that for three, if the client read it before the news.
 
 ## What no server can avoid

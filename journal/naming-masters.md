@@ -53,6 +53,8 @@ The same runs as for [closing a connection](closing-a-connection.md#options). Th
 | cut off from its peers | 5.2 s | 5.7 s | 5.3 to 6.0 s | 5.7 to 5.9 s |
 | killed | 0.4 s | 0.9 s | 0.5 to 1.4 s | 0.9 to 1.5 s |
 
+Removing a healthy master is handled as a failure, since it is shut out of the log at once: no write for 4.8 s, against 1.2 to 1.9 s. Stop it first.
+
 A kill made about 20 writes apply twice, before and now.
 
 ## What went wrong on the way
@@ -60,6 +62,9 @@ A kill made about 20 writes apply twice, before and now.
 - A tester stopped a master that was cut off. It gave up on the log and closed its port with writes unanswered, so its successor took it for dead: 17 writes applied twice. It now answers them first.
 - The same tester froze a third node's sentinel during a hand-back. It told its clients when it woke, after their writes had resumed: 7 applied twice. Each sentinel now lists the version that it has told.
   The hold lasts until all have, and closes its connections if one has not within 1 s.
+- The tester restored a backup under other names. The record came along, and the copy's sentinel sent 90 of 90 writes to the original cluster. The record now states its cluster, and is empty in any other.
+- Reads among a pipeline's writes kept their 3 s when the node gave the writes up, so go-redis 8 timed out and applied 2 writes twice. They are given up too.
+- redis-py's reads at the master failed in a move, since `SENTINEL MASTERS` left the region out. It now lists a master that is closing: redis-py hangs up on no command in flight.
 - go-redis 8 stayed at a master that was cut off, in two runs of about twelve. Its connections had only read, so each was to close at its first write. But the node refused those writes before they reached that check.
 - A cut of 3.1 s moved the master. At the healing it could read before it had a lease, and counted the cut as time in which it had been unfit. Only time in which it can read counts now.
 - A node gave up on writes after 2.4 s whenever it was not ready. That failed the first write after the restart of a sole voter, which rightly takes longer. Without Sentinel clients, the limit is now 2.85 s, and only for a node that has served.

@@ -99,6 +99,10 @@ func (d *directory) isCutOff(now time.Duration) bool {
 	return now >= d.reading.Until && d.reading.UnsureFor >= master.Validity
 }
 
+func (d *directory) isClosing(region string, now time.Duration) bool {
+	return now < d.reading.Until && d.reading.Record.Seat(region).State == master.Closing
+}
+
 // isOfMember is false until the node has had a lease or read the record. It may have been removed while it was down.
 func (d *directory) isOfMember() bool { return d.self.Serving || d.reading.Until > 0 }
 

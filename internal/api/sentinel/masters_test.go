@@ -29,12 +29,12 @@ func TestTheFirstQuestionNamesEveryMasterInTheLog(t *testing.T) {
 }
 
 func TestASentinelHoldsItsAnswerBackBetweenTwoMasters(t *testing.T) {
-	for _, state := range []master.State{master.Closing, master.Vacant} {
+	for state, listed := range map[master.State]string{master.Closing: "*3", master.Vacant: "*2"} {
 		onStage(t, "euw-1", func(t *testing.T, s *stage) {
 			s.expect("GET-MASTER-ADDR-BY-NAME use", "*2 use-1 6401")
 			s.seat("use", "use-1", state)
 			time.Sleep(200 * time.Millisecond)
-			s.expect("MASTERS", "*2 *22 name euw...")
+			s.expect("MASTERS", listed+" *22 name euw...")
 			s.expect("REPLICAS use", "*1 *22 name use-1:6501...")
 			time.AfterFunc(2*time.Second, func() { s.seat("use", "usw-1", master.Seated) })
 			s.expect("GET-MASTER-ADDR-BY-NAME use", "*2 usw-1 6401")

@@ -38,12 +38,13 @@ type LoggedRecord struct {
 func (r LoggedRecord) Now() time.Duration { return r.Backend.Now().Mono }
 
 // Copy implements Record.
-func (r LoggedRecord) Copy() *master.Record { return r.Machine.Masters() }
+func (r LoggedRecord) Copy() *master.Record { return r.Machine.Masters().Of(r.Status().Cluster) }
 
 // Read implements Record.
 func (r LoggedRecord) Read(done func(*master.Record)) {
+	cluster := r.Status().Cluster
 	if record, answered := r.Machine.TryMasters(r.Gate, r.Backend.Now()); answered {
-		done(record)
+		done(record.Of(cluster))
 		return
 	}
 	r.Backend.Read(kv.ReadMasters(), func(reply []byte, err error) {
@@ -51,14 +52,14 @@ func (r LoggedRecord) Read(done func(*master.Record)) {
 			return
 		}
 		if record, err := kv.ParseMasters(reply); err == nil {
-			done(record)
+			done(record.Of(cluster))
 		}
 	})
 }
 
 // Propose implements Record.
 func (r LoggedRecord) Propose(changes []master.Seat) {
-	r.Submit(kv.ChangeMasters(changes), nil, func([]byte, error) {})
+	r.Submit(kv.ChangeMasters(r.Status().Cluster, changes), nil, func([]byte, error) {})
 }
 
 // maxReads is more than can end between two looks.

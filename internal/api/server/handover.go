@@ -167,6 +167,7 @@ func evict(conns []*conn) {
 }
 
 // GiveUpWrites answers UNKNOWN to the writes that a stock client would resend, and that arrived at least so long ago.
+// The slow reads of their pipelines fail too, since a client that times out resends the whole pipeline.
 func (s *Server) GiveUpWrites(after time.Duration) {
 	for _, c := range s.connections(func(c Client) bool { return c.Wrote }) {
 		if c.mu.TryLock() {

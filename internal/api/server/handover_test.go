@@ -211,18 +211,30 @@ func TestAWriteStartsOnlyWithAPermit(t *testing.T) {
 func TestANodeInDoubtAnswersItsWritesBeforeTheyAreSentAgain(t *testing.T) {
 	onSimulatedTime(t, 3*time.Second, func(t *testing.T, n *node, c *pipedClient) {
 		sent := time.Now()
-		mustSend(t, c, packet("INCR a"))
-		for len(c.replies) == 0 {
+		mustSend(t, c, packet("INCR a; EXISTS a; INCR a"))
+		for len(c.replies) < 3 {
 			time.Sleep(100 * time.Millisecond)
 			n.GiveUpWrites(master.AnswerWithin)
 			synctest.Wait()
 		}
-		if reply, took := <-c.replies, time.Since(sent); !strings.HasPrefix(reply, "-UNKNOWN") || took > master.AnswerWithin || took < 2*time.Second {
+		if reply, took := c.exchange(3, 0)[2], time.Since(sent); !strings.HasPrefix(reply, "-UNKNOWN") || took > master.AnswerWithin || took < 2*time.Second {
 			t.Errorf("after %v, the reply is %q", took, reply)
 		}
 		time.Sleep(time.Second)
 		if replies := c.ask("PING"); replies == nil || replies[0] != "+PONG" {
 			t.Errorf("the next reply is %q", replies)
+		}
+	})
+}
+
+func TestANodeInDoubtGivesUpASlowReadBehindAWrite(t *testing.T) {
+	onSimulatedTime(t, 2*time.Second, func(t *testing.T, n *node, c *pipedClient) {
+		mustSend(t, c, packet("INCR a; DBSIZE"))
+		time.Sleep(master.AnswerWithin)
+		n.GiveUpWrites(master.AnswerWithin)
+		synctest.Wait()
+		if len(c.replies) < 2 {
+			t.Error("the pipeline is not answered, and would be sent again")
 		}
 	})
 }

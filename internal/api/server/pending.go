@@ -76,7 +76,7 @@ type pending struct {
 	// These are for the lull, and are not set if it is tagged.
 	number uint64
 	taken  time.Duration // the connection's age at its arrival
-	sent   bool          // the backend has it, and a stock client would resend it
+	sent   bool          // the backend has it, and a stock client would resend it or a write that waits for its reply
 	ended  atomic.Bool   // see doneOnce
 
 	// The outcome is set by whoever has the command, and read once it is back.
@@ -247,7 +247,7 @@ func (c *conn) send(p *pending, command []byte, limit time.Duration) {
 		p.done(nil, errWaitedTooLong)
 		return
 	}
-	p.sent = p.isResendable()
+	p.sent = p.isResendable() || p.Between()
 	p.ended.Store(false) // A script that has outgrown its allowance is sent again.
 	if waited < briefWait {
 		backend.Submit(command, &p.Place, p.doneOnce)

@@ -168,7 +168,7 @@ func (c *conn) look() {
 	if fate != Spared {
 		c.progress.Store(min(c.progress.Load(), drained)) // A hold that is sealed from now on waits for this look.
 		c.noteUrgency(h)
-		c.lull.Look(c.sight(fate == Paused && !h.sealed.Load()))
+		c.lull.Look(c.sight(h != nil && !c.leaving && !c.barred.Load() && !h.sealed.Load()))
 	}
 	c.unpark(fate)
 	if c.barred.Load() || fate == Closed && h != nil && h.closing.Load() {
@@ -322,9 +322,13 @@ func (c *conn) stopTaking() {
 
 func (c *conn) giveUpWrites(after time.Duration) {
 	now := c.age()
-	for p := range c.order.StartedWrites() {
-		if p.sent && now-p.taken >= after {
+	for p := range c.order.Started() {
+		switch {
+		case now-p.taken < after:
+		case p.sent:
 			p.doneOnce(nil, errTimeIsUp)
+		case c.barrierRead != nil && c.lull.MayFollowAWrite(p.taken):
+			c.barrierRead.giveUp(errTimeIsUp)
 		}
 	}
 }

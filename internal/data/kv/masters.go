@@ -13,7 +13,7 @@ import (
 // The state says which node is each region's master (R22). Only nodes send these commands, and they make no entry in the stream:
 //
 //	formReadMasters
-//	formChangeMasters | a list of master.Seat, as JSON
+//	formChangeMasters | a mastersChange, as JSON
 //
 // On disk:
 //
@@ -36,9 +36,14 @@ var (
 // ReadMasters returns a read whose reply is for ParseMasters.
 func ReadMasters() []byte { return []byte{formReadMasters} }
 
+type mastersChange struct {
+	Cluster uint64        `json:"cluster"`
+	Seats   []master.Seat `json:"seats"`
+}
+
 // ChangeMasters returns a write that applies the changes to the record.
-func ChangeMasters(changes []master.Seat) []byte {
-	return append([]byte{formChangeMasters}, toJSON(changes)...)
+func ChangeMasters(cluster uint64, changes []master.Seat) []byte {
+	return append([]byte{formChangeMasters}, toJSON(mastersChange{cluster, changes})...)
 }
 
 // ParseMasters reads the reply to ReadMasters.
@@ -75,7 +80,7 @@ func (m *masters) load(state machine.Scanner) {
 
 func (m *masters) parse(command []byte) machine.Op {
 	o := &mastersOp{masters: m, writes: command[0] == formChangeMasters}
-	if o.writes && json.Unmarshal(command[1:], &o.changes) != nil {
+	if o.writes && json.Unmarshal(command[1:], &o.change) != nil {
 		return unreadable{err: errUnreadable}
 	}
 	return o
@@ -85,7 +90,7 @@ type mastersOp struct {
 	inert
 	masters *masters
 	writes  bool
-	changes []master.Seat
+	change  mastersChange
 	result  []byte // the record, set by Run
 }
 
@@ -98,7 +103,7 @@ func (o *mastersOp) Footprint() machine.Footprint {
 
 func (o *mastersOp) Run(bool) []byte {
 	if o.writes {
-		o.masters.Store(o.masters.Load().Apply(o.changes))
+		o.masters.Store(o.masters.Load().Of(o.change.Cluster).Apply(o.change.Seats))
 	}
 	o.result = toJSON(o.masters.Load())
 	return o.result

@@ -13,7 +13,7 @@ import (
 func TestTheRecordOfTheMastersIsReadAndWrittenLikeAKey(t *testing.T) {
 	state := kvtest.NewState()
 	m := kv.NewMachine(state)
-	change := m.Parse(kv.Owner(0).Meter(kv.ChangeMasters([]master.Seat{{Region: "use", Node: "use-1", State: master.Seated}})))
+	change := m.Parse(kv.Owner(0).Meter(kv.ChangeMasters(1, []master.Seat{{Region: "use", Node: "use-1", State: master.Seated}})))
 	writes, reads := change.Footprint(), m.Parse(kv.ReadMasters()).Footprint()
 	if !writes.Writes || reads.Writes || len(reads.Keys) == 0 || !slices.EqualFunc(writes.Keys, reads.Keys, bytes.Equal) {
 		t.Fatalf("the footprints are %+v and %+v", writes, reads)

@@ -63,7 +63,6 @@ func TestRueidisComesHomeAfterItHasMissedAnEvent(t *testing.T) {
 	spoiler.on.Store(true)
 	check(t, cluster.Heal())
 	s.down = ""
-	s.sendHome()
 	s.awaitClientsAt("use-1")
 	s.finish()
 }

@@ -209,7 +209,7 @@ func (s *stage) master() string {
 	return s.nodeAt(strings.Join(s.ask(last.Sentinel, "SENTINEL", "GET-MASTER-ADDR-BY-NAME", s.job.Region).texts(), ":"))
 }
 
-// sendHome does as `perch master home` does, once the region's nodes are back. rueidis gives its connections no name, and so needs that.
+// sendHome does as `perch master home` does, once the region's nodes are back.
 func (s *stage) sendHome() {
 	trust, err := certs.ForClient(s.file)
 	check(s, err)
@@ -315,7 +315,6 @@ func (s *stage) stopAndReturn(standIns ...string) {
 	s.awaitClientsAt(standIns...)
 	check(s, s.faults.Restart(stopped))
 	s.down = ""
-	s.sendHome()
 	s.awaitClientsAt(s.home()...)
 	lapsed := endWatch()
 	complain := s.Errorf
@@ -496,7 +495,6 @@ func TestStockClientsLeaveANodeThatCannotServe(t *testing.T) {
 		s.awaitClientsAt("usw-1", "euw-1")
 		check(t, end("use-1"))
 		s.down = ""
-		s.sendHome()
 		s.awaitClientsAt("use-1")
 	}
 	suffer(cluster.Cut, func(string) error { return cluster.Heal() })

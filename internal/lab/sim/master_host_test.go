@@ -41,7 +41,7 @@ func (h *masterHost) tick() {
 	if changes := h.keeper.Step(h.now(), h); len(changes) > 0 {
 		h.world.Logf("%s proposes %v", h.node, changes)
 		h.world.After(h.proposalDelay, func() {
-			h.run(task{fromOperator, func(p *process) { p.replica.Submit(kv.ChangeMasters(changes), 0, func([]byte, error) {}) }})
+			h.run(task{fromOperator, func(p *process) { p.replica.Submit(kv.ChangeMasters(clusterID, changes), 0, func([]byte, error) {}) }})
 		})
 	}
 	last := h.reading
@@ -178,7 +178,7 @@ func (c *stockConn) look() {
 	h, now := c.host, c.host.now()
 	closes := c.barred || h.move != nil && (h.move.Wish == master.Leave || c.caller.named)
 	if c.barred || h.move != nil {
-		sight := sequence.Sight{Now: now, Stays: !closes && !h.sealed}
+		sight := sequence.Sight{Now: now, Stays: !c.barred && !h.sealed}
 		if i := slices.IndexFunc(c.queue, func(w *queuedWrite) bool { return w.answerAt == 0 }); i >= 0 {
 			sight.Waiting, sight.WaitingSince = true, c.queue[i].arrived
 		}

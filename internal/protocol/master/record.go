@@ -49,12 +49,22 @@ type Seat struct {
 // A Record is part of the replicated state. It is empty until some client asks a sentinel,
 // so a cluster without Sentinel clients pays nothing. A Record is never changed.
 type Record struct {
+	Cluster uint64 `json:"cluster"` // see Of
 	Version uint64 `json:"version"` // counts the changes
 	Seats   []Seat `json:"seats"`   // sorted by region
 
 	// Evicted has the Version at which each node last lost a vacant seat. From it, a node that was
 	// away learns that it may have clients, even if it missed all of its time as a master.
 	Evicted map[wire.NodeID]uint64 `json:"evicted,omitempty"`
+}
+
+// Of returns the record as it holds in a cluster. A backup brings another cluster's record along,
+// whose seats would send this one's clients there.
+func (r *Record) Of(cluster uint64) *Record {
+	if r.Cluster == cluster {
+		return r
+	}
+	return &Record{Cluster: cluster}
 }
 
 // Seat returns a region's seat, which has only its Region set if the record lacks it.
@@ -72,7 +82,7 @@ func (r *Record) find(region string) (int, bool) {
 // Apply returns the record after a log entry. Each of its seats states the Term that it replaces, and is
 // ignored if the seat has changed since. So an entry may be late or repeated, and rivals may race.
 func (r *Record) Apply(changes []Seat) *Record {
-	next := &Record{Version: r.Version, Seats: slices.Clone(r.Seats), Evicted: maps.Clone(r.Evicted)}
+	next := &Record{Cluster: r.Cluster, Version: r.Version, Seats: slices.Clone(r.Seats), Evicted: maps.Clone(r.Evicted)}
 	for _, seat := range changes {
 		if seat.Term == next.Seat(seat.Region).Term {
 			next.replace(seat)

@@ -36,7 +36,7 @@ const (
 //   - Any other client's writes are refused, until the connection is no longer open.
 //
 // Writes that arrive after that begin a new pipeline. They wait, and are dropped if the connection ends.
-// If it is to stay open, they too run after Silence.
+// Until that is near, they too run after Silence.
 // A write that waits has had no effect, so a client that gives up on it early may send it again.
 //
 // The host numbers every untagged command with Take, and reports each start of a write. It calls Look and
@@ -89,7 +89,7 @@ type Sight struct {
 	Waiting      bool
 	WaitingSince time.Duration
 
-	// Stays says that the connection will not be closed, and that its client is not about to be sent away.
+	// Stays says that the connection is not about to be closed, nor its client to be sent away.
 	Stays bool
 }
 
@@ -151,6 +151,9 @@ func (l *Lull) Judge(number uint64) Verdict {
 	}
 	return Wait
 }
+
+// MayFollowAWrite reports whether a command that arrived at a time may be in one pipeline with a write that has started.
+func (l *Lull) MayFollowAWrite(arrived time.Duration) bool { return arrived-l.lastWrite < Silence }
 
 // IsOpen reports whether more of a pipeline that has written may arrive.
 func (l *Lull) IsOpen() bool { return l.open }

@@ -308,16 +308,8 @@ func (q *Queue[C]) WaitingWrites() iter.Seq[C] {
 	}
 }
 
-// StartedWrites visits the writes that have started and not finished, in order.
-func (q *Queue[C]) StartedWrites() iter.Seq[C] {
-	return func(yield func(C) bool) {
-		for _, c := range q.commands[:q.started] {
-			if p := c.place(); p.Kind == Write && !p.finished && !yield(c) {
-				return
-			}
-		}
-	}
-}
+// Started visits the commands that have started and have not been answered, in order.
+func (q *Queue[C]) Started() iter.Seq[C] { return slices.Values(q.commands[:q.started]) }
 
 // Waiting visits the commands that have not started, in order.
 func (q *Queue[C]) Waiting() iter.Seq[C] { return slices.Values(q.commands[q.started:]) }

@@ -117,11 +117,20 @@ func init() {
 		{"R22/refused_writer_is_sent_away", "server.TestAnEvictedConnectionIsClosedEvenIfItsWritesAreRefused", unitTest, []patch{
 			{"server.conn.postpone", `c.barred.Load()`, `false`},
 		}},
+		{"R22/record_is_of_one_cluster", "sentinel.TestARestoredClusterNamesNoMasterOfTheOriginal", unitTest, []patch{
+			{"master.Record.Of", `r.Cluster == cluster`, `true`},
+		}},
+		{"R22/reads_between_writes_are_given_up", "server.TestANodeInDoubtAnswersItsWritesBeforeTheyAreSentAgain", unitTest, []patch{
+			{"server.conn.send", ` || p.Between()`, ``},
+		}},
+		{"R22/slow_read_behind_a_write_is_given_up", "server.TestANodeInDoubtGivesUpASlowReadBehindAWrite", unitTest, []patch{
+			{"server.conn.giveUpWrites", `c.barrierRead != nil`, `false`},
+		}},
 		{"R22/server_asks_for_the_permit", "server.TestAWriteStartsOnlyWithAPermit", unitTest, []patch{
 			{"server.conn.judge", `c.server.options.Permit(c.now().Mono)`, `sequence.Run`},
 		}},
 		{"R22/server_gives_up_in_time", "server.TestANodeInDoubtAnswersItsWritesBeforeTheyAreSentAgain", unitTest, []patch{
-			{"server.conn.giveUpWrites", `p.sent &&`, `false &&`},
+			{"server.conn.giveUpWrites", `case p.sent:`, `case false:`},
 		}},
 		{"R22/sentinel_gives_up_in_time", "sentinel.TestANodeThatIsCutOffAnswersItsWritesInTime", unitTest, []patch{
 			{"sentinel.Sentinel.answerLateWrites", `now >= reading.WritesUntil`, `false`},
