@@ -60,6 +60,16 @@ We considered letting a founder that has not yet staged lift its own seal, as a 
 - A command that was still waiting for its new leader to be ready went on to recover from the next outage too, on a disk that had been swapped. It now stops once it has seen a leader and lost it.
 - A survey waits a second for each node that does not answer, and a recovery needs about eight. The command now asks only those that answered, except before the commit.
 - Fetching from one source did not by itself end the [stall on narrow links](bug-recovery-never-ends-on-a-narrow-link-and-a-slow-disk.md).
+- Two commands that saw different nodes each began a new attempt for its own set, again and again. The one that sees fewer now waits a little first.
+- A founder could take a snapshot only from the keeper. Snapshots are not relayed, so one dead link held a sealed cluster up for good. A tester found that on real processes. Any founder within reach will now do, and it also supplies the log after its snapshot.
+
+## What new seeds found
+
+- **A late answer.** "The log is trimmed" could arrive after the snapshot that it called for. The founder then fetched that snapshot for ever, with good disks. Seen in seed 52000552 of `TestSeedsThatSalvageAnyMajority` on eb35644, and 52002411 of `TestRecoverySeeds` on 3b97dea. The answer now counts only for the slot that was asked for.
+- **Two logs in one era.** A recovery committed on an old disk, and started at one founder. The others went on to a second attempt, and learned there of writes that the first had lost, while still in its era. The founder that had started then barred them, and had no majority itself. Seen in seed 52001111 of `TestLossyRecoverySeeds` on eb35644.
+  Our first fix only let the operator go on, and the simulator rightly went on to report a fork. Such a founder now leaves the era before it learns anything (`Founder.LeavesEra`). One that has only crossed into the era holds no plan to compare, and is left to R21.
+
+Seeds take other paths on later commits, so we checked each fix by patching the commit that had failed.
 
 ## Costs
 
