@@ -8,7 +8,8 @@ import (
 // Test for these with errors.Is.
 var (
 	// ErrUnknown marks a failed write that may have taken effect, or may yet.
-	// A write that fails without it certainly had no effect.
+	// A write that fails without it certainly had no effect, unless it is a script that
+	// failed after it had written. That keeps its writes, as in Redis.
 	ErrUnknown = errors.New("perch: the write may or may not take effect")
 	// ErrUnavailable means that no node could be reached.
 	ErrUnavailable = errors.New("perch: no node can be reached")
