@@ -42,7 +42,7 @@ func (s *Survey) doubts(voters []string) (doubts []doubt) {
 		}
 		replaces := func(voter string) bool {
 			tail := s.node(voter).Recovery.Tail
-			return tail != nil && tail.IsReplacedBy(log)
+			return tail != nil && tail.IsReplacedBy(log) && !slices.Contains(voters, string(log.Of.Node))
 		}
 		if (log.Log.Era > latest && slices.ContainsFunc(voters, differs)) || slices.ContainsFunc(voters, replaces) {
 			doubts = append(doubts, doubt{kind: rival, node: string(log.Of.Node)})

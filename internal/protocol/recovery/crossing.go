@@ -113,17 +113,20 @@ func (a *Apart) Serves() bool { return a.leased.outlastsALease() }
 func (a *Apart) Predates(sent time.Duration) bool { return sent > a.heardAt }
 
 // A spell is for how long something has been true each time that it was looked at.
-type spell struct{ from, to time.Duration }
+type spell struct{ length, seenAt time.Duration }
+
+// A silence adds only this much to a spell. The reports on either side of it may have been made together, and one held up.
+const longestGap = 250 * time.Millisecond
 
 func (s *spell) note(isTrue bool, now time.Duration) {
-	switch {
-	case !isTrue:
+	if !isTrue {
 		*s = spell{}
-	case s.from == 0:
-		*s = spell{now, now}
-	default:
-		s.to = now
+		return
 	}
+	if s.seenAt != 0 {
+		s.length += min(now-s.seenAt, longestGap)
+	}
+	s.seenAt = now
 }
 
-func (s *spell) outlastsALease() bool { return s.to > s.from+lease.Longest }
+func (s *spell) outlastsALease() bool { return s.length > lease.Longest }

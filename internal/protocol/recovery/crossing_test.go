@@ -50,3 +50,19 @@ func TestMayCross(t *testing.T) {
 		}
 	}
 }
+
+func TestALateReportDoesNotShowThatAPeerHasServed(t *testing.T) {
+	leased := &wire.Report{Flags: wire.HasJoined | wire.Leased}
+	peer := NewApart(0)
+	peer.Hear(leased, time.Second)
+	peer.Hear(leased, time.Minute)
+	if peer.Serves() {
+		t.Error("two reports were enough")
+	}
+	for i := range 21 {
+		peer.Hear(leased, time.Minute+time.Duration(i)*100*time.Millisecond)
+	}
+	if !peer.Serves() {
+		t.Error("steady reports were not enough")
+	}
+}

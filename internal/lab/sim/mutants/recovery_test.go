@@ -118,6 +118,9 @@ var recoveryMutants = []mutant{
 	{"R14/snapshot_from_any_founder", "sim.TestR14FounderTakesASnapshotFromWhomItCanReach", noProgress, []patch{
 		{"recovery.Seal.SnapshotSource", `offers(node)`, `node == plan.Keeper`},
 	}},
+	{"R14/silence_shows_no_service", "recovery.TestALateReportDoesNotShowThatAPeerHasServed", unitTest, []patch{
+		{"recovery.spell.note", `min(now-s.seenAt, longestGap)`, `now - s.seenAt`},
+	}},
 	{"R14/late_trimmed_is_ignored", "recovery.TestALateTrimmedAsksForNoSecondSnapshot", unitTest, []patch{
 		{"recovery.stage.hearEnd", `st.fetcher.after == after`, `after > 0`},
 	}},
