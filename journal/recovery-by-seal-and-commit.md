@@ -68,8 +68,9 @@ We considered letting a founder that has not yet staged lift its own seal, as a 
 - **A late answer.** "The log is trimmed" could arrive after the snapshot that it called for. The founder then fetched that snapshot for ever, with good disks. Seen in seed 52000552 of `TestSeedsThatSalvageAnyMajority` on eb35644, and 52002411 of `TestRecoverySeeds` on 3b97dea. The answer now counts only for the slot that was asked for.
 - **Two logs in one era.** A recovery committed on an old disk, and started at one founder. The others went on to a second attempt, and learned there of writes that the first had lost, while still in its era. The founder that had started then barred them, and had no majority itself. Seen in seed 52001111 of `TestLossyRecoverySeeds` on eb35644.
   Our first fix only let the operator go on, and the simulator rightly went on to report a fork. Such a founder now leaves the era before it learns anything (`Founder.LeavesEra`). One that has only crossed into the era holds no plan to compare, and is left to R21.
+- **A lease that only looked long.** A node set its data aside on two reports that were made 0.3 s apart and arrived 2.9 s apart. Seen in seed 52003349 of `TestSeedsThatSalvageAfterALossyRecovery` on a551d77. A silence now adds at most 250 ms to the 2 s that are needed. A queue that drains slowly can still stretch them, and the data is kept in any case.
 
-Seeds take other paths on later commits, so we checked each fix by patching the commit that had failed.
+Seeds take other paths on later commits, so we checked each fix on the code that had failed.
 
 ## Costs
 

@@ -165,7 +165,7 @@ func (s *Survey) explain(err error) error {
 
 func (s *Survey) errShort(absent []string) error {
 	described := slices.Clone(absent)
-	advice := "start some of them, or restore a backup"
+	advice := "start some of them or, if their data is gone for good, save what the other folders have with perch backup folder, and restore that"
 	for i, voter := range absent {
 		switch n := s.node(voter); {
 		case n.Error != "":

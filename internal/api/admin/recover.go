@@ -363,5 +363,8 @@ func (r *recovering) order(ctx context.Context, s *Survey, o recovery.Order) err
 			r.hasMoved = true
 		}
 	}
+	if o.Step == recovery.Staged && len(founders)-1 > (len(r.present)+len(r.absent))/2 {
+		reasons = append(reasons, "(to go on without a slow node, stop it, as long as the rest are a majority)")
+	}
 	return pending("the voters have not recovered yet; it is safe to run the command again\n  %s", strings.Join(reasons, "\n  "))
 }

@@ -53,3 +53,17 @@ func TestVoidingKeepsWhatWasChosen(t *testing.T) {
 		}
 	})
 }
+
+// A failed recovery's plan has replaced the start of a tail, and voided the rest. A later era parts within that plan.
+func TestLeftoversBeforeVoidSlotsAreVoidedToo(t *testing.T) {
+	failed := wire.Ballot{Era: 1, Round: 2}
+	l := NewLog(wire.Ballot{Era: 2, Round: 2}, 0, 0, []wire.Entry{
+		{Slot: 1, Author: 7, Ballot: failed},
+		{Slot: 2, Author: 7, Ballot: failed},
+		{Slot: 3, Author: 5, Ballot: void},
+	})
+	l.Overrule(&wire.Entry{Slot: 1, Author: 9})
+	if !IsVoid(l.At(2)) {
+		t.Error("a slot that was made for another log still counts")
+	}
+}

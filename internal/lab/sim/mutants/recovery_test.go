@@ -121,6 +121,9 @@ var recoveryMutants = []mutant{
 	{"R14/silence_shows_no_service", "recovery.TestALateReportDoesNotShowThatAPeerHasServed", unitTest, []patch{
 		{"recovery.spell.note", `min(now-s.seenAt, longestGap)`, `now - s.seenAt`},
 	}},
+	{"R14/leftovers_before_void_slots", "paxos.TestLeftoversBeforeVoidSlotsAreVoidedToo", unitTest, []patch{
+		{"paxos.Log.voidFrom", `!IsVoid(l.At(slot))`, `!IsVoid(l.At(l.highest))`},
+	}},
 	{"R14/late_trimmed_is_ignored", "recovery.TestALateTrimmedAsksForNoSecondSnapshot", unitTest, []patch{
 		{"recovery.stage.hearEnd", `st.fetcher.after == after`, `after > 0`},
 	}},
