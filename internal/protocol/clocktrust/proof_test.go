@@ -305,3 +305,23 @@ func TestLateAnswersConvictNobody(t *testing.T) {
 		t.Error("a right clock is convicted")
 	}
 }
+
+// Two voters of five are heard, and both have proved this clock 200 ms behind. Their links hide that before the others return.
+func TestAProofDecidesWhoGivesWay(t *testing.T) {
+	r := trustedRig(t, true)
+	for i, v := range r.others {
+		v.ahead = 200 * ms
+		v.relied = 0
+		v.Silent = i >= 2
+	}
+	r.run(3 * time.Second)
+	for _, v := range r.others[:2] {
+		v.hide()
+	}
+	r.run(3 * time.Second)
+	r.others[2].Silent = false
+	r.run(3 * time.Second)
+	if _, ahead := r.Bad(); ahead != -200*ms {
+		t.Errorf("the clock is said to be %v ahead, want -200ms", ahead)
+	}
+}
