@@ -1,0 +1,56 @@
+package edge
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/perchdb/perch/internal/machine"
+)
+
+// refusedTransaction returns the reply to a transaction. It needs a line, and none opens once a node has
+// given the refusal, so that no later try is on its way at the deadline. Without a refusal none opens at all.
+func refusedTransaction(t *testing.T, refusal string) string {
+	h := start(t, Options{})
+	var closed atomic.Bool
+	closed.Store(refusal == "")
+	h.hook(func(args []string, run func() string) string {
+		switch {
+		case args[0] == "MULTI":
+			return "+OK\r\n"
+		case args[0] == "SET":
+			return "+QUEUED\r\n"
+		case args[len(args)-1] == "EXEC": // after its token
+			closed.Store(true)
+			return "-" + refusal + "\r\n"
+		case args[0] == "CLIENT" && closed.Load():
+			return "-ERR no more lines\r\n"
+		}
+		return run()
+	})
+	a := h.dial().say("MULTI; SET a 1; EXEC")
+	a.expect("+OK", "+QUEUED")
+	reply, err := a.in.ReadString('\n')
+	check(t, err)
+	return reply
+}
+
+func TestARefusalIsWordedSoThatNoClientResendsItsPipeline(t *testing.T) {
+	t.Parallel()
+	for refusal, want := range map[string]string{
+		"":                                "-TRYAGAIN\tthe command had no effect",
+		"LOADING the node is catching up": "-TRYAGAIN\tthe node is catching up",
+		"TRYAGAIN " + machine.ErrDisksFull.Error(): "-OOM ",
+	} {
+		t.Run(want, func(t *testing.T) {
+			t.Parallel()
+			reply := refusedTransaction(t, refusal)
+
+			// On a busy machine the edge may leave the node before its refusal comes, and then cannot know.
+			leftEarly := refusal != "" && strings.HasPrefix(reply, "-UNKNOWN")
+			if !leftEarly && !strings.HasPrefix(reply, want) {
+				t.Errorf("got %q", reply)
+			}
+		})
+	}
+}
