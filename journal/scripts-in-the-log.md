@@ -64,6 +64,8 @@ The test of accounts found a hole there: a source that does not compile was trie
 
 ## Time, rights and the stream
 - With the clocks in doubt, an origin dates a command zero unless it is known to need the time. A script's `SET lock x PX 30000` would have ended in 1970. It is undone when it uses the time.
+  That alone gave a lock a hard error at a node that had just started, and spent its token. The log cannot say `TRYAGAIN`, and to refuse all scripts would stop those that need no time for as long as the clocks disagree.
+  So an origin in doubt refuses a script that has a word such as `PX` or `TIME` in quotes or in its arguments. The log's guard remains for the rest, and leaves the token unused.
 - `TIME` was at first the entry's date, on the guess that it could go back only by the clocks' difference. It went back by the distance to the leader: in 144 of 1,357 runs, by up to 98 ms. The usual token bucket refills twice for each
   step back, and from five regions admitted 145 where at most 92 is right. `TIME` is now the newest date of any script so far, and the same run admitted 90.
 - Behind a slow link a lifetime must count from a late estimate, and a deadline be compared with an early one. A script may do both, so its entry carries the difference.
@@ -71,7 +73,7 @@ The test of accounts found a hole there: a source that does not compile was trie
 - An entry with only `EVALSHA` would leave consumers of `perch:log` unable to follow the data. With only the effects, as Redis replicates, they could not match entries to what clients sent. It has both.
 
 ## Evidence
-- `TestScriptSeeds` passed 1,000 seeds, with 28 mutants for the guards. `TestOneLogHasOneResult` draws scripts that store the time, chance and undeclared keys.
+- `TestScriptSeeds` passed 1,000 seeds, with 29 mutants for the guards. `TestOneLogHasOneResult` draws scripts that store the time, chance and undeclared keys.
 - Eight offences of `lab/abuse`, for 10 s each on four busy cores: no lease lapsed, no request of the other user failed, and nodes peaked at 271 of 512 MiB.
 - One item across the five regions of `perch dev`, from 300 connections in each: 75,000 attempts in 14.7 s, and exactly the 60,000 in stock were sold. With `WATCH` it had been 3.5 a second.
 

@@ -157,7 +157,7 @@ func (c *conn) encode(p *pending, r *request) {
 	date := dating.Calendar.Correct(now) // a read makes do with a guess
 	if p.is(kv.Write) {
 		var err error
-		if date, err = p.command.Date(r.args, dating, now); err != nil {
+		if date, err = c.server.options.Machine.Date(p.command, r.args, dating, now); err != nil {
 			p.refusal = err
 		}
 	}

@@ -120,8 +120,9 @@ func (c *call) overdraft() error {
 	return errOutgrown
 }
 
-// outgrown reports whether the op passed a lowered allowance, and so may succeed if it is sent again.
-func (o *op) outgrown() bool { return o.overdrawn && o.allowance < maxWork }
+// outgrown reports whether the op needed more than its origin gave it, and so may succeed if it is sent again.
+// It has passed a lowered allowance, or its script had no time to go by.
+func (o *op) outgrown() bool { return o.overdrawn && o.allowance < maxWork || o.lackedTime }
 
 // withinLimits lets a command whose work or reply grows with its arguments stop early.
 func (c *call) withinLimits() error {

@@ -11,6 +11,7 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/script"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/access"
@@ -104,6 +105,33 @@ func TestAScriptsTimeIsItsEntrys(t *testing.T) {
 	n.evalAt(5000, 100, nil, "EVAL "+relay+" 1 b SET b 1 PXAT 4950")
 	n.evalAt(5000, 100, nil, "EVAL "+relay+" 1 c SET c 1 PXAT 4900")
 	n.script("PEXPIRETIME a => :5010\nPEXPIRETIME b => :4950\nEXISTS c => :0")
+}
+
+func TestAScriptThatNeedsTheTimeCanBeSentAgainOnceTheClocksAgree(t *testing.T) {
+	n := newNode(t)
+	lock := lua(`return redis.call("SET", KEYS[1], 1, 'px', 100)`)
+	n.do("SCRIPT LOAD " + lock)
+	n.do("SCRIPT LOAD " + relay)
+	for line, refused := range map[string]bool{
+		"EVAL " + lock + " 1 a":                         true,
+		"EVALSHA " + shaOf(lock) + " 1 a":               true,
+		"EVALSHA " + shaOf("unknown") + " 0":            true,
+		"EXEC 2 GET a 4 EVAL " + relay + " 0 TIME":      true,
+		"EVALSHA " + shaOf(relay) + " 1 a INCR a":       false,
+		"EXEC 2 GET a 3 EVAL local\ttime,px=1,'next' 0": false,
+	} {
+		command, _ := Resolve(words(line))
+		if _, err := n.Date(command, words(line), calendar.Dating{}, wire.Time{Mono: 1}); (err != nil) != refused {
+			t.Errorf("%s: %v", line, err)
+		}
+		if _, err := n.Date(command, words(line), calendar.Dating{SureUntil: time.Hour}, wire.Time{Mono: 1}); err != nil {
+			t.Errorf("%s, with the clocks in agreement: %v", line, err)
+		}
+	}
+
+	hidden := "ONCE t EVAL return\tredis.call('TI'..'ME') 0"
+	expectStart(t, n.evalAt(0, 0, nil, hidden), "-ERR the script had no effect: it needs the time")
+	expectStart(t, n.evalAt(5000, 0, nil, hidden), "*2 $1 5 ")
 }
 
 func TestTheTimeOfScriptsDoesNotGoBack(t *testing.T) {

@@ -35,7 +35,7 @@ var (
 // ErrNoSuchDB is the reply to a SELECT of any database but 0.
 var ErrNoSuchDB = errors.New("ERR DB index is out of range")
 
-var errScriptUndated = errors.New("ERR the script had no effect: it needs the time, and too few of the voters' clocks are seen to agree")
+var errScriptUndated = errors.New("ERR the script had no effect: it needs the time, and too few of the voters' clocks are seen to agree: send it again")
 
 // lookupCalled is Lookup. The table cannot name a function that names the table.
 var lookupCalled func(name []byte) *Command
@@ -290,6 +290,7 @@ func (h *scriptHost) setTime(command *Command, words [][]byte) error {
 	c.scriptTime = now.late
 	switch {
 	case use != 0 && c.op.time == 0: // A lock would end in 1970, and a second client would get it.
+		c.op.lackedTime = true
 		return errScriptUndated
 	case use&nearDeadline != 0:
 		c.scriptTime = now.early

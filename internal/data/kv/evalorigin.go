@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -11,8 +12,11 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/script"
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/access"
 )
 
@@ -56,6 +60,53 @@ func (m *Machine) HasNoWrites(command *Command, args [][]byte) bool {
 
 // ReadOnlyForm is for EVAL and EVALSHA.
 func (c *Command) ReadOnlyForm() *Command { return Lookup([]byte(c.Name + "_RO")) }
+
+// Date is Command.Date for a command that may have scripts. Any goroutine may call it.
+//
+// The log undoes an undated script that turns out to need the time, but cannot say TRYAGAIN, since the commands
+// behind it have their slots by then. So its origin refuses one that looks as if it will. Others go on.
+func (m *Machine) Date(command *Command, args [][]byte, dating calendar.Dating, now wire.Time) (wire.Time, error) {
+	date, err := command.Date(args, dating, now)
+	if err == nil && dating.InDoubt(now) && m.seemsToNeedTime(command, args) {
+		return date, machine.ErrClocksInDoubt
+	}
+	return date, err
+}
+
+// seemsToNeedTime looks for a word about time among a script's arguments, and between the quotes of its source.
+func (m *Machine) seemsToNeedTime(command *Command, args [][]byte) bool {
+	if command.IsTransaction() {
+		for command, step := range steps(args) {
+			if m.seemsToNeedTime(command, step) {
+				return true
+			}
+		}
+	}
+	if !command.IsEval() {
+		return false
+	}
+	source := args[1]
+	if command.takesSHA() {
+		cached, found := m.scripts.cache.sourceOf(args[1])
+		if !found {
+			return true // This node may lag.
+		}
+		source = []byte(cached)
+	}
+	for quoted := range bytes.FieldsFuncSeq(source, func(r rune) bool { return r == '"' || r == '\'' }) {
+		if isAboutTime(quoted) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(args[3:], isAboutTime)
+}
+
+// timeWords are the commands and options for which usesTime is not zero.
+var timeWords = []string{"TIME", "TTL", "PTTL", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "SETEX", "PSETEX", "EX", "PX", "EXAT", "PXAT"}
+
+func isAboutTime(word []byte) bool {
+	return slices.ContainsFunc(timeWords, func(other string) bool { return resp.Is(word, other) })
+}
 
 // scripting is what only a script's origin knows, and every node needs. It comes before the owner:
 //

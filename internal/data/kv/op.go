@@ -63,6 +63,7 @@ type op struct {
 	work        int
 	overdrawn   bool // it ran out of allowance, and had no effect
 
+	lackedTime                  bool // a script needed the time, and was undone
 	runsScripts, flushesScripts bool
 	*opScripts                  // nil unless it has an EVAL or a SCRIPT
 

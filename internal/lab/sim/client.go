@@ -187,7 +187,7 @@ func (p *process) date(words []string) (wire.Time, error) {
 	if err != nil {
 		return wire.Time{}, err
 	}
-	return command.Date(args, p.replica.Dating(), p.clock())
+	return p.machine.Date(command, args, p.replica.Dating(), p.clock())
 }
 
 func hadNoEffect(err error) bool {

@@ -51,6 +51,9 @@ func init() {
 		{"R23/no_time_in_doubt", "kv.TestAScriptThatIsStoppedHasNoEffect", unitTest, []patch{
 			{"kv.scriptHost.setTime", `c.op.time == 0`, `false`},
 		}},
+		{"R23/no_time_spends_no_token", "kv.TestAScriptThatNeedsTheTimeCanBeSentAgainOnceTheClocksAgree", unitTest, []patch{
+			{"kv.op.outgrown", ` || o.lackedTime`, ``},
+		}},
 		{"R23/no_key_ends_early", "kv.TestAScriptsTimeIsItsEntrys", unitTest, []patch{
 			{"kv.scriptHost.setTime", `c.scriptTime = now.early`, `c.scriptTime = now.late`},
 		}},
