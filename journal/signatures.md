@@ -48,6 +48,8 @@ All 125 writes since the copy were gone from every disk. We had known of the 64,
 The list begins at the first Join of this release, since nodes were upgraded at different checkpoints and would disagree on earlier changes. That Join is a milestone too, so it also tells apart two sides that were upgraded separately.
 It is sent once on each connection, like the lineage. The test is `TestR21AnOldSideThatHasRestartedOftenIsNotFollowed`.
 
+Milestones age too, if only after 64 changes. So a log that neither list can compare now counts as forked. A node that has merely missed that much is outvoted, and copies its peers.
+
 **Stale reads after contact.** The old voter heard the true ones only through its own reader. It logged the fork, but knew no way back to them, so they never had a report of its to answer with its signature.
 Our test had sent that report by hand, and so hid the fault. A node now answers a relayed report of another log or era by the way that it came, and the test sends nothing.
 
@@ -71,5 +73,4 @@ An old side with fewer changes used to empty itself, and now waits for an operat
 - It is found out only while a forgetful voter is still in it. If the operator has replaced them all, both sides go on, and say that they differ.
 - If the forgetful voter is moved back to a later disk of the true side while the old side still runs and has changed its members, it has forgotten that side too. The true side then stops, with its data in place.
   The evidence is the same as in the first case, with the sides swapped.
-- An old side that makes 64 changes of members, and has 64 leaders, before its first contact can no longer be compared with a shorter log.
-- A copy from before the upgrade has no secret. If its side changes its members, both sides go on, and say that they differ.
+- A copy from before the upgrade has no secret, and a side with 64 changes of members has forgotten what it signed. Those are [not always stopped](bug-old-side-is-not-always-stopped.md).

@@ -31,7 +31,7 @@ func (r *Replica) isForked(from *peer, m *wire.Message) bool {
 		return false
 	}
 	own := r.ownLog()
-	if from.fork == nil && !own.Differ(m.Log, own.ChosenLog) {
+	if from.fork == nil && !own.IsRival(m.Log) {
 		return false
 	}
 	if from.fork == nil {

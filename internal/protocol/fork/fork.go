@@ -50,6 +50,12 @@ func (l Log) Differ(a, b wire.ChosenLog) bool {
 	return lineage.Differ(a, b, min(a.Through, b.Through, l.Through))
 }
 
+// IsRival reports whether another log differs from this one, or cannot be shown to have the same changes of members.
+// A node that has merely missed that many is outvoted like any other, and copies its peers.
+func (l Log) IsRival(other wire.ChosenLog) bool {
+	return l.Differ(other, l.ChosenLog) || lineage.IsBeyondComparison(other, l.ChosenLog, min(other.Through, l.Through))
+}
+
 // Lacks reports whether the log has gone past a signed slot, and is proven not to have what was signed.
 func (l Log) Lacks(s *wire.Signature) bool {
 	if l.Through < s.Slot {

@@ -34,3 +34,10 @@ func (m Milestones) Digest(through wire.Slot) uint64 { return Lineage(m).Digest(
 func Differ(a, b wire.ChosenLog, through wire.Slot) bool {
 	return Lineage(a.Lineage).Differs(b.Lineage, through) || Lineage(a.Milestones).Differs(b.Milestones, through)
 }
+
+// IsBeyondComparison reports whether two chosen logs have drifted so far apart that neither list reaches a slot.
+func IsBeyondComparison(a, b wire.ChosenLog, through wire.Slot) bool {
+	lostRun := Lineage(a.Lineage).hasDropped(through) || Lineage(b.Lineage).hasDropped(through)
+	lostMilestone := Lineage(a.Milestones).hasDropped(through) || Lineage(b.Milestones).hasDropped(through)
+	return through > 0 && lostRun && lostMilestone
+}

@@ -115,5 +115,11 @@ func init() {
 		{"R21/detour_is_answered", "sim.TestR21AnOldDiskStopsBehindARelay", wrongAnswer, []patch{
 			{"replica.Replica.answerDetour", `hasParted(from)`, `false`},
 		}},
+		{"R21/incomparable_log_is_not_followed", "sim.TestR21AnOldSideBeyondComparisonIsNotFollowed", wrongAnswer, []patch{
+			{"lineage.IsBeyondComparison", `through > 0`, `false`},
+		}},
+		{"R21/empty_node_is_no_rival", "sim.TestR21AReaderThatIsBehindBeyondComparisonCopiesTheCluster", crash, []patch{
+			{"lineage.IsBeyondComparison", `through > 0`, `true`},
+		}},
 	}...)
 }
