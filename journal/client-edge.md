@@ -181,3 +181,13 @@ read p99 matters more. The same load, four runs each, in turn, on a busy machine
 Tokens lie in a queue of byte chunks under an index without pointers, so the collector never walks them. A `SET` through
 `Parse`, `Order`, `Run` and `Settle`, without the store, takes 1.1 µs and one allocation; with a new token, 1.5 µs
 (`BenchmarkWrite`, a million tokens). No other layout was measured.
+
+## Why Perch trails Redis when writes are many
+
+This explains the table of reads for each CPU-second in [performance.md](../docs/performance.md#beside-etcd-and-redis), from 6348d55.
+Both servers' rates wander from run to run: the 1.62 and the 0.97 are Redis's bad runs, and the 0.62 is Perch's. Two things hold Perch back.
+
+- **The rest of the node.** Leases, reports and synced writes take 0.2 to 0.3 of a core at up to 1,000 writes a second, and a little less of one that is busy with reads. That counts also while
+  `redis-benchmark` starts and ends, which is a fifth of these short measurements.
+- **Held reads**, probably. With 8,000 writes a second on so few keys, one read in a few hundred meets a write, and `redis-benchmark` sends no `TAGGED`, so its connection waits too.
+  Four cores then served only a third of their peak at 16 a packet, so the rest of the node weighed three times as much.
