@@ -10,7 +10,7 @@ One rule must serve every client, apply no write twice, and refuse nothing to a 
 
 ## The rule
 
-A connection is *open* for 2.1 s after a write has started. A write that arrives meanwhile may be the end of that pipeline, so it must be answered. It waits, unstarted:
+A connection is *open* for 3 s after a write has started. A write that arrives meanwhile may be the end of that pipeline, so it must be answered. It waits, unstarted:
 
 - If nothing follows it for 2.1 s, its pipeline is whole. It runs and is answered.
 - If more follows after 0.4 s, it is refused, and so are all writes until the connection is no longer open.
@@ -46,10 +46,13 @@ Refusing for 3 s is the simplest safe rule. It fails a pool at every stop, which
 
 The 0.7 s were a wrong guess. We took 2.5 s for the longest that a write may wait, and shared that between a stall and late news. The promise is 4 s, and only the moment of a time-out needs avoiding.
 
-**The cost.** A connection that many callers share is never silent, so it gets 2.1 s of `TRYAGAIN` at each move, where it got none. rueidis failed 51 to 73 writes a move, against none.
+These runs kept a connection open for 2.1 s. It is now 3 s, since a tester's pipeline that stalled for 2.8 s applied twice in 8 stops of 8. Only a write that waits needs the shorter time.
+In one more stop and hand-back with 3 s, no write applied twice, ioredis and node-redis failed 62 in each, and the gaps were as above.
+
+**The cost** is [an open bug](bug-one-rule-for-closing-costs-some-clients.md). A connection that many callers share is never silent, so it gets 3 s of `TRYAGAIN` at each move, where it got none. rueidis failed 51 to 73 writes a move, against none.
 redis-py failed 34 at a stop and 3 at a hand-back, against none, because it does not wait for a sentinel's answer, or retry a closed connection. A stop took 4.0 to 4.5 s here, against 9.3 to 9.7 s, since the node no longer lingers for writers.
 A write that has waited has 0.8 s left to run. With three times the world's round trips, 16 of 16 such writes got `UNKNOWN` at a stop. The wait also counts against a client's time-out if the stopping node then freezes.
-A stall of over 2.1 s is no longer covered for any library. The farewell covered that for three, if the client read it before the news.
+A stall of over 3 s, or of over 2.1 s behind a write that waits, is no longer covered for any library. The farewell covered that for three, if the client read it before the news.
 
 ## What no server can avoid
 

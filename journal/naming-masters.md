@@ -57,6 +57,8 @@ Removing a healthy master is handled as a failure, since it is shut out of the l
 
 A kill made about 20 writes apply twice, before and now.
 
+In the simulator, `TestR22NoCutsRepeatAWrite` passed 1,500 seeds and the scenarios with a fault each 150, at 591a706. There the keeper, the record and the lull are the real code, and the sentinel, the server and the clients are models.
+
 ## What went wrong on the way
 
 - A tester stopped a master that was cut off. It gave up on the log and closed its port with writes unanswered, so its successor took it for dead: 17 writes applied twice. It now answers them first.

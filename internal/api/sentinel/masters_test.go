@@ -13,6 +13,7 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/api/server"
 	"github.com/perchdb/perch/internal/protocol/master"
+	"github.com/perchdb/perch/internal/protocol/sequence"
 )
 
 func TestTheFirstQuestionNamesEveryMasterInTheLog(t *testing.T) {
@@ -269,7 +270,7 @@ func TestAMasterThatStopsListsItsReplicaPortUntilItHasASuccessor(t *testing.T) {
 		time.AfterFunc(time.Second, func() { s.expect("REPLICAS use", "*1 *22 name use-1:6501...") })
 		began := time.Now()
 		s.Withdraw()
-		if took := time.Since(began); s.masterOf("use") != "usw-1" || took > 3*time.Second || s.writes(writer) {
+		if took := time.Since(began); s.masterOf("use") != "usw-1" || took > sequence.OpenFor+time.Second || s.writes(writer) {
 			t.Errorf("after %v, the master is %s, or a write has started", took, s.masterOf("use"))
 		}
 		s.expect("REPLICAS use", "*1 *22 name usw-1:6501...")

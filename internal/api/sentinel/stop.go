@@ -10,7 +10,7 @@ import (
 
 const (
 	// withdrawTime outlasts a move whose clients never drain.
-	withdrawTime = 10 * time.Second
+	withdrawTime = 11 * time.Second
 
 	// Readers get at least minNotice to act on the news, since some may just have been told to come here.
 	minNotice = settleSlack + 200*time.Millisecond

@@ -26,7 +26,7 @@ func allClosed(Client) Fate { return Closed }
 
 // drain does as a master.Keeper does before it names a successor. It reports false if it gave up.
 func (h *Hold) drain() bool {
-	for began := time.Now(); time.Since(began) < 8*time.Second; {
+	for began := time.Now(); time.Since(began) < 9*time.Second; {
 		time.Sleep(25 * time.Millisecond)
 		if h.Drained() && h.Seal() {
 			return true
@@ -63,7 +63,7 @@ func TestAHoldStopsNewWritesAndDrainsTheRest(t *testing.T) {
 		mustSend(t, c, packet("INCR a"))
 		inFlight := n.nextCall()
 		hold := n.HoldWrites(allClosed)
-		time.Sleep(sequence.Silence + 100*time.Millisecond)
+		time.Sleep(sequence.OpenFor + 100*time.Millisecond)
 		if !hold.Drained() || hold.Seal() {
 			t.Fatal("the pipeline should have ended, and not be answered")
 		}

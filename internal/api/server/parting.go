@@ -24,7 +24,7 @@ const (
 
 	// Such a node refuses a WATCH once it has been looking for a lull for lastWatch. Any other connection
 	// has come to one by then, so only a client that keeps a watch open is refused.
-	lastWatch = sequence.Silence
+	lastWatch = sequence.OpenFor
 
 	// With this part in its name, a connection runs no transaction that has lost its watch, even in a crash. Without it,
 	// ioredis and node-redis each ran one in a test that kills their node; with it, neither did. Its cost in speed was not

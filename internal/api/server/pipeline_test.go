@@ -127,7 +127,7 @@ func TestNoPartingCutsAPipelineWithALatePacket(t *testing.T) {
 func TestNoPartingCutsAStalledPipeline(t *testing.T) {
 	for name, part := range partings {
 		t.Run(name, func(t *testing.T) {
-			for _, stall := range []time.Duration{time.Second, 2 * time.Second} {
+			for _, stall := range []time.Duration{time.Second, 2 * time.Second, 2900 * time.Millisecond} {
 				partAfter(t, 50*time.Millisecond, part, func(c *pipedClient, key string) []string {
 					return c.exchange(2, stall, packet("INCR "+key), packet("SET seen 1"))
 				})
@@ -165,7 +165,7 @@ func TestAPartingWaitsForAClientThatStallsInsideACommand(t *testing.T) {
 func TestNoPartingRefusesAClientThatSendsOneCommandAtATime(t *testing.T) {
 	for name, part := range partings {
 		t.Run(name, func(t *testing.T) {
-			for _, pause := range []time.Duration{0, 300 * time.Millisecond, 2 * time.Second, 2200 * time.Millisecond} {
+			for _, pause := range []time.Duration{0, 300 * time.Millisecond, 2 * time.Second, 2200 * time.Millisecond, 2950 * time.Millisecond} {
 				for delay := time.Millisecond; delay < 2500*time.Millisecond; delay += 193 * time.Millisecond {
 					onSimulatedTime(t, 150*time.Millisecond, func(t *testing.T, n *node, c *pipedClient) {
 						time.AfterFunc(delay, func() { part(n, c) })
@@ -261,7 +261,7 @@ func TestAHandoverRefusesASharedConnectionOnlyUntilItsLull(t *testing.T) {
 				ran++
 			}
 		}
-		if ran+refused != writes || time.Duration(refused)*gap > sequence.Silence+300*time.Millisecond {
+		if ran+refused != writes || time.Duration(refused)*gap > sequence.OpenFor+300*time.Millisecond {
 			t.Errorf("%d writes ran, and %d were refused", ran, refused)
 		}
 	})
@@ -276,7 +276,7 @@ func TestAHandoverAnswersABlockedReadBehindAWrite(t *testing.T) {
 		synctest.Wait()
 		began := time.Now()
 		partings["handover"](n, c)
-		if got := <-replies; len(got) != 2 || time.Since(began) > sequence.Silence+master.Notice+time.Second {
+		if got := <-replies; len(got) != 2 || time.Since(began) > sequence.OpenFor+master.Notice+time.Second {
 			t.Errorf("after %v, the replies are %v", time.Since(began), got)
 		}
 		check(t, n.Shutdown(t.Context()))

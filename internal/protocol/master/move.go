@@ -12,7 +12,7 @@ const (
 	closingTime = Validity + time.Second
 
 	// drainTime is how long a move waits for its clients' pipelines and transactions.
-	drainTime = 8 * time.Second
+	drainTime = 9 * time.Second
 
 	// Notice is how long the connections that stay are held once every sentinel has published a hand-back. A
 	// Sentinel client among them hangs up meanwhile. If some sentinel has not within tellingTime, they are closed.

@@ -6,8 +6,11 @@ const (
 	// LookInterval is the time between two calls of Lull.Look.
 	LookInterval = 20 * time.Millisecond
 
-	// Silence is how long a client may stall inside a pipeline. That outlasts a packet that is lost three times. It
-	// cannot be much longer, since a write waits for it, and must then be answered before a time-out of 3 s.
+	// OpenFor is how long the rest of a pipeline may take to arrive after a write has started.
+	OpenFor = 3 * time.Second
+
+	// Silence is how long a client may stall behind a write that waits. That outlasts a packet that is lost three times.
+	// It cannot be OpenFor, since the write must then run and be answered before a time-out of 3 s.
 	Silence = 2100 * time.Millisecond
 
 	// MaxWait is the longest that a write waits to start, if it is to be answered before that time-out.
@@ -28,7 +31,7 @@ const (
 // The Redis protocol does not mark a pipeline's end, and no rule can do without a time here:
 // a client that stalls between two commands looks exactly like one that is idle.
 //
-// So a connection is open for Silence after a write has started. A write that arrives meanwhile may end that
+// So a connection stays open for OpenFor after a write has started. A write that arrives meanwhile may end that
 // pipeline, so it must be answered. It may also begin another, so running it would keep the connection open.
 // It therefore waits, and the client shows which it is:
 //
@@ -113,7 +116,7 @@ func (l *Lull) Look(s Sight) {
 		l.refusing = s.Now-silentFor+Silence > s.WaitingSince+MaxWait
 	case s.Now-l.lastWrite >= maxOpen:
 		l.close()
-	case s.Now-l.lastWrite >= Silence && (l.whole >= wholeLooks || silentFor >= Silence):
+	case s.Now-l.lastWrite >= OpenFor && (l.whole >= wholeLooks || silentFor >= Silence):
 		l.close()
 	}
 }
@@ -153,7 +156,7 @@ func (l *Lull) Judge(number uint64) Verdict {
 }
 
 // MayFollowAWrite reports whether a command that arrived at a time may be in one pipeline with a write that has started.
-func (l *Lull) MayFollowAWrite(arrived time.Duration) bool { return arrived-l.lastWrite < Silence }
+func (l *Lull) MayFollowAWrite(arrived time.Duration) bool { return arrived-l.lastWrite < OpenFor }
 
 // IsOpen reports whether more of a pipeline that has written may arrive.
 func (l *Lull) IsOpen() bool { return l.open }

@@ -76,7 +76,7 @@ func init() {
 			{"kv.mastersOp.Footprint", `Writes: o.writes`, `Writes: false`},
 		}},
 		{"R22/lull_outlasts_a_stall", "sim.TestR22AStopRepeatsNoWriteOfAClientThatStallsAndHearsNothing", wrongAnswer, []patch{
-			{"sequence.Lull.Look", `s.Now-l.lastWrite >= Silence && (l.whole >= wholeLooks || silentFor >= Silence)`, `silentFor >= time.Second`},
+			{"sequence.Lull.Look", `s.Now-l.lastWrite >= OpenFor && (l.whole >= wholeLooks || silentFor >= Silence)`, `silentFor >= time.Second`},
 		}},
 		{"R22/lone_write_awaits_silence", "server.TestNoPartingCutsAPipelineThatBeginsInItAndStalls", unitTest, []patch{
 			{"sequence.Lull.Look", `s.Waiting && silentFor >= Silence`, `s.Waiting && silentFor >= time.Second`},
