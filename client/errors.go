@@ -45,10 +45,19 @@ const (
 // to be. It leaves the token unused.
 const outgrown = "ERR the command's values grew"
 
+// These begin the errors of a script that was undone. They too leave the token unused.
+const (
+	scriptOutgrown = "ERR the script was more work"
+	scriptUndated  = "ERR the script had no effect"
+)
+
 // verdict is answered only if every copy of a write would get this reply.
 func (e ServerError) verdict() verdict {
 	if strings.HasPrefix(string(e), outgrown) {
 		return refused
+	}
+	if strings.HasPrefix(string(e), scriptOutgrown) || strings.HasPrefix(string(e), scriptUndated) {
+		return rejected
 	}
 	switch e.Code() {
 	case "NOLEASE", "TRYAGAIN", "LOADING", "OOM":

@@ -81,6 +81,8 @@ func TestLostReplyIsNotTakenForNoEffect(t *testing.T) {
 func TestErrorOfOneCopyIsNotTakenForNoEffect(t *testing.T) {
 	for _, refusal := range []string{
 		"-ERR the command's values grew while it was on its way, and it had no effect: send it again\r\n",
+		"-ERR the script was more work than this node had set aside for it, and had no effect: send it again\r\n",
+		"-ERR the script had no effect: it needs the time, and too few of the voters' clocks are seen to agree: send it again\r\n",
 		"-NOPERM User game has no permissions to write the 'n' key\r\n",
 	} {
 		cluster := fakeserver.Start(t, "a")

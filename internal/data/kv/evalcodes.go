@@ -9,7 +9,7 @@ import (
 // whether to send it again. The edge also goes by them for the commands behind it.
 var reservedErrors = []string{
 	"-TRYAGAIN", "-LOADING", "-NOLEASE", "-UNKNOWN", "-REPLYLOST", "-OOM", "-NOSCRIPT", "-NOPERM User",
-	"-ERR the command's values grew", "-ERR the script was more work",
+	"-ERR the command's values grew", "-ERR the script was more work", "-ERR the script had no effect",
 }
 
 // withoutReservedError takes a script's reply. A script may write and then return any error that it likes.
