@@ -67,6 +67,20 @@ One count of changes stays. A side with none since the logs parted stops for a r
 One entry for each voter after each change of members, and about 60 bytes for each signature in a checkpoint. A cluster that never changes its members signs nothing.
 An old side with fewer changes used to empty itself, and now waits for an operator. If the true voters restart meanwhile, they need `perch recover`, or that node's empty folder and enough others.
 
+## Seeds
+
+These ran at 3623714, on seeds that no earlier run had used.
+
+| search | seeds | failures |
+|---|---|---|
+| `TestOldSideSeeds` | 26,000 | none |
+| `TestDisputeSeeds` | 20,000 | none |
+| `TestMinoritySeeds` | 12,000 | none |
+| `TestOperatorSeeds` | 20,000 | one |
+
+In that one, seed 5417650, an empty node's file listed only nodes that had since been removed. It rightly copied nobody, but gave the wrong reason. It now says to correct the file.
+The old side's search does not restart often enough to age a lineage, which is why it missed the tester's first find.
+
 ## What stays
 
 - The old side serves until its first contact. Its writes are then in its folders only.

@@ -164,6 +164,9 @@ func (r *Replica) whyEmpty() string {
 	switch {
 	case r.clusterToJoin() != 0:
 		return "it has no data yet, and is fetching a snapshot"
+	case r.nearest(r.inFile) == nil && r.nearest(saying(wire.Leased)) != nil:
+		return fmt.Sprintf("it has no data, and copies only nodes in its cluster file, which lacks %s: if that is of this cluster, correct the file, and restart this node",
+			r.nearest(saying(wire.Leased)).Node)
 	case r.nearest(r.isAhead) != nil:
 		return "it has no data, and waits until the nodes in its cluster file belong to one cluster with a majority of its voters running"
 	}

@@ -126,7 +126,7 @@ var pastFailures = map[string][]uint64{
 	"TestSeedsThatRecoverFromAnyMajorityAfterChanges": {1080142, 27040421, 27060756},
 	"TestEpisodes/old_disk_and_members":               {1802, 27044947, 27091080},
 	"TestEpisodes/old_disk":                           {103918, 27031758},
-	"TestOperatorSeeds":                               {54, 80, 158, 162, 398, 412, 1090356, 27051434, 27051992, 31000316, 31000830},
+	"TestOperatorSeeds":                               {54, 80, 158, 162, 398, 412, 1090356, 27051434, 27051992, 31000316, 31000830, 5417650},
 }
 
 // sweepSeeds plays seeds, and logs the probes that they hit. If it played enough, it demands some.
