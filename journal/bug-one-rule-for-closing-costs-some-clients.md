@@ -21,5 +21,6 @@ Without it, a node must refuse a write or let it wait for long. A removed node i
 **What to do.** Use `perch edge`, or the settings of docs/clients.md, which resend no write. Repeat writes that get `TRYAGAIN`. Stop a node before you remove it.
 
 **Tests.** `server.TestNoStopCutsAPipelineThatStallsForLong`, `TestAHandoverRefusesNothingOnASharedConnection` and `TestAStopAnswersAPoolWhoseWritesAreSlow` are expected to fail. They show the first, second and fourth rows.
+`compat.TestNodeRedisResendsNoPipelineThatAStopCuts`, which passed at 4277865, shows the first with the real node-redis. It loses the pipeline's end between two commands, so the node has nothing to go by. We built no remedy.
 
 **Not tried.** `perch member remove` could ask the node to hand its regions over first, which would end the last row.

@@ -59,3 +59,4 @@ A stall of over 3 s, or of over 2.1 s behind a write that waits, is no longer co
 A client that stalls between two commands has sent the same bytes as one that is idle. A node that stops must leave the idle one at some time. Only a reply that the client did not ask for could warn it, and that crashes other clients.
 
 One thing still goes by the library, and closes nothing: go-redis gets [a tab after `TRYAGAIN`](bug-late-packet-repeats-pipeline.md). A wrong guess changes one space.
+Without the tab, `server.TestGoRedisResendsNoPipelineHoweverLateItsPackets` fails, as its mutant shows. A tab for all would break programs that cut an error at its first space.

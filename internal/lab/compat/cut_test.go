@@ -6,14 +6,26 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/lab/tool"
 )
 
-// The end of a pipeline is late, and its node stops meanwhile. If the connection closed,
-// node-redis would send all of the pipeline to the next master.
+// The end of a pipeline is lost for good, and its node then stops. The node sees a client that has had its reply, and is idle.
 func TestNodeRedisResendsNoPipelineThatAStopCuts(t *testing.T) {
 	skipIfShort(t)
-	command := scriptCommand(t, "node-redis", "cut.mjs")
+	knownbug.Shows(t, "one-rule-for-closing-costs-some-clients", "one increment gave 2", func(t *testing.T) {
+		stopInsideAPipeline(t, "lost.mjs", "the pipeline failed")
+	})
+}
+
+func TestNodeRedisResendsNoPipelineWhoseEndIsLateAtAStop(t *testing.T) {
+	skipIfShort(t)
+	stopInsideAPipeline(t, "cut.mjs", "the pipeline has ended")
+}
+
+// If the connection closes before the pipeline's end, node-redis sends all of it to the next master.
+func stopInsideAPipeline(t *testing.T, script, ending string) {
+	command := scriptCommand(t, "node-redis", script)
 	if command == nil {
 		tool.Missing(t, "node-redis")
 		return
@@ -29,7 +41,7 @@ func TestNodeRedisResendsNoPipelineThatAStopCuts(t *testing.T) {
 	}()
 	await(t, "the pipeline has begun", func() bool { return elsewhere.do("GET", "node-redis").text == "1" })
 	check(t, cluster.Terminate("use-1"))
-	if text := <-output; !strings.Contains(text, "the pipeline has ended") {
+	if text := <-output; !strings.Contains(text, ending) {
 		t.Errorf("it printed: %s", text)
 	}
 	var count reply
