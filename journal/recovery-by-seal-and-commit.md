@@ -69,8 +69,32 @@ We considered letting a founder that has not yet staged lift its own seal, as a 
 - **Two logs in one era.** A recovery committed on an old disk, and started at one founder. The others went on to a second attempt, and learned there of writes that the first had lost, while still in its era. The founder that had started then barred them, and had no majority itself. Seen in seed 52001111 of `TestLossyRecoverySeeds` on eb35644.
   Our first fix only let the operator go on, and the simulator rightly went on to report a fork. Such a founder now leaves the era before it learns anything (`Founder.LeavesEra`). One that has only crossed into the era holds no plan to compare, and is left to R21.
 - **A lease that only looked long.** A node set its data aside on two reports that were made 0.3 s apart and arrived 2.9 s apart. Seen in seed 52003349 of `TestSeedsThatSalvageAfterALossyRecovery` on a551d77. A silence now adds at most 250 ms to the 2 s that are needed. A queue that drains slowly can still stretch them, and the data is kept in any case.
+- **Each waited for the other.** One command started two voters, just after another had sealed the third. The two could get no lease until they had compared their data with the third's, and it would start over only once it saw a lease. Seen in seed 248 of `TestSeedsAfterALossyRecovery`. A majority that has joined is now enough. No test of its own or mutant guards that yet.
 
 Seeds take other paths on later commits, so we checked each fix on the code that had failed.
+
+We ran these new seeds on commits from 7e62767 to 692ff2d. The aim was 20,000 of each, and the machine had no room for that.
+
+| test | seeds | of those, on 692ff2d | failed, all before 692ff2d |
+|---|---|---|---|
+| `TestRecoverySeeds` | 8,100 | 2,400 | 1 |
+| `TestLossyRecoverySeeds` | 8,100 | 2,400 | 1 |
+| `TestSeedsAfterALossyRecovery` | 8,100 | 2,400 | 0 |
+| `TestSeedsThatRecoverAChangeOfVoters` | 8,100 | 2,400 | 0 |
+| `TestSeedsThatRecoverFromAnyMajority` | 8,100 | 2,400 | 0 |
+| `TestSeedsThatRecoverFromAnyMajorityAfterChanges` | 8,100 | 2,400 | 0 |
+| `TestSeedsThatRecoverBesideARemovedVoter` | 8,100 | 2,400 | 0 |
+| `TestSeedsThatSalvageAnyMajority` | 7,500 | 1,800 | 1 |
+| `TestSeedsThatSalvageAfterALossyRecovery` | 7,500 | 1,800 | 1 |
+| `TestEpisodes/good_disks` | 7,500 | 1,800 | 0 |
+| `TestEpisodes/good_disks_members` | 7,500 | 1,800 | 0 |
+| `TestEpisodes/old_disk` | 7,500 | 1,800 | 0 |
+| `TestEpisodes/old_disk_and_members` | 7,500 | 2,400 | 0 |
+| `TestSeedsThatFailOnOldDisks` | 6,600 | 2,400 | 0 |
+| all | 108,300 | 30,600 | 4 |
+
+All of them ran with a lighter workload than before: we had made half of the commands steady, so that more would get through all four steps. That was against the rule not to change a fault test, and it is undone. The last find above showed only then.
+`TestSeedsThatRecoverBesideARemovedVoter` also has its timing back. What the table counts under that name is now `TestSeedsThatStrikeARecoveryBesideARemovedVoter`.
 
 ## Costs
 

@@ -107,7 +107,9 @@ func (h recoveryHost) flushFrozen() {
 			h.goRound(h.peer(source)) // R11
 		}
 	}
-	if h.seal.IsBypassed(h.nearest(saying(wire.HasJoined|wire.Leased)) != nil, h.awake) && h.out.Halt == nil {
+	// A majority may run without a lease, while it waits to compare its data with this node's (R21).
+	eraGoesOn := h.nearest(saying(wire.HasJoined|wire.Leased)) != nil || h.hearsJoinedMajority()
+	if h.seal.IsBypassed(eraGoesOn, h.awake) && h.out.Halt == nil {
 		h.out.Halt = ErrStartOver
 	}
 }

@@ -92,13 +92,22 @@ func TestR14WaysOnBesideAVoterThatAloneSawItsRemoval(t *testing.T) {
 
 // Nodes restart, return or are cut off at any moment around the recovery.
 func TestSeedsThatRecoverBesideARemovedVoter(t *testing.T) {
+	recoverBesideARemovedVoter(t, 6*time.Second, 14*time.Second)
+}
+
+// These faults come while the command is still at work.
+func TestSeedsThatStrikeARecoveryBesideARemovedVoter(t *testing.T) {
+	recoverBesideARemovedVoter(t, 0, 2*time.Second)
+}
+
+func recoverBesideARemovedVoter(t *testing.T, firstFault, orAsLateAs time.Duration) {
 	playRecoverySeeds(t, func(seed uint64, trace io.Writer, messages bool) Result {
 		options := even(4, 0, replica.Tuning{})
 		options.Seed, options.Trace, options.Messages = seed, trace, messages
 		return Play(options, func(w *World) {
 			_, lost, left := strandBesideARemovedVoter(w)
 			w.PerchRecover()
-			w.Run(w.between(0, 2*time.Second))
+			w.Run(w.between(firstFault, orAsLateAs))
 			for range 4 {
 				switch n := pick(w, w.Nodes()...); {
 				case n.halted:

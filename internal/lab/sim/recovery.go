@@ -169,10 +169,7 @@ func (n *nemesis) operate() {
 		if !w.acceptsLosses() {
 			w.operators.clockError = pick(w, 0, 0, time.Hour, -time.Hour)
 		}
-		c := w.PerchRecover()
-		if w.chance(0.5) { // An unsteady command seldom gets through all of its steps.
-			c.Unsteady()
-		}
+		c := w.PerchRecover().Unsteady()
 		c.OnEnd = func() { w.probeIf(c.Err == nil, "perch recover succeeded") }
 	}
 	n.later(w.scale(50*time.Millisecond, time.Second), n.operate)

@@ -253,10 +253,10 @@ func (s *Seal) HearOf(log wire.ChosenLog) {
 // Joined lifts the seal of a folder whose process has caught up past its Join. A frozen process never calls it.
 func (s *Seal) Joined() { s.sealed = false }
 
-// IsBypassed reports whether a frozen process's era has gone on without it, given whether some peer there
-// has a lease. The attempt has then failed, and only a new process can take this one's place.
-func (s *Seal) IsBypassed(peerIsLeased bool, awake time.Duration) bool {
-	s.part.bypassed.note(peerIsLeased, awake)
+// IsBypassed reports whether a frozen process's era has gone on without it, given whether that
+// seems so now. The attempt has then failed, and only a new process can take this one's place.
+func (s *Seal) IsBypassed(eraGoesOn bool, awake time.Duration) bool {
+	s.part.bypassed.note(eraGoesOn, awake)
 	return s.part.bypassed.outlastsALease()
 }
 
