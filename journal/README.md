@@ -17,5 +17,5 @@ One file for each key decision: what the problem was, what we tried, the numbers
 Each `bug-*.md` file is one bug: how it showed, its cause, the fix, the test, the cost and the attempts that failed. Its third line says whether it is fixed.
 The README's [known issues](../README.md#known-issues) are those that are not.
 
-See also [the list of promises](promises.md), the checks of the fixes from outside, [first](outside-check-4.md), [second](outside-check-5.md), [third](outside-check-6.md), [fourth](outside-check-7.md), [fifth](outside-check-8.md), [sixth](outside-check-9.md), [seventh](outside-check-10.md), [eighth](outside-check-11.md) and [last](outside-check-12.md), [what they cost in speed](cost-of-the-fixes.md),
+See also [the list of promises](promises.md), the checks of the fixes from outside, [first](outside-check-4.md), [second](outside-check-5.md), [third](outside-check-6.md), [fourth](outside-check-7.md), [fifth](outside-check-8.md), [sixth](outside-check-9.md), [seventh](outside-check-10.md), [eighth](outside-check-11.md), [ninth](outside-check-12.md) and [tenth](outside-check-13.md), [what they cost in speed](cost-of-the-fixes.md),
 [what the testers tried](testers.md), [what is only suspected](suspected.md) and [the work that did not land](unlanded-work.md).
