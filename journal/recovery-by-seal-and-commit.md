@@ -69,7 +69,7 @@ We considered letting a founder that has not yet staged lift its own seal, as a 
 - **Two logs in one era.** A recovery committed on an old disk, and started at one founder. The others went on to a second attempt, and learned there of writes that the first had lost, while still in its era. The founder that had started then barred them, and had no majority itself. Seen in seed 52001111 of `TestLossyRecoverySeeds` on eb35644.
   Our first fix only let the operator go on, and the simulator rightly went on to report a fork. Such a founder now leaves the era before it learns anything (`Founder.LeavesEra`). One that has only crossed into the era holds no plan to compare, and is left to R21.
 - **A lease that only looked long.** A node set its data aside on two reports that were made 0.3 s apart and arrived 2.9 s apart. Seen in seed 52003349 of `TestSeedsThatSalvageAfterALossyRecovery` on a551d77. A silence now adds at most 250 ms to the 2 s that are needed. A queue that drains slowly can still stretch them, and the data is kept in any case.
-- **Each waited for the other.** One command started two voters, just after another had sealed the third. The two could get no lease until they had compared their data with the third's, and it would start over only once it saw a lease. Seen in seed 248 of `TestSeedsAfterALossyRecovery`. A majority that has joined is now enough. No test of its own or mutant guards that yet.
+- **Each waited for the other.** One command started two voters, just after another had sealed the third. The two could get no lease until they had compared their data with the third's, and it would start over only once it saw a lease. Seen in seed 248 of `TestSeedsAfterALossyRecovery`. A majority that has joined is now enough. `TestR14FrozenProcessStartsOverForAMajorityThatAwaitsIt` and a mutant guard that.
 
 Seeds take other paths on later commits, so we checked each fix on the code that had failed.
 

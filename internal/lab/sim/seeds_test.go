@@ -121,6 +121,7 @@ var pastFailures = map[string][]uint64{
 	"TestMinoritySeeds":                               {27081299, 27082742},
 	"TestRecoverySeeds":                               {374, 709, 11778, 16140},
 	"TestLossyRecoverySeeds":                          {467},
+	"TestSeedsAfterALossyRecovery":                    {248},
 	"TestSeedsThatRecoverAChangeOfVoters":             {166, 214, 259},
 	"TestSeedsThatRecoverFromAnyMajority":             {160},
 	"TestSeedsThatRecoverFromAnyMajorityAfterChanges": {1080142, 27040421, 27060756},

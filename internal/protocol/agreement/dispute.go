@@ -58,8 +58,9 @@ func (t *Tally) sidesWithThisNode(voter Voter, d wire.Dispute) bool {
 	return v.agrees && v.outcome.Slot >= d.Slot
 }
 
-// IsDisputed reports whether the node is in a dispute. It then gives no snapshot either, since that
-// might spread the wrong result.
+// IsDisputed reports whether the node is in a dispute. Peers then ask it for no snapshot, since that might spread
+// the wrong result. A founder of a forced recovery is the exception (R14). It copies the node all the same, and then
+// agrees with it, which ends a dispute between the two whichever was right. The founder keeps a copy of its own data.
 func (t *Tally) IsDisputed() bool { return len(t.disputes) > 0 }
 
 // Disputes returns what the node must save.

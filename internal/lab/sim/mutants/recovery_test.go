@@ -37,6 +37,9 @@ var recoveryMutants = []mutant{
 	{"R14/frozen_process_starts_over", "sim.TestR14SealThatNobodyElseGotIsUndone", noProgress, []patch{
 		{"recovery.Seal.IsBypassed", `s.part.bypassed.outlastsALease()`, `false`},
 	}},
+	{"R14/frozen_process_starts_over_without_a_lease", "sim.TestR14FrozenProcessStartsOverForAMajorityThatAwaitsIt", noProgress, []patch{
+		{"replica.recoveryHost.flushFrozen", ` || h.hearsJoinedMajority()`, ``},
+	}},
 	{"R14/earlier_join_lifts_no_seal", "sim.TestR14SealOutlastsAJoinThatWasChosenBeforeIt", wrongAnswer, []patch{
 		{"replica.Replica.join", `r.seal.IsFrozen()`, `false`},
 	}},
