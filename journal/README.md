@@ -10,7 +10,7 @@ One file for each key decision: what the problem was, what we tried, the numbers
 | **The node** | [the table](table.md) · [the store](store.md) · [the node's client port](client-edge.md) · [clocks, sockets and disks](running-a-node.md) · [the layout of the packages](layout.md) |
 | **For users** | [commands](commands.md) · [watches, and hashes that stand for keys](watches.md) · [import](import.md) · [security](security.md) · [strangers and greedy users](strangers.md) · [backup](backup.md) · [Lua](scripts.md) · [scripts in the log](scripts-in-the-log.md) · [`perch edge`](edge.md) · [naming masters](naming-masters.md), and [Sentinel before that](sentinel.md) · [closing a connection](closing-a-connection.md) · [hedging in the Go client](client-hedging.md) |
 | **Evidence** | [the simulator](simulator.md) · [operators in the simulator](operators-in-the-simulator.md) · [the model](formal-model.md) · [checking histories](checking-histories.md) · [the check from outside](outside-check.md), and [again with long faults and pipelines](outside-check-2.md) · [first use](first-use.md) · [the load generator](load-generator.md) · [emulated distance](emulated-distance.md) · [emulated packets](emulated-packets.md) · [the CI](ci.md) |
-| **Tests by others than the authors** | [forced recovery](testing-recovery.md) · [old disks and clocks](testing-old-disks-and-clocks.md) · [scripts, import, expiry, the log and DNS](testing-scripts.md) · [masters and the edge](testing-masters-and-the-edge.md) |
+| **Tests by others than the authors** | [forced recovery](testing-recovery.md) · [old disks and clocks](testing-old-disks-and-clocks.md) · [scripts, import, expiry, the log and DNS](testing-scripts.md) · [masters and the edge](testing-masters-and-the-edge.md) · [the last fixes](testing-the-last-fixes.md) |
 
 ## Bugs
 

@@ -1,0 +1,17 @@
+# A forced recovery can end a dispute in favour of the altered data
+
+Status: open.
+
+Found in [a review of the last fixes](testing-the-last-fixes.md). It takes data that was altered, which is outside the assumptions. But R21 promises that neither side of a dispute answers until an operator has chosen one.
+
+1. Voter S has altered data, C is a copy of S, and B is right. All three are in a dispute, and refuse clients.
+2. B goes down, and S trims its log past B's. C dies, and B returns.
+3. `perch recover` gives no warning. B is a founder, and takes S's snapshot, although S is in a dispute.
+4. B now agrees with S, which ends their dispute. Reads at both return the altered value.
+
+B keeps its own data in `damaged/`, so nothing is destroyed. Step 2 is rare, since the log grows slowly while clients are refused.
+
+The test is `TestR21ARecoverySettlesNoDispute` in `sim/disputed_founder_test.go`, which is expected to fail.
+
+No mend has been tried. The smallest is for the command to warn of a founder that is in a dispute, so that `--yes` is not enough.
+The nodes could also refuse to count the agreement of their own copy. But that must not prolong a dispute whose other side an operator has emptied.
