@@ -1,6 +1,6 @@
 # Tests failed by chance
 
-Status: fixed.
+Status: partly fixed.
 
 Found by the review that listed the bugs of 580e070.
 
@@ -88,6 +88,6 @@ A change that moves the simulator's draws can still fail that test in another wa
 
 ## A starved node
 
-The stock clients' tests excused refused reads only if their own process had stood still. They now also `PING` each node that is not under the fault, every 10 ms. That waits for no lease, peer or disk,
-so a reply that is 50 ms late shows a starved node. The excuse is otherwise as it was: a further node must have left its list, and only refusals and resent reads count.
-`TestAStarvedNodeFailsNoTestOfStockClients` is now an ordinary test. This replaces "What is left" above, but for one limit that any test of real processes has: it gives up if its clients cannot settle in 2 minutes.
+The stock clients' tests excuse refused reads only if their own process has stood still. We tried also excusing them when another node answered a `PING` 50 ms late.
+A second reader pointed out that this excuses a stall that Perch itself causes, so it was taken out, and `TestAStarvedNodeFailsNoTestOfStockClients` is still expected to fail.
+So was an excuse for a write that applied twice after a client's own process had stalled. [The CI](ci.md) gives these tests cores of their own.

@@ -102,3 +102,5 @@ Sentinel clients, transactions and lifetimes under the flood, whose keys are few
 | cbafb8d | `TestDisputeSeeds` runs `perch recover` when a bare majority of disks is whole and none has joined, or one is sealed. | Fair: operations.md asks for just that. |
 | the stock clients' tests | A refused read is excused if a bystander lost its lease and some node's `PING` was 50 ms late. Before, only the test's own stall counted. | Weaker: a stall that Perch itself causes in a bystander is excused too. Answers are still judged, and the simulator keeps the strict limit. |
 | the stock clients' tests | A client with default settings may apply writes twice if its own process stood still for 0.6 s at any time in the run. | Weaker than P90, whose shortest excepted delay is 0.9 s. The stall need not be near the repeat. |
+
+Both excuses in the stock clients' tests have since been [taken out](bug-flaky-tests.md#a-starved-node).

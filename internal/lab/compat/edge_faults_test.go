@@ -58,7 +58,7 @@ func TestStockClientsWithDefaultSettingsByWayOfAnEdge(t *testing.T) {
 	drivers := startEdgeDrivers(t, startEdge(t, nodes, "--region", "use"))
 	awaitWork(t, drivers)
 	began := time.Now()
-	longestStall := watchStalls(func() {})
+	longestStall := watchStalls()
 	for _, fault := range []struct {
 		target     string
 		begin, end func(target string) error

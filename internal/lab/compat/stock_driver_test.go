@@ -341,10 +341,3 @@ func longestGap(requests []request, moment func(request) time.Time) (longest tim
 	}
 	return longest
 }
-
-// longestStall returns how long the process stood still at worst. It begins requests on a schedule, whatever Perch does.
-func (d *driver) longestStall() time.Duration {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return longestGap(d.requests, func(r request) time.Time { return r.began })
-}

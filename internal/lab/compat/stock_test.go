@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/sys/access"
 	"github.com/perchdb/perch/internal/sys/certs"
 	"github.com/perchdb/perch/internal/sys/config"
@@ -115,7 +116,7 @@ func (s *stage) logIn(address string) session {
 
 // watchBystanders follows a sentinel while one node suffers a fault. The function that it returns says which
 // nodes were taken off their own region's list meanwhile, apart from that one once, as when a busy machine costs them their leases.
-// It names none unless this process or another node was starved too, since the fault itself must cost no other node its lease.
+// It names none unless this process was starved too, since the fault itself must cost no other node its lease.
 //
 // That is a second fault, for which docs/clients.md allows reads to be refused. The limits for the first alone are then
 // left to sim.TestNoReadFailsWhileANodeStopsAndReturns and sim.TestNoReadFailsInAShortFreeze. Answers are judged in any case.
@@ -139,20 +140,12 @@ func (s *stage) watchBystanders(faulty string) (lapsed func() []string) {
 		}
 		found <- names
 	}()
-	watches := []func() time.Duration{watchStalls(func() {})}
-	for _, n := range s.file.Nodes {
-		if n.Name != faulty {
-			watches = append(watches, s.watchNode(n))
-		}
-	}
+	longestStall := watchStalls()
 	return func() []string {
 		_ = c.Close() // which ends the reading
 		names := <-found
-		var stall time.Duration
-		for _, longestStall := range watches {
-			stall = max(stall, longestStall())
-		}
-		s.Logf("the test or another node stood still for up to %v, and these nodes left their lists: %v", stall, names)
+		stall := longestStall()
+		s.Logf("the test stood still for up to %v, and these nodes left their lists: %v", stall, names)
 		if stall < starved {
 			return nil
 		}
@@ -160,18 +153,11 @@ func (s *stage) watchBystanders(faulty string) (lapsed func() []string) {
 	}
 }
 
-// A process that only sleeps, or answers a PING, is not this late unless the machine is short of processors.
+// A process that only sleeps is not this late unless the machine is short of processors.
 const starved = 50 * time.Millisecond
 
-// watchNode goes by PING, which waits for no lease, peer or disk.
-func (s *stage) watchNode(n config.Node) (longestStall func() time.Duration) {
-	c := s.logIn(n.Client)
-	s.Cleanup(func() { _ = c.Close() })
-	return watchStalls(func() { _, _ = c.pipeline(patience, []string{"PING"}) }) // A connection that is closed shows no stall.
-}
-
-// watchStalls probes and sleeps in short steps until the function that it returns is called. That says how late a step ended at worst.
-func watchStalls(probe func()) (longestStall func() time.Duration) {
+// watchStalls sleeps in short steps until the function that it returns is called. That says how late a step ended at worst.
+func watchStalls() (longestStall func() time.Duration) {
 	const step = 10 * time.Millisecond
 	result := make(chan time.Duration)
 	var stop atomic.Bool
@@ -179,7 +165,6 @@ func watchStalls(probe func()) (longestStall func() time.Duration) {
 		var worst time.Duration
 		for !stop.Load() {
 			began := time.Now()
-			probe()
 			time.Sleep(step)
 			worst = max(worst, time.Since(began)-step)
 		}
@@ -353,9 +338,6 @@ func (s *stage) freeze() {
 	s.noReadGivenUp(from, "in a freeze", lapsed())
 }
 
-// With the lossy client's own delays, a client that stands still for this long breaks the assumptions of R22.
-const outsideAssumptions = 600 * time.Millisecond
-
 // finish stops the clients. None may have had a write applied twice.
 func (s *stage) finish() {
 	for _, d := range s.drivers {
@@ -366,9 +348,7 @@ func (s *stage) finish() {
 		reads, failedReads := d.since(time.Time{}, "read")
 		writes, failedWrites := d.since(time.Time{}, "write")
 		s.Logf("%s: %d reads, %s; %d writes, %d twice, %s", d.Client, len(reads), describe(failedReads), len(writes), twice, describe(failedWrites))
-		if stall := d.longestStall(); twice > 0 && d.Defaults && stall >= outsideAssumptions {
-			s.Logf("%s: the machine stopped it for %v, so Perch promises it nothing", d.Client, stall)
-		} else if twice > 0 {
+		if twice > 0 {
 			s.Errorf("%s: %d writes applied twice", d.Client, twice)
 		}
 	}
@@ -427,15 +407,17 @@ func (f starvingFaults) Terminate(node string) error {
 	return err
 }
 
-// The stock clients' tests must not take it for Perch's fault if the machine starves a node and spares their own process.
+// The stock clients' tests take it for Perch's fault if the machine starves a node and spares their own process.
 func TestAStarvedNodeFailsNoTestOfStockClients(t *testing.T) {
 	skipIfShort(t)
-	cluster, _ := startCluster(t, 80, "use", "usw", "euw")
-	standIns := []string{"usw-1", "euw-1"}
-	s := newStage(t, starvingFaults{cluster, standIns}, cluster.Config(), lightJob())
-	s.drivers = startDrivers(t, s.job, "go-redis")
-	s.awaitClientsAt("use-1")
-	s.stopAndReturn(standIns...)
+	knownbug.MayShow(t, "flaky-tests", "at SIGTERM|gave up waiting", func(t *testing.T) {
+		cluster, _ := startCluster(t, 80, "use", "usw", "euw")
+		standIns := []string{"usw-1", "euw-1"}
+		s := newStage(t, starvingFaults{cluster, standIns}, cluster.Config(), lightJob())
+		s.drivers = startDrivers(t, s.job, "go-redis")
+		s.awaitClientsAt("use-1")
+		s.stopAndReturn(standIns...)
+	})
 }
 
 func TestStockClientsWithThreeNodesTLSAndPasswords(t *testing.T) {
