@@ -1,6 +1,6 @@
 # A forced recovery can end a dispute in favour of the altered data
 
-Status: open.
+Status: fixed.
 
 Found in [a review of the last fixes](testing-the-last-fixes.md). It takes data that was altered, which is outside the assumptions. But R21 promises that neither side of a dispute answers until an operator has chosen one.
 
@@ -11,7 +11,7 @@ Found in [a review of the last fixes](testing-the-last-fixes.md). It takes data 
 
 B keeps its own data in `damaged/`, so nothing is destroyed. Step 2 is rare, since the log grows slowly while clients are refused.
 
-The test is `TestR21ARecoverySettlesNoDispute` in `sim/disputed_founder_test.go`, which is expected to fail.
+**Fix.** The command now names the founders that are in a dispute, and goes on only if the operator confirms, so the operator does choose. `--yes` is not enough.
+Refusing outright would leave no way on where the only good voter needs a snapshot. Not counting a copy's agreement would prolong a dispute whose other side an operator has emptied.
 
-No mend has been tried. The smallest is for the command to warn of a founder that is in a dispute, so that `--yes` is not enough.
-The nodes could also refuse to count the agreement of their own copy. But that must not prolong a dispute whose other side an operator has emptied.
+**The test** is `TestR21ARecoverySettlesNoDispute`, with a mutant.

@@ -11,7 +11,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-// A doubt is a sign that a voter's disk is old. Only the operator can know what went with the disk that it has replaced.
+// A doubt is a sign that a voter's disk is old or wrong. Only the operator can know what that may cost.
 type doubt struct {
 	kind    doubtKind
 	node    string
@@ -24,6 +24,7 @@ const (
 	cutLog   doubtKind = iota // the voter has found that its log lost writes
 	stranger                  // a process ran under the voter's name, and its disk does not remember it
 	rival                     // the node has another log, from a recovery that has a higher number than any of the voters knows, or went on from theirs
+	disputed                  // the voter's data differs from another's, and a founder that is far behind may be given a copy of it
 )
 
 // doubts finds the signs that the disks of some voters are old.
@@ -52,6 +53,9 @@ func (s *Survey) doubts(voters []string) (doubts []doubt) {
 		n := s.node(voter)
 		if n.Recovery.Tail == nil {
 			continue
+		}
+		if n.Disputed {
+			doubts = append(doubts, doubt{kind: disputed, node: voter})
 		}
 		if n.LogIsCut {
 			doubts = append(doubts, doubt{kind: cutLog, node: voter})
@@ -92,6 +96,10 @@ func describeDoubts(doubts []doubt) error {
 		warnings = append(warnings, "another process has run under the name of "+strings.Join(slices.Compact(replaced), ", ")+", and that node's data folder does not remember it. "+
 			"If it had another folder, the present one is an old copy: stop this node, and go on with the other. "+
 			"Otherwise answer yes only once that process has ended for good, and if you accept the loss of writes that it saved")
+	}
+	if sides := nodes[disputed]; len(sides) > 0 {
+		warnings = append(warnings, "the data of "+strings.Join(sides, ", ")+" differs from another voter's. A voter that is far behind takes a copy from the one with the longest log, "+
+			"and clients are then served from that side. Answer yes only if you accept that. Otherwise see perch backup folder")
 	}
 	if len(warnings) == 0 {
 		return nil

@@ -37,6 +37,9 @@ var recoveryMutants = []mutant{
 	{"R14/frozen_process_starts_over", "sim.TestR14SealThatNobodyElseGotIsUndone", noProgress, []patch{
 		{"recovery.Seal.IsBypassed", `s.part.bypassed.outlastsALease()`, `false`},
 	}},
+	{"R21/recovery_warns_of_a_dispute", "sim.TestR21ARecoverySettlesNoDispute", wrongAnswer, []patch{
+		{"admin.Survey.doubts", `n.Disputed`, `false`},
+	}},
 	{"R14/frozen_process_starts_over_without_a_lease", "sim.TestR14FrozenProcessStartsOverForAMajorityThatAwaitsIt", noProgress, []patch{
 		{"replica.recoveryHost.flushFrozen", ` || h.hearsJoinedMajority()`, ``},
 	}},
