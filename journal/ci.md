@@ -40,7 +40,7 @@ Each lane was timed by itself. The sum is an estimate.
 | the simulator | any | 517 s on about 16 | 8,550 |
 
 That is about 24,400 core-seconds, or 13 minutes of 32 cores if none is left idle. It leaves out tests that were added after their lane was timed.
-The machine's load made each figure somewhat too high. A whole run on an idle machine had not been made when this was written.
+The machine's load made each figure somewhat too high. The first whole run on an idle machine took 12 min 13 s, with 17,368 seeds and 827 mutants. It failed one seed and two mutants, [which](bug-a-cut-passes-for-freezes.md) were [mended](recovery-by-seal-and-commit.md#two-mutants-that-came-to-survive).
 
 Much of what remains is cores that a job holds and does not use: `api/server` sleeps, and `kv` under the race detector has one goroutine for four minutes.
 Two cores for packages without sockets would save an estimated 50 s. We kept four, since nobody had run those tests on fewer beside a full machine.

@@ -102,3 +102,8 @@ All of them ran with a lighter workload than before: we had made half of the com
 - A voter that missed both a recovery and 64 changes of leader sets its data aside and takes a snapshot. The ancestors used to spare it that.
 - If former voters with old disks were recovered beside a running majority, the operator empties them. They used to yield by themselves, by counting changes of members, which could also make the true side yield.
 - A folder that an earlier release left in an unfinished recovery opens sealed. The plan does not rescue writes behind that recovery's no-ops. `perch backup folder` still does.
+
+## Two mutants that came to survive
+
+The mend of the late "trimmed" answer, and `LeavesEra`, left two mutants alive. Taking the voiding out of `Log.Overrule` still loses a write, in `TestR14LeftoversOfAnOlderReleaseOutrankNothing`, so that test now holds it.
+Without a new checkpoint at a start in a later era, no scenario fails any more. We kept that guard, and its test now looks at the checkpoint itself. Whether a peer still needs it is not shown.

@@ -5,7 +5,7 @@ We ran single tests in the simulator, and no real processes or sweeps. So a verd
 
 ## What broke
 
-[A forced recovery can end a dispute in favour of the altered data](bug-recovery-settles-a-dispute.md). A client then reads the altered value.
+[A forced recovery can end a dispute in favour of the altered data](bug-recovery-settles-a-dispute.md). A client then reads the altered value. It has since been mended.
 
 ## What held
 

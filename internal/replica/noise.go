@@ -27,16 +27,36 @@ const (
 func (r *Replica) noteHearing() {
 	l := &r.life
 	gap := r.now.Mono - l.heardAt
+	began := l.heardAwake
 	l.heardAt = r.now.Mono
+	l.heardAwake = r.awake
 	if gap <= harmlessFreeze || !l.joined || r.overloaded() {
 		return
 	}
 	if gap <= beat && r.pressure.received.writes < fewWrites {
 		return // a write sets all peers' beats in step, and only more writes fill the gaps
 	}
+	if !mostWereHeard(r.peers, began) {
+		return // The few messages that get through a cut leave gaps too, but those are no freezes.
+	}
 	if lost := gap - harmlessFreeze - r.usualLull(); lost > 0 {
 		l.record.Froze(r.now.Mono, lost)
 	}
+}
+
+// mostWereHeard reports whether at least half of the peers that speak on each beat had been heard lately at a time.
+func mostWereHeard(peers []*peer, at time.Duration) bool {
+	var speakers, heard int
+	for _, p := range peers {
+		if p.circle == remote {
+			continue
+		}
+		speakers++
+		if !p.silent || p.heard+silence >= at {
+			heard++
+		}
+	}
+	return 2*heard >= speakers
 }
 
 // usualLull is how long a quiet cluster may say nothing to this node. Each peer speaks once a

@@ -17,3 +17,11 @@ func TestLongFaults(t *testing.T) {
 		return LongChaos(seed, *longestFlag, trace, *messagesFlag)
 	})
 }
+
+// In this seed a few messages get through a cut. One pause, minutes later, must not make that node sit out.
+func TestACutThatLeaksIsNoRecordOfFreezes(t *testing.T) {
+	t.Parallel()
+	playAll(t, 30, 1, func(seed uint64, trace io.Writer) Result {
+		return LongChaos(seed, longestTimer+time.Minute, trace, *messagesFlag)
+	})
+}

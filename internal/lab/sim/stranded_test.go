@@ -391,6 +391,9 @@ func TestR14SnapshotFromBeforeTwoRecoveries(t *testing.T) {
 		source.Start()
 		laggard.Start()
 		w.Run(3 * time.Second)
+		if saved, promised := source.disk.checkpoint().Ballot.Era, source.disk.vote.Promised.Era; saved != promised {
+			w.Failf("no progress: it would give a snapshot of era %v in era %v", saved, promised)
+		}
 		w.finishRecovery()
 		w.awaitServing(source, laggard)
 	})

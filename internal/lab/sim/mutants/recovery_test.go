@@ -37,6 +37,9 @@ var recoveryMutants = []mutant{
 	{"R14/frozen_process_starts_over", "sim.TestR14SealThatNobodyElseGotIsUndone", noProgress, []patch{
 		{"recovery.Seal.IsBypassed", `s.part.bypassed.outlastsALease()`, `false`},
 	}},
+	{"R10/a_cut_is_no_freeze", "sim.TestACutThatLeaksIsNoRecordOfFreezes", noProgress, []patch{
+		{"replica.Replica.noteHearing", `!mostWereHeard(r.peers, began)`, `began < 0`},
+	}},
 	{"R21/recovery_warns_of_a_dispute", "sim.TestR21ARecoverySettlesNoDispute", wrongAnswer, []patch{
 		{"admin.Survey.doubts", `n.Disputed`, `false`},
 	}},
@@ -186,7 +189,7 @@ var recoveryMutants = []mutant{
 	{"R14/witness_has_caught_up_with_its_era", "sim.TestR14NoWriteIsAcknowledgedBeforeItsEraIsSaved", timing, []patch{
 		{"recovery.Seal.MayWitness", ` && s.started == s.log.Ballot().Era`, ``},
 	}},
-	{"R14/leftovers_after_catching_up", "sim.TestR14LeftoversOutrankNothingAfterCatchingUp", wrongAnswer, []patch{
+	{"R14/leftovers_after_catching_up", "sim.TestR14LeftoversOfAnOlderReleaseOutrankNothing", wrongAnswer, []patch{
 		{"paxos.Log.Overrule", `l.voidFrom(e.Slot)`, ``},
 	}},
 	{"R14/void_is_saved", "sim.TestR14LeftoversOutrankNothingAfterCatchingUp", wrongAnswer, []patch{
