@@ -1,6 +1,6 @@
 # A cut that leaked a few messages passed for a record of freezes
 
-Status: fixed.
+Status: partly fixed.
 
 Found by seed 30 of `TestLongFaults`, once other changes had moved the simulator's draws. The cause is older than those.
 
@@ -9,5 +9,8 @@ Found by seed 30 of `TestLongFaults`, once other changes had moved the simulator
 **Cause.** A node's record of freezes goes by the gaps in which it hears nothing. The cut gave ten of those, and a bad record.
 
 **Fix.** A gap counts only if at least half of the peers had been heard lately as it began. We first asked whether a majority of voters had been heard. With three voters, each message that got through made that true.
+
+**What is left.** A second reader found that the peer which gets through always counts as heard. With three nodes that is half of the peers, and with five, two such peers are. The fix has a cost too:
+a node's real freezes go unrecorded while over half of its peers are down. Neither can give a wrong answer. `TestACutAmongThreeNodesIsNoFreeze` is expected to fail.
 
 **Test.** `TestACutThatLeaksIsNoRecordOfFreezes` plays that seed, with a mutant.

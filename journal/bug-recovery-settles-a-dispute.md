@@ -15,3 +15,5 @@ B keeps its own data in `damaged/`, so nothing is destroyed. Step 2 is rare, sin
 Refusing outright would leave no way on where the only good voter needs a snapshot. Not counting a copy's agreement would prolong a dispute whose other side an operator has emptied.
 
 **The test** is `TestR21ARecoverySettlesNoDispute`, with a mutant.
+
+A second reader noted that the command can warn only of a dispute that some founder has recorded, and that the warning does not name the side that would win.
