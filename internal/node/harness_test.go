@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -129,6 +130,7 @@ func (c *cluster) serveArgs(name string) []string {
 	return []string{"serve", "--node", name, "--data", c.path(name), "--memory", "1GiB"}
 }
 
+// start returns once each node listens, or has ended.
 func (c *cluster) start(names ...string) {
 	for _, name := range names {
 		cmd := c.command(context.Background(), c.serveArgs(name)...)
@@ -140,6 +142,28 @@ func (c *cluster) start(names ...string) {
 		c.check(err)
 		c.processes[name] = p
 	}
+	for _, name := range names {
+		c.eventually(name+" listens or ends", func() bool { return c.hasEnded(name) || c.listens(name) })
+	}
+}
+
+func (c *cluster) hasEnded(name string) bool {
+	select {
+	case <-c.processes[name].Exited:
+		return true
+	default:
+		return false
+	}
+}
+
+// listens tries the admin port, which a node opens after those for clients and peers.
+func (c *cluster) listens(name string) bool {
+	conn, err := net.Dial("tcp", c.node(name).Admin)
+	if err != nil {
+		return false
+	}
+	c.check(conn.Close())
+	return true
 }
 
 func (c *cluster) kill(names ...string) {
