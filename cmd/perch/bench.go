@@ -91,7 +91,7 @@ func (b *benchFlags) declare(cmd *cobra.Command) {
 	f.DurationVar(&b.load.MaxLateness, "max-lateness", 0, "the generator's own p99 delay that voids a run (default 1ms; 10ms with --fault)")
 
 	f.StringVar(&b.config, "config", "", "the cluster `file` of a running cluster")
-	f.StringVar(&b.geography, "geography", "kestrel", "kestrel, rough, wide, far, local or a TOML `file`; with --config, it only gives the floors")
+	f.StringVar(&b.geography, "geography", "kestrel", "kestrel, rough, wide, far, local, random-NUMBER or a TOML `file`; with --config, it only gives the floors")
 	// devcluster.Options says when to use --readers, --clocks and --clock-daemon.
 	f.IntVar(&b.dev.ReadersPerRegion, "readers", 0, "readers in each region, besides its voter")
 	f.DurationVar(&b.dev.MaxClockOffset, "max-clock-offset", 50*time.Millisecond, "the cluster file's promise about clocks (0: none)")

@@ -44,7 +44,7 @@ TARGET is a node (use-1), a region (use), "leader" or "all".
 	}
 	cmd.PersistentFlags().StringVar(&opts.Dir, "dir", "perch-dev", "the cluster's `folder`")
 	flags := cmd.Flags()
-	flags.StringVar(&geography, "geography", "kestrel", "kestrel, rough, wide, far, local (no distance) or a TOML `file`")
+	flags.StringVar(&geography, "geography", "kestrel", "kestrel, rough, wide, far, local (no distance), random-NUMBER or a TOML `file`")
 	// devcluster.Options says when to use --readers, --clock-daemon, --clocks and --no-sentinel.
 	flags.IntVar(&opts.ReadersPerRegion, "readers", 0, "readers in each region, besides its voter")
 	flags.IntVar(&opts.BasePort, "port", 6401, "the first client port; replica ports are 100 higher, sentinel ports 200, peer ports 1000 and admin ports 2000 (0: free ports)")

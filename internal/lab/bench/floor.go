@@ -37,9 +37,9 @@ func (l layout) floor(writer, leader string, everywhere bool) Millis {
 	if l.geography == nil {
 		return unmeasured
 	}
-	roundTrip := l.geography.RoundTrip
+	oneWay := l.geography.OneWay
 	via := func(region string) time.Duration {
-		return (roundTrip(writer, leader) + roundTrip(leader, region) + roundTrip(region, writer)) / 2
+		return oneWay(writer, leader) + oneWay(leader, region) + oneWay(region, writer)
 	}
 	floor := via(writer)
 	var votes []time.Duration

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -33,6 +34,9 @@ var builtin embed.FS
 //
 //	[round_trip_ms]
 //	use = { usw = 65, euw = 80 }
+//
+//	[one_way_ms]                  # optional: where that is not half the round trip
+//	use = { usw = 40 }            #           so usw to use takes 25
 type Geography struct {
 	Name    string
 	Regions []string
@@ -46,32 +50,41 @@ type Geography struct {
 	Late      float64 // held for LateBy, while others pass
 	LateBy    time.Duration
 
-	roundTrips map[pair]time.Duration
+	ways map[way]time.Duration
+}
+
+func newGeography(regions []string) *Geography {
+	return &Geography{Regions: regions, ways: map[way]time.Duration{}}
 }
 
 // IsRough reports whether any packets are lost or passed.
 func (g *Geography) IsRough() bool { return g.Loss+g.BurstLoss+g.Late > 0 }
 
-// pair is two regions in sorted order.
-type pair [2]string
+type way struct{ from, to string }
 
-func pairOf(a, b string) pair { return pair{min(a, b), max(a, b)} }
+// OneWay returns the time from one region to another, without jitter.
+func (g *Geography) OneWay(from, to string) time.Duration { return g.ways[way{from, to}] }
 
 // RoundTrip returns the round trip between two regions, without jitter. Within
 // a region it is zero.
 func (g *Geography) RoundTrip(a, b string) time.Duration {
-	return g.roundTrips[pairOf(a, b)]
+	return g.OneWay(a, b) + g.OneWay(b, a)
 }
 
-// Load returns the geography "kestrel", "rough", "wide", "far" or "local", or else reads
-// one from the file of that name.
+// Load returns the geography "kestrel", "rough", "wide", "far" or "local", or the one that
+// "random-" and a number draws, or else reads one from the file of that name.
 func Load(nameOrFile string) (*Geography, error) {
+	if number, ok := strings.CutPrefix(nameOrFile, randomPrefix); ok {
+		if seed, err := strconv.ParseUint(number, 10, 64); err == nil {
+			return Random(seed), nil
+		}
+	}
 	text, err := builtin.ReadFile("builtin/" + nameOrFile + ".toml")
 	if err != nil {
 		text, err = os.ReadFile(nameOrFile)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("a geography is kestrel, rough, wide, far, local or a TOML file: %w", err)
+		return nil, fmt.Errorf("a geography is kestrel, rough, wide, far, local, random-NUMBER or a TOML file: %w", err)
 	}
 	g, err := parse(text)
 	if err != nil {
@@ -90,29 +103,29 @@ type file struct {
 	LateBy     float64                       `toml:"late_ms"`
 	Default    *float64                      `toml:"default_round_trip_ms"`
 	RoundTrips map[string]map[string]float64 `toml:"round_trip_ms"`
+	OneWays    map[string]map[string]float64 `toml:"one_way_ms"`
 }
 
 func parse(text []byte) (*Geography, error) {
 	var f file
-	err := config.DecodeStrict(text, &f, "the fields are regions, jitter_ms, loss, burst_loss, late, late_ms, default_round_trip_ms and [round_trip_ms]")
+	err := config.DecodeStrict(text, &f, "the fields are regions, jitter_ms, loss, burst_loss, late, late_ms, default_round_trip_ms, [round_trip_ms] and [one_way_ms]")
 	if err != nil {
 		return nil, err
 	}
 	if err := checkRegions(f.Regions); err != nil {
 		return nil, err
 	}
-	g := &Geography{Regions: f.Regions, roundTrips: map[pair]time.Duration{}}
+	g := newGeography(f.Regions)
 	if err := g.roughen(&f); err != nil {
 		return nil, err
 	}
-	for _, a := range slices.Sorted(maps.Keys(f.RoundTrips)) {
-		for _, b := range slices.Sorted(maps.Keys(f.RoundTrips[a])) {
-			if err := g.set(a, b, f.RoundTrips[a][b]); err != nil {
-				return nil, err
-			}
-		}
+	if err := g.readTable("round_trip_ms", f.RoundTrips, g.setRoundTrip); err != nil {
+		return nil, err
 	}
-	return g, g.fill(f.Default)
+	if err := g.fill(f.Default); err != nil {
+		return nil, err
+	}
+	return g, g.readTable("one_way_ms", f.OneWays, g.setOneWay)
 }
 
 // roughen takes what a file says of single packets.
@@ -151,29 +164,58 @@ func checkRegions(regions []string) error {
 	return nil
 }
 
-func (g *Geography) set(a, b string, ms float64) (err error) {
-	field := fmt.Sprintf("round_trip_ms.%s.%s", a, b)
-	if a == b || !slices.Contains(g.Regions, a) || !slices.Contains(g.Regions, b) {
-		return fmt.Errorf("%s: name two different regions out of %s", field, strings.Join(g.Regions, ", "))
+// readTable checks each entry of a table that names pairs of regions, and passes it on.
+func (g *Geography) readTable(name string, table map[string]map[string]float64, set func(way, time.Duration) error) error {
+	for _, a := range slices.Sorted(maps.Keys(table)) {
+		for _, b := range slices.Sorted(maps.Keys(table[a])) {
+			field := fmt.Sprintf("%s.%s.%s", name, a, b)
+			if a == b || !slices.Contains(g.Regions, a) || !slices.Contains(g.Regions, b) {
+				return fmt.Errorf("%s: name two different regions out of %s", field, strings.Join(g.Regions, ", "))
+			}
+			if _, twice := table[b][a]; twice {
+				return fmt.Errorf("%s is given in both directions: keep one", field)
+			}
+			d, err := duration(field, table[a][b])
+			if err != nil {
+				return err
+			}
+			if err := set(way{a, b}, d); err != nil {
+				return fmt.Errorf("%s: %w", field, err)
+			}
+		}
 	}
-	if _, twice := g.roundTrips[pairOf(a, b)]; twice {
-		return fmt.Errorf("%s is given in both directions: keep one", field)
+	return nil
+}
+
+func (g *Geography) setRoundTrip(w way, roundTrip time.Duration) error {
+	return g.split(w, roundTrip/2, roundTrip)
+}
+
+func (g *Geography) setOneWay(w way, there time.Duration) error {
+	return g.split(w, there, g.RoundTrip(w.from, w.to))
+}
+
+func (g *Geography) split(w way, there, roundTrip time.Duration) error {
+	if there > roundTrip {
+		return fmt.Errorf("%v is longer than the round trip of %v", there, roundTrip)
 	}
-	g.roundTrips[pairOf(a, b)], err = duration(field, ms)
-	return err
+	g.ways[w] = there
+	g.ways[way{w.to, w.from}] = roundTrip - there
+	return nil
 }
 
 // fill gives the default, if there is one, to every pair without a round trip.
 func (g *Geography) fill(defaultMS *float64) error {
 	for i, b := range g.Regions {
 		for _, a := range g.Regions[:i] {
-			if _, ok := g.roundTrips[pairOf(a, b)]; ok {
+			if _, ok := g.ways[way{a, b}]; ok {
 				continue
 			}
 			if defaultMS == nil {
 				return fmt.Errorf("round_trip_ms.%s.%s is missing: add it, or set default_round_trip_ms", a, b)
 			}
-			if err := g.set(a, b, *defaultMS); err != nil {
+			table := map[string]map[string]float64{a: {b: *defaultMS}}
+			if err := g.readTable("round_trip_ms", table, g.setRoundTrip); err != nil {
 				return err
 			}
 		}

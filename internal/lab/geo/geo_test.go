@@ -3,6 +3,7 @@ package geo
 import (
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -53,5 +54,38 @@ func TestErrorsSayWhatToDo(t *testing.T) {
 		if _, err := parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)
 		}
+	}
+}
+
+func TestUnequalWays(t *testing.T) {
+	const file = "regions = ['a', 'b']\ndefault_round_trip_ms = 65\n[one_way_ms]\n"
+	g, err := parse([]byte(file + "b = { a = 40 }"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if there, back := g.OneWay("b", "a"), g.OneWay("a", "b"); there != 40*time.Millisecond || back != 25*time.Millisecond {
+		t.Errorf("the ways take %v and %v, want 40 and 25 ms", there, back)
+	}
+	if _, err := parse([]byte(file + "b = { a = 70 }")); err == nil || !strings.Contains(err.Error(), "one_way_ms.b.a: 70ms is longer") {
+		t.Errorf("a way that is longer than its round trip: %v", err)
+	}
+}
+
+func TestARandomGeographyDependsOnlyOnItsNumber(t *testing.T) {
+	g, err := Load("random-7")
+	if err != nil || !reflect.DeepEqual(g, Random(7)) || reflect.DeepEqual(g.ways, Random(8).ways) {
+		t.Fatalf("random-7 is %v, %v", g, err)
+	}
+	unequal := 0
+	for w, there := range g.ways {
+		if there <= 0 || there > 200*time.Millisecond {
+			t.Errorf("%v takes %v", w, there)
+		}
+		if there > g.OneWay(w.to, w.from) {
+			unequal++
+		}
+	}
+	if len(g.ways) != 20 || unequal < 5 {
+		t.Errorf("%d ways, and %d links whose two are unequal", len(g.ways), unequal)
 	}
 }

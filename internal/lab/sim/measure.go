@@ -170,7 +170,7 @@ func (w *World) BestLeader(nodes []*Node) *Node {
 func (w *World) floorUnder(leader *Node, nodes []*Node) (worst time.Duration) {
 	for _, client := range nodes {
 		for _, responder := range nodes {
-			worst = max(worst, (w.RoundTrip(client, leader)+w.RoundTrip(leader, responder)+w.RoundTrip(responder, client))/2)
+			worst = max(worst, w.OneWay(client, leader)+w.OneWay(leader, responder)+w.OneWay(responder, client))
 		}
 	}
 	return worst

@@ -206,7 +206,7 @@ func (c *window) admit(now time.Duration, bytes, first int, roundTrip time.Durat
 func (l *Link) trip(lane wire.Lane) time.Duration {
 	w := l.from.world
 	roundTrip := w.RoundTrip(l.from, l.to)
-	trip := roundTrip/2 + l.Delay[lane]
+	trip := w.OneWay(l.from, l.to) + l.Delay[lane]
 	if l.from.region != l.to.region {
 		trip += w.between(0, w.jitter)
 	}

@@ -99,6 +99,7 @@ type World struct {
 	rollbacks    []*rollback
 	servingEra   wire.Tag // of the last answer
 
+	geography  *geo.Geography // nil if the round trips were drawn
 	regions    []string
 	roundTrips [][]time.Duration // by index in regions
 	jitter     time.Duration
@@ -183,6 +184,7 @@ func (w *World) loadGeography() {
 	if err != nil {
 		w.Failf("%v", err)
 	}
+	w.geography = g
 	w.regions, w.jitter = g.Regions, g.Jitter
 	w.setRoundTrips(func(a, b int) time.Duration { return g.RoundTrip(g.Regions[a], g.Regions[b]) })
 }
@@ -220,6 +222,15 @@ func (w *World) setRoundTrips(between func(a, b int) time.Duration) {
 
 // RoundTrip returns the round trip between two nodes, without jitter or faults.
 func (w *World) RoundTrip(a, b *Node) time.Duration { return w.roundTrips[a.region][b.region] }
+
+// OneWay returns the part of that from a to b.
+func (w *World) OneWay(a, b *Node) time.Duration {
+	if w.geography == nil {
+		return w.RoundTrip(a, b) / 2
+	}
+	from, to := w.regions[a.region], w.regions[b.region]
+	return (w.RoundTrip(a, b) + w.geography.OneWay(from, to) - w.geography.OneWay(to, from)) / 2
+}
 
 // Now returns the true time since the run began.
 func (w *World) Now() time.Duration { return w.now }

@@ -131,7 +131,7 @@ func startRouter(t *testing.T, g *geo.Geography) {
 	links := map[[2]byte]*link{}
 	for i, from := range g.Regions {
 		for j, to := range g.Regions {
-			l := &link{delay: g.RoundTrip(from, to) / 2, packets: make(chan packet, 20_000)}
+			l := &link{delay: g.OneWay(from, to), packets: make(chan packet, 20_000)}
 			links[[2]byte{byte(i), byte(j)}] = l
 			go l.deliver(tun)
 		}

@@ -88,7 +88,7 @@ type state struct {
 }
 
 func newLink(g *geo.Geography, from, to string, t *trunk) *link {
-	l := &link{trunk: t, betweenRegions: from != to, usual: Conditions{Distance: g.RoundTrip(from, to) / 2, Scale: 1}}
+	l := &link{trunk: t, betweenRegions: from != to, usual: Conditions{Distance: g.OneWay(from, to), Scale: 1}}
 	if l.betweenRegions {
 		l.usual.Jitter = g.Jitter
 		l.usual.Loss = g.Loss
