@@ -8,8 +8,8 @@ import (
 )
 
 // Link is the way from one node to another, in one direction. Its fields are
-// its faults, and a script may set them at any time. Without any, it behaves as
-// one TCP connection for each lane: nothing is lost, and each lane keeps its order.
+// its faults, and a script may set them at any time. Without any, nothing is lost,
+// and each lane keeps its order.
 type Link struct {
 	Faults
 
@@ -18,6 +18,10 @@ type Link struct {
 	clearAt  [wire.Lanes]time.Duration // when the lane's last ordered message arrives
 	sentAt   [wire.Lanes]time.Duration // when the lane last sent a packet
 	windows  [wire.Lanes]window
+
+	pacedUntil time.Duration // see pace
+	hadOutage  bool
+	packets    int // see measuredLoss
 }
 
 // Faults is what can be wrong with a link.
@@ -27,11 +31,13 @@ type Faults struct {
 	// The chance of each mishap for a message.
 	Loss, Duplication, Reordering float64
 
-	// PacketLoss is loss as it looks through TCP: the lane stops until the
-	// packet has been sent again.
+	// PacketLoss is the share of packets that are lost. See packets.go for what that costs.
 	PacketLoss float64
 
-	// FirstWindow, if set, is how many bytes a lane that has been quiet may carry
+	// BlocksUDP leaves the link to TCP, where a lane stops until a lost packet has been sent again.
+	BlocksUDP bool
+
+	// FirstWindow, if set, blocks UDP too. It is how many bytes a lane that has been quiet may carry
 	// in a round trip. That doubles for as long as it is used, as in TCP's slow start.
 	FirstWindow int
 	Shrunk      bool // fillers do not keep it open, as after losses
@@ -167,6 +173,17 @@ func (l *Link) send(m *wire.Message) {
 // carry schedules a message's arrival. It reaches whichever process runs on the
 // node by then, as one passed on by a third node would.
 func (l *Link) carry(m *wire.Message, late time.Duration) {
+	if r := l.roughness(); r != (Roughness{}) && l.hasDatagrams() {
+		l.carryPackets(m, r)
+	} else {
+		l.carryStream(m)
+	}
+	w := l.from.world
+	w.events.push(l.clearAt[m.Body.Lane()]+late, w.newDelivery(l, m).arrive)
+}
+
+// carryStream works out when a message arrives over TCP, or over a link that loses nothing.
+func (l *Link) carryStream(m *wire.Message) {
 	w, lane := l.from.world, m.Body.Lane()
 	leaves := w.now
 	if l.FirstWindow > 0 {
@@ -176,7 +193,6 @@ func (l *Link) carry(m *wire.Message, late time.Duration) {
 		l.sentAt[lane] = leaves
 		l.clearAt[lane] = max(l.clearAt[lane], leaves+l.trip(lane))
 	}
-	w.events.push(l.clearAt[lane]+late, w.newDelivery(l, m).arrive)
 }
 
 // keepOpen does what the transport's fillers do.
@@ -205,17 +221,15 @@ func (c *window) admit(now time.Duration, bytes, first int, roundTrip time.Durat
 
 func (l *Link) trip(lane wire.Lane) time.Duration {
 	w := l.from.world
-	roundTrip := w.RoundTrip(l.from, l.to)
-	trip := w.OneWay(l.from, l.to) + l.Delay[lane]
+	trip := l.distance(lane)
 	if l.from.region != l.to.region {
 		trip += w.between(0, w.jitter)
 	}
-	for w.chance(l.PacketLoss) {
-		// The sender learns of the loss from a later packet's acknowledgement,
-		// and allows a quarter of a round trip for reordering.
-		trip += roundTrip*5/4 + 10*time.Millisecond
-	}
-	return trip
+	return trip + l.stallTime(l.roughness())
+}
+
+func (l *Link) distance(lane wire.Lane) time.Duration {
+	return l.from.world.OneWay(l.from, l.to) + l.Delay[lane]
 }
 
 // delivery is a message on its way. Most events are deliveries, so they are used

@@ -26,28 +26,38 @@ func TestLeaderPausesBehindALargeValue(t *testing.T) {
 	})
 }
 
-// The simulator's losses stop a lane for a round trip. They do not shrink its window, as real ones do without BBR.
-// Nor does it send copies of control messages, as the transport does. Real processes miss the limit at 1% even so.
 func TestLeaderPausesWhilePacketsAreLost(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "packet-loss-breaks-promise-5", "too slow: resume", func(t *testing.T) {
-		playAll(t, 1, 12, func(seed uint64, trace io.Writer) Result {
-			return Play(Options{Geography: "kestrel", Seed: seed, Trace: trace}, func(w *World) { pauseLeadersAmidLosses(w, 0.02) })
-		})
-	})
+	playLosses(t, "kestrel", func(ls Links) { ls.lose(0.02) })
 }
 
 func TestFarLeaderPausesWhileFewPacketsAreLost(t *testing.T) {
-	knownbug.Shows(t, "packet-loss-breaks-promise-5", "too slow: resume", func(t *testing.T) {
-		playAll(t, 1, 12, func(seed uint64, trace io.Writer) Result {
-			return Play(Options{Geography: "far", Seed: seed, Trace: trace}, func(w *World) { pauseLeadersAmidLosses(w, 0.003) })
+	t.Parallel()
+	playLosses(t, "far", func(ls Links) { ls.lose(0.003) })
+}
+
+// The simulator's losses stop a lane for a round trip. They do not shrink its window, as real ones do without BBR.
+// Nor does it send copies of control messages, as the transport does. Real processes miss the limit at 1% even so.
+func TestLeaderPausesWhileTCPLosesPackets(t *testing.T) {
+	t.Parallel()
+	for geography, share := range map[string]float64{"kestrel": 0.02, "far": 0.003} {
+		t.Run(geography, func(t *testing.T) {
+			knownbug.Shows(t, "packet-loss-breaks-promise-5", "too slow: resume", func(t *testing.T) {
+				playLosses(t, geography, func(ls Links) { ls.loseOverTCP(share) })
+			})
 		})
+	}
+}
+
+func playLosses(t *testing.T, geography string, spoil func(Links)) {
+	playAll(t, 1, 12, func(seed uint64, trace io.Writer) Result {
+		return Play(Options{Geography: geography, Seed: seed, Trace: trace}, func(w *World) { pauseLeadersAmidLosses(w, spoil) })
 	})
 }
 
-func pauseLeadersAmidLosses(w *World, share float64) {
+func pauseLeadersAmidLosses(w *World, spoil func(Links)) {
 	c := newTrial(w, 0)
-	c.Links().Set("packet loss", func(l *Link) { l.PacketLoss = share })
+	spoil(c.Links())
 	for range 8 {
 		c.Run(time.Second)
 		c.atMost("resume", c.pauseLeader(), time.Second)

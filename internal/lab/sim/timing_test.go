@@ -169,7 +169,7 @@ func TestSlowNode(t *testing.T) {
 		{"frozen_300ms_a_second", func(n *Node) { n.Stutter(300*ms, time.Second) }},
 		{"starved", func(n *Node) { n.Stutter(95*ms, 100*ms) }}, // as under a quota of 5% of a core
 		{"deaf", func(n *Node) { n.Inbound().Cut(Hold) }},
-		{"packet_loss", func(n *Node) { n.Links().Set("2% packet loss", func(l *Link) { l.PacketLoss = 0.02 }) }},
+		{"packet_loss", func(n *Node) { n.Links().loseOverTCP(0.02) }},
 	} {
 		for role, choose := range map[string]func(*trial) *Node{"leader": (*trial).theLeader, "responder": (*trial).aResponder} {
 			t.Run(illness.name+"/"+role, func(t *testing.T) {
@@ -333,7 +333,7 @@ func TestIllnessesInTurnLeaveNoGrudge(t *testing.T) {
 	runTrials(t, Options{Geography: "kestrel"}, func(c *trial) (worst Figures) {
 		for _, ill := range shuffled(c.World, c.Others(c.leader)) {
 			start := c.Now()
-			ill.Links().Set("2% packet loss", func(l *Link) { l.PacketLoss = 0.02 })
+			ill.Links().loseOverTCP(0.02)
 			c.Run(7 * time.Second)
 			ill.Links().Mend()
 			f := c.load.Measure(start, c.Now()-time.Second, c.Others(ill)...)

@@ -103,6 +103,7 @@ type World struct {
 	regions    []string
 	roundTrips [][]time.Duration // by index in regions
 	jitter     time.Duration
+	rough      Roughness
 
 	nodes   []*Node // every machine there has been, members or not
 	byName  map[wire.NodeID]*Node
@@ -186,6 +187,7 @@ func (w *World) loadGeography() {
 	}
 	w.geography = g
 	w.regions, w.jitter = g.Regions, g.Jitter
+	w.rough = Roughness{Loss: g.Loss, BurstLoss: g.BurstLoss, Late: g.Late, LateBy: g.LateBy}
 	w.setRoundTrips(func(a, b int) time.Duration { return g.RoundTrip(g.Regions[a], g.Regions[b]) })
 }
 
