@@ -71,7 +71,7 @@ func (r *Replica) plan() {
 		return
 	}
 	p.advice = p.planner.Plan(r.awake, planner.Cluster{
-		View: r.chosen.view, Leader: r.self.Node, Distance: r.distance,
+		View: r.chosen.view, Leader: r.self.Node, Distance: r.oneWay,
 		Ahead: r.ahead, Met: r.met, Stamps: r.stampConditions(),
 		Silent: func(node wire.NodeID) bool { return r.byName[node].silent },
 	})

@@ -6,7 +6,6 @@ import (
 
 	"github.com/perchdb/perch/internal/data/migrate"
 	"github.com/perchdb/perch/internal/machine"
-	"github.com/perchdb/perch/internal/protocol/release"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -141,7 +140,7 @@ func (r *Replica) startFrom(c *wire.Checkpoint) {
 	r.updateDoor()
 	r.tally.StartOver()
 	r.tally.Note(c.Slot, c.Changes, r.cfg.Machine.StreamHash())
-	r.tracker, r.slots, r.passed = release.NewTracker[*slot](), nil, 0
+	r.tracker, r.slots, r.passed = newTracker(r), nil, 0
 	r.disk.mutations, r.disk.issued, r.disk.saved = nil, c.Slot, c.Slot
 	for number := c.Slot + 1; number <= r.log.Highest(); number++ {
 		e := r.log.At(number)

@@ -144,11 +144,15 @@ func (c *trial) judgeHotKeys() Figures {
 	c.skew()
 	hot, others := c.measureHot(usualLoad, 12*time.Second)
 	forSkew := (bound * 2 / 5).Truncate(ms) // 20 ms, or none
-	switch c.options.Geography {
-	case "kestrel":
+	allowance := 35*ms + forSkew
+	switch geography := c.options.Geography; {
+	case geography == "kestrel":
 		c.atMost("read p99", hot.ReadP99, bound+5*ms)
 		c.atMost("write p99", max(hot.WriteP99, others.WriteP99), 300*ms+forSkew)
-	case "wide": // Both cannot be quick, so reads may lose what writes gain.
+	case geography == "wide" && bound == ms: // Reads come first where they need not wait at all.
+		c.atMost("read p99", hot.ReadP99, bound+2*ms)
+		allowance = 80 * ms
+	case geography == "wide": // Both cannot be quick, so reads may lose what writes gain.
 		gain := max(c.stampedFloor()-hot.WriteP99, 0)
 		if c.number <= 4 { // With these skews they lose little, however much writes gain.
 			gain = min(gain, 24*ms)
@@ -157,7 +161,7 @@ func (c *trial) judgeHotKeys() Figures {
 	default:
 		c.atMost("read p99", hot.ReadP99, bound+5*ms)
 	}
-	c.atMost("write p99", max(hot.WriteP99, others.WriteP99), min(c.stampedFloor()+20*ms, c.Floor(c.nodes)+35*ms+forSkew))
+	c.atMost("write p99", max(hot.WriteP99, others.WriteP99), min(c.stampedFloor()+20*ms, c.Floor(c.nodes)+allowance))
 	c.readsStayedLocal(others)
 	return hot
 }

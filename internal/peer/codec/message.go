@@ -181,14 +181,22 @@ func packSurvey(s *wire.Survey) *pb.Survey {
 	links := each(s.Links, func(l wire.Link) *pb.Link {
 		return &pb.Link{To: string(l.To), RoundTrip: int64(l.RoundTrip), Offset: int64(l.Offset)}
 	})
-	return &pb.Survey{Seq: s.Seq, Links: links, Backups: names[string](s.Backups), Met: each(s.Met, func(key string) []byte { return []byte(key) }), Lost: int64(s.Lost), SittingOut: s.SittingOut, TokenMemory: s.TokenMemory, ClockError: int64(s.ClockError)}
+	return &pb.Survey{
+		Seq: s.Seq, Links: links, Backups: names[string](s.Backups), Met: each(s.Met, func(key string) []byte { return []byte(key) }),
+		Lost: int64(s.Lost), SittingOut: s.SittingOut, TokenMemory: s.TokenMemory, ClockError: int64(s.ClockError),
+		OverrunSlot: uint64(s.Overrun.Slot), OverrunBy: int64(s.Overrun.By),
+	}
 }
 
 func unpackSurvey(p *pb.Survey) *wire.Survey {
 	links := each(p.Links, func(l *pb.Link) wire.Link {
 		return wire.Link{To: wire.NodeID(l.To), RoundTrip: time.Duration(l.RoundTrip), Offset: time.Duration(l.Offset)}
 	})
-	return &wire.Survey{Seq: p.Seq, Links: links, Backups: names[wire.NodeID](p.Backups), Met: each(p.Met, func(key []byte) string { return string(key) }), Lost: time.Duration(p.Lost), SittingOut: p.SittingOut, TokenMemory: p.TokenMemory, ClockError: time.Duration(p.ClockError)}
+	return &wire.Survey{
+		Seq: p.Seq, Links: links, Backups: names[wire.NodeID](p.Backups), Met: each(p.Met, func(key []byte) string { return string(key) }),
+		Lost: time.Duration(p.Lost), SittingOut: p.SittingOut, TokenMemory: p.TokenMemory, ClockError: time.Duration(p.ClockError),
+		Overrun: wire.Overrun{Slot: wire.Slot(p.OverrunSlot), By: time.Duration(p.OverrunBy)},
+	}
 }
 
 func packRenew(r *wire.Renew) *pb.Renew {

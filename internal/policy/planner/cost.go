@@ -91,6 +91,7 @@ type model struct {
 
 	conditions schedule.Conditions
 	toLeader   []time.Duration
+	fromLeader []time.Duration
 	ahead      []time.Duration // of the leader's clock
 	readRate   []float64       // of one connection, a second
 }
@@ -107,6 +108,7 @@ func (pl *plan) newModel(c Cluster, regions []string) *model {
 	m.earlier = make([]time.Duration, len(nodes))
 	for i, writer := range nodes {
 		m.toLeader = append(m.toLeader, c.Distance(writer, c.Leader))
+		m.fromLeader = append(m.fromLeader, c.Distance(c.Leader, writer))
 		m.readRate = append(m.readRate, pl.all.reads[i].weight()/pl.seconds()/sharedConnections)
 		if c.Ahead != nil {
 			m.ahead[i] = c.Ahead(writer) - c.Ahead(c.Leader)
@@ -119,7 +121,7 @@ func (pl *plan) newModel(c Cluster, regions []string) *model {
 			votes = append(votes, through(voter.Node))
 		}
 		for _, node := range nodes {
-			heard, roundTrip = append(heard, through(node)), append(roundTrip, 2*c.Distance(writer, node))
+			heard, roundTrip = append(heard, through(node)), append(roundTrip, c.Distance(writer, node)+c.Distance(node, writer))
 		}
 		slices.Sort(votes)
 		m.chosen = append(m.chosen, max(votes[c.View.Majority()-1], through(writer)))

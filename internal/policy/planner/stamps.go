@@ -49,7 +49,7 @@ func (m *model) schedule(l load, responders set, contended bool) schedule.Plan {
 func (m *model) site(region int, responders set) schedule.Site {
 	way := m.toLeader[region]
 	return schedule.Site{
-		ToLeader: way, Received: way, Heard: m.latency(region, responders) - way,
+		ToLeader: way, Received: m.fromLeader[region], Heard: m.latency(region, responders) - way,
 		Ahead: m.ahead[region], Reads: responders.has(region),
 	}
 }

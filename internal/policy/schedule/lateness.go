@@ -1,31 +1,117 @@
 package schedule
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
 
-const (
-	latenessStep = 200 * time.Microsecond
-	lateShare    = 0.02
-
-	// A new leader starts from about what batching and a quiet network add.
-	firstLateness = 6 * time.Millisecond
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-// Lateness estimates how much later than the round trip explains the leader learns that a
-// peer has a write. Jitter, queues and batching all add to it, and they add about as much
-// between any two nodes. It settles where one report in fifty is later still.
-//
-// Each report moves it by one step at most, so a stall hardly counts.
-type Lateness struct{ shift time.Duration }
+const (
+	// A new leader starts from about what batching and a quiet network add.
+	firstLateness = 6 * time.Millisecond
 
-// Observe takes the lateness of one report.
-func (l *Lateness) Observe(late time.Duration) {
-	if late > l.Estimate() {
-		l.shift += latenessStep
-	} else {
-		l.shift -= time.Duration(lateShare * float64(latenessStep))
-	}
-	l.shift = min(max(l.shift, -firstLateness), Allowance)
+	// latenessMemory is 15 surveys.
+	latenessMemory = 3 * time.Second
+
+	// One of this many of a node's findings may be later than the estimate. A pause or a change
+	// of route spoils only one or two, so it does not slow the writes that come after it.
+	ignoreOneIn = 4
+
+	// A node with fewer findings than this counts as firstLateness, since none of them would be ignored.
+	minFindings = ignoreOneIn
+)
+
+// Lateness is the leader's estimate of how much later than distances explain the responders have
+// all that they need to release a write. Jitter, repairs of lost packets, queues and slow disks add to it.
+//
+// Distances alone predict when that is, and follow a new route or a new leader within a second. The
+// leader puts each release some margin beyond the prediction, and remembers that margin. In each
+// survey, a responder names the write whose reports came latest, measured against its release.
+// The two add up to the margin that this write would have needed. That sum does not depend on
+// the margin that it had, so the estimate does not chase itself.
+type Lateness struct {
+	margins  []margin // in log order
+	findings map[wire.NodeID][]finding
 }
 
-// Estimate returns the present estimate.
-func (l *Lateness) Estimate() time.Duration { return firstLateness + l.shift }
+// A margin holds from its slot until the next.
+type margin struct {
+	slot wire.Slot
+	at   time.Duration
+	size time.Duration
+}
+
+type finding struct {
+	at     time.Duration
+	needed time.Duration
+}
+
+// Stamped notes that a slot's release was put some time beyond the prediction.
+func (l *Lateness) Stamped(now time.Duration, slot wire.Slot, beyond time.Duration) {
+	for len(l.margins) > 1 && l.margins[1].at < now-latenessMemory {
+		l.margins = l.margins[1:]
+	}
+	if n := len(l.margins); n == 0 || l.margins[n-1].size != beyond {
+		l.margins = append(l.margins, margin{slot, now, beyond})
+	}
+}
+
+// Hear takes a responder's finding.
+func (l *Lateness) Hear(now time.Duration, node wire.NodeID, latest wire.Overrun) {
+	i, exact := slices.BinarySearchFunc(l.margins, latest.Slot, func(m margin, slot wire.Slot) int { return cmp.Compare(m.slot, slot) })
+	if !exact {
+		i--
+	}
+	if i < 0 {
+		return // It names no slot, or one that another leader stamped.
+	}
+	if l.findings == nil {
+		l.findings = map[wire.NodeID][]finding{}
+	}
+	l.findings[node] = append(l.recent(now, node), finding{now, l.margins[i].size + latest.By})
+}
+
+func (l *Lateness) recent(now time.Duration, node wire.NodeID) []finding {
+	findings := l.findings[node]
+	for len(findings) > 0 && findings[0].at < now-latenessMemory {
+		findings = findings[1:]
+	}
+	return findings
+}
+
+// Estimate returns the margin that would have served the responder that needs the most.
+func (l *Lateness) Estimate(now time.Duration) time.Duration {
+	var estimates []time.Duration
+	for node := range l.findings {
+		findings := l.recent(now, node)
+		if len(findings) >= minFindings {
+			latestFirst := slices.SortedFunc(slices.Values(findings), func(a, b finding) int { return cmp.Compare(b.needed, a.needed) })
+			estimates = append(estimates, latestFirst[len(findings)/ignoreOneIn].needed)
+		} else if len(findings) > 0 { // The near responders, which need least, are the first to have enough.
+			estimates = append(estimates, firstLateness)
+		}
+	}
+	if len(estimates) == 0 {
+		return firstLateness
+	}
+	return max(slices.Max(estimates), 0)
+}
+
+// Overruns is a responder's part in Lateness.
+type Overruns struct{ latest wire.Overrun }
+
+// Note takes how long after a slot's planned release its reports were complete.
+func (o *Overruns) Note(slot wire.Slot, by time.Duration) {
+	if o.latest.Slot == 0 || by > o.latest.By {
+		o.latest = wire.Overrun{Slot: slot, By: by}
+	}
+}
+
+// Tell returns the greatest since the last call.
+func (o *Overruns) Tell() wire.Overrun {
+	latest := o.latest
+	o.latest = wire.Overrun{}
+	return latest
+}

@@ -9,7 +9,7 @@
 //
 //	meetings.go  which ranges can gain by stop times
 //	plan.go      how late a stop time should be, and what it costs
-//	lateness.go  how much later reports come than distance explains
+//	lateness.go  how much later the responders have their reports than distance explains
 //	sharing.go   keeps one user's commands from delaying all the others
 package schedule
 
@@ -19,8 +19,10 @@ import (
 )
 
 const (
-	// Allowance is how much a stop time may add to the slowest write of an audience.
-	Allowance = 35 * time.Millisecond
+	// A stop time may add maxAllowance to the slowest write of an audience, to keep reads from waiting. Reads wait
+	// for the clock bound whatever the stop time, so that comes out of it, down to minAllowance.
+	minAllowance = 35 * time.Millisecond
+	maxAllowance = 80 * time.Millisecond
 
 	// NoLimit is a Budget under which only reads count.
 	NoLimit = time.Hour
@@ -53,7 +55,7 @@ type Conditions struct {
 	Bound    time.Duration // how long a release waits past the stop time
 	Lateness time.Duration // see Lateness
 
-	// Budget, unless zero, takes the place of the floor plus the Allowance.
+	// Budget, unless zero, takes the place of the floor plus the allowance.
 	Budget time.Duration
 
 	// Handicap is how much slower this leader is than the best would be without stop times.
@@ -75,6 +77,9 @@ type Plan struct {
 	// not shorten the wait of reads.
 	Delay time.Duration
 
+	// Due is the Delay that reads would need if nothing were ever late.
+	Due time.Duration
+
 	Floor time.Duration // the slowest writer's latency without stop times
 	Write time.Duration // and with them
 
@@ -89,7 +94,8 @@ func Make(sites []Site, c Conditions) Plan {
 	p := Plan{bound: c.Bound}
 	p.Floor, p.Hold = p.worst(sites)
 	if c.Bound > 0 {
-		p.Delay = max(min(useful(sites, c), affordable(sites, c, p.Floor))-c.Bound, 0)
+		p.Due = lastHeard(sites) - c.Bound
+		p.Delay = max(min(p.Due+c.Lateness, affordable(sites, c, p.Floor)-c.Bound), 0)
 	}
 	p.Write, p.Wait = p.worst(sites)
 	if p.Wait >= p.Hold {
@@ -98,11 +104,11 @@ func Make(sites []Site, c Conditions) Plan {
 	return p
 }
 
-// useful returns when the last responder has its reports, by the clocks of those who wait.
-func useful(sites []Site, c Conditions) (latest time.Duration) {
+// lastHeard returns when the last responder has its reports, by the clocks of those who wait.
+func lastHeard(sites []Site) (latest time.Duration) {
 	for _, s := range sites {
 		if s.Reads {
-			latest = max(latest, s.Heard+s.Ahead+c.Lateness)
+			latest = max(latest, s.Heard+s.Ahead)
 		}
 	}
 	return latest
@@ -112,7 +118,7 @@ func useful(sites []Site, c Conditions) (latest time.Duration) {
 func affordable(sites []Site, c Conditions, floor time.Duration) time.Duration {
 	limit := c.Budget
 	if limit == 0 {
-		limit = floor + Allowance - c.Handicap
+		limit = floor + max(maxAllowance-c.Bound, minAllowance) - c.Handicap
 		if c.Contended {
 			limit += time.Duration(skewShare * float64(skew(sites)))
 		}

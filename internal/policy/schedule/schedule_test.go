@@ -24,16 +24,18 @@ func TestTheDial(t *testing.T) {
 		change      func(sites []Site)
 		write, wait time.Duration
 	}{
-		"no bound":            {Conditions{}, nil, 320 * ms, 200 * ms},
-		"a useless bound":     {Conditions{Bound: 220 * ms}, nil, 320 * ms, 200 * ms},
-		"the allowance":       {Conditions{Bound: ms}, nil, 355 * ms, 16 * ms},
-		"less lateness":       {Conditions{Bound: ms, Lateness: 4 * ms}, nil, 349 * ms, 22 * ms},
-		"less a handicap":     {Conditions{Bound: ms, Handicap: 10 * ms}, nil, 345 * ms, 26 * ms},
-		"a generous budget":   {Conditions{Bound: ms, Budget: time.Second}, nil, 370 * ms, ms},
-		"a budget too small":  {Conditions{Bound: ms, Budget: ms}, nil, 320 * ms, 51 * ms},
-		"only near writes":    {Conditions{Bound: ms}, func(s []Site) { s[1].Writes = false }, 320 * ms, ms},
-		"far's clock is slow": {Conditions{Bound: 50 * ms}, func(s []Site) { s[1].Ahead = -50 * ms }, 355 * ms, 115 * ms},
-		"and keys are hot":    {Conditions{Bound: 50 * ms, Contended: true}, func(s []Site) { s[1].Ahead = -50 * ms }, 375 * ms, 95 * ms},
+		"no bound":             {Conditions{}, nil, 320 * ms, 200 * ms},
+		"a useless bound":      {Conditions{Bound: 220 * ms}, nil, 320 * ms, 200 * ms},
+		"within the allowance": {Conditions{Bound: ms}, nil, 370 * ms, ms},
+		"with lateness":        {Conditions{Bound: ms, Lateness: 4 * ms}, nil, 374 * ms, ms},
+		"the allowance":        {Conditions{Bound: 35 * ms}, nil, 365 * ms, 40 * ms},
+		"less lateness":        {Conditions{Bound: 35 * ms, Lateness: 4 * ms}, nil, 359 * ms, 46 * ms},
+		"less a handicap":      {Conditions{Bound: 35 * ms, Handicap: 10 * ms}, nil, 355 * ms, 50 * ms},
+		"a generous budget":    {Conditions{Bound: ms, Budget: time.Second}, nil, 370 * ms, ms},
+		"a budget too small":   {Conditions{Bound: ms, Budget: ms}, nil, 320 * ms, 51 * ms},
+		"only near writes":     {Conditions{Bound: ms}, func(s []Site) { s[1].Writes = false }, 320 * ms, ms},
+		"far's clock is slow":  {Conditions{Bound: 50 * ms}, func(s []Site) { s[1].Ahead = -50 * ms }, 355 * ms, 115 * ms},
+		"and keys are hot":     {Conditions{Bound: 50 * ms, Contended: true}, func(s []Site) { s[1].Ahead = -50 * ms }, 375 * ms, 95 * ms},
 	} {
 		sites := twoSites()
 		if c.change != nil {
@@ -45,15 +47,30 @@ func TestTheDial(t *testing.T) {
 	}
 }
 
-func TestLatenessFollowsTheSlowReportsAndNotAStall(t *testing.T) {
+func TestLatenessFollowsTheLatestResponderAndNotAStall(t *testing.T) {
 	var l Lateness
-	for i := range 20_000 {
-		l.Observe(time.Duration(i*37%100) * 100 * time.Microsecond)
+	var now time.Duration
+	var slot wire.Slot
+	survey := func(count int, needed, want time.Duration) {
+		t.Helper()
+		for range count {
+			now += 200 * ms
+			slot++
+			margin := l.Estimate(now)
+			l.Stamped(now, slot, margin)
+			l.Hear(now, "near", wire.Overrun{Slot: slot, By: -40*ms - margin})
+			l.Hear(now, "far", wire.Overrun{Slot: slot, By: needed - margin})
+		}
+		if got := l.Estimate(now); got != want {
+			t.Errorf("after %d surveys that needed %v, the estimate is %v, want %v", count, needed, got, want)
+		}
 	}
-	l.Observe(time.Second)
-	if got := l.Estimate(); got < 9*ms || got > 11*ms {
-		t.Errorf("reports are up to 10 ms late, and the estimate is %v", got)
-	}
+	survey(1, time.Second, firstLateness)
+	survey(20, 10*ms, 10*ms)
+	survey(2, time.Second, 10*ms)
+	survey(20, 10*ms, 10*ms)
+	survey(5, 30*ms, 30*ms)
+	survey(15, -3*ms, 0)
 }
 
 func TestMeetingsFollowTheRosterAndFade(t *testing.T) {

@@ -63,6 +63,9 @@ type Needs struct {
 // or of any earlier write's, waits for that write or shows it. So released slots that share
 // no key can be carried out in turns by user, and no client can tell.
 type Tracker[T any] struct {
+	// OnCleared, if set, hears of each slot that has only its stop time left to wait for.
+	OnCleared func(wire.Slot, *Needs)
+
 	unsettled  []*waiter[T]      // in log order
 	unreleased []*waiter[T]      // the last of those; the first of them is not due
 	ready      turns[*waiter[T]] // waiting for nothing, but not yet handed out
@@ -203,6 +206,9 @@ func (t *Tracker[T]) clear(w *waiter[T], now wire.Time) {
 	default:
 		w.clearedAt = now.Mono
 		t.stopped = append(t.stopped, w)
+		if t.OnCleared != nil {
+			t.OnCleared(w.slot, &w.Needs)
+		}
 	}
 }
 

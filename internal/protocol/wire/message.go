@@ -182,6 +182,15 @@ type Survey struct {
 	TokenMemory int64 // the bytes that it has for ONCE tokens; zero if it sets no limit
 
 	ClockError time.Duration // of the interval on which it relies (R17); zero if it has none
+
+	Overrun Overrun // the greatest since its last survey
+}
+
+// An Overrun says how long after a slot's planned release (R9) a responder had all the reports
+// for it. That is negative if they came in time. The zero Overrun says nothing.
+type Overrun struct {
+	Slot Slot
+	By   time.Duration
 }
 
 // Link is what a node has measured of its way to a voter.

@@ -1894,6 +1894,8 @@ type Survey struct {
 	Met           [][]byte               `protobuf:"bytes,13,rep,name=met,proto3" json:"met,omitempty"`
 	ClockError    int64                  `protobuf:"varint,14,opt,name=clock_error,json=clockError,proto3" json:"clock_error,omitempty"`
 	Seq           uint64                 `protobuf:"varint,20,opt,name=seq,proto3" json:"seq,omitempty"`
+	OverrunSlot   uint64                 `protobuf:"varint,30,opt,name=overrun_slot,json=overrunSlot,proto3" json:"overrun_slot,omitempty"`
+	OverrunBy     int64                  `protobuf:"zigzag64,31,opt,name=overrun_by,json=overrunBy,proto3" json:"overrun_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1980,6 +1982,20 @@ func (x *Survey) GetClockError() int64 {
 func (x *Survey) GetSeq() uint64 {
 	if x != nil {
 		return x.Seq
+	}
+	return 0
+}
+
+func (x *Survey) GetOverrunSlot() uint64 {
+	if x != nil {
+		return x.OverrunSlot
+	}
+	return 0
+}
+
+func (x *Survey) GetOverrunBy() int64 {
+	if x != nil {
+		return x.OverrunBy
 	}
 	return 0
 }
@@ -3653,7 +3669,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x10gathered_through\x18\r \x01(\x04R\x0fgatheredThrough\x12,\n" +
 	"\x12gathered_as_before\x18\x0e \x01(\bR\x10gatheredAsBefore\x12\x16\n" +
 	"\x06passed\x18\x0f \x01(\x10R\x06passed\x12'\n" +
-	"\x0fmembers_version\x18  \x01(\x04R\x0emembersVersionJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b!\x10\"J\x04\b\"\x10#\"\xe8\x01\n" +
+	"\x0fmembers_version\x18  \x01(\x04R\x0emembersVersionJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b!\x10\"J\x04\b\"\x10#\"\xaa\x02\n" +
 	"\x06Survey\x12!\n" +
 	"\x05links\x18\x01 \x03(\v2\v.perch.LinkR\x05links\x12\x18\n" +
 	"\abackups\x18\x02 \x03(\tR\abackups\x12\x12\n" +
@@ -3664,7 +3680,10 @@ const file_perch_proto_rawDesc = "" +
 	"\x03met\x18\r \x03(\fR\x03met\x12\x1f\n" +
 	"\vclock_error\x18\x0e \x01(\x03R\n" +
 	"clockError\x12\x10\n" +
-	"\x03seq\x18\x14 \x01(\x04R\x03seqJ\x04\b\x03\x10\x04\"M\n" +
+	"\x03seq\x18\x14 \x01(\x04R\x03seq\x12!\n" +
+	"\foverrun_slot\x18\x1e \x01(\x04R\voverrunSlot\x12\x1d\n" +
+	"\n" +
+	"overrun_by\x18\x1f \x01(\x12R\toverrunByJ\x04\b\x03\x10\x04\"M\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1d\n" +
 	"\n" +

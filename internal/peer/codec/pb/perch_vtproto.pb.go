@@ -1903,6 +1903,20 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OverrunBy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.OverrunBy)<<1)^uint64((m.OverrunBy>>63))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.OverrunSlot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverrunSlot))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Seq != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Seq))
 		i--
@@ -4186,6 +4200,12 @@ func (m *Survey) SizeVT() (n int) {
 	}
 	if m.Seq != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Seq))
+	}
+	if m.OverrunSlot != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverrunSlot))
+	}
+	if m.OverrunBy != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.OverrunBy))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9320,6 +9340,46 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverrunSlot", wireType)
+			}
+			m.OverrunSlot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverrunSlot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverrunBy", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.OverrunBy = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
