@@ -37,7 +37,7 @@ var recoveryMutants = []mutant{
 	{"R14/frozen_process_starts_over", "sim.TestR14SealThatNobodyElseGotIsUndone", noProgress, []patch{
 		{"recovery.Seal.IsBypassed", `s.part.bypassed.outlastsALease()`, `false`},
 	}},
-	{"R10/a_cut_is_no_freeze", "sim.TestACutThatLeaksIsNoRecordOfFreezes", noProgress, []patch{
+	{"R10/a_cut_is_no_freeze", "sim.TestTheGapsInALeakyCutAreNotCountedAsFreezes", noProgress, []patch{
 		{"replica.Replica.noteHearing", `!mostWereHeard(r.peers, began)`, `began < 0`},
 	}},
 	{"R21/recovery_warns_of_a_dispute", "sim.TestR21ARecoverySettlesNoDispute", wrongAnswer, []patch{
