@@ -113,7 +113,6 @@ func TestStopTimesFollowAChangeWithinSeconds(t *testing.T) {
 	}
 }
 
-// The new leader's writes could be released sooner than the old one's last, but wait behind them.
 func TestAHandoverToABetterLeaderHoldsNoRead(t *testing.T) {
 	t.Parallel()
 	playHot(t, Options{Geography: "kestrel", MaxClockOffset: ms}, 2, func(c *trial) Figures {
