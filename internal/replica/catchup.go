@@ -109,7 +109,7 @@ func (r *Replica) findSnapshot() {
 		if r.empty() && r.leftBehind(p) {
 			return false
 		}
-		return !p.silent && p.via == "" && p.report().Released > r.log.Received() && (measured || !r.empty())
+		return !p.silent && p.route.IsDirect() && p.report().Released > r.log.Received() && (measured || !r.empty())
 	}
 	c := &r.catchUp
 	fit := func(p *peer) bool {

@@ -91,7 +91,7 @@ func (r *Replica) feeds(p *peer) bool {
 // while the ballot is new. The takeover has then used up most of the second that writes may stall for.
 func (r *Replica) turnedAfarInTakeover(p *peer) bool {
 	feed := r.byName[p.report().Feed]
-	if feed == nil || p.member.Voter || r.awake > r.takeover.ballotAt+settledBallot {
+	if feed == nil || p.member.Voter || r.adviser.IsSettled(r.awake) {
 		return false
 	}
 	return r.roundTrip(p, feed) > r.roundTrip(p, r.self)+clearlyFarther

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/perchdb/perch/internal/peer/route"
 	"github.com/perchdb/perch/internal/protocol/fork"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -128,7 +129,7 @@ func (r *Replica) keepStopped() {
 func (r *Replica) tellOfStop() {
 	for _, m := range r.chosen.view.Members {
 		if m.Node != r.self.Node {
-			r.out.Messages = append(r.out.Messages, r.message(m.Node, "", r.stop))
+			r.out.Messages = append(r.out.Messages, r.message(m.Node, route.Detour{}, r.stop))
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/peer/route"
 	"github.com/perchdb/perch/internal/policy/planner"
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -44,10 +45,7 @@ type leader struct {
 	ordered  map[wire.Incarnation]uint64
 	unchosen int // bytes
 
-	// See hasLargeWrite.
-	lastLarge  wire.Slot     // the last whose write is large
-	largeSince time.Duration // from when some large write has always been unchosen, on the awake clock
-
+	large    route.LargeWrites
 	nextFill time.Duration // when the next no-op is due, on the awake clock
 
 	placement placement
@@ -84,12 +82,7 @@ func (r *Replica) noteOrdered(e *wire.Entry) {
 	l := r.leader
 	w := &e.Write
 	l.unchosen += w.Size()
-	if w.Size() >= slowWrite {
-		if l.lastLarge <= r.log.Chosen() {
-			l.largeSince = r.awake
-		}
-		l.lastLarge = e.Slot
-	}
+	l.large.Note(r.awake, e, r.log.Chosen())
 	if l.isNext(w) {
 		l.ordered[w.Origin] = w.Seq
 	}

@@ -195,7 +195,7 @@ func (r *Replica) onEcho(e *wire.Echo) {
 		r.takeover.unpromised(e.Probe.At)
 		return
 	}
-	r.takeover.progress(e.Probe.At)
+	r.adviser.NoteEcho(e.Probe.At)
 	if o := &r.origin; e.Ordered < e.Probe.Sent && e.Probe.At > o.rewoundAt {
 		o.rewind(r.awake)
 		if len(o.unchosen) > 0 && e.Ordered >= o.unchosen[0].write.Seq {

@@ -37,15 +37,6 @@ const (
 	// The rate of the leader's link is measured over this time.
 	linkMemory = 250 * time.Millisecond
 
-	// A link that was full counts as such for this long, which outlasts the repair of a lost packet.
-	fullLinkMemory = 600 * time.Millisecond
-
-	// One lost packet makes a link seem full for up to this long. That must not delay a takeover.
-	lossRepair = 250 * time.Millisecond
-
-	// A burst has queued this many times what the log would have at its best rate.
-	clearBurst = 1.4
-
 	// Once a write has gone unchosen for stuckAfter, or is overdue while no majority is heard, an origin may
 	// have only this share of leastWindow in flight. A narrow link needs more than writeTimeout for whole ones.
 	stuckAfter = writeTimeout / 2
@@ -98,8 +89,6 @@ type pressure struct {
 	// These are on the awake clock.
 	until                  time.Duration // the window applies
 	refusingUntil          time.Duration // there has lately been no room for a write
-	linkFullUntil          time.Duration // see watchLeaderLink
-	linkFullFor            time.Duration // for how long it has been seen so, since it last was not
 	floodUntil             time.Duration // writes have lately outrun a disk: see feedsFlood
 	wideUntil              time.Duration // see expectWide
 	seemingSince, seemedAt time.Duration // the first and last signs of the latest overload
@@ -123,7 +112,7 @@ func (r *Replica) weighPressure() {
 	p.received.fade(elapsed, time.Second)
 	p.released.fade(elapsed, due)
 	p.fromLeader.fade(elapsed, linkMemory)
-	p.stretch = max(p.stretch-p.stretch/(stretchMemory/beat), r.queueExcuse(min(r.generalDelay(), longestStretch)))
+	p.stretch = max(p.stretch-p.stretch/(stretchMemory/beat), r.queueExcuse(min(r.electorate().GeneralDelay(), longestStretch)))
 	if waiting := r.origin.waiting; len(waiting) > 0 && r.now.Mono > waiting[0].since+due {
 		p.until = r.awake + pressureMemory
 	}
@@ -223,76 +212,6 @@ func (r *Replica) queueExcuse(excuse time.Duration) time.Duration {
 		return 0
 	}
 	return excuse
-}
-
-// leaderLinkIsBusy reports whether the link from the leader carries too much to be one that trickles.
-func (r *Replica) leaderLinkIsBusy() bool {
-	return r.pressure.fromLeader.bytes/linkMemory.Seconds() >= leastCarried/tricklePatience.Seconds()
-}
-
-// watchLeaderLink notes when the link from the leader is full: probes are late, and the log is queued
-// ahead of their echoes, although it comes at about its best rate or because it holds a burst.
-func (r *Replica) watchLeaderLink(leader *peer, late, elapsed time.Duration) {
-	p := &r.pressure
-	queued := leader.report().Received > r.log.Received()
-	rate := p.fromLeader.windows() / linkMemory.Seconds()
-	if !r.leaderLinkIsFull() {
-		p.linkFullFor = 0
-	}
-	if late <= basePatience || !queued {
-		return
-	}
-	switch {
-	case r.burstIsQueued(leader, late):
-		p.linkFullFor = max(p.linkFullFor, lossRepair)
-	case !r.leaderLinkIsBusy() || rate < p.best/2:
-		return
-	}
-	p.linkFullUntil = r.awake + fullLinkMemory
-	p.linkFullFor += elapsed
-	r.compareWithRival(leader)
-}
-
-// burstIsQueued reports whether clearly more of a busy log is waiting than its best rate brings in the time
-// by which it is late. A lost packet or a dead lane would not explain that. A burst does, and one that
-// overflows a narrow link stops all its lanes before their rate can show that it is full.
-func (r *Replica) burstIsQueued(leader *peer, late time.Duration) bool {
-	p := &r.pressure
-	if p.best*leastWindow.bytes < leastCarried/tricklePatience.Seconds() {
-		return false
-	}
-	bestSlots := p.received.writes * p.best / p.received.windows()
-	waiting := leader.report().Received - r.log.Received()
-	return float64(waiting) > clearBurst*bestSlots*late.Seconds()
-}
-
-// leaderLinkIsFull reports whether that link is full, and no better one is known.
-func (r *Replica) leaderLinkIsFull() bool {
-	return r.awake < r.pressure.linkFullUntil && !r.rivalIsWider()
-}
-
-// drainExcuse returns how much of the leader's lateness is put down to a backlog on a full link.
-//
-// A new ballot would not mend that, and would add another copy of the unchosen writes to the queues.
-// Each ballot begins by sending such a copy, so more is excused in its first seconds.
-func (r *Replica) drainExcuse() time.Duration {
-	switch {
-	case !r.leaderLinkIsFull():
-		return 0
-	case r.awake < r.takeover.ballotAt+ballotDrain:
-		return ballotDrain
-	}
-	return leaderQueueExcuse
-}
-
-// freezeExcuse is how much longer than usual a healthy node may be silent. In an overload
-// any of them stops now and then, for its collector or its compactions. A full link loses
-// packets, and each loss stops a lane until it is repaired.
-func (r *Replica) freezeExcuse() time.Duration {
-	if r.overloaded() || (r.leaderLinkIsFull() && r.pressure.linkFullFor > lossRepair) {
-		return longestStretch
-	}
-	return 0
 }
 
 // expectWide is told of each command. One of thousands of keys may hold up every node's loop before any

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/peer/route"
 	"github.com/perchdb/perch/internal/protocol/recovery"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -103,8 +104,8 @@ func (h recoveryHost) Archived(from wire.Slot, bytes int) []wire.Entry {
 // flushFrozen takes the place of all voting and leading.
 func (h recoveryHost) flushFrozen() {
 	if h.hasRoomForLog() {
-		if source, waited := h.seal.Fetch(h.awake); waited > tricklePatience {
-			h.goRound(h.peer(source)) // R11
+		if source, waited := h.seal.Fetch(h.awake); waited > route.Patience {
+			h.goRound(&h.peer(source).route) // R11
 		}
 	}
 	// A majority may run without a lease, while it waits to compare its data with this node's (R21).
@@ -118,7 +119,7 @@ func (h recoveryHost) snapshotSource() wire.NodeID {
 	present, _ := h.cfg.Fetched()
 	return h.seal.SnapshotSource(present, func(node wire.NodeID) bool {
 		p := h.byName[node]
-		if p == nil || p.silent || p.via != "" {
+		if p == nil || p.silent || !p.route.IsDirect() {
 			return false
 		}
 		if p.apart != nil {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/perchdb/perch/internal/peer/route"
 	"github.com/perchdb/perch/internal/protocol/removal"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -62,11 +63,11 @@ func (r *Replica) answerRelayed(m *wire.Message) {
 
 // answer sends a body back by the way that a message came, even if that is shut out.
 func (r *Replica) answer(m *wire.Message, body wire.Body) {
-	via := m.Via
-	if via == r.self.Node {
-		via = ""
+	way := route.Back(m)
+	if m.Via == r.self.Node {
+		way = route.Detour{}
 	}
-	r.out.Messages = append(r.out.Messages, r.message(m.From.Node, via, body))
+	r.out.Messages = append(r.out.Messages, r.message(m.From.Node, way, body))
 }
 
 func (r *Replica) tellOfRemoval(m *wire.Message) {

@@ -1,4 +1,3 @@
-// Package route judges the links between nodes.
 package route
 
 import "time"

@@ -223,7 +223,7 @@ var recoveryMutants = []mutant{
 		{"replica.Replica.nearestAhead", `feed == nil ||`, `true ||`},
 	}},
 	{"R14/founder_goes_round_a_bad_link", "sim.TestR11LaggardGoesRoundALinkBeforeARecovery", noProgress, []patch{
-		{"replica.recoveryHost.flushFrozen", `waited > tricklePatience`, `waited < 0`},
+		{"replica.recoveryHost.flushFrozen", `waited > route.Patience`, `waited < 0`},
 	}},
 	{"R14/one_command_one_outage", "sim.TestR14OneCommandRecoversFromOneOutage", wrongAnswer, []patch{
 		{"admin.recovering.step", `r.hadLeader = true`, ``},
@@ -334,16 +334,16 @@ var recoveryMutants = []mutant{
 
 	// Long tails in a restart.
 	{"R14/long_promise_is_awaited", "sim.TestR14LongTailCrossesEachLinkOnce/3_run_and_number_2_holds_it", noProgress, []patch{
-		{"replica.Replica.promise", `r.allowFor(t.ballotAt, p.Entries)`, ``},
+		{"replica.Replica.promise", `r.adviser.AllowFor(p.Ballot, r.adviser.BallotAt(), p.Entries)`, `0`},
 	}},
 	{"R14/long_proposal_is_awaited", "sim.TestR14LongTailCrossesEachLinkOnce/3_run_and_number_1_holds_it", noProgress, []patch{
 		{"replica.Replica.steer", `r.allowForProposals()`, ``},
 	}},
 	{"R14/restart_awaits_a_long_tail", "sim.TestR14LongTailCrossesEachLinkOnce/3_run_and_number_2_holds_it", noProgress, []patch{
-		{"replica.Replica.excuseTail", `leader.is(wire.LongTail)`, `false`},
+		{"leadership.Adviser.noteTail", `v.Leader.is(wire.LongTail)`, `false`},
 	}},
 	{"R14/wait_for_a_tail_ends", "sim.TestR14RestartGivesUpOnATailThatNeverComes", noProgress, []patch{
-		{"replica.Replica.hasTailInTransit", `r.awake < t.transit.until`, `t.transit.until != 0`},
+		{"leadership.Adviser.HasTailInTransit", `v.Now < a.transit.until`, `a.transit.until != 0`},
 	}},
 
 	// Folders of earlier releases.

@@ -13,7 +13,7 @@ func init() {
 			{"removal.Door.Update", `!d.final && `, ``},
 		}},
 		{"removed/is_sent_nothing", "sim.TestR15TheLogStopsFlowingToARemovedNode", wrongAnswer, []patch{
-			{"replica.Replica.sendVia", `r.shutsOut(to.Node)`, `false`},
+			{"replica.Replica.sendVia", `r.shutsOut(to)`, `false`},
 		}},
 		{"removed/is_told", "sim.TestR15ANodeThatWasAwayLearnsOfItsRemoval", noProgress, []patch{
 			{"replica.Replica.onReport", `report.Flags.Has(wire.ShutsOut)`, `false`},

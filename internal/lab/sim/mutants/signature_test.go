@@ -16,7 +16,7 @@ func init() {
 			{"replica.Replica.checkSignatures", `r.empty() ||`, `r.empty() || r.shutsOut(m.From.Node) ||`},
 		}},
 		{"R21/proof_takes_the_detour", "sim.TestR21AnOldDiskStopsBehindARelay", wrongAnswer, []patch{
-			{"replica.Replica.answer", `via == r.self.Node`, `true`},
+			{"replica.Replica.answer", `m.Via == r.self.Node`, `true`},
 		}},
 		{"R21/signature_is_checked", "sim.TestR21RemovedKeysStopNobody", fork, []patch{
 			{"signature.Signer.Judge", `!hmac.Equal(mac[:], signed.MAC[:])`, `!hmac.Equal(mac[:], mac[:])`},

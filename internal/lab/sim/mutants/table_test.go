@@ -229,32 +229,32 @@ var table = []mutant{
 		{"health.Standing.Bar", `2*s.probation`, `0`},
 	}},
 	{"R11/writes", "sim.TestR11WritesAndTheLogGoRoundADeadLink", noProgress, []patch{
-		{"replica.Replica.sendVia", `m := `, `if _, ok := body.(*wire.Submit); ok { via = "" }; m := `},
+		{"replica.Replica.sendVia", `m := `, `if _, ok := body.(*wire.Submit); ok { way = route.Detour{} }; m := `},
 	}},
 	{"R11/log", "sim.TestR11WritesAndTheLogGoRoundADeadLink", noProgress, []patch{
-		{"replica.Replica.sendVia", `m := `, `if _, ok := body.(*wire.Append); ok { via = "" }; m := `},
+		{"replica.Replica.sendVia", `m := `, `if _, ok := body.(*wire.Append); ok { way = route.Detour{} }; m := `},
 	}},
 	// A third node's word for what is released is a second way round, so both must go.
 	{"R11/other_detours", "sim.TestR11BothEndsLeaveADetourThatLeadsNowhere", noProgress, []patch{
-		{"replica.Replica.reportToAll", `r.testOtherDetour(p, sent)`, ``},
+		{"replica.Replica.reportToAll", `r.router().TestOtherDetour(&p.route, r.awake-p.heard, sent)`, ``},
 	}},
 	{"R11/other_detours_only_with_the_leader", "sim.TestR11AReaderKeepsItsFeedBesideABlindDetour", noProgress, []patch{
-		{"replica.Replica.testOtherDetour", `!withLeader`, `!withLeader && false`},
+		{"replica.Replica.reportToAll", `p.Peer == r.lead.Leader`, `true`},
 	}},
 	{"R11/reports", "sim.TestR11ReportsGoRoundADeadLink", noProgress, []patch{
-		{"replica.Replica.sendVia", `m := `, `if _, ok := body.(*wire.Report); ok { via = "" }; m := `},
+		{"replica.Replica.sendVia", `m := `, `if _, ok := body.(*wire.Report); ok { way = route.Detour{} }; m := `},
 		{"replica.Replica.release", `p.report().Released`, `0*p.report().Released`},
 	}},
 	{"R11/trickle", "sim.TestOneLinkTricklesAfterAnother", noProgress, []patch{
-		{"replica.Replica.goRound", `q == nil ||`, `true ||`},
+		{"route.Router.Blame", `other == nil ||`, `true ||`},
 	}},
 	{"R11/another_link_is_better", "sim.TestNoDetourWhereItWouldNotHelp", timing, []patch{
-		{"replica.Replica.goRound", `r.awake > q.sounding.passedAt+soundingInterval`, `false`},
+		{"route.Router.Blame", `now > other.probe.passedAt+probeInterval`, `false`},
 	}},
 	{"R11/detour_that_trickles", "sim.TestTwoVotersGoRoundWithoutEachOther", timing, []patch{
-		{"replica.peer.tricklesTo", `p.is(wire.GoingRound)`, `false`},
-		{"replica.peer.isDoubtfulWayTo", `to.isKnownBad()`, `false`}, // a second guard
-		{"replica.Replica.stuckHop", `!t.suspects`, `true`},          // and a third
+		{"route.Node.isDegradedWayTo", `n.is(wire.GoingRound)`, `false`},
+		{"route.Node.isDoubtfulWayTo", `to.isKnownBad()`, `false`},    // a second guard
+		{"replica.Replica.stuckHop", `!r.adviser.Suspects()`, `true`}, // and a third
 	}},
 	{"R11/restart_goes_round", "sim.TestR11RestartGoesRoundALinkWithoutTheLog/3_of_3/no_tail", noProgress, []patch{
 		{"replica.Replica.stuckHop", `!r.awaitsRestart()`, `true`},
@@ -263,19 +263,19 @@ var table = []mutant{
 		{"replica.Replica.mayBlameLinks", `r.awaitsRestart()`, `false`},
 	}},
 	{"R11/restart_tests_the_link", "sim.TestR11RestartGoesRoundALinkWithoutTheLog/3_of_3/second_tail", timing, []patch{
-		{"replica.Replica.goRound", `!p.sounding.isOverdue(r.awake)`, `false`},
+		{"route.Router.Blame", `!suspect.probe.isOverdue(now)`, `false`},
 	}},
 	{"R11/ended_leader_blames_no_link", "sim.TestR11WaitForARecoveryKeepsANarrowLink", timing, []patch{
 		{"replica.Replica.stuckHop", `leader.Peer != r.lead.Leader`, `false`},
 	}},
 	{"R11/voter_on_a_detour_is_served", "sim.TestR11BareMajorityWithADetourSettles", noProgress, []patch{
-		{"replica.Replica.leaderLacksMajority", `r.hearsRelay(p)`, `false`},
+		{"leadership.Adviser.isServed", `v.hearsRelay(n)`, `false`},
 	}},
 	{"R11/voter_going_round_is_served", "sim.TestR11BareMajorityThatGoesRoundKeepsItsLeader", timing, []patch{
-		{"replica.Replica.leaderLacksMajority", `p.is(wire.GoingRound)`, `false`},
+		{"leadership.Adviser.isServed", `n.is(wire.GoingRound)`, `false`},
 	}},
 	{"R11/deaf_voter_on_a_detour_is_not_served", "sim.TestADeafVoterOnADetourMakesNoMajorityForTheLeader", timing, []patch{
-		{"replica.Replica.leaderLacksMajority", `r.answerDelay(p) <= r.generalDelay()+silence`, `true`},
+		{"leadership.Adviser.isServed", `n.AnswerDelay <= v.GeneralDelay()+a.Silence`, `true`},
 	}},
 	{"R12/another_feed", "sim.TestR12ReadersOfAPausedLeaderFindAnotherFeed", timing, []patch{
 		{"replica.Replica.mayFeedReader", `p.silent || `, ``},
@@ -512,30 +512,30 @@ var table = []mutant{
 		{"replica.Replica.run", `r.passed += s.weight`, `s.weight = 0`},
 	}},
 	{"mended/patience_outlasts_a_queue", "sim.TestBurstOnNarrowLinksPasses", noProgress, []patch{
-		{"replica.Replica.wasHasty", `t.progressAt < t.ballotAt+settledBallot`, `r.awake < t.ballotAt+settledBallot`},
-		{"replica.Replica.drainExcuse", `!r.leaderLinkIsFull()`, `true`},   // a second guard
-		{"replica.Replica.watchLeader", `r.largeWriteExcuse(leader)`, `0`}, // and a third
+		{"leadership.Adviser.wasHasty", `a.progressAt < a.ballotAt+settledBallot`, `v.Now < a.ballotAt+settledBallot`},
+		{"route.gauge.backlogDelay", `!g.isFull(now, load)`, `true`}, // a second guard
+		{"route.Router.Path", `largeWriteDelay(leader, load)`, `0`},  // and a third
 		{"replica.Replica.writesAreStuck", `o.unchosen[0].since+stuckAfter`, `o.unchosen[0].since+time.Hour`},
 	}},
 	{"mended/less_patience_is_no_suspicion", "sim.TestR14RecoveryEndsOnANarrowLinkWithASlowDisk", noProgress, []patch{
-		{"replica.Replica.watchLeader", `t.slowness /= 2`, `t.slowness /= 1`},
+		{"leadership.Adviser.calmDown", `a.slowness /= 2`, `a.slowness /= 1`},
 	}},
 	{"mended/pauses_are_not_haste", "sim.TestPausesLeaveNoPatienceForADeafLeader", timing, []patch{
-		{"replica.Replica.wasHasty", `stopped &&`, `false && stopped &&`},
+		{"leadership.Adviser.wasHasty", `stopped &&`, `false && stopped &&`},
 	}},
 	{"mended/silence_is_no_queue", "sim.TestLeaderPausesAfterPatienceHasGrown", timing, []patch{
-		{"replica.Replica.silentFor", `r.leaderHasWorked()`, `false`},
+		{"leadership.Adviser.silentFor", `a.leaderHasWorked(v)`, `false`},
 	}},
 	{"mended/patience_outlasts_a_takeover", "sim.TestLeadersThatFreezeAsTheyTakeOver", noProgress, []patch{
-		{"replica.Replica.silentFor", `r.leaderHasWorked()`, `true`},
+		{"leadership.Adviser.silentFor", `a.leaderHasWorked(v)`, `true`},
 	}},
 	{"mended/voters_name_one_backup", "sim.TestLeadersPauseInTurn/far/3", timing, []patch{
-		{"replica.Replica.wantedLeader", `p == nil`, `p == nil || i == 0 && !r.fitToLead(p)`},
-		{"replica.Replica.rankBackups", `max(p.shunnedUntil, r.awake)`, `r.awake`}, // a second guard
-		{"replica.Replica.rankBackups", `r.byName[node].is(wire.Leased)`, `true`},
+		{"leadership.Adviser.Wanted", `n == nil`, `n == nil || i == 0 && !n.Admitted && !v.isSelf(n)`},
+		{"leadership.Adviser.RankBackups", `max(b.until, v.Now)`, `v.Now`}, // a second guard
+		{"leadership.Adviser.RankBackups", `v.voter(node).is(wire.Leased)`, `true`},
 	}},
 	{"mended/backup_without_a_lease", "sim.TestBestPlacedBackupWithoutALeaseIsPassedOver", timing, []patch{
-		{"replica.Replica.rankBackups", `r.byName[node].is(wire.Leased)`, `true`},
+		{"leadership.Adviser.RankBackups", `v.voter(node).is(wire.Leased)`, `true`},
 	}},
 	{"mended/lost_promise", "sim.TestWritesResumeSoonAfterALongPromiseWasLost", noProgress, []patch{
 		{"replica.takeover.unpromised", `probeAt > t.promisedAt`, `false`},

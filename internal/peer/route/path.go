@@ -1,0 +1,192 @@
+package route
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+const (
+	// A full link may hold up the log for this long. Beyond that it counts as bad, and not as full.
+	maxQueue = 1500 * time.Millisecond
+
+	// BallotDrain is for how long a link may be full of old copies. Each ballot sends the unchosen writes again.
+	BallotDrain = 10 * time.Second
+
+	// An echo that is less late than this shows no queue.
+	minQueue = 100 * time.Millisecond
+
+	// A link that was full counts as such for this long, which outlasts the repair of a lost packet.
+	fullMemory = 600 * time.Millisecond
+
+	// One lost packet makes a link seem full for up to this long. That must not delay a takeover.
+	lossRepair = 250 * time.Millisecond
+
+	// A full link loses packets, and each loss may stop all its lanes for this long.
+	lossStall = 300 * time.Millisecond
+
+	// A burst has queued this many times what the log would have at its best rate.
+	clearBurst = 1.4
+)
+
+// firstWindow is what TCP lets a quiet connection carry in its first round trip. It
+// then takes a round trip for each doubling, and a second to reach a busy log's rate.
+const firstWindow = 14 << 10
+
+const (
+	// LargeWrite is the size from which a write takes a quiet connection more than two round trips.
+	LargeWrite = 3 * firstWindow
+
+	// The largest value takes it seven.
+	largeWriteRoundTrips = 8
+
+	// Connections that have carried large writes for this long, without a break, are no longer quiet.
+	largeWritesWarmUp = 4 * time.Second
+)
+
+// A Load is what the log asks of the link from the leader. Rates are in bytes a second.
+type Load struct {
+	Lead      wire.Lead
+	BallotAge time.Duration
+	Voters    int
+	Farthest  time.Duration // the longest round trip to any of them
+
+	Rate      float64 // of late
+	BestRate  float64 // of the last half minute
+	BestSlots float64 // the same, in slots a second
+
+	Arriving  float64 // the rate of all that the leader sends, old copies included
+	KeepsPace bool    // that is at least half of the log's best
+
+	Received wire.Slot // by this node
+}
+
+// IsBusy reports whether the link from the leader carries too much to be a degraded one.
+func (l Load) IsBusy() bool { return l.Arriving >= minRate }
+
+// A Path says how late the link from the leader may make a healthy leader seem, beyond its distance.
+type Path struct {
+	Queue time.Duration // the log's lane may be held up by what is ahead in it
+	Stall time.Duration // all lanes may stop, while a lost packet is repaired
+}
+
+// gauge is what a router knows of the link from the leader.
+//
+// The sender knows its own queue best. But behind a proxy or a deep buffer it sees its bytes taken, and
+// a sick leader is no judge of its own case. So the receiver judges, by what comes and how late.
+type gauge struct {
+	fullUntil time.Duration
+	fullFor   time.Duration // for how long it has been seen to be full, since it last was not
+
+	slowStart      time.Duration // see NoteNewLeader
+	slowStartUntil time.Duration
+
+	comparison comparison
+}
+
+// Path returns that of the link from the leader.
+func (r *Router) Path(now time.Duration, leader *Node, load Load) Path {
+	g := &r.leader
+	path := Path{Queue: max(r.SlowStart(now), g.backlogDelay(now, load), largeWriteDelay(leader, load))}
+	if g.isFull(now, load) && g.fullFor > lossRepair {
+		path.Stall = lossStall
+	}
+	return path
+}
+
+// Observe is told how late the leader's echoes are. It reports whether the link is now seen to be full: the log
+// is queued ahead of them, although it comes at about its best rate or because it holds a burst.
+func (r *Router) Observe(now, elapsed, late time.Duration, leader *Node, load Load) (isFull bool) {
+	g := &r.leader
+	if !g.isFull(now, load) {
+		g.fullFor = 0
+	}
+	if late <= minQueue || leader.Report.Received <= load.Received {
+		return false
+	}
+	switch {
+	case holdsBurst(leader, late, load):
+		g.fullFor = max(g.fullFor, lossRepair)
+	case !load.IsBusy() || !load.KeepsPace:
+		return false
+	}
+	g.fullUntil = now + fullMemory
+	g.fullFor += elapsed
+	return true
+}
+
+// holdsBurst reports whether clearly more of a busy log is waiting than its best rate brings in the time
+// by which it is late. A lost packet or a dead lane would not explain that. A burst does, and one that
+// overflows a narrow link stops all its lanes before their rate can show that it is full.
+func holdsBurst(leader *Node, late time.Duration, load Load) bool {
+	waiting := leader.Report.Received - load.Received
+	return load.BestRate >= minRate && float64(waiting) > clearBurst*load.BestSlots*late.Seconds()
+}
+
+// isFull reports whether the link is full, and no better one is known.
+func (g *gauge) isFull(now time.Duration, load Load) bool {
+	return now < g.fullUntil && !g.comparison.foundWider(now, load.Lead)
+}
+
+// backlogDelay returns for how long a backlog on a full link may hold up the log.
+//
+// A new ballot would not mend that, and would add another copy of the unchosen writes to the queues.
+// Each ballot begins by sending such a copy, so the queue may be longer in its first seconds.
+func (g *gauge) backlogDelay(now time.Duration, load Load) time.Duration {
+	switch {
+	case !g.isFull(now, load):
+		return 0
+	case load.BallotAge < BallotDrain:
+		return BallotDrain
+	}
+	return maxQueue
+}
+
+// NoteNewLeader gives a new leader time for its backlog, in case its connections were not
+// ready. The next would have to start from nothing too, so one takeover would lead to another.
+func (r *Router) NoteNewLeader(now time.Duration, load Load) {
+	g, backlog := &r.leader, uint(load.Rate/2)
+	g.slowStart = time.Duration(bits.Len(backlog/firstWindow)) * load.Farthest
+	g.slowStartUntil = now + 2*g.slowStart
+}
+
+// SlowStart returns for how long connections that have just come into use may hold up the log.
+func (r *Router) SlowStart(now time.Duration) time.Duration {
+	if now < r.leader.slowStartUntil {
+		return r.leader.slowStart
+	}
+	return 0
+}
+
+// largeWriteDelay returns for how long one large write may hold up the log. Echoes wait
+// behind it, and none of it shows until all has come. Another leader would have to send it too.
+func largeWriteDelay(leader *Node, load Load) time.Duration {
+	if !leader.is(wire.LargeWrite) {
+		return 0
+	}
+	return max(largeWriteRoundTrips*load.Farthest, maxQueue)
+}
+
+// LargeWrites is a leader's record of the large writes that it has ordered.
+type LargeWrites struct {
+	last  wire.Slot
+	since time.Duration // from when one has always been unchosen
+}
+
+// Note is told of each entry that the leader orders.
+func (l *LargeWrites) Note(now time.Duration, e *wire.Entry, chosen wire.Slot) {
+	if e.Size() < LargeWrite {
+		return
+	}
+	if l.last <= chosen {
+		l.since = now
+	}
+	l.last = e.Slot
+}
+
+// ArePassing reports whether one may be passing over quiet connections. That must end,
+// or a client that keeps sending such writes would keep a sick leader for ever.
+func (l *LargeWrites) ArePassing(now time.Duration, chosen wire.Slot) bool {
+	return l.last > chosen && now < l.since+largeWritesWarmUp
+}

@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/peer/route"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// links is a replica's end of the network. Package route judges the links and picks
+// the ways (R11). This file tells it only what the protocol expects to come.
+type links struct {
+	router      route.Router // see Replica.router
+	log, writes route.Flow   // from the feed, and to the leader
+}
+
+func newLinks(r *Replica) links {
+	return links{router: route.Router{
+		RoundTrip: func(a, b wire.NodeID) time.Duration { return r.roundTrip(r.byName[a], r.byName[b]) },
+		Send:      r.sendVia,
+		Log:       r.cfg.Log,
+	}}
+}
+
+// router returns the router, with its view of the nodes brought up to date.
+func (r *Replica) router() *route.Router {
+	router := &r.links.router
+	router.Self = r.self.routeNode()
+	router.Peers = router.Peers[:0]
+	for _, p := range r.peers {
+		router.Peers = append(router.Peers, p.routeNode())
+	}
+	return router
+}
+
+func (p *peer) routeNode() *route.Node {
+	n := &p.route
+	n.Name = p.Node
+	n.Region = p.member.Region
+	n.Voter = p.member.Voter
+	n.Silent = p.silent
+	n.Report = p.report()
+	return n
+}
+
+// logLoad returns what the log asks of the link from the leader.
+func (r *Replica) logLoad() route.Load {
+	p := &r.pressure
+	load := route.Load{
+		Lead:      r.lead,
+		BallotAge: r.awake - r.adviser.BallotAt(),
+		Farthest:  r.farthest(),
+		Rate:      p.received.bytes,
+		BestRate:  p.best * leastWindow.bytes,
+		BestSlots: p.received.writes * p.best / p.received.windows(),
+		Arriving:  p.fromLeader.bytes / linkMemory.Seconds(),
+		KeepsPace: p.fromLeader.windows()/linkMemory.Seconds() >= p.best/2,
+		Received:  r.log.Received(),
+	}
+	if !r.empty() {
+		load.Voters = len(r.chosen.view.Voters)
+	}
+	return load
+}
+
+// reviewWays has the log and the writes sent again where their way has changed.
+func (r *Replica) reviewWays() {
+	router := r.router()
+	router.Review(r.leader != nil)
+	for _, p := range r.peers {
+		if !router.MoveLog(r.awake, &p.route, func() route.Backlog { return r.backlogTo(p) }) {
+			continue
+		}
+		p.feed.active = false
+		if p.Node == r.lead.Leader.Node {
+			r.origin.rewind(r.awake)
+		}
+	}
+}
+
+func (r *Replica) backlogTo(p *peer) route.Backlog {
+	if o := &r.origin; p.Node == r.lead.Leader.Node && len(o.unchosen) > 0 {
+		return route.Backlog{Bytes: o.bytes, Late: r.now.Mono - o.unchosen[0].since - r.writeTime() - detourSlack}
+	}
+	if p.feed.active {
+		return route.Backlog{Bytes: p.feed.bytes, Late: p.lag - r.expectedLag(p)}
+	}
+	return route.Backlog{}
+}
+
+// tendLinks runs once a beat.
+func (r *Replica) tendLinks() {
+	router := r.router()
+	router.Retest(r.awake)
+	leader := r.byName[r.lead.Leader.Node]
+	if leader == nil {
+		return
+	}
+	standbys := router.Standbys(route.Roles{
+		Leader:    &leader.route,
+		Backups:   r.adviser.Backups(),
+		LogRate:   r.pressure.received.bytes,
+		WriteRate: float64(r.origin.bytes) / r.writeTime().Seconds(),
+	})
+	r.out.Standby = slices.DeleteFunc(standbys, func(s route.Standby) bool { return r.byName[s.To].feed.active })
+}
+
+// watchFlows looks for a degraded link.
+func (r *Replica) watchFlows() {
+	if hop := r.stuckHop(); hop != nil {
+		r.goRound(&hop.route)
+	}
+	var feed, leader *route.Node
+	if r.mayBlameLinks() && r.awake > r.adviser.BallotAt()+route.BallotDrain {
+		feed = r.directSource(r.reports.feed)
+		leader = r.directSource(r.lead.Leader.Node)
+	}
+	l, o := &r.links, &r.origin
+	if l.log.StuckFor(r.awake, feed, uint64(r.log.Received()), uint64(r.takeover.knownChosen)) > route.Patience {
+		r.goRound(feed)
+	}
+	stuck := l.writes.StuckFor(r.awake, leader, o.lastSeq-uint64(len(o.unchosen)), o.lastSeq)
+	if stuck == 0 || stuck <= route.Patience*time.Duration(1+o.unchosen[0].write.Size()/route.MinCarried) {
+		return // a large write shows no progress until all of it has come
+	}
+	// Writes also wait for disks, and for the log's way back. Only a probe that is late while
+	// the log is not shows that they are still on their way.
+	if r.awake > r.adviser.ProgressAt()+route.Patience && r.log.Received() >= leader.Report.Received {
+		r.goRound(leader)
+	}
+}
+
+// goRound blames a link. In a restart, its peer may itself be waiting for a third voter, so that needs proof.
+func (r *Replica) goRound(n *route.Node) { r.router().Blame(r.awake, n, r.awaitsRestart()) }
+
+// stuckHop returns the peer to which this voter's probes go first, if they take too long with nothing
+// much ahead of them either way. That is the leader, or the node on a detour to it. This shows a way
+// that is dead for the log, or only late, even in a ballot's first seconds if the log has been light.
+func (r *Replica) stuckHop() *peer {
+	leader := r.byName[r.lead.Leader.Node]
+	if leader == nil || leader == r.self || leader.silent {
+		return nil
+	}
+	// No probe comes back from a process that has ended, however good the link to the one that replaced it.
+	if r.awaitsRestart() && leader.Peer != r.lead.Leader {
+		return nil
+	}
+	// A restart does not wait for suspicion, which a long tail may hold off for minutes.
+	if (!r.adviser.Suspects() || r.lead.Ballot.Quorum != wire.Joined) && !r.awaitsRestart() {
+		return nil
+	}
+	if r.awake <= max(r.adviser.ProgressAt(), leader.route.LogMovedAt())+route.Patience {
+		return nil
+	}
+	load := r.logLoad()
+	onlyBusy := load.IsBusy() && !r.links.router.IsOutrun(r.awake, r.lead)
+	busy := onlyBusy || leader.is(wire.LargeWrite) || r.origin.bytes >= route.MinCarried
+	// After a busy log, this node's own old copies may be ahead of its probes.
+	draining := load.BallotAge <= route.BallotDrain && load.BestRate >= route.MinCarried
+	if busy || draining || !r.mayBlameLinks() {
+		return nil
+	}
+	return r.byName[cmp.Or(leader.route.Way(wire.LogLane).Via, leader.Node)]
+}
+
+// mayBlameLinks reports whether neither this node nor the whole cluster is slow.
+func (r *Replica) mayBlameLinks() bool {
+	slow := r.lacksSnapshot() || r.self.is(wire.Strained) || r.disk.bytes > mostUnsavedBytes || r.isBacklogged()
+	settled := r.countVoters(saying(wire.Current)) >= r.chosen.view.Majority()
+	return !slow && (settled || r.awaitsRestart()) && !r.overloaded()
+}
+
+// awaitsRestart reports whether this node is a voter that hears no joined majority. A restart or a recovery (R14)
+// may then need every voter that runs, so one bad link stops all, and too few suspect the leader to replace it.
+func (r *Replica) awaitsRestart() bool { return r.isVoter() && !r.hearsJoinedMajority() }
+
+// directSource returns a peer if it has the log, and is reached without a detour.
+func (r *Replica) directSource(node wire.NodeID) *route.Node {
+	p := r.byName[node]
+	if p == nil || p == r.self || p.silent {
+		return nil
+	}
+	if !p.route.IsDirect() || !p.is(wire.Current) || p.report().Lead != r.lead {
+		return nil
+	}
+	return &p.route
+}
