@@ -31,43 +31,40 @@ type Machine interface {
 	Reload()
 }
 
-// Op is one command on its way through the log. An Op that is overwritten or
-// out of sequence is dropped after Footprint. Any other passes through Order,
-// Run and Settle, on every node.
+// Op is what one slot holds for the machine: one command, or several in a row. An Op that is
+// overwritten or out of sequence is dropped after Footprint. Any other is applied, on every node,
+// after all earlier slots and before any later one.
 //
 // A command runs when it is released, not when it is chosen. So no unreleased
-// value exists anywhere, and nothing can reveal one by mistake. Commands that
-// share no key may run in different orders on different nodes, so Run must
-// depend on, and change, only what the footprint names.
+// value exists anywhere, and nothing can reveal one by mistake.
 type Op interface {
-	// Footprint says what the command touches.
+	// Footprint says what all of the commands touch.
 	Footprint() Footprint
 
-	// Order is called in log order, once the slot is chosen.
-	Order(slot wire.Slot)
-
-	// LateTies is asked after Order. It returns more ties, which depend on the slots before this one.
-	// Before Order it returns a guess at them, and changes nothing.
-	LateTies() []uint64
-
-	// NeedsDisk is asked once the command is released. For as long as it says yes, Load is
-	// called to read one key from the disk, so that Run need not. Before Order it is a guess, and changes nothing.
+	// NeedsDisk is asked before each Apply. For as long as it says yes, Load is
+	// called to read one key from the disk, so that the next command need not.
 	NeedsDisk(wantReply bool) bool
 	Load()
 
-	// Run carries the command out. It may skip building the reply if that is
-	// not wanted. A forwarded read is Run by itself, perhaps several times,
-	// and has no reply if only the log can answer it.
-	Run(wantReply bool) (reply []byte)
+	// Apply carries out the next command, and appends its changes for the disk. It may skip
+	// building the reply if that is not wanted. It is called again while the result says More.
+	Apply(slot wire.Slot, wantReply bool, changes []Mutation) (Result, []Mutation)
 
-	// Work returns what Run cost, in units of about half a nanosecond. Memory returns the
-	// bytes that it keeps until Settle. A few bytes of command can rewrite a large value.
-	Work() int
-	Memory() int
+	// Query answers a read that a peer has forwarded, and changes nothing. It may be
+	// repeated. There is no reply if only the log can give one.
+	Query() Result
+}
 
-	// Settle is called in log order, once every slot through this one has run.
-	// It appends the command's changes for the disk.
-	Settle(changes []Mutation) []Mutation
+// A Result is what came of one command.
+type Result struct {
+	Reply []byte
+
+	// User is charged for the command. Work is what it cost, in units of about half a nanosecond.
+	User User
+	Work int
+
+	// More says that the Op has another command.
+	More bool
 }
 
 // Footprint is what the protocol needs to know of a command.
@@ -75,28 +72,16 @@ type Footprint struct {
 	Keys   [][]byte
 	Hashes []uint64 // gate.Hash of each key
 
-	// IDs stand for the keys in the order of commands. They differ between nodes, and nobody can
-	// make two keys with one ID. So no user can make another's writes wait by choosing its keys.
-	IDs []uint64
-
-	// Ties order the command with others that have the same tie, as a shared
-	// key would, but hold no reads and have no responders. A ONCE token is one,
-	// and so is a connection whose writes must become visible in order. So is the ID
-	// of a watched key: ties and IDs are matched with each other too.
-	Ties []uint64
-
 	// Writes says that the command may change its keys.
 	Writes bool
 
 	// Blind says that it does not look at their values. It is only a hint.
 	Blind bool
 
-	// Foreign says that it may name keys that its user may not write. That too is only a hint.
-	Foreign bool
+	// Total says that it may change every key, and not only those that it names. It implies Writes.
+	Total bool
 
-	Scope Scope
-
-	// User says whose turn on the loop the command takes, and who is charged for it.
+	// User is who sent it.
 	User User
 }
 
@@ -159,18 +144,3 @@ type Estimate struct {
 	// Refusal, unless nil, keeps a command that has just arrived out of the log. It wraps ErrTryAgain.
 	Refusal error
 }
-
-// Scope says what a command waits for besides its keys.
-type Scope uint8
-
-const (
-	// Keyed commands wait only for earlier ones that share a key or a tie.
-	Keyed Scope = iota
-
-	// Prefix commands also wait until every earlier slot is settled.
-	Prefix
-
-	// Total commands are Prefix commands that share every key: all later
-	// commands wait for them, and if they write, so do all reads.
-	Total
-)

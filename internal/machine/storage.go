@@ -102,10 +102,9 @@ type Archive interface {
 
 // State is where a state machine keeps its data.
 //
-// Data is visible before it is saved. A write calls Put when it is released,
-// which may be out of log order, though never for one key. The same change
-// reaches the disk later, as a Mutation, once every slot before it is released
-// too. So memory and disk only ever hold released values.
+// Data is visible before it is saved. A write calls Put when it is applied, in log order.
+// The same change reaches the disk later, as a Mutation. So memory and disk only ever
+// hold released values.
 //
 // Get and Scan may be called from any goroutine, the rest only from the
 // protocol's loop. A hash is always gate.Hash of its key. None of them returns

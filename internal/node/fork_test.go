@@ -26,9 +26,8 @@ func (c *cluster) applyAlone(name, command string, spaces ...machine.Space) {
 	encoded, err := kv.Encode(bytes.Fields([]byte(command)), 0, wire.Time{})
 	c.check(err)
 	op := kv.NewMachine(s).Parse(encoded)
-	op.Order(checkpoint.Slot)
-	op.Run(false)
-	kept := slices.DeleteFunc(op.Settle(nil), func(m machine.Mutation) bool { return !slices.Contains(spaces, m.Space) })
+	_, changes := op.Apply(checkpoint.Slot, false, nil)
+	kept := slices.DeleteFunc(changes, func(m machine.Mutation) bool { return !slices.Contains(spaces, m.Space) })
 	c.check(s.SaveState([]*machine.Save{{Checkpoint: checkpoint, Mutations: kept}}))
 	c.check(s.Close())
 }

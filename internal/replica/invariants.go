@@ -35,7 +35,7 @@ func assertRunnable(r *Replica, s *slot) {
 	if s.footprint.Writes && len(s.footprint.Hashes) > 0 {
 		assert(s.mark != nil, "a write keeps its marks until it has run (R7)")
 	}
-	if s.total() {
+	if s.footprint.Total {
 		assert(s.restricts, "a write to all keys keeps the permit closed until it has run (R7)")
 	}
 }

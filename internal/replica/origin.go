@@ -19,10 +19,6 @@ const (
 	mostWrites         = 32 << 10
 	defaultFlightBytes = 16 << 20
 
-	// Writes that are carried out past a slow one stay in memory until that is too. Every node
-	// has them all, and refuses its own once they weigh this many times its FlightBytes.
-	mostPassedFlights = 4
-
 	// Those bounds are for heavy users. Light users, chores and operators may go this many
 	// times as far, so that no one user can shut them out.
 	lightReserve = 2
@@ -142,8 +138,7 @@ func (r *Replica) refusal() error {
 func (r *Replica) atCapacity(times int) bool {
 	flight := times * r.cfg.Tuning.FlightBytes
 	return r.origin.count+r.intake.count >= times*mostWrites ||
-		r.origin.bytes+r.intake.bytes >= flight ||
-		r.passed >= mostPassedFlights*flight
+		r.origin.bytes+r.intake.bytes >= flight
 }
 
 // sendWrites sends the leader the writes that it has not had, and now and then a

@@ -141,7 +141,7 @@ func (r *Replica) onQuery(from *peer, q *wire.Query) {
 	answer := &wire.Answer{Asker: from.Incarnation, ID: q.ID, Refused: true}
 	op := r.cfg.Machine.Parse(q.Command)
 	f := op.Footprint()
-	if f.Writes || f.Scope != machine.Keyed || len(f.Keys) == 0 || from.cluster != r.cluster {
+	if f.Writes || len(f.Keys) == 0 || from.cluster != r.cluster {
 		r.send(from, answer)
 		return
 	}
@@ -150,7 +150,7 @@ func (r *Replica) onQuery(from *peer, q *wire.Query) {
 		return
 	}
 	var reply []byte
-	r.cfg.Gate.Hold(f.Keys, f.Hashes, func() { reply = op.Run(true) }, func(answered bool) {
+	r.cfg.Gate.Hold(f.Keys, f.Hashes, func() { reply = op.Query().Reply }, func(answered bool) {
 		if answered && reply != nil { // Otherwise it needs a script that this node lacks.
 			answer.Reply, answer.Refused = reply, false
 		}

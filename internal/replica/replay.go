@@ -3,7 +3,9 @@ package replica
 import (
 	"errors"
 	"math"
+	"time"
 
+	"github.com/perchdb/perch/internal/apply"
 	"github.com/perchdb/perch/internal/data/migrate"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/lineage"
@@ -64,17 +66,17 @@ func Replay(boot machine.Boot, m machine.Machine, save func(*machine.Save) error
 	state := newLedger(boot.Checkpoint)
 	var mutations []machine.Mutation
 	unsaved := 0
+	applier := apply.New(apply.Config{Start: func(wire.Slot) {}, Stopwatch: func() time.Duration { return 0 }})
 	for i := range boot.Entries {
 		e := &boot.Entries[i]
 		if state.apply(e) && e.Command != nil {
-			op := m.Parse(e.Command)
-			op.Order(e.Slot)
-			for op.NeedsDisk(false) {
-				op.Load()
+			applier.Add(apply.Slot{Number: e.Slot, Op: m.Parse(e.Command)})
+		}
+		for applier.Backlog() > 0 {
+			for _, change := range applier.Step().Changes {
+				mutations = append(mutations, change)
+				unsaved += len(change.Key) + len(change.Value)
 			}
-			op.Run(false)
-			mutations = op.Settle(mutations)
-			unsaved += op.Memory() + e.Size()
 		}
 		if unsaved < replayBytes && i < len(boot.Entries)-1 {
 			continue

@@ -140,7 +140,9 @@ func (r *Replica) startFrom(c *wire.Checkpoint) {
 	r.updateDoor()
 	r.tally.StartOver()
 	r.tally.Note(c.Slot, c.Changes, r.cfg.Machine.StreamHash())
-	r.tracker, r.slots, r.passed = newTracker(r), nil, 0
+	r.tracker = newTracker(r)
+	r.applier = newApplier(r)
+	r.slots = nil
 	r.disk.mutations, r.disk.issued, r.disk.saved = nil, c.Slot, c.Slot
 	for number := c.Slot + 1; number <= r.log.Highest(); number++ {
 		e := r.log.At(number)

@@ -11,22 +11,19 @@ const warmKeys = 48
 // belongs to it has left the processor's caches. Those misses are most of the loop's
 // work. Taken one write at a time they add up; taken for many at once they overlap.
 type warmth struct {
-	chosen, released wire.Slot // through which the slots have been warmed for each step
+	released wire.Slot // through which the slots have been warmed to run
 
 	parsed []*slot
 	keys   [][]byte
 	hashes []uint64
-	ids    []uint64
 }
 
 // gather takes the keys of the first few slots, and returns the last of those.
 func (w *warmth) gather(slots []*slot) (last wire.Slot) {
 	clear(w.keys)
 	w.keys, w.hashes = w.keys[:0], w.hashes[:0]
-	w.ids = w.ids[:0]
 	for _, s := range slots[:min(len(slots), warmKeys)] {
 		w.keys, w.hashes = append(w.keys, s.footprint.Keys...), append(w.hashes, s.footprint.Hashes...)
-		w.ids = append(w.ids, s.footprint.IDs...)
 		if last = s.number; len(w.keys) >= warmKeys {
 			break
 		}
@@ -54,19 +51,10 @@ func (r *Replica) parseAll(count int, command func(i int) []byte) []*slot {
 	return w.parsed
 }
 
-// warmToChoose comes before a slot is handed to the tracker.
-func (r *Replica) warmToChoose(number wire.Slot) {
-	if w := &r.warmth; number > w.chosen {
-		w.chosen = w.gather(r.slots[number-r.settled.slot-1:])
-		r.tracker.Warm(w.ids)
-	}
-}
-
-// warmToRun comes before a slot is carried out. Most are, in log order.
+// warmToRun comes before a slot is carried out.
 func (r *Replica) warmToRun(number wire.Slot) {
 	if w := &r.warmth; number > w.released {
 		w.released = w.gather(r.slots[number-r.settled.slot-1:])
-		r.tracker.Warm(w.ids)
 		r.cfg.Gate.Warm(w.keys, w.hashes)
 		if r.cfg.Hints != nil {
 			r.cfg.Hints.Prefetch(w.keys, w.hashes)

@@ -28,7 +28,8 @@ func (*soleNode) Now() wire.Time { return wire.Time{} }
 func (n *soleNode) Status() *replica.Status { return &replica.Status{Cluster: n.cluster} }
 
 func (n *soleNode) Read(command []byte, done machine.Done) {
-	done(n.machine.Parse(command).Run(true), nil)
+	result, _ := n.machine.Parse(command).Apply(1, true, nil)
+	done(result.Reply, nil)
 }
 
 func (n *soleNode) Submit(command []byte, _ *sequence.Place, done machine.Done) {

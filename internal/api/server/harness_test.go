@@ -208,11 +208,10 @@ func (n *node) carryOut(c call) {
 	defer n.mu.Unlock()
 	op := n.machine.Parse(c.command)
 	n.slot++
-	op.Order(n.slot)
-	reply := op.Run(true)
-	n.state.Apply(op.Settle(nil))
+	result, changes := op.Apply(n.slot, true, nil)
+	n.state.Apply(changes)
 	n.machine.Chores(wire.Time{Mono: 1})
-	c.done(reply, nil)
+	c.done(result.Reply, nil)
 }
 
 func (n *node) nextCall() call {

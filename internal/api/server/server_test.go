@@ -41,14 +41,14 @@ func TestPipelinedWritesAreInFlightTogether(t *testing.T) {
 	n.manual.Store(true)
 	c := n.dial().send("SET a 1; INCR b; GET a; SET a 2; GET a; TAGGED t SET z 1")
 	calls := []call{n.nextCall(), n.nextCall(), n.nextCall(), n.nextCall(), n.nextCall()}
-	ties := func(i int) []uint64 { return n.machine.Parse(calls[i].command).Footprint().Ties }
+	tie := func(i int) uint64 { return n.machine.Quote(calls[i].command).Estimate(machine.Glance).Connection }
 	for i := range 4 {
-		if len(ties(i)) != 1 || !slices.Equal(ties(0), ties(i)) || calls[i].read {
-			t.Errorf("command %d is not tied to the first in the log: %v, %v", i, ties(i), ties(0))
+		if tie(i) == 0 || tie(i) != tie(0) || calls[i].read {
+			t.Errorf("command %d is not tied to the first in the log: %v, %v", i, tie(i), tie(0))
 		}
 	}
-	if len(ties(4)) != 0 {
-		t.Errorf("a tagged write is tied: %v", ties(4))
+	if tie(4) != 0 {
+		t.Errorf("a tagged write is tied: %v", tie(4))
 	}
 	n.carryOut(calls[1])
 	n.carryOut(calls[4])

@@ -160,7 +160,7 @@ func audit(state *tally, args [][]byte, inFlight int) (b bill, legal bool) {
 func (b bill) run(m *Machine, state *tally, encoded []byte) bill {
 	*state = tally{records: state.records, filter: state.filter}
 	before, start := allocated(), time.Now()
-	parsed := m.Parse(encoded)
+	parsed := m.parse(encoded)
 	parsed.Order(1)
 	reply := parsed.Run(true)
 	mutations := parsed.Settle(nil)

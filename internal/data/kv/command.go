@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/perchdb/perch/internal/api/resp"
-	"github.com/perchdb/perch/internal/machine"
 )
 
 // The limits on what a client may send and ask for.
@@ -67,17 +66,6 @@ type Command struct {
 // TouchesEverything reports whether the command reveals or changes keys that it
 // does not name. Its Kind says which of the two.
 func (c *Command) TouchesEverything() bool { return c.Keys == everything || c.Kind == StreamRead }
-
-// scope says what the command must wait for in the log besides its keys.
-func (c *Command) scope(keys [][]byte) machine.Scope {
-	switch {
-	case c.Keys == everything:
-		return machine.Total
-	case c.Kind == Write && slices.ContainsFunc(keys, isStreamKey):
-		return machine.Prefix // XADD replies with its position
-	}
-	return machine.Keyed
-}
 
 func isStreamKey(key []byte) bool { return string(key) == StreamKey }
 

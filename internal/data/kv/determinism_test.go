@@ -18,9 +18,9 @@ import (
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-// Nothing that is a node's own may reach the result of a log entry. One machine runs a random log
-// in order. A second runs it in any order that the footprints allow, restarts often, has a cold
-// cache, and wants only some replies. The replies, the work and the saved state must agree.
+// Nothing that is a node's own may reach the result of a log entry. One machine runs a random log.
+// A second runs it too, but restarts often, has a cold cache, and wants only some replies.
+// The replies, the work and the saved state must agree.
 //
 // Comparing the work finds a charge that differs even where no command is near its limit.
 func TestOneLogHasOneResult(t *testing.T) {
@@ -123,7 +123,7 @@ type loggedResult struct {
 }
 
 // chargedWork leaves out compiling, which depends on the node and counts against no allowance.
-func chargedWork(parsed machine.Op) int {
+func chargedWork(parsed staged) int {
 	if o := opOf(parsed); o != nil && o.opScripts != nil {
 		return parsed.Work() - o.compiling
 	}
@@ -163,7 +163,7 @@ func (w *logWriter) now() wire.Time {
 func (w *logWriter) append(command []byte) []byte {
 	op := w.order(command)
 	reply := op.Run(true)
-	w.log = append(w.log, loggedResult{command, reply, chargedWork(op.(orderedOp).Op)})
+	w.log = append(w.log, loggedResult{command, reply, chargedWork(op)})
 	w.state.Apply(op.Settle(nil))
 	return reply
 }
@@ -326,14 +326,12 @@ type logReplayer struct {
 
 	saved, settled int
 	unsaved        []machine.Mutation
-	open           []*replayedOp // those after settled that are ordered
+	open           []*replayedOp // those after settled that are parsed
 }
 
 type replayedOp struct {
-	machine.Op
-	footprint  machine.Footprint
+	staged
 	wantsReply bool
-	ran        bool
 }
 
 func newLogReplayer(t *testing.T, random *rand.Rand, log []loggedResult) *logReplayer {
@@ -356,14 +354,9 @@ func (r *logReplayer) step() {
 	case n < 16:
 		r.Chores(wire.Time{Mono: time.Hour, Wall: time.Hour})
 	case n < 60:
-		r.orderNext()
-	case len(r.open) == 0:
-	case n >= 85:
-		r.tryToRun(r.random.IntN(len(r.open)))
-	case r.open[0].ran:
-		r.unsaved = r.open[0].Settle(r.unsaved)
-		r.open = r.open[1:]
-		r.settled++
+		r.parseNext()
+	case len(r.open) > 0:
+		r.tryToRun(r.open[0])
 	}
 }
 
@@ -373,51 +366,31 @@ func (r *logReplayer) save() {
 	r.saved = r.settled
 }
 
-func (r *logReplayer) orderNext() {
+func (r *logReplayer) parseNext() {
 	next := r.settled + len(r.open)
 	if next == len(r.log) || len(r.open) == 40 {
 		return
 	}
-	op := r.Parse(r.log[next].command)
-	footprint := op.Footprint()
-	op.Order(wire.Slot(next + 1))
-	footprint.Ties = slices.Concat(footprint.Ties, op.LateTies())
-	r.open = append(r.open, &replayedOp{Op: op, footprint: footprint, wantsReply: r.random.IntN(2) == 0})
+	op := r.parse(r.log[next].command)
+	r.open = append(r.open, &replayedOp{staged: op, wantsReply: r.random.IntN(2) == 0})
 }
 
-func (r *logReplayer) tryToRun(i int) {
-	op := r.open[i]
-	if op.ran || op.footprint.Scope != machine.Keyed && i > 0 || slices.ContainsFunc(r.open[:i], op.waitsFor) {
-		return
-	}
+func (r *logReplayer) tryToRun(op *replayedOp) {
 	if op.NeedsDisk(op.wantsReply) {
 		op.Load()
 		return
 	}
-	reply := op.Run(op.wantsReply)
-	op.ran = true
-
-	// A repeat gets a long reply that is about to be dropped only if it runs before the first copy settles.
-	lost := []byte("-REPLYLOST")
-	want := r.log[r.settled+i]
-	if op.wantsReply && !bytes.Equal(reply, want.reply) && !bytes.HasPrefix(want.reply, lost) {
-		r.t.Fatalf("slot %d, %.200q, replied %.200q, and at first %.200q", r.settled+i+1, want.command, reply, want.reply)
+	want := r.log[r.settled]
+	r.open = r.open[1:]
+	r.settled++
+	var got machine.Result
+	got, r.unsaved = single{op.staged}.Apply(wire.Slot(r.settled), op.wantsReply, r.unsaved)
+	if op.wantsReply && !bytes.Equal(got.Reply, want.reply) {
+		r.t.Fatalf("slot %d, %.200q, replied %.200q, and at first %.200q", r.settled, want.command, got.Reply, want.reply)
 	}
-	if (op.wantsReply || op.footprint.Writes) && chargedWork(op.Op) != want.work {
-		r.t.Fatalf("slot %d, %.300q, cost %d, and at first %d", r.settled+i+1, want.command, chargedWork(op.Op), want.work)
+	if (op.wantsReply || op.Footprint().Writes) && chargedWork(op.staged) != want.work {
+		r.t.Fatalf("slot %d, %.300q, cost %d, and at first %d", r.settled, want.command, chargedWork(op.staged), want.work)
 	}
-}
-
-func (o *replayedOp) waitsFor(earlier *replayedOp) bool {
-	if earlier.ran {
-		return false
-	}
-	if earlier.footprint.Scope == machine.Total {
-		return true
-	}
-	own := slices.Concat(o.footprint.IDs, o.footprint.Ties)
-	shared := func(hash uint64) bool { return slices.Contains(own, hash) }
-	return slices.ContainsFunc(earlier.footprint.IDs, shared) || slices.ContainsFunc(earlier.footprint.Ties, shared)
 }
 
 func savedLines(state *kvtest.State) (lines []string) {

@@ -195,7 +195,7 @@ func TestOnlyTheLogAnswersForAScriptThatANodeLacks(t *testing.T) {
 	for _, known := range []bool{false, true} {
 		for _, line := range lines {
 			_, answered := readLocally(reader, line)
-			forwarded := n.Parse(encode(t, line)).Run(true)
+			forwarded := n.parse(encode(t, line)).Run(true)
 			if answered != known || (forwarded != nil) != known {
 				t.Errorf("%s: answered locally: %v, and to a peer: %q", line, answered, forwarded)
 			}
@@ -257,7 +257,7 @@ func TestARestartDoesNotChangeWhichScriptsGo(t *testing.T) {
 			source := fmt.Sprint("return\t", random.IntN(40), "--", strings.Repeat("x", 600<<10))
 			line := []string{"SCRIPT LOAD " + source, "EVAL " + source + " 0", "SCRIPT SHOW " + shaOf(source)}[random.IntN(3)]
 			op := n.order(Owner(random.IntN(2)).Meter(encode(t, line)))
-			opOf(op.(orderedOp).Op).entry = nil // It need not run.
+			opOf(op).entry = nil // It need not run.
 			n.state.Apply(op.Settle(nil))
 			if restarts == 1 && i%20 == 0 {
 				n.restart()

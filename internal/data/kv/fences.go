@@ -36,9 +36,8 @@ var (
 // A restore, or a recovery that loses writes, sets a lane back. Steps of one would then give out a
 // number that some process still holds, so perch import takes random steps.
 //
-// Each user has its own lanes, so none can stop another's import. A number changes in Run, since only
-// then is it known whether a FENCE under ONCE is a repeat. The commands on one lane share a tie, and so
-// run in log order. The numbers are never reset, not even by FLUSHALL. On disk:
+// Each user has its own lanes, so none can stop another's import.
+// The numbers are never reset, not even by FLUSHALL. On disk:
 //
 //	recordFence | owner:64 | lane:8  ->  number:64
 type fences map[lane]int64
@@ -67,12 +66,6 @@ func loadFences(state machine.Scanner) fences {
 func (o *op) lane() (_ lane, ok bool) {
 	index, ok := resp.ParseInt(o.args[1])
 	return lane{o.retry.owner, uint8(index)}, ok && index >= 0 && index < Lanes
-}
-
-func (o *op) tieToLane() {
-	if l, ok := o.lane(); ok {
-		o.ties = append(o.ties, tokenTie(l.recordKey()))
-	}
 }
 
 // passFence checks the command's number, and returns the lane's number after the command.

@@ -57,16 +57,7 @@ type Retention struct {
 
 // A Machine gives commands their meaning. It implements machine.Machine.
 //
-// Every node must reach the same result from the same log, although commands
-// that share nothing run in a different order on each. So state is of three
-// kinds, by when it may be touched:
-//
-//   - Keys, their watches, tokens and fences are read and changed in Run. The footprint
-//     names them, so the commands on any one of them run in log order.
-//   - What all commands depend on, the tick, the horizon, the quota of tokens and the scripts, changes in Order,
-//     and each command takes its copy there.
-//   - What all commands contribute to, the stream and the index of deadlines,
-//     changes in Settle.
+// Every node runs the same commands in the same order, and must reach the same results.
 //
 // Clocks and Retention only decide which chores to propose. The only time that a
 // result depends on is the one written into its command.
@@ -135,7 +126,7 @@ func (m *Machine) Position() uint64 { return m.tip.position.Load() }
 
 // Describe implements machine.Machine.
 func (m *Machine) Describe(command []byte) [][]byte {
-	o := opOf(m.Parse(command))
+	o := opOf(m.parse(command))
 	if o == nil || o.command == &reapCommand || !o.Footprint().Writes {
 		return nil
 	}
@@ -167,7 +158,9 @@ func (m *Machine) Reload() {
 }
 
 // Parse implements machine.Machine.
-func (m *Machine) Parse(command []byte) machine.Op {
+func (m *Machine) Parse(command []byte) machine.Op { return single{m.parse(command)} }
+
+func (m *Machine) parse(command []byte) staged {
 	if len(command) == 0 {
 		return unreadable{err: errUnreadable}
 	}

@@ -43,20 +43,12 @@ func encode(t testing.TB, line string) []byte {
 	return command
 }
 
-func (n *node) order(command []byte) machine.Op {
-	op := n.Parse(command)
+func (n *node) order(command []byte) staged {
+	op := n.parse(command)
 	n.slot++
 	op.Order(n.slot)
-	return orderedOp{op, op.LateTies()}
+	return op
 }
-
-// An orderedOp keeps the late ties that it had when it was ordered.
-type orderedOp struct {
-	machine.Op
-	lateTies []uint64
-}
-
-func (o orderedOp) LateTies() []uint64 { return o.lateTies }
 
 func (n *node) apply(command []byte) []byte {
 	op := n.order(command)
@@ -234,38 +226,39 @@ func TestTrim(t *testing.T) {
 	}
 }
 
-func TestAnyAllowedOrderGivesOneResult(t *testing.T) {
+func TestRestartsChangeNoResult(t *testing.T) {
 	for seed := range uint64(30) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		inOrder, shuffled := newNode(t), newNode(t)
+		steady, restarted := newNode(t), newNode(t)
 		for range 20 {
-			var ops []machine.Op
+			var log [][]byte
 			var want []string
 			for range 20 {
-				command := randomCommand(t, random, inOrder)
-				want, ops = append(want, string(inOrder.apply(command))), append(ops, shuffled.order(command))
+				command := randomCommand(t, random, steady)
+				want = append(want, string(steady.apply(command)))
+				log = append(log, command)
 			}
-			if got := runShuffled(shuffled, ops, random); !slices.Equal(got, want) {
+			if got := restarted.repliesTo(log); !slices.Equal(got, want) {
 				t.Fatalf("seed %d: got %q, want %q", seed, got, want)
 			}
 			if random.IntN(4) == 0 {
-				shuffled.restart()
+				restarted.restart()
 			}
 		}
-		if !reflect.DeepEqual(inOrder.state.Clone(), shuffled.state.Clone()) {
+		if !reflect.DeepEqual(steady.state.Clone(), restarted.state.Clone()) {
 			t.Fatalf("seed %d: the saved states differ", seed)
 		}
 	}
 }
 
-// The first release watched keys by their hashes, so its entries tie together keys that have the same one.
+// The first release watched keys by their hashes.
 func TestKeysWithOneHashGiveOneResultUnderTheFirstReleasesWatches(t *testing.T) {
 	keys := []string{"ban:42", twinOfBan42(t)}
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		inOrder, shuffled := newNode(t), newNode(t)
+		steady, restarted := newNode(t), newNode(t)
 		for range 3 {
-			var ops []machine.Op
+			var log [][]byte
 			var want []string
 			for range 6 {
 				key := keys[random.IntN(2)]
@@ -273,17 +266,17 @@ func TestKeysWithOneHashGiveOneResultUnderTheFirstReleasesWatches(t *testing.T) 
 					encode(t, "INCR "+key),
 					encode(t, "INCR "+key),
 					encode(t, "WATCH "+key),
-					ifUnchangedV1(encode(t, "EXEC 2 INCR other"), key, inOrder.slot),
+					ifUnchangedV1(encode(t, "EXEC 2 INCR other"), key, steady.slot),
 				}[random.IntN(4)]
-				want = append(want, string(inOrder.apply(command)))
-				ops = append(ops, shuffled.order(command))
+				want = append(want, string(steady.apply(command)))
+				log = append(log, command)
 			}
-			if got := runShuffled(shuffled, ops, random); !slices.Equal(got, want) {
+			if got := restarted.repliesTo(log); !slices.Equal(got, want) {
 				t.Fatalf("seed %d: got %q, want %q", seed, got, want)
 			}
-			shuffled.restart()
+			restarted.restart()
 		}
-		if !reflect.DeepEqual(inOrder.state.Clone(), shuffled.state.Clone()) {
+		if !reflect.DeepEqual(steady.state.Clone(), restarted.state.Clone()) {
 			t.Fatalf("seed %d: the saved states differ", seed)
 		}
 	}
@@ -313,24 +306,9 @@ func randomCommand(t *testing.T, random *rand.Rand, n *node) []byte {
 	return encode(t, fmt.Sprintf("ONCE %d INCR %d", b, a))
 }
 
-// runShuffled runs ops in a random order that their footprints allow.
-func runShuffled(n *node, ops []machine.Op, random *rand.Rand) []string {
-	replies := make([]string, len(ops))
-	names := func(i int) []uint64 {
-		return slices.Concat(ops[i].Footprint().IDs, ops[i].Footprint().Ties, ops[i].LateTies())
-	}
-	for settled := 0; settled < len(ops); {
-		i := settled + random.IntN(len(ops)-settled)
-		free := replies[i] == "" && (i == settled || ops[i].Footprint().Scope == machine.Keyed)
-		for j := settled; j < i && free; j++ {
-			free = replies[j] != "" || !slices.ContainsFunc(names(j), func(name uint64) bool { return slices.Contains(names(i), name) })
-		}
-		if free {
-			replies[i] = string(ops[i].Run(true))
-		}
-		for ; settled < len(ops) && replies[settled] != ""; settled++ {
-			n.state.Apply(ops[settled].Settle(nil))
-		}
+func (n *node) repliesTo(log [][]byte) (replies []string) {
+	for _, command := range log {
+		replies = append(replies, string(n.apply(command)))
 	}
 	return replies
 }

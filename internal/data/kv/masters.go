@@ -78,7 +78,7 @@ func (m *masters) load(state machine.Scanner) {
 	m.Store(record)
 }
 
-func (m *masters) parse(command []byte) machine.Op {
+func (m *masters) parse(command []byte) staged {
 	o := &mastersOp{masters: m, writes: command[0] == formChangeMasters}
 	if o.writes && json.Unmarshal(command[1:], &o.change) != nil {
 		return unreadable{err: errUnreadable}
@@ -95,10 +95,7 @@ type mastersOp struct {
 }
 
 func (o *mastersOp) Footprint() machine.Footprint {
-	return machine.Footprint{
-		Keys: mastersKeys, Hashes: mastersHashes, IDs: []uint64{keyID(mastersKeys[0])},
-		Writes: o.writes, User: machine.Unmetered,
-	}
+	return machine.Footprint{Keys: mastersKeys, Hashes: mastersHashes, Writes: o.writes, User: machine.Unmetered}
 }
 
 func (o *mastersOp) Run(bool) []byte {

@@ -18,12 +18,11 @@ func TestTheRecordOfTheMastersIsReadAndWrittenLikeAKey(t *testing.T) {
 	if !writes.Writes || reads.Writes || len(reads.Keys) == 0 || !slices.EqualFunc(writes.Keys, reads.Keys, bytes.Equal) {
 		t.Fatalf("the footprints are %+v and %+v", writes, reads)
 	}
-	change.Order(1)
-	change.Run(false)
-	state.Apply(change.Settle(nil))
+	_, changes := change.Apply(1, false, nil)
+	state.Apply(changes)
 
 	restarted := kv.NewMachine(state)
-	record, err := kv.ParseMasters(restarted.Parse(kv.ReadMasters()).Run(true))
+	record, err := kv.ParseMasters(restarted.Parse(kv.ReadMasters()).Query().Reply)
 	if err != nil || record.Seat("use").Node != "use-1" || restarted.Position() != 0 {
 		t.Errorf("after a restart, the record is %+v, %v, and the stream has %d entries", record, err, restarted.Position())
 	}

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -117,14 +116,6 @@ func (r *retry) cutTick(command []byte) []byte {
 	r.form = command[0]
 	r.tick = once.Tick(numberOf(command))
 	return command[numberSize:]
-}
-
-// tokenTie orders the copies of one write. Every node must find the same tie, so it cannot
-// have a secret seed. With a weaker hash, a user could choose a token that ties its own
-// write, perhaps a stalled one, to another user's.
-func tokenTie(token []byte) uint64 {
-	sum := sha256.Sum256(token)
-	return binary.BigEndian.Uint64(sum[:])
 }
 
 // replyRoom is the longest reply that the token's own charge pays for.

@@ -214,36 +214,35 @@ func TestOneUsersLoadFitsTheDefaultMemory(t *testing.T) {
 	}
 }
 
-func TestQuotasAreTheSameInAnyOrderAndAfterARestart(t *testing.T) {
+func TestQuotasAreTheSameAfterARestart(t *testing.T) {
 	seen := map[string]bool{}
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		inOrder, shuffled := newNode(t), newNode(t)
-		inOrder.Once.Lifetime = 3
-		shuffled.Once.Lifetime = 3
-		inOrder.Retention.TokenMemory = func() int64 { return 3000 + random.Int64N(3000) }
-		inOrder.Retention.Users = int(seed % 4)
+		steady, restarted := newNode(t), newNode(t)
+		steady.Once.Lifetime = 3
+		restarted.Once.Lifetime = 3
+		steady.Retention.TokenMemory = func() int64 { return 3000 + random.Int64N(3000) }
+		steady.Retention.Users = int(seed % 4)
 		for range 20 {
-			var ops []machine.Op
+			var log [][]byte
 			var want []string
 			for range 20 {
-				command := randomRetry(random, inOrder)
-				want = append(want, string(inOrder.apply(command)))
-				ops = append(ops, shuffled.order(command))
+				command := randomRetry(random, steady)
+				want = append(want, string(steady.apply(command)))
+				log = append(log, command)
 			}
-			for i, got := range runShuffled(shuffled, ops, random) {
+			for i, got := range restarted.repliesTo(log) {
 				code, _, _ := strings.Cut(want[i], " ")
 				seen[code] = true
-				// A repeat may run before the first copy is settled, and then it still finds the reply.
-				if got != want[i] && code != "-REPLYLOST" {
+				if got != want[i] {
 					t.Fatalf("seed %d: got %q, want %q", seed, got, want[i])
 				}
 			}
 			if random.IntN(3) == 0 {
-				shuffled.restart()
+				restarted.restart()
 			}
 		}
-		if !reflect.DeepEqual(inOrder.state.Clone(), shuffled.state.Clone()) {
+		if !reflect.DeepEqual(steady.state.Clone(), restarted.state.Clone()) {
 			t.Fatalf("seed %d: the saved states differ", seed)
 		}
 	}
@@ -272,9 +271,9 @@ func TestTokensWithOneHash(t *testing.T) {
 	}
 }
 
-func TestTokensMadeToCollideShareNoChainOrTie(t *testing.T) {
+func TestTokensMadeToCollideShareNoChain(t *testing.T) {
 	n, user := newNode(t), OwnerNamed("game")
-	weak, ties := map[uint64]bool{}, map[uint64]bool{}
+	weak := map[uint64]bool{}
 	const count = 1000
 	for i := range uint64(count) {
 		// Where these eight bytes equal XXH3's public secret, the next are multiplied by zero.
@@ -282,15 +281,14 @@ func TestTokensMadeToCollideShareNoChainOrTie(t *testing.T) {
 		token = binary.LittleEndian.AppendUint64(token, i)
 		weak[xxh3.Hash(user.qualify(token))] = true
 		command, _ := Encode(append([][]byte{[]byte("ONCE"), token}, words("SET k 1")...), 0, wire.Time{})
-		ties[n.Parse(user.Claim(command)).Footprint().Ties[0]] = true
 		n.apply(user.Claim(command))
 	}
 	chains := 0
 	for i := range n.tokens.known.index {
 		chains += n.tokens.known.index[i].Len()
 	}
-	if len(weak) != 1 || len(ties) != count || chains != count {
-		t.Errorf("%d tokens have %d weak hashes, %d ties and %d chains", count, len(weak), len(ties), chains)
+	if len(weak) != 1 || chains != count {
+		t.Errorf("%d tokens have %d weak hashes and %d chains", count, len(weak), chains)
 	}
 }
 

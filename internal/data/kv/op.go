@@ -3,14 +3,12 @@ package kv
 import (
 	"bytes"
 	"cmp"
-	"hash/maphash"
 	"slices"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/protocol/gate"
-	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -29,8 +27,6 @@ type op struct {
 
 	keys   [][]byte
 	hashes []uint64
-	ids    []uint64 // see keyID
-	ties   []uint64 // the token's first, if there is a token
 
 	size       int // of its encoding
 	connection uint64
@@ -70,8 +66,6 @@ type op struct {
 	room struct {
 		args    [3][]byte
 		hashes  [1]uint64
-		ids     [1]uint64
-		ties    [2]uint64
 		changes [1]change
 	}
 }
@@ -91,8 +85,7 @@ func (m *Machine) parseOp(encoded []byte) (o *op, err error) {
 		o = new(op)
 	}
 	*o = op{machine: m, size: len(encoded), user: machine.Unmetered, allowance: unmetered, lax: true}
-	o.args, o.hashes, o.ties, o.changes = o.room.args[:0], o.room.hashes[:0], o.room.ties[:0], o.room.changes[:0]
-	o.ids = o.room.ids[:0]
+	o.args, o.hashes, o.changes = o.room.args[:0], o.room.hashes[:0], o.room.changes[:0]
 	if encoded[0] == formWatching {
 		if o.watched, encoded, _ = cutField(encoded[1:]); len(encoded) == 0 || len(o.watched)%watchedSize != 0 {
 			return nil, errUnreadable
@@ -132,45 +125,18 @@ func (o *op) findFootprint(conn uint64) {
 	o.connection = conn
 	o.keys = o.command.Keys.Of(o.args)
 	o.hashes = slices.Grow(o.hashes, len(o.keys))
-	o.ids = slices.Grow(o.ids, len(o.keys))
 	for _, key := range o.keys {
 		o.hashes = append(o.hashes, gate.Hash(key))
-		o.ids = append(o.ids, keyID(key))
 	}
-	if len(o.token) > 0 {
-		o.ties = append(o.ties, tokenTie(o.token))
-	}
-	if conn != 0 {
-		o.ties = append(o.ties, conn)
-	}
-	if o.command.UsesFence() {
-		o.tieToLane()
-	}
-	eachWatched(o.watched, func(w hashWatch) { o.ties = append(o.ties, w.hash) })
-}
-
-var idSeed = maphash.MakeSeed()
-
-// keyID stands for a key in machine.Footprint.IDs. It decides only which commands wait for
-// each other, and never a result, so each process has a secret seed of its own.
-func keyID(key []byte) uint64 {
-	key = roster.Unit(key) // R23
-	return maphash.Bytes(idSeed, key)
 }
 
 func (o *op) Footprint() machine.Footprint {
-	scope := o.command.scope(o.keys)
-	if o.watchesByHash() {
-		scope = machine.Prefix
+	f := machine.Footprint{Keys: o.keys, Hashes: o.hashes, Blind: o.needsNoRead(), User: o.user}
+	if o.command.Kind == Write && o.command.Keys != noKeys {
+		f.Writes = true
+		f.Total = o.command.Keys == everything || o.flushesScripts
 	}
-	if o.flushesScripts {
-		scope = machine.Total
-	}
-	return machine.Footprint{
-		Keys: o.keys, Hashes: o.hashes, IDs: o.ids, Ties: o.ties,
-		Writes: o.command.Kind == Write && o.command.Keys != noKeys, Blind: o.needsNoRead(), Scope: scope, User: o.user,
-		Foreign: o.command.Kind != Write || o.command.IsTransaction() || o.command == &reapCommand,
-	}
+	return f
 }
 
 func (o *op) blind() bool {
@@ -188,17 +154,6 @@ func (o *op) Order(slot wire.Slot) {
 	if o.opScripts != nil {
 		o.orderScripts()
 	}
-	if o.watchesByHash() {
-		o.machine.watches.newest = slot
-	}
-}
-
-// LateTies orders the command by its keys' hashes too, while a watch of the first release may be in force.
-func (o *op) LateTies() []uint64 {
-	if o.machine.watches.newest > o.horizon {
-		return o.hashes
-	}
-	return nil
 }
 
 func (o *op) Run(wantReply bool) []byte {
@@ -226,17 +181,6 @@ func (o *op) Work() int {
 		work += o.compiling
 	}
 	return work
-}
-
-func (o *op) Memory() int {
-	memory := len(o.retry.reply)
-	if o.runsScripts {
-		memory += len(o.entry)
-	}
-	for _, ch := range o.changes {
-		memory += len(ch.record)
-	}
-	return max(memory, o.size)
 }
 
 // call returns the command's reply, which is valid until the next op runs.
@@ -306,11 +250,9 @@ type inert struct{}
 
 func (inert) Footprint() machine.Footprint                         { return machine.Footprint{} }
 func (inert) Order(wire.Slot)                                      {}
-func (inert) LateTies() []uint64                                   { return nil }
 func (inert) Run(bool) []byte                                      { return resp.AppendStatus(nil, "OK") }
 func (inert) Load()                                                {}
 func (inert) NeedsDisk(bool) bool                                  { return false }
-func (inert) Memory() int                                          { return 0 }
 func (inert) Work() int                                            { return 0 }
 func (inert) Settle(changes []machine.Mutation) []machine.Mutation { return changes }
 

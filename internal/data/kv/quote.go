@@ -60,11 +60,11 @@ func meteredUser(command []byte) admission.User {
 	return admission.User(binary.BigEndian.Uint32(command[1:]))
 }
 
-func (m *Machine) parseMetered(command []byte) machine.Op {
+func (m *Machine) parseMetered(command []byte) staged {
 	if isMeter(command[meterSize]) || command[meterSize] == formReap {
 		return unreadable{err: errUnreadable}
 	}
-	parsed := m.Parse(command[meterSize:])
+	parsed := m.parse(command[meterSize:])
 	if o := opOf(parsed); o != nil {
 		o.user = meteredUser(command)
 		o.lax = command[0] == formMeteredLax
@@ -73,8 +73,8 @@ func (m *Machine) parseMetered(command []byte) machine.Op {
 	return parsed
 }
 
-// opOf returns the op that a machine.Op is or wraps, or nil.
-func opOf(parsed machine.Op) *op {
+// opOf returns the op that a command is or wraps, or nil.
+func opOf(parsed staged) *op {
 	if o, ok := parsed.(interface{ self() *op }); ok {
 		return o.self()
 	}
@@ -105,7 +105,7 @@ const (
 // The estimate is an upper bound, provided that the command's keys grow only by the writes that
 // this node has in flight. It needs no knowledge of what a command does but its tariff.
 type quote struct {
-	machine.Op
+	staged
 	machine *Machine
 	command []byte
 	op      *op // nil if the command costs nothing
@@ -139,9 +139,9 @@ func (q *quote) User() admission.User { return meteredUser(q.command) }
 
 // parse is put off, since a command may be refused for its user alone.
 func (q *quote) parse() {
-	if q.Op == nil {
-		q.Op = q.machine.Parse(q.command)
-		q.op = opOf(q.Op)
+	if q.staged == nil {
+		q.staged = q.machine.parse(q.command)
+		q.op = opOf(q.staged)
 	}
 }
 
@@ -221,7 +221,7 @@ func (q *quote) Commit(inFlight int) []byte {
 
 func (q *quote) Shelve() {
 	q.machine.spareOp = q.op
-	q.Op = nil
+	q.staged = nil
 	q.op = nil
 }
 

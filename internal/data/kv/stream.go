@@ -215,8 +215,6 @@ type barrier struct {
 	stream *stream
 }
 
-func (barrier) Footprint() machine.Footprint { return machine.Footprint{Scope: machine.Prefix} }
-
 func (b barrier) Run(bool) []byte {
 	reply := resp.AppendArray(nil, 3)
 	for _, n := range []uint64{b.stream.first, b.stream.last, uint64(b.stream.slot)} {

@@ -121,8 +121,6 @@ func (m *Machine) parseTick(command []byte) *tick {
 	}
 }
 
-func (*tick) Footprint() machine.Footprint { return machine.Footprint{} }
-
 func (t *tick) Order(slot wire.Slot) {
 	m := t.machine
 	// The leader proposes a tick until it sees it chosen, and an old leader's copies may

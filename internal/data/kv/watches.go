@@ -66,7 +66,6 @@ type heldWatch struct {
 
 type watchedKey struct {
 	key     string
-	id      uint64    // see keyID
 	changed wire.Slot // of the last write that has run
 
 	// holders counts the WATCHes that are ordered and not yet freed, and savedHolders those of
@@ -125,7 +124,7 @@ func (t *watchTable) hold(id uint64, owner Owner, slot wire.Slot, keys [][]byte)
 	for i, key := range keys {
 		k := t.keys[string(key)]
 		if k == nil {
-			k = &watchedKey{key: string(key), id: keyID(key)}
+			k = &watchedKey{key: string(key)}
 			t.keys[k.key] = k
 		}
 		k.holders++

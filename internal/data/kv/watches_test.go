@@ -160,21 +160,21 @@ func TestEachUserHasAnAccountForWatches(t *testing.T) {
 }
 
 // Keys are large here, so that the accounts fill up.
-func TestWatchesGiveOneResultInAnyAllowedOrder(t *testing.T) {
+func TestWatchesGiveOneResultAcrossRestarts(t *testing.T) {
 	t.Parallel()
 	seen := map[string]int{}
 	for seed := range uint64(10) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		inOrder, shuffled := newNode(t), newNode(t)
+		steady, restarted := newNode(t), newNode(t)
 		lists := make([]*WatchList, 4)
 		key := func() string { return strings.Repeat(fmt.Sprint(random.IntN(8)), MaxKeySize) }
 		for range 10 {
-			var ops []machine.Op
+			var log [][]byte
 			var want []string
 			for range 20 {
 				i := random.IntN(len(lists))
 				if lists[i] == nil {
-					lists[i] = NewWatchList(uint64(inOrder.slot + 1))
+					lists[i] = NewWatchList(uint64(steady.slot + 1))
 				}
 				list := lists[i]
 				var command []byte
@@ -188,26 +188,26 @@ func TestWatchesGiveOneResultInAnyAllowedOrder(t *testing.T) {
 					command = list.Guard(encode(t, "EXEC 3 SET "+key()+" 1"))
 					lists[i] = nil
 				case 5:
-					command = appendNumber(nil, formForget, uint64(inOrder.slot)-random.Uint64N(uint64(inOrder.slot)+1))
+					command = appendNumber(nil, formForget, uint64(steady.slot)-random.Uint64N(uint64(steady.slot)+1))
 				default:
 					command = encode(t, "INCR "+key())
 				}
-				reply := inOrder.apply(command)
+				reply := steady.apply(command)
 				if watched != "" {
 					list.Confirm(words(watched), reply)
 				}
 				seen[string(reply[:1])]++
 				want = append(want, string(reply))
-				ops = append(ops, shuffled.order(command))
+				log = append(log, command)
 			}
-			if got := runShuffled(shuffled, ops, random); !slices.Equal(got, want) {
+			if got := restarted.repliesTo(log); !slices.Equal(got, want) {
 				t.Fatalf("seed %d: got %q, want %q", seed, got, want)
 			}
-			if !reflect.DeepEqual(inOrder.state.Clone(), shuffled.state.Clone()) {
+			if !reflect.DeepEqual(steady.state.Clone(), restarted.state.Clone()) {
 				t.Fatalf("seed %d: the saved states differ", seed)
 			}
 			if random.IntN(3) == 0 {
-				shuffled.restart()
+				restarted.restart()
 			}
 		}
 	}

@@ -19,9 +19,6 @@ import (
 // break from then on. Any change breaks the watch, so a key that is created and deleted
 // again is noticed, although neither it nor any other key has a version.
 //
-// A key's watch is part of that key's state: only commands that name its hash touch it.
-// So while any may be in force, commands are tied by their keys' hashes: see op.LateTies. Those
-// before a WATCH may have no such ties, and it therefore waits for all of them.
 // A watch is forgotten with the tokens, once the horizon passes its last WATCH. On disk,
 // each slot that set or broke any has a record that lists
 //
@@ -33,9 +30,6 @@ type watches struct {
 
 	// queue has every WATCH of a key that is not swept yet, in the order in which they ran.
 	queue []hashWatch
-
-	// newest is the slot of the last WATCH that has been ordered.
-	newest wire.Slot
 }
 
 type keyWatch struct{ since, last wire.Slot }
@@ -75,7 +69,6 @@ func (w *watches) apply(slot wire.Slot, event hashWatch) {
 	}
 	w.byHash[event.hash] = keyWatch{since: event.slot, last: slot}
 	w.queue = append(w.queue, hashWatch{event.hash, slot})
-	w.newest = max(w.newest, slot) // for those that are loaded
 }
 
 // since returns the first slot of a key's unbroken watch, or zero if it has none.
@@ -102,9 +95,6 @@ func (w *watches) memory() int64 {
 	const perEntry = 48
 	return int64(perEntry*len(w.byHash) + watchedSize*len(w.queue))
 }
-
-// watchesByHash reports whether the op is a WATCH of the first release.
-func (o *op) watchesByHash() bool { return o.command.Kind == Watch && !o.listed }
 
 func watch(c *call) error {
 	o, w := c.op, &c.op.machine.watches

@@ -76,7 +76,7 @@ func (l *WatchList) Guard(command []byte) []byte {
 // Unwatch returns the command that releases the list.
 func (l *WatchList) Unwatch() []byte { return appendNumber(nil, formUnwatch, l.id) }
 
-func (m *Machine) parseWatchOp(command []byte) machine.Op {
+func (m *Machine) parseWatchOp(command []byte) staged {
 	if len(command) < numberSize {
 		return unreadable{err: errUnreadable}
 	}
@@ -155,21 +155,6 @@ func (o *guardedOp) Order(slot wire.Slot) {
 	o.op.Order(slot)
 	o.expired = o.machine.watchTable.expire(o.horizon)
 	o.released = o.machine.watchTable.release(o.id)
-}
-
-// LateTies orders the EXEC with the writes to the keys that it watches.
-func (o *guardedOp) LateTies() []uint64 {
-	ties := slices.Clone(o.op.LateTies())
-	watches := o.released
-	if held := o.machine.watchTable.lists[o.id]; o.slot == 0 && held != nil { // It has yet to be ordered.
-		watches = held.watches
-	}
-	for _, w := range watches {
-		for _, k := range w.keys {
-			ties = append(ties, k.id)
-		}
-	}
-	return ties
 }
 
 func (o *guardedOp) Run(wantReply bool) []byte {

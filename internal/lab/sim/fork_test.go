@@ -33,9 +33,8 @@ func (n *Node) tamper(command string, spaces ...machine.Space) {
 	}
 	d := n.disk
 	op := kv.NewMachine(d.state()).Parse(encoded)
-	op.Order(d.checkpointSlot())
-	op.Run(false)
-	kept := where(op.Settle(nil), func(m machine.Mutation) bool { return slices.Contains(spaces, m.Space) })
+	_, changes := op.Apply(d.checkpointSlot(), false, nil)
+	kept := where(changes, func(m machine.Mutation) bool { return slices.Contains(spaces, m.Space) })
 	d.steps = append(slices.Clip(d.steps), &machine.Save{Checkpoint: d.checkpoint(), Mutations: kept})
 	d.firm = len(d.steps)
 }

@@ -124,7 +124,7 @@ type watchedOp struct {
 	command []byte
 }
 
-func (o *watchedOp) Order(slot wire.Slot) {
+func (o *watchedOp) checkOrder(slot wire.Slot) {
 	w := o.node.world
 	if first, _ := firstSeen(w.ledger.commands, slot, o.command, o.node); !bytes.Equal(first.value, o.command) {
 		w.Failf("the log forks at slot %d: %s ordered %s, but %s ordered %s",
@@ -132,5 +132,4 @@ func (o *watchedOp) Order(slot wire.Slot) {
 	}
 	w.checkFate(o.node, slot, true)
 	o.node.ordered[slot] = true
-	o.Op.Order(slot)
 }

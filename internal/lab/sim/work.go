@@ -50,12 +50,24 @@ type loopTime struct {
 	evicted map[string]bool
 }
 
-func (o *watchedOp) Run(wantReply bool) []byte {
-	reply := o.Op.Run(wantReply)
-	if p := o.node.process; p != nil {
-		p.owed += time.Duration(o.Work()) * o.node.WorkTime / 1e6
+func (o *watchedOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutation) (machine.Result, []machine.Mutation) {
+	o.checkOrder(slot)
+	result, changes := o.Op.Apply(slot, wantReply, changes)
+	o.node.spend(result.Work)
+	return result, changes
+}
+
+func (o *watchedOp) Query() machine.Result {
+	result := o.Op.Query()
+	o.node.spend(result.Work)
+	return result
+}
+
+// spend charges the node's loop for some work.
+func (n *Node) spend(work int) {
+	if p := n.process; p != nil {
+		p.owed += time.Duration(work) * n.WorkTime / 1e6
 	}
-	return reply
 }
 
 // holdsBack keeps a task for later, if the loop cannot take it now.

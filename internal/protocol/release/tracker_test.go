@@ -18,109 +18,42 @@ func receipts(ofH, ofFar wire.Slot) *Evidence {
 	return reports{a: holds(99, h, far), b: holds(99, h, far), h: got(ofH, round), far: got(ofFar, round)}.evidence()
 }
 
-// write returns the needs of a write to the keys named by each byte of keys.
-func write(audience *roster.Audience, keys string) Needs {
-	needs := Needs{Audiences: []*roster.Audience{audience}}
-	for _, key := range []byte(keys) {
-		needs.Hashes = append(needs.Hashes, uint64(key))
-	}
-	return needs
-}
+func write(audiences ...*roster.Audience) Needs { return Needs{Audiences: audiences} }
 
-func trackerOf(log ...Needs) *Tracker[int] {
-	t := NewTracker[int]()
+func trackerOf(log ...Needs) *Tracker {
+	t := NewTracker(0)
 	for i, needs := range log {
-		t.Add(wire.Slot(i+1), needs, i+1)
+		t.Add(wire.Slot(i+1), needs)
 	}
 	return t
 }
 
-// drain does what a replica does after Advance.
-func drain(t *Tracker[int]) (released, settled []int) {
-	for {
-		if slot, ok := t.NextSettled(); ok {
-			settled = append(settled, slot)
-		} else if slot, ok := t.NextReleased(); ok {
-			released = append(released, slot)
-		} else {
-			return released, settled
-		}
-	}
-}
-
-func with(needs Needs, change func(*Needs)) Needs {
-	change(&needs)
-	return needs
-}
-
-func tied(n *Needs) { n.Ties = []uint64{7} }
-
 // In each log, far has yet to receive slot 1.
 func TestNothingPassesASlotThatWaits(t *testing.T) {
-	both := []*roster.Audience{narrow, wide}
 	for name, log := range map[string][]Needs{
-		"another range":            {write(wide, "a"), write(narrow, "b")},
-		"a no-op":                  {write(wide, "a"), {}},
-		"the same key":             {write(wide, "a"), write(narrow, "a")},
-		"a chain of keys":          {write(wide, "a"), write(narrow, "abb"), write(narrow, "b")},
-		"a tie":                    {with(write(wide, "a"), tied), with(write(narrow, "b"), tied)},
-		"a write to both ranges":   {{Audiences: both}},
-		"R8, R15: behind a change": {write(wide, ""), write(narrow, "ac"), write(narrow, "d"), {}},
-		"one that comes after all": {write(wide, "a"), write(narrow, "b"), {AfterAll: true}},
+		"another range":          {write(wide), write(narrow)},
+		"a no-op":                {write(wide), {}},
+		"a write to both ranges": {write(narrow, wide)},
+		"several of those":       {write(wide), write(narrow), write(narrow), {}},
 	} {
 		tracker := trackerOf(log...)
 		tracker.Advance(receipts(9, 0), 0, wire.Time{}, 0)
-		if released, settled := drain(tracker); released != nil || settled != nil {
-			t.Errorf("%s: released %v and settled %v before far caught up", name, released, settled)
+		if tracker.Released() != 0 {
+			t.Errorf("%s: released %d before far caught up", name, tracker.Released())
 		}
 		tracker.Advance(receipts(9, 9), 0, wire.Time{}, 0)
-		released, settled := drain(tracker)
-		if len(settled) != len(log) || !slices.IsSorted(settled) || len(released) != len(log) || released[0] != 1 {
-			t.Errorf("%s: released %v and settled %v", name, released, settled)
-		}
-	}
-}
-
-// In each log all slots are released, and slot 1 is of a user that has no turn for now.
-func TestWhatMayRunBeforeASlotThatIsReleased(t *testing.T) {
-	for _, test := range []struct {
-		name        string
-		log         []Needs
-		early, late []int // carried out before that user's turn, and from then on
-	}{
-		{"another key", []Needs{write(wide, "a"), write(narrow, "b")}, []int{2}, []int{1}},
-		{"a no-op", []Needs{write(wide, "a"), {}}, []int{2}, []int{1}},
-		{"not the same key", []Needs{write(wide, "a"), write(narrow, "a")}, nil, []int{1, 2}},
-		{"nor a chain of keys", []Needs{write(wide, "a"), write(narrow, "abb"), write(narrow, "b")}, nil, []int{1, 2, 3}},
-		{"nor a tie", []Needs{with(write(wide, "a"), tied), with(write(narrow, "b"), tied)}, nil, []int{1, 2}},
-		{"nor one that comes after all", []Needs{write(wide, "a"), {AfterAll: true}, write(narrow, "b")}, []int{3}, []int{1, 2}},
-		{"nothing, if it is a wall", []Needs{{Wall: true}, write(narrow, "b"), {}}, nil, []int{1, 2, 3}},
-	} {
-		test.log[0].User = 1
-		tracker := trackerOf(test.log...)
-		tracker.Advance(receipts(9, 9), 0, wire.Time{}, 0)
-		if first, _ := tracker.PeekReleased(); first != 1 {
-			t.Fatalf("%s: slot %d has the first turn", test.name, first)
-		}
-		tracker.Rest()
-		early, tooSoon := drain(tracker)
-		tracker.EndRest()
-		late, settled := drain(tracker)
-		if !slices.Equal(early, test.early) || !slices.Equal(late, test.late) {
-			t.Errorf("%s: ran %v and then %v, want %v and then %v", test.name, early, late, test.early, test.late)
-		}
-		if tooSoon != nil || len(settled) != len(test.log) || !slices.IsSorted(settled) {
-			t.Errorf("%s: settled %v and then %v", test.name, tooSoon, settled)
+		if int(tracker.Released()) != len(log) {
+			t.Errorf("%s: released only %d", name, tracker.Released())
 		}
 	}
 }
 
 func TestNothingPassesAStopTime(t *testing.T) {
-	stamped := write(narrow, "a")
+	stamped := write(narrow)
 	stamped.StopTime = 100 * ms
-	tracker := trackerOf(stamped, write(narrow, "b"))
+	tracker := trackerOf(stamped, write(narrow))
 	tracker.Advance(receipts(9, 9), 0, wire.Time{}, ms)
-	if released, _ := drain(tracker); released != nil {
+	if released := tracker.Released(); released != 0 {
 		t.Errorf("released %v before the first slot's stop time", released)
 	}
 }
@@ -137,13 +70,12 @@ func TestStopTimes(t *testing.T) { // R9
 		{"a leader whose clock is an hour fast", time.Hour, 10 * ms, 550 * ms},
 		{"a node that does not trust its clock", -time.Second, 0, 550 * ms},
 	} {
-		stamped := write(narrow, "a")
+		stamped := write(narrow)
 		stamped.StopTime = start.Wall + test.stopIn
-		tracker := trackerOf(stamped, write(narrow, "a"))
+		tracker := trackerOf(stamped, write(narrow))
 		after := func(d time.Duration, received wire.Slot) (time.Duration, int) {
 			left := tracker.Advance(receipts(received, 0), 0, wire.Time{Mono: start.Mono + d, Wall: start.Wall + d}, test.bound)
-			released, _ := drain(tracker)
-			return left, len(released)
+			return left, int(tracker.Released())
 		}
 		if left, n := after(-time.Second, 0); left != 0 || n != 0 {
 			t.Errorf("%s: before R5 holds, %v is left and %d are released", test.name, left, n)
@@ -169,103 +101,50 @@ func TestAdvanceNamesTheSoonestStop(t *testing.T) {
 }
 
 func TestAPeersWordNeedsNoEvidenceOrClock(t *testing.T) {
-	stamped := write(wide, "a")
+	stamped := write(wide)
 	stamped.StopTime = time.Hour
-	tracker := trackerOf(stamped, write(wide, "b"))
+	tracker := trackerOf(stamped, write(wide))
 	tracker.Advance(reports{}.evidence(), 1, wire.Time{}, ms)
-	if released, _ := drain(tracker); !slices.Equal(released, []int{1}) {
-		t.Errorf("released %v, want [1]", released)
+	if released := tracker.Released(); released != 1 {
+		t.Errorf("released %v, want 1", released)
 	}
 }
 
-var anyNeeds = rapid.Custom(func(t *rapid.T) Needs {
-	audience := rapid.SampledFrom([]*roster.Audience{narrow, wide}).Draw(t, "audience")
-	needs := write(audience, rapid.StringMatching("[a-e]{0,2}").Draw(t, "keys"))
-	needs.User = uint32(rapid.IntRange(0, 2).Draw(t, "user"))
-	needs.Chain = rapid.SampledFrom([]uint32{0, 0, 1, 'a'}).Draw(t, "chain") // The last is also a key's hash.
-	switch rapid.IntRange(0, 9).Draw(t, "kind") {
-	case 4:
-		return Needs{}
-	case 5:
-		needs.Audiences = []*roster.Audience{narrow, wide}
-	case 6:
-		needs.Ties = []uint64{7}
-	case 7:
-		needs.AfterAll = true
-	case 8:
-		needs.Wall = true
-	}
-	return needs
-})
-
-// waitsFor restates the comments on Needs, for one pair of slots.
-func waitsFor(later, earlier Needs) bool {
-	shared := slices.ContainsFunc(slices.Concat(later.Hashes, later.Ties), func(hash uint64) bool {
-		return slices.Contains(earlier.Hashes, hash) || slices.Contains(earlier.Ties, hash)
-	})
-	chained := later.Chain != 0 && later.Chain == earlier.Chain
-	return shared || chained || earlier.Wall || later.AfterAll
-}
-
-// naive knows, the slow way, which slots may be carried out.
-type naive struct {
-	log      []Needs
-	released map[int]bool
-	settled  int
-}
-
-func (n *naive) due(slot int, evidence *Evidence) bool {
-	needs := n.log[slot-1]
-	for i, earlier := range n.log[:slot-1] {
-		if !n.released[i+1] && waitsFor(needs, earlier) {
-			return false
+// due finds, the slow way, the slot through which a log may be released.
+func due(log []Needs, evidence *Evidence) (slot wire.Slot) {
+	for _, needs := range log {
+		uncleared := func(a *roster.Audience) bool { return evidence.Cleared(a, 0) <= slot }
+		if slices.ContainsFunc(needs.Audiences, uncleared) {
+			break
 		}
+		slot++
 	}
-	for i, earlier := range n.log[:slot] {
-		uncleared := func(a *roster.Audience) bool { return evidence.Cleared(a, 0) < wire.Slot(i+1) }
-		if slices.ContainsFunc(earlier.Audiences, uncleared) {
-			return false
-		}
-	}
-	return !n.released[slot]
-}
-
-func (n *naive) check(t *rapid.T, tracker *Tracker[int], evidence *Evidence) {
-	tracker.Advance(evidence, 0, wire.Time{}, 0)
-	released, settled := drain(tracker)
-	for _, slot := range released {
-		if !n.due(slot, evidence) {
-			t.Fatalf("slot %d is released too soon, or twice", slot)
-		}
-		n.released[slot] = true
-	}
-	for _, slot := range settled {
-		if n.settled++; slot != n.settled || !n.released[slot] {
-			t.Fatalf("slot %d is settled out of turn", slot)
-		}
-	}
-	for slot := 1; slot <= len(n.log); slot++ {
-		if n.due(slot, evidence) || n.released[n.settled+1] {
-			t.Fatalf("slot %d is kept from release, or slot %d from settling", slot, n.settled+1)
-		}
-	}
+	return slot
 }
 
 func TestSlotsAreReleasedNoSoonerAndNoLaterThanDue(t *testing.T) {
+	anyNeeds := rapid.SampledFrom([]Needs{write(narrow), write(wide), write(narrow, wide), {}})
 	rapid.Check(t, func(t *rapid.T) {
-		tracker, model := NewTracker[int](), &naive{released: map[int]bool{}}
+		tracker := NewTracker(0)
+		var log []Needs
+		check := func(evidence *Evidence) {
+			tracker.Advance(evidence, 0, wire.Time{}, 0)
+			if got, want := tracker.Released(), due(log, evidence); got != want {
+				t.Fatalf("released through %d, want %d", got, want)
+			}
+		}
 		var ofH, ofFar wire.Slot
 		for range 12 {
 			for _, needs := range rapid.SliceOfN(anyNeeds, 0, 4).Draw(t, "chosen") {
-				model.log = append(model.log, needs)
-				tracker.Add(wire.Slot(len(model.log)), needs, len(model.log))
+				log = append(log, needs)
+				tracker.Add(wire.Slot(len(log)), needs)
 			}
 			ofH += wire.Slot(rapid.IntRange(0, 6).Draw(t, "h"))
 			ofFar += wire.Slot(rapid.IntRange(0, 2).Draw(t, "far"))
-			model.check(t, tracker, receipts(ofH, ofFar))
+			check(receipts(ofH, ofFar))
 		}
-		model.check(t, tracker, receipts(99, 99))
-		if left := len(tracker.unsettled) + len(tracker.queues) + len(tracker.unreleased) + tracker.last.Len() + tracker.chains.Len(); left != 0 {
+		check(receipts(99, 99))
+		if len(tracker.queues)+len(tracker.unreleased) != 0 {
 			t.Fatalf("an idle tracker keeps %+v", tracker)
 		}
 	})

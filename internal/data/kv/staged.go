@@ -1,0 +1,49 @@
+package kv
+
+import (
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// A staged is one parsed command. It is applied in three stages, with nothing in between.
+type staged interface {
+	// These are as in machine.Op.
+	Footprint() machine.Footprint
+	NeedsDisk(wantReply bool) bool
+	Load()
+
+	// Order gives the command its place in the log.
+	Order(slot wire.Slot)
+
+	// Run carries it out, and Work returns what that cost.
+	Run(wantReply bool) (reply []byte)
+	Work() int
+
+	// Settle appends its changes for the disk.
+	Settle(changes []machine.Mutation) []machine.Mutation
+}
+
+// A single is the machine.Op of a slot that holds one command.
+type single struct{ staged }
+
+func (s single) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutation) (machine.Result, []machine.Mutation) {
+	s.Order(slot)
+	result := s.run(wantReply)
+	return result, s.Settle(changes)
+}
+
+func (s single) Query() machine.Result {
+	if o := opOf(s.staged); o != nil && o.command.Kind == Watch {
+		return machine.Result{} // It writes no key, but it does change the state.
+	}
+	return s.run(true)
+}
+
+func (s single) run(wantReply bool) machine.Result {
+	result := machine.Result{Reply: s.Run(wantReply), User: machine.Unmetered}
+	result.Work = s.Work()
+	if o := opOf(s.staged); o != nil {
+		result.User = o.user
+	}
+	return result
+}
