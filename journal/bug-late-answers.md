@@ -37,7 +37,6 @@ Each has a test that is expected to fail.
 | what is late | why | why it stays | test |
 |---|---|---|---|
 | The writes of a pipeline beyond its first 16,384 commands or 16 MiB, while writes succeed but slowly. At 1.5 s a write, the 32,769th was answered after 4.5 s. | The node does not read them until earlier ones are answered, which bounds its memory. Their 4 s count from then. | To answer them in time it would have to refuse them, and that would also fail every bulk load that takes over 4 s. | `server.TestEveryWriteOfALongPipelineIsAnsweredAsPromisedByASlowCluster` |
-| Another user's `DBSIZE`, by 2 s, behind one `DEL` of 2,000 keys that are only on disk. Other scans and reads of the log wait in the same way. | A scan shows a prefix of the log, and passes through the log to find it. Every earlier write must have run, and the deletion reads each key from disk. | An earlier prefix would miss other users' writes, which are acknowledged past the deletion. | `sim.TestAMassDeleteHoldsUpNoOtherUsersScan` |
 | The last of 400,000 keys that fall due together, by 4.6 s. For 100,000 it is now 0.7 to 1.0 s. | The leader ends about 200,000 short keys a second at best, and 65,000 while any node is short of processor or disk. | Any pace is too slow for some number of keys. Only a reader's own clock could hide them all at once, and then nodes could disagree. | `sim.TestFourTimesAsManyKeysThatFallDueTogetherEndWithinASecond`, with 8,000 very long keys |
 
 **A faster expiry was tried, and taken out.** The leader went on after 50 ms, and not 250, whenever it had left keys that were due. The test then passed, with 0.6 to 0.7 s.
@@ -53,4 +52,4 @@ But on real processes it cost leases. These are two runs of each, with five node
 Any user who may set a lifetime could then have stopped everyone's local reads, which is worse than a key that ends late.
 The faster pace [has since come back](bug-steady-writes-outrun-expiry.md), with a guard for the leases.
 
-**Nothing was built for the scan.** It could pass the deletion only if a deletion needed no read. But its reply, its work and the changes that nodes compare all depend on which keys existed, so that would be a new form of command.
+**A scan behind another user's deletion is no longer late.** A `DBSIZE` waited 2 s behind one `DEL` of 2,000 keys that were only on disk. Such keys are now [loaded before their command enters the log](log-order.md), and it takes 80 ms. See `sim.TestAMassDeleteHoldsUpNoOtherUsersScan`.

@@ -1,6 +1,6 @@
 # A slow transaction holds up writes to another user's key that it reads
 
-Status: partly fixed.
+Status: fixed.
 
 Found by the developers, while they mended or reread related code.
 
@@ -10,7 +10,7 @@ The other user's writes, to that key and to others, stalled for 2.1 s. None fail
 **The cause.** The transaction must see the key as of its own slot, and a node keeps one value for each key. So the next write to the key waits until the transaction has read the disk.
 If that write is on the shared chain, the writes behind it wait too. A `WATCH` of the key did the same. So did another user's `XADD`, which waits for every earlier write.
 
-**The fix, for other keys.** The leader already knows which users may be slow, since it gives them chains of their own. It now also notes the keys that such a user's transactions, reads and watches name,
+**The first fix, for other keys,** has since been removed with the chains. The leader already knows which users may be slow, since it gives them chains of their own. It now also notes the keys that such a user's transactions, reads and watches name,
 until those are settled (`policy/schedule/holdups.go`). A write that would wait for one of them gets no chain. Nor does a write behind that one on its key or its connection, or an `XADD`.
 The other user's slowest write to other keys fell from 2,117 ms to 201.
 
@@ -28,6 +28,6 @@ A busy user's commands now count as slow only while those that need the leader's
 See `TestABusyUserBesideAnXaddKeepsNoReadsWaiting` and the mutant `work/a_user_who_is_only_busy_holds_up_nothing`. While they are that far behind, such reads still pay.
 The guess misses a command whose keys the leader has in memory and another node has not. At that node, it would hold up the shared chain as before the fix. We did not try that case.
 
-**Still open.** The write to the key itself still waits, for 2,080 ms, and so do the writes behind it on its connection. `sim.TestASlowTransactionHoldsUpNoWriteToAKeyThatItOnlyReads` is expected to fail.
-That would take a copy of each key that a waiting command only reads, made before the next write to it, and an account for the memory of those copies. The command would also have to leave such keys unmarked,
-since the argument in `gate/many.go` needs the marks on one key to go in log order. We did not build that. Until then, let users who do not trust each other read only their own prefixes.
+**The fix for the key itself.** That write still waited, for 2,080 ms. We had thought that it would take a copy of each key that a waiting command only reads.
+Instead, the transaction is no longer slow once it is in the log: its keys are [loaded first](log-order.md). The write now takes no more than 166 ms, as without the transaction.
+The test is `sim.TestASlowTransactionHoldsUpNoWriteToAKeyThatItOnlyReads`.

@@ -12,6 +12,9 @@ type Machine interface {
 	// Quote prepares a client's command for the log, at its origin.
 	Quote(command []byte) Quote
 
+	// RequestLoad returns a command whose only Load is this one, marked as Requested. It changes nothing.
+	RequestLoad(Load) []byte
+
 	// Chores is called a few times a second on every node. The leader orders the
 	// commands that it returns; they may be lost or repeated. The wall time is that
 	// of most voters, or zero while that is in doubt.
@@ -40,6 +43,10 @@ type Machine interface {
 type Op interface {
 	// Footprint says what all of the commands touch.
 	Footprint() Footprint
+
+	// AppendLoads appends a Load for each command that will read keys. The loads' slices
+	// are valid until the next call. It is not called while all data is in memory.
+	AppendLoads(loads []Load) []Load
 
 	// NeedsDisk is asked before each Apply. For as long as it says yes, Load is
 	// called to read one key from the disk, so that the next command need not.
@@ -75,9 +82,6 @@ type Footprint struct {
 	// Writes says that the command may change its keys.
 	Writes bool
 
-	// Blind says that it does not look at their values. It is only a hint.
-	Blind bool
-
 	// Total says that it may change every key, and not only those that it names. It implies Writes.
 	Total bool
 
@@ -105,8 +109,8 @@ type Quote interface {
 	// lifetimes and keys are ending late. hasJustCome says that it is not yet waiting for anything.
 	AwaitsExpiry(hasJustCome bool) bool
 
-	// Footprint may be called right after Estimate.
-	Footprint() Footprint
+	// AppendLoads is as for an Op.
+	AppendLoads(loads []Load) []Load
 
 	// Shelve frees the parsed command, which may be ten times the size of its bytes, until
 	// the next Estimate.
@@ -135,7 +139,6 @@ type Estimate struct {
 	Work   int
 	Keys   int  // how many it names
 	Known  bool // false if a Glance gave up
-	OnDisk bool // it did so because a key was not in memory
 	Effort int  // the work of making the estimate
 
 	// Connection, unless zero, is shared by commands that must keep their order.

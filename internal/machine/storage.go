@@ -135,10 +135,6 @@ type Scanner interface {
 // Hints is told of keys before they are needed. Nothing that it does or leaves
 // undone can change an answer.
 type Hints interface {
-	// Expect says that a command which reads the keys will run in a round trip or so.
-	// If they are only on disk, that is time enough to load them away from the loop.
-	Expect(keys [][]byte, hashes []uint64)
-
 	// InMemory guesses that reading the keys will not wait for the disk.
 	InMemory(keys [][]byte, hashes []uint64) bool
 

@@ -15,10 +15,6 @@ const (
 	// A costly command waits this long at most for room in its user's window.
 	lineTimeout = time.Second
 
-	// A command whose keys are only on disk waits this long for them to be loaded, so that
-	// the loop need not read them to estimate it.
-	loadTime = 2 * time.Millisecond
-
 	// bulkyExcess is about the estimate for a change to a string of 500 kB.
 	bulkyExcess = 4 << 20
 
@@ -52,7 +48,8 @@ var errExpiryIsLate = fmt.Errorf("%w: keys are expiring late, so writes that set
 //
 // A costly command that does not fit in the window waits in its user's line. So does any
 // later command of the same connection, to keep their order, even if the connection has
-// logged in as another user since. Everything else goes straight on.
+// logged in as another user since. So does a command whose keys are being read from the disk: see
+// package preload. Everything else goes straight on.
 type intake struct {
 	accounts *admission.Accounts
 	lines    []*line // none is empty
@@ -69,11 +66,15 @@ type intake struct {
 	clockIsChecked bool // since the last flush: see noticePause
 }
 
-// A line is one user's waiting commands, oldest first.
+// A line is one user's waiting commands, oldest first. Those that wait a round trip for other
+// nodes to load their keys have a line apart, so that the user's other connections go on.
 type line struct {
 	user        admission.User
+	isApart     bool
 	tickets     []*ticket
 	connections map[uint64]int // how many tickets each has
+
+	unloaded []*ticket // those whose loads have not begun, and some that have left since
 }
 
 // A ticket follows a client's command from its arrival until it has run.
@@ -88,8 +89,10 @@ type ticket struct {
 	arrived  time.Duration
 	deadline time.Duration // of a write
 
-	loadedAt time.Duration // when to estimate it at the earliest
-	excess   int           // as last estimated
+	isUnloaded bool // its loads have yet to begin
+	loads      loadWait
+
+	excess   int // as last estimated
 	reserved int
 	keys     int
 }
@@ -120,23 +123,27 @@ func (r *Replica) take(t *ticket) {
 	t.arrived = r.now.Mono
 	t.account = in.accounts.Open(user, t.size)
 
-	l := cmp.Or(in.lineWith(t.connection), in.lineOf(user))
-	if estimate.Known && !in.awaitsExpiry(t, true) && r.mayPass(t, l, admission.Excess(estimate.Work, t.size)) {
+	if r.preloader.IsNeeded() {
+		if t.isUnloaded = r.preloader.MustWait(r.now.Mono, user, t.quote); !t.isUnloaded {
+			t.loads = beginLoads(r, user, t.quote)
+		}
+	}
+	isReady := estimate.Known && t.isLoaded(r) && !in.awaitsExpiry(t, true)
+	isApart := t.loads.request != nil
+	l := cmp.Or(in.lineWith(t.connection), in.lineOf(user, isApart))
+	if isReady && r.mayPass(t, l, admission.Excess(estimate.Work, t.size)) {
 		r.start(t, estimate)
 		return
 	}
-	if estimate.OnDisk && r.cfg.Hints != nil {
-		f := t.quote.Footprint()
-		r.cfg.Hints.Expect(f.Keys, f.Hashes)
-		t.loadedAt = r.now.Mono + loadTime
-	}
 	if l == nil {
-		l = &line{user: user, connections: map[uint64]int{}}
+		l = &line{user: user, isApart: isApart, connections: map[uint64]int{}}
 		in.lines = append(in.lines, l)
 	}
 	t.quote.Shelve()
 	in.push(l, t)
 }
+
+func (t *ticket) isLoaded(r *Replica) bool { return !t.isUnloaded && t.loads.isOver(r) }
 
 // mayPass reports whether a command may start ahead of its user's line, which may be nil.
 func (r *Replica) mayPass(t *ticket, l *line, excess int) bool {
@@ -230,6 +237,9 @@ func (r *Replica) hasRoom(t *ticket, excess int) bool {
 		return true
 	case !accounts.Fits(t.account, excess):
 		return false
+	case !t.read && accounts.Gap(t.account, excess) > 0:
+		r.wakeIn(accounts.Gap(t.account, excess))
+		return false
 	case !t.read && t.keys >= admission.WideKeys && !accounts.FitsWide(t.account, excess):
 		return false
 	case t.read || excess < bulkyExcess || accounts.IsLight(t.quote.User()):
@@ -242,6 +252,9 @@ func (r *Replica) hasRoom(t *ticket, excess int) bool {
 func (r *Replica) start(t *ticket, estimate machine.Estimate) {
 	t.reserved = admission.Excess(estimate.Work, t.size)
 	r.pace(t)
+	if !t.read {
+		r.intake.accounts.Space(t.quote.User(), t.reserved)
+	}
 	command := t.quote.Commit(t.account.Reserve(t.reserved))
 	if t.read {
 		r.forward(command, t.arrived, func(reply []byte, err error) {
@@ -268,9 +281,26 @@ func (r *Replica) advanceLines() {
 	in.accounts.Age(r.awake)
 	for _, l := range in.lines {
 		r.expireLine(l)
+		l.beginLoads(r)
 		r.advanceLine(l)
 	}
 	in.lines = slices.DeleteFunc(in.lines, func(l *line) bool { return len(l.tickets) == 0 })
+}
+
+// beginLoads goes on through the line for as long as the loaders keep up.
+func (l *line) beginLoads(r *Replica) {
+	for len(l.unloaded) > 0 {
+		if t := l.unloaded[0]; t.isUnloaded {
+			if r.preloader.IsAhead(r.now.Mono, t.quote.User()) {
+				return
+			}
+			t.isUnloaded = false
+			t.loads = beginLoads(r, t.quote.User(), t.quote)
+			t.quote.Shelve()
+		}
+		l.unloaded[0] = nil
+		l.unloaded = l.unloaded[1:]
+	}
 }
 
 func (r *Replica) advanceLine(l *line) {
@@ -279,8 +309,7 @@ func (r *Replica) advanceLine(l *line) {
 	for effort := 0; len(l.tickets) > 0; {
 		t := l.tickets[0]
 		switch {
-		case r.now.Mono < t.loadedAt:
-			r.wakeIn(t.loadedAt - r.now.Mono)
+		case !t.isLoaded(r):
 			return
 		case effort > flushWork:
 			r.wakeIn(0)
@@ -336,9 +365,9 @@ func (in *intake) awaitsExpiry(t *ticket, hasJustCome bool) bool {
 	return t.quote.AwaitsExpiry(hasJustCome) && !in.accounts.IsLight(t.quote.User())
 }
 
-func (in *intake) lineOf(user admission.User) *line {
+func (in *intake) lineOf(user admission.User, isApart bool) *line {
 	for _, l := range in.lines {
-		if l.user == user {
+		if l.user == user && l.isApart == isApart {
 			return l
 		}
 	}
@@ -357,6 +386,9 @@ func (in *intake) lineWith(connection uint64) *line {
 
 func (in *intake) push(l *line, t *ticket) {
 	l.tickets = append(l.tickets, t)
+	if t.isUnloaded {
+		l.unloaded = append(l.unloaded, t)
+	}
 	l.connections[t.connection]++
 	in.count++
 	in.bytes += t.size
@@ -366,6 +398,7 @@ func (in *intake) leave(l *line, t *ticket) {
 	if l.connections[t.connection]--; l.connections[t.connection] == 0 {
 		delete(l.connections, t.connection)
 	}
+	t.isUnloaded = false
 	in.count--
 	in.bytes -= t.size
 }

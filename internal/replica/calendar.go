@@ -66,7 +66,8 @@ func (r *Replica) newestMembers() uint64 {
 // doChores has the leader order what the passing of time calls for, such as expiry.
 func (r *Replica) doChores() {
 	date := r.dating.Due(r.now)
-	isFull := r.origin.choreBytes > maxChoreBytes // no more keys fall due until these have expired
+	// No more keys fall due until these have expired.
+	isFull := r.origin.choreBytes+r.chores.bytes > maxChoreBytes || r.chores.outrunsLoaders()
 	var commands [][]byte
 	switch {
 	case r.life.chores.due(r.awake, cmp.Or(r.cfg.Tuning.ChoreInterval, choreInterval)):
@@ -77,8 +78,13 @@ func (r *Replica) doChores() {
 	case r.leader != nil && !isFull && !isPressed(r.self) && !slices.ContainsFunc(r.peers, isPressed):
 		commands = r.cfg.Machine.MoreChores(date)
 	}
+	if r.leader == nil {
+		return
+	}
 	for _, command := range commands {
-		if r.leader != nil {
+		if r.preloader.IsNeeded() {
+			r.chores.add(command, r.cfg.Machine.Parse(command))
+		} else {
 			r.proposeQuietly(wire.Write{Command: command})
 		}
 	}
@@ -89,14 +95,22 @@ func isPressed(p *peer) bool {
 	return !p.silent && p.is(wire.Leased) && (p.is(wire.Strained) || p.is(wire.DiskFilling))
 }
 
-// proposeQuietly awaits no answer. Otherwise a tick that met a takeover would count as an
+// proposeUnanswered awaits no answer. Otherwise a tick that met a takeover would count as an
 // overdue write, and an idle node would refuse the next burst from its clients.
-func (r *Replica) proposeQuietly(w wire.Write) (isTaken bool) {
+func proposeUnanswered(r *Replica, w wire.Write) *proposal {
 	p := r.propose(w, writeTimeout, func([]byte, error) {})
+	if p != nil {
+		p.done = nil
+	}
+	return p
+}
+
+// proposeQuietly proposes a chore.
+func (r *Replica) proposeQuietly(w wire.Write) (isTaken bool) {
+	p := proposeUnanswered(r, w)
 	if p == nil {
 		return false
 	}
-	p.done = nil
 	p.chore = true
 	r.origin.choreBytes += p.write.Size()
 	return true

@@ -62,6 +62,7 @@ type origin struct {
 
 type proposal struct {
 	write           wire.Write
+	slot            wire.Slot    // once it is chosen
 	done            machine.Done // nil once called
 	since, deadline time.Duration
 	finished        bool

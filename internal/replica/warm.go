@@ -43,9 +43,6 @@ func (r *Replica) parseAll(count int, command func(i int) []byte) []*slot {
 		s := r.parse(command(i))
 		w.parsed, w.hashes = append(w.parsed, s), append(w.hashes, s.footprint.Hashes...)
 		w.keys = append(w.keys, s.footprint.Keys...)
-		if r.cfg.Hints != nil && !s.footprint.Blind {
-			r.cfg.Hints.Expect(s.footprint.Keys, s.footprint.Hashes)
-		}
 	}
 	r.cfg.Gate.Warm(w.keys, w.hashes)
 	return w.parsed

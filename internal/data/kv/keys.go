@@ -109,7 +109,7 @@ func flushAll(c *call) error {
 	o := c.op
 	c.state.Clear(o.slot)
 	o.machine.deadlines.keys = keyFilter{}
-	o.machine.largeHeaders = largeHeaders{}
+	o.machine.largeHeaders.clear()
 	o.machine.watches.clear()
 	o.others = o.machine.watchTable.noteFlush(o.others, o.slot)
 	o.others = append(o.others, machine.Mutation{Space: machine.Data, Ranged: true}, dropAllRecords(recordDeadline), dropAllRecords(recordWatch))

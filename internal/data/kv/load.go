@@ -12,41 +12,11 @@ func (m *Machine) inMemory(keys [][]byte, hashes []uint64) bool {
 	return m.cache == nil || m.cache.InMemory(keys, hashes)
 }
 
-// largeHeaders has the headers of large values that were written since the node started, as far
-// as there is room. The disk cannot give a header without reading the whole value. Commands go
-// on meanwhile, but a SCAN or a read of the log waits for all that came before it.
-type largeHeaders struct {
-	byKey map[string][maxRecordHeader]byte
-	bytes int
-}
-
-const (
-	largeRecord         = 64 << 10
-	maxLargeHeaderBytes = 4 << 20
-	largeHeaderOverhead = 64
-)
-
-// note must see every change.
-func (h *largeHeaders) note(ch change) {
-	if _, known := h.byKey[string(ch.key)]; known {
-		delete(h.byKey, string(ch.key))
-		h.bytes -= largeHeaderOverhead + len(ch.key)
-	}
-	if len(ch.record) < largeRecord || h.bytes >= maxLargeHeaderBytes {
-		return
-	}
-	if h.byKey == nil {
-		h.byKey = map[string][maxRecordHeader]byte{}
-	}
-	h.byKey[string(ch.key)] = [maxRecordHeader]byte(ch.record)
-	h.bytes += largeHeaderOverhead + len(ch.key)
-}
-
 // NeedsDisk implements machine.Op.
 //
 // The account cannot bound the time spent on the disk, because nodes differ in what they have
-// cached. A DEL of 2,000 keys that hold 1 MiB each is little work, but may read 2 GiB. So the
-// reads come first, one to a call, and the loop does other things in between. The op is released
+// cached. A DEL of 2,000 keys that hold 1 MiB each is little work, but may read 2 GiB. So whatever the loaders
+// have not fetched is read first, a key to a call, and the loop does other things in between. The op is next in the log
 // by then, so nothing else can change its keys. It keeps their headers, which is all that DEL
 // needs. Values that the command may read stay in the state's cache, up to the most that it could.
 func (o *op) NeedsDisk(wantReply bool) bool {
@@ -61,15 +31,15 @@ func (o *op) Load() {
 	m := o.machine
 	if o.headers == nil {
 		o.headers = map[string][]byte{}
-		o.loadsValues = o.command.IsTransaction() || tariffOf(o.command, o.args).perByte > 0
+		o.loadsValues = o.readsValues()
 	}
 	for onDisk := false; !onDisk && o.loaded < len(o.keys); o.loaded++ {
 		i := o.loaded
 		if o.blind() && !m.deadlines.keys.mayHave(o.hashes[i]) {
 			continue
 		}
-		if header, known := m.largeHeaders.byKey[string(o.keys[i])]; known && !o.loadsValues {
-			o.headers[string(o.keys[i])] = header[:]
+		if header := m.largeHeaders.find(o.keys[i]); header != nil && !o.loadsValues {
+			o.headers[string(o.keys[i])] = header
 			continue
 		}
 		limit := maxRecordHeader
@@ -82,6 +52,11 @@ func (o *op) Load() {
 		o.loadedBytes += len(record)
 		o.headers[string(o.keys[i])] = append([]byte(nil), record[:min(len(record), maxRecordHeader)]...)
 	}
+}
+
+// readsValues reports whether the op may need more of its keys than their headers.
+func (o *op) readsValues() bool {
+	return o.command.IsTransaction() || tariffOf(o.command, o.args).perByte > 0
 }
 
 func (o *op) readsKeys(wantReply bool) bool {

@@ -151,7 +151,7 @@ func (m *Machine) Reload() {
 	m.scripts.clock.load(m.state)
 	m.masters.load(m.state)
 	m.deadlines = loadDeadlines(m.state)
-	m.largeHeaders = largeHeaders{}
+	m.largeHeaders.clear()
 	m.stream = loadStream(m.state)
 	m.tip.publish(&m.stream)
 	m.tokenBytes.Store(m.tokens.memory() + m.watches.memory())
@@ -178,6 +178,8 @@ func (m *Machine) parse(command []byte) staged {
 		return m.parseMetered(command)
 	case form == formReadMasters, form == formChangeMasters:
 		return m.masters.parse(command)
+	case form == formLoad && size >= loadHeaderSize:
+		return loadRequest{command: command}
 	case form == formBarrier && size == 1:
 		return barrier{stream: &m.stream}
 	case form == formTick && (size == tickSize || size == tickSize+usersSize):

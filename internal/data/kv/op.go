@@ -131,7 +131,7 @@ func (o *op) findFootprint(conn uint64) {
 }
 
 func (o *op) Footprint() machine.Footprint {
-	f := machine.Footprint{Keys: o.keys, Hashes: o.hashes, Blind: o.needsNoRead(), User: o.user}
+	f := machine.Footprint{Keys: o.keys, Hashes: o.hashes, User: o.user}
 	if o.command.Kind == Write && o.command.Keys != noKeys {
 		f.Writes = true
 		f.Total = o.command.Keys == everything || o.flushesScripts
@@ -251,6 +251,7 @@ type inert struct{}
 func (inert) Footprint() machine.Footprint                         { return machine.Footprint{} }
 func (inert) Order(wire.Slot)                                      {}
 func (inert) Run(bool) []byte                                      { return resp.AppendStatus(nil, "OK") }
+func (inert) AppendLoads(loads []machine.Load) []machine.Load      { return loads }
 func (inert) Load()                                                {}
 func (inert) NeedsDisk(bool) bool                                  { return false }
 func (inert) Work() int                                            { return 0 }

@@ -32,7 +32,7 @@ const (
 )
 
 // User returns the name by which admission knows the owner. If two owners share one, they
-// only share their turns.
+// only share their account.
 func (o Owner) User() admission.User { return admission.User(o) }
 
 // Meter returns an encoded command as the owner's, with room for its allowance. It must be
@@ -143,6 +143,11 @@ func (q *quote) parse() {
 		q.staged = q.machine.parse(q.command)
 		q.op = opOf(q.staged)
 	}
+}
+
+func (q *quote) AppendLoads(loads []machine.Load) []machine.Load {
+	q.parse()
+	return q.staged.AppendLoads(loads)
 }
 
 func (q *quote) NeedsRoom() machine.Room {
@@ -331,7 +336,6 @@ func (e *estimator) read(keys [][]byte, hashes []uint64, i int) int {
 	}
 	onDisk := !m.inMemory(keys[i:i+1], hashes[i:i+1])
 	if e.depth == machine.Glance {
-		e.OnDisk = onDisk
 		limit = glanceBytes - e.bytesRead
 		if e.keysRead++; onDisk || e.keysRead > glanceKeys {
 			e.Known = false

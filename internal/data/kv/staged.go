@@ -9,6 +9,7 @@ import (
 type staged interface {
 	// These are as in machine.Op.
 	Footprint() machine.Footprint
+	AppendLoads(loads []machine.Load) []machine.Load
 	NeedsDisk(wantReply bool) bool
 	Load()
 

@@ -94,11 +94,10 @@ type Store struct {
 	audited  atomic.Pointer[audit]
 	endAudit context.CancelFunc // belongs to SaveState
 
-	expected chan expectedKey
-	scrubs   atomic.Uint64 // passes finished
-	behind   atomic.Bool
-	space    space
-	flushed  queue.Bell // rung when the state has new files
+	scrubs  atomic.Uint64 // passes finished
+	behind  atomic.Bool
+	space   space
+	flushed queue.Bell // rung when the state has new files
 
 	// ctx ends when Close begins. Close then waits for the background
 	// goroutines, and for snapshot transfers, which hold a share of open.
@@ -129,9 +128,6 @@ func Open(dir string, options Options) (*Store, error) {
 	s.background.Go(s.watchBuffers)
 	s.background.Go(s.watchSpace)
 	s.background.Go(s.sweep)
-	for range loaders {
-		s.background.Go(s.loadExpected)
-	}
 	s.background.Go(s.scrub)
 	return s, nil
 }
@@ -139,7 +135,7 @@ func Open(dir string, options Options) (*Store, error) {
 // openIdle is Open without the background work, which reads more than a caller may need.
 func openIdle(dir string, options Options) (*Store, error) {
 	options = options.withDefaults()
-	s := &Store{options: options, folder: folder{options.FS, dir}, expected: make(chan expectedKey, maxExpected)}
+	s := &Store{options: options, folder: folder{options.FS, dir}}
 	s.retiring, s.flushed = make(chan struct{}, maxRetiring), queue.NewBell()
 	var err error
 	if s.lock, err = s.folder.lock(); err != nil {

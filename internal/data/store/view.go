@@ -123,6 +123,9 @@ func (s *Store) getFromDisk(v *view, dst, key []byte, hash uint64, limit int) (v
 // Prefetch overlaps the cache misses of the Gets that are about to follow.
 func (s *Store) Prefetch(keys [][]byte, hashes []uint64) { s.view.Load().table.Prefetch(hashes, keys) }
 
+// AllInMemory reports whether no Get needs the disk.
+func (s *Store) AllInMemory() bool { return s.view.Load().complete() }
+
 // InMemory reports whether a Get of each key would, just now, need no disk.
 func (s *Store) InMemory(keys [][]byte, hashes []uint64) bool {
 	v := s.view.Load()

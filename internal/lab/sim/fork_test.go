@@ -412,6 +412,7 @@ func (d *Disk) downgrade() {
 		checkpoint.Milestones = nil
 		checkpoint.Changes = 0
 		checkpoint.Source = ""
+		checkpoint.RemovedForGood = false // as its joins now say
 		d.steps[i] = &machine.Save{Checkpoint: &checkpoint, Mutations: step.Mutations}
 	}
 }

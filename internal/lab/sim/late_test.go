@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/history"
 	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/replica"
 )
@@ -132,15 +133,14 @@ func endTogether(t *testing.T, keySize int) {
 }
 
 func TestAMassDeleteHoldsUpNoOtherUsersScan(t *testing.T) {
-	knownbug.Shows(t, "late-answers", "too slow: the other user's DBSIZE", func(t *testing.T) {
-		var keys []string
-		underAttack(t, func(a *attack) { keys = storeKeysOnDisk(a) }, func(a *attack) {
-			n := a.Nodes()[0]
-			a.send(n, 1, append([]string{"DEL"}, keys...)...)
-			a.Run(100 * ms)
-			asked := a.Now()
-			n.Send("DBSIZE").Wait()
-			a.atMost("the other user's DBSIZE", a.Now()-asked, 1500*ms)
-		})
+	var keys []string
+	underAttack(t, func(a *attack) { keys = storeKeysOnDisk(a) }, func(a *attack) {
+		n := a.Nodes()[0]
+		a.send(n, 1, append([]string{"DEL"}, keys...)...)
+		a.Run(100 * ms)
+		asked := a.Now()
+		scan := n.Scan("DBSIZE")
+		a.Await("the scan is answered", answerWithin, func() bool { return scan.Outcome == history.Done })
+		a.atMost("the other user's DBSIZE", a.Now()-asked, 1500*ms)
 	})
 }

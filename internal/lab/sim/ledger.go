@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"reflect"
 
-	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -77,6 +76,9 @@ func (w *World) checkCheckpoint(n *Node, c *wire.Checkpoint) {
 	shared := *c
 	shared.Source = "" // Each node has its own.
 	shared.RemovedForGood = c.RemovedForGood && !w.earlierRelease
+	if first, seen := w.ledger.checkpoints[c.Slot]; seen && w.earlierRelease {
+		first.value.RemovedForGood = false // It may have been seen before the script began.
+	}
 	if c.Ballot.Round == 0 {
 		w.checkFounding(n, &shared)
 		return
@@ -107,29 +109,13 @@ func (w *World) checkFounding(n *Node, c *wire.Checkpoint) {
 	}
 }
 
-// watchedMachine shows the ledger what a replica says is chosen, even if that
-// never reaches its disk.
-type watchedMachine struct {
-	machine.Machine
-	node *Node
-}
-
-func (m watchedMachine) Parse(command []byte) machine.Op {
-	return &watchedOp{m.Machine.Parse(command), m.node, command}
-}
-
-type watchedOp struct {
-	machine.Op
-	node    *Node
-	command []byte
-}
-
-func (o *watchedOp) checkOrder(slot wire.Slot) {
-	w := o.node.world
-	if first, _ := firstSeen(w.ledger.commands, slot, o.command, o.node); !bytes.Equal(first.value, o.command) {
+// checkCommand shows the ledger what a replica says is chosen, even if that never reaches its disk.
+func (n *Node) checkCommand(slot wire.Slot, command []byte) {
+	w := n.world
+	if first, _ := firstSeen(w.ledger.commands, slot, command, n); !bytes.Equal(first.value, command) {
 		w.Failf("the log forks at slot %d: %s ordered %s, but %s ordered %s",
-			slot, first.by, describeCommand(first.value), o.node, describeCommand(o.command))
+			slot, first.by, describeCommand(first.value), n, describeCommand(command))
 	}
-	w.checkFate(o.node, slot, true)
-	o.node.ordered[slot] = true
+	w.checkFate(n, slot, true)
+	n.ordered[slot] = true
 }

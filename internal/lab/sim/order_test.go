@@ -43,13 +43,13 @@ func TestR20ReadFollowsAForwardedRead(t *testing.T) {
 	})
 }
 
-// The first read sleeps until it can show a write that came after one to "hot". The reader has yet
-// to carry that out, and by the time at which the first read began it could still ignore it.
+// The first read sleeps until it can show a write that came after one to "hot". The reader is late
+// to carry both out, and by the time at which the first read began it could still ignore it.
 func TestR20ReadFollowsAReadThatSlept(t *testing.T) {
 	scenario(t, stamping, func(w *World) {
 		w.AwaitLeader().Pin("cold", wire.Everyone).Must()
 		leader, others := heat(w, "hot")
-		slowUserAt(others[0]).hold("x", time.Second)
+		slowUserAt(others[0]).hold("x", 800*ms)
 		c := others[0].Connect()
 		c.Lurks = true
 		c.Dawdle = 1

@@ -139,23 +139,31 @@ func TestANodeThatRunsFarBehindIsBacklogged(t *testing.T) {
 	})
 }
 
-// Other users' writes are carried out past a slot that waits for the disk, but stay in memory.
+// No write passes a slot that waits for the disk, so those behind it count as in flight.
 func TestWritesDoNotPileUpBehindASlotThatIsHeldUp(t *testing.T) {
 	const flight, size = 256 << 10, 128 << 10
 	value := strings.Repeat("v", size)
 	scenario(t, even(3, 0, replica.Tuning{Lenient: true, FlightBytes: flight}), func(w *World) {
 		leader, _ := w.cast()
 		done := slowUserAt(leader).hold("held", time.Second)
-		passed := 0
-		for leader.send("SET", "k", value).Wait().OK() && !done() {
-			if passed++; passed*size > 8*flight {
-				w.Failf("unbounded: %d writes are in memory behind one", passed)
-			}
+		var writes []*Request
+		for range 30 {
+			writes = append(writes, leader.send("SET", "k", value))
+			w.Run(10 * ms)
 		}
-		if passed*size < 3*flight {
-			w.Failf("no progress: only %d writes passed one that is held up", passed)
+		waiting := where(writes, func(r *Request) bool { return !r.Answered })
+		if len(waiting)*size > 8*flight {
+			w.Failf("unbounded: %d writes are in memory behind one", len(waiting))
+		}
+		if len(waiting)*size < flight {
+			w.Failf("no progress: only %d writes wait behind one that is held up", len(waiting))
 		}
 		w.Await("the slow write is answered", 2*time.Second, done)
+		for _, r := range waiting {
+			if !r.Wait().OK() {
+				w.Failf("no progress: a write that waited has failed")
+			}
+		}
 		w.Run(500 * ms)
 		leader.set("k", value)
 	})

@@ -136,7 +136,9 @@ func newProcess(n *Node) *process {
 		Gate:           p.gate,
 		Reads:          &p.reads,
 		Machine:        watchedMachine{p.machine, n},
+		OnChosen:       n.checkCommand,
 		Archive:        n.disk,
+		Loaders:        newLoaders(p),
 		Log:            n.logger(),
 		Tuning:         w.options.Tuning,
 	}, boot)

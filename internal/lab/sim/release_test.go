@@ -53,7 +53,7 @@ func blockWide(w *World) (leader *Node, unblock func()) {
 }
 
 // A slowUser deletes keys that one node has only on disk. There each takes its ReadTime, so the
-// command is carried out long after its release, and other users' writes pass it meanwhile.
+// command is carried out long after its release, and so are all writes behind it.
 type slowUser struct {
 	node *Node
 	keys []string
@@ -73,6 +73,7 @@ func slowUserAt(n *Node) *slowUser {
 		})
 	}
 	w.Run(2 * time.Second)
+	n.NoLoaders = true
 	n.Evict()
 	return u
 }

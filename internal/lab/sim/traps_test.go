@@ -144,9 +144,9 @@ func TestPipelinedWritesBecomeVisibleInOrder(t *testing.T) {
 
 func TestStreamIncludesEveryAcknowledgedWrite(t *testing.T) {
 	scenario(t, even(3, 0, lenient), func(w *World) {
-		leader, _ := w.cast()
+		leader, others := w.cast()
 		done := slowUserAt(leader).hold("first", 500*ms)
-		leader.set("other", "second")
+		others[0].set("other", "second")
 		if done() {
 			w.Failf("the script did not hold up the first write")
 		}

@@ -23,6 +23,9 @@ type Hardware struct {
 	// ReadTime is how long it takes to read a key that Evict has left on disk.
 	ReadTime time.Duration
 
+	// NoLoaders leaves all those reads to the applier, as if the keys had been evicted at the last moment.
+	NoLoaders bool
+
 	// DiskRate, unless zero, is how many bytes the disk saves in a second. MaxBacklog is how
 	// many may wait for it, as in package node.
 	DiskRate   int
@@ -50,8 +53,22 @@ type loopTime struct {
 	evicted map[string]bool
 }
 
+// watchedMachine charges the loop for the commands that it runs.
+type watchedMachine struct {
+	machine.Machine
+	node *Node
+}
+
+func (m watchedMachine) Parse(command []byte) machine.Op {
+	return &watchedOp{m.Machine.Parse(command), m.node}
+}
+
+type watchedOp struct {
+	machine.Op
+	node *Node
+}
+
 func (o *watchedOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutation) (machine.Result, []machine.Mutation) {
-	o.checkOrder(slot)
 	result, changes := o.Op.Apply(slot, wantReply, changes)
 	o.node.spend(result.Work)
 	return result, changes

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/policy/schedule"
@@ -229,13 +228,11 @@ func TestASlowTransactionThatWatchesAnothersKeyHoldsUpNoOtherKeys(t *testing.T) 
 }
 
 func TestASlowTransactionHoldsUpNoWriteToAKeyThatItOnlyReads(t *testing.T) {
-	knownbug.Shows(t, "slow-transaction-holds-a-key-it-reads", "the write to the key", func(t *testing.T) {
-		readSlowly(t, func(leader *Node) {
-			w := leader.world
-			sent := w.Now()
-			leader.send("SET", banKey, "cheating").Wait()
-			w.atMost("the write to the key", w.Now()-sent, 1500*ms)
-		})
+	readSlowly(t, func(leader *Node) {
+		w := leader.world
+		sent := w.Now()
+		leader.send("SET", banKey, "cheating").Wait()
+		w.atMost("the write to the key", w.Now()-sent, 1500*ms)
 	})
 }
 

@@ -153,6 +153,7 @@ func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
 		Highest: uint64(r.Highest), Released: uint64(r.Released),
 		Owes: each(owes, packPeer), Flags: uint32(r.Flags), Passed: int64(r.Passed),
 		Feed: string(r.Feed), Silent: names[string](r.Silent),
+		LoadTime: int64(r.LoadTime), Loading: each(r.Loading, func(slot wire.Slot) uint64 { return uint64(slot) }),
 		GatheredThrough: uint64(r.GatheredThrough), GatheredAsBefore: repeats(r.Gathered, s.gathered),
 	}
 	if !p.GatheredAsBefore {
@@ -169,6 +170,7 @@ func (s *Stream) unpackReport(p *pb.Report) *wire.Report {
 		Highest: wire.Slot(p.Highest), Released: wire.Slot(p.Released),
 		Owes: each(p.Owes, unpackPeer), Flags: wire.Flags(p.Flags), Passed: time.Duration(p.Passed),
 		Feed: wire.NodeID(p.Feed), Silent: names[wire.NodeID](p.Silent),
+		LoadTime: time.Duration(p.LoadTime), Loading: each(p.Loading, func(slot uint64) wire.Slot { return wire.Slot(slot) }),
 		Gathered: each(p.Gathered, unpackPeer), GatheredThrough: wire.Slot(p.GatheredThrough),
 	}
 	if p.GatheredAsBefore {

@@ -28,6 +28,11 @@ const (
 	// counts double. That halves the share of the loop, and leaves bulk loads their speed.
 	LongWork = 8 << 20
 
+	// Commands of spacedWork or more, half a millisecond, are sent with gaps between them. A unit of work
+	// takes about half of gapPerWork, so other users' writes find the applier free half of the time.
+	spacedWork = 1 << 20
+	gapPerWork = time.Nanosecond
+
 	// WideKeys is the number of keys from which a command is called wide. Units of work assume an idle
 	// processor. On a node that is short of one, each step of a wide command holds up the renewal of
 	// leases for tens of milliseconds. So wide commands are priced by the time that they really take.
@@ -82,6 +87,8 @@ type Account struct {
 	// It is at least one, or else zero because none has run yet.
 	slowness float64
 
+	nextLong time.Duration // see Space
+
 	debt   int
 	recent float64 // all work, fading over loadMemory
 }
@@ -124,6 +131,27 @@ func (s *Accounts) FitsWide(a *Account, excess int) bool {
 		return true
 	}
 	return a.slowness > 0 && int(a.slowness*float64(a.reserved+excess))+a.debt <= s.window
+}
+
+// Space keeps a gap behind a costly command that this node sends, or that it runs for another origin.
+//
+// No write passes another in the log. If a user's whole window of costly commands went at once, from
+// each of its origins, another user's next write would wait for them all.
+func (s *Accounts) Space(user User, excess int) {
+	if excess < spacedWork {
+		return
+	}
+	a := s.of(user)
+	a.nextLong = max(a.nextLong, s.agedAt+time.Duration(excess)*gapPerWork)
+}
+
+// Gap returns how much longer a command with so much excess must wait for that. Estimates may be far
+// too high, so the gap ends once the user has no costly command in flight. Its debt then counts what they really cost.
+func (s *Accounts) Gap(a *Account, excess int) time.Duration {
+	if excess < spacedWork || a.reserved < spacedWork {
+		return 0
+	}
+	return a.nextLong - s.agedAt
 }
 
 // Reserve notes that an open command is now in flight, and returns how many of the user's are.

@@ -124,6 +124,11 @@ type Report struct {
 	Feed   NodeID   // the node it wants the log from
 	Silent []NodeID // peers that it has not heard directly of late, sorted (R11)
 
+	// LoadTime is how long its loaders take for each key, or zero while all its data is in memory.
+	// Loading has the slots of the requests to load keys that it has received and not finished.
+	LoadTime time.Duration
+	Loading  []Slot
+
 	// MembersVersion counts the changes of members that the sender has seen chosen. It is sent while a peer has another log, and with ShutsOut.
 	MembersVersion uint64
 }

@@ -57,8 +57,5 @@ func init() {
 		{"result/old_refused_copy_advances_no_fence", "kv.TestARefusedCopyOfAnEarlierReleaseAdvancesNoFence", unitTest, []patch{
 			{"kv.op.callOnce", ` && r.refusal == nil`, ``},
 		}},
-		{"result/a_lane_runs_in_log_order", "kv.TestOneLogHasOneResult", unitTest, []patch{
-			{"kv.op.findFootprint", `o.tieToLane()`, ``},
-		}},
 	}...)
 }

@@ -40,12 +40,6 @@ func init() {
 		{"watch/changes_are_noticed", "kv.TestWatch", unitTest, []patch{
 			{"kv.watchTable.noteChange", `k.changed = slot`, ``},
 		}},
-		{"watch/exec_is_tied_to_its_keys", "kv.TestWatchesGiveOneResultInAnyAllowedOrder", unitTest, []patch{
-			{"kv.guardedOp.LateTies", `append(ties, k.id)`, `append(ties, uint64(len(k.key)))`},
-		}},
-		{"watch/only_settled_watches_save_a_change", "kv.TestWatchesGiveOneResultInAnyAllowedOrder", unitTest, []patch{
-			{"kv.watchTable.saveChange", ` || k.savedHolders == 0`, ``},
-		}},
 		{"watch/expired_list_is_not_begun_again", "kv.TestWatch", unitTest, []patch{
 			{"kv.watchTable.unchanged", `held != keys`, `held < 0`},
 		}},

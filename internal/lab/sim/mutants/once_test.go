@@ -50,9 +50,6 @@ var onceMutants = []mutant{
 	{"R16/refused_copy_advances_no_fence", "kv.TestARefusedCopyAdvancesNoFence", unitTest, []patch{
 		{"kv.op.callOnce", `return r.refusal`, `o.call(); return r.refusal`},
 	}},
-	{"R16/last_tick_is_settled", "sim.TestNoWriteTakesEffectAfterLastTickHasRuledItOut", wrongAnswer, []patch{
-		{"kv.tick.Order", `m.ticks.ordered++`, `m.ticks.ordered++; m.knownTick.Store(uint64(m.ticks.ordered))`},
-	}},
 	{"R16/ticks_apply_in_sequence", "sim.TestResentTicksCountOnce", wrongAnswer, []patch{
 		{"kv.tick.Order", `t.number != m.ticks.ordered+1`, `false`},
 	}},

@@ -6,9 +6,6 @@ func init() {
 		{"R20/time_again_after_a_write_is_revealed", "server.TestReadsOfOnePacketTakeEffectInOrder", unitTest, []patch{
 			{"sequence.Queue.Try", `q.gate.Revealed() != q.reads.revealed`, `false`},
 		}},
-		{"R20/time_again_after_a_read_that_slept", "sim.TestR20ReadFollowsAReadThatSlept", wrongAnswer, []patch{
-			{"sequence.Queue.Try", `q.gate.Revealed() != q.reads.revealed`, `false`},
-		}},
 		{"R20/time_again_after_a_command_ends", "sim.TestR20ReadFollowsAForwardedRead", wrongAnswer, []patch{
 			{"sequence.Queue.noteFinished", `q.ForgetTime()`, ``},
 		}},

@@ -80,26 +80,16 @@ var table = []mutant{
 		{"release.Evidence.vouched", `slot := report.Highest`, `slot := ^wire.Slot(0)`},
 	}},
 	{"R5/log_order", "sim.TestNoWriteBecomesVisibleOutOfLogOrder/unrelated", wrongAnswer, []patch{
-		{"release.Tracker.fallDue", `w.due = true`, `t.satisfy(w)`},
+		{"release.Tracker.fallDue", `w.due = true`, `for _, e := range t.unreleased { e.due = e.due || e.slot <= w.slot }`},
 	}},
-	{"R5/log_order_of_stop_times", "sim.TestAReaderSeesOnlyPrefixesOfTheLog", wrongAnswer, []patch{
-		{"release.Tracker.fallDue", `w.due = true`, `t.satisfy(w)`},
-		{"replica.Replica.stamp", `chained := f.Writes && read`, `chained := f.Writes && read && string(f.Keys[0]) != "near"`},
+	{"R5/log_order_of_stop_times", "release.TestNothingPassesAStopTime", unitTest, []patch{
+		{"release.Tracker.fallDue", `w.due = true`, `for _, e := range t.unreleased { e.due = e.due || e.slot <= w.slot }`},
 	}},
-	{"R5/log_order_for_scans", "sim.TestScansAgreeWithGet", wrongAnswer, []patch{
-		{"release.Tracker.fallDue", `w.due = true`, `t.satisfy(w)`},
-		{"replica.Replica.stamp", `chained := f.Writes && read`, `chained := f.Writes && read && f.Keys[0][0] != 'n'`},
-	}},
-	// The tie to its lane keeps a FENCE behind those writes as well.
 	{"R5/log_order_for_fences", "sim.TestFenceRepliesAfterTheWritesThatItLetThrough", wrongAnswer, []patch{
-		{"kv.op.findFootprint", `o.tieToLane()`, ``},
-		{"release.Tracker.fallDue", `w.due = true`, `t.satisfy(w)`},
+		{"release.Tracker.fallDue", `w.due = true`, `for _, e := range t.unreleased { e.due = e.due || e.slot <= w.slot }`},
 	}},
 	{"R5/seeds_find_writes_out_of_log_order", "sim.TestSeeds", wrongAnswer, []patch{
-		{"release.Tracker.fallDue", `w.due = true`, `t.satisfy(w)`},
-	}},
-	{"R5/shared_keys", "sim.TestR5WritesToOneKeyAreCarriedOutInOrder", wrongAnswer, []patch{
-		{"replica.commandNeeds", `Hashes: f.IDs, `, ``},
+		{"release.Tracker.fallDue", `w.due = true`, `for _, e := range t.unreleased { e.due = e.due || e.slot <= w.slot }`},
 	}},
 	{"R6/ballot_of_a_receipt", "sim.TestR6ReceiptsAtAnOldBallotDoNotCount", wrongAnswer, []patch{
 		{"release.Evidence.receipt", `report.Lead.Ballot.Compare(e.Ballot) < 0`, `false`},
@@ -143,7 +133,7 @@ var table = []mutant{
 		{"roster.View.ChangeAudience", `slices.Clone(c.Responders)`, `[]string{}`},
 	}},
 	{"R8/later_writes_wait", "sim.TestR8ChangeWaitsForTheOldResponders", wrongAnswer, []patch{
-		{"release.Tracker.fallDue", `w.due = true`, `t.satisfy(w)`},
+		{"release.Tracker.fallDue", `w.due = true`, `for _, e := range t.unreleased { e.due = e.due || e.slot <= w.slot }`},
 	}},
 	{"R8/stop_on_receipt", "sim.TestR8ResponderStopsOnReceiptOfAChange", wrongAnswer, []patch{
 		{"replica.Replica.scopePermit", `!roster.Names(e.Roster.Responders, self)`, `false`},
@@ -212,13 +202,6 @@ var table = []mutant{
 	}},
 	{"R9/released_without_this_node", "sim.TestR9StampIsSpentForANewResponder", wrongAnswer, []patch{
 		{"replica.Replica.apply", `r.cfg.Gate.Expose(s.mark)`, ``},
-	}},
-	{"R9/chain_keeps_its_order", "sim.TestR9WritesOnAChainAreCarriedOutInOrder", wrongAnswer, []patch{
-		{"replica.commandNeeds", `needs.Chain = e.Chain`, ``},
-	}},
-	{"R9/chain_is_no_hash", "sim.TestAKeyWhoseHashIsAChainsNumberHoldsUpNoChain", timing, []patch{
-		{"replica.commandNeeds", `needs.Chain = e.Chain`, `if e.Chain != 0 { needs.Ties = append(slices.Clip(f.Ties), uint64(e.Chain)) }`},
-		{"kv.keyID", `maphash.Bytes(idSeed, key)`, `gate.Hash(key) + 0*maphash.Bytes(idSeed, key)`},
 	}},
 
 	// Takeover.
@@ -384,7 +367,7 @@ var table = []mutant{
 		{"replica.Replica.apply", `before.Everyone()`, `before.Nobody()`},
 	}},
 	{"R15/later_writes_wait", "sim.TestR15RemovalWaitsForTheNodeRemoved", wrongAnswer, []patch{
-		{"release.Tracker.fallDue", `w.due = true`, `t.satisfy(w)`},
+		{"release.Tracker.fallDue", `w.due = true`, `for _, e := range t.unreleased { e.due = e.due || e.slot <= w.slot }`},
 	}},
 	{"R15/every_membership_received", "sim.TestR15LeaseNeedsEveryMembershipReceived", wrongAnswer, []patch{
 		{"replica.Replica.scopePermit", `p.voters = append(p.voters, view.WithMembers(e.Members.Members).Voters)`, ``},
@@ -413,12 +396,6 @@ var table = []mutant{
 	{"trap/many_keys_on_one_responder", "sim.TestMultiKeyReadNeedsAResponderForAllKeys", wrongAnswer, []patch{
 		{"gate.permit.allowsAll", `range keys`, `range keys[:1]`},
 	}},
-	{"trap/many_keys_again_after_a_wait", "sim.TestMultiKeyReadWaitsUntilEachOfItsKeysIsWritten", wrongAnswer, []patch{
-		{"gate.Gate.resumeFreed", `len(h.Keys) > 1`, `false`},
-	}},
-	{"trap/many_keys_right_together", "sim.TestMultiKeyReadPassesNoWriteThatComesBeforeOneThatItShows", wrongAnswer, []patch{
-		{"gate.Gate.mayPass", `other != busy`, `other != busy && false`},
-	}},
 	{"trap/many_keys_wait_for_each", "gate.TestMultiKeyReadOfBusyKeys", unitTest, []patch{
 		{"gate.Gate.mustWait", `m.slot <= r.Ticket.slot`, `m.slot == r.Ticket.slot`},
 	}},
@@ -437,31 +414,15 @@ var table = []mutant{
 	{"trap/many_keys_across_a_snapshot", "gate.TestMultiKeyReadOfBusyKeys", unitTest, []patch{
 		{"gate.Gate.tryWithTicket", `p.epoch != r.Ticket.epoch`, `false`},
 	}},
-	{"trap/logged_read_shares_its_keys", "sim.TestReadThroughTheLogWaitsUntilItsKeysAreWritten", wrongAnswer, []patch{
-		{"replica.commandNeeds", `return needs`, `if !f.Writes { needs.Hashes = nil }; return needs`},
-	}},
-	{"trap/token_is_a_key", "sim.TestTokenOrdersItsWritesAsAKeyWould", fork, []patch{
-		{"kv.op.Footprint", `o.ties`, `o.ties[min(len(o.token), 1):]`},
-	}},
 	{"trap/expiry_is_logged", "sim.TestTokenExpiresByTheLogAlone", fork, []patch{
 		{"kv.Machine.Chores", `chores = append(chores, m.nextTick())`, `if m.Once.Interval == 0 { m.tokens.ordered = 1 << 60 }; chores = append(chores, m.nextTick())`},
 	}},
 	// R5 keeps these in order as well.
 	{"trap/pipeline_order", "sim.TestPipelinedWritesBecomeVisibleInOrder", wrongAnswer, []patch{
-		{"release.Tracker.fallDue", `w.due = true`, `t.satisfy(w)`},
-		{"kv.op.findFootprint", `conn != 0`, `false`},
-	}},
-	{"trap/stream_waits_for_all_before", "sim.TestStreamIncludesEveryAcknowledgedWrite", wrongAnswer, []patch{
-		{"kv.barrier.Footprint", `machine.Prefix`, `machine.Keyed`},
-	}},
-	{"trap/scan_waits_for_all_before", "sim.TestAScanWaitsForAWriteThatIsCarriedOutLate", wrongAnswer, []patch{
-		{"kv.barrier.Footprint", `machine.Prefix`, `machine.Keyed`},
+		{"release.Tracker.fallDue", `w.due = true`, `for _, e := range t.unreleased { e.due = e.due || e.slot <= w.slot }`},
 	}},
 	{"trap/marks_by_a_secret_hash", "sim.TestAWriteHoldsNoReadOfAKeyWithTheSameHash", timing, []patch{
 		{"gate.Gate.id", `maphash.Bytes(g.seed, key)`, `Hash(key) + 0*maphash.Bytes(g.seed, key)`},
-	}},
-	{"trap/buckets_by_a_secret_hash", "sim.TestAWriteProlongsNoReadOfAKeyWithTheSameHash", timing, []patch{
-		{"gate.Gate.bucket", `xxh3.HashSeed(key, g.secret)`, `xxh3.HashSeed(key, 0)`},
 	}},
 	{"trap/key_is_marked_once", "gate.TestAKeyThatAWriteNamesManyTimesIsMarkedOnce", unitTest, []patch{
 		{"gate.shard.add", `k.marks[len(k.marks)-1] == m`, `false`},
@@ -509,7 +470,7 @@ var table = []mutant{
 		{"replica.Replica.onTrimmed", `append(c.passedOver, from.Node)`, `nil`},
 	}},
 	{"mended/writes_pile_up", "sim.TestWritesDoNotPileUpBehindASlotThatIsHeldUp", unbounded, []patch{
-		{"replica.Replica.run", `r.passed += s.weight`, `s.weight = 0`},
+		{"replica.Replica.atCapacity", `r.origin.bytes+r.intake.bytes >= flight`, `flight < 0`},
 	}},
 	{"mended/patience_outlasts_a_queue", "sim.TestBurstOnNarrowLinksPasses", noProgress, []patch{
 		{"leadership.Adviser.wasHasty", `a.progressAt < a.ballotAt+settledBallot`, `v.Now < a.ballotAt+settledBallot`},

@@ -10,16 +10,13 @@ func init() {
 			{"kv.quote.Commit", `q.variable`, `false`},
 		}},
 		{"work/pause_between_commands", "sim.TestCostlyTransactionsTakeNoLease", timing, []patch{
-			{"replica.Replica.run", `s.op.Work()`, `0`},
+			{"replica.Replica.execute", `step.Result.Work`, `0`},
 		}},
 		{"work/flush_is_costly", "sim.TestPipelinedFlushesTakeNoLease", noProgress, []patch{
 			{"kv.tariffOf", `fixed: workPerFlush`, `fixed: 0`},
 		}},
-		{"work/disk_is_read_a_key_at_a_time", "sim.TestDeletingManyKeysOnDiskTakesNoLease", timing, []patch{
-			{"replica.Replica.takeTurn", `s.op.NeedsDisk(s.wantsReply())`, `false`},
-		}},
-		{"work/users_take_turns", "sim.TestTheExpiryOfManyKeysOnDiskTakesNoLease", timing, []patch{
-			{"replica.commandNeeds", `uint32(f.User)`, `0`},
+		{"work/disk_is_read_a_key_at_a_time", "sim.TestKeysThatTheLoadersMissedTakeNoLease", timing, []patch{
+			{"apply.Applier.Step", `s.Op.NeedsDisk(s.WantsReplies)`, `false`},
 		}},
 		{"work/light_users_are_spared", "sim.TestAFullDiskRefusesOnlyTheUserWhoFillsIt", noProgress, []patch{
 			{"replica.Replica.Spares", `return `, `return false && `},
@@ -61,9 +58,9 @@ func init() {
 			{"replica.Replica.reviewWriters", `heavy.Spares(user)`, `heavy.Spares(user) || len(in.writers) > 1`},
 		}},
 		{"work/wide_writes_are_timed", "sim.TestWritesOfManyKeysTakeNoLeaseFromStarvedNodes", stall, []patch{
-			{"replica.Replica.runTimed", `r.cfg.Stopwatch()-start`, `start-start`},
+			{"replica.Replica.execute", `r.cfg.Stopwatch()-start`, `start-start`},
 		}},
-		{"work/wide_writes_have_a_window", "sim.TestWritesOfManyKeysTakeNoLeaseFromStarvedNodes", stall, []patch{
+		{"work/wide_writes_have_a_window", "sim.TestAUsersFirstWriteOfManyKeysGoesAlone", stall, []patch{
 			{"replica.Replica.hasRoom", `t.keys >= admission.WideKeys`, `false`},
 		}},
 		{"work/floods_resume_slowly", "sim.TestASmallerFloodDoesNotOutrunAVerySlowDisk", stall, []patch{

@@ -1737,6 +1737,8 @@ type Report struct {
 	GatheredThrough  uint64                 `protobuf:"varint,13,opt,name=gathered_through,json=gatheredThrough,proto3" json:"gathered_through,omitempty"`
 	GatheredAsBefore bool                   `protobuf:"varint,14,opt,name=gathered_as_before,json=gatheredAsBefore,proto3" json:"gathered_as_before,omitempty"` // on this connection
 	Passed           int64                  `protobuf:"fixed64,15,opt,name=passed,proto3" json:"passed,omitempty"`
+	LoadTime         int64                  `protobuf:"varint,20,opt,name=load_time,json=loadTime,proto3" json:"load_time,omitempty"`
+	Loading          []uint64               `protobuf:"varint,21,rep,packed,name=loading,proto3" json:"loading,omitempty"`
 	MembersVersion   uint64                 `protobuf:"varint,32,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1875,6 +1877,20 @@ func (x *Report) GetPassed() int64 {
 		return x.Passed
 	}
 	return 0
+}
+
+func (x *Report) GetLoadTime() int64 {
+	if x != nil {
+		return x.LoadTime
+	}
+	return 0
+}
+
+func (x *Report) GetLoading() []uint64 {
+	if x != nil {
+		return x.Loading
+	}
+	return nil
 }
 
 func (x *Report) GetMembersVersion() uint64 {
@@ -3651,7 +3667,7 @@ const file_perch_proto_rawDesc = "" +
 	"\alisting\x18\x1a \x01(\v2\x0e.perch.ListingH\x00R\alisting\x12$\n" +
 	"\x05fetch\x182 \x01(\v2\f.perch.FetchH\x00R\x05fetch\x12!\n" +
 	"\x04page\x183 \x01(\v2\v.perch.PageH\x00R\x04pageB\x06\n" +
-	"\x04body\"\xff\x03\n" +
+	"\x04body\"\xb6\x04\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1f\n" +
 	"\x04lead\x18\x02 \x01(\v2\v.perch.LeadR\x04lead\x12\x1a\n" +
@@ -3668,7 +3684,9 @@ const file_perch_proto_rawDesc = "" +
 	"\bgathered\x18\f \x03(\v2\v.perch.PeerR\bgathered\x12)\n" +
 	"\x10gathered_through\x18\r \x01(\x04R\x0fgatheredThrough\x12,\n" +
 	"\x12gathered_as_before\x18\x0e \x01(\bR\x10gatheredAsBefore\x12\x16\n" +
-	"\x06passed\x18\x0f \x01(\x10R\x06passed\x12'\n" +
+	"\x06passed\x18\x0f \x01(\x10R\x06passed\x12\x1b\n" +
+	"\tload_time\x18\x14 \x01(\x03R\bloadTime\x12\x18\n" +
+	"\aloading\x18\x15 \x03(\x04R\aloading\x12'\n" +
 	"\x0fmembers_version\x18  \x01(\x04R\x0emembersVersionJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b!\x10\"J\x04\b\"\x10#\"\xaa\x02\n" +
 	"\x06Survey\x12!\n" +
 	"\x05links\x18\x01 \x03(\v2\v.perch.LinkR\x05links\x12\x18\n" +

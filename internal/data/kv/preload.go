@@ -1,0 +1,82 @@
+package kv
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/gate"
+)
+
+// A request to load keys is a command that changes nothing, and marks no key. Only nodes send it:
+//
+//	formLoad | user:32 | wants values:8 | (size | key)…
+const (
+	formLoad byte = 0x6c
+
+	loadHeaderSize = 1 + 4 + 1
+)
+
+// Fetch is for a loader's goroutine. It reads a key, which leaves it in the state's cache. Of a large
+// value it keeps only the header, unless the whole is wanted. It returns what it read, using the buffer.
+func (m *Machine) Fetch(buffer, key []byte, hash uint64, wholeValue bool) []byte {
+	limit := math.MaxInt
+	if !wholeValue {
+		if m.largeHeaders.find(key) != nil {
+			return buffer
+		}
+		limit = largeRecord
+	}
+	entry := m.largeHeaders.reserve(key)
+	record, _ := m.state.Get(buffer, key, hash, limit)
+	m.largeHeaders.fill(key, entry, record)
+	return record
+}
+
+// AppendLoads implements machine.Op.
+func (o *op) AppendLoads(loads []machine.Load) []machine.Load {
+	if len(o.keys) == 0 || !o.readsKeys(true) {
+		return loads
+	}
+	load := machine.Load{User: o.user, Keys: o.keys, Hashes: o.hashes, Values: o.readsValues(), ForReply: o.command.Kind == Read}
+	if o.blind() {
+		load.Keys = nil
+		load.Hashes = nil
+		for i, hash := range o.hashes {
+			if o.machine.deadlines.keys.mayHave(hash) {
+				load.Keys = append(load.Keys, o.keys[i])
+				load.Hashes = append(load.Hashes, hash)
+			}
+		}
+	}
+	return append(loads, load)
+}
+
+// RequestLoad implements machine.Machine.
+func (m *Machine) RequestLoad(load machine.Load) []byte {
+	command := binary.BigEndian.AppendUint32([]byte{formLoad}, uint32(load.User))
+	command = append(command, 0)
+	if load.Values {
+		command[loadHeaderSize-1] = 1
+	}
+	for _, key := range load.Keys {
+		command = appendField(command, key)
+	}
+	return command
+}
+
+// A loadRequest has done its job by the time that it runs.
+type loadRequest struct {
+	inert
+	command []byte
+}
+
+func (l loadRequest) AppendLoads(loads []machine.Load) []machine.Load {
+	load := machine.Load{User: meteredUser(l.command), Values: l.command[loadHeaderSize-1] != 0, Requested: true}
+	key, rest, ok := cutField(l.command[loadHeaderSize:])
+	for ; ok; key, rest, ok = cutField(rest) {
+		load.Keys = append(load.Keys, key)
+		load.Hashes = append(load.Hashes, gate.Hash(key))
+	}
+	return append(loads, load)
+}

@@ -1,0 +1,180 @@
+// Package loader reads keys from the disk before the commands that need them are released.
+// Nothing that it does or leaves undone can change an answer.
+package loader
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/perchdb/perch/internal/machine"
+)
+
+const (
+	// MinLoaders is the fewest reads that are made at once. A solid-state disk needs several to be busy.
+	MinLoaders = 8
+
+	maxShortLoad = 64 // keys
+
+	// maxWaiting bounds the keys in one line. The applier reads any others itself.
+	maxWaiting = 64 << 10
+
+	// maxValueBytes is the most that one command can read. Beyond it, only headers are loaded.
+	maxValueBytes = 64 << 20
+
+	// The time of a read is averaged over about readMemory of them, starting from firstReadTime.
+	// No more than maxReadTime counts, as the process may have been paused.
+	readMemory    = 128
+	firstReadTime = time.Millisecond
+	maxReadTime   = 20 * time.Millisecond
+)
+
+// A Source is the data. Any goroutine may call it.
+type Source interface {
+	// AllInMemory reports whether no key needs the disk.
+	AllInMemory() bool
+
+	// InMemory guesses that reading the keys will not wait for the disk.
+	InMemory(keys [][]byte, hashes []uint64) bool
+
+	// Fetch leaves a key's header in memory, or its whole value. It returns the bytes that it read, using the buffer.
+	Fetch(buffer, key []byte, hash uint64, wholeValue bool) []byte
+}
+
+// A Queue holds the keys that wait for a loader. It implements machine.Loaders.
+//
+// Commands run one at a time, in log order. A command that reads the disk therefore holds up every
+// write behind it. But a slot is received about a round trip before it is released, and many
+// reads can be made at once. So the loop puts each command's keys here as it receives them.
+//
+// Users take turns, a key each. One user's ten thousand keys then delay another's few by one read.
+//
+// The Queue has no goroutines or clock. A [Pool] gives it real loaders, and the simulator has its own.
+type Queue struct {
+	source Source
+	wake   func()
+
+	mu    sync.Mutex
+	lines []*line // none is empty
+	turn  int     // an index in lines, or one past the end
+
+	readTime atomic.Int64
+	loaders  int
+}
+
+// A line is one user's waiting keys, oldest first. Its long loads have a line apart, and delay none of its short ones.
+type line struct {
+	user   machine.User
+	isLong bool
+	tasks  []Task
+}
+
+// A Task is one key to read.
+type Task struct {
+	key  []byte
+	hash uint64
+	job  *job
+}
+
+// A job is the keys of one machine.Load.
+type job struct {
+	left       atomic.Int64 // keys
+	valueBytes atomic.Int64 // how much more of whole values is worth reading
+}
+
+func (j *job) Left() int { return int(j.left.Load()) }
+
+// NewQueue returns a queue for so many loaders. It calls wake whenever it has new keys.
+func NewQueue(source Source, loaders int, wake func()) *Queue {
+	q := &Queue{source: source, loaders: loaders, wake: wake}
+	q.readTime.Store(int64(firstReadTime))
+	return q
+}
+
+// TimePerKey implements machine.Loaders.
+func (q *Queue) TimePerKey() time.Duration {
+	if q.source.AllInMemory() {
+		return 0
+	}
+	return max(time.Duration(q.readTime.Load())/time.Duration(q.loaders), 1)
+}
+
+// Start implements machine.Loaders.
+func (q *Queue) Start(load machine.Load) (_ machine.Loading, onDisk int) {
+	var room [4]Task
+	tasks := room[:0]
+	for i := range load.Keys {
+		if !q.source.InMemory(load.Keys[i:i+1], load.Hashes[i:i+1]) {
+			tasks = append(tasks, Task{key: load.Keys[i], hash: load.Hashes[i]})
+		}
+	}
+	if len(tasks) == 0 {
+		return nil, 0
+	}
+	j := &job{}
+	if load.Values {
+		j.valueBytes.Store(maxValueBytes)
+	}
+	q.push(load.User, j, tasks)
+	q.wake()
+	return j, len(tasks)
+}
+
+func (q *Queue) push(user machine.User, j *job, tasks []Task) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	isLong := len(tasks) > maxShortLoad
+	i := slices.IndexFunc(q.lines, func(l *line) bool { return l.user == user && l.isLong == isLong })
+	if i < 0 {
+		i = len(q.lines)
+		q.lines = append(q.lines, &line{user: user, isLong: isLong})
+	}
+	l := q.lines[i]
+	tasks = tasks[:min(len(tasks), maxWaiting-len(l.tasks))]
+	j.left.Store(int64(len(tasks)))
+	for _, task := range tasks {
+		task.job = j
+		l.tasks = append(l.tasks, task)
+	}
+}
+
+// Take returns the key whose turn it is, if any waits. The loader must Read it, and then Finish it.
+func (q *Queue) Take() (task Task, found bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.lines) == 0 {
+		return Task{}, false
+	}
+	q.turn %= len(q.lines)
+	l := q.lines[q.turn]
+	task = l.tasks[0]
+	l.tasks[0] = Task{}
+	l.tasks = l.tasks[1:]
+	if len(l.tasks) == 0 {
+		q.lines = slices.Delete(q.lines, q.turn, q.turn+1)
+	} else {
+		q.turn++
+	}
+	return task, true
+}
+
+// IsNeeded reports whether a task's key is still only on disk.
+func (q *Queue) IsNeeded(task Task) bool {
+	return !q.source.InMemory([][]byte{task.key}, []uint64{task.hash})
+}
+
+// Read waits for the disk, and returns what it read, using the buffer.
+func (q *Queue) Read(buffer []byte, task Task) []byte {
+	read := q.source.Fetch(buffer, task.key, task.hash, task.job.valueBytes.Load() > 0)
+	task.job.valueBytes.Add(-int64(len(read)))
+	return read
+}
+
+// Finish takes the time for which a task kept its loader, or zero if it was not needed.
+func (q *Queue) Finish(task Task, took time.Duration) {
+	task.job.left.Add(-1)
+	if took > 0 {
+		q.readTime.Add((int64(min(took, maxReadTime)) - q.readTime.Load()) / readMemory)
+	}
+}

@@ -1,0 +1,93 @@
+package loader
+
+import (
+	"bytes"
+	"runtime"
+	"sync"
+	"testing"
+
+	"github.com/perchdb/perch/internal/machine"
+)
+
+// disk has every key but "m" only on disk. Each read calls onRead.
+type disk struct {
+	onRead func(key []byte, wholeValue bool) []byte
+}
+
+func (disk) AllInMemory() bool                       { return false }
+func (disk) InMemory(keys [][]byte, _ []uint64) bool { return string(keys[0]) == "m" }
+
+func (d disk) Fetch(_, key []byte, _ uint64, wholeValue bool) []byte {
+	return d.onRead(key, wholeValue)
+}
+
+// loadOf has a key for each byte.
+func loadOf(user machine.User, keys string) machine.Load {
+	return machine.Load{User: user, Keys: bytes.Split([]byte(keys), nil), Hashes: make([]uint64, len(keys)), Values: true}
+}
+
+func drain(q *Queue) {
+	for task, found := q.Take(); found; task, found = q.Take() {
+		q.Read(nil, task)
+		q.Finish(task, 1)
+	}
+}
+
+func TestUsersTakeTurns(t *testing.T) {
+	var order []byte
+	q := NewQueue(disk{func(key []byte, _ bool) []byte {
+		order = append(order, key...)
+		return nil
+	}}, 1, func() {})
+	loading, onDisk := q.Start(loadOf(1, "abmcde"))
+	q.Start(loadOf(2, "XY"))
+	if onDisk != 5 || loading.Left() != 5 {
+		t.Errorf("%d keys are on disk, and %d are left", onDisk, loading.Left())
+	}
+	drain(q)
+	if string(order) != "aXbYcde" || loading.Left() != 0 {
+		t.Errorf("read %s, with %d left", order, loading.Left())
+	}
+}
+
+func TestOneUsersKeysAreBounded(t *testing.T) {
+	reads := 0
+	q := NewQueue(disk{func([]byte, bool) []byte { reads++; return nil }}, 1, func() {})
+	for range maxWaiting {
+		q.Start(loadOf(1, "abc"))
+	}
+	q.Start(loadOf(2, "X"))
+	if drain(q); reads != maxWaiting+1 {
+		t.Errorf("%d keys were read", reads)
+	}
+}
+
+func TestNoMoreValuesAreLoadedThanACommandCanRead(t *testing.T) {
+	value := make([]byte, maxValueBytes/2)
+	whole := 0
+	q := NewQueue(disk{func(_ []byte, wholeValue bool) []byte {
+		if wholeValue {
+			whole++
+		}
+		return value
+	}}, 1, func() {})
+	q.Start(loadOf(1, "abcd"))
+	if drain(q); whole != 2 {
+		t.Errorf("%d whole values were read", whole)
+	}
+}
+
+// No read ends until all have begun, so the test would hang with fewer loaders.
+func TestAPoolReadsManyKeysAtOnce(*testing.T) {
+	var begun sync.WaitGroup
+	begun.Add(MinLoaders)
+	pool := NewPool(disk{func([]byte, bool) []byte {
+		begun.Done()
+		begun.Wait()
+		return nil
+	}})
+	defer pool.Close()
+	for loading, _ := pool.Start(loadOf(1, "abcdefgh")); loading.Left() > 0; {
+		runtime.Gosched()
+	}
+}

@@ -1,0 +1,37 @@
+package machine
+
+import "time"
+
+// A Load is the keys that one command will read. Nothing that is done or left undone
+// about it can change an answer.
+type Load struct {
+	User   User
+	Keys   [][]byte // their bytes never change
+	Hashes []uint64
+
+	// Values says that it needs more of them than their types and deadlines.
+	Values bool
+
+	// ForReply says that the command is a read, which only its origin runs.
+	ForReply bool
+
+	// Requested says that the command is not in the log yet: see Machine.RequestLoad.
+	Requested bool
+}
+
+// Loaders read keys from the disk, away from the loop.
+type Loaders interface {
+	// TimePerKey returns how long they lately took for each key, all together. It is zero
+	// while all data is in memory.
+	TimePerKey() time.Duration
+
+	// Start begins to load those of the keys that are only on disk, and counts them. The Loading
+	// is nil if there are none. It never waits.
+	Start(Load) (_ Loading, onDisk int)
+}
+
+// A Loading is a Load that is under way.
+type Loading interface {
+	// Left returns how many of its keys are yet to be read.
+	Left() int
+}
