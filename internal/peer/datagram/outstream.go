@@ -35,7 +35,9 @@ type written struct {
 type chunk struct {
 	data   []byte
 	passes uint64
-	sends  int
+
+	sends     int
+	firstSent time.Duration
 
 	// If the peer has a packet from after this time, and lacks the chunk, then every repair
 	// has failed. It is Never while the chunk waits to be sent again.

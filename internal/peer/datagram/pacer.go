@@ -25,6 +25,9 @@ const (
 	lossPackets = 512
 	lossTime    = 100 * time.Millisecond
 
+	// A link's steady loss is averaged over this many times as much.
+	steadyLossSpan = 16
+
 	// With less than this in flight, a sender is not the cause of any queue. Nor is it the cause
 	// of any loss, unless it also sends more than reports alone take.
 	minQueuedBytes = 64 << 10
@@ -73,8 +76,9 @@ type pacer struct {
 	firm, spare limit
 	refilledAt  time.Duration
 
-	loss     float64
-	shortest recentMax // of round trips, negated
+	loss       float64
+	steadyLoss float64   // leaves out what a full link drops
+	shortest   recentMax // of round trips, negated
 
 	sample    sample
 	lastDelay time.Duration
@@ -196,7 +200,12 @@ func (p *pacer) observe(last, r *report, roundTrip time.Duration, packetsInFligh
 	packets := float64(r.packets-last.packets) + lost
 	weight := 1 - math.Exp(-packets/lossPackets)
 	elapsed := max(r.arrived-last.arrived, 0)
-	p.loss += min(weight, elapsed.Seconds()/lossTime.Seconds()) * (lost/packets - p.loss)
+	timedWeight := min(weight, elapsed.Seconds()/lossTime.Seconds())
+	p.loss += timedWeight * (lost/packets - p.loss)
+	p.steadyLoss += timedWeight / steadyLossSpan * (min(p.loss, maxLoss) - p.steadyLoss)
+	if p.firm.capacity > 0 {
+		p.steadyLoss = 0
+	}
 	for _, l := range [...]*limit{&p.firm, &p.spare} {
 		if r.sent > l.backedOffAt {
 			l.drainUntil = 0 // The queue of that time has gone.
@@ -311,7 +320,7 @@ func (l *limit) answerQueue(m *measurement) {
 
 func (l *limit) backOff(m *measurement, share float64) {
 	l.capacity = max(m.delivered, minRate)
-	l.rate = share * l.capacity
+	l.rate = max(share*l.capacity, l.rivals.claim())
 	l.backedOffAt = m.now
 	l.drainUntil = m.now + time.Duration(m.inFlight/l.capacity*float64(time.Second)) - m.roundTrip
 	l.growth = 0

@@ -125,6 +125,15 @@ func (p *Path) InDoubt(now time.Duration) bool {
 	return p.Works() && (p.out.isSilent(now) || p.out.isStuck())
 }
 
+// OverdueAt returns when a path that works gives the first sign of trouble, if nothing arrives
+// before then. That is about a round trip after the trouble began, and long before InDoubt is sure.
+func (p *Path) OverdueAt() time.Duration {
+	if !p.Works() {
+		return Never
+	}
+	return p.out.overdueAt()
+}
+
 // Abandon stops all sending but for probes and acknowledgements, until the probes show that
 // the path works again. What was written is kept, and is delivered then.
 func (p *Path) Abandon(now time.Duration) {

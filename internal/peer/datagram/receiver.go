@@ -12,7 +12,8 @@ type receiver struct {
 	arrivals arrivals
 	decoders [tiers]decoder
 	streams  []inStream
-	probes   uint64
+
+	probes, full uint64 // see report
 
 	hasNews bool          // a packet has come since the last report
 	ackDue  time.Duration // Never unless one of those wants an answer
@@ -46,6 +47,9 @@ func (r *receiver) receive(datagram []byte, arrived, roundTrip time.Duration) (_
 	sent, isRush := p.flagged(maxNumber)
 	packet := arrival{number: number, sent: time.Duration(sent) * time.Microsecond, isRush: isRush}
 	r.arrivals.add(packet, len(datagram), arrived, roundTrip)
+	if len(datagram) == MaxSize {
+		r.full++
+	}
 	r.hasNews = true
 	hasReport := r.takeFrames(&p, len(datagram), arrived)
 	if !hasReport || p.failed || number != r.arrivals.newest.number {
@@ -143,6 +147,7 @@ func (r *receiver) appendReport(frame []byte, now time.Duration) []byte {
 		bytes:   a.bytes,
 		lost:    a.lost,
 		probes:  r.probes,
+		full:    r.full,
 		outage:  a.outage(now),
 		lanes:   r.outgoing.lanes[:0],
 	}

@@ -27,7 +27,7 @@ type repair struct {
 // How much it adds follows from the link's measured loss: see parityFor. No right answer rests on
 // it. A chunk that it fails to repair is sent again a round trip later.
 type repairer struct {
-	loss float64 // the share of packets lately lost
+	loss, steadyLoss float64 // see pacer
 
 	repeats []repair // in the order in which they are due
 
@@ -40,6 +40,16 @@ type repairer struct {
 	// These are kept for their memory.
 	chunk, lateShard, shard [maxFrame]byte
 	parity                  [maxPromptShards * maxFrame]byte
+}
+
+// parityFor adds a margin on a link that loses packets all the time. It may have 400 blocks and small
+// chunks a second, of which one would fail every few minutes. Full blocks have a margin of their own.
+func (r *repairer) parityFor(data int) int {
+	const margin = 1.5
+	if data == maxDataShards {
+		return parityFor(data, r.loss)
+	}
+	return parityFor(data, max(r.loss, margin*r.steadyLoss))
 }
 
 // send sends a chunk, and returns when the last of its repairs will have left.
@@ -69,7 +79,7 @@ func (r *repairer) send(p piece, isBacklog bool, out *packer) (repairedBy time.D
 
 func (r *repairer) sendSmall(p piece, out *packer) (repairedBy time.Duration) {
 	frame := p.append(make([]byte, 0, chunkHeaderSize+len(p.data)))
-	repeats := parityFor(1, r.loss)
+	repeats := r.parityFor(1)
 	r.sendRepair(repair{frame: frame, more: repeats}, out)
 	repairedBy = out.now + time.Duration(repeats)*repeatBy
 	if r.late.isOn() {
@@ -112,7 +122,7 @@ func (r *repairer) reviewBlock(isBacklog bool, out *packer) {
 }
 
 func (r *repairer) closeBlock(out *packer) {
-	for _, frame := range r.block.close(parityFor(len(r.block.sent), r.loss), r.parity[:]) {
+	for _, frame := range r.block.close(r.parityFor(len(r.block.sent)), r.parity[:]) {
 		out.add(frame)
 	}
 	r.blockDue = Never

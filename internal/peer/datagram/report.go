@@ -17,7 +17,7 @@ type report struct {
 
 	packets, bytes uint64 // that have arrived
 	lost           uint64 // packets, but see maxLossRun
-	probes         uint64 // of full size
+	probes, full   uint64 // probes of full size, and all packets of that size
 
 	outage time.Duration // see arrivals.outage
 
@@ -41,7 +41,7 @@ const maxSpans = 128
 func (r *report) append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(append(b, ackFrame), uint64(r.session))
 	b = appendNumbers(b, r.number, micros(r.sent), micros(r.arrived), micros(r.held))
-	b = appendNumbers(b, r.packets, r.bytes, r.lost, r.probes, micros(r.outage))
+	b = appendNumbers(b, r.packets, r.bytes, r.lost, r.probes, r.full, micros(r.outage))
 	for _, lane := range r.lanes {
 		b = appendNumbers(b, lane.complete, lane.complete-lane.taken, withFlag(uint64(len(lane.beyond)), lane.cutShort))
 		end := lane.complete
@@ -71,6 +71,7 @@ func (r *report) parse(p *parser) {
 		bytes:   p.number(),
 		lost:    p.number(),
 		probes:  p.number(),
+		full:    p.number(),
 		outage:  p.duration(),
 		lanes:   r.lanes,
 	}

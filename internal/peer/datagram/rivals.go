@@ -34,6 +34,9 @@ const (
 	leastShare = 0.35
 	bestMemory = 10 * time.Minute
 
+	// Below this share of that, a sender backs off no further than to what it lately had.
+	claimedShare = 0.45
+
 	// After an overflow a sender goes on at this share of what the link delivered.
 	overflowBackOff = 0.7
 
@@ -63,6 +66,8 @@ type rivals struct {
 	best         float64       // bytes a second: the most that the link has lately delivered
 	crowdedUntil time.Duration // a short queue has overflowed
 
+	peak float64 // the most that it has delivered since the last back-off
+
 	usualLost, usualPackets float64 // lately, at ease and with no queue
 
 	paused      bool          // at the last back-off
@@ -77,6 +82,7 @@ func (r *rivals) isCrowded(now time.Duration) bool { return now < r.crowdedUntil
 func (r *rivals) observe(m *measurement, isAtEase bool) (overflows bool) {
 	r.trough = min(r.trough, m.lastTrip)
 	r.best = max(r.best*(1-m.elapsed.Seconds()/bestMemory.Seconds()), m.delivered)
+	r.peak = max(r.peak, m.delivered)
 	r.swell = max(r.swell+min(m.growth, firstSwell/3), 0)
 	least := firstSwell
 	if r.isCrowded(m.now) {
@@ -89,6 +95,13 @@ func (r *rivals) observe(m *measurement, isAtEase bool) (overflows bool) {
 		r.usualPackets = kept*r.usualPackets + m.packets
 	}
 	return isShortQueue && r.hasUnusualLoss(m) && m.delivered >= leastShare*r.best
+}
+
+// claim is called at each back-off, and returns the least rate to go on at.
+func (r *rivals) claim() float64 {
+	rate := min(claimedShare*r.best, r.peak)
+	r.peak = 0
+	return rate
 }
 
 // overflowedBeforePause reports whether packets were lost in a queue that this sender had built.

@@ -23,6 +23,7 @@ const (
 type sender struct {
 	sealer  sealer
 	health  health
+	watch   watch
 	pacer   pacer
 	repairs repairer
 	streams []outStream
@@ -210,6 +211,8 @@ func (s *sender) sendChunk(lane int, now time.Duration, out *packer) {
 	c := stream.chunk(sequence)
 	if c.sends > 0 {
 		s.resent++
+	} else {
+		c.firstSent = now
 	}
 	c.sends++
 	s.turns++
@@ -229,6 +232,7 @@ func (s *sender) sendChunk(lane int, now time.Duration, out *packer) {
 // noteSent is told of each packet that wants an answer.
 func (s *sender) noteSent(now time.Duration) {
 	s.sentAt = now
+	s.watch.noteSent(now)
 	s.unanswered = min(s.unanswered, now)
 }
 
@@ -242,6 +246,7 @@ func (s *sender) acknowledge(r *report, now time.Duration) {
 		s.streams[i].acknowledge(&r.lanes[i], r.sent)
 	}
 	s.unanswered = Never
+	s.watch.noteReport(&s.lastReport, r, now)
 	s.repairs.late.delay = min(r.outage, maxLateDelay)
 	if s.health.noteProbes(r.probes, now) {
 		s.pacer = newPacer(now) // It may have taken a blockage for congestion.
@@ -255,6 +260,7 @@ func (s *sender) acknowledge(r *report, now time.Duration) {
 	s.shortest.add(-roundTrip, now, queueMemory)
 	s.pacer.observe(&s.lastReport, r, roundTrip, s.sealer.number-r.number, now)
 	s.repairs.loss = s.pacer.loss
+	s.repairs.steadyLoss = s.pacer.steadyLoss
 	s.lastReport = *r
 	s.lastReport.lanes = nil
 }
