@@ -25,6 +25,8 @@ type Faults interface {
 	ScaleDelays(factor float64) error
 	Lose(target string, fraction float64) error
 	Spikes(every, size time.Duration) error
+	BlockUDP(target string) error
+	LowerMTU(target string, bytes int, blackHole bool) error
 	SlowSync(target string, d time.Duration) error
 	Stutter(target string, frozen, period time.Duration) error
 	Starve(target string) error
@@ -71,6 +73,11 @@ var faultKinds = map[string]faultKind{
 	}},
 	"spikes": {scope: ofNetwork, end: heal, begin: func(c Faults, _ []string) error {
 		return c.Spikes(2*time.Second, 50*time.Millisecond)
+	}},
+	"blockudp": {scope: ofNetwork, end: heal, begin: func(c Faults, _ []string) error { return c.BlockUDP("all") }},
+	"muteudp":  harm(func(c Faults, t string) error { return c.BlockUDP(t + ":all") }),
+	"blackhole": {scope: ofNetwork, end: heal, begin: func(c Faults, _ []string) error {
+		return c.LowerMTU("all", 1000, true)
 	}},
 }
 

@@ -269,19 +269,25 @@ func (f *fake) keepsACopyThatRan() bool {
 	return slices.ContainsFunc(f.kept, func(args []string) bool { return f.replies[args[1]] != "" })
 }
 
-func (f *fake) Resume(target string) error                         { return f.set(f.down, target, false) }
-func (f *fake) Kill(target string) error                           { return f.Pause(target) }
-func (f *fake) Terminate(target string) error                      { return f.Pause(target) }
-func (f *fake) FailSync(target string) error                       { return f.Pause(target) }
-func (f *fake) Cut(target string) error                            { return f.set(f.cut, target, true) }
-func (f *fake) Deafen(target string) error                         { return f.Cut(target) }
-func (f *fake) Rename(string) error                                { return nil }
-func (f *fake) MemberName(node string) string                      { return node }
-func (f *fake) CutLink(_, _ string) error                          { return nil }
-func (f *fake) Delay(string, time.Duration) error                  { return nil }
-func (f *fake) Lose(string, float64) error                         { return nil }
-func (f *fake) SlowSync(string, time.Duration) error               { return nil }
-func (f *fake) Stutter(string, time.Duration, time.Duration) error { return nil }
+func (f *fake) Resume(target string) error                          { return f.set(f.down, target, false) }
+func (f *fake) Kill(target string) error                            { return f.Pause(target) }
+func (f *fake) Terminate(target string) error                       { return f.Pause(target) }
+func (f *fake) FailSync(target string) error                        { return f.Pause(target) }
+func (f *fake) Cut(target string) error                             { return f.set(f.cut, target, true) }
+func (f *fake) Deafen(target string) error                          { return f.Cut(target) }
+func (f *fake) Rename(string) error                                 { return nil }
+func (f *fake) MemberName(node string) string                       { return node }
+func (f *fake) CutLink(_, _ string) error                           { return nil }
+func (f *fake) Delay(string, time.Duration) error                   { return nil }
+func (f *fake) LoseBursts(string, float64) error                    { return nil }
+func (f *fake) Blackout(string, time.Duration, time.Duration) error { return nil }
+func (f *fake) Reorder(string, float64, time.Duration) error        { return nil }
+func (f *fake) Duplicate(string, float64) error                     { return nil }
+func (f *fake) BlockUDP(string) error                               { return nil }
+func (f *fake) LowerMTU(string, int, bool) error                    { return nil }
+func (f *fake) Lose(string, float64) error                          { return nil }
+func (f *fake) SlowSync(string, time.Duration) error                { return nil }
+func (f *fake) Stutter(string, time.Duration, time.Duration) error  { return nil }
 
 func (f *fake) Restart(target string) error {
 	if err := os.MkdirAll(f.DataDir(target), 0o755); err != nil {

@@ -35,6 +35,12 @@ type Cluster interface {
 	Deafen(target string) error
 	Delay(target string, extra time.Duration) error
 	Lose(target string, fraction float64) error
+	LoseBursts(target string, fraction float64) error
+	Blackout(target string, length, period time.Duration) error
+	Reorder(target string, fraction float64, by time.Duration) error
+	Duplicate(target string, fraction float64) error
+	BlockUDP(target string) error
+	LowerMTU(target string, bytes int, blackHole bool) error
 	SlowSync(target string, d time.Duration) error
 	Stutter(target string, frozen, period time.Duration) error
 	Heal() error
@@ -93,6 +99,11 @@ var faults = []fault{
 	{name: "flap", series: (*blow).flap, alone: true},
 	{name: "crash-loop", series: (*blow).crashLoop, alone: true},
 	{name: "long-pipelines", series: (*blow).longPipelines, alone: true, roams: true},
+	{name: "bursts", begin: (*blow).loseBursts},
+	{name: "blackout", begin: (*blow).blackOut},
+	{name: "reorder", begin: (*blow).reorder},
+	{name: "block-udp", begin: func(b *blow) error { return b.cluster.BlockUDP(b.someLinks()) }},
+	{name: "black-hole", begin: (*blow).dropLargeDatagrams},
 }
 
 // FaultNames lists the kinds of fault that this system can inject.
@@ -135,12 +146,6 @@ func (b *blow) upTo(limit time.Duration) time.Duration {
 	d := (limit/10 + time.Duration(b.random.Int64N(int64(limit*9/10)))).Round(time.Millisecond)
 	b.detail = d.String()
 	return d
-}
-
-func (b *blow) lose() error {
-	percent := 1 + b.random.IntN(30)
-	b.detail = fmt.Sprint(percent, "%")
-	return b.cluster.Lose(b.target, float64(percent)/100)
 }
 
 func (b *blow) cutLink() error {
