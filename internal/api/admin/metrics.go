@@ -88,6 +88,13 @@ func (s scrape) peers(v View) {
 		s.counter("peer_sent_bytes_total", "Bytes sent to the peer.", t.Sent, peer...)
 		s.counter("peer_received_bytes_total", "Bytes received from the peer.", t.Received, peer...)
 		s.counter("peer_dropped_messages_total", "Messages dropped because the peer was unreachable or slow.", t.Dropped, peer...)
+		s.gauge("peer_udp", "Whether messages go to the peer over UDP.", bit(t.UDP), peer...)
+		s.gauge("peer_udp_blocked", "Whether they should, but only TCP gets through.", bit(t.Fallback), peer...)
+		if t.UDP {
+			s.gauge("peer_loss_ratio", "The share of datagrams to the peer that were lately lost, before repair.", t.Loss, peer...)
+			s.gauge("peer_capacity_bytes", "What the link to the peer carried in a second when it was full, or 0 if it has not been for a minute.", t.Capacity, peer...)
+			s.counter("peer_resent_datagrams_total", "Datagrams that parity could not repair, and that cost a round trip.", t.Resent, peer...)
+		}
 	}
 }
 

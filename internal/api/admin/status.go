@@ -135,6 +135,13 @@ type Peer struct {
 	Owed        bool    `json:"owed"`
 	Probation   bool    `json:"probation"`
 
+	// Way is "udp" or "tcp". UDPBlocked says that it should be the first, but only TCP gets through.
+	Way        string `json:"way,omitempty"`
+	UDPBlocked bool   `json:"udp_blocked,omitempty"`
+
+	// Loss is the share of datagrams to the peer that were lately lost, before repair.
+	Loss float64 `json:"loss,omitempty"`
+
 	// Differs says that the two have chosen different logs, or have different results from one (R21).
 	Differs bool `json:"differs,omitempty"`
 }
@@ -185,10 +192,11 @@ func describe(v View) NodeStatus {
 	s.Placement = describePlacement(r.Placement)
 	s.SetAside = v.SetAside
 	for _, p := range r.Peers {
+		traffic := v.Traffic[p.Node]
 		s.Peers = append(s.Peers, Peer{
-			Name: string(p.Node), Connected: v.Traffic[p.Node].Connected, Silent: p.Silent, Via: string(p.Via),
+			Name: string(p.Node), Connected: traffic.Connected, Silent: p.Silent, Via: string(p.Via),
 			RoundTripMS: milliseconds(p.RoundTrip), LagMS: milliseconds(p.Lag), Owed: p.Owed, Probation: p.Probation,
-			Address: v.Traffic[p.Node].Address,
+			Address: traffic.Address, Way: describeWay(traffic), UDPBlocked: traffic.Fallback, Loss: traffic.Loss,
 			Differs: p.Differs,
 		})
 	}

@@ -223,6 +223,7 @@ func (s *Survey) row(n NodeStatus) []string {
 		notes = append(notes, "the cluster has it in region "+m.Region+", whatever its file says")
 	}
 	notes = append(notes, s.addressNotes(n)...)
+	notes = append(notes, n.linkNotes()...)
 	if n.Caution != "" {
 		notes = append(notes, n.Caution)
 	}

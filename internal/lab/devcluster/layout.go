@@ -134,13 +134,27 @@ func assignPorts(nodes []config.Node, base, stride int) {
 }
 
 // A reservation keeps other clusters off the nodes' ports before those are bound, and
-// while a node is down. It holds the UDP ports of the same numbers.
+// while a node is down.
 type reservation []net.PacketConn
+
+// reserve holds the UDP port of the same number on another loopback address, since a node uses both
+// protocols on its own. Where there is no other address, it holds a port whose number follows from it.
+func reserve(address string) (net.PacketConn, error) {
+	local, err := net.ResolveUDPAddr("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 2), Port: local.Port})
+	if errors.Is(err, syscall.EADDRNOTAVAIL) {
+		return net.ListenUDP("udp", &net.UDPAddr{IP: local.IP, Port: 25_000 + local.Port%40_000})
+	}
+	return socket, err
+}
 
 func (r *reservation) take(nodes []config.Node) error {
 	for _, n := range nodes {
 		for _, address := range n.Addresses() {
-			socket, err := net.ListenPacket("udp", address)
+			socket, err := reserve(address)
 			if err != nil {
 				return errPortTaken(n, err)
 			}

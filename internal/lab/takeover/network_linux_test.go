@@ -147,7 +147,8 @@ func route(tun *os.File, links map[[2]byte]*link) {
 			return
 		}
 		const plainIPv4 = 0x45
-		if n < 40 || buf[0] != plainIPv4 || buf[9] != unix.IPPROTO_TCP {
+		passes := buf[9] == unix.IPPROTO_TCP || (*passesUDP && buf[9] == unix.IPPROTO_UDP)
+		if n < 40 || buf[0] != plainIPv4 || !passes {
 			continue
 		}
 		source, destination := buf[12:16], buf[16:20]

@@ -32,6 +32,8 @@ var (
 	largeSize  = flag.Int("large", 0, "the size of a value that the last region is sent just before each pause")
 	geography  = flag.String("geography", "kestrel", "the regions and their distances, as for perch dev")
 	binaryPath = flag.String("perch", "", "the program to test, in place of one built from this source")
+	// -udp is off because the fallback to TCP is the harder case. Set it to time what nodes do by default: see journal/transport-wiring.md.
+	passesUDP = flag.Bool("udp", false, "let datagrams pass between the nodes")
 	// Output only: pass it to look into a failure. Nothing was measured, and no journal entry covers it.
 	showLogs = flag.Bool("logs", false, "print the nodes' logs")
 )
@@ -48,6 +50,15 @@ func TestLeaderPauses(t *testing.T) {
 
 func TestBehindALargeValue(t *testing.T) {
 	inNamespace(t, func(binary string) {
+		*largeSize = 1_000_000
+		pauseLeaders(t, binary)
+	})
+}
+
+func TestOverUDPWithLossAndALargeValue(t *testing.T) {
+	inNamespace(t, func(binary string) {
+		*passesUDP = true
+		*loss = 0.01
 		*largeSize = 1_000_000
 		pauseLeaders(t, binary)
 	})

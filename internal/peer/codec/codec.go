@@ -33,6 +33,13 @@ type Stream struct {
 	milestones     []wire.Run
 }
 
+// Equal reports whether two streams would encode and parse every message alike.
+func (s *Stream) Equal(other *Stream) bool {
+	samePeers := slices.Equal(s.owes, other.owes) && slices.Equal(s.gathered, other.gathered)
+	sameRuns := slices.Equal(s.lineage, other.lineage) && slices.Equal(s.milestones, other.milestones)
+	return samePeers && sameRuns
+}
+
 // Append is AppendMessage for the next message of a stream.
 func (s *Stream) Append(dst []byte, m *wire.Message) []byte {
 	room := takeRoom()

@@ -82,13 +82,16 @@ func (t *Transport) serve(raw net.Conn, stay *lobby.Guest, order uint64) error {
 	if p == nil {
 		return nil
 	}
+	defer context.AfterFunc(p.ctx, hangUp)() // Its successor must have both directions.
 	p.noteCaller(raw.RemoteAddr())
 	conn = metered{conn, p}
 	if h.Lane == snapshotLane {
 		pace(raw)
-		t.opts.ServeSnapshot(ctx, h.From, stallGuard{conn})
+		p.serveSnapshot(ctx, conn, h)
 		return nil
 	}
+	series := p.path.joinSeries(h.Series)
+	defer context.AfterFunc(series.ctx, hangUp)()
 	l := p.links[h.Lane]
 	l.called.Ring()
 	if l.receiver.Acquire(ctx, 1) != nil {
@@ -96,7 +99,7 @@ func (t *Transport) serve(raw net.Conn, stay *lobby.Guest, order uint64) error {
 	}
 	defer l.receiver.Release(1)
 	lender, _ := raw.(poll.Lender)
-	return t.receive(conn, lender, key)
+	return p.receive(ctx, conn, lender, h, series)
 }
 
 // welcome does the acceptor's half of the handshake. It returns no connection
@@ -116,7 +119,7 @@ func (t *Transport) welcome(ctx context.Context, conn net.Conn) (_ net.Conn, h h
 	} else if err != nil {
 		return nil, h, nil
 	}
-	v := verdict{t.judge(h)}
+	v := verdict{Refusal: t.judge(h), Datagrams: t.takesDatagrams(h)}
 	if t.opts.Security != nil && proven != h.From {
 		v.Refusal = refusal(fmt.Sprintf("%q has the credentials of %q: give it its own", h.From, proven))
 	}

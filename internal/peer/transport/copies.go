@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +15,9 @@ const (
 	// Each report replaces the last, so only one in this long is copied. The fewer
 	// packets a connection sends, the less of its time it waits for a lost one.
 	reportCopyGap = 15 * time.Millisecond
+
+	// While the control lane goes by UDP, its copies leave by TCP this far apart.
+	copyInterval = 25 * time.Millisecond
 
 	// copyLane is mostly quiet.
 	copyLane = wire.ReadLane
@@ -54,6 +58,22 @@ func (c *copier) wants(body wire.Body, now func() time.Time) bool {
 	}
 	c.copiedAt = at
 	return true
+}
+
+// thin leaves out the copies of reports that a later one in the batch replaces.
+func thin(messages []*wire.Message) {
+	var later []*wire.Message
+	for i, m := range slices.Backward(messages) {
+		if _, isReport := m.Body.(*wire.Report); !isReport {
+			continue
+		}
+		replaces := func(other *wire.Message) bool { return other.From == m.From && other.To == m.To }
+		if slices.ContainsFunc(later, replaces) {
+			messages[i] = nil
+		} else {
+			later = append(later, m)
+		}
+	}
 }
 
 // mayCarry reports whether a body may arrive on a lane.

@@ -77,7 +77,7 @@ type intake struct {
 
 // takeIn serves a connection to its end. The bits of declines say which offers to decline.
 func takeIn(t *testing.T, raw net.Conn, declines uint8) (in intake, welcomed bool) {
-	port := &Transport{opts: Options{Cluster: "test", Self: "b", Log: slog.New(slog.DiscardHandler)}}
+	port := &Transport{ctx: t.Context(), opts: Options{Cluster: "test", Self: "b", Log: slog.New(slog.DiscardHandler)}}
 	conn, h, _ := port.welcome(t.Context(), raw)
 	if conn == nil {
 		return in, false
@@ -98,7 +98,7 @@ func takeIn(t *testing.T, raw net.Conn, declines uint8) (in intake, welcomed boo
 		return room
 	}
 	lender, _ := raw.(poll.Lender)
-	failure := port.receive(conn, lender, laneKey{h.From, h.Lane})
+	failure := port.newPeer(h.From, "").receive(t.Context(), conn, lender, h, newSeries(t.Context(), 0))
 	return intake{in.messages, failure}, true
 }
 

@@ -32,11 +32,25 @@ type hello struct {
 
 	// Unstarted is for Options.Refused. Earlier releases neither send nor read it.
 	Unstarted bool `json:"unstarted,omitempty"`
+
+	// Region is given by a node that can use datagrams.
+	Region string `json:"region,omitempty"`
+
+	// Series names the numbering of the messages. First is the number of this connection's first,
+	// unless a note says otherwise, and none before it is worth waiting for.
+	Series uint64 `json:"series,omitempty"`
+	First  uint64 `json:"first,omitempty"`
+
+	// Transfer names the snapshot that is asked for.
+	Transfer uint64 `json:"transfer,omitempty"`
 }
 
-// verdict answers a hello. On a lane it is all that the acceptor ever sends.
+// verdict answers a hello. On a lane, only the answers to questions follow it.
 type verdict struct {
 	Refusal refusal `json:"refusal,omitempty"`
+
+	// Datagrams says that both nodes can use them, and are of different regions.
+	Datagrams bool `json:"datagrams,omitempty"`
 }
 
 // refusal says why a connection is unwelcome, in words for either end's log.
@@ -46,7 +60,18 @@ func (r refusal) Error() string { return string(r) }
 
 func (t *Transport) hello(to wire.NodeID, lane wire.Lane) hello {
 	unstarted := t.opts.Unstarted != nil && t.opts.Unstarted()
-	return hello{Version, t.opts.Cluster, t.opts.Self, to, lane, t.opts.Addresses[t.opts.Self], unstarted}
+	h := hello{
+		Version: Version, Cluster: t.opts.Cluster, From: t.opts.Self, To: to, Lane: lane,
+		Address: t.opts.Addresses[t.opts.Self], Unstarted: unstarted,
+	}
+	if t.opts.Datagrams != nil {
+		h.Region = t.opts.Region
+	}
+	return h
+}
+
+func (t *Transport) takesDatagrams(h hello) bool {
+	return t.opts.Datagrams != nil && h.Region != "" && h.Region != t.opts.Region
 }
 
 // judge returns "" if h is welcome.
@@ -85,10 +110,10 @@ func readJSON[T hello | verdict](r io.Reader) (v T, err error) {
 }
 
 // readVerdict returns a refusal as an error.
-func readVerdict(r io.Reader) error {
+func readVerdict(r io.Reader) (verdict, error) {
 	v, err := readJSON[verdict](r)
 	if err == nil && v.Refusal != "" {
-		return v.Refusal
+		return v, v.Refusal
 	}
-	return err
+	return v, err
 }

@@ -2,18 +2,20 @@ package transport
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
-	"math"
 	"net"
+	"net/netip"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/perchdb/perch/internal/peer/codec"
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/queue"
 )
 
@@ -33,14 +35,19 @@ const (
 // lanes are mostly the same ones, so those limits do not add up.
 var queueLimits = [wire.Lanes]int{wire.ControlLane: 1 << 20, wire.LogLane: 64 << 20, wire.ReadLane: 16 << 20}
 
-// link is one lane to one peer: a queue, and a goroutine that dials, encodes
+// link is one lane to one peer: an outbox, and a goroutine that dials, encodes
 // and writes.
 type link struct {
 	peer   *peer
 	lane   wire.Lane
-	queue  *queue.Queue[*wire.Message]
+	outbox outbox
 	queued queue.Bell
 	called queue.Bell // the peer has dialled us, so it is worth dialling now
+
+	encoder    encoder                    // of the present connection
+	congestion atomic.Pointer[congestion] // the same; nil between connections
+	isWriting  atomic.Bool                // messages have left the outbox, and not reached the kernel
+	hasNotes   atomic.Bool                // the path may have some for this lane
 
 	standby standby
 
@@ -56,23 +63,22 @@ type link struct {
 
 func newLink(p *peer, lane wire.Lane) *link {
 	l := &link{peer: p, lane: lane, queued: queue.NewBell(), called: queue.NewBell(), receiver: semaphore.NewWeighted(1)}
-	l.queue = queue.New[*wire.Message](queueLimits[lane], l.queued)
+	l.outbox.limit = queueLimits[lane]
 	return l
 }
 
 func (l *link) send(m *wire.Message) {
-	if l.queue.Offer(m, m.Weight()) {
-		l.peer.unwritten.Add(1)
-	} else {
+	w, ok := l.outbox.add(m)
+	if !ok {
 		l.peer.dropped.Add(1)
+		return
 	}
-}
-
-// discard empties the queue.
-func (l *link) discard() {
-	n := len(l.queue.Take(nil, math.MaxInt))
-	l.peer.unwritten.Add(-int64(n))
-	l.peer.dropped.Add(uint64(n))
+	if w != byTCP {
+		l.peer.path.wake()
+	}
+	if w != byUDP || l.lane == wire.ControlLane {
+		l.queued.Ring()
+	}
 }
 
 func (l *link) run(ctx context.Context) {
@@ -124,7 +130,7 @@ func (l *link) connect(ctx context.Context, wait time.Duration) net.Conn {
 			// What is queued at the first tick has had no chance yet. So a new
 			// peer's first messages, and those of a short break, are not lost.
 			if wait > firstRedial {
-				l.discard()
+				l.peer.dropped.Add(uint64(l.outbox.discard()))
 			}
 		}
 		if room := acquireAny(own, l.peer.t.redials); room != nil {
@@ -175,31 +181,57 @@ func (l *link) carry(parent context.Context, conn net.Conn) (wasUp bool, err err
 		return false, errors.Join(err, conn.Close())
 	}
 	segment := prepareLane(raw)
-	if conn, err = l.peer.greet(ctx, conn, l.lane); err != nil {
+	reached := conn.RemoteAddr().(*net.TCPAddr).AddrPort()
+	h := l.peer.t.hello(l.peer.name, l.lane)
+	h.Series = l.peer.series
+	h.First = l.outbox.reconnect()
+	l.encoder = encoder{next: h.First}
+	if conn, err = l.peer.greet(ctx, conn, h); err != nil {
 		return false, err
 	}
+	congestion := newCongestion(raw)
+	l.congestion.Store(congestion)
+	defer l.congestion.Store(nil)
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	defer cancel()
-	writer.Go(func() { l.write(ctx, conn, segment, newCongestion(raw)) })
+	writer.Go(func() { l.write(ctx, conn, segment, congestion) })
 
 	// Whatever breaks the writer also ends these reads, which know more about why.
-	if err := readVerdict(conn); err != nil {
+	v, err := readVerdict(conn)
+	if err != nil {
 		return false, err
 	}
 	l.noteUp()
 	l.peer.welcomed.Add(1)
 	defer l.peer.welcomed.Add(-1)
+	if v.Datagrams && h.Region != "" && l.lane == wire.ControlLane {
+		return true, l.serveDatagrams(conn, reached)
+	}
 	if _, err = conn.Read(make([]byte, 1)); err == nil {
 		err = errGarbled
 	}
 	return true, err
 }
 
+// serveDatagrams lets the path use the control lane's connection, until that breaks.
+func (l *link) serveDatagrams(conn net.Conn, to netip.AddrPort) error {
+	path := l.peer.path
+	path.connect(to)
+	defer path.disconnect()
+	for {
+		var answer question
+		if err := binary.Read(conn, binary.BigEndian, &answer); err != nil {
+			return err
+		}
+		path.takeAnswer(answer)
+	}
+}
+
 func (l *link) write(ctx context.Context, w io.Writer, segment int, congestion *congestion) {
-	var batch []*wire.Message
+	defer l.isWriting.Store(false)
+	var batch batch
 	var buf []byte
-	var stream codec.Stream
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var opening opening
@@ -209,7 +241,18 @@ func (l *link) write(ctx context.Context, w io.Writer, segment int, congestion *
 		steps.Stop()
 	}
 	for {
-		if batch = l.queue.Take(batch[:0], writeBatch); len(batch) == 0 {
+		l.isWriting.Store(true)
+		areCopies := l.outbox.takeForTCP(&batch, l.lane == wire.ControlLane)
+		if areCopies {
+			thin(batch.messages)
+		}
+		if l.hasNotes.Swap(false) {
+			buf = l.peer.path.appendNotes(buf)
+		}
+		buf = l.encoder.appendBatch(buf, &batch, l.noteTooLarge)
+		batch.reset()
+		if len(buf) == 0 {
+			l.isWriting.Store(false)
 			select {
 			case <-l.queued:
 				continue
@@ -221,18 +264,17 @@ func (l *link) write(ctx context.Context, w io.Writer, segment int, congestion *
 				return
 			}
 		}
-		buf = l.encode(buf, &stream, batch)
-		if len(buf)+len(batch) == 0 {
+		if len(buf) == 0 {
 			continue
 		}
 		l.review(congestion, time.Now())
-		_, err := w.Write(buf)
-		l.peer.unwritten.Add(-int64(len(batch)))
-		if err != nil {
+		if _, err := w.Write(buf); err != nil {
 			return
 		}
-		clear(batch)
 		buf = reuse(buf)
+		if areCopies && !clock.Sleep(ctx, copyInterval) {
+			return
+		}
 	}
 }
 
@@ -282,15 +324,9 @@ func (l *link) open(buf []byte, o *opening, next *time.Timer, c *congestion) []b
 	return buf
 }
 
-func (l *link) encode(buf []byte, stream *codec.Stream, batch []*wire.Message) []byte {
-	for _, m := range batch {
-		var fits bool
-		if buf, fits = appendMessage(buf, stream, m); !fits {
-			l.peer.dropped.Add(1)
-			l.peer.log.Error("dropped a message that is too large to send", "bytes", m.Weight(), "limit", maxPayload)
-		}
-	}
-	return buf
+func (l *link) noteTooLarge(m *wire.Message) {
+	l.peer.dropped.Add(1)
+	l.peer.log.Error("dropped a message that is too large to send", "bytes", m.Weight(), "limit", maxPayload)
 }
 
 // The lanes to a peer mostly fail and recover together, so one speaks for all.

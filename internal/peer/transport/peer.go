@@ -3,11 +3,13 @@ package transport
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/perchdb/perch/internal/peer/route"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/poll"
 	"github.com/perchdb/perch/internal/sys/tcp"
@@ -24,9 +26,6 @@ const (
 	// only minutes later. The kernel of a paused peer takes bytes until its buffer
 	// is full; if a lane ends then, only a stale backlog is lost.
 	ackTimeout = time.Second
-
-	// stallTimeout ends a snapshot that makes no progress.
-	stallTimeout = 30 * time.Second
 )
 
 // peer is the way to one other node.
@@ -35,24 +34,51 @@ type peer struct {
 	name    wire.NodeID
 	address string
 	log     *slog.Logger
+	ctx     context.Context // ends on stop
 	stop    context.CancelFunc
+	series  uint64 // names the numbering of the outboxes
 	links   [wire.Lanes]*link
+	path    *path
 	copier  copier
 
+	transfer atomic.Pointer[inTransfer] // the snapshot that was last asked of it
+	reading  atomic.Pointer[route.Reading]
+
 	sent, received, dropped atomic.Uint64
-	unwritten               atomic.Int64 // messages queued or being written
+	logReceived             atomic.Uint64
 	welcomed                atomic.Int32 // lanes that are up
 }
 
 func (t *Transport) startPeer(name wire.NodeID, address string) *peer {
-	ctx, stop := context.WithCancel(t.ctx)
-	p := &peer{t: t, name: name, address: address, stop: stop, log: t.opts.Log.With("peer", name, "address", address)}
+	p := t.newPeer(name, address)
+	for _, l := range p.links {
+		t.running.Go(func() { l.run(p.ctx) })
+	}
+	t.running.Go(func() {
+		<-p.ctx.Done()
+		p.path.close()
+	})
+	return p
+}
+
+func (t *Transport) newPeer(name wire.NodeID, address string) *peer {
+	p := &peer{t: t, name: name, address: address, series: rand.Uint64() | 1, log: t.opts.Log.With("peer", name, "address", address)}
+	p.ctx, p.stop = context.WithCancel(t.ctx)
+	p.path = newPath(p)
 	for lane := range wire.Lanes {
-		l := newLink(p, lane)
-		p.links[lane] = l
-		t.running.Go(func() { l.run(ctx) })
+		p.links[lane] = newLink(p, lane)
 	}
 	return p
+}
+
+// isWriting reports whether messages are on their way that would be lost if the node stopped now.
+func (p *peer) isWriting() bool {
+	for _, l := range p.links {
+		if !l.outbox.isEmpty() || l.isWriting.Load() {
+			return p.welcomed.Load() > 0
+		}
+	}
+	return false
 }
 
 func (p *peer) dial(ctx context.Context) (net.Conn, error) {
@@ -71,7 +97,7 @@ func (p *peer) noteCaller(from net.Addr) {
 
 // greet secures a dialled connection and says hello. The connection is closed
 // when ctx ends, whatever greet returns.
-func (p *peer) greet(ctx context.Context, raw net.Conn, lane wire.Lane) (net.Conn, error) {
+func (p *peer) greet(ctx context.Context, raw net.Conn, h hello) (net.Conn, error) {
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	conn := poll.Quiet(raw)
 	if security := p.t.opts.Security; security != nil {
@@ -80,13 +106,13 @@ func (p *peer) greet(ctx context.Context, raw net.Conn, lane wire.Lane) (net.Con
 		var err error
 		if conn, err = security.Client(ctx, conn, p.name); err != nil {
 			if conn != nil { // see Options.Refused
-				_ = writeJSON(conn, p.t.hello(p.name, lane))
+				_ = writeJSON(conn, h)
 			}
 			return nil, err
 		}
 	}
 	conn = metered{conn, p}
-	return conn, writeJSON(conn, p.t.hello(p.name, lane))
+	return conn, writeJSON(conn, h)
 }
 
 // prepareLane applies ackTimeout, and returns how many bytes a packet takes. On a system
@@ -115,21 +141,4 @@ func (c metered) Write(b []byte) (int, error) {
 	n, err := c.Conn.Write(b)
 	c.peer.sent.Add(uint64(n))
 	return n, err
-}
-
-// stallGuard fails a read or write after stallTimeout without either.
-type stallGuard struct{ net.Conn }
-
-func (c stallGuard) Read(b []byte) (int, error) {
-	c.extend()
-	return c.Conn.Read(b)
-}
-
-func (c stallGuard) Write(b []byte) (int, error) {
-	c.extend()
-	return c.Conn.Write(b)
-}
-
-func (c stallGuard) extend() {
-	_ = c.SetDeadline(time.Now().Add(stallTimeout)) // if it is closed, the next call says so
 }

@@ -25,7 +25,7 @@ var fillerFrame = appendFrame(nil, func(b []byte) []byte { return append(b, fill
 // TCP shrinks the window of a quiet connection to ten packets. It counts packets and not
 // bytes, so the lane sends as many tiny ones as that rate would take full ones.
 func (t *Transport) KeepOpen(to wire.NodeID, rate float64) {
-	if p := t.peer(to); p != nil {
+	if p := t.peer(to); p != nil && p.path.way() == byTCP {
 		l := p.links[wire.LogLane]
 		if l.standby.set(rate) {
 			l.queued.Ring()

@@ -44,7 +44,7 @@ func TestStrangersMakeWayForAPeer(t *testing.T) {
 	if err := writeJSON(peer, hello{Version: Version, Cluster: "test", From: "a", To: "b"}); err != nil {
 		t.Fatal(err)
 	}
-	if err := readVerdict(peer); err != nil {
+	if err := refusalOn(peer); err != nil {
 		t.Fatal(err)
 	}
 	callers := func() int {
@@ -106,7 +106,7 @@ func TestOnlyAStartedNodeOfTheClusterCountsAsRefused(t *testing.T) {
 			Cluster: "test", Self: "b", Security: c.security, Log: slog.New(slog.DiscardHandler), Refused: func(from wire.NodeID) { refused <- from },
 		})
 		conn := dialAsStranger(t, l.Addr().String())
-		_, _ = writeJSON(conn, c.hello), readVerdict(conn) // either may fail
+		_, _ = writeJSON(conn, c.hello), refusalOn(conn) // either may fail
 		b.Close()
 		if len(refused) != c.want {
 			t.Errorf("%s: Refused was called %d times", name, len(refused))

@@ -1,14 +1,15 @@
-// Package transport carries messages and snapshots between nodes, over TCP.
+// Package transport carries messages and snapshots between nodes: over TCP within a region, and
+// over UDP between regions, wherever that gets through.
 package transport
 
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,12 +17,17 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/sys/udp"
 )
 
 // Options configure a Transport.
 type Options struct {
 	Cluster string
 	Self    wire.NodeID
+	Region  string
+
+	// Datagrams has the same port as the listener, and the transport owns it. If it is nil, only TCP is used.
+	Datagrams *udp.Socket
 
 	// Addresses are the peer addresses in this node's cluster file, its own
 	// among them. They overrule all others: this node's way to a peer may lead
@@ -33,7 +39,7 @@ type Options struct {
 	// it blocks, that lane of that peer is held back and no other.
 	Deliver func(*wire.Message)
 
-	// Offer takes Deliver's place on the workers of a poll.Listener, so it must not
+	// Offer takes Deliver's place on goroutines that serve many peers, so it must not
 	// block. A message that it declines goes to Deliver.
 	Offer func(*wire.Message) bool
 
@@ -74,7 +80,8 @@ type Security interface {
 
 // Transport keeps one connection to each peer for each lane, so that reports
 // and leases never queue behind the log. While packets are being lost, they also go
-// by a second connection: see copier.
+// by a second connection: see copier. Between regions the connections mostly stand by, and the
+// lanes go as datagrams: see path.
 //
 // A node sends only on connections that it dialled and receives only on those
 // that it accepted. So two nodes never race to set up one connection, and each
@@ -88,6 +95,7 @@ type Transport struct {
 	ctx     context.Context // ends on Close
 	cancel  context.CancelFunc
 	running sync.WaitGroup
+	pump    *pump
 	redials *semaphore.Weighted // see Options.MaxRedials
 
 	complained atomic.Int64 // when complain last logged, in Unix nanoseconds
@@ -103,20 +111,22 @@ type Transport struct {
 	peers map[wire.NodeID]*peer
 }
 
-// Traffic is what has passed between this node and a peer.
-type Traffic struct {
-	Sent, Received uint64 // bytes, snapshots included
-	Dropped        uint64 // messages that were never written
-	Connected      bool   // the peer has welcomed every lane
-	Address        string // where it is dialled
-}
-
 // Start accepts peers on l, which it owns from now on, and dials them.
 func Start(l net.Listener, opts Options) *Transport {
 	t := &Transport{opts: opts, callers: map[laneKey]*caller{}, peers: map[wire.NodeID]*peer{}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.redials = semaphore.NewWeighted(int64(cmp.Or(opts.MaxRedials, 4096)))
 	t.file = maps.Clone(opts.Addresses)
+	t.pump = newPump(opts.Datagrams)
+	if socket := opts.Datagrams; socket != nil {
+		t.running.Go(func() { t.pump.receive(t.complain) })
+		t.running.Go(func() { t.pump.send(t.ctx) })
+		t.running.Go(func() {
+			<-t.ctx.Done()
+			_ = socket.Close()
+		})
+	}
+	t.running.Go(func() { t.takeReadings(t.ctx) })
 	t.SetMembers(nil)
 	t.running.Go(func() { t.accept(l) })
 	return t
@@ -129,7 +139,7 @@ func (t *Transport) Send(m *wire.Message) {
 		return
 	}
 	p.links[m.Body.Lane()].send(m)
-	if p.copier.wants(m.Body, time.Now) {
+	if p.path.way() == byTCP && p.copier.wants(m.Body, time.Now) {
 		p.links[copyLane].send(m)
 	}
 }
@@ -165,35 +175,6 @@ func (t *Transport) SetNames(addresses map[wire.NodeID]string) {
 	t.reconcile()
 }
 
-// DialSnapshot opens a connection to the given node's Options.ServeSnapshot.
-// It is closed when ctx ends, which the caller must see to.
-func (t *Transport) DialSnapshot(ctx context.Context, to wire.NodeID) (net.Conn, error) {
-	p := t.peer(to)
-	if p == nil {
-		return nil, fmt.Errorf("no address is known for %s: add it to this node's cluster file", to)
-	}
-	conn, err := p.dial(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if conn, err = p.greet(ctx, conn, snapshotLane); err != nil {
-		return nil, err
-	}
-	conn = stallGuard{conn}
-	return conn, readVerdict(conn)
-}
-
-// Traffic returns the figures for each present peer.
-func (t *Transport) Traffic() map[wire.NodeID]Traffic {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	traffic := make(map[wire.NodeID]Traffic, len(t.peers))
-	for name, p := range t.peers {
-		traffic[name] = Traffic{p.sent.Load(), p.received.Load(), p.dropped.Load(), p.welcomed.Load() == int32(wire.Lanes), p.address}
-	}
-	return traffic
-}
-
 // Close gives the queued messages a moment to be written, and then ends every
 // connection. Deliver must no longer block.
 func (t *Transport) Close() {
@@ -207,15 +188,12 @@ func (t *Transport) Close() {
 	t.running.Wait()
 }
 
-func (t *Transport) writing() bool {
+func (t *Transport) writing() bool { return slices.ContainsFunc(t.allPeers(), (*peer).isWriting) }
+
+func (t *Transport) allPeers() []*peer {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	for _, p := range t.peers {
-		if p.welcomed.Load() > 0 && p.unwritten.Load() > 0 {
-			return true
-		}
-	}
-	return false
+	return slices.Collect(maps.Values(t.peers))
 }
 
 func (t *Transport) peer(name wire.NodeID) *peer {

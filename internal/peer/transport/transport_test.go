@@ -31,6 +31,7 @@ type testNode struct {
 	*Transport
 	inbox [wire.Lanes]chan *wire.Message // unbuffered, so an unread lane is held back
 	stop  func()
+	wall  *firewall // nil unless it uses datagrams
 }
 
 func listen(t testing.TB, address string) net.Listener {
@@ -54,13 +55,13 @@ func start(t *testing.T, name wire.NodeID, addresses book, security Security) *t
 	return startOn(t, listen(t, addresses[name]), name, addresses, security)
 }
 
-func startOn(t *testing.T, l net.Listener, name wire.NodeID, addresses book, security Security) *testNode {
+func startOn(t *testing.T, l net.Listener, name wire.NodeID, addresses book, security Security, changes ...func(*Options)) *testNode {
 	addresses[name] = l.Addr().String()
 	n, stopped := &testNode{}, make(chan struct{})
 	for lane := range n.inbox {
 		n.inbox[lane] = make(chan *wire.Message)
 	}
-	n.Transport = Start(l, Options{
+	opts := Options{
 		Cluster: "test", Self: name, Addresses: addresses, Security: security, Log: slog.New(slog.DiscardHandler),
 		Deliver: func(m *wire.Message) {
 			select {
@@ -79,7 +80,11 @@ func startOn(t *testing.T, l net.Listener, name wire.NodeID, addresses book, sec
 		ServeSnapshot: func(_ context.Context, from wire.NodeID, conn net.Conn) {
 			_, _ = io.WriteString(conn, "for "+string(from))
 		},
-	})
+	}
+	for _, change := range changes {
+		change(&opts)
+	}
+	n.Transport = Start(l, opts)
 	n.stop = sync.OnceFunc(func() { close(stopped); n.Close() })
 	t.Cleanup(n.stop)
 	return n
@@ -88,8 +93,8 @@ func startOn(t *testing.T, l net.Listener, name wire.NodeID, addresses book, sec
 func (n *testNode) address() string { return n.opts.Addresses[n.opts.Self] }
 
 // pair returns two nodes, of which the second has never heard of the first.
-func pair(t *testing.T) (a, b *testNode) {
-	b = start(t, "b", book{}, nil)
+func pair(t *testing.T, changes ...func(*Options)) (a, b *testNode) {
+	b = startOn(t, listen(t, "127.0.0.1:0"), "b", book{}, nil, changes...)
 	a = start(t, "a", book{"b": b.address()}, nil)
 	await(t, "connections", func() bool { return a.Traffic()["b"].Connected && b.Traffic()["a"].Connected })
 	return a, b
@@ -102,6 +107,11 @@ func await(t *testing.T, what string, done func() bool) {
 			t.Fatalf("gave up waiting for %s", what)
 		}
 	}
+}
+
+func refusalOn(conn net.Conn) error {
+	_, err := readVerdict(conn)
+	return err
 }
 
 func report(to wire.NodeID) *wire.Message { return &wire.Message{To: to, Body: &wire.Report{}} }
@@ -149,8 +159,9 @@ func TestLaneKeepsOrderThroughClose(t *testing.T) {
 	}
 }
 
-func TestStuckLogLaneDropsAndDelaysNoReport(t *testing.T) {
-	a, b := pair(t)
+func TestStuckLogLaneDropsAndDelaysNoReport(t *testing.T) { nearAndFar(t, stickLogLane) }
+
+func stickLogLane(t *testing.T, a, b *testNode) {
 	m := bulk(0, 1<<20)
 	for range 200 {
 		a.Send(m)
@@ -225,17 +236,17 @@ func (impostor) Server(_ context.Context, conn net.Conn) (net.Conn, wire.NodeID,
 func TestRefusals(t *testing.T) {
 	b := start(t, "b", book{}, impostor{})
 	for want, h := range map[string]hello{
-		"upgrade the older node": {Version + 1, "test", "a", "b", 0, "", false},
-		`cluster "other"`:        {Version, "other", "a", "b", 0, "", false},
-		`reached "b"`:            {Version, "test", "a", "c", 0, "", false},
-		"no lane 9":              {Version, "test", "a", "b", 9, "", false},
-		"credentials":            {Version, "test", "c", "b", 0, "", false},
+		"upgrade the older node": {Version: Version + 1, Cluster: "test", From: "a", To: "b", Lane: 0},
+		`cluster "other"`:        {Version: Version, Cluster: "other", From: "a", To: "b", Lane: 0},
+		`reached "b"`:            {Version: Version, Cluster: "test", From: "a", To: "c", Lane: 0},
+		"no lane 9":              {Version: Version, Cluster: "test", From: "a", To: "b", Lane: 9},
+		"credentials":            {Version: Version, Cluster: "test", From: "c", To: "b", Lane: 0},
 	} {
 		conn, err := net.Dial("tcp", b.address())
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := errors.Join(writeJSON(conn, h), readVerdict(conn), conn.Close()); err == nil || !strings.Contains(err.Error(), want) {
+		if err := errors.Join(writeJSON(conn, h), refusalOn(conn), conn.Close()); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%+v: got %v, want %q", h, err, want)
 		}
 	}
@@ -267,7 +278,7 @@ func sendInPieces(t *testing.T, b *testNode) {
 		all, _ = appendMessage(all, &stream, bulk(i, size(i)))
 	}
 	go func() {
-		err := writeJSON(conn, hello{Version, "test", "a", "b", wire.LogLane, "", false})
+		err := writeJSON(conn, hello{Version: Version, Cluster: "test", From: "a", To: "b", Lane: wire.LogLane})
 		for n := 0; len(all) > 0 && err == nil; all = all[n:] {
 			n, err = conn.Write(all[:min(len(all), 1+rand.N(1<<rand.N(19)))])
 			time.Sleep(50 * time.Microsecond)
@@ -323,7 +334,7 @@ func TestPeerSpeaksOnlyForItselfOrAsTheRelay(t *testing.T) {
 	b := start(t, "b", book{}, impostor{})
 	send := func(from, via, to wire.NodeID) net.Conn {
 		conn, err := net.Dial("tcp", b.address())
-		if err != nil || writeJSON(conn, hello{Version, "test", "a", "b", wire.ControlLane, "", false}) != nil || readVerdict(conn) != nil {
+		if err != nil || writeJSON(conn, hello{Version: Version, Cluster: "test", From: "a", To: "b", Lane: wire.ControlLane}) != nil || refusalOn(conn) != nil {
 			t.Fatal("not welcome", err)
 		}
 		t.Cleanup(func() { _ = conn.Close() })

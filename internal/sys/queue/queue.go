@@ -99,6 +99,13 @@ func (q *Queue[T]) Take(dst []T, budget int) []T {
 	return dst
 }
 
+// IsEmpty reports whether Take would return nothing.
+func (q *Queue[T]) IsEmpty() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.items) == 0
+}
+
 // Close refuses further values. Those in the queue can still be taken.
 func (q *Queue[T]) Close() {
 	q.mu.Lock()
