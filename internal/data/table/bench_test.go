@@ -60,7 +60,7 @@ func benchmarkGet(b *testing.B, table *Table, pick func() int) {
 }
 
 func benchmarkMGet(b *testing.B, table *Table, prefetch bool) {
-	var keys [8]keyBuffer
+	var keys [16]keyBuffer
 	var hashes [len(keys)]uint64
 	var slices [len(keys)][]byte
 	buffer := make([]byte, 0, 256)
@@ -86,8 +86,8 @@ func BenchmarkTable(b *testing.B) {
 	b.Run("get", func(b *testing.B) { benchmarkGet(b, table, func() int { return rand.IntN(n) }) })
 	b.Run("get absent", func(b *testing.B) { benchmarkGet(b, table, func() int { return n + rand.IntN(n) }) })
 	b.Run("get one key", func(b *testing.B) { benchmarkGet(b, table, func() int { return 0 }) })
-	b.Run("mget 8", func(b *testing.B) { benchmarkMGet(b, table, false) })
-	b.Run("mget 8 prefetched", func(b *testing.B) { benchmarkMGet(b, table, true) })
+	b.Run("mget 16", func(b *testing.B) { benchmarkMGet(b, table, false) })
+	b.Run("mget 16 prefetched", func(b *testing.B) { benchmarkMGet(b, table, true) })
 	b.Run("overwrite", func(b *testing.B) {
 		var k keyBuffer
 		b.ReportAllocs()

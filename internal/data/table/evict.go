@@ -21,7 +21,12 @@ const (
 type hand struct{ class, i int }
 
 // reclaim evicts on behalf of a write of the given size.
-func (t *Table) reclaim(written int) { t.evict(evictFactor * (written + headerSize + granule)) }
+func (t *Table) reclaim(written int) {
+	if !t.notesUse.Load() && t.excess() > -t.limit/2 {
+		t.notesUse.Store(true)
+	}
+	t.evict(evictFactor * (written + headerSize + granule))
+}
 
 // evict frees up to so many bytes, while the table is over its limit. It draws shards
 // as keys fall on them, so each keeps its share.

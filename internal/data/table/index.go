@@ -2,6 +2,7 @@ package table
 
 import (
 	"hash/maphash"
+	"sync/atomic"
 	"unsafe"
 )
 
@@ -126,6 +127,8 @@ type index struct {
 	// by an aligned run of 1<<(depth-d) of them.
 	directory []branch
 	depth     uint8
+
+	published atomic.Pointer[[]branch] // the directory, for Prefetch
 }
 
 func (x *index) branch(f fingerprint) branch { return x.directory[f>>(32-x.depth)] }
@@ -136,12 +139,16 @@ func (x *index) leaf(p page) *leaf { return (*leaf)(unsafe.Pointer(&x.arena.mem[
 type cursor struct {
 	leaf *leaf
 	i    int
+
+	// place is &leaf.slots[i]. To go by leaf would cost a cache miss: Go checks a pointer
+	// to a large array by reading its first byte.
+	place *slot
 }
 
-func (c cursor) slot() slot { return c.leaf.slots[c.i] }
+func (c cursor) slot() slot { return *c.place }
 
 // point makes the slot name a record's new address.
-func (c cursor) point(at address) { c.leaf.slots[c.i] = makeSlot(c.slot().fingerprint(), at) }
+func (c cursor) point(at address) { *c.place = makeSlot(c.slot().fingerprint(), at) }
 
 // find returns the first slot with fingerprint f whose address matches.
 func (x *index) find(f fingerprint, matches func(address) bool) (cursor, bool) {
@@ -152,17 +159,15 @@ func (x *index) find(f fingerprint, matches func(address) bool) (cursor, bool) {
 	l := x.leaf(b.page)
 	for i := l.seek(f, b.depth); l.slots[i] != 0 && l.slots[i].fingerprint() == f; i++ {
 		if matches(l.slots[i].address()) {
-			return cursor{l, i}, true
+			return cursor{l, i, &l.slots[i]}, true
 		}
 	}
 	return cursor{}, false
 }
 
-func (x *index) prefetch(f fingerprint) {
-	if len(x.directory) > 0 {
-		b := x.branch(f)
-		prefetch(unsafe.Pointer(&x.leaf(b.page).slots[home(f, b.depth)]))
-	}
+func (x *index) setDirectory(directory []branch) {
+	x.directory = directory
+	x.published.Store(&directory)
 }
 
 func (x *index) insert(f fingerprint, at address) error {
@@ -171,7 +176,7 @@ func (x *index) insert(f fingerprint, at address) error {
 		if err != nil {
 			return err
 		}
-		x.directory = []branch{root}
+		x.setDirectory([]branch{root})
 	}
 	for {
 		b := x.branch(f)
@@ -244,7 +249,7 @@ func (x *index) deepen() {
 	for i := range doubled {
 		doubled[i] = x.directory[i/2]
 	}
-	x.directory = doubled
+	x.setDirectory(doubled)
 	x.depth++
 }
 

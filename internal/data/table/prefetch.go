@@ -4,7 +4,7 @@ package table
 
 import "unsafe"
 
-// prefetch starts to load the cache line at p and does not wait for it.
+// prefetch starts to load the cache line at p and the next, and waits for neither.
 //
 //go:noescape
 func prefetch(p unsafe.Pointer)

@@ -3,7 +3,6 @@ package table
 import (
 	"bytes"
 	"sync"
-	"unsafe"
 )
 
 // A shard is an index and the records that it names, under one lock. Every
@@ -51,13 +50,13 @@ func (s *shard) piece(p pieces, i uint32) cursor {
 	return c
 }
 
-func (s *shard) get(dst []byte, f fingerprint, key []byte, limit int) ([]byte, Answer) {
+func (s *shard) get(dst []byte, f fingerprint, key []byte, limit int, notesUse bool) ([]byte, Answer) {
 	c, ok := s.lookup(f, key, 0)
 	if !ok {
 		return dst, Unknown
 	}
 	r := s.record(c.slot().address())
-	if !r.header().has(flagReferenced) {
+	if notesUse && !r.header().has(flagReferenced) {
 		r.set(flagReferenced)
 	}
 	if r.header().has(flagAbsent) {
@@ -72,15 +71,6 @@ func (s *shard) get(dst []byte, f fingerprint, key []byte, limit int) ([]byte, A
 		dst, limit = append(dst, piece...), limit-len(piece)
 	}
 	return append(dst, rest[:min(len(rest), limit)]...), Present
-}
-
-// prefetchRecord asks for the first two cache lines of the likeliest record.
-func (s *shard) prefetchRecord(f fingerprint) {
-	if c, ok := s.find(f, func(address) bool { return true }); ok {
-		r := s.record(c.slot().address())
-		prefetch(unsafe.Pointer(&r[0]))
-		prefetch(unsafe.Pointer(&r[min(64, len(r)-1)]))
-	}
 }
 
 // put stores an entry. If it fails, nothing has changed.
