@@ -3,6 +3,8 @@
 // depend on etcd. It needs Linux, taskset, redis-server and redis-benchmark.
 //
 //	go run -C compare . --out ../docs/charts
+//
+// With one-node as its first argument, it measures single servers instead: see onenode.go.
 package main
 
 import (
@@ -16,7 +18,6 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -44,7 +45,11 @@ func main() {
 	log.SetFlags(log.Ltime)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	if err := run(ctx); err != nil {
+	compare := run
+	if len(os.Args) > 1 && os.Args[1] == "one-node" {
+		compare = runOneNode
+	}
+	if err := compare(ctx); err != nil {
 		log.Fatal(err)
 	}
 }
@@ -73,11 +78,11 @@ func run(ctx context.Context) (err error) {
 	}
 	results := results{Regions: s.geography.Regions, Seed: s.load.Seed}
 	for _, name := range strings.Fields(*only) {
-		i := slices.IndexFunc(systems, func(k kind) bool { return strings.EqualFold(k.name, name) })
-		if i < 0 {
-			return fmt.Errorf("no system is called %q: choose among perch, etcd and redis", name)
+		k, err := findKind(systems, name)
+		if err != nil {
+			return err
 		}
-		r, err := s.measure(ctx, systems[i])
+		r, err := s.measure(ctx, k, s.drive)
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/lab/bench"
 )
 
@@ -39,6 +38,7 @@ type result struct {
 	PingP99  []float64 `json:"ping_p99,omitempty"`
 	Void     bool      `json:"void,omitempty"` // the generator was late
 
+	Steps []step `json:"steps,omitempty"` // of one server
 	Peaks []peak `json:"peaks,omitempty"`
 }
 
@@ -49,8 +49,9 @@ type peak struct {
 	PerCPUSecond int    `json:"per_cpu_s"`
 }
 
-// measure keeps the system's folder if anything goes wrong, for its logs.
-func (s *setting) measure(ctx context.Context, k kind) (r result, err error) {
+// measure starts a system, has drive measure it, and stops it. It keeps the system's folder
+// if anything goes wrong, for its logs.
+func (s *setting) measure(ctx context.Context, k kind, drive func(context.Context, *system, *result) error) (r result, err error) {
 	var h host
 	if h.dir, err = os.MkdirTemp("", "perch-compare-"); err != nil {
 		return r, err
@@ -60,7 +61,7 @@ func (s *setting) measure(ctx context.Context, k kind) (r result, err error) {
 	log.Printf("%s: starting", k.name)
 	sys, err := k.start(ctx, s, &h)
 	if err == nil {
-		err = s.drive(ctx, sys, &r)
+		err = drive(ctx, sys, &r)
 	}
 	stop()
 	h.running.Wait()
@@ -71,9 +72,7 @@ func (s *setting) measure(ctx context.Context, k kind) (r result, err error) {
 }
 
 func (s *setting) drive(ctx context.Context, sys *system, r *result) error {
-	load := s.load
-	load.Cluster = sys.cluster
-	load.Client = client.Options{DisableRetries: true, DisableHedging: true, DisableFallback: true, DisableOnce: true}
+	load := s.loadFor(sys)
 	log.Printf("%s: loading %d keys", r.Name, load.Keys)
 	if load.Duration == 0 {
 		if err := bench.Preload(ctx, &load); err != nil {
@@ -82,9 +81,25 @@ func (s *setting) drive(ctx context.Context, sys *system, r *result) error {
 	} else if err := r.measureLatency(ctx, &load); err != nil {
 		return err
 	}
+	return s.measurePeaksUnderWrites(ctx, sys, r)
+}
+
+func (s *setting) loadFor(sys *system) bench.Options {
+	load := s.load
+	load.Cluster = sys.cluster
+	load.Direct = sys.direct
+	load.Client.DisableRetries = true
+	load.Client.DisableHedging = true
+	load.Client.DisableFallback = true
+	load.Client.DisableOnce = true
+	return load
+}
+
+func (s *setting) measurePeaksUnderWrites(ctx context.Context, sys *system, r *result) error {
 	if s.peakTime == 0 {
 		return nil
 	}
+	load := s.loadFor(sys)
 	load.SkipLoad, load.Reads, load.WarmUp, load.Duration = true, 0, 0, 24*time.Hour
 	writing, stop := context.WithCancel(ctx)
 	stopped := make(chan error)

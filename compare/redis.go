@@ -34,16 +34,20 @@ func startRedis(ctx context.Context, s *setting, h *host) (*system, error) {
 		}
 		// A connection carries one request at a time, and none should have to be dialled.
 		conns := 64 + int(s.load.Reads*s.geography.RoundTrip(region, central(s.geography)).Seconds())/len(s.geography.Regions)
-		c := redis.NewClient(&redis.Options{Addr: distant, PoolSize: conns, PoolFIFO: true, MaxRetries: -1, DisableIdentity: true, ReadTimeout: time.Minute})
-		context.AfterFunc(ctx, func() { _ = c.Close() })
-		if err := await(ctx, func(ctx context.Context) error { return fillPool(ctx, c, conns) }); err != nil {
-			return nil, err
-		}
-		if err := addGateway(ctx, sys.cluster, region, redisStore{c}); err != nil {
+		if err := addRedisGateway(ctx, sys.cluster, region, distant, conns); err != nil {
 			return nil, err
 		}
 	}
 	return sys, nil
+}
+
+func addRedisGateway(ctx context.Context, cluster *config.Cluster, region, address string, conns int) error {
+	c := redis.NewClient(&redis.Options{Addr: address, PoolSize: conns, PoolFIFO: true, MaxRetries: -1, DisableIdentity: true, ReadTimeout: time.Minute})
+	context.AfterFunc(ctx, func() { _ = c.Close() })
+	if err := await(ctx, func(ctx context.Context) error { return fillPool(ctx, c, conns) }); err != nil {
+		return err
+	}
+	return addGateway(ctx, cluster, region, redisStore{c})
 }
 
 // fillPool has all connections in use at once, by blocking on a list that stays empty.

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -28,10 +29,24 @@ type kind struct {
 
 var systems = []kind{{"Perch", startPerch}, {"etcd", startEtcd}, {"Redis", startRedis}}
 
+func findKind(kinds []kind, name string) (kind, error) {
+	var names []string
+	for _, k := range kinds {
+		if strings.EqualFold(k.name, name) {
+			return k, nil
+		}
+		names = append(names, strings.ToLower(k.name))
+	}
+	return kind{}, fmt.Errorf("no system is called %q: choose among %s", name, strings.Join(names, ", "))
+}
+
 // A system is a running deployment.
 type system struct {
 	// cluster has an address in each region that speaks Perch's protocol.
 	cluster *config.Cluster
+
+	// direct is set if stock clients can reach the server without a gateway.
+	direct string
 
 	// The peak is measured on one server, the one in the central region.
 	pid     int
@@ -97,13 +112,22 @@ func central(g *geo.Geography) string {
 	return slices.MinFunc(g.Regions, func(a, b string) int { return cmp.Compare(farthest(a), farthest(b)) })
 }
 
+// perchBinary builds this checkout's, unless one was given.
+func (s *setting) perchBinary(ctx context.Context, h *host) (string, error) {
+	if s.perch != "" {
+		return s.perch, nil
+	}
+	binary := filepath.Join(h.dir, "perch")
+	if out, err := exec.CommandContext(ctx, "go", "build", "-C", "..", "-o", binary, "./cmd/perch").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building perch (run this in its compare folder, or pass --perch): %w: %s", err, out)
+	}
+	return binary, nil
+}
+
 func startPerch(ctx context.Context, s *setting, h *host) (*system, error) {
-	binary := s.perch
-	if binary == "" {
-		binary = filepath.Join(h.dir, "perch")
-		if out, err := exec.CommandContext(ctx, "go", "build", "-C", "..", "-o", binary, "./cmd/perch").CombinedOutput(); err != nil {
-			return nil, fmt.Errorf("building perch (run this in its compare folder, or pass --perch): %w: %s", err, out)
-		}
+	binary, err := s.perchBinary(ctx, h)
+	if err != nil {
+		return nil, err
 	}
 	cluster, err := devcluster.Start(ctx, devcluster.Options{
 		Binary: binary, Dir: filepath.Join(h.dir, "cluster"), Geography: s.geography, MaxClockOffset: 50 * time.Millisecond, NoSlowSync: true,

@@ -51,6 +51,9 @@ func (l *load) newSender(ln *lane) (sender, error) {
 	opts.Region = l.regions[ln.region]
 	opts.Addrs = l.opts.addrs(opts.Region)
 	if l.opts.kind() != Tagged {
+		if l.opts.Direct != "" {
+			opts.Addrs = []string{l.opts.Direct}
+		}
 		s := &stockClient{opts: opts}
 		l.layOut(s, ln)
 		return s, s.connect(l.ctx)

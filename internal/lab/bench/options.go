@@ -31,6 +31,10 @@ type Options struct {
 	// The stock kinds use only its login, TLS, Timeout and ConnsPerNode.
 	Client client.Options
 
+	// Direct, if set, is where the stock kinds send their requests. Loading and INFO still go
+	// to Cluster. It lets them drive a server that lacks Perch's own commands.
+	Direct string
+
 	Workload string
 	Seed     uint64
 	Keys     uint64
