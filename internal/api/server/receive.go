@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/perchdb/perch/internal/sys/poll"
@@ -71,16 +72,51 @@ func (g guest) Receive() bool {
 		return false
 	}
 	g.hurry(true)
-	if g.isOrdinary() && g.read() && g.takeQuickly() {
-		return true
+	if !g.isOrdinary() || !g.read() {
+		g.withdraw()
+		return false
 	}
-	g.hurry(false)
-	g.mu.Unlock()
-	return false
+	g.refill()
+	return true
+}
+
+func (g guest) Misses() int { return len(g.batch.keys) }
+
+// spareKeys has the lists in which groups gather their keys.
+var spareKeys = sync.Pool{New: func() any { return new(keyList) }}
+
+func (g guest) Prefetch(group []poll.Grouped) {
+	if len(group) == 1 {
+		g.batch.prefetch(&g.server.options)
+		return
+	}
+	all := spareKeys.Get().(*keyList)
+	for _, member := range group {
+		some := member.(guest).batch.first()
+		all.keys = append(all.keys, some.keys...)
+		all.hashes = append(all.hashes, some.hashes...)
+	}
+	all.prefetchAll(&g.server.options)
+	clear(all.keys)
+	*all = keyList{all.keys[:0], all.hashes[:0]}
+	spareKeys.Put(all)
+}
+
+// Answer keeps mu if it returns true.
+func (g guest) Answer() bool {
+	if !g.takeQuickly() {
+		g.withdraw()
+		return false
+	}
+	return true
 }
 
 func (g guest) Send() {
 	g.flush()
+	g.withdraw()
+}
+
+func (g guest) withdraw() {
 	g.hurry(false)
 	g.mu.Unlock()
 }

@@ -101,7 +101,12 @@ type batch struct {
 	taken    int // how many of them
 
 	// The requests' slices are parts of these.
-	args   [][]byte
+	args [][]byte
+	keyList
+}
+
+// A keyList has the keys of some reads.
+type keyList struct {
 	keys   [][]byte
 	hashes []uint64
 }
@@ -186,9 +191,17 @@ func (b *batch) addKeys(r *request) {
 	r.hashes = b.hashes[len(b.hashes)-len(r.keys):]
 }
 
-func (b *batch) prefetch(o *Options) {
-	if n := min(len(b.keys), 2*batchSize); n > 2 {
-		o.Gate.Prefetch(b.hashes[:n])
-		o.State.Prefetch(b.keys[:n], b.hashes[:n])
+// first leaves out most keys of a wide command, which would push each other out of the cache.
+func (l *keyList) first() keyList {
+	n := min(len(l.keys), 2*batchSize)
+	return keyList{l.keys[:n], l.hashes[:n]}
+}
+
+func (l *keyList) prefetch(o *Options) { l.first().prefetchAll(o) }
+
+func (l keyList) prefetchAll(o *Options) {
+	if len(l.keys) > 1 {
+		o.Gate.Prefetch(l.hashes)
+		o.State.Prefetch(l.keys, l.hashes)
 	}
 }

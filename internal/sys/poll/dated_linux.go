@@ -10,7 +10,9 @@ func (l *listener) connections() (all []metered) {
 	l.poller.mu.Lock()
 	defer l.poller.mu.Unlock()
 	for _, s := range l.poller.sockets {
-		all = append(all, s)
+		if s.listener == l {
+			all = append(all, s)
+		}
 	}
 	return all
 }

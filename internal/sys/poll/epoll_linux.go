@@ -12,8 +12,8 @@ import (
 
 // An epoll is a set of sockets that a goroutine can wait for.
 //
-// To wait in the kernel would take a thread from the scheduler and give it back, for
-// every packet on a quiet node. So Go's own poller does the waiting, for a second set
+// To block in the kernel would take a thread from the scheduler and give it back, for
+// every packet on a quiet node. So there Go's own poller does the waiting, for a second set
 // whose only member is the first. That member is switched off while nobody waits, lest
 // each packet wake a thread that has nothing to do.
 type epoll struct {
@@ -45,9 +45,16 @@ func newEpoll() (*epoll, error) {
 	return e, nil
 }
 
-func (e *epoll) add(fd int) error {
+func (e *epoll) add(fd int) error { return e.watch(unix.EPOLL_CTL_ADD, fd) }
+
+// repeat makes a new event of whatever a socket is ready for.
+func (e *epoll) repeat(fd uintptr) {
+	_ = e.watch(unix.EPOLL_CTL_MOD, int(fd)) // fails only on a bad argument
+}
+
+func (e *epoll) watch(operation, fd int) error {
 	const events = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLPRI | unix.EPOLLET
-	return unix.EpollCtl(e.fd, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)})
+	return unix.EpollCtl(e.fd, operation, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)})
 }
 
 func (e *epoll) remove(fd int) {
@@ -63,6 +70,13 @@ func take(fd int, room []unix.EpollEvent) []unix.EpollEvent {
 		return nil
 	}
 	return room[:n]
+}
+
+// block is like take, but keeps the thread and waits for events. It reports whether none
+// came in time. A signal ends it early.
+func (e *epoll) block(room []unix.EpollEvent, limit time.Duration) (events []unix.EpollEvent, quiet bool) {
+	n, err := unix.EpollWait(e.fd, room, int(limit.Milliseconds()))
+	return room[:max(n, 0)], n <= 0 && err != unix.EINTR
 }
 
 // wait returns when there are events, or fails after interrupt. It goes through Go's

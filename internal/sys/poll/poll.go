@@ -12,6 +12,24 @@ package poll
 
 import "net"
 
+// SpareThreads is by how much GOMAXPROCS should exceed the number of cores, for the sake of
+// ListenPromptly.
+const SpareThreads = 2
+
+// Listen takes over a listener, unless it fails.
+func Listen(l *net.TCPListener) (Listener, error) {
+	listeners, err := share([]*net.TCPListener{l}, false)
+	if err != nil {
+		return nil, err
+	}
+	return listeners[0], nil
+}
+
+// ListenPromptly is Listen for the ports whose latency matters most. They share their
+// workers, which keep threads of their own for as long as input keeps coming. Call it once
+// in a process, and do not use Relieve on these.
+func ListenPromptly(ports ...*net.TCPListener) ([]Listener, error) { return share(ports, true) }
+
 // A Listener's connections are Lenders, on Linux.
 //
 // A goroutine that wakes often anyway can do the workers' job, and then no packet wakes
@@ -70,6 +88,22 @@ type Guest interface {
 
 	// Send follows each Receive that returned true.
 	Send()
+}
+
+// A Grouped guest leaves the rest of its work until a few more have received. Each may have only one
+// request, whose cache misses take longer than all else that it needs. Together, those overlap.
+type Grouped interface {
+	Guest
+
+	// Misses returns about how many cache misses the input that was received will cost.
+	Misses() int
+
+	// Prefetch is called on one guest of a group. All are of one listener, and have received.
+	Prefetch(group []Grouped)
+
+	// Answer comes between Receive and Send, unless the round has no time left. If it returns
+	// false, the rest is left to the owner, and Send is not called.
+	Answer() bool
 }
 
 // ErrEmpty says that there is no input yet, where a Read would have waited.

@@ -34,34 +34,42 @@ const (
 	stuckAfter = 20 * time.Millisecond
 )
 
-// A poller has the sockets of one listener, and their workers.
+// A poller has the sockets of one or more listeners, and their workers.
 //
 // Each worker takes whatever sockets are ready, serves them, and comes back for more.
 // One that finds a whole round hires another, and one that finds none leaves. So the
 // workers that there are stay busy, and the busier they are, the less a packet costs.
-// The last does not leave but waits.
+// The last does not leave but waits: as a [dedicated] worker if the poller is prompt and
+// input keeps coming, and otherwise in Go's own poller.
 type poller struct {
 	events *epoll
+	prompt bool
 
 	mu      sync.Mutex
 	sockets map[int32]*socket
-	users   int // the listener and the sockets; without any, the last worker leaves too
-	workers int
-	waiting bool // one of the workers is waiting for events
+	users   int // the listeners and the sockets; without any, the last worker leaves too
+
+	workers   int
+	dedicated int  // of the workers
+	waiting   bool // another of them is waiting for events
+
+	crowded time.Time // when a worker last found a whole round
 
 	rounds  map[*round]struct{} // of the workers that are in a shift
 	watched bool                // a call of watch is due
 }
 
-// Listen returns a listener whose connections are Lenders. It owns l unless it fails.
-func Listen(l *net.TCPListener) (Listener, error) {
+func share(ports []*net.TCPListener, prompt bool) (listeners []Listener, err error) {
 	events, err := newEpoll()
 	if err != nil {
 		return nil, os.NewSyscallError("epoll", err)
 	}
-	p := &poller{events: events, sockets: map[int32]*socket{}, rounds: map[*round]struct{}{}, users: 1, workers: 1}
+	p := &poller{events: events, prompt: prompt, sockets: map[int32]*socket{}, rounds: map[*round]struct{}{}, users: len(ports), workers: 1}
 	go p.work()
-	return &listener{TCPListener: l, poller: p, release: sync.OnceFunc(p.release)}, nil
+	for _, l := range ports {
+		listeners = append(listeners, &listener{TCPListener: l, poller: p, release: sync.OnceFunc(p.release)})
+	}
+	return listeners, nil
 }
 
 type listener struct {
@@ -104,7 +112,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{poller: l.poller, local: conn.LocalAddr(), remote: conn.RemoteAddr()}
+	s := &socket{poller: l.poller, listener: l, local: conn.LocalAddr(), remote: conn.RemoteAddr()}
 	s.in.bell, s.out.bell = queue.NewBell(), queue.NewBell()
 	if err := errors.Join(raw.Control(func(fd uintptr) { s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }), err); err != nil {
 		return nil, err
@@ -151,6 +159,9 @@ func (p *poller) work() {
 	for more := true; more; {
 		p.clockIn(r)
 		idle := p.workShift(r)
+		if idle && p.dedicate() {
+			idle = p.serveDedicated(r)
+		}
 		p.clockOut(r)
 		more = !r.rescued && p.rest(idle)
 	}
@@ -159,8 +170,7 @@ func (p *poller) work() {
 // workShift reports whether it ran out of work.
 func (p *poller) workShift(r *round) (idle bool) {
 	var room [mostInRounds]unix.EpollEvent
-	cores := runtime.GOMAXPROCS(0)
-	places := max(mostInRounds/cores, leastRound)
+	cores, places := p.size()
 	for start := time.Now(); time.Since(start) < shift; {
 		events := p.events.take(room[:places])
 		if len(events) == 0 {
@@ -174,6 +184,12 @@ func (p *poller) workShift(r *round) (idle bool) {
 		}
 	}
 	return false
+}
+
+// size returns how many workers there may be, and how many sockets each takes in a round.
+func (p *poller) size() (cores, places int) {
+	cores = min(runtime.GOMAXPROCS(0), runtime.NumCPU())
+	return cores, max(mostInRounds/cores, leastRound)
 }
 
 func (p *poller) clockIn(r *round) {
@@ -211,6 +227,7 @@ func (p *poller) watch() {
 func (p *poller) hire(most int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.crowded = time.Now()
 	if !p.waiting && p.workers < most {
 		p.workers++
 		go p.work()

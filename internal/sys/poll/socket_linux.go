@@ -17,6 +17,7 @@ import (
 // watch it too, and wake an idle thread for every packet.
 type socket struct {
 	poller        *poller
+	listener      *listener
 	local, remote net.Addr
 
 	// open is shared during each use of fd, which is another's once it is closed.
@@ -35,8 +36,10 @@ type socket struct {
 	unsent  []byte      // left by a hurried Write
 	behind  atomic.Bool // unsent is not empty
 
-	turn  sync.Mutex // held by the worker that has the socket in its round
-	guest Guest      // nil unless it is lent
+	turn    sync.Mutex  // held by the worker that has the socket in its round
+	inRound atomic.Bool // that worker has yet to look at readable, at the end of its turn
+	guest   Guest       // nil unless it is lent
+	grouped Grouped     // the same, if it is one
 }
 
 func (s *socket) LocalAddr() net.Addr  { return s.local }
@@ -150,6 +153,7 @@ func (s *socket) setGuest(guest Guest) {
 	s.turn.Lock()
 	defer s.turn.Unlock()
 	s.guest = guest
+	s.grouped, _ = guest.(Grouped)
 }
 
 // notice passes on an event. It reports whether the caller now has the socket's turn,
@@ -164,8 +168,13 @@ func (s *socket) notice(events uint32) bool {
 		return false
 	}
 	s.readable.Store(true)
+	if s.inRound.Load() {
+		return false
+	}
 	if s.turn.TryLock() {
 		if s.guest != nil {
+			s.inRound.Store(true)
+			s.meter.setTurn(true)
 			return true
 		}
 		s.turn.Unlock()
@@ -174,13 +183,21 @@ func (s *socket) notice(events uint32) bool {
 	return false
 }
 
-// endTurn gives the socket back to its owner, unless all its work is done.
+// endTurn gives the socket back to its owner, unless its guest has done all that it found.
+// Input that has come since is for a later round: the owner may be slow to get a core.
 func (s *socket) endTurn(done bool) {
-	if !done || s.readable.Load() || s.behind.Load() {
+	s.meter.setTurn(false)
+	s.inRound.Store(false)
+	more := s.readable.Load()
+	if !done || s.behind.Load() || more && s.ending.Load() {
+		more = false
 		s.guest = nil
 		s.in.bell.Ring()
 	}
 	s.turn.Unlock()
+	if more {
+		_ = s.Control(s.poller.events.repeat) // its owner sees if it is closed
+	}
 }
 
 func (s *socket) Unread() int {

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package priority
+
+// YieldToBoosts does nothing here.
+func YieldToBoosts() {}
