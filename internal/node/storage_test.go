@@ -173,10 +173,15 @@ func TestANodeRefusesTooLowALimitOnOpenFiles(t *testing.T) {
 // outcome under the same token.
 func (c *cluster) overwrite(name, key, value string) {
 	c.Helper()
+	c.writeOnce(name, "SET", key, value)
+}
+
+func (c *cluster) writeOnce(name string, args ...any) {
+	c.Helper()
 	client, token := c.redis(name), rand.Text()
 	defer func() { _ = client.Close() }()
 	c.eventually("a write is acknowledged", func() bool {
-		err := client.Do(c.Context(), "ONCE", token, "SET", key, value).Err()
+		err := client.Do(c.Context(), append([]any{"ONCE", token}, args...)...).Err()
 		if _, answered := err.(redis.Error); !answered {
 			c.check(err)
 		}

@@ -72,12 +72,14 @@ func Replay(boot machine.Boot, m machine.Machine, save func(*machine.Save) error
 		if state.apply(e) && e.Command != nil {
 			applier.Add(apply.Slot{Number: e.Slot, Op: m.Parse(e.Command)})
 		}
+		earlier := len(mutations)
 		for applier.Backlog() > 0 {
 			for _, change := range applier.Step().Changes {
 				mutations = append(mutations, change)
 				unsaved += len(change.Key) + len(change.Value)
 			}
 		}
+		state.hashChanges(e, mutations[earlier:])
 		if unsaved < replayBytes && i < len(boot.Entries)-1 {
 			continue
 		}

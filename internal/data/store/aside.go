@@ -77,6 +77,7 @@ func (s *Store) KeepCopy(reason error) error {
 	for _, step := range []func() error{
 		func() error { return f.fs.RemoveAll(scratch.dir) },
 		func() error { return f.fs.MkdirAll(scratch.path(), 0o700) },
+		state.gatherer.flush,
 		func() error {
 			return state.db.Checkpoint(scratch.path(stateName(state.generation)), pebble.WithFlushedWAL())
 		},

@@ -35,6 +35,7 @@ func (s *Store) startAudit() {
 	ctx, end := context.WithCancel(s.ctx)
 	s.endAudit = end
 	state := s.acquireView().state
+	s.must(state.gatherer.flush())
 	snapshot := state.db.NewSnapshot()
 	slot := state.savedSlot()
 	s.background.Go(func() {

@@ -23,7 +23,7 @@ type frozen struct {
 }
 
 func (f frozen) Scan(space machine.Space, from, to []byte, visit func(key, value []byte) bool) {
-	f.store.scanSpace(f.snapshot, space, from, to, visit)
+	f.store.scanSpace(scannerOf(f.snapshot), space, from, to, visit)
 }
 
 // WriteBackup writes the saved state to conn as a backup, which head gives its
@@ -33,6 +33,7 @@ func (s *Store) WriteBackup(ctx context.Context, conn io.ReadWriter, head func(m
 	return s.transfer(ctx, conn, func(ctx context.Context, _ *stream) error {
 		state := s.acquireView().state
 		defer state.release()
+		s.must(state.gatherer.flush())
 		snapshot := state.db.NewSnapshot()
 		defer func() { s.must(snapshot.Close()) }()
 		checkpoint, err := readRecord(snapshot, checkpointKey, codec.ParseCheckpoint)

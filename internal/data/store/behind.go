@@ -6,7 +6,7 @@ import (
 	"github.com/perchdb/perch/internal/sys/clock"
 )
 
-// Behind says that the disk is not keeping up with the write buffers. Saves do not wait
+// Behind says that the disk is not keeping up with the write buffers or compactions. Saves do not wait
 // yet, but soon will at this rate, and then for seconds at a time.
 func (s *Store) Behind() bool { return s.behind.Load() }
 
@@ -24,6 +24,7 @@ func (s *Store) watchBuffers() {
 func (s *Store) buffersAreFilling() bool {
 	state := s.acquireView().state
 	defer state.release()
-	return state.db.Metrics().MemTable.Size >= uint64(3*s.options.memtableSize()) ||
+	return state.depth() > easyDepth ||
+		state.db.Metrics().MemTable.Size >= uint64(3*s.options.memtableSize()) ||
 		s.log.db.Metrics().MemTable.Size >= uint64(3*s.options.logMemtableSize())
 }

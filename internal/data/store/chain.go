@@ -90,6 +90,27 @@ func (c *chain) commit(durability *pebble.WriteOptions, note uint64, fill func(*
 	return errors.Join(err, batch.Close())
 }
 
+// ingest is commit for keys that come in order, all before the chain's. They bypass the write
+// buffer, and are synced. Pebble first flushes any earlier batch, whose link these files overlap.
+func (c *chain) ingest(files *fileWriter, note uint64, fill func(changeWriter) error) error {
+	last := c.last.Load()
+	err := fill(files)
+	if err == nil {
+		err = files.put(change{key: linkKey(last)})
+	}
+	if err == nil {
+		err = files.put(change{linkKey(last + 1), binary.AppendUvarint(nil, note)})
+	}
+	if err != nil {
+		return errors.Join(err, files.endFile())
+	}
+	if err := files.finish(); err != nil {
+		return err
+	}
+	c.last.Add(1)
+	return nil
+}
+
 func (c *chain) newBatch() *pebble.Batch {
 	if c.indexed {
 		return c.db.NewIndexedBatch()

@@ -19,7 +19,7 @@ func (s *Store) runChores() {
 			return
 		case now := <-ticker.C:
 			s.must(s.chores(now))
-			s.must(s.noteVoters(s.view.Load().state.saved.Load()))
+			s.must(s.noteVoters(s.view.Load().state.latest.Load()))
 			s.lookForAside(s.SetAside())
 		}
 	}
@@ -31,6 +31,9 @@ func (s *Store) chores(now time.Time) error {
 	}
 	state := s.acquireView().state
 	defer state.release()
+	if err := state.gatherer.review(); err != nil {
+		return err
+	}
 	durable, err := state.sync()
 	if err != nil {
 		return err

@@ -9,9 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -165,21 +163,10 @@ func (st *Staged) finish() (err error) {
 	return err
 }
 
-func (st *Staged) filePath() string {
-	return st.store.folder.path(stateName(st.state.generation), "incoming")
-}
-
-func (st *Staged) startFile() error {
-	file, err := st.store.options.FS.Create(st.filePath(), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	// Writing back as it goes keeps one large sync from delaying the log's.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
+func (st *Staged) startFile() (err error) {
 	const lastLevel = 6
-	options := st.store.stateOptions(false).MakeWriterOptions(lastLevel, st.state.db.TableFormat())
-	st.file = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
-	return nil
+	st.file, err = st.state.createTable(st.store.options.FS, st.state.incomingPath(0), lastLevel)
+	return err
 }
 
 // finishFile syncs the file and moves it into the database.
@@ -189,7 +176,7 @@ func (st *Staged) finishFile() error {
 	if err := file.Close(); err != nil {
 		return err
 	}
-	return st.state.db.Ingest(context.Background(), []string{st.filePath()})
+	return st.state.db.Ingest(context.Background(), []string{st.state.incomingPath(0)})
 }
 
 // Install makes the snapshot the state, at the cost of one sync. The vote and

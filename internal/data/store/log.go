@@ -57,6 +57,8 @@ type logDB struct {
 	chain
 	note uint64 // that every batch leaves: zero, and then founded for good
 
+	noted *wire.Checkpoint // the last that this run put under redoKey
+
 	highest wire.Slot    // no run ends beyond this
 	run     []wire.Entry // save's buffers
 	value   []byte
@@ -95,7 +97,8 @@ func (l *logDB) write(fill func(*pebble.Batch) error) error {
 	return l.commit(pebble.Sync, l.note, fill)
 }
 
-func (l *logDB) save(saves []*machine.Save) error {
+// save also notes the checkpoint that a start should redo, unless that is nil: see redoKey.
+func (l *logDB) save(saves []*machine.Save, unsynced *wire.Checkpoint) error {
 	return l.write(func(batch *pebble.Batch) (err error) {
 		size := 0
 		for _, save := range saves {
@@ -113,7 +116,12 @@ func (l *logDB) save(saves []*machine.Save) error {
 				l.run, size = append(l.run, *e), size+e.Size()
 			}
 		}
-		return errors.Join(err, l.endRun(batch))
+		err = errors.Join(err, l.endRun(batch))
+		if unsynced != nil && unsynced != l.noted && batch.Count() > 0 {
+			l.noted = unsynced
+			err = errors.Join(err, batch.Set(redoKey, codec.AppendCheckpoint(nil, unsynced), nil))
+		}
+		return err
 	})
 }
 

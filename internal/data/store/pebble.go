@@ -40,8 +40,28 @@ func (o Options) logMemtableSize() int64 { return min(o.memtableSize(), max(o.Lo
 // cacheSize includes the write buffers, which Pebble charges to its cache. The
 // rest holds the filters and indexes of data several times the size of memory.
 func (o Options) cacheSize() int64 {
-	return o.Memory/32 + min(o.Memory/8, 128<<20) + 2*queuedMemtables*o.memtableSize()
+	return o.Memory/32 + min(o.Memory/8, 128<<20) + queuedMemtables*o.memtableSize() + o.stateBuffers()
 }
+
+// stateBuffers allows for the state's write buffers, or for the two sets that stand in for all but one.
+func (o Options) stateBuffers() int64 {
+	return max(queuedMemtables*o.memtableSize(), 2*int64(o.setSize())+o.memtableSize())
+}
+
+// setSize is the capacity of a changeSet, or zero if the node is too small to gather saves.
+func (o Options) setSize() int {
+	size := min(o.Memory/64, maxSetSize)
+	if o.diskSize > 0 {
+		size = min(size, o.diskSize/64)
+	}
+	if size < minSetSize && o.isBusy == nil {
+		return 0
+	}
+	return int(size) / refSize * refSize
+}
+
+// fileSize is that of the files in the first level. A sorted import's keep it all the way down.
+func (o Options) fileSize() int64 { return min(o.memtableSize(), 16<<20) }
 
 func (o Options) tableSize() int64 { return o.Memory - o.cacheSize() }
 
@@ -70,8 +90,7 @@ func (s *Store) pebbleOptions(mustExist bool) *pebble.Options {
 			},
 		},
 	}
-	// A sorted import's files keep this size all the way down.
-	o.TargetFileSizes[0] = min(s.options.memtableSize(), 16<<20)
+	o.TargetFileSizes[0] = s.options.fileSize()
 	return o
 }
 
@@ -116,6 +135,8 @@ func (s *Store) stateOptions(mustExist bool) *pebble.Options {
 	o.LBaseMaxBytes = 8 * s.options.memtableSize()
 	o.CompactionConcurrencyRange = func() (int, int) { return 1, max(1, min(runtime.GOMAXPROCS(0)/4, 4)) }
 	o.Experimental.SpanPolicyFunc = splitSpaces
+	// Pebble would otherwise name a set's files in its write-ahead log, and flush the batches before them later.
+	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.Levels[0].IndexBlockSize = 64 << 10
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
@@ -223,20 +244,27 @@ func (s *Store) compact(db *pebble.DB, lower, upper []byte) error {
 
 // scan visits the keys in [from, to) until visit returns false.
 func scan(r pebble.Reader, from, to []byte, visit func(key, value []byte) bool) error {
+	return openWalk(r, from, to)(visit)
+}
+
+// openWalk returns a walk of the keys that are in [from, to) now. Call it exactly once.
+func openWalk(r pebble.Reader, from, to []byte) walk {
 	it, err := r.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
-	if err != nil {
-		return err
-	}
-	for ok := it.First(); ok; ok = it.Next() {
-		value, err := it.ValueAndErr()
+	return func(visit func(key, value []byte) bool) error {
 		if err != nil {
-			return errors.Join(err, it.Close())
+			return err
 		}
-		if !visit(it.Key(), nonNil(value)) {
-			break
+		for ok := it.First(); ok; ok = it.Next() {
+			value, err := it.ValueAndErr()
+			if err != nil {
+				return errors.Join(err, it.Close())
+			}
+			if !visit(it.Key(), nonNil(value)) {
+				break
+			}
 		}
+		return it.Close()
 	}
-	return it.Close()
 }
 
 // nonNil keeps an empty value apart from an absent one.

@@ -19,22 +19,33 @@ type garbage struct {
 	before  map[byte][]byte // for each kind of record, the end of the last range dropped
 }
 
-func (g *garbage) note(saves []*machine.Save) {
+// note is for garbage that no other goroutine has yet.
+func (g *garbage) note(save *machine.Save) {
+	for i := range save.Mutations {
+		switch m := &save.Mutations[i]; {
+		case m.Space != machine.Records:
+		case !m.Ranged:
+			g.written += int64(len(m.Value))
+		case len(m.Key) > 0 && len(m.End) > 0 && m.Key[0] == m.End[0]:
+			g.dropBefore(m.End)
+		}
+	}
+}
+
+func (g *garbage) dropBefore(end []byte) {
+	if g.before == nil {
+		g.before = map[byte][]byte{}
+	}
+	g.before[end[0]] = end
+}
+
+// add takes the garbage of saves that Pebble now has.
+func (g *garbage) add(later *garbage) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for _, save := range saves {
-		for i := range save.Mutations {
-			switch m := &save.Mutations[i]; {
-			case m.Space != machine.Records:
-			case !m.Ranged:
-				g.written += int64(len(m.Value))
-			case len(m.Key) > 0 && len(m.End) > 0 && m.Key[0] == m.End[0]:
-				if g.before == nil {
-					g.before = map[byte][]byte{}
-				}
-				g.before[m.Key[0]] = m.End
-			}
-		}
+	g.written += later.written
+	for _, end := range later.before {
+		g.dropBefore(end)
 	}
 }
 

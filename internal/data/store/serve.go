@@ -48,6 +48,7 @@ func (s *Store) ServeSnapshot(ctx context.Context, conn io.ReadWriter) error {
 		if err != nil {
 			return err
 		}
+		s.must(s.flush())
 		o, err := s.takeOffer(from.id)
 		if err != nil {
 			return err

@@ -39,28 +39,38 @@ type stateDB struct {
 
 	generation uint64
 	folder     folder
+	options    *pebble.Options
+	gatherer   gatherer
 	garbage    garbage
 	swept      atomic.Bool // no key has changed since the last sweep began
 
 	users  sync.RWMutex                    // locked for good by close
-	saved  atomic.Pointer[wire.Checkpoint] // nil while empty
+	latest atomic.Pointer[wire.Checkpoint] // of the last save; nil while empty
+	saved  atomic.Pointer[wire.Checkpoint] // the last that Pebble has; the saves after it are gathered
 	synced atomic.Pointer[wire.Checkpoint] // at or before saved
 	key    []byte                          // save's buffer
 	piles  [1 + 256][]*machine.Mutation    // likewise: Data, and then each kind of record
 }
 
 func (s *Store) openState(generation uint64, mustExist bool) (*stateDB, error) {
-	db, err := s.openPebble(stateName(generation), s.stateOptions(mustExist))
+	options := s.stateOptions(mustExist)
+	db, err := s.openPebble(stateName(generation), options)
 	if err != nil {
 		return nil, err
 	}
-	return &stateDB{chain: chain{db: db}, generation: generation, folder: s.folder}, nil
+	if err := s.folder.removeIncoming(stateName(generation)); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	d := &stateDB{chain: chain{db: db}, generation: generation, folder: s.folder, options: options}
+	d.gatherer = gatherer{store: s, state: d}
+	return d, nil
 }
 
 // loadCheckpoint is for a database that was just opened or ingested into, both
 // of which leave everything synced.
 func (d *stateDB) loadCheckpoint() (*wire.Checkpoint, error) {
 	checkpoint, err := readRecord(d.db, checkpointKey, codec.ParseCheckpoint)
+	d.latest.Store(checkpoint)
 	d.saved.Store(checkpoint)
 	d.synced.Store(checkpoint)
 	return checkpoint, err
@@ -75,28 +85,32 @@ func slotOf(checkpoint *wire.Checkpoint) wire.Slot {
 
 func (d *stateDB) savedSlot() wire.Slot { return slotOf(d.saved.Load()) }
 
+// save gives Pebble the saves as one batch. They all have a checkpoint.
 func (d *stateDB) save(saves []*machine.Save, logBatches uint64) error {
-	var checkpoint *wire.Checkpoint
-	for _, save := range saves {
-		if save.Checkpoint != nil {
-			checkpoint = save.Checkpoint
-		}
-	}
-	if checkpoint == nil {
-		return nil
-	}
+	checkpoint := saves[len(saves)-1].Checkpoint
 	// The first checkpoint founds the cluster, and no log could replay that.
 	err := d.commit(&pebble.WriteOptions{Sync: d.saved.Load() == nil}, logBatches, func(batch *pebble.Batch) error {
 		return errors.Join(d.mutateAll(batch, saves), batch.Set(checkpointKey, codec.AppendCheckpoint(nil, checkpoint), nil))
 	})
-	if err == nil {
-		d.saved.Store(checkpoint)
-		d.garbage.note(saves)
-		if slices.ContainsFunc(saves, mayFreeSpace) {
-			d.swept.Store(false)
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	var dropped garbage
+	for _, save := range saves {
+		dropped.note(save)
+	}
+	d.noteSaved(checkpoint, &dropped, slices.ContainsFunc(saves, mayFreeSpace))
+	d.latest.Store(checkpoint)
+	return nil
+}
+
+// noteSaved follows each write to Pebble.
+func (d *stateDB) noteSaved(checkpoint *wire.Checkpoint, dropped *garbage, mayFreeSpace bool) {
+	d.saved.Store(checkpoint)
+	d.garbage.add(dropped)
+	if mayFreeSpace {
+		d.swept.Store(false)
+	}
 }
 
 // mayFreeSpace reports whether a save changes a key or trims the stream. A tick does neither.
@@ -142,10 +156,7 @@ func (d *stateDB) mutate(batch *pebble.Batch, m *machine.Mutation) error {
 		return nil
 	}
 	d.key = appendStateKey(d.key[:0], m.Space, m.Key)
-	if m.Value == nil {
-		return batch.Delete(d.key, nil)
-	}
-	return batch.Set(d.key, m.Value, nil)
+	return batchWriter{batch}.put(change{d.key, m.Value})
 }
 
 // sync makes what has been saved durable, and returns its slot.
@@ -182,7 +193,7 @@ func (d *stateDB) release() { d.users.RUnlock() }
 
 func (d *stateDB) close() error {
 	d.users.Lock()
-	return d.db.Close()
+	return errors.Join(d.gatherer.close(), d.db.Close())
 }
 
 // destroy closes and removes a database that is not, or is no longer, the state.
@@ -190,17 +201,31 @@ func (d *stateDB) destroy() error {
 	return errors.Join(d.close(), d.folder.fs.RemoveAll(d.folder.path(stateName(d.generation))))
 }
 
-// Scan implements machine.State.
+// Scan implements machine.State. A scan of Data may first wait for the disk, so the protocol's loop must make none.
 func (s *Store) Scan(space machine.Space, from, to []byte, visit func(key, value []byte) bool) {
 	state := s.acquireView().state
 	defer state.release()
-	s.scanSpace(state.db, space, from, to, visit)
+	if space == machine.Records {
+		s.scanSpace(state.gatherer.scanRecords, space, from, to, visit)
+		return
+	}
+	s.must(state.gatherer.flush())
+	s.scanSpace(scannerOf(state.db), space, from, to, visit)
 }
 
-func (s *Store) scanSpace(r pebble.Reader, space machine.Space, from, to []byte, visit func(key, value []byte) bool) {
+// A scanner visits the keys of a database in [lower, upper), until visit returns false.
+type scanner func(lower, upper []byte, visit func(key, value []byte) bool) error
+
+func scannerOf(r pebble.Reader) scanner {
+	return func(lower, upper []byte, visit func(key, value []byte) bool) error {
+		return scan(r, lower, upper, visit)
+	}
+}
+
+func (s *Store) scanSpace(scan scanner, space machine.Space, from, to []byte, visit func(key, value []byte) bool) {
 	lower, upper := bounds(space, from, to)
 	if bytes.Compare(lower, upper) >= 0 {
 		return
 	}
-	s.must(scan(r, lower, upper, func(key, value []byte) bool { return visit(key[1:], value) }))
+	s.must(scan(lower, upper, func(key, value []byte) bool { return visit(key[1:], value) }))
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,11 +42,17 @@ type Options struct {
 	// store panics, because it has no right answer to give.
 	Fatal func(error)
 
+	// Redo, if set, is called by Open after a crash that has lost saves of the state. It must apply the Entries
+	// between two checkpoints, and pass the results to SaveState. Without it, Boot has those entries.
+	Redo func(s *Store, from, to *wire.Checkpoint) error
+
 	FS  vfs.FS
 	Log *slog.Logger
 
 	isCopy   bool  // set by OpenCopy
 	diskSize int64 // what other programs had left at the start, or zero if that is not known
+
+	isBusy func() bool // lets a test say when saves are gathered, however small the memory
 }
 
 const minMemory = 16 << 20
@@ -90,6 +97,8 @@ type Store struct {
 	retiring chan struct{} // has a value for each replaced table that is still open
 	offers   offers
 	staging  staging
+
+	unpinning sync.Mutex
 
 	audited  atomic.Pointer[audit]
 	endAudit context.CancelFunc // belongs to SaveState
@@ -158,6 +167,9 @@ func openIdle(dir string, options Options) (*Store, error) {
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.release(state))
+	}
+	if err := s.redo(); err != nil {
+		return nil, errors.Join(err, s.Close())
 	}
 	s.lookForAside(nil)
 	return s, nil
@@ -251,7 +263,10 @@ func (s *Store) readBoot(state *stateDB) (err error) {
 		return err
 	}
 	s.boot.History.LogIsCut = s.logIsCut
-	s.boot.Entries, err = s.log.tail(state.savedSlot() + 1)
+	if err := s.aimBoot(); err != nil {
+		return err
+	}
+	s.boot.Entries, err = s.log.tail(slotOf(s.boot.Checkpoint) + 1)
 	return err
 }
 
@@ -296,7 +311,8 @@ func (s *Store) Boot() machine.Boot {
 // SaveLog saves the votes and entries of saves, in order and with one sync for all.
 // Only one goroutine may call it. After an error the node must stop.
 func (s *Store) SaveLog(saves []*machine.Save) error {
-	if s.view.Load().state.saved.Load() != nil {
+	state := s.view.Load().state
+	if state.saved.Load() != nil {
 		s.log.note = founded
 	}
 	if err := s.keepDisplaced(saves); err != nil {
@@ -310,7 +326,7 @@ func (s *Store) SaveLog(saves []*machine.Save) error {
 	if err := s.folder.saveFindings(saves); err != nil {
 		return err
 	}
-	if err := s.log.save(saves); err != nil {
+	if err := s.log.save(saves, state.unsynced()); err != nil {
 		return fmt.Errorf("save the log in %s: %w", s.folder.dir, err)
 	}
 	return nil
@@ -334,12 +350,27 @@ func (s *Store) SaveState(saves []*machine.Save) error {
 }
 
 func (s *Store) saveState(saves []*machine.Save) error {
-	state := s.view.Load().state
-	if err := state.save(saves, s.log.last.Load()); err != nil {
+	saves = slices.DeleteFunc(slices.Clone(saves), func(save *machine.Save) bool { return save.Checkpoint == nil })
+	if err := s.view.Load().state.gatherer.save(saves, s.log.last.Load()); err != nil {
 		return fmt.Errorf("save the state in %s: %w", s.folder.dir, err)
 	}
-	s.view.Load().table.Unpin(uint64(state.savedSlot()))
+	s.unpin()
 	return nil
+}
+
+// unpin lets the table evict the keys that Pebble has. Gathered ones stay.
+func (s *Store) unpin() {
+	s.unpinning.Lock()
+	defer s.unpinning.Unlock()
+	v := s.view.Load()
+	v.table.Unpin(uint64(v.state.savedSlot()))
+}
+
+// flush returns once Pebble has all that SaveState has taken.
+func (s *Store) flush() error {
+	state := s.acquireView().state
+	defer state.release()
+	return state.gatherer.flush()
 }
 
 // Stats describes a store at one moment.
@@ -397,7 +428,7 @@ func (s *Store) Close() error {
 	err := s.offers.expire(time.Now().Add(resumeWindow))
 	s.background.Wait()
 	v := s.view.Load()
-	return errors.Join(err, s.staging.discard(), v.table.Close(), s.release(v.state))
+	return errors.Join(err, s.flush(), s.staging.discard(), v.table.Close(), s.release(v.state))
 }
 
 // release undoes as much of Open as was done.

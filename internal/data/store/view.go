@@ -147,7 +147,7 @@ func (s *Store) Put(slot wire.Slot, key []byte, hash uint64, value []byte) {
 
 // highestSlot is the last slot whose effect reads may have seen.
 func (v *view) highestSlot() wire.Slot {
-	return max(v.cleared, wire.Slot(v.table.Highest()), v.state.savedSlot())
+	return max(v.cleared, wire.Slot(v.table.Highest()), slotOf(v.state.latest.Load()))
 }
 
 // Clear implements machine.State.

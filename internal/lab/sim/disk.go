@@ -251,6 +251,7 @@ func (s *store) losePower() {
 	}
 	d.firm = max(d.firm, min(1, len(d.steps)))
 	d.firm += upTo(len(d.steps) - d.firm)
+	s.checkRedo()
 	d.steps = d.steps[:d.firm]
 }
 

@@ -112,6 +112,12 @@ func (s *State) Install(from *State) {
 	}
 }
 
+// SavesTheSameAs compares what two States have saved. Neither may be in use.
+func (s *State) SavesTheSameAs(other *State) bool {
+	same := func(a, b pair) bool { return bytes.Equal(a.key, b.key) && bytes.Equal(a.value, b.value) }
+	return slices.EqualFunc(s.saved[:], other.saved[:], func(a, b []pair) bool { return slices.EqualFunc(a, b, same) })
+}
+
 func search(pairs []pair, key []byte) (int, bool) {
 	return slices.BinarySearchFunc(pairs, key, func(p pair, key []byte) int { return bytes.Compare(p.key, key) })
 }

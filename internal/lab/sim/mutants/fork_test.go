@@ -44,7 +44,7 @@ func init() {
 			{"agreement.Tally.isOutvotedBy", `!voter.Flags.Has(wire.HasJoined)`, `false`},
 		}},
 		{"R21/old_entries_are_not_hashed", "sim.TestR21Upgrade/stops_no_healthy_node", noProgress, []patch{
-			{"replica.Replica.noteOutcome", `e.Author == 0`, `false`},
+			{"replica.ledger.hashChanges", `!migrate.IsHashed(e)`, `false`},
 		}},
 		{"R21/copies_break_no_tie", "sim.TestR21SnapshotBreaksNoTie", wrongAnswer, []patch{
 			{"replica.Replica.flags", `r.tally.IsDisputed()`, `false`},
