@@ -1,5 +1,5 @@
 /*
- * Stop times on discrete clocks (R9, R17), chains, and the tickets of one connection (R20).
+ * Stop times on discrete clocks (R9, R17), and the tickets of one connection (R20).
  * README.md says what is abstracted. perch.pml shows that R5 makes a responder receive a
  * write before anyone releases it. This model starts from there, and stamps every write.
  *
@@ -15,7 +15,7 @@
 #define READS 2            /* on the one connection, in order */
 #endif
 #ifndef KEYS
-#define KEYS 2             /* and as many chains */
+#define KEYS 2
 #endif
 #ifndef END
 #define END 3              /* true time runs from 0 to here */
@@ -40,7 +40,7 @@
 mtype:flaws = {
 	None, IgnoreUntilMiddle, ReleaseAtMiddle, WordOfMiddle, NoWidening, TrustUnsynchronised,
 	IgnoreWithoutBound, HeedOtherKind, ReleaseOtherKind, NoWaitForBound, IgnoreForEver, ShortWait,
-	TimeOfArrival, NoWaitForTicket, PassAnyMark, NewestChainOnly, ChainsOvertake, ReleaseOutOfOrder,
+	TimeBeforeArrival, NoWaitForTicket, OldestMarkOnly, ApplyOutOfOrder, ReleaseOutOfOrder,
 	PutOffForEver, NeverIgnored, NeverPassed
 }
 #define flawed(f) (FLAW == f)
@@ -113,7 +113,6 @@ proctype Time() {
 
 byte received              /* by the responder, in log order */
 bit key[WRITES]
-bit chain[WRITES]
 bit stampKind[WRITES]
 byte stop[WRITES]
 byte effectAt[WRITES]      /* when the responder's mark takes effect */
@@ -128,7 +127,6 @@ proctype Receive() {
 	do
 	:: atomic { received < WRITES ->
 		if :: key[received] = 0 :: KEYS > 1 && received > 0 -> key[received] = 1 fi
-		if :: chain[received] = 0 :: KEYS > 1 && received > 0 -> chain[received] = 1 fi
 		if :: stampKind[received] = DAEMON :: KINDS -> stampKind[received] = OFFSET fi
 		stop[received] = 0
 		do :: stop[received] <= END -> stop[received]++ :: break od
@@ -176,8 +174,8 @@ proctype JudgeAgain(byte w) {
 /* Every node releases in log order (R5). */
 #define isDue(w) (w < received && !has(happened, w) && ((before(w) & ~happened) == 0 || flawed(ReleaseOutOfOrder)))
 
-/* It carries out released writes in any order, unless they share a key or a chain. */
-#define tied(v, w) (key[v] == key[w] || (chain[v] == chain[w] && !flawed(ChainsOvertake)))
+/* It carries them out in log order too. */
+#define tied(v, w) (key[v] == key[w] || !(flawed(ApplyOutOfOrder) || flawed(ReleaseOutOfOrder) && !has(happened, v)))
 #define follows(v, w) (v < w && !has(carried, v) && tied(v, w))
 #define isNext(w) (has(happened, w) && !has(carried, w) && !follows(0, w) && !follows(1 % WRITES, w))
 
@@ -222,10 +220,8 @@ proctype Release(byte w) {
 
 byte arrived, ticketed, answered
 bit wanted[READS]          /* the key */
-byte arrivedAt[READS]      /* kept only for the flaw that uses it */
+byte arrivedAt[READS]
 byte awaits[READS]         /* the ticket: the marks then in effect, and those before them */
-byte carriedThen[READS]    /* and what had been carried out then */
-byte shown                 /* the cursor: what the connection's reads may have shown */
 
 byte due[READS]            /* for the checks: what had happened when it arrived */
 byte implied               /* and what comes in the log before something that was shown */
@@ -244,10 +240,11 @@ inline marksInEffect(r, when) {
 	}
 }
 
-inline takeTicket(r) {
-	marksInEffect(r, now)
-	awaits[r] = set
-	carriedThen[r] = carried
+/* One reading of the clock may serve a whole packet. */
+inline takeTicket(r, when) {
+	marksInEffect(r, when)
+	awaits[r] = (flawed(OldestMarkOnly) -> set & -set : set)
+	arrivedAt[r] = 0
 }
 
 inline answer(r) {
@@ -258,75 +255,31 @@ inline answer(r) {
 			assert(has(carried, i) || !has(due[r], i))
 			assert(has(carried, i) || !has(implied, i))
 			assert(has(carried, i) || !flawed(NeverIgnored))
+			assert(has(carried, i) || effectAt[i] > now || implied == 0 || !flawed(NeverPassed))
 		fi
 	}
 	for (i : 0 .. WRITES - 1) {
 		if
 		:: has(carried, i) && key[i] == wanted[r] ->
-			shown = shown | bit(i)
 			implied = implied | before(i)
 		:: else
 		fi
 	}
-	wanted[r] = 0; arrivedAt[r] = 0; awaits[r] = 0; carriedThen[r] = 0; due[r] = 0
+	wanted[r] = 0; awaits[r] = 0; due[r] = 0
 	answered++
-	ticketed = (ticketed < answered -> answered : ticketed)
 }
-
-/* Leaves in set the writes shown since the ticket, unless all the key's marks must follow them. */
-hidden byte chains
-hidden byte offKey
-inline obstacles(r) {
-	chains = 0
-	offKey = 0
-	set = shown & ~carriedThen[r]
-	for (i : 0 .. WRITES - 1) {
-		if
-		:: i < received && key[i] == wanted[r] && !has(carried, i) ->
-			chains = (flawed(NewestChainOnly) -> 0 : chains) | bit(chain[i])
-		:: else
-		fi
-	}
-	for (i : 0 .. WRITES - 1) {
-		if
-		:: has(set, i) ->
-			chains = chains | bit(chain[i])
-			offKey = offKey || key[i] != wanted[r]
-		:: else
-		fi
-	}
-	set = (offKey && chains == 3 && !flawed(PassAnyMark) -> set : 0)
-}
-
-hidden byte judgedAt
 
 proctype Connection() {
 	do
 	:: atomic { arrived < READS ->
 		if :: wanted[arrived] = 0 :: KEYS > 1 -> wanted[arrived] = 1 fi
-		arrivedAt[arrived] = now * flawed(TimeOfArrival)
+		arrivedAt[arrived] = now * !flawed(TimeBeforeArrival)
 		due[arrived] = happened
 		arrived++
 	}
-	:: d_step { ticketed < arrived -> takeTicket(ticketed); ticketed++ }
-	:: d_step { answered < arrived ->      /* gate.TryInTurn */
-		judgedAt = (flawed(TimeOfArrival) -> (arrivedAt[answered]) : now)
-		marksInEffect(answered, judgedAt)
-		if
-		:: set == 0 -> answer(answered)
-		:: set != 0 && answered == ticketed
-		:: set != 0 && answered < ticketed && (awaits[answered] & ~carried) != 0 && !flawed(NoWaitForTicket)
-		:: else ->
-			obstacles(answered)
-			if
-			:: set == 0 ->
-				assert(!flawed(NeverPassed) || (shown & ~carriedThen[answered]) == 0)
-				answer(answered)
-			:: else -> takeTicket(answered)
-			fi
-		fi
-		skip
-	}
+	:: d_step { ticketed < arrived -> takeTicket(ticketed, arrivedAt[ticketed]); ticketed++ }
+	:: d_step { ticketed < arrived -> takeTicket(ticketed, now); ticketed++ }
+	:: d_step { answered < ticketed && ((awaits[answered] & ~carried) == 0 || flawed(NoWaitForTicket)) -> answer(answered) }      /* gate.Redeem */
 	od
 }
 

@@ -66,15 +66,14 @@ func TestEachClauseOfStampsIsNeeded(t *testing.T) {
 		{"R9", "IgnoreForEver", "clocks", stale},
 		{"R9", "ShortWait", "clocks", stale},
 		{"R5", "ReleaseOutOfOrder", "order", outOfOrder},
-		{"R20", "TimeOfArrival", "order", outOfOrder},
-		{"R20", "NoWaitForTicket", "order", ""},
-		{"R20", "PassAnyMark", "order", outOfOrder},
-		{"R20", "NewestChainOnly", "order", outOfOrder},
-		{"R20", "ChainsOvertake", "order", outOfOrder},
+		{"R20", "TimeBeforeArrival", "order", stale},
+		{"R20", "NoWaitForTicket", "order", stale},
+		{"R20", "OldestMarkOnly", "order", stale},
+		{"R20", "ApplyOutOfOrder", "order", outOfOrder},
 
 		// A model in which every read waited for every mark would be safe too.
 		{"probe", "NeverIgnored", "clocks", ""},
-		{"probe", "NeverPassed", "order", "shown"},
+		{"probe", "NeverPassed", "order", "effectAt"},
 	} {
 		t.Run(c.rule+" "+c.flaw, func(t *testing.T) {
 			t.Parallel()

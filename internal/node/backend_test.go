@@ -17,7 +17,7 @@ import (
 func TestAThrongedNodePassesReadsOnOnlyIfItSitsOut(t *testing.T) {
 	for _, sittingOut := range []bool{false, true} {
 		now := func() wire.Time { return wire.Time{Mono: 1} }
-		n := &node{loop: &loop{now: now, requests: queue.NewFair[admission.User, request](1<<20, queue.NewBell())}, gate: gate.New(now, 1, 0), turnstile: newTurnstile()}
+		n := &node{loop: &loop{now: now, requests: queue.NewFair[admission.User, request](1<<20, queue.NewBell())}, gate: gate.New(now, 1), turnstile: newTurnstile()}
 		n.status.Store(&replica.Status{SittingOut: sittingOut})
 		n.turnstile.thronged.Store(true)
 		n.allowance.fullAt = now().Mono + fullAllowance // it is spent
@@ -32,7 +32,7 @@ func TestAThrongedNodePassesReadsOnOnlyIfItSitsOut(t *testing.T) {
 func TestAThrongedNodePassesOnABacklogAndShedsAFlood(t *testing.T) {
 	clock := wire.Time{Mono: 1}
 	now := func() wire.Time { return clock }
-	n := &node{loop: &loop{now: now, requests: queue.NewFair[admission.User, request](clientShare.limit, queue.NewBell())}, gate: gate.New(now, 1, 0), turnstile: newTurnstile()}
+	n := &node{loop: &loop{now: now, requests: queue.NewFair[admission.User, request](clientShare.limit, queue.NewBell())}, gate: gate.New(now, 1), turnstile: newTurnstile()}
 	n.status.Store(&replica.Status{})
 	n.turnstile.thronged.Store(true)
 	passedOn := func(reads int) int {

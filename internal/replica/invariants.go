@@ -43,5 +43,7 @@ func assertRunnable(r *Replica, s *slot) {
 // assertSettleable is called before a slot gets its place in the stream.
 func assertSettleable(r *Replica, s *slot) {
 	assert(s.number == r.settled.slot+1, "slots are settled in log order, without gaps")
-	assert(s.mark == nil, "no mark outlives its slot (R7)")
+	started, applied := r.cfg.Gate.Progress()
+	assert(started == s.number || s.op == nil, "readers are told of a slot before it runs (R20)")
+	assert(applied == s.number, "no mark outlives its slot (R7)")
 }

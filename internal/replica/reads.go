@@ -150,7 +150,8 @@ func (r *Replica) onQuery(from *peer, q *wire.Query) {
 		return
 	}
 	var reply []byte
-	r.cfg.Gate.Hold(f.Keys, f.Hashes, func() { reply = op.Query().Reply }, func(answered bool) {
+	ticket := r.cfg.Gate.Ticket(r.cfg.Clock(), f.Keys)
+	r.cfg.Gate.Hold(ticket, f.Keys, func() { reply = op.Query().Reply }, func(answered bool) {
 		if answered && reply != nil { // Otherwise it needs a script that this node lacks.
 			answer.Reply, answer.Refused = reply, false
 		}

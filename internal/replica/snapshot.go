@@ -104,7 +104,7 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 	r.startFrom(c)
 	r.settled.source = cmp.Or(c.Source, r.catchUp.sequel, r.self.Node)
 	for _, s := range overtaken {
-		r.unmark(s) // only now that the data, or a new mark, stands in for it
+		r.permit.lift(s)
 		if s.own != nil {
 			r.origin.finish(s.own, nil, errOvertaken)
 		}
@@ -142,6 +142,7 @@ func (r *Replica) startFrom(c *wire.Checkpoint) {
 	r.tally.Note(c.Slot, c.Changes, r.cfg.Machine.StreamHash())
 	r.tracker = newTracker(r)
 	r.applier = newApplier(r)
+	r.cfg.Gate.Finish(c.Slot)
 	r.slots = nil
 	r.disk.mutations, r.disk.issued, r.disk.saved = nil, c.Slot, c.Slot
 	for number := c.Slot + 1; number <= r.log.Highest(); number++ {

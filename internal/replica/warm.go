@@ -36,15 +36,11 @@ func (w *warmth) gather(slots []*slot) (last wire.Slot) {
 func (r *Replica) parseAll(count int, command func(i int) []byte) []*slot {
 	w := &r.warmth
 	clear(w.parsed)
-	w.parsed, w.hashes = w.parsed[:0], w.hashes[:0]
-	clear(w.keys)
-	w.keys = w.keys[:0]
+	w.parsed = w.parsed[:0]
 	for i := range count {
 		s := r.parse(command(i))
-		w.parsed, w.hashes = append(w.parsed, s), append(w.hashes, s.footprint.Hashes...)
-		w.keys = append(w.keys, s.footprint.Keys...)
+		w.parsed = append(w.parsed, s)
 	}
-	r.cfg.Gate.Warm(w.keys, w.hashes)
 	return w.parsed
 }
 
@@ -52,7 +48,6 @@ func (r *Replica) parseAll(count int, command func(i int) []byte) []*slot {
 func (r *Replica) warmToRun(number wire.Slot) {
 	if w := &r.warmth; number > w.released {
 		w.released = w.gather(r.slots[number-r.settled.slot-1:])
-		r.cfg.Gate.Warm(w.keys, w.hashes)
 		if r.cfg.Hints != nil {
 			r.cfg.Hints.Prefetch(w.keys, w.hashes)
 		}

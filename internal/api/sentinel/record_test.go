@@ -40,7 +40,7 @@ func (n *soleNode) Submit(command []byte, _ *sequence.Place, done machine.Done) 
 func TestARestoredClusterNamesNoMasterOfTheOriginal(t *testing.T) {
 	for _, leased := range []bool{false, true} {
 		n := &soleNode{cluster: 1, machine: kv.NewMachine(kvtest.NewState())}
-		record := LoggedRecord{Backend: n, Gate: gate.New(n.Now, 1, 0), Machine: n.machine}
+		record := LoggedRecord{Backend: n, Gate: gate.New(n.Now, 1), Machine: n.machine}
 		if leased {
 			record.Gate.Open(time.Hour, roster.Keys{{}})
 		}

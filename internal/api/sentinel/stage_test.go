@@ -98,7 +98,7 @@ func onStage(t *testing.T, self string, play func(*testing.T, *stage)) {
 			}
 		}
 		clients := server.New(server.Options{
-			Backend: s.backend, Gate: gate.New(s.backend.Now, 1, 0), Machine: kv.NewMachine(kvtest.NewState()), State: unusedState{},
+			Backend: s.backend, Gate: gate.New(s.backend.Now, 1), Machine: kv.NewMachine(kvtest.NewState()), State: unusedState{},
 			Sentinel: s.Sentinel, Permit: s.Permit,
 		})
 		s.Start(t.Context(), clients, s)

@@ -41,6 +41,7 @@ type node struct {
 	t       testing.TB
 	address string
 	gate    *gate.Gate
+	marked  wire.Slot
 	state   *state
 	machine *kv.Machine
 
@@ -109,7 +110,7 @@ type call struct {
 func newNode(t testing.TB, o Options) *node {
 	n := &node{t: t, state: &state{State: kvtest.NewState()}, calls: make(chan call, 2*maxPending)}
 	n.mono.Store(1)
-	n.gate, n.machine = gate.New(n.Now, 1024, 0), kv.NewMachine(n.state)
+	n.gate, n.machine = gate.New(n.Now, 1024), kv.NewMachine(n.state)
 	n.machine.Once.Interval = 0 // A tick is due whenever a test asks for one.
 	n.gate.Open(time.Second, roster.Keys{{}})
 	o.Backend, o.Gate, o.Machine, o.State, o.Node, o.Region = n, n.gate, n.machine, n.state, "use-1", "use"
@@ -225,9 +226,8 @@ func (n *node) nextCall() call {
 	}
 }
 
-func (n *node) mark(key string) *gate.Mark {
-	return n.gate.Mark(1, [][]byte{[]byte(key)}, []uint64{gate.Hash([]byte(key))}, gate.Stamp{})
-}
+// mark holds the reads of a key until the gate is told that the returned slot is finished.
+func (n *node) mark(key string) wire.Slot { return n.receiveWrite(key, gate.Stamp{}).slot }
 
 func (n *node) eventually(what string, holds func() bool) {
 	n.t.Helper()

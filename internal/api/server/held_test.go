@@ -17,10 +17,10 @@ func TestCostlyHeldReadsLeaveTheLoopOnceTheirUserIsOverItsRate(t *testing.T) {
 		c.send("TAGGED t STRLEN big")
 	}
 	c.send("TAGGED s GET small; TAGGED p PING").expect("[p +PONG]")
-	n.gate.Unmark(big)
+	n.gate.Finish(big)
 	for n.gate.Resume() {
 	}
-	n.gate.Unmark(small)
+	n.gate.Finish(small)
 
 	answered := 0
 	for c.reply() != "[s $-1]" {

@@ -19,7 +19,7 @@ func TestATransactionOfReadsIsLocal(t *testing.T) {
 	mark := n.mark("b")
 	c.send("MULTI; GET a; SMEMBERS b; EXEC").expect("+OK", "+QUEUED", "+QUEUED")
 	c.sync()
-	n.gate.Unmark(mark)
+	n.gate.Finish(mark)
 	c.expect("[1 [x]]")
 }
 

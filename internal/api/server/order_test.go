@@ -19,56 +19,63 @@ import (
 type write struct {
 	node *node
 	key  string
-	mark *gate.Mark
+	slot wire.Slot
 }
 
-func (n *node) receiveWrite(slot wire.Slot, key string, stamp gate.Stamp) write {
-	return write{n, key, n.gate.Mark(slot, [][]byte{[]byte(key)}, []uint64{gate.Hash([]byte(key))}, stamp)}
+func (n *node) receiveWrite(key string, stamp gate.Stamp) write {
+	n.marked++
+	n.gate.Mark(n.marked, [][]byte{[]byte(key)}, stamp)
+	return write{n, key, n.marked}
 }
 
 func (w write) carryOut(value string) {
-	command, err := kv.Encode([][]byte{[]byte("SET"), []byte(w.key), []byte(value)}, 0, wire.Time{})
-	check(w.node.t, err)
-	w.node.gate.Reveal(w.mark)
-	w.node.carryOut(call{command: command, done: func([]byte, error) {}})
-	w.node.gate.Unmark(w.mark)
+	w.node.gate.Start(w.slot)
+	w.node.set(w.key, value)
+	w.node.gate.Finish(w.slot)
 }
 
-// While the first read waits for the disk, the stop time of a write to the second key passes. That write
-// may then be acknowledged elsewhere, and be followed by the one that the first read shows.
+// set changes the data behind the gate's back.
+func (n *node) set(key, value string) {
+	command, err := kv.Encode([][]byte{[]byte("SET"), []byte(key), []byte(value)}, 0, wire.Time{})
+	check(n.t, err)
+	n.carryOut(call{command: command, done: func([]byte, error) {}})
+}
+
+// While the first read waits for the disk, the stop time of a write to both keys passes, and the write
+// comes as far as that read's key. If that read showed it, the second could not go by the packet's time.
 func TestReadsOfOnePacketTakeEffectInOrder(t *testing.T) {
 	n := startNode(t, Options{})
 	stop := wire.Time{Mono: time.Millisecond, Wall: time.Millisecond}
-	first := n.receiveWrite(1, "first", gate.Stamp{From: stop})
+	n.gate.Mark(1, [][]byte{[]byte("cold-second"), []byte("first")}, gate.Stamp{From: stop})
 	c := n.dial()
 	resume := n.stopDisk(func() { c.send("GET cold-second; GET first") })
 	n.mono.Store(int64(stop.Mono))
-	n.receiveWrite(2, "cold-second", gate.Stamp{}).carryOut("new")
+	n.gate.Start(1)
+	n.set("cold-second", "new")
 	resume()
-	c.expect("new")
 	c.sync()
-	first.carryOut("new")
-	c.expect("new")
+	n.set("first", "new")
+	n.gate.Finish(1)
+	c.expect("new", "new")
 }
 
 func TestQueuedReadsTakeEffectInOrder(t *testing.T) { // R20
-	onChain := gate.Stamp{Chain: 1}
 	start := func(t *testing.T, pipeline string) (*node, *client, write) {
 		n := startNode(t, Options{})
-		held := n.receiveWrite(1, "a", onChain)
+		held := n.receiveWrite("a", gate.Stamp{})
 		c := n.dial().send(pipeline)
 		c.sync()
 		return n, c, held
 	}
-	t.Run("a later write on the chain is passed", func(t *testing.T) {
+	t.Run("a later write is passed", func(t *testing.T) {
 		n, c, held := start(t, "GET a; PING; GET b")
-		n.receiveWrite(2, "b", onChain)
+		n.receiveWrite("b", gate.Stamp{})
 		held.carryOut("new")
 		c.expect("new", "+PONG", "$-1")
 	})
 	t.Run("an earlier one is not", func(t *testing.T) {
 		n, c, held := start(t, "GET a")
-		earlier := n.receiveWrite(2, "b", onChain)
+		earlier := n.receiveWrite("b", gate.Stamp{})
 		c.send("GET b").sync()
 		held.carryOut("new")
 		c.expect("new")
@@ -76,28 +83,9 @@ func TestQueuedReadsTakeEffectInOrder(t *testing.T) { // R20
 		earlier.carryOut("new")
 		c.expect("new")
 	})
-	t.Run("nor one that may come before what the held read showed", func(t *testing.T) {
-		n, c, held := start(t, "GET a; GET b")
-		other := n.receiveWrite(2, "b", gate.Stamp{})
-		held.carryOut("new")
-		c.expect("new")
-		c.sync()
-		other.carryOut("new")
-		c.expect("new")
-	})
-	t.Run("or what a queued read showed", func(t *testing.T) {
-		n, c, held := start(t, "GET a; GET c; GET b")
-		later := n.receiveWrite(2, "b", onChain)
-		n.receiveWrite(3, "c", gate.Stamp{}).carryOut("new")
-		held.carryOut("new")
-		c.expect("new", "new")
-		c.sync()
-		later.carryOut("new")
-		c.expect("new")
-	})
-	t.Run("or before the connection's own write", func(t *testing.T) {
+	t.Run("nor one that may come before the connection's own write", func(t *testing.T) {
 		n, c, held := start(t, "GET a; SET c 1; GET b")
-		later := n.receiveWrite(2, "b", onChain)
+		later := n.receiveWrite("b", gate.Stamp{})
 		held.carryOut("new")
 		c.expect("new", "+OK")
 		c.sync()

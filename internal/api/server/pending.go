@@ -104,7 +104,6 @@ func (c *conn) postpone(r *request) {
 	p.number = c.lull.Take(p.taken)
 	p.Kind = p.kind()
 	p.Keys = p.keys
-	p.Hashes = p.hashes
 	if p.is(kv.Read) && !c.order.Idle() {
 		c.sampleQueued(p)
 	}

@@ -16,9 +16,9 @@ func (c *conn) readLocally(r *request, reader *localReader) bool {
 	}
 	reader.request, reader.version, reader.out, reader.start = r, c.version, c.out, len(c.out)
 	if r.tagged {
-		r.verdict = c.server.options.Gate.Try(c.now(), r.keys, r.hashes, reader.look)
+		r.verdict = c.server.options.Gate.Try(c.now(), r.keys, reader.look)
 	} else {
-		r.verdict = c.order.Try(r.keys, r.hashes, reader.look)
+		r.verdict = c.order.Try(r.keys, reader.look)
 	}
 	c.out, reader.out = reader.out, nil
 	if r.verdict == gate.Answered && reader.Cramped() {
@@ -126,7 +126,7 @@ func (c *conn) hold(p *pending, done machine.Done) {
 		o.Backend.Read(p.owner.Meter(p.encoded), done)
 	}
 	if p.tagged {
-		o.Gate.Hold(p.keys, p.hashes, look, resumed)
+		o.Gate.Hold(o.Gate.Ticket(c.now(), p.keys), p.keys, look, resumed)
 	} else {
 		c.order.Hold(func() bool {
 			look()

@@ -201,7 +201,7 @@ func (l *keyList) prefetch(o *Options) { l.first().prefetchAll(o) }
 
 func (l keyList) prefetchAll(o *Options) {
 	if len(l.keys) > 1 {
-		o.Gate.Prefetch(l.hashes)
+		o.Gate.Prefetch(l.keys)
 		o.State.Prefetch(l.keys, l.hashes)
 	}
 }

@@ -20,14 +20,13 @@ import (
 func TestAHeldReadThatIsSentElsewhereVoidsTheTicketsBehindIt(t *testing.T) {
 	n := startNode(t, Options{})
 	n.manual.Store(true)
-	onChain := gate.Stamp{Chain: 1}
-	held := n.receiveWrite(1, "a", onChain)
+	held := n.receiveWrite("a", gate.Stamp{})
 	c := n.dial().send("MGET c a" + strings.Repeat(" cold", cheapHeldKeys) + "; GET b")
 	c.sync()
-	earlier := n.receiveWrite(2, "b", onChain)
+	earlier := n.receiveWrite("b", gate.Stamp{})
 	held.carryOut("new")
 	forwarded := n.nextCall()
-	n.receiveWrite(3, "c", gate.Stamp{}).carryOut("new")
+	n.set("c", "new") // as the other node has it
 	n.carryOut(forwarded)
 	c.expect("[new new ...")
 	c.sync()
@@ -60,7 +59,7 @@ func TestARefusalStandsWhileItsConnectionIsNotRead(t *testing.T) {
 	_, err = c.Write(pipeline[100:])
 	check(t, err)
 	time.Sleep(1500 * time.Millisecond)
-	n.gate.Unmark(mark)
+	n.gate.Finish(mark)
 	c.expect("$-1", "-TRYAGAIN ...", "-TRYAGAIN ...")
 }
 
@@ -95,7 +94,7 @@ func TestAnExecWithTooManyKeysReleasesItsWatch(t *testing.T) {
 		c.send(watch).expect("+OK")
 		mark := n.mark("a")
 		c.send("GET a; MULTI; DEL" + strings.Repeat(" k", kv.MaxWrittenKeys+1) + "; EXEC").sync()
-		n.gate.Unmark(mark)
+		n.gate.Finish(mark)
 		c.expect("$-1", "+OK", "+QUEUED", "-ERR a write may name at most...")
 	}
 }

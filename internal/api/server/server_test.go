@@ -68,7 +68,7 @@ func TestHeldReadDelaysOnlyUntaggedCommands(t *testing.T) {
 	c, mark := n.dial(), n.mark("a")
 	c.send("MGET a b; SET b 1; GET b; TAGGED 1 GET a; TAGGED 2 GET b").expect("[2 $-1]")
 	n.dial().send("SET a new").expect("+OK")
-	n.gate.Unmark(mark)
+	n.gate.Finish(mark)
 	got := []string{c.reply(), c.reply(), c.reply(), c.reply()}
 	got = slices.DeleteFunc(got, func(reply string) bool { return reply == "[1 new]" })
 	if want := []string{"[new $-1]", "+OK", "1"}; !slices.Equal(got, want) {
@@ -287,7 +287,7 @@ func TestOrderUnderLoad(t *testing.T) {
 			case <-time.After(50 * time.Microsecond):
 				n.gate.Expire(time.Duration(rand.IntN(2)))
 			}
-			n.gate.Unmark(mark)
+			n.gate.Finish(mark)
 		}
 	})
 	for key := range 4 {
@@ -384,7 +384,7 @@ func TestAWriteThatWaitedItsTurnIsStillAnsweredInTime(t *testing.T) {
 		c := n.dial().send("GET a; SET b 1")
 		c.sync()
 		n.mono.Add(int64(waited))
-		n.gate.Unmark(mark)
+		n.gate.Finish(mark)
 		c.expect("$-1", want)
 	}
 }
@@ -402,7 +402,7 @@ func TestSlowReadsGiveWayToTheWriteBehindThem(t *testing.T) {
 		if !held {
 			n.gate.Open(time.Minute, roster.Keys{{End: "b"}})
 		}
-		n.gate.Unmark(mark)
+		n.gate.Finish(mark)
 		c.expect("$-1", "-NOLEASE ...", "-TRYAGAIN ...")
 	}
 }
@@ -415,10 +415,10 @@ func TestAReadDoesNotGiveWayToAWriteThatIsLateAlready(t *testing.T) {
 	c := n.dial().send("GET a; GET b; SET c 1")
 	c.sync()
 	n.mono.Add(int64(5 * time.Second))
-	n.gate.Unmark(first)
+	n.gate.Finish(first)
 	c.expect("$-1")
 	c.sync()
-	n.gate.Unmark(second)
+	n.gate.Finish(second)
 	c.expect("$-1", "-TRYAGAIN ...")
 }
 

@@ -209,7 +209,7 @@ func (p *process) read(r *Request, command *kv.Command) {
 	forward := func() {
 		p.run(task{fromWrites, func(*process) { p.replica.Read(p.encode(r.Args, 0), p.once(r, r.answer)) }})
 	}
-	verdict := p.gate.Try(p.clock(), keys, hashes, look)
+	verdict := p.gate.Try(p.clock(), keys, look)
 	p.reads.Note(&p.dice, keys, verdict == gate.Refused)
 	if verdict == gate.Answered && lacksScript {
 		verdict = gate.Refused
@@ -222,7 +222,7 @@ func (p *process) read(r *Request, command *kv.Command) {
 		forward()
 	case gate.Held:
 		answered := p.expect(r)
-		p.gate.Hold(keys, hashes, look, func(ok bool) {
+		p.gate.Hold(p.gate.Ticket(p.clock(), keys), keys, look, func(ok bool) {
 			answered()
 			if ok && !lacksScript {
 				r.Path = Held

@@ -214,14 +214,13 @@ func (c *Connection) parse(r *Request) *queued {
 		q.Kind = sequence.Read
 		q.command = command
 		q.Keys = command.Keys.Of(q.args)
-		q.Hashes = hashesOf(q.Keys)
 		r.Path = Forwarded
 	}
 	return q
 }
 
 func (q *queued) look() []byte {
-	return q.connection.process.reader.Read(nil, resp.V3, q.command, q.args, q.Hashes)
+	return q.connection.process.reader.Read(nil, resp.V3, q.command, q.args, hashesOf(q.Keys))
 }
 
 func (q *queued) Answer() bool {
@@ -230,7 +229,7 @@ func (q *queued) Answer() bool {
 	}
 	c, p := q.connection, q.connection.process
 	c.dawdle()
-	q.verdict = c.queue.Try(q.Keys, q.Hashes, func() {
+	q.verdict = c.queue.Try(q.Keys, func() {
 		c.lurk(q)
 		q.reply = q.look()
 	})

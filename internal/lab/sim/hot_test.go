@@ -275,9 +275,9 @@ func (c *trial) breakClock(broken *Node, wrong time.Duration) Figures {
 	return load.Measure(c.start, c.Now(), c.nodes...)
 }
 
-// Reads of several keys here meet all kinds of write at once: on two chains, and on
+// Reads of several keys here meet all kinds of write at once: to two ranges with stop times, and with
 // none, since the keys of a third kind are soon replaced. The audit is the test.
-func TestReadsOfSeveralKeysAcrossChains(t *testing.T) {
+func TestReadsOfSeveralKeysMeetAllKindsOfWrite(t *testing.T) {
 	t.Parallel()
 	for _, bound := range []time.Duration{0, ms, 50 * ms} {
 		playHot(t, Options{Geography: "kestrel", MaxClockOffset: bound, NoClockBound: bound == 0}, 6, func(c *trial) Figures {

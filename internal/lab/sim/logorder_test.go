@@ -155,7 +155,7 @@ func TestFenceRepliesAfterTheWritesThatItLetThrough(t *testing.T) {
 func mustShowAtOnce(w *World, nodes []*Node, key string) {
 	for _, n := range nodes {
 		p := n.process
-		verdict := p.gate.Admit(p.clock(), []byte(key), gate.Hash([]byte(key)))
+		verdict := p.gate.Try(p.clock(), [][]byte{[]byte(key)}, func() {})
 		if verdict == gate.Answered && p.peek("EXISTS", key) == ":0\r\n" {
 			w.Failf("wrong answer: %s would answer that %s is absent", n, key)
 		}

@@ -24,7 +24,6 @@ func (w *World) probeEntry(e wire.Entry) {
 	w.probeIf(e.Roster != nil && e.Roster.Planned, "planned roster change chosen")
 	w.probeIf(e.StopTime != 0, "stamped write chosen")
 	w.probeIf(e.TrueTime, "write stamped in true time chosen")
-	w.probeIf(e.Chain != 0, "chained write chosen")
 	w.probeIf(e.Origin == 0 && e.Join == nil, "no-op chosen")
 }
 

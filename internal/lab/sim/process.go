@@ -109,7 +109,7 @@ func newProcess(n *Node) *process {
 	boot := n.disk.boot()
 	n.logf("start as %04x with checkpoint %d, slots through %d, vote %+v",
 		uint16(p.incarnation), n.disk.checkpointSlot(), n.disk.last(), boot.Vote)
-	p.gate, p.store = gate.New(p.clock, w.options.Buckets, w.options.GateSecret), newStore(p)
+	p.gate, p.store = gate.New(p.clock, w.options.Buckets), newStore(p)
 	p.machine = kv.NewMachineWithin(p.store, n.tokenRoom())
 	p.reader, p.onTimer = p.machine.NewReader(p.store, p.clock), p.flushIfDue
 	p.machine.Once = w.options.Once

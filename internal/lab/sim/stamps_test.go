@@ -228,20 +228,20 @@ func TestR9StampIsSpentForANewResponder(t *testing.T) {
 	})
 }
 
-func TestR9WritesOnAChainAreCarriedOutInOrder(t *testing.T) {
+func TestR9StampedWritesAreCarriedOutInOrder(t *testing.T) {
 	scenario(t, stamping, func(w *World) {
 		leader, _ := heat(w, "k")
 		slowUserAt(leader).hold("k1", 500*ms)
 		earlier := leader.Send("SET k1 v")
 		later := leader.Send("SET k2 v").Wait()
 		if !earlier.Answered {
-			w.Failf("wrong answer: %v overtook %v on their chain", later, earlier)
+			w.Failf("wrong answer: %v overtook %v", later, earlier)
 		}
 	})
 }
 
 // Reads of several hot keys rely on this order: see package gate.
-func TestR9WritesOnAChainKeepTheirOrder(t *testing.T) {
+func TestR9StampedWritesKeepTheirOrder(t *testing.T) {
 	scenario(t, withReader, func(w *World) {
 		pinToVoters(w, "k")
 		heat(w, "k1")
@@ -254,7 +254,7 @@ func TestR9WritesOnAChainKeepTheirOrder(t *testing.T) {
 		later := leader.Send("SET k2 v")
 		w.Run(time.Second)
 		if later.Answered && !earlier.Answered {
-			w.Failf("wrong answer: %v overtook %v on their chain", later, earlier)
+			w.Failf("wrong answer: %v overtook %v", later, earlier)
 		}
 		feed()
 		later.Wait()

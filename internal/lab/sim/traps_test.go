@@ -214,7 +214,7 @@ func TestAWriteProlongsNoReadOfAKeyWithTheSameHash(t *testing.T) {
 		"pipeline": {"GET game:busy", "GET " + banTwin, "GET game:busy"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			options := Options{Voters: 3, RoundTrip: 200 * ms, Tuning: lenient, GateSecret: 0x9e3779b97f4a7c15}
+			options := Options{Voters: 3, RoundTrip: 200 * ms, Tuning: lenient}
 			scenario(t, options, func(w *World) {
 				w.Run(2 * time.Second)
 				leader, _ := w.cast()

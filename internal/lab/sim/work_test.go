@@ -12,8 +12,6 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
-	"github.com/perchdb/perch/internal/policy/schedule"
-	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 )
@@ -153,7 +151,7 @@ func TestDeletingManyKeysOnDiskTakesNoLease(t *testing.T) {
 }
 
 // deleteSlowly has the offender delete a key together with many that are on disk, while the other
-// user's writes are on the shared chain. Then it calls meanwhile.
+// user's writes meet reads. Then it calls meanwhile.
 func deleteSlowly(t *testing.T, key string, meanwhile func(*Node)) {
 	var keys []string
 	underAttack(t, func(a *attack) { keys = storeKeysOnDisk(a) }, func(a *attack) {
@@ -163,14 +161,6 @@ func deleteSlowly(t *testing.T, key string, meanwhile func(*Node)) {
 		meanwhile(leader)
 		a.expect("ok")
 	})
-}
-
-func TestAKeyWhoseHashIsAChainsNumberHoldsUpNoChain(t *testing.T) {
-	const key = "game:___________\xdf\xd4\x6d\xe9\x83\x90\x97\xdb\x86\x9b\x3f\x29\x99\xf8\xd1\x87"
-	if gate.Hash([]byte(key)) != schedule.SharedChain {
-		t.Fatal("the key's hash is not the chain's number")
-	}
-	deleteSlowly(t, key, func(*Node) {})
 }
 
 func TestAKeyWithAnothersHashHoldsUpNoOtherKeys(t *testing.T) {

@@ -68,8 +68,6 @@ type Options struct {
 	Tuning  replica.Tuning
 	Buckets int // of each gate; 1024 unless given
 
-	GateSecret uint64 // puts keys in those buckets
-
 	Scripts bool // a chaotic run has the traffic of addScripts
 
 	TokenMemory int64 // about what each node has for tokens; plenty unless given

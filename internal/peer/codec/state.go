@@ -76,7 +76,7 @@ func (r *entryRoom) packEntries(entries []wire.Entry) []*pb.Entry {
 		if e.Ballot != previous.Ballot {
 			p.Ballot = packBallot(e.Ballot)
 		}
-		p.StopTime, p.Chain = int64(e.StopTime), e.Chain
+		p.StopTime = int64(e.StopTime)
 		p.ClockBound = int64(e.ClockBound)
 		p.TrueTime = e.TrueTime
 		p.Author = uint64(e.Author ^ previous.Author)
@@ -98,8 +98,7 @@ func unpackEntries(list []*pb.Entry) []wire.Entry {
 		author ^= wire.Author(p.Author)
 		return wire.Entry{
 			Slot: slot, Ballot: ballot, Author: author, Write: unpackWrite(p.Write),
-			StopTime: time.Duration(p.StopTime), ClockBound: time.Duration(p.ClockBound), Chain: p.Chain,
-			TrueTime: p.TrueTime,
+			StopTime: time.Duration(p.StopTime), ClockBound: time.Duration(p.ClockBound), TrueTime: p.TrueTime,
 		}
 	})
 }

@@ -3,12 +3,6 @@ package gate
 import (
 	"cmp"
 	"fmt"
-	"math/rand/v2"
-	"runtime"
-	"slices"
-	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,43 +25,48 @@ type node struct {
 
 func newNode(buckets int) *node {
 	n := &node{now: wire.Time{Mono: time.Second, Wall: 1000 * time.Hour}}
-	n.Gate = New(func() wire.Time { return n.now }, buckets, 0)
+	n.Gate = New(func() wire.Time { return n.now }, buckets)
 	n.Open(leaseEnd, allKeys)
 	return n
 }
 
-// colliding has two keys with one hash, for which the letters X and Y stand.
+// colliding has two keys with one Hash, for which the letters X and Y stand.
 var colliding = map[byte]string{
 	'X': "ban:42",
 	'Y': "game:___________\xdf\xd4\x6d\xe9\x83\x90\x97\xdb\xc1\x43\x10\xfa\xa8\xeb\xed\x80",
 }
 
-func split(letters string) (keys [][]byte, hashes []uint64) {
+func split(letters string) (keys [][]byte) {
 	for _, letter := range []byte(letters) {
-		key := []byte(cmp.Or(colliding[letter], string([]byte{letter})))
-		keys, hashes = append(keys, key), append(hashes, Hash(key))
+		keys = append(keys, []byte(cmp.Or(colliding[letter], string([]byte{letter}))))
 	}
-	return keys, hashes
+	return keys
 }
 
 func (n *node) stamp(slot wire.Slot, letters string, from wire.Time) *Mark {
-	keys, hashes := split(letters)
-	return n.Mark(slot, keys, hashes, Stamp{From: from})
+	return n.Mark(slot, split(letters), Stamp{From: from})
 }
 
 func (n *node) mark(slot wire.Slot, letters string) *Mark { return n.stamp(slot, letters, wire.Time{}) }
 
-func (n *node) carryOut(m *Mark) {
-	n.Reveal(m)
-	n.Unmark(m)
+// apply runs the log through a slot.
+func (n *node) apply(slot wire.Slot) {
+	n.Start(slot)
+	n.Finish(slot)
+}
+
+// write receives and applies the next slot.
+func (n *node) write(letters string) {
+	slot := n.applied.load() + 1
+	n.mark(slot, letters)
+	n.apply(slot)
 }
 
 // later returns a time for a stamp that is yet to take effect.
 func (n *node) later() wire.Time { return From(n.now, n.now.Wall+100*ms, 500*ms) }
 
 func (n *node) try(letters string, look func()) Verdict {
-	keys, hashes := split(letters)
-	return n.Try(n.now, keys, hashes, look)
+	return n.Try(n.now, split(letters), look)
 }
 
 var verdicts = map[Verdict]string{Answered: "answered", Held: "held", Refused: "refused"}
@@ -84,7 +83,7 @@ func (n *node) want(t *testing.T, want Verdict, reads ...string) {
 
 func TestNewGateIsClosed(t *testing.T) {
 	n := newNode(1)
-	n.Gate = New(n.clock, 1, 0)
+	n.Gate = New(n.clock, 1)
 	n.want(t, Refused, "a", "ab")
 }
 
@@ -112,20 +111,15 @@ func TestPermitMustCoverEveryKey(t *testing.T) {
 func TestMarksHoldOnlyTheirOwnKeys(t *testing.T) {
 	for _, buckets := range []int{1, 1024} {
 		n := newNode(buckets)
-		first, second := n.mark(1, "aab"), n.mark(2, "bc")
-		n.want(t, Held, "a", "b", "c", "xa")
-		n.want(t, Answered, "x", "xy")
-		n.Unmark(first)
+		n.mark(1, "aabX")
+		n.mark(2, "bc")
+		n.want(t, Held, "a", "b", "c", "xa", "X")
+		n.want(t, Answered, "x", "xy", "Y")
+		n.apply(1)
 		n.want(t, Held, "b", "c")
 		n.want(t, Answered, "a")
-		n.Unmark(second)
-		n.Unmark(nil)
+		n.apply(2)
 		n.want(t, Answered, "abc")
-		for i := range n.words {
-			if n.words[i].Load() != 0 {
-				t.Errorf("bucket %d of %d is left on the slow path", i, buckets)
-			}
-		}
 	}
 }
 
@@ -134,6 +128,7 @@ func TestStampTakesEffectByEitherClockOrWhenExposed(t *testing.T) { // R9
 		"monotonic": func(n *node, _ *Mark) { n.now.Mono++ },
 		"wall":      func(n *node, _ *Mark) { n.now.Wall++ },
 		"exposed":   (*node).Expose,
+		"started":   func(n *node, _ *Mark) { n.Start(1) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNode(1024)
@@ -169,126 +164,15 @@ func TestFrom(t *testing.T) {
 	}
 }
 
-func TestUnmarkTellsWhetherAReadCameBy(t *testing.T) {
+func TestMetTellsWhichKeysAReadCameBy(t *testing.T) {
 	n := newNode(1)
-	read, unread := n.stamp(1, "ab", n.later()), n.mark(2, "c")
-	n.want(t, Answered, "a")
-	if !n.Unmark(read) || n.Unmark(unread) {
-		t.Error("want only the first write to have met a read")
+	read := n.stamp(1, "aabc", n.later())
+	unread := n.mark(2, "d")
+	n.want(t, Answered, "b")
+	n.apply(2)
+	if got := fmt.Sprintf("%s %s", n.Met(read, split("aabc")), n.Met(unread, split("d"))); got != "[b] []" {
+		t.Errorf("reads met %s, want only b", got)
 	}
-}
-
-func TestMultiKeyReadIsValidatedAfterItsLook(t *testing.T) {
-	for _, c := range []struct {
-		name   string
-		during func(n *node, stamped *Mark)
-		want   Verdict
-		looks  int
-	}{
-		{"a renewal", func(n *node, _ *Mark) { n.Open(2*leaseEnd, allKeys) }, Answered, 1},
-		{"a whole write", func(n *node, _ *Mark) { n.Unmark(n.mark(2, "b")) }, Answered, 2},
-		{"the start of a write", func(n *node, _ *Mark) { n.mark(2, "b") }, Held, 1},
-		{"the start of a stamped write", (*node).Expose, Held, 1},
-		{"the start of a snapshot", func(n *node, _ *Mark) { n.Close() }, Refused, 1},
-		{"a whole snapshot", func(n *node, _ *Mark) { n.Close(); n.Open(leaseEnd, allKeys) }, Answered, 2},
-	} {
-		n, looks := newNode(1024), 0
-		stamped := n.stamp(1, "a", n.later())
-		got := n.try("ab", func() {
-			if looks++; looks == 1 {
-				c.during(n, stamped)
-			}
-		})
-		if got != c.want || looks != c.looks {
-			t.Errorf("%s: %s after %d looks, want %s after %d", c.name, verdicts[got], looks, verdicts[c.want], c.looks)
-		}
-	}
-}
-
-func TestMultiKeyReadGivesUpOnConstantChange(t *testing.T) {
-	n := newNode(1024)
-	if got := n.try("ab", func() { n.Unmark(n.mark(1, "a")) }); got != Refused {
-		t.Errorf("the read is %s, want refused", verdicts[got])
-	}
-}
-
-// twins are two keys that every write sets to its slot.
-type twins struct {
-	*node
-	values   [2]atomic.Uint64
-	revealed atomic.Uint64 // elsewhere, as may happen once a write is marked
-	answers  atomic.Uint64
-}
-
-func (d *twins) write(slot uint64) {
-	set := func() {
-		d.values[0].Store(slot)
-		runtime.Gosched()
-		d.values[1].Store(slot)
-	}
-	var m *Mark
-	switch slot % 3 {
-	case 0: // as a snapshot does
-		d.Close()
-		set()
-		d.Open(leaseEnd, allKeys)
-		return
-	case 1:
-		m = d.stamp(wire.Slot(slot), "ab", d.later())
-	default:
-		m = d.mark(wire.Slot(slot), "ab")
-		d.revealed.Store(slot)
-	}
-	runtime.Gosched()
-	d.Reveal(m)
-	set()
-	d.Unmark(m)
-}
-
-func (d *twins) read(t *testing.T, letters string) {
-	keys, hashes := split(letters)
-	revealed, done := d.revealed.Load(), make(chan bool, 1)
-	var seen [2]uint64
-	d.Hold(keys, hashes, func() {
-		for i, key := range keys {
-			seen[i] = d.values[key[0]-'a'].Load()
-			runtime.Gosched() // so that a write gets in between, even on one core
-		}
-	}, func(answered bool) { done <- answered })
-	if !<-done {
-		return
-	}
-	if seen[0] < revealed {
-		t.Errorf("a read of %q saw %d after %d was revealed", letters, seen[0], revealed)
-	}
-	if len(keys) == 2 {
-		if d.answers.Add(1); seen[0] != seen[1] {
-			t.Errorf("a read of %q saw half a write: %v", letters, seen)
-		}
-	}
-}
-
-func TestConcurrentReadsAreNeitherTornNorStale(t *testing.T) {
-	d := &twins{node: newNode(1024)}
-	var stop atomic.Bool
-	var readers sync.WaitGroup
-	for _, letters := range []string{"ab", "ba", "ab", "a", "b"} {
-		readers.Go(func() {
-			for !stop.Load() {
-				d.read(t, letters)
-				runtime.Gosched()
-			}
-		})
-	}
-	for slot := uint64(1); !t.Failed() && (slot < 5000 || d.answers.Load() < 500); slot++ {
-		d.write(slot)
-		d.Resume()
-		for range slot % 8 { // lulls of varied length, in which reads get through
-			runtime.Gosched()
-		}
-	}
-	stop.Store(true)
-	readers.Wait() // hangs if a held read is never resumed
 }
 
 // readPaths are the ways in which a read is decided without waiting.
@@ -299,11 +183,8 @@ func readPaths() map[string]func() {
 		n.Open(leaseEnd, allKeys.Without(roster.Span{Start: "x", End: "zz"}))
 		n.mark(1, "m")
 		n.stamp(2, "s", n.later())
-		keys, hashes := split(letters)
-		paths["Try/"+name] = func() { n.Try(n.now, keys, hashes, func() {}) }
-		if len(keys) == 1 {
-			paths["Admit/"+name] = func() { n.Admit(n.now, keys[0], hashes[0]) }
-		}
+		keys := split(letters)
+		paths[name] = func() { n.Try(n.now, keys, func() {}) }
 	}
 	return paths
 }
@@ -318,7 +199,7 @@ func TestReadsDoNotAllocate(t *testing.T) {
 
 func BenchmarkRead(b *testing.B) {
 	paths := readPaths()
-	for _, name := range []string{"Admit/clear", "Admit/stamped", "Try/clear", "Try/eight keys"} {
+	for _, name := range []string{"clear", "stamped", "eight keys"} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			read := paths[name]
@@ -328,83 +209,5 @@ func BenchmarkRead(b *testing.B) {
 				}
 			})
 		})
-	}
-}
-
-func BenchmarkMarkAndUnmark(b *testing.B) {
-	n := newNode(1 << 16)
-	keys := make([][]byte, 4096)
-	hashes := make([]uint64, len(keys))
-	for i := range keys {
-		keys[i] = fmt.Append(nil, i)
-		hashes[i] = Hash(keys[i])
-	}
-	b.ReportAllocs()
-	for i := 0; b.Loop(); i = (i + 1) % len(hashes) {
-		n.Unmark(n.Mark(1, keys[i:i+1], hashes[i:i+1], Stamp{}))
-	}
-}
-
-// A flood on one key once left a tail whose overwriting stopped the protocol's loop for minutes.
-func TestOverwritingALongTailTakesLinearTime(t *testing.T) {
-	const tail = 500_000
-	const patience = 30 * time.Second // a hundred times what it takes, and a fraction of what it took
-	for _, over := range []string{"a", "b"} {
-		n, marks, start := newNode(1024), make([]*Mark, tail), time.Now()
-		for i := range marks {
-			marks[i] = n.mark(wire.Slot(i+1), "a")
-		}
-		for i, old := range marks {
-			// Every other write is the same as before.
-			marks[i] = n.mark(wire.Slot(i+1), []string{"a", over}[i%2])
-			if n.Unmark(old); time.Since(start) > patience {
-				t.Fatalf("only %d slots of %d were overwritten in %v", i, tail, patience)
-			}
-		}
-		for _, m := range marks {
-			n.want(t, Held, over)
-			n.Unmark(m)
-		}
-		n.want(t, Answered, "a", "b")
-	}
-}
-
-// With a mark for each mention, taking the old ones from under the new took quadratic time.
-func TestAKeyThatAWriteNamesManyTimesIsMarkedOnce(t *testing.T) {
-	n := newNode(1024)
-	letters := strings.Repeat("ab", 10_000)
-	old := n.mark(1, letters)
-	again := n.mark(1, letters)
-	id := n.id([]byte("a"))
-	if k := n.shard(id).keys.Get(id); len(k.marks)+len(k.later) != 2 {
-		t.Fatalf("two writes left %d marks on a key", len(k.marks)+len(k.later))
-	}
-	n.Unmark(old)
-	n.want(t, Held, "a", "b")
-	n.carryOut(again)
-	n.want(t, Answered, "a", "b", "ab")
-}
-
-func TestMarksKeepTheirOrderHoweverTheyComeAndGo(t *testing.T) {
-	n, dice := newNode(1), rand.New(rand.NewPCG(1, 2))
-	id := n.id([]byte("a"))
-	var marks []*Mark
-	for range 20_000 {
-		if i := dice.IntN(12); i < len(marks) {
-			n.Unmark(marks[i])
-			marks = slices.Delete(marks, i, i+1)
-		} else {
-			marks = append(marks, n.stamp(wire.Slot(1+dice.IntN(10)), "a", []wire.Time{{}, n.later()}[dice.IntN(2)]))
-		}
-		var oldest, newest wire.Slot
-		for _, m := range marks {
-			if oldest = min(cmp.Or(oldest, m.slot), m.slot); m.From.Mono == 0 {
-				newest = max(newest, m.slot)
-			}
-		}
-		k := n.shard(id).keys.Get(id)
-		if (k == nil) != (len(marks) == 0) || k != nil && k.marks[0].slot != oldest || k.newest(n.now, nil) != newest {
-			t.Fatalf("the key is %+v, want %d marks from slot %d, and %d the newest in effect", k, len(marks), oldest, newest)
-		}
 	}
 }

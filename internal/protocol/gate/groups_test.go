@@ -9,17 +9,17 @@ import (
 )
 
 func TestAReadStartsAfreshIfAnyKeyOfItsGroupChanges(t *testing.T) {
-	g := New(func() wire.Time { return wire.Time{Mono: 1} }, 1<<16, 1)
+	g := New(func() wire.Time { return wire.Time{Mono: 1} }, 1<<16)
 	g.Open(time.Hour, roster.Keys{{}})
 	declared := [][]byte{[]byte("bull:q"), []byte("bull:")}
 	undeclared := []byte("bull:job")
 	looks := 0
-	verdict := g.Try(g.clock(), declared, []uint64{Hash(declared[0]), Hash(declared[1])}, func() {
+	verdict := g.Try(g.clock(), declared, func() {
 		looks++
 		if looks == 1 {
-			mark := g.Mark(1, [][]byte{undeclared}, []uint64{Hash(undeclared)}, Stamp{})
-			g.Reveal(mark)
-			g.Unmark(mark)
+			g.Mark(1, [][]byte{undeclared}, Stamp{})
+			g.Start(1)
+			g.Finish(1)
 		}
 	})
 	if verdict != Answered || looks != 2 {
@@ -29,7 +29,7 @@ func TestAReadStartsAfreshIfAnyKeyOfItsGroupChanges(t *testing.T) {
 
 func TestAReadOfNoKeysNeedsAPermit(t *testing.T) {
 	now := wire.Time{Mono: time.Second}
-	g := New(func() wire.Time { return now }, 16, 1)
+	g := New(func() wire.Time { return now }, 16)
 	for _, c := range []struct {
 		until time.Duration
 		keys  roster.Keys
@@ -40,7 +40,7 @@ func TestAReadOfNoKeysNeedsAPermit(t *testing.T) {
 		{time.Hour, nil, Refused}, // as while a flush is in flight
 	} {
 		g.Open(c.until, c.keys)
-		if got := g.Try(now, nil, nil, func() {}); got != c.want {
+		if got := g.Try(now, nil, func() {}); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}

@@ -4,148 +4,148 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 	"time"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 const (
-	// A multi-key read may have to start afresh after its wait: see many.go. After
-	// this many waits it goes through the log instead.
-	mostWaits = 3
-
-	// mostResumed bounds the reads resumed in one round of the protocol's loop to a
+	// maxResumed bounds the reads resumed in one round of the applier to a
 	// millisecond or two. After a stall, one write may free a hundred thousand.
-	mostResumed = 2048
+	maxResumed = 2048
 
 	// A read of large values takes a thousand times as long, so they are timed as well.
 	longestResume = 3 * time.Millisecond
 )
 
-// hold is a read that waits for the marks that its ticket names.
+// holds are the reads that wait for the applier.
+type holds struct {
+	mu     sync.Mutex
+	waits  []wait        // by slot
+	oldest time.Duration // no hold in waits began earlier; this spares Expire a look at each
+
+	// The rest belongs to the applier.
+	freed    []*hold       // their waits are over, and they are yet to be resumed
+	resumed  int           // since the last call of Resume
+	resuming time.Duration // how long those took
+}
+
+// A wait is the reads that wait for one slot, in the order in which they came.
+type wait struct {
+	slot  wire.Slot
+	holds []*hold
+}
+
 type hold struct {
-	*Read
-	done func(answered bool)
-
-	number uint64
+	ticket Ticket
+	keys   [][]byte
+	look   func()
+	done   func(answered bool)
 	since  time.Duration
-	waits  int // how many tickets it has had
 }
 
-// Hold is Try for a read that may wait. It keeps its arguments, and calls look
-// and then done either at once or from the protocol's loop, so they must not
-// block. A read that is not answered must go elsewhere.
-func (g *Gate) Hold(keys [][]byte, hashes []uint64, look func(), done func(answered bool)) {
-	g.HoldInTurn(&Read{Keys: keys, Hashes: hashes, Look: look}, done)
-}
-
-// HoldInTurn is Hold for a read that may have a ticket and a cursor. The caller must
-// leave the read alone until done is called.
-func (g *Gate) HoldInTurn(r *Read, done func(answered bool)) {
-	h := &hold{Read: r, done: done, number: g.holds.Add(1), since: g.clock().Mono}
-	if r.Ticket.Valid() {
-		h.waits = 1
-	}
-	g.decide(h)
-}
-
-func (g *Gate) decide(h *hold) {
-	for {
-		if verdict := g.TryInTurn(h.Read); verdict != Held {
-			h.done(verdict == Answered)
+// Hold is Redeem for a read that may wait. It keeps its arguments, and calls look and then done. It does so
+// at once, or else the applier or the loop does, so they must not block. A read that is not answered must go elsewhere.
+func (g *Gate) Hold(t Ticket, keys [][]byte, look func(), done func(answered bool)) {
+	verdict := g.Redeem(t, keys, look)
+	if verdict == Held {
+		h := &hold{ticket: t, keys: keys, look: look, done: done, since: g.clock().Mono}
+		if g.park(h, false) {
 			return
 		}
-		if !h.Ticket.Valid() {
-			if h.waits == mostWaits {
-				h.done(false)
-				return
-			}
-			h.waits++
-			h.Ticket = g.Ticket(h.Keys, h.Hashes)
-		}
-		if g.park(h) {
+		// The slot has just finished, and the applier may have gone idle.
+		if verdict = g.Redeem(t, keys, look); verdict == Held {
+			g.park(h, true) // The keys have changed again, so it is not idle for long.
 			return
 		}
 	}
+	done(verdict == Answered)
 }
 
-// park leaves h with one of its keys, unless it has nothing to wait for. The key with
-// the newest mark comes first, since that one usually goes last.
-func (g *Gate) park(h *hold) bool {
-	parksAt := func(id uint64) bool { return g.shard(id).park(id, h) }
-	return parksAt(h.Ticket.key) || slices.ContainsFunc(h.Keys, func(key []byte) bool { return parksAt(g.id(key)) })
-}
-
-// park leaves h with a key, if that has a mark which h must wait for.
-func (s *shard) park(id uint64, h *hold) bool {
-	s.Lock()
-	defer s.Unlock()
-	k := s.keys.Get(id)
-	if k == nil || k.marks[0].slot > h.Ticket.slot {
+// park leaves a read for the applier. Unless it is forced to, it does so only if a call of Finish is sure to come.
+func (g *Gate) park(h *hold, force bool) (parked bool) {
+	slot := max(h.ticket.slot, g.started.load())
+	s := &g.holds
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slot <= g.applied.load() && !force {
 		return false
 	}
-	i := len(k.holds)
-	for i > 0 && k.holds[i-1].Ticket.slot > h.Ticket.slot {
-		i--
+	i, found := slices.BinarySearchFunc(s.waits, slot, func(w wait, slot wire.Slot) int { return cmp.Compare(w.slot, slot) })
+	if !found {
+		s.waits = slices.Insert(s.waits, i, wait{slot: slot})
 	}
-	k.holds = slices.Insert(k.holds, i, h)
-	s.holds, s.oldest = s.holds+1, min(s.oldest, h.since)
+	s.waits[i].holds = append(s.waits[i].holds, h)
+	s.oldest = min(s.oldest, h.since)
 	return true
 }
 
-// Resume ends a round of the protocol's loop, and reports whether reads are left
-// for the next round to resume.
+// Resume ends a round of the applier, and reports whether reads are left for the next round
+// to resume. The applier calls it every few milliseconds, even if it has no slot to run.
 func (g *Gate) Resume() (more bool) {
 	g.resumeFreed()
-	g.resumed, g.resuming = 0, 0
-	return len(g.freed) > 0
+	g.holds.resumed = 0
+	g.holds.resuming = 0
+	return len(g.holds.freed) > 0
 }
 
-// resumeFreed goes on with reads whose wait is over. One of a single key needs no
-// second look at the lease: every write revealed before it took its ticket is now
-// carried out. That is enough, unless its connection has shown a write since then.
+// resumeFreed answers reads whose wait is over. Between two slots none can be held again. But a round
+// may end in the middle of a slot, and a read of its keys then waits for the rest.
 func (g *Gate) resumeFreed() {
-	for ; len(g.freed) > 0 && g.resumed < mostResumed && g.resuming < longestResume; g.resumed++ {
-		h, start := g.freed[0], g.clock().Mono
-		g.freed[0], g.freed = nil, g.freed[1:]
-		if len(h.Keys) > 1 || h.Cursor.shownSince(h.Ticket) {
-			g.decide(h)
+	s := &g.holds
+	s.free(g.applied.load())
+	if len(s.freed) == 0 {
+		return
+	}
+	start := g.clock().Mono - s.resuming
+	for len(s.freed) > 0 && s.resumed < maxResumed && s.resuming < longestResume {
+		h := s.freed[0]
+		s.freed[0] = nil
+		s.freed = s.freed[1:]
+		if verdict := g.Redeem(h.ticket, h.keys, h.look); verdict == Held {
+			g.park(h, true)
 		} else {
-			h.Look()
-			g.noteShown(h.Read)
-			h.done(true)
+			h.done(verdict == Answered)
 		}
-		g.resuming += g.clock().Mono - start
+		s.resumed++
+		s.resuming = g.clock().Mono - start
 	}
 }
 
-// Expire gives up on the reads that have been held since the given time on the
-// monotonic clock, or longer.
-func (g *Gate) Expire(since time.Duration) {
-	var expired []*hold
-	for i := range g.shards {
-		expired = g.shards[i].expire(since, expired)
+func (s *holds) free(applied wire.Slot) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(s.waits) > 0 && s.waits[0].slot <= applied {
+		s.freed = append(s.freed, s.waits[0].holds...)
+		s.waits[0] = wait{}
+		s.waits = s.waits[1:]
 	}
-	// The order of a map must not show, or a simulation would not replay.
-	slices.SortFunc(expired, func(a, b *hold) int { return cmp.Compare(a.number, b.number) })
-	for _, h := range expired {
+}
+
+// Expire gives up on the reads that have been held since the given time on the monotonic
+// clock, or longer. It also frees old marks. The loop calls it a few times a second.
+func (g *Gate) Expire(since time.Duration) {
+	g.index.sweep(g.applied.load())
+	for _, h := range g.holds.expire(since) {
 		h.done(false)
 	}
 }
 
-func (s *shard) expire(since time.Duration, expired []*hold) []*hold {
-	s.Lock()
-	defer s.Unlock()
-	if s.holds == 0 || s.oldest > since {
-		return expired
+func (s *holds) expire(since time.Duration) (expired []*hold) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.oldest > since {
+		return nil
 	}
 	s.oldest = math.MaxInt64
-	for k := range s.keys.Values() {
-		k.holds = slices.DeleteFunc(k.holds, func(h *hold) bool {
+	for i := range s.waits {
+		s.waits[i].holds = slices.DeleteFunc(s.waits[i].holds, func(h *hold) bool {
 			if h.since > since {
 				s.oldest = min(s.oldest, h.since)
 				return false
 			}
 			expired = append(expired, h)
-			s.holds--
 			return true
 		})
 	}

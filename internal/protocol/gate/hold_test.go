@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -15,10 +14,17 @@ type read struct {
 	looks, dones int
 }
 
-func (n *node) hold(letters string) *read {
+func (n *node) ticket(letters string) Ticket { return n.Ticket(n.now, split(letters)) }
+
+func (n *node) hold(letters string) *read { return n.holdWith(n.ticket(letters), letters, func() {}) }
+
+func (n *node) holdWith(t Ticket, letters string, look func()) *read {
 	r := &read{verdict: Held}
-	keys, hashes := split(letters)
-	n.Hold(keys, hashes, func() { r.looks++ }, func(answered bool) {
+	counted := func() {
+		r.looks++
+		look()
+	}
+	n.Hold(t, split(letters), counted, func(answered bool) {
 		r.dones++
 		if r.verdict = Refused; answered {
 			r.verdict = Answered
@@ -29,7 +35,7 @@ func (n *node) hold(letters string) *read {
 
 func (r *read) want(t rapid.TB, want Verdict) {
 	t.Helper()
-	if r.verdict != want || r.dones > 1 || (r.looks > 0) != (want == Answered) {
+	if r.verdict != want || r.dones > 1 || r.looks == 0 && want == Answered {
 		t.Fatalf("the read is %s (%d looks, done %d times), want %s", verdicts[r.verdict], r.looks, r.dones, verdicts[want])
 	}
 }
@@ -43,25 +49,26 @@ func TestHoldDecidesAtOnceIfItCan(t *testing.T) {
 }
 
 func TestLaterWritesDoNotStarveARead(t *testing.T) {
-	n := newNode(1024)
-	m := n.mark(1, "a")
-	for slot := wire.Slot(2); slot < 10; slot++ { // the key is never without a mark
-		r, next := n.hold("a"), n.mark(slot, "a")
-		r.want(t, Held)
-		n.Unmark(m)
-		r.want(t, Answered)
-		m = next
+	for _, letters := range []string{"a", "ab"} {
+		n := newNode(1024)
+		n.mark(1, "ab")
+		for slot := wire.Slot(2); slot < 10; slot++ { // the keys are never without a mark
+			r := n.hold(letters)
+			n.mark(slot, "ab")
+			r.want(t, Held)
+			n.apply(slot - 1)
+			r.want(t, Answered)
+		}
 	}
 }
 
 func TestSlowReadsAreResumedOverSeveralRounds(t *testing.T) {
-	n := newNode(1024)
-	m, answered := n.mark(1, "a"), 0
-	keys, hashes := split("a")
+	n, answered := newNode(1024), 0
+	n.mark(1, "a")
 	for range 5 {
-		n.Hold(keys, hashes, func() { n.now.Mono += longestResume / 2 }, func(bool) { answered++ })
+		n.Hold(n.ticket("a"), split("a"), func() { n.now.Mono += longestResume / 2 }, func(bool) { answered++ })
 	}
-	n.Unmark(m)
+	n.apply(1)
 	for _, want := range []int{2, 4, 5} {
 		if more := n.Resume(); answered != want || more != (want < 5) {
 			t.Fatalf("%d reads are answered, want %d; more is %t", answered, want, more)
@@ -69,74 +76,107 @@ func TestSlowReadsAreResumedOverSeveralRounds(t *testing.T) {
 	}
 }
 
+// crowd returns the read that is one too many for a round, once slot 1 has freed them all.
+func (n *node) crowd() (last *read) {
+	n.mark(1, "a")
+	for range maxResumed + 1 {
+		last = n.hold("a")
+	}
+	n.apply(1)
+	return last
+}
+
+func TestACrowdOfReadsIsResumedOverSeveralRounds(t *testing.T) {
+	n := newNode(1024)
+	last := n.crowd()
+	more := n.Resume()
+	last.want(t, Held)
+	if !more || n.Resume() {
+		t.Error("want work for one more round")
+	}
+	last.want(t, Answered)
+}
+
+func TestAReadResumedInTheMiddleOfASlotWaitsForItsEnd(t *testing.T) {
+	n := newNode(1024)
+	last := n.crowd()
+	n.Resume()
+	n.mark(2, "a")
+	n.Start(2)
+	n.Resume()
+	last.want(t, Held)
+	n.Finish(2)
+	last.want(t, Answered)
+}
+
 func TestOverwrittenMark(t *testing.T) { // R7
 	n := newNode(1024)
-	earlier, old := n.mark(1, "a"), n.mark(2, "a")
-	r := n.hold("a")
-
-	again := n.mark(2, "a") // a new ballot proposes the same write
-	n.Unmark(old)
-	r.want(t, Held)
-
-	n.mark(2, "b") // the next proposes another, so the read takes the write before
-	n.Unmark(again)
-	r.want(t, Held)
-	n.Unmark(earlier)
-	r.want(t, Answered)
+	n.mark(1, "a")
+	n.mark(2, "a")
+	before := n.hold("a")
+	n.mark(1, "a") // A new ballot has come as far as slot 1. Slot 2 may be released already.
+	after := n.hold("a")
+	n.mark(2, "b")
+	other := n.hold("b")
+	for _, want := range []Verdict{Held, Answered} {
+		n.apply(n.applied.load() + 1)
+		before.want(t, want)
+		after.want(t, want)
+		other.want(t, want)
+	}
 }
 
 func TestReadDoesNotWaitForAStampNotYetInEffect(t *testing.T) {
 	n := newNode(1024)
-	m := n.mark(1, "a")
+	n.mark(1, "a")
 	n.stamp(2, "a", n.later())
 	r := n.hold("a")
 	r.want(t, Held)
-	n.Unmark(m)
+	n.apply(1)
 	r.want(t, Answered)
 }
 
-func TestOnlyAMultiKeyReadNeedsTheLeaseAfterItsWait(t *testing.T) {
+func TestAReadWaitsForItsOwnSlotAlone(t *testing.T) {
 	n := newNode(1024)
-	m := n.mark(1, "a")
-	one, many := n.hold("a"), n.hold("ab")
-	n.now.Mono = leaseEnd
-	n.Unmark(m)
-	one.want(t, Answered)
-	many.want(t, Refused)
+	n.mark(1, "a")
+	n.mark(2, "b")
+	second, first := n.hold("b"), n.hold("a")
+	n.apply(1)
+	first.want(t, Answered)
+	second.want(t, Held)
 }
 
-func TestMultiKeyReadWaitsForEachKey(t *testing.T) {
+// The applier goes idle between the read's verdict and its parking, which is when Hold reads the clock.
+func TestAReadIsNotLeftToAnApplierThatHasJustFinished(t *testing.T) {
 	n := newNode(1024)
-	first := n.mark(1, "a")
-	r := n.hold("ab")
-	second := n.mark(2, "b")
-	n.carryOut(first)
-	r.want(t, Held)
-	n.carryOut(second)
-	r.want(t, Answered)
-}
-
-func TestMultiKeyReadGoesElsewhereRatherThanStarve(t *testing.T) {
-	n := newNode(1024)
-	m := n.mark(1, "ab")
-	r := n.hold("ab")
-	for i := range wire.Slot(mostWaits) {
-		r.want(t, Held)
-		next := n.mark(2+i, "ab")
-		n.carryOut(m)
-		m = next
+	n.mark(1, "a")
+	n.clock = func() wire.Time {
+		n.apply(1)
+		return n.now
 	}
-	r.want(t, Refused)
+	n.hold("a").want(t, Answered)
+}
+
+func TestTheApplierAnswersAReadWhoseKeysKeepChanging(t *testing.T) {
+	n, concurrent := newNode(1024), true
+	r := n.holdWith(n.ticket("ab"), "ab", func() {
+		if concurrent {
+			n.write("a")
+		}
+	})
+	r.want(t, Held)
+	concurrent = false
+	n.Resume()
+	r.want(t, Answered)
 }
 
 func TestExpireRefusesOldReadsInOrder(t *testing.T) {
 	const letters = "qwertyuiop"
 	n := newNode(1024)
-	m := n.mark(1, letters)
+	n.mark(1, letters)
 	var expired []byte
 	for _, letter := range []byte(letters) {
-		keys, hashes := split(string(letter))
-		n.Hold(keys, hashes, func() { t.Error("an expired read looked") }, func(answered bool) {
+		n.Hold(n.ticket(string(letter)), split(string(letter)), func() { t.Error("an expired read looked") }, func(answered bool) {
 			if !answered {
 				expired = append(expired, letter)
 			}
@@ -146,7 +186,7 @@ func TestExpireRefusesOldReadsInOrder(t *testing.T) {
 	young := n.hold("q")
 	n.Expire(n.now.Mono - 1)
 	young.want(t, Held)
-	n.Unmark(m)
+	n.apply(1)
 	young.want(t, Answered)
 	if string(expired) != letters {
 		t.Errorf("expired %q, want %q", expired, letters)
@@ -164,47 +204,4 @@ func TestAReadThatExpireSparedExpiresLater(t *testing.T) {
 	young.want(t, Held)
 	n.Expire(n.now.Mono)
 	young.want(t, Refused)
-}
-
-// In whatever order marks come and go, a read of one key waits while a mark is left
-// at or before the newest that it met. It waits for nothing else.
-func TestHeldReadsMatchANaiveGate(t *testing.T) {
-	type waiting struct {
-		*read
-		slot wire.Slot
-	}
-	rapid.Check(t, func(t *rapid.T) {
-		n := newNode(1)
-		var marks []*Mark
-		var queue []waiting
-		t.Repeat(map[string]func(*rapid.T){
-			"mark": func(t *rapid.T) {
-				marks = append(marks, n.mark(wire.Slot(rapid.IntRange(1, 6).Draw(t, "slot")), "a"))
-			},
-			"unmark": func(t *rapid.T) {
-				if len(marks) > 0 {
-					i := rapid.IntRange(0, len(marks)-1).Draw(t, "mark")
-					n.Unmark(marks[i])
-					marks = slices.Delete(marks, i, i+1)
-				}
-			},
-			"read": func(*rapid.T) {
-				w := waiting{read: n.hold("a")}
-				for _, m := range marks {
-					w.slot = max(w.slot, m.slot)
-				}
-				queue = append(queue, w)
-			},
-			"": func(t *rapid.T) {
-				queue = slices.DeleteFunc(queue, func(w waiting) bool {
-					if slices.ContainsFunc(marks, func(m *Mark) bool { return m.slot <= w.slot }) {
-						w.want(t, Held)
-						return false
-					}
-					w.want(t, Answered)
-					return true
-				})
-			},
-		})
-	})
 }

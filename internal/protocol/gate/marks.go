@@ -1,265 +1,47 @@
 package gate
 
 import (
-	"math"
+	"cmp"
+	"hash/maphash"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
-	"github.com/perchdb/perch/internal/sys/flat"
 )
 
-const shardCount = 64
-
-// shard holds the marks themselves, for the few reads that the words cannot
-// decide.
-type shard struct {
-	sync.Mutex
-	keys   flat.Map[*key] // by id; only those with marks
-	holds  int
-	oldest time.Duration // no hold began earlier; this spares Expire a look at every key
-	_      [8]byte       // a cache line each
-}
-
-func (g *Gate) shard(id uint64) *shard { return &g.shards[(id>>32)%shardCount] }
-
-// key is the writes in flight to one key, and the reads that wait for them.
-type key struct {
-	room [1]*Mark // most keys have one mark, which then needs no allocation
-
-	// The marks are in two parts, which meet where one last came or went. A new ballot works
-	// its way through a tail that may have a hundred thousand, and must not shift them each time.
-	marks []*Mark // by slot; never empty
-	later []*Mark // the rest, newest first
-
-	holds []*hold // by slot
-	met   bool    // a read came by since the last mark went
-
-	// A hot key has hundreds of marks and many more reads, so newest keeps its
-	// answer, until the marks change or either clock reaches staleAt.
-	effective wire.Slot
-	staleAt   wire.Time
-
-	// All marks after the slot offChain are on chain.
-	chain    uint32
-	offChain wire.Slot
+// id stands for a key among the marks. Its seed is secret, so nobody can make a key whose reads are
+// held by the writes to another, and so learn when that is written. Nor can anyone crowd a bucket.
+func (g *Gate) id(key []byte) uint64 {
+	key = roster.Unit(key) // R23
+	return maphash.Bytes(g.seed, key)
 }
 
 // Stamp is what R9 adds to a mark. The zero Stamp adds nothing.
 type Stamp struct {
-	// Reads ignore the mark until either clock reaches From, or until the write is
-	// about to be carried out.
+	// Reads ignore the mark until either clock reaches From, or until its slot starts.
 	From wire.Time
 
 	// TrueStop, unless zero, ends that sooner: as soon as true time may have reached it (R17).
 	TrueStop time.Duration
-
-	// Chain, unless zero, names writes that every node carries out in log order.
-	Chain uint32
 }
 
-// Mark stands on the keys of a write from before this node reports receiving it
-// until it is carried out, overwritten or found to have no effect (R7).
-type Mark struct {
-	Stamp
-	slot    wire.Slot
-	keys    []markedKey // each once, however often the write names it
-	room    [1]markedKey
-	exposed atomic.Bool
-	running atomic.Bool // see Reveal
+// isReached goes by what is known of true time now. Later knowledge may put a stamp off.
+// Each answer is safe for good, so it does not matter which one a read goes by.
+func (s *Stamp) isReached(now wire.Time, known *wire.Ceiling) bool {
+	if now.Mono >= s.From.Mono || now.Wall >= s.From.Wall {
+		return true
+	}
+	return s.TrueStop != 0 && now.Mono >= known.MayReach(s.TrueStop)
 }
 
-type markedKey struct {
-	id     uint64
-	word   *atomic.Uint32
-	bucket *bucket
-}
-
-// from returns when the mark takes effect, by what is known of true time now. Later knowledge
-// may put that off. Each answer is safe for good, so it does not matter which one a read goes by.
-func (m *Mark) from(known *wire.Ceiling) wire.Time {
-	if m.TrueStop == 0 {
-		return m.From
+// earliest returns a stamp that is reached as soon as either is.
+func earliest(a, b Stamp) Stamp {
+	return Stamp{
+		From:     wire.Time{Mono: min(a.From.Mono, b.From.Mono), Wall: min(a.From.Wall, b.From.Wall)},
+		TrueStop: min(cmp.Or(a.TrueStop, b.TrueStop), cmp.Or(b.TrueStop, a.TrueStop)),
 	}
-	return wire.Time{Mono: min(m.From.Mono, known.MayReach(m.TrueStop)), Wall: m.From.Wall}
-}
-
-// KnowTrueTime replaces what the gate knows of true time. With the zero Ceiling,
-// a mark that has a TrueStop is in effect at once.
-func (g *Gate) KnowTrueTime(known wire.Ceiling) {
-	if known != *g.trueTime.Load() {
-		g.trueTime.Store(new(known))
-	}
-}
-
-func reached(now, t wire.Time) bool { return now.Mono >= t.Mono || now.Wall >= t.Wall }
-
-// newest returns the slot of the newest mark in effect, or zero. It may answer for
-// a later time than now, which holds a read for longer and is never wrong.
-func (k *key) newest(now wire.Time, known *wire.Ceiling) wire.Slot {
-	if k == nil {
-		return 0
-	}
-	if k.met = true; !reached(now, k.staleAt) {
-		return k.effective
-	}
-	k.effective, k.staleAt = 0, wire.Time{Mono: math.MaxInt64, Wall: math.MaxInt64}
-	for i := range len(k.later) + len(k.marks) {
-		m := k.fromNewest(i)
-		from := m.from(known)
-		if reached(now, from) || m.exposed.Load() {
-			k.effective = m.slot
-			break
-		}
-		k.staleAt = wire.Time{Mono: min(k.staleAt.Mono, from.Mono), Wall: min(k.staleAt.Wall, from.Wall)}
-	}
-	return k.effective
-}
-
-func (k *key) fromNewest(i int) *Mark {
-	if i < len(k.later) {
-		return k.later[i]
-	}
-	return k.marks[len(k.marks)+len(k.later)-1-i]
-}
-
-// seek leaves in k.marks just those through a slot.
-func (k *key) seek(slot wire.Slot) {
-	for len(k.marks) > 0 && k.marks[len(k.marks)-1].slot > slot {
-		moveLast(&k.marks, &k.later)
-	}
-	for len(k.later) > 0 && k.later[len(k.later)-1].slot <= slot {
-		moveLast(&k.later, &k.marks)
-	}
-}
-
-func moveLast(from, to *[]*Mark) {
-	last := len(*from) - 1
-	*to = append(*to, (*from)[last])
-	*from = slices.Delete(*from, last, last+1)
-}
-
-func (k *key) drop(m *Mark) {
-	if k.marks[0] == m { // the usual case
-		k.marks[0], k.marks = nil, k.marks[1:]
-	} else {
-		k.seek(m.slot)
-		i := len(k.marks) - 1
-		for k.marks[i] != m {
-			i--
-		}
-		k.marks = slices.Delete(k.marks, i, i+1)
-	}
-	if len(k.marks) == 0 && len(k.later) > 0 {
-		moveLast(&k.later, &k.marks)
-	}
-}
-
-// Mark marks keys for the write in a slot.
-func (g *Gate) Mark(slot wire.Slot, keys [][]byte, hashes []uint64, stamp Stamp) *Mark {
-	m := &Mark{Stamp: stamp, slot: slot}
-	m.keys = slices.Grow(m.room[:0], len(keys))
-	for i, hash := range hashes {
-		id := g.id(keys[i])
-		if g.shard(id).add(id, m) {
-			k := markedKey{id, g.wordOf(keys[i], hash), g.bucket(keys[i])}
-			m.keys = append(m.keys, k)
-			k.word.Add(1)
-			k.bucket.touch()
-		}
-	}
-	return m
-}
-
-// add puts a mark on a key, unless it is there already.
-func (s *shard) add(id uint64, m *Mark) (added bool) {
-	s.Lock()
-	defer s.Unlock()
-	k := s.keys.Get(id)
-	if k == nil {
-		k = &key{}
-		k.marks = k.room[:0]
-		s.keys.Put(id, k)
-	} else if k.marks[len(k.marks)-1] == m {
-		return false
-	}
-	if m.Chain != k.chain && len(k.marks) > 0 {
-		k.offChain = max(k.offChain, k.fromNewest(0).slot)
-	}
-	k.chain, k.staleAt = m.Chain, wire.Time{}
-	k.seek(m.slot)
-	k.marks = append(k.marks, m)
-	return true
-}
-
-// Reveal must come just before a mark's write is carried out. It numbers the write,
-// and keeps reads of several keys from seeing half of it.
-func (g *Gate) Reveal(m *Mark) {
-	if m == nil {
-		return
-	}
-	m.running.Store(true)
-	g.Expose(m)
-	number := g.revealed.Add(1)
-	for _, k := range m.keys {
-		k.bucket.note(m.Chain, number)
-		k.bucket.touch()
-	}
-}
-
-// Expose puts a mark into effect whatever the clocks say.
-func (g *Gate) Expose(m *Mark) {
-	if m == nil || m.From.Mono == 0 || m.exposed.Swap(true) {
-		return
-	}
-	for _, k := range m.keys {
-		s := g.shard(k.id)
-		s.Lock()
-		s.keys.Get(k.id).staleAt = wire.Time{}
-		s.Unlock()
-		k.bucket.touch()
-	}
-}
-
-// Unmark removes a mark, if there is one, and resumes the reads that waited for
-// nothing else, or leaves them to Resume. It reports whether a read came by one of its keys
-// meanwhile, whether or not it had to wait.
-func (g *Gate) Unmark(m *Mark) (met bool) {
-	if m == nil {
-		return false
-	}
-	for _, k := range m.keys {
-		var read bool
-		g.freed, read = g.shard(k.id).remove(k.id, m, g.freed)
-		met = met || read
-		k.word.Store(k.word.Load() - 1)
-		k.bucket.touch()
-	}
-	g.resumeFreed()
-	return met
-}
-
-// remove takes a mark off one key, and appends the reads that this frees. met says
-// whether any read has come by the key since its last mark went.
-func (s *shard) remove(id uint64, m *Mark, freed []*hold) (_ []*hold, met bool) {
-	s.Lock()
-	defer s.Unlock()
-	k := s.keys.Get(id)
-	k.drop(m)
-	// A read waits for its own write and, should that be overwritten, for those
-	// before it. Later writes cannot starve it.
-	for len(k.holds) > 0 && (len(k.marks) == 0 || k.holds[0].Ticket.slot < k.marks[0].slot) {
-		freed = append(freed, k.holds[0])
-		k.holds[0], k.holds = nil, k.holds[1:]
-		s.holds--
-	}
-	if len(k.marks) == 0 {
-		s.keys.Remove(id, k)
-	}
-	met, k.met, k.staleAt = k.met, false, wire.Time{}
-	return freed, met
 }
 
 // From returns when a mark for a write with the given stop time takes effect, for
@@ -271,4 +53,141 @@ func From(now wire.Time, stopTime, limit time.Duration) wire.Time {
 	}
 	wait := min(stopTime-now.Wall, limit)
 	return wire.Time{Mono: now.Mono + wait - wire.Drift(wait), Wall: stopTime}
+}
+
+// KnowTrueTime replaces what the gate knows of true time. With the zero Ceiling,
+// a mark that has a TrueStop is in effect at once. It is for the loop.
+func (g *Gate) KnowTrueTime(known wire.Ceiling) {
+	if known != *g.trueTime.Load() {
+		g.trueTime.Store(new(known))
+	}
+}
+
+// A Mark stands on the keys that a slot writes, from before this node reports receiving the slot
+// until it is applied (R7).
+//
+// Nothing removes a mark. Readers ignore it once its slot is applied, and its memory is freed later.
+// So if a new ballot overwrites the slot, reads wait for the slot on the old keys and the new.
+type Mark struct {
+	span // of this mark alone
+
+	first, count uint64 // its entries in the index, one for each key that it was given
+	exposed      bool
+	met          atomic.Bool // one of its entries is
+}
+
+// markedTogether is how many keys have their buckets fetched from memory at once.
+const markedTogether = 32
+
+// Mark marks the keys that a slot writes. They may repeat. It is for the loop.
+func (g *Gate) Mark(slot wire.Slot, keys [][]byte, stamp Stamp) *Mark {
+	g.index.sweep(g.applied.load())
+	m := g.newMark(slot, stamp)
+	var room [markedTogether]uint64
+	for some := range slices.Chunk(keys, markedTogether) {
+		ids := room[:0]
+		for _, key := range some {
+			ids = append(ids, g.id(key))
+		}
+		for _, id := range ids {
+			g.index.prefetch(id)
+		}
+		for _, id := range ids {
+			g.index.add(id, m)
+		}
+	}
+	return m
+}
+
+func (g *Gate) newMark(slot wire.Slot, stamp Stamp) *Mark {
+	if slot > g.marked.load() {
+		g.marked.store(slot)
+	}
+	return &Mark{span: span{lowest: slot, highest: slot, stamp: stamp}, first: g.index.next}
+}
+
+// Expose puts a mark into effect whatever the clocks say. A mark never changes, so this
+// marks its keys again, without a stamp. It is for the loop.
+func (g *Gate) Expose(m *Mark) {
+	if m == nil || m.stamp.From.Mono == 0 || m.exposed {
+		return
+	}
+	m.exposed = true
+	again := g.newMark(m.highest, Stamp{})
+	for _, e := range g.index.entriesOf(m) {
+		g.index.add(e.id, again)
+	}
+}
+
+// Met returns those of a mark's keys that a read has come by, whether or not it had to wait.
+// The keys must be those that Mark was given. Only speed rests on it.
+func (g *Gate) Met(m *Mark, keys [][]byte) (met [][]byte) {
+	if m == nil || !m.met.Load() {
+		return nil
+	}
+	for i, e := range g.index.entriesOf(m) {
+		if e.met.Load() {
+			met = append(met, keys[i])
+		}
+	}
+	return met
+}
+
+// A span sums up some marks. It may be in effect although none of them is, but never the reverse.
+type span struct {
+	lowest, highest wire.Slot
+	stamp           Stamp
+}
+
+func (s span) join(other *span) span {
+	return span{min(s.lowest, other.lowest), max(s.highest, other.highest), earliest(s.stamp, other.stamp)}
+}
+
+// A moment is all that decides whether a mark is in effect.
+type moment struct {
+	now     wire.Time
+	known   *wire.Ceiling
+	started wire.Slot
+}
+
+func (s *span) isInEffect(at *moment) bool {
+	return s.lowest <= at.started || s.stamp.isReached(at.now, at.known)
+}
+
+// A prefix is the part of the log that had been applied at some time.
+type prefix struct {
+	last wire.Slot
+	live uint64 // no earlier entry of the index is for a later slot
+}
+
+// appliedPrefix loads live first, since that follows applied.
+func (g *Gate) appliedPrefix() prefix {
+	live := g.index.live.Load()
+	return prefix{last: g.applied.load(), live: live}
+}
+
+// newest returns the highest slot beyond a prefix that has a mark in effect on one of some keys, or zero.
+func (g *Gate) newest(now wire.Time, keys [][]byte, beyond prefix) wire.Slot {
+	if g.marked.load() <= beyond.last {
+		return 0
+	}
+	at := moment{now: now, known: g.trueTime.Load(), started: g.started.load()}
+	newest := beyond.last
+	for _, key := range keys {
+		newest = g.index.search(g.id(key), beyond.live, newest, &at)
+	}
+	if newest == beyond.last {
+		return 0
+	}
+	return newest
+}
+
+// Prefetch overlaps the cache misses of the reads that are about to follow.
+func (g *Gate) Prefetch(keys [][]byte) {
+	if g.marked.load() <= g.applied.load() {
+		return
+	}
+	for _, key := range keys {
+		g.index.prefetch(g.id(key))
+	}
 }

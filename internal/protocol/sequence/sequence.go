@@ -103,10 +103,7 @@ type Connection interface {
 // A Place is a command's place in a Queue. The host sets the exported fields before Add.
 type Place struct {
 	Kind Kind
-
-	// For a Read.
-	Keys   [][]byte
-	Hashes []uint64
+	Keys [][]byte // of a Read
 
 	// Line, unless zero, names the line in which the command waits for the node's loop. It is the
 	// same for all commands of a connection, whoever logs in on it, so that they keep their order.
@@ -115,7 +112,7 @@ type Place struct {
 	number   uint64 // in the order of arrival
 	pipeline *pipeline
 	ticket   gate.Ticket
-	held     *gate.Read // set once the gate has answered the read after a wait
+	redeemed bool // the gate has answered the read after a wait
 	between  bool
 	strict   bool // it came after MakeStrict
 	outcome  Outcome

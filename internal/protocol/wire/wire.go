@@ -190,10 +190,6 @@ type Entry struct {
 	// from before it existed, no read ignores the write.
 	ClockBound time.Duration
 
-	// Chain, if not zero, has the write released after earlier ones on the same
-	// chain. It lets a read of several hot keys be answered locally.
-	Chain uint32
-
 	// TrueTime says that StopTime is true time, as time daemons bound it (R17). ClockBound is
 	// then zero.
 	TrueTime bool

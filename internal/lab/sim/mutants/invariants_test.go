@@ -18,9 +18,6 @@ func init() {
 		{"invariant/marks", "sim.TestR7ReceivedWriteHoldsReads", brokenInvariant, []patch{
 			{"replica.Replica.mark", `if s.footprint.Writes &&`, `if false &&`},
 		}},
-		{"invariant/no_mark_is_left", "sim.TestR7ReceivedWriteHoldsReads", brokenInvariant, []patch{
-			{"replica.Replica.settle", `r.unmark(s)`, ``},
-		}},
 		{"invariant/votes", "sim.TestR6LeftoversAreNotVotes", brokenInvariant, []patch{
 			{"paxos.Log.Doubt", `min(l.accepted, l.chosen)`, `l.accepted`},
 		}},

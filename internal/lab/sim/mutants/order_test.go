@@ -3,9 +3,6 @@ package mutants
 // These are the guards that keep one connection's commands in order.
 func init() {
 	table = append(table, []mutant{
-		{"R20/time_again_after_a_write_is_revealed", "server.TestReadsOfOnePacketTakeEffectInOrder", unitTest, []patch{
-			{"sequence.Queue.Try", `q.gate.Revealed() != q.reads.revealed`, `false`},
-		}},
 		{"R20/time_again_after_a_command_ends", "sim.TestR20ReadFollowsAForwardedRead", wrongAnswer, []patch{
 			{"sequence.Queue.noteFinished", `q.ForgetTime()`, ``},
 		}},
@@ -17,34 +14,10 @@ func init() {
 		}},
 		{"R20/no_ticket_behind_a_write", "server.TestQueuedReadsTakeEffectInOrder", unitTest, []patch{
 			{"sequence.Queue.issueTickets", `case Write, Barrier:`, `case Barrier:`},
-			{"sequence.Queue.noteFinished", `p.outcome == Answered && p.held != nil {`, `p.Kind == Write {} else if p.outcome == Answered && p.held != nil {`},
-		}},
-		{"R20/waits_for_its_ticket", "server.TestQueuedReadsTakeEffectInOrder", unitTest, []patch{
-			{"gate.Gate.tryWithTicket", `g.mustWait(r)`, `false`},
-		}},
-		{"R20/passes_only_what_follows", "server.TestQueuedReadsTakeEffectInOrder", unitTest, []patch{
-			{"gate.Gate.mayPass", `r.Cursor.precedes(busy, chain, r.Ticket)`, `true`},
-		}},
-		{"R20/cursor_of_a_held_read", "server.TestQueuedReadsTakeEffectInOrder", unitTest, []patch{
-			{"sequence.Queue.noteFinished", `q.reads.cursor = p.held.Cursor`, ``},
-		}},
-		{"R20/cursor_of_a_queued_read", "server.TestQueuedReadsTakeEffectInOrder", unitTest, []patch{
-			{"sequence.Queue.tryWithTicket", `q.reads.cursor = read.Cursor`, ``},
-		}},
-		{"R20/looks_again_after_its_wait", "gate.TestReadsInTurn", unitTest, []patch{
-			{"gate.Gate.resumeFreed", `h.Cursor.shownSince(h.Ticket)`, `false`},
-		}},
-		{"R20/lease_at_its_ticket", "gate.TestNoTicketWithoutALease", unitTest, []patch{
-			{"gate.Gate.Ticket", `!p.allowsAll(now, keys)`, `false`},
-		}},
-		{"R20/not_half_of_a_write", "gate.TestAReadInTurnWaitsForAWriteThatIsBeingCarriedOut", unitTest, []patch{
-			{"gate.Gate.mustWait", `m.running.Load()`, `false`},
-		}},
-		{"R20/keys_stand_still", "gate.TestAReadInTurnIsValidatedAfterItsLook", unitTest, []patch{
-			{"gate.Gate.Reveal", `k.bucket.touch()`, ``},
+			{"sequence.Queue.noteFinished", `!p.redeemed`, `!p.redeemed && p.Kind != Write`},
 		}},
 		{"R20/waits_overlap", "sim.TestR20WaitsOfOneConnectionOverlap", timing, []patch{
-			{"sequence.Queue.Hold", `q.reads.holding = front`, ``},
+			{"sequence.Queue.Hold", `q.reads.holding = true`, `front.ticket = q.gate.Ticket(q.Now(), front.Keys)`},
 		}},
 
 		{"pipeline/writes_behind_a_refusal", "sim.TestARefusalCoversItsPipeline", wrongAnswer, []patch{

@@ -7,12 +7,6 @@ func init() {
 		{"R23/a_group_is_one_key_for_marks", "sim.TestR23AScriptHoldsTheReadsOfKeysThatItDoesNotName", wrongAnswer, []patch{
 			{"gate.Gate.id", `roster.Unit(key)`, `key[:]`},
 		}},
-		{"R23/a_group_has_one_word", "sim.TestR23AScriptWaitsForWritesToKeysThatItDoesNotName", wrongAnswer, []patch{
-			{"gate.Gate.wordOf", `group != nil`, `false`},
-		}},
-		{"R23/a_group_has_one_bucket", "gate.TestAReadStartsAfreshIfAnyKeyOfItsGroupChanges", unitTest, []patch{
-			{"gate.Gate.bucket", `roster.Unit(key)`, `key[:]`},
-		}},
 		{"R23/a_write_waits_for_the_whole_group", "sim.TestR23AScriptWaitsForTheRespondersOfAllItsGroup", wrongAnswer, []patch{
 			{"roster.View.Audience", `isWholeGroup(key)`, `false`},
 		}},

@@ -109,14 +109,8 @@ var table = []mutant{
 	{"R7/marks", "sim.TestR7ReceivedWriteHoldsReads", wrongAnswer, []patch{
 		{"replica.Replica.mark", `if s.footprint.Writes &&`, `if false &&`},
 	}},
-	{"R7/no_truncation", "sim.TestR7MarksOutliveTheirBallot", wrongAnswer, []patch{
-		{"replica.Replica.adopt", `r.log.Adopt(lead.Ballot)`, `r.log.Adopt(lead.Ballot); for _, s := range r.slots { if s.number > r.log.Chosen() { r.unmark(s) } }`},
-	}},
-	{"R7/new_mark_before_the_old_goes", "sim.TestR7ReadStaysHeldWhenItsWriteComesAgain", wrongAnswer, []patch{
-		{"replica.Replica.receive", `r.log.Receive(*e)`, `if overwrites { r.unmark(r.slot(e.Slot)) }; r.log.Receive(*e)`},
-	}},
 	{"R7/marks_after_a_snapshot", "sim.TestR7MarksOutliveASnapshot", wrongAnswer, []patch{
-		{"replica.Replica.startFrom", `r.mark(e, s, false)`, ``},
+		{"replica.Replica.startFrom", `r.cfg.Gate.Finish(c.Slot)`, `r.cfg.Gate.Finish(r.log.Highest())`},
 	}},
 	{"R7/marks_after_a_start", "sim.TestR7MarksOutliveARestart", wrongAnswer, []patch{
 		{"replica.Replica.startFrom", `r.mark(e, s, false)`, ``},
@@ -384,35 +378,8 @@ var table = []mutant{
 	{"trap/applied_is_not_released", "sim.TestRestartedNodeRevealsNothingUnreleased", wrongAnswer, []patch{
 		{"replica.Replica.release", `known := r.disk.membersAt`, `known := max(r.disk.membersAt, r.life.joinedAt)`},
 	}},
-	{"trap/read_waits_for_one_write", "sim.TestHeldReadIsNotStarved", timing, []patch{
-		{"gate.shard.remove", ` || k.holds[0].Ticket.slot < k.marks[0].slot`, ``},
-	}},
-	{"trap/overwritten_write_leaves_the_one_before", "gate.TestOverwrittenMark", unitTest, []patch{
-		{"gate.shard.remove", `k.holds[0].Ticket.slot < k.marks[0].slot`, `k.holds[0].Ticket.slot <= m.slot`},
-	}},
-	{"trap/many_keys_at_one_instant", "gate.TestMultiKeyReadIsValidatedAfterItsLook", unitTest, []patch{
-		{"gate.Gate.stoodStill", `g.sum(keys) == before`, `true`},
-	}},
 	{"trap/many_keys_on_one_responder", "sim.TestMultiKeyReadNeedsAResponderForAllKeys", wrongAnswer, []patch{
 		{"gate.permit.allowsAll", `range keys`, `range keys[:1]`},
-	}},
-	{"trap/many_keys_wait_for_each", "gate.TestMultiKeyReadOfBusyKeys", unitTest, []patch{
-		{"gate.Gate.mustWait", `m.slot <= r.Ticket.slot`, `m.slot == r.Ticket.slot`},
-	}},
-	{"trap/many_keys_on_one_chain", "gate.TestMultiKeyReadOfBusyKeys", unitTest, []patch{
-		{"gate.streak.precedes", ` && s.tie == tie`, ``},
-	}},
-	{"trap/many_keys_on_no_chain", "gate.TestMultiKeyReadGoesElsewhereRatherThanStarve", unitTest, []patch{
-		{"gate.streak.precedes", `tie != 0 && `, ``},
-	}},
-	{"trap/many_keys_gone_off_the_chain", "gate.TestMultiKeyReadOfBusyKeys", unitTest, []patch{
-		{"gate.streak.precedes", ` && s.broken <= since`, ``},
-	}},
-	{"trap/many_keys_left_off_the_chain", "gate.TestMultiKeyReadOfBusyKeys", unitTest, []patch{
-		{"gate.shard.chain", `k.marks[0].slot > k.offChain`, `true`},
-	}},
-	{"trap/many_keys_across_a_snapshot", "gate.TestMultiKeyReadOfBusyKeys", unitTest, []patch{
-		{"gate.Gate.tryWithTicket", `p.epoch != r.Ticket.epoch`, `false`},
 	}},
 	{"trap/expiry_is_logged", "sim.TestTokenExpiresByTheLogAlone", fork, []patch{
 		{"kv.Machine.Chores", `chores = append(chores, m.nextTick())`, `if m.Once.Interval == 0 { m.tokens.ordered = 1 << 60 }; chores = append(chores, m.nextTick())`},
@@ -423,9 +390,6 @@ var table = []mutant{
 	}},
 	{"trap/marks_by_a_secret_hash", "sim.TestAWriteHoldsNoReadOfAKeyWithTheSameHash", timing, []patch{
 		{"gate.Gate.id", `maphash.Bytes(g.seed, key)`, `Hash(key) + 0*maphash.Bytes(g.seed, key)`},
-	}},
-	{"trap/key_is_marked_once", "gate.TestAKeyThatAWriteNamesManyTimesIsMarkedOnce", unitTest, []patch{
-		{"gate.shard.add", `k.marks[len(k.marks)-1] == m`, `false`},
 	}},
 	{"trap/write_applies_once", "sim.TestWriteAppliesOnceThoughOrderedTwice", wrongAnswer, []patch{
 		{"replica.ledger.apply", `w.Seq == last+1`, `w.Seq <= last+1`},

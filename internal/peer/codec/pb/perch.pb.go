@@ -276,7 +276,6 @@ type Entry struct {
 	Ballot        *Ballot                `protobuf:"bytes,2,opt,name=ballot,proto3" json:"ballot,omitempty"` // absent if the same as the previous entry's
 	StopTime      int64                  `protobuf:"varint,3,opt,name=stop_time,json=stopTime,proto3" json:"stop_time,omitempty"`
 	Write         *Write                 `protobuf:"bytes,4,opt,name=write,proto3" json:"write,omitempty"`
-	Chain         uint32                 `protobuf:"fixed32,5,opt,name=chain,proto3" json:"chain,omitempty"`
 	ClockBound    int64                  `protobuf:"varint,6,opt,name=clock_bound,json=clockBound,proto3" json:"clock_bound,omitempty"`
 	TrueTime      bool                   `protobuf:"varint,7,opt,name=true_time,json=trueTime,proto3" json:"true_time,omitempty"`
 	Author        uint64                 `protobuf:"fixed64,8,opt,name=author,proto3" json:"author,omitempty"` // exclusive-or the previous entry's
@@ -340,13 +339,6 @@ func (x *Entry) GetWrite() *Write {
 		return x.Write
 	}
 	return nil
-}
-
-func (x *Entry) GetChain() uint32 {
-	if x != nil {
-		return x.Chain
-	}
-	return 0
 }
 
 func (x *Entry) GetClockBound() int64 {
@@ -3532,17 +3524,16 @@ const file_perch_proto_rawDesc = "" +
 	"\x06leader\x18\x03 \x01(\v2\v.perch.PeerR\x06leader\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\"1\n" +
 	"\aEntries\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.perch.EntryR\aentries\"\xf3\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\f.perch.EntryR\aentries\"\xe3\x01\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03gap\x18\x01 \x01(\x12R\x03gap\x12%\n" +
 	"\x06ballot\x18\x02 \x01(\v2\r.perch.BallotR\x06ballot\x12\x1b\n" +
 	"\tstop_time\x18\x03 \x01(\x03R\bstopTime\x12\"\n" +
-	"\x05write\x18\x04 \x01(\v2\f.perch.WriteR\x05write\x12\x14\n" +
-	"\x05chain\x18\x05 \x01(\aR\x05chain\x12\x1f\n" +
+	"\x05write\x18\x04 \x01(\v2\f.perch.WriteR\x05write\x12\x1f\n" +
 	"\vclock_bound\x18\x06 \x01(\x03R\n" +
 	"clockBound\x12\x1b\n" +
 	"\ttrue_time\x18\a \x01(\bR\btrueTime\x12\x16\n" +
-	"\x06author\x18\b \x01(\x06R\x06authorJ\x04\b\f\x10\r\"\xf8\x01\n" +
+	"\x06author\x18\b \x01(\x06R\x06authorJ\x04\b\x05\x10\x06J\x04\b\f\x10\r\"\xf8\x01\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +

@@ -1,6 +1,6 @@
 package mutants
 
-// These are the guards that keep users apart on a chain, and together on a connection.
+// This guard keeps the writes of one connection together, whoever its user is.
 func init() {
 	table = append(table, []mutant{
 		{"work/line_outlasts_a_change_of_user", "sim.TestAWriteKeepsItsPlaceWhenItsConnectionChangesUser", wrongAnswer, []patch{

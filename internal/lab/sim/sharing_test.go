@@ -12,26 +12,21 @@ import (
 	"github.com/perchdb/perch/internal/replica"
 )
 
-// beginChains has reads come by writes, and be many enough for the planner, for some seconds. The
-// leader then puts all writes on chains.
-func beginChains(a *attack) {
+// beginMeetings has reads come by writes, and be many enough for the planner, for some seconds.
+func beginMeetings(a *attack) {
 	for at := time.Duration(0); at < 6*time.Second; at += ms {
 		a.After(at, func() { pick(a.World, a.Nodes()...).send("GET", "met") })
 	}
 	for range 8 {
 		a.Nodes()[0].set("met", "1")
 	}
-	if a.probes["chained write chosen"] == 0 {
-		a.Failf("the script began no chain")
-	}
 }
 
-// A chain is released in log order, so users that shared one could not take turns.
-func TestOneUsersSlowWriteHoldsUpNoOtherUsersChain(t *testing.T) {
+func TestOneUsersSlowWriteHoldsUpNoKeysThatAreRead(t *testing.T) {
 	var keys []string
 	prepare := func(a *attack) {
 		keys = storeKeysOnDisk(a)
-		beginChains(a)
+		beginMeetings(a)
 	}
 	underAttack(t, prepare, func(a *attack) {
 		a.send(a.Nodes()[0], 1, append([]string{"DEL"}, keys...)...)
@@ -39,9 +34,9 @@ func TestOneUsersSlowWriteHoldsUpNoOtherUsersChain(t *testing.T) {
 	})
 }
 
-func TestAMassExpiryHoldsUpNoUsersChain(t *testing.T) {
+func TestAMassExpiryHoldsUpNoKeysThatAreRead(t *testing.T) {
 	prepare := func(a *attack) {
-		beginChains(a)
+		beginMeetings(a)
 		storeKeysOnDisk(a, "PX", "3000")
 	}
 	underAttack(t, prepare, func(a *attack) {
@@ -50,7 +45,7 @@ func TestAMassExpiryHoldsUpNoUsersChain(t *testing.T) {
 }
 
 // These are too few to be suspect when they are ordered, and more than the disk can read.
-func TestOneUsersSlowWritesLeaveTheSharedChain(t *testing.T) {
+func TestOneUsersManySlowWritesHoldUpNoKeysThatAreRead(t *testing.T) {
 	var keys []string
 	prepare := func(a *attack) {
 		for _, n := range a.Nodes() {
@@ -60,7 +55,7 @@ func TestOneUsersSlowWritesLeaveTheSharedChain(t *testing.T) {
 			keys = append(keys, fmt.Sprint("large:", i))
 			a.Nodes()[0].SendAs(offender+1, 0, []string{"SET", keys[i], "v"}, func([]byte, error) {})
 		}
-		beginChains(a)
+		beginMeetings(a)
 		for _, n := range a.Nodes() {
 			n.Evict()
 		}
@@ -73,7 +68,6 @@ func TestOneUsersSlowWritesLeaveTheSharedChain(t *testing.T) {
 	})
 }
 
-// Ordinary users share a chain, or a connection that reads the keys of two would wait for each in turn.
 func TestR20WaitsForTwoUsersWritesOverlap(t *testing.T) {
 	const bound = 50 * ms
 	scenario(t, Options{Geography: "kestrel", MaxClockOffset: bound, Buckets: 1 << 16}, func(w *World) {
@@ -110,7 +104,7 @@ func TestR20WaitsForTwoUsersWritesOverlap(t *testing.T) {
 }
 
 // An XADD waits for the busy user's writes, and the writes on its connection wait for it. But nothing is slow,
-// so they must stay on the shared chain.
+// so the waits of reads must not add up.
 func TestABusyUserBesideAnXaddKeepsNoReadsWaiting(t *testing.T) {
 	const bound = 50 * ms
 	scenario(t, Options{Geography: "kestrel", MaxClockOffset: bound, Buckets: 1 << 16}, func(w *World) {
