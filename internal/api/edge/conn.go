@@ -65,6 +65,8 @@ type conn struct {
 
 	now time.Time // zero until somebody asks, each time that mu is taken
 
+	listening *listening // usually nil
+
 	multi multi
 	session
 	order *sequence.Queue[*request] // of the untagged replies
@@ -266,6 +268,7 @@ func (c *conn) release() {
 	c.mu.Lock()
 	c.edge.memory.add(-c.pendingBytes)
 	c.lane.release()
+	c.listening.close()
 	c.logOut()
 	c.mu.Unlock()
 	c.out.drain()

@@ -13,6 +13,8 @@
 //	session.go   logins, and the few other commands that the edge answers itself
 //	request.go   a command that waits for its reply
 //	lane.go      the sockets of a relay.Relay, which keeps commands in order
+//	listening.go subscriptions and tracking
+//	feed.go      what brings those their news from some node, with feedline.go
 //	upstream.go  a Go client for each login
 //	buffers.go   memory, and its bounds
 //
@@ -29,6 +31,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
@@ -71,6 +74,7 @@ type Edge struct {
 	upstreams *upstreams
 	tokens    *tokens
 	memory    budget
+	courier   *notify.Courier
 
 	mu     sync.Mutex
 	conns  map[*conn]struct{}
@@ -83,6 +87,7 @@ func New(o Options) *Edge {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	e := &Edge{options: o, tokens: newTokens(), conns: map[*conn]struct{}{}}
 	e.memory.limit = cmp.Or(o.MaxBuffered, 256<<20)
+	e.courier = notify.NewCourier(int(e.memory.limit) / 2)
 	e.upstreams = newUpstreams(&e.options)
 	e.upstreams.warmUp()
 	return e

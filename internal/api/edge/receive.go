@@ -185,9 +185,9 @@ func (g guest) takeQuickly() bool {
 	return true
 }
 
-// isQuick is false for a command that may have to wait for a login.
+// isQuick is false for a command that may have to wait for a login, or for its keys to be tracked.
 func (g guest) isQuick(w *words) bool {
-	if w.err != nil || w.route == ownCommand {
+	if w.err != nil || w.route == ownCommand || g.listening.tracks() {
 		return false
 	}
 	return w.tag == nil || g.tagging != nil

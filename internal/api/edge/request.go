@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/perchdb/perch/client"
+	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/relay"
@@ -44,11 +45,12 @@ type request struct {
 	isScan    bool
 	isWatched bool // an EXEC that replies null in place of a refusal
 
-	reply []byte
+	reply  []byte
+	flight *notify.Flight // nil unless its keys are tracked
 }
 
 func (c *conn) newRequest(w *words) *request {
-	r := &request{conn: c, upstream: c.upstream}
+	r := &request{conn: c, upstream: c.upstream, flight: c.listening.depart()}
 	if w.tag != nil {
 		r.header = resp.AppendBulk(resp.AppendArray(nil, 2), w.tag)
 		c.tagged++
@@ -218,6 +220,7 @@ func (r *request) reword(refusal []byte) []byte {
 func (r *request) Reply() {
 	c := r.conn
 	c.out.add(r.header, r.reply)
+	c.listening.land(r.flight)
 	r.reply = nil
 	r.charge(-r.size)
 	c.pending--

@@ -34,9 +34,9 @@ var routesOfKinds = [...]route{
 
 // localCommands covers the commands that a node has outside that table.
 var localCommands = [...][]string{
-	keyless:     {"PING", "ECHO", "TIME", "LASTTICK", "LOGID", "SELECT", "INFO", "ROLE", "READONLY", "READWRITE", "COMMAND", "CONFIG"},
+	keyless:     {"PING", "ECHO", "TIME", "LASTTICK", "LOGID", "SELECT", "INFO", "ROLE", "READONLY", "READWRITE", "COMMAND", "CONFIG", "PUBSUB"},
 	transaction: {"MULTI", "EXEC", "DISCARD", "UNWATCH"},
-	ownCommand:  {"QUIT", "RESET", "AUTH", "HELLO", "CLIENT"},
+	ownCommand:  {"QUIT", "RESET", "AUTH", "HELLO", "CLIENT", "SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE", "UNSUBSCRIBE", "PUNSUBSCRIBE", "SUNSUBSCRIBE"},
 }
 
 func routeOf(name []byte) route {
@@ -89,6 +89,9 @@ func split(args [][]byte, err error) words {
 	w.once = w.args[:len(w.args)-len(rest)]
 	w.args = rest
 	w.route = routeOf(rest[0])
+	if w.route == keyless && kv.IsConfigSet(rest) {
+		w.route = write
+	}
 	return w
 }
 

@@ -89,6 +89,7 @@ func (c *conn) become(hello resp.Hello) error {
 	c.logOut()
 	c.hello = hello
 	c.upstream = u
+	c.listening.logIn(hello.User)
 	c.unwatch = context.AfterFunc(u.revoked, c.kill)
 	c.lane.relay.Reconnect()
 	poll.Redate(c.socket, u.knownTick()) // Before the first login the edge may have known none.

@@ -23,6 +23,7 @@ func (c *conn) take(w *words) {
 		w.err = cmp.Or(c.connect(), w.err)
 	}
 	switch {
+	case (c.listening != nil || w.route == ownCommand) && c.heed(w):
 	case w.err != nil:
 		c.reject(w, w.err)
 	case w.route == ownCommand:

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/sys/access"
@@ -35,6 +36,7 @@ var (
 var keyless = []string{
 	"PING", "ECHO", "HELLO", "AUTH", "RESET", "TIME", "LASTTICK", "LOGID", "SELECT", "INFO", "CLIENT", "CONFIG", "COMMAND",
 	"MULTI", "EXEC", "DISCARD", "UNWATCH", "ROLE", "READONLY", "READWRITE", "SENTINEL",
+	"SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE", "UNSUBSCRIBE", "PUNSUBSCRIBE", "SUNSUBSCRIBE", "PUBSUB", // Package notify checks their channels.
 }
 
 // A session is who is at the other end of a connection. It belongs to the receiver.
@@ -119,6 +121,12 @@ func (c *conn) authorize(r *request) error {
 func (c *conn) permit(command *kv.Command, args [][]byte) error {
 	if command.IsEvalOrScript() {
 		return c.permitScript(command, args)
+	}
+	if command.Publishes() {
+		return notify.CheckPublish(c.user, args[1])
+	}
+	if command == &kv.SetEvents {
+		return c.permitEverywhere(access.Administer, "config|set")
 	}
 	right := access.Write
 	switch command.Kind {

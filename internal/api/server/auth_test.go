@@ -99,6 +99,9 @@ func TestEveryCommandKeepsToThePrefixes(t *testing.T) {
 		if command.IsScript() { // TestAScriptHasItsUsersRights has the subcommands that touch no key.
 			args[1] = "FLUSH"
 		}
+		if command.Publishes() {
+			args[1] = "secret"
+		}
 		if command.Name == "KEYS" {
 			args[1] = "en*"
 		}

@@ -69,6 +69,9 @@ type conn struct {
 	watcher   watcher
 	mustWatch bool // its name has the part onlyWatched
 
+	listening *listening // may be nil
+	listens   bool       // it has subscribed, or turned tracking on
+
 	mayBeGoRedis bool // see wording
 
 	// order has the untagged commands that wait, and the time that reads go by.
@@ -125,6 +128,7 @@ func (c *conn) run() {
 	for c.pending > 0 && !c.dead {
 		c.roomy.Wait()
 	}
+	c.listening.close()
 	c.mu.Unlock()
 
 	c.mail.close()
@@ -217,6 +221,9 @@ func (c *conn) take(r *request) (taken bool) {
 		c.noteScreened(r)
 	}
 	if r.isForScripts() && !c.prepareScript(r) {
+		return false
+	}
+	if (c.listens || r.local != nil) && !c.heed(r) {
 		return false
 	}
 	if c.multi.open || r.local != nil || r.err != nil || r.is(kv.Watch) {

@@ -58,6 +58,7 @@ func (s *Server) infoSections(port Port) []infoSection {
 		}},
 		{"Persistence", []infoField{{"loading", 0}}},
 		{"Replication", s.replicationFields(port)},
+		{"Notifications", s.notifyFields()},
 		{"Perch", s.perchFields(now, stats)},
 	}
 }

@@ -58,6 +58,7 @@ func init() {
 			{"DOCS", -2, commandDocs},
 		})},
 	}
+	localCommands = append(localCommands, listenCommands()...)
 }
 
 func lookup(table []localCommand, name []byte) *localCommand {
@@ -101,6 +102,7 @@ func ping(c *conn, args [][]byte) {
 }
 
 func reset(c *conn, _ [][]byte) {
+	c.listening.reset()
 	c.version = resp.V2
 	c.setName("")
 	c.out = resp.AppendStatus(c.out, "RESET")
@@ -174,7 +176,7 @@ func clientGetName(c *conn, _ [][]byte) {
 }
 
 // configGet knows the settings that tools ask about, with the values that
-// describe Perch best. None can be changed.
+// describe Perch best. Only one can be changed: see resolveConfigSet.
 func configGet(c *conn, args [][]byte) {
 	settings := [][2]string{
 		{"appendfsync", "always"},
@@ -182,6 +184,7 @@ func configGet(c *conn, args [][]byte) {
 		{"databases", "1"},
 		{"maxclients", fmt.Sprint(c.server.options.MaxConnections)},
 		{"maxmemory-policy", "noeviction"},
+		{kv.EventsSetting, ""},
 		{"save", ""},
 	}
 	settings = slices.DeleteFunc(settings, func(setting [2]string) bool {
@@ -192,6 +195,9 @@ func configGet(c *conn, args [][]byte) {
 	})
 	c.out = c.version.AppendMap(c.out, len(settings))
 	for _, setting := range settings {
+		if setting[0] == kv.EventsSetting {
+			setting[1] = c.eventsSetting()
+		}
 		c.out = resp.AppendBulk(resp.AppendBulk(c.out, setting[0]), setting[1])
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
@@ -71,6 +72,8 @@ type pending struct {
 	inFull  bool      // see retryOutgrown
 	refusal error     // why it must not be started, if known on arrival
 
+	flight *notify.Flight // nil unless its keys are tracked
+
 	wanted context.Context // for a query or a scan; it ends when that is to give up
 
 	// These are for the lull, and are not set if it is tagged.
@@ -123,6 +126,7 @@ func (c *conn) keep(r *request) *pending {
 	}}
 	p.user = r.user
 	p.locals = r.locals
+	p.flight = c.listening.depart()
 	p.Line = uint32(c.firstOwner.User())
 	p.size, p.arrived = pendingOverhead+len(p.tag), c.now().Mono
 	if p.locals != nil {
@@ -170,6 +174,9 @@ func (c *conn) encode(p *pending, r *request) {
 	if p.err == nil && p.command.RunsScript(r.args) {
 		p.encoded = kv.ForScripts(p.encoded, p.user, date.Wall-dating.NotTooLate(now).Wall)
 	}
+	if p.is(kv.Write) {
+		p.encoded = c.forListeners(p.encoded, r)
+	}
 	if p.is(kv.Watch) {
 		p.encoded = p.watches.Watch(c.owner, p.encoded)
 	}
@@ -192,6 +199,7 @@ func (c *conn) discard(p *pending) {
 	c.pending, c.pendingBytes = c.pending-1, c.pendingBytes-p.size
 	c.share.buffered.add(-p.size)
 	c.mail.sent(p.reply)
+	c.listening.land(p.flight)
 }
 
 // launch hands a command over, and returns at once. It comes back by done.

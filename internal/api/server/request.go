@@ -83,6 +83,9 @@ func (r *request) resolve() error {
 	if r.command = kv.Lookup(args[0]); r.command != nil {
 		return r.command.Check(args)
 	}
+	if kv.IsConfigSet(args) {
+		return r.resolveConfigSet()
+	}
 	if r.local = lookup(localCommands, args[0]); r.local != nil {
 		r.last = r.local.name == "QUIT"
 		return kv.CheckArity(r.local.name, r.local.arity, len(args))

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
@@ -120,6 +121,10 @@ type Server struct {
 
 	fetchers fetchers
 
+	hub     *notify.Hub
+	courier *notify.Courier
+	vigil   vigil
+
 	scans      scanTurns
 	scanSlices *fair.Turns
 	inquiries  *fair.Turns // for INFO
@@ -181,6 +186,7 @@ func New(o Options) *Server {
 	s.scripting = fair.NewTurns(scriptTurns())
 	s.building = fair.NewTurns(max(o.MaxBuilders, 1))
 	s.builders.New = s.newBuilder
+	s.startNotifying()
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.abandoned, s.abandon = context.WithCancel(context.Background())
 	return s

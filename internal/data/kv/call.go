@@ -180,6 +180,13 @@ func (c *call) loadAs(i int, kind byte) (value, error) {
 // store gives the i-th key a new value in place of the old. The change is only noted
 // here, and the command does not see it unless it has called stage.
 func (c *call) store(i int, old, v value) {
+	if v.exists() && !old.exists() {
+		c.raise(i, eventNew)
+	}
+	c.storeQuietly(i, old, v)
+}
+
+func (c *call) storeQuietly(i int, old, v value) {
 	if !c.afford(storeWork(c.keys[i], maxRecordHeader+len(v.payload), old.deadline, v.deadline)) {
 		return
 	}
@@ -199,13 +206,13 @@ func (c *call) store(i int, old, v value) {
 // overwrite is store for a command that has no use for the old value. The old deadline
 // must still leave the index, so it is read, but only if the key may have one. Nodes differ
 // in that guess, so the read has no charge of its own, and must find no deadline that a node
-// which skips it would miss.
+// which skips it would miss. raiseSets must come first.
 func (c *call) overwrite(i int, v value) {
 	var old value
 	if c.mayBeIndexed(i) && !c.overdrawn() {
 		old = parseRecord(c.read(i, maxRecordHeader))
 	}
-	c.store(i, old, v)
+	c.storeQuietly(i, old, v)
 }
 
 // mayBeIndexed reports whether the i-th key may have had a deadline when the command began.

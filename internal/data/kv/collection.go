@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/notice"
 )
 
 // A collection is a hash or a set. It is one record, whose payload is its items in
@@ -246,13 +247,16 @@ func countItems(c *call, s collection) error      { return c.replyCount(c.count(
 
 func removeItems(c *call, s collection) error {
 	removed := c.merge(&s, c.collect(typeSet, c.args[2:]), difference)
-	return c.saveCounted(s, removed)
+	if s.kind == typeHash {
+		return c.saveCounted(s, removed, eventHdel)
+	}
+	return c.saveCounted(s, removed, eventSrem)
 }
 
 // saveCounted replies with the number of items that came or went.
-func (c *call) saveCounted(s collection, changed int) error {
+func (c *call) saveCounted(s collection, changed int, event *notice.Event) error {
 	if changed > 0 {
-		if err := c.save(s); err != nil {
+		if err := c.saveRaising(s, event); err != nil {
 			return err
 		}
 	}

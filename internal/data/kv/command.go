@@ -237,6 +237,9 @@ func Resolve(args [][]byte) (*Command, error) {
 	if command == nil && resp.Is(args[0], writeTransaction.Name) {
 		return resolveTransaction(args)
 	}
+	if command == nil && IsConfigSet(args) {
+		command = &SetEvents
+	}
 	if command == nil {
 		return nil, UnknownCommand(args)
 	}

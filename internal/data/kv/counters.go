@@ -53,6 +53,7 @@ func (c *call) add(step int64) error {
 	}
 	var digits [20]byte
 	c.store(0, old, value{typeString, old.deadline, strconv.AppendInt(digits[:0], n+step, 10)})
+	c.raise(0, eventIncrBy)
 	return c.replyInt(n + step)
 }
 
@@ -69,6 +70,7 @@ func incrByFloat(c *call, old value) error {
 		return err
 	}
 	c.store(0, old, value{typeString, old.deadline, sum})
+	c.raise(0, eventIncrByFloat)
 	return c.replyBulk(sum)
 }
 

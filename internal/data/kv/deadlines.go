@@ -186,6 +186,7 @@ func reap(c *call) error {
 		}
 		if deadline, old := int64(numberOf(entry)), c.head(i); old.deadline == deadline && deadline != 0 {
 			c.remove(i, old)
+			c.raise(i, eventExpired)
 			ended = append(ended, key)
 		} else {
 			c.op.others = append(c.op.others, deadlineEntry(deadline, key, nil))

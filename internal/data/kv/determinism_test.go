@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv/kvtest"
+	"github.com/perchdb/perch/internal/data/notice"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -37,6 +38,7 @@ func TestOneLogHasOneResult(t *testing.T) {
 				second.step()
 			}
 			second.save()
+			compareNotices(t, first.Notices().Take(nil), second.Notices().Take(nil))
 			want, got := savedLines(first.state), savedLines(second.state)
 			for i := range min(len(got), len(want)) {
 				if got[i] != want[i] {
@@ -90,7 +92,7 @@ var (
 		"DEL K", "DEL K K K", "UNLINK K K", "RENAME K K", "RENAMENX K K",
 		"EXPIRE K N", "EXPIREAT K A", "PEXPIRE K T", "PEXPIREAT K A", "PEXPIREAT K A GT", "PERSIST K",
 		"HSET K V V V V", "HMSET K V V", "HDEL K V", "HINCRBY K V 2", "HINCRBYFLOAT K V 0.5", "HSETNX K V V",
-		"SADD K V V", "SREM K V", "SMOVE K K V", "XADD perch:log * a V",
+		"SADD K V V", "SREM K V", "SMOVE K K V", "XADD perch:log * a V", "PUBLISH K V", "SPUBLISH K V",
 		"GET K", "MGET K K", "EXISTS K K", "TYPE K", "PTTL K", "HGETALL K", "HMGET K V V", "SUNION K K", "SSCAN K 0 MATCH *1*",
 		"EVAL S 2 K K V", "EVAL S 2 K K V", "EVALSHA H 2 K K V", "EVALSHA H 2 K K V", "EVALSHA H 2 G K V", "EVAL S 2 G G V",
 		"EVAL_RO S 2 K K V", "EVALSHA_RO H 2 G K V", "SCRIPT LOAD S", "SCRIPT EXISTS H H", "SCRIPT FLUSH", "APPEND G V", "GET G",
@@ -100,6 +102,7 @@ var (
 	randomLoners = []string{
 		"FLUSHALL", "FLUSHDB", "FENCE 1", "FENCE 1 N", "FENCEBY 1 N 2", "FENCE 1 N",
 		"MSETFENCED 1 N K V", "MSETFENCED 1 N K V", "MSETFENCED 1 N K V K V",
+		"CONFIG SET notify-keyspace-events KEAn", "CONFIG SET notify-keyspace-events Egx",
 	}
 )
 
@@ -110,6 +113,7 @@ var randomScripts = []string{
 	"redis.call('DEL', KEYS[1]) local key = 'bull:' .. #ARGV[1] % 3 redis.call('SET', key, (redis.call('GET', key) or '') .. 1)",
 	"local t = {} for _, key in pairs(KEYS) do t[key] = redis.pcall('GET', key) end return redis.sha1hex(cjson.encode(t))",
 	"return redis.call('MGET', 'bull:0', 'bull:1', 'bull:2')",
+	"redis.call('SET', KEYS[1], redis.call('PUBLISH', KEYS[2], math.random(1000))) redis.call('SPUBLISH', 'c', ARGV[1])",
 }
 
 // briefTokens lets tokens and watches be forgotten several times in one log.
@@ -147,6 +151,7 @@ func newLogWriter(t *testing.T, random *rand.Rand) *logWriter {
 	w := &logWriter{node: newNode(t), random: random, millis: 1_000_000}
 	w.twin = twinOfBan42(t)
 	w.Once = briefTokens
+	collectNotices(w.Machine)
 	w.Retention.StreamBytes = 1 << 20
 	memory := 2000 + random.Int64N(30_000)
 	w.Retention.TokenMemory = func() int64 { return memory/2 + random.Int64N(memory) }
@@ -242,7 +247,12 @@ func (w *logWriter) encode(owner Owner, conn int, args [][]byte) []byte {
 		w.t.Fatal(err)
 	}
 	SetKnownTick(command, w.Tick())
-	return owner.Claim(command)
+	command = owner.Claim(command)
+	_, args, _ = CutOnce(args)
+	if resolved, _ := Resolve(args); resolved.Kind == Write {
+		command = ForListeners(command, resolved, args, uint64(conn), func(m notice.Message) int { return len(m.Payload) })
+	}
+	return command
 }
 
 // meter gives some commands so small an allowance that they may run out, and
@@ -338,6 +348,7 @@ func newLogReplayer(t *testing.T, random *rand.Rand, log []loggedResult) *logRep
 	state := kvtest.NewState()
 	r := &logReplayer{Machine: NewMachine(coldState{state, random}), t: t, random: random, state: state, log: log}
 	r.Once = briefTokens
+	collectNotices(r.Machine)
 	return r
 }
 

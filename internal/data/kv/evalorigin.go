@@ -112,8 +112,8 @@ func isAboutTime(word []byte) bool {
 //
 //	formScripting | doubt | size | (right:8 | size | prefix)… | a command
 //
-// The rights are the user's within the groups. Each node has its own file of users, and those may differ
-// for a while. Where there are no users, the size of the rights is zero.
+// The rights are the user's within the groups, and over the channels to which it may publish. Each node has its
+// own file of users, and those may differ for a while. Where there are no users, the size of the rights is zero.
 type scripting struct {
 	doubt int64        // by how many milliseconds true time may be before the command's
 	user  *access.User // nil may do anything
@@ -139,7 +139,7 @@ func encodeRights(user *access.User) (rights []byte) {
 	rights = appendField(append(rights, byte(access.Read)), StreamKey)
 	for right, prefixes := range [...][]string{access.Read: user.Read, access.Write: user.Write, access.Administer: user.Admin} {
 		for _, prefix := range prefixes {
-			if reachesAGroup(prefix) {
+			if access.Right(right) != access.Read || reachesAGroup(prefix) {
 				rights = appendField(append(rights, byte(right)), prefix)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/notice"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/calendar"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -160,13 +161,20 @@ func (c *Command) Date(args [][]byte, dating calendar.Dating, now wire.Time) (wi
 }
 
 // storeUntil stores the first key's value with a deadline. One that had passed by the
-// command's own time deletes the key.
-func (c *call) storeUntil(old, v value, deadline int64) {
-	v.deadline = deadline
+// command's own time deletes the key, and raises none of the given events.
+func (c *call) storeUntil(old, v value, deadline int64, events ...*notice.Event) {
 	if deadline <= c.now() {
-		v = value{}
+		c.remove(0, old)
+		if old.exists() {
+			c.raise(0, eventExpired)
+		}
+		return
 	}
+	v.deadline = deadline
 	c.store(0, old, v)
+	for _, event := range events {
+		c.raise(0, event)
+	}
 }
 
 func ttl(form *timeForm) func(*call) error {
@@ -230,7 +238,7 @@ func expire(form *timeForm) func(*call) error {
 		old := c.load(0)
 		allowed := old.exists() && options.allow(old.deadline, deadline)
 		if allowed {
-			c.storeUntil(old, old, deadline)
+			c.storeUntil(old, old, deadline, eventExpire)
 		}
 		return c.replyBool(allowed)
 	}
@@ -240,6 +248,7 @@ func persist(c *call) error {
 	old := c.load(0)
 	if old.deadline != 0 {
 		c.store(0, old, value{kind: old.kind, payload: old.payload})
+		c.raise(0, eventPersist)
 	}
 	return c.replyBool(old.deadline != 0)
 }

@@ -92,3 +92,14 @@ func Matches(pattern, name []byte) bool {
 	budget := math.MaxInt
 	return glob(pattern).matches(name, &budget)
 }
+
+// PatternPrefix returns what all of a pattern's matches start with, or the reply for a pattern that is too long.
+func PatternPrefix(pattern []byte) ([]byte, error) {
+	g, err := parseGlob(pattern)
+	return g.prefix(), err
+}
+
+// MatchesWithin is Matches for names of any length. Its result means nothing if it leaves the budget negative.
+func MatchesWithin(pattern, name []byte, budget *int) bool {
+	return glob(pattern).matches(name, budget)
+}

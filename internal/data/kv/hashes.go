@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/notice"
 )
 
 var (
@@ -67,7 +68,7 @@ func (c *call) setFields() (added int, err error) {
 		return 0, err
 	}
 	added = c.put(&h, c.collect(typeHash, c.args[2:]))
-	return added, c.save(h)
+	return added, c.saveRaising(h, eventHset)
 }
 
 func hsetNX(c *call, h collection) error {
@@ -75,7 +76,7 @@ func hsetNX(c *call, h collection) error {
 		return c.replyCount(0)
 	}
 	added := c.put(&h, c.collect(typeHash, c.args[2:]))
-	return c.saveCounted(h, added)
+	return c.saveCounted(h, added, eventHset)
 }
 
 func hincrBy(c *call) error {
@@ -83,7 +84,7 @@ func hincrBy(c *call) error {
 	if !ok {
 		return errNotInteger
 	}
-	return c.changeField(func(old []byte, found bool) ([]byte, error) {
+	return c.changeField(eventHincrBy, func(old []byte, found bool) ([]byte, error) {
 		n, ok := resp.ParseInt(old)
 		switch {
 		case found && !ok:
@@ -103,7 +104,7 @@ func hincrByFloat(c *call) error {
 	if step.IsInf() {
 		return errInfiniteStep
 	}
-	return c.changeField(func(old []byte, found bool) ([]byte, error) {
+	return c.changeField(eventHincrByFloat, func(old []byte, found bool) ([]byte, error) {
 		n, ok := c.parseFloat(old)
 		if found && !ok {
 			return nil, errFieldNotFloat
@@ -117,7 +118,7 @@ func hincrByFloat(c *call) error {
 }
 
 // changeField gives the field that the command names a value made from its old one.
-func (c *call) changeField(change func(old []byte, found bool) ([]byte, error)) error {
+func (c *call) changeField(event *notice.Event, change func(old []byte, found bool) ([]byte, error)) error {
 	h, err := c.collection(0, typeHash)
 	if err != nil {
 		return err
@@ -127,5 +128,5 @@ func (c *call) changeField(change func(old []byte, found bool) ([]byte, error)) 
 		return err
 	}
 	c.put(&h, c.collect(typeHash, [][]byte{c.args[2], value}))
-	return c.save(h)
+	return c.saveRaising(h, event)
 }

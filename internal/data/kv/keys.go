@@ -62,6 +62,7 @@ func deleteKeys(c *call) error {
 	for i := range c.keys {
 		if old := c.head(i); old.exists() {
 			c.remove(i, old)
+			c.raise(i, eventDel)
 			n++
 		}
 	}
@@ -93,8 +94,13 @@ func (c *call) move(overwrite bool) (moved bool, err error) {
 	if target.exists() && !overwrite || bytes.Equal(c.keys[0], c.keys[1]) {
 		return false, nil
 	}
+	if target.exists() { // Valkey deletes it first.
+		c.raise(1, eventNew)
+	}
 	c.store(1, target, source)
 	c.remove(0, source)
+	c.raise(0, eventRenameFrom)
+	c.raise(1, eventRenameTo)
 	return true, nil
 }
 

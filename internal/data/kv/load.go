@@ -1,6 +1,10 @@
 package kv
 
-import "math"
+import (
+	"math"
+
+	"github.com/perchdb/perch/internal/data/notice"
+)
 
 // A cache is a state that keeps only some of its keys in memory.
 type cache interface {
@@ -68,7 +72,7 @@ func (o *op) readsKeys(wantReply bool) bool {
 
 // needsNoRead reports whether the op only overwrites keys that have no deadline.
 func (o *op) needsNoRead() bool {
-	if !o.blind() {
+	if !o.blind() || o.machine.Events()&notice.New != 0 {
 		return false
 	}
 	for _, hash := range o.hashes {

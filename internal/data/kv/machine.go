@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/notice"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/expiry"
 	"github.com/perchdb/perch/internal/protocol/once"
@@ -100,6 +101,8 @@ type Machine struct {
 	tip        tip
 	tokenBytes atomic.Int64
 	knownTick  atomic.Uint64
+	events     atomic.Uint32 // a notice.Classes
+	notices    notice.Queue
 }
 
 // NewMachine returns a machine that goes on from what state has saved.
@@ -153,6 +156,7 @@ func (m *Machine) Reload() {
 	m.deadlines = loadDeadlines(m.state)
 	m.largeHeaders.clear()
 	m.stream = loadStream(m.state)
+	m.reloadNotices(m.stream.last)
 	m.tip.publish(&m.stream)
 	m.tokenBytes.Store(m.tokens.memory() + m.watches.memory())
 }
@@ -166,7 +170,7 @@ func (m *Machine) parse(command []byte) staged {
 	}
 	switch form, size := command[0], len(command); {
 	case form == formClient, form == formTied, form == formWatching, form == formOwned, form == formReap,
-		form == formOnceStated, form == formOnceAssumed, form == formFinal, form == formScripting:
+		form == formOnceStated, form == formOnceAssumed, form == formFinal, form == formScripting, form == formNotifying:
 		o, err := m.parseOp(command)
 		if err != nil {
 			return unreadable{err: err}

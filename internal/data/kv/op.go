@@ -61,7 +61,8 @@ type op struct {
 
 	lackedTime                  bool // a script needed the time, and was undone
 	runsScripts, flushesScripts bool
-	*opScripts                  // nil unless it has an EVAL or a SCRIPT
+	news                        *opNews // nil unless it has to do with notifications
+	*opScripts                          // nil unless it has an EVAL or a SCRIPT
 
 	room struct {
 		args    [3][]byte
@@ -90,6 +91,9 @@ func (m *Machine) parseOp(encoded []byte) (o *op, err error) {
 		if o.watched, encoded, _ = cutField(encoded[1:]); len(encoded) == 0 || len(o.watched)%watchedSize != 0 {
 			return nil, errUnreadable
 		}
+	}
+	if encoded = o.cutNotifying(encoded); len(encoded) == 0 {
+		return nil, errUnreadable
 	}
 	var forScripts scripting
 	if encoded = forScripts.cut(encoded); len(encoded) == 0 {
@@ -237,6 +241,7 @@ func (o *op) Settle(changes []machine.Mutation) []machine.Mutation {
 		return changes
 	}
 	entry := m.stream.add(m.spare.take(entryHeaderSize+len(o.entry)), o.slot, o.entry, m.squeeze.least(&m.Retention))
+	o.announce(m.stream.last)
 	m.tip.publish(&m.stream)
 	return append(changes, m.record(recordEntry, m.stream.last, entry))
 }

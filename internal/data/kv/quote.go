@@ -420,6 +420,8 @@ func tariffOf(command *Command, args [][]byte) tariff {
 		t = tariff{perArgByte: workPerStoredByte, grows: byValue, value: 3}
 	case "DEL", "UNLINK", "EXISTS", "TYPE", "TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME", "WATCH", "XADD", "FENCE", "FENCEBY", "EXPIRED":
 		t = tariff{grows: byNothing}
+	case "PUBLISH", "SPUBLISH", "CONFIG":
+		t = tariff{fixed: workPerStore, perArgByte: workPerStoredByte, grows: byNothing}
 	case "FLUSHALL", "FLUSHDB":
 		t = tariff{fixed: workPerFlush, grows: byNothing}
 	case "GET", "MGET", "STRLEN", "GETRANGE":

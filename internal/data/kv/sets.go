@@ -13,7 +13,7 @@ func smembers(c *call, s collection) error {
 
 func sadd(c *call, s collection) error {
 	added := c.put(&s, c.collect(typeSet, c.args[2:]))
-	return c.saveCounted(s, added)
+	return c.saveCounted(s, added, eventSadd)
 }
 
 // keptSet loads a set that outlives later loads.
@@ -36,13 +36,18 @@ func smove(c *call) error {
 		return c.replyBool(found)
 	}
 	member := c.collect(typeSet, c.args[3:])
-	if c.put(&target, member) > 0 {
+	added := c.put(&target, member) > 0
+	if added {
 		if err := c.save(target); err != nil { // first, since only it can fail
 			return err
 		}
 	}
 	removed := c.merge(&source, member, difference)
-	return c.saveCounted(source, removed)
+	err = c.saveCounted(source, removed, eventSrem)
+	if added {
+		c.raise(1, eventSadd)
+	}
+	return err
 }
 
 // combine makes a command that merges its keys' sets into the first.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/notice"
 	"github.com/perchdb/perch/internal/sys/flat"
 )
 
@@ -118,6 +119,7 @@ func (o setOptions) allow(old value) bool {
 
 func set(c *call) error {
 	if len(c.args) == 3 {
+		c.raiseSets()
 		c.overwrite(0, text(c.args[2]))
 		return c.replyOK()
 	}
@@ -146,10 +148,12 @@ func (c *call) set(payload []byte, options setOptions) error {
 	switch {
 	case allowed && options.expiry.other: // KEEPTTL
 		c.store(0, old, value{typeString, old.deadline, payload})
+		c.raise(0, eventSet)
 	case allowed && deadline != 0:
-		c.storeUntil(old, text(payload), deadline)
+		c.storeUntil(old, text(payload), deadline, eventSet, eventExpire)
 	case allowed:
 		c.store(0, old, text(payload))
+		c.raise(0, eventSet)
 	}
 	switch {
 	case options.get:
@@ -170,18 +174,21 @@ func setNX(c *call) error {
 	absent := !c.head(0).exists()
 	if absent {
 		c.store(0, value{}, text(c.args[2]))
+		c.raise(0, eventSet)
 	}
 	return c.replyBool(absent)
 }
 
 func getSet(c *call, old value) error {
 	c.store(0, old, text(c.args[2]))
+	c.raise(0, eventSet)
 	return c.replyString(old)
 }
 
 func getDel(c *call, old value) error {
 	if old.exists() {
 		c.remove(0, old)
+		c.raise(0, eventDel)
 	}
 	return c.replyString(old)
 }
@@ -209,9 +216,10 @@ func getEx(c *call) error {
 	case err != nil:
 		return err
 	case deadline != 0:
-		c.storeUntil(old, old, deadline)
+		c.storeUntil(old, old, deadline, eventExpire)
 	case option.other && old.deadline != 0: // PERSIST
 		c.store(0, old, text(old.payload))
+		c.raise(0, eventPersist)
 	}
 	return c.replyString(old)
 }
@@ -234,6 +242,7 @@ func msetNX(c *call) error {
 // setPairs stores only the last value of a key that is named twice. A read that was
 // admitted before the write arrived, and then delayed, could see an earlier one.
 func (c *call) setPairs() {
+	c.raiseSets()
 	var last flat.Map[int] // for each hash, one more than the last place that has it
 	for i, hash := range c.hashes {
 		last.Put(hash, i+1)
@@ -269,13 +278,14 @@ func delIfEq(c *call, old value) error {
 	equal := old.exists() && bytes.Equal(old.payload, c.args[2])
 	if equal {
 		c.remove(0, old)
+		c.raise(0, eventDel)
 	}
 	return c.replyBool(equal)
 }
 
 func appendText(c *call, old value) error {
 	c.work += len(old.payload) + len(c.args[2])
-	return c.rewrite(old, slices.Concat(old.payload, c.args[2]))
+	return c.rewrite(old, slices.Concat(old.payload, c.args[2]), eventAppend)
 }
 
 func setRange(c *call) error {
@@ -299,14 +309,15 @@ func setRange(c *call) error {
 		c.work += len(payload)
 		copy(payload, old.payload)
 		copy(payload[offset:], patch)
-		return c.rewrite(old, payload)
+		return c.rewrite(old, payload, eventSetRange)
 	}
 }
 
 // rewrite replaces a string, and replies with its new length.
-func (c *call) rewrite(old value, payload []byte) error {
+func (c *call) rewrite(old value, payload []byte, event *notice.Event) error {
 	if err := c.update(0, old, typeString, payload); err != nil {
 		return err
 	}
+	c.raise(0, event)
 	return c.replyCount(len(payload))
 }

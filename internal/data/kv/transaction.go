@@ -27,7 +27,7 @@ var (
 
 // Queueable reports whether a command can be a step of a transaction.
 func (c *Command) Queueable() bool {
-	return (c.Kind == Read || c.Kind == Write) && c.Keys != everything && !c.UsesFence()
+	return (c.Kind == Read || c.Kind == Write) && c.Keys != everything && !c.UsesFence() && c != &SetEvents
 }
 
 // A Transaction collects steps. The zero value has none.

@@ -36,6 +36,8 @@ var shapes = []string{
 	"EXISTS key key", "TYPE key", "DEL key", "DEL key key", "UNLINK key key", "RENAME key key", "RENAMENX key key",
 	"TTL key", "PTTL key", "EXPIRETIME key", "PEXPIRETIME key", "PERSIST key", "EXPIRE key seconds", "EXPIRE key seconds when",
 	"PEXPIRE key millis when when", "EXPIREAT key atseconds when", "PEXPIREAT key atmillis",
+
+	"PUBLISH key text", "SPUBLISH key text",
 }
 
 // loneShapes are those that Perch does not take inside MULTI.

@@ -155,7 +155,7 @@ func readReply(in *bufio.Reader) (r reply, err error) {
 	case '%':
 		n *= 2
 		fallthrough
-	case '*', '~':
+	case '*', '~', '>':
 		r.elements = make([]reply, max(n, 0))
 		for i := 0; i < n && err == nil; i++ {
 			r.elements[i], err = readReply(in)

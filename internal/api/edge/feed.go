@@ -1,0 +1,253 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/perchdb/perch/internal/api/notify"
+	"github.com/perchdb/perch/internal/protocol/relay"
+	"github.com/perchdb/perch/internal/sys/clock"
+)
+
+// A feed repeats its names to a new node so many at a time, which keeps each request within a node's limits.
+const namesPerRequest = 512
+
+var errNoFeed = errors.New("NOLEASE no node could go on with this connection's notifications")
+
+// A feed brings one application's notifications from some node. It implements notify.Source.
+//
+// Messages have the same positions on every node. The feed passes on those of a command only once its node has marked
+// their end. So when it loses that node, it knows a position through which the application has everything, and
+// after which it has nothing. It asks another node for the rest. If none has that in time, the connection is closed.
+//
+// Tracked keys are not carried over. All are invalidated instead, when the node is lost and again when the next has taken over.
+type feed struct {
+	conn  *conn
+	login login
+	sink  notify.Sink
+	life  context.Context
+	end   context.CancelFunc
+
+	answers chan error // one for each request
+
+	mu        sync.Mutex
+	interests notify.Interests // as they will be if the present request succeeds
+	request   []byte           // nil unless the connection is waiting
+	out       *outbox          // nil unless a node has all the interests
+
+	// These belong to the feed's goroutine.
+	position uint64
+	unmarked []notify.Push
+	unacked  int // the requests with which the present line began
+	started  bool
+}
+
+func newFeed(c *conn, sink notify.Sink) *feed {
+	f := &feed{conn: c, login: c.upstream.login, sink: sink, answers: make(chan error, 1)}
+	f.life, f.end = context.WithCancel(c.alive)
+	go f.run()
+	return f
+}
+
+// Interests implements notify.Source.
+func (f *feed) Interests() *notify.Interests { return &f.interests }
+
+// Close implements notify.Source.
+func (f *feed) Close() { f.end() }
+
+// Add implements notify.Source. It lets go of the connection's lock meanwhile, as does Remove.
+func (f *feed) Add(kind notify.Kind, names [][]byte) error {
+	var added [][]byte
+	err := f.call(notify.RequestAdd, kind, names, func(name []byte) {
+		if !f.interests.Has(kind, name) {
+			f.interests.Add(kind, string(name))
+			added = append(added, name)
+		}
+	})
+	if err != nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		for _, name := range added {
+			delete(f.interests[kind], string(name))
+		}
+	}
+	return err
+}
+
+// Remove implements notify.Source. It fails only if the connection is ending.
+func (f *feed) Remove(kind notify.Kind, names [][]byte) {
+	_ = f.call(notify.RequestRemove, kind, names, func(name []byte) { delete(f.interests[kind], string(name)) })
+}
+
+// call changes the interests before it asks. The node may send messages for a new name, and be lost before its answer.
+func (f *feed) call(request string, kind notify.Kind, names [][]byte, change func(name []byte)) error {
+	f.mu.Lock()
+	if kind != notify.Key {
+		for _, name := range names {
+			change(name)
+		}
+	}
+	f.request = notify.AppendRequest(nil, request, uint64(kind), names)
+	out := f.out
+	if out != nil {
+		out.add(f.request)
+	}
+	f.mu.Unlock()
+
+	f.conn.unlockAndFlush()
+	defer f.conn.mu.Lock()
+	if out != nil {
+		out.flush()
+	}
+	select {
+	case err := <-f.answers:
+		return err
+	case <-f.life.Done():
+		return errNoFeed
+	}
+}
+
+// answer ends the connection's wait, if there is one.
+func (f *feed) answer(err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.request != nil && f.life.Err() == nil {
+		f.request = nil
+		f.answers <- err
+	}
+}
+
+func (f *feed) isAwaited() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.request != nil
+}
+
+// run is the feed's goroutine.
+func (f *feed) run() {
+	defer f.end()
+	upstreams := f.conn.edge.upstreams
+	u, err := upstreams.acquire(f.login)
+	if err == nil {
+		defer upstreams.release(u)
+		err = f.followAny(u)
+	}
+	if f.life.Err() == nil {
+		f.sink.Push(notify.CutFor("no node could go on with them: " + err.Error()))
+	}
+}
+
+// followAny goes from node to node. It returns the last one's error, once it has had none for too long.
+func (f *feed) followAny(u *upstream) error {
+	var avoid string
+	for lostAt := time.Now(); ; {
+		var err error
+		avoid, err = f.followOne(u, avoid)
+		if f.lose() {
+			lostAt = time.Now()
+		} else if time.Since(lostAt) > relay.Timeout || !clock.Sleep(f.life, connectRest) {
+			return err
+		}
+		if f.life.Err() != nil {
+			return err
+		}
+	}
+}
+
+// lose forgets a line, and reports whether it had taken over.
+func (f *feed) lose() (wasWorking bool) {
+	f.unmarked = nil
+	f.mu.Lock()
+	wasWorking = f.out != nil
+	f.out = nil
+	f.mu.Unlock()
+	if wasWorking && f.life.Err() == nil {
+		f.sink.Push(notify.Push{Type: notify.Invalidation})
+	}
+	return wasWorking
+}
+
+// opening returns the requests with which a new line takes over.
+func (f *feed) opening() (requests []byte) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.unacked = 1
+	if !f.started { // There is no position yet, and the first request has all the names.
+		return notify.AppendRequest(nil, notify.RequestStart, 0, nil)
+	}
+	for kind, names := range f.interests {
+		var all [][]byte
+		for name := range names {
+			all = append(all, []byte(name))
+		}
+		for some := range slices.Chunk(all, namesPerRequest) {
+			requests = notify.AppendRequest(requests, notify.RequestAdd, uint64(kind), some)
+			f.unacked++
+		}
+	}
+	if f.interests.Subscribed() {
+		return notify.AppendRequest(requests, notify.RequestResume, f.position, nil)
+	}
+	return notify.AppendRequest(requests, notify.RequestStart, 0, nil)
+}
+
+// take handles a frame. An error ends the line.
+func (f *feed) take(p notify.Push, out *outbox) error {
+	switch p.Type {
+	case notify.Message:
+		f.unmarked = append(f.unmarked, p)
+	case notify.Invalidation:
+		f.sink.Push(p)
+	case notify.Refusal:
+		err := errors.New(string(p.Name))
+		if f.unacked > 0 || strings.HasPrefix(err.Error(), "NOLEASE") {
+			return err
+		}
+		f.answer(err)
+	case notify.Ack:
+		f.mark(p.Position)
+		f.acknowledge(out)
+	default:
+		f.mark(p.Position)
+	}
+	return nil
+}
+
+func (f *feed) mark(position uint64) {
+	for _, p := range f.unmarked {
+		f.sink.Push(p)
+	}
+	f.unmarked = nil
+	if position != 0 { // A listener that is paused has none.
+		f.position = position
+	}
+}
+
+func (f *feed) acknowledge(out *outbox) {
+	if f.unacked == 0 {
+		f.answer(nil)
+		return
+	}
+	f.unacked--
+	if f.unacked == 0 {
+		f.takeOver(out)
+	}
+}
+
+// takeOver is for a line whose opening has been acknowledged. A request that is waiting may have come
+// after the opening was made, so it is sent again. To repeat one does no harm.
+func (f *feed) takeOver(out *outbox) {
+	if f.started { // Nobody was tracking the prefixes meanwhile.
+		f.sink.Push(notify.Push{Type: notify.Invalidation})
+	}
+	f.started = true
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.out = out
+	out.add(f.request)
+	out.flushAside()
+}

@@ -1,0 +1,119 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/perchdb/perch/client"
+	"github.com/perchdb/perch/internal/api/notify"
+	"github.com/perchdb/perch/internal/api/resp"
+)
+
+const (
+	// A node that is current marks its position twice a second. One that says nothing for so long is left.
+	feedSilence = 3 * time.Second
+
+	// A feed leaves a node that has been suspect for so long. Thousands of them should not move for a hiccup.
+	feedPatience = 100 * time.Millisecond
+
+	// The Go client repeats a suspicion more often than this, for as long as it lasts.
+	suspicionGap = 150 * time.Millisecond
+
+	// forEver is how long the Go client is told that a feed may wait.
+	forEver = 100 * 365 * 24 * time.Hour
+)
+
+var (
+	errNoNode = errors.New("no node is up")
+	errAstray = errors.New("a node of the edge's own region is well again")
+)
+
+// followOne takes frames from one node until that fails, and returns its address.
+func (f *feed) followOne(u *upstream, avoid string) (address string, _ error) {
+	ctx, leave := context.WithCancel(f.life)
+	defer leave()
+	var doubt suspicion
+	ln := u.NewLine("", avoid, func(othersAreWell bool) {
+		lasted := doubt.renew() >= feedPatience
+		if othersAreWell && (lasted || f.isAwaited()) {
+			leave()
+		}
+	})
+	if ln == nil {
+		return "", errNoNode
+	}
+	defer ln.Release()
+	ln.Await(time.Now().Add(forEver))
+	socket, err := ln.Dial(ctx)
+	if err != nil {
+		return ln.Addr(), err
+	}
+	out := newOutbox(&f.conn.edge.memory, socket, leave)
+	out.add(f.opening())
+	out.flushAside()
+	return ln.Addr(), f.read(ctx, ln, socket, out)
+}
+
+func (f *feed) read(ctx context.Context, ln *client.Line, socket net.Conn, out *outbox) error {
+	in := newInbox(&f.conn.edge.memory)
+	defer in.release()
+	var parser resp.Parser
+	var words [][]byte
+	for {
+		var used int
+		var err error
+		words, used, err = parser.Parse(in.unused(), words[:0], maxReply)
+		in.start += used
+		switch err {
+		case nil:
+			err = f.takeFrame(words, out)
+		case resp.ErrIncomplete:
+			if f.unacked == 0 && ln.Astray() {
+				return errAstray
+			}
+			err = readMore(ctx, in, socket)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (f *feed) takeFrame(words [][]byte, out *outbox) error {
+	push, err := notify.ParseFrame(words)
+	if err != nil {
+		return err
+	}
+	return f.take(push, out)
+}
+
+func readMore(ctx context.Context, in *inbox, socket net.Conn) error {
+	if in.isFull() {
+		if failure := makeRoom(ctx, in); failure != "" {
+			return errors.New(failure)
+		}
+	}
+	_ = socket.SetReadDeadline(time.Now().Add(feedSilence)) // If that fails, so does the read.
+	_, err := in.fill(socket)
+	return err
+}
+
+// A suspicion measures for how long a node has been suspect without a break.
+type suspicion struct {
+	mu          sync.Mutex
+	first, last time.Time
+}
+
+func (s *suspicion) renew() (lasted time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	if now.Sub(s.last) > suspicionGap {
+		s.first = now
+	}
+	s.last = now
+	return now.Sub(s.first)
+}

@@ -1,0 +1,175 @@
+package edge
+
+import (
+	"errors"
+
+	"github.com/perchdb/perch/internal/api/notify"
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/kv"
+)
+
+var errBehindRefusal = errors.New("ERR not started, because a command before it in its pipeline was refused")
+
+// listening joins a connection to package notify (R28). The session is the edge's own, so it outlasts any
+// node, and REDIRECT goes by the edge's ids. Its source is a feed. It implements notify.Client.
+type listening struct {
+	conn    *conn
+	session *notify.Session
+
+	flight *notify.Flight // of the command that is being taken, until that has a request
+}
+
+func (c *conn) listen() *notify.Session {
+	if c.listening == nil {
+		c.listening = &listening{conn: c}
+		c.listening.session = c.edge.courier.Open(c.listening, c.id, c.hello.User)
+	}
+	return c.listening.session
+}
+
+// tracks reports whether a command may have to wait for its keys to be tracked. It may be called on nil.
+func (l *listening) tracks() bool { return l != nil && l.session.Tracks() }
+
+// heed takes each command of a connection that listens, and each about a connection. It reports whether it has answered it.
+func (c *conn) heed(w *words) (answered bool) {
+	if l := c.listening; l != nil {
+		if l.confine(w) {
+			return true
+		}
+		l.track(w)
+	}
+	if w.err != nil || w.route != ownCommand {
+		return false
+	}
+	verb, subcommand := notify.LookupVerb(w.args[0]), notify.LookupSubcommand(w.args)
+	if verb != nil {
+		w.err = kv.CheckArity(verb.Name, verb.Arity(), len(w.args))
+	}
+	switch {
+	case w.isExactly("RESET") && c.listening != nil && w.tag == nil:
+		c.listening.session.StopTracking()
+		c.listening.session.UnsubscribeAll()
+	case w.is("HELLO"), w.is("CLIENT") && subcommand == nil: // Its reply may have the id by which another redirects to it.
+		c.listen()
+	case w.err != nil, verb == nil && subcommand == nil:
+	case w.tag != nil:
+		w.err = notify.ErrTagged
+	case c.multi.open:
+		w.err = kv.ErrNotQueueable
+	case verb != nil:
+		w.err = c.runVerb(verb, w.args[1:])
+		return w.err == nil
+	default:
+		var reply []byte
+		if reply, w.err = subcommand.Run(c.listen(), w.args); w.err == nil {
+			c.reply(w, c.hello.Version.AppendReply(nil, reply))
+			return true
+		}
+	}
+	return false
+}
+
+// runVerb waits for the earlier replies, since confirmations do not pass through the connection's queue.
+func (c *conn) runVerb(verb *notify.Verb, names [][]byte) error {
+	c.await(func() bool { return c.order.Idle() || c.order.WithholdsReply() })
+	if !c.order.Idle() {
+		c.ending = true // Several clients ignore an error in reply to SUBSCRIBE.
+		return errBehindRefusal
+	}
+	return c.listen().Run(verb, names)
+}
+
+// confine is for a subscriber in RESP2. It leaves a command that is unknown or malformed to get its usual error.
+func (l *listening) confine(w *words) (answered bool) {
+	if w.err != nil || w.route == unknown || !l.session.IsConfined() {
+		return false
+	}
+	if command := kv.Lookup(w.args[0]); command != nil {
+		if w.err = command.Check(w.args); w.err != nil {
+			return false
+		}
+	}
+	var reply []byte
+	if reply, w.err = notify.Confine(w.args); reply != nil {
+		l.conn.reply(w, reply)
+	}
+	return reply != nil
+}
+
+// track has the feed's node track a read's keys before the read leaves. It may then go to any node.
+func (l *listening) track(w *words) {
+	if !l.session.Tracks() {
+		return
+	}
+	var command *kv.Command
+	if w.err == nil {
+		command = kv.Lookup(w.args[0])
+	}
+	if command != nil && command.Check(w.args) != nil {
+		command = nil
+	}
+	var keys [][]byte
+	if open := l.conn.multi.open; open && w.tag != nil {
+		keys = l.session.ArriveAside(command, w.args)
+	} else {
+		keys = l.session.Arrive(command, w.args, open)
+	}
+	if len(keys) > 0 {
+		l.flight = l.session.Depart(keys)
+		l.session.Track(keys)
+	}
+}
+
+// depart hands the flight to its request. Like the next three, it may be called on nil.
+func (l *listening) depart() (flight *notify.Flight) {
+	if l != nil {
+		flight, l.flight = l.flight, nil
+	}
+	return flight
+}
+
+func (l *listening) land(flight *notify.Flight) {
+	if flight != nil {
+		l.session.Land(flight)
+	}
+}
+
+func (l *listening) logIn(user string) {
+	if l != nil && !l.session.LogIn(user) {
+		l.conn.ending = true
+	}
+}
+
+func (l *listening) close() {
+	if l != nil {
+		l.session.Close()
+	}
+}
+
+// Deliver implements notify.Client.
+func (l *listening) Deliver() {
+	c := l.conn
+	for more := true; more; {
+		c.out.drain() // What a slow client cannot take stays in the session's queue, which is bounded.
+		c.mu.Lock()
+		more = l.session.Drain()
+		c.mu.Unlock()
+	}
+	c.out.flush()
+}
+
+// Drop implements notify.Client.
+func (l *listening) Drop(reason string) {
+	c := l.conn
+	c.edge.options.Log.Warn("closing a client that would miss notifications", "client", c.socket.RemoteAddr(), "reason", reason)
+	c.kill()
+}
+
+// Version implements notify.Client.
+func (l *listening) Version() resp.Version { return l.conn.hello.Version }
+
+// Send implements notify.Client.
+func (l *listening) Send(part []byte) { l.conn.out.add(part) }
+
+// OpenSource implements notify.Client.
+func (l *listening) OpenSource(sink notify.Sink) notify.Source { return newFeed(l.conn, sink) }

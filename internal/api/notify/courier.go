@@ -1,0 +1,119 @@
+package notify
+
+import (
+	"cmp"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+const tooSlow = "it reads its messages too slowly"
+
+// A Courier gets the pushes of all sessions of one process sent, and bounds their memory.
+//
+// One message may be for thousands of clients. To wake a goroutine for each would put them all ahead of
+// the reads and of the protocol's loop, since Go's scheduler knows no priorities. A fixed few would be stopped by
+// clients that do not read. So each delivery, as it begins, starts the goroutine for the next. Only one
+// is ever waiting for a processor, any that are idle join in, and one that blocks holds up nobody.
+type Courier struct {
+	limit    int64
+	queued   atomic.Int64 // bytes; a body counts once, however many queues have it
+	shedding sync.Mutex
+
+	directory sync.RWMutex
+	sessions  map[int64]*Session
+
+	mu       sync.Mutex
+	summoned []Client // a goroutine is on its way for the first
+}
+
+// NewCourier returns a courier whose sessions may queue so many bytes in all.
+func NewCourier(memory int) *Courier {
+	return &Courier{limit: int64(memory), sessions: map[int64]*Session{}}
+}
+
+// Open starts the session of the connection with a CLIENT ID.
+func (c *Courier) Open(client Client, id int64, user string) *Session {
+	s := &Session{courier: c, client: client, id: id, user: user}
+	c.directory.Lock()
+	defer c.directory.Unlock()
+	c.sessions[id] = s
+	return s
+}
+
+func (c *Courier) forget(s *Session) {
+	c.directory.Lock()
+	defer c.directory.Unlock()
+	delete(c.sessions, s.id)
+}
+
+// find returns nil unless the user has a session with that id.
+func (c *Courier) find(id int64, user string) *Session {
+	c.directory.RLock()
+	s := c.sessions[id]
+	c.directory.RUnlock()
+	if s == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.user != user || s.ended {
+		return nil
+	}
+	return s
+}
+
+func (c *Courier) summon(client Client) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.summoned = append(c.summoned, client)
+	if len(c.summoned) == 1 {
+		go c.deliverNext()
+	}
+}
+
+func (c *Courier) deliverNext() {
+	runtime.Gosched() // A new goroutine would otherwise go ahead of those that are waiting.
+	c.mu.Lock()
+	client := c.summoned[0]
+	c.summoned[0] = nil
+	c.summoned = c.summoned[1:]
+	if len(c.summoned) > 0 {
+		go c.deliverNext()
+	}
+	c.mu.Unlock()
+	client.Deliver()
+}
+
+// charge counts a push that joins a queue, or with -1 one that leaves it.
+func (c *Courier) charge(body *Body, change int32) {
+	bytes := pushOverhead
+	if body != nil && body.holders.Add(change) == max(change, 0) { // the first to join, or the last to leave
+		bytes += body.size()
+	}
+	c.queued.Add(int64(change) * int64(bytes))
+}
+
+// keepWithinLimit drops the clients that are furthest behind, until a quarter of the memory is free.
+func (c *Courier) keepWithinLimit() {
+	if c.queued.Load() <= c.limit || !c.shedding.TryLock() {
+		return
+	}
+	defer c.shedding.Unlock()
+	c.directory.RLock()
+	sessions := slices.Collect(maps.Values(c.sessions))
+	c.directory.RUnlock()
+	backlogs := map[*Session]int{}
+	for _, s := range sessions {
+		backlogs[s] = s.backlog()
+	}
+	slices.SortFunc(sessions, func(a, b *Session) int { return cmp.Compare(backlogs[b], backlogs[a]) })
+	for _, s := range sessions {
+		if c.queued.Load() <= c.limit*3/4 || backlogs[s] == 0 {
+			return
+		}
+		s.enqueue(CutFor(tooSlow))
+	}
+}

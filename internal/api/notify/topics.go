@@ -1,0 +1,155 @@
+package notify
+
+import (
+	"slices"
+
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/data/notice"
+)
+
+// matchBudget is how many bytes of patterns the hub reads for one message, in about 0.2 ms. One match may take a
+// million. So the sessions do what is left, each on its own time, and a hostile pattern slows only its owner.
+const matchBudget = 64 << 10
+
+type audience map[*Listener]struct{}
+
+// audiences has no empty audience.
+type audiences map[string]audience
+
+func (a audiences) with(name string, l *Listener) audiences {
+	if a == nil {
+		a = audiences{}
+	}
+	if a[name] == nil {
+		a[name] = audience{}
+	}
+	a[name][l] = struct{}{}
+	return a
+}
+
+func (a audiences) remove(name string, l *Listener) {
+	delete(a[name], l)
+	if len(a[name]) == 0 {
+		delete(a, name)
+	}
+}
+
+// topics says which listeners want a channel or a key. The zero value is empty.
+type topics struct {
+	channels, shards   audiences
+	patterns, prefixes prefixIndex
+}
+
+func (t *topics) add(kind Kind, name string, l *Listener) {
+	switch kind {
+	case Channel:
+		t.channels = t.channels.with(name, l)
+	case Shard:
+		t.shards = t.shards.with(name, l)
+	case Pattern:
+		t.patterns.add(literalStart(name), name, l)
+	default:
+		t.prefixes.add(name, name, l)
+	}
+}
+
+func (t *topics) remove(kind Kind, name string, l *Listener) {
+	switch kind {
+	case Channel:
+		t.channels.remove(name, l)
+	case Shard:
+		t.shards.remove(name, l)
+	case Pattern:
+		t.patterns.remove(literalStart(name), name, l)
+	default:
+		t.prefixes.remove(name, name, l)
+	}
+}
+
+func literalStart(pattern string) string {
+	prefix, _ := kv.PatternPrefix([]byte(pattern)) // checkInterest has passed it.
+	return string(prefix)
+}
+
+// match visits the audiences of a message, with the start of the push that each gets.
+func (t *topics) match(message notice.Message, visit func(audience, Push)) {
+	if message.Sharded {
+		visit(t.shards[string(message.Channel)], Push{Kind: Shard})
+		return
+	}
+	visit(t.channels[string(message.Channel)], Push{Kind: Channel})
+	budget := matchBudget
+	t.patterns.visit(message.Channel, func(pattern string, listeners audience) {
+		matches := kv.MatchesWithin([]byte(pattern), message.Channel, &budget)
+		if matches || budget < 0 {
+			visit(listeners, Push{Kind: Pattern, Pattern: pattern, unsure: budget < 0})
+		}
+	})
+}
+
+func (t *topics) route(message notice.Message, visit func(*Listener, Push)) {
+	t.match(message, func(listeners audience, push Push) {
+		for l := range listeners {
+			visit(l, push)
+		}
+	})
+}
+
+func (t *topics) count(message notice.Message) (count int) {
+	t.match(message, func(listeners audience, push Push) {
+		if !push.unsure {
+			count += len(listeners)
+		}
+	})
+	return count
+}
+
+// A prefixIndex files names under prefixes. A search costs one lookup for each length that some prefix has.
+type prefixIndex struct {
+	byPrefix map[string]audiences
+	lengths  []int       // sorted
+	ofLength map[int]int // how many prefixes have each
+}
+
+func (x *prefixIndex) add(prefix, name string, l *Listener) {
+	if x.byPrefix == nil {
+		x.byPrefix = map[string]audiences{}
+		x.ofLength = map[int]int{}
+	}
+	if x.byPrefix[prefix] == nil {
+		x.ofLength[len(prefix)]++
+	}
+	if at, found := slices.BinarySearch(x.lengths, len(prefix)); !found {
+		x.lengths = slices.Insert(x.lengths, at, len(prefix))
+	}
+	x.byPrefix[prefix] = x.byPrefix[prefix].with(name, l)
+}
+
+func (x *prefixIndex) remove(prefix, name string, l *Listener) {
+	x.byPrefix[prefix].remove(name, l)
+	if len(x.byPrefix[prefix]) > 0 {
+		return
+	}
+	delete(x.byPrefix, prefix)
+	x.ofLength[len(prefix)]--
+	x.lengths = slices.DeleteFunc(x.lengths, func(length int) bool { return x.ofLength[length] == 0 })
+}
+
+// visit goes through the names that are filed under any start of a text.
+func (x *prefixIndex) visit(text []byte, visit func(name string, listeners audience)) {
+	for _, length := range x.lengths {
+		if length > len(text) {
+			return
+		}
+		for name, listeners := range x.byPrefix[string(text[:length])] {
+			visit(name, listeners)
+		}
+	}
+}
+
+func (x *prefixIndex) names() (count int) {
+	for _, names := range x.byPrefix {
+		count += len(names)
+	}
+	return count
+}
