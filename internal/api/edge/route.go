@@ -34,7 +34,7 @@ var routesOfKinds = [...]route{
 
 // localCommands covers the commands that a node has outside that table.
 var localCommands = [...][]string{
-	keyless:     {"PING", "ECHO", "TIME", "LASTTICK", "LOGID", "SELECT", "INFO", "ROLE", "READONLY", "READWRITE", "COMMAND", "CONFIG", "PUBSUB"},
+	keyless:     {"PING", "ECHO", "TIME", "LASTTICK", "LOGID", "SELECT", "INFO", "ROLE", "READONLY", "READWRITE", "COMMAND", "CONFIG"},
 	transaction: {"MULTI", "EXEC", "DISCARD", "UNWATCH"},
 	ownCommand:  {"QUIT", "RESET", "AUTH", "HELLO", "CLIENT", "SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE", "UNSUBSCRIBE", "PUNSUBSCRIBE", "SUNSUBSCRIBE"},
 }

@@ -25,6 +25,9 @@ type Log interface {
 // Whoever dispatches holds turn, and shares index with those who only count subscribers. Whoever changes
 // a listener holds both, and dispatches first. So each such change has a position in the log.
 type Hub struct {
+	// OnMemo may be set before the hub is first used. It must not block.
+	OnMemo func(text []byte)
+
 	log Log
 
 	turn     sync.Mutex
@@ -80,6 +83,9 @@ func (h *Hub) catchUp() {
 
 func (h *Hub) dispatch(n *notice.Notice) {
 	h.position = n.Position
+	if n.Memo != nil && h.OnMemo != nil {
+		h.OnMemo(n.Memo)
+	}
 	if n.Gap {
 		h.history.skipThrough(n.Position)
 		h.cutSubscribers("this node has skipped a part of the log")

@@ -1,6 +1,7 @@
 package notify
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,69 +11,148 @@ import (
 	"github.com/perchdb/perch/internal/sys/access"
 )
 
+// maxTallyBytes bounds the names in a question or in one node's answer, which go through the log.
+const maxTallyBytes = 256 << 10
+
+var errTooManyNames = errors.New("ERR there are too many channels or patterns to list or count at once: ask for fewer")
+
 var pubSubHelp = []string{
-	"PUBSUB tells of the subscribers of this node alone. Its subcommands are:",
+	"PUBSUB tells of the subscribers of all nodes. Its subcommands are:",
 	"CHANNELS [pattern], SHARDCHANNELS [pattern]: the channels that have subscribers.",
 	"NUMSUB [channel ...], SHARDNUMSUB [channel ...]: how many subscribers each has.",
 	"NUMPAT: how many different patterns have subscribers.",
 }
 
-// PubSub appends the reply to PUBSUB, which has a subcommand. As in Redis Cluster, it tells of this node alone.
-func (h *Hub) PubSub(dst []byte, user *access.User, args [][]byte) ([]byte, error) {
-	switch sub := args[1]; {
-	case resp.Is(sub, "CHANNELS"):
-		return h.listChannels(dst, &h.topics.channels, user, args)
-	case resp.Is(sub, "SHARDCHANNELS"):
-		return h.listChannels(dst, &h.topics.shards, user, args)
-	case resp.Is(sub, "NUMSUB"):
-		return h.countSubscribers(dst, &h.topics.channels, user, args[2:])
-	case resp.Is(sub, "SHARDNUMSUB"):
-		return h.countSubscribers(dst, &h.topics.shards, user, args[2:])
-	case !resp.Is(sub, "NUMPAT") && !resp.Is(sub, "HELP"):
-		return dst, fmt.Errorf("ERR unknown subcommand '%.128s'. Try PUBSUB HELP.", sub) //nolint:staticcheck // Valkey's text
-	case len(args) > 2:
-		return dst, kv.WrongArity("pubsub|" + string(sub))
-	case resp.Is(sub, "HELP"):
-		return resp.AppendCommand(dst, pubSubHelp...), nil
-	}
-	h.index.RLock()
-	defer h.index.RUnlock()
-	return resp.AppendInt(dst, int64(h.topics.patterns.names())), nil
+// A Question is a PUBSUB. It asks for the subscribers of some names, or else of all that match a pattern.
+type Question struct {
+	Kind    Kind     `json:"kind"`
+	Names   [][]byte `json:"names"`
+	Pattern []byte   `json:"pattern"`
+	Matches bool     `json:"matches"`
 }
 
-func (h *Hub) listChannels(dst []byte, all *audiences, user *access.User, args [][]byte) ([]byte, error) {
-	pattern := []byte("*")
-	switch {
-	case len(args) > 3:
+// A Tally is one node's answer.
+type Tally struct {
+	Names    [][]byte `json:"names"`
+	Counts   []int    `json:"counts"`
+	TooLarge bool     `json:"too_large"`
+}
+
+// ParsePubSub reads a PUBSUB, and keeps its words. It returns a reply instead if no node needs to be asked.
+func ParsePubSub(args [][]byte) (_ *Question, reply []byte, _ error) {
+	q := &Question{Pattern: []byte("*"), Matches: true}
+	is := func(name string) bool { return resp.Is(args[1], name) }
+	if is("SHARDCHANNELS") || is("SHARDNUMSUB") {
+		q.Kind = Shard
+	}
+	switch lists := is("CHANNELS") || is("SHARDCHANNELS"); {
+	case is("NUMSUB"), is("SHARDNUMSUB"):
+		if isTooLarge(args[2:]) {
+			return nil, nil, errTooManyNames
+		}
+		return &Question{Kind: q.Kind, Names: args[2:]}, nil, nil
+	case lists && len(args) == 2:
+		return q, nil, nil
+	case lists && len(args) == 3:
+		q.Pattern = args[2]
+		_, err := kv.PatternPrefix(q.Pattern)
+		return q, nil, err
+	case lists:
 		const text = "ERR unknown subcommand or wrong number of arguments for '%.128s'. Try PUBSUB HELP."
-		return dst, fmt.Errorf(text, args[1]) //nolint:staticcheck // Valkey's text
-	case len(args) == 3:
-		pattern = args[2]
+		return nil, nil, fmt.Errorf(text, args[1]) //nolint:staticcheck // Valkey's text
+	case !is("NUMPAT") && !is("HELP"):
+		return nil, nil, fmt.Errorf("ERR unknown subcommand '%.128s'. Try PUBSUB HELP.", args[1]) //nolint:staticcheck // Valkey's text
+	case len(args) > 2:
+		return nil, nil, kv.WrongArity("pubsub|" + string(args[1]))
+	case is("HELP"):
+		return nil, resp.AppendCommand(nil, pubSubHelp...), nil
 	}
-	if _, err := kv.PatternPrefix(pattern); err != nil {
-		return dst, err
-	}
-	h.index.RLock()
-	names := slices.Collect(maps.Keys(*all))
-	h.index.RUnlock()
-	names = slices.DeleteFunc(names, func(name string) bool {
-		return !mayName(user, []byte(name)) || !kv.Matches(pattern, []byte(name))
-	})
-	slices.Sort(names)
-	return resp.AppendCommand(dst, names...), nil
+	q.Kind = Pattern
+	return q, nil, nil
 }
 
-func (h *Hub) countSubscribers(dst []byte, all *audiences, user *access.User, channels [][]byte) ([]byte, error) {
-	for _, channel := range channels {
-		if !mayName(user, channel) {
-			return dst, forbidden(user, channel)
+func isTooLarge(names [][]byte) bool {
+	const perName = 8
+	bytes := 0
+	for _, name := range names {
+		bytes += perName + len(name)
+	}
+	return bytes > maxTallyBytes
+}
+
+// CheckPubSub returns the reply for a PUBSUB that names a channel which its user may not.
+func CheckPubSub(user *access.User, args [][]byte) error {
+	if q, _, _ := ParsePubSub(args); q != nil {
+		for _, name := range q.Names {
+			if !mayName(user, name) {
+				return forbidden(user, name)
+			}
 		}
 	}
+	return nil
+}
+
+// Answer counts this node's subscribers.
+func (h *Hub) Answer(q *Question) (tally Tally) {
+	for name, count := range h.counts(q) {
+		if !q.Matches || kv.Matches(q.Pattern, []byte(name)) {
+			tally.Names = append(tally.Names, []byte(name))
+			tally.Counts = append(tally.Counts, count)
+		}
+	}
+	if isTooLarge(tally.Names) {
+		return Tally{TooLarge: true}
+	}
+	return tally
+}
+
+// counts leaves the pattern to its caller, since matching may take long.
+func (h *Hub) counts(q *Question) map[string]int {
 	h.index.RLock()
 	defer h.index.RUnlock()
-	dst = resp.AppendArray(dst, 2*len(channels))
-	for _, channel := range channels {
-		dst = resp.AppendInt(resp.AppendBulk(dst, channel), int64(len((*all)[string(channel)])))
+	groups := []audiences{h.topics.channels}
+	if q.Kind == Shard {
+		groups = []audiences{h.topics.shards}
 	}
-	return dst, nil
+	if q.Kind == Pattern {
+		groups = slices.Collect(maps.Values(h.topics.patterns.byPrefix))
+	}
+	counts := map[string]int{}
+	for _, group := range groups {
+		for _, name := range q.Names {
+			counts[string(name)] = len(group[string(name)])
+		}
+		if !q.Matches {
+			continue
+		}
+		for name, listeners := range group {
+			counts[name] = len(listeners)
+		}
+	}
+	return counts
+}
+
+// Reply adds up the nodes' answers, for a user.
+func (q *Question) Reply(tallies []Tally, user *access.User) []byte {
+	sums := map[string]int64{}
+	for _, tally := range tallies {
+		if tally.TooLarge {
+			return resp.AppendError(nil, errTooManyNames.Error())
+		}
+		for i, name := range tally.Names {
+			sums[string(name)] += int64(tally.Counts[i])
+		}
+	}
+	switch {
+	case q.Kind == Pattern:
+		return resp.AppendInt(nil, int64(len(sums)))
+	case q.Matches:
+		maps.DeleteFunc(sums, func(name string, _ int64) bool { return !mayName(user, []byte(name)) })
+		return resp.AppendCommand(nil, slices.Sorted(maps.Keys(sums))...)
+	}
+	reply := resp.AppendArray(nil, 2*len(q.Names))
+	for _, name := range q.Names {
+		reply = resp.AppendInt(resp.AppendBulk(reply, name), sums[string(name)])
+	}
+	return reply
 }

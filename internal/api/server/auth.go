@@ -36,7 +36,7 @@ var (
 var keyless = []string{
 	"PING", "ECHO", "HELLO", "AUTH", "RESET", "TIME", "LASTTICK", "LOGID", "SELECT", "INFO", "CLIENT", "CONFIG", "COMMAND",
 	"MULTI", "EXEC", "DISCARD", "UNWATCH", "ROLE", "READONLY", "READWRITE", "SENTINEL",
-	"SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE", "UNSUBSCRIBE", "PUNSUBSCRIBE", "SUNSUBSCRIBE", "PUBSUB", // Package notify checks their channels.
+	"SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE", "UNSUBSCRIBE", "PUNSUBSCRIBE", "SUNSUBSCRIBE", // Package notify checks their channels.
 }
 
 // A session is who is at the other end of a connection. It belongs to the receiver.
@@ -124,6 +124,9 @@ func (c *conn) permit(command *kv.Command, args [][]byte) error {
 	}
 	if command.Publishes() {
 		return notify.CheckPublish(c.user, args[1])
+	}
+	if command.IsPubSub() {
+		return notify.CheckPubSub(c.user, args)
 	}
 	if command == &kv.SetEvents {
 		return c.permitEverywhere(access.Administer, "config|set")

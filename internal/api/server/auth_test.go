@@ -102,6 +102,9 @@ func TestEveryCommandKeepsToThePrefixes(t *testing.T) {
 		if command.Publishes() {
 			args[1] = "secret"
 		}
+		if command.IsPubSub() {
+			args = []string{"PUBSUB", "NUMSUB", "ent:1", "secret"}
+		}
 		if command.Name == "KEYS" {
 			args[1] = "en*"
 		}

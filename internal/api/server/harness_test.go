@@ -285,6 +285,8 @@ func (c *client) reply() string {
 		return string(value[:n])
 	case kind == '%':
 		return "%" + c.elements(2*n)
+	case kind == '>':
+		return ">" + c.elements(n)
 	case kind == '*' && n >= 0:
 		return c.elements(n)
 	}

@@ -26,8 +26,7 @@ type listening struct {
 }
 
 // listenCommands are rows of localCommands.
-func listenCommands() []localCommand {
-	commands := []localCommand{{"PUBSUB", -2, inTurn(pubSub)}}
+func listenCommands() (commands []localCommand) {
 	for _, verb := range notify.Verbs {
 		commands = append(commands, localCommand{verb.Name, verb.Arity(), func(c *conn, args [][]byte) {
 			c.failOn(c.listening.session.Run(&verb, args[1:]))
@@ -42,16 +41,6 @@ func (c *conn) failOn(err error) {
 	if err != nil {
 		c.fail(err)
 	}
-}
-
-func pubSub(c *conn, args [][]byte) {
-	if c.isStranger() { // A RESET has come behind it.
-		c.fail(errNoAuth)
-		return
-	}
-	var err error
-	c.out, err = c.server.hub.PubSub(c.out, c.user, args)
-	c.failOn(err)
 }
 
 // listen is for a command that changes what the connection hears.
@@ -285,11 +274,11 @@ func (r *request) resolveConfigSet() error {
 	return r.command.Check(r.args)
 }
 
-// eventsSetting is as current as a read would be, unless the node is cut off.
+// eventsSetting waits for a change that is in flight. A node that could not answer a read of its name gives its own copy.
 func (c *conn) eventsSetting() string {
 	o := &c.server.options
 	key := []byte(kv.EventsSetting)
-	if o.Gate.Try(c.now(), [][]byte{key}, []uint64{gate.Hash(key)}, func() {}) != gate.Answered {
+	if o.Gate.Try(c.now(), [][]byte{key}, []uint64{gate.Hash(key)}, func() {}) == gate.Held {
 		c.server.passBarrier(c.alive)
 		c.order.ForgetTime()
 	}

@@ -139,6 +139,10 @@ func (c *conn) keep(r *request) *pending {
 	case p.is(kv.StreamRead):
 		p.query, p.err = kv.ParseQuery(r.args)
 		p.size += goroutineSize
+	case p.is(kv.KeyspaceRead) && p.command.IsPubSub():
+		p.copyArgs(r.args)
+		p.user = c.user
+		p.size += goroutineSize
 	case p.is(kv.KeyspaceRead):
 		p.scan, p.err = kv.ParseScan(r.args)
 		p.size += goroutineSize
@@ -218,6 +222,8 @@ func (c *conn) launch(p *pending) {
 		c.launchBarrierRead(p, p.awaitStream)
 	case p.scan != nil:
 		c.launchBarrierRead(p, p.scanKeys)
+	case p.is(kv.KeyspaceRead):
+		c.launchBarrierRead(p, p.askPubSub)
 	case p.Between():
 		c.submit(p, p.encoded)
 	case p.is(kv.Read) && p.verdict == gate.Held:

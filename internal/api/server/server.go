@@ -124,6 +124,7 @@ type Server struct {
 	hub     *notify.Hub
 	courier *notify.Courier
 	vigil   vigil
+	census  census
 
 	scans      scanTurns
 	scanSlices *fair.Turns

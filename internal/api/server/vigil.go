@@ -10,6 +10,7 @@ import (
 	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/sys/clock"
+	"github.com/perchdb/perch/internal/sys/fair"
 )
 
 const (
@@ -50,6 +51,9 @@ func (s *Server) startNotifying() {
 	s.hub = notify.NewHub(s.options.Machine, memory*2/3, func(h *notify.Hub) { go h.Dispatch() })
 	s.courier = notify.NewCourier(memory / 3)
 	s.vigil.server = s
+	s.census.server = s
+	s.census.turns = fair.NewTurns(maxQuestions)
+	s.hub.OnMemo = func(text []byte) { go s.census.hear(text) }
 }
 
 func (v *vigil) join() {

@@ -41,7 +41,7 @@ const (
 	// StreamRead commands read the stream: see Query.
 	StreamRead
 
-	// KeyspaceRead commands list or count all keys: see Scan.
+	// KeyspaceRead commands list or count all keys, or all channels: see Scan.
 	KeyspaceRead
 
 	// Watch commands go through the log, but change no key: see watchTable.

@@ -184,6 +184,8 @@ func (m *Machine) parse(command []byte) staged {
 		return m.masters.parse(command)
 	case form == formLoad && size >= loadHeaderSize:
 		return loadRequest{command: command}
+	case form == formMemo && size > numberSize:
+		return memoOp{machine: m, command: command}
 	case form == formBarrier && size == 1:
 		return barrier{stream: &m.stream}
 	case form == formTick && (size == tickSize || size == tickSize+usersSize):

@@ -14,8 +14,14 @@ import (
 // command before it are released, so no read anywhere can miss them. A command that gets no entry
 // in the stream has had no effect, and its messages are dropped with it.
 
-// channelFirst is the KeySpec of a command that names no key, but a channel.
-var channelFirst = KeySpec{-4, -1, 0}
+// These are the KeySpecs of commands that name no key, and concern channels.
+var (
+	channelFirst = KeySpec{-4, -1, 0}
+	allChannels  = KeySpec{-5, -1, 0}
+)
+
+// IsPubSub reports whether the command is PUBSUB.
+func (c *Command) IsPubSub() bool { return c.Keys == allChannels }
 
 // Publishes reports whether the command is PUBLISH or SPUBLISH.
 func (c *Command) Publishes() bool { return c.Keys == channelFirst }

@@ -88,3 +88,23 @@ func TestKeyspaceEventsOutlastARestartAndAFlush(t *testing.T) {
 	n.applyAll(withoutTicks(n.Chores(wire.Time{Wall: 100 * 365 * 24 * time.Hour})))
 	n.wantMessages("4 __keyevent@0__:expired k")
 }
+
+// An edge is told that it has everything through the position.
+func TestThePositionNeverRunsAheadOfTheNotices(t *testing.T) {
+	n := newNode(t)
+	var seen []uint64
+	n.Notices().Attach(math.MaxInt, func() { seen = append(seen, n.Position()) })
+	n.do("PUBLISH c m")
+	if !slices.Equal(seen, []uint64{0}) || n.Position() != 1 {
+		t.Errorf("the position was %v as the notice was added, and is %d", seen, n.Position())
+	}
+}
+
+func TestNoticesThatNobodyTakesBecomeAGap(t *testing.T) {
+	n := newNode(t)
+	n.Notices().Attach(1, func() {})
+	n.script("PUBLISH c 1 => :0\nPUBLISH c 2 => :0")
+	if got := n.Notices().Take(nil); !reflect.DeepEqual(got, []notice.Notice{{Position: 2, Gap: true}}) {
+		t.Error(got)
+	}
+}

@@ -45,6 +45,8 @@ func (s single) run(wantReply bool) machine.Result {
 	result.Work = s.Work()
 	if o := opOf(s.staged); o != nil {
 		result.User = o.user
+	} else if memo, ok := s.staged.(memoOp); ok {
+		result.User = memo.Footprint().User
 	}
 	return result
 }

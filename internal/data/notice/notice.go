@@ -21,13 +21,16 @@ type Notice struct {
 
 	// Gap says that notices through Position may have been lost. It comes alone.
 	Gap bool
+
+	// Memo is for the node itself: see kv.Owner.Memo. It comes alone too, with the last command's Position.
+	Memo []byte
 }
 
 // overhead is about what a Notice takes besides its bytes.
-const overhead = 96
+const overhead = 128
 
 // Size is about the memory that the notice keeps.
-func (n *Notice) Size() int { return overhead + cap(n.Messages) + cap(n.Changed) }
+func (n *Notice) Size() int { return overhead + cap(n.Messages) + cap(n.Changed) + len(n.Memo) }
 
 // A Message is one PUBLISH, SPUBLISH or keyspace event.
 type Message struct {

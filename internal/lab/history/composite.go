@@ -41,6 +41,8 @@ func parseComposite(name string, operands []string) *command {
 		return parseTransaction(operands)
 	case isEval(name):
 		return parseEval(name, operands)
+	case name == "PUBLISH" && n == 1, name == "SPUBLISH" && n == 1: // at a node without subscribers
+		return write(1, func(Store) string { return integer(0) })
 	case name == "APPEND" && n == 1:
 		return write(1, func(s Store) string {
 			text := unbulk(s[key]) + rest[0]
