@@ -101,13 +101,7 @@ func (l *listening) track(w *words) {
 	if !l.session.Tracks() {
 		return
 	}
-	var command *kv.Command
-	if w.err == nil {
-		command = kv.Lookup(w.args[0])
-	}
-	if command != nil && command.Check(w.args) != nil {
-		command = nil
-	}
+	command := w.command()
 	var keys [][]byte
 	if open := l.conn.multi.open; open && w.tag != nil {
 		keys = l.session.ArriveAside(command, w.args)
@@ -116,8 +110,35 @@ func (l *listening) track(w *words) {
 	}
 	if len(keys) > 0 {
 		l.flight = l.session.Depart(keys)
-		l.session.Track(keys)
+		l.session.TrackAhead(keys, l.foresee)
 	}
+}
+
+// foresee looks through the input that has arrived, so that a pipeline's reads share one round trip.
+func (l *listening) foresee(forecast *notify.Forecast) {
+	var parser resp.Parser
+	input := l.conn.in.unused()
+	input = input[:min(len(input), allowance)]
+	for len(input) > 0 && input[0] == '*' { // A command in words is parsed in place.
+		args, used, err := parser.Parse(input, nil, maxInput)
+		w := split(args, err)
+		if w.err != nil {
+			return
+		}
+		forecast.Add(w.command(), w.args)
+		input = input[used:]
+	}
+}
+
+// command returns nil unless the words are a valid command of the table.
+func (w *words) command() *kv.Command {
+	if w.err != nil {
+		return nil
+	}
+	if command := kv.Lookup(w.args[0]); command != nil && command.Check(w.args) == nil {
+		return command
+	}
+	return nil
 }
 
 // depart hands the flight to its request. Like the next three, it may be called on nil.

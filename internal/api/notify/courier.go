@@ -15,8 +15,8 @@ const tooSlow = "it reads its messages too slowly"
 //
 // One message may be for thousands of clients. To wake a goroutine for each would put them all ahead of
 // the reads and of the protocol's loop, since Go's scheduler knows no priorities. A fixed few would be stopped by
-// clients that do not read. So each delivery, as it begins, starts the goroutine for the next. Only one
-// is ever waiting for a processor, any that are idle join in, and one that blocks holds up nobody.
+// clients that do not read. So each delivery, as it begins, starts the goroutine for the next. Only a few
+// are ever waiting for a processor, and one that blocks holds up nobody.
 type Courier struct {
 	limit    int64
 	queued   atomic.Int64 // bytes; a body counts once, however many queues have it
@@ -26,12 +26,14 @@ type Courier struct {
 	sessions  map[int64]*Session
 
 	mu       sync.Mutex
-	summoned []Client // a goroutine is on its way for the first
+	summoned []Client
+	starting int // goroutines that have yet to take one of those
+	width    int // bounds that. Go looks at its sockets only when a processor is idle, so half are left alone.
 }
 
 // NewCourier returns a courier whose sessions may queue so many bytes in all.
 func NewCourier(memory int) *Courier {
-	return &Courier{limit: int64(memory), sessions: map[int64]*Session{}}
+	return &Courier{limit: int64(memory), sessions: map[int64]*Session{}, width: (runtime.GOMAXPROCS(0) + 1) / 2}
 }
 
 // Open starts the session of the connection with a CLIENT ID.
@@ -69,7 +71,12 @@ func (c *Courier) summon(client Client) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.summoned = append(c.summoned, client)
-	if len(c.summoned) == 1 {
+	c.startNext()
+}
+
+func (c *Courier) startNext() {
+	if c.starting < min(len(c.summoned), c.width) {
+		c.starting++
 		go c.deliverNext()
 	}
 }
@@ -80,9 +87,8 @@ func (c *Courier) deliverNext() {
 	client := c.summoned[0]
 	c.summoned[0] = nil
 	c.summoned = c.summoned[1:]
-	if len(c.summoned) > 0 {
-		go c.deliverNext()
-	}
+	c.starting--
+	c.startNext()
 	c.mu.Unlock()
 	client.Deliver()
 }

@@ -2,6 +2,7 @@ package notify
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
@@ -19,6 +20,9 @@ type reads struct {
 	inFlight map[string]*flyingKey
 	flushes  int // invalidations of all keys
 
+	// ahead keeps count for the keys of the last TrackAhead.
+	ahead *Flight
+
 	// The keys of the open transaction, which are read at its EXEC.
 	stepKeys  [][]byte
 	stepBytes int
@@ -28,6 +32,9 @@ type flyingKey struct {
 	name          string
 	reads         int
 	invalidations int
+
+	// trackedAt is one more than the count of invalidations, flushes included, when TrackAhead last had the key.
+	trackedAt int
 }
 
 // A Flight is a tracked read that has yet to be answered.
@@ -98,7 +105,53 @@ func (s *Session) Track(keys [][]byte) {
 	}
 }
 
-// Depart is for a tracked read that is not answered at once. The connection must not let go of its lock between Track and Depart.
+// TrackAhead is Track for a source that takes a round trip. If it has to ask, it also tracks the keys that foresee
+// returns. Their reads then need not ask, unless a key has been invalidated meanwhile. Depart must come first.
+func (s *Session) TrackAhead(keys [][]byte, foresee func(*Forecast)) {
+	r := &s.reads
+	if !slices.ContainsFunc(keys, r.isUntracked) {
+		return
+	}
+	forecast := Forecast{shadow: Session{tracking: s.tracking}, keys: slices.Clone(keys)}
+	foresee(&forecast)
+	last := r.ahead
+	r.ahead = s.Depart(forecast.keys)
+	for i, k := range r.ahead.keys {
+		k.trackedAt = r.ahead.seen[i] + 1
+	}
+	if last != nil {
+		r.release(last)
+	}
+	s.Track(forecast.keys)
+}
+
+func (r *reads) isUntracked(key []byte) bool {
+	k := r.inFlight[string(key)]
+	return k.trackedAt != k.invalidations+r.flushes+1
+}
+
+// A Forecast finds the keys that the next commands of a pipeline will want tracked. A wrong one costs only time.
+type Forecast struct {
+	shadow        Session
+	inTransaction bool
+	keys          [][]byte
+}
+
+// Add is like Arrive.
+func (f *Forecast) Add(command *kv.Command, args [][]byte) {
+	f.keys = append(f.keys, f.shadow.Arrive(command, args, f.inTransaction)...)
+	switch {
+	case len(args) == 3 && resp.Is(args[0], "CLIENT") && resp.Is(args[1], "CACHING"):
+		f.shadow.tracking.opted = true
+	case resp.Is(args[0], "MULTI"):
+		f.inTransaction = true
+	case resp.Is(args[0], "EXEC"), resp.Is(args[0], "DISCARD"):
+		f.inTransaction = false
+	}
+}
+
+// Depart is for a tracked read that is not answered at once.
+// If it follows Track, the connection must not have let go of its lock since.
 func (s *Session) Depart(keys [][]byte) *Flight {
 	r := &s.reads
 	if r.inFlight == nil {
@@ -125,6 +178,12 @@ func (s *Session) Land(f *Flight) {
 		if k.invalidations+r.flushes != f.seen[i] {
 			s.Push(Push{Type: Invalidation, Body: &Body{Name: []byte(k.name)}, repeated: true})
 		}
+	}
+	r.release(f)
+}
+
+func (r *reads) release(f *Flight) {
+	for _, k := range f.keys {
 		k.reads--
 		if k.reads == 0 {
 			delete(r.inFlight, k.name)

@@ -195,6 +195,7 @@ func (s *Session) StopTracking() {
 	}
 	s.tracking = tracking{}
 	s.reads.forgetSteps()
+	s.reads.flushes++ // No key is tracked any more.
 }
 
 func (s *Session) caching(args [][]byte) ([]byte, error) {

@@ -51,6 +51,15 @@ func init() {
 		{"R28/an_evicted_key_is_invalidated", "server.TestTrackedKeysAreBounded", unitTest, []patch{
 			{"notify.trackedShard.evictAny", `!r.isGone()`, `false`},
 		}},
+		{"R28/an_invalidated_key_is_tracked_again", "notify.TestAKeyIsTrackedAheadOnlyUntilItIsInvalidated", unitTest, []patch{
+			{"notify.reads.isUntracked", `k.trackedAt != k.invalidations+r.flushes+1`, `k.trackedAt == 0`},
+		}},
+		{"R28/an_edge_drops_what_is_not_marked", "edge.TestAFeedPassesOnOnlyWholeCommands", unitTest, []patch{
+			{"edge.feed.lose", `f.unmarked = nil`, ``},
+		}},
+		{"R28/a_new_node_empties_caches", "edge.TestAFeedPassesOnOnlyWholeCommands", unitTest, []patch{
+			{"edge.feed.takeOver", `if f.started {`, `if false {`},
+		}},
 		{"R28/events_keep_to_the_rights", rights, unitTest, []patch{
 			{"notify.Hub.publish", ` || !mayHear(l.user, message)`, ``},
 		}},
