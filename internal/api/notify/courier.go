@@ -7,9 +7,13 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const tooSlow = "it reads its messages too slowly"
+
+// When the memory is full, the clients get this long to take half of what is queued.
+const catchUpTime = 250 * time.Millisecond
 
 // A Courier gets the pushes of all sessions of one process sent, and bounds their memory.
 //
@@ -102,12 +106,32 @@ func (c *Courier) charge(body *Body, change int32) {
 	c.queued.Add(int64(change) * int64(bytes))
 }
 
-// keepWithinLimit drops the clients that are furthest behind, until a quarter of the memory is free.
+// keepWithinLimit follows each push.
+//
+// A burst for thousands of clients is queued far quicker than it can be sent, which is no fault of theirs. So the
+// pusher first waits for them. The rest of the burst stays in the notice.Queue, which has each message only once.
 func (c *Courier) keepWithinLimit() {
-	if c.queued.Load() <= c.limit || !c.shedding.TryLock() {
+	if c.queued.Load() <= c.limit {
 		return
 	}
+	c.shedding.Lock()
 	defer c.shedding.Unlock()
+	if c.queued.Load() <= c.limit {
+		return
+	}
+	for range catchUpTime / time.Millisecond { // Counting naps gives a busy machine longer.
+		if c.isHalfFree() {
+			return
+		}
+		time.Sleep(time.Millisecond)
+	}
+	c.shed()
+}
+
+func (c *Courier) isHalfFree() bool { return c.queued.Load() <= c.limit/2 }
+
+// shed drops the clients that are furthest behind.
+func (c *Courier) shed() {
 	c.directory.RLock()
 	sessions := slices.Collect(maps.Values(c.sessions))
 	c.directory.RUnlock()
@@ -117,7 +141,7 @@ func (c *Courier) keepWithinLimit() {
 	}
 	slices.SortFunc(sessions, func(a, b *Session) int { return cmp.Compare(backlogs[b], backlogs[a]) })
 	for _, s := range sessions {
-		if c.queued.Load() <= c.limit*3/4 || backlogs[s] == 0 {
+		if c.isHalfFree() || backlogs[s] == 0 {
 			return
 		}
 		s.enqueue(CutFor(tooSlow))

@@ -127,6 +127,7 @@ func (l *Listener) Remove(kind Kind, names [][]byte) {
 
 // Close implements Source.
 func (l *Listener) Close() {
+	defer l.hub.tracked.noteClosed()
 	defer l.hub.lock()()
 	for kind, names := range l.interests {
 		for name := range names {

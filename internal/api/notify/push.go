@@ -120,7 +120,7 @@ func (b *Body) size() int {
 // CutFor returns a Cut.
 func CutFor(reason string) Push { return Push{Type: Cut, Body: &Body{Name: []byte(reason)}} }
 
-// A Sink takes a connection's pushes in order. Push must not wait, or call the hub.
+// A Sink takes a connection's pushes in order. Push must not call the hub, or wait for long.
 type Sink interface{ Push(Push) }
 
 // A Source fills a Sink. Its caller makes one call at a time.

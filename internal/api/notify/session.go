@@ -42,7 +42,7 @@ type Client interface {
 
 // A Session is one connection's subscriptions and tracking.
 //
-// Its source pushes to a bounded queue, and never waits for the client. The courier then has the connection
+// Its source pushes to a bounded queue, and does not wait for this client. The courier then has the connection
 // drain that queue under its own lock. So a push never lands inside a reply, and is spelled in the version of
 // the protocol that holds when it is sent. A client that lets the queue fill is dropped.
 //

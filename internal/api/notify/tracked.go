@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/perchdb/perch/internal/data/notice"
 )
@@ -14,6 +15,9 @@ const (
 	// About what a key and each of its readers take besides the key's bytes.
 	keyOverhead    = 64
 	readerOverhead = 32
+
+	// A reader keeps its closed listener in memory. So the table is swept whenever so many have closed.
+	sweepInterval = 1024
 )
 
 // tracked remembers which listeners have read each key, until it changes.
@@ -24,6 +28,7 @@ type tracked struct {
 	seed   maphash.Seed
 	limit  int // for each shard
 	shards [trackedShards]trackedShard
+	closed atomic.Int64 // listeners
 }
 
 type trackedShard struct {
@@ -122,6 +127,17 @@ func (t *tracked) invalidate(key []byte, n *notice.Notice, tell func(*Listener))
 		}
 	}
 	s.replace(string(key), len(readers), staying)
+}
+
+func (t *tracked) noteClosed() {
+	if t.closed.Add(1)%sweepInterval != 0 {
+		return
+	}
+	t.eachShard(func(s *trackedShard) {
+		for key, readers := range s.readers {
+			s.replace(key, len(readers), slices.DeleteFunc(readers, reader.isGone))
+		}
+	})
 }
 
 func (t *tracked) clear() {

@@ -148,9 +148,14 @@ func (l *listening) depart() *notify.Flight {
 	return l.session.Depart(l.tracked)
 }
 
-func (l *listening) land(flight *notify.Flight) {
-	if flight != nil {
-		l.session.Land(flight)
+// land follows a reply. As in Redis, what a write means for its own connection leaves together with that.
+func (l *listening) land(p *pending) {
+	if p.flight != nil {
+		l.session.Land(p.flight)
+	}
+	if p.conn.listens && p.is(kv.Write) {
+		p.conn.server.hub.Dispatch()
+		l.session.Drain()
 	}
 }
 

@@ -42,7 +42,12 @@ func TestAnInvalidationThatPassesAReplyIsRepeatedBehindIt(t *testing.T) {
 		c.await(invalidation)
 		read.done([]byte("$3\r\nold\r\n"), nil)
 		c.await("old")
-		c.await(">[invalidate [k]]")
+		c.send("SET other 1; PING") // These replies come after anything that is queued by now.
+		for push := c.reply(); push != ">[invalidate [k]]"; push = c.reply() {
+			if push == "+PONG" {
+				t.Fatalf("after %s, the old value stays cached", write)
+			}
+		}
 	}
 }
 
@@ -215,5 +220,16 @@ func TestWhatChangesAConnectionNeedsItsOrder(t *testing.T) {
 	}
 	for _, command := range []string{"SUBSCRIBE c", "CLIENT TRACKING ON", "CONFIG SET notify-keyspace-events KEA"} {
 		c.send("MULTI; "+command+"; EXEC").expect("+OK", "-ERR Command not allowed...", "-EXECABORT ...")
+	}
+}
+
+// Clients look for invalidations just before they use their cache, and Redis has sent them by then.
+func TestAWritersOwnInvalidationComesWithItsReply(t *testing.T) {
+	c := startNode(t, Options{}).tracker("")
+	for range 500 {
+		c.send("GET k").reply()
+		c.send("SET k 1; PING").await("+OK")
+		c.await("+PONG")
+		c.send("PING").expect("+PONG")
 	}
 }

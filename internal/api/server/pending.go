@@ -203,7 +203,7 @@ func (c *conn) discard(p *pending) {
 	c.pending, c.pendingBytes = c.pending-1, c.pendingBytes-p.size
 	c.share.buffered.add(-p.size)
 	c.mail.sent(p.reply)
-	c.listening.land(p.flight)
+	c.listening.land(p)
 }
 
 // launch hands a command over, and returns at once. It comes back by done.

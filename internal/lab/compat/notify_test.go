@@ -158,7 +158,7 @@ func TestInvalidationsAreValkeys(t *testing.T) {
 			{"BCAST PREFIX a PREFIX marker", "GET b", "SET a 1; SET ab 1; SET b 1; FLUSHALL"},
 		} {
 			for _, redirects := range []bool{false, true} {
-				writer.converse("FLUSHALL; DBSIZE")
+				writer.converse("FLUSHALL")
 				reader, hearer := client(), client()
 				if !redirects {
 					reader.perch.do("HELLO", "3")
@@ -177,7 +177,6 @@ func TestInvalidationsAreValkeys(t *testing.T) {
 				}
 				for _, args := range commandsIn(test.reads) {
 					reader.compare(args)
-					writer.converse("DBSIZE") // A write has now settled, so the next read is known to have seen it.
 				}
 				for _, args := range commandsIn(test.writes + "; SET marker 1") {
 					writer.compare(args)
