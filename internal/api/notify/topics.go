@@ -146,10 +146,3 @@ func (x *prefixIndex) visit(text []byte, visit func(name string, listeners audie
 		}
 	}
 }
-
-func (x *prefixIndex) names() (count int) {
-	for _, names := range x.byPrefix {
-		count += len(names)
-	}
-	return count
-}

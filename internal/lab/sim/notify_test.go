@@ -193,7 +193,8 @@ func (ls *listeners) judge() {
 	log := ls.Members()[0].stream()
 	log = log[:ls.Members()[0].position("last")+1]
 	for _, r := range ls.readsAfter {
-		if r.read.OK() && int(r.position) <= len(log) && tallyIn(r.read) < len(operandsOf("INCR", 1, log[:r.position])) {
+		position := min(int(ls.heardBefore(r)), len(log))
+		if r.read.OK() && tallyIn(r.read) < len(operandsOf("INCR", 1, log[:position])) {
 			ls.Failf("wrong answer: after the message at position %d, %v", r.position, r.read)
 		}
 	}
@@ -205,6 +206,21 @@ func (ls *listeners) judge() {
 			ls.Failf("wrong answer: %s never invalidated %v", c.at.node, c.value)
 		}
 	}
+}
+
+// heardBefore returns the position that a read must show. Random faults break the promise about clocks. As
+// in the audit, a read then counts as begun earlier by as much as nobody could notice: see clockRecord.
+func (ls *listeners) heardBefore(r readAfter) (position uint64) {
+	_, backdated := ls.clockRecord.excuse(r.read)
+	if backdated == nil {
+		return r.position
+	}
+	for _, other := range ls.readsAfter {
+		if other.read.Call <= backdated[0].Call {
+			position = max(position, other.position)
+		}
+	}
+	return position
 }
 
 func (ls *listeners) lasted(p *process) bool {
