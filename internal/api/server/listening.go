@@ -283,7 +283,7 @@ func (r *request) resolveConfigSet() error {
 func (c *conn) eventsSetting() string {
 	o := &c.server.options
 	key := []byte(kv.EventsSetting)
-	if o.Gate.Try(c.now(), [][]byte{key}, []uint64{gate.Hash(key)}, func() {}) == gate.Held {
+	if o.Gate.Try(c.now(), [][]byte{key}, func() {}) == gate.Held {
 		c.server.passBarrier(c.alive)
 		c.order.ForgetTime()
 	}
