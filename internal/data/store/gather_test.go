@@ -315,6 +315,26 @@ func TestAScanOfGatheredRecordsSeesOneSave(t *testing.T) {
 	scans.Wait()
 }
 
+func TestAScanKeepsTheMemoryOfASetThatIsWrittenMeanwhile(t *testing.T) {
+	d := start(t, gatherOptions(vfs.NewMem())).found()
+	save := func(value string) {
+		d.slot++
+		d.settle(machine.Mutation{Space: machine.Records, Key: []byte("r"), Value: []byte(value)})
+		d.save()
+	}
+	save("old")
+	var seen string
+	d.Scan(machine.Records, nil, nil, func(_, value []byte) bool {
+		must(t, d.flush())
+		save("new")
+		seen = string(value)
+		return true
+	})
+	if seen != "old" {
+		t.Errorf("the scan saw %q", seen)
+	}
+}
+
 func TestCopiesOfTheStateHaveGatheredSaves(t *testing.T) {
 	write := func(options Options) *driver {
 		d := start(t, options).found()

@@ -32,7 +32,7 @@ func init() {
 		{"gather/range_drops_gathered_records", reads, unitTest, []patch{
 			{"store.layer.drop", `l.changes.Delete(c)`, `_ = c`},
 		}},
-		{"gather/scan_keeps_its_block", "store.TestAScanOfGatheredRecordsSeesOneSave", unitTest, []patch{
+		{"gather/scan_keeps_its_block", "store.TestAScanKeepsTheMemoryOfASetThatIsWrittenMeanwhile", unitTest, []patch{
 			{"store.blocks.putBack", `set.readers.TryLock()`, `true`},
 		}},
 		{"gather/last_change_wins", "store.TestASetKeepsEachKeysLastChangeInOrder", unitTest, []patch{
