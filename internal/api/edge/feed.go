@@ -26,11 +26,12 @@ var errNoFeed = errors.New("NOLEASE no node could go on with this connection's n
 //
 // Tracked keys are not carried over. All are invalidated instead, when the node is lost and again when the next has taken over.
 type feed struct {
-	conn  *conn
-	login login
-	sink  notify.Sink
-	life  context.Context
-	end   context.CancelFunc
+	conn   *conn
+	login  login
+	writer uint64
+	sink   notify.Sink
+	life   context.Context
+	end    context.CancelFunc
 
 	answers chan error // one for each request
 
@@ -46,8 +47,8 @@ type feed struct {
 	started  bool
 }
 
-func newFeed(c *conn, sink notify.Sink) *feed {
-	f := &feed{conn: c, login: c.upstream.login, sink: sink, answers: make(chan error, 1)}
+func newFeed(c *conn, sink notify.Sink, writer uint64) *feed {
+	f := &feed{conn: c, login: c.upstream.login, writer: writer, sink: sink, answers: make(chan error, 1)}
 	f.life, f.end = context.WithCancel(c.alive)
 	go f.run()
 	return f
@@ -175,9 +176,10 @@ func (f *feed) lose() (wasWorking bool) {
 func (f *feed) opening() (requests []byte) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.unacked = 1
+	requests = notify.AppendRequest(nil, notify.RequestWriter, f.writer, nil)
+	f.unacked = 2   // that and the last
 	if !f.started { // There is no position yet, and the first request has all the names.
-		return notify.AppendRequest(nil, notify.RequestStart, 0, nil)
+		return notify.AppendRequest(requests, notify.RequestStart, 0, nil)
 	}
 	for kind, names := range f.interests {
 		var all [][]byte

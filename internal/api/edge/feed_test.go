@@ -32,14 +32,15 @@ func TestAFeedPassesOnOnlyWholeCommands(t *testing.T) {
 	}
 	message := func(text string) notify.Push { return notify.Push{Body: notify.NewBody(nil, []byte(text))} }
 	f.opening()
-	receive(notify.Push{Type: notify.Ack, Position: 4})
+	paused := notify.Push{Type: notify.Ack}
+	receive(paused, notify.Push{Type: notify.Ack, Position: 4})
 	f.interests.Add(notify.Channel, "news")
 	receive(message("a"), notify.Push{Type: notify.Mark, Position: 5}, message("b"))
 	f.lose()
 	if requests := f.opening(); !bytes.HasSuffix(requests, notify.AppendRequest(nil, notify.RequestResume, 5, nil)) {
 		t.Errorf("the next node gets %q", requests)
 	}
-	receive(notify.Push{Type: notify.Ack}, message("b"), message("c"), notify.Push{Type: notify.Ack, Position: 6})
+	receive(paused, paused, message("b"), message("c"), notify.Push{Type: notify.Ack, Position: 6})
 	if !slices.Equal(heard, heardPushes{"a", "flush", "b", "c", "flush"}) {
 		t.Error(heard)
 	}

@@ -2,6 +2,8 @@ package edge
 
 import (
 	"errors"
+	"math/rand/v2"
+	"strconv"
 
 	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/api/resp"
@@ -15,13 +17,14 @@ var errBehindRefusal = errors.New("ERR not started, because a command before it 
 type listening struct {
 	conn    *conn
 	session *notify.Session
+	writer  uint64 // marks its writes under NOLOOP
 
 	flight *notify.Flight // of the command that is being taken, until that has a request
 }
 
 func (c *conn) listen() *notify.Session {
 	if c.listening == nil {
-		c.listening = &listening{conn: c}
+		c.listening = &listening{conn: c, writer: uint64(rand.Int64() | 1)}
 		c.listening.session = c.edge.courier.Open(c.listening, c.id, c.hello.User)
 	}
 	return c.listening.session
@@ -141,7 +144,21 @@ func (w *words) command() *kv.Command {
 	return nil
 }
 
-// depart hands the flight to its request. Like the next three, it may be called on nil.
+// marked returns a command as the nodes get it. Like the next four, it may be called on nil.
+func (l *listening) marked(w *words) *words {
+	if l == nil || !l.session.IgnoresOwnWrites() {
+		return w
+	}
+	command := w.command()
+	if writes := command != nil && command.Kind == kv.Write; !writes && !w.is("EXEC") {
+		return w
+	}
+	marked := *w
+	marked.args = append([][]byte{[]byte(notify.NoLoop), strconv.AppendUint(nil, l.writer, 10)}, w.args...)
+	return &marked
+}
+
+// depart hands the flight to its request.
 func (l *listening) depart() (flight *notify.Flight) {
 	if l != nil {
 		flight, l.flight = l.flight, nil
@@ -193,4 +210,6 @@ func (l *listening) Version() resp.Version { return l.conn.hello.Version }
 func (l *listening) Send(part []byte) { l.conn.out.add(part) }
 
 // OpenSource implements notify.Client.
-func (l *listening) OpenSource(sink notify.Sink) notify.Source { return newFeed(l.conn, sink) }
+func (l *listening) OpenSource(sink notify.Sink) notify.Source {
+	return newFeed(l.conn, sink, l.writer)
+}

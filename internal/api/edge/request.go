@@ -67,7 +67,7 @@ func (c *conn) newRelayed(w *words, command relay.Command) *request {
 	r.hasToken = len(w.once) > 0
 	r.isScan = command.Slow && w.is("SCAN")
 	command.Caller = r
-	command.Wire = c.spell(make([]byte, 0, spelledSize(w, r.writes)), w, r.writes)
+	command.Wire = c.spell(make([]byte, 0, spelledSize(w, r.writes)), c.listening.marked(w), r.writes)
 	r.relayed = command
 	r.charge(2 * len(command.Wire)) // There is a copy on its way.
 	return r

@@ -3,6 +3,7 @@ package edge
 import (
 	"slices"
 
+	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 )
@@ -89,6 +90,9 @@ func split(args [][]byte, err error) words {
 	w.once = w.args[:len(w.args)-len(rest)]
 	w.args = rest
 	w.route = routeOf(rest[0])
+	if w.route == unknown && w.is(notify.NoLoop) { // Only the edge itself may say that.
+		w.err = kv.UnknownCommand(rest)
+	}
 	if w.route == keyless && kv.IsConfigSet(rest) {
 		w.route = write
 	}

@@ -12,6 +12,7 @@ import (
 //
 //	CLIENT LISTEN ADD kind name…
 //	CLIENT LISTEN REMOVE kind name…
+//	CLIENT LISTEN WRITER number
 //	CLIENT LISTEN START 0
 //	CLIENT LISTEN RESUME position
 //
@@ -19,11 +20,17 @@ import (
 // Refusal for each request. Each is a frame, which is spelled as a command, and lacks the last two words if it has no body:
 //
 //	type kind position pattern name payload
+//
+// The application's writes may go to any node. Under NOLOOP each has "NOLOOP number" just before its name.
+
+// NoLoop is the first of those words.
+const NoLoop = "NOLOOP"
 
 // The requests.
 const (
 	RequestAdd    = "ADD"
 	RequestRemove = "REMOVE"
+	RequestWriter = "WRITER"
 	RequestStart  = "START"
 	RequestResume = "RESUME"
 )
@@ -55,6 +62,7 @@ func IsRequest(args [][]byte) bool {
 // A resumableSource is a node's: see Listener.
 type resumableSource interface {
 	Source
+	SetWriter(writer uint64)
 	Pause()
 	Start()
 	Resume(after uint64) error
@@ -88,6 +96,8 @@ func carryOut(source resumableSource, request string, number uint64, names [][]b
 	switch {
 	case request == RequestResume:
 		return source.Resume(number)
+	case request == RequestWriter && number != 0:
+		source.SetWriter(number)
 	case number > uint64(Key):
 		return kv.ErrSyntax
 	case request == RequestAdd:

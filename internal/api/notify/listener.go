@@ -161,6 +161,12 @@ func (l *Listener) count(kind Kind, name string, change int) {
 	}
 }
 
+// SetWriter replaces the writer that Listen was given.
+func (l *Listener) SetWriter(writer uint64) {
+	defer l.hub.lock()()
+	l.writer = writer
+}
+
 // Pause keeps messages from a new listener until Resume or Start. So it can add all its subscriptions first.
 func (l *Listener) Pause() {
 	defer l.hub.lock()()

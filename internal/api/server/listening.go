@@ -171,9 +171,25 @@ func (l *listening) close() {
 	}
 }
 
+// cutNoLoop takes an edge's "NOLOOP number" off a write, and reports whether there was one.
+func (r *request) cutNoLoop() bool {
+	if len(r.args) < 3 || !resp.Is(r.args[0], notify.NoLoop) {
+		return false
+	}
+	writer, ok := resp.ParseInt(r.args[1])
+	command := kv.Lookup(r.args[2])
+	writes := command != nil && command.Kind == kv.Write
+	if !ok || !writes && !resp.Is(r.args[2], "EXEC") {
+		return false
+	}
+	r.writer = uint64(writer)
+	r.all = slices.Concat(r.oncePrefix(), r.args[2:])
+	return true
+}
+
 // forListeners adds to an encoded write what the log must know of this node's listeners.
 func (c *conn) forListeners(encoded []byte, r *request) []byte {
-	var writer uint64
+	writer := r.writer
 	if c.listening != nil && c.listening.session.IgnoresOwnWrites() {
 		writer = c.listening.writer
 	}

@@ -47,6 +47,7 @@ type request struct {
 	watches *watchList
 
 	user   *access.User // whose rights its scripts have
+	writer uint64       // see cutNoLoop
 	locals *localSteps  // of an EXEC, if it has any
 
 	last      bool // the connection ends after it
@@ -89,6 +90,9 @@ func (r *request) resolve() error {
 	if r.local = lookup(localCommands, args[0]); r.local != nil {
 		r.last = r.local.name == "QUIT"
 		return kv.CheckArity(r.local.name, r.local.arity, len(args))
+	}
+	if r.cutNoLoop() {
+		return r.resolve()
 	}
 	return kv.UnknownCommand(args)
 }

@@ -2,7 +2,9 @@ package compat
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -162,4 +164,35 @@ func TestAnEdgeLosesAndRepeatsNoNotification(t *testing.T) {
 	writers.Wait()
 	b.awaitCount(0, "at the end")
 	t.Logf("each subscriber got %d messages", 2*b.reached[0].Load())
+}
+
+func TestANodeThatIsCutOffClosesItsSubscribers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes ten seconds")
+	}
+	t.Parallel()
+	cluster, nodes := startCluster(t, 4, "use", "usw", "euw")
+	var subscribers []session
+	for _, node := range nodes {
+		s := connect(t, "tcp", node)
+		s.do("SUBSCRIBE", "bans")
+		subscribers = append(subscribers, s)
+	}
+	tracker, asker := connect(t, "tcp", nodes[2]), connect(t, "tcp", nodes[0])
+	tracker.all(commandsIn("HELLO 3; CLIENT TRACKING ON; GET ban:42")...)
+	awaitSubscribers := func(count int) {
+		want := fmt.Sprintf("*2\r\n$4\r\nbans\r\n:%d\r\n", count)
+		for end := time.Now().Add(patience); asker.do("PUBSUB", "NUMSUB", "bans").String() != want; {
+			if time.Now().After(end) {
+				t.Fatalf("the cluster never counted %d subscribers", count)
+			}
+		}
+	}
+	awaitSubscribers(3)
+	check(t, cluster.Cut(cluster.Config().Nodes[2].Name))
+	tracker.until("invalidate\r\n_")
+	if r, err := readReply(subscribers[2].in); !errors.Is(err, io.EOF) {
+		t.Fatalf("the subscriber got %q and %v", r, err)
+	}
+	awaitSubscribers(2)
 }
