@@ -13,6 +13,9 @@ type Slot struct {
 	Number wire.Slot
 	Op     machine.Op // nil if the slot has no command, or is out of its origin's sequence
 
+	// Commands is how many the slot holds. It is only for Waiting.
+	Commands int
+
 	// WantsReplies says that a client of this node is waiting for it.
 	WantsReplies bool
 }
@@ -36,8 +39,9 @@ type Config struct {
 //
 // An Applier has no goroutine or clock of its own. Its host calls Step, and decides when to pause.
 type Applier struct {
-	cfg   Config
-	slots []Slot // in log order
+	cfg     Config
+	slots   []Slot // in log order
+	waiting int    // the commands in them
 
 	// These are of the first slot. A checkpoint covers whole slots, so its changes wait here for its end.
 	command int // how many have run
@@ -65,7 +69,13 @@ type Progress struct {
 func New(cfg Config) *Applier { return &Applier{cfg: cfg} }
 
 // Add takes the next slot of the log.
-func (a *Applier) Add(s Slot) { a.slots = append(a.slots, s) }
+func (a *Applier) Add(s Slot) {
+	a.slots = append(a.slots, s)
+	a.waiting += s.Commands
+}
+
+// Waiting returns how many commands the backlog holds.
+func (a *Applier) Waiting() int { return a.waiting }
 
 // Backlog returns how many slots are released and not finished.
 func (a *Applier) Backlog() int { return len(a.slots) }
@@ -105,6 +115,7 @@ func (a *Applier) run(s Slot, progress *Progress) {
 
 func (a *Applier) finish(progress *Progress) {
 	progress.Finished = true
+	a.waiting -= a.slots[0].Commands
 	a.slots[0] = Slot{}
 	a.slots = a.slots[1:]
 	a.command = 0

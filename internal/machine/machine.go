@@ -70,6 +70,9 @@ type Result struct {
 	User User
 	Work int
 
+	// Size is the command's bytes in the log, and Keys is how many it names.
+	Size, Keys int
+
 	// More says that the Op has another command.
 	More bool
 }
@@ -140,6 +143,9 @@ type Estimate struct {
 	Keys   int  // how many it names
 	Known  bool // false if a Glance gave up
 	Effort int  // the work of making the estimate
+
+	// MayShareSlot says that the command may be one of a batch, unless it is large or costly (R26).
+	MayShareSlot bool
 
 	// Connection, unless zero, is shared by commands that must keep their order.
 	Connection uint64

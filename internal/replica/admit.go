@@ -15,6 +15,9 @@ const (
 	// A costly command waits this long at most for room in its user's window.
 	lineTimeout = time.Second
 
+	// A command with more excess work than this, about 30 µs, has a slot to itself.
+	maxSharingExcess = 64 << 10
+
 	// bulkyExcess is about the estimate for a change to a string of 500 kB.
 	bulkyExcess = 4 << 20
 
@@ -197,9 +200,9 @@ func (r *Replica) outrunsADisk() bool {
 }
 
 // noteUser is told of each command that has run. Chores have no user: a tick names no key, and an expiry is unmetered.
-func (r *Replica) noteUser(f *machine.Footprint) {
-	if f.User != machine.Unmetered && len(f.Keys) > 0 {
-		r.intake.writers[f.User] = r.awake
+func (r *Replica) noteUser(result *machine.Result) {
+	if result.User != machine.Unmetered && result.Keys > 0 {
+		r.intake.writers[result.User] = r.awake
 	}
 }
 
@@ -262,10 +265,17 @@ func (r *Replica) start(t *ticket, estimate machine.Estimate) {
 			t.close()
 			t.done(reply, err)
 		})
-	} else if p := r.propose(wire.Write{Command: command}, t.deadline-r.now.Mono, t.done); p != nil {
-		p.ticket = t
-	} else {
+		return
+	}
+	client := caller{done: t.done, deadline: t.deadline, ticket: t}
+	switch err := r.refusal(); {
+	case err != nil:
+		t.done(nil, err)
 		t.close()
+	case estimate.MayShareSlot && t.reserved <= maxSharingExcess:
+		r.origin.join(command, client, r.now.Mono)
+	default:
+		r.origin.proposeAlone(wire.Write{Command: command}, client, r.now.Mono)
 	}
 }
 
@@ -285,6 +295,7 @@ func (r *Replica) advanceLines() {
 		r.advanceLine(l)
 	}
 	in.lines = slices.DeleteFunc(in.lines, func(l *line) bool { return len(l.tickets) == 0 })
+	r.origin.seal()
 }
 
 // beginLoads goes on through the line for as long as the loaders keep up.

@@ -100,7 +100,7 @@ func isPressed(p *peer) bool {
 func proposeUnanswered(r *Replica, w wire.Write) *proposal {
 	p := r.propose(w, writeTimeout, func([]byte, error) {})
 	if p != nil {
-		p.done = nil
+		p.answerAll(nil)
 	}
 	return p
 }

@@ -16,7 +16,7 @@ const (
 	// only so many batches.
 	batchesPerFlush = 4
 
-	// A node stops receiving while this many slots wait only for its processor.
+	// A node stops receiving while this many commands wait only for its processor.
 	mostBacklog = 128 << 10
 
 	// A feed whose round trip is longer by less than this leaves no gap that is worth a second copy of the log.
@@ -36,11 +36,12 @@ type subscription struct {
 	sent   wire.Slot // the last slot sent
 	beats  timer
 
-	inFlight []batch
+	inFlight []shipment
 	bytes    int
 }
 
-type batch struct {
+// A shipment is the entries of one message.
+type shipment struct {
 	through wire.Slot
 	bytes   int
 }
@@ -119,7 +120,7 @@ func (r *Replica) feedPeer(p *peer) {
 		if heartbeat = false; a.Trimmed {
 			return
 		}
-		sent := batch{through: s.sent + wire.Slot(len(a.Entries))}
+		sent := shipment{through: s.sent + wire.Slot(len(a.Entries))}
 		for i := range a.Entries {
 			sent.bytes += a.Entries[i].Size()
 		}
@@ -182,7 +183,7 @@ func (r *Replica) onAppend(from *peer, a *wire.Append) {
 }
 
 func (r *Replica) hasRoomForLog() bool {
-	return r.disk.bytes <= mostUnsavedBytes && (!r.busy || len(r.slots) <= mostBacklog)
+	return r.disk.bytes <= mostUnsavedBytes && (!r.busy || max(len(r.slots), r.applier.Waiting()) <= mostBacklog)
 }
 
 func (r *Replica) onRewind(from *peer, w *wire.Rewind) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/batch"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -16,7 +17,7 @@ const (
 
 	// An origin refuses writes while it has this many unreleased. That bounds the
 	// marks of every node too, however long a release is held up.
-	mostWrites         = 32 << 10
+	mostWrites         = 128 << 10
 	defaultFlightBytes = 16 << 20
 
 	// Those bounds are for heavy users. Light users, chores and operators may go this many
@@ -46,28 +47,23 @@ var (
 // lost or repeated on the way. So it can resend freely, and must go on resending
 // a write even after giving up on its answer, or none behind it could apply.
 type origin struct {
+	self     wire.Incarnation
 	lastSeq  uint64
 	unchosen []*proposal // consecutive, and ending at lastSeq
 	sent     int         // how many of those went to the present leader
 	sentTo   wire.NodeID
 
-	waiting []*proposal // includes all whose done is set
+	waiting []*proposal // includes all that owe an answer
 
-	count, bytes int // of the writes not yet released
+	// forming is the batch that clients' commands join, or nil. It gets its number when it is sealed.
+	forming *proposal
+	builder batch.Builder
+
+	count, bytes int // of the commands not yet released
 	choreBytes   int // of the chores among them
 
 	probes    timer
 	rewoundAt time.Duration
-}
-
-type proposal struct {
-	write           wire.Write
-	slot            wire.Slot    // once it is chosen
-	done            machine.Done // nil once called
-	since, deadline time.Duration
-	finished        bool
-	chore           bool
-	ticket          *ticket // if it is a client's write
 }
 
 // Submit puts a command through the log. A connection's commands take effect in the order
@@ -105,17 +101,11 @@ func (r *Replica) Spares(command []byte) bool {
 }
 
 func (r *Replica) propose(w wire.Write, timeout time.Duration, done machine.Done) *proposal {
-	o := &r.origin
 	if err := r.refusal(); err != nil {
 		done(nil, err)
 		return nil
 	}
-	o.lastSeq++
-	w.Origin, w.Seq = r.self.Incarnation, o.lastSeq
-	p := &proposal{write: w, done: done, since: r.now.Mono, deadline: r.now.Mono + timeout}
-	o.unchosen, o.waiting = append(o.unchosen, p), append(o.waiting, p)
-	o.count, o.bytes = o.count+1, o.bytes+w.Size()
-	return p
+	return r.origin.proposeAlone(w, caller{done: done, deadline: r.now.Mono + timeout}, r.now.Mono)
 }
 
 // refusal says why this node takes no write now, or is nil.
@@ -222,29 +212,7 @@ func (o *origin) chosen(seq uint64) *proposal {
 // skipThrough gives up on the writes that a snapshot includes.
 func (o *origin) skipThrough(seq uint64) {
 	for len(o.unchosen) > 0 && o.unchosen[0].write.Seq <= seq {
-		o.finish(o.chosen(o.unchosen[0].write.Seq), nil, errOvertaken)
-	}
-}
-
-// finish ends a proposal that is chosen.
-func (o *origin) finish(p *proposal, reply []byte, err error) {
-	if !p.finished {
-		p.finished = true
-		o.count, o.bytes = o.count-1, o.bytes-p.write.Size()
-		if p.chore {
-			o.choreBytes -= p.write.Size()
-		}
-		if p.ticket != nil {
-			p.ticket.close()
-		}
-		p.answer(reply, err)
-	}
-}
-
-func (p *proposal) answer(reply []byte, err error) {
-	if done := p.done; done != nil {
-		p.done = nil
-		done(reply, err)
+		o.finish(o.chosen(o.unchosen[0].write.Seq), errOvertaken)
 	}
 }
 
@@ -254,9 +222,11 @@ func (r *Replica) expireWrites() {
 	o.waiting = make([]*proposal, 0, len(waiting)) // an answer may submit more
 	removed := errors.Is(r.out.Halt, ErrRemoved)   // it will hear no more of them
 	for _, p := range waiting {
-		if r.now.Mono >= p.deadline || removed {
-			p.answer(nil, errTimedOut)
-		} else if p.done != nil {
+		if removed {
+			p.answerAll(errTimedOut)
+		}
+		p.expire(r.now.Mono)
+		if p.owesAnswers() {
 			o.waiting = append(o.waiting, p)
 		}
 	}

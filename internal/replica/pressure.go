@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/protocol/batch"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -23,7 +24,7 @@ const (
 	// A log that brings this many least windows a second is heavy.
 	heavyWindows = 2
 
-	// So many slots may wait for a node's processor before it slows the log down.
+	// So many commands may wait for a node's processor before it slows the log down.
 	easyBacklog = 8 << 10
 
 	// The best rate of the log is forgotten over about this time.
@@ -56,15 +57,27 @@ const (
 var leastWindow = volume{writes: 4096, bytes: 2 << 20}
 
 // A volume is an amount of writes. Small ones cost by their number and large ones by
-// their size, so either can fill a window.
-type volume struct{ writes, bytes float64 }
+// their size, so either can fill a window. Each command of a batch counts as a write.
+type volume struct{ writes, bytes, slots float64 }
 
-func (v *volume) add(w *wire.Write) { v.writes, v.bytes = v.writes+1, v.bytes+float64(w.Size()) }
+func (v *volume) add(w *wire.Write) {
+	v.slots++
+	v.writes += float64(batch.Count(w.Command))
+	v.bytes += float64(w.Size())
+}
+
+// addOwn counts a proposal as the origin does while it is in flight.
+func (v *volume) addOwn(p *proposal) {
+	v.writes += float64(len(p.callers))
+	v.bytes += float64(p.size)
+}
 
 // fade makes v, which is only added to otherwise, about the sum over the last memory.
 func (v *volume) fade(elapsed, memory time.Duration) {
 	kept := float64(memory) / float64(memory+elapsed)
-	v.writes, v.bytes = v.writes*kept, v.bytes*kept
+	v.slots *= kept
+	v.writes *= kept
+	v.bytes *= kept
 }
 
 func (v volume) windows() float64 {
@@ -162,7 +175,7 @@ func (r *Replica) writeTime() time.Duration {
 // admits reports whether there is room for another of the clients' commands.
 func (r *Replica) admits() bool {
 	p, o := &r.pressure, &r.origin
-	inFlight := volume{float64(o.count), float64(o.bytes)}
+	inFlight := volume{writes: float64(o.count), bytes: float64(o.bytes)}
 	least := 1.0
 	if r.writesAreStuck() {
 		var oldest volume // It may be slow only because it is large.
@@ -197,7 +210,9 @@ func (r *Replica) pushBack() {
 	r.out.Backlogged = r.isBacklogged()
 }
 
-func (r *Replica) isBacklogged() bool { return r.busy && len(r.slots) > easyBacklog }
+func (r *Replica) isBacklogged() bool {
+	return r.busy && max(len(r.slots), r.applier.Waiting()) > easyBacklog
+}
 
 // sparesPeer reports whether writes should be refused for the sake of a holder's disk. In
 // an overload one disk is always the slowest, and if it filled up the log would stand still.

@@ -110,10 +110,13 @@ func (r *Replica) responder(command []byte) *peer {
 	return r.nearest(responds)
 }
 
+// mostLogged bounds the reads that are on their way through the log. Each takes a slot.
+const mostLogged = 16 << 10
+
 // readThroughLog orders the read like a write. It takes half the origin's room at
 // most, so that reads cannot crowd writes out.
 func (r *Replica) readThroughLog(rd *read) {
-	crowded := r.origin.count >= mostWrites/2 || !r.admits() || r.atCapacity(1)
+	crowded := r.origin.count >= mostWrites/2 || len(r.reads.logged) >= mostLogged || !r.admits() || r.atCapacity(1)
 	if crowded && !r.Spares(rd.command) {
 		rd.done(nil, errTooManyReads)
 		return
@@ -196,8 +199,8 @@ func (r *Replica) expireReads() {
 	}
 	for _, p := range logged {
 		if r.life.cutOff {
-			p.answer(nil, errCutOff)
-		} else if p.done != nil {
+			p.answerAll(errCutOff)
+		} else if p.owesAnswers() {
 			s.logged = append(s.logged, p)
 		}
 	}

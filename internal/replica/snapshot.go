@@ -106,7 +106,7 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 	for _, s := range overtaken {
 		r.permit.lift(s)
 		if s.own != nil {
-			r.origin.finish(s.own, nil, errOvertaken)
+			r.origin.finish(s.own, errOvertaken)
 		}
 	}
 	r.origin.skipThrough(r.chosen.sessions[r.self.Incarnation])

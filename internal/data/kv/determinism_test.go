@@ -395,7 +395,7 @@ func (r *logReplayer) tryToRun(op *replayedOp) {
 	r.open = r.open[1:]
 	r.settled++
 	var got machine.Result
-	got, r.unsaved = single{op.staged}.Apply(wire.Slot(r.settled), op.wantsReply, r.unsaved)
+	got, r.unsaved = single{staged: op.staged, machine: r.Machine}.Apply(wire.Slot(r.settled), op.wantsReply, r.unsaved)
 	if op.wantsReply && !bytes.Equal(got.Reply, want.reply) {
 		r.t.Fatalf("slot %d, %.200q, replied %.200q, and at first %.200q", r.settled, want.command, got.Reply, want.reply)
 	}

@@ -232,7 +232,7 @@ func (c *call) eval(command *Command) error {
 }
 
 // isLogged reports whether the command has a slot. Otherwise it is a read, at its own node or a responder.
-func (c *call) isLogged() bool { return c.op != nil && c.op.slot != 0 }
+func (c *call) isLogged() bool { return c.op != nil && c.op.number != 0 }
 
 // findScript returns the source of an EVAL of any form.
 func (c *call) findScript(command *Command) (source string, found bool) {
@@ -296,7 +296,7 @@ func (c *call) seed() uint64 {
 	if !c.isLogged() {
 		return c.scripts.localRuns.Add(1) << 32
 	}
-	return uint64(c.op.time)<<22 ^ uint64(c.op.slot) ^ uint64(c.op.cacheResultsUsed)<<48
+	return uint64(c.op.time)<<22 ^ uint64(c.op.number) ^ uint64(c.op.cacheResultsUsed)<<48
 }
 
 // finishScripts follows a run of an op that has scripts. It reports false for a read that only the log can answer.

@@ -113,11 +113,11 @@ func flushAll(c *call) error {
 		return nil
 	}
 	o := c.op
-	c.state.Clear(o.slot)
+	c.state.Clear(o.machine.batch.slot)
 	o.machine.deadlines.keys = keyFilter{}
 	o.machine.largeHeaders.clear()
 	o.machine.watches.clear()
-	o.others = o.machine.watchTable.noteFlush(o.others, o.slot)
+	o.others = o.machine.watchTable.noteFlush(o.others, o.number)
 	o.others = append(o.others, machine.Mutation{Space: machine.Data, Ranged: true}, dropAllRecords(recordDeadline), dropAllRecords(recordWatch))
 	return c.replyOK()
 }

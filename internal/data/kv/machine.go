@@ -12,6 +12,7 @@ import (
 	"github.com/perchdb/perch/internal/data/notice"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/expiry"
+	"github.com/perchdb/perch/internal/protocol/batch"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/flat"
@@ -19,6 +20,7 @@ import (
 
 // The first byte of a key in replica.Records.
 const (
+	recordExtra    byte = 'b' // see runningBatch
 	recordDeadline byte = 'd' // by time: see deadlines
 	recordHorizon  byte = 'h' // the slot through which tokens and watches are forgotten
 	recordTick     byte = 'k' // by number: see ticks
@@ -68,6 +70,7 @@ type Machine struct {
 	Once      once.Rule
 
 	state     machine.State
+	batch     runningBatch
 	ticks     ticks
 	tokens    tokens
 	tokenRoom TokenRoom
@@ -145,6 +148,7 @@ func (m *Machine) TokenBytes() int64 { return m.tokenBytes.Load() }
 
 // Reload implements machine.Machine.
 func (m *Machine) Reload() {
+	m.batch = loadBatch(m.state)
 	m.loadTicks()
 	m.loadRetries()
 	m.watches = loadWatches(m.state, m.tokens.settled)
@@ -162,7 +166,12 @@ func (m *Machine) Reload() {
 }
 
 // Parse implements machine.Machine.
-func (m *Machine) Parse(command []byte) machine.Op { return single{m.parse(command)} }
+func (m *Machine) Parse(command []byte) machine.Op {
+	if commands, isBatch := batch.Open(command); isBatch {
+		return m.parseBatch(commands, batch.Count(command))
+	}
+	return m.parseSingle(command)
+}
 
 func (m *Machine) parse(command []byte) staged {
 	if len(command) == 0 {

@@ -46,6 +46,7 @@ func encode(t testing.TB, line string) []byte {
 func (n *node) order(command []byte) staged {
 	op := n.parse(command)
 	n.slot++
+	n.beginBatch(n.slot)
 	op.Order(n.slot)
 	return op
 }
@@ -53,7 +54,7 @@ func (n *node) order(command []byte) staged {
 func (n *node) apply(command []byte) []byte {
 	op := n.order(command)
 	reply := op.Run(true)
-	n.state.Apply(op.Settle(nil))
+	n.state.Apply(n.endBatch(op.Settle(nil)))
 	return reply
 }
 

@@ -176,12 +176,12 @@ func (o *op) callOnce() []byte {
 	reply = o.finalReply(reply)
 	r.ran = true
 	if len(reply) <= o.replyRoom() {
-		r.reply = tokens.known.add(o.slot, o.token, r.hash, reply, tokens.settled)
+		r.reply = tokens.known.add(o.number, o.token, r.hash, reply, tokens.settled)
 		return reply
 	}
 	r.reply = bytes.Clone(reply)
-	tokens.known.add(o.slot, o.token, r.hash, gistOf(reply), tokens.settled)
-	tokens.unsettled[o.slot] = r.reply
+	tokens.known.add(o.number, o.token, r.hash, gistOf(reply), tokens.settled)
+	tokens.unsettled[o.number] = r.reply
 	return reply
 }
 
@@ -211,10 +211,10 @@ func (o *op) settleOnce(changes []machine.Mutation) []machine.Mutation {
 	reply := r.reply
 	var long byte
 	if len(reply) > o.replyRoom() {
-		delete(m.tokens.unsettled, o.slot)
+		delete(m.tokens.unsettled, o.number)
 		if m.replyQuota.allows(r.owner, keptSize(token, len(reply))) {
 			long = 1
-			m.keepLongReply(o.slot, r.owner, token, reply, m.ticks.settled)
+			m.keepLongReply(o.number, r.owner, token, reply, m.ticks.settled)
 		} else {
 			reply = gistOf(reply)
 		}
@@ -224,7 +224,7 @@ func (o *op) settleOnce(changes []machine.Mutation) []machine.Mutation {
 	record = binary.BigEndian.AppendUint64(record, uint64(r.owner))
 	record = binary.BigEndian.AppendUint16(record, uint16(r.charge))
 	record = appendField(append(record, long), token)
-	return append(changes, m.record(recordRetry, uint64(o.slot), append(record, reply...)))
+	return append(changes, m.record(recordRetry, uint64(o.number), append(record, reply...)))
 }
 
 func (m *Machine) keepLongReply(slot wire.Slot, owner Owner, token, reply []byte, tick once.Tick) {

@@ -46,8 +46,8 @@ type op struct {
 	loadsValues         bool
 
 	// Set by Order.
-	slot    wire.Slot
-	horizon wire.Slot // tokens and watches through this slot are forgotten, as of ours
+	number  number
+	horizon number // tokens and watches through this number are forgotten, as of ours
 
 	// entry is the encoded body for the stream. Run drops it if the op is to have none.
 	entry []byte
@@ -151,7 +151,7 @@ func (o *op) once() bool { return o.command.Kind == Write && len(o.token) > 0 }
 
 func (o *op) Order(slot wire.Slot) {
 	tokens := &o.machine.tokens
-	o.slot, o.horizon = slot, tokens.ordered
+	o.number, o.horizon = slot, tokens.ordered
 	if o.once() {
 		o.orderOnce()
 	}
@@ -216,9 +216,9 @@ func (o *op) call() []byte {
 
 // change makes a record visible.
 func (o *op) change(ch change) {
-	o.machine.state.Put(o.slot, ch.key, ch.hash, ch.record)
+	o.machine.state.Put(o.machine.batch.slot, ch.key, ch.hash, ch.record)
 	o.breakWatch(ch.hash)
-	o.machine.watchTable.noteChange(ch.key, o.slot)
+	o.machine.watchTable.noteChange(ch.key, o.number)
 	o.machine.largeHeaders.note(ch)
 	if parseRecord(ch.record).deadline != 0 {
 		o.machine.deadlines.keys.add(ch.hash)
@@ -230,17 +230,17 @@ func (o *op) Settle(changes []machine.Mutation) []machine.Mutation {
 	for _, ch := range o.changes {
 		changes = m.deadlines.settle(append(changes, machine.Mutation{Space: machine.Data, Key: ch.key, Value: ch.record}), ch)
 		m.noteLifetime(ch)
-		changes = m.watchTable.saveChange(changes, ch.key, o.slot)
+		changes = m.watchTable.saveChange(changes, ch.key, o.number)
 	}
 	changes = append(changes, o.others...)
 	changes = o.settleOnce(changes)
 	if o.watchRecord != nil {
-		changes = append(changes, m.record(recordWatch, uint64(o.slot), o.watchRecord))
+		changes = append(changes, m.record(recordWatch, uint64(o.number), o.watchRecord))
 	}
 	if o.entry == nil {
 		return changes
 	}
-	entry := m.stream.add(m.spare.take(entryHeaderSize+len(o.entry)), o.slot, o.entry, m.squeeze.least(&m.Retention))
+	entry := m.stream.add(m.spare.take(entryHeaderSize+len(o.entry)), m.batch.slot, o.entry, m.squeeze.least(&m.Retention))
 	o.announce(m.stream.last)
 	m.tip.publish(&m.stream)
 	return append(changes, m.record(recordEntry, m.stream.last, entry))

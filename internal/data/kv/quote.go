@@ -97,6 +97,9 @@ const (
 	maxDiskReads    = 4
 	workPerDiskRead = 256 << 10
 
+	// A command of more keys than this has a slot to itself, which bounds the marks of a batch.
+	maxSharingKeys = 64
+
 	maxRecordSize = maxRecordHeader + MaxValueSize
 )
 
@@ -200,6 +203,7 @@ func (q *quote) Estimate(depth machine.Depth) machine.Estimate {
 		e.addStep(o.command, o.args, o.keys, o.hashes)
 	}
 	e.Work = min(e.Work, maxWork)
+	e.MayShareSlot = e.Keys <= maxSharingKeys && !o.Footprint().Total
 	q.work = e.Work
 	return e.Estimate
 }

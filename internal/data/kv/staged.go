@@ -14,7 +14,7 @@ type staged interface {
 	Load()
 
 	// Order gives the command its place in the log.
-	Order(slot wire.Slot)
+	Order(number)
 
 	// Run carries it out, and Work returns what that cost.
 	Run(wantReply bool) (reply []byte)
@@ -25,10 +25,25 @@ type staged interface {
 }
 
 // A single is the machine.Op of a slot that holds one command.
-type single struct{ staged }
+type single struct {
+	staged
+	machine *Machine
+	size    int
+}
+
+func (m *Machine) parseSingle(command []byte) single {
+	return single{m.parse(command), m, len(command)}
+}
 
 func (s single) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutation) (machine.Result, []machine.Mutation) {
-	s.Order(slot)
+	s.machine.beginBatch(slot)
+	result, changes := s.apply(wantReply, changes)
+	return result, s.machine.endBatch(changes)
+}
+
+// apply carries the command out as the current one of the running batch.
+func (s single) apply(wantReply bool, changes []machine.Mutation) (machine.Result, []machine.Mutation) {
+	s.Order(s.machine.batch.current())
 	result := s.run(wantReply)
 	return result, s.Settle(changes)
 }
@@ -41,10 +56,11 @@ func (s single) Query() machine.Result {
 }
 
 func (s single) run(wantReply bool) machine.Result {
-	result := machine.Result{Reply: s.Run(wantReply), User: machine.Unmetered}
+	result := machine.Result{Reply: s.Run(wantReply), User: machine.Unmetered, Size: s.size}
 	result.Work = s.Work()
 	if o := opOf(s.staged); o != nil {
 		result.User = o.user
+		result.Keys = len(o.keys)
 	} else if memo, ok := s.staged.(memoOp); ok {
 		result.User = memo.Footprint().User
 	}

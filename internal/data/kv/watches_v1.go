@@ -102,15 +102,15 @@ func watch(c *call) error {
 	for _, hash := range c.hashes {
 		since := w.since(hash, o.horizon)
 		if since == 0 {
-			since = o.slot
+			since = o.number
 		}
 		o.noteWatch(hashWatch{hash, since})
 	}
-	return c.replyInt(int64(o.slot))
+	return c.replyInt(int64(o.number))
 }
 
 func (o *op) noteWatch(event hashWatch) {
-	o.machine.watches.apply(o.slot, event)
+	o.machine.watches.apply(o.number, event)
 	o.watchRecord = event.appendTo(o.watchRecord)
 }
 

@@ -206,7 +206,7 @@ type Write struct {
 	Seq    uint64
 
 	// A write with an origin and none of these asks the voters for an audit (R21).
-	Command   []byte // for the state machine
+	Command   []byte // for the state machine: one command, or a batch (R26)
 	Roster    *RosterChange
 	Members   *MemberChange
 	Join      *Join
@@ -215,11 +215,16 @@ type Write struct {
 
 // Size is roughly the memory and the bytes on the wire that w takes.
 func (w *Write) Size() int {
-	const overhead = 64
 	if c := w.Roster; c != nil {
-		return overhead + len(c.Start) + len(c.End) + len(c.Share)
+		return CommandSize(len(c.Start) + len(c.End) + len(c.Share))
 	}
-	return overhead + len(w.Command)
+	return CommandSize(len(w.Command))
+}
+
+// CommandSize is the Size of a write whose command has so many bytes.
+func CommandSize(bytes int) int {
+	const overhead = 64
+	return overhead + bytes
 }
 
 // Join records a member's new incarnation (R13). It takes effect only if the

@@ -1,0 +1,139 @@
+package kv
+
+import (
+	"encoding/binary"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/batch"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// A number is a command's place in the log (R26). It is the command's slot, plus one for each command
+// so far that was not the first in its batch. Watches and tokens go by numbers, since two commands of
+// one slot must be told apart. In a log without batches, such as an earlier release's, it is the slot.
+type number = wire.Slot
+
+// A runningBatch is the slot that is being applied. A lone command is a batch of one.
+type runningBatch struct {
+	slot  wire.Slot
+	first number
+
+	// extra counts the commands of the whole log that were not first in their batches. It is saved as
+	//
+	//	recordExtra | 0:64  ->  extra:64
+	extra number
+}
+
+func loadBatch(state machine.Scanner) (b runningBatch) {
+	scanRecords(state, recordExtra, 0, func(_ uint64, value []byte) bool {
+		b.extra = number(binary.BigEndian.Uint64(value))
+		return false
+	})
+	return b
+}
+
+// current returns the number of the command that is running.
+func (b *runningBatch) current() number { return b.slot + b.extra }
+
+// beginBatch comes before the first command of every slot.
+func (m *Machine) beginBatch(slot wire.Slot) {
+	m.batch.slot = slot
+	m.batch.first = m.batch.current()
+}
+
+// endBatch comes after the last command of every slot, and appends what is saved once for all of them.
+// No checkpoint falls between beginBatch and endBatch.
+func (m *Machine) endBatch(changes []machine.Mutation) []machine.Mutation {
+	if m.batch.current() != m.batch.first {
+		extra := binary.BigEndian.AppendUint64(m.spare.take(8), uint64(m.batch.extra))
+		changes = append(changes, m.record(recordExtra, 0, extra))
+	}
+	return changes
+}
+
+// A batchOp is the machine.Op of a slot that holds several commands.
+//
+// It waits a round trip or two for its release, beside tens of thousands of other commands. A parsed
+// command is several times the size of its bytes, and would have left the processor's caches by
+// then. So each is parsed twice into one reused op: for its keys on receipt, and just before it runs.
+type batchOp struct {
+	machine   *Machine
+	footprint machine.Footprint
+
+	rest  batch.Cursor
+	next  single // parsed, and yet to run
+	begun bool
+}
+
+func (m *Machine) parseBatch(commands batch.Cursor, count int) *batchOp {
+	b := &batchOp{machine: m, rest: commands}
+	b.footprint = machine.Footprint{Keys: make([][]byte, 0, count), Hashes: make([]uint64, 0, count)}
+	for commands.More() {
+		parsed := m.parse(commands.Next())
+		b.include(parsed.Footprint())
+		m.recycle(parsed)
+	}
+	return b
+}
+
+// include adds a command's footprint to the batch's. A command that only reads must mark no key.
+func (b *batchOp) include(f machine.Footprint) {
+	all := &b.footprint
+	all.User = f.User
+	if !f.Writes {
+		return
+	}
+	all.Writes = true
+	all.Total = all.Total || f.Total
+	all.Keys = append(all.Keys, f.Keys...)
+	all.Hashes = append(all.Hashes, f.Hashes...)
+}
+
+// recycle lets the next parse reuse a command's op. Nothing may refer to it any more.
+func (m *Machine) recycle(parsed staged) { m.spareOp = opOf(parsed) }
+
+func (b *batchOp) Footprint() machine.Footprint { return b.footprint }
+
+// AppendLoads lets the op of a command that has loads go with them, since they point into it.
+func (b *batchOp) AppendLoads(loads []machine.Load) []machine.Load {
+	for commands := b.rest; commands.More(); {
+		parsed := b.machine.parse(commands.Next())
+		before := len(loads)
+		if loads = parsed.AppendLoads(loads); len(loads) == before {
+			b.machine.recycle(parsed)
+		}
+	}
+	return loads
+}
+
+func (b *batchOp) peek() *single {
+	if b.next.staged == nil {
+		b.next = b.machine.parseSingle(b.rest.Next())
+	}
+	return &b.next
+}
+
+func (b *batchOp) NeedsDisk(wantReply bool) bool { return b.peek().NeedsDisk(wantReply) }
+
+func (b *batchOp) Load() { b.peek().Load() }
+
+func (b *batchOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutation) (machine.Result, []machine.Mutation) {
+	m := b.machine
+	if b.begun {
+		m.batch.extra++
+	} else {
+		m.beginBatch(slot)
+		b.begun = true
+	}
+	result, changes := b.peek().apply(wantReply, changes)
+	m.recycle(b.next.staged)
+	b.next = single{}
+	result.More = b.rest.More()
+	if !result.More {
+		changes = m.endBatch(changes)
+	}
+	return result, changes
+}
+
+// Query gives no reply, since no node forwards a batch.
+func (*batchOp) Query() machine.Result { return machine.Result{} }

@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// A proposal is one of this node's writes, from when it is begun until it has run. It
+// takes one slot, and may be a batch of many clients' commands (R26).
+type proposal struct {
+	write wire.Write
+	slot  wire.Slot // once it is chosen
+
+	callers    []caller // one for each command, in their order
+	unanswered int      // how many of those have a done
+
+	since    time.Duration
+	deadline time.Duration // no caller's is earlier
+	size     int           // its commands' sizes, as if each were a write
+	finished bool
+	chore    bool
+}
+
+// A caller is whoever waits for one command.
+type caller struct {
+	done     machine.Done // nil once called
+	deadline time.Duration
+	ticket   *ticket // if it is a client's write
+}
+
+// join adds a command to the batch that is forming. If it does not fit, it begins the next.
+func (o *origin) join(command []byte, c caller, now time.Duration) {
+	if !o.builder.Fits(command) {
+		o.seal()
+	}
+	if o.forming == nil {
+		o.forming = &proposal{since: now, deadline: c.deadline}
+	}
+	o.builder.Add(command)
+	o.enrol(o.forming, c, wire.CommandSize(len(command)))
+}
+
+// seal numbers the batch that is forming, if there is one. It never changes afterwards, so every copy that is sent is the same.
+func (o *origin) seal() {
+	p := o.forming
+	if p == nil {
+		return
+	}
+	o.forming = nil
+	p.write.Command = o.builder.Seal()
+	o.number(p)
+}
+
+// proposeAlone gives a write a slot to itself.
+func (o *origin) proposeAlone(w wire.Write, c caller, now time.Duration) *proposal {
+	o.seal() // That batch may have an earlier command of the same connection.
+	p := &proposal{write: w, since: now, deadline: c.deadline}
+	o.enrol(p, c, w.Size())
+	o.number(p)
+	return p
+}
+
+func (o *origin) enrol(p *proposal, c caller, size int) {
+	p.callers = append(p.callers, c)
+	p.unanswered++
+	p.deadline = min(p.deadline, c.deadline)
+	p.size += size
+	o.count++
+	o.bytes += size
+}
+
+func (o *origin) number(p *proposal) {
+	o.lastSeq++
+	p.write.Origin = o.self
+	p.write.Seq = o.lastSeq
+	o.unchosen = append(o.unchosen, p)
+	o.waiting = append(o.waiting, p)
+}
+
+// finish ends a proposal that is chosen. The callers that have had no answer get err, which may be nil.
+func (o *origin) finish(p *proposal, err error) {
+	if p.finished {
+		return
+	}
+	p.finished = true
+	o.count -= len(p.callers)
+	o.bytes -= p.size
+	if p.chore {
+		o.choreBytes -= p.size
+	}
+	for i := range p.callers {
+		p.complete(i, nil, err)
+	}
+}
+
+// complete ends the i-th command, which has run or never will here. It may be repeated.
+func (p *proposal) complete(i int, reply []byte, err error) {
+	if c := &p.callers[i]; c.ticket != nil {
+		c.ticket.close()
+		c.ticket = nil
+	}
+	p.answer(i, reply, err)
+}
+
+func (p *proposal) answer(i int, reply []byte, err error) {
+	done := p.callers[i].done
+	if done == nil {
+		return
+	}
+	p.callers[i].done = nil
+	p.unanswered--
+	done(reply, err)
+}
+
+func (p *proposal) answerAll(err error) {
+	for i := range p.callers {
+		p.answer(i, nil, err)
+	}
+}
+
+// expire answers the callers whose time is up. Their commands go on.
+func (p *proposal) expire(now time.Duration) {
+	if now < p.deadline {
+		return
+	}
+	for i := range p.callers {
+		if now >= p.callers[i].deadline {
+			p.answer(i, nil, errTimedOut)
+		}
+	}
+}
+
+func (p *proposal) owesAnswers() bool { return p.unanswered > 0 }
