@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 
+	"github.com/perchdb/perch/internal/protocol/batch"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -23,6 +24,8 @@ func (w *World) probeEntry(e wire.Entry) {
 	w.probeIf(e.Roster != nil, "roster change chosen")
 	w.probeIf(e.Roster != nil && e.Roster.Planned, "planned roster change chosen")
 	w.probeIf(e.StopTime != 0, "stamped write chosen")
+	w.probeIf(batch.Count(e.Command) > 1, "batch chosen")
+	w.probeIf(batch.Count(e.Command) > 1 && e.StopTime != 0, "stamped batch chosen")
 	w.probeIf(e.TrueTime, "write stamped in true time chosen")
 	w.probeIf(e.Origin == 0 && e.Join == nil, "no-op chosen")
 }
@@ -58,6 +61,7 @@ func (w *World) probePromise(p *wire.Promise, from *Node) {
 	w.probeIf(p.More, "promise in pages")
 	w.probeIf(p.Ballot.Quorum == wire.Disks && p.Flags.Has(wire.WholeDisk) && from.disk.last() > 0, "restart from disks")
 	for _, e := range p.Entries {
+		w.probeIf(batch.Count(e.Command) > 1, "batch in a promised tail")
 		w.probeIf(e.Members != nil, "member change in a promised tail")
 		w.probeIf(e.Roster != nil, "roster change in a promised tail")
 	}

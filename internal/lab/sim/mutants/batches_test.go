@@ -1,0 +1,28 @@
+package mutants
+
+// These are the guards of batches (R26).
+func init() {
+	table = append(table, []mutant{
+		{"R26/each_command_has_a_number", "kv.TestAWriteBehindAWatchInItsBatchBreaksIt", unitTest, []patch{
+			{"kv.batchOp.Apply", `m.batch.extra++`, ``},
+		}},
+		{"R26/numbers_outlast_a_restart", "kv.TestBatchingChangesNoResult", unitTest, []patch{
+			{"kv.Machine.endBatch", `m.batch.current() != m.batch.first`, `false`},
+		}},
+		{"R26/every_key_is_marked", "sim.TestR26ABatchWaitsForTheRespondersOfAllItsKeys", wrongAnswer, []patch{
+			{"kv.batchOp.include", `!f.Writes`, `!f.Writes || all.Writes`},
+		}},
+		{"R26/a_flush_is_not_hidden", "kv.TestABatchMarksTheKeysThatItMayWrite", unitTest, []patch{
+			{"kv.batchOp.include", `all.Total || f.Total`, `f.Total`},
+		}},
+		{"R26/a_lone_write_keeps_its_place", "sim.TestR26AWriteThatGoesAlonePassesNoBatch", wrongAnswer, []patch{
+			{"replica.origin.proposeAlone", `o.seal()`, ``},
+		}},
+		{"R26/each_caller_gets_its_reply", "sim.TestR26WritesOfOneRoundShareSlots", wrongAnswer, []patch{
+			{"replica.Replica.execute", `complete(step.Command,`, `complete(len(s.own.callers)-1-step.Command,`},
+		}},
+		{"R26/one_audience_keeps_the_stop_time", "sim.TestR26ANarrowKeyCostsItsBatchNoStopTime", timing, []patch{
+			{"replica.Replica.apply", `!awaitsThisNode`, `(!awaitsThisNode || len(needs.Audiences) > 1)`},
+		}},
+	}...)
+}
