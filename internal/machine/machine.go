@@ -115,6 +115,9 @@ type Quote interface {
 	// AppendLoads is as for an Op.
 	AppendLoads(loads []Load) []Load
 
+	// Footprint may be called right after Estimate.
+	Footprint() Footprint
+
 	// Shelve frees the parsed command, which may be ten times the size of its bytes, until
 	// the next Estimate.
 	Shelve()

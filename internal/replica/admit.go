@@ -258,6 +258,10 @@ func (r *Replica) start(t *ticket, estimate machine.Estimate) {
 	if !t.read {
 		r.intake.accounts.Space(t.quote.User(), t.reserved)
 	}
+	sharesSlot := !t.read && estimate.MayShareSlot && t.reserved <= maxSharingExcess
+	if sharesSlot {
+		r.origin.widen(r.chosen.view, t.quote)
+	}
 	command := t.quote.Commit(t.account.Reserve(t.reserved))
 	if t.read {
 		r.forward(command, t.arrived, func(reply []byte, err error) {
@@ -272,7 +276,7 @@ func (r *Replica) start(t *ticket, estimate machine.Estimate) {
 	case err != nil:
 		t.done(nil, err)
 		t.close()
-	case estimate.MayShareSlot && t.reserved <= maxSharingExcess:
+	case sharesSlot:
 		r.origin.join(command, client, r.now.Mono)
 	default:
 		r.origin.proposeAlone(wire.Write{Command: command}, client, r.now.Mono)
@@ -295,7 +299,7 @@ func (r *Replica) advanceLines() {
 		r.advanceLine(l)
 	}
 	in.lines = slices.DeleteFunc(in.lines, func(l *line) bool { return len(l.tickets) == 0 })
-	r.origin.seal()
+	r.origin.endRound()
 }
 
 // beginLoads goes on through the line for as long as the loaders keep up.

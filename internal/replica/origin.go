@@ -7,6 +7,7 @@ import (
 
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/batch"
+	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -58,6 +59,7 @@ type origin struct {
 	// forming is the batch that clients' commands join, or nil. It gets its number when it is sealed.
 	forming *proposal
 	builder batch.Builder
+	widest  *roster.Audience // of this round's commands: see widen
 
 	count, bytes int // of the commands not yet released
 	choreBytes   int // of the chores among them

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -40,6 +41,27 @@ func (o *origin) join(command []byte, c caller, now time.Duration) {
 	}
 	o.builder.Add(command)
 	o.enrol(o.forming, c, wire.CommandSize(len(command)))
+}
+
+// widen comes before a command joins a batch. A batch waits for the responders of all its keys. Later
+// writes must wait for those anyway (R5), but earlier ones need not. So a command that adds responders begins a new batch.
+func (o *origin) widen(view *roster.View, quote machine.Quote) {
+	if len(view.Ranges) == 1 || o.widest == view.Everyone() {
+		return
+	}
+	before := o.widest
+	for _, key := range quote.Footprint().Keys {
+		o.widest = view.Widen(o.widest, view.Audience(key))
+	}
+	if o.widest != before {
+		o.seal()
+	}
+}
+
+// endRound sends what has come on its way. No command waits for a later one.
+func (o *origin) endRound() {
+	o.seal()
+	o.widest = nil
 }
 
 // seal numbers the batch that is forming, if there is one. It never changes afterwards, so every copy that is sent is the same.

@@ -69,7 +69,7 @@ func TestR26AWriteThatGoesAlonePassesNoBatch(t *testing.T) {
 func TestR26ABatchWaitsForTheRespondersOfAllItsKeys(t *testing.T) {
 	scenario(t, even(3, 0, lenient), func(w *World) {
 		leader, unblock := blockWide(w)
-		leader.Pipeline("SET narrow:a 1", "SET wide 1", "SET narrow:b 1")
+		leader.Pipeline("SET wide:a 1", "SET narrow:a 1", "SET wide 1", "SET narrow:b 1")
 		w.Run(200 * ms)
 		for _, n := range w.Nodes() {
 			n.send("GET", "wide")
@@ -86,7 +86,7 @@ func TestR26ANarrowKeyCostsItsBatchNoStopTime(t *testing.T) {
 		misleadClock(leader)
 		reader := others[len(others)-1]
 		chosen := reader.Status().Chosen
-		requests := leader.Pipeline("SET narrow 1", "SET wide 1")
+		requests := leader.Pipeline("SET wide 1", "SET narrow 1")
 		w.Await("the reader sees the batch chosen", time.Second, func() bool { return reader.Status().Chosen > chosen })
 		read := reader.Send("GET wide").Wait()
 		if read.Path != Local || requests[1].Answered {

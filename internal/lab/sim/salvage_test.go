@@ -48,6 +48,7 @@ func TestSalvageKeepsWhatTheShorterLogAcknowledged(t *testing.T) {
 		deposed.Links().Cut(Drop)
 		for range 30 {
 			deposed.send("SET", "unchosen", w.unique())
+			w.Run(2 * flushGap) // so that each has a slot
 		}
 		w.awaitNewLeader(deposed).set("acknowledged", "v")
 		w.Run(100 * ms)

@@ -160,3 +160,14 @@ func (v *View) Coverage(m wire.Member) Keys {
 	}
 	return keys
 }
+
+// Widen returns an audience that has the responders of both. That is the first if it will do. The first may be nil.
+func (v *View) Widen(first, second *Audience) *Audience {
+	switch {
+	case first == second || first != nil && first.Covers(second):
+		return first
+	case first == nil || second.Covers(first):
+		return second
+	}
+	return v.Everyone()
+}
