@@ -6,8 +6,8 @@ import (
 
 	"github.com/perchdb/perch/internal/api/admin"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/machine"
-	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
@@ -18,7 +18,7 @@ func (l *loop) Now() wire.Time { return l.now() }
 
 // Submit implements server.Backend.
 func (l *loop) Submit(command []byte, place *sequence.Place, done machine.Done) {
-	l.offer(request{command: command, place: place, done: done})
+	l.writes.Offer(inbox.Write{Command: command, User: kv.UserOf(command), Place: place, Arrived: l.now().Mono, Done: done})
 }
 
 // Read implements server.Backend.
@@ -27,7 +27,11 @@ func (n *node) Read(command []byte, done machine.Done) {
 		done(nil, errOverloaded)
 		return
 	}
-	n.offer(request{command: command, done: done, read: true})
+	// Charging each read a kilobyte bounds their number as well as their bytes.
+	const overhead = 1 << 10
+	if !n.readInbox.Offer(kv.UserOf(command), read{command, done, n.now().Mono}, overhead+len(command)) {
+		done(nil, errOverloaded)
+	}
 }
 
 // seemsOverloaded reports whether the node should be sparing with the reads that it passes on.
@@ -37,23 +41,6 @@ func (n *node) Read(command []byte, done machine.Done) {
 // One that sits out wants no lease, and is back at once if a neighbour loses its own.
 func (n *node) seemsOverloaded() bool {
 	return n.turnstile.thronged.Load() && !n.gate.Leased(n.now()) && !n.Status().SittingOut
-}
-
-func (l *loop) offer(r request) {
-	// Charging each command a kilobyte bounds their number as well as their bytes.
-	const overhead = 1 << 10
-	r.arrived = l.now().Mono
-	if !l.requests.Offer(r.line(), r, overhead+len(r.command)) {
-		r.done(nil, errOverloaded)
-	}
-}
-
-// line says with whose commands a request waits.
-func (r *request) line() admission.User {
-	if r.place != nil && r.place.Line != 0 {
-		return admission.User(r.place.Line)
-	}
-	return kv.UserOf(r.command)
 }
 
 // WaitSaved implements server.Backend.

@@ -1,14 +1,11 @@
 package node
 
 import (
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/protocol/gate"
-	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/sys/queue"
@@ -17,7 +14,7 @@ import (
 func TestAThrongedNodePassesReadsOnOnlyIfItSitsOut(t *testing.T) {
 	for _, sittingOut := range []bool{false, true} {
 		now := func() wire.Time { return wire.Time{Mono: 1} }
-		n := &node{loop: &loop{now: now, requests: queue.NewFair[admission.User, request](1<<20, queue.NewBell())}, gate: gate.New(now, 1), turnstile: newTurnstile()}
+		n := &node{loop: &loop{now: now, readInbox: queue.NewFair[admission.User, read](1<<20, queue.NewBell())}, gate: gate.New(now, 1), turnstile: newTurnstile()}
 		n.status.Store(&replica.Status{SittingOut: sittingOut})
 		n.turnstile.thronged.Store(true)
 		n.allowance.fullAt = now().Mono + fullAllowance // it is spent
@@ -32,7 +29,7 @@ func TestAThrongedNodePassesReadsOnOnlyIfItSitsOut(t *testing.T) {
 func TestAThrongedNodePassesOnABacklogAndShedsAFlood(t *testing.T) {
 	clock := wire.Time{Mono: 1}
 	now := func() wire.Time { return clock }
-	n := &node{loop: &loop{now: now, requests: queue.NewFair[admission.User, request](clientShare.limit, queue.NewBell())}, gate: gate.New(now, 1), turnstile: newTurnstile()}
+	n := &node{loop: &loop{now: now, readInbox: queue.NewFair[admission.User, read](clientShare.limit, queue.NewBell())}, gate: gate.New(now, 1), turnstile: newTurnstile()}
 	n.status.Store(&replica.Status{})
 	n.turnstile.thronged.Store(true)
 	passedOn := func(reads int) int {
@@ -55,46 +52,11 @@ func TestAThrongedNodePassesOnABacklogAndShedsAFlood(t *testing.T) {
 func TestAReadThatAFreezeKeptFromTheLoopIsNotShed(t *testing.T) {
 	const woken = 3 * time.Second
 	var l loop
-	if l.shedsAsLate(request{read: true}, woken) {
+	if l.shedsAsLate(&read{}, woken) {
 		t.Error("the read was shed")
 	}
-	if !l.shedsAsLate(request{}, woken) {
-		t.Error("a write was started with no time left")
-	}
 	l.allowance.fullAt = woken + fullAllowance
-	if !l.shedsAsLate(request{read: true}, woken) {
+	if !l.shedsAsLate(&read{}, woken) {
 		t.Error("a late read was passed on in a flood")
-	}
-}
-
-func TestOneUserCannotFillTheLoopsInbox(t *testing.T) {
-	const flooder, other kv.Owner = 1, 2
-	now := func() wire.Time { return wire.Time{Mono: 1} }
-	l := &loop{now: now, requests: queue.NewFair[admission.User, request](clientShare.limit, queue.NewBell())}
-	for refused := false; !refused; {
-		l.Submit(flooder.Meter([]byte("SET k v")), nil, func([]byte, error) { refused = true })
-	}
-	l.Submit(other.Meter([]byte("SET k v")), nil, func(_ []byte, err error) {
-		t.Errorf("the only write of another user: %v", err)
-	})
-	isOthers := func(r request) bool { return kv.UserOf(r.command) == other.User() }
-	if !slices.ContainsFunc(l.requests.Take(nil, 64<<10), isOthers) {
-		t.Error("the other user's write waits behind the flood")
-	}
-}
-
-func TestAConnectionKeepsItsOrderInTheInboxAcrossALogin(t *testing.T) {
-	const first, second kv.Owner = 1, 2
-	now := func() wire.Time { return wire.Time{Mono: 1} }
-	l := &loop{now: now, requests: queue.NewFair[admission.User, request](clientShare.limit, queue.NewBell())}
-	place := &sequence.Place{Line: uint32(first.User())}
-	for range 100 {
-		l.Submit(first.Meter([]byte("SET k old")), place, nil)
-	}
-	l.Submit(second.Meter([]byte("SET k new")), place, nil)
-	for _, r := range l.requests.Take(nil, 64<<10) {
-		if kv.UserOf(r.command) == second.User() {
-			t.Error("a write has overtaken others of its connection")
-		}
 	}
 }

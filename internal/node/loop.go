@@ -12,12 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/perchdb/perch/internal/api/server"
 	"github.com/perchdb/perch/internal/data/store"
+	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/peer/transport"
 	"github.com/perchdb/perch/internal/policy/admission"
-	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/sys/poll"
@@ -40,7 +39,7 @@ var (
 const (
 	maxTasks = 1024
 
-	// maxWait is how long a command may wait for the loop.
+	// maxWait is how long a read may wait for the loop.
 	maxWait = 400 * time.Millisecond
 
 	// removedPause follows each message on a connection from a node that was removed.
@@ -50,10 +49,7 @@ const (
 	statusInterval = 10 * time.Millisecond
 )
 
-var (
-	errOverloaded = fmt.Errorf("%w: this node has too much work waiting", machine.ErrTryAgain)
-	errSlowDisk   = fmt.Errorf("%w: this node's disk is too far behind", machine.ErrTryAgain)
-)
+var errOverloaded = fmt.Errorf("%w: this node has too much work waiting", machine.ErrTryAgain)
 
 // loop is the one goroutine that touches the replica.
 //
@@ -61,7 +57,7 @@ var (
 // each other inbox, and ends with one Flush. So however much clients and peers
 // send, a report or a renewal waits for one short round at most. When an inbox is
 // full, clients are told to try again and peers' connections are held back. Each user
-// has a line of its own in the clients' inbox, so a flood delays and refuses only its sender.
+// has a line of its own in the clients' inboxes, so a flood delays and refuses only its sender.
 type loop struct {
 	replica   *replica.Replica
 	now       func() wire.Time
@@ -71,14 +67,15 @@ type loop struct {
 	disk      *disk
 	snapshots *snapshots
 
-	bell     queue.Bell // rung by every inbox, and by the disk
-	lanes    [wire.Lanes]*queue.Queue[*wire.Message]
-	requests *queue.Fair[admission.User, request]
-	tasks    *queue.Queue[func()] // from operators
+	bell      queue.Bell // rung by every inbox, and by the disk
+	lanes     [wire.Lanes]*queue.Queue[*wire.Message]
+	writes    *inbox.Inbox
+	readInbox *queue.Fair[admission.User, read]
+	tasks     *queue.Queue[func()] // from operators
 
-	full    atomic.Pointer[admission.Heavy] // set if the last round left no room for their writes
-	leaving atomic.Bool
-	left    chan struct{} // closed once the replica has left
+	shortage atomic.Pointer[shortage] // nil unless the last round left writes waiting, or no room for any
+	leaving  atomic.Bool
+	left     chan struct{} // closed once the replica has left
 
 	allowance allowance
 
@@ -95,16 +92,20 @@ type loop struct {
 	afterPublish           []func()
 	members                []wire.Member // as the transport knows them
 	messages               []*wire.Message
-	batch                  []request
 }
 
-// request is a client's command on its way to the loop.
-type request struct {
+// A read is one that the gate has refused, on its way to the loop.
+type read struct {
 	command []byte
-	place   *sequence.Place // on its connection; may be nil
 	done    machine.Done
-	read    bool
 	arrived time.Duration
+}
+
+// A shortage is what connections are told of a lack of room for writes.
+type shortage struct {
+	heavy admission.Heavy // It concerns only these users.
+	full  bool            // see replica.Output
+	level inbox.Level
 }
 
 func newLoop(s *store.Store, now func() wire.Time, opts Options, maxBacklog int64, r *replica.Replica) *loop {
@@ -112,7 +113,8 @@ func newLoop(s *store.Store, now func() wire.Time, opts Options, maxBacklog int6
 	for lane := range l.lanes {
 		l.lanes[lane] = queue.New[*wire.Message](laneShares[lane].limit, l.bell)
 	}
-	l.requests = queue.NewFair[admission.User, request](clientShare.limit, l.bell)
+	l.writes = inbox.New(clientShare.limit, l.bell)
+	l.readInbox = queue.NewFair[admission.User, read](clientShare.limit, l.bell)
 	l.tasks = queue.New[func()](maxTasks, l.bell)
 	l.disk = startDisk(s, r.Status().Saved, maxBacklog, l.bell, opts.Fatal)
 	l.snapshots = newSnapshots(s, l.bell, opts.Log)
@@ -135,7 +137,7 @@ func (l *loop) run(ctx context.Context) error {
 		}
 		s := l.status.Load()
 		inFlight, busy := s.Highest-s.Released, l.pace.isBusy(l.now().Mono)
-		seat.keep(busy && inFlight >= worthAThread)
+		seat.keep(busy)
 		l.disk.spacing.Store(int64(l.pace.syncSpacing()))
 		if wake > 0 && inFlight >= worthBatching {
 			if wake -= l.nap(wake, busy); wake <= 0 || len(l.bell) > 0 {
@@ -179,7 +181,7 @@ func (l *loop) round(ctx context.Context) (wake time.Duration, err error) {
 	l.rounds.Add(1)
 	l.takeInput()
 	out := l.replica.Flush()
-	l.noteFull(out.Full, out.Heavy)
+	l.noteShortage(&out)
 	l.backlogged = out.Backlogged
 	for _, m := range out.Messages {
 		l.peers.Send(m)
@@ -213,19 +215,28 @@ func (l *loop) round(ctx context.Context) (wake time.Duration, err error) {
 	return out.Wake, nil
 }
 
-func (l *loop) noteFull(full bool, heavy admission.Heavy) {
-	if full {
-		l.full.Store(new(heavy))
-	} else {
-		l.full.Store(nil)
+func (l *loop) noteShortage(out *replica.Output) {
+	if l.writes.CanGoOn(l.replica, l.disk.lagging()) {
+		l.bell.Ring()
+	}
+	if level := l.writes.Level(l.now().Mono); out.Full || level != inbox.Clear {
+		l.shortage.Store(&shortage{heavy: out.Heavy, full: out.Full, level: level})
+	} else if l.shortage.Load() != nil {
+		l.shortage.Store(nil)
 	}
 }
 
-// isFull reports whether a user's write would be refused. Any goroutine may call it.
-func (l *loop) isFull(user admission.User) bool {
-	heavy := l.full.Load()
-	return heavy != nil && !heavy.Spares(user)
+// shortageFor may be called from any goroutine, and so may the next two.
+func (l *loop) shortageFor(user admission.User) shortage {
+	if s := l.shortage.Load(); s != nil && !s.heavy.Spares(user) {
+		return *s
+	}
+	return shortage{}
 }
+
+func (l *loop) isFull(user admission.User) bool { return l.shortageFor(user).full }
+
+func (l *loop) inboxLevel(user admission.User) inbox.Level { return l.shortageFor(user).level }
 
 func (l *loop) takeInput() {
 	select {
@@ -287,42 +298,49 @@ func (l *loop) stepSome(lane wire.Lane, bytes int) (count int) {
 // takeRequests is timed, since a command of many keys takes milliseconds to parse and estimate.
 func (l *loop) takeRequests() {
 	const parts, longest = 16, 5 * time.Millisecond
-	end := l.now().Mono + longest
+	part := clientShare.perRound / parts
+	now := l.now().Mono
+	end := now + longest
+	moreWrites, moreReads := true, true
 	for range parts {
-		if l.takeSomeRequests(clientShare.perRound/parts) == 0 || l.now().Mono > end {
+		moreWrites = moreWrites && l.takeWrites(now, part) >= part
+		moreReads = moreReads && l.takeReads(now, part) >= part
+		if now = l.now().Mono; now > end || !moreWrites && !moreReads {
 			return
 		}
 	}
 }
 
-func (l *loop) takeSomeRequests(bytes int) (count int) {
-	l.batch = l.requests.Take(l.batch[:0], bytes)
-	now, diskLags := l.now().Mono, l.disk.lagging()
-	for _, r := range l.batch {
-		l.pace.count((&wire.Write{Command: r.command}).Size())
-		switch {
-		case r.place.Vetoed():
-			r.done(nil, server.ErrBehindRefusal)
-		case l.shedsAsLate(r, now):
-			r.done(nil, errOverloaded)
-		case r.read:
-			l.replica.Read(r.command, r.done)
-		case diskLags && !l.replica.Spares(r.command):
-			r.done(nil, errSlowDisk)
-		default:
-			l.replica.Submit(r.command, now-r.arrived, r.done)
-		}
-	}
-	clear(l.batch)
-	return len(l.batch)
+func (l *loop) takeWrites(now time.Duration, budget int) (bytes int) {
+	return l.writes.Drain(pacedOrigin{l.replica, &l.pace}, now, budget, l.disk.lagging())
 }
 
-// shedsAsLate reports whether a command has waited too long. A late read does no harm, so the allowance may cover it.
-func (l *loop) shedsAsLate(r request, now time.Duration) bool {
-	if now-r.arrived <= maxWait {
-		return false
-	}
-	return !r.read || !l.allowance.take(r.command, now)
+// A pacedOrigin tells the pacer of each write that it takes.
+type pacedOrigin struct {
+	*replica.Replica
+	pace *pacer
+}
+
+func (o pacedOrigin) Submit(command []byte, waited time.Duration, done machine.Done) {
+	o.pace.count(wire.CommandSize(len(command)))
+	o.Replica.Submit(command, waited, done)
+}
+
+func (l *loop) takeReads(now time.Duration, budget int) (bytes int) {
+	return l.readInbox.Serve(budget, func(r *read) bool {
+		l.pace.count(wire.CommandSize(len(r.command)))
+		if l.shedsAsLate(r, now) {
+			r.done(nil, errOverloaded)
+		} else {
+			l.replica.Read(r.command, r.done)
+		}
+		return true
+	})
+}
+
+// shedsAsLate reports whether a read has waited too long. A late read does no harm, so the allowance may cover it.
+func (l *loop) shedsAsLate(r *read, now time.Duration) bool {
+	return now-r.arrived > maxWait && !l.allowance.take(r.command, now)
 }
 
 // restore is the one place where the loop waits for the disk. A node that needs
@@ -377,7 +395,8 @@ func (l *loop) shut() {
 	for _, inbox := range l.lanes {
 		inbox.Close()
 	}
-	l.requests.Close()
+	l.writes.Close()
+	l.readInbox.Close()
 	l.tasks.Close()
 }
 

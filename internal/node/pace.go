@@ -15,11 +15,8 @@ const (
 
 	roundBurst = 8
 
-	// With fewer writes than this in flight there is no batch to wait for.
+	// With fewer slots than this in flight there is no batch to wait for.
 	worthBatching = 4
-
-	// With this many, a busy loop has more to gain from its caches than a thread costs.
-	worthAThread = 64
 
 	// A loop is busy once it has taken in busyMargin more than busyRate allows: about
 	// 16,000 small writes a second.

@@ -16,7 +16,7 @@ const (
 	// is 4 s. The rest is for the ways in and out, which are slow in an overload.
 	writeTimeout = 3 * time.Second
 
-	// An origin refuses writes while it has this many unreleased. That bounds the
+	// An origin takes no writes while it has this many unreleased. That bounds the
 	// marks of every node too, however long a release is held up.
 	mostWrites         = 128 << 10
 	defaultFlightBytes = 16 << 20
@@ -97,9 +97,20 @@ func (r *Replica) Submit(command []byte, waited time.Duration, done machine.Done
 // isFull reports whether this node takes writes from light users only.
 func (r *Replica) isFull() bool { return r.sparesPeer() || !r.admits() || r.atCapacity(1) }
 
-// Spares reports whether a command's user is light, and so is served when others are refused.
-func (r *Replica) Spares(command []byte) bool {
-	return r.intake.accounts.IsLight(r.cfg.Machine.Quote(command).User())
+// HoldsBack reports whether a user's next write should wait for room. Otherwise Submit takes it,
+// or refuses it because waiting would not help.
+//
+// What is released is carried out before more is taken. Taking a write costs less than running it,
+// so the backlog would otherwise grow until every write was overdue.
+func (r *Replica) HoldsBack(user machine.User, diskLags bool) bool {
+	isShort := diskLags || r.isBacklogged() || r.isFull()
+	if !isShort || r.intake.accounts.IsLight(user) {
+		return false
+	}
+	if err := r.refusal(); err != nil && !errors.Is(err, errOverloaded) {
+		return false
+	}
+	return !r.writesAreStuck() || !r.isFull()
 }
 
 func (r *Replica) propose(w wire.Write, timeout time.Duration, done machine.Done) *proposal {

@@ -89,8 +89,8 @@ func (v volume) windows() float64 {
 // Whatever the bottleneck is, a processor, a disk or a link, its queue shows in the
 // time that an origin's own writes take. Once they are overdue, the origin allows in
 // flight only as much as it has had released during the time that a write should
-// take. By Little's law that settles where writes take just that time. The rest is
-// refused before it has cost any other node anything.
+// take. By Little's law that settles where writes take just that time. The rest waits
+// in the node's inbox, and is refused there before it has cost any other node anything.
 //
 // The queues that remain must not be taken for sickness: a new leader, or a barred
 // holder, would add to the work and mend nothing. The two are told apart by the rate of
@@ -148,7 +148,7 @@ func (r *Replica) weighPressure() {
 	}
 }
 
-// seemsOverloaded reports whether writes are being refused, the log is heavy all the same,
+// seemsOverloaded reports whether writes are being held back, the log is heavy all the same,
 // and most voters are short of processor or disk.
 func (r *Replica) seemsOverloaded() bool {
 	refusing := r.awake < r.pressure.refusingUntil || slices.ContainsFunc(r.peers, saying(wire.Refusing))
@@ -201,8 +201,10 @@ func (r *Replica) writesAreStuck() bool {
 // pushBack tells the host what not to bring for now.
 func (r *Replica) pushBack() {
 	r.pressure.burdened = r.cfg.DiskLags != nil && r.cfg.DiskLags()
-	if r.out.Full = r.pressure.burdened || r.isFull(); r.out.Full {
-		r.out.Heavy = r.intake.accounts.Heavy()
+	isFull := r.isFull()
+	r.out.Full = isFull && r.writesAreStuck()
+	r.out.Heavy = r.intake.accounts.Heavy()
+	if isFull || r.pressure.burdened || r.isBacklogged() {
 		r.pressure.refusingUntil = r.awake + pressureMemory
 	}
 	// Receiving a write costs much less than carrying it out. A node that took all it was
@@ -214,7 +216,7 @@ func (r *Replica) isBacklogged() bool {
 	return r.busy && max(len(r.slots), r.applier.Waiting()) > easyBacklog
 }
 
-// sparesPeer reports whether writes should be refused for the sake of a holder's disk. In
+// sparesPeer reports whether writes should wait for the sake of a holder's disk. In
 // an overload one disk is always the slowest, and if it filled up the log would stand still.
 // At other times a slow disk is its own node's trouble.
 func (r *Replica) sparesPeer() bool {

@@ -117,7 +117,7 @@ const mostLogged = 16 << 10
 // most, so that reads cannot crowd writes out.
 func (r *Replica) readThroughLog(rd *read) {
 	crowded := r.origin.count >= mostWrites/2 || len(r.reads.logged) >= mostLogged || !r.admits() || r.atCapacity(1)
-	if crowded && !r.Spares(rd.command) {
+	if crowded && !r.intake.accounts.IsLight(r.cfg.Machine.Quote(rd.command).User()) {
 		rd.done(nil, errTooManyReads)
 		return
 	}

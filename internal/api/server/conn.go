@@ -265,10 +265,10 @@ func (c *conn) postponeOrRefuse(r *request) {
 // untagged command cannot be refused instead, as its reply would have to wait too.
 func (c *conn) mustWait() bool {
 	if !c.congested() {
-		return false
+		return c.awaitsInbox()
 	}
 	queued := !c.order.Idle() && !c.order.WithholdsReply()
-	return queued || c.pending >= maxPending || c.pendingBytes >= maxPendingBytes
+	return queued || c.isAtItsLimit()
 }
 
 // makeRoom waits until the connection may take another request.
@@ -302,7 +302,7 @@ func (c *conn) answer(r *request) bool {
 		c.out = append(c.out, r.status...)
 	case r.local != nil:
 		r.local.run(c, r.args)
-	case r.command.Kind == kv.Write && c.server.options.Full(c.owner.User()):
+	case r.command.Kind == kv.Write && c.shedsTaggedWrite():
 		c.counters.writesRefused.Add(1)
 		c.fail(errFull)
 	case r.command.Kind != kv.Read || !c.readLocally(r, &c.reader):

@@ -30,6 +30,7 @@ func (c *conn) finish() {
 		c.mu.Lock()
 		c.begin()
 		done = c.mail.collect(done)
+		c.progressAt = c.age()
 		for _, p := range done {
 			c.accept(p)
 		}

@@ -28,6 +28,7 @@ type presence struct {
 func (c *conn) awaitRoom() {
 	now := time.Now()
 	c.stalledSince.CompareAndSwap(nil, &now)
+	c.watchInbox()
 	c.roomy.Wait()
 	if !c.mustWait() {
 		c.stalledSince.Store(nil)

@@ -20,6 +20,7 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/data/kv/kvtest"
+	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/roster"
@@ -202,7 +203,7 @@ func (n *node) receive(c call) {
 
 func (n *node) carryOut(c call) {
 	if c.place.Vetoed() {
-		c.done(nil, ErrBehindRefusal)
+		c.done(nil, inbox.ErrBehindRefusal)
 		return
 	}
 	n.mu.Lock()

@@ -1,20 +1,16 @@
 package server
 
 import (
-	"fmt"
 	"strings"
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
-	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 )
 
 // This file joins a connection to package sequence, which decides when its untagged
 // commands start. All of it runs under the connection's lock.
-
-// ErrBehindRefusal is the failure of a write that follows a refused command in its pipeline.
-var ErrBehindRefusal = fmt.Errorf("not started, because a command before it in its pipeline was refused: %w", machine.ErrTryAgain)
 
 func (r *request) kind() sequence.Kind {
 	switch {
@@ -68,7 +64,7 @@ func (p *pending) Start() { p.conn.launch(p) }
 func (p *pending) Abort(cause sequence.Cause) {
 	p.failure = errBehindFailure
 	if cause == sequence.BehindRefusal {
-		p.failure = ErrBehindRefusal
+		p.failure = inbox.ErrBehindRefusal
 	}
 	if p.watches != nil {
 		p.conn.noteWatchOutcome(p)

@@ -17,11 +17,6 @@ import (
 )
 
 const (
-	// A connection is not read while this much is pending. That lets one carry
-	// 50,000 small writes a second over a round trip of 300 ms.
-	maxPending      = 16 << 10
-	maxPendingBytes = 16 << 20
-
 	// allowance is what a connection may have pending when the server's memory is
 	// spent, so that none can starve another.
 	allowance = 16 << 10
@@ -53,6 +48,9 @@ var (
 type backlog struct {
 	pending      int
 	pendingBytes int
+
+	progressAt    time.Duration // the connection's age when a command last came back, or its queue began
+	watchingInbox bool          // see watchInbox
 
 	barrierRead *barrierRead // nil unless one is running
 }
@@ -87,10 +85,6 @@ type pending struct {
 	failure error  // from the backend
 }
 
-func (c *conn) congested() bool {
-	return c.pending >= maxPending || c.pendingBytes >= maxPendingBytes || c.pendingBytes >= allowance && c.share.buffered.spent()
-}
-
 // postpone copies a request, and starts it or puts it in the queue.
 func (c *conn) postpone(r *request) {
 	p := c.keep(r)
@@ -104,6 +98,9 @@ func (c *conn) postpone(r *request) {
 		return
 	}
 	p.taken = c.age()
+	if c.order.Idle() {
+		c.progressAt = p.taken
+	}
 	p.number = c.lull.Take(p.taken)
 	p.Kind = p.kind()
 	p.Keys = p.keys

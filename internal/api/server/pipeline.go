@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 )
@@ -255,7 +256,7 @@ func (c *conn) unpark(fate Fate) {
 		p := c.parked[0]
 		verdict, refusal := c.judge(p.pending)
 		if p.Vetoed() {
-			verdict, refusal = sequence.Refuse, ErrBehindRefusal
+			verdict, refusal = sequence.Refuse, inbox.ErrBehindRefusal
 		}
 		waited := c.age() - p.taken
 		overdue := waited >= maxPause || waited >= sequence.MaxWait && fate != Paused

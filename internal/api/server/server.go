@@ -15,6 +15,7 @@ import (
 	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/policy/sample"
@@ -35,7 +36,7 @@ type Backend interface {
 	// Submit orders a command through the log, keeping the order of its calls whose places have one Line.
 	// Read serves a read that the gate has refused. Neither blocks, and each
 	// calls done exactly once. When its turn comes, a command whose place is Vetoed
-	// fails with ErrBehindRefusal. The place may be nil.
+	// fails with inbox.ErrBehindRefusal. The place may be nil.
 	Submit(command []byte, place *sequence.Place, done machine.Done)
 	Read(command []byte, done machine.Done)
 
@@ -86,9 +87,11 @@ type Options struct {
 	// reports whether it held that back for the sake of other work.
 	Yield func(now wire.Time) (waited bool)
 
-	// Full, if set, says that the backend would refuse a user's write. Refusing it here costs a
-	// fraction of that, and in an overload most writes are refused.
+	// Full, if set, says that the backend would refuse a user's write at once. Refusing it here costs a fraction of that.
 	Full func(admission.User) bool
+
+	// Inbox, if set, says whether a user's writes are queueing for the backend.
+	Inbox func(admission.User) inbox.Level
 
 	// MaxConnections is 10,000 unless set. With Users, it counts only those that have
 	// logged in, and there may be MaxStrangers more. That is a quarter as many unless set.
@@ -169,6 +172,9 @@ func New(o Options) *Server {
 	}
 	if o.Permit == nil {
 		o.Permit = func(time.Duration) sequence.Verdict { return sequence.Run }
+	}
+	if o.Inbox == nil {
+		o.Inbox = func(admission.User) inbox.Level { return inbox.Clear }
 	}
 	if o.Full == nil {
 		o.Full = func(admission.User) bool { return false }

@@ -2,12 +2,14 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/lab/history"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
@@ -253,25 +255,19 @@ func (q *queued) Start() {
 	}
 }
 
-var (
-	errVetoed     = fmt.Errorf("%w: a command before it was refused", machine.ErrTryAgain)
-	errOverloaded = fmt.Errorf("%w: the loop is overloaded", machine.ErrTryAgain)
-)
+var errOverloaded = fmt.Errorf("%w: the loop is overloaded", machine.ErrTryAgain)
 
 // submit does what package node does with a write.
 func (q *queued) submit() {
 	c, r := q.connection, q.request
 	c.process.run(task{fromWrites, func(p *process) {
 		switch {
-		case q.Vetoed():
-			c.world.probes["write refused behind another"]++
-			q.done(nil, errVetoed)
-		case c.world.chance(c.Overload):
+		case !q.Vetoed() && c.world.chance(c.Overload):
 			q.done(nil, errOverloaded)
 		case p.timeIsInDoubtFor(r):
 			q.done(nil, machine.ErrClocksInDoubt)
 		default:
-			p.offer(p.encode(r.Args, uint64(c.id)), 0, p.once(r, q.done))
+			p.offerInPlace(p.encode(r.Args, uint64(c.id)), &q.Place, 0, p.once(r, q.done))
 		}
 	}})
 }
@@ -311,6 +307,7 @@ func (q *queued) done(reply []byte, err error) {
 		return
 	}
 	q.ended = true
+	q.connection.world.probeIf(errors.Is(err, inbox.ErrBehindRefusal), "write refused behind another")
 	q.reply = reply
 	q.failure = err
 	switch {
@@ -329,7 +326,7 @@ func (q *queued) done(reply []byte, err error) {
 }
 
 func (q *queued) Abort(cause sequence.Cause) {
-	q.failure = errVetoed
+	q.failure = inbox.ErrBehindRefusal
 	if cause == sequence.BehindRefusal {
 		q.connection.world.probes["write refused behind another"]++
 	}

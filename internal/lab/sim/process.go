@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/sample"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
+	"github.com/perchdb/perch/internal/sys/queue"
 )
 
 // process is one incarnation of a node. It stands in for package node: it feeds
@@ -31,6 +33,8 @@ type process struct {
 	origin      time.Duration // what Mono would have read when the run began
 	fileVoters  []wire.NodeID // as it read them at its start
 	replica     *replica.Replica
+	inbox       *inbox.Inbox
+	draining    bool // the inbox
 	gate        *gate.Gate
 	machine     *kv.Machine
 	store       *store
@@ -88,8 +92,9 @@ func fromPeer(n *Node, lane wire.Lane) source {
 }
 
 const (
-	flushGap = time.Millisecond // the least time between two flushes
-	never    = time.Duration(1<<63 - 1)
+	flushGap   = time.Millisecond // the least time between two flushes
+	inboxBytes = 64 << 20
+	never      = time.Duration(1<<63 - 1)
 )
 
 func newProcess(n *Node) *process {
@@ -115,6 +120,7 @@ func newProcess(n *Node) *process {
 	p.machine.Once = w.options.Once
 	p.dice = sample.Dice(^p.incarnation)
 	p.fileVoters = n.fileVoters()
+	p.inbox = inbox.New(inboxBytes, queue.NewBell())
 	p.replica = replica.New(replica.Config{
 		Self:           wire.Peer{Node: n.Name, Incarnation: p.incarnation},
 		MaxClockOffset: n.MaxClockOffset,
@@ -264,7 +270,11 @@ func (p *process) flush() {
 	w, n := p.world, p.node
 	p.flushedAt, p.flushAt = w.now, never
 	p.resumeLog()
+	p.drainInbox()
 	out := p.replica.Flush()
+	if p.inbox.CanGoOn(p.replica, p.store.backlogReaches(2)) {
+		out.Wake = 0
+	}
 	p.noteTick()
 	if out.Save != nil {
 		p.store.save(out.Save)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/lab/history"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -52,6 +53,7 @@ func TestOverloadIsRefusedAndPasses(t *testing.T) {
 		for range 17 { // The origin has room for 16 MiB.
 			last = leader.send("SET", "k", value)
 		}
+		w.Run(inbox.MaxWait + 15*ms)
 		if last.Outcome != history.Refused {
 			w.Failf("unbounded: the last of 17 MiB of writes was not refused")
 		}

@@ -166,7 +166,7 @@ var rareSituations = []string{
 	"roster change in a promised tail", "member change in a promised tail",
 	"voters went from 3 to 2", "voters went from 2 to 1", "voters went from 1 to 2", "voters went from 2 to 3",
 	"write refused behind another",
-	"batch chosen", "stamped batch chosen", "batch in a promised tail",
+	"a write waited for room", "batch chosen", "stamped batch chosen", "batch in a promised tail",
 	"clock bound changed", "fault repeated at the leader", "read excused for a clock that cannot be noticed",
 	"feed rewound", "log sent through a peer", "log trimmed under a peer", "snapshot installed",
 	"ONCE write too old", "no memory for a token", "long reply not kept",

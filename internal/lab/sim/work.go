@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 )
@@ -227,13 +230,25 @@ func (s *store) afterWriting(first time.Duration, bytes int, then func()) {
 	}
 }
 
-// offer gives the replica a write, unless the disk lags, as package node does.
+// offer puts a write in the inbox, which passes it on at once if there is room.
 func (p *process) offer(command []byte, waited time.Duration, done machine.Done) {
-	if p.store.backlogReaches(2) && !p.replica.Spares(command) {
-		done(nil, machine.ErrTryAgain)
+	p.offerInPlace(command, nil, waited, done)
+}
+
+func (p *process) offerInPlace(command []byte, place *sequence.Place, waited time.Duration, done machine.Done) {
+	p.inbox.Offer(inbox.Write{Command: command, User: kv.UserOf(command), Place: place, Arrived: p.clock().Mono - waited, Done: done})
+	p.drainInbox()
+}
+
+// drainInbox cannot be entered twice. A write that is sent from within an answer is reached by the first call.
+func (p *process) drainInbox() {
+	if p.draining {
 		return
 	}
-	p.replica.Submit(command, waited, done)
+	p.draining = true
+	p.inbox.Drain(p.replica, p.clock().Mono, math.MaxInt, p.store.backlogReaches(2))
+	p.draining = false
+	p.world.probeIf(p.inbox.Level(p.clock().Mono) != inbox.Clear, "a write waited for room")
 }
 
 // SendAs sends a user's command through the log, and off the record: the checker has no model

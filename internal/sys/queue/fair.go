@@ -1,6 +1,9 @@
 package queue
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // Fair is like Queue, for producers that may crowd each other out. It has a line for each
 // key, and the lines take turns. Only the values of one key keep their order.
@@ -15,16 +18,18 @@ type Fair[K comparable, T any] struct {
 	lines  map[K]*line[K, T] // none is empty
 	turns  []*line[K, T]     // the same, the next to be served first
 	size   int               // of all lines
+	spare  []item[T]         // from the last line that emptied
 	closed bool
 }
 
 type line[K comparable, T any] struct {
 	key   K
 	items []item[T]
+	head  int // how many of those have left
 	size  int
 }
 
-// NewFair returns a queue that rings bell as New's does.
+// NewFair returns a queue that rings bell when a line begins, and after each Serve that runs out of budget.
 func NewFair[K comparable, T any](limit int, bell Bell) *Fair[K, T] {
 	return &Fair[K, T]{limit: limit, bell: bell, lines: map[K]*line[K, T]{}}
 }
@@ -41,11 +46,10 @@ func (q *Fair[K, T]) Offer(key K, value T, size int) bool {
 	if l != nil && l.size >= free {
 		return false
 	}
-	if len(q.turns) == 0 {
-		q.bell.Ring()
-	}
 	if l == nil {
-		l = &line[K, T]{key: key}
+		q.bell.Ring()
+		l = &line[K, T]{key: key, items: q.spare}
+		q.spare = nil
 		q.lines[key] = l
 		q.turns = append(q.turns, l)
 	}
@@ -55,44 +59,60 @@ func (q *Fair[K, T]) Offer(key K, value T, size int) bool {
 	return true
 }
 
-// Take moves values to dst until their sizes reach budget or none is left. In each turn, a line
-// gives up an equal part of the budget, and at least one value. It never waits.
-func (q *Fair[K, T]) Take(dst []T, budget int) []T {
+// Serve offers values to take, until the sizes of those taken reach budget or none is left, and returns
+// their sum. In each turn, a line gives up an equal part of the budget, and at least one value. A value
+// that is not taken stays, with all behind it, and its line is the first to be served next time.
+//
+// Serve never waits, and producers do not wait for take.
+func (q *Fair[K, T]) Serve(budget int, take func(*T) (taken bool)) (size int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	part := max(budget/max(len(q.turns), 1), 1)
-	for budget > 0 && len(q.turns) > 0 {
-		l := q.turns[0]
-		before := l.size
-		dst = l.take(dst, min(part, budget))
-		budget -= before - l.size
-		q.size -= before - l.size
-		copy(q.turns, q.turns[1:])
-		last := len(q.turns) - 1
-		if len(l.items) > 0 {
-			q.turns[last] = l
-		} else {
-			q.turns[last] = nil
-			q.turns = q.turns[:last]
-			delete(q.lines, l.key)
+	stopped := 0 // how many lines at the front have been refused
+	for size < budget && stopped < len(q.turns) {
+		l := q.turns[stopped]
+		items := l.items[l.head:] // Producers only append.
+		q.mu.Unlock()
+		count, taken := serve(items, min(part, budget-size), take)
+		q.mu.Lock()
+		if count == 0 {
+			stopped++
+			continue
 		}
+		size += taken
+		q.turns = slices.Delete(q.turns, stopped, stopped+1)
+		q.endTurn(l, count, taken)
 	}
-	if len(q.turns) > 0 {
+	if stopped < len(q.turns) {
 		q.bell.Ring()
 	}
-	return dst
+	return size
 }
 
-func (l *line[K, T]) take(dst []T, budget int) []T {
-	n, taken := 0, 0
-	for ; n < len(l.items) && taken < budget; n++ {
-		dst = append(dst, l.items[n].value)
-		taken += l.items[n].size
+func serve[T any](items []item[T], budget int, take func(*T) bool) (count, size int) {
+	for count < len(items) && size < budget && take(&items[count].value) {
+		size += items[count].size
+		count++
 	}
-	clear(l.items[:n])
-	l.items = l.items[n:]
-	l.size -= taken
-	return dst
+	return count, size
+}
+
+// endTurn removes a line's first values, and puts it last unless it is empty.
+func (q *Fair[K, T]) endTurn(l *line[K, T], count, size int) {
+	clear(l.items[l.head:][:count])
+	l.head += count
+	l.size -= size
+	q.size -= size
+	if l.head == len(l.items) {
+		delete(q.lines, l.key)
+		q.spare = l.items[:0]
+		return
+	}
+	if l.head > len(l.items)/2 {
+		l.items = slices.Delete(l.items, 0, l.head)
+		l.head = 0
+	}
+	q.turns = append(q.turns, l)
 }
 
 // Close refuses further values. Those in the queue can still be taken.

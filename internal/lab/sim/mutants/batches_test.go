@@ -1,6 +1,6 @@
 package mutants
 
-// These are the guards of batches (R26).
+// These are the guards of batches (R26), and of the writes that wait for room.
 func init() {
 	table = append(table, []mutant{
 		{"R26/each_command_has_a_number", "kv.TestAWriteBehindAWatchInItsBatchBreaksIt", unitTest, []patch{
@@ -23,6 +23,18 @@ func init() {
 		}},
 		{"R26/one_audience_keeps_the_stop_time", "sim.TestR26ANarrowKeyCostsItsBatchNoStopTime", timing, []patch{
 			{"replica.Replica.apply", `!awaitsThisNode`, `(!awaitsThisNode || len(needs.Audiences) > 1)`},
+		}},
+		{"inbox/a_refusal_takes_waiting_writes_along", "sim.TestAWriteThatWaitedInVainTakesItsPipelineAlong", wrongAnswer, []patch{
+			{"inbox.Inbox.Drain", `w.Place.Vetoed()`, `false`},
+		}},
+		{"inbox/a_connection_has_one_line", "inbox.TestAConnectionKeepsItsOrderAcrossALogin", unitTest, []patch{
+			{"inbox.Write.line", `w.Place.Line != 0`, `false`},
+		}},
+		{"inbox/writes_wait", "sim.TestABriefPauseAnywhereRefusesNoWrite", noProgress, []patch{
+			{"inbox.Inbox.Drain", `origin.HoldsBack(w.User, diskLags)`, `false`},
+		}},
+		{"inbox/stuck_writes_are_not_waited_for", "sim.TestAFullNodeThatIsCutOffRefusesAtOnce", timing, []patch{
+			{"replica.Replica.HoldsBack", `!r.writesAreStuck()`, `true`},
 		}},
 	}...)
 }

@@ -1,0 +1,162 @@
+// Package inbox holds clients' writes until their node's loop has room for them.
+package inbox
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/sequence"
+	"github.com/perchdb/perch/internal/sys/queue"
+)
+
+const (
+	// MaxWait is how long a write waits here before it is refused. That outlasts a change of leader.
+	MaxWait = time.Second
+
+	// Writes that have waited for longWait are queueing, even if only for the loop's processor.
+	longWait = 50 * time.Millisecond
+
+	// An overload is over when no write has queued for this long.
+	overloadMemory = 500 * time.Millisecond
+
+	// Each write is charged this many bytes besides its own, which bounds their number too.
+	overhead = 256
+)
+
+var (
+	errNoRoom  = fmt.Errorf("%w: this node has too many writes waiting", machine.ErrTryAgain)
+	errOverdue = fmt.Errorf("%w: the write waited a second for room; more are arriving than the cluster's processors, disks or links can carry", machine.ErrTryAgain)
+
+	// ErrBehindRefusal is the failure of a write that follows a refused command in its pipeline.
+	ErrBehindRefusal = fmt.Errorf("not started, because a command before it in its pipeline was refused: %w", machine.ErrTryAgain)
+)
+
+// A Write is a client's command that is to go through the log.
+type Write struct {
+	Command []byte
+	User    machine.User
+	Place   *sequence.Place // on its connection; may be nil
+	Arrived time.Duration
+	Done    machine.Done
+}
+
+// line says with whose commands a write waits. A connection keeps one line whoever logs in on it, and so keeps its order.
+func (w *Write) line() machine.User {
+	if w.Place != nil && w.Place.Line != 0 {
+		return machine.User(w.Place.Line)
+	}
+	return w.User
+}
+
+// An Origin is a replica.Replica.
+type Origin interface {
+	// HoldsBack reports whether a user's next write should wait.
+	HoldsBack(user machine.User, diskLags bool) bool
+	Submit(command []byte, waited time.Duration, done machine.Done)
+}
+
+// Level says how connections should treat the writes of heavy users.
+type Level uint8
+
+const (
+	// Clear means that writes go straight on.
+	Clear Level = iota
+
+	// Queueing means that some are waiting. A connection with a pipeline under way is not read meanwhile.
+	Queueing
+
+	// Shedding means that the cluster is overloaded besides. Tagged writes are refused on arrival.
+	// To leave them in their sockets would hold up the reads behind them.
+	Shedding
+)
+
+// An Inbox lets writes wait out a shortage, where they would otherwise be refused.
+//
+// Most shortages are brief: a node pauses, a disk stalls, or one client sends a long pipeline. Few clients
+// retry a refusal, and it takes the rest of its pipeline with it. So a write for which the origin has no room
+// stays here, and goes on as soon as there is some. Each user has a line of its own, and the lines take turns.
+// So a flood delays only its sender.
+//
+// Waiting does not mend an overload, and would only add a second to every write. So once a write has
+// waited in vain, the inbox keeps its lines short by having new writes refused: see Level.
+//
+// Any goroutine may call Offer. The rest is for the loop.
+type Inbox struct {
+	lines      *queue.Fair[machine.User, Write]
+	overflowed atomic.Bool
+
+	// These are of the last Drain.
+	held   []machine.User // whose writes it left waiting for room
+	waited time.Duration  // the longest that any write it saw had waited
+
+	overloadedUntil time.Duration
+}
+
+// New returns an inbox in which one user may have so many bytes. It rings the bell when Drain has work.
+func New(limit int, bell queue.Bell) *Inbox {
+	return &Inbox{lines: queue.NewFair[machine.User, Write](limit, bell)}
+}
+
+// Offer takes a write, or refuses it if its user's line is full.
+func (in *Inbox) Offer(w Write) {
+	if !in.lines.Offer(w.line(), w, overhead+len(w.Command)) {
+		in.overflowed.Store(true)
+		w.Done(nil, errNoRoom)
+	}
+}
+
+// Drain gives the origin about so many bytes of writes, as far as it has room. It returns the bytes that have left.
+func (in *Inbox) Drain(origin Origin, now time.Duration, budget int, diskLags bool) (bytes int) {
+	in.held = in.held[:0]
+	in.waited = 0
+	bytes = in.lines.Serve(budget, func(w *Write) bool {
+		waited := now - w.Arrived
+		in.waited = max(in.waited, waited)
+		switch {
+		case w.Place.Vetoed():
+			w.Done(nil, ErrBehindRefusal)
+		case waited > MaxWait:
+			w.Done(nil, errOverdue)
+		case origin.HoldsBack(w.User, diskLags):
+			in.held = append(in.held, w.User)
+			return false
+		default:
+			origin.Submit(w.Command, waited, w.Done)
+		}
+		return true
+	})
+	in.watchForOverload(now)
+	return bytes
+}
+
+func (in *Inbox) watchForOverload(now time.Duration) {
+	waitedInVain := in.overflowed.Swap(false) || in.waited > MaxWait
+	goesOn := now < in.overloadedUntil && in.isQueueing()
+	if waitedInVain || goesOn {
+		in.overloadedUntil = now + overloadMemory
+	}
+}
+
+func (in *Inbox) isQueueing() bool { return len(in.held) > 0 || in.waited > longWait }
+
+// Level goes by the last Drain.
+func (in *Inbox) Level(now time.Duration) Level {
+	switch {
+	case now < in.overloadedUntil && in.waited > longWait:
+		return Shedding
+	case in.isQueueing():
+		return Queueing
+	}
+	return Clear
+}
+
+// CanGoOn reports whether the origin has since made room for a write that the last Drain left.
+func (in *Inbox) CanGoOn(origin Origin, diskLags bool) bool {
+	return slices.ContainsFunc(in.held, func(user machine.User) bool { return !origin.HoldsBack(user, diskLags) })
+}
+
+// Close refuses further writes.
+func (in *Inbox) Close() { in.lines.Close() }

@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/perchdb/perch/internal/inbox"
+	"github.com/perchdb/perch/internal/lab/history"
+	"github.com/perchdb/perch/internal/replica"
+)
+
+// narrowFlight has room for about a hundred small writes from each origin.
+var narrowFlight = replica.Tuning{FlightBytes: 16 << 10}
+
+func TestABriefPauseAnywhereRefusesNoWrite(t *testing.T) {
+	scenario(t, Options{Voters: 3, RoundTrip: 20 * ms, Tuning: narrowFlight}, func(w *World) {
+		load := w.StartLoad("k", ms/2, w.Nodes())
+		start := w.Now()
+		for _, n := range w.Nodes() {
+			w.Run(400 * ms)
+			n.Pause()
+			w.Run(150 * ms)
+			n.Wake()
+		}
+		load.Stop()
+		if f := load.Measure(start, w.Now(), w.Nodes()...); f.FailedWrites > 0 {
+			w.Failf("no progress: %v", f)
+		}
+		if w.probes["a write waited for room"] == 0 {
+			w.Failf("the script has missed its case")
+		}
+	})
+}
+
+// The first packet waits in vain. There is room again before the second has waited as long.
+func TestAWriteThatWaitedInVainTakesItsPipelineAlong(t *testing.T) {
+	tuning := narrowFlight
+	tuning.Lenient = true
+	scenario(t, even(3, 0, tuning), func(w *World) {
+		leader, others := w.cast()
+		feed := starve(others[0])
+		leader.send("SET", "large", strings.Repeat("v", tuning.FlightBytes))
+		requests := leader.Connect().SendInTwo([]string{"SET a 1", "SET b 1"}, 1, true, 900*ms)
+		w.Run(inbox.MaxWait + 50*ms)
+		feed()
+		for _, r := range requests {
+			if r.Wait().Outcome != history.Refused {
+				w.Failf("wrong answer: %v", r)
+			}
+		}
+	})
+}
+
+func TestWritesThatWaitForRoomKeepTheirOrder(t *testing.T) {
+	scenario(t, Options{Voters: 3, RoundTrip: 20 * ms, Tuning: narrowFlight}, func(w *World) {
+		_, others := w.cast()
+		c := others[0].Connect()
+		var requests []*Request
+		for i := range 800 {
+			requests = append(requests, c.Send(fmt.Sprint("INCR n", i/4))...)
+			w.Run(ms / 16)
+		}
+		expectIncrements(w, requests)
+		if w.probes["a write waited for room"] == 0 {
+			w.Failf("the script has missed its case")
+		}
+	})
+}
+
+// Its client would do better elsewhere, so it must not be kept waiting.
+func TestAFullNodeThatIsCutOffRefusesAtOnce(t *testing.T) {
+	scenario(t, even(3, 0, narrowFlight), func(w *World) {
+		_, others := w.cast()
+		origin := others[0]
+		origin.Links().Cut(Drop)
+		origin.send("SET", "large", strings.Repeat("v", narrowFlight.FlightBytes))
+		w.Run(500 * ms)
+		if r := origin.Send("SET k v"); r.Outcome != history.Refused {
+			w.Failf("too slow: the write waits")
+		}
+	})
+}
