@@ -54,6 +54,7 @@ type checker struct {
 	writer     version   // the upper half of this generator's versions; not zero
 	tracked    keyFilter // has every key that a shard has
 	writes     atomic.Uint32
+	own        ownVersions
 	shards     [1024]shard
 }
 
@@ -85,8 +86,8 @@ func (f keyFilter) add(k key) {
 type shard struct {
 	mu       sync.Mutex
 	keys     map[key]keyState
-	versions map[keyVersion]versionState
-	_        [40]byte // fills the cache line
+	versions map[keyVersion]versionState // all but this generator's own
+	_        [40]byte                    // fills the cache line
 }
 
 type keyVersion struct {
@@ -258,7 +259,7 @@ func (c *checker) see(s *shard, ks *keyState, kv keyVersion, now instant) (insta
 	if kv.version == loaded && kv.key.preloaded() {
 		return 0, nil
 	}
-	vs, known := s.versions[kv]
+	vs, known := c.stateOf(s, kv)
 	switch {
 	case vs.void:
 		return 0, errVoidWrite
@@ -266,14 +267,14 @@ func (c *checker) see(s *shard, ks *keyState, kv keyVersion, now instant) (insta
 		return vs.seen, nil
 	case known:
 		vs.seen = now
-	case kv.version == loaded || !kv.key.writable() || kv.version>>32 == c.writer>>32:
+	case kv.version == loaded || !kv.key.writable() || c.isOwn(kv.version):
 		return 0, errNeverWritten
 	case c.provenance == fresh:
 		return 0, errStale // of an earlier run, and so replaced by the loading
 	case c.provenance == shared:
 		vs.seen = now
 	}
-	s.versions[kv] = vs
+	c.setState(s, kv, vs)
 	ks.newest = kv.version
 	return vs.seen, nil
 }
@@ -292,7 +293,7 @@ func (c *checker) beginWrite(k key, remove bool, now instant) change {
 		ks.deletes++
 	} else {
 		ch.version = c.writer | version(c.writes.Add(1))
-		s.versions[keyVersion{k, ch.version}] = versionState{seen: never}
+		c.own.add(keyVersion{k, ch.version})
 	}
 	if k.family() >= matches {
 		ch.expected = max(ks.newest, loaded)
@@ -319,7 +320,7 @@ func (c *checker) endWrite(ch *change, e ending, now instant) (err error) {
 	case e == applied:
 		err = errors.Join(c.swap(s, &ks, ch, now), c.observe(s, &ks, &ch.ticket, ch.version, now))
 	default:
-		err = s.void(ch)
+		err = c.void(s, ch)
 		if e == mismatched && c.mustHaveMatched(s, &ks, ch) {
 			err = errSwapFailed
 		}
@@ -337,12 +338,12 @@ func (c *checker) swap(s *shard, ks *keyState, ch *change, now instant) error {
 		return err
 	}
 	kv := keyVersion{ch.key, ch.expected}
-	vs := s.versions[kv]
+	vs, _ := c.stateOf(s, kv)
 	if vs.replaced {
 		return errSwappedTwice
 	}
 	vs.replaced = true
-	s.versions[kv] = vs
+	c.setState(s, kv, vs)
 	return nil
 }
 
@@ -351,14 +352,15 @@ func (c *checker) swap(s *shard, ks *keyState, ch *change, now instant) error {
 // it; but all others are answered, and none did.
 func (c *checker) mustHaveMatched(s *shard, ks *keyState, ch *change) bool {
 	onceHad := c.provenance == fresh || c.provenance == inherited && ch.expected != loaded
-	return onceHad && ks.inFlight == 0 && ks.inDoubt == 0 && !s.versions[keyVersion{ch.key, ch.expected}].replaced
+	expected, _ := c.stateOf(s, keyVersion{ch.key, ch.expected})
+	return onceHad && ks.inFlight == 0 && ks.inDoubt == 0 && !expected.replaced
 }
 
-func (s *shard) void(ch *change) error {
+func (c *checker) void(s *shard, ch *change) error {
 	kv := keyVersion{ch.key, ch.version}
-	if s.versions[kv].seen != never {
+	if vs, _ := c.stateOf(s, kv); vs.seen != never {
 		return errVoidWrite
 	}
-	s.versions[kv] = versionState{seen: never, void: true}
+	c.setState(s, kv, versionState{seen: never, void: true})
 	return nil
 }
