@@ -1,0 +1,101 @@
+#!/usr/bin/env bash
+# Puts a heavy load of ONCE writes on a fresh `perch dev`, with each node on cores of its own.
+# After the report of `perch bench`, it prints each node's processor time and memory.
+#
+#	internal/lab/cases/writes.sh PERCH [flags of perch bench]
+#
+# The emulated network gets the two cores after the nodes', and the generator the rest. It needs Linux, taskset and curl.
+#
+#	CORES=4       for each node
+#	DEV=…         flags of perch dev; the default is --max-clock-offset 1ms
+#	DURATION=30   seconds to measure for, after a third as many of warming up
+#	FAULT=…       a command of perch dev, such as 'pause leader 150ms', which runs a third of the way through
+#	PROFILES=DIR  where to leave a profile of each node's processor time, from the second third
+set -euo pipefail
+perch=${1:?usage: writes.sh PERCH [flags of perch bench]}
+shift
+each=${CORES:-4}
+duration=${DURATION:-30}
+third=$((duration / 3))
+dir=$(mktemp -d)
+trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$dir"' EXIT
+
+cores=()
+for range in $(awk '/Cpus_allowed_list/ { gsub(",", " ", $2); print $2 }' /proc/self/status); do
+	mapfile -t -O "${#cores[@]}" cores < <(seq "${range%-*}" "${range#*-}")
+done
+
+# take sets $taken to the next few cores. The last core is shared by all who come too late.
+take() {
+	local IFS=,
+	taken="${cores[*]:0:$1}"
+	cores=("${cores[@]:$1 < ${#cores[@]} ? $1 : ${#cores[@]} - 1}")
+}
+
+await() { # pid file text
+	until grep -q "$3" "$2"; do
+		kill -0 "$1" 2>/dev/null || { cat "$2" >&2 && exit 1; }
+		sleep 0.1
+	done
+}
+
+setting() { awk -F"[\"']" "/^$1 *=/ { print \$2 }" "$dir/dev/cluster.toml"; }
+ticks() { awk '{ print $14 + $15 }' "/proc/$1/stat"; }
+
+# A node sizes itself by the cores that it starts on. Its name is its last argument.
+cat >"$dir/pinned" <<END
+#!/usr/bin/env bash
+$(declare -p cores dir && declare -f take setting)
+for name in \$(setting name); do
+	take $each
+	[[ \$name != "\${!#}" ]] || break
+done
+exec taskset -c "\$taken" "$(realpath "$perch")" "\$@"
+END
+chmod +x "$dir/pinned"
+
+# shellcheck disable=SC2086 # These are several words.
+"$perch" dev --binary "$dir/pinned" --dir "$dir/dev" --port 0 ${DEV:---max-clock-offset 1ms} >"$dir/dev.txt" 2>&1 &
+dev=$!
+await "$dev" "$dir/dev.txt" '^Ready'
+mapfile -t names < <(setting name)
+mapfile -t admins < <(setting admin)
+pids=()
+for name in "${names[@]}"; do
+	pids+=("$(pgrep -P "$dev" -f -- "--node $name\$")")
+	take "$each"
+done
+take 2
+taskset -a -p -c "$taken" "$dev" >/dev/null
+
+take "${#cores[@]}"
+taskset -c "$taken" "$perch" bench --config "$dir/dev/cluster.toml" --once --keys 5000000 --reads 100000 --writes 275000 \
+	--warm-up "${third}s" --duration "${duration}s" "$@" >"$dir/report.txt" 2>"$dir/bench.txt" &
+bench=$!
+await "$bench" "$dir/bench.txt" '^loaded in'
+names+=(network generator)
+pids+=("$dev" "$bench")
+
+sleep $((2 * third))
+before=()
+for pid in "${pids[@]}"; do before+=("$(ticks "$pid")"); done
+if [[ -n ${FAULT:-} ]]; then
+	# shellcheck disable=SC2086
+	"$perch" dev $FAULT --dir "$dir/dev" >&2 &
+fi
+if [[ -n ${PROFILES:-} ]]; then
+	for i in "${!admins[@]}"; do
+		curl -sS -o "$PROFILES/${names[i]}.prof" "http://${admins[i]}/debug/pprof/profile?seconds=$third" &
+	done
+fi
+sleep "$third"
+for i in "${!pids[@]}"; do
+	awk -v name="${names[i]}" -v ticks=$(($(ticks "${pids[i]}") - before[i])) -v all=$((third * $(getconf CLK_TCK))) \
+		'/VmRSS/ { printf "%s: %.2f cores, %d MiB\n", name, ticks / all, $2 / 1024 }' "/proc/${pids[i]}/status"
+done >"$dir/usage.txt"
+
+status=0
+wait "$bench" || status=$?
+cat "$dir/report.txt" "$dir/usage.txt"
+((status == 0)) || tail -1 "$dir/bench.txt" >&2
+exit "$status"
