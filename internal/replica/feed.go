@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// A peer is sent this much beyond what it has reported receiving.
-	feedWindow = 16 << 20
+	// A peer is sent a second of the log beyond what it has reported receiving, within these bounds.
+	minFeedWindow = 16 << 20
+	maxFeedWindow = 48 << 20
 
 	// Reading old entries from disk holds up the loop, so a flush sends a peer
 	// only so many batches.
@@ -109,7 +110,8 @@ func (r *Replica) feedPeer(p *peer) {
 	}
 	s.acknowledge(has)
 	heartbeat := s.beats.due(r.awake, beat)
-	for n := 0; n < batchesPerFlush && s.sent < r.log.Received() && s.bytes < feedWindow; n++ {
+	window := min(max(int(r.pressure.received.bytes), minFeedWindow), maxFeedWindow)
+	for n := 0; n < batchesPerFlush && s.sent < r.log.Received() && s.bytes < window; n++ {
 		if s.sent < r.log.Base() && (p.silent || (n == 0 && !heartbeat && len(s.inFlight) == 0)) {
 			break // the disk is read for a peer that is there, and for a trimmed log once a beat
 		}
