@@ -19,7 +19,7 @@ func init() {
 			{"apply.Applier.Step", `s.Op.NeedsDisk(s.WantsReplies)`, `false`},
 		}},
 		{"work/light_users_are_spared", "sim.TestAFullDiskRefusesOnlyTheUserWhoFillsIt", noProgress, []patch{
-			{"replica.Replica.Spares", `return `, `return false && `},
+			{"replica.Replica.HoldsBack", `r.intake.accounts.IsLight(user)`, `false`},
 		}},
 		{"work/floods_spare_the_slowest_disk", "sim.TestAFloodDoesNotOutrunTheSlowestDisk", stall, []patch{
 			{"replica.Replica.outrunsADisk", `p.silent || !p.is(wire.DiskFilling)`, `true`},
@@ -40,7 +40,7 @@ func init() {
 			{"replica.Replica.outrunsADisk", `p.is(wire.Current)`, `false`},
 		}},
 		{"work/ticks_are_no_user", "sim.TestAUserWhoIsAloneIsNotHeldBackForASlowDisk", timing, []patch{
-			{"replica.Replica.noteUser", `len(f.Keys) > 0`, `true`},
+			{"replica.Replica.noteUser", `result.Keys > 0`, `true`},
 		}},
 		{"work/a_hung_disk_is_not_waited_for", "sim.TestAHungDiskHoldsBackAHeavyUserOnlyBriefly", timing, []patch{
 			{"replica.Replica.outrunsADisk", `r.awake > p.savedAt+diskHang`, `false`},
