@@ -100,3 +100,14 @@ func expectValue(n *Node, key, value string) {
 		n.world.Failf("wrong answer: %s has %.40q", key, r.Reply)
 	}
 }
+
+func TestR26ABatchMarksAllItsKeys(t *testing.T) {
+	scenario(t, even(3, 0, lenient), func(w *World) {
+		leader, others := w.cast()
+		keepInDoubt(others[0])
+		leader.Pipeline("SET a 1", "SET b 1", "SET c 1")[2].Wait()
+		for _, key := range []string{"a", "b", "c"} {
+			others[0].send("GET", key)
+		}
+	})
+}

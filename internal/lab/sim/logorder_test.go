@@ -135,6 +135,7 @@ func TestAScanWaitsForAWriteThatIsCarriedOutLate(t *testing.T) {
 
 func TestFenceRepliesAfterTheWritesThatItLetThrough(t *testing.T) {
 	scenario(t, even(3, 0, lenient), func(w *World) {
+		w.KeepCommandsApart()
 		leader, others := w.cast()
 		w.After(500*ms, starve(others[0]))
 		fenced := false

@@ -289,6 +289,7 @@ func (d *Disk) behind() *Disk {
 
 func TestR7LeftoverMarksAreOverwritten(t *testing.T) {
 	scenario(t, even(3, 1, lenient), func(w *World) {
+		w.KeepCommandsApart()
 		old, others := w.cast()
 		origin := others[2]
 		split([]*Node{old, origin}, others[:2])

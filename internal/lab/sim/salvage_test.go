@@ -43,12 +43,12 @@ func (w *World) salvage(disks ...*Disk) (keys map[string]bool) {
 // A leader that is cut off goes on taking writes, and so ends with the longest log.
 func TestSalvageKeepsWhatTheShorterLogAcknowledged(t *testing.T) {
 	scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+		w.KeepCommandsApart()
 		deposed, others := w.cast()
 		reader := others[2]
 		deposed.Links().Cut(Drop)
 		for range 30 {
 			deposed.send("SET", "unchosen", w.unique())
-			w.Run(2 * flushGap) // so that each has a slot
 		}
 		w.awaitNewLeader(deposed).set("acknowledged", "v")
 		w.Run(100 * ms)

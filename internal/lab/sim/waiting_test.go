@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/lab/history"
@@ -78,6 +79,31 @@ func TestAFullNodeThatIsCutOffRefusesAtOnce(t *testing.T) {
 		w.Run(500 * ms)
 		if r := origin.Send("SET k v"); r.Outcome != history.Refused {
 			w.Failf("too slow: the write waits")
+		}
+	})
+}
+
+func TestALightUserDoesNotWaitWithAHeavyOne(t *testing.T) {
+	scenario(t, Options{Voters: 3, RoundTrip: 40 * ms, Tuning: replica.Tuning{FlightBytes: 512 << 10}}, func(w *World) {
+		leader, _ := w.cast()
+		value := strings.Repeat("v", 16<<10)
+		for range 100 {
+			leader.SendAs(offender, 0, []string{"SET", "flood", value}, func([]byte, error) {})
+		}
+		sent := w.Now()
+		leader.set("k", "v")
+		w.atMost("a light user's write", w.Now()-sent, 70*ms)
+	})
+}
+
+// The slow node's own inbox holds back only the writes that are sent there.
+func TestLargeWritesAtOtherNodesDoNotOutrunAVerySlowDisk(t *testing.T) {
+	underAttack(t, withOneSlowDisk(14<<20), func(a *attack) {
+		value := strings.Repeat("v", 750_000)
+		for end := a.Now() + 8*time.Second; a.Now() < end; a.await() {
+			for i, n := range where(a.Nodes(), func(n *Node) bool { return n.DiskRate == 0 }) {
+				a.send(n, uint64(i+1), "SETNX", "k", value)
+			}
 		}
 	})
 }

@@ -86,6 +86,8 @@ type Options struct {
 // Time moves only inside Run, Until and the methods that say they wait. The
 // others take effect at once, and may also be called from events and hooks.
 type World struct {
+	unbatched bool // see KeepCommandsApart
+
 	options Options
 	rand    *rand.Rand
 	now     time.Duration

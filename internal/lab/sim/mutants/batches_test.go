@@ -9,7 +9,7 @@ func init() {
 		{"R26/numbers_outlast_a_restart", "kv.TestBatchingChangesNoResult", unitTest, []patch{
 			{"kv.Machine.endBatch", `m.batch.current() != m.batch.first`, `false`},
 		}},
-		{"R26/every_key_is_marked", "sim.TestR26ABatchWaitsForTheRespondersOfAllItsKeys", wrongAnswer, []patch{
+		{"R26/every_key_is_marked", "sim.TestR26ABatchMarksAllItsKeys", wrongAnswer, []patch{
 			{"kv.batchOp.include", `!f.Writes`, `!f.Writes || all.Writes`},
 		}},
 		{"R26/a_flush_is_not_hidden", "kv.TestABatchMarksTheKeysThatItMayWrite", unitTest, []patch{
@@ -19,7 +19,7 @@ func init() {
 			{"replica.origin.proposeAlone", `o.seal()`, ``},
 		}},
 		{"R26/each_caller_gets_its_reply", "sim.TestR26WritesOfOneRoundShareSlots", wrongAnswer, []patch{
-			{"replica.Replica.execute", `complete(step.Command,`, `complete(len(s.own.callers)-1-step.Command,`},
+			{"replica.slot.answer", `complete(step.Command,`, `complete(len(s.own.callers)-1-step.Command,`},
 		}},
 		{"R26/one_audience_keeps_the_stop_time", "sim.TestR26ANarrowKeyCostsItsBatchNoStopTime", timing, []patch{
 			{"replica.Replica.apply", `!awaitsThisNode`, `(!awaitsThisNode || len(needs.Audiences) > 1)`},

@@ -18,7 +18,7 @@ func init() {
 		{"work/disk_is_read_a_key_at_a_time", "sim.TestKeysThatTheLoadersMissedTakeNoLease", timing, []patch{
 			{"apply.Applier.Step", `s.Op.NeedsDisk(s.WantsReplies)`, `false`},
 		}},
-		{"work/light_users_are_spared", "sim.TestAFullDiskRefusesOnlyTheUserWhoFillsIt", noProgress, []patch{
+		{"work/light_users_are_spared", "sim.TestALightUserDoesNotWaitWithAHeavyOne", timing, []patch{
 			{"replica.Replica.HoldsBack", `r.intake.accounts.IsLight(user)`, `false`},
 		}},
 		{"work/floods_spare_the_slowest_disk", "sim.TestAFloodDoesNotOutrunTheSlowestDisk", stall, []patch{
@@ -33,14 +33,14 @@ func init() {
 		{"work/small_writes_are_a_flood_too", "sim.TestAFloodOfSmallWritesDoesNotOutrunAVerySlowDisk", stall, []patch{
 			{"replica.Replica.feedsFlood", `!r.intake.shared`, `true`},
 		}},
-		{"work/single_writes_are_a_flood_too", "sim.TestLargeWritesOneAtATimeDoNotOutrunAVerySlowDisk", stall, []patch{
+		{"work/single_writes_are_a_flood_too", "sim.TestLargeWritesAtOtherNodesDoNotOutrunAVerySlowDisk", stall, []patch{
 			{"replica.Replica.feedsFlood", `!r.intake.shared`, `true`},
 		}},
-		{"work/floods_spare_a_node_that_rests", "sim.TestLargeWritesOneAtATimeDoNotOutrunAVerySlowDisk", stall, []patch{
+		{"work/floods_spare_a_node_that_rests", "sim.TestLargeWritesAtOtherNodesDoNotOutrunAVerySlowDisk", stall, []patch{
 			{"replica.Replica.outrunsADisk", `p.is(wire.Current)`, `false`},
 		}},
 		{"work/ticks_are_no_user", "sim.TestAUserWhoIsAloneIsNotHeldBackForASlowDisk", timing, []patch{
-			{"replica.Replica.noteUser", `result.Keys > 0`, `true`},
+			{"replica.Replica.noteUser", `result.User != machine.Unmetered && result.Keys > 0`, `true`},
 		}},
 		{"work/a_hung_disk_is_not_waited_for", "sim.TestAHungDiskHoldsBackAHeavyUserOnlyBriefly", timing, []patch{
 			{"replica.Replica.outrunsADisk", `r.awake > p.savedAt+diskHang`, `false`},
