@@ -114,7 +114,11 @@ func (h habit) keep(ctx context.Context, v visit, outcomes *tally) {
 	defer v.client.Close()
 	defer requests.Wait()
 	for ticks := time.Tick(h.interval); ctx.Err() == nil && !v.node.excused.Load(); <-ticks {
-		requests.Go(func() { outcomes.add(h.try(v)) })
+		requests.Go(func() {
+			start := time.Now()
+			outcomes.add(h.try(v))
+			outcomes.noteTime(time.Since(start))
+		})
 	}
 }
 
@@ -141,7 +145,7 @@ func (v *victim) summary() string {
 	for _, h := range habits {
 		parts = append(parts, fmt.Sprintf("%s %.1f%%", h.name, 100*v.outcomes[h.name].successRate()))
 	}
-	return strings.Join(parts, ", ")
+	return fmt.Sprintf("%s; slowest SET %d ms", strings.Join(parts, ", "), v.outcomes["SET"].slowest.Milliseconds())
 }
 
 func (v *victim) check(t *testing.T) {
@@ -158,6 +162,14 @@ const success = "ok"
 type tally struct {
 	mu     sync.Mutex
 	counts map[string]int
+
+	slowest time.Duration
+}
+
+func (t *tally) noteTime(took time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.slowest = max(t.slowest, took)
 }
 
 // particulars are the parts of an error that differ from one connection to the next.
