@@ -156,6 +156,7 @@ func (m *Machine) Reload() {
 	m.fences = loadFences(m.state)
 	m.scripts.cache.load(m.state)
 	m.scripts.clock.load(m.state)
+	m.scripts.budgets = loadScriptBudgets(m.state)
 	m.masters.load(m.state)
 	m.deadlines = loadDeadlines(m.state)
 	m.largeHeaders.clear()

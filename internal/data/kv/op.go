@@ -195,9 +195,11 @@ func (o *op) call() []byte {
 	}
 	m, c := o.machine, &o.machine.call
 	c.op, c.args, c.keys, c.hashes = o, o.args, o.keys, o.hashes
+	o.limitScripts()
 	c.account = account{work: o.entryWork(), allowance: o.allowance}
 	reply := c.run(m.reply[:0], o.command)
 	o.work = c.work
+	o.chargeScripts()
 	if o.overdrawn = c.work > o.allowance; o.overdrawn {
 		o.entry = nil
 		o.changes = nil

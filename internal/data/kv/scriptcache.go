@@ -30,6 +30,7 @@ const (
 type scripts struct {
 	cache     scriptCache
 	clock     scriptClock
+	budgets   scriptBudgets
 	compiled  script.Cache
 	localRuns atomic.Uint64
 }

@@ -173,3 +173,13 @@ func TestAUsersFirstWriteOfManyKeysGoesAlone(t *testing.T) {
 		})
 	})
 }
+
+// Every node has thousands of these in the log before the first has run.
+func TestDeepPipelinesOfEndlessScriptsAreCutShort(t *testing.T) {
+	const source = "for i = 1, ARGV[1] do end"
+	warm := func(a *attack) { a.pipeline(20, "EVAL", source, "0", "1") }
+	underAttack(t, warm, func(a *attack) {
+		a.pipeline(1500, "EVAL", source, "0", "1e12")
+		a.expect("ERR the script was more work than this node had set aside for it")
+	})
+}

@@ -39,6 +39,12 @@ func init() {
 		{"work/quick_nodes_take_no_rest", "sim.TestScriptsThatTurnOutEndlessTakeNoLease", timing, []patch{
 			{"replica.rest.begin", `took > slowFlush`, `true`},
 		}},
+		{"work/scripts_have_a_budget", "sim.TestDeepPipelinesOfEndlessScriptsAreCutShort", stall, []patch{
+			{"kv.op.limitScripts", `lead > maxScriptLead`, `lead < 0`},
+		}},
+		{"work/the_budget_of_scripts_is_saved", "kv.TestAUsersScriptsStopOnceTheyHaveHeldUpTheLog", unitTest, []patch{
+			{"kv.Machine.Reload", `loadScriptBudgets(m.state)`, `scriptBudgets{}`},
+		}},
 		{"apply/no_checkpoint_has_half_a_slot", "apply.TestASlotsChangesComeAtItsEnd", unitTest, []patch{
 			{"apply.Applier.run", `a.command++`, `a.command++; progress.Changes = a.changes`},
 		}},
