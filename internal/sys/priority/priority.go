@@ -4,13 +4,11 @@
 // Linux does not always wake a thread on an idle core. On a virtual machine it passes over
 // the cores that the host has put to sleep, and queues the thread behind one that is
 // running. A compaction then keeps its core until the next tick, up to 4 ms later, while a
-// read waits beside three idle cores. Three settings together prevent that:
+// read waits beside three idle cores. Two settings together prevent that:
 //
 //   - A short time slice lets a thread that wakes take the core at once.
 //   - A lower nice value lets it do so again right away, when it would otherwise owe the
 //     other thread a turn. This one needs CAP_SYS_NICE or RLIMIT_NICE, and is left out without.
-//   - All other threads are SCHED_BATCH. They get the same share of the processor as before,
-//     but do not interrupt a thread when they wake.
 //
 // All of this is advice. A kernel that refuses it costs speed, never a right answer.
 package priority

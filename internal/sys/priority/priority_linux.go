@@ -1,8 +1,6 @@
 package priority
 
 import (
-	"os"
-	"strconv"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -25,21 +23,11 @@ var (
 	niceRefused atomic.Bool
 )
 
-// YieldToBoosts makes every thread of the process SCHED_BATCH, which new ones inherit, and
-// lets boosts take effect. It respects an operator who has chosen another policy.
-func YieldToBoosts() {
+// AllowBoosts lets boosts take effect, unless the operator has chosen a scheduling policy for the process.
+func AllowBoosts() {
 	given, err := unix.SchedGetAttr(0, 0)
-	if err != nil || given.Policy != unix.SCHED_NORMAL && given.Policy != unix.SCHED_BATCH {
-		return
-	}
-	if !ordinary.CompareAndSwap(nil, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: given.Nice}) {
-		return
-	}
-	threads, _ := os.ReadDir("/proc/self/task")
-	for _, entry := range threads {
-		if thread, err := strconv.Atoi(entry.Name()); err == nil {
-			set(thread, *ordinary.Load())
-		}
+	if err == nil && given.Policy == unix.SCHED_NORMAL {
+		ordinary.CompareAndSwap(nil, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: given.Nice})
 	}
 }
 

@@ -7,32 +7,36 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func expectPolicy(t *testing.T, thread int, policy uint32) *unix.SchedAttr {
+func niceOf(t *testing.T, thread int) int32 {
 	t.Helper()
 	attr, err := unix.SchedGetAttr(thread, 0)
 	if err != nil {
-		t.Fatal(err)
+		t.Error(err)
+		return 0
 	}
-	if attr.Policy != policy {
-		t.Errorf("thread %d has policy %d, want %d", thread, attr.Policy, policy)
-	}
-	return attr
+	return attr.Nice
 }
 
 func TestABoostMovesWithItsGoroutineAndLeavesNothingBehind(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	if YieldToBoosts(); ordinary.Load() == nil {
-		t.Skip("this process has a scheduling policy of its own")
-	}
 	first := unix.Gettid()
-	nice := expectPolicy(t, first, unix.SCHED_BATCH).Nice
-
-	var b Boost
-	b.Follow()
-	if got := expectPolicy(t, first, unix.SCHED_NORMAL).Nice; got >= nice && !niceRefused.Load() && nice > -20 {
-		t.Errorf("the boosted thread is as nice as before: %d", got)
+	usual := niceOf(t, first)
+	expect := func(thread int, boosted bool) {
+		t.Helper()
+		if got := niceOf(t, thread); got > usual || (got < usual) != boosted {
+			t.Errorf("the nice value is %d, and usually %d; want a boost: %t", got, usual, boosted)
+		}
 	}
+
+	AllowBoosts()
+	var b Boost
+	defer b.Drop()
+	b.Follow()
+	if ordinary.Load() == nil || niceRefused.Load() || usual == -20 {
+		t.Skip("this process may not lower its nice value, or has a scheduling policy of its own")
+	}
+	expect(first, true)
 
 	done := make(chan struct{})
 	go func() { // on another thread, since the first is locked
@@ -40,12 +44,10 @@ func TestABoostMovesWithItsGoroutineAndLeavesNothingBehind(t *testing.T) {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		b.Follow()
-		expectPolicy(t, unix.Gettid(), unix.SCHED_NORMAL)
+		expect(unix.Gettid(), true)
 		b.Drop()
-		expectPolicy(t, unix.Gettid(), unix.SCHED_BATCH)
+		expect(unix.Gettid(), false)
 	}()
 	<-done
-	if got := expectPolicy(t, first, unix.SCHED_BATCH).Nice; got != nice {
-		t.Errorf("the thread that was left has a nice value of %d, want %d", got, nice)
-	}
+	expect(first, false)
 }

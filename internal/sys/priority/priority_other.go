@@ -2,5 +2,5 @@
 
 package priority
 
-// YieldToBoosts does nothing here.
-func YieldToBoosts() {}
+// AllowBoosts does nothing here.
+func AllowBoosts() {}
