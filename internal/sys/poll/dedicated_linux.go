@@ -29,9 +29,6 @@ const (
 // Through Go's poller a packet wakes whichever thread is waiting there, if any is, and that
 // one may have a timer or a compaction to run first. Here it wakes the worker itself, with
 // a priority that lets it take a core at once (see package priority).
-//
-// While the load is light there are two. The kernel wakes one for each packet, so if the
-// first is slow to get a core, the next packet wakes the second, which serves both.
 type dedicated struct {
 	poller *poller
 	round  *round
@@ -52,19 +49,17 @@ type load struct {
 //
 // With many small packets one busy worker is best, as it then serves many for each waking.
 // Large packets pay for their own waking, and should not queue behind each other. Those in
-// between, such as reads of the disk, get another worker only when one has no time left.
+// between get another worker only when one has no time left.
 func (l *load) advice(elapsed time.Duration, workers int) int {
 	largePackets := l.busy >= worthAWake*time.Duration(l.sockets)
 	smallPackets := l.busy < worthAWake/3*time.Duration(l.sockets)
 	shortRounds := l.busy < worthAWake/3*time.Duration(l.rounds)
 	switch {
-	case workers == 1 && l.busy < elapsed/3:
-		return +1
 	case largePackets && l.busy > elapsed/2, !smallPackets && l.busy > elapsed*7/8:
 		return +1
 	case workers > 1 && smallPackets && l.busy > elapsed/2:
 		return -1
-	case workers > 2 && (shortRounds || l.busy < elapsed/8):
+	case workers > 1 && (shortRounds || l.busy < elapsed/8):
 		return -1
 	}
 	return 0

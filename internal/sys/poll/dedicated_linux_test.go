@@ -73,10 +73,10 @@ func streamThrough(t *testing.T, client net.Conn, packets int) {
 	}
 }
 
-func TestALightLoadHasTwoDedicatedWorkersAndSilenceNone(t *testing.T) {
+func TestALightLoadHasADedicatedWorkerAndSilenceNone(t *testing.T) {
 	l := listenPromptly(t, 1)[0]
 	client, _ := startEcho(t, l)
-	awaitDedicated(t, l, 2, func() { check(t, exchange(client, 10)) })
+	awaitDedicated(t, l, 1, func() { check(t, exchange(client, 10)) })
 	awaitDedicated(t, l, 0, func() {})
 	check(t, exchange(client, 10))
 }
@@ -84,7 +84,7 @@ func TestALightLoadHasTwoDedicatedWorkersAndSilenceNone(t *testing.T) {
 func TestADedicatedWorkerThatIsStuckIsReplaced(t *testing.T) {
 	l := listenPromptly(t, 1)[0]
 	other, _ := startEcho(t, l)
-	awaitDedicated(t, l, 2, func() { check(t, exchange(other, 10)) })
+	awaitDedicated(t, l, 1, func() { check(t, exchange(other, 10)) })
 	resume := make(chan struct{})
 	defer close(resume)
 	for range 3 { // more than there are
@@ -115,8 +115,8 @@ func TestAdviceFollowsTheLoad(t *testing.T) {
 		percentBusy                    time.Duration
 		rounds, sockets, workers, want int
 	}{
-		{"a light load gets a second worker", 10, 20, 40, 1, +1},
-		{"and no third", 10, 20, 40, 2, 0},
+		{"a light load keeps one worker", 10, 20, 40, 1, 0},
+		{"and no second", 10, 20, 40, 2, -1},
 		{"many small packets stay with one", 90, 50, 500, 1, 0},
 		{"and lose the second", 60, 100, 300, 2, -1},
 		{"middling packets keep their workers", 70, 50, 130, 2, 0},
