@@ -49,6 +49,9 @@ A ban for 5,000 subscribers of one node, once a second, beside 500 reads a secon
 The limit is one `send` for each subscriber, about 13 µs here to judge by Valkey, so 33 ms on two cores. We had guessed that idle cores would join a single chain by stealing. They do not.
 A fixed pool of senders was not built, since a few clients that do not read would stop it.
 
+On `kestrel`, with all five nodes on the same three cores and only 1,000 subscribers each, a region took 16 ms at the median and 24 at worst. Read p99 was 3.7 ms, against 1.9 in quiet seconds.
+The last message came 61 ms after the ban's reply, presumably because far regions learn of a release later than its origin. **5,000 in each of five regions at once is not shown.**
+
 The first bound on queues closed whoever was furthest behind as soon as memory was full. By arithmetic, 90 messages for 5,000 subscribers fill it, before any can be sent.
 Now the hub waits up to 250 ms first. The price is that clients which never read can delay others' messages by that much, each time that they fill 42 MB.
 

@@ -192,3 +192,22 @@ func TestInvalidationsAreValkeys(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEdgeKeepsNotificationsToTheirUsersRights(t *testing.T) {
+	skipIfShort(t)
+	cluster := startSecureCluster(t)
+	relayed := cluster.startEdge()
+	root, viewer := cluster.connect(relayed), cluster.connect(relayed)
+	root.expectAll("AUTH root PASSWORD; CONFIG SET notify-keyspace-events E$", "+OK", "+OK")
+	viewer.all(commandsIn("HELLO 3 AUTH viewer PASSWORD")...)
+	for _, args := range commandsIn("SUBSCRIBE a secret; PSUBSCRIBE *; PUBLISH a x; PUBSUB NUMSUB secret; CONFIG SET notify-keyspace-events K") {
+		if r := viewer.do(args...); !strings.HasPrefix(r.head, "-NOPERM") {
+			t.Errorf("%q got %q", args, r)
+		}
+	}
+	viewer.expectAll("SUBSCRIBE __keyevent@0__:set; CLIENT TRACKING ON BCAST", ">3 $9 subscribe $18 __keyevent@0__:set :1", "+OK")
+	root.expectAll("SET secret 1; SET a 1", "+OK", "+OK")
+	if heard := fmt.Sprint(viewer.until("set\r\n$1\r\na\r\n")); strings.Contains(heard, "secret") || !strings.Contains(heard, "invalidate") {
+		t.Errorf("the viewer heard %q", heard)
+	}
+}
