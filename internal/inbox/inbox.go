@@ -36,11 +36,14 @@ var (
 
 // A Write is a client's command that is to go through the log.
 type Write struct {
-	Command []byte
-	User    machine.User
+	Quote   machine.Quote
 	Place   *sequence.Place // on its connection; may be nil
 	Arrived time.Duration
 	Done    machine.Done
+
+	// Offer copies these, so that the loop need not fetch them.
+	user machine.User
+	veto sequence.Veto
 }
 
 // line says with whose commands a write waits. A connection keeps one line whoever logs in on it, and so keeps its order.
@@ -48,14 +51,14 @@ func (w *Write) line() machine.User {
 	if w.Place != nil && w.Place.Line != 0 {
 		return machine.User(w.Place.Line)
 	}
-	return w.User
+	return w.user
 }
 
 // An Origin is a replica.Replica.
 type Origin interface {
 	// HoldsBack reports whether a user's next write should wait.
 	HoldsBack(user machine.User, diskLags bool) bool
-	Submit(command []byte, waited time.Duration, done machine.Done)
+	Submit(quote machine.Quote, waited time.Duration, done machine.Done)
 }
 
 // Level says how connections should treat the writes of heavy users.
@@ -102,7 +105,9 @@ func New(limit int, bell queue.Bell) *Inbox {
 
 // Offer takes a write, or refuses it if its user's line is full.
 func (in *Inbox) Offer(w Write) {
-	if !in.lines.Offer(w.line(), w, overhead+len(w.Command)) {
+	w.user = w.Quote.User()
+	w.veto = w.Place.Veto()
+	if !in.lines.Offer(w.line(), w, overhead+w.Quote.Size()) {
 		in.overflowed.Store(true)
 		w.Done(nil, errNoRoom)
 	}
@@ -116,15 +121,15 @@ func (in *Inbox) Drain(origin Origin, now time.Duration, budget int, diskLags bo
 		waited := now - w.Arrived
 		in.waited = max(in.waited, waited)
 		switch {
-		case w.Place.Vetoed():
+		case w.veto.Stands():
 			w.Done(nil, ErrBehindRefusal)
 		case waited > MaxWait:
 			w.Done(nil, errOverdue)
-		case origin.HoldsBack(w.User, diskLags):
-			in.held = append(in.held, w.User)
+		case origin.HoldsBack(w.user, diskLags):
+			in.held = append(in.held, w.user)
 			return false
 		default:
-			origin.Submit(w.Command, waited, w.Done)
+			origin.Submit(w.Quote, waited, w.Done)
 		}
 		return true
 	})

@@ -23,17 +23,26 @@ type rig struct {
 
 const heavy, light machine.User = 1, 2
 
+type quote struct {
+	machine.Quote
+	user    machine.User
+	command string
+}
+
+func (q quote) User() machine.User { return q.user }
+func (q quote) Size() int          { return len(q.command) }
+
 func newRig() *rig { return &rig{Inbox: New(64<<20, queue.NewBell())} }
 
 func (r *rig) HoldsBack(user machine.User, _ bool) bool { return user != light && r.room <= 0 }
 
-func (r *rig) Submit(command []byte, _ time.Duration, _ machine.Done) {
+func (r *rig) Submit(q machine.Quote, _ time.Duration, _ machine.Done) {
 	r.room--
-	r.taken = append(r.taken, string(command))
+	r.taken = append(r.taken, q.(quote).command)
 }
 
 func (r *rig) send(user machine.User, place *sequence.Place, command string) {
-	r.Offer(Write{Command: []byte(command), User: user, Place: place, Arrived: r.now, Done: func(_ []byte, err error) {
+	r.Offer(Write{Quote: quote{user: user, command: command}, Place: place, Arrived: r.now, Done: func(_ []byte, err error) {
 		if errors.Is(err, machine.ErrTryAgain) {
 			r.refused++
 		}

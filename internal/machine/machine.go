@@ -9,7 +9,8 @@ type Machine interface {
 	// error. The Op may keep the bytes.
 	Parse(command []byte) Op
 
-	// Quote prepares a client's command for the log, at its origin.
+	// Quote prepares a client's command for the log, at its origin. Any goroutine may call it,
+	// and the quote's User and Size. It does there what it can of the estimate.
 	Quote(command []byte) Quote
 
 	// RequestLoad returns a command whose only Load is this one, marked as Requested. It changes nothing.
@@ -101,6 +102,7 @@ const Unmetered = ^User(0)
 // A Quote is a client's command before it is in the log: see intake.
 type Quote interface {
 	User() User
+	Size() int // in bytes
 
 	// NeedsRoom returns how full the disks may be for the command to be taken.
 	NeedsRoom() Room
@@ -115,7 +117,7 @@ type Quote interface {
 	// AppendLoads is as for an Op.
 	AppendLoads(loads []Load) []Load
 
-	// Footprint may be called right after Estimate.
+	// Footprint is valid until Shelve or Commit.
 	Footprint() Footprint
 
 	// Shelve frees the parsed command, which may be ten times the size of its bytes, until
@@ -149,6 +151,9 @@ type Estimate struct {
 
 	// MayShareSlot says that the command may be one of a batch, unless it is large or costly (R26).
 	MayShareSlot bool
+
+	// NeedsClose is false if Close would do nothing, so that the quote need not be kept after Commit.
+	NeedsClose bool
 
 	// Connection, unless zero, is shared by commands that must keep their order.
 	Connection uint64

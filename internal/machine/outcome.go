@@ -5,7 +5,8 @@ import (
 	"fmt"
 )
 
-// Done receives the outcome of a command, exactly once, on the protocol's loop.
+// Done receives the outcome of a command, exactly once, on the protocol's loop. Only the reply
+// to a command of a batch may come on another goroutine.
 type Done func(reply []byte, err error)
 
 // The ways in which a command can fail. Errors wrap one of these with a reason.

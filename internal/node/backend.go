@@ -17,8 +17,8 @@ import (
 func (l *loop) Now() wire.Time { return l.now() }
 
 // Submit implements server.Backend.
-func (l *loop) Submit(command []byte, place *sequence.Place, done machine.Done) {
-	l.writes.Offer(inbox.Write{Command: command, User: kv.UserOf(command), Place: place, Arrived: l.now().Mono, Done: done})
+func (n *node) Submit(command []byte, place *sequence.Place, done machine.Done) {
+	n.writes.Offer(inbox.Write{Quote: n.quote(command), Place: place, Arrived: n.now().Mono, Done: done})
 }
 
 // Read implements server.Backend.

@@ -20,7 +20,7 @@ const stagedPatience = 2 * time.Minute
 
 // AwaitAcknowledged implements admin.Node.
 func (n *node) AwaitAcknowledged(ctx context.Context) error {
-	err := n.Operate(ctx, func(r *replica.Replica, done machine.Done) { r.Submit(kv.Barrier(), 0, done) })
+	err := n.Operate(ctx, func(r *replica.Replica, done machine.Done) { r.Submit(n.quote(kv.Barrier()), 0, done) })
 	if err != nil {
 		return err
 	}

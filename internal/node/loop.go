@@ -66,6 +66,7 @@ type loop struct {
 	peerPort  poll.Listener
 	disk      *disk
 	snapshots *snapshots
+	courier   *courier
 
 	bell      queue.Bell // rung by every inbox, and by the disk
 	lanes     [wire.Lanes]*queue.Queue[*wire.Message]
@@ -108,8 +109,8 @@ type shortage struct {
 	level inbox.Level
 }
 
-func newLoop(s *store.Store, now func() wire.Time, opts Options, maxBacklog int64, r *replica.Replica) *loop {
-	l := &loop{replica: r, now: now, log: opts.Log, bell: queue.NewBell(), left: make(chan struct{})}
+func newLoop(s *store.Store, now func() wire.Time, opts Options, maxBacklog int64, c *courier, r *replica.Replica) *loop {
+	l := &loop{replica: r, courier: c, now: now, log: opts.Log, bell: queue.NewBell(), left: make(chan struct{})}
 	for lane := range l.lanes {
 		l.lanes[lane] = queue.New[*wire.Message](laneShares[lane].limit, l.bell)
 	}
@@ -125,6 +126,8 @@ func newLoop(s *store.Store, now func() wire.Time, opts Options, maxBacklog int6
 // run returns why it ended: the cause of ctx's end, or the replica's halt.
 func (l *loop) run(ctx context.Context) error {
 	defer l.shut()
+	go l.courier.run()
+	defer l.courier.close()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var seat seat
@@ -181,6 +184,7 @@ func (l *loop) round(ctx context.Context) (wake time.Duration, err error) {
 	l.rounds.Add(1)
 	l.takeInput()
 	out := l.replica.Flush()
+	l.courier.endRound()
 	l.noteShortage(&out)
 	l.backlogged = out.Backlogged
 	for _, m := range out.Messages {
@@ -321,9 +325,9 @@ type pacedOrigin struct {
 	pace *pacer
 }
 
-func (o pacedOrigin) Submit(command []byte, waited time.Duration, done machine.Done) {
-	o.pace.count(wire.CommandSize(len(command)))
-	o.Replica.Submit(command, waited, done)
+func (o pacedOrigin) Submit(quote machine.Quote, waited time.Duration, done machine.Done) {
+	o.pace.count(wire.CommandSize(quote.Size()))
+	o.Replica.Submit(quote, waited, done)
 }
 
 func (l *loop) takeReads(now time.Duration, budget int) (bytes int) {

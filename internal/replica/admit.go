@@ -66,6 +66,8 @@ type intake struct {
 	writers map[admission.User]time.Duration // when each user's last command ran, on the awake clock
 	shared  bool                             // one of them is light, and wrote within sharingMemory
 
+	spare *ticket // one that nothing refers to any more
+
 	clockIsChecked bool // since the last flush: see noticePause
 }
 
@@ -80,7 +82,7 @@ type line struct {
 	unloaded []*ticket // those whose loads have not begun, and some that have left since
 }
 
-// A ticket follows a client's command from its arrival until it has run.
+// A ticket follows a client's command from its arrival until it starts.
 type ticket struct {
 	quote      machine.Quote
 	account    *admission.Account
@@ -98,6 +100,15 @@ type ticket struct {
 	excess   int // as last estimated
 	reserved int
 	keys     int
+}
+
+func (in *intake) newTicket() *ticket {
+	t := in.spare
+	if t == nil {
+		return new(ticket)
+	}
+	in.spare = nil
+	return t
 }
 
 // noticePause comes before a command is dated. If the process has been frozen since the clock
@@ -136,6 +147,9 @@ func (r *Replica) take(t *ticket) {
 	l := cmp.Or(in.lineWith(t.connection), in.lineOf(user, isApart))
 	if isReady && r.mayPass(t, l, admission.Excess(estimate.Work, t.size)) {
 		r.start(t, estimate)
+		if !t.read {
+			in.spare = t
+		}
 		return
 	}
 	if l == nil {
@@ -263,19 +277,20 @@ func (r *Replica) start(t *ticket, estimate machine.Estimate) {
 		r.origin.widen(r.chosen.view, t.quote)
 	}
 	command := t.quote.Commit(t.account.Reserve(t.reserved))
+	held := t.claim(estimate.NeedsClose)
 	if t.read {
 		r.forward(command, t.arrived, func(reply []byte, err error) {
 			r.intake.accounts.Charge(t.quote.User(), estimate.Work, t.size) // it ran elsewhere
-			t.close()
+			held.release()
 			t.done(reply, err)
 		})
 		return
 	}
-	client := caller{done: t.done, deadline: t.deadline, ticket: t}
+	client := caller{done: t.done, deadline: t.deadline, claim: held}
 	switch err := r.refusal(); {
 	case err != nil:
 		t.done(nil, err)
-		t.close()
+		held.release()
 	case sharesSlot:
 		r.origin.join(command, client, r.now.Mono)
 	default:
@@ -283,10 +298,29 @@ func (r *Replica) start(t *ticket, estimate machine.Estimate) {
 	}
 }
 
-func (t *ticket) close() {
-	t.quote.Close()
-	t.account.Release(t.reserved)
-	t.account.Close(t.size)
+// A claim is what a command holds from its start until it has run. The zero claim holds nothing.
+type claim struct {
+	quote          machine.Quote // nil unless it must be closed
+	account        *admission.Account
+	size, reserved int
+}
+
+func (t *ticket) claim(needsClose bool) claim {
+	c := claim{account: t.account, size: t.size, reserved: t.reserved}
+	if needsClose {
+		c.quote = t.quote
+	}
+	return c
+}
+
+func (c claim) release() {
+	if c.quote != nil {
+		c.quote.Close()
+	}
+	if c.account != nil {
+		c.account.Release(c.reserved)
+		c.account.Close(c.size)
+	}
 }
 
 // advanceLines starts the waiting commands that now fit, and refuses those that are overdue.

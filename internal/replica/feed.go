@@ -175,9 +175,9 @@ func (r *Replica) onAppend(from *peer, a *wire.Append) {
 		// Dropped: the next one will show the gap.
 	default:
 		fresh := a.Entries[min(int(received-a.After), len(a.Entries)):]
-		for i, s := range r.parseAll(len(fresh), func(i int) []byte { return fresh[i].Command }) {
+		for i := range fresh {
 			if e := &fresh[i]; e.Slot == r.log.Received()+1 {
-				r.receive(e, s)
+				r.receive(e, r.parse(e.Command))
 			}
 		}
 		r.timeline.Note(r.awake, r.log.Received())

@@ -114,10 +114,10 @@ func (r *Replica) orderAll(from *peer, s *wire.Submit) {
 	if r.disk.bytes > mostUnsavedBytes {
 		return // and with no echo, so that another node takes over
 	}
-	for i, parsed := range r.parseAll(len(s.Writes), func(i int) []byte { return s.Writes[i].Command }) {
+	for i := range s.Writes {
 		// Joins are exempt from the bound, as it may take one to choose the rest.
 		if w := &s.Writes[i]; r.isNewJoin(w) || (r.leader.isNext(w) && r.leader.unchosen < mostUnchosenBytes) {
-			r.order(*w, parsed)
+			r.order(*w, r.parse(w.Command))
 		}
 	}
 	if s.Probe != nil {

@@ -59,6 +59,7 @@ type origin struct {
 	// forming is the batch that clients' commands join, or nil. It gets its number when it is sealed.
 	forming *proposal
 	builder batch.Builder
+	callers []caller         // room for its callers, until their number is known
 	widest  *roster.Audience // of this round's commands: see widen
 
 	count, bytes int // of the commands not yet released
@@ -70,10 +71,9 @@ type origin struct {
 
 // Submit puts a command through the log. A connection's commands take effect in the order
 // in which they are submitted. The time that one has already waited counts against it.
-func (r *Replica) Submit(command []byte, waited time.Duration, done machine.Done) {
+func (r *Replica) Submit(quote machine.Quote, waited time.Duration, done machine.Done) {
 	r.noticePause()
-	r.sampleWrite(command)
-	quote := r.cfg.Machine.Quote(command)
+	r.sampleWrite(quote)
 	if err := r.refusal(); err != nil {
 		done(nil, err)
 		return
@@ -90,8 +90,9 @@ func (r *Replica) Submit(command []byte, waited time.Duration, done machine.Done
 		done(nil, errOverloaded)
 		return
 	}
-	size := (&wire.Write{Command: command}).Size()
-	r.take(&ticket{quote: quote, size: size, done: done, deadline: r.now.Mono + writeTimeout - waited})
+	t := r.intake.newTicket()
+	*t = ticket{quote: quote, size: wire.CommandSize(quote.Size()), done: done, deadline: r.now.Mono + writeTimeout - waited}
+	r.take(t)
 }
 
 // isFull reports whether this node takes writes from light users only.

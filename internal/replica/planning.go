@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/planner"
 	"github.com/perchdb/perch/internal/policy/sample"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -27,10 +28,10 @@ type planning struct {
 }
 
 // sampleWrite offers the sampler one of a write's keys.
-func (r *Replica) sampleWrite(command []byte) {
+func (r *Replica) sampleWrite(quote machine.Quote) {
 	s := &r.sampling
 	if roll := s.dice.Roll(); s.writes.Wants(roll) {
-		if f := r.cfg.Machine.Parse(command).Footprint(); f.Writes && len(f.Keys) > 0 {
+		if f := quote.Footprint(); f.Writes && len(f.Keys) > 0 {
 			s.writes.Keep(roll, f.Keys[s.dice.Roll()%uint32(len(f.Keys))])
 		}
 	}

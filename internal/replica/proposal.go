@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
@@ -28,7 +29,7 @@ type proposal struct {
 type caller struct {
 	done     machine.Done // nil once called
 	deadline time.Duration
-	ticket   *ticket // if it is a client's write
+	claim    claim // if it is a client's write
 }
 
 // join adds a command to the batch that is forming. If it does not fit, it begins the next.
@@ -37,7 +38,7 @@ func (o *origin) join(command []byte, c caller, now time.Duration) {
 		o.seal()
 	}
 	if o.forming == nil {
-		o.forming = &proposal{since: now, deadline: c.deadline}
+		o.forming = &proposal{since: now, deadline: c.deadline, callers: o.callers}
 	}
 	o.builder.Add(command)
 	o.enrol(o.forming, c, wire.CommandSize(len(command)))
@@ -72,6 +73,10 @@ func (o *origin) seal() {
 	}
 	o.forming = nil
 	p.write.Command = o.builder.Seal()
+	scratch := p.callers
+	p.callers = slices.Clone(scratch)
+	clear(scratch)
+	o.callers = scratch[:0]
 	o.number(p)
 }
 
@@ -113,32 +118,41 @@ func (o *origin) finish(p *proposal, err error) {
 		o.choreBytes -= p.size
 	}
 	for i := range p.callers {
-		p.complete(i, nil, err)
+		p.callers[i].release()
+		p.answer(i, err)
 	}
 }
 
-// complete ends the i-th command, which has run or never will here. It may be repeated.
-func (p *proposal) complete(i int, reply []byte, err error) {
-	if c := &p.callers[i]; c.ticket != nil {
-		c.ticket.close()
-		c.ticket = nil
-	}
-	p.answer(i, reply, err)
+// complete ends the i-th command, which has run. It returns whom to give the reply, or nil.
+func (p *proposal) complete(i int) machine.Done {
+	p.callers[i].release()
+	return p.takeDone(i)
 }
 
-func (p *proposal) answer(i int, reply []byte, err error) {
+// release may be repeated.
+func (c *caller) release() {
+	c.claim.release()
+	c.claim = claim{}
+}
+
+func (p *proposal) takeDone(i int) machine.Done {
 	done := p.callers[i].done
-	if done == nil {
-		return
+	if done != nil {
+		p.callers[i].done = nil
+		p.unanswered--
 	}
-	p.callers[i].done = nil
-	p.unanswered--
-	done(reply, err)
+	return done
+}
+
+func (p *proposal) answer(i int, err error) {
+	if done := p.takeDone(i); done != nil {
+		done(nil, err)
+	}
 }
 
 func (p *proposal) answerAll(err error) {
 	for i := range p.callers {
-		p.answer(i, nil, err)
+		p.answer(i, err)
 	}
 }
 
@@ -149,7 +163,7 @@ func (p *proposal) expire(now time.Duration) {
 	}
 	for i := range p.callers {
 		if now >= p.callers[i].deadline {
-			p.answer(i, nil, errTimedOut)
+			p.answer(i, errTimedOut)
 		}
 	}
 }

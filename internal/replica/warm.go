@@ -1,55 +1,59 @@
 package replica
 
-import "github.com/perchdb/perch/internal/protocol/wire"
+import (
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
 
-// warmKeys is about how many keys have their memory fetched together.
+// warmKeys is how many keys have their memory fetched together. Many more would leave the cache again before their turn.
 const warmKeys = 48
 
-// warmth gathers the keys of slots that are about to be worked on.
+// warmth fetches the memory of the keys whose commands are about to run.
 //
-// A write is handled three times, tens of milliseconds apart, so each time all that
-// belongs to it has left the processor's caches. Those misses are most of the loop's
-// work. Taken one write at a time they add up; taken for many at once they overlap.
+// Each key costs a few misses of the processor's caches. Taken one command at a time they
+// add up; taken for many at once they overlap.
 type warmth struct {
-	released wire.Slot // through which the slots have been warmed to run
+	// The next key to fetch is this one of that slot.
+	slot wire.Slot
+	key  int
 
-	parsed []*slot
+	ahead int // about how many keys are fetched and not yet used
+
 	keys   [][]byte
 	hashes []uint64
 }
 
-// gather takes the keys of the first few slots, and returns the last of those.
-func (w *warmth) gather(slots []*slot) (last wire.Slot) {
+// prepare comes before each step of the applier. slots begins with the one that it is at.
+func (w *warmth) prepare(slots []*slot, hints machine.Hints) {
+	first := slots[0].number
+	if w.slot < first {
+		w.slot = first
+		w.key = 0
+		w.ahead = 0
+	}
+	if w.ahead > 0 || hints == nil {
+		return
+	}
+	for i := int(w.slot - first); i < min(len(slots), warmKeys) && len(w.keys) < warmKeys; i++ {
+		w.gather(&slots[i].footprint)
+	}
+	hints.Prefetch(w.keys, w.hashes)
+	w.ahead = len(w.keys)
 	clear(w.keys)
-	w.keys, w.hashes = w.keys[:0], w.hashes[:0]
-	for _, s := range slots[:min(len(slots), warmKeys)] {
-		w.keys, w.hashes = append(w.keys, s.footprint.Keys...), append(w.hashes, s.footprint.Hashes...)
-		if last = s.number; len(w.keys) >= warmKeys {
-			break
-		}
-	}
-	return last
+	w.keys = w.keys[:0]
+	w.hashes = w.hashes[:0]
 }
 
-// parseAll parses commands that are about to be received. The result is valid until
-// the next call.
-func (r *Replica) parseAll(count int, command func(i int) []byte) []*slot {
-	w := &r.warmth
-	clear(w.parsed)
-	w.parsed = w.parsed[:0]
-	for i := range count {
-		s := r.parse(command(i))
-		w.parsed = append(w.parsed, s)
+// gather takes the next keys of one slot, as far as there is room.
+func (w *warmth) gather(f *machine.Footprint) {
+	from := min(w.key, len(f.Keys)) // The slot may have been overwritten.
+	w.key = min(from+warmKeys-len(w.keys), len(f.Keys))
+	w.keys = append(w.keys, f.Keys[from:w.key]...)
+	w.hashes = append(w.hashes, f.Hashes[from:w.key]...)
+	if w.key == len(f.Keys) {
+		w.slot++
+		w.key = 0
 	}
-	return w.parsed
 }
 
-// warmToRun comes before a slot is carried out.
-func (r *Replica) warmToRun(number wire.Slot) {
-	if w := &r.warmth; number > w.released {
-		w.released = w.gather(r.slots[number-r.settled.slot-1:])
-		if r.cfg.Hints != nil {
-			r.cfg.Hints.Prefetch(w.keys, w.hashes)
-		}
-	}
-}
+func (w *warmth) use(keys int) { w.ahead -= keys }

@@ -127,6 +127,10 @@ func appendField[T string | []byte](dst []byte, field T) []byte {
 }
 
 func cutField(b []byte) (field, rest []byte, ok bool) {
+	if len(b) > 0 && int(b[0]) < min(len(b), 0x80) { // as for most fields
+		end := 1 + int(b[0])
+		return b[1:end:end], b[end:], true
+	}
 	size, n := binary.Uvarint(b)
 	if n <= 0 || size > uint64(len(b)-n) {
 		return nil, nil, false

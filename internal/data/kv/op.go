@@ -160,6 +160,9 @@ func (o *op) Order(slot wire.Slot) {
 	}
 }
 
+// sharedOK is the reply to most writes. Nobody changes a reply.
+var sharedOK = slices.Clip([]byte("+OK\r\n"))
+
 func (o *op) Run(wantReply bool) []byte {
 	if o.command.Kind != Write {
 		o.entry = nil
@@ -174,6 +177,9 @@ func (o *op) Run(wantReply bool) []byte {
 	o.headers = nil
 	if !wantReply {
 		return nil
+	}
+	if bytes.Equal(reply, sharedOK) {
+		return sharedOK
 	}
 	return bytes.Clone(reply)
 }

@@ -113,7 +113,8 @@ type quote struct {
 	command []byte
 	op      *op // nil if the command costs nothing
 
-	wantsAll bool // see MeterInFull
+	wantsAll bool             // see MeterInFull
+	early    machine.Estimate // see estimateEarly
 
 	// From the last estimate.
 	work     int
@@ -135,10 +136,14 @@ func (m *Machine) Quote(command []byte) machine.Quote {
 	if !isMetered(command) {
 		command = Owner(0).Meter(command)
 	}
-	return &quote{machine: m, command: command, wantsAll: binary.BigEndian.Uint16(command[5:]) == 0}
+	q := &quote{machine: m, command: command, wantsAll: binary.BigEndian.Uint16(command[5:]) == 0}
+	q.estimateEarly()
+	return q
 }
 
 func (q *quote) User() admission.User { return meteredUser(q.command) }
+
+func (q *quote) Size() int { return len(q.command) }
 
 // parse is put off, since a command may be refused for its user alone.
 func (q *quote) parse() {
@@ -151,6 +156,11 @@ func (q *quote) parse() {
 func (q *quote) AppendLoads(loads []machine.Load) []machine.Load {
 	q.parse()
 	return q.staged.AppendLoads(loads)
+}
+
+func (q *quote) Footprint() machine.Footprint {
+	q.parse()
+	return q.staged.Footprint()
 }
 
 func (q *quote) NeedsRoom() machine.Room {
@@ -185,6 +195,9 @@ func (c *Command) needsRoom() machine.Room {
 }
 
 func (q *quote) Estimate(depth machine.Depth) machine.Estimate {
+	if q.hasEarlyEstimate() {
+		return q.early
+	}
 	if q.parse(); q.op == nil {
 		return machine.Estimate{Known: true}
 	}
@@ -194,6 +207,7 @@ func (q *quote) Estimate(depth machine.Depth) machine.Estimate {
 	e.Keys = len(o.keys)
 	e.Refusal = o.originRefusal()
 	e.Effort = workPerArgument*len(o.args) + workPerLookup*len(o.keys) // to parse it
+	q.early = machine.Estimate{}
 	q.variable = false
 	q.growth = q.growth[:0]
 	q.lifetimes = lifetimes{}
@@ -204,6 +218,7 @@ func (q *quote) Estimate(depth machine.Depth) machine.Estimate {
 	}
 	e.Work = min(e.Work, maxWork)
 	e.MayShareSlot = e.Keys <= maxSharingKeys && !o.Footprint().Total
+	e.NeedsClose = len(q.growth) > 0 || q.lifetimes.weight > 0
 	q.work = e.Work
 	return e.Estimate
 }
@@ -229,7 +244,9 @@ func (q *quote) Commit(inFlight int) []byte {
 }
 
 func (q *quote) Shelve() {
-	q.machine.spareOp = q.op
+	if q.op != nil {
+		q.machine.spareOp = q.op
+	}
 	q.staged = nil
 	q.op = nil
 }

@@ -81,7 +81,7 @@ func TestAFreezeDoesNotCountAgainstTheCommandsAfterIt(t *testing.T) {
 				if p := frozen.process; name == "read" {
 					p.replica.Read(p.encode(args, 0), done)
 				} else {
-					p.replica.Submit(p.encode(args, 0), 0, done)
+					p.replica.Submit(p.machine.Quote(p.encode(args, 0)), 0, done)
 				}
 				frozen.Wake()
 				w.Run(3 * time.Second)

@@ -41,7 +41,9 @@ func (h *masterHost) tick() {
 	if changes := h.keeper.Step(h.now(), h); len(changes) > 0 {
 		h.world.Logf("%s proposes %v", h.node, changes)
 		h.world.After(h.proposalDelay, func() {
-			h.run(task{fromOperator, func(p *process) { p.replica.Submit(kv.ChangeMasters(clusterID, changes), 0, func([]byte, error) {}) }})
+			h.run(task{fromOperator, func(p *process) {
+				p.replica.Submit(p.machine.Quote(kv.ChangeMasters(clusterID, changes)), 0, func([]byte, error) {})
+			}})
 		})
 	}
 	last := h.reading

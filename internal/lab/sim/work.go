@@ -236,7 +236,8 @@ func (p *process) offer(command []byte, waited time.Duration, done machine.Done)
 }
 
 func (p *process) offerInPlace(command []byte, place *sequence.Place, waited time.Duration, done machine.Done) {
-	p.inbox.Offer(inbox.Write{Command: command, User: kv.UserOf(command), Place: place, Arrived: p.clock().Mono - waited, Done: done})
+	quote := watchedMachine{p.machine, p.node}.Quote(command)
+	p.inbox.Offer(inbox.Write{Quote: quote, Place: place, Arrived: p.clock().Mono - waited, Done: done})
 	p.drainInbox()
 }
 

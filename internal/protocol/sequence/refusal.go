@@ -50,12 +50,29 @@ func (p *pipeline) refuseFrom(number uint64) {
 // Vetoed reports whether a write must be refused, because a command before it was. The
 // writes of a run start before the fate of the earlier ones is known. So whoever accepts
 // writes for the log must ask this of each, in order, and from any goroutine.
-func (p *Place) Vetoed() bool {
-	if p == nil || p.pipeline == nil || p.Kind != Write {
+func (p *Place) Vetoed() bool { return p.Veto().Stands() }
+
+// A Veto is all that Vetoed needs of a Place. To ask it touches no memory that is the command's own.
+type Veto struct {
+	pipeline *pipeline
+	number   uint64
+}
+
+// Veto may be called on a nil Place.
+func (p *Place) Veto() Veto {
+	if p == nil || p.Kind != Write {
+		return Veto{}
+	}
+	return Veto{p.pipeline, p.number}
+}
+
+// Stands is Vetoed.
+func (v Veto) Stands() bool {
+	if v.pipeline == nil {
 		return false
 	}
-	refused := p.pipeline.refused.Load()
-	return refused != 0 && refused < p.number
+	refused := v.pipeline.refused.Load()
+	return refused != 0 && refused < v.number
 }
 
 // refusal waits for the end of a pipeline in which a command was refused.

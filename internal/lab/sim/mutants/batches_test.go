@@ -19,19 +19,19 @@ func init() {
 			{"replica.origin.proposeAlone", `o.seal()`, ``},
 		}},
 		{"R26/each_caller_gets_its_reply", "sim.TestR26WritesOfOneRoundShareSlots", wrongAnswer, []patch{
-			{"replica.slot.answer", `complete(step.Command,`, `complete(len(s.own.callers)-1-step.Command,`},
+			{"replica.slot.answer", `complete(step.Command)`, `complete(len(s.own.callers)-1-step.Command)`},
 		}},
 		{"R26/one_audience_keeps_the_stop_time", "sim.TestR26ANarrowKeyCostsItsBatchNoStopTime", timing, []patch{
 			{"replica.Replica.apply", `!awaitsThisNode`, `(!awaitsThisNode || len(needs.Audiences) > 1)`},
 		}},
 		{"inbox/a_refusal_takes_waiting_writes_along", "sim.TestAWriteThatWaitedInVainTakesItsPipelineAlong", wrongAnswer, []patch{
-			{"inbox.Inbox.Drain", `w.Place.Vetoed()`, `false`},
+			{"inbox.Inbox.Drain", `w.veto.Stands()`, `false`},
 		}},
 		{"inbox/a_connection_has_one_line", "inbox.TestAConnectionKeepsItsOrderAcrossALogin", unitTest, []patch{
 			{"inbox.Write.line", `w.Place.Line != 0`, `false`},
 		}},
 		{"inbox/writes_wait", "sim.TestABriefPauseAnywhereRefusesNoWrite", noProgress, []patch{
-			{"inbox.Inbox.Drain", `origin.HoldsBack(w.User, diskLags)`, `false`},
+			{"inbox.Inbox.Drain", `origin.HoldsBack(w.user, diskLags)`, `false`},
 		}},
 		{"inbox/stuck_writes_are_not_waited_for", "sim.TestAFullNodeThatIsCutOffRefusesAtOnce", timing, []patch{
 			{"replica.Replica.HoldsBack", `!r.writesAreStuck()`, `true`},

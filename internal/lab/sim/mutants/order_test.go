@@ -21,7 +21,7 @@ func init() {
 		}},
 
 		{"pipeline/writes_behind_a_refusal", "sim.TestARefusalCoversItsPipeline", wrongAnswer, []patch{
-			{"sequence.Place.Vetoed", `refused != 0 && `, `false && `},
+			{"sequence.Veto.Stands", `refused != 0 && `, `false && `},
 		}},
 		{"pipeline/until_a_pause", "sim.TestARefusalCoversItsPipeline", wrongAnswer, []patch{
 			{"sequence.Queue.lookForPause", `paused := received == r.received`, `paused := true`},

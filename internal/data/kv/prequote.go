@@ -1,0 +1,41 @@
+package kv
+
+import (
+	"sync"
+
+	"github.com/perchdb/perch/internal/machine"
+)
+
+// blanks are machines without a state. One is enough to parse a command, and to estimate one that looks at no value.
+var blanks = sync.Pool{New: func() any { return new(Machine) }}
+
+// maxEarlySize keeps a large command from being parsed once more for nothing.
+const maxEarlySize = 4 << 10
+
+// estimateEarly spares the loop the estimate of a command such as a plain SET, whose cost no state can change.
+func (q *quote) estimateEarly() {
+	if len(q.command) > maxEarlySize {
+		return
+	}
+	own := q.machine
+	q.machine = blanks.Get().(*Machine)
+	if q.parse(); q.op != nil && q.op.costsTheSameInAnyState() {
+		q.early = q.Estimate(machine.Glance)
+	}
+	q.Shelve()
+	blanks.Put(q.machine)
+	q.machine = own
+}
+
+func (o *op) costsTheSameInAnyState() bool {
+	if o.command.Keys.Step == 0 { // a transaction or a script, among others
+		return false
+	}
+	if o.retry.final { // Its origin judges it by the quota.
+		return false
+	}
+	return tariffOf(o.command, o.args).perByte == 0
+}
+
+// hasEarlyEstimate is false while keys are ending late, since that estimate has counted no lifetimes.
+func (q *quote) hasEarlyEstimate() bool { return q.early.Known && !q.machine.brake.IsOn() }
