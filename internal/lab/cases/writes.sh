@@ -9,7 +9,7 @@
 #	CORES=4       for each node
 #	DEV=…         flags of perch dev; the default is --max-clock-offset 1ms
 #	DURATION=30   seconds to measure for, after a third as many of warming up
-#	FAULT=…       a command of perch dev, such as 'pause leader 150ms', which runs a third of the way through
+#	FAULT=…       a command of perch dev, such as 'pause leader --for 150ms', which runs a third of the way through
 #	PROFILES=DIR  where to leave a profile of each node's processor time, from the second third
 set -euo pipefail
 perch=${1:?usage: writes.sh PERCH [flags of perch bench]}
