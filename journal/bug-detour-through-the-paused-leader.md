@@ -1,6 +1,6 @@
 # With other links cut, a pause of the leader stops writes for over a second
 
-Status: open.
+Status: partly fixed.
 
 Found by a tester of the core, on real processes.
 
@@ -27,7 +27,7 @@ Attempt 1 changes only the choice of the detour, and saves about 70 to 220 ms wi
 **A detour is longer.** On `far`, a takeover needs about 0.9 s with no link cut. The cut of euw–sae takes it past 1 s although that detour does not run through the leader.
 
 ## What was tried
-None of these is in the code, since none ends the misses. All were run only in the simulator.
+None of these ends the misses alone. All were run only in the simulator.
 
 1. Rank the leader behind other healthy peers in `detourLength`, and have `route` leave a detour through it when another is usable.
 2. While a detour runs through the leader, send each control message through a second peer too.
@@ -48,5 +48,20 @@ Attempt 1 is the place to start. It changes four lines. With it, 55 simulator te
 It makes ordinary writes slower for as long as the links are cut: with euw's two links cut on `wide`, the slowest went from 328 to 403 ms.
 It can also slow a takeover: with only euw–aps cut on `wide`, the longest wait went from 812 to 858 ms.
 
-## The test
-`TestLeaderPausesWhileOtherLinksAreCut` in `internal/lab/sim` shows both causes, and is expected to fail.
+## The fix
+Attempt 1 is now in `peer/route`, at the cost given above. Voters also [say at once that they miss the leader](paths.md#a-wait-and-a-trip-that-overlap), which saves 50 to 80 ms. The same sweep, before and after both:
+
+| geography | one link cut: before | after | two links cut: before | after |
+|---|---|---|---|---|
+| `kestrel` | 0; 867 | 0; 677 | 1; 1,012 | 0; 771 |
+| `wide` | 0; 862 | 0; 843 | 12; 1,223 | 0; 954 |
+| `far` | 12; 1,054 | 0; 981 | 30; 1,338 | 30; 1,125 |
+
+`TestLeaderPausesWhileOtherLinksAreCut` in `internal/lab/sim` passes, and has a mutant for each change.
+
+## What is still open
+With two links cut on `far`, every choice of leader leaves some write with two detours. On its way to the leader, to a responder and back, it makes five trips of 150 ms.
+The leader's last message takes one trip before that, and the voters' word to each other another. Seven trips are 1,050 ms, with no patience at all.
+Only a voter that replaced the leader on its own word would save one, and then any single cut link would cost a takeover.
+
+`TestFarLeaderPausesWhileTwoOtherLinksAreCut` shows it, and is expected to fail.

@@ -1,6 +1,6 @@
 # With a cut link and a second bad one, a leader that serves no majority is kept for too long
 
-Status: open.
+Status: fixed.
 
 Found by a tester of the fixes to takeovers, in the simulator.
 
@@ -18,6 +18,9 @@ Without that clause, the first and third cases pass. We kept it, since its bug s
 **What was tried.** We trusted a detour only until the ballot had served a majority without one, 2 s or more after it began. That mended the first two cases, and not the third.
 But a bare majority with a detour then did not settle in one seed of `TestR11BareMajorityWithADetourSettles`, which is the older and worse bug. So we did not keep it.
 
-**The way on** is to mend one of the links.
+**The fix.** A voter that hears only a relay counts as served only while it keeps up with the log, which shows that its detour works. `chain` needed [detours through two peers](bug-voter-two-relays-from-the-leader.md).
 
-**The test** is `sim.TestAVoterThatHearsOnlyARelayMakesNoMajorityForTheLeader`, which is expected to fail.
+**What no leader can mend.** In `bare_majority`, one of the three voters gets no log from anyone, and every majority needs it. So there is no healthy majority. Writes get through only as the lead goes round,
+because short promises travel with the reports. They pass the test's 3 s again, as before 47e4e4e, but that is no service to rely on. Mend one of the links.
+
+**The test** is `sim.TestAVoterThatHearsOnlyARelayMakesNoMajorityForTheLeader`, with the mutant `stalls/detour_must_bring_the_log`.

@@ -42,10 +42,21 @@ Of 2,054 takeovers with 0.3% or 1% of packets lost, 23 passed 1 s only with the 
 At that distance, one takeover just after the backup had woken from a pause went from 885 to 1,035 ms. It was the only new miss in 1,419 trials in which the backup had been paused or cut off.
 If only one of the backup's links turned slow, voters can disagree. Of 142 such trials, two passed 1 s only with the rule, and 16 only without it.
 
-## What is still open
-A backup that is only 150 ms slower may not be barred in time, so it takes over, and on `wide` that takes just over 1 s.
-`TestFarLeaderPausesJustAfterItsBackupTurnedALittleSlow` shows it, and is expected to fail.
+## A quicker takeover
+A backup that is only 150 ms slower may not be barred in time, so it takes over. On `wide` that took just over 1 s.
+`TestFarLeaderPausesJustAfterItsBackupTurnedALittleSlow` passes now that voters [say at once that they miss the leader](paths.md#a-wait-and-a-trip-that-overlap).
+We paused the leader at 12 times from 0 to 2 s after the change, with two trials each. The table has the trials over 1 s, and the longest wait in ms.
 
-The two figures for 250 ms are from the pause at 2 s, and are as they were before. In the trial on `kestrel`, another voter took over, but the slow one had just won its lease back as a distant holder.
+| slower each way by | `kestrel`: before | after | `wide`: before | after | `far`: before | after |
+|---|---|---|---|---|---|---|
+| 150 ms | 0; 990 | 0; 878 | 15; 1,130 | 2; 1,063 | 14; 1,202 | 14; 1,131 |
+| 250 ms | 4; 1,094 | 4; 1,052 | 4; 1,287 | 4; 1,172 | 3; 1,393 | 2; 1,329 |
+
+## What is still open
+A voter that is steadily far counts as distant and not as sick, up to 500 ms beyond a majority's round trip. It keeps its lease, so every write waits for it, whoever leads.
+On `far` with 150 ms more, a write then takes 150 + 300 + 300 ms. The leader's last message and the voters' word to each other take 300 more. That is 1,050 ms with no patience at all.
+To end its lease at the takeover would take longer than to wait for it. Only refusing such a node local reads at all times would keep the promise.
+
+`TestLeaderPausesBesideAVeryFarBackup` shows it, and is expected to fail.
 
 **Tried, and taken out.** Passing over every backup whose answers are overdue, barred or not, still left 1,017 ms on `wide`. It also let one voter's lost answers take the turn from a healthy backup.

@@ -22,17 +22,19 @@ A backup that stops about when it begins to lead costs a second takeover, and th
 We moved the backup's pause in steps of 50 ms, with one simulated trial each. Writes resume at most 590 ms after that pause on `kestrel`, 885 on `wide` and 860 on `far`, which is about what any leader's pause costs.
 Counted from the first pause, the worst is 886, 1,384 and 1,369 ms. `TestWritesResumeWithinASecondOfTheBackupPausing` holds the second pause to promise 5.
 
-A relative shows on `far`. If the leader pauses just after a cut of its backup has ended, writes take up to 1,052 ms in about one trial of four, much as at 5f1066c. No fix was tried.
-`TestFarLeaderPausesJustAfterItsBackupWasCutOff` shows it. After [a cut of all links](bug-delay-step-costs-a-takeover.md), one trial in 80 took 1,007 ms.
-
 **Tried, and taken out.** With a lease margin of 80 ms in place of 180, and a patience of 25 ms in place of 100, the worst on `wide` was still 1,262 ms. Such a margin [loses leases to every small hiccup](lease-length.md).
 
 No setting is likely to do it. On `wide` the backup can stop 500 ms after the leader, before any of its writes is released. The others must then miss it, tell each other, gather promises and send the log again.
 That is four trips of up to 150 ms, on top of the patience, and 500 ms are left. Nor may they release a write before the backup's lease has ended, or it could serve a stale read.
 
-**A leader with narrow links.** Seed 28021646 of `TestProgressWhileFaultsLast` stalls two healthy voters for 4.17 s, against that test's 4 s, and did so at fd36bc2 too. On `far`, the leader's links from those two turn narrow, and a third voter pauses 1.3 s later.
-Two suspicions are too few, the others join them only 1 s after the pause, and writes then wait for the old leader's lease. `TestProgressWhenTheLeadersLinksNarrowAndAVoterPauses` plays that seed, and is expected to fail.
-We tried joining after 0.5 s, which made the stall 2.6 s. Of 800 random cuts of links it shortened nine stalls, but turned one of 2.9 s into no service at all, so we did not keep it.
+## Two relatives, now fixed
+**A pause just after a cut of the backup** took up to 1,052 ms on `far`, in about one trial of four. All backups are equally good there, so jitter reordered the leader's ranking.
+The voter that had been cut off held an older one, and named another backup than the rest. A backup must now be 3 ms better to move up a place.
+`TestFarLeaderPausesJustAfterItsBackupWasCutOff` passes, and `TestJitterDoesNotReorderTheBackups` holds the cause.
+
+**A leader with narrow links.** Seed 28021646 of `TestProgressWhileFaultsLast` stalled two healthy voters for 4.17 s, against that test's 4 s. On `far`, the leader's links from those two turn narrow, and a third voter pauses 1.3 s later.
+Two suspicions are too few. The others waited for 1 s after the pause to see whether they would last, although they had already lasted that long. They now wait half as long in that case (`TestOldComplaintsCountWhenAThirdVoterPauses`).
+An earlier attempt always waited 0.5 s. Of 800 random cuts of links it shortened nine stalls, but turned one of 2.9 s into no service at all, so we did not keep it.
 
 ## The cost
 A voter that loses sight of a backup in the midst of a takeover may start one ballot more.

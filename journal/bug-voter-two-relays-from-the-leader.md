@@ -1,6 +1,6 @@
 # A voter that needs two relays to reach the leader takes no writes
 
-Status: open.
+Status: fixed.
 
 Found by a tester of [another fix](bug-blind-detours.md), on real processes.
 
@@ -9,8 +9,9 @@ That one's writes got `UNKNOWN` for the 6 s that were watched. The other three r
 
 **Cause.** A detour has one relay, and the choice of a leader does not ask whether every voter can reach it. That fix changed who is chosen in the tester's layout. Without it, another voter there took no writes before the pause.
 
-**No fix was tried.** Either change is large: longer detours, or placing the leader by who can reach it.
+**The fix.** Where no single peer reaches the other end, a message now goes through two in a row (`pickTwoRelays` in `peer/route`). Each hop takes it only from the hop before, and a removed name may be neither relay.
+We did not place the leader by who can reach it. That would leave the voter's lease and receipts without a way to the others.
 
-**What to do.** Mend a link, or use `perch leader move`.
+**Its limits.** The second relay is a voter. A node that needs three relays still takes no writes.
 
-**The test** is `sim.TestR11AVoterTwoRelaysFromTheLeaderTakesWrites`, which is expected to fail.
+**The test** is `sim.TestR11AVoterTwoRelaysFromTheLeaderTakesWrites`, with the mutant `R11/two_relays`.

@@ -423,7 +423,7 @@ func (l *loop) tryDeliver(m *wire.Message) bool {
 }
 
 func (l *loop) isFromRemoved(m *wire.Message) bool {
-	return l.shutsOut(m.From.Node) || l.shutsOut(m.Via)
+	return l.shutsOut(m.From.Node) || l.shutsOut(m.Via) || l.shutsOut(m.Then)
 }
 
 // shutsOut goes by the latest status. Any goroutine may call it.

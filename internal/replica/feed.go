@@ -311,12 +311,13 @@ func (r *Replica) regionFetchesTwice() bool {
 }
 
 // compareFeeds prefers a peer that the log is reaching (R12), then one that does not
-// keep freezing, then one of this region, then a voter, then the quickest way from the leader.
+// keep freezing, then one that is heard directly, then one of this region, then a voter, then the quickest way from the leader.
 func (r *Replica) compareFeeds(leader, a, b *peer) int {
 	const coarse = 10 * time.Millisecond // so that jitter does not switch feeds
 	if order := cmp.Or(
 		prefer(a.is(wire.Current), b.is(wire.Current)),
 		prefer(!a.survey.SittingOut, !b.survey.SittingOut),
+		prefer(r.self.report().Hears(a.Node), r.self.report().Hears(b.Node)), // Nothing shows whether a detour carries the log.
 		prefer(r.sameRegion(a), r.sameRegion(b)),
 		prefer(a.member.Voter, b.member.Voter),
 	); order != 0 || !a.member.Voter {

@@ -95,7 +95,7 @@ func (r *Replica) checkSignatures(m *wire.Message) (isDone bool) {
 		return true
 	case *wire.Stop:
 		_, isMember := r.chosen.view.Member(m.From.Node)
-		if isMember && !r.shutsOut(m.Via) && r.ownLog().IsStoppedBy(b) {
+		if isMember && !r.shutsOut(m.Via) && !r.shutsOut(m.Then) && r.ownLog().IsStoppedBy(b) {
 			r.stopForGood(b)
 		}
 		return true

@@ -68,8 +68,11 @@ func (r *Replica) logLoad() route.Load {
 // reviewWays has the log and the writes sent again where their way has changed.
 func (r *Replica) reviewWays() {
 	router := r.router()
-	router.Review(r.leader != nil)
+	router.Review(r.lead.Leader.Node, r.leader != nil)
 	for _, p := range r.peers {
+		if r.cfg.Link != nil && (p.member.Voter || p.Node == r.reports.feed) {
+			p.route.Read(r.cfg.Link(p.Node))
+		}
 		if !router.MoveLog(r.awake, &p.route, func() route.Backlog { return r.backlogTo(p) }) {
 			continue
 		}
@@ -140,7 +143,7 @@ func (r *Replica) goRound(n *route.Node) { r.router().Blame(r.awake, n, r.awaits
 // that is dead for the log, or only late, even in a ballot's first seconds if the log has been light.
 func (r *Replica) stuckHop() *peer {
 	leader := r.byName[r.lead.Leader.Node]
-	if leader == nil || leader == r.self || leader.silent {
+	if leader == nil || leader == r.self || leader.silent || leader.route.IsSendingLargeMessage(r.awake) {
 		return nil
 	}
 	// No probe comes back from a process that has ended, however good the link to the one that replaced it.
@@ -176,10 +179,10 @@ func (r *Replica) mayBlameLinks() bool {
 // may then need every voter that runs, so one bad link stops all, and too few suspect the leader to replace it.
 func (r *Replica) awaitsRestart() bool { return r.isVoter() && !r.hearsJoinedMajority() }
 
-// directSource returns a peer if it has the log, and is reached without a detour.
+// directSource returns a peer if it has the log, is reached without a detour, and is not in the midst of a large message.
 func (r *Replica) directSource(node wire.NodeID) *route.Node {
 	p := r.byName[node]
-	if p == nil || p == r.self || p.silent {
+	if p == nil || p == r.self || p.silent || p.route.IsSendingLargeMessage(r.awake) {
 		return nil
 	}
 	if !p.route.IsDirect() || !p.is(wire.Current) || p.report().Lead != r.lead {

@@ -26,6 +26,7 @@ func (r *Replica) shutsOut(node wire.NodeID) bool { return r.door.ShutsOut(node)
 func (r *Replica) turnsAway(m *wire.Message) bool {
 	if !r.shutsOut(m.From.Node) {
 		isPassedOn := m.Via != r.self.Node && r.shutsOut(m.Via)
+		isPassedOn = isPassedOn || (m.Then != r.self.Node && r.shutsOut(m.Then))
 		if isPassedOn {
 			r.answerRelayed(m)
 		}
@@ -66,6 +67,8 @@ func (r *Replica) answer(m *wire.Message, body wire.Body) {
 	way := route.Back(m)
 	if m.Via == r.self.Node {
 		way = route.Detour{}
+	} else if m.Then == r.self.Node {
+		way = route.Detour{Via: m.Via}
 	}
 	r.out.Messages = append(r.out.Messages, r.message(m.From.Node, way, body))
 }

@@ -30,6 +30,7 @@ func (w *World) narrowing(links Links, rate int) Filter {
 		if wait >= takes(queueLimit) {
 			return true, 0
 		}
+		from.Link(to).occupy(w.Now()+wait, w.Now()+wait+takes(m.Weight()), m.Weight())
 		wait += takes(m.Weight())
 		freeAt[from.Link(to)] = w.Now() + wait
 		return false, wait

@@ -4,7 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica"
 )
 
 // The leader and a voter lose their link. Each has a near peer that hears the other, but that the other does not hear.
@@ -37,7 +38,7 @@ func TestR11AReaderKeepsItsFeedBesideABlindDetour(t *testing.T) {
 		}
 		w.AwaitLeader().MoveLeader(n[4]).Must()
 		w.Run(4 * time.Second)
-		w.StartLoad("k:", 100*ms, n[1:5])
+		load := w.StartLoad("k:", 100*ms, n[1:5])
 		Between(voter, reader).Cut(Drop)
 		From([]*Node{x}, []*Node{voter}).Cut(Drop)
 		From([]*Node{y}, []*Node{reader}).Cut(Drop)
@@ -46,19 +47,50 @@ func TestR11AReaderKeepsItsFeedBesideABlindDetour(t *testing.T) {
 		for range 5 {
 			reader.set("k", "v")
 		}
+		load.Stop()
 	})
 }
 
 // All of a voter's ways to the leader need two relays. Another leader would be within one relay of everyone.
 func TestR11AVoterTwoRelaysFromTheLeaderTakesWrites(t *testing.T) {
-	knownbug.Shows(t, "voter-two-relays-from-the-leader", "SET k v -> unknown", func(t *testing.T) {
-		playSeeds(t, 4, Options{Voters: 5, RoundTrip: 20 * ms}, func(w *World) {
-			leader, others := w.cast()
-			voter := others[0]
-			From(others[:2], []*Node{leader}).Cut(Drop)
-			From([]*Node{voter}, others[2:]).Cut(Drop)
-			w.Run(20 * time.Second)
-			voter.set("k", "v")
-		})
+	playSeeds(t, 4, Options{Voters: 5, RoundTrip: 20 * ms}, func(w *World) {
+		leader, others := w.cast()
+		voter := others[0]
+		From(others[:2], []*Node{leader}).Cut(Drop)
+		From([]*Node{voter}, others[2:]).Cut(Drop)
+		w.Run(20 * time.Second)
+		voter.set("k", "v")
 	})
+}
+
+// The transport lets the second of two relays name any sender and any first relay.
+func TestR15ARemovedNameIsNoSecondRelay(t *testing.T) {
+	for name, forge := range map[string]func(leader *Node) wire.Body{
+		"ballot": func(leader *Node) wire.Body {
+			lead := leader.Status().Lead
+			lead.Ballot.Round += 1000
+			return &wire.Append{Lead: lead}
+		},
+		"stop": func(leader *Node) wire.Body {
+			runs := leader.disk.checkpoint().Lineage
+			return &wire.Stop{Slot: runs[len(runs)-1].First, Digest: runs[len(runs)-1].Digest}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, even(3, 1, replica.Tuning{}), func(w *World) {
+				leader, others := w.cast()
+				victim, thief := others[0], others[2]
+				expel(leader, thief)
+				before := victim.Status()
+				thief.Link(victim).send(&wire.Message{
+					Cluster: before.Cluster, From: before.Lead.Leader, To: victim.Name,
+					Via: others[1].Name, Then: thief.Name, Body: forge(leader),
+				})
+				w.Run(time.Second)
+				if victim.Status().Lead != before.Lead || !victim.Serving() {
+					w.Failf("wrong answer: %s heeded a message that %s passed on", victim, thief)
+				}
+			})
+		})
+	}
 }

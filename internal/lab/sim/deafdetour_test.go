@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -46,28 +45,44 @@ func TestAVoterThatHearsOnlyARelayMakesNoMajorityForTheLeader(t *testing.T) {
 		{"bare_majority", 4, 60 * ms, true, []int{0}, func(w *World, n []*Node) { w.dropLog(From(n[2:], n[:1])) }, 3 * time.Second},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			knownbug.Shows(t, "relay-keeps-a-leader-without-a-majority", "writes stalled for", func(t *testing.T) {
-				playSeeds(t, 4, Options{Voters: c.voters, RoundTrip: c.roundTrip}, func(w *World) {
-					n := w.Nodes()
-					bareMajority(w)
-					load := w.StartLoad("k:", 100*ms, n)
-					if c.lastDown {
-						n[c.voters-1].Crash()
-						w.Run(time.Second)
-					}
-					for _, i := range c.cutFrom {
-						Between(n[1], n[i]).Cut(Drop)
-					}
-					w.Run(300 * ms)
-					began := w.Now()
-					c.fault(w, n)
-					w.Run(16 * time.Second)
-					load.Stop()
-					if stall := load.Measure(began, began+3*time.Second, n[2:len(n)-1]...).Stall; stall > c.limit {
-						w.Failf("too slow: writes stalled for %v", stall)
-					}
-				})
+			playSeeds(t, 4, Options{Voters: c.voters, RoundTrip: c.roundTrip}, func(w *World) {
+				n := w.Nodes()
+				bareMajority(w)
+				load := w.StartLoad("k:", 100*ms, n)
+				if c.lastDown {
+					n[c.voters-1].Crash()
+					w.Run(time.Second)
+				}
+				for _, i := range c.cutFrom {
+					Between(n[1], n[i]).Cut(Drop)
+				}
+				w.Run(300 * ms)
+				began := w.Now()
+				c.fault(w, n)
+				w.Run(16 * time.Second)
+				load.Stop()
+				if stall := load.Measure(began, began+3*time.Second, n[2:len(n)-1]...).Stall; stall > c.limit {
+					w.Failf("too slow: writes stalled for %v", stall)
+				}
 			})
 		})
 	}
+}
+
+// As log_to_two above. The third voter must join the two that complain, without waiting for the one on the detour.
+func TestAVoterThatIsBehindOnADetourDelaysNoTakeover(t *testing.T) {
+	scenario(t, Options{Voters: 5, RoundTrip: 160 * ms}, func(w *World) {
+		n := w.Nodes()
+		bareMajority(w)
+		load := w.StartLoad("k:", loadGap, n)
+		for _, i := range []int{0, 2, 4} {
+			Between(n[1], n[i]).Cut(Drop)
+		}
+		w.Run(300 * ms)
+		began := w.Now()
+		w.dropLog(From(n[:1], n[3:]))
+		w.Run(2 * time.Second)
+		load.Stop()
+		w.atMost("write stall", load.Measure(began, began+time.Second, n[2:4]...).Stall, 900*ms)
+	})
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -37,9 +36,7 @@ func TestProgressWhileFaultsLastWithSeedsThatFailed(t *testing.T) {
 // The leader's links from two of five voters turn narrow, and a third voter pauses 1.3 s later. They are 300 ms apart.
 func TestProgressWhenTheLeadersLinksNarrowAndAVoterPauses(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "takeover-with-a-second-sick-voter", "write stall of the healthy voters", func(t *testing.T) {
-		playAll(t, 28021646, 1, playLastingFaults)
-	})
+	playAll(t, 28021646, 1, playLastingFaults)
 }
 
 const (

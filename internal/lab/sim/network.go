@@ -19,6 +19,7 @@ type Link struct {
 	sentAt   [wire.Lanes]time.Duration // when the lane last sent a packet
 	windows  [wire.Lanes]window
 
+	inflow     inflow
 	pacedUntil time.Duration // see pace
 	hadOutage  bool
 	packets    int // see measuredLoss

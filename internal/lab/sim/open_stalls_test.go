@@ -10,7 +10,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-// These tests hold promise 5 to cases in which it is not yet kept.
+// These tests hold promise 5 to its hardest cases. Those that are marked are not yet kept.
 
 // The lanes here start with small windows, as on a system without BBR. Package lab/takeover tests them with it.
 func TestLeaderPausesBehindALargeValue(t *testing.T) {
@@ -67,19 +67,17 @@ func pauseLeadersAmidLosses(w *World, spoil func(Links)) {
 
 func TestFarLeaderPausesJustAfterItsBackupWasCutOff(t *testing.T) {
 	t.Parallel()
-	knownbug.MayShow(t, "takeover-with-a-second-sick-voter", "too slow: resume", func(t *testing.T) {
-		playAll(t, 1, 20, func(seed uint64, trace io.Writer) Result {
-			return Play(Options{Geography: "far", Seed: seed, Trace: trace}, func(w *World) {
-				c := newTrial(w, 0)
-				links := c.backup(0).Links()
-				links.Cut(Drop)
-				c.Run(2 * time.Second)
-				links.Mend()
-				c.Run(time.Duration(seed) * 15 * ms)
-				c.mark()
-				c.leader.Pause()
-				c.mustResume(c.leader)
-			})
+	playAll(t, 1, 20, func(seed uint64, trace io.Writer) Result {
+		return Play(Options{Geography: "far", Seed: seed, Trace: trace}, func(w *World) {
+			c := newTrial(w, 0)
+			links := c.backup(0).Links()
+			links.Cut(Drop)
+			c.Run(2 * time.Second)
+			links.Mend()
+			c.Run(time.Duration(seed) * 15 * ms)
+			c.mark()
+			c.leader.Pause()
+			c.mustResume(c.leader)
 		})
 	})
 }
@@ -98,17 +96,15 @@ func TestBackupPausesAsItTakesOverFarAway(t *testing.T) {
 
 // The backup is not late enough to be barred in time, so it takes over, and every trip of that is longer.
 func TestFarLeaderPausesJustAfterItsBackupTurnedALittleSlow(t *testing.T) {
-	knownbug.Shows(t, "slow-backup-takes-over", "too slow: resume", func(t *testing.T) {
-		playAll(t, 1, 3, func(seed uint64, trace io.Writer) Result {
-			return Play(Options{Geography: "wide", Seed: seed, Trace: trace}, func(w *World) {
-				c := newTrial(w, 0)
-				backup := c.backup(0)
-				backup.Links().Slow(150 * ms) // each way
-				c.Run(time.Duration(seed) * 50 * ms)
-				c.mark()
-				c.leader.Pause()
-				c.mustResume(c.leader, backup)
-			})
+	playAll(t, 1, 3, func(seed uint64, trace io.Writer) Result {
+		return Play(Options{Geography: "wide", Seed: seed, Trace: trace}, func(w *World) {
+			c := newTrial(w, 0)
+			backup := c.backup(0)
+			backup.Links().Slow(150 * ms) // each way
+			c.Run(time.Duration(seed) * 50 * ms)
+			c.mark()
+			c.leader.Pause()
+			c.mustResume(c.leader, backup)
 		})
 	})
 }
@@ -129,17 +125,15 @@ func TestLeaderPausesBehindABurstOnNarrowLinks(t *testing.T) {
 
 // The log shows no progress until a whole entry has come. The detour is as narrow, and carries the entry again.
 func TestOneHugeWriteCostsNoDetour(t *testing.T) {
-	knownbug.Shows(t, "one-pause-stops-writes-for-minutes", "took a link for one that trickles", func(t *testing.T) {
-		lightTrial(t, Options{Voters: 3}, func(c *trial) {
-			voter := c.anotherVoter()
-			c.narrowLinks(voter.Links(), 700<<10)
-			value := strings.Repeat("v", 1<<20)
-			c.leader.send("MSET", "a", value, "b", value, "c", value)
-			if c.Until(10*time.Second, func() bool { return goesRound(voter) }) {
-				c.Failf("too slow: %s took a link for one that trickles", voter)
-			}
-			c.load.Stop()
-		})
+	lightTrial(t, Options{Voters: 3}, func(c *trial) {
+		voter := c.anotherVoter()
+		c.narrowLinks(voter.Links(), 700<<10)
+		value := strings.Repeat("v", 1<<20)
+		c.leader.send("MSET", "a", value, "b", value, "c", value)
+		if c.Until(10*time.Second, func() bool { return goesRound(voter) }) {
+			c.Failf("too slow: %s took a link for one that trickles", voter)
+		}
+		c.load.Stop()
 	})
 }
 
@@ -149,8 +143,8 @@ func (c *trial) mustResume(stopped ...*Node) {
 	c.atMost("resume", c.finish(c.Others(stopped...)).Resume, time.Second)
 }
 
-// The links are between voters that do not lead. On wide, their detours run through the leader and stop with it.
-// On far, the detour survives, but its length is enough.
+// The links are between voters that do not lead. On wide, their shortest detours run through the leader.
+// On far, the detour's length leaves no time to spare.
 func TestLeaderPausesWhileOtherLinksAreCut(t *testing.T) {
 	t.Parallel()
 	for _, cut := range []struct {
@@ -162,20 +156,49 @@ func TestLeaderPausesWhileOtherLinksAreCut(t *testing.T) {
 		{"one_far_link", "far", [][2]wire.NodeID{{"euw-1", "sae-1"}}},
 	} {
 		t.Run(cut.name, func(t *testing.T) {
-			knownbug.Shows(t, "detour-through-the-paused-leader", "too slow: resume", func(t *testing.T) {
-				playAll(t, 1, 3, func(seed uint64, trace io.Writer) Result {
-					return Play(Options{Geography: cut.geography, Seed: seed, Trace: trace}, func(w *World) {
-						c := newTrial(w, 0)
-						for _, link := range cut.links {
-							Between(c.Node(link[0]), c.Node(link[1])).Cut(Drop)
-						}
-						c.Run(3 * time.Second)
-						c.mark()
-						c.leader.Pause()
-						c.mustResume(c.leader)
-					})
+			playAll(t, 1, 3, func(seed uint64, trace io.Writer) Result {
+				return Play(Options{Geography: cut.geography, Seed: seed, Trace: trace}, func(w *World) {
+					c := newTrial(w, 0)
+					for _, link := range cut.links {
+						Between(c.Node(link[0]), c.Node(link[1])).Cut(Drop)
+					}
+					c.Run(3 * time.Second)
+					c.mark()
+					c.leader.Pause()
+					c.mustResume(c.leader)
 				})
 			})
 		})
 	}
+}
+
+// Whoever takes over, some write needs two detours.
+func TestFarLeaderPausesWhileTwoOtherLinksAreCut(t *testing.T) {
+	knownbug.Shows(t, "detour-through-the-paused-leader", "too slow: resume", func(t *testing.T) {
+		scenario(t, Options{Geography: "far"}, func(w *World) {
+			c := newTrial(w, 0)
+			others := c.Others(c.leader)
+			Between(others[0], others[1]).Cut(Drop)
+			Between(others[2], others[3]).Cut(Drop)
+			c.Run(3 * time.Second)
+			c.mark()
+			c.leader.Pause()
+			c.mustResume(c.leader)
+		})
+	})
+}
+
+// The backup is then 600 ms from everyone, and keeps its lease.
+func TestLeaderPausesBesideAVeryFarBackup(t *testing.T) {
+	knownbug.Shows(t, "slow-backup-takes-over", "too slow: resume", func(t *testing.T) {
+		scenario(t, Options{Geography: "far"}, func(w *World) {
+			c := newTrial(w, 0)
+			backup := c.backup(0)
+			backup.Links().Slow(150 * ms) // each way
+			c.Run(2 * time.Second)
+			c.mark()
+			c.leader.Pause()
+			c.mustResume(c.leader, backup)
+		})
+	})
 }

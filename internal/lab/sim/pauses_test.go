@@ -138,3 +138,14 @@ func starveTheFirstBackup(w *World) {
 		w.Failf("too slow: %s is behind and holds no lease, and was made the leader", ill)
 	}
 }
+
+// Every voter misses the leader, but none has lost patience.
+func TestAShortFreezeUnseatsNoLeader(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newTrial(w, 0)
+		c.leader.Pause()
+		c.After(120*ms, c.leader.Wake)
+		c.neverReplacesLeader(time.Second, c.Voters())
+		c.load.Stop()
+	})
+}

@@ -136,6 +136,7 @@ func newProcess(n *Node) *process {
 		DiskRoom:       func() machine.Room { return n.DiskRoom },
 		DiskTight:      func() bool { return n.DiskTight },
 		Warming:        func() bool { return n.Warming },
+		Link:           n.readLink,
 		Fetched:        p.store.progress,
 		KeepData:       p.store.keepCopy,
 		Audited:        p.store.audited,

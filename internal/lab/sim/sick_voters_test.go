@@ -203,3 +203,52 @@ func TestASplitRoundDoublesNoPatience(t *testing.T) {
 		return Figures{}
 	})
 }
+
+// This is seed 28021646. Two voters of five have long been asking for another leader when a third pauses.
+func TestOldComplaintsCountWhenAThirdVoterPauses(t *testing.T) {
+	runTrials(t, Options{Geography: "far"}, func(c *trial) Figures {
+		c.lighten(100 * ms)
+		c.Run(time.Second)
+		unheard, third := []*Node{c.backup(1), c.backup(2)}, c.backup(0)
+		c.narrowLinks(From(unheard, []*Node{c.leader}), trickle)
+		c.Run(1300 * ms)
+		c.mark()
+		third.Pause()
+		c.Await("the leader is replaced", 3*time.Second, func() bool { return c.Counters().Ballots > c.before.Ballots })
+		c.atMost("the wait for a takeover", c.Now()-c.start, 900*ms)
+		c.load.Stop()
+		return Figures{}
+	})
+}
+
+// All backups are equally good here.
+func TestJitterDoesNotReorderTheBackups(t *testing.T) {
+	scenario(t, Options{Geography: "far"}, func(w *World) {
+		c := newTrial(w, 0)
+		c.lighten(500 * ms)
+		c.Run(2 * time.Second)
+		first := c.backup(0)
+		if c.Until(5*time.Second, func() bool { return c.backup(0) != first }) {
+			c.Failf("too soon: %s has lost its place to %s", first, c.backup(0))
+		}
+		c.load.Stop()
+	})
+}
+
+// No voter hears that another suspects the backup.
+func TestAStoppedBackupIsPassedWithoutAskingTheOthers(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newTrial(w, 0)
+		backup := c.backup(0)
+		for _, n := range c.Voters() {
+			alter(n, func(r *wire.Report) {
+				if r.Lead.Leader.Node == backup.Name {
+					r.Flags &^= wire.Suspects | wire.Misses
+				}
+			})
+		}
+		c.leader.Pause()
+		c.After(200*ms, backup.Pause)
+		c.mustResume(c.leader, backup)
+	})
+}

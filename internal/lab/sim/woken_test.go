@@ -61,6 +61,8 @@ func TestR14WokenLeaderSetsNobodyAside(t *testing.T) {
 				links.Mend()
 				forgetful.Start()
 				w.mustKeepWhatWasAcknowledged([]*Node{absent, forgetful})
+				w.demandProgress()
+				w.ledger.newest = w.AwaitLeader().disk.checkpoint() // The lost log may have been longer.
 			})
 		})
 	}

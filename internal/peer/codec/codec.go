@@ -63,7 +63,7 @@ func (s *Stream) Parse(data []byte) (*wire.Message, error) {
 	}
 	return &wire.Message{
 		Cluster: p.Cluster, From: unpackPeer(p.From),
-		To: wire.NodeID(p.To), Via: wire.NodeID(p.Via), Log: s.unpackLog(&p), Body: body,
+		To: wire.NodeID(p.To), Via: wire.NodeID(p.Via), Then: wire.NodeID(p.Then), Log: s.unpackLog(&p), Body: body,
 	}, nil
 }
 

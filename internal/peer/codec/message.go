@@ -10,7 +10,7 @@ import (
 )
 
 func (s *Stream) packMessage(m *wire.Message, room *entryRoom) *pb.Message {
-	p := &pb.Message{Cluster: m.Cluster, From: packPeer(m.From), To: string(m.To), Via: string(m.Via)}
+	p := &pb.Message{Cluster: m.Cluster, From: packPeer(m.From), To: string(m.To), Via: string(m.Via), Then: string(m.Then)}
 	s.packLog(p, m.Log)
 	switch b := m.Body.(type) {
 	case *wire.Report:

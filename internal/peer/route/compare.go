@@ -50,13 +50,13 @@ func (c *comparison) foundWider(now time.Duration, lead wire.Lead) bool {
 // IsOutrun reports whether the leader's link has long carried less than the log, while a wider one
 // is known. A voter that is catching up has a full link too, but it gains on the leader.
 func (r *Router) IsOutrun(now time.Duration, lead wire.Lead) bool {
-	c := &r.leader.comparison
+	c := &r.gauge.comparison
 	return c.foundWider(now, lead) && c.losing
 }
 
 // Compare begins a comparison of a full link, if one is due. It takes the first of the successors that it reaches directly.
 func (r *Router) Compare(now time.Duration, leader *Node, load Load, successors func() []wire.NodeID) {
-	last := r.leader.comparison
+	last := r.gauge.comparison
 	if last.holds(now, load.Lead) {
 		return
 	}
@@ -67,7 +67,7 @@ func (r *Router) Compare(now time.Duration, leader *Node, load Load, successors 
 		if n == nil || !n.Voter || n.Silent || !n.way.IsDirect() {
 			continue
 		}
-		r.leader.comparison = comparison{rival: n, lead: load.Lead, until: now + comparisonMemory, gap: gap, losing: losing}
+		r.gauge.comparison = comparison{rival: n, lead: load.Lead, until: now + comparisonMemory, gap: gap, losing: losing}
 		r.probeRival(now, load)
 		return
 	}
@@ -76,7 +76,7 @@ func (r *Router) Compare(now time.Duration, leader *Node, load Load, successors 
 // probeRival sends as much as the leader's link carries in a quarter of a second, so that a link
 // which is just as narrow is not taken up for long.
 func (r *Router) probeRival(now time.Duration, load Load) {
-	c := &r.leader.comparison
+	c := &r.gauge.comparison
 	c.tries++
 	r.sendPadding(now, c.rival, min(int(load.rateToBeat()/4), maxComparisonBytes))
 }
@@ -84,7 +84,7 @@ func (r *Router) probeRival(now time.Duration, load Load) {
 func (l Load) rateToBeat() float64 { return max(l.Arriving, l.BestRate) }
 
 func (r *Router) onComparison(now time.Duration, from *Node, m *wire.Sounding, load Load) {
-	c := &r.leader.comparison
+	c := &r.gauge.comparison
 	if !c.holds(now, load.Lead) || from != c.rival || m.Sent < c.until-comparisonMemory {
 		return
 	}
@@ -95,7 +95,7 @@ func (r *Router) onComparison(now time.Duration, from *Node, m *wire.Sounding, l
 	c.wider = float64(len(m.Ballast)) > copies*clearlyWider*load.rateToBeat()*took.Seconds()
 	if c.wider {
 		r.Log.Info("the leader's link is full, and another voter's is clearly wider", "peer", from.Name)
-	} else if c.tries < comparisonTries && r.leader.isFull(now, load) {
+	} else if c.tries < comparisonTries && r.gauge.isFull(now, load) {
 		r.probeRival(now, load)
 	}
 }

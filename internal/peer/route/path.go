@@ -87,7 +87,7 @@ type gauge struct {
 
 // Path returns that of the link from the leader.
 func (r *Router) Path(now time.Duration, leader *Node, load Load) Path {
-	g := &r.leader
+	g := &r.gauge
 	path := Path{Queue: max(r.SlowStart(now), g.backlogDelay(now, load), largeWriteDelay(leader, load))}
 	if g.isFull(now, load) && g.fullFor > lossRepair {
 		path.Stall = lossStall
@@ -98,7 +98,7 @@ func (r *Router) Path(now time.Duration, leader *Node, load Load) Path {
 // Observe is told how late the leader's echoes are. It reports whether the link is now seen to be full: the log
 // is queued ahead of them, although it comes at about its best rate or because it holds a burst.
 func (r *Router) Observe(now, elapsed, late time.Duration, leader *Node, load Load) (isFull bool) {
-	g := &r.leader
+	g := &r.gauge
 	if !g.isFull(now, load) {
 		g.fullFor = 0
 	}
@@ -146,15 +146,15 @@ func (g *gauge) backlogDelay(now time.Duration, load Load) time.Duration {
 // NoteNewLeader gives a new leader time for its backlog, in case its connections were not
 // ready. The next would have to start from nothing too, so one takeover would lead to another.
 func (r *Router) NoteNewLeader(now time.Duration, load Load) {
-	g, backlog := &r.leader, uint(load.Rate/2)
+	g, backlog := &r.gauge, uint(load.Rate/2)
 	g.slowStart = time.Duration(bits.Len(backlog/firstWindow)) * load.Farthest
 	g.slowStartUntil = now + 2*g.slowStart
 }
 
 // SlowStart returns for how long connections that have just come into use may hold up the log.
 func (r *Router) SlowStart(now time.Duration) time.Duration {
-	if now < r.leader.slowStartUntil {
-		return r.leader.slowStart
+	if now < r.gauge.slowStartUntil {
+		return r.gauge.slowStart
 	}
 	return 0
 }

@@ -18,3 +18,29 @@ type Reading struct {
 	// Both include parts of messages. Either may start again from zero.
 	Delivered, Received uint64
 }
+
+// largeMessage is the size from which a message takes the narrowest usable link half a second.
+const largeMessage = MinCarried / 4
+
+// arrival is how much has come of the next message on the log's lane from one peer.
+type arrival struct {
+	since   time.Duration // when the last whole one came
+	bytes   uint64
+	isFresh bool // the next reading still counts the end of that one
+}
+
+// Read takes the transport's latest reading of the link with n.
+func (n *Node) Read(r Reading) {
+	if !n.arrival.isFresh {
+		n.arrival.bytes += r.Received - min(n.reading.Received, r.Received)
+	}
+	n.arrival.isFresh = false
+	n.reading = r
+}
+
+// IsSendingLargeMessage reports whether one is coming from n at a usable rate.
+// The protocol sees no progress until all of it has come, so the link only seems to be stuck.
+func (n *Node) IsSendingLargeMessage(now time.Duration) bool {
+	a := n.arrival
+	return a.bytes >= largeMessage && float64(a.bytes) >= minRate*(now-a.since).Seconds()
+}

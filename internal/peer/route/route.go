@@ -8,6 +8,7 @@
 //	route.go      the way to each peer
 //	logway.go     the log follows that way, but not at once
 //	degraded.go   links that are heard, and carry too little
+//	reading.go    what the transport knows of a link
 //	path.go       how long the leader's link may hold up the log
 //	compare.go    whether another leader's link would be wider
 //	standby.go    which quiet TCP connections a failure would need
@@ -33,8 +34,8 @@ const (
 	detourPatience = 2 * time.Second
 )
 
-// A Detour names the peers that pass a message on. The zero Detour is the direct way.
-type Detour struct{ Via wire.NodeID }
+// A Detour names the peers that pass a message on: one, or two in a row. The zero Detour is the direct way.
+type Detour struct{ Via, Then wire.NodeID }
 
 // IsDirect reports whether no peer does.
 func (d Detour) IsDirect() bool { return d.Via == "" }
@@ -55,6 +56,9 @@ type Node struct {
 
 	heardDirectly     time.Duration
 	oldSeq, recentSeq uint64 // the number of its latest report at each of the last two calls of AgeReports
+
+	reading Reading
+	arrival arrival
 
 	degraded bool
 	probe    probe
@@ -81,13 +85,21 @@ func (n *Node) Hear(now time.Duration, m *wire.Message, silence time.Duration) {
 	if _, ok := m.Body.(*wire.Submit); ok {
 		n.submitsBy = Back(m)
 	}
+	if m.Via == "" && m.Body.Lane() == wire.LogLane {
+		n.arrival = arrival{since: now, isFresh: true}
+	}
 	if m.Via == "" && n.showsDirectWay(m, now-silence) {
 		n.heardDirectly = now
 	}
 }
 
 // Back returns the way by which a message came, in reverse.
-func Back(m *wire.Message) Detour { return Detour{Via: m.Via} }
+func Back(m *wire.Message) Detour {
+	if m.Then == "" {
+		return Detour{Via: m.Via}
+	}
+	return Detour{Via: m.Then, Then: m.Via}
+}
 
 // showsDirectWay reports whether a message that came directly shows that the direct way works.
 // A way that is seconds late falls silent, and then brings messages that a detour has long overtaken.
@@ -124,7 +136,8 @@ type Router struct {
 	Send      func(to wire.NodeID, way Detour, body wire.Body)
 	Log       *slog.Logger
 
-	leader gauge
+	leader wire.NodeID // as of the last Review
+	gauge  gauge
 }
 
 // peer returns nil for any name but a peer's.
@@ -138,8 +151,10 @@ func (r *Router) peer(name wire.NodeID) *Node {
 
 func (r *Router) roundTripTo(n *Node) time.Duration { return r.RoundTrip(r.Self.Name, n.Name) }
 
-// Review finds a detour to each peer whose direct way is bad, or may be. It is told whether this node leads.
-func (r *Router) Review(leads bool) {
+// Review finds a detour to each peer whose direct way is bad, or may be.
+// It is told whose turn it is to lead, and whether this node is doing so.
+func (r *Router) Review(leader wire.NodeID, leads bool) {
+	r.leader = leader
 	relays := r.relays(make([]*Node, 0, maxRelays))
 	for _, to := range r.Peers {
 		to.way = r.pickWay(to, relays, leads)
@@ -171,14 +186,40 @@ func (r *Router) pickWay(to *Node, relays []*Node, leads bool) Detour {
 	if via := r.pickRelay(to, relays); via != nil {
 		return Detour{Via: via.Name}
 	}
-	return Detour{}
+	return r.pickTwoRelays(to, relays)
+}
+
+// pickTwoRelays returns the shortest way through two peers, or the direct way if there is none.
+// It keeps the present one for as long as that works. The second peer is a voter, which bounds the search.
+func (r *Router) pickTwoRelays(to *Node, relays []*Node) (best Detour) {
+	var shortest time.Duration
+	for _, then := range r.Peers {
+		if !then.Voter || !then.passesOnTo(to) {
+			continue
+		}
+		for _, via := range relays {
+			if via == to || !via.passesOnTo(then) {
+				continue
+			}
+			way := Detour{Via: via.Name, Then: then.Name}
+			if way == to.way {
+				return way
+			}
+			length := r.detourLength(via, then) + r.RoundTrip(then.Name, to.Name)
+			if best.IsDirect() || length < shortest {
+				best = way
+				shortest = length
+			}
+		}
+	}
+	return best
 }
 
 // pickRelay returns nil if no peer reaches the other. It keeps the present one for as long as that will do.
 func (r *Router) pickRelay(to *Node, relays []*Node) (best *Node) {
 	old := r.peer(to.way.Via)
 	oldReaches := r.reaches(old, to)
-	if oldReaches && !old.isDegradedWayTo(to) && !old.isDoubtfulWayTo(to) {
+	if oldReaches && !old.isDegradedWayTo(to) && !old.isDoubtfulWayTo(to) && old.Name != r.leader {
 		return old
 	}
 	for _, via := range relays {
@@ -231,6 +272,9 @@ func (r *Router) wayBack(to *Node) *Node {
 // either end is a last resort: its own link may well be as bad, and nothing would show it.
 func (r *Router) detourLength(via, to *Node) time.Duration {
 	length := r.roundTripTo(via) + r.RoundTrip(via.Name, to.Name)
+	if via.Name == r.leader {
+		length += time.Second // If it stopped, the takeover would first have to wait for another detour.
+	}
 	if to.isKnownBad() && r.sharesWay(via, to) {
 		length += time.Minute
 	}

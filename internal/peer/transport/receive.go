@@ -217,8 +217,5 @@ func (in *inflow) parse(payload []byte) (*wire.Message, error) {
 // maySend reports whether a message names the peer as its last hop. A node speaks for
 // itself, or vouches for a message that it passes on, having made this same check (R11).
 func (in *inflow) maySend(m *wire.Message) bool {
-	if m.Via == "" || m.Via == in.opts.Self {
-		return m.From.Node == in.node
-	}
-	return m.Via == in.node && m.To == in.opts.Self
+	return m.LastHop(in.opts.Self) == in.node
 }

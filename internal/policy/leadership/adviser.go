@@ -44,11 +44,14 @@ type Adviser struct {
 
 	// These start afresh with each leader.
 	suspects     bool
+	misses       bool // see noteSilence
+	isLost       bool
 	slowness     health.Lateness
 	progressAt   time.Duration // when the latest probe to come back was sent
 	echoed       bool
 	chosenBefore wire.Slot
 	servingAt    time.Duration // when it last served a majority: see lacksMajority
+	contentAt    time.Duration // when no voter last suspected it
 	waitUntil    time.Duration // zero until this voter has waited: see AwaitsFresherNews
 
 	// These start afresh with each ballot.
@@ -91,12 +94,16 @@ func (a *Adviser) NoteBallot(v *View, next wire.Lead) {
 // NoteLeader is told that this node has just begun to follow the view's leader.
 func (a *Adviser) NoteLeader(v *View) {
 	a.suspects = false
+	a.misses = false
+	a.isLost = false
 	a.slowness = 0
 	a.progressAt = v.Now + v.Farthest // time for phase 1
 	a.echoed = false
 	a.chosenBefore = v.Chosen
 	a.servingAt = v.Now
+	a.contentAt = v.Now
 	a.waitUntil = 0
+	a.byDistance = nil
 }
 
 // NoteEcho is told that the leader has returned the probe that was sent at a time.
@@ -107,6 +114,9 @@ func (a *Adviser) NoteEcho(probeAt time.Duration) {
 
 // Suspects reports whether this voter wants another leader.
 func (a *Adviser) Suspects() bool { return a.suspects }
+
+// Misses reports whether this voter has not heard the leader for a moment.
+func (a *Adviser) Misses() bool { return a.misses }
 
 // FindsLeaderSlow reports whether the leader has been late enough to make every node's log late too.
 func (a *Adviser) FindsLeaderSlow() bool { return a.slowness.Over(2 * a.Slack) }

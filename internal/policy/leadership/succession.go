@@ -15,14 +15,18 @@ const (
 	// A leader that had to be replaced is passed over for a time that doubles while that keeps happening.
 	minBackOff = 10 * time.Second
 	maxBackOff = 5 * time.Minute
+
+	// A backup must be this much better to move up one place.
+	placeWorth = 3 * time.Millisecond
 )
 
 // succession is the order in which voters should lead.
 type succession struct {
-	backups   []wire.NodeID // as the last leader ranked them
-	failed    []wire.NodeID // the backups that have had their turn since, in that order
-	backOffs  map[wire.NodeID]backOff
-	nominated wire.Lead // the last that this voter moved to of its own accord
+	backups    []wire.NodeID // as the last leader ranked them
+	failed     []wire.NodeID // the backups that have had their turn since, in that order
+	byDistance []wire.NodeID // the last Rank that this node made as the present leader
+	backOffs   map[wire.NodeID]backOff
+	nominated  wire.Lead // the last that this voter moved to of its own accord
 }
 
 // backOff is the time for which a voter is not asked to lead again.
@@ -57,7 +61,9 @@ func (s *succession) noteFailure(now time.Duration, leader wire.NodeID) {
 
 // Rank lists the voters that could follow the given leader, best first. It goes by
 // distance alone, since a leader in trouble is no judge of who else is healthy.
-func (v *View) Rank(leader wire.NodeID) (voters []wire.NodeID) {
+//
+// Jitter must not reorder equals. A voter that missed the latest ranking would name another backup than the rest.
+func (s *succession) Rank(v *View, leader wire.NodeID) (voters []wire.NodeID) {
 	for i := range v.Voters {
 		if node := v.Voters[i].Node; node != leader {
 			voters = append(voters, node)
@@ -65,7 +71,8 @@ func (v *View) Rank(leader wire.NodeID) (voters []wire.NodeID) {
 	}
 	costs := map[wire.NodeID]time.Duration{}
 	for _, node := range voters {
-		costs[node] = v.Distances.LeaderCost(node, voters)
+		place := slices.Index(s.byDistance, node)
+		costs[node] = v.Distances.LeaderCost(node, voters) + time.Duration(place)*placeWorth
 	}
 	slices.SortStableFunc(voters, func(a, b wire.NodeID) int { return cmp.Compare(costs[a], costs[b]) })
 	return voters
@@ -80,7 +87,8 @@ func (v *View) Rank(leader wire.NodeID) (voters []wire.NodeID) {
 // for ever. Later on that would only send the lead to a worse place, so it takes three failures.
 func (a *Adviser) RankBackups(v *View) []wire.NodeID {
 	var leased, others []wire.NodeID
-	for _, node := range v.Rank(v.Self.Node) {
+	a.byDistance = a.Rank(v, v.Self.Node)
+	for _, node := range a.byDistance {
 		if v.voter(node).is(wire.Leased) {
 			leased = append(leased, node)
 		} else {
@@ -108,7 +116,7 @@ func (s *succession) Candidates(v *View) []wire.NodeID {
 	backups := s.backups
 	i := slices.Index(backups, old)
 	candidates := slices.Concat(backups[i+1:], backups[:max(i, 0)])
-	for _, node := range v.Rank(old) {
+	for _, node := range s.Rank(v, old) {
 		if !slices.Contains(candidates, node) {
 			candidates = append(candidates, node)
 		}
@@ -122,7 +130,7 @@ func (s *succession) Candidates(v *View) []wire.NodeID {
 // Wanted returns the backup whose turn it is, and how many rounds higher its ballot is.
 // It returns no node unless a majority of the voters that are fit to vote wants a change.
 func (a *Adviser) Wanted(v *View, fit wire.Flags) (_ wire.NodeID, rounds uint64) {
-	wanting := v.count(func(n *Node) bool { return n.is(fit|wire.Suspects) && n.Report.Lead.Compare(v.Lead) == 0 })
+	wanting := v.count(func(n *Node) bool { return n.is(fit) && a.wantsChange(v, n) })
 	if wanting < v.majority() && !a.backupHasStopped(v) {
 		return "", 0
 	}

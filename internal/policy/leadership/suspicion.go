@@ -8,9 +8,18 @@ import (
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-// A leader that is never overdue for long, but often a little, is suspected once
-// that adds up to this many patiences.
-const slowLeaderPatiences = 4
+const (
+	// A leader that is never overdue for long, but often a little, is suspected once
+	// that adds up to this many patiences.
+	slowLeaderPatiences = 4
+
+	// A voter misses the leader once that has been silent for a beat and this long.
+	missSlack = 10 * time.Millisecond
+
+	// A voter acts on the others' misses only once it has itself suspected the leader for this long.
+	// Suspicions would take about as long to meet, so a leader survives the same freezes either way.
+	lostAfter = 40 * time.Millisecond
+)
 
 // Watch decides whether this voter wants another leader. It goes by its own
 // probes alone, which no responder can delay, so it never blames the leader for one.
@@ -22,6 +31,8 @@ func (a *Adviser) Watch(v *View, elapsed time.Duration, measure func(late time.D
 	}
 	if !v.votes() || !v.hasLeader() {
 		a.suspects = v.votes()
+		a.misses = false
+		a.isLost = v.hasLeader() && a.leaderIsGone(v, a.silentFor(v)+lostAfter) // A reader foresees what the voters will do.
 		return
 	}
 	a.noteCut(v)
@@ -32,6 +43,7 @@ func (a *Adviser) Watch(v *View, elapsed time.Duration, measure func(late time.D
 	overdue := late - path.Stall - path.Queue - a.rollCallTime(v)
 
 	silence := a.silentFor(v) + path.Stall
+	a.noteSilence(v, silence)
 	gone := a.leaderIsGone(v, silence)
 	// A voter that hears no majority waits like this too, since another leader would be no better heard.
 	stranded := !v.isRestart() && v.Now > a.quorumAt+silence
@@ -45,6 +57,27 @@ func (a *Adviser) Watch(v *View, elapsed time.Duration, measure func(late time.D
 	}
 	a.suspects = suspects
 	a.calmDown(v, overdue)
+}
+
+// noteSilence lets the wait for the leader and the exchange of opinions overlap.
+//
+// One voter cannot tell a leader that has stopped from a link that has. It needs the others' word, which takes a trip.
+// So each says at once that it misses the leader. That word travels while all of them are still being patient:
+//
+//	last heard     misses                  suspects   is lost
+//	----|------------|-------------------------|---------|--------->
+//	                  `--- to the other voters --->      a majority misses it, so promise now
+func (a *Adviser) noteSilence(v *View, silence time.Duration) {
+	a.misses = a.leaderIsGone(v, a.Beat+missSlack)
+	a.isLost = a.leaderIsGone(v, silence+lostAfter)
+}
+
+// wantsChange reports whether a voter counts toward the majority that replaces the leader.
+func (a *Adviser) wantsChange(v *View, n *Node) bool {
+	if n.Report.Lead.Compare(v.Lead) != 0 {
+		return false
+	}
+	return n.is(wire.Suspects) || (a.isLost && n.is(wire.Misses))
 }
 
 // waitingSince returns the time from which the leader's lateness counts.
@@ -90,14 +123,17 @@ func (a *Adviser) leaderIsSlow(v *View, overdue, elapsed time.Duration) bool {
 // Those that suspect it may be too few to replace it, so the served ones must join them. They do
 // so soon if slots are not being chosen. Otherwise they wait to see whether the suspicions last.
 func (a *Adviser) lacksMajority(v *View, path route.Path) bool {
+	if v.count(func(n *Node) bool { return n.is(wire.Suspects) }) == 0 {
+		a.contentAt = v.Now
+	}
 	served := v.count(func(n *Node) bool { return a.isServed(v, n) })
 	if v.isRestart() || served >= v.majority() {
 		a.servingAt = v.Now
 		return false
 	}
 	lasting := calmSpell
-	if v.Now < a.ballotAt+settledBallot {
-		lasting /= 2 // Writes have already waited for one takeover.
+	if v.Now < a.ballotAt+settledBallot || v.Now > a.contentAt+calmSpell {
+		lasting /= 2 // Writes have already waited for one takeover, or some voter's for as long.
 	}
 	delay := path.Stall + path.Queue
 	return v.ChoiceWait > v.Farthest+BasePatience+delay || v.Now > a.servingAt+lasting+delay
@@ -115,8 +151,10 @@ func (a *Adviser) isServed(v *View, n *Node) bool {
 	case v.Now < v.DeafAt+calmSpell:
 		// A deaf voter is slow to suspect, as it cannot tell whose the trouble is. It is its own, unless this node has just been deaf too.
 		return true
-	case v.HearsMajority(n.Node) || v.hearsRelay(n):
+	case v.HearsMajority(n.Node):
 		return true
+	case v.hearsRelay(n) && n.Admitted:
+		return true // It keeps up with the log, so its detour works.
 	}
 	// A voter that goes round a link is not deaf, though in a bare majority it hears too few others directly.
 	// One that turns deaf keeps the flag, so it must also have answered lately.

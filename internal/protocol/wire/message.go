@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -13,8 +14,8 @@ type Message struct {
 	To      NodeID
 
 	// Via, if set, is the peer that passes the message on because the direct
-	// way is silent (R11).
-	Via NodeID
+	// way is silent (R11). Then, if set, is a second one that does so after it.
+	Via, Then NodeID
 
 	// Log is what the sender had seen chosen. A node takes nothing from a peer of its own era
 	// whose log has gone another way (R21).
@@ -41,10 +42,28 @@ type Outcome struct {
 
 // Hop returns the node to which self must hand the message.
 func (m *Message) Hop(self NodeID) NodeID {
-	if m.Via != "" && m.Via != self {
-		return m.Via
+	switch {
+	case m.Via == "" || m.Then == self:
+		return m.To
+	case m.Via == self:
+		return cmp.Or(m.Then, m.To)
 	}
-	return m.To
+	return m.Via
+}
+
+// LastHop returns the node from which self must have had the message, or none if self is not on its way.
+func (m *Message) LastHop(self NodeID) NodeID {
+	switch {
+	case m.Via == "" && m.Then != "":
+		return ""
+	case m.Via == "" || m.Via == self:
+		return m.From.Node
+	case m.Then == self:
+		return m.Via
+	case m.To == self:
+		return cmp.Or(m.Then, m.Via)
+	}
+	return ""
 }
 
 // Weight is roughly the memory that m keeps alive.
@@ -168,6 +187,7 @@ const (
 	ShutsOut                        // it has seen the receiver's removal released, and takes nothing from it (R15)
 	Dismisses                       // a running majority has that removal on disk, so the receiver may stop
 	LongTail                        // a long promise or proposal may still be on its way, while disks decide (R14)
+	Misses                          // it has not heard Lead's leader for a moment, and may come to suspect it
 )
 
 // Has reports whether all of the flags in want are set.

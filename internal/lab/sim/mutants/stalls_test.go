@@ -47,7 +47,7 @@ func init() {
 		{"stalls/overtaken_survey", "sim.TestAnOvertakenSurveyChangesNoRanking", timing, []patch{
 			{"replica.Replica.onSurvey", `s.Seq < from.survey.Seq`, `false`},
 		}},
-		{"stalls/stopped_backup_is_passed", "sim.TestBackupPausesJustAfterTheLeader", timing, []patch{
+		{"stalls/stopped_backup_is_passed", "sim.TestAStoppedBackupIsPassedWithoutAskingTheOthers", timing, []patch{
 			{"leadership.Adviser.backupHasStopped", `!a.suspects`, `true`},
 		}},
 		{"stalls/large_write_is_excused", "sim.TestOneLargeValueUnseatsNoLeader", stall, []patch{

@@ -215,9 +215,6 @@ var table = []mutant{
 	{"R11/other_detours", "sim.TestR11BothEndsLeaveADetourThatLeadsNowhere", noProgress, []patch{
 		{"replica.Replica.reportToAll", `r.router().TestOtherDetour(&p.route, r.awake-p.heard, sent)`, ``},
 	}},
-	{"R11/other_detours_only_with_the_leader", "sim.TestR11AReaderKeepsItsFeedBesideABlindDetour", noProgress, []patch{
-		{"replica.Replica.reportToAll", `p.Peer == r.lead.Leader`, `true`},
-	}},
 	{"R11/reports", "sim.TestR11ReportsGoRoundADeadLink", noProgress, []patch{
 		{"replica.Replica.sendVia", `m := `, `if _, ok := body.(*wire.Report); ok { way = route.Detour{} }; m := `},
 		{"replica.Replica.release", `p.report().Released`, `0*p.report().Released`},
@@ -256,6 +253,7 @@ var table = []mutant{
 	}},
 	{"R12/another_feed", "sim.TestR12ReadersOfAPausedLeaderFindAnotherFeed", timing, []patch{
 		{"replica.Replica.mayFeedReader", `p.silent || `, ``},
+		{"replica.Replica.compareFeeds", `r.self.report().Hears(a.Node)`, `r.self.report().Hears(b.Node)`}, // a second guard
 	}},
 	{"R12/distant_neighbour", "sim.TestReaderInTheWrongRegionGetsItsLeaseBack", noProgress, []patch{
 		{"replica.Replica.mayFeedReader", ` && !r.bringsLogFromAfar(p)`, ``},
@@ -454,7 +452,7 @@ var table = []mutant{
 	{"mended/patience_outlasts_a_takeover", "sim.TestLeadersThatFreezeAsTheyTakeOver", noProgress, []patch{
 		{"leadership.Adviser.silentFor", `a.leaderHasWorked(v)`, `true`},
 	}},
-	{"mended/voters_name_one_backup", "sim.TestLeadersPauseInTurn/far/3", timing, []patch{
+	{"mended/voters_name_one_backup", "sim.TestABackupThatOnlySeemsSlowKeepsItsTurn/barred_but_prompt", timing, []patch{
 		{"leadership.Adviser.Wanted", `n == nil`, `n == nil || i == 0 && !n.Admitted && !v.isSelf(n)`},
 		{"leadership.Adviser.RankBackups", `max(b.until, v.Now)`, `v.Now`}, // a second guard
 		{"leadership.Adviser.RankBackups", `v.voter(node).is(wire.Leased)`, `true`},

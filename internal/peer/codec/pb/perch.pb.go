@@ -1284,6 +1284,7 @@ type Message struct {
 	From               *Peer                  `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	To                 string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	Via                string                 `protobuf:"bytes,4,opt,name=via,proto3" json:"via,omitempty"`
+	Then               string                 `protobuf:"bytes,90,opt,name=then,proto3" json:"then,omitempty"`
 	Era                uint64                 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
 	Chosen             uint64                 `protobuf:"varint,41,opt,name=chosen,proto3" json:"chosen,omitempty"`
 	Lineage            []*Run                 `protobuf:"bytes,42,rep,name=lineage,proto3" json:"lineage,omitempty"`
@@ -1370,6 +1371,13 @@ func (x *Message) GetTo() string {
 func (x *Message) GetVia() string {
 	if x != nil {
 		return x.Via
+	}
+	return ""
+}
+
+func (x *Message) GetThen() string {
+	if x != nil {
+		return x.Then
 	}
 	return ""
 }
@@ -3622,12 +3630,13 @@ const file_perch_proto_rawDesc = "" +
 	"\x06budget\x18\x04 \x01(\x03R\x06budget\"3\n" +
 	"\aSession\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xcc\b\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xe0\b\n" +
 	"\aMessage\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1f\n" +
 	"\x04from\x18\x02 \x01(\v2\v.perch.PeerR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x10\n" +
-	"\x03via\x18\x04 \x01(\tR\x03via\x12\x10\n" +
+	"\x03via\x18\x04 \x01(\tR\x03via\x12\x12\n" +
+	"\x04then\x18Z \x01(\tR\x04then\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12\x16\n" +
 	"\x06chosen\x18) \x01(\x04R\x06chosen\x12$\n" +
 	"\alineage\x18* \x03(\v2\n" +

@@ -1,0 +1,40 @@
+package mutants
+
+// The guards of detours through two peers, and those that shorten a takeover.
+func init() {
+	table = append(table, []mutant{
+		{"R11/two_relays", "sim.TestR11AVoterTwoRelaysFromTheLeaderTakesWrites", noProgress, []patch{
+			{"route.Router.pickWay", `r.pickTwoRelays(to, relays)`, `Detour{}`},
+		}},
+		{"R11/feed_is_heard_directly", "sim.TestR11AReaderKeepsItsFeedBesideABlindDetour", noProgress, []patch{
+			{"replica.Replica.compareFeeds", `r.self.report().Hears(a.Node)`, `r.self.report().Hears(b.Node)`},
+		}},
+		{"removed/is_no_second_relay", "sim.TestR15ARemovedNameIsNoSecondRelay/ballot", wrongAnswer, []patch{
+			{"replica.Replica.turnsAway", `r.shutsOut(m.Then)`, `false`},
+		}},
+		{"removed/second_relay_stops_nobody", "sim.TestR15ARemovedNameIsNoSecondRelay/stop", fork, []patch{
+			{"replica.Replica.checkSignatures", `!r.shutsOut(m.Then)`, `true`},
+		}},
+		{"stalls/leader_is_the_last_relay", "sim.TestLeaderPausesWhileOtherLinksAreCut/two_links_of_aps", timing, []patch{
+			{"route.Router.detourLength", `via.Name == r.leader`, `false`},
+		}},
+		{"stalls/misses_save_a_wait", "sim.TestLeaderPausesWhileOtherLinksAreCut/one_far_link", timing, []patch{
+			{"leadership.Adviser.wantsChange", `a.isLost`, `false`},
+		}},
+		{"stalls/misses_alone_unseat_nobody", "sim.TestAShortFreezeUnseatsNoLeader", timing, []patch{
+			{"leadership.Adviser.wantsChange", `a.isLost`, `true`},
+		}},
+		{"stalls/ranking_is_steady", "sim.TestJitterDoesNotReorderTheBackups", timing, []patch{
+			{"leadership.succession.Rank", `*placeWorth`, `*0`},
+		}},
+		{"stalls/old_complaints_count", "sim.TestOldComplaintsCountWhenAThirdVoterPauses", timing, []patch{
+			{"leadership.Adviser.lacksMajority", `v.Now > a.contentAt+calmSpell`, `false`},
+		}},
+		{"stalls/detour_must_bring_the_log", "sim.TestAVoterThatIsBehindOnADetourDelaysNoTakeover", timing, []patch{
+			{"leadership.Adviser.isServed", `n.Admitted`, `true`},
+		}},
+		{"stalls/part_of_a_message_is_progress", "sim.TestOneHugeWriteCostsNoDetour", timing, []patch{
+			{"route.Node.IsSendingLargeMessage", `a.bytes >= largeMessage`, `false`},
+		}},
+	}...)
+}
