@@ -71,6 +71,10 @@ const (
 	// Queueing means that some are waiting. A connection with a pipeline under way is not read meanwhile.
 	Queueing
 
+	// Crowded means that so many are waiting that more pipelines could fill the inbox. The loop may
+	// be too busy to say so in time, so this level comes from IsCrowded.
+	Crowded
+
 	// Shedding means that the cluster is overloaded besides. Tagged writes are refused on arrival.
 	// To leave them in their sockets would hold up the reads behind them.
 	Shedding
@@ -86,10 +90,11 @@ const (
 // Waiting does not mend an overload, and would only add a second to every write. So once a write has
 // waited in vain, the inbox keeps its lines short by having new writes refused: see Level.
 //
-// Any goroutine may call Offer. The rest is for the loop.
+// Any goroutine may call Offer and IsCrowded. The rest is for the loop.
 type Inbox struct {
-	lines      *queue.Fair[machine.User, Write]
-	overflowed atomic.Bool
+	lines               *queue.Fair[machine.User, Write]
+	crowd               int // bytes
+	crowded, overflowed atomic.Bool
 
 	// These are of the last Drain.
 	held   []machine.User // whose writes it left waiting for room
@@ -100,7 +105,7 @@ type Inbox struct {
 
 // New returns an inbox in which one user may have so many bytes. It rings the bell when Drain has work.
 func New(limit int, bell queue.Bell) *Inbox {
-	return &Inbox{lines: queue.NewFair[machine.User, Write](limit, bell)}
+	return &Inbox{lines: queue.NewFair[machine.User, Write](limit, bell), crowd: limit / 8}
 }
 
 // Offer takes a write, or refuses it if its user's line is full.
@@ -111,7 +116,18 @@ func (in *Inbox) Offer(w Write) {
 		in.overflowed.Store(true)
 		w.Done(nil, errNoRoom)
 	}
+	in.noteCrowd()
 }
+
+// noteCrowd seldom writes, since every connection reads the flag for each command. If two calls race, the next mends it.
+func (in *Inbox) noteCrowd() {
+	if crowded := in.lines.Size() > in.crowd; crowded != in.crowded.Load() {
+		in.crowded.Store(crowded)
+	}
+}
+
+// IsCrowded reports whether the level is at least Crowded.
+func (in *Inbox) IsCrowded() bool { return in.crowded.Load() }
 
 // Drain gives the origin about so many bytes of writes, as far as it has room. It returns the bytes that have left.
 func (in *Inbox) Drain(origin Origin, now time.Duration, budget int, diskLags bool) (bytes int) {
@@ -133,6 +149,7 @@ func (in *Inbox) Drain(origin Origin, now time.Duration, budget int, diskLags bo
 		}
 		return true
 	})
+	in.noteCrowd()
 	in.watchForOverload(now)
 	return bytes
 }

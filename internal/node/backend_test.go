@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -58,5 +60,18 @@ func TestAReadThatAFreezeKeptFromTheLoopIsNotShed(t *testing.T) {
 	l.allowance.fullAt = woken + fullAllowance
 	if !l.shedsAsLate(&read{}, woken) {
 		t.Error("a late read was passed on in a flood")
+	}
+}
+
+func TestPipelinesStopLongBeforeTheInboxIsFullEvenIfTheLoopIsBusy(t *testing.T) {
+	l := &loop{writes: inbox.New(1<<20, queue.NewBell())}
+	write := inbox.Write{Quote: new(kv.Machine).Quote([]byte("SET k v"))}
+	write.Done = func(_ []byte, err error) { t.Fatal(err) }
+	taken := 0
+	for ; l.inboxLevel(0) != inbox.Crowded; taken++ {
+		l.writes.Offer(write)
+	}
+	for range 4 * taken {
+		l.writes.Offer(write)
 	}
 }

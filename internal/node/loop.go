@@ -230,17 +230,25 @@ func (l *loop) noteShortage(out *replica.Output) {
 	}
 }
 
-// shortageFor may be called from any goroutine, and so may the next two.
-func (l *loop) shortageFor(user admission.User) shortage {
-	if s := l.shortage.Load(); s != nil && !s.heavy.Spares(user) {
-		return *s
-	}
-	return shortage{}
+// isFull may be called from any goroutine, and so may inboxLevel.
+func (l *loop) isFull(user admission.User) bool {
+	s := l.shortage.Load()
+	return s != nil && s.full && !s.heavy.Spares(user)
 }
 
-func (l *loop) isFull(user admission.User) bool { return l.shortageFor(user).full }
-
-func (l *loop) inboxLevel(user admission.User) inbox.Level { return l.shortageFor(user).level }
+func (l *loop) inboxLevel(user admission.User) inbox.Level {
+	level := inbox.Clear
+	if s := l.shortage.Load(); s != nil {
+		if s.heavy.Spares(user) {
+			return inbox.Clear
+		}
+		level = s.level
+	}
+	if l.writes.IsCrowded() {
+		return max(level, inbox.Crowded)
+	}
+	return level
+}
 
 func (l *loop) takeInput() {
 	select {

@@ -43,10 +43,14 @@ func (c *conn) awaitsInbox() bool {
 	if c.pendingBytes < allowance || c.order.Idle() || c.order.WithholdsReply() {
 		return false
 	}
-	if c.server.options.Inbox(c.owner.User()) == inbox.Clear {
+	switch c.server.options.Inbox(c.owner.User()) {
+	case inbox.Clear:
 		return false
+	case inbox.Crowded:
+		return true
+	default:
+		return c.age() < c.progressAt+inboxPatience
 	}
-	return c.age() < c.progressAt+inboxPatience
 }
 
 // watchInbox sees that a wait for the inbox ends, even if no reply comes.

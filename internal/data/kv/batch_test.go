@@ -133,3 +133,16 @@ func TestABatchMarksTheKeysThatItMayWrite(t *testing.T) {
 		t.Error("a batch hides a FLUSHALL")
 	}
 }
+
+// BenchmarkBatchReceipt is what every node pays for each command of a batch when that arrives.
+func BenchmarkBatchReceipt(b *testing.B) {
+	n := newNode(b)
+	commands := make([][]byte, 200)
+	for i := range commands {
+		commands[i] = Owner(0).Meter(encode(b, fmt.Sprintf("SET ent:%016d %064d", i, i)))
+	}
+	encoded := batchOf(commands...)
+	for i := 0; i < b.N; i += len(commands) {
+		n.Parse(encoded)
+	}
+}

@@ -3,6 +3,7 @@ package queue
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // Fair is like Queue, for producers that may crowd each other out. It has a line for each
@@ -17,7 +18,7 @@ type Fair[K comparable, T any] struct {
 	mu     sync.Mutex
 	lines  map[K]*line[K, T] // none is empty
 	turns  []*line[K, T]     // the same, the next to be served first
-	size   int               // of all lines
+	size   atomic.Int64      // of all lines
 	spare  []item[T]         // from the last line that emptied
 	closed bool
 }
@@ -38,7 +39,7 @@ func NewFair[K comparable, T any](limit int, bell Bell) *Fair[K, T] {
 func (q *Fair[K, T]) Offer(key K, value T, size int) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	free := 2*q.limit - q.size
+	free := 2*q.limit - q.Size()
 	if q.closed || free <= 0 {
 		return false
 	}
@@ -55,9 +56,12 @@ func (q *Fair[K, T]) Offer(key K, value T, size int) bool {
 	}
 	l.items = append(l.items, item[T]{value, size})
 	l.size += size
-	q.size += size
+	q.size.Add(int64(size))
 	return true
 }
+
+// Size returns the sum of the sizes of all values. It takes no lock.
+func (q *Fair[K, T]) Size() int { return int(q.size.Load()) }
 
 // Serve offers values to take, until the sizes of those taken reach budget or none is left, and returns
 // their sum. In each turn, a line gives up an equal part of the budget, and at least one value. A value
@@ -102,7 +106,7 @@ func (q *Fair[K, T]) endTurn(l *line[K, T], count, size int) {
 	clear(l.items[l.head:][:count])
 	l.head += count
 	l.size -= size
-	q.size -= size
+	q.size.Add(-int64(size))
 	if l.head == len(l.items) {
 		delete(q.lines, l.key)
 		q.spare = l.items[:0]

@@ -27,8 +27,8 @@ func TestAFairQueueServesEachKeyInOrderAndInTurn(t *testing.T) {
 	if len(taken) != flood || !slices.IsSorted(taken) {
 		t.Errorf("the flood came out as %v", taken)
 	}
-	if q.size != 0 || len(q.lines) != 0 {
-		t.Errorf("an empty queue holds %d bytes in %d lines", q.size, len(q.lines))
+	if q.Size() != 0 || len(q.lines) != 0 {
+		t.Errorf("an empty queue holds %d bytes in %d lines", q.Size(), len(q.lines))
 	}
 }
 
@@ -68,7 +68,7 @@ func TestManyKeysStayWithinTwiceTheLimit(t *testing.T) {
 		for q.Offer(key, 0, 1) {
 		}
 	}
-	if q.size > 2000 {
-		t.Errorf("it holds %d", q.size)
+	if q.Size() > 2000 {
+		t.Errorf("it holds %d", q.Size())
 	}
 }
