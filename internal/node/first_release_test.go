@@ -24,7 +24,7 @@ const lastOfFormat3 = "testdata/580e070/"
 // And these by 9c4e987, the only release with disk format 4.
 const lastOfFormat4 = "testdata/9c4e987/"
 
-// And these by 4277865, the only release with disk format 5. It also left folders after a clean stop.
+// And these by 4277865, the only release with disk format 5. These three also left folders after a clean stop.
 const lastOfFormat5 = "testdata/4277865/"
 
 // firstReleaseCluster returns three stopped voters with the first release's data folders.
@@ -80,13 +80,7 @@ func TestBackupOfTheFirstReleaseRestores(t *testing.T) {
 	c.answersAsFirstRelease("solo", "backup.json")
 }
 
-func TestDataFoldersOf580e070Open(t *testing.T) {
-	c := clusterOfRelease(t, lastOfFormat3)
-	c.start(c.names()...)
-	c.await(ready, c.names()...)
-	c.agree("after", "b", "a", "c")
-	c.answersAsRecorded("b", lastOfFormat3+"folders.json")
-}
+func TestDataFoldersOf580e070Open(t *testing.T) { foldersOpen(t, lastOfFormat3) }
 
 func TestBackupOf580e070RestoresAndCannotGoBack(t *testing.T) {
 	restoresAndCannotGoBack(t, lastOfFormat3, 3)
@@ -106,26 +100,22 @@ func restoresAndCannotGoBack(t *testing.T, release string, formatOfRelease int) 
 	}
 }
 
-func TestDataFoldersOf9c4e987Open(t *testing.T) {
-	c := clusterOfRelease(t, lastOfFormat4)
-	c.start(c.names()...)
-	c.await(ready, c.names()...)
-	c.agree("after", "b", "a", "c")
-	c.answersAsRecorded("b", lastOfFormat4+"folders.json")
-}
+func TestDataFoldersOf9c4e987Open(t *testing.T) { foldersOpen(t, lastOfFormat4) }
 
 func TestBackupOf9c4e987RestoresAndCannotGoBack(t *testing.T) {
 	restoresAndCannotGoBack(t, lastOfFormat4, 4)
 }
 
-func TestDataFoldersOf4277865Open(t *testing.T) {
+func TestDataFoldersOf4277865Open(t *testing.T) { foldersOpen(t, lastOfFormat5) }
+
+func foldersOpen(t *testing.T, release string) {
 	for name, archive := range map[string]string{"crash": "folders.tar.gz", "clean stop": "stopped.tar.gz"} {
 		t.Run(name, func(t *testing.T) {
-			c := clusterOfArchive(t, lastOfFormat5, archive)
+			c := clusterOfArchive(t, release, archive)
 			c.start(c.names()...)
 			c.await(ready, c.names()...)
 			c.agree("after", "b", "a", "c")
-			c.answersAsRecorded("b", lastOfFormat5+"folders.json")
+			c.answersAsRecorded("b", release+"folders.json")
 		})
 	}
 }
