@@ -13,5 +13,5 @@ func Barrier() []byte { return []byte{formBarrier} }
 // Head returns the position and the hash of the last saved entry of the stream.
 func Head(state machine.Scanner) (position uint64, hash string) {
 	s := loadStream(state)
-	return s.last, hex.EncodeToString(s.hash[:])
+	return s.last, hex.EncodeToString(s.hash.sum[:])
 }

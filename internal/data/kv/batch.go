@@ -44,6 +44,7 @@ func (m *Machine) beginBatch(slot wire.Slot) {
 // endBatch comes after the last command of every slot, and appends what is saved once for all of them.
 // No checkpoint falls between beginBatch and endBatch.
 func (m *Machine) endBatch(changes []machine.Mutation) []machine.Mutation {
+	changes = m.sealStream(changes)
 	if m.batch.current() != m.batch.first {
 		extra := binary.BigEndian.AppendUint64(m.spare.take(8), uint64(m.batch.extra))
 		changes = append(changes, m.record(recordExtra, 0, extra))

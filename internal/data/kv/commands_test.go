@@ -68,7 +68,7 @@ func TestADeadlineThatIsNotSavedYetIsNotSkipped(t *testing.T) {
 	for _, line := range []string{"SET a x PX 10", "SET b x PX 20"} {
 		op := n.order(encode(t, line))
 		op.Run(false)
-		unsaved = op.Settle(unsaved)
+		unsaved = n.endBatch(op.Settle(unsaved))
 		for range 3 {
 			n.applyAll(n.choresAt(time.Second))
 		}

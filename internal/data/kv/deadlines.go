@@ -196,5 +196,5 @@ func reap(c *call) error {
 	if len(ended) > 0 {
 		c.op.entry = appendBody(nil, nil, c.now(), string(c.args[0]), ended)
 	}
-	return c.replyOK()
+	return c.replyInt(int64(len(ended)))
 }

@@ -169,7 +169,7 @@ func (w *logWriter) append(command []byte) []byte {
 	op := w.order(command)
 	reply := op.Run(true)
 	w.log = append(w.log, loggedResult{command, reply, chargedWork(op)})
-	w.state.Apply(op.Settle(nil))
+	w.state.Apply(w.endBatch(op.Settle(nil)))
 	return reply
 }
 

@@ -39,10 +39,13 @@ const (
 	formBarrier
 	formForget
 	formTrim
-	formReap
+	formReapMute // formReap, as disk formats through 5 wrote it: see op.keepsResult
 	formWatching
 	formOwned
+	formReap
 )
+
+func isReap(form byte) bool { return form == formReap || form == formReapMute }
 
 // These forms are for watches, and are described at WatchList.
 const (

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"encoding/hex"
 	"slices"
 	"strconv"
@@ -12,27 +13,28 @@ import (
 // An entryWriter turns saved entries into replies, reusing its buffers.
 type entryWriter struct {
 	body
-	text []byte
-	own  [][]byte
+	text, result []byte
+	own          [][]byte
 }
 
-func (w *entryWriter) append(dst []byte, position uint64, entry []byte) []byte {
-	w.parse(entry[entryHeaderSize:])
+func (w *entryWriter) append(dst []byte, e *savedEntry) []byte {
+	w.parse(e.body)
 	effects, command, hasEffects := cutEffects(w.args)
 	w.args = command
 	w.findOwnFields()
 	if hasEffects {
 		w.own = append(w.own, []byte("effects"), effects)
 	}
+	w.findResult(e)
 	fields := 6 + len(w.own)
 	if len(w.token) > 0 {
 		fields += 2
 	}
-	w.text = appendID(w.text[:0], position)
+	w.text = appendID(w.text[:0], e.position)
 	dst = resp.AppendArray(resp.AppendBulk(resp.AppendArray(dst, 2), w.text), fields)
 	w.text = resp.AppendCommand(w.text[:0], w.args...)
 	dst = resp.AppendBulk(resp.AppendBulk(dst, "command"), w.text)
-	w.text = hex.AppendEncode(w.text[:0], entry[8:entryHeaderSize])
+	w.text = hex.AppendEncode(w.text[:0], e.hash.sum[:])
 	dst = resp.AppendBulk(resp.AppendBulk(dst, "hash"), w.text)
 	w.text = strconv.AppendInt(w.text[:0], w.time, 10)
 	dst = resp.AppendBulk(resp.AppendBulk(dst, "time"), w.text)
@@ -59,6 +61,29 @@ func (w *entryWriter) findOwnFields() {
 	}
 }
 
+// findResult adds the field of that name. An XADD's own comes first, since its result is only its id.
+func (w *entryWriter) findResult(e *savedEntry) {
+	for pair := range slices.Chunk(w.own, 2) {
+		if bytes.Equal(pair[0], resultField) {
+			return
+		}
+	}
+	if e.result != nil {
+		w.result = e.appendResult(w.result[:0])
+		w.own = append(w.own, resultField, w.result)
+	}
+}
+
+// appendResult gives RESP2 to every reader, so that a consumer's code does not depend on its connection.
+func (e *savedEntry) appendResult(dst []byte) []byte {
+	if len(e.result) == 0 {
+		return dst
+	}
+	return resp.V2.AppendReply(dst, e.result)
+}
+
+var resultField = []byte("result")
+
 // An Entry is one write in the stream.
 type Entry struct {
 	Position uint64
@@ -67,15 +92,16 @@ type Entry struct {
 	Effects  string // of its scripts
 	Token    string
 	Time     int64
+	Result   string // as its field has it
 }
 
 // Entries returns all of the stream that state has saved. It is for checking a
 // replica from inside its process.
 func Entries(state machine.State) (entries []Entry) {
 	var b body
-	scanRecords(state, recordEntry, 0, func(position uint64, value []byte) bool {
-		b.parse(value[entryHeaderSize:])
-		entry := Entry{Position: position, Hash: hex.EncodeToString(value[8:entryHeaderSize]), Token: string(b.token), Time: b.time}
+	scanEntries(state, loadOldest(state), func(e *savedEntry) bool {
+		b.parse(e.body)
+		entry := Entry{Position: e.position, Hash: hex.EncodeToString(e.hash.sum[:]), Token: string(b.token), Time: b.time, Result: string(e.appendResult(nil))}
 		effects, command, _ := cutEffects(b.args)
 		entry.Effects = string(effects)
 		for _, arg := range command {

@@ -382,7 +382,7 @@ func BenchmarkScript(b *testing.B) {
 			for b.Loop() {
 				op := n.order(command)
 				op.Run(true)
-				changes = op.Settle(changes[:0])
+				changes = n.endBatch(op.Settle(changes[:0]))
 			}
 		})
 	}

@@ -26,6 +26,7 @@ const (
 	recordTick     byte = 'k' // by number: see ticks
 	recordRetry    byte = 'o' // by slot: see retry
 	recordEntry    byte = 's' // by position: see stream
+	recordOldest   byte = 'z' // see stream
 	recordToken    byte = 't' // by slot, from before ticks: see loadUnticked
 	recordWatch    byte = 'w' // by slot: see watches
 
@@ -140,7 +141,7 @@ func (m *Machine) Describe(command []byte) [][]byte {
 }
 
 // StreamHash implements machine.Machine.
-func (m *Machine) StreamHash() uint64 { return binary.BigEndian.Uint64(m.stream.hash[:]) }
+func (m *Machine) StreamHash() uint64 { return binary.BigEndian.Uint64(m.stream.hash.sum[:]) }
 
 // TokenBytes returns about how much memory ONCE tokens and their replies take.
 // Any goroutine may call it.
@@ -179,7 +180,7 @@ func (m *Machine) parse(command []byte) staged {
 		return unreadable{err: errUnreadable}
 	}
 	switch form, size := command[0], len(command); {
-	case form == formClient, form == formTied, form == formWatching, form == formOwned, form == formReap,
+	case form == formClient, form == formTied, form == formWatching, form == formOwned, isReap(form),
 		form == formOnceStated, form == formOnceAssumed, form == formFinal, form == formScripting, form == formNotifying:
 		o, err := m.parseOp(command)
 		if err != nil {

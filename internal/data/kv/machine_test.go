@@ -357,7 +357,7 @@ func BenchmarkWrite(b *testing.B) {
 				}
 				op := n.order(command)
 				op.Run(false)
-				changes = op.Settle(changes[:0])
+				changes = n.endBatch(op.Settle(changes[:0]))
 			}
 		})
 	}

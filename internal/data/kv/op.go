@@ -40,6 +40,10 @@ type op struct {
 	// lane although its token has been used.
 	lax bool
 
+	// keepsResult is false for an entry from before disk format 6. Other nodes may have put that in their
+	// streams before they were upgraded, without a result, and an entry must be the same on all.
+	keepsResult bool
+
 	// Set by Load, if some key was not in memory.
 	headers             map[string][]byte // nil for an absent key
 	loaded, loadedBytes int
@@ -53,6 +57,7 @@ type op struct {
 	entry []byte
 
 	// Set by Run.
+	result      []byte // valid until the next op runs
 	changes     []change
 	others      []machine.Mutation
 	watchRecord []byte
@@ -112,7 +117,8 @@ func (m *Machine) parseOp(encoded []byte) (o *op, err error) {
 		return nil, errUnreadable
 	}
 	o.token = owner.qualify(o.token)
-	if form == formReap {
+	if isReap(form) {
+		o.keepsResult = form == formReap
 		o.command, err = &reapCommand, reapCommand.Check(o.args)
 	} else {
 		o.command, err = Resolve(o.args)
@@ -175,6 +181,9 @@ func (o *op) Run(wantReply bool) []byte {
 		reply = o.call()
 	}
 	o.headers = nil
+	if o.keepsResult {
+		o.result = reply
+	}
 	if !wantReply {
 		return nil
 	}
@@ -248,10 +257,10 @@ func (o *op) Settle(changes []machine.Mutation) []machine.Mutation {
 	if o.entry == nil {
 		return changes
 	}
-	entry := m.stream.add(m.spare.take(entryHeaderSize+len(o.entry)), m.batch.slot, o.entry, m.squeeze.least(&m.Retention))
+	m.stream.add(m.batch.slot, &write{o.entry, o.result, o.changes, o.command.Keys == everything}, m.squeeze.least(&m.Retention))
 	o.announce(m.stream.last)
 	m.tip.publish(&m.stream)
-	return append(changes, m.record(recordEntry, m.stream.last, entry))
+	return changes
 }
 
 func (m *Machine) record(kind byte, n uint64, value []byte) machine.Mutation {

@@ -73,7 +73,7 @@ func TestNoReplyDependsOnANodesMemory(t *testing.T) {
 			if got, want := string(op.Run(true)), string(large.apply(command)); got != want {
 				t.Fatalf("seed %d: got %q, want %q", seed, got, want)
 			}
-			unsaved = op.Settle(unsaved)
+			unsaved = small.endBatch(op.Settle(unsaved))
 			if random.IntN(20) == 0 || step == 999 {
 				small.state.Apply(unsaved)
 				unsaved = nil

@@ -220,17 +220,17 @@ func (q *Query) Page(dst []byte, version resp.Version, state machine.State) (_ [
 	}
 	full, before := len(dst)+pageSize, q.next
 	var writer entryWriter
-	scanRecords(state, recordEntry, q.next, func(position uint64, entry []byte) bool {
-		if !q.started && q.oldest && position <= q.last {
-			q.next = position
+	scanEntries(state, q.next, func(e *savedEntry) bool {
+		if !q.started && q.oldest && e.position <= q.last {
+			q.next = e.position
 		}
-		if position != q.next {
+		if e.position != q.next {
 			return false
 		}
 		if !q.started {
 			dst, q.started = q.appendHeader(dst, version), true
 		}
-		dst = writer.append(dst, position, entry)
+		dst = writer.append(dst, e)
 		q.next, q.count = q.next+1, q.count-1
 		return q.remaining() > 0 && len(dst) < full
 	})

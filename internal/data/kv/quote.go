@@ -22,7 +22,10 @@ import (
 // ran. So a change to what a command does needs a new value here, and a higher store.Format
 // and transport.Version.
 const (
-	formMetered byte = 0x21
+	formMetered byte = 0x22
+
+	// formMeteredMute is what 9c4e987 and 4277865 wrote: see op.keepsResult.
+	formMeteredMute byte = 0x21
 
 	// formMeteredLax is what 580e070 wrote: see op.lax.
 	formMeteredLax byte = 0x20
@@ -46,7 +49,7 @@ func (o Owner) Meter(command []byte) []byte {
 
 func isMetered(command []byte) bool { return len(command) > meterSize && isMeter(command[0]) }
 
-func isMeter(form byte) bool { return form == formMetered || form == formMeteredLax }
+func isMeter(form byte) bool { return form >= formMeteredLax && form <= formMetered }
 
 // UserOf returns the user of a command, which is zero unless it comes from Meter.
 func UserOf(command []byte) admission.User {
@@ -61,13 +64,14 @@ func meteredUser(command []byte) admission.User {
 }
 
 func (m *Machine) parseMetered(command []byte) staged {
-	if isMeter(command[meterSize]) || command[meterSize] == formReap {
+	if isMeter(command[meterSize]) || isReap(command[meterSize]) {
 		return unreadable{err: errUnreadable}
 	}
 	parsed := m.parse(command[meterSize:])
 	if o := opOf(parsed); o != nil {
 		o.user = meteredUser(command)
 		o.lax = command[0] == formMeteredLax
+		o.keepsResult = command[0] == formMetered
 		o.allowance = (int(binary.BigEndian.Uint16(command[5:])) + 1) * allowanceUnit
 	}
 	return parsed

@@ -10,37 +10,29 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-const (
-	hashSize        = 16
-	entryHeaderSize = 8 + hashSize
+// marksPerStream is the number of places at which a full stream can be cut.
+const marksPerStream = 64
 
-	// marksPerStream is the number of places at which a full stream can be cut.
-	marksPerStream = 64
-)
-
-// The stream is the log as clients see it: the writes alone, numbered from 1.
-// Each entry is saved under its position as
+// The stream is the log as clients see it: the writes alone, numbered from 1, each with its result.
 //
-//	+-----------+----------+------+
-//	| offset:64 | hash:128 | body |
-//	+-----------+----------+------+
-//
-// where offset is the size of all entries before it, and hash is the XXH3 of the
-// previous entry's hash and this body. So the last entry says all that is needed
-// to go on, and no write has to save a counter too. It is never trimmed.
+// The entries of one slot are saved as one record: see streamFormat. The last record says all that is
+// needed to go on, so no write has to save a counter too. It is never trimmed. A trim drops whole
+// records, and saves the position of the first entry to be shown under recordOldest.
 type stream struct {
 	// The entries kept are first to last. Before the first write, that is 1 to 0.
 	first, last uint64
 
-	size uint64 // of all entries ever
-	hash [hashSize]byte
+	size uint64 // of all records ever, the open one included
+	hash runningHash
+
+	// open is the record of the slot that is being applied, which has count entries so far.
+	open  []byte
+	count uint32
 
 	// slot is the last entry's, or zero if that was saved before Reload.
 	slot wire.Slot
@@ -62,49 +54,89 @@ type age struct {
 }
 
 func loadStream(state machine.Scanner) stream {
-	// seek finds the first entry at or after a position.
-	seek := func(from uint64) (found mark, entry []byte) {
-		scanRecords(state, recordEntry, from, func(position uint64, value []byte) bool {
-			found, entry = mark{position, binary.BigEndian.Uint64(value)}, append(entry, value...)
+	s := stream{first: loadOldest(state)}
+	count := uint64(sort.Search(math.MaxInt, func(i int) (isBeyond bool) {
+		isBeyond = true
+		scanRecords(state, recordEntry, s.first+uint64(i), func(uint64, []byte) bool {
+			isBeyond = false
 			return false
 		})
-		return found, entry
-	}
-	first, entry := seek(0)
-	if entry == nil {
-		return stream{first: 1}
-	}
-	count := uint64(sort.Search(math.MaxInt, func(i int) bool {
-		_, entry := seek(first.position + uint64(i))
-		return entry == nil
+		return isBeyond
 	}))
-	last, entry := seek(first.position + count - 1)
-	s := stream{first: first.position, last: last.position, size: last.offset + uint64(len(entry)), hash: [hashSize]byte(entry[8:])}
+	s.last = s.first + count - 1
+	scanEntries(state, s.last, func(e *savedEntry) bool {
+		s.size, s.hash.sum = e.end, e.hash.sum
+		return false
+	})
 	step := count/marksPerStream + 1
 	for position := s.first + step; position <= s.last; position += step {
-		found, entry := seek(position)
-		var b body
-		b.parse(entry[entryHeaderSize:])
-		s.marks = append(s.marks, found)
-		if b.time != 0 {
-			s.ages = append(s.ages, age{position, time.Duration(b.time) * time.Millisecond})
-		}
+		scanEntries(state, position, func(e *savedEntry) bool {
+			var b body
+			b.parse(e.body)
+			s.marks = append(s.marks, mark{position, e.offset})
+			if b.time != 0 {
+				s.ages = append(s.ages, age{position, time.Duration(b.time) * time.Millisecond})
+			}
+			return false
+		})
 	}
 	return s
 }
 
-// add gives a write the next position, and builds its entry in the empty buffer.
-func (s *stream) add(entry []byte, slot wire.Slot, body []byte, limit uint64) []byte {
-	entry = binary.BigEndian.AppendUint64(entry, s.size)
-	entry = append(append(entry, s.hash[:]...), body...)
-	s.hash = xxh3.Hash128(entry[8:]).Bytes()
-	copy(entry[8:], s.hash[:])
-	s.last, s.slot = s.last+1, slot
-	if n := len(s.marks); s.last > s.first && (n == 0 || s.size-s.marks[n-1].offset >= limit/marksPerStream) {
-		s.marks = append(s.marks, mark{s.last, s.size})
+// loadOldest returns the first position that is not trimmed.
+func loadOldest(state machine.Scanner) uint64 {
+	position := uint64(1)
+	scanRecords(state, recordOldest, 0, func(_ uint64, value []byte) bool {
+		position = binary.BigEndian.Uint64(value)
+		return false
+	})
+	scanEntries(state, position, func(e *savedEntry) bool { // Earlier releases' trims saved no position.
+		position = e.position
+		return false
+	})
+	return position
+}
+
+// add gives a write the next position.
+func (s *stream) add(slot wire.Slot, w *write, limit uint64) {
+	if s.count == 0 {
+		s.open = appendNumber(s.open[:0], streamFormat, s.size)
+		s.open = binary.BigEndian.AppendUint32(s.open, 0)
+		s.open = append(s.open, s.hash.sum[:]...)
+		s.size += streamHeaderSize
 	}
-	s.size += uint64(len(entry))
-	return entry
+	s.addMark(mark{s.last + 1, s.size}, limit)
+	before := len(s.open)
+	s.open = w.appendTo(s.open)
+	s.size += uint64(len(s.open) - before)
+	s.hash.add(w.body)
+	s.count++
+	s.last++
+	s.slot = slot
+}
+
+// sealStream follows a slot's last command, and appends the record of its entries.
+func (m *Machine) sealStream(changes []machine.Mutation) []machine.Mutation {
+	s := &m.stream
+	if s.count == 0 {
+		return changes
+	}
+	record := s.open
+	binary.BigEndian.PutUint32(record[streamCountAt:], s.count)
+	if len(record) > keptScratch {
+		s.open = nil
+	} else {
+		record = append(m.spare.take(len(record)), record...)
+	}
+	s.count = 0
+	return append(changes, m.record(recordEntry, s.last, record))
+}
+
+// addMark does nothing if the last mark is near, for a stream that is trimmed to limit bytes.
+func (s *stream) addMark(m mark, limit uint64) {
+	if n := len(s.marks); m.position > s.first && (n == 0 || m.offset-s.marks[n-1].offset >= limit/marksPerStream) {
+		s.marks = append(s.marks, m)
+	}
 }
 
 // excess returns a position before which entries can go, leaving limit bytes.
@@ -181,8 +213,7 @@ func checkXadd(args [][]byte) error {
 	return nil
 }
 
-// xadd does nothing but have an entry, as every write does. It runs once all before it
-// are settled, so that entry is the next.
+// xadd does nothing but have an entry, as every write does.
 func xadd(c *call) error { return c.replyBulk(appendID(nil, c.op.machine.stream.last+1)) }
 
 func appendID(dst []byte, position uint64) []byte {
@@ -205,7 +236,8 @@ func (t trim) Settle(changes []machine.Mutation) []machine.Mutation {
 	for len(s.marks) > 0 && s.marks[0].position <= s.first {
 		s.marks = s.marks[1:]
 	}
-	return append(changes, dropRecords(recordEntry, old, s.first))
+	oldest := machine.Mutation{Space: machine.Records, Key: appendNumber(nil, recordOldest, 0), Value: binary.BigEndian.AppendUint64(nil, s.first)}
+	return append(changes, dropRecords(recordEntry, old, s.first), oldest)
 }
 
 // A barrier starts a read of the stream or of all keys. Any write acknowledged before it began

@@ -71,6 +71,7 @@ func TestRejects(t *testing.T) {
 		"read overtakes its pipeline": {kind: WrongAnswer, ops: []Op{setA, behind(0, done(0, 1, "GET k", absent))}},
 		"refused write seen":          {kind: WrongAnswer, ops: []Op{refused(0, "SET k a"), done(2, 3, "GET k", bulk("a"))}},
 		"refused write logged":        {kind: BrokenLog, ops: []Op{refused(0, "SET k a")}, log: logOf("SET k a")},
+		"entry with another result":   {kind: BrokenLog, ops: []Op{setA}, log: []Entry{{Position: 1, Args: setA.Args, Result: "$-1\r\n"}}},
 		"write that nobody sent":      {kind: BrokenLog, ops: []Op{setA}, log: logOf("SET k a", "DEL k")},
 		"token on another command":    {kind: BrokenLog, ops: []Op{unknown(0, "ONCE t SET k a")}, log: logOf("ONCE t SET k b")},
 		"log against real time":       {kind: BrokenLog, ops: []Op{setA, setB}, log: logOf("SET k b", "SET k a")},

@@ -34,7 +34,11 @@ func complete(ops []Op, log []Entry) ([]Op, []Entry, Result) {
 			e.Token = fmt.Sprint("expiry at ", e.Position)
 			ops = append(ops, Op{Node: "the leader", Args: slices.Concat([]string{"ONCE", e.Token}, e.Args), Outcome: Unknown})
 		case e.Args[0] == "XADD":
-			appended[bulk(fmt.Sprint(e.Position, "-0"))] = identity(e.Token, e.Args)
+			id := bulk(fmt.Sprint(e.Position, "-0"))
+			appended[id] = identity(e.Token, e.Args)
+			if e.Result == id {
+				e.Result = replyOK
+			}
 		}
 	}
 	for i := range ops {

@@ -15,7 +15,8 @@ type Entry struct {
 	Args     []string // without the ONCE prefix
 	Effects  string   // the writes of its scripts, as a client would send them
 	Token    string
-	Time     int64 // in milliseconds, by the clock of the node that took it
+	Time     int64  // in milliseconds, by the clock of the node that took it
+	Result   string // its reply in RESP2, or empty if that is not known
 }
 
 func (e Entry) String() string {
@@ -32,7 +33,7 @@ func (e Entry) String() string {
 // Equal reports whether two replicas may both hold these entries.
 func (e Entry) Equal(other Entry) bool {
 	return e.Position == other.Position && e.Hash == other.Hash && e.Token == other.Token && e.Time == other.Time &&
-		e.Effects == other.Effects && slices.Equal(e.Args, other.Args)
+		e.Effects == other.Effects && e.Result == other.Result && slices.Equal(e.Args, other.Args)
 }
 
 // MergeLogs checks that each replica's entries are consecutive and that the
@@ -199,6 +200,9 @@ func (t *twins) checkSent(ops []Op) Result {
 func (t *twins) place(ops []Op) Result {
 	positions, turns := map[string][]uint64{}, map[string][]turn{}
 	for _, entry := range t.entries {
+		if entry.Result != "" && canonical(entry.Result) != entry.reply {
+			return violation(BrokenLog, ops, nil, "the log says that %v had the result %q, but replaying it gives %q", entry.Entry, entry.Result, entry.reply)
+		}
 		positions[entry.reply] = append(positions[entry.reply], entry.Position)
 		if entry.left != nil {
 			turns[entry.reply] = append(turns[entry.reply], entry.turn)

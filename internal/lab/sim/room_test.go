@@ -177,13 +177,7 @@ func streamLength(w *World) int {
 	return savedStreamLength(w.AwaitLeader())
 }
 
-func savedStreamLength(n *Node) (entries int) {
-	n.process.store.Scan(machine.Records, []byte("s"), []byte("t"), func(_, _ []byte) bool {
-		entries++
-		return true
-	})
-	return entries
-}
+func savedStreamLength(n *Node) int { return len(n.stream()) }
 
 // overwrite adds a hundred entries of about 1 kB to the stream. They are off the record, since
 // the checker would look for them there.

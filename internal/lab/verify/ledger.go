@@ -176,6 +176,6 @@ func parseEntry(item reply) (entry history.Entry, ok bool) {
 	}
 	position, idErr := strconv.ParseUint(strings.TrimSuffix(item.items[0].text, "-0"), 10, 64)
 	command, err := readReply(bufio.NewReaderSize(strings.NewReader(fields["command"]), 16))
-	entry = history.Entry{Position: position, Hash: fields["hash"], Args: command.texts(), Token: fields["token"]}
+	entry = history.Entry{Position: position, Hash: fields["hash"], Args: command.texts(), Token: fields["token"], Result: fields["result"]}
 	return entry, idErr == nil && err == nil && entry.Hash != ""
 }

@@ -1,0 +1,189 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/perchdb/perch/internal/data/migrate"
+	"github.com/perchdb/perch/internal/machine"
+)
+
+// One record holds the entries that one slot has added to the stream. It is saved under the position
+// of its last, so a seek finds the record with a given position.
+//
+//	+--------------+-----------+----------+-------------------+----------------+
+//	| streamFormat | offset:64 | count:32 | preceding hash:128 | entry, entry… |
+//	+--------------+-----------+----------+-------------------+----------------+
+//
+// offset is the size of all records before it. An entry's hash is the XXH3 of the one before and
+// of its body, and readers work it out again. Each of an entry's fields follows its length:
+//
+//	+-------+------+--------------------+------------------------------+
+//	| flags | body | result, if flagged | the changed keys, if flagged |
+//	+-------+------+--------------------+------------------------------+
+const (
+	streamFormat = 1
+
+	hashSize         = 16
+	streamCountAt    = 1 + 8
+	streamHeaderSize = streamCountAt + 4 + hashSize
+)
+
+// The flags of an entry. One with neither of the first two has no result: see op.keepsResult.
+// One with none of the others changed no key.
+const (
+	resultIsOK byte = 1 << iota
+	resultFollows
+	changedOperand // the first after the command's name, and no other key
+	changedEveryKey
+	changedKeysFollow
+)
+
+// maxResult bounds an entry's result. A few bytes of command may have megabytes of reply.
+const maxResult = 1 << 10
+
+// A write is what a command leaves in the stream.
+type write struct {
+	body    []byte
+	result  []byte // its reply, or nil
+	changes []change
+	flushes bool
+}
+
+func (w *write) appendTo(record []byte) []byte {
+	at := len(record)
+	record = appendField(append(record, 0), w.body)
+	var flags byte
+	switch {
+	case bytes.Equal(w.result, sharedOK):
+		flags = resultIsOK
+	case w.result != nil:
+		flags = resultFollows
+		record = appendField(record, shortResult(w.result))
+	}
+	switch {
+	case w.flushes:
+		flags |= changedEveryKey
+	case len(w.changes) == 1 && bytes.Equal(w.changes[0].key, firstOperand(w.body)):
+		flags |= changedOperand
+	case len(w.changes) > 0:
+		flags |= changedKeysFollow
+		record = appendChangedKeys(record, w.changes)
+	}
+	record[at] = flags
+	return record
+}
+
+// shortResult keeps the start of an error that is too long, and nothing of any other such reply.
+func shortResult(reply []byte) []byte {
+	switch {
+	case len(reply) <= maxResult:
+		return reply
+	case reply[0] == '-':
+		return append(bytes.Clone(reply[:maxResult-2]), "\r\n"...)
+	}
+	return nil
+}
+
+func firstOperand(body []byte) []byte {
+	_, rest := cutTimeAndToken(body)
+	_, rest, _ = cutField(rest)
+	operand, _, _ := cutField(rest)
+	return operand
+}
+
+func appendChangedKeys(record []byte, changes []change) []byte {
+	var room [binary.MaxVarintLen64]byte
+	size := 0
+	for i := range changes {
+		size += binary.PutUvarint(room[:], uint64(len(changes[i].key))) + len(changes[i].key)
+	}
+	record = binary.AppendUvarint(record, uint64(size))
+	for i := range changes {
+		record = appendField(record, changes[i].key)
+	}
+	return record
+}
+
+// A runningHash is that of the stream through some entry.
+type runningHash struct {
+	sum   [hashSize]byte
+	input []byte // scratch
+}
+
+func (h *runningHash) add(body []byte) {
+	h.input = append(append(h.input[:0], h.sum[:]...), body...)
+	h.sum = xxh3.Hash128(h.input).Bytes()
+	if cap(h.input) > keptScratch {
+		h.input = nil
+	}
+}
+
+// A savedEntry is an entry as it is read back. It points into its record.
+type savedEntry struct {
+	position uint64
+	hash     runningHash
+	body     []byte
+	result   []byte // nil if it has none, and empty if that was too long
+
+	flags byte
+	keys  []byte // if they follow
+
+	offset, end uint64 // the size of the stream before it, and through it
+}
+
+// scanEntries visits the saved entries from a position on. The oldest record may have some that are trimmed.
+func scanEntries(state machine.Scanner, from uint64, visit func(*savedEntry) bool) {
+	var e savedEntry
+	scanRecords(state, recordEntry, from, func(last uint64, record []byte) bool {
+		if old, isOld := migrate.ParseStreamEntry(record); isOld {
+			e.position, e.offset, e.hash.sum, e.body = last, old.Offset, old.Hash, old.Body
+			e.end = e.offset + uint64(len(record))
+			return visit(&e)
+		}
+		e.end = numberOf(record) + streamHeaderSize
+		e.position = last - uint64(binary.BigEndian.Uint32(record[streamCountAt:]))
+		e.hash.sum = [hashSize]byte(record[streamHeaderSize-hashSize:])
+		for rest := record[streamHeaderSize:]; len(rest) > 0; {
+			if rest = e.cutNext(rest); e.position >= from && !visit(&e) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// cutNext moves on to the entry at the start of some bytes, and returns those after it.
+func (e *savedEntry) cutNext(b []byte) (rest []byte) {
+	e.flags, e.result, e.keys = b[0], nil, nil
+	e.body, rest, _ = cutField(b[1:])
+	e.position++
+	e.hash.add(e.body)
+	if e.flags&resultIsOK != 0 {
+		e.result = sharedOK
+	}
+	if e.flags&resultFollows != 0 {
+		e.result, rest, _ = cutField(rest)
+	}
+	if e.flags&changedKeysFollow != 0 {
+		e.keys, rest, _ = cutField(rest)
+	}
+	e.offset = e.end
+	e.end += uint64(len(b) - len(rest))
+	return rest
+}
+
+// changedKeys says every key for a FLUSHALL. It gives none for an entry that an earlier release saved.
+func (e *savedEntry) changedKeys() (keys [][]byte, every bool) {
+	if e.flags&changedOperand != 0 {
+		keys = append(keys, firstOperand(e.body))
+	}
+	for rest := e.keys; len(rest) > 0; {
+		var key []byte
+		key, rest, _ = cutField(rest)
+		keys = append(keys, key)
+	}
+	return keys, e.flags&changedEveryKey != 0
+}
