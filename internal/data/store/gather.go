@@ -125,6 +125,9 @@ func (g *gatherer) noteChanges(count int) {
 // the disk is nearly full, since writes are refused by what is free now.
 func (g *gatherer) isWanted() bool {
 	s := g.store
+	if s.options.setSize() == 0 {
+		return false
+	}
 	if g.state.saved.Load() == nil || s.Room() != machine.Ample || s.IsTight() {
 		return false
 	}

@@ -444,6 +444,15 @@ func TestAStoreThatFallsIdleWritesItsSetAndFreesTheMemory(t *testing.T) {
 	})
 }
 
+func TestAStoreTooSmallToGatherTakesAnEmptySaveAfterABurst(t *testing.T) {
+	d := start(t, testOptions(vfs.NewMem())).found()
+	g := &d.state().gatherer
+	g.mu.Lock()
+	g.noteChanges(maxExcess)
+	g.mu.Unlock()
+	must(t, d.SaveState([]*machine.Save{{Checkpoint: &wire.Checkpoint{Cluster: 1, Slot: 2}}}))
+}
+
 func TestNothingIsGatheredOnADiskThatIsNearlyFull(t *testing.T) {
 	d := start(t, gatherOptions(&smallDisk{FS: vfs.NewMem()})).found()
 	if d.fill(10, 10); !d.state().gatherer.isEmpty() {
