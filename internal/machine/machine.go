@@ -104,6 +104,9 @@ type Quote interface {
 	User() User
 	Size() int // in bytes
 
+	// Bytes returns the command. Commit changes only its first few.
+	Bytes() []byte
+
 	// NeedsRoom returns how full the disks may be for the command to be taken.
 	NeedsRoom() Room
 

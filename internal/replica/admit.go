@@ -72,15 +72,25 @@ type intake struct {
 }
 
 // A line is one user's waiting commands, oldest first. Those that wait a round trip for other
-// nodes to load their keys have a line apart, so that the user's other connections go on.
+// nodes, to load their keys or take their parcel, have a line apart, so that the user's other connections go on.
 type line struct {
 	user        admission.User
-	isApart     bool
+	awaits      awaited
+	hadParcel   bool
 	tickets     []*ticket
 	connections map[uint64]int // how many tickets each has
 
 	unloaded []*ticket // those whose loads have not begun, and some that have left since
 }
+
+// awaited is what the first command of a line waited for.
+type awaited uint8
+
+const (
+	ownNode awaited = iota
+	farLoads
+	farParcel
+)
 
 // A ticket follows a client's command from its arrival until it starts.
 type ticket struct {
@@ -96,6 +106,7 @@ type ticket struct {
 
 	isUnloaded bool // its loads have yet to begin
 	loads      loadWait
+	parcel     *wire.Digest // nil unless it was sent ahead
 
 	excess   int // as last estimated
 	reserved int
@@ -143,8 +154,7 @@ func (r *Replica) take(t *ticket) {
 		}
 	}
 	isReady := estimate.Known && t.isLoaded(r) && !in.awaitsExpiry(t, true)
-	isApart := t.loads.request != nil
-	l := cmp.Or(in.lineWith(t.connection), in.lineOf(user, isApart))
+	l := cmp.Or(in.lineWith(t.connection), in.lineOf(user, t.awaits()))
 	if isReady && r.mayPass(t, l, admission.Excess(estimate.Work, t.size)) {
 		r.start(t, estimate)
 		if !t.read {
@@ -153,14 +163,34 @@ func (r *Replica) take(t *ticket) {
 		return
 	}
 	if l == nil {
-		l = &line{user: user, isApart: isApart, connections: map[uint64]int{}}
+		l = &line{user: user, awaits: t.awaits(), connections: map[uint64]int{}}
 		in.lines = append(in.lines, l)
 	}
 	t.quote.Shelve()
 	in.push(l, t)
 }
 
-func (t *ticket) isLoaded(r *Replica) bool { return !t.isUnloaded && t.loads.isOver(r) }
+func (t *ticket) isLoaded(r *Replica) bool {
+	return !t.isUnloaded && t.loads.isOver(r) && !t.awaitsParcel(r)
+}
+
+func (t *ticket) awaits() awaited {
+	switch {
+	case t.parcel != nil:
+		return farParcel
+	case t.loads.request != nil:
+		return farLoads
+	}
+	return ownNode
+}
+
+// timeout returns how long the line's commands may wait. One with a parcel must not be refused for that, nor those behind it.
+func (l *line) timeout() time.Duration {
+	if l.hadParcel {
+		return parcelPatience + 2*beat
+	}
+	return lineTimeout
+}
 
 // mayPass reports whether a command may start ahead of its user's line, which may be nil.
 func (r *Replica) mayPass(t *ticket, l *line, excess int) bool {
@@ -384,7 +414,7 @@ func (r *Replica) advanceLine(l *line) {
 // expireLine refuses the commands that have waited too long. With each go all that wait
 // behind it on its connection, since a client may send its whole pipeline again.
 func (r *Replica) expireLine(l *line) {
-	if len(l.tickets) == 0 || r.now.Mono < l.tickets[0].arrived+lineTimeout {
+	if len(l.tickets) == 0 || r.now.Mono < l.tickets[0].arrived+l.timeout() {
 		return
 	}
 	cause := errCostly
@@ -395,7 +425,7 @@ func (r *Replica) expireLine(l *line) {
 	broken := map[uint64]bool{}
 	l.tickets = slices.DeleteFunc(l.tickets, func(t *ticket) bool {
 		// Going a beat early saves a walk along the line in every flush.
-		if r.now.Mono+beat < t.arrived+lineTimeout && !broken[t.connection] {
+		if r.now.Mono+beat < t.arrived+l.timeout() && !broken[t.connection] {
 			return false
 		}
 		broken[t.connection] = t.connection != 0
@@ -414,9 +444,9 @@ func (in *intake) awaitsExpiry(t *ticket, hasJustCome bool) bool {
 	return t.quote.AwaitsExpiry(hasJustCome) && !in.accounts.IsLight(t.quote.User())
 }
 
-func (in *intake) lineOf(user admission.User, isApart bool) *line {
+func (in *intake) lineOf(user admission.User, awaits awaited) *line {
 	for _, l := range in.lines {
-		if l.user == user && l.isApart == isApart {
+		if l.user == user && l.awaits == awaits {
 			return l
 		}
 	}
@@ -438,6 +468,7 @@ func (in *intake) push(l *line, t *ticket) {
 	if t.isUnloaded {
 		l.unloaded = append(l.unloaded, t)
 	}
+	l.hadParcel = l.hadParcel || t.parcel != nil
 	l.connections[t.connection]++
 	in.count++
 	in.bytes += t.size

@@ -149,6 +149,8 @@ func (q *quote) User() admission.User { return meteredUser(q.command) }
 
 func (q *quote) Size() int { return len(q.command) }
 
+func (q *quote) Bytes() []byte { return q.command }
+
 // parse is put off, since a command may be refused for its user alone.
 func (q *quote) parse() {
 	if q.staged == nil {

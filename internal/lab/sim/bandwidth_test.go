@@ -16,6 +16,9 @@ func (w *World) narrowLinks(links Links, rate int) (mend func()) {
 	return w.Intercept(w.narrowing(links, rate))
 }
 
+// isBulk reports whether a narrow link holds a message back. Here parcels share the log's queue, though real lanes take turns.
+func isBulk(m *wire.Message) bool { return m.Body.Lane() == wire.LogLane || is[*wire.Parcel](m) }
+
 // narrowing gives the log's lane of each link so many bytes a second. As in package
 // transport, messages queue for it in order, and are dropped once the queue is full.
 func (w *World) narrowing(links Links, rate int) Filter {
@@ -23,7 +26,7 @@ func (w *World) narrowing(links Links, rate int) Filter {
 	takes := func(bytes int) time.Duration { return time.Duration(bytes) * time.Second / time.Duration(rate) }
 	freeAt := map[*Link]time.Duration{}
 	return func(from, to *Node, m *wire.Message) (bool, time.Duration) {
-		if m.Body.Lane() != wire.LogLane || !slices.Contains(links, from.Link(to)) {
+		if !isBulk(m) || !slices.Contains(links, from.Link(to)) {
 			return false, 0
 		}
 		wait := max(freeAt[from.Link(to)]-w.Now(), 0)

@@ -221,7 +221,7 @@ func TestAVoterBehindABurstKeepsItsLink(t *testing.T) {
 func (w *World) queueUplinks(rate int) {
 	freeAt := map[*Node]time.Duration{}
 	w.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
-		if m.Body.Lane() != wire.LogLane {
+		if !isBulk(m) {
 			return false, 0
 		}
 		freeAt[from] = max(freeAt[from], w.Now()) + time.Duration(m.Weight())*time.Second/time.Duration(rate)
@@ -255,11 +255,13 @@ func (c *trial) sendBurst() {
 	}
 }
 
-// A real queue that overflows drops packets of every lane, and each lane stops until they are sent again.
+// A real queue that overflows drops packets of every lane, and over TCP each lane stops until they are sent again.
+// Package datagram has TestABurstThatOverflowsALinkSilencesNoReports.
 func TestABurstThatOverflowsTheLinksCostsNoTakeover(t *testing.T) {
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newTrial(w, 0)
 		c.lighten(100 * ms)
+		c.Links().blockUDP()
 		c.queueLinks(From(c.Others(c.leader), c.Nodes()), narrowRate)
 		c.fillLinks(60)
 		c.leader.Outbound().Slow(400*ms, wire.LogLane)
@@ -319,6 +321,7 @@ func TestABurstThatSilencesALinkIsNotSentRound(t *testing.T) {
 func TestABurstExcusesNoLeaderWhoseLinksAreNarrowest(t *testing.T) {
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newBulkTrial(w)
+		c.Links().blockUDP()
 		c.queueLinks(c.leader.Outbound(), 512<<10)
 		c.sendBurst()
 		c.Await("the leader is replaced", 3*time.Second, func() bool { return c.Counters().Ballots > c.before.Ballots })

@@ -13,6 +13,9 @@ import (
 type Link struct {
 	Faults
 
+	// BlocksUDP leaves the link to TCP, where a lane stops until a lost packet has been sent again. Mend leaves it as it is.
+	BlocksUDP bool
+
 	from, to *Node
 	held     []*wire.Message           // kept back by a cut that holds
 	clearAt  [wire.Lanes]time.Duration // when the lane's last ordered message arrives
@@ -34,9 +37,6 @@ type Faults struct {
 
 	// PacketLoss is the share of packets that are lost. See packets.go for what that costs.
 	PacketLoss float64
-
-	// BlocksUDP leaves the link to TCP, where a lane stops until a lost packet has been sent again.
-	BlocksUDP bool
 
 	// FirstWindow, if set, blocks UDP too. It is how many bytes a lane that has been quiet may carry
 	// in a round trip. That doubles for as long as it is used, as in TCP's slow start.

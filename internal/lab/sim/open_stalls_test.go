@@ -14,16 +14,7 @@ import (
 
 // The lanes here start with small windows, as on a system without BBR. Package lab/takeover tests them with it.
 func TestLeaderPausesBehindALargeValue(t *testing.T) {
-	knownbug.Shows(t, "large-value-breaks-promise-5", "too slow: resume", func(t *testing.T) {
-		scenario(t, Options{Geography: "kestrel"}, func(w *World) {
-			c := newColdTrial(w)
-			c.Node("apn-1").send("SET", "large", strings.Repeat("v", 1_000_000))
-			c.Run(50 * ms)
-			c.mark()
-			c.leader.Pause()
-			c.mustResume(c.leader)
-		})
-	})
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) { pauseLeaderBehindAValue(w, 1_000_000) })
 }
 
 func TestLeaderPausesWhilePacketsAreLost(t *testing.T) {
@@ -109,18 +100,27 @@ func TestFarLeaderPausesJustAfterItsBackupTurnedALittleSlow(t *testing.T) {
 	})
 }
 
-// Voters take the silence for lost packets at first, and the next leader must send the burst again.
 func TestLeaderPausesBehindABurstOnNarrowLinks(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, pauseLeaderBehindABurst)
+}
+
+// Voters take the silence for lost packets at first.
+func TestLeaderPausesBehindABurstOverTCP(t *testing.T) {
 	knownbug.Shows(t, "one-pause-stops-writes-for-minutes", "too slow: resume", func(t *testing.T) {
 		scenario(t, Options{Geography: "kestrel"}, func(w *World) {
-			c := newNarrowTrial(w, 60)
-			c.sendBurst()
-			c.Run(300 * ms)
-			c.mark()
-			c.leader.Pause()
-			c.mustResume(c.leader)
+			w.Links().blockUDP()
+			pauseLeaderBehindABurst(w)
 		})
 	})
+}
+
+func pauseLeaderBehindABurst(w *World) {
+	c := newNarrowTrial(w, 60)
+	c.sendBurst()
+	c.Run(300 * ms)
+	c.mark()
+	c.leader.Pause()
+	c.mustResume(c.leader)
 }
 
 // The log shows no progress until a whole entry has come. The detour is as narrow, and carries the entry again.
@@ -201,4 +201,20 @@ func TestLeaderPausesBesideAVeryFarBackup(t *testing.T) {
 			c.mustResume(c.leader, backup)
 		})
 	})
+}
+
+// The value is too small for a parcel, and takes these connections six round trips.
+func TestLeaderPausesBehindAMiddlingValueOverTCP(t *testing.T) {
+	knownbug.Shows(t, "large-value-breaks-promise-5", "too slow: resume", func(t *testing.T) {
+		scenario(t, Options{Geography: "kestrel"}, func(w *World) { pauseLeaderBehindAValue(w, 400_000) })
+	})
+}
+
+func pauseLeaderBehindAValue(w *World, size int) {
+	c := newColdTrial(w)
+	c.Node("apn-1").send("SET", "large", strings.Repeat("v", size))
+	c.Run(50 * ms)
+	c.mark()
+	c.leader.Pause()
+	c.mustResume(c.leader)
 }

@@ -172,8 +172,12 @@ func (ls Links) lose(share float64) {
 	ls.Set("packet loss", func(l *Link) { l.PacketLoss = share })
 }
 
-func (ls Links) loseOverTCP(share float64) {
+func (ls Links) blockUDP() {
 	ls.Set("UDP is blocked", func(l *Link) { l.BlocksUDP = true })
+}
+
+func (ls Links) loseOverTCP(share float64) {
+	ls.blockUDP()
 	ls.lose(share)
 }
 

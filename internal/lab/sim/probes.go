@@ -41,11 +41,14 @@ func (w *World) probeVoters(before, after *wire.Checkpoint) {
 func (w *World) probeMessage(m *wire.Message) {
 	switch b := m.Body.(type) {
 	case *wire.Append:
+		w.probeIf(omitsTail(m, b.Entries), "the log left out a tail")
 		w.probeIf(b.Trimmed, "log trimmed under a peer")
 		w.probeIf(m.Via != "" && len(b.Entries) > 0, "log sent through a peer")
 	case *wire.Promise:
+		w.probeIf(omitsTail(m, b.Entries), "a promise left out a tail")
 		w.probePromise(b, w.Node(m.From.Node))
 	case *wire.Submit:
+		w.probeIf(len(m.Omitted) > 0, "writes left out their parcel")
 		w.probeIf(b.Passed, "writes passed on after a handover")
 	case *wire.Report:
 		w.probeIf(b.GatheredThrough > 0 && len(b.Gathered) > 1, "receipts gathered")
@@ -65,4 +68,8 @@ func (w *World) probePromise(p *wire.Promise, from *Node) {
 		w.probeIf(e.Members != nil, "member change in a promised tail")
 		w.probeIf(e.Roster != nil, "roster change in a promised tail")
 	}
+}
+
+func omitsTail(m *wire.Message, entries []wire.Entry) bool {
+	return len(m.Omitted) > 0 && int(m.Omitted[0].Index) < len(entries) && len(entries[m.Omitted[0].Index].Command) == 0
 }

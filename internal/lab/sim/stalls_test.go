@@ -289,10 +289,15 @@ func newColdTrial(w *World) *trial {
 	return c
 }
 
-func TestOneLargeValueUnseatsNoLeader(t *testing.T) {
+func TestOneLargeValueUnseatsNoLeader(t *testing.T) { unseatsNoLeader(t, 1_000_000) }
+
+// This one is too small for a parcel.
+func TestOneMiddlingValueUnseatsNoLeader(t *testing.T) { unseatsNoLeader(t, 500_000) }
+
+func unseatsNoLeader(t *testing.T, valueSize int) {
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newColdTrial(w)
-		c.Node("apn-1").set("large", strings.Repeat("v", 1_000_000))
+		c.Node("apn-1").set("large", strings.Repeat("v", valueSize))
 		c.keepsWriting(c.Nodes(), time.Second, 2500*ms)
 		if c.Counters().Ballots > c.before.Ballots {
 			c.Failf("too slow: a healthy leader was replaced")

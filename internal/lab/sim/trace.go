@@ -56,6 +56,9 @@ func (w *World) traceMessage(at *Node, verb string, peer *Node, m *wire.Message)
 	if m.Via != "" {
 		route = fmt.Sprintf(" (%s to %s)", m.From.Node, m.To)
 	}
+	if len(m.Omitted) > 0 {
+		route += fmt.Sprintf(" (%d omitted)", len(m.Omitted))
+	}
 	w.trace(at.Name, "%s %s%s %s", verb, peer, route, describe(m.Body))
 }
 

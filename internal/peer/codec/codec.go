@@ -64,6 +64,7 @@ func (s *Stream) Parse(data []byte) (*wire.Message, error) {
 	return &wire.Message{
 		Cluster: p.Cluster, From: unpackPeer(p.From),
 		To: wire.NodeID(p.To), Via: wire.NodeID(p.Via), Then: wire.NodeID(p.Then), Log: s.unpackLog(&p), Body: body,
+		Omitted: unpackOmissions(p.Omitted),
 	}, nil
 }
 

@@ -12,6 +12,7 @@ import (
 func (s *Stream) packMessage(m *wire.Message, room *entryRoom) *pb.Message {
 	p := &pb.Message{Cluster: m.Cluster, From: packPeer(m.From), To: string(m.To), Via: string(m.Via), Then: string(m.Then)}
 	s.packLog(p, m.Log)
+	p.Omitted = packOmissions(m.Omitted)
 	switch b := m.Body.(type) {
 	case *wire.Report:
 		if repeats(b.Owes, s.owes) {
@@ -42,6 +43,10 @@ func (s *Stream) packMessage(m *wire.Message, room *entryRoom) *pb.Message {
 		p.Body = &pb.Message_Echo{Echo: packEcho(b)}
 	case *wire.Sounding:
 		p.Body = &pb.Message_Sounding{Sounding: &pb.Sounding{Sent: int64(b.Sent), Ballast: b.Ballast, Returned: b.Returned}}
+	case *wire.Parcel:
+		p.Body = &pb.Message_Parcel{Parcel: &pb.Parcel{Body: b.Body}}
+	case *wire.ParcelHeld:
+		p.Body = &pb.Message_ParcelHeld{ParcelHeld: &pb.ParcelHeld{Digest: b.Digest[:]}}
 	case *wire.Listing:
 		p.Body = &pb.Message_Listing{Listing: packListing(b)}
 	case *wire.Proof:
@@ -92,6 +97,10 @@ func (s *Stream) unpackBody(p *pb.Message) wire.Body {
 		return unpackEcho(b.Echo)
 	case *pb.Message_Sounding:
 		return &wire.Sounding{Sent: time.Duration(b.Sounding.Sent), Ballast: orNil(b.Sounding.Ballast), Returned: b.Sounding.Returned}
+	case *pb.Message_Parcel:
+		return &wire.Parcel{Body: orNil(b.Parcel.Body)}
+	case *pb.Message_ParcelHeld:
+		return &wire.ParcelHeld{Digest: unpackDigest(b.ParcelHeld.Digest)}
 	case *pb.Message_Listing:
 		return unpackListing(b.Listing)
 	case *pb.Message_Proof:

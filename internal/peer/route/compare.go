@@ -95,7 +95,7 @@ func (r *Router) onComparison(now time.Duration, from *Node, m *wire.Sounding, l
 	c.wider = float64(len(m.Ballast)) > copies*clearlyWider*load.rateToBeat()*took.Seconds()
 	if c.wider {
 		r.Log.Info("the leader's link is full, and another voter's is clearly wider", "peer", from.Name)
-	} else if c.tries < comparisonTries && r.gauge.isFull(now, load) {
+	} else if c.tries < comparisonTries && !from.reading.Datagrams && r.gauge.isFull(now, load) {
 		r.probeRival(now, load)
 	}
 }

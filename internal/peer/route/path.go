@@ -23,7 +23,7 @@ const (
 	// One lost packet makes a link seem full for up to this long. That must not delay a takeover.
 	lossRepair = 250 * time.Millisecond
 
-	// A full link loses packets, and each loss may stop all its lanes for this long.
+	// A full link loses packets, and over TCP each loss may stop all its lanes for this long.
 	lossStall = 300 * time.Millisecond
 
 	// A burst has queued this many times what the log would have at its best rate.
@@ -89,7 +89,8 @@ type gauge struct {
 func (r *Router) Path(now time.Duration, leader *Node, load Load) Path {
 	g := &r.gauge
 	path := Path{Queue: max(r.SlowStart(now), g.backlogDelay(now, load), largeWriteDelay(leader, load))}
-	if g.isFull(now, load) && g.fullFor > lossRepair {
+	// Over datagrams, a lost report holds up no other.
+	if !leader.reading.Datagrams && g.isFull(now, load) && g.fullFor > lossRepair {
 		path.Stall = lossStall
 	}
 	return path

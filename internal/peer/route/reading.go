@@ -44,3 +44,14 @@ func (n *Node) IsSendingLargeMessage(now time.Duration) bool {
 	a := n.arrival
 	return a.bytes >= largeMessage && float64(a.bytes) >= minRate*(now-a.since).Seconds()
 }
+
+// LastSignOfLife returns when n was last seen to be running, given when its last message came.
+//
+// The log may come out of a full link's queue long after its sender has stopped. Over datagrams,
+// reports wait behind nothing, so only they count. Over TCP any one lane may stop for a lost packet.
+func (n *Node) LastSignOfLife(heard time.Duration) time.Duration {
+	if n.reading.Datagrams {
+		return n.spokeAt
+	}
+	return heard
+}

@@ -54,6 +54,7 @@ type Node struct {
 	submitsBy     Detour // the way back along that of its latest write or probe
 	detoursTested int
 
+	spokeAt           time.Duration // when it was last heard on the control lane
 	heardDirectly     time.Duration
 	oldSeq, recentSeq uint64 // the number of its latest report at each of the last two calls of AgeReports
 
@@ -85,7 +86,11 @@ func (n *Node) Hear(now time.Duration, m *wire.Message, silence time.Duration) {
 	if _, ok := m.Body.(*wire.Submit); ok {
 		n.submitsBy = Back(m)
 	}
-	if m.Via == "" && m.Body.Lane() == wire.LogLane {
+	lane := m.Body.Lane()
+	if lane == wire.ControlLane {
+		n.spokeAt = now
+	}
+	if m.Via == "" && lane == wire.LogLane {
 		n.arrival = arrival{since: now, isFresh: true}
 	}
 	if m.Via == "" && n.showsDirectWay(m, now-silence) {

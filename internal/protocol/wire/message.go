@@ -22,6 +22,9 @@ type Message struct {
 	Log ChosenLog
 
 	Body Body
+
+	// Omitted lists the commands of Body that are not whole, in order.
+	Omitted []Omission
 }
 
 // ChosenLog names a node's chosen log, and every start of it: see package lineage.
@@ -68,7 +71,7 @@ func (m *Message) LastHop(self NodeID) NodeID {
 
 // Weight is roughly the memory that m keeps alive.
 func (m *Message) Weight() int {
-	weight := 256
+	weight := 256 + 40*len(m.Omitted)
 	var entries []Entry
 	switch b := m.Body.(type) {
 	case *Append:
@@ -83,6 +86,8 @@ func (m *Message) Weight() int {
 		}
 	case *Sounding:
 		weight += len(b.Ballast)
+	case *Parcel:
+		weight += len(b.Body)
 	case *Query:
 		weight += len(b.Command)
 	case *Answer:

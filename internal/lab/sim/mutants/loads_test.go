@@ -25,7 +25,7 @@ func init() {
 			{"replica.intake.lineWith", `connection != 0`, `false`},
 		}},
 		{"loads/wide_commands_wait_apart", "sim.TestAWideCommandHoldsUpNoOtherConnectionOfItsUser", timing, []patch{
-			{"replica.Replica.take", `t.loads.request != nil`, `false`},
+			{"replica.ticket.awaits", `t.loads.request != nil`, `false`},
 		}},
 		{"loads/users_take_turns", "loader.TestUsersTakeTurns", unitTest, []patch{
 			{"loader.Queue.Take", `q.turn++`, ``},

@@ -36,5 +36,32 @@ func init() {
 		{"stalls/part_of_a_message_is_progress", "sim.TestOneHugeWriteCostsNoDetour", timing, []patch{
 			{"route.Node.IsSendingLargeMessage", `a.bytes >= largeMessage`, `false`},
 		}},
+		{"parcels/omitted_bytes_are_checked", "sim.TestOmittedBytesAreNotTakenFromAnotherBallot", fork, []patch{
+			{"parcel.Store.Restore", `sha256.Sum256(end) != o.Digest`, `end == nil`},
+		}},
+		{"parcels/missing_bytes_lose_the_message", "parcel.TestAParcelIsLeftOutOnlyForItsHolderAndOnlyForAWhile", unitTest, []patch{
+			{"parcel.Store.Restore", `sha256.Sum256(end) != o.Digest`, `end != nil && sha256.Sum256(end) != o.Digest`},
+		}},
+		{"parcels/sender_compares_the_bytes", "sim.TestTwoLargeValuesOfOneSizeAreNotMixedUp", wrongAnswer, []patch{
+			{"parcel.Store.heldEndOf", `bytes.HasSuffix(command, p.body)`, `len(command) == headSize+len(p.body)`},
+		}},
+		{"parcels/repeat_is_whole", "parcel.TestATailIsLeftOutOnlyOnce", unitTest, []patch{
+			{"parcel.Tail.spend", `t.after = slot`, ``},
+		}},
+		{"parcels/large_value_goes_ahead", "sim.TestLeaderPausesBehindALargeValue", timing, []patch{
+			{"replica.ticket.awaitsParcel", `t.parcel == nil`, `true`},
+		}},
+		{"parcels/wait_is_no_reason_to_refuse", "sim.TestAConnectionKeepsItsOrderBehindAParcel", noProgress, []patch{
+			{"replica.line.timeout", `l.hadParcel`, `false`},
+		}},
+		{"parcels/tail_is_left_out", "sim.TestATakeoverDoesNotSendTheTailAgain", timing, []patch{
+			{"parcel.Tail.LeaveBallot", `peer.Lead.Ballot != ballot`, `true`},
+		}},
+		{"stalls/queued_log_is_no_sign_of_life", "sim.TestLeaderPausesBehindABurstOnNarrowLinks", timing, []patch{
+			{"route.Node.LastSignOfLife", `n.reading.Datagrams`, `false`},
+		}},
+		{"stalls/datagrams_excuse_no_silence", "sim.TestLeaderPausesBehindABurstOnNarrowLinks", timing, []patch{
+			{"route.Router.Path", `!leader.reading.Datagrams`, `true`},
+		}},
 	}...)
 }

@@ -1285,6 +1285,7 @@ type Message struct {
 	To                 string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	Via                string                 `protobuf:"bytes,4,opt,name=via,proto3" json:"via,omitempty"`
 	Then               string                 `protobuf:"bytes,90,opt,name=then,proto3" json:"then,omitempty"`
+	Omitted            []*Omission            `protobuf:"bytes,91,rep,name=omitted,proto3" json:"omitted,omitempty"`
 	Era                uint64                 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
 	Chosen             uint64                 `protobuf:"varint,41,opt,name=chosen,proto3" json:"chosen,omitempty"`
 	Lineage            []*Run                 `protobuf:"bytes,42,rep,name=lineage,proto3" json:"lineage,omitempty"`
@@ -1312,6 +1313,8 @@ type Message struct {
 	//	*Message_Listing
 	//	*Message_Fetch
 	//	*Message_Page
+	//	*Message_Parcel
+	//	*Message_ParcelHeld
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1380,6 +1383,13 @@ func (x *Message) GetThen() string {
 		return x.Then
 	}
 	return ""
+}
+
+func (x *Message) GetOmitted() []*Omission {
+	if x != nil {
+		return x.Omitted
+	}
+	return nil
 }
 
 func (x *Message) GetEra() uint64 {
@@ -1602,6 +1612,24 @@ func (x *Message) GetPage() *Page {
 	return nil
 }
 
+func (x *Message) GetParcel() *Parcel {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Parcel); ok {
+			return x.Parcel
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetParcelHeld() *ParcelHeld {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ParcelHeld); ok {
+			return x.ParcelHeld
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -1682,6 +1710,14 @@ type Message_Page struct {
 	Page *Page `protobuf:"bytes,51,opt,name=page,proto3,oneof"`
 }
 
+type Message_Parcel struct {
+	Parcel *Parcel `protobuf:"bytes,92,opt,name=parcel,proto3,oneof"`
+}
+
+type Message_ParcelHeld struct {
+	ParcelHeld *ParcelHeld `protobuf:"bytes,93,opt,name=parcel_held,json=parcelHeld,proto3,oneof"`
+}
+
 func (*Message_Report) isMessage_Body() {}
 
 func (*Message_Survey) isMessage_Body() {}
@@ -1719,6 +1755,10 @@ func (*Message_Listing) isMessage_Body() {}
 func (*Message_Fetch) isMessage_Body() {}
 
 func (*Message_Page) isMessage_Body() {}
+
+func (*Message_Parcel) isMessage_Body() {}
+
+func (*Message_ParcelHeld) isMessage_Body() {}
 
 type Report struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -3212,6 +3252,146 @@ func (x *Stop) GetSignature() *Signature {
 	return nil
 }
 
+type Omission struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Omission) Reset() {
+	*x = Omission{}
+	mi := &file_perch_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Omission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Omission) ProtoMessage() {}
+
+func (x *Omission) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Omission.ProtoReflect.Descriptor instead.
+func (*Omission) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Omission) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Omission) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+type Parcel struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Body          []byte                 `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Parcel) Reset() {
+	*x = Parcel{}
+	mi := &file_perch_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Parcel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Parcel) ProtoMessage() {}
+
+func (x *Parcel) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
+func (*Parcel) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Parcel) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+type ParcelHeld struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParcelHeld) Reset() {
+	*x = ParcelHeld{}
+	mi := &file_perch_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParcelHeld) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParcelHeld) ProtoMessage() {}
+
+func (x *ParcelHeld) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParcelHeld.ProtoReflect.Descriptor instead.
+func (*ParcelHeld) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ParcelHeld) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 type Sounding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sent          int64                  `protobuf:"varint,1,opt,name=sent,proto3" json:"sent,omitempty"`
@@ -3223,7 +3403,7 @@ type Sounding struct {
 
 func (x *Sounding) Reset() {
 	*x = Sounding{}
-	mi := &file_perch_proto_msgTypes[34]
+	mi := &file_perch_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +3415,7 @@ func (x *Sounding) String() string {
 func (*Sounding) ProtoMessage() {}
 
 func (x *Sounding) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[34]
+	mi := &file_perch_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +3428,7 @@ func (x *Sounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sounding.ProtoReflect.Descriptor instead.
 func (*Sounding) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{34}
+	return file_perch_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Sounding) GetSent() int64 {
@@ -3282,7 +3462,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_perch_proto_msgTypes[35]
+	mi := &file_perch_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3294,7 +3474,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[35]
+	mi := &file_perch_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3307,7 +3487,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{35}
+	return file_perch_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Query) GetId() uint64 {
@@ -3336,7 +3516,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_perch_proto_msgTypes[36]
+	mi := &file_perch_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3528,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[36]
+	mi := &file_perch_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3541,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{36}
+	return file_perch_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Answer) GetAsker() uint64 {
@@ -3404,7 +3584,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_perch_proto_msgTypes[37]
+	mi := &file_perch_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3416,7 +3596,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[37]
+	mi := &file_perch_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3429,7 +3609,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{37}
+	return file_perch_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Traffic) GetPeriod() int64 {
@@ -3470,7 +3650,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_perch_proto_msgTypes[38]
+	mi := &file_perch_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3482,7 +3662,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[38]
+	mi := &file_perch_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,7 +3675,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{38}
+	return file_perch_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Sample) GetKeys() [][]byte {
@@ -3630,13 +3810,14 @@ const file_perch_proto_rawDesc = "" +
 	"\x06budget\x18\x04 \x01(\x03R\x06budget\"3\n" +
 	"\aSession\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xe0\b\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xea\t\n" +
 	"\aMessage\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1f\n" +
 	"\x04from\x18\x02 \x01(\v2\v.perch.PeerR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x10\n" +
 	"\x03via\x18\x04 \x01(\tR\x03via\x12\x12\n" +
-	"\x04then\x18Z \x01(\tR\x04then\x12\x10\n" +
+	"\x04then\x18Z \x01(\tR\x04then\x12)\n" +
+	"\aomitted\x18[ \x03(\v2\x0f.perch.OmissionR\aomitted\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12\x16\n" +
 	"\x06chosen\x18) \x01(\x04R\x06chosen\x12$\n" +
 	"\alineage\x18* \x03(\v2\n" +
@@ -3666,7 +3847,10 @@ const file_perch_proto_rawDesc = "" +
 	"\x04stop\x18G \x01(\v2\v.perch.StopH\x00R\x04stop\x12*\n" +
 	"\alisting\x18\x1a \x01(\v2\x0e.perch.ListingH\x00R\alisting\x12$\n" +
 	"\x05fetch\x182 \x01(\v2\f.perch.FetchH\x00R\x05fetch\x12!\n" +
-	"\x04page\x183 \x01(\v2\v.perch.PageH\x00R\x04pageB\x06\n" +
+	"\x04page\x183 \x01(\v2\v.perch.PageH\x00R\x04page\x12'\n" +
+	"\x06parcel\x18\\ \x01(\v2\r.perch.ParcelH\x00R\x06parcel\x124\n" +
+	"\vparcel_held\x18] \x01(\v2\x11.perch.ParcelHeldH\x00R\n" +
+	"parcelHeldB\x06\n" +
 	"\x04body\"\xb6\x04\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1f\n" +
@@ -3814,7 +3998,15 @@ const file_perch_proto_rawDesc = "" +
 	"\x04Stop\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\x04R\x04slot\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12.\n" +
-	"\tsignature\x18\x03 \x01(\v2\x10.perch.SignatureR\tsignature\"T\n" +
+	"\tsignature\x18\x03 \x01(\v2\x10.perch.SignatureR\tsignature\"8\n" +
+	"\bOmission\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x1c\n" +
+	"\x06Parcel\x12\x12\n" +
+	"\x04body\x18\x01 \x01(\fR\x04body\"$\n" +
+	"\n" +
+	"ParcelHeld\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\"T\n" +
 	"\bSounding\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x18\n" +
 	"\aballast\x18\x02 \x01(\fR\aballast\x12\x1a\n" +
@@ -3848,7 +4040,7 @@ func file_perch_proto_rawDescGZIP() []byte {
 	return file_perch_proto_rawDescData
 }
 
-var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_perch_proto_goTypes = []any{
 	(*Peer)(nil),         // 0: perch.Peer
 	(*Ballot)(nil),       // 1: perch.Ballot
@@ -3884,11 +4076,14 @@ var file_perch_proto_goTypes = []any{
 	(*Distance)(nil),     // 31: perch.Distance
 	(*Proof)(nil),        // 32: perch.Proof
 	(*Stop)(nil),         // 33: perch.Stop
-	(*Sounding)(nil),     // 34: perch.Sounding
-	(*Query)(nil),        // 35: perch.Query
-	(*Answer)(nil),       // 36: perch.Answer
-	(*Traffic)(nil),      // 37: perch.Traffic
-	(*Sample)(nil),       // 38: perch.Sample
+	(*Omission)(nil),     // 34: perch.Omission
+	(*Parcel)(nil),       // 35: perch.Parcel
+	(*ParcelHeld)(nil),   // 36: perch.ParcelHeld
+	(*Sounding)(nil),     // 37: perch.Sounding
+	(*Query)(nil),        // 38: perch.Query
+	(*Answer)(nil),       // 39: perch.Answer
+	(*Traffic)(nil),      // 40: perch.Traffic
+	(*Sample)(nil),       // 41: perch.Sample
 }
 var file_perch_proto_depIdxs = []int32{
 	1,  // 0: perch.Lead.ballot:type_name -> perch.Ballot
@@ -3912,52 +4107,55 @@ var file_perch_proto_depIdxs = []int32{
 	10, // 18: perch.Checkpoint.signatures:type_name -> perch.Signature
 	13, // 19: perch.Checkpoint.milestones:type_name -> perch.Run
 	0,  // 20: perch.Message.from:type_name -> perch.Peer
-	13, // 21: perch.Message.lineage:type_name -> perch.Run
-	13, // 22: perch.Message.milestones:type_name -> perch.Run
-	17, // 23: perch.Message.report:type_name -> perch.Report
-	18, // 24: perch.Message.survey:type_name -> perch.Survey
-	20, // 25: perch.Message.renew:type_name -> perch.Renew
-	21, // 26: perch.Message.grant:type_name -> perch.Grant
-	22, // 27: perch.Message.promise:type_name -> perch.Promise
-	23, // 28: perch.Message.append:type_name -> perch.Append
-	26, // 29: perch.Message.rewind:type_name -> perch.Rewind
-	27, // 30: perch.Message.submit:type_name -> perch.Submit
-	29, // 31: perch.Message.echo:type_name -> perch.Echo
-	35, // 32: perch.Message.query:type_name -> perch.Query
-	36, // 33: perch.Message.answer:type_name -> perch.Answer
-	37, // 34: perch.Message.traffic:type_name -> perch.Traffic
-	17, // 35: perch.Message.brief_report:type_name -> perch.Report
-	34, // 36: perch.Message.sounding:type_name -> perch.Sounding
-	32, // 37: perch.Message.proof:type_name -> perch.Proof
-	33, // 38: perch.Message.stop:type_name -> perch.Stop
-	30, // 39: perch.Message.listing:type_name -> perch.Listing
-	24, // 40: perch.Message.fetch:type_name -> perch.Fetch
-	25, // 41: perch.Message.page:type_name -> perch.Page
-	2,  // 42: perch.Report.lead:type_name -> perch.Lead
-	0,  // 43: perch.Report.owes:type_name -> perch.Peer
-	0,  // 44: perch.Report.gathered:type_name -> perch.Peer
-	19, // 45: perch.Survey.links:type_name -> perch.Link
-	1,  // 46: perch.Promise.ballot:type_name -> perch.Ballot
-	4,  // 47: perch.Promise.entries:type_name -> perch.Entry
-	2,  // 48: perch.Append.lead:type_name -> perch.Lead
-	4,  // 49: perch.Append.entries:type_name -> perch.Entry
-	4,  // 50: perch.Page.entries:type_name -> perch.Entry
-	1,  // 51: perch.Rewind.ballot:type_name -> perch.Ballot
-	5,  // 52: perch.Submit.writes:type_name -> perch.Write
-	28, // 53: perch.Submit.probe:type_name -> perch.Probe
-	2,  // 54: perch.Echo.lead:type_name -> perch.Lead
-	28, // 55: perch.Echo.probe:type_name -> perch.Probe
-	31, // 56: perch.Listing.distances:type_name -> perch.Distance
-	10, // 57: perch.Proof.signatures:type_name -> perch.Signature
-	10, // 58: perch.Stop.signature:type_name -> perch.Signature
-	38, // 59: perch.Traffic.local:type_name -> perch.Sample
-	38, // 60: perch.Traffic.forwarded:type_name -> perch.Sample
-	38, // 61: perch.Traffic.writes:type_name -> perch.Sample
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	34, // 21: perch.Message.omitted:type_name -> perch.Omission
+	13, // 22: perch.Message.lineage:type_name -> perch.Run
+	13, // 23: perch.Message.milestones:type_name -> perch.Run
+	17, // 24: perch.Message.report:type_name -> perch.Report
+	18, // 25: perch.Message.survey:type_name -> perch.Survey
+	20, // 26: perch.Message.renew:type_name -> perch.Renew
+	21, // 27: perch.Message.grant:type_name -> perch.Grant
+	22, // 28: perch.Message.promise:type_name -> perch.Promise
+	23, // 29: perch.Message.append:type_name -> perch.Append
+	26, // 30: perch.Message.rewind:type_name -> perch.Rewind
+	27, // 31: perch.Message.submit:type_name -> perch.Submit
+	29, // 32: perch.Message.echo:type_name -> perch.Echo
+	38, // 33: perch.Message.query:type_name -> perch.Query
+	39, // 34: perch.Message.answer:type_name -> perch.Answer
+	40, // 35: perch.Message.traffic:type_name -> perch.Traffic
+	17, // 36: perch.Message.brief_report:type_name -> perch.Report
+	37, // 37: perch.Message.sounding:type_name -> perch.Sounding
+	32, // 38: perch.Message.proof:type_name -> perch.Proof
+	33, // 39: perch.Message.stop:type_name -> perch.Stop
+	30, // 40: perch.Message.listing:type_name -> perch.Listing
+	24, // 41: perch.Message.fetch:type_name -> perch.Fetch
+	25, // 42: perch.Message.page:type_name -> perch.Page
+	35, // 43: perch.Message.parcel:type_name -> perch.Parcel
+	36, // 44: perch.Message.parcel_held:type_name -> perch.ParcelHeld
+	2,  // 45: perch.Report.lead:type_name -> perch.Lead
+	0,  // 46: perch.Report.owes:type_name -> perch.Peer
+	0,  // 47: perch.Report.gathered:type_name -> perch.Peer
+	19, // 48: perch.Survey.links:type_name -> perch.Link
+	1,  // 49: perch.Promise.ballot:type_name -> perch.Ballot
+	4,  // 50: perch.Promise.entries:type_name -> perch.Entry
+	2,  // 51: perch.Append.lead:type_name -> perch.Lead
+	4,  // 52: perch.Append.entries:type_name -> perch.Entry
+	4,  // 53: perch.Page.entries:type_name -> perch.Entry
+	1,  // 54: perch.Rewind.ballot:type_name -> perch.Ballot
+	5,  // 55: perch.Submit.writes:type_name -> perch.Write
+	28, // 56: perch.Submit.probe:type_name -> perch.Probe
+	2,  // 57: perch.Echo.lead:type_name -> perch.Lead
+	28, // 58: perch.Echo.probe:type_name -> perch.Probe
+	31, // 59: perch.Listing.distances:type_name -> perch.Distance
+	10, // 60: perch.Proof.signatures:type_name -> perch.Signature
+	10, // 61: perch.Stop.signature:type_name -> perch.Signature
+	41, // 62: perch.Traffic.local:type_name -> perch.Sample
+	41, // 63: perch.Traffic.forwarded:type_name -> perch.Sample
+	41, // 64: perch.Traffic.writes:type_name -> perch.Sample
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_perch_proto_init() }
@@ -3985,6 +4183,8 @@ func file_perch_proto_init() {
 		(*Message_Listing)(nil),
 		(*Message_Fetch)(nil),
 		(*Message_Page)(nil),
+		(*Message_Parcel)(nil),
+		(*Message_ParcelHeld)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3992,7 +4192,7 @@ func file_perch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_proto_rawDesc), len(file_perch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

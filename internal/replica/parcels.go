@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/perchdb/perch/internal/peer/parcel"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// parcelPatience is how long a large write waits for its parcel. It then goes whole to those who lack that.
+// A megabyte takes a quiet TCP connection seven round trips.
+const parcelPatience = 2 * time.Second
+
+// shrink leaves out of a message the bytes that its receiver has.
+func (r *Replica) shrink(m *wire.Message) {
+	sharesTail := false
+	switch m.Body.(type) {
+	case *wire.Promise:
+		sharesTail = true
+	case *wire.Append:
+		sharesTail = r.leader != nil // Only a leader is sure to have kept its own tail.
+	case *wire.Submit:
+	default:
+		return
+	}
+	p := r.byName[m.To]
+	to := parcel.Receiver{Incarnation: p.Incarnation, Highest: p.report().Highest}
+	if sharesTail && !r.sameRegion(p) {
+		to.Tail = &p.tail
+	}
+	r.parcels.Shrink(r.awake, m, to)
+}
+
+// commandAt returns nil if the slot is not in memory.
+func (r *Replica) commandAt(slot wire.Slot) []byte {
+	if slot <= r.log.Base() || slot > r.log.Highest() {
+		return nil
+	}
+	return r.log.At(slot).Command
+}
+
+// sendAhead sends a large command's parcel to the voters, if any of them is far. It returns nil if the command goes without one.
+func (r *Replica) sendAhead(command []byte) *wire.Digest {
+	isFar := func(p *peer) bool { return takesParcels(p) && !r.sameRegion(p) }
+	if !r.parcels.IsLarge(command) || !slices.ContainsFunc(r.peers, isFar) {
+		return nil
+	}
+	m, digest := r.parcels.Make(r.awake, command)
+	if m == nil {
+		return nil
+	}
+	for _, p := range r.peers {
+		if takesParcels(p) {
+			r.send(p, m)
+		}
+	}
+	return &digest
+}
+
+// takesParcels reports whether writes wait for a voter. One that is barred must not hold up the large ones either.
+func takesParcels(p *peer) bool { return p.member.Voter && !p.silent && p.standing.Admitted() }
+
+func (r *Replica) onParcel(from *peer, m *wire.Parcel) {
+	held := r.parcels.Take(r.awake, from.Incarnation, m)
+	if held == nil {
+		return
+	}
+	for _, p := range r.peers {
+		if p == from || p.member.Voter {
+			r.send(p, held)
+		}
+	}
+}
+
+func (t *ticket) awaitsParcel(r *Replica) bool {
+	if t.parcel == nil || r.now.Mono >= t.deadline-writeTimeout+parcelPatience {
+		return false
+	}
+	lacks := func(p *peer) bool { return takesParcels(p) && !r.parcels.Holds(r.awake, p.Incarnation, *t.parcel) }
+	return slices.ContainsFunc(r.peers, lacks)
+}
