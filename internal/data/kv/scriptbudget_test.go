@@ -40,3 +40,11 @@ func TestAUsersScriptsStopOnceTheyHaveHeldUpTheLog(t *testing.T) {
 		t.Error("the budget stays spent after the clocks were set back")
 	}
 }
+
+func TestAScriptDeepInAPipelineIsAllowedLittle(t *testing.T) {
+	n := newNode(t)
+	op := n.order(n.admit("EVAL while(1)do\tend 0", 1000))
+	if reply := op.Run(true); !Outgrown(reply) || op.Work() > maxWork/2 {
+		t.Errorf("it cost %d, and replied %q", op.Work(), reply)
+	}
+}

@@ -34,13 +34,17 @@ var (
 type toll struct {
 	at, lost time.Duration
 	wasBad   bool
+	wakesAt  time.Duration // from the freeze that made it so
 }
 
 func (t *toll) add(now, freeze time.Duration) {
 	faded := float64(t.lost) * math.Exp(-float64(now-t.at)/float64(3*time.Minute))
 	t.at = now
 	t.lost = time.Duration(faded) + min(freeze, 200*ms)
-	t.wasBad = t.wasBad || t.lost > 700*ms
+	if !t.wasBad && t.lost > 700*ms {
+		t.wasBad = true
+		t.wakesAt = now + freeze
+	}
 }
 
 // disturb freezes the nodes, all at the same moments, until the first is made Steady.
@@ -182,7 +186,7 @@ func (c *trial) awaitSittingOut(noisy []*Node, tolls map[*Node]*toll) {
 		return
 	}
 	for _, n := range noisy {
-		if tolls[n].wasBad && !n.sitsOut() {
+		if tolls[n].wasBad && tolls[n].wakesAt <= c.Now() && !n.sitsOut() {
 			c.Failf("%s has frozen often enough in 90 s, and does not sit out", n)
 		}
 	}

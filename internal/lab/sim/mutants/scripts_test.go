@@ -79,7 +79,7 @@ func init() {
 		}},
 
 		// Work.
-		{"R23/allowance", "sim.TestScriptsThatTurnOutEndlessTakeNoLease", noProgress, []patch{
+		{"R23/allowance", "kv.TestAScriptDeepInAPipelineIsAllowedLittle", unitTest, []patch{
 			{"kv.quote.Commit", `scriptLeeway*q.work+scriptSpare*maxWork/inFlight`, `maxWork`},
 		}},
 		{"R23/compiling_is_bounded", "kv.TestATransactionCompilesOnlySoMuch", unitTest, []patch{
