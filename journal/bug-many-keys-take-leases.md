@@ -19,6 +19,8 @@ In twelve runs on three cores, on a machine with a load average of over 100, at 
 **What stays open.** In each of the other two, one node lost its lease once, for under 0.1 s, in about the first half second of the flood. A longer lease needs a renewal too, and by then the processors are already taken.
 Leave half of a node's cores idle, as [operations.md](../docs/operations.md) advises.
 
+[Gaps between costly commands](log-order.md) have since been added. Five runs with them lost no lease, against two of eight before. That is too few to call it fixed.
+
 **The tests.** `sim.TestWritesOfManyKeysTakeNoLeaseFromStarvedNodes` and `sim.TestLeasesAreLongerOnlyUntilWritesOfManyKeysProveQuick` run on simulated time, and fail under the mutants `work/*wide*`.
 The simulator has no scheduler and no collector, so it cannot show what stays open. `abuse.TestWritesOfManyKeysTakeNoLease` may. It would starve other tests, so it runs only on request:
 
