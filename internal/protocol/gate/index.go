@@ -89,8 +89,6 @@ func (x *index) init(buckets int) {
 
 func (x *index) bucket(id uint64) *atomic.Uint64 { return &x.buckets[id&uint64(len(x.buckets)-1)] }
 
-func (x *index) prefetch(id uint64) { x.bucket(id).Load() }
-
 func (q *queue) page(number uint64) *page { return q.pages[(number-q.swept)/pageEntries] }
 
 func (q *queue) entry(number uint64) *entry { return &q.page(number).entries[number%pageEntries] }

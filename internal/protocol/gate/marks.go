@@ -76,23 +76,16 @@ type Mark struct {
 	met          atomic.Bool // one of its entries is
 }
 
-// markedTogether is how many keys have their buckets fetched from memory at once.
-const markedTogether = 32
+// fetchedTogether is how many keys have their buckets fetched from memory at once.
+const fetchedTogether = 32
 
 // Mark marks the keys that a slot writes. They may repeat. It is for the loop.
 func (g *Gate) Mark(slot wire.Slot, keys [][]byte, stamp Stamp) *Mark {
 	g.index.sweep(g.applied.load())
 	m := g.newMark(slot, stamp)
-	var room [markedTogether]uint64
-	for some := range slices.Chunk(keys, markedTogether) {
-		ids := room[:0]
-		for _, key := range some {
-			ids = append(ids, g.id(key))
-		}
-		for _, id := range ids {
-			g.index.prefetch(id)
-		}
-		for _, id := range ids {
+	var room [fetchedTogether]uint64
+	for some := range slices.Chunk(keys, fetchedTogether) {
+		for _, id := range g.prefetch(some, room[:0]) {
 			g.index.add(id, m)
 		}
 	}
@@ -187,7 +180,19 @@ func (g *Gate) Prefetch(keys [][]byte) {
 	if g.marked.load() <= g.applied.load() {
 		return
 	}
-	for _, key := range keys {
-		g.index.prefetch(g.id(key))
+	var room [fetchedTogether]uint64
+	for some := range slices.Chunk(keys, fetchedTogether) {
+		g.prefetch(some, room[:0])
 	}
+}
+
+// prefetch appends the ids of some keys, and fetches their buckets. The misses overlap best in a loop of their own.
+func (g *Gate) prefetch(keys [][]byte, ids []uint64) []uint64 {
+	for _, key := range keys {
+		ids = append(ids, g.id(key))
+	}
+	for _, id := range ids {
+		g.index.bucket(id).Load()
+	}
+	return ids
 }

@@ -82,7 +82,7 @@ func (p *poller) maxDedicated() int {
 	if !p.prompt {
 		return 0
 	}
-	return min(runtime.GOMAXPROCS(0)-SpareThreads, max(runtime.NumCPU(), 2))
+	return min(runtime.GOMAXPROCS(0)-SpareThreads, runtime.NumCPU())
 }
 
 // serveDedicated follows dedicate. Like workShift, it reports whether it ran out of work.
