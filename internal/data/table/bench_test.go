@@ -3,6 +3,7 @@ package table
 import (
 	"encoding/binary"
 	"flag"
+	"math/bits"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -59,22 +60,24 @@ func benchmarkGet(b *testing.B, table *Table, pick func() int) {
 	})
 }
 
-func benchmarkMGet(b *testing.B, table *Table, prefetch bool) {
-	var keys [16]keyBuffer
-	var hashes [len(keys)]uint64
-	var slices [len(keys)][]byte
-	buffer := make([]byte, 0, 256)
-	for b.Loop() {
-		for i := range keys {
-			hashes[i], slices[i] = keys[i].set(rand.IntN(*benchKeys))
+func benchmarkMGet(b *testing.B, table *Table, pick func() int, prefetch bool) {
+	b.RunParallel(func(pb *testing.PB) {
+		var keys [16]keyBuffer
+		var hashes [len(keys)]uint64
+		var slices [len(keys)][]byte
+		buffer := make([]byte, 0, 256)
+		for pb.Next() {
+			for i := range keys {
+				hashes[i], slices[i] = keys[i].set(pick())
+			}
+			if prefetch {
+				table.Prefetch(hashes[:], slices[:])
+			}
+			for i := range keys {
+				table.Get(buffer, hashes[i], slices[i])
+			}
 		}
-		if prefetch {
-			table.Prefetch(hashes[:], slices[:])
-		}
-		for i := range keys {
-			table.Get(buffer, hashes[i], slices[i])
-		}
-	}
+	})
 }
 
 func BenchmarkTable(b *testing.B) {
@@ -86,8 +89,11 @@ func BenchmarkTable(b *testing.B) {
 	b.Run("get", func(b *testing.B) { benchmarkGet(b, table, func() int { return rand.IntN(n) }) })
 	b.Run("get absent", func(b *testing.B) { benchmarkGet(b, table, func() int { return n + rand.IntN(n) }) })
 	b.Run("get one key", func(b *testing.B) { benchmarkGet(b, table, func() int { return 0 }) })
-	b.Run("mget 16", func(b *testing.B) { benchmarkMGet(b, table, false) })
-	b.Run("mget 16 prefetched", func(b *testing.B) { benchmarkMGet(b, table, true) })
+	even := func() int { return rand.IntN(n) }
+	skewed := func() int { return rand.IntN(1 + n>>rand.IntN(bits.Len(uint(n)))) } // about as Zipf's law
+	b.Run("mget 16", func(b *testing.B) { benchmarkMGet(b, table, even, false) })
+	b.Run("mget 16 prefetched", func(b *testing.B) { benchmarkMGet(b, table, even, true) })
+	b.Run("mget 16 prefetched, skewed", func(b *testing.B) { benchmarkMGet(b, table, skewed, true) })
 	b.Run("overwrite", func(b *testing.B) {
 		var k keyBuffer
 		b.ReportAllocs()
