@@ -25,8 +25,6 @@ type guess struct {
 //
 // A writer may be changing what Prefetch reads. Then it fetches the wrong memory, which costs only time.
 func (t *Table) Prefetch(hashes []uint64, keys [][]byte) {
-	t.mapped.RLock()
-	defer t.mapped.RUnlock()
 	var room [fetchedTogether]guess
 	var records [fetchedTogether]address
 	for len(keys) > 0 {

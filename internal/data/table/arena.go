@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -47,14 +48,36 @@ type arena struct {
 	faulting sync.WaitGroup
 }
 
+// A reader without a lock may still be looking at a closed arena, so its addresses are never
+// unmapped. They lose their memory, and wait here for the next arena of their size.
+var vacant = struct {
+	sync.Mutex
+	bySize map[int][][]byte
+}{bySize: map[int][][]byte{}}
+
+const (
+	protection = unix.PROT_READ | unix.PROT_WRITE
+	anonymous  = unix.MAP_PRIVATE | unix.MAP_ANON | unix.MAP_NORESERVE
+)
+
 func newArena(size int64) (*arena, error) {
 	size = min(size, maxArena) / stride * stride
-	mem, err := unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	mem, err := reserve(int(size))
 	if err != nil {
 		return nil, fmt.Errorf("reserve %d MiB of address space for the table (lower --memory, or allow overcommit): %w", size>>20, err)
 	}
 	useHugePages(mem, false)
 	return &arena{mem: mem, next: 1}, nil
+}
+
+func reserve(size int) ([]byte, error) {
+	vacant.Lock()
+	defer vacant.Unlock()
+	if waiting := vacant.bySize[size]; len(waiting) > 0 {
+		vacant.bySize[size] = waiting[1:]
+		return waiting[0], nil
+	}
+	return unix.Mmap(-1, 0, size, protection, anonymous)
 }
 
 // alloc returns a page with arbitrary content.
@@ -119,7 +142,14 @@ func (a *arena) resident() int64 {
 
 func (a *arena) close() error {
 	a.faulting.Wait()
-	return unix.Munmap(a.mem)
+	// A new mapping takes the old one's place in one step.
+	if _, err := unix.MmapPtr(-1, 0, unsafe.Pointer(&a.mem[0]), uintptr(len(a.mem)), protection, anonymous|unix.MAP_FIXED); err != nil {
+		return fmt.Errorf("give back the table's memory: %w", err)
+	}
+	vacant.Lock()
+	defer vacant.Unlock()
+	vacant.bySize[len(a.mem)] = append(vacant.bySize[len(a.mem)], a.mem)
+	return nil
 }
 
 func pop(pages *[]page) page {

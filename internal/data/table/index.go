@@ -128,7 +128,7 @@ type index struct {
 	directory []branch
 	depth     uint8
 
-	published atomic.Pointer[[]branch] // the directory, for Prefetch
+	published atomic.Pointer[[]branch] // the directory, for readers without the lock
 }
 
 func (x *index) branch(f fingerprint) branch { return x.directory[f>>(32-x.depth)] }

@@ -2,14 +2,13 @@ package table
 
 import (
 	"bytes"
-	"sync"
 )
 
 // A shard is an index and the records that it names, under one lock. Every
 // record in a slab, but for its holes, has exactly one slot in the index. The methods leave locking
 // to the caller.
 type shard struct {
-	mu sync.RWMutex
+	mu seqlock
 	index
 	slabs   []slab // by class; nil until the first write
 	entries int    // records that are not pieces

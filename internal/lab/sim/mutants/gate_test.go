@@ -100,5 +100,13 @@ func init() {
 		{"index/a_leap_has_its_earliest_true_time", plain, unitTest, []patch{
 			{"gate.earliest", `cmp.Or(a.TrueStop, b.TrueStop)`, `a.TrueStop`},
 		}},
+
+		{"table/no_read_beside_a_writer", "table.TestAReadWithoutTheLockGivesWayToAWriter", unitTest, []patch{
+			{"table.seqlock.isStill", `since%2 == 0`, `true`},
+			{"table.shard.tryGet", `!loadsKeepOrder`, `false`},
+		}},
+		{"table/no_read_across_a_write", "table.TestAReadWithoutTheLockGivesWayToAWriter", unitTest, []patch{
+			{"table.seqlock.isStill", `l.version.Load() == since`, `true`},
+		}},
 	}...)
 }
