@@ -175,11 +175,10 @@ func TestARestartKeepsTheSizeOfTheStream(t *testing.T) {
 
 func TestChoresInTheMiddleOfABatchTrimNothingEarly(t *testing.T) {
 	n := newNode(t)
-	n.inOneSlot("SET a 1", "SET a 2")
-	n.restart()
-	op := n.Parse(batchOf(encode(t, "SET a 3"), encode(t, "SET a 4")))
-	n.Retention.StreamBytes = 4 * n.stream.size
-	op.Apply(n.slot+1, false, nil)
+	set := encode(t, "SET a 1")
+	op := n.Parse(batchOf(set, set, set))
+	op.Apply(1, false, nil)
+	op.Apply(1, false, nil)
 	if chores := n.choresAt(0); len(chores) > 0 {
 		t.Errorf("the stream is short, and the chores are %q", chores)
 	}

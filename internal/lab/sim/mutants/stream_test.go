@@ -13,6 +13,9 @@ func init() {
 		{"stream/hash_goes_on_from_old_records", cut, unitTest, []patch{
 			{"kv.scanEntries", `old.Hash`, `[hashSize]byte{}`},
 		}},
+		{"stream/open_record_counts", "kv.TestChoresInTheMiddleOfABatchTrimNothingEarly", unitTest, []patch{
+			{"kv.stream.excess", `s.size-m.offset`, `s.size-uint64(len(s.open))-m.offset`},
+		}},
 		{"stream/trim_within_a_record_is_saved", cut, unitTest, []patch{
 			{"kv.loadOldest", `position = binary.BigEndian.Uint64(value)`, ``},
 		}},
