@@ -39,3 +39,11 @@ On a busy machine, with five regions on one core for each node:
 | `BenchmarkOverload/writes` | peak 109,000 a second; at three times that, 95,000 (87%) in 645 ms, with 241,000 a second refused on the same cores; no lapse and no ballot; normal again after 750 ms |
 | a follower paused for 150 ms, at 50,000 `ONCE` writes a second | none of 752,000 failed |
 | the leader paused for 3 s, at the same rate | none failed in the other four regions |
+
+## The window collapsed where writes were slow without a queue
+
+A run with one voter and a reader 200 ms away refused 62% of the voter's 50,000 writes a second, with its cores half idle. An origin reckons how long a write should take from the round trips to the *voters*. Anything over 100 ms more it took for a queue, and shrank its window. That never helped, so the window fell to its least, 4,096 writes. The fault was old, but no cluster had been quick enough to need more than that.
+
+To count readers in would have mended one cause of several: slow disks and detours do the same. So an origin now learns a baseline from its quickest writes, up to 300 ms beyond what distance explains. It lets that rise only while it has little in flight, or an overload's own queue would raise it again and again. The same run then refused nothing.
+
+A first test for this passed without the fix. With a backlog always waiting, a window that is released in one lump grows by itself. Only the writes' waits showed the fault: 378 ms beside a far reader, where they take 223. With syncs of 140 ms they took up to 542 ms, and still 419 with the baseline, because the window faded between two lumps. It now holds its peak for as long as a write should take, and they stay under 330.

@@ -14,6 +14,9 @@ const (
 	// It is enough that no node runs out of work.
 	allowedQueue = 100 * time.Millisecond
 
+	// Up to this much more is put down to causes other than a queue: see admission.Baseline.
+	maxUnexplained = 300 * time.Millisecond
+
 	// Pressure lasts this long after it last refused a write.
 	pressureMemory = 2 * time.Second
 
@@ -66,12 +69,6 @@ func (v *volume) add(w *wire.Write) {
 	v.bytes += float64(w.Size())
 }
 
-// addOwn counts a proposal as the origin does while it is in flight.
-func (v *volume) addOwn(p *proposal) {
-	v.writes += float64(len(p.callers))
-	v.bytes += float64(p.size)
-}
-
 // fade makes v, which is only added to otherwise, about the sum over the last memory.
 func (v *volume) fade(elapsed, memory time.Duration) {
 	kept := float64(memory) / float64(memory+elapsed)
@@ -98,6 +95,12 @@ func (v volume) windows() float64 {
 // is excused once most voters are visibly short of time: see overloaded.
 type pressure struct {
 	released volume // this node's own writes, over the time that one should take
+	baseline admission.Baseline
+
+	// peak is the most that released has lately been, in windows. A slow disk releases writes
+	// in lumps, and a window that faded between two lumps would leave room unused.
+	peak   float64
+	peakAt time.Duration
 
 	// These are on the awake clock.
 	until                  time.Duration // the window applies
@@ -117,12 +120,26 @@ type pressure struct {
 	stretch time.Duration // how late a majority's grants have been under a heavy log, fading
 }
 
+// noteReleased counts one of this node's proposals as the origin did while it was in flight.
+func (p *pressure) noteReleased(own *proposal, now time.Duration) {
+	if !own.chore { // Most of those wait for no responder.
+		p.baseline.Observe(now, now-own.since, p.released.windows() <= 1)
+	}
+	p.released.writes += float64(len(own.callers))
+	p.released.bytes += float64(own.size)
+}
+
 func (r *Replica) weighPressure() {
-	p, due := &r.pressure, r.writeTime()+allowedQueue
+	p, explained := &r.pressure, r.writeTime()
+	due := min(max(explained, p.baseline.Time()), explained+maxUnexplained) + allowedQueue
 	elapsed := r.awake - p.fadedAt
 	p.fadedAt = r.awake
 	p.best = max(p.received.windows(), p.best*float64(bestRateMemory)/float64(bestRateMemory+elapsed))
 	p.received.fade(elapsed, time.Second)
+	if p.released.windows() >= p.peak || r.awake > p.peakAt+due {
+		p.peak = p.released.windows()
+		p.peakAt = r.awake
+	}
 	p.released.fade(elapsed, due)
 	p.fromLeader.fade(elapsed, linkMemory)
 	p.stretch = max(p.stretch-p.stretch/(stretchMemory/beat), r.queueExcuse(min(r.electorate().GeneralDelay(), longestStretch)))
@@ -176,7 +193,7 @@ func (r *Replica) writeTime() time.Duration {
 func (r *Replica) admits() bool {
 	p, o := &r.pressure, &r.origin
 	inFlight := volume{writes: float64(o.count), bytes: float64(o.bytes)}
-	least := 1.0
+	least := max(p.peak, 1)
 	if r.writesAreStuck() {
 		var oldest volume // It may be slow only because it is large.
 		oldest.add(&o.unchosen[0].write)

@@ -107,3 +107,39 @@ func TestLargeWritesAtOtherNodesDoNotOutrunAVerySlowDisk(t *testing.T) {
 		}
 	})
 }
+
+// The load needs about twice the least window.
+func TestWritesThatAreSlowWithoutAQueueAreNotRefused(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		options         Options
+		syncTime, limit time.Duration
+	}{
+		"a responder is far": {Options{Voters: 1, Readers: 4, Geography: "wide"}, 0, 240 * ms},
+		"the disks are slow": {Options{Voters: 3, RoundTrip: 20 * ms}, 140 * ms, 330 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playSeeds(t, 1, c.options, func(w *World) {
+				leader, _ := w.cast()
+				for _, n := range w.Nodes() {
+					n.SyncTime = max(n.SyncTime, c.syncTime)
+				}
+				write := []string{"SETNX", "k", strings.Repeat("v", 64<<10)}
+				var slowest time.Duration
+				for i := range 2000 {
+					sent := w.Now()
+					leader.SendAs(offender, 0, write, func(_ []byte, err error) {
+						if err != nil {
+							w.Failf("no progress: %v", err)
+						}
+						if i >= 1000 {
+							slowest = max(slowest, w.Now()-sent)
+						}
+					})
+					w.Run(3 * ms)
+				}
+				w.atMost("the slowest write of the second half", slowest, c.limit)
+			})
+		})
+	}
+}

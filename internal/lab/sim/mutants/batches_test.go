@@ -36,5 +36,8 @@ func init() {
 		{"inbox/stuck_writes_are_not_waited_for", "sim.TestAFullNodeThatIsCutOffRefusesAtOnce", timing, []patch{
 			{"replica.Replica.HoldsBack", `!r.writesAreStuck()`, `true`},
 		}},
+		{"inbox/slowness_is_not_always_a_queue", "sim.TestWritesThatAreSlowWithoutAQueueAreNotRefused", stall, []patch{
+			{"replica.Replica.weighPressure", `p.baseline.Time()`, `0`},
+		}},
 	}...)
 }
