@@ -70,7 +70,6 @@ func (q *Fair[K, T]) Size() int { return int(q.size.Load()) }
 // Serve never waits, and producers do not wait for take.
 func (q *Fair[K, T]) Serve(budget int, take func(*T) (taken bool)) (size int) {
 	q.mu.Lock()
-	defer q.mu.Unlock()
 	part := max(budget/max(len(q.turns), 1), 1)
 	stopped := 0 // how many lines at the front have been refused
 	for size < budget && stopped < len(q.turns) {
@@ -90,6 +89,7 @@ func (q *Fair[K, T]) Serve(budget int, take func(*T) (taken bool)) (size int) {
 	if stopped < len(q.turns) {
 		q.bell.Ring()
 	}
+	q.mu.Unlock() // If it were deferred, it would hide a panic in take.
 	return size
 }
 
