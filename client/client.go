@@ -14,13 +14,14 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/perchdb/perch/internal/protocol/once"
 )
 
 // Options configure a Client. Only Addrs is required.
@@ -67,11 +68,9 @@ type Options struct {
 	// because commands then fail while the region's nodes are down. Set it if you prefer a failure to a far answer. No
 	// journal entry covers the option.
 	DisableFallback bool
-	// DisableOnce sends writes without a ONCE token. A write is then never hedged, and is retried only when it
-	// certainly had no effect, which is why this is off. It saves nodes keeping each token for 150 s. At 100,000
-	// writes a second, write p99 was 292 ms in one run without tokens, and 302 / 294 / 292 in void runs with them
-	// (journal/write-path.md). Set it if you can handle a write whose outcome is unknown, and nodes are short of
-	// memory for tokens.
+	// DisableOnce sends writes without ONCE. A write is then never hedged, and is retried only when it certainly had
+	// no effect, which is why this is off. It saves each node about 0.4 µs and 40 bytes of log for each write
+	// (journal/sessions.md). Set it if you can handle a write whose outcome is unknown, or to measure the server alone.
 	DisableOnce bool
 }
 
@@ -96,7 +95,7 @@ const (
 // Commands go to the nodes of the client's own region in turn. Any node gives
 // linearizable answers, so going elsewhere costs only time, and the client does
 // so when a node refuses, disconnects, falls silent or loses its lease. A write
-// keeps one ONCE token and one [Tick] through all of this, and so takes effect at
+// keeps one number of the client's ONCE session, and one [Tick], through all of this, and so takes effect at
 // most once, however long any of its copies is delayed.
 //
 // The exception is SCAN, whose cursor works only at the node that gave it. Each step
@@ -111,9 +110,8 @@ type Client struct {
 	routes atomic.Pointer[routes]
 	turn   atomic.Uint64 // counts commands, to rotate over connections
 
-	tokenPrefix string        // random, so that no other client shares it
-	tokens      atomic.Uint64 // counts the tokens made
-	tick        atomic.Uint64 // one more than KnownTick
+	sender *once.Sender  // numbers the writes
+	tick   atomic.Uint64 // one more than KnownTick
 
 	calls sync.Pool
 	life  context.Context // ends at Close
@@ -140,7 +138,7 @@ func New(ctx context.Context, opts Options) (*Client, error) {
 	opts.Timeout = cmp.Or(opts.Timeout, 10*time.Second)
 	opts.HedgeAfter = cmp.Or(opts.HedgeAfter, 20*time.Millisecond)
 
-	c := &Client{opts: opts, region: opts.Region, tokenPrefix: rand.Text()[:18]}
+	c := &Client{opts: opts, region: opts.Region, sender: once.NewSender(once.RandomName)}
 	c.life, c.stop = context.WithCancel(context.Background())
 	c.calls.New = func() any { return &call{client: c} }
 	for range opts.ConnsPerNode {

@@ -208,6 +208,11 @@ func (cn *conn) deliver(tag uint64, reply Reply) {
 		k.settle(cn, k.startOver(), Reply{}, err)
 		return
 	}
+	if err.isBelowFloor() {
+		k.noteBelowFloor()
+		k.settle(cn, unknowable, Reply{}, err)
+		return
+	}
 	v := err.verdict()
 	if v != answered && v != rejected {
 		cn.shun(k.mutates)

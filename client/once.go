@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/perchdb/perch/internal/protocol/once"
 )
 
 // maxTickInterval is how often each node is asked for its tick, at least. A write has some 145 s from
@@ -16,7 +18,7 @@ var lastTick = newCommand("LASTTICK")
 // A Tick is the log's own time, which advances about every 5 s.
 //
 // Every write states the latest tick that the client had seen when it began, on every one
-// of its copies. The cluster forgets a write's token [TickLifetime] ticks after it ran, and
+// of its copies. The cluster forgets a write [TickLifetime] ticks after it ran, and
 // refuses a write whose tick is that old. So no copy can run a second time, however late it comes.
 type Tick uint64
 
@@ -118,14 +120,16 @@ func (k *call) spell(cmd *Command) {
 	k.cmd.body = append(k.cmd.body, cmd.body...)
 }
 
+// addOwnOnce gives the call the next number of the client's session. A client that
+// knows no tick states zero. If that is too old, the refusal tells it the log's.
 func (k *call) addOwnOnce() {
-	c := k.client
-	var token [32]byte
-	k.cmd.AddString("ONCE").Add(strconv.AppendUint(append(token[:0], c.tokenPrefix...), c.tokens.Add(1), 36))
-	if tick, ok := c.KnownTick(); ok {
-		k.cmd.addTick(tick)
+	tick, known := k.client.KnownTick()
+	if !known {
+		tick = 0
 	}
-	k.prefixArgs = k.cmd.argc
+	k.number = k.client.sender.Next()
+	k.cmd.argc = once.PrefixWords
+	k.cmd.body = k.number.AppendPrefix(k.cmd.body, once.Tick(tick))
 	k.prefixSize = len(k.cmd.body)
 }
 
@@ -140,21 +144,35 @@ func (e ServerError) tooOld() (tick string, ok bool) {
 	return text[strings.LastIndexByte(text, ' ')+1:], strings.HasPrefix(text, "UNKNOWN too old:")
 }
 
+// isBelowFloor recognises the refusal of a write whose session has gone past it.
+func (e ServerError) isBelowFloor() bool { return strings.HasPrefix(string(e), once.BelowFloor) }
+
+// noteBelowFloor takes that refusal. It is usual for the slower copy of a write that has its answer.
+// Otherwise another client of this user has raised the floor, and no write of the session could run.
+func (k *call) noteBelowFloor() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !k.finished {
+		k.number.Abandon()
+	}
+}
+
 // startOver handles a copy that was refused for its tick. That happens to a new write if
 // the client was itself paused or cut off, and so knew only an old tick.
 //
-// If no other copy has had an effect or ever can, the write starts over with a new token and
+// If no other copy has had an effect or ever can, the write starts over with a new number and
 // tick. Otherwise its fate is unknown, and sending it again would not change that.
 func (k *call) startOver() verdict {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.inDoubt || k.attempts > 1 || k.prefixSize == 0 {
+	if k.finished || k.inDoubt || k.attempts > 1 || k.prefixSize == 0 {
 		return unknowable
 	}
 	old := k.cmd
-	argc := old.argc - k.prefixArgs
+	argc := old.argc - once.PrefixWords
 	rest := old.body[k.prefixSize:]
 	k.cmd = Command{}
+	k.number.Release()
 	k.addOwnOnce()
 	k.cmd.argc += argc
 	k.cmd.body = append(k.cmd.body, rest...)

@@ -1,7 +1,10 @@
 package client
 
 import (
+	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -117,4 +120,43 @@ func TestTickOfALeftoverNodeIsIgnoredOnceTheLogRefusesIt(t *testing.T) {
 		c.conns[len(c.conns)-1].noteTick("4000")
 		expect(t, i+1)(c.IncrBy(t.Context(), "n", 1))
 	}
+}
+
+func TestTheFloorPassesWritesThatAreAnsweredOrGivenUp(t *testing.T) {
+	cluster := fakeserver.Start(t, "a")
+	c := connect(t, cluster, Options{})
+	ctx, giveUp := context.WithCancel(t.Context())
+	cluster.Nodes[0].SetHook(func(args []string, run func() string) string {
+		if slices.Contains(args, "stuck") {
+			giveUp()
+			return fakeserver.Withhold
+		}
+		return run()
+	})
+	if _, err := c.IncrBy(ctx, "stuck", 1); !errors.Is(err, ErrUnknown) {
+		t.Fatalf("got %v, want ErrUnknown", err)
+	}
+	for last := int64(2); ; last++ { // The client looks for ended contexts only now and then.
+		expect(t, last-1)(c.IncrBy(t.Context(), "n", 1))
+		if floors := slices.Collect(maps.Values(cluster.Floors())); slices.Equal(floors, []int64{last}) {
+			return
+		} else if last == 1000 {
+			t.Fatalf("the floors are %v", floors)
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// Any client of the same user can read a session's name in the stream.
+func TestAClientLeavesASessionWhoseFloorAnotherHasRaised(t *testing.T) {
+	cluster := fakeserver.Start(t, "a")
+	c := connect(t, cluster, Options{})
+	expect(t, int64(1))(c.IncrBy(t.Context(), "n", 1))
+	for session := range cluster.Floors() {
+		cluster.RaiseFloor(session, 1<<40)
+	}
+	if _, err := c.IncrBy(t.Context(), "n", 1); !errors.Is(err, ErrUnknown) {
+		t.Errorf("got %v, want ErrUnknown", err)
+	}
+	expect(t, int64(2))(c.IncrBy(t.Context(), "n", 1))
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/poll"
@@ -58,6 +59,8 @@ type conn struct {
 	pendingBytes int
 	tagged       int // of those pending
 	unstarted    int // of those pending, the ones that have not reached their relay
+
+	lastNumber once.Number // that one of its writes got
 
 	ending   bool // no more commands are taken
 	received int  // bytes, ever
@@ -269,6 +272,9 @@ func (c *conn) release() {
 	c.edge.memory.add(-c.pendingBytes)
 	c.lane.release()
 	c.listening.close()
+	if c.unstarted > 0 { // Nothing would ever release their numbers.
+		c.lastNumber.Abandon()
+	}
 	c.logOut()
 	c.mu.Unlock()
 	c.out.drain()

@@ -7,7 +7,7 @@
 //	receive.go   reading its commands
 //	route.go     what each command is
 //	take.go      where it goes
-//	once.go      the token and the tick of each write
+//	once.go      the number or token, and the tick, of each write
 //	block.go     what is left of a blocking read's time
 //	multi.go     following a transaction
 //	session.go   logins, and the few other commands that the edge answers itself
@@ -72,7 +72,6 @@ type Options struct {
 type Edge struct {
 	options   Options
 	upstreams *upstreams
-	tokens    *tokens
 	memory    budget
 	courier   *notify.Courier
 
@@ -85,7 +84,7 @@ type Edge struct {
 func New(o Options) *Edge {
 	o.MaxConnections = cmp.Or(o.MaxConnections, DefaultMaxConnections)
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
-	e := &Edge{options: o, tokens: newTokens(), conns: map[*conn]struct{}{}}
+	e := &Edge{options: o, conns: map[*conn]struct{}{}}
 	e.memory.limit = cmp.Or(o.MaxBuffered, 256<<20)
 	e.courier = notify.NewCourier(int(e.memory.limit) / 2)
 	e.upstreams = newUpstreams(&e.options)

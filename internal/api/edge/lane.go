@@ -87,6 +87,7 @@ func (l *lane) publish() {
 
 // release ends the lane. Its relay may still be in the middle of a call.
 func (l *lane) release() {
+	l.relay.End()
 	l.Close()
 	l.conn.edge.memory.add(-l.charged)
 	l.charged = 0

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/relay"
 )
 
@@ -79,7 +80,7 @@ func (c *conn) exec(w *words) {
 		}
 		w.once = m.once
 	}
-	isRepeat := len(w.once) > 0 && m.noteToken(string(w.once[1]))
+	isRepeat := len(w.once) > 0 && m.noteToken(string(kv.AppendToken(nil, w.once)))
 	if isRepeat {
 		// EXEC ends a watch, so this copy would run without one. The node that had the first
 		// copy prevents that, but the line may have moved since.

@@ -27,17 +27,20 @@ func backdated(known once.Tick) once.Tick {
 	return once.Standard.Assume(once.Standard.Understate(known))
 }
 
-func TestEveryWriteGetsATokenAndATick(t *testing.T) {
+func TestEveryWriteGoesUnderOnceWithATick(t *testing.T) {
 	h := start(t, Options{})
 	open := make(chan struct{})
 	close(open)
 	h.echoWrites(open)
 	a := h.dial()
 	a.say("PING").expect("+PONG")
+	u, _ := h.upstreams.acquire(anonymous)
+	first := u.sender.Next()
+	first.Release()
 	a.say("XLEN; SET a 1; SET a 2; ONCE mine SET a 3; ONCE mine TICK 7 SET a 4; ONCE whole MULTI; INCR a; EXEC").expect(
 		":0",
-		fmt.Sprintf("+ONCE %s1 TICK %d SET a 1", h.tokens.prefix, firstTick),
-		fmt.Sprintf("+ONCE %s2 TICK %d SET a 2", h.tokens.prefix, firstTick),
+		fmt.Sprintf("+ONCE %s TICK %d SEQ 2 FLOOR 2 SET a 1", first.Session(), firstTick),
+		fmt.Sprintf("+ONCE %s TICK %d SEQ 3 FLOOR 2 SET a 2", first.Session(), firstTick),
 		fmt.Sprintf("+ONCE mine TICK %d SET a 3", backdated(firstTick)),
 		"+ONCE mine TICK 7 SET a 4",
 		"+MULTI",

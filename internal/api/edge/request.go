@@ -9,6 +9,7 @@ import (
 	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/relay"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 )
@@ -67,7 +68,7 @@ func (c *conn) newRelayed(w *words, command relay.Command) *request {
 	r.hasToken = len(w.once) > 0
 	r.isScan = command.Slow && w.is("SCAN")
 	command.Caller = r
-	command.Wire = c.spell(make([]byte, 0, spelledSize(w, r.writes)), c.listening.marked(w), r.writes)
+	command.Wire, command.Number = c.spell(make([]byte, 0, spelledSize(w, r.writes)), c.listening.marked(w), r.writes)
 	r.relayed = command
 	r.charge(2 * len(command.Wire)) // There is a copy on its way.
 	return r
@@ -95,6 +96,7 @@ func (r *request) Start() {
 // Abort implements sequence.Command.
 func (r *request) Abort(sequence.Cause) {
 	r.conn.unstarted--
+	r.relayed.Number.Release()
 	r.keep(replyBehindRefusal, true)
 	if r.relayed.Kind == relay.ExecWrite {
 		r.lane.relay.AddDiscard()
@@ -103,6 +105,9 @@ func (r *request) Abort(sequence.Cause) {
 
 // Handle takes the Go client's outcome for a command that went alone, or is tagged.
 func (r *request) Handle(reply client.Reply, err error) {
+	if r.header != nil {
+		r.releaseNumber(err)
+	}
 	r.conn.visit(func() {
 		o := r.outcomeOf(reply, err)
 		switch {
@@ -118,6 +123,14 @@ func (r *request) Handle(reply client.Reply, err error) {
 			r.Done(r.failure(o.inDoubt, "no node answered the edge in time"), false)
 		}
 	})
+}
+
+// releaseNumber is for a tagged command, which no relay has.
+func (r *request) releaseNumber(err error) {
+	if last, _ := errors.AsType[client.ServerError](err); strings.HasPrefix(string(last), once.BelowFloor) {
+		r.relayed.Number.Abandon()
+	}
+	r.relayed.Number.Release()
 }
 
 // An outcome is how the Go client has ended a command.

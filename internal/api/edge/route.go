@@ -6,6 +6,7 @@ import (
 	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/once"
 )
 
 // A route is how the edge carries a command.
@@ -18,7 +19,7 @@ const (
 
 	read        // any node answers it in a moment, and it may be sent again
 	longRead    // it may take long, or need a certain node, so it goes on a line
-	write       // it gets a token
+	write       // it goes under ONCE
 	keyless     // as a read, but it shows no data
 	transaction // it begins or ends a transaction or a watch: see multi.go
 	ownCommand  // it is about the connection, so the edge answers it: see session.go
@@ -61,7 +62,7 @@ func (r route) mayWrite() bool { return r == write || r == unknown }
 // words is a command with its prefixes told apart. It points into the input.
 type words struct {
 	tag  []byte   // nil unless it is TAGGED
-	once [][]byte // "ONCE token" or "ONCE token TICK n"; empty if it has neither
+	once [][]byte // the words from ONCE up to the command; may be empty
 	args [][]byte // without either prefix
 
 	route route
@@ -109,7 +110,6 @@ func (w *words) spellsWatch() bool {
 	if !w.is("ONCE") {
 		return w.is("WATCH")
 	}
-	const longestPrefix = 4
-	start := w.args[:min(len(w.args), longestPrefix+1)]
+	start := w.args[:min(len(w.args), once.PrefixWords+1)]
 	return slices.ContainsFunc(start, func(word []byte) bool { return resp.Is(word, "WATCH") })
 }

@@ -50,7 +50,8 @@ var anonymous = login{version: resp.V2}
 // share of their resources, just as if the application had connected to them.
 type upstream struct {
 	*client.Client
-	login login
+	login  login
+	sender *once.Sender // numbers its applications' writes
 
 	connected chan struct{} // closed once Client or err is set
 	err       error
@@ -154,7 +155,7 @@ func (all *upstreams) join(l login) (_ *upstream, isNew bool) {
 	defer all.mu.Unlock()
 	u := all.byLogin[l]
 	if u == nil || u.isCutOff() {
-		u = &upstream{login: l, connected: make(chan struct{})}
+		u = &upstream{login: l, sender: once.NewSender(once.RandomName), connected: make(chan struct{})}
 		u.revoked, u.revoke = context.WithCancel(context.Background())
 		all.byLogin[l] = u
 		isNew = true

@@ -149,7 +149,7 @@ func (c *conn) exec(r *request) error {
 		r.once = true
 	}
 	if r.once {
-		c.guardRepeat(once[1])
+		c.guardRepeat(kv.AppendToken(nil, once))
 	}
 	if c.mustWatch && m.watches == nil {
 		return errUnwatched

@@ -160,7 +160,7 @@ func TestServerWideLimits(t *testing.T) {
 	c := n.dial()
 	c.send("SET k "+strings.Repeat("v", 200<<10)+"; PING").expect("-TRYAGAIN ...", "+PONG")
 	n.dial().expect("-ERR max number of clients reached", "EOF")
-	n.tick(1, 150) // room for one token
+	n.tick(1, 80) // room for one token
 	c.send("ONCE a INCR n").expect(":1")
 	c.send("ONCE b INCR n; INCR n").expect("-OOM ...", ":2")
 

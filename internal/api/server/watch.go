@@ -61,11 +61,11 @@ func (r *request) spellsWatch() bool {
 		return r.is(kv.Watch)
 	}
 	words := r.all
-	if len(words) > 2 && resp.Is(words[0], "ONCE") {
-		words = words[2:]
-		if len(words) > 2 && resp.Is(words[0], "TICK") {
-			words = words[2:]
+	for _, part := range [...]string{"ONCE", "TICK", "SEQ", "FLOOR"} {
+		if len(words) <= 2 || !resp.Is(words[0], part) {
+			break
 		}
+		words = words[2:]
 	}
 	return len(words) > 0 && resp.Is(words[0], "WATCH")
 }

@@ -49,7 +49,7 @@ func (m *Machine) endBatch(changes []machine.Mutation) []machine.Mutation {
 		extra := binary.BigEndian.AppendUint64(m.spare.take(8), uint64(m.batch.extra))
 		changes = append(changes, m.record(recordExtra, 0, extra))
 	}
-	return changes
+	return m.saveRetries(changes)
 }
 
 // A batchOp is the machine.Op of a slot that holds several commands.
@@ -60,6 +60,7 @@ func (m *Machine) endBatch(changes []machine.Mutation) []machine.Mutation {
 type batchOp struct {
 	machine   *Machine
 	footprint machine.Footprint
+	tokens    batchTokens
 
 	rest  batch.Cursor
 	next  single // parsed, and yet to run
@@ -72,6 +73,7 @@ func (m *Machine) parseBatch(commands batch.Cursor, count int) *batchOp {
 	for commands.More() {
 		parsed := m.parse(commands.Next())
 		b.include(parsed.Footprint())
+		b.tokens.note(parsed)
 		m.recycle(parsed)
 	}
 	return b
@@ -110,6 +112,7 @@ func (b *batchOp) AppendLoads(loads []machine.Load) []machine.Load {
 func (b *batchOp) peek() *single {
 	if b.next.staged == nil {
 		b.next = b.machine.parseSingle(b.rest.Next())
+		b.tokens.attach(b.next.staged)
 	}
 	return &b.next
 }

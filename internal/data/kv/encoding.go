@@ -21,11 +21,7 @@ import (
 //	formWatching | size | (hash:64 | slot:64)… | a command of the first two forms, or the next
 //	formOwned    | owner:64 | a command of the first two forms
 //
-// A ONCE write has its tick (R16) just before a command of the first two forms:
-//
-//	formOnceStated  | the tick that its client stated:64
-//	formOnceAssumed | the tick that its origin knew before it arrived:64
-//
+// A ONCE write has its tick (R16) just before a command of the first two forms: see appendTick.
 // The byte formFinal may come before that: see MakeFinal. The ticks themselves are
 //
 //	formTick | number:64 | memory for tokens:64 | users:32, unless zero
@@ -56,10 +52,13 @@ const (
 
 // These forms are for R16.
 const (
-	formOnceStated byte = iota + 16
-	formOnceAssumed
+	formOldStated byte = iota + 16 // up to disk format 5, whose tokens were charged more
+	formOldAssumed
 	formTick
 	formFinal
+	formOnceStated
+	formOnceAssumed
+	formOnceSession
 )
 
 // formScripting is described at scripting.
@@ -88,13 +87,17 @@ func Encode(args [][]byte, conn uint64, now wire.Time) ([]byte, error) {
 	case len(args) > MaxWrittenKeys && len(command.Keys.Of(args)) > MaxWrittenKeys:
 		return nil, errTooManyKeys
 	}
+	prefix := all[:len(all)-len(args)]
+	if token != nil {
+		token = AppendToken(make([]byte, 0, MaxTokenSize), prefix)
+	}
 	size := 2*numberSize + binary.MaxVarintLen64 + 1 + len(token)
 	for _, arg := range args {
 		size += 3 + len(arg)
 	}
 	dst := make([]byte, 0, size)
 	if token != nil {
-		dst = appendTick(dst, all[:len(all)-len(args)])
+		dst = appendTick(dst, prefix)
 	}
 	if conn != 0 {
 		dst = appendNumber(dst, formTied, conn)

@@ -50,7 +50,7 @@ func (o *op) originRefusal() error {
 	if !o.retry.final {
 		return nil
 	}
-	if !o.machine.tokenQuota.allows(o.retry.owner, keptSize(o.token, o.replyRoom())) {
+	if w := o.onceWrite(); !o.machine.retries.HasRoom(&w) {
 		return errTokensFull
 	}
 	return nil

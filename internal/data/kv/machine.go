@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/dedup"
 	"github.com/perchdb/perch/internal/data/notice"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/expiry"
@@ -24,10 +25,11 @@ const (
 	recordDeadline byte = 'd' // by time: see deadlines
 	recordHorizon  byte = 'h' // the slot through which tokens and watches are forgotten
 	recordTick     byte = 'k' // by number: see ticks
-	recordRetry    byte = 'o' // by slot: see retry
+	recordRetries  byte = 'u' // by slot: see dedup.Record
+	recordRetry    byte = 'o' // by slot, up to disk format 5: see savedRetries
 	recordEntry    byte = 's' // by position: see stream
 	recordOldest   byte = 'z' // see stream
-	recordToken    byte = 't' // by slot, from before ticks: see loadUnticked
+	recordToken    byte = 't' // by slot, from before ticks: see savedRetries
 	recordWatch    byte = 'w' // by slot: see watches
 
 	recordWatchList byte = 'l' // by slot: see watchTable, also for the next two
@@ -73,7 +75,8 @@ type Machine struct {
 	state     machine.State
 	batch     runningBatch
 	ticks     ticks
-	tokens    tokens
+	horizon   wire.Slot // tokens and watches through this slot are forgotten
+	retries   *dedup.Store
 	tokenRoom TokenRoom
 	watches   watches
 	deadlines deadlines
@@ -85,9 +88,6 @@ type Machine struct {
 	fences     fences
 	scripts    scripts
 	masters    masters
-
-	// The first changes in Order and the second in Settle: see retry.
-	tokenQuota, replyQuota quota
 
 	call  call
 	reply []byte // scratch
@@ -150,9 +150,8 @@ func (m *Machine) TokenBytes() int64 { return m.tokenBytes.Load() }
 // Reload implements machine.Machine.
 func (m *Machine) Reload() {
 	m.batch = loadBatch(m.state)
-	m.loadTicks()
-	m.loadRetries()
-	m.watches = loadWatches(m.state, m.tokens.settled)
+	m.loadRetries(m.loadTicks())
+	m.watches = loadWatches(m.state, m.horizon)
 	m.watchTable = loadWatchTable(m.state)
 	m.fences = loadFences(m.state)
 	m.scripts.cache.load(m.state)
@@ -164,7 +163,7 @@ func (m *Machine) Reload() {
 	m.stream = loadStream(m.state)
 	m.reloadNotices(m.stream.last)
 	m.tip.publish(&m.stream)
-	m.tokenBytes.Store(m.tokens.memory() + m.watches.memory())
+	m.tokenBytes.Store(m.retries.Memory() + m.watches.memory())
 }
 
 // Parse implements machine.Machine.
@@ -181,7 +180,7 @@ func (m *Machine) parse(command []byte) staged {
 	}
 	switch form, size := command[0], len(command); {
 	case form == formClient, form == formTied, form == formWatching, form == formOwned, isReap(form),
-		form == formOnceStated, form == formOnceAssumed, form == formFinal, form == formScripting, form == formNotifying:
+		isOnceForm(form), form == formFinal, form == formScripting, form == formNotifying:
 		o, err := m.parseOp(command)
 		if err != nil {
 			return unreadable{err: err}
@@ -202,7 +201,7 @@ func (m *Machine) parse(command []byte) staged {
 	case form == formTick && (size == tickSize || size == tickSize+usersSize):
 		return m.parseTick(command)
 	case form == formForget && size == numberSize:
-		return &forget{tokens: &m.tokens, through: wire.Slot(numberOf(command))}
+		return &forget{machine: m, through: wire.Slot(numberOf(command))}
 	case form == formTrim && size == numberSize:
 		return trim{stream: &m.stream, before: numberOf(command)}
 	}
@@ -211,9 +210,9 @@ func (m *Machine) parse(command []byte) staged {
 
 // Chores implements machine.Machine.
 func (m *Machine) Chores(now wire.Time) (chores [][]byte) {
-	m.tokens.sweep(sweptPerChores)
-	m.watches.sweep(m.tokens.settled, sweptPerChores)
-	m.tokenBytes.Store(m.tokens.memory() + m.watches.memory())
+	m.retries.Sweep()
+	m.watches.sweep(m.horizon, sweptPerChores)
+	m.tokenBytes.Store(m.retries.Memory() + m.watches.memory())
 	m.squeeze.review(&m.Retention)
 	trimTo := m.stream.excess(m.squeeze.limit(&m.Retention))
 	chores = m.expiryChores(now)
@@ -223,7 +222,7 @@ func (m *Machine) Chores(now wire.Time) (chores [][]byte) {
 	if m.ticks.nextIsDue(now.Mono, m.Once.Interval) {
 		chores = append(chores, m.nextTick())
 	}
-	if m.watchTable.hasExpired(m.tokens.settled) {
+	if m.watchTable.hasExpired(m.horizon) {
 		chores = append(chores, appendNumber(nil, formUnwatch, 0))
 	}
 	if trimTo > m.stream.first {

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -9,11 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/once"
-	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // as sends a ONCE write for a user, through an origin that knows the latest tick.
@@ -45,8 +41,8 @@ func TestOnce(t *testing.T) {
 	n.script("ONCE u TICK 1 INCR n => -UNKNOWN too old...\nONCE t TICK 1 INCR n => :4\nXLEN perch:log => :4")
 	n.tick(29)
 	n.chores(1)
-	if n.TokenBytes() != 0 || n.tokenQuota.used != 0 || n.records(recordRetry) != 0 || n.records(recordTick) != 30 {
-		t.Errorf("left: %d bytes, a charge of %d, %d tokens and %d ticks", n.TokenBytes(), n.tokenQuota.used, n.records(recordRetry), n.records(recordTick))
+	if n.TokenBytes() != 0 || n.retries.Charged() != 0 || n.records(recordRetries) != 0 || n.records(recordTick) != 30 {
+		t.Errorf("left: %d bytes, a charge of %d, %d tokens and %d ticks", n.TokenBytes(), n.retries.Charged(), n.records(recordRetries), n.records(recordTick))
 	}
 }
 
@@ -150,7 +146,7 @@ func TestLongRepliesAreBounded(t *testing.T) {
 	n.as(other, "ONCE t GETDEL small")
 	for range 2 {
 		n.chores(1)
-		if n.TokenBytes() > replyShare(memory)+maxTokenChunk {
+		if n.TokenBytes() > memory/8+1<<20 {
 			t.Errorf("the tokens take %d bytes", n.TokenBytes())
 		}
 		position := n.Position()
@@ -189,28 +185,10 @@ func TestOneUserCannotFillTheMemoryForTokens(t *testing.T) {
 		if reply := n.as(greedy, "ONCE g0.0 SET g 1"); round < 30 && reply != "+OK" {
 			t.Fatalf("round %d: a repeat got %s", round, reply)
 		}
-		if n.chores(1); n.tokenQuota.used > memory || n.TokenBytes() > 2*memory {
-			t.Fatalf("round %d: %d bytes are charged and %d taken", round, n.tokenQuota.used, n.TokenBytes())
+		if n.chores(1); n.retries.Charged() > memory || n.TokenBytes() > 2*memory {
+			t.Fatalf("round %d: %d bytes are charged and %d taken", round, n.retries.Charged(), n.TokenBytes())
 		}
 		n.tick(1)
-	}
-}
-
-// A machine of 16 GiB gives tokens 1.1 GiB by default. A tick takes up to 5.6 s across the world.
-func TestOneUsersLoadFitsTheDefaultMemory(t *testing.T) {
-	q, user := newQuota(tokenShare(1126<<20)), OwnerNamed("game")
-	each := keptSize(user.qualify(make([]byte, 24)), shortReply)
-	for tick := range once.Tick(100) {
-		perSecond := int64(25_000)
-		if tick >= 50 && tick < 54 {
-			perSecond = 100_000
-		}
-		size := each * perSecond * 56 / 10
-		q.renew(q.limit, once.Standard.Oldest(tick))
-		if !q.allows(user, size) {
-			t.Fatalf("refused at tick %d, with %d MiB held", tick, q.used>>20)
-		}
-		q.charge(user, size, tick)
 	}
 }
 
@@ -221,7 +199,7 @@ func TestQuotasAreTheSameAfterARestart(t *testing.T) {
 		steady, restarted := newNode(t), newNode(t)
 		steady.Once.Lifetime = 3
 		restarted.Once.Lifetime = 3
-		steady.Retention.TokenMemory = func() int64 { return 3000 + random.Int64N(3000) }
+		steady.Retention.TokenMemory = func() int64 { return 700 + random.Int64N(3000) }
 		steady.Retention.Users = int(seed % 4)
 		for range 20 {
 			var log [][]byte
@@ -258,38 +236,6 @@ func randomRetry(random *rand.Rand, n *node) []byte {
 	tick := max(int(n.Tick())-random.IntN(4), 0)
 	line := fmt.Sprintf("ONCE %d TICK %d GETSET %d %s", random.IntN(20), tick, random.IntN(8), strings.Repeat("v", 1+random.IntN(60)))
 	return Owner(1 + random.IntN(2)).Claim(encode(n.t, line))
-}
-
-func TestTokensWithOneHash(t *testing.T) {
-	q := newTokenQueue()
-	q.add(1, []byte("a"), 7, []byte("first"), 0)
-	q.add(2, []byte("b"), 7, []byte("second"), 0)
-	for token, want := range map[string]string{"a": "first", "b": "second", "c": ""} {
-		if reply := q.find([]byte(token), 7).reply; string(reply) != want {
-			t.Errorf("%s: got %q, want %q", token, reply, want)
-		}
-	}
-}
-
-func TestTokensMadeToCollideShareNoChain(t *testing.T) {
-	n, user := newNode(t), OwnerNamed("game")
-	weak := map[uint64]bool{}
-	const count = 1000
-	for i := range uint64(count) {
-		// Where these eight bytes equal XXH3's public secret, the next are multiplied by zero.
-		token := binary.LittleEndian.AppendUint64([]byte("________"), 0xDB979083E96DD4DE)
-		token = binary.LittleEndian.AppendUint64(token, i)
-		weak[xxh3.Hash(user.qualify(token))] = true
-		command, _ := Encode(append([][]byte{[]byte("ONCE"), token}, words("SET k 1")...), 0, wire.Time{})
-		n.apply(user.Claim(command))
-	}
-	chains := 0
-	for i := range n.tokens.known.index {
-		chains += n.tokens.known.index[i].Len()
-	}
-	if len(weak) != 1 || chains != count {
-		t.Errorf("%d tokens have %d weak hashes and %d chains", count, len(weak), chains)
-	}
 }
 
 // A time daemon may slew the leader's clock fast for as long as its correction takes. Chores

@@ -116,7 +116,6 @@ func (m *Machine) parseOp(encoded []byte) (o *op, err error) {
 	if !o.parse(o.entry) {
 		return nil, errUnreadable
 	}
-	o.token = owner.qualify(o.token)
 	if isReap(form) {
 		o.keepsResult = form == formReap
 		o.command, err = &reapCommand, reapCommand.Check(o.args)
@@ -156,11 +155,7 @@ func (o *op) blind() bool {
 func (o *op) once() bool { return o.command.Kind == Write && len(o.token) > 0 }
 
 func (o *op) Order(slot wire.Slot) {
-	tokens := &o.machine.tokens
-	o.number, o.horizon = slot, tokens.ordered
-	if o.once() {
-		o.orderOnce()
-	}
+	o.number, o.horizon = slot, o.machine.horizon
 	if o.opScripts != nil {
 		o.orderScripts()
 	}
@@ -250,7 +245,6 @@ func (o *op) Settle(changes []machine.Mutation) []machine.Mutation {
 		changes = m.watchTable.saveChange(changes, ch.key, o.number)
 	}
 	changes = append(changes, o.others...)
-	changes = o.settleOnce(changes)
 	if o.watchRecord != nil {
 		changes = append(changes, m.record(recordWatch, uint64(o.number), o.watchRecord))
 	}

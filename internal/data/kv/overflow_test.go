@@ -3,6 +3,7 @@ package kv
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"reflect"
@@ -12,9 +13,25 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 )
 
-func scratchIn(t *testing.T) func() (*os.File, error) {
-	dir := t.TempDir()
-	return func() (*os.File, error) { return os.CreateTemp(dir, "") }
+// scratchFiles makes the files for a machine's TokenRoom.
+type scratchFiles struct {
+	dir  string
+	made []*os.File
+}
+
+func (s *scratchFiles) create() (*os.File, error) {
+	file, err := os.CreateTemp(s.dir, "")
+	s.made = append(s.made, file)
+	return file, err
+}
+
+func (s *scratchFiles) open() (count int) {
+	for _, file := range s.made {
+		if _, err := file.Stat(); err == nil {
+			count++
+		}
+	}
+	return count
 }
 
 func TestARestartWithLessMemoryKnowsEveryToken(t *testing.T) {
@@ -29,20 +46,20 @@ func TestARestartWithLessMemoryKnowsEveryToken(t *testing.T) {
 		}
 	}
 	repeatAll()
-	n.tokenRoom = TokenRoom{Memory: memory, Scratch: scratchIn(t)}
+	scratch := &scratchFiles{dir: t.TempDir()}
+	n.tokenRoom = TokenRoom{Memory: memory, Scratch: scratch.create}
 	n.restart()
-	if used := n.TokenBytes(); used > 3*memory { // chunks are large beside so small a bound
+	if used := n.TokenBytes(); used > 3*memory { // blocks are large beside so small a bound
 		t.Errorf("the tokens take %d bytes", used)
 	}
-	indexes := n.tokens.overflow.indexes
-	if _, isFile := indexes[0].cells.(*os.File); !isFile {
+	if scratch.open() == 0 {
 		t.Error("a full index is in memory")
 	}
 	repeatAll()
 
 	n.tick(int(n.Once.Lifetime))
-	if got := n.as(1, "ONCE 0 INCR k"); got != fmt.Sprint(":", tokens+1) || len(n.tokens.overflow.indexes) > 0 {
-		t.Errorf("once they have expired, a token gets %q, and %d indexes are left", got, len(n.tokens.overflow.indexes))
+	if got := n.as(1, "ONCE 0 INCR k"); got != fmt.Sprint(":", tokens+1) || scratch.open() > 0 {
+		t.Errorf("once they have expired, a token gets %q, and %d indexes are left", got, scratch.open())
 	}
 }
 
@@ -54,12 +71,12 @@ func TestNoReplyDependsOnANodesMemory(t *testing.T) {
 		large.Once.Lifetime = 3
 		small.Once.Lifetime = 3
 		large.Retention.TokenMemory = func() int64 { return 20_000 }
-		scratch := scratchIn(t)
+		scratch := &scratchFiles{dir: t.TempDir()}
 		small.tokenRoom = TokenRoom{Memory: 100 + random.Int64N(2000), Scratch: func() (*os.File, error) {
 			if random.IntN(2) == 0 {
 				return nil, errors.New("the disk is full")
 			}
-			return scratch()
+			return scratch.create()
 		}}
 		small.restart()
 		var unsaved []machine.Mutation
@@ -69,11 +86,12 @@ func TestNoReplyDependsOnANodesMemory(t *testing.T) {
 			if random.IntN(30) == 0 {
 				command = large.nextTick()
 			}
-			op := small.order(command)
-			if got, want := string(op.Run(true)), string(large.apply(command)); got != want {
+			var result machine.Result
+			small.slot++
+			result, unsaved = small.Parse(command).Apply(small.slot, true, unsaved)
+			if got, want := string(result.Reply), string(large.apply(command)); got != want {
 				t.Fatalf("seed %d: got %q, want %q", seed, got, want)
 			}
-			unsaved = small.endBatch(op.Settle(unsaved))
 			if random.IntN(20) == 0 || step == 999 {
 				small.state.Apply(unsaved)
 				unsaved = nil
@@ -95,10 +113,12 @@ func TestADamagedIndexAppliesNoWriteTwice(t *testing.T) {
 	for i := range 2000 {
 		n.as(1, fmt.Sprint("ONCE ", i, " INCR k"))
 	}
-	n.tokenRoom = TokenRoom{Memory: 64 << 10, Scratch: scratchIn(t)}
+	scratch := &scratchFiles{dir: t.TempDir()}
+	n.tokenRoom = TokenRoom{Memory: 64 << 10, Scratch: scratch.create}
 	n.restart()
-	file := n.tokens.overflow.indexes[0].cells.(*os.File)
-	if _, err := file.WriteAt(make([]byte, n.tokens.overflow.cellCount()*cellSize), 0); err != nil {
+	file := scratch.made[0]
+	size, _ := file.Seek(0, io.SeekEnd)
+	if _, err := file.WriteAt(make([]byte, size), 0); err != nil {
 		t.Fatal(err)
 	}
 	defer func() {

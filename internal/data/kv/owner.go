@@ -31,11 +31,3 @@ func cutOwner(command []byte) (Owner, []byte) {
 	}
 	return Owner(numberOf(command)), command[numberSize:]
 }
-
-// qualify returns the name under which the owner's token is remembered.
-func (o Owner) qualify(token []byte) []byte {
-	if o == 0 || len(token) == 0 {
-		return token
-	}
-	return append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(token)), uint64(o)), token...)
-}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/perchdb/perch/internal/data/dedup"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -15,8 +16,7 @@ const firstTokenMemory = 16 << 20
 // ticks is the log's own time (R16). Each tick moves the horizon, behind which tokens
 // and watches are forgotten, and states how much memory tokens may take until the next.
 //
-// A tick takes effect in Order, for the commands behind it, and again in Settle, for what
-// is saved. The ticks whose tokens are still remembered are saved under their numbers:
+// The ticks whose tokens are still remembered are saved under their numbers:
 //
 //	+---------+-----------+----------+
 //	| slot:64 | memory:64 | users:32 |
@@ -24,9 +24,9 @@ const firstTokenMemory = 16 << 20
 //
 // The number of users is left out if it is zero, here and in the log.
 type ticks struct {
-	ordered, settled once.Tick
+	now once.Tick
 
-	// slots has the slot of each tick from Rule.Oldest(ordered) on, but for tick zero.
+	// slots has the slot of each tick from Rule.Oldest(now) on, but for tick zero.
 	slots []wire.Slot
 
 	// seen is the tick that Chores saw last, and seenAt is when it first did. After a
@@ -35,32 +35,27 @@ type ticks struct {
 	seenAt time.Duration
 }
 
-// Tick returns the latest tick that this node has settled. Every write that was admitted under
+// Tick returns the latest tick that this node has applied. Every write that was admitted under
 // an earlier tick has therefore taken effect. Any goroutine may call it.
 func (m *Machine) Tick() once.Tick { return once.Tick(m.knownTick.Load()) }
 
-func (m *Machine) loadTicks() {
+// loadTicks returns the limits that the latest states.
+func (m *Machine) loadTicks() dedup.Limits {
 	m.ticks = ticks{}
-	memory := int64(firstTokenMemory)
-	var users uint32
+	limits := dedup.Limits{Memory: firstTokenMemory}
 	scanRecords(m.state, recordTick, 0, func(number uint64, value []byte) bool {
-		m.ticks.ordered = once.Tick(number)
+		m.ticks.now = once.Tick(number)
 		m.ticks.slots = append(m.ticks.slots, wire.Slot(binary.BigEndian.Uint64(value)))
-		memory = int64(binary.BigEndian.Uint64(value[8:]))
-		users = usersOf(value[16:])
+		limits = parseLimits(value[8:])
 		return true
 	})
-	m.ticks.settled = m.ticks.ordered
-	m.tokenQuota = newQuota(tokenShare(memory))
-	m.replyQuota = newQuota(replyShare(memory))
-	m.tokenQuota.keepFor(users)
-	m.replyQuota.keepFor(users)
-	m.knownTick.Store(uint64(m.ticks.ordered))
+	m.knownTick.Store(uint64(m.ticks.now))
+	return limits
 }
 
 // at returns the tick that was current at a slot after the horizon.
 func (t *ticks) at(slot wire.Slot) once.Tick {
-	tick := t.ordered
+	tick := t.now
 	for i := len(t.slots) - 1; i >= 0 && t.slots[i] > slot; i-- {
 		tick--
 	}
@@ -70,11 +65,11 @@ func (t *ticks) at(slot wire.Slot) once.Tick {
 // nextIsDue reports whether the latest tick was seen chosen an interval ago. A node counts
 // from its own sighting, which is never too early, whichever node led then.
 func (t *ticks) nextIsDue(now, interval time.Duration) bool {
-	if t.seen != t.ordered {
-		t.seen = t.ordered
+	if t.seen != t.now {
+		t.seen = t.now
 		t.seenAt = now
 	}
-	return t.ordered == 0 || now-t.seenAt >= interval
+	return t.now == 0 || now-t.seenAt >= interval
 }
 
 const (
@@ -82,24 +77,25 @@ const (
 	usersSize = 4
 )
 
-func appendUsers(dst []byte, users uint32) []byte {
-	if users == 0 {
+func appendLimits(dst []byte, limits dedup.Limits) []byte {
+	dst = binary.BigEndian.AppendUint64(dst, uint64(limits.Memory))
+	if limits.Users == 0 {
 		return dst
 	}
-	return binary.BigEndian.AppendUint32(dst, users)
+	return binary.BigEndian.AppendUint32(dst, limits.Users)
 }
 
-func usersOf(rest []byte) uint32 {
-	if len(rest) < usersSize {
-		return 0
+func parseLimits(b []byte) dedup.Limits {
+	limits := dedup.Limits{Memory: int64(binary.BigEndian.Uint64(b))}
+	if len(b) >= 8+usersSize {
+		limits.Users = binary.BigEndian.Uint32(b[8:])
 	}
-	return binary.BigEndian.Uint32(rest)
+	return limits
 }
 
 func (m *Machine) nextTick() []byte {
-	command := appendNumber(nil, formTick, uint64(m.ticks.ordered+1))
-	command = binary.BigEndian.AppendUint64(command, uint64(m.Retention.TokenMemory()))
-	return appendUsers(command, uint32(m.Retention.Users))
+	limits := dedup.Limits{Memory: m.Retention.TokenMemory(), Users: uint32(m.Retention.Users)}
+	return appendLimits(appendNumber(nil, formTick, uint64(m.ticks.now+1)), limits)
 }
 
 // tick is the chore that advances the log's time.
@@ -107,73 +103,58 @@ type tick struct {
 	inert
 	machine *Machine
 	number  once.Tick
-	memory  int64
-	users   uint32
-
-	// Set by Order. The slot stays zero if the tick has no effect.
-	slot, horizon wire.Slot
+	limits  dedup.Limits
+	slot    wire.Slot
 }
 
 func (m *Machine) parseTick(command []byte) *tick {
-	return &tick{
-		machine: m, number: once.Tick(numberOf(command)),
-		memory: int64(binary.BigEndian.Uint64(command[numberSize:])), users: usersOf(command[tickSize:]),
-	}
+	return &tick{machine: m, number: once.Tick(numberOf(command)), limits: parseLimits(command[numberSize:])}
 }
 
-func (t *tick) Order(slot wire.Slot) {
+func (t *tick) Order(slot wire.Slot) { t.slot = slot }
+
+func (t *tick) Settle(changes []machine.Mutation) []machine.Mutation {
 	m := t.machine
 	// The leader proposes a tick until it sees it chosen, and an old leader's copies may
 	// come at any later time. If they all counted, tokens would be forgotten early.
-	if t.number != m.ticks.ordered+1 {
-		return
-	}
-	t.slot = slot
-	m.ticks.ordered++
-	m.ticks.slots = append(m.ticks.slots, slot)
-	if len(m.ticks.slots) > int(m.Once.Lifetime) {
-		m.ticks.slots = m.ticks.slots[1:]
-	}
-	if len(m.ticks.slots) == int(m.Once.Lifetime) {
-		t.horizon = m.ticks.slots[0]
-	}
-	m.tokens.ordered = max(m.tokens.ordered, t.horizon)
-	m.tokenQuota.renew(tokenShare(t.memory), m.Once.Oldest(m.ticks.ordered))
-	m.tokenQuota.keepFor(t.users)
-}
-
-func (t *tick) Settle(changes []machine.Mutation) []machine.Mutation {
-	if t.slot == 0 {
+	if t.number != m.ticks.now+1 {
 		return changes
 	}
-	m := t.machine
-	m.ticks.settled++
-	m.knownTick.Store(uint64(m.ticks.settled))
-	oldest := m.Once.Oldest(m.ticks.settled)
-	m.replyQuota.renew(replyShare(t.memory), oldest)
-	m.replyQuota.keepFor(t.users)
-	value := binary.BigEndian.AppendUint64(nil, uint64(t.slot))
-	value = binary.BigEndian.AppendUint64(value, uint64(t.memory))
-	value = appendUsers(value, t.users)
-	changes = append(changes, m.record(recordTick, uint64(m.ticks.settled), value))
+	horizon := m.ticks.advance(t.slot, m.Once.Lifetime)
+	m.knownTick.Store(uint64(m.ticks.now))
+	oldest := m.Once.Oldest(m.ticks.now)
+	m.retries.Advance(m.ticks.now, oldest, t.limits)
+
+	value := appendLimits(binary.BigEndian.AppendUint64(nil, uint64(t.slot)), t.limits)
+	changes = append(changes, m.record(recordTick, uint64(m.ticks.now), value))
 	if oldest > 1 {
 		changes = append(changes, m.record(recordTick, uint64(oldest-1), nil))
 	}
-	return m.tokens.forgetThrough(t.horizon, changes)
+	return m.forgetThrough(horizon, changes)
+}
+
+// advance takes the slot of the next tick. It returns the new horizon, or zero while there have been too few.
+func (t *ticks) advance(slot wire.Slot, lifetime once.Tick) (horizon wire.Slot) {
+	t.now++
+	t.slots = append(t.slots, slot)
+	if len(t.slots) > int(lifetime) {
+		t.slots = t.slots[1:]
+	}
+	if len(t.slots) < int(lifetime) {
+		return 0
+	}
+	return t.slots[0]
 }
 
 // forget is the chore that moved the horizon before there were ticks. Old logs have it.
 type forget struct {
 	inert
-	tokens  *tokens
+	machine *Machine
 	through wire.Slot
 }
 
-func (f *forget) Order(slot wire.Slot) {
-	f.through = min(f.through, slot)
-	f.tokens.ordered = max(f.tokens.ordered, f.through)
-}
+func (f *forget) Order(slot wire.Slot) { f.through = min(f.through, slot) }
 
 func (f *forget) Settle(changes []machine.Mutation) []machine.Mutation {
-	return f.tokens.forgetThrough(f.through, changes)
+	return f.machine.forgetThrough(f.through, changes)
 }

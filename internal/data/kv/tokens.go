@@ -2,146 +2,91 @@ package kv
 
 import (
 	"encoding/binary"
-	"hash/maphash"
 
+	"github.com/perchdb/perch/internal/data/dedup"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-const (
-	// Sweeping keeps ahead of new tokens, and goes on when there are none,
-	// without ever holding the loop for long.
-	sweptPerAdd    = 2
-	sweptPerChores = 8192
+// This file joins package dedup to the saved state and to batches. What that calls a slot is a command's number.
 
-	// warmTokens is how many tokens have their place in the index fetched together.
-	warmTokens = 48
-)
+// TokenRoom says where a machine may keep tokens.
+type TokenRoom = dedup.Room
 
-// tokens remembers each ONCE token and its first reply.
-//
-// Whether a token is known depends only on its slot and the horizon, which the
-// log moves. When its memory is reclaimed is each node's own affair.
-type tokens struct {
-	// known has every token, with its reply if that is short. A long reply is in unsettled
-	// from Run to Settle, and then in long if its owner's quota had room.
-	known, long tokenQueue
-	unsettled   map[wire.Slot][]byte
-
-	// Those that do not fit in this node's memory are only in state.
-	overflow overflow
-	state    machine.Scanner
-
-	// The horizon: tokens through this slot are forgotten. Commands yet to be
-	// ordered go by ordered; none yet to run has one below settled.
-	ordered, settled wire.Slot
-
-	// coming has the hashes of the tokens that are ordered and have yet to run, but for
-	// the first few, which are warm. Nothing but speed depends on these.
-	coming []uint64
-	warm   int
-}
-
-// indexSeed is this process's secret, so a client cannot choose tokens that collide.
-var indexSeed = maphash.MakeSeed()
-
-func indexHash(token []byte) uint64 { return maphash.Bytes(indexSeed, token) }
-
-// newTokens knows the saved horizon, and no token yet.
-func newTokens(state machine.State, room TokenRoom) tokens {
-	t := tokens{known: newTokenQueue(), long: newTokenQueue(), unsettled: map[wire.Slot][]byte{}}
-	t.overflow.room = room
-	t.state = state
-	scanRecords(state, recordHorizon, 0, func(_ uint64, value []byte) bool {
-		t.settled = wire.Slot(binary.BigEndian.Uint64(value))
-		return false
-	})
-	t.ordered = t.settled
-	return t
-}
-
-// loadUnticked reads the tokens that were saved before there were ticks, each as its size,
-// itself and its reply. No quota bounded those replies, so only the first long ones are kept.
-func (t *tokens) loadUnticked(state machine.State) {
-	room := firstTokenMemory
-	scanRecords(state, recordToken, uint64(t.settled)+1, func(slot uint64, value []byte) bool {
-		token, reply, _ := cutField(value)
-		switch {
-		case len(reply) <= longestShortReply:
-		case len(reply) <= room:
-			room -= len(reply)
-		default:
-			reply = nil
-		}
-		t.known.add(wire.Slot(slot), token, indexHash(token), reply, t.settled)
-		t.noteLoaded(wire.Slot(slot))
-		return true
-	})
-}
-
-// warmNext comes before each token runs. They do so in about log order, and each misses
-// the processor's cache in the index. Taken for many at once, those misses overlap.
-func (t *tokens) warmNext() {
-	if t.warm--; t.warm > 0 {
-		return
-	}
-	t.warm = min(len(t.coming), warmTokens)
-	for _, hash := range t.coming[:t.warm] {
-		t.known.shard(hash).Warm(hash)
-	}
-	t.coming = t.coming[t.warm:]
-}
-
-// find returns the reply for a repeat, if its token was used after the horizon.
-func (t *tokens) find(token []byte, hash uint64, horizon wire.Slot) (reply []byte, found bool) {
-	first := t.known.find(token, hash)
-	if first.slot <= horizon {
-		return t.findOnDisk(token, hash, horizon)
-	}
-	if len(first.reply) > 0 && !isGist(first.reply) {
-		return first.reply, true
-	}
-	if reply, ok := t.unsettled[first.slot]; ok {
-		return reply, true
-	}
-	if long := t.long.find(token, hash); long.slot == first.slot {
-		return long.reply, true
-	}
-	if first.slot <= t.overflow.through {
-		if reply, ok := t.savedReply(first.slot, token); ok {
-			return reply, true
-		}
-	}
-	if len(first.reply) > 0 {
-		return first.reply, true
-	}
-	return replyNotKept, true
-}
-
-// forgetThrough moves the saved horizon. It is for Settle.
-func (t *tokens) forgetThrough(horizon wire.Slot, changes []machine.Mutation) []machine.Mutation {
-	if horizon <= t.settled {
+// saveRetries appends one record for all the ONCE writes since the last call.
+func (m *Machine) saveRetries(changes []machine.Mutation) []machine.Mutation {
+	last, record := m.retries.TakeRecord()
+	if len(record) == 0 {
 		return changes
 	}
-	from, to := uint64(t.settled)+1, uint64(horizon)+1
-	t.settled = horizon
-	t.overflow.dropThrough(horizon)
+	return append(changes, m.record(recordRetries, uint64(last), append(m.spare.take(len(record)), record...)))
+}
+
+// loadRetries comes after loadTicks, which gives the limits.
+func (m *Machine) loadRetries(limits dedup.Limits) {
+	m.horizon = 0
+	scanRecords(m.state, recordHorizon, 0, func(_ uint64, value []byte) bool {
+		m.horizon = wire.Slot(binary.BigEndian.Uint64(value))
+		return false
+	})
+	if m.retries != nil {
+		m.retries.Close()
+		m.retries = nil // so that the memory need not hold both
+	}
+	saved := newSavedRetries(m.state, m.horizon)
+	past := dedup.Past{Saved: saved.scan, Horizon: m.horizon, TickAt: m.ticks.at, Tick: m.ticks.now, Limits: limits}
+	m.retries = dedup.Load(past, m.tokenRoom)
+}
+
+// forgetThrough moves the horizon.
+func (m *Machine) forgetThrough(horizon wire.Slot, changes []machine.Mutation) []machine.Mutation {
+	if horizon <= m.horizon {
+		return changes
+	}
+	from, to := uint64(m.horizon)+1, uint64(horizon)+1
+	m.horizon = horizon
+	m.retries.ForgetTokens(horizon)
 	return append(changes,
+		dropRecords(recordRetries, from, to),
 		dropRecords(recordRetry, from, to),
 		dropRecords(recordToken, from, to),
 		dropRecords(recordWatch, from, to),
-		machine.Mutation{Space: machine.Records, Key: appendNumber(nil, recordHorizon, 0), Value: binary.BigEndian.AppendUint64(nil, uint64(horizon))})
+		m.record(recordHorizon, 0, binary.BigEndian.AppendUint64(nil, uint64(horizon))))
 }
 
-// sweep reclaims up to limit forgotten tokens, and as many long replies.
-func (t *tokens) sweep(limit int) {
-	for range limit {
-		if t.known.sweepOne(t.settled)+t.long.sweepOne(t.settled) == 0 {
-			return
-		}
+// hasToken reports whether the op is a ONCE write outside any session.
+func (o *op) hasToken() bool { return o.once() && o.retry.form != formOnceSession }
+
+func (o *op) fingerprint() dedup.Fingerprint {
+	if known := o.retry.fingerprint; known != nil {
+		return *known
+	}
+	return dedup.FingerprintOf(dedup.Owner(o.retry.owner), o.token)
+}
+
+// batchTokens has the fingerprints of a batch's tokens, from its receipt until they run. Each
+// misses the processor's cache in the index. Taken for many at once, those misses overlap.
+type batchTokens struct {
+	all  []dedup.Fingerprint
+	next int
+}
+
+// note takes each command on receipt.
+func (b *batchTokens) note(parsed staged) {
+	if o := opOf(parsed); o != nil && o.hasToken() {
+		b.all = append(b.all, o.fingerprint())
 	}
 }
 
-func (t *tokens) memory() int64 {
-	return t.known.memory() + t.long.memory() + int64(len(t.overflow.open))
+// attach takes the same commands again, each just before it runs.
+func (b *batchTokens) attach(parsed staged) {
+	o := opOf(parsed)
+	if o == nil || !o.hasToken() {
+		return
+	}
+	if b.next%dedup.WarmTogether == 0 {
+		o.machine.retries.Warm(b.all[b.next:])
+	}
+	o.retry.fingerprint = &b.all[b.next]
+	b.next++
 }

@@ -8,6 +8,12 @@ import (
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
+// Sweeping keeps ahead of new watches, and goes on when there are none, without ever taking long.
+const (
+	sweptPerAdd    = 2
+	sweptPerChores = 8192
+)
+
 // watches is how the first release kept watches. No server writes its commands any more
 // (a WATCH outside formWatch, and formWatching), but a log of that release must replay to the
 // results that it had. New code belongs in watchTable.
@@ -98,7 +104,7 @@ func (w *watches) memory() int64 {
 
 func watch(c *call) error {
 	o, w := c.op, &c.op.machine.watches
-	w.sweep(o.machine.tokens.settled, sweptPerAdd*len(c.hashes))
+	w.sweep(o.machine.horizon, sweptPerAdd*len(c.hashes))
 	for _, hash := range c.hashes {
 		since := w.since(hash, o.horizon)
 		if since == 0 {

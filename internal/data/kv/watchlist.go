@@ -183,7 +183,7 @@ type unwatchOp struct {
 
 func (o *unwatchOp) Order(wire.Slot) {
 	table := o.machine.watchTable
-	o.released = table.expire(o.machine.tokens.ordered)
+	o.released = table.expire(o.machine.horizon)
 	o.released = append(o.released, table.release(o.id)...)
 }
 

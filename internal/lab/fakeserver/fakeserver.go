@@ -7,6 +7,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"strconv"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -44,6 +46,7 @@ type Cluster struct {
 	mu      sync.Mutex
 	data    map[string]string
 	replies map[string]string // by ONCE token
+	floors  map[string]int64  // by session
 	fence   int
 }
 
@@ -63,7 +66,7 @@ type Node struct {
 
 // Start runs a node in each of the given regions until the test ends.
 func Start(t testing.TB, regions ...string) *Cluster {
-	c := &Cluster{data: map[string]string{}, replies: map[string]string{}}
+	c := &Cluster{data: map[string]string{}, replies: map[string]string{}, floors: map[string]int64{}}
 	for i, region := range regions {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
@@ -168,6 +171,11 @@ func (n *Node) answer(args []string) string {
 		args = args[2:]
 		run = func() string { return n.onceAt(token, tick, args) }
 	}
+	if args[0] == "SEQ" {
+		run = n.cluster.inSession(token, args[1], args[3], run)
+		token += ":" + args[1]
+		args = args[4:]
+	}
 	reply := n.throughHook(args, run)
 	if reply == HangUp || reply == Withhold {
 		return reply
@@ -180,6 +188,33 @@ func (n *Node) throughHook(args []string, run func() string) string {
 		return (*hook)(args, run)
 	}
 	return run()
+}
+
+// inSession wraps a numbered write, so that it obeys and raises its session's floor.
+func (c *Cluster) inSession(name, number, floor string, run func() string) func() string {
+	return func() string {
+		n, _ := strconv.ParseInt(number, 10, 64)
+		f, _ := strconv.ParseInt(floor, 10, 64)
+		if n < c.RaiseFloor(name, f) {
+			return "-" + once.BelowFloor + "\r\n"
+		}
+		return run()
+	}
+}
+
+// RaiseFloor returns a session's floor, after raising it to at least floor.
+func (c *Cluster) RaiseFloor(session string, floor int64) int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.floors[session] = max(c.floors[session], floor)
+	return c.floors[session]
+}
+
+// Floors returns the floor of each session.
+func (c *Cluster) Floors() map[string]int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return maps.Clone(c.floors)
 }
 
 func (n *Node) onceAt(token, tick string, args []string) string {

@@ -31,6 +31,9 @@ func chaos(options Options, trace io.Writer, messages bool) Result {
 		if options.Scripts {
 			n.traffic.addScripts()
 		}
+		if options.Sessions {
+			n.traffic.addSessions()
+		}
 		if w.chance(0.5) {
 			n.traffic.addPipelines()
 		}

@@ -10,7 +10,7 @@ import (
 // The log takes every final write's token, so only their origins bound the memory for them.
 func TestAnOriginRefusesFinalWritesWhileTokensAreFull(t *testing.T) {
 	options := even(3, 0, lenient)
-	options.TokenMemory = 2 << 10
+	options.TokenMemory = 750
 	scenario(t, options, func(w *World) {
 		_, others := w.cast()
 		others[0].awaitTick(2)

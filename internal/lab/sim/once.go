@@ -21,7 +21,7 @@ func shortenTicks(options Options) Options {
 	backdate := pick[once.Tick](w, 2, 4, 6)
 	options.Once = once.Rule{Interval: w.scale(50*time.Millisecond, 300*time.Millisecond), Lifetime: backdate + toReachTheLog, Backdate: backdate}
 	options.Tuning.ChoreInterval = time.Millisecond // at every beat
-	options.TokenMemory = pick[int64](w, 0, 0, 0, 2<<10, 8<<10)
+	options.TokenMemory = pick[int64](w, 0, 0, 0, 750, 3000)
 	return options
 }
 
@@ -41,7 +41,7 @@ func (n *Node) tokenMemory() int64 {
 // tokenRoom gives every other node room for only a few tokens, so that it looks the rest up on its disk.
 func (n *Node) tokenRoom() kv.TokenRoom {
 	if n.index%2 == 1 {
-		return kv.TokenRoom{Memory: 512}
+		return kv.TokenRoom{Memory: 192}
 	}
 	return kv.TokenRoom{}
 }
@@ -57,6 +57,7 @@ func (n *Node) Tick() once.Tick {
 // A onceWrite is a write that its client sends several times.
 type onceWrite struct {
 	args    []string // with ONCE and the token
+	prefix  []string // if set, is sent in place of those two
 	first   time.Duration
 	stated  bool // or else the client is a stock one
 	tick    once.Tick
@@ -71,7 +72,9 @@ func (n *Node) sendCopy(write *onceWrite, unreadFor time.Duration) *Request {
 		return r
 	}
 	words := write.args
-	if write.stated {
+	if write.prefix != nil {
+		words = slices.Concat(write.prefix, words[2:])
+	} else if write.stated {
 		words = slices.Concat(words[:2], []string{"TICK", strconv.FormatUint(uint64(write.tick), 10)}, words[2:])
 	}
 	isRepeat := write.applied

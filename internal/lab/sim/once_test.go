@@ -122,7 +122,7 @@ func TestStatedTickHasNoTimeLimit(t *testing.T) {
 
 func TestRestartedNodeForgetsTokensWithTheOthers(t *testing.T) {
 	options := quickTicks()
-	options.TokenMemory = 4 << 10
+	options.TokenMemory = 1400
 	scenario(t, options, func(w *World) {
 		leader, others := w.cast()
 		for i := range 150 {
@@ -140,7 +140,7 @@ func TestRestartedNodeForgetsTokensWithTheOthers(t *testing.T) {
 
 func TestTokensFitTheSmallestNode(t *testing.T) {
 	options := quickTicks()
-	options.TokenMemory = 1 << 10
+	options.TokenMemory = 373
 	scenario(t, options, func(w *World) {
 		leader, _ := w.cast()
 		smallest, largest := w.Nodes()[0], w.Nodes()[2]
@@ -153,7 +153,7 @@ func TestTokensFitTheSmallestNode(t *testing.T) {
 				taken++
 			}
 		}
-		const leastToken = 96
+		const leastToken = 35
 		if taken == 0 || int64(taken)*leastToken > smallest.tokenMemory() {
 			w.Failf("unbounded: %d tokens were taken, and a node has %d bytes", taken, smallest.tokenMemory())
 		}

@@ -70,6 +70,9 @@ type Options struct {
 
 	Scripts bool // a chaotic run has the traffic of addScripts
 
+	// Sessions adds clients that number their writes to a chaotic run.
+	Sessions bool
+
 	TokenMemory int64 // about what each node has for tokens; plenty unless given
 
 	// Trace, if set, gets faults and the replicas' logs. It does not change the run.

@@ -3,6 +3,8 @@ package relay
 import (
 	"bytes"
 	"time"
+
+	"github.com/perchdb/perch/internal/protocol/once"
 )
 
 // Kind is what a Relay needs to know of a command.
@@ -12,13 +14,13 @@ type Kind uint8
 const (
 	Keyless Kind = iota // such as PING
 	Read
-	Write // it must have a ONCE token that states a tick
+	Write // it must have a ONCE prefix that states a tick
 	Watch
 	Unwatch
 	Multi
 	Step
 	ExecRead  // of a transaction that only reads
-	ExecWrite // it must have a token, like a Write
+	ExecWrite // it must have one too
 	Discard
 )
 
@@ -39,6 +41,9 @@ type Command struct {
 	Kind   Kind
 	Wire   []byte // as a node gets it
 	Caller Caller
+
+	// Number is that of a write in the host's own session (R27). The Relay releases it.
+	Number once.Number
 
 	Taggable bool   // it can also go under TAGGED
 	Slow     bool   // it may rightly take any time, as a blocking XREAD does

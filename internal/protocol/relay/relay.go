@@ -15,6 +15,8 @@ package relay
 import (
 	"slices"
 	"time"
+
+	"github.com/perchdb/perch/internal/protocol/once"
 )
 
 // A Host has the sockets. It makes one call of its Relay at a time, and none from within these.
@@ -141,6 +143,14 @@ func (r *Relay) Add(c *Command) {
 
 // Reconnect closes the line of a relay that is idle.
 func (r *Relay) Reconnect() { r.closeLine() }
+
+// End says that the client has gone. Nodes may still have its unanswered writes. If the session's
+// floor passed only the first of those, the others would run without it. So it must never pass them.
+func (r *Relay) End() {
+	for _, c := range r.queue {
+		c.Number.Abandon()
+	}
+}
 
 // WaitingSince returns when the line's node last showed progress, if it owes any. It may
 // rightly take long if the wait is patient.
@@ -274,6 +284,7 @@ func (r *Relay) Opened() {
 }
 
 // dequeue takes the first command off the queue, with its reply if a node gave one.
+// A write that is overdue stays until a node answers it, and so keeps its number too.
 func (r *Relay) dequeue(reply []byte) *Command {
 	c := r.queue[0]
 	r.queue[0] = nil
@@ -283,5 +294,9 @@ func (r *Relay) dequeue(reply []byte) *Command {
 		r.queue = r.queue[1:]
 	}
 	r.transaction.note(c, reply)
+	if isError(reply, once.BelowFloor) { // Another client of this user has raised the floor.
+		c.Number.Abandon()
+	}
+	c.Number.Release()
 	return c
 }

@@ -55,7 +55,7 @@ func init() {
 			{"kv.Machine.parseMetered", `command[0] == formMeteredLax`, `false`},
 		}},
 		{"result/old_refused_copy_advances_no_fence", "kv.TestARefusedCopyOfAnEarlierReleaseAdvancesNoFence", unitTest, []patch{
-			{"kv.op.callOnce", ` && r.refusal == nil`, ``},
+			{"kv.op.callOnce", ` && refusal == nil`, ``},
 		}},
 	}...)
 }

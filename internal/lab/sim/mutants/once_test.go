@@ -8,10 +8,10 @@ const shortSeeds = "sim.TestSeedsWithShortTicks"
 // random seeds alone must find them.
 var onceMutants = []mutant{
 	{"R16/old_write_has_no_effect", shortSeeds, wrongAnswer, []patch{
-		{"kv.op.orderOnce", `!m.Once.Admits(tick, now)`, `false`},
+		{"kv.op.admitOnce", `!m.Once.Admits(tick, now)`, `false`},
 	}},
 	{"R16/never_restamped", shortSeeds, wrongAnswer, []patch{
-		{"kv.op.orderOnce", `m.Once.Assume(tick)`, `m.Once.Assume(m.ticks.ordered)`},
+		{"kv.op.admitOnce", `m.Once.Assume(tick)`, `m.Once.Assume(m.ticks.now)`},
 	}},
 	{"R16/tick_from_before_arrival", shortSeeds, wrongAnswer, []patch{
 		{"once.Arrivals.KnownBefore", `s.arrived <= offset`, `true`},
@@ -26,7 +26,7 @@ var onceMutants = []mutant{
 		{"once.Rule.Admits", `< r.Lifetime`, `<= r.Lifetime`},
 	}},
 	{"R16/token_lasts_thirty_ticks", "sim.TestStatedTickHasNoTimeLimit/seen", wrongAnswer, []patch{
-		{"kv.tick.Order", `t.horizon = m.ticks.slots[0]`, `t.horizon = m.ticks.slots[1]`},
+		{"kv.ticks.advance", `return t.slots[0]`, `return t.slots[1]`},
 	}},
 	{"R16/too_old_is_unknown", "sim.TestStatedTickHasNoTimeLimit/seen", wrongAnswer, []patch{
 		{"kv.replyTooOld", `"UNKNOWN too old`, `"TRYAGAIN too old`},
@@ -45,13 +45,13 @@ var onceMutants = []mutant{
 	}},
 	// It would take a takeover for each tick to gain enough.
 	{"R16/wait_begins_anew_after_a_start", "kv.TestTicksAreAnIntervalApart", unitTest, []patch{
-		{"kv.Machine.loadTicks", `m.ticks.settled = m.ticks.ordered`, `m.ticks.settled = m.ticks.ordered; m.ticks.seen = m.ticks.ordered`},
+		{"kv.Machine.loadTicks", `return limits`, `m.ticks.seen = m.ticks.now; return limits`},
 	}},
 	{"R16/refused_copy_advances_no_fence", "kv.TestARefusedCopyAdvancesNoFence", unitTest, []patch{
-		{"kv.op.callOnce", `return r.refusal`, `o.call(); return r.refusal`},
+		{"kv.op.callOnce", `return refusal`, `o.call(); return refusal`},
 	}},
 	{"R16/ticks_apply_in_sequence", "sim.TestResentTicksCountOnce", wrongAnswer, []patch{
-		{"kv.tick.Order", `t.number != m.ticks.ordered+1`, `false`},
+		{"kv.tick.Settle", `t.number != m.ticks.now+1`, `false`},
 	}},
 	{"R16/healed_node_takes_writes", "sim.TestOnceOutlivesALongCut", noProgress, []patch{
 		{"once.Arrivals.Note", `known <= a.sightings[n-1].known`, `known >= a.sightings[n-1].known`},
@@ -72,18 +72,18 @@ var onceMutants = []mutant{
 		{"poll.dated.Accept", `d.isDraining()`, `false`},
 	}},
 	{"R16/ticks_are_saved", "sim.TestRestartedNodeForgetsTokensWithTheOthers", fork, []patch{
-		{"kv.Machine.loadTicks", `m.ticks.settled = m.ticks.ordered`, `m.ticks.settled = m.ticks.ordered; m.ticks.slots = nil`},
+		{"kv.Machine.loadTicks", `return limits`, `m.ticks.slots = nil; return limits`},
 	}},
 	{"tokens/charges_are_saved", "sim.TestRestartedNodeForgetsTokensWithTheOthers", fork, []patch{
-		{"kv.Machine.loadRetries", `int64(binary.BigEndian.Uint16(record[8:]))`, `0`},
+		{"dedup.Store.replay", `s.quotas.charge(r.Owner, r.charges, s.tick)`, ``},
 	}},
 	{"tokens/limit_is_the_smallest_nodes", "sim.TestTokensFitTheSmallestNode", unbounded, []patch{
 		{"replica.Replica.LeastTokenMemory", `min(least,`, `max(least,`},
 	}},
 	{"tokens/room_is_left_for_others", "kv.TestOneUserCannotFillTheMemoryForTokens", unitTest, []patch{
-		{"kv.quota.allows", `owner == 0`, `true`},
+		{"dedup.quota.allows", `owner == 0`, `true`},
 	}},
 	{"tokens/long_replies", "kv.TestLongRepliesAreBounded", unitTest, []patch{
-		{"kv.op.settleOnce", `m.replyQuota.allows(r.owner, keptSize(token, len(reply)))`, `true`},
+		{"dedup.Store.CanKeep", `replySize <= w.ShortReply`, `true`},
 	}},
 }

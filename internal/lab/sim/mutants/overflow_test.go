@@ -4,28 +4,28 @@ package mutants
 func init() {
 	table = append(table, []mutant{
 		{"overflow/tokens_are_found_on_disk", "kv.TestNoReplyDependsOnANodesMemory", unitTest, []patch{
-			{"kv.tokens.find", `t.findOnDisk(token, hash, horizon)`, `nil, false`},
+			{"dedup.tokens.find", `t.findOnDisk(token, hash)`, `nil, false`},
 		}},
 		{"overflow/replies_are_found_on_disk", "kv.TestNoReplyDependsOnANodesMemory", unitTest, []patch{
-			{"kv.tokens.find", `first.slot <= t.overflow.through`, `false`},
+			{"dedup.tokens.savedReply", `bytes.Clone(r.reply)`, `nil`},
 		}},
-		{"overflow/only_saved_tokens_leave", "kv.TestNoReplyDependsOnANodesMemory", unitTest, []patch{
-			{"kv.tokens.shed", `!t.mayLeave(kept.slot)`, `false`},
+		{"overflow/a_record_has_several_tokens", "dedup.TestNoWriteRunsTwiceAndARestartChangesNothing", unitTest, []patch{
+			{"dedup.tokens.savedReply", ` && r.Token == token`, ``},
 		}},
 		{"overflow/the_horizon_holds_on_disk", "kv.TestNoReplyDependsOnANodesMemory", unitTest, []patch{
-			{"kv.overflow.candidates", `slot > horizon`, `slot > 0*horizon`},
+			{"dedup.overflow.candidates", `slot > horizon`, `slot > 0*horizon`},
 		}},
 		{"overflow/the_index_is_checked", "kv.TestADamagedIndexAppliesNoWriteTwice", unitTest, []patch{
-			{"kv.tokenIndex.read", `x.sums != nil`, `false`},
+			{"dedup.diskIndex.read", `x.sums != nil`, `false`},
 		}},
-		{"tokens/floors_are_kept", "kv.TestEachUserCanAlwaysReachItsFloor", unitTest, []patch{
-			{"kv.quota.allows", `free < q.keptForOthers(owner)`, `false`},
+		{"tokens/floors_are_kept", "dedup.TestEachUserCanAlwaysReachItsFloor", unitTest, []patch{
+			{"dedup.quota.allows", `free < q.keptForOthers(held)`, `false`},
 		}},
 		{"tokens/floors_survive_a_restart", "kv.TestTheLogSaysWhetherUsersHaveFloors", unitTest, []patch{
-			{"kv.tick.Settle", `appendUsers(value, t.users)`, `appendUsers(value, 0)`},
+			{"kv.tick.Settle", `uint64(t.slot)), t.limits)`, `uint64(t.slot)), dedup.Limits{Memory: t.limits.Memory})`},
 		}},
 		{"tokens/floors_come_from_the_log", "kv.TestTheLogSaysWhetherUsersHaveFloors", unitTest, []patch{
-			{"kv.tick.Order", `keepFor(t.users)`, `keepFor(uint32(m.Retention.Users))`},
+			{"kv.tick.Settle", `oldest, t.limits)`, `oldest, dedup.Limits{Memory: t.limits.Memory, Users: uint32(m.Retention.Users)})`},
 		}},
 	}...)
 }

@@ -16,10 +16,10 @@ func init() {
 			{"server.conn.noteScreened", ` || c.multi.open`, ``},
 		}},
 		{"strict/an_outgrown_write_uses_its_token", "server.TestAStrictWriteThatOutgrewItsAllowanceNeverRunsLater", unitTest, []patch{
-			{"kv.op.callOnce", ` && !r.final`, ``},
+			{"kv.op.callOnce", ` && !o.retry.final`, ``},
 		}},
 		{"strict/the_log_takes_every_final_token", "server.TestAStrictWriteThatMetFullTokensNeverRunsLater", unitTest, []patch{
-			{"kv.op.orderOnce", `!r.final && `, ``},
+			{"kv.op.admitOnce", `!r.final && `, ``},
 		}},
 		{"strict/origins_bound_final_tokens", "sim.TestAnOriginRefusesFinalWritesWhileTokensAreFull", unitTest, []patch{
 			{"kv.op.originRefusal", `!o.retry.final`, `true`},

@@ -380,7 +380,7 @@ var table = []mutant{
 		{"gate.permit.allowsAll", `range keys`, `range keys[:1]`},
 	}},
 	{"trap/expiry_is_logged", "sim.TestTokenExpiresByTheLogAlone", fork, []patch{
-		{"kv.Machine.Chores", `chores = append(chores, m.nextTick())`, `if m.Once.Interval == 0 { m.tokens.ordered = 1 << 60 }; chores = append(chores, m.nextTick())`},
+		{"kv.Machine.Chores", `chores = append(chores, m.nextTick())`, `if m.Once.Interval == 0 { m.retries.ForgetTokens(1 << 60) }; chores = append(chores, m.nextTick())`},
 	}},
 	// R5 keeps these in order as well.
 	{"trap/pipeline_order", "sim.TestPipelinedWritesBecomeVisibleInOrder", wrongAnswer, []patch{

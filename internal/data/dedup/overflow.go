@@ -1,4 +1,4 @@
-package kv
+package dedup
 
 import (
 	"bytes"
@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"math"
-	"os"
 	"slices"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -16,19 +14,11 @@ import (
 
 // The log's quota keeps tokens within the memory of the smallest node. But a node that restarts with
 // less memory, or joins with less, inherits tokens from a larger quota, and may forget none early (R16).
-// It leaves the oldest on the disk, where they are saved anyway under their slots, and keeps only an
+// It leaves the oldest on the disk, where they are saved anyway, and keeps only an
 // overflow index that leads there. No reply depends on where a token is kept.
 
-// TokenRoom says where a machine may keep tokens. The zero value keeps them all in memory.
-type TokenRoom struct {
-	Memory int64 // for tokens and their replies
-
-	// Scratch, if set, returns an empty file that goes away when it is closed.
-	Scratch func() (*os.File, error)
-}
-
 const (
-	// A cell of an index is the upper half of a token's hash, and the lower half of its slot.
+	// A cell of an index is the upper half of a token's hash, and the lower half of its record's slot.
 	// Live tokens are never 2³² slots apart. An empty cell is zero.
 	cellSize = 8
 
@@ -36,29 +26,24 @@ const (
 	cellsPerRead = 32
 
 	maxIndexBytes = 32 << 20
-
-	// savedStride is how far ahead to look for a saved token, so that few need a look.
-	savedStride = 1024
 )
 
 // overflow finds the tokens that have left the memory.
 type overflow struct {
-	room TokenRoom
+	room Room
 
 	// indexes are hash tables of one size, oldest first. The last is in memory, and takes
 	// new tokens if open is set. The others are full, and are in scratch files if possible.
-	indexes []*tokenIndex
+	indexes []*diskIndex
 	open    []byte
 
-	through wire.Slot // no later token or reply has left the memory
-	saved   wire.Slot // the disk is known to have the tokens through this slot
-
-	inherited wire.Slot // the last token that was loaded, if they did not all fit
+	through   wire.Slot // the tokens of the records through this slot have left the memory, and no others
+	inherited wire.Slot // about the last record that was loaded, if they did not all fit
 
 	cells [cellsPerRead * cellSize]byte // scratch
 }
 
-type tokenIndex struct {
+type diskIndex struct {
 	cells io.ReaderAt
 	count int
 	last  wire.Slot // the highest in it
@@ -66,7 +51,7 @@ type tokenIndex struct {
 }
 
 // read fills cells with the block that starts at a cell.
-func (x *tokenIndex) read(cells []byte, first int) error {
+func (x *diskIndex) read(cells []byte, first int) error {
 	if _, err := x.cells.ReadAt(cells, int64(first*cellSize)); err != nil {
 		return err
 	}
@@ -87,7 +72,7 @@ func (o *overflow) add(hash uint64, slot wire.Slot) {
 	size := o.cellCount()
 	if o.open == nil {
 		o.open = make([]byte, size*cellSize)
-		o.indexes = append(o.indexes, &tokenIndex{cells: bytes.NewReader(o.open)})
+		o.indexes = append(o.indexes, &diskIndex{cells: bytes.NewReader(o.open)})
 	}
 	i := int(hash % uint64(size))
 	for binary.LittleEndian.Uint64(o.open[i*cellSize:]) != 0 {
@@ -104,7 +89,7 @@ func (o *overflow) add(hash uint64, slot wire.Slot) {
 }
 
 // moveToFile leaves the open index in memory if the disk cannot take it.
-func (o *overflow) moveToFile(index *tokenIndex) {
+func (o *overflow) moveToFile(index *diskIndex) {
 	if o.room.Scratch == nil {
 		return
 	}
@@ -124,8 +109,8 @@ func (o *overflow) moveToFile(index *tokenIndex) {
 
 // candidates returns the slots after the horizon whose tokens may have a hash.
 func (o *overflow) candidates(hash uint64, horizon wire.Slot) (slots []wire.Slot) {
-	size := o.cellCount()
 	for _, index := range o.indexes {
+		size := o.cellCount()
 		for i, ended := int(hash%uint64(size)), false; !ended; i %= size {
 			first := i - i%cellsPerRead
 			cells := o.cells[:min(cellsPerRead, size-first)*cellSize]
@@ -152,7 +137,7 @@ func (o *overflow) dropThrough(horizon wire.Slot) {
 	if len(o.indexes) > 0 && o.indexes[len(o.indexes)-1].last <= horizon {
 		o.open = nil
 	}
-	o.indexes = slices.DeleteFunc(o.indexes, func(index *tokenIndex) bool {
+	o.indexes = slices.DeleteFunc(o.indexes, func(index *diskIndex) bool {
 		if index.last > horizon {
 			return false
 		}
@@ -163,103 +148,73 @@ func (o *overflow) dropThrough(horizon wire.Slot) {
 	})
 }
 
-// shed moves the oldest tokens out of the memory while they take more than limit, as far as they are saved.
-// Long replies go first, since they need no index.
-func (t *tokens) shed(limit int64) {
-	o := &t.overflow
-	for t.size() > limit {
-		if kept, ok := t.long.oldest(); ok && t.mayLeave(kept.slot) {
-			o.through = max(o.through, kept.slot)
-			t.long.sweepOne(kept.slot)
-			continue
-		}
-		kept, ok := t.known.oldest()
-		if !ok || !t.mayLeave(kept.slot) {
-			return
-		}
-		if kept.slot > t.settled {
-			o.through = max(o.through, kept.slot)
-			o.add(indexHash(kept.token), kept.slot)
-		}
-		t.known.sweepOne(kept.slot)
+// exceeds reports whether the tokens in memory take more than they may, beside so many other bytes.
+//
+// That is far less until those that did not fit at the start have expired, since the node then has other leftovers to work off.
+func (t *tokens) exceeds(others int64) bool {
+	limit := t.overflow.room.Memory
+	if limit == 0 || t.added == t.dropped {
+		return false
 	}
+	if t.overflow.inherited > t.horizon {
+		limit /= 8
+	}
+	return t.size()+others > limit
 }
 
-// limit returns how much of the tokens may be in memory. That is far less until those that
-// did not fit at the start have expired, since the node then has other leftovers to work off.
-func (t *tokens) limit() int64 {
-	switch o := &t.overflow; {
-	case o.room.Memory == 0:
-		return math.MaxInt64
-	case o.inherited > t.settled:
-		return o.room.Memory / 8
-	default:
-		return o.room.Memory
-	}
-}
+// inherit says that the records through a slot have been loaded, and do not fit.
+func (t *tokens) inherit(slot wire.Slot) { t.overflow.inherited = slot }
 
-func (t *tokens) size() int64 { return t.known.size + t.long.size }
-
-// noteLoaded follows each token that is read from the disk.
-func (t *tokens) noteLoaded(slot wire.Slot) {
-	o := &t.overflow
-	o.saved = max(o.saved, slot)
-	if o.inherited == 0 && t.size() <= t.limit() {
+// shed moves the oldest tokens out of the memory if they take too much. It goes by the saved
+// records, which have the queue's tokens in the queue's order. So no token leaves before it is saved.
+func (t *tokens) shed(others int64) {
+	if !t.exceeds(others) {
 		return
 	}
-	if o.inherited == 0 {
-		// All of them are saved, so this empties the queues. Their indexes would stay large.
-		t.shed(0)
-		t.known = newTokenQueue()
-		t.long = newTokenQueue()
-	}
-	o.inherited = max(o.inherited, slot)
-	t.shed(t.limit())
+	o := &t.overflow
+	const maxMargin = 64 << 10 // so that few writes need a look at the disk
+	others += min(o.room.Memory/64, maxMargin)
+	t.saved(max(o.through, t.horizon)+1, func(slot wire.Slot, record []byte) bool {
+		for r := (recordReader{rest: record}); r.next(); {
+			if r.kind == itemToken {
+				o.add(indexHash(&r.Token), slot)
+				t.dropFirst(&r.Token)
+			}
+		}
+		o.through = slot
+		return t.exceeds(others)
+	})
 }
 
-// mayLeave reports whether the token of a slot is forgotten, or is on the disk.
-func (t *tokens) mayLeave(slot wire.Slot) bool {
-	o := &t.overflow
-	for _, from := range [...]wire.Slot{slot + savedStride, slot} {
-		if slot <= max(o.saved, t.settled) {
-			break
-		}
-		// A checkpoint that has a later slot's record has this one's too.
-		scanRecords(t.state, recordRetry, uint64(from), func(number uint64, _ []byte) bool {
-			o.saved = wire.Slot(number)
-			return false
-		})
+func (t *tokens) dropFirst(expected *Fingerprint) {
+	first, _, end := tokenAt(&t.queue, t.queue.head)
+	if first != *expected {
+		panic("the saved ONCE tokens are not those in memory")
 	}
-	return slot <= max(o.saved, t.settled)
+	t.queue.dropBefore(end)
+	t.dropped++
 }
 
 // findOnDisk is find, for the tokens that have left the memory.
-func (t *tokens) findOnDisk(token []byte, hash uint64, horizon wire.Slot) (reply []byte, found bool) {
-	for _, slot := range t.overflow.candidates(hash, horizon) {
-		if reply, found = t.savedReply(slot, token); found {
+func (t *tokens) findOnDisk(token *Fingerprint, hash uint64) (reply []byte, found bool) {
+	for _, slot := range t.overflow.candidates(hash, t.horizon) {
+		if reply, found = t.savedReply(slot, *token); found {
 			return reply, true
 		}
 	}
 	return nil, false
 }
 
-// savedReply returns the reply for a repeat, if the disk has the token under a slot.
-func (t *tokens) savedReply(slot wire.Slot, token []byte) (reply []byte, found bool) {
-	read := func(kind byte, header int) {
-		scanRecords(t.state, kind, uint64(slot), func(number uint64, record []byte) bool {
-			saved, rest, _ := cutField(record[header:])
-			if number == uint64(slot) && bytes.Equal(saved, token) {
-				reply = bytes.Clone(rest)
+// savedReply looks for a token in the record of a slot.
+func (t *tokens) savedReply(slot wire.Slot, token Fingerprint) (reply []byte, found bool) {
+	t.saved(slot, func(_ wire.Slot, record []byte) bool {
+		for r := (recordReader{rest: record}); r.next(); {
+			if r.kind == itemToken && r.Token == token {
+				reply = bytes.Clone(r.reply)
 				found = true
 			}
-			return false
-		})
-	}
-	if read(recordRetry, retryHeaderSize); !found {
-		read(recordToken, 0)
-	}
-	if found && len(reply) == 0 {
-		return replyNotKept, true
-	}
+		}
+		return false
+	})
 	return reply, found
 }

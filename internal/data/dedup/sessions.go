@@ -1,0 +1,258 @@
+package dedup
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/maphash"
+
+	"github.com/perchdb/perch/internal/protocol/once"
+)
+
+const (
+	// sessionCost is charged for a session without its replies.
+	sessionCost = 256
+
+	numberHeaderSize = 8 + 4 + 1 + 4
+)
+
+// numberCost allows for the slack in a session's buffers.
+func numberCost(replySize int) int64 { return 2 * int64(perIndexEntry+numberHeaderSize+replySize) }
+
+// sessions is rule R27: see [once.Sender] for the client's side.
+//
+// A session has the replies of its writes from its floor on. A write below the floor has no effect, so
+// its reply need not be kept. Any other reply is forgotten when a token of its age would be, and the
+// session goes with its last. So R16 turns away every copy of a write that has been forgotten either way.
+type sessions struct {
+	byName map[string]*session // by owner and name, so no user can reach another's
+	last   *session            // that was looked up; may be nil
+	oldest once.Tick           // what ran before this is forgotten, even if it is still here
+	size   int64               // the costs of all that is here
+
+	// Each tick, sweep goes once round all the sessions.
+	round   []*session
+	unswept int
+
+	name    []byte // scratch
+	scratch []uint64
+}
+
+// A session keeps its replies in log order, which is nearly that of their numbers:
+//
+//	+-----------+---------+--------------------+-----------------+-------+
+//	| number:64 | tick:32 | reply is long?:8   | reply's size:32 | reply |
+//	+-----------+---------+--------------------+-----------------+-------+
+//
+// They leave from the front. One below the floor may so have to wait for a higher one before it.
+type session struct {
+	name    string
+	floor   uint64
+	highest uint64    // that has run
+	tick    once.Tick // of its last write, at which its sessionCost is charged
+
+	replies []byte
+	head    position // of replies[0]
+	count   int      // zero only if the session is forgotten
+	slack   int      // bytes dropped since replies was last moved
+	index   index
+}
+
+// A numbered is one of a session's replies.
+type numbered struct {
+	number uint64
+	tick   once.Tick
+	isLong bool
+	reply  []byte
+}
+
+func (s *session) at(p position) numbered {
+	b := s.replies[p-s.head:]
+	size := binary.LittleEndian.Uint32(b[13:])
+	return numbered{
+		number: binary.LittleEndian.Uint64(b),
+		tick:   once.Tick(binary.LittleEndian.Uint32(b[8:])),
+		isLong: b[12] != 0,
+		reply:  b[numberHeaderSize:][:size:size],
+	}
+}
+
+// refund returns what is given back once the floor has passed the reply.
+//
+// It stays on the disk for a token's lifetime, and a few bytes of command can have a reply of megabytes.
+// So a long reply goes on paying for a quarter of its size, which bounds those too.
+func (n *numbered) refund() Charges {
+	if n.isLong {
+		return Charges{Short: numberCost(0), Long: numberCost(len(n.reply)) - int64(len(n.reply)/4)}
+	}
+	return Charges{Short: numberCost(len(n.reply))}
+}
+
+func numberHash(number uint64) uint64 { return maphash.Comparable(indexSeed, number) }
+
+// lookUp returns a write's session, without what is forgotten. It may be nil, or have no replies.
+func (all *sessions) lookUp(w *Write) *session {
+	all.name = append(binary.BigEndian.AppendUint64(all.name[:0], uint64(w.Owner)), w.Session...)
+	if all.last == nil || all.last.name != string(all.name) {
+		all.last = all.byName[string(all.name)]
+		if all.last != nil {
+			all.expire(all.last)
+		}
+	}
+	return all.last
+}
+
+// expire drops what is forgotten. The quotas have given that back already.
+func (all *sessions) expire(s *session) {
+	for s.count > 0 {
+		first := s.at(s.head)
+		if first.tick >= all.oldest {
+			return
+		}
+		all.dropFirst(s, &first)
+	}
+	s.floor = 0
+}
+
+func (all *sessions) find(w *Write) (reply []byte, status Status) {
+	s := all.lookUp(w)
+	if s == nil {
+		return nil, Unknown
+	}
+	if w.Number < s.floor {
+		return nil, BelowFloor
+	}
+	if w.Number > s.highest { // as most are
+		return nil, Unknown
+	}
+	for p := range s.index.candidates(numberHash(w.Number), s.head) {
+		if kept := s.at(p); kept.number == w.Number {
+			return kept.reply, Known
+		}
+	}
+	return nil, Unknown
+}
+
+// netCost adds the cost of a new session to that of its write, or takes off what the write's floor frees.
+func (all *sessions) netCost(w *Write, cost int64) int64 {
+	s := all.lookUp(w)
+	if s == nil || s.count == 0 {
+		return cost + sessionCost
+	}
+	floor := max(s.floor, w.Floor)
+	for p := s.head; p < s.tail() && cost > 0; {
+		kept := s.at(p)
+		if kept.number >= floor {
+			break
+		}
+		cost -= kept.refund().Short
+		p += position(numberHeaderSize + len(kept.reply))
+	}
+	return cost
+}
+
+// add takes a write that has run, and raises its session's floor.
+func (all *sessions) add(w *Write, reply []byte, paid Charges, now once.Tick, q *quotas) *session {
+	s := all.keep(w, reply, paid, now, q)
+	for first := s.at(s.head); first.number < s.floor; first = s.at(s.head) {
+		q.refund(w.Owner, first.refund(), first.tick)
+		all.dropFirst(s, &first)
+	}
+	return s
+}
+
+// replay is add for a saved write, after which so many replies were kept. The floor would not tell
+// that, since a reply that held others back may have been forgotten by now.
+func (all *sessions) replay(w *Write, reply []byte, paid Charges, kept int, now once.Tick, q *quotas) {
+	s := all.keep(w, reply, paid, now, q)
+	for s.count > kept {
+		first := s.at(s.head)
+		q.refund(w.Owner, first.refund(), first.tick)
+		all.dropFirst(s, &first)
+	}
+}
+
+func (all *sessions) keep(w *Write, reply []byte, paid Charges, now once.Tick, q *quotas) *session {
+	s := all.lookUp(w)
+	if s == nil {
+		s = &session{name: string(all.name)}
+		all.byName[s.name] = s
+		all.round = append(all.round, s)
+		all.size += sessionCost
+	}
+	switch {
+	case s.count == 0:
+		q.charge(w.Owner, Charges{Short: sessionCost}, now)
+	case s.tick != now:
+		q.refund(w.Owner, Charges{Short: sessionCost}, s.tick)
+		q.charge(w.Owner, Charges{Short: sessionCost}, now)
+	}
+	s.tick = now
+	s.floor = max(s.floor, w.Floor)
+	s.push(numbered{w.Number, now, paid.Long > 0, reply}, &all.scratch)
+	all.size += numberCost(len(reply))
+	return s
+}
+
+func (s *session) tail() position { return s.head + position(len(s.replies)) }
+
+func (s *session) push(n numbered, scratch *[]uint64) {
+	if s.index.isFull(s.tail()) {
+		s.index.rebuild(s.head, 1+s.count/2, scratch)
+	}
+	s.index.add(numberHash(n.number), s.tail(), s.head)
+	size := numberHeaderSize + len(n.reply)
+	if len(s.replies)+size > cap(s.replies) {
+		s.replies = append(make([]byte, 0, 2*len(s.replies)+size), s.replies...)
+		s.slack = 0
+	}
+	var header [numberHeaderSize]byte
+	binary.LittleEndian.PutUint64(header[:], n.number)
+	binary.LittleEndian.PutUint32(header[8:], uint32(n.tick))
+	if n.isLong {
+		header[12] = 1
+	}
+	binary.LittleEndian.PutUint32(header[13:], uint32(len(n.reply)))
+	s.replies = append(append(s.replies, header[:]...), n.reply...)
+	s.count++
+	s.highest = max(s.highest, n.number)
+}
+
+// dropFirst keeps the session's memory in proportion to what it is charged.
+func (all *sessions) dropFirst(s *session, first *numbered) {
+	size := numberHeaderSize + len(first.reply)
+	all.size -= numberCost(len(first.reply))
+	s.replies = s.replies[size:]
+	s.head += position(size)
+	s.slack += size
+	s.count--
+	if s.slack+cap(s.replies) > 3*len(s.replies) {
+		s.replies = bytes.Clone(s.replies)
+		s.slack = 0
+	}
+	if 8*len(s.index.cells) > 3*perIndexEntry*(s.count+1) {
+		s.index.rebuild(s.head, 1, &all.scratch)
+	}
+}
+
+func (all *sessions) forgetBefore(oldest once.Tick) {
+	all.oldest = oldest
+	all.last = nil
+	all.unswept = len(all.round)
+}
+
+// sweep reclaims what is forgotten of some sessions.
+func (all *sessions) sweep(limit int) {
+	for range min(limit, all.unswept) {
+		s := all.round[0]
+		all.round[0] = nil
+		all.round = all.round[1:]
+		all.unswept--
+		if all.expire(s); s.count > 0 {
+			all.round = append(all.round, s)
+			continue
+		}
+		delete(all.byName, s.name)
+		all.last = nil
+		all.size -= sessionCost
+	}
+}

@@ -1,0 +1,203 @@
+// Package dedup remembers which ONCE writes have run, and what they replied (R16, R27).
+//
+//	store.go     what the state machine asks
+//	tokens.go    writes that are known by a token
+//	sessions.go  writes that are known by a session and a number
+//	quota.go     each user's share of the memory
+//	record.go    how all of that is saved, and load.go how it comes back
+//	overflow.go  tokens that do not fit in this node's memory
+//	queue.go, index.go   flat memory for tokens and sessions
+package dedup
+
+import (
+	"os"
+
+	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// An Owner stands for a user. It is zero where there are no users.
+type Owner uint64
+
+// A Write is one copy of a ONCE write.
+type Write struct {
+	Owner Owner
+
+	// It is known by Token, unless it has a Session. Floor is at most Number.
+	Token         Fingerprint
+	Session       []byte
+	Number, Floor uint64
+
+	// ShortReply is the longest reply that is certain to be kept.
+	ShortReply int
+
+	// OldOverhead is zero unless an earlier release logged the write. It is what that charged for
+	// the token without its reply. Such a write pays by [Store.Prepay].
+	OldOverhead int64
+}
+
+// cost returns the memory that the write takes with a reply of some size. It is part of the log's format.
+func (w *Write) cost(replySize int) int64 {
+	switch {
+	case w.OldOverhead != 0:
+		return w.OldOverhead + int64(replySize)
+	case w.Session != nil:
+		return numberCost(replySize)
+	}
+	return tokenCost(replySize)
+}
+
+// Limits is what a tick states about memory. It is the same on every node.
+type Limits struct {
+	Memory int64
+	Users  uint32
+}
+
+// Room says where this node may keep tokens. The zero value keeps them all in memory.
+type Room struct {
+	Memory int64 // for tokens, sessions and their replies
+
+	// Scratch, if set, returns an empty file that goes away when it is closed.
+	Scratch func() (*os.File, error)
+}
+
+// A Store is the part of the replicated state that makes a write take effect once.
+//
+// Whether a write is known, and whether there is room for it, decide its result. So both depend only
+// on the log, and the store must be used in log order. When memory is reclaimed, and whether a token
+// is in memory at all, is each node's own affair.
+//
+// A write needs room for a short reply before it runs. A longer one is charged to a quota of its own
+// afterwards. If that has no room, only the reply is dropped: a repeat still has no effect.
+type Store struct {
+	tokens   tokens
+	sessions sessions
+	quotas   quotas
+	tick     once.Tick
+
+	unsaved     Record
+	unsavedSlot wire.Slot
+}
+
+// Close gives up the scratch files.
+func (s *Store) Close() { s.tokens.overflow.dropThrough(^wire.Slot(0)) }
+
+// Status is what a store knows of a write.
+type Status uint8
+
+const (
+	// Unknown means that the write has not run, or has been forgotten. Only its tick tells which (R16).
+	Unknown Status = iota
+
+	// Known means that it has run.
+	Known
+
+	// BelowFloor means that its client wants no answer any more. It may or may not have run.
+	BelowFloor
+)
+
+// Find looks a write up. The reply is valid until the next call, and is empty if it was not kept.
+func (s *Store) Find(w *Write) (reply []byte, status Status) {
+	if w.Session != nil {
+		return s.sessions.find(w)
+	}
+	if reply, found := s.tokens.find(&w.Token); found {
+		return reply, Known
+	}
+	return nil, Unknown
+}
+
+// WarmTogether is how many tokens Warm looks at.
+const WarmTogether = 32
+
+// Warm fetches the memory that Find will need for the first few of some tokens.
+func (s *Store) Warm(tokens []Fingerprint) {
+	hashes := make([]uint64, 0, WarmTogether)
+	for i := range min(len(tokens), WarmTogether) {
+		hashes = append(hashes, indexHash(&tokens[i]))
+	}
+	for _, hash := range hashes {
+		s.tokens.warm(hash)
+	}
+}
+
+// HasRoom reports whether the owner's share can take an unknown write.
+func (s *Store) HasRoom(w *Write) bool {
+	need := w.cost(w.ShortReply)
+	if w.Session == nil {
+		return s.quotas.short.allows(w.Owner, need)
+	}
+	if s.quotas.short.allows(w.Owner, need+sessionCost) {
+		return true
+	}
+	// Only a write that runs raises a floor. So a full share must take the write that would empty it.
+	need = s.sessions.netCost(w, need)
+	return need <= 0 || s.quotas.short.allows(w.Owner, need)
+}
+
+// Prepay charges a write as earlier releases did: each copy paid for a short reply, even a repeat.
+func (s *Store) Prepay(slot wire.Slot, w *Write) {
+	paid := Charges{Short: w.cost(w.ShortReply)}
+	s.quotas.charge(w.Owner, paid, s.tick)
+	s.unsaved.AddCharges(w.Owner, paid)
+	s.unsavedSlot = slot
+}
+
+// CanKeep reports whether there is room for a write's reply.
+func (s *Store) CanKeep(w *Write, replySize int) bool {
+	return replySize <= w.ShortReply || s.quotas.long.allows(w.Owner, w.cost(replySize))
+}
+
+// Add remembers an unknown write that has just run.
+func (s *Store) Add(slot wire.Slot, w *Write, reply []byte) {
+	paid := Charges{Short: w.cost(len(reply))}
+	if len(reply) > w.ShortReply {
+		paid = Charges{Short: w.cost(0), Long: paid.Short}
+	}
+	if w.OldOverhead != 0 {
+		paid.Short = 0
+	}
+	s.quotas.charge(w.Owner, paid, s.tick)
+	s.unsavedSlot = slot
+	if w.Session == nil {
+		s.tokens.add(&w.Token, reply, slot, s.tick)
+		s.unsaved.AddToken(w.Owner, &w.Token, paid, reply)
+	} else {
+		session := s.sessions.add(w, reply, paid, s.tick, &s.quotas)
+		s.unsaved.addNumber(w, session, paid, reply)
+	}
+	s.sessions.sweep(1)
+}
+
+// TakeRecord returns all that has been added since the last call, to be saved under a slot. It is
+// empty if that is nothing, and is valid until the next change. It must be taken before each tick.
+func (s *Store) TakeRecord() (wire.Slot, []byte) {
+	record := s.unsaved.Take()
+	if len(record) > 0 {
+		s.tokens.shed(s.sessions.size)
+	}
+	return s.unsavedSlot, record
+}
+
+// Advance begins a tick. The charges and sessions from before the oldest tick are given up.
+func (s *Store) Advance(tick, oldest once.Tick, limits Limits) {
+	s.tick = tick
+	s.quotas.renew(limits, oldest)
+	s.sessions.forgetBefore(oldest)
+}
+
+// ForgetTokens forgets the tokens through a slot. Once there are ticks, that must be the slot of one.
+func (s *Store) ForgetTokens(horizon wire.Slot) { s.tokens.forgetThrough(horizon) }
+
+// Sweep reclaims some memory. It is for when no writes come, and never takes long.
+func (s *Store) Sweep() {
+	const shards, sessions = 8, 4096
+	s.tokens.sweep(shards)
+	s.sessions.sweep(sessions)
+}
+
+// Memory returns about how many bytes the store takes.
+func (s *Store) Memory() int64 { return s.tokens.memory() + s.sessions.size }
+
+// Charged returns how much of the quotas is in use.
+func (s *Store) Charged() int64 { return s.quotas.short.used + s.quotas.long.used }
