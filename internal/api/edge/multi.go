@@ -12,7 +12,10 @@ import (
 // keptWatchTokens is how many watched transactions a connection recognises if they are sent again.
 const keptWatchTokens = 16
 
-var errTwoTokens = errors.New("ERR a transaction has one token: put ONCE before its EXEC")
+var (
+	errTwoTokens       = errors.New("ERR a transaction has one token: put ONCE before its EXEC")
+	errTooManyOwnSteps = errors.New("ERR the CLIENT and HELLO commands of this transaction are too large: send them outside it")
+)
 
 // multi follows a connection's transaction as its commands arrive, just as a node will. The
 // node checks the steps. The edge only needs to know where they end, and whether any writes.
@@ -20,6 +23,9 @@ type multi struct {
 	open     bool
 	writes   bool
 	watching bool
+	steps    int // that will have a reply in the EXEC's
+	own      []ownStep
+	ownBytes int
 	once     [][]byte // the prefix of "ONCE token MULTI", which is moved to the EXEC
 
 	// watchTokens are the application's own tokens for its last few watched transactions.
@@ -45,6 +51,9 @@ func (c *conn) transact(w *words) {
 	case m.open:
 		kind = relay.Step
 		m.writes = m.writes || w.route.mayWrite()
+		if !w.is("MULTI") && !w.is("WATCH") { // A node rejects those, and goes on.
+			m.steps++
+		}
 	case w.isExactly("MULTI"):
 		kind = relay.Multi
 		m.open = true
@@ -92,6 +101,11 @@ func (c *conn) exec(w *words) {
 	}
 	r := c.newRelayed(w, relay.Command{Kind: kind})
 	r.isWatched = m.watching && !isRepeat
+	if len(m.own) > 0 {
+		m.open = false
+		c.execWithOwnSteps(r, m.own)
+		return
+	}
 	c.addInOrder(r)
 }
 

@@ -185,8 +185,11 @@ func (g guest) takeQuickly() bool {
 	return true
 }
 
-// isQuick is false for a command that may have to wait for a login, or for its keys to be tracked.
+// isQuick is false for a command that may have to wait for a login, for a transaction, or for its keys to be tracked.
 func (g guest) isQuick(w *words) bool {
+	if len(g.multi.own) > 0 {
+		return false
+	}
 	if w.err != nil || w.route == ownCommand || g.listening.tracks() {
 		return false
 	}

@@ -46,6 +46,9 @@ type request struct {
 	isScan    bool
 	isWatched bool // an EXEC that replies null in place of a refusal
 
+	isHeld bool // an EXEC whose reply waits in held for the edge's own steps
+	held   []byte
+
 	reply  []byte
 	flight *notify.Flight // nil unless its keys are tracked
 }
@@ -186,6 +189,10 @@ func (r *request) failure(inDoubt bool, reason string) []byte {
 
 // Done implements relay.Caller.
 func (r *request) Done(reply []byte, refused bool) {
+	if r.isHeld && hasRun(reply) {
+		r.held = bytes.Clone(reply)
+		return
+	}
 	if r.isScan {
 		r.lane.noteCursor(reply)
 	}

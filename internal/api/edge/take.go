@@ -26,6 +26,8 @@ func (c *conn) take(w *words) {
 	case (c.listening != nil || w.route == ownCommand) && c.heed(w):
 	case w.err != nil:
 		c.reject(w, w.err)
+	case c.multi.open && w.mayBeOwnStep():
+		c.queueOwnStep(w)
 	case w.route == ownCommand:
 		c.answerItself(w)
 	case w.tag != nil:

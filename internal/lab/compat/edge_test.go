@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -107,12 +108,24 @@ func TestAnEdgeFollowsTransactionsAsANodeDoes(t *testing.T) {
 		"ONCE b MULTI; INCR n; EXEC; MULTI; INCR n; ONCE b EXEC; GET n",
 		"ONCE c MULTI; INCR n; ONCE c EXEC; ONCE d MULTI; INCR n; ONCE e EXEC; GET n",
 		"WATCH n; INCR n; MULTI; INCR n; ONCE f EXEC; MULTI; INCR n; ONCE f EXEC; GET n",
+		"MULTI; CLIENT GETNAME; INCR n; MULTI; CLIENT SETNAME one; CLIENT GETNAME; GET n; EXEC; CLIENT GETNAME",
+		"MULTI; CLIENT SETNAME two; DISCARD; WATCH n; INCR n; MULTI; CLIENT SETNAME two; EXEC; CLIENT GETNAME",
+		"MULTI; CLIENT SETNAME two; CLIENT; EXEC; MULTI; HELLO 9; EXEC; CLIENT GETNAME",
 		"MULTI; INCR n; RESET; EXEC; MULTI; GET n; EXEC; MULTI; EXEC",
 	} {
 		commands := commandsIn(script)
 		if got, want := fmt.Sprint(relayed.all(commands...)), fmt.Sprint(node.all(commands...)); got != want {
 			t.Errorf("%s\nedge: %q\nnode: %q", script, got, want)
 		}
+	}
+}
+
+func TestHelloInATransactionChangesTheProtocolFromItsPlaceOn(t *testing.T) {
+	t.Parallel()
+	_, nodes := startCluster(t, 0, "use")
+	replies := connect(t, "tcp", startEdge(t, nodes)).all(commandsIn("MULTI; GET none; HELLO 3; GET none; EXEC; GET none; GET none")...)
+	if got := fmt.Sprint(replies[4:]); !regexp.MustCompile(`(?s)\$-1.*%.*standalone.*_.*_.*_`).MatchString(got) {
+		t.Errorf("got %q", got)
 	}
 }
 
@@ -143,7 +156,7 @@ func TestAnEdgePassesLoginsThrough(t *testing.T) {
 	// The replies to logins, and to commands beyond a user's rights, are a node's.
 	script := commandsIn(`GET a; PING; MULTI; HELLO 3; AUTH wrong; AUTH game wrong; AUTH; GET a;
 		AUTH game PASSWORD; GET a; SET a 1; CLIENT SETNAME me; HELLO 4; HELLO 3 AUTH root wrong; GET none; CLIENT GETNAME;
-		MULTI; AUTH game PASSWORD; EXEC; AUTH viewer PASSWORD; GET a; GET b; SET a 2; MULTI; SET a 2; EXEC; TAGGED 1 NOPE;
+		MULTI; AUTH game PASSWORD; EXEC; MULTI; HELLO 2 AUTH game PASSWORD; EXEC; AUTH viewer PASSWORD; GET a; GET b; SET a 2; MULTI; SET a 2; EXEC; TAGGED 1 NOPE;
 		AUTH game PASSWORD; SET a 3; RESET; GET a; QUIT`)
 	atNode, atEdge := cluster.connect(cluster.file.Nodes[0].Client), cluster.connect(relayed)
 	for _, command := range script {
