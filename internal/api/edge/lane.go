@@ -136,6 +136,16 @@ func (l *lane) Astray() bool { return l.line != nil && l.line.Astray() }
 // SendAlone implements relay.Host.
 func (l *lane) SendAlone(c *relay.Command) { l.conn.queue(c.Caller.(*request)) }
 
+// Keep implements relay.Host.
+func (l *lane) Keep(c *relay.Command) bool {
+	r := c.Caller.(*request)
+	if r.hasToken {
+		return false
+	}
+	c.Wire, c.Number = r.upstream.addNumber(c.Wire)
+	return true
+}
+
 // Open implements relay.Host.
 func (l *lane) Open(prefer, avoid string) string {
 	if l.released {

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"bytes"
 	"strconv"
 	"time"
 
@@ -27,6 +28,9 @@ import (
 // back, and has only 10 s or so left to reach the log.
 const tickInterval = time.Second
 
+// prefixSize is about the most that a ONCE prefix takes.
+const prefixSize = 120
+
 // spell appends a command as the nodes get it. It must come before the socket is read again.
 // The number is zero unless the command has got one.
 func (c *conn) spell(dst []byte, w *words, writes bool) (_ []byte, number once.Number) {
@@ -47,6 +51,15 @@ func (c *conn) spell(dst []byte, w *words, writes bool) (_ []byte, number once.N
 	return appendWords(dst, w.args), number
 }
 
+// addNumber respells a read that has no prefix.
+func (u *upstream) addNumber(wire []byte) ([]byte, once.Number) {
+	header, words, _ := bytes.Cut(wire, []byte("\r\n"))
+	count, _ := resp.ParseInt(header[1:])
+	number := u.sender.Next()
+	dst := resp.AppendArray(make([]byte, 0, prefixSize+len(wire)), once.PrefixWords+int(count))
+	return append(number.AppendPrefix(dst, u.knownTick()), words...), number
+}
+
 func (c *conn) appendAssumedTick(dst []byte) []byte {
 	// The tick goes back if the cluster is restored from a backup, and a socket's does not.
 	arrival := min(poll.KnownBeforeRead(c.socket), c.upstream.knownTick())
@@ -65,10 +78,10 @@ func appendWords(dst []byte, words [][]byte) []byte {
 
 // spelledSize is about what spell appends.
 func spelledSize(w *words, writes bool) int {
-	const framing, prefix = 12, 120
+	const framing = 12
 	size := framing
 	if writes || len(w.once) > 0 {
-		size += prefix
+		size += prefixSize
 	}
 	for _, word := range w.args {
 		size += framing + len(word)

@@ -232,6 +232,9 @@ func (c *conn) take(r *request) (taken bool) {
 	if c.mustWatch && r.is(kv.Write) && r.watches == nil { // It may be a step whose MULTI was lost.
 		r.err = errUnwatched
 	}
+	if r.once {
+		c.keepRead(r)
+	}
 	switch {
 	case r.fetch && r.is(kv.Read):
 		c.postponeOrRefuse(r)

@@ -1,5 +1,7 @@
 package server
 
+import "github.com/perchdb/perch/internal/data/kv"
+
 // This file is CLIENT STRICT, with which `perch edge` begins each of its ordered connections.
 // Once a write of such a connection has not taken effect, none of its later writes does.
 // sequence/strict.go has the reason, and kv/final.go has what the log does about it.
@@ -23,3 +25,13 @@ func (c *conn) noteScreened(r *request) {
 
 // isFinal reports whether a ONCE write must use its token, whatever else becomes of it in the log.
 func (p *pending) isFinal() bool { return !p.tagged && p.conn.order.IsStrict() }
+
+// keepRead makes a numbered read of a strict connection into a write, whose reply the log keeps: see kv/keptread.go.
+func (c *conn) keepRead(r *request) {
+	if r.tagged || !c.order.IsStrict() || !r.is(kv.Read) {
+		return
+	}
+	if r.command.IsKeptRead(r.oncePrefix()) {
+		r.command = r.command.AsKept()
+	}
+}

@@ -102,3 +102,11 @@ func TestAStrictConnectionTakesNoWriteAfterAForbiddenOne(t *testing.T) {
 		c.send("ONCE b SET ent:1 last; GET ent:1").expect("-TRYAGAIN...", "$-1")
 	}
 }
+
+func TestOnlyAStrictConnectionsNumberedReadsAreKept(t *testing.T) {
+	const first, second = "ONCE s TICK 0 SEQ 1 FLOOR 1 ", "ONCE s TICK 0 SEQ 2 FLOOR 1 "
+	n := startNode(t, Options{})
+	n.dial().send("SET k a; "+first+"GET k; SET k b; "+first+"GET k").expect("+OK", "a", "+OK", "b")
+	n.dialStrict().send(first+"GET k; MULTI; GET k; "+second+"EXEC; SET k c").expect("b", "+OK", "+QUEUED", "[b]", "+OK")
+	n.dialStrict().send(first+"GET k; MULTI; GET k; "+second+"EXEC; XLEN perch:log").expect("b", "+OK", "+QUEUED", "[b]", ":3")
+}

@@ -31,6 +31,9 @@ type Write struct {
 	// ShortReply is the longest reply that is certain to be kept.
 	ShortReply int
 
+	// OnlyReads leaves half of the memory for long replies to writes, which have more to lose.
+	OnlyReads bool
+
 	// OldOverhead is zero unless an earlier release logged the write. It is what that charged for
 	// the token without its reply. Such a write pays by [Store.Prepay].
 	OldOverhead int64
@@ -145,7 +148,11 @@ func (s *Store) Prepay(slot wire.Slot, w *Write) {
 
 // CanKeep reports whether there is room for a write's reply.
 func (s *Store) CanKeep(w *Write, replySize int) bool {
-	return replySize <= w.ShortReply || s.quotas.long.allows(w.Owner, w.cost(replySize))
+	need := w.cost(replySize)
+	if w.OnlyReads {
+		need += s.quotas.long.limit / 2
+	}
+	return replySize <= w.ShortReply || s.quotas.long.allows(w.Owner, need)
 }
 
 // Add remembers an unknown write that has just run.

@@ -76,18 +76,19 @@ func Encode(args [][]byte, conn uint64, now wire.Time) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	prefix := all[:len(all)-len(args)]
 	command, err := Resolve(args)
 	switch {
 	case err != nil:
 		return nil, err
 	case command.run == nil:
 		return []byte{formBarrier}, nil
+	case command.IsKeptRead(prefix):
 	case command.Kind != Write:
 		token = nil
 	case len(args) > MaxWrittenKeys && len(command.Keys.Of(args)) > MaxWrittenKeys:
 		return nil, errTooManyKeys
 	}
-	prefix := all[:len(all)-len(args)]
 	if token != nil {
 		token = AppendToken(make([]byte, 0, MaxTokenSize), prefix)
 	}

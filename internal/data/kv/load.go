@@ -67,7 +67,7 @@ func (o *op) readsKeys(wantReply bool) bool {
 	if o.command.Kind == Write {
 		return !o.needsNoRead()
 	}
-	return o.command.Kind == Read && wantReply
+	return o.command.Kind == Read && wantReply || o.isKeptRead()
 }
 
 // needsNoRead reports whether the op only overwrites keys that have no deadline.

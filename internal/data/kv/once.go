@@ -39,6 +39,9 @@ type retry struct {
 
 // replyRoom is the longest reply that the token's own charge pays for.
 func (o *op) replyRoom() int {
+	if o.command.Kind == Read {
+		return longestShortReply
+	}
 	if o.command.IsTransaction() {
 		return min(shortReply*(1+len(o.keys)), longestShortReply)
 	}
@@ -48,7 +51,7 @@ func (o *op) replyRoom() int {
 // onceWrite describes the op to package dedup, but for a token's fingerprint.
 func (o *op) onceWrite() dedup.Write {
 	r := &o.retry
-	w := dedup.Write{Owner: dedup.Owner(r.owner), ShortReply: o.replyRoom()}
+	w := dedup.Write{Owner: dedup.Owner(r.owner), ShortReply: o.replyRoom(), OnlyReads: o.command.Kind == Read}
 	switch r.form {
 	case formOnceStated, formOnceAssumed:
 	case formOnceSession:

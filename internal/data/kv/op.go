@@ -152,7 +152,7 @@ func (o *op) blind() bool {
 	return o.command.Name == "MSET" || o.command.Keys == fencedPairs || o.command.Name == "SET" && len(o.args) == 3
 }
 
-func (o *op) once() bool { return o.command.Kind == Write && len(o.token) > 0 }
+func (o *op) once() bool { return o.command.Kind == Write && len(o.token) > 0 || o.isKeptRead() }
 
 func (o *op) Order(slot wire.Slot) {
 	o.number, o.horizon = slot, o.machine.horizon

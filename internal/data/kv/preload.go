@@ -38,7 +38,7 @@ func (o *op) AppendLoads(loads []machine.Load) []machine.Load {
 	if len(o.keys) == 0 || !o.readsKeys(true) {
 		return loads
 	}
-	load := machine.Load{User: o.user, Keys: o.keys, Hashes: o.hashes, Values: o.readsValues(), ForReply: o.command.Kind == Read}
+	load := machine.Load{User: o.user, Keys: o.keys, Hashes: o.hashes, Values: o.readsValues(), ForReply: o.command.Kind == Read && !o.isKeptRead()}
 	if o.blind() {
 		load.Keys = nil
 		load.Hashes = nil

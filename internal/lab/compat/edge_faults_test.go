@@ -83,23 +83,17 @@ func TestStockClientsWithDefaultSettingsByWayOfAnEdge(t *testing.T) {
 	}
 }
 
-// judgeEdgeDriver holds a client to no wrong answer and no failure, with two exceptions.
-//
-// A client that shares one connection among its callers has reads between its writes. Those fail
-// if their node is lost. And a machine that stands still for long takes the leases of all the nodes at once.
+// judgeEdgeDriver holds a client to no wrong answer and no failure, with one exception:
+// a machine that stands still for long takes the leases of all the nodes at once.
 func judgeEdgeDriver(t *testing.T, d *driver, began time.Time, stall time.Duration) {
 	const ruinousStall = 500 * time.Millisecond
-	hasPool := d.Client == "go-redis" || d.Client == "redis-py"
 	for _, kind := range []string{"write", "read", "quiet"} {
 		succeeded, failed := d.since(time.Time{}, kind)
 		during, _ := d.since(began, kind)
 		t.Logf("%-10s %-5s %6d succeeded, the slowest in %v; %s", d.Client, kind, len(succeeded), percentile(during, 100), describe(failed))
 		failed = slices.DeleteFunc(failed, func(r request) bool {
-			switch {
-			case strings.Contains(r.failure, "wrong"):
+			if strings.Contains(r.failure, "wrong") {
 				return false
-			case strings.Contains(r.failure, "a write that was sent after it"):
-				return kind == "read" && !hasPool
 			}
 			return stall > ruinousStall && strings.Contains(r.failure, "the edge")
 		})

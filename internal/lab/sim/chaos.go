@@ -31,6 +31,9 @@ func chaos(options Options, trace io.Writer, messages bool) Result {
 		if options.Scripts {
 			n.traffic.addScripts()
 		}
+		if options.Edge {
+			n.traffic.addEdge()
+		}
 		if options.Sessions {
 			n.traffic.addSessions()
 		}

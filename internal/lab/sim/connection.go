@@ -267,7 +267,11 @@ func (q *queued) submit() {
 		case p.timeIsInDoubtFor(r):
 			q.done(nil, machine.ErrClocksInDoubt)
 		default:
-			p.offerInPlace(p.encode(r.Args, uint64(c.id)), &q.Place, 0, p.once(r, q.done))
+			command := p.encode(r.Args, uint64(c.id))
+			if q.Kind == sequence.Write && c.queue.IsStrict() {
+				command = kv.MakeFinal(command)
+			}
+			p.offerInPlace(command, &q.Place, 0, p.once(r, q.done))
 		}
 	}})
 }

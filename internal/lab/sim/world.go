@@ -70,8 +70,8 @@ type Options struct {
 
 	Scripts bool // a chaotic run has the traffic of addScripts
 
-	// Sessions adds clients that number their writes to a chaotic run.
-	Sessions bool
+	// Sessions adds clients that number their writes to a chaotic run, and Edge clients of an edge.
+	Sessions, Edge bool
 
 	TokenMemory int64 // about what each node has for tokens; plenty unless given
 

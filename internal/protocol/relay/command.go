@@ -52,15 +52,22 @@ type Command struct {
 	// Shorten is set for a command that waits for a limited time. It returns the Wire for another node, after one has waited.
 	Shorten func(waited time.Duration) []byte
 
+	serial   uint64 // counts the client's commands
 	deadline time.Time
+	isKept   bool // it came as a read: see between.go
 	delayed  bool // it has gone alone, or waited for another line
 	inDoubt  bool // a copy of this write may take effect, or has
 	done     bool // Done has been called
 }
 
 func (c *Command) finish(reply []byte, refused bool) {
-	if !c.done {
-		c.done = true
+	if c.done {
+		return
+	}
+	c.done = true
+	if c.isKept {
+		c.Caller.Done(replyOfKeptRead(reply), false)
+	} else {
 		c.Caller.Done(reply, refused)
 	}
 }

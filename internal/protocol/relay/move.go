@@ -5,13 +5,8 @@ import (
 	"time"
 )
 
-// A read can be sent again only while no write behind it may have taken effect. Otherwise the
-// new node could show it that write, or something that came after. Such a read is trapped:
-// only the node that has it can answer it, and when the line moves it fails.
-//
-// A read that has no write ahead of it is never trapped, because the next write waits for its
-// reply (see mustWait). To do that for every read would cost each write a round trip for the
-// one before it.
+// A read that between.go cannot protect is trapped once a write behind it may have taken effect.
+// Only the node that has it can answer it, and when the line moves it fails.
 
 const (
 	// A line that has trapped reads or a watch waits this long for a suspect node.

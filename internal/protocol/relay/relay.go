@@ -5,6 +5,7 @@
 //	command.go      what the relay knows of a command
 //	relay.go        when and where each command is sent
 //	reply.go        what a node's reply means
+//	between.go      reads among writes
 //	move.go         leaving a node
 //	deadline.go     giving up on a command
 //	transaction.go  what a new node must be told of a transaction that is under way
@@ -27,6 +28,9 @@ type Host interface {
 	// SendAlone sends a command under TAGGED, and tries other nodes as it sees fit. It
 	// ends in Relay.AloneAnswered or Relay.AloneFailed.
 	SendAlone(*Command)
+
+	// Keep gives a read a Number, and puts that in its Wire. It reports whether it could.
+	Keep(*Command) bool
 
 	// Open starts a line to a node, and returns its address, or "" if none is up. Relay.Opened
 	// follows, and Relay.Reply for each reply. Relay.Lost may come at any time.
@@ -106,6 +110,9 @@ type Relay struct {
 	alone       bool // the first is under TAGGED, and none is on the line
 	pipelinedAt time.Time
 
+	added     uint64 // commands, ever
+	lastWrite uint64 // the serial of the newest
+
 	line    line
 	address string // of the line's node, or of the last one's
 	heardAt time.Time
@@ -130,6 +137,11 @@ func (r *Relay) Add(c *Command) {
 	}
 	c.deadline = now.Add(Timeout)
 	r.queue = append(r.queue, c)
+	r.added++
+	c.serial = r.added
+	if c.Kind.Writes() {
+		r.lastWrite = c.serial
+	}
 
 	// Whatever comes behind a lone command has to wait for its reply.
 	if c.Taggable && now.Sub(r.pipelinedAt) > pipeliningLingers {
@@ -199,6 +211,7 @@ func (r *Relay) send(c *Command) bool {
 		return false
 	}
 	r.line.fresh = false
+	r.keepIfBetween(c)
 	r.line.count(c, 1)
 	r.host.Write(c.Wire)
 	return true
@@ -212,10 +225,12 @@ func (r *Relay) mustWait(c *Command) bool {
 		return false
 	case onLine[len(onLine)-1].Kind == Watch:
 		return true // see transaction.go
+	case r.awaitsItsPlace(c):
+		return true
 	case !c.Kind.Writes() || c.inDoubt:
 		return false
 	case r.line.writes == 0:
-		return r.line.quickReads > 0 // It would trap them, and the node would make it wait anyway.
+		return r.line.quickReads > 0 // see between.go
 	}
 	return r.hasOverdueWrite()
 }

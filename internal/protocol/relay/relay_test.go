@@ -31,6 +31,7 @@ type world struct {
 
 	line *fakeLine // the relay's
 
+	keepsNoReads  bool
 	noRoomForStep bool // the next node that gets a step of a transaction refuses it
 
 	log     []int
@@ -157,6 +158,13 @@ func (w *world) Write(wire []byte) {
 	})
 }
 
+func (w *world) Keep(c *Command) bool {
+	if !w.keepsNoReads {
+		c.Wire = append([]byte("KEPT "), c.Wire...)
+	}
+	return !w.keepsNoReads
+}
+
 func (w *world) SendAlone(c *Command) {
 	serve := func() string { return w.serve(&fakeLine{}, string(c.Wire)) }
 	if w.chance(0.2) {
@@ -212,6 +220,8 @@ func (w *world) serve(l *fakeLine, wire string) string {
 			return "-EXECABORT"
 		}
 		return w.write(l, wire, l.steps, !l.watching || l.watchedAt == len(w.log))
+	case name == "KEPT":
+		return w.write(l, wire, nil, true)
 	case w.chance(0.05):
 		return "-NOLEASE"
 	default:
@@ -230,6 +240,8 @@ func (w *world) write(l *fakeLine, token string, numbers []int, mayRun bool) str
 	}
 	switch {
 	case w.replies[token] != "":
+	case strings.HasPrefix(token, "KEPT"):
+		w.replies[token] = fmt.Sprint(":", w.log[len(w.log)-1])
 	case mayRun:
 		w.log = append(w.log, numbers...)
 		w.replies[token] = "+OK"
@@ -302,6 +314,8 @@ func (w *world) judge() {
 			w.failf("%s showed write %d, after write %d was acknowledged", s.name, shown, acknowledged)
 		case s.reply == string(replyTrapped) && !s.followsAWrite:
 			w.failf("%s was trapped, with no write ahead of it", s.name)
+		case s.reply == string(replyTrapped) && !w.keepsNoReads:
+			w.failf("%s was trapped, although it could be kept", s.name)
 		case s.kind.Writes():
 			w.judgeWrite(s)
 			if s.reply == "+OK" {
@@ -336,8 +350,9 @@ func newWorld(t *testing.T, seed uint64) *world {
 
 func TestCommandsTakeEffectOnceAndInOrder(t *testing.T) {
 	replies := map[string]int{}
-	for seed := range uint64(3000) {
+	for seed := range uint64(6000) {
 		w := newWorld(t, seed)
+		w.keepsNoReads = seed < 3000
 		w.faulty = true
 		longestPause := []int{2, 50, 3000}[seed%3]
 		for range 60 {
@@ -367,12 +382,14 @@ func TestALineLeavesASilentNodeAtOnceUnlessReadsAreTrapped(t *testing.T) {
 		kinds []Kind
 		waits time.Duration
 	}{
-		"reads":               {[]Kind{Read, Read, Read}, 0},
-		"writes, then a read": {[]Kind{Write, Write, Read}, 0},
-		"a read, then writes": {[]Kind{Read, Write, Write}, 0},
-		"a read between":      {[]Kind{Write, Read, Write}, patience},
+		"reads":                {[]Kind{Read, Read, Read}, 0},
+		"writes, then a read":  {[]Kind{Write, Write, Read}, 0},
+		"a read, then writes":  {[]Kind{Read, Write, Write}, 0},
+		"a read between":       {[]Kind{Write, Read, Write}, 0},
+		"one that is not kept": {[]Kind{Write, Read, Write}, patience},
 	} {
 		w := newWorld(t, 1)
+		w.keepsNoReads = test.waits > 0
 		w.send(Unwatch, "UNWATCH")
 		w.send(Unwatch, "UNWATCH")
 		w.run(100 * ms)

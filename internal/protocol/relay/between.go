@@ -1,0 +1,42 @@
+package relay
+
+// A read can be sent again only while no write behind it may have taken effect. Otherwise the new node
+// could show it that write, or something that came after. So no write follows a plain read on a line:
+//
+//   - A write waits for the reads that have no write ahead of them. That takes one trip within the region.
+//   - A read behind a write waits here, as it would at the node. If no other write comes first, it is then
+//     a read of the first kind.
+//   - A read between two writes cannot hold up the second, or each write would wait for the one before it to
+//     cross the world. A node would send it through the log. The relay gives it a number as well, so the log
+//     keeps its reply like a write's (R27). From then on it is treated as one, and its repeats get that reply.
+//
+// A read that is slow, or has a token of the application's own, is not kept. move.go has what becomes of those.
+
+// awaitsItsPlace reports whether a command is a read behind a write, with none behind it so far.
+func (r *Relay) awaitsItsPlace(c *Command) bool {
+	return c.isQuickRead() && r.line.writes > 0 && c.serial > r.lastWrite
+}
+
+// keepIfBetween comes just before a command goes on the line.
+func (r *Relay) keepIfBetween(c *Command) {
+	if !c.isQuickRead() || r.line.writes == 0 || !r.host.Keep(c) {
+		return
+	}
+	c.isKept = true
+	if c.Kind == ExecRead {
+		c.Kind = ExecWrite
+	} else {
+		c.Kind = Write
+	}
+}
+
+// replyOfKeptRead turns the ways in which a write fails into those of a read.
+func replyOfKeptRead(reply []byte) []byte {
+	switch {
+	case isError(reply, "REPLYLOST"):
+		return replyTrapped
+	case isError(reply, "UNKNOWN", "TRYAGAIN", "LOADING"):
+		return replyNoNode
+	}
+	return reply
+}
