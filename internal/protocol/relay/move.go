@@ -59,11 +59,24 @@ func (r *Relay) Suspect(othersAreWell bool) {
 		t.suspectedSince = now
 	}
 	t.suspectedAt = now
-	worthWaiting := now.Sub(t.suspectedSince) < patience && r.movingLosesSomething()
+	worthWaiting := now.Sub(t.suspectedSince) < r.timeToWait()
 	if othersAreWell && !worthWaiting {
 		r.Lost()
 	}
 	r.watchDeadlines()
+}
+
+// timeToWait returns how long the line stays with a node that is suspect.
+//
+// A node that is only overloaded is suspect too, and each move puts all the line's writes into the log
+// again. So a line with many waits a little, and twice as long after each move that has brought no answer.
+func (r *Relay) timeToWait() time.Duration {
+	const fewWrites, perFew, longestFirst = 64, 16 * time.Millisecond, 200 * time.Millisecond
+	if r.movingLosesSomething() {
+		return patience
+	}
+	first := min(time.Duration(r.line.writes/fewWrites)*perFew, longestFirst)
+	return min(first<<min(r.trouble.failures, 6), patience)
 }
 
 func (r *Relay) movingLosesSomething() bool {

@@ -31,6 +31,8 @@ type world struct {
 
 	line *fakeLine // the relay's
 
+	replyDelay time.Duration
+
 	keepsNoReads  bool
 	noRoomForStep bool // the next node that gets a step of a transaction refuses it
 
@@ -154,7 +156,7 @@ func (w *world) Write(wire []byte) {
 	l.busyUntil = slices.MaxFunc([]time.Time{l.busyUntil, w.now}, time.Time.Compare).Add(w.delay())
 	w.After(l.busyUntil.Sub(w.now), func() {
 		reply := w.serve(l, string(wire))
-		w.After(2*ms, func() { w.tell(l, func() { w.relay.Reply([]byte(reply)) }) })
+		w.After(2*ms+w.replyDelay, func() { w.tell(l, func() { w.relay.Reply([]byte(reply)) }) })
 	})
 }
 
@@ -487,5 +489,26 @@ func TestAWriteIsAnsweredBeforeAStockClientSendsItAgain(t *testing.T) {
 	}
 	if write.reply != string(replyUnknown) {
 		t.Errorf("it got %q", write.reply)
+	}
+}
+
+// Nodes that are short of processors seem silent. Each move gives them the whole line's work again.
+func TestALongLineSettlesAmongNodesThatAreAllSlow(t *testing.T) {
+	w := newWorld(t, 1)
+	w.send(Unwatch, "UNWATCH")
+	for range 1000 {
+		w.send(Write, "SET")
+	}
+	w.replyDelay = 400 * ms
+	for end := w.now.Add(Timeout); w.commands[1].reply == ""; w.run(ms) {
+		if w.now.After(end) {
+			t.Fatal("the line keeps moving, and no write is answered")
+		}
+		if w.relay.line.state == open {
+			w.relay.Suspect(true)
+		}
+	}
+	if reply := w.commands[1].reply; reply != "+OK" {
+		t.Errorf("the first write got %q", reply)
 	}
 }
