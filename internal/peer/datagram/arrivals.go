@@ -50,7 +50,7 @@ type arrivals struct {
 	judged   arrival
 
 	chance      float64 // that a packet is lost by itself
-	outages     recentMax
+	outages     recentMax[time.Duration]
 	outageUntil time.Duration
 }
 
@@ -147,20 +147,20 @@ func (a *arrivals) outage(now time.Duration) time.Duration {
 }
 
 // A recentMax is the greatest of the values from this span of time and the last.
-type recentMax struct {
-	this, last time.Duration
+type recentMax[T time.Duration | float64] struct {
+	this, last T
 	until      time.Duration
 }
 
-func (m *recentMax) add(value, now, span time.Duration) {
+func (m *recentMax[T]) add(value T, now, span time.Duration) {
 	switch {
 	case m.until == 0 || now >= m.until+span:
-		*m = recentMax{this: value, last: value, until: now + span}
+		*m = recentMax[T]{this: value, last: value, until: now + span}
 	case now >= m.until:
-		*m = recentMax{this: value, last: m.this, until: now + span}
+		*m = recentMax[T]{this: value, last: m.this, until: now + span}
 	default:
 		m.this = max(m.this, value)
 	}
 }
 
-func (m *recentMax) value() time.Duration { return max(m.this, m.last) }
+func (m *recentMax[T]) value() T { return max(m.this, m.last) }

@@ -33,6 +33,9 @@ const (
 	minQueuedBytes = 64 << 10
 	minLossyRate   = 256 << 10
 
+	// With less than this to pace, it learns nothing of a link that others fill.
+	minPacedBytes = 8 << 10
+
 	// After congestion a sender goes on at this share of what the link delivered.
 	backOff = 0.9
 
@@ -77,8 +80,10 @@ type pacer struct {
 	refilledAt  time.Duration
 
 	loss       float64
-	steadyLoss float64   // leaves out what a full link drops
-	shortest   recentMax // of round trips, negated
+	steadyLoss float64                  // leaves out what a full link drops
+	shortest   recentMax[time.Duration] // of round trips, negated
+
+	idleAt time.Duration // when it last had under minPacedBytes
 
 	sample    sample
 	lastDelay time.Duration
@@ -110,6 +115,7 @@ type limit struct {
 	drainUntil  time.Duration // nothing is sent before then, so that the queue empties
 
 	rivals  rivals
+	claim   claim
 	growth  time.Duration // of the delay
 	loss    float64       // since it backed off
 	held    bool          // a packet has waited for it in this sample
@@ -189,6 +195,9 @@ func (p *pacer) allowsLateRepair(isRush bool, now time.Duration) bool {
 
 // observe takes a report and the one before it.
 func (p *pacer) observe(last, r *report, roundTrip time.Duration, packetsInFlight uint64, now time.Duration) {
+	if r.sent <= p.firm.backedOffAt && p.firm.capacity > 0 {
+		p.shortest.add(p.shortest.value(), now, routeMemory) // A queue that is known is no new route.
+	}
 	p.shortest.add(-roundTrip, now, routeMemory)
 	delay := r.arrived - r.sent
 	if p.sample.start.packets == 0 {
@@ -233,10 +242,12 @@ func (p *pacer) endSample(r *report, roundTrip time.Duration, packetsInFlight ui
 		lost:      float64(r.lost - start.lost),
 		packets:   float64(r.packets - start.packets),
 		growth:    p.sample.delay - p.lastDelay - time.Duration(drift*float64(elapsed)),
-		delivered: max(p.deliveryRate(), p.usage/2), // A host that stalled makes a few samples far too low.
+		delivered: max(p.deliveryRate(), p.usage/2),    // A host that stalled makes a few samples far too low.
+		sustained: min(p.delivered[1], p.delivered[2]), // And it makes one far too high.
 		inFlight:  float64(packetsInFlight) * bytes / float64(r.packets-start.packets),
 		roundTrip: -p.shortest.value(),
 		lastTrip:  roundTrip,
+		isIdle:    start.sent <= p.idleAt,
 	}
 	p.firm.adjust(&m, FirstRate)
 	p.spare.adjust(&m, p.usage+spareStep)
@@ -264,21 +275,33 @@ type measurement struct {
 	packets   float64       // that arrived
 	lost      float64
 	delivered float64       // bytes a second
+	sustained float64       // the same, in each of two samples
 	inFlight  float64       // bytes
 	roundTrip time.Duration // without any queue
+	isIdle    bool          // the limits had next to nothing to hold back
 	lastTrip  time.Duration // the round trip of its last packet
+}
+
+// isFlooded reports whether the queue is longer than TCP would keep it.
+func (m *measurement) isFlooded() bool {
+	return m.lastTrip-m.roundTrip > max(2*m.roundTrip, longestSharedQueue)
 }
 
 // adjust follows one measurement. The limit returns to a resting rate when the link is not full.
 func (l *limit) adjust(m *measurement, resting float64) {
 	held := l.held
 	l.held = false
+	l.claim.observe(m, !held && l.capacity == 0)
 	if m.sent <= l.backedOffAt {
 		// Those packets show the congestion that has already been answered. But if it was answered
 		// as delay and they were lost, the queue is short enough for this sender to overflow it.
 		if l.rivals.overflowedBeforePause(m) {
-			l.rate = overflowBackOff * l.capacity
+			l.rate = max(overflowBackOff*l.capacity, l.claim.rate)
 			l.rivals.noteOverflow(m.now)
+		}
+		if m.isFlooded() && l.capacity > 0 { // The link has narrowed by more than it seemed.
+			l.capacity = max(min(l.capacity, m.delivered), minRate)
+			l.rate = min(l.rate, backOff*l.capacity)
 		}
 		return
 	}
@@ -287,6 +310,7 @@ func (l *limit) adjust(m *measurement, resting float64) {
 	isBusy := fillsQueue || m.delivered >= minLossyRate*(1-l.loss)
 	overflows := l.sharesWithTCP && l.rivals.observe(m, !held && l.capacity == 0)
 	switch {
+	case m.isIdle && l.capacity == 0 && l.rate <= resting:
 	case l.growth >= l.queue && fillsQueue:
 		l.answerQueue(m)
 	case l.loss > l.temper.loss && isBusy:
@@ -309,23 +333,32 @@ func (l *limit) adjust(m *measurement, resting float64) {
 }
 
 func (l *limit) answerQueue(m *measurement) {
-	before := l.rate
-	l.backOff(m, backOff)
 	isTheirs := l.sharesWithTCP && l.rivals.noteQueue(m)
-	if isTheirs && before < nearCapacity*l.capacity {
-		l.rate = max(l.rate, filledBackOff*before)
+	if isTheirs {
+		l.claim.contest(m)
+	}
+	l.backOff(m, backOff)
+	if isTheirs {
 		l.drainUntil = 0
 	}
+	l.rivals.paused = l.sharesWithTCP && l.drainUntil > 0
 }
 
 func (l *limit) backOff(m *measurement, share float64) {
 	l.capacity = max(m.delivered, minRate)
-	l.rate = max(share*l.capacity, l.rivals.claim())
+	l.rate = share * l.capacity
 	l.backedOffAt = m.now
 	l.drainUntil = m.now + time.Duration(m.inFlight/l.capacity*float64(time.Second)) - m.roundTrip
 	l.growth = 0
 	l.loss = 0
 	l.heldFor = 0
+	if l.sharesWithTCP {
+		l.claim.review(m, l.rivals.best)
+	}
+	if l.claim.rate > l.rate {
+		l.rate = l.claim.rate
+		l.drainUntil = 0
+	}
 }
 
 func (l *limit) grow(m *measurement) {
@@ -335,7 +368,8 @@ func (l *limit) grow(m *measurement) {
 		return
 	}
 	share := l.surge
-	if l.capacity > 0 && l.heldFor-m.elapsed < l.creepTime {
+	isNearBest := l.rate > backOff*l.rivals.best && l.rate < peakGain*l.rivals.best
+	if l.capacity > 0 && (l.heldFor-m.elapsed < l.creepTime || isNearBest) {
 		share = l.creep
 	}
 	l.rate *= 1 + share*m.elapsed.Seconds()

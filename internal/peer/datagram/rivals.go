@@ -20,22 +20,17 @@ const (
 	// A queue that is longer than this has shown as delay several times, and each was answered.
 	longQueue = 80 * time.Millisecond
 
-	// If a pause leaves this much of a queue, it is put down to others for filledTime.
+	// A queue that is longer than this, and than two round trips, is never put down to others.
+	longestSharedQueue = 300 * time.Millisecond
+
+	// If two pauses leave this much of a queue, and half of it, it is put down to others for filledTime.
 	standingQueue = 10 * time.Millisecond
 	filledTime    = 15 * time.Second
-
-	// In a queue of others, a sender goes on at this share of its own rate, if that was near what
-	// the link delivered.
-	filledBackOff = 0.85
-	nearCapacity  = 1.5
 
 	// Overflows are not heeded below this share of the most that the link has delivered. Some flows
 	// do not heed them at all, such as the first BBR, and would be handed the whole link.
 	leastShare = 0.35
 	bestMemory = 10 * time.Minute
-
-	// Below this share of that, a sender backs off no further than to what it lately had.
-	claimedShare = 0.45
 
 	// After an overflow a sender goes on at this share of what the link delivered.
 	overflowBackOff = 0.7
@@ -60,17 +55,17 @@ const (
 // then slows down and recovers as CUBIC does (RFC 9438), so that the two converge on like shares.
 //
 // A long queue is filled by TCP, whatever others do. A sender that paused to empty it would only
-// hand over its share. So if a pause has left the queue standing, the next few are left out.
+// hand over its share. So if a pause has left the queue standing, the link is contested: see claim.
 type rivals struct {
 	swell        time.Duration // of the delay
 	best         float64       // bytes a second: the most that the link has lately delivered
 	crowdedUntil time.Duration // a short queue has overflowed
 
-	peak float64 // the most that it has delivered since the last back-off
-
 	usualLost, usualPackets float64 // lately, at ease and with no queue
 
 	paused      bool          // at the last back-off
+	queue       time.Duration // then
+	hadStood    bool          // the pause before left its queue standing
 	trough      time.Duration // the least round trip since then
 	filledUntil time.Duration // others keep a long queue filled
 }
@@ -81,8 +76,7 @@ func (r *rivals) isCrowded(now time.Duration) bool { return now < r.crowdedUntil
 // nothing waits for the limit, and the link has not lately been full.
 func (r *rivals) observe(m *measurement, isAtEase bool) (overflows bool) {
 	r.trough = min(r.trough, m.lastTrip)
-	r.best = max(r.best*(1-m.elapsed.Seconds()/bestMemory.Seconds()), m.delivered)
-	r.peak = max(r.peak, m.delivered)
+	r.best = max(r.best*(1-m.elapsed.Seconds()/bestMemory.Seconds()), m.sustained)
 	r.swell = max(r.swell+min(m.growth, firstSwell/3), 0)
 	least := firstSwell
 	if r.isCrowded(m.now) {
@@ -95,13 +89,6 @@ func (r *rivals) observe(m *measurement, isAtEase bool) (overflows bool) {
 		r.usualPackets = kept*r.usualPackets + m.packets
 	}
 	return isShortQueue && r.hasUnusualLoss(m) && m.delivered >= leastShare*r.best
-}
-
-// claim is called at each back-off, and returns the least rate to go on at.
-func (r *rivals) claim() float64 {
-	rate := min(claimedShare*r.best, r.peak)
-	r.peak = 0
-	return rate
 }
 
 // overflowedBeforePause reports whether packets were lost in a queue that this sender had built.
@@ -134,13 +121,19 @@ func (r *rivals) noteHeavyLoss() {
 
 // noteQueue is told when the delay has grown too far. It reports whether others keep the queue filled.
 func (r *rivals) noteQueue(m *measurement) (isTheirs bool) {
-	if r.paused && r.trough > m.roundTrip+standingQueue {
+	hasStood := r.paused && r.trough > m.roundTrip+max(standingQueue, r.queue/2)
+	if m.isFlooded() {
+		r.filledUntil = 0
+	} else if hasStood && r.hadStood { // One pause may have been too short.
 		r.filledUntil = m.now + filledTime
 	}
 	isTheirs = m.now < r.filledUntil
 	r.crowdedUntil = 0
-	r.paused = !isTheirs
+	r.queue = m.lastTrip - m.roundTrip
 	r.trough = Never
+	if r.paused {
+		r.hadStood = hasStood
+	}
 	return isTheirs
 }
 

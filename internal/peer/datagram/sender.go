@@ -30,9 +30,9 @@ type sender struct {
 	turns   uint64 // counts the chunks sent
 	resent  uint64
 
-	lastReport report        // without its lanes
-	roundTrip  time.Duration // smoothed
-	shortest   recentMax     // of the last round trips, negated
+	lastReport report                   // without its lanes
+	roundTrip  time.Duration            // smoothed
+	shortest   recentMax[time.Duration] // of the last round trips, negated
 
 	sentAt     time.Duration // when a packet that wants an answer last left
 	unanswered time.Duration // when the first such left after the last report; Never if none has
@@ -242,8 +242,16 @@ func (s *sender) acknowledge(r *report, now time.Duration) {
 		return
 	}
 	s.sealer.renewKey(r.number, now)
+	paced := 0
 	for i := range s.streams {
-		s.streams[i].acknowledge(&r.lanes[i], r.sent)
+		stream := &s.streams[i]
+		stream.acknowledge(&r.lanes[i], r.sent)
+		if stream.Priority != Urgent {
+			paced += stream.unacknowledged
+		}
+	}
+	if paced < minPacedBytes {
+		s.pacer.idleAt = now
 	}
 	s.unanswered = Never
 	s.watch.noteReport(&s.lastReport, r, now)
