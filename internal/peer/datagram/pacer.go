@@ -11,6 +11,10 @@ const (
 	FirstRate = 20 << 20 // bytes a second
 	minRate   = 64 << 10
 
+	// A link is also assumed to carry this many times what it is told to expect. That pays for
+	// parity, and sends half a second of backlog in a quarter.
+	catchUpGain = 4
+
 	// spareStep is what spare lanes may add to the rest before they have found the link's capacity.
 	spareStep = 512 << 10
 
@@ -127,6 +131,12 @@ func newPacer(now time.Duration) pacer {
 		firm:       limit{temper: firmTemper, rate: FirstRate},
 		spare:      limit{temper: spareTemper, rate: spareStep},
 		refilledAt: now - burstTime,
+	}
+}
+
+func (p *pacer) expect(rate float64) {
+	if p.firm.capacity == 0 {
+		p.firm.rate = max(p.firm.rate, catchUpGain*rate)
 	}
 }
 

@@ -142,6 +142,14 @@ func (p *Path) Abandon(now time.Duration) {
 	}
 }
 
+// Expect says that the path may at any moment have to carry so many bytes a second, and a backlog
+// of them. It will then start at a rate for that, unless the link has lately been full.
+func (p *Path) Expect(rate float64) {
+	if p.out != nil {
+		p.out.pacer.expect(rate)
+	}
+}
+
 // Wants reports whether the caller should Write to a lane. Until then its messages are better
 // kept in its own queue, where they can still be dropped or sent by another way.
 func (p *Path) Wants(lane int) bool { return p.Works() && p.out.streams[lane].wants() }

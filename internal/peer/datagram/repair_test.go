@@ -51,6 +51,21 @@ func TestTheFullLogIsCarried(t *testing.T) {
 	}
 }
 
+func TestANewLeaderCarriesTheFullLogAtOnce(t *testing.T) {
+	w := newWorld(t, 1, 260*ms)
+	w.chatter()
+	w.both(rough)
+	w.a.Expect(fullLog)
+	w.run(500 * ms)
+	for range 20 {
+		w.a.send(log, fullLog/2/20)
+	}
+	w.a.stream(log, fullLog, 10*ms)
+	w.measure(time.Second)
+	w.atMost("the slowest message", w.a.flows[log].quantile(1), 250*ms)
+	w.between("seconds of the log that were delivered", float64(w.a.flows[log].bytes)/fullLog, 1.25, 1.5)
+}
+
 // darken loses what the end sends for a while, and runs until that is over.
 func (e *end) darken(length time.Duration) {
 	e.blocked = true

@@ -45,6 +45,7 @@ type peer struct {
 	reading  atomic.Pointer[route.Reading]
 
 	sent, received, dropped atomic.Uint64
+	expected                atomic.Int64 // the rate given to KeepOpen since the last reading
 	logReceived             atomic.Uint64
 	welcomed                atomic.Int32 // lanes that are up
 }

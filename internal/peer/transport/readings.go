@@ -93,6 +93,7 @@ func (p *peer) read() route.Reading {
 func (p *path) read() route.Reading {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.state.Expect(float64(p.peer.expected.Swap(0)))
 	c := p.state.Congestion(int(wire.LogLane), p.pump.now())
 	return route.Reading{Datagrams: true, RoundTrip: p.state.View().RoundTrip, Backlog: c.Backlog, Delivered: c.Delivered}
 }

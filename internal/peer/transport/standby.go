@@ -23,13 +23,16 @@ var fillerFrame = appendFrame(nil, func(b []byte) []byte { return append(b, fill
 // KeepOpen keeps the log lane to a peer ready to carry so many bytes a second.
 //
 // TCP shrinks the window of a quiet connection to ten packets. It counts packets and not
-// bytes, so the lane sends as many tiny ones as that rate would take full ones.
+// bytes, so the lane sends as many tiny ones as that rate would take full ones. UDP need only be told.
 func (t *Transport) KeepOpen(to wire.NodeID, rate float64) {
-	if p := t.peer(to); p != nil && p.path.way() == byTCP {
-		l := p.links[wire.LogLane]
-		if l.standby.set(rate) {
-			l.queued.Ring()
-		}
+	p := t.peer(to)
+	if p == nil {
+		return
+	}
+	p.expected.Store(int64(rate))
+	l := p.links[wire.LogLane]
+	if p.path.way() == byTCP && l.standby.set(rate) {
+		l.queued.Ring()
 	}
 }
 
