@@ -22,6 +22,9 @@ const (
 
 	// But a sender may always claim this many times what it needed before the link was full. Losses make it need more.
 	needGain = 2
+
+	// trialGain is by how much a sender tries to better what the link has delivered.
+	trialGain = 2.5
 )
 
 // A claim is the rate below which a limit does not back off, on a link that others fight it for.
@@ -43,6 +46,9 @@ type claim struct {
 
 	warnedUntil    time.Duration // by one squeeze
 	contestedUntil time.Duration
+
+	tried      float64 // the best before the trial that is under way
+	triedUntil time.Duration
 
 	rate float64 // as of the last back-off; zero if the link was not contested
 }
@@ -79,7 +85,26 @@ func (c *claim) review(m *measurement, best float64) {
 	if m.now >= c.contestedUntil || m.isFlooded() {
 		return
 	}
+	if c.wantsTrial(m.now, best) {
+		c.rate = trialGain * min(best, c.peak.value())
+		return
+	}
 	share := claimedShare + lossGain*c.loss
 	fair := max(share*best, needGain*c.need)
 	c.rate = min(fair, peakGain*c.peak.value(), presentGain*m.delivered)
+}
+
+// wantsTrial reports whether to find out if the link has more than it has shown. A first burst that
+// met a full queue shows next to nothing. Trials go on for as long as each finds more.
+func (c *claim) wantsTrial(now time.Duration, best float64) bool {
+	if now < c.triedUntil {
+		return false
+	}
+	if best < peakGain*c.tried {
+		c.tried = 0
+		c.triedUntil = now + bestMemory
+		return false
+	}
+	c.tried = best
+	return true
 }

@@ -12,8 +12,8 @@ const (
 	minRate   = 64 << 10
 
 	// A link is also assumed to carry this many times what it is told to expect. That pays for
-	// parity, and sends half a second of backlog in a quarter.
-	catchUpGain = 4
+	// parity, and sends half a second of backlog in a third of a second.
+	catchUpGain = 3
 
 	// spareStep is what spare lanes may add to the rest before they have found the link's capacity.
 	spareStep = 512 << 10

@@ -55,6 +55,9 @@ func TestANewLeaderCarriesTheFullLogAtOnce(t *testing.T) {
 	w := newWorld(t, 1, 260*ms)
 	w.chatter()
 	w.both(rough)
+	const window = 65536 // as between nodes
+	w.a.out.streams[log].Window = window
+	w.b.in.streams[log].window = window
 	w.a.Expect(fullLog)
 	w.run(500 * ms)
 	for range 20 {

@@ -98,7 +98,8 @@ func (r *rivals) overflowedBeforePause(m *measurement) bool { return r.paused &&
 // hasUnusualLoss reports whether more was lost than the link is likely to lose without a queue.
 // On a clean link one packet is enough.
 func (r *rivals) hasUnusualLoss(m *measurement) bool {
-	expected := r.usualLost / max(r.usualPackets, 1) * m.packets
+	const enough = 1000 // packets. One lost probe of eight would excuse any loss for good.
+	expected := r.usualLost / max(r.usualPackets, enough) * m.packets
 	logFactorial, _ := math.Lgamma(m.lost + 1)
 	poisson := math.Exp(m.lost*math.Log(expected) - expected - logFactorial)
 	if r.isCrowded(m.now) {
