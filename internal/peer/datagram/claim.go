@@ -89,7 +89,7 @@ func (c *claim) review(m *measurement, best float64) {
 		c.rate = trialGain * min(best, c.peak.value())
 		return
 	}
-	share := claimedShare + lossGain*c.loss
+	share := min(claimedShare+lossGain*c.loss, 1)
 	fair := max(share*best, needGain*c.need)
 	c.rate = min(fair, peakGain*c.peak.value(), presentGain*m.delivered)
 }
