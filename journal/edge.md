@@ -113,7 +113,7 @@ The price: if every node forbids a write, and its first node is lost just then, 
 
 **A read with no write ahead of it could fail.** `GET a`, `SET b 1` to a node that froze trapped the read for 1 s, and then failed it. We had rejected "send no write until the reads before it are
 answered" as a whole. But a node starts no write behind such a read anyway. So the relay now holds a write back in that case alone, which costs it one local round trip.
-Reads *between* two writes of one connection still fail when their node is lost. See the counts below.
+Reads *between* two writes of one connection still failed when their node was lost. See the counts below, and the last sections for the mend.
 
 **Hanging up applied writes twice.** After 15 s of doubt the proxy closed the connection, with the newest writes still on their way. ioredis sends those again, and they get new tokens.
 Now no new write is sent behind one that has been answered `UNKNOWN`. Such writes get `TRYAGAIN`, which is also more use to their caller.
@@ -188,3 +188,34 @@ Latency at 20,000 reads a second, at feaefd6, in µs. Each cell has the range ov
 **That the edge adds at most 0.3 ms to read p99 is not shown.** The machine's own stalls set p99, with or without it. The edge adds about 0.14 ms to a pool's median, and 0.07 to a shared connection's.
 As a guide to a quiet machine, we cut each run into stretches of 1,000 reads, and took p99 in the quietest tenth of them. At best that was 158 direct and 434 by the edge for a pool (322 with a second core),
 and 128 against 236 for shared connections. This leaves out the edge's own rare stalls too.
+
+## Reads between writes
+
+We had rejected tokens for such reads, because their replies would be kept for 160 s. With [sessions](sessions.md) they are kept for a round trip. And a node already sent exactly these reads through the log.
+
+| option | verdict |
+|---|---|
+| Read again, and prove that the keys have not changed since the next write | It still fails for `GET a`, `SET a`. Not built. |
+| Number every read that has a write ahead | Most have none behind, and are local today. Not built. |
+| **Hold such a read at the edge, and number it only if a write follows** | Chosen. Every node now runs it, where only its origin did. A read with no write behind it pays one more trip within the region. |
+
+Left: scans and reads of the log are not kept, nor is a read under the application's own token. A node's counters take a kept read for a write.
+
+`CLIENT` and `HELLO` now work inside `MULTI`, and the relay runs in the simulator against real replicas. It has no transactions there.
+
+## A line that never settled
+
+We ran the stock clients' test with 32 more connections on the edge, which alternate `INCR` and `GET`, 10,000 of each a second. Six nodes, the edge and all clients shared three cores. Each row is one run.
+
+| | of about 700,000 commands, failed | wrong |
+|---|---|---|
+| before reads were kept | 31,088 | 0 |
+| with kept reads, and without the two Node.js clients | 0 | 0 |
+| with them, on a later commit | 363,688, and then the edge hung up; 197 writes of the stock clients failed too | 0 |
+| the same, with four busy processes on those cores for 10 s | 352,548 | 0 |
+| that again, with the mend | 0, and none of the five stock clients' | 0 |
+
+The collapse began before any fault. A starved node seems silent, so lines left it within milliseconds. Each move put up to 2,000 commands into the log again, which starved the next node. The wait for trapped reads had been damping that.
+A line with 64 writes or more now waits 16 ms for each 64, up to 200 ms, and twice as long after each move that brought no answer.
+
+In the last run the slowest quiet reads took 104 to 129 ms, and 597 for redis-py. That run has a cut and starved cores, so **the limit of 50 ms at a peak is not shown.**
