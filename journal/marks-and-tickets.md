@@ -63,6 +63,7 @@ On real processes, five nodes and the generator shared four cores, so every run 
 | `in-order`, 50 ms | 48.0, 61 | 47.8, 84 | 12, 15 |
 | `tagged`, 50 ms | 1.0, 52 | 1.2, 53 | 7, 7 |
 | `in-order`, 1 ms | 2.0, 22 | 1.7, 14 | 21, 14 |
+| `in-order`, 50 ms, with 15,000 reads and 1,000 writes, twice | 38.6, 56; 38.2, 54 | 38.1, 52; 38.7, 53 | 8, 6; 7, 7 |
 
 ## Evidence
 The simulator runs a node on one goroutine. So `TestConcurrentReadsAreNeitherTornNorStale` gives the loop, the applier and six connections their own, and checks about 170,000 answers against the log.

@@ -21,7 +21,12 @@ Perch syncs its writes and Valkey saves none, and all of a server's CPU counts.
 | ratio to Valkey | 1 a packet | 16 | 1, with writes | 16, with writes | mean |
 |---|---|---|---|---|---|
 | 18a8f9c, one client thread | 0.85 | 1.24 | 0.70 | 0.83 | 0.89 |
-| now, three client threads | 1.04 | 1.55 | 0.85 | 1.03 | 1.09 |
+| the same, an hour later | 0.94 | 1.18 | 0.72 | 0.96 | 0.94 |
+| 6f43c79, in turn with that | 0.92 | 1.43 | 0.63 | 0.84 | 0.91 |
+| about ceba7f7, three client threads, as on a larger machine; no baseline | 1.04 | 1.55 | 0.85 | 1.03 | 1.09 |
+
+So the mean shows no gain here. Only 16 a packet without writes is clearly better. The cases with writes may be worse, and we do not know why, or whether that is noise.
+The whole write path changed between those commits too. Turning the dedicated worker off made no difference that we could see: 16 to 22 µs at one a packet, against 20 to 21, and 32 in a run at a third of the usual rate.
 
 ## Where the time goes
 Shares of a profile without writes, scaled to a typical run, in ns for each read:
@@ -38,7 +43,7 @@ Shares of a profile without writes, scaled to a typical run, in ns for each read
 | in all | 10,500 | 1,000 |
 
 With 10,000 writes a second, in packets of eight, a quarter of the core goes elsewhere. Syncing the log takes 5%, the loop 5%, the writers' connections 5%, saving 4%, and Go's scheduler and monitor 6%.
-Most of that is paid for each slot, and not for each write.
+In a later profile, at one a packet and with one client thread, it was 37%. Most of that is paid for each slot, and not for each write, so fewer and larger slots at such rates are the next thing to try.
 
 ## What gained
 Each row takes one change out of the final code. The figure is the percentage outside the kernel, in two runs.
