@@ -26,15 +26,19 @@ sends fillers until its window holds the largest value (`transport/opening.go`).
 
 `TestBehindALargeValue` in `internal/lab/takeover` is that case, and demands the 1 s with `-idle`. `TestALaneToAVoterIsOpenedWithFillers` and the tests beside it in `internal/peer/transport` run always.
 
+## The third fix: parcels
+A value of 512 KiB or more now [reaches the voters on another lane](parcels.md) before it is ordered. On real links of 30 Mbit/s, its node's writes resumed after 0.59 s in place of 1.9.
+`TestLeaderPausesBehindALargeValue` in `internal/lab/sim` passes.
+
 ## What is still open
-The value's node still takes over 1 s:
+A smaller value goes whole, and so do large ones beyond 4 MiB from one node in 8 s. Where UDP is blocked, that node can still take over 1 s:
 
 - on links of 50 Mbit/s or less. The likely cause at 50 is that the burst overflows the link's queue;
 - if the kernel has no BBR, or does not allow it;
 - until a lane is opened. That is 3 to 7 s after it connects. A lane with a reader first waits for up to a second for each member. A lane whose link seemed full is tried again after ten minutes,
   and delays of over 20 ms from any cause make it seem so.
 
-`TestLeaderPausesBehindALargeValue` in `internal/lab/sim` has small windows, shows 2.2 s, and is expected to fail. To mend those cases, a value's bytes would have to reach every node by a lane of their own, and be ordered only then. That was not tried.
+`TestLeaderPausesBehindAMiddlingValueOverTCP` has 400 kB and small windows, and is expected to fail. Parcels for such values would mend it, but would cost each of them a round trip on every network.
 
 ## The cost
 A leader whose log is stuck, but whose reports pass, is replaced at least 1.5 s later if a large write is waiting. One that has stopped is not.

@@ -111,10 +111,22 @@ The cost: if a link is cut with 512 KiB in flight, its log takes the detour up t
 **A burst brought back an excuse that had ended.** Once a wider link was known, a queued burst still excused the leader 0.3 s for lost packets. So `TestOnlyTheLeadersLinksAreTooNarrow` broke its limit of 1 s
 in two seeds of 14. That excuse now ends with the others (`freezeExcuse`, `TestABurstExcusesNoLeaderWhoseLinksAreNarrowest`), and the worst of 32 seeds is 877 ms.
 
+## Over datagrams
+`TestLeaderPausesBehindABurstOnNarrowLinks` showed 1,772 ms. It passes now:
+
+| step | resume, ms |
+|---|---|
+| A full link excuses no silence, over datagrams | 1,171 |
+| and only reports show that the leader runs, since its log leaves the queue long after it has stopped | 1,174 |
+| the first step, and [no tail is sent to a peer that holds it](parcels.md) | 1,153 |
+| all three, and one try at comparing links in place of three | 859 |
+
+The first step rests on the transport. When a burst overflows a link of 15 Mbit/s, reports are silent for 85 ms at most (`TestABurstThatOverflowsALinkSilencesNoReports`).
+
+An entry also showed no progress until all of it had come, so a write of 3 MiB sent a voter on a detour that was no better. The transport now counts parts of messages (`TestOneHugeWriteCostsNoDetour`).
+
 ## What is still open
-- A takeover on such links is slow, whatever began it: promises and the new leader's log queue behind the writes that are sent again. On real processes it stalled writes for 1 to 6 s.
-  `TestLeaderPausesBehindABurstOnNarrowLinks` shows 1.8 s, and is expected to fail.
+- Where UDP is blocked, a takeover on such links is slow, since voters must first take the leader's silence for lost packets. On real processes it stalled writes for 1 to 6 s.
+  `TestLeaderPausesBehindABurstOverTCP` shows 1.8 s, and is expected to fail.
 - On real processes, with links 80% full, writes resumed 1.9 and 2.1 s after a cut of 3 s, against 3.2 s before. Each run still had one takeover. On links of 200 Mbit/s it took 1.4 s,
   so most of it is probably TCP's wait before it sends again, which the simulator lacks.
-- An entry shows no progress until all of it has come. If all links of one voter carry 700 KiB a second, a write of 3 MiB sends it on a detour that is no better. Its own writes then stall for 8.8 s, where the link needs 4.4.
-  `TestOneHugeWriteCostsNoDetour` shows that, and is expected to fail. A fix would have the sender announce a large entry's size, and was not tried.

@@ -28,7 +28,12 @@ Real processes over delayed packets, `kestrel` distances, 0.1% loss, 5,000 write
 | BBR and open windows | 0 of 26 | 841 | 7.8 in 6 pauses | 3 in 6 pauses |
 | and copies | 0 of 26 | 778 | 1, the paused node's own, in 6 pauses | 0 in 6 pauses |
 
+## The second fix: datagrams
+Between regions, nodes now use [a transport that repairs loss with parity](transport.md). At 1% loss and 5,000 writes a second, four pauses on real processes took 561 to 577 ms, with no needless takeover.
+
 ## What is still open
+All of this holds only where UDP is blocked. There a lost packet stops its lane for over a round trip. A takeover on `far` has 150 ms to spare, and one loss costs 385.
+
 - **At 1% loss,** four pauses of four took 1.0 to 1.4 s, with or without the copies. The log's lanes have no copy, and a write waits for several of them in a row.
   A second copy of the log would hide that, but would double the load on a link that loses packets because it is full. It was not tried.
 - **With voters 300 ms apart,** a takeover has little time to spare, and one lost packet uses it up. At 0.3% loss, about half of the simulated takeovers take 1 to 1.6 s. 5f1066c does the same.
@@ -38,7 +43,8 @@ Real processes over delayed packets, `kestrel` distances, 0.1% loss, 5,000 write
 ## The tests
 `TestWhilePacketsAreLost` in `internal/lab/takeover` is the case above, and runs with `-idle`. `TestAFarLaneHasBBRFromItsFirstWrite`, `TestBBRStartsAfreshBeforeItWouldStopUnlessTheLaneIsBehind` and
 `TestAReportArrivesTwiceOnceAFarLaneHasLostAPacket` in `internal/peer/transport` fail without their fixes.
-`TestLeaderPausesWhilePacketsAreLost` in `internal/lab/sim` has 2% loss, and `TestFarLeaderPausesWhileFewPacketsAreLost` 0.3%. Both are expected to fail.
+`TestLeaderPausesWhilePacketsAreLost` in `internal/lab/sim` has 2% loss, and `TestFarLeaderPausesWhileFewPacketsAreLost` 0.3%. Both pass over datagrams.
+`TestLeaderPausesWhileTCPLosesPackets` plays the same with UDP blocked, and is expected to fail.
 
 `FuzzPeerInput` demanded that each message arrive on its own lane. It now also allows a control message on the read lane, and nothing else.
 

@@ -27,6 +27,9 @@ Counted from the first pause, the worst is 886, 1,384 and 1,369 ms. `TestWritesR
 No setting is likely to do it. On `wide` the backup can stop 500 ms after the leader, before any of its writes is released. The others must then miss it, tell each other, gather promises and send the log again.
 That is four trips of up to 150 ms, on top of the patience, and 500 ms are left. Nor may they release a write before the backup's lease has ended, or it could serve a stale read.
 
+In the test, the backup stops 400 ms after the leader, and writes resume at 1,192 ms. Its last renewal takes up to 130 ms to arrive, and that grant lasts 400. Word that it has ended takes 150 more.
+That is 1,080 ms, however quick the second takeover is.
+
 ## Two relatives, now fixed
 **A pause just after a cut of the backup** took up to 1,052 ms on `far`, in about one trial of four. All backups are equally good there, so jitter reordered the leader's ranking.
 The voter that had been cut off held an older one, and named another backup than the rest. A backup must now be 3 ms better to move up a place.
