@@ -128,7 +128,10 @@ func (l *Link) outageTime(c datagram.Cover, r Roughness, isBacklog bool) time.Du
 	}
 	isFirst := !l.hadOutage
 	l.hadOutage = true
-	if isFirst || isBacklog || w.chance(r.BurstLoss) {
+	if isBacklog { // The sender may take the outage for a full queue, and slow down too.
+		return c.Wait + lateRepair + 2*l.resendTime()
+	}
+	if isFirst || w.chance(r.BurstLoss) {
 		return c.Wait + lateRepair + l.resendTime()
 	}
 	return lateRepair
