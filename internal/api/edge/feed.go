@@ -16,6 +16,11 @@ import (
 // A feed repeats its names to a new node so many at a time, which keeps each request within a node's limits.
 const namesPerRequest = 512
 
+// maxUnmarked bounds the messages of one command, each of which comes once for every pattern that it matches.
+const maxUnmarked = notify.MaxQueued
+
+var errTooManyMessages = errors.New("one command has more messages for it than may be queued")
+
 var errNoFeed = errors.New("NOLEASE no node could go on with this connection's notifications")
 
 // A feed brings one application's notifications from some node. It implements notify.Source.
@@ -43,6 +48,7 @@ type feed struct {
 	// These belong to the feed's goroutine.
 	position uint64
 	unmarked []notify.Push
+	held     int // the bytes of those
 	unacked  int // the requests with which the present line began
 	started  bool
 }
@@ -161,6 +167,7 @@ func (f *feed) followAny(u *upstream) error {
 
 // lose forgets a line, and reports whether it had taken over.
 func (f *feed) lose() (wasWorking bool) {
+	f.held = 0
 	f.unmarked = nil
 	f.mu.Lock()
 	wasWorking = f.out != nil
@@ -202,6 +209,11 @@ func (f *feed) take(p notify.Push, out *outbox) error {
 	switch p.Type {
 	case notify.Message:
 		f.unmarked = append(f.unmarked, p)
+		f.held += p.Memory()
+		if f.held > maxUnmarked {
+			f.sink.Push(notify.CutFor(errTooManyMessages.Error()))
+			return errTooManyMessages
+		}
 	case notify.Invalidation:
 		f.sink.Push(p)
 	case notify.Refusal:
@@ -223,6 +235,7 @@ func (f *feed) mark(position uint64) {
 	for _, p := range f.unmarked {
 		f.sink.Push(p)
 	}
+	f.held = 0
 	f.unmarked = nil
 	if position != 0 { // A listener that is paused has none.
 		f.position = position

@@ -35,6 +35,7 @@ type Hub struct {
 	history  history
 	taken    []notice.Notice
 	unmarked []*Listener // they are resumable, and have had a message of the present notice
+	overlaps overlaps
 
 	listeners     map[*Listener]struct{}
 	trackers      int
@@ -58,6 +59,7 @@ func NewHub(log Log, memory int, wake func(*Hub)) *Hub {
 		listeners:     map[*Listener]struct{}{},
 		interestBytes: map[*access.User]int{},
 		interestLimit: memory / 8,
+		overlaps:      overlaps{byUser: map[*access.User]int{}, excess: audience{}},
 	}
 	h.tracked.init(memory * 3 / 8)
 	log.Notices().Attach(memory/4, func() { wake(h) })
@@ -79,6 +81,7 @@ func (h *Hub) catchUp() {
 		h.taken[i] = notice.Notice{}
 	}
 	h.position = max(h.position, through)
+	clear(h.overlaps.byUser)
 }
 
 func (h *Hub) dispatch(n *notice.Notice) {
@@ -109,7 +112,9 @@ func (h *Hub) dispatch(n *notice.Notice) {
 func (h *Hub) publish(index *topics, n *notice.Notice) {
 	for message := range n.Messages.All() {
 		var body *Body
+		h.overlaps.message++
 		index.route(message, func(l *Listener, push Push) {
+			h.overlaps.count(l)
 			if n.Position <= l.after || !mayHear(l.user, message) {
 				return
 			}
@@ -124,6 +129,7 @@ func (h *Hub) publish(index *topics, n *notice.Notice) {
 				h.unmarked = append(h.unmarked, l)
 			}
 		})
+		h.cutExcess(index)
 	}
 	for _, l := range h.unmarked {
 		l.unmarked = false

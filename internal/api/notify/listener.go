@@ -35,6 +35,9 @@ type Listener struct {
 	after     uint64 // it gets no message through this position
 	resumable bool   // it gets a Mark after each command's messages
 	unmarked  bool
+
+	lastMessage uint64 // see overlaps
+	overlaps    int    // how many of its subscriptions that message has met
 }
 
 // Listen returns a listener that wants nothing yet. It is not told of the changes of a writer, which is not zero.
@@ -199,6 +202,7 @@ func (l *Listener) Resume(after uint64) error {
 	for i := range missed {
 		h.publish(&own, &missed[i])
 	}
+	clear(h.overlaps.byUser)
 	return nil
 }
 

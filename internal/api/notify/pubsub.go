@@ -29,6 +29,16 @@ type Question struct {
 	Names   [][]byte `json:"names"`
 	Pattern []byte   `json:"pattern"`
 	Matches bool     `json:"matches"`
+
+	Asker *access.User `json:"asker,omitempty"` // only its prefixes
+}
+
+// AskAs has each node leave out the channels that a user may not name. If they counted toward the bound on
+// an answer, the error would tell of them, and one user's channels would keep the others from listing theirs.
+func (q *Question) AskAs(user *access.User) {
+	if user != nil && q.Kind != Pattern {
+		q.Asker = &access.User{Read: user.Read, Write: user.Write, Admin: user.Admin}
+	}
 }
 
 // A Tally is one node's answer.
@@ -95,6 +105,9 @@ func CheckPubSub(user *access.User, args [][]byte) error {
 // Answer counts this node's subscribers.
 func (h *Hub) Answer(q *Question) (tally Tally) {
 	for name, count := range h.counts(q) {
+		if !mayName(q.Asker, []byte(name)) {
+			continue
+		}
 		if !q.Matches || kv.Matches(q.Pattern, []byte(name)) {
 			tally.Names = append(tally.Names, []byte(name))
 			tally.Counts = append(tally.Counts, count)
@@ -132,8 +145,8 @@ func (h *Hub) counts(q *Question) map[string]int {
 	return counts
 }
 
-// Reply adds up the nodes' answers, for a user.
-func (q *Question) Reply(tallies []Tally, user *access.User) []byte {
+// Reply adds up the nodes' answers.
+func (q *Question) Reply(tallies []Tally) []byte {
 	sums := map[string]int64{}
 	for _, tally := range tallies {
 		if tally.TooLarge {
@@ -147,7 +160,6 @@ func (q *Question) Reply(tallies []Tally, user *access.User) []byte {
 	case q.Kind == Pattern:
 		return resp.AppendInt(nil, int64(len(sums)))
 	case q.Matches:
-		maps.DeleteFunc(sums, func(name string, _ int64) bool { return !mayName(user, []byte(name)) })
 		return resp.AppendCommand(nil, slices.Sorted(maps.Keys(sums))...)
 	}
 	reply := resp.AppendArray(nil, 2*len(q.Names))

@@ -10,6 +10,7 @@
 //	hub.go       handing out notices in log order, and gaps
 //	listener.go  one connection's place in the hub
 //	topics.go    the index of channels, patterns and prefixes
+//	overlap.go   the bound on the work that one user's patterns cause
 //	tracked.go   the keys that clients have read
 //	history.go   recent messages, for an edge that has lost its node
 //	rights.go    what a user may hear
@@ -96,6 +97,9 @@ type Push struct {
 	redirected bool // it is for another connection's reads
 	repeated   bool // it follows a reply that the first one went ahead of: see reads
 }
+
+// Memory is about what the push takes in a queue, if its body is its own.
+func (p Push) Memory() int { return pushOverhead + p.size() }
 
 // A Body is shared by all the pushes of one message or key.
 type Body struct {

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// maxQueued bounds what waits for one client. It is Redis's limit for a subscriber.
-	maxQueued = 32 << 20
+	// MaxQueued bounds what waits for one client. It is Redis's limit for a subscriber.
+	MaxQueued = 32 << 20
 
 	// pushOverhead is about what a push takes in a queue that has doubled.
 	pushOverhead = 96
@@ -132,7 +132,7 @@ func (s *Session) enqueue(p Push) {
 	case s.ended:
 	case p.Type == Cut:
 		s.drop(string(p.Name))
-	case s.queued > maxQueued:
+	case s.queued > MaxQueued:
 		s.drop(tooSlow)
 	default:
 		if s.next > len(s.queue)/2 && len(s.queue) == cap(s.queue) {
@@ -140,7 +140,7 @@ func (s *Session) enqueue(p Push) {
 			s.next = 0
 		}
 		s.queue = append(s.queue, p)
-		s.queued += pushOverhead + p.size()
+		s.queued += p.Memory()
 		s.courier.charge(p.Body, 1)
 		s.summon()
 	}
@@ -170,7 +170,7 @@ func (s *Session) dequeue() Push {
 	p := s.queue[s.next]
 	s.queue[s.next] = Push{}
 	s.next++
-	s.queued -= pushOverhead + p.size()
+	s.queued -= p.Memory()
 	s.courier.charge(p.Body, -1)
 	if s.next == len(s.queue) {
 		s.next = 0
@@ -202,7 +202,7 @@ func (s *Session) drain(bytes int) (more bool) {
 			return false
 		}
 		s.send(p)
-		bytes -= pushOverhead + p.size()
+		bytes -= p.Memory()
 	}
 	return true
 }

@@ -11,6 +11,9 @@ import (
 // million. So the sessions do what is left, each on its own time, and a hostile pattern slows only its owner.
 const matchBudget = 64 << 10
 
+// patternOverhead is what it costs to try a pattern, however soon that fails.
+const patternOverhead = 16
+
 type audience map[*Listener]struct{}
 
 // audiences has no empty audience.
@@ -80,6 +83,7 @@ func (t *topics) match(message notice.Message, visit func(audience, Push)) {
 	visit(t.channels[string(message.Channel)], Push{Kind: Channel})
 	budget := matchBudget
 	t.patterns.visit(message.Channel, func(pattern string, listeners audience) {
+		budget -= patternOverhead
 		matches := kv.MatchesWithin([]byte(pattern), message.Channel, &budget)
 		if matches || budget < 0 {
 			visit(listeners, Push{Kind: Pattern, Pattern: pattern, unsure: budget < 0})
@@ -126,6 +130,9 @@ func (x *prefixIndex) add(prefix, name string, l *Listener) {
 }
 
 func (x *prefixIndex) remove(prefix, name string, l *Listener) {
+	if x.byPrefix[prefix] == nil { // cutExcess has been here.
+		return
+	}
 	x.byPrefix[prefix].remove(name, l)
 	if len(x.byPrefix[prefix]) > 0 {
 		return

@@ -54,6 +54,7 @@ func (p *pending) askPubSub() (reply []byte, failure error) {
 	if reply != nil {
 		return reply, nil
 	}
+	question.AskAs(p.user)
 	c := &p.conn.server.census
 	turn, failure := c.turns.Take(p.wanted, nameOf(p.user))
 	if failure != nil {
@@ -64,7 +65,7 @@ func (p *pending) askPubSub() (reply []byte, failure error) {
 	if failure != nil {
 		return nil, failure
 	}
-	return question.Reply(append(tallies, c.server.hub.Answer(question)), p.user), nil
+	return question.Reply(append(tallies, c.server.hub.Answer(question))), nil
 }
 
 func (c *census) self() wire.NodeID { return wire.NodeID(c.server.options.Node) }
