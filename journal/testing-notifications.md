@@ -18,9 +18,12 @@ The last two were found by reading, and shown by unit tests. A fixed limit on pa
 - Four subscribers and four caches of 300 keys, at nodes and edges, through a pause of 14 s, a cut, a short pause and a crash, with keys expiring. No gap, repeat or reordering,
   no stale read after a message, and no stale key after any fault. The load was light: 656 messages and 110 reads after them in the first run.
 - About 75 cases beside Valkey 9, directly and by an edge. A script or transaction that is undone sends nothing, and a repeat under `ONCE` sends one message.
+- redis-py's pubsub, with health checks, got 5,000 messages and an expiry in order, directly and by an edge.
 
 ## Not mended
 
+- A subscriber that came back to an edge whose only node was far behind seems to have heard old messages as new: 1,260 of 1,864 in all, where a direct one heard no more.
+  The likely cause is that a feed takes its first position before the node has proved itself current, and resumes from that after `NOLEASE`. No test shows this yet.
 - A script may read keys under `bull:` or `asynq:` that it does not declare. By the code those are not tracked, so a cached reply stays stale.
 - Thousands of connections with up to four patterns each are not counted as overlaps. Nor does an edge bound the unmarked messages of all its feeds together.
 - At a node, commands pipelined behind a write and a `SUBSCRIBE` are taken as if there were no subscription yet. In RESP2 they run where Valkey refuses them, and `PUBLISH` does not count it.
@@ -31,5 +34,7 @@ The last two were found by reading, and shown by unit tests. A fixed limit on pa
 It is sound. A read is backdated only where the true clocks broke their promise, by that excess, as in the audit. Every other read is judged as before. No seed, limit or workload changed.
 
 ## Not tried
+
+**A snapshot is still not shown on real processes.** Pauses over 72 to 259 MB of writes gave no sign of one, and the node closed its subscriber as out of touch instead.
 
 ioredis, node-redis's cache, go-redis; rights and eviction from the tracking table on real processes; a comparison of the nodes' data.
