@@ -8,15 +8,8 @@ type Reading struct {
 	// Datagrams says that the lane goes over UDP. Otherwise it goes over TCP, which is slow to start.
 	Datagrams bool
 
-	// RoundTrip is the transport's own measure, or zero. It includes the network's queues, but not the sender's.
-	RoundTrip time.Duration
-
-	// Backlog says that bytes are waiting for the link, and not for a peer that has stopped or takes nothing.
-	Backlog bool
-
-	// Delivered counts the bytes that the peer has acknowledged, and Received those that have come from it.
-	// Both include parts of messages. Either may start again from zero.
-	Delivered, Received uint64
+	// Received counts the bytes that have come from the peer, parts of messages included. It may start again from zero.
+	Received uint64
 }
 
 // largeMessage is the size from which a message takes the narrowest usable link half a second.

@@ -69,8 +69,6 @@ type sendState struct {
 	inFlight, unsent   int    // bytes
 	resent             uint32 // packets, ever
 	repairing          bool   // packets are lost, or seem so
-	timedOut           bool   // nothing has been acknowledged since the last time-out
-	delivered          uint64 // bytes, ever
 
 	roundTrip, leastRoundTrip time.Duration
 }

@@ -44,10 +44,9 @@ type link struct {
 	queued queue.Bell
 	called queue.Bell // the peer has dialled us, so it is worth dialling now
 
-	encoder    encoder                    // of the present connection
-	congestion atomic.Pointer[congestion] // the same; nil between connections
-	isWriting  atomic.Bool                // messages have left the outbox, and not reached the kernel
-	hasNotes   atomic.Bool                // the path may have some for this lane
+	encoder   encoder     // of the present connection
+	isWriting atomic.Bool // messages have left the outbox, and not reached the kernel
+	hasNotes  atomic.Bool // the path may have some for this lane
 
 	standby standby
 
@@ -189,13 +188,10 @@ func (l *link) carry(parent context.Context, conn net.Conn) (wasUp bool, err err
 	if conn, err = l.peer.greet(ctx, conn, h); err != nil {
 		return false, err
 	}
-	congestion := newCongestion(raw)
-	l.congestion.Store(congestion)
-	defer l.congestion.Store(nil)
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	defer cancel()
-	writer.Go(func() { l.write(ctx, conn, segment, congestion) })
+	writer.Go(func() { l.write(ctx, conn, segment, newCongestion(raw)) })
 
 	// Whatever breaks the writer also ends these reads, which know more about why.
 	v, err := readVerdict(conn)
@@ -256,7 +252,7 @@ func (l *link) write(ctx context.Context, w io.Writer, segment int, congestion *
 			select {
 			case <-l.queued:
 				continue
-			case <-l.standby.due(timer, segment):
+			case <-l.fillerDue(timer, segment, congestion):
 				buf = append(buf, fillerFrame...)
 			case <-steps.C:
 				buf = l.open(buf, &opening, steps, congestion)

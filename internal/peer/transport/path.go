@@ -99,6 +99,7 @@ func (p *path) flush() udp.Run {
 		return udp.Run{}
 	}
 	p.takeTransfer()
+	p.state.Expect(float64(p.peer.expected.Swap(0)))
 	p.datagrams.Reset()
 	p.state.Flush(p.pump.now(), &p.datagrams)
 	p.due.Store(int64(p.nextDue()))

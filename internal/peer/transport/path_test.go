@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -241,6 +243,19 @@ func TestDatagramsSpeakOnlyForTheirSender(t *testing.T) {
 		}
 		return !b.peer("a").path.knows(session)
 	})
+}
+
+func TestUnderUDPOnlyALaneThatWouldLoseItsWindowGetsFillers(t *testing.T) {
+	p := (&Transport{ctx: t.Context(), opts: Options{Log: slog.New(slog.DiscardHandler)}}).newPeer("b", "")
+	p.path.using.Store(int32(byUDP))
+	l := p.links[wire.LogLane]
+	l.standby.rate.Store(1)
+	l.standby.until.Store(math.MaxInt64)
+	for c, want := range map[*congestion]bool{{far: true}: true, {far: true, paced: true}: false, {}: false} {
+		if got := l.fillerDue(time.NewTimer(time.Hour), usualSegment, c) != nil; got != want {
+			t.Errorf("with %+v, fillers are %v", c, got)
+		}
+	}
 }
 
 func TestARestartedPeerIsReachedOverUDPAgain(t *testing.T) {

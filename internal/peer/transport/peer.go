@@ -9,7 +9,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/perchdb/perch/internal/peer/route"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/poll"
 	"github.com/perchdb/perch/internal/sys/tcp"
@@ -42,10 +41,9 @@ type peer struct {
 	copier  copier
 
 	transfer atomic.Pointer[inTransfer] // the snapshot that was last asked of it
-	reading  atomic.Pointer[route.Reading]
 
 	sent, received, dropped atomic.Uint64
-	expected                atomic.Int64 // the rate given to KeepOpen since the last reading
+	expected                atomic.Int64 // the rate given to KeepOpen since the path last looked
 	logReceived             atomic.Uint64
 	welcomed                atomic.Int32 // lanes that are up
 }

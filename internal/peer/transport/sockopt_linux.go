@@ -34,8 +34,6 @@ func readSendState(fd int) sendState {
 		unsent:     int(info.Notsent_bytes),
 		resent:     info.Total_retrans,
 		repairing:  info.Ca_state != 0,
-		timedOut:   info.Retransmits > 0,
-		delivered:  info.Bytes_acked,
 		roundTrip:  roundTrip,
 
 		// Until it has measured one, the kernel gives 0 for the first and the largest number for this.

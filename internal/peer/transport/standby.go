@@ -31,9 +31,19 @@ func (t *Transport) KeepOpen(to wire.NodeID, rate float64) {
 	}
 	p.expected.Store(int64(rate))
 	l := p.links[wire.LogLane]
-	if p.path.way() == byTCP && l.standby.set(rate) {
+	if l.standby.set(rate) {
 		l.queued.Ring()
 	}
+}
+
+// fillerDue is standby.due, unless the lane needs no fillers. While UDP is in use, TCP must still be
+// ready for a blockage. But only a far lane without BBR would lose its window.
+func (l *link) fillerDue(timer *time.Timer, segment int, c *congestion) <-chan time.Time {
+	losesWindow := c.far && !c.paced && !c.narrow
+	if l.peer.path.way() != byTCP && !losesWindow {
+		return nil
+	}
+	return l.standby.due(timer, segment)
 }
 
 // standby is the rate for which a lane is being kept open.

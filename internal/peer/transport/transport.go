@@ -126,7 +126,6 @@ func Start(l net.Listener, opts Options) *Transport {
 			_ = socket.Close()
 		})
 	}
-	t.running.Go(func() { t.takeReadings(t.ctx) })
 	t.SetMembers(nil)
 	t.running.Go(func() { t.accept(l) })
 	return t
