@@ -182,7 +182,7 @@ func BenchmarkPump(b *testing.B) {
 			p, _, to := twoHosts(b)
 			p.Change(Everywhere, func(c *Conditions) { c.Distance = distance })
 			receiver := p.b.(*net.UDPConn)
-			must(b, receiver.SetReadBuffer(relayBuffer))
+			must(b, receiver.SetReadBuffer(4<<20))
 			raw, err := to.udp.SyscallConn()
 			must(b, err)
 			must(b, raw.Control(func(fd uintptr) { must(b, unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)) }))

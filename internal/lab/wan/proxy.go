@@ -14,6 +14,7 @@ import (
 	"github.com/perchdb/perch/internal/lab/geo"
 	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/config"
+	"github.com/perchdb/perch/internal/sys/udp"
 )
 
 const (
@@ -43,11 +44,15 @@ func (n *Network) startProxies(ctx context.Context, nodes []config.Node) error {
 	for _, node := range nodes {
 		n.addresses[Route{node.Name, node.Name}] = node.Peer
 	}
-	sockets := map[Route]*net.UDPConn{}
+	sockets := map[Route]*udp.Socket{}
 	for r, out := range n.links {
-		l, socket, err := listenTwice()
+		l, conn, err := listenTwice()
 		if err != nil {
 			return err
+		}
+		socket, err := udp.New(conn, maxDatagram)
+		if err != nil {
+			return errors.Join(err, l.Close())
 		}
 		context.AfterFunc(ctx, func() { _ = socket.Close() })
 		sockets[r] = socket
@@ -57,7 +62,8 @@ func (n *Network) startProxies(ctx context.Context, nodes []config.Node) error {
 	}
 	for r, out := range n.links {
 		target, _ := netip.ParseAddrPort(n.addresses[Route{r.To, r.To}]) // any other address gets no datagrams
-		n.running.Go(func() { relay{in: sockets[r], out: sockets[r.Back()], target: target, link: out}.serve(ctx) })
+		relay := &relay{in: sockets[r], out: sockets[r.Back()], target: target, link: out}
+		n.running.Go(func() { relay.serve(ctx) })
 	}
 	return nil
 }

@@ -1,91 +1,141 @@
 package wan
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/perchdb/perch/internal/sys/udp"
 )
 
 const (
 	// udpHeaders is what IPv4 and UDP add to a datagram.
 	udpHeaders = 28
 
-	// maxRelayed bounds the datagrams on their way over one link. It allows 200 Mbit/s over 200 ms.
-	maxRelayed = 4096
+	// These bound what is on its way over one link, in bytes and in batches.
+	maxRelayed        = window
+	maxRelayedBatches = 8192
 
-	relayBuffer = 4 << 20
+	maxDatagram = 1<<16 - 1
 )
 
 // A relay is the proxy for the datagrams that one node sends to another. They leave by the socket
 // of the opposite route, so they seem to come from the address that their receiver has for their
 // sender, and an answer finds its way back.
+//
+// It reads and writes in batches, as the nodes do. One system call for each datagram would cost
+// the full log more than the nodes spend on it.
 type relay struct {
-	in, out *net.UDPConn
+	in, out *udp.Socket
 	target  netip.AddrPort
 	link    *link
+
+	held    atomic.Int64 // bytes
+	sending sync.Mutex
 }
 
+// relayed is datagrams that keep their order, and when each is due.
 type relayed struct {
-	data []byte
-	fate
+	udp.Run
+	due []time.Time
 }
 
-func (r relay) serve(ctx context.Context) {
-	_ = r.in.SetReadBuffer(relayBuffer) // the system's own limit will do
-	inOrder := make(chan relayed, maxRelayed)
+func (b *relayed) add(data []byte, f fate) {
+	for range f.copies {
+		b.Data = append(b.Data, data...)
+		b.Sizes = append(b.Sizes, len(data))
+		b.due = append(b.due, f.due)
+	}
+}
+
+func (b *relayed) takeDue(now time.Time) udp.Run {
+	count, bytes := 0, 0
+	for ; count < len(b.due) && !b.due[count].After(now); count++ {
+		bytes += b.Sizes[count]
+	}
+	taken := udp.Run{Data: b.Data[:bytes], Sizes: b.Sizes[:count]}
+	*b = relayed{udp.Run{Data: b.Data[bytes:], Sizes: b.Sizes[count:]}, b.due[count:]}
+	return taken
+}
+
+func (r *relay) serve(ctx context.Context) {
+	inOrder := make(chan *relayed, maxRelayedBatches)
 	var delivering sync.WaitGroup
 	defer delivering.Wait()
 	defer close(inOrder)
 	delivering.Go(func() { r.deliverInOrder(ctx, inOrder) })
-	buffer := make([]byte, 1<<16)
 	for {
-		n, err := r.in.Read(buffer)
+		datagrams, err := r.in.Receive()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if err != nil {
-			continue
-		}
-		// A proxy can neither fragment nor tell the sender, so any MTU is a black hole.
-		if r.link.Load().exceeds(n + udpHeaders) {
-			r.link.sent.addLost(n + udpHeaders)
-			continue
-		}
-		d := relayed{bytes.Clone(buffer[:n]), r.link.admit(time.Now(), n+udpHeaders, true)}
-		if d.overtaken {
-			time.AfterFunc(time.Until(d.due), func() { r.deliver(d) })
-		} else if d.copies > 0 {
-			select {
-			case inOrder <- d:
-			default:
+		switch batch := r.admit(datagrams); {
+		case len(batch.due) == 0:
+		case r.held.Load() >= maxRelayed, len(inOrder) == cap(inOrder):
+			for range batch.due {
 				r.link.sent.overflowed.Add(1)
 			}
+		default:
+			r.held.Add(int64(len(batch.Data)))
+			inOrder <- batch
 		}
 	}
 }
 
-func (r relay) deliverInOrder(ctx context.Context, datagrams <-chan relayed) {
+// admit returns the datagrams that arrive in order, and sees to the others.
+func (r *relay) admit(datagrams []udp.Datagram) *relayed {
+	bytes := 0
+	for _, d := range datagrams {
+		bytes += len(d.Data)
+	}
+	count := len(datagrams)
+	batch := &relayed{udp.Run{Data: make([]byte, 0, bytes), Sizes: make([]int, 0, count)}, make([]time.Time, 0, count)}
+	now := time.Now()
+	for _, d := range datagrams {
+		size := len(d.Data) + udpHeaders
+		// A proxy can neither fragment nor tell the sender, so any MTU is a black hole.
+		if r.link.Load().exceeds(size) {
+			r.link.sent.addLost(size)
+			continue
+		}
+		f := r.link.admit(now, size, true)
+		if !f.overtaken {
+			batch.add(d.Data, f)
+			continue
+		}
+		var late relayed
+		late.add(d.Data, f)
+		time.AfterFunc(time.Until(f.due), func() { r.deliver(late.Run) })
+	}
+	return batch
+}
+
+func (r *relay) deliverInOrder(ctx context.Context, batches <-chan *relayed) {
 	alarm, err := newAlarm(ctx)
 	if err != nil {
 		return
 	}
-	for d := range datagrams {
-		if !alarm.sleepUntil(d.due) {
-			return
+	for batch := range batches {
+		r.held.Add(-int64(len(batch.Data)))
+		for len(batch.due) > 0 {
+			if !alarm.sleepUntil(batch.due[0]) {
+				return
+			}
+			r.deliver(batch.takeDue(time.Now()))
 		}
-		r.deliver(d)
 	}
 }
 
-func (r relay) deliver(d relayed) {
+func (r *relay) deliver(run udp.Run) {
 	if r.link.Load().blocks(true) {
 		return
 	}
-	for range d.copies {
-		_, _ = r.out.WriteToUDPAddrPort(d.data, r.target) // a failure is one more lost packet
-	}
+	run.To = r.target
+	r.sending.Lock()
+	defer r.sending.Unlock()
+	r.out.Send([]udp.Run{run})
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/perchdb/perch/internal/lab/geo"
 	"github.com/perchdb/perch/internal/peer/datagram"
+	"github.com/perchdb/perch/internal/sys/config"
 	"github.com/perchdb/perch/internal/sys/queue"
 	"github.com/perchdb/perch/internal/sys/udp"
 )
@@ -52,15 +53,20 @@ type station struct {
 }
 
 func newStations(b *testing.B, from, to net.PacketConn) (sender, receiver *station) {
-	build := func(own, other net.PacketConn) *station {
+	return newStationsAt(b, from, to, from.LocalAddr(), to.LocalAddr())
+}
+
+// newStationsAt is given the address at which each reaches the other.
+func newStationsAt(b *testing.B, from, to net.PacketConn, fromAt, toAt net.Addr) (sender, receiver *station) {
+	build := func(own net.PacketConn, other net.Addr) *station {
 		socket, err := udp.New(own.(*net.UDPConn), datagram.MaxSize)
 		must(b, err)
 		b.Cleanup(func() { socket.Close() })
 		lanes := []datagram.Lane{logLane: {Priority: datagram.Normal, Window: 1 << 16}}
-		peer := other.LocalAddr().(*net.UDPAddr).AddrPort()
+		peer := other.(*net.UDPAddr).AddrPort()
 		return &station{socket: socket, peer: peer, bell: queue.NewBell(), path: datagram.NewPath(lanes)}
 	}
-	sender, receiver = build(from, to), build(to, from)
+	sender, receiver = build(from, toAt), build(to, fromAt)
 	must(b, receiver.path.StartReceiving(sender.path.StartSending(uptime())))
 	must(b, sender.path.StartReceiving(receiver.path.StartSending(uptime())))
 	for _, s := range []*station{sender, receiver} {
@@ -274,4 +280,43 @@ func compete(b *testing.B, control string, link Conditions) {
 	fits := link.Rate / 8 * 2 * measured.Seconds()
 	b.ReportMetric(wire/fits, "ours")
 	b.ReportMetric(float64(tcpInfo(b, caller).Delivered-before)*MaxPacket/fits, "tcp")
+}
+
+// BenchmarkFourPeersByProxy is BenchmarkFourPeers by way of the proxies. Its cores include theirs.
+func BenchmarkFourPeersByProxy(b *testing.B) {
+	g, err := geo.Load("kestrel")
+	must(b, err)
+	var senders, receivers []*station
+	for _, region := range g.Regions[:4] {
+		var ends [2]net.PacketConn
+		nodes := []config.Node{{Name: "a", Region: g.Regions[4]}, {Name: "b", Region: region}}
+		for i := range ends {
+			ends[i], err = net.ListenPacket("udp", "127.0.0.1:0")
+			must(b, err)
+			nodes[i].Peer = ends[i].LocalAddr().String()
+		}
+		network, err := New(nodes, g, Proxies)
+		must(b, err)
+		b.Cleanup(network.Close)
+		at := func(r Route) net.Addr { return net.UDPAddrFromAddrPort(netip.MustParseAddrPort(network.addresses[r])) }
+		sender, receiver := newStationsAt(b, ends[0], ends[1], at(Route{"b", "a"}), at(Route{"a", "b"}))
+		senders = append(senders, sender)
+		receivers = append(receivers, receiver)
+	}
+	go feed(b.Context(), fullLog, senders...)
+	time.Sleep(warmUp)
+	for _, r := range receivers {
+		r.reset()
+	}
+	var before, after unix.Rusage
+	must(b, unix.Getrusage(unix.RUSAGE_SELF, &before))
+	time.Sleep(warmUp)
+	must(b, unix.Getrusage(unix.RUSAGE_SELF, &after))
+	b.ReportMetric(float64(after.Utime.Nano()+after.Stime.Nano()-before.Utime.Nano()-before.Stime.Nano())/float64(warmUp), "cores")
+	least := fullLog
+	for _, r := range receivers {
+		_, payload, _ := r.reset()
+		least = min(least, payload/warmUp.Seconds())
+	}
+	b.ReportMetric(least/1e6, "least-MB/s")
 }

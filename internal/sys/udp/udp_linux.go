@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 	"unsafe"
@@ -18,6 +19,10 @@ const (
 	// The kernel cuts a message into at most so many datagrams, of at most so many bytes in all.
 	maxSegments     = 64
 	maxSegmentBytes = 60 << 10
+
+	// It may also join datagrams that arrive into a message of this size. Fewer of those are taken at once.
+	maxJoinedBytes  = 64 << 10
+	joinedBatchSize = 16
 )
 
 type batching struct {
@@ -26,6 +31,8 @@ type batching struct {
 
 	// segments says that a run of datagrams of one size may be given to the kernel as one message.
 	segments bool
+
+	maxSize int // of a datagram that is received
 
 	in, out  batch
 	received []Datagram
@@ -41,10 +48,7 @@ type batch struct {
 		segmented Run // if the message is several datagrams
 		vector    unix.Iovec
 		address   unix.RawSockaddrInet6 // or a RawSockaddrInet4
-		control   struct {
-			unix.Cmsghdr
-			time unix.Timespec // or the size of a segment
-		}
+		control   [8]uint64             // room for the time of arrival and the size of a segment
 	}
 
 	// These are of the call in progress. They and step are kept here to spare allocations.
@@ -63,8 +67,10 @@ func (s *Socket) prepare(maxSize int) (err error) {
 	s.in.step = s.in.call
 	s.out.trap = unix.SYS_SENDMMSG
 	s.out.step = s.out.call
-	for i := range batchSize {
-		s.in.point(i, make([]byte, maxSize))
+	s.maxSize = maxSize
+	s.in.end = joinedBatchSize
+	for i := range s.in.end {
+		s.in.point(i, make([]byte, maxJoinedBytes))
 	}
 	return s.raw.Control(func(descriptor uintptr) {
 		fd := int(descriptor)
@@ -72,6 +78,7 @@ func (s *Socket) prepare(maxSize int) (err error) {
 		s.isV6 = family == unix.AF_INET6
 		s.segments = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_SEGMENT, 0) == nil
 		// The socket works without these. The last two need a privilege.
+		_ = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1)
 		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, socketBuffer)
 		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, socketBuffer)
@@ -98,12 +105,11 @@ func (b *batch) call(fd uintptr) (done bool) {
 // Receive waits for datagrams. They are valid until the next call. There may be none, if all were too long.
 func (s *Socket) Receive() ([]Datagram, error) {
 	b := &s.in
-	for i := range batchSize {
+	for i := range b.end {
 		control := &b.parts[i].control
 		b.headers[i].Control = (*byte)(unsafe.Pointer(control))
 		b.headers[i].SetControllen(int(unsafe.Sizeof(*control)))
 	}
-	b.first, b.end = 0, batchSize
 	if err := s.raw.Read(b.step); err != nil {
 		return nil, err
 	}
@@ -113,17 +119,43 @@ func (s *Socket) Receive() ([]Datagram, error) {
 	now := time.Now().UnixNano()
 	s.received = s.received[:0]
 	for i := range b.transferred {
-		header, part := &b.headers[i], &b.parts[i]
-		if header.Flags&unix.MSG_TRUNC != 0 {
-			continue
+		if b.headers[i].Flags&unix.MSG_TRUNC == 0 {
+			s.split(b.message(i, now))
 		}
-		d := Datagram{Data: unsafe.Slice(part.vector.Base, header.length)}
-		if header.Controllen > 0 && part.control.Type == unix.SO_TIMESTAMPNS {
-			d.Age = time.Duration(max(now-part.control.time.Nano(), 0))
-		}
-		s.received = append(s.received, d)
 	}
 	return s.received, nil
+}
+
+// message returns one that has arrived, and the size of the datagrams that it was joined from.
+func (b *batch) message(i int, now int64) (whole Datagram, segment int) {
+	header, part := &b.headers[i], &b.parts[i]
+	whole.Data = unsafe.Slice(part.vector.Base, header.length)
+	segment = len(whole.Data)
+	for rest := unsafe.Slice((*byte)(unsafe.Pointer(&part.control)), header.Controllen); len(rest) >= unix.SizeofCmsghdr; {
+		control, data, more, err := unix.ParseOneSocketControlMessage(rest)
+		if err != nil {
+			break
+		}
+		switch control.Type {
+		case unix.SO_TIMESTAMPNS:
+			whole.Age = time.Duration(max(now-(*unix.Timespec)(unsafe.Pointer(&data[0])).Nano(), 0))
+		case unix.UDP_GRO:
+			segment = int(binary.NativeEndian.Uint32(data))
+		}
+		rest = more
+	}
+	return whole, segment
+}
+
+func (s *Socket) split(whole Datagram, segment int) {
+	if len(whole.Data) == 0 {
+		s.received = append(s.received, whole)
+	}
+	for data := range slices.Chunk(whole.Data, max(segment, 1)) {
+		if len(data) <= s.maxSize {
+			s.received = append(s.received, Datagram{data, whole.Age})
+		}
+	}
 }
 
 // Send drops the datagrams that the system refuses, as the network might have.
@@ -185,10 +217,13 @@ func (b *batch) address(i int, to netip.AddrPort, isV6 bool) {
 
 func (b *batch) segment(i int, run Run) {
 	b.parts[i].segmented = run
-	control := &b.parts[i].control
+	control := (*struct {
+		unix.Cmsghdr
+		size uint16
+	})(unsafe.Pointer(&b.parts[i].control))
 	control.Level, control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
 	control.SetLen(unix.CmsgLen(2))
-	*(*uint16)(unsafe.Pointer(&control.time)) = uint16(run.Sizes[0])
+	control.size = uint16(run.Sizes[0])
 	b.headers[i].Control = (*byte)(unsafe.Pointer(control))
 	b.headers[i].SetControllen(unix.CmsgSpace(2))
 }
