@@ -125,7 +125,22 @@ The first step rests on the transport. When a burst overflows a link of 15 Mbit/
 
 An entry also showed no progress until all of it had come, so a write of 3 MiB sent a voter on a detour that was no better. The transport now counts parts of messages (`TestOneHugeWriteCostsNoDetour`).
 
+Batches broke the rule that told a burst by its number of slots. The leader now counts the bytes that it orders, and says so in its reports (`TestABurstOfFewSlotsCostsNoTakeover`).
+
+On real links of 10 Mbit/s with 3,000 writes a second, four pauses of the leader took 729 to 900 ms. Before the three steps they took 736 to 1,188.
+
 ## What is still open
+- **A follower's pause costs more over datagrams than over TCP.** We paused one for 3 s, on links of 10 Mbit/s with queues of 100 ms, under 3,500 writes a second. The processes had two cores of a busy machine.
+
+  | | pauses | with a takeover | with failed writes | longest stall as it woke |
+  |---|---|---|---|---|
+  | datagrams, before the three steps | 6 | 1 | 0 | 1.6 s |
+  | after them | 13 | 6 | 4 | 3.6 s |
+  | and bursts counted in bytes | 13 | 4 | 3 | 3.3 s |
+  | the same with UDP blocked | 7 | 2 | 0 | 0.8 s |
+
+  The runs are too few to rank the first three rows, and other code changed between them. Parity makes the same link fuller. The logs also show two gaps in `route`: a link stops counting as full while it is still late,
+  and a standing queue of under 100 ms never counts, although it adds up to a suspicion. One voter once heard no report for 218 ms. The simulator shows none of this, since its narrow links lose nothing.
 - Where UDP is blocked, a takeover on such links is slow, since voters must first take the leader's silence for lost packets. On real processes it stalled writes for 1 to 6 s.
   `TestLeaderPausesBehindABurstOverTCP` shows 1.8 s, and is expected to fail.
 - On real processes, with links 80% full, writes resumed 1.9 and 2.1 s after a cut of 3 s, against 3.2 s before. Each run still had one takeover. On links of 200 Mbit/s it took 1.4 s,

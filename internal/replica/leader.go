@@ -45,7 +45,7 @@ type leader struct {
 	ordered  map[wire.Incarnation]uint64
 	unchosen int // bytes
 
-	large    route.LargeWrites
+	surges   route.Surges
 	nextFill time.Duration // when the next no-op is due, on the awake clock
 
 	placement placement
@@ -82,7 +82,7 @@ func (r *Replica) noteOrdered(e *wire.Entry) {
 	l := r.leader
 	w := &e.Write
 	l.unchosen += w.Size()
-	l.large.Note(r.awake, e, r.log.Chosen())
+	l.surges.Note(r.awake, e, r.log.Chosen(), r.pressure.received.bytes)
 	if l.isNext(w) {
 		l.ordered[w.Origin] = w.Seq
 	}

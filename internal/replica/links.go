@@ -54,7 +54,6 @@ func (r *Replica) logLoad() route.Load {
 		Farthest:  r.farthest(),
 		Rate:      p.received.bytes,
 		BestRate:  p.best * leastWindow.bytes,
-		BestSlots: p.received.slots * p.best / p.received.windows(),
 		Arriving:  p.fromLeader.bytes / linkMemory.Seconds(),
 		KeepsPace: p.fromLeader.windows()/linkMemory.Seconds() >= p.best/2,
 		Received:  r.log.Received(),

@@ -329,3 +329,19 @@ func TestABurstExcusesNoLeaderWhoseLinksAreNarrowest(t *testing.T) {
 		c.load.Stop()
 	})
 }
+
+// The burst overflows the links, so the log's lanes stop until the lost packets have been sent again. Reports still pass.
+// The log was light until then, and the burst is only a few slots.
+func TestABurstOfFewSlotsCostsNoTakeover(t *testing.T) {
+	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
+		c := newTrial(w, 0)
+		c.queueLinks(c.Links(), narrowRate)
+		c.leader.Outbound().Slow(400*ms, wire.LogLane)
+		c.sendBurst()
+		c.After(200*ms, c.leader.Outbound().Mend)
+		c.keepsWriting(c.Nodes(), 2*time.Second, 1500*ms)
+		if c.Counters().Ballots > c.before.Ballots {
+			c.Failf("too slow: a healthy leader was replaced")
+		}
+	})
+}

@@ -102,7 +102,7 @@ var flagNames = map[wire.Flags]string{
 	wire.Strained: "strained", wire.Refusing: "refusing", wire.Burdened: "burdened", wire.DiskFilling: "diskfilling",
 	wire.GoingRound: "goinground", wire.Outgrown: "outgrown", wire.LargeWrite: "largewrite",
 	wire.DiskScarce: "diskscarce", wire.DiskExhausted: "diskexhausted", wire.Disputed: "disputed",
-	wire.ShutsOut: "shutsout", wire.Dismisses: "dismisses", wire.LongTail: "longtail", wire.Misses: "misses",
+	wire.ShutsOut: "shutsout", wire.Dismisses: "dismisses", wire.LongTail: "longtail", wire.Misses: "misses", wire.Burst: "burst",
 }
 
 // describeFlags shows a flag that has no name here as a number, so that a trace hides none.

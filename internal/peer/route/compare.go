@@ -81,7 +81,7 @@ func (r *Router) probeRival(now time.Duration, load Load) {
 	r.sendPadding(now, c.rival, min(int(load.rateToBeat()/4), maxComparisonBytes))
 }
 
-func (l Load) rateToBeat() float64 { return max(l.Arriving, l.BestRate) }
+func (l Load) rateToBeat() float64 { return max(l.Arriving, l.BestRate, minRate) }
 
 func (r *Router) onComparison(now time.Duration, from *Node, m *wire.Sounding, load Load) {
 	c := &r.gauge.comparison

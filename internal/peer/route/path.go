@@ -25,9 +25,6 @@ const (
 
 	// A full link loses packets, and over TCP each loss may stop all its lanes for this long.
 	lossStall = 300 * time.Millisecond
-
-	// A burst has queued this many times what the log would have at its best rate.
-	clearBurst = 1.4
 )
 
 // firstWindow is what TCP lets a quiet connection carry in its first round trip. It
@@ -40,9 +37,6 @@ const (
 
 	// The largest value takes it seven.
 	largeWriteRoundTrips = 8
-
-	// Connections that have carried large writes for this long, without a break, are no longer quiet.
-	largeWritesWarmUp = 4 * time.Second
 )
 
 // A Load is what the log asks of the link from the leader. Rates are in bytes a second.
@@ -52,9 +46,8 @@ type Load struct {
 	Voters    int
 	Farthest  time.Duration // the longest round trip to any of them
 
-	Rate      float64 // of late
-	BestRate  float64 // of the last half minute
-	BestSlots float64 // the same, in slots a second
+	Rate     float64 // of late
+	BestRate float64 // of the last half minute
 
 	Arriving  float64 // the rate of all that the leader sends, old copies included
 	KeepsPace bool    // that is at least half of the log's best
@@ -107,7 +100,7 @@ func (r *Router) Observe(now, elapsed, late time.Duration, leader *Node, load Lo
 		return false
 	}
 	switch {
-	case holdsBurst(leader, late, load):
+	case leader.is(wire.Burst):
 		g.fullFor = max(g.fullFor, lossRepair)
 	case !load.IsBusy() || !load.KeepsPace:
 		return false
@@ -115,14 +108,6 @@ func (r *Router) Observe(now, elapsed, late time.Duration, leader *Node, load Lo
 	g.fullUntil = now + fullMemory
 	g.fullFor += elapsed
 	return true
-}
-
-// holdsBurst reports whether clearly more of a busy log is waiting than its best rate brings in the time
-// by which it is late. A lost packet or a dead lane would not explain that. A burst does, and one that
-// overflows a narrow link stops all its lanes before their rate can show that it is full.
-func holdsBurst(leader *Node, late time.Duration, load Load) bool {
-	waiting := leader.Report.Received - load.Received
-	return load.BestRate >= minRate && float64(waiting) > clearBurst*load.BestSlots*late.Seconds()
 }
 
 // isFull reports whether the link is full, and no better one is known.
@@ -167,27 +152,4 @@ func largeWriteDelay(leader *Node, load Load) time.Duration {
 		return 0
 	}
 	return max(largeWriteRoundTrips*load.Farthest, maxQueue)
-}
-
-// LargeWrites is a leader's record of the large writes that it has ordered.
-type LargeWrites struct {
-	last  wire.Slot
-	since time.Duration // from when one has always been unchosen
-}
-
-// Note is told of each entry that the leader orders.
-func (l *LargeWrites) Note(now time.Duration, e *wire.Entry, chosen wire.Slot) {
-	if e.Size() < LargeWrite {
-		return
-	}
-	if l.last <= chosen {
-		l.since = now
-	}
-	l.last = e.Slot
-}
-
-// ArePassing reports whether one may be passing over quiet connections. That must end,
-// or a client that keeps sending such writes would keep a sick leader for ever.
-func (l *LargeWrites) ArePassing(now time.Duration, chosen wire.Slot) bool {
-	return l.last > chosen && now < l.since+largeWritesWarmUp
 }

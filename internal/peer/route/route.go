@@ -10,6 +10,7 @@
 //	degraded.go   links that are heard, and carry too little
 //	reading.go    what the transport knows of a link
 //	path.go       how long the leader's link may hold up the log
+//	surges.go     what a leader says of the load that it has put on its links
 //	compare.go    whether another leader's link would be wider
 //	standby.go    which quiet TCP connections a failure would need
 //

@@ -193,6 +193,7 @@ const (
 	Dismisses                       // a running majority has that removal on disk, so the receiver may stop
 	LongTail                        // a long promise or proposal may still be on its way, while disks decide (R14)
 	Misses                          // it has not heard Lead's leader for a moment, and may come to suspect it
+	Burst                           // it leads, and has ordered a burst of writes that is not yet chosen
 )
 
 // Has reports whether all of the flags in want are set.

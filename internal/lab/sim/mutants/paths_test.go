@@ -63,5 +63,8 @@ func init() {
 		{"stalls/datagrams_excuse_no_silence", "sim.TestLeaderPausesBehindABurstOnNarrowLinks", timing, []patch{
 			{"route.Router.Path", `!leader.reading.Datagrams`, `true`},
 		}},
+		{"stalls/burst_goes_by_bytes", "sim.TestABurstOfFewSlotsCostsNoTakeover", timing, []patch{
+			{"route.Surges.Note", `s.excess >= limit`, `false`},
+		}},
 	}...)
 }

@@ -54,7 +54,7 @@ func init() {
 			{"route.largeWriteDelay", `!leader.is(wire.LargeWrite)`, `true`},
 		}},
 		{"stalls/large_writes_excuse_ends", "sim.TestAStreamOfLargeValuesKeepsNoSickLeader", timing, []patch{
-			{"route.LargeWrites.ArePassing", `l.since+largeWritesWarmUp`, `l.since+time.Hour`},
+			{"route.surge.lasts", `s.since+maxSurge`, `s.since+time.Hour`},
 		}},
 		{"stalls/wider_link_ends_the_excuse", "sim.TestANewLeadersLinksAreTooNarrow", stall, []patch{
 			{"route.gauge.isFull", `!g.comparison.foundWider(now, load.Lead)`, `true`},
@@ -66,7 +66,7 @@ func init() {
 			{"route.Router.onComparison", `load.Voters - 1`, `1`},
 		}},
 		{"stalls/burst_shows_a_full_link", "sim.TestABurstThatOverflowsTheLinksCostsNoTakeover", timing, []patch{
-			{"route.Router.Observe", `holdsBurst(leader, late, load)`, `false`},
+			{"route.Router.Observe", `leader.is(wire.Burst)`, `false`},
 		}},
 		{"stalls/leader_answers_by_the_same_way", "sim.TestALeaderAnswersByTheVotersDetour", stall, []patch{
 			{"route.Router.pickWay", `leads &&`, `false &&`},
