@@ -87,18 +87,21 @@ func (r *Replica) shouldSitOut() bool {
 	if r.life.sittingOut {
 		usual = own / 2
 	}
+	isSteadier := func(p *peer) bool {
+		// An outage that all have shared would otherwise excuse four times its length, for minutes.
+		ofLate := own > p.excuses+2*health.BadRecord && p.survey.Lost < own/2
+		return p.survey.Lost < usual || ofLate
+	}
 	var heard, steadier int
 	for _, p := range r.peers {
 		if !p.silent && p.circle != remote { // those send no surveys
-			// An outage that all have shared would otherwise excuse four times its length, for minutes.
-			ofLate := own > p.excuses+2*health.BadRecord && p.survey.Lost < own/2
-			if heard++; p.survey.Lost < usual || ofLate {
+			if heard++; isSteadier(p) {
 				steadier++
 			}
 		}
 	}
 	// If most nodes are as bad, there is no better one to wait for.
-	return 2*steadier > heard && r.hasStandIns(func(p *peer) bool { return p.survey.Lost < own/2 })
+	return 2*steadier > heard && r.hasStandIns(isSteadier)
 }
 
 // shouldWarmUpFirst reports whether this node should sit out until its snapshot is in memory.
