@@ -462,7 +462,7 @@ var table = []mutant{
 	}},
 	{"mended/lost_promise", "sim.TestWritesResumeSoonAfterALongPromiseWasLost", noProgress, []patch{
 		{"replica.takeover.unpromised", `probeAt > t.promisedAt`, `false`},
-		{"route.Surges.Note", `s.excess >= limit`, `false`}, // The first ballot would otherwise last until the burst is chosen.
+		{"parcel.Tail.LeaveBallot", `peer.Lead.Ballot != ballot`, `true`}, // a second guard: the promise would be short
 	}},
 	{"mended/joins_pile_up", "sim.TestJoinsDoNotPileUp", unbounded, []patch{
 		{"replica.Replica.orderAll", `r.isNewJoin(w)`, `w.Join != nil`},
