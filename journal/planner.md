@@ -103,3 +103,14 @@ Every random seed runs the planner, and a third of them with a policy so rash th
 
 ## Not tried
 Handing the samples to the next leader. Rosters by hash or by suffix, which keys like `match:17:euw` would need.
+
+## The cost of a set of responders
+
+The cost of a set of responders is the time that the range's clients wait:
+
+```
+  Σ writes × (latency + 3 × its excess over the budget + 1 ms for each responding region)
++ Σ forwarded reads × round trip to the nearest responder × 4      (× 8 when weighing a drop)
+```
+
+The latency includes the usual wait for earlier writes. Drops that pay only together, such as one prefix for each region, are weighed together.

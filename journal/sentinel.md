@@ -66,7 +66,8 @@ The simulator does not run any of this. No answer's correctness rests on it, and
 
 ## Measurements
 
-`go test ./internal/lab/compat -run TestMeasureStockClients -measure 15s -v`, at 758fbab, on a shared machine. Read p99 and `PING` p99, in ms:
+`go test ./internal/lab/compat -run TestMeasureStockClients -measure 15s -v`, at 758fbab, on a shared 32-core machine. The clients were in `apn`, the farthest region of `perch dev`, with clocks within 1 ms.
+Each sent 2,000 reads and 200 writes a second from one process (redis-py a quarter of that), and 2 to 3% of its reads were of keys being written. Read p99 and `PING` p99, in ms:
 
 | run | load average | go-redis | rueidis | ioredis | node-redis | redis-py |
 |---|---|---|---|---|---|---|
@@ -81,5 +82,6 @@ held reads. Runs 4 and 5 were made to find out, with the node's counters, and di
 
 Before every write to a range that is read had a stop time, the same load gave ioredis and node-redis a median read of 160 to 180 ms, on connections with no writes at all.
 Sentinel removes the wait behind a client's own writes, and stop times the wait behind a held read. Both are needed.
+With no bound on the clocks, node-redis's p99 under this load was about 110 ms.
 
 The clients are the only load and all in one region, so the planner soon narrows their keys to it. Write p99 falls from about 280 ms to 170 as it does.

@@ -67,3 +67,9 @@ the scheduler, and how much the kernel splitting huge pages as memory is returne
 The first version remixed the caller's unseeded hash. Keys with equal xxh3 hashes can be constructed, remixing keeps
 them equal, and about 1,800 of them fill a leaf that cannot split. That write would fail on every replica. The
 caller's hash now chooses only the shard, and the index uses `hash/maphash`.
+
+## Small tables
+
+A small table pays more. At 69c5cb4, one run of
+`go test ./internal/data/table -run xxx -bench 'Table/get$' -v -keys N` gave, in bytes a key as loaded and after two overwrites with other sizes: 22.1 and 22.5 with 20 million keys, 23.5 and 24.6 with 4 million,
+and 30.5 and **34.8** with one million, where the aim is 32.

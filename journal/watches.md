@@ -47,3 +47,21 @@ security.md lists them all. Two more were wrong.
 
 The gate and the order of release still go by XXH3. A collision there makes two keys wait for each other, which shows *when* another's key is written. A seed for each node would not
 be enough, since the argument for reads of several keys needs every node to order the same pairs of writes.
+
+## Every hash that a client can choose
+
+This is the list at 6d7cf1c.
+
+| where | hash | what a made collision does |
+|---|---|---|
+| the gate's marks, the table in memory, watches, tracked keys | a secret seed | Nothing. Only watches in log entries of the first release are still replayed by XXH3. |
+| maps of hashes (`flat`) | XXH3, scattered by a secret seed | Equal hashes are one entry. Different ones cannot be made to crowd together. |
+| the filter of keys that may have a deadline (`kv/deadlines.go`) | XXH3 | A plain `SET` of the other key first reads its old header, perhaps from the disk. |
+| estimates of a command's cost (`kv/quote.go`) | XXH3 | A key is taken to have grown by the writes in flight to the other, so a command on it may wait longer for admission. The estimate stays an upper bound. |
+| a key named twice in `MSET` | XXH3, then whole keys | Nothing. |
+| `ONCE` tokens | 128 bits of the SHA-256 of user and token, indexed with a secret seed | Nothing. |
+| a user's identity in the log | 63 bits of SHA-256 of the name | Nothing: only the operator chooses names. |
+| hashes, sets, deadlines, the planner's samples, the roster, `SCAN` | none: whole keys, or their first bytes, in order | Nothing. |
+| the `hash` field of `perch:log` | 128-bit XXH3 | It shows accidental divergence, and proves nothing against someone who chooses the commands. No decision rests on it. |
+| checksums on disk, in backups and between nodes | XXH3, CRC-32C | They find accidental damage, which a client cannot choose. |
+| `perch import` | a secret seed for keys in flight; XXH3 of the input in the place file | Two commands wait for each other. Whoever writes the input could make a changed one pass for the same on a resume. |
