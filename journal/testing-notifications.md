@@ -20,10 +20,14 @@ The last two were found by reading, and shown by unit tests. A fixed limit on pa
 - About 75 cases beside Valkey 9, directly and by an edge. A script or transaction that is undone sends nothing, and a repeat under `ONCE` sends one message.
 - redis-py's pubsub, with health checks, got 5,000 messages and an expiry in order, directly and by an edge.
 
+## Mended later
+
+A subscriber that came back to an edge whose only node was far behind heard old messages as new: 1,260 of 1,864 in all, where a direct one heard no more.
+A feed took its first position before the node had proved itself current, and resumed from that after `NOLEASE`. It now resumes only a subscription that a node has taken.
+`TestAFeedResumesOnlyASubscriptionThatANodeHasTaken` fails without that. The run on real processes was not repeated.
+
 ## Not mended
 
-- A subscriber that came back to an edge whose only node was far behind seems to have heard old messages as new: 1,260 of 1,864 in all, where a direct one heard no more.
-  The likely cause is that a feed takes its first position before the node has proved itself current, and resumes from that after `NOLEASE`. No test shows this yet.
 - A script may read keys under `bull:` or `asynq:` that it does not declare. By the code those are not tracked, so a cached reply stays stale.
 - Thousands of connections with up to four patterns each are not counted as overlaps. Nor does an edge bound the unmarked messages of all its feeds together.
 - At a node, commands pipelined behind a write and a `SUBSCRIBE` are taken as if there were no subscription yet. In RESP2 they run where Valkey refuses them, and `PUBLISH` does not count it.

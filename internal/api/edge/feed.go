@@ -51,6 +51,9 @@ type feed struct {
 	held     int // the bytes of those
 	unacked  int // the requests with which the present line began
 	started  bool
+
+	// A node takes a subscription only if it is current. Until one has, the position may be that of a node far behind.
+	subscribed bool
 }
 
 func newFeed(c *conn, sink notify.Sink, writer uint64) *feed {
@@ -198,7 +201,7 @@ func (f *feed) opening() (requests []byte) {
 			f.unacked++
 		}
 	}
-	if f.interests.Subscribed() {
+	if f.subscribed && f.interests.Subscribed() {
 		return notify.AppendRequest(requests, notify.RequestResume, f.position, nil)
 	}
 	return notify.AppendRequest(requests, notify.RequestStart, 0, nil)
@@ -233,6 +236,7 @@ func (f *feed) take(p notify.Push, out *outbox) error {
 
 func (f *feed) mark(position uint64) {
 	for _, p := range f.unmarked {
+		f.subscribed = true
 		f.sink.Push(p)
 	}
 	f.held = 0
@@ -244,6 +248,9 @@ func (f *feed) mark(position uint64) {
 
 func (f *feed) acknowledge(out *outbox) {
 	if f.unacked == 0 {
+		f.mu.Lock()
+		f.subscribed = f.interests.Subscribed()
+		f.mu.Unlock()
 		f.answer(nil)
 		return
 	}
