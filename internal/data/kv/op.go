@@ -90,8 +90,7 @@ func (m *Machine) parseOp(encoded []byte) (o *op, err error) {
 	if o == nil {
 		o = new(op)
 	}
-	*o = op{machine: m, size: len(encoded), user: machine.Unmetered, allowance: unmetered, lax: true}
-	o.args, o.hashes, o.changes = o.room.args[:0], o.room.hashes[:0], o.room.changes[:0]
+	o.reset(m, len(encoded))
 	if encoded[0] == formWatching {
 		if o.watched, encoded, _ = cutField(encoded[1:]); len(encoded) == 0 || len(o.watched)%watchedSize != 0 {
 			return nil, errUnreadable
@@ -128,6 +127,19 @@ func (m *Machine) parseOp(encoded []byte) (o *op, err error) {
 	o.findFootprint(conn)
 	o.findScripts(forScripts)
 	return o, nil
+}
+
+// reset clears the op in place. A literal would be built apart and then copied.
+func (o *op) reset(m *Machine, size int) {
+	*o = op{}
+	o.machine = m
+	o.size = size
+	o.user = machine.Unmetered
+	o.allowance = unmetered
+	o.lax = true
+	o.args = o.room.args[:0]
+	o.hashes = o.room.hashes[:0]
+	o.changes = o.room.changes[:0]
 }
 
 func (o *op) findFootprint(conn uint64) {
