@@ -112,7 +112,7 @@ func (b *benchFlags) declare(cmd *cobra.Command) {
 	// figures are the server's own (docs/benchmarking.md). Pass them to predict what the Go client gets.
 	// journal/write-path.md has runs with --once, and journal/full-load.md with --resilient; the gain of --resilient
 	// over a plain run was not measured.
-	f.BoolVar(&b.once, "once", false, "send writes under ONCE")
+	f.BoolVar(&b.once, "once", false, "send writes under ONCE: in a session if the client is tagged, and otherwise each with a token")
 	f.BoolVar(&b.resilient, "resilient", false, "retry, hedge and use other regions, as the Go client does by default")
 }
 
@@ -141,8 +141,8 @@ func (b *benchFlags) complete(cmd *cobra.Command) (err error) {
 			return err
 		}
 	}
-	if b.load.Kind != bench.Tagged && (b.once || b.resilient) {
-		return errors.New("--once and --resilient need --client tagged")
+	if b.load.Kind != bench.Tagged && b.resilient {
+		return errors.New("--resilient needs --client tagged")
 	}
 	c := &b.load.Client
 	c.DisableRetries, c.DisableHedging, c.DisableFallback = !b.resilient, !b.resilient, !b.resilient

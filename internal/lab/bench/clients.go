@@ -120,7 +120,7 @@ func (t taggedClient) queue(cmd *client.Command, r *request) { t.client.Queue(r.
 func (t taggedClient) flush()                                { t.client.Flush() }
 func (t taggedClient) close()                                { t.client.Close() }
 
-// A stockClient stands for an ordinary Redis client. It sends neither TAGGED nor ONCE,
+// A stockClient stands for an ordinary Redis client. It sends no TAGGED,
 // stays in its region, and never sends a command again.
 type stockClient struct {
 	opts    client.Options

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/lab/fakeserver"
 )
 
@@ -280,4 +281,17 @@ func TestMixedPipelinesAreTimedApart(t *testing.T) {
 	if r.Err() != nil {
 		t.Fatal(r.Err())
 	}
+}
+
+func TestStockKindsGiveEachWriteATokenOfItsOwn(t *testing.T) {
+	forStockKinds(t, func(t *testing.T, _ *fakeserver.Cluster, opts *Options) {
+		opts.Client.DisableOnce = false
+		r := request{load: &load{opts: opts}}
+		if sent := r.beginWrite(new(client.Command), "SET").AppendTo(nil); !bytes.HasPrefix(sent, []byte("*3\r\n$4\r\nONCE\r\n")) {
+			t.Errorf("a write begins with %q", sent)
+		}
+		if err := run(t, opts).Err(); err != nil { // A token that came twice would lose a write.
+			t.Error(err)
+		}
+	})
 }

@@ -3,6 +3,8 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"strconv"
 	"sync"
 
 	"github.com/perchdb/perch/client"
@@ -71,15 +73,26 @@ func (r *request) sendWrite(cmd *client.Command, c class, k key, remove bool) {
 	r.class = c
 	r.change = r.load.checker.beginWrite(k, remove, r.sent)
 	if keys := r.load.workload.keys; remove {
-		keys.addName(cmd.Reset("DEL"), k)
+		keys.addName(r.beginWrite(cmd, "DEL"), k)
 	} else {
-		keys.addName(cmd.Reset("SET"), k)
+		keys.addName(r.beginWrite(cmd, "SET"), k)
 		addValue(cmd, k, r.change.version)
 	}
 	if r.change.expected != absent {
 		addValue(cmd.AddString("IFEQ"), k, r.change.expected)
 	}
 	r.send(cmd)
+}
+
+// beginWrite gives a stock client's write a token as long as a UUID's digits, if it is to have one. The Go client numbers its own.
+func (r *request) beginWrite(cmd *client.Command, name string) *client.Command {
+	if opts := r.load.opts; opts.Client.DisableOnce || opts.kind() == Tagged {
+		return cmd.Reset(name)
+	}
+	var room [32]byte
+	token := strconv.AppendUint(room[:0], rand.Uint64(), 16)
+	token = strconv.AppendUint(token, rand.Uint64(), 16)
+	return cmd.Reset("ONCE").Add(token).AddString(name)
 }
 
 func (ks keyspace) addName(cmd *client.Command, k key) {
