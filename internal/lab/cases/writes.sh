@@ -4,13 +4,14 @@
 #
 #	internal/lab/cases/writes.sh PERCH [flags of perch bench]
 #
-# The emulated network gets the two cores after the nodes', and the generator the rest. It needs Linux, taskset and curl.
+# The emulated network gets the cores after the nodes', and the generator the rest. It needs Linux, taskset and curl.
 #
 #	CORES=4       for each node
+#	NETWORK_CORES=4
 #	DEV=…         flags of perch dev; the default is --max-clock-offset 1ms
 #	DURATION=30   seconds to measure for, after a third as many of warming up
 #	FAULT=…       a command of perch dev, such as 'pause leader --for 150ms', which runs a third of the way through
-#	PROFILES=DIR  where to leave a profile of each node's processor time, from the second third
+#	PROFILES=DIR  where to leave each node's log, and a profile of its processor time from the second third
 set -euo pipefail
 perch=${1:?usage: writes.sh PERCH [flags of perch bench]}
 shift
@@ -65,7 +66,7 @@ for name in "${names[@]}"; do
 	pids+=("$(pgrep -P "$dev" -f -- "--node $name\$")")
 	take "$each"
 done
-take 2
+take "${NETWORK_CORES:-4}"
 taskset -a -p -c "$taken" "$dev" >/dev/null
 
 take "${#cores[@]}"
@@ -96,6 +97,7 @@ done >"$dir/usage.txt"
 
 status=0
 wait "$bench" || status=$?
+[[ -z ${PROFILES:-} ]] || cp "$dir"/dev/*.log "$PROFILES"
 cat "$dir/report.txt" "$dir/usage.txt"
 ((status == 0)) || tail -1 "$dir/bench.txt" >&2
 exit "$status"
