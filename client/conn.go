@@ -241,9 +241,10 @@ func (cn *conn) expire(now time.Time) {
 	var expired []*call
 	opts, doubtful := &cn.client.opts, cn.lapsed.Load()
 	overdue := now.Add(opts.Timeout - overdueAfter) // as a deadline
+	closed := cn.client.life.Err() != nil
 	cn.visitPending(func(a *attempt) {
-		if a.call.ended(now) == nil {
-			doubtful = doubtful || a.call.deadline.Before(overdue)
+		if !closed && !now.After(a.deadline) && a.ctx.Err() == nil {
+			doubtful = doubtful || a.deadline.Before(overdue)
 		} else {
 			expired = append(expired, cn.pending.take(a.tag))
 		}

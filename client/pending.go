@@ -1,9 +1,19 @@
 package client
 
+import (
+	"context"
+	"time"
+)
+
 type attempt struct {
 	call   *call // nil if the attempt is absent
 	tag    uint64
 	hedged bool // a twin has been sent elsewhere
+
+	// These are the call's. Every attempt is checked 20 times a second, and to fetch each
+	// call would take milliseconds once a few thousand writes are in flight.
+	ctx      context.Context
+	deadline time.Time
 }
 
 // pending holds the attempts that wait for one connection's replies.
@@ -31,7 +41,7 @@ func (p *pending) add(k *call) (tag uint64) {
 	for p.cell(p.lastTag).call != nil {
 		p.lastTag++
 	}
-	*p.cell(p.lastTag) = attempt{call: k, tag: p.lastTag}
+	*p.cell(p.lastTag) = attempt{call: k, tag: p.lastTag, ctx: k.ctx, deadline: k.deadline}
 	p.count++
 	return p.lastTag
 }
