@@ -25,4 +25,4 @@ That last choice gives a strong test for nothing. A command's number in a batche
 - **Four scenarios stopped testing their guards.** They sent their writes at one instant and counted on a slot for each. Three still passed, and only their mutants showed it. They now call `KeepCommandsApart`.
 - **Bounds that counted slots** now count commands: the origin's window, the rate of the log and the applier's backlog. An origin may have 131,072 commands in flight, up from 32,768. A feed's window grows with the log's rate, to 48 MiB. `FlightBytes` stays at 16 MiB, which is 1.5 s of a region's share of the target.
 
-[waiting-for-room.md](waiting-for-room.md) says what happens when there are too many writes.
+[write-costs.md](write-costs.md) has the measurements, and [waiting-for-room.md](waiting-for-room.md) says what happens when there are too many writes.
