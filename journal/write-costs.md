@@ -27,7 +27,7 @@ With the leader paused for 3 s under 275,000 offered, the two regions that were 
 
 The two changes of the last row were not measured apart.
 
-`PING` had a p99 of 5 ms even at 100,000, which looked like the nodes' fault. It was the Go client's. Twenty times a second it checked each call's deadline under the connection's lock, with a miss of the cache for each of thousands of writes in flight. The deadlines now lie side by side. `PING` fell to 2.8 ms, and the generator's lateness from 4.2 to 1.5.
+`PING` had a p99 of 5 ms even at 100,000, which looked like the nodes' fault. A profile pointed to the Go client. Twenty times a second it checked each call's deadline under the connection's lock, with a miss of the cache for each of thousands of writes in flight. The deadlines now lie side by side. With that and the emulator's change, `PING` fell to 2.8 ms, and the generator's lateness from 4.2 to 1.5.
 
 ## The roofline
 
