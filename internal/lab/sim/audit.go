@@ -197,9 +197,6 @@ func (w *World) checkRecord(ops []history.Op, options history.Options) {
 func (w *World) settled() bool {
 	saved := func(n *Node) bool {
 		slot := w.ledger.newest.Slot
-		if w.acceptsLosses() { // That may be a slot of a longer log, which is lost.
-			slot = w.Members()[0].disk.checkpointSlot()
-		}
 		return n.disk.checkpointSlot() == slot && n.Status().Chosen == slot
 	}
 	return all(w.nodes, (*Node).idle) && all(w.Members(), saved)

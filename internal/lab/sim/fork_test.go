@@ -277,8 +277,12 @@ func TestR21NodeWithAnotherValueStops(t *testing.T) {
 
 // One voter's answers come so late that the log has moved on by thousands of slots.
 func TestR21NodeStopsSoonUnderLoad(t *testing.T) {
+	apartAndInBatches(t, forkUnderLoad)
+}
+
+func forkUnderLoad(t *testing.T, arrange func(*World)) {
 	playSeeds(t, 1, even(3, 0, lenient), func(w *World) {
-		w.KeepCommandsApart()
+		arrange(w)
 		leader, others := w.cast()
 		victim, far := others[0], others[1]
 		w.expectFork(victim)

@@ -40,7 +40,7 @@ func (l *loaders) wake() {
 			continue
 		}
 		l.busy++
-		took := l.process.node.ReadTime
+		took := l.process.readFromDisk(l.process.world.now)
 		l.process.after(took, func() {
 			l.Read(nil, task)
 			l.Finish(task, took)

@@ -12,10 +12,15 @@ import (
 
 // No write passes a slow one in the log. These tests show that slowness is kept out of it.
 
-// hardlyNoticed is underAttack with a much lower limit. The other user's writes take up to 200 ms by themselves.
+// hardlyNoticed is underAttack with a much lower limit, on disks that serve all loaders at once.
+// The other user's writes take up to 200 ms by themselves.
 func hardlyNoticed(t *testing.T, limit time.Duration, prepare, commit func(*attack)) {
 	t.Helper()
-	underAttack(t, prepare, func(a *attack) {
+	onParallelDisks := func(a *attack) {
+		a.setSerialReads(false)
+		prepare(a)
+	}
+	underAttack(t, onParallelDisks, func(a *attack) {
 		load := a.StartLoad("other:", loadGap, a.Nodes())
 		start := a.Now()
 		commit(a)

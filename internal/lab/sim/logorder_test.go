@@ -67,12 +67,18 @@ func TestNoWriteBecomesVisibleOutOfLogOrder(t *testing.T) {
 // With no fault at all, a client that has read the later write must not miss the earlier one,
 // whose stop time is further away.
 func TestAReaderSeesOnlyPrefixesOfTheLog(t *testing.T) {
+	apartAndInBatches(t, readTheLaterWriteFirst)
+}
+
+func readTheLaterWriteFirst(t *testing.T, arrange func(*World)) {
 	scenario(t, stamping, func(w *World) {
-		leader, _ := heat(w, "wide")
+		arrange(w)
+		leader, others := heat(w, "wide")
 		leader.Pin("near", leader.String()).Must()
 		leader.Send("SET wide earlier")
 		leader.set("near", "later")
 		near := leader.get("near")
+		others[0].Send("GET wide") // The audit judges it.
 		wide := leader.get("wide")
 		if !strings.Contains(near.Reply, "later") || !strings.Contains(wide.Reply, "earlier") {
 			w.Failf("wrong answer: the writes were not seen in log order: %v, %v", near, wide)
@@ -90,7 +96,7 @@ func TestScansAgreeWithGet(t *testing.T) {
 	for _, scan := range []string{"KEYS *", "SCAN 0", "DBSIZE"} {
 		t.Run(strings.Fields(scan)[0], func(t *testing.T) {
 			scenario(t, stamping, func(w *World) {
-				leader, _ := heat(w, "wide")
+				leader, others := heat(w, "wide")
 				leader.Pin("near", leader.String()).Must()
 				for i := range 12 {
 					wide, near := fmt.Sprint("wide:", i), fmt.Sprint("near:", i)
@@ -99,6 +105,7 @@ func TestScansAgreeWithGet(t *testing.T) {
 					w.Run(30 * ms)
 					leader.set(near, "v")
 					leader.Scan(scan)
+					others[0].send("GET", wide)
 					leader.get(wide)
 					w.Run(500 * ms)
 				}
@@ -122,9 +129,12 @@ func TestAScanWaitsForASlowDisk(t *testing.T) {
 
 func TestAScanWaitsForAWriteThatIsCarriedOutLate(t *testing.T) {
 	scenario(t, even(3, 0, lenient), func(w *World) {
-		leader, _ := w.cast()
-		slowUserAt(leader).hold("first", 500*ms)
-		leader.set("second", "v")
+		leader, others := w.cast()
+		done := slowUserAt(leader).hold("first", 500*ms)
+		others[0].set("second", "v")
+		if done() {
+			w.Failf("the script did not hold up the first write")
+		}
 		scan := leader.Scan("KEYS second")
 		w.Await("the scan is answered", 2*time.Second, func() bool { return scan.Outcome == history.Done })
 		if !strings.Contains(scan.Reply, "second") {
@@ -134,8 +144,12 @@ func TestAScanWaitsForAWriteThatIsCarriedOutLate(t *testing.T) {
 }
 
 func TestFenceRepliesAfterTheWritesThatItLetThrough(t *testing.T) {
+	apartAndInBatches(t, fenceBehindAWrite)
+}
+
+func fenceBehindAWrite(t *testing.T, arrange func(*World)) {
 	scenario(t, even(3, 0, lenient), func(w *World) {
-		w.KeepCommandsApart()
+		arrange(w)
 		leader, others := w.cast()
 		w.After(500*ms, starve(others[0]))
 		fenced := false

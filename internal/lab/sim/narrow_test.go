@@ -256,19 +256,27 @@ func (c *trial) sendBurst() {
 }
 
 // A real queue that overflows drops packets of every lane, and over TCP each lane stops until they are sent again.
-// Package datagram has TestABurstThatOverflowsALinkSilencesNoReports.
 func TestABurstThatOverflowsTheLinksCostsNoTakeover(t *testing.T) {
+	overflowTheLinks(t, Links.blockUDP, 300*ms)
+}
+
+// The silence is the longest that datagram.TestABurstThatOverflowsALinkSilencesNoReports allows.
+func TestABurstOfDatagramsThatOverflowsTheLinksCostsNoTakeover(t *testing.T) {
+	overflowTheLinks(t, func(Links) {}, 135*ms)
+}
+
+func overflowTheLinks(t *testing.T, arrange func(Links), silence time.Duration) {
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newTrial(w, 0)
 		c.lighten(100 * ms)
-		c.Links().blockUDP()
+		arrange(c.Links())
 		c.queueLinks(From(c.Others(c.leader), c.Nodes()), narrowRate)
 		c.fillLinks(60)
 		c.leader.Outbound().Slow(400*ms, wire.LogLane)
 		c.sendBurst()
 		c.Run(50 * ms)
 		c.leader.Outbound().Cut(Hold)
-		c.After(300*ms, c.leader.Outbound().Mend)
+		c.After(silence, c.leader.Outbound().Mend)
 		c.keepsWriting(c.Nodes(), 3*time.Second, 1500*ms)
 		if c.Counters().Ballots > c.before.Ballots {
 			c.Failf("too slow: a healthy leader was replaced")
@@ -319,9 +327,15 @@ func TestABurstThatSilencesALinkIsNotSentRound(t *testing.T) {
 
 // Once a wider link is known, a burst must not bring back the excuse for lost packets.
 func TestABurstExcusesNoLeaderWhoseLinksAreNarrowest(t *testing.T) {
+	t.Parallel()
+	t.Run("TCP", func(t *testing.T) { burstOnTheNarrowestLinks(t, Links.blockUDP) })
+	t.Run("UDP", func(t *testing.T) { burstOnTheNarrowestLinks(t, func(Links) {}) })
+}
+
+func burstOnTheNarrowestLinks(t *testing.T, arrange func(Links)) {
 	scenario(t, Options{Geography: "kestrel"}, func(w *World) {
 		c := newBulkTrial(w)
-		c.Links().blockUDP()
+		arrange(c.Links())
 		c.queueLinks(c.leader.Outbound(), 512<<10)
 		c.sendBurst()
 		c.Await("the leader is replaced", 3*time.Second, func() bool { return c.Counters().Ballots > c.before.Ballots })

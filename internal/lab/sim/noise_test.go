@@ -37,13 +37,14 @@ type toll struct {
 	wakesAt  time.Duration // from the freeze that made it so
 }
 
+// add counts a freeze. now is when it ends.
 func (t *toll) add(now, freeze time.Duration) {
 	faded := float64(t.lost) * math.Exp(-float64(now-t.at)/float64(3*time.Minute))
 	t.at = now
 	t.lost = time.Duration(faded) + min(freeze, 200*ms)
 	if !t.wasBad && t.lost > 700*ms {
 		t.wasBad = true
-		t.wakesAt = now + freeze
+		t.wakesAt = now
 	}
 }
 

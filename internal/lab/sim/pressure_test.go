@@ -155,7 +155,7 @@ func TestWritesDoNotPileUpBehindASlotThatIsHeldUp(t *testing.T) {
 		if len(waiting)*size > 8*flight {
 			w.Failf("unbounded: %d writes are in memory behind one", len(waiting))
 		}
-		if len(waiting)*size < flight {
+		if len(waiting)*size < 2*flight {
 			w.Failf("no progress: only %d writes wait behind one that is held up", len(waiting))
 		}
 		w.Await("the slow write is answered", 2*time.Second, done)

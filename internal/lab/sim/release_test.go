@@ -288,8 +288,12 @@ func (d *Disk) behind() *Disk {
 }
 
 func TestR7LeftoverMarksAreOverwritten(t *testing.T) {
+	apartAndInBatches(t, overwriteLeftoverMarks)
+}
+
+func overwriteLeftoverMarks(t *testing.T, arrange func(*World)) {
 	scenario(t, even(3, 1, lenient), func(w *World) {
-		w.KeepCommandsApart()
+		arrange(w)
 		old, others := w.cast()
 		origin := others[2]
 		split([]*Node{old, origin}, others[:2])

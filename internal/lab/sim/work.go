@@ -26,6 +26,9 @@ type Hardware struct {
 	// ReadTime is how long it takes to read a key that Evict has left on disk.
 	ReadTime time.Duration
 
+	// SerialReads makes the loaders and the applier wait for each other's reads, as where the disk's bandwidth is the limit.
+	SerialReads bool
+
 	// NoLoaders leaves all those reads to the applier, as if the keys had been evicted at the last moment.
 	NoLoaders bool
 
@@ -53,7 +56,17 @@ type loopTime struct {
 	backlogged bool   // the replica wants no more of the log
 	heldBack   []task // on the log's lane
 
-	evicted map[string]bool
+	evicted    map[string]bool
+	readsEndAt time.Duration // under SerialReads
+}
+
+// readFromDisk returns how long the read of a key takes, if it is asked for at a certain time.
+func (p *process) readFromDisk(at time.Duration) time.Duration {
+	if !p.node.SerialReads {
+		return p.node.ReadTime
+	}
+	p.readsEndAt = max(p.readsEndAt, at) + p.node.ReadTime
+	return p.readsEndAt - at
 }
 
 // watchedMachine charges the loop for the commands that it runs.
@@ -182,7 +195,7 @@ func (n *Node) Evict() {
 func (s *store) Get(dst, key []byte, hash uint64, limit int) ([]byte, bool) {
 	if p := s.process; p.evicted[string(key)] {
 		delete(p.evicted, string(key))
-		p.owed += p.node.ReadTime
+		p.owed += p.readFromDisk(p.world.now + p.owed)
 		p.world.probes["a key was read from disk"]++
 	}
 	return s.State.Get(dst, key, hash, limit)

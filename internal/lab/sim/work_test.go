@@ -26,7 +26,7 @@ type attack struct {
 }
 
 // underAttack fails unless every node keeps its lease and the other user is served. The
-// commands really run, so one seed is all that there is time for.
+// commands really run, so one seed is all that there is time for. More loaders get no more from the disks here.
 func underAttack(t *testing.T, prepare, commit func(*attack)) {
 	t.Helper()
 	t.Parallel()
@@ -34,6 +34,7 @@ func underAttack(t *testing.T, prepare, commit func(*attack)) {
 		return Play(Options{Seed: seed, Voters: 3, Geography: "kestrel", Trace: trace}, func(w *World) {
 			a := &attack{World: w, answers: map[string]int{}}
 			w.cast()
+			a.setSerialReads(true)
 			prepare(a)
 			a.await()
 			load := w.StartLoad("victim:", loadGap, w.Nodes())
@@ -58,6 +59,12 @@ func underAttack(t *testing.T, prepare, commit func(*attack)) {
 			w.atMost("the other user's slowest write", figures.WriteMax, 1500*ms)
 		})
 	})
+}
+
+func (a *attack) setSerialReads(serial bool) {
+	for _, n := range a.Nodes() {
+		n.SerialReads = serial
+	}
 }
 
 func (a *attack) send(n *Node, connection uint64, args ...string) {
