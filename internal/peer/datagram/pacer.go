@@ -18,6 +18,9 @@ const (
 	// spareStep is what spare lanes may add to the rest before they have found the link's capacity.
 	spareStep = 512 << 10
 
+	// Until a limit has found the link full, it grows by at least this share a second.
+	firstSurge = 0.8
+
 	// burstTime is how much of its rate a sender may spend at once.
 	burstTime = 4 * time.Millisecond
 
@@ -378,6 +381,9 @@ func (l *limit) grow(m *measurement) {
 		return
 	}
 	share := l.surge
+	if l.capacity == 0 {
+		share = max(share, firstSurge)
+	}
 	isNearBest := l.rate > backOff*l.rivals.best && l.rate < peakGain*l.rivals.best
 	if l.capacity > 0 && (l.heldFor-m.elapsed < l.creepTime || isNearBest) {
 		share = l.creep

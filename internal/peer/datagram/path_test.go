@@ -208,6 +208,13 @@ func TestASnapshotTakesWhatTheLogLeaves(t *testing.T) {
 	}
 }
 
+func TestASnapshotSoonFillsAWideLink(t *testing.T) {
+	scenario(t, "", func(w *world) {
+		w.a.flood(bulk)
+		w.atMost("the time for 50 MB", w.until(time.Minute, func() bool { return w.a.flows[bulk].bytes > 50*mb }), 7*time.Second)
+	})
+}
+
 func TestRelayedTrafficWaitsForTheLog(t *testing.T) {
 	scenario(t, "", func(w *world) {
 		w.a.rate = 50e6 / 8
