@@ -58,6 +58,10 @@ type outSession struct {
 	id       datagram.Session
 	lanes    [wire.Lanes]outLane
 	transfer *outTransfer // the snapshot being sent, if any
+
+	// The log's lane had been written so many bytes at this time.
+	gauged   int
+	gaugedAt time.Duration
 }
 
 type outLane struct {
@@ -99,7 +103,7 @@ func (p *path) flush() udp.Run {
 		return udp.Run{}
 	}
 	p.takeTransfer()
-	p.state.Expect(float64(p.peer.expected.Swap(0)))
+	p.standBy()
 	p.datagrams.Reset()
 	p.state.Flush(p.pump.now(), &p.datagrams)
 	p.due.Store(int64(p.nextDue()))

@@ -258,6 +258,12 @@ func TestUnderUDPOnlyALaneThatWouldLoseItsWindowGetsFillers(t *testing.T) {
 	}
 }
 
+func TestTCPStandsByForWhatUDPCarries(t *testing.T) {
+	a, b := farPair(t)
+	standby := &a.peer("b").links[wire.LogLane].standby
+	(&feed{t: t, a: a, b: b}).runUntil("TCP to stand by", func(Traffic) bool { return standby.rate.Load() > 0 })
+}
+
 func TestARestartedPeerIsReachedOverUDPAgain(t *testing.T) {
 	a, b := farPair(t)
 	b.stop()

@@ -11,6 +11,9 @@ const (
 	// standbyLapse is how long one call of KeepOpen lasts.
 	standbyLapse = 500 * time.Millisecond
 
+	// A quiet connection carries this many bytes a second as it is.
+	minFillerRate = 28 << 10
+
 	shortestFillerGap = time.Millisecond
 	usualSegment      = 1400
 )
@@ -30,7 +33,28 @@ func (t *Transport) KeepOpen(to wire.NodeID, rate float64) {
 		return
 	}
 	p.expected.Store(int64(rate))
-	l := p.links[wire.LogLane]
+	p.links[wire.LogLane].keepOpen(rate)
+}
+
+// standBy keeps UDP ready for what KeepOpen was told, and TCP for what UDP carries. The caller holds p.mu.
+func (p *path) standBy() {
+	out, now := p.out, p.pump.now()
+	elapsed := now - out.gaugedAt
+	if elapsed < standbyLapse/2 {
+		return
+	}
+	written := out.lanes[wire.LogLane].written
+	carried := float64(written-out.gauged) / elapsed.Seconds()
+	out.gauged = written
+	out.gaugedAt = now
+	expected := float64(p.peer.expected.Swap(0))
+	p.state.Expect(expected)
+	if carried > max(expected, minFillerRate) {
+		p.peer.links[wire.LogLane].keepOpen(carried)
+	}
+}
+
+func (l *link) keepOpen(rate float64) {
 	if l.standby.set(rate) {
 		l.queued.Ring()
 	}
