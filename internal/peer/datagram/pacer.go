@@ -137,6 +137,15 @@ func newPacer(now time.Duration) pacer {
 	}
 }
 
+// inherit takes what an earlier session knew of a full link. A new session often begins with a backlog.
+func (p *pacer) inherit(earlier limit, now time.Duration) {
+	if earlier.capacity > 0 && now < earlier.backedOffAt+capacityMemory {
+		p.firm.capacity = max(earlier.capacity, earlier.rivals.best)
+		p.firm.rate = backOff * p.firm.capacity
+		p.firm.backedOffAt = earlier.backedOffAt
+	}
+}
+
 func (p *pacer) expect(rate float64) {
 	if p.firm.capacity == 0 {
 		p.firm.rate = max(p.firm.rate, catchUpGain*rate)

@@ -70,6 +70,8 @@ type Path struct {
 	out    *sender   // nil until StartSending
 	in     *receiver // nil until StartReceiving
 	lastIn Session   // of the last receiving half, even if that has stopped
+
+	lastLimit limit // of the last sending half that worked
 }
 
 // NewPath returns a path with neither half. It panics if the lanes exceed MaxLanes or MaxWindow.
@@ -87,12 +89,19 @@ func NewPath(lanes []Lane) *Path {
 // be given, because packets are numbered from zero: a secret used twice would repeat nonces.
 func (p *Path) StartSending(now time.Duration) Secret {
 	secret := newSecret()
+	p.StopSending()
 	p.out = newSender(p.lanes, secret, now)
+	p.out.inherited = p.lastLimit
 	return secret
 }
 
 // StopSending drops the sending half.
-func (p *Path) StopSending() { p.out = nil }
+func (p *Path) StopSending() {
+	if p.Works() {
+		p.lastLimit = p.out.pacer.firm
+	}
+	p.out = nil
+}
 
 // ErrUsedSecret refuses a secret under which old datagrams would pass for new.
 var ErrUsedSecret = errors.New("the peer offered a secret for datagrams that has been used before")

@@ -21,14 +21,15 @@ const (
 // repairer. Each report from the peer then tells the lanes what has arrived or is lost, and tells the
 // pacer and the repairer what the link is like.
 type sender struct {
-	sealer  sealer
-	health  health
-	watch   watch
-	pacer   pacer
-	repairs repairer
-	streams []outStream
-	turns   uint64 // counts the chunks sent
-	resent  uint64
+	sealer    sealer
+	health    health
+	watch     watch
+	pacer     pacer
+	repairs   repairer
+	inherited limit // see pacer.inherit
+	streams   []outStream
+	turns     uint64 // counts the chunks sent
+	resent    uint64
 
 	lastReport report                   // without its lanes
 	roundTrip  time.Duration            // smoothed
@@ -258,6 +259,8 @@ func (s *sender) acknowledge(r *report, now time.Duration) {
 	s.repairs.late.delay = min(r.outage, maxLateDelay)
 	if s.health.noteProbes(r.probes, now) {
 		s.pacer = newPacer(now) // It may have taken a blockage for congestion.
+		s.pacer.inherit(s.inherited, now)
+		s.inherited = limit{}
 	}
 
 	roundTrip := max(now-r.sent-r.held, 0)
