@@ -1,7 +1,7 @@
 # A transport for links that lose packets
 
-**Nodes do not use this transport yet.** `peer/datagram` and `sys/udp` are in the tree, and [the wiring](#what-the-wiring-must-do) is the next step.
-Down to [The fallback](#the-fallback), this page is as it was written for 4f822e3, where nodes did use it. The other commits that it names were [lost](unlanded-work.md), but for b12bfda.
+Nodes use this transport between regions. [The wiring](transport-wiring.md) and [sharing a link](transport-fairness.md) are later than this page, and overrule its fallback and its figures beside BBR.
+Down to [The fallback](#the-fallback), this page is as it was written for 4f822e3. The other commits that it names were [lost](unlanded-work.md), but for b12bfda.
 [The review](#the-review) has what was found and changed when the packages came back.
 
 ## The problem
@@ -241,7 +241,7 @@ We blocked UDP in mid-run on 4f822e3 again, at 5,000 writes a second. Writes sta
 2. **What had been written stayed in the path.** `Abandon` keeps it until UDP returns. The protocol had to notice the gaps and ask again, over several links in turn.
 3. **TCP was cold.** `standBy` sent no fillers while UDP was in use, so the backlog met a window of ten packets. We did not measure how the last 0.8 s divides between this and the second.
 
-None of the following has been built:
+This was the plan, and [the wiring](transport-wiring.md) follows it:
 - Keep each message until its bytes are acknowledged. `Unacknowledged` says how many are not, and they are the last ones written.
 - At `InDoubt`, send those and all new messages over TCP at once, and ask the question only to decide on `Abandon`. A frozen peer costs one full socket buffer. Encode them afresh, since each way has its own state in the codec, and number them so that the receiver drops the second copy.
 - Send the control lane both ways all the time, or at least its grants and renewals. It is about 22 kB a second, and leases lapse before any doubt can arise.
