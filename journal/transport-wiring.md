@@ -90,7 +90,7 @@ About 50 MB took 14 s on an empty link. The spare limit now grows faster until i
 ## A narrow link after a pause
 At 10 Mbit/s and 3,500 writes a second, a follower was paused five times. As it woke, writes stalled for 0.7 to 1.1 s, with six new ballots. Another run had shown 3.3 s.
 The new session had forgotten the link's capacity, and began at 20 MB/s. It now inherits that: the stalls were 0.35 to 0.76 s, with three new ballots in one trial.
-The first pause of that run stalled writes for 1.4 s and cost eight lapses. Tests were being built and run on the same cores, but we did not prove that to be the cause.
+The first pause of that run stalled writes for 1.4 s and cost eight lapses. Tests were being built and run on the same cores, but we did not prove that to be the cause. A second run, alone on them, had no lapse or ballot, and no stall over 0.84 s.
 With no repeats of reports during a backlog as well, the stalls were 0.4 to 0.5 s. But behind a short queue a lost report then cost a round trip, and three tests failed, so that was not kept.
 
 ## Open
