@@ -1,6 +1,6 @@
 # The thresholds for leaders and links
 
-[The protocol](../docs/protocol.md#takeover) gives the rules. These are their thresholds at 6d7cf1c, with the reason for each. Only speed rests on them.
+[The protocol](../docs/protocol.md#takeover) gives the rules. These are their thresholds at eb05753, with the reason for each. Only speed rests on them.
 [takeover.md](takeover.md) and [paths.md](paths.md) have the measurements.
 
 ## Patience with a leader
@@ -9,7 +9,7 @@ Patience doubles with each ballot that fails to last. So too short a patience, o
 cannot stop progress. When patience halves again, so does the lateness that a voter has added up against the leader. A leader that has made progress and then falls silent has stopped: it gets only the first patience, and its
 ballot doubles nothing. So leaders that pause in turn are each replaced as quickly as the first. While the log is heavy, patience is longer, since queues are then no sign of a sick leader.
 
-The same holds while the link from the leader is **full**: the log is queued on it, and either comes at about its best rate, or holds a burst that its lateness does not explain. Probes may then be 1.5 s later, or 10 s later in a ballot's
+The same holds while the link from the leader is **full**: the log is queued on it, and either comes at about its best rate, or the leader says that it has ordered a burst. Probes may then be 1.5 s later, or 10 s later in a ballot's
 first 10 s, and over TCP the leader may be silent for 0.3 s longer. A new ballot would only add another copy of the unchosen writes to the queues.
 That excuse ends if the next leader would do better. A voter whose link from the leader is full sends up to 256 KiB of padding to the first backup, at most three times in 10 s over TCP, and once over datagrams. If that link proves wide enough to carry the log to all voters at once, with room to spare, the leader gets no more time.
 
