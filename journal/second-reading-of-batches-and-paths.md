@@ -1,7 +1,7 @@
 # A second reading of the tests that batches and paths changed
 
 Log order, batches, sessions and datagrams changed many tests, some of the simulator's judges and models, and dozens of mutants.
-Someone who wrote none of that compared them with 18a8f9c. The question for each was whether it is as strict about what a user sees.
+This is an independent comparison of them with 18a8f9c. The question for each was whether it is as strict about what a user sees.
 
 Most are. Those that were not are strict again, and the system passed without any change. Two behaviours are worse than before: see the last section.
 
