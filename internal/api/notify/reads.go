@@ -47,7 +47,7 @@ type Flight struct {
 // to Track before this one begins. The command is nil unless it is a valid one of the table.
 func (s *Session) Arrive(command *kv.Command, args [][]byte, inTransaction bool) (keys [][]byte) {
 	t := &s.tracking
-	if !t.on || t.broadcast || len(args) == 0 {
+	if !t.on || len(args) == 0 {
 		return nil
 	}
 	if command != nil && t.wantsNext() {
@@ -70,7 +70,7 @@ func (s *Session) Arrive(command *kv.Command, args [][]byte, inTransaction bool)
 
 // ArriveAside is Arrive for a tagged command that comes between the steps of a transaction.
 func (s *Session) ArriveAside(command *kv.Command, args [][]byte) (keys [][]byte) {
-	if command == nil || !s.tracking.on || s.tracking.broadcast {
+	if command == nil || !s.tracking.on {
 		return nil
 	}
 	return command.ShownKeys(args)
@@ -100,6 +100,9 @@ func (r *reads) forgetSteps() {
 
 // Track sees that each key is invalidated after its next change.
 func (s *Session) Track(keys [][]byte) {
+	if s.tracking.broadcast {
+		return // Its prefixes see to that. Its reads still need their flights.
+	}
 	if err := s.source.Add(Key, keys); err != nil {
 		s.Push(CutFor(err.Error()))
 	}

@@ -104,3 +104,29 @@ func FuzzSession(f *testing.F) {
 		}
 	})
 }
+
+func TestAnInvalidationThatPassesAReplyIsRepeatedInEveryMode(t *testing.T) {
+	for _, mode := range []string{"", "BCAST", "BCAST PREFIX k"} {
+		for _, aside := range []bool{false, true} {
+			s, c := newSession()
+			s.run("SUBSCRIBE __redis__:invalidate; CLIENT TRACKING ON REDIRECT 1 " + mode)
+			get, args := kv.Lookup([]byte("GET")), bytes.Fields([]byte("GET key"))
+			keys := s.Arrive(get, args, false)
+			if aside {
+				keys = s.ArriveAside(get, args)
+			}
+			flight := s.Depart(keys)
+			s.Track(keys)
+			s.Push(Push{Type: Invalidation, Body: NewBody(args[1], nil)})
+			s.Drain()
+			s.Land(flight)
+			s.Drain()
+			if got := bytes.Count(c.out, args[1]); got != 2 {
+				t.Errorf("mode %q: the key was invalidated %d times, want before and after its reply", mode, got)
+			}
+			if mode != "" && c.hub.TrackedKeys() > 0 {
+				t.Errorf("mode %q: the key is tracked besides its prefix", mode)
+			}
+		}
+	}
+}

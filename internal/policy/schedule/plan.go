@@ -10,7 +10,6 @@
 //	meetings.go  which ranges can gain by stop times
 //	plan.go      how late a stop time should be, and what it costs
 //	lateness.go  how much later the responders have their reports than distance explains
-//	sharing.go   keeps one user's commands from delaying all the others
 package schedule
 
 import (
