@@ -299,7 +299,7 @@ func TestAStopWaitsForTheRestOfAPipeline(t *testing.T) {
 			check(t, err)
 			a.expect("+OK")
 			h.stop()
-			time.Sleep(5 * pauseInterval)
+			time.Sleep(pauseTimeout / 4)
 			_, err = io.WriteString(a, parts[1])
 			check(t, err)
 			a.expect("+OK")
