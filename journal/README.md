@@ -10,12 +10,12 @@ One file for each key decision: what the problem was, what we tried, the numbers
 | **The node** | [the table](table.md) · [the store](store.md) · [gathered saves](gathered-saves.md) · [the stream's records](stream-records.md) · [tokens](tokens.md) · [what a read costs](read-cost.md) · [the node's client port](client-edge.md) · [clocks, sockets and disks](running-a-node.md) · [the layout of the packages](layout.md) |
 | **For users** | [commands](commands.md) · [watches, and hashes that stand for keys](watches.md) · [import](import.md) · [security](security.md) · [strangers and greedy users](strangers.md) · [backup](backup.md) · [Lua](scripts.md) · [scripts in the log](scripts-in-the-log.md) · [notifications](notifications.md) · [`perch edge`](edge.md) · [naming masters](naming-masters.md), and [Sentinel before that](sentinel.md) · [closing a connection](closing-a-connection.md) · [hedging in the Go client](client-hedging.md) |
 | **Evidence** | [the simulator](simulator.md) · [operators in the simulator](operators-in-the-simulator.md) · [the model](formal-model.md) · [checking histories](checking-histories.md) · [the check from outside](outside-check.md), and [again with long faults and pipelines](outside-check-2.md) · [first use](first-use.md) · [the load generator](load-generator.md) · [emulated distance](emulated-distance.md) · [emulated packets](emulated-packets.md) · [the CI](ci.md) |
-| **Tests by others than the authors** | [forced recovery](testing-recovery.md) · [old disks and clocks](testing-old-disks-and-clocks.md) · [scripts, import, expiry, the log and DNS](testing-scripts.md) · [masters and the edge](testing-masters-and-the-edge.md) · [the last fixes](testing-the-last-fixes.md) · [notifications](testing-notifications.md) · [the tests that batches and paths changed](second-reading-of-batches-and-paths.md) |
+| **Tests by others than the authors** | [forced recovery](testing-recovery.md) · [old disks and clocks](testing-old-disks-and-clocks.md) · [scripts, import, expiry, the log and DNS](testing-scripts.md) · [masters and the edge](testing-masters-and-the-edge.md) · [the last fixes](testing-the-last-fixes.md) · [notifications](testing-notifications.md) · [the write path](testing-the-write-path.md) · [the tests that batches and paths changed](second-reading-of-batches-and-paths.md) |
 
 ## Bugs
 
 Each `bug-*.md` file is one bug: how it showed, its cause, the fix, the test, the cost and the attempts that failed. Its third line says whether it is fixed.
 The README's [known issues](../README.md#known-issues) are those that are not.
 
-See also [the list of promises](promises.md), the checks of the fixes from outside, [first](outside-check-4.md), [second](outside-check-5.md), [third](outside-check-6.md), [fourth](outside-check-7.md), [fifth](outside-check-8.md), [sixth](outside-check-9.md), [seventh](outside-check-10.md), [eighth](outside-check-11.md), [ninth](outside-check-12.md) and [tenth](outside-check-13.md), [what they cost in speed](cost-of-the-fixes.md),
+See also [the list of promises](promises.md), the checks of the fixes from outside, [first](outside-check-4.md), [second](outside-check-5.md), [third](outside-check-6.md), [fourth](outside-check-7.md), [fifth](outside-check-8.md), [sixth](outside-check-9.md), [seventh](outside-check-10.md), [eighth](outside-check-11.md), [ninth](outside-check-12.md), [tenth](outside-check-13.md) and [eleventh](outside-check-14.md), [what they cost in speed](cost-of-the-fixes.md),
 [what the testers tried](testers.md), [what is only suspected](suspected.md) and [the work that did not land](unlanded-work.md).

@@ -1,6 +1,6 @@
 # Testing the write path
 
-Someone who wrote none of it tried batches, gathered saves, tickets, sessions and the upgrade, on real processes.
+An independent test of batches, gathered saves, tickets, sessions and the upgrade, on real processes.
 The commit was eb26f9a, and b795353 for the first row. Three voters ran on loopback, on a busy machine. Each case ran once.
 
 Clients sent pipelines of strings, counters, hashes, deletions, lifetimes, transactions, scripts and values up to 100 KB:
