@@ -5,8 +5,6 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
-
-	"github.com/perchdb/perch/internal/sys/poll"
 )
 
 const (
@@ -24,25 +22,21 @@ const (
 // Go cannot preempt the assembly in which a compaction spends most of its time, so a
 // few of them can keep every thread for a second. The kernel can, so while there is much
 // to save Go gets more threads than there are cores. At other times those would only
-// make reads dearer. It always gets a few for the workers that wait for clients' input.
+// make reads dearer.
 func widen(ctx context.Context, saved *atomic.Int64) {
 	cores := runtime.GOMAXPROCS(0)
 	if cores > 2*spareThreads {
 		return
 	}
-	usual := cores
-	if cores > 1 {
-		usual += poll.SpareThreads
-	}
 	var until time.Time
 	for last := saved.Load(); ctx.Err() == nil; time.Sleep(widenInterval) {
-		now, threads := saved.Load(), usual
+		now, threads := saved.Load(), cores
 		if now-last > busyDisk {
 			until = time.Now().Add(widenFor)
 		}
 		last = now
 		if time.Now().Before(until) {
-			threads = cores + spareThreads
+			threads += spareThreads
 		}
 		runtime.GOMAXPROCS(threads)
 	}

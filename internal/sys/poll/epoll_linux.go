@@ -12,8 +12,8 @@ import (
 
 // An epoll is a set of sockets that a goroutine can wait for.
 //
-// To block in the kernel would take a thread from the scheduler and give it back, for
-// every packet on a quiet node. So there Go's own poller does the waiting, for a second set
+// To wait in the kernel would take a thread from the scheduler and give it back, for
+// every packet on a quiet node. So Go's own poller does the waiting, for a second set
 // whose only member is the first. That member is switched off while nobody waits, lest
 // each packet wake a thread that has nothing to do.
 type epoll struct {
@@ -70,13 +70,6 @@ func take(fd int, room []unix.EpollEvent) []unix.EpollEvent {
 		return nil
 	}
 	return room[:n]
-}
-
-// block is like take, but keeps the thread and waits for events. It reports whether none
-// came in time. A signal ends it early.
-func (e *epoll) block(room []unix.EpollEvent, limit time.Duration) (events []unix.EpollEvent, quiet bool) {
-	n, err := unix.EpollWait(e.fd, room, int(limit.Milliseconds()))
-	return room[:max(n, 0)], n <= 0 && err != unix.EINTR
 }
 
 // wait returns when there are events, or fails after interrupt. It goes through Go's

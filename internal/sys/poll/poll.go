@@ -12,24 +12,6 @@ package poll
 
 import "net"
 
-// SpareThreads is by how much GOMAXPROCS should exceed the number of cores, for the sake of
-// ListenPromptly.
-const SpareThreads = 2
-
-// Listen takes over a listener, unless it fails.
-func Listen(l *net.TCPListener) (Listener, error) {
-	listeners, err := share([]*net.TCPListener{l}, false)
-	if err != nil {
-		return nil, err
-	}
-	return listeners[0], nil
-}
-
-// ListenPromptly is Listen for the ports whose latency matters most. They share their
-// workers, which keep threads of their own for as long as input keeps coming. Call it once
-// in a process, and do not use Relieve on these.
-func ListenPromptly(ports ...*net.TCPListener) ([]Listener, error) { return share(ports, true) }
-
 // A Listener's connections are Lenders, on Linux.
 //
 // A goroutine that wakes often anyway can do the workers' job, and then no packet wakes

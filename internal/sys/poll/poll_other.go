@@ -15,13 +15,8 @@ import (
 // fionread asks how many bytes a socket holds, on macOS and the BSDs.
 const fionread = 0x4004667f
 
-// share returns listeners whose connections only count their input: only Linux has Lenders.
-func share(ports []*net.TCPListener, _ bool) (listeners []Listener, err error) {
-	for _, l := range ports {
-		listeners = append(listeners, &listener{TCPListener: l})
-	}
-	return listeners, nil
-}
+// Listen returns a listener whose connections only count their input: only Linux has Lenders.
+func Listen(l *net.TCPListener) (Listener, error) { return &listener{TCPListener: l}, nil }
 
 type listener struct {
 	*net.TCPListener

@@ -34,42 +34,35 @@ const (
 	stuckAfter = 20 * time.Millisecond
 )
 
-// A poller has the sockets of one or more listeners, and their workers.
+// A poller has the sockets of one listener, and their workers.
 //
 // Each worker takes whatever sockets are ready, serves them, and comes back for more.
 // One that finds a whole round hires another, and one that finds none leaves. So the
 // workers that there are stay busy, and the busier they are, the less a packet costs.
-// The last does not leave but waits: as a [dedicated] worker if the poller is prompt and
-// input keeps coming, and otherwise in Go's own poller.
+// The last does not leave but waits.
 type poller struct {
 	events *epoll
-	prompt bool
 
 	mu      sync.Mutex
 	sockets map[int32]*socket
-	users   int // the listeners and the sockets; without any, the last worker leaves too
+	users   int // the listener and the sockets; without any, the last worker leaves too
 
-	workers   int
-	dedicated int  // of the workers
-	waiting   bool // another of them is waiting for events
-
-	crowded time.Time // when a worker last found a whole round
+	workers int
+	waiting bool // one of them is waiting for events
 
 	rounds  map[*round]struct{} // of the workers that are in a shift
 	watched bool                // a call of watch is due
 }
 
-func share(ports []*net.TCPListener, prompt bool) (listeners []Listener, err error) {
+// Listen takes over a listener, unless it fails.
+func Listen(l *net.TCPListener) (Listener, error) {
 	events, err := newEpoll()
 	if err != nil {
 		return nil, os.NewSyscallError("epoll", err)
 	}
-	p := &poller{events: events, prompt: prompt, sockets: map[int32]*socket{}, rounds: map[*round]struct{}{}, users: len(ports), workers: 1}
+	p := &poller{events: events, sockets: map[int32]*socket{}, rounds: map[*round]struct{}{}, users: 1, workers: 1}
 	go p.work()
-	for _, l := range ports {
-		listeners = append(listeners, &listener{TCPListener: l, poller: p, release: sync.OnceFunc(p.release)})
-	}
-	return listeners, nil
+	return &listener{TCPListener: l, poller: p, release: sync.OnceFunc(p.release)}, nil
 }
 
 type listener struct {
@@ -159,9 +152,6 @@ func (p *poller) work() {
 	for more := true; more; {
 		p.clockIn(r)
 		idle := p.workShift(r)
-		if idle && p.dedicate() {
-			idle = p.serveDedicated(r)
-		}
 		p.clockOut(r)
 		more = !r.rescued && p.rest(idle)
 	}
@@ -227,7 +217,6 @@ func (p *poller) watch() {
 func (p *poller) hire(most int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.crowded = time.Now()
 	if !p.waiting && p.workers < most {
 		p.workers++
 		go p.work()

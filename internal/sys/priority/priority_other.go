@@ -1,6 +1,0 @@
-//go:build !linux
-
-package priority
-
-// AllowBoosts does nothing here.
-func AllowBoosts() {}
