@@ -6,7 +6,7 @@ One file for each key decision: what the problem was, what we tried, the numbers
 |---|---|
 | **Measurements** | [the baseline](baseline.md) · [full load](full-load.md) · [reads for stock clients](reads-runs.md) · [faults on real processes](fault-runs.md) · [loose ends](loose-ends.md) |
 | **The protocol** | [commands run at release](run-at-release.md) · [and in log order](log-order.md) · [batches](batches.md) · [marks and tickets](marks-and-tickets.md) · [retries that outlive their tokens](once.md) · [sessions](sessions.md) · [founding](founding.md) · [restarts](restarts.md) · [recovery by seal, stage and commit](recovery-by-seal-and-commit.md), and [the design that it replaced](forced-recovery.md) · [removed names](removed-names.md) · [signatures](signatures.md) · [disputes](disputes.md) · [a second review of the operator's commands](operator-review.md) · [recoveries that strand good disks](stranded-voters.md) · [takeover](takeover.md) · [paths and leadership](paths.md), and [their thresholds](thresholds.md) · [lease length](lease-length.md) · [judging peers](judging-peers.md) · [trusting a clock](clock-trust.md) · [proofs against a clock](clock-proofs.md) · [the time daemon](time-daemon.md) |
-| **Reads and writes** | [order on a connection](connection-order.md) · [a review of that code](connection-review.md) · [the planner](planner.md) · [hot keys](hot-keys.md) · [a review of reads, clocks and Sentinel](reads-review.md) · [stop times for every write](stop-times.md), and [from the lateness of releases](stop-times-from-releases.md) · [the write path](write-path.md), and [its costs with batches](write-costs.md) · [overload](overload.md) · [waiting for room](waiting-for-room.md) · [the account of work](work-account.md) · [many nodes](many-nodes.md) · [gathering reports](gathering.md) · [TCP between regions](tcp.md) · [the datagram transport](transport.md), [its runs](transport-runs.md), [its wiring](transport-wiring.md) and [its share of a link](transport-fairness.md) · [parcels](parcels.md) |
+| **Reads and writes** | [order on a connection](connection-order.md) · [a review of that code](connection-review.md) · [the planner](planner.md) · [hot keys](hot-keys.md) · [a review of reads, clocks and Sentinel](reads-review.md) · [stop times for every write](stop-times.md), and [from the lateness of releases](stop-times-from-releases.md) · [the write path](write-path.md), and [its costs with batches](write-costs.md) · [overload](overload.md) · [waiting for room](waiting-for-room.md) · [the account of work](work-account.md) · [many nodes](many-nodes.md) · [gathering reports](gathering.md) · [TCP between regions](tcp.md) · [the datagram transport](transport.md), [its runs](transport-runs.md), [its wiring](transport-wiring.md) and [its share of a link](transport-fairness.md) · [parcels](parcels.md) · [runs on `rough`](runs-on-rough.md) · [a short test of all that](testing-network.md) |
 | **The node** | [the table](table.md) · [the store](store.md) · [gathered saves](gathered-saves.md) · [the stream's records](stream-records.md) · [tokens](tokens.md) · [what a read costs](read-cost.md) · [the node's client port](client-edge.md) · [clocks, sockets and disks](running-a-node.md) · [the layout of the packages](layout.md) |
 | **For users** | [commands](commands.md) · [watches, and hashes that stand for keys](watches.md) · [import](import.md) · [security](security.md) · [strangers and greedy users](strangers.md) · [backup](backup.md) · [Lua](scripts.md) · [scripts in the log](scripts-in-the-log.md) · [notifications](notifications.md) · [`perch edge`](edge.md) · [naming masters](naming-masters.md), and [Sentinel before that](sentinel.md) · [closing a connection](closing-a-connection.md) · [hedging in the Go client](client-hedging.md) |
 | **Evidence** | [the simulator](simulator.md) · [operators in the simulator](operators-in-the-simulator.md) · [the model](formal-model.md) · [checking histories](checking-histories.md) · [the check from outside](outside-check.md), and [again with long faults and pipelines](outside-check-2.md) · [first use](first-use.md) · [the load generator](load-generator.md) · [emulated distance](emulated-distance.md) · [emulated packets](emulated-packets.md) · [the CI](ci.md) |

@@ -85,3 +85,10 @@ At 29b2a45, six at a time on six cores, 42 of 51 were quiet. Of the others:
 **Not checked:** P112, P114, P122, P123, P127 and P137, and all that the last check left out. Loss of power: a crash here was SIGKILL, so a missing sync in a gathered save would not show.
 Backups and snapshots while saves are gathered, and deletions among gathered saves. Over 60,000 writes a second. Sessions older than their 160 s. Datagrams under TLS, and narrow links.
 Slow subscribers, sharded channels, and tracking with `OPTIN`, `NOLOOP` or `REDIRECT`.
+
+## The repeat after the last fixes
+The whole check ran again on 23fe0e5, with the same seeds, on 32 idle cores. All of its runs passed, the one with 1 MiB of retention too, and each planted fault was caught.
+The five floods had 19 million acknowledged writes, at 38,000 to 51,000 a second. Writes resumed within 719 ms of each timed pause of a leader.
+That does not clear P128, which broke on starved cores.
+
+A second reader checked the one change to the checker. A planted fault now drops a key that nobody is deleting, and no rule of judging changed.
