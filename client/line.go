@@ -26,14 +26,14 @@ type Line struct {
 }
 
 // NewLine chooses a node for a line, or returns nil if none is up. It takes the node with
-// the address prefer if that is well, and otherwise tries to avoid the other address.
+// the address prefer if that is up, and otherwise tries to avoid the other address.
 // Either may be empty.
 //
 // While the caller waits for a node that is silent or has lost its lease, suspect is
 // called again and again. It must not block.
 func (c *Client) NewLine(prefer, avoid string, suspect func(othersAreWell bool)) *Line {
 	cn := c.connTo(prefer)
-	if cn == nil || !cn.healthy(false) {
+	if cn == nil || !cn.up.Load() {
 		cn = c.fewestLines(avoid)
 	}
 	if cn == nil {

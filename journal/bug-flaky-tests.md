@@ -91,3 +91,12 @@ A change that moves the simulator's draws can still fail that test in another wa
 The stock clients' tests excuse refused reads only if their own process has stood still. We tried also excusing them when another node answered a `PING` 50 ms late.
 A second reader pointed out that this excuses a stall that Perch itself causes, so it was taken out, and `TestAStarvedNodeFailsNoTestOfStockClients` is still expected to fail.
 So was an excuse for a write that applied twice after a client's own process had stalled. [The CI](ci.md) gives these tests cores of their own.
+
+## Eight copies at once
+`TestAnOldDiskThatWentOnAloneStopsForGood` failed CI at 18a8f9c: it ran a command before a node that it had started was listening. The harness now waits for every node that it starts.
+We then ran eight copies of the short tests side by side, on four cores each. Two failed.
+
+| test | cause | fix |
+|---|---|---|
+| `TestAnEdgeCarriesAConnectionToAnotherNode` got "invalid cursor". | Perch's, by our reading. An edge took a `SCAN` away from the only node that knew its cursor, as soon as that seemed silent. | It waits 1 s, as for a `WATCH`. `TestAScanWaitsForTheNodeOfItsCursor` fails without that. The first test is unchanged. |
+| `TestAQueuedWatchIsDroppedIfItsClientHangsUpInAHold` found no connection. | It looked the connection up after hanging up, and the hold had rightly dropped it. | It looks first. |

@@ -192,8 +192,8 @@ func TestAQueuedWatchIsDroppedIfItsClientHangsUpInAHold(t *testing.T) {
 	slow := n.nextCall()
 	n.manual.Store(false)
 	hold := n.HoldWrites(allPaused)
+	c := n.connections(everyClient)[0] // The hold may drop it as soon as it hangs up.
 	check(t, leaver.CloseWrite())
-	c := n.connections(everyClient)[0]
 	n.eventually("the server saw the end of the stream", c.hungUp.Load)
 	c.lookNow() // as the hold does in the background
 	hold.Release()

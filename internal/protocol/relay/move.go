@@ -9,7 +9,7 @@ import (
 // Only the node that has it can answer it, and when the line moves it fails.
 
 const (
-	// A line that has trapped reads or a watch waits this long for a suspect node.
+	// A line that has trapped reads, a watch or a cursor waits this long for a suspect node.
 	patience = time.Second
 
 	// A node is suspect for this long after the host last said so.
@@ -83,6 +83,9 @@ func (r *Relay) movingLosesSomething() bool {
 	if r.line.state == open && r.transaction.watching {
 		return true
 	}
+	if !r.Idle() && r.queue[0].Node != "" && r.queue[0].Node == r.address {
+		return true
+	}
 	awaitsRead := false
 	for _, c := range r.queue[:r.line.sent] {
 		if awaitsRead && c.Kind.Writes() {
@@ -110,6 +113,9 @@ func (r *Relay) move(writesMayRun bool) {
 
 	trapped := false
 	for _, c := range slices.Backward(r.queue) {
+		if c.Node == r.address && (writesMayRun || c == r.queue[0]) {
+			c.Node = "" // The only node that could answer it is lost, or has refused.
+		}
 		if c.inDoubt {
 			trapped = true
 		}

@@ -264,7 +264,9 @@ func (r *Relay) openLine(first *Command) {
 		avoid = r.address
 	}
 	address := r.host.Open(first.Node, avoid)
-	first.Node = "" // If that node is not well, another will say that it cannot answer.
+	if address != first.Node {
+		first.Node = "" // That node is down, and another will say that it cannot answer.
+	}
 	if address == "" {
 		r.rest()
 		return

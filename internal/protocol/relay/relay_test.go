@@ -512,3 +512,20 @@ func TestALongLineSettlesAmongNodesThatAreAllSlow(t *testing.T) {
 		t.Errorf("the first write got %q", reply)
 	}
 }
+
+// A busy node seems silent for a moment, and no other knows its cursors.
+func TestAScanWaitsForTheNodeOfItsCursor(t *testing.T) {
+	w := newWorld(t, 1)
+	w.stuck = true
+	scan := &sent{kind: Read, world: w}
+	scan.Command = Command{Kind: Read, Wire: []byte("GET 1"), Caller: scan, Node: "node"}
+	w.relay.Add(&scan.Command)
+	w.run(100 * ms)
+	silent, began := w.line, w.now
+	for w.relay.Suspect(true); w.line == silent; w.relay.Suspect(true) {
+		w.run(10 * ms)
+	}
+	if waited := w.now.Sub(began); waited != patience || scan.Node != "" {
+		t.Errorf("it waited %v, and now wants the node %q", waited, scan.Node)
+	}
+}
