@@ -100,3 +100,10 @@ We then ran eight copies of the short tests side by side, on four cores each. Tw
 |---|---|---|
 | `TestAnEdgeCarriesAConnectionToAnotherNode` got "invalid cursor". | Perch's, by our reading. An edge took a `SCAN` away from the only node that knew its cursor, as soon as that seemed silent. | It waits 1 s, as for a `WATCH`. `TestAScanWaitsForTheNodeOfItsCursor` fails without that. The first test is unchanged. |
 | `TestAQueuedWatchIsDroppedIfItsClientHangsUpInAHold` found no connection. | It looked the connection up after hanging up, and the hold had rightly dropped it. | It looks first. |
+
+Six more copies, of the code from before those fixes, shared their cores with a compiler. The scan failed in four of them, and two more tests failed.
+
+| test | cause | fix |
+|---|---|---|
+| `TestAnEdgeCarriesEveryCommand` got two replies to `GETSET`. | It compares two clusters, and the command before had given the key a lifetime of 1 ms. | Its lifetimes are long. |
+| `TestLibrariesThatNeedNotifications` hung, twice. | rueidislock gives a write 20 ms, and then waits for an invalidation. With regions 40 ms apart it did not finish in 35 s, and with the fix it did. | The test sets `TryNextAfter`, and the manual says to. So that lock does **not** work across regions with its defaults. |

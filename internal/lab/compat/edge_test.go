@@ -69,6 +69,9 @@ func TestAnEdgeCarriesEveryCommand(t *testing.T) {
 		arity, err := strconv.Atoi(entry.elements[1].head[1:])
 		check(t, err)
 		command := append([]string{name}, slices.Repeat([]string{"1"}, max(arity, -arity)-1)...)
+		if slices.Contains([]string{"SETEX", "PSETEX", "EXPIRE", "PEXPIRE"}, name) {
+			command[2] = "1000000" // A short lifetime would end in one cluster before the other.
+		}
 		for _, prefix := range [][]string{nil, {"ONCE", fmt.Sprint("token", i)}, {"TAGGED", "tag"}} {
 			args := slices.Concat(prefix, command)
 			// The edge has no order for tagged commands, and so takes none that changes the connection.
@@ -84,8 +87,10 @@ func TestAnEdgeCarriesEveryCommand(t *testing.T) {
 				t.Errorf("%q\nedge: %.200q\nnode: %.200q", args, got, want)
 			}
 		}
-		relayed.do("RESET")
-		node.do("RESET")
+		for _, s := range []session{relayed, node} {
+			s.do("RESET")
+			s.do("PERSIST", "1")
+		}
 	}
 }
 

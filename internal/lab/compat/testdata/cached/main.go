@@ -53,7 +53,12 @@ func awaitCached(getters []getter, key, want string) {
 func passLock(addresses []string) (turns int) {
 	done := make(chan bool)
 	for _, address := range addresses {
-		locker := must(rueidislock.NewLocker(rueidislock.LockerOption{ClientOption: rueidis.ClientOption{InitAddress: []string{address}}}))
+		locker := must(rueidislock.NewLocker(rueidislock.LockerOption{
+			ClientOption: rueidis.ClientOption{InitAddress: []string{address}},
+
+			// By default it gives a write 20 ms, and then waits for a holder that there may never be.
+			TryNextAfter: 4 * time.Second,
+		}))
 		go func() {
 			_, unlock, err := locker.WithContext(ctx, "turn")
 			time.Sleep(20 * time.Millisecond)
