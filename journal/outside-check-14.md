@@ -92,3 +92,10 @@ The five floods had 19 million acknowledged writes, at 38,000 to 51,000 a second
 That does not clear P128, which broke on starved cores.
 
 A second reader checked the one change to the checker. A planted fault now drops a key that nobody is deleting, and no rule of judging changed.
+
+## A second repeat, which failed one run
+After a fix to scans, it ran once more on 8fe1a40. Fourteen of its 15 runs passed. **`rough` failed one of its 153,250 checks of the order of messages.** Its reads and writes were all right.
+
+A client subscribed to `ch:a`, and then to `ch:b*`. Just 56 µs after the second confirmation it got a message of `ch:a`, without the one of `ch:b` that the log has before it.
+By the code, `Session.Run` sends a confirmation ahead of the messages that are already queued. So both messages would be older than the subscription, and only look newer. In Redis a confirmation keeps its place.
+We did not confirm that from the record. **It is open, and has no test yet.** The check was not changed, or run again.
