@@ -49,8 +49,14 @@ func (c *crasher) record(op errorfs.Op) error {
 	return nil
 }
 
-// MemFS takes its lock twice in Lock and ReuseForWrite, and deadlocks if it is
-// cloned in between, so these two wait for any clone.
+// MemFS takes its lock twice in Link, Lock and ReuseForWrite, and deadlocks if it is
+// cloned in between, so these three wait for any clone.
+
+func (c *crasher) Link(from, to string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.MemFS.Link(from, to)
+}
 
 func (c *crasher) Lock(name string) (io.Closer, error) {
 	c.mu.Lock()
@@ -341,4 +347,38 @@ func TestAStoreThatStopsSeesOutItsCompaction(t *testing.T) {
 	d.Store.stop()
 	close(release)
 	must(t, <-done)
+}
+
+func TestACrashCanBeRecordedDuringAnyOperation(t *testing.T) {
+	c := &crasher{MemFS: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(1, 2))}
+	disk := errorfs.Wrap(c, errorfs.InjectorFunc(c.record))
+	const workers = 4
+	var finished atomic.Int64
+	for i := range workers {
+		go func() {
+			defer finished.Add(1)
+			for range 1000 {
+				if err := lockLinkAndReuse(disk, fmt.Sprint(i)); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		}()
+	}
+	eventually(t, "the operations to end", func() bool { return finished.Load() == workers })
+}
+
+func lockLinkAndReuse(disk vfs.FS, name string) error {
+	lock, err := disk.Lock(name)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(lock.Close(), disk.Link(name, name+".link")); err != nil {
+		return err
+	}
+	file, err := disk.ReuseForWrite(name+".link", name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }

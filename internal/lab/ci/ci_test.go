@@ -29,6 +29,7 @@ func TestTheReportShowsOnlyWhatFailed(t *testing.T) {
 			{"Action":"pass","Test":"TestGood"}
 			{"Action":"output","Test":"TestBad","Output":"got 1, want 2\n"}
 			{"Action":"fail","Test":"TestBad"}
+			{"Action":"run","Test":"TestHung"}
 			{"Action":"output","Test":"TestHung","Output":"panic: test timed out\n"}
 			{"Action":"build-output","Output":"undefined: x\n"}
 			plain words
@@ -40,7 +41,7 @@ func TestTheReportShowsOnlyWhatFailed(t *testing.T) {
 	if report(&text, jobs, 0) {
 		t.Error("it passed")
 	}
-	for _, want := range []string{"got 1, want 2", "panic: test timed out", "undefined: x", "plain words", "TestBad", "FAIL: 1 of 2 jobs passed"} {
+	for _, want := range []string{"got 1, want 2", "panic: test timed out", "undefined: x", "plain words", "TestBad", "TestHung did not end", "FAIL: 1 of 2 jobs passed"} {
 		if !strings.Contains(text.String(), want) {
 			t.Errorf("%q is not in:\n%s", want, &text)
 		}

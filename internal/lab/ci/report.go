@@ -50,6 +50,14 @@ func report(w io.Writer, jobs []*job, took time.Duration) (passed bool) {
 		for _, test := range j.transcript.failed {
 			fmt.Fprintln(w, "      ", test)
 		}
+		for _, test := range j.transcript.running {
+			fmt.Fprintln(w, "      ", test, "did not end")
+		}
+		// Some viewers show only the end of the output.
+		const firstLines = 6
+		for _, line := range j.transcript.unexplained[:min(len(j.transcript.unexplained), firstLines)] {
+			fmt.Fprintf(w, "       | %.200s\n", line)
+		}
 	}
 	fmt.Fprintf(w, "%s: %d of %d jobs passed, in %v\n", verdict(len(failed) == 0), len(jobs)-len(failed), len(jobs), took.Round(time.Second))
 	return len(failed) == 0

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -11,6 +12,7 @@ import (
 type transcript struct {
 	tests, subtests, seeds, mutants int // that passed, or were played
 	skipped, failed                 []string
+	running                         []string // when the output ended, as at a time-out or a panic
 
 	// unexplained has every line but those of the tests that passed or were skipped.
 	unexplained []string
@@ -33,6 +35,7 @@ func parse(text []byte) (t transcript) {
 			_, _ = fmt.Sscanf(e.Output, "seeds played: %d", &t.seeds) // Only the simulator prints that.
 			continue
 		}
+		t.noteRunning(e)
 		switch e.Action {
 		case "pass":
 			t.count(e.Test)
@@ -50,6 +53,15 @@ func parse(text []byte) (t transcript) {
 		}
 	}
 	return t
+}
+
+func (t *transcript) noteRunning(e event) {
+	switch e.Action {
+	case "run", "cont":
+		t.running = append(t.running, e.Test)
+	case "pause", "pass", "skip", "fail":
+		t.running = slices.DeleteFunc(t.running, func(test string) bool { return test == e.Test })
+	}
 }
 
 func (e event) source() event { return event{Package: e.Package, Test: e.Test} }
