@@ -98,4 +98,7 @@ After a fix to scans, it ran once more on 8fe1a40. Fourteen of its 15 runs passe
 
 A client subscribed to `ch:a`, and then to `ch:b*`. Just 56 µs after the second confirmation it got a message of `ch:a`, without the one of `ch:b` that the log has before it.
 By the code, `Session.Run` sends a confirmation ahead of the messages that are already queued. So both messages would be older than the subscription, and only look newer. In Redis a confirmation keeps its place.
-We did not confirm that from the record. **It is open, and has no test yet.** The check was not changed, or run again.
+We did not confirm that from the record. The check was not changed, or run again.
+
+It has since been fixed. `TestAConfirmationKeepsItsPlaceAmongMessages` showed that order without the fix, and its mirror image at `UNSUBSCRIBE`.
+A confirmation now goes just before the new subscription's first queued message. We rejected a marker from the hub at the exact place: an edge that changes nodes meanwhile would get several.

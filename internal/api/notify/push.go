@@ -63,6 +63,17 @@ func (in *Interests) Add(kind Kind, name string) {
 	in[kind][name] = struct{}{}
 }
 
+// brought reports whether a push is a message of one of these subscriptions.
+func (in *Interests) brought(p Push) bool {
+	if p.Type != Message {
+		return false
+	}
+	if p.Kind == Pattern {
+		return in.Has(Pattern, []byte(p.Pattern))
+	}
+	return in.Has(p.Kind, p.Name)
+}
+
 // Subscribed reports whether any is a subscription.
 func (in *Interests) Subscribed() bool { return len(in[Channel])+len(in[Pattern])+len(in[Shard]) > 0 }
 

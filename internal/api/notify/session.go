@@ -1,6 +1,7 @@
 package notify
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/perchdb/perch/internal/api/resp"
@@ -211,6 +212,33 @@ func (s *Session) backlog() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.queued
+}
+
+// bytesBeforeFirst measures the queue up to the first push that matches, or all of it.
+func (s *Session) bytesBeforeFirst(matches func(Push) bool) (bytes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range s.queue[s.next:] {
+		if matches(p) {
+			break
+		}
+		bytes += p.Memory()
+	}
+	return bytes
+}
+
+// bytesThroughLast measures the queue through the last push that matches, or none of it.
+func (s *Session) bytesThroughLast(matches func(Push) bool) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	bytes := s.queued
+	for _, p := range slices.Backward(s.queue[s.next:]) {
+		if matches(p) {
+			break
+		}
+		bytes -= p.Memory()
+	}
+	return bytes
 }
 
 // change calls a source, which may let go of the connection's lock meanwhile.

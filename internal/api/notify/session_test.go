@@ -15,6 +15,8 @@ type client struct {
 	hub  *Hub
 	adds int
 	out  []byte
+
+	afterChange func() // runs once the source has added or removed names
 }
 
 func newSession() (*Session, *client) {
@@ -34,7 +36,19 @@ func (c *client) OpenSource(sink Sink) Source {
 
 func (c *client) Add(kind Kind, names [][]byte) error {
 	c.adds++
+	defer c.changed()
 	return c.Listener.Add(kind, names)
+}
+
+func (c *client) Remove(kind Kind, names [][]byte) {
+	c.Listener.Remove(kind, names)
+	c.changed()
+}
+
+func (c *client) changed() {
+	if c.afterChange != nil {
+		c.afterChange()
+	}
 }
 
 // run carries out commands that are separated by ";", and ignores any that it does not know.

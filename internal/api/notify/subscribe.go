@@ -52,6 +52,7 @@ func (v *Verb) Arity() int {
 // Run carries out a verb whose turn has come, and sends its confirmations. An error is the only reply.
 //
 // No message of a subscription comes before the confirmation of its start, or after that of its end.
+// Between the two, the client's other messages show no gap in it either.
 func (s *Session) Run(v *Verb, names [][]byte) error {
 	if len(names) == 0 {
 		names = s.namesOf(v.kind)
@@ -59,7 +60,7 @@ func (s *Session) Run(v *Verb, names [][]byte) error {
 	counts := s.countsAfterEach(v, names)
 	if !v.adds {
 		s.unsubscribe(v.kind, names)
-	} else if err := s.change(func() error { return s.openSource().Add(v.kind, names) }); err != nil {
+	} else if err := s.subscribe(v.kind, names); err != nil {
 		return err
 	}
 	version := s.client.Version()
@@ -74,11 +75,28 @@ func (s *Session) Run(v *Verb, names [][]byte) error {
 	return nil
 }
 
-func (s *Session) unsubscribe(kind Kind, names [][]byte) {
-	if len(s.interests()[kind]) > 0 {
-		s.source.Remove(kind, names)
-		s.drain(s.backlog())
+// subscribe also sends all that is queued ahead of the new subscriptions' first message.
+func (s *Session) subscribe(kind Kind, names [][]byte) error {
+	var added Interests
+	for _, name := range names {
+		if !s.interests().Has(kind, name) {
+			added.Add(kind, string(name))
+		}
 	}
+	if err := s.change(func() error { return s.openSource().Add(kind, names) }); err != nil {
+		return err
+	}
+	s.drain(s.bytesBeforeFirst(added.brought))
+	return nil
+}
+
+// unsubscribe also sends all that is queued through their last message.
+func (s *Session) unsubscribe(kind Kind, names [][]byte) {
+	if len(s.interests()[kind]) == 0 {
+		return
+	}
+	s.source.Remove(kind, names)
+	s.drain(s.bytesThroughLast(func(p Push) bool { return p.Type == Message && !s.interests().brought(p) }))
 }
 
 // UnsubscribeAll is for RESET. It confirms nothing.
