@@ -77,7 +77,7 @@ type Options struct {
 const (
 	maxTimeout = time.Minute
 
-	// runLength is how many commands in a row go to one connection. Strict
+	// runLength is how many commands in a row go to one connection, where several would do. Strict
 	// rotation would split every batch into as many packets as there are
 	// connections, and packets are what a node pays for.
 	runLength = 32
@@ -92,7 +92,8 @@ const (
 // packets and none waits for another's answer. Commands that are in flight
 // together have no order among themselves: to order two, wait for the first.
 //
-// Commands go to the nodes of the client's own region in turn. Any node gives
+// A command goes to the node of the client's own region that its first key, or that key's
+// {tag}, belongs with. All clients agree on that, so the nodes' memories add up. Any node gives
 // linearizable answers, so going elsewhere costs only time, and the client does
 // so when a node refuses, disconnects, falls silent or loses its lease. A write
 // keeps one number of the client's ONCE session, and one [Tick], through all of this, and so takes effect at

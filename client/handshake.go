@@ -8,11 +8,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/perchdb/perch/internal/sys/tcp"
 )
 
 type nodeInfo struct {
 	region    string
+	nameHash  uint64 // see place
 	roundTrip time.Duration
 	condition condition // at the handshake
 	tick      string    // likewise
@@ -71,6 +74,7 @@ func handshake(socket net.Conn, replies *replyReader, opts *Options) (*nodeInfo,
 	}
 	roundTrip, fields := time.Since(asked), parseInfo(reply.Bytes)
 	node := &nodeInfo{roundTrip: roundTrip, region: fields["perch_region"], condition: conditionIn(fields), tick: fields["perch_tick"]}
+	node.nameHash = xxh3.HashString(fields["perch_node"])
 	if node.region == "" {
 		return nil, errors.New("INFO has no perch_region: is this a Perch node?")
 	}

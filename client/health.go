@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 )
@@ -157,7 +158,7 @@ func (cn *conn) hedge() {
 		}
 	})
 	for _, k := range twins {
-		k.dispatch(other)
+		k.dispatch(cmp.Or(cn.client.pickHealthyFor(k.place, false, cn), other))
 	}
-	other.flush()
+	cn.client.Flush()
 }

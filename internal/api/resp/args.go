@@ -23,6 +23,17 @@ func Upper(b byte) byte {
 	return b
 }
 
+// MaxName is room for the name of any command.
+const MaxName = 24
+
+// AppendUpper appends a word in upper case.
+func AppendUpper(dst, word []byte) []byte {
+	for _, b := range word {
+		dst = append(dst, Upper(b))
+	}
+	return dst
+}
+
 // ParseInt reads an integer as strictly as Redis does: only the text that
 // printing the number would give.
 func ParseInt(text []byte) (int64, bool) {

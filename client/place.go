@@ -1,0 +1,102 @@
+package client
+
+import (
+	"bytes"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/perchdb/perch/internal/api/resp"
+)
+
+// A place says which of a region's nodes a command prefers. It is the hash of its first key.
+//
+// A node keeps in memory the keys that it is asked for. If all clients ask the same node for a key, the
+// region keeps it once, and the nodes' memories add up. So each node gets a score for each place, from
+// its name alone, and the usable node with the highest score gets the command (rendezvous hashing). When
+// a node goes, only its own keys move, and they spread evenly over the others.
+//
+// No answer rests on this, since any node can answer for any key.
+type place uint64
+
+// anywhere is the place of a command without keys. The nodes take those in turn.
+const anywhere place = 0
+
+// placeOf goes by the key's {tag} if it has one, as Redis Cluster does.
+func placeOf(key []byte) place {
+	if _, rest, opens := bytes.Cut(key, []byte("{")); opens {
+		if tag, _, closes := bytes.Cut(rest, []byte("}")); closes && len(tag) > 0 {
+			key = tag
+		}
+	}
+	return place(xxh3.Hash(key) | 1)
+}
+
+// score is the last step of SplitMix64. Clients of different releases must agree on it.
+func (p place) score(node *nodeInfo) uint64 {
+	x := uint64(p) ^ node.nameHash
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+// choose returns a usable connection, or nil. Those that lead to the same node take turns.
+func (p place) choose(conns []*conn, turn uint64, usable func(*conn) bool) *conn {
+	var room [16]*conn
+	best := room[:0]
+	var highest uint64
+	for _, cn := range conns {
+		var score uint64
+		if p != anywhere {
+			score = p.score(cn.node.Load())
+		}
+		if score < highest || !usable(cn) {
+			continue
+		}
+		if score > highest {
+			highest = score
+			best = best[:0]
+		}
+		best = append(best, cn)
+	}
+	if len(best) == 0 {
+		return nil
+	}
+	return best[turn%uint64(len(best))]
+}
+
+// prefixWords may stand before a command's name. Each has one argument.
+var prefixWords = [...]string{"ONCE", "TICK", "SEQ", "FLOOR", "NOLOOP"}
+
+// place finds the command's first key.
+func (c *Command) place() place {
+	name, rest := cutWord(c.body)
+	for _, prefix := range prefixWords {
+		if resp.Is(name, prefix) {
+			_, rest = cutWord(rest)
+			name, rest = cutWord(rest)
+		}
+	}
+	index, isCounted := firstKeyOf(name)
+	var before, key []byte
+	for range index {
+		before = key
+		key, rest = cutWord(rest)
+	}
+	if key == nil || isCounted && string(before) == "0" {
+		return anywhere
+	}
+	return placeOf(key)
+}
+
+// firstKeyOf returns which argument is a command's first key, or zero. If its keys are counted, their number comes before.
+func firstKeyOf(name []byte) (index int, isCounted bool) {
+	var room [resp.MaxName]byte
+	switch string(resp.AppendUpper(room[:0], name)) {
+	case "PING", "ECHO", "INFO", "SELECT", "COMMAND", "CONFIG", "SCRIPT", "PUBSUB", "PUBLISH", "SPUBLISH",
+		"SCAN", "KEYS", "FLUSHALL", "FLUSHDB", "XADD", "XRANGE", "XREAD", "XLEN", "FENCE", "FENCEBY", "MSETFENCED":
+		return 0, false
+	case "EVAL", "EVALSHA", "EVAL_RO", "EVALSHA_RO":
+		return 3, true
+	}
+	return 1, false
+}
