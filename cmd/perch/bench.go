@@ -66,7 +66,7 @@ The last line has the worst region's figures. See docs/benchmarking.md.
 func (b *benchFlags) declare(cmd *cobra.Command) {
 	f := cmd.Flags()
 	f.SortFlags = false
-	f.StringVar(&b.load.Workload, "workload", bench.Steady, "steady, hot or regional")
+	f.StringVar(&b.load.Workload, "workload", bench.Steady, "steady, hot, cold or regional")
 	f.StringVar(&b.load.Kind, "client", bench.Tagged, "the `kind` of client: tagged, in-order, pool or shared")
 	f.Uint64Var(&b.load.Keys, "keys", 1_000_000, "keys to load")
 	f.Float64Var(&b.load.Reads, "reads", 50_000, "keys read a second, in all regions together")

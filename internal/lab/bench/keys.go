@@ -63,9 +63,9 @@ const (
 
 // newKeyspace divides n stored keys among the families. The regional
 // prefixes add a twentieth to that, and the nearby keys a tenth.
-func newKeyspace(n uint64, regional []string, withNearby bool) keyspace {
+func newKeyspace(n uint64, regional []string, withNearby bool, exponent float64) keyspace {
 	var ks keyspace
-	add := func(prefix string, size uint64) { ks = append(ks, keyFamily{prefix, size, newZipf(size)}) }
+	add := func(prefix string, size uint64) { ks = append(ks, keyFamily{prefix, size, newZipf(size, exponent)}) }
 	add("ent:", n*89/100)
 	if withNearby {
 		add("ent:near:", n/10)
@@ -101,6 +101,13 @@ func (ks keyspace) popular(f family, rng *rand.Rand) key {
 		return f.key(rank/banStride*prime%(size/banStride)*banStride + rank%banStride)
 	}
 	return f.key(rank * prime % size)
+}
+
+// opposite returns the key halfway round the family. A ban stays as likely to exist as it was.
+func (ks keyspace) opposite(k key) key {
+	size := ks[k.family()].size
+	half := size / 2 / (2 * banStride) * (2 * banStride)
+	return k.family().key((k.number() + half) % size)
 }
 
 // anyWritable draws evenly from the keys of a family that are ever written.

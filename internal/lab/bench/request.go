@@ -81,6 +81,9 @@ func (r *request) sendWrite(cmd *client.Command, c class, k key, remove bool) {
 	if r.change.expected != absent {
 		addValue(cmd.AddString("IFEQ"), k, r.change.expected)
 	}
+	if r.load.workload.requiresKey(&r.change) {
+		cmd.AddString("XX")
+	}
 	r.send(cmd)
 }
 

@@ -75,7 +75,7 @@ func Run(ctx context.Context, opts *Options) (*Report, error) {
 	wireSince := meterWire(opts.Traffic)
 	w, err := l.timed(func() error {
 		defer func(before int64) { r.Collections = collections() - before }(collections())
-		if opts.Workload != Regional {
+		if !l.workload.movesHalfway() {
 			return progress.Sleep(l.ctx, opts.Progress, "measuring", opts.Duration)
 		}
 		if err := progress.Sleep(l.ctx, opts.Progress, "before move", opts.Duration/2); err != nil {

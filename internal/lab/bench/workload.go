@@ -12,6 +12,7 @@ const (
 	Steady   = "steady"
 	Hot      = "hot"
 	Regional = "regional"
+	Cold     = "cold"
 )
 
 const (
@@ -29,6 +30,9 @@ const (
 	regionalWriteShare = 0.5
 	nearbyShare        = 0.5 // of every region's writes, and of the reads of those that read the nearby keys
 	readBackShare      = 0.1 // of the writes
+
+	// In cold, this share of the writes to entitlements have XX. With the matches, 40% of all writes are conditional.
+	conditionalShare = 1.0 / 3
 )
 
 // A workload chooses the keys of requests. Regions are numbered in the order of
@@ -59,7 +63,11 @@ func newWorkload(o *Options, regions []string) *workload {
 			w.readsNearby = append(w.readsNearby, slices.Contains(o.HotRegions, region))
 		}
 	}
-	w.keys = newKeyspace(o.Keys, prefixes, w.hasNearby())
+	exponent := steepExponent
+	if o.Workload == Cold {
+		exponent = flatExponent
+	}
+	w.keys = newKeyspace(o.Keys, prefixes, w.hasNearby(), exponent)
 	return w
 }
 
@@ -107,9 +115,22 @@ func (w *workload) nextRead(dst []key, region int, rng *rand.Rand) []key {
 		f = bans
 	}
 	for range n {
-		dst = append(dst, w.keys.popular(f, rng))
+		k := w.keys.popular(f, rng)
+		if w.name == Cold && w.moved.Load() {
+			k = w.keys.opposite(k)
+		}
+		dst = append(dst, k)
 	}
 	return dst
+}
+
+// movesHalfway reports whether the workload changes in the middle of a run.
+func (w *workload) movesHalfway() bool { return w.name == Regional || w.name == Cold }
+
+// requiresKey reports whether a change is to be made only if its key exists. An entitlement always does.
+func (w *workload) requiresKey(ch *change) bool {
+	const all = 1 << 64
+	return w.name == Cold && ch.key.family() == entitlements && float64(mix(uint64(ch.version))) < conditionalShare*all
 }
 
 // prefixReadIn chooses a regional family that region reads, if it has any left.

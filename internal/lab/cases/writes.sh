@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Puts a heavy load of ONCE writes on a fresh `perch dev`, with each node on cores of its own.
-# After the report of `perch bench`, it prints each node's processor time and memory.
+# After the report of `perch bench`, it prints each node's processor time, memory and use of the disk.
 #
 #	internal/lab/cases/writes.sh PERCH [flags of perch bench]
 #
@@ -11,6 +11,10 @@
 #	DEV=…         flags of perch dev; the default is --max-clock-offset 1ms
 #	DURATION=30   seconds to measure for, after a third as many of warming up
 #	FAULT=…       a command of perch dev, such as 'pause leader --for 150ms', which runs a third of the way through
+#	BINARY=…      another perch, to run the nodes
+#	MEMORY=…      each node's --memory
+#	CGROUP=DIR    a memory cgroup that you may add to. Each node gets one of its own below it, which bounds its page cache too
+#	LIMIT=…       the size of each of those, such as 512M
 #	PROFILES=DIR  where to leave each node's log, and a profile of its processor time from the second third
 set -euo pipefail
 perch=${1:?usage: writes.sh PERCH [flags of perch bench]}
@@ -19,7 +23,8 @@ each=${CORES:-4}
 duration=${DURATION:-30}
 third=$((duration / 3))
 dir=$(mktemp -d)
-trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$dir"' EXIT
+groups=${CGROUP:+$CGROUP/perch-$$}
+trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$dir"; [[ -z $groups ]] || rmdir "$groups"-*' EXIT
 
 cores=()
 for range in $(awk '/Cpus_allowed_list/ { gsub(",", " ", $2); print $2 }' /proc/self/status); do
@@ -42,16 +47,29 @@ await() { # pid file text
 
 setting() { awk -F"[\"']" "/^$1 *=/ { print \$2 }" "$dir/dev/cluster.toml"; }
 ticks() { awk '{ print $14 + $15 }' "/proc/$1/stat"; }
+disk() { awk -v field="$2_bytes:" '$1 == field { print $2 }' "/proc/$1/io"; }
+
+# confine moves this process into a new cgroup, of either version.
+confine() { # folder
+	mkdir -p "$1"
+	local file=$1/memory.max
+	[[ -e $file ]] || file=$1/memory.limit_in_bytes
+	echo "${LIMIT:?}" >"$file" && echo $$ >"$1/cgroup.procs"
+}
 
 # A node sizes itself by the cores that it starts on. Its name is its last argument.
 cat >"$dir/pinned" <<END
 #!/usr/bin/env bash
-$(declare -p cores dir && declare -f take setting)
+$(declare -p cores dir && declare -f take setting confine)
 for name in \$(setting name); do
 	take $each
 	[[ \$name != "\${!#}" ]] || break
 done
-exec taskset -c "\$taken" "$(realpath "$perch")" "\$@"
+if [[ \$1 == serve ]]; then
+	[[ -z "$groups" ]] || confine "$groups-\$name" || exit
+	set -- "\${@:1:\$#-2}" ${MEMORY:+--memory $MEMORY} "\${@: -2}"
+fi
+exec taskset -c "\$taken" "$(realpath "${BINARY:-$perch}")" "\$@"
 END
 chmod +x "$dir/pinned"
 
@@ -79,7 +97,13 @@ pids+=("$dev" "$bench")
 
 sleep $((2 * third))
 before=()
-for pid in "${pids[@]}"; do before+=("$(ticks "$pid")"); done
+read=()
+written=()
+for pid in "${pids[@]}"; do
+	before+=("$(ticks "$pid")")
+	read+=("$(disk "$pid" read)")
+	written+=("$(disk "$pid" write)")
+done
 if [[ -n ${FAULT:-} ]]; then
 	# shellcheck disable=SC2086
 	"$perch" dev $FAULT --dir "$dir/dev" >&2 &
@@ -92,7 +116,9 @@ fi
 sleep "$third"
 for i in "${!pids[@]}"; do
 	awk -v name="${names[i]}" -v ticks=$(($(ticks "${pids[i]}") - before[i])) -v all=$((third * $(getconf CLK_TCK))) \
-		'/VmRSS/ { printf "%s: %.2f cores, %d MiB\n", name, ticks / all, $2 / 1024 }' "/proc/${pids[i]}/status"
+		'/VmRSS/ { printf "%s: %.2f cores, %d MiB, ", name, ticks / all, $2 / 1024 }' "/proc/${pids[i]}/status"
+	echo "disk $((($(disk "${pids[i]}" read) - read[i]) / third >> 20)) MiB/s read," \
+		"$((($(disk "${pids[i]}" write) - written[i]) / third >> 20)) written"
 done >"$dir/usage.txt"
 
 status=0
