@@ -133,8 +133,13 @@ func (c *conn) permit(command *kv.Command, args [][]byte) error {
 	}
 	right := access.Write
 	switch command.Kind {
-	case kv.Read, kv.Watch, kv.StreamRead:
+	case kv.Read, kv.Watch:
 		right = access.Read
+	case kv.StreamRead:
+		right = access.Read
+		if query, err := kv.ParseQuery(args); err == nil && query.Prefix() != nil {
+			return c.permitKeys(right, [][]byte{query.Prefix()})
+		}
 	case kv.KeyspaceRead:
 		right = access.Read
 		if scan, err := kv.ParseScan(args); err == nil && c.user.May(right, scan.Prefix()) {

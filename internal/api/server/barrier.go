@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/feed"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -96,36 +97,60 @@ func (p *pending) awaitSaved(slot wire.Slot) error {
 
 // awaitStream returns no reply if the query is ready to give its pages.
 func (p *pending) awaitStream() (reply []byte, failure error) {
+	p.query.UserName = p.conn.server.userNames()
+	var topic *feed.Topic
+	if prefix := p.query.Prefix(); prefix != nil {
+		topic = p.conn.server.follow(prefix)
+		defer topic.Leave()
+	}
 	barrier, failure := p.passBarrier()
 	if failure != nil {
 		return nil, failure
 	}
 	slot, err := p.query.Bound(barrier)
 	if err != nil {
-		p.query = nil
-		return resp.AppendError(nil, err.Error()), nil
+		return p.failQuery(err), nil
 	}
-	if timeout, blocks := p.query.Blocks(); blocks {
-		if slot, failure = p.follow(timeout); failure != nil {
-			return nil, failure
+	if topic != nil {
+		return p.followPrefix(topic, slot)
+	}
+	if _, blocks := p.query.Blocks(); !blocks {
+		return nil, p.awaitSaved(slot)
+	}
+	slot = 0 // unless there are entries
+	failure = p.follow(func() <-chan struct{} {
+		latest, grown := p.query.Follow(p.conn.server.options.Machine)
+		if _, blocks := p.query.Blocks(); blocks {
+			return grown
 		}
+		slot = latest
+		return nil
+	})
+	if failure != nil {
+		return nil, failure
 	}
 	return nil, p.awaitSaved(slot)
 }
 
-// follow waits for the stream to grow. A node that is cut off would wait for ever, so
-// without a lease it needs new barriers, whose failure sends the client elsewhere.
-func (p *pending) follow(timeout time.Duration) (wire.Slot, error) {
+func (p *pending) failQuery(err error) (reply []byte) {
+	p.query = nil
+	return resp.AppendError(nil, err.Error())
+}
+
+// follow calls look until that gives nothing more to wait for, or the query's time is up. A node that is
+// cut off would wait for ever, so without a lease it needs new barriers, whose failure sends the client elsewhere.
+func (p *pending) follow(look func() (grown <-chan struct{})) error {
 	o := &p.conn.server.options
+	timeout, blocks := p.query.Blocks()
 	var expired <-chan time.Time
 	if timeout > 0 {
 		expired = time.After(timeout)
 	}
 	var rest time.Duration
 	for checks := time.Tick(leaseCheck); ; {
-		slot, grown := p.query.Follow(o.Machine)
-		if _, blocks := p.query.Blocks(); !blocks {
-			return slot, nil
+		grown := look()
+		if grown == nil || !blocks {
+			return nil
 		}
 		// A read that is still blocked after the stream grew waits for a later position. If every
 		// write woke thousands of those, they would take all processors. So they back off.
@@ -140,20 +165,20 @@ func (p *pending) follow(timeout time.Duration) (wire.Slot, error) {
 		case <-rested:
 			rest = min(2*rest, leaseCheck)
 		case <-expired:
-			return 0, nil
+			return nil
 		case <-p.conn.drained.Done():
-			return 0, nil
+			return nil
 		case <-p.wanted.Done():
-			return 0, nil
+			return nil
 		case <-checks:
 			if p.conn.isStalled() || p.holdsUpAHandover() {
-				return 0, nil
+				return nil
 			}
 			if o.Gate.Leased(o.Backend.Now()) {
 				continue
 			}
 			if _, failure := p.passBarrier(); failure != nil {
-				return 0, failure
+				return failure
 			}
 		}
 	}

@@ -80,7 +80,7 @@ func (c *conn) sendReply(p *pending) {
 		c.fail(fmt.Errorf("%s %w", p.failureCode(), p.failure))
 	case p.query != nil:
 		for more := true; more && !c.dead; {
-			c.build(func(*builder) { c.out, more = p.query.Page(c.out, c.version, c.server.options.State) })
+			c.build(func(*builder) { c.out, more = p.query.Page(c.out, c.version, c.slicedState()) })
 		}
 	case p.locals != nil && p.reply[0] == '*':
 		p.locals.replyAmong(c, p.reply)

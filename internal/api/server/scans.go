@@ -59,7 +59,7 @@ func (p *pending) runScan() (reply []byte, failure error) {
 		}
 		defer turn.End()
 	}
-	reply = p.scan.Run(ctx, slicedState{s.options.State, s, share.name}, &share.cursors)
+	reply = p.scan.Run(ctx, p.conn.slicedState(), &share.cursors)
 	return reply, context.Cause(ctx)
 }
 
@@ -69,6 +69,10 @@ type slicedState struct {
 	machine.State
 	server *Server
 	user   string
+}
+
+func (c *conn) slicedState() slicedState {
+	return slicedState{c.server.options.State, c.server, c.share.name}
 }
 
 func newScanSlices() *fair.Turns { return fair.NewTurns(max(runtime.GOMAXPROCS(0)/4, 1)) }

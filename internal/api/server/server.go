@@ -14,6 +14,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/feed"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/machine"
@@ -128,6 +129,8 @@ type Server struct {
 	courier *notify.Courier
 	vigil   vigil
 	census  census
+
+	prefixes feed.Index
 
 	scans      scanTurns
 	scanSlices *fair.Turns

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"encoding/hex"
 	"slices"
 	"strconv"
@@ -12,66 +11,95 @@ import (
 
 // An entryWriter turns saved entries into replies, reusing its buffers.
 type entryWriter struct {
+	userName func(machine.User) string
+
 	body
-	text, result []byte
-	own          [][]byte
+	effects []byte // nil unless it ran a script
+
+	text   []byte
+	fields []byte // names and values, as they are sent
+	count  int    // of those
 }
 
-func (w *entryWriter) append(dst []byte, e *savedEntry) []byte {
+// read starts on an entry.
+func (w *entryWriter) read(e *savedEntry) {
 	w.parse(e.body)
-	effects, command, hasEffects := cutEffects(w.args)
-	w.args = command
-	w.findOwnFields()
-	if hasEffects {
-		w.own = append(w.own, []byte("effects"), effects)
-	}
-	w.findResult(e)
-	fields := 6 + len(w.own)
-	if len(w.token) > 0 {
-		fields += 2
-	}
-	w.text = appendID(w.text[:0], e.position)
-	dst = resp.AppendArray(resp.AppendBulk(resp.AppendArray(dst, 2), w.text), fields)
-	w.text = resp.AppendCommand(w.text[:0], w.args...)
-	dst = resp.AppendBulk(resp.AppendBulk(dst, "command"), w.text)
-	w.text = hex.AppendEncode(w.text[:0], e.hash.sum[:])
-	dst = resp.AppendBulk(resp.AppendBulk(dst, "hash"), w.text)
-	w.text = strconv.AppendInt(w.text[:0], w.time, 10)
-	dst = resp.AppendBulk(resp.AppendBulk(dst, "time"), w.text)
-	for _, arg := range w.own {
-		dst = resp.AppendBulk(dst, arg)
-	}
-	if len(w.token) > 0 {
-		dst = resp.AppendBulk(resp.AppendBulk(dst, "token"), w.token)
-	}
-	return dst
+	w.effects, w.args, _ = cutEffects(w.args)
 }
 
-// findOwnFields lists an XADD's fields and values, but for those that would pass for the
-// stream's.
-func (w *entryWriter) findOwnFields() {
-	w.own = w.own[:0]
+// append gives all of an entry.
+func (w *entryWriter) append(dst []byte, e *savedEntry) []byte {
+	w.read(e)
+	w.addWords("command", w.args)
+	w.text = hex.AppendEncode(w.text[:0], e.hash.sum[:])
+	w.add("hash", w.text)
+	w.addTime()
+	own := w.addOwnFields()
+	if w.effects != nil {
+		w.add("effects", w.effects)
+	}
+	if !slices.Contains(own, "result") {
+		w.addResult(e)
+	}
+	if !slices.Contains(own, "user") {
+		w.addUser(e)
+	}
+	if len(w.token) > 0 {
+		w.add("token", w.token)
+	}
+	return w.finish(dst, e.position)
+}
+
+func (w *entryWriter) add(name string, value []byte) {
+	w.fields = resp.AppendBulk(resp.AppendBulk(w.fields, name), value)
+	w.count += 2
+}
+
+func (w *entryWriter) addWords(name string, words [][]byte) {
+	w.text = resp.AppendCommand(w.text[:0], words...)
+	w.add(name, w.text)
+}
+
+func (w *entryWriter) addTime() {
+	w.text = strconv.AppendInt(w.text[:0], w.time, 10)
+	w.add("time", w.text)
+}
+
+func (w *entryWriter) addResult(e *savedEntry) {
+	if e.result != nil {
+		w.text = e.appendResult(w.text[:0])
+		w.add("result", w.text)
+	}
+}
+
+func (w *entryWriter) addUser(e *savedEntry) {
+	if e.user != 0 && w.userName != nil {
+		w.text = append(w.text[:0], w.userName(e.user)...)
+		w.add("user", w.text)
+	}
+}
+
+// addOwnFields adds an XADD's fields and returns their names. It leaves out those that would pass for the stream's.
+func (w *entryWriter) addOwnFields() (names []string) {
 	if string(w.args[0]) != "XADD" {
-		return
+		return nil
 	}
 	for pair := range slices.Chunk(w.args[3:], 2) {
-		if !slices.Contains([]string{"command", "hash", "time", "token"}, string(pair[0])) {
-			w.own = append(w.own, pair...)
+		if name := string(pair[0]); !slices.Contains([]string{"command", "hash", "time", "token"}, name) {
+			w.add(name, pair[1])
+			names = append(names, name)
 		}
 	}
+	return names
 }
 
-// findResult adds the field of that name. An XADD's own comes first, since its result is only its id.
-func (w *entryWriter) findResult(e *savedEntry) {
-	for pair := range slices.Chunk(w.own, 2) {
-		if bytes.Equal(pair[0], resultField) {
-			return
-		}
-	}
-	if e.result != nil {
-		w.result = e.appendResult(w.result[:0])
-		w.own = append(w.own, resultField, w.result)
-	}
+func (w *entryWriter) finish(dst []byte, position uint64) []byte {
+	w.text = appendID(w.text[:0], position)
+	dst = resp.AppendArray(resp.AppendBulk(resp.AppendArray(dst, 2), w.text), w.count)
+	dst = append(dst, w.fields...)
+	w.fields = w.fields[:0]
+	w.count = 0
+	return dst
 }
 
 // appendResult gives RESP2 to every reader, so that a consumer's code does not depend on its connection.
@@ -81,8 +109,6 @@ func (e *savedEntry) appendResult(dst []byte) []byte {
 	}
 	return resp.V2.AppendReply(dst, e.result)
 }
-
-var resultField = []byte("result")
 
 // An Entry is one write in the stream.
 type Entry struct {

@@ -263,7 +263,7 @@ func (o *op) Settle(changes []machine.Mutation) []machine.Mutation {
 	if o.entry == nil {
 		return changes
 	}
-	m.stream.add(m.batch.slot, &write{o.entry, o.result, o.changes, o.command.Keys == everything}, m.squeeze.least(&m.Retention))
+	m.stream.add(m.batch.slot, &write{o.entry, o.result, o.changes, o.command.Keys == everything, o.user}, m.squeeze.least(&m.Retention))
 	o.announce(m.stream.last)
 	m.tip.publish(&m.stream)
 	return changes

@@ -32,10 +32,18 @@ var (
 //  2. If it Blocks, call Follow until there are entries or the time is up.
 //  3. Wait until the slot that the last of those returned is saved.
 //  4. Call Page until it reports the end.
+//
+// One with a Prefix calls Sift in place of Follow, and after step 3.
 type Query struct {
+	// UserName, if set, gives the entries' field "user".
+	UserName func(machine.User) string
+
+	sieve
+
 	length bool // XLEN
 	oldest bool // the start is "-"
 	newest bool // the start is "$"
+	latest bool // the start is "+", which wants only the last entry
 
 	read    bool // XREAD
 	blocks  bool
@@ -53,6 +61,9 @@ func ParseQuery(args [][]byte) (*Query, error) {
 	q := &Query{last: math.MaxUint64, count: math.MaxUint64}
 	if resp.Is(args[0], "XREAD") {
 		return q, q.parseRead(args[1:])
+	}
+	if bytes.HasPrefix(args[1], []byte(prefixStream)) {
+		return nil, errPrefixRead
 	}
 	if !isStreamKey(args[1]) {
 		return nil, errNotStream
@@ -103,13 +114,20 @@ func (q *Query) parseRead(args [][]byte) error {
 }
 
 func (q *Query) parseStreams(args [][]byte) error {
+	if prefix, found := bytes.CutPrefix(args[0], []byte(prefixStream)); found {
+		q.prefix = bytes.Clone(prefix)
+	}
 	switch {
 	case len(args)%2 != 0:
 		return errUnbalanced
-	case len(args) != 2 || !isStreamKey(args[0]):
+	case len(args) != 2, q.prefix == nil && !isStreamKey(args[0]):
 		return errNotStream
 	case string(args[1]) == "$":
 		q.newest = true
+		return nil
+	case string(args[1]) == "+":
+		q.latest = true
+		q.count = 1
 		return nil
 	}
 	after, ok := parseID(args[1], 0)
@@ -170,14 +188,28 @@ func (q *Query) Bound(reply []byte) (wire.Slot, error) {
 		q.next = bounds.First
 	case q.newest:
 		q.next = bounds.Last + 1
-	case q.next < bounds.First:
-		return 0, trimmed(q.next)
+	case q.latest:
+		q.next = max(bounds.Last, bounds.First)
+	case q.next < bounds.First && q.prefix == nil: // A prefix may be known to have had no entry there.
+		return 0, q.trimmed()
 	}
+	q.from = q.next
+	q.patience = q.patienceFor(bounds)
 	q.last = min(q.last, bounds.Last)
 	if q.length {
 		return 0, nil
 	}
 	return bounds.Slot, nil
+}
+
+func (q *Query) patienceFor(bounds Bounds) uint64 {
+	switch {
+	case q.latest:
+		return 1
+	case bounds.First > 1:
+		return min(maxPassed, (bounds.Last-bounds.First)/4+1)
+	}
+	return maxPassed
 }
 
 // Blocks reports whether the query wants to wait for entries, and for how long. Zero
@@ -189,18 +221,51 @@ func (q *Query) Blocks() (timeout time.Duration, blocks bool) {
 // Follow extends a query that Blocks to all that a machine has settled. That needs no
 // new barrier: it is all released. Follow returns the slot that must be saved, and a
 // channel that is closed when there is more.
-func (q *Query) Follow(m *Machine) (_ wire.Slot, grown <-chan struct{}) {
-	grown = m.tip.next()
-	q.last = m.tip.position.Load()
-	return wire.Slot(m.tip.slot.Load()), grown
+func (q *Query) Follow(m *Machine) (slot wire.Slot, grown <-chan struct{}) {
+	q.last, slot, grown = m.Tip()
+	return slot, grown
 }
 
-func trimmed(position uint64) error {
-	return fmt.Errorf("ERR position %d has been trimmed from %s: start at - for the oldest entry kept", position, StreamKey)
+// Tip returns the stream's last position, the slot that must be saved for the disk to have
+// it, and a channel that is closed when there is more.
+func (m *Machine) Tip() (position uint64, slot wire.Slot, grown <-chan struct{}) {
+	grown = m.tip.next()
+	position = m.tip.position.Load()
+	return position, wire.Slot(m.tip.slot.Load()), grown
+}
+
+func (q *Query) trimmed() error {
+	if q.prefix != nil {
+		return fmt.Errorf("ERR position %d has been trimmed from %s: start at + and read the keys afresh", q.next, q.name())
+	}
+	return fmt.Errorf("ERR position %d has been trimmed from %s: start at - for the oldest entry kept", q.next, q.name())
+}
+
+func (q *Query) name() string {
+	if q.prefix != nil {
+		return prefixStream + string(q.prefix)
+	}
+	return StreamKey
+}
+
+// advance goes on to the next entry to be sent.
+func (q *Query) advance() {
+	q.next++
+	q.count--
+	if q.prefix == nil {
+		return
+	}
+	q.found = q.found[1:]
+	if len(q.found) > 0 {
+		q.next = q.found[0]
+	}
 }
 
 // remaining is the number of entries still to be sent.
 func (q *Query) remaining() uint64 {
+	if q.prefix != nil {
+		return uint64(len(q.found))
+	}
 	if q.next > q.last {
 		return 0
 	}
@@ -219,26 +284,30 @@ func (q *Query) Page(dst []byte, version resp.Version, state machine.State) (_ [
 		return resp.AppendArray(dst, 0), false
 	}
 	full, before := len(dst)+pageSize, q.next
-	var writer entryWriter
+	writer := entryWriter{userName: q.UserName}
 	scanEntries(state, q.next, func(e *savedEntry) bool {
 		if !q.started && q.oldest && e.position <= q.last {
 			q.next = e.position
 		}
 		if e.position != q.next {
-			return false
+			return e.position < q.next && q.next-e.position < worthSeeking
 		}
 		if !q.started {
 			dst, q.started = q.appendHeader(dst, version), true
 		}
-		dst = writer.append(dst, e)
-		q.next, q.count = q.next+1, q.count-1
+		if q.prefix != nil {
+			dst = q.appendPart(dst, &writer, e)
+		} else {
+			dst = writer.append(dst, e)
+		}
+		q.advance()
 		return q.remaining() > 0 && len(dst) < full
 	})
 	if !q.started {
-		return resp.AppendError(dst, trimmed(q.next).Error()), false
+		return resp.AppendError(dst, q.trimmed().Error()), false
 	}
-	for lost := q.next == before; lost && q.remaining() > 0 && len(dst) < full; q.next, q.count = q.next+1, q.count-1 {
-		dst = resp.AppendError(dst, trimmed(q.next).Error())
+	for lost := q.next == before; lost && q.remaining() > 0 && len(dst) < full; q.advance() {
+		dst = resp.AppendError(dst, q.trimmed().Error())
 	}
 	return dst, q.remaining() > 0
 }
@@ -246,9 +315,9 @@ func (q *Query) Page(dst []byte, version resp.Version, state machine.State) (_ [
 func (q *Query) appendHeader(dst []byte, version resp.Version) []byte {
 	switch {
 	case q.read && version == resp.V2:
-		dst = resp.AppendBulk(resp.AppendArray(resp.AppendArray(dst, 1), 2), StreamKey)
+		dst = resp.AppendBulk(resp.AppendArray(resp.AppendArray(dst, 1), 2), q.name())
 	case q.read:
-		dst = resp.AppendBulk(version.AppendMap(dst, 1), StreamKey)
+		dst = resp.AppendBulk(version.AppendMap(dst, 1), q.name())
 	}
 	return resp.AppendArray(dst, int(q.remaining()))
 }

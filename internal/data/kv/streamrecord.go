@@ -18,11 +18,11 @@ import (
 //	+--------------+-----------+----------+-------------------+----------------+
 //
 // offset is the size of all records before it. An entry's hash is the XXH3 of the one before and
-// of its body, and readers work it out again. Each of an entry's fields follows its length:
+// of its body, and readers work it out again. The body, result and keys follow their lengths:
 //
-//	+-------+------+--------------------+------------------------------+
-//	| flags | body | result, if flagged | the changed keys, if flagged |
-//	+-------+------+--------------------+------------------------------+
+//	+-------+------+--------------------+------------------------------+---------------------+
+//	| flags | body | result, if flagged | the changed keys, if flagged | user:32, if flagged |
+//	+-------+------+--------------------+------------------------------+---------------------+
 const (
 	streamFormat = 1
 
@@ -32,13 +32,14 @@ const (
 )
 
 // The flags of an entry. One with neither of the first two has no result: see op.keepsResult.
-// One with none of the others changed no key.
+// One with none of the next three changed no key.
 const (
 	resultIsOK byte = 1 << iota
 	resultFollows
 	changedOperand // the first after the command's name, and no other key
 	changedEveryKey
 	changedKeysFollow
+	userFollows
 )
 
 // maxResult bounds an entry's result. A few bytes of command may have megabytes of reply.
@@ -50,6 +51,7 @@ type write struct {
 	result  []byte // its reply, or nil
 	changes []change
 	flushes bool
+	user    machine.User
 }
 
 func (w *write) appendTo(record []byte) []byte {
@@ -71,6 +73,10 @@ func (w *write) appendTo(record []byte) []byte {
 	case len(w.changes) > 0:
 		flags |= changedKeysFollow
 		record = appendChangedKeys(record, w.changes)
+	}
+	if w.result != nil && w.user != 0 && w.user != machine.Unmetered {
+		flags |= userFollows
+		record = binary.BigEndian.AppendUint32(record, uint32(w.user))
 	}
 	record[at] = flags
 	return record
@@ -129,7 +135,9 @@ type savedEntry struct {
 	result   []byte // nil if it has none, and empty if that was too long
 
 	flags byte
-	keys  []byte // if they follow
+	keys  []byte       // if they follow
+	user  machine.User // zero if it has none
+	isOld bool         // an earlier release saved it, without any of those
 
 	offset, end uint64 // the size of the stream before it, and through it
 }
@@ -138,7 +146,9 @@ type savedEntry struct {
 func scanEntries(state machine.Scanner, from uint64, visit func(*savedEntry) bool) {
 	var e savedEntry
 	scanRecords(state, recordEntry, from, func(last uint64, record []byte) bool {
-		if old, isOld := migrate.ParseStreamEntry(record); isOld {
+		old, isOld := migrate.ParseStreamEntry(record)
+		e.isOld = isOld
+		if isOld {
 			e.position, e.offset, e.hash.sum, e.body = last, old.Offset, old.Hash, old.Body
 			e.end = e.offset + uint64(len(record))
 			return visit(&e)
@@ -169,6 +179,11 @@ func (e *savedEntry) cutNext(b []byte) (rest []byte) {
 	}
 	if e.flags&changedKeysFollow != 0 {
 		e.keys, rest, _ = cutField(rest)
+	}
+	e.user = 0
+	if e.flags&userFollows != 0 {
+		e.user = machine.User(binary.BigEndian.Uint32(rest))
+		rest = rest[4:]
 	}
 	e.offset = e.end
 	e.end += uint64(len(b) - len(rest))

@@ -8,6 +8,8 @@ import (
 	"crypto/subtle"
 	"encoding/base64"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -97,6 +99,14 @@ func NewUsers(users []User) *Users {
 
 // Count returns how many users there are.
 func (all *Users) Count() int { return len(all.byName) }
+
+// Names lists the users, in no order. Nil has none.
+func (all *Users) Names() []string {
+	if all == nil {
+		return nil
+	}
+	return slices.Collect(maps.Keys(all.byName))
+}
 
 // LogIn returns the user, or after a delay nil. It gives up when ctx ends.
 func (all *Users) LogIn(ctx context.Context, remoteAddress, name, password string) *User {

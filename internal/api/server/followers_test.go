@@ -1,0 +1,80 @@
+package server
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// entries sends an XREAD, and returns its reply without times or the framing of its fields.
+func (c *client) entries(command string) string {
+	return plainEntries(c.send(command).reply())
+}
+
+func plainEntries(reply string) string {
+	reply = regexp.MustCompile(` time \d+|[*$]\d+\r\n`).ReplaceAllString(reply, "")
+	return strings.Join(strings.Fields(reply), " ")
+}
+
+func TestAUserFollowsAPrefixAndLearnsNothingOfOtherKeys(t *testing.T) {
+	n := startGuarded(t)
+	admin, game := n.as("default"), n.as("game")
+	admin.send("SET ban:1 a; SET secret b; SET ban:1 c NX; MSET ban:2 d secret e").expect("+OK", "+OK", "$-1", "+OK")
+	admin.send("MULTI; DEL ban:1; PUBLISH secret f; EXEC; FLUSHALL; SET secret g").expect("+OK", "+QUEUED", "+QUEUED", "[:1 :0]", "+OK", "+OK")
+	for command, want := range map[string]string{
+		"XREAD STREAMS perch:log:ban: 0": "[[perch:log:ban: [" +
+			"[1-0 [keys ban:1 command SET ban:1 a result +OK user default]] " +
+			"[4-0 [keys ban:2 user default]] " +
+			"[5-0 [keys ban:1 user default]] " +
+			"[6-0 [keys command FLUSHALL result +OK user default]]]]]",
+		"XREAD COUNT 1 STREAMS perch:log:ban: 1": "[[perch:log:ban: [[4-0 [keys ban:2 user default]]]]]",
+		"XREAD STREAMS perch:log:ban: +":         "[[perch:log:ban: [[7-0 [keys ]]]]]",
+		"XREAD STREAMS perch:log:ban: 6":         "*-1",
+		"XREAD BLOCK 1 STREAMS perch:log:ban: $": "*-1",
+	} {
+		if got := game.entries(command); got != want {
+			t.Errorf("%s:\n got %s\nwant %s", command, got, want)
+		}
+	}
+	game.send("XREAD STREAMS perch:log:ba 0; XREAD STREAMS perch:log: 0; XREAD STREAMS perch:log 0").expect("-NOPERM ...", "-NOPERM ...", "-NOPERM ...")
+	admin.send("XRANGE perch:log:ban: - +; XLEN perch:log:ban:").expect("-ERR only XREAD...", "-ERR only XREAD...")
+	if got := admin.entries("XREAD COUNT 5 STREAMS perch:log +"); !regexp.MustCompile(`^\[\[perch:log \[\[7-0 .* user default]]]]]$`).MatchString(got) {
+		t.Errorf("the last entry is %s", got)
+	}
+}
+
+func TestFollowersOfPrefixesGetEachOfTheirEntriesOnce(t *testing.T) {
+	const writes = 6000
+	n := startNode(t, Options{})
+	steps := []int{2, 30, 1500}
+	followers := map[int]*client{}
+	for _, step := range steps {
+		followers[step] = n.dial().send(fmt.Sprintf("XREAD BLOCK 0 STREAMS perch:log:%d: 0", step))
+	}
+	writer := n.dial()
+	for position := 1; position <= writes; position++ {
+		command := "MSET other x"
+		for _, step := range steps {
+			if position%step == 0 {
+				command += fmt.Sprintf(" %d:%d x", step, position)
+			}
+		}
+		writer.send(command).expect("+OK")
+	}
+	for step, c := range followers {
+		for last := 0; last < writes; {
+			found := regexp.MustCompile(`\[(\d+)-0 \[keys (\S+) `).FindAllStringSubmatch(plainEntries(c.reply()), -1)
+			if len(found) == 0 {
+				t.Fatalf("nothing after %d for step %d", last, step)
+			}
+			for _, entry := range found {
+				last += step
+				if entry[1] != fmt.Sprint(last) || entry[2] != fmt.Sprintf("%d:%d", step, last) {
+					t.Fatalf("got %q in place of entry %d for step %d", entry[0], last, step)
+				}
+			}
+			c.send(fmt.Sprintf("XREAD BLOCK 0 STREAMS perch:log:%d: %d", step, last))
+		}
+	}
+}
