@@ -90,6 +90,7 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 		r.follow(wire.Lead{Ballot: c.Ballot})
 	}
 	r.cfg.Gate.Close()
+	r.cfg.Lender.Permit(0, nil)
 	if err := install(); err != nil {
 		return false, err
 	}

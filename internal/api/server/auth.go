@@ -13,6 +13,7 @@ import (
 	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/sublease"
 	"github.com/perchdb/perch/internal/sys/access"
 )
 
@@ -35,7 +36,7 @@ var (
 // show nor change a key. One that is not listed needs the right to do anything.
 var keyless = []string{
 	"PING", "ECHO", "HELLO", "AUTH", "RESET", "TIME", "LASTTICK", "LOGID", "SELECT", "INFO", "CLIENT", "CONFIG", "COMMAND",
-	"MULTI", "EXEC", "DISCARD", "UNWATCH", "ROLE", "READONLY", "READWRITE", "SENTINEL",
+	"MULTI", "EXEC", "DISCARD", "UNWATCH", "ROLE", "READONLY", "READWRITE", "SENTINEL", sublease.RenewCommand,
 	"SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE", "UNSUBSCRIBE", "PUNSUBSCRIBE", "SUNSUBSCRIBE", // Package notify checks their channels.
 }
 

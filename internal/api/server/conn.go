@@ -12,6 +12,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/sample"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/sequence"
+	"github.com/perchdb/perch/internal/protocol/sublease"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/lobby"
 	"github.com/perchdb/perch/internal/sys/poll"
@@ -48,9 +49,10 @@ type conn struct {
 	sentinel SentinelSession // on that port only
 
 	// These belong to the receiver, or its guest.
-	input input
-	batch batch
-	multi multi
+	input    input
+	batch    batch
+	multi    multi
+	borrower borrower
 	session
 	stay *lobby.Guest // nil if nobody has to log in
 
@@ -220,6 +222,9 @@ func (c *conn) take(r *request) (taken bool) {
 		c.screen(r)
 		c.noteScreened(r)
 	}
+	if r.borrows {
+		c.noteBorrower(r)
+	}
 	if r.isForScripts() && !c.prepareScript(r) {
 		return false
 	}
@@ -303,6 +308,8 @@ func (c *conn) answer(r *request) bool {
 		c.fail(r.err)
 	case r.status != "":
 		c.out = append(c.out, r.status...)
+	case r.local != nil && r.local.name == sublease.RenewCommand:
+		c.grantSubLease(r)
 	case r.local != nil:
 		r.local.run(c, r.args)
 	case r.command.Kind == kv.Write && c.shedsTaggedWrite():

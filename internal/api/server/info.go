@@ -59,6 +59,7 @@ func (s *Server) infoSections(port Port) []infoSection {
 		{"Persistence", []infoField{{"loading", 0}}},
 		{"Replication", s.replicationFields(port)},
 		{"Notifications", s.notifyFields()},
+		{"Lending", s.lendingFields()},
 		{"Perch", s.perchFields(now, stats)},
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/protocol/sublease"
 )
 
 // A localCommand is about the connection or the node, and never waits.
@@ -25,6 +26,7 @@ var localCommands []localCommand
 func init() {
 	localCommands = []localCommand{
 		{"PING", -1, ping},
+		{sublease.RenewCommand, 3, func(*conn, [][]byte) {}}, // It needs more than its arguments: see grantSubLease.
 		{"ECHO", 2, echo},
 		{"HELLO", -1, hello},
 		{"AUTH", -2, auth},

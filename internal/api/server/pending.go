@@ -123,6 +123,8 @@ func (c *conn) keep(r *request) *pending {
 	}}
 	p.user = r.user
 	p.locals = r.locals
+	p.borrows = r.borrows
+	p.account = r.account
 	p.flight = c.listening.depart()
 	p.Line = uint32(c.firstOwner.User())
 	p.size, p.arrived = pendingOverhead+len(p.tag), c.now().Mono

@@ -91,7 +91,11 @@ func (l *localReader) init(o *Options, room int) {
 	l.look = func() {
 		r := l.request
 		l.ActFor(r.user)
-		l.out = l.Read(l.out[:l.start], l.version, r.command, r.args, r.hashes)
+		l.out = l.out[:l.start]
+		if r.account != nil {
+			l.out = r.appendLoan(l.out)
+		}
+		l.out = l.Read(l.out, l.version, r.command, r.args, r.hashes)
 	}
 }
 

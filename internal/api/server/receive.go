@@ -166,7 +166,7 @@ func (g guest) isQuick(r *request) bool {
 	case g.port == SentinelPort: // its answers may wait
 		return false
 	case r.local != nil:
-		return r.local.name == "PING"
+		return r.local.name == "PING" || r.borrows
 	default:
 		return r.fetch || !r.cold
 	}

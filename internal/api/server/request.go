@@ -7,6 +7,8 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/lending"
+	"github.com/perchdb/perch/internal/protocol/sublease"
 	"github.com/perchdb/perch/internal/sys/access"
 )
 
@@ -50,6 +52,9 @@ type request struct {
 	writer uint64       // see cutNoLoop
 	locals *localSteps  // of an EXEC, if it has any
 
+	borrows bool             // it is a LEND or a SUBLEASE
+	account *lending.Account // of its user, if it may borrow
+
 	last      bool // the connection ends after it
 	heldMulti bool // its status has to wait for a hold
 
@@ -81,6 +86,9 @@ func (r *request) resolve() error {
 		return err
 	}
 	r.once, r.args = token != nil, args
+	if resp.Is(args[0], sublease.LendCommand) {
+		return r.resolveLend()
+	}
 	if r.command = kv.Lookup(args[0]); r.command != nil {
 		return r.command.Check(args)
 	}
@@ -89,6 +97,7 @@ func (r *request) resolve() error {
 	}
 	if r.local = lookup(localCommands, args[0]); r.local != nil {
 		r.last = r.local.name == "QUIT"
+		r.borrows = r.local.name == sublease.RenewCommand
 		return kv.CheckArity(r.local.name, r.local.arity, len(args))
 	}
 	if r.cutNoLoop() {

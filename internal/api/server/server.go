@@ -21,6 +21,7 @@ import (
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/policy/sample"
 	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/lending"
 	"github.com/perchdb/perch/internal/protocol/sequence"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
@@ -64,6 +65,7 @@ type State interface {
 type Options struct {
 	Backend Backend
 	Gate    *gate.Gate
+	Lender  *lending.Lender // of that gate; without one, nothing is lent
 	Machine *kv.Machine
 	Reads   *sample.Reads // gets a sample of the keys read
 
@@ -169,6 +171,7 @@ type Server struct {
 func New(o Options) *Server {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	o.Reads = cmp.Or(o.Reads, new(sample.Reads))
+	o.Lender = cmp.Or(o.Lender, lending.New(o.Gate, 0))
 	o.MaxConnections = cmp.Or(o.MaxConnections, 10_000)
 	if o.Yield == nil {
 		o.Yield = func(wire.Time) bool { return false }

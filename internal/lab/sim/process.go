@@ -12,6 +12,7 @@ import (
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/sample"
 	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/lending"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/sys/queue"
@@ -36,6 +37,7 @@ type process struct {
 	inbox       *inbox.Inbox
 	draining    bool // the inbox
 	gate        *gate.Gate
+	lender      *lending.Lender
 	machine     *kv.Machine
 	store       *store
 
@@ -115,6 +117,7 @@ func newProcess(n *Node) *process {
 	n.logf("start as %04x with checkpoint %d, slots through %d, vote %+v",
 		uint16(p.incarnation), n.disk.checkpointSlot(), n.disk.last(), boot.Vote)
 	p.gate, p.store = gate.New(p.clock, w.options.Buckets), newStore(p)
+	p.lender = lending.New(p.gate, p.incarnation)
 	p.machine = kv.NewMachineWithin(p.store, n.tokenRoom())
 	p.reader, p.onTimer = p.machine.NewReader(p.store, p.clock), p.flushIfDue
 	p.machine.Once = w.options.Once
@@ -141,6 +144,7 @@ func newProcess(n *Node) *process {
 		KeepData:       p.store.keepCopy,
 		Audited:        p.store.audited,
 		Gate:           p.gate,
+		Lender:         p.lender,
 		Reads:          &p.reads,
 		Machine:        watchedMachine{p.machine, n},
 		OnChosen:       n.checkCommand,

@@ -119,3 +119,22 @@ func (r *Reads) Note(dice *Dice, keys [][]byte, forwarded bool) {
 		}
 	}
 }
+
+// maxHits bounds the work of one call of NoteHits. That is 300,000 reads a second for each cache.
+const maxHits = 4 << 10
+
+// NoteHits counts the reads that a cache has answered as local ones. example
+// turns a random number into one of the cache's keys, or nil if it has none.
+func (r *Reads) NoteHits(dice *Dice, hits int64, example func(uint32) []byte) {
+	for range min(hits, maxHits) {
+		roll := dice.Roll()
+		if !r.Local.Wants(roll) {
+			continue
+		}
+		key := example(dice.Roll())
+		if key == nil {
+			return
+		}
+		r.Local.Keep(roll, key)
+	}
+}

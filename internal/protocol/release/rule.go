@@ -69,14 +69,14 @@ func (e *Evidence) vouched(voter wire.Peer, a *roster.Audience, wanted wire.Slot
 	return slot
 }
 
-// receipt returns the slot through which a holder has marked the chosen writes.
+// receipt returns the slot through which a holder has marked the chosen writes, and its caches need no more time (R25).
 func (e *Evidence) receipt(holder wire.Peer) wire.Slot {
 	incarnation, report := e.Report(holder.Node)
 	switch {
 	case incarnation != holder.Incarnation: // R3
 		return 0
 	case report.Lead.Ballot.Compare(e.Ballot) < 0: // R6: it may hold other writes in those slots
-		return report.Chosen
+		return report.Receipt(report.Chosen)
 	}
-	return report.Received
+	return report.Receipt(report.Received)
 }

@@ -49,14 +49,18 @@ func (l *Latest) Receipt(process wire.Incarnation, ballot wire.Ballot) (through 
 	if l.report.Lead.Ballot != ballot {
 		return 0, false
 	}
-	return l.report.Received, true
+	return l.report.Receipt(l.report.Received), true
 }
 
 // CreditReceipt takes another node's word for what Receipt returned there. That says no more than
 // the process's own report did, so the rule of release need not know who brought it.
 func (l *Latest) CreditReceipt(process wire.Incarnation, ballot wire.Ballot, through wire.Slot) {
-	if received, known := l.Receipt(process, ballot); known {
-		l.report.Received = max(received, through)
+	if _, known := l.Receipt(process, ballot); !known {
+		return
+	}
+	l.report.Received = max(l.report.Received, through)
+	if l.report.Withheld != 0 {
+		l.report.Withheld = max(l.report.Withheld, through+1)
 	}
 }
 

@@ -45,17 +45,6 @@ func groupSpan(prefix string) Span {
 	return Span{start, end}
 }
 
-// coversGroup relies on a set's spans not touching, so that one of them must have the whole group.
-func (k Keys) coversGroup(prefix string) bool {
-	group := groupSpan(prefix)
-	for _, s := range k {
-		if s.Overlaps(group) {
-			return s.Intersect(group) == group
-		}
-	}
-	return false
-}
-
 // groupAudiences returns, for each group, an audience with the responders of all its parts.
 func (v *View) groupAudiences() map[string]*Audience {
 	audiences := map[string]*Audience{}

@@ -1,6 +1,9 @@
 package roster
 
-import "sort"
+import (
+	"slices"
+	"sort"
+)
 
 // Span is the keys in [Start, End). An empty End means no upper bound, so the
 // zero Span is all keys.
@@ -44,13 +47,28 @@ type Keys []Span
 // Contains reports whether key is in the set. It is on the read path.
 func (k Keys) Contains(key []byte) bool {
 	if isWholeGroup(key) { // R23
-		return k.coversGroup(string(key))
+		return k.coversSpan(groupSpan(string(key)))
 	}
 	if len(k) == 1 {
 		return k[0].Contains(key)
 	}
 	after := sort.Search(len(k), func(i int) bool { return k[i].Start > string(key) })
 	return after > 0 && k[after-1].Contains(key)
+}
+
+// Covers reports whether the set has all of another's keys.
+func (k Keys) Covers(other Keys) bool {
+	return !slices.ContainsFunc(other, func(s Span) bool { return !k.coversSpan(s) })
+}
+
+// coversSpan relies on a set's spans not touching, so that one of them must have the whole.
+func (k Keys) coversSpan(whole Span) bool {
+	for _, s := range k {
+		if s.Overlaps(whole) {
+			return s.Intersect(whole) == whole
+		}
+	}
+	return false
 }
 
 // Without returns the set less the keys of cut.

@@ -131,6 +131,10 @@ type Report struct {
 	Highest  Slot // held at any ballot (R7)
 	Released Slot // everything through it is released
 
+	// Withheld, unless zero, is the first slot that must not yet count as received for
+	// a release, since a cache may still be serving what it writes (R25).
+	Withheld Slot
+
 	// Owes lists the holders that may have a live grant from this voter (R5).
 	// It is complete only if Witness is set (R4).
 	Owes []Peer
@@ -155,6 +159,14 @@ type Report struct {
 
 	// MembersVersion counts the changes of members that the sender has seen chosen. It is sent while a peer has another log, and with ShutsOut.
 	MembersVersion uint64
+}
+
+// Receipt returns how much of the log through a slot the reporter lets others release.
+func (r *Report) Receipt(held Slot) Slot {
+	if r.Withheld == 0 {
+		return held
+	}
+	return min(held, r.Withheld-1)
 }
 
 // Hears reports whether the reporter hears a node directly.

@@ -1777,6 +1777,7 @@ type Report struct {
 	GatheredThrough  uint64                 `protobuf:"varint,13,opt,name=gathered_through,json=gatheredThrough,proto3" json:"gathered_through,omitempty"`
 	GatheredAsBefore bool                   `protobuf:"varint,14,opt,name=gathered_as_before,json=gatheredAsBefore,proto3" json:"gathered_as_before,omitempty"` // on this connection
 	Passed           int64                  `protobuf:"fixed64,15,opt,name=passed,proto3" json:"passed,omitempty"`
+	Withheld         uint64                 `protobuf:"varint,16,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	LoadTime         int64                  `protobuf:"varint,20,opt,name=load_time,json=loadTime,proto3" json:"load_time,omitempty"`
 	Loading          []uint64               `protobuf:"varint,21,rep,packed,name=loading,proto3" json:"loading,omitempty"`
 	MembersVersion   uint64                 `protobuf:"varint,32,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"`
@@ -1915,6 +1916,13 @@ func (x *Report) GetGatheredAsBefore() bool {
 func (x *Report) GetPassed() int64 {
 	if x != nil {
 		return x.Passed
+	}
+	return 0
+}
+
+func (x *Report) GetWithheld() uint64 {
+	if x != nil {
+		return x.Withheld
 	}
 	return 0
 }
@@ -3851,7 +3859,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06parcel\x18\\ \x01(\v2\r.perch.ParcelH\x00R\x06parcel\x124\n" +
 	"\vparcel_held\x18] \x01(\v2\x11.perch.ParcelHeldH\x00R\n" +
 	"parcelHeldB\x06\n" +
-	"\x04body\"\xb6\x04\n" +
+	"\x04body\"\xd2\x04\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1f\n" +
 	"\x04lead\x18\x02 \x01(\v2\v.perch.LeadR\x04lead\x12\x1a\n" +
@@ -3868,7 +3876,8 @@ const file_perch_proto_rawDesc = "" +
 	"\bgathered\x18\f \x03(\v2\v.perch.PeerR\bgathered\x12)\n" +
 	"\x10gathered_through\x18\r \x01(\x04R\x0fgatheredThrough\x12,\n" +
 	"\x12gathered_as_before\x18\x0e \x01(\bR\x10gatheredAsBefore\x12\x16\n" +
-	"\x06passed\x18\x0f \x01(\x10R\x06passed\x12\x1b\n" +
+	"\x06passed\x18\x0f \x01(\x10R\x06passed\x12\x1a\n" +
+	"\bwithheld\x18\x10 \x01(\x04R\bwithheld\x12\x1b\n" +
 	"\tload_time\x18\x14 \x01(\x03R\bloadTime\x12\x18\n" +
 	"\aloading\x18\x15 \x03(\x04R\aloading\x12'\n" +
 	"\x0fmembers_version\x18  \x01(\x04R\x0emembersVersionJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b!\x10\"J\x04\b\"\x10#\"\xaa\x02\n" +

@@ -1852,6 +1852,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.Withheld != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Withheld))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Passed != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Passed))
@@ -4398,6 +4405,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.Passed != 0 {
 		n += 9
+	}
+	if m.Withheld != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Withheld))
 	}
 	if m.LoadTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LoadTime))
@@ -9513,6 +9523,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Passed = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Withheld", wireType)
+			}
+			m.Withheld = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Withheld |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LoadTime", wireType)

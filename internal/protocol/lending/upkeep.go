@@ -1,0 +1,128 @@
+package lending
+
+import (
+	"bytes"
+	"sync/atomic"
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/sublease"
+)
+
+const (
+	// A user's ring is dropped once none of its children has asked for this long.
+	idleTime = 10 * time.Minute
+
+	// Its keys count as being read for this long.
+	activeTime = 5 * time.Second
+
+	// MinMemory is enough for one user to borrow every key there is.
+	MinMemory = 40 << 20
+
+	// ringOverhead is about the size of an empty ring.
+	ringOverhead = 40 * shards
+)
+
+// Counts are a lender's figures. All but the last three count from the node's start.
+type Counts struct {
+	Requests uint64 // for sub-leases
+	Withheld uint64 // slots whose receipts waited for children
+	Rings    uint64 // each but a user's first has emptied that user's caches
+
+	Users  int // who have a ring
+	Memory int64
+
+	// Refusal says why a child that asked now would get nothing, if that is so for any user.
+	Refusal string
+}
+
+// Counts may be called by any goroutine.
+func (l *Lender) Counts(now time.Duration) Counts {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	counts := l.counts
+	if term, refusal := l.terms.term(now, &toll{}); term == 0 || l.until <= now {
+		counts.Refusal = refusal
+	}
+	for _, a := range l.accounts {
+		if a.ring.Load() == nil {
+			continue
+		}
+		counts.Users++
+		counts.Memory += a.memory()
+		if term, refusal := l.terms.term(now, &a.toll); term == 0 {
+			counts.Refusal = refusal
+		}
+	}
+	return counts
+}
+
+func (a *Account) memory() int64 {
+	r := a.ring.Load()
+	if r == nil {
+		return 0
+	}
+	return ringOverhead + r.lent.bytes.Load() + 4*int64(cap(r.tags))
+}
+
+// Tend drops the rings that nobody uses, and the largest if together they take more than so many bytes.
+func (l *Lender) Tend(now time.Duration, memory int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var largest *Account
+	var total int64
+	for _, a := range l.accounts {
+		if now > a.askedAt+idleTime {
+			a.dropRing()
+		}
+		total += a.memory()
+		if largest == nil || a.memory() > largest.memory() {
+			largest = a
+		}
+	}
+	if total > max(memory, MinMemory) {
+		largest.dropRing()
+	}
+}
+
+// examples are some keys that were lent of late. A node never sees its children's reads, so these stand for them
+// when the leader decides who responds for which keys, and which writes get stop times.
+type examples [64]atomic.Pointer[[]byte]
+
+// maxExample is as much of a key as the planner looks at.
+const maxExample = 96
+
+// offer replaces an example for only one key in sixteen, to spare the others an allocation.
+func (e *examples) offer(tag sublease.Tag, key []byte) {
+	place := &e[int(tag)%len(e)]
+	if int(tag)/len(e)%16 == 0 || place.Load() == nil {
+		place.Store(new(bytes.Clone(key[:min(len(key), maxExample)])))
+	}
+}
+
+// Example returns the start of some key that was lent to the user, chosen by a random number, or nil.
+func (a *Account) Example(random uint32) []byte {
+	const count = uint32(len(a.examples))
+	for i := range count {
+		if key := a.examples[(random+i)%count].Load(); key != nil {
+			return *key
+		}
+	}
+	return nil
+}
+
+// Examples returns those of all users whose children are asking.
+func (l *Lender) Examples(now time.Duration) (keys [][]byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, a := range l.accounts {
+		if now > a.askedAt+activeTime {
+			continue
+		}
+		for i := range a.examples {
+			if key := a.examples[i].Load(); key != nil {
+				keys = append(keys, *key)
+			}
+		}
+	}
+	return keys
+}

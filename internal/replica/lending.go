@@ -1,0 +1,37 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/lending"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// A new leader sets no stop times for takeoverSpell, and needs up to this long to begin.
+const longestPhaseOne = 500 * time.Millisecond
+
+// loanAdviser decides on what terms a node lends keys to caches (R25), so that writes do not wait for them.
+type loanAdviser struct {
+	ballot     wire.Ballot
+	briefUntil time.Duration
+}
+
+func (a *loanAdviser) terms(r *Replica) lending.Terms {
+	if a.ballot != r.lead.Ballot {
+		a.ballot = r.lead.Ballot
+		a.briefUntil = r.awake + longestPhaseOne + takeoverSpell
+	}
+	terms := lending.Terms{Always: r.cfg.Tuning.AlwaysLend}
+	terms.Brief = r.awake < a.briefUntil || r.adviser.Suspects()
+	switch {
+	case r.life.stopAt != 0:
+		terms.Refusal = "the node is stopping"
+	case r.cfg.MaxClockOffset == 0 && r.cfg.TimeDaemon == nil:
+		terms.Refusal = "writes have no stop times: set max_clock_offset or clock_source in the cluster file"
+	case !r.wall.Relies():
+		terms.Refusal = "the node does not trust its clock: see perch status"
+	case r.farthest() < lending.FullTerm:
+		terms.Refusal = "the voters are so near each other that writes would have to wait for caches"
+	}
+	return terms
+}
