@@ -21,6 +21,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
+	"github.com/perchdb/perch/internal/data/cache"
 	"github.com/perchdb/perch/internal/protocol/once"
 )
 
@@ -55,6 +58,13 @@ type Options struct {
 	HedgeAfter time.Duration
 	// TickInterval is how often each node is asked for its Tick. It is 10 s by default, and at most that.
 	TickInterval time.Duration
+
+	// Cache is where the client keeps the replies to reads that repeat. By default it has one of its own, of DefaultCacheSize.
+	Cache *Cache
+	// DisableCache sends every read to a node. It is off because a hit takes under a microsecond, and a cache that does not
+	// pay steps aside by itself (journal/cache.md). Set it to measure the server alone, or on a virtual machine whose
+	// host hides pauses from its clocks, where a cached reply could be stale.
+	DisableCache bool
 
 	// DisableRetries hands the first failure of a command to the caller, and so sooner (not measured). It is off
 	// because a retry hides a node's failure. Set it to retry in your own way, or to measure the server alone. No
@@ -99,12 +109,20 @@ const (
 // keeps one number of the client's ONCE session, and one [Tick], through all of this, and so takes effect at
 // most once, however long any of its copies is delayed.
 //
-// The exception is SCAN, whose cursor works only at the node that gave it. Each step
+// Reads that repeat are answered from a cache, and are linearizable all the same. A node lends the client
+// their keys, and promises every few milliseconds that no write to them is about to take effect.
+// Without such a promise the read goes to a node. [Client.CacheStats] says how that is going.
+//
+// One command cannot go to another node: SCAN, whose cursor works only where it was given. Each step
 // goes to that node for as long as it is connected. If it is not, or has restarted,
 // the step fails with "ERR invalid cursor", and the scan must start again from 0.
 type Client struct {
 	opts  Options
 	conns []*conn
+
+	cache  *cache.Cache // nil under DisableCache
+	closed atomic.Bool
+	_      cpu.CacheLinePad // Hits use only the fields above, and misses change those below.
 
 	cursors cursors
 
@@ -147,12 +165,32 @@ func New(ctx context.Context, opts Options) (*Client, error) {
 			c.conns = append(c.conns, newConn(c, addr))
 		}
 	}
+	c.addCache()
 	if err := c.connect(ctx); err != nil {
 		c.Close()
 		return nil, err
 	}
 	c.tasks.Go(c.watch)
 	return c, nil
+}
+
+// addCache gives each node's connections one parent.
+func (c *Client) addCache() {
+	if c.opts.DisableCache {
+		return
+	}
+	if c.opts.Cache == nil {
+		c.opts.Cache = NewCache(DefaultCacheSize)
+	}
+	nodes := len(c.opts.Addrs)
+	c.cache = cache.New(c.opts.Cache, nodes)
+	for i, cn := range c.conns {
+		if i < nodes {
+			cn.parent = newParent(i, cn)
+		} else {
+			cn.parent = c.conns[i%nodes].parent
+		}
+	}
 }
 
 // connect starts every connection and waits until one in the wanted region is
@@ -204,6 +242,9 @@ func (c *Client) watch() {
 				cn.expire(now)
 				cn.askForTick(now)
 			}
+			if c.cache != nil {
+				c.cache.Review()
+			}
 		case now := <-probes.C:
 			for _, cn := range c.conns {
 				cn.probe(now)
@@ -221,6 +262,7 @@ func (c *Client) Connected() bool { return c.pick(false, nil) != nil }
 // Close ends the connections. Commands in flight fail with ErrClosed. It must
 // not be called from a Handler.
 func (c *Client) Close() {
+	c.closed.Store(true)
 	c.stop()
 	c.tasks.Wait()
 }

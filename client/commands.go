@@ -41,6 +41,12 @@ func (w waiter) Handle(reply Reply, err error) { w <- outcome{reply.Clone(), err
 
 // Get returns the value of key, and whether the key exists.
 func (c *Client) Get(ctx context.Context, key string) (value []byte, found bool, err error) {
+	if err := ctx.Err(); err != nil {
+		return nil, false, err
+	}
+	if value, isHit := c.getCached(key); isHit {
+		return value, value != nil, nil
+	}
 	reply, err := c.Do(ctx, "GET", key)
 	return reply.Bytes, reply.Kind != Null, err
 }

@@ -24,6 +24,7 @@ const (
 type conn struct {
 	client *Client
 	addr   string
+	parent *parent
 	node   atomic.Pointer[nodeInfo] // nil until the first handshake
 	up     atomic.Bool              // changes only under mu
 	health
@@ -116,6 +117,9 @@ func (cn *conn) enqueue(k *call) error {
 		return ErrOverloaded
 	}
 	cn.queue(&k.cmd, k)
+	if k.isRenewal {
+		cn.askedTag++ // It does not count toward the next routine question.
+	}
 	return nil
 }
 
@@ -194,6 +198,9 @@ func (cn *conn) deliver(tag uint64, reply Reply) {
 	}
 	if k == nil {
 		return // a probe, or an attempt that has expired
+	}
+	if k.borrows {
+		reply = cn.takeLoan(k, reply)
 	}
 	if reply.Kind != Error {
 		if k.isScan && len(reply.Elems) > 0 {

@@ -109,6 +109,9 @@ func (cn *conn) askForTick(now time.Time) {
 func (k *call) spell(cmd *Command) {
 	c := k.client
 	switch {
+	case k.borrows:
+		k.cmd.argc = lend.argc
+		k.cmd.body = append(k.cmd.body, lend.body...)
 	case cmd.token != "":
 		k.cmd.AddString("ONCE").AddString(cmd.token).addTick(cmd.tick)
 		k.repeatable = true

@@ -146,6 +146,7 @@ func (b *benchFlags) complete(cmd *cobra.Command) (err error) {
 	}
 	c := &b.load.Client
 	c.DisableRetries, c.DisableHedging, c.DisableFallback = !b.resilient, !b.resilient, !b.resilient
+	c.DisableCache = true
 	c.DisableOnce = !b.resilient && !b.once
 	b.load.Progress = cmd.ErrOrStderr()
 	return b.load.Check()

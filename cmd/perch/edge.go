@@ -4,24 +4,33 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"net"
+	"os"
+	"runtime/debug"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/perchdb/perch/internal/api/edge"
+	"github.com/perchdb/perch/internal/data/cache"
 	"github.com/perchdb/perch/internal/sys/certs"
+	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/config"
 	"github.com/perchdb/perch/internal/sys/logs"
 	"github.com/perchdb/perch/internal/sys/poll"
 	"github.com/perchdb/perch/internal/sys/tcp"
 )
 
+// maxEdgeDrift keeps the clock running forward. Sub-leases allow for far less.
+const maxEdgeDrift = 999_000
+
 // edgeFlags holds the command line of perch edge.
 type edgeFlags struct {
 	edge.Options
-	listen, buffers             string
+	listen, buffers, cache      string
 	authority, certificate, key string
+	skew                        clock.Skew
 	log                         *logs.Log
 }
 
@@ -32,7 +41,8 @@ func newEdgeCommand() *cobra.Command {
 		Short: "Serve stock Redis clients on the application's machine, by way of some nodes",
 		Long: `Serve stock Redis clients on the application's machine. The edge shares packets
 among them, leaves a node that freezes within milliseconds, and retries writes so
-that each applies at most once. It needs no cluster file and no disk.
+that each applies at most once. Reads that repeat come from its cache, and are
+linearizable all the same. It needs no cluster file and no disk.
 Applications log in to it as they would to a node.
 
 Name all the nodes of the application's region, and a few of the nearest others.
@@ -46,6 +56,7 @@ On SIGTERM it answers the commands in flight, and then exits.`,
 	f.StringSliceVar(&e.Nodes, "nodes", nil, "the client `addresses` of nodes, with commas between them")
 	f.StringVar(&e.listen, "listen", "127.0.0.1:6379", "the `address` for applications")
 	f.StringVar(&e.Region, "region", "", "the `region` whose nodes to prefer (default: that of the nearest)")
+	f.StringVar(&e.cache, "cache", "1GiB", "a bound on the `size` of the cache, whose reads are never stale; 0 keeps nothing")
 	// TLS is off on both sides because loopback needs none. Other addresses are refused without it. Its cost to the
 	// edge was not measured; journal/security.md has a node's.
 	f.StringVar(&e.authority, "ca", "", "the cluster's ca.crt `file`, if its nodes use TLS")
@@ -53,6 +64,8 @@ On SIGTERM it answers the commands in flight, and then exits.`,
 	f.StringVar(&e.key, "key", "", "the `file` with that certificate's key")
 	f.IntVar(&e.MaxConnections, "max-connections", edge.DefaultMaxConnections, "how many applications' connections to take")
 	f.StringVar(&e.buffers, "buffers", "256MiB", "a bound on the `size` of the commands and replies that wait")
+	// For when to use it, see clock.Skew.
+	f.Float64Var(&e.skew.DriftPPM, "clock-drift-ppm", 0, "for tests: run the cache's clock fast or slow, by so many `millionths`")
 	withLog(cmd, &e.log)
 	require(cmd, "nodes")
 	cmd.MarkFlagsRequiredTogether("cert", "key")
@@ -97,6 +110,9 @@ func (e *edgeFlags) check() error {
 	if slices.Contains(e.Nodes, e.listen) {
 		return fmt.Errorf("%s is among --nodes: give another address with --listen", e.listen)
 	}
+	if !(math.Abs(e.skew.DriftPPM) <= maxEdgeDrift) {
+		return fmt.Errorf("--clock-drift-ppm must be within %d of zero", maxEdgeDrift)
+	}
 	if e.MaxConnections < 1 {
 		return errors.New("--max-connections must be at least 1")
 	}
@@ -121,6 +137,9 @@ func (e *edgeFlags) load() (err error) {
 	if e.MaxBuffered, err = parseSize("buffers", e.buffers, 64<<20); err != nil {
 		return err
 	}
+	if err := e.makeCache(); err != nil {
+		return err
+	}
 	if e.authority != "" {
 		if e.NodeTLS, err = certs.Trust(e.authority); err != nil {
 			return err
@@ -134,5 +153,26 @@ func (e *edgeFlags) load() (err error) {
 		return fmt.Errorf("cannot read --cert and --key: %w", err)
 	}
 	e.TLS = &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12}
+	return nil
+}
+
+func (e *edgeFlags) makeCache() error {
+	if size, err := parseSize("cache", e.cache, 0); err != nil || size == 0 {
+		return err
+	}
+	size, err := parseSize("cache", e.cache, cache.MinSize)
+	if err != nil {
+		return err
+	}
+	if size > cache.MaxSize {
+		return fmt.Errorf("--cache may be at most %dGiB", cache.MaxSize>>30)
+	}
+	e.Cache = cache.NewMemory(size, clock.New(e.skew).Mono)
+
+	// The collector would let the heap grow to twice the cache before it looked. It has next to nothing to scan there.
+	if os.Getenv("GOMEMLIMIT") == "" {
+		const perConnection = 64 << 10
+		debug.SetMemoryLimit(size + size/8 + e.MaxBuffered + int64(e.MaxConnections)*perConnection)
+	}
 	return nil
 }

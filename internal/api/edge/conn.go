@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/sequence"
@@ -76,6 +75,7 @@ type conn struct {
 	lane  *lane                     // of the untagged commands
 
 	// These wait for mu to be let go.
+	hits      []byte    // replies from the cache, for the outbox
 	unqueued  *request  // for the Go client; a list, newest first
 	unflushed []*outbox // of lines
 }
@@ -194,6 +194,7 @@ type departure struct {
 
 // leave lets go of the lock.
 func (c *conn) leave() departure {
+	c.sendHits()
 	if c.Alive() {
 		c.order.Advance()
 	}
@@ -210,8 +211,7 @@ func (c *conn) leave() departure {
 	c.mu.Unlock()
 
 	for r := reverse(unqueued); r != nil; r = r.next {
-		command := client.Spelled(r.relayed.Wire, !r.writes)
-		r.upstream.Queue(c.alive, &command, r)
+		r.leave()
 	}
 	return d
 }

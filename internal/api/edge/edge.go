@@ -1,6 +1,6 @@
 // Package edge is `perch edge`. It speaks plain Redis to applications on its own machine,
 // and uses the Go client towards their region. So any Redis client gets shared packets,
-// hedged reads, and retried writes that apply at most once.
+// cached and hedged reads, and retried writes that apply at most once.
 //
 //	edge.go      accepting connections
 //	conn.go      one application's connection
@@ -13,12 +13,14 @@
 //	session.go   logins, and the few other commands that the edge answers itself
 //	request.go   a command that waits for its reply
 //	lane.go      the sockets of a relay.Relay, which keeps commands in order
+//	cache.go     reads that the cache answers
+//	info.go      what the edge says of its cache
 //	listening.go subscriptions and tracking
 //	feed.go      what brings those their news from some node, with feedline.go
 //	upstream.go  a Go client for each login
 //	buffers.go   memory, and its bounds
 //
-// The edge keeps no data, and judges no password or right: nodes do that.
+// The edge keeps nothing on disk, and judges no password or right: nodes do that.
 package edge
 
 import (
@@ -31,6 +33,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/poll"
@@ -65,6 +68,9 @@ type Options struct {
 	// a small allowance each. It is 256 MiB unless set.
 	MaxBuffered int64
 
+	// Cache is shared by all logins. If it is nil, every read goes to a node.
+	Cache *client.Cache
+
 	Log *slog.Logger
 }
 
@@ -95,10 +101,9 @@ func New(o Options) *Edge {
 // Serve accepts connections until ctx ends. It then ends each between two pipelines, sends the
 // replies that it owes, and returns nil. It closes the listener.
 func (e *Edge) Serve(ctx context.Context, port poll.Listener) error {
-	now := clock.New(clock.Skew{}).Now
 	listener := poll.Date(port, poll.Clocks{
 		Tick: e.upstreams.knownTick,
-		Mono: func() time.Duration { return now().Mono },
+		Mono: clock.New(clock.Skew{}).Mono,
 	})
 	ctx, stop := context.WithCancel(ctx)
 	var running sync.WaitGroup
@@ -107,6 +112,7 @@ func (e *Edge) Serve(ctx context.Context, port poll.Listener) error {
 	defer stop()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	running.Go(func() { e.evictSlowReaders(ctx) })
+	running.Go(func() { e.watchCache(ctx) })
 	for {
 		socket, err := listener.Accept()
 		switch {

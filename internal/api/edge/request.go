@@ -44,10 +44,14 @@ type request struct {
 	writes    bool
 	hasToken  bool // of the application's own, so it may have sent other copies
 	isScan    bool
+	isInfo    bool // its reply gets the edge's own section
 	isWatched bool // an EXEC that replies null in place of a refusal
 
 	isHeld bool // an EXEC whose reply waits in held for the edge's own steps
 	held   []byte
+
+	foresight *client.Foresight // nil unless its relay has asked the cache
+	isFetched bool
 
 	reply  []byte
 	flight *notify.Flight // nil unless its keys are tracked
@@ -70,7 +74,11 @@ func (c *conn) newRelayed(w *words, command relay.Command) *request {
 	r.writes = command.Kind.Writes()
 	r.hasToken = len(w.once) > 0
 	r.isScan = command.Slow && w.is("SCAN")
+	r.isInfo = command.Kind == relay.Keyless && w.asksAboutEdge()
 	command.Caller = r
+	if command.Kind == relay.Read && command.Taggable && c.edge.options.Cache != nil {
+		command.Cached = (*cachedRead)(r)
+	}
 	command.Wire, command.Number = c.spell(make([]byte, 0, spelledSize(w, r.writes)), c.listening.marked(w), r.writes)
 	r.relayed = command
 	r.charge(2 * len(command.Wire)) // There is a copy on its way.
@@ -83,7 +91,7 @@ func (r *request) charge(bytes int) {
 	r.conn.edge.memory.add(bytes)
 }
 
-// Answer implements sequence.Command. The edge has no data, so it answers no read itself.
+// Answer implements sequence.Command. It is the relay that asks the cache.
 func (*request) Answer() bool { return false }
 
 // Start implements sequence.Command.
@@ -167,13 +175,16 @@ func (r *request) outcomeOf(reply client.Reply, err error) outcome {
 
 // mayKeep bounds the replies that the Go client brings. Unlike a line, it cannot be left unread.
 func (r *request) mayKeep(bytes int) bool {
-	c := r.conn
 	switch {
 	case bytes <= smallReply:
 		return true
 	case bytes <= allowance && r.header == nil: // A connection has one such command at a time.
 		return true
 	}
+	return r.conn.hasRoomForReply(bytes)
+}
+
+func (c *conn) hasRoomForReply(bytes int) bool {
 	return c.out.size()+bytes <= maxUnsent && c.edge.memory.hasRoom(bytes)
 }
 
@@ -195,6 +206,9 @@ func (r *request) Done(reply []byte, refused bool) {
 	}
 	if r.isScan {
 		r.lane.noteCursor(reply)
+	}
+	if r.isInfo {
+		reply = r.conn.edge.addOwnSection(reply, r.upstream.login.version)
 	}
 	r.keep(reply, refused)
 	switch {

@@ -17,6 +17,10 @@ var errTaggedState = errors.New("ERR the edge needs this command in order with t
 
 // take handles the connection's next command.
 func (c *conn) take(w *words) {
+	if c.takeHit(w) {
+		return
+	}
+	c.sendHits()
 	if _, malformed := w.err.(resp.ProtocolError); malformed {
 		c.ending = true
 	} else if c.upstream == nil && !w.isForStrangers() {

@@ -84,10 +84,12 @@ type upstreams struct {
 	mu      sync.Mutex
 	byLogin map[login]*upstream
 	region  string
+	open    map[*upstream]struct{} // those with a client, even if another has taken their login
+	retired client.CacheStats      // the counts of the closed ones
 }
 
 func newUpstreams(o *Options) *upstreams {
-	all := &upstreams{options: o, byLogin: map[login]*upstream{}, region: o.Region}
+	all := &upstreams{options: o, byLogin: map[login]*upstream{}, open: map[*upstream]struct{}{}, region: o.Region}
 	all.life, all.close = context.WithCancel(context.Background())
 	return all
 }
@@ -179,6 +181,7 @@ func (all *upstreams) connect(u *upstream) {
 		return
 	}
 	u.Client = c
+	all.open[u] = struct{}{}
 	u.stop = context.AfterFunc(all.life, c.Close)
 	all.region = c.Region()
 	go all.watchLogin(u)
@@ -219,6 +222,8 @@ func (all *upstreams) optionsFor(l login) client.Options {
 		Timeout:      relay.Timeout,
 		HedgeAfter:   hedgeAfter,
 		TickInterval: tickInterval,
+		Cache:        all.options.Cache,
+		DisableCache: all.options.Cache == nil,
 	}
 }
 
@@ -269,6 +274,9 @@ func (all *upstreams) closeIfUnused(u *upstream) {
 		u.linger.Reset(upstreamLinger)
 	default:
 		all.forget(u)
+		delete(all.open, u)
+		all.retired.Hits += u.CacheStats().Hits
+		all.retired.Misses += u.CacheStats().Misses
 		u.stop()
 		u.revoke()
 		go u.Close()

@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"github.com/perchdb/perch/internal/protocol/once"
+	"github.com/perchdb/perch/internal/protocol/sublease"
 	"github.com/perchdb/perch/internal/sys/config"
 )
 
@@ -28,7 +29,7 @@ const (
 // Null is the reply for an absent key or a failed condition.
 const Null = "$-1\r\n"
 
-// A Hook stands between a node and each command but an untagged INFO or HELLO, given
+// A Hook stands between a node and each command but SUBLEASE and an untagged INFO or HELLO, given
 // without its prefixes. It returns the encoded reply, and may call run to get the right one.
 type Hook func(args []string, run func() string) string
 
@@ -43,11 +44,15 @@ type Cluster struct {
 	// RefusesLogins makes every password wrong.
 	RefusesLogins atomic.Bool
 
+	// Lends makes the nodes grant sub-leases: see lending.go.
+	Lends atomic.Bool
+
 	mu      sync.Mutex
 	data    map[string]string
 	replies map[string]string // by ONCE token
 	floors  map[string]int64  // by session
 	fence   int
+	writing map[string]int // by key, the writes that wait for sub-leases to end
 }
 
 // A Node is one listener of a Cluster. The first is always the leader, and the
@@ -55,18 +60,20 @@ type Cluster struct {
 type Node struct {
 	config.Node
 	Commands atomic.Int64 // counts tagged commands
+	Renewals atomic.Int64 // of sub-leases, which are not among those
 	Warming  atomic.Int64 // what INFO says of that
 	Unleased atomic.Bool  // and of this
 
 	cluster *Cluster
 	hook    atomic.Pointer[Hook]
 	reads   atomic.Int64
+	ring    ring
 	running sync.RWMutex // locked for writing while the node is paused
 }
 
 // Start runs a node in each of the given regions until the test ends.
 func Start(t testing.TB, regions ...string) *Cluster {
-	c := &Cluster{data: map[string]string{}, replies: map[string]string{}, floors: map[string]int64{}}
+	c := &Cluster{data: map[string]string{}, replies: map[string]string{}, floors: map[string]int64{}, writing: map[string]int{}}
 	for i, region := range regions {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
@@ -160,12 +167,19 @@ func (n *Node) answer(args []string) string {
 	if args[0] != "TAGGED" {
 		return n.throughHook(args, func() string { return n.once("", args) })
 	}
-	n.Commands.Add(1)
 	tag, token, args := args[1], "", args[2:]
 	if args[0] == "ONCE" {
 		token, args = args[1], args[2:]
 	}
 	run := func() string { return n.once(token, args) }
+	switch args[0] {
+	case sublease.RenewCommand:
+		return "*2\r\n" + bulk(tag) + n.grant(args[1])
+	case sublease.LendCommand:
+		args = args[1:]
+		run = func() string { return n.lend(args) }
+	}
+	n.Commands.Add(1)
 	if args[0] == "TICK" {
 		tick := args[1]
 		args = args[2:]
@@ -226,6 +240,7 @@ func (n *Node) onceAt(token, tick string, args []string) string {
 
 func (n *Node) once(token string, args []string) string {
 	c := n.cluster
+	defer c.takeBack(args)()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if token == "" {

@@ -45,6 +45,9 @@ type Command struct {
 	// Number is that of a write in the host's own session (R27). The Relay releases it.
 	Number once.Number
 
+	// Cached is set for a read that the host's cache may answer: see cached.go. It must be Taggable.
+	Cached CachedRead
+
 	Taggable bool   // it can also go under TAGGED
 	Slow     bool   // it may rightly take any time, as a blocking XREAD does
 	Node     string // the address of the only node that can answer it, or empty
@@ -52,12 +55,13 @@ type Command struct {
 	// Shorten is set for a command that waits for a limited time. It returns the Wire for another node, after one has waited.
 	Shorten func(waited time.Duration) []byte
 
-	serial   uint64 // counts the client's commands
-	deadline time.Time
-	isKept   bool // it came as a read: see between.go
-	delayed  bool // it has gone alone, or waited for another line
-	inDoubt  bool // a copy of this write may take effect, or has
-	done     bool // Done has been called
+	serial     uint64 // counts the client's commands
+	deadline   time.Time
+	isKept     bool // it came as a read: see between.go
+	isFetching bool
+	delayed    bool // it has gone alone, or waited for another line
+	inDoubt    bool // a copy of this write may take effect, or has
+	done       bool // Done has been called
 }
 
 func (c *Command) finish(reply []byte, refused bool) {

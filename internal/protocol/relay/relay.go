@@ -6,6 +6,7 @@
 //	relay.go        when and where each command is sent
 //	reply.go        what a node's reply means
 //	between.go      reads among writes
+//	cached.go       reads that a cache answers
 //	move.go         leaving a node
 //	deadline.go     giving up on a command
 //	transaction.go  what a new node must be told of a transaction that is under way
@@ -119,6 +120,7 @@ type Relay struct {
 
 	transaction transaction
 	trouble     trouble
+	caching     caching
 }
 
 // New returns a relay that has no line yet.
@@ -144,7 +146,10 @@ func (r *Relay) Add(c *Command) {
 	}
 
 	// Whatever comes behind a lone command has to wait for its reply.
-	if c.Taggable && now.Sub(r.pipelinedAt) > pipeliningLingers {
+	isLone := c.Taggable && now.Sub(r.pipelinedAt) > pipeliningLingers
+	if isLone || r.foresee(c) {
+		r.caching.lineThrough = c.serial
+		c.Cached = nil
 		r.alone = true
 		c.delayed = true
 		r.host.SendAlone(c)
@@ -177,7 +182,7 @@ func (r *Relay) WaitingSince() (since time.Time, patient bool) {
 func (r *Relay) dispatch() {
 	if !r.alone {
 		r.dropSettled()
-		for r.line.sent < len(r.queue) && r.send(r.queue[r.line.sent]) {
+		for r.line.sent < len(r.queue) && r.advance(r.queue[r.line.sent]) {
 		}
 	}
 	r.watchDeadlines()

@@ -117,6 +117,9 @@ func (c *Clock) Now() wire.Time {
 	}
 }
 
+// Mono is Now for a caller that needs no wall clock.
+func (c *Clock) Mono() time.Duration { return c.Now().Mono }
+
 func (c *Clock) reanchor() *anchor {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/sublease"
+)
+
+// A parent is a node, as the cache sees it. While the cache wants sub-leases from it, it has
+// one request on its way, or a timer for the next. Otherwise it costs nothing.
+type parent struct {
+	number   int
+	conn     *conn // the first to that node
+	isAsking atomic.Bool
+
+	// These belong to whoever has set isAsking.
+	timer   *time.Timer
+	asked   sublease.Request
+	askedAt time.Time
+	command Command
+	grant   sublease.Grant
+}
+
+func newParent(number int, cn *conn) *parent {
+	p := &parent{number: number, conn: cn}
+	p.timer = time.AfterFunc(time.Hour, p.ask)
+	p.timer.Stop()
+	return p
+}
+
+// rouse follows each miss.
+func (p *parent) rouse() {
+	if p.isAsking.Load() || !p.conn.client.cache.IsAwake(p.number) {
+		return
+	}
+	if p.isAsking.CompareAndSwap(false, true) {
+		p.ask()
+	}
+}
+
+func (p *parent) ask() {
+	c := p.conn.client
+	if c.closed.Load() || !c.cache.IsAwake(p.number) {
+		p.isAsking.Store(false)
+		return
+	}
+	var hits uint64
+	p.asked, hits = c.cache.Ask(p.number)
+	p.askedAt = time.Now()
+	var room [32]byte
+	p.command.Reset("SUBLEASE").Add(p.asked.Cursor.Append(room[:0]))
+	p.command.Add(strconv.AppendUint(room[:0], hits, 10))
+	p.command.effect = reads
+
+	k := c.newCall(context.Background(), &p.command, p)
+	k.isRenewal = true
+	k.home = p.conn
+	k.spell(&p.command)
+	k.dispatch(p.conn)
+	p.conn.flush()
+}
+
+// Handle takes the answer to ask.
+func (p *parent) Handle(reply Reply, err error) {
+	c := p.conn.client
+	if err == nil {
+		err = p.grant.Parse(reply.Bytes)
+	}
+	if err == nil {
+		c.cache.Granted(p.number, p.asked, &p.grant)
+	} else {
+		p.grant.Refusal = "a request for a sub-lease has failed: " + err.Error()
+		c.cache.NoteAnswer(p.number, p.grant.Refusal)
+	}
+	p.timer.Reset(p.grant.Interval() - time.Since(p.askedAt))
+}

@@ -1,0 +1,209 @@
+package cache
+
+import (
+	"bytes"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/cpu"
+)
+
+// The least and the most that a Memory can have.
+const (
+	MinSize = 1 << 20
+	MaxSize = 64 << 30
+)
+
+const (
+	segmentSize = wordSize << offsetBits
+
+	// indexShare is the most that the index takes for each entry.
+	indexShare = 32
+
+	// Garbage is collected once the segments take this many times what is live, and some slack.
+	maxBloat = 3
+	slack    = 4 * segmentSize
+
+	// maxRescues bounds the segments whose entries one fill may copy.
+	maxRescues = 4
+)
+
+// Memory holds the entries of any number of caches, within one limit. It is safe for concurrent use.
+//
+// It is a log. Entries are appended to the newest segment, and never change. So a read takes no lock, writes
+// nothing, and needs no second look at what it has found. Segments are plain bytes, which the garbage collector
+// does not scan. It frees one when the last read has let go of it, however long that read was paused.
+//
+// Room is made at the old end. Entries that were read since they were written are copied to the new end,
+// and the others go. So a scan does not push out the hot keys.
+type Memory struct {
+	now      func() time.Duration
+	limit    int64
+	segments []atomic.Pointer[segment] // by the low bits of their numbers
+	index    index
+
+	_            cpu.CacheLinePad
+	mu           sync.Mutex
+	oldest, next uint64 // numbers of segments
+	filled       int    // bytes of the newest
+	used         int64  // by the segments, and the index's share of their entries
+	live         int64  // the same for the entries that have links
+	owners       uint32
+	serials      uint64
+}
+
+type segment struct {
+	number uint64 // as links have it
+	data   []byte
+}
+
+// NewMemory takes memory only as it fills. The limit is brought within MinSize and MaxSize.
+// The clock must run through suspend.
+func NewMemory(limit int64, now func() time.Duration) *Memory {
+	limit = min(max(limit, MinSize), MaxSize)
+	m := &Memory{now: now, limit: limit, oldest: 1, next: 1, filled: segmentSize}
+	m.segments = make([]atomic.Pointer[segment], 2<<bits.Len64(uint64(limit/segmentSize)))
+	m.index.init()
+	return m
+}
+
+// Used returns how many bytes are in use.
+func (m *Memory) Used() int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.used
+}
+
+func (m *Memory) placeOf(segment uint64) *atomic.Pointer[segment] {
+	return &m.segments[segment&uint64(len(m.segments)-1)]
+}
+
+// follow returns nil if the link's segment has gone since the link was loaded.
+func (m *Memory) follow(k link) entry {
+	s := m.placeOf(k.segment()).Load()
+	if s == nil || s.number != k.segment() {
+		return nil
+	}
+	return s.data[k.offset():]
+}
+
+// search returns an entry, its link and that link's cell. All are zero if there is none.
+func (m *Memory) search(i id, name []byte) (entry, link, *cell) {
+	for _, b := range m.index.bucketsOf(i.label) {
+		for n := range b {
+			k := b[n].load()
+			if k.label() != i.label || k == 0 {
+				continue
+			}
+			e := m.follow(k)
+			if e != nil && e.id() == i && bytes.Equal(e.name(), name) {
+				return e, k, &b[n]
+			}
+		}
+	}
+	return nil, 0, nil
+}
+
+// find is search for a read, which gives the entry a second life.
+func (m *Memory) find(i id, name []byte) entry {
+	e, k, c := m.search(i, name)
+	if e != nil {
+		c.noteRead(k)
+	}
+	return e
+}
+
+// The methods below need the lock.
+
+// put replaces any entry with that id and name. It leaves out one that would take much of the memory.
+func (m *Memory) put(i id, name []byte, c contents) {
+	if _, _, old := m.search(i, name); old != nil {
+		m.unlink(old)
+	}
+	size := sizeOfEntry(len(name), len(c.reply))
+	if int64(size) > m.limit/16 {
+		return
+	}
+	m.makeRoom(size)
+	e, k := m.extend(i.label, size)
+	e.write(i, name, c)
+	m.live += weightOf(e)
+	if displaced := m.index.add(k); displaced != 0 {
+		m.live -= weightOf(m.follow(displaced))
+	}
+}
+
+func weightOf(e entry) int64 { return int64(e.size() + indexShare) }
+
+// drop removes all of an owner's entries that have a label.
+func (m *Memory) drop(owner uint32, l label) {
+	for _, b := range m.index.bucketsOf(l) {
+		for n := range b {
+			k := b[n].load()
+			if k.label() != l || k == 0 {
+				continue
+			}
+			if m.follow(k).id().owner == owner {
+				m.unlink(&b[n])
+			}
+		}
+	}
+}
+
+func (m *Memory) unlink(c *cell) {
+	m.live -= weightOf(m.follow(c.load()))
+	m.index.remove(c)
+}
+
+// extend returns room for an entry at the log's end, and the link that will lead there.
+func (m *Memory) extend(l label, size int) (entry, link) {
+	if m.filled+size > segmentSize {
+		s := &segment{number: m.next & segmentMask, data: make([]byte, max(segmentSize, size))}
+		m.placeOf(m.next).Store(s)
+		m.next++
+		m.filled = 0
+		m.used += int64(len(s.data))
+	}
+	k := newLink(l, m.next-1, m.filled)
+	m.filled += size
+	m.used += indexShare
+	return m.follow(k)[:size], k
+}
+
+func (m *Memory) makeRoom(size int) {
+	needed := int64(max(segmentSize, size) + indexShare)
+	for rescues := maxRescues; m.used+needed > m.limit; rescues-- {
+		m.retireOldest(func(k link) bool { return rescues > 0 && k&wasRead != 0 })
+	}
+	if m.used > maxBloat*m.live+slack+needed && m.next-m.oldest > 1 {
+		m.retireOldest(func(link) bool { return true })
+	}
+}
+
+// retireOldest frees a segment, and copies the entries that deserve it to the log's end.
+func (m *Memory) retireOldest(deserves func(link) bool) {
+	s := m.placeOf(m.oldest).Load()
+	for offset := 0; offset+headerSize <= len(s.data); {
+		e := entry(s.data[offset:])
+		if e.id().owner == 0 {
+			break // The rest was never used.
+		}
+		_, k, c := m.search(e.id(), e.name())
+		switch {
+		case c == nil, k&^wasRead != newLink(e.id().label, s.number, offset): // It was dropped or replaced.
+		case deserves(k):
+			moved, to := m.extend(k.label(), e.size())
+			copy(moved, e)
+			c.store(to)
+		default:
+			m.unlink(c)
+		}
+		offset += e.size()
+		m.used -= indexShare
+	}
+	m.placeOf(m.oldest).Store(nil)
+	m.oldest++
+	m.used -= int64(len(s.data))
+}

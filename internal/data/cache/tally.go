@@ -1,0 +1,42 @@
+package cache
+
+import (
+	"math/bits"
+	"runtime"
+	"sync"
+	"sync/atomic"
+)
+
+// A tally has a counter for each parent. Cores that added to the same cache line would spend
+// longer on that than on the rest of a hit. So there are several rows of counters, and a core keeps to one.
+type tally struct {
+	counters []atomic.Uint64
+	width    uint // of a row, in whole cache lines
+	rowMask  uint
+}
+
+// rowNumbers gives each core the number that it had last time, as a rule.
+var (
+	lastRowNumber atomic.Uint32
+	rowNumbers    = sync.Pool{New: func() any { return new(uint(lastRowNumber.Add(1))) }}
+)
+
+func newTally(parents int) tally {
+	const perLine = 8
+	width := uint(parents+perLine-1) / perLine * perLine
+	rows := uint(2) << bits.Len(uint(runtime.GOMAXPROCS(0)))
+	return tally{counters: make([]atomic.Uint64, rows*width), width: width, rowMask: rows - 1}
+}
+
+func (t *tally) add(parent, n int) {
+	row := rowNumbers.Get().(*uint)
+	t.counters[*row&t.rowMask*t.width+uint(parent)].Add(uint64(n))
+	rowNumbers.Put(row)
+}
+
+func (t *tally) sum(parent int) (sum uint64) {
+	for i := uint(parent); i < uint(len(t.counters)); i += t.width {
+		sum += t.counters[i].Load()
+	}
+	return sum
+}
