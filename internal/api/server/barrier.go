@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/feed"
 	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -71,15 +73,11 @@ func (c *conn) endBarrierRead() {
 
 // passBarrier returns the barrier's reply.
 func (p *pending) passBarrier() ([]byte, error) {
-	type outcome struct {
-		reply []byte
-		err   error
-	}
-	s, passed := p.conn.server, make(chan outcome, 1)
-	s.options.Backend.Submit(p.owner.Meter(p.encoded), nil, func(reply []byte, err error) { passed <- outcome{reply, err} })
+	backend, barrier := p.conn.server.options.Backend, p.owner.Meter(kv.Barrier())
+	b := p.conn.share.barriers.join(func(done machine.Done) { backend.Submit(bytes.Clone(barrier), nil, done) })
 	select {
-	case o := <-passed:
-		return o.reply, o.err
+	case <-b.passed:
+		return b.reply, b.err
 	case <-p.wanted.Done():
 		return nil, context.Cause(p.wanted)
 	}

@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/perchdb/perch/internal/machine"
 )
 
 // entries sends an XREAD, and returns its reply without times or the framing of its fields.
@@ -76,5 +78,29 @@ func TestFollowersOfPrefixesGetEachOfTheirEntriesOnce(t *testing.T) {
 			}
 			c.send(fmt.Sprintf("XREAD BLOCK 0 STREAMS perch:log:%d: %d", step, last))
 		}
+	}
+}
+
+func TestReadsShareOnlyABarrierThatFollowsThemAll(t *testing.T) {
+	var all barriers
+	submitted := make(chan machine.Done, 2*maxBarriersInFlight)
+	submit := func(done machine.Done) { submitted <- done }
+	for range maxBarriersInFlight {
+		all.join(submit)
+	}
+	first, second := all.join(submit), all.join(submit)
+	if first != second || len(submitted) != maxBarriersInFlight {
+		t.Fatalf("%d barriers are in flight", len(submitted))
+	}
+	for range maxBarriersInFlight {
+		(<-submitted)([]byte("early"), nil)
+	}
+	done := <-submitted
+	if all.join(submit) == first {
+		t.Error("a read joined a barrier that was in flight")
+	}
+	done([]byte("shared"), nil)
+	if <-first.passed; string(first.reply) != "shared" {
+		t.Errorf("they got the reply %q", first.reply)
 	}
 }

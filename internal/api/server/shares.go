@@ -24,10 +24,11 @@ type share struct {
 	connections    int // under the server's mutex
 	maxConnections int
 
-	scans   scanTurns
-	cursors kv.Cursors // so that nobody can push out another's
-	fetches fetchQueue
-	held    heldRate
+	scans    scanTurns
+	cursors  kv.Cursors // so that nobody can push out another's
+	barriers barriers
+	fetches  fetchQueue
+	held     heldRate
 }
 
 // newShare returns one that may take all that the server has.

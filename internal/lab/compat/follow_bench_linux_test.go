@@ -51,7 +51,7 @@ func writeToPlayers(c *conn) {
 			player = (player + 1) % *followersFlag
 			commands = fmt.Appendf(commands, "TAGGED t SET player:%d:score %064d\r\n", player, player)
 		}
-		if _, err := c.Conn.Write(commands); err != nil {
+		if _, err := c.Write(commands); err != nil {
 			return
 		}
 	}
