@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/protocol/version"
 )
 
 func newInitCommand() *cobra.Command {
@@ -16,6 +17,12 @@ If it is interrupted, run it again with the same nodes in the file.`,
 		Args: cobra.NoArgs,
 	}
 	return withAdmin(cmd, func(c *admin.Client, _ []string) error {
-		return announce(cmd, c.Init(cmd.Context()), "The cluster is formed, and takes writes.")
+		err := c.Init(cmd.Context())
+		if err == nil && version.Build.Newest > 0 { // A new cluster has no release to go back to.
+			if _, err := c.Upgrade(cmd.Context()); err != nil {
+				cmd.PrintErrln("Newer features stay off until you run perch upgrade:", err)
+			}
+		}
+		return announce(cmd, err, "The cluster is formed, and takes writes.")
 	})
 }

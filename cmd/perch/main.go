@@ -72,6 +72,7 @@ func newRootCommand() *cobra.Command {
 		newCertsCommand(),
 		newUserCommand(),
 		newRecoverCommand(),
+		newUpgradeCommand(),
 		newImportCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),

@@ -9,6 +9,7 @@ import (
 	"github.com/perchdb/perch/internal/data/backup"
 	"github.com/perchdb/perch/internal/data/store"
 	"github.com/perchdb/perch/internal/peer/transport"
+	"github.com/perchdb/perch/internal/protocol/version"
 )
 
 func newVersionCommand() *cobra.Command {
@@ -17,8 +18,8 @@ func newVersionCommand() *cobra.Command {
 		Short: "Print the version",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return announce(cmd, nil, "perch %s (peer format %d, disk format %d, backup format %d, %s, %s/%s)",
-				admin.Version(), transport.Version, store.Format, backup.Format, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			return announce(cmd, nil, "perch %s (%v, peer format %d, disk format %d, backup format %d, %s, %s/%s)",
+				admin.Version(), version.Build, transport.Version, store.Format, backup.Format, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 		},
 	}
 }

@@ -16,7 +16,7 @@ import (
 var ErrForked = errors.New("this node's data has forked from that of a majority of voters")
 
 func (r *Replica) chosenLog() wire.ChosenLog {
-	return wire.ChosenLog{Era: r.lead.Ballot.Era, Through: r.chosen.slot, Lineage: r.chosen.lineage, Milestones: r.chosen.milestones}
+	return wire.ChosenLog{Era: r.lead.Ballot.Era, Through: r.chosen.slot, Lineage: r.chosen.lineage, Milestones: r.chosen.milestones, Level: r.chosen.levels.Active}
 }
 
 func (r *Replica) ownLog() fork.Log {

@@ -8,6 +8,7 @@ import (
 	"github.com/perchdb/perch/internal/protocol/removal"
 	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/signature"
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -35,6 +36,7 @@ type ledger struct {
 	milestones lineage.Milestones
 	signatures signature.Book
 	membersAt  wire.Slot // as in wire.Checkpoint
+	levels     wire.Levels
 
 	// tenures are not saved. Unless the members have never changed, all begin at the checkpoint.
 	tenures roster.Tenures
@@ -51,6 +53,7 @@ func newLedger(c *wire.Checkpoint) ledger {
 	l.removed = removal.List{Names: c.Removed, Final: c.RemovedForGood}
 	l.milestones = c.Milestones
 	l.signatures = c.Signatures
+	l.levels = c.Levels
 	if c.Version > 0 {
 		l.membersAt = cmp.Or(c.MembersAt, c.Slot)
 		l.tenures = l.tenures.After(c.Slot, &roster.View{}, l.view)
@@ -68,6 +71,7 @@ func (l *ledger) apply(e *wire.Entry) bool {
 	inSequence := known && w.Seq == last+1
 	if inSequence {
 		l.sessions[w.Origin] = w.Seq
+		l.levels = version.After(l.levels, w, l.view.Members)
 	}
 	if view := l.view.WithMembership(w); view != l.view {
 		l.formerRegions = formerRegions(l.formerRegions, l.view, view)
@@ -111,6 +115,7 @@ func (l *ledger) setView(view *roster.View) {
 		}
 	}
 	l.view, l.sessions = view, sessions
+	l.levels = version.WithMembers(l.levels, view.Members)
 }
 
 func (l *ledger) checkpoint(cluster uint64, ballot wire.Ballot) *wire.Checkpoint {
@@ -119,7 +124,7 @@ func (l *ledger) checkpoint(cluster uint64, ballot wire.Ballot) *wire.Checkpoint
 		Version: l.view.Version, Members: l.view.Members, Roster: l.view.Ranges,
 		FormerRegions: l.formerRegions, Removed: l.removed.Names, RemovedForGood: l.removed.Final,
 		MembersAt: l.membersAt, Milestones: l.milestones, Signatures: l.signatures,
-		Source: l.source,
+		Source: l.source, Levels: l.levels,
 	}
 	for _, m := range l.view.Members {
 		if seq := l.sessions[m.Incarnation]; seq != 0 {

@@ -49,6 +49,7 @@ var (
 // a write even after giving up on its answer, or none behind it could apply.
 type origin struct {
 	self     wire.Incarnation
+	levels   *wire.Levels // as of the last slot chosen
 	lastSeq  uint64
 	unchosen []*proposal // consecutive, and ending at lastSeq
 	sent     int         // how many of those went to the present leader

@@ -102,6 +102,7 @@ func (o *origin) number(p *proposal) {
 	o.lastSeq++
 	p.write.Origin = o.self
 	p.write.Seq = o.lastSeq
+	p.write.Level = o.levels.Active // R29
 	o.unchosen = append(o.unchosen, p)
 	o.waiting = append(o.waiting, p)
 }

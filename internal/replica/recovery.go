@@ -17,7 +17,7 @@ import (
 // Its data is good. The host must start a new incarnation on it.
 var ErrStartOver = errors.New("a recovery sealed this node and failed, and the cluster has gone on")
 
-// An order to recover holds for this long after the command saw the node. So a command that was
+// An order to recover or to upgrade holds for this long after the command saw the node. So a command that was
 // interrupted, or gave up, cannot take a step much later.
 const orderSpan = 10 * time.Second
 
@@ -28,11 +28,15 @@ type Moment struct {
 	Mono        time.Duration    `json:"mono,string"`
 }
 
+func (seen Moment) isStale(self wire.Incarnation, now time.Duration) bool {
+	return seen.Incarnation != self || seen.Mono+orderSpan <= now
+}
+
 // Recover carries out one of the orders of `perch recover` (R14). The order quotes the Moment of the
 // status on which it was based. The status shows when its step is done.
 func (r *Replica) Recover(seen Moment, order recovery.Order) error {
 	r.readClock()
-	if seen.Incarnation != r.self.Incarnation || seen.Mono+orderSpan <= r.now.Mono {
+	if seen.isStale(r.self.Incarnation, r.now.Mono) {
 		return errors.New("the order to recover came too late, or was meant for an earlier process")
 	}
 	if r.stopped() {

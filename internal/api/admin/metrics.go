@@ -44,6 +44,8 @@ type scrape chan<- prometheus.Metric
 func (s scrape) protocol(v View) {
 	r := v.Replica
 	s.gauge("build_info", "Always 1.", 1, "version", Version())
+	s.gauge("feature_level", "The cluster's feature level.", float64(r.Level))
+	s.gauge("build_feature_level", "The newest feature level that this node's build has.", float64(r.Build.Newest))
 	s.gauge("ready", "Whether /readyz answers 200.", bit(v.waiting() == ""))
 	s.gauge("lease_held", "Whether this node holds a lease.", bit(v.Leased))
 	s.gauge("is_leader", "Whether this node orders writes.", bit(r.Leader == r.Node))

@@ -9,6 +9,7 @@ import (
 	"github.com/perchdb/perch/internal/data/backup"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -39,8 +40,12 @@ func ParseStaging(n Node, body []byte, h backup.Header) (wire.Checkpoint, error)
 	if o.Backup != backupName(h) {
 		return wire.Checkpoint{}, errors.New("that is not the backup that the order names: has the file been replaced?")
 	}
+	if err := version.Build.Check("the backup", h.Level); err != nil {
+		return wire.Checkpoint{}, err
+	}
 	view := roster.New(0, members, roster.Default())
 	first := wire.Checkpoint{Cluster: o.ID, Members: view.Members, Roster: view.Ranges}
+	first.Levels.Active = h.Level
 	for _, node := range h.Removed {
 		if _, isFounder := view.Member(node); !isFounder {
 			first.Removed = append(first.Removed, node)

@@ -29,6 +29,7 @@ const (
 	verbAdd     verb = "add"
 	verbPromote verb = "promote"
 	verbRemove  verb = "remove"
+	verbUpgrade verb = "upgrade"
 )
 
 // These answers say what became of an order that did not succeed. Any other
@@ -45,7 +46,7 @@ type order struct {
 	// Base, with ID, is the version of the membership that a change of it was meant for.
 	Base uint64 `json:"base,omitempty"`
 
-	// Seen is when the command last saw the node that it tells to recover.
+	// Seen is when the command last saw the node that it tells to recover or to upgrade.
 	Seen     replica.Moment `json:"seen,omitzero"`
 	Recovery recovery.Order `json:"recovery,omitzero"`
 
@@ -55,6 +56,7 @@ type order struct {
 	Prefix     []byte        `json:"prefix,omitempty"`
 	Responders []string      `json:"responders,omitempty"`
 	Budget     time.Duration `json:"budget,omitempty"`
+	Level      wire.Level    `json:"level,omitempty"`
 
 	// share is the prefix that the order's user administers. The node sets it.
 	share string
@@ -73,6 +75,8 @@ func (o order) operation(v verb, n Node) (Operation, error) {
 		return afterListening(func(r *replica.Replica) error { return n.StartFromBackup(r, o.ID) }), nil
 	case verbRecover:
 		return func(r *replica.Replica, done machine.Done) { done(nil, r.Recover(o.Seen, o.Recovery)) }, nil
+	case verbUpgrade:
+		return func(r *replica.Replica, done machine.Done) { replica.RaiseLevel(r, o.Seen, o.Level, done) }, nil
 	case verbLead:
 		return func(r *replica.Replica, done machine.Done) { done(nil, r.MoveLeader(node)) }, nil
 	case verbPin:

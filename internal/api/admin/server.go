@@ -81,7 +81,8 @@ type View struct {
 	Expires         time.Time // its certificate, if it has one
 	Traffic         map[wire.NodeID]transport.Traffic
 	SetAside        []store.SetAside
-	StrayVoters     []string // see NodeStatus
+	StrayVoters     []string   // see NodeStatus
+	LevelInUse      wire.Level // by its state machine
 }
 
 // Usage is the work that a node has done, and the room that it takes.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/perchdb/perch/internal/data/store"
 	"github.com/perchdb/perch/internal/protocol/recovery"
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 	"github.com/perchdb/perch/internal/sys/config"
@@ -24,6 +25,11 @@ type NodeStatus struct {
 	Cluster   string `json:"cluster"`
 	ClusterID uint64 `json:"cluster_id,string"` // zero while the node is empty
 	Version   string `json:"version"`
+
+	// Build is the feature levels that the node has, and Level is the cluster's. LevelInUse follows that a moment later (R29).
+	Build      version.Range `json:"build_levels"`
+	Level      wire.Level    `json:"level"`
+	LevelInUse wire.Level    `json:"level_in_use"`
 
 	// Moment is when the node gave this account. An order to recover quotes it.
 	Moment replica.Moment `json:"moment"`
@@ -167,6 +173,9 @@ func describe(v View) NodeStatus {
 		Received: r.Received, Accepted: r.Accepted, Chosen: r.Chosen, Highest: r.Highest, Released: r.Released, Saved: r.Saved,
 	}
 	s.Moment = r.Moment
+	s.Build = r.Build
+	s.Level = r.Level
+	s.LevelInUse = v.LevelInUse
 	s.Recovery = r.Recovery
 	if r.Lead.Ballot.Era != 0 || r.Recovery.Tail != nil {
 		s.Lineage = r.Lineage

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // Survey is the cluster as its nodes describe it.
@@ -23,6 +25,8 @@ type Survey struct {
 	// Roster unless the leader answers.
 	Members []Member `json:"members"`
 	Roster  []Range  `json:"roster"`
+
+	Level wire.Level `json:"level"` // the feature level, from the same node as Members
 
 	// Warning says what the loss of one region would do, unless those members would go on without it.
 	Warning string `json:"warning,omitempty"`
@@ -60,6 +64,7 @@ func summarize(cluster string, nodes []NodeStatus) *Survey {
 	}
 	s.Members, s.Roster = s.foremost.Members, s.foremost.Roster
 	s.Warning = placementWarning(s.Members)
+	s.Level = s.foremost.Level
 	voters, followers := s.voters(), map[string]int{}
 	for _, voter := range voters {
 		n := s.node(voter)
@@ -182,6 +187,9 @@ func (s *Survey) Print(w io.Writer) error {
 		rows = append(rows, nil, []string{"Warning: " + s.Warning + "."})
 	}
 	rows = append(rows, s.strayVoterRows()...)
+	if note := s.upgradeNote(); note != "" {
+		rows = append(rows, nil, []string{"Note: " + note + "."})
+	}
 	if s.foremost != nil {
 		rows = append(append(rows, nil), s.rosterRows()...)
 	}

@@ -218,6 +218,9 @@ func (c *conn) next() *request {
 // take answers the next request or makes it pending. Only a guest can fail to.
 func (c *conn) take(r *request) (taken bool) {
 	c.ending = r.last
+	if r.err == nil && r.command != nil {
+		r.err = c.server.options.Machine.CheckLevel(r.command)
+	}
 	if c.screened {
 		c.screen(r)
 		c.noteScreened(r)

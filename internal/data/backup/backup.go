@@ -56,6 +56,9 @@ type Header struct {
 	Position uint64    `json:"position"`
 	Hash     string    `json:"hash"`
 
+	// Level is the cluster's feature level as of Slot (R29).
+	Level wire.Level `json:"level,omitempty"`
+
 	// Estimate is roughly the size of the chunks, uncompressed.
 	Estimate int64 `json:"estimate"`
 

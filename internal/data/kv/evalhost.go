@@ -12,6 +12,7 @@ import (
 	"github.com/perchdb/perch/internal/data/script"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/roster"
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/access"
 )
 
@@ -172,6 +173,9 @@ func (h *scriptHost) runCalled(words [][]byte) error {
 
 func (h *scriptHost) resolve(words [][]byte) (*Command, error) {
 	command := lookupCalled(words[0])
+	if command != nil && !command.existsAt(wire.Level(h.scripts.level.Load())) {
+		command = nil // as in an older build (R29)
+	}
 	if command != nil && !command.isCallable() {
 		return nil, errCalledForbidden
 	}

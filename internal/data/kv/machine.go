@@ -158,6 +158,7 @@ func (m *Machine) Reload() {
 	m.scripts.clock.load(m.state)
 	m.scripts.budgets = loadScriptBudgets(m.state)
 	m.masters.load(m.state)
+	m.loadLevel()
 	m.deadlines = loadDeadlines(m.state)
 	m.largeHeaders.clear()
 	m.stream = loadStream(m.state)
@@ -202,6 +203,8 @@ func (m *Machine) parse(command []byte) staged {
 		return m.parseTick(command)
 	case form == formForget && size == numberSize:
 		return &forget{machine: m, through: wire.Slot(numberOf(command))}
+	case form == formLevel && size == numberSize:
+		return levelOp{machine: m, level: wire.Level(numberOf(command))}
 	case form == formTrim && size == numberSize:
 		return trim{stream: &m.stream, before: numberOf(command)}
 	}

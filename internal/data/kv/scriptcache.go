@@ -33,6 +33,7 @@ type scripts struct {
 	budgets   scriptBudgets
 	compiled  script.Cache
 	localRuns atomic.Uint64
+	level     atomic.Uint32 // see Machine.Level; it says which commands a script may call
 }
 
 // A scriptCache has the sources that EVALSHA can name. It is replicated state, like the keys.

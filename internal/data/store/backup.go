@@ -44,7 +44,7 @@ func (s *Store) WriteBackup(ctx context.Context, conn io.ReadWriter, head func(m
 		h := backup.Header{
 			DiskFormat: Format, Cluster: s.options.Cluster, Node: s.options.Node,
 			Taken: time.Now().UTC(), Slot: checkpoint.Slot, Estimate: state.estimateSize(),
-			Removed: checkpoint.Removed,
+			Removed: checkpoint.Removed, Level: checkpoint.Levels.Active,
 		}
 		h.Position, h.Hash = head(frozen{s, snapshot})
 		w, err := backup.NewWriter(conn, h)

@@ -24,8 +24,8 @@ var ErrDamaged = errors.New("the data is damaged")
 // returns ErrDamaged.
 var ErrCondemned = errors.New("the next start will set this data aside")
 
-// Format is raised whenever an older binary could misread a folder or a backup. That includes
-// every new form of log entry, which an older binary would skip without a word.
+// Format is that of a folder or a backup. Opening a folder raises it, which shuts out older binaries at
+// once. A change that leaves the way back open is a feature level instead: see package version.
 const Format = 6
 
 // oldestFormat is the first release's. Opening such a folder raises it to Format.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/perchdb/perch/internal/peer/codec"
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -25,8 +26,12 @@ func (s *Store) aimBoot() error {
 	return err
 }
 
-// redo brings the state up to the checkpoint of Boot.
+// redo brings the state up to the checkpoint of Boot, if this build can read all of that.
 func (s *Store) redo() error {
+	// R29. This is no damage, so it must not be diagnosed: the data would be set aside.
+	if err := version.Build.CheckSaved("the data folder", s.boot.Checkpoint, s.boot.Entries); err != nil {
+		return err
+	}
 	state := s.view.Load().state
 	from, to := state.latest.Load(), s.boot.Checkpoint
 	if from == to {

@@ -325,6 +325,9 @@ func (s *store) restoreIfStaged() {
 		p.world.probes["snapshot installed"]++
 		return nil
 	})
+	if p.stopsIfTooOld(err) {
+		return
+	}
 	if err != nil {
 		p.world.Failf("%s could not restore a snapshot: %v", p.node, err)
 	}

@@ -18,6 +18,12 @@ type Node struct {
 	Name   wire.NodeID
 	Region string
 
+	// Build is the feature levels of the binary on the machine. Each start reads it anew.
+	Build Build
+
+	// TooOld is why its last process stopped or could not start, if that was for its build (R29).
+	TooOld error
+
 	// MaxClockOffset is what the node's own cluster file says. Each start reads it anew.
 	MaxClockOffset time.Duration
 
@@ -128,7 +134,7 @@ func (n *Node) Serving() bool { return n.Leased() && n.Status().Ready }
 
 // Start starts a new incarnation on what the disk holds.
 func (n *Node) Start() {
-	if !n.Up() {
+	if !n.Up() && n.readsItsDisk() {
 		n.ordered = map[wire.Slot]bool{}
 		n.process = newProcess(n)
 		n.process.flushSoon()

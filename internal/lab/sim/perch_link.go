@@ -147,7 +147,7 @@ type adminNode struct {
 func (a adminNode) View() admin.View {
 	p := a.process
 	status := p.replica.Status()
-	return admin.View{Cluster: clusterName, Region: p.node.Region, Replica: &status, Leased: p.gate.Leased(p.clock())}
+	return admin.View{Cluster: clusterName, Region: p.node.Region, Replica: &status, Leased: p.gate.Leased(p.clock()), LevelInUse: p.machine.Level()}
 }
 
 func (a adminNode) StartFromBackup(_ *replica.Replica, cluster uint64) error {

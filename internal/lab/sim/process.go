@@ -33,6 +33,7 @@ type process struct {
 	calledAt    time.Duration // when it last had a message from the cluster that the ledger follows; zero if never
 	origin      time.Duration // what Mono would have read when the run began
 	fileVoters  []wire.NodeID // as it read them at its start
+	build       Build
 	replica     *replica.Replica
 	inbox       *inbox.Inbox
 	draining    bool // the inbox
@@ -123,9 +124,12 @@ func newProcess(n *Node) *process {
 	p.machine.Once = w.options.Once
 	p.dice = sample.Dice(^p.incarnation)
 	p.fileVoters = n.fileVoters()
+	p.build = n.Build
 	p.inbox = inbox.New(inboxBytes, queue.NewBell())
 	p.replica = replica.New(replica.Config{
 		Self:           wire.Peer{Node: n.Name, Incarnation: p.incarnation},
+		Build:          n.Build,
+		LevelCommand:   p.machine.LevelCommand,
 		MaxClockOffset: n.MaxClockOffset,
 		TimeDaemon:     p.timeDaemon(),
 		InFile:         inFile(n.File),
@@ -310,6 +314,9 @@ func (p *process) flush() {
 }
 
 func (p *process) halt(reason error) {
+	if p.stopsIfTooOld(reason) {
+		return
+	}
 	if errors.Is(reason, replica.ErrStartOver) {
 		p.world.probes["started over after a failed recovery"]++
 		p.node.Crash()

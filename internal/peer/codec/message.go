@@ -130,6 +130,7 @@ func (s *Stream) remember(r *wire.Report) *wire.Report {
 func (s *Stream) packLog(p *pb.Message, log wire.ChosenLog) {
 	p.Era = uint64(log.Era)
 	p.Chosen = uint64(log.Through)
+	p.Level = uint32(log.Level)
 	p.LineageAsBefore = repeats(log.Lineage, s.lineage)
 	if !p.LineageAsBefore {
 		p.Lineage = each(log.Lineage, packRun)
@@ -149,7 +150,7 @@ func (s *Stream) unpackLog(p *pb.Message) wire.ChosenLog {
 	if !p.MilestonesAsBefore {
 		s.milestones = each(p.Milestones, unpackRun)
 	}
-	return wire.ChosenLog{Era: wire.Era(p.Era), Through: wire.Slot(p.Chosen), Lineage: s.lineage, Milestones: s.milestones}
+	return wire.ChosenLog{Era: wire.Era(p.Era), Through: wire.Slot(p.Chosen), Lineage: s.lineage, Milestones: s.milestones, Level: wire.Level(p.Level)}
 }
 
 func repeats[T comparable](list, last []T) bool { return len(list) > 0 && slices.Equal(list, last) }

@@ -114,6 +114,9 @@ func packWrites(writes []wire.Write) []*pb.Write {
 // packWrite fills p and returns it.
 func packWrite(p *pb.Write, w *wire.Write) *pb.Write {
 	p.Origin, p.Seq, p.Command = uint64(w.Origin), w.Seq, w.Command
+	p.Level = uint32(w.Level)
+	p.Offer = uint32(w.Offer)
+	p.Raise = uint32(w.Raise)
 	if c := w.Roster; c != nil {
 		p.Roster = &pb.RosterChange{
 			Start: []byte(c.Start), End: []byte(c.End),
@@ -135,6 +138,9 @@ func packWrite(p *pb.Write, w *wire.Write) *pb.Write {
 
 func unpackWrite(p *pb.Write) wire.Write {
 	w := wire.Write{Origin: wire.Incarnation(p.GetOrigin()), Seq: p.GetSeq(), Command: orNil(p.GetCommand())}
+	w.Level = wire.Level(p.GetLevel())
+	w.Offer = wire.Level(p.GetOffer())
+	w.Raise = wire.Level(p.GetRaise())
 	if c := p.GetRoster(); c != nil {
 		w.Roster = &wire.RosterChange{
 			Start: string(c.Start), End: string(c.End),
@@ -184,6 +190,10 @@ func packCheckpoint(c *wire.Checkpoint) *pb.Checkpoint {
 		Changes:    c.Changes,
 		Removed:    each(c.Removed, func(node wire.NodeID) string { return string(node) }),
 		Source:     string(c.Source),
+		Level:      uint32(c.Levels.Active),
+		Offers: each(c.Levels.Offers, func(o wire.Offer) *pb.Offer {
+			return &pb.Offer{Origin: uint64(o.Origin), Level: uint32(o.Level)}
+		}),
 	}
 }
 
@@ -203,6 +213,9 @@ func unpackCheckpoint(p *pb.Checkpoint) *wire.Checkpoint {
 		Milestones: each(p.Milestones, unpackRun),
 		Changes:    p.Changes,
 		Source:     wire.NodeID(p.Source),
+		Levels: wire.Levels{Active: wire.Level(p.Level), Offers: each(p.Offers, func(o *pb.Offer) wire.Offer {
+			return wire.Offer{Origin: wire.Incarnation(o.Origin), Level: wire.Level(o.Level)}
+		})},
 	}
 }
 

@@ -5,11 +5,12 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-// Version numbers the format of everything that follows the handshake, and the meaning of log
-// entries: nodes that could get different results from one log must refuse each other.
+// Version numbers the format of everything that follows the handshake. Nodes of different versions refuse each
+// other, so to raise it stops every cluster that upgrades. Add a feature level instead: see package version.
 // Version 6 was used by builds that were never released.
 const Version = 9
 
@@ -26,6 +27,9 @@ type hello struct {
 	From    wire.NodeID `json:"from"`
 	To      wire.NodeID `json:"to"`
 	Lane    wire.Lane   `json:"lane"`
+
+	// Levels are those of the dialler's build. The log says which of them is in use (R29).
+	Levels version.Range `json:"levels,omitzero"`
 
 	// Address lets a node be answered by peers that know nothing of it.
 	Address string `json:"address"`
@@ -62,7 +66,7 @@ func (t *Transport) hello(to wire.NodeID, lane wire.Lane) hello {
 	unstarted := t.opts.Unstarted != nil && t.opts.Unstarted()
 	h := hello{
 		Version: Version, Cluster: t.opts.Cluster, From: t.opts.Self, To: to, Lane: lane,
-		Address: t.opts.Addresses[t.opts.Self], Unstarted: unstarted,
+		Address: t.opts.Addresses[t.opts.Self], Unstarted: unstarted, Levels: version.Build,
 	}
 	if t.opts.Datagrams != nil {
 		h.Region = t.opts.Region
@@ -80,6 +84,8 @@ func (t *Transport) judge(h hello) refusal {
 	switch self := t.opts.Self; {
 	case h.Version != Version:
 		why = fmt.Sprintf("%q speaks version %d of the peer format and %q speaks version %d: upgrade the older node", h.From, h.Version, self, Version)
+	case !h.Levels.Overlaps(version.Build):
+		why = fmt.Sprintf("%q has %v and %q has %v: upgrade by way of a release between the two", h.From, h.Levels, self, version.Build)
 	case h.Cluster != t.opts.Cluster:
 		why = fmt.Sprintf("%q is of cluster %q and %q is of cluster %q: correct the peer addresses in the cluster file", h.From, h.Cluster, self, t.opts.Cluster)
 	case h.To != self:

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -97,6 +98,7 @@ func TestOnlyAStartedNodeOfTheClusterCountsAsRefused(t *testing.T) {
 		"another name":    {nil, hello{Version: Version, Cluster: "test", From: "a", To: "c"}, 1},
 		"another version": {nil, hello{Version: Version - 1, Cluster: "test", From: "a", To: "b"}, 1},
 		"welcome":         {nil, hello{Version: Version, Cluster: "test", From: "a", To: "b"}, 0},
+		"a newer build":   {nil, hello{Version: Version, Levels: version.Range{Newest: 99}, Cluster: "test", From: "a", To: "b"}, 0},
 		"another cluster": {nil, hello{Version: Version, Cluster: "other", From: "a", To: "c"}, 0},
 		"unstarted":       {nil, hello{Version: Version, Cluster: "test", From: "a", To: "c", Unstarted: true}, 0},
 		"no certificate":  {closed{}, hello{Version: Version, Cluster: "test", From: "a", To: "c"}, 0},

@@ -17,6 +17,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/perchdb/perch/internal/peer/codec"
+	"github.com/perchdb/perch/internal/protocol/version"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
@@ -239,6 +240,7 @@ func TestRefusals(t *testing.T) {
 		"upgrade the older node": {Version: Version + 1, Cluster: "test", From: "a", To: "b", Lane: 0},
 		`cluster "other"`:        {Version: Version, Cluster: "other", From: "a", To: "b", Lane: 0},
 		`reached "b"`:            {Version: Version, Cluster: "test", From: "a", To: "c", Lane: 0},
+		"a release between":      {Version: Version, Levels: version.Range{Oldest: version.Build.Newest + 1, Newest: 99}, Cluster: "test", From: "a", To: "b"},
 		"no lane 9":              {Version: Version, Cluster: "test", From: "a", To: "b", Lane: 9},
 		"credentials":            {Version: Version, Cluster: "test", From: "c", To: "b", Lane: 0},
 	} {

@@ -34,6 +34,8 @@ type ChosenLog struct {
 	Lineage []Run
 
 	Milestones []Run // see lineage.Milestones
+
+	Level Level // R29
 }
 
 // Outcome is what came of a log, through a slot (R21).
@@ -69,17 +71,24 @@ func (m *Message) LastHop(self NodeID) NodeID {
 	return ""
 }
 
+// Entries returns the slots of the log that m carries.
+func (m *Message) Entries() []Entry {
+	switch b := m.Body.(type) {
+	case *Append:
+		return b.Entries
+	case *Promise:
+		return b.Entries
+	case *Page:
+		return b.Entries
+	}
+	return nil
+}
+
 // Weight is roughly the memory that m keeps alive.
 func (m *Message) Weight() int {
 	weight := 256 + 40*len(m.Omitted)
-	var entries []Entry
+	entries := m.Entries()
 	switch b := m.Body.(type) {
-	case *Append:
-		entries = b.Entries
-	case *Promise:
-		entries = b.Entries
-	case *Page:
-		entries = b.Entries
 	case *Submit:
 		for i := range b.Writes {
 			weight += b.Writes[i].Size()

@@ -205,7 +205,12 @@ type Write struct {
 	Origin Incarnation
 	Seq    uint64
 
+	// Level is the feature level that Origin had seen chosen (R29).
+	Level Level
+
 	// A write with an origin and none of these asks the voters for an audit (R21).
+	Offer     Level  // the newest that Origin's build has
+	Raise     Level  // to switch on, if every member has offered it
 	Command   []byte // for the state machine: one command, or a batch (R26)
 	Roster    *RosterChange
 	Members   *MemberChange
@@ -343,6 +348,8 @@ type Checkpoint struct {
 
 	Milestones []Run       // see lineage.Milestones
 	Signatures []Signature // see signature.Book
+
+	Levels Levels // R29
 }
 
 // Vote is what an acceptor must remember besides its log.

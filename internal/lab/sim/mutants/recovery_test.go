@@ -71,11 +71,11 @@ var recoveryMutants = []mutant{
 		{"recovery.Seal.Obey", ` && o.Attempt == s.attempt`, ``},
 	}},
 	{"R14/order_names_its_process", "sim.TestR14LateOrderToRecoverSealsNobody/later_process", wrongAnswer, []patch{
-		{"replica.Replica.Recover", `seen.Incarnation != r.self.Incarnation || seen.Mono+orderSpan <= r.now.Mono`, `false`},
+		{"replica.Replica.Recover", `seen.isStale(r.self.Incarnation, r.now.Mono)`, `false`},
 		{"recovery.Seal.seal", `!slices.Contains(o.Founders, s.self)`, `slices.Contains(o.Founders, wire.Peer{})`},
 	}},
 	{"R14/order_is_dated", "sim.TestR14OrdersLapse", wrongAnswer, []patch{
-		{"replica.Replica.Recover", `orderSpan`, `time.Hour`},
+		{"replica.Moment.isStale", `orderSpan`, `time.Hour`},
 	}},
 	{"R14/running_majority_is_not_sealed", "sim.TestR14RecoverIsRefusedWhileAMajorityRuns", wrongAnswer, []patch{
 		{"replica.Replica.Recover", `r.hearsJoinedMajority()`, `false`},

@@ -371,6 +371,9 @@ type Write struct {
 	Members       *MemberChange          `protobuf:"bytes,5,opt,name=members,proto3" json:"members,omitempty"`
 	Join          *Join                  `protobuf:"bytes,6,opt,name=join,proto3" json:"join,omitempty"`
 	Signature     *Signature             `protobuf:"bytes,70,opt,name=signature,proto3" json:"signature,omitempty"`
+	Level         uint32                 `protobuf:"varint,13,opt,name=level,proto3" json:"level,omitempty"`
+	Offer         uint32                 `protobuf:"varint,110,opt,name=offer,proto3" json:"offer,omitempty"`
+	Raise         uint32                 `protobuf:"varint,111,opt,name=raise,proto3" json:"raise,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +455,27 @@ func (x *Write) GetSignature() *Signature {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *Write) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *Write) GetOffer() uint32 {
+	if x != nil {
+		return x.Offer
+	}
+	return 0
+}
+
+func (x *Write) GetRaise() uint32 {
+	if x != nil {
+		return x.Raise
+	}
+	return 0
 }
 
 type RosterChange struct {
@@ -945,6 +969,8 @@ type Checkpoint struct {
 	MembersAt       uint64                 `protobuf:"varint,71,opt,name=members_at,json=membersAt,proto3" json:"members_at,omitempty"`
 	Signatures      []*Signature           `protobuf:"bytes,72,rep,name=signatures,proto3" json:"signatures,omitempty"`
 	Milestones      []*Run                 `protobuf:"bytes,73,rep,name=milestones,proto3" json:"milestones,omitempty"`
+	Level           uint32                 `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`
+	Offers          []*Offer               `protobuf:"bytes,111,rep,name=offers,proto3" json:"offers,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1098,6 +1124,72 @@ func (x *Checkpoint) GetMilestones() []*Run {
 	return nil
 }
 
+func (x *Checkpoint) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetOffers() []*Offer {
+	if x != nil {
+		return x.Offers
+	}
+	return nil
+}
+
+type Offer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        uint64                 `protobuf:"fixed64,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	Level         uint32                 `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Offer) Reset() {
+	*x = Offer{}
+	mi := &file_perch_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Offer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Offer) ProtoMessage() {}
+
+func (x *Offer) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Offer.ProtoReflect.Descriptor instead.
+func (*Offer) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Offer) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *Offer) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
 type Run struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
@@ -1109,7 +1201,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_perch_proto_msgTypes[13]
+	mi := &file_perch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1213,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[13]
+	mi := &file_perch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1226,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{13}
+	return file_perch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Run) GetFirst() uint64 {
@@ -1170,7 +1262,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_perch_proto_msgTypes[14]
+	mi := &file_perch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1274,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[14]
+	mi := &file_perch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1287,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{14}
+	return file_perch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Range) GetStart() []byte {
@@ -1236,7 +1328,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_perch_proto_msgTypes[15]
+	mi := &file_perch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1340,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[15]
+	mi := &file_perch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1353,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{15}
+	return file_perch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Session) GetOrigin() uint64 {
@@ -1292,6 +1384,7 @@ type Message struct {
 	LineageAsBefore    bool                   `protobuf:"varint,43,opt,name=lineage_as_before,json=lineageAsBefore,proto3" json:"lineage_as_before,omitempty"` // on this connection
 	Milestones         []*Run                 `protobuf:"bytes,72,rep,name=milestones,proto3" json:"milestones,omitempty"`
 	MilestonesAsBefore bool                   `protobuf:"varint,73,opt,name=milestones_as_before,json=milestonesAsBefore,proto3" json:"milestones_as_before,omitempty"`
+	Level              uint32                 `protobuf:"varint,110,opt,name=level,proto3" json:"level,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Report
@@ -1322,7 +1415,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_perch_proto_msgTypes[16]
+	mi := &file_perch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1427,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[16]
+	mi := &file_perch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1440,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{16}
+	return file_perch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Message) GetCluster() uint64 {
@@ -1432,6 +1525,13 @@ func (x *Message) GetMilestonesAsBefore() bool {
 		return x.MilestonesAsBefore
 	}
 	return false
+}
+
+func (x *Message) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 func (x *Message) GetBody() isMessage_Body {
@@ -1787,7 +1887,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_perch_proto_msgTypes[17]
+	mi := &file_perch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1899,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[17]
+	mi := &file_perch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1912,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{17}
+	return file_perch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Report) GetSeq() uint64 {
@@ -1966,7 +2066,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_perch_proto_msgTypes[18]
+	mi := &file_perch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2078,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[18]
+	mi := &file_perch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2091,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{18}
+	return file_perch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Survey) GetLinks() []*Link {
@@ -2075,7 +2175,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_perch_proto_msgTypes[19]
+	mi := &file_perch_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2187,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[19]
+	mi := &file_perch_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2200,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{19}
+	return file_perch_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Link) GetTo() string {
@@ -2139,7 +2239,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_perch_proto_msgTypes[20]
+	mi := &file_perch_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2251,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[20]
+	mi := &file_perch_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2264,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{20}
+	return file_perch_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Renew) GetSent() int64 {
@@ -2243,7 +2343,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_perch_proto_msgTypes[21]
+	mi := &file_perch_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2355,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[21]
+	mi := &file_perch_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2368,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{21}
+	return file_perch_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Grant) GetHolder() uint64 {
@@ -2419,7 +2519,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_perch_proto_msgTypes[22]
+	mi := &file_perch_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2531,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[22]
+	mi := &file_perch_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2544,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{22}
+	return file_perch_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Promise) GetBallot() *Ballot {
@@ -2510,7 +2610,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_perch_proto_msgTypes[23]
+	mi := &file_perch_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2622,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[23]
+	mi := &file_perch_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2635,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{23}
+	return file_perch_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Append) GetLead() *Lead {
@@ -2593,7 +2693,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_perch_proto_msgTypes[24]
+	mi := &file_perch_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2705,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[24]
+	mi := &file_perch_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2718,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{24}
+	return file_perch_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Fetch) GetAttempt() uint64 {
@@ -2668,7 +2768,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_perch_proto_msgTypes[25]
+	mi := &file_perch_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2780,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[25]
+	mi := &file_perch_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2793,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{25}
+	return file_perch_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Page) GetAttempt() uint64 {
@@ -2735,7 +2835,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2847,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2860,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{26}
+	return file_perch_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Rewind) GetBallot() *Ballot {
@@ -2795,7 +2895,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2807,7 +2907,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +2920,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{27}
+	return file_perch_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Submit) GetWrites() []*Write {
@@ -2854,7 +2954,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_perch_proto_msgTypes[28]
+	mi := &file_perch_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2966,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[28]
+	mi := &file_perch_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +2979,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{28}
+	return file_perch_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Probe) GetAt() int64 {
@@ -2909,7 +3009,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +3021,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +3034,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{29}
+	return file_perch_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Echo) GetLead() *Lead {
@@ -2990,7 +3090,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_perch_proto_msgTypes[30]
+	mi := &file_perch_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3002,7 +3102,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[30]
+	mi := &file_perch_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3015,7 +3115,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{30}
+	return file_perch_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Listing) GetVersion() uint64 {
@@ -3098,7 +3198,7 @@ type Distance struct {
 
 func (x *Distance) Reset() {
 	*x = Distance{}
-	mi := &file_perch_proto_msgTypes[31]
+	mi := &file_perch_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3210,7 @@ func (x *Distance) String() string {
 func (*Distance) ProtoMessage() {}
 
 func (x *Distance) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[31]
+	mi := &file_perch_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3223,7 @@ func (x *Distance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Distance.ProtoReflect.Descriptor instead.
 func (*Distance) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{31}
+	return file_perch_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Distance) GetRegion() string {
@@ -3151,7 +3251,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_perch_proto_msgTypes[32]
+	mi := &file_perch_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3263,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[32]
+	mi := &file_perch_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3276,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{32}
+	return file_perch_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Proof) GetSignatures() []*Signature {
@@ -3211,7 +3311,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_perch_proto_msgTypes[33]
+	mi := &file_perch_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3223,7 +3323,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[33]
+	mi := &file_perch_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3236,7 +3336,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{33}
+	return file_perch_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Stop) GetSlot() uint64 {
@@ -3270,7 +3370,7 @@ type Omission struct {
 
 func (x *Omission) Reset() {
 	*x = Omission{}
-	mi := &file_perch_proto_msgTypes[34]
+	mi := &file_perch_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3382,7 @@ func (x *Omission) String() string {
 func (*Omission) ProtoMessage() {}
 
 func (x *Omission) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[34]
+	mi := &file_perch_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3395,7 @@ func (x *Omission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omission.ProtoReflect.Descriptor instead.
 func (*Omission) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{34}
+	return file_perch_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Omission) GetIndex() uint32 {
@@ -3321,7 +3421,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_perch_proto_msgTypes[35]
+	mi := &file_perch_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3333,7 +3433,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[35]
+	mi := &file_perch_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3346,7 +3446,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{35}
+	return file_perch_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Parcel) GetBody() []byte {
@@ -3365,7 +3465,7 @@ type ParcelHeld struct {
 
 func (x *ParcelHeld) Reset() {
 	*x = ParcelHeld{}
-	mi := &file_perch_proto_msgTypes[36]
+	mi := &file_perch_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3477,7 @@ func (x *ParcelHeld) String() string {
 func (*ParcelHeld) ProtoMessage() {}
 
 func (x *ParcelHeld) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[36]
+	mi := &file_perch_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3490,7 @@ func (x *ParcelHeld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParcelHeld.ProtoReflect.Descriptor instead.
 func (*ParcelHeld) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{36}
+	return file_perch_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ParcelHeld) GetDigest() []byte {
@@ -3411,7 +3511,7 @@ type Sounding struct {
 
 func (x *Sounding) Reset() {
 	*x = Sounding{}
-	mi := &file_perch_proto_msgTypes[37]
+	mi := &file_perch_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3423,7 +3523,7 @@ func (x *Sounding) String() string {
 func (*Sounding) ProtoMessage() {}
 
 func (x *Sounding) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[37]
+	mi := &file_perch_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3436,7 +3536,7 @@ func (x *Sounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sounding.ProtoReflect.Descriptor instead.
 func (*Sounding) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{37}
+	return file_perch_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Sounding) GetSent() int64 {
@@ -3470,7 +3570,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_perch_proto_msgTypes[38]
+	mi := &file_perch_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3482,7 +3582,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[38]
+	mi := &file_perch_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,7 +3595,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{38}
+	return file_perch_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Query) GetId() uint64 {
@@ -3524,7 +3624,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_perch_proto_msgTypes[39]
+	mi := &file_perch_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3536,7 +3636,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[39]
+	mi := &file_perch_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3549,7 +3649,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{39}
+	return file_perch_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Answer) GetAsker() uint64 {
@@ -3592,7 +3692,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_perch_proto_msgTypes[40]
+	mi := &file_perch_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3604,7 +3704,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[40]
+	mi := &file_perch_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3617,7 +3717,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{40}
+	return file_perch_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Traffic) GetPeriod() int64 {
@@ -3658,7 +3758,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_perch_proto_msgTypes[41]
+	mi := &file_perch_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3670,7 +3770,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[41]
+	mi := &file_perch_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3683,7 +3783,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{41}
+	return file_perch_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Sample) GetKeys() [][]byte {
@@ -3729,7 +3829,7 @@ const file_perch_proto_rawDesc = "" +
 	"\vclock_bound\x18\x06 \x01(\x03R\n" +
 	"clockBound\x12\x1b\n" +
 	"\ttrue_time\x18\a \x01(\bR\btrueTime\x12\x16\n" +
-	"\x06author\x18\b \x01(\x06R\x06authorJ\x04\b\x05\x10\x06J\x04\b\f\x10\r\"\xf8\x01\n" +
+	"\x06author\x18\b \x01(\x06R\x06authorJ\x04\b\x05\x10\x06J\x04\b\f\x10\r\"\xba\x02\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -3737,7 +3837,10 @@ const file_perch_proto_rawDesc = "" +
 	"\x06roster\x18\x04 \x01(\v2\x13.perch.RosterChangeR\x06roster\x12-\n" +
 	"\amembers\x18\x05 \x01(\v2\x13.perch.MemberChangeR\amembers\x12\x1f\n" +
 	"\x04join\x18\x06 \x01(\v2\v.perch.JoinR\x04join\x12.\n" +
-	"\tsignature\x18F \x01(\v2\x10.perch.SignatureR\tsignature\"\xd0\x01\n" +
+	"\tsignature\x18F \x01(\v2\x10.perch.SignatureR\tsignature\x12\x14\n" +
+	"\x05level\x18\r \x01(\rR\x05level\x12\x14\n" +
+	"\x05offer\x18n \x01(\rR\x05offer\x12\x14\n" +
+	"\x05raise\x18o \x01(\rR\x05raise\"\xd0\x01\n" +
 	"\fRosterChange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1e\n" +
@@ -3778,7 +3881,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06chosen\x18\x04 \x01(\x04R\x06chosen\x12\x18\n" +
 	"\aattempt\x18\n" +
 	" \x01(\x04R\aattempt\x12\x16\n" +
-	"\x06sealed\x18\v \x01(\bR\x06sealedJ\x04\b\x05\x10\x06\"\xf6\x04\n" +
+	"\x06sealed\x18\v \x01(\bR\x06sealedJ\x04\b\x05\x10\x06\"\xb2\x05\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
@@ -3804,7 +3907,12 @@ const file_perch_proto_rawDesc = "" +
 	"\n" +
 	"milestones\x18I \x03(\v2\n" +
 	".perch.RunR\n" +
-	"milestonesJ\x04\b\x14\x10\x15\"K\n" +
+	"milestones\x12\x14\n" +
+	"\x05level\x18n \x01(\rR\x05level\x12$\n" +
+	"\x06offers\x18o \x03(\v2\f.perch.OfferR\x06offersJ\x04\b\x14\x10\x15\"5\n" +
+	"\x05Offer\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x14\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\"K\n" +
 	"\x03Run\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\x06R\x06author\x12\x16\n" +
@@ -3818,7 +3926,8 @@ const file_perch_proto_rawDesc = "" +
 	"\x06budget\x18\x04 \x01(\x03R\x06budget\"3\n" +
 	"\aSession\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xea\t\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\x80\n" +
+	"\n" +
 	"\aMessage\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1f\n" +
 	"\x04from\x18\x02 \x01(\v2\v.perch.PeerR\x04from\x12\x0e\n" +
@@ -3835,7 +3944,8 @@ const file_perch_proto_rawDesc = "" +
 	"milestones\x18H \x03(\v2\n" +
 	".perch.RunR\n" +
 	"milestones\x120\n" +
-	"\x14milestones_as_before\x18I \x01(\bR\x12milestonesAsBefore\x12'\n" +
+	"\x14milestones_as_before\x18I \x01(\bR\x12milestonesAsBefore\x12\x14\n" +
+	"\x05level\x18n \x01(\rR\x05level\x12'\n" +
 	"\x06report\x18\x05 \x01(\v2\r.perch.ReportH\x00R\x06report\x12'\n" +
 	"\x06survey\x18\x06 \x01(\v2\r.perch.SurveyH\x00R\x06survey\x12$\n" +
 	"\x05renew\x18\a \x01(\v2\f.perch.RenewH\x00R\x05renew\x12$\n" +
@@ -4049,7 +4159,7 @@ func file_perch_proto_rawDescGZIP() []byte {
 	return file_perch_proto_rawDescData
 }
 
-var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_perch_proto_goTypes = []any{
 	(*Peer)(nil),         // 0: perch.Peer
 	(*Ballot)(nil),       // 1: perch.Ballot
@@ -4064,35 +4174,36 @@ var file_perch_proto_goTypes = []any{
 	(*Signature)(nil),    // 10: perch.Signature
 	(*Vote)(nil),         // 11: perch.Vote
 	(*Checkpoint)(nil),   // 12: perch.Checkpoint
-	(*Run)(nil),          // 13: perch.Run
-	(*Range)(nil),        // 14: perch.Range
-	(*Session)(nil),      // 15: perch.Session
-	(*Message)(nil),      // 16: perch.Message
-	(*Report)(nil),       // 17: perch.Report
-	(*Survey)(nil),       // 18: perch.Survey
-	(*Link)(nil),         // 19: perch.Link
-	(*Renew)(nil),        // 20: perch.Renew
-	(*Grant)(nil),        // 21: perch.Grant
-	(*Promise)(nil),      // 22: perch.Promise
-	(*Append)(nil),       // 23: perch.Append
-	(*Fetch)(nil),        // 24: perch.Fetch
-	(*Page)(nil),         // 25: perch.Page
-	(*Rewind)(nil),       // 26: perch.Rewind
-	(*Submit)(nil),       // 27: perch.Submit
-	(*Probe)(nil),        // 28: perch.Probe
-	(*Echo)(nil),         // 29: perch.Echo
-	(*Listing)(nil),      // 30: perch.Listing
-	(*Distance)(nil),     // 31: perch.Distance
-	(*Proof)(nil),        // 32: perch.Proof
-	(*Stop)(nil),         // 33: perch.Stop
-	(*Omission)(nil),     // 34: perch.Omission
-	(*Parcel)(nil),       // 35: perch.Parcel
-	(*ParcelHeld)(nil),   // 36: perch.ParcelHeld
-	(*Sounding)(nil),     // 37: perch.Sounding
-	(*Query)(nil),        // 38: perch.Query
-	(*Answer)(nil),       // 39: perch.Answer
-	(*Traffic)(nil),      // 40: perch.Traffic
-	(*Sample)(nil),       // 41: perch.Sample
+	(*Offer)(nil),        // 13: perch.Offer
+	(*Run)(nil),          // 14: perch.Run
+	(*Range)(nil),        // 15: perch.Range
+	(*Session)(nil),      // 16: perch.Session
+	(*Message)(nil),      // 17: perch.Message
+	(*Report)(nil),       // 18: perch.Report
+	(*Survey)(nil),       // 19: perch.Survey
+	(*Link)(nil),         // 20: perch.Link
+	(*Renew)(nil),        // 21: perch.Renew
+	(*Grant)(nil),        // 22: perch.Grant
+	(*Promise)(nil),      // 23: perch.Promise
+	(*Append)(nil),       // 24: perch.Append
+	(*Fetch)(nil),        // 25: perch.Fetch
+	(*Page)(nil),         // 26: perch.Page
+	(*Rewind)(nil),       // 27: perch.Rewind
+	(*Submit)(nil),       // 28: perch.Submit
+	(*Probe)(nil),        // 29: perch.Probe
+	(*Echo)(nil),         // 30: perch.Echo
+	(*Listing)(nil),      // 31: perch.Listing
+	(*Distance)(nil),     // 32: perch.Distance
+	(*Proof)(nil),        // 33: perch.Proof
+	(*Stop)(nil),         // 34: perch.Stop
+	(*Omission)(nil),     // 35: perch.Omission
+	(*Parcel)(nil),       // 36: perch.Parcel
+	(*ParcelHeld)(nil),   // 37: perch.ParcelHeld
+	(*Sounding)(nil),     // 38: perch.Sounding
+	(*Query)(nil),        // 39: perch.Query
+	(*Answer)(nil),       // 40: perch.Answer
+	(*Traffic)(nil),      // 41: perch.Traffic
+	(*Sample)(nil),       // 42: perch.Sample
 }
 var file_perch_proto_depIdxs = []int32{
 	1,  // 0: perch.Lead.ballot:type_name -> perch.Ballot
@@ -4108,63 +4219,64 @@ var file_perch_proto_depIdxs = []int32{
 	0,  // 10: perch.Join.peer:type_name -> perch.Peer
 	1,  // 11: perch.Vote.promised:type_name -> perch.Ballot
 	8,  // 12: perch.Checkpoint.members:type_name -> perch.Member
-	14, // 13: perch.Checkpoint.roster:type_name -> perch.Range
-	15, // 14: perch.Checkpoint.sessions:type_name -> perch.Session
+	15, // 13: perch.Checkpoint.roster:type_name -> perch.Range
+	16, // 14: perch.Checkpoint.sessions:type_name -> perch.Session
 	1,  // 15: perch.Checkpoint.ballot:type_name -> perch.Ballot
-	13, // 16: perch.Checkpoint.lineage:type_name -> perch.Run
+	14, // 16: perch.Checkpoint.lineage:type_name -> perch.Run
 	8,  // 17: perch.Checkpoint.former_addresses:type_name -> perch.Member
 	10, // 18: perch.Checkpoint.signatures:type_name -> perch.Signature
-	13, // 19: perch.Checkpoint.milestones:type_name -> perch.Run
-	0,  // 20: perch.Message.from:type_name -> perch.Peer
-	34, // 21: perch.Message.omitted:type_name -> perch.Omission
-	13, // 22: perch.Message.lineage:type_name -> perch.Run
-	13, // 23: perch.Message.milestones:type_name -> perch.Run
-	17, // 24: perch.Message.report:type_name -> perch.Report
-	18, // 25: perch.Message.survey:type_name -> perch.Survey
-	20, // 26: perch.Message.renew:type_name -> perch.Renew
-	21, // 27: perch.Message.grant:type_name -> perch.Grant
-	22, // 28: perch.Message.promise:type_name -> perch.Promise
-	23, // 29: perch.Message.append:type_name -> perch.Append
-	26, // 30: perch.Message.rewind:type_name -> perch.Rewind
-	27, // 31: perch.Message.submit:type_name -> perch.Submit
-	29, // 32: perch.Message.echo:type_name -> perch.Echo
-	38, // 33: perch.Message.query:type_name -> perch.Query
-	39, // 34: perch.Message.answer:type_name -> perch.Answer
-	40, // 35: perch.Message.traffic:type_name -> perch.Traffic
-	17, // 36: perch.Message.brief_report:type_name -> perch.Report
-	37, // 37: perch.Message.sounding:type_name -> perch.Sounding
-	32, // 38: perch.Message.proof:type_name -> perch.Proof
-	33, // 39: perch.Message.stop:type_name -> perch.Stop
-	30, // 40: perch.Message.listing:type_name -> perch.Listing
-	24, // 41: perch.Message.fetch:type_name -> perch.Fetch
-	25, // 42: perch.Message.page:type_name -> perch.Page
-	35, // 43: perch.Message.parcel:type_name -> perch.Parcel
-	36, // 44: perch.Message.parcel_held:type_name -> perch.ParcelHeld
-	2,  // 45: perch.Report.lead:type_name -> perch.Lead
-	0,  // 46: perch.Report.owes:type_name -> perch.Peer
-	0,  // 47: perch.Report.gathered:type_name -> perch.Peer
-	19, // 48: perch.Survey.links:type_name -> perch.Link
-	1,  // 49: perch.Promise.ballot:type_name -> perch.Ballot
-	4,  // 50: perch.Promise.entries:type_name -> perch.Entry
-	2,  // 51: perch.Append.lead:type_name -> perch.Lead
-	4,  // 52: perch.Append.entries:type_name -> perch.Entry
-	4,  // 53: perch.Page.entries:type_name -> perch.Entry
-	1,  // 54: perch.Rewind.ballot:type_name -> perch.Ballot
-	5,  // 55: perch.Submit.writes:type_name -> perch.Write
-	28, // 56: perch.Submit.probe:type_name -> perch.Probe
-	2,  // 57: perch.Echo.lead:type_name -> perch.Lead
-	28, // 58: perch.Echo.probe:type_name -> perch.Probe
-	31, // 59: perch.Listing.distances:type_name -> perch.Distance
-	10, // 60: perch.Proof.signatures:type_name -> perch.Signature
-	10, // 61: perch.Stop.signature:type_name -> perch.Signature
-	41, // 62: perch.Traffic.local:type_name -> perch.Sample
-	41, // 63: perch.Traffic.forwarded:type_name -> perch.Sample
-	41, // 64: perch.Traffic.writes:type_name -> perch.Sample
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	14, // 19: perch.Checkpoint.milestones:type_name -> perch.Run
+	13, // 20: perch.Checkpoint.offers:type_name -> perch.Offer
+	0,  // 21: perch.Message.from:type_name -> perch.Peer
+	35, // 22: perch.Message.omitted:type_name -> perch.Omission
+	14, // 23: perch.Message.lineage:type_name -> perch.Run
+	14, // 24: perch.Message.milestones:type_name -> perch.Run
+	18, // 25: perch.Message.report:type_name -> perch.Report
+	19, // 26: perch.Message.survey:type_name -> perch.Survey
+	21, // 27: perch.Message.renew:type_name -> perch.Renew
+	22, // 28: perch.Message.grant:type_name -> perch.Grant
+	23, // 29: perch.Message.promise:type_name -> perch.Promise
+	24, // 30: perch.Message.append:type_name -> perch.Append
+	27, // 31: perch.Message.rewind:type_name -> perch.Rewind
+	28, // 32: perch.Message.submit:type_name -> perch.Submit
+	30, // 33: perch.Message.echo:type_name -> perch.Echo
+	39, // 34: perch.Message.query:type_name -> perch.Query
+	40, // 35: perch.Message.answer:type_name -> perch.Answer
+	41, // 36: perch.Message.traffic:type_name -> perch.Traffic
+	18, // 37: perch.Message.brief_report:type_name -> perch.Report
+	38, // 38: perch.Message.sounding:type_name -> perch.Sounding
+	33, // 39: perch.Message.proof:type_name -> perch.Proof
+	34, // 40: perch.Message.stop:type_name -> perch.Stop
+	31, // 41: perch.Message.listing:type_name -> perch.Listing
+	25, // 42: perch.Message.fetch:type_name -> perch.Fetch
+	26, // 43: perch.Message.page:type_name -> perch.Page
+	36, // 44: perch.Message.parcel:type_name -> perch.Parcel
+	37, // 45: perch.Message.parcel_held:type_name -> perch.ParcelHeld
+	2,  // 46: perch.Report.lead:type_name -> perch.Lead
+	0,  // 47: perch.Report.owes:type_name -> perch.Peer
+	0,  // 48: perch.Report.gathered:type_name -> perch.Peer
+	20, // 49: perch.Survey.links:type_name -> perch.Link
+	1,  // 50: perch.Promise.ballot:type_name -> perch.Ballot
+	4,  // 51: perch.Promise.entries:type_name -> perch.Entry
+	2,  // 52: perch.Append.lead:type_name -> perch.Lead
+	4,  // 53: perch.Append.entries:type_name -> perch.Entry
+	4,  // 54: perch.Page.entries:type_name -> perch.Entry
+	1,  // 55: perch.Rewind.ballot:type_name -> perch.Ballot
+	5,  // 56: perch.Submit.writes:type_name -> perch.Write
+	29, // 57: perch.Submit.probe:type_name -> perch.Probe
+	2,  // 58: perch.Echo.lead:type_name -> perch.Lead
+	29, // 59: perch.Echo.probe:type_name -> perch.Probe
+	32, // 60: perch.Listing.distances:type_name -> perch.Distance
+	10, // 61: perch.Proof.signatures:type_name -> perch.Signature
+	10, // 62: perch.Stop.signature:type_name -> perch.Signature
+	42, // 63: perch.Traffic.local:type_name -> perch.Sample
+	42, // 64: perch.Traffic.forwarded:type_name -> perch.Sample
+	42, // 65: perch.Traffic.writes:type_name -> perch.Sample
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_perch_proto_init() }
@@ -4172,7 +4284,7 @@ func file_perch_proto_init() {
 	if File_perch_proto != nil {
 		return
 	}
-	file_perch_proto_msgTypes[16].OneofWrappers = []any{
+	file_perch_proto_msgTypes[17].OneofWrappers = []any{
 		(*Message_Report)(nil),
 		(*Message_Survey)(nil),
 		(*Message_Renew)(nil),
@@ -4201,7 +4313,7 @@ func file_perch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_proto_rawDesc), len(file_perch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

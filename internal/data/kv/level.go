@@ -1,0 +1,76 @@
+package kv
+
+import (
+	"fmt"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/version"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// The machine has its own copy of the cluster's feature level (R29), which a command sets. So a feature
+// starts at the same command on every node, and again whenever the log is replayed.
+//
+//	formLevel | level:64
+const formLevel byte = 0x7e
+
+// recordLevel is numbered by the level. The highest counts.
+const recordLevel byte = 'V'
+
+// commandLevels gives the feature level that has added a command. Any other command is of level 0.
+var commandLevels = map[string]wire.Level{}
+
+// Level returns the feature level of the next command to run. Any goroutine may call it.
+func (m *Machine) Level() wire.Level { return wire.Level(m.scripts.level.Load()) }
+
+// LevelCommand returns the command that brings the machine to a level, or nil if it is there. Any goroutine may call it.
+func (m *Machine) LevelCommand(level wire.Level) []byte {
+	if level <= m.Level() {
+		return nil
+	}
+	return appendNumber(nil, formLevel, uint64(level))
+}
+
+// CheckLevel refuses a command that is not switched on yet. Such a command must stay out of the log, since
+// older builds would not run it. Any goroutine may call it.
+func (m *Machine) CheckLevel(command *Command) error {
+	if version.Build.Newest == 0 {
+		return nil
+	}
+	return command.checkLevel(m.Level())
+}
+
+func (c *Command) checkLevel(level wire.Level) error {
+	if c.existsAt(level) {
+		return nil
+	}
+	return fmt.Errorf("ERR unknown command '%s': it needs feature level %d, which `perch upgrade` switches on", c.Name, commandLevels[c.Name])
+}
+
+func (c *Command) existsAt(level wire.Level) bool {
+	return level >= version.Build.Newest || level >= commandLevels[c.Name]
+}
+
+func (m *Machine) loadLevel() {
+	var level uint64
+	scanRecords(m.state, recordLevel, 0, func(n uint64, _ []byte) bool {
+		level = n
+		return true
+	})
+	m.scripts.level.Store(uint32(level))
+}
+
+type levelOp struct {
+	inert
+	machine *Machine
+	level   wire.Level
+}
+
+func (o levelOp) Settle(changes []machine.Mutation) []machine.Mutation {
+	m := o.machine
+	if o.level <= m.Level() {
+		return changes
+	}
+	m.scripts.level.Store(uint32(o.level))
+	return append(changes, m.record(recordLevel, uint64(o.level), []byte{1}))
+}

@@ -1,0 +1,97 @@
+// Package version lets a cluster change builds one node at a time (R29).
+//
+// Every node must get the same result from the same log. So a release that adds a command, a form
+// of entry, a message or a record on disk gives it the next feature level, and keeps it switched off.
+// Until the cluster's level is raised, the new build sends and saves only what the old one would,
+// and any node can go back.
+//
+//  1. A process whose build has more than the cluster's level says so in the log: an offer.
+//  2. The operator runs `perch upgrade`, which puts a raise in the log. Nothing else ever does,
+//     so the way back stays open for as long as the operator likes.
+//  3. The raise takes effect only if, at its slot, each member's present incarnation has offered
+//     that level. A restart voids an offer, since the new process may be of the old build.
+//  4. Every write, message and checkpoint names the level that its maker had seen chosen. A build
+//     that lacks that level stops, before it saves, passes on or runs any of it.
+//
+// Step 3 only keeps nodes running. Right answers rest on step 4, because a node can go back while a raise is in flight.
+//
+// To add a feature:
+//
+//   - Raise Build.Newest.
+//   - Let results depend on kv.Machine.Level, or on an entry's own Level, and never on the build.
+//   - Below that level, save and send nothing that the last release could misread. So leave
+//     store.Format and transport.Version as they are.
+//
+// See journal/rolling-upgrades.md.
+package version
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// Range is the feature levels at which a build can run.
+type Range struct {
+	Oldest wire.Level `json:"oldest"`
+	Newest wire.Level `json:"newest"`
+}
+
+// Build is this build's range.
+var Build = Range{Oldest: 0, Newest: 0}
+
+// ErrOldBuild stops a node that has met a feature level which it lacks. Its data is whole.
+var ErrOldBuild = errors.New("this build of perch is too old")
+
+func (r Range) String() string {
+	if r.Oldest == r.Newest {
+		return fmt.Sprint("feature level ", r.Newest)
+	}
+	return fmt.Sprintf("feature levels %d to %d", r.Oldest, r.Newest)
+}
+
+// Overlaps reports whether there is a level at which two builds can be in one cluster.
+func (r Range) Overlaps(other Range) bool {
+	return max(r.Oldest, other.Oldest) <= min(r.Newest, other.Newest)
+}
+
+// Check returns an ErrOldBuild if the build lacks the level of something, which it names.
+func (r Range) Check(what string, level wire.Level) error {
+	if level <= r.Newest {
+		return nil
+	}
+	return fmt.Errorf("%w: %s is at feature level %d, and this build has only %v; run a newer perch, since there is no way back after `perch upgrade`",
+		ErrOldBuild, what, level, r)
+}
+
+// CheckSaved is Check for a checkpoint, which may be nil, and the log beyond it.
+func (r Range) CheckSaved(what string, c *wire.Checkpoint, entries []wire.Entry) error {
+	level := levelOf(entries)
+	if c != nil {
+		level = max(level, c.Levels.Active)
+	}
+	return r.Check(what, level)
+}
+
+// CheckMessage is Check for a peer's message. A node can carry a write of a level that it
+// has not yet seen chosen, so the sender's own level is not enough.
+func (r Range) CheckMessage(m *wire.Message) error {
+	level := max(m.Log.Level, levelOf(m.Entries()))
+	if submit, ok := m.Body.(*wire.Submit); ok {
+		for i := range submit.Writes {
+			level = max(level, submit.Writes[i].Level)
+		}
+	}
+	if level <= r.Newest {
+		return nil
+	}
+	return r.Check("the cluster, as "+string(m.From.Node)+" has it,", level)
+}
+
+func levelOf(entries []wire.Entry) (level wire.Level) {
+	for i := range entries {
+		level = max(level, entries[i].Level)
+	}
+	return level
+}
