@@ -42,6 +42,9 @@ type Options struct {
 	// The cost to the client was not measured.
 	TLS *tls.Config
 
+	// CurrentTLS, if set, takes the place of TLS. It is asked for each connection, so the authority can change.
+	CurrentTLS func() *tls.Config
+
 	// RESP3 has the nodes reply in that version of the protocol. It is off because only Reply.Raw
 	// shows the difference. Set it to pass replies on to a client that speaks RESP3 (journal/edge.md).
 	RESP3 bool

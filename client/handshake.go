@@ -24,7 +24,11 @@ type nodeInfo struct {
 func (cn *conn) dial(ctx context.Context) (net.Conn, error) {
 	opts := &cn.client.opts
 	tcp.SystemNames.Prepare(ctx, cn.addr, opts.Addrs)
-	return tcp.Dialer{Timeout: dialTimeout, TLS: opts.TLS}.Dial(ctx, cn.addr)
+	dialer := tcp.Dialer{Timeout: dialTimeout, TLS: opts.TLS}
+	if opts.CurrentTLS != nil {
+		dialer.TLS = opts.CurrentTLS()
+	}
+	return dialer.Dial(ctx, cn.addr)
 }
 
 // A greeting is the first few commands on a connection, which go one at a time.

@@ -87,6 +87,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} does not reach {{ $labels.peer }} directly."}
 
+      - alert: PerchUDPBlocked
+        expr: perch_peer_udp_blocked == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Only TCP gets from {{ $labels.instance }} to {{ $labels.peer }}, so lost packets delay writes."}
+
       - alert: PerchLeaderFlapping
         expr: max by (job) (increase(perch_ballots_total[15m])) > 10
         labels: {severity: ticket}
@@ -135,6 +141,29 @@ groups:
         expr: increase(perch_failed_logins_total[10m]) > 100
         labels: {severity: ticket}
         annotations: {summary: "Clients of {{ $labels.instance }} keep giving wrong passwords."}
+
+      - alert: PerchFilesDiffer
+        expr: count by (job, part) (count by (job, part, digest) (perch_file_info)) > 1
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "The nodes of {{ $labels.job }} differ in their {{ $labels.part }}."}
+
+      - alert: PerchFilesNotInForce
+        expr: perch_files_in_force == 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "The cluster file or the certificates of {{ $labels.instance }} are bad, or have changed and are not in force."}
+
+      - alert: PerchUpgradeUnfinished
+        expr: max by (job) (perch_build_feature_level) > max by (job) (perch_feature_level)
+        for: 14d
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.job }} has had a new release for two weeks, and its features are still off."}
+
+      - alert: PerchCertificateAboutToExpire
+        expr: perch_certificate_expiry_timestamp_seconds - time() < 3 * 86400
+        labels: {severity: page}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 3 days."}
 
       - alert: PerchCertificateExpiring
         expr: perch_certificate_expiry_timestamp_seconds - time() < 30 * 86400

@@ -68,3 +68,23 @@ tests:
         exp_samples:
           - {labels: '{alertname="PerchDiskFilling"}', value: 1}
           - {labels: '{alertname="PerchDiskFull"}', value: 1}
+
+  - name: files that are being rolled out wake nobody, and lasting trouble brings tickets
+    interval: 1m
+    input_series:
+      - {series: 'perch_file_info{job="perch", instance="a", part="users", digest="new"}', values: "1x60"}
+      - {series: 'perch_file_info{job="perch", instance="b", part="users", digest="old"}', values: "1x60"}
+      - {series: 'perch_file_info{job="perch", instance="a", part="settings", digest="same"}', values: "1x60"}
+      - {series: 'perch_file_info{job="perch", instance="b", part="settings", digest="same"}', values: "1x60"}
+      - {series: 'perch_files_in_force{job="perch", instance="a"}', values: "1x60"}
+      - {series: 'perch_files_in_force{job="perch", instance="b"}', values: "0x60"}
+      - {series: 'perch_peer_udp_blocked{job="perch", instance="a", peer="b"}', values: "1x60"}
+      - {series: 'perch_peer_udp_blocked{job="perch", instance="b", peer="a"}', values: "1x3 0x57"}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 9m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="PerchFilesDiffer"}', value: 1}
+          - {labels: '{alertname="PerchFilesNotInForce"}', value: 1}
+          - {labels: '{alertname="PerchUDPBlocked"}', value: 1}

@@ -18,7 +18,8 @@ file names as certs. Run it again after adding a node: what exists is kept.
 A certificate names its node's hosts, so pass --renew if you have changed one.
 
 Each machine needs ca.crt, and its own node-NAME.crt and node-NAME.key. Clients
-need ca.crt. Keep ca.key away from them all.`,
+need ca.crt. Keep ca.key away from them all. A running node takes up new files
+on SIGHUP.`,
 		Args: cobra.NoArgs,
 	}
 	path := configFlag(cmd)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"math"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/perchdb/perch/internal/api/edge"
 	"github.com/perchdb/perch/internal/data/cache"
-	"github.com/perchdb/perch/internal/sys/certs"
 	"github.com/perchdb/perch/internal/sys/clock"
 	"github.com/perchdb/perch/internal/sys/config"
 	"github.com/perchdb/perch/internal/sys/logs"
@@ -46,7 +44,8 @@ linearizable all the same. It needs no cluster file and no disk.
 Applications log in to it as they would to a node.
 
 Name all the nodes of the application's region, and a few of the nearest others.
-On SIGTERM it answers the commands in flight, and then exits.`,
+On SIGTERM it answers the commands in flight, and then exits. SIGHUP reloads
+--ca, --cert and --key.`,
 		Example: "  perch edge --nodes use-1:6401,use-2:6401,use-3:6401,usw-1:6401 --ca ca.crt",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return e.run(cmd) },
@@ -140,20 +139,7 @@ func (e *edgeFlags) load() (err error) {
 	if err := e.makeCache(); err != nil {
 		return err
 	}
-	if e.authority != "" {
-		if e.NodeTLS, err = certs.Trust(e.authority); err != nil {
-			return err
-		}
-	}
-	if e.certificate == "" {
-		return nil
-	}
-	pair, err := tls.LoadX509KeyPair(e.certificate, e.key)
-	if err != nil {
-		return fmt.Errorf("cannot read --cert and --key: %w", err)
-	}
-	e.TLS = &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12}
-	return nil
+	return e.loadCertificates()
 }
 
 func (e *edgeFlags) makeCache() error {

@@ -23,7 +23,12 @@ func newUserCommand() *cobra.Command {
 		Short: "Print a [[user]] table for the cluster file, with a new password",
 		Long: `Print a [[user]] table for the cluster file. It holds only a hash of the password,
 which is drawn at random and shown once, on standard error. Each right includes
-the lesser ones, and the empty prefix stands for all keys.`,
+the lesser ones, and the empty prefix stands for all keys. A node takes up
+a changed file on SIGHUP.
+
+To change a password with no outage, put the line that --second-password prints
+into the user's table. Once all clients have the new password, make that line
+the user's password_hash.`,
 		Example: `  perch user root --admin "" >> cluster.toml
   perch user game --write ent: --write match: --read ban: >> cluster.toml
   perch user prometheus --monitor >> cluster.toml`,
@@ -38,6 +43,10 @@ the lesser ones, and the empty prefix stands for all keys.`,
 	// --password-stdin lets you choose the password; there is no gain to measure. It is off because guesses are cheap,
 	// so passwords are drawn at random (journal/security.md). Pass it if you already have a random one.
 	own := flags.Bool("password-stdin", false, "read the password from standard input instead")
+	second := flags.Bool("second-password", false, "print only a line that gives an existing user a second password")
+	for _, right := range []string{"read", "write", "admin", "monitor"} {
+		cmd.MarkFlagsMutuallyExclusive("second-password", right)
+	}
 	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
 		user.Name = args[0]
 		password := rand.Text()
@@ -57,6 +66,9 @@ the lesser ones, and the empty prefix stands for all keys.`,
 		}
 		if !*own {
 			cmd.PrintErrf("The password of %s is %s\n", user.Name, password)
+		}
+		if *second {
+			return announce(cmd, nil, "second_password_hash = '%s' # of %s", user.PasswordHash, user.Name)
 		}
 		table, err := toml.Marshal(map[string][]access.User{"user": {user}})
 		return announce(cmd, err, "\n%s", strings.TrimSpace(string(table)))

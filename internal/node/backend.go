@@ -73,7 +73,7 @@ func (n *node) View() admin.View {
 	return admin.View{
 		Cluster: n.opts.Cluster.Name, Region: n.self.Region, Replica: n.Status(),
 		Leased: n.gate.Leased(n.now()), Traffic: n.peers.Traffic(), Expires: n.certificateExpires(),
-		SetAside: n.store.SetAside(), StrayVoters: n.strayVoters(), LevelInUse: n.levelInUse(),
+		SetAside: n.store.SetAside(), StrayVoters: n.strayVoters(), LevelInUse: n.levelInUse(), Files: *n.settings.status.Load(),
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/lab/tool"
+	"github.com/perchdb/perch/internal/peer/transport"
+	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 )
 
@@ -24,6 +26,8 @@ func readFile(t *testing.T, path string) string {
 // A rule over a metric that has been renamed would be silent for ever.
 func TestAlertsUseRealMetricsAndAreExplained(t *testing.T) {
 	node := fakeNode{view: View{Replica: &replica.Status{Peers: []replica.PeerStatus{{Node: "b"}}}, Expires: time.Now()}}
+	node.view.Traffic = map[wire.NodeID]transport.Traffic{"b": {UDP: true}}
+	node.view.Files.Digests = map[string]string{"users": "0"}
 	scraped := httptest.NewRecorder()
 	metricsHandler(node).ServeHTTP(scraped, httptest.NewRequest("GET", "/metrics", nil))
 	rules, guide := readFile(t, "../../../deploy/alerts.yml"), readFile(t, "../../../docs/operations.md")

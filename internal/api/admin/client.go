@@ -67,7 +67,9 @@ func (c *Client) note(format string, args ...any) {
 func (c *Client) Survey(ctx context.Context) *Survey {
 	nodes := make([]NodeStatus, len(c.cluster.Nodes))
 	c.link.Together(len(nodes), func(i int) { nodes[i] = c.link.Status(ctx, c.cluster.Nodes[i]) })
-	return summarize(c.cluster.Name, nodes)
+	s := summarize(c.cluster.Name, nodes)
+	s.FileWarnings = fileWarnings(nodes, c.link.Now())
+	return s
 }
 
 // ask decodes a node's answer, of which status is all or part. A failure ends up there.

@@ -35,6 +35,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	view, s := c.node.View(), scrape(out)
 	s.protocol(view)
 	s.peers(view)
+	s.files(view.Files)
 	s.setAside(view)
 	s.usage(c.node.Usage())
 }
@@ -149,7 +150,7 @@ func (s scrape) histogram(name, help string, l server.Latencies) {
 	s <- prometheus.MustNewConstHistogram(prometheus.NewDesc("perch_"+name, help, nil, nil), count, l.Sum.Seconds(), buckets)
 }
 
-// add takes no label, or one as its name and its value.
+// add takes the names of any labels, and then their values.
 func (s scrape) add(kind prometheus.ValueType, name, help string, value float64, label ...string) {
 	half := len(label) / 2
 	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("perch_"+name, help, label[:half], nil), kind, value, label[half:]...)

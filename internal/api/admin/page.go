@@ -32,7 +32,7 @@ const (
 // a page that nobody has open costs nothing.
 type Page struct {
 	Cluster *config.Cluster
-	TLS     *tls.Config // for the nodes' admin ports, if they have it
+	TLS     func() *tls.Config // for the nodes' admin ports, if they have it
 
 	// Act, if set, gives the page buttons that harm nodes, and is what they do.
 	Act func(action, node string) error
@@ -86,7 +86,10 @@ func (p Page) Handler() http.Handler {
 
 // events sends a description of the cluster, and then pulses without end.
 func (p Page) events(w http.ResponseWriter, r *http.Request) {
-	login := access.Login{TLS: p.TLS}
+	var login access.Login
+	if p.TLS != nil {
+		login.TLS = p.TLS()
+	}
 	login.User, login.Password, _ = r.BasicAuth()
 	client := NewClient(p.Cluster, login, io.Discard)
 	defer client.http.CloseIdleConnections()

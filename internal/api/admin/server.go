@@ -83,6 +83,7 @@ type View struct {
 	SetAside        []store.SetAside
 	StrayVoters     []string   // see NodeStatus
 	LevelInUse      wire.Level // by its state machine
+	Files           Files
 }
 
 // Usage is the work that a node has done, and the room that it takes.

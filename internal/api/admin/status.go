@@ -31,6 +31,10 @@ type NodeStatus struct {
 	Level      wire.Level    `json:"level"`
 	LevelInUse wire.Level    `json:"level_in_use"`
 
+	Files Files `json:"files,omitzero"`
+
+	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
+
 	// Moment is when the node gave this account. An order to recover quotes it.
 	Moment replica.Moment `json:"moment"`
 
@@ -173,6 +177,8 @@ func describe(v View) NodeStatus {
 		Received: r.Received, Accepted: r.Accepted, Chosen: r.Chosen, Highest: r.Highest, Released: r.Released, Saved: r.Saved,
 	}
 	s.Moment = r.Moment
+	s.Files = v.Files
+	s.CertificateExpires = v.Expires
 	s.Build = r.Build
 	s.Level = r.Level
 	s.LevelInUse = v.LevelInUse

@@ -31,6 +31,9 @@ type Survey struct {
 	// Warning says what the loss of one region would do, unless those members would go on without it.
 	Warning string `json:"warning,omitempty"`
 
+	// FileWarnings say what is wrong with the nodes' cluster files and certificates.
+	FileWarnings []string `json:"file_warnings,omitempty"`
+
 	Placement *Placement `json:"placement,omitempty"` // the leader's
 
 	Nodes []NodeStatus `json:"nodes"` // in the order of the cluster file
@@ -187,6 +190,9 @@ func (s *Survey) Print(w io.Writer) error {
 		rows = append(rows, nil, []string{"Warning: " + s.Warning + "."})
 	}
 	rows = append(rows, s.strayVoterRows()...)
+	for _, warning := range s.FileWarnings {
+		rows = append(rows, nil, []string{"Warning: " + warning + "."})
+	}
 	if note := s.upgradeNote(); note != "" {
 		rows = append(rows, nil, []string{"Note: " + note + "."})
 	}

@@ -52,9 +52,9 @@ const (
 
 // Options configure an Edge. Only Nodes is required.
 type Options struct {
-	Nodes   []string    // client addresses
-	Region  string      // by default that of the nearest node
-	NodeTLS *tls.Config // nil if the nodes have none
+	Nodes   []string           // client addresses
+	Region  string             // by default that of the nearest node
+	NodeTLS func() *tls.Config // nil if the nodes have none
 
 	// TLS, unless nil, is for the applications' connections.
 	TLS *tls.Config

@@ -122,8 +122,8 @@ func (all *upstreams) knownTick() (latest once.Tick) {
 	return latest
 }
 
-// acquire returns a client with which a running node has accepted a login. A node reads its
-// users only at its start, so it would accept the login again.
+// acquire returns a client with which a running node has accepted a login. A node closes the
+// connections of a login that it no longer has, so it would accept this one again.
 func (all *upstreams) acquire(l login) (*upstream, error) {
 	if l.password == "" && all.options.RequirePassword {
 		return nil, errNoAuth
@@ -215,7 +215,7 @@ func (all *upstreams) optionsFor(l login) client.Options {
 	return client.Options{
 		Addrs:        all.options.Nodes,
 		Region:       all.region,
-		TLS:          all.options.NodeTLS,
+		CurrentTLS:   all.options.NodeTLS,
 		Username:     l.user,
 		Password:     l.password,
 		RESP3:        l.version == resp.V3,

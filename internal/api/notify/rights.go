@@ -20,7 +20,9 @@ const (
 	eventStart = "__key"
 )
 
-func mayRead(user *access.User, key []byte) bool { return user == nil || user.May(access.Read, key) }
+func mayRead(user *access.User, key []byte) bool {
+	return user == nil || user.Latest().May(access.Read, key)
+}
 
 // mayHear is asked for every message, since a pattern or an event's channel may cover more than its user's rights.
 func mayHear(user *access.User, m notice.Message) bool {

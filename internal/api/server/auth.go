@@ -43,6 +43,7 @@ var keyless = []string{
 // A session is who is at the other end of a connection. It belongs to the receiver.
 type session struct {
 	user       *access.User // nil until a login
+	pass       *access.Pass // by which it was made
 	owner      kv.Owner     // of its ONCE tokens
 	firstOwner kv.Owner     // that of its first login
 	eviction   *time.Timer  // runs until then
@@ -102,7 +103,7 @@ func (c *conn) authorize(r *request) error {
 	switch {
 	case r.last: // QUIT, or the end of a stream that makes no sense
 		return r.err
-	case c.user == nil:
+	case !c.followUser():
 		return errNoAuth
 	case r.err != nil:
 		return r.err
@@ -205,7 +206,7 @@ func credentials(r *request) (name, password string, given bool) {
 
 // logIn leaves the session as it was if it fails, as Redis does.
 func (c *conn) logIn(name, password string) error {
-	user := c.server.options.Users.LogIn(c.loginContext(), c.socket.RemoteAddr().String(), name, password)
+	pass, user := c.server.options.Users.Admit(c.loginContext(), c.socket.RemoteAddr().String(), name, password)
 	c.order.ForgetTime() // that may have taken a while
 	if user == nil {
 		c.ending = c.counters.failedLogins.Add(1) >= maxGuesses || c.loginContext().Err() != nil
@@ -217,6 +218,8 @@ func (c *conn) logIn(name, password string) error {
 	}
 	c.stopEviction()
 	c.user, c.owner = user, kv.OwnerNamed(user.Name)
+	c.pass = pass
+	c.badge.pass.Store(pass)
 	c.firstOwner = cmp.Or(c.firstOwner, c.owner)
 	return nil
 }

@@ -88,6 +88,7 @@ type conn struct {
 	mail     mailbox
 	finisher sync.WaitGroup
 	counters counters
+	badge    badge
 }
 
 func newConn(s *Server, socket net.Conn, id int64) *conn {

@@ -46,6 +46,8 @@ func (c *conn) failOn(err error) {
 // listen is for a command that changes what the connection hears.
 func (c *conn) listen() *notify.Session {
 	c.listens = true
+	c.badge.listens.Store(true)
+	c.followUser() // A reload since this command was allowed has not seen that it listens.
 	return c.openSession()
 }
 
@@ -213,13 +215,8 @@ func (l *listening) Deliver() {
 
 // Drop implements notify.Client.
 func (l *listening) Drop(reason string) {
-	c := l.conn
-	c.server.vigil.noteDrop(reason)
-	go func() {
-		_ = c.socket.SetDeadline(past) // This ends a write that holds the lock. If the socket is closed, so much the better.
-		c.dismiss()
-		c.abandon()
-	}()
+	l.conn.server.vigil.noteDrop(reason)
+	l.conn.sever()
 }
 
 // Version implements notify.Client.

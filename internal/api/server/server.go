@@ -146,8 +146,9 @@ type Server struct {
 	closed Stats // the counts of connections that have ended
 	lastID int64
 
-	shares       map[string]*share // of the users who have logged in
-	commonPlaces int               // their connections, beyond the places that are kept for each
+	shares            map[string]*share // of the users who have logged in
+	commonPlaces      int               // their connections, beyond the places that are kept for each
+	users, firstUsers int               // how many there are, and were at the start
 
 	hold atomic.Pointer[Hold] // nil unless there is one
 
@@ -190,8 +191,12 @@ func New(o Options) *Server {
 	s.scanSlices = newScanSlices()
 	s.inquiries = fair.NewTurns(1)
 	s.strangers = lobby.New(cmp.Or(o.MaxStrangers, o.MaxConnections/4))
-	if o.Users != nil && o.Users.Count() > 1 {
-		s.commonMemory = &budget{limit: s.buffered.limit - s.keptMemory()*int64(o.Users.Count())}
+	if o.Users != nil {
+		s.users = o.Users.Count()
+		s.firstUsers = s.users
+	}
+	if s.users > 1 {
+		s.commonMemory = &budget{limit: s.buffered.limit - s.keptMemory()*int64(s.users)}
 	}
 	s.anonymous = s.newShare("")
 	s.shares = map[string]*share{}

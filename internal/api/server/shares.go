@@ -21,8 +21,7 @@ type share struct {
 	name     string
 	buffered *budget
 
-	connections    int // under the server's mutex
-	maxConnections int
+	connections int // under the server's mutex
 
 	scans    scanTurns
 	cursors  kv.Cursors // so that nobody can push out another's
@@ -34,10 +33,9 @@ type share struct {
 // newShare returns one that may take all that the server has.
 func (s *Server) newShare(name string) *share {
 	return &share{
-		name:           name,
-		buffered:       &budget{limit: s.buffered.limit, parent: s.buffered},
-		maxConnections: s.options.MaxConnections,
-		scans:          newScanTurns(1),
+		name:     name,
+		buffered: &budget{limit: s.buffered.limit, parent: s.buffered},
+		scans:    newScanTurns(1),
 	}
 }
 
@@ -47,19 +45,42 @@ func (s *Server) shareOf(user string) *share {
 		return known
 	}
 	sh := s.newShare(user)
-	if s.options.Users.Count() > 1 {
+	if s.users > 1 {
 		sh.buffered.limit -= sh.buffered.limit / 4 // even on the smallest node, that leaves room for the largest value
-		sh.buffered.kept = s.keptMemory()
-		sh.buffered.parent = s.commonMemory
-		// The eighth that is kept is split among all the others, and most of them may be idle.
-		// So one user must also leave enough for any other to reach an eighth.
-		eighth := sh.maxConnections / 8
-		keptForOthers := max(eighth, s.keptPlaces()*(s.options.Users.Count()-1))
-		sh.maxConnections -= keptForOthers + max(eighth-s.keptPlaces(), 0)
 		sh.scans = newScanTurns(2)
+	}
+	if s.commonMemory != nil {
+		sh.buffered.parent = s.commonMemory
+		if len(s.shares) < s.firstUsers { // Memory was kept only for so many.
+			sh.buffered.kept = s.keptMemory()
+		}
 	}
 	s.shares[user] = sh
 	return sh
+}
+
+// maxPlaces returns how many connections one user can have.
+func (s *Server) maxPlaces() int {
+	places := s.options.MaxConnections
+	if s.users <= 1 {
+		return places
+	}
+	// The eighth that is kept is split among all the others, and most of them may be idle.
+	// So one user must also leave enough for any other to reach an eighth.
+	eighth := places / 8
+	keptForOthers := max(eighth, s.keptPlaces()*(s.users-1))
+	return places - keptForOthers - max(eighth-s.keptPlaces(), 0)
+}
+
+// recountPlaces follows a change in the number of users.
+func (s *Server) recountPlaces() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.users = s.options.Users.Count()
+	s.commonPlaces = 0
+	for _, sh := range s.shares {
+		s.commonPlaces += max(sh.connections-s.keptPlaces(), 0)
+	}
 }
 
 // charge makes a connection use a share's memory. It must hold none yet.
@@ -74,7 +95,7 @@ func (c *conn) charge(sh *share) {
 // The other users' parts come out of the quarter that is kept from any one. Most of them may be
 // idle, so the parts must leave enough of that quarter for any one of them to reach an eighth.
 func (s *Server) keptMemory() int64 {
-	others := int64(s.options.Users.Count() - 1)
+	others := int64(s.firstUsers - 1)
 	if others == 1 {
 		return s.buffered.limit / 4
 	}
@@ -84,7 +105,7 @@ func (s *Server) keptMemory() int64 {
 // keptPlaces returns how many connections each user can have whatever the others do. Together
 // they are the eighth that is kept from any one user, or one each if that is more and there is room.
 func (s *Server) keptPlaces() int {
-	users := s.options.Users.Count()
+	users := s.users
 	places := s.options.MaxConnections
 	if users <= 1 || users > places/2 {
 		return 0
@@ -98,8 +119,8 @@ func (s *Server) hasPlaceFor(sh *share) bool {
 	if sh.connections < kept {
 		return true
 	}
-	common := s.options.MaxConnections - kept*s.options.Users.Count()
-	return s.commonPlaces < common && sh.connections < sh.maxConnections
+	common := s.options.MaxConnections - kept*s.users
+	return s.commonPlaces < common && sh.connections < s.maxPlaces()
 }
 
 // takePlace moves a connection from the lobby to one of a user's places. A stranger has

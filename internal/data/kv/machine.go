@@ -47,8 +47,8 @@ type Retention struct {
 	// TokenMemory returns the bytes that ONCE tokens and their replies may take on each node.
 	TokenMemory func() int64
 
-	// Users is how many users the cluster file has. Each gets a floor in that memory.
-	Users int
+	// Users is how many users the cluster file has. Each gets a floor in that memory. It may change at any time.
+	Users atomic.Uint32
 
 	// StreamBytes is the size down to which the stream is trimmed.
 	StreamBytes uint64

@@ -200,7 +200,7 @@ func TestQuotasAreTheSameAfterARestart(t *testing.T) {
 		steady.Once.Lifetime = 3
 		restarted.Once.Lifetime = 3
 		steady.Retention.TokenMemory = func() int64 { return 700 + random.Int64N(3000) }
-		steady.Retention.Users = int(seed % 4)
+		steady.Retention.Users.Store(uint32(int(seed % 4)))
 		for range 20 {
 			var log [][]byte
 			var want []string

@@ -19,9 +19,9 @@ func (n *node) crowdOut(users int, meanwhile func()) string {
 func TestTheLogSaysWhetherUsersHaveFloors(t *testing.T) {
 	const users = 11
 	n := newNode(t)
-	n.Retention.Users = users
+	n.Retention.Users.Store(uint32(users))
 	n.limitTokens(64 << 10)
-	n.Retention.Users = 0
+	n.Retention.Users.Store(0)
 	if got := n.crowdOut(users, n.restart); got != "+OK" {
 		t.Errorf("after a tick that names the users: %q", got)
 	}
@@ -29,7 +29,7 @@ func TestTheLogSaysWhetherUsersHaveFloors(t *testing.T) {
 	n = newNode(t)
 	n.Retention.TokenMemory = func() int64 { return 64 << 10 }
 	earlier := n.nextTick()
-	n.Retention.Users = users
+	n.Retention.Users.Store(uint32(users))
 	n.apply(earlier)
 	if got := n.crowdOut(users, func() {}); !strings.HasPrefix(got, "-OOM") {
 		t.Errorf("after a tick of an earlier release: %q", got)

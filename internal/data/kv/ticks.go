@@ -94,7 +94,7 @@ func parseLimits(b []byte) dedup.Limits {
 }
 
 func (m *Machine) nextTick() []byte {
-	limits := dedup.Limits{Memory: m.Retention.TokenMemory(), Users: uint32(m.Retention.Users)}
+	limits := dedup.Limits{Memory: m.Retention.TokenMemory(), Users: m.Retention.Users.Load()}
 	return appendLimits(appendNumber(nil, formTick, uint64(m.ticks.now+1)), limits)
 }
 

@@ -23,7 +23,7 @@ func TestALogOfFormat5KeepsItsResults(t *testing.T) {
 	const want = "7dcc7a556c3437da" // from this same test at 4277865
 	random, n, replies := rand.New(rand.NewPCG(1, 0)), newNode(t), sha256.New()
 	n.Once.Lifetime = 3
-	n.Retention.Users = 3
+	n.Retention.Users.Store(3)
 	n.Retention.TokenMemory = func() int64 { return 3000 + random.Int64N(6000) }
 	for range 20_000 {
 		if random.IntN(20) == 0 {

@@ -2,6 +2,7 @@ package operate
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -192,7 +193,7 @@ func (c *cluster) awaitReady() {
 	c.awaitAll("every node is ready", func(n admin.NodeStatus) bool { return n.Ready })
 }
 
-// connect returns a stock client that retries nothing. It may have a first answer only on its first command.
+// connect returns a stock client that retries nothing.
 func (c *cluster) connect(address, user, password string) *redis.Client {
 	trust, err := certs.ForClient(c.file)
 	check(c.t, err)
@@ -225,6 +226,7 @@ type load struct {
 	t      *testing.T
 	counts []atomic.Int64
 	stop   func()
+	tls    atomic.Pointer[tls.Config]
 }
 
 func (c *cluster) startLoad() *load {
@@ -234,9 +236,8 @@ func (c *cluster) startLoad() *load {
 		options.Addrs = append(options.Addrs, n.Client)
 	}
 	if c.file.Secure() {
-		trust, err := certs.ForClient(c.file)
-		check(c.t, err)
-		options.TLS, options.Username, options.Password = trust, "root", rootPassword
+		l.trust(c)
+		options.CurrentTLS, options.Username, options.Password = l.tls.Load, "root", rootPassword
 	}
 	var stopped atomic.Bool
 	var running sync.WaitGroup
@@ -257,6 +258,13 @@ func (c *cluster) startLoad() *load {
 		})
 	}
 	return l
+}
+
+// trust has the clients read the cluster's authorities.
+func (l *load) trust(c *cluster) {
+	trust, err := certs.ForClient(c.file)
+	check(c.t, err)
+	l.tls.Store(trust)
 }
 
 func (l *load) count(counter *client.Client, i int) (ok bool) {

@@ -159,7 +159,7 @@ func newProcess(n *Node) *process {
 	}, boot)
 	p.machine.Retention.TokenMemory = p.replica.LeastTokenMemory
 	p.machine.Retention.Disks = func() (bool, uint64) { return p.replica.DisksAreFull(), n.StreamRoom }
-	p.machine.Retention.Users = n.index % 3 // The files differ, and only the leader's may count.
+	p.machine.Retention.Users.Store(uint32(n.index % 3)) // The files differ, and only the leader's may count.
 	return p
 }
 

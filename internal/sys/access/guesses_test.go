@@ -34,7 +34,7 @@ func TestGuessesDoNotDelayAFirstLoginFromElsewhere(t *testing.T) {
 	// Once the password is known, all guesses end at once. So count them until just before.
 	var behind int64
 	for done := logInAside(t, users, password); !isClosed(done); time.Sleep(time.Millisecond) {
-		if count := refused.Load(); users.byName["game"].digest.Load() == nil {
+		if count := refused.Load(); users.accounts()["game"].passes[0].digest.Load() == nil {
 			behind = count - before
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 )
 
 // DefaultUser is the user of a client that gives only a password, as in Redis.
@@ -27,16 +28,51 @@ func (r Right) String() string { return [...]string{"read", "write", "administer
 // A User is one [[user]] table of the cluster file. The empty prefix stands for
 // all keys, and only a right over that reaches what concerns the whole cluster.
 type User struct {
-	Name         string   `toml:"name"`
-	PasswordHash string   `toml:"password_hash"`
-	Read         []string `toml:"read,omitempty"`
-	Write        []string `toml:"write,omitempty"`
-	Admin        []string `toml:"admin,omitempty"`
+	Name         string `toml:"name"`
+	PasswordHash string `toml:"password_hash"`
+
+	// SecondPasswordHash lets the user log in with either of two passwords. Set it while one replaces the other.
+	SecondPasswordHash string `toml:"second_password_hash,omitempty"`
+
+	Read  []string `toml:"read,omitempty"`
+	Write []string `toml:"write,omitempty"`
+	Admin []string `toml:"admin,omitempty"`
 
 	// Monitor allows the status and the metrics, as any Admin prefix does, but gives no right over keys. There is no
 	// gain to measure. Like every right it is off until granted; the status can show parts of keys. Set it for a user
 	// such as Prometheus. No journal entry covers this right: see docs/security.md.
 	Monitor bool `toml:"monitor,omitempty"`
+
+	latest *atomic.Pointer[User] // nil unless it is one of Users
+}
+
+// Latest returns the user as it is now, after any reloads. One that was removed has no rights.
+func (u *User) Latest() *User {
+	if u.latest == nil {
+		return u
+	}
+	return u.latest.Load()
+}
+
+func (u *User) hashes() []string {
+	if u.SecondPasswordHash == "" {
+		return []string{u.PasswordHash}
+	}
+	return []string{u.PasswordHash, u.SecondPasswordHash}
+}
+
+// readsAllOf reports whether the user may read every key that another may.
+func (u *User) readsAllOf(other *User) bool {
+	return u.mayAll(Read, slices.Concat(other.Read, other.Write, other.Admin))
+}
+
+// HasRightsOf reports whether the user may do with each key all that another may.
+func (u *User) HasRightsOf(other *User) bool {
+	return u.mayAll(Read, other.Read) && u.mayAll(Write, other.Write) && u.mayAll(Administer, other.Admin)
+}
+
+func (u *User) mayAll(right Right, prefixes []string) bool {
+	return !slices.ContainsFunc(prefixes, func(prefix string) bool { return !u.May(right, []byte(prefix)) })
 }
 
 // May reports whether the user has a right over a key. It then has it over all
@@ -82,6 +118,9 @@ func Check(users []User) error {
 		}
 		if _, ok := parseHash(u.PasswordHash); !ok {
 			return fmt.Errorf("user %q has no valid password_hash: make one with perch user", u.Name)
+		}
+		if _, ok := parseHash(u.SecondPasswordHash); !ok && u.SecondPasswordHash != "" {
+			return fmt.Errorf("user %q has an invalid second_password_hash: make one with perch user --second-password", u.Name)
 		}
 	}
 	if len(users) > 0 && !slices.ContainsFunc(users, func(u User) bool { return u.May(Administer, nil) }) {

@@ -11,6 +11,7 @@
 package certs
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -20,7 +21,9 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -77,6 +80,9 @@ type Node struct {
 	cluster string
 	own     tls.Certificate
 	roots   *x509.CertPool
+	expires time.Time
+
+	renewed atomic.Pointer[Node] // nil until Renew
 }
 
 // Load returns a node's credentials, or nil if the cluster does without TLS. It
@@ -101,18 +107,29 @@ func Load(c *config.Cluster, name string) (*Node, error) {
 	if err := n.expect(chain, wire.NodeID(name)); err != nil {
 		return nil, fmt.Errorf("%s: %w; make a new one with perch certs --renew", files.certificate, err)
 	}
+	chains, err := n.verify(chain)
+	if err != nil {
+		return nil, err
+	}
+	n.expires = slices.MinFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 	return n, nil
 }
 
-// Expires says when the node's certificate does.
-func (n *Node) Expires() time.Time { return n.own.Leaf.NotAfter }
+// Renew has later handshakes use other credentials. Open connections stay.
+func (n *Node) Renew(next *Node) { n.renewed.Store(next) }
+
+func (n *Node) current() *Node { return cmp.Or(n.renewed.Load(), n) }
+
+// Expires says when the node's certificate does, or one that vouches for it.
+func (n *Node) Expires() time.Time { return n.current().expires }
 
 // AsClient is ForClient for the node itself.
-func (n *Node) AsClient() *tls.Config { return trusting(n.roots) }
+func (n *Node) AsClient() *tls.Config { return trusting(n.current().roots) }
 
 // Secure puts TLS on any port but the peers'.
 func (n *Node) Secure(l net.Listener) net.Listener {
-	return tls.NewListener(l, &tls.Config{Certificates: []tls.Certificate{n.own}, MinVersion: tls.VersionTLS12, GetConfigForClient: noteHello})
+	own := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &n.current().own, nil }
+	return tls.NewListener(l, &tls.Config{GetCertificate: own, MinVersion: tls.VersionTLS12, GetConfigForClient: noteHello})
 }
 
 // noteHello tells a port's lobby that a caller has got this far. It keeps the configuration.
@@ -149,7 +166,7 @@ func (n *Node) Server(ctx context.Context, conn net.Conn) (_ net.Conn, from wire
 
 func (n *Node) peerConfig(verify func(tls.ConnectionState) error) *tls.Config {
 	return &tls.Config{
-		Certificates: []tls.Certificate{n.own}, MinVersion: tls.VersionTLS13,
+		Certificates: []tls.Certificate{n.current().own}, MinVersion: tls.VersionTLS13,
 		// The usual check is of a host name. This one takes its place at both ends.
 		InsecureSkipVerify: true, ClientAuth: tls.RequireAnyClientCert, VerifyConnection: verify,
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true, GetConfigForClient: noteHello,
@@ -171,16 +188,20 @@ func checkName(got, want wire.NodeID) error {
 	return nil
 }
 
-// identify returns the node of this cluster that a chain vouches for.
-func (n *Node) identify(chain []*x509.Certificate) (wire.NodeID, error) {
+func (n *Node) verify(chain []*x509.Certificate) ([][]*x509.Certificate, error) {
 	if len(chain) == 0 {
-		return "", errors.New("there is no certificate")
+		return nil, errors.New("there is no certificate")
 	}
-	options := x509.VerifyOptions{Roots: n.roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	options := x509.VerifyOptions{Roots: n.current().roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
-	if _, err := chain[0].Verify(options); err != nil {
+	return chain[0].Verify(options)
+}
+
+// identify returns the node of this cluster that a chain vouches for.
+func (n *Node) identify(chain []*x509.Certificate) (wire.NodeID, error) {
+	if _, err := n.verify(chain); err != nil {
 		return "", err
 	}
 	for _, uri := range chain[0].URIs {

@@ -67,7 +67,7 @@ func Parse(text []byte) (*Cluster, error) {
 	var f clusterFile
 	const fields = "the file takes cluster, max_clock_offset, clock_source, clock_daemon, write_budget, log_max_size, log_max_age and certs; " +
 		"each [[node]] takes name, region, client, peer, admin, voter, replica, sentinel and clock_daemon; " +
-		"each [[user]] takes name, password_hash, read, write, admin and monitor"
+		"each [[user]] takes name, password_hash, second_password_hash, read, write, admin and monitor"
 	if err := DecodeStrict(text, &f, fields); err != nil {
 		return nil, err
 	}

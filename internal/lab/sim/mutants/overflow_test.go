@@ -25,7 +25,7 @@ func init() {
 			{"kv.tick.Settle", `uint64(t.slot)), t.limits)`, `uint64(t.slot)), dedup.Limits{Memory: t.limits.Memory})`},
 		}},
 		{"tokens/floors_come_from_the_log", "kv.TestTheLogSaysWhetherUsersHaveFloors", unitTest, []patch{
-			{"kv.tick.Settle", `oldest, t.limits)`, `oldest, dedup.Limits{Memory: t.limits.Memory, Users: uint32(m.Retention.Users)})`},
+			{"kv.tick.Settle", `oldest, t.limits)`, `oldest, dedup.Limits{Memory: t.limits.Memory, Users: m.Retention.Users.Load()})`},
 		}},
 	}...)
 }

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"crypto/tls"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/perchdb/perch/internal/sys/certs"
+)
+
+// edgeCertificates is the content of --ca, --cert and --key.
+type edgeCertificates struct {
+	trust *tls.Config
+	own   tls.Certificate
+}
+
+// loadCertificates puts them in the options, and reads them again on each SIGHUP.
+func (e *edgeFlags) loadCertificates() error {
+	first, err := e.readCertificates()
+	if err != nil {
+		return err
+	}
+	var current atomic.Pointer[edgeCertificates]
+	current.Store(first)
+	if e.authority != "" {
+		e.NodeTLS = func() *tls.Config { return current.Load().trust }
+	}
+	if e.certificate != "" {
+		own := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &current.Load().own, nil }
+		e.TLS = &tls.Config{GetCertificate: own, MinVersion: tls.VersionTLS12}
+	}
+	signals := hangUps()
+	go func() {
+		for range signals {
+			next, err := e.readCertificates()
+			if err != nil {
+				e.Log.Error("reloaded nothing", "error", err)
+				continue
+			}
+			current.Store(next)
+			e.Log.Info("reloaded the certificates")
+		}
+	}()
+	return nil
+}
+
+func (e *edgeFlags) readCertificates() (_ *edgeCertificates, err error) {
+	var read edgeCertificates
+	if e.authority != "" {
+		if read.trust, err = certs.Trust(e.authority); err != nil {
+			return nil, err
+		}
+	}
+	if e.certificate == "" {
+		return &read, nil
+	}
+	if read.own, err = tls.LoadX509KeyPair(e.certificate, e.key); err != nil {
+		return nil, fmt.Errorf("cannot read --cert and --key: %w", err)
+	}
+	if end := read.own.Leaf.NotAfter; time.Now().After(end) {
+		return nil, fmt.Errorf("the certificate in %s expired on %s", e.certificate, end.Format(time.DateOnly))
+	}
+	return &read, nil
+}

@@ -1,0 +1,79 @@
+package server
+
+import (
+	"sync/atomic"
+
+	"github.com/perchdb/perch/internal/sys/access"
+)
+
+// A badge is what any goroutine may know of a connection without its lock, which a client that does not read can keep.
+type badge struct {
+	pass    atomic.Pointer[access.Pass] // of its last login
+	listens atomic.Bool
+}
+
+// followUser brings the connection's rights up to date. It reports false if its password or its user is gone.
+func (c *conn) followUser() (isLoggedIn bool) {
+	if c.pass == nil {
+		return false
+	}
+	user := c.pass.User()
+	if user == nil {
+		c.ending = true
+		return false
+	}
+	if user != c.user && c.multi.open && !user.HasRightsOf(c.user) {
+		c.multi.spoiled = true // Its steps were allowed by the old rights.
+	}
+	c.user = user
+	return true
+}
+
+// UsersChanged follows access.Users.Replace.
+//
+// Each command is judged by its user's rights on arrival, and each message as it is handed out. So this
+// only ends the connections that would otherwise stay, or wait, by a right that they have lost.
+func (s *Server) UsersChanged(changes []access.Change) {
+	s.recountPlaces()
+	lostReads := map[string]bool{}
+	for _, change := range changes {
+		lostReads[change.Name] = change.LostReads
+		if change.LostReads {
+			s.options.Lender.Revoke(change.Name)
+		}
+	}
+	for _, c := range s.connections(func(Client) bool { return true }) {
+		pass := c.badge.pass.Load()
+		if pass == nil {
+			continue
+		}
+		switch revoked := pass.User() == nil; {
+		case !revoked && !lostReads[pass.Name()]:
+		case c.badge.listens.Load(): // Its client would keep values whose changes it no longer hears of.
+			c.sever()
+		case revoked:
+			go c.leave(true)
+		default:
+			go c.leaveIfWaiting()
+		}
+	}
+}
+
+// leaveIfWaiting ends a connection that may have a blocked command, whose reply would show later writes.
+func (c *conn) leaveIfWaiting() {
+	c.mu.Lock()
+	isWaiting := c.pending > 0
+	c.mu.Unlock()
+	if isWaiting {
+		c.leave(true)
+	}
+}
+
+// sever ends a connection without the replies that it is owed. It does not wait.
+func (c *conn) sever() {
+	go func() {
+		_ = c.socket.SetDeadline(past) // This ends a write that holds the lock. If the socket is closed, so much the better.
+		c.dismiss()
+		c.abandon()
+	}()
+}
