@@ -2,7 +2,11 @@ package machine
 
 import "github.com/perchdb/perch/internal/protocol/wire"
 
-// Machine is the replicated state machine. The replica calls it from its loop.
+// Machine is the replicated state machine.
+//
+// Two goroutines use it at once. The applier changes the state, by Op.Apply, and it alone may call
+// Chores, MoreChores and StreamHash. The protocol's loop parses and quotes commands, and may not
+// look at anything that the applier changes, except through State.Get.
 type Machine interface {
 	// Parse reads a command, without looking at any state. It accepts any
 	// bytes: nonsense becomes an Op that changes nothing and replies with an
@@ -31,7 +35,7 @@ type Machine interface {
 	StreamHash() uint64
 
 	// Reload discards everything, Ops in progress included, and reads the State
-	// again, which a snapshot has just replaced.
+	// again, which a snapshot has just replaced. The applier must be drained.
 	Reload()
 }
 
@@ -49,17 +53,12 @@ type Op interface {
 	// are valid until the next call. It is not called while all data is in memory.
 	AppendLoads(loads []Load) []Load
 
-	// NeedsDisk is asked before each Apply. For as long as it says yes, Load is
-	// called to read one key from the disk, so that the next command need not.
-	NeedsDisk(wantReply bool) bool
-	Load()
-
 	// Apply carries out the next command, and appends its changes for the disk. It may skip
 	// building the reply if that is not wanted. It is called again while the result says More.
 	Apply(slot wire.Slot, wantReply bool, changes []Mutation) (Result, []Mutation)
 
 	// Query answers a read that a peer has forwarded, and changes nothing. It may be
-	// repeated. There is no reply if only the log can give one.
+	// repeated. There is no reply if only the log can give one. Any goroutine may call it.
 	Query() Result
 }
 
@@ -88,6 +87,9 @@ type Footprint struct {
 
 	// Total says that it may change every key, and not only those that it names. It implies Writes.
 	Total bool
+
+	// Quick guesses that each command takes only microseconds if its keys are in memory.
+	Quick bool
 
 	// User is who sent it.
 	User User

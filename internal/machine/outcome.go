@@ -6,7 +6,7 @@ import (
 )
 
 // Done receives the outcome of a command, exactly once, on the protocol's loop. Only the reply
-// to a command of a batch may come on another goroutine.
+// to a command that was submitted to the log may come on another goroutine.
 type Done func(reply []byte, err error)
 
 // The ways in which a command can fail. Errors wrap one of these with a reason.

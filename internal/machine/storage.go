@@ -107,7 +107,7 @@ type Archive interface {
 // hold released values.
 //
 // Get and Scan may be called from any goroutine, the rest only from the
-// protocol's loop. A hash is always gate.Hash of its key. None of them returns
+// applier. A hash is always gate.Hash of its key. None of them returns
 // an error: a node whose disk fails must stop rather than answer.
 type State interface {
 	// Get appends the newest value put for a key in Data to dst, or its first limit bytes.

@@ -5,25 +5,25 @@ import (
 )
 
 const (
-	// A round hands over its first replies itself, so that a lone write waits for no other goroutine.
+	// A step hands over its first replies itself, so that a lone write waits for no other goroutine.
 	directReplies = 16
 
-	// The rest go in parcels of this many, so that their connections need not wait for the round's end.
+	// The rest go in parcels of this many, so that their connections need not wait for the step's end.
 	parcelReplies = 256
 
 	maxParcels = 256
 )
 
-// A courier takes writes' replies from the loop to their connections.
+// A courier takes writes' replies from the applier to their connections.
 //
 // By the time that a write has run, all that its connection knows of it has left the processor's caches.
-// To hand over a reply would cost the loop a few misses and a lock, which is a sixth of its work for that write.
+// To hand over a reply would cost the applier a few misses and a lock, which is a sixth of its work for that write.
 type courier struct {
 	parcels, empties chan []reply
 
-	// These belong to the loop.
+	// These belong to the applier.
 	parcel []reply
-	direct int // in this round
+	direct int // in this step
 }
 
 type reply struct {
@@ -45,7 +45,7 @@ func (c *courier) run() {
 // close ends run, once every reply has been delivered.
 func (c *courier) close() { close(c.parcels) }
 
-// take is a replica.Config's Reply.
+// take is an apply.Host's Reply.
 func (c *courier) take(done machine.Done, bytes []byte) {
 	if c.direct < directReplies {
 		c.direct++
@@ -58,14 +58,14 @@ func (c *courier) take(done machine.Done, bytes []byte) {
 	}
 }
 
-func (c *courier) endRound() {
+func (c *courier) endStep() {
 	c.direct = 0
 	if len(c.parcel) > 0 {
 		c.dispatch()
 	}
 }
 
-// dispatch never waits. If the courier has fallen far behind, the loop does its work.
+// dispatch never waits. If the courier has fallen far behind, the applier does its work.
 func (c *courier) dispatch() {
 	select {
 	case c.parcels <- c.parcel:

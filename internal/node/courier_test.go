@@ -17,7 +17,7 @@ func TestEveryReplyIsDeliveredOnceHoweverLateTheCourierIs(t *testing.T) {
 			}
 		}, []byte(strconv.Itoa(i)))
 	}
-	c.endRound()
+	c.endStep()
 	if delivered[0] != 1 {
 		t.Error("a round's first reply waits for the courier")
 	}

@@ -66,7 +66,7 @@ type loop struct {
 	peerPort  poll.Listener
 	disk      *disk
 	snapshots *snapshots
-	courier   *courier
+	applier   *applier
 
 	bell      queue.Bell // rung by every inbox, and by the disk
 	lanes     [wire.Lanes]*queue.Queue[*wire.Message]
@@ -109,8 +109,8 @@ type shortage struct {
 	level inbox.Level
 }
 
-func newLoop(s *store.Store, now func() wire.Time, opts Options, maxBacklog int64, c *courier, r *replica.Replica) *loop {
-	l := &loop{replica: r, courier: c, now: now, log: opts.Log, bell: queue.NewBell(), left: make(chan struct{})}
+func newLoop(s *store.Store, now func() wire.Time, opts Options, maxBacklog int64, a *applier, r *replica.Replica) *loop {
+	l := &loop{replica: r, applier: a, now: now, log: opts.Log, bell: queue.NewBell(), left: make(chan struct{})}
 	for lane := range l.lanes {
 		l.lanes[lane] = queue.New[*wire.Message](laneShares[lane].limit, l.bell)
 	}
@@ -126,8 +126,8 @@ func newLoop(s *store.Store, now func() wire.Time, opts Options, maxBacklog int6
 // run returns why it ended: the cause of ctx's end, or the replica's halt.
 func (l *loop) run(ctx context.Context) error {
 	defer l.shut()
-	go l.courier.run()
-	defer l.courier.close()
+	stopApplier := l.applier.start()
+	defer stopApplier()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var seat seat
@@ -184,7 +184,6 @@ func (l *loop) round(ctx context.Context) (wake time.Duration, err error) {
 	l.rounds.Add(1)
 	l.takeInput()
 	out := l.replica.Flush()
-	l.courier.endRound()
 	l.noteShortage(&out)
 	l.backlogged = out.Backlogged
 	for _, m := range out.Messages {
@@ -256,6 +255,7 @@ func (l *loop) takeInput() {
 	default:
 	}
 	l.reportSaves()
+	l.replica.Settle()
 	// The loop may not wait for the disk, so it bounds the disk's queue by taking
 	// in nothing that would add to it.
 	behind := l.disk.behind() || l.backlogged
@@ -355,7 +355,7 @@ func (l *loop) shedsAsLate(r *read, now time.Duration) bool {
 	return now-r.arrived > maxWait && !l.allowance.take(r.command, now)
 }
 
-// restore is the one place where the loop waits for the disk. A node that needs
+// restore is the one place where the loop waits for the disk and the applier. A node that needs
 // a snapshot is answering no reads, and nobody is waiting for it.
 func (l *loop) restore(staged *store.Staged) error {
 	if save := l.replica.PrepareRestore(staged.Checkpoint); save != nil {

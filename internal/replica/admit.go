@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/apply"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/policy/admission"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -14,6 +15,9 @@ import (
 const (
 	// A costly command waits this long at most for room in its user's window.
 	lineTimeout = time.Second
+
+	// One flush spends about this much work, 2.5 ms, on the estimates of a line.
+	maxLineEffort = 5 << 20
 
 	// A command with more excess work than this, about 30 µs, has a slot to itself.
 	maxSharingExcess = 64 << 10
@@ -243,10 +247,21 @@ func (r *Replica) outrunsADisk() bool {
 	return filling(r.self) || slices.ContainsFunc(r.peers, filling)
 }
 
-// noteUser is told of each command that has run. Chores have no user: a tick names no key, and an expiry is unmetered.
-func (r *Replica) noteUser(result *machine.Result) {
-	if result.User != machine.Unmetered && result.Keys > 0 {
-		r.intake.writers[result.User] = r.awake
+// charge takes what a slot has cost.
+func (in *intake) charge(s *slot, outcome *apply.Outcome, now time.Duration) {
+	for i := range outcome.Bills {
+		bill := &outcome.Bills[i]
+		if s.isWide() {
+			in.accounts.ChargeWide(bill.User, bill.Work, outcome.Took)
+		}
+		in.accounts.Pay(bill)
+		if s.own == nil {
+			in.accounts.Space(bill.User, bill.Longest)
+		}
+		// Chores have no user: a tick names no key, and an expiry is unmetered.
+		if bill.User != machine.Unmetered && bill.Keys > 0 {
+			in.writers[bill.User] = now
+		}
 	}
 }
 
@@ -289,7 +304,11 @@ func (r *Replica) hasRoom(t *ticket, excess int) bool {
 		return false
 	case !t.read && t.keys >= admission.WideKeys && !accounts.FitsWide(t.account, excess):
 		return false
-	case t.read || excess < bulkyExcess || accounts.IsLight(t.quote.User()):
+	case t.read || accounts.IsLight(t.quote.User()):
+		return true
+	case applierLag(r) > easyLag:
+		return false
+	case excess < bulkyExcess:
 		return true
 	}
 	return r.cfg.DiskFilling == nil || !r.cfg.DiskFilling()
@@ -316,7 +335,7 @@ func (r *Replica) start(t *ticket, estimate machine.Estimate) {
 		})
 		return
 	}
-	client := caller{done: t.done, deadline: t.deadline, claim: held}
+	client := caller{done: t.done, deadline: t.deadline, claim: held, isClient: true}
 	switch err := r.refusal(); {
 	case err != nil:
 		t.done(nil, err)
@@ -390,7 +409,7 @@ func (r *Replica) advanceLine(l *line) {
 		switch {
 		case !t.isLoaded(r):
 			return
-		case effort > flushWork:
+		case effort > maxLineEffort:
 			r.wakeIn(0)
 			return
 		case !t.read && r.refusal() != nil: // to refuse it alone would let later ones pass it

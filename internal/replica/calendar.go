@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/calendar"
@@ -11,6 +12,7 @@ import (
 
 const (
 	choreInterval = 250 * time.Millisecond
+	choreStep     = 15 * time.Millisecond
 
 	// sureFor keeps a node that wakes from a long pause from going by what it knew before.
 	sureFor = 2 * time.Second
@@ -65,19 +67,48 @@ func (r *Replica) newestMembers() uint64 {
 
 // doChores has the leader order what the passing of time calls for, such as expiry.
 func (r *Replica) doChores() {
-	date := r.dating.Due(r.now)
-	// No more keys fall due until these have expired.
-	isFull := r.origin.choreBytes+r.chores.bytes > maxChoreBytes || r.chores.outrunsLoaders()
-	var commands [][]byte
-	switch {
-	case r.life.chores.due(r.awake, cmp.Or(r.cfg.Tuning.ChoreInterval, choreInterval)):
-		if isFull {
-			date.Wall = 0
-		}
-		commands = r.cfg.Machine.Chores(date)
-	case r.leader != nil && !isFull && !isPressed(r.self) && !slices.ContainsFunc(r.peers, isPressed):
-		commands = r.cfg.Machine.MoreChores(date)
+	if r.chores.isAsking || !r.life.chores.due(r.awake, cmp.Or(r.cfg.Tuning.ChoreInterval, choreInterval)) {
+		return
 	}
+	date := r.dating.Due(r.now)
+	if r.chores.isFull(&r.origin) {
+		date.Wall = 0 // No more keys fall due until these have expired.
+	}
+	r.bounds.tokenMemory.Store(leastTokenMemory(r))
+	r.bounds.disksAreFull.Store(disksAreFull(r))
+	askForChores(r, r.cfg.Machine.Chores, date)
+}
+
+// goOnWithChores has the leader end keys as fast as the cluster bears, while more are due than a round has taken.
+func goOnWithChores(r *Replica) {
+	l := &r.chores
+	if !l.mayHaveMore || l.isAsking || l.isFull(&r.origin) || applierLag(r) > easyLag {
+		return
+	}
+	if isPressed(r.self) || slices.ContainsFunc(r.peers, isPressed) {
+		return
+	}
+	if l.steps.due(r.awake, choreStep) {
+		askForChores(r, r.cfg.Machine.MoreChores, r.dating.Due(r.now))
+	}
+}
+
+// askForChores has the applier find them, since they follow from the machine's state.
+func askForChores(r *Replica, find func(wire.Time) [][]byte, date wire.Time) {
+	r.chores.isAsking = true
+	r.applier.Ask(func() {
+		commands := find(date)
+		r.applier.Tell(func() {
+			r.chores.isAsking = false
+			if date.Wall != 0 {
+				r.chores.mayHaveMore = len(commands) > 0
+			}
+			orderChores(r, commands)
+		})
+	})
+}
+
+func orderChores(r *Replica, commands [][]byte) {
 	if r.leader == nil {
 		return
 	}
@@ -116,9 +147,23 @@ func (r *Replica) proposeQuietly(w wire.Write) (isTaken bool) {
 	return true
 }
 
-// LeastTokenMemory returns the smallest Config.TokenMemory among the members that this node
+// Bounds are what chores must know of the other members. Any goroutine may use them.
+type Bounds struct {
+	tokenMemory  atomic.Int64
+	disksAreFull atomic.Bool
+}
+
+// Bounds returns the replica's own, which it keeps up to date.
+func (r *Replica) Bounds() *Bounds { return &r.bounds }
+
+// TokenMemory returns the smallest Config.TokenMemory among the members that this node
 // has heard from. Every node keeps every token, so the leader's ticks state that as the limit.
-func (r *Replica) LeastTokenMemory() int64 {
+func (b *Bounds) TokenMemory() int64 { return b.tokenMemory.Load() }
+
+// DisksAreFull reports whether writes are refused for want of space.
+func (b *Bounds) DisksAreFull() bool { return b.disksAreFull.Load() }
+
+func leastTokenMemory(r *Replica) int64 {
 	least := r.cfg.TokenMemory
 	for _, p := range r.peers {
 		if p.member.Node != "" && p.survey.TokenMemory > 0 {

@@ -185,7 +185,7 @@ func (r *Replica) onAppend(from *peer, a *wire.Append) {
 }
 
 func (r *Replica) hasRoomForLog() bool {
-	return r.disk.bytes <= mostUnsavedBytes && (!r.busy || max(len(r.slots), r.applier.Waiting()) <= mostBacklog)
+	return r.disk.bytes <= mostUnsavedBytes && r.applier.Backlog() <= mostBacklog
 }
 
 func (r *Replica) onRewind(from *peer, w *wire.Rewind) {

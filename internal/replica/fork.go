@@ -66,6 +66,7 @@ func (r *Replica) answerDetour(from *peer, m *wire.Message) {
 
 func (r *Replica) stopForFork(why string) {
 	r.out.Halt = fmt.Errorf("%w: %s", ErrForked, why)
+	r.applier.Halt()
 	r.holder.HandBack(r.now.Mono)
 	r.updatePermit()
 }
@@ -122,7 +123,9 @@ func (r *Replica) answers() bool { return r.tally.Answers() && !r.stopped() }
 
 // keepStopped is all that Flush does for the log of such a node.
 func (r *Replica) keepStopped() {
+	r.applier.Halt()
 	r.updatePermit()
+	r.applier.Nudge()
 	r.save()
 }
 

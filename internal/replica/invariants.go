@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/perchdb/perch/internal/protocol/wire"
+import (
+	"github.com/perchdb/perch/internal/apply"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
 
 // The rules of release rest on a node's own bookkeeping. These assertions check it, in production
 // too: a node that has lost track must stop, which costs time, and not answer, which may cost a
@@ -29,7 +32,7 @@ func assertReportable(r *Replica) {
 	assert(!r.permit.tooWide, "the permit reflects every slot that is reported received (R8, R15)")
 }
 
-// assertRunnable is called before a write is revealed.
+// assertRunnable is called before a write goes to the applier, which reveals it.
 func assertRunnable(r *Replica, s *slot) {
 	assert(s.number <= r.log.Chosen(), "only a chosen write runs (R5)")
 	if s.footprint.Writes && len(s.footprint.Hashes) > 0 {
@@ -40,10 +43,11 @@ func assertRunnable(r *Replica, s *slot) {
 	}
 }
 
-// assertSettleable is called before a slot gets its place in the stream.
-func assertSettleable(r *Replica, s *slot) {
+// assertSettleable is called before a slot's changes go to the disk.
+func assertSettleable(r *Replica, s *slot, finished *apply.Slot) {
 	assert(s.number == r.settled.slot+1, "slots are settled in log order, without gaps")
+	assert(s.number == finished.Number, "slots are applied in log order, without gaps")
 	started, applied := r.cfg.Gate.Progress()
-	assert(started == s.number || s.op == nil, "readers are told of a slot before it runs (R20)")
-	assert(applied == s.number, "no mark outlives its slot (R7)")
+	assert(started >= s.number || s.op == nil, "readers are told of a slot before it runs (R20)")
+	assert(applied >= s.number, "no mark outlives its slot (R7)")
 }

@@ -22,7 +22,7 @@ type ledger struct {
 	slot    wire.Slot
 	view    *roster.View
 	lineage lineage.Lineage
-	changes uint64      // see noteOutcome, which keeps it only in the ledger that is saved
+	changes uint64      // see settle, which keeps it only in the ledger that is saved
 	source  wire.NodeID // see compareOutcomes, which does the same
 
 	// sessions has the last Seq that took effect from each member's present

@@ -58,6 +58,14 @@ func leasedReports(peers []*peer) (reports []*wire.Report) {
 type choreLine struct {
 	chores []*chore
 	bytes  int
+
+	isAsking    bool // see askForChores
+	mayHaveMore bool // the last answer had some
+	steps       timer
+}
+
+func (l *choreLine) isFull(o *origin) bool {
+	return o.choreBytes+l.bytes > maxChoreBytes || l.outrunsLoaders()
 }
 
 type chore struct {
@@ -79,7 +87,7 @@ func (l *choreLine) outrunsLoaders() bool {
 // advance proposes the chores that need wait no longer.
 func (l *choreLine) advance(r *Replica) {
 	if r.leader == nil {
-		*l = choreLine{}
+		*l = choreLine{isAsking: l.isAsking}
 	}
 	l.chores = slices.DeleteFunc(l.chores, func(c *chore) bool {
 		if c.op != nil {

@@ -228,7 +228,7 @@ func (o *origin) chosen(seq uint64) *proposal {
 // skipThrough gives up on the writes that a snapshot includes.
 func (o *origin) skipThrough(seq uint64) {
 	for len(o.unchosen) > 0 && o.unchosen[0].write.Seq <= seq {
-		o.finish(o.chosen(o.unchosen[0].write.Seq), errOvertaken)
+		o.finish(o.chosen(o.unchosen[0].write.Seq), nil, errOvertaken)
 	}
 }
 

@@ -28,7 +28,10 @@ const (
 	heavyWindows = 2
 
 	// So many commands may wait for a node's processor before it slows the log down.
-	easyBacklog = 8 << 10
+	easyBacklog = 16 << 10
+
+	// While the applier is this late, no costly command of a heavy user starts. Every write would wait behind it too.
+	easyLag = 50 * time.Millisecond
 
 	// The best rate of the log is forgotten over about this time.
 	bestRateMemory = 30 * time.Second
@@ -229,8 +232,14 @@ func (r *Replica) pushBack() {
 	r.out.Backlogged = r.isBacklogged()
 }
 
-func (r *Replica) isBacklogged() bool {
-	return r.busy && max(len(r.slots), r.applier.Waiting()) > easyBacklog
+func (r *Replica) isBacklogged() bool { return r.applier.Backlog() > easyBacklog }
+
+// applierLag returns for how long the oldest slot that is not settled has been released.
+func applierLag(r *Replica) time.Duration {
+	if r.released == r.settled.slot {
+		return 0
+	}
+	return r.awake - r.slots[0].releasedAt
 }
 
 // sparesPeer reports whether writes should wait for the sake of a holder's disk. In

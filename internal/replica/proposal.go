@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
@@ -15,6 +16,9 @@ type proposal struct {
 	write wire.Write
 	slot  wire.Slot // once it is chosen
 
+	// The applier gives replies, and the loop gives failures, such as a timeout. Whichever
+	// takes a caller's done first answers it. The lock guards only those and their count.
+	mu         sync.Mutex
 	callers    []caller // one for each command, in their order
 	unanswered int      // how many of those have a done
 
@@ -30,6 +34,7 @@ type caller struct {
 	done     machine.Done // nil once called
 	deadline time.Duration
 	claim    claim // if it is a client's write
+	isClient bool  // so done may be called on any goroutine
 }
 
 // join adds a command to the batch that is forming. If it does not fit, it begins the next.
@@ -107,8 +112,8 @@ func (o *origin) number(p *proposal) {
 	o.waiting = append(o.waiting, p)
 }
 
-// finish ends a proposal that is chosen. The callers that have had no answer get err, which may be nil.
-func (o *origin) finish(p *proposal, err error) {
+// finish ends a proposal that is chosen. The callers that have had no answer get this one.
+func (o *origin) finish(p *proposal, reply []byte, err error) {
 	if p.finished {
 		return
 	}
@@ -119,24 +124,26 @@ func (o *origin) finish(p *proposal, err error) {
 		o.choreBytes -= p.size
 	}
 	for i := range p.callers {
-		p.callers[i].release()
-		p.answer(i, err)
+		p.callers[i].claim.release()
+	}
+	if p.owesAnswers() {
+		for i := range p.callers {
+			p.answer(i, reply, err)
+		}
 	}
 }
 
-// complete ends the i-th command, which has run. It returns whom to give the reply, or nil.
-func (p *proposal) complete(i int) machine.Done {
-	p.callers[i].release()
-	return p.takeDone(i)
-}
-
-// release may be repeated.
-func (c *caller) release() {
-	c.claim.release()
-	c.claim = claim{}
+// Claim implements apply.Callers.
+func (p *proposal) Claim(command int) machine.Done {
+	if !p.callers[command].isClient {
+		return nil
+	}
+	return p.takeDone(command)
 }
 
 func (p *proposal) takeDone(i int) machine.Done {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	done := p.callers[i].done
 	if done != nil {
 		p.callers[i].done = nil
@@ -145,15 +152,15 @@ func (p *proposal) takeDone(i int) machine.Done {
 	return done
 }
 
-func (p *proposal) answer(i int, err error) {
+func (p *proposal) answer(i int, reply []byte, err error) {
 	if done := p.takeDone(i); done != nil {
-		done(nil, err)
+		done(reply, err)
 	}
 }
 
 func (p *proposal) answerAll(err error) {
 	for i := range p.callers {
-		p.answer(i, err)
+		p.answer(i, nil, err)
 	}
 }
 
@@ -164,9 +171,13 @@ func (p *proposal) expire(now time.Duration) {
 	}
 	for i := range p.callers {
 		if now >= p.callers[i].deadline {
-			p.answer(i, errTimedOut)
+			p.answer(i, nil, errTimedOut)
 		}
 	}
 }
 
-func (p *proposal) owesAnswers() bool { return p.unanswered > 0 }
+func (p *proposal) owesAnswers() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.unanswered > 0
+}

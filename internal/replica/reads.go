@@ -139,7 +139,7 @@ func (r *Replica) readThroughLog(rd *read) {
 }
 
 // onQuery answers a peer's read exactly as it would a client's, but from this
-// node's own state alone.
+// node's own state alone. If the read is held, the applier looks for it.
 func (r *Replica) onQuery(from *peer, q *wire.Query) {
 	answer := &wire.Answer{Asker: from.Incarnation, ID: q.ID, Refused: true}
 	op := r.cfg.Machine.Parse(q.Command)
@@ -158,7 +158,7 @@ func (r *Replica) onQuery(from *peer, q *wire.Query) {
 		if answered && reply != nil { // Otherwise it needs a script that this node lacks.
 			answer.Reply, answer.Refused = reply, false
 		}
-		r.send(from, answer)
+		r.applier.Tell(func() { r.send(from, answer) })
 	})
 }
 

@@ -3,11 +3,11 @@ package replica
 import (
 	"errors"
 	"math"
-	"time"
 
 	"github.com/perchdb/perch/internal/apply"
 	"github.com/perchdb/perch/internal/data/migrate"
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/lineage"
 	"github.com/perchdb/perch/internal/protocol/paxos"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -66,20 +66,25 @@ func Replay(boot machine.Boot, m machine.Machine, save func(*machine.Save) error
 	state := newLedger(boot.Checkpoint)
 	var mutations []machine.Mutation
 	unsaved := 0
-	applier := apply.New(apply.Config{Start: func(wire.Slot) {}, Stopwatch: func() time.Duration { return 0 }})
+	unread := gate.New(func() wire.Time { return wire.Time{} }, 1)
+	applier := apply.New(apply.Config{Host: apply.Alone, Machine: m, Gate: unread})
+	applier.StartFrom(boot.Checkpoint)
 	for i := range boot.Entries {
 		e := &boot.Entries[i]
+		s := slot{number: e.Slot}
 		if state.apply(e) && e.Command != nil {
-			applier.Add(apply.Slot{Number: e.Slot, Op: m.Parse(e.Command)})
+			s.op = m.Parse(e.Command)
 		}
-		earlier := len(mutations)
+		applier.Add(s.forApplier(e))
 		for applier.Backlog() > 0 {
-			for _, change := range applier.Step().Changes {
-				mutations = append(mutations, change)
-				unsaved += len(change.Key) + len(change.Value)
-			}
+			applier.Step()
 		}
-		state.hashChanges(e, mutations[earlier:])
+		applied := applier.Take()
+		for _, change := range applied.Changes {
+			mutations = append(mutations, change)
+			unsaved += len(change.Key) + len(change.Value)
+		}
+		state.changes = applied.ChangeHash
 		if unsaved < replayBytes && i < len(boot.Entries)-1 {
 			continue
 		}

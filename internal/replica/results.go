@@ -3,8 +3,6 @@ package replica
 import (
 	"slices"
 
-	"github.com/perchdb/perch/internal/data/migrate"
-	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/agreement"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -28,23 +26,6 @@ func newTally(r *Replica, disputes []wire.Dispute) *agreement.Tally {
 		Audited: r.cfg.Audited,
 		Log:     r.cfg.Log,
 	}, disputes)
-}
-
-// noteOutcome takes a slot that has just been settled, and its changes for the disk.
-func (r *Replica) noteOutcome(e *wire.Entry, mutations []machine.Mutation) {
-	if r.settled.hashChanges(e, mutations) {
-		r.tally.Note(r.settled.slot, r.settled.changes, r.cfg.Machine.StreamHash())
-	}
-}
-
-// hashChanges takes one slot at a time, since nodes save at different slots and keep only each key's last change.
-// It reports whether the hash covers the entry.
-func (l *ledger) hashChanges(e *wire.Entry, mutations []machine.Mutation) bool {
-	if !migrate.IsHashed(e) {
-		return false
-	}
-	l.changes = agreement.HashChanges(l.changes, mutations)
-	return true
 }
 
 func (r *Replica) compareOutcomes(from *peer, g *wire.Grant) {

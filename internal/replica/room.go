@@ -47,9 +47,9 @@ func (r *Replica) clusterRoom() machine.Room {
 	return machine.Exhausted
 }
 
-// DisksAreFull reports whether writes are refused for want of space, and would be even if every voter
+// disksAreFull reports whether writes are refused for want of space, and would be even if every voter
 // that is silent came back with room. The stream gives way to nothing less, or a pause could cost its entries.
-func (r *Replica) DisksAreFull() bool {
+func disksAreFull(r *Replica) bool {
 	if r.life.room == machine.Ample {
 		return false
 	}

@@ -92,6 +92,7 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 	} else {
 		r.follow(wire.Lead{Ballot: c.Ballot})
 	}
+	r.applier.Drain()
 	r.cfg.Gate.Close()
 	r.cfg.Lender.Permit(0, nil)
 	if err := install(); err != nil {
@@ -110,7 +111,7 @@ func (r *Replica) restore(c *wire.Checkpoint, install func() error) (bool, error
 	for _, s := range overtaken {
 		r.permit.lift(s)
 		if s.own != nil {
-			r.origin.finish(s.own, errOvertaken)
+			r.origin.finish(s.own, nil, errOvertaken)
 		}
 	}
 	r.origin.skipThrough(r.chosen.sessions[r.self.Incarnation])
@@ -143,10 +144,9 @@ func (r *Replica) startFrom(c *wire.Checkpoint) {
 	r.settled.source = cmp.Or(c.Source, r.self.Node)
 	r.updateDoor()
 	r.tally.StartOver()
-	r.tally.Note(c.Slot, c.Changes, r.cfg.Machine.StreamHash())
+	r.tally.Note(c.Slot, c.Changes, r.applier.StartFrom(c))
 	r.tracker = newTracker(r)
-	r.applier = newApplier(r)
-	r.cfg.Gate.Finish(c.Slot)
+	r.released = c.Slot
 	r.slots = nil
 	r.disk.mutations, r.disk.issued, r.disk.saved = nil, c.Slot, c.Slot
 	for number := c.Slot + 1; number <= r.log.Highest(); number++ {

@@ -11,6 +11,7 @@ package dedup
 
 import (
 	"os"
+	"sync"
 
 	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -72,11 +73,15 @@ type Room struct {
 //
 // A write needs room for a short reply before it runs. A longer one is charged to a quota of its own
 // afterwards. If that has no room, only the reply is dropped: a repeat still has no effect.
+//
+// It belongs to the applier, but any goroutine may call HasRoom.
 type Store struct {
-	tokens   tokens
+	tokens tokens
+	tick   once.Tick
+
+	mu       sync.Mutex // for what HasRoom uses
 	sessions sessions
 	quotas   quotas
-	tick     once.Tick
 
 	unsaved     Record
 	unsavedSlot wire.Slot
@@ -102,6 +107,8 @@ const (
 // Find looks a write up. The reply is valid until the next call, and is empty if it was not kept.
 func (s *Store) Find(w *Write) (reply []byte, status Status) {
 	if w.Session != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
 		return s.sessions.find(w)
 	}
 	if reply, found := s.tokens.find(&w.Token); found {
@@ -126,6 +133,8 @@ func (s *Store) Warm(tokens []Fingerprint) {
 
 // HasRoom reports whether the owner's share can take an unknown write.
 func (s *Store) HasRoom(w *Write) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	need := w.cost(w.ShortReply)
 	if w.Session == nil {
 		return s.quotas.short.allows(w.Owner, need)
@@ -140,6 +149,8 @@ func (s *Store) HasRoom(w *Write) bool {
 
 // Prepay charges a write as earlier releases did: each copy paid for a short reply, even a repeat.
 func (s *Store) Prepay(slot wire.Slot, w *Write) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	paid := Charges{Short: w.cost(w.ShortReply)}
 	s.quotas.charge(w.Owner, paid, s.tick)
 	s.unsaved.AddCharges(w.Owner, paid)
@@ -157,6 +168,8 @@ func (s *Store) CanKeep(w *Write, replySize int) bool {
 
 // Add remembers an unknown write that has just run.
 func (s *Store) Add(slot wire.Slot, w *Write, reply []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	paid := Charges{Short: w.cost(len(reply))}
 	if len(reply) > w.ShortReply {
 		paid = Charges{Short: w.cost(0), Long: paid.Short}
@@ -181,13 +194,15 @@ func (s *Store) Add(slot wire.Slot, w *Write, reply []byte) {
 func (s *Store) TakeRecord() (wire.Slot, []byte) {
 	record := s.unsaved.Take()
 	if len(record) > 0 {
-		s.tokens.shed(s.sessions.size)
+		s.tokens.shed(s.sessionBytes())
 	}
 	return s.unsavedSlot, record
 }
 
 // Advance begins a tick. The charges and sessions from before the oldest tick are given up.
 func (s *Store) Advance(tick, oldest once.Tick, limits Limits) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.tick = tick
 	s.quotas.renew(limits, oldest)
 	s.sessions.forgetBefore(oldest)
@@ -200,11 +215,19 @@ func (s *Store) ForgetTokens(horizon wire.Slot) { s.tokens.forgetThrough(horizon
 func (s *Store) Sweep() {
 	const shards, sessions = 8, 4096
 	s.tokens.sweep(shards)
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.sessions.sweep(sessions)
 }
 
 // Memory returns about how many bytes the store takes.
-func (s *Store) Memory() int64 { return s.tokens.memory() + s.sessions.size }
+func (s *Store) Memory() int64 { return s.tokens.memory() + s.sessionBytes() }
+
+func (s *Store) sessionBytes() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sessions.size
+}
 
 // Charged returns how much of the quotas is in use.
 func (s *Store) Charged() int64 { return s.quotas.short.used + s.quotas.long.used }

@@ -22,7 +22,7 @@ type tally struct {
 	records       map[string][]byte
 	read, written int
 	changes       int
-	filter        keyFilter
+	filter        *keyFilter
 }
 
 func (s *tally) Get(dst, key []byte, _ uint64, limit int) ([]byte, bool) {
@@ -145,7 +145,9 @@ func allocated() int {
 // audit runs a command as its origin would, with so many others in flight.
 func audit(state *tally, args [][]byte, inFlight int) (b bill, legal bool) {
 	m := NewMachine(state)
-	m.deadlines.keys = state.filter
+	if state.filter != nil {
+		m.deadlines.keys = state.filter
+	}
 	encoded, err := Encode(args, 0, wire.Time{})
 	if err != nil {
 		return b, false
@@ -206,7 +208,7 @@ func repeated(args [][]byte, times int) [][]byte {
 
 // Every row of the table is tried, so a new command is too. With -v it shows the slowest.
 func TestNoCommandEscapesTheAccount(t *testing.T) {
-	state := &tally{records: hostileRecords()}
+	state := &tally{records: hostileRecords(), filter: new(keyFilter)}
 	state.filter.add(gate.Hash([]byte("text")))
 	keys := append(slices.Sorted(maps.Keys(state.records)), "absent")
 	var bills []bill

@@ -63,18 +63,17 @@ type batchOp struct {
 	tokens    batchTokens
 
 	rest  batch.Cursor
-	next  single // parsed, and yet to run
 	begun bool
 }
 
 func (m *Machine) parseBatch(commands batch.Cursor, count int) *batchOp {
 	b := &batchOp{machine: m, rest: commands}
-	b.footprint = machine.Footprint{Keys: make([][]byte, 0, count), Hashes: make([]uint64, 0, count)}
+	b.footprint = machine.Footprint{Keys: make([][]byte, 0, count), Hashes: make([]uint64, 0, count), Quick: true}
 	for commands.More() {
 		parsed := m.parse(commands.Next())
 		b.include(parsed.Footprint())
 		b.tokens.note(parsed)
-		m.recycle(parsed)
+		m.loopParser.recycle(parsed)
 	}
 	return b
 }
@@ -83,6 +82,7 @@ func (m *Machine) parseBatch(commands batch.Cursor, count int) *batchOp {
 func (b *batchOp) include(f machine.Footprint) {
 	all := &b.footprint
 	all.User = f.User
+	all.Quick = all.Quick && f.Quick
 	if !f.Writes {
 		return
 	}
@@ -92,9 +92,6 @@ func (b *batchOp) include(f machine.Footprint) {
 	all.Hashes = append(all.Hashes, f.Hashes...)
 }
 
-// recycle lets the next parse reuse a command's op. Nothing may refer to it any more.
-func (m *Machine) recycle(parsed staged) { m.spareOp = opOf(parsed) }
-
 func (b *batchOp) Footprint() machine.Footprint { return b.footprint }
 
 // AppendLoads lets the op of a command that has loads go with them, since they point into it.
@@ -103,23 +100,11 @@ func (b *batchOp) AppendLoads(loads []machine.Load) []machine.Load {
 		parsed := b.machine.parse(commands.Next())
 		before := len(loads)
 		if loads = parsed.AppendLoads(loads); len(loads) == before {
-			b.machine.recycle(parsed)
+			b.machine.loopParser.recycle(parsed)
 		}
 	}
 	return loads
 }
-
-func (b *batchOp) peek() *single {
-	if b.next.staged == nil {
-		b.next = b.machine.parseSingle(b.rest.Next())
-		b.tokens.attach(b.next.staged)
-	}
-	return &b.next
-}
-
-func (b *batchOp) NeedsDisk(wantReply bool) bool { return b.peek().NeedsDisk(wantReply) }
-
-func (b *batchOp) Load() { b.peek().Load() }
 
 func (b *batchOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutation) (machine.Result, []machine.Mutation) {
 	m := b.machine
@@ -129,9 +114,10 @@ func (b *batchOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutati
 		m.beginBatch(slot)
 		b.begun = true
 	}
-	result, changes := b.peek().apply(wantReply, changes)
-	m.recycle(b.next.staged)
-	b.next = single{}
+	next := m.applierParser.parseSingle(b.rest.Next())
+	b.tokens.attach(next.staged)
+	result, changes := next.apply(wantReply, changes)
+	m.applierParser.recycle(next.staged)
 	result.More = b.rest.More()
 	if !result.More {
 		changes = m.endBatch(changes)

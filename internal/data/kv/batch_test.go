@@ -25,9 +25,6 @@ func (n *node) applyBatch(commands ...[]byte) (replies [][]byte) {
 	op := n.Parse(batchOf(commands...))
 	var changes []machine.Mutation
 	for result := (machine.Result{More: true}); result.More; {
-		for op.NeedsDisk(true) {
-			op.Load()
-		}
 		result, changes = op.Apply(n.slot, true, changes)
 		replies = append(replies, result.Reply)
 	}

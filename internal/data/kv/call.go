@@ -127,8 +127,8 @@ func (c *call) read(i, limit int) []byte {
 			return staged.record[:min(len(staged.record), limit)]
 		}
 	}
-	if limit == maxRecordHeader && c.op != nil {
-		if header, ok := c.op.headers[string(key)]; ok {
+	if limit == maxRecordHeader && c.isLogged() {
+		if header := c.op.machine.largeHeaders.find(key); header != nil {
 			return header
 		}
 	}

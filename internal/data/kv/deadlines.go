@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
@@ -46,7 +47,7 @@ var (
 // What is in memory differs between nodes. It only keeps a search from wading through
 // the tombstones of all the entries before it, and a plain SET from reading the disk.
 type deadlines struct {
-	keys keyFilter
+	keys *keyFilter
 
 	// from is at or before every entry.
 	from int64
@@ -65,10 +66,14 @@ type deadlines struct {
 // A keyFilter is a Bloom filter of the keys that have had a deadline since the node started.
 // A key that is not in it has none, so overwriting it needs no look at the old value. The
 // filter fills up over some millions of keys, and then most overwrites do look.
+//
+// The applier changes it, and the loop asks it too.
 type keyFilter struct {
-	bits *[filterBits / 64]uint64 // nil while it is empty
-	full bool
+	bits atomic.Pointer[filterWords] // nil while it is empty
+	full atomic.Bool
 }
+
+type filterWords [filterBits / 64]atomic.Uint64
 
 const (
 	filterBits = 8 << 20
@@ -78,29 +83,35 @@ const (
 )
 
 func (f *keyFilter) add(hash uint64) {
-	if f.bits == nil {
-		f.bits = new([filterBits / 64]uint64)
+	if f.bits.Load() == nil {
+		f.bits.Store(new(filterWords))
 	}
-	f.bits[hash%filterBits/64] |= 1 << (hash % 64)
+	f.bits.Load()[hash%filterBits/64].Or(1 << (hash % 64))
 }
 
 func (f *keyFilter) mayHave(hash uint64) bool {
-	if f.bits == nil {
+	bits := f.bits.Load()
+	if bits == nil {
 		return false
 	}
-	return f.full || f.bits[hash%filterBits/64]&(1<<(hash%64)) != 0
+	return f.full.Load() || bits[hash%filterBits/64].Load()&(1<<(hash%64)) != 0
+}
+
+func (f *keyFilter) clear() {
+	f.bits.Store(nil)
+	f.full.Store(false)
 }
 
 func loadDeadlines(state machine.State) deadlines {
-	d := deadlines{from: noDeadline, older: noDeadline, newer: noDeadline}
+	d := deadlines{keys: new(keyFilter), from: noDeadline, older: noDeadline, newer: noDeadline}
 	count := 0
 	state.Scan(machine.Records, []byte{recordDeadline}, []byte{recordDeadline + 1}, func(entry, _ []byte) bool {
 		d.from = min(d.from, int64(numberOf(entry)))
 		d.keys.add(gate.Hash(entry[numberSize:]))
 		count++
-		d.keys.full = count > maxFilterLoad
-		return !d.keys.full
+		return count <= maxFilterLoad
 	})
+	d.keys.full.Store(count > maxFilterLoad)
 	return d
 }
 

@@ -387,10 +387,6 @@ func (r *logReplayer) parseNext() {
 }
 
 func (r *logReplayer) tryToRun(op *replayedOp) {
-	if op.NeedsDisk(op.wantsReply) {
-		op.Load()
-		return
-	}
 	want := r.log[r.settled]
 	r.open = r.open[1:]
 	r.settled++

@@ -301,7 +301,7 @@ func (c *call) seed() uint64 {
 
 // finishScripts follows a run of an op that has scripts. It reports false for a read that only the log can answer.
 func (o *op) finishScripts() (answered bool) {
-	c := &o.machine.call
+	c := &o.desk.call
 	o.compiling = max(o.compiling, c.compiling)
 	if o.entry != nil {
 		o.entry = entryWithEffects(o.entry, o.effects)

@@ -294,7 +294,7 @@ func TestAnOutgrownScriptSucceedsInFull(t *testing.T) {
 	if reply := submit(Owner(0).Meter(encode(t, line))); !Outgrown(reply) {
 		t.Fatalf("got %q", reply)
 	}
-	clear(n.forecasts)
+	clear(n.forecasts.byKey)
 	expectStart(t, oneLine(submit(Owner(0).MeterInFull(encode(t, line)))), ":1")
 
 	// By now the node knows what the script needs.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -204,7 +205,17 @@ const (
 
 // forecasts has the work of each user's scripts, since no look at a script can bound that. It is
 // this node's own, and decides only the allowances that this node writes into entries.
-type forecasts map[forecastKey]forecast
+type forecasts struct {
+	mu    sync.Mutex
+	byKey map[forecastKey]forecast
+}
+
+func (all *forecasts) find(key forecastKey) (f forecast, known bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	f, known = all.byKey[key]
+	return f, known
+}
 
 type forecastKey struct {
 	user   admission.User
@@ -226,13 +237,15 @@ func (c *call) noteScriptWork(name []byte, work int) {
 	if c.overdrawn() { // Nobody knows how much more it needed.
 		work = min(forecastMargin*work, maxWork)
 	}
-	all := c.op.machine.forecasts
+	all := &c.op.machine.forecasts
 	key := forecastKey{c.op.user, xxh3.Hash(name)}
-	f, known := all[key]
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	f, known := all.byKey[key]
 	if !known {
 		f = forecast{usual: work, peak: unknownScriptWork}
-		if len(all) == maxForecasts {
-			clear(all)
+		if all.byKey == nil || len(all.byKey) == maxForecasts {
+			all.byKey = map[forecastKey]forecast{}
 		}
 	}
 	f.usual += (work - f.usual) / 8
@@ -240,7 +253,7 @@ func (c *call) noteScriptWork(name []byte, work int) {
 	if hopeless := c.overdrawn() && c.allowance >= maxWork; !hopeless {
 		f.peak = max(f.peak, work)
 	}
-	all[key] = f
+	all.byKey[key] = f
 }
 
 // addScript adds what a script may cost besides its tariff.
@@ -250,7 +263,7 @@ func (e *estimator) addScript(args [][]byte) {
 	if q.wantsAll {
 		e.Work += maxWork
 	}
-	if f, known := q.machine.forecasts[forecastKey{q.User(), xxh3.Hash(args[1])}]; known {
+	if f, known := q.machine.forecasts.find(forecastKey{q.User(), xxh3.Hash(args[1])}); known {
 		e.Work += f.estimate()
 	} else {
 		e.Work += unknownScriptWork + compileWork(len(args[1]))

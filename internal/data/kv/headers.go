@@ -88,6 +88,9 @@ func (h *largeHeaders) drop(key []byte) {
 
 // find returns a key's header, or nil.
 func (h *largeHeaders) find(key []byte) []byte {
+	if h.bytes.Load() == 0 {
+		return nil
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if entry := h.byKey[string(key)]; entry != nil && entry.filled {

@@ -114,7 +114,7 @@ func flushAll(c *call) error {
 	}
 	o := c.op
 	c.state.Clear(o.machine.batch.slot)
-	o.machine.deadlines.keys = keyFilter{}
+	o.machine.deadlines.keys.clear()
 	o.machine.largeHeaders.clear()
 	o.machine.watches.clear()
 	o.others = o.machine.watchTable.noteFlush(o.others, o.number)

@@ -5,8 +5,11 @@ package kv
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/cpu"
 
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/dedup"
@@ -72,7 +75,11 @@ type Machine struct {
 	Retention Retention
 	Once      once.Rule
 
-	state     machine.State
+	state machine.State
+	cache cache // the state, unless it has every key in memory
+
+	// These belong to the applier.
+	_         cpu.CacheLinePad
 	batch     runningBatch
 	ticks     ticks
 	horizon   wire.Slot // tokens and watches through this slot are forgotten
@@ -80,7 +87,6 @@ type Machine struct {
 	tokenRoom TokenRoom
 	watches   watches
 	deadlines deadlines
-	brake     expiry.Brake
 	stream    stream
 	squeeze   squeeze
 
@@ -89,17 +95,23 @@ type Machine struct {
 	scripts    scripts
 	masters    masters
 
-	call  call
-	reply []byte // scratch
-	spare spare
+	desk
+	applierParser parser
+	spare         spare
 
-	// These serve quotes and loads.
+	// These belong to the loop.
+	_          cpu.CacheLinePad
+	loopParser parser
+	growth     flat.Map[int] // what this node's writes in flight may add to each key
+	peeked     []byte        // scratch
+
+	// These are for both, and have locks.
+	_            cpu.CacheLinePad
 	largeHeaders largeHeaders
-	cache        cache         // the state, unless it has every key in memory
-	growth       flat.Map[int] // what this node's writes in flight may add to each key
-	spareOp      *op           // one that a quote has finished with
+	brake        expiry.Brake
 	forecasts    forecasts
-	peeked       []byte // scratch
+	queryDesks   sync.Pool
+	_            cpu.CacheLinePad
 
 	// Copies for other goroutines.
 	tip        tip
@@ -119,13 +131,24 @@ func NewMachineWithin(state machine.State, room TokenRoom) *Machine {
 		Once:      once.Standard,
 		state:     state,
 		tokenRoom: room,
-		call:      call{state: state, version: resp.V3},
 	}
-	m.call.scripts = &m.scripts
-	m.forecasts = forecasts{}
+	m.desk = m.newDesk()
+	m.queryDesks.New = func() any { return new(m.newDesk()) }
+	m.loopParser.machine = m
+	m.applierParser.machine = m
 	m.cache, _ = state.(cache)
 	m.Reload()
 	return m
+}
+
+// A desk is the scratch space in which one command runs at a time.
+type desk struct {
+	call  call
+	reply []byte
+}
+
+func (m *Machine) newDesk() desk {
+	return desk{call: call{state: m.state, version: resp.V3, scriptRoom: scriptRoom{scripts: &m.scripts}}}
 }
 
 // Position returns the stream's last position. Any goroutine may call it.
@@ -172,25 +195,38 @@ func (m *Machine) Parse(command []byte) machine.Op {
 	if commands, isBatch := batch.Open(command); isBatch {
 		return m.parseBatch(commands, batch.Count(command))
 	}
-	return m.parseSingle(command)
+	return m.loopParser.parseSingle(command)
 }
 
-func (m *Machine) parse(command []byte) staged {
+// parse is for the loop.
+func (m *Machine) parse(command []byte) staged { return m.loopParser.parse(command) }
+
+// A parser reads commands for one goroutine.
+type parser struct {
+	machine *Machine
+	spare   *op
+}
+
+// recycle lets the next parse reuse a command's op. Nothing may refer to it any more.
+func (p *parser) recycle(parsed staged) { p.spare = opOf(parsed) }
+
+func (p *parser) parse(command []byte) staged {
+	m := p.machine
 	if len(command) == 0 {
 		return unreadable{err: errUnreadable}
 	}
 	switch form, size := command[0], len(command); {
 	case form == formClient, form == formTied, form == formWatching, form == formOwned, isReap(form),
 		isOnceForm(form), form == formFinal, form == formScripting, form == formNotifying:
-		o, err := m.parseOp(command)
+		o, err := p.parseOp(command)
 		if err != nil {
 			return unreadable{err: err}
 		}
 		return o
 	case form == formWatch, form == formGuarded, form == formUnwatch:
-		return m.parseWatchOp(command)
+		return p.parseWatchOp(command)
 	case isMetered(command):
-		return m.parseMetered(command)
+		return p.parseMetered(command)
 	case form == formReadMasters, form == formChangeMasters:
 		return m.masters.parse(command)
 	case form == formLoad && size >= loadHeaderSize:

@@ -12,10 +12,14 @@ import (
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
+// maxQuickSize is the largest command that may count as quick: see machine.Footprint.
+const maxQuickSize = 4 << 10
+
 // An op is a command that has a function to run. The usual one, with a single key,
 // is a single allocation.
 type op struct {
 	machine *Machine
+	desk    *desk
 	command *Command
 
 	body
@@ -43,11 +47,6 @@ type op struct {
 	// keepsResult is false for an entry from before disk format 6. Other nodes may have put that in their
 	// streams before they were upgraded, without a result, and an entry must be the same on all.
 	keepsResult bool
-
-	// Set by Load, if some key was not in memory.
-	headers             map[string][]byte // nil for an absent key
-	loaded, loadedBytes int
-	loadsValues         bool
 
 	// Set by Order.
 	number  number
@@ -84,13 +83,13 @@ type change struct {
 }
 
 // parseOp reads a command of a form that has a body.
-func (m *Machine) parseOp(encoded []byte) (o *op, err error) {
-	o = m.spareOp
-	m.spareOp = nil
+func (p *parser) parseOp(encoded []byte) (o *op, err error) {
+	o = p.spare
+	p.spare = nil
 	if o == nil {
 		o = new(op)
 	}
-	o.reset(m, len(encoded))
+	o.reset(p.machine, len(encoded))
 	if encoded[0] == formWatching {
 		if o.watched, encoded, _ = cutField(encoded[1:]); len(encoded) == 0 || len(o.watched)%watchedSize != 0 {
 			return nil, errUnreadable
@@ -133,6 +132,7 @@ func (m *Machine) parseOp(encoded []byte) (o *op, err error) {
 func (o *op) reset(m *Machine, size int) {
 	*o = op{}
 	o.machine = m
+	o.desk = &m.desk
 	o.size = size
 	o.user = machine.Unmetered
 	o.allowance = unmetered
@@ -153,6 +153,7 @@ func (o *op) findFootprint(conn uint64) {
 
 func (o *op) Footprint() machine.Footprint {
 	f := machine.Footprint{Keys: o.keys, Hashes: o.hashes, User: o.user}
+	f.Quick = o.command.Keys.Step != 0 && len(o.keys) == 1 && o.size <= maxQuickSize
 	if o.command.Kind == Write && o.command.Keys != noKeys {
 		f.Writes = true
 		f.Total = o.command.Keys == everything || o.flushesScripts
@@ -187,7 +188,6 @@ func (o *op) Run(wantReply bool) []byte {
 	case o.command.Kind != Read || wantReply:
 		reply = o.call()
 	}
-	o.headers = nil
 	if o.keepsResult {
 		o.result = reply
 	}
@@ -215,11 +215,11 @@ func (o *op) call() []byte {
 		o.entry = nil
 		return resp.V3.AppendNull(nil)
 	}
-	m, c := o.machine, &o.machine.call
+	c := &o.desk.call
 	c.op, c.args, c.keys, c.hashes = o, o.args, o.keys, o.hashes
 	o.limitScripts()
 	c.account = account{work: o.entryWork(), allowance: o.allowance}
-	reply := c.run(m.reply[:0], o.command)
+	reply := c.run(o.desk.reply[:0], o.command)
 	o.work = c.work
 	o.chargeScripts()
 	if o.overdrawn = c.work > o.allowance; o.overdrawn {
@@ -233,7 +233,7 @@ func (o *op) call() []byte {
 		o.change(ch)
 	}
 	if cap(reply) <= keptScratch {
-		m.reply = reply
+		o.desk.reply = reply
 	}
 	return reply
 }
@@ -276,12 +276,10 @@ func (m *Machine) record(kind byte, n uint64, value []byte) machine.Mutation {
 // inert is an op that does nothing. The ops that do little start from it.
 type inert struct{}
 
-func (inert) Footprint() machine.Footprint                         { return machine.Footprint{} }
+func (inert) Footprint() machine.Footprint                         { return machine.Footprint{Quick: true} }
 func (inert) Order(wire.Slot)                                      {}
 func (inert) Run(bool) []byte                                      { return resp.AppendStatus(nil, "OK") }
 func (inert) AppendLoads(loads []machine.Load) []machine.Load      { return loads }
-func (inert) Load()                                                {}
-func (inert) NeedsDisk(bool) bool                                  { return false }
 func (inert) Work() int                                            { return 0 }
 func (inert) Settle(changes []machine.Mutation) []machine.Mutation { return changes }
 

@@ -34,9 +34,6 @@ func TestALoaderKeepsNoHeaderThatAWriteHasReplaced(t *testing.T) {
 
 		disk.reads = 0
 		op := n.order(n.admit("DEL k", 1))
-		for op.NeedsDisk(true) {
-			op.Load()
-		}
 		if reply := string(op.Run(true)); reply != want {
 			t.Errorf("after %s: got %q", meanwhile, reply)
 		}

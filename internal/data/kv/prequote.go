@@ -7,7 +7,11 @@ import (
 )
 
 // blanks are machines without a state. One is enough to parse a command, and to estimate one that looks at no value.
-var blanks = sync.Pool{New: func() any { return new(Machine) }}
+var blanks = sync.Pool{New: func() any {
+	m := new(Machine)
+	m.loopParser.machine = m
+	return m
+}}
 
 // maxEarlySize keeps a large command from being parsed once more for nothing.
 const maxEarlySize = 4 << 10

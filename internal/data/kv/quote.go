@@ -63,11 +63,11 @@ func meteredUser(command []byte) admission.User {
 	return admission.User(binary.BigEndian.Uint32(command[1:]))
 }
 
-func (m *Machine) parseMetered(command []byte) staged {
+func (p *parser) parseMetered(command []byte) staged {
 	if isMeter(command[meterSize]) || isReap(command[meterSize]) {
 		return unreadable{err: errUnreadable}
 	}
-	parsed := m.parse(command[meterSize:])
+	parsed := p.parse(command[meterSize:])
 	if o := opOf(parsed); o != nil {
 		o.user = meteredUser(command)
 		o.lax = command[0] == formMeteredLax
@@ -244,21 +244,25 @@ func (q *quote) Commit(inFlight int) []byte {
 	for _, g := range q.growth {
 		addGrowth(&q.machine.growth, g.hash, g.bytes)
 	}
-	q.machine.brake.Start(q.lifetimes.weight)
+	if q.lifetimes.weight > 0 {
+		q.machine.brake.Start(q.lifetimes.weight)
+	}
 	q.Shelve() // the command is parsed again when it comes back in the log
 	return q.command
 }
 
 func (q *quote) Shelve() {
 	if q.op != nil {
-		q.machine.spareOp = q.op
+		q.machine.loopParser.recycle(q.op)
 	}
 	q.staged = nil
 	q.op = nil
 }
 
 func (q *quote) Close() {
-	q.machine.brake.Finish(q.lifetimes.weight)
+	if q.lifetimes.weight > 0 {
+		q.machine.brake.Finish(q.lifetimes.weight)
+	}
 	for _, g := range q.growth {
 		addGrowth(&q.machine.growth, g.hash, -g.bytes)
 	}

@@ -171,13 +171,10 @@ func TestKeysAreRemovedWithoutReadingTheirValues(t *testing.T) {
 			command = n.Chores(wire.Time{Mono: 1, Wall: 1 << 40})[0]
 		}
 		*disk = onDisk{State: disk.State}
-		op, loads := n.order(command), 0
-		for ; op.NeedsDisk(false); loads++ {
-			op.Load()
-		}
+		op := n.order(command)
 		op.Run(false)
-		if loads != count || disk.reads != count || disk.bytes > count*maxRecordHeader {
-			t.Errorf("%d loads made %d reads of %d bytes", loads, disk.reads, disk.bytes)
+		if disk.reads != count || disk.bytes > count*maxRecordHeader {
+			t.Errorf("it made %d reads of %d bytes", disk.reads, disk.bytes)
 		}
 		if n.state.Apply(op.Settle(nil)); n.records(recordDeadline) != 0 {
 			t.Error("deadlines are left")
@@ -196,9 +193,6 @@ func TestTheHeadersOfLargeValuesAreRememberedUntilTheyChange(t *testing.T) {
 		}
 		disk.reads = 0
 		op := n.order(n.admit("DEL k", 1))
-		for op.NeedsDisk(true) {
-			op.Load()
-		}
 		if reply := string(op.Run(true)); reply != want || reply == ":1\r\n" && disk.reads > 0 {
 			t.Errorf("after %s: got %q, with %d reads", between, reply, disk.reads)
 		}

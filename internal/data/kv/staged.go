@@ -10,8 +10,6 @@ type staged interface {
 	// These are as in machine.Op.
 	Footprint() machine.Footprint
 	AppendLoads(loads []machine.Load) []machine.Load
-	NeedsDisk(wantReply bool) bool
-	Load()
 
 	// Order gives the command its place in the log.
 	Order(number)
@@ -31,8 +29,8 @@ type single struct {
 	size    int
 }
 
-func (m *Machine) parseSingle(command []byte) single {
-	return single{m.parse(command), m, len(command)}
+func (p *parser) parseSingle(command []byte) single {
+	return single{p.parse(command), p.machine, len(command)}
 }
 
 func (s single) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutation) (machine.Result, []machine.Mutation) {
@@ -49,9 +47,15 @@ func (s single) apply(wantReply bool, changes []machine.Mutation) (machine.Resul
 }
 
 func (s single) Query() machine.Result {
-	if o := opOf(s.staged); o != nil && o.command.Kind == Watch {
-		return machine.Result{} // It writes no key, but it does change the state.
+	o := opOf(s.staged)
+	if o == nil {
+		return s.run(true)
 	}
+	if o.command.Kind == Watch || o.isKeptRead() || s.staged != staged(o) || len(o.watched) > 0 {
+		return machine.Result{} // It writes no key, but it does use the applier's state.
+	}
+	o.desk = s.machine.queryDesks.Get().(*desk)
+	defer s.machine.queryDesks.Put(o.desk)
 	return s.run(true)
 }
 

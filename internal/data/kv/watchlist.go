@@ -76,7 +76,7 @@ func (l *WatchList) Guard(command []byte) []byte {
 // Unwatch returns the command that releases the list.
 func (l *WatchList) Unwatch() []byte { return appendNumber(nil, formUnwatch, l.id) }
 
-func (m *Machine) parseWatchOp(command []byte) staged {
+func (p *parser) parseWatchOp(command []byte) staged {
 	if len(command) < numberSize {
 		return unreadable{err: errUnreadable}
 	}
@@ -84,7 +84,7 @@ func (m *Machine) parseWatchOp(command []byte) staged {
 	id := numberOf(command)
 	rest := command[numberSize:]
 	if form == formUnwatch {
-		return &unwatchOp{machine: m, id: id}
+		return &unwatchOp{machine: p.machine, id: id}
 	}
 	var hashes []byte
 	if form == formGuarded {
@@ -93,7 +93,7 @@ func (m *Machine) parseWatchOp(command []byte) staged {
 	if len(rest) == 0 || len(hashes)%8 != 0 {
 		return unreadable{err: errUnreadable}
 	}
-	o, err := m.parseOp(rest)
+	o, err := p.parseOp(rest)
 	if err != nil {
 		return unreadable{err: err}
 	}

@@ -188,6 +188,9 @@ func (c *Connection) sleep(d time.Duration) {
 
 // hangUp ends the fibers that still sleep when a run is over.
 func (w *World) hangUp() {
+	for _, n := range where(w.nodes, (*Node).Up) {
+		n.process.applier.stop()
+	}
 	for _, c := range w.connections {
 		if c.fiber != nil {
 			c.fiber.stop()

@@ -305,7 +305,7 @@ func (s *store) progress() (wire.NodeID, int64) {
 // Restore demands.
 func (s *store) restoreIfStaged() {
 	p, snapshot := s.process, s.staged
-	if snapshot == nil {
+	if snapshot == nil || p.applier.fiber != nil { // A real loop would wait for that step.
 		return
 	}
 	s.staged, s.fetching = nil, nil

@@ -35,6 +35,7 @@ type process struct {
 	fileVoters  []wire.NodeID // as it read them at its start
 	build       Build
 	replica     *replica.Replica
+	applier     *applier
 	inbox       *inbox.Inbox
 	draining    bool // the inbox
 	gate        *gate.Gate
@@ -126,6 +127,7 @@ func newProcess(n *Node) *process {
 	p.fileVoters = n.fileVoters()
 	p.build = n.Build
 	p.inbox = inbox.New(inboxBytes, queue.NewBell())
+	p.applier = newApplier(p)
 	p.replica = replica.New(replica.Config{
 		Self:           wire.Peer{Node: n.Name, Incarnation: p.incarnation},
 		Build:          n.Build,
@@ -136,7 +138,7 @@ func newProcess(n *Node) *process {
 		FileVoters:     p.fileVoters,
 		TokenMemory:    n.tokenMemory(),
 		Clock:          p.clock,
-		Stopwatch:      func() time.Duration { return p.owed },
+		Applier:        p.applier.Applier,
 		DiskLags:       func() bool { return n.DiskLags || p.store.backlogReaches(2) },
 		DiskFilling:    func() bool { return p.store.backlogReaches(8) },
 		DiskBehind:     func() bool { return p.store.backlogReaches(1) },
@@ -157,9 +159,9 @@ func newProcess(n *Node) *process {
 		Log:            n.logger(),
 		Tuning:         w.options.Tuning,
 	}, boot)
-	p.machine.Retention.TokenMemory = p.replica.LeastTokenMemory
-	p.machine.Retention.Disks = func() (bool, uint64) { return p.replica.DisksAreFull(), n.StreamRoom }
 	p.machine.Retention.Users.Store(uint32(n.index % 3)) // The files differ, and only the leader's may count.
+	p.machine.Retention.TokenMemory = p.replica.Bounds().TokenMemory
+	p.machine.Retention.Disks = func() (bool, uint64) { return p.replica.Bounds().DisksAreFull(), n.StreamRoom }
 	return p
 }
 
@@ -255,6 +257,7 @@ func (p *process) end() {
 		p.node.joinedUntil = p.world.now
 	}
 	p.state, p.node.process = ended, nil
+	p.applier.stop()
 	p.world.clockRecord.forget(p.node)
 	p.store.losePower()
 }

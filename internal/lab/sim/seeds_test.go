@@ -160,7 +160,7 @@ func sweepSeeds(t *testing.T, count, enough int, play func(uint64, io.Writer, bo
 // rareSituations are those that the seeds must reach. A promise in pages and a return
 // after a forced recovery have scenarios instead, which check their own probes.
 var rareSituations = []string{
-	"the loop was busy with commands", "a key was read from disk", "a disk was backlogged",
+	"the loop went on beside its applier", "a key was read from disk", "a disk was backlogged",
 	"local answered", "held answered", "forwarded answered", "forwarded read refused", "stream read", "keys scanned",
 	"no-op chosen", "stamped write chosen", "roster change chosen", "member change chosen", "rejoin chosen",
 	"roster change in a promised tail", "member change in a promised tail",

@@ -16,12 +16,15 @@ import (
 
 // Hardware says how fast a node's processor and disk are.
 //
-// Commands take time on the loop, by the work that the state machine charges for them. A flush
-// is carried out at once, but its messages leave only when that time has passed, and until then
-// the loop takes no input. Less than flushGap costs nothing, as the loop would have been idle.
+// Commands take time by the work that the state machine charges for them. Most of that is the applier's. If it is
+// the loop's, a flush is carried out at once, but its messages leave only when that time has passed, and until
+// then the loop takes no input. Less than flushGap costs nothing, as the loop would have been idle.
 type Hardware struct {
 	// WorkTime is how long a million units of work take.
 	WorkTime time.Duration
+
+	// ApplierDelay is the longest that the applier waits for a processor. Unless it is zero, the loop runs no command.
+	ApplierDelay time.Duration
 
 	// ReadTime is how long it takes to read a key that Evict has left on disk.
 	ReadTime time.Duration
@@ -69,7 +72,7 @@ func (p *process) readFromDisk(at time.Duration) time.Duration {
 	return p.readsEndAt - at
 }
 
-// watchedMachine charges the loop for the commands that it runs.
+// watchedMachine charges a process for the commands that it runs.
 type watchedMachine struct {
 	machine.Machine
 	node *Node
@@ -85,6 +88,10 @@ type watchedOp struct {
 }
 
 func (o *watchedOp) Apply(slot wire.Slot, wantReply bool, changes []machine.Mutation) (machine.Result, []machine.Mutation) {
+	if p := o.node.process; p != nil {
+		p.applier.isInCommand = true
+		defer func() { p.applier.isInCommand = false }()
+	}
 	result, changes := o.Op.Apply(slot, wantReply, changes)
 	o.node.spend(result.Work)
 	return result, changes
@@ -96,10 +103,15 @@ func (o *watchedOp) Query() machine.Result {
 	return result
 }
 
-// spend charges the node's loop for some work.
+// spend charges the node's process for some work.
 func (n *Node) spend(work int) {
 	if p := n.process; p != nil {
-		p.owed += time.Duration(work) * n.WorkTime / 1e6
+		took := time.Duration(work) * n.WorkTime / 1e6
+		if a := p.applier; a.isOnFiber {
+			a.worked += took
+			n.world.longestWork = max(n.world.longestWork, a.worked)
+		}
+		p.charge(took)
 	}
 }
 
@@ -148,7 +160,6 @@ func (p *process) sendAfterWork(out *replica.Output) {
 		send()
 		return
 	}
-	w.probes["the loop was busy with commands"]++
 	w.longestWork = max(w.longestWork, owed)
 	messages = slices.Clone(messages)
 	p.working = true
@@ -191,11 +202,11 @@ func (n *Node) Evict() {
 	})
 }
 
-// Get charges the loop for a key that is on disk, even if a client's goroutine reads it.
+// Get charges for a key that is on disk. The loop pays if a client's goroutine reads it.
 func (s *store) Get(dst, key []byte, hash uint64, limit int) ([]byte, bool) {
 	if p := s.process; p.evicted[string(key)] {
 		delete(p.evicted, string(key))
-		p.owed += p.readFromDisk(p.world.now + p.owed)
+		p.charge(p.readFromDisk(p.world.now + p.owed))
 		p.world.probes["a key was read from disk"]++
 	}
 	return s.State.Get(dst, key, hash, limit)
@@ -295,4 +306,5 @@ func (n *nemesis) strain() {
 		n.later(time.Duration(random.Int64N(int64(500*time.Millisecond))), change)
 	}
 	change()
+	n.delayAppliers()
 }

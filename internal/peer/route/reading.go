@@ -15,11 +15,28 @@ type Reading struct {
 // largeMessage is the size from which a message takes the narrowest usable link half a second.
 const largeMessage = MinCarried / 4
 
+// largeMessageWake is how long the messages that waited behind a large one may take to follow it.
+const largeMessageWake = 500 * time.Millisecond
+
 // arrival is how much has come of the next message on the log's lane from one peer.
 type arrival struct {
 	since   time.Duration // when the last whole one came
 	bytes   uint64
 	isFresh bool // the next reading still counts the end of that one
+
+	wakeEnds time.Duration // that of the last large one
+}
+
+// noteWholeMessage starts on the next.
+func (a *arrival) noteWholeMessage(now time.Duration) {
+	if a.isLarge(now) {
+		a.wakeEnds = now + largeMessageWake
+	}
+	*a = arrival{since: now, isFresh: true, wakeEnds: a.wakeEnds}
+}
+
+func (a *arrival) isLarge(now time.Duration) bool {
+	return a.bytes >= largeMessage && float64(a.bytes) >= minRate*(now-a.since).Seconds()
 }
 
 // Read takes the transport's latest reading of the link with n.
@@ -31,11 +48,10 @@ func (n *Node) Read(r Reading) {
 	n.reading = r
 }
 
-// IsSendingLargeMessage reports whether one is coming from n at a usable rate.
+// IsSendingLargeMessage reports whether one is coming from n at a usable rate, or has only just come.
 // The protocol sees no progress until all of it has come, so the link only seems to be stuck.
 func (n *Node) IsSendingLargeMessage(now time.Duration) bool {
-	a := n.arrival
-	return a.bytes >= largeMessage && float64(a.bytes) >= minRate*(now-a.since).Seconds()
+	return n.arrival.isLarge(now) || now < n.arrival.wakeEnds
 }
 
 // LastSignOfLife returns when n was last seen to be running, given when its last message came.

@@ -92,7 +92,7 @@ func (n *Node) Hear(now time.Duration, m *wire.Message, silence time.Duration) {
 		n.spokeAt = now
 	}
 	if m.Via == "" && lane == wire.LogLane {
-		n.arrival = arrival{since: now, isFresh: true}
+		n.arrival.noteWholeMessage(now)
 	}
 	if m.Via == "" && n.showsDirectWay(m, now-silence) {
 		n.heardDirectly = now

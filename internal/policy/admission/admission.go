@@ -21,11 +21,11 @@ const (
 	freeWork = 4 << 10
 
 	// repayRate is how much excess work a user may cause in a second, in the whole cluster.
-	// That is about half of each node's loop.
+	// That is about half of each node's applier.
 	repayRate = 1 << 30
 
 	// LongWork is a command of several milliseconds. Nothing else runs meanwhile, so its debt
-	// counts double. That halves the share of the loop, and leaves bulk loads their speed.
+	// counts double. That halves the share of the applier, and leaves bulk loads their speed.
 	LongWork = 8 << 20
 
 	// Commands of spacedWork or more, half a millisecond, are sent with gaps between them. A unit of work
@@ -176,17 +176,7 @@ func (a *Account) Close(size int) {
 	a.bytes -= size
 }
 
-// Charge notes what a command from any node turned out to cost.
-func (s *Accounts) Charge(user User, work, size int) {
-	a := s.of(user)
-	a.debt += Excess(work, size)
-	if work > LongWork {
-		a.debt += Excess(work, size)
-	}
-	a.recent += float64(max(work, loadPerByte*size))
-}
-
-// ChargeWide goes with Charge, and raises the debt for a wide command to what it really cost.
+// ChargeWide goes with Pay, and raises the debt for a wide command to what it really cost.
 func (s *Accounts) ChargeWide(user User, work int, took time.Duration) {
 	a := s.of(user)
 	usual := 2 * work

@@ -44,7 +44,7 @@ func init() {
 			{"agreement.Tally.isOutvotedBy", `!voter.Flags.Has(wire.HasJoined)`, `false`},
 		}},
 		{"R21/old_entries_are_not_hashed", "sim.TestR21Upgrade/stops_no_healthy_node", noProgress, []patch{
-			{"replica.ledger.hashChanges", `!migrate.IsHashed(e)`, `false`},
+			{"replica.slot.forApplier", `migrate.IsHashed(e)`, `true`},
 		}},
 		{"R21/copies_break_no_tie", "sim.TestR21SnapshotBreaksNoTie", wrongAnswer, []patch{
 			{"replica.Replica.flags", `r.tally.IsDisputed()`, `false`},
@@ -80,7 +80,7 @@ func init() {
 			{"agreement.Tally.compareAudits", `theirs != own`, `false`},
 		}},
 		{"R21/audits_are_of_one_slot", "sim.TestR21CopyIsConfirmedUnderLoadByALaterAudit", noProgress, []patch{
-			{"replica.Replica.release", `!r.disk.audit`, `true`},
+			{"replica.Replica.Settle", `!r.disk.audit`, `true`},
 		}},
 		{"R21/audit_is_repeated", "sim.TestR21CopyIsConfirmedUnderLoadByALaterAudit", noProgress, []patch{
 			{"agreement.Tally.WantsAudit", `now < t.audits.repeatAt`, `t.audits.asked > 0`},

@@ -52,7 +52,7 @@ func init() {
 			{"kv.op.callOnce", `o.lax && `, ``},
 		}},
 		{"result/old_entries_keep_their_faults", "kv.TestAUsedTokenAdvancesNoFence", unitTest, []patch{
-			{"kv.Machine.parseMetered", `command[0] == formMeteredLax`, `false`},
+			{"kv.parser.parseMetered", `command[0] == formMeteredLax`, `false`},
 		}},
 		{"result/old_refused_copy_advances_no_fence", "kv.TestARefusedCopyOfAnEarlierReleaseAdvancesNoFence", unitTest, []patch{
 			{"kv.op.callOnce", ` && refusal == nil`, ``},

@@ -19,16 +19,16 @@ func init() {
 			{"gate.Gate.newMark", `slot > g.marked.load()`, `true`},
 		}},
 		{"R7/marks_end_with_a_snapshot", "sim.TestR7MarksEndWhenASnapshotPassesThem", timing, []patch{
-			{"replica.Replica.startFrom", `r.cfg.Gate.Finish(c.Slot)`, ``},
+			{"apply.Applier.StartFrom", `a.cfg.Gate.Finish(c.Slot)`, ``},
 		}},
 		{"R9/a_slot_that_starts_is_in_effect", "gate.TestStampTakesEffectByEitherClockOrWhenExposed", unitTest, []patch{
 			{"gate.span.isInEffect", `s.lowest <= at.started`, `false`},
 		}},
 		{"invariant/readers_are_told_of_a_start", "sim.TestR7ReceivedWriteHoldsReads", brokenInvariant, []patch{
-			{"replica.newApplier", `r.cfg.Gate.Start(number)`, ``},
+			{"apply.runner.start", `r.cfg.Gate.Start(s.Number)`, ``},
 		}},
 		{"invariant/no_mark_is_left", "sim.TestR7ReceivedWriteHoldsReads", brokenInvariant, []patch{
-			{"replica.Replica.settle", `r.cfg.Gate.Finish(s.number)`, ``},
+			{"apply.runner.finish", `r.cfg.Gate.Finish(s.Number)`, ``},
 		}},
 
 		{"R20/lease_at_its_ticket", "gate.TestNoTicketWithoutALease", unitTest, []patch{

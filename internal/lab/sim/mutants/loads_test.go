@@ -19,7 +19,7 @@ func init() {
 			{"preload.Preloader.charge", `onDisk > 0`, `false`},
 		}},
 		{"loads/expiry_waits_too", "sim.TestAMassExpiryDoesNotOutrunTheLoaders", timing, []patch{
-			{"replica.Replica.doChores", `r.preloader.IsNeeded()`, `false`},
+			{"replica.orderChores", `r.preloader.IsNeeded()`, `false`},
 		}},
 		{"loads/a_connection_keeps_its_order", "sim.TestACommandThatWaitsForItsKeysKeepsItsPlace/many_keys", wrongAnswer, []patch{
 			{"replica.intake.lineWith", `connection != 0`, `false`},
@@ -36,9 +36,6 @@ func init() {
 		{"work/costly_commands_are_spaced", "sim.TestCostlyCommandsLeaveGapsForOtherUsers", timing, []patch{
 			{"admission.Accounts.Gap", `excess < spacedWork`, `true`},
 		}},
-		{"work/quick_nodes_take_no_rest", "sim.TestScriptsThatTurnOutEndlessTakeNoLease", timing, []patch{
-			{"replica.rest.begin", `took > slowFlush`, `true`},
-		}},
 		{"work/scripts_have_a_budget", "sim.TestDeepPipelinesOfEndlessScriptsAreCutShort", stall, []patch{
 			{"kv.op.limitScripts", `lead > maxScriptLead`, `lead < 0`},
 		}},
@@ -46,7 +43,7 @@ func init() {
 			{"kv.Machine.Reload", `loadScriptBudgets(m.state)`, `scriptBudgets{}`},
 		}},
 		{"apply/no_checkpoint_has_half_a_slot", "apply.TestASlotsChangesComeAtItsEnd", unitTest, []patch{
-			{"apply.Applier.run", `a.command++`, `a.command++; progress.Changes = a.changes`},
+			{"apply.Applier.run", `if isFinished`, `if isFinished || true`},
 		}},
 	}...)
 }

@@ -9,8 +9,8 @@ func init() {
 	)
 	table = append(table, []mutant{
 		{"R28/a_message_waits_for_its_turn", "sim.TestR28AMessageWaitsForTheWritesBeforeIt", wrongAnswer, []patch{
-			{"kv.Machine.parseOp", `o.findScripts(forScripts)`, `o.findScripts(forScripts)
-				if o.command.Publishes() { o.ownNews(); o.news.messages = o.news.messages.With("", messageOf(o.args)); o.announce(m.Position() + 1) }`},
+			{"kv.parser.parseOp", `o.findScripts(forScripts)`, `o.findScripts(forScripts)
+				if o.command.Publishes() { o.ownNews(); o.news.messages = o.news.messages.With("", messageOf(o.args)); o.announce(p.machine.Position() + 1) }`},
 		}},
 		{"R28/a_snapshot_is_a_gap", snapshot, wrongAnswer, []patch{
 			{"kv.Machine.reloadNotices", `Gap: true`, `Gap: false`},

@@ -34,7 +34,10 @@ func init() {
 			{"leadership.Adviser.isServed", `n.Admitted`, `true`},
 		}},
 		{"stalls/part_of_a_message_is_progress", "sim.TestOneHugeWriteCostsNoDetour", timing, []patch{
-			{"route.Node.IsSendingLargeMessage", `a.bytes >= largeMessage`, `false`},
+			{"route.arrival.isLarge", `a.bytes >= largeMessage`, `false`},
+		}},
+		{"stalls/a_large_message_has_a_wake", "route.TestALinkIsExcusedJustAfterALargeMessage", unitTest, []patch{
+			{"route.Node.IsSendingLargeMessage", `now < n.arrival.wakeEnds`, `false`},
 		}},
 		{"parcels/omitted_bytes_are_checked", "sim.TestOmittedBytesAreNotTakenFromAnotherBallot", fork, []patch{
 			{"parcel.Store.Restore", `sha256.Sum256(end) != o.Digest`, `end == nil`},

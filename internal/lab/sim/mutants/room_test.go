@@ -37,7 +37,7 @@ func init() {
 			{"kv.squeeze.review", `s.squeezed || full`, `full || !full`},
 		}},
 		{"room/the_stream_outlasts_a_pause", "sim.TestOnePauseBesideOneFullDiskCostsTheStreamNothing", wrongAnswer, []patch{
-			{"replica.Replica.DisksAreFull", `len(view.Voters)`, `r.countVoters(saying(0))`},
+			{"replica.disksAreFull", `len(view.Voters)`, `r.countVoters(saying(0))`},
 		}},
 		{"room/a_minority_stops_nothing", "sim.TestAFullDiskStopsWritesOnlyIfItsVoterIsNeeded", noProgress, []patch{
 			{"replica.Replica.clusterRoom", `r.countVoters(saying(0))-scarce >= r.chosen.view.Majority()`, `false`},

@@ -110,7 +110,7 @@ var table = []mutant{
 		{"replica.Replica.mark", `if s.footprint.Writes &&`, `if false &&`},
 	}},
 	{"R7/marks_after_a_snapshot", "sim.TestR7MarksOutliveASnapshot", wrongAnswer, []patch{
-		{"replica.Replica.startFrom", `r.cfg.Gate.Finish(c.Slot)`, `r.cfg.Gate.Finish(r.log.Highest())`},
+		{"replica.Replica.startFrom", `r.released = c.Slot`, `r.released = c.Slot; r.cfg.Gate.Finish(r.log.Highest())`},
 	}},
 	{"R7/marks_after_a_start", "sim.TestR7MarksOutliveARestart", wrongAnswer, []patch{
 		{"replica.Replica.startFrom", `r.mark(e, s, false)`, ``},

@@ -9,14 +9,15 @@ func init() {
 		{"work/allowance", "sim.TestCommandsThatTurnOutCostlyAreStopped", noProgress, []patch{
 			{"kv.quote.Commit", `q.variable`, `false`},
 		}},
-		{"work/pause_between_commands", "sim.TestCostlyTransactionsTakeNoLease", timing, []patch{
-			{"replica.Replica.execute", `step.Result.Work`, `0`},
+		{"work/pause_between_commands", "apply.TestASlotsChangesComeAtItsEnd", unitTest, []patch{
+			{"apply.runner.execute", `result.Work`, `0`},
 		}},
 		{"work/flush_is_costly", "sim.TestPipelinedFlushesTakeNoLease", noProgress, []patch{
 			{"kv.tariffOf", `fixed: workPerFlush`, `fixed: 0`},
 		}},
-		{"work/disk_is_read_a_key_at_a_time", "sim.TestKeysThatTheLoadersMissedTakeNoLease", timing, []patch{
-			{"apply.Applier.Step", `s.Op.NeedsDisk(s.WantsReplies)`, `false`},
+		{"work/the_loop_reads_no_disk", "sim.TestKeysThatTheLoadersMissedTakeNoLease", timing, []patch{
+			{"apply.Applier.Nudge", `!a.cfg.MayBlock()`, `true`},
+			{"apply.Slot.isQuick", `s.Op == nil`, `true`},
 		}},
 		{"work/light_users_are_spared", "sim.TestALightUserDoesNotWaitWithAHeavyOne", timing, []patch{
 			{"replica.Replica.HoldsBack", `r.intake.accounts.IsLight(user)`, `false`},
@@ -40,7 +41,7 @@ func init() {
 			{"replica.Replica.outrunsADisk", `p.is(wire.Current)`, `false`},
 		}},
 		{"work/ticks_are_no_user", "sim.TestAUserWhoIsAloneIsNotHeldBackForASlowDisk", timing, []patch{
-			{"replica.Replica.noteUser", `result.User != machine.Unmetered && result.Keys > 0`, `true`},
+			{"replica.intake.charge", `bill.User != machine.Unmetered && bill.Keys > 0`, `true`},
 		}},
 		{"work/a_hung_disk_is_not_waited_for", "sim.TestAHungDiskHoldsBackAHeavyUserOnlyBriefly", timing, []patch{
 			{"replica.Replica.outrunsADisk", `r.awake > p.savedAt+diskHang`, `false`},
@@ -57,8 +58,8 @@ func init() {
 		{"work/equal_users_wait_for_no_disk", "sim.TestEqualUsersAreNotHeldBackForASickDisk", timing, []patch{
 			{"replica.Replica.reviewWriters", `heavy.Spares(user)`, `heavy.Spares(user) || len(in.writers) > 1`},
 		}},
-		{"work/wide_writes_are_timed", "sim.TestWritesOfManyKeysTakeNoLeaseFromStarvedNodes", stall, []patch{
-			{"replica.Replica.execute", `r.cfg.Stopwatch()-start`, `start-start`},
+		{"work/wide_writes_are_timed", "replica.TestAWideWriteIsChargedByItsTime", unitTest, []patch{
+			{"replica.intake.charge", `outcome.Took`, `0`},
 		}},
 		{"work/wide_writes_have_a_window", "sim.TestAUsersFirstWriteOfManyKeysGoesAlone", stall, []patch{
 			{"replica.Replica.hasRoom", `t.keys >= admission.WideKeys`, `false`},
@@ -89,7 +90,7 @@ func init() {
 			{"kv.call.head", `c.inLegacyTransaction()`, `false`},
 		}},
 		{"work/overwrite_drops_the_deadline", "kv.TestAPlainSetLeavesNoDeadlineInTheIndex", unitTest, []patch{
-			{"kv.keyFilter.mayHave", `f.bits == nil`, `true`},
+			{"kv.keyFilter.mayHave", `bits == nil`, `true`},
 		}},
 		{"work/held_reads", "server.TestCostlyHeldReadsLeaveTheLoopOnceTheirUserIsOverItsRate", unitTest, []patch{
 			{"server.heldRate.charge", `work <= cheapHeldWork`, `true`},

@@ -1,4 +1,4 @@
-package replica
+package apply
 
 import (
 	"github.com/perchdb/perch/internal/machine"
@@ -23,9 +23,9 @@ type warmth struct {
 	hashes []uint64
 }
 
-// prepare comes before each step of the applier. slots begins with the one that it is at.
-func (w *warmth) prepare(slots []*slot, hints machine.Hints) {
-	first := slots[0].number
+// prepare comes before each command. slots begins with its slot.
+func (w *warmth) prepare(slots []*Slot, hints machine.Hints) {
+	first := slots[0].Number
 	if w.slot < first {
 		w.slot = first
 		w.key = 0
@@ -35,7 +35,7 @@ func (w *warmth) prepare(slots []*slot, hints machine.Hints) {
 		return
 	}
 	for i := int(w.slot - first); i < min(len(slots), warmKeys) && len(w.keys) < warmKeys; i++ {
-		w.gather(&slots[i].footprint)
+		w.gather(&slots[i].Footprint)
 	}
 	hints.Prefetch(w.keys, w.hashes)
 	w.ahead = len(w.keys)
@@ -46,7 +46,7 @@ func (w *warmth) prepare(slots []*slot, hints machine.Hints) {
 
 // gather takes the next keys of one slot, as far as there is room.
 func (w *warmth) gather(f *machine.Footprint) {
-	from := min(w.key, len(f.Keys)) // The slot may have been overwritten.
+	from := w.key
 	w.key = min(from+warmKeys-len(w.keys), len(f.Keys))
 	w.keys = append(w.keys, f.Keys[from:w.key]...)
 	w.hashes = append(w.hashes, f.Hashes[from:w.key]...)

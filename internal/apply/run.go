@@ -1,0 +1,126 @@
+package apply
+
+import (
+	"time"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/policy/admission"
+	"github.com/perchdb/perch/internal/protocol/agreement"
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// Any command counts as at least this much work.
+const minCommandWork = 2560
+
+// A runner is the part of an Applier that only the holder of its turn may touch.
+type runner struct {
+	cfg        *Config
+	meter      *meter
+	slots      []*Slot // in log order
+	changeHash uint64
+	warmth     warmth
+
+	command int // how many of the first slot's have run
+
+	// The last command of a slot is answered once the loop can take the slot. Otherwise
+	// its client's next command might find the last still counted against its user.
+	lastCaller machine.Done
+	lastReply  []byte
+}
+
+// advance runs the first slot's commands until they have cost so much.
+func (r *runner) advance(budget int) (work int, isFinished bool) {
+	s := r.slots[0]
+	more := s.Op != nil
+	if more && r.command == 0 {
+		r.start(s)
+	}
+	mayBlock := r.cfg.MayBlock()
+	for more && work < budget {
+		var cost int
+		cost, more = r.execute(s, mayBlock)
+		work += cost
+	}
+	if !more {
+		r.finish(s)
+	}
+	return max(work, minCommandWork), !more
+}
+
+// start comes before the slot can change anything that a read sees.
+func (r *runner) start(s *Slot) {
+	const recordsPerSlot = 3
+	s.Changes = make([]machine.Mutation, 0, s.Commands+recordsPerSlot)
+	r.cfg.Gate.Start(s.Number)
+}
+
+// execute runs a slot's next command.
+func (r *runner) execute(s *Slot, mayBlock bool) (work int, more bool) {
+	r.warmth.prepare(r.slots, r.cfg.Hints)
+	isTimed := mayBlock || !s.Footprint.Quick
+	var began, took time.Duration
+	if isTimed {
+		began = r.cfg.Stopwatch()
+	}
+	if mayBlock && s.Commands == 1 {
+		r.meter.begin(s.Footprint.User, began)
+	}
+	var result machine.Result
+	result, s.Changes = s.Op.Apply(s.Number, s.Callers != nil, s.Changes)
+	if isTimed {
+		took = r.cfg.Stopwatch() - began
+		s.Took += took
+	}
+	r.warmth.use(result.Keys)
+	if s.Callers != nil {
+		r.answer(s, &result)
+	}
+	r.command++
+
+	work = max(result.Work, len(result.Reply), minCommandWork)
+	s.billFor(result.User).Add(work, wire.CommandSize(result.Size), result.Keys)
+	if mayBlock {
+		work += r.meter.end(result.User, work, took)
+	}
+	return work, result.More
+}
+
+func (o *Outcome) billFor(user machine.User) *admission.Bill {
+	if len(o.Bills) == 0 || o.Bills[len(o.Bills)-1].User != user {
+		o.Bills = append(o.Bills, admission.Bill{User: user})
+	}
+	return &o.Bills[len(o.Bills)-1]
+}
+
+func (r *runner) answer(s *Slot, result *machine.Result) {
+	done := s.Callers.Claim(r.command)
+	if !result.More {
+		s.Reply = result.Reply
+		r.lastCaller = done
+		r.lastReply = result.Reply
+	} else if done != nil {
+		r.cfg.Reply(done, result.Reply)
+	}
+}
+
+func (r *runner) answerLast() {
+	done, reply := r.lastCaller, r.lastReply
+	r.lastCaller = nil
+	r.lastReply = nil
+	if done != nil {
+		r.cfg.Reply(done, reply)
+	}
+}
+
+// finish hashes one slot at a time, since nodes save at different slots and keep only each key's last change.
+func (r *runner) finish(s *Slot) {
+	r.cfg.Gate.Finish(s.Number)
+	if s.IsHashed {
+		r.changeHash = agreement.HashChanges(r.changeHash, s.Changes)
+	}
+	s.ChangeHash = r.changeHash
+	s.StreamHash = r.cfg.Machine.StreamHash()
+	r.slots[0] = nil
+	r.slots = r.slots[1:]
+	r.command = 0
+}

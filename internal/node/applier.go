@@ -1,0 +1,65 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/perchdb/perch/internal/apply"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/sys/queue"
+)
+
+// An applier is the goroutine on which an apply.Applier runs.
+type applier struct {
+	*apply.Applier
+	bell    queue.Bell
+	courier *courier
+}
+
+func (n *node) newApplier(m machine.Machine) *applier {
+	a := &applier{bell: queue.NewBell(), courier: newCourier()}
+	started := time.Now()
+	host := apply.Host{
+		Wake:  a.bell.Ring,
+		Reply: a.courier.take,
+		EndStep: func(hasNews bool) {
+			a.courier.endStep()
+			if hasNews {
+				n.bell.Ring()
+			}
+		},
+		MayBlock:   func() bool { return !n.store.AllInMemory() },
+		DiskBehind: func() bool { return n.disk.behind() },
+		Stopwatch:  func() time.Duration { return time.Since(started) },
+	}
+	a.Applier = apply.New(apply.Config{Host: host, Machine: m, Gate: n.gate, Hints: n.store})
+	return a
+}
+
+// start returns a function that ends the goroutine, and waits for its last step.
+func (a *applier) start() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan struct{})
+	go a.courier.run()
+	go func() {
+		defer close(ended)
+		a.run(ctx)
+	}()
+	return func() {
+		cancel()
+		<-ended
+		a.courier.close()
+	}
+}
+
+func (a *applier) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		if a.Step() {
+			continue
+		}
+		select {
+		case <-a.bell:
+		case <-ctx.Done():
+		}
+	}
+}
