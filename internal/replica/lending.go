@@ -3,12 +3,23 @@ package replica
 import (
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/lending"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // A new leader sets no stop times for takeoverSpell, and needs up to this long to begin.
 const longestPhaseOne = 500 * time.Millisecond
+
+// takeBackLoans follows the marking of a slot's keys (R25).
+func takeBackLoans(r *Replica, slot wire.Slot, keys [][]byte, stamp gate.Stamp) {
+	lender, view := r.cfg.Lender, r.chosen.view
+	lender.Receive(r.now.Mono, slot, keys, stamp)
+	if !lender.LeavesRoom(r.now.Mono, stamp) {
+		sample := keys[int(slot)%len(keys)]
+		lender.Avoid(r.now.Mono, view.Span(view.RangeOf(sample)))
+	}
+}
 
 // loanAdviser decides on what terms a node lends keys to caches (R25), so that writes do not wait for them.
 type loanAdviser struct {
@@ -22,7 +33,8 @@ func (a *loanAdviser) terms(r *Replica) lending.Terms {
 		a.briefUntil = r.awake + longestPhaseOne + takeoverSpell
 	}
 	terms := lending.Terms{Always: r.cfg.Tuning.AlwaysLend}
-	terms.Brief = r.awake < a.briefUntil || r.adviser.Suspects()
+	terms.TakingOver = r.awake < a.briefUntil
+	terms.Brief = terms.TakingOver || r.adviser.Suspects()
 	switch {
 	case r.life.stopAt != 0:
 		terms.Refusal = "the node is stopping"

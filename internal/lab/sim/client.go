@@ -26,6 +26,9 @@ type Request struct {
 	era   wire.Tag // of its node, when that answered
 	ahead *Request // the one before it in its pipeline
 
+	parents    []*Node             // that filled the entries of a hit in a cache
+	beforeLook func(keys [][]byte) // may be nil
+
 	withdrawn bool // If it still lies unread on its connection (see sendCopy), it is never read.
 }
 
@@ -37,9 +40,10 @@ const (
 	Local          // a read that the gate answered at once
 	Held           // a read that the gate answered after a wait
 	Forwarded      // a read that the gate refused, and the replica took over
+	Cached         // a read that a Child answered by itself
 )
 
-func (p Path) String() string { return [...]string{"write", "local", "held", "forwarded"}[p] }
+func (p Path) String() string { return [...]string{"write", "local", "held", "forwarded", "cached"}[p] }
 
 // OK reports whether the request has been answered, and took effect.
 func (r *Request) OK() bool { return r.Outcome == history.Done }
@@ -203,6 +207,9 @@ func (p *process) read(r *Request, command *kv.Command) {
 	var reply []byte
 	var lacksScript bool
 	look := func() {
+		if r.beforeLook != nil {
+			r.beforeLook(keys)
+		}
 		reply = p.reader.Read(reply[:0], resp.V3, command, args, hashes)
 		lacksScript = p.reader.Cramped()
 	}

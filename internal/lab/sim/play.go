@@ -42,6 +42,7 @@ func Play(options Options, script func(*World)) (result Result) {
 	w.form()
 	clear(w.probes) // Every cluster is formed by a restart from disks.
 	script(w)
+	w.stopChildren()
 	w.Heal()
 	w.demandProgress()
 	w.slowTicks()

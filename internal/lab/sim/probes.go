@@ -51,6 +51,7 @@ func (w *World) probeMessage(m *wire.Message) {
 		w.probeIf(len(m.Omitted) > 0, "writes left out their parcel")
 		w.probeIf(b.Passed, "writes passed on after a handover")
 	case *wire.Report:
+		w.probeIf(b.Withheld != 0, "a receipt was withheld")
 		w.probeIf(b.GatheredThrough > 0 && len(b.Gathered) > 1, "receipts gathered")
 		w.probeIf(b.Flags.Has(wire.GoingRound), "went round a trickle")
 	case *wire.Rewind:

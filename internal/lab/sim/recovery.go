@@ -19,7 +19,11 @@ import (
 // run `perch recover` whenever they like. The commands fail, are interrupted, are repeated
 // and overlap. Every disk is good, so no acknowledged write may be lost.
 func RecoveryChaos(seed uint64, trace io.Writer, messages bool) Result {
-	return Play(recoveryOptions(seed, trace, messages), func(w *World) {
+	return recoveryChaos(recoveryOptions(seed, trace, messages))
+}
+
+func recoveryChaos(options Options) Result {
+	return Play(options, func(w *World) {
 		w.playRecoveries(recoveryFaults(w), (*nemesis).outage, (*nemesis).outage, (*nemesis).outageDuringSnapshot)
 	})
 }
@@ -27,7 +31,11 @@ func RecoveryChaos(seed uint64, trace io.Writer, messages bool) Result {
 // LossyRecoveryChaos is RecoveryChaos with one old disk at a time. A recovery may then lose
 // the writes that the disk lacks, but no others, and the members must still end with one log and one state.
 func LossyRecoveryChaos(seed uint64, trace io.Writer, messages bool) Result {
-	return Play(recoveryOptions(seed, trace, messages), func(w *World) {
+	return lossyRecoveryChaos(recoveryOptions(seed, trace, messages))
+}
+
+func lossyRecoveryChaos(options Options) Result {
+	return Play(options, func(w *World) {
 		w.boundLosses()
 		kinds := where(recoveryFaults(w), func(f fault) bool { return f.name != "membership" })
 		w.playRecoveries(kinds, (*nemesis).outage, (*nemesis).forgetWrites, (*nemesis).forgetWrites)

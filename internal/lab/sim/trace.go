@@ -70,8 +70,8 @@ func describe(body wire.Body) string {
 	case *wire.Promise:
 		return fmt.Sprintf("Promise %v %s after=%d more=%t%s", b.Ballot, describeFlags(b.Flags), b.After, b.More, describeEntries(b.Entries))
 	case *wire.Report:
-		return fmt.Sprintf("Report #%d lead=%s received=%d accepted=%d chosen=%d highest=%d released=%d %s owes=%s feed=%s silent=%v gathered=%s through %d",
-			b.Seq, describeLead(b.Lead), b.Received, b.Accepted, b.Chosen, b.Highest, b.Released,
+		return fmt.Sprintf("Report #%d lead=%s received=%d accepted=%d chosen=%d highest=%d released=%d withheld=%d %s owes=%s feed=%s silent=%v gathered=%s through %d",
+			b.Seq, describeLead(b.Lead), b.Received, b.Accepted, b.Chosen, b.Highest, b.Released, b.Withheld,
 			describeFlags(b.Flags), describeAll(b.Owes, describePeer), b.Feed, b.Silent, describeAll(b.Gathered, describePeer), b.GatheredThrough)
 	case *wire.Submit:
 		return fmt.Sprintf("Submit %s probe=%v passed=%t", describeAll(b.Writes, describeWrite), b.Probe, b.Passed)

@@ -55,6 +55,9 @@ func (w *World) startTraffic() *traffic {
 	if w.options.TokenMemory > 0 {
 		t.every(2*writeGap, t.swapLongValue)
 	}
+	if w.options.Children {
+		t.addChildren()
+	}
 	return t
 }
 

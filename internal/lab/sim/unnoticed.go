@@ -339,7 +339,7 @@ func (c *clockRecord) excess(r *Request) (most time.Duration) {
 	from, to := time.Duration(r.Call)-stampLife, time.Duration(r.Return)
 	spans := where(c.spans, func(s *credit) bool { return s.from <= to && s.to >= from })
 	for _, responder := range spans {
-		if responder.node != r.node && r.Path != Forwarded {
+		if responder.node != r.node && r.Path != Forwarded && !slices.Contains(r.parents, responder.node) {
 			continue
 		}
 		for _, releaser := range spans {

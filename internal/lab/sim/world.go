@@ -73,6 +73,8 @@ type Options struct {
 	// Sessions adds clients that number their writes to a chaotic run, and Edge clients of an edge.
 	Sessions, Edge bool
 
+	Children bool // the random traffic has caches: see addChildren
+
 	TokenMemory int64 // about what each node has for tokens; plenty unless given
 
 	// Trace, if set, gets faults and the replicas' logs. It does not change the run.
@@ -114,6 +116,7 @@ type World struct {
 	spare   []*delivery // for use again
 
 	connections  []*Connection
+	children     []*Child
 	requests     []*Request
 	scans        []*history.Op // see Scan
 	acknowledged int           // writes, other than those that may be repeats

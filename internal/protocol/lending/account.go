@@ -72,7 +72,7 @@ func (a *Account) Grant(now time.Duration, cursor sublease.Position) (g sublease
 		a.ring.Store(r)
 	}
 	g.Tags, g.Next = r.since(cursor)
-	if g.Next != r.head() {
+	if g.Next != r.head() || l.unsure { // The child asks again at once.
 		return g
 	}
 	term, refusal := l.terms.term(now, &a.toll)
@@ -94,6 +94,10 @@ func (a *Account) Grant(now time.Duration, cursor sublease.Position) (g sublease
 func (a *Account) Lend(keys [][]byte) (loan sublease.Position, lent bool) {
 	r := a.ring.Load()
 	if r == nil || slices.ContainsFunc(keys, a.isNeverLent) {
+		return sublease.Position{}, false
+	}
+	if key := a.lender.firstUnpaid(keys); key >= 0 {
+		a.examples.offer(sublease.TagOf(keys[key]), keys[key]) // so that its range gets stop times
 		return sublease.Position{}, false
 	}
 	// The head comes first, so that a receipt which finds a key lent puts its tag beyond the loan.

@@ -5,13 +5,14 @@
 //	account.go  one user's grants and loans
 //	ring.go     the keys that are lent, and those that were taken back
 //	set.go      a set of tags
-//	terms.go    how long grants should be; only speed rests on it
+//	terms.go    how long grants should be, and which keys pay; only speed rests on it
 //	upkeep.go   bounds on memory, and figures
 package lending
 
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/gate"
@@ -37,9 +38,12 @@ type Lender struct {
 	gate *gate.Gate
 	self wire.Incarnation
 
+	unpaid atomic.Pointer[[]roster.Span] // see Avoid; may be nil
+
 	// mu makes each grant come wholly before or wholly after each receipt. Loans do not take it.
 	mu       sync.Mutex
 	until    time.Duration // no grant ends later
+	unsure   bool          // the permit may be narrower than it was told
 	debt     time.Duration // no grant has ended later
 	terms    Terms
 	accounts []*Account
@@ -48,6 +52,7 @@ type Lender struct {
 	// These belong to the loop.
 	keys     roster.Keys // of the permit
 	withheld []withheld
+	avoided  map[roster.Span]time.Duration // until when
 }
 
 // withheld says that no receipt may reach a slot before a time.
@@ -57,7 +62,9 @@ type withheld struct {
 }
 
 // New returns a lender that grants nothing yet.
-func New(g *gate.Gate, self wire.Incarnation) *Lender { return &Lender{gate: g, self: self} }
+func New(g *gate.Gate, self wire.Incarnation) *Lender {
+	return &Lender{gate: g, self: self, avoided: map[roster.Span]time.Duration{}}
+}
 
 // Permit follows each call of the gate's Open, with the same arguments. After its Close they are zero.
 func (l *Lender) Permit(until time.Duration, keys roster.Keys) {
@@ -68,6 +75,7 @@ func (l *Lender) Permit(until time.Duration, keys roster.Keys) {
 	}
 	l.keys = keys
 	l.until = until
+	l.unsure = false
 }
 
 // Debt returns when the last sub-lease ends. Until then, the node must not disown the grants that it rests on.
@@ -94,7 +102,7 @@ func (l *Lender) TakeBack(now time.Duration, keys [][]byte, stamp gate.Stamp) (d
 			servedUntil = 0
 		}
 		due = max(due, servedUntil)
-		if isLent && !l.terms.Brief {
+		if isLent && !l.terms.TakingOver {
 			a.toll.note(now, takesEffect, servedUntil)
 		}
 	}
@@ -104,7 +112,7 @@ func (l *Lender) TakeBack(now time.Duration, keys [][]byte, stamp gate.Stamp) (d
 // Restrict takes a slot that may narrow the permit, before any report has it. Nothing is granted until the next Permit.
 func (l *Lender) Restrict(now time.Duration, slot wire.Slot) {
 	l.mu.Lock()
-	l.until = 0
+	l.unsure = true
 	l.mu.Unlock()
 	l.withhold(now, slot, l.Debt())
 }

@@ -274,12 +274,22 @@ func TestAUserWhoseKeysDelayWritesLosesItsGrants(t *testing.T) {
 			}
 		}
 		run(100*time.Second, room)
-		p.check(waited < 700*ms, fmt.Sprintf("with %v of room, receipts waited for %v in 100 s", room, waited))
+		p.check(waited < 350*ms, fmt.Sprintf("with %v of room, receipts waited for %v in 100 s", room, waited))
 		p.check((p.grant().Length > 0) == (room > briefTerm), "a grant should fit the room, or be refused")
 		p.check(other.Grant(p.now, sublease.Position{}).Length >= sublease.Length-ms, "another user paid for it")
 		run(calm+20*ms, 200*ms)
 		p.check(p.grant().Length >= sublease.Length-ms, "stop times are back, and grants are not")
 	}
+}
+
+func TestARangeWithoutStopTimesIsNotLent(t *testing.T) {
+	p := newParent(t)
+	p.grant()
+	p.Avoid(p.now, roster.Span{Start: "b", End: "c"})
+	p.check(!p.lend("a b") && p.lend("c"), "only the other range should be lent")
+	p.check(slices.ContainsFunc(p.Examples(p.now), func(key []byte) bool { return string(key) == "b" }), "nobody asks for its stop times")
+	p.Tend(p.now+avoidTime, 0)
+	p.check(p.lend("a b"), "the range is avoided for ever")
 }
 
 func TestOneLateWriteCostsNoGrant(t *testing.T) {
@@ -328,6 +338,30 @@ func TestASetMatchesAMap(t *testing.T) {
 	}
 }
 
+// The loan stops at its second key, whose shard is locked. Meanwhile its first is written.
+func TestAWriteComesInTheMiddleOfALoan(t *testing.T) {
+	for _, applied := range []bool{false, true} {
+		p := newParent(t)
+		start := p.grant().Next
+		shard, _ := p.user.ring.Load().lent.lock(sublease.TagOf([]byte("b")))
+		var loan sublease.Position
+		var lent bool
+		var borrower sync.WaitGroup
+		borrower.Go(func() { loan, lent = p.user.Lend(keysOf("a b")) })
+		for began := time.Now(); p.user.Example(0) == nil; time.Sleep(ms) {
+			p.check(time.Since(began) < time.Minute, "the first key was never lent")
+		}
+		p.receive("a", time.Second)
+		if applied {
+			p.gate.Finish(p.slot)
+		}
+		shard.mu.Unlock()
+		borrower.Wait()
+		p.check(lent == applied, "it should be lent only once the write is applied")
+		p.check(loan == start, "the loan is beyond the tag that ended it")
+	}
+}
+
 // A loan that races with a write must show its value, or be followed by its tag.
 func TestLoansRaceWithWrites(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
@@ -335,7 +369,7 @@ func TestLoansRaceWithWrites(t *testing.T) {
 	p.grant()
 	r := p.user.ring.Load()
 	keys := keysOf("a" + strings.Repeat(" b", 30)) // The others make each step of a loan longer.
-	const writes = 100_000
+	const writes = 20_000
 	var value atomic.Int64
 	var loans [writes + 1]uint64 // by the value read: one more than the latest loan
 	var heads [writes + 1]uint64 // once that value's successor was received

@@ -1,8 +1,12 @@
 package lending
 
 import (
+	"maps"
+	"slices"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/gate"
+	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/protocol/sublease"
 )
 
@@ -23,6 +27,9 @@ const (
 
 	// A user who is over that gets full terms again once writes have left room for them for this long.
 	calm = 500 * time.Millisecond
+
+	// avoidTime is how long a range is not lent after a write to it that left no room for any grant.
+	avoidTime = 500 * time.Millisecond
 )
 
 const (
@@ -37,6 +44,9 @@ type Terms struct {
 
 	// Brief says that the leader may be changing. The next one's first writes have no stop times, and are late already.
 	Brief bool
+
+	// TakingOver says that it has just changed. No user is blamed for those writes.
+	TakingOver bool
 
 	// Always asks for full terms, whatever writes pay for them. It is for tests.
 	Always bool
@@ -68,6 +78,36 @@ func (t *Terms) term(now time.Duration, user *toll) (_ time.Duration, refusal st
 	return term, noLease
 }
 
+// LeavesRoom reports whether a write that is received now would wait for no grant, if that were short enough.
+func (l *Lender) LeavesRoom(now time.Duration, stamp gate.Stamp) bool {
+	return l.terms.Always || l.terms.TakingOver || l.gate.TakesEffect(stamp) >= now+briefTerm
+}
+
+// Avoid stops new loans in the range of a write that left no room. Other ranges go on being cached.
+func (l *Lender) Avoid(now time.Duration, keys roster.Span) {
+	_, known := l.avoided[keys]
+	l.avoided[keys] = now + avoidTime
+	if !known {
+		l.reviewAvoided(now)
+	}
+}
+
+func (l *Lender) reviewAvoided(now time.Duration) {
+	maps.DeleteFunc(l.avoided, func(_ roster.Span, until time.Duration) bool { return until <= now })
+	l.unpaid.Store(new(slices.Collect(maps.Keys(l.avoided))))
+}
+
+// firstUnpaid returns the index of a key that is avoided, or -1.
+func (l *Lender) firstUnpaid(keys [][]byte) int {
+	spans := l.unpaid.Load()
+	if spans == nil {
+		return -1
+	}
+	return slices.IndexFunc(keys, func(key []byte) bool {
+		return slices.ContainsFunc(*spans, func(s roster.Span) bool { return s.Contains(key) })
+	})
+}
+
 // A toll measures what one user's children cost the cluster's writes.
 type toll struct {
 	paidAt  time.Duration // when its share of the time will have covered all waits so far
@@ -80,18 +120,25 @@ type toll struct {
 
 // note takes a write to a lent key, whose receipt waits until due.
 func (t *toll) note(now, takesEffect, due time.Duration) {
+	room := max(takesEffect-now, 0)
+	latest := now + tollShare*(tollBurst+FullTerm)
 	if wait := due - max(now, t.counted); wait > 0 {
-		t.paidAt = min(max(t.paidAt, now)+tollShare*wait, now+tollShare*(tollBurst+FullTerm))
+		t.paidAt = min(max(t.paidAt, now)+tollShare*wait, latest)
 		t.counted = due
 	}
-	if room := max(takesEffect-now, 0); room <= t.room || now > t.roomAt+calm {
+	if t.isOver(now) && room < FullTerm { // There is no need to try a full term again.
+		t.paidAt = latest
+	}
+	if room <= t.room || now > t.roomAt+calm {
 		t.room = room
 		t.roomAt = now
 	}
 }
 
+func (t *toll) isOver(now time.Duration) bool { return t.paidAt > now+tollShare*tollBurst }
+
 func (t *toll) term(now time.Duration) time.Duration {
-	if t.paidAt <= now+tollShare*tollBurst {
+	if !t.isOver(now) {
 		return FullTerm
 	}
 	return min(t.room-t.room/8, FullTerm) // The next write may be a little later still.

@@ -64,8 +64,9 @@ func (a *Account) memory() int64 {
 	return ringOverhead + r.lent.bytes.Load() + 4*int64(cap(r.tags))
 }
 
-// Tend drops the rings that nobody uses, and the largest if together they take more than so many bytes.
+// Tend is called a few times a second. It drops the rings that nobody uses, and the largest if together they take more than so many bytes.
 func (l *Lender) Tend(now time.Duration, memory int64) {
+	l.reviewAvoided(now)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	var largest *Account

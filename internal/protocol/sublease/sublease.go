@@ -62,7 +62,7 @@ type Grant struct {
 	// Length counts from when the request was sent. It may be zero.
 	Length time.Duration
 
-	// Refusal says why Length is zero, in words for an operator. It is empty if more tags are waiting.
+	// Refusal says why Length is zero, in words for an operator. It is empty if the next request should do better.
 	Refusal string
 }
 
@@ -72,7 +72,7 @@ func (g *Grant) Interval() time.Duration {
 	case g.Refusal != "":
 		return refusedInterval
 	case g.Length == 0:
-		return 0
+		return time.Millisecond
 	}
 	return max(g.Length, Length/2) / 4
 }
