@@ -1,6 +1,6 @@
 # Keys that are deleted during a snapshot may not give their room back
 
-Status: open.
+Status: fixed.
 
 Found by the developers, while they mended or reread related code.
 
@@ -11,9 +11,11 @@ A node goes on refusing writes that add data while its room is scarce. No data i
 **The cause.** The sweep (`store/space.go`) carries the deletions down to Pebble's last level, where the open view keeps the old values beside them. A later sweep has nothing more to carry down, so it rewrites no file.
 Pebble rewrites such a file by itself only if deletions are about a tenth of it.
 
-**The way on** is to give the disk more room. Let a snapshot or a backup end before you delete keys to make room. An offer ends a minute after the peer last used it.
+**The fix** has two parts. Snapshots and backups no longer hold a view: they hold [links to files](sorted-files.md), and the room comes back as those are removed. The sweep passes over a file that is still linked, and returns to it.
+An audit still holds a view, and one follows each snapshot. So once no view is open, the sweep also rewrites each file of the last level whose properties count deletions or kept values.
+Pebble has no call for that. The sweep deletes range keys over the file, of which the store has none, and compacts that deletion down.
 
-**The test** is `store.TestKeysDeletedDuringASnapshotGiveBackRoomAfterIt`.
+**The tests** are `store.TestKeysDeletedDuringASnapshotGiveBackRoomAfterIt` and `store.TestKeysDeletedDuringAnAuditGiveBackRoomAfterIt`.
 
 **An attempt that was taken out again.** We let the sweep wait while any view was open, and the room then came back in all three cases. But older garbage would then stay for the whole of a transfer,
 which is when a disk is most likely to fill, and Pebble's own compactions can still carry deletions down. A whole fix has to rewrite the files of the last level that a view has kept values in.

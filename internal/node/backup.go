@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/data/backup"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/data/store"
 	"github.com/perchdb/perch/internal/machine"
@@ -28,12 +29,12 @@ func (n *node) AwaitAcknowledged(ctx context.Context) error {
 }
 
 // WriteBackup implements admin.Node.
-func (n *node) WriteBackup(ctx context.Context, conn io.ReadWriteCloser) error {
-	return n.store.WriteBackup(ctx, conn, kv.Head)
+func (n *node) WriteBackup(ctx context.Context, conn io.ReadWriteCloser, from backup.Place) error {
+	return n.store.WriteBackup(ctx, conn, from, kv.Head)
 }
 
 // StageBackup implements admin.Node.
-func (n *node) StageBackup(ctx context.Context, conn io.ReadWriteCloser, first wire.Checkpoint) error {
+func (n *node) StageBackup(ctx context.Context, conn io.ReadWriteCloser, from backup.Place, first wire.Checkpoint) error {
 	if n.Status().Cluster != 0 {
 		return errors.New("this node already belongs to a cluster")
 	}
@@ -42,7 +43,7 @@ func (n *node) StageBackup(ctx context.Context, conn io.ReadWriteCloser, first w
 	if !s.fetching.CompareAndSwap(false, true) {
 		return admin.ErrBusy
 	}
-	staged, err := n.store.StageBackup(ctx, conn, first)
+	staged, err := n.store.StageBackup(ctx, conn, from, first)
 	if err != nil {
 		s.fetching.Store(false)
 		return err
@@ -50,6 +51,15 @@ func (n *node) StageBackup(ctx context.Context, conn io.ReadWriteCloser, first w
 	s.backup.Store(staged)
 	time.AfterFunc(stagedPatience, func() { s.dropBackup(staged) })
 	return nil
+}
+
+// StagedPlace implements admin.Node.
+func (n *node) StagedPlace() (backup.Place, error) {
+	place, isIdle := n.store.StagedPlace()
+	if !isIdle {
+		return place, admin.ErrBusy
+	}
+	return place, nil
 }
 
 // dropBackup discards a backup, if it is still the staged one.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,7 +32,9 @@ type BackupOptions struct {
 // Backup writes a backup to a new file.
 func (c *Client) Backup(ctx context.Context, path string, opts BackupOptions) (r *backup.Reader, err error) {
 	err = CreateBackup(path, func(file *os.File) error {
-		r, err = c.download(ctx, file, opts)
+		d := download{client: c, options: opts, file: file}
+		err := d.run(ctx)
+		r = d.reader
 		return err
 	})
 	return r, err
@@ -60,52 +61,6 @@ func CreateBackup(path string, fill func(*os.File) error) error {
 		return err
 	}
 	return errors.Join(dir.Sync(), dir.Close())
-}
-
-func (c *Client) download(ctx context.Context, file io.Writer, opts BackupOptions) (*backup.Reader, error) {
-	ctx, watchdog := watchStalls(ctx)
-	defer watchdog.stop()
-	var body io.ReadCloser
-	err := c.pursue(ctx, listenPatience, func(s *Survey) error {
-		n, err := c.backupSource(s, opts)
-		if err != nil {
-			return err
-		}
-		path := "/backup"
-		if opts.Salvage {
-			path += "?salvage"
-		}
-		body, err = c.open(ctx, http.MethodGet, n, path, nil)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = body.Close() }()
-	r, err := backup.NewReader(io.TeeReader(body, io.MultiWriter(file, watchdog)))
-	if err == nil {
-		err = c.checkShowing(r)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("no backup was made; run the command again: %w", errors.Join(err, context.Cause(ctx)))
-	}
-	return r, nil
-}
-
-// checkShowing reads all of a backup behind a progress bar. It keeps the bar from
-// filling early, as the total is only an estimate.
-func (c *Client) checkShowing(r *backup.Reader) error {
-	done, total := int64(0), r.Header.Estimate+1
-	bar := progress.New(c.notes, "backing up", total)
-	defer bar.Finish()
-	err := r.Check(func(n int) {
-		done += int64(n)
-		bar.Set(min(done, total*99/100))
-	})
-	if err == nil {
-		bar.Set(total)
-	}
-	return err
 }
 
 func (c *Client) backupSource(s *Survey, opts BackupOptions) (config.Node, error) {
@@ -176,7 +131,7 @@ func (n NodeStatus) side() replica.Side {
 
 // CheckBackup reads all of a file, and returns an error unless it is a whole backup.
 func CheckBackup(ctx context.Context, path string, notes io.Writer) (r *backup.Reader, err error) {
-	err = readShowing(ctx, path, notes, "checking", func(file io.Reader) error {
+	err = readShowing(ctx, path, notes, "checking", func(file io.ReadSeeker) error {
 		if r, err = backup.NewReader(file); err != nil {
 			return err
 		}
@@ -186,7 +141,7 @@ func CheckBackup(ctx context.Context, path string, notes io.Writer) (r *backup.R
 }
 
 // readShowing lets use read a file behind a progress bar, until ctx ends.
-func readShowing(ctx context.Context, path string, notes io.Writer, title string, use func(io.Reader) error) error {
+func readShowing(ctx context.Context, path string, notes io.Writer, title string, use func(io.ReadSeeker) error) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -199,5 +154,18 @@ func readShowing(ctx context.Context, path string, notes io.Writer, title string
 	}
 	bar := progress.NewBytes(notes, title, info.Size())
 	defer bar.Finish()
-	return use(bar.Follow(file))
+	return use(shownFile{bar.Follow(file), file, bar})
+}
+
+// A shownFile keeps a bar at its offset.
+type shownFile struct {
+	io.Reader
+	file io.Seeker
+	bar  progress.Bar
+}
+
+func (f shownFile) Seek(offset int64, whence int) (int64, error) {
+	offset, err := f.file.Seek(offset, whence)
+	f.bar.Set(offset)
+	return offset, err
 }

@@ -4,15 +4,37 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/perchdb/perch/internal/data/backup"
 )
 
+// queryFrom and placeIn pass the place where a transfer goes on.
+
+func queryFrom(p backup.Place) string {
+	text, _ := json.Marshal(p) // It has only numbers.
+	return "?from=" + url.QueryEscape(string(text))
+}
+
+func placeIn(r *http.Request) (p backup.Place, err error) {
+	if text := r.URL.Query().Get("from"); text != "" && json.Unmarshal([]byte(text), &p) != nil {
+		return p, errors.New("malformed place to go on from")
+	}
+	return p, nil
+}
+
 func (h handlers) backup(w http.ResponseWriter, r *http.Request) {
+	from, err := placeIn(r)
+	if err != nil {
+		answer(w, http.StatusBadRequest, err.Error())
+		return
+	}
 	if !r.URL.Query().Has("salvage") {
 		ctx, cancel := context.WithTimeout(r.Context(), orderTimeout)
 		defer cancel()
@@ -22,11 +44,20 @@ func (h handlers) backup(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	if err := h.node.WriteBackup(r.Context(), newTransfer(w, r)); err != nil {
+	if err := h.node.WriteBackup(r.Context(), newTransfer(w, r), from); err != nil {
 		h.log.Warn("could not send a backup", "to", r.RemoteAddr, "error", err)
 		panic(http.ErrAbortHandler) // so that what was sent cannot pass for all
 	}
 	h.log.Info("sent a backup", "user", h.userOf(r), "to", r.RemoteAddr)
+}
+
+func (h handlers) stagedPlace(w http.ResponseWriter, _ *http.Request) {
+	place, err := h.node.StagedPlace()
+	if err != nil {
+		answer(w, http.StatusConflict, err.Error())
+		return
+	}
+	_ = json.NewEncoder(w).Encode(place) // if it fails, nobody waits for the answer
 }
 
 func (h handlers) stage(w http.ResponseWriter, r *http.Request) {
@@ -42,6 +73,10 @@ func (h handlers) stage(w http.ResponseWriter, r *http.Request) {
 // stageFrom takes a line with the order that the cluster is founded on, and then the backup.
 // The order lists all members, and so may be too long for a header.
 func (h handlers) stageFrom(r *http.Request, conn *transfer) error {
+	from, err := placeIn(r)
+	if err != nil {
+		return err
+	}
 	body := bufio.NewReaderSize(conn.in, maxOrderSize)
 	conn.in = body
 	if err := conn.extend(conn.control.SetReadDeadline); err != nil {
@@ -63,5 +98,5 @@ func (h handlers) stageFrom(r *http.Request, conn *transfer) error {
 		return err
 	}
 	conn.in = io.MultiReader(&start, conn.in) // The store reads the header again.
-	return h.node.StageBackup(r.Context(), conn, first)
+	return h.node.StageBackup(r.Context(), conn, from, first)
 }

@@ -82,7 +82,7 @@ func (l httpLink) CheckBackup(ctx context.Context, path string) (*backup.Reader,
 }
 
 func (l httpLink) Stage(ctx context.Context, path string, nodes []config.Node, order []byte) error {
-	return readShowing(ctx, path, l.client.notes, "restoring", func(file io.Reader) error {
+	return readShowing(ctx, path, l.client.notes, "restoring", func(file io.ReadSeeker) error {
 		return l.client.stageAll(ctx, file, nodes, order)
 	})
 }

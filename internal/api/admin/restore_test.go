@@ -24,7 +24,7 @@ type stagingNode struct {
 	staged chan wire.Checkpoint
 }
 
-func (n stagingNode) StageBackup(_ context.Context, conn io.ReadWriteCloser, first wire.Checkpoint) error {
+func (n stagingNode) StageBackup(_ context.Context, conn io.ReadWriteCloser, _ backup.Place, first wire.Checkpoint) error {
 	r, err := backup.NewReader(conn)
 	if err != nil {
 		return err
@@ -32,6 +32,8 @@ func (n stagingNode) StageBackup(_ context.Context, conn io.ReadWriteCloser, fir
 	n.staged <- first
 	return r.Check(func(int) {})
 }
+
+func (stagingNode) StagedPlace() (backup.Place, error) { return backup.Place{}, nil }
 
 func TestABackupIsStagedForAClusterOfAThousandNodes(t *testing.T) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
@@ -60,7 +62,7 @@ func TestABackupIsStagedForAClusterOfAThousandNodes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := NewClient(cluster, access.Login{}, io.Discard).stageAll(t.Context(), &file, cluster.Nodes, founding); err != nil {
+	if err := NewClient(cluster, access.Login{}, io.Discard).stageAll(t.Context(), bytes.NewReader(file.Bytes()), cluster.Nodes, founding); err != nil {
 		t.Fatal(err)
 	}
 	if first := <-node.staged; len(first.Members) != len(found.Members) {

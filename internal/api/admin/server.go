@@ -28,6 +28,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/server"
+	"github.com/perchdb/perch/internal/data/backup"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/data/store"
 	"github.com/perchdb/perch/internal/machine"
@@ -61,13 +62,18 @@ type Node interface {
 	// AwaitAcknowledged returns once a backup would have every write that was
 	// acknowledged before the call.
 	AwaitAcknowledged(context.Context) error
-	WriteBackup(context.Context, io.ReadWriteCloser) error
+
+	// WriteBackup goes on from a place if it can, and otherwise starts a new backup.
+	WriteBackup(context.Context, io.ReadWriteCloser, backup.Place) error
 
 	// StageBackup puts a backup on the disk of an empty node, under the first
 	// checkpoint of a new cluster. StartFromBackup, within an operation, then makes
 	// the node one of that cluster's founders.
-	StageBackup(context.Context, io.ReadWriteCloser, wire.Checkpoint) error
+	StageBackup(context.Context, io.ReadWriteCloser, backup.Place, wire.Checkpoint) error
 	StartFromBackup(r *replica.Replica, cluster uint64) error
+
+	// StagedPlace returns where a StageBackup that broke could go on, or ErrBusy.
+	StagedPlace() (backup.Place, error)
 }
 
 // An Operation calls done exactly once, now or later, and does not block.
@@ -115,6 +121,7 @@ func NewServer(n Node, users *access.Users, page Page, log *slog.Logger) *http.S
 	mux.Handle("GET /debug/pprof/profile", h.guard(toAdminister, pprof.Profile))
 	mux.Handle("GET /debug/pprof/trace", h.guard(toAdminister, pprof.Trace))
 	mux.Handle("GET /backup", h.guard(toAdminister, h.backup))
+	mux.Handle("GET /restore", h.guard(toAdminister, h.stagedPlace))
 	mux.Handle("PUT /restore", h.guard(toAdminister, h.stage))
 	mux.Handle("GET /masters", h.guard(toMonitor, h.inTurn(h.masters)))
 	mux.Handle("POST /masters/home", h.guard(toAdminister, h.sendHome))

@@ -117,9 +117,3 @@ func (c *chain) newBatch() *pebble.Batch {
 	}
 	return c.db.NewBatch()
 }
-
-// firstLink is the chunk that ends a snapshot's last file, which counts as its first batch.
-func firstLink() []byte {
-	chunk := appendField(appendField(nil, linkKey(1)), nil)
-	return appendField(appendField(chunk, anchorKey), nil)
-}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // choreInterval is how far the state on disk may trail after a power loss.
@@ -26,7 +27,7 @@ func (s *Store) runChores() {
 }
 
 func (s *Store) chores(now time.Time) error {
-	if err := errors.Join(s.offers.expire(now), s.staging.expire(now)); err != nil {
+	if err := errors.Join(s.offers.expire(now), s.offers.giveWay(s.Room()), s.staging.expire(now)); err != nil {
 		return err
 	}
 	state := s.acquireView().state
@@ -40,18 +41,18 @@ func (s *Store) chores(now time.Time) error {
 	}
 	s.space.used.Store(int64(state.db.Metrics().DiskSpaceUsage()))
 	s.space.logged.Store(int64(s.log.db.Metrics().DiskSpaceUsage()))
+	return s.trimLog(durable)
+}
+
+// trimLog keeps the log that follows each snapshot on offer, for as long as the disk has room. Without that log the
+// peer would need another snapshot. But one that never finishes must not fill the disk, and so take this node out as well.
+func (s *Store) trimLog(durable wire.Slot) error {
 	retention := s.logRetention()
-	if s.Room() == machine.Exhausted {
-		return s.log.trim(durable, min(retention, s.space.headroom.Load()/compactionShare))
+	switch {
+	case s.Room() == machine.Exhausted:
+		retention = min(retention, s.space.headroom.Load()/compactionShare)
+	case s.hasRoomToSpare():
+		durable = min(durable, s.offers.oldest())
 	}
-	// A peer that is taking a snapshot will need the log from there on, but one
-	// that never finishes must not fill the disk, and so take this node out as well.
-	const snapshotGrace, reserve = 16, 3
-	if usage, err := s.folder.fs.GetDiskUsage(s.folder.dir); err == nil && usage.AvailBytes < uint64(reserve*retention) {
-		return s.log.trim(durable, retention)
-	}
-	if err := s.log.trim(min(durable, s.offers.oldest()), retention); err != nil {
-		return err
-	}
-	return s.log.trim(durable, snapshotGrace*retention)
+	return s.log.trim(durable, retention)
 }

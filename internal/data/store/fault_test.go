@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/perchdb/perch/internal/data/backup"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -249,12 +250,8 @@ func TestDamageFoundByAReadIsFatalAndRemembered(t *testing.T) {
 
 func TestDamageIsNotPassedOn(t *testing.T) {
 	for database, send := range map[string]func(*driver){
-		logName: func(d *driver) { d.Entries(1, math.MaxInt) },
-		stateName(0): func(d *driver) {
-			snapshot := d.view.Load().state.db.NewSnapshot()
-			defer func() { _ = snapshot.Close() }()
-			_ = d.eachChunk(t.Context(), snapshot, nil, nil, func([]byte) error { return nil })
-		},
+		logName:      func(d *driver) { d.Entries(1, math.MaxInt) },
+		stateName(0): func(d *driver) { _ = d.send(t.Context(), io.Discard, backup.Place{}, nil) },
 	} {
 		d := start(t, testOptions(vfs.NewMem()))
 		d.fill(1000, 1<<10)

@@ -1,42 +1,65 @@
 package store
 
 import (
-	"bytes"
+	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/dustin/go-humanize"
 
+	"github.com/perchdb/perch/internal/data/backup"
+	"github.com/perchdb/perch/internal/peer/codec"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
-// stagedFileSize is the size of the files that a snapshot is written in.
-const stagedFileSize = 64 << 20
+// progressInterval is how often a long transfer is logged.
+const progressInterval = 10 * time.Second
+
+var (
+	errGarbled = errors.New("the snapshot was garbled on its way")
+
+	// errUnusable marks a failure after which a transfer cannot be resumed.
+	errUnusable = errors.New("the data could not be staged")
+)
 
 // staging is the one snapshot that is being received or awaits installing.
 type staging struct {
 	mu         sync.Mutex // held for the whole of a fetch
 	generation uint64     // the last one used
 	current    *Staged
+	progress   atomic.Pointer[Progress] // nil between transfers
 }
 
+// Progress says how many bytes of a snapshot or a backup have arrived.
+type Progress struct{ Done, Total int64 }
+
+func (p Progress) String() string {
+	return humanize.IBytes(uint64(p.Done)) + " of " + humanize.IBytes(uint64(p.Total))
+}
+
+// Receiving returns nil unless a snapshot or a backup is arriving. Any goroutine may call it.
+func (s *Store) Receiving() *Progress { return s.staging.progress.Load() }
+
 // A Staged is a snapshot on disk beside the state, as a database of the next
-// generation. It arrives in key order, so it is written straight into the files
-// of Pebble's last level. Nothing refers to it until Install, and so a crash
-// before then leaves only litter for the next Open to remove.
+// generation. It arrives as the files of that database. Nothing refers to it until
+// Install, and so a crash before then leaves only litter for the next Open to remove.
 type Staged struct {
 	// Checkpoint is what the snapshot is as of.
 	Checkpoint *wire.Checkpoint
 
-	store    *Store
-	state    *stateDB
-	next     position        // the first key that is still to come
-	file     *sstable.Writer // nil between files
-	lastUsed time.Time
+	store      *Store
+	generation uint64
+	arrival    *arrival
+	place      backup.Place // all before it has arrived
+	state      *stateDB     // nil until the files have
+	lastUsed   time.Time
 }
 
 // FetchSnapshot receives a snapshot from a ServeSnapshot at the other end of
@@ -44,139 +67,187 @@ type Staged struct {
 // this one stopped. It discards any earlier snapshot that was not installed. If
 // ctx ends first and conn can be closed, it is.
 func (s *Store) FetchSnapshot(ctx context.Context, conn io.ReadWriter) (staged *Staged, err error) {
-	err = s.transfer(ctx, conn, func(ctx context.Context, stream *stream) error {
+	err = s.transfer(ctx, conn, func(ctx context.Context) error {
 		s.staging.mu.Lock()
 		defer s.staging.mu.Unlock()
-		st, err := s.negotiate(stream)
-		if err != nil {
+		from := s.staging.place()
+		if err := binary.Write(conn, binary.BigEndian, from); err != nil {
 			return err
 		}
-		err = st.receive(ctx, stream)
-		st.lastUsed = time.Now()
-		if errors.Is(err, errUnusable) {
-			return errors.Join(err, s.staging.discard())
-		} else if err == nil {
-			staged = st
+		staged, err = s.stage(ctx, conn, from, nil)
+		switch {
+		case errors.Is(err, backup.ErrCutShort):
+			return io.ErrUnexpectedEOF
+		case errors.Is(err, backup.ErrDamaged):
+			return errGarbled
 		}
 		return err
 	})
 	return staged, err
 }
 
-// errUnusable marks a failure after which a transfer cannot be resumed.
-var errUnusable = errors.New("the snapshot could not be staged")
+// StageBackup reads a backup from conn, which leaves out what comes before a place. It stages that, like
+// a snapshot, as the first state of a new cluster. That has the given checkpoint, moved on to the
+// backup's slot because the data refers to slots.
+func (s *Store) StageBackup(ctx context.Context, conn io.Reader, from backup.Place, first wire.Checkpoint) (staged *Staged, err error) {
+	err = s.transfer(ctx, conn, func(ctx context.Context) error {
+		s.staging.mu.Lock()
+		defer s.staging.mu.Unlock()
+		staged, err = s.stage(ctx, conn, from, &first)
+		return err
+	})
+	return staged, err
+}
 
-// negotiate agrees with the sender on going on with a snapshot, or starts anew.
-func (s *Store) negotiate(stream *stream) (*Staged, error) {
-	var have position
-	if st := s.staging.current; st != nil && st.Checkpoint == nil {
-		have = st.next
+// StagedPlace returns where a transfer that broke could go on. It reports false during a transfer.
+func (s *Store) StagedPlace() (_ backup.Place, isIdle bool) {
+	if s.Receiving() != nil {
+		return backup.Place{}, false
 	}
-	if err := stream.writePosition(have); err != nil {
-		return nil, err
+	s.staging.mu.Lock()
+	defer s.staging.mu.Unlock()
+	return s.staging.place(), true
+}
+
+func (g *staging) place() backup.Place {
+	if st := g.current; st != nil && st.state == nil {
+		return st.place
 	}
-	offered, err := stream.readPosition()
+	return backup.Place{}
+}
+
+// stage takes a snapshot or, given the first checkpoint of a cluster, a backup. The caller holds staging.mu.
+func (s *Store) stage(ctx context.Context, in io.Reader, from backup.Place, first *wire.Checkpoint) (*Staged, error) {
+	r, err := backup.NewReader(in)
 	if err != nil {
 		return nil, err
 	}
-	if have.id != 0 && offered.id == have.id {
-		return s.staging.current, nil
+	if r.Header.DiskFormat > Format {
+		return nil, fmt.Errorf("the backup has disk format %d and this perch reads up to %d: run a newer perch", r.Header.DiskFormat, Format)
 	}
-	return s.startStaging(offered.id)
-}
-
-// startStaging replaces whatever is staged. The caller holds staging.mu.
-func (s *Store) startStaging(id uint64) (*Staged, error) {
-	if err := s.staging.discard(); err != nil {
-		return nil, err
-	}
-	s.staging.generation++
-	state, err := s.openState(s.staging.generation, false)
+	r.SkipTo(from)
+	st, err := s.stagedFor(r)
 	if err != nil {
 		return nil, err
 	}
-	s.staging.current = &Staged{store: s, state: state, next: position{id: id}}
-	return s.staging.current, nil
+	if first != nil {
+		first.Slot = r.Header.Slot
+	}
+	if r.Header.HasFiles() {
+		err = st.receiveFiles(ctx, r)
+	} else {
+		err = unusable(st.receivePairs(ctx, r))
+	}
+	if err == nil {
+		err = unusable(st.finish(first))
+	}
+	st.lastUsed = time.Now()
+	if errors.Is(err, errUnusable) {
+		err = errors.Join(err, s.staging.discard())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return st, nil
 }
 
-// receive stages chunks until the stream ends or breaks.
-func (st *Staged) receive(ctx context.Context, stream *stream) error {
-	for ctx.Err() == nil {
-		chunk, err := stream.read()
-		if err != nil {
+func unusable(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errUnusable, err)
+}
+
+// stagedFor returns what has arrived of a reader's backup. Anything else that is staged gives way.
+func (s *Store) stagedFor(r *backup.Reader) (*Staged, error) {
+	g := &s.staging
+	if have := g.place(); have.ID != 0 && have.ID == r.Header.ID && have.Chunks >= r.Place().Chunks {
+		return g.current, nil
+	}
+	if err := g.discard(); err != nil {
+		return nil, err
+	}
+	if r.Place().Chunks > 0 {
+		return nil, errors.New("this node no longer has the start of the backup: run the command again")
+	}
+	g.generation++
+	g.current = &Staged{store: s, generation: g.generation, place: r.Place(), arrival: newArrival(s, stateName(g.generation))}
+	return g.current, nil
+}
+
+// receiveFiles goes on until the input ends or breaks.
+func (st *Staged) receiveFiles(ctx context.Context, r *backup.Reader) (err error) {
+	if err := st.arrival.prepare(r.Header.Estimate); err != nil {
+		return err
+	}
+	err = st.store.readShowing(ctx, r, func(chunk []byte) (int64, error) {
+		if r.Place().Chunks <= st.place.Chunks { // A restore goes on where the last of its nodes stopped.
+			return st.arrival.bytes, nil
+		}
+		st.place = r.Place()
+		err := st.arrival.add(chunk)
+		return st.arrival.bytes, unusable(err)
+	})
+	if err != nil {
+		return err
+	}
+	if err := st.arrival.finish(); err != nil {
+		return unusable(err)
+	}
+	return unusable(st.open(r.Header.Slot))
+}
+
+// open opens the files, and checks that they are the state as of a slot.
+func (st *Staged) open(slot wire.Slot) (err error) {
+	if st.state, err = st.store.openState(st.generation, false); err != nil {
+		return err
+	}
+	if _, err := st.state.load(); err != nil {
+		return err
+	}
+	checkpoint, err := st.state.loadCheckpoint()
+	if checkpoint == nil || checkpoint.Slot != slot {
+		return errors.Join(fmt.Errorf("it has no checkpoint of slot %d", slot), err)
+	}
+	return err
+}
+
+// readShowing passes each chunk to add, which returns how many bytes have arrived in all.
+func (s *Store) readShowing(ctx context.Context, r *backup.Reader, add func(chunk []byte) (int64, error)) error {
+	defer s.staging.progress.Store(nil)
+	logged := time.Now()
+	for done := int64(0); ctx.Err() == nil; {
+		progress := &Progress{done, max(done, r.Header.Estimate)}
+		s.staging.progress.Store(progress)
+		if time.Since(logged) >= progressInterval {
+			s.options.Log.Info("receiving data", "from", r.Header.Node, "progress", progress.String())
+			logged = time.Now()
+		}
+		chunk, err := r.Next()
+		if err == io.EOF {
+			return nil
+		} else if err != nil {
 			return err
 		}
-		if len(chunk) > 0 {
-			err = st.add(chunk)
-		} else {
-			err = st.finish()
-		}
-		if err != nil {
-			return fmt.Errorf("%w: %w", errUnusable, err)
-		}
-		if len(chunk) == 0 {
-			return nil
+		if done, err = add(chunk); err != nil {
+			return err
 		}
 	}
 	return ctx.Err()
 }
 
-func (st *Staged) add(chunk []byte) error {
-	for len(chunk) > 0 {
-		key, rest, _ := cutField(chunk)
-		value, rest, ok := cutField(rest)
-		if !ok || len(key) == 0 || bytes.Compare(key, st.next.key) < 0 {
-			return errGarbled
-		}
-		if st.file == nil {
-			if err := st.startFile(); err != nil {
-				return err
-			}
-		}
-		if err := st.file.Set(key, value); err != nil {
-			return err
-		}
-		st.next.key = append(append(st.next.key[:0], key...), 0)
-		chunk = rest
-	}
-	if st.file.Raw().EstimatedSize() < stagedFileSize {
-		return nil
-	}
-	return st.finishFile()
-}
-
-func (st *Staged) finish() (err error) {
-	if err := st.add(firstLink()); err != nil {
+// finish makes the database this node's own, under the given checkpoint or else the one that it came with.
+// The last link of its chain has counted the batches of the sender's log, so it gets another that counts none.
+func (st *Staged) finish(checkpoint *wire.Checkpoint) (err error) {
+	checkpoint = cmp.Or(checkpoint, st.state.saved.Load())
+	err = st.state.commit(pebble.Sync, 0, func(batch *pebble.Batch) error {
+		return batch.Set(checkpointKey, codec.AppendCheckpoint(nil, checkpoint), nil)
+	})
+	if err != nil {
 		return err
 	}
-	if st.file != nil {
-		if err := st.finishFile(); err != nil {
-			return err
-		}
-	}
-	if _, err := st.state.load(); err != nil {
-		return err
-	}
-	if st.Checkpoint, err = st.state.loadCheckpoint(); err == nil && st.Checkpoint == nil {
-		return errors.New("it has no checkpoint")
-	}
+	st.Checkpoint, err = st.state.loadCheckpoint()
 	return err
-}
-
-func (st *Staged) startFile() (err error) {
-	const lastLevel = 6
-	st.file, err = st.state.createTable(st.store.options.FS, st.state.incomingPath(0), lastLevel)
-	return err
-}
-
-// finishFile syncs the file and moves it into the database.
-func (st *Staged) finishFile() error {
-	file := st.file
-	st.file = nil
-	if err := file.Close(); err != nil {
-		return err
-	}
-	return st.state.db.Ingest(context.Background(), []string{st.state.incomingPath(0)})
 }
 
 // Install makes the snapshot the state, at the cost of one sync. The vote and
@@ -220,10 +291,10 @@ func (g *staging) discard() error {
 		return nil
 	}
 	g.current = nil
-	if st.file != nil {
-		_ = st.file.Close() // the file is about to be removed
+	if st.state != nil {
+		return st.state.destroy()
 	}
-	return st.state.destroy()
+	return st.arrival.remove()
 }
 
 // expire discards a broken transfer that was not resumed in time.

@@ -44,6 +44,7 @@ const (
 	logName        = "log"
 	openingSuffix  = ".opening"
 	statePrefix    = "state-"
+	imagePrefix    = "image-"
 )
 
 // A folder is a node's data folder:
@@ -61,6 +62,7 @@ const (
 //	data/log/       the vote, the entries, and which N is the state
 //	data/log.mark   random bytes that begin each batch of the log since the last start
 //	data/state-N/   the state; any other N is a snapshot being staged, or litter
+//	data/image-N/   links to the files of a snapshot or a backup that is being sent
 //	data/copy/      while KeepCopy is at work
 //	data/*.opening  while that database is being opened
 //	damaged/        a data/ that was set aside; later ones are damaged.2/ and so on
@@ -186,7 +188,8 @@ func (f folder) checkHasWAL(database string) error {
 func (f folder) removeStatesBut(generation uint64) error {
 	names, err := f.fs.List(f.path())
 	for _, name := range names {
-		if strings.HasPrefix(name, statePrefix) && name != stateName(generation) {
+		isDatabase := strings.HasPrefix(name, statePrefix) || strings.HasPrefix(name, imagePrefix)
+		if isDatabase && name != stateName(generation) {
 			err = errors.Join(err, f.fs.RemoveAll(f.path(name)))
 		}
 	}

@@ -353,7 +353,7 @@ func TestCopiesOfTheStateHaveGatheredSaves(t *testing.T) {
 	t.Run("backup", func(t *testing.T) {
 		d := write(gatherOptions(vfs.NewMem()))
 		var file bytes.Buffer
-		must(t, d.WriteBackup(t.Context(), &file, func(machine.Scanner) (uint64, string) { return 0, "" }))
+		must(t, d.WriteBackup(t.Context(), &file, backup.Place{}, noHead))
 		r, err := backup.NewReader(&file)
 		if must(t, err); r.Header.Slot != d.slot {
 			t.Errorf("the backup has %d slots of %d", r.Header.Slot, d.slot)

@@ -251,7 +251,7 @@ func (s *Store) Entries(from wire.Slot, limit int) []wire.Entry {
 	entries, _, err := s.log.read(from, limit)
 	s.must(err)
 	if len(entries) > 0 {
-		s.offers.renew(from)
+		s.offers.noteRead(from)
 	}
 	return entries
 }

@@ -180,7 +180,7 @@ func (s *Store) latestState(generations []uint64) (latest uint64, err error) {
 	var best *wire.Checkpoint
 	for _, generation := range slices.Backward(generations) {
 		checkpoint, err := s.peekCheckpoint(generation)
-		if err != nil && best == nil && !s.isJustBegun(generation, generations[0]) {
+		if err != nil && best == nil && !s.isArriving(generation, generations[0]) {
 			return 0, fmt.Errorf("%s: %w", stateName(generation), err)
 		}
 		if err != nil || checkpoint == nil {
@@ -194,11 +194,17 @@ func (s *Store) latestState(generations []uint64) (latest uint64, err error) {
 	return latest, nil
 }
 
-// isJustBegun reports whether a state is a snapshot of which nothing had arrived. The node may have stopped while it created that.
-func (s *Store) isJustBegun(generation, first uint64) bool {
+// isArriving reports whether a state is a snapshot that Pebble had yet to open. An earlier release opened that
+// first, and may have stopped while it did so, before any sorted file had come.
+func (s *Store) isArriving(generation, first uint64) bool {
 	names, err := s.folder.fs.List(s.folder.path(stateName(generation)))
-	isTable := func(name string) bool { return filepath.Ext(name) == ".sst" }
-	return generation != first && err == nil && !slices.ContainsFunc(names, isTable)
+	if generation == first || err != nil {
+		return false
+	}
+	has := func(ending string) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return filepath.Ext(name) == ending })
+	}
+	return !has(".log") || !has(tableSuffix)
 }
 
 // peekCheckpoint returns the checkpoint of a state that is not open, or nil if it has none.

@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,6 +21,7 @@ import (
 const (
 	// scrubRate is in bytes a second: a terabyte in about a day and a half.
 	scrubRate = 8 << 20
+	unpaced   = math.MaxInt64
 
 	// scrubRest is the pause between two passes.
 	scrubRest = time.Hour
@@ -34,9 +38,12 @@ func (s *Store) scrub() {
 		files, err := s.tableFiles()
 		s.must(err)
 		for _, path := range files {
-			if err := s.scrubFile(path); s.ctx.Err() != nil {
+			err := s.verifyFile(s.ctx, path, scrubRate)
+			if s.ctx.Err() != nil {
 				return
-			} else if err != nil {
+			}
+			// A file may have been compacted or trimmed since it was listed.
+			if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				s.must(fmt.Errorf("scrub %s: %w", path, err))
 			}
 		}
@@ -59,46 +66,73 @@ func (s *Store) tableFiles() (paths []string, err error) {
 			return nil, err
 		}
 		for _, table := range slices.Concat(levels...) {
-			paths = append(paths, s.folder.path(name, table.BackingSSTNum.String()+".sst"))
+			paths = append(paths, s.folder.path(name, tableName(table)))
 		}
 	}
 	slices.Sort(paths)
 	return slices.Compact(paths), nil
 }
 
-func (s *Store) scrubFile(path string) error {
+const tableSuffix = ".sst"
+
+func tableName(table pebble.SSTableInfo) string { return table.BackingSSTNum.String() + tableSuffix }
+
+// verifyFile checks every block of a sorted file, at so many bytes a second. Pebble checks its other files as it opens them.
+func (s *Store) verifyFile(ctx context.Context, path string, rate int64) error {
+	if !strings.HasSuffix(path, tableSuffix) {
+		return nil
+	}
 	file, err := s.options.FS.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil // It has been compacted or trimmed since it was listed.
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(&pacedFile{File: file, ctx: s.ctx})
+	readable, err := sstable.NewSimpleReadable(&pacedFile{File: file, ctx: ctx, rate: rate})
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
 	// With no cache in these options, every block comes from the file.
-	reader, err := sstable.NewReader(s.ctx, readable, s.stateOptions(true).MakeReaderOptions())
+	reader, err := sstable.NewReader(ctx, readable, s.stateOptions(true).MakeReaderOptions())
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
 	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
 }
 
-// A pacedFile is read no faster than scrubRate.
+// A pacedFile is read in large pieces, and no faster than its rate.
 type pacedFile struct {
 	vfs.File
 	ctx  context.Context
+	rate int64
 	owed time.Duration
+
+	piece []byte
+	start int64 // of the piece
 }
 
 func (f *pacedFile) ReadAt(p []byte, offset int64) (int, error) {
-	const worthSleeping = 10 * time.Millisecond
-	if f.owed += time.Duration(len(p)) * time.Second / scrubRate; f.owed >= worthSleeping {
-		if !clock.Sleep(f.ctx, f.owed) {
-			return 0, f.ctx.Err()
+	if offset < f.start || offset+int64(len(p)) > f.start+int64(len(f.piece)) {
+		if err := f.readPiece(offset, max(len(p), 64<<10)); err != nil {
+			return 0, err
 		}
+	}
+	n := copy(p, f.piece[offset-f.start:])
+	if n < len(p) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+func (f *pacedFile) readPiece(offset int64, size int) error {
+	const worthSleeping = 10 * time.Millisecond
+	if f.owed += time.Duration(len(f.piece)) * time.Second / time.Duration(f.rate); f.owed >= worthSleeping {
+		clock.Sleep(f.ctx, f.owed)
 		f.owed = 0
 	}
-	return f.File.ReadAt(p, offset)
+	f.piece = slices.Grow(f.piece[:0], size)[:size]
+	n, err := f.File.ReadAt(f.piece, offset)
+	f.piece, f.start = f.piece[:n], offset
+	if err != nil && err != io.EOF {
+		return err
+	}
+	return f.ctx.Err()
 }

@@ -1,159 +1,136 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
-	"math"
-	"math/rand/v2"
-	"slices"
+	"io/fs"
 	"sync"
-	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/data/backup"
 )
-
-const (
-	// resumeWindow is how long both sides keep a broken transfer, and how long
-	// a receiver has to ask for more of the log that follows a finished one.
-	resumeWindow = time.Minute
-	maxOffers    = 64
-)
-
-// An offer is a snapshot that a peer is taking or may come back for. It keeps
-// its state open, and the log after its slot from being trimmed.
-type offer struct {
-	id       uint64
-	state    *stateDB // acquired
-	snapshot *pebble.Snapshot
-	slot     wire.Slot // at or before the snapshot's checkpoint
-
-	// These are guarded by offers.mu.
-	senders  int
-	lastUsed time.Time
-}
-
-type offers struct {
-	mu  sync.Mutex
-	all []*offer
-}
 
 // ServeSnapshot answers one FetchSnapshot at the other end of conn. Reads and
 // saves go on meanwhile. If ctx ends first and conn can be closed, it is.
+//
+// The request is the backup.Place that the peer has reached. The answer has the form of a backup.
 func (s *Store) ServeSnapshot(ctx context.Context, conn io.ReadWriter) error {
-	return s.transfer(ctx, conn, func(ctx context.Context, stream *stream) error {
-		from, err := stream.readPosition()
-		if err != nil {
+	return s.transfer(ctx, conn, func(ctx context.Context) error {
+		var from backup.Place
+		if err := binary.Read(conn, binary.BigEndian, &from); err != nil {
 			return err
 		}
-		s.must(s.flush())
-		o, err := s.takeOffer(from.id)
-		if err != nil {
-			return err
-		}
-		defer s.offers.putBack(o)
-		if o.id != from.id {
-			from = position{id: o.id}
-		}
-		if err := stream.writePosition(from); err != nil {
-			return err
-		}
-		if err := s.eachChunk(ctx, o.snapshot, from.key, linkPrefix, stream.write); err != nil {
-			return err
-		}
-		return stream.write(nil)
+		return s.send(ctx, conn, from, nil)
 	})
 }
 
-// eachChunk holds no iterator while it waits for the network, because an
-// iterator would keep write buffers and files from being freed.
-func (s *Store) eachChunk(ctx context.Context, snapshot *pebble.Snapshot, from, to []byte, send func([]byte) error) error {
-	var chunk []byte
-	for ctx.Err() == nil {
-		chunk = chunk[:0]
-		var last []byte
-		s.must(scan(snapshot, from, to, func(key, value []byte) bool {
-			chunk = appendField(appendField(chunk, key), value)
-			last = append(last[:0], key...)
-			return len(chunk) < chunkSize
-		}))
-		if len(chunk) == 0 {
-			return nil
+// WriteBackup writes the saved state to conn as a backup. It goes on from a place if it still has that backup,
+// and otherwise starts a new one. Reads and saves go on meanwhile. If ctx ends first and conn can be closed, it is.
+func (s *Store) WriteBackup(ctx context.Context, conn io.Writer, from backup.Place, head Head) error {
+	return s.transfer(ctx, conn, func(ctx context.Context) error { return s.send(ctx, conn, from, head) })
+}
+
+// send writes a backup or, without a head, a snapshot.
+func (s *Store) send(ctx context.Context, out io.Writer, from backup.Place, head Head) error {
+	o, err := s.takeOffer(from, head)
+	if err != nil {
+		return err
+	}
+	defer s.offers.putBack(o)
+	w, err := backup.NewWriter(out, o.image.header)
+	if err != nil {
+		return err
+	}
+	var next uint64
+	if from.ID == o.image.header.ID {
+		w.SkipTo(from)
+		next = from.Chunks
+	}
+	files := o.image.filesFrom(next)
+
+	ctx, cancel := context.WithCancel(ctx)
+	var verifying sync.WaitGroup
+	defer verifying.Wait()
+	defer cancel()
+	verdicts := make(chan error)
+	verifying.Go(func() { s.verifyAhead(ctx, files, verdicts) })
+
+	for _, file := range files {
+		err := cmp.Or(<-verdicts, ctx.Err())
+		if err != nil {
+			return s.judgeRead(ctx, err)
 		}
-		if err := send(chunk); err != nil {
+		if err := s.sendFile(ctx, w, file, max(next, file.firstChunk)); err != nil {
 			return err
 		}
-		from = successor(last)
+		s.must(o.image.dropSent(file.endChunk()))
 	}
-	return ctx.Err()
+	return w.Finish()
 }
 
-// takeOffer returns the offer with the given id, or else a new one.
-func (s *Store) takeOffer(id uint64) (*offer, error) {
-	s.offers.mu.Lock()
-	defer s.offers.mu.Unlock()
-	for _, o := range s.offers.all {
-		if o.id == id {
-			o.senders++
-			return o, nil
-		}
-	}
-	if len(s.offers.all) == maxOffers {
-		return nil, errors.New("this node is offering too many snapshots: ask another, or again in a minute")
-	}
-	state := s.acquireView().state
-	checkpoint := state.saved.Load()
-	if checkpoint == nil {
-		state.release()
-		return nil, errors.New("this node is empty: ask another")
-	}
-	o := &offer{id: rand.Uint64() | 1, state: state, snapshot: state.db.NewSnapshot(), slot: checkpoint.Slot, senders: 1}
-	s.offers.all = append(s.offers.all, o)
-	return o, nil
-}
-
-func (all *offers) putBack(o *offer) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	o.senders--
-	o.lastUsed = time.Now()
-}
-
-// renew keeps the offers whose receivers may be the ones reading a slot.
-func (all *offers) renew(read wire.Slot) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	for _, o := range all.all {
-		if o.slot < read {
-			o.lastUsed = time.Now()
+// verifyAhead checks each file while the one before it is being sent.
+func (s *Store) verifyAhead(ctx context.Context, files []imageFile, verdicts chan<- error) {
+	defer close(verdicts)
+	for _, file := range files {
+		select {
+		case verdicts <- s.verifyFile(ctx, file.path, unpaced):
+		case <-ctx.Done():
+			return
 		}
 	}
 }
 
-// oldest returns the lowest slot on offer.
-func (all *offers) oldest() wire.Slot {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	slot := wire.Slot(math.MaxUint64)
-	for _, o := range all.all {
-		slot = min(slot, o.slot)
+// sendFile writes a file from one of its chunks on. Each is the file's name, and then a piece of it.
+func (s *Store) sendFile(ctx context.Context, w *backup.Writer, f imageFile, from uint64) error {
+	file, err := s.options.FS.Open(f.path)
+	if err != nil {
+		return s.judgeRead(ctx, err)
 	}
-	return slot
+	defer func() { _ = file.Close() }() // It was only read.
+	name := appendField(nil, []byte(s.options.FS.PathBase(f.path)))
+	buffer := append(name, make([]byte, min(f.size, chunkSize))...)
+	for number := from; number < f.endChunk(); number++ {
+		offset := int64(number-f.firstChunk) * chunkSize
+		chunk := buffer[:int64(len(name))+min(f.size-offset, chunkSize)]
+		if _, err := io.ReadFull(io.NewSectionReader(file, offset, chunkSize), chunk[len(name):]); err != nil {
+			return s.judgeRead(ctx, err)
+		}
+		if err := cmp.Or(w.Add(chunk), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// expire withdraws the offers that have been idle for the resume window.
-func (all *offers) expire(now time.Time) (err error) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	all.all = slices.DeleteFunc(all.all, func(o *offer) bool {
-		if o.senders > 0 || now.Sub(o.lastUsed) < resumeWindow {
-			return false
-		}
-		err = errors.Join(err, o.snapshot.Close())
-		o.state.release()
-		return true
-	})
+// judgeRead stops the node for a failure to read an image, unless the transfer or the offer has been ended.
+func (s *Store) judgeRead(ctx context.Context, err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return errWithdrawn
+	}
+	if ctx.Err() == nil {
+		s.must(err)
+	}
 	return err
+}
+
+// transfer runs one side of a transfer, and closes conn, if it can be closed, to
+// interrupt it when ctx ends or the store closes.
+func (s *Store) transfer(ctx context.Context, conn any, run func(context.Context) error) error {
+	if !s.open.TryRLock() {
+		return errClosed
+	}
+	defer s.open.RUnlock()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	if closer, ok := conn.(io.Closer); ok {
+		defer context.AfterFunc(ctx, func() { _ = closer.Close() })()
+	}
+	if err := run(ctx); err != nil {
+		return fmt.Errorf("transfer a snapshot: %w", cmp.Or(ctx.Err(), err))
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -73,6 +74,16 @@ func (s *Store) logRetention() int64 {
 	return s.options.LogRetention
 }
 
+// hasRoomToSpare reports whether writes would not be refused before the next chores, however fast they came.
+func (s *Store) hasRoomToSpare() bool {
+	const minMargin = 4 << 20
+	free, headroom := s.space.free.Load(), s.space.headroom.Load()
+	if free+headroom == 0 {
+		return true // The file system does not say.
+	}
+	return free >= headroom+min(max(headroom/4, minMargin), maxOvershoot)
+}
+
 func (s *Store) diskUsage() (free, total int64) {
 	usage, err := s.folder.fs.GetDiskUsage(s.folder.dir)
 	if err != nil {
@@ -106,7 +117,7 @@ func (s *Store) measureSpace() (total int64) {
 	}
 	s.space.logRoom.Store(logRoom)
 	buffers := 2 * queuedMemtables * s.options.memtableSize()
-	others := min(wanted, total/3) + s.reserveSize(total) + buffers + min(s.options.LogRetention, total/logShare)
+	others := min(wanted, total/3) + s.options.reserveSize(total) + buffers + min(s.options.LogRetention, total/logShare)
 	s.space.streamRoom.Store(max(total-others, 0))
 	s.space.free.Store(free)
 	s.space.headroom.Store(headroom)
@@ -121,7 +132,7 @@ func (s *Store) watchSpace() {
 	reserved := false
 	for clock.Sleep(s.ctx, spaceInterval) {
 		total := s.measureSpace()
-		size := s.reserveSize(total)
+		size := s.options.reserveSize(total)
 		if !reserved && size > 0 && s.space.free.Load() > s.space.headroom.Load()+2*size {
 			reserved = true
 			if err := s.folder.makeReserve(size); err != nil {
@@ -131,9 +142,12 @@ func (s *Store) watchSpace() {
 	}
 }
 
-// reserveSize allows for a start, which writes out what both databases had in their write buffers.
-func (s *Store) reserveSize(total int64) int64 {
-	return min(2*s.options.memtableSize()+16<<20, total/16)
+// reserveSize allows for a start, which writes out what both databases had in their write buffers,
+// and redoes the two sets that a crash may have lost.
+func (o Options) reserveSize(total int64) int64 {
+	buffers := 2 * o.memtableSize()
+	sets := 2 * int64(o.setSize())
+	return min(buffers+sets+16<<20, total/16)
 }
 
 // makeReserve takes blocks for the file but leaves its length zero, so a copy of the folder is no larger.
@@ -147,7 +161,10 @@ func (f folder) makeReserve(size int64) error {
 
 // makeRoomToStart gives up the reserve if the disk is all but full.
 func (s *Store) makeRoomToStart() {
-	if free, total := s.diskUsage(); free < s.reserveSize(total) {
+	free, total := s.diskUsage()
+	lastRun := s.options
+	lastRun.diskSize = total // Its buffers may have been chosen before others filled the disk.
+	if free < lastRun.reserveSize(total) {
 		_ = s.folder.fs.Remove(s.folder.fs.PathJoin(s.folder.dir, reserveName)) // There may be none.
 	}
 	s.measureSpace()
@@ -173,16 +190,34 @@ func (s *Store) sweepOnce() error {
 	if s.Room() == machine.Ample || state.swept.Swap(true) {
 		return nil
 	}
-	levels, err := state.db.SSTables()
+	levels, err := state.db.SSTables(pebble.WithProperties())
 	if err != nil {
 		return err
 	}
+	isAuditing := state.db.Metrics().Snapshots.Count > 0
+	if isAuditing {
+		state.swept.Store(false)
+	}
+	files := levels[len(levels)-1]
 	from := []byte{}
-	for _, to := range append(lastKeys(levels[len(levels)-1]), checkpointKey) {
+	for i, to := range append(lastKeys(files), checkpointKey) {
+		span := pebble.KeyRange{Start: from, End: to}
 		if string(to) <= string(from) {
 			continue
 		}
-		err := s.compact(state.db, from, to)
+		from = successor(to)
+		var err error
+		switch {
+		case i == len(files):
+		case s.offers.haveLink(tableName(files[i])): // To rewrite it now would only take more room.
+			state.swept.Store(false)
+			continue
+		case hasOldValues(files[i]) && !isAuditing:
+			// Pebble rewrites a file of the last level only for something that comes down on it.
+			// The store has no range keys, so their deletion changes nothing else.
+			err = state.db.RangeKeyDelete(span.Start, span.End, pebble.NoSync)
+		}
+		err = cmp.Or(err, s.compact(state.db, span.Start, span.End))
 		if err != nil || s.Room() == machine.Ample {
 			state.swept.Store(false)
 		}
@@ -192,9 +227,13 @@ func (s *Store) sweepOnce() error {
 		if s.Room() == machine.Ample {
 			return nil
 		}
-		from = successor(to)
 	}
 	return nil
+}
+
+// hasOldValues reports whether a file of the last level has kept deleted or overwritten values for an audit.
+func hasOldValues(file pebble.SSTableInfo) bool {
+	return file.Properties.SnapshotPinnedKeys+file.Properties.NumDeletions > 0
 }
 
 func lastKeys(files []pebble.SSTableInfo) (keys [][]byte) {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/data/backup"
 	"github.com/perchdb/perch/internal/machine"
 )
 
@@ -67,37 +67,56 @@ func TestDeletingKeysGivesBackRoom(t *testing.T) {
 	d.awaitRoom(machine.Ample)
 }
 
-// Large values lie among many small ones, so their deletion does not make Pebble rewrite their files by itself.
 func TestKeysDeletedDuringASnapshotGiveBackRoomAfterIt(t *testing.T) {
-	knownbug.Shows(t, "snapshot-keeps-deleted-data", "the files still take", func(t *testing.T) {
-		const keys, size = 200, 40 << 10
-		d, disk := startOnSmallDisk(t)
-		for i := range keys {
-			for j := range 30 {
-				d.put(keyOf(i)+keyOf(j), []byte("small"))
-			}
-		}
-		d.settleDown(keys, size)
-		eventually(t, "the disk to be nearly full", func() bool {
-			free, _ := d.diskUsage()
-			disk.foreign.Add(free - d.Stats().Headroom + 2<<20)
-			return d.Room() == machine.Scarce
-		})
-		offer, err := d.takeOffer(0)
+	deleteDuring(t, func(d *driver) (end func()) {
+		offer, err := d.takeOffer(backup.Place{}, nil)
 		must(t, err)
-		for i := range keys {
-			d.put(keyOf(i), nil)
-		}
-		d.save()
-		db := d.view.Load().state.db
-		must(t, d.compact(db, []byte{0}, checkpointKey)) // as a sweep does
-		d.offers.putBack(offer)
-		must(t, d.offers.expire(time.Now().Add(resumeWindow)))
-		time.Sleep(6 * choreInterval)
-		if bytes := db.Metrics().Total().TablesSize; bytes > keys*size/2 {
-			t.Errorf("the files still take %d bytes, and the room is %v", bytes, d.Room())
+		return func() {
+			d.offers.putBack(offer)
+			must(t, d.offers.expire(time.Now().Add(resumeWindow)))
 		}
 	})
+}
+
+func TestKeysDeletedDuringAnAuditGiveBackRoomAfterIt(t *testing.T) {
+	deleteDuring(t, func(d *driver) (end func()) {
+		view := d.state().db.NewSnapshot()
+		return func() {
+			must(t, d.sweepOnce())
+			must(t, view.Close())
+		}
+	})
+}
+
+// deleteDuring puts large values among many small ones, so their deletion does not make Pebble rewrite their files by itself.
+func deleteDuring(t *testing.T, begin func(*driver) (end func())) {
+	const keys, size = 200, 40 << 10
+	d, disk := startOnSmallDisk(t)
+	for i := range keys {
+		for j := range 30 {
+			d.put(keyOf(i)+keyOf(j), []byte("small"))
+		}
+	}
+	d.settleDown(keys, size)
+	eventually(t, "the disk to be nearly full", func() bool {
+		free, _ := d.diskUsage()
+		disk.foreign.Add(free - d.Stats().Headroom + 2<<20)
+		return d.Room() == machine.Scarce
+	})
+	end := begin(d)
+	for i := range keys {
+		d.put(keyOf(i), nil)
+	}
+	d.save()
+	db := d.view.Load().state.db
+	must(t, d.compact(db, []byte{0}, checkpointKey)) // as a sweep does
+	end()
+	d.state().swept.Store(false) // so that this sweep does not leave the work to one in the background
+	must(t, d.sweepOnce())
+	if bytes := db.Metrics().Total().TablesSize; bytes > keys*size/2 && d.Room() != machine.Ample {
+		t.Fatalf("the files still take %d bytes, and the room is %v", bytes, d.Room())
+	}
+	d.awaitRoom(machine.Ample)
 }
 
 func TestACompactionWithoutRoomGivesUpAndHarmsNothing(t *testing.T) {
@@ -134,6 +153,18 @@ func TestOnlyAStartOnAFullDiskTakesTheReserve(t *testing.T) {
 	}
 	disk.foreign.Store(0)
 	eventually(t, "a new reserve", reserved)
+}
+
+func TestTheReserveHasRoomForWhatAStartRedoes(t *testing.T) {
+	for _, memory := range []int64{1 << 30, 8 << 30, 96 << 30} {
+		for _, disk := range []int64{4 << 30, 12 << 30, 1 << 40} {
+			o := Options{Memory: memory, diskSize: disk}
+			written := 2 * (o.memtableSize() + int64(o.setSize()))
+			if reserve := o.reserveSize(disk); reserve < written {
+				t.Errorf("with %d GiB of memory and %d of disk, a start may write %d MiB into a reserve of %d", memory>>30, disk>>30, written>>20, reserve>>20)
+			}
+		}
+	}
 }
 
 func TestALogThatIsTooLongForItsDiskGivesBackRoom(t *testing.T) {
@@ -210,4 +241,17 @@ func TestALargeDiskWithLittleFreeCountsAsASmallOne(t *testing.T) {
 	if size := d.options.memtableSize(); 2*queuedMemtables*size > d.Stats().Headroom/2 {
 		t.Errorf("write buffers of %d bytes could take most of the headroom", size)
 	}
+}
+
+func TestAStartOnACrowdedDiskTakesTheReserveForTheLastRunsSets(t *testing.T) {
+	options := testOptions(crowdedDisk{vfs.NewMem()})
+	options.Memory = 32 << 30
+	f := folder{options.FS, testDir}
+	must(t, errors.Join(f.fs.MkdirAll(testDir, 0o700), f.makeReserve(1)))
+	s, err := openIdle(testDir, options)
+	must(t, err)
+	if _, err := f.fs.Stat(f.fs.PathJoin(testDir, reserveName)); err == nil {
+		t.Error("the start has 300 MiB for two sets of 256")
+	}
+	must(t, s.Close())
 }

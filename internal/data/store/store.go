@@ -424,7 +424,6 @@ func (s *Store) EmptyBuffers() error {
 func (s *Store) Close() error {
 	s.stop()
 	s.open.Lock()
-	// The removal of a replaced state may be waiting for an offer.
 	err := s.offers.expire(time.Now().Add(resumeWindow))
 	s.background.Wait()
 	v := s.view.Load()

@@ -39,10 +39,10 @@ func init() {
 			{"store.sortByWord", `refs[j].word < `, `refs[j].word <= `},
 		}},
 		{"gather/snapshot_flushes", copies + "/snapshot", unitTest, []patch{
-			{"store.Store.ServeSnapshot", `s.must(s.flush())`, ``},
+			{"store.Store.makeImage", `state.gatherer.flush,`, ``},
 		}},
 		{"gather/backup_flushes", copies + "/backup", unitTest, []patch{
-			{"store.Store.WriteBackup", `s.must(state.gatherer.flush())`, ``},
+			{"store.Store.makeImage", `state.gatherer.flush,`, ``},
 		}},
 		{"gather/audit_flushes", copies + "/audit", unitTest, []patch{
 			{"store.Store.startAudit", `s.must(state.gatherer.flush())`, ``},

@@ -1,0 +1,40 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/perchdb/perch/internal/data/backup"
+)
+
+// receivePairs takes a backup of format 1, whose chunks are keys and values in order, and writes them as sorted files.
+func (st *Staged) receivePairs(ctx context.Context, r *backup.Reader) (err error) {
+	if st.state, err = st.store.openState(st.generation, false); err != nil {
+		return err
+	}
+	files := &fileWriter{store: st.store, state: st.state}
+	var last []byte
+	var done int64
+	err = st.store.readShowing(ctx, r, func(chunk []byte) (int64, error) {
+		done += int64(len(chunk))
+		for len(chunk) > 0 {
+			key, rest, _ := cutField(chunk)
+			value, rest, ok := cutField(rest)
+			isInOrder := bytes.Compare(last, key) < 0 && bytes.Compare(key, checkpointKey) < 0
+			if !ok || !isInOrder {
+				return 0, errBadChunk
+			}
+			if err := files.put(change{key, value}); err != nil {
+				return 0, err
+			}
+			last = append(last[:0], key...)
+			chunk = rest
+		}
+		return done, nil
+	})
+	if err != nil || last == nil {
+		return errors.Join(err, files.endFile())
+	}
+	return files.finish()
+}

@@ -1,0 +1,40 @@
+package mutants
+
+// These guards are of snapshots and backups, which are copies of the state's files.
+func init() {
+	const (
+		badFiles = "store.TestBadFilesAreRefusedAndHarmNothing"
+		breaks   = "store.TestABackupAndARestoreGoOnAfterABreak"
+		keptLog  = "store.TestTheLogAfterASnapshotIsKeptWhileTheDiskHasRoom"
+	)
+	table = append(table, []mutant{
+		{"image/has_the_write_buffers", "store.TestCopiesOfTheStateHaveGatheredSaves/backup", unitTest, []patch{
+			{"store.Store.makeImage", `state.gatherer.flush,`, `state.db.Flush, state.gatherer.flush,`},
+			{"store.Store.makeImage", "state.db.Flush,\n", "\n"},
+		}},
+		{"image/sender_verifies_blocks", "store.TestDamageIsNotPassedOn", unitTest, []patch{
+			{"store.Store.verifyAhead", `file.path`, `file.path[:0]`},
+		}},
+		{"image/receiver_verifies_blocks", badFiles, unitTest, []patch{
+			{"store.arrival.endFile", `ctx, path,`, `ctx, path[:0],`},
+		}},
+		{"image/names_stay_in_the_folder", badFiles, unitTest, []patch{
+			{"store.arrival.add", ` || !imageName.Match(name)`, ``},
+		}},
+		{"image/no_chunk_is_written_twice", breaks, unitTest, []patch{
+			{"store.Staged.receiveFiles", `r.Place().Chunks <= st.place.Chunks`, `false`},
+		}},
+		{"image/chain_forgets_the_senders_log", "store.TestASnapshotUnderLoadIsTheStateAsOfOneSave", unitTest, []patch{
+			{"store.Staged.finish", `pebble.Sync, 0,`, `pebble.Sync, 1000,`},
+		}},
+		{"image/log_is_kept", keptLog, unitTest, []patch{
+			{"store.Store.trimLog", `durable = min(durable, s.offers.oldest())`, `retention *= 16`},
+		}},
+		{"image/log_gives_way", "store.TestANearlyFullDiskKeepsNoLogForASnapshot", unitTest, []patch{
+			{"store.Store.trimLog", `s.hasRoomToSpare()`, `true`},
+		}},
+		{"image/sweep_rewrites_old_values", "store.TestKeysDeletedDuringAnAuditGiveBackRoomAfterIt", unitTest, []patch{
+			{"store.Store.sweepOnce", `hasOldValues(files[i])`, `false`},
+		}},
+	}...)
+}
