@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/bulk"
 	"github.com/perchdb/perch/internal/lab/bench"
 	"github.com/perchdb/perch/internal/lab/devcluster"
@@ -24,9 +26,9 @@ type benchFlags struct {
 	trials bench.TrialOptions
 	dev    devcluster.Options
 
-	config, geography, fault string
-	once, resilient          bool
-	loadOnly, json           bool
+	config, geography, fault, cache string
+	once, resilient                 bool
+	loadOnly, json                  bool
 }
 
 func newBenchCommand() *cobra.Command {
@@ -66,8 +68,10 @@ The last line has the worst region's figures. See docs/benchmarking.md.
 func (b *benchFlags) declare(cmd *cobra.Command) {
 	f := cmd.Flags()
 	f.SortFlags = false
-	f.StringVar(&b.load.Workload, "workload", bench.Steady, "steady, hot, cold or regional")
-	f.StringVar(&b.load.Kind, "client", bench.Tagged, "the `kind` of client: tagged, in-order, pool or shared")
+	f.StringVar(&b.load.Workload, "workload", bench.Steady, "steady, hot, cold, players or regional")
+	f.StringVar(&b.load.Kind, "client", bench.Tagged, "the `kind` of client: tagged, in-order, pool or shared; edge is a pool by way of perch edge, and edge:KIND any other")
+	f.IntVar(&b.load.Clients, "clients", 0, "clients in all regions together (default: as few as will do; in players, one for 25,000 keys read a second)")
+	f.StringVar(&b.cache, "cache", "", "the `size` of each edge's or tagged client's cache (default: 1GiB for an edge; 64MiB for a client in players, and otherwise 0)")
 	f.Uint64Var(&b.load.Keys, "keys", 1_000_000, "keys to load")
 	f.Float64Var(&b.load.Reads, "reads", 50_000, "keys read a second, in all regions together")
 	f.Float64Var(&b.load.Writes, "writes", 0, "writes a second, in all regions together (default: one to 80 reads)")
@@ -91,6 +95,7 @@ func (b *benchFlags) declare(cmd *cobra.Command) {
 	f.DurationVar(&b.load.MaxLateness, "max-lateness", 0, "the generator's own p99 delay that voids a run (default 1ms; 10ms with --fault)")
 
 	f.StringVar(&b.config, "config", "", "the cluster `file` of a running cluster")
+	f.StringToStringVar(&b.load.Edges, "edges", nil, "with --config, the running edges, as in `use=127.0.0.1:6701,usw=…`")
 	f.StringVar(&b.geography, "geography", "kestrel", "kestrel, rough, wide, far, local, random-NUMBER or a TOML `file`; with --config, it only gives the floors")
 	// devcluster.Options says when to use --readers, --clocks and --clock-daemon.
 	f.IntVar(&b.dev.ReadersPerRegion, "readers", 0, "readers in each region, besides its voter")
@@ -141,15 +146,49 @@ func (b *benchFlags) complete(cmd *cobra.Command) (err error) {
 			return err
 		}
 	}
+	if err := b.completeCaches(); err != nil {
+		return err
+	}
 	if b.load.Kind != bench.Tagged && b.resilient {
 		return errors.New("--resilient needs --client tagged")
 	}
 	c := &b.load.Client
 	c.DisableRetries, c.DisableHedging, c.DisableFallback = !b.resilient, !b.resilient, !b.resilient
-	c.DisableCache = true
 	c.DisableOnce = !b.resilient && !b.once
 	b.load.Progress = cmd.ErrOrStderr()
 	return b.load.Check()
+}
+
+// completeCaches decides where the caches are, if there are any.
+func (b *benchFlags) completeCaches() (err error) {
+	o := &b.load
+	if way, kind, _ := strings.Cut(o.Kind, ":"); way == bench.Edge {
+		o.ByEdge = true
+		o.Kind = cmp.Or(kind, bench.Pool)
+	}
+	size, err := parseCacheSize(b.cache)
+	switch {
+	case err != nil:
+		return err
+	case o.ByEdge && b.config != "":
+		if b.cache != "" {
+			return errors.New("running edges have their own --cache: leave it out here")
+		}
+	case len(o.Edges) > 0:
+		return errors.New("--edges needs --config and --client edge")
+	case o.ByEdge:
+		b.dev.Edges.Args = []string{"--cache", cmp.Or(b.cache, defaultEdgeCache)}
+		b.dev.Edges.Binary, err = os.Executable()
+	case o.Kind != bench.Tagged:
+		if size > 0 {
+			return errors.New("--cache needs --client tagged or edge")
+		}
+	case b.cache == "" && o.Workload == bench.Players:
+		o.Cache = client.DefaultCacheSize
+	default:
+		o.Cache = size
+	}
+	return err
 }
 
 // A benchReport is the result of a plain run or of trials.
@@ -164,7 +203,7 @@ func (b *benchFlags) run(cmd *cobra.Command) error {
 	// keeps the collector out of the latencies.
 	debug.SetGCPercent(400)
 	cmd.PrintErrf("%s, %s client: %d keys, %.0f reads and %.0f writes a second, --seed %d\n",
-		b.load.Workload, b.load.Kind, b.load.Keys, b.load.Reads, b.load.Writes, b.load.Seed)
+		b.load.Workload, b.load.ClientName(), b.load.Keys, b.load.Reads, b.load.Writes, b.load.Seed)
 
 	var report benchReport
 	err := b.onCluster(cmd, func() error {
@@ -226,6 +265,10 @@ func (b *benchFlags) onCluster(cmd *cobra.Command, use func() error) (err error)
 	}
 	b.load.Cluster, b.trials.Cluster = cluster.Config(), cluster
 	b.load.Traffic = cluster.Traffic
+	b.load.Edges = map[string]string{}
+	for _, edge := range cluster.Edges() {
+		b.load.Edges[edge.Region] = edge.Client
+	}
 	return errors.Join(use(), cluster.Stop())
 }
 

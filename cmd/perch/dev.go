@@ -27,16 +27,21 @@ func newDevCommand() *cobra.Command {
 		Use:   "dev",
 		Short: "Run five regions on this machine, with emulated distance",
 		Long: `Run a cluster on this machine: a process and a data folder for each node, real
-sockets, emulated distance and skewed clocks. Ctrl-C stops it; its data survives.
+sockets, emulated distance and skewed clocks. Each region also gets an edge.
+Ctrl-C stops it; its data survives.
 
 The commands below break and mend a running one, and show what happens. Their
-TARGET is a node (use-1), a region (use), "leader" or "all".
+TARGET is a node (use-1), a region (use), "leader" or "all". An edge (use-edge)
+can be paused, killed and restarted too.
 
 ` + linksHelp,
 		Example: "  perch dev\n  perch dev pause leader --for 3s\n  perch dev cut apn\n  perch dev heal",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if opts.Geography, err = geo.Load(geography); err != nil {
+				return err
+			}
+			if opts.Edges.Binary, err = os.Executable(); err != nil {
 				return err
 			}
 			return runDev(cmd, opts)
@@ -47,7 +52,7 @@ TARGET is a node (use-1), a region (use), "leader" or "all".
 	flags.StringVar(&geography, "geography", "kestrel", "kestrel, rough, wide, far, local (no distance), random-NUMBER or a TOML `file`")
 	// devcluster.Options says when to use --readers, --clock-daemon, --clocks and --no-sentinel.
 	flags.IntVar(&opts.ReadersPerRegion, "readers", 0, "readers in each region, besides its voter")
-	flags.IntVar(&opts.BasePort, "port", 6401, "the first client port; replica ports are 100 higher, sentinel ports 200, peer ports 1000 and admin ports 2000 (0: free ports)")
+	flags.IntVar(&opts.BasePort, "port", 6401, "the first client port; replica ports are 100 higher, sentinel ports 200, edges 300, peer ports 1000 and admin ports 2000 (0: free ports)")
 	flags.DurationVar(&opts.MaxClockOffset, "max-clock-offset", 50*time.Millisecond, "the cluster file's promise about clocks (0: none)")
 	flags.StringSliceVar(&opts.ClockDaemons, "clock-daemon", nil, "in place of that promise, use the running chronyd whose command port has this `address`")
 	flags.StringSliceVar(&opts.Clocks, "clocks", nil, clocksUsage)
@@ -98,13 +103,17 @@ func listenForPage(basePort int) (net.Listener, error) {
 
 func printDevCluster(out io.Writer, cluster *devcluster.Cluster, g *geo.Geography) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	_, _ = fmt.Fprintf(table, "\nREGION\tNODE\tROLE\tREDIS\tSENTINEL\tSTATUS\tms to\t%s\n", strings.Join(g.Regions, "\t"))
-	for _, n := range cluster.Config().Nodes {
+	_, _ = fmt.Fprintf(table, "\nREGION\tNODE\tROLE\tREDIS\tEDGE\tSENTINEL\tSTATUS\tms to\t%s\n", strings.Join(g.Regions, "\t"))
+	for i, n := range cluster.Config().Nodes {
+		edge := "-"
+		if edges := cluster.Edges(); i < len(edges) { // The regions' first nodes come first.
+			edge = edges[i].Client
+		}
 		role := "reader"
 		if n.Voter {
 			role = "voter"
 		}
-		row := []string{n.Region, n.Name, role, n.Client, n.Sentinel, "http://" + n.Admin, ""}
+		row := []string{n.Region, n.Name, role, n.Client, edge, n.Sentinel, "http://" + n.Admin, ""}
 		for _, r := range g.Regions {
 			row = append(row, fmt.Sprint(g.RoundTrip(n.Region, r).Milliseconds()))
 		}

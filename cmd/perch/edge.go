@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -55,7 +56,7 @@ On SIGTERM it answers the commands in flight, and then exits. SIGHUP reloads
 	f.StringSliceVar(&e.Nodes, "nodes", nil, "the client `addresses` of nodes, with commas between them")
 	f.StringVar(&e.listen, "listen", "127.0.0.1:6379", "the `address` for applications")
 	f.StringVar(&e.Region, "region", "", "the `region` whose nodes to prefer (default: that of the nearest)")
-	f.StringVar(&e.cache, "cache", "1GiB", "a bound on the `size` of the cache, whose reads are never stale; 0 keeps nothing")
+	f.StringVar(&e.cache, "cache", defaultEdgeCache, "a bound on the `size` of the cache, whose reads are never stale; 0 keeps nothing")
 	// TLS is off on both sides because loopback needs none. Other addresses are refused without it. Its cost to the
 	// edge was not measured; journal/security.md has a node's.
 	f.StringVar(&e.authority, "ca", "", "the cluster's ca.crt `file`, if its nodes use TLS")
@@ -142,16 +143,22 @@ func (e *edgeFlags) load() (err error) {
 	return e.loadCertificates()
 }
 
+const defaultEdgeCache = "1GiB"
+
+// parseCacheSize returns zero for no cache.
+func parseCacheSize(text string) (int64, error) {
+	size, err := parseSize("cache", text, 0)
+	isUsable := cache.MinSize <= size && size <= cache.MaxSize
+	if err != nil || size != 0 && !isUsable {
+		return 0, fmt.Errorf("--cache is %q: give a size from 1MiB to 64GiB, or 0 for no cache", text)
+	}
+	return size, nil
+}
+
 func (e *edgeFlags) makeCache() error {
-	if size, err := parseSize("cache", e.cache, 0); err != nil || size == 0 {
+	size, err := parseCacheSize(cmp.Or(e.cache, defaultEdgeCache))
+	if size == 0 {
 		return err
-	}
-	size, err := parseSize("cache", e.cache, cache.MinSize)
-	if err != nil {
-		return err
-	}
-	if size > cache.MaxSize {
-		return fmt.Errorf("--cache may be at most %dGiB", cache.MaxSize>>30)
 	}
 	e.Cache = cache.NewMemory(size, clock.New(e.skew).Mono)
 

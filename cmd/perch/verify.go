@@ -37,8 +37,9 @@ writes that they repeat at other nodes. A pipeline must take effect in the order
 sent, and none of its writes behind one that was refused. Every read, KEYS, SCAN
 and DBSIZE among them, must show a prefix of the log that never shrinks.
 
-By default it starts a cluster on this machine and injects faults. With --config
-it injects none, and leaves keys that begin with "verify:" in that cluster.
+By default it starts a cluster on this machine, with a caching edge in each region,
+and injects faults into both. With --config it injects none,
+and leaves keys that begin with "verify:" in that cluster.
 
 Faults: ` + strings.Join(verify.FaultNames(), ", ") + ".",
 		Args: cobra.NoArgs,
@@ -70,12 +71,14 @@ Faults: ` + strings.Join(verify.FaultNames(), ", ") + ".",
 	// For when to use it, see verify.Options.LongFaults.
 	flags.DurationVar(&opts.LongFaults, "long-faults", 0,
 		"after --duration, pause a node for this long and then cut one off for as long; 3m outlasts every ONCE token (default: 3m to 10m in a run of 30m or more with all faults)")
+	flags.Bool("edges", true, "give each region a caching edge, with a slewed clock and clients of its own")
+	flags.BoolVar(&opts.EdgeFaults, "edge-faults", false, "freeze, cut off and kill the edges (default: unless --faults is none)")
 	flags.StringVar(&geography, "geography", "kestrel", "a geography's name or `file`, as for perch dev")
 	flags.IntVar(&dev.ReadersPerRegion, "readers", 1, "readers in each region")
 	flags.DurationVar(&dev.MaxClockOffset, "max-clock-offset", 50*time.Millisecond, "as for perch dev")
 	// For when to use it, see devcluster.Options.ClockDaemons.
 	flags.StringSliceVar(&dev.ClockDaemons, "clock-daemon", nil, "in place of that promise, use the running chronyd whose command port has this `address`")
-	for _, name := range []string{"faults", "long-faults", "geography", "readers", "max-clock-offset", "clock-daemon"} {
+	for _, name := range []string{"faults", "long-faults", "edges", "edge-faults", "geography", "readers", "max-clock-offset", "clock-daemon"} {
 		cmd.MarkFlagsMutuallyExclusive("config", name)
 	}
 	return cmd
@@ -116,11 +119,21 @@ func verifyOwn(cmd *cobra.Command, opts verify.Options, dev devcluster.Options, 
 	if dev.Dir, err = os.MkdirTemp(opts.Dir, "cluster-"); err != nil {
 		return err
 	}
+	if edges, _ := cmd.Flags().GetBool("edges"); edges {
+		dev.Edges.Harsh = true
+		if dev.Edges.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	if !cmd.Flags().Changed("edge-faults") {
+		opts.EdgeFaults = len(opts.Faults) > 0
+	}
 	cluster, err := devcluster.Start(cmd.Context(), dev)
 	if err != nil {
 		return err
 	}
 	opts.Nodes, opts.Cluster = cluster.Config().Nodes, cluster
+	opts.Edges = cluster.Edges()
 	opts.Perch = func(args ...string) error { return runOperatorCommand(cmd.Context(), cluster.ConfigPath(), args) }
 	if err := errors.Join(runVerify(cmd, opts), cluster.Stop()); err != nil {
 		return fmt.Errorf("%w; the nodes' logs and data are in %s", err, dev.Dir)

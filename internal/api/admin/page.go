@@ -41,14 +41,15 @@ type Page struct {
 // pulse is a node's status, and what its clients have seen so far.
 type pulse struct {
 	NodeStatus
-	Reads  []uint64 `json:"reads"` // by bucket
-	Writes []uint64 `json:"writes"`
-	Failed uint64   `json:"failed"` // of both; these are in no bucket
+	Reads  []uint64     `json:"reads"` // by bucket
+	Writes []uint64     `json:"writes"`
+	Failed uint64       `json:"failed"` // of both; these are in no bucket
+	Edges  server.Edges `json:"edges"`
 }
 
 func (h handlers) pulse(w http.ResponseWriter, _ *http.Request) {
 	s := h.node.Usage().Server
-	p := pulse{describe(h.node.View()), s.ReadTimes.Counts[:], s.WriteTimes.Counts[:], s.ReadsRefused + s.WritesRefused + s.WritesUnknown}
+	p := pulse{describe(h.node.View()), s.ReadTimes.Counts[:], s.WriteTimes.Counts[:], s.ReadsRefused + s.WritesRefused + s.WritesUnknown, s.Edges}
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(p) // it fails only if the caller has gone
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/perchdb/perch/internal/sys/poll"
 )
 
 // allowance is what each of a connection's buffers may hold when the edge's memory is
@@ -143,6 +145,17 @@ func (o *outbox) flushAside() {
 	defer o.mu.Unlock()
 	if o.inFlight == 0 && len(o.data) > 0 {
 		go o.flush()
+	}
+}
+
+// flushHurried is for a guest. It writes once, and leaves to the socket what does not fit.
+func (o *outbox) flushHurried(socket poll.Lender) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.inFlight == 0 && len(o.data) > 0 {
+		socket.HurryWrites(true)
+		o.write()
+		socket.HurryWrites(false)
 	}
 }
 

@@ -2,7 +2,9 @@ package edge
 
 import (
 	"github.com/perchdb/perch/client"
+	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/protocol/relay"
+	"github.com/perchdb/perch/internal/protocol/sublease"
 )
 
 // The cache is the Go client's. Each login has its own client, and so its own entries and sub-leases, in one memory.
@@ -52,7 +54,7 @@ func (c *conn) isPlainRead(w *words) bool {
 // hasTurn asks the relay too, since that keeps a write that was answered UNKNOWN until it can no longer take effect.
 func (c *conn) hasTurn() bool { return c.order.Idle() && c.lane.relay.Idle() }
 
-// sendHits must come before any later reply, and before the lock is let go.
+// sendHits must come before any later reply.
 func (c *conn) sendHits() {
 	if len(c.hits) == 0 {
 		return
@@ -113,4 +115,21 @@ func (r *request) leave() {
 		command := client.Spelled(r.relayed.Wire, !r.writes)
 		r.upstream.Queue(alive, &command, r)
 	}
+}
+
+// A Go client may itself use an edge. It gets no sub-lease there, since its requests would go to any node.
+
+var replyNoSubLease = resp.AppendBulk(nil, (&sublease.Grant{Refusal: "it uses an edge, which does the caching"}).Append(nil))
+
+// asksForSubLease leaves a malformed request to a node, which says what is wrong.
+func (w *words) asksForSubLease() bool {
+	if len(w.args) != 3 || !w.is(sublease.RenewCommand) {
+		return false
+	}
+	_, isCursor := sublease.ParsePosition(w.args[1])
+	return isCursor
+}
+
+func isLoan(args [][]byte) bool {
+	return len(args) > 1 && resp.Is(args[0], sublease.LendCommand) && routeOf(args[1]) == read
 }

@@ -112,7 +112,7 @@ func (e *Edge) Serve(ctx context.Context, port poll.Listener) error {
 	defer stop()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	running.Go(func() { e.evictSlowReaders(ctx) })
-	running.Go(func() { e.watchCache(ctx) })
+	running.Go(func() { e.watchCache(ctx, port.Addr()) })
 	for {
 		socket, err := listener.Accept()
 		switch {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -74,19 +76,44 @@ func (e *Edge) cachedBytes() int64 {
 	return e.options.Cache.Used()
 }
 
-// watchCache logs why the nodes do not lend, once that has lasted.
-func (e *Edge) watchCache(ctx context.Context) {
-	var last, logged string
-	for clock.Sleep(ctx, reportInterval) {
+// watchCache tells a node how the cache is doing, for the status page. It logs why the nodes do not lend, once that has lasted.
+func (e *Edge) watchCache(ctx context.Context, address net.Addr) {
+	host, _ := os.Hostname() // The port will do without it.
+	_, port, _ := net.SplitHostPort(address.String())
+	var last client.CacheStats
+	var logged string
+	for lastAt := time.Now(); clock.Sleep(ctx, reportInterval); lastAt = time.Now() {
 		s := e.upstreams.cacheStats()
-		switch {
-		case s.IsRefused && s.WhyIdle == last && last != logged:
-			e.options.Log.Warn("reads are not cached", "reason", last)
-			logged = last
+		rate := func(count uint64) string { return fmt.Sprintf("%.0f", float64(count)/time.Since(lastAt).Seconds()) }
+		e.upstreams.tellAnyNode(resp.AppendCommand(nil,
+			"CLIENT", "EDGE", host+":"+port, rate(s.Hits-last.Hits), rate(s.Misses-last.Misses), fmt.Sprint(e.cachedBytes()), s.WhyIdle))
+		switch hasLasted := s.WhyIdle == last.WhyIdle; {
+		case s.IsRefused && hasLasted && s.WhyIdle != logged:
+			e.options.Log.Warn("reads are not cached", "reason", s.WhyIdle)
+			logged = s.WhyIdle
 		case s.Parents > 0 && logged != "":
 			e.options.Log.Info("reads are cached again")
 			logged = ""
 		}
-		last = s.WhyIdle
+		last = s
 	}
 }
+
+// tellAnyNode sends a command under some login, if there is one, and ignores the reply.
+// It keeps to one, since a node takes each connection that reports for an edge.
+func (all *upstreams) tellAnyNode(wire []byte) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for u := range all.open {
+		if all.teller == nil || !all.teller.Connected() {
+			all.teller = u
+		}
+	}
+	if all.teller != nil {
+		all.teller.Send(all.life, new(client.Spelled(wire, true)), unheeded{})
+	}
+}
+
+type unheeded struct{}
+
+func (unheeded) Handle(client.Reply, error) {}

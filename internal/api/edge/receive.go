@@ -138,7 +138,11 @@ func (g guest) Receive() bool {
 }
 
 // Send implements poll.Guest.
-func (g guest) Send() { g.guestly.sendAside() }
+func (g guest) Send() {
+	g.guestly.sendToNodesAside()
+	g.out.flushHurried(g.lender)
+	g.out.flushAside() // whatever came meanwhile
+}
 
 // isOrdinary is false for a stranger, and for a client whose commands are large or who does not read.
 func (g guest) isOrdinary() bool {

@@ -36,7 +36,7 @@ var routesOfKinds = [...]route{
 
 // localCommands covers the commands that a node has outside that table.
 var localCommands = [...][]string{
-	keyless:     {"PING", "ECHO", "TIME", "LASTTICK", "LOGID", "SELECT", "INFO", "ROLE", "READONLY", "READWRITE", "COMMAND", "CONFIG"},
+	keyless:     {"PING", "ECHO", "TIME", "LASTTICK", "LOGID", "SELECT", "INFO", "ROLE", "READONLY", "READWRITE", "COMMAND", "SUBLEASE", "CONFIG"},
 	transaction: {"MULTI", "EXEC", "DISCARD", "UNWATCH"},
 	ownCommand:  {"QUIT", "RESET", "AUTH", "HELLO", "CLIENT", "SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE", "UNSUBSCRIBE", "PUNSUBSCRIBE", "SUNSUBSCRIBE"},
 }
@@ -89,6 +89,9 @@ func split(args [][]byte, err error) words {
 		return w
 	}
 	w.once = w.args[:len(w.args)-len(rest)]
+	if len(w.once) == 0 && isLoan(rest) {
+		rest = rest[1:] // An edge lends nothing, so the read gets its ordinary reply.
+	}
 	w.args = rest
 	w.route = routeOf(rest[0])
 	if w.route == unknown && w.is(notify.NoLoop) { // Only the edge itself may say that.

@@ -34,6 +34,8 @@ func (c *conn) take(w *words) {
 		c.queueOwnStep(w)
 	case w.route == ownCommand:
 		c.answerItself(w)
+	case !c.multi.open && w.asksForSubLease():
+		c.reply(w, replyNoSubLease)
 	case w.tag != nil:
 		c.takeTagged(w)
 	case c.multi.open, w.route == transaction:

@@ -84,6 +84,7 @@ type upstreams struct {
 	mu      sync.Mutex
 	byLogin map[login]*upstream
 	region  string
+	teller  *upstream              // see tellAnyNode
 	open    map[*upstream]struct{} // those with a client, even if another has taken their login
 	retired client.CacheStats      // the counts of the closed ones
 }

@@ -49,6 +49,7 @@ func init() {
 			{"GETNAME", 2, clientGetName},
 			{"SETNAME", 3, clientSetName},
 			{"STRICT", 2, clientStrict},
+			{"EDGE", 7, clientEdge},
 			{"SETINFO", 4, clientSetInfo},
 		})},
 		{"CONFIG", -2, subcommands([]localCommand{

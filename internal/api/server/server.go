@@ -166,6 +166,8 @@ type Server struct {
 	builders  sync.Pool
 
 	readTimes, writeTimes histogram // of the commands that waited
+
+	edges edgeReports
 }
 
 // New returns a server that is not yet serving.

@@ -1,6 +1,9 @@
 package server
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // Stats counts what a server has done since it started.
 type Stats struct {
@@ -20,13 +23,17 @@ type Stats struct {
 	Connections int    // open now
 	Rejected    uint64 // connections over the limit
 	Buffered    int64  // bytes, now
+
+	Edges Edges
 }
 
 // Stats adds up the connections' counters.
 func (s *Server) Stats() Stats {
+	edges := s.edges.read(time.Now())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	stats := s.closed
+	stats.Edges = edges
 	for c := range s.conns {
 		c.counters.addTo(&stats)
 	}

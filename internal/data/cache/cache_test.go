@@ -135,7 +135,7 @@ func TestOnlyMGetIsCachedWithSeveralKeys(t *testing.T) {
 			if f == uncached || command.Check(args) != nil {
 				continue
 			}
-			if len(keys) != len(command.Keys.Of(args)) {
+			if !command.IsLendable() || len(keys) != len(command.Keys.Of(args)) {
 				t.Errorf("%s is cached by %d of its keys", args, len(keys))
 			}
 		}

@@ -23,7 +23,7 @@ func startFake(t *testing.T) (*fakeserver.Cluster, *Options) {
 		RegionalPrefix: "match:REGION:", RegionalReads: 0.1,
 		Cluster: &cluster.Config, Workload: Steady, Seed: 1, Keys: minKeys, Reads: 6000, Writes: 1500,
 		Duration: 400 * time.Millisecond, MaxLateness: time.Minute,
-		Client: client.Options{DisableRetries: true, DisableHedging: true, DisableFallback: true, DisableOnce: true, DisableCache: true},
+		Client: client.Options{DisableRetries: true, DisableHedging: true, DisableFallback: true, DisableOnce: true},
 	}
 }
 

@@ -17,6 +17,9 @@ const (
 	InOrder = "in-order"
 	Pool    = "pool"
 	Shared  = "shared"
+
+	// Edge is any of those by way of `perch edge`.
+	Edge = "edge"
 )
 
 const (
@@ -50,6 +53,10 @@ func (l *load) newSender(ln *lane) (sender, error) {
 	opts := l.opts.Client
 	opts.Region = l.regions[ln.region]
 	opts.Addrs = l.opts.addrs(opts.Region)
+	edge := l.opts.Edges[opts.Region]
+	if edge != "" {
+		opts.Addrs = []string{edge}
+	}
 	if l.opts.kind() != Tagged {
 		if l.opts.Direct != "" {
 			opts.Addrs = []string{l.opts.Direct}
@@ -58,11 +65,22 @@ func (l *load) newSender(ln *lane) (sender, error) {
 		l.layOut(s, ln)
 		return s, s.connect(l.ctx)
 	}
-	if !opts.DisableFallback {
+	if !opts.DisableFallback && edge == "" {
 		opts.Addrs = l.opts.addrs("")
 	}
-	c, err := client.New(l.ctx, opts)
-	return taggedClient{c}, err
+	var clients taggedClients
+	for range ln.clients {
+		if opts.DisableCache = l.opts.Cache == 0; !opts.DisableCache {
+			opts.Cache = client.NewCache(l.opts.Cache)
+		}
+		c, err := client.New(l.ctx, opts)
+		if err != nil {
+			clients.close()
+			return nil, err
+		}
+		clients = append(clients, c)
+	}
+	return clients, nil
 }
 
 // newMixer connects the client that sends mixed pipelines, if the lane has one. Whatever the
@@ -113,12 +131,22 @@ func (l *load) layOut(s *stockClient, ln *lane) {
 
 func poolSize(conns float64) int { return max(int(math.Ceil(conns)), minPoolConns) }
 
-// A taggedClient is the Go client.
-type taggedClient struct{ client *client.Client }
+// taggedClients are Go clients.
+type taggedClients []*client.Client
 
-func (t taggedClient) queue(cmd *client.Command, r *request) { t.client.Queue(r.load.ctx, cmd, r) }
-func (t taggedClient) flush()                                { t.client.Flush() }
-func (t taggedClient) close()                                { t.client.Close() }
+func (t taggedClients) queue(cmd *client.Command, r *request) { t[r.client].Queue(r.load.ctx, cmd, r) }
+
+func (t taggedClients) flush() {
+	for _, c := range t {
+		c.Flush()
+	}
+}
+
+func (t taggedClients) close() {
+	for _, c := range t {
+		c.Close()
+	}
+}
 
 // A stockClient stands for an ordinary Redis client. It sends no TAGGED,
 // stays in its region, and never sends a command again.

@@ -80,7 +80,7 @@ type Verdict struct {
 // finish stops the load and judges the run.
 func (l *load) finish(lateness Millis) Verdict {
 	return Verdict{
-		Workload: l.opts.Workload, Client: l.opts.kind(), Seed: l.opts.Seed, Wrong: l.stop(),
+		Workload: l.opts.Workload, Client: l.opts.ClientName(), Seed: l.opts.Seed, Wrong: l.stop(),
 		Lateness: lateness, Void: lateness > millis(l.opts.MaxLateness),
 	}
 }

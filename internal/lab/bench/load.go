@@ -38,10 +38,11 @@ type load struct {
 // A lane is a client of one region. No two pacers share one, nor its tally: at a million
 // requests a second, they would spend their time taking its locks from each other.
 type lane struct {
-	index  int // in load.lanes
-	region int
-	client sender
-	mixer  sender // for mixed pipelines; may be nil
+	index   int // in load.lanes
+	region  int
+	client  sender
+	clients int    // that it stands for
+	mixer   sender // for mixed pipelines; may be nil
 	// It is number nth, from zero, of its region's lanes.
 	nth, siblings int
 }
@@ -96,6 +97,7 @@ func (l *load) start() (err error) {
 
 func (l *load) connect() error {
 	for _, ln := range l.lanes {
+		ln.clients = l.clientsOf(ln)
 		c, err := l.newSender(ln)
 		if err != nil {
 			return err

@@ -31,6 +31,16 @@ type Options struct {
 	// The stock kinds use only its login, TLS, Timeout and ConnsPerNode.
 	Client client.Options
 
+	// Clients is how many there are in all regions together. By default each pacer has one, and in the players workload
+	// there is one for each 25,000 keys read a second. Of the stock kinds, those of one pacer share their connections.
+	Clients int
+	// Cache is the size of each tagged client's cache. It is off so that the figures are the server's own. Set
+	// it to measure what an application gets: journal/cache.md has runs.
+	Cache int64
+	// ByEdge sends each region's requests to its edge, whose address is in Edges.
+	ByEdge bool
+	Edges  map[string]string
+
 	// Direct, if set, is where the stock kinds send their requests. Loading and INFO still go
 	// to Cluster. It lets them drive a server that lacks Perch's own commands.
 	Direct string
@@ -80,8 +90,8 @@ const skewedShare = 0.6
 // parts of the cluster. So it can be called before a cluster is started.
 func (o *Options) Check() error {
 	switch {
-	case !slices.Contains([]string{Steady, Hot, Cold, Regional}, o.Workload):
-		return fmt.Errorf("no workload is called %q: choose %s, %s, %s or %s", o.Workload, Steady, Hot, Cold, Regional)
+	case !slices.Contains([]string{Steady, Hot, Cold, Players, Regional}, o.Workload):
+		return fmt.Errorf("no workload is called %q: choose %s, %s, %s, %s or %s", o.Workload, Steady, Hot, Cold, Players, Regional)
 	case o.Workload == Regional && (!strings.Contains(o.RegionalPrefix, regionMark) || o.RegionalReads < 0 || o.RegionalReads > 1):
 		return fmt.Errorf("--regional-prefix must contain %s, and --regional-reads be between 0 and 1", regionMark)
 	case !slices.Contains([]string{Tagged, InOrder, Pool, Shared}, o.kind()):
@@ -90,8 +100,8 @@ func (o *Options) Check() error {
 		return errors.New("--mixed-pipelines needs --workload regional")
 	case len(o.HotRegions) > 0 && o.Workload != Hot:
 		return errors.New("--hot-regions needs --workload hot")
-	case o.Client.ConnsPerNode < 0:
-		return errors.New("--connections must not be negative")
+	case o.Client.ConnsPerNode < 0, o.Clients < 0:
+		return errors.New("--connections and --clients must not be negative")
 	case o.Keys < minKeys || o.Keys > maxKeys:
 		return fmt.Errorf("--keys must be between %d and %d", minKeys, maxKeys)
 	case min(o.Reads, o.Writes, o.MixedPipelines) < 0 || min(o.WarmUp, o.Duration) < 0:
@@ -104,6 +114,14 @@ func (o *Options) Check() error {
 
 func (o *Options) kind() string { return cmp.Or(o.Kind, Tagged) }
 
+// ClientName is the kind of client, as --client spells it.
+func (o *Options) ClientName() string {
+	if o.ByEdge {
+		return Edge + ":" + o.kind()
+	}
+	return o.kind()
+}
+
 // regions returns the cluster's regions in the order of its file.
 func (o *Options) regions() ([]string, error) {
 	var regions []string
@@ -115,6 +133,11 @@ func (o *Options) regions() ([]string, error) {
 	for _, name := range slices.Concat([]string{o.Skew}, o.Regions, o.HotRegions) {
 		if name != "" && !slices.Contains(regions, name) {
 			return nil, fmt.Errorf("the cluster has no region %q: choose among %v", name, regions)
+		}
+	}
+	for _, region := range regions {
+		if o.ByEdge && o.drives(region) && o.Edges[region] == "" {
+			return nil, fmt.Errorf("%s has no edge: give its address, as in --edges %[1]s=127.0.0.1:6701", region)
 		}
 	}
 	if len(regions) < 2 && (o.Workload == Regional || o.Skew != "") {

@@ -111,12 +111,18 @@ func (p *pacer) run(ctx context.Context) error {
 		return err
 	}
 	defer m.stop()
-	for due := now(); ctx.Err() == nil; {
+	began := now()
+	for due := began; ctx.Err() == nil; {
+		meanGap := p.meanGap * p.load.slowdown(due-began)
 		sent := 0
 		for at := now(); due <= at && sent < maxBurst; at = now() {
 			s := p.chooseStream()
-			s.send(p, p.load.newRequest(s.lane, p.load.window.Load(), due, at))
-			due += instant(p.rng.ExpFloat64() * p.meanGap)
+			r := p.load.newRequest(s.lane, p.load.window.Load(), due, at)
+			if s.lane.clients > 1 {
+				r.client = p.rng.IntN(s.lane.clients)
+			}
+			s.send(p, r)
+			due += instant(p.rng.ExpFloat64() * meanGap)
 			sent++
 		}
 		for _, s := range p.streams {
@@ -145,6 +151,11 @@ func (p *pacer) chooseStream() *stream {
 func (p *pacer) ping(r *request) { r.sendPing(&p.cmd) }
 
 func (p *pacer) read(r *request) {
+	if w := p.load.workload; w.name == Players {
+		server := p.load.opts.Seed<<32 ^ uint64(r.lane.index)<<20 ^ uint64(r.client)
+		r.sendRead(&p.cmd, uncontendedReads, w.nextPlayerRead(p.keys[:0], server, r.due, p.rng)...)
+		return
+	}
 	r.sendRead(&p.cmd, uncontendedReads, p.load.workload.nextRead(p.keys[:0], r.lane.region, p.rng)...)
 }
 

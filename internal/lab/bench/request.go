@@ -18,6 +18,7 @@ type request struct {
 	load      *load
 	window    *window // nil if the request is checked but not timed
 	lane      *lane
+	client    int // among the lane's
 	class     class
 	due, sent instant
 
@@ -186,7 +187,9 @@ func (r *request) judgeWrite(reply client.Reply, err error, at instant) {
 	r.blame(ch.key, r.load.checker.endWrite(ch, e, at))
 	if e == applied && r.readBackIn != noRegion {
 		ln, cmd := r.load.lanes[r.readBackIn], commands.Get().(*client.Command)
-		r.load.newRequest(ln, r.window, at, now()).sendRead(cmd, readBacks, ch.key)
+		back := r.load.newRequest(ln, r.window, at, now())
+		back.client = rand.IntN(ln.clients)
+		back.sendRead(cmd, readBacks, ch.key)
 		commands.Put(cmd)
 		ln.client.flush()
 	}

@@ -54,6 +54,8 @@ type RegionReport struct {
 	Refused     int64 `json:"reads_refused"`
 	LeaseLapses int64 `json:"lease_lapses"`
 
+	Cache CacheCounts `json:"cache"`
+
 	Errors map[string]int64 `json:"errors,omitempty"`
 }
 
@@ -73,6 +75,7 @@ func Run(ctx context.Context, opts *Options) (*Report, error) {
 	r := &Report{Keys: opts.Keys}
 	var movedAt instant
 	wireSince := meterWire(opts.Traffic)
+	cachesSince := l.meterCaches()
 	w, err := l.timed(func() error {
 		defer func(before int64) { r.Collections = collections() - before }(collections())
 		if !l.workload.movesHalfway() {
@@ -90,12 +93,15 @@ func Run(ctx context.Context, opts *Options) (*Report, error) {
 		return nil, err
 	}
 	r.Wire = wireSince()
+	caches := cachesSince()
 	r.Verdict = l.finish(l.lateness(w))
 	r.Seconds = time.Duration(w.to - w.from).Seconds()
 	r.Leader, _ = l.monitor.leadership()
 	r.LeaderChanges = l.monitor.ballots(w.from, w.to)
 	for _, i := range l.driven {
-		r.Regions = append(r.Regions, l.regionReport(r, w, i))
+		region := l.regionReport(r, w, i)
+		region.Cache = caches[i]
+		r.Regions = append(r.Regions, region)
 	}
 	if wl := l.workload; opts.Workload == Regional {
 		r.Move = &Move{Prefix: wl.keys[firstRegional+family(wl.movesFrom)].prefix, To: l.regions[wl.movesTo]}

@@ -13,6 +13,7 @@ const (
 	Hot      = "hot"
 	Regional = "regional"
 	Cold     = "cold"
+	Players  = "players"
 )
 
 const (
@@ -105,15 +106,7 @@ func (w *workload) nextRead(dst []key, region int, rng *rand.Rand) []key {
 			return append(dst, w.keys.popular(f, rng))
 		}
 	}
-	f, n := matches, 1
-	switch u := rng.Float64() * steadyRequests; {
-	case u < entitlementRequests*mgetShare:
-		f, n = entitlements, mgetKeys
-	case u < entitlementRequests:
-		f = entitlements
-	case u < entitlementRequests+banShare:
-		f = bans
-	}
+	f, n := drawRequest(rng)
 	for range n {
 		k := w.keys.popular(f, rng)
 		if w.name == Cold && w.moved.Load() {
@@ -122,6 +115,19 @@ func (w *workload) nextRead(dst []key, region int, rng *rand.Rand) []key {
 		dst = append(dst, k)
 	}
 	return dst
+}
+
+// drawRequest chooses the family of a read in steady, and its number of keys.
+func drawRequest(rng *rand.Rand) (_ family, keys int) {
+	switch u := rng.Float64() * steadyRequests; {
+	case u < entitlementRequests*mgetShare:
+		return entitlements, mgetKeys
+	case u < entitlementRequests:
+		return entitlements, 1
+	case u < entitlementRequests+banShare:
+		return bans, 1
+	}
+	return matches, 1
 }
 
 // movesHalfway reports whether the workload changes in the middle of a run.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/lab/devcluster"
 	"github.com/perchdb/perch/internal/lab/tool"
 )
 
@@ -16,7 +17,9 @@ import (
 //     or a transaction, and checks the reply. So a write that applies twice or out of order is "wrong".
 //   - read: between two writes, a worker reads any counter. It is "wrong" if that is below what was acknowledged.
 //   - quiet: a second client only reads, and nobody writes its key.
-func startEdgeDrivers(t *testing.T, edge string) (drivers []*driver) {
+//   - cached: if there are resting counters, one more worker writes them. The second client reads each the moment
+//     that is acknowledged, and four callers read them at random. Those are judged as other reads are.
+func startEdgeDrivers(t *testing.T, edge string, resting int) (drivers []*driver) {
 	goProgram := goRedisCommand(t, "edge.go")
 	for _, client := range stockClients {
 		command := goProgram
@@ -30,7 +33,7 @@ func startEdgeDrivers(t *testing.T, edge string) (drivers []*driver) {
 			t.Run(client, func(t *testing.T) { tool.Missing(t, client) })
 			continue
 		}
-		drivers = append(drivers, startDriver(t, job{Client: client, Prefix: client + ":", Ping: edge}, command))
+		drivers = append(drivers, startDriver(t, job{Client: client, Prefix: client + ":", Ping: edge, Resting: resting}, command))
 	}
 	return drivers
 }
@@ -55,7 +58,12 @@ func TestStockClientsWithDefaultSettingsByWayOfAnEdge(t *testing.T) {
 		t.Skip("it takes half a minute")
 	}
 	cluster, nodes := startReaders(t, 1, 20, "use", "usw", "euw")
-	drivers := startEdgeDrivers(t, startEdge(t, nodes, "--region", "use"))
+	drivers := startEdgeDrivers(t, startEdge(t, nodes, "--region", "use"), 0)
+	harmEdgesNodes(t, cluster, drivers, func() {})
+}
+
+// harmEdgesNodes calls prepare before each fault. In the end it stops the drivers, and judges them.
+func harmEdgesNodes(t *testing.T, cluster *devcluster.Cluster, drivers []*driver, prepare func()) {
 	awaitWork(t, drivers)
 	began := time.Now()
 	longestStall := watchStalls()
@@ -70,6 +78,7 @@ func TestStockClientsWithDefaultSettingsByWayOfAnEdge(t *testing.T) {
 		{"use", cluster.Pause, cluster.Resume},
 		{"use", cluster.Kill, cluster.Restart},
 	} {
+		prepare()
 		check(t, fault.begin(fault.target))
 		awaitWork(t, drivers)
 		check(t, fault.end(fault.target))
@@ -87,7 +96,7 @@ func TestStockClientsWithDefaultSettingsByWayOfAnEdge(t *testing.T) {
 // a machine that stands still for long takes the leases of all the nodes at once.
 func judgeEdgeDriver(t *testing.T, d *driver, began time.Time, stall time.Duration) {
 	const ruinousStall = 500 * time.Millisecond
-	for _, kind := range []string{"write", "read", "quiet"} {
+	for _, kind := range []string{"write", "read", "quiet", "cached"} {
 		succeeded, failed := d.since(time.Time{}, kind)
 		during, _ := d.since(began, kind)
 		t.Logf("%-10s %-5s %6d succeeded, the slowest in %v; %s", d.Client, kind, len(succeeded), percentile(during, 100), describe(failed))

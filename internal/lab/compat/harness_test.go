@@ -45,6 +45,11 @@ func startCluster(t *testing.T, roundTripMS int, regions ...string) (_ *devclust
 
 // startReaders is startCluster with so many readers beside each voter.
 func startReaders(t *testing.T, readers, roundTripMS int, regions ...string) (_ *devcluster.Cluster, addresses []string) {
+	return startWithClocks(t, 0, readers, roundTripMS, regions...)
+}
+
+// startWithClocks is startReaders with a bound on the clocks, unless that is zero.
+func startWithClocks(t *testing.T, bound time.Duration, readers, roundTripMS int, regions ...string) (_ *devcluster.Cluster, addresses []string) {
 	file := filepath.Join(t.TempDir(), "geography.toml")
 	text := fmt.Sprintf("regions = [\"%s\"]\ndefault_round_trip_ms = %d\n", strings.Join(regions, `", "`), roundTripMS)
 	check(t, os.WriteFile(file, []byte(text), 0o644))
@@ -54,7 +59,7 @@ func startReaders(t *testing.T, readers, roundTripMS int, regions ...string) (_ 
 	defer cancel()
 	dir := t.TempDir()
 	c, err := devcluster.Start(ctx, devcluster.Options{
-		Binary: harness.Perch(), Dir: dir, Geography: geography, ReadersPerRegion: readers,
+		Binary: harness.Perch(), Dir: dir, Geography: geography, ReadersPerRegion: readers, MaxClockOffset: bound,
 		NoSlowSync: true, ServeArgs: []string{"--memory", "1GiB"},
 	})
 	check(t, err)

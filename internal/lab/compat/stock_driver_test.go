@@ -38,6 +38,8 @@ type job struct {
 	// Defaults replaces the page's settings by those of testdata/stock/defaults.md. Every other write is then a pipeline.
 	Defaults bool
 
+	Resting int // by way of an edge, it also has so many counters that are seldom written
+
 	resends bool     // node-redis sends a write again if its reply is lost, as it does by default
 	env     []string // more for the driver's process
 }

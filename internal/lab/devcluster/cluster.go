@@ -75,6 +75,9 @@ type Options struct {
 	// ServeArgs are added to each node's command line.
 	ServeArgs []string
 
+	// Edges, if it names a binary, gives each region a `perch edge`.
+	Edges EdgeOptions
+
 	// Log, if set, gets a copy of the nodes' logs, each line with its node's name.
 	Log io.Writer
 }
@@ -91,6 +94,7 @@ type Options struct {
 type Cluster struct {
 	dir    folder
 	config *config.Cluster
+	edges  []config.Node
 	driver driver
 }
 
@@ -113,7 +117,11 @@ func Start(ctx context.Context, opts Options) (*Cluster, error) {
 		h.release()
 		return nil, err
 	}
-	return &Cluster{dir: h.dir, config: h.config, driver: h}, nil
+	c := &Cluster{dir: h.dir, config: h.config, driver: h}
+	for _, e := range h.edges {
+		c.edges = append(c.edges, e.Node)
+	}
+	return c, nil
 }
 
 func (o *Options) fillDefaults() (err error) {

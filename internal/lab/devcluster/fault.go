@@ -85,6 +85,9 @@ func (h *host) apply(f Fault) ([]string, error) {
 		h.heal()
 		return nil, nil
 	}
+	if i := slices.Index(names(h.edges), f.Target); i >= 0 {
+		return []string{f.Target}, h.edges[i].applyToEdge(f)
+	}
 	if linkFaults[f.Kind] != nil {
 		return h.applyToLinks(f)
 	}

@@ -30,6 +30,7 @@ type host struct {
 	config  *config.Cluster
 	network *wan.Network
 	nodes   []*node // in the order of config.Nodes
+	edges   []*node
 	control *controlServer
 
 	mu         sync.Mutex
@@ -63,6 +64,9 @@ func (h *host) start(ctx context.Context) (err error) {
 		return err
 	}
 	if err := h.awaitLeases(ctx); err != nil {
+		return err
+	}
+	if err := h.startEdges(ctx); err != nil {
 		return err
 	}
 	h.control, err = serveControl(h)
@@ -115,12 +119,12 @@ func (h *host) awaitLeases(ctx context.Context) error {
 	return nil
 }
 
-func (h *host) crashes() error { return each(h.nodes, (*node).crash) }
+func (h *host) crashes() error { return each(slices.Concat(h.nodes, h.edges), (*node).crash) }
 
 func (h *host) stop() error {
 	h.stopOnce.Do(func() {
 		h.heal() // so that the nodes can stop in good order
-		h.stopErr = errors.Join(h.crashes(), each(h.nodes, (*node).shutDown))
+		h.stopErr = errors.Join(h.crashes(), each(h.edges, (*node).shutDown), each(h.nodes, (*node).shutDown))
 		h.release()
 	})
 	return h.stopErr
@@ -131,7 +135,7 @@ func (h *host) release() {
 	if h.control != nil {
 		h.control.close()
 	}
-	for _, n := range h.nodes {
+	for _, n := range slices.Concat(h.edges, h.nodes) {
 		n.retire()
 	}
 	if h.network != nil {

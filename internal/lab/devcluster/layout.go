@@ -154,14 +154,20 @@ func reserve(address string) (net.PacketConn, error) {
 func (r *reservation) take(nodes []config.Node) error {
 	for _, n := range nodes {
 		for _, address := range n.Addresses() {
-			socket, err := reserve(address)
-			if err != nil {
+			if err := r.add(address); err != nil {
 				return errPortTaken(n, err)
 			}
-			*r = append(*r, socket)
 		}
 	}
 	return checkPorts(nodes)
+}
+
+func (r *reservation) add(address string) error {
+	socket, err := reserve(address)
+	if err == nil {
+		*r = append(*r, socket)
+	}
+	return err
 }
 
 func (r *reservation) release() {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -20,7 +19,7 @@ import (
 // stopTimeout is how long a node has to exit after SIGTERM.
 const stopTimeout = 20 * time.Second
 
-// A node is one member of the cluster, through all of its processes.
+// A node is one member of the cluster, or an edge, through all of its processes.
 type node struct {
 	config.Node
 	command    []string
@@ -28,6 +27,8 @@ type node struct {
 	log        *sharedLog
 	noSlowSync bool
 	machine    *wan.Machine // nil if it runs on the host
+	isEdge     bool
+	valve      *valve // of an edge; may be nil
 
 	renames   atomic.Int64 // see Cluster.Rename
 	logStart  atomic.Int64 // where in the log the latest process began
@@ -45,6 +46,9 @@ func (n *node) restart(ctx context.Context) error {
 	p, err := n.replace()
 	if err != nil {
 		return err
+	}
+	if n.isEdge {
+		return n.awaitEdge(ctx, p)
 	}
 	return awaitOK(ctx, []config.Node{n.Node}, "/healthz", func() error { return n.exitOf(p) })
 }
@@ -65,7 +69,10 @@ func (n *node) replace() (*process, error) {
 	if info, err := file.Stat(); err == nil {
 		n.logStart.Store(info.Size())
 	}
-	cmd := exec.Command(n.command[0], slices.Concat(n.command[1:], []string{"--node", n.memberName()})...)
+	cmd := exec.Command(n.command[0], n.command[1:]...)
+	if !n.isEdge {
+		cmd.Args = append(cmd.Args, "--node", n.memberName())
+	}
 	cmd.Stdout = n.log.tee(file, n.Name)
 	cmd.Stderr = cmd.Stdout
 	syncDelay := &n.syncDelay
@@ -132,6 +139,7 @@ func (n *node) retire() {
 	n.mu.Unlock()
 	n.kill()
 	n.heal()
+	n.valve.close()
 }
 
 func (n *node) terminate() error {

@@ -196,6 +196,9 @@ func (j *judge) tally(op history.Op) {
 		j.report.Unknown++
 	case isRead(op):
 		j.report.Reads++
+		if _, isNode := j.regions[op.Node]; !isNode {
+			j.report.Caches.Reads++
+		}
 		if history.IsListing(op.Args) && (op.Args[0] != "DBSIZE" || j.prefixes.Counts()) {
 			j.listings++
 		}

@@ -57,6 +57,7 @@ type Report struct {
 
 	Reads, Writes    int // answered
 	Refused, Unknown int
+	Caches           EdgeReport
 
 	TimelinePath string
 	HistoryDir   string // empty if the run passed
@@ -81,6 +82,9 @@ func (r *Report) String() string {
 			number = "+ "
 		}
 		text += fmt.Sprintf("%s %-31s %-11v %s\n", number, promiseTitles[p], f.Status, strings.ReplaceAll(f.Evidence, "\n", "\n   "))
+	}
+	if r.Caches.Edges > 0 {
+		text += fmt.Sprintf("   %v\n", r.Caches)
 	}
 	for _, trouble := range r.Troubles {
 		text += "trouble: " + trouble + "\n"

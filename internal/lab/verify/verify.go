@@ -47,6 +47,11 @@ type Options struct {
 	// length. Set it after a change to ONCE or to anything that expires.
 	LongFaults time.Duration
 
+	// Edges get half as many recorded requests again. With EdgeFaults, Cluster freezes, cuts off and kills
+	// them, and its Resume ends a cut.
+	Edges      []config.Node
+	EdgeFaults bool
+
 	// Dir gets timeline.svg and, unless the run passes, a folder with its history.
 	Dir      string
 	Progress io.Writer
@@ -101,6 +106,7 @@ func (r *run) eachWindow(windows int, logIsWhole bool, check func(string, []hist
 		if !logIsWhole {
 			log = nil
 		}
+		forgetSessions(log)
 		check(r.recorder.path(window), ops, log)
 	}
 	return nil
@@ -179,7 +185,7 @@ func (r *run) exercise(ctx context.Context) (windows int, events []Event) {
 	defer connections.Wait()
 	defer disconnect()
 	var recorded, background []*client
-	for _, node := range r.Nodes {
+	for _, node := range slices.Concat(r.Nodes, r.Edges) {
 		connect := func(tagged bool) *client {
 			c := &client{
 				id: len(recorded), node: node, login: r.Login, tagged: tagged, recorder: r.recorder, garbled: r.judge.trouble,
@@ -193,8 +199,11 @@ func (r *run) exercise(ctx context.Context) (windows int, events []Event) {
 		recorded = append(recorded, connect(false))
 	}
 
+	ofNodes, ofEdges := recorded[:2*len(r.Nodes)], recorded[2*len(r.Nodes):]
+	background, quiet := background[:len(r.Nodes)], background[len(r.Nodes):]
+
 	sending, stop := context.WithCancel(ctx)
-	w := &workload{keys: r.keys, random: r.random(1), clients: recorded, open: map[int]*window{}, counts: r.ledger.first == 1}
+	w := &workload{keys: r.keys, random: r.random(1), clients: ofNodes, open: map[int]*window{}, counts: r.ledger.first == 1}
 	r.workload = w
 	senders.Go(func() { pace(sending, r.Rate, w.burst) })
 	for _, node := range r.Nodes {
@@ -204,6 +213,11 @@ func (r *run) exercise(ctx context.Context) (windows int, events []Event) {
 		senders.Go(func() { a.play(w.listing) })
 	}
 	senders.Go(func() { pace(sending, r.Load, backgroundLoad(r.random(2), background)) })
+	if len(r.Edges) > 0 {
+		senders.Go(func() { pace(sending, r.Rate/2, func() int { return w.cachedBurst(ofEdges) }) })
+		senders.Go(func() { pace(sending, quietRate*len(quiet), quietLoad(r.random(5), quiet)) })
+		senders.Go(func() { r.keepEdges(sending, connected) })
+	}
 	senders.Go(func() {
 		<-sending.Done()
 		r.judge.loadEnded = r.recorder.now()

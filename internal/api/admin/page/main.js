@@ -75,6 +75,8 @@ function draw() {
   drawChart(byId("writes"), model, "writes", [10, 30, 100, 300, 1000, 3000]);
   drawChart(byId("reads"), model, "reads", [1, 10, 100, 1000]);
   for (const node of model.nodes) fill(node.row, nodeCells(node));
+  fillTable(byId("edges"), model.edges.map(edgeCells));
+  byId("edge-list").hidden = !byId("edges").rows.length;
   fillTable(byId("roster"), (model.foremost?.roster ?? []).map(rangeCells));
   fillTable(byId("events"), model.events.map((e) => [[clock(e.at), "time"], [e.text, e.tone]]));
 }
@@ -125,6 +127,12 @@ function stateCell(pulse) {
   if (pulse.error) return [pulse.error, "state bad"];
   const trouble = pulse.waiting || (pulse.bad_clock && "its clock is outside its bound");
   return trouble ? [trouble, "state warn"] : ["ready", "state dim"];
+}
+
+function edgeCells({ name, region, hits_per_second: hits, misses_per_second: misses, cache_bytes, why_idle, isSum }) {
+  const share = hits + misses ? `${((100 * hits) / (hits + misses)).toFixed(1)}%` : "–";
+  const state = isSum ? "" : (why_idle ?? "caching");
+  return [[name], [region], [count(hits + misses), "number"], [share, "number"], [`${count(cache_bytes / 2 ** 20)} MiB`, "number"], [state, "state long dim"]];
 }
 
 function rangeCells({ start, end, responders, pinned }) {

@@ -28,6 +28,16 @@ export class Model {
     return this.up.map((n) => n.pulse).reduce((a, b) => (a && a.chosen >= b.chosen ? a : b), null);
   }
 
+  // edges lists those that the nodes name, and then a sum of each node's others. One that has changed nodes is listed once.
+  get edges() {
+    return this.regions.flatMap((region) => {
+      const reports = this.up.filter((n) => n.region === region && n.pulse.edges).map((n) => n.pulse.edges);
+      const named = new Map(reports.flatMap((r) => r.busiest ?? []).map((edge) => [edge.name, edge]));
+      const sums = reports.filter((r) => r.others).map((r) => ({ ...r.sum, name: `${r.others} more`, isSum: true }));
+      return [...[...named.values()].sort((a, b) => a.name.localeCompare(b.name)), ...sums].map((edge) => ({ ...edge, region }));
+    });
+  }
+
   note(text, tone = "", moment = "") {
     this.events = [{ at: new Date(), text, tone }, ...this.events].slice(0, MOST_EVENTS);
     const now = performance.now();

@@ -99,7 +99,10 @@ type counter struct {
 }
 
 func main() {
-	var job struct{ Client, Prefix, Ping string }
+	var job struct {
+		Client, Prefix, Ping string
+		Resting              int
+	}
 	if err := json.Unmarshal([]byte(os.Args[1]), &job); err != nil {
 		log.Fatal(err)
 	}
@@ -109,38 +112,54 @@ func main() {
 
 	var stopped atomic.Bool
 	var running sync.WaitGroup
-	var counters [workers]atomic.Pointer[counter]
+	counters := make([]atomic.Pointer[counter], workers+job.Resting)
 	renew := func(i int) { counters[i].Store(&counter{key: fmt.Sprint(job.Prefix, rand.Uint64())}) }
-	read := func() error {
-		c := counters[rand.N(workers)].Load()
+	read := func(client operations, i int) error {
+		c := counters[i].Load()
 		least := c.acknowledged.Load()
-		n, err := shared.get(c.key)
+		n, err := client.get(c.key)
 		if err == nil && n < least {
 			return errors.New("wrong: stale")
 		}
 		return err
 	}
-	for i := range workers {
+	write := func(i int) error {
+		c := counters[i].Load()
+		n, err := shared.writes[i%3](c.key)
+		if want := c.acknowledged.Load() + 2; err == nil && n != want {
+			return fmt.Errorf("wrong: %d, not %d", n, want)
+		}
+		if err == nil {
+			c.acknowledged.Store(n)
+		}
+		return err
+	}
+	for i := range counters {
 		renew(i)
 	}
 	for i := range workers {
-		write := func() error {
-			c := counters[i].Load()
-			n, err := shared.writes[i%3](c.key)
-			if want := c.acknowledged.Load() + 2; err == nil && n != want {
-				return fmt.Errorf("wrong: %d, not %d", n, want)
-			}
-			if err == nil {
-				c.acknowledged.Store(n)
-			}
-			return err
-		}
 		running.Go(func() {
 			for !stopped.Load() {
-				if report("write", write) != nil {
+				if report("write", func() error { return write(i) }) != nil {
 					renew(i)
 				}
-				_ = report("read", read)
+				_ = report("read", func() error { return read(shared, rand.N(workers)) })
+			}
+		})
+	}
+	running.Go(func() {
+		for job.Resting > 0 && !stopped.Load() {
+			i := workers + rand.N(job.Resting)
+			if report("write", func() error { return write(i) }) != nil {
+				renew(i)
+			}
+			_ = report("cached", func() error { return read(quiet, i) })
+		}
+	})
+	for range min(job.Resting, 4) {
+		running.Go(func() {
+			for ; !stopped.Load(); time.Sleep(5 * time.Millisecond) {
+				_ = report("cached", func() error { return read(quiet, workers+rand.N(job.Resting)) })
 			}
 		})
 	}

@@ -30,12 +30,13 @@ async function report(kind, run) {
 }
 
 const newCounter = () => ({ key: job.Prefix + Math.random(), acknowledged: 0 });
-const counters = Array.from({ length: workers }, newCounter);
+const counters = Array.from({ length: workers + job.Resting }, newCounter);
+const draw = (n) => Math.floor(Math.random() * n);
 let stopped = false;
 
-async function read() {
-  const { key, acknowledged } = counters[Math.floor(Math.random() * workers)];
-  if (Number(await shared.get(key)) < acknowledged) throw new Error('wrong: stale');
+async function read(client, i) {
+  const { key, acknowledged } = counters[i];
+  if (Number(await client.get(key)) < acknowledged) throw new Error('wrong: stale');
 }
 
 async function write(i) {
@@ -48,7 +49,7 @@ async function write(i) {
 async function work(i) {
   while (!stopped) {
     if (!(await report('write', () => write(i)))) counters[i] = newCounter();
-    await report('read', read);
+    await report('read', () => read(shared, draw(workers)));
   }
 }
 
@@ -56,7 +57,20 @@ async function readQuietly() {
   for (; !stopped; await sleep(2)) await report('quiet', () => quiet.get('quiet'));
 }
 
+async function writeResting() {
+  while (!stopped) {
+    const i = workers + draw(job.Resting);
+    if (!(await report('write', () => write(i)))) counters[i] = newCounter();
+    await report('cached', () => read(quiet, i));
+  }
+}
+
+async function readResting() {
+  for (; !stopped; await sleep(5)) await report('cached', () => read(quiet, workers + draw(job.Resting)));
+}
+
+const resting = job.Resting ? [writeResting, ...Array(4).fill(readResting)] : [];
 console.log('ready');
 process.stdin.on('end', () => (stopped = true)).resume();
-await Promise.all([readQuietly(), ...counters.map((_, i) => work(i))]);
+await Promise.all([readQuietly(), ...resting.map((run) => run()), ...Array.from({ length: workers }, (_, i) => work(i))]);
 await Promise.all([shared.quit(), quiet.quit()]);

@@ -28,7 +28,7 @@ class Counter:
         self.acknowledged = 0
 
 
-counters = [Counter() for _ in range(WORKERS)]
+counters = [Counter() for _ in range(WORKERS + job["Resting"])]
 
 
 def report(kind, run):
@@ -42,10 +42,10 @@ def report(kind, run):
     return outcome == "ok"
 
 
-def read():
-    counter = random.choice(counters)
+def read(client, i):
+    counter = counters[i]
     least = counter.acknowledged
-    if int(shared.get(counter.key) or 0) < least:
+    if int(client.get(counter.key) or 0) < least:
         raise ValueError("wrong: stale")
 
 
@@ -61,7 +61,7 @@ def work(i):
     while not stopped.is_set():
         if not report("write", lambda: write(i)):
             counters[i] = Counter()
-        report("read", read)
+        report("read", lambda: read(shared, random.randrange(WORKERS)))
 
 
 def read_quietly():
@@ -69,7 +69,23 @@ def read_quietly():
         report("quiet", lambda: quiet.get("quiet"))
 
 
+def write_resting():
+    while not stopped.is_set():
+        i = random.randrange(WORKERS, len(counters))
+        if not report("write", lambda: write(i)):
+            counters[i] = Counter()
+        report("cached", lambda: read(quiet, i))
+
+
+def read_resting():
+    while not stopped.wait(0.005):
+        report("cached", lambda: read(quiet, random.randrange(WORKERS, len(counters))))
+
+
 print("ready", flush=True)
+if job["Resting"]:
+    for task in [write_resting] + 4 * [read_resting]:
+        threading.Thread(target=task).start()
 threading.Thread(target=read_quietly).start()
 for worker in range(WORKERS):
     threading.Thread(target=work, args=(worker,)).start()

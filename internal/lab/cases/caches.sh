@@ -1,0 +1,133 @@
+#!/usr/bin/env bash
+# Measures the cache of the Go client and the edge. It is meant for an idle machine with 32 cores.
+#
+#	internal/lab/cases/caches.sh PERCH CASE…
+#
+#	hit      a hit in the Go client, on more and more cores (1 minute)
+#	players  25 million keys read a second by 1,000 caching Go clients, beside 25,000 writes (4 minutes)
+#	steady   as much of that workload as the nodes can take the misses of (4 minutes)
+#	miss     reads that mostly miss, straight to the nodes and by way of edges, in turn (3 minutes)
+#	flock    what many caches cost their node, and what freezing them does to writes (3 minutes)
+#	clients  one edge with more and more connections (1 minute)
+#
+# Run it from the repository's root. It needs Linux, Go, taskset, redis-cli and redis-benchmark.
+#
+#	BENCH=…          more flags of perch bench, which override a case's own
+#	FLOCKS='0 1000'  the numbers of caches for flock; 1000f is 1,000 that are frozen for half of every second
+set -euo pipefail
+perch=${1:?usage: caches.sh PERCH CASE…}
+shift
+here=$(dirname "$0")
+dir=$(mktemp -d)
+trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$dir"' EXIT
+ulimit -n "$(ulimit -Hn)"
+read -ra extra <<<"${BENCH:-}"
+
+# start_dev sets $node and $edge to the addresses in the region use, and $node_pid and $edge_pid.
+start_dev() {
+	rm -rf "$dir/dev"
+	"$perch" dev --dir "$dir/dev" --port 0 --max-clock-offset 1ms >"$dir/dev.txt" 2>&1 &
+	dev=$!
+	until grep -qs '^Ready' "$dir/dev.txt"; do
+		kill -0 "$dev" || { cat "$dir/dev.txt" >&2 && exit 1; }
+		sleep 0.1
+	done
+	read -r node edge < <(awk '$2 == "use-1" && $3 == "voter" { print $4, $5 }' "$dir/dev.txt")
+	node_pid=$(pgrep -P "$dev" -f -- '--node use-1$')
+	edge_pid=$(pgrep -P "$dev" -f -- '--region use ')
+}
+
+stop_dev() { kill "$dev" && wait "$dev" && rm "$dir/dev.txt"; }
+
+bench() { "$perch" bench --config "$dir/dev/cluster.toml" "$@" "${extra[@]}" 2>"$dir/bench.txt" | tail -1 || tail -1 "$dir/bench.txt"; }
+
+ticks() { awk '{ print $14 + $15 }' "/proc/$1/stat"; }
+
+# meter NAME PID command… prints the cores and memory that a process used while the command ran.
+meter() {
+	local name=$1 pid=$2 began=$EPOCHREALTIME before
+	before=$(ticks "$pid")
+	"${@:3}"
+	awk -v name="$name" -v ticks=$(($(ticks "$pid") - before)) -v hz="$(getconf CLK_TCK)" -v began="$began" -v now="$EPOCHREALTIME" \
+		'/VmRSS/ { printf "%s_cores=%.2f %s_MiB=%d ", name, ticks / hz / (now - began), name, $2 / 1024 }' "/proc/$pid/status"
+}
+
+case_hit() { go test ./client -run '^$' -bench Hit -cpu 1,4,16,"$(nproc)" | grep '^Benchmark' | tr -s ' \t' ' '; }
+
+at_full_size() {
+	CORES=${CORES:-2} NETWORK_CORES=1 DURATION=${DURATION:-90} "$here/writes.sh" "$perch" --keys 20000000 --writes 25000 "$@" "${extra[@]}" | tail -8
+}
+
+case_players() { at_full_size --workload players --reads 25000000; }
+
+case_steady() { at_full_size --workload steady --reads 5000000 --cache 256MiB; }
+
+case_miss() {
+	start_dev
+	bench --workload cold --keys 5000000 --load-only
+	for _ in 1 2 3; do
+		for kind in pool in-order; do
+			for way in "--client $kind" "--client edge:$kind --edges use=$edge"; do
+				# shellcheck disable=SC2086 # These are several words.
+				bench --workload cold --keys 5000000 --skip-load --regions use --reads 100000 --warm-up 2s --duration 8s $way |
+					grep -oE 'VOID|WRONG|\b(read_p(50|99)_ms|hits_percent|failed|client)=\S+' | xargs
+			done
+		done
+	done
+	stop_dev
+}
+
+# Other caches read a million keys meanwhile, so that the writes to those are announced to the whole flock.
+case_flock() {
+	go build -o "$dir/flock" "./$here/flock"
+	start_dev
+	bench --load-only
+	for count in ${FLOCKS:-0 1000 1000f 3000 10000}; do
+		"$dir/flock" -node "$node" -clients "${count%f}" >"$dir/flock.txt" &
+		local flock=$!
+		until [[ -s $dir/flock.txt ]]; do kill -0 "$flock" && sleep 0.1 || exit 1; done
+		bench --workload players --skip-load --reads 1250000 --writes 25000 --warm-up 8s --duration 12s >"$dir/report.txt" &
+		local load=$!
+		sleep 9
+		printf 'caches=%s ' "$count"
+		meter node "$node_pid" freeze_if "$count" "$flock"
+		wait "$load"
+		{ grep -oE 'VOID|WRONG|\b(write_p99_ms|failed)=\S+' "$dir/report.txt" && tail -1 "$dir/flock.txt"; } | xargs
+		kill "$flock"
+		rm "$dir/flock.txt"
+	done
+	stop_dev
+}
+
+freeze_if() {
+	for _ in {1..10}; do
+		[[ $1 != *f ]] || kill -STOP "$2"
+		sleep 0.5
+		kill -CONT "$2"
+		sleep 0.5
+	done
+}
+
+hits_and_misses() { redis-cli -p "${edge#*:}" INFO edge | awk -F: '/hits|misses/ { printf "%d ", $2 }'; }
+
+drive_edge() { # connections, and the length of their pipelines
+	redis-benchmark -p "${edge#*:}" --threads 8 -c "$1" -P "$2" -n $((2000000 * ($2 > 1 ? 10 : 1))) -r 10000 -t get --csv 2>/dev/null |
+		awk -F'"' '/^"GET/ { printf "reads_per_s=%d p99_ms=%s ", $4, $14 }'
+}
+
+case_clients() {
+	start_dev
+	for shape in "100 1" "100 32" "1000 1" "9900 1"; do
+		local before
+		before=$(hits_and_misses)
+		# shellcheck disable=SC2086,SC2183 # These are two words.
+		printf 'connections=%s pipeline=%s ' $shape && meter edge "$edge_pid" drive_edge $shape
+		awk '{ printf "hits_percent=%.2f\n", 100 * ($3 - $1) / ($3 - $1 + $4 - $2) }' <<<"$before $(hits_and_misses)"
+	done
+	stop_dev
+}
+
+for name in "$@"; do
+	declare -F "case_$name" >/dev/null || { echo "there is no case $name" >&2 && exit 2; }
+	"case_$name"
+done
