@@ -17,6 +17,10 @@ type Load struct {
 
 	// Requested says that the command is not in the log yet: see Machine.RequestLoad.
 	Requested bool
+
+	// Walk, if set, reads further records, which can be found only by way of the keys. Any goroutine may
+	// call it. Unless it may use the disk, it stops at the first that is not in memory, and returns false.
+	Walk func(mayUseDisk bool) (done bool)
 }
 
 // Loaders read keys from the disk, away from the loop.
@@ -35,3 +39,17 @@ type Loading interface {
 	// Left returns how many of its keys are yet to be read.
 	Left() int
 }
+
+// Whereabouts says how far a key has come on its way into memory.
+type Whereabouts uint8
+
+const (
+	// Here means that reading the key needs no disk.
+	Here Whereabouts = iota
+
+	// Coming means that the disk has been asked for it.
+	Coming
+
+	// Away means that only a read which waits can get it.
+	Away
+)

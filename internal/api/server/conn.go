@@ -210,10 +210,7 @@ func (c *conn) next() *request {
 	if b.taken == len(b.requests) || c.ending {
 		return nil
 	}
-	r := &b.requests[b.taken]
-	r.cold = r.is(kv.Read) && !c.server.options.State.InMemory(r.keys, r.hashes)
-	r.fetch = r.cold && r.tagged && c.server.fetchers.diskIsSlow()
-	return r
+	return &b.requests[b.taken]
 }
 
 // take answers the next request or makes it pending. Only a guest can fail to.
@@ -244,8 +241,9 @@ func (c *conn) take(r *request) (taken bool) {
 	if r.once {
 		c.keepRead(r)
 	}
+	r.cold = c.mustFetch(r)
 	switch {
-	case r.fetch && r.is(kv.Read):
+	case r.cold:
 		c.postponeOrRefuse(r)
 	case (r.tagged || c.order.Idle()) && c.answer(r):
 	case c.hurried && r.is(kv.Read) && r.verdict == gate.Answered: // its reply is large, or on disk after all
@@ -276,6 +274,9 @@ func (c *conn) postponeOrRefuse(r *request) {
 // The shortage may be others' doing, and a write left in the socket would be answered late. An
 // untagged command cannot be refused instead, as its reply would have to wait too.
 func (c *conn) mustWait() bool {
+	if c.fetching >= maxFetching {
+		return true
+	}
 	if !c.congested() {
 		return c.awaitsInbox()
 	}

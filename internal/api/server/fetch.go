@@ -1,96 +1,69 @@
 package server
 
 import (
-	"runtime"
-	"sync"
-	"sync/atomic"
+	"errors"
 	"time"
 
-	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/machine"
 )
+
+// This file has the reads whose keys are only on the disk.
+//
+// Such a read becomes pending, and the loaders bring its keys into memory. They answer nothing: the read
+// comes back to its connection, and starts like any other. Meanwhile the connection goes on taking commands.
+// Tagged ones are answered at once. Untagged ones wait their turn, but their keys are fetched side by side.
 
 const (
-	// fetchersPerCore keep a disk busy, without crowding the scheduler.
-	fetchersPerCore = 4
+	// A connection takes no more commands while its untagged reads wait for this many keys. So a
+	// long pipeline goes at the pace of the disk, and does not make the line that would get it refused.
+	maxFetching = 128
 
-	// A read of files that are cached takes a third of slowRead. To hand it over would
-	// cost more than it does, so its connection waits for it.
-	slowRead = 150 * time.Microsecond
+	// A tagged read cannot be slowed like that without the reads that hit. It is refused sooner instead.
+	taggedPatience   = 100 * time.Millisecond
+	untaggedPatience = time.Second
 )
 
-// fetchers bring in the keys of tagged reads that memory lacks, so that the other
-// commands on their connections need not wait for the disk.
-//
-// A fetcher answers nothing. It reads the keys, which leaves them in memory, and gives
-// the command back to its connection, where it starts again like any other read.
-type fetchers struct {
-	// margin is by how much reads of the disk have lately been quicker than slowRead.
-	margin atomic.Int64
+var errDiskIsBusy = errors.New("TRYAGAIN this node is overloaded: a key is not in memory, and too many reads are waiting for the disk")
+
+// Loaders is a loader.Pool.
+type Loaders interface {
+	StartRead(load machine.Load, now, patience time.Duration, done func()) bool
 }
 
-// A fetchQueue has one user's reads, and counts their fetchers. So no read waits behind
-// another user's.
-type fetchQueue struct {
-	mu      sync.Mutex
-	queue   []*pending // bounded as all pending commands are
-	running int
+// mustFetch is false for a read that another node will answer.
+func (c *conn) mustFetch(r *request) bool {
+	o := &c.server.options
+	return r.is(kv.Read) && !o.State.LoadAtOnce(r.keys, r.hashes) && o.Gate.Allows(c.now(), r.keys)
 }
 
-func (f *fetchers) diskIsSlow() bool { return f.margin.Load() <= 0 }
-
-// noteDiskRead may lose a sample to another's. One very long read may be only a busy
-// processor, and counts for little.
-func (s *Server) noteDiskRead(start wire.Time, keys [][]byte) {
-	took := (s.options.Backend.Now().Mono - start.Mono) / time.Duration(len(keys))
-	margin := s.fetchers.margin.Load()
-	s.fetchers.margin.Store(margin + (int64(slowRead-min(took, 8*slowRead))-margin)/32)
-}
-
-func (s *Server) fetch(p *pending) {
-	f := &p.conn.share.fetches
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.queue = append(f.queue, p)
-	if f.running < fetchersPerCore*runtime.GOMAXPROCS(0) {
-		f.running++
-		s.running.Go(func() { s.runFetcher(f) })
+// fetch either makes a read Unready until it comes back by the mailbox, or makes it an error.
+func (c *conn) fetch(p *pending) {
+	patience := untaggedPatience
+	if p.tagged {
+		patience = taggedPatience
 	}
-}
-
-func (s *Server) runFetcher(f *fetchQueue) {
-	o := &s.options
-	var value []byte
-	for p := f.next(); p != nil; p = f.next() {
-		if p.conn.alive.Err() != nil {
-			continue
-		}
-		o.Yield(o.Backend.Now())
-		start := o.Backend.Now()
-		for i := 0; i < len(p.keys) && p.conn.alive.Err() == nil; i++ {
-			value, _ = o.State.Get(value[:0], p.keys[i], p.hashes[i], ownRoom)
-		}
-		s.noteDiskRead(start, p.keys)
-		p.done(nil, nil)
+	load := machine.Load{User: p.owner.User(), Keys: p.keys, Hashes: p.hashes}
+	p.Unready = c.server.options.Loaders.StartRead(load, p.arrived, patience, func() { c.mail.post(p) })
+	switch {
+	case !p.Unready:
+		p.err = errDiskIsBusy
+		c.counters.refused.Add(uint64(len(p.keys)))
+		p.keys = nil
+	case !p.tagged:
+		c.fetching += len(p.keys)
 	}
-}
-
-// next returns nil to a fetcher that is to end.
-func (f *fetchQueue) next() (p *pending) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if len(f.queue) == 0 {
-		f.running--
-		return nil
-	}
-	p, f.queue[0], f.queue = f.queue[0], nil, f.queue[1:]
-	return p
 }
 
 // resume is for the finisher, when a read's keys have been fetched.
 func (c *conn) resume(p *pending) {
-	if p.fetch = false; c.answer(&p.request) {
+	p.Unready = false
+	switch {
+	case !p.tagged:
+		c.fetching -= len(p.keys)
+	case c.answer(&p.request):
 		c.discard(p)
-	} else {
+	default:
 		c.launch(p)
 	}
 }

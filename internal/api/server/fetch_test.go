@@ -1,9 +1,13 @@
 package server
 
 import (
+	"runtime"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/roster"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
 
@@ -58,20 +62,68 @@ func TestAGuestLeavesAnEvictedKeyToTheReceiver(t *testing.T) {
 	}
 }
 
-func TestReadsAreFetchedOnlyWhileTheDiskIsSlow(t *testing.T) {
+func TestUntaggedReadsGoToTheDiskSideBySide(t *testing.T) {
 	n := startNode(t, Options{})
 	c := n.dial()
-	c.send("TAGGED t GET cold").expect("[t $-1]") // in no time
-	c.send("TAGGED t GET cold; TAGGED u GET a").expect("[t $-1]", "[u $-1]")
+	c.send("SET cold1 1; SET cold2 2; SET a 3").expect("+OK", "+OK", "+OK")
+	before := n.state.reads.Load()
+	resume := n.stopDisk(func() { c.send("GET cold1; GET a; MGET cold2 cold3; PING") })
+	n.eventually("all three keys were asked for", func() bool { return n.state.reads.Load() == before+3 })
+	resume()
+	c.expect("1", "3", "[2 $-1]", "+PONG")
+}
 
-	resume := n.stopDisk(func() { c.send("TAGGED t GET cold") })
-	n.mono.Add(int64(10 * time.Millisecond))
+func TestAWriteDoesNotPassAReadThatWaitsForTheDisk(t *testing.T) {
+	n := startNode(t, Options{})
+	c := n.dial()
+	c.send("SET a old").expect("+OK")
+	resume := n.stopDisk(func() { c.send("MGET cold a; SET a new; GET a; TAGGED t GET a") })
+	c.expect("[t old]")
 	resume()
-	c.expect("[t $-1]")
-	resume = n.stopDisk(func() { c.send("TAGGED t GET cold; TAGGED u GET a") })
-	c.expect("[u $-1]")
+	c.expect("[$-1 old]", "+OK", "new")
+}
+
+func TestALongPipelineIsSlowedByTheDiskAndNotRefused(t *testing.T) {
+	const reads = 12_000 // more than a second's worth, until the loaders have measured the disk
+	n := startNode(t, Options{})
+	c := n.dial()
+	resume := n.stopDisk(func() { c.send("GET cold") })
+	var sending sync.WaitGroup
+	sending.Go(func() { c.send(strings.Repeat("GET cold; ", reads-1) + "PING") })
+	time.Sleep(100 * time.Millisecond) // for a server that takes them all to do so
 	resume()
-	c.expect("[t $-1]")
+	for range reads {
+		c.expect("$-1")
+	}
+	c.expect("+PONG")
+	sending.Wait()
+}
+
+func TestAnOverloadedDiskRefusesReadsWhileMemoryAnswers(t *testing.T) {
+	n := startNode(t, Options{})
+	c := n.dial()
+	n.stopDisk(func() { c.send("TAGGED t GET cold") })
+	for sent, refused := 0, false; !refused; sent += 100 {
+		if sent > 50_000 {
+			t.Fatal("no read was refused")
+		}
+		c.send(strings.Repeat("TAGGED t GET cold; ", 100) + "TAGGED u GET a")
+		for reply := c.reply(); reply != "[u $-1]"; reply = c.reply() {
+			if refused = strings.HasPrefix(reply, "[t -TRYAGAIN"); !refused {
+				t.Fatalf("got %q", reply)
+			}
+		}
+	}
+}
+
+func TestAStoppedDiskRefusesEvenAFewReads(t *testing.T) {
+	n := startNode(t, Options{})
+	n.gate.Open(time.Hour, roster.Keys{{}})
+	c, late := n.dial(), n.dial()
+	n.stopDisk(func() { c.send(strings.Repeat("TAGGED t GET cold; ", 8+2*runtime.GOMAXPROCS(0)) + "PING") })
+	c.expect("+PONG")
+	n.mono.Add(int64(2 * time.Second))
+	late.send("GET cold; GET a").expect("-"+errDiskIsBusy.Error(), "$-1")
 }
 
 func TestAFetchedReadStillPassesTheGate(t *testing.T) {

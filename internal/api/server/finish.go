@@ -42,7 +42,7 @@ func (c *conn) finish() {
 }
 
 func (c *conn) accept(p *pending) {
-	if p.fetch {
+	if p.Unready {
 		c.resume(p)
 		return
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/data/kv/kvtest"
+	"github.com/perchdb/perch/internal/data/loader"
 	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
@@ -90,6 +91,17 @@ func (*state) Prefetch([][]byte, []uint64) {}
 
 func (*state) InMemory(keys [][]byte, _ []uint64) bool { return !slices.ContainsFunc(keys, isCold) }
 
+func (s *state) LoadAtOnce(keys [][]byte, hashes []uint64) bool { return s.InMemory(keys, hashes) }
+
+func (*state) AllInMemory() bool { return false }
+
+func (*state) Summon([]byte, uint64, bool) machine.Whereabouts { return machine.Away }
+
+func (s *state) Fetch(buffer, key []byte, hash uint64, _ bool) []byte {
+	value, _ := s.Get(buffer, key, hash, 1)
+	return value
+}
+
 // stopDisk returns once a read that start causes is waiting for the disk.
 func (n *node) stopDisk(start func()) (resume func()) {
 	n.state.disk.Lock()
@@ -115,6 +127,9 @@ func newNode(t testing.TB, o Options) *node {
 	n.machine.Once.Interval = 0 // A tick is due whenever a test asks for one.
 	n.gate.Open(time.Second, roster.Keys{{}})
 	o.Backend, o.Gate, o.Machine, o.State, o.Node, o.Region = n, n.gate, n.machine, n.state, "use-1", "use"
+	loaders := loader.NewPool(n.state)
+	t.Cleanup(loaders.Close)
+	o.Loaders = loaders
 	n.Server = New(o)
 	return n
 }

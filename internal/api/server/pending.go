@@ -48,6 +48,7 @@ var (
 type backlog struct {
 	pending      int
 	pendingBytes int
+	fetching     int // keys of the untagged reads that wait for the disk
 
 	progressAt    time.Duration // the connection's age when a command last came back, or its queue began
 	watchingInbox bool          // see watchInbox
@@ -93,8 +94,13 @@ func (c *conn) postpone(r *request) {
 	if c.mail.open() {
 		c.finisher.Go(c.finish)
 	}
+	if r.cold {
+		c.fetch(p)
+	}
 	if p.tagged {
-		c.launch(p)
+		if !p.Unready {
+			c.launch(p)
+		}
 		return
 	}
 	p.taken = c.age()
@@ -119,7 +125,7 @@ func (c *conn) postpone(r *request) {
 func (c *conn) keep(r *request) *pending {
 	p := &pending{conn: c, owner: c.owner, request: request{
 		tagged: r.tagged, tag: bytes.Clone(r.tag), once: r.once, err: r.err, local: r.local, command: r.command, verdict: r.verdict,
-		status: r.status, watches: r.watches, heldMulti: r.heldMulti, fetch: r.fetch && r.is(kv.Read),
+		status: r.status, watches: r.watches, heldMulti: r.heldMulti,
 	}}
 	p.user = r.user
 	p.locals = r.locals
@@ -211,8 +217,6 @@ func (c *conn) launch(p *pending) {
 	switch {
 	case p.err != nil:
 		p.done(nil, nil)
-	case p.fetch:
-		c.server.fetch(p)
 	case p.refusal != nil:
 		p.done(nil, p.refusal)
 	case p.is(kv.Write) && o.Full(p.owner.User()):

@@ -11,9 +11,6 @@ import (
 // readLocally is the read path. It appends the reply to a read that the gate lets
 // through and that the reader has room for. It leaves the verdict in the request.
 func (c *conn) readLocally(r *request, reader *localReader) bool {
-	if r.cold {
-		defer c.server.noteDiskRead(c.server.options.Backend.Now(), r.keys)
-	}
 	reader.request, reader.version, reader.out, reader.start = r, c.version, c.out, len(c.out)
 	if r.tagged {
 		r.verdict = c.server.options.Gate.Try(c.now(), r.keys, reader.look)

@@ -168,7 +168,7 @@ func (g guest) isQuick(r *request) bool {
 	case r.local != nil:
 		return r.local.name == "PING" || r.borrows
 	default:
-		return r.fetch || !r.cold
+		return true
 	}
 }
 

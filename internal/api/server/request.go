@@ -64,7 +64,6 @@ type request struct {
 	verdict gate.Verdict
 	sampled bool // for the planner, already
 	cold    bool // a key is only on the disk
-	fetch   bool // and a fetcher is to bring it in
 }
 
 func (r *request) is(kind kv.Kind) bool {

@@ -57,8 +57,8 @@ type State interface {
 	// Prefetch overlaps the cache misses of the reads that are about to follow.
 	Prefetch(keys [][]byte, hashes []uint64)
 
-	// InMemory guesses that reading these keys will not wait for the disk.
-	InMemory(keys [][]byte, hashes []uint64) bool
+	// LoadAtOnce guesses that reading these keys will not wait for the disk. It first brings in those that need no waiting.
+	LoadAtOnce(keys [][]byte, hashes []uint64) bool
 }
 
 // Options is what a Server needs.
@@ -69,7 +69,8 @@ type Options struct {
 	Machine *kv.Machine
 	Reads   *sample.Reads // gets a sample of the keys read
 
-	State State
+	State   State
+	Loaders Loaders
 
 	// Warming, if set, reports whether the State is still being read into memory.
 	Warming func() bool
@@ -124,8 +125,6 @@ type Server struct {
 	abandon   context.CancelFunc
 
 	running sync.WaitGroup
-
-	fetchers fetchers
 
 	hub     *notify.Hub
 	courier *notify.Courier

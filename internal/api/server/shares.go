@@ -26,7 +26,6 @@ type share struct {
 	scans    scanTurns
 	cursors  kv.Cursors // so that nobody can push out another's
 	barriers barriers
-	fetches  fetchQueue
 	held     heldRate
 }
 

@@ -1,4 +1,4 @@
-// Package loader reads keys from the disk before the commands that need them are released.
+// Package loader reads keys from the disk before the commands that need them run.
 // Nothing that it does or leaves undone can change an answer.
 package loader
 
@@ -19,6 +19,11 @@ const (
 
 	// maxWaiting bounds the keys in one line. The applier reads any others itself.
 	maxWaiting = 64 << 10
+
+	// A read is refused if it would wait for longer than its patience. But while few keys
+	// are waiting, it is only refused after maxPatience, since a busy processor can delay those.
+	fewKeys     = 256
+	maxPatience = time.Second
 
 	// maxValueBytes is the most that one command can read. Beyond it, only headers are loaded.
 	maxValueBytes = 64 << 20
@@ -48,6 +53,8 @@ type Source interface {
 // write behind it. But a slot is received about a round trip before it is released, and many
 // reads can be made at once. So the loop puts each command's keys here as it receives them.
 //
+// Connections put here the keys of local reads, so that those hold up no other command.
+//
 // Users take turns, a key each. One user's ten thousand keys then delay another's few by one read.
 //
 // The Queue has no goroutines or clock. A [Pool] gives it real loaders, and the simulator has its own.
@@ -63,15 +70,21 @@ type Queue struct {
 	loaders  int
 }
 
-// A line is one user's waiting keys, oldest first. Its long loads have a line apart, and delay none of its short ones.
+// A line is one user's waiting keys, oldest first.
 type line struct {
-	user   machine.User
-	isLong bool
-	tasks  []Task
+	lineID
+	tasks []Task
 }
 
-// A Task is one key to read.
+// A lineID keeps a user's long loads from delaying its short ones, and its reads from delaying its writes.
+type lineID struct {
+	user           machine.User
+	isLong, isRead bool
+}
+
+// A Task is one key to read, or one machine.Load's Walk.
 type Task struct {
+	walk func(mayUseDisk bool) bool
 	key  []byte
 	hash uint64
 	job  *job
@@ -81,6 +94,10 @@ type Task struct {
 type job struct {
 	left       atomic.Int64 // keys
 	valueBytes atomic.Int64 // how much more of whole values is worth reading
+
+	// These are set for a read.
+	since time.Duration
+	done  func()
 }
 
 func (j *job) Left() int { return int(j.left.Load()) }
@@ -103,12 +120,7 @@ func (q *Queue) TimePerKey() time.Duration {
 // Start implements machine.Loaders.
 func (q *Queue) Start(load machine.Load) (_ machine.Loading, onDisk int) {
 	var room [4]Task
-	tasks := room[:0]
-	for i := range load.Keys {
-		if !q.source.InMemory(load.Keys[i:i+1], load.Hashes[i:i+1]) {
-			tasks = append(tasks, Task{key: load.Keys[i], hash: load.Hashes[i]})
-		}
-	}
+	tasks := q.appendTasks(room[:0], load)
 	if len(tasks) == 0 {
 		return nil, 0
 	}
@@ -116,21 +128,73 @@ func (q *Queue) Start(load machine.Load) (_ machine.Loading, onDisk int) {
 	if load.Values {
 		j.valueBytes.Store(maxValueBytes)
 	}
-	q.push(load.User, j, tasks)
+	q.mu.Lock()
+	q.lineOf(lineID{user: load.User, isLong: len(tasks) > maxShortLoad}).push(j, tasks)
+	q.mu.Unlock()
 	q.wake()
 	return j, len(tasks)
 }
 
-func (q *Queue) push(user machine.User, j *job, tasks []Task) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	isLong := len(tasks) > maxShortLoad
-	i := slices.IndexFunc(q.lines, func(l *line) bool { return l.user == user && l.isLong == isLong })
-	if i < 0 {
-		i = len(q.lines)
-		q.lines = append(q.lines, &line{user: user, isLong: isLong})
+// StartRead begins to load the keys of a local read, and calls done once they are in memory, from any goroutine.
+// It does nothing, and returns false, if the user's earlier reads would keep this one waiting for too long.
+func (q *Queue) StartRead(load machine.Load, now, patience time.Duration, done func()) bool {
+	var room [8]Task
+	tasks := q.appendTasks(room[:0], load)
+	if len(tasks) == 0 {
+		done()
+		return true
 	}
-	l := q.lines[i]
+	q.mu.Lock()
+	l := q.lineOf(lineID{user: load.User, isLong: len(tasks) > maxShortLoad, isRead: true})
+	if q.isTooLong(l, now, patience) {
+		q.mu.Unlock()
+		return false
+	}
+	j := &job{since: now, done: done}
+	j.valueBytes.Store(maxValueBytes)
+	l.push(j, tasks)
+	q.mu.Unlock()
+	q.wake()
+	return true
+}
+
+func (q *Queue) appendTasks(tasks []Task, load machine.Load) []Task {
+	for i := range load.Keys {
+		if !q.source.InMemory(load.Keys[i:i+1], load.Hashes[i:i+1]) {
+			tasks = append(tasks, Task{key: load.Keys[i], hash: load.Hashes[i]})
+		}
+	}
+	if load.Walk != nil && (len(tasks) > 0 || !load.Walk(false)) {
+		tasks = append(tasks, Task{walk: load.Walk})
+	}
+	return tasks
+}
+
+// isTooLong needs the lock. The age of the line's front shows a disk that has stopped, which no average does.
+func (q *Queue) isTooLong(l *line, now, patience time.Duration) bool {
+	switch {
+	case len(l.tasks) == 0:
+		return false
+	case len(l.tasks) == maxWaiting, now-l.tasks[0].job.since > maxPatience:
+		return true
+	}
+	turns := len(l.tasks) * len(q.lines)
+	return len(l.tasks) > fewKeys && time.Duration(turns)*q.TimePerKey() > patience
+}
+
+// lineOf needs the lock. A line that it adds must get a task before that is released.
+func (q *Queue) lineOf(id lineID) *line {
+	for _, l := range q.lines {
+		if l.lineID == id {
+			return l
+		}
+	}
+	l := &line{lineID: id}
+	q.lines = append(q.lines, l)
+	return l
+}
+
+func (l *line) push(j *job, tasks []Task) {
 	tasks = tasks[:min(len(tasks), maxWaiting-len(l.tasks))]
 	j.left.Store(int64(len(tasks)))
 	for _, task := range tasks {
@@ -161,20 +225,32 @@ func (q *Queue) Take() (task Task, found bool) {
 
 // IsNeeded reports whether a task's key is still only on disk.
 func (q *Queue) IsNeeded(task Task) bool {
-	return !q.source.InMemory([][]byte{task.key}, []uint64{task.hash})
+	return task.walk != nil || !q.source.InMemory([][]byte{task.key}, []uint64{task.hash})
 }
 
 // Read waits for the disk, and returns what it read, using the buffer.
 func (q *Queue) Read(buffer []byte, task Task) []byte {
+	if task.walk != nil {
+		task.walk(true)
+		return buffer
+	}
 	read := q.source.Fetch(buffer, task.key, task.hash, task.job.valueBytes.Load() > 0)
 	task.job.valueBytes.Add(-int64(len(read)))
 	return read
 }
 
-// Finish takes the time for which a task kept its loader, or zero if it was not needed.
+// Finish takes the time for which a task kept its loader, or zero if that is not to count.
 func (q *Queue) Finish(task Task, took time.Duration) {
-	task.job.left.Add(-1)
-	if took > 0 {
-		q.readTime.Add((int64(min(took, maxReadTime)) - q.readTime.Load()) / readMemory)
+	if task.job.left.Add(-1) == 0 && task.job.done != nil {
+		task.job.done()
 	}
+	if took > 0 {
+		q.noteReads(1, took)
+	}
+}
+
+// noteReads takes the time for which one loader was busy with so many keys.
+func (q *Queue) noteReads(keys int, took time.Duration) {
+	each := min(took/time.Duration(keys), maxReadTime)
+	q.readTime.Add((int64(each) - q.readTime.Load()) / readMemory * int64(keys))
 }

@@ -3,8 +3,10 @@ package loader
 import (
 	"bytes"
 	"runtime"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/perchdb/perch/internal/machine"
 )
@@ -16,6 +18,8 @@ type disk struct {
 
 func (disk) AllInMemory() bool                       { return false }
 func (disk) InMemory(keys [][]byte, _ []uint64) bool { return string(keys[0]) == "m" }
+
+func (disk) Summon([]byte, uint64, bool) machine.Whereabouts { return machine.Away }
 
 func (d disk) Fetch(_, key []byte, _ uint64, wholeValue bool) []byte {
 	return d.onRead(key, wholeValue)
@@ -89,5 +93,52 @@ func TestAPoolReadsManyKeysAtOnce(*testing.T) {
 	defer pool.Close()
 	for loading, _ := pool.Start(loadOf(1, "abcdefgh")); loading.Left() > 0; {
 		runtime.Gosched()
+	}
+}
+
+// slowDisk lets no wait end until it has been asked for all its keys.
+type slowDisk struct {
+	disk
+	asked *sync.WaitGroup
+}
+
+func (d slowDisk) Summon(_ []byte, _ uint64, wait bool) machine.Whereabouts {
+	if wait {
+		d.asked.Wait()
+		return machine.Here
+	}
+	d.asked.Done()
+	return machine.Coming
+}
+
+func TestALoaderAsksForManyKeysBeforeItWaits(t *testing.T) {
+	const keys = MinLoaders * maxRound
+	var asked sync.WaitGroup
+	asked.Add(keys)
+	pool := NewPool(slowDisk{asked: &asked})
+	done := make(chan struct{})
+	pool.StartRead(loadOf(1, strings.Repeat("a", keys)), 0, 0, func() { close(done) })
+	select {
+	case <-done:
+		pool.Close()
+	case <-time.After(time.Minute):
+		t.Fatal("some keys were never asked for")
+	}
+}
+
+func TestAWalkGoesToALoaderUnlessItEndsInMemory(t *testing.T) {
+	q := NewQueue(disk{}, 1, func() {})
+	isLoaded := false
+	load := loadOf(1, "m")
+	load.Walk = func(mayUseDisk bool) bool {
+		isLoaded = isLoaded || mayUseDisk
+		return isLoaded
+	}
+	if _, onDisk := q.Start(load); onDisk != 1 || isLoaded {
+		t.Errorf("at first %d are on disk; loaded: %v", onDisk, isLoaded)
+	}
+	drain(q)
+	if _, onDisk := q.Start(load); onDisk != 0 {
+		t.Errorf("afterwards %d are on disk", onDisk)
 	}
 }

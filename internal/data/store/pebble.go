@@ -38,9 +38,9 @@ func (o Options) memtableSize() int64 {
 func (o Options) logMemtableSize() int64 { return min(o.memtableSize(), max(o.LogRetention/8, 64<<10)) }
 
 // cacheSize includes the write buffers, which Pebble charges to its cache. The
-// rest holds the filters and indexes of data several times the size of memory.
+// rest is for scans and records. Single keys are read by way of the catalog.
 func (o Options) cacheSize() int64 {
-	return o.Memory/32 + min(o.Memory/8, 128<<20) + queuedMemtables*o.memtableSize() + o.stateBuffers()
+	return min(o.Memory/16, 128<<20) + queuedMemtables*o.memtableSize() + o.stateBuffers()
 }
 
 // stateBuffers allows for the state's write buffers, or for the two sets that stand in for all but one.
@@ -94,15 +94,15 @@ func (s *Store) pebbleOptions(mustExist bool) *pebble.Options {
 	return o
 }
 
-// maxOpenFiles leaves most descriptors to clients. Within that, every file should stay
-// open, as opening one costs several times as much as a read.
-func maxOpenFiles() int {
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		return 0 // Pebble's default
-	}
-	return int(min(limit.Cur/4, 16<<10))
+// stateFiles is how many descriptors the state may have. It leaves most to clients. Within that,
+// every file should stay open, as opening one costs several times as much as a read.
+func stateFiles() int {
+	limit := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // The usual limit will do for a guess.
+	return int(min(limit.Cur/4, 1<<20))
 }
+
+func maxOpenFiles() int { return min(stateFiles(), 16<<10) }
 
 func (s *Store) logOptions(mustExist bool) *pebble.Options {
 	o := s.pebbleOptions(mustExist)
@@ -125,10 +125,16 @@ func (s *Store) logOptions(mustExist bool) *pebble.Options {
 
 func (s *Store) stateOptions(mustExist bool) *pebble.Options {
 	o := s.pebbleOptions(mustExist)
-	o.MaxOpenFiles = maxOpenFiles()
+	o.MaxOpenFiles = maxOpenFiles() / 2 // The catalog has the rest.
 	// Otherwise each of its rare syncs has megabytes to write, and the log's wait behind it.
 	o.WALBytesPerSync = 512 << 10
-	o.EventListener.FlushEnd = func(pebble.FlushInfo) { s.flushed.Ring() }
+	o.EventListener.FlushEnd = func(pebble.FlushInfo) {
+		s.flushed.Ring()
+		s.refiled.Ring()
+	}
+	o.EventListener.CompactionEnd = func(pebble.CompactionInfo) { s.refiled.Ring() }
+	o.EventListener.TableIngested = func(pebble.TableIngestInfo) { s.refiled.Ring() }
+	o.EventListener.TableDeleted = func(pebble.TableDeleteInfo) { s.refiled.Ring() }
 	// Each compaction out of the first level rewrites all of the next, so eight write
 	// buffers go together. (Pebble starts at half of this.)
 	o.L0CompactionThreshold = 16
@@ -137,9 +143,11 @@ func (s *Store) stateOptions(mustExist bool) *pebble.Options {
 	o.Experimental.SpanPolicyFunc = splitSpaces
 	// Pebble would otherwise name a set's files in its write-ahead log, and flush the batches before them later.
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// A lookup passes a dozen small files before it comes to the last level, and their filters' mistakes add up.
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(20)
+	o.Levels[len(o.Levels)-1].FilterPolicy = bloom.FilterPolicy(10)
 	o.Levels[0].IndexBlockSize = 64 << 10
-	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	o.EnsureDefaults()
 	return o
 }

@@ -171,19 +171,17 @@ func (d *stateDB) sync() (wire.Slot, error) {
 	return slotOf(saved), nil
 }
 
-// get appends the saved value of a key in Data to dst. It uses an iterator
-// because Pebble's Get skips the filters of the last level, where most keys are.
+// get appends the saved value of a key in Data to dst. It leaves out the filters of the last level,
+// which would not stay in Pebble's cache.
 func (d *stateDB) get(dst, key []byte, limit int) (_ []byte, found bool, err error) {
-	it, err := d.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	if err != nil {
+	value, closer, err := d.db.Get(appendStateKey(make([]byte, 0, 1+len(key)), machine.Data, key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return dst, false, nil
+	} else if err != nil {
 		return dst, false, err
 	}
-	if found = it.SeekPrefixGE(appendStateKey(make([]byte, 0, 1+len(key)), machine.Data, key)); found {
-		var value []byte
-		value, err = it.ValueAndErr()
-		dst = append(dst, value[:min(len(value), limit)]...)
-	}
-	return dst, found, errors.Join(err, it.Close())
+	dst = append(dst, value[:min(len(value), limit)]...)
+	return dst, true, closer.Close()
 }
 
 // acquire keeps the database open until release, unless it is already closing.

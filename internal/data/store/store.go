@@ -107,6 +107,8 @@ type Store struct {
 	behind  atomic.Bool
 	space   space
 	flushed queue.Bell // rung when the state has new files
+	refiled queue.Bell // rung when its files have changed in any way, or the view has
+	misses  misses
 
 	// ctx ends when Close begins. Close then waits for the background
 	// goroutines, and for snapshot transfers, which hold a share of open.
@@ -146,6 +148,7 @@ func openIdle(dir string, options Options) (*Store, error) {
 	options = options.withDefaults()
 	s := &Store{options: options, folder: folder{options.FS, dir}}
 	s.retiring, s.flushed = make(chan struct{}, maxRetiring), queue.NewBell()
+	s.refiled = queue.NewBell()
 	var err error
 	if s.lock, err = s.folder.lock(); err != nil {
 		return nil, err
@@ -167,6 +170,9 @@ func openIdle(dir string, options Options) (*Store, error) {
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.release(state))
+	}
+	if !options.isCopy {
+		s.background.Go(s.runCataloguer)
 	}
 	if err := s.redo(); err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -358,12 +364,16 @@ func (s *Store) saveState(saves []*machine.Save) error {
 	return nil
 }
 
-// unpin lets the table evict the keys that Pebble has. Gathered ones stay.
+// unpin lets the table evict the keys that a miss would find. Gathered ones stay, and so do those that the catalog lacks.
 func (s *Store) unpin() {
 	s.unpinning.Lock()
 	defer s.unpinning.Unlock()
 	v := s.view.Load()
-	v.table.Unpin(uint64(v.state.savedSlot()))
+	through := v.state.savedSlot()
+	if v.pinned != 0 {
+		through = min(through, v.pinned-1)
+	}
+	v.table.Unpin(uint64(through))
 }
 
 // flush returns once Pebble has all that SaveState has taken.
@@ -382,6 +392,10 @@ type Stats struct {
 	Headroom   int64  // the free bytes below which writes that add data are refused
 	Complete   bool   // all data is in memory, so no read goes to the disk
 	Scrubs     uint64 // times that the whole disk has been checked since Open
+
+	IndexBytes      int64  // of the files' filters and indexes in memory
+	Misses          uint64 // keys read from the files since Open
+	UnindexedMisses uint64 // those of them whose file had no index in memory, which cost many times as much
 }
 
 // Stats may be called from any goroutine.
@@ -396,6 +410,10 @@ func (s *Store) Stats() Stats {
 		Headroom:   s.space.headroom.Load(),
 		Complete:   v.complete(),
 		Scrubs:     s.scrubs.Load(),
+
+		IndexBytes:      v.catalog.Load().Bytes(),
+		Misses:          s.misses.count.Load(),
+		UnindexedMisses: s.misses.unindexed.Load(),
 	}
 }
 

@@ -169,7 +169,7 @@ func TestAMissInAReplacedViewIsNotAnsweredFromDisk(t *testing.T) {
 	d.put("ban", []byte("new"))
 	replaced := d.view.Load()
 	d.clear()
-	if value, _, ok := d.getFromDisk(replaced, nil, []byte("ban"), xxh3.HashString("ban"), math.MaxInt); ok {
+	if value, answer := d.askPebble(replaced, nil, []byte("ban"), math.MaxInt); answer.IsFinal() {
 		t.Errorf("answered %q", value)
 	}
 }

@@ -38,11 +38,13 @@ func (t *Table) evict(want int) {
 		}
 		s := t.shardOf(rand.Uint64())
 		s.mu.Lock()
-		freed := s.sweep(min(want, sweepBytes), &t.pins)
+		freed := s.dismiss(min(want, sweepBytes), t.probationSize(), &t.pins)
+		if freed == 0 {
+			freed = s.sweep(min(want, sweepBytes), &t.pins)
+		}
 		if freed > 0 {
 			// Set under the lock, so a Get that misses the entry sees this.
 			t.evicted.Store(true)
-			t.voidTickets(s)
 		} else {
 			fruitless++
 		}
@@ -51,7 +53,7 @@ func (t *Table) evict(want int) {
 	}
 }
 
-func (t *Table) excess() int64 { return t.arena.used.Load()*pageSize - t.limit }
+func (t *Table) excess() int64 { return t.arena.used.Load()*pageSize + t.ceded.Load() - t.limit }
 
 // sweep moves the hand until it has evicted want bytes or run out of steps, and
 // returns the bytes evicted.
@@ -60,15 +62,34 @@ func (s *shard) sweep(want int, pins *pins) (freed int) {
 		at := s.advance()
 		r := s.record(at)
 		switch h := r.header(); {
-		case h.has(flagPiece) || pins.holds(h.generation()):
+		case h.has(flagPiece):
+		case pins.holds(h.generation()) && h.has(flagReferenced):
+			r.clear(flagReferenced)
+		case pins.holds(h.generation()):
+			s.obstruction += 2
 		case h.has(flagReferenced) && spared < sweepSteps/2:
 			spared++
 			r.clear(flagReferenced | generationBits)
 		default:
+			s.obstruction--
 			freed += s.removeEntry(s.cursorOf(at))
 		}
 	}
 	return freed
+}
+
+// IsObstructed reports whether, since the last call, pins have kept over a third of the entries
+// that were due for eviction. Most of those only seem pinned (see pins), and an Unpin would free them.
+func (t *Table) IsObstructed() bool {
+	sum := 0
+	for i := range t.shards {
+		s := &t.shards[i]
+		s.mu.Lock()
+		sum += s.obstruction
+		s.obstruction = 0
+		s.mu.Unlock()
+	}
+	return sum > sweepSteps*len(t.shards)
 }
 
 // advance returns the record under the hand and moves on. The record that fills

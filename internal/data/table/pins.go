@@ -78,10 +78,11 @@ func (p *pins) takeAbsences(through uint64) (saved []absence) {
 
 // Unpin says that slower storage has all writes with numbers through this one, so
 // that their entries may be evicted. Those that only record an absence are removed.
-// Calls must not overlap.
+// Calls must not overlap, nor go back.
 func (t *Table) Unpin(through uint64) {
-	t.pins.saved.Store(through)
-	t.pins.turn()
+	if t.pins.saved.Swap(through) != through {
+		t.pins.turn()
+	}
 	for _, a := range t.pins.takeAbsences(through) {
 		t.removeAbsence(a)
 	}
@@ -102,7 +103,6 @@ func (t *Table) removeAbsence(a absence) {
 	binary.LittleEndian.PutUint64(number[:], a.number)
 	if r := s.record(c.slot().address()); r.header().has(flagAbsent) && bytes.Equal(r.body(), number[:]) {
 		s.removeEntry(c)
-		t.voidTickets(s)
 	}
 }
 

@@ -10,13 +10,14 @@ import (
 type shard struct {
 	mu seqlock
 	index
-	slabs   []slab // by class; nil until the first write
-	entries int    // records that are not pieces
-	serial  uint64 // of the next piece
-	removed Ticket // fills with an earlier ticket are refused
-	hand    hand
-	closed  bool
-	orphans *orphans // the table's
+	slabs       []slab // by class; nil until the first write
+	entries     int    // records that are not pieces
+	serial      uint64 // of the next piece
+	hand        hand
+	probation   probation
+	obstruction int // see Table.IsObstructed
+	closed      bool
+	orphans     *orphans // the table's
 
 	_ [64]byte // keeps the next shard's lock off this one's cache lines
 }

@@ -72,6 +72,7 @@ func checkStructure(t testingT, table *Table) {
 	for i := range table.shards {
 		s := &table.shards[i]
 		records, pieceRecords, piecesNamed, slots := 0, 0, 0, 0
+		pages += len(s.probation.ghosts)
 		for _, slab := range s.slabs {
 			pages += len(slab.pages)
 			records += slab.count - slab.holeCount

@@ -109,6 +109,9 @@ type Place struct {
 	// same for all commands of a connection, whoever logs in on it, so that they keep their order.
 	Line uint32
 
+	// Unready keeps the command from having its turn. The host clears it, and then calls Advance.
+	Unready bool
+
 	number   uint64 // in the order of arrival
 	pipeline *pipeline
 	ticket   gate.Ticket
@@ -174,8 +177,8 @@ func (q *Queue[C]) Idle() bool { return len(q.commands) == 0 }
 
 // Add takes the next command of the connection.
 func (q *Queue[C]) Add(c C) {
-	tried := q.Idle()
 	p := c.place()
+	tried := q.Idle() && !p.Unready
 	if q.overdue && p.Kind == Write {
 		q.overdue = false
 		q.refusal.current().refuseFrom(q.added)
@@ -227,6 +230,9 @@ func (q *Queue[C]) startNext() bool {
 		return false
 	}
 	c := q.commands[q.started]
+	if c.place().Unready {
+		return false
+	}
 	if q.started > 0 && !q.joinsRun(c.place()) {
 		return false
 	}

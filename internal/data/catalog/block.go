@@ -1,0 +1,153 @@
+package catalog
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/colblk"
+)
+
+// MaxTried is the largest block, and so the largest value, that Try takes. A larger one would keep its caller too long.
+const MaxTried = 16 << 10
+
+// A version is what one file has for a key. Its answer is Unknown if that is nothing.
+type version struct {
+	answer   Answer
+	sequence pebble.SeqNum
+}
+
+// A blockReader has the memory for reading one block at a time.
+type blockReader struct {
+	stored, plain, key []byte
+	decoder            colblk.DataBlockDecoder
+	rows               colblk.DataBlockIter
+}
+
+var blockReaders = sync.Pool{New: func() any { return new(blockReader) }}
+
+// find appends the value of the key's newest version, if that is Present.
+func (f *file) find(dst, key []byte, limit int, effort Effort) (_ []byte, _ version, err error) {
+	handle, ok := f.index.find(key)
+	if !ok {
+		return dst, version{}, nil
+	}
+	r := blockReaders.Get().(*blockReader)
+	defer blockReaders.Put(r)
+	var data []byte
+	if effort == Wait {
+		data, err = r.read(f, handle)
+	} else if answer := r.try(f, handle); answer == Present {
+		data, err = r.unpack(f, handle)
+	} else {
+		return dst, version{answer: answer}, nil
+	}
+	if err != nil {
+		return dst, version{}, err
+	}
+	return r.search(f.schema, data, dst, key, limit)
+}
+
+func (r *blockReader) makeRoom(handle block.Handle) {
+	size := int(handle.Length + block.TrailerLen)
+	r.stored = slices.Grow(r.stored[:0], size)[:size]
+}
+
+func (r *blockReader) read(f *file, handle block.Handle) ([]byte, error) {
+	r.makeRoom(handle)
+	if _, err := f.ReadAt(r.stored, int64(handle.Offset)); err != nil {
+		return nil, err
+	}
+	return r.unpack(f, handle)
+}
+
+// try returns Present if it has read the block. It leaves any error for a read that waits to find again.
+func (r *blockReader) try(f *file, handle block.Handle) Answer {
+	if handle.Length > MaxTried || f.alwaysWaits.Load() {
+		return OnDisk
+	}
+	r.makeRoom(handle)
+	n, err := readCached(f.Fd(), r.stored, int64(handle.Offset))
+	switch {
+	case errors.Is(err, errors.ErrUnsupported):
+		f.alwaysWaits.Store(true)
+		return OnDisk
+	case err != nil && err != syscall.EAGAIN:
+		return OnDisk
+	case n < len(r.stored):
+		return Coming
+	}
+	if size, err := r.plainSize(); err != nil || size > MaxTried {
+		return OnDisk
+	}
+	return Present
+}
+
+func (f *file) check(stored []byte, handle block.Handle) error {
+	if err := block.ValidateChecksum(f.checksum, stored, handle); err != nil {
+		return fmt.Errorf("read %s: %w", f.path, err)
+	}
+	return nil
+}
+
+func compressionOf(stored []byte) block.CompressionIndicator {
+	return block.CompressionIndicator(stored[len(stored)-block.TrailerLen])
+}
+
+func (r *blockReader) body() []byte { return r.stored[:len(r.stored)-block.TrailerLen] }
+
+func (r *blockReader) plainSize() (int, error) {
+	switch compression := compressionOf(r.stored); compression {
+	case block.NoCompressionIndicator:
+		return len(r.body()), nil
+	case block.SnappyCompressionIndicator, block.MinLZCompressionIndicator:
+		return block.DecompressedLen(compression, r.body())
+	default:
+		return 0, fmt.Errorf("a block has the unknown compression %d", uint8(compression))
+	}
+}
+
+func (r *blockReader) unpack(f *file, handle block.Handle) ([]byte, error) {
+	if err := f.check(r.stored, handle); err != nil {
+		return nil, err
+	}
+	compression := compressionOf(r.stored)
+	if compression == block.NoCompressionIndicator {
+		return r.body(), nil
+	}
+	size, err := r.plainSize()
+	if err != nil {
+		return nil, err
+	}
+	r.plain = slices.Grow(r.plain[:0], size)[:size]
+	return r.plain, block.DecompressInto(compression, r.body(), r.plain)
+}
+
+// search needs no reader for values outside the block. Pebble moves only older versions
+// there, and a seek in the block that the index names ends at some key's newest.
+func (r *blockReader) search(schema *colblk.KeySchema, data, dst, key []byte, limit int) ([]byte, version, error) {
+	r.decoder.Init(schema, data)
+	r.rows.InitOnce(schema, pebble.DefaultComparer, nil)
+	if err := r.rows.Init(&r.decoder, block.NoTransforms); err != nil {
+		return dst, version{}, err
+	}
+	r.key = append(r.key[:0], key...) // so that the caller's may stay on its stack
+	row := r.rows.SeekGE(r.key, 0)
+	if row == nil || !bytes.Equal(row.K.UserKey, key) {
+		return dst, version{}, nil
+	}
+	switch row.Kind() {
+	case pebble.InternalKeyKindSet, pebble.InternalKeyKindSetWithDelete:
+		value := row.InPlaceValue()
+		return append(dst, value[:min(len(value), limit)]...), version{Present, row.SeqNum()}, nil
+	case pebble.InternalKeyKindDelete, pebble.InternalKeyKindDeleteSized, pebble.InternalKeyKindSingleDelete:
+		return dst, version{answer: Absent}, nil
+	default:
+		return dst, version{}, fmt.Errorf("a key has a version of the unknown kind %v", row.Kind())
+	}
+}

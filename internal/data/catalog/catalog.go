@@ -1,0 +1,142 @@
+// Package catalog finds single keys in Pebble's sorted files, with one read of the disk at most.
+package catalog
+
+import (
+	"bytes"
+	"sort"
+	"sync"
+)
+
+// A Catalog is the sorted files of a database at one moment, with their filters and indexes in memory.
+//
+// Pebble can look a key up by itself. But it builds an iterator for each level, and keeps filters
+// and indexes in one cache with the data, which pushes them out. Nor can it say whether a lookup
+// would wait. A Catalog lets its caller choose how far to go: see Effort.
+//
+// The files form runs. Those of one run do not overlap, and a key's newest version is in the
+// first run that has the key:
+//
+//	newest    [a────────────m]                  a flush
+//	                [f──────────────────z]      an earlier flush
+//	          [a───e][f───k][l───r][s───z]      a level
+//	oldest    [a─c][d─f][g─j][k─o][p─t][u─z]    the last level
+//
+// In each run, the one file that covers the key is asked in three steps. Its filter says whether
+// it may have the key, its index names the block, and the block is read.
+//
+// A Catalog never changes. It keeps its files open, so it stays right as of its moment after Pebble
+// has deleted them. It does not see Pebble's write buffers. All methods are safe for concurrent use.
+type Catalog struct {
+	runs   [][]entry
+	bytes  int64
+	rushed bool
+
+	users sync.RWMutex // locked for good by Close
+}
+
+// An entry is one of Pebble's tables. That is usually a whole file, but may be a range of one.
+type entry struct {
+	first, last []byte
+	lastIsOut   bool // last only ends a deleted range
+
+	name   string
+	file   *file  // nil if it is not open
+	filter region // nil if there is none, or no room for it
+}
+
+// An Effort is how far a lookup may go.
+type Effort uint8
+
+const (
+	// Glance uses only the filters and indexes.
+	Glance Effort = iota
+
+	// Try also takes small blocks from the system's cache of files. It asks for one that is not there, but does not wait.
+	Try
+
+	// Wait waits for the disk.
+	Wait
+)
+
+// An Answer is what a lookup has found.
+type Answer uint8
+
+const (
+	// Unknown means that some file is not open. Only Pebble can tell.
+	Unknown Answer = iota
+
+	// Present and Absent are final.
+	Present
+	Absent //nolint:revive // The comment above covers it.
+
+	// OnDisk means that the lookup needs more effort.
+	OnDisk
+
+	// Coming is OnDisk, but the disk has been asked for the block.
+	Coming
+)
+
+// IsFinal reports whether the answer says if the key exists.
+func (a Answer) IsFinal() bool { return a == Present || a == Absent }
+
+// Acquire keeps the catalog open until Release, unless it is already closing.
+func (c *Catalog) Acquire() bool { return c.users.TryRLock() }
+
+// Release ends a successful Acquire.
+func (c *Catalog) Release() { c.users.RUnlock() }
+
+// Get appends up to limit bytes of a key's value to dst, if it is Present. The catalog must be acquired.
+func (c *Catalog) Get(dst, key []byte, limit int, effort Effort) ([]byte, Answer, error) {
+	for _, run := range c.runs {
+		e := covering(run, key)
+		if e == nil {
+			continue
+		}
+		if e.file == nil {
+			return dst, Unknown, nil
+		}
+		deletedAt, isDeleted := e.file.deletionOf(key)
+		if mayHave(e.filter, key) {
+			if effort == Glance {
+				return dst, OnDisk, nil
+			}
+			value, found, err := e.file.find(dst, key, limit, effort)
+			switch {
+			case err != nil:
+				return dst, Unknown, err
+			case found.answer == Present && found.sequence < deletedAt:
+				return dst, Absent, nil
+			case found.answer != Unknown:
+				return value, found.answer, nil
+			}
+		}
+		if isDeleted {
+			return dst, Absent, nil
+		}
+	}
+	return dst, Absent, nil
+}
+
+func covering(run []entry, key []byte) *entry {
+	i := sort.Search(len(run), func(i int) bool { return !run[i].endsBefore(key) })
+	if i == len(run) || bytes.Compare(key, run[i].first) < 0 {
+		return nil
+	}
+	return &run[i]
+}
+
+func (e *entry) endsBefore(key []byte) bool {
+	order := bytes.Compare(e.last, key)
+	return order < 0 || order == 0 && e.lastIsOut
+}
+
+// Bytes returns the memory that the filters and indexes take. The catalog may be nil.
+func (c *Catalog) Bytes() int64 {
+	if c == nil {
+		return 0
+	}
+	return c.bytes
+}
+
+// IsRushed reports whether Build ran out of time. The next one will know more files.
+func (c *Catalog) IsRushed() bool { return c.rushed }

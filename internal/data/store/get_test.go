@@ -1,0 +1,124 @@
+package store
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	"github.com/perchdb/perch/internal/data/catalog"
+	"github.com/perchdb/perch/internal/machine"
+)
+
+// coldKeys of coldSize are twice the memory.
+const coldKeys, coldSize = 30_000, 1 << 10
+
+func (d *driver) fillBeyondMemory() {
+	d.fill(coldKeys, coldSize)
+	d.awaitCatalog()
+}
+
+// awaitCatalog returns once the catalog has every save, and an index for every file.
+func (d *driver) awaitCatalog() {
+	v := d.view.Load()
+	must(d.t, v.state.db.Flush())
+	eventually(d.t, "a catalog", func() bool {
+		d.unpinning.Lock()
+		defer d.unpinning.Unlock()
+		files := v.catalog.Load()
+		return files != nil && v.pinned > d.slot && !files.IsRushed()
+	})
+}
+
+func (d *driver) inMemory(key string) bool {
+	return d.InMemory([][]byte{[]byte(key)}, []uint64{xxh3.HashString(key)})
+}
+
+func TestAnAbsentKeyCostsNoRead(t *testing.T) {
+	d := start(t, testOptions(vfs.NewMem()))
+	d.fillBeyondMemory()
+	d = d.restart()
+	d.awaitCatalog()
+	for i := range coldKeys {
+		if value, found := d.read(keyOf(i) + "?"); found {
+			t.Fatalf("found %.8q", value)
+		}
+	}
+	if misses := d.Stats().Misses; misses > coldKeys/50 {
+		t.Errorf("%d of %d absent keys were looked for in the files", misses, coldKeys)
+	}
+	d.expectReads(coldKeys)
+}
+
+func TestASummonedKeyIsInMemory(t *testing.T) {
+	d := startIn(t, t.TempDir(), testOptions(vfs.Default))
+	d.fillBeyondMemory()
+	summoned := 0
+	for i := range coldKeys {
+		key := keyOf(i)
+		if d.inMemory(key) {
+			continue
+		}
+		summoned++
+		if d.Summon([]byte(key), xxh3.HashString(key), false) != machine.Here {
+			d.Summon([]byte(key), xxh3.HashString(key), true)
+		}
+		if got, _, known := d.GetFromMemory(nil, []byte(key), xxh3.HashString(key), math.MaxInt); !known {
+			summoned--
+		} else if string(got) != d.data[key] {
+			t.Fatalf("%s is %.8q", key, got)
+		}
+	}
+	if summoned < coldKeys/3 {
+		t.Errorf("only %d keys were summoned", summoned)
+	}
+}
+
+// Pebble has these changes, but only in a write buffer.
+func TestAChangeStaysInMemoryUntilTheCatalogHasIt(t *testing.T) {
+	d := start(t, testOptions(vfs.NewMem()))
+	d.fillBeyondMemory()
+	for i := range 100 {
+		d.put(keyOf(2*i), nil)
+		d.put(keyOf(2*i+1), fmt.Append(nil, "new ", i))
+	}
+	d.save()
+	for range 2 {
+		d.expectReads(coldKeys)
+	}
+}
+
+// The deletion is unpinned while all data is in memory, and is still in a write buffer when that ends.
+func TestTheFirstCatalogHasAllThatWasUnpinned(t *testing.T) {
+	options := testOptions(vfs.NewMem())
+	options.isCopy = true // so that the test is the only cataloguer
+	d := start(t, options)
+	eventually(t, "all data in memory", d.AllInMemory)
+	v := d.view.Load()
+	d.put("ban", []byte("old"))
+	d.put("other", []byte("value"))
+	d.save()
+	must(t, v.state.db.Flush())
+	d.put("ban", nil)
+	d.save()
+	v.table.Cede(d.options.tableSize())
+	d.unpin()
+	c := cataloguer{store: d.Store}
+	defer func() { must(t, c.leave()) }()
+	eventually(t, "a catalog", func() bool {
+		c.isStale = true
+		must(t, c.step())
+		if value, found := d.read("ban"); found {
+			t.Fatalf("%q came back", value)
+		}
+		return v.catalog.Load() != nil
+	})
+
+	d.put("other", []byte("newer"))
+	d.clear()
+	if value, answer := d.lookUp(v, nil, []byte("other"), math.MaxInt, catalog.Wait); answer.IsFinal() {
+		t.Errorf("the catalog of a replaced view answered %q", value)
+	}
+}

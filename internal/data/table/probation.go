@@ -1,0 +1,144 @@
+package table
+
+import (
+	"slices"
+	"unsafe"
+)
+
+const (
+	// Probation takes this part of the table, and no more than maxProbation of a shard. That
+	// outlasts the time from a write's receipt until it runs, and from then until it is saved.
+	probationShare = 8
+	maxProbation   = 8 << 20
+
+	// minNewcomers gives even very large values the time to be read.
+	minNewcomers = 16
+
+	// maxPinnedNewcomers ends one search for a newcomer to evict.
+	maxPinnedNewcomers = 32
+
+	entryOverhead = 20
+
+	hauntsPerPage = pageSize / int(unsafe.Sizeof(haunt{}))
+	ghostsPerPage = hauntsPerPage * len(haunt{})
+)
+
+// A probation keeps keys that are used once from pushing out those that are used again and again.
+//
+// A client that reads every key would otherwise turn the whole table over in seconds, and so would
+// writes that fall evenly. So once the table has been full, a new key joins a short line, and is evicted
+// when it comes to the front. If it was read, it leaves a ghost: 16 bits of its fingerprint. A key that
+// comes back while its ghost lasts skips the line. Only such keys take room from the others.
+//
+//	new key ──► line ──► ghost ──► (comes back) ──► the rest of the shard, under the clock's hand
+//
+// This is S3-FIFO (Yang et al., 2023), except that reads in the line earn no place: a key that is
+// fetched for a command is always read once more. So a key that turns popular misses twice.
+//
+// The line has only fingerprints. If two keys share one, the wrong one may be evicted, which does no harm.
+type probation struct {
+	line   []newcomer // oldest first
+	bytes  int        // of those
+	ghosts []page     // with about as many places as the shard had entries
+}
+
+type newcomer struct {
+	fingerprint fingerprint
+	size        uint32
+}
+
+func (t *Table) probationSize() int {
+	return int(min((t.limit-t.ceded.Load())/probationShare/int64(len(t.shards)), maxProbation))
+}
+
+func (p *probation) push(n newcomer) {
+	p.line = append(p.line, n)
+	p.bytes += int(n.size)
+}
+
+func (p *probation) pop() newcomer {
+	n := p.line[0]
+	p.line = p.line[1:]
+	p.bytes -= int(n.size)
+	return n
+}
+
+func (p *probation) exceeds(size int) bool { return p.bytes > size && len(p.line) > minNewcomers }
+
+// admit follows the adding of an entry.
+func (s *shard) admit(f fingerprint, size, lineSize int) {
+	if h := s.hauntOf(f); h != nil && h.remove(ghostOf(f)) {
+		return
+	}
+	s.probation.push(newcomer{f, uint32(size + entryOverhead)})
+	for s.probation.exceeds(2 * lineSize) { // The table has room, so they stay.
+		s.probation.pop()
+	}
+}
+
+// dismiss evicts up to want bytes from the front of the line, while that is too long. It returns the bytes evicted.
+func (s *shard) dismiss(want, lineSize int, pins *pins) (freed int) {
+	for pinned := 0; freed < want && pinned < maxPinnedNewcomers && s.probation.exceeds(lineSize); {
+		n := s.probation.pop()
+		c, found := s.find(n.fingerprint, func(at address) bool { return !s.record(at).header().has(flagPiece) })
+		if !found {
+			continue
+		}
+		h := s.record(c.slot().address()).header()
+		if pins.holds(h.generation()) {
+			pinned++
+			s.probation.push(n)
+			continue
+		}
+		freed += s.removeEntry(c)
+		if h.has(flagReferenced) {
+			s.leaveGhost(n.fingerprint)
+		}
+	}
+	return freed
+}
+
+func (s *shard) leaveGhost(f fingerprint) {
+	p := &s.probation
+	if wanted := 1 + s.entries/ghostsPerPage; wanted > 2*len(p.ghosts) { // Growing loses all ghosts, so it is rare.
+		for len(p.ghosts) < wanted {
+			added, err := s.arena.alloc() // Whatever is in it is as good as ghosts of no key.
+			if err != nil {
+				break
+			}
+			p.ghosts = append(p.ghosts, added)
+		}
+	}
+	if h := s.hauntOf(f); h != nil {
+		h.add(ghostOf(f))
+	}
+}
+
+// A haunt has the latest ghosts of a range of fingerprints, newest first.
+type haunt [8]uint16
+
+func ghostOf(f fingerprint) uint16 { return uint16(f >> (32 - fingerprintBits)) }
+
+// hauntOf returns nil if there are no ghosts yet.
+func (s *shard) hauntOf(f fingerprint) *haunt {
+	pages := s.probation.ghosts
+	if len(pages) == 0 {
+		return nil
+	}
+	i := int(uint64(f) * uint64(len(pages)*hauntsPerPage) >> 32)
+	return &(*[hauntsPerPage]haunt)(unsafe.Pointer(&s.arena.mem[pages[i/hauntsPerPage].address()]))[i%hauntsPerPage]
+}
+
+func (h *haunt) add(ghost uint16) {
+	copy(h[1:], h[:])
+	h[0] = ghost
+}
+
+func (h *haunt) remove(ghost uint16) (found bool) {
+	i := slices.Index(h[:], ghost)
+	if i >= 0 {
+		copy(h[i:], h[i+1:])
+		h[len(h)-1] = 0
+	}
+	return i >= 0
+}

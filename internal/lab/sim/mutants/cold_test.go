@@ -1,0 +1,38 @@
+package mutants
+
+// These are the guards of a read that misses the table. The simulator has no files, so real ones judge most of them.
+func init() {
+	const (
+		agrees = "catalog.TestACatalogAgreesWithPebble"
+		first  = "store.TestTheFirstCatalogHasAllThatWasUnpinned"
+	)
+	table = append(table, []mutant{
+		{"cold/no_fill_after_an_unpin", "table.TestFillNeverUndoesAWrite", unitTest, []patch{
+			{"table.Table.Fill", `ticket == t.Ticket()`, `true`},
+		}},
+		{"cold/pinned_until_the_catalog_has_it", "store.TestAChangeStaysInMemoryUntilTheCatalogHasIt", unitTest, []patch{
+			{"store.Store.unpin", `v.pinned != 0`, `false`},
+		}},
+		{"cold/a_catalog_has_all_that_was_unpinned", first, unitTest, []patch{
+			{"store.cataloguer.publish", `reach+1 < v.pinned`, `false`},
+		}},
+		{"cold/write_buffers_do_not_count", first, unitTest, []patch{
+			{"store.stateDB.flushedSlot", `OnlyReadGuaranteedDurable: true`, `OnlyReadGuaranteedDurable: false`},
+		}},
+		{"cold/no_catalog_of_a_replaced_view", first, unitTest, []patch{
+			{"store.Store.lookUp", `s.view.Load() != v`, `false`},
+		}},
+		{"cold/newest_file_first", agrees, unitTest, []patch{
+			{"catalog.runsOf", `slices.Backward(levels[0])`, `slices.All(levels[0])`},
+		}},
+		{"cold/a_deleted_range_hides_older_files", agrees, unitTest, []patch{
+			{"catalog.Catalog.Get", `if isDeleted {`, `if isDeleted && false {`},
+		}},
+		{"cold/a_deleted_range_hides_older_versions", agrees, unitTest, []patch{
+			{"catalog.Catalog.Get", `found.sequence < deletedAt`, `deletedAt < 0`},
+		}},
+		{"cold/blocks_are_checked", "catalog.TestDamageIsAnError", unitTest, []patch{
+			{"catalog.file.check", `err != nil`, `false`},
+		}},
+	}...)
+}
