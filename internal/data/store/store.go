@@ -98,6 +98,8 @@ type Store struct {
 	offers   offers
 	staging  staging
 
+	estimates estimates
+
 	unpinning sync.Mutex
 
 	audited  atomic.Pointer[audit]

@@ -1,0 +1,118 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/perchdb/perch/internal/machine"
+)
+
+const (
+	// Keys are counted one by one if their files are no larger than this. Most of them may still be in write buffers.
+	maxWalkedBytes = 32 << 20
+
+	// An estimate is reused for this many times as long as it took, and for maxEstimateAge at most.
+	estimateReuse  = 100
+	maxEstimateAge = 10 * time.Second
+)
+
+// estimates are the latest results of EstimateKeys, by space and prefix.
+type estimates struct {
+	mu     sync.Mutex
+	latest map[string]estimate
+}
+
+type estimate struct {
+	keys  int64
+	until time.Time
+}
+
+// EstimateKeys returns about how many saved keys of a space have a prefix, of which callers use only a few.
+// Its cost does not grow with their number. Any goroutine may call it, but for the protocol's loop.
+//
+// Beyond that size it goes by the files' own counts. It misses new keys that lie among old ones,
+// and counts deleted ones, until compactions have carried the changes down. Those are about a tenth.
+func (s *Store) EstimateKeys(space machine.Space, prefix []byte) int64 {
+	lower := appendStateKey(nil, space, prefix)
+	all := &s.estimates
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	start := time.Now()
+	if e := all.latest[string(lower)]; start.Before(e.until) {
+		return e.keys
+	}
+	state := s.acquireView().state
+	defer state.release()
+	keys, err := state.estimateKeys(lower, prefixEnd(lower))
+	s.must(err)
+	if all.latest == nil {
+		all.latest = map[string]estimate{}
+	}
+	all.latest[string(lower)] = estimate{keys, time.Now().Add(min(estimateReuse*time.Since(start), maxEstimateAge))}
+	return keys
+}
+
+// prefixEnd returns the first key after all that have a prefix, which begins with a space.
+func prefixEnd(prefix []byte) []byte {
+	end := bytes.Clone(prefix)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return end
+}
+
+func (d *stateDB) estimateKeys(lower, upper []byte) (keys int64, err error) {
+	levels, err := d.db.SSTables(pebble.WithKeyRangeFilter(lower, upper))
+	if err != nil {
+		return 0, err
+	}
+	var size uint64
+	for i := range levels {
+		levels[i] = slices.DeleteFunc(levels[i], func(file pebble.SSTableInfo) bool {
+			return bytes.Compare(file.Smallest.UserKey, lower) < 0 || bytes.Compare(file.Largest.UserKey, upper) > 0
+		})
+		for _, file := range levels[i] {
+			size += file.Size
+		}
+	}
+	if size > maxWalkedBytes {
+		return countInFiles(levels), nil
+	}
+	// Write buffers, and files that reach beyond the range, may hold more.
+	left := 8 * maxWalkedBytes
+	err = scan(d.db, lower, upper, func(key, value []byte) bool {
+		keys++
+		left -= len(key) + len(value)
+		return left > 0
+	})
+	return keys, err
+}
+
+// countInFiles returns the larger of two counts that have no key twice: that of the fullest level,
+// and that of the files with none below them.
+func countInFiles(levels [][]pebble.SSTableInfo) int64 {
+	var fullest, lowest int64
+	var below []pebble.SSTableInfo // those counted as lowest, in order
+	for number, level := range slices.Backward(levels) {
+		var inLevel int64
+		for _, file := range level {
+			keys := int64(file.TableStats.NumEntries - file.TableStats.NumDeletions)
+			inLevel += keys
+			at := sort.Search(len(below), func(i int) bool { return bytes.Compare(below[i].Largest.UserKey, file.Smallest.UserKey) >= 0 })
+			if at == len(below) || bytes.Compare(file.Largest.UserKey, below[at].Smallest.UserKey) < 0 {
+				below = slices.Insert(below, at, file)
+				lowest += keys
+			}
+		}
+		if number > 0 { // The first level's files overlap each other.
+			fullest = max(fullest, inLevel)
+		}
+	}
+	return max(fullest, lowest)
+}
