@@ -127,6 +127,9 @@ func (r *Replica) findSnapshot() {
 
 // onTrimmed learns that a peer no longer has the slot that this node needs next.
 func (r *Replica) onTrimmed(from *peer, slot wire.Slot) {
+	if slot <= r.log.Received() {
+		return // That was said before the snapshot came.
+	}
 	c, sequel := &r.catchUp, r.sequel()
 	if sequel == from { // it sent the log more slowly than that grew
 		c.passedOver = append(c.passedOver, from.Node)

@@ -36,5 +36,8 @@ func init() {
 		{"image/sweep_rewrites_old_values", "store.TestKeysDeletedDuringAnAuditGiveBackRoomAfterIt", unitTest, []patch{
 			{"store.Store.sweepOnce", `hasOldValues(files[i])`, `false`},
 		}},
+		{"image/old_word_of_a_trim", "sim.TestAnOldWordOfATrimmedLogCostsNoSecondSnapshot", noProgress, []patch{
+			{"replica.Replica.onTrimmed", `slot <= r.log.Received()`, `false`},
+		}},
 	}...)
 }
