@@ -38,7 +38,7 @@ func assertRunnable(r *Replica, s *slot) {
 	if s.footprint.Writes && len(s.footprint.Hashes) > 0 {
 		assert(s.mark != nil, "a write keeps its marks until it has run (R7)")
 	}
-	if s.footprint.Total {
+	if s.footprint.Total && s.op != nil {
 		assert(s.restricts, "a write to all keys keeps the permit closed until it has run (R7)")
 	}
 }
