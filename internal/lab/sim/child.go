@@ -55,7 +55,7 @@ func (w *World) NewChild(parents ...*Node) *Child {
 	c.origin = w.scale(time.Millisecond, 1000*time.Hour)
 	w.children = append(w.children, c)
 	for i := range parents {
-		interval := sublease.Length / 4
+		interval := sublease.Length / 3
 		w.After(w.between(0, interval), func() { c.renew(i, &interval) })
 	}
 	return c
@@ -143,7 +143,18 @@ func (c *Child) send(args ...string) *Request {
 	r := &Request{node: c.Parents[0], Path: Cached}
 	r.Op = history.Op{Node: fmt.Sprint("cache-", slices.Index(w.children, c)), Args: args, Call: int64(w.now), Outcome: history.Refused}
 	w.requests = append(w.requests, r)
+	c.step(c.readSteps(args, func(found []cached) {
+		if found == nil {
+			c.miss(r)
+		} else {
+			r.answer(c.hit(r, found), nil)
+		}
+	}))
+	return r
+}
 
+// readSteps returns the steps of a read. The last calls done, with nil for a miss.
+func (c *Child) readSteps(args []string, done func([]cached)) []func() {
 	var read sublease.Read
 	var found []cached
 	steps := []func(){func() { read = c.rules.Begin() }}
@@ -154,14 +165,12 @@ func (c *Child) send(args ...string) *Request {
 			found = append(found, entry)
 		})
 	}
-	c.step(append(steps, func() {
-		if read.IsCurrent(c.clock()) {
-			c.hit(r, found)
-		} else {
-			c.miss(r)
+	return append(steps, func() {
+		if !read.IsCurrent(c.clock()) {
+			found = nil
 		}
-	}))
-	return r
+		done(found)
+	})
 }
 
 func (c *Child) step(steps []func()) {
@@ -199,9 +208,9 @@ func (c *Child) find(part []string) cached {
 	return cached{}
 }
 
-func (c *Child) hit(r *Request, found []cached) {
+func (c *Child) hit(r *Request, found []cached) (reply []byte) {
 	c.Hits++
-	var reply []byte
+	r.Path = Cached
 	if r.Args[0] == "MGET" {
 		reply = fmt.Appendf(nil, "*%d\r\n", len(found))
 	}
@@ -212,7 +221,7 @@ func (c *Child) hit(r *Request, found []cached) {
 		c.world.probeIf(entry.parent != found[0].parent, "a hit had entries of two parents")
 	}
 	r.node = found[0].parent
-	r.answer(reply, nil)
+	return reply
 }
 
 // miss does what the server does for LEND.

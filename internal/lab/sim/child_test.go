@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/protocol/once"
 	"github.com/perchdb/perch/internal/protocol/wire"
 	"github.com/perchdb/perch/internal/replica"
 )
@@ -24,6 +25,8 @@ func TestSeedsWithCaches(t *testing.T) {
 	play := func(seed uint64, trace io.Writer, messages bool) Result {
 		options := withChildren(drawOptions(seed))
 		switch seed % 5 {
+		case 0:
+			options.Edge = true
 		case 1:
 			options.Scripts = true
 		case 2:
@@ -36,7 +39,7 @@ func TestSeedsWithCaches(t *testing.T) {
 	sweepSeeds(t, effort(10, usual, 150), usual, play,
 		"cached answered", "a receipt was withheld", "a cache started afresh", "a fill was not kept", "a hit had entries of two parents",
 		"stamped write chosen", "write stamped in true time chosen", "receipts gathered", "roster change chosen", "member change chosen",
-		"snapshot installed", "left gracefully", "FLUSHALL in the log", "EXPIRED in the log")
+		"a hit in an edge's pipeline", "snapshot installed", "left gracefully", "FLUSHALL in the log", "EXPIRED in the log")
 }
 
 func TestRecoverySeedsWithCaches(t *testing.T) {
@@ -319,4 +322,24 @@ func TestR25ALateWriteIsNotExcusedByItsStopTime(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The first read of a pipeline misses. Before its node answers, the second's key is written, and then its own.
+func TestR25AnEdgeTakesAHitOnlyInTurn(t *testing.T) {
+	scenario(t, near(3, 0, alwaysLends), func(w *World) {
+		leader, parent, child := w.family()
+		slow := w.Others(leader, parent)[0]
+		leader.Pin("", leader.String(), parent.String()).Must()
+		e := w.connectToEdge(once.NewSender(w.unique))
+		e.nodes, e.cache = []*Node{slow}, child.cache("k")
+		slow.Pause()
+		first := e.send("GET", "first")
+		second := e.send("GET", "k")
+		leader.set("k", "new")
+		leader.set("first", "new")
+		slow.Wake()
+		first.Wait()
+		second.Wait()
+		e.HangUp()
+	})
 }

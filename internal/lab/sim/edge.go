@@ -20,6 +20,7 @@ type edgeConnection struct {
 	sender *once.Sender // shared with the edge's other connections
 	relay  *relay.Relay
 	line   *edgeLine // nil if there is none
+	cache  *Child    // may be nil
 	ended  bool
 
 	id, last   int // as in Connection
@@ -72,6 +73,9 @@ func (e *edgeConnection) send(args ...string) *Request {
 	if command, _ := kv.Resolve(toBytes(args)); command.Kind == kv.Read {
 		c.Kind = relay.Read
 		r.Path = Forwarded
+		if e.cache != nil && (args[0] == "GET" || args[0] == "MGET") {
+			c.Cached = edgeRead{edgeCall{r, e}, c}
+		}
 	} else {
 		e.number(c)
 		r.Args = recordedArgs(c.Number, args)
@@ -238,6 +242,9 @@ func (c *edgeClient) send() {
 		c.edge = w.connectToEdge(c.sender)
 		c.edge.patience = w.scale(100*time.Millisecond, 2*time.Second)
 		c.edge.overload = pick(w, 0, 0, 0.1)
+		if w.options.Children {
+			c.edge.cache = pick(w, w.children...)
+		}
 		c.hangUpOnceStopped(c.edge)
 	}
 	e := c.edge
@@ -245,6 +252,10 @@ func (c *edgeClient) send() {
 		e.line.stall(w.scale(10*time.Millisecond, time.Second))
 	}
 	for range min(1+w.rand.IntN(4), maxUnanswered-e.unanswered) {
+		if e.cache != nil && w.chance(0.8) {
+			e.send("GET", pick(w, quietKeys...))
+			continue
+		}
 		e.send(c.draw()...).Then(c.follow)
 	}
 	switch {

@@ -74,5 +74,5 @@ func (g *Grant) Interval() time.Duration {
 	case g.Length == 0:
 		return time.Millisecond
 	}
-	return max(g.Length, Length/2) / 4
+	return max(g.Length, Length/3) / 3
 }

@@ -152,6 +152,9 @@ func init() {
 		{"R25/no_fill_that_was_overtaken", "sim.TestR25AFillThatItsTagOvertakesIsNotKept", wrongAnswer, []patch{
 			{"sublease.Child.Keep", `cursor.Count > loan.Count`, `false`},
 		}},
+		{"R25/a_hit_waits_for_its_turn", "sim.TestR25AnEdgeTakesAHitOnlyInTurn", wrongAnswer, []patch{
+			{"relay.Relay.foresee", `outlook = c.Cached.Foresee()`, `outlook = c.Cached.Foresee(); if hit := c.Cached.Recall(); hit != nil { c.finish(hit, false) }`},
+		}},
 		{"R25/each_entry_needs_its_own_parent", "sublease.TestEachEntryNeedsItsOwnParent", unitTest, []patch{
 			{"sublease.Read.Uses", `min(r.until, r.leases[e.Parent()].until)`, `r.leases[e.Parent()].until`},
 		}},
