@@ -12,6 +12,7 @@ package cache
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -100,16 +101,16 @@ func (c *Cache) look(dst []byte, v resp.Version, args [][]byte) (_ []byte, keys,
 	case ofOneKey:
 		first = c.findAnswer(&read, args)
 	}
+	if f != mget && first != nil {
+		if first.replySize() == 0 {
+			return nil, 0, 0
+		}
+		dst = append(dst, first.reply()...)
+	}
 	if first == nil || !read.IsCurrent(c.memory.now()) {
 		return nil, 0, 0
 	}
-	if f == mget {
-		return dst, len(names), parentOf(first)
-	}
-	if first.replySize() == 0 {
-		return nil, 0, 0
-	}
-	return append(dst, first.reply()...), 1, parentOf(first)
+	return dst, len(names), parentOf(first)
 }
 
 func (c *Cache) findValue(read *sublease.Read, key []byte) entry {
@@ -124,7 +125,10 @@ func (c *Cache) findValue(read *sublease.Read, key []byte) entry {
 func (c *Cache) appendValues(dst []byte, v resp.Version, read *sublease.Read, keys [][]byte) (_ []byte, first entry) {
 	limit := len(dst) + maxReply
 	dst = resp.AppendArray(dst, len(keys))
-	for _, key := range keys {
+	for i, key := range keys {
+		if i%maxWarmed == 0 {
+			c.warm(keys[i:])
+		}
 		e := c.findValue(read, key)
 		switch {
 		case e == nil, len(dst) > limit:
@@ -139,6 +143,16 @@ func (c *Cache) appendValues(dst []byte, v resp.Version, read *sublease.Read, ke
 		}
 	}
 	return dst, first
+}
+
+// warm takes the first few keys.
+func (c *Cache) warm(keys [][]byte) {
+	var room [maxWarmed]label
+	labels := room[:min(len(keys), maxWarmed)]
+	for i := range labels {
+		labels[i] = c.labelOf(sublease.TagOf(keys[i]))
+	}
+	c.memory.warm(labels, false)
 }
 
 func (c *Cache) findAnswer(read *sublease.Read, args [][]byte) entry {
@@ -215,6 +229,13 @@ func (c *Cache) Ask(parent int) (_ sublease.Request, hits uint64) {
 
 // Granted takes the answer to that request.
 func (c *Cache) Granted(parent int, asked sublease.Request, g *sublease.Grant) {
+	for some := range slices.Chunk(g.Tags, maxWarmed) {
+		var labels [maxWarmed]label
+		for i, tag := range some {
+			labels[i] = c.labelOf(tag)
+		}
+		c.memory.warm(labels[:len(some)], true)
+	}
 	c.child.Granted(asked, g, func(tag sublease.Tag, _ sublease.Epoch) {
 		c.memory.mu.Lock()
 		defer c.memory.mu.Unlock()

@@ -47,16 +47,16 @@ func (c *cell) noteRead(k link) {
 // A bucket is one cache line.
 type bucket [8]cell
 
-// indexParts grow one at a time, so that no fill waits for long.
-const indexParts = 64
+// The index has a part for so many bytes of memory. Parts grow one at a time, so that no fill waits for long.
+const bytesPerPart = 32 << 20
 
 // An index finds entries by their labels. Reads take no lock. Changes need that of the Memory.
 //
 // A label has two buckets, and uses the second only if the first is full. If both are, the new link takes
 // an old one's cell, which a cache can afford. So keys that were made to collide cost only misses.
 type index struct {
-	parts  [indexParts]atomic.Pointer[part]
-	counts [indexParts]int
+	parts  []atomic.Pointer[part] // by a label's high bits
+	counts []int
 }
 
 type part []bucket // a power of two of them
@@ -64,7 +64,7 @@ type part []bucket // a power of two of them
 func (p part) bucketsOf(l label) [2]*bucket {
 	const golden = 0x9e3779b97f4a7c15
 	mask := uint64(len(p) - 1)
-	return [2]*bucket{&p[uint64(l/indexParts)&mask], &p[uint64(l)*golden>>32&mask]}
+	return [2]*bucket{&p[uint64(l)&mask], &p[uint64(l)*golden>>32&mask]}
 }
 
 // vacancy returns nil if the label's buckets are full.
@@ -79,17 +79,21 @@ func (p part) vacancy(l label) *cell {
 	return nil
 }
 
-func (x *index) init() {
+func (x *index) init(memory int64) {
+	x.parts = make([]atomic.Pointer[part], max(memory/bytesPerPart, 1))
+	x.counts = make([]int, len(x.parts))
 	for i := range x.parts {
 		x.parts[i].Store(&part{{}})
 	}
 }
 
-func (x *index) bucketsOf(l label) [2]*bucket { return x.parts[l%indexParts].Load().bucketsOf(l) }
+func (x *index) partOf(l label) uint64 { return uint64(l) * uint64(len(x.parts)) >> labelBits }
+
+func (x *index) bucketsOf(l label) [2]*bucket { return x.parts[x.partOf(l)].Load().bucketsOf(l) }
 
 // add returns the link that had to make way, if any.
 func (x *index) add(k link) (displaced link) {
-	number := k.label() % indexParts
+	number := x.partOf(k.label())
 	p := *x.parts[number].Load()
 	if 2*x.counts[number] >= len(p)*len(p[0]) {
 		p = x.grow(number)
@@ -106,13 +110,13 @@ func (x *index) add(k link) (displaced link) {
 }
 
 func (x *index) remove(c *cell) {
-	x.counts[c.load().label()%indexParts]--
+	x.counts[x.partOf(c.load().label())]--
 	c.store(0)
 }
 
 // grow splits each bucket in two, so every link finds room. A read that has the old
 // part began before any later removal, and so need not see that.
-func (x *index) grow(number label) part {
+func (x *index) grow(number uint64) part {
 	old := *x.parts[number].Load()
 	grown := make(part, 2*len(old))
 	for b := range old {

@@ -65,7 +65,7 @@ func NewMemory(limit int64, now func() time.Duration) *Memory {
 	limit = min(max(limit, MinSize), MaxSize)
 	m := &Memory{now: now, limit: limit, oldest: 1, next: 1, filled: segmentSize}
 	m.segments = make([]atomic.Pointer[segment], 2<<bits.Len64(uint64(limit/segmentSize)))
-	m.index.init()
+	m.index.init(limit)
 	return m
 }
 
@@ -113,6 +113,41 @@ func (m *Memory) find(i id, name []byte) entry {
 		c.noteRead(k)
 	}
 	return e
+}
+
+// maxWarmed is about how many loads from main memory a core can wait for at once.
+const maxWarmed = 16
+
+// warm brings the entries with some labels into the processor's cache. The loads of each short loop wait for
+// main memory together, where searches would wait one after another. The result only keeps them from being optimized away.
+//
+//go:noinline
+func (m *Memory) warm(labels []label, mostlyAbsent bool) (sum byte) {
+	var buckets [maxWarmed]*bucket
+	for i, l := range labels {
+		both := m.index.bucketsOf(l)
+		buckets[i] = both[0]
+		sum += byte(both[0][0].load())
+		if mostlyAbsent {
+			sum += byte(both[1][0].load())
+		}
+	}
+	var room [maxWarmed]entry
+	entries := room[:0]
+	for i, l := range labels {
+		for n := range buckets[i] {
+			if k := buckets[i][n].load(); k.label() == l && k != 0 {
+				entries = append(entries, m.follow(k))
+				break
+			}
+		}
+	}
+	for _, e := range entries {
+		if e != nil {
+			sum += e[0] + e[e.size()/2] + e[e.size()-1]
+		}
+	}
+	return sum
 }
 
 // The methods below need the lock.

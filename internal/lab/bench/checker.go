@@ -65,9 +65,10 @@ type keyFilter []atomic.Uint32
 
 const filterWords = 1 << 21 // 64 million bits
 
+// place keeps a family's keys together, so that they take as little of the processor's cache as they can.
 func (f keyFilter) place(k key) (word *atomic.Uint32, bit uint32) {
-	h := mix(uint64(k))
-	return &f[h%filterWords], 1 << (h >> 59)
+	n := mix(uint64(k.family())) + k.number()
+	return &f[n/32%filterWords], 1 << (n % 32)
 }
 
 func (f keyFilter) mayHave(k key) bool {

@@ -71,6 +71,9 @@ func (l *load) capacity() float64 {
 	if l.opts.kind() == Pool {
 		return pacerCapacity / 20 // each request is a system call
 	}
+	if l.opts.Cache > 0 && l.opts.Workload == Players {
+		return 2 * pacerCapacity // few requests leave the process
+	}
 	return pacerCapacity
 }
 

@@ -4,8 +4,7 @@
 #	internal/lab/cases/caches.sh PERCH CASE…
 #
 #	hit      a hit in the Go client, on more and more cores (1 minute)
-#	players  25 million keys read a second by 1,000 caching Go clients, beside 25,000 writes (4 minutes)
-#	steady   as much of that workload as the nodes can take the misses of (4 minutes)
+#	rates    millions of keys read a second by caching Go clients, beside 25,000 writes (4 minutes)
 #	miss     reads that mostly miss, straight to the nodes and by way of edges, in turn (3 minutes)
 #	flock    what many caches cost their node, and what freezing them does to writes (3 minutes)
 #	clients  one edge with more and more connections (1 minute)
@@ -13,6 +12,7 @@
 # Run it from the repository's root. It needs Linux, Go, taskset, redis-cli and redis-benchmark.
 #
 #	BENCH=…          more flags of perch bench, which override a case's own
+#	RATES='players:25:40'  the runs of rates: a workload, millions of keys a second, and clients
 #	FLOCKS='0 1000'  the numbers of caches for flock; 1000f is 1,000 that are frozen for half of every second
 set -euo pipefail
 perch=${1:?usage: caches.sh PERCH CASE…}
@@ -23,10 +23,10 @@ trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$dir"' EXIT
 ulimit -n "$(ulimit -Hn)"
 read -ra extra <<<"${BENCH:-}"
 
-# start_dev sets $node and $edge to the addresses in the region use, and $node_pid and $edge_pid.
+# start_dev sets $node and $edge to the addresses in the region use, and $node_pid and $edge_pid. Its arguments come before the command.
 start_dev() {
 	rm -rf "$dir/dev"
-	"$perch" dev --dir "$dir/dev" --port 0 --max-clock-offset 1ms >"$dir/dev.txt" 2>&1 &
+	"$@" "$perch" dev --dir "$dir/dev" --port 0 --max-clock-offset 1ms >"$dir/dev.txt" 2>&1 &
 	dev=$!
 	until grep -qs '^Ready' "$dir/dev.txt"; do
 		kill -0 "$dev" || { cat "$dir/dev.txt" >&2 && exit 1; }
@@ -54,13 +54,28 @@ meter() {
 
 case_hit() { go test ./client -run '^$' -bench Hit -cpu 1,4,16,"$(nproc)" | grep '^Benchmark' | tr -s ' \t' ' '; }
 
-at_full_size() {
-	CORES=${CORES:-2} NETWORK_CORES=1 DURATION=${DURATION:-90} "$here/writes.sh" "$perch" --keys 20000000 --writes 25000 "$@" "${extra[@]}" | tail -8
+# The nodes, their network and the edges get a quarter of the cores, and the generator the rest.
+case_rates() {
+	local cores
+	cores=$(nproc)
+	start_dev taskset -c "0-$((cores / 4 - 1))"
+	bench --keys 20000000 --load-only
+	for run in ${RATES:-players:25:40 players:15:1000 steady:3:10}; do
+		IFS=: read -r workload millions clients <<<"$run"
+		(
+			taskset -pc "$((cores / 4))-$((cores - 1))" "$BASHPID" >/dev/null
+			bench --keys 20000000 --skip-load --writes 25000 --once --cache 256MiB --warm-up 30s --duration 15s \
+				--workload "$workload" --reads "${millions}000000" --clients "$clients" >"$dir/report.txt"
+		) &
+		local load=$!
+		sleep 35
+		printf '%s ' "$run"
+		meter generator "$(pgrep -n -f -- "bench --config $dir/")" sleep 8
+		wait "$load"
+		grep -oE 'VOID|WRONG|perch:.*|\b((read|write|late)_p(50|99)_ms|hits_percent|failed|wrong|\w+_per_s)=\S+' "$dir/report.txt" | xargs -d '\n'
+	done
+	stop_dev
 }
-
-case_players() { at_full_size --workload players --reads 25000000; }
-
-case_steady() { at_full_size --workload steady --reads 5000000 --cache 256MiB; }
 
 case_miss() {
 	start_dev
