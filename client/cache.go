@@ -136,11 +136,11 @@ func (room *hit) deliver(h Handler) {
 }
 
 // noteMiss reports whether to borrow the reply to a read that goes to cn, which may be nil.
-func (c *Client) noteMiss(cn *conn, words [][]byte) (borrow bool) {
+func (c *Client) noteMiss(cn *conn, words [][]byte, need cache.Need) (borrow bool) {
 	if cn == nil || !cn.isLocal() {
-		return c.cache.Miss(cache.NoParent, words)
+		return c.cache.Miss(cache.NoParent, words, need)
 	}
-	borrow = c.cache.Miss(cn.parent.number, words)
+	borrow = c.cache.Miss(cn.parent.number, words, need)
 	cn.parent.rouse()
 	return borrow
 }

@@ -1,6 +1,10 @@
 package client
 
-import "context"
+import (
+	"context"
+
+	"github.com/perchdb/perch/internal/data/cache"
+)
 
 // This file is for a program that passes on the commands of others, and must keep them in order, as `perch edge` does.
 
@@ -32,9 +36,15 @@ func (c *Client) Foresee(cmd Command) Foresight {
 		return f
 	}
 	var reply [1 << 10]byte
-	if _, f.IsCached = c.cache.Peek(reply[:0], c.version(), words); !f.IsCached {
-		f.IsFetchable = c.noteMiss(c.pickFor(cmd.place(), false, nil), words)
+	if _, f.IsCached = c.cache.Peek(reply[:0], c.version(), words); f.IsCached {
+		return f
 	}
+	// Reads that are not fetched must all go to one node, to stay in order. It would have most of their keys only on its disk.
+	cn, need := c.pickFor(cmd.place(), false, nil), cache.ForLater
+	if cn != nil && cn.overflows.Load() && c.hasSeveralNodes() {
+		need = cache.ForOrder
+	}
+	f.IsFetchable = c.noteMiss(cn, words, need)
 	return f
 }
 
@@ -68,6 +78,6 @@ func (f *Foresight) Forgo() {
 	if f.IsCached {
 		f.IsCached = false
 		var room wordRoom
-		f.client.noteMiss(nil, f.client.cachedWords(&room, &f.cmd))
+		f.client.noteMiss(nil, f.client.cachedWords(&room, &f.cmd), cache.ForLater)
 	}
 }

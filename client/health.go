@@ -48,6 +48,8 @@ type health struct {
 	// while it has no lease.
 	spared atomic.Bool
 
+	overflows atomic.Bool // it has more data than memory
+
 	// A node that cannot take writes just now may well answer reads, which
 	// should not cross an ocean for that.
 	refusesReads, refusesWrites atomic.Bool
@@ -122,18 +124,21 @@ func (cn *conn) checkIsDue(now time.Time) bool {
 	cn.mu.Lock()
 	sent := cn.pending.lastTag - cn.askedTag
 	cn.mu.Unlock()
-	hasNeighbours := len(cn.client.routes.Load().local) > cn.client.opts.ConnsPerNode
-	return hasNeighbours && (sent >= askAfterCommands || sent > 0 && now.Sub(cn.askedAt) >= askAfter)
+	return cn.client.hasSeveralNodes() && (sent >= askAfterCommands || sent > 0 && now.Sub(cn.askedAt) >= askAfter)
 }
 
+// hasSeveralNodes is about the client's own region.
+func (c *Client) hasSeveralNodes() bool { return len(c.routes.Load().local) > c.opts.ConnsPerNode }
+
 // condition is what a node says of itself.
-type condition struct{ lapsed, warming bool }
+type condition struct{ lapsed, warming, overflows bool }
 
 func conditionIn(info map[string]string) condition {
-	return condition{lapsed: info["perch_lease"] == "none", warming: info["perch_warming"] == "1"}
+	return condition{lapsed: info["perch_lease"] == "none", warming: info["perch_warming"] == "1", overflows: info["perch_beyond_memory"] == "1"}
 }
 
 func (cn *conn) note(c condition) {
+	cn.overflows.Store(c.overflows)
 	cn.spared.Store(c.warming || c.lapsed)
 	lapsed := c.lapsed && !cn.client.opts.DisableHedging
 	cn.lapsed.Store(lapsed)

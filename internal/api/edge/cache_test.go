@@ -2,9 +2,11 @@ package edge
 
 import (
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/perchdb/perch/client"
@@ -160,4 +162,30 @@ func TestInfoCountsEachKeyOnceAndSaysWhyNothingIsCached(t *testing.T) {
 	if got := a.info("INFO server"); strings.Contains(got, "# Edge") {
 		t.Errorf("INFO server has the edge's section:\n%s", got)
 	}
+}
+
+func TestAPipelineOfNewKeysIsSpreadOverNodesThatHaveOutgrownTheirMemory(t *testing.T) {
+	h := startCaching(t, Options{})
+	var reads [2]atomic.Int64
+	for i, node := range h.cluster.Nodes {
+		node.Overflows.Store(1)
+		node.SetHook(func(args []string, run func() string) string {
+			if args[0] == "GET" {
+				reads[i].Add(1)
+			}
+			return run()
+		})
+	}
+	a, key := h.dial(), 0
+	h.eventually("each node had a part of one pipeline", func() bool {
+		const length = 12
+		var script []string
+		for range length {
+			key++
+			script = append(script, "GET "+strconv.Itoa(key))
+		}
+		a.say(strings.Join(script, ";")).expect(slices.Repeat([]string{"$-1"}, length)...)
+		first, second := reads[0].Swap(0), reads[1].Swap(0)
+		return min(first, second) > 2 && first+second == length
+	})
 }

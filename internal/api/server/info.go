@@ -75,9 +75,11 @@ func (s *Server) perchFields(now wire.Time, stats Stats) []infoField {
 	if status.Flags.Has(wire.BadClock) {
 		clock = "bad"
 	}
-	warming := 0
-	if o.Warming != nil && o.Warming() {
-		warming = 1
+	flag := func(holds func() bool) int {
+		if holds != nil && holds() {
+			return 1
+		}
+		return 0
 	}
 	var backup wire.NodeID
 	if len(status.Backups) > 0 {
@@ -92,7 +94,8 @@ func (s *Server) perchFields(now wire.Time, stats Stats) []infoField {
 		{"perch_lease", lease},
 		{"perch_lease_lapses", status.Counters.LeaseLapses},
 		{"perch_backlogged", strings.Join(status.Backlogged(), ",")},
-		{"perch_warming", warming},
+		{"perch_warming", flag(o.Warming)},
+		{"perch_beyond_memory", flag(o.Overflows)},
 		{"perch_clock", clock},
 		{"perch_clock_source", status.Clock.Source},
 		{"perch_clock_bound_us", status.Clock.Error.Microseconds()},

@@ -75,6 +75,9 @@ type Options struct {
 	// Warming, if set, reports whether the State is still being read into memory.
 	Warming func() bool
 
+	// Overflows, if set, reports whether it has outgrown the memory.
+	Overflows func() bool
+
 	// Users is nil if nobody has to log in.
 	Users *access.Users
 

@@ -246,7 +246,7 @@ func (c *Cache) Granted(parent int, asked sublease.Request, g *sublease.Grant) {
 
 // Miss counts a command that goes to a node, and reports whether to borrow its reply.
 // The parent is NoParent if that node is too far away to be one.
-func (c *Cache) Miss(parent int, args [][]byte) (borrow bool) {
+func (c *Cache) Miss(parent int, args [][]byte, need Need) (borrow bool) {
 	f, keys := formOf(args)
 	if f == uncached {
 		return false
@@ -260,5 +260,5 @@ func (c *Cache) Miss(parent int, args [][]byte) (borrow bool) {
 			isRepeat = c.sawLately(xxh3.Hash(key)) && isRepeat
 		}
 	}
-	return c.noteMiss(parent, len(keys), isRepeat) && c.child.Holds(parent, c.memory.now())
+	return c.noteMiss(parent, len(keys), isRepeat, need) && c.child.Holds(parent, c.memory.now())
 }

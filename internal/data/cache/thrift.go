@@ -61,11 +61,21 @@ type thrift struct {
 	sampled    struct{ hits, misses, repeats uint64 } // the counts when isChoosy was last set
 }
 
+// A Need is what a read would be borrowed for.
+type Need uint8
+
+// The needs.
+const (
+	ForLater Need = iota // its repeats would be hits
+	ForOrder             // it could go to its key's node ahead of its turn, which is worth a hit by itself
+)
+
 // An account is what one parent costs and saves.
 type account struct {
 	isAwake atomic.Bool
 	mayWake atomic.Bool
-	lead    atomic.Int64 // see wakingLead
+	lead    atomic.Int64  // see wakingLead
+	ordered atomic.Uint64 // reads that were borrowed ForOrder since its last trial
 
 	// These are under the lock.
 	since        time.Duration // the start of its trial or rest
@@ -95,16 +105,20 @@ func (t *thrift) sawLately(hash uint64) bool {
 }
 
 // noteMiss reports whether the reply is worth borrowing.
-func (t *thrift) noteMiss(parent, keys int, isRepeat bool) bool {
+func (t *thrift) noteMiss(parent, keys int, isRepeat bool, need Need) bool {
 	t.misses.Add(uint64(keys))
 	if parent == NoParent {
 		return false
 	}
 	a := &t.parents[parent]
-	if !isRepeat {
+	if isRepeat {
+		t.repeats.Add(uint64(keys))
+	}
+	if need == ForOrder {
+		a.ordered.Add(1)
+	} else if !isRepeat {
 		return a.isAwake.Load() && !t.isChoosy.Load()
 	}
-	t.repeats.Add(uint64(keys))
 	if a.lead.Add(1) >= wakingLead && a.mayWake.CompareAndSwap(true, false) {
 		a.isAwake.Store(true)
 	}
@@ -179,7 +193,7 @@ func (a *account) beginTrial(now time.Duration, hits uint64) {
 
 // judge ends a trial. A parent that refuses is asked seldom, and stays awake for as long as reads repeat.
 func (a *account) judge(now time.Duration, hits uint64) {
-	hasPaid := hits-a.hitsBefore > a.grants
+	hasPaid := hits-a.hitsBefore+a.ordered.Swap(0) > a.grants
 	isAwaited := a.lead.Load() > 0 && (a.refusal != "" || a.grants == 0)
 	a.beginTrial(now, hits)
 	if hasPaid || isAwaited {

@@ -31,7 +31,7 @@ func (f *family) play(length time.Duration, perSecond int, keyOf func(read int) 
 				continue
 			}
 			b.misses++
-			if f.Miss(0, words(line)) && len(written) == 0 {
+			if f.Miss(0, words(line), ForLater) && len(written) == 0 {
 				b.loans++
 				f.lend(0, line, "$1 1")
 			}
@@ -94,7 +94,7 @@ func TestARefusalIsReportedForAsLongAsReadsRepeat(t *testing.T) {
 	f := newFamily(t, 64*MinSize)
 	for i := range 10_000 {
 		f.clock.time += time.Millisecond
-		f.Miss(0, words(fmt.Sprint("GET ", i%10)))
+		f.Miss(0, words(fmt.Sprint("GET ", i%10)), ForLater)
 		if i%50 != 49 {
 			continue
 		}

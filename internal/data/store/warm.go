@@ -46,6 +46,9 @@ func (s *Store) warmUp(v *view) {
 	}
 }
 
+// Overflows reports whether the data has outgrown the memory.
+func (s *Store) Overflows() bool { return s.view.Load().table.Evicted() }
+
 // Warming reports whether reads go to the disk for now, and will do so less later.
 func (s *Store) Warming() bool {
 	v := s.view.Load()

@@ -59,10 +59,11 @@ type Cluster struct {
 // second its backup.
 type Node struct {
 	config.Node
-	Commands atomic.Int64 // counts tagged commands
-	Renewals atomic.Int64 // of sub-leases, which are not among those
-	Warming  atomic.Int64 // what INFO says of that
-	Unleased atomic.Bool  // and of this
+	Commands  atomic.Int64 // counts tagged commands
+	Renewals  atomic.Int64 // of sub-leases, which are not among those
+	Warming   atomic.Int64 // what INFO says of that
+	Overflows atomic.Int64 // and of this
+	Unleased  atomic.Bool  // and of this
 
 	cluster *Cluster
 	hook    atomic.Pointer[Hook]
@@ -339,8 +340,8 @@ func (n *Node) info() string {
 		lease = "none"
 	}
 	return fmt.Sprintf("# Perch\r\nperch_node:%s\r\nperch_region:%s\r\nperch_leader:%s\r\nperch_backup:%s\r\n"+
-		"perch_lease:%s\r\nperch_ballot:1\r\nperch_reads_local:%d\r\nperch_warming:%d\r\nperch_tick:%d\r\n",
-		n.Name, n.Region, nodes[0].Name, nodes[1%len(nodes)].Name, lease, n.reads.Load(), n.Warming.Load(), n.cluster.Tick.Load())
+		"perch_lease:%s\r\nperch_ballot:1\r\nperch_reads_local:%d\r\nperch_warming:%d\r\nperch_beyond_memory:%d\r\nperch_tick:%d\r\n",
+		n.Name, n.Region, nodes[0].Name, nodes[1%len(nodes)].Name, lease, n.reads.Load(), n.Warming.Load(), n.Overflows.Load(), n.cluster.Tick.Load())
 }
 
 func bulk(s string) string { return "$" + strconv.Itoa(len(s)) + "\r\n" + s + "\r\n" }
