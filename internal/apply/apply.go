@@ -52,7 +52,7 @@ type Callers interface {
 
 // An Outcome is what came of a slot.
 type Outcome struct {
-	Changes []machine.Mutation
+	Changes []machine.Mutation // valid until the next Take
 
 	// These cover the whole log through this slot.
 	ChangeHash, StreamHash uint64
@@ -65,6 +65,8 @@ type Outcome struct {
 
 	// Reply is that of the last command, if the slot has Callers.
 	Reply []byte
+
+	room *[]machine.Mutation // that Changes came from
 }
 
 // A Host gives an Applier its goroutine. Any goroutine may call these functions, and none may wait.
@@ -130,6 +132,8 @@ type Applier struct {
 	halted      atomic.Bool
 	meter       meter
 
+	taken *Slot // the last that Take returned
+
 	// Whoever holds turn is the applier, as far as the machine and the gate are concerned.
 	turn   sync.Mutex
 	runner runner
@@ -187,11 +191,14 @@ func (a *Applier) Backlog() int { return int(a.backlog.Load()) }
 
 // Take returns the next slot that is finished, or nil.
 func (a *Applier) Take() *Slot {
-	s, found := a.finished.pop()
-	if found {
-		a.untakenWork.Add(-s.work())
+	if a.taken != nil {
+		a.taken.recycle()
 	}
-	return s
+	a.taken, _ = a.finished.pop()
+	if a.taken != nil {
+		a.untakenWork.Add(-a.taken.work())
+	}
+	return a.taken
 }
 
 // Ask has a function called between two commands, after the next Nudge. It may use the machine.

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"sync"
 	"time"
 
 	"github.com/perchdb/perch/internal/machine"
@@ -49,9 +50,19 @@ func (r *runner) advance(budget int) (work int, isFinished bool) {
 
 // start comes before the slot can change anything that a read sees.
 func (r *runner) start(s *Slot) {
-	const recordsPerSlot = 3
-	s.Changes = make([]machine.Mutation, 0, s.Commands+recordsPerSlot)
+	s.room = spareChanges.Get().(*[]machine.Mutation)
+	s.Changes = *s.room
 	r.cfg.Gate.Start(s.Number)
+}
+
+var spareChanges = sync.Pool{New: func() any { return new([]machine.Mutation) }}
+
+func (o *Outcome) recycle() {
+	if o.room != nil {
+		clear(o.Changes)
+		*o.room = o.Changes[:0]
+		spareChanges.Put(o.room)
+	}
 }
 
 // execute runs a slot's next command.

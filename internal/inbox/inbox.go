@@ -43,6 +43,7 @@ type Write struct {
 
 	// Offer copies these, so that the loop need not fetch them.
 	user machine.User
+	size int
 	veto sequence.Veto
 }
 
@@ -108,11 +109,16 @@ func New(limit int, bell queue.Bell) *Inbox {
 	return &Inbox{lines: queue.NewFair[machine.User, Write](limit, bell), crowd: limit / 8}
 }
 
-// Offer takes a write, or refuses it if its user's line is full.
-func (in *Inbox) Offer(w Write) {
-	w.user = w.Quote.User()
-	w.veto = w.Place.Veto()
-	if !in.lines.Offer(w.line(), w, overhead+w.Quote.Size()) {
+// Offer takes some writes of one connection. If their line is full, it refuses the rest.
+func (in *Inbox) Offer(writes ...Write) {
+	for i := range writes {
+		w := &writes[i]
+		w.user = w.Quote.User()
+		w.size = overhead + w.Quote.Size()
+		w.veto = w.Place.Veto()
+	}
+	taken := in.lines.OfferAll(writes, func(w Write) (machine.User, int) { return w.line(), w.size })
+	for _, w := range writes[taken:] {
 		in.overflowed.Store(true)
 		w.Done(nil, errNoRoom)
 	}

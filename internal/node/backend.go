@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/admin"
+	"github.com/perchdb/perch/internal/api/server"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/machine"
@@ -19,6 +20,17 @@ func (l *loop) Now() wire.Time { return l.now() }
 // Submit implements server.Backend.
 func (n *node) Submit(command []byte, place *sequence.Place, done machine.Done) {
 	n.writes.Offer(inbox.Write{Quote: n.quote(command), Place: place, Arrived: n.now().Mono, Done: done})
+}
+
+// submitAll is a server.Options' SubmitAll.
+func (n *node) submitAll(all []server.Submission) {
+	const usual = 32
+	writes := make([]inbox.Write, 0, usual)
+	now := n.now().Mono
+	for _, s := range all {
+		writes = append(writes, inbox.Write{Quote: n.quote(s.Command), Place: s.Place, Arrived: now, Done: s.Done})
+	}
+	n.writes.Offer(writes...)
 }
 
 // Read implements server.Backend.

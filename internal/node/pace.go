@@ -15,6 +15,9 @@ const (
 
 	roundBurst = 8
 
+	// A busy loop does not wait at all if a majority is this near. Its clients' own queues make the batches.
+	nearby = 10 * time.Millisecond
+
 	// With fewer slots than this in flight there is no batch to wait for.
 	worthBatching = 4
 
@@ -42,6 +45,9 @@ type pacer struct {
 
 // delay counts a round, and returns how long it must wait.
 func (p *pacer) delay(now time.Duration) time.Duration {
+	if p.excess > busyMargin && p.distance < nearby {
+		return 0
+	}
 	interval := max(p.slack(), shortestInterval)
 	// A round that was due sooner has not waited, and leaves no debt.
 	start := min(max(p.next, now-(roundBurst-1)*interval), now+interval)

@@ -68,6 +68,7 @@ type conn struct {
 	ending  bool // no more commands are taken
 	dead    bool // no more replies are sent
 	backlog
+	outbox    outbox
 	watcher   watcher
 	mustWatch bool // its name has the part onlyWatched
 
@@ -137,7 +138,7 @@ func (c *conn) run() {
 	c.mail.close()
 	c.finisher.Wait()
 	c.releaseAllWatches()
-	c.share.buffered.add(-c.pendingBytes)
+	c.share.buffered.add(-c.outbox.billed)
 	c.input.release()
 	c.input.releaseWide()
 	hangUp(c.socket)
@@ -251,13 +252,18 @@ func (c *conn) take(r *request) (taken bool) {
 	default:
 		c.postponeOrRefuse(r)
 	}
+	if c.pending > 0 && !c.batch.writeFollows() {
+		c.handOver()
+	}
 	c.batch.taken++
 	return true
 }
 
 func (c *conn) postponeOrRefuse(r *request) {
 	if !r.tagged || !c.congested() {
+		c.outbox.isGathering = true
 		c.postpone(r)
+		c.outbox.isGathering = false
 		return
 	}
 	if c.beginReply(r); r.is(kv.Write) {
@@ -360,6 +366,7 @@ func (c *conn) fail(err error) { c.out = resp.AppendError(c.out, c.wording(err.E
 func (c *conn) now() wire.Time { return c.order.Now() }
 
 func (c *conn) flush() {
+	c.handOver()
 	c.order.ForgetTime()
 	switch {
 	case len(c.out) > 2*flushSize && !c.dead: // such as the echo of a large command

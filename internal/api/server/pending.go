@@ -90,7 +90,6 @@ type pending struct {
 func (c *conn) postpone(r *request) {
 	p := c.keep(r)
 	c.pending, c.pendingBytes = c.pending+1, c.pendingBytes+p.size
-	c.share.buffered.add(p.size)
 	if c.mail.open() {
 		c.finisher.Go(c.finish)
 	}
@@ -206,7 +205,6 @@ func (c *conn) discard(p *pending) {
 		c.lull.Answer()
 	}
 	c.pending, c.pendingBytes = c.pending-1, c.pendingBytes-p.size
-	c.share.buffered.add(-p.size)
 	c.mail.sent(p.reply)
 	c.listening.land(p)
 }
@@ -256,7 +254,6 @@ func (c *conn) send(p *pending, command []byte, limit time.Duration) {
 		p.done(nil, nil)
 		return
 	}
-	backend := c.server.options.Backend
 	command = p.meter(command)
 	waited := c.now().Mono - p.arrived
 	if waited > limit-timeToRun {
@@ -266,9 +263,9 @@ func (c *conn) send(p *pending, command []byte, limit time.Duration) {
 	p.sent = p.isResendable() || p.Between()
 	p.ended.Store(false) // A script that has outgrown its allowance is sent again.
 	if waited < briefWait {
-		backend.Submit(command, &p.Place, p.doneOnce)
+		c.addToOutbox(Submission{command, &p.Place, p.doneOnce})
 	} else {
-		backend.Submit(command, &p.Place, p.doneWithin(limit-waited))
+		c.addToOutbox(Submission{command, &p.Place, p.doneWithin(limit - waited)})
 	}
 }
 

@@ -72,6 +72,9 @@ type Options struct {
 	State   State
 	Loaders Loaders
 
+	// SubmitAll, if set, does what Backend.Submit would for each, more cheaply. It must not keep the slice.
+	SubmitAll func([]Submission)
+
 	// Warming, if set, reports whether the State is still being read into memory.
 	Warming func() bool
 
@@ -174,6 +177,9 @@ type Server struct {
 
 // New returns a server that is not yet serving.
 func New(o Options) *Server {
+	if o.SubmitAll == nil {
+		o.SubmitAll = submitEachTo(o.Backend)
+	}
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	o.Reads = cmp.Or(o.Reads, new(sample.Reads))
 	o.Lender = cmp.Or(o.Lender, lending.New(o.Gate, 0))

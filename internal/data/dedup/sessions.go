@@ -55,6 +55,7 @@ type session struct {
 	count   int      // zero only if the session is forgotten
 	slack   int      // bytes dropped since replies was last moved
 	index   index
+	indexed position // the replies from here on are not yet in it
 }
 
 // A numbered is one of a session's replies.
@@ -124,6 +125,7 @@ func (all *sessions) find(w *Write) (reply []byte, status Status) {
 	if w.Number > s.highest { // as most are
 		return nil, Unknown
 	}
+	s.indexAll(&all.scratch)
 	for p := range s.index.candidates(numberHash(w.Number), s.head) {
 		if kept := s.at(p); kept.number == w.Number {
 			return kept.reply, Known
@@ -188,18 +190,27 @@ func (all *sessions) keep(w *Write, reply []byte, paid Charges, now once.Tick, q
 	}
 	s.tick = now
 	s.floor = max(s.floor, w.Floor)
-	s.push(numbered{w.Number, now, paid.Long > 0, reply}, &all.scratch)
+	s.push(numbered{w.Number, now, paid.Long > 0, reply})
 	all.size += numberCost(len(reply))
 	return s
 }
 
 func (s *session) tail() position { return s.head + position(len(s.replies)) }
 
-func (s *session) push(n numbered, scratch *[]uint64) {
-	if s.index.isFull(s.tail()) {
-		s.index.rebuild(s.head, 1+s.count/2, scratch)
+// indexAll brings the index up to date. Most clients never repeat a write, and so need none.
+func (s *session) indexAll(scratch *[]uint64) {
+	for p := max(s.indexed, s.head); p < s.tail(); {
+		if s.index.isFull(p) {
+			s.index.rebuild(s.head, 1+s.count/2, scratch)
+		}
+		kept := s.at(p)
+		s.index.add(numberHash(kept.number), p, s.head)
+		p += position(numberHeaderSize + len(kept.reply))
 	}
-	s.index.add(numberHash(n.number), s.tail(), s.head)
+	s.indexed = s.tail()
+}
+
+func (s *session) push(n numbered) {
 	size := numberHeaderSize + len(n.reply)
 	if len(s.replies)+size > cap(s.replies) {
 		s.replies = append(make([]byte, 0, 2*len(s.replies)+size), s.replies...)

@@ -98,12 +98,31 @@ var (
 
 // Lookup finds a command by its name in any case, or returns nil.
 func Lookup(name []byte) *Command {
-	for i := range Commands {
-		if resp.Is(name, Commands[i].Name) {
-			return &Commands[i]
+	if len(name) == 0 {
+		return nil
+	}
+	for _, command := range commandsByName[nameBucket(name)] {
+		if resp.Is(name, command.Name) {
+			return command
 		}
 	}
 	return nil
+}
+
+// commandsByName spares Lookup a walk along the table. A write is looked up five times on its way.
+var commandsByName [256][]*Command
+
+func init() {
+	for i := range Commands {
+		bucket := &commandsByName[nameBucket([]byte(Commands[i].Name))]
+		*bucket = append(*bucket, &Commands[i])
+	}
+}
+
+// nameBucket ignores the case of letters.
+func nameBucket(name []byte) uint8 {
+	const letter = 0x1f
+	return 7*(name[0]&letter) + 29*(name[len(name)-1]&letter) + uint8(len(name))
 }
 
 // UnknownCommand is Redis's error for a command that it does not have.

@@ -37,9 +37,27 @@ func NewFair[K comparable, T any](limit int, bell Bell) *Fair[K, T] {
 
 // Offer adds a value, unless its key has its share or the queue is closed.
 func (q *Fair[K, T]) Offer(key K, value T, size int) bool {
+	return q.OfferAll([]T{value}, func(T) (K, int) { return key, size }) == 1
+}
+
+// OfferAll offers values under one lock until one is refused, and returns how many it has added.
+func (q *Fair[K, T]) OfferAll(values []T, describe func(T) (key K, size int)) (count int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	free := 2*q.limit - q.Size()
+	total := q.Size()
+	for _, value := range values {
+		key, size := describe(value)
+		if !q.add(key, value, size, 2*q.limit-total) {
+			break
+		}
+		total += size
+		count++
+	}
+	q.size.Store(int64(total))
+	return count
+}
+
+func (q *Fair[K, T]) add(key K, value T, size, free int) bool {
 	if q.closed || free <= 0 {
 		return false
 	}
@@ -56,7 +74,6 @@ func (q *Fair[K, T]) Offer(key K, value T, size int) bool {
 	}
 	l.items = append(l.items, item[T]{value, size})
 	l.size += size
-	q.size.Add(int64(size))
 	return true
 }
 

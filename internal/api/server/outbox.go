@@ -1,0 +1,66 @@
+package server
+
+import (
+	"github.com/perchdb/perch/internal/data/kv"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/sequence"
+)
+
+// This file makes a pipeline of writes cheap. It runs under the connection's lock.
+
+// A Submission is the arguments of one Backend.Submit.
+type Submission struct {
+	Command []byte
+	Place   *sequence.Place
+	Done    machine.Done
+}
+
+// An outbox lets the writes of one packet go to the backend together.
+//
+// The backend's inbox and the count of memory are shared by all connections. To take their
+// cache lines from another core for each write would be a third of a connection's work.
+//
+// A write stays here only while the connection takes the next, which it has already parsed.
+type outbox struct {
+	submissions []Submission
+	isGathering bool
+	billed      int // of the connection's pendingBytes, to its share
+}
+
+// writeFollows reports whether the request after the next is a write that can be taken without waiting.
+func (b *batch) writeFollows() bool {
+	if b.taken+1 == len(b.requests) {
+		return false
+	}
+	r := &b.requests[b.taken+1]
+	return r.is(kv.Write) && !r.isForScripts()
+}
+
+func (c *conn) addToOutbox(s Submission) {
+	c.outbox.submissions = append(c.outbox.submissions, s)
+	if !c.outbox.isGathering {
+		c.handOver()
+	}
+}
+
+// handOver empties the outbox, and brings the count of memory up to date. It must come before any wait.
+func (c *conn) handOver() {
+	o := &c.outbox
+	if o.billed != c.pendingBytes {
+		c.share.buffered.add(c.pendingBytes - o.billed)
+		o.billed = c.pendingBytes
+	}
+	if len(o.submissions) > 0 {
+		c.server.options.SubmitAll(o.submissions)
+		clear(o.submissions)
+		o.submissions = o.submissions[:0]
+	}
+}
+
+func submitEachTo(backend Backend) func([]Submission) {
+	return func(all []Submission) {
+		for _, s := range all {
+			backend.Submit(s.Command, s.Place, s.Done)
+		}
+	}
+}
