@@ -63,6 +63,11 @@ func Merge(boots []machine.Boot) (latest int, merged machine.Boot, err error) {
 // new leader would that heard from this node alone. So it finds every chosen write that the
 // node held, and perhaps some whose clients never got an answer.
 func Replay(boot machine.Boot, m machine.Machine, save func(*machine.Save) error) error {
+	return replay(boot, m, func(i int) machine.Op { return m.Parse(boot.Entries[i].Command) }, save)
+}
+
+// replay asks opOf for the op of each entry that is to run.
+func replay(boot machine.Boot, m machine.Machine, opOf func(entry int) machine.Op, save func(*machine.Save) error) error {
 	state := newLedger(boot.Checkpoint)
 	var mutations []machine.Mutation
 	unsaved := 0
@@ -73,7 +78,7 @@ func Replay(boot machine.Boot, m machine.Machine, save func(*machine.Save) error
 		e := &boot.Entries[i]
 		s := slot{number: e.Slot}
 		if state.apply(e) && e.Command != nil {
-			s.op = m.Parse(e.Command)
+			s.op = opOf(i)
 		}
 		applier.Add(s.forApplier(e))
 		for applier.Backlog() > 0 {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -45,6 +46,7 @@ const (
 	openingSuffix  = ".opening"
 	statePrefix    = "state-"
 	imagePrefix    = "image-"
+	litterPrefix   = "litter-"
 )
 
 // A folder is a node's data folder:
@@ -63,6 +65,7 @@ const (
 //	data/log.mark   random bytes that begin each batch of the log since the last start
 //	data/state-N/   the state; any other N is a snapshot being staged, or litter
 //	data/image-N/   links to the files of a snapshot or a backup that is being sent
+//	data/litter-*/  what a start has found to be litter, until that is removed
 //	data/copy/      while KeepCopy is at work
 //	data/*.opening  while that database is being opened
 //	damaged/        a data/ that was set aside; later ones are damaged.2/ and so on
@@ -185,11 +188,22 @@ func (f folder) checkHasWAL(database string) error {
 	return err
 }
 
-func (f folder) removeStatesBut(generation uint64) error {
+// markLitter renames all images, and all states but one. To remove terabytes would hold up a start.
+func (f folder) markLitter(generation uint64) error {
 	names, err := f.fs.List(f.path())
 	for _, name := range names {
 		isDatabase := strings.HasPrefix(name, statePrefix) || strings.HasPrefix(name, imagePrefix)
 		if isDatabase && name != stateName(generation) {
+			err = errors.Join(err, f.fs.Rename(f.path(name), f.path(litterPrefix+rand.Text())))
+		}
+	}
+	return err
+}
+
+func (f folder) removeLitter() error {
+	names, err := f.fs.List(f.path())
+	for _, name := range names {
+		if strings.HasPrefix(name, litterPrefix) {
 			err = errors.Join(err, f.fs.RemoveAll(f.path(name)))
 		}
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"maps"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/perchdb/perch/internal/data/backup"
 	"github.com/perchdb/perch/internal/machine"
@@ -247,4 +249,23 @@ func TestASnapshotThatWouldFillTheDiskIsRefused(t *testing.T) {
 	if _, err := to.fetch(from.Store, &link{}); err == nil || !strings.Contains(err.Error(), "more room") {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestAStartDoesNotWaitForLitterToBeRemoved(t *testing.T) {
+	f, data := closedFolder(t)
+	for _, name := range []string{stateName(1), imagePrefix + "7"} {
+		must(t, errors.Join(f.fs.MkdirAll(f.path(name), 0o700), f.write(name+"/000001.sst", nil)))
+	}
+	started, noteStart := context.WithTimeout(t.Context(), time.Minute)
+	d := start(t, testOptions(errorfs.Wrap(f.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRemoveAll {
+			<-started.Done()
+		}
+		return nil
+	}))))
+	err := started.Err()
+	noteStart()
+	must(t, err)
+	eventually(t, "the litter to go", func() bool { return len(f.files(t, "", "-")) == 1 })
+	d.expectSaved(data)
 }

@@ -135,6 +135,7 @@ func Open(dir string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.background.Go(func() { s.must(s.folder.removeLitter()) })
 	s.background.Go(s.runChores)
 	s.background.Go(s.reclaim)
 	s.background.Go(s.sink)
@@ -219,7 +220,10 @@ func (s *Store) load() (*stateDB, error) {
 		return state, s.folder.diagnose(err)
 	}
 	s.staging.generation = state.generation
-	return state, s.folder.removeStatesBut(state.generation)
+	if err := s.folder.markLitter(state.generation); err != nil || s.Room() == machine.Ample {
+		return state, err
+	}
+	return state, s.folder.removeLitter() // The rest of the start may need the room.
 }
 
 // dropUnfounded undoes a founding that crashed before its checkpoint. No peer has heard

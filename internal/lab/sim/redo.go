@@ -19,7 +19,7 @@ func (s *store) checkRedo() {
 	}
 	state := kept.state()
 	var reached *wire.Checkpoint
-	err := replica.Redo(kept.checkpoint(), whole.checkpoint(), whole, w.newMachine(state), func(save *machine.Save) error {
+	err := replica.Redo(kept.checkpoint(), whole.checkpoint(), whole, w.newMachine(state), func([]machine.Op) {}, func(save *machine.Save) error {
 		state.Apply(save.Mutations)
 		reached = save.Checkpoint
 		return nil
