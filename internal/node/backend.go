@@ -83,7 +83,7 @@ func (l *loop) Operate(ctx context.Context, operation admin.Operation) error {
 // View implements admin.Node.
 func (n *node) View() admin.View {
 	return admin.View{
-		Cluster: n.opts.Cluster.Name, Region: n.self.Region, Replica: n.Status(),
+		Cluster: n.opts.Cluster.Name, Region: n.self.Region, Replica: n.Status(), Receiving: n.store.Receiving(),
 		Leased: n.gate.Leased(n.now()), Traffic: n.peers.Traffic(), Expires: n.certificateExpires(),
 		SetAside: n.store.SetAside(), StrayVoters: n.strayVoters(), LevelInUse: n.levelInUse(), Files: *n.settings.status.Load(),
 	}

@@ -87,8 +87,9 @@ type View struct {
 	Expires         time.Time // its certificate, if it has one
 	Traffic         map[wire.NodeID]transport.Traffic
 	SetAside        []store.SetAside
-	StrayVoters     []string   // see NodeStatus
-	LevelInUse      wire.Level // by its state machine
+	Receiving       *store.Progress // of a snapshot or a backup, or nil
+	StrayVoters     []string        // see NodeStatus
+	LevelInUse      wire.Level      // by its state machine
 	Files           Files
 }
 

@@ -159,6 +159,8 @@ type Peer struct {
 // waiting says why the node is not ready, or is empty if it is.
 func (v View) waiting() string {
 	switch {
+	case !v.Replica.Ready && v.Receiving != nil:
+		return fmt.Sprintf("it is receiving its data, and has %s", v.Receiving)
 	case !v.Replica.Ready:
 		return v.Replica.Waiting
 	case !v.Leased:
