@@ -234,7 +234,7 @@ func (p *parser) parse(command []byte) staged {
 	case form == formMemo && size > numberSize:
 		return memoOp{machine: m, command: command}
 	case form == formBarrier && size == 1:
-		return barrier{stream: &m.stream}
+		return barrier{machine: m}
 	case form == formTick && (size == tickSize || size == tickSize+usersSize):
 		return m.parseTick(command)
 	case form == formForget && size == numberSize:

@@ -103,8 +103,10 @@ func (s *Scan) Unbounded() bool { return !s.stepwise }
 func (s *Scan) Run(ctx context.Context, state machine.State, cursors *Cursors) []byte {
 	if s.counting {
 		var n int64
-		state.Scan(machine.Data, nil, nil, func(_, _ []byte) bool {
-			n++
+		state.Scan(machine.Data, nil, nil, func(key, _ []byte) bool {
+			if !bytes.HasPrefix(key, []byte(PagePrefix)) {
+				n++
+			}
 			return ctx.Err() == nil
 		})
 		return resp.AppendInt(nil, n)

@@ -244,13 +244,13 @@ func (t trim) Settle(changes []machine.Mutation) []machine.Mutation {
 // has an earlier slot, and it runs once all of those are settled.
 type barrier struct {
 	inert
-	stream *stream
+	machine *Machine
 }
 
 func (b barrier) Run(bool) []byte {
-	reply := resp.AppendArray(nil, 3)
-	for _, n := range []uint64{b.stream.first, b.stream.last, uint64(b.stream.slot)} {
-		reply = resp.AppendInt(reply, int64(n))
+	reply, s := resp.AppendArray(nil, 4), &b.machine.stream
+	for _, n := range []int64{int64(s.first), int64(s.last), int64(s.slot), b.machine.countKeys()} {
+		reply = resp.AppendInt(reply, n)
 	}
 	return reply
 }
@@ -260,11 +260,12 @@ func (b barrier) Run(bool) []byte {
 type Bounds struct {
 	First, Last uint64
 	Slot        wire.Slot
+	Keys        int64 // how many there were, or -1 if only a scan can tell
 }
 
 // ParseBounds reads a barrier's reply.
 func ParseBounds(reply []byte) (b Bounds, err error) {
-	if _, err := fmt.Sscanf(string(reply), "*3\n:%d\n:%d\n:%d\n", &b.First, &b.Last, &b.Slot); err != nil {
+	if _, err := fmt.Sscanf(string(reply), "*4\n:%d\n:%d\n:%d\n:%d\n", &b.First, &b.Last, &b.Slot, &b.Keys); err != nil {
 		return b, fmt.Errorf("ERR unreadable bounds of the stream: %w", err)
 	}
 	return b, nil

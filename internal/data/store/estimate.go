@@ -32,6 +32,17 @@ type estimate struct {
 	until time.Time
 }
 
+// CountInMemory returns how many keys have been put, if all of them are in memory.
+func (s *Store) CountInMemory() (keys int64, isKnown bool) {
+	v := s.view.Load()
+	warm := v.warm.Load()
+	keys = v.table.Count()
+	return keys, warm && !v.table.Evicted()
+}
+
+// StateBytes returns the room that the state takes on the disk. Any goroutine may call it.
+func (s *Store) StateBytes() int64 { return s.space.used.Load() }
+
 // EstimateKeys returns about how many saved keys of a space have a prefix, of which callers use only a few.
 // Its cost does not grow with their number. Any goroutine may call it, but for the protocol's loop.
 //

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -50,4 +51,46 @@ func TestManyKeysAreEstimatedWithoutReadingThem(t *testing.T) {
 		got, err := d.state().estimateKeys(bounds(machine.Data, nil, nil))
 		return err == nil && got == keys && reads.Load() == before
 	})
+}
+
+func TestKeysInMemoryAreCountedExactlyOrNotAtAll(t *testing.T) {
+	options := testOptions(vfs.NewMem())
+	options.Uncounted = "page"
+	d := start(t, options)
+	check := func() (isKnown bool) {
+		want := len(d.data)
+		if _, has := d.data["page:1"]; has {
+			want--
+		}
+		got, isKnown := d.CountInMemory()
+		if isKnown && got != int64(want) {
+			t.Fatalf("after slot %d it counts %d keys of %d", d.slot, got, want)
+		}
+		return isKnown
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for round := range 4 {
+		for i := range 2000 {
+			value := [][]byte{nil, {}, randomValue(100), randomValue(random.IntN(6 << 10))}[random.IntN(4)]
+			d.put(keyOf(random.IntN(500)), value)
+			if check(); i%50 == 0 {
+				d.put("page:1", value)
+				d.save()
+			}
+		}
+		eventually(t, "a count", check)
+		if round == 1 {
+			d.clear()
+			check()
+		}
+		d.save()
+		d = d.restart()
+		check()
+	}
+	d.fill(6000, 4<<10)
+	eventually(t, "an eviction", func() bool { return !d.AllInMemory() && !d.Warming() })
+	d.fill(6000, 10)
+	if check() {
+		t.Error("it counts keys that are not in memory")
+	}
 }

@@ -37,6 +37,9 @@ type Options struct {
 	// behind. The default is 1 GiB.
 	LogRetention int64
 
+	// Uncounted, if set, begins the keys that CountInMemory leaves out.
+	Uncounted string
+
 	// Fatal is called, from any goroutine and perhaps more than once, when the
 	// disk fails or proves damaged. It must end the process. If it returns, the
 	// store panics, because it has no right answer to give.

@@ -50,6 +50,7 @@ func (s *Store) show(state *stateDB, empty bool) error {
 	if err != nil {
 		return err
 	}
+	t.LeaveUncounted(s.options.Uncounted)
 	v := &view{table: t, state: state}
 	v.warm.Store(empty)
 	if old := s.view.Swap(v); old != nil {

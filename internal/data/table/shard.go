@@ -12,6 +12,7 @@ type shard struct {
 	index
 	slabs       []slab // by class; nil until the first write
 	entries     int    // records that are not pieces
+	gains       int    // how often a put has given a key a value, less how often one has taken that away
 	serial      uint64 // of the next piece
 	hand        hand
 	probation   probation
@@ -117,6 +118,7 @@ func (s *shard) store(f fingerprint, d *draft) error {
 		return err
 	}
 	s.entries++
+	s.gains += valuesIn(d.flags)
 	return nil
 }
 
@@ -140,6 +142,7 @@ func (s *shard) replace(c cursor, d *draft) error {
 	at := c.slot().address()
 	old := s.record(at)
 	oldPieces, _ := old.value()
+	gain := valuesIn(d.flags) - valuesIn(old.header())
 	d.flags |= old.header() & flagReferenced
 	if slab, oldSlab := s.slabFor(d.header()), s.slabFor(old.header()); slab == oldSlab {
 		d.writeTo(old)
@@ -152,6 +155,7 @@ func (s *shard) replace(c cursor, d *draft) error {
 		c.point(to)
 		s.vacate(oldSlab, at)
 	}
+	s.gains += gain
 	if oldPieces.count > 2*d.pieces.count { // more work than the write itself
 		s.orphans.add(s, oldPieces)
 	} else {

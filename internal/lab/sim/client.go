@@ -91,7 +91,7 @@ func (n *Node) ReadStream() {
 			return
 		}
 		var first, last int
-		if _, err := fmt.Sscanf(string(reply), "*3\n:%d\n:%d\n", &first, &last); err != nil || last < acknowledged {
+		if _, err := fmt.Sscanf(string(reply), "*4\n:%d\n:%d\n", &first, &last); err != nil || last < acknowledged {
 			w.Failf("wrong answer: after %d writes, %s bounds the stream by %q", acknowledged, n, reply)
 		}
 		w.probes["stream read"]++

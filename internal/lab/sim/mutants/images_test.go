@@ -36,6 +36,12 @@ func init() {
 		{"image/sweep_rewrites_old_values", "store.TestKeysDeletedDuringAnAuditGiveBackRoomAfterIt", unitTest, []patch{
 			{"store.Store.sweepOnce", `hasOldValues(files[i])`, `false`},
 		}},
+		{"count/ends_with_an_eviction", "store.TestKeysInMemoryAreCountedExactlyOrNotAtAll", unitTest, []patch{
+			{"store.Store.CountInMemory", `warm && !v.table.Evicted()`, `warm || v.table.Evicted()`},
+		}},
+		{"count/an_overwrite_adds_no_key", "store.TestKeysInMemoryAreCountedExactlyOrNotAtAll", unitTest, []patch{
+			{"table.shard.replace", ` - valuesIn(old.header())`, ``},
+		}},
 		{"image/old_word_of_a_trim", "sim.TestAnOldWordOfATrimmedLogCostsNoSecondSnapshot", noProgress, []patch{
 			{"replica.Replica.onTrimmed", `slot <= r.log.Received()`, `false`},
 		}},

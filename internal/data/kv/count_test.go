@@ -1,0 +1,42 @@
+package kv
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/perchdb/perch/internal/data/kv/kvtest"
+)
+
+type countedState struct {
+	*kvtest.State
+	isKnown bool
+}
+
+func (s countedState) CountInMemory() (int64, bool) { return 7, s.isKnown }
+
+func TestDBSIZEWalksOnlyAModestStateThatIsNotInMemory(t *testing.T) {
+	for _, c := range []struct {
+		command  string
+		inMemory bool
+		size     int64
+		want     string
+	}{
+		{"DBSIZE", true, 1 << 40, ":7\r\n"},
+		{"DBSIZE", false, 1 << 30, ""},
+		{"DBSIZE", false, 1 << 40, "-" + errTooManyToCount.Error() + "\r\n"},
+		{"SCAN 0", true, 1 << 40, ""},
+	} {
+		var args [][]byte
+		for word := range strings.FieldsSeq(c.command) {
+			args = append(args, []byte(word))
+		}
+		scan, err := ParseScan(args)
+		if err != nil {
+			t.Fatal(err)
+		}
+		bounds, err := ParseBounds(barrier{machine: NewMachine(countedState{kvtest.NewState(), c.inMemory})}.Run(true))
+		if got := scan.Shortcut(bounds, c.size); err != nil || string(got) != c.want {
+			t.Errorf("%+v: got %q, %v", c, got, err)
+		}
+	}
+}
