@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -33,21 +34,18 @@ func TestR7MarksEndWhenASnapshotPassesThem(t *testing.T) {
 func TestAFlushThatComesTooLateStopsNoNode(t *testing.T) {
 	scenario(t, even(3, 0, lenient), func(w *World) {
 		leader, others := w.cast()
-		replay := w.record(sentBy(is[*wire.Submit], others[0]))
-		deliver := withhold(leader, is[*wire.Submit])
+		var late []wire.Write
+		stop := alter(leader, func(s *wire.Submit) {
+			late = append(late, s.Writes...)
+			s.Writes = nil
+		})
 		others[0].Send("FLUSHALL")
 		w.Run(5 * ms)
 		others[0].restart()
-		deliver()
-		hasJoin := carries(func(e wire.Entry) bool { return e.Join != nil })
-		withhold(others[1], func(m *wire.Message) bool {
-			if hasJoin(m.Body) { // It is ordered, and not yet chosen.
-				replay()
-			}
-			return false
-		})
+		stop()
 		w.Await("the origin is back", 5*time.Second, others[0].Serving)
-		leader.set("k", "v")
+		alter(leader, func(s *wire.Submit) { s.Writes = slices.Concat(s.Writes, late) }) // as if passed on after a handover
+		others[1].set("k", "v")
 		others[1].poll("k", 200*ms)
 	})
 }
