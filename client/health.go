@@ -25,7 +25,8 @@ const (
 	askAfter         = time.Second
 )
 
-var ping, info = newCommand("PING"), newCommand("INFO")
+// The other sections of INFO are too costly to ask for so often.
+var ping, info = newCommand("PING"), newCommand("INFO").AddString("perch")
 
 // health is what a connection believes about its node.
 //

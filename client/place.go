@@ -97,6 +97,8 @@ func firstKeyOf(name []byte) (index int, isCounted bool) {
 		return 0, false
 	case "EVAL", "EVALSHA", "EVAL_RO", "EVALSHA_RO":
 		return 3, true
+	case "MEMORY":
+		return 2, false
 	}
 	return 1, false
 }

@@ -97,6 +97,6 @@ func (n *node) Usage() admin.Usage {
 	return admin.Usage{
 		Server: n.server.Stats(), Store: n.store.Stats(), Rounds: n.rounds.Load(),
 		Saves: n.disk.batches.Load(), SaveTime: time.Duration(n.disk.busy.Load()), SaveBacklog: n.disk.backlog.Load(),
-		DroppedLogLines: n.opts.DroppedLogLines(),
+		DroppedLogLines: n.opts.DroppedLogLines(), Commands: n.server.Usage,
 	}
 }

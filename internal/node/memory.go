@@ -29,6 +29,7 @@ const usualGrowth, leastGrowth = 400, 50
 
 // memory is how many bytes each part of a node may take.
 type memory struct {
+	bound int64 // on the whole process
 	store int64
 	heap  heapBlock // empty if the heap is small
 	limit int64     // on Go's memory: see leaveHeadroom
@@ -49,6 +50,7 @@ func shareMemory(total int64) memory {
 	if total == 0 {
 		total = machineMemory() / 4 * 3
 	}
+	bound := total
 	heap := total/10 + min(total/3, 1<<30)
 	total -= min(total/4, 256<<20) // the executable, compactions, and what allocators waste
 	returnLargeBlocks()
@@ -64,6 +66,7 @@ func shareMemory(total int64) memory {
 	}
 	const perBuilder = 128 << 20 // several times the largest reply
 	return memory{
+		bound: bound,
 		store: total - heap, heap: block, limit: limit, buffers: min(heap/4, 256<<20), tokens: heap / 2,
 		backlog: min(heap/4, 128<<20), log: int(min(heap/16, 64<<20)), flight: int(min(heap/64, 16<<20)),
 		heapSize: heap, builders: int(max(heap/perBuilder, 1)),

@@ -52,12 +52,13 @@ func TestLeaderNeedsAMajorityOfVoters(t *testing.T) {
 
 type fakeNode struct {
 	view   View
+	usage  Usage
 	result error
 	Node   // the rest is not called
 }
 
 func (n fakeNode) View() View                               { return n.view }
-func (n fakeNode) Usage() Usage                             { return Usage{} }
+func (n fakeNode) Usage() Usage                             { return n.usage }
 func (n fakeNode) Operate(context.Context, Operation) error { return n.result }
 
 func TestEndpoints(t *testing.T) {

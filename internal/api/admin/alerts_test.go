@@ -1,14 +1,18 @@
 package admin
 
 import (
+	"encoding/json"
+	"fmt"
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/diagnosis"
 	"github.com/perchdb/perch/internal/lab/tool"
 	"github.com/perchdb/perch/internal/peer/transport"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -23,19 +27,24 @@ func readFile(t *testing.T, path string) string {
 	return string(text)
 }
 
-// A rule over a metric that has been renamed would be silent for ever.
-func TestAlertsUseRealMetricsAndAreExplained(t *testing.T) {
+// A query over a metric that has been renamed would be silent for ever.
+func checkMetricsExist(t *testing.T, queries string) {
 	node := fakeNode{view: View{Replica: &replica.Status{Peers: []replica.PeerStatus{{Node: "b"}}}, Expires: time.Now()}}
 	node.view.Traffic = map[wire.NodeID]transport.Traffic{"b": {UDP: true}}
 	node.view.Files.Digests = map[string]string{"users": "0"}
+	node.usage.Commands = func() diagnosis.Usage { return diagnosis.Usage{{User: "game", Command: "GET"}: {}} }
 	scraped := httptest.NewRecorder()
 	metricsHandler(node).ServeHTTP(scraped, httptest.NewRequest("GET", "/metrics", nil))
-	rules, guide := readFile(t, "../../../deploy/alerts.yml"), readFile(t, "../../../docs/operations.md")
-	for _, metric := range regexp.MustCompile(`perch_\w+`).FindAllString(rules, -1) {
+	for _, metric := range regexp.MustCompile(`(perch|process)_\w+`).FindAllString(queries, -1) {
 		if !regexp.MustCompile(`(?m)^` + metric + `[ {]`).Match(scraped.Body.Bytes()) {
 			t.Errorf("there is no metric %s", metric)
 		}
 	}
+}
+
+func TestAlertsUseRealMetricsAndAreExplained(t *testing.T) {
+	rules, guide := readFile(t, "../../../deploy/alerts.yml"), readFile(t, "../../../docs/operations.md")
+	checkMetricsExist(t, rules)
 	for _, alert := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(rules, -1) {
 		if !strings.Contains(guide, "`"+alert[1]+"`") {
 			t.Errorf("the operator's guide does not explain %s", alert[1])
@@ -46,6 +55,30 @@ func TestAlertsUseRealMetricsAndAreExplained(t *testing.T) {
 func TestAlertsFire(t *testing.T) {
 	tool.Need(t, "promtool")
 	if out, err := exec.Command("promtool", "test", "rules", "../../../deploy/alerts_test.yml").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+}
+
+func TestTheDashboardsQueriesAreValid(t *testing.T) {
+	text := readFile(t, "../../../deploy/dashboard.json")
+	checkMetricsExist(t, text)
+	var dashboard struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	if err := json.Unmarshal([]byte(text), &dashboard); err != nil || len(dashboard.Panels) == 0 {
+		t.Fatal("it has no panels:", err)
+	}
+	rules := "groups:\n- name: panels\n  rules:\n"
+	for i, panel := range dashboard.Panels {
+		for j, target := range panel.Targets {
+			rules += fmt.Sprintf("  - {record: panel_%d_%d, expr: %q}\n", i, j, strings.ReplaceAll(target.Expr, "$__rate_interval", "1m"))
+		}
+	}
+	path := filepath.Join(t.TempDir(), "rules.yml")
+	if err := os.WriteFile(path, []byte(rules), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if out, err := exec.Command(tool.Need(t, "promtool"), "check", "rules", path).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 }

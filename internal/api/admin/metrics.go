@@ -3,11 +3,13 @@ package admin
 import (
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/perchdb/perch/internal/api/diagnosis"
 	"github.com/perchdb/perch/internal/api/server"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/roster"
@@ -111,6 +113,22 @@ func (s scrape) usage(u Usage) {
 	}
 	s.histogram("read_seconds", "How long this node took over each key read. One answered at once counts as zero.", c.ReadTimes)
 	s.histogram("write_seconds", "How long this node took over each acknowledged write.", c.WriteTimes)
+	var commands diagnosis.Usage
+	if u.Commands != nil {
+		commands = u.Commands()
+	}
+	for name, totals := range commands.ByCommand() {
+		s.totals("command", strings.ToLower(name), totals)
+	}
+	for name, totals := range commands.ByUser() {
+		s.totals("user", name, totals)
+	}
+	for i, totals := range c.Waits {
+		cause := []string{"cause", diagnosis.Cause(i).String()}
+		s.counter("read_waits_total", "Read commands that waited, by what they waited for longest.", totals.Calls, cause...)
+		s.add(prometheus.CounterValue, "read_wait_seconds_total", "How long they took.", totals.Time.Seconds(), cause...)
+	}
+	s.counter("slow_commands_total", "Commands that were over the threshold of SLOWLOG.", c.SlowCommands)
 	s.gauge("clients", "Open client connections.", float64(c.Connections))
 	s.counter("clients_rejected_total", "Client connections over the limit.", c.Rejected)
 	s.counter("failed_logins_total", "Wrong passwords at the client port.", c.FailedLogins)
@@ -127,6 +145,13 @@ func (s scrape) usage(u Usage) {
 	s.gauge("table_keys", "Keys in memory.", float64(u.Store.Entries))
 	s.gauge("table_bytes", "The memory that they take.", float64(u.Store.TableBytes))
 	s.gauge("table_complete", "Whether all data is in memory, so that no read goes to the disk.", bit(u.Store.Complete))
+}
+
+// totals has one label. Both together would make a series for each command of each user.
+func (s scrape) totals(label, value string, t diagnosis.Totals) {
+	s.counter(label+"_calls_total", "Commands, by "+label+".", t.Calls, label, value)
+	s.counter(label+"_errors_total", "Those that were answered with an error.", t.Errors, label, value)
+	s.add(prometheus.CounterValue, label+"_seconds_total", "How long they took. A read answered at once counts as zero.", t.Time.Seconds(), label, value)
 }
 
 func (s scrape) gauge(name, help string, value float64, label ...string) {

@@ -27,6 +27,7 @@ import (
 	"net/http/pprof"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/diagnosis"
 	"github.com/perchdb/perch/internal/api/server"
 	"github.com/perchdb/perch/internal/data/backup"
 	"github.com/perchdb/perch/internal/data/kv"
@@ -103,6 +104,8 @@ type Usage struct {
 	SaveBacklog int64         // bytes
 
 	DroppedLogLines uint64
+
+	Commands func() diagnosis.Usage // too costly for each pulse
 }
 
 // NewServer returns a node's admin server, ready for a listener.

@@ -36,7 +36,10 @@ var routesOfKinds = [...]route{
 
 // localCommands covers the commands that a node has outside that table.
 var localCommands = [...][]string{
-	keyless:     {"PING", "ECHO", "TIME", "LASTTICK", "LOGID", "SELECT", "INFO", "ROLE", "READONLY", "READWRITE", "COMMAND", "SUBLEASE", "CONFIG"},
+	keyless: {
+		"PING", "ECHO", "TIME", "LASTTICK", "LOGID", "SELECT", "INFO", "ROLE", "READONLY", "READWRITE", "COMMAND", "SUBLEASE", "CONFIG",
+		"SLOWLOG", "LATENCY",
+	},
 	transaction: {"MULTI", "EXEC", "DISCARD", "UNWATCH"},
 	ownCommand:  {"QUIT", "RESET", "AUTH", "HELLO", "CLIENT", "SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE", "UNSUBSCRIBE", "PUNSUBSCRIBE", "SUNSUBSCRIBE"},
 }

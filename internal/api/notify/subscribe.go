@@ -174,3 +174,6 @@ func Confine(args [][]byte) (reply []byte, _ error) {
 	const text = "ERR Can't execute '%.128s': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context"
 	return nil, fmt.Errorf(text, strings.ToLower(name))
 }
+
+// Subscribes reports whether the session has a subscription.
+func (s *Session) Subscribes() bool { return s.interests().Subscribed() }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/diagnosis"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/policy/sample"
@@ -89,6 +90,8 @@ type conn struct {
 	mail     mailbox
 	finisher sync.WaitGroup
 	counters counters
+	tallies  diagnosis.Tallies
+	streak   streak
 	badge    badge
 }
 
@@ -189,6 +192,7 @@ func (c *conn) arrived(bytes int) {
 	c.input.end += bytes
 	c.input.received += bytes
 	c.lag.received += bytes
+	c.counters.received.Add(uint64(bytes))
 }
 
 // isStranger reports whether the client has yet to log in.
@@ -199,6 +203,7 @@ func (c *conn) isStranger() bool { return c.user == nil && c.server.options.User
 func (c *conn) begin() {
 	c.order.ForgetTime()
 	c.yield()
+	c.noteActive()
 }
 
 // next returns the first request that is yet to be taken, or nil.
@@ -224,6 +229,10 @@ func (c *conn) take(r *request) (taken bool) {
 		c.screen(r)
 		c.noteScreened(r)
 	}
+	if !c.streak.goesOn(r, c.user) {
+		c.beginStreak(r)
+	}
+	r.tally = c.streak.tally
 	if r.borrows {
 		c.noteBorrower(r)
 	}
@@ -255,6 +264,10 @@ func (c *conn) take(r *request) (taken bool) {
 	if c.pending > 0 && !c.batch.writeFollows() {
 		c.handOver()
 	}
+	c.streak.calls++
+	if r.err != nil {
+		r.tally.Errors.Add(1)
+	}
 	c.batch.taken++
 	return true
 }
@@ -266,6 +279,7 @@ func (c *conn) postponeOrRefuse(r *request) {
 		c.outbox.isGathering = false
 		return
 	}
+	r.tally.Errors.Add(1)
 	if c.beginReply(r); r.is(kv.Write) {
 		c.counters.writesRefused.Add(1)
 		c.fail(errNoRoomToWrite)
@@ -325,10 +339,12 @@ func (c *conn) answer(r *request) bool {
 		r.local.run(c, r.args)
 	case r.command.Kind == kv.Write && c.shedsTaggedWrite():
 		c.counters.writesRefused.Add(1)
+		r.tally.Errors.Add(1)
 		c.fail(errFull)
-	case r.command.Kind != kv.Read || !c.readLocally(r, &c.reader):
+	case r.command.Kind != kv.Read || !c.readSmall(r):
 		c.out = c.out[:start]
-		return r.command.Kind == kv.Read && r.verdict == gate.Answered && !c.hurried && c.readLarge(r)
+		isLarge := r.command.Kind == kv.Read && r.verdict == gate.Answered && !c.hurried
+		return isLarge && c.timeLargeRead(r)
 	}
 	c.endReply()
 	return true
@@ -367,6 +383,7 @@ func (c *conn) now() wire.Time { return c.order.Now() }
 
 func (c *conn) flush() {
 	c.handOver()
+	c.streak.publish()
 	c.order.ForgetTime()
 	switch {
 	case len(c.out) > 2*flushSize && !c.dead: // such as the echo of a large command
@@ -384,6 +401,7 @@ func (c *conn) write() {
 		return
 	}
 	c.written += len(c.out)
+	c.counters.sent.Add(uint64(len(c.out)))
 	if _, err := c.socket.Write(c.out); err != nil {
 		c.failWrite()
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/diagnosis"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/machine"
 )
@@ -58,6 +59,7 @@ func (c *conn) fetch(p *pending) {
 // resume is for the finisher, when a read's keys have been fetched.
 func (c *conn) resume(p *pending) {
 	p.Unready = false
+	p.trail.await(diagnosis.Turn, c.now().Mono)
 	switch {
 	case !p.tagged:
 		c.fetching -= len(p.keys)

@@ -23,6 +23,7 @@ type Client struct {
 
 func (c *conn) setName(name string) {
 	c.name = name
+	c.badge.name.set(name)
 	c.region.Store(nil)
 	c.mustWatch = false
 	for part := range strings.SplitSeq(name, ",") {

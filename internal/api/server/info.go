@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/diagnosis"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -22,15 +23,17 @@ type infoField struct {
 }
 
 func info(c *conn, args [][]byte) {
+	v := c.viewer()
+	wants := func(section string) bool { return isWanted(section, args[1:]) }
+	var holdings *Holdings
+	mayAsk := v.monitors && c.server.options.Holdings != nil // They are sums over every user's keys.
+	if mayAsk && (wants("Memory") || wants("Keyspace")) {
+		holdings = new(c.server.options.Holdings()) // before the turn, since it may read the disk
+		c.order.ForgetTime()
+	}
 	defer c.takeTurn(c.server.inquiries).End() // it visits every connection, and delays new ones meanwhile
 	var text []byte
-	for _, section := range c.server.infoSections(c.port) {
-		wanted := func(arg []byte) bool {
-			return resp.Is(arg, strings.ToUpper(section.name)) || resp.Is(arg, "ALL") || resp.Is(arg, "DEFAULT") || resp.Is(arg, "EVERYTHING")
-		}
-		if len(args) > 1 && !slices.ContainsFunc(args[1:], wanted) {
-			continue
-		}
+	for _, section := range c.server.infoSections(c.port, v, holdings, wants) {
 		if len(text) > 0 {
 			text = append(text, "\r\n"...)
 		}
@@ -42,9 +45,28 @@ func info(c *conn, args [][]byte) {
 	c.out = c.version.AppendText(c.out, text)
 }
 
-func (s *Server) infoSections(port Port) []infoSection {
+// isWanted leaves the counts of commands out unless they are asked for, as Redis does.
+func isWanted(section string, names [][]byte) bool {
+	isUsual := section != "Commandstats"
+	if len(names) == 0 {
+		return isUsual
+	}
+	upper := strings.ToUpper(section)
+	return slices.ContainsFunc(names, func(name []byte) bool {
+		if resp.Is(name, "DEFAULT") {
+			return isUsual
+		}
+		return resp.Is(name, upper) || resp.Is(name, "ALL") || resp.Is(name, "EVERYTHING")
+	})
+}
+
+func (s *Server) infoSections(port Port, v viewer, holdings *Holdings, isWanted func(section string) bool) []infoSection {
 	now, stats := s.options.Backend.Now(), s.Stats()
-	return []infoSection{
+	var usage diagnosis.Usage
+	if v.monitors && isWanted("Stats") || isWanted("Commandstats") {
+		usage = s.Usage()
+	}
+	sections := []infoSection{
 		{"Server", []infoField{
 			{"redis_version", resp.RedisVersion},
 			{"redis_mode", port.mode()},
@@ -56,12 +78,19 @@ func (s *Server) infoSections(port Port) []infoSection {
 			{"maxclients", s.options.MaxConnections},
 			{"rejected_connections", stats.Rejected},
 		}},
+		{"Memory", memoryFields(holdings)},
 		{"Persistence", []infoField{{"loading", 0}}},
+		{"Stats", statsFields(stats, usage, v)},
 		{"Replication", s.replicationFields(port)},
+		{"CPU", cpuFields()},
+		{"Commandstats", commandFields(usage, v)},
+		{"Keyspace", keyspaceFields(holdings)},
+		{"Waits", waitFields(stats)},
 		{"Notifications", s.notifyFields()},
 		{"Lending", s.lendingFields()},
 		{"Perch", s.perchFields(now, stats)},
 	}
+	return slices.DeleteFunc(sections, func(section infoSection) bool { return !isWanted(section.name) })
 }
 
 func (s *Server) perchFields(now wire.Time, stats Stats) []infoField {

@@ -26,6 +26,8 @@ type Latencies struct {
 	Sum    time.Duration
 }
 
+// A histogram counts all the keys of a read in one step. Prometheus's own takes a step for each, which
+// costs six times as much once two cores share it. See journal/diagnosis.md.
 type histogram struct {
 	counts [len(LatencyBounds) + 1]atomic.Uint64
 	sum    atomic.Int64

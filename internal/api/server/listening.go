@@ -30,6 +30,7 @@ func listenCommands() (commands []localCommand) {
 	for _, verb := range notify.Verbs {
 		commands = append(commands, localCommand{verb.Name, verb.Arity(), func(c *conn, args [][]byte) {
 			c.failOn(c.listening.session.Run(&verb, args[1:]))
+			c.badge.subscribes.Store(c.listening.session.Subscribes())
 		}})
 	}
 	return commands
@@ -164,6 +165,7 @@ func (l *listening) land(p *pending) {
 func (l *listening) reset() {
 	if l != nil {
 		l.session.UnsubscribeAll()
+		l.conn.badge.subscribes.Store(false)
 	}
 }
 
@@ -268,8 +270,12 @@ func (s source) Close() {
 	s.conn.server.vigil.leave()
 }
 
-// resolveConfigSet makes a write out of CONFIG SET, since the one setting that it can change is the whole cluster's.
+// resolveConfigSet makes a write out of CONFIG SET, since the setting for events is the whole cluster's. The slow log is each node's own.
 func (r *request) resolveConfigSet() error {
+	if setsSlowLog(r.args) {
+		r.local = &setSlowLog
+		return nil
+	}
 	if len(r.args) < 4 {
 		return kv.WrongArity("config|set")
 	}

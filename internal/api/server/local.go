@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/diagnosis"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/sublease"
@@ -41,6 +42,8 @@ func init() {
 		{"LOGID", 1, logID},
 		{"SELECT", 2, selectDB},
 		{"INFO", -1, info},
+		slowLogCommand,
+		latencyCommand,
 		{"ROLE", 1, tellRole},
 		{"READONLY", 1, replyOK}, // some clients say these two to any replica
 		{"READWRITE", 1, replyOK},
@@ -51,6 +54,9 @@ func init() {
 			{"STRICT", 2, clientStrict},
 			{"EDGE", 7, clientEdge},
 			{"SETINFO", 4, clientSetInfo},
+			{"INFO", 2, clientInfo},
+			{"LIST", -2, inTurn(clientList)},
+			{"KILL", -3, inTurn(clientKill)},
 		})},
 		{"CONFIG", -2, subcommands([]localCommand{
 			{"GET", -3, inTurn(configGet)},
@@ -166,6 +172,11 @@ func clientSetName(c *conn, args [][]byte) {
 }
 
 func clientSetInfo(c *conn, args [][]byte) {
+	if resp.Is(args[2], "LIB-NAME") {
+		c.badge.library.set(string(args[3]))
+	} else if resp.Is(args[2], "LIB-VER") {
+		c.badge.libraryVersion.set(string(args[3]))
+	}
 	c.noteLibrary(args)
 	replyOK(c, args)
 }
@@ -179,7 +190,7 @@ func clientGetName(c *conn, _ [][]byte) {
 }
 
 // configGet knows the settings that tools ask about, with the values that
-// describe Perch best. Only one can be changed: see resolveConfigSet.
+// describe Perch best. For those that can be changed, see resolveConfigSet.
 func configGet(c *conn, args [][]byte) {
 	settings := [][2]string{
 		{"appendfsync", "always"},
@@ -189,6 +200,9 @@ func configGet(c *conn, args [][]byte) {
 		{"maxmemory-policy", "noeviction"},
 		{kv.EventsSetting, ""},
 		{"save", ""},
+		{slowSetting, fmt.Sprint(c.server.slowLog.ReadThreshold.Load())},
+		{slowWritesSetting, fmt.Sprint(c.server.slowLog.LogThreshold.Load())},
+		{"slowlog-max-len", fmt.Sprint(diagnosis.SlowLogLength)},
 	}
 	settings = slices.DeleteFunc(settings, func(setting [2]string) bool {
 		return !slices.ContainsFunc(args[2:], func(pattern []byte) bool {

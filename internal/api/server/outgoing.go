@@ -53,6 +53,7 @@ type parcel struct {
 
 // pack waits for room for a reply that was asked for at the given time, and copies it.
 func (o *outgoing) pack(c *conn, reply []byte, asked time.Time) *parcel {
+	c.counters.sent.Add(uint64(len(reply)))
 	count := (len(reply) + chunkSize - 1) / chunkSize
 	p := &parcel{socket: c.socket, share: c.share, bytes: count * chunkSize, chunks: make(net.Buffers, 0, count)}
 	o.enter(p, asked.Add(roomPatience))

@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"errors"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -249,3 +250,5 @@ func TestTaggedCommandsAreRefusedNotLeftUnreadWhenMemoryIsSpent(t *testing.T) {
 	n.carryOut(n.nextCall())
 	c.expect("[5 :1]")
 }
+
+func (*instantSocket) RemoteAddr() net.Addr { return &net.TCPAddr{} }

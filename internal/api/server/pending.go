@@ -71,7 +71,8 @@ type pending struct {
 	inFull  bool      // see retryOutgrown
 	refusal error     // why it must not be started, if known on arrival
 
-	flight *notify.Flight // nil unless its keys are tracked
+	flight   *notify.Flight // nil unless its keys are tracked
+	ownTrail trail
 
 	wanted context.Context // for a query or a scan; it ends when that is to give up
 
@@ -89,6 +90,7 @@ type pending struct {
 // postpone copies a request, and starts it or puts it in the queue.
 func (c *conn) postpone(r *request) {
 	p := c.keep(r)
+	p.beginTrail(r)
 	c.pending, c.pendingBytes = c.pending+1, c.pendingBytes+p.size
 	if c.mail.open() {
 		c.finisher.Go(c.finish)
@@ -201,6 +203,7 @@ func (p *pending) copyArgs(args [][]byte) {
 }
 
 func (c *conn) discard(p *pending) {
+	c.endTrail(p)
 	if !p.tagged {
 		c.lull.Answer()
 	}
@@ -211,6 +214,7 @@ func (c *conn) discard(p *pending) {
 
 // launch hands a command over, and returns at once. It comes back by done.
 func (c *conn) launch(p *pending) {
+	p.trail.await(c.causeOf(p), c.now().Mono)
 	o := &c.server.options
 	switch {
 	case p.err != nil:

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/perchdb/perch/internal/api/diagnosis"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/protocol/gate"
@@ -51,6 +52,9 @@ type request struct {
 	user   *access.User // whose rights its scripts have
 	writer uint64       // see cutNoLoop
 	locals *localSteps  // of an EXEC, if it has any
+
+	tally *diagnosis.Tally
+	trail *trail // nil unless it is pending
 
 	borrows bool             // it is a LEND or a SUBLEASE
 	account *lending.Account // of its user, if it may borrow

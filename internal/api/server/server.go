@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/perchdb/perch/internal/api/diagnosis"
 	"github.com/perchdb/perch/internal/api/notify"
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/feed"
@@ -84,6 +85,9 @@ type Options struct {
 	// Overflows, if set, reports whether it has outgrown the memory.
 	Overflows func() bool
 
+	// Holdings, if set, is for INFO.
+	Holdings func() Holdings
+
 	// Users is nil if nobody has to log in.
 	Users *access.Users
 
@@ -149,10 +153,11 @@ type Server struct {
 	strangers *lobby.Lobby
 	anonymous *share
 
-	mu     sync.Mutex
-	conns  map[*conn]struct{}
-	closed Stats // the counts of connections that have ended
-	lastID int64
+	mu          sync.Mutex
+	conns       map[*conn]struct{}
+	closed      Stats // the counts of connections that have ended
+	closedUsage diagnosis.Usage
+	lastID      int64
 
 	shares            map[string]*share // of the users who have logged in
 	commonPlaces      int               // their connections, beyond the places that are kept for each
@@ -175,7 +180,9 @@ type Server struct {
 
 	readTimes, writeTimes histogram // of the commands that waited
 
-	edges edgeReports
+	edges   edgeReports
+	waits   waits
+	slowLog *diagnosis.SlowLog
 }
 
 // New returns a server that is not yet serving.
@@ -201,6 +208,8 @@ func New(o Options) *Server {
 	}
 	s := &Server{options: o, started: o.Backend.Now(), conns: map[*conn]struct{}{}, buffered: &budget{limit: cmp.Or(o.MaxBuffered, 256<<20)}}
 	s.scans = newScanTurns(1)
+	s.slowLog = diagnosis.NewSlowLog()
+	s.closedUsage = diagnosis.Usage{}
 	s.scanSlices = newScanSlices()
 	s.inquiries = fair.NewTurns(1)
 	s.strangers = lobby.New(cmp.Or(o.MaxStrangers, o.MaxConnections/4))
@@ -301,6 +310,7 @@ func (s *Server) retire(c *conn) {
 	delete(s.conns, c)
 	c.leavePlace()
 	c.counters.addTo(&s.closed)
+	c.tallies.AddTo(s.closedUsage)
 }
 
 // Shutdown stops taking connections, lets each finish its pipeline, sends

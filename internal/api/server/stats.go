@@ -1,8 +1,12 @@
 package server
 
 import (
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/perchdb/perch/internal/api/diagnosis"
 )
 
 // Stats counts what a server has done since it started.
@@ -20,7 +24,15 @@ type Stats struct {
 
 	FailedLogins uint64
 
-	Connections int    // open now
+	Waits [diagnosis.Causes]diagnosis.Totals // of the read commands that waited
+
+	SlowCommands uint64
+	Misses       uint64 // read commands whose reply was null
+
+	BytesReceived, BytesSent uint64
+
+	Connections int // open now
+	Accepted    uint64
 	Rejected    uint64 // connections over the limit
 	Buffered    int64  // bytes, now
 
@@ -34,6 +46,11 @@ func (s *Server) Stats() Stats {
 	defer s.mu.Unlock()
 	stats := s.closed
 	stats.Edges = edges
+	stats.Accepted = uint64(s.lastID)
+	stats.SlowCommands = s.slowLog.Count()
+	for cause := range s.waits {
+		stats.Waits[cause] = diagnosis.Totals{Calls: s.waits[cause].reads.Load(), Time: time.Duration(s.waits[cause].time.Load())}
+	}
 	for c := range s.conns {
 		c.counters.addTo(&stats)
 	}
@@ -43,11 +60,23 @@ func (s *Server) Stats() Stats {
 	return stats
 }
 
+// Usage adds up the connections' commands. It costs several times as much as Stats.
+func (s *Server) Usage() diagnosis.Usage {
+	s.mu.Lock()
+	usage, conns := maps.Clone(s.closedUsage), slices.Collect(maps.Keys(s.conns))
+	s.mu.Unlock()
+	for _, c := range conns {
+		c.tallies.AddTo(usage)
+	}
+	return usage
+}
+
 // counters belong to one connection, so that reads share no cache line.
 type counters struct {
 	local, held, forwarded, refused      atomic.Uint64
 	writes, writesRefused, writesUnknown atomic.Uint64
 	failedLogins                         atomic.Uint64
+	misses, received, sent               atomic.Uint64
 }
 
 func (c *counters) addTo(s *Stats) {
@@ -56,6 +85,9 @@ func (c *counters) addTo(s *Stats) {
 	s.ReadsForwarded += c.forwarded.Load()
 	s.ReadsRefused += c.refused.Load()
 	s.FailedLogins += c.failedLogins.Load()
+	s.Misses += c.misses.Load()
+	s.BytesReceived += c.received.Load()
+	s.BytesSent += c.sent.Load()
 	s.Writes += c.writes.Load()
 	s.WritesRefused += c.writesRefused.Load()
 	s.WritesUnknown += c.writesUnknown.Load()

@@ -1,16 +1,8 @@
 package server
 
 import (
-	"sync/atomic"
-
 	"github.com/perchdb/perch/internal/sys/access"
 )
-
-// A badge is what any goroutine may know of a connection without its lock, which a client that does not read can keep.
-type badge struct {
-	pass    atomic.Pointer[access.Pass] // of its last login
-	listens atomic.Bool
-}
 
 // followUser brings the connection's rights up to date. It reports false if its password or its user is gone.
 func (c *conn) followUser() (isLoggedIn bool) {

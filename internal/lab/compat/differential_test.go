@@ -281,6 +281,7 @@ func TestStreamRepliesAreRedis(t *testing.T) {
 func TestEveryCommandIsCompared(t *testing.T) {
 	// Redis 7.0 has no DELIFEQ, and XADD's ids are times there. Fences are Perch's own. TestMessagesArriveAsInValkey has PUBSUB.
 	others := []string{"DELIFEQ", "PUBSUB", "FENCE", "FENCEBY", "MSETFENCED", "XADD", "XLEN", "XRANGE", "XREAD"}
+	others = append(others, "MEMORY") // Each server has its own sizes.
 	for _, command := range kv.Commands {
 		if !slices.ContainsFunc(slices.Concat(shapes, loneShapes, flushShapes, scriptShapes, others), func(shape string) bool { return strings.Fields(shape)[0] == command.Name }) {
 			t.Errorf("add %s to the differential test", command.Name)

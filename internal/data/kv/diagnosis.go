@@ -1,0 +1,57 @@
+package kv
+
+import (
+	"fmt"
+	"math/bits"
+
+	"github.com/perchdb/perch/internal/machine"
+
+	"github.com/perchdb/perch/internal/api/resp"
+)
+
+// keyOverhead is about what the table in memory takes for a key, beyond its name and its record.
+const keyOverhead = 16
+
+// memoryUsage answers MEMORY USAGE key [SAMPLES count].
+func memoryUsage(c *call) error {
+	if !resp.Is(c.args[1], "USAGE") {
+		return fmt.Errorf("ERR unknown subcommand '%.128s' of MEMORY", c.args[1])
+	}
+	if options := c.args[3:]; len(options) > 0 {
+		if len(options) != 2 || !resp.Is(options[0], "SAMPLES") {
+			return ErrSyntax
+		}
+		if _, ok := resp.ParseInt(options[1]); !ok {
+			return errNotInteger
+		}
+	}
+	record := c.fetch(0)
+	if record == nil {
+		return c.replyNull()
+	}
+	return c.replyCount(keyOverhead + len(c.keys[0]) + len(record))
+}
+
+// CountKeys returns how many keys clients have, and how many of those expire. It needs a count of what is saved under a prefix.
+func CountKeys(count func(space machine.Space, prefix []byte) int64) (keys, expiring int64) {
+	return count(machine.Data, nil), count(machine.Records, []byte{recordDeadline})
+}
+
+// WordsSize returns the bytes that a command's words take in the log. They come last there, whatever forms are put before them.
+func WordsSize(args [][]byte) (size int) {
+	for _, arg := range args {
+		size += (bits.Len(uint(len(arg))|1)+6)/7 + len(arg)
+	}
+	return size
+}
+
+// LastWords returns the words of an encoded command, given their WordsSize.
+func LastWords(encoded []byte, size int) (args [][]byte) {
+	rest := encoded[max(len(encoded)-size, 0):]
+	for len(rest) > 0 {
+		var arg []byte
+		arg, rest, _ = cutField(rest)
+		args = append(args, arg)
+	}
+	return args
+}
