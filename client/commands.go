@@ -19,10 +19,14 @@ func (c *Client) Run(ctx context.Context, cmd *Command) (Reply, error) {
 	}
 	done := make(waiter, 1)
 	c.Send(ctx, cmd, done)
+	ended := ctx.Done()
+	if cmd.effect == pops {
+		ended = nil // It ends by itself, once no element can be lost.
+	}
 	select {
 	case o := <-done:
 		return o.reply, o.err
-	case <-ctx.Done():
+	case <-ended:
 		if cmd.effect == reads {
 			return Reply{}, ctx.Err()
 		}

@@ -95,8 +95,10 @@ func firstKeyOf(name []byte) (index int, isCounted bool) {
 	case "PING", "ECHO", "INFO", "SELECT", "COMMAND", "CONFIG", "SCRIPT", "PUBSUB", "PUBLISH", "SPUBLISH",
 		"SCAN", "KEYS", "FLUSHALL", "FLUSHDB", "XADD", "XRANGE", "XREAD", "XLEN", "FENCE", "FENCEBY", "MSETFENCED":
 		return 0, false
-	case "EVAL", "EVALSHA", "EVAL_RO", "EVALSHA_RO":
+	case "EVAL", "EVALSHA", "EVAL_RO", "EVALSHA_RO", "BLMPOP", "BZMPOP":
 		return 3, true
+	case "SINTERCARD", "ZINTER", "ZUNION", "ZDIFF", "ZINTERCARD", "LMPOP", "ZMPOP":
+		return 2, true
 	case "MEMORY":
 		return 2, false
 	}

@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"bytes"
 	"strconv"
 	"time"
 
@@ -18,10 +17,7 @@ func shortener(w *words) func(waited time.Duration) []byte {
 	if !ok || millis <= 0 {
 		return nil
 	}
-	var args [][]byte
-	for _, word := range w.args {
-		args = append(args, bytes.Clone(word))
-	}
+	args := cloneWords(w.args)
 	return func(waited time.Duration) []byte {
 		millis = max(millis-waited.Milliseconds(), 1) // Zero would wait for ever.
 		args[at] = strconv.AppendInt(nil, millis, 10)

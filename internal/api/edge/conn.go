@@ -69,6 +69,8 @@ type conn struct {
 
 	listening *listening // usually nil
 
+	blockedBy *request // an untagged pop that is not over
+
 	multi multi
 	session
 	order *sequence.Queue[*request] // of the untagged replies

@@ -111,6 +111,8 @@ func (c *conn) hasRoom() bool {
 	switch {
 	case c.order.WithholdsReply() && c.tagged == 0:
 		return true
+	case c.blockedBy != nil:
+		return len(c.in.unused()) == 0 // With nothing to take, it reads on, and so sees the client go.
 	case c.pending >= maxPending, c.pendingBytes >= maxPendingBytes:
 		return false
 	}

@@ -53,6 +53,8 @@ type request struct {
 	foresight *client.Foresight // nil unless its relay has asked the cache
 	isFetched bool
 
+	pop *blockedPop // nil unless it may take several attempts
+
 	reply  []byte
 	flight *notify.Flight // nil unless its keys are tracked
 }
@@ -81,6 +83,9 @@ func (c *conn) newRelayed(w *words, command relay.Command) *request {
 	}
 	command.Wire, command.Number = c.spell(make([]byte, 0, spelledSize(w, r.writes)), c.listening.marked(w), r.writes)
 	r.relayed = command
+	if command.Kind == relay.Write {
+		c.notePop(r, w)
+	}
 	r.charge(2 * len(command.Wire)) // There is a copy on its way.
 	return r
 }
@@ -204,6 +209,9 @@ func (r *request) Done(reply []byte, refused bool) {
 		r.held = bytes.Clone(reply)
 		return
 	}
+	if r.pop != nil && r.continuePop(reply) {
+		return
+	}
 	if r.isScan {
 		r.lane.noteCursor(reply)
 	}
@@ -258,6 +266,9 @@ func (r *request) Reply() {
 	r.reply = nil
 	r.charge(-r.size)
 	c.pending--
+	if c.blockedBy == r {
+		c.blockedBy = nil
+	}
 	if r.header == nil {
 		return
 	}

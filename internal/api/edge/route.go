@@ -31,6 +31,7 @@ var routesOfKinds = [...]route{
 	kv.Write:        write,
 	kv.StreamRead:   longRead,
 	kv.KeyspaceRead: longRead,
+	kv.Await:        longRead,
 	kv.Watch:        transaction,
 }
 

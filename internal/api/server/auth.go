@@ -136,7 +136,7 @@ func (c *conn) permit(command *kv.Command, args [][]byte) error {
 	}
 	right := access.Write
 	switch command.Kind {
-	case kv.Read, kv.Watch:
+	case kv.Read, kv.Watch, kv.Await:
 		right = access.Read
 	case kv.StreamRead:
 		right = access.Read

@@ -92,6 +92,8 @@ func TestEveryCommandKeepsToThePrefixes(t *testing.T) {
 			args[len(args)+keys.Last+1-keys.Step] = "secret" // only the last key is another's
 		} else if keys.First > 0 {
 			args[keys.Last] = "secret"
+		} else if numbered := numberedForms[command.Name]; numbered != "" {
+			args = strings.Fields(command.Name + " " + numbered)
 		}
 		if command.IsEval() {
 			args = []string{command.Name, "return", "2", "ent:1", "secret"}
@@ -126,6 +128,13 @@ func TestEveryCommandKeepsToThePrefixes(t *testing.T) {
 	n.manual.Store(false)
 	game.send("SET ent:1 sword; MGET ent:1 ban:1").expect("+OK", "[sword $-1]")
 	auditor.send("XLEN perch:log; GET ent:1").expect(":1", "sword")
+}
+
+// numberedForms are the arguments for commands that state their number of keys.
+var numberedForms = map[string]string{
+	"SINTERCARD": "2 ent:1 secret", "ZINTER": "2 ent:1 secret", "ZUNION": "2 ent:1 secret", "ZDIFF": "2 ent:1 secret", "ZINTERCARD": "2 ent:1 secret",
+	"LMPOP": "2 ent:1 secret LEFT", "BLMPOP": "1 2 ent:1 secret LEFT", "ZMPOP": "2 ent:1 secret MIN", "BZMPOP": "1 2 ent:1 secret MIN",
+	"ZINTERSTORE": "ent:1 2 ent:1 secret", "ZUNIONSTORE": "ent:1 1 secret", "ZDIFFSTORE": "secret 1 ent:1",
 }
 
 func TestTokensAreTheirUsersOwn(t *testing.T) {

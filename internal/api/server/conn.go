@@ -70,6 +70,7 @@ type conn struct {
 	dead    bool // no more replies are sent
 	backlog
 	outbox    outbox
+	blockedBy *pending // an untagged pop that is not over
 	watcher   watcher
 	mustWatch bool // its name has the part onlyWatched
 
@@ -221,7 +222,10 @@ func (c *conn) next() *request {
 
 // take answers the next request or makes it pending. Only a guest can fail to.
 func (c *conn) take(r *request) (taken bool) {
-	c.ending = r.last
+	if c.blockedBy != nil && !c.awaitPop() {
+		return false
+	}
+	c.ending = c.ending || r.last
 	if r.err == nil && r.command != nil {
 		r.err = c.server.options.Machine.CheckLevel(r.command)
 	}

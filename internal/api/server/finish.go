@@ -49,6 +49,9 @@ func (c *conn) accept(p *pending) {
 	if c.retryOutgrown(p) {
 		return
 	}
+	if p.pop != nil && c.continuePop(p) {
+		return
+	}
 	if p.watches != nil {
 		c.noteWatchOutcome(p)
 	}
@@ -83,21 +86,23 @@ func (c *conn) sendReply(p *pending) {
 			c.build(func(*builder) { c.out, more = p.query.Page(c.out, c.version, c.slicedState()) })
 		}
 	case p.locals != nil && p.reply[0] == '*':
-		p.locals.replyAmong(c, p.reply)
+		p.locals.replyAmong(c, p.reply, p.shapes)
+	case p.shapes != nil && p.command.IsTransaction() && p.reply[0] == '*':
+		new(localSteps).replyAmong(c, p.reply, p.shapes)
 	case string(p.reply) == "_\r\n" && p.command.IsTransaction():
 		c.out = c.version.AppendNullArray(c.out)
 	default:
-		c.appendReply(p.reply)
+		c.appendReply(p.reply, p.shapes.At(0))
 	}
 	c.endReply()
 }
 
 // appendReply takes a reply of the machine, which is in RESP3.
-func (c *conn) appendReply(reply []byte) {
+func (c *conn) appendReply(reply []byte, shape kv.Shape) {
 	if len(reply) > ownRoom {
-		c.build(func(*builder) { c.out = c.version.AppendReply(c.out, reply) })
+		c.build(func(*builder) { c.out = shape.Append(c.out, c.version, reply) })
 	} else {
-		c.out = c.version.AppendReply(c.out, reply)
+		c.out = shape.Append(c.out, c.version, reply)
 	}
 }
 

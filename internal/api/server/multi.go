@@ -172,7 +172,7 @@ func (c *conn) exec(r *request) error {
 		r.status = noReplies
 	default:
 		r.command = nil
-		r.local = &localCommand{name: "EXEC", run: func(c *conn, _ [][]byte) { locals.replyAmong(c, []byte(noReplies)) }}
+		r.local = &localCommand{name: "EXEC", run: func(c *conn, _ [][]byte) { locals.replyAmong(c, []byte(noReplies), nil) }}
 	}
 	return nil
 }

@@ -39,7 +39,7 @@ func (l *localSteps) add(after int, r *request) error {
 var queuedUnwatch = localCommand{"UNWATCH", 1, replyOK}
 
 // replyAmong sends the array with which a transaction's other steps have replied, and runs the local ones in their places.
-func (l *localSteps) replyAmong(c *conn, array []byte) {
+func (l *localSteps) replyAmong(c *conn, array []byte, shapes kv.Shapes) {
 	header, replies, _ := bytes.Cut(array, []byte("\r\n"))
 	others, _ := resp.ParseInt(header[1:])
 	c.out = resp.AppendArray(c.out, int(others)+len(l.steps))
@@ -55,7 +55,7 @@ func (l *localSteps) replyAmong(c *conn, array []byte) {
 		}
 		var reply []byte
 		reply, replies = resp.CutReply(replies)
-		c.appendReply(reply)
+		c.appendReply(reply, shapes.At(sent))
 		c.endReply()
 	}
 }

@@ -65,11 +65,13 @@ type pending struct {
 	owner   kv.Owner // as of its arrival
 	size    int
 	arrived time.Duration
-	encoded []byte    // for the backend
-	query   *kv.Query // for a StreamRead
-	scan    *kv.Scan  // for a KeyspaceRead
-	inFull  bool      // see retryOutgrown
-	refusal error     // why it must not be started, if known on arrival
+	encoded []byte      // for the backend
+	query   *kv.Query   // for a StreamRead
+	scan    *kv.Scan    // for a KeyspaceRead
+	shapes  kv.Shapes   // of its reply
+	pop     *blockedPop // nil unless it may take several attempts
+	inFull  bool        // see retryOutgrown
+	refusal error       // why it must not be started, if known on arrival
 
 	flight   *notify.Flight // nil unless its keys are tracked
 	ownTrail trail
@@ -142,10 +144,12 @@ func (c *conn) keep(r *request) *pending {
 		c.encode(p, r)
 	}
 	switch {
+	case p.is(kv.Write):
+		c.keepPop(p, r)
 	case p.is(kv.StreamRead):
 		p.query, p.err = kv.ParseQuery(r.args)
 		p.size += goroutineSize
-	case p.is(kv.KeyspaceRead) && p.command.IsPubSub():
+	case p.is(kv.KeyspaceRead) && p.command.IsPubSub(), p.is(kv.Await):
 		p.copyArgs(r.args)
 		p.user = c.user
 		p.size += goroutineSize
@@ -174,6 +178,7 @@ func (c *conn) encode(p *pending, r *request) {
 			p.refusal = err
 		}
 	}
+	p.shapes = p.command.Shapes(r.args)
 	p.encoded, p.err = kv.Encode(r.all, tie, date)
 	if p.once && p.is(kv.Write) {
 		p.encoded = c.claimOnce(p.encoded, p.isFinal())
@@ -209,6 +214,9 @@ func (c *conn) discard(p *pending) {
 	}
 	c.pending, c.pendingBytes = c.pending-1, c.pendingBytes-p.size
 	c.mail.sent(p.reply)
+	if c.blockedBy == p {
+		c.blockedBy = nil
+	}
 	c.listening.land(p)
 }
 
@@ -229,6 +237,8 @@ func (c *conn) launch(p *pending) {
 		c.launchBarrierRead(p, p.scanKeys)
 	case p.is(kv.KeyspaceRead):
 		c.launchBarrierRead(p, p.askPubSub)
+	case p.is(kv.Await):
+		c.launchBarrierRead(p, p.awaitKeys)
 	case p.Between():
 		c.submit(p, p.encoded)
 	case p.is(kv.Read) && p.verdict == gate.Held:

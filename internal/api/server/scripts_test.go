@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/sys/fair"
 )
 
@@ -92,7 +93,7 @@ func TestATransactionTakesTheConnectionsOwnCommands(t *testing.T) {
 		}
 		return c
 	}
-	queued("PING; INCR a; ECHO x; SELECT 1; MGET a a; UNWATCH", 6).expect("[+PONG :1 x -ERR DB index is out of range [1 1] +OK]")
+	queued("PING; INCR a; ECHO x; SELECT 1; MGET a a; UNWATCH", 6).expect("[+PONG :1 x -" + kv.ErrNoSuchDB.Error() + " [1 1] +OK]")
 	queued("GET a; PING", 2).expect("[1 +PONG]")
 	queued("PING; CLIENT SETNAME me", 2).expect("[+PONG +OK]")
 	c.send("WATCH a; INCR a").expect("+OK", ":2")

@@ -27,7 +27,7 @@ import (
 func TestConnectionCommands(t *testing.T) {
 	c := startNode(t, Options{}).dial()
 	c.send("ping; PING x; ECHO y; SELECT 0; SELECT 1; CLIENT GETNAME; CLIENT SETNAME me; CLIENT getname; CLIENT ID x; CLIENT NOPE").
-		expect("+PONG", "x", "y", "+OK", "-ERR DB index is out of range", "$-1", "+OK", "me",
+		expect("+PONG", "x", "y", "+OK", "-"+kv.ErrNoSuchDB.Error(), "$-1", "+OK", "me",
 			"-ERR wrong number of arguments for 'client|id' command", "-ERR unknown subcommand...")
 	c.send("CONFIG GET appendo*; COMMAND INFO mset nope; TAGGED; TAGGED 1; TAGGED 2 TAGGED 3 PING; ONCE t; NOPE").
 		expect("[appendonly yes]", "[[mset :-3 [+write] :1 :-1 :2 [] [] [] []] $-1]", "-ERR wrong number...",

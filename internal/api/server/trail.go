@@ -133,6 +133,8 @@ func (p *pending) beginTrail(r *request) {
 		p.trail.present = diagnosis.Disk
 	}
 	switch {
+	case p.pop != nil, p.is(kv.Await):
+		p.trail.blocks = true
 	case p.is(kv.Write):
 		p.trail.wordsSize = kv.WordsSize(r.args)
 	case p.query != nil, p.scan != nil:

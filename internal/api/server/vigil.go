@@ -117,6 +117,7 @@ func (s *Server) notifyFields() []infoField {
 		{"perch_subscriptions", s.hub.Subscriptions()},
 		{"perch_listeners_dropped", dropped},
 		{"tracking_total_keys", s.hub.TrackedKeys()},
+		{"blocked_clients", s.options.Machine.Waiters().Len()},
 	}
 }
 

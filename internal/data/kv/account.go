@@ -101,6 +101,14 @@ func (c *call) afford(work int) bool {
 	return !c.overdrawn()
 }
 
+// attempt is afford for work that may be many times any allowance. What is never tried is not charged.
+func (c *call) attempt(work int) bool {
+	if !c.isOfEarlierRelease() {
+		work = min(work, max(c.allowance-c.spent(), 0)+1)
+	}
+	return c.afford(work)
+}
+
 func (c *call) overdraft() error {
 	isLoggedRead := c.op != nil && c.op.command.Kind == Read
 	switch {

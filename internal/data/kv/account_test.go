@@ -74,14 +74,40 @@ func hostileRecords() map[string][]byte {
 	for key, v := range values {
 		records[key] = v.record(new(spare))
 	}
+	n := newNode(nil)
+	n.send("ZADD small-zset" + numbered(" 1 #", 0, 300))
+	n.send("RPUSH small-list" + strings.Repeat(" 1", 2000))
+	n.send("SADD large-set" + numbered(" #", 0, 5000))
+	n.send("ZADD large-zset" + numbered(" 1 #", 0, 5000))
+	n.send("HSET large-hash 1 " + long + numbered(" # v", 2, 5000))
+	n.send("RPUSH large-list " + long + strings.Repeat(" 1", 5000))
+	n.state.Scan(machine.Data, nil, nil, func(key, record []byte) bool {
+		records[string(key)] = record
+		return true
+	})
 	return records
+}
+
+// keysFor leaves out keys on which a command would only repeat a WRONGTYPE, or take one summary for another.
+func keysFor(command *Command, keys []string) []string {
+	_, onCollections := reaches[command.Name]
+	name := typeNames[command.collectionType()]
+	if onCollections && isOrdered(command.collectionType()) && command.Name != "COPY" {
+		return []string{"small-" + name, "large-" + name, "text", "absent"}
+	}
+	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+		return key == "small-list" || key == "small-zset" || strings.HasPrefix(key, "large-") && key != "large-"+name
+	})
 }
 
 // hostileCommands tries a row of the table with every key and many arguments. It knows
 // nothing of the command but its row.
 func hostileCommands(command *Command, keys []string) (commands [][][]byte) {
 	random := rand.New(rand.NewPCG(1, 1))
-	word := func(text string) func(int) []byte { return func(int) []byte { return []byte(text) } }
+	word := func(text string) func(int) []byte {
+		shared := []byte(text)
+		return func(int) []byte { return shared }
+	}
 	fillers := []func(i int) []byte{
 		word("1"), word("\xff"), word("1e-300"), word("1048000"),
 		func(int) []byte { return fmt.Append(nil, "samesame", random.Uint32()) },
@@ -99,19 +125,24 @@ func hostileCommands(command *Command, keys []string) (commands [][][]byte) {
 	if command.Name == "XADD" {
 		keys = []string{StreamKey}
 	}
+	filled := make([][][]byte, len(fillers))
+	for f, filler := range fillers {
+		for i := range slices.Max(counts) - 2 {
+			filled[f] = append(filled[f], filler(2+i))
+		}
+	}
 	for _, key := range keys {
 		for _, count := range counts {
-			for f, filler := range fillers {
+			for f := range fillers {
 				if count > 100 && f != 0 && f != 4 {
 					continue
 				}
 				args := [][]byte{[]byte(command.Name), []byte(key)}[:min(count, 2)]
-				for i := len(args); i < count; i++ {
-					args = append(args, filler(i))
-				}
+				args = slices.Concat(args, filled[f][:count-len(args)])
 				if count > 2 && command.Keys.Last != 1 && f < 3 { // the other keys: the same, a large one, or absent
+					other := []byte([]string{key, "other-set", "absent"}[f])
 					for i := 2; i < count; i++ {
-						args[i] = []byte([]string{key, "other-set", "absent"}[f])
+						args[i] = other
 					}
 				}
 				commands = append(commands, args)
@@ -211,6 +242,7 @@ func TestNoCommandEscapesTheAccount(t *testing.T) {
 	state := &tally{records: hostileRecords(), filter: new(keyFilter)}
 	state.filter.add(gate.Hash([]byte("text")))
 	keys := append(slices.Sorted(maps.Keys(state.records)), "absent")
+	keys = slices.DeleteFunc(keys, func(key string) bool { return IsPageKey([]byte(key)) })
 	var bills []bill
 	try := func(args [][]byte) (b bill) {
 		b, legal := audit(state, args, maxWork) // with nothing to spare
@@ -226,7 +258,7 @@ func TestNoCommandEscapesTheAccount(t *testing.T) {
 			continue // it is served away from the loop
 		}
 		var costliest bill // of the short ones
-		for j, args := range hostileCommands(command, keys) {
+		for j, args := range hostileCommands(command, keysFor(command, keys)) {
 			if testing.Short() && j%7 != 0 {
 				continue
 			}

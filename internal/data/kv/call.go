@@ -51,6 +51,7 @@ type call struct {
 	scratch []byte
 	starts  []uint32 // for an index of a collection
 
+	paging paging
 	scriptRoom
 }
 
@@ -60,7 +61,7 @@ func (c *call) run(dst []byte, command *Command) []byte {
 	c.out = dst
 	c.start = len(dst)
 	c.cramped = false
-	if err := command.run(c); err != nil {
+	if err := c.step(command); err != nil {
 		c.fail(c.start, err)
 	}
 	if c.work = c.spent(); c.work > c.allowance {
@@ -94,12 +95,20 @@ func (c *call) now() int64 {
 	return c.clock().Wall.Milliseconds()
 }
 
+// isOfEarlierRelease reports whether the command was logged before disk format 6, and must have the result that it had then.
+func (c *call) isOfEarlierRelease() bool { return c.op != nil && !c.op.keepsResult }
+
+// roomLeft returns the size of value at which the call is cramped.
+func (c *call) roomLeft() int {
+	if c.room > 0 {
+		return max(c.room-c.handled, 1)
+	}
+	return math.MaxInt
+}
+
 // fetch returns the record of the i-th key, or nil. It is valid until the next fetch.
 func (c *call) fetch(i int) []byte {
-	limit := math.MaxInt
-	if c.room > 0 {
-		limit = max(c.room-c.handled, 1)
-	}
+	limit := c.roomLeft()
 	record := c.lookUp(i, limit)
 	c.handled += len(record)
 	if len(record) == limit {
@@ -119,7 +128,7 @@ func (c *call) lookUp(i, limit int) []byte {
 	return record
 }
 
-// read is the one place where a command reads the state.
+// read returns the start of the i-th key's record, with the call's own changes.
 func (c *call) read(i, limit int) []byte {
 	key := c.keys[i]
 	if c.staged != nil {
@@ -132,21 +141,24 @@ func (c *call) read(i, limit int) []byte {
 			return header
 		}
 	}
-	var record []byte
-	found, known := false, true
-	if c.memory != nil {
-		record, found, known = c.memory.GetFromMemory(c.scratch[:0], key, c.hashes[i], limit)
-	} else {
-		record, found = c.state.Get(c.scratch[:0], key, c.hashes[i], limit)
-	}
-	if !known {
-		c.cramped = true
-	}
+	record, found := c.get(c.scratch[:0], key, c.hashes[i], limit)
 	if !found {
 		return nil
 	}
 	c.scratch = record
 	return record
+}
+
+// get is the one place where a command reads the state.
+func (c *call) get(dst, key []byte, hash uint64, limit int) (record []byte, found bool) {
+	if c.memory == nil {
+		return c.state.Get(dst, key, hash, limit)
+	}
+	record, found, known := c.memory.GetFromMemory(dst, key, hash, limit)
+	if !known {
+		c.cramped = true
+	}
+	return record, found
 }
 
 // head returns the type and the deadline of the i-th key, without its payload.
@@ -182,6 +194,9 @@ func (c *call) loadAs(i int, kind byte) (value, error) {
 func (c *call) store(i int, old, v value) {
 	if v.exists() && !old.exists() {
 		c.raise(i, eventNew)
+	}
+	if old.isLarge() {
+		c.suspect(i, v)
 	}
 	c.storeQuietly(i, old, v)
 }

@@ -7,33 +7,74 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/data/notice"
+	"github.com/perchdb/perch/internal/data/tree"
 )
 
-// A collection is a hash or a set. It is one record, whose payload is its items in
-// order of name, each part after its length.
+// A collection is a hash, a set, a sorted set or a list, as one step of a call sees it.
 //
-// So a read of any of its items is a read of one key, with no more to validate than a
-// GET, and nothing but the key has to be marked, released or expired. In return each
-// command takes time in proportion to the whole, which MaxValueSize bounds.
+// A small one is one record. Its payload is its items, each part after its length: in order of name for a
+// hash or a set, and of rank for the others. A large one has its items in pages: see large.go.
 //
-// Commands work on the payload as it is. A slice of its items would be twelve times the
-// size of a set of short members. Each walk over the items is a method of call, and charges.
+// Commands work on a small hash or set as it is, at the prices of the releases that had nothing else, and
+// whose records may be of up to MaxValueSize. Each walk over its items is a method of call, and charges.
+// Every other collection is used through its trees. The payload of a small one is the root of its Order.
 type collection struct {
-	key     int // its index in the call
-	kind    byte
-	old     value
-	payload []byte // no name is there twice
+	key      int // its index in the call
+	kind     byte
+	old      value
+	deadline int64 // that it is to be saved with
+
+	payload []byte  // no name is there twice
+	trees   *forest // in place of the payload
 }
 
-// An item is a field of a hash, or a member of a set, which has no value.
+// An item is a field of a hash with its value, a member of a sorted set with its score, or else only a name.
 type item struct{ name, value []byte }
 
-// collection loads the i-th key. It is valid until the next load.
+// collection loads the i-th key. A small hash or set is valid until the next load.
 func (c *call) collection(i int, kind byte) (collection, error) {
-	old, err := c.loadAs(i, kind)
-	return collection{i, kind, old, old.payload}, err
+	old := c.load(i)
+	s := collection{key: i, kind: kind, old: old, deadline: old.deadline}
+	switch {
+	case old.kind == kind|flagLarge:
+		s.trees = c.openForest(kind, old.summary().generation)
+	case old.kind != kind && old.exists():
+		return collection{key: i, kind: kind}, errWrongType
+	case isOrdered(kind):
+		c.fillOrder(&s, old.payload)
+	default:
+		s.payload = old.payload
+	}
+	return s, nil
+}
+
+// keptCollection loads one that outlives later loads.
+func (c *call) keptCollection(i int, kind byte) (collection, error) {
+	s, err := c.collection(i, kind)
+	c.scratch = nil
+	return s, err
+}
+
+func (s collection) isEmpty() bool {
+	if s.trees != nil {
+		return s.ranked().Len() == 0
+	}
+	return len(s.payload) == 0
+}
+
+// each visits all items, until visit returns false.
+func (c *call) each(s collection, visit func(item) bool) {
+	if s.trees != nil {
+		s.walk(span{0, c.count(s)}, front, visit)
+		return
+	}
+	for rest, more := s.payload, true; len(rest) > 0 && more; {
+		var it item
+		it, rest = cutItem(rest, s.kind)
+		c.work += workPerItemCounted
+		more = visit(it)
+	}
 }
 
 func cutItem(payload []byte, kind byte) (it item, rest []byte) {
@@ -44,15 +85,7 @@ func cutItem(payload []byte, kind byte) (it item, rest []byte) {
 	return it, rest
 }
 
-// cutPart is cutField, and quicker for a short part.
-func cutPart(b []byte) (part, rest []byte) {
-	if len(b) > 0 && b[0] < 0x80 && int(b[0]) < len(b) {
-		end := 1 + int(b[0])
-		return b[1:end:end], b[end:]
-	}
-	part, rest, _ = cutField(b)
-	return part, rest
-}
+func cutPart(b []byte) (part, rest []byte) { return tree.CutPart(b) }
 
 // skipBefore returns the items from the first whose name is not below the given one.
 func (c *call) skipBefore(payload []byte, kind byte, name []byte) []byte {
@@ -72,6 +105,9 @@ func (c *call) skipBefore(payload []byte, kind byte, name []byte) []byte {
 
 // count returns the number of items.
 func (c *call) count(s collection) (n int) {
+	if s.trees != nil {
+		return s.ranked().Len()
+	}
 	for rest := s.payload; len(rest) > 0; n++ {
 		_, rest = cutItem(rest, s.kind)
 	}
@@ -81,6 +117,11 @@ func (c *call) count(s collection) (n int) {
 
 // find looks for one item.
 func (c *call) find(s collection, name []byte) (value []byte, found bool) {
+	if f := s.trees; f != nil && f.Names.Len() > 0 {
+		return f.Names.Find(f.keyOfName(name))
+	} else if f != nil {
+		return findUnindexed(s, name)
+	}
 	rest := c.skipBefore(s.payload, s.kind, name)
 	if it, _ := cutItem(rest, s.kind); len(rest) > 0 && bytes.Equal(it.name, name) {
 		return it.value, true
@@ -88,13 +129,21 @@ func (c *call) find(s collection, name []byte) (value []byte, found bool) {
 	return nil, false
 }
 
-// replyFound looks for each of the items that the command names, and replies with an array.
-func (c *call) replyFound(s collection, reply func(value []byte, found bool) error) error {
+// indexItems notes in starts where each item of a payload begins.
+func (c *call) indexItems(s collection) {
 	c.starts = slices.Grow(c.starts[:0], c.count(s))
 	for rest := s.payload; len(rest) > 0; _, rest = cutItem(rest, s.kind) {
 		c.starts = append(c.starts, uint32(len(s.payload)-len(rest)))
 	}
 	c.work += workPerItemCounted * len(c.starts)
+}
+
+// replyFound looks for each of the items that the command names, and replies with an array.
+func (c *call) replyFound(s collection, reply func(value []byte, found bool) error) error {
+	if s.trees != nil {
+		return c.replyEach(len(c.args)-2, func(i int) error { return reply(c.find(s, c.args[2+i])) })
+	}
+	c.indexItems(s)
 	return c.replyEach(len(c.args)-2, func(i int) error {
 		c.work += workPerComparison * bits.Len(uint(len(c.starts)))
 		at, found := slices.BinarySearchFunc(c.starts, c.args[2+i], func(start uint32, name []byte) int {
@@ -119,7 +168,7 @@ func (c *call) collect(kind byte, words [][]byte) collection {
 	for _, word := range words {
 		size += 3 + len(word)
 	}
-	if !c.afford(sortWork(len(words)/width, size)) {
+	if !c.attempt(sortWork(len(words)/width, size)) {
 		return s
 	}
 	// Most comparisons need only the first bytes of a name, which saves a cache miss.
@@ -202,18 +251,40 @@ func (c *call) merge(s *collection, other collection, rule mergeRule) (shared in
 	return shared
 }
 
-// put adds or replaces items, and returns how many names are new.
-func (c *call) put(s *collection, items collection) (added int) {
+// put adds members to a set, or fields and their values in turn to a hash. It returns how many names are new.
+func (c *call) put(s *collection, words [][]byte) (added int) {
+	f := s.trees
+	if f == nil {
+		return c.putAll(s, c.collect(s.kind, words))
+	}
+	before := f.Names.Len()
+	for len(words) > 0 && !f.Broken() {
+		it := item{name: words[0]}
+		if words = words[1:]; s.kind == typeHash {
+			it.value, words = words[0], words[1:]
+		}
+		c.work += len(it.name) + len(it.value)
+		f.Names.Put(f.keyOfName(it.name), it.value)
+	}
+	return f.Names.Len() - before
+}
+
+// putAll is put for two small collections.
+func (c *call) putAll(s *collection, items collection) (added int) {
 	return c.count(items) - c.merge(s, items, union)
 }
 
-// save stores a collection that has changed. An empty one is an absent key.
-func (c *call) save(s collection) error {
-	if len(s.payload) == 0 {
-		c.remove(s.key, s.old)
-		return nil
+// take removes names from a hash or a set, and returns how many were there.
+func (c *call) take(s *collection, names [][]byte) (removed int) {
+	f := s.trees
+	if f == nil {
+		return c.merge(s, c.collect(typeSet, names), difference)
 	}
-	return c.update(s.key, s.old, s.kind, s.payload)
+	before := f.Names.Len()
+	for i := 0; i < len(names) && !f.Broken(); i++ {
+		f.Names.Delete(f.keyOfName(names[i]))
+	}
+	return before - f.Names.Len()
 }
 
 func onHash(run func(*call, collection) error) func(*call) error { return on(typeHash, run) }
@@ -246,7 +317,7 @@ func hasItem(c *call, _ []byte, found bool) error { return c.replyBool(found) }
 func countItems(c *call, s collection) error      { return c.replyCount(c.count(s)) }
 
 func removeItems(c *call, s collection) error {
-	removed := c.merge(&s, c.collect(typeSet, c.args[2:]), difference)
+	removed := c.take(&s, c.args[2:])
 	if s.kind == typeHash {
 		return c.saveCounted(s, removed, eventHdel)
 	}
@@ -261,72 +332,4 @@ func (c *call) saveCounted(s collection, changed int, event *notice.Event) error
 		}
 	}
 	return c.replyCount(changed)
-}
-
-// replyItems appends each item's name and, in a hash, its value.
-func (c *call) replyItems(s collection) error {
-	for rest := s.payload; len(rest) > 0 && !c.overdrawn(); {
-		var it item
-		it, rest = cutItem(rest, s.kind)
-		c.beginElement()
-		c.out = resp.AppendBulk(c.out, it.name)
-		if s.kind == typeHash {
-			c.out = resp.AppendBulk(c.out, it.value)
-		}
-	}
-	return nil
-}
-
-// scanItems gives the whole collection in one step, as Redis does for a small one.
-func scanItems(kind byte) func(*call) error {
-	return func(c *call) error {
-		if _, err := parseCursor(c.args[2]); err != nil {
-			return err
-		}
-		s, err := c.collection(0, kind)
-		if err != nil {
-			return err
-		}
-		options, err := parseScanOptions(c.args[3:], false)
-		if err != nil && s.old.exists() {
-			return err
-		}
-		elements := c.keepMatches(&s, options.pattern)
-		if err := c.withinLimits(); err != nil {
-			return err
-		}
-		if kind == typeHash {
-			elements *= 2
-		}
-		c.out = resp.AppendArray(resp.AppendBulk(resp.AppendArray(c.out, 2), "0"), elements)
-		return c.replyItems(s)
-	}
-}
-
-// keepMatches drops the items whose names do not match, and returns how many are left. It
-// stops matching at the call's limits.
-func (c *call) keepMatches(s *collection, pattern glob) (count int) {
-	budget := (c.allowance - c.spent()) / workPerPatternByte
-	if c.allowance == unmetered {
-		budget = legacyLimit - c.handled
-	}
-	left := budget
-	kept := s.payload[:0] // in the call's own buffer, unless the transaction has staged it
-	if c.staged != nil {
-		kept = make([]byte, 0, len(s.payload))
-	}
-	for rest := s.payload; len(rest) > 0; {
-		it, after := cutItem(rest, s.kind)
-		if pattern.matches(it.name, &left) {
-			kept = append(kept, rest[:len(rest)-len(after)]...)
-			count++
-		}
-		rest = after
-	}
-	c.work += len(s.payload) + workPerPatternByte*(budget-left)
-	if c.allowance == unmetered {
-		c.handled += budget - left
-	}
-	s.payload = kept
-	return count
 }

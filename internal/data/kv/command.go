@@ -46,6 +46,9 @@ const (
 
 	// Watch commands go through the log, but change no key: see watchTable.
 	Watch
+
+	// Await commands wait at their node, and no answer rests on theirs: see package blocking.
+	Await
 )
 
 // A Command is a row of the command table.
@@ -80,6 +83,7 @@ var (
 	keyPairs      = KeySpec{1, -1, 2}
 	fencedPairs   = KeySpec{3, -1, 2}
 	keyBeforeLast = KeySpec{-2, -2, 1}
+	allButLast    = KeySpec{1, -2, 1}
 
 	everything = KeySpec{}          // it names no key, and concerns all
 	noKeys     = KeySpec{-1, -1, 0} // it names no key, and concerns none
@@ -87,7 +91,35 @@ var (
 
 	countedKeys = KeySpec{-2, -1, 0} // a script's, which follow their number
 	cacheKeys   = KeySpec{-3, -1, 0} // it names no key, and concerns the cache of scripts
+
+	// These follow their number too.
+	numberedKeys   = KeySpec{-10, -1, 0}
+	timeoutAndKeys = KeySpec{-11, -1, 0}
+	targetAndKeys  = KeySpec{-12, -1, 0} // One more key comes before the number.
 )
+
+func (k KeySpec) isNumbered() bool {
+	return k == numberedKeys || k == timeoutAndKeys || k == targetAndKeys
+}
+
+// numberAt returns which argument is the number of keys.
+func (k KeySpec) numberAt() int {
+	if k == numberedKeys {
+		return 1
+	}
+	return 2
+}
+
+// numbered goes by the nearest number that makes sense. The command refuses any other.
+func (k KeySpec) numbered(args [][]byte) [][]byte {
+	count, _ := resp.ParseInt(args[k.numberAt()])
+	keys := args[k.numberAt()+1:]
+	keys = slices.Clip(keys[:min(max(count, 1), int64(len(keys)))])
+	if k == targetAndKeys {
+		return slices.Concat(args[1:2], keys)
+	}
+	return keys
+}
 
 // Redis's own error texts, which clients match on.
 var (
@@ -125,8 +157,19 @@ func nameBucket(name []byte) uint8 {
 	return 7*(name[0]&letter) + 29*(name[len(name)-1]&letter) + uint8(len(name))
 }
 
+// leftOut has the commands for what Perch lacks on purpose.
+var leftOut = map[string][]string{
+	"numbered databases":        {"MOVE", "SWAPDB"},
+	"applications' own streams": {"XACK", "XAUTOCLAIM", "XCLAIM", "XDEL", "XGROUP", "XINFO", "XPENDING", "XREADGROUP", "XSETID", "XTRIM"},
+}
+
 // UnknownCommand is Redis's error for a command that it does not have.
 func UnknownCommand(args [][]byte) error {
+	for what, names := range leftOut {
+		if slices.ContainsFunc(names, func(name string) bool { return resp.Is(args[0], name) }) {
+			return fmt.Errorf("ERR unknown command '%s': %s are left out of Perch", args[0], what)
+		}
+	}
 	var quoted []byte
 	for _, arg := range args[1:] {
 		if room := 128 - len(quoted); room > 0 {
@@ -153,7 +196,7 @@ func WrongArity(name string) error {
 // Check makes sure that the arguments have the right number and sizes. It leaves
 // their meaning to the command.
 func (c *Command) Check(args [][]byte) error {
-	if c.Kind == Read && c.Arity == 2 && len(args) == 2 && len(args[1]) <= MaxKeySize {
+	if c.Kind == Read && c.Arity == 2 && len(args) == 2 && isClientKey(args[1]) {
 		return nil // a GET, or as simple
 	}
 	if err := CheckArity(c.Name, c.Arity, len(args)); err != nil {
@@ -169,21 +212,33 @@ func (c *Command) Check(args [][]byte) error {
 		return cmp.Or(checkScript(args), checkSizes(args))
 	}
 	if c.IsEval() {
-		return cmp.Or(checkKeySizes(DeclaredKeys(args)...), checkSizes(args))
+		return cmp.Or(checkClientKeys(DeclaredKeys(args)...), checkSizes(args))
 	}
 	for i, last := index(c.Keys.First, args), index(c.Keys.Last, args); i <= last && c.Keys.Step > 0; i += c.Keys.Step {
-		if len(args[i]) > MaxKeySize {
-			return checkKeySizes(args[i])
+		if !isClientKey(args[i]) || isStreamKey(args[i]) && c.Kind == Write {
+			return c.checkKeys(args[i : i+1])
 		}
-		if c.Kind == Write && isStreamKey(args[i]) {
-			return errWrongType
-		}
+	}
+	if c.Keys.isNumbered() {
+		return cmp.Or(c.checkKeys(c.Keys.Of(args)), checkSizes(args))
 	}
 	return checkSizes(args)
 }
 
-func checkKeySizes(keys ...[]byte) error {
+func isClientKey(key []byte) bool { return len(key) <= MaxKeySize && !IsPageKey(key) }
+
+func (c *Command) checkKeys(keys [][]byte) error {
+	if c.Kind == Write && slices.ContainsFunc(keys, isStreamKey) {
+		return errWrongType
+	}
+	return checkClientKeys(keys...)
+}
+
+func checkClientKeys(keys ...[]byte) error {
 	for _, key := range keys {
+		if IsPageKey(key) {
+			return errPageKey
+		}
 		if len(key) > MaxKeySize {
 			return fmt.Errorf("ERR key of %d bytes is too large: use a key of at most %d bytes", len(key), MaxKeySize)
 		}
@@ -235,6 +290,8 @@ func (k KeySpec) several(args [][]byte) [][]byte {
 			return keysOfSteps(args)
 		case countedKeys:
 			return keysOfEval(args)
+		case numberedKeys, timeoutAndKeys, targetAndKeys:
+			return k.numbered(args)
 		}
 		return nil
 	}

@@ -6,9 +6,6 @@ import (
 	"github.com/perchdb/perch/internal/api/resp"
 )
 
-// PagePrefix begins the keys of machine.Data that are no client's.
-const PagePrefix = "\xff\xfeperch\xff"
-
 // maxCountedBytes is the largest state whose keys DBSIZE counts one by one. That takes minutes.
 const maxCountedBytes = 64 << 30
 

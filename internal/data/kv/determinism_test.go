@@ -26,10 +26,13 @@ import (
 // Comparing the work finds a charge that differs even where no command is near its limit.
 func TestOneLogHasOneResult(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(100) {
+	for seed := range uint64(140) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 1))
 			first := newLogWriter(t, random)
+			if seed >= 100 {
+				first.steps = slices.Concat(randomSteps, collectionSteps, collectionSteps)
+			}
 			for len(first.log) < 500 {
 				first.step()
 			}
@@ -53,7 +56,7 @@ func TestOneLogHasOneResult(t *testing.T) {
 }
 
 func TestEveryWriteIsInTheRandomLogs(t *testing.T) {
-	drawn := slices.Concat(randomSteps, randomLoners)
+	drawn := slices.Concat(randomSteps, randomLoners, collectionSteps)
 	for _, command := range Commands {
 		hasName := func(line string) bool { return strings.Fields(line)[0] == command.Name }
 		if command.Kind == Write && !slices.ContainsFunc(drawn, hasName) {
@@ -138,6 +141,7 @@ func chargedWork(parsed staged) int {
 type logWriter struct {
 	*node
 	random *rand.Rand
+	steps  []string // to draw from
 	log    []loggedResult
 
 	twin     string
@@ -148,7 +152,7 @@ type logWriter struct {
 }
 
 func newLogWriter(t *testing.T, random *rand.Rand) *logWriter {
-	w := &logWriter{node: newNode(t), random: random, millis: 1_000_000}
+	w := &logWriter{node: newNode(t), random: random, steps: randomSteps, millis: 1_000_000}
 	w.twin = twinOfBan42(t)
 	w.Once = briefTokens
 	collectNotices(w.Machine)
@@ -198,7 +202,7 @@ func (w *logWriter) step() {
 	case n < 48:
 		w.transact(owner, conn)
 	default:
-		w.append(w.meter(owner, w.encode(owner, conn, w.draw(randomSteps...))))
+		w.append(w.meter(owner, w.encode(owner, conn, w.draw(w.steps...))))
 	}
 }
 
@@ -217,7 +221,7 @@ func (w *logWriter) watch(owner Owner, conn int) {
 func (w *logWriter) transact(owner Owner, conn int) {
 	var transaction Transaction
 	for range w.random.IntN(8) {
-		step := w.draw(randomSteps...)
+		step := w.draw(w.steps...)
 		if err := transaction.Add(Lookup(step[0]), step); err != nil {
 			w.t.Fatal(err)
 		}
@@ -272,7 +276,11 @@ func (w *logWriter) meter(owner Owner, command []byte) []byte {
 }
 
 func (w *logWriter) draw(lines ...string) [][]byte {
-	args := words(lines[w.random.IntN(len(lines))])
+	line, repeated, repeats := strings.Cut(lines[w.random.IntN(len(lines))], " + ")
+	if repeats {
+		line += strings.Repeat(" "+repeated, 1+w.random.IntN(150))
+	}
+	args := words(line)
 	for i, arg := range args {
 		switch string(arg) {
 		case "K":
@@ -291,6 +299,8 @@ func (w *logWriter) draw(lines ...string) [][]byte {
 			args[i] = []byte(shaOf(randomScripts[w.random.IntN(len(randomScripts))]))
 		case "N":
 			args[i] = fmt.Append(nil, w.random.IntN(3))
+		default:
+			args[i] = drawForCollections(w.random, arg)
 		}
 	}
 	return args
@@ -382,6 +392,7 @@ func (r *logReplayer) parseNext() {
 	if next == len(r.log) || len(r.open) == 40 {
 		return
 	}
+	r.Quote(bytes.Clone(r.log[next].command)).Estimate(machine.Thorough) // which may rehearse it
 	op := r.parse(r.log[next].command)
 	r.open = append(r.open, &replayedOp{staged: op, wantsReply: r.random.IntN(2) == 0})
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/bits"
 
+	"github.com/perchdb/perch/internal/data/tree"
 	"github.com/perchdb/perch/internal/machine"
 
 	"github.com/perchdb/perch/internal/api/resp"
@@ -29,12 +30,28 @@ func memoryUsage(c *call) error {
 	if record == nil {
 		return c.replyNull()
 	}
-	return c.replyCount(keyOverhead + len(c.keys[0]) + len(record))
+	size := keyOverhead + len(c.keys[0]) + len(record)
+	if v := parseRecord(record); v.isLarge() {
+		f := c.openForest(v.kind&^flagLarge, v.summary().generation)
+		size += sampleSize(&f.Names) + sampleSize(&f.Order)
+	}
+	return c.replyCount(size)
+}
+
+// sampleSize guesses the bytes of a tree's pages from a few items.
+func sampleSize(t *tree.Tree) (size int) {
+	const maxSamples, perItem = 8, 4 // An item has sizes, and a share of its page's key and row.
+	samples := min(t.Len(), maxSamples)
+	for i := range samples {
+		key, value := t.At(i * t.Len() / samples)
+		size += (perItem + len(key) + len(value)) * t.Len() / samples
+	}
+	return size
 }
 
 // CountKeys returns how many keys clients have, and how many of those expire. It needs a count of what is saved under a prefix.
 func CountKeys(count func(space machine.Space, prefix []byte) int64) (keys, expiring int64) {
-	return count(machine.Data, nil), count(machine.Records, []byte{recordDeadline})
+	return count(machine.Data, nil) - count(machine.Data, []byte(PagePrefix)), count(machine.Records, []byte{recordDeadline})
 }
 
 // WordsSize returns the bytes that a command's words take in the log. They come last there, whatever forms are put before them.

@@ -314,7 +314,7 @@ func (o *op) finishScripts() (answered bool) {
 // runNoting runs a command that is part of another, and notes it if it changes a key.
 func (c *call) runNoting(command *Command) error {
 	args, stores := c.args, c.stores
-	err := command.run(c)
+	err := c.step(command)
 	if c.stores > stores {
 		c.noteEffect(args)
 	}

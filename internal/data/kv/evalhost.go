@@ -34,7 +34,7 @@ var (
 )
 
 // ErrNoSuchDB is the reply to a SELECT of any database but 0.
-var ErrNoSuchDB = errors.New("ERR DB index is out of range")
+var ErrNoSuchDB = errors.New("ERR DB index is out of range: numbered databases are left out of Perch, so use database 0, and a prefix for your keys")
 
 var errScriptUndated = errors.New("ERR the script had no effect: it needs the time, and too few of the voters' clocks are seen to agree: send it again")
 

@@ -23,24 +23,24 @@ func hmget(c *call, h collection) error {
 
 func hgetAll(c *call, h collection) error {
 	c.out = c.version.AppendMap(c.out, c.count(h))
-	return c.replyItems(h)
+	return c.appendAll(h, withValues)
 }
 
-func hkeys(c *call, h collection) error {
-	return c.replyParts(h, func(it item) []byte { return it.name })
-}
-
-func hvals(c *call, h collection) error {
-	return c.replyParts(h, func(it item) []byte { return it.value })
-}
+func hkeys(c *call, h collection) error { return c.replyParts(h, namesOnly) }
+func hvals(c *call, h collection) error { return c.replyParts(h, valuesOnly) }
 
 // replyParts replies with one part of each item.
-func (c *call) replyParts(h collection, part func(item) []byte) error {
+func (c *call) replyParts(h collection, form itemForm) error {
+	if h.trees != nil {
+		return c.replySpan(h, span{0, c.count(h)}, front, form)
+	}
 	rest := h.payload
 	return c.replyEach(c.count(h), func(int) error {
 		var it item
-		it, rest = cutItem(rest, h.kind)
-		return c.replyBulk(part(it))
+		if it, rest = cutItem(rest, h.kind); form == namesOnly {
+			return c.replyBulk(it.name)
+		}
+		return c.replyBulk(it.value)
 	})
 }
 
@@ -67,7 +67,7 @@ func (c *call) setFields() (added int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	added = c.put(&h, c.collect(typeHash, c.args[2:]))
+	added = c.put(&h, c.args[2:])
 	return added, c.saveRaising(h, eventHset)
 }
 
@@ -75,7 +75,7 @@ func hsetNX(c *call, h collection) error {
 	if _, found := c.find(h, c.args[2]); found {
 		return c.replyCount(0)
 	}
-	added := c.put(&h, c.collect(typeHash, c.args[2:]))
+	added := c.put(&h, c.args[2:])
 	return c.saveCounted(h, added, eventHset)
 }
 
@@ -127,6 +127,6 @@ func (c *call) changeField(event *notice.Event, change func(old []byte, found bo
 	if err != nil {
 		return err
 	}
-	c.put(&h, c.collect(typeHash, [][]byte{c.args[2], value}))
+	c.put(&h, [][]byte{c.args[2], value})
 	return c.saveRaising(h, event)
 }

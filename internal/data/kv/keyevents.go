@@ -14,6 +14,7 @@ var (
 	eventPersist    = &notice.Event{Class: notice.Generic, Name: "persist"}
 	eventRenameFrom = &notice.Event{Class: notice.Generic, Name: "rename_from"}
 	eventRenameTo   = &notice.Event{Class: notice.Generic, Name: "rename_to"}
+	eventCopyTo     = &notice.Event{Class: notice.Generic, Name: "copy_to"}
 	eventExpired    = &notice.Event{Class: notice.Expired, Name: "expired"}
 
 	eventSet         = &notice.Event{Class: notice.String, Name: "set"}
@@ -27,8 +28,34 @@ var (
 	eventHincrBy      = &notice.Event{Class: notice.Hash, Name: "hincrby"}
 	eventHincrByFloat = &notice.Event{Class: notice.Hash, Name: "hincrbyfloat"}
 
-	eventSadd = &notice.Event{Class: notice.Set, Name: "sadd"}
-	eventSrem = &notice.Event{Class: notice.Set, Name: "srem"}
+	eventSadd        = &notice.Event{Class: notice.Set, Name: "sadd"}
+	eventSrem        = &notice.Event{Class: notice.Set, Name: "srem"}
+	eventSpop        = &notice.Event{Class: notice.Set, Name: "spop"}
+	eventSinterStore = &notice.Event{Class: notice.Set, Name: "sinterstore"}
+	eventSunionStore = &notice.Event{Class: notice.Set, Name: "sunionstore"}
+	eventSdiffStore  = &notice.Event{Class: notice.Set, Name: "sdiffstore"}
+
+	eventZadd             = &notice.Event{Class: notice.SortedSet, Name: "zadd"}
+	eventZincr            = &notice.Event{Class: notice.SortedSet, Name: "zincr"}
+	eventZrem             = &notice.Event{Class: notice.SortedSet, Name: "zrem"}
+	eventZremRangeByRank  = &notice.Event{Class: notice.SortedSet, Name: "zremrangebyrank"}
+	eventZremRangeByScore = &notice.Event{Class: notice.SortedSet, Name: "zremrangebyscore"}
+	eventZremRangeByLex   = &notice.Event{Class: notice.SortedSet, Name: "zremrangebylex"}
+	eventZpopMin          = &notice.Event{Class: notice.SortedSet, Name: "zpopmin"}
+	eventZpopMax          = &notice.Event{Class: notice.SortedSet, Name: "zpopmax"}
+	eventZrangeStore      = &notice.Event{Class: notice.SortedSet, Name: "zrangestore"}
+	eventZinterStore      = &notice.Event{Class: notice.SortedSet, Name: "zinterstore"}
+	eventZunionStore      = &notice.Event{Class: notice.SortedSet, Name: "zunionstore"}
+	eventZdiffStore       = &notice.Event{Class: notice.SortedSet, Name: "zdiffstore"}
+
+	eventLpush   = &notice.Event{Class: notice.List, Name: "lpush"}
+	eventRpush   = &notice.Event{Class: notice.List, Name: "rpush"}
+	eventLpop    = &notice.Event{Class: notice.List, Name: "lpop"}
+	eventRpop    = &notice.Event{Class: notice.List, Name: "rpop"}
+	eventLinsert = &notice.Event{Class: notice.List, Name: "linsert"}
+	eventLset    = &notice.Event{Class: notice.List, Name: "lset"}
+	eventLrem    = &notice.Event{Class: notice.List, Name: "lrem"}
+	eventLtrim   = &notice.Event{Class: notice.List, Name: "ltrim"}
 )
 
 // EventsSetting is the name of the one setting that clients may change.
@@ -107,11 +134,12 @@ func (c *call) raiseSets() {
 
 // saveRaising saves a collection, and raises an event for it. An empty one is deleted too.
 func (c *call) saveRaising(s collection, event *notice.Event) error {
+	isEmpty := s.isEmpty()
 	if err := c.save(s); err != nil {
 		return err
 	}
 	c.raise(s.key, event)
-	if len(s.payload) == 0 {
+	if isEmpty {
 		c.raise(s.key, eventDel)
 	}
 	return nil

@@ -97,6 +97,9 @@ func (c *call) move(overwrite bool) (moved bool, err error) {
 	if target.exists() { // Valkey deletes it first.
 		c.raise(1, eventNew)
 	}
+	if source.isLarge() {
+		c.setOwner(source.summary().generation, source.kind, c.keys[1])
+	}
 	c.store(1, target, source)
 	c.remove(0, source)
 	c.raise(0, eventRenameFrom)
@@ -119,6 +122,7 @@ func flushAll(c *call) error {
 	o.machine.watches.clear()
 	o.others = o.machine.watchTable.noteFlush(o.others, o.number)
 	o.others = append(o.others, machine.Mutation{Space: machine.Data, Ranged: true}, dropAllRecords(recordDeadline), dropAllRecords(recordWatch))
+	o.others = append(o.others, dropAllRecords(recordSuspect), dropAllRecords(recordGeneration))
 	return c.replyOK()
 }
 

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/blocking"
 	"github.com/perchdb/perch/internal/data/dedup"
 	"github.com/perchdb/perch/internal/data/notice"
 	"github.com/perchdb/perch/internal/machine"
@@ -89,6 +90,7 @@ type Machine struct {
 	deadlines deadlines
 	stream    stream
 	squeeze   squeeze
+	orphans   orphanSearch
 
 	watchTable *watchTable
 	fences     fences
@@ -119,6 +121,7 @@ type Machine struct {
 	knownTick  atomic.Uint64
 	events     atomic.Uint32 // a notice.Classes
 	notices    notice.Queue
+	waiters    blocking.Room
 }
 
 // NewMachine returns a machine that goes on from what state has saved.
@@ -184,6 +187,7 @@ func (m *Machine) Reload() {
 	m.loadLevel()
 	m.deadlines = loadDeadlines(m.state)
 	m.largeHeaders.clear()
+	m.orphans = orphanSearch{}
 	m.stream = loadStream(m.state)
 	m.reloadNotices(m.stream.last)
 	m.tip.publish(&m.stream)
@@ -233,6 +237,8 @@ func (p *parser) parse(command []byte) staged {
 		return loadRequest{command: command}
 	case form == formMemo && size > numberSize:
 		return memoOp{machine: m, command: command}
+	case form == formFree:
+		return m.parseFreeing(command)
 	case form == formBarrier && size == 1:
 		return barrier{machine: m}
 	case form == formTick && (size == tickSize || size == tickSize+usersSize):
@@ -254,7 +260,7 @@ func (m *Machine) Chores(now wire.Time) (chores [][]byte) {
 	m.tokenBytes.Store(m.retries.Memory() + m.watches.memory())
 	m.squeeze.review(&m.Retention)
 	trimTo := m.stream.excess(m.squeeze.limit(&m.Retention))
-	chores = m.expiryChores(now)
+	chores = append(m.expiryChores(now), m.orphans.chores(m)...)
 	if now.Wall != 0 {
 		trimTo = max(trimTo, m.stream.aged(now.Wall, m.Retention.StreamAge))
 	}

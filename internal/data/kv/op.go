@@ -153,7 +153,7 @@ func (o *op) findFootprint(conn uint64) {
 
 func (o *op) Footprint() machine.Footprint {
 	f := machine.Footprint{Keys: o.keys, Hashes: o.hashes, User: o.user}
-	f.Quick = o.command.Keys.Step != 0 && len(o.keys) == 1 && o.size <= maxQuickSize
+	f.Quick = o.command.Keys.Step != 0 && len(o.keys) == 1 && o.size <= maxQuickSize && !o.mayWalkFar()
 	if o.command.Kind == Write && o.command.Keys != noKeys {
 		f.Writes = true
 		f.Total = o.command.Keys == everything || o.flushesScripts
@@ -226,6 +226,9 @@ func (o *op) call() []byte {
 		o.entry = nil
 		o.changes = nil
 	}
+	if c.paging.hasWritten() {
+		c.endPaging(len(o.changes) > 0) // No page changes without its key.
+	}
 	if o.runsScripts && !o.finishScripts() {
 		return nil
 	}
@@ -244,6 +247,7 @@ func (o *op) change(ch change) {
 	o.breakWatch(ch.hash)
 	o.machine.watchTable.noteChange(ch.key, o.number)
 	o.machine.largeHeaders.note(ch)
+	o.machine.callWaiters(ch)
 	if parseRecord(ch.record).deadline != 0 {
 		o.machine.deadlines.keys.add(ch.hash)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/blocking"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
@@ -18,10 +19,10 @@ const pageSize = 64 << 10
 
 var (
 	errStreamID  = errors.New("ERR Invalid stream ID specified as stream command argument")
-	errNotStream = errors.New("ERR no such stream: the only one is " + StreamKey)
+	errNotStream = errors.New("ERR no such stream: applications' own streams are left out of Perch, and the only one is " + StreamKey)
 
 	errTimeout         = errors.New("ERR timeout is not an integer or out of range")
-	errNegativeTimeout = errors.New("ERR timeout is negative")
+	errNegativeTimeout = blocking.ErrNegativeTimeout
 	errUnbalanced      = errors.New("ERR Unbalanced XREAD list of streams: for each stream key an ID or '$' must be specified.") //nolint:staticcheck // Redis's text
 )
 

@@ -194,7 +194,9 @@ func (c *Command) needsRoom() machine.Room {
 	switch c.Name {
 	case "FLUSHALL", "FLUSHDB":
 		return machine.Exhausted
-	case "DEL", "UNLINK", "GETDEL", "DELIFEQ", "HDEL", "SREM", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "EXEC":
+	case "DEL", "UNLINK", "GETDEL", "DELIFEQ", "DELEX", "HDEL", "SREM", "SPOP", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "EXEC",
+		"ZREM", "ZREMRANGEBYRANK", "ZREMRANGEBYSCORE", "ZREMRANGEBYLEX", "ZPOPMIN", "ZPOPMAX", "ZMPOP", "BZPOPMIN", "BZPOPMAX", "BZMPOP",
+		"LPOP", "RPOP", "LMPOP", "BLPOP", "BRPOP", "BLMPOP", "LREM", "LTRIM":
 		return machine.Scarce
 	}
 	return machine.Ample
@@ -221,6 +223,9 @@ func (q *quote) Estimate(depth machine.Depth) machine.Estimate {
 		e.addTransaction()
 	} else {
 		e.addStep(o.command, o.args, o.keys, o.hashes)
+	}
+	if e.needsRehearsal {
+		e.addRehearsal()
 	}
 	e.Work = min(e.Work, maxWork)
 	e.MayShareSlot = e.Keys <= maxSharingKeys && !o.Footprint().Total
@@ -284,6 +289,7 @@ type estimator struct {
 	depth machine.Depth
 
 	keysRead, bytesRead, diskReads int
+	needsRehearsal                 bool
 
 	// earlier is what the transaction's steps so far may have added to each key.
 	earlier *flat.Map[int]
@@ -306,10 +312,7 @@ func (e *estimator) addStep(command *Command, args, keys [][]byte, hashes []uint
 		e.quote.lifetimes.add(command, args, keys)
 	}
 	t := tariffOf(command, args)
-	argBytes := 0
-	for _, arg := range args[1:] {
-		argBytes += 3 + len(arg)
-	}
+	argBytes := sizeOfArguments(args)
 	e.Work += t.fixed + workPerReplyByte*errorSize + (workPerLookup+maxRecordHeader)*len(keys)
 	if command.Kind == Write {
 		for _, key := range keys {
@@ -320,8 +323,10 @@ func (e *estimator) addStep(command *Command, args, keys [][]byte, hashes []uint
 	if command.IsEval() {
 		e.addScript(args)
 	}
-	if t.sorts {
+	if t.onCollections {
 		e.Work += sortWork(len(args), argBytes)
+		e.addCollections(command, reaches[command.Name], t, args, keys, hashes)
+		return
 	}
 
 	stored := 0 // in all its keys
@@ -346,17 +351,28 @@ func (e *estimator) addStep(command *Command, args, keys [][]byte, hashes []uint
 	}
 }
 
+func sizeOfArguments(args [][]byte) (size int) {
+	for _, arg := range args[1:] {
+		size += 3 + len(arg)
+	}
+	return size
+}
+
 // errorSize is room for a short reply, such as a number or an error.
 const errorSize = 160
 
 // size bounds the size that the i-th key's record will have.
 func (e *estimator) size(keys [][]byte, hashes []uint64, i int) int {
-	hash := hashes[i]
-	size := sizeMargin + e.read(keys, hashes, i) + e.quote.machine.growth.Get(hash)
+	return min(sizeMargin+e.read(keys, hashes, i)+e.growthOf(hashes[i]), maxRecordSize)
+}
+
+// growthOf returns what writes in flight and earlier steps may add to a key.
+func (e *estimator) growthOf(hash uint64) int {
+	growth := e.quote.machine.growth.Get(hash)
 	if e.earlier != nil {
-		size += e.earlier.Get(hash)
+		growth += e.earlier.Get(hash)
 	}
-	return min(size, maxRecordSize)
+	return growth
 }
 
 // read returns the size of a key's record, or the largest if it would take too long to learn.
@@ -399,13 +415,13 @@ func (e *estimator) grow(hash uint64, bytes int) {
 
 // A tariff bounds what a command can cost, given the sizes of its arguments and values.
 type tariff struct {
-	fixed      int
-	perArgByte int
-	perByte    int // of the values that its keys hold; zero if it never reads a payload
-	sorts      bool
-	reach      int // how long a value it can make out of nothing
-	grows      growthRule
-	value      int // for byValue: the argument that is the first key's value
+	fixed         int
+	perArgByte    int
+	perByte       int // of the values that its keys hold; zero if it never reads a payload
+	onCollections bool
+	reach         int // how long a value it can make out of nothing
+	grows         growthRule
+	value         int // for byValue: the argument that is the first key's value
 }
 
 // A growthRule says by how much a command can enlarge each of its keys.
@@ -457,7 +473,7 @@ func tariffOf(command *Command, args [][]byte) tariff {
 		t = tariff{fixed: workPerFlush, grows: byNothing}
 	case "GET", "MGET", "STRLEN", "GETRANGE":
 		t.perByte = 1 + workPerReplyByte
-	case "INCR", "INCRBY", "DECR", "DECRBY", "GETDEL", "GETEX", "DELIFEQ", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "PERSIST":
+	case "INCR", "INCRBY", "DECR", "DECRBY", "GETDEL", "GETEX", "DELIFEQ", "DELEX", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "PERSIST":
 	case "EVAL", "EVALSHA", "EVAL_RO", "EVALSHA_RO": // see addScript for the rest
 		t.perByte = 2 * workPerCollectionByte
 	case "SCRIPT":
@@ -470,6 +486,7 @@ func tariffOf(command *Command, args [][]byte) tariff {
 	case "APPEND":
 		t.grows = byArguments
 	case "RENAME", "RENAMENX":
+		t.fixed = workPerStore + workPerPageByte // for the owner of a large collection's pages
 		t.grows = byOtherKey
 	case "SETRANGE":
 		offset, _ := resp.ParseInt(args[2])
@@ -487,16 +504,19 @@ func tariffOf(command *Command, args [][]byte) tariff {
 }
 
 func collectionTariff(command *Command, args [][]byte) tariff {
-	t := tariff{perArgByte: workPerCollectionByte, perByte: workPerCollectionByte, sorts: true}
+	t := tariff{perArgByte: workPerCollectionByte, perByte: workPerCollectionByte, onCollections: true}
 	switch command.Name {
-	case "HSET", "HMSET", "HSETNX", "SADD", "SMOVE", "HINCRBY":
-		t.grows = byArguments
+	case "ZADD", "ZINCRBY":
+		for i := len(args) - 2; i >= 2; i -= 2 {
+			t.fixed += scoreWork(args[i])
+		}
+	case "ZCOUNT":
+		t.fixed = scoreWork(args[2]) + scoreWork(args[3])
+	case "BLPOP", "BRPOP", "BZPOPMIN", "BZPOPMAX", "BLMOVE", "BRPOPLPUSH":
+		t.fixed = scoreWork(args[len(args)-1])
 	case "HINCRBYFLOAT":
 		t.fixed = floatWork + workPerFloatDigit*2*maxFloatSize
 		t.reach = maxPrintedFloat
-		t.grows = byArguments
-	case "HDEL", "SREM":
-		t.grows = byNothing
 	case "HMGET": // it may ask for one large field many times
 		t.perByte += workPerReplyByte * len(args)
 		t.fixed = searchWork * len(args)
@@ -505,11 +525,8 @@ func collectionTariff(command *Command, args [][]byte) tariff {
 	case "SINTER", "SUNION", "SDIFF": // each merge walks the result so far
 		t.perByte *= len(args)
 	case "HSCAN", "SSCAN":
-		options, _ := parseScanOptions(args[3:], false)
+		options, _ := parseScanOptions(args[3:], command.collectionType())
 		t.perByte += 2 * workPerPatternByte * (1 + len(options.pattern))
-	}
-	if command.Kind != Write {
-		t.grows = byNothing
 	}
 	return t
 }

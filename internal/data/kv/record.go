@@ -8,13 +8,18 @@ import "encoding/binary"
 //	| flags:4 | type:4 | deadline:64, if flagged | payload |
 //	+---------+--------+-------------------------+---------+
 //
-// So a plain string costs one byte. Its payload is itself; for a hash or a set,
+// So a plain string costs one byte. Its payload is itself; for the other types,
 // see collection.
 const (
 	typeNone byte = iota // an absent key, which has no record
 	typeString
 	typeHash
 	typeSet
+	typeSortedSet
+	typeList
+
+	// flagLarge is part of the type. The payload is then a summary.
+	flagLarge byte = 0x08
 
 	typeMask     byte = 0x0f
 	flagDeadline byte = 0x10
@@ -31,11 +36,18 @@ type value struct {
 
 func (v value) exists() bool { return v.kind != typeNone }
 
+func (v value) isLarge() bool { return v.kind >= typeHash|flagLarge && v.kind <= typeList|flagLarge }
+
+// isOrdered reports whether clients see the ranks of a type's items.
+func isOrdered(kind byte) bool { return kind == typeSortedSet || kind == typeList }
+
+var typeNames = [...]string{typeNone: "none", typeString: "string", typeHash: "hash", typeSet: "set", typeSortedSet: "zset", typeList: "list"}
+
 func (v value) typeName() string {
-	if v.kind > typeSet {
+	if v.kind > typeList && !v.isLarge() {
 		return "unknown"
 	}
-	return [...]string{typeNone: "none", typeString: "string", typeHash: "hash", typeSet: "set"}[v.kind]
+	return typeNames[v.kind&^flagLarge]
 }
 
 // parseRecord takes a header that it does not know for a type that no command accepts.

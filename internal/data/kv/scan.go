@@ -26,13 +26,16 @@ const (
 
 var (
 	errCursor        = errors.New("ERR invalid cursor")
+	errNoValues      = errors.New("ERR NOVALUES option can only be used in HSCAN")
+	errNoScores      = errors.New("ERR NOSCORES option can only be used in ZSCAN")
 	errUnknownCursor = errors.New("ERR invalid cursor: it is too old, or from another node; start again from 0")
 )
 
 type scanOptions struct {
-	pattern  glob
-	count    int64
-	typeName []byte // nil for any
+	pattern   glob
+	count     int64
+	typeName  []byte // nil for any
+	namesOnly bool
 }
 
 func parseCursor(arg []byte) (uint64, error) {
@@ -43,14 +46,30 @@ func parseCursor(arg []byte) (uint64, error) {
 	return cursor, nil
 }
 
-func parseScanOptions(args [][]byte, typed bool) (o scanOptions, err error) {
-	for o.pattern = matchAll; len(args) > 0 && err == nil; args = args[2:] {
+// appendCursor begins the reply to a step of any scan.
+func appendCursor(dst []byte, cursor uint64) []byte {
+	var digits [20]byte
+	return resp.AppendBulk(resp.AppendArray(dst, 2), strconv.AppendUint(digits[:0], cursor, 10))
+}
+
+// parseScanOptions reads those for a type of collection, or with typeNone for the keys.
+func parseScanOptions(args [][]byte, kind byte) (o scanOptions, err error) {
+	for o.pattern = matchAll; len(args) > 0 && err == nil; {
+		taken := 2
 		switch {
+		case resp.Is(args[0], "NOVALUES"):
+			if o.namesOnly, taken = true, 1; kind != typeHash {
+				err = errNoValues
+			}
+		case resp.Is(args[0], "NOSCORES"):
+			if o.namesOnly, taken = true, 1; kind != typeSortedSet {
+				err = errNoScores
+			}
 		case len(args) < 2:
 			return o, ErrSyntax
 		case resp.Is(args[0], "MATCH"):
 			o.pattern, err = parseGlob(args[1])
-		case resp.Is(args[0], "TYPE") && typed:
+		case resp.Is(args[0], "TYPE") && kind == typeNone:
 			o.typeName = append([]byte{}, args[1]...)
 		case resp.Is(args[0], "COUNT"):
 			var ok bool
@@ -63,8 +82,21 @@ func parseScanOptions(args [][]byte, typed bool) (o scanOptions, err error) {
 		default:
 			return o, ErrSyntax
 		}
+		args = args[taken:]
 	}
 	return o, err
+}
+
+// scanKeys visits the clients' saved keys from one on, and passes over the pages.
+func scanKeys(state machine.Scanner, from []byte, visit func(key, record []byte) bool) {
+	more := true
+	state.Scan(machine.Data, from, []byte(PagePrefix), func(key, record []byte) bool {
+		more = visit(key, record)
+		return more
+	})
+	if more {
+		state.Scan(machine.Data, []byte(max(string(from), PagesEnd)), nil, visit)
+	}
 }
 
 // A Scan is a KeyspaceRead command. It reads the saved keys in order, away from the
@@ -86,7 +118,7 @@ func ParseScan(args [][]byte) (s *Scan, err error) {
 		s.pattern, err = parseGlob(args[1])
 	default:
 		if s.cursor, err = parseCursor(args[1]); err == nil {
-			s.scanOptions, err = parseScanOptions(args[2:], true)
+			s.scanOptions, err = parseScanOptions(args[2:], typeNone)
 		}
 		s.stepwise, s.count = true, min(max(s.count, leastScanned), mostScanned)
 	}
@@ -103,10 +135,8 @@ func (s *Scan) Unbounded() bool { return !s.stepwise }
 func (s *Scan) Run(ctx context.Context, state machine.State, cursors *Cursors) []byte {
 	if s.counting {
 		var n int64
-		state.Scan(machine.Data, nil, nil, func(key, _ []byte) bool {
-			if !bytes.HasPrefix(key, []byte(PagePrefix)) {
-				n++
-			}
+		scanKeys(state, nil, func(_, _ []byte) bool {
+			n++
 			return ctx.Err() == nil
 		})
 		return resp.AppendInt(nil, n)
@@ -118,7 +148,7 @@ func (s *Scan) Run(ctx context.Context, state machine.State, cursors *Cursors) [
 	var reply []byte
 	switch keys, count, next := s.collect(ctx, state, from); {
 	case s.stepwise:
-		reply = resp.AppendBulk(resp.AppendArray(nil, 2), strconv.FormatUint(cursors.add(next), 10))
+		reply = appendCursor(nil, cursors.add(next))
 		fallthrough
 	case next == nil:
 		return append(resp.AppendArray(reply, count), keys...)
@@ -135,7 +165,7 @@ func (s *Scan) collect(ctx context.Context, state machine.State, from []byte) (k
 	if bytes.Compare(from, prefix) < 0 {
 		from = prefix
 	}
-	state.Scan(machine.Data, from, nil, func(key, record []byte) bool {
+	scanKeys(state, from, func(key, record []byte) bool {
 		if !bytes.HasPrefix(key, prefix) || ctx.Err() != nil {
 			return false
 		}

@@ -8,23 +8,16 @@ func smisMember(c *call, s collection) error {
 
 func smembers(c *call, s collection) error {
 	c.out = c.version.AppendSet(c.out, c.count(s))
-	return c.replyItems(s)
+	return c.appendAll(s, namesOnly)
 }
 
 func sadd(c *call, s collection) error {
-	added := c.put(&s, c.collect(typeSet, c.args[2:]))
+	added := c.put(&s, c.args[2:])
 	return c.saveCounted(s, added, eventSadd)
 }
 
-// keptSet loads a set that outlives later loads.
-func (c *call) keptSet(i int) (collection, error) {
-	s, err := c.collection(i, typeSet)
-	c.scratch = nil
-	return s, err
-}
-
 func smove(c *call) error {
-	source, err := c.keptSet(0)
+	source, err := c.keptCollection(0, typeSet)
 	if err != nil {
 		return err
 	}
@@ -36,29 +29,39 @@ func smove(c *call) error {
 		return c.replyBool(found)
 	}
 	member := c.collect(typeSet, c.args[3:])
-	added := c.put(&target, member) > 0
-	if added {
-		if err := c.save(target); err != nil { // first, since only it can fail
-			return err
-		}
+	var added bool
+	if target.trees == nil {
+		added = c.putAll(&target, member) > 0
+	} else {
+		added = c.put(&target, c.args[3:]) > 0
 	}
-	removed := c.merge(&source, member, difference)
-	err = c.saveCounted(source, removed, eventSrem)
-	if added {
-		c.raise(1, eventSadd)
+	if added && c.isOfEarlierRelease() && len(target.payload) > MaxValueSize {
+		return errValueSize // before anything is saved
 	}
-	return err
+	if source.trees == nil {
+		c.merge(&source, member, difference)
+	} else {
+		c.take(&source, c.args[3:])
+	}
+	if err := c.saveCounted(source, 1, eventSrem); err != nil || !added {
+		return err
+	}
+	return c.saveRaising(target, eventSadd)
 }
 
 // combine makes a command that merges its keys' sets into the first.
 func combine(rule mergeRule) func(*call) error {
+	ofAnySize := combining(typeSet, rule, replied, nil)
 	return func(c *call) error {
 		var result collection
 		members := 0
 		for i := range c.keys {
-			s, err := c.keptSet(i)
+			s, err := c.keptCollection(i, typeSet)
 			if err != nil {
 				return err
+			}
+			if s.trees != nil {
+				return ofAnySize(c)
 			}
 			if i == 0 {
 				result = s

@@ -88,7 +88,7 @@ func TestAnEntryHasTheKeysThatItChanged(t *testing.T) {
 			n.state.Apply(changes)
 			want := map[string]bool{}
 			for _, m := range changes {
-				if m.Space == machine.Data {
+				if m.Space == machine.Data && !IsPageKey(m.Key) {
 					want[string(m.Key)] = m.Ranged
 				}
 			}

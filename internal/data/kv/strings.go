@@ -10,7 +10,11 @@ import (
 	"github.com/perchdb/perch/internal/sys/flat"
 )
 
-var errOffset = errors.New("ERR offset is out of range")
+var (
+	errOffset         = errors.New("ERR offset is out of range")
+	errDelExType      = errors.New("ERR Key should be of string type if conditions are specified")
+	errDelExCondition = errors.New("ERR Invalid condition. Use IFEQ or IFNE")
+)
 
 // onString makes a command out of a function of its key's string.
 func onString(run func(*call, value) error) func(*call) error {
@@ -75,11 +79,12 @@ const (
 	ifAbsent
 	ifPresent
 	ifEqual
+	ifUnequal
 )
 
 type setOptions struct {
 	condition condition
-	expected  []byte // for ifEqual
+	expected  []byte // for ifEqual and ifUnequal
 	get       bool
 	expiry    expiryOption
 }
@@ -95,6 +100,8 @@ func parseSetOptions(args [][]byte) (o setOptions, err error) {
 			o.condition = ifPresent
 		case resp.Is(arg, "IFEQ") && o.condition == always && len(args) > 1:
 			o.condition, o.expected, args = ifEqual, args[1], args[1:]
+		case resp.Is(arg, "IFNE") && o.condition == always && len(args) > 1:
+			o.condition, o.expected, args = ifUnequal, args[1], args[1:]
 		default:
 			args, err = o.expiry.parse(args, "KEEPTTL")
 		}
@@ -102,7 +109,7 @@ func parseSetOptions(args [][]byte) (o setOptions, err error) {
 	return o, err
 }
 
-func (o setOptions) needPayload() bool { return o.get || o.condition == ifEqual }
+func (o setOptions) needPayload() bool { return o.get || o.condition >= ifEqual }
 
 func (o setOptions) allow(old value) bool {
 	switch o.condition {
@@ -112,6 +119,8 @@ func (o setOptions) allow(old value) bool {
 		return old.exists()
 	case ifEqual:
 		return old.exists() && bytes.Equal(old.payload, o.expected)
+	case ifUnequal:
+		return !old.exists() || !bytes.Equal(old.payload, o.expected)
 	default:
 		return true
 	}
@@ -126,6 +135,9 @@ func set(c *call) error {
 	options, err := parseSetOptions(c.args[3:])
 	if err != nil {
 		return err
+	}
+	if options.condition == ifUnequal && c.isOfEarlierRelease() {
+		return ErrSyntax
 	}
 	return c.set(c.args[2], options)
 }
@@ -274,13 +286,34 @@ func lastPlaces(keys [][]byte) map[string]int {
 	return last
 }
 
-func delIfEq(c *call, old value) error {
-	equal := old.exists() && bytes.Equal(old.payload, c.args[2])
-	if equal {
+func delIfEq(c *call, old value) error { return c.deleteIf(old, bytes.Equal(old.payload, c.args[2])) }
+
+func (c *call) deleteIf(old value, wanted bool) error {
+	deleted := wanted && old.exists()
+	if deleted {
 		c.remove(0, old)
 		c.raise(0, eventDel)
 	}
-	return c.replyBool(equal)
+	return c.replyBool(deleted)
+}
+
+func delEx(c *call) error {
+	if len(c.args) == 2 {
+		return deleteKeys(c)
+	}
+	if len(c.args) != 4 {
+		return WrongArity("DELEX")
+	}
+	old, ifEq := c.load(0), resp.Is(c.args[2], "IFEQ")
+	switch {
+	case !old.exists():
+		return c.replyBool(false)
+	case old.kind != typeString:
+		return errDelExType
+	case !ifEq && !resp.Is(c.args[2], "IFNE"):
+		return errDelExCondition
+	}
+	return c.deleteIf(old, bytes.Equal(old.payload, c.args[3]) == ifEq)
 }
 
 func appendText(c *call, old value) error {

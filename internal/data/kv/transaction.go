@@ -160,7 +160,7 @@ func runSteps(c *call) error {
 		if notesEffects && !command.IsEval() {
 			err = c.runNoting(command)
 		} else {
-			err = command.run(c)
+			err = c.step(command)
 		}
 		if isUndone(err) {
 			return err

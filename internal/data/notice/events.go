@@ -20,12 +20,14 @@ const letters = "g$lshzxetdnKE"
 
 // The classes. The others are for types that Perch lacks, and for eviction, which it never does.
 const (
-	Generic Classes = 1 << 0
-	String  Classes = 1 << 1
-	Set     Classes = 1 << 3
-	Hash    Classes = 1 << 4
-	Expired Classes = 1 << 6
-	New     Classes = 1 << 10
+	Generic   Classes = 1 << 0
+	String    Classes = 1 << 1
+	List      Classes = 1 << 2
+	Set       Classes = 1 << 3
+	Hash      Classes = 1 << 4
+	SortedSet Classes = 1 << 5
+	Expired   Classes = 1 << 6
+	New       Classes = 1 << 10
 
 	keyspace Classes = 1 << 11
 	keyevent Classes = 1 << 12

@@ -81,7 +81,7 @@ func (a arguments) spell() bool {
 			a.spelling = append(a.spelling, v...)
 		case float64:
 			a.step(4)
-			a.spelling = appendShortest(a.spelling, v)
+			a.spelling = resp.AppendFloat(a.spelling, v)
 		default:
 			return false
 		}

@@ -119,7 +119,7 @@ func (m *machine) appendTable(dst []byte, t *table, depth int) []byte {
 		return resp.AppendStatus(dst, m.oneLine(text))
 	}
 	if f, ok := t.field("double").(float64); ok {
-		return resp.V3.AppendDouble(dst, appendShortest(nil, f))
+		return resp.V3.AppendDouble(dst, resp.AppendFloat(nil, f))
 	}
 	if digits, ok := t.field("big_number").(string); ok {
 		return resp.V3.AppendBigNumber(dst, []byte(m.oneLine(digits)))

@@ -157,7 +157,7 @@ func normalize(name string, r *reply) {
 	}
 	switch {
 	case r.failed():
-	case slices.Contains([]string{"HKEYS", "HVALS", "SMEMBERS", "SINTER", "SUNION", "SDIFF", "KEYS"}, name):
+	case slices.Contains([]string{"HKEYS", "HVALS", "SMEMBERS", "SINTER", "SUNION", "SDIFF", "SPOP", "KEYS"}, name):
 		sortBy(1, r.elements)
 	case name == "HGETALL":
 		sortBy(2, r.elements)
@@ -184,6 +184,10 @@ func same(args []string, steps [][]string, got, want reply) bool {
 		if a > 0 && b > 0 {
 			return max(a, b)-min(a, b) <= slack
 		}
+	}
+	if slices.ContainsFunc(args, func(word string) bool { return strings.HasPrefix(strings.TrimPrefix(word, "B"), "Z") }) {
+		respellScores(&got)
+		respellScores(&want)
 	}
 	normalize(args[0], &got)
 	normalize(args[0], &want)
@@ -279,11 +283,12 @@ func TestStreamRepliesAreRedis(t *testing.T) {
 }
 
 func TestEveryCommandIsCompared(t *testing.T) {
-	// Redis 7.0 has no DELIFEQ, and XADD's ids are times there. Fences are Perch's own. TestMessagesArriveAsInValkey has PUBSUB.
-	others := []string{"DELIFEQ", "PUBSUB", "FENCE", "FENCEBY", "MSETFENCED", "XADD", "XLEN", "XRANGE", "XREAD"}
+	// Redis 7.0 has no DELIFEQ, and XADD's ids are times there. Fences and AWAITKEYS are Perch's own. TestMessagesArriveAsInValkey has PUBSUB,
+	// and TestScansAndDrawsAreValkeys has ZSCAN. Only Redis 8 has DELEX.
+	others := []string{"DELIFEQ", "DELEX", "ZSCAN", "AWAITKEYS", "PUBSUB", "FENCE", "FENCEBY", "MSETFENCED", "XADD", "XLEN", "XRANGE", "XREAD"}
 	others = append(others, "MEMORY") // Each server has its own sizes.
 	for _, command := range kv.Commands {
-		if !slices.ContainsFunc(slices.Concat(shapes, loneShapes, flushShapes, scriptShapes, others), func(shape string) bool { return strings.Fields(shape)[0] == command.Name }) {
+		if !slices.ContainsFunc(slices.Concat(shapes, loneShapes, flushShapes, scriptShapes, collectionShapes, others), func(shape string) bool { return strings.Fields(shape)[0] == command.Name }) {
 			t.Errorf("add %s to the differential test", command.Name)
 		}
 	}

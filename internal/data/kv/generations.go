@@ -1,0 +1,214 @@
+package kv
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/gate"
+)
+
+// A generation is the pages of one large collection, from when it became large until it is small again or gone (R31).
+//
+// Generations come from one counter in the data. So a key that is deleted and made again cannot meet its old pages.
+//
+// DEL, SET and expiry change only the key's own record, whatever the collection's size. Its pages are then orphans, and a chore
+// frees them a few thousand at a time. A generation is an orphan unless the key in its ownerPage names it. The chore checks
+// that at its own place in the log. So it frees no living page, however stale or wrong the leader's reasons for ordering it.
+//
+// The leader has two lists to go by, as records without values:
+//
+//	recordSuspect    | number:64 | generation:64   a command that has replaced or moved a large collection
+//	recordGeneration | generation:64               every generation
+//
+// A plain SET reads nothing, and so adds no suspect. The leader finds its orphans by going round the second list.
+const (
+	recordSuspect    byte = 'G'
+	recordGeneration byte = 'g'
+
+	// formFree | (number:64 | generation:64)…, where the number is zero for one that is not yet a suspect.
+	formFree byte = 0x70
+
+	suspectSize = 16
+)
+
+const (
+	// A chore stops after this much work, which frees about 4,000 pages.
+	maxFreeingWork = 2 << 20
+
+	maxFreeingChores    = 16
+	maxSuspectsPerRound = 2048
+
+	maxPatrolledPerRound = 512
+	maxPatrolDiskReads   = 4
+)
+
+func (c *call) beginGeneration(kind byte, owner []byte) uint64 {
+	last, _ := binary.Uvarint(c.appendPage(nil, counterPage))
+	generation := last + 1
+	c.writePage(counterPage, binary.AppendUvarint(nil, generation))
+	c.setOwner(generation, kind, owner)
+	c.paging.records = append(c.paging.records, c.op.machine.record(recordGeneration, generation, []byte{}))
+	return generation
+}
+
+func (c *call) setOwner(generation uint64, kind byte, owner []byte) {
+	c.writePage(pageName{generation, ownerPage}, append([]byte{kind &^ flagLarge}, owner...))
+}
+
+// endGeneration is for one whose trees have no pages left.
+func (c *call) endGeneration(generation uint64) {
+	c.writePage(pageName{generation, headPage}, nil)
+	c.writePage(pageName{generation, ownerPage}, nil)
+	c.paging.records = append(c.paging.records, c.op.machine.record(recordGeneration, generation, nil))
+}
+
+// suspect comes before the i-th key, which has a large collection, is given a value. The store pays for it.
+func (c *call) suspect(i int, v value) {
+	scratch := c.scratch // which v may point into
+	c.scratch = nil
+	generation := parseRecord(c.read(i, maxRecordHeader+summarySize)).summary().generation
+	c.scratch = scratch
+	if generation != v.summary().generation {
+		c.setSuspect(c.op.number, generation, []byte{})
+	}
+}
+
+func (c *call) setSuspect(n number, generation uint64, value []byte) {
+	key := binary.BigEndian.AppendUint64(appendNumber(nil, recordSuspect, uint64(n)), generation)
+	c.paging.records = append(c.paging.records, machine.Mutation{Space: machine.Records, Key: key, Value: value})
+}
+
+// orphaned returns the type of a generation that has pages, and that no key names. For any other it returns typeNone.
+func (c *call) orphaned(generation uint64) (kind byte) {
+	page := c.appendPage(nil, pageName{generation, ownerPage})
+	if len(page) == 0 {
+		return typeNone
+	}
+	owner := page[1:]
+	record, _ := c.get(nil, owner, gate.Hash(owner), maxRecordHeader+summarySize)
+	if parseRecord(record).summary().generation == generation {
+		return typeNone
+	}
+	return page[0]
+}
+
+// A freeing is the chore.
+type freeing struct {
+	inert
+	op       op // for its machine, its number, its work and its changes
+	suspects []byte
+}
+
+func (m *Machine) parseFreeing(command []byte) staged {
+	if len(command)%suspectSize != 1 {
+		return unreadable{err: errUnreadable}
+	}
+	return &freeing{op: op{machine: m}, suspects: command[1:]}
+}
+
+func (f *freeing) Order(n number) { f.op.number = n }
+func (f *freeing) Work() int      { return f.op.work }
+
+func (f *freeing) Settle(changes []machine.Mutation) []machine.Mutation {
+	return append(changes, f.op.others...)
+}
+
+func (f *freeing) Run(wantReply bool) []byte {
+	c := &call{state: f.op.machine.state, op: &f.op, account: account{allowance: unmetered}}
+	for rest := f.suspects; len(rest) > 0 && c.work < maxFreeingWork; rest = rest[suspectSize:] {
+		n, generation := number(binary.BigEndian.Uint64(rest)), binary.BigEndian.Uint64(rest[8:])
+		switch finished := c.free(generation); {
+		case finished && n != 0:
+			c.setSuspect(n, generation, nil)
+		case !finished && n == 0:
+			c.setSuspect(f.op.number, generation, []byte{})
+		}
+	}
+	c.endPaging(true)
+	f.op.work = c.work
+	return f.inert.Run(wantReply)
+}
+
+// free deletes some of an orphan's pages, and reports whether nothing is left to do.
+func (c *call) free(generation uint64) (finished bool) {
+	kind := c.orphaned(generation)
+	if kind == typeNone {
+		return true
+	}
+	defer c.closeForests()
+	for c.work < maxFreeingWork {
+		f := c.openForest(kind, generation)
+		f.Names.Shed()
+		f.Order.Shed()
+		f.writeChanges()
+		if f.Names.Len()+f.Order.Len() == 0 || f.Broken() { // The rest of a damaged tree cannot be found.
+			c.endGeneration(generation)
+			return true
+		}
+		f.writeHead()
+	}
+	return false
+}
+
+// An orphanSearch is one node's place in the two lists. It only decides which chores the node proposes.
+type orphanSearch struct {
+	firstSuspect uint64 // The records before this number are gone, and their tombstones would slow a scan.
+	nextPatrol   uint64
+}
+
+func (s *orphanSearch) chores(m *Machine) (chores [][]byte) {
+	suspects := s.appendPatrolled(s.suspects(m.state), m)
+	count := len(suspects) / suspectSize
+	if count == 0 {
+		return nil
+	}
+	perChore := (count + maxFreeingChores - 1) / maxFreeingChores
+	for some := range slices.Chunk(suspects, perChore*suspectSize) {
+		chores = append(chores, append([]byte{formFree}, some...))
+	}
+	return chores
+}
+
+func (s *orphanSearch) suspects(state machine.Scanner) (suspects []byte) {
+	state.Scan(machine.Records, appendNumber(nil, recordSuspect, s.firstSuspect), []byte{recordSuspect + 1}, func(key, _ []byte) bool {
+		if suspects == nil {
+			s.firstSuspect = numberOf(key)
+		}
+		suspects = append(suspects, key[1:]...)
+		return len(suspects) < maxSuspectsPerRound*suspectSize
+	})
+	return suspects
+}
+
+// appendPatrolled looks at the next few of all generations, and appends the orphans among them.
+func (s *orphanSearch) appendPatrolled(suspects []byte, m *Machine) []byte {
+	var generations []uint64
+	scanRecords(m.state, recordGeneration, s.nextPatrol, func(generation uint64, _ []byte) bool {
+		generations = append(generations, generation)
+		return len(generations) < maxPatrolledPerRound
+	})
+	s.nextPatrol = 0
+	if len(generations) == 0 {
+		return suspects
+	}
+	listed := map[uint64]bool{}
+	for suspect := range slices.Chunk(suspects, suspectSize) {
+		listed[binary.BigEndian.Uint64(suspect[8:])] = true
+	}
+	c := &call{memory: &rationedDisk{m, maxPatrolDiskReads}, account: account{allowance: unmetered}}
+	for _, generation := range generations {
+		isOrphan := !listed[generation] && c.orphaned(generation) != typeNone
+		if c.cramped {
+			s.nextPatrol = generation
+			return suspects
+		}
+		if isOrphan {
+			suspects = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(suspects, 0), generation)
+		}
+	}
+	if len(generations) == maxPatrolledPerRound {
+		s.nextPatrol = generations[len(generations)-1] + 1
+	}
+	return suspects
+}

@@ -1,0 +1,242 @@
+package kv
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+
+	"github.com/perchdb/perch/internal/data/tree"
+	"github.com/perchdb/perch/internal/machine"
+	"github.com/perchdb/perch/internal/protocol/gate"
+)
+
+// The pages of large collections (R31) are keys of machine.Data that no client may name:
+//
+//	+------------+---------------+-------+
+//	| PagePrefix | generation:64 | id:64 |
+//	+------------+---------------+-------+
+//
+// So they are cached, saved, copied and audited like any key. They are never marked or watched. Each change
+// to a collection's pages changes its own key too, and the gate rejects a read that such a change has overlapped.
+const (
+	PagePrefix = "\xff\xfeperch\xff"
+
+	// PagesEnd is the first key after all pages.
+	PagesEnd = "\xff\xfeperci"
+
+	pageKeySize = len(PagePrefix) + 8 + 8
+)
+
+// Besides those of its trees, a generation has two pages.
+const (
+	headPage  = 0              // see tree.Forest.AppendHead
+	ownerPage = math.MaxUint64 // the type, and then the key that the generation was last given to
+)
+
+// counterPage holds the last generation that was given out.
+var counterPage = pageName{}
+
+// A page is copied once less than a key's record, since it is in no entry of the stream.
+const workPerPageByte = 2
+
+var (
+	errPageKey = fmt.Errorf("ERR keys that begin with %+q are reserved: use another", PagePrefix)
+	errDamaged = errors.New("ERR a part of the collection is missing or damaged, and the command had no effect: delete the key")
+)
+
+// IsPageKey reports whether a key of machine.Data is a page's, and so no client's.
+func IsPageKey(key []byte) bool {
+	return len(key) >= len(PagePrefix) && string(key[:len(PagePrefix)]) == PagePrefix
+}
+
+type pageName struct{ generation, id uint64 }
+
+func (n pageName) appendKey(dst []byte) []byte {
+	dst = append(dst, PagePrefix...)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, n.generation), n.id)
+}
+
+// paging is what a call has done with pages. Like its changes to keys, that has no effect until the call has succeeded.
+type paging struct {
+	open        []*forest // by the step that is running
+	isRehearsal bool
+
+	writes  []pageWrite
+	records []machine.Mutation
+
+	// places finds each page among the first few writes. The others are indexed when a page is next read.
+	places  map[pageName]int
+	indexed int
+
+	key [pageKeySize]byte // scratch
+}
+
+// A pageWrite without data deletes its page.
+type pageWrite struct {
+	name pageName
+	data []byte
+}
+
+// written returns what the call itself has made of a page.
+func (p *paging) written(name pageName) (data []byte, found bool) {
+	if len(p.writes) == 0 {
+		return nil, false
+	}
+	if p.places == nil {
+		p.places = map[pageName]int{}
+	}
+	for ; p.indexed < len(p.writes); p.indexed++ {
+		p.places[p.writes[p.indexed].name] = p.indexed
+	}
+	i, found := p.places[name]
+	return p.writes[i].data, found
+}
+
+// appendPage is the one place where a command reads a page. It appends nothing if there is none.
+func (c *call) appendPage(dst []byte, name pageName) []byte {
+	if c.cramped || !c.afford(workPerLookup) {
+		return dst
+	}
+	start, limit := len(dst), c.roomLeft()
+	if data, found := c.paging.written(name); found {
+		dst = append(dst, data...)
+	} else {
+		key := name.appendKey(c.paging.key[:0])
+		if longer, found := c.get(dst, key, gate.Hash(key), limit); found {
+			dst = longer
+		}
+	}
+	size := len(dst) - start
+	c.work += size
+	c.handled += size
+	if size == limit {
+		c.cramped = true
+		return dst[:start]
+	}
+	return dst
+}
+
+// writePage copies a page, or deletes it if it is empty.
+func (c *call) writePage(name pageName, data []byte) {
+	if !c.afford(workPerStore + workPerPageByte*len(data)) {
+		return
+	}
+	p := &c.paging
+	write := pageWrite{name: name}
+	if len(data) > 0 {
+		write.data = append(c.op.machine.spare.take(len(data)), data...)
+	}
+	if i, found := p.places[name]; found {
+		p.writes[i] = write
+	} else {
+		p.writes = append(p.writes, write)
+	}
+}
+
+// endPaging follows a call that has written pages. If it is to take effect, they become visible, and go to the disk with its op.
+func (c *call) endPaging(takesEffect bool) {
+	p, o := &c.paging, c.op
+	if takesEffect {
+		for _, write := range p.writes {
+			key := write.name.appendKey(o.machine.spare.take(pageKeySize))
+			c.state.Put(o.machine.batch.slot, key, gate.Hash(key), write.data)
+			o.others = append(o.others, machine.Mutation{Space: machine.Data, Key: key, Value: write.data})
+		}
+		o.others = append(o.others, p.records...)
+	}
+	clear(p.writes)
+	*p = paging{open: p.open, writes: p.writes[:0]}
+}
+
+func (p *paging) hasWritten() bool { return len(p.writes)+len(p.records) > 0 }
+
+// A forest is the trees of one collection, while one step of a call uses them. It implements tree.Source.
+type forest struct {
+	tree.Forest
+	call       *call
+	generation uint64 // zero unless the key's record is that of a large collection
+
+	// Scratch space for the head, and for a key of each tree.
+	head, nameKey, orderKey []byte
+}
+
+var forests = sync.Pool{New: func() any { return new(forest) }}
+
+func (f *forest) AppendPage(dst []byte, id uint64) []byte {
+	return f.call.appendPage(dst, pageName{f.generation, id})
+}
+
+func (f *forest) Afford(work int) bool { return f.call.afford(work) }
+
+// newForest returns empty trees, which last until the end of the step.
+func (c *call) newForest(kind byte) *forest {
+	c.work += workPerLookup
+	f := forests.Get().(*forest)
+	f.call = c
+	f.generation = 0
+	f.Reset(f, kind != typeSet)
+	c.paging.open = append(c.paging.open, f)
+	return f
+}
+
+func (c *call) openForest(kind byte, generation uint64) *forest {
+	f := c.newForest(kind)
+	f.generation = generation
+	f.head = f.AppendPage(f.head[:0], headPage)
+	f.LoadHead(f.head)
+	return f
+}
+
+// writeChanges writes the pages of the trees, but not the head.
+func (f *forest) writeChanges() {
+	for id, data := range f.Changes() {
+		f.call.writePage(pageName{f.generation, id}, data)
+	}
+}
+
+func (f *forest) writeHead() {
+	f.head = f.AppendHead(f.head[:0])
+	f.call.writePage(pageName{f.generation, headPage}, f.head)
+}
+
+// checkForests fails if the step has been told anything that does not count.
+func (c *call) checkForests() error {
+	for _, f := range c.paging.open {
+		if !f.Broken() {
+			continue
+		}
+		if err := c.withinLimits(); err != nil {
+			return err
+		}
+		return undone{errDamaged}
+	}
+	return nil
+}
+
+// step runs a command's function, alone or as part of a transaction or a script.
+func (c *call) step(command *Command) error {
+	if c.paging.isRehearsal && !command.isRehearsed() {
+		return nil
+	}
+	err := command.run(c)
+	if len(c.paging.open) == 0 {
+		return err
+	}
+	if broken := c.checkForests(); broken != nil {
+		err = broken
+	}
+	c.closeForests()
+	return err
+}
+
+func (c *call) closeForests() {
+	for _, f := range c.paging.open {
+		f.call = nil
+		f.Reset(nil, false)
+		forests.Put(f)
+	}
+	clear(c.paging.open)
+	c.paging.open = c.paging.open[:0]
+}

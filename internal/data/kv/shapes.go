@@ -1,0 +1,93 @@
+package kv
+
+import (
+	"bytes"
+
+	"github.com/perchdb/perch/internal/api/resp"
+)
+
+// A Shape says how a reply differs in RESP2, beyond the marks of its types. The machine
+// replies in RESP3, from which that cannot be told.
+type Shape uint8
+
+const (
+	sameShape Shape = iota
+	nullArray       // its null is that of an array
+	flatPairs       // an array of pairs is one array of all their parts
+)
+
+func (c *Command) shape(args [][]byte, isStep bool) Shape {
+	switch c.Name {
+	case "BLPOP", "BRPOP", "BLMPOP", "LMPOP", "BZPOPMIN", "BZPOPMAX", "BZMPOP", "ZMPOP":
+		return nullArray
+	case "BLMOVE", "BRPOPLPUSH":
+		return nullArrayIf(!isStep)
+	case "LPOP", "RPOP":
+		return nullArrayIf(len(args) > 2)
+	case "ZRANK", "ZREVRANK":
+		return nullArrayIf(len(args) > 3)
+	case "ZRANGE", "ZREVRANGE", "ZRANGEBYSCORE", "ZREVRANGEBYSCORE", "ZINTER", "ZUNION", "ZDIFF", "ZPOPMIN", "ZPOPMAX", "ZRANDMEMBER", "HRANDFIELD":
+		return flatPairs
+	}
+	return sameShape
+}
+
+func nullArrayIf(yes bool) Shape {
+	if yes {
+		return nullArray
+	}
+	return sameShape
+}
+
+// Shapes has the Shape of a command, or of each step of a transaction. It is usually nil.
+type Shapes []Shape
+
+// Shapes is for a command that has passed Check.
+func (c *Command) Shapes(args [][]byte) (shapes Shapes) {
+	if !c.IsTransaction() {
+		return shapes.with(0, c.shape(args, false))
+	}
+	i := 0
+	for command, step := range steps(args) {
+		shapes = shapes.with(i, command.shape(step, true))
+		i++
+	}
+	return shapes
+}
+
+func (s Shapes) with(i int, shape Shape) Shapes {
+	if shape == sameShape {
+		return s
+	}
+	return append(append(s, make(Shapes, i-len(s))...), shape)
+}
+
+// At returns the i-th.
+func (s Shapes) At(i int) Shape {
+	if i < len(s) {
+		return s[i]
+	}
+	return sameShape
+}
+
+// Append appends a reply of the machine, as a client of some version expects it.
+func (s Shape) Append(dst []byte, version resp.Version, reply []byte) []byte {
+	if s == nullArray && string(reply) == "_\r\n" {
+		return version.AppendNullArray(dst)
+	}
+	if s != flatPairs || version != resp.V2 {
+		return version.AppendReply(dst, reply)
+	}
+	const pair = "*2\r\n"
+	header, rest, _ := bytes.Cut(reply, []byte("\r\n"))
+	if reply[0] != '*' || !bytes.HasPrefix(rest, []byte(pair)) {
+		return version.AppendReply(dst, reply)
+	}
+	pairs, _ := resp.ParseInt(header[1:])
+	for dst = resp.AppendArray(dst, 2*int(pairs)); len(rest) > 0; {
+		var both []byte
+		both, rest = resp.CutReply(rest)
+		dst = version.AppendReply(dst, both[len(pair):])
+	}
+	return dst
+}
