@@ -110,6 +110,15 @@ func TestAnIdleClientStopsRenewing(t *testing.T) {
 	awaitHit(t, c, "GET", "k")
 }
 
+func TestARefusedSubLeaseTellsThatANodeHasLostItsLease(t *testing.T) {
+	cluster := startLenders(t, "a", "b")
+	c := connect(t, cluster, Options{HedgeAfter: time.Minute, Timeout: time.Minute})
+	awaitHit(t, c, "GET", "k")
+	cluster.Nodes[0].SetHook(func([]string, func() string) string { return fakeserver.Withhold }) // INFO too
+	cluster.Nodes[0].Unleased.Store(true)
+	expect(t, [][]byte{nil})(c.MGet(t.Context(), "other"))
+}
+
 func TestAClientSaysWhyItCannotCache(t *testing.T) {
 	c := connect(t, fakeserver.Start(t, "a"), Options{})
 	repeatUntil(t, "it gave the node's reason", func() bool {

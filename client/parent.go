@@ -66,6 +66,7 @@ func (p *parent) ask() {
 // Handle takes the answer to ask.
 func (p *parent) Handle(reply Reply, err error) {
 	c := p.conn.client
+	wasGranting := p.grant.Length > 0
 	if err == nil {
 		err = p.grant.Parse(reply.Bytes)
 	}
@@ -74,6 +75,10 @@ func (p *parent) Handle(reply Reply, err error) {
 	} else {
 		p.grant.Refusal = "a request for a sub-lease has failed: " + err.Error()
 		c.cache.NoteAnswer(p.number, p.grant.Refusal)
+	}
+	// A node that is cut off sits on reads from this moment. They need not become overdue first.
+	if wasGranting && p.grant.Refusal == sublease.NoLease {
+		p.conn.note(condition{lapsed: true})
 	}
 	p.timer.Reset(p.grant.Interval() - time.Since(p.askedAt))
 }

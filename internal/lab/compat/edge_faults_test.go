@@ -17,7 +17,7 @@ import (
 //     or a transaction, and checks the reply. So a write that applies twice or out of order is "wrong".
 //   - read: between two writes, a worker reads any counter. It is "wrong" if that is below what was acknowledged.
 //   - quiet: a second client only reads, and nobody writes its key.
-//   - cached: if there are resting counters, one more worker writes them. The second client reads each the moment
+//   - cached: if there are resting counters, one more worker writes them. A third client reads each the moment
 //     that is acknowledged, and four callers read them at random. Those are judged as other reads are.
 func startEdgeDrivers(t *testing.T, edge string, resting int) (drivers []*driver) {
 	goProgram := goRedisCommand(t, "edge.go")

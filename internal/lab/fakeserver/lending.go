@@ -29,7 +29,9 @@ func (n *Node) grant(cursor string) string {
 	if from, _ := sublease.ParsePosition([]byte(cursor)); from.Ring == g.Next.Ring {
 		g.Tags = n.ring.tags[from.Count:]
 	}
-	if n.cluster.Lends.Load() {
+	if n.Unleased.Load() {
+		g.Refusal = sublease.NoLease
+	} else if n.cluster.Lends.Load() {
 		g.Length, g.Refusal = subleaseLength, ""
 		n.ring.debt = time.Now().Add(subleaseLength)
 	}

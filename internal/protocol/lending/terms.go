@@ -33,7 +33,7 @@ const (
 )
 
 const (
-	noLease = "the node holds no lease"
+	noLease = sublease.NoLease
 	noRoom  = "writes to the cached keys have no stop times, or arrive too close to them, and would have to wait for caches"
 )
 

@@ -66,6 +66,9 @@ type Grant struct {
 	Refusal string
 }
 
+// NoLease is the Refusal of a parent that cannot answer reads itself.
+const NoLease = "the node holds no lease"
+
 // Interval returns how long after the request for this grant the next should be sent. Only speed rests on it.
 func (g *Grant) Interval() time.Duration {
 	switch {

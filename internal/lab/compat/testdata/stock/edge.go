@@ -107,7 +107,7 @@ func main() {
 		log.Fatal(err)
 	}
 	open := map[string]func(string) operations{"go-redis": goRedis, "rueidis": ruei}[job.Client]
-	shared, quiet := open(job.Ping), open(job.Ping)
+	shared, quiet, third := open(job.Ping), open(job.Ping), open(job.Ping)
 	fmt.Println("ready")
 
 	var stopped atomic.Bool
@@ -153,13 +153,13 @@ func main() {
 			if report("write", func() error { return write(i) }) != nil {
 				renew(i)
 			}
-			_ = report("cached", func() error { return read(quiet, i) })
+			_ = report("cached", func() error { return read(third, i) })
 		}
 	})
 	for range min(job.Resting, 4) {
 		running.Go(func() {
 			for ; !stopped.Load(); time.Sleep(5 * time.Millisecond) {
-				_ = report("cached", func() error { return read(quiet, workers+rand.N(job.Resting)) })
+				_ = report("cached", func() error { return read(third, workers+rand.N(job.Resting)) })
 			}
 		})
 	}

@@ -10,6 +10,7 @@ const isIoredis = job.Client === 'ioredis';
 const open = () => (isIoredis ? new Redis(url) : createClient({ url }).connect());
 const shared = await open();
 const quiet = await open();
+const third = await open();
 
 // Each adds 2 to a key, and returns its value.
 const writes = [
@@ -61,16 +62,16 @@ async function writeResting() {
   while (!stopped) {
     const i = workers + draw(job.Resting);
     if (!(await report('write', () => write(i)))) counters[i] = newCounter();
-    await report('cached', () => read(quiet, i));
+    await report('cached', () => read(third, i));
   }
 }
 
 async function readResting() {
-  for (; !stopped; await sleep(5)) await report('cached', () => read(quiet, workers + draw(job.Resting)));
+  for (; !stopped; await sleep(5)) await report('cached', () => read(third, workers + draw(job.Resting)));
 }
 
 const resting = job.Resting ? [writeResting, ...Array(4).fill(readResting)] : [];
 console.log('ready');
 process.stdin.on('end', () => (stopped = true)).resume();
 await Promise.all([readQuietly(), ...resting.map((run) => run()), ...Array.from({ length: workers }, (_, i) => work(i))]);
-await Promise.all([shared.quit(), quiet.quit()]);
+await Promise.all([shared.quit(), quiet.quit(), third.quit()]);

@@ -11,6 +11,7 @@ WORKERS = 8
 job = json.loads(sys.argv[1])
 shared = redis.Redis.from_url("redis://" + job["Ping"])
 quiet = redis.Redis.from_url("redis://" + job["Ping"])
+third = redis.Redis.from_url("redis://" + job["Ping"])
 stopped = threading.Event()
 printing = threading.Lock()
 
@@ -74,12 +75,12 @@ def write_resting():
         i = random.randrange(WORKERS, len(counters))
         if not report("write", lambda: write(i)):
             counters[i] = Counter()
-        report("cached", lambda: read(quiet, i))
+        report("cached", lambda: read(third, i))
 
 
 def read_resting():
     while not stopped.wait(0.005):
-        report("cached", lambda: read(quiet, random.randrange(WORKERS, len(counters))))
+        report("cached", lambda: read(third, random.randrange(WORKERS, len(counters))))
 
 
 print("ready", flush=True)
