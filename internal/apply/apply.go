@@ -34,6 +34,7 @@ type Slot struct {
 	Op        machine.Op // nil if the slot has no command, or is out of its origin's sequence
 	Footprint machine.Footprint
 	Commands  int
+	Size      int // in bytes
 
 	// IsHashed says that its changes count toward ChangeHash (R21).
 	IsHashed bool
@@ -127,7 +128,7 @@ type Applier struct {
 	waiting, finished   line[*Slot]
 	errands, forTheLoop line[func()]
 
-	backlog     atomic.Int64 // the commands of the slots that are not finished, and one for a slot without any
+	backlog     atomic.Int64 // the weight of the slots that are not finished
 	untakenWork atomic.Int64
 	halted      atomic.Bool
 	meter       meter
@@ -177,7 +178,11 @@ func (a *Applier) Add(s *Slot) {
 	a.waiting.push(s)
 }
 
-func (s *Slot) weight() int64 { return int64(max(s.Commands, 1)) }
+// weight counts a large command as several, so that a bound on the backlog bounds its memory too.
+func (s *Slot) weight() int64 {
+	const bytesPerCommand = 4 << 10
+	return int64(max(s.Commands, s.Size/bytesPerCommand, 1))
+}
 
 func (o *Outcome) work() (work int64) {
 	for i := range o.Bills {

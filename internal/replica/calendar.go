@@ -82,8 +82,13 @@ func (r *Replica) doChores() {
 // goOnWithChores has the leader end keys as fast as the cluster bears, while more are due than a round has taken.
 func goOnWithChores(r *Replica) {
 	l := &r.chores
-	if !l.mayHaveMore || l.isAsking || l.isFull(&r.origin) || applierLag(r) > easyLag {
+	if !l.mayHaveMore || l.isAsking || l.isFull(&r.origin) {
 		return
+	}
+	// If this node lags too, clients' writes must give way. Only a node that could lose its lease is spared.
+	isPressed := func(p *peer) bool {
+		lagsAlone := p.is(wire.ApplierLags) && !r.self.is(wire.ApplierLags)
+		return !p.silent && p.is(wire.Leased) && (lagsAlone || p.is(wire.Burdened))
 	}
 	if isPressed(r.self) || slices.ContainsFunc(r.peers, isPressed) {
 		return
@@ -119,11 +124,6 @@ func orderChores(r *Replica, commands [][]byte) {
 			r.proposeQuietly(wire.Write{Command: command})
 		}
 	}
-}
-
-// isPressed reports whether more work could cost a node its lease.
-func isPressed(p *peer) bool {
-	return !p.silent && p.is(wire.Leased) && (p.is(wire.Strained) || p.is(wire.DiskFilling))
 }
 
 // proposeUnanswered awaits no answer. Otherwise a tick that met a takeover would count as an

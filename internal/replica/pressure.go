@@ -172,7 +172,7 @@ func (r *Replica) weighPressure() {
 // and most voters are short of processor or disk.
 func (r *Replica) seemsOverloaded() bool {
 	refusing := r.awake < r.pressure.refusingUntil || slices.ContainsFunc(r.peers, saying(wire.Refusing))
-	pressed := r.countVoters(func(p *peer) bool { return p.is(wire.Strained) || p.is(wire.Burdened) })
+	pressed := r.countVoters(func(p *peer) bool { return p.is(wire.Strained) || p.is(wire.Burdened) || p.is(wire.ApplierLags) })
 	return refusing && r.pressure.received.windows() >= heavyWindows && pressed >= r.chosen.view.Majority()
 }
 

@@ -13,6 +13,9 @@ import (
 const (
 	keysPerReap = 256
 
+	// manyKeys is how many a round must have found for the next not to repeat them.
+	manyKeys = 4 << 10
+
 	noDeadline = math.MaxInt64
 )
 
@@ -61,6 +64,12 @@ type deadlines struct {
 	// resume is where the last search was cut short, or nil. Its chores are still on their
 	// way when the next begins, so that goes on from there rather than repeat them.
 	resume []byte
+
+	// A round starts again from the oldest entry, in case a chore was lost. That repeats the chores that are on
+	// their way, which would halve the pace between regions. So while many keys are ending and the
+	// oldest is not stuck, a round goes on from reached, the first deadline that no search has covered.
+	reached, oldest int64
+	found           int // keys, since the last round began
 }
 
 // A keyFilter is a Bloom filter of the keys that have had a deadline since the node started.
@@ -151,6 +160,11 @@ func (d *deadlines) review(state machine.State, now int64, position uint64) (lat
 		return false
 	})
 	d.from = min(oldest, d.older, d.newer)
+	if d.resume == nil && d.found >= manyKeys && oldest > d.oldest {
+		d.resume = indexAt(max(d.reached, d.from))
+	}
+	d.oldest = oldest
+	d.found = 0
 	return time.Duration(min(now-oldest, math.MaxInt32)) * time.Millisecond
 }
 
@@ -167,31 +181,42 @@ func (d *deadlines) due(state machine.State, now int64, limit reapLimit) (chores
 		from = indexAt(d.from)
 	}
 	count, size := 0, 0
+	var previous uint64
 	state.Scan(machine.Records, from, indexAt(now+1), func(entry, _ []byte) bool {
 		if count == limit.keys || size >= limit.bytes {
 			d.resume = bytes.Clone(entry)
 			return false
 		}
+		start := entry[:numberSize]
 		if count%keysPerReap == 0 {
 			chores = append(chores, appendBody([]byte{formReap}, nil, now, reapCommand.Name, nil))
+		} else if numberOf(entry) == previous {
+			start = nil
 		}
+		previous = numberOf(entry)
 		last := &chores[len(chores)-1]
-		*last = appendField(appendField(*last, entry[numberSize:]), entry[:numberSize])
+		*last = appendField(appendField(*last, entry[numberSize:]), start)
 		count++
 		size += len(entry)
 		return true
 	})
+	d.found += count
+	d.reached = now + 1
 	return chores
 }
 
 // reapCommand is the chore that ends keys. Each of its keys is followed by the start
-// of its entry in the index. In the stream it has only the keys that it did end.
+// of its entry in the index, or by nothing if that is as for the key before.
+// In the stream it has only the keys that it did end.
 var reapCommand = Command{"EXPIRED", Write, -3, keyPairs, reap}
 
 func reap(c *call) error {
 	var ended [][]byte
+	var entry []byte
 	for i, key := range c.keys {
-		entry := c.args[2+2*i]
+		if stated := c.args[2+2*i]; len(stated) > 0 {
+			entry = stated
+		}
 		if len(entry) != numberSize {
 			continue
 		}

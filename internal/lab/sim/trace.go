@@ -99,7 +99,8 @@ func describeLead(l wire.Lead) string {
 var flagNames = map[wire.Flags]string{
 	wire.HasJoined: "joined", wire.WholeDisk: "whole", wire.Witness: "witness", wire.Leading: "leading", wire.Suspects: "suspects",
 	wire.Current: "current", wire.Leased: "leased", wire.Leaving: "leaving", wire.BadClock: "badclock", wire.MembersSaved: "memberssaved",
-	wire.Strained: "strained", wire.Refusing: "refusing", wire.Burdened: "burdened", wire.DiskFilling: "diskfilling",
+	wire.ApplierLags: "applierlags",
+	wire.Strained:    "strained", wire.Refusing: "refusing", wire.Burdened: "burdened", wire.DiskFilling: "diskfilling",
 	wire.GoingRound: "goinground", wire.Outgrown: "outgrown", wire.LargeWrite: "largewrite",
 	wire.DiskScarce: "diskscarce", wire.DiskExhausted: "diskexhausted", wire.Disputed: "disputed",
 	wire.ShutsOut: "shutsout", wire.Dismisses: "dismisses", wire.LongTail: "longtail", wire.Misses: "misses", wire.Burst: "burst",

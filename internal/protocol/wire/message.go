@@ -215,6 +215,7 @@ const (
 	LongTail                        // a long promise or proposal may still be on its way, while disks decide (R14)
 	Misses                          // it has not heard Lead's leader for a moment, and may come to suspect it
 	Burst                           // it leads, and has ordered a burst of writes that is not yet chosen
+	ApplierLags                     // released slots have lately had to wait for its applier
 )
 
 // Has reports whether all of the flags in want are set.

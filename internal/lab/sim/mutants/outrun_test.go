@@ -9,7 +9,7 @@ func init() {
 		{"expiry/slows_writers", "sim.TestWritersThatOutrunExpiryAreSlowed", stall, []patch{
 			{"expiry.Brake.Review", `late > promise`, `late > promise && false`},
 		}},
-		{"expiry/lets_a_lock_pass", "sim.TestWritersThatOutrunExpiryAreSlowed", stall, []patch{
+		{"expiry/lets_a_lock_pass", "expiry.TestSomeWritesGoOnThoughNoKeyEnds", unitTest, []patch{
 			{"expiry.Brake.Holds", `!isLone`, `true`},
 		}},
 	}...)

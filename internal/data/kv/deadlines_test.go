@@ -1,0 +1,31 @@
+package kv
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+func TestARoundRepeatsManyChoresOnlyIfTheyAreStuck(t *testing.T) {
+	const start = 1 << 42
+	n := newNode(t)
+	for i := range 2 * manyKeys {
+		n.do(fmt.Sprintf("SET %05d v PXAT %d", i, start+i/8))
+	}
+	round := func(dueKeys int) [][]byte {
+		return withoutTicks(n.Chores(wire.Time{Mono: 1, Wall: time.Duration(start+dueKeys/8-1) * time.Millisecond}))
+	}
+	const half = manyKeys / keysPerReap
+	first := round(manyKeys)
+	n.applyAll(first[:1])
+	if second := round(2 * manyKeys); len(second) != half {
+		t.Errorf("with the first round on its way, the second has %d chores", len(second))
+	}
+	n.applyAll(round(2 * manyKeys)) // The others were lost.
+	if left := n.records(recordDeadline); left != 0 {
+		t.Errorf("%d deadlines are left", left)
+	}
+	n.script("EXISTS 00000 00001 04097 08191 => :0")
+}

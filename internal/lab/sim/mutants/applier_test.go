@@ -1,0 +1,30 @@
+package mutants
+
+func init() {
+	table = append(table, []mutant{
+		{"apply/a_lagging_node_steps_aside", "sim.TestANodeWhoseApplierAloneLagsStepsAside", timing, []patch{
+			{"health.Lag.Review", `lag > hopelessLag`, `false`},
+		}},
+		{"apply/shared_lag_takes_no_lease", "sim.TestAppliersThatAllLagKeepTheirLeases", timing, []patch{
+			{"health.Lag.Review", `now >= l.sharedUntil`, `true`},
+		}},
+		{"apply/a_snapshot_drains_it", "sim.TestASnapshotOvertakesTheAppliersBacklog", crash, []patch{
+			{"replica.Replica.restore", `r.applier.Drain()`, ``},
+		}},
+		{"apply/waits_count_as_they_pass", "sim.TestWritesDoNotPileUpBehindASlotThatIsHeldUp", unbounded, []patch{
+			{"apply.Applier.TakeWaits", `m.isRunning`, `false`},
+		}},
+		{"apply/changes_wait_for_the_loop", "apply.TestChangesDoNotPileUp", unitTest, []patch{
+			{"apply.Applier.mayRun", `a.untakenWork.Load() < maxUntakenWork`, `true`},
+		}},
+		{"apply/a_halt_stops_it", "apply.TestNothingRunsAfterADrainOrAHalt", unitTest, []patch{
+			{"apply.Applier.mayRun", `!a.halted.Load()`, `true`},
+		}},
+		{"expiry/busy_rounds_repeat_no_chore", "kv.TestARoundRepeatsManyChoresOnlyIfTheyAreStuck", unitTest, []patch{
+			{"kv.deadlines.review", `d.found >= manyKeys`, `false`},
+		}},
+		{"expiry/lost_chores_are_repeated", "kv.TestARoundRepeatsManyChoresOnlyIfTheyAreStuck", unitTest, []patch{
+			{"kv.deadlines.review", `oldest > d.oldest`, `true`},
+		}},
+	}...)
+}
