@@ -27,6 +27,9 @@ func buildNextRelease(t *testing.T) (binary string) {
 	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, "github.com/perchdb/perch/cmd/perch").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
+	if out, err := exec.Command(binary, "version").CombinedOutput(); err != nil {
+		t.Fatalf("the files in testdata no longer fit the source: %v: %s", err, out)
+	}
 	return binary
 }
 
