@@ -21,6 +21,10 @@ type Load struct {
 	// Walk, if set, reads further records, which can be found only by way of the keys. Any goroutine may
 	// call it. Unless it may use the disk, it stops at the first that is not in memory, and returns false.
 	Walk func(mayUseDisk bool) (done bool)
+
+	// WalkKeys guesses how many keys Walk reads, and WalkCommand is what RequestLoad needs to make it on other nodes.
+	WalkKeys    int
+	WalkCommand []byte
 }
 
 // Loaders read keys from the disk, away from the loop.

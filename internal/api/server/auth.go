@@ -156,6 +156,11 @@ func (c *conn) permit(command *kv.Command, args [][]byte) error {
 	if command.TouchesEverything() || len(keys) == 0 {
 		return c.permitEverywhere(right, command.Name)
 	}
+	if len(keys) > 1 {
+		if target, onlyOne := command.Target(); onlyOne {
+			return cmp.Or(c.permitKeys(access.Write, keys[target:][:1]), c.permitKeys(access.Read, keys))
+		}
+	}
 	return c.permitKeys(right, keys)
 }
 

@@ -128,6 +128,7 @@ func TestEveryCommandKeepsToThePrefixes(t *testing.T) {
 	n.manual.Store(false)
 	game.send("SET ent:1 sword; MGET ent:1 ban:1").expect("+OK", "[sword $-1]")
 	auditor.send("XLEN perch:log; GET ent:1").expect(":1", "sword")
+	game.send("SUNIONSTORE ent:2 ban:1; COPY ban:1 ent:2; SUNIONSTORE ban:1 ent:2; COPY ent:1 ban:1").expect(":0", ":0", "-NOPERM ...", "-NOPERM ...")
 }
 
 // numberedForms are the arguments for commands that state their number of keys.

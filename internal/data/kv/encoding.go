@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -116,9 +115,6 @@ func appendBody(dst, token []byte, time int64, name string, operands [][]byte) [
 	}
 	return dst
 }
-
-// RESP2 rewrites a reply of the machine, which is in RESP3.
-func RESP2(reply []byte) []byte { return resp.V2.AppendReply(nil, reply) }
 
 // appendNumber is big-endian, so that keys made by it sort by their number.
 func appendNumber(dst []byte, prefix byte, n uint64) []byte {

@@ -67,7 +67,7 @@ func (w *entryWriter) addTime() {
 
 func (w *entryWriter) addResult(e *savedEntry) {
 	if e.result != nil {
-		w.text = e.appendResult(w.text[:0])
+		w.text = e.appendResult(w.text[:0], w.args)
 		w.add("result", w.text)
 	}
 }
@@ -103,11 +103,11 @@ func (w *entryWriter) finish(dst []byte, position uint64) []byte {
 }
 
 // appendResult gives RESP2 to every reader, so that a consumer's code does not depend on its connection.
-func (e *savedEntry) appendResult(dst []byte) []byte {
+func (e *savedEntry) appendResult(dst []byte, args [][]byte) []byte {
 	if len(e.result) == 0 {
 		return dst
 	}
-	return resp.V2.AppendReply(dst, e.result)
+	return AppendRESP2(dst, args, e.result)
 }
 
 // An Entry is one write in the stream.
@@ -127,9 +127,10 @@ func Entries(state machine.State) (entries []Entry) {
 	var b body
 	scanEntries(state, loadOldest(state), func(e *savedEntry) bool {
 		b.parse(e.body)
-		entry := Entry{Position: e.position, Hash: hex.EncodeToString(e.hash.sum[:]), Token: string(b.token), Time: b.time, Result: string(e.appendResult(nil))}
+		entry := Entry{Position: e.position, Hash: hex.EncodeToString(e.hash.sum[:]), Token: string(b.token), Time: b.time}
 		effects, command, _ := cutEffects(b.args)
 		entry.Effects = string(effects)
+		entry.Result = string(e.appendResult(nil, command))
 		for _, arg := range command {
 			entry.Args = append(entry.Args, string(arg))
 		}

@@ -36,6 +36,8 @@ type scriptState struct {
 	localTime  int64 // see toldTime
 	compiling  int   // the work that this node has done to compile them
 
+	effects []byte // the commands that have changed keys, as a client would send them
+
 	// See mayCompile.
 	firstSource  string
 	otherSources map[string]bool
@@ -62,7 +64,6 @@ type opScripts struct {
 	toldTime         int64 // set by Order: see scriptClock
 	compiling        int   // work that is not in its account
 
-	effects    []byte   // the commands that have changed keys, as a client would send them
 	undeclared [][]byte // the keys that are not in its footprint
 }
 
@@ -304,31 +305,31 @@ func (o *op) finishScripts() (answered bool) {
 	c := &o.desk.call
 	o.compiling = max(o.compiling, c.compiling)
 	if o.entry != nil {
-		o.entry = entryWithEffects(o.entry, o.effects)
+		o.entry = entryWithEffects(o.entry, c.effects)
 	}
-	o.effects = nil
+	c.effects = nil
 	o.undeclared = nil
 	return !c.cramped
 }
 
 // runNoting runs a command that is part of another, and notes it if it changes a key.
 func (c *call) runNoting(command *Command) error {
-	args, stores := c.args, c.stores
+	stores := c.stores
 	err := c.step(command)
 	if c.stores > stores {
-		c.noteEffect(args)
+		c.noteEffect(c.args) // which SPOP has replaced
 	}
 	return err
 }
 
 // noteEffect records a command that has changed a key, for the stream.
 func (c *call) noteEffect(args [][]byte) {
-	size := len(c.op.effects)
-	c.op.effects = resp.AppendCommand(c.op.effects, args...)
-	c.work += workPerStoredByte * (len(c.op.effects) - size)
+	size := len(c.effects)
+	c.effects = resp.AppendCommand(c.effects, args...)
+	c.work += workPerStoredByte * (len(c.effects) - size)
 }
 
-// entryWithEffects returns the stream's entry for a command that has run scripts. Two fields come before
+// entryWithEffects returns the stream's entry for a command that has run scripts or SPOP. Two fields come before
 // its name: an empty one, which no name is, and the writes that it made. See cutEffects.
 func entryWithEffects(entry, effects []byte) []byte {
 	timeAndToken, rest := cutTimeAndToken(entry)

@@ -110,6 +110,20 @@ func (m *Machine) parseFreeing(command []byte) staged {
 func (f *freeing) Order(n number) { f.op.number = n }
 func (f *freeing) Work() int      { return f.op.work }
 
+func (f *freeing) Footprint() machine.Footprint { return machine.Footprint{User: machine.Unmetered} }
+
+func (f *freeing) AppendLoads(loads []machine.Load) []machine.Load {
+	load := machine.Load{User: machine.Unmetered, Values: true}
+	for suspect := range slices.Chunk(f.suspects, suspectSize) {
+		for _, id := range [...]uint64{ownerPage, headPage} {
+			key := pageName{binary.BigEndian.Uint64(suspect[8:]), id}.appendKey(nil)
+			load.Keys = append(load.Keys, key)
+			load.Hashes = append(load.Hashes, gate.Hash(key))
+		}
+	}
+	return append(loads, load)
+}
+
 func (f *freeing) Settle(changes []machine.Mutation) []machine.Mutation {
 	return append(changes, f.op.others...)
 }

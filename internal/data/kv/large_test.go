@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/data/kv/kvtest"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
 	"github.com/perchdb/perch/internal/protocol/wire"
@@ -346,4 +347,41 @@ func FuzzCollectionCommands(f *testing.F) {
 			t.Fatalf("it replied %.200q locally, and %.200q through the log", local, logged)
 		}
 	})
+}
+
+// A forgetfulState has in memory only the keys that have been read since it was made.
+type forgetfulState struct {
+	*kvtest.State
+	known map[string]bool
+}
+
+func (s forgetfulState) InMemory(keys [][]byte, _ []uint64) bool { return s.known[string(keys[0])] }
+
+func (s forgetfulState) Get(dst, key []byte, hash uint64, limit int) ([]byte, bool) {
+	s.known[string(key)] = true
+	return s.State.Get(dst, key, hash, limit)
+}
+
+func TestLoadersBringInEveryPageThatAWriteReads(t *testing.T) {
+	n := newNode(t)
+	n.fill(fillers["zset"], 5000)
+	for _, line := range []string{"ZADD k 4000 member:7", "EXEC 3 SET j v 3 ZPOPMAX k 300", "ZREM k" + numbered(" member:#", 0, 200), "COPY k j"} {
+		for _, isRequested := range []bool{false, true} {
+			state := forgetfulState{n.state.Clone(), map[string]bool{"k": true, "j": true}}
+			m := NewMachine(state)
+			op := m.Parse(Owner(0).Meter(encode(t, line)))
+			load := op.AppendLoads(nil)[0]
+			if isRequested {
+				load = m.Parse(m.RequestLoad(load)).AppendLoads(nil)[0]
+			}
+			if load.Walk(false) || len(state.known) > 2 {
+				t.Errorf("%.30s: a walk in memory read the disk, or missed nothing", line)
+			}
+			load.Walk(true)
+			loaded := len(state.known)
+			if op.Apply(n.slot+1, true, nil); len(state.known) > loaded {
+				t.Errorf("%.30s: %d keys were loaded, and it read %d", line, loaded, len(state.known))
+			}
+		}
+	}
 }

@@ -234,7 +234,7 @@ func (p *parser) parse(command []byte) staged {
 	case form == formReadMasters, form == formChangeMasters:
 		return m.masters.parse(command)
 	case form == formLoad && size >= loadHeaderSize:
-		return loadRequest{command: command}
+		return loadRequest{machine: m, command: command}
 	case form == formMemo && size > numberSize:
 		return memoOp{machine: m, command: command}
 	case form == formFree:

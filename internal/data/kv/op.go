@@ -229,6 +229,9 @@ func (o *op) call() []byte {
 	if c.paging.hasWritten() {
 		c.endPaging(len(o.changes) > 0) // No page changes without its key.
 	}
+	if c.effects != nil && !o.runsScripts && o.entry != nil {
+		o.entry = entryWithEffects(o.entry, c.effects)
+	}
 	if o.runsScripts && !o.finishScripts() {
 		return nil
 	}

@@ -10,7 +10,7 @@ import (
 
 // A request to load keys is a command that changes nothing, and marks no key. Only nodes send it:
 //
-//	formLoad | user:32 | wants values:8 | (size | key)…
+//	formLoad | user:32 | wants values:8 | size | a body whose pages are wanted, or none | (size | key)…
 const (
 	formLoad byte = 0x6c
 
@@ -49,6 +49,7 @@ func (o *op) AppendLoads(loads []machine.Load) []machine.Load {
 			}
 		}
 	}
+	o.addWalk(&load)
 	return append(loads, load)
 }
 
@@ -59,6 +60,7 @@ func (m *Machine) RequestLoad(load machine.Load) []byte {
 	if load.Values {
 		command[loadHeaderSize-1] = 1
 	}
+	command = appendField(command, load.WalkCommand)
 	for _, key := range load.Keys {
 		command = appendField(command, key)
 	}
@@ -68,12 +70,17 @@ func (m *Machine) RequestLoad(load machine.Load) []byte {
 // A loadRequest has done its job by the time that it runs.
 type loadRequest struct {
 	inert
+	machine *Machine
 	command []byte
 }
 
 func (l loadRequest) AppendLoads(loads []machine.Load) []machine.Load {
 	load := machine.Load{User: meteredUser(l.command), Values: l.command[loadHeaderSize-1] != 0, Requested: true}
-	key, rest, ok := cutField(l.command[loadHeaderSize:])
+	body, rest, _ := cutField(l.command[loadHeaderSize:])
+	if len(body) > 0 {
+		load.Walk = l.machine.walkOf(body)
+	}
+	key, rest, ok := cutField(rest)
 	for ; ok; key, rest, ok = cutField(rest) {
 		load.Keys = append(load.Keys, key)
 		load.Hashes = append(load.Hashes, gate.Hash(key))

@@ -134,6 +134,12 @@ func (e *estimator) addCollections(command *Command, r reach, t tariff, args, ke
 	}
 }
 
+// Target returns which key a command changes, if it only reads the others.
+func (c *Command) Target() (index int, ok bool) {
+	r, hasReach := reaches[c.Name]
+	return c.targetIndex(), hasReach && r.grows == byOtherKey
+}
+
 // targetIndex returns which key a command that copies others gives its result to.
 func (c *Command) targetIndex() int {
 	if c.Name == "COPY" {

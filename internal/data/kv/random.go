@@ -161,5 +161,11 @@ func spop(c *call) error {
 		return err
 	}
 	c.take(&s, names)
+
+	// A consumer of the log cannot repeat the draw, so the entry has its effect.
+	c.args = append([][]byte{[]byte("SREM"), c.args[1]}, names...)
+	if c.op.command.Name == "SPOP" {
+		c.noteEffect(c.args)
+	}
 	return c.saveRaising(s, eventSpop)
 }

@@ -1,6 +1,11 @@
 package kv
 
-import "github.com/perchdb/perch/internal/api/resp"
+import (
+	"math"
+
+	"github.com/perchdb/perch/internal/api/resp"
+	"github.com/perchdb/perch/internal/machine"
+)
 
 // A rationedDisk is a Memory that may read the disk a few times.
 type rationedDisk struct {
@@ -39,4 +44,77 @@ func (o *op) rehearse(disk *rationedDisk, allowance int) (work int, finished boo
 func (c *Command) isRehearsed() bool {
 	_, hasReach := reaches[c.Name]
 	return hasReach || c.IsTransaction() || c.Name == "RENAME" || c.Name == "RENAMENX"
+}
+
+// unlistedPages stands for the pages of a command that walks a whole collection.
+const unlistedPages = 1000
+
+// addWalk lets the loaders find the pages that the op will read. They cannot find those of its scripts.
+func (o *op) addWalk(load *machine.Load) {
+	if o.opScripts != nil || !load.Values {
+		return
+	}
+	pages := o.guessPages()
+	if pages == 0 {
+		return
+	}
+	hasLarge, known := o.hasLargeKey()
+	if hasLarge {
+		load.WalkKeys = pages
+	}
+	if hasLarge || !known {
+		load.Walk = o.machine.walkOf(o.entry)
+		load.WalkCommand = o.entry
+	}
+}
+
+func (o *op) guessPages() (pages int) {
+	for command, args := range o.steps() {
+		r, hasReach := reaches[command.Name]
+		switch {
+		case !hasReach:
+		case r.grows == byOtherKey:
+			pages += unlistedPages
+		case command.collectionType() == typeList:
+			pages++
+		default:
+			pages += max(r.items(args), 1)
+		}
+	}
+	return pages
+}
+
+// walkOf returns a machine.Load's Walk for an encoded body. It parses that anew, since the op is the applier's by then.
+func (m *Machine) walkOf(body []byte) func(mayUseDisk bool) bool {
+	return func(mayUseDisk bool) (done bool) {
+		o := &op{machine: m}
+		if !o.parse(body) {
+			return true
+		}
+		var err error
+		if o.command, err = Resolve(o.args); err != nil || o.command.run == nil {
+			return true
+		}
+		o.findFootprint(0)
+		if mayUseDisk {
+			o.rehearse(&rationedDisk{m, math.MaxInt}, maxWork)
+			return true
+		}
+		_, done = o.rehearse(&rationedDisk{m, 0}, glanceRehearsal)
+		return done
+	}
+}
+
+// hasLargeKey does not wait for the disk.
+func (o *op) hasLargeKey() (hasLarge, known bool) {
+	memory := rationedDisk{o.machine, 0}
+	known = true
+	for i, key := range o.keys {
+		header, _, inMemory := memory.GetFromMemory(nil, key, o.hashes[i], maxRecordHeader)
+		if parseRecord(header).isLarge() {
+			return true, true
+		}
+		known = known && inMemory
+	}
+	return false, known
 }

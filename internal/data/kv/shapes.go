@@ -91,3 +91,25 @@ func (s Shape) Append(dst []byte, version resp.Version, reply []byte) []byte {
 	}
 	return dst
 }
+
+// AppendRESP2 appends the machine's reply to some words, as a client of RESP2 gets it.
+func AppendRESP2(dst []byte, args [][]byte, reply []byte) []byte {
+	if !bytes.HasPrefix(reply, []byte("*")) && !bytes.HasPrefix(reply, []byte("_")) {
+		return resp.V2.AppendReply(dst, reply)
+	}
+	command, err := Resolve(args)
+	if err != nil {
+		return resp.V2.AppendReply(dst, reply)
+	}
+	shapes := command.Shapes(args)
+	if !command.IsTransaction() || reply[0] != '*' {
+		return shapes.At(0).Append(dst, resp.V2, reply)
+	}
+	rest := reply[bytes.IndexByte(reply, '\n')+1:]
+	dst = append(dst, reply[:len(reply)-len(rest)]...)
+	for i := 0; len(rest) > 0; i++ {
+		reply, rest = resp.CutReply(rest)
+		dst = shapes.At(i).Append(dst, resp.V2, reply)
+	}
+	return dst
+}

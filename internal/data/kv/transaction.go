@@ -145,8 +145,9 @@ func runSteps(c *call) error {
 	args, hashes := c.args, c.hashes
 	notesEffects := c.op != nil && c.op.runsScripts
 	count := 0
-	for range steps(args) {
+	for command := range steps(args) {
 		count++
+		notesEffects = notesEffects || command.Name == "SPOP"
 	}
 	c.work += workPerStep * count
 	c.out = resp.AppendArray(c.out, count)

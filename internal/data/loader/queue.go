@@ -132,7 +132,7 @@ func (q *Queue) Start(load machine.Load) (_ machine.Loading, onDisk int) {
 	q.lineOf(lineID{user: load.User, isLong: len(tasks) > maxShortLoad}).push(j, tasks)
 	q.mu.Unlock()
 	q.wake()
-	return j, len(tasks)
+	return j, len(tasks) + load.WalkKeys
 }
 
 // StartRead begins to load the keys of a local read, and calls done once they are in memory, from any goroutine.

@@ -12,6 +12,7 @@
 #	DURATION=30   seconds to measure for, after a third as many of warming up
 #	FAULT=…       a command of perch dev, such as 'pause leader --for 150ms', which runs a third of the way through
 #	BINARY=…      another perch, to run the nodes
+#	GENERATOR=…   a program that takes the place of `perch bench --once`
 #	MEMORY=…      each node's --memory
 #	CGROUP=DIR    a memory cgroup that you may add to. Each node gets one of its own below it, which bounds its page cache too
 #	LIMIT=…       the size of each of those, such as 512M
@@ -88,7 +89,9 @@ take "${NETWORK_CORES:-4}"
 taskset -a -p -c "$taken" "$dev" >/dev/null
 
 take "${#cores[@]}"
-taskset -c "$taken" "$perch" bench --config "$dir/dev/cluster.toml" --once --keys 5000000 --reads 100000 --writes 275000 \
+generator=("$perch" bench --once)
+[[ -z ${GENERATOR:-} ]] || generator=("$GENERATOR")
+taskset -c "$taken" "${generator[@]}" --config "$dir/dev/cluster.toml" --keys 5000000 --reads 100000 --writes 275000 \
 	--warm-up "${third}s" --duration "${duration}s" "$@" >"$dir/report.txt" 2>"$dir/bench.txt" &
 bench=$!
 await "$bench" "$dir/bench.txt" '^loaded in'

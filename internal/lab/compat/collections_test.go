@@ -6,9 +6,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/perchdb/perch/internal/lab/tool"
+	"golang.org/x/sync/errgroup"
 )
 
 // collectionShapes are compared with Valkey 9. The words after "..." are drawn up to 300 times.
@@ -212,4 +215,37 @@ func TestScansAndDrawsAreValkeys(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Each write gives all fields one new value, and a read beside it takes dozens of pages.
+func TestAReadOfManyPagesSeesNoWriteByHalves(t *testing.T) {
+	address := startPerch(t)
+	writer, reader := connect(t, "tcp", address), connect(t, "tcp", address)
+	write := func(version int) error {
+		args := []string{"HSET", "h"}
+		for field := range 3000 {
+			args = append(args, fmt.Sprint("field:", field), fmt.Sprint(version))
+		}
+		commands := [][]string{{"MULTI"}, {"DEL", []string{"h", "none", "none"}[version%3]}, args, {"EXEC"}}
+		_, err := writer.pipeline(time.Minute, commands...)
+		return err
+	}
+	check(t, write(0))
+	var writing errgroup.Group
+	var done atomic.Bool
+	writing.Go(func() (err error) {
+		defer done.Store(true)
+		for version := 1; version < 150 && err == nil; version++ {
+			err = write(version)
+		}
+		return err
+	})
+	for !done.Load() {
+		r := reader.do("HVALS", "h")
+		if values := r.texts(); !strings.HasPrefix(r.head, "-NOLEASE") && (len(values) != 3000 || len(slices.Compact(values)) != 1) {
+			t.Errorf("the read saw %.200q", r.String())
+			break
+		}
+	}
+	check(t, writing.Wait())
 }

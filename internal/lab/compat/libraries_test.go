@@ -19,10 +19,10 @@ func TestLibrariesThatNeedScripts(t *testing.T) {
 	for _, address := range addresses {
 		ports = append(ports, portOf(t, address))
 	}
-	t.Run("redsync and redis_rate", func(t *testing.T) {
+	t.Run("redsync, redis_rate and asynq", func(t *testing.T) {
 		binary := filepath.Join(t.TempDir(), "scripted")
 		run(t, "go", "-C", "testdata/scripted", "build", "-o", binary, ".")
-		wantAll(t, run(t, binary, addresses...), "counted 18 allowed 10\n")
+		wantAll(t, run(t, binary, addresses...), "counted 18 allowed 10\nran 61 tasks 62 times\n")
 	})
 	t.Run("rate-limiter-flexible", func(t *testing.T) {
 		tool.Need(t, "node")

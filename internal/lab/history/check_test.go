@@ -130,7 +130,7 @@ func TestModelAnswersAsRedisDoes(t *testing.T) {
 }
 
 func TestWhatCannotBeJudgedIsNoPass(t *testing.T) {
-	if got := Check([]Op{done(0, 1, "LPUSH k a", integer(1))}, Options{}); got.Verdict != Unfinished {
+	if got := Check([]Op{done(0, 1, "PFADD k a", integer(1))}, Options{}); got.Verdict != Unfinished {
 		t.Errorf("unknown command: %v", got)
 	}
 	ops, _ := generate(1, shape{ops: 2000, keys: 4, concurrency: 40})

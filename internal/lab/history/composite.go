@@ -101,7 +101,7 @@ func parseTransaction(operands []string) *command {
 	var steps []*command
 	var keys []string
 	for _, args := range words {
-		step, err := parse(args)
+		step, err := parseStep(args)
 		if err != nil {
 			return nil
 		}

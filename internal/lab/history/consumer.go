@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // A Consumer rebuilds the data from the log alone, as an application might. The zero
@@ -38,7 +39,7 @@ func (c *Consumer) Apply(e Entry) error {
 			}
 		}
 	}
-	if runsScript(e.Args) {
+	if runsScript(e.Args) || e.Effects != "" || e.Args[0] == "SPOP" {
 		steps = stepsOfEffects(e.Effects)
 	}
 	for _, args := range steps {
@@ -69,7 +70,9 @@ func (c *Consumer) step(args []string, now int64) error {
 		c.Deadlines[key] = now + lifetime
 	case args[0] == "GETEX":
 		delete(c.Deadlines, key)
-	case args[0] == "RENAME" && reply == replyOK:
+	case strings.HasSuffix(args[0], "STORE"), args[0] == "SET" && reply == replyOK:
+		delete(c.Deadlines, key)
+	case args[0] == "RENAME" && reply == replyOK, args[0] == "COPY" && reply == integer(1):
 		deadline, ok := c.Deadlines[key]
 		delete(c.Deadlines, args[2])
 		if ok {
@@ -91,12 +94,9 @@ func (c *Consumer) Compare(keys []string, ask func(args ...string) string) error
 	if own := slices.Sorted(maps.Keys(c.Store)); !slices.Equal(own, keys) {
 		return fmt.Errorf("the log gives the keys %q, but the store has %q", own, keys)
 	}
-	readers := map[string]string{"+string\r\n": "GET", "+hash\r\n": "HGETALL", "+set\r\n": "SMEMBERS"}
 	for _, key := range keys {
-		read := readers[ask("TYPE", key)]
-		want, err := c.Store.Do([]string{read, key})
-		if got := ask(read, key); err != nil || got != want {
-			return fmt.Errorf("%s %s: the log gives %q, but the store %q", read, key, want, got)
+		if got := valueOf(key, ask); got != c.Store[key] {
+			return fmt.Errorf("%s: the log gives %q, but the store %q", key, c.Store[key], got)
 		}
 		deadline, ok := c.Deadlines[key]
 		if !ok {
@@ -107,4 +107,25 @@ func (c *Consumer) Compare(keys []string, ask func(args ...string) string) error
 		}
 	}
 	return nil
+}
+
+// valueOf reads all of a key, and returns it as a Store keeps it.
+func valueOf(key string, ask func(args ...string) string) string {
+	var pairs [][]string
+	switch ask("TYPE", key) {
+	case "+list\r\n":
+		return ask("LRANGE", key, "0", "-1")
+	case "+hash\r\n":
+		pairs = slices.Collect(slices.Chunk(textsIn(ask("HGETALL", key)), 2))
+	case "+zset\r\n":
+		pairs = slices.Collect(slices.Chunk(textsIn(ask("ZRANGE", key, "0", "-1", "WITHSCORES")), 2))
+	case "+set\r\n":
+		for _, member := range textsIn(ask("SMEMBERS", key)) {
+			pairs = append(pairs, []string{member, ""})
+		}
+	default:
+		return ask("GET", key)
+	}
+	slices.SortFunc(pairs, slices.Compare)
+	return bulks(slices.Concat(pairs...)...)
 }

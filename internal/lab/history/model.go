@@ -182,6 +182,14 @@ func splitOnce(args []string) (token string, rest []string) {
 }
 
 func parse(args []string) (*command, error) {
+	c, err := parseStep(args)
+	if err != nil {
+		return nil, err
+	}
+	return alone(strings.ToUpper(args[0]), c), nil
+}
+
+func parseStep(args []string) (*command, error) {
 	if len(args) >= 2 {
 		if c := parseOperands(strings.ToUpper(args[0]), args[1:]); c != nil {
 			return c, nil
@@ -191,6 +199,9 @@ func parse(args []string) (*command, error) {
 }
 
 func parseOperands(name string, operands []string) *command {
+	if c := parseForm(name, operands); c != nil {
+		return c
+	}
 	key, n := operands[:1], len(operands)
 	switch {
 	case name == "GET" && n == 1:

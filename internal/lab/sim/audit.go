@@ -233,7 +233,9 @@ func (w *World) checkConsumer(n *Node, log []history.Entry) {
 	}
 	var keys []string
 	n.process.store.Scan(machine.Data, nil, nil, func(key, _ []byte) bool {
-		keys = append(keys, string(key))
+		if !kv.IsPageKey(key) {
+			keys = append(keys, string(key))
+		}
 		return true
 	})
 	if err := consumer.Compare(keys, n.process.peek); err != nil {

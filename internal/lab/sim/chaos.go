@@ -28,6 +28,9 @@ func chaos(options Options, trace io.Writer, messages bool) Result {
 		if options.Seed%2 == 0 {
 			n.traffic.addCommands()
 		}
+		if options.Collections {
+			n.traffic.addCollections()
+		}
 		if options.Scripts {
 			n.traffic.addScripts()
 		}

@@ -118,7 +118,8 @@ func (r *Request) answer(reply []byte, err error) {
 	r.Answered, r.Return = true, int64(w.now)
 	switch {
 	case err == nil:
-		r.Reply = string(kv.RESP2(reply))
+		_, args, _ := kv.CutOnce(toBytes(r.Args))
+		r.Reply = string(kv.AppendRESP2(nil, args, reply))
 		r.Outcome = history.OutcomeOf(r.Reply)
 	case errors.Is(err, machine.ErrUnknown):
 	case errors.Is(err, machine.ErrNoLease), hadNoEffect(err):

@@ -68,7 +68,8 @@ type Options struct {
 	Tuning  replica.Tuning
 	Buckets int // of each gate; 1024 unless given
 
-	Scripts bool // a chaotic run has the traffic of addScripts
+	Scripts     bool // a chaotic run has the traffic of addScripts
+	Collections bool // and that of addCollections
 
 	// Sessions adds clients that number their writes to a chaotic run, and Edge clients of an edge.
 	Sessions, Edge bool

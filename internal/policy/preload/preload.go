@@ -156,12 +156,12 @@ func (p *Preloader) Prepare(now time.Duration, user machine.User, command Comman
 		return nil, nil
 	}
 	for _, load := range p.loadsOf(command) {
+		var onDisk int
 		if p.own > 0 {
-			var onDisk int
 			local, onDisk = p.loaders.Start(load)
 			p.charge(now, user, onDisk)
 		}
-		if len(load.Keys) > maxKeys && !load.ForReply {
+		if max(len(load.Keys), onDisk) > maxKeys && !load.ForReply {
 			wide = new(load)
 		}
 	}

@@ -1,4 +1,4 @@
-// Scripted uses redsync and redis_rate as their own documentation does, at each of the given addresses.
+// Scripted uses redsync, redis_rate and asynq as their own documentation does, at each of the given addresses.
 package main
 
 import (
@@ -24,6 +24,7 @@ func main() {
 		clients = append(clients, redis.NewClient(&redis.Options{Addr: address}))
 	}
 	fmt.Println("counted", countUnderLock(clients), "allowed", exhaustLimit(clients))
+	runTasks(os.Args[1:])
 }
 
 func check(err error) {

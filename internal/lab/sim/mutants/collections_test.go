@@ -1,0 +1,37 @@
+package mutants
+
+// These are the guards of large collections.
+func init() {
+	table = append(table, []mutant{
+		{"R31/generations_are_never_reused", "kv.TestAKeyThatIsMadeAgainHasNoneOfItsOldMembers", unitTest, []patch{
+			{"kv.call.beginGeneration", `last + 1`, `min(last, 0) + 1`},
+		}},
+		{"R31/only_orphans_are_freed", "sim.TestCollectionSeeds", wrongAnswer, []patch{
+			{"kv.call.orphaned", `parseRecord(record).summary().generation == generation`, `len(record) < 0`},
+		}},
+		{"R31/a_rename_moves_the_owner", "kv.TestAChoreFreesNoLivingPage", unitTest, []patch{
+			{"kv.call.move", `source.isLarge()`, `false`},
+		}},
+		{"R31/a_blind_write_leaks_nothing", "kv.TestEveryEndOfALargeCollectionFreesItsPages", unitTest, []patch{
+			{"kv.orphanSearch.appendPatrolled", `!listed[generation] &&`, `listed[generation] &&`},
+		}},
+		{"R31/a_step_sees_earlier_steps_pages", "sim.TestCollectionSeeds", wrongAnswer, []patch{
+			{"kv.paging.written", `len(p.writes) == 0`, `true`},
+		}},
+		{"R31/a_stopped_command_changes_no_page", "kv.TestACommandThatIsTooMuchWorkLeavesEveryPageAlone", unitTest, []patch{
+			{"kv.op.call", `len(o.changes) > 0`, `true`},
+		}},
+		{"R31/a_missing_page_is_no_absence", "kv.TestAMissingPageIsAnErrorAndNoAbsence", unitTest, []patch{
+			{"kv.call.checkForests", `!f.Broken()`, `f != nil`},
+		}},
+		{"R31/all_nodes_draw_alike", "kv.TestOneLogHasOneResult", unitTest, []patch{
+			{"kv.call.lottery", `c.isLogged()`, `false`},
+		}},
+		{"R31/earlier_entries_make_no_pages", "kv.TestEntriesOfEarlierReleasesKeepTheirResults", unitTest, []patch{
+			{"kv.call.save", ` && !c.isOfEarlierRelease()`, ``},
+		}},
+		{"R31/no_client_names_a_page", "kv.TestNoClientCanNameAPage", unitTest, []patch{
+			{"kv.isClientKey", ` && !IsPageKey(key)`, ``},
+		}},
+	}...)
+}
