@@ -262,7 +262,7 @@ func (a *algebra) filter(c *call) (members []scored) {
 
 // find is one of so many searches.
 func (o *operand) find(c *call, name []byte, searches int) (value []byte, found bool) {
-	const worthAnIndex = 8
+	const worthAnIndex = 24
 	c.work += workPerComparison + len(name)
 	if o.old.isLarge() || searches < worthAnIndex {
 		return c.find(o.collection, name)

@@ -385,3 +385,15 @@ func TestLoadersBringInEveryPageThatAWriteReads(t *testing.T) {
 		}
 	}
 }
+
+func TestStoresInFlightToOneKeyDoNotRaiseEachOthersEstimates(t *testing.T) {
+	n := newNode(t)
+	n.fill(fillers["set"], 20)
+	for i := range 1000 {
+		quote := n.Quote(encode(t, "SUNIONSTORE j k"))
+		if work := quote.Estimate(machine.Thorough).Work; work > 128<<10 {
+			t.Fatalf("with %d in flight, the estimate is %d", i, work)
+		}
+		quote.Commit(i + 1)
+	}
+}

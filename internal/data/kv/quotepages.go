@@ -97,6 +97,9 @@ func (e *estimator) addCollections(command *Command, r reach, t tariff, args, ke
 	items := r.items(args)
 	stored := 0
 	for i, hash := range hashes {
+		if r.grows == byOtherKey && i == command.targetIndex() {
+			continue // It is overwritten, so its size costs nothing.
+		}
 		size := e.read(keys, hashes, i)
 		growth := e.growthOf(hash)
 		var large summary
