@@ -14,6 +14,7 @@ import (
 
 	"github.com/perchdb/perch/client"
 	"github.com/perchdb/perch/internal/api/bulk"
+	"github.com/perchdb/perch/internal/api/movein"
 	"github.com/perchdb/perch/internal/sys/config"
 	"github.com/perchdb/perch/internal/sys/progress"
 )
@@ -21,7 +22,7 @@ import (
 func newImportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import [FILE]",
-		Short: "Load keys and values from a file or standard input",
+		Short: "Load keys and values from a file, standard input or a running Redis",
 		Long: `Load keys and values into a running cluster, from FILE or standard input. The
 end of FILE's name gives its format:
 
@@ -32,10 +33,15 @@ end of FILE's name gives its format:
 The whole input is checked first, and nothing is written if it could be misread.
 If it is interrupted, run it again and it goes on where it stopped.
 A run stops all writes of earlier runs, so imports that are meant to run side by
-side each need a --lane of their own. See docs/import.md.`,
+side each need a --lane of their own.
+
+With --from, it copies a running Redis or Valkey, with types and lifetimes, and
+names each key that it could not copy. Writes to the source meanwhile may be
+missed, so stop them before the last run. Then run it with --compare.`,
 		Example: `  perch import --config cluster.toml bans.tsv
   perch import --config cluster.toml --header bans.csv
-  zcat bans.tsv.gz | perch import --config cluster.toml --place bans.place`,
+  zcat bans.tsv.gz | perch import --config cluster.toml --place bans.place
+  perch import --config cluster.toml --from redis://old-cache:6379`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	place := cmd.Flags().String("place", "", "the `file` that keeps how far the import has got (default: FILE.place; none for standard input)")
@@ -46,9 +52,17 @@ side each need a --lane of their own. See docs/import.md.`,
 	cmd.Flags().StringVar((*string)(&check.Format), "format", "", "the input's `format`: tsv, csv or jsonl (default: by FILE's name, or else tsv)")
 	cmd.Flags().BoolVar(&check.Header, "header", false, "skip the first row, which names the columns")
 	cmd.Flags().BoolVar(&check.Literal, "literal", false, "load what looks like a header, a spreadsheet's quotes or raw bytes as data, and let a key's last line win")
+	var source redisFlags
+	source.declare(cmd)
 	return withCluster(cmd, func(cluster *config.Cluster, args []string) error {
 		if *region != "" && !slices.Contains(cluster.Regions(), *region) {
 			return fmt.Errorf("the cluster has no region %q: choose among %v", *region, cluster.Regions())
+		}
+		if source != (redisFlags{}) {
+			return source.run(cmd, cluster, *region, args)
+		}
+		if slices.ContainsFunc(args, movein.IsDumpFile) {
+			return movein.ErrDumpFile
 		}
 		input := os.Stdin
 		if len(args) == 1 && args[0] != "-" {
