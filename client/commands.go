@@ -99,8 +99,8 @@ func (c *Client) Del(ctx context.Context, keys ...string) (int, error) {
 	return int(reply.Int), err
 }
 
-// Info returns the fields of INFO from one of the client's nodes.
-func (c *Client) Info(ctx context.Context) (map[string]string, error) {
-	reply, err := c.Do(ctx, "INFO")
+// Info returns the fields of INFO from one of the client's nodes. Naming sections makes it cheaper.
+func (c *Client) Info(ctx context.Context, sections ...string) (map[string]string, error) {
+	reply, err := c.Do(ctx, "INFO", sections...)
 	return parseInfo(reply.Bytes), err
 }

@@ -85,7 +85,7 @@ func startMonitor(ctx context.Context, opts *Options, tasks *sync.WaitGroup) (*m
 }
 
 func (m *monitor) poll(ctx context.Context, c *client.Client, n *watchedNode) error {
-	info, err := c.Info(ctx)
+	info, err := c.Info(ctx, "perch")
 	if err != nil {
 		return err
 	}

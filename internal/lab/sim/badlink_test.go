@@ -112,3 +112,22 @@ func TestR11LaggardGoesRoundALinkBeforeARecovery(t *testing.T) {
 		})
 	}
 }
+
+// Whether a majority is current in a restart depends on who stands first. Here no follower ever says that it is.
+func TestR11ARestartNeedsNoCurrentMajorityToGoRound(t *testing.T) {
+	t.Parallel()
+	for first := range 3 {
+		t.Run(fmt.Sprint(first), func(t *testing.T) {
+			playSeeds(t, 4, even(3, 0, replica.Tuning{}), func(w *World) {
+				leaveALongTail(w.Nodes()[1])
+				w.Intercept(func(_, _ *Node, m *wire.Message) (bool, time.Duration) {
+					if report, ok := m.Body.(*wire.Report); ok && !report.Flags.Has(wire.HasJoined) && !report.Flags.Has(wire.Leading) {
+						report.Flags &^= wire.Current
+					}
+					return false, 0
+				})
+				resumeWithABadLink(w.Nodes()[first], w.Nodes()[(first+1)%3], 2)
+			})
+		})
+	}
+}

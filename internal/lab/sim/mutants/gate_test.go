@@ -49,7 +49,7 @@ func init() {
 		{"R20/check_after_the_look", raced, unitTest, []patch{
 			{"gate.Gate.Redeem", `g.overlapped(keys, shown)`, `0`},
 		}},
-		{"R20/check_of_one_key_too", "server.TestReadsOfOnePacketTakeEffectInOrder", unitTest, []patch{
+		{"R20/check_of_one_key_too", "gate.TestAReadIsCheckedAfterItsLook", unitTest, []patch{
 			{"gate.Gate.overlapped", `started <= shown.last`, `started <= shown.last || len(keys) == 1`},
 			{"gate.span.isInEffect", `s.lowest <= at.started`, `false`},
 		}},

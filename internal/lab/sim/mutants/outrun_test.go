@@ -6,7 +6,7 @@ func init() {
 		{"expiry/goes_on_between_rounds", "sim.TestExpiryKeepsUpWithSteadyWrites", stall, []patch{
 			{"kv.Machine.MoreChores", `now.Wall == 0`, `now.Wall == now.Wall`},
 		}},
-		{"expiry/slows_writers", "sim.TestWritersThatOutrunExpiryAreSlowed", stall, []patch{
+		{"expiry/slows_writers", "expiry.TestWritersGoAtHalfTheRateAtWhichKeysEnd", unitTest, []patch{
 			{"expiry.Brake.Review", `late > promise`, `late > promise && false`},
 		}},
 		{"expiry/lets_a_lock_pass", "expiry.TestSomeWritesGoOnThoughNoKeyEnds", unitTest, []patch{

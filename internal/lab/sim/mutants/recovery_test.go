@@ -156,7 +156,7 @@ var recoveryMutants = []mutant{
 		{"admin.recovering.advance", `case recovery.Sealed, recovery.Staging:`, `case recovery.Sealed:`},
 		{"admin.recovering.advance", `case recovery.Staged,`, `case recovery.Staging, recovery.Staged,`},
 	}},
-	{"R14/stage_overwrites_nothing", "sim.TestSeedsThatFailOnOldDisks", forkOrLoss, []patch{
+	{"R14/stage_overwrites_nothing", "sim.TestR14FailedRecoveryOnAnOldDiskLosesNoWrite/it_fails_twice/sealed", noProgress, []patch{
 		{"recovery.Seal.Obey", `return s.beginStage(o.Plan)`, `if err := s.beginStage(o.Plan); err != nil || s.step() != Staged { return err }; return s.commit()`},
 	}},
 	{"R14/all_commit_before_any_starts", "sim.TestR14NoFounderStartsUntilAllHaveCommitted", forkOrLoss, []patch{
@@ -263,7 +263,7 @@ var recoveryMutants = []mutant{
 	{"R14/unknown_past_raises_no_alarm", "sim.TestR14RecoverTrustsADiskThatHasRejoined/earlier_release", noProgress, []patch{
 		{"recovery.Strangers", `seen.Incarnation.IsListed()`, `true`},
 	}},
-	{"R14/former_disk_raises_no_alarm", "sim.TestR14RecoverTrustsADiskThatHasRejoined/checkpoint_trails", noProgress, []patch{
+	{"R14/former_disk_raises_no_alarm", "recovery.TestAFormerDisksProcessIsNoStranger", unitTest, []patch{
 		{"recovery.Strangers", `max(node.Log.Through, h.Since)`, `node.Log.Through`},
 	}},
 	{"R14/history_is_saved", "sim.TestR14AnUpgradedFolderSavesItsHistoryAsItJoins", noProgress, []patch{

@@ -233,7 +233,7 @@ var table = []mutant{
 	{"R11/restart_goes_round", "sim.TestR11RestartGoesRoundALinkWithoutTheLog/3_of_3/no_tail", noProgress, []patch{
 		{"replica.Replica.stuckHop", `!r.awaitsRestart()`, `true`},
 	}},
-	{"R11/restart_needs_no_current_majority", "sim.TestR11RestartGoesRoundALinkWithoutTheLog/3_of_3/first_tail", noProgress, []patch{
+	{"R11/restart_needs_no_current_majority", "sim.TestR11ARestartNeedsNoCurrentMajorityToGoRound", noProgress, []patch{
 		{"replica.Replica.mayBlameLinks", `r.awaitsRestart()`, `false`},
 	}},
 	{"R11/restart_tests_the_link", "sim.TestR11RestartGoesRoundALinkWithoutTheLog/3_of_3/second_tail", timing, []patch{
