@@ -57,3 +57,16 @@ const (
 	// Away means that only a read which waits can get it.
 	Away
 )
+
+// A Summons brings keys with small values into memory, many at once. It belongs to one goroutine.
+type Summons interface {
+	// Ask never waits for a key that it is asked for the first time. For those that are
+	// Coming, call Start and Wait, and then Ask again.
+	Ask(key []byte, hash uint64) Whereabouts
+	Start()
+	Wait()
+
+	// Reset is for when no key is Coming, and makes room for more.
+	Reset()
+	Close()
+}

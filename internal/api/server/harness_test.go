@@ -21,6 +21,7 @@ import (
 	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/data/kv/kvtest"
 	"github.com/perchdb/perch/internal/data/loader"
+	"github.com/perchdb/perch/internal/data/loader/loadertest"
 	"github.com/perchdb/perch/internal/inbox"
 	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/protocol/gate"
@@ -63,6 +64,7 @@ type node struct {
 // So is "evicted", which leaves memory just after InMemory has found it there.
 type state struct {
 	*kvtest.State
+	loadertest.Blocking
 	disk  sync.RWMutex
 	reads atomic.Int64 // of the disk, begun
 }
@@ -94,8 +96,6 @@ func (*state) InMemory(keys [][]byte, _ []uint64) bool { return !slices.Contains
 func (s *state) LoadAtOnce(keys [][]byte, hashes []uint64) bool { return s.InMemory(keys, hashes) }
 
 func (*state) AllInMemory() bool { return false }
-
-func (*state) Summon([]byte, uint64, bool) machine.Whereabouts { return machine.Away }
 
 func (s *state) Fetch(buffer, key []byte, hash uint64, _ bool) []byte {
 	value, _ := s.Get(buffer, key, hash, 1)

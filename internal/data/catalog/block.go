@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 )
 
-// MaxTried is the largest block, and so the largest value, that Try takes. A larger one would keep its caller too long.
+// MaxTried is the largest block, and so the largest value, that Ask takes. A larger one would keep its caller too long.
 const MaxTried = 16 << 10
 
 // A version is what one file has for a key. Its answer is Unknown if that is nothing.
@@ -32,21 +32,17 @@ type blockReader struct {
 var blockReaders = sync.Pool{New: func() any { return new(blockReader) }}
 
 // find appends the value of the key's newest version, if that is Present.
-func (f *file) find(dst, key []byte, limit int, effort Effort) (_ []byte, _ version, err error) {
+func (f *file) find(dst, key []byte, limit int, fetch fetch) ([]byte, version, error) {
 	handle, ok := f.index.find(key)
 	if !ok {
 		return dst, version{}, nil
 	}
 	r := blockReaders.Get().(*blockReader)
 	defer blockReaders.Put(r)
-	var data []byte
-	if effort == Wait {
-		data, err = r.read(f, handle)
-	} else if answer := r.try(f, handle); answer == Present {
-		data, err = r.unpack(f, handle)
-	} else {
-		return dst, version{answer: answer}, nil
+	if answer, err := fetch(r, f, handle); answer != Present || err != nil {
+		return dst, version{answer: answer}, err
 	}
+	data, err := r.unpack(f, handle)
 	if err != nil {
 		return dst, version{}, err
 	}
@@ -58,34 +54,33 @@ func (r *blockReader) makeRoom(handle block.Handle) {
 	r.stored = slices.Grow(r.stored[:0], size)[:size]
 }
 
-func (r *blockReader) read(f *file, handle block.Handle) ([]byte, error) {
+// read is a fetch that waits.
+func (r *blockReader) read(f *file, handle block.Handle) (Answer, error) {
 	r.makeRoom(handle)
-	if _, err := f.ReadAt(r.stored, int64(handle.Offset)); err != nil {
-		return nil, err
-	}
-	return r.unpack(f, handle)
+	_, err := f.ReadAt(r.stored, int64(handle.Offset))
+	return Present, err
 }
 
-// try returns Present if it has read the block. It leaves any error for a read that waits to find again.
-func (r *blockReader) try(f *file, handle block.Handle) Answer {
-	if handle.Length > MaxTried || f.alwaysWaits.Load() {
-		return OnDisk
+// try is a fetch from the system's cache. It leaves any failure of the disk for a read that waits to find again.
+func (r *blockReader) try(f *file, handle block.Handle) (Answer, error) {
+	if f.alwaysWaits.Load() {
+		return OnDisk, nil
 	}
 	r.makeRoom(handle)
 	n, err := readCached(f.Fd(), r.stored, int64(handle.Offset))
 	switch {
 	case errors.Is(err, errors.ErrUnsupported):
 		f.alwaysWaits.Store(true)
-		return OnDisk
+		return OnDisk, nil
 	case err != nil && err != syscall.EAGAIN:
-		return OnDisk
+		return OnDisk, nil
 	case n < len(r.stored):
-		return Coming
+		return Coming, nil
 	}
 	if size, err := r.plainSize(); err != nil || size > MaxTried {
-		return OnDisk
+		return OnDisk, nil
 	}
-	return Present
+	return Present, nil
 }
 
 func (f *file) check(stored []byte, handle block.Handle) error {

@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perchdb/perch/internal/sys/direct"
 )
 
 // Options say where a database is, and what its catalog may take.
@@ -93,7 +95,11 @@ type builder struct {
 }
 
 func (b *builder) addFiles() error {
-	count := 0
+	const forRounds = 1024 // descriptors, at one each
+	count, all := 0, 0
+	for _, run := range b.runs {
+		all += len(run)
+	}
 	for e := range b.entries() {
 		if count >= b.MaxFiles || b.bytes >= b.MaxBytes {
 			break
@@ -106,10 +112,13 @@ func (b *builder) addFiles() error {
 			} else if err != nil {
 				return err
 			}
+			if f != nil && !f.alwaysWaits.Load() && 2*all+forRounds <= b.MaxFiles {
+				f.direct, _ = direct.Open(f.path) // Without it, reads go through the cache.
+			}
 			b.files[e.name] = f
 		}
 		if e.file = b.files[e.name]; e.file != nil {
-			count++
+			count += e.file.descriptors()
 			b.bytes += e.file.index.memory.size()
 		}
 	}

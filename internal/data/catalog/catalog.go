@@ -5,13 +5,15 @@ import (
 	"bytes"
 	"sort"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 )
 
 // A Catalog is the sorted files of a database at one moment, with their filters and indexes in memory.
 //
 // Pebble can look a key up by itself. But it builds an iterator for each level, and keeps filters
 // and indexes in one cache with the data, which pushes them out. Nor can it say whether a lookup
-// would wait. A Catalog lets its caller choose how far to go: see Effort.
+// would wait. A Catalog lets its caller choose how far to go: Excludes uses only memory, Ask starts the disk, and Get waits for it.
 //
 // The files form runs. Those of one run do not overlap, and a key's newest version is in the
 // first run that has the key:
@@ -44,20 +46,6 @@ type entry struct {
 	filter region // nil if there is none, or no room for it
 }
 
-// An Effort is how far a lookup may go.
-type Effort uint8
-
-const (
-	// Glance uses only the filters and indexes.
-	Glance Effort = iota
-
-	// Try also takes small blocks from the system's cache of files. It asks for one that is not there, but does not wait.
-	Try
-
-	// Wait waits for the disk.
-	Wait
-)
-
 // An Answer is what a lookup has found.
 type Answer uint8
 
@@ -65,19 +53,24 @@ const (
 	// Unknown means that some file is not open. Only Pebble can tell.
 	Unknown Answer = iota
 
-	// Present and Absent are final.
+	// Present means that the key has a value.
 	Present
-	Absent //nolint:revive // The comment above covers it.
 
-	// OnDisk means that the lookup needs more effort.
+	// Absent means that a block has shown that it has none.
+	Absent
+
+	// Excluded means the same, but no block was needed.
+	Excluded
+
+	// OnDisk means that only a lookup which waits can tell.
 	OnDisk
 
-	// Coming is OnDisk, but the disk has been asked for the block.
+	// Coming means that the disk has been asked for the block.
 	Coming
 )
 
 // IsFinal reports whether the answer says if the key exists.
-func (a Answer) IsFinal() bool { return a == Present || a == Absent }
+func (a Answer) IsFinal() bool { return a == Present || a == Absent || a == Excluded }
 
 // Acquire keeps the catalog open until Release, unless it is already closing.
 func (c *Catalog) Acquire() bool { return c.users.TryRLock() }
@@ -85,8 +78,22 @@ func (c *Catalog) Acquire() bool { return c.users.TryRLock() }
 // Release ends a successful Acquire.
 func (c *Catalog) Release() { c.users.RUnlock() }
 
-// Get appends up to limit bytes of a key's value to dst, if it is Present. The catalog must be acquired.
-func (c *Catalog) Get(dst, key []byte, limit int, effort Effort) ([]byte, Answer, error) {
+// Get appends up to limit bytes of a key's value to dst, if it is Present. Like every lookup, it needs the catalog acquired.
+func (c *Catalog) Get(dst, key []byte, limit int) ([]byte, Answer, error) {
+	return c.get(dst, key, limit, (*blockReader).read)
+}
+
+// Excludes reports whether the filters show that a key has no value.
+func (c *Catalog) Excludes(key []byte) bool {
+	_, answer, _ := c.get(nil, key, 0, nil) // Only a fetch can fail.
+	return answer == Excluded
+}
+
+// A fetch returns Present once it has put a block, as it is stored, in the reader.
+type fetch func(*blockReader, *file, block.Handle) (Answer, error)
+
+func (c *Catalog) get(dst, key []byte, limit int, fetch fetch) ([]byte, Answer, error) {
+	none := Excluded
 	for _, run := range c.runs {
 		e := covering(run, key)
 		if e == nil {
@@ -97,10 +104,11 @@ func (c *Catalog) Get(dst, key []byte, limit int, effort Effort) ([]byte, Answer
 		}
 		deletedAt, isDeleted := e.file.deletionOf(key)
 		if mayHave(e.filter, key) {
-			if effort == Glance {
+			if fetch == nil {
 				return dst, OnDisk, nil
 			}
-			value, found, err := e.file.find(dst, key, limit, effort)
+			none = Absent
+			value, found, err := e.file.find(dst, key, limit, fetch)
 			switch {
 			case err != nil:
 				return dst, Unknown, err
@@ -111,10 +119,10 @@ func (c *Catalog) Get(dst, key []byte, limit int, effort Effort) ([]byte, Answer
 			}
 		}
 		if isDeleted {
-			return dst, Absent, nil
+			break
 		}
 	}
-	return dst, Absent, nil
+	return dst, none, nil
 }
 
 func covering(run []entry, key []byte) *entry {

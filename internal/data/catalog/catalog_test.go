@@ -77,9 +77,21 @@ func (d *database) ingest(write func(*sstable.Writer) error) {
 	must(d.t, d.Ingest(context.Background(), []string{"incoming"}))
 }
 
-// ask fails the test if the answer is final and is not Pebble's.
-func (d *database) ask(key []byte, effort Effort) Answer {
-	got, answer, err := d.catalog.Get(nil, key, math.MaxInt, effort)
+func (d *database) get(key []byte) Answer {
+	got, answer, err := d.catalog.Get(nil, key, math.MaxInt)
+	if d.catalog.Excludes(key) != (answer == Excluded) {
+		d.t.Fatalf("%q: Excludes disagrees with answer %d", key, answer)
+	}
+	return d.judge(key, got, answer, err)
+}
+
+func (d *database) ask(key []byte, round *Round) Answer {
+	got, answer, err := d.catalog.Ask(nil, key, math.MaxInt, round)
+	return d.judge(key, got, answer, err)
+}
+
+// judge fails the test if the answer is final and is not Pebble's.
+func (d *database) judge(key, got []byte, answer Answer, err error) Answer {
 	must(d.t, err)
 	want, closer, err := d.Get(key)
 	if !errors.Is(err, pebble.ErrNotFound) {
@@ -134,8 +146,7 @@ func TestACatalogAgreesWithPebble(t *testing.T) {
 			d.options.MaxBytes = rapid.SampledFrom([]int64{math.MaxInt64, 64 << 10, 8 << 10}).Draw(t, "memory")
 			d.rebuild()
 			for _, key := range awkwardKeys {
-				d.ask(key, Glance)
-				if !d.ask(key, Wait).IsFinal() && d.options.MaxBytes == math.MaxInt64 {
+				if !d.get(key).IsFinal() && d.options.MaxBytes == math.MaxInt64 {
 					t.Fatalf("no answer for %q", key)
 				}
 			}
@@ -159,6 +170,10 @@ func TestACatalogAgreesWithPebble(t *testing.T) {
 			"delete a range": func(t *rapid.T) {
 				keys, end := span(t)
 				must(t, d.DeleteRange(keys[0], end, pebble.NoSync))
+			},
+			"delete range keys": func(t *rapid.T) { // That widens a file, or makes one without keys.
+				keys, end := span(t)
+				must(t, d.RangeKeyDelete(keys[0], end, pebble.NoSync))
 			},
 			"ingest": func(t *rapid.T) {
 				keys, end := span(t)
@@ -195,19 +210,36 @@ func filled(t *testing.T) *database {
 	return d
 }
 
-func TestEachEffortGoesOnlySoFar(t *testing.T) {
+func TestARoundBringsInSmallValues(t *testing.T) {
 	d := filled(t)
 	must(t, d.Set([]byte("large"), make([]byte, MaxTried+1), pebble.NoSync))
 	d.rebuild()
-	if got := d.ask(awkwardKeys[0], Glance); got != OnDisk {
-		t.Errorf("a glance gave answer %d", got)
+	var round Round
+	defer func() { must(t, round.Close()) }()
+	if d.ask(awkwardKeys[0], new(Round)); d.catalog.runs[0][0].file.alwaysWaits.Load() {
+		t.Skip("every read waits on this file system")
 	}
-	if got := d.ask([]byte("large"), Try); got != OnDisk {
-		t.Errorf("a try at a large value gave answer %d", got)
-	}
-	got := d.ask(awkwardKeys[0], Try)
-	if got == OnDisk != covering(d.catalog.runs[0], awkwardKeys[0]).file.alwaysWaits.Load() {
-		t.Errorf("a try gave answer %d", got)
+	for keys := range slices.Chunk(slices.Clone(awkwardKeys), 20) {
+		round.Bypass = !round.Bypass
+		for len(keys) > 0 {
+			keys = slices.DeleteFunc(keys, func(key []byte) bool {
+				answer := d.ask(key, &round)
+				if answer != Present && answer != Coming {
+					t.Fatalf("%q has answer %d", key, answer)
+				}
+				return answer == Present
+			})
+			round.Start()
+			if len(keys) > 1 { // The block that comes is out of date by then.
+				must(t, d.Set(keys[0], []byte("new"), pebble.NoSync))
+				d.rebuild()
+			}
+			round.Wait()
+		}
+		if got := d.ask([]byte("large"), &round); got != OnDisk {
+			t.Errorf("a large value has answer %d", got)
+		}
+		round.Reset()
 	}
 }
 
@@ -215,7 +247,7 @@ func TestACatalogOutlastsItsFiles(t *testing.T) {
 	d := filled(t)
 	must(t, d.DeleteRange([]byte("a"), []byte("z"), pebble.NoSync))
 	must(t, d.Compact(t.Context(), []byte("a"), []byte("z"), false))
-	if got, answer, err := d.catalog.Get(nil, awkwardKeys[0], 3, Wait); string(got) != "old" {
+	if got, answer, err := d.catalog.Get(nil, awkwardKeys[0], 3); string(got) != "old" {
 		t.Errorf("got %q with answer %d, %v", got, answer, err)
 	}
 }
@@ -225,7 +257,7 @@ func TestFiltersGiveWayToIndexes(t *testing.T) {
 	d.options.MaxBytes = d.catalog.Bytes() / 2 // Each takes one page.
 	d.rebuild()
 	for _, key := range awkwardKeys {
-		if d.ask(key, Wait) != Present {
+		if d.get(key) != Present {
 			t.Fatalf("%q was not found", key)
 		}
 	}
@@ -240,7 +272,7 @@ func TestDamageIsAnError(t *testing.T) {
 	must(t, err)
 	_, err = file.WriteAt([]byte("rot"), 100)
 	must(t, errors.Join(err, file.Close()))
-	if _, answer, err := d.catalog.Get(nil, awkwardKeys[0], 3, Wait); !pebble.IsCorruptionError(err) {
+	if _, answer, err := d.catalog.Get(nil, awkwardKeys[0], 3); !pebble.IsCorruptionError(err) {
 		t.Errorf("got answer %d, %v", answer, err)
 	}
 }

@@ -15,6 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/perchdb/perch/internal/sys/direct"
 )
 
 // anyBloom reads filters of any size, since each states its own.
@@ -26,6 +28,7 @@ var errForeign = errors.New("the file has an unusual form")
 // A file is one open sorted file. Pebble's own packages check and decode its blocks.
 type file struct {
 	vfs.File
+	direct   *direct.File // the same again, or nil
 	path     string
 	checksum block.ChecksumType
 	schema   *colblk.KeySchema
@@ -59,7 +62,14 @@ func openFile(disk vfs.FS, path string, options sstable.ReaderOptions) (*file, e
 	return f, nil
 }
 
-func (f *file) close() error { return errors.Join(f.Close(), f.index.memory.free()) }
+func (f *file) close() error { return errors.Join(f.Close(), f.direct.Close(), f.index.memory.free()) }
+
+func (f *file) descriptors() int {
+	if f.direct == nil {
+		return 1
+	}
+	return 2
+}
 
 // lent is a file that outlasts the reader that it is given to.
 type lent struct{ vfs.File }
@@ -125,7 +135,10 @@ func (f *file) loadIndex(parts []block.Handle) (err error) {
 	var end uint64
 	var r blockReader
 	for _, part := range parts {
-		data, err := r.read(f, part)
+		if _, err := r.read(f, part); err != nil {
+			return err
+		}
+		data, err := r.unpack(f, part)
 		if err != nil {
 			return err
 		}

@@ -17,7 +17,7 @@ const (
 	loadersPerCore = 2
 
 	// maxRound is how many keys a loader asks for before it waits for any.
-	maxRound = 16
+	maxRound = 32
 
 	// From this size on, a value takes the processor more than the disk.
 	largeValue = 16 << 10
@@ -29,9 +29,7 @@ const (
 // A Summoner is a Source that can ask the disk for a key without waiting for it.
 type Summoner interface {
 	Source
-
-	// Summon brings in a key with a small value. If the key is Coming, call it again with wait set.
-	Summon(key []byte, hash uint64, wait bool) machine.Whereabouts
+	NewSummons() machine.Summons
 }
 
 // A Pool is a Queue with goroutines that serve it.
@@ -42,11 +40,10 @@ type Summoner interface {
 // by the time that the loader looks, and the disk has a hundred reads to work on at once.
 type Pool struct {
 	*Queue
-	summoner Summoner
-	asking   atomic.Int32 // loaders that will look at the queue before they next wait
-	bell     queue.Bell
-	stop     context.CancelFunc
-	running  sync.WaitGroup
+	asking  atomic.Int32 // loaders that will look at the queue before they next wait
+	bell    queue.Bell
+	stop    context.CancelFunc
+	running sync.WaitGroup
 
 	// Asking is most of a loader's work. It gets half of the cores at most, so that reads which hit go on in an overload.
 	maxAsking int32
@@ -61,10 +58,10 @@ func NewPool(source Summoner) *Pool {
 	cores := runtime.GOMAXPROCS(0)
 	count := max(MinLoaders, loadersPerCore*cores)
 	ctx, stop := context.WithCancel(context.Background())
-	p := &Pool{summoner: source, maxAsking: int32(max(cores/2, 1)), bell: queue.NewBell(), stop: stop, rest: time.Duration(2*count/cores - 1)}
+	p := &Pool{maxAsking: int32(max(cores/2, 1)), bell: queue.NewBell(), stop: stop, rest: time.Duration(2*count/cores - 1)}
 	p.Queue = NewQueue(source, count, p.wakeLoader)
 	for range count {
-		p.running.Go(func() { p.serve(ctx) })
+		p.running.Go(func() { p.serve(ctx, source.NewSummons()) })
 	}
 	return p
 }
@@ -83,14 +80,16 @@ func (p *Pool) wakeLoader() {
 
 // A round is the keys that one loader has taken together.
 type round struct {
+	machine.Summons
 	taken  int
 	coming []Task
 	away   []Task
 	buffer []byte
 }
 
-func (p *Pool) serve(ctx context.Context) {
-	var r round
+func (p *Pool) serve(ctx context.Context, summons machine.Summons) {
+	defer summons.Close()
+	r := round{Summons: summons}
 	for ctx.Err() == nil {
 		start := time.Now()
 		p.ask(&r)
@@ -114,12 +113,13 @@ func (p *Pool) ask(r *round) {
 		return
 	}
 	defer p.endAsking()
+	defer r.Start()
 	for ; r.taken < maxRound && len(r.away) == 0; r.taken++ {
 		task, found := p.Take()
 		if !found {
 			return
 		}
-		p.summon(r, task, false)
+		p.summon(r, task)
 	}
 }
 
@@ -143,10 +143,10 @@ func (p *Pool) endAsking() {
 	}
 }
 
-func (p *Pool) summon(r *round, task Task, wait bool) {
+func (p *Pool) summon(r *round, task Task) {
 	whereabouts := machine.Away
 	if task.walk == nil {
-		whereabouts = p.summoner.Summon(task.key, task.hash, wait)
+		whereabouts = r.Ask(task.key, task.hash)
 	}
 	switch whereabouts {
 	case machine.Here:
@@ -159,9 +159,16 @@ func (p *Pool) summon(r *round, task Task, wait bool) {
 }
 
 func (p *Pool) await(ctx context.Context, r *round) {
-	for _, task := range r.coming {
-		p.summon(r, task, true)
+	for len(r.coming) > 0 {
+		r.Wait()
+		awaited := len(r.coming)
+		for i := range awaited {
+			p.summon(r, r.coming[i])
+		}
+		r.coming = slices.Delete(r.coming, 0, awaited)
+		r.Start()
 	}
+	r.Reset()
 	for _, task := range r.away {
 		start := time.Now()
 		r.buffer = p.Read(r.buffer[:0], task)
@@ -173,7 +180,6 @@ func (p *Pool) await(ctx context.Context, r *round) {
 			r.buffer = nil
 		}
 	}
-	r.coming = slices.Delete(r.coming, 0, len(r.coming))
 	r.away = slices.Delete(r.away, 0, len(r.away))
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/perchdb/perch/internal/data/loader/loadertest"
 	"github.com/perchdb/perch/internal/machine"
 )
 
@@ -19,7 +20,7 @@ type disk struct {
 func (disk) AllInMemory() bool                       { return false }
 func (disk) InMemory(keys [][]byte, _ []uint64) bool { return string(keys[0]) == "m" }
 
-func (disk) Summon([]byte, uint64, bool) machine.Whereabouts { return machine.Away }
+func (disk) NewSummons() machine.Summons { return loadertest.Blocking{} }
 
 func (d disk) Fetch(_, key []byte, _ uint64, wholeValue bool) []byte {
 	return d.onRead(key, wholeValue)
@@ -102,13 +103,25 @@ type slowDisk struct {
 	asked *sync.WaitGroup
 }
 
-func (d slowDisk) Summon(_ []byte, _ uint64, wait bool) machine.Whereabouts {
-	if wait {
-		d.asked.Wait()
+func (d slowDisk) NewSummons() machine.Summons { return &slowSummons{asked: d.asked} }
+
+type slowSummons struct {
+	loadertest.Blocking
+	asked     *sync.WaitGroup
+	hasWaited bool
+}
+
+func (s *slowSummons) Ask([]byte, uint64) machine.Whereabouts {
+	if s.hasWaited {
 		return machine.Here
 	}
-	d.asked.Done()
+	s.asked.Done()
 	return machine.Coming
+}
+
+func (s *slowSummons) Wait() {
+	s.asked.Wait()
+	s.hasWaited = true
 }
 
 func TestALoaderAsksForManyKeysBeforeItWaits(t *testing.T) {

@@ -1,9 +1,6 @@
 package store
 
 import (
-	"sync"
-	"sync/atomic"
-
 	"github.com/perchdb/perch/internal/data/catalog"
 	"github.com/perchdb/perch/internal/data/table"
 	"github.com/perchdb/perch/internal/machine"
@@ -13,7 +10,7 @@ import (
 //
 //	GetFromMemory, InMemory   the table, and then the filters, which know most absent keys
 //	LoadAtOnce                the system's cache of files, while that has nearly everything
-//	Summon                    the same, and asks the disk for what it lacks
+//	a summons                 the same, and asks the disk for what it lacks
 //	Get                       waits for the disk
 
 // A small value is worth caching even if only its header is wanted.
@@ -27,7 +24,14 @@ func (s *Store) Get(dst, key []byte, hash uint64, limit int) (value []byte, foun
 	}
 	ticket := v.table.Ticket()
 	read := max(limit, worthCaching)
-	value, answer := s.lookUp(v, dst, key, read, catalog.Wait)
+	value, answer := dst, catalog.Unknown
+	if files := s.catalogOf(v); files != nil {
+		var room keyRoom
+		var err error
+		defer files.Release()
+		value, answer, err = files.Get(dst, room.dataKey(key), read)
+		s.must(err)
+	}
 	if !answer.IsFinal() {
 		value, answer = s.askPebble(v, dst, key, read)
 	}
@@ -55,9 +59,23 @@ func (s *Store) getFromMemory(v *view, dst, key []byte, hash uint64, limit int) 
 	if answer != table.Unknown || warm && !v.table.Evicted() {
 		return value, answer == table.Present, true
 	}
-	_, filed := s.lookUp(v, nil, key, 0, catalog.Glance)
-	return dst, false, filed == catalog.Absent
+	return dst, false, s.excludes(v, key)
 }
+
+func (s *Store) excludes(v *view, key []byte) bool {
+	files := s.catalogOf(v)
+	if files == nil {
+		return false
+	}
+	defer files.Release()
+	var room keyRoom
+	return files.Excludes(room.dataKey(key))
+}
+
+// A keyRoom keeps most keys of the state's database off the heap.
+type keyRoom [128]byte
+
+func (r *keyRoom) dataKey(key []byte) []byte { return appendStateKey(r[:0], machine.Data, key) }
 
 // InMemory reports whether a Get of each key would, just now, need no disk.
 func (s *Store) InMemory(keys [][]byte, hashes []uint64) bool {
@@ -66,10 +84,7 @@ func (s *Store) InMemory(keys [][]byte, hashes []uint64) bool {
 		return true
 	}
 	for i, key := range keys {
-		if v.table.Knows(hashes[i], key) {
-			continue
-		}
-		if _, answer := s.lookUp(v, nil, key, 0, catalog.Glance); answer != catalog.Absent {
+		if !v.table.Knows(hashes[i], key) && !s.excludes(v, key) {
 			return false
 		}
 	}
@@ -82,73 +97,32 @@ func (s *Store) LoadAtOnce(keys [][]byte, hashes []uint64) bool {
 	if s.AllInMemory() {
 		return true
 	}
+	quick := summons{store: s}
 	for i, key := range keys {
-		if i == maxKeys || !s.misses.areCached() {
+		if i == maxKeys || !s.misses.areNearlyAllCached() {
 			return s.InMemory(keys[i:], hashes[i:])
 		}
-		if s.Summon(key, hashes[i], false) != machine.Here {
+		if quick.Ask(key, hashes[i]) != machine.Here {
 			return false
 		}
 	}
 	return true
 }
 
-var smallValues = sync.Pool{New: func() any { return new([worthCaching]byte) }}
-
-// Summon implements loader.Summoner.
-func (s *Store) Summon(key []byte, hash uint64, wait bool) machine.Whereabouts {
-	v := s.view.Load()
-	if v.complete() || v.table.Knows(hash, key) {
-		return machine.Here
+// catalogOf follows a miss in v's table, and returns its catalog acquired, if it has one. It returns
+// nil if v has been replaced: the miss may then be due to the table's being closed, pinned entries and all.
+func (s *Store) catalogOf(v *view) *catalog.Catalog {
+	if s.view.Load() != v {
+		return nil
 	}
-	if _, answer := s.lookUp(v, nil, key, 0, catalog.Glance); answer == catalog.Absent {
-		return machine.Here
-	}
-	effort := catalog.Try
-	if wait {
-		effort = catalog.Wait
-	}
-	room := smallValues.Get().(*[worthCaching]byte)
-	defer smallValues.Put(room)
-	ticket := v.table.Ticket()
-	value, answer := s.lookUp(v, room[:0], key, len(room), effort)
-	switch {
-	case answer == catalog.Coming:
-		s.misses.noteUncached()
-		return machine.Coming
-	case !answer.IsFinal() || len(value) == len(room):
-		return machine.Away
-	case !wait:
-		s.misses.noteCached()
-	}
-	s.misses.count.Add(1)
-	if !v.fill(ticket, key, hash, value, answer) {
-		return machine.Away
-	}
-	return machine.Here
-}
-
-// lookUp follows a miss in v's table. It knows nothing if v has been replaced: the miss may
-// then be due to the table's being closed, pinned entries and all.
-func (s *Store) lookUp(v *view, dst, key []byte, limit int, effort catalog.Effort) ([]byte, catalog.Answer) {
 	files := v.catalog.Load()
 	for files != nil && !files.Acquire() { // It is replaced before it is closed.
 		files = v.catalog.Load()
 	}
-	if files == nil {
-		return dst, catalog.Unknown
-	}
-	defer files.Release()
-	if s.view.Load() != v {
-		return dst, catalog.Unknown
-	}
-	var room [128]byte
-	value, answer, err := files.Get(dst, appendStateKey(room[:0], machine.Data, key), limit, effort)
-	s.must(err)
-	return value, answer
+	return files
 }
 
-// askPebble is lookUp for a key that the catalog cannot answer for.
+// askPebble is for a key that the catalog cannot answer for. It too knows nothing if v has been replaced.
 func (s *Store) askPebble(v *view, dst, key []byte, limit int) ([]byte, catalog.Answer) {
 	current := s.acquireView()
 	defer current.state.release()
@@ -170,31 +144,4 @@ func (v *view) fill(ticket table.Ticket, key []byte, hash uint64, value []byte, 
 	}
 	// While the data may yet fit, absences must not crowd it out.
 	return v.table.Evicted() && v.table.Fill(ticket, hash, key, nil)
-}
-
-// misses describes the reads that have gone to the files.
-type misses struct {
-	// doubt rises with each block that the system had not cached, and sinks with each that it had.
-	doubt atomic.Int32
-
-	_                [64]byte // doubt is mostly read, and these are written
-	count, unindexed atomic.Uint64
-}
-
-const (
-	// To ask the disk for a block takes several times as long as to copy a cached one, and longer still when its
-	// queue is full. So connections try for themselves only while about one try in doubtPerMiss fails.
-	doubtPerMiss = 32
-	maxDoubt     = 4 * doubtPerMiss
-)
-
-func (m *misses) areCached() bool { return m.doubt.Load() < maxDoubt/2 }
-
-// noteUncached may lose its change to another's, and so may noteCached.
-func (m *misses) noteUncached() { m.doubt.Store(min(m.doubt.Load()+doubtPerMiss, maxDoubt)) }
-
-func (m *misses) noteCached() {
-	if doubt := m.doubt.Load(); doubt > 0 {
-		m.doubt.Store(doubt - 1)
-	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
-	"github.com/perchdb/perch/internal/data/catalog"
 	"github.com/perchdb/perch/internal/machine"
 )
 
@@ -55,6 +54,8 @@ func TestAnAbsentKeyCostsNoRead(t *testing.T) {
 func TestASummonedKeyIsInMemory(t *testing.T) {
 	d := startIn(t, t.TempDir(), testOptions(vfs.Default))
 	d.fillBeyondMemory()
+	summons := d.NewSummons()
+	defer summons.Close()
 	summoned := 0
 	for i := range coldKeys {
 		key := keyOf(i)
@@ -62,9 +63,12 @@ func TestASummonedKeyIsInMemory(t *testing.T) {
 			continue
 		}
 		summoned++
-		if d.Summon([]byte(key), xxh3.HashString(key), false) != machine.Here {
-			d.Summon([]byte(key), xxh3.HashString(key), true)
+		d.misses.uncached.Store(int32(i % 16 / 15 * wholeShare)) // so that some bypass the cache
+		for summons.Ask([]byte(key), xxh3.HashString(key)) == machine.Coming {
+			summons.Start()
+			summons.Wait()
 		}
+		summons.Reset()
 		if got, _, known := d.GetFromMemory(nil, []byte(key), xxh3.HashString(key), math.MaxInt); !known {
 			summoned--
 		} else if string(got) != d.data[key] {
@@ -118,7 +122,8 @@ func TestTheFirstCatalogHasAllThatWasUnpinned(t *testing.T) {
 
 	d.put("other", []byte("newer"))
 	d.clear()
-	if value, answer := d.lookUp(v, nil, []byte("other"), math.MaxInt, catalog.Wait); answer.IsFinal() {
-		t.Errorf("the catalog of a replaced view answered %q", value)
+	if files := d.catalogOf(v); files != nil {
+		files.Release()
+		t.Error("a replaced view still answers from its files")
 	}
 }

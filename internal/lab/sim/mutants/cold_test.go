@@ -20,16 +20,16 @@ func init() {
 			{"store.stateDB.flushedSlot", `OnlyReadGuaranteedDurable: true`, `OnlyReadGuaranteedDurable: false`},
 		}},
 		{"cold/no_catalog_of_a_replaced_view", first, unitTest, []patch{
-			{"store.Store.lookUp", `s.view.Load() != v`, `false`},
+			{"store.Store.catalogOf", `s.view.Load() != v`, `false`},
 		}},
 		{"cold/newest_file_first", agrees, unitTest, []patch{
 			{"catalog.runsOf", `slices.Backward(levels[0])`, `slices.All(levels[0])`},
 		}},
 		{"cold/a_deleted_range_hides_older_files", agrees, unitTest, []patch{
-			{"catalog.Catalog.Get", `if isDeleted {`, `if isDeleted && false {`},
+			{"catalog.Catalog.get", `if isDeleted {`, `if isDeleted && false {`},
 		}},
 		{"cold/a_deleted_range_hides_older_versions", agrees, unitTest, []patch{
-			{"catalog.Catalog.Get", `found.sequence < deletedAt`, `deletedAt < 0`},
+			{"catalog.Catalog.get", `found.sequence < deletedAt`, `deletedAt < 0`},
 		}},
 		{"cold/blocks_are_checked", "catalog.TestDamageIsAnError", unitTest, []patch{
 			{"catalog.file.check", `err != nil`, `false`},
