@@ -64,6 +64,7 @@ type conn struct {
 	version resp.Version
 	name    string
 	reader  localReader
+	nearby  nearby // what that reads
 	dice    sample.Dice
 	lag     lag
 	ending  bool // no more commands are taken
@@ -103,6 +104,8 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 	c.dice = sample.Dice(rand.Uint64())
 	c.input = input{buffer: make([]byte, inputSize), parser: resp.Parser{MaxArgs: keptArgs}}
 	c.reader.init(&s.options, ownRoom)
+	c.nearby.state = s.options.State
+	c.reader.KeepTo(&c.nearby)
 	c.charge(s.anonymous)
 	c.alive, c.kill = context.WithCancel(s.abandoned)
 	c.taking, c.dismiss = context.WithCancel(s.abandoned)
@@ -255,12 +258,9 @@ func (c *conn) take(r *request) (taken bool) {
 	if r.once {
 		c.keepRead(r)
 	}
-	r.cold = c.mustFetch(r)
 	switch {
-	case r.cold:
-		c.postponeOrRefuse(r)
 	case (r.tagged || c.order.Idle()) && c.answer(r):
-	case c.hurried && r.is(kv.Read) && r.verdict == gate.Answered: // its reply is large, or on disk after all
+	case c.hurried && r.is(kv.Read) && r.verdict == gate.Answered && !r.cold: // its reply is large
 		return false
 	default:
 		c.postponeOrRefuse(r)
@@ -347,8 +347,8 @@ func (c *conn) answer(r *request) bool {
 		c.fail(errFull)
 	case r.command.Kind != kv.Read || !c.readSmall(r):
 		c.out = c.out[:start]
-		isLarge := r.command.Kind == kv.Read && r.verdict == gate.Answered && !c.hurried
-		return isLarge && c.timeLargeRead(r)
+		isCramped := r.command.Kind == kv.Read && r.verdict == gate.Answered
+		return isCramped && !c.noteMisses(r) && !c.hurried && c.timeLargeRead(r)
 	}
 	c.endReply()
 	return true

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"errors"
 	"time"
 
@@ -20,6 +21,14 @@ const (
 	// long pipeline goes at the pace of the disk, and does not make the line that would get it refused.
 	maxFetching = 128
 
+	// A command reads files by itself only for its first maxAtOnce keys, as it may be on one of the poller's workers.
+	maxAtOnce = 32
+
+	// A read may miss again, on records that it finds by way of the first. It waits for the disk itself after
+	// maxFetches, or if it still misses more than maxRefetched, since its values may not fit in memory together.
+	maxFetches   = 6
+	maxRefetched = 4
+
 	// A tagged read cannot be slowed like that without the reads that hit. It is refused sooner instead.
 	taggedPatience   = 100 * time.Millisecond
 	untaggedPatience = time.Second
@@ -32,20 +41,64 @@ type Loaders interface {
 	StartRead(load machine.Load, now, patience time.Duration, done func()) bool
 }
 
-// mustFetch is false for a read that another node will answer.
-func (c *conn) mustFetch(r *request) bool {
-	o := &c.server.options
-	return r.is(kv.Read) && !o.State.LoadAtOnce(r.keys, r.hashes) && o.Gate.Allows(c.now(), r.keys)
+// A nearby is the part of the state that a connection may read by itself. It notes the keys that a read has missed.
+type nearby struct {
+	state  State
+	gets   int
+	missed keyList
 }
 
-// fetch either makes a read Unready until it comes back by the mailbox, or makes it an error.
+func (n *nearby) reset() {
+	n.gets = 0
+	if n.missed.keys != nil {
+		n.missed = keyList{}
+	}
+}
+
+// GetFromMemory implements kv.Memory.
+func (n *nearby) GetFromMemory(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
+	if n.gets++; n.gets <= maxAtOnce {
+		value, found, known = n.state.GetAtOnce(dst, key, hash, limit)
+	} else {
+		value, found, known = n.state.GetFromMemory(dst, key, hash, limit)
+	}
+	if !known {
+		n.missed.keys = append(n.missed.keys, bytes.Clone(key))
+		n.missed.hashes = append(n.missed.hashes, hash)
+	}
+	return value, found, known
+}
+
+// noteMisses follows a look that the connection's reader could not finish. It reports whether the read is to be fetched.
+func (c *conn) noteMisses(r *request) bool {
+	missed := len(c.nearby.missed.keys)
+	isFutile := r.fetches == maxFetches || r.fetches > 0 && missed > maxRefetched
+	r.cold = missed > 0 && !isFutile
+	return r.cold
+}
+
+// foreseeMisses is for a read that has to wait before it looks. It leaves out one that another node will answer.
+func (c *conn) foreseeMisses(p *pending) {
+	o := &c.server.options
+	if p.is(kv.Read) && !o.State.LoadAtOnce(p.keys, p.hashes) && o.Gate.Allows(c.now(), p.keys) {
+		c.nearby.missed = keyList{p.keys, p.hashes}
+		p.cold = true
+	}
+}
+
+// fetch is for a read that has just been found cold. It either makes it Unready until
+// it comes back by the mailbox, or makes it an error.
 func (c *conn) fetch(p *pending) {
+	missed := c.nearby.missed
+	c.nearby.reset()
+	p.cold = false
+	p.fetches++
 	patience := untaggedPatience
 	if p.tagged {
 		patience = taggedPatience
 	}
-	load := machine.Load{User: p.owner.User(), Keys: p.keys, Hashes: p.hashes}
-	p.Unready = c.server.options.Loaders.StartRead(load, p.arrived, patience, func() { c.mail.post(p) })
+	load := machine.Load{User: p.owner.User(), Keys: missed.keys, Hashes: missed.hashes}
+	p.Unready = c.server.options.Loaders.StartRead(load, c.now().Mono, patience, func() { c.mail.post(p) })
 	switch {
 	case !p.Unready:
 		p.err = errDiskIsBusy
@@ -66,6 +119,15 @@ func (c *conn) resume(p *pending) {
 	case c.answer(&p.request):
 		c.discard(p)
 	default:
+		c.launchTagged(p)
+	}
+}
+
+func (c *conn) launchTagged(p *pending) {
+	if p.cold {
+		c.fetch(p)
+	}
+	if !p.Unready {
 		c.launch(p)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/protocol/roster"
-	"github.com/perchdb/perch/internal/sys/poll"
 )
 
 func TestATaggedReadOfTheDiskHoldsUpNothing(t *testing.T) {
@@ -35,31 +34,16 @@ func TestAKeyEvictedUnderAWorkerHoldsUpNoOtherConnection(t *testing.T) {
 	}
 }
 
-// lent is a socket that keeps what is written to it.
-type lent struct {
-	poll.Lender
-	out []byte
-}
-
-func (*lent) HurryWrites(bool) {}
-
-func (l *lent) Write(b []byte) (int, error) {
-	l.out = append(l.out, b...)
-	return len(b), nil
-}
-
-func TestAGuestLeavesAnEvictedKeyToTheReceiver(t *testing.T) {
-	n, socket := startNode(t, Options{}), new(lent)
-	n.dial().send("SET a 1; SET evicted 2").expect("+OK", "+OK")
-	g, before := guest{newConn(n.Server, socket, 0)}, n.state.reads.Load()
-	g.arrived(copy(g.input.space(), packet("GET a; MGET evicted a")))
-	if g.hurry(true); g.takeQuickly() || n.state.reads.Load() != before {
-		t.Error("the guest answered, or went to the disk")
-	}
-	g.hurry(false)
-	if g.serve(0); string(socket.out) != "$1\r\n1\r\n*2\r\n$1\r\n2\r\n$1\r\n1\r\n" {
-		t.Errorf("the replies are %q", socket.out)
-	}
+func TestAKeyEvictedWhileItsReadWaitsIsFetchedAside(t *testing.T) {
+	n := startNode(t, Options{})
+	n.manual.Store(true)
+	c := n.dial()
+	c.send("SET a 1; GET evicted").sync()
+	resume := n.stopDisk(func() { n.nextCall().done([]byte("+OK\r\n"), nil) })
+	c.expect("+OK")
+	c.send("TAGGED t GET b").expect("[t $-1]")
+	resume()
+	c.expect("$-1")
 }
 
 func TestUntaggedReadsGoToTheDiskSideBySide(t *testing.T) {

@@ -95,6 +95,10 @@ func (*state) InMemory(keys [][]byte, _ []uint64) bool { return !slices.Contains
 
 func (s *state) LoadAtOnce(keys [][]byte, hashes []uint64) bool { return s.InMemory(keys, hashes) }
 
+func (s *state) GetAtOnce(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
+	return s.GetFromMemory(dst, key, hash, limit)
+}
+
 func (*state) AllInMemory() bool { return false }
 
 func (s *state) Fetch(buffer, key []byte, hash uint64, _ bool) []byte {

@@ -48,6 +48,9 @@ func invitesResend(err error) bool { return err != nil && strings.HasPrefix(err.
 // Answer implements sequence.Command.
 func (p *pending) Answer() bool {
 	if !p.conn.answer(&p.request) {
+		if p.cold {
+			p.conn.fetch(p)
+		}
 		return false
 	}
 	if p.watches != nil { // an EXEC that could not be encoded

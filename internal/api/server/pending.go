@@ -97,14 +97,15 @@ func (c *conn) postpone(r *request) {
 	if c.mail.open() {
 		c.finisher.Go(c.finish)
 	}
-	if r.cold {
-		c.fetch(p)
+	if p.cold = r.cold && p.is(kv.Read); !p.cold {
+		c.foreseeMisses(p)
 	}
 	if p.tagged {
-		if !p.Unready {
-			c.launch(p)
-		}
+		c.launchTagged(p)
 		return
+	}
+	if p.cold {
+		c.fetch(p)
 	}
 	p.taken = c.age()
 	if c.order.Idle() {

@@ -12,6 +12,7 @@ import (
 // through and that the reader has room for. It leaves the verdict in the request.
 func (c *conn) readLocally(r *request, reader *localReader) bool {
 	reader.request, reader.version, reader.out, reader.start = r, c.version, c.out, len(c.out)
+	c.nearby.reset()
 	if r.tagged {
 		r.verdict = c.server.options.Gate.Try(c.now(), r.keys, reader.look)
 	} else {

@@ -124,10 +124,6 @@ func (g guest) withdraw() {
 func (g guest) hurry(on bool) {
 	g.hurried = on
 	g.lender.HurryWrites(on)
-	g.reader.KeepTo(nil)
-	if on { // a key may be evicted after InMemory has found it
-		g.reader.KeepTo(g.server.options.State)
-	}
 }
 
 // isOrdinary is false for a stranger, and for a client whose commands are large or who lags.

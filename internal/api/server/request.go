@@ -68,6 +68,7 @@ type request struct {
 	verdict gate.Verdict
 	sampled bool // for the planner, already
 	cold    bool // a key is only on the disk
+	fetches uint8
 }
 
 func (r *request) is(kind kv.Kind) bool {
@@ -183,9 +184,7 @@ func (c *conn) forgetBatch() {
 	c.batch = batch{}
 	c.reader.request = nil
 	c.reader.init(&c.server.options, ownRoom)
-	if c.hurried {
-		c.reader.KeepTo(c.server.options.State)
-	}
+	c.reader.KeepTo(&c.nearby)
 }
 
 func (b *batch) add(args [][]byte, err error) {

@@ -58,6 +58,9 @@ type State interface {
 	// Prefetch overlaps the cache misses of the reads that are about to follow.
 	Prefetch(keys [][]byte, hashes []uint64)
 
+	// GetAtOnce is GetFromMemory, but may also read a file that needs no waiting.
+	GetAtOnce(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool)
+
 	// LoadAtOnce guesses that reading these keys will not wait for the disk. It first brings in those that need no waiting.
 	LoadAtOnce(keys [][]byte, hashes []uint64) bool
 }

@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"iter"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -33,7 +32,7 @@ type Options struct {
 // Build makes a catalog of the tables that pebble.DB.SSTables has listed. It shares what it can with
 // the previous one, which may be nil. Even with an error it returns a catalog, which must be closed.
 func Build(levels [][]pebble.SSTableInfo, previous *Catalog, options Options) (*Catalog, error) {
-	b := builder{Options: options, Catalog: &Catalog{runs: runsOf(levels)}, deadline: time.Now().Add(options.Patience)}
+	b := builder{Options: options, Catalog: newCatalog(levels), deadline: time.Now().Add(options.Patience)}
 	b.files, b.filters = previous.parts()
 	err := b.addFiles()
 	if err == nil {
@@ -42,46 +41,25 @@ func Build(levels [][]pebble.SSTableInfo, previous *Catalog, options Options) (*
 	return b.Catalog, err
 }
 
-// runsOf relies on Pebble's order: the first level is oldest first, and the others are in key order.
-func runsOf(levels [][]pebble.SSTableInfo) (runs [][]entry) {
-	for _, table := range slices.Backward(levels[0]) {
-		runs = addBelow(runs, entryOf(&table))
-	}
-	for _, level := range levels[1:] {
-		run := make([]entry, len(level))
-		for i := range level {
-			run[i] = entryOf(&level[i])
-		}
-		if len(run) > 0 {
-			runs = append(runs, run)
+// newCatalog relies on Pebble's listing the first level oldest first.
+func newCatalog(levels [][]pebble.SSTableInfo) *Catalog {
+	c := &Catalog{}
+	for _, level := range levels {
+		for i := range slices.Backward(level) {
+			c.entries = append(c.entries, entryOf(&level[i]))
 		}
 	}
-	return runs
+	c.first = newLayer(c.entries[:len(levels[0])])
+	c.rest = newLayer(c.entries[len(levels[0]):])
+	return c
 }
 
 func entryOf(table *pebble.SSTableInfo) entry {
-	return entry{
-		first: table.Smallest.UserKey, last: table.Largest.UserKey, lastIsOut: table.Largest.IsExclusiveSentinel(),
-		name: table.BackingSSTNum.String() + ".sst",
+	e := entry{name: table.BackingSSTNum.String() + ".sst", start: table.Smallest.UserKey, end: table.Largest.UserKey}
+	if !table.Largest.IsExclusiveSentinel() {
+		e.end = append(slices.Clip(e.end), 0)
 	}
-}
-
-// addBelow puts an entry in the first run that is below all that it overlaps.
-func addBelow(runs [][]entry, e entry) [][]entry {
-	depth, place := len(runs), 0
-	for ; depth > 0; depth-- {
-		run := runs[depth-1]
-		i := sort.Search(len(run), func(i int) bool { return !run[i].endsBefore(e.first) })
-		if i < len(run) && !e.endsBefore(run[i].first) {
-			break
-		}
-		place = i
-	}
-	if depth == len(runs) {
-		return append(runs, []entry{e})
-	}
-	runs[depth] = slices.Insert(runs[depth], place, e)
-	return runs
+	return e
 }
 
 type builder struct {
@@ -91,16 +69,13 @@ type builder struct {
 
 	// These have, by name, all that this catalog or the previous one has loaded.
 	files   map[string]*file
-	filters map[string]region
+	filters map[string]filter
 }
 
 func (b *builder) addFiles() error {
 	const forRounds = 1024 // descriptors, at one each
-	count, all := 0, 0
-	for _, run := range b.runs {
-		all += len(run)
-	}
-	for e := range b.entries() {
+	count := 0
+	for e := range b.all() {
 		if count >= b.MaxFiles || b.bytes >= b.MaxBytes {
 			break
 		}
@@ -112,12 +87,13 @@ func (b *builder) addFiles() error {
 			} else if err != nil {
 				return err
 			}
-			if f != nil && !f.alwaysWaits.Load() && 2*all+forRounds <= b.MaxFiles {
+			if f != nil && !f.alwaysWaits.Load() && 2*len(b.entries)+forRounds <= b.MaxFiles {
 				f.direct, _ = direct.Open(f.path) // Without it, reads go through the cache.
 			}
 			b.files[e.name] = f
 		}
 		if e.file = b.files[e.name]; e.file != nil {
+			e.deletes = len(e.file.deletions) > 0
 			count += e.file.descriptors()
 			b.bytes += e.file.index.memory.size()
 		}
@@ -126,20 +102,20 @@ func (b *builder) addFiles() error {
 }
 
 func (b *builder) addFilters() (err error) {
-	for e := range b.entries() {
+	for e := range b.all() {
 		if e.file == nil || e.file.filter.Length == 0 {
 			continue
 		}
 		if b.bytes+int64(e.file.filter.Length) > b.MaxBytes {
 			break
 		}
-		if b.filters[e.name] == nil && b.hasTime() {
+		if b.filters[e.name].memory == nil && b.hasTime() {
 			if b.filters[e.name], err = e.file.loadFilter(); err != nil {
 				return err
 			}
 		}
 		e.filter = b.filters[e.name]
-		b.bytes += e.filter.size()
+		b.bytes += e.filter.memory.size()
 	}
 	return nil
 }
@@ -150,29 +126,27 @@ func (b *builder) hasTime() bool {
 	return !isLate
 }
 
-// entries visits the newest runs first. The catalog may be nil.
-func (c *Catalog) entries() iter.Seq[*entry] {
+// all visits the newest entries first. The catalog may be nil.
+func (c *Catalog) all() iter.Seq[*entry] {
 	return func(yield func(*entry) bool) {
 		if c == nil {
 			return
 		}
-		for _, run := range c.runs {
-			for i := range run {
-				if !yield(&run[i]) {
-					return
-				}
+		for i := range c.entries {
+			if !yield(&c.entries[i]) {
+				return
 			}
 		}
 	}
 }
 
-func (c *Catalog) parts() (files map[string]*file, filters map[string]region) {
-	files, filters = map[string]*file{}, map[string]region{}
-	for e := range c.entries() {
+func (c *Catalog) parts() (files map[string]*file, filters map[string]filter) {
+	files, filters = map[string]*file{}, map[string]filter{}
+	for e := range c.all() {
 		if e.file != nil {
 			files[e.name] = e.file
 		}
-		if e.filter != nil {
+		if e.filter.memory != nil {
 			filters[e.name] = e.filter
 		}
 	}
@@ -193,8 +167,8 @@ func (c *Catalog) Close(heir *Catalog) (err error) {
 		}
 	}
 	for name, filter := range filters {
-		if keptFilters[name] == nil {
-			err = errors.Join(err, filter.free())
+		if keptFilters[name].memory == nil {
+			err = errors.Join(err, filter.memory.free())
 		}
 	}
 	return err

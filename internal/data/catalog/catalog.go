@@ -2,10 +2,9 @@
 package catalog
 
 import (
-	"bytes"
-	"sort"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 )
 
@@ -15,21 +14,24 @@ import (
 // and indexes in one cache with the data, which pushes them out. Nor can it say whether a lookup
 // would wait. A Catalog lets its caller choose how far to go: Excludes uses only memory, Ask starts the disk, and Get waits for it.
 //
-// The files form runs. Those of one run do not overlap, and a key's newest version is in the
-// first run that has the key:
+// A key's newest version is in the newest file that has the key:
 //
 //	newest    [a────────────m]                  a flush
 //	                [f──────────────────z]      an earlier flush
 //	          [a───e][f───k][l───r][s───z]      a level
 //	oldest    [a─c][d─f][g─j][k─o][p─t][u─z]    the last level
 //
-// In each run, the one file that covers the key is asked in three steps. Its filter says whether
+// Each file that covers the key is asked in three steps. Its filter says whether
 // it may have the key, its index names the block, and the block is read.
 //
 // A Catalog never changes. It keeps its files open, so it stays right as of its moment after Pebble
 // has deleted them. It does not see Pebble's write buffers. All methods are safe for concurrent use.
 type Catalog struct {
-	runs   [][]entry
+	entries []entry // newest first
+
+	// The first level is a layer apart. Its few files would otherwise each be listed for all the others' spans.
+	first, rest layer
+
 	bytes  int64
 	rushed bool
 
@@ -38,12 +40,12 @@ type Catalog struct {
 
 // An entry is one of Pebble's tables. That is usually a whole file, but may be a range of one.
 type entry struct {
-	first, last []byte
-	lastIsOut   bool // last only ends a deleted range
+	filter  filter // zero if there is none, or no room for it
+	file    *file  // nil if it is not open
+	deletes bool   // the file has deleted ranges
 
-	name   string
-	file   *file  // nil if it is not open
-	filter region // nil if there is none, or no room for it
+	name       string
+	start, end []byte // it covers [start, end)
 }
 
 // An Answer is what a lookup has found.
@@ -93,17 +95,15 @@ func (c *Catalog) Excludes(key []byte) bool {
 type fetch func(*blockReader, *file, block.Handle) (Answer, error)
 
 func (c *Catalog) get(dst, key []byte, limit int, fetch fetch) ([]byte, Answer, error) {
+	var room [48]candidate
+	hash := filterHash(key)
 	none := Excluded
-	for _, run := range c.runs {
-		e := covering(run, key)
-		if e == nil {
-			continue
-		}
+	for _, e := range c.appendCandidates(room[:0], key, hash) {
 		if e.file == nil {
 			return dst, Unknown, nil
 		}
-		deletedAt, isDeleted := e.file.deletionOf(key)
-		if mayHave(e.filter, key) {
+		deletedAt, isDeleted := e.deletionOf(key)
+		if e.firstBit != 0 && e.filter.mayHave(hash) {
 			if fetch == nil {
 				return dst, OnDisk, nil
 			}
@@ -125,17 +125,26 @@ func (c *Catalog) get(dst, key []byte, limit int, fetch fetch) ([]byte, Answer, 
 	return dst, none, nil
 }
 
-func covering(run []entry, key []byte) *entry {
-	i := sort.Search(len(run), func(i int) bool { return !run[i].endsBefore(key) })
-	if i == len(run) || bytes.Compare(key, run[i].first) < 0 {
-		return nil
-	}
-	return &run[i]
+// A candidate is an entry that covers a key.
+type candidate struct {
+	*entry
+	firstBit byte
 }
 
-func (e *entry) endsBefore(key []byte) bool {
-	order := bytes.Compare(e.last, key)
-	return order < 0 || order == 0 && e.lastIsOut
+func (c *Catalog) appendCandidates(candidates []candidate, key []byte, hash uint32) []candidate {
+	for _, entries := range [][]*entry{c.first.covering(key), c.rest.covering(key)} {
+		for _, e := range entries {
+			candidates = append(candidates, candidate{e, e.filter.firstBit(hash)})
+		}
+	}
+	return candidates
+}
+
+func (e *entry) deletionOf(key []byte) (_ pebble.SeqNum, found bool) {
+	if !e.deletes {
+		return 0, false
+	}
+	return e.file.deletionOf(key)
 }
 
 // Bytes returns the memory that the filters and indexes take. The catalog may be nil.

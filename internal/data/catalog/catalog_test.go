@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 )
@@ -216,7 +217,7 @@ func TestARoundBringsInSmallValues(t *testing.T) {
 	d.rebuild()
 	var round Round
 	defer func() { must(t, round.Close()) }()
-	if d.ask(awkwardKeys[0], new(Round)); d.catalog.runs[0][0].file.alwaysWaits.Load() {
+	if d.ask(awkwardKeys[0], new(Round)); d.catalog.entries[0].file.alwaysWaits.Load() {
 		t.Skip("every read waits on this file system")
 	}
 	for keys := range slices.Chunk(slices.Clone(awkwardKeys), 20) {
@@ -268,11 +269,29 @@ func TestFiltersGiveWayToIndexes(t *testing.T) {
 
 func TestDamageIsAnError(t *testing.T) {
 	d := filled(t)
-	file, err := os.OpenFile(filepath.Join(d.options.Dir, d.catalog.runs[0][0].name), os.O_WRONLY, 0)
+	file, err := os.OpenFile(filepath.Join(d.options.Dir, d.catalog.first.covering(awkwardKeys[0])[0].name), os.O_WRONLY, 0)
 	must(t, err)
 	_, err = file.WriteAt([]byte("rot"), 100)
 	must(t, errors.Join(err, file.Close()))
 	if _, answer, err := d.catalog.Get(nil, awkwardKeys[0], 3); !pebble.IsCorruptionError(err) {
 		t.Errorf("got answer %d, %v", answer, err)
 	}
+}
+
+func TestAFilterIsReadAsPebbleReadsIt(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		policy := bloom.FilterPolicy(rapid.IntRange(1, 30).Draw(t, "bits"))
+		keys := rapid.SliceOfN(rapid.SliceOf(rapid.Byte()), 100, 400).Draw(t, "keys")
+		writer := policy.NewWriter(pebble.TableFilter)
+		for _, key := range keys[:len(keys)/2] {
+			writer.AddKey(key)
+		}
+		theirs := writer.Finish(nil)
+		ours, _ := parseFilter(slices.Concat(theirs, make([]byte, block.TrailerLen)))
+		for _, key := range keys {
+			if got := ours.mayHave(filterHash(key)); got != policy.MayContain(pebble.TableFilter, theirs, key) {
+				t.Fatalf("for %q it says %v", key, got)
+			}
+		}
+	})
 }

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
@@ -18,9 +17,6 @@ import (
 
 	"github.com/perchdb/perch/internal/sys/direct"
 )
-
-// anyBloom reads filters of any size, since each states its own.
-const anyBloom = bloom.FilterPolicy(0)
 
 // errForeign marks a sound file of a form that only Pebble reads.
 var errForeign = errors.New("the file has an unusual form")
@@ -99,7 +95,7 @@ func (f *file) describe(options sstable.ReaderOptions) (err error) {
 	}
 	f.checksum = reader.BlockReader().ChecksumType()
 	f.schema = options.KeySchemas[properties.KeySchemaName]
-	f.filter, _ = layout.FilterByName("fullfilter." + anyBloom.Name())
+	f.filter, _ = layout.FilterByName(filterName)
 	if err := f.loadDeletions(reader); err != nil {
 		return err
 	}
@@ -165,20 +161,16 @@ func (f *file) loadIndex(parts []block.Handle) (err error) {
 }
 
 // loadFilter reads straight into the filter's memory. Pebble never compresses one.
-func (f *file) loadFilter() (region, error) {
+func (f *file) loadFilter() (filter, error) {
 	memory, err := newRegion(int(f.filter.Length + block.TrailerLen))
 	if err != nil {
-		return nil, err
+		return filter{}, err
 	}
 	if _, err = f.ReadAt(memory, int64(f.filter.Offset)); err == nil {
 		err = f.check(memory, f.filter)
 	}
-	if err != nil || compressionOf(memory) != block.NoCompressionIndicator {
-		return nil, errors.Join(err, memory.free())
+	if parsed, ok := parseFilter(memory); ok && err == nil {
+		return parsed, nil
 	}
-	return memory, nil
-}
-
-func mayHave(filter region, key []byte) bool {
-	return filter == nil || anyBloom.MayContain(pebble.TableFilter, filter[:len(filter)-block.TrailerLen], key)
+	return filter{}, errors.Join(err, memory.free())
 }

@@ -9,7 +9,7 @@ import (
 // This file reads single keys of Data. Each way goes one step further than the one before:
 //
 //	GetFromMemory, InMemory   the table, and then the filters, which know most absent keys
-//	LoadAtOnce                the system's cache of files, while that has nearly everything
+//	GetAtOnce, LoadAtOnce     the system's cache of files, while that has nearly everything
 //	a summons                 the same, and asks the disk for what it lacks
 //	Get                       waits for the disk
 
@@ -19,7 +19,7 @@ const worthCaching = catalog.MaxTried
 // Get implements machine.State.
 func (s *Store) Get(dst, key []byte, hash uint64, limit int) (value []byte, found bool) {
 	v := s.view.Load()
-	if value, found, known := s.getFromMemory(v, dst, key, hash, limit); known {
+	if value, found, known := v.get(dst, key, hash, limit); known {
 		return value, found
 	}
 	ticket := v.table.Ticket()
@@ -31,6 +31,9 @@ func (s *Store) Get(dst, key []byte, hash uint64, limit int) (value []byte, foun
 		defer files.Release()
 		value, answer, err = files.Get(dst, room.dataKey(key), read)
 		s.must(err)
+	}
+	if answer == catalog.Excluded {
+		return dst, false
 	}
 	if !answer.IsFinal() {
 		value, answer = s.askPebble(v, dst, key, read)
@@ -48,18 +51,31 @@ func (s *Store) Get(dst, key []byte, hash uint64, limit int) (value []byte, foun
 
 // GetFromMemory implements kv.Memory.
 func (s *Store) GetFromMemory(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
-	return s.getFromMemory(s.view.Load(), dst, key, hash, limit)
+	v := s.view.Load()
+	value, found, known = v.get(dst, key, hash, limit)
+	return value, found, known || s.excludes(v, key)
 }
 
-func (s *Store) getFromMemory(v *view, dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
+// GetAtOnce is GetFromMemory, but also reads a file if that takes less than to hand the key to a loader.
+func (s *Store) GetAtOnce(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
+	v := s.view.Load()
+	if value, found, known = v.get(dst, key, hash, limit); known {
+		return value, found, true
+	}
+	if !s.misses.areNearlyAllCached() {
+		return dst, false, s.excludes(v, key)
+	}
+	quick := summons{store: s}
+	value, answer, _ := quick.ask(v, dst, key, hash)
+	return value[:len(dst)+min(len(value)-len(dst), limit)], answer == catalog.Present, answer.IsFinal()
+}
+
+func (v *view) get(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
 	// A miss proves absence only if loading had ended before it, and nothing
 	// was evicted until after it.
 	warm := v.warm.Load()
 	value, answer := v.table.GetUpTo(dst, hash, key, limit)
-	if answer != table.Unknown || warm && !v.table.Evicted() {
-		return value, answer == table.Present, true
-	}
-	return dst, false, s.excludes(v, key)
+	return value, answer == table.Present, answer != table.Unknown || warm && !v.table.Evicted()
 }
 
 func (s *Store) excludes(v *view, key []byte) bool {
@@ -91,7 +107,7 @@ func (s *Store) InMemory(keys [][]byte, hashes []uint64) bool {
 	return true
 }
 
-// LoadAtOnce is InMemory, but first brings in a few keys if that takes less than to hand them to a loader.
+// LoadAtOnce is InMemory, but first brings in a few keys as GetAtOnce would.
 func (s *Store) LoadAtOnce(keys [][]byte, hashes []uint64) bool {
 	const maxKeys = 16
 	if s.AllInMemory() {

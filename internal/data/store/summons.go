@@ -24,37 +24,43 @@ func (m *summons) Close() { m.store.must(m.Round.Close()) }
 var smallValues = sync.Pool{New: func() any { return new([worthCaching]byte) }}
 
 func (m *summons) Ask(key []byte, hash uint64) machine.Whereabouts {
-	s := m.store
-	v := s.view.Load()
+	v := m.store.view.Load()
 	if v.complete() || v.table.Knows(hash, key) {
 		return machine.Here
 	}
+	room := smallValues.Get().(*[worthCaching]byte)
+	defer smallValues.Put(room)
+	switch _, answer, isKept := m.ask(v, room[:0], key, hash); {
+	case answer == catalog.Coming:
+		return machine.Coming
+	case answer == catalog.Excluded || isKept:
+		return machine.Here
+	}
+	return machine.Away
+}
+
+// ask follows a miss in v's table. It appends the whole of a value that is Present, and tries to keep it in the table.
+func (m *summons) ask(v *view, dst, key []byte, hash uint64) (value []byte, _ catalog.Answer, isKept bool) {
+	s := m.store
 	ticket := v.table.Ticket()
 	files := s.catalogOf(v)
 	if files == nil {
-		return machine.Away
+		return dst, catalog.Unknown, false
 	}
 	defer files.Release()
-	room := smallValues.Get().(*[worthCaching]byte)
-	defer smallValues.Put(room)
 	m.Bypass = m.isLoader && s.misses.shouldBypass()
-	var forKey keyRoom
-	value, answer, err := files.Ask(room[:0], forKey.dataKey(key), len(room), &m.Round)
+	var room keyRoom
+	value, answer, err := files.Ask(dst, room.dataKey(key), worthCaching, &m.Round)
 	s.must(err)
 	s.misses.learnFrom(&m.Round)
 	switch {
-	case answer == catalog.Excluded:
-		return machine.Here
-	case answer == catalog.Coming:
-		return machine.Coming
-	case !answer.IsFinal() || len(value) == len(room):
-		return machine.Away
+	case len(value)-len(dst) == worthCaching: // It may be cut short.
+		return dst, catalog.OnDisk, false
+	case answer == catalog.Excluded || !answer.IsFinal():
+		return dst, answer, false
 	}
 	s.misses.count.Add(1)
-	if !v.fill(ticket, key, hash, value, answer) {
-		return machine.Away
-	}
-	return machine.Here
+	return value, answer, v.fill(ticket, key, hash, value[len(dst):], answer)
 }
 
 // misses describes the reads that have gone to the files. How they are best made depends

@@ -109,7 +109,7 @@ type Place struct {
 	// same for all commands of a connection, whoever logs in on it, so that they keep their order.
 	Line uint32
 
-	// Unready keeps the command from having its turn. The host clears it, and then calls Advance.
+	// Unready keeps the command from having its turn. Answer may set it too. The host clears it, and then calls Advance.
 	Unready bool
 
 	number   uint64 // in the order of arrival
@@ -237,11 +237,16 @@ func (q *Queue[C]) startNext() bool {
 		return false
 	}
 	doomed := q.doomed > 0
-	q.doomed = max(q.doomed-1, 0)
-	if q.started == 0 && c.place().Kind != Write && c.Answer() {
+	switch {
+	case q.started == 0 && c.place().Kind != Write && c.Answer():
 		q.dequeue()
-	} else {
+	case c.place().Unready:
+		return false
+	default:
 		q.start(c, doomed)
+	}
+	if doomed {
+		q.doomed--
 	}
 	return true
 }

@@ -23,7 +23,7 @@ func init() {
 			{"store.Store.catalogOf", `s.view.Load() != v`, `false`},
 		}},
 		{"cold/newest_file_first", agrees, unitTest, []patch{
-			{"catalog.runsOf", `slices.Backward(levels[0])`, `slices.All(levels[0])`},
+			{"catalog.newCatalog", `slices.Backward(level)`, `slices.All(level)`},
 		}},
 		{"cold/a_deleted_range_hides_older_files", agrees, unitTest, []patch{
 			{"catalog.Catalog.get", `if isDeleted {`, `if isDeleted && false {`},
