@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,6 +21,9 @@ const (
 	// for each, but keeps work from the other cores.
 	mostInRounds = 256
 	leastRound   = 32
+
+	// Where sockets bring much work, such as keys that are not in memory, a round has only as many as take about this long.
+	longRound = 150 * time.Microsecond
 
 	// A round may spend this long receiving, for each socket that it has room for. The sockets
 	// that it has not got to by then go to their owners, whom the scheduler spreads over all cores.
@@ -42,6 +46,8 @@ const (
 // The last does not leave but waits.
 type poller struct {
 	events *epoll
+
+	socketTime atomic.Int64 // what a socket has lately taken in a round
 
 	mu      sync.Mutex
 	sockets map[int32]*socket
@@ -161,19 +167,33 @@ func (p *poller) work() {
 func (p *poller) workShift(r *round) (idle bool) {
 	var room [mostInRounds]unix.EpollEvent
 	cores, places := p.size()
-	for start := time.Now(); time.Since(start) < shift; {
-		events := p.events.take(room[:places])
+	for start, spent := time.Now(), time.Duration(0); spent < shift; {
+		wanted := places
+		if cores > 1 {
+			wanted = min(places, max(int(longRound/time.Duration(p.socketTime.Load()+1)), 2))
+		}
+		events := p.events.take(room[:wanted])
 		if len(events) == 0 {
 			return true
 		}
-		if len(events) == places {
+		if len(events) == wanted {
 			p.hire(cores)
 		}
 		if !r.serve(p.claim(r.room[:0], events), time.Duration(places)*placeTime) {
 			break
 		}
+		took := time.Since(start) - spent
+		spent += took
+		p.noteRound(len(events), took)
 	}
 	return false
+}
+
+// noteRound may lose its sample to another worker's. A very long round may be only a busy processor, and counts for little.
+func (p *poller) noteRound(sockets int, took time.Duration) {
+	const memory = 16
+	before := p.socketTime.Load()
+	p.socketTime.Store(before + (int64(min(took/time.Duration(sockets), longRound))-before)/memory)
 }
 
 // size returns how many workers there may be, and how many sockets each takes in a round.
