@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"iter"
+	"runtime"
 	"slices"
 	"time"
 
@@ -73,7 +74,7 @@ type builder struct {
 }
 
 func (b *builder) addFiles() error {
-	const forRounds = 1024 // descriptors, at one each
+	forRounds := 64 + 4*runtime.NumCPU() // descriptors, at one each
 	count := 0
 	for e := range b.all() {
 		if count >= b.MaxFiles || b.bytes >= b.MaxBytes {

@@ -12,7 +12,7 @@ import (
 const (
 	// Saves are gathered once they have outrun easyRate changes a second by gatherBurst changes,
 	// and until they have fallen back by as many, or by maxExcess. A large value counts as several.
-	easyRate       = 50_000
+	maxEasyRate    = 50_000
 	gatherBurst    = 10_000
 	maxExcess      = 100_000
 	bytesPerChange = 1 << 10
@@ -110,7 +110,7 @@ func (g *gatherer) saveDirectly(saves []*machine.Save, logBatches uint64) error 
 
 func (g *gatherer) noteChanges(count int) {
 	now := time.Now()
-	g.excess = max(g.excess-easyRate*now.Sub(g.notedAt).Seconds(), 0)
+	g.excess = max(g.excess-g.easyRate()*now.Sub(g.notedAt).Seconds(), 0)
 	g.notedAt = now
 	if g.excess == 0 {
 		g.isBusy = false
@@ -119,6 +119,12 @@ func (g *gatherer) noteChanges(count int) {
 	if g.excess >= gatherBurst {
 		g.isBusy = true
 	}
+}
+
+// easyRate is lower on a small node, where it is the rate that fills a write buffer in a second.
+func (g *gatherer) easyRate() float64 {
+	const bufferedPerChange = 256
+	return float64(min(g.store.options.memtableSize()/bufferedPerChange, maxEasyRate))
 }
 
 // isWanted says no for the first checkpoint, which must be synced at once. It also does where

@@ -404,7 +404,7 @@ func TestASetThatCannotBeWrittenStopsAllSaves(t *testing.T) {
 
 func TestSavesAreGatheredOnlyWhileTheyComeQuickly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var g gatherer
+		g := gatherer{store: &Store{options: Options{Memory: 4 << 30}}}
 		for _, phase := range []struct {
 			rate    int
 			lasts   time.Duration

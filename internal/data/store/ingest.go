@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/perchdb/perch/internal/machine"
 	"github.com/perchdb/perch/internal/peer/codec"
 	"github.com/perchdb/perch/internal/sys/clock"
 )
@@ -42,7 +43,9 @@ func (s *Store) writeSet(d *stateDB, set *changeSet) error {
 	} else {
 		tooDeep := d.depth() - easyDepth
 		clock.Sleep(s.ctx, time.Duration(tooDeep*(set.size>>20))*waitPerLayerAndMiB)
-		err = d.ingest(&fileWriter{store: s, state: d}, set.logBatches, fill)
+		files := s.newFileWriter(d)
+		err = d.ingest(files, set.logBatches, fill)
+		s.fences.Store(new(files.cutter.made))
 	}
 	if err != nil {
 		return fmt.Errorf("save the state: %w", err)
@@ -70,14 +73,19 @@ func (b batchWriter) drop(r pebble.KeyRange) error { return b.DeleteRange(r.Star
 // It ends a file where a flush would, and around each range that is dropped. So the new
 // records of the stream overlap nothing, and Pebble puts their files straight into its last level.
 type fileWriter struct {
-	store *Store
-	state *stateDB
-	paths []string
+	store  *Store
+	state  *stateDB
+	paths  []string
+	cutter cutter // for Data
 
 	file    *sstable.Writer // nil between files
 	end     []byte          // the file takes only keys before this, unless it is nil
-	room    int64           // for so many more bytes
+	room    int64           // for so many more bytes of records
 	isRange bool            // the file drops a range, and so must take all that is in it
+}
+
+func (s *Store) newFileWriter(d *stateDB) *fileWriter {
+	return &fileWriter{store: s, state: d, cutter: cutter{state: d, width: s.options.fenceWidth(), old: s.currentFences()}}
 }
 
 func (w *fileWriter) put(c change) error {
@@ -85,8 +93,10 @@ func (w *fileWriter) put(c change) error {
 		if err := w.startFile(); err != nil {
 			return err
 		}
-		_, w.end, _ = splitSpaces(c.key)
+		w.end = endOfKind(c.key)
+		w.cutter.begin(c.key)
 	}
+	w.cutter.size += int64(len(c.key) + len(c.value))
 	w.room -= int64(len(c.key) + len(c.value))
 	if c.value == nil {
 		return w.file.Delete(c.key)
@@ -97,6 +107,9 @@ func (w *fileWriter) put(c change) error {
 func (w *fileWriter) takes(key []byte) bool {
 	if w.file == nil || w.end != nil && bytes.Compare(key, w.end) >= 0 {
 		return false
+	}
+	if machine.Space(key[0]) == machine.Data {
+		return w.cutter.takes(key)
 	}
 	return w.room > 0 || w.isRange
 }

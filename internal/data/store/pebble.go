@@ -40,7 +40,7 @@ func (o Options) logMemtableSize() int64 { return min(o.memtableSize(), max(o.Lo
 // cacheSize includes the write buffers, which Pebble charges to its cache. The
 // rest is for scans and records. Single keys are read by way of the catalog.
 func (o Options) cacheSize() int64 {
-	return min(o.Memory/16, 128<<20) + queuedMemtables*o.memtableSize() + o.stateBuffers()
+	return min(o.Memory/32, 128<<20) + queuedMemtables*o.memtableSize() + o.stateBuffers()
 }
 
 // stateBuffers allows for the state's write buffers, or for the two sets that stand in for all but one.
@@ -51,6 +51,7 @@ func (o Options) stateBuffers() int64 {
 // setSize is the capacity of a changeSet, or zero if the node is too small to gather saves.
 func (o Options) setSize() int {
 	size := min(o.Memory/64, maxSetSize)
+	size = max(size, min(o.Memory/16, 64<<20)) // Small sets cost many more bytes of compactions.
 	if o.diskSize > 0 {
 		size = min(size, o.diskSize/64)
 	}
@@ -60,8 +61,14 @@ func (o Options) setSize() int {
 	return int(size) / refSize * refSize
 }
 
-// fileSize is that of the files in the first level. A sorted import's keep it all the way down.
-func (o Options) fileSize() int64 { return min(o.memtableSize(), 16<<20) }
+// layerSize is the most that one flush or set adds to the first level.
+func (o Options) layerSize() int64 { return max(o.memtableSize(), int64(o.setSize())) }
+
+// fileSize is that of the files in the first level.
+func (o Options) fileSize() int64 { return min(max(o.memtableSize(), o.layerSize()/4), 16<<20) }
+
+// fenceWidth gives a large set's keys about eight files.
+func (o Options) fenceWidth() int64 { return max(o.layerSize()/16, 2<<20) }
 
 func (o Options) tableSize() int64 { return o.Memory - o.cacheSize() }
 
@@ -125,7 +132,7 @@ func (s *Store) logOptions(mustExist bool) *pebble.Options {
 
 func (s *Store) stateOptions(mustExist bool) *pebble.Options {
 	o := s.pebbleOptions(mustExist)
-	o.MaxOpenFiles = maxOpenFiles() / 2 // The catalog has the rest.
+	o.MaxOpenFiles = maxOpenFiles() / 8 // The catalog has the rest.
 	// Otherwise each of its rare syncs has megabytes to write, and the log's wait behind it.
 	o.WALBytesPerSync = 512 << 10
 	o.EventListener.FlushEnd = func(pebble.FlushInfo) {
@@ -138,9 +145,11 @@ func (s *Store) stateOptions(mustExist bool) *pebble.Options {
 	// Each compaction out of the first level rewrites all of the next, so eight write
 	// buffers go together. (Pebble starts at half of this.)
 	o.L0CompactionThreshold = 16
-	o.LBaseMaxBytes = 8 * s.options.memtableSize()
-	o.CompactionConcurrencyRange = func() (int, int) { return 1, max(1, min(runtime.GOMAXPROCS(0)/4, 4)) }
-	o.Experimental.SpanPolicyFunc = splitSpaces
+	o.LBaseMaxBytes = 8 * s.options.layerSize()
+	o.CompactionConcurrencyRange = func() (int, int) { return 1, s.maxCompactions() }
+	o.Experimental.L0CompactionConcurrency = 4 // one more for so many layers
+	o.Experimental.CompactionDebtConcurrency = uint64(2 * o.LBaseMaxBytes)
+	o.Experimental.SpanPolicyFunc = s.splitFiles
 	// Pebble would otherwise name a set's files in its write-ahead log, and flush the batches before them later.
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// A lookup passes a dozen small files before it comes to the last level, and their filters' mistakes add up.
@@ -152,17 +161,34 @@ func (s *Store) stateOptions(mustExist bool) *pebble.Options {
 	return o
 }
 
-// splitSpaces ends a file where Data does, and where each kind of record does, which
+// maxCompactions leaves half of the cores to the rest. Each compaction also needs room on the disk until it ends.
+func (s *Store) maxCompactions() int {
+	if s.Room() != machine.Ample || s.IsTight() {
+		return 1
+	}
+	cores := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
+	return min((cores+1)/2, 12)
+}
+
+// splitFiles tells Pebble where a file that begins at a key must end.
+func (s *Store) splitFiles(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	if end = s.currentFences().after(start); end == nil {
+		end = endOfKind(start)
+	}
+	return pebble.SpanPolicy{}, end, nil
+}
+
+// endOfKind ends a file where Data does, and where each kind of record does, which
 // is its first byte. Records are written in key order, and so is a sorted import. In
 // files of their own they overlap nothing, and move down without being rewritten.
-func splitSpaces(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+func endOfKind(start []byte) (end []byte) {
 	switch {
 	case len(start) == 0 || start[0] == byte(machine.Data):
 		end = []byte{byte(machine.Records)}
 	case len(start) >= 2 && start[0] == byte(machine.Records) && start[1] < 0xff:
 		end = []byte{start[0], start[1] + 1}
 	}
-	return pebble.SpanPolicy{}, end, nil
+	return end
 }
 
 // openPebble also catches a lost write-ahead log, which Pebble would take for an
