@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/perchdb/perch/internal/api/diagnosis"
@@ -25,9 +26,9 @@ const (
 	maxAtOnce = 32
 
 	// A read may miss again, on records that it finds by way of the first. It waits for the disk itself after
-	// maxFetches, or if it still misses more than maxRefetched, since its values may not fit in memory together.
+	// maxFetches, or after one if it has more than maxRefetched keys, whose values may not fit in memory together.
 	maxFetches   = 6
-	maxRefetched = 4
+	maxRefetched = 32
 
 	// A tagged read cannot be slowed like that without the reads that hit. It is refused sooner instead.
 	taggedPatience   = 100 * time.Millisecond
@@ -69,11 +70,22 @@ func (n *nearby) GetFromMemory(dst, key []byte, hash uint64, limit int) (value [
 	return value, found, known
 }
 
+// besides adds what was missed to a read's own keys. Those are all wanted, since a read may stop at its first miss.
+func (n *nearby) besides(own keyList) keyList {
+	all := keyList{slices.Clip(own.keys), slices.Clip(own.hashes)}
+	for i, hash := range n.missed.hashes[:min(len(n.missed.hashes), maxRefetched)] {
+		if !slices.Contains(own.hashes, hash) {
+			all.keys = append(all.keys, n.missed.keys[i])
+			all.hashes = append(all.hashes, hash)
+		}
+	}
+	return all
+}
+
 // noteMisses follows a look that the connection's reader could not finish. It reports whether the read is to be fetched.
 func (c *conn) noteMisses(r *request) bool {
-	missed := len(c.nearby.missed.keys)
-	isFutile := r.fetches == maxFetches || r.fetches > 0 && missed > maxRefetched
-	r.cold = missed > 0 && !isFutile
+	isFutile := r.fetches == maxFetches || r.fetches > 0 && len(r.keys) > maxRefetched
+	r.cold = len(c.nearby.missed.keys) > 0 && !isFutile
 	return r.cold
 }
 
@@ -81,7 +93,7 @@ func (c *conn) noteMisses(r *request) bool {
 func (c *conn) foreseeMisses(p *pending) {
 	o := &c.server.options
 	if p.is(kv.Read) && !o.State.LoadAtOnce(p.keys, p.hashes) && o.Gate.Allows(c.now(), p.keys) {
-		c.nearby.missed = keyList{p.keys, p.hashes}
+		c.nearby.reset()
 		p.cold = true
 	}
 }
@@ -89,7 +101,7 @@ func (c *conn) foreseeMisses(p *pending) {
 // fetch is for a read that has just been found cold. It either makes it Unready until
 // it comes back by the mailbox, or makes it an error.
 func (c *conn) fetch(p *pending) {
-	missed := c.nearby.missed
+	missed := c.nearby.besides(keyList{p.keys, p.hashes})
 	c.nearby.reset()
 	p.cold = false
 	p.fetches++

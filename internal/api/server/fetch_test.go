@@ -51,10 +51,10 @@ func TestUntaggedReadsGoToTheDiskSideBySide(t *testing.T) {
 	c := n.dial()
 	c.send("SET cold1 1; SET cold2 2; SET a 3").expect("+OK", "+OK", "+OK")
 	before := n.state.reads.Load()
-	resume := n.stopDisk(func() { c.send("GET cold1; GET a; MGET cold2 cold3; PING") })
+	resume := n.stopDisk(func() { c.send("MGET cold2 cold3; GET a; GET cold1; PING") })
 	n.eventually("all three keys were asked for", func() bool { return n.state.reads.Load() == before+3 })
 	resume()
-	c.expect("1", "3", "[2 $-1]", "+PONG")
+	c.expect("[2 $-1]", "3", "1", "+PONG")
 }
 
 func TestAWriteDoesNotPassAReadThatWaitsForTheDisk(t *testing.T) {

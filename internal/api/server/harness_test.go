@@ -61,7 +61,7 @@ type node struct {
 }
 
 // In a state, the keys that begin with "cold" are on a disk, which a test may lock.
-// So is "evicted", which leaves memory just after InMemory has found it there.
+// So is "evicted", which leaves memory just after LoadAtOnce has found it there.
 type state struct {
 	*kvtest.State
 	loadertest.Blocking
@@ -91,9 +91,9 @@ func (s *state) GetFromMemory(dst, key []byte, hash uint64, limit int) (value []
 
 func (*state) Prefetch([][]byte, []uint64) {}
 
-func (*state) InMemory(keys [][]byte, _ []uint64) bool { return !slices.ContainsFunc(keys, isCold) }
+func (*state) InMemory(keys [][]byte, _ []uint64) bool { return !slices.ContainsFunc(keys, isOnDisk) }
 
-func (s *state) LoadAtOnce(keys [][]byte, hashes []uint64) bool { return s.InMemory(keys, hashes) }
+func (*state) LoadAtOnce(keys [][]byte, _ []uint64) bool { return !slices.ContainsFunc(keys, isCold) }
 
 func (s *state) GetAtOnce(dst, key []byte, hash uint64, limit int) (value []byte, found, known bool) {
 	return s.GetFromMemory(dst, key, hash, limit)

@@ -127,3 +127,14 @@ func TestTheFirstCatalogHasAllThatWasUnpinned(t *testing.T) {
 		t.Error("a replaced view still answers from its files")
 	}
 }
+
+func TestAGatheredKeyOutlastsTheFirstEviction(t *testing.T) {
+	options := gatherOptions(vfs.NewMem())
+	options.isCopy = true // so that no cataloguer pins anything
+	d := start(t, options).found()
+	d.put(keyOf(0), []byte("gathered"))
+	d.save()
+	d.view.Load().table.Cede(d.options.tableSize())
+	d.unpin()
+	d.expectReads(1)
+}

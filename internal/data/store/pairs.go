@@ -13,7 +13,7 @@ func (st *Staged) receivePairs(ctx context.Context, r *backup.Reader) (err error
 	if st.state, err = st.store.openState(st.generation, false); err != nil {
 		return err
 	}
-	files := &fileWriter{store: st.store, state: st.state}
+	files := st.store.newFileWriter(st.state)
 	var last []byte
 	var done int64
 	err = st.store.readShowing(ctx, r, func(chunk []byte) (int64, error) {

@@ -51,7 +51,9 @@ func (o Options) stateBuffers() int64 {
 // setSize is the capacity of a changeSet, or zero if the node is too small to gather saves.
 func (o Options) setSize() int {
 	size := min(o.Memory/64, maxSetSize)
-	size = max(size, min(o.Memory/16, 64<<20)) // Small sets cost many more bytes of compactions.
+	if larger := min(o.Memory/16, 64<<20); larger >= minSetSize { // Small sets cost many more bytes of compactions.
+		size = max(size, larger)
+	}
 	if o.diskSize > 0 {
 		size = min(size, o.diskSize/64)
 	}

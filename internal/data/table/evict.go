@@ -38,10 +38,7 @@ func (t *Table) evict(want int) {
 		}
 		s := t.shardOf(rand.Uint64())
 		s.mu.Lock()
-		freed := s.dismiss(min(want, sweepBytes), t.probationSize(), &t.pins)
-		if freed == 0 {
-			freed = s.sweep(min(want, sweepBytes), &t.pins)
-		}
+		freed := s.evict(min(want, sweepBytes), t.probationSize(), &t.pins)
 		if freed > 0 {
 			// Set under the lock, so a Get that misses the entry sees this.
 			t.evicted.Store(true)
@@ -54,6 +51,16 @@ func (t *Table) evict(want int) {
 }
 
 func (t *Table) excess() int64 { return t.arena.used.Load()*pageSize + t.ceded.Load() - t.limit }
+
+// evict returns the bytes evicted.
+func (s *shard) evict(want, lineSize int, pins *pins) int {
+	for _, l := range []*line{&s.probation.written, &s.probation.fetched} {
+		if freed := s.dismiss(l, want, lineSize, pins); freed > 0 {
+			return freed
+		}
+	}
+	return s.sweep(want, pins)
+}
 
 // sweep moves the hand until it has evicted want bytes or run out of steps, and
 // returns the bytes evicted.

@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// Probation takes this part of the table, and no more than maxProbation of a shard. That
+	// Each line takes this part of the table, and no more than maxProbation of a shard. That
 	// outlasts the time from a write's receipt until it runs, and from then until it is saved.
-	probationShare = 8
+	probationShare = 10
 	maxProbation   = 8 << 20
 
 	// minNewcomers gives even very large values the time to be read.
@@ -35,11 +35,17 @@ const (
 // This is S3-FIFO (Yang et al., 2023), except that reads in the line earn no place: a key that is
 // fetched for a command is always read once more. So a key that turns popular misses twice.
 //
-// The line has only fingerprints. If two keys share one, the wrong one may be evicted, which does no harm.
+// Written keys have a line of their own. They go round it while they are pinned, and would hurry the fetched ones out.
+//
+// A line has only fingerprints. If two keys share one, the wrong one may be evicted, which does no harm.
 type probation struct {
-	line   []newcomer // oldest first
-	bytes  int        // of those
-	ghosts []page     // with about as many places as the shard had entries
+	fetched, written line
+	ghosts           []page // with about as many places as the shard had entries
+}
+
+type line struct {
+	newcomers []newcomer // oldest first
+	bytes     int
 }
 
 type newcomer struct {
@@ -51,35 +57,35 @@ func (t *Table) probationSize() int {
 	return int(min((t.limit-t.ceded.Load())/probationShare/int64(len(t.shards)), maxProbation))
 }
 
-func (p *probation) push(n newcomer) {
-	p.line = append(p.line, n)
-	p.bytes += int(n.size)
+func (l *line) push(n newcomer) {
+	l.newcomers = append(l.newcomers, n)
+	l.bytes += int(n.size)
 }
 
-func (p *probation) pop() newcomer {
-	n := p.line[0]
-	p.line = p.line[1:]
-	p.bytes -= int(n.size)
+func (l *line) pop() newcomer {
+	n := l.newcomers[0]
+	l.newcomers = l.newcomers[1:]
+	l.bytes -= int(n.size)
 	return n
 }
 
-func (p *probation) exceeds(size int) bool { return p.bytes > size && len(p.line) > minNewcomers }
+func (l *line) exceeds(size int) bool { return l.bytes > size && len(l.newcomers) > minNewcomers }
 
 // admit follows the adding of an entry.
-func (s *shard) admit(f fingerprint, size, lineSize int) {
+func (s *shard) admit(l *line, f fingerprint, size, lineSize int) {
 	if h := s.hauntOf(f); h != nil && h.remove(ghostOf(f)) {
 		return
 	}
-	s.probation.push(newcomer{f, uint32(size + entryOverhead)})
-	for s.probation.exceeds(2 * lineSize) { // The table has room, so they stay.
-		s.probation.pop()
+	l.push(newcomer{f, uint32(size + entryOverhead)})
+	for l.exceeds(2 * lineSize) { // The table has room, so they stay.
+		l.pop()
 	}
 }
 
-// dismiss evicts up to want bytes from the front of the line, while that is too long. It returns the bytes evicted.
-func (s *shard) dismiss(want, lineSize int, pins *pins) (freed int) {
-	for pinned := 0; freed < want && pinned < maxPinnedNewcomers && s.probation.exceeds(lineSize); {
-		n := s.probation.pop()
+// dismiss evicts up to want bytes from the front of a line, while that is too long. It returns the bytes evicted.
+func (s *shard) dismiss(l *line, want, lineSize int, pins *pins) (freed int) {
+	for pinned := 0; freed < want && pinned < maxPinnedNewcomers && l.exceeds(lineSize); {
+		n := l.pop()
 		c, found := s.find(n.fingerprint, func(at address) bool { return !s.record(at).header().has(flagPiece) })
 		if !found {
 			continue
@@ -87,7 +93,9 @@ func (s *shard) dismiss(want, lineSize int, pins *pins) (freed int) {
 		h := s.record(c.slot().address()).header()
 		if pins.holds(h.generation()) {
 			pinned++
-			s.probation.push(n)
+			if written := &s.probation.written; !written.exceeds(2 * lineSize) {
+				written.push(n)
+			}
 			continue
 		}
 		freed += s.removeEntry(c)

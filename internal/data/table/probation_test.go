@@ -75,3 +75,17 @@ func TestPinsThatKeepOldEntriesAreNoticed(t *testing.T) {
 		t.Error("they are still in the way")
 	}
 }
+
+func TestUnsavedWritesDoNotHurryAFetchedKeyOut(t *testing.T) {
+	const limit, fetched = 4 << 20, 2000
+	table := open(t, limit, 1)
+	readAll(table, 100_000, 100_000)
+	readAll(table, 0, fetched)
+	for i := range limit / probationShare / 64 {
+		hash, key := keyOf(300_000 + i)
+		must(t, table.Put(1, hash, key, valueOf(i, 64)))
+	}
+	if hits := readAll(table, 0, fetched); hits < fetched/2 {
+		t.Errorf("%d of %d keys are left", hits, fetched)
+	}
+}

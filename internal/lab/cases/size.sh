@@ -24,7 +24,7 @@ take "${CORES:-8}"
 server=$taken
 take "${#cores[@]}"
 clients=$taken
-export LIMIT=${LIMIT:-512M}
+export LIMIT=${LIMIT:-680M}
 export -f confine
 
 printf 'cluster="size"\n[[node]]\nname="n"\nregion="r"\nclient="127.0.0.1:%d"\npeer="127.0.0.1:%d"\nadmin="127.0.0.1:%d"\n' \

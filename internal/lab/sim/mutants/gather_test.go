@@ -9,6 +9,9 @@ func init() {
 	)
 	table = append(table, []mutant{
 		{"gather/keys_stay_pinned", "store.TestGatheredKeysOutlastEviction", unitTest, []patch{
+			{"store.Store.unpin", `uint64(through)`, `uint64(max(through, slotOf(v.state.latest.Load())))`},
+		}},
+		{"gather/keys_stay_pinned_without_a_catalog", "store.TestAGatheredKeyOutlastsTheFirstEviction", unitTest, []patch{
 			{"store.Store.unpin", `v.state.savedSlot()`, `slotOf(v.state.latest.Load())`},
 		}},
 		{"gather/log_is_kept", crashes, unitTest, []patch{
