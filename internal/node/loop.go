@@ -141,7 +141,7 @@ func (l *loop) run(ctx context.Context) error {
 		s := l.status.Load()
 		inFlight, busy := s.Highest-s.Released, l.pace.isBusy(l.now().Mono)
 		seat.keep(busy)
-		l.disk.spacing.Store(int64(l.pace.syncSpacing()))
+		l.disk.spacing.Store(int64(l.pace.syncSpacing(s.Announcing)))
 		if wake > 0 && inFlight >= worthBatching {
 			if wake -= l.nap(wake, busy); wake <= 0 || len(l.bell) > 0 {
 				continue

@@ -48,8 +48,8 @@ func TestPacer(t *testing.T) {
 			if took := run(); took < 1000*c.interval || took > 1000*c.interval && !p.isBusy(now) {
 				t.Fatalf("%+v: the first 1000 rounds after those took %v", c, took)
 			}
-			if run() != 1000*c.interval || p.syncSpacing() != c.syncs {
-				t.Fatalf("%+v: 1000 rounds took %v, with syncs %v apart", c, run(), p.syncSpacing())
+			if run() != 1000*c.interval || p.syncSpacing(false) != c.syncs {
+				t.Fatalf("%+v: 1000 rounds took %v, with syncs %v apart", c, run(), p.syncSpacing(false))
 			}
 			now += roundBurst * c.interval
 		}

@@ -64,9 +64,9 @@ func (p *pacer) slack() time.Duration {
 }
 
 // syncSpacing lets two rounds share a sync. Receipts do not wait for one, and a write
-// needs only the quicker votes.
-func (p *pacer) syncSpacing() time.Duration {
-	if slack := p.slack(); slack >= shortestInterval {
+// needs only the quicker votes. But a write with a notice waits for nothing else (R30).
+func (p *pacer) syncSpacing(announcing bool) time.Duration {
+	if slack := p.slack(); slack >= shortestInterval && !announcing {
 		return 2 * slack
 	}
 	return 0

@@ -322,7 +322,11 @@ func (r *Replica) start(t *ticket, estimate machine.Estimate) {
 		r.intake.accounts.Space(t.quote.User(), t.reserved)
 	}
 	sharesSlot := !t.read && estimate.MayShareSlot && t.reserved <= maxSharingExcess
-	if sharesSlot {
+	var until, stop time.Duration
+	isHeld := r.origin.held.isOn && !t.read
+	if isHeld {
+		until, stop = holdCommand(r, t)
+	} else if sharesSlot {
 		r.origin.widen(r.chosen.view, t.quote)
 	}
 	command := t.quote.Commit(t.account.Reserve(t.reserved))
@@ -340,6 +344,10 @@ func (r *Replica) start(t *ticket, estimate machine.Estimate) {
 	case err != nil:
 		t.done(nil, err)
 		held.release()
+	case isHeld && sharesSlot:
+		r.origin.hold(command, client, until, stop)
+	case isHeld:
+		r.origin.holdAlone(wire.Write{Command: command}, client, until, stop)
 	case sharesSlot:
 		r.origin.join(command, client, r.now.Mono)
 	default:

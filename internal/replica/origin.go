@@ -63,6 +63,8 @@ type origin struct {
 	callers []caller         // room for its callers, until their number is known
 	widest  *roster.Audience // of this round's commands: see widen
 
+	held heldWrites // takes the place of that batch while this node sends notices
+
 	count, bytes int // of the commands not yet released
 	choreBytes   int // of the chores among them
 
@@ -121,7 +123,11 @@ func (r *Replica) propose(w wire.Write, timeout time.Duration, done machine.Done
 		done(nil, err)
 		return nil
 	}
-	return r.origin.proposeAlone(w, caller{done: done, deadline: r.now.Mono + timeout}, r.now.Mono)
+	c := caller{done: done, deadline: r.now.Mono + timeout}
+	if p := holdChore(r, w, c); p != nil {
+		return p
+	}
+	return r.origin.proposeAlone(w, c, r.now.Mono)
 }
 
 // refusal says why this node takes no write now, or is nil.

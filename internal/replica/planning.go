@@ -73,7 +73,7 @@ func (r *Replica) plan() {
 	}
 	p.advice = p.planner.Plan(r.awake, planner.Cluster{
 		View: r.chosen.view, Leader: r.self.Node, Distance: r.oneWay,
-		Ahead: r.ahead, Met: r.met, Stamps: r.stampConditions(),
+		Ahead: r.ahead, Met: r.met, Stamps: r.stampConditions(), CanAnnounce: suitsNotices(r) && allKeepTime(r),
 		Silent: func(node wire.NodeID) bool { return r.byName[node].silent },
 	})
 	for _, c := range p.advice.Changes {

@@ -68,6 +68,7 @@ func (o *origin) widen(view *roster.View, quote machine.Quote) {
 func (o *origin) endRound() {
 	o.seal()
 	o.widest = nil
+	o.held.endRound()
 }
 
 // seal numbers the batch that is forming, if there is one. It never changes afterwards, so every copy that is sent is the same.

@@ -147,6 +147,7 @@ func (r *Replica) startFrom(c *wire.Checkpoint) {
 	r.tally.Note(c.Slot, c.Changes, r.applier.StartFrom(c))
 	r.tracker = newTracker(r)
 	r.released = c.Slot
+	r.board.SkipTo(c.Slot)
 	r.slots = nil
 	r.disk.mutations, r.disk.issued, r.disk.saved = nil, c.Slot, c.Slot
 	for number := c.Slot + 1; number <= r.log.Highest(); number++ {

@@ -131,6 +131,7 @@ func (s *Server) perchFields(now wire.Time, stats Stats) []infoField {
 		{"perch_clock_read_wait_us", status.Clock.Wait.Microseconds()},
 		{"perch_clock_fault", status.Clock.Fault},
 		{"perch_writes_stamped", status.Counters.Stamped},
+		{"perch_writes_announced", status.Counters.Announced},
 		{"perch_position", o.Machine.Position()},
 		{"perch_tick", o.Machine.Tick()},
 		{"perch_writes", stats.Writes},

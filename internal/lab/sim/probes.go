@@ -26,6 +26,9 @@ func (w *World) probeEntry(e wire.Entry) {
 	w.probeIf(e.StopTime != 0, "stamped write chosen")
 	w.probeIf(batch.Count(e.Command) > 1, "batch chosen")
 	w.probeIf(batch.Count(e.Command) > 1 && e.StopTime != 0, "stamped batch chosen")
+	w.probeIf(e.Notice != nil && e.Notice.Author == e.Author, "announced write chosen")
+	w.probeIf(e.Notice != nil && e.Notice.Author != e.Author, "announced write ordered by a later ballot")
+	w.probeIf(e.Sweep, "sweep chosen")
 	w.probeIf(e.TrueTime, "write stamped in true time chosen")
 	w.probeIf(e.Origin == 0 && e.Join == nil, "no-op chosen")
 }

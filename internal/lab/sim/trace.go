@@ -97,7 +97,8 @@ func describeLead(l wire.Lead) string {
 }
 
 var flagNames = map[wire.Flags]string{
-	wire.HasJoined: "joined", wire.WholeDisk: "whole", wire.Witness: "witness", wire.Leading: "leading", wire.Suspects: "suspects",
+	wire.WantsNotices: "wants-notices",
+	wire.HasJoined:    "joined", wire.WholeDisk: "whole", wire.Witness: "witness", wire.Leading: "leading", wire.Suspects: "suspects",
 	wire.Current: "current", wire.Leased: "leased", wire.Leaving: "leaving", wire.BadClock: "badclock", wire.MembersSaved: "memberssaved",
 	wire.ApplierLags: "applierlags",
 	wire.Strained:    "strained", wire.Refusing: "refusing", wire.Burdened: "burdened", wire.DiskFilling: "diskfilling",
@@ -136,6 +137,10 @@ func describeWrite(w wire.Write) string {
 		return fmt.Sprintf("%s roster %+v", id, *w.Roster)
 	case w.Members != nil:
 		return fmt.Sprintf("%s members %s on %d", id, describeAll(w.Members.Members, describeMember), w.Members.Base)
+	case w.Sweep:
+		return id + " sweep"
+	case w.Notice != nil:
+		return fmt.Sprintf("%s notice %d %s", id, w.Notice.Number, describeCommand(w.Command))
 	case w.Command != nil:
 		return id + " " + describeCommand(w.Command)
 	}

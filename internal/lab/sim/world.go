@@ -142,7 +142,11 @@ const (
 	defaultOffset = 50 * time.Millisecond
 )
 
+// alwaysAnnounce is for the flag -announce.
+var alwaysAnnounce bool
+
 func newWorld(options Options) *World {
+	options.Tuning.AlwaysAnnounce = options.Tuning.AlwaysAnnounce || alwaysAnnounce
 	options.Voters = cmp.Or(options.Voters, 5)
 	options.Once = cmp.Or(options.Once, once.Standard)
 	if !options.NoClockBound && options.DaemonError == 0 {
@@ -339,6 +343,7 @@ func addCounters(sum *replica.Counters, c replica.Counters) {
 	sum.Handovers += c.Handovers
 	sum.LeaseLapses += c.LeaseLapses
 	sum.Stamped += c.Stamped
+	sum.Announced += c.Announced
 	sum.Planned += c.Planned
 	sum.Forwarded += c.Forwarded
 	sum.ReadsLogged += c.ReadsLogged

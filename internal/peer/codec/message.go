@@ -39,6 +39,8 @@ func (s *Stream) packMessage(m *wire.Message, room *entryRoom) *pb.Message {
 		p.Body = &pb.Message_Rewind{Rewind: packRewind(b)}
 	case *wire.Submit:
 		p.Body = &pb.Message_Submit{Submit: packSubmit(b)}
+	case *wire.Notices:
+		p.Body = &pb.Message_Notices{Notices: &pb.Notices{Writes: each(b.Writes, packAnnounced)}}
 	case *wire.Echo:
 		p.Body = &pb.Message_Echo{Echo: packEcho(b)}
 	case *wire.Sounding:
@@ -93,6 +95,8 @@ func (s *Stream) unpackBody(p *pb.Message) wire.Body {
 		return unpackRewind(b.Rewind)
 	case *pb.Message_Submit:
 		return unpackSubmit(b.Submit)
+	case *pb.Message_Notices:
+		return &wire.Notices{Writes: each(b.Notices.Writes, unpackAnnounced)}
 	case *pb.Message_Echo:
 		return unpackEcho(b.Echo)
 	case *pb.Message_Sounding:
@@ -162,7 +166,7 @@ func (s *Stream) packReport(r *wire.Report, owes []wire.Peer) *pb.Report {
 		Received: uint64(r.Received), Accepted: uint64(r.Accepted), Chosen: uint64(r.Chosen),
 		Highest: uint64(r.Highest), Released: uint64(r.Released), Withheld: uint64(r.Withheld),
 		Owes: each(owes, packPeer), Flags: uint32(r.Flags), Passed: int64(r.Passed),
-		Feed: string(r.Feed), Silent: names[string](r.Silent),
+		Feed: string(r.Feed), Silent: names[string](r.Silent), Noticed: each(r.Noticed, packNoticeRun),
 		LoadTime: int64(r.LoadTime), Loading: each(r.Loading, func(slot wire.Slot) uint64 { return uint64(slot) }),
 		GatheredThrough: uint64(r.GatheredThrough), GatheredAsBefore: repeats(r.Gathered, s.gathered),
 	}
@@ -179,7 +183,7 @@ func (s *Stream) unpackReport(p *pb.Report) *wire.Report {
 		Received: wire.Slot(p.Received), Accepted: wire.Slot(p.Accepted), Chosen: wire.Slot(p.Chosen),
 		Highest: wire.Slot(p.Highest), Released: wire.Slot(p.Released), Withheld: wire.Slot(p.Withheld),
 		Owes: each(p.Owes, unpackPeer), Flags: wire.Flags(p.Flags), Passed: time.Duration(p.Passed),
-		Feed: wire.NodeID(p.Feed), Silent: names[wire.NodeID](p.Silent),
+		Feed: wire.NodeID(p.Feed), Silent: names[wire.NodeID](p.Silent), Noticed: each(p.Noticed, unpackNoticeRun),
 		LoadTime: time.Duration(p.LoadTime), Loading: each(p.Loading, func(slot uint64) wire.Slot { return wire.Slot(slot) }),
 		Gathered: each(p.Gathered, unpackPeer), GatheredThrough: wire.Slot(p.GatheredThrough),
 	}
@@ -196,7 +200,7 @@ func packSurvey(s *wire.Survey) *pb.Survey {
 	return &pb.Survey{
 		Seq: s.Seq, Links: links, Backups: names[string](s.Backups), Met: each(s.Met, func(key string) []byte { return []byte(key) }),
 		Lost: int64(s.Lost), SittingOut: s.SittingOut, TokenMemory: s.TokenMemory, ClockError: int64(s.ClockError),
-		OverrunSlot: uint64(s.Overrun.Slot), OverrunBy: int64(s.Overrun.By),
+		OverrunSlot: uint64(s.Overrun.Slot), OverrunBy: int64(s.Overrun.By), Lateness: int64(s.Lateness),
 	}
 }
 
@@ -207,7 +211,7 @@ func unpackSurvey(p *pb.Survey) *wire.Survey {
 	return &wire.Survey{
 		Seq: p.Seq, Links: links, Backups: names[wire.NodeID](p.Backups), Met: each(p.Met, func(key []byte) string { return string(key) }),
 		Lost: time.Duration(p.Lost), SittingOut: p.SittingOut, TokenMemory: p.TokenMemory, ClockError: time.Duration(p.ClockError),
-		Overrun: wire.Overrun{Slot: wire.Slot(p.OverrunSlot), By: time.Duration(p.OverrunBy)},
+		Overrun: wire.Overrun{Slot: wire.Slot(p.OverrunSlot), By: time.Duration(p.OverrunBy)}, Lateness: time.Duration(p.Lateness),
 	}
 }
 

@@ -117,6 +117,10 @@ func packWrite(p *pb.Write, w *wire.Write) *pb.Write {
 	p.Level = uint32(w.Level)
 	p.Offer = uint32(w.Offer)
 	p.Raise = uint32(w.Raise)
+	p.Sweep = w.Sweep
+	if w.Notice != nil {
+		p.Notice = packNotice(w.Notice)
+	}
 	if c := w.Roster; c != nil {
 		p.Roster = &pb.RosterChange{
 			Start: []byte(c.Start), End: []byte(c.End),
@@ -141,6 +145,10 @@ func unpackWrite(p *pb.Write) wire.Write {
 	w.Level = wire.Level(p.GetLevel())
 	w.Offer = wire.Level(p.GetOffer())
 	w.Raise = wire.Level(p.GetRaise())
+	w.Sweep = p.GetSweep()
+	if n := p.GetNotice(); n != nil {
+		w.Notice = new(unpackNotice(n))
+	}
 	if c := p.GetRoster(); c != nil {
 		w.Roster = &wire.RosterChange{
 			Start: string(c.Start), End: string(c.End),

@@ -84,6 +84,7 @@ func (l load) writers(share float64) (s set) {
 // It also includes the wait for earlier writes to other ranges: see behind.go.
 type model struct {
 	budget    time.Duration
+	price     time.Duration     // of each responding region, for every write
 	chosen    []time.Duration   // by writer: when it has heard from a majority
 	heard     [][]time.Duration // by writer and responder: when it has that receipt
 	earlier   []time.Duration   // by writer: when the writes before its own are usually released
@@ -104,7 +105,7 @@ func (pl *plan) newModel(c Cluster, regions []string) *model {
 			nodes[i] = m.Node
 		}
 	}
-	m := &model{budget: pl.budget, conditions: c.Stamps, ahead: make([]time.Duration, len(nodes))}
+	m := &model{budget: pl.budget, price: responderPrice, conditions: c.Stamps, ahead: make([]time.Duration, len(nodes))}
 	m.earlier = make([]time.Duration, len(nodes))
 	for i, writer := range nodes {
 		m.toLeader = append(m.toLeader, c.Distance(writer, c.Leader))
@@ -160,7 +161,7 @@ func (m *model) cost(l load, responders set, readWeight float64) (cost float64) 
 	if responders == 0 {
 		return math.Inf(1)
 	}
-	price := responderPrice * time.Duration(bits.OnesCount64(uint64(responders)))
+	price := m.price * time.Duration(bits.OnesCount64(uint64(responders)))
 	var stamps schedule.Plan
 	if l.met {
 		if p := m.schedule(l, responders, false); m.stampsPay(l, responders, p, readWeight) >= 1 {

@@ -42,6 +42,7 @@ func (pl *plan) explain() []Account {
 	seconds := pl.seconds()
 	accounts := make([]Account, len(pl.ranges))
 	earlier := pl.stampedStreams()
+	m := pl.present()
 	for i := range pl.ranges {
 		k, a := &pl.ranges[i], &accounts[i]
 		*a = Account{Span: k.Span, Of: pl.view.Ranges[i], Budget: pl.budget, Reason: pl.reason(k)}
@@ -53,9 +54,13 @@ func (pl *plan) explain() []Account {
 				a.Traffic = append(a.Traffic, Rate{region.name, reads / seconds, writes / seconds})
 			}
 		}
-		writer := pl.slowestWriter(k)
-		if a.Latency = pl.model.ownLatency(writer, k.responders); a.Latency > a.Budget && len(k.writes) > 0 {
-			a.OverBudget = pl.excuse(k, writer, a.Budget, seconds)
+		writer := pl.slowestWriter(m, k)
+		if a.Latency = m.ownLatency(writer, k.responders); a.Latency > a.Budget && len(k.writes) > 0 {
+			a.OverBudget = pl.excuse(m, k, writer, a.Budget, seconds)
+		}
+		if pl.notices {
+			pl.explainNotices(a)
+			continue
 		}
 		pl.explainStamps(k, a)
 		pl.explainEarlierWrites(k, a, earlier)
@@ -149,10 +154,10 @@ func (pl *plan) usualWriters(k *keyRange) set {
 	return pl.everyone()
 }
 
-func (pl *plan) slowestWriter(k *keyRange) int {
+func (pl *plan) slowestWriter(m *model, k *keyRange) int {
 	slowest := -1
 	for w := range pl.usualWriters(k).all {
-		if slowest < 0 || pl.model.ownLatency(w, k.responders) > pl.model.ownLatency(slowest, k.responders) {
+		if slowest < 0 || m.ownLatency(w, k.responders) > m.ownLatency(slowest, k.responders) {
 			slowest = w
 		}
 	}
@@ -203,12 +208,12 @@ func (pl *plan) overBudget(writer int, latency, budget time.Duration) string {
 }
 
 // excuse says why a region's writes to a range are over budget.
-func (pl *plan) excuse(k *keyRange, writer int, budget time.Duration, seconds float64) string {
-	latency := pl.model.ownLatency(writer, k.responders)
+func (pl *plan) excuse(m *model, k *keyRange, writer int, budget time.Duration, seconds float64) string {
+	latency := m.ownLatency(writer, k.responders)
 	text := pl.overBudget(writer, latency, budget)
 	for r := range k.responders.all {
 		switch name := pl.regions[r].name; {
-		case pl.model.heard[writer][r] < latency || latency == pl.model.chosen[writer]:
+		case m.heard[writer][r] < latency || latency == m.chosen[writer]:
 		case k.pinned:
 			return text + fmt.Sprintf("they wait for %s, which is pinned", name)
 		default:

@@ -48,6 +48,7 @@ type drop struct {
 // While other writes wait for a region, dropping it gains little. But if every region has a prefix
 // of its own, all the drops may gain together where none would alone. So narrow first finds the
 // drops that would pay if no write waited for another, and judges each as if all those were made.
+// With notices no write waits for another, so it tries that first.
 func (pl *plan) narrow() {
 	if len(pl.all.writes) == 0 || pl.now-pl.window.unreadAt < pl.policy.Shortest {
 		return
@@ -60,8 +61,12 @@ func (pl *plan) narrow() {
 			possible = append(possible, drop{k, k.responders &^ c.unread})
 		}
 	}
-	hoped := pl.paying(pl.model.behind(nil), possible)
-	for _, d := range pl.paying(pl.model.behind(pl.streams(pl.model, hoped)), hoped) {
+	drops := pl.paying(pl.model.announced(), possible)
+	if !pl.notices && !pl.noticesPay(drops) {
+		hoped := pl.paying(pl.model.behind(nil), possible)
+		drops = pl.paying(pl.model.behind(pl.streams(pl.model, hoped)), hoped)
+	}
+	for _, d := range drops {
 		pl.change(&d.keyRange, d.kept)
 	}
 }

@@ -5,6 +5,7 @@
 //	window.go   the samples of the last half minute
 //	cost.go     what a set of responders costs
 //	behind.go   how long a write waits for earlier writes to other ranges
+//	notices.go  whether notices would spare writes that wait
 //	widen.go    adds responders, on little evidence
 //	narrow.go   finds prefixes and drops responders, on much evidence
 //	tenure.go   makes a responder that keeps coming back harder to drop
@@ -81,6 +82,7 @@ type Planner struct {
 	window  window
 	tenures tenures
 	stamps  stamps
+	notices bool // as last advised
 }
 
 // New returns a planner that has seen nothing yet.
@@ -101,6 +103,8 @@ type Cluster struct {
 
 	// Met reports whether reads meet the writes of the view's i-th range. It is needed only with a clock bound.
 	Met func(i int) bool
+
+	CanAnnounce bool // the leader would follow advice for notices
 }
 
 // Observe takes a member's samples.
@@ -116,6 +120,7 @@ type Advice struct {
 	Changes  []wire.RosterChange // to disjoint intervals
 	Accounts []Account           // of each range, as it is before the changes
 	Leaders  Leaders
+	Notices  bool // origins should announce their writes (R30)
 }
 
 // Plan takes the next step. Its changes should have taken effect before the next call.
@@ -125,16 +130,17 @@ func (p *Planner) Plan(now time.Duration, c Cluster) Advice {
 		return Advice{}
 	}
 	p.tenures.forget(now)
-	pl := &plan{Planner: p, now: now, view: c.View, met: c.Met, bounded: c.Stamps.Bound > 0}
+	pl := &plan{Planner: p, now: now, view: c.View, met: c.Met, bounded: c.Stamps.Bound > 0, canAnnounce: c.CanAnnounce}
 	pl.regions, pl.all = p.window.survey(now, p.policy, c, names)
 	pl.readRoster()
 	pl.model = pl.modelUnder(c, names)
 	pl.adviseStamps()
+	pl.adviseNotices()
 	pl.widen()
 	if len(pl.changes) == 0 {
 		pl.narrow()
 	}
-	return Advice{pl.changes, pl.explain(), pl.rateLeaders(c, names)}
+	return Advice{pl.changes, pl.explain(), pl.rateLeaders(c, names), pl.notices}
 }
 
 // modelUnder returns the model for the cluster's leader, with the roster and the writes as they are.
@@ -151,6 +157,8 @@ type plan struct {
 	met     func(i int) bool
 	bounded bool // the clocks
 	model   *model
+
+	canAnnounce bool
 
 	regions []region
 	all     traffic

@@ -52,7 +52,7 @@ func (pl *plan) newReaders(k *keyRange) set {
 			hopeful = hopeful.with(r)
 		}
 	}
-	return pl.model.cheapest(k.load, k.responders|needy, hopeful, pl.policy.ReadWeight) &^ k.responders
+	return pl.present().cheapest(k.load, k.responders|needy, hopeful, pl.policy.ReadWeight) &^ k.responders
 }
 
 // admissible returns the regions that may be added under a range's strict budget. It

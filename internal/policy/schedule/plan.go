@@ -40,6 +40,7 @@ const (
 type Site struct {
 	ToLeader time.Duration // how long the site's own write takes to get there
 	Received time.Duration // when the site has a write
+	Chosen   time.Duration // when it sees the write chosen
 	Heard    time.Duration // when it has every report that it needs to release it (R5)
 
 	// Ahead is how far the site's clock is ahead of the leader's.

@@ -3,6 +3,7 @@
 //
 //	gate.go   the permit, which says until when and for which keys the node may answer
 //	marks.go  which keys have a write in flight, and from when it holds reads (R7, R9, R17)
+//	early.go  the same for writes that are announced, and have no slot yet (R30)
 //	read.go   the rule for every read, and why it is right (R20)
 //	hold.go   reads that wait for a write
 //	index.go  how a key's marks are found without a lock
@@ -52,6 +53,9 @@ type Gate struct {
 	started atomicSlot // the data has nothing of any later slot
 	applied atomicSlot // the data has all of this slot and those before it
 	_       [cacheLine]byte
+
+	early earlyMarks
+	_     [cacheLine]byte
 
 	holds holds
 }

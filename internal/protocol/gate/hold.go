@@ -65,20 +65,35 @@ func (g *Gate) Hold(t Ticket, keys [][]byte, look func(), done func(answered boo
 
 // park leaves a read for the applier. Unless it is forced to, it does so only if a call of Finish is sure to come.
 func (g *Gate) park(h *hold, force bool) (parked bool) {
-	slot := max(h.ticket.slot, g.started.load())
 	s := &g.holds
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	slot := max(h.ticket.awaited(), g.started.load()) // under the lock, or Place might miss the read
 	if slot <= g.applied.load() && !force {
 		return false
 	}
-	i, found := slices.BinarySearchFunc(s.waits, slot, func(w wait, slot wire.Slot) int { return cmp.Compare(w.slot, slot) })
+	i, found := s.find(slot)
 	if !found {
 		s.waits = slices.Insert(s.waits, i, wait{slot: slot})
 	}
 	s.waits[i].holds = append(s.waits[i].holds, h)
 	s.oldest = min(s.oldest, h.since)
 	return true
+}
+
+func (s *holds) find(slot wire.Slot) (i int, found bool) {
+	return slices.BinarySearchFunc(s.waits, slot, func(w wait, slot wire.Slot) int { return cmp.Compare(w.slot, slot) })
+}
+
+// take removes the reads that wait for a slot.
+func (s *holds) take(slot wire.Slot) (taken []*hold) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i, found := s.find(slot); found {
+		taken = s.waits[i].holds
+		s.waits = slices.Delete(s.waits, i, i+1)
+	}
+	return taken
 }
 
 // Resume ends a round of the applier, and reports whether reads are left for the next round

@@ -20,6 +20,9 @@ func (g *Gate) IsQuiet(keys [][]byte) bool {
 			return false
 		}
 	}
+	if g.earlyInEffect(farAhead, keys) != nil { // first, as in Ticket
+		return false
+	}
 	return g.newest(farAhead, keys, g.appliedPrefix()) == 0
 }
 

@@ -43,7 +43,8 @@ const maxLooks = 3
 // A Ticket says what a read must wait for. The zero Ticket is not valid.
 type Ticket struct {
 	valid bool
-	slot  wire.Slot // zero if there is nothing to wait for
+	slot  wire.Slot  // zero if there is nothing to wait for
+	early *earlyList // it waits for their slots too (R30)
 }
 
 // Valid is false if the permit did not allow the read.
@@ -55,7 +56,8 @@ func (g *Gate) Ticket(now wire.Time, keys [][]byte) Ticket {
 	if !g.Allows(now, keys) {
 		return Ticket{}
 	}
-	return Ticket{valid: true, slot: g.newest(now, keys, g.appliedPrefix())}
+	early := g.earlyInEffect(now, keys) // first, since a slot gets its mark before the early one ends
+	return Ticket{valid: true, early: early, slot: g.newest(now, keys, g.appliedPrefix())}
 }
 
 // Try decides a read without waiting, and calls look to read the values of its keys. now is as for Ticket.
@@ -69,6 +71,7 @@ func (g *Gate) Redeem(t Ticket, keys [][]byte, look func()) Verdict {
 	if !t.valid {
 		return Refused
 	}
+	t.slot = t.awaited()
 	for range maxLooks {
 		p := g.permit.Load()
 		if len(p.keys) == 0 { // The data may be changing without marks: see Close.

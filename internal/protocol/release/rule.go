@@ -24,6 +24,14 @@ type Evidence struct {
 
 	// Passed is a time that true time is known to have passed, or zero (R17).
 	Passed time.Duration
+
+	notice Notice // see clearedByNotice
+}
+
+// A Notice names the notice of a write. The zero Notice names none.
+type Notice struct {
+	Origin wire.Incarnation
+	Number uint64
 }
 
 // Cleared returns the slot through which chosen writes to an audience satisfy
@@ -62,7 +70,7 @@ func (e *Evidence) vouched(voter wire.Peer, a *roster.Audience, wanted wire.Slot
 		if slot < wanted {
 			return 0
 		}
-		if receipt := e.receipt(holder); receipt < slot && a.Includes(holder.Node) {
+		if receipt := e.receipt(holder); receipt < slot && a.Includes(holder.Node) && !e.hasNoticed(holder) {
 			slot = receipt
 		}
 	}
@@ -79,4 +87,22 @@ func (e *Evidence) receipt(holder wire.Peer) wire.Slot {
 		return report.Receipt(report.Chosen)
 	}
 	return report.Receipt(report.Received)
+}
+
+// clearedByNotice is R5 for one slot, whose keys a holder has also marked if it has taken its notice (R30).
+func (e *Evidence) clearedByNotice(a *roster.Audience, slot wire.Slot, n Notice) bool {
+	if n == (Notice{}) {
+		return false
+	}
+	with := *e
+	with.notice = n
+	return with.Cleared(a, slot) >= slot
+}
+
+func (e *Evidence) hasNoticed(holder wire.Peer) bool {
+	if e.notice == (Notice{}) {
+		return false
+	}
+	process, report := e.Report(holder.Node)
+	return process == holder.Incarnation && report.HasNoticed(e.notice.Origin, e.notice.Number) // R3
 }

@@ -25,6 +25,9 @@ type Needs struct {
 	// Audiences must each be cleared (R5).
 	Audiences []*roster.Audience
 
+	// Notice, if set, is one whose receipt counts as that of the slot (R30).
+	Notice Notice
+
 	// StopTime, if set, must then have passed on every clock that is within ClockBound (R9).
 	StopTime   time.Duration
 	ClockBound time.Duration
@@ -114,6 +117,9 @@ func (t *Tracker) Advance(evidence *Evidence, known wire.Slot, now wire.Time, bo
 	t.queues = slices.DeleteFunc(t.queues, func(q *queue) bool {
 		cleared := max(known, evidence.Cleared(q.audience, q.waiters[0].slot))
 		for len(q.waiters) > 0 && q.waiters[0].slot <= cleared {
+			t.clear(pop(&q.waiters), now)
+		}
+		for len(q.waiters) > 0 && evidence.clearedByNotice(q.audience, q.waiters[0].slot, q.waiters[0].Notice) {
 			t.clear(pop(&q.waiters), now)
 		}
 		return len(q.waiters) == 0

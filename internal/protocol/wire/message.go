@@ -93,6 +93,8 @@ func (m *Message) Weight() int {
 		for i := range b.Writes {
 			weight += b.Writes[i].Size()
 		}
+	case *Notices:
+		weight += b.weight()
 	case *Sounding:
 		weight += len(b.Ballast)
 	case *Parcel:
@@ -147,6 +149,8 @@ type Report struct {
 	// Owes lists the holders that may have a live grant from this voter (R5).
 	// It is complete only if Witness is set (R4).
 	Owes []Peer
+
+	Noticed []NoticeRun // at most one for each origin (R30)
 
 	// In a large cluster, a node speaks for the readers that it feeds. Each of Gathered has
 	// reported receiving through GatheredThrough, at Lead's ballot.
@@ -216,6 +220,7 @@ const (
 	Misses                          // it has not heard Lead's leader for a moment, and may come to suspect it
 	Burst                           // it leads, and has ordered a burst of writes that is not yet chosen
 	ApplierLags                     // released slots have lately had to wait for its applier
+	WantsNotices                    // it leads, and asks the origins to announce their writes (R30)
 )
 
 // Has reports whether all of the flags in want are set.
@@ -237,6 +242,8 @@ type Survey struct {
 	ClockError time.Duration // of the interval on which it relies (R17); zero if it has none
 
 	Overrun Overrun // the greatest since its last survey
+
+	Lateness time.Duration // from the leader: what it adds to stop times, beyond what distances explain
 }
 
 // An Overrun says how long after a slot's planned release (R9) a responder had all the reports

@@ -216,6 +216,9 @@ type Write struct {
 	Members   *MemberChange
 	Join      *Join
 	Signature *Signature
+	Sweep     bool // voids the notices from before its slot (R30)
+
+	Notice *Notice // if the origin has announced the command's keys (R30)
 }
 
 // Size is roughly the memory and the bytes on the wire that w takes.

@@ -24,11 +24,11 @@ func init() {
 		}},
 		{"R17/responder_heeds_only_its_kind", "sim.TestR17FilesOfBothKinds/usw-1_walls_ahead", wrongAnswer, []patch{
 			{"clocktrust.Judge.IgnoreUntil", `case e.TrueTime:`, `case e.TrueTime, j.daemon != nil && e.StopTime != 0:`},
-			{"replica.Replica.mark", `if e.TrueTime {`, `if e.TrueTime || r.cfg.TimeDaemon != nil {`},
+			{"replica.stampOf", `if e.TrueTime {`, `if e.TrueTime || r.cfg.TimeDaemon != nil {`},
 		}},
 		{"R17/offset_responder_heeds_only_its_kind", "sim.TestR17FilesOfBothKinds/use-1_walls_behind", wrongAnswer, []patch{
 			{"clocktrust.Judge.IgnoreUntil", `case e.TrueTime:`, `case j.Bound() > 0: return e.StopTime; case e.TrueTime:`},
-			{"replica.Replica.mark", `if e.TrueTime {`, `if e.TrueTime && r.cfg.TimeDaemon != nil {`},
+			{"replica.stampOf", `if e.TrueTime {`, `if e.TrueTime && r.cfg.TimeDaemon != nil {`},
 		}},
 		{"R17/true_time_releases_only_its_kind", "sim.TestR17FilesOfBothKinds/usw-1_walls_behind", wrongAnswer, []patch{
 			{"release.waiter.stopWait", `w.TrueTime`, `w.TrueTime || bound == 0`},

@@ -88,7 +88,7 @@ func init() {
 
 		// Loans.
 		{"R25/no_loan_beside_a_mark", "sim.TestR25AKeyWithAWriteInFlightIsNotLent", wrongAnswer, []patch{
-			{"gate.Gate.IsQuiet", `farAhead`, `longAgo`},
+			{"gate.Gate.IsQuiet", `newest(farAhead`, `newest(longAgo`},
 		}},
 		{"R25/no_loan_by_another_node", "lending.TestWhichKeysAreLent", unitTest, []patch{
 			{"gate.Gate.IsQuiet", `!served.Contains(key)`, `!served.Contains(key) && false`},

@@ -374,6 +374,8 @@ type Write struct {
 	Level         uint32                 `protobuf:"varint,13,opt,name=level,proto3" json:"level,omitempty"`
 	Offer         uint32                 `protobuf:"varint,110,opt,name=offer,proto3" json:"offer,omitempty"`
 	Raise         uint32                 `protobuf:"varint,111,opt,name=raise,proto3" json:"raise,omitempty"`
+	Notice        *Notice                `protobuf:"bytes,14,opt,name=notice,proto3" json:"notice,omitempty"`
+	Sweep         bool                   `protobuf:"varint,130,opt,name=sweep,proto3" json:"sweep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,6 +480,104 @@ func (x *Write) GetRaise() uint32 {
 	return 0
 }
 
+func (x *Write) GetNotice() *Notice {
+	if x != nil {
+		return x.Notice
+	}
+	return nil
+}
+
+func (x *Write) GetSweep() bool {
+	if x != nil {
+		return x.Sweep
+	}
+	return false
+}
+
+type Notice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Author        uint64                 `protobuf:"fixed64,2,opt,name=author,proto3" json:"author,omitempty"`
+	After         uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	StopTime      int64                  `protobuf:"varint,4,opt,name=stop_time,json=stopTime,proto3" json:"stop_time,omitempty"`
+	ClockBound    int64                  `protobuf:"varint,5,opt,name=clock_bound,json=clockBound,proto3" json:"clock_bound,omitempty"`
+	TrueTime      bool                   `protobuf:"varint,6,opt,name=true_time,json=trueTime,proto3" json:"true_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notice) Reset() {
+	*x = Notice{}
+	mi := &file_perch_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notice) ProtoMessage() {}
+
+func (x *Notice) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notice.ProtoReflect.Descriptor instead.
+func (*Notice) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Notice) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Notice) GetAuthor() uint64 {
+	if x != nil {
+		return x.Author
+	}
+	return 0
+}
+
+func (x *Notice) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Notice) GetStopTime() int64 {
+	if x != nil {
+		return x.StopTime
+	}
+	return 0
+}
+
+func (x *Notice) GetClockBound() int64 {
+	if x != nil {
+		return x.ClockBound
+	}
+	return 0
+}
+
+func (x *Notice) GetTrueTime() bool {
+	if x != nil {
+		return x.TrueTime
+	}
+	return false
+}
+
 type RosterChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -494,7 +594,7 @@ type RosterChange struct {
 
 func (x *RosterChange) Reset() {
 	*x = RosterChange{}
-	mi := &file_perch_proto_msgTypes[6]
+	mi := &file_perch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +606,7 @@ func (x *RosterChange) String() string {
 func (*RosterChange) ProtoMessage() {}
 
 func (x *RosterChange) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[6]
+	mi := &file_perch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +619,7 @@ func (x *RosterChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterChange.ProtoReflect.Descriptor instead.
 func (*RosterChange) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{6}
+	return file_perch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RosterChange) GetStart() []byte {
@@ -588,7 +688,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_perch_proto_msgTypes[7]
+	mi := &file_perch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +700,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[7]
+	mi := &file_perch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +713,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{7}
+	return file_perch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MemberChange) GetBase() uint64 {
@@ -643,7 +743,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_perch_proto_msgTypes[8]
+	mi := &file_perch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +755,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[8]
+	mi := &file_perch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +768,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{8}
+	return file_perch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Member) GetNode() string {
@@ -718,7 +818,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_perch_proto_msgTypes[9]
+	mi := &file_perch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +830,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[9]
+	mi := &file_perch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +843,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{9}
+	return file_perch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Join) GetPeer() *Peer {
@@ -789,7 +889,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_perch_proto_msgTypes[10]
+	mi := &file_perch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +901,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[10]
+	mi := &file_perch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +914,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{10}
+	return file_perch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Signature) GetNode() string {
@@ -880,7 +980,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_perch_proto_msgTypes[11]
+	mi := &file_perch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +992,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[11]
+	mi := &file_perch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +1005,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{11}
+	return file_perch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Vote) GetPromised() *Ballot {
@@ -977,7 +1077,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_perch_proto_msgTypes[12]
+	mi := &file_perch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1089,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[12]
+	mi := &file_perch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1102,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{12}
+	return file_perch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Checkpoint) GetCluster() uint64 {
@@ -1148,7 +1248,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_perch_proto_msgTypes[13]
+	mi := &file_perch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1260,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[13]
+	mi := &file_perch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1273,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{13}
+	return file_perch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Offer) GetOrigin() uint64 {
@@ -1201,7 +1301,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_perch_proto_msgTypes[14]
+	mi := &file_perch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1313,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[14]
+	mi := &file_perch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1326,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{14}
+	return file_perch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Run) GetFirst() uint64 {
@@ -1262,7 +1362,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_perch_proto_msgTypes[15]
+	mi := &file_perch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1374,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[15]
+	mi := &file_perch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1387,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{15}
+	return file_perch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Range) GetStart() []byte {
@@ -1328,7 +1428,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_perch_proto_msgTypes[16]
+	mi := &file_perch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1440,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[16]
+	mi := &file_perch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1453,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{16}
+	return file_perch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Session) GetOrigin() uint64 {
@@ -1401,6 +1501,7 @@ type Message struct {
 	//	*Message_Traffic
 	//	*Message_BriefReport
 	//	*Message_Sounding
+	//	*Message_Notices
 	//	*Message_Proof
 	//	*Message_Stop
 	//	*Message_Listing
@@ -1415,7 +1516,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_perch_proto_msgTypes[17]
+	mi := &file_perch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1528,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[17]
+	mi := &file_perch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1541,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{17}
+	return file_perch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Message) GetCluster() uint64 {
@@ -1667,6 +1768,15 @@ func (x *Message) GetSounding() *Sounding {
 	return nil
 }
 
+func (x *Message) GetNotices() *Notices {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Notices); ok {
+			return x.Notices
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetProof() *Proof {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Proof); ok {
@@ -1790,6 +1900,10 @@ type Message_Sounding struct {
 	Sounding *Sounding `protobuf:"bytes,22,opt,name=sounding,proto3,oneof"`
 }
 
+type Message_Notices struct {
+	Notices *Notices `protobuf:"bytes,130,opt,name=notices,proto3,oneof"`
+}
+
 type Message_Proof struct {
 	Proof *Proof `protobuf:"bytes,70,opt,name=proof,proto3,oneof"`
 }
@@ -1846,6 +1960,8 @@ func (*Message_BriefReport) isMessage_Body() {}
 
 func (*Message_Sounding) isMessage_Body() {}
 
+func (*Message_Notices) isMessage_Body() {}
+
 func (*Message_Proof) isMessage_Body() {}
 
 func (*Message_Stop) isMessage_Body() {}
@@ -1881,13 +1997,14 @@ type Report struct {
 	LoadTime         int64                  `protobuf:"varint,20,opt,name=load_time,json=loadTime,proto3" json:"load_time,omitempty"`
 	Loading          []uint64               `protobuf:"varint,21,rep,packed,name=loading,proto3" json:"loading,omitempty"`
 	MembersVersion   uint64                 `protobuf:"varint,32,opt,name=members_version,json=membersVersion,proto3" json:"members_version,omitempty"`
+	Noticed          []*NoticeRun           `protobuf:"bytes,130,rep,name=noticed,proto3" json:"noticed,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_perch_proto_msgTypes[18]
+	mi := &file_perch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2016,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[18]
+	mi := &file_perch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2029,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{18}
+	return file_perch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Report) GetSeq() uint64 {
@@ -2048,6 +2165,169 @@ func (x *Report) GetMembersVersion() uint64 {
 	return 0
 }
 
+func (x *Report) GetNoticed() []*NoticeRun {
+	if x != nil {
+		return x.Noticed
+	}
+	return nil
+}
+
+type NoticeRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        uint64                 `protobuf:"fixed64,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Through       uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoticeRun) Reset() {
+	*x = NoticeRun{}
+	mi := &file_perch_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoticeRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoticeRun) ProtoMessage() {}
+
+func (x *NoticeRun) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoticeRun.ProtoReflect.Descriptor instead.
+func (*NoticeRun) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *NoticeRun) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *NoticeRun) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *NoticeRun) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+type Notices struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Writes        []*Announced           `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notices) Reset() {
+	*x = Notices{}
+	mi := &file_perch_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notices) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notices) ProtoMessage() {}
+
+func (x *Notices) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notices.ProtoReflect.Descriptor instead.
+func (*Notices) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Notices) GetWrites() []*Announced {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+type Announced struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Notice        *Notice                `protobuf:"bytes,1,opt,name=notice,proto3" json:"notice,omitempty"`
+	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Announced) Reset() {
+	*x = Announced{}
+	mi := &file_perch_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Announced) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Announced) ProtoMessage() {}
+
+func (x *Announced) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Announced.ProtoReflect.Descriptor instead.
+func (*Announced) Descriptor() ([]byte, []int) {
+	return file_perch_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Announced) GetNotice() *Notice {
+	if x != nil {
+		return x.Notice
+	}
+	return nil
+}
+
+func (x *Announced) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type Survey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Links         []*Link                `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
@@ -2060,13 +2340,14 @@ type Survey struct {
 	Seq           uint64                 `protobuf:"varint,20,opt,name=seq,proto3" json:"seq,omitempty"`
 	OverrunSlot   uint64                 `protobuf:"varint,30,opt,name=overrun_slot,json=overrunSlot,proto3" json:"overrun_slot,omitempty"`
 	OverrunBy     int64                  `protobuf:"zigzag64,31,opt,name=overrun_by,json=overrunBy,proto3" json:"overrun_by,omitempty"`
+	Lateness      int64                  `protobuf:"varint,130,opt,name=lateness,proto3" json:"lateness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_perch_proto_msgTypes[19]
+	mi := &file_perch_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2359,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[19]
+	mi := &file_perch_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2372,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{19}
+	return file_perch_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Survey) GetLinks() []*Link {
@@ -2164,6 +2445,13 @@ func (x *Survey) GetOverrunBy() int64 {
 	return 0
 }
 
+func (x *Survey) GetLateness() int64 {
+	if x != nil {
+		return x.Lateness
+	}
+	return 0
+}
+
 type Link struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -2175,7 +2463,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_perch_proto_msgTypes[20]
+	mi := &file_perch_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2475,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[20]
+	mi := &file_perch_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2488,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{20}
+	return file_perch_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Link) GetTo() string {
@@ -2239,7 +2527,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_perch_proto_msgTypes[21]
+	mi := &file_perch_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2539,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[21]
+	mi := &file_perch_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2552,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{21}
+	return file_perch_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Renew) GetSent() int64 {
@@ -2343,7 +2631,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_perch_proto_msgTypes[22]
+	mi := &file_perch_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2643,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[22]
+	mi := &file_perch_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2656,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{22}
+	return file_perch_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Grant) GetHolder() uint64 {
@@ -2519,7 +2807,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_perch_proto_msgTypes[23]
+	mi := &file_perch_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2819,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[23]
+	mi := &file_perch_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2832,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{23}
+	return file_perch_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Promise) GetBallot() *Ballot {
@@ -2610,7 +2898,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_perch_proto_msgTypes[24]
+	mi := &file_perch_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2910,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[24]
+	mi := &file_perch_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2923,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{24}
+	return file_perch_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Append) GetLead() *Lead {
@@ -2693,7 +2981,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_perch_proto_msgTypes[25]
+	mi := &file_perch_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2993,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[25]
+	mi := &file_perch_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +3006,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{25}
+	return file_perch_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Fetch) GetAttempt() uint64 {
@@ -2768,7 +3056,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +3068,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[26]
+	mi := &file_perch_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +3081,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{26}
+	return file_perch_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Page) GetAttempt() uint64 {
@@ -2835,7 +3123,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2847,7 +3135,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[27]
+	mi := &file_perch_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2860,7 +3148,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{27}
+	return file_perch_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Rewind) GetBallot() *Ballot {
@@ -2895,7 +3183,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_perch_proto_msgTypes[28]
+	mi := &file_perch_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +3195,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[28]
+	mi := &file_perch_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +3208,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{28}
+	return file_perch_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Submit) GetWrites() []*Write {
@@ -2954,7 +3242,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +3254,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[29]
+	mi := &file_perch_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +3267,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{29}
+	return file_perch_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Probe) GetAt() int64 {
@@ -3009,7 +3297,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_perch_proto_msgTypes[30]
+	mi := &file_perch_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3021,7 +3309,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[30]
+	mi := &file_perch_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3034,7 +3322,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{30}
+	return file_perch_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Echo) GetLead() *Lead {
@@ -3090,7 +3378,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_perch_proto_msgTypes[31]
+	mi := &file_perch_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3390,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[31]
+	mi := &file_perch_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3403,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{31}
+	return file_perch_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Listing) GetVersion() uint64 {
@@ -3198,7 +3486,7 @@ type Distance struct {
 
 func (x *Distance) Reset() {
 	*x = Distance{}
-	mi := &file_perch_proto_msgTypes[32]
+	mi := &file_perch_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3210,7 +3498,7 @@ func (x *Distance) String() string {
 func (*Distance) ProtoMessage() {}
 
 func (x *Distance) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[32]
+	mi := &file_perch_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3223,7 +3511,7 @@ func (x *Distance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Distance.ProtoReflect.Descriptor instead.
 func (*Distance) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{32}
+	return file_perch_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Distance) GetRegion() string {
@@ -3251,7 +3539,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_perch_proto_msgTypes[33]
+	mi := &file_perch_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +3551,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[33]
+	mi := &file_perch_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3276,7 +3564,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{33}
+	return file_perch_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Proof) GetSignatures() []*Signature {
@@ -3311,7 +3599,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_perch_proto_msgTypes[34]
+	mi := &file_perch_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3323,7 +3611,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[34]
+	mi := &file_perch_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3336,7 +3624,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{34}
+	return file_perch_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Stop) GetSlot() uint64 {
@@ -3370,7 +3658,7 @@ type Omission struct {
 
 func (x *Omission) Reset() {
 	*x = Omission{}
-	mi := &file_perch_proto_msgTypes[35]
+	mi := &file_perch_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3382,7 +3670,7 @@ func (x *Omission) String() string {
 func (*Omission) ProtoMessage() {}
 
 func (x *Omission) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[35]
+	mi := &file_perch_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3395,7 +3683,7 @@ func (x *Omission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omission.ProtoReflect.Descriptor instead.
 func (*Omission) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{35}
+	return file_perch_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Omission) GetIndex() uint32 {
@@ -3421,7 +3709,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_perch_proto_msgTypes[36]
+	mi := &file_perch_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3721,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[36]
+	mi := &file_perch_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3734,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{36}
+	return file_perch_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Parcel) GetBody() []byte {
@@ -3465,7 +3753,7 @@ type ParcelHeld struct {
 
 func (x *ParcelHeld) Reset() {
 	*x = ParcelHeld{}
-	mi := &file_perch_proto_msgTypes[37]
+	mi := &file_perch_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3477,7 +3765,7 @@ func (x *ParcelHeld) String() string {
 func (*ParcelHeld) ProtoMessage() {}
 
 func (x *ParcelHeld) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[37]
+	mi := &file_perch_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3490,7 +3778,7 @@ func (x *ParcelHeld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParcelHeld.ProtoReflect.Descriptor instead.
 func (*ParcelHeld) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{37}
+	return file_perch_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ParcelHeld) GetDigest() []byte {
@@ -3511,7 +3799,7 @@ type Sounding struct {
 
 func (x *Sounding) Reset() {
 	*x = Sounding{}
-	mi := &file_perch_proto_msgTypes[38]
+	mi := &file_perch_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3523,7 +3811,7 @@ func (x *Sounding) String() string {
 func (*Sounding) ProtoMessage() {}
 
 func (x *Sounding) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[38]
+	mi := &file_perch_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3536,7 +3824,7 @@ func (x *Sounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sounding.ProtoReflect.Descriptor instead.
 func (*Sounding) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{38}
+	return file_perch_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Sounding) GetSent() int64 {
@@ -3570,7 +3858,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_perch_proto_msgTypes[39]
+	mi := &file_perch_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3582,7 +3870,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[39]
+	mi := &file_perch_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3595,7 +3883,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{39}
+	return file_perch_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Query) GetId() uint64 {
@@ -3624,7 +3912,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_perch_proto_msgTypes[40]
+	mi := &file_perch_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3636,7 +3924,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[40]
+	mi := &file_perch_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3649,7 +3937,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{40}
+	return file_perch_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Answer) GetAsker() uint64 {
@@ -3692,7 +3980,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_perch_proto_msgTypes[41]
+	mi := &file_perch_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3704,7 +3992,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[41]
+	mi := &file_perch_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3717,7 +4005,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{41}
+	return file_perch_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Traffic) GetPeriod() int64 {
@@ -3758,7 +4046,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_perch_proto_msgTypes[42]
+	mi := &file_perch_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3770,7 +4058,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_proto_msgTypes[42]
+	mi := &file_perch_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3783,7 +4071,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_perch_proto_rawDescGZIP(), []int{42}
+	return file_perch_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Sample) GetKeys() [][]byte {
@@ -3829,7 +4117,7 @@ const file_perch_proto_rawDesc = "" +
 	"\vclock_bound\x18\x06 \x01(\x03R\n" +
 	"clockBound\x12\x1b\n" +
 	"\ttrue_time\x18\a \x01(\bR\btrueTime\x12\x16\n" +
-	"\x06author\x18\b \x01(\x06R\x06authorJ\x04\b\x05\x10\x06J\x04\b\f\x10\r\"\xba\x02\n" +
+	"\x06author\x18\b \x01(\x06R\x06authorJ\x04\b\x05\x10\x06J\x04\b\f\x10\r\"\xf8\x02\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -3840,7 +4128,17 @@ const file_perch_proto_rawDesc = "" +
 	"\tsignature\x18F \x01(\v2\x10.perch.SignatureR\tsignature\x12\x14\n" +
 	"\x05level\x18\r \x01(\rR\x05level\x12\x14\n" +
 	"\x05offer\x18n \x01(\rR\x05offer\x12\x14\n" +
-	"\x05raise\x18o \x01(\rR\x05raise\"\xd0\x01\n" +
+	"\x05raise\x18o \x01(\rR\x05raise\x12%\n" +
+	"\x06notice\x18\x0e \x01(\v2\r.perch.NoticeR\x06notice\x12\x15\n" +
+	"\x05sweep\x18\x82\x01 \x01(\bR\x05sweep\"\xa9\x01\n" +
+	"\x06Notice\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06author\x18\x02 \x01(\x06R\x06author\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x1b\n" +
+	"\tstop_time\x18\x04 \x01(\x03R\bstopTime\x12\x1f\n" +
+	"\vclock_bound\x18\x05 \x01(\x03R\n" +
+	"clockBound\x12\x1b\n" +
+	"\ttrue_time\x18\x06 \x01(\bR\btrueTime\"\xd0\x01\n" +
 	"\fRosterChange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1e\n" +
@@ -3926,7 +4224,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06budget\x18\x04 \x01(\x03R\x06budget\"3\n" +
 	"\aSession\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\x80\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xad\n" +
 	"\n" +
 	"\aMessage\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1f\n" +
@@ -3960,7 +4258,8 @@ const file_perch_proto_rawDesc = "" +
 	"\x06answer\x18\x0f \x01(\v2\r.perch.AnswerH\x00R\x06answer\x12*\n" +
 	"\atraffic\x18\x14 \x01(\v2\x0e.perch.TrafficH\x00R\atraffic\x122\n" +
 	"\fbrief_report\x18\x15 \x01(\v2\r.perch.ReportH\x00R\vbriefReport\x12-\n" +
-	"\bsounding\x18\x16 \x01(\v2\x0f.perch.SoundingH\x00R\bsounding\x12$\n" +
+	"\bsounding\x18\x16 \x01(\v2\x0f.perch.SoundingH\x00R\bsounding\x12+\n" +
+	"\anotices\x18\x82\x01 \x01(\v2\x0e.perch.NoticesH\x00R\anotices\x12$\n" +
 	"\x05proof\x18F \x01(\v2\f.perch.ProofH\x00R\x05proof\x12!\n" +
 	"\x04stop\x18G \x01(\v2\v.perch.StopH\x00R\x04stop\x12*\n" +
 	"\alisting\x18\x1a \x01(\v2\x0e.perch.ListingH\x00R\alisting\x12$\n" +
@@ -3969,7 +4268,7 @@ const file_perch_proto_rawDesc = "" +
 	"\x06parcel\x18\\ \x01(\v2\r.perch.ParcelH\x00R\x06parcel\x124\n" +
 	"\vparcel_held\x18] \x01(\v2\x11.perch.ParcelHeldH\x00R\n" +
 	"parcelHeldB\x06\n" +
-	"\x04body\"\xd2\x04\n" +
+	"\x04body\"\xff\x04\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1f\n" +
 	"\x04lead\x18\x02 \x01(\v2\v.perch.LeadR\x04lead\x12\x1a\n" +
@@ -3990,7 +4289,17 @@ const file_perch_proto_rawDesc = "" +
 	"\bwithheld\x18\x10 \x01(\x04R\bwithheld\x12\x1b\n" +
 	"\tload_time\x18\x14 \x01(\x03R\bloadTime\x12\x18\n" +
 	"\aloading\x18\x15 \x03(\x04R\aloading\x12'\n" +
-	"\x0fmembers_version\x18  \x01(\x04R\x0emembersVersionJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b!\x10\"J\x04\b\"\x10#\"\xaa\x02\n" +
+	"\x0fmembers_version\x18  \x01(\x04R\x0emembersVersion\x12+\n" +
+	"\anoticed\x18\x82\x01 \x03(\v2\x10.perch.NoticeRunR\anoticedJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b!\x10\"J\x04\b\"\x10#\"Q\n" +
+	"\tNoticeRun\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\"3\n" +
+	"\aNotices\x12(\n" +
+	"\x06writes\x18\x01 \x03(\v2\x10.perch.AnnouncedR\x06writes\"F\n" +
+	"\tAnnounced\x12%\n" +
+	"\x06notice\x18\x01 \x01(\v2\r.perch.NoticeR\x06notice\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xc7\x02\n" +
 	"\x06Survey\x12!\n" +
 	"\x05links\x18\x01 \x03(\v2\v.perch.LinkR\x05links\x12\x18\n" +
 	"\abackups\x18\x02 \x03(\tR\abackups\x12\x12\n" +
@@ -4004,7 +4313,8 @@ const file_perch_proto_rawDesc = "" +
 	"\x03seq\x18\x14 \x01(\x04R\x03seq\x12!\n" +
 	"\foverrun_slot\x18\x1e \x01(\x04R\voverrunSlot\x12\x1d\n" +
 	"\n" +
-	"overrun_by\x18\x1f \x01(\x12R\toverrunByJ\x04\b\x03\x10\x04\"M\n" +
+	"overrun_by\x18\x1f \x01(\x12R\toverrunBy\x12\x1b\n" +
+	"\blateness\x18\x82\x01 \x01(\x03R\blatenessJ\x04\b\x03\x10\x04\"M\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1d\n" +
 	"\n" +
@@ -4159,7 +4469,7 @@ func file_perch_proto_rawDescGZIP() []byte {
 	return file_perch_proto_rawDescData
 }
 
-var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_perch_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_perch_proto_goTypes = []any{
 	(*Peer)(nil),         // 0: perch.Peer
 	(*Ballot)(nil),       // 1: perch.Ballot
@@ -4167,43 +4477,47 @@ var file_perch_proto_goTypes = []any{
 	(*Entries)(nil),      // 3: perch.Entries
 	(*Entry)(nil),        // 4: perch.Entry
 	(*Write)(nil),        // 5: perch.Write
-	(*RosterChange)(nil), // 6: perch.RosterChange
-	(*MemberChange)(nil), // 7: perch.MemberChange
-	(*Member)(nil),       // 8: perch.Member
-	(*Join)(nil),         // 9: perch.Join
-	(*Signature)(nil),    // 10: perch.Signature
-	(*Vote)(nil),         // 11: perch.Vote
-	(*Checkpoint)(nil),   // 12: perch.Checkpoint
-	(*Offer)(nil),        // 13: perch.Offer
-	(*Run)(nil),          // 14: perch.Run
-	(*Range)(nil),        // 15: perch.Range
-	(*Session)(nil),      // 16: perch.Session
-	(*Message)(nil),      // 17: perch.Message
-	(*Report)(nil),       // 18: perch.Report
-	(*Survey)(nil),       // 19: perch.Survey
-	(*Link)(nil),         // 20: perch.Link
-	(*Renew)(nil),        // 21: perch.Renew
-	(*Grant)(nil),        // 22: perch.Grant
-	(*Promise)(nil),      // 23: perch.Promise
-	(*Append)(nil),       // 24: perch.Append
-	(*Fetch)(nil),        // 25: perch.Fetch
-	(*Page)(nil),         // 26: perch.Page
-	(*Rewind)(nil),       // 27: perch.Rewind
-	(*Submit)(nil),       // 28: perch.Submit
-	(*Probe)(nil),        // 29: perch.Probe
-	(*Echo)(nil),         // 30: perch.Echo
-	(*Listing)(nil),      // 31: perch.Listing
-	(*Distance)(nil),     // 32: perch.Distance
-	(*Proof)(nil),        // 33: perch.Proof
-	(*Stop)(nil),         // 34: perch.Stop
-	(*Omission)(nil),     // 35: perch.Omission
-	(*Parcel)(nil),       // 36: perch.Parcel
-	(*ParcelHeld)(nil),   // 37: perch.ParcelHeld
-	(*Sounding)(nil),     // 38: perch.Sounding
-	(*Query)(nil),        // 39: perch.Query
-	(*Answer)(nil),       // 40: perch.Answer
-	(*Traffic)(nil),      // 41: perch.Traffic
-	(*Sample)(nil),       // 42: perch.Sample
+	(*Notice)(nil),       // 6: perch.Notice
+	(*RosterChange)(nil), // 7: perch.RosterChange
+	(*MemberChange)(nil), // 8: perch.MemberChange
+	(*Member)(nil),       // 9: perch.Member
+	(*Join)(nil),         // 10: perch.Join
+	(*Signature)(nil),    // 11: perch.Signature
+	(*Vote)(nil),         // 12: perch.Vote
+	(*Checkpoint)(nil),   // 13: perch.Checkpoint
+	(*Offer)(nil),        // 14: perch.Offer
+	(*Run)(nil),          // 15: perch.Run
+	(*Range)(nil),        // 16: perch.Range
+	(*Session)(nil),      // 17: perch.Session
+	(*Message)(nil),      // 18: perch.Message
+	(*Report)(nil),       // 19: perch.Report
+	(*NoticeRun)(nil),    // 20: perch.NoticeRun
+	(*Notices)(nil),      // 21: perch.Notices
+	(*Announced)(nil),    // 22: perch.Announced
+	(*Survey)(nil),       // 23: perch.Survey
+	(*Link)(nil),         // 24: perch.Link
+	(*Renew)(nil),        // 25: perch.Renew
+	(*Grant)(nil),        // 26: perch.Grant
+	(*Promise)(nil),      // 27: perch.Promise
+	(*Append)(nil),       // 28: perch.Append
+	(*Fetch)(nil),        // 29: perch.Fetch
+	(*Page)(nil),         // 30: perch.Page
+	(*Rewind)(nil),       // 31: perch.Rewind
+	(*Submit)(nil),       // 32: perch.Submit
+	(*Probe)(nil),        // 33: perch.Probe
+	(*Echo)(nil),         // 34: perch.Echo
+	(*Listing)(nil),      // 35: perch.Listing
+	(*Distance)(nil),     // 36: perch.Distance
+	(*Proof)(nil),        // 37: perch.Proof
+	(*Stop)(nil),         // 38: perch.Stop
+	(*Omission)(nil),     // 39: perch.Omission
+	(*Parcel)(nil),       // 40: perch.Parcel
+	(*ParcelHeld)(nil),   // 41: perch.ParcelHeld
+	(*Sounding)(nil),     // 42: perch.Sounding
+	(*Query)(nil),        // 43: perch.Query
+	(*Answer)(nil),       // 44: perch.Answer
+	(*Traffic)(nil),      // 45: perch.Traffic
+	(*Sample)(nil),       // 46: perch.Sample
 }
 var file_perch_proto_depIdxs = []int32{
 	1,  // 0: perch.Lead.ballot:type_name -> perch.Ballot
@@ -4211,72 +4525,77 @@ var file_perch_proto_depIdxs = []int32{
 	4,  // 2: perch.Entries.entries:type_name -> perch.Entry
 	1,  // 3: perch.Entry.ballot:type_name -> perch.Ballot
 	5,  // 4: perch.Entry.write:type_name -> perch.Write
-	6,  // 5: perch.Write.roster:type_name -> perch.RosterChange
-	7,  // 6: perch.Write.members:type_name -> perch.MemberChange
-	9,  // 7: perch.Write.join:type_name -> perch.Join
-	10, // 8: perch.Write.signature:type_name -> perch.Signature
-	8,  // 9: perch.MemberChange.members:type_name -> perch.Member
-	0,  // 10: perch.Join.peer:type_name -> perch.Peer
-	1,  // 11: perch.Vote.promised:type_name -> perch.Ballot
-	8,  // 12: perch.Checkpoint.members:type_name -> perch.Member
-	15, // 13: perch.Checkpoint.roster:type_name -> perch.Range
-	16, // 14: perch.Checkpoint.sessions:type_name -> perch.Session
-	1,  // 15: perch.Checkpoint.ballot:type_name -> perch.Ballot
-	14, // 16: perch.Checkpoint.lineage:type_name -> perch.Run
-	8,  // 17: perch.Checkpoint.former_addresses:type_name -> perch.Member
-	10, // 18: perch.Checkpoint.signatures:type_name -> perch.Signature
-	14, // 19: perch.Checkpoint.milestones:type_name -> perch.Run
-	13, // 20: perch.Checkpoint.offers:type_name -> perch.Offer
-	0,  // 21: perch.Message.from:type_name -> perch.Peer
-	35, // 22: perch.Message.omitted:type_name -> perch.Omission
-	14, // 23: perch.Message.lineage:type_name -> perch.Run
-	14, // 24: perch.Message.milestones:type_name -> perch.Run
-	18, // 25: perch.Message.report:type_name -> perch.Report
-	19, // 26: perch.Message.survey:type_name -> perch.Survey
-	21, // 27: perch.Message.renew:type_name -> perch.Renew
-	22, // 28: perch.Message.grant:type_name -> perch.Grant
-	23, // 29: perch.Message.promise:type_name -> perch.Promise
-	24, // 30: perch.Message.append:type_name -> perch.Append
-	27, // 31: perch.Message.rewind:type_name -> perch.Rewind
-	28, // 32: perch.Message.submit:type_name -> perch.Submit
-	30, // 33: perch.Message.echo:type_name -> perch.Echo
-	39, // 34: perch.Message.query:type_name -> perch.Query
-	40, // 35: perch.Message.answer:type_name -> perch.Answer
-	41, // 36: perch.Message.traffic:type_name -> perch.Traffic
-	18, // 37: perch.Message.brief_report:type_name -> perch.Report
-	38, // 38: perch.Message.sounding:type_name -> perch.Sounding
-	33, // 39: perch.Message.proof:type_name -> perch.Proof
-	34, // 40: perch.Message.stop:type_name -> perch.Stop
-	31, // 41: perch.Message.listing:type_name -> perch.Listing
-	25, // 42: perch.Message.fetch:type_name -> perch.Fetch
-	26, // 43: perch.Message.page:type_name -> perch.Page
-	36, // 44: perch.Message.parcel:type_name -> perch.Parcel
-	37, // 45: perch.Message.parcel_held:type_name -> perch.ParcelHeld
-	2,  // 46: perch.Report.lead:type_name -> perch.Lead
-	0,  // 47: perch.Report.owes:type_name -> perch.Peer
-	0,  // 48: perch.Report.gathered:type_name -> perch.Peer
-	20, // 49: perch.Survey.links:type_name -> perch.Link
-	1,  // 50: perch.Promise.ballot:type_name -> perch.Ballot
-	4,  // 51: perch.Promise.entries:type_name -> perch.Entry
-	2,  // 52: perch.Append.lead:type_name -> perch.Lead
-	4,  // 53: perch.Append.entries:type_name -> perch.Entry
-	4,  // 54: perch.Page.entries:type_name -> perch.Entry
-	1,  // 55: perch.Rewind.ballot:type_name -> perch.Ballot
-	5,  // 56: perch.Submit.writes:type_name -> perch.Write
-	29, // 57: perch.Submit.probe:type_name -> perch.Probe
-	2,  // 58: perch.Echo.lead:type_name -> perch.Lead
-	29, // 59: perch.Echo.probe:type_name -> perch.Probe
-	32, // 60: perch.Listing.distances:type_name -> perch.Distance
-	10, // 61: perch.Proof.signatures:type_name -> perch.Signature
-	10, // 62: perch.Stop.signature:type_name -> perch.Signature
-	42, // 63: perch.Traffic.local:type_name -> perch.Sample
-	42, // 64: perch.Traffic.forwarded:type_name -> perch.Sample
-	42, // 65: perch.Traffic.writes:type_name -> perch.Sample
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	7,  // 5: perch.Write.roster:type_name -> perch.RosterChange
+	8,  // 6: perch.Write.members:type_name -> perch.MemberChange
+	10, // 7: perch.Write.join:type_name -> perch.Join
+	11, // 8: perch.Write.signature:type_name -> perch.Signature
+	6,  // 9: perch.Write.notice:type_name -> perch.Notice
+	9,  // 10: perch.MemberChange.members:type_name -> perch.Member
+	0,  // 11: perch.Join.peer:type_name -> perch.Peer
+	1,  // 12: perch.Vote.promised:type_name -> perch.Ballot
+	9,  // 13: perch.Checkpoint.members:type_name -> perch.Member
+	16, // 14: perch.Checkpoint.roster:type_name -> perch.Range
+	17, // 15: perch.Checkpoint.sessions:type_name -> perch.Session
+	1,  // 16: perch.Checkpoint.ballot:type_name -> perch.Ballot
+	15, // 17: perch.Checkpoint.lineage:type_name -> perch.Run
+	9,  // 18: perch.Checkpoint.former_addresses:type_name -> perch.Member
+	11, // 19: perch.Checkpoint.signatures:type_name -> perch.Signature
+	15, // 20: perch.Checkpoint.milestones:type_name -> perch.Run
+	14, // 21: perch.Checkpoint.offers:type_name -> perch.Offer
+	0,  // 22: perch.Message.from:type_name -> perch.Peer
+	39, // 23: perch.Message.omitted:type_name -> perch.Omission
+	15, // 24: perch.Message.lineage:type_name -> perch.Run
+	15, // 25: perch.Message.milestones:type_name -> perch.Run
+	19, // 26: perch.Message.report:type_name -> perch.Report
+	23, // 27: perch.Message.survey:type_name -> perch.Survey
+	25, // 28: perch.Message.renew:type_name -> perch.Renew
+	26, // 29: perch.Message.grant:type_name -> perch.Grant
+	27, // 30: perch.Message.promise:type_name -> perch.Promise
+	28, // 31: perch.Message.append:type_name -> perch.Append
+	31, // 32: perch.Message.rewind:type_name -> perch.Rewind
+	32, // 33: perch.Message.submit:type_name -> perch.Submit
+	34, // 34: perch.Message.echo:type_name -> perch.Echo
+	43, // 35: perch.Message.query:type_name -> perch.Query
+	44, // 36: perch.Message.answer:type_name -> perch.Answer
+	45, // 37: perch.Message.traffic:type_name -> perch.Traffic
+	19, // 38: perch.Message.brief_report:type_name -> perch.Report
+	42, // 39: perch.Message.sounding:type_name -> perch.Sounding
+	21, // 40: perch.Message.notices:type_name -> perch.Notices
+	37, // 41: perch.Message.proof:type_name -> perch.Proof
+	38, // 42: perch.Message.stop:type_name -> perch.Stop
+	35, // 43: perch.Message.listing:type_name -> perch.Listing
+	29, // 44: perch.Message.fetch:type_name -> perch.Fetch
+	30, // 45: perch.Message.page:type_name -> perch.Page
+	40, // 46: perch.Message.parcel:type_name -> perch.Parcel
+	41, // 47: perch.Message.parcel_held:type_name -> perch.ParcelHeld
+	2,  // 48: perch.Report.lead:type_name -> perch.Lead
+	0,  // 49: perch.Report.owes:type_name -> perch.Peer
+	0,  // 50: perch.Report.gathered:type_name -> perch.Peer
+	20, // 51: perch.Report.noticed:type_name -> perch.NoticeRun
+	22, // 52: perch.Notices.writes:type_name -> perch.Announced
+	6,  // 53: perch.Announced.notice:type_name -> perch.Notice
+	24, // 54: perch.Survey.links:type_name -> perch.Link
+	1,  // 55: perch.Promise.ballot:type_name -> perch.Ballot
+	4,  // 56: perch.Promise.entries:type_name -> perch.Entry
+	2,  // 57: perch.Append.lead:type_name -> perch.Lead
+	4,  // 58: perch.Append.entries:type_name -> perch.Entry
+	4,  // 59: perch.Page.entries:type_name -> perch.Entry
+	1,  // 60: perch.Rewind.ballot:type_name -> perch.Ballot
+	5,  // 61: perch.Submit.writes:type_name -> perch.Write
+	33, // 62: perch.Submit.probe:type_name -> perch.Probe
+	2,  // 63: perch.Echo.lead:type_name -> perch.Lead
+	33, // 64: perch.Echo.probe:type_name -> perch.Probe
+	36, // 65: perch.Listing.distances:type_name -> perch.Distance
+	11, // 66: perch.Proof.signatures:type_name -> perch.Signature
+	11, // 67: perch.Stop.signature:type_name -> perch.Signature
+	46, // 68: perch.Traffic.local:type_name -> perch.Sample
+	46, // 69: perch.Traffic.forwarded:type_name -> perch.Sample
+	46, // 70: perch.Traffic.writes:type_name -> perch.Sample
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_perch_proto_init() }
@@ -4284,7 +4603,7 @@ func file_perch_proto_init() {
 	if File_perch_proto != nil {
 		return
 	}
-	file_perch_proto_msgTypes[17].OneofWrappers = []any{
+	file_perch_proto_msgTypes[18].OneofWrappers = []any{
 		(*Message_Report)(nil),
 		(*Message_Survey)(nil),
 		(*Message_Renew)(nil),
@@ -4299,6 +4618,7 @@ func file_perch_proto_init() {
 		(*Message_Traffic)(nil),
 		(*Message_BriefReport)(nil),
 		(*Message_Sounding)(nil),
+		(*Message_Notices)(nil),
 		(*Message_Proof)(nil),
 		(*Message_Stop)(nil),
 		(*Message_Listing)(nil),
@@ -4313,7 +4633,7 @@ func file_perch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_proto_rawDesc), len(file_perch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   43,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

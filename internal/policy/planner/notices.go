@@ -1,0 +1,103 @@
+package planner
+
+import "time"
+
+// With notices (R30), no write waits for an earlier one. But each waits until the last region sees it chosen, the
+// nodes send more messages, and a failed origin or leader holds reads for longer. So the planner asks for
+// notices only while they make the writes to narrow ranges clearly quicker.
+
+// Notices are worth their cost if narrow ranges take so many writes a second, and those gain so much on average.
+const (
+	minNarrowRate = 50
+	minNarrowGain = 20 * time.Millisecond
+)
+
+// announced returns the model for writes that have notices. Its latencies include their stop times.
+//
+// Some writes wait for each region anyway, so one that freezes stalls all of them whatever it responds for. A region
+// that makes a range's writes no slower is therefore worth keeping: readers who move there are never forwarded.
+func (m *model) announced() *model {
+	a := m.behind(nil)
+	a.conditions.Bound = 0
+	a.price = -responderPrice
+	a.chosen = nil
+	a.heard = nil
+	// These are by the clock of the region that waits, since stop times are.
+	var lastChosen time.Duration
+	lastHeard := make([]time.Duration, len(m.chosen)) // from when a responder has a notice
+	for region, chosen := range m.chosen {
+		lastChosen = max(lastChosen, chosen-m.toLeader[region]+m.ahead[region])
+		for responder, roundTrip := range m.roundTrip[region] {
+			lastHeard[responder] = max(lastHeard[responder], roundTrip/2+m.ahead[region])
+		}
+	}
+	for writer := range m.chosen {
+		var heard []time.Duration
+		for responder, onward := range lastHeard {
+			heard = append(heard, m.roundTrip[writer][responder]/2+onward-m.ahead[writer])
+		}
+		a.chosen = append(a.chosen, m.toLeader[writer]+lastChosen-m.ahead[writer])
+		a.heard = append(a.heard, heard)
+	}
+	return a
+}
+
+func (pl *plan) adviseNotices() { pl.notices = pl.noticesPay(nil) }
+
+// noticesPay judges notices for the roster as some drops would leave it. Half as much keeps them as starts them.
+func (pl *plan) noticesPay(drops []drop) bool {
+	if !pl.canAnnounce {
+		return false
+	}
+	without := pl.model.behind(pl.streams(pl.model, drops))
+	with := pl.model.announced()
+	var narrow, gain float64 // writes, and the time that they would save
+	count := func(l load, responders set, sign float64) {
+		saved := without.meanStampedLatency(l, responders) - with.meanLatency(l, responders) - with.conditions.Lateness
+		if responders == pl.everyone() {
+			saved = min(saved, 0) // Notices are not for these, but may slow them.
+		} else {
+			narrow += sign * l.written
+		}
+		gain += sign * l.written * float64(saved)
+	}
+	for i := range pl.ranges {
+		count(pl.ranges[i].load, pl.ranges[i].responders, 1)
+	}
+	for i := range drops {
+		count(drops[i].load, drops[i].responders, -1)
+		count(drops[i].load, drops[i].kept, 1)
+	}
+	needed := 1.0
+	if pl.notices {
+		needed = 0.5
+	}
+	if narrow < needed*minNarrowRate*pl.seconds() {
+		return false
+	}
+	return gain > needed*max(float64(minNarrowGain)*narrow, float64(pl.policy.Worthwhile)*pl.all.writes.weight())
+}
+
+// meanStampedLatency is meanLatency with the stop times that the load's reads call for.
+func (m *model) meanStampedLatency(l load, responders set) (mean time.Duration) {
+	stamps := m.schedule(l, responders, false)
+	for w := range l.writers(0).all {
+		mean += time.Duration(l.writes[w] / l.written * float64(stamps.Latency(m.site(w, responders))))
+	}
+	return mean
+}
+
+// present returns the model for writes as they are now sent.
+func (pl *plan) present() *model {
+	if pl.notices {
+		return pl.model.announced()
+	}
+	return pl.model
+}
+
+// explainNotices is explainStamps and explainEarlierWrites for announced writes.
+func (pl *plan) explainNotices(a *Account) {
+	a.Latency += pl.model.conditions.Lateness
+	a.Wait = pl.model.conditions.Bound
+	a.StopTimes = "yes; all writes are announced before they are ordered, so that none waits behind those to other ranges"
+}
