@@ -14,6 +14,13 @@ import (
 // loadPoll is how often the loop looks whether a waiting command's keys have been loaded.
 const loadPoll = 500 * time.Microsecond
 
+func pollLoads(r *Replica) {
+	r.preloader.Poll(r.now.Mono, r.settled.slot)
+	if r.preloader.HasQueries() {
+		r.wakeIn(loadPoll)
+	}
+}
+
 // A loadWait keeps a command at its origin while its keys are loaded. The zero value is over.
 type loadWait struct {
 	local   machine.Loading // nil if this node has the keys in memory

@@ -19,7 +19,7 @@ const (
 
 	mostForwarded = 16 << 10
 
-	// A responder answers on its loop, so it reads only so many keys from its disk for a query.
+	// A responder answers on its loop, so it reads only so many keys from its disk for a query, if they have left memory again.
 	maxQueryDiskReads = 16
 )
 
@@ -148,6 +148,18 @@ func (r *Replica) onQuery(from *peer, q *wire.Query) {
 		r.send(from, answer)
 		return
 	}
+	r.preloader.Await(r.now.Mono, op, func(isLoaded bool) {
+		if isLoaded && from.cluster == r.cluster {
+			answerQuery(r, from, op, answer)
+		} else {
+			r.send(from, answer)
+		}
+	})
+}
+
+// answerQuery takes an answer that is a refusal so far.
+func answerQuery(r *Replica, from *peer, op machine.Op, answer *wire.Answer) {
+	f := op.Footprint()
 	if len(f.Keys) > maxQueryDiskReads && r.cfg.Hints != nil && !r.cfg.Hints.InMemory(f.Keys, f.Hashes) {
 		r.send(from, answer) // through the log, its keys are loaded a few at a time
 		return

@@ -80,6 +80,7 @@ type line struct {
 type lineID struct {
 	user           machine.User
 	isLong, isRead bool
+	forReply       bool // reads that have come from another node, or through the log
 }
 
 // A Task is one key to read, or one machine.Load's Walk.
@@ -129,7 +130,7 @@ func (q *Queue) Start(load machine.Load) (_ machine.Loading, onDisk int) {
 		j.valueBytes.Store(maxValueBytes)
 	}
 	q.mu.Lock()
-	q.lineOf(lineID{user: load.User, isLong: len(tasks) > maxShortLoad}).push(j, tasks)
+	q.lineOf(lineID{user: load.User, isLong: len(tasks) > maxShortLoad, forReply: load.ForReply}).push(j, tasks)
 	q.mu.Unlock()
 	q.wake()
 	return j, len(tasks) + load.WalkKeys

@@ -48,6 +48,9 @@ type Preloader struct {
 	// due has the time by which each user's keys so far should be loaded.
 	due map[machine.User]time.Duration
 
+	window  window
+	queries []query
+
 	serving  []served
 	reported []wire.Slot // the slots of those; replaced and never changed, as reports share it
 }
@@ -105,6 +108,7 @@ func (p *Preloader) loadsOf(command Command) []machine.Load {
 
 // Receive starts to load the keys of a slot that has just arrived. isOwn says that this node is its origin.
 func (p *Preloader) Receive(now time.Duration, slot wire.Slot, command Command, isOwn bool) {
+	p.window.forgetFrom(slot)
 	if p.own == 0 {
 		return
 	}
@@ -112,7 +116,7 @@ func (p *Preloader) Receive(now time.Duration, slot wire.Slot, command Command, 
 		if load.ForReply && !isOwn {
 			continue
 		}
-		loading, onDisk := p.loaders.Start(load)
+		loading, onDisk := p.window.start(p.loaders, slot, load)
 		if loading == nil {
 			continue
 		}
@@ -127,8 +131,10 @@ func (p *Preloader) Receive(now time.Duration, slot wire.Slot, command Command, 
 	}
 }
 
-// Poll notices the requests that this node has finished.
-func (p *Preloader) Poll() {
+// Poll starts the loads whose turn has come, and notices those that have finished.
+func (p *Preloader) Poll(now time.Duration, applied wire.Slot) {
+	p.window.advance(p.loaders, applied)
+	p.answerQueries(now)
 	p.serving = slices.DeleteFunc(p.serving, func(s served) bool { return s.loading.Left() == 0 })
 	if len(p.serving) == len(p.reported) {
 		return
