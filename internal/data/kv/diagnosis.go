@@ -49,9 +49,10 @@ func sampleSize(t *tree.Tree) (size int) {
 	return size
 }
 
-// CountKeys returns how many keys clients have, and how many of those expire. It needs a count of what is saved under a prefix.
-func CountKeys(count func(space machine.Space, prefix []byte) int64) (keys, expiring int64) {
-	return count(machine.Data, nil) - count(machine.Data, []byte(PagePrefix)), count(machine.Records, []byte{recordDeadline})
+// CountKeys returns how many keys clients have, and how many of those expire. It needs a count of what is saved in a range.
+func CountKeys(count func(space machine.Space, from, to []byte) int64) (keys, expiring int64) {
+	keys = count(machine.Data, nil, []byte(PagePrefix)) + count(machine.Data, []byte(PagesEnd), nil)
+	return keys, count(machine.Records, []byte{recordDeadline}, []byte{recordDeadline + 1})
 }
 
 // WordsSize returns the bytes that a command's words take in the log. They come last there, whatever forms are put before them.

@@ -77,8 +77,8 @@ type loadRequest struct {
 func (l loadRequest) AppendLoads(loads []machine.Load) []machine.Load {
 	load := machine.Load{User: meteredUser(l.command), Values: l.command[loadHeaderSize-1] != 0, Requested: true}
 	body, rest, _ := cutField(l.command[loadHeaderSize:])
-	if len(body) > 0 {
-		load.Walk = l.machine.walkOf(body)
+	if o := l.machine.understudy(body); o != nil {
+		o.addWalk(&load)
 	}
 	key, rest, ok := cutField(rest)
 	for ; ok; key, rest, ok = cutField(rest) {

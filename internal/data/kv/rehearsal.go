@@ -63,7 +63,7 @@ func (o *op) addWalk(load *machine.Load) {
 		load.WalkKeys = pages
 	}
 	if hasLarge || !known {
-		load.Walk = o.machine.walkOf(o.entry)
+		load.Walk = o.machine.understudy(o.entry).walk // The op itself will be the applier's.
 		load.WalkCommand = o.entry
 	}
 }
@@ -84,25 +84,28 @@ func (o *op) guessPages() (pages int) {
 	return pages
 }
 
-// walkOf returns a machine.Load's Walk for an encoded body. It parses that anew, since the op is the applier's by then.
-func (m *Machine) walkOf(body []byte) func(mayUseDisk bool) bool {
-	return func(mayUseDisk bool) (done bool) {
-		o := &op{machine: m}
-		if !o.parse(body) {
-			return true
-		}
-		var err error
-		if o.command, err = Resolve(o.args); err != nil || o.command.run == nil {
-			return true
-		}
-		o.findFootprint(0)
-		if mayUseDisk {
-			o.rehearse(&rationedDisk{m, math.MaxInt}, maxWork)
-			return true
-		}
-		_, done = o.rehearse(&rationedDisk{m, 0}, glanceRehearsal)
-		return done
+// understudy returns an op of its own for an encoded body, or nil. It can only be rehearsed.
+func (m *Machine) understudy(body []byte) *op {
+	o := &op{machine: m, entry: body}
+	if !o.parse(body) {
+		return nil
 	}
+	var err error
+	if o.command, err = Resolve(o.args); err != nil || o.command.run == nil {
+		return nil
+	}
+	o.findFootprint(0)
+	return o
+}
+
+// walk is a machine.Load's Walk.
+func (o *op) walk(mayUseDisk bool) (done bool) {
+	if mayUseDisk {
+		o.rehearse(&rationedDisk{o.machine, math.MaxInt}, maxWork)
+		return true
+	}
+	_, done = o.rehearse(&rationedDisk{o.machine, 0}, glanceRehearsal)
+	return done
 }
 
 // hasLargeKey does not wait for the disk.

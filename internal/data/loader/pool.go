@@ -120,6 +120,7 @@ func (p *Pool) ask(r *round) {
 			return
 		}
 		p.summon(r, task)
+		r.taken += task.walkKeys
 	}
 }
 

@@ -85,10 +85,11 @@ type lineID struct {
 
 // A Task is one key to read, or one machine.Load's Walk.
 type Task struct {
-	walk func(mayUseDisk bool) bool
-	key  []byte
-	hash uint64
-	job  *job
+	walk     func(mayUseDisk bool) bool
+	walkKeys int
+	key      []byte
+	hash     uint64
+	job      *job
 }
 
 // A job is the keys of one machine.Load.
@@ -166,7 +167,7 @@ func (q *Queue) appendTasks(tasks []Task, load machine.Load) []Task {
 		}
 	}
 	if load.Walk != nil && (len(tasks) > 0 || !load.Walk(false)) {
-		tasks = append(tasks, Task{walk: load.Walk})
+		tasks = append(tasks, Task{walk: load.Walk, walkKeys: load.WalkKeys})
 	}
 	return tasks
 }
@@ -253,5 +254,5 @@ func (q *Queue) Finish(task Task, took time.Duration) {
 // noteReads takes the time for which one loader was busy with so many keys.
 func (q *Queue) noteReads(keys int, took time.Duration) {
 	each := min(took/time.Duration(keys), maxReadTime)
-	q.readTime.Add((int64(each) - q.readTime.Load()) / readMemory * int64(keys))
+	q.readTime.Add((int64(each) - q.readTime.Load()) / readMemory * int64(min(keys, readMemory)))
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/perchdb/perch/internal/data/loader/loadertest"
@@ -154,4 +155,22 @@ func TestAWalkGoesToALoaderUnlessItEndsInMemory(t *testing.T) {
 	if _, onDisk := q.Start(load); onDisk != 0 {
 		t.Errorf("afterwards %d are on disk", onDisk)
 	}
+}
+
+func TestALongWalkDoesNotPassForASlowDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keys, readTime = 2000, 100 * time.Microsecond
+		p := NewPool(disk{})
+		defer p.Close()
+		p.Start(machine.Load{WalkKeys: keys, Walk: func(mayUseDisk bool) bool {
+			if mayUseDisk {
+				time.Sleep(keys * readTime)
+			}
+			return mayUseDisk
+		}})
+		time.Sleep(time.Second)
+		if got := p.TimePerKey(); got > 2*readTime/MinLoaders {
+			t.Errorf("a key is said to take %v", got)
+		}
+	})
 }

@@ -43,13 +43,13 @@ func (s *Store) CountInMemory() (keys int64, isKnown bool) {
 // StateBytes returns the room that the state takes on the disk. Any goroutine may call it.
 func (s *Store) StateBytes() int64 { return s.space.used.Load() }
 
-// EstimateKeys returns about how many saved keys of a space have a prefix, of which callers use only a few.
+// EstimateKeys returns about how many saved keys of a space lie in [from, to). Callers use only a few ranges, each with its own start.
 // Its cost does not grow with their number. Any goroutine may call it, but for the protocol's loop.
 //
 // Beyond that size it goes by the files' own counts. It misses new keys that lie among old ones,
 // and counts deleted ones, until compactions have carried the changes down. Those are about a tenth.
-func (s *Store) EstimateKeys(space machine.Space, prefix []byte) int64 {
-	lower := appendStateKey(nil, space, prefix)
+func (s *Store) EstimateKeys(space machine.Space, from, to []byte) int64 {
+	lower, upper := bounds(space, from, to)
 	all := &s.estimates
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -59,23 +59,13 @@ func (s *Store) EstimateKeys(space machine.Space, prefix []byte) int64 {
 	}
 	state := s.acquireView().state
 	defer state.release()
-	keys, err := state.estimateKeys(lower, prefixEnd(lower))
+	keys, err := state.estimateKeys(lower, upper)
 	s.must(err)
 	if all.latest == nil {
 		all.latest = map[string]estimate{}
 	}
 	all.latest[string(lower)] = estimate{keys, time.Now().Add(min(estimateReuse*time.Since(start), maxEstimateAge))}
 	return keys
-}
-
-// prefixEnd returns the first key after all that have a prefix, which begins with a space.
-func prefixEnd(prefix []byte) []byte {
-	end := bytes.Clone(prefix)
-	for end[len(end)-1] == 0xff {
-		end = end[:len(end)-1]
-	}
-	end[len(end)-1]++
-	return end
 }
 
 func (d *stateDB) estimateKeys(lower, upper []byte) (keys int64, err error) {

@@ -20,7 +20,7 @@ func TestAFewKeysAreEstimatedExactly(t *testing.T) {
 	d.put("\xff\xffpage", []byte("1"))
 	d.settle(machine.Mutation{Space: machine.Records, Key: []byte("d1"), Value: []byte{}})
 	d.save()
-	got := [...]int64{d.EstimateKeys(machine.Data, nil), d.EstimateKeys(machine.Data, []byte("\xff\xff")), d.EstimateKeys(machine.Records, []byte("d"))}
+	got := [...]int64{d.EstimateKeys(machine.Data, nil, nil), d.EstimateKeys(machine.Data, []byte("\xff\xff"), nil), d.EstimateKeys(machine.Records, []byte("d"), []byte("e"))}
 	if got != [...]int64{500, 1, 1} {
 		t.Errorf("got %v", got)
 	}
