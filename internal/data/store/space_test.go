@@ -74,6 +74,9 @@ func TestKeysDeletedDuringASnapshotGiveBackRoomAfterIt(t *testing.T) {
 		return func() {
 			d.offers.putBack(offer)
 			must(t, d.offers.expire(time.Now().Add(resumeWindow)))
+			if bytes := d.state().db.Metrics().Total().TablesSize; bytes > deletedBytes/2 {
+				t.Fatalf("the files still take %d bytes, and the room is %v", bytes, d.Room())
+			}
 		}
 	})
 }
@@ -84,13 +87,20 @@ func TestKeysDeletedDuringAnAuditGiveBackRoomAfterIt(t *testing.T) {
 		return func() {
 			must(t, d.sweepOnce())
 			must(t, view.Close())
+			d.state().swept.Store(false) // so that this sweep does not leave the work to one in the background
+			must(t, d.sweepOnce())
+			if bytes := d.state().db.Metrics().Total().TablesSize; bytes > deletedBytes/2 && d.Room() != machine.Ample {
+				t.Fatalf("the files still take %d bytes, and the room is %v", bytes, d.Room())
+			}
 		}
 	})
 }
 
+const deletedBytes = 8000 << 10
+
 // deleteDuring puts large values among many small ones, so their deletion does not make Pebble rewrite their files by itself.
 func deleteDuring(t *testing.T, begin func(*driver) (end func())) {
-	const keys, size = 200, 40 << 10
+	const keys, size = 200, deletedBytes / 200
 	d, disk := startOnSmallDisk(t)
 	for i := range keys {
 		for j := range 30 {
@@ -111,11 +121,6 @@ func deleteDuring(t *testing.T, begin func(*driver) (end func())) {
 	db := d.view.Load().state.db
 	must(t, d.compact(db, []byte{0}, checkpointKey)) // as a sweep does
 	end()
-	d.state().swept.Store(false) // so that this sweep does not leave the work to one in the background
-	must(t, d.sweepOnce())
-	if bytes := db.Metrics().Total().TablesSize; bytes > keys*size/2 && d.Room() != machine.Ample {
-		t.Fatalf("the files still take %d bytes, and the room is %v", bytes, d.Room())
-	}
 	d.awaitRoom(machine.Ample)
 }
 

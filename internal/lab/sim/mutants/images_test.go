@@ -42,6 +42,12 @@ func init() {
 		{"count/an_overwrite_adds_no_key", "store.TestKeysInMemoryAreCountedExactlyOrNotAtAll", unitTest, []patch{
 			{"table.shard.replace", ` - valuesIn(old.header())`, ``},
 		}},
+		{"reserve/allows_for_a_redo", "store.TestTheReserveHasRoomForWhatAStartRedoes", unitTest, []patch{
+			{"store.Options.reserveSize", `2 * int64(o.setSize())`, `int64(0)`},
+		}},
+		{"reserve/goes_by_the_last_run", "store.TestAStartOnACrowdedDiskTakesTheReserveForTheLastRunsSets", unitTest, []patch{
+			{"store.Store.makeRoomToStart", `lastRun.diskSize = total`, ``},
+		}},
 		{"image/old_word_of_a_trim", "sim.TestAnOldWordOfATrimmedLogCostsNoSecondSnapshot", noProgress, []patch{
 			{"replica.Replica.onTrimmed", `slot <= r.log.Received()`, `false`},
 		}},
