@@ -24,10 +24,12 @@ On one node, a `FLUSHALL` between two bursts survived a crash and its redo. Ten 
 **A node that returns under full load takes snapshot after snapshot.** `--log-retention` was 16 MiB, to force the first.
 At 210,000 writes a second, it took three and needed 72 s to answer a write. With data beyond `--memory 800MiB` it also took three,
 and still answered `UNKNOWN` after 90 s, where that run ended unchecked. The clients took all the CPU that they could get.
-We have not found the cause, nor tried the default retention or an earlier release.
+We had not found the cause, nor tried the default retention or an earlier release.
 
 **`RESERVE` does not allow for a redo.** It holds 144 MiB at most, and a start may write two sets of 256 MiB.
 Redoing about 180 MB on a disk that another program had filled still worked.
+
+Both have since been [mended](sorted-files.md).
 
 ## Not tried
 
