@@ -2,6 +2,8 @@ package client
 
 import (
 	"bytes"
+	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -66,7 +68,7 @@ func coveredWords(room *wordRoom, body []byte) [][]byte {
 	return words
 }
 
-// getCached is Get's short cut.
+// getCached returns the cache's own bytes, or nil for a key that is absent.
 func (c *Client) getCached(key string) (value []byte, isHit bool) {
 	if c.cache == nil || c.closed.Load() {
 		return nil, false
@@ -78,9 +80,7 @@ func (c *Client) getCached(key string) (value []byte, isHit bool) {
 	if isNull := reply[0] == '_' || reply[1] == '-'; isNull {
 		return nil, true
 	}
-	cached, _ := cutWord(reply)
-	value = make([]byte, len(cached))
-	copy(value, cached)
+	value, _ = cutWord(reply)
 	return value, true
 }
 
@@ -89,8 +89,10 @@ func (c *Client) getCached(key string) (value []byte, isHit bool) {
 // The Handler runs within Send, and may call Send. A chain of hits would then fill the stack. So each hit counts
 // the Handlers that it is under. One counter for all would be slow, and any that the chain comes back to will do.
 type hit struct {
-	replies replyReader
-	depth   *atomic.Int32
+	reply  []byte
+	batch  cache.Batch
+	parser replyReader
+	depth  *atomic.Int32
 }
 
 // maxDepth is where a chain of hits goes on in a new goroutine.
@@ -108,30 +110,76 @@ var (
 // answerFromCache reports whether it has given h the reply, or soon will.
 func (c *Client) answerFromCache(words [][]byte, h Handler) (isHit bool) {
 	room := hits.Get().(*hit)
-	room.replies.buf, isHit = c.Recall(room.replies.buf[:0], words)
+	room.reply, isHit = c.Recall(room.reply[:0], words)
 	switch {
 	case !isHit:
-		hits.Put(room)
+		room.release()
 	case room.depth.Load() >= maxDepth:
-		go room.deliver(h)
+		go room.deliverAndRelease(h)
 	default:
-		room.deliver(h)
+		room.deliverAndRelease(h)
 	}
 	return isHit
 }
 
-func (room *hit) deliver(h Handler) {
-	r := &room.replies
-	r.pos = 0
-	r.elems = r.elems[:0]
-	var reply Reply
-	err := r.parse(&reply, 0)
-	reply.Raw = r.buf
+func (room *hit) deliverAndRelease(h Handler) {
 	room.depth.Add(1)
 	defer room.depth.Add(-1)
+	room.deliver(room.reply, h)
+	room.release()
+}
+
+func (room *hit) deliver(raw []byte, h Handler) {
+	room.parser = replyReader{buf: raw, elems: room.parser.elems[:0]}
+	var reply Reply
+	err := room.parser.parse(&reply, 0)
+	reply.Raw = raw
 	h.Handle(reply, err)
-	if cap(r.buf) <= readBufferSize {
+}
+
+func (room *hit) release() {
+	if cap(room.reply)+room.batch.Size() <= readBufferSize {
 		hits.Put(room)
+	}
+}
+
+// A Request is a command and its Handler, for QueueAll.
+type Request struct {
+	Command Command
+	Handler Handler
+}
+
+// batchSize keeps a batch's entries within the processor's nearest cache.
+const batchSize = 32
+
+// QueueAll is Queue for many commands at once. Those that the cache answers share its waits for memory and the clock.
+func (c *Client) QueueAll(ctx context.Context, requests []Request) {
+	for batch := range slices.Chunk(requests, batchSize) {
+		c.queueBatch(ctx, batch)
+	}
+}
+
+func (c *Client) queueBatch(ctx context.Context, requests []Request) {
+	room := hits.Get().(*hit)
+	defer room.release()
+	isOpen := c.cache != nil && !c.closed.Load() && ctx.Err() == nil
+	isShallow := room.depth.Add(1) <= maxDepth
+	defer room.depth.Add(-1)
+	room.batch.Reset()
+	for i := range requests {
+		var words wordRoom
+		room.batch.Add(c.cachedWords(&words, &requests[i].Command))
+	}
+	if isOpen && isShallow {
+		c.cache.AnswerAll(&room.batch, c.version())
+	}
+	for i := range requests {
+		r := &requests[i]
+		if reply := room.batch.Reply(i); reply != nil {
+			room.deliver(reply, r.Handler)
+		} else {
+			c.Queue(ctx, &r.Command, r.Handler)
+		}
 	}
 }
 

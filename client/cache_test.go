@@ -72,6 +72,27 @@ func TestHitsAreLikeTheNodesReplies(t *testing.T) {
 	}
 }
 
+func TestQueueAllTakesHitsMissesAndWritesTogether(t *testing.T) {
+	c := connect(t, startLenders(t, "a"), Options{Timeout: time.Minute})
+	expect(t, true)(c.SetIfAbsent(t.Context(), "k", []byte("v")))
+	awaitHit(t, c, "MGET", "none", "k")
+	commands := []*Command{newCommand("GET", "k"), newCommand("GET", "new"), newCommand("MGET", "none", "k"), newCommand("PING")}
+	var requests []Request
+	for i := range 3 * batchSize {
+		requests = append(requests, Request{*commands[i%len(commands)], make(waiter, 1)})
+	}
+	requests = append(requests, Request{*newCommand("DEL", "other"), make(waiter, 1)})
+	c.QueueAll(t.Context(), requests)
+	c.Flush()
+	for _, r := range requests {
+		got := <-r.Handler.(waiter) // within the client's Timeout
+		want, err := c.Run(t.Context(), &r.Command)
+		expect(t, want)(got.reply, errors.Join(got.err, err))
+	}
+	value, _, err := c.AppendGet(t.Context(), []byte("a"), "k")
+	expect(t, "av")(string(value), err)
+}
+
 func TestCachedReadsSeeAnotherClientsWrites(t *testing.T) {
 	cluster := startLenders(t, "a", "a")
 	reader, writer := connect(t, cluster, Options{}), connect(t, cluster, Options{Timeout: time.Minute})
@@ -214,6 +235,7 @@ func BenchmarkHit(b *testing.B) {
 		})
 	}
 	measure("Get", func(_ *Command, i int) { _, _, _ = c.Get(ctx, keys[i]) })
+	measure("AppendGet", func(room *Command, i int) { _, _, _ = c.AppendGet(ctx, room.body, keys[i]) })
 	measure("SendGET", func(cmd *Command, i int) { c.Send(ctx, cmd.Reset("GET").AddString(keys[i]), discard{}) })
 	measure("SendMGET8", func(cmd *Command, i int) {
 		cmd.Reset("MGET")

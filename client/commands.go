@@ -45,14 +45,31 @@ func (w waiter) Handle(reply Reply, err error) { w <- outcome{reply.Clone(), err
 
 // Get returns the value of key, and whether the key exists.
 func (c *Client) Get(ctx context.Context, key string) (value []byte, found bool, err error) {
-	if err := ctx.Err(); err != nil {
+	shared, err := c.getShared(ctx, key)
+	if shared == nil {
 		return nil, false, err
 	}
+	value = make([]byte, len(shared))
+	copy(value, shared)
+	return value, true, nil
+}
+
+// AppendGet is Get, but appends the value to dst. If the cache has the key, it allocates nothing.
+func (c *Client) AppendGet(ctx context.Context, dst []byte, key string) (_ []byte, found bool, err error) {
+	shared, err := c.getShared(ctx, key)
+	return append(dst, shared...), shared != nil, err
+}
+
+// getShared returns bytes that may be the cache's, or nil for a key that is absent.
+func (c *Client) getShared(ctx context.Context, key string) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	if value, isHit := c.getCached(key); isHit {
-		return value, value != nil, nil
+		return value, nil
 	}
 	reply, err := c.Do(ctx, "GET", key)
-	return reply.Bytes, reply.Kind != Null, err
+	return reply.Bytes, err
 }
 
 // MGet returns the values that keys had at one instant, with nil for those that

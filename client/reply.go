@@ -7,6 +7,8 @@ import (
 	"io"
 	"slices"
 	"strconv"
+
+	"github.com/perchdb/perch/internal/api/resp"
 )
 
 // Kind is the type of a Reply.
@@ -179,7 +181,7 @@ func (r *replyReader) parse(into *Reply, depth int) error {
 		*into = Reply{}
 		return nil
 	}
-	n, err := strconv.ParseInt(string(text), 10, 64)
+	n, err := parseNumber(text)
 	switch {
 	case err != nil:
 	case kind == ':':
@@ -201,6 +203,14 @@ func (r *replyReader) parse(into *Reply, depth int) error {
 		return r.parseArray(into, 2*int(n), depth)
 	}
 	return malformed(rest[:end])
+}
+
+// parseNumber is quick for the lengths of short strings.
+func parseNumber(text []byte) (int64, error) {
+	if n, ok := resp.ParseInt(text); ok {
+		return n, nil
+	}
+	return strconv.ParseInt(string(text), 10, 64)
 }
 
 func (r *replyReader) parseBulk(into *Reply, n int) error {

@@ -2,6 +2,7 @@
 // Package sublease has the rules. This one has what they are applied to:
 //
 //	cache.go     hits, fills and drops
+//	batch.go     many hits at once
 //	question.go  which commands are cached
 //	memory.go    the entries' memory, with entry.go and index.go
 //	thrift.go    whether caching pays, and which keys to borrow; no answer rests on it
@@ -56,7 +57,7 @@ func (c *Cache) idOf(k kind, name []byte) id {
 // Like Answer, it may be called for a connection's read only once all its earlier commands have their replies.
 func (c *Cache) Get(key []byte) []byte {
 	read := c.child.Begin()
-	e := c.findValue(&read, key)
+	e := c.findValue(&read, key, c.labelOf(sublease.TagOf(key)))
 	if e == nil || e.replySize() == 0 {
 		return nil
 	}
@@ -90,46 +91,57 @@ func (c *Cache) Peek(dst []byte, v resp.Version, args [][]byte) (_ []byte, isHit
 
 // look returns no keys for a miss. The parent is the one that lent the first.
 func (c *Cache) look(dst []byte, v resp.Version, args [][]byte) (_ []byte, keys, parent int) {
+	q := questionOf(args)
+	var room [maxWarmed]label
+	labels := c.appendLabels(room[:0], q.keys)
+	if len(labels) > 1 {
+		c.memory.warm(labels, 0)
+	}
 	read := c.child.Begin()
-	var first entry
-	f, names := formOf(args)
-	switch f {
-	case mget:
-		dst, first = c.appendValues(dst, v, &read, names)
-	case get:
-		first = c.findValue(&read, args[1])
-	case ofOneKey:
-		first = c.findAnswer(&read, args)
-	}
-	if f != mget && first != nil {
-		if first.replySize() == 0 {
-			return nil, 0, 0
-		}
-		dst = append(dst, first.reply()...)
-	}
+	dst, first := c.gather(dst, v, &read, &q, labels)
 	if first == nil || !read.IsCurrent(c.memory.now()) {
 		return nil, 0, 0
 	}
-	return dst, len(names), parentOf(first)
+	return dst, len(q.keys), parentOf(first)
 }
 
-func (c *Cache) findValue(read *sublease.Read, key []byte) entry {
-	e := c.memory.find(c.idOf(value, key), key)
+func (c *Cache) appendLabels(dst []label, keys [][]byte) []label {
+	for _, key := range keys {
+		dst = append(dst, c.labelOf(sublease.TagOf(key)))
+	}
+	return dst
+}
+
+// gather appends a reply, and returns the first entry that it has used. That is nil if any is missing.
+// The labels begin with those of the question's keys.
+func (c *Cache) gather(dst []byte, v resp.Version, read *sublease.Read, q *question, labels []label) (_ []byte, first entry) {
+	switch q.form {
+	case mget:
+		return c.appendValues(dst, v, read, q.keys, labels)
+	case get:
+		first = c.findValue(read, q.keys[0], labels[0])
+	case ofOneKey:
+		first = c.findAnswer(read, q.args)
+	}
+	if first == nil || first.replySize() == 0 {
+		return nil, nil
+	}
+	return append(dst, first.reply()...), first
+}
+
+func (c *Cache) findValue(read *sublease.Read, key []byte, l label) entry {
+	e := c.memory.find(id{owner: c.owner, label: l, kind: value}, key)
 	if e == nil || !read.Uses(sublease.Epoch(e.epoch())) {
 		return nil
 	}
 	return e
 }
 
-// appendValues returns the first key's entry, or nil if any key has none.
-func (c *Cache) appendValues(dst []byte, v resp.Version, read *sublease.Read, keys [][]byte) (_ []byte, first entry) {
+func (c *Cache) appendValues(dst []byte, v resp.Version, read *sublease.Read, keys [][]byte, labels []label) (_ []byte, first entry) {
 	limit := len(dst) + maxReply
 	dst = resp.AppendArray(dst, len(keys))
 	for i, key := range keys {
-		if i%maxWarmed == 0 {
-			c.warm(keys[i:])
-		}
-		e := c.findValue(read, key)
+		e := c.findValue(read, key, labels[i])
 		switch {
 		case e == nil, len(dst) > limit:
 			return nil, nil
@@ -143,16 +155,6 @@ func (c *Cache) appendValues(dst []byte, v resp.Version, read *sublease.Read, ke
 		}
 	}
 	return dst, first
-}
-
-// warm takes the first few keys.
-func (c *Cache) warm(keys [][]byte) {
-	var room [maxWarmed]label
-	labels := room[:min(len(keys), maxWarmed)]
-	for i := range labels {
-		labels[i] = c.labelOf(sublease.TagOf(keys[i]))
-	}
-	c.memory.warm(labels, false)
 }
 
 func (c *Cache) findAnswer(read *sublease.Read, args [][]byte) entry {
@@ -170,14 +172,14 @@ func (c *Cache) findAnswer(read *sublease.Read, args [][]byte) entry {
 
 // Fill takes a reply that a parent has lent.
 func (c *Cache) Fill(parent int, loan sublease.Position, args [][]byte, reply []byte) {
-	f, keys := formOf(args)
+	q := questionOf(args)
 	if reply[0] == '-' || len(reply) > maxReply {
 		return
 	}
 	c.child.Keep(parent, loan, func(epoch sublease.Epoch) {
 		c.memory.mu.Lock()
 		defer c.memory.mu.Unlock()
-		switch f {
+		switch keys := q.keys; q.form {
 		case get:
 			c.memory.put(c.idOf(value, keys[0]), keys[0], contents{epoch: uint64(epoch), reply: reply})
 		case mget:
@@ -196,13 +198,14 @@ func (c *Cache) putValues(epoch sublease.Epoch, keys [][]byte, array []byte) {
 	for i := 0; i < len(keys) && len(rest) > 0; i++ {
 		var reply []byte
 		reply, rest = resp.CutReply(rest)
-		if read := c.child.Begin(); c.findValue(&read, keys[i]) != nil && read.IsCurrent(now) {
+		valueID := c.idOf(value, keys[i])
+		if read := c.child.Begin(); c.findValue(&read, keys[i], valueID.label) != nil && read.IsCurrent(now) {
 			continue
 		}
 		if isString := reply[0] == '$' && reply[1] != '-'; !isString {
 			reply = nil
 		}
-		c.memory.put(c.idOf(value, keys[i]), keys[i], contents{epoch: uint64(epoch), reply: reply})
+		c.memory.put(valueID, keys[i], contents{epoch: uint64(epoch), reply: reply})
 	}
 }
 
@@ -234,7 +237,9 @@ func (c *Cache) Granted(parent int, asked sublease.Request, g *sublease.Grant) {
 		for i, tag := range some {
 			labels[i] = c.labelOf(tag)
 		}
-		c.memory.warm(labels[:len(some)], true)
+		for choice := range choices {
+			c.memory.warm(labels[:len(some)], choice)
+		}
 	}
 	c.child.Granted(asked, g, func(tag sublease.Tag, _ sublease.Epoch) {
 		c.memory.mu.Lock()
@@ -247,18 +252,18 @@ func (c *Cache) Granted(parent int, asked sublease.Request, g *sublease.Grant) {
 // Miss counts a command that goes to a node, and reports whether to borrow its reply.
 // The parent is NoParent if that node is too far away to be one.
 func (c *Cache) Miss(parent int, args [][]byte, need Need) (borrow bool) {
-	f, keys := formOf(args)
-	if f == uncached {
+	q := questionOf(args)
+	if q.form == uncached {
 		return false
 	}
 	isRepeat := true
-	if f == ofOneKey {
+	if q.form == ofOneKey {
 		var room [128]byte
 		isRepeat = c.sawLately(xxh3.Hash(appendName(room[:0], args)))
 	} else {
-		for _, key := range keys {
+		for _, key := range q.keys {
 			isRepeat = c.sawLately(xxh3.Hash(key)) && isRepeat
 		}
 	}
-	return c.noteMiss(parent, len(keys), isRepeat, need) && c.child.Holds(parent, c.memory.now())
+	return c.noteMiss(parent, len(q.keys), isRepeat, need) && c.child.Holds(parent, c.memory.now())
 }

@@ -81,6 +81,13 @@ func (f *family) read(line string) string {
 	if strings.HasPrefix(line, "GET ") && len(args) == 2 && !bytes.Equal(f.Get(args[1]), reply) {
 		f.t.Fatalf("Get and Answer disagree on %s", line)
 	}
+	var b Batch
+	for _, each := range [][][]byte{words("MGET not cached"), args, nil, args} {
+		b.Add(each)
+	}
+	if f.AnswerAll(&b, resp.V2); b.Reply(0) != nil || b.Reply(2) != nil || !bytes.Equal(b.Reply(3), reply) {
+		f.t.Fatalf("AnswerAll and Answer disagree on %s", line)
+	}
 	if !isHit {
 		return miss
 	}
@@ -131,8 +138,8 @@ func TestOnlyMGetIsCachedWithSeveralKeys(t *testing.T) {
 	for _, command := range kv.Commands {
 		for count := 1; count < 6; count++ {
 			args := words(command.Name + strings.Repeat(" 1", count))
-			f, keys := formOf(args)
-			if f == uncached || command.Check(args) != nil {
+			keys := questionOf(args).keys
+			if keys == nil || command.Check(args) != nil {
 				continue
 			}
 			if !command.IsLendable() || len(keys) != len(command.Keys.Of(args)) {
@@ -177,15 +184,28 @@ func TestAReplyThatItsTagHasOvertakenIsNotKept(t *testing.T) {
 
 // The read is paused just after it has read the clock. Meanwhile a is written, unknown to the cache, and then b.
 func TestTheClockIsReadAfterTheEntries(t *testing.T) {
-	f := newFamily(t, MinSize)
-	f.lend(0, "GET a", "$3 old")
-	f.lend(1, "GET b", "$3 old")
-	f.clock.onRead = func() {
-		f.clock.time += time.Second
-		f.renew(1, "b")
-		f.lend(1, "GET b", "$3 new")
+	for _, isBatched := range []bool{false, true} {
+		f := newFamily(t, MinSize)
+		f.lend(0, "GET a", "$3 old")
+		f.lend(1, "GET b", "$3 old")
+		f.clock.onRead = func() {
+			f.clock.time += time.Second
+			f.renew(1, "b")
+			f.lend(1, "GET b", "$3 new")
+		}
+		var got []byte
+		if isBatched {
+			var b Batch
+			b.Add(words("MGET a b"))
+			f.AnswerAll(&b, resp.V2)
+			got = b.Reply(0)
+		} else {
+			got, _ = f.Answer(nil, resp.V2, words("MGET a b"))
+		}
+		if !bytes.Equal(got, wire("*2 $3 old $3 old")) {
+			t.Errorf("got %q", got)
+		}
 	}
-	f.expect("MGET a b", "*2 $3 old $3 old")
 }
 
 func TestUsersInOneMemoryAreKeptApart(t *testing.T) {

@@ -61,15 +61,22 @@ type index struct {
 
 type part []bucket // a power of two of them
 
-func (p part) bucketsOf(l label) [2]*bucket {
+// choices is how many buckets a label has.
+const choices = 2
+
+func (p part) bucketOf(l label, choice int) *bucket {
 	const golden = 0x9e3779b97f4a7c15
-	mask := uint64(len(p) - 1)
-	return [2]*bucket{&p[uint64(l)&mask], &p[uint64(l)*golden>>32&mask]}
+	n := uint64(l)
+	if choice > 0 {
+		n = n * golden >> 32
+	}
+	return &p[n&uint64(len(p)-1)]
 }
 
 // vacancy returns nil if the label's buckets are full.
 func (p part) vacancy(l label) *cell {
-	for _, b := range p.bucketsOf(l) {
+	for choice := range choices {
+		b := p.bucketOf(l, choice)
 		for i := range b {
 			if b[i].load() == 0 {
 				return &b[i]
@@ -89,7 +96,9 @@ func (x *index) init(memory int64) {
 
 func (x *index) partOf(l label) uint64 { return uint64(l) * uint64(len(x.parts)) >> labelBits }
 
-func (x *index) bucketsOf(l label) [2]*bucket { return x.parts[x.partOf(l)].Load().bucketsOf(l) }
+func (x *index) bucketOf(l label, choice int) *bucket {
+	return x.parts[x.partOf(l)].Load().bucketOf(l, choice)
+}
 
 // add returns the link that had to make way, if any.
 func (x *index) add(k link) (displaced link) {
@@ -102,7 +111,7 @@ func (x *index) add(k link) (displaced link) {
 	if c != nil {
 		x.counts[number]++
 	} else {
-		c = &p.bucketsOf(k.label())[0][k.offset()/wordSize%len(p[0])]
+		c = &p.bucketOf(k.label(), 0)[k.offset()/wordSize%len(p[0])]
 	}
 	displaced = c.load()
 	c.store(k)
@@ -126,10 +135,10 @@ func (x *index) grow(number uint64) part {
 				continue
 			}
 			choice := 0
-			if old.bucketsOf(k.label())[0] != &old[b] {
+			if old.bucketOf(k.label(), 0) != &old[b] {
 				choice = 1
 			}
-			grown.bucketsOf(k.label())[choice][i].store(k)
+			grown.bucketOf(k.label(), choice)[i].store(k)
 		}
 	}
 	x.parts[number].Store(&grown)

@@ -91,7 +91,8 @@ func (m *Memory) follow(k link) entry {
 
 // search returns an entry, its link and that link's cell. All are zero if there is none.
 func (m *Memory) search(i id, name []byte) (entry, link, *cell) {
-	for _, b := range m.index.bucketsOf(i.label) {
+	for choice := range choices {
+		b := m.index.bucketOf(i.label, choice)
 		for n := range b {
 			k := b[n].load()
 			if k.label() != i.label || k == 0 {
@@ -118,19 +119,25 @@ func (m *Memory) find(i id, name []byte) entry {
 // maxWarmed is about how many loads from main memory a core can wait for at once.
 const maxWarmed = 16
 
-// warm brings the entries with some labels into the processor's cache. The loads of each short loop wait for
-// main memory together, where searches would wait one after another. The result only keeps them from being optimized away.
+// warm brings one of each label's buckets into the processor's cache, with the label's entry. The loads of each
+// short loop wait for main memory together, where searches would wait one after another.
+func (m *Memory) warm(labels []label, choice int) {
+	for i := 0; i < len(labels); i += maxWarmed {
+		m.warmFew(labels[i:min(i+maxWarmed, len(labels))], choice)
+	}
+}
+
+// warmFew has a result only to keep its loads from being optimized away.
 //
 //go:noinline
-func (m *Memory) warm(labels []label, mostlyAbsent bool) (sum byte) {
+func (m *Memory) warmFew(labels []label, choice int) (sum byte) {
+	const line = 64
 	var buckets [maxWarmed]*bucket
 	for i, l := range labels {
-		both := m.index.bucketsOf(l)
-		buckets[i] = both[0]
-		sum += byte(both[0][0].load())
-		if mostlyAbsent {
-			sum += byte(both[1][0].load())
-		}
+		buckets[i] = m.index.bucketOf(l, choice)
+	}
+	for _, b := range buckets[:len(labels)] {
+		sum += byte(b[0].load())
 	}
 	var room [maxWarmed]entry
 	entries := room[:0]
@@ -143,8 +150,8 @@ func (m *Memory) warm(labels []label, mostlyAbsent bool) (sum byte) {
 		}
 	}
 	for _, e := range entries {
-		if e != nil {
-			sum += e[0] + e[e.size()/2] + e[e.size()-1]
+		if len(e) > 2*line {
+			sum += e[0] + e[line] + e[2*line]
 		}
 	}
 	return sum
@@ -174,7 +181,8 @@ func weightOf(e entry) int64 { return int64(e.size() + indexShare) }
 
 // drop removes all of an owner's entries that have a label.
 func (m *Memory) drop(owner uint32, l label) {
-	for _, b := range m.index.bucketsOf(l) {
+	for choice := range choices {
+		b := m.index.bucketOf(l, choice)
 		for n := range b {
 			k := b[n].load()
 			if k.label() != l || k == 0 {

@@ -48,22 +48,27 @@ func formOfName(name []byte) form {
 // Covers reports whether the cache keeps replies to commands of this name.
 func Covers(name []byte) bool { return formOfName(name) != uncached }
 
-// formOf also returns the command's keys, unless it is uncached.
-func formOf(args [][]byte) (_ form, keys [][]byte) {
+// A question is a command, as the cache sees it. It is zero if the command is uncached.
+type question struct {
+	form       form
+	args, keys [][]byte
+}
+
+func questionOf(args [][]byte) question {
 	if len(args) < 2 || len(args) > 1+maxKeys {
-		return uncached, nil
+		return question{}
 	}
 	f := formOfName(args[0])
 	switch {
 	case f == mget:
-		return f, args[1:]
+		return question{f, args, args[1:]}
 	case f == uncached, sizeOf(args) > maxQuestion:
-		return uncached, nil
+		return question{}
 	case len(args) == 2:
 	case f == get, resp.Is(args[0], "EXISTS"):
-		return uncached, nil
+		return question{}
 	}
-	return f, args[1:2]
+	return question{f, args, args[1:2]}
 }
 
 func sizeOf(args [][]byte) (size int) {

@@ -29,9 +29,15 @@ func newTally(parents int) tally {
 }
 
 func (t *tally) add(parent, n int) {
-	row := rowNumbers.Get().(*uint)
-	t.counters[*row&t.rowMask*t.width+uint(parent)].Add(uint64(n))
+	row := takeRow()
+	t.addIn(row, parent, n)
 	rowNumbers.Put(row)
+}
+
+func takeRow() *uint { return rowNumbers.Get().(*uint) }
+
+func (t *tally) addIn(row *uint, parent, n int) {
+	t.counters[*row&t.rowMask*t.width+uint(parent)].Add(uint64(n))
 }
 
 func (t *tally) sum(parent int) (sum uint64) {

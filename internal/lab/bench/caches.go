@@ -96,3 +96,42 @@ func (l *load) clientsOf(ln *lane) int {
 	}
 	return ln.part(int(math.Round(clients * l.opts.readShare(l.regions[ln.region], len(l.regions)))))
 }
+
+// runLength is how many requests in a row a pacer gives to one of its clients, at most.
+const runLength = 32
+
+// A batch is the reads that a pacer has for one caching client. They go to its QueueAll, as those of a game server's tick would.
+type batch struct {
+	client   *client.Client
+	requests [runLength]client.Request
+	count    int
+	keys     []key
+}
+
+// add gives cmd other memory in place of its own.
+func (b *batch) add(cmd *client.Command, r *request, keys []key) {
+	c := r.lane.client.(taggedClients)[r.client]
+	if c != b.client || b.count == runLength {
+		b.queue()
+		b.client = c
+	}
+	next := &b.requests[b.count]
+	next.Command, *cmd = *cmd, next.Command
+	next.Handler = r
+	b.count++
+	b.keys = append(b.keys, keys...)
+}
+
+func (b *batch) queue() {
+	if b.count == 0 {
+		return
+	}
+	l := b.requests[0].Handler.(*request).load
+	l.checker.tracked.warm(b.keys)
+	for i := range b.count {
+		b.requests[i].Handler.(*request).beginRead()
+	}
+	b.client.QueueAll(l.ctx, b.requests[:b.count])
+	b.count = 0
+	b.keys = b.keys[:0]
+}

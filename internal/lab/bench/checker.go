@@ -67,13 +67,24 @@ const filterWords = 1 << 21 // 64 million bits
 
 // place keeps a family's keys together, so that they take as little of the processor's cache as they can.
 func (f keyFilter) place(k key) (word *atomic.Uint32, bit uint32) {
-	n := mix(uint64(k.family())) + k.number()
+	n := uint64(k.family())*0x9e3779b9 + k.number()
 	return &f[n/32%filterWords], 1 << (n % 32)
 }
 
 func (f keyFilter) mayHave(k key) bool {
 	word, bit := f.place(k)
 	return k.writable() && word.Load()&bit != 0
+}
+
+// warm has some keys wait for main memory together. Its result only keeps the loads from being optimized away.
+//
+//go:noinline
+func (f keyFilter) warm(keys []key) (sum uint32) {
+	for _, k := range keys {
+		word, _ := f.place(k)
+		sum += word.Load()
+	}
+	return sum
 }
 
 func (f keyFilter) add(k key) {

@@ -83,9 +83,7 @@ func newKeyspace(n uint64, regional []string, withNearby bool, exponent float64)
 func (ks keyspace) appendName(dst []byte, k key) []byte {
 	prefix := ks[k.family()].prefix
 	dst = append(dst, prefix...)
-	for range max(keyLength-len(prefix), 10) {
-		dst = append(dst, '0')
-	}
+	dst = append(dst, "00000000000000000000"[:max(keyLength-len(prefix), 10)]...)
 	for i, n := len(dst)-1, k.number(); n > 0; i, n = i-1, n/10 {
 		dst[i] += byte(n % 10)
 	}

@@ -48,9 +48,10 @@ type pacer struct {
 	rng     *rand.Rand
 	next    atomic.Int64 // the instant before which all that was due has been sent
 
-	cmd  client.Command
-	keys [mgetKeys]key
-	_    cpu.CacheLinePad
+	batch batch
+	cmd   client.Command
+	keys  [mgetKeys]key
+	_     cpu.CacheLinePad
 }
 
 // newPacers uses as few pacers as will do, since waking one costs more than
@@ -117,17 +118,22 @@ func (p *pacer) run(ctx context.Context) error {
 	began := now()
 	for due := began; ctx.Err() == nil; {
 		meanGap := p.meanGap * p.load.slowdown(due-began)
-		sent := 0
-		for at := now(); due <= at && sent < maxBurst; at = now() {
+		sent, choice := 0, 0
+		for at := now(); due <= at && sent < maxBurst; {
 			s := p.chooseStream()
-			r := p.load.newRequest(s.lane, p.load.window.Load(), due, at)
-			if s.lane.clients > 1 {
-				r.client = p.rng.IntN(s.lane.clients)
+			if s.lane.clients > 1 && sent%runLength == 0 {
+				choice = p.rng.Int()
 			}
+			r := p.load.newRequest(s.lane, p.load.window.Load(), due, at)
+			r.client = choice % s.lane.clients
 			s.send(p, r)
 			due += instant(p.rng.ExpFloat64() * meanGap)
 			sent++
+			if p.batch.count <= 1 || due > at { // To join a batch takes next to no time.
+				at = now()
+			}
 		}
+		p.batch.queue()
 		for _, s := range p.streams {
 			s.lane.client.flush()
 		}
@@ -154,6 +160,9 @@ func (p *pacer) chooseStream() *stream {
 func (p *pacer) ping(r *request) { r.sendPing(&p.cmd) }
 
 func (p *pacer) read(r *request) {
+	if p.load.opts.Cache > 0 {
+		r.batch = &p.batch
+	}
 	if w := p.load.workload; w.name == Players {
 		server := p.load.opts.Seed<<32 ^ uint64(r.lane.index)<<20 ^ uint64(r.client)
 		r.sendRead(&p.cmd, uncontendedReads, w.nextPlayerRead(p.keys[:0], server, r.due, p.rng)...)

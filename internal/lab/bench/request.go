@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -18,7 +19,8 @@ type request struct {
 	load      *load
 	window    *window // nil if the request is checked but not timed
 	lane      *lane
-	client    int // among the lane's
+	client    int    // among the lane's
+	batch     *batch // its pacer's, if it is to wait there
 	class     class
 	due, sent instant
 
@@ -63,11 +65,26 @@ func (r *request) sendRead(cmd *client.Command, c class, keys ...key) {
 	} else {
 		cmd.Reset("MGET")
 	}
-	for _, k := range keys {
-		r.tickets = append(r.tickets, r.load.checker.beginRead(k, r.sent))
+	r.tickets = slices.Grow(r.tickets, len(keys))[:len(keys)]
+	for i, k := range keys {
+		r.tickets[i] = ticket{key: k, began: r.sent}
 		r.load.workload.keys.addName(cmd, k)
 	}
+	if r.batch != nil {
+		r.batch.add(cmd, r, keys)
+		return
+	}
+	r.beginRead()
 	r.send(cmd)
+}
+
+// beginRead completes the tickets. It must come before the command reaches a client.
+func (r *request) beginRead() {
+	for i := range r.tickets {
+		if t := &r.tickets[i]; r.load.checker.tracked.mayHave(t.key) {
+			*t = r.load.checker.beginRead(t.key, t.began)
+		}
+	}
 }
 
 func (r *request) sendWrite(cmd *client.Command, c class, k key, remove bool) {

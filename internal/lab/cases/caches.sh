@@ -21,6 +21,7 @@ here=$(dirname "$0")
 dir=$(mktemp -d)
 trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$dir"' EXIT
 ulimit -n "$(ulimit -Hn)"
+all_cores=$(nproc)
 read -ra extra <<<"${BENCH:-}"
 
 # start_dev sets $node and $edge to the addresses in the region use, and $node_pid and $edge_pid. Its arguments come before the command.
@@ -37,9 +38,18 @@ start_dev() {
 	edge_pid=$(pgrep -P "$dev" -f -- '--region use ')
 }
 
+# cores FROM TO prints some cores of a machine with 32, scaled to this one.
+cores() { echo "$(($1 * all_cores / 32))-$(($2 * all_cores / 32))"; }
+
+pin() { for pid in "${@:2}"; do taskset -apc "$1" "$pid" >/dev/null; done; }
+
+# shellcheck disable=SC2046 # These are several words.
+pin_dev() { pin "$1" "$dev" $(pgrep -P "$dev"); }
+
 stop_dev() { kill "$dev" && wait "$dev" && rm "$dir/dev.txt"; }
 
-bench() { "$perch" bench --config "$dir/dev/cluster.toml" "$@" "${extra[@]}" 2>"$dir/bench.txt" | tail -1 || tail -1 "$dir/bench.txt"; }
+# A generator that is offered too much would take minutes to catch up.
+bench() { timeout "${limit:-600}" "$perch" bench --config "$dir/dev/cluster.toml" "$@" "${extra[@]}" 2>"$dir/bench.txt" | tail -1 || tail -1 "$dir/bench.txt"; }
 
 ticks() { awk '{ print $14 + $15 }' "/proc/$1/stat"; }
 
@@ -54,17 +64,17 @@ meter() {
 
 case_hit() { go test ./client -run '^$' -bench Hit -cpu 1,4,16,"$(nproc)" | grep '^Benchmark' | tr -s ' \t' ' '; }
 
-# The nodes, their network and the edges get a quarter of the cores, and the generator the rest.
+# The nodes, their network and the edges get six cores, and the generator the rest.
 case_rates() {
-	local cores
-	cores=$(nproc)
-	start_dev taskset -c "0-$((cores / 4 - 1))"
+	start_dev taskset -c "$(cores 0 5)"
+	pin_dev "$(cores 0 31)"
 	bench --keys 20000000 --load-only
-	for run in ${RATES:-players:25:40 players:15:1000 steady:3:10}; do
+	pin_dev "$(cores 0 5)"
+	for run in ${RATES:-players:25:40 players:12:1000 steady:3:10}; do
 		IFS=: read -r workload millions clients <<<"$run"
 		(
-			taskset -pc "$((cores / 4))-$((cores - 1))" "$BASHPID" >/dev/null
-			bench --keys 20000000 --skip-load --writes 25000 --once --cache 256MiB --warm-up 30s --duration 15s \
+			pin "$(cores 6 31)" "$BASHPID"
+			limit=70 bench --keys 20000000 --skip-load --writes 25000 --once --cache 256MiB --warm-up 30s --duration 15s \
 				--workload "$workload" --reads "${millions}000000" --clients "$clients" >"$dir/report.txt"
 		) &
 		local load=$!
@@ -92,16 +102,20 @@ case_miss() {
 	stop_dev
 }
 
-# Other caches read a million keys meanwhile, so that the writes to those are announced to the whole flock.
+# Other caches borrow a tenth of the keys meanwhile, so 2,500 writes a second are announced to the whole flock.
 case_flock() {
 	go build -o "$dir/flock" "./$here/flock"
-	start_dev
+	start_dev taskset -c "$(cores 0 7)"
+	pin "$(cores 8 15)" "$node_pid"
 	bench --load-only
-	for count in ${FLOCKS:-0 1000 1000f 3000 10000}; do
-		"$dir/flock" -node "$node" -clients "${count%f}" >"$dir/flock.txt" &
+	for count in ${FLOCKS:-0 1000 1000f 3000 6000}; do
+		taskset -c "$(cores 20 31)" "$dir/flock" -node "$node" -clients "${count%f}" >"$dir/flock.txt" &
 		local flock=$!
 		until [[ -s $dir/flock.txt ]]; do kill -0 "$flock" && sleep 0.1 || exit 1; done
-		bench --workload players --skip-load --reads 1250000 --writes 25000 --warm-up 8s --duration 12s >"$dir/report.txt" &
+		(
+			pin "$(cores 16 19)" "$BASHPID"
+			bench --workload players --skip-load --reads 500000 --clients 25 --writes 25000 --warm-up 8s --duration 12s
+		) >"$dir/report.txt" &
 		local load=$!
 		sleep 9
 		printf 'caches=%s ' "$count"

@@ -16,7 +16,14 @@ func init() {
 		}},
 		{"cache/the_clock_comes_last", "cache.TestTheClockIsReadAfterTheEntries", unitTest, []patch{
 			{"cache.Cache.look", `IsCurrent(c.memory.now())`, `IsCurrent(now)`},
-			{"cache.Cache.look", `var first entry`, `now := c.memory.now(); var first entry`},
+			{"cache.Cache.look", `read := c.child.Begin()`, `now := c.memory.now(); read := c.child.Begin()`},
+		}},
+		{"cache/a_batch_needs_sub-leases", stops, unitTest, []patch{
+			{"cache.Cache.AnswerAll", `r.read.IsCurrent(now)`, `now > 0`},
+		}},
+		{"cache/a_batch_reads_the_clock_last", "cache.TestTheClockIsReadAfterTheEntries", unitTest, []patch{
+			{"cache.Cache.AnswerAll", `now := c.memory.now()`, ``},
+			{"cache.Cache.AnswerAll", `labels := b.labels`, `now := c.memory.now(); labels := b.labels`},
 		}},
 		{"cache/a_tag_drops_its_key", dropped, unitTest, []patch{
 			{"cache.Memory.drop", `m.unlink(&b[n])`, ``},
@@ -31,7 +38,7 @@ func init() {
 			{"cache.Cache.Fill", `reply[0] == '-' || `, ``},
 		}},
 		{"cache/an_answer_has_one_key", "cache.TestOnlyMGetIsCachedWithSeveralKeys", unitTest, []patch{
-			{"cache.formOf", `, resp.Is(args[0], "EXISTS")`, ``},
+			{"cache.questionOf", `, resp.Is(args[0], "EXISTS")`, ``},
 		}},
 		{"cache/users_are_kept_apart", "cache.TestUsersInOneMemoryAreKeptApart", unitTest, []patch{
 			{"cache.New", `m.owners++`, `m.owners = 1`},
