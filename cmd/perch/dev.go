@@ -103,7 +103,7 @@ func listenForPage(basePort int) (net.Listener, error) {
 
 func printDevCluster(out io.Writer, cluster *devcluster.Cluster, g *geo.Geography) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	_, _ = fmt.Fprintf(table, "\nREGION\tNODE\tROLE\tREDIS\tEDGE\tSENTINEL\tSTATUS\tms to\t%s\n", strings.Join(g.Regions, "\t"))
+	_, _ = fmt.Fprintf(table, "\nREGION\tNODE\tROLE\tREDIS\tSENTINEL\tSTATUS\tEDGE\tms to\t%s\n", strings.Join(g.Regions, "\t"))
 	for i, n := range cluster.Config().Nodes {
 		edge := "-"
 		if edges := cluster.Edges(); i < len(edges) { // The regions' first nodes come first.
@@ -113,7 +113,7 @@ func printDevCluster(out io.Writer, cluster *devcluster.Cluster, g *geo.Geograph
 		if n.Voter {
 			role = "voter"
 		}
-		row := []string{n.Region, n.Name, role, n.Client, edge, n.Sentinel, "http://" + n.Admin, ""}
+		row := []string{n.Region, n.Name, role, n.Client, n.Sentinel, "http://" + n.Admin, edge, ""}
 		for _, r := range g.Regions {
 			row = append(row, fmt.Sprint(g.RoundTrip(n.Region, r).Milliseconds()))
 		}

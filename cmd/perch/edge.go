@@ -2,13 +2,16 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
 	"net"
 	"os"
 	"runtime/debug"
+	"runtime/metrics"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -84,6 +87,9 @@ func (e *edgeFlags) run(cmd *cobra.Command) error {
 	}
 	if err := e.load(); err != nil {
 		return err
+	}
+	if e.Cache != nil && os.Getenv("GOGC") == "" {
+		go paceCollector(cmd.Context(), e.Cache)
 	}
 	// The port opens once the edge knows the tick, so that it can date its first clients' writes.
 	server := edge.New(e.Options)
@@ -161,11 +167,22 @@ func (e *edgeFlags) makeCache() error {
 		return err
 	}
 	e.Cache = cache.NewMemory(size, clock.New(e.skew).Mono)
-
-	// The collector would let the heap grow to twice the cache before it looked. It has next to nothing to scan there.
-	if os.Getenv("GOMEMLIMIT") == "" {
-		const perConnection = 64 << 10
-		debug.SetMemoryLimit(size + size/8 + e.MaxBuffered + int64(e.MaxConnections)*perConnection)
-	}
 	return nil
+}
+
+// paceCollector keeps the heap from growing to twice the cache before garbage is collected. That costs
+// little, since the collector has next to nothing to scan there. The rest of the heap may double, as usual.
+func paceCollector(ctx context.Context, memory *cache.Memory) {
+	const cachePercent, leastRest = 10, 32 << 20
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for last := 100; clock.Sleep(ctx, 250*time.Millisecond); {
+		metrics.Read(heap)
+		cached := memory.Used()
+		share := float64(cached) / float64(max(int64(heap[0].Value.Uint64()), cached+leastRest))
+		percent := 100 - int(share*16)*(100-cachePercent)/16 // in steps, since each change stops the world
+		if percent != last {
+			debug.SetGCPercent(percent)
+			last = percent
+		}
+	}
 }

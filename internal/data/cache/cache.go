@@ -15,8 +15,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/perchdb/perch/internal/api/resp"
 	"github.com/perchdb/perch/internal/protocol/sublease"
 )
@@ -38,7 +36,7 @@ type Cache struct {
 // New returns an empty cache.
 func New(m *Memory, parents int) *Cache {
 	c := &Cache{memory: m, salt: rand.N[label](1 << labelBits), child: sublease.NewChild()}
-	c.init(parents, m.limit, m.now())
+	c.init(parents, m.recent, m.now())
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.owners++
@@ -177,6 +175,7 @@ func (c *Cache) Fill(parent int, loan sublease.Position, args [][]byte, reply []
 		return
 	}
 	c.child.Keep(parent, loan, func(epoch sublease.Epoch) {
+		c.parents[parent].growth.Add(1)
 		c.memory.mu.Lock()
 		defer c.memory.mu.Unlock()
 		switch keys := q.keys; q.form {
@@ -241,11 +240,13 @@ func (c *Cache) Granted(parent int, asked sublease.Request, g *sublease.Grant) {
 			c.memory.warm(labels[:len(some)], choice)
 		}
 	}
+	var dropped int64
 	c.child.Granted(asked, g, func(tag sublease.Tag, _ sublease.Epoch) {
 		c.memory.mu.Lock()
 		defer c.memory.mu.Unlock()
-		c.memory.drop(c.owner, c.labelOf(tag))
+		dropped += c.memory.drop(c.owner, c.labelOf(tag))
 	})
+	c.parents[parent].growth.Add(-dropped)
 	c.NoteAnswer(parent, g.Refusal)
 }
 
@@ -259,10 +260,10 @@ func (c *Cache) Miss(parent int, args [][]byte, need Need) (borrow bool) {
 	isRepeat := true
 	if q.form == ofOneKey {
 		var room [128]byte
-		isRepeat = c.sawLately(xxh3.Hash(appendName(room[:0], args)))
+		isRepeat = c.recent.saw(appendName(room[:0], args), c.salt)
 	} else {
 		for _, key := range q.keys {
-			isRepeat = c.sawLately(xxh3.Hash(key)) && isRepeat
+			isRepeat = c.recent.saw(key, c.salt) && isRepeat
 		}
 	}
 	return c.noteMiss(parent, len(q.keys), isRepeat, need) && c.child.Holds(parent, c.memory.now())

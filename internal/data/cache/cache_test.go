@@ -45,6 +45,7 @@ func newFamily(t *testing.T, limit int64) *family {
 
 func joinMemory(t *testing.T, m *Memory, clock *fakeClock) *family {
 	f := &family{Cache: New(m, 2), t: t, clock: clock, heads: [2]sublease.Position{{Ring: 1}, {Ring: 2}}}
+	f.salt = 1 // so that runs repeat
 	f.renew(0)
 	f.renew(1)
 	return f
@@ -211,7 +212,6 @@ func TestTheClockIsReadAfterTheEntries(t *testing.T) {
 func TestUsersInOneMemoryAreKeptApart(t *testing.T) {
 	alice := newFamily(t, MinSize)
 	bob := joinMemory(t, alice.memory, alice.clock)
-	bob.salt = alice.salt
 	alice.lend(0, "GET a", "$1 1")
 	alice.lend(0, "HGET h f", "$1 1")
 	bob.expect("GET a", miss)

@@ -43,6 +43,7 @@ type Memory struct {
 	limit    int64
 	segments []atomic.Pointer[segment] // by the low bits of their numbers
 	index    index
+	recent   recent
 
 	_            cpu.CacheLinePad
 	mu           sync.Mutex
@@ -66,6 +67,7 @@ func NewMemory(limit int64, now func() time.Duration) *Memory {
 	m := &Memory{now: now, limit: limit, oldest: 1, next: 1, filled: segmentSize}
 	m.segments = make([]atomic.Pointer[segment], 2<<bits.Len64(uint64(limit/segmentSize)))
 	m.index.init(limit)
+	m.recent = newRecent(limit)
 	return m
 }
 
@@ -180,7 +182,7 @@ func (m *Memory) put(i id, name []byte, c contents) {
 func weightOf(e entry) int64 { return int64(e.size() + indexShare) }
 
 // drop removes all of an owner's entries that have a label.
-func (m *Memory) drop(owner uint32, l label) {
+func (m *Memory) drop(owner uint32, l label) (count int64) {
 	for choice := range choices {
 		b := m.index.bucketOf(l, choice)
 		for n := range b {
@@ -190,9 +192,11 @@ func (m *Memory) drop(owner uint32, l label) {
 			}
 			if m.follow(k).id().owner == owner {
 				m.unlink(&b[n])
+				count++
 			}
 		}
 	}
+	return count
 }
 
 func (m *Memory) unlink(c *cell) {

@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/sys/cpu"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/perchdb/perch/internal/protocol/sublease"
 )
 
@@ -50,7 +52,7 @@ const (
 type thrift struct {
 	hits    tally
 	parents []account
-	recent  []atomic.Uint32 // hashes of reads that have missed
+	recent  recent
 
 	_               cpu.CacheLinePad
 	misses, repeats atomic.Uint64 // in keys
@@ -74,8 +76,12 @@ const (
 type account struct {
 	isAwake atomic.Bool
 	mayWake atomic.Bool
-	lead    atomic.Int64  // see wakingLead
-	ordered atomic.Uint64 // reads that were borrowed ForOrder since its last trial
+	lead    atomic.Int64 // see wakingLead
+
+	// These count since its last trial.
+	repeats atomic.Int64
+	ordered atomic.Int64 // reads that were borrowed ForOrder
+	growth  atomic.Int64 // fills, less drops
 
 	// These are under the lock.
 	since        time.Duration // the start of its trial or rest
@@ -88,20 +94,28 @@ type account struct {
 	refusal      string // its latest answer, unless that was a grant
 }
 
-func (t *thrift) init(parents int, memory int64, now time.Duration) {
+func (t *thrift) init(parents int, r recent, now time.Duration) {
 	t.hits = newTally(parents)
 	t.parents = make([]account, parents)
-	t.recent = make([]atomic.Uint32, 1<<bits.Len64(uint64(memory/bytesPerCell-1)))
+	t.recent = r
 	t.reviewedAt = now
 	for i := range t.parents {
 		t.parents[i].mayWake.Store(true)
 	}
 }
 
-// sawLately also notes the hash.
-func (t *thrift) sawLately(hash uint64) bool {
+// recent has the hashes of some reads that have missed. The caches of one Memory share it.
+type recent []atomic.Uint32
+
+func newRecent(memory int64) recent {
+	return make(recent, 1<<bits.Len64(uint64(memory/bytesPerCell-1)))
+}
+
+// saw also notes the read.
+func (r recent) saw(name []byte, salt label) bool {
+	hash := xxh3.HashSeed(name, uint64(salt))
 	mark := uint32(hash >> 32)
-	return t.recent[hash&uint64(len(t.recent)-1)].Swap(mark) == mark
+	return r[hash&uint64(len(r)-1)].Swap(mark) == mark
 }
 
 // noteMiss reports whether the reply is worth borrowing.
@@ -113,6 +127,7 @@ func (t *thrift) noteMiss(parent, keys int, isRepeat bool, need Need) bool {
 	a := &t.parents[parent]
 	if isRepeat {
 		t.repeats.Add(uint64(keys))
+		a.repeats.Add(1)
 	}
 	if need == ForOrder {
 		a.ordered.Add(1)
@@ -193,7 +208,9 @@ func (a *account) beginTrial(now time.Duration, hits uint64) {
 
 // judge ends a trial. A parent that refuses is asked seldom, and stays awake for as long as reads repeat.
 func (a *account) judge(now time.Duration, hits uint64) {
-	hasPaid := hits-a.hitsBefore+a.ordered.Swap(0) > a.grants
+	// A cache that is still filling gets credit for the repeats that it has kept.
+	promised := max(min(a.repeats.Swap(0), a.growth.Swap(0)), 0)
+	hasPaid := hits-a.hitsBefore+uint64(promised+a.ordered.Swap(0)) > a.grants
 	isAwaited := a.lead.Load() > 0 && (a.refusal != "" || a.grants == 0)
 	a.beginTrial(now, hits)
 	if hasPaid || isAwaited {

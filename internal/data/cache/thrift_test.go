@@ -2,6 +2,7 @@ package cache
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strconv"
 	"testing"
 	"time"
@@ -103,5 +104,16 @@ func TestARefusalIsReportedForAsLongAsReadsRepeat(t *testing.T) {
 		if s := f.Stats(); s.WhyIdle != "no clock bound" || !s.IsRefused {
 			t.Fatalf("after %d ms it says %+v", i, s)
 		}
+	}
+}
+
+// Its first trials bring hardly a hit, but what they borrow will be read again.
+func TestASlowReaderOfManyKeysGetsTimeToFillItsCache(t *testing.T) {
+	f := newFamily(t, 64*MinSize)
+	random := rand.New(rand.NewPCG(1, 2))
+	anyKey := func(int) int { return random.IntN(10_000) }
+	f.play(150*time.Second, 250, anyKey)
+	if b := f.play(4*time.Second, 250, anyKey); b.misses > 150 {
+		t.Errorf("of 1,000 reads, it cost %+v", b)
 	}
 }

@@ -33,7 +33,7 @@ start_dev() {
 		kill -0 "$dev" || { cat "$dir/dev.txt" >&2 && exit 1; }
 		sleep 0.1
 	done
-	read -r node edge < <(awk '$2 == "use-1" && $3 == "voter" { print $4, $5 }' "$dir/dev.txt")
+	read -r node edge < <(awk '$2 == "use-1" && $3 == "voter" { print $4, $7 }' "$dir/dev.txt")
 	node_pid=$(pgrep -P "$dev" -f -- '--node use-1$')
 	edge_pid=$(pgrep -P "$dev" -f -- '--region use ')
 }
