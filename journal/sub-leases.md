@@ -48,6 +48,9 @@ A write to a lent key with no stop time, or a near one, waits up to 62 ms, and s
    To stop at the first late write would send all the caches' reads to a node that is already late.
 5. Around a takeover the debt is 20 ms. With 62, the trial's stall grew by 41 ms. To grant nothing would cost writes nothing, but nodes would get every read for a second.
    We first excused a node from rules 3 and 4 whenever it suspected the leader. A node with a late log does that for good, and delayed every write. A scenario found it.
+6. While writes leave at least 36 ms, grants shrink to fit at once, without rule 4's allowance. We first applied the allowance here too. Under skew, a move of the leader can
+   leave a node 56 ms. A write that is 6 ms short waits for the whole debt, so writes took 395 ms where the same run without their loans took 336.
+   The leader took that for lateness, and set stop times 7 ms later for another second. Now the two runs agree. The first writes after a sudden fall in room still wait.
 
 The simulator, with 450 writes a second and all the measured ones to lent keys. Worst of four seeds, in ms, without caches → with:
 

@@ -300,6 +300,22 @@ func TestOneLateWriteCostsNoGrant(t *testing.T) {
 	p.check(p.grant().Length >= sublease.Length-ms, "one late write shortened the grants")
 }
 
+func TestGrantsShrinkAtOnceWhenWritesLeaveALittleTooLittleRoom(t *testing.T) {
+	p := newParent(t)
+	for range 100 {
+		p.grant()
+		p.lend("a")
+		p.receive("a", 56*ms)
+		p.gate.Finish(p.slot)
+		p.now += 10 * ms
+	}
+	waited := p.Counts(p.now).Withheld
+	p.check(waited == 1, fmt.Sprintf("%d receipts waited, and only the first had to", waited))
+	p.check(p.grant().Length > sublease.Length/2, "grants shrank too far")
+	p.now += roomMemory
+	p.check(p.grant().Length >= sublease.Length-ms, "the writes have ended, and grants stay short")
+}
+
 func TestMemoryIsBounded(t *testing.T) {
 	p := newParent(t)
 	fill := func(user string) *Account {

@@ -20,6 +20,11 @@ const (
 	// Under a shorter term than briefTerm, a child would do little but ask.
 	briefTerm = 20 * time.Millisecond
 
+	// A write that has a millisecond too little room waits for a whole term. So terms shrink at once to the room that
+	// writes have left in the last roomMemory, as long as that leaves cheapTerm. Children then ask at most twice as often.
+	cheapTerm  = FullTerm / 2
+	roomMemory = 5 * time.Second
+
 	// One user's children may hold up receipts for one part of the time in tollShare, and for tollBurst at once.
 	// So a late write or two do not send all of the caches' reads to the node.
 	tollShare = 400
@@ -138,8 +143,10 @@ func (t *toll) note(now, takesEffect, due time.Duration) {
 func (t *toll) isOver(now time.Duration) bool { return t.paidAt > now+tollShare*tollBurst }
 
 func (t *toll) term(now time.Duration) time.Duration {
-	if !t.isOver(now) {
-		return FullTerm
+	fitting := min(t.room-t.room/8, FullTerm) // The next write may be a little later still.
+	isCheap := fitting >= cheapTerm && now < t.roomAt+roomMemory
+	if isCheap || t.isOver(now) {
+		return fitting
 	}
-	return min(t.room-t.room/8, FullTerm) // The next write may be a little later still.
+	return FullTerm
 }

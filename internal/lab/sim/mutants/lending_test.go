@@ -116,6 +116,9 @@ func init() {
 		{"R25/a_stop_time_excuses_the_wait", "sim.TestR25CachesDelayNoWrite/kestrel", timing, []patch{
 			{"lending.Lender.TakeBack", `servedUntil <= takesEffect`, `false`},
 		}},
+		{"R25/grants_fit_the_room_at_once", "lending.TestGrantsShrinkAtOnceWhenWritesLeaveALittleTooLittleRoom", unitTest, []patch{
+			{"lending.toll.term", `fitting >= cheapTerm`, `false`},
+		}},
 		{"R25/a_late_log_is_no_takeover", "sim.TestR25ANodeWhoseLogIsLateStopsLending", timing, []patch{
 			{"lending.Lender.TakeBack", `l.terms.TakingOver`, `l.terms.Brief`},
 			{"lending.Lender.LeavesRoom", `l.terms.TakingOver`, `l.terms.Brief`},
