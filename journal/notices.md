@@ -53,6 +53,17 @@ The other 24 are jitter, rounds and a sync. Before, a release needed no sync of 
 With 1 ms clocks, reads equal `PING` before and after. With 50, the worst read p99 is 29 in both. Contended reads fall from 59 to 50, and read-backs rise from 43 to 51.
 We take those for the same 8 ms: the old plan let the fastest clock's node release late, which hid that much of the skew from its read-backs.
 
+**Other workloads.** These are read p99 before (49df60f) and after, at 50,000 reads and 2,500 writes a second, with eight cores for each cluster. Each has two runs. A third was void on both sides, since the host was busy.
+
+| | 1 ms, before | after | 50 ms, before | after |
+|---|---|---|---|---|
+| `steady` | 2.5, 1.6 | 1.6, 1.6 | 6.2, 4.1 | 4.0, 4.0 |
+| `hot` | 2.8, 2.0 | 2.2, 2.1 | 50.9, 50.8 | 50.9, 50.9 |
+| `steady` on `rough` | 2.9, 1.3 | 2.0, 1.7 | 8.1, 4.3 | 4.8, 3.8 |
+| `regional` | 2.5, 1.7 | 2.9, 2.6 | 2.7, 2.9 | 4.2, 2.9 |
+
+Only `regional` has notices. Its `PING` rose alike, and three of its four runs with them were void.
+
 ## What went wrong
 - **The origin allowed a fixed 6 ms for lateness.** With 50 ms clocks a slot can arrive after its notice's stop time, and reads then wait from that. Hot keys on `rough` had 56.0. The leader now publishes its estimate.
 - **The planner dropped every region that did not read.** When the readers of `match:apn:` moved to `use`, they were forwarded for 0.9 s, and read p99.9 rose from 10 to 159.
@@ -66,6 +77,7 @@ We take those for the same 8 ms: the old plan let the fastest clock's node relea
   To send notices less often than once a round should save some of that, for a millisecond or two on global writes. It was not tried.
 - With clocks 50 ms apart, the p99 of read-backs is 51, and was 43.
 - When the leader crashes, reads of keys with a write in flight wait up to 400 ms, where they waited 180. The slowest write takes 690, and took 620. When another node crashes, the worst cases are as before.
+  We see no cheap cure: until the next ballot has chosen a slot, a node cannot tell whether the old leader ordered the write.
 - A crashed origin's keys are held until a sweep, for about 270 ms. A sweep makes the writes in flight wait for ordinary receipts.
 - A regional write behind a global one on its connection waits for it. A sick responder still stalls everyone.
 
@@ -79,3 +91,7 @@ From 20 members on they are off too. Speakers would have to pass notices on and 
 `TestSeedsWithNotices` plays random faults with a notice for every write. 2,000 seeds chose 396,000 announced writes, 12,000 more under a later ballot, and 4,800 sweeps.
 `go test ./internal/lab/sim -announce` forces notices on in any test. With it, 1,700 seeds of the other sweeps passed, those of forced recovery among them.
 Seeds seldom reach a gap in a run, or a snapshot that hides a sweep, so those have scripts. The rules on stamps, recovered slots and caches have mutants that only unit tests catch. The Spin model does not have R30.
+
+`perch verify --seed 2800075954` ran on two cores, with a build that always sends notices. With five nodes and 600 requests a second, it passed 32 faults.
+With ten nodes, five edges and 6,000 requests it gave no wrong answer, but **failed**: after the first faults, one node did not get ready in six minutes.
+The ordinary build was starved there too, and refused requests throughout, but got ready after 40 s. So notices may slow the recovery of a starved cluster. That is not settled.
