@@ -37,11 +37,15 @@ func LossyRecoveryChaos(seed uint64, trace io.Writer, messages bool) Result {
 func lossyRecoveryChaos(options Options) Result {
 	return Play(options, func(w *World) {
 		w.boundLosses()
-		kinds := where(recoveryFaults(w), func(f fault) bool { return f.name != "membership" })
-		w.playRecoveries(kinds, (*nemesis).outage, (*nemesis).forgetWrites, (*nemesis).forgetWrites)
-		w.demandProgress()
-		w.ledger.newest = w.AwaitLeader().disk.checkpoint() // A lost log may have been longer.
+		w.playLossyRecoveries()
 	})
+}
+
+func (w *World) playLossyRecoveries() {
+	kinds := where(recoveryFaults(w), func(f fault) bool { return f.name != "membership" })
+	w.playRecoveries(kinds, (*nemesis).outage, (*nemesis).forgetWrites, (*nemesis).forgetWrites)
+	w.demandProgress()
+	w.ledger.newest = w.AwaitLeader().disk.checkpoint() // A lost log may have been longer.
 }
 
 // acceptLosses turns off the checks that assume one log for the whole run.

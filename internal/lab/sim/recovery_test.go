@@ -22,8 +22,60 @@ func TestRecoverySeeds(t *testing.T) {
 }
 
 func TestLossyRecoverySeeds(t *testing.T) {
-	playRecoverySeeds(t, LossyRecoveryChaos, sealedProbe, "disk damaged", setAsideProbe,
+	playRecoverySeeds(t, LossyRecoveryChaos, sealedProbe, "disk damaged",
 		"answer excused for an old disk", "answer checked beside an old disk")
+}
+
+// Only about one in a hundred of those seeds sets data aside, since the voters that have the lost writes are seldom
+// away for a whole recovery. These begin with such a recovery, and those voters return amid the same faults.
+func TestLossyRecoverySeedsThatSetDataAside(t *testing.T) {
+	t.Parallel()
+	sweepSeeds(t, effort(3, 12, 30), 0, func(seed uint64, trace io.Writer, messages bool) Result {
+		return Play(recoveryOptions(seed, trace, messages), func(w *World) {
+			w.boundLosses()
+			for _, n := range recoverWithoutAWrite(w) {
+				w.After(w.between(0, 8*time.Second), n.Start)
+			}
+			w.playLossyRecoveries()
+			if w.probes[setAsideProbe] == 0 {
+				w.Failf("wrong answer: no voter set aside the log that has the lost write")
+			}
+		})
+	})
+}
+
+// recoverWithoutAWrite lets a bare majority choose a write. As few of it as will do forget that, and recover
+// beside the voters that never had it. It returns the other nodes, which are down.
+func recoverWithoutAWrite(w *World) []*Node {
+	voters := shuffled(w, w.Voters())
+	majority := len(voters)/2 + 1
+	absent := voters[majority:]
+	holders := voters[:len(absent)]
+	forgetful := voters[len(absent):majority]
+	var old []*Disk
+	w.Run(time.Second)
+	for _, n := range forgetful {
+		old = append(old, n.CopyDisk())
+	}
+	for _, n := range absent {
+		n.Crash()
+	}
+	w.Run(time.Second) // for what they sent to be gone
+	before := holders[0].Status().Highest
+	knowsOfAWrite := func(n *Node) bool { return n.disk.checkpointSlot() > before }
+	w.Await("the holders' disks know that a write is chosen", 30*time.Second, func() bool {
+		return holders[0].send("SET", "lost", w.unique()).Wait().OK() && all(holders, knowsOfAWrite)
+	})
+	for _, n := range w.Others(absent...) {
+		n.TrimLog() // which syncs the checkpoint
+		n.Crash()
+	}
+	w.Run(time.Second) // for what they sent to be gone
+	for i, n := range forgetful {
+		n.SwapDisk(old[i])
+	}
+	w.recoverFrom(voters[len(absent):]...)
+	return w.Others(voters[len(absent):]...)
 }
 
 // The check of a lossy run must pass the write that the old disk lost, and no other wrong answer.
