@@ -54,7 +54,9 @@ func (l *Link) hasDatagrams() bool {
 func (l *Link) carryPackets(m *wire.Message, r Roughness) {
 	w, lane := l.from.world, m.Body.Lane()
 	leaves := w.now
+	priority := datagram.Urgent
 	if lane != wire.ControlLane {
+		priority = datagram.Normal
 		leaves = l.pace(m.Weight(), r)
 	}
 	isBacklog := leaves > w.now
@@ -62,7 +64,7 @@ func (l *Link) carryPackets(m *wire.Message, r Roughness) {
 	var repair time.Duration
 	packets := 0
 	for bytes := m.Weight(); bytes > 0; {
-		cover := datagram.CoverFor(bytes, measuredLoss, isBacklog)
+		cover := datagram.CoverFor(bytes, priority, measuredLoss, isBacklog)
 		repair = max(repair, l.repairTime(cover, r), l.outageTime(cover, r, isBacklog))
 		bytes -= cover.Bytes
 		packets += cover.Data

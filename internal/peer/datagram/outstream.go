@@ -22,8 +22,7 @@ type outStream struct {
 	taken    uint64 // see laneReport
 	toResend []uint64
 
-	unacknowledged int // bytes, cut or not
-	acknowledged   uint64
+	unacknowledged int    // bytes, cut or not
 	servedAt       uint64 // the sender's count of turns when this lane last had one
 }
 
@@ -84,21 +83,36 @@ func (s *outStream) next(size int) (sequence uint64) {
 
 func (s *outStream) cut(size int) (sequence uint64) {
 	sequence = s.end()
-	w := &s.uncut[0]
 	var c chunk
-	if w.unordered {
-		c = chunk{data: w.data, passes: sequence - max(s.barrier, s.first)}
+	if s.uncut[0].unordered {
+		c = chunk{data: s.takeFirst(maxChunk), passes: sequence - max(s.barrier, s.first)}
 	} else {
-		c = chunk{data: w.data[:min(size, len(w.data))]}
+		c = chunk{data: s.takeOrdered(size)}
 		s.barrier = sequence + 1
 	}
 	s.chunks = append(s.chunks, c)
-	s.uncutBytes -= len(c.data)
-	w.data = w.data[len(c.data):]
+	return sequence
+}
+
+// takeOrdered joins writes that have queued. Each would otherwise cost a packet, and parity as large as a full one's.
+func (s *outStream) takeOrdered(size int) []byte {
+	data := slices.Clip(s.takeFirst(size))
+	for len(data) < size && len(s.uncut) > 0 && !s.uncut[0].unordered {
+		data = append(data, s.takeFirst(size-len(data))...)
+	}
+	return data
+}
+
+// takeFirst takes up to so many bytes of the oldest write.
+func (s *outStream) takeFirst(size int) []byte {
+	w := &s.uncut[0]
+	data := w.data[:min(size, len(w.data))]
+	w.data = w.data[len(data):]
+	s.uncutBytes -= len(data)
 	if len(w.data) == 0 {
 		s.uncut = drop(s.uncut, 1)
 	}
-	return sequence
+	return data
 }
 
 // drop removes the first n elements, and lets go of what they point to.
@@ -130,7 +144,6 @@ func (s *outStream) acknowledge(r *laneReport, sent time.Duration) {
 		done := int(r.complete - s.first)
 		for _, c := range s.chunks[:done] {
 			s.unacknowledged -= len(c.data)
-			s.acknowledged += uint64(len(c.data))
 		}
 		s.chunks = drop(s.chunks, done)
 		s.first = r.complete

@@ -49,6 +49,9 @@ const (
 	// capacityMemory is how long that is remembered.
 	capacityMemory = time.Minute
 
+	// Prompt repairs can double a light log's bytes. A sender that takes this share of a link has no room for them.
+	tightShare = 0.4
+
 	// A round trip that stays longer for once or twice this time is put down to a new route.
 	routeMemory = 5 * time.Second
 
@@ -189,6 +192,16 @@ func (l *limit) allowedAt(refilledAt time.Duration) time.Duration {
 	const batching = time.Millisecond // a timer for each packet would cost more than the packet
 	debt := time.Duration(-l.tokens / l.rate * float64(time.Second))
 	return max(refilledAt+debt+batching, l.drainUntil)
+}
+
+// isTight reports whether the link has lately been full, and this sender still takes much of it.
+// That ends before the capacity is forgotten, so that prompt repairs are tried again under the limit.
+func (p *pacer) isTight(now time.Duration) bool {
+	l := &p.firm
+	if l.capacity == 0 || now > l.backedOffAt+capacityMemory/2 {
+		return false
+	}
+	return p.usage > tightShare*max(l.capacity, l.rate)
 }
 
 // isDraining reports whether the firm limit waits for a queue to empty.

@@ -23,6 +23,9 @@ const (
 	blockFailure     = 1e-5
 	fullBlockFailure = 1e-6
 
+	// A light log has as many small chunks, and each further repeat of one costs few bytes.
+	smallChunkFailure = 1e-6
+
 	// Parity is chosen for at least this much loss, since a link gives no warning. Beyond the
 	// most, loss is a sign of congestion, which more parity would only worsen.
 	minLoss = 0.005
@@ -44,12 +47,18 @@ const (
 
 // parityFor returns how many parity shards a block of so many data shards needs, if each packet
 // is lost independently. With one data shard that is a number of plain repeats.
-func parityFor(data int, loss float64) (parity int) {
-	loss = min(max(loss, minLoss), maxLoss)
-	failure := blockFailure
+func parityFor(data int, loss float64) int {
 	if data == maxDataShards && loss > minLoss {
-		failure = fullBlockFailure
+		return parityWithin(data, loss, fullBlockFailure)
 	}
+	return parityWithin(data, loss, blockFailure)
+}
+
+// repeatsFor is parityFor for a small chunk that later ones must wait for.
+func repeatsFor(loss float64) int { return parityWithin(1, loss, smallChunkFailure) }
+
+func parityWithin(data int, loss, failure float64) (parity int) {
+	loss = min(max(loss, minLoss), maxLoss)
 	// The block is rebuilt if its last needed shard comes after at most `parity` lost ones.
 	term := math.Pow(1-loss, float64(data))
 	for rebuilt := term; 1-rebuilt > failure && parity < maxPromptShards; rebuilt += term {

@@ -231,27 +231,6 @@ func (p *Path) Unacknowledged(lane int) int {
 	return p.out.streams[lane].unacknowledged
 }
 
-// Congestion is what one lane shows of a full link. A peer that is silent or takes nothing shows none.
-type Congestion struct {
-	Backlog   bool   // the lane has bytes that wait for the link's rate
-	Queue     bool   // the round trip shows a queue, in either direction
-	Delivered uint64 // of the lane's bytes, since StartSending
-}
-
-// Congestion returns that of a lane.
-func (p *Path) Congestion(lane int, now time.Duration) Congestion {
-	if !p.Works() {
-		return Congestion{}
-	}
-	s := p.out
-	isHeard := !s.isSilent(now)
-	return Congestion{
-		Backlog:   isHeard && s.streams[lane].hasWork(),
-		Queue:     isHeard && s.showsQueue(),
-		Delivered: s.streams[lane].acknowledged,
-	}
-}
-
 // View is what the sending half has measured.
 type View struct {
 	RoundTrip time.Duration

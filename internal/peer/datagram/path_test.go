@@ -165,17 +165,6 @@ func TestAPoorPathIsSeldomTried(t *testing.T) {
 	})
 }
 
-func TestALongerRouteSeemsAQueueOnlyBriefly(t *testing.T) {
-	scenario(t, "", func(w *world) {
-		w.a.stream(log, feedRate, 2*ms)
-		w.run(3 * time.Second)
-		w.both(func(c *conditions) { c.delay += 25 * ms })
-		isQueued := func() bool { return w.a.Congestion(log, w.a.clock()).Queue }
-		w.atMost("the time until it shows", w.until(time.Minute, isQueued), 500*ms)
-		w.atMost("for how long it does", w.until(time.Minute, func() bool { return !isQueued() }), 2*queueMemory+100*ms)
-	})
-}
-
 func TestLateRepairsGiveWayOnAFullLink(t *testing.T) {
 	scenario(t, "", func(w *world) {
 		w.a.rate = 50e6 / 8

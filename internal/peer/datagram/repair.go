@@ -29,6 +29,10 @@ type repair struct {
 type repairer struct {
 	loss, steadyLoss float64 // see pacer
 
+	// On a tight link, repairs would take the room that the next burst needs. So blocks stay open for as
+	// long as behind a backlog, and small chunks join them unless they are urgent.
+	isTight bool
+
 	repeats []repair // in the order in which they are due
 
 	block    encoder
@@ -53,13 +57,14 @@ func (r *repairer) parityFor(data int) int {
 }
 
 // send sends a chunk, and returns when the last of its repairs will have left.
-func (r *repairer) send(p piece, isBacklog bool, out *packer) (repairedBy time.Duration) {
-	if len(p.data) <= smallChunk {
-		return r.sendSmall(p, out)
+func (r *repairer) send(p piece, priority Priority, isBacklog bool, out *packer) (repairedBy time.Duration) {
+	mayRepeat := priority == Urgent || !r.isTight
+	if len(p.data) <= smallChunk && mayRepeat {
+		return r.sendSmall(p, priority, out)
 	}
 	frame := p.append(r.chunk[:0])
 	repairedBy = out.now + parityBy
-	if isBacklog {
+	if isBacklog || r.isTight {
 		repairedBy = out.now + backlogParityBy
 	}
 	if r.late.isOn() {
@@ -77,9 +82,12 @@ func (r *repairer) send(p piece, isBacklog bool, out *packer) (repairedBy time.D
 	return repairedBy
 }
 
-func (r *repairer) sendSmall(p piece, out *packer) (repairedBy time.Duration) {
+func (r *repairer) sendSmall(p piece, priority Priority, out *packer) (repairedBy time.Duration) {
 	frame := p.append(make([]byte, 0, chunkHeaderSize+len(p.data)))
 	repeats := r.parityFor(1)
+	if priority != Urgent { // A report that is lost holds up no other.
+		repeats = max(repeats, repeatsFor(r.loss))
+	}
 	r.sendRepair(repair{frame: frame, more: repeats}, out)
 	repairedBy = out.now + time.Duration(repeats)*repeatBy
 	if r.late.isOn() {
@@ -112,7 +120,7 @@ func (r *repairer) reviewBlock(isBacklog bool, out *packer) {
 	opened := r.block.sent[0]
 	from := opened + parityFrom
 	r.blockDue = opened + parityBy
-	if isBacklog {
+	if isBacklog || r.isTight {
 		from = opened + backlogParityBy
 		r.blockDue = from
 	}

@@ -171,3 +171,16 @@ func TestLateParityIsNotDroppedOnALinkThatWasNeverFull(t *testing.T) {
 	w.run(time.Second)
 	w.between("chunks sent again", float64(w.a.View().Resent-before), 0, 0)
 }
+
+// At 5% loss, four copies are all lost once in 160,000 times. A node's links carry that many in two minutes.
+func TestASmallChunkOfTheLogHasFiveCopiesAtFivePercentLoss(t *testing.T) {
+	for priority, want := range map[Priority]int{Urgent: 3, Normal: 4} {
+		r := repairer{loss: 0.05}
+		sealer := newSealer(newSecret(), 0)
+		out := packer{sealer: &sealer, batch: &Batch{}, spend: func(int) {}}
+		repeats := int(r.send(piece{data: []byte("x")}, priority, false, &out) / repeatBy)
+		if cover := CoverFor(1, priority, r.loss, false); repeats != want || cover.Spare != want {
+			t.Errorf("priority %d has %d repeats, and %d in the simulator; want %d", priority, repeats, cover.Spare, want)
+		}
+	}
+}

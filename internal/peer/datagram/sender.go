@@ -10,9 +10,6 @@ const (
 
 	// A path is stuck when a chunk has been sent this often, as when only small packets get through.
 	stuckSends = 4
-
-	// A round trip that has stayed longer for once or twice this time is no longer news of a queue.
-	queueMemory = time.Second
 )
 
 // A sender is the sending half of a path.
@@ -31,9 +28,8 @@ type sender struct {
 	turns     uint64 // counts the chunks sent
 	resent    uint64
 
-	lastReport report                   // without its lanes
-	roundTrip  time.Duration            // smoothed
-	shortest   recentMax[time.Duration] // of the last round trips, negated
+	lastReport report        // without its lanes
+	roundTrip  time.Duration // smoothed
 
 	sentAt     time.Duration // when a packet that wants an answer last left
 	unanswered time.Duration // when the first such left after the last report; Never if none has
@@ -58,9 +54,6 @@ func newSender(lanes []Lane, secret Secret, now time.Duration) *sender {
 }
 
 func (s *sender) isSilent(now time.Duration) bool { return now-s.roundTrip-silence > s.unanswered }
-
-// showsQueue reports whether the round trip has just grown by more than the pacer lets it.
-func (s *sender) showsQueue() bool { return s.roundTrip+s.shortest.value() > firmTemper.queue }
 
 func (s *sender) isStuck() bool {
 	for i := range s.streams {
@@ -224,7 +217,7 @@ func (s *sender) sendChunk(lane int, now time.Duration, out *packer) {
 	if stream.Priority == Spare || s.isSilent(now) {
 		out.add(p.append(s.frame[:0]))
 	} else {
-		repairedBy = s.repairs.send(p, s.isBacklog, out)
+		repairedBy = s.repairs.send(p, stream.Priority, s.isBacklog, out)
 	}
 	c.repairedBy = repairedBy + reorderTime
 	s.noteSent(now)
@@ -268,9 +261,9 @@ func (s *sender) acknowledge(r *report, now time.Duration) {
 		s.roundTrip = roundTrip
 	}
 	s.roundTrip += (roundTrip - s.roundTrip) / 8
-	s.shortest.add(-roundTrip, now, queueMemory)
 	s.pacer.observe(&s.lastReport, r, roundTrip, s.sealer.number-r.number, now)
 	s.repairs.loss = s.pacer.loss
+	s.repairs.isTight = s.pacer.isTight(now)
 	s.repairs.steadyLoss = s.pacer.steadyLoss
 	s.lastReport = *r
 	s.lastReport.lanes = nil
