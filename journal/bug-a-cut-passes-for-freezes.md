@@ -1,6 +1,6 @@
 # A cut that leaked a few messages passed for a record of freezes
 
-Status: partly fixed.
+Status: fixed.
 
 Found by seed 30 of `TestLongFaults`, once other changes had moved the simulator's draws. The cause is older than those.
 
@@ -10,7 +10,8 @@ Found by seed 30 of `TestLongFaults`, once other changes had moved the simulator
 
 **Fix.** A gap counts only if at least half of the peers had been heard lately as it began. We first asked whether a majority of voters had been heard. With three voters, each message that got through made that true.
 
-**What is left.** A second reader found that the peer which gets through always counts as heard. With three nodes that is half of the peers, and with five, two such peers are. The fix has a cost too:
-a node's real freezes go unrecorded while over half of its peers are down. Neither can give a wrong answer. `TestACutAmongThreeNodesIsNoFreeze` is expected to fail.
+**Second fix.** A second reader found that the peer which gets through always counts as heard. With three nodes that is half of the peers. And real freezes went unrecorded while over half of the peers were down.
+Counting cannot tell those two apart, but the peers' reports can. A gap is now part of a cut if, as it began, this node missed a peer that another peer heard. A peer that nobody hears is down, and shows nothing.
+`TestACutAmongThreeNodesIsNoFreeze` and `TestFreezesCountWhileMostPeersAreDown` hold the two sides.
 
 **Test.** `TestACutThatLeaksIsNoRecordOfFreezes` plays that seed, with a mutant.

@@ -4,16 +4,20 @@ import (
 	"testing"
 	"time"
 
-	"github.com/perchdb/perch/internal/lab/knownbug"
+	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
 // lostInACut returns a node's record after ten gaps, each ended by a message from the same peer. The others are silent.
-func lostInACut(peers int) time.Duration {
+func lostInACut(peers int) time.Duration { return lostInGaps(peers, &wire.Report{}) }
+
+// lostInGaps is lostInACut, with the report of the peer that is heard.
+func lostInGaps(peers int, report *wire.Report) time.Duration {
 	r := &Replica{awake: time.Hour}
 	r.life.joined = true
-	for range peers {
-		r.peers = append(r.peers, &peer{silent: true})
+	for i := range peers {
+		r.peers = append(r.peers, &peer{Peer: wire.Peer{Node: wire.NodeID('a' + rune(i))}, silent: true})
 	}
+	r.peers[0].evidence.Hear(report)
 	for range 10 {
 		r.awake += 300 * time.Millisecond
 		r.now.Mono += 300 * time.Millisecond
@@ -34,9 +38,13 @@ func TestACutAmongFiveNodesIsNoFreeze(t *testing.T) {
 }
 
 func TestACutAmongThreeNodesIsNoFreeze(t *testing.T) {
-	knownbug.Shows(t, "a-cut-passes-for-freezes", "the cut counts as", func(t *testing.T) {
-		if lost := lostInACut(2); lost > 0 {
-			t.Errorf("the cut counts as %v of freezes", lost)
-		}
-	})
+	if lost := lostInACut(2); lost > 0 {
+		t.Errorf("the cut counts as %v of freezes", lost)
+	}
+}
+
+func TestFreezesCountWhileMostPeersAreDown(t *testing.T) {
+	if lostInGaps(4, &wire.Report{Silent: []wire.NodeID{"b", "c", "d"}}) == 0 {
+		t.Error("the freezes pass for a cut")
+	}
 }

@@ -36,7 +36,7 @@ func (r *Replica) noteHearing() {
 	if gap <= beat && r.pressure.received.writes < fewWrites {
 		return // a write sets all peers' beats in step, and only more writes fill the gaps
 	}
-	if !mostWereHeard(r.peers, began) {
+	if wasCutOff(r.peers, began) {
 		return // The few messages that get through a cut leave gaps too, but those are no freezes.
 	}
 	if lost := gap - harmlessFreeze - r.usualLull(); lost > 0 {
@@ -44,19 +44,20 @@ func (r *Replica) noteHearing() {
 	}
 }
 
-// mostWereHeard reports whether at least half of the peers that speak on each beat had been heard lately at a time.
-func mostWereHeard(peers []*peer, at time.Duration) bool {
-	var speakers, heard int
-	for _, p := range peers {
-		if p.circle == remote {
+// wasCutOff reports whether, at a time, this node had not lately heard a peer that speaks on
+// each beat, although another peer had. A peer that nobody hears is down, and shows nothing.
+func wasCutOff(peers []*peer, at time.Duration) bool {
+	wasHeard := func(p *peer) bool { return !p.silent || p.heard+silence >= at }
+	for _, missing := range peers {
+		if missing.circle == remote || wasHeard(missing) {
 			continue
 		}
-		speakers++
-		if !p.silent || p.heard+silence >= at {
-			heard++
+		hearsIt := func(p *peer) bool { return wasHeard(p) && p.report().Hears(missing.Node) }
+		if slices.ContainsFunc(peers, hearsIt) {
+			return true
 		}
 	}
-	return 2*heard >= speakers
+	return false
 }
 
 // usualLull is how long a quiet cluster may say nothing to this node. Each peer speaks once a
