@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+	"github.com/perchdb/perch/internal/replica"
+)
+
+// overloadOptions let one origin have about 6 MB of writes chosen in a second, which is a heavy log.
+func overloadOptions(geography string) Options {
+	flight := map[string]int{"kestrel": 1500 << 10, "wide": 2 << 20, "far": 2500 << 10}
+	return Options{Geography: geography, Tuning: replica.Tuning{FlightBytes: flight[geography]}}
+}
+
+// overload leaves every node short of processor time, and offers one more writes than it has room for.
+func (c *trial) overload(origin *Node) (stop func()) {
+	for _, n := range c.nodes {
+		c.Run(c.between(0, 40*ms))
+		n.Stutter(20*ms, 150*ms)
+	}
+	stop = flood(origin)
+	c.Run(3 * time.Second)
+	if !origin.Status().Flags.Has(wire.Refusing | wire.Strained) {
+		c.Failf("the script brought no overload")
+	}
+	c.mark()
+	return stop
+}
+
+// pauseInOverload measures the light users, since the flood's own writes wait for room with no fault at all.
+func (c *trial) pauseInOverload(paused *Node) Figures {
+	others := c.Others(paused, c.leader)
+	origin := others[c.number%len(others)]
+	stop := c.overload(origin)
+	paused.Steady()
+	c.Run(25 * ms) // for its last stutter to end
+	c.mark()
+	paused.Pause()
+	c.Run(1200 * ms)
+	stop()
+	f := c.finish(c.Others(paused, origin))
+	c.atMost("resume", f.Resume, time.Second)
+	return f
+}
+
+func TestANodePausesInAnOverload(t *testing.T) {
+	t.Parallel()
+	for _, geography := range []string{"kestrel", "wide", "far"} {
+		for role, choose := range map[string]func(*trial) *Node{"leader": (*trial).theLeader, "responder": (*trial).aResponder} {
+			t.Run(geography+"/"+role, func(t *testing.T) {
+				if geography != "far" {
+					takesLong(t)
+				}
+				t.Parallel()
+				playHot(t, overloadOptions(geography), 2, func(c *trial) Figures { return c.pauseInOverload(choose(c)) })
+			})
+		}
+	}
+}
+
+func TestAnOverloadExcusesTheHiccupsThatAreUsual(t *testing.T) {
+	t.Parallel()
+	playHot(t, overloadOptions("kestrel"), 2, func(c *trial) Figures {
+		stop := c.overload(c.aResponder())
+		for _, n := range []*Node{c.aResponder(), c.leader} {
+			n.Steady()
+			c.Run(25 * ms)
+			n.Pause()
+			c.Run(330 * ms)
+			n.Wake()
+			n.Stutter(20*ms, 150*ms)
+			c.Run(700 * ms)
+		}
+		stop()
+		if changes := c.leaderChanges(); changes > 0 {
+			c.Failf("too soon: nodes saw %d changes of leader", changes)
+		}
+		return c.finish(c.Others(c.aResponder()))
+	})
+}
