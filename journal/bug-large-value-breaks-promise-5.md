@@ -30,15 +30,21 @@ sends fillers until its window holds the largest value (`transport/opening.go`).
 A value of 512 KiB or more now [reaches the voters on another lane](parcels.md) before it is ordered. On real links of 30 Mbit/s, its node's writes resumed after 0.59 s in place of 1.9.
 `TestLeaderPausesBehindALargeValue` in `internal/lab/sim` passes.
 
+## The fourth fix: smaller parcels where UDP is blocked
+If a far voter is reached by TCP and the log is quiet, a value gets a parcel from 42 KiB on. Only such networks pay its round trip. `TestLeaderPausesBehindAMiddlingValueOverTCP` now passes, with 40 to 400 kB.
+
+A stream of such values at first unseated a healthy leader. The leader counted them as large writes although only their hashes took the log's lane. So the excuse for large writes
+was spent by the time that whole values met that cold lane. A write whose parcel the voters hold no longer counts (`wentAhead`).
+
 ## What is still open
-A smaller value goes whole, and so do large ones beyond 4 MiB from one node in 8 s. Where UDP is blocked, that node can still take over 1 s:
+Once 512 KiB are waiting at a node, further values of under 512 KiB go whole. So do larger ones beyond 4 MiB from one node in 8 s. Where UDP is blocked, that node can still take over 1 s:
 
 - on links of 50 Mbit/s or less. The likely cause at 50 is that the burst overflows the link's queue;
 - if the kernel has no BBR, or does not allow it;
 - until a lane is opened. That is 3 to 7 s after it connects. A lane with a reader first waits for up to a second for each member. A lane whose link seemed full is tried again after ten minutes,
   and delays of over 20 ms from any cause make it seem so.
 
-`TestLeaderPausesBehindAMiddlingValueOverTCP` has 400 kB and small windows, and is expected to fail. Parcels for such values would mend it, but would cost each of them a round trip on every network.
+`TestLeaderPausesBehindSeveralMiddlingValuesOverTCP` has three of 400 kB and small windows, and is expected to fail.
 
 ## The cost
 A leader whose log is stuck, but whose reports pass, is replaced at least 1.5 s later if a large write is waiting. One that has stopped is not.

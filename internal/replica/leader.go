@@ -82,7 +82,9 @@ func (r *Replica) noteOrdered(e *wire.Entry) {
 	l := r.leader
 	w := &e.Write
 	l.unchosen += w.Size()
-	l.surges.Note(r.awake, e, r.log.Chosen(), r.pressure.received.bytes)
+	if !wentAhead(r, w.Command) {
+		l.surges.Note(r.awake, e, r.log.Chosen(), r.pressure.received.bytes)
+	}
 	if l.isNext(w) {
 		l.ordered[w.Origin] = w.Seq
 	}

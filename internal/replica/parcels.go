@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/perchdb/perch/internal/peer/parcel"
+	"github.com/perchdb/perch/internal/peer/route"
 	"github.com/perchdb/perch/internal/protocol/wire"
 )
 
@@ -43,7 +44,11 @@ func (r *Replica) commandAt(slot wire.Slot) []byte {
 // sendAhead sends a large command's parcel to the voters, if any of them is far. It returns nil if the command goes without one.
 func (r *Replica) sendAhead(command []byte) *wire.Digest {
 	isFar := func(p *peer) bool { return takesParcels(p) && !r.sameRegion(p) }
-	if !r.parcels.IsLarge(command) || !slices.ContainsFunc(r.peers, isFar) {
+	isFarByTCP := func(p *peer) bool { return isFar(p) && !p.route.HasDatagrams() }
+	isLarge := r.parcels.IsLarge(command) && slices.ContainsFunc(r.peers, isFar)
+	isQuiet := int(r.pressure.received.bytes)+r.intake.bytes < route.MinCarried // A busy log keeps TCP's windows open.
+	isLargeForTCP := len(command) >= route.LargeWrite && isQuiet && slices.ContainsFunc(r.peers, isFarByTCP)
+	if !isLarge && !isLargeForTCP {
 		return nil
 	}
 	m, digest := r.parcels.Make(r.awake, command)
@@ -60,6 +65,14 @@ func (r *Replica) sendAhead(command []byte) *wire.Digest {
 
 // takesParcels reports whether writes wait for a voter. One that is barred must not hold up the large ones either.
 func takesParcels(p *peer) bool { return p.member.Voter && !p.silent && p.standing.Admitted() }
+
+// wentAhead reports whether the voters have a large command's parcel, so that it is no load on the log's lane.
+func wentAhead(r *Replica, command []byte) bool {
+	lacks := func(p *peer) bool {
+		return p.member.Voter && !p.silent && !r.parcels.HoldsEndOf(r.awake, p.Incarnation, command)
+	}
+	return len(command) >= route.LargeWrite && !slices.ContainsFunc(r.peers, lacks)
+}
 
 func (r *Replica) onParcel(from *peer, m *wire.Parcel) {
 	held := r.parcels.Take(r.awake, from.Incarnation, m)

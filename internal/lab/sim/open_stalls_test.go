@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -203,16 +204,28 @@ func TestLeaderPausesBesideAVeryFarBackup(t *testing.T) {
 	})
 }
 
-// The value is too small for a parcel, and takes these connections six round trips.
+// Over datagrams these values would get no parcel. The largest takes these connections six round trips.
 func TestLeaderPausesBehindAMiddlingValueOverTCP(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{40_000, 50_000, 150_000, 400_000} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			scenario(t, Options{Geography: "kestrel"}, func(w *World) { pauseLeaderBehindAValue(w, size) })
+		})
+	}
+}
+
+// Only the first 512 KiB or so are sent ahead, since a stream of values must open the log's own connections.
+func TestLeaderPausesBehindSeveralMiddlingValuesOverTCP(t *testing.T) {
 	knownbug.Shows(t, "large-value-breaks-promise-5", "too slow: resume", func(t *testing.T) {
-		scenario(t, Options{Geography: "kestrel"}, func(w *World) { pauseLeaderBehindAValue(w, 400_000) })
+		scenario(t, Options{Geography: "kestrel"}, func(w *World) { pauseLeaderBehindAValue(w, 400_000, 400_001, 400_002) })
 	})
 }
 
-func pauseLeaderBehindAValue(w *World, size int) {
+func pauseLeaderBehindAValue(w *World, sizes ...int) {
 	c := newColdTrial(w)
-	c.Node("apn-1").send("SET", "large", strings.Repeat("v", size))
+	for _, size := range sizes {
+		c.Node("apn-1").send("SET", "large", strings.Repeat("v", size))
+	}
 	c.Run(50 * ms)
 	c.mark()
 	c.leader.Pause()

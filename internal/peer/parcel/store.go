@@ -107,6 +107,11 @@ func (s *Store) Holds(now time.Duration, holder wire.Incarnation, digest wire.Di
 	return p != nil && p.isHeldBy(now, holder)
 }
 
+// HoldsEndOf reports whether a peer is known to have a parcel with which a command ends.
+func (s *Store) HoldsEndOf(now time.Duration, holder wire.Incarnation, command []byte) bool {
+	return s.heldEndOf(now, command, holder) != nil
+}
+
 func (p *parcel) isHeldBy(now time.Duration, holder wire.Incarnation) bool {
 	at, ok := p.holders[holder]
 	return ok && now <= at+lifetime

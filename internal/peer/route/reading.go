@@ -48,6 +48,9 @@ func (n *Node) Read(r Reading) {
 	n.reading = r
 }
 
+// HasDatagrams reports whether the link with n is known to use UDP.
+func (n *Node) HasDatagrams() bool { return n.reading.Datagrams }
+
 // IsSendingLargeMessage reports whether one is coming from n at a usable rate, or has only just come.
 // The protocol sees no progress until all of it has come, so the link only seems to be stuck.
 func (n *Node) IsSendingLargeMessage(now time.Duration) bool {

@@ -51,6 +51,7 @@ func init() {
 			{"leadership.Adviser.backupHasStopped", `!a.suspects`, `true`},
 		}},
 		{"stalls/large_write_is_excused", "sim.TestOneMiddlingValueUnseatsNoLeader", stall, []patch{
+			{"replica.Replica.sendAhead", `!p.route.HasDatagrams()`, `false`}, // a second guard
 			{"route.largeWriteDelay", `!leader.is(wire.LargeWrite)`, `true`},
 		}},
 		{"stalls/large_writes_excuse_ends", "sim.TestAStreamOfLargeValuesKeepsNoSickLeader", timing, []patch{
