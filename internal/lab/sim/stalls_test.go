@@ -291,7 +291,7 @@ func newColdTrial(w *World) *trial {
 
 func TestOneLargeValueUnseatsNoLeader(t *testing.T) { unseatsNoLeader(t, 1_000_000) }
 
-// This one is too small for a parcel.
+// This one gets a parcel only because the links use TCP.
 func TestOneMiddlingValueUnseatsNoLeader(t *testing.T) { unseatsNoLeader(t, 500_000) }
 
 func unseatsNoLeader(t *testing.T, valueSize int) {

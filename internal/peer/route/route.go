@@ -57,7 +57,9 @@ type Node struct {
 
 	spokeAt           time.Duration // when it was last heard on the control lane
 	heardDirectly     time.Duration
-	oldSeq, recentSeq uint64 // the number of its latest report at each of the last two calls of AgeReports
+	cameDirectly      time.Duration // when any message last did, however old
+	comesOnlyRound    bool          // its last message took a detour, and none has come directly of late
+	oldSeq, recentSeq uint64        // the number of its latest report at each of the last two calls of AgeReports
 
 	reading Reading
 	arrival arrival
@@ -87,6 +89,10 @@ func (n *Node) Hear(now time.Duration, m *wire.Message, silence time.Duration) {
 	if _, ok := m.Body.(*wire.Submit); ok {
 		n.submitsBy = Back(m)
 	}
+	if m.Via == "" {
+		n.cameDirectly = now
+	}
+	n.comesOnlyRound = now > n.cameDirectly+silence
 	lane := m.Body.Lane()
 	if lane == wire.ControlLane {
 		n.spokeAt = now
@@ -183,7 +189,9 @@ func (r *Router) relays(relays []*Node) []*Node {
 }
 
 func (r *Router) pickWay(to *Node, relays []*Node, leads bool) Detour {
-	if !to.Silent && !to.degraded && to.hears(r.Self) {
+	// A link that is dead one way brings no acknowledgements, so the other way passes reports and nothing else.
+	worksBothWays := to.hears(r.Self) && !to.comesOnlyRound
+	if !to.Silent && !to.degraded && worksBothWays {
 		return Detour{}
 	}
 	if back := r.wayBack(to); leads && r.reaches(back, to) {

@@ -6,6 +6,15 @@ func init() {
 		{"R11/two_relays", "sim.TestR11AVoterTwoRelaysFromTheLeaderTakesWrites", noProgress, []patch{
 			{"route.Router.pickWay", `r.pickTwoRelays(to, relays)`, `Detour{}`},
 		}},
+		{"R11/a_link_must_work_both_ways", "sim.TestALinkThatIsCutOneWayIsLeftBothWays/from_the_leader", timing, []patch{
+			{"route.Router.pickWay", `!to.comesOnlyRound`, `true`},
+		}},
+		{"stalls/parcels_are_smaller_over_TCP", "sim.TestLeaderPausesBehindAMiddlingValueOverTCP/400000", timing, []patch{
+			{"replica.Replica.sendAhead", `!p.route.HasDatagrams()`, `false`},
+		}},
+		{"stalls/a_parcel_is_no_surge", "sim.TestAStreamOfLargeValuesUnseatsNoLeader", timing, []patch{
+			{"replica.Replica.noteOrdered", `!wentAhead(r, w.Command)`, `true`},
+		}},
 		{"R11/feed_is_heard_directly", "sim.TestR11AReaderKeepsItsFeedBesideABlindDetour", noProgress, []patch{
 			{"replica.Replica.compareFeeds", `r.self.report().Hears(a.Node)`, `r.self.report().Hears(b.Node)`},
 		}},

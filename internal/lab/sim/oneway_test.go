@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/perchdb/perch/internal/protocol/wire"
+)
+
+// cutWithItsAcknowledgements cuts a link as a real transport feels it. The way
+// back still passes reports, but its other lanes stop for want of acknowledgements.
+func (l *Link) cutWithItsAcknowledgements() {
+	Links{l}.Cut(Drop)
+	l.from.world.Intercept(func(from, to *Node, m *wire.Message) (bool, time.Duration) {
+		return from == l.to && to == l.from && m.Body.Lane() != wire.ControlLane, 0
+	})
+}
+
+func TestALinkThatIsCutOneWayIsLeftBothWays(t *testing.T) {
+	t.Parallel()
+	for name, link := range map[string]func(*trial) *Link{
+		"from the leader": func(c *trial) *Link { return c.leader.Link(c.aResponder()) },
+		"to the leader":   func(c *trial) *Link { return c.aResponder().Link(c.leader) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runTrials(t, Options{Geography: "kestrel"}, func(c *trial) Figures {
+				link(c).cutWithItsAcknowledgements()
+				f := c.keepsWriting(c.Nodes(), 4*time.Second, time.Second)
+				c.readsStayedLocal(f)
+				return f
+			})
+		})
+	}
+}
