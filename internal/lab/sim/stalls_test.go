@@ -705,13 +705,20 @@ func TestNoDetourLeadsThroughAReaderWhoseDiskIsFull(t *testing.T) {
 }
 
 // The leader's nearest way to the voter is dead for the log. The voter has chosen another, and can blame only that.
-func TestALeaderAnswersByTheVotersDetour(t *testing.T) {
+func TestALeaderAnswersByTheVotersDetour(t *testing.T) { answersByTheVotersDetour(t, time.Second) }
+
+// This soon after the first cut, the leader has not measured it, and still takes that way for the shortest.
+func TestALeaderAnswersByTheVotersDetourSoonAfterACut(t *testing.T) {
+	answersByTheVotersDetour(t, 400*ms)
+}
+
+func answersByTheVotersDetour(t *testing.T, betweenCuts time.Duration) {
 	runTrials(t, Options{Geography: "kestrel"}, func(c *trial) Figures {
 		c.lighten(100 * ms)
 		voter, nearest := c.Node("apn-1"), c.Node("usw-1")
 		c.dropLog(Links{nearest.Link(voter)})
 		Links{nearest.Link(c.leader)}.Cut(Drop)
-		c.Run(time.Second)
+		c.Run(betweenCuts)
 		c.mark()
 		Between(voter, c.leader).Cut(Drop)
 		return c.keepsWriting([]*Node{voter}, 6*time.Second, 1500*ms)

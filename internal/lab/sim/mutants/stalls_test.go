@@ -69,7 +69,7 @@ func init() {
 		{"stalls/burst_shows_a_full_link", "sim.TestABurstThatOverflowsTheLinksCostsNoTakeover", timing, []patch{
 			{"route.Router.Observe", `leader.is(wire.Burst)`, `false`},
 		}},
-		{"stalls/leader_answers_by_the_same_way", "sim.TestALeaderAnswersByTheVotersDetour", stall, []patch{
+		{"stalls/leader_answers_by_the_same_way", "sim.TestALeaderAnswersByTheVotersDetourSoonAfterACut", stall, []patch{
 			{"route.Router.pickWay", `leads &&`, `false &&`},
 		}},
 		{"stalls/missed_voter_is_no_detour", "sim.TestALeaderTakesNoDetourThroughAVoterThatItMisses", timing, []patch{

@@ -54,6 +54,7 @@ func init() {
 		}},
 		{"work/far_leases_are_lengthened_less", "sim.TestAWriteOfManyKeysDelaysNoTakeover", timing, []patch{
 			{"replica.Replica.leaseMargin", `longestStretch-r.farthest()`, `longestStretch`},
+			{"replica.limitStretch", `min(length, limit)`, `length`}, // a second guard
 		}},
 		{"work/equal_users_wait_for_no_disk", "sim.TestEqualUsersAreNotHeldBackForASickDisk", timing, []patch{
 			{"replica.Replica.reviewWriters", `heavy.Spares(user)`, `heavy.Spares(user) || len(in.writers) > 1`},
