@@ -55,7 +55,7 @@ type Source interface {
 //
 // Connections put here the keys of local reads, so that those hold up no other command.
 //
-// Users take turns, a key each. One user's ten thousand keys then delay another's few by one read.
+// Users take turns, a few keys each. One user's ten thousand keys then hardly delay another's few.
 //
 // The Queue has no goroutines or clock. A [Pool] gives it real loaders, and the simulator has its own.
 type Queue struct {
@@ -74,6 +74,15 @@ type Queue struct {
 type line struct {
 	lineID
 	tasks []Task
+	taken int
+}
+
+// keysPerTurn is higher for writes. A read can be refused, but a write whose keys come late holds up all behind it.
+func (l *line) keysPerTurn() int {
+	if l.isRead {
+		return 1
+	}
+	return 4
 }
 
 // A lineID keeps a user's long loads from delaying its short ones, and its reads from delaying its writes.
@@ -180,8 +189,11 @@ func (q *Queue) isTooLong(l *line, now, patience time.Duration) bool {
 	case len(l.tasks) == maxWaiting, now-l.tasks[0].job.since > maxPatience:
 		return true
 	}
-	turns := len(l.tasks) * len(q.lines)
-	return len(l.tasks) > fewKeys && time.Duration(turns)*q.TimePerKey() > patience
+	ahead := 0 // keys that will be taken before a new one
+	for _, other := range q.lines {
+		ahead += min(len(other.tasks), len(l.tasks)*other.keysPerTurn())
+	}
+	return len(l.tasks) > fewKeys && max(time.Duration(ahead)*q.TimePerKey(), now-l.tasks[0].job.since) > patience
 }
 
 // lineOf needs the lock. A line that it adds must get a task before that is released.
@@ -219,7 +231,7 @@ func (q *Queue) Take() (task Task, found bool) {
 	l.tasks = l.tasks[1:]
 	if len(l.tasks) == 0 {
 		q.lines = slices.Delete(q.lines, q.turn, q.turn+1)
-	} else {
+	} else if l.taken++; l.taken%l.keysPerTurn() == 0 {
 		q.turn++
 	}
 	return task, true

@@ -51,8 +51,21 @@ func TestUsersTakeTurns(t *testing.T) {
 		t.Errorf("%d keys are on disk, and %d are left", onDisk, loading.Left())
 	}
 	drain(q)
-	if string(order) != "aXbYcde" || loading.Left() != 0 {
+	if string(order) != "abcdXYe" || loading.Left() != 0 {
 		t.Errorf("read %s, with %d left", order, loading.Left())
+	}
+}
+
+func TestWritesGetMoreOfABusyDiskThanReads(t *testing.T) {
+	var order []byte
+	q := NewQueue(disk{func(key []byte, _ bool) []byte {
+		order = append(order, key...)
+		return nil
+	}}, 1, func() {})
+	q.StartRead(loadOf(1, "rrr"), 0, 0, func() {})
+	q.Start(loadOf(1, "WWWWWWWWW"))
+	if drain(q); string(order) != "rWWWWrWWWWrW" {
+		t.Errorf("read %s", order)
 	}
 }
 

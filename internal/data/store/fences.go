@@ -76,5 +76,6 @@ func (c *cutter) takes(key []byte) bool {
 // isLone reports whether the disk has next to nothing in the file's range so far, as in a sorted import.
 func (c *cutter) isLone(last []byte) bool {
 	overlap, err := c.state.db.EstimateDiskUsage(c.first, last)
-	return err == nil && int64(overlap) < c.size/8
+	c.state.getsLoneFiles = err == nil && int64(overlap) < c.size/8
+	return c.state.getsLoneFiles
 }

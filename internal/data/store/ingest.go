@@ -129,7 +129,11 @@ func (w *fileWriter) startFile() (err error) {
 	path := w.state.incomingPath(len(w.paths))
 	w.paths = append(w.paths, path)
 	w.room, w.isRange = w.store.options.fileSize(), false
-	w.file, err = w.state.createTable(w.state.options.FS, path, 0)
+	level := 0
+	if w.state.getsLoneFiles { // They go to the last level as they are, so they need its smaller filters.
+		level = len(w.state.options.Levels) - 1
+	}
+	w.file, err = w.state.createTable(w.state.options.FS, path, level)
 	return err
 }
 

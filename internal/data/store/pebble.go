@@ -169,7 +169,7 @@ func (s *Store) maxCompactions() int {
 		return 1
 	}
 	cores := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
-	return min((cores+1)/2, 12)
+	return max(1, min(cores/2, 12))
 }
 
 // splitFiles tells Pebble where a file that begins at a key must end.

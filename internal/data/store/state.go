@@ -44,12 +44,13 @@ type stateDB struct {
 	garbage    garbage
 	swept      atomic.Bool // no key has changed since the last sweep began
 
-	users  sync.RWMutex                    // locked for good by close
-	latest atomic.Pointer[wire.Checkpoint] // of the last save; nil while empty
-	saved  atomic.Pointer[wire.Checkpoint] // the last that Pebble has; the saves after it are gathered
-	synced atomic.Pointer[wire.Checkpoint] // at or before saved
-	key    []byte                          // save's buffer
-	piles  [1 + 256][]*machine.Mutation    // likewise: Data, and then each kind of record
+	users         sync.RWMutex                    // locked for good by close
+	latest        atomic.Pointer[wire.Checkpoint] // of the last save; nil while empty
+	saved         atomic.Pointer[wire.Checkpoint] // the last that Pebble has; the saves after it are gathered
+	synced        atomic.Pointer[wire.Checkpoint] // at or before saved
+	getsLoneFiles bool                            // the last keys that were ingested overlapped nothing
+	key           []byte                          // save's buffer
+	piles         [1 + 256][]*machine.Mutation    // likewise: Data, and then each kind of record
 }
 
 func (s *Store) openState(generation uint64, mustExist bool) (*stateDB, error) {
