@@ -25,8 +25,7 @@ const (
 	// A command reads files by itself only for its first maxAtOnce keys, as it may be on one of the poller's workers.
 	maxAtOnce = 32
 
-	// A read may miss again, on records that it finds by way of the first. It waits for the disk itself after
-	// maxFetches, or after one if it has more than maxRefetched keys, whose values may not fit in memory together.
+	// A read may miss again, on records that it finds by way of the first.
 	maxFetches   = 6
 	maxRefetched = 32
 
@@ -84,9 +83,20 @@ func (n *nearby) besides(own keyList) keyList {
 
 // noteMisses follows a look that the connection's reader could not finish. It reports whether the read is to be fetched.
 func (c *conn) noteMisses(r *request) bool {
-	isFutile := r.fetches == maxFetches || r.fetches > 0 && len(r.keys) > maxRefetched
-	r.cold = len(c.nearby.missed.keys) > 0 && !isFutile
+	missed := c.nearby.missed.hashes
+	r.cold = len(missed) > 0 && int(r.fetches) < r.allowedFetches(missed[0])
 	return r.cold
+}
+
+// allowedFetches says after how many a read that has missed a key waits for the disk itself.
+func (r *request) allowedFetches(missed uint64) int {
+	switch {
+	case len(r.keys) > maxRefetched: // Its values may not fit in memory together.
+		return 1
+	case slices.Contains(r.hashes, missed): // The key was evicted again, or is one that memory does not keep.
+		return 2
+	}
+	return maxFetches
 }
 
 // foreseeMisses is for a read that has to wait before it looks. It leaves out one that another node will answer.

@@ -3,6 +3,10 @@ package store
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -137,4 +141,46 @@ func TestAGatheredKeyOutlastsTheFirstEviction(t *testing.T) {
 	d.view.Load().table.Cede(d.options.tableSize())
 	d.unpin()
 	d.expectReads(1)
+}
+
+// readAnyWay takes one of the ways that a connection's read may.
+func (s *Store) readAnyWay(key string) (string, bool) {
+	if rand.IntN(2) == 0 {
+		if value, found, known := s.GetAtOnce(nil, []byte(key), xxh3.HashString(key), math.MaxInt); known {
+			return string(value), found
+		}
+	}
+	return s.read(key)
+}
+
+func TestReadsOnlyMoveForwardBesideLoaders(t *testing.T) {
+	const keys, padding, together = 3000, 8 << 10, 16
+	w := &watch{make([]atomic.Int64, keys), make([]atomic.Int64, keys), padding}
+	d := startIn(t, t.TempDir(), testOptions(vfs.Default))
+	w.jump(1, func(i int, version int64) { w.write(d, i, version) }, d.save)
+	var stop atomic.Bool
+	var loader sync.WaitGroup
+	defer loader.Wait()
+	defer stop.Store(true)
+	loader.Go(func() {
+		summons := d.NewSummons()
+		defer summons.Close()
+		hasCome := func(i int) bool { return summons.Ask([]byte(keyOf(i)), xxh3.HashString(keyOf(i))) != machine.Coming }
+		for !stop.Load() {
+			coming := rand.Perm(keys)[:together]
+			for len(coming) > 0 {
+				d.misses.uncached.Store(wholeShare) // so that it bypasses the cache, and the readers mostly do not
+				coming = slices.DeleteFunc(coming, hasCome)
+				d.misses.uncached.Store(0)
+				summons.Start()
+				summons.Wait()
+			}
+			summons.Reset()
+		}
+	})
+	w.during(t, d.Store, func() {
+		w.churn(d, 1000)
+		w.jump(0, func(int, int64) {}, d.clear)
+		w.churn(d, 100)
+	})
 }

@@ -192,7 +192,7 @@ func (w *watch) write(d *driver, i int, version int64) {
 
 func (w *watch) check(t *testing.T, s *Store, i int) {
 	lowest := w.done[i].Load()
-	value, found := s.read(keyOf(i))
+	value, found := s.readAnyWay(keyOf(i))
 	highest := w.begun[i].Load()
 	version := highest / 3 * 3
 	if found {
