@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/perchdb/perch/internal/data/kv"
 	"github.com/perchdb/perch/internal/sys/poll"
 )
 
@@ -18,6 +19,9 @@ const (
 
 	// lingerTime is how long a closing connection's input is discarded.
 	lingerTime = 100 * time.Millisecond
+
+	// A guest takes writes that queue only from a batch of at most maxQuickWrites requests.
+	maxQuickWrites = batchSize / 2
 )
 
 var past = time.Unix(1, 0)
@@ -157,15 +161,29 @@ func (g guest) takeQuickly() bool {
 
 func (g guest) isQuick(r *request) bool {
 	switch {
-	case g.multi.open, !r.tagged && !g.order.Idle():
+	case g.multi.open:
 		return false
 	case g.port == SentinelPort: // its answers may wait
 		return false
+	case !r.tagged && !g.order.Idle():
+		return g.isQuickInQueue(r)
 	case r.local != nil:
 		return r.local.name == "PING" || r.borrows
 	default:
 		return true
 	}
+}
+
+// isQuickInQueue is for an untagged command that has others ahead of it.
+//
+// A few writes cost less than waking the receiver, and those of one round can then share a slot
+// and a sync. A long pipeline is left to the receiver, as it would hold up the round's reads.
+func (g guest) isQuickInQueue(r *request) bool {
+	if !r.is(kv.Write) || len(g.batch.requests) > maxQuickWrites {
+		return false
+	}
+	// The next command lets a withheld reply go, and that may be a large one.
+	return !g.order.WithholdsReply() && !g.mustWait()
 }
 
 // hangUp closes a socket. With input unread that would reset the connection, and
